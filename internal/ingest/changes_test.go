@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
 func TestAChangeRecordMeansTheSameInAFileAndAStream(t *testing.T) {
@@ -228,5 +230,17 @@ func TestCanalsTypesAreNoValuesForANull(t *testing.T) {
 		`"mysqlType":{"key":"bigint","card_id":"varchar(32)","amount":"int"},"sqlType":{"key":-5,"card_id":12,"amount":4}}`, nil)
 	if err != nil || len(event.Fields) != 1 {
 		t.Errorf("got %v and %v, want only the card", event.Fields, err)
+	}
+}
+
+func TestKnownASnapshotWithTheOpOfAnInsertIsNoEvent(t *testing.T) {
+	bug := knownbug.Open(t, "a-snapshot-with-the-op-of-an-insert-counts")
+	decoder, err := NewDecoder(parseSchema(t, []byte(shopSchema)), &Mapping{Flatten: []string{"after"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = decoder.Decode(`{"op":"c","source":{"snapshot":"true"},"after":{"id":"e","time":1799100000000,"card_id":"c"}}`, nil)
+	if !errors.Is(err, NoEventError{Snapshot}) {
+		bug.Errorf("a snapshot's row got %v", err)
 	}
 }

@@ -37,7 +37,7 @@ func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
 }
 
 // Decode returns the record's event, which is valid for the schema. Its strings are parts of record, and its Fields
-// are appended to fields.
+// are appended to fields. With ErrUnreadRows the event has the record's time, if that can be read.
 func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
 	return d.decode(record, Headers{}, fields)
 }
@@ -46,7 +46,12 @@ func (d *Decoder) decode(record string, headers Headers, fields []api.Field) (ap
 	if err := d.json.read(record, nil); err != nil {
 		return api.Event{}, err
 	}
-	if err := d.json.checkChange(headers, d.json.columnOf); err != nil {
+	if err := d.json.checkChange(headers, d.json.columnOf); errors.Is(err, ErrUnreadRows) {
+		if at, unreadable := d.json.time(); unreadable == nil {
+			return api.Event{Time: at}, err
+		}
+		return api.Event{}, err
+	} else if err != nil {
 		return api.Event{}, err
 	}
 	var event api.Event

@@ -1,6 +1,6 @@
 # The unread rows of a connector's backlog lie outside the marked period
 
-State: open
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 has it too, and flags nothing.
 
@@ -15,4 +15,9 @@ the runbook's search for `too_late` misses them too. With one row in each record
 **Cause.** `Feed.flag` in `internal/tools/consume/doubt.go` marks `lostSince` the partition's clock, which assumes that the events were on time. The record's own time has been read, and is not used. A run of other invalid records with old times should
 go the same way, which was not tried.
 
-**Test.** `TestKnownTheUnreadRowsOfABacklogAreInsideTheMark` in `internal/proof/e2e`.
+**Fix.** The mark of a record whose rows can't be read begins 10 minutes before the record's own time, if that is earlier than its partition's clock.
+
+**Still open.** Other invalid records are still marked by the clock. Their time is often the very thing that is wrong, and one in seconds would flag all history. The log gives the period of a run's first record, so
+a later record with an older time stays marked after that repair.
+
+**Test.** `TestABacklogsUnreadRowsAreMarkedAtTheirOwnTime`, and for the rest `TestKnownTheInvalidRowsOfABacklogAreInsideTheMark`, in `internal/proof/e2e`.

@@ -12,6 +12,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sr"
 	"github.com/twmb/franz-go/pkg/sr/srfake"
+
+	"github.com/latelydb/lately"
 )
 
 // sendValues produces records to the first partition, with NOW for the present in Unix milliseconds.
@@ -279,4 +281,20 @@ func TestARunFromAProducerWithAFastClockIsFlagged(t *testing.T) {
 	}
 	s.waitForLog(consumer, "clock is fast")
 	eventually(t, "an incomplete answer", streamTimeout, func() bool { return !s.spendOf(0).Complete })
+}
+
+func TestABacklogsUnreadRowsAreMarkedAtTheirOwnTime(t *testing.T) {
+	s := startStreamed(t)
+	const row = `{"key":"%d","type":"payment","outcome":"ok","card_id":"c0","amount":"10"}`
+	insert := func(at time.Time, rows string) {
+		s.sendValues(fmt.Sprintf(`{"isDdl":false,"type":"INSERT","es":%d,"data":[%s]}`, at.UnixMilli(), rows))
+	}
+	insert(time.Now(), fmt.Sprintf(row, 1))
+	s.consume("--flatten", "data.0", "--rename", "es=time", "--id-from", "data.0.key", "--ignore", "type", "--dead-letter", "rejected")
+	s.spent[0] = 10
+	s.wantAll(true)
+
+	insert(time.Now().Add(-40*time.Minute), fmt.Sprintf(row+","+row, 2, 3))
+	earlier := lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: 20 * time.Minute, Ago: 30 * time.Minute}
+	eventually(t, "an incomplete answer", streamTimeout, func() bool { return !ask(t, s.client, earlier).Complete })
 }

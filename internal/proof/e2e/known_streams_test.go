@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,7 +48,7 @@ func TestKnownARenamedFieldIsNoticedThroughRestarts(t *testing.T) {
 	}
 }
 
-func TestKnownTheUnreadRowsOfABacklogAreInsideTheMark(t *testing.T) {
+func TestKnownTheInvalidRowsOfABacklogAreInsideTheMark(t *testing.T) {
 	bug := knownbug.Open(t, "a-backlogs-unread-rows-lie-outside-the-mark")
 	s := startStreamed(t)
 	const row = `{"payment_id":"%d","type":"payment","outcome":"ok","card_id":"c0","amount":"1"}`
@@ -60,12 +61,12 @@ func TestKnownTheUnreadRowsOfABacklogAreInsideTheMark(t *testing.T) {
 	s.onceCurrent(lastHour)
 
 	s.sendMany(30, func(i int) string {
-		return record(1+i, time.Now().Add(-45*time.Minute), fmt.Sprintf(row+","+row, 1+2*i, 2+2*i))
+		return record(1+i, time.Now().Add(-45*time.Minute), strings.Replace(fmt.Sprintf(row, 1+i), `"amount":"1"`, `"amount":"$1"`, 1))
 	})
 	s.onceCurrent(lastHour)
 	eventually(t, "a flag", streamTimeout, func() bool { return !ask(t, s.client, lastHour).Complete })
-	if got := ask(t, s.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: 40 * time.Minute, Ago: 25 * time.Minute}); got.Complete && got.Value != 60 {
-		bug.Errorf("the rows' own period has %d of 60, and is complete", got.Value)
+	if got := ask(t, s.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: 40 * time.Minute, Ago: 25 * time.Minute}); got.Complete && got.Value != 30 {
+		bug.Errorf("the rows' own period has %d of 30, and is complete", got.Value)
 	}
 }
 

@@ -17,7 +17,7 @@ const runLength, runSpan = 10, 100
 // recentRejection is what a partition keeps of a rejection, in case it turns out to be part of a run.
 type recentRejection struct {
 	offset  int64
-	since   int64          // the partition's clock before the record
+	since   int64          // the partition's clock before the record, or the earlier time of its unread rows
 	late    []codec.Update // of a valid event that was too late
 	flagged bool
 }
@@ -30,6 +30,9 @@ func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Re
 		p.rejected = slices.DeleteFunc(p.rejected, func(old recentRejection) bool { return old.offset <= r.Record.Offset-runSpan })
 		isLogged := slices.ContainsFunc(p.rejected, func(old recentRejection) bool { return old.flagged })
 		added := recentRejection{offset: r.Record.Offset, since: r.event.before.Clock}
+		if r.rowsTime > 0 {
+			added.since = min(added.since, r.rowsTime)
+		}
 		if r.Err.Code == api.CodeTooLate && f.Rules() >= codec.RulesV4 { // earlier nodes take no marks from a consumer
 			added.late = r.event.untimely
 		}

@@ -239,8 +239,12 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
 			continue
 		}
+		var rowsTime int64
+		if errors.Is(err, ingest.ErrUnreadRows) {
+			rowsTime = max(r.time, 0)
+		}
 		rejections = append(rejections, Rejection{
-			Record: record, Err: rejected, event: e,
+			Record: record, Err: rejected, event: e, rowsTime: rowsTime,
 			// An invalid record can't be looked up. A shard that is past a record may have taken it, by an earlier schema or mapping.
 			// A consumer that reads a record again, after a crash or a restore, may lack the proof of when it arrived, and save it.
 			MayCount: err != nil || record.Offset < p.furthest || rejected == errArrivedLate,

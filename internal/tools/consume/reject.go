@@ -22,6 +22,8 @@ type Rejection struct {
 	event *event
 	// doubtful says that its event may be sound, so that answers which lack it are incomplete.
 	doubtful bool
+	// rowsTime is the time of a record whose rows can't be read, or 0. A connector's backlog may be of any age.
+	rowsTime int64
 }
 
 var errBehindPartition = api.Errorf(api.CodeTooLate, "time: is too far behind the records that came before it in its partition; load history with an import")
