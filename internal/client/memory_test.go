@@ -96,6 +96,19 @@ type lastCheck struct{ result api.CheckResult }
 
 func (r *lastCheck) Receive(result api.CheckResult, _ *api.Error) { r.result = result }
 
+// startPendingEvent has a check call its event pending, and returns the operation whose write is still to be acknowledged.
+func (h *harness) startPendingEvent() sentOp {
+	var got lastCheck
+	event := api.Event{ID: "pending", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
+	h.start(NewCheck(h.client.view, Options{Began: h.client.now}, api.Check{Event: &event, Save: api.SaveAfter}, nil, &got))
+	op := h.takeSent()[0]
+	h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: []byte{byte(codec.Verdict(codec.Saved) | codec.VerdictTaken)}})
+	if result := got.result.Result; result == nil || result.Status != api.Pending {
+		h.t.Fatalf("the check's event is %+v", result)
+	}
+	return op
+}
+
 func TestAPendingEventOutlastsAFloodOfRefusedOnes(t *testing.T) {
 	h := newHarness(t, time.Millisecond)
 	h.client.config.MaxPendingBytes = 256 << 10
@@ -104,14 +117,7 @@ func TestAPendingEventOutlastsAFloodOfRefusedOnes(t *testing.T) {
 	}
 	h.client.config.OnGiveUp = func(g GivenUp) { t.Errorf("%s was given up: %v", g.Event.ID, g.Reason) }
 
-	var got lastCheck
-	event := api.Event{ID: "pending", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
-	h.start(NewCheck(h.client.view, Options{Began: h.client.now}, api.Check{Event: &event, Save: api.SaveAfter}, nil, &got))
-	op := h.takeSent()[0]
-	h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: []byte{byte(codec.Verdict(codec.Saved) | codec.VerdictTaken)}})
-	if result := got.result.Result; result == nil || result.Status != api.Pending {
-		t.Fatalf("the check's event is %+v", result)
-	}
+	op := h.startPendingEvent()
 	h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(codec.Overloaded)}})
 }
 
@@ -119,14 +125,7 @@ func TestAPendingEventOutlastsAFloodOfRefusedOnes(t *testing.T) {
 func TestAPendingEventIsEncodedAgainThoughItsClientIsFull(t *testing.T) {
 	h := newHarness(t, time.Millisecond)
 	h.client.config.MaxPendingBytes = 256 << 10
-	var got lastCheck
-	event := api.Event{ID: "pending", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
-	h.start(NewCheck(h.client.view, Options{Began: h.client.now}, api.Check{Event: &event, Save: api.SaveAfter}, nil, &got))
-	op := h.takeSent()[0]
-	h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: []byte{byte(codec.Verdict(codec.Saved) | codec.VerdictTaken)}})
-	if result := got.result.Result; result == nil || result.Status != api.Pending {
-		t.Fatalf("the check's event is %+v", result)
-	}
+	op := h.startPendingEvent()
 	h.reply(op.conn, wire.Reply{Tag: op.AckTag, Status: wire.WrongSchema})
 	for i := 0; h.client.hasRoom(writeOp, 0); i++ {
 		h.checkNewCards(i, i+1)
