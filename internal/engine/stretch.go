@@ -110,7 +110,9 @@ func (c *streamCommand) save(st *store, u *update, clock int64, s *keyindex.Slot
 	}
 	if outcome == codec.Saved {
 		st.noteLateFirsts(u, ledger.NoWriter, false)
-		if u.time < st.stamp-maxLateness && st.entities[u.entity].keepsFirstSeen && st.backdate(u, true) {
+		// With a short keep, a backlog's sightings expire before they are as old as a live event may be.
+		mayBeHistory := u.time < st.stamp-maxLateness || st.rules >= codec.RulesV4
+		if mayBeHistory && st.entities[u.entity].keepsFirstSeen && st.backdate(u, true) {
 			s = st.findAgain(u)
 		}
 		st.write(u, s, noteInFill)

@@ -1,6 +1,6 @@
 # A stream's short backlog loses a first sighting
 
-State: open
+State: fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -14,4 +14,8 @@ let it catch up, and ask when the card and the member were first seen.
 **Cause.** `streamCommand.save` in `internal/engine/stretch.go` calls `backdate` only for an event that is over 5 minutes old. One that is younger, and older than `keep`, is dropped as expired, and nothing is marked.
 [An earlier file](late-event-loses-first-sighting.md) notes that for a live event, which is then late by its sender's fault. The manual and the README's known issues don't.
 
-**Test.** `TestKnownAShortBacklogKeepsAFirstSighting` in `internal/proof/e2e`.
+**Fix.** Under rules 4 every streamed event goes through `backdate`, which has nothing to do for one that is neither expired nor within `keep` after a sighting that was dropped. So a short backlog is treated as a long one is.
+
+**Cost.** Where the backlog is too old for its rows to linger, as in the steps above, the first sighting is incomplete and not exact. There is also one more pass over the inputs of a streamed event whose entity keeps first sightings. Speed was not measured.
+
+**Test.** `TestAShortBacklogKeepsAFirstSighting` in `internal/proof/e2e`.
