@@ -3,16 +3,16 @@ package ingest
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/sr"
 	"github.com/twmb/franz-go/pkg/sr/srfake"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
-func TestKnownAFloatFieldTakesAnyAvroDouble(t *testing.T) {
-	bug := knownbug.Open(t, "a-large-avro-double-is-rejected")
+func TestAFloatFieldTakesAnyAvroDouble(t *testing.T) {
 	server := srfake.New()
 	defer server.Close()
 	server.SeedSchema("s", 1, 1, sr.Schema{Schema: `{"type": "record", "name": "Value", "fields": [
@@ -26,14 +26,15 @@ func TestKnownAFloatFieldTakesAnyAvroDouble(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for amount, reportTo := range map[float64]testing.TB{1.2345678901234567e15: t, 1.2345678901234567e18: bug} {
+	for _, amount := range []float64{1.2345678901234567e15, 1.2345678901234567e18, -1.2345678901234567e18, 1.2345678901234567e19, math.MaxFloat64} {
 		encoded := binary.LittleEndian.AppendUint64([]byte("\x00\x00\x00\x00\x01\x02p"+varint(1799150400000)+"\x02c"), math.Float64bits(amount))
 		record, err := NewRegistry(client).Read(t.Context(), encoded, nil)
-		if err == nil {
-			_, err = decoder.DecodeRecord(record, nil)
-		}
 		if err != nil {
-			reportTo.Errorf("%g: %v", amount, err)
+			t.Fatal(err)
+		}
+		event, err := decoder.DecodeRecord(record, nil)
+		if err != nil || !slices.Contains(event.Fields, api.Field{Name: "amount", Value: api.FloatValue(amount)}) {
+			t.Errorf("%g: got %v and %v", amount, event.Fields, err)
 		}
 	}
 }

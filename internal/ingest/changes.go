@@ -93,14 +93,30 @@ func (p *plan) cluesIn(path string, from int) (clues []clue) {
 				opened: p.opens(member), ignored: slices.Contains(p.Ignore, member),
 			})
 		}
-		if !leads && namesPlace(path[:from], key) {
-			clues = append(clues, clue{key: placeKey})
-		}
 		if !leads {
+			if key := placeClue(path[:from], key); key != "" {
+				clues = append(clues, clue{key: key})
+			}
+			if prefix, found := cutSnapshotMember(path); found {
+				clues = append(clues, clue{prefix: prefix, key: snapshotKey})
+			}
 			return clues
 		}
 		from += len(key) + 1
 	}
+}
+
+// snapshotKey is the key of the clue by which Debezium marks a snapshot's rows, whatever their op is.
+const snapshotKey = "source.snapshot"
+
+// cutSnapshotMember returns the prefix of the envelope, if a path may be that member: as it is, unwrapped, or of a CloudEvent.
+func cutSnapshotMember(path string) (prefix string, found bool) {
+	for _, member := range []string{snapshotKey, "__source_snapshot", "__snapshot", "iodebeziumsnapshot"} {
+		if prefix, found := strings.CutSuffix(path, member); found {
+			return prefix, true
+		}
+	}
+	return "", false
 }
 
 // noteClues enters the clues of a column that has this value in the current record.
@@ -170,6 +186,15 @@ func (e envelope) opChange() Change {
 	return NoChange
 }
 
+// isFromSnapshot takes both the boolean of Debezium's early versions and the text of its later ones.
+func (e envelope) isFromSnapshot() bool {
+	switch e.text(snapshotKey) {
+	case "true", "first", "first_in_data_collection", "last_in_data_collection", "last", "incremental":
+		return true
+	}
+	return false
+}
+
 var rowChanges = map[string]Change{
 	"insert": Insert, "update": Update, "delete": Delete,
 	"bootstrap-insert": Snapshot, "bootstrap-start": marker, "bootstrap-complete": marker,
@@ -222,6 +247,9 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 	change = cmp.Or(change, debeziumChange(headers.Op))
 	if headers.NewKey && (change == Insert || change == NoChange) {
 		change = Update
+	}
+	if change == Insert && e.isFromSnapshot() { // the transform ReadToInsertEvent changes only the op
+		change = Snapshot
 	}
 	b.change = change
 	switch data, _ := e.find("data"); {

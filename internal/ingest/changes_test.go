@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
 func TestAChangeRecordMeansTheSameInAFileAndAStream(t *testing.T) {
@@ -27,6 +25,17 @@ func TestAChangeRecordMeansTheSameInAFileAndAStream(t *testing.T) {
 		{`{"schema":{},"payload":{"before":{},"after":null,"op":"d"}}`, "--flatten payload.after", NoEventError{Delete}},
 		{`{"payload":"{\"after\":{},\"op\":\"u\"}"}`, "--flatten payload.after", NoEventError{Update}},
 		{`{"after":ROW,"op":"r"}`, "--flatten after", NoEventError{Snapshot}},
+		{`{"after":ROW,"op":"c","source":{"snapshot":true}}`, "--flatten after", NoEventError{Snapshot}},
+		{`{"after":ROW,"op":"c","source":{"snapshot":"first"}}`, "--flatten after", NoEventError{Snapshot}},
+		{`{"after":ROW,"op":"c","source":{"snapshot":"incremental"}}`, "--flatten after --ignore source", NoEventError{Snapshot}},
+		{`{"payload":{"after":ROW,"op":"c","source":{"snapshot":"last"}}}`, "--flatten payload.after", NoEventError{Snapshot}},
+		{`{"id":1,"__op":"c","__source_snapshot":"last_in_data_collection"}`, "", NoEventError{Snapshot}},
+		{`{"iodebeziumop":"c","iodebeziumsnapshot":"true","data":{"after":ROW}}`, "--flatten data.after", NoEventError{Snapshot}},
+		{`{"after":ROW,"op":"c","source":{"snapshot":"true"}}`, "--flatten after --changes insert,snapshot", nil},
+		{`{"after":ROW,"op":"c","source":{"snapshot":"false"}}`, "--flatten after", nil},
+		{`{"after":ROW,"op":"c","source":{"snapshot":false}}`, "--flatten after", nil},
+		{`{"after":ROW,"op":"c","source":{"snapshot":null},"extra":{"source":{"snapshot":true}}}`, "--flatten after", nil},
+		{`{"row":ROW,"source":{"snapshot":true}}`, "--flatten row", nil},
 		{`{"after":ROW,"op":"x","source":{}}`, "--flatten after", ErrUnreadRows},
 		{`{"op":"m","source":{},"message":{}}`, "--flatten after", NoEventError{marker}},
 		{`{"op":"m","source":{},"row":ROW}`, "--flatten row", nil},
@@ -230,17 +239,5 @@ func TestCanalsTypesAreNoValuesForANull(t *testing.T) {
 		`"mysqlType":{"key":"bigint","card_id":"varchar(32)","amount":"int"},"sqlType":{"key":-5,"card_id":12,"amount":4}}`, nil)
 	if err != nil || len(event.Fields) != 1 {
 		t.Errorf("got %v and %v, want only the card", event.Fields, err)
-	}
-}
-
-func TestKnownASnapshotWithTheOpOfAnInsertIsNoEvent(t *testing.T) {
-	bug := knownbug.Open(t, "a-snapshot-with-the-op-of-an-insert-counts")
-	decoder, err := NewDecoder(parseSchema(t, []byte(shopSchema)), &Mapping{Flatten: []string{"after"}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, err = decoder.Decode(`{"op":"c","source":{"snapshot":"true"},"after":{"id":"e","time":1799100000000,"card_id":"c"}}`, nil)
-	if !errors.Is(err, NoEventError{Snapshot}) {
-		bug.Errorf("a snapshot's row got %v", err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,9 +17,7 @@ import (
 type Decoder struct {
 	json   *jsonWalker
 	values schema.Row
-
-	events   int   // that WatchForRenames has seen
-	arrivals []int // how many events had each field slot
+	watch  *renameWatch
 }
 
 // NewDecoder checks the mapping against the schema.
@@ -33,16 +32,16 @@ func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
 	case p.Encoding != "":
 		return nil, errors.New("--encoding is for files: JSON in a stream is UTF-8")
 	}
-	return &Decoder{json: newJSONWalker(newBuilder(p)), values: make(schema.Row, s.RowLen()), arrivals: make([]int, len(s.Fields))}, nil
+	return &Decoder{json: newJSONWalker(newBuilder(p)), values: make(schema.Row, s.RowLen()), watch: newRenameWatch(len(s.Fields))}, nil
 }
 
 // Decode returns the record's event, which is valid for the schema. Its strings are parts of record, and its Fields
 // are appended to fields. With ErrUnreadRows the event has the record's time, if that can be read.
 func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
-	return d.decode(record, Headers{}, fields)
+	return d.decode(record, Headers{}, nil, fields)
 }
 
-func (d *Decoder) decode(record string, headers Headers, fields []api.Field) (api.Event, error) {
+func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []api.Field) (api.Event, error) {
 	if err := d.json.read(record, nil); err != nil {
 		return api.Event{}, err
 	}
@@ -54,6 +53,7 @@ func (d *Decoder) decode(record string, headers Headers, fields []api.Field) (ap
 	} else if err != nil {
 		return api.Event{}, err
 	}
+	d.restoreFloats(marks)
 	var event api.Event
 	err := d.json.build(&event, fields, d.values)
 	return event, cmp.Or(d.json.doubt, err)
@@ -61,7 +61,7 @@ func (d *Decoder) decode(record string, headers Headers, fields []api.Field) (ap
 
 // DecodeRecord is Decode for a record that may have come from Avro.
 func (d *Decoder) DecodeRecord(record Record, fields []api.Field) (api.Event, error) {
-	event, err := d.decode(string(record.JSON), record.Headers, fields)
+	event, err := d.decode(string(record.JSON), record.Headers, record.marks, fields)
 	if _, isNoEvent := errors.AsType[NoEventError](err); isNoEvent {
 		return event, err
 	}
@@ -75,6 +75,23 @@ func (d *Decoder) DecodeRecord(record Record, fields []api.Field) (api.Event, er
 	}
 	return event, err
 }
+
+// restoreFloats gives each float field its large Avro float as a float. As JSON it looks like an integer, which must keep every digit.
+func (d *Decoder) restoreFloats(marks []mark) {
+	for _, m := range marks {
+		for i, source := range d.json.sources {
+			if m.kind != roundedFloat || d.json.slots[i].kind != schema.Float || source.node == nil || source.node.name != m.path {
+				continue
+			}
+			if f, err := strconv.ParseFloat(d.json.inputs[i].String(), 64); err == nil {
+				d.json.inputs[i].Value = api.FloatValue(f)
+			}
+		}
+	}
+}
+
+// IsChange reports whether the last record that could be read was a change record.
+func (d *Decoder) IsChange() bool { return d.json.change != NoChange }
 
 // checkMark returns an error if a marked value of the last record went to a slot that would misread it.
 func (d *Decoder) checkMark(m mark) error {
@@ -111,7 +128,7 @@ func (d *Decoder) ChangedRow() (row ChangedRow, ok bool) {
 		return row, false
 	}
 	row = ChangedRow{ID: d.values[schema.EventID].Text(), IsUpdate: d.json.change == Update}
-	for i := range d.arrivals {
+	for i := range d.watch.arrivals {
 		if s := &d.json.slots[i]; s.isUsed {
 			value := d.values[s.field.ID]
 			row.Used = xxh3.HashStringSeed(value.String(), row.Used+uint64(value.Kind()))

@@ -44,7 +44,6 @@ type jsonNode struct {
 	sampledFor *survey
 	samples    int
 	value      api.Value // in the current record, if it is among the ignored
-	standIns   []standIn // by field slot
 }
 
 // jsonSource is where a slot's value came from.
@@ -171,13 +170,16 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 	return node
 }
 
+// holdsClues reports whether a member may be Debezium's source, which says what kind of change a record is even if it is ignored.
+func (n *jsonNode) holdsClues() bool { return n.key == "source" && len(n.clues) > 0 }
+
 func (j *jsonWalker) readValue(node *jsonNode) {
 	first, clues := j.cursor.Peek(), len(j.clues)
 	if first == '{' || first == '[' {
 		j.noteClues(node.clues, api.CompositeValue())
 	}
 	switch {
-	case first == '{' && (node.readInto || node.flattened || (node.depth < maxDepth && !node.excluded)):
+	case first == '{' && (node.readInto || node.flattened || (node.depth < maxDepth && (!node.excluded || node.holdsClues()))):
 		j.put(node, api.CompositeValue())
 		j.readObject(node)
 	case first == '[' && node.readInto:

@@ -11,16 +11,30 @@ import (
 // file lacks. But both records name the same place in the database's log. They may be far apart, since their keys differ,
 // so the files are judged once all have been read.
 
-// placeKey is the key of the clues that together name a record's place in the log. No member has it.
-const placeKey = "."
+// The keys of the clues that together name a record's place in the log. No member has them.
+const (
+	placeKey = "."
+	// An unwrapped record has only the members of source that were asked for. Most, such as the time, are shared
+	// by unrelated changes, so they only tell places apart.
+	placeDetailKey = ".."
+)
 
-// namesPlace reports whether a member of the object at a prefix is such a clue. SQL Server's serial number is none,
-// since it tells the records of one place apart.
-func namesPlace(prefix, key string) bool {
-	if key == "event_serial_no" || key == "iodebeziumeventserialno" {
-		return false
+// placeClue returns one of those keys for a member of the object at a prefix, or "". SQL Server's serial number is no
+// such clue, since it tells the records of one place apart.
+func placeClue(prefix, key string) string {
+	switch key {
+	case "event_serial_no", "iodebeziumeventserialno", "__source_event_serial_no", "iodebeziumop":
+		return ""
+	case "__lsn", "__source_lsn", "__source_change_lsn", "__source_scn", "__source_pos":
+		return placeKey
 	}
-	return prefix == "source." || strings.HasSuffix(prefix, ".source.") || strings.HasPrefix(key, "iodebezium") && key != "iodebeziumop"
+	switch {
+	case prefix == "source." || strings.HasSuffix(prefix, ".source.") || strings.HasPrefix(key, "iodebezium"):
+		return placeKey
+	case strings.HasPrefix(key, "__source_"):
+		return placeDetailKey
+	}
+	return ""
 }
 
 // loggedChange is an insert or a delete in a file.
@@ -37,12 +51,13 @@ func (w *worker) notePlace(line int) {
 		return
 	}
 	var place uint64
+	isNamed := false
 	for _, c := range w.clues {
-		if c.key == placeKey && !c.value.IsAbsent() {
-			place = xxh3.HashStringSeed(c.value.String(), place)
+		if (c.key == placeKey || c.key == placeDetailKey) && !c.value.IsAbsent() {
+			place, isNamed = xxh3.HashStringSeed(c.value.String(), place), isNamed || c.key == placeKey
 		}
 	}
-	if place != 0 {
+	if isNamed {
 		w.survey.changes = append(w.survey.changes, loggedChange{place: place, line: uint32(line), isDelete: w.change == Delete})
 	}
 }

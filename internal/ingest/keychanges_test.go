@@ -2,22 +2,28 @@ package ingest
 
 import (
 	"fmt"
+	"strings"
 	"testing"
-
-	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
-// ExtractNewRecordState writes such records if it rewrites deletes, and its add.fields has source.lsn.
-func TestKnownAChangedKeyInAFileOfUnwrappedRecordsIsRefused(t *testing.T) {
-	bug := knownbug.Open(t, "an-unwrapped-change-of-a-key-counts-twice")
-	record := func(op, id string, lsn int) string {
-		return fmt.Sprintf(`{"id":%q,"time":1799100000000,"card_id":"c","__op":%q,"__deleted":"%t","__source_lsn":%d}`+"\n", id, op, op == "d", lsn)
-	}
+// ExtractNewRecordState writes such records if it rewrites deletes, and its add.fields has members of source.
+func TestAChangedKeyInAFileOfUnwrappedRecordsIsRefused(t *testing.T) {
 	s, m := parseSchema(t, []byte(shopSchema)), flags(t, "--changes", "insert", "--absent", "amount")
-	if o := loadFor(t, s, record("c", "1", 10)+record("d", "1", 20)+record("c", "2", 21), m); o.err != nil || len(o.events) != 2 {
-		t.Fatalf("a delete and an unrelated insert gave %+v", o)
+	load := func(members string, places ...int) outcome {
+		record := func(op, id string, place int) string {
+			return fmt.Sprintf(`{"id":%q,"time":1799100000000,"card_id":"c","__op":%q,"__deleted":"%t",`+members+"}\n", id, op, op == "d", place)
+		}
+		return loadFor(t, s, record("c", "1", places[0])+record("d", "1", places[1])+record("c", "2", places[2]), m)
 	}
-	if o := loadFor(t, s, record("c", "1", 10)+record("d", "1", 20)+record("c", "2", 20), m); o.err == nil && len(o.events) != 1 {
-		bug.Errorf("one row whose key changed gave %d events", len(o.events))
+	for _, members := range []string{`"__source_lsn":%d`, `"__lsn":%d`, `"__source_pos":4,"__source_file":"bin.%d"`} {
+		if o := load(members, 10, 20, 21); o.err != nil || len(o.events) != 2 {
+			t.Errorf("%s: a delete and an unrelated insert gave %+v", members, o)
+		}
+		if o := load(members, 10, 20, 20); o.err == nil || !strings.Contains(o.err.Error(), "update of a primary key") {
+			t.Errorf("%s: one row whose key changed gave %+v", members, o)
+		}
+	}
+	if o := load(`"__source_ts_ms":179910000000%d`, 0, 0, 0); o.err != nil || len(o.events) != 2 {
+		t.Errorf("a delete and an insert of the same millisecond gave %+v", o)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -56,39 +58,73 @@ func (r Renamed) String() string {
 		r.Field, api.Quote(r.Column), argument(r.Column+"="+r.Field), argument(r.Column), time.UnixMilli(r.Since).UTC().Format(time.RFC3339))
 }
 
+// renameWatch is what the Decoders of one stream have counted together.
+type renameWatch struct {
+	events   atomic.Int64
+	arrivals []atomic.Int64 // how many events had each field slot
+
+	mu       sync.Mutex
+	standIns map[memberForSlot]*standIn
+}
+
+type memberForSlot struct {
+	member string
+	slot   int
+}
+
+func newRenameWatch(fields int) *renameWatch {
+	return &renameWatch{arrivals: make([]atomic.Int64, fields), standIns: map[memberForSlot]*standIn{}}
+}
+
+// WatchWith makes a new Decoder count toward renames together with another of the same schema and mapping, which may run on another goroutine.
+func (d *Decoder) WatchWith(other *Decoder) { d.watch = other.watch }
+
 // WatchForRenames follows a Decode that gave a valid event, of this time. It lists the fields that the event seems to have lost.
 // Only a similar name is evidence, since events of another kind, with numbers of their own, come in runs.
 func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
-	d.events++
-	for i := range d.arrivals {
+	w := d.watch
+	w.events.Add(1)
+	for i := range w.arrivals {
 		s := &d.json.slots[i]
 		if !s.mustArrive() {
 			continue
 		}
 		field := d.values[s.field.ID]
 		if !field.IsAbsent() {
-			d.arrivals[i]++
+			w.arrivals[i].Add(1)
 		}
 		for _, node := range d.json.ignored {
 			if !node.resembles[i] {
 				continue
 			}
-			if node.standIns == nil {
-				node.standIns = make([]standIn, len(d.arrivals))
-			}
-			evidence := &node.standIns[i]
+			w.mu.Lock()
+			evidence := w.evidenceOf(memberForSlot{node.name, i})
 			evidence.events++
 			switch {
 			case !field.IsAbsent():
 				evidence.noteBoth(node.value.String(), field.String())
 			case d.json.need(s.field.ID, d.values) == notNeeded:
-			case evidence.noteAlone(node.value.String(), at, enoughStandIns(d.events, d.arrivals[i])):
+			case evidence.noteAlone(node.value.String(), at, enoughStandIns(int(w.events.Load()), int(w.arrivals[i].Load()))):
 				renamed = append(renamed, Renamed{s.name, node.name, evidence.since})
 				evidence.since = 0
 			}
+			w.mu.Unlock()
 		}
 	}
 	return renamed
+}
+
+// evidenceOf needs the lock. It starts again if the names are endless, as when a map's keys are data.
+func (w *renameWatch) evidenceOf(key memberForSlot) *standIn {
+	evidence := w.standIns[key]
+	if evidence == nil {
+		if len(w.standIns) >= maxNodes {
+			clear(w.standIns)
+		}
+		evidence = new(standIn)
+		w.standIns[key] = evidence
+	}
+	return evidence
 }
 
 // enoughStandIns returns the count that convinces, for a field that has come in so many of the events.

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/latelydb/lately/internal/proof/knownbug"
@@ -143,5 +145,36 @@ func TestKnownAGradualRenameThatConvertsIsNoticedAtOnce(t *testing.T) {
 	bug := knownbug.Open(t, "an-optional-field-flags-a-healthy-stream")
 	if at, _ := firstRename(t, 4000, gradually("amount_local", converted)); at < 0 {
 		bug.Error("200 events have lacked the field, and nothing is flagged")
+	}
+}
+
+func TestDecodersCountTowardARenameTogether(t *testing.T) {
+	const start, cores = 1799100000000, 4
+	s := parseSchema(t, []byte(shopSchema))
+	var decoders []*Decoder
+	var noticed atomic.Int64
+	var group sync.WaitGroup
+	for range cores {
+		decoder, err := NewDecoder(s, &Mapping{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		decoders = append(decoders, decoder)
+		decoder.WatchWith(decoders[0])
+	}
+	for _, decoder := range decoders {
+		group.Go(func() {
+			for range maxStandIns / cores {
+				if _, err := decoder.Decode(fmt.Sprintf(`{"id":"e","time":%d,"card_id":"c","amt":1}`, start), nil); err != nil {
+					t.Error(err)
+					return
+				}
+				noticed.Add(int64(len(decoder.WatchForRenames(start))))
+			}
+		})
+	}
+	group.Wait()
+	if noticed.Load() != 1 {
+		t.Errorf("the rename was noticed %d times, want once, at the last record", noticed.Load())
 	}
 }

@@ -1,6 +1,6 @@
 # A large Avro double is rejected by a float field
 
-State: open
+State: fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -13,4 +13,6 @@ Found by an independent tester. Release 18b4357 has it too.
 **Cause.** `avroReader.float` in `internal/ingest/avro.go` writes a double of under 1e21 as its shortest digits, padded with zeros and with no exponent. `toFloat` in `internal/schema/convert.go` takes that
 for an integer which must keep every digit. So many doubles between 2^53 and 2^63 are refused.
 
-**Test.** `TestKnownAFloatFieldTakesAnyAvroDouble` in `internal/ingest`.
+**Fix.** `Decoder.restoreFloats` gives a `float` field such a value as a float. Writing it with an exponent was weighed and left, since that changes the text for times, IDs and keys too.
+
+**Test.** `TestAFloatFieldTakesAnyAvroDouble` in `internal/ingest`.

@@ -1,6 +1,6 @@
 # A renamed field is missed for a multiple of 10,000 records
 
-State: open
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -16,4 +16,8 @@ consumers, and begins again with each session. The session's trial has seen the 
 
 A review of [the limits that no fix can remove](../inherent-limits.md) found the case with restarts too. By a reading of the code, a later flag begins at the last restart, and so does the repair that the log names.
 
-**Test.** `TestKnownARenamedFieldIsNoticedThroughRestarts` in `internal/proof/e2e`.
+**Fix.** A session's decoders share one `renameWatch`, so the bound doesn't grow with the cores. That costs an atomic count for each event and field, and a lock for each ignored member with a similar name. Speed was not measured.
+
+**Still open.** Each consumer counts by itself, and begins again with each session. That needs the count to be stored with the stream, or to be made again from the records before the session's start.
+
+**Test.** `TestDecodersCountTowardARenameTogether` in `internal/ingest`, and for the rest `TestKnownARenamedFieldIsNoticedThroughRestarts` in `internal/proof/e2e`.

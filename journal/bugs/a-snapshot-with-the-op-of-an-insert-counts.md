@@ -1,6 +1,6 @@
 # A snapshot's rows count as new events if their op is c
 
-State: open
+State: fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -13,6 +13,10 @@ with `source.ts_ms` at the present, and then one insert whose `source.snapshot` 
 
 **Cause.** `envelope.change` in `internal/ingest/changes.go` goes by `op` alone, and never looks at `source.snapshot`.
 
-**Not tried.** Skipping every record whose `source.snapshot` is set would lose real inserts without a flag, should a connector leave that member set after its snapshot. No real connector was at hand to rule that out.
+**Fix.** An insert is a snapshot's row if `source.snapshot` is the boolean `true`, or one of the texts `true`, `first`, `first_in_data_collection`, `last_in_data_collection`, `last` and `incremental`. The same goes for that member of an
+unwrapped record or a CloudEvent. `--ignore source` hid the member, so an ignored `source` is still read for its clues.
 
-**Test.** `TestKnownASnapshotWithTheOpOfAnInsertIsNoEvent` in `internal/ingest`.
+**Cost.** Whoever uses the transform so that those rows count must give `--changes insert,snapshot`. A connector that left the member set after its snapshot would have its inserts skipped, with a warning and a metric
+but no flag. No real connector was at hand to rule that out. An unwrapped record shows nothing unless `add.fields` has `source.snapshot`.
+
+**Test.** `TestAChangeRecordMeansTheSameInAFileAndAStream` in `internal/ingest`.

@@ -1,6 +1,6 @@
 # In a file of unwrapped change records, a changed key counts twice although the records show it
 
-State: open
+State: fixed
 
 **Found by** a review of [the limits that no fix can remove](../inherent-limits.md), which took every unwrapped record to lack its place in the database's log.
 
@@ -9,7 +9,7 @@ The test makes the records up, and no connector was tried.
 
 **Cause.** `namesPlace` in `internal/ingest/keychanges.go` knows the members of `source` and CloudEvents' attributes, and not those that `ExtractNewRecordState` adds.
 
-**A fix to weigh.** It could take members that begin with `__source_` too. But the manual has users add only `source.ts_ms`, which a delete shares with every insert of the same millisecond, so that would refuse
-many right files. Only members that name a place, such as `__source_lsn`, are safe evidence, and each connector has its own. Without them or without the deletes, the limit is inherent.
+**Fix.** `placeClue`, in its place, takes `__lsn`, `__source_lsn`, `__source_change_lsn`, `__source_scn` and `__source_pos` for a place. Other members that begin with `__source_` only tell places apart. Taking those alone
+would refuse many right files, since the manual has users add `source.ts_ms`, which a delete shares with every insert of the same millisecond. Without a place or without the deletes, the limit is inherent.
 
-**Test.** `TestKnownAChangedKeyInAFileOfUnwrappedRecordsIsRefused` in `internal/ingest`.
+**Test.** `TestAChangedKeyInAFileOfUnwrappedRecordsIsRefused` in `internal/ingest`.

@@ -16,7 +16,7 @@ In a file, a change that isn't an insert is a bad row until `--changes` is given
 
 **A changed key in a file.** A file has no headers, and this was first taken for inherent. But both records have the same `source`, so `keychanges.go` refuses files in which an insert has that of a delete, and
 names the lines. Skipping the insert was rejected, since a `source` that has been cut down to a time may be equal by chance. That the two are equal is known from Debezium's design, and was not tried on a real
-connector. Unwrapped records have no `source`, which leaves [a limit](../inherent-limits.md), and [a bug](an-unwrapped-change-of-a-key-counts-twice.md) where they name their place otherwise.
+connector. Unwrapped records have no `source`, which leaves [a limit](../inherent-limits.md), unless they [name](an-unwrapped-change-of-a-key-counts-twice.md) their place otherwise.
 
 **Test.** `TestAChangeRecordMeansTheSameInAFileAndAStream`, `TestAChangedKeyInAFileIsRefused` and `TestAFilesUpdatesAreBadUntilChangesSaysWhatCounts` in `internal/ingest`; `TestAChangedKeyIsNoNewEventAndTheConnectorsTimeIsRefused` in `internal/proof/e2e`, which takes the place of the tester's case of a resend, since that mapping is refused.
 

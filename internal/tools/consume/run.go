@@ -121,6 +121,7 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 			return nil, err
 		}
 		s.readers = append(s.readers, reader)
+		reader.decoder.WatchWith(s.readers[0].decoder)
 	}
 	sample, err := ingest.NewSample(s.shards.Codec().Schema(), &config.Mapping)
 	if err != nil {
