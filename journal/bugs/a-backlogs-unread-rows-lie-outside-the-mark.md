@@ -1,6 +1,6 @@
 # The unread rows of a connector's backlog lie outside the marked period
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester. Release 18b4357 has it too, and flags nothing.
 
@@ -15,9 +15,11 @@ the runbook's search for `too_late` misses them too. With one row in each record
 **Cause.** `Feed.flag` in `internal/tools/consume/doubt.go` marks `lostSince` the partition's clock, which assumes that the events were on time. The record's own time has been read, and is not used. A run of other invalid records with old times should
 go the same way, which was not tried.
 
-**Fix.** The mark of a record whose rows can't be read begins 10 minutes before the record's own time, if that is earlier than its partition's clock.
+**Fix.** The mark of an invalid change record, or of a record whose rows can't be read, begins 10 minutes before the record's own time, if that is earlier than its partition's clock. The log names the oldest
+time of a run, and names the period again when a later record extends it.
 
-**Still open.** Other invalid records are still marked by the clock. Their time is often the very thing that is wrong, and one in seconds would flag all history. The log gives the period of a run's first record, so
-a later record with an older time stays marked after that repair.
+An ordinary invalid record is marked by the clock. If its time is far behind that, it wouldn't have counted had it been valid, and the time is often the very thing that is wrong.
 
-**Test.** `TestABacklogsUnreadRowsAreMarkedAtTheirOwnTime`, and for the rest `TestKnownTheInvalidRowsOfABacklogAreInsideTheMark`, in `internal/proof/e2e`.
+**Cost.** A run of invalid change records with very old times flags all the time since, until it is repaired.
+
+**Test.** `TestABacklogsUnreadRowsAreMarkedAtTheirOwnTime` and `TestTheInvalidRowsOfABacklogAreInsideTheMark` in `internal/proof/e2e`. No test has the second line of the log.

@@ -48,8 +48,7 @@ func TestKnownARenamedFieldIsNoticedThroughRestarts(t *testing.T) {
 	}
 }
 
-func TestKnownTheInvalidRowsOfABacklogAreInsideTheMark(t *testing.T) {
-	bug := knownbug.Open(t, "a-backlogs-unread-rows-lie-outside-the-mark")
+func TestTheInvalidRowsOfABacklogAreInsideTheMark(t *testing.T) {
 	s := startStreamed(t)
 	const row = `{"payment_id":"%d","type":"payment","outcome":"ok","card_id":"c0","amount":"1"}`
 	record := func(id int, at time.Time, rows string) string {
@@ -66,13 +65,12 @@ func TestKnownTheInvalidRowsOfABacklogAreInsideTheMark(t *testing.T) {
 	s.onceCurrent(lastHour)
 	eventually(t, "a flag", streamTimeout, func() bool { return !ask(t, s.client, lastHour).Complete })
 	if got := ask(t, s.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: 40 * time.Minute, Ago: 25 * time.Minute}); got.Complete && got.Value != 30 {
-		bug.Errorf("the rows' own period has %d of 30, and is complete", got.Value)
+		t.Errorf("the rows' own period has %d of 30, and is complete", got.Value)
 	}
 }
 
 // Each record bears the time of its event, as if no consumer had run since the first.
-func TestKnownAShortBacklogKeepsAFirstSighting(t *testing.T) {
-	bug := knownbug.Open(t, "a-short-backlog-loses-a-first-sighting")
+func TestAShortBacklogKeepsAFirstSighting(t *testing.T) {
 	t.Parallel()
 	s := streamTo(start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte("fields: {card: string}\nentities: {card: {key: card, seen: {keep: 2m}}}\n")}))
 	first := time.Now().Add(-3 * time.Minute).Truncate(time.Millisecond)
@@ -81,7 +79,7 @@ func TestKnownAShortBacklogKeepsAFirstSighting(t *testing.T) {
 		s.send(s.producer, &kgo.Record{Value: fmt.Appendf(nil, `{"id":"e%d","time":%d,"card":"c1"}`, i, at.UnixMilli()), Timestamp: at})
 	}
 	s.consume()
-	if got := s.onceCurrent(lately.Question{Entity: "card", Key: "c1", Seen: lately.SeenFirst}); got.Complete && !got.Time.Equal(first) {
-		bug.Errorf("the first sighting is %v late, and complete", got.Time.Sub(first))
+	if got := s.onceCurrent(lately.Question{Entity: "card", Key: "c1", Seen: lately.SeenFirst}); !got.Complete || !got.Time.Equal(first) {
+		t.Errorf("the first sighting is %v late, and complete is %t", got.Time.Sub(first), got.Complete)
 	}
 }

@@ -1,8 +1,10 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -17,7 +19,7 @@ const runLength, runSpan = 10, 100
 // recentRejection is what a partition keeps of a rejection, in case it turns out to be part of a run.
 type recentRejection struct {
 	offset  int64
-	since   int64          // the partition's clock before the record, or the earlier time of its unread rows
+	since   int64          // the partition's clock before the record, or the earlier time of its rows
 	late    []codec.Update // of a valid event that was too late
 	flagged bool
 }
@@ -28,7 +30,6 @@ func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Re
 	missing := map[int]*codec.Missing{}
 	for _, r := range rejections {
 		p.rejected = slices.DeleteFunc(p.rejected, func(old recentRejection) bool { return old.offset <= r.Record.Offset-runSpan })
-		isLogged := slices.ContainsFunc(p.rejected, func(old recentRejection) bool { return old.flagged })
 		added := recentRejection{offset: r.Record.Offset, since: r.event.before.Clock}
 		if r.rowsTime > 0 {
 			added.since = min(added.since, r.rowsTime)
@@ -36,6 +37,10 @@ func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Re
 		if r.Err.Code == api.CodeTooLate && f.Rules() >= codec.RulesV4 { // earlier nodes take no marks from a consumer
 			added.late = r.event.untimely
 		}
+		// The log names whole minutes to repair, and must name them again if the period grows.
+		isLogged := slices.ContainsFunc(p.rejected, func(old recentRejection) bool {
+			return old.flagged && old.since/time.Minute.Milliseconds() <= added.since/time.Minute.Milliseconds()
+		})
 		p.rejected = append(p.rejected, added)
 		due := p.rejected
 		if len(due) < runLength {
@@ -81,7 +86,8 @@ func (f *Feed) flag(p *partition, r *recentRejection, reading int64, missing map
 
 func (f *Feed) logDoubt(number int, last *Rejection, due []recentRejection) {
 	if slices.ContainsFunc(due, func(r recentRejection) bool { return r.late == nil }) {
-		f.logLoss("the consumer can't read this partition's records", number, lostSince(due[0].since), "offset", last.Record.Offset, "cause", last.Err)
+		oldest := slices.MinFunc(due, func(a, b recentRejection) int { return cmp.Compare(a.since, b.since) })
+		f.logLoss("the consumer can't read this partition's records", number, lostSince(oldest.since), "offset", last.Record.Offset, "cause", last.Err)
 		return
 	}
 	f.Log.Error("late records are dead letters; the stream goes on, and their entities' windows are incomplete until they are imported or repaired",

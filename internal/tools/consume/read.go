@@ -80,6 +80,7 @@ func NewReader(c *codec.Codec, mapping *ingest.Mapping, format Format) (*Reader,
 
 // event returns a record's event, which is good until the next call.
 func (r *Reader) event(ctx context.Context, record *kgo.Record) (api.Event, error) {
+	r.time = 0
 	value, err := r.format.read(ctx, record, r.columns)
 	if err != nil {
 		return api.Event{}, err
@@ -240,7 +241,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			continue
 		}
 		var rowsTime int64
-		if errors.Is(err, ingest.ErrUnreadRows) {
+		if errors.Is(err, ingest.ErrUnreadRows) || err != nil && r.decoder.IsChange() {
 			rowsTime = max(r.time, 0)
 		}
 		rejections = append(rejections, Rejection{

@@ -22,7 +22,7 @@ type Rejection struct {
 	event *event
 	// doubtful says that its event may be sound, so that answers which lack it are incomplete.
 	doubtful bool
-	// rowsTime is the time of a record whose rows can't be read, or 0. A connector's backlog may be of any age.
+	// rowsTime is the time of a record whose rows can't be read or of an invalid change record, or else 0. A connector's backlog may be of any age.
 	rowsTime int64
 }
 
