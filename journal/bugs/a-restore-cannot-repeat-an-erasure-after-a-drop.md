@@ -1,6 +1,6 @@
 # A restore can't repeat an erasure whose type or check was dropped since
 
-State: open
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -21,4 +21,10 @@ The sequence of a2 has a1 and c1 again, and the pair (a2, a1) answers 1, complet
 `internal/erasure/references.go` takes the places to search from the present schema, and the printed line of an erasure doesn't record them. Removing a check is called a change that discards nothing.
 The steps could have each erasure repeated under the schema of its time, or before the changes too.
 
-**Test.** `TestKnownARestoreRepeatsAnErasureAfterACheckWasRemoved` in `internal/proof/e2e`.
+**Fix.** The restore's first step, and the manual, have the operator apply the changes in their order, and repeat earlier erasures before a change that drops or alters a check, a type or a field.
+Each erasure then searches the places that it searched the first time.
+
+**Still open.** Nothing enforces that order. An erasure's printed line doesn't record where it searched, so a repeat under the later schema still misses those places without a word.
+By the code, an import or a repair under the later schema doesn't withhold the key from them either, since it takes its references from the present schema. That was not run.
+
+**Tests.** `TestKnownARestoreRepeatsAnErasureAfterACheckWasRemoved` in `internal/proof/e2e` shows the open part. `TestARestoresStepsRepeatAnErasureBeforeADrop` follows the printed order.
