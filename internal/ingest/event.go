@@ -103,6 +103,8 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 		return nil
 	case !slices.ContainsFunc(b.schema.Entities, func(e schema.Entity) bool { return e.HasKey(values) }):
 		return KeylessError(invalid.Message)
+	case !b.schema.MeetsRequirements(values):
+		return RequirementError(invalid.Message)
 	}
 	return errors.New(invalid.Message)
 }
@@ -111,6 +113,11 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 type KeylessError string
 
 func (e KeylessError) Error() string { return string(e) }
+
+// RequirementError is the error of a record that can be read and has a key, but lacks a field that the schema requires.
+type RequirementError string
+
+func (e RequirementError) Error() string { return string(e) }
 
 var (
 	errMissing = errors.New("is missing")

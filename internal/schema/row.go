@@ -89,6 +89,9 @@ func (s *Schema) bindFields(row Row, fields []api.Field, long *LongFields) (unde
 	return undeclared, nil
 }
 
+// MeetsRequirements reports whether a row has every field that the schema requires of it.
+func (s *Schema) MeetsRequirements(row Row) bool { return s.checkRequired(row) == nil }
+
 func (s *Schema) checkRequired(row Row) *api.Error {
 	for _, required := range s.Require {
 		if !required.Where.Matches(row) {

@@ -1,6 +1,6 @@
 # A new `require` makes a repair drop events that were saved before it
 
-State: open
+State: fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -21,4 +21,13 @@ which removes the five saved events. No message, and no page of the manual, name
 **Cause.** A job in `internal/tools/history` binds every row under the present schema's `require`, whatever its time, and `refuseBadRows` in `advice.go` gives such rows the advice for unreadable ones.
 In a gap the cluster has no count that could show the loss. A repair could waive requirements for rows from before the last change of the schema, or refuse to skip such rows and name the cure.
 
-**Test.** `TestKnownARepairKeepsEventsFromBeforeARequirement` in `internal/tools/history`.
+**Fix.** A repair is refused, also with `--skip-bad-rows` and `--force`, if a row of its period and entities is bad only by a requirement, unless the schema is still the first.
+The message names the cure: remove the rows whose events were rejected, and take the requirement out while the others are loaded. See `requirements.go`.
+
+Waiving the requirement was considered and not built. No schema records when a rule was added, and after a restore the change is applied later than all the gap's events. A waiver would also load events that were rightly rejected.
+
+**Siblings.** An import or a fill removes nothing, so both may still skip such rows. Their refusal of bad rows names the same cure.
+
+**Cost.** After any change of the schema, rejected events without a required field must be removed from a repair's files, where `--skip-bad-rows` was enough. While the requirement is out, live events aren't held to it.
+
+**Tests.** `TestARepairKeepsEventsFromBeforeARequirement` and `TestARepairSkipsRowsWithoutARequiredFieldThatItCannotLose` in `internal/tools/history`.

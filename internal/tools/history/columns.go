@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -10,8 +11,8 @@ import (
 // checkColumns refuses a repair that would empty an object, or call an empty one complete, because the files have no
 // column for a field that it needs.
 func (r *repair) checkColumns(ctx context.Context) error {
-	refusals := r.uncoveredObjects()
-	if len(refusals) == 0 || r.rows.period.Empty() {
+	refusals, first := r.uncoveredObjects()
+	if first == nil || r.rows.period.Empty() {
 		return nil
 	}
 	return r.eachShard(ctx, func(ctx context.Context, s *shard) error {
@@ -28,6 +29,10 @@ func (r *repair) checkColumns(ctx context.Context) error {
 			}
 			return nil
 		}
+		// What the shard holds of a loss doesn't show which objects had events in it, and the repair ends the loss for all.
+		if slices.ContainsFunc(r.ledgers[s.number].Losses, func(l codec.Loss) bool { return lacksEvents(l) && l.Overlaps(r.period) }) {
+			return first
+		}
 		for object, before := range r.ledgers[s.number].Lacking {
 			if refusals[object] != nil && r.period.From < before && before <= r.period.To {
 				return refusals[object]
@@ -37,17 +42,24 @@ func (r *repair) checkColumns(ctx context.Context) error {
 	})
 }
 
-// uncoveredObjects returns a refusal for each object that needs a field for which some file has no column.
-func (r *repair) uncoveredObjects() map[codec.ObjectRef]error {
-	refusals := map[codec.ObjectRef]error{}
+// lacksEvents reports whether a loss is of events that the shard may have no trace of. An interrupted repair's is left
+// out, so that the same command can finish it.
+func lacksEvents(l codec.Loss) bool {
+	return slices.Contains([]codec.Gap{codec.GapRestore, codec.GapLoss, codec.GapRewind, codec.GapPending}, l.Gap)
+}
+
+// uncoveredObjects returns a refusal for each object that needs a field for which some file has no column, and the first of them.
+func (r *repair) uncoveredObjects() (refusals map[codec.ObjectRef]error, first error) {
+	refusals = map[codec.ObjectRef]error{}
 	for _, entity := range r.codec.Layout().Entities {
 		for _, slot := range entity.Slots {
 			if field, file := r.lackedColumn(&entity, &slot); field != "" {
-				refusals[codec.ObjectRef{Entity: entity.ID, Object: slot.ID}] = refuseUncovered(file, field, objectName(&entity, &slot))
+				refusal := refuseUncovered(file, field, objectName(&entity, &slot))
+				refusals[codec.ObjectRef{Entity: entity.ID, Object: slot.ID}], first = refusal, cmp.Or(first, refusal)
 			}
 		}
 	}
-	return refusals
+	return refusals, first
 }
 
 // lackedColumn returns a field that an object needs, and a file that has no column for it, unless the mapping expects that.

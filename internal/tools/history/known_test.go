@@ -19,40 +19,6 @@ func (c *cluster) wantOrFlag(bug testing.TB, entity, key, object string, want in
 	}
 }
 
-// loseInARestore saves payments after a backup, restores that, and waits until the gap, which it returns, can be repaired.
-func (c *cluster) loseInARestore(lost []payment) Repair {
-	b := c.backUp()
-	c.live(lost...)
-	c.pass(20 * minute)
-	c.restore(b)
-	c.pass(10 * minute)
-	c.vouch()
-	return repairOf(codec.Period{From: noon - 5*minute, To: noon + 23*minute})
-}
-
-func TestKnownAGapsRepairNeedsEachColumn(t *testing.T) {
-	bug := knownbug.Open(t, "a-gaps-repair-takes-a-file-without-a-column")
-	c := start(t)
-	c.load(series("old", 1, 0, noon-hour), Import{})
-	gap := c.loseInARestore(series("lost", 1, 0, noon))
-	_, err := c.jobOn(fmt.Sprintf("id,time,card\nlost0,%d,c1\n", noon), Options{}).Repair(t.Context(), gap)
-	t.Log("the repair's error:", err)
-	c.wantOrFlag(bug, "card", "c1", "spend", 20)
-}
-
-func TestKnownARepairKeepsEventsFromBeforeARequirement(t *testing.T) {
-	bug := knownbug.Open(t, "a-new-require-drops-saved-events-from-a-repair")
-	c := start(t)
-	lost := append(series("lost", 1, 0, noon), payment{id: "without a shop", time: noon, card: "c1"})
-	gap := c.loseInARestore(lost)
-	c.evolve(cards("require: [shop]"))
-	if _, err := c.job(lost).Repair(t.Context(), gap); err != nil && strings.Contains(err.Error(), "--skip-bad-rows") {
-		_, err = c.jobOn(csvOf(lost), Options{SkipBadRows: true}).Repair(t.Context(), gap)
-		t.Log("the advised repair's error:", err)
-	}
-	c.wantOrFlag(bug, "card", "c1", "n", 2)
-}
-
 func TestKnownATypeWithANewKeyInheritsNoErasure(t *testing.T) {
 	bug := knownbug.Open(t, "a-type-with-a-new-key-inherits-erasures")
 	userBy := func(key string) string {

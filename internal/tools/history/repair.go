@@ -70,6 +70,9 @@ func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err er
 	if err != nil {
 		return report, err
 	}
+	if err := r.refusePerhapsSaved(); err != nil {
+		return report, err
+	}
 	if options.To.IsZero() {
 		r.period.To = min(j.rows.extent.To, options.Written.Add(-api.MaxLateness).UnixMilli(), r.settled())
 	}

@@ -14,18 +14,19 @@ import (
 type fate = uint32
 
 const (
-	invalid  fate = 1 << iota // it can't be read, or is in the future
-	outside                   // it is not in the period, or of the entities, that the job is for
-	tooOld                    // every object has expired its time
-	repeated                  // an earlier row is the same
-	reusesID                  // an earlier row has its ID, with another time or other values
-	differs                   // the cluster remembers its ID, with another time or other values
-	erased                    // one of its entities was erased after it
-	fresh                     // some entity didn't have it
-	doubtful                  // some entity may or may not have it
-	beside                    // it lies just outside a span, perhaps only because its time is rounded
-	keyless                   // it is in the period, and invalid since it has no entity's key
-	reported                  // it has been reported as bad
+	invalid      fate = 1 << iota // it can't be read, or is in the future
+	outside                       // it is not in the period, or of the entities, that the job is for
+	tooOld                        // every object has expired its time
+	repeated                      // an earlier row is the same
+	reusesID                      // an earlier row has its ID, with another time or other values
+	differs                       // the cluster remembers its ID, with another time or other values
+	erased                        // one of its entities was erased after it
+	fresh                         // some entity didn't have it
+	doubtful                      // some entity may or may not have it
+	beside                        // it lies just outside a span, perhaps only because its time is rounded
+	keyless                       // it is in the period, and invalid since it has no entity's key
+	perhapsSaved                  // it is selected, and invalid only by a requirement that an earlier schema may have lacked
+	reported                      // it has been reported as bad
 
 	bad     = invalid | reusesID | differs
 	leftOut = bad | outside | repeated

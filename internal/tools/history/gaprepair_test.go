@@ -1,0 +1,74 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// loseInARestore saves payments after a backup, restores that, and waits until the gap, which it returns, can be repaired.
+func (c *cluster) loseInARestore(lost []payment) Repair {
+	b := c.backUp()
+	c.live(lost...)
+	c.pass(20 * minute)
+	c.restore(b)
+	c.pass(10 * minute)
+	c.vouch()
+	return repairOf(codec.Period{From: noon - 5*minute, To: noon + 23*minute})
+}
+
+func (c *cluster) wantRepairRefused(job *Job, repair Repair, because string) {
+	c.t.Helper()
+	if _, err := job.Repair(c.t.Context(), repair); err == nil || !strings.Contains(err.Error(), because) {
+		c.t.Fatalf("the repair got %v, want a refusal with %q", err, because)
+	}
+}
+
+func TestAGapsRepairNeedsEachColumn(t *testing.T) {
+	c := start(t)
+	c.load(series("old", 1, 0, noon-hour), Import{})
+	lost := series("lost", 1, 0, noon)
+	gap := c.loseInARestore(lost)
+	c.wantRepairRefused(c.jobOn(fmt.Sprintf("id,time,card\nlost0,%d,c1\n", noon), Options{}), gap, "has no column for")
+	_, err := c.job(lost).Repair(t.Context(), gap)
+	c.must(err)
+	c.want("c1", "spend", day, 20)
+}
+
+func TestARepairKeepsEventsFromBeforeARequirement(t *testing.T) {
+	c := start(t)
+	lost := append(series("lost", 1, 0, noon), payment{id: "without a shop", time: noon, card: "c1"})
+	gap := c.loseInARestore(lost)
+	c.evolve(cards("require: [shop]"))
+	ofCard := gap
+	ofCard.Entity, ofCard.Keys = "card", [][]string{{"c1"}}
+	for _, options := range []Options{{SkipBadRows: true}, {SkipBadRows: true, Force: true}, {}} {
+		c.wantRepairRefused(c.jobOn(csvOf(lost), options), gap, "take it out of require")
+		c.wantRepairRefused(c.jobOn(csvOf(lost), options), ofCard, "take it out of require")
+	}
+	c.evolve(cards())
+	_, err := c.job(lost).Repair(t.Context(), gap)
+	c.must(err)
+	c.evolve(cards("require: [shop]"))
+	c.want("c1", "n", day, 2)
+}
+
+func TestARepairSkipsRowsWithoutARequiredFieldThatItCannotLose(t *testing.T) {
+	file := append(series("good", 1, 0, noon-hour), payment{id: "without a shop", time: noon - 3*hour, card: "c2"})
+	all := repairOf(codec.Period{From: noon - 4*hour, To: noon - 30*minute})
+	ofCard := all
+	ofCard.Entity, ofCard.Keys = "card", [][]string{{"c1"}}
+	skip := func(c *cluster, repair Repair) {
+		_, err := c.jobOn(csvOf(file), Options{SkipBadRows: true}).Repair(t.Context(), repair)
+		c.must(err)
+		c.want("c1", "n", day, 1)
+	}
+	skip(newCluster(t, 1, codec.NewestRules, cards("require: [shop]")), all) // always required
+	for _, repair := range []Repair{ofCard, repairOf(codec.Period{From: noon - 2*hour, To: noon - 30*minute})} {
+		c := start(t)
+		c.evolve(cards("require: [shop]"))
+		skip(c, repair)
+	}
+}
