@@ -6,16 +6,14 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Shard 0 refuses every event for want of memory. Shard 1 turns one write away, as during an election, and is well from then on.
-func TestKnownRefusedEventsLeaveRoomToProbeAnotherShard(t *testing.T) {
-	bug := knownbug.Open(t, "refused-events-keep-a-client-from-a-healthy-shard")
-	for refused, reportTo := range map[int]testing.TB{0: t, 1000: bug} {
+func TestRefusedEventsLeaveRoomToProbeAnotherShard(t *testing.T) {
+	for _, refused := range []int{0, 1000} {
 		h := newHarness(t, time.Millisecond)
 		m := *h.client.view.Map
 		m.Shards = append(m.Shards, m.Shards[0])
@@ -60,7 +58,7 @@ func TestKnownRefusedEventsLeaveRoomToProbeAnotherShard(t *testing.T) {
 		h.start(NewRecord(h.client.view, Options{Began: h.client.now}, []api.Event{eventOn(1)}, ignored[[]api.Result]{}))
 		run(10 * time.Second)
 		if tries < 2 {
-			reportTo.Errorf("beside %d refused events, the healthy shard got %d tries in 10 s", refused, tries)
+			t.Errorf("beside %d refused events, the healthy shard got %d tries in 10 s", refused, tries)
 		}
 	}
 }

@@ -122,6 +122,7 @@ func (q *outageQueue) takeOldest() *op {
 }
 
 // retryDue sends the probes that are due, and the operations whose backoff has ended, as far as the budget allows.
+// Probes go first, so they get their part of a budget that refused operations keep empty.
 func (c *Client) retryDue() {
 	r := &c.retries
 	if c.now < r.due {
@@ -154,6 +155,7 @@ func (c *Client) retryDue() {
 		}
 		c.shards[o.shard].backingOff -= heap.Pop(&r.backingOff).(pausedOp).bytes
 		if !o.done {
+			r.budget.NoteRefused(c.now)
 			c.stats.Retries++
 			c.route(o)
 		}

@@ -1,6 +1,6 @@
 # One shard's refused events keep a client from writing to a healthy shard
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -35,4 +35,11 @@ News of a new epoch releases the queue. If a write enters after that news, only 
 The loop below it pays for refused events with `Spend`, which may use all of the reserve. So while refused events of any shard are due, the budget never returns to half, and no probe is sent.
 Reads that the same primary serves don't release the queue of writes.
 
-**Test.** `TestKnownRefusedEventsLeaveRoomToProbeAnotherShard` in `internal/client`.
+## Fix
+
+The budget notes what it has spent on refused operations, and `ProbeAt` leaves that out. Probes still pay from the same budget, and `retryDue` serves them first. So they always get their half of the reserve,
+and a client sends no more in all than before. The fix also covers the write that asks another copy while its primary is silent, which goes by `ProbeAt` too.
+
+**Test.** `TestRefusedEventsLeaveRoomToProbeAnotherShard` in `internal/client`.
+
+**Cost.** While some shards have no primary, refused events are retried less often, since probes take their part of the budget.
