@@ -201,6 +201,7 @@ func (k *Check) sendQuery(c *Client, query *codec.Query, save *eventSave) {
 	r.init(k, &k.call, query, k.policy())
 	// Other copies may have applied an event that is already on its way, and then could not leave it out.
 	r.hedgeable = r.policy == leaveWhenSilent && r.only == 0 && (!k.savesAfter() || !query.ExcludesEvent)
+	r.counts = k.saveAfter.writeCountedBy(query)
 	if w := save.writeOf(query); w != nil && query.ExcludesEvent {
 		w.heldBy = r
 	} else if w != nil && !w.done {
@@ -227,8 +228,15 @@ func (k *Check) answered(c *Client, r *read, reply *wire.Reply, from *node) {
 	default:
 		k.refuseAll(r.query, from.refusal(reply))
 	}
+	if r.counts != nil && (reply.Status == wire.WrongSchema || reply.Status == wire.OK && isFinalAndUncounted(r.query.Verdict.Outcome())) {
+		r.counts.mayHaveCounted--
+	}
 	k.sendHeldEvent(c, r)
 	k.settleOne(c)
+}
+
+func isFinalAndUncounted(verdict codec.Outcome) bool {
+	return verdict != codec.Saved && !verdict.Retryable()
 }
 
 // sendHeldEvent sends the query that carries the event, once the read that has held it back has ended. If the check must

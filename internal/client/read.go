@@ -20,6 +20,8 @@ type read struct {
 	query *codec.Query
 	// event, until the first attempt, is the write that saves the event inside the query. The two leave as one operation.
 	event *write
+	// counts is that write for as long as the read lasts, even if the two don't leave together.
+	counts *write
 	// hedgeable says that other copies may also be asked while the primary is merely slow.
 	hedgeable bool
 }
@@ -105,6 +107,9 @@ func (r *read) sendTo(c *Client, n *node) {
 		event.tried[0], event.tries = n.id, 1
 		event.describe(&encoded)
 		encoded.SavesEvent, encoded.Salt = true, event.salt
+	}
+	if r.counts != nil {
+		r.counts.mayHaveCounted++
 	}
 	c.send(conn, r, event, &encoded)
 	c.hedgeIfSlow(r, n)

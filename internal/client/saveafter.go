@@ -67,31 +67,29 @@ func newEventSave(k *Check, current *codec.Codec, updates []codec.Update, undecl
 		w.init(query.Shard, k.Only)
 		w.urgent = k.AwaitsEvent
 		w.fromCheck, w.eventQuery, w.members = true, queries[start:], members[query.Update:query.Update+1]
-		s.updates[query.Update].entity = updates[query.Update].Entity
+		w.entity = updates[query.Update].Entity
+		s.updates[query.Update].entity = w.entity
 	}
 	return s
 }
 
 // copyEvent copies an event, which the client encodes again if the schema changes, and returns its size. It keeps every
-// field, since a newer schema may declare it. Of a string that is too long it keeps only enough to show that.
+// field, since a newer schema may declare it, and every string whole, since the event's fingerprint covers all of it.
 func copyEvent(event *api.Event) (_ api.Event, bytes int) {
 	const largeBytes = 4 << 10
 	kept := api.Event{ID: event.ID, Time: event.Time, Fields: slices.Clone(event.Fields)}
-	size := func() (bytes int) {
-		for _, f := range kept.Fields {
-			bytes += len(f.Name) + len(f.Value.Text()) + 48
-		}
-		return bytes
+	for _, f := range kept.Fields {
+		bytes += len(f.Name) + len(f.Value.Text()) + 48
 	}
-	if bytes = size(); bytes <= largeBytes {
+	if bytes <= largeBytes {
 		return kept, bytes
 	}
 	// The clones let go of the request that the strings may be part of.
 	kept.ID = strings.Clone(event.ID)
 	for i, f := range event.Fields {
-		kept.Fields[i] = api.Field{Name: strings.Clone(f.Name), Value: f.Value.CloneUpTo(api.MaxStringBytes + 1)}
+		kept.Fields[i] = api.Field{Name: strings.Clone(f.Name), Value: f.Value.Clone()}
 	}
-	return kept, size()
+	return kept, bytes
 }
 
 // start registers the save and its writes. The check then sends those along with its reads. If the check excludes its
@@ -164,6 +162,14 @@ func (s *eventSave) writeOf(query *codec.Query) *write {
 		return nil
 	}
 	return &s.writes[query.Update]
+}
+
+// writeCountedBy is writeOf for a query whose copy marks the event as missing, if it counts it and never sees it saved.
+func (s *eventSave) writeCountedBy(query *codec.Query) *write {
+	if query.Use != codec.CountEvent {
+		return nil
+	}
+	return s.writeOf(query)
 }
 
 // holdsBack reports whether a query must wait, since it carries an event that another read leaves out.
@@ -245,6 +251,8 @@ func (s *eventSave) finish() {
 	// A node that was asked alone and is not the primary has promised nothing, and its caller is told so.
 	if result.Status == api.Unknown && (s.Only == 0 || result.Err.Code != api.CodeNotPrimary) || result.Status == api.Rejected && s.counted {
 		s.giveUp(result.Err)
+	} else if result.Status == api.Rejected && s.mayBeMarked() {
+		s.client.giveUp(GivenUp{Event: &s.event[0], Reason: result.Err, LogOnly: true})
 	}
 	if s.onResult != nil {
 		s.onResult(result)
@@ -252,11 +260,26 @@ func (s *eventSave) finish() {
 	s.client.unsaved.Add(-1)
 }
 
+// mayBeMarked reports whether a copy may have counted the event for an entity that lacks it.
+func (s *eventSave) mayBeMarked() bool {
+	for i := range s.writes {
+		w := &s.writes[i]
+		if w.mayHaveCounted > 0 && !slices.ContainsFunc(s.updates, func(u update) bool { return u.entity == w.entity && u.needsNoMark() }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (u *update) needsNoMark() bool {
+	return u.outcome.OK() || u.outcome == codec.Unattributed || u.outcome == codec.Erased || u.outcome == codec.IDConflict
+}
+
 // giveUp reports an event that ends unsaved, unless each of its entities holds its ID or has been erased.
 func (s *eventSave) giveUp(reason *api.Error) {
 	var settledFor []schema.EntityID
 	for _, u := range s.updates {
-		if u.outcome.OK() || u.outcome == codec.Unattributed || u.outcome == codec.Erased || u.outcome == codec.IDConflict {
+		if u.needsNoMark() {
 			settledFor = append(settledFor, u.entity)
 		}
 	}
@@ -264,7 +287,7 @@ func (s *eventSave) giveUp(reason *api.Error) {
 	if len(settledFor) == len(s.updates) && len(settledFor) >= len(s.writes) {
 		return
 	}
-	s.client.giveUp(GivenUp{Event: &s.event[0], Reason: reason, Codec: s.firstCodec, SettledFor: settledFor, Denied: s.wasDenied()})
+	s.client.giveUp(GivenUp{Event: &s.event[0], Reason: reason, Codec: s.firstCodec, SettledFor: settledFor, LogOnly: s.wasDenied()})
 }
 
 // wasDenied reports whether every entity has refused the client's token before it could count the event.
@@ -281,8 +304,9 @@ type GivenUp struct {
 	Codec *codec.Codec
 	// SettledFor are the types of entity whose windows need no mark.
 	SettledFor []schema.EntityID
-	// Denied says that the token had no right to the event from the start, so no window needs a mark.
-	Denied bool
+	// LogOnly says that the sender marks no window. Either the token had no right to the event from the start, or the event is
+	// rejected and no caller has acted on it. A primary that has counted such an event marks it by itself.
+	LogOnly bool
 }
 
 func (c *Client) giveUp(g GivenUp) {

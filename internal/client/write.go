@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -42,6 +43,9 @@ type write struct {
 	salt       uint16
 	eventQuery []byte
 	save       *eventSave
+	entity     schema.EntityID
+	// mayHaveCounted is the number of times that its query was sent, less the replies which say that the event wasn't counted.
+	mayHaveCounted int32
 	// inEventWindow says that its present attempt counts in an eventThrottle.
 	inEventWindow bool
 	// heldBy, if set, is the read that leaves the event out, and must end before the first attempt.

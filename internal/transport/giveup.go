@@ -50,7 +50,7 @@ func (c *Client) GiveUp(event *api.Event, reason *api.Error) {
 func (c *Client) giveUp(g client.GivenUp) {
 	c.config.Logger.Error("gave up the event of a check that saves after; send it again, or repair its period",
 		"id", g.Event.ID, "event_time", g.Event.Time.UTC(), "error", g.Reason)
-	if g.Denied {
+	if g.LogOnly {
 		return
 	}
 	// The newest schema may give the event further entities, or may refuse it.

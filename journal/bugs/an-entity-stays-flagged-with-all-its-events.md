@@ -1,6 +1,6 @@
 # A check's event that ends rejected can flag its entity, and no log names it
 
-State: open
+State: fixed
 
 Found by an independent tester, whose recorder reads every entity back after a run under faults.
 
@@ -33,4 +33,13 @@ The last release shows neither.
   The copy forgets the event only if it applies a retry as the primary. Otherwise `keptUpdates.expire` marks it after 40 s, if the copy leads by then. It logs nothing.
 - `eventSave.finish` in `internal/client/saveafter.go` logs a rejected event only if `counted` is set. That needs the copy's reply, and `checkHasEnded` clears it if another entity rejects the event.
 
-**Test.** `TestKnownARejectedEventThatFlagsItsCardIsLogged` in `internal/proof/e2e` has the conflict.
+**Fix.** For each entity, the sender counts the queries that it has sent with the event, less the replies which say that it wasn't counted. If the event ends rejected while any are left for an entity that lacks it,
+the sender logs it. It marks nothing itself, since no caller has acted on the event. The primary's mark stays: other checks may have counted the event, and the primary can't tell a rejected event from one whose sender has died.
+
+**Not chosen.** Keeping `counted` set after a rejection would miss the refused and lost replies. It would also mark entities that no copy has counted the event for.
+
+**Limit.** The count is kept for the entities that the event had when it was first sent, and not for one that a change of the schema adds during the check.
+
+**Tests.** `TestARejectedEventThatFlagsItsCardIsLogged` in `internal/proof/e2e` has the conflict. `TestARejectedEventIsLoggedIfACopyMayMarkIt` in `internal/client` has both kinds, and two that must not be logged.
+
+**Cost.** A rejected event whose check met a fault or a timeout may be logged, and counted as given up, although no entity is ever flagged.

@@ -8,7 +8,7 @@ Found by three independent testers.
 
 **Cause.** To bound its memory, `copyEvent` kept only the declared fields of a large event. That copy is what the client encodes again for a newer schema.
 
-**Fix.** It keeps every field, and charges them to `MaxPendingBytes`. It still cuts a string just past the longest that any schema accepts.
+**Fix.** It keeps every field, and charges them to `MaxPendingBytes`. It went on cutting long strings, which was [another bug](a-long-string-conflicts-with-itself.md).
 
 **Test.** `TestALargeEventKeepsAFieldThatWasJustDeclared` in `transport`.
 

@@ -10,13 +10,10 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/host"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
-// The mark is Racy since an election, as on a starved machine, loses the event that the primary would mark.
-func TestKnownARejectedEventThatFlagsItsCardIsLogged(t *testing.T) {
-	bug := knownbug.Racy(t, "an-entity-stays-flagged-with-all-its-events")
+func TestARejectedEventThatFlagsItsCardIsLogged(t *testing.T) {
 	t.Parallel()
 	var flags []string
 	c := start(t, dev.Options{Shards: 1, NodeArgs: func(int) []string { return flags }})
@@ -51,7 +48,7 @@ func TestKnownARejectedEventThatFlagsItsCardIsLogged(t *testing.T) {
 	}
 	for end := time.Now().Add(host.KeptFor + 5*time.Second); time.Now().Before(end) && !strings.Contains(log.String(), "id=reused"); time.Sleep(250 * time.Millisecond) {
 		if got := ask(t, c.client, attemptsOn("second")); !got.Complete && !strings.Contains(log.String(), "id=reused") {
-			bug.Errorf("the card is incomplete (%s), and its sender has logged no event", got.Reason)
+			t.Errorf("the card is incomplete (%s), and its sender has logged no event", got.Reason)
 			return
 		}
 	}

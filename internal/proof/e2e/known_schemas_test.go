@@ -21,9 +21,7 @@ func (c *cluster) applyDropping(text string) {
 	c.lately("schema", "apply", "--yes", "--allow-drop", writeFile(c.t, "schema.yaml", text))
 }
 
-// The client's routine refresh of its map hides this bug, and the next.
-func TestKnownALongStringDoesNotConflictWithItself(t *testing.T) {
-	bug := knownbug.Racy(t, "a-long-string-conflicts-with-itself")
+func TestALongStringDoesNotConflictWithItself(t *testing.T) {
 	c := startSingle(t)
 	ask(t, c.client, attemptsOfC1())
 	c.applyDropping(strings.Replace(singleSchema, "fields: {", "fields: {note: string, ", 1) + "      notes: {distinct: {of: note}, keep: 1h, bucket: 1m}\n")
@@ -31,15 +29,16 @@ func TestKnownALongStringDoesNotConflictWithItself(t *testing.T) {
 	event.Fields = append(event.Fields, lately.String("device_id", strings.Repeat("d", 5000)))
 	check := lately.Check{Event: &event, Save: lately.SaveAfter, Questions: []lately.Question{attemptsOfC1()}, OnResult: func(r lately.Result) { results <- r }}
 	if _, err := c.client.Check(t.Context(), check); err != nil {
-		bug.Errorf("the only check of an event failed: %v", err)
+		t.Errorf("the only check of an event failed: %v", err)
 	}
 	<-results
 	check.Save, check.OnResult = lately.SaveFirst, nil
 	if _, err := c.client.Check(t.Context(), check); err != nil {
-		bug.Errorf("its retry failed: %v", err)
+		t.Errorf("its retry failed: %v", err)
 	}
 }
 
+// The client's routine refresh of its map hides this bug.
 func TestKnownARedefinedObjectIsAnsweredAtOnce(t *testing.T) {
 	bug := knownbug.Racy(t, "a-redefined-object-is-invalid-for-half-a-minute")
 	c := startSingle(t)

@@ -39,7 +39,7 @@ func (s *callers) newCaller(config client.Config) *caller {
 	config.MaxPendingBytes, config.IdleTimeout = cmp.Or(config.MaxPendingBytes, 256<<20), cmp.Or(config.IdleTimeout, 2*time.Minute)
 	config.Rand = c.rand
 	config.OnGiveUp = func(g client.GivenUp) {
-		if p := s.payments[g.Event.ID]; p != nil {
+		if p := s.payments[g.Event.ID]; p != nil && !g.LogOnly {
 			p.givenUp(c, g.SettledFor)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"math"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 )
 
 // ValueKind says what a Value holds.
@@ -96,13 +95,9 @@ func (v Value) Float() float64 { return math.Float64frombits(v.bits) }
 // Bool returns the truth of a KindBool value.
 func (v Value) Bool() bool { return v.bits != 0 }
 
-// CloneUpTo returns a value that shares no memory with v. A longer text is cut to so many bytes, or a few more so that
-// it ends with a whole character.
-func (v Value) CloneUpTo(bytes int) Value {
-	for bytes < len(v.text) && !utf8.RuneStart(v.text[bytes]) {
-		bytes++
-	}
-	v.text = strings.Clone(v.text[:min(len(v.text), bytes)])
+// Clone returns a value that shares no memory with v.
+func (v Value) Clone() Value {
+	v.text = strings.Clone(v.text)
 	return v
 }
 

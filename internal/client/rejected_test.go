@@ -1,0 +1,63 @@
+package client
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+func TestARejectedEventIsLoggedIfACopyMayMarkIt(t *testing.T) {
+	verdict := func(outcome codec.Outcome) wire.Reply {
+		return wire.Reply{Role: wire.RolePrimary, Body: []byte{byte(outcome)}}
+	}
+	type entity struct {
+		answer  wire.Reply
+		outcome codec.Outcome
+	}
+	late := entity{verdict(codec.TooLate), codec.TooLate}
+	for name, c := range map[string]struct {
+		first, others entity
+		logged        int
+	}{
+		"no copy counted it":             {late, late, 0},
+		"it is saved where it counted":   {entity{verdict(codec.Saved), codec.Saved}, late, 0},
+		"an answer was refused":          {entity{wire.Reply{Status: wire.Unavailable}, codec.TooLate}, late, 1},
+		"it counted, and found no space": {entity{verdict(codec.Saved), codec.Overloaded}, entity{verdict(codec.IDConflict), codec.IDConflict}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, time.Millisecond)
+			var given []GivenUp
+			h.client.config.OnGiveUp = func(g GivenUp) { given = append(given, g) }
+			var result api.Result
+			event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c"), api.String("device_id", "d")}}
+			check := api.Check{Event: &event, Save: api.SaveAfter, Read: api.ReadPrimaryOnly, OnResult: func(r api.Result) { result = r }}
+			h.start(NewCheck(h.client.view, Options{Began: h.client.now}, check, nil, ignored[api.CheckResult]{}))
+			sent := h.takeSent()
+			entities := []entity{c.first, c.others, c.others, c.others}
+			for i, op := range sent {
+				entities[i].answer.Tag = op.AnswerTag
+				h.reply(op.conn, entities[i].answer)
+			}
+			for i, op := range sent {
+				h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(entities[i].outcome)}})
+			}
+			for range 100 {
+				h.pass(time.Millisecond)
+			}
+			if result.Status != api.Rejected || len(given) != c.logged || c.logged > 0 && !given[0].LogOnly {
+				t.Errorf("the event ended as %+v, and was reported as %+v; want it rejected, logged %d times and not marked", result, given, c.logged)
+			}
+		})
+	}
+}
+
+func TestTheCopyOfALargeEventIsWholeAndCharged(t *testing.T) {
+	event := api.Event{ID: "e1", Fields: []api.Field{api.String("device_id", strings.Repeat("d", 5000))}}
+	if kept, bytes := copyEvent(&event); kept.Fields[0] != event.Fields[0] || bytes < 5000 {
+		t.Errorf("the copy has %d of 5000 bytes, and is charged %d", len(kept.Fields[0].Value.Text()), bytes)
+	}
+}
