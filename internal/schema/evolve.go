@@ -147,7 +147,7 @@ func (e *evolution) evolveRequirements() {
 }
 
 func (e *evolution) evolveEntities() {
-	e.next.DroppedEntities = map[string]EntityID{}
+	e.next.DroppedTypes, e.next.DroppedEntities = slices.Clone(e.old.DroppedTypes), map[string]EntityID{}
 	maps.Copy(e.next.DroppedEntities, e.old.DroppedEntities)
 	for _, entity := range e.wanted.Entities {
 		e.next.Entities = append(e.next.Entities, e.evolveEntity(entity))
@@ -169,12 +169,7 @@ func (e *evolution) evolveEntity(entity Entity) Entity {
 	key := "key " + e.next.formatKey(&entity)
 	was := e.old.Entity(entity.Name)
 	if was == nil {
-		was = &Entity{ID: e.old.DroppedEntities[entity.Name], AddedIn: e.next.Version}
-		delete(e.next.DroppedEntities, entity.Name)
-		if was.ID == 0 {
-			e.next.LastEntity++
-			was.ID = e.next.LastEntity
-		}
+		was = &Entity{ID: e.next.takeEntityID(&entity), AddedIn: e.next.Version}
 		e.note(Change{Action: Add, What: what, Detail: key})
 	} else {
 		e.refuseUnlessEqual(what, "key "+e.old.formatKey(was), key)

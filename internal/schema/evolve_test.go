@@ -92,3 +92,39 @@ func TestEvolveKeepsIDsAndNeverReusesOne(t *testing.T) {
 		t.Errorf("the new field is %+v", email)
 	}
 }
+
+func TestATypeGetsItsIDBackOnlyWithItsKey(t *testing.T) {
+	const base = "entities:\n  dev: {key: dev, seen: {keep: 1d}}\n"
+	without := mustParse(t, "fields: {dev: string}\n"+base)
+	userBy := func(key string) *schema.Schema {
+		return mustParse(t, "fields: {dev: string, login: string, customer: string}\n"+base+"  user: {key: "+key+", seen: {keep: 1d}}\n")
+	}
+	s := userBy("login")
+	apply := func(wanted *schema.Schema, remembers bool) {
+		next, _, err := schema.Evolve(s, wanted, true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if remembers {
+			next.RememberFields(s)
+		}
+		s = next
+	}
+	for i, step := range []struct {
+		key       string
+		remembers bool
+		id        schema.EntityID
+	}{
+		{"login", false, 2}, {"login", true, 2}, {"customer", true, 3}, {"[login, dev]", true, 4}, {"[dev, login]", true, 5},
+		{"login", true, 2}, {"customer", true, 3},
+	} {
+		apply(without, step.remembers)
+		if !step.remembers && s.DroppedTypes != nil {
+			t.Errorf("a schema for nodes of an earlier release has %v", s.DroppedTypes)
+		}
+		apply(userBy(step.key), step.remembers)
+		if got := s.Entity("user").ID; got != step.id {
+			t.Errorf("step %d: with the key %s the type has the ID %d, want %d", i, step.key, got, step.id)
+		}
+	}
+}

@@ -58,8 +58,10 @@ type Schema struct {
 	LastEntity EntityID `json:"last_entity"`
 	LastObject ObjectID `json:"last_object"`
 
-	// DroppedEntities has the IDs of entity types that were dropped. One that is added again gets its ID back, and so
-	// its keys their shards, which know of its erasures. Its objects are new.
+	// An entity type that is added again with its name and key gets its ID back, and so its keys their shards, which know
+	// of its erasures. Its objects are new. DroppedEntities has the dropped types whose keys RememberFields didn't record,
+	// which are matched by name alone.
+	DroppedTypes    []DroppedType       `json:"dropped_types,omitempty"`
 	DroppedEntities map[string]EntityID `json:"dropped_entities,omitempty"`
 
 	// FieldsKnownFrom is the earliest version whose fields follow from Fields and DroppedFields. It is 0 until
