@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/engine/ledger"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -37,13 +38,14 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 		st.noteFieldsChange(next)
 	}
 	histories, usage := make([]history, len(next.objects)), make([]objectUsage, len(next.objects))
+	unsent := st.unsentBefore() // inherit empties the present histories
 	for i, o := range next.objects {
 		e := st.predecessor(next.entity(o.entity))
 		old := e.object(o.ID)
 		if old != nil && old.AddedIn != o.AddedIn && st.rules >= codec.RulesV2 {
 			old = nil // it was dropped and added again, in versions that the shard has skipped
 		}
-		histories[i] = st.inherit(o, e, old)
+		histories[i] = st.inherit(o, e, old, unsent[o.entity])
 		if old != nil {
 			usage[i] = st.usage[old.ordinal]
 		}
@@ -93,9 +95,23 @@ func (st *store) predecessor(next *entity) *entity {
 	return e
 }
 
+// unsentBefore returns, by entity type, the time before which saved events may not have been sent to the shard. For a
+// minute after a type is added, that is later than the shard's clock and its newest event.
+func (st *store) unsentBefore() map[schema.EntityID]int64 {
+	if st.rules < codec.RulesV4 {
+		return nil
+	}
+	before := map[schema.EntityID]int64{}
+	for _, o := range st.allObjects() {
+		h := st.history(o)
+		before[o.entity] = max(before[o.entity], h.completeFrom, h.fedFrom)
+	}
+	return before
+}
+
 // inherit returns the history of an object of the next schema. e and old are nil if its entity type, or it, is new to
-// the shard.
-func (st *store) inherit(o *object, e *entity, old *object) (h history) {
+// the shard. unsent is what unsentBefore says of the type.
+func (st *store) inherit(o *object, e *entity, old *object, unsent int64) (h history) {
 	if old == nil {
 		if o.ID == codec.SeenObject && st.parsedSchema != nil {
 			h.cuts = []cut{{st.Era, cutAll}} // its ID is the one that is used again
@@ -106,7 +122,7 @@ func (st *store) inherit(o *object, e *entity, old *object) (h history) {
 			newest = st.stamp + maxEarliness
 		}
 		if o.AddedIn > 1 {
-			st.markIncomplete(o, &h, max(st.stamp, newest+1), codec.GapAdded)
+			st.markIncomplete(o, &h, max(st.stamp, newest+1, unsent), codec.GapAdded)
 			st.changedAt = max(st.changedAt, h.completeFrom)
 		}
 		return h

@@ -1,6 +1,6 @@
 # An object that is added to a young type misses events that were stamped ahead
 
-State: open
+State: fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -19,4 +19,8 @@ It takes a second change of the schema before the time of an event that was save
 although the type's events from before it was added went to other shards. So the object is complete from too early a time, and `sendFill` leaves out the later rows as ones that it has had.
 A new object should lack at least what its type lacked when that was added.
 
-**Test.** `TestKnownAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead` in `internal/tools/history`.
+**Fix.** Under version 4 of the rules, a new object is incomplete at least as far as any object that its type had before the change. That holds for `seen` too, and if the same change drops the other objects.
+
+**Test.** `TestAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead` in `internal/tools/history`, which failed before.
+
+**Cost.** An object that is added within a minute of its type is incomplete until that minute has passed.
