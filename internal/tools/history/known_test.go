@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -19,8 +18,7 @@ func (c *cluster) wantOrFlag(bug testing.TB, entity, key, object string, want in
 	}
 }
 
-func TestKnownATypeWithANewKeyInheritsNoErasure(t *testing.T) {
-	bug := knownbug.Open(t, "a-type-with-a-new-key-inherits-erasures")
+func TestATypeWithANewKeyInheritsNoErasure(t *testing.T) {
 	userBy := func(key string) string {
 		return cards("  user: {key: " + key + ", objects: {n: {counter: {}, keep: 24h, bucket: 1s}}}")
 	}
@@ -32,11 +30,10 @@ func TestKnownATypeWithANewKeyInheritsNoErasure(t *testing.T) {
 	c.evolve(userBy("shop"))
 	c.pass(2 * minute)
 	c.must(c.fill(file, Fill{Objects: []string{"user.n"}, Since: time.UnixMilli(noon - 2*day)}))
-	c.wantOrFlag(bug, "user", "17", "n", 1)
+	c.wantOrFlag(t, "user", "17", "n", 1)
 }
 
-func TestKnownAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead(t *testing.T) {
-	bug := knownbug.Open(t, "an-object-on-a-young-type-misses-events-stamped-ahead")
+func TestAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead(t *testing.T) {
 	c := start(t)
 	var file []payment
 	for i := range 6 { // so that some device is on another shard than the card
@@ -50,6 +47,6 @@ func TestKnownAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead(t *testing.T) 
 	c.must(c.fill(file, Fill{Objects: []string{"device.uses", "device.spend"}}))
 	for _, p := range file {
 		c.wantOrFlag(t, "device", p.device, "uses", 1)
-		c.wantOrFlag(bug, "device", p.device, "spend", 100)
+		c.wantOrFlag(t, "device", p.device, "spend", 100)
 	}
 }
