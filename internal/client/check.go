@@ -14,9 +14,8 @@ var plans = sync.Pool{New: func() any { return new(codec.Plan) }}
 
 // Check is the call that answers questions. It has one read for each entity, and goes through these steps:
 //
-//  1. If it saves its event first in a cluster without RulesV4, it asks the questions that exclude the event.
-//  2. If it saves its event first, it waits for that write. Most answers come with the acknowledgements. Under RulesV4 those
-//     that exclude the event must, or else they are incomplete.
+//  1. If it saves its event first and has questions that exclude the event, it asks those.
+//  2. If it saves its event first, it waits for that write. Most answers come with the acknowledgements.
 //  3. It asks the questions that are still open. If it saves its event after, these reads carry the event. The read of an
 //     entity that has questions which exclude the event then waits for their answers.
 //
@@ -36,11 +35,6 @@ type Check struct {
 	needsMap bool
 	// excludes says that some question leaves the event out, and askingBeforeSave that the check is in step 1.
 	excludes, askingBeforeSave bool
-	// asksInLog says that each of the event's entities has a write of its own, whose query is answered at its place in the log.
-	asksInLog bool
-	// sentFirst says that step 2 has begun, and plannedFor is the schema's version that the queries have.
-	sentFirst  bool
-	plannedFor uint32
 
 	reads      []read
 	unanswered int
@@ -102,9 +96,6 @@ func (k *Check) savesAfter() bool { return k.check.Save == api.SaveAfter && k.ch
 // mustSave reports whether the check has an event that it has yet to send, or whose write it still waits for.
 func (k *Check) mustSave() bool { return k.check.Saves() && k.result.Result == nil }
 
-// mustEncodeEvent reports whether the check has an event to save that has not left yet.
-func (k *Check) mustEncodeEvent() bool { return k.mustSave() && !k.sentFirst }
-
 func (k *Check) submit(c *Client) {
 	switch {
 	case k.needsMap && k.ContextEnded && k.successorIn == nil:
@@ -122,7 +113,7 @@ func (k *Check) submit(c *Client) {
 	case k.isOverLimit(c):
 		k.endUnasked(c, errOverLimit)
 	case k.mustSave() && !k.savesAfter() && !k.askingBeforeSave:
-		k.saveFirst.state, k.sentFirst = callWaiting, true
+		k.saveFirst.state = callWaiting
 		k.saveFirst.submit(c)
 	default:
 		k.ask(c)
@@ -351,15 +342,10 @@ func (k *Check) settleOne(c *Client) {
 	}
 }
 
-// queryToSendAlong returns the query for a write of the event that the check saves first, or nil.
-func (k *Check) queryToSendAlong(view *View, w *write) *codec.Query {
-	if k.asksInLog && k.plannedFor != k.saveFirst.encodedFor { // the event has been encoded again, and there is no second chance to ask
-		k.encode(view)
-	}
-	for i := 0; i < len(k.plan.Queries) && k.err == nil && !k.needsMap; i++ {
-		switch query := &k.plan.Queries[i]; {
-		case query.Shard != int(w.shard):
-		case !k.asksInLog && !query.ExcludesEvent, k.asksInLog && k.isDue(query) && w.updatesEntity(query.Key()):
+// queryToSendAlong returns one of the check's queries for a shard that its event is saved in first, or nil.
+func (k *Check) queryToSendAlong(shard int) *codec.Query {
+	for i := range k.plan.Queries {
+		if query := &k.plan.Queries[i]; query.Shard == shard && !query.ExcludesEvent {
 			return query
 		}
 	}

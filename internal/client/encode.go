@@ -216,17 +216,15 @@ func (w *Write) addUpdates(e *encoding, event int, earlier []update, encoded []c
 	return send
 }
 
-// ownWrites makes one write for each shard, shared with no other call. A write takes only one query along, so a check that needs that
-// for each entity gets a write for each.
+// ownWrites makes one write for each shard, shared with no other call.
 func (w *Write) ownWrites(e *encoding, encoder *codec.Encoder) (writes []*write) {
 	order := e.order(func(a, b *codec.Update) int { return a.Shard - b.Shard })
-	apart := w.check != nil && w.check.asksInLog
 	var builder codec.Builder
 	for len(order) > 0 {
 		own, shard := new(write), e.updates[order[0]].Shard
 		own.init(shard, w.Only)
 		builder.Reset(encoder)
-		for ; len(order) > 0 && e.updates[order[0]].Shard == shard && (!apart || len(own.members) == 0); order = order[1:] {
+		for ; len(order) > 0 && e.updates[order[0]].Shard == shard; order = order[1:] {
 			builder.Add(e.updates[order[0]].Data)
 			own.members = append(own.members, member{w, e.indexes[order[0]]})
 		}

@@ -11,9 +11,9 @@ import (
 
 // encode plans the check's queries with a view's schema, and encodes its event.
 func (k *Check) encode(view *View) {
-	k.stale, k.plannedFor = false, view.Schema.Version
-	// Under earlier rules no query has both kinds of question, and an event that is on its way keeps the steps that it began with.
-	joins := view.Rules >= codec.RulesV4 && (!k.sentFirst || k.asksInLog)
+	k.stale = false
+	// A check that saves first can't join its questions, since those that count its event must count only what is durable.
+	joins := view.Rules >= codec.RulesV4 && (k.savesAfter() || !k.check.Saves())
 	var unplanned *api.Error
 	if k.check.Name != "" {
 		unplanned = k.planNamed(view.Codec, joins)
@@ -28,7 +28,7 @@ func (k *Check) encode(view *View) {
 	} else if unplanned == nil {
 		k.planUnsavedEvent(view)
 	}
-	if k.mustEncodeEvent() {
+	if k.mustSave() {
 		k.refusePastKeep(view)
 	}
 	// The schema that this client knows may be old, so it looks before it says "invalid".
@@ -40,11 +40,11 @@ func (k *Check) encode(view *View) {
 		k.planLookup(view)
 	default:
 		for _, refusal := range k.plan.Refused {
-			k.refuse(refusal.Question, refusal.Err, k.mustEncodeEvent())
+			k.refuse(refusal.Question, refusal.Err, k.mustSave())
 		}
 	}
 	// A check that fails for its name or a question may be the retry of one that an earlier schema answered.
-	if k.err != nil && k.lookup == nil && k.mustEncodeEvent() && view.Schema.Version > 1 {
+	if k.err != nil && k.lookup == nil && k.mustSave() && view.Schema.Version > 1 {
 		k.mayCount = mayHaveBeenAccepted(view.Schema, k.check.Event)
 	}
 }
@@ -69,9 +69,8 @@ func (k *Check) planUnsavedEvent(view *View) {
 // planEvent puts the event into the queries that need it, and prepares its write unless that has been sent.
 func (k *Check) planEvent(view *View) *api.Error {
 	k.excludes = slices.ContainsFunc(k.plan.Queries, excludesEvent)
-	if !k.savesAfter() && k.mustEncodeEvent() {
-		k.asksInLog = k.excludes && view.Rules >= codec.RulesV4
-		k.askingBeforeSave = k.excludes && !k.asksInLog
+	if !k.savesAfter() && k.mustSave() {
+		k.askingBeforeSave = k.excludes
 		k.saveFirst = &Write{events: []api.Event{*k.check.Event}, ofCheck: true, check: k}
 		k.saveFirst.begin(view, k.Options)
 	}
@@ -88,9 +87,6 @@ func (k *Check) planEvent(view *View) *api.Error {
 	switch {
 	case invalid != nil:
 		return invalid
-	case k.asksInLog:
-		view.Codec.SaveFirstAlone(k.plan, e.updates)
-		return nil
 	case !k.savesAfter():
 		view.Codec.SaveFirst(k.plan, e.updates)
 		return nil

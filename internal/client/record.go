@@ -169,7 +169,7 @@ func (w *Write) submitOwnWrites(c *Client) {
 		}
 		own.urgent = own.urgent || w.check != nil
 		if w.check != nil && !w.updates[own.members[0].index].isLookup {
-			own.check, own.along = w.check, w.check.queryToSendAlong(c.view, own)
+			own.check, own.along = w.check, w.check.queryToSendAlong(int(own.shard))
 		}
 		own.fromCheck = w.ofCheck && w.check == nil
 		own.saveBytes = w.heldBytes / len(writes)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -73,15 +72,6 @@ func shardOf(number int) shardmap.ShardID { return shardmap.ShardID(number) }
 
 func (w *write) init(shard int, only shardmap.NodeID) {
 	w.self, w.kind, w.shard, w.only = w, writeOp, shardOf(shard), only
-}
-
-func (w *write) updatesEntity(key []byte) bool {
-	for updated := range codec.Keys(w.command) {
-		if bytes.Equal(updated, key) {
-			return true
-		}
-	}
-	return false
 }
 
 // newSalt lets a shard tell a write's own retry from a caller's. A client counts on from a random start, so that only
@@ -260,7 +250,7 @@ func (w *write) outcomesIn(reply *wire.Reply) []byte {
 func (w *write) takeAnswer(c *Client, reply *wire.Reply, from *node) {
 	undecided := func(outcome byte) bool { return codec.Outcome(outcome).Retryable() }
 	answer := reply.Body[len(w.members):]
-	if len(answer) == 0 || !w.check.waiting() || w.backoff > 0 && !w.check.asksInLog || slices.ContainsFunc(w.outcomesIn(reply), undecided) {
+	if len(answer) == 0 || !w.check.waiting() || w.backoff > 0 || slices.ContainsFunc(w.outcomesIn(reply), undecided) {
 		return
 	}
 	// A primary that is handing the shard over answers as one of a quorum.

@@ -21,8 +21,6 @@ type Job struct {
 	Data  []byte // a run of commands; empty for a tick
 	// Outcomes gets those of all the commands, in order, in place of what it held.
 	Outcomes []codec.Outcome
-	// Reads are in the order of their commands, and at most one for each.
-	Reads []*ReadBefore
 }
 
 // Applier applies entries. The zero value is ready to use, by one goroutine at a time.
@@ -59,8 +57,6 @@ type Applier struct {
 
 	partialJob *Job // the one that is applied in part, if any
 	partial    partialEntry
-	// answeredBytes is the size of the answers that this call of Apply has given.
-	answeredBytes int
 }
 
 const (
@@ -115,7 +111,6 @@ type update struct {
 
 // Apply applies jobs in order. Malformed bytes give the outcome Invalid. It never reads a job after it returns.
 func (a *Applier) Apply(jobs []Job) {
-	a.answeredBytes = 0
 	for i := range jobsAhead {
 		prefetchJob(jobs, i)
 	}
@@ -129,12 +124,7 @@ func (a *Applier) Apply(jobs []Job) {
 			p.startsBatch = false
 			p.endsJob = true
 		}
-		reads, commands := job.Reads, codec.NewReader(job.Data)
-		for n := 0; commands.More(); n++ {
-			if len(reads) > 0 && reads[0].Command == n {
-				a.answerBefore(job, reads[0])
-				reads = reads[1:]
-			}
+		for commands := codec.NewReader(job.Data); commands.More(); {
 			command := commands.Bytes()
 			a.addCommand(job, command, !commands.More())
 		}

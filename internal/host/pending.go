@@ -151,21 +151,6 @@ func (p *pendingList) read(now replica.Instant, v *View, own pendingUpdate, answ
 	p.busy[string(own.key)] = o
 }
 
-// keepsUnsaved reports whether an entity may have a kept update that the shard lacks.
-func (p *pendingList) keepsUnsaved(now replica.Instant, v *View, key []byte) bool {
-	p.mu.Lock()
-	defer p.unlock()
-	p.refresh(now, v)
-	hash := hashKey(key)
-	for _, u := range p.kept.ofEntity(hash) {
-		if !v.Machine.Shard.HasSaved(u.key, u.body) {
-			return true
-		}
-		p.kept.forget(u)
-	}
-	return p.kept.mayHaveDropped(hash)
-}
-
 // noteSavesAfter finds the admitted update of a check's event, which is usually the newest.
 func (p *pendingList) noteSavesAfter(hash uint64, body []byte) {
 	for _, e := range slices.Backward(p.entries) {

@@ -233,33 +233,12 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 		// Rounded up, with the allowance for a slow clock.
 		reply.StalenessMs = uint32(min((staleness+staleness/9)/time.Millisecond+1, 2000))
 	}
-	reply.StreamLagMs = streamLagMs(now.WallMs, streamsReached)
+	if streamsReached != 0 {
+		reply.StreamLagMs = uint64(max(now.WallMs-streamsReached, 1))
+	}
 	reply.Status, reply.RefusingWrites = wire.OK, rp.refusesWrites(r.Shard, v, now.Mono)
 	reply.MayMissConcurrent = countsPending && (reply.Role != wire.RolePrimary || now.Mono < v.MayMissUntil)
 	return reply, Reply
-}
-
-func streamLagMs(wallMs, streamsReached int64) uint64 {
-	if streamsReached == 0 {
-		return 0
-	}
-	return uint64(max(wallMs-streamsReached, 1))
-}
-
-// DescribeAnswerInLog returns the reply for a query that the applier is about to answer inside an entry which this node has
-// proposed. It needs no lease: the entry is committed, and follows every write that was acknowledged before the query came.
-//
-// The answer lacks the events that other checks have counted and no entry has, so the reply says if there may be any.
-func (rp *ReadPath) DescribeAnswerInLog(id shardmap.ShardID, query []byte, clock Clock) wire.Reply {
-	reply := wire.Reply{Role: wire.RolePrimary, MayMissConcurrent: true}
-	v, now := rp.View(id), clock.Mono()
-	if v == nil || v.Machine.Shard == nil {
-		return reply
-	}
-	_, key, _ := codec.EventOfQuery(query)
-	reply.StreamLagMs, reply.RefusingWrites = streamLagMs(clock.WallMs(), v.Machine.Shard.StreamsReached()), rp.refusesWrites(id, v, now)
-	reply.MayMissConcurrent = v.LeaseUntil == 0 || now < v.MayMissUntil || rp.pending[id].keepsUnsaved(now, v, key)
-	return reply
 }
 
 // TicketFor requests the tail exchange that a newly arrived quorum read must wait for. The ticket is zero if the copy is gone.

@@ -42,9 +42,8 @@ type pendingWrite struct {
 	// deadline is how long the acknowledgement may wait to share a packet, and sessionAsks says that answers go its way.
 	deadline    flow.Instant
 	sessionAsks bool
-	// query is that of a check that saves first. If it excludes the event, inLog has it instead.
+	// query is that of a check that saves first.
 	query []byte
-	inLog *answerInLog
 	// pushedBack, if set, marks the updates of the client's command that were left out, for want of memory or as hot.
 	pushedBack    []bool
 	shortOfMemory bool
@@ -118,10 +117,7 @@ func (s *Server) admit(now flow.Instant, from *Session, op *wire.Op, command []b
 	}
 	// If the client may not ask this query, it gets no answer here, and a refusal when it asks again as a read.
 	if len(op.Command) > 0 && len(op.Query) > 0 && from.rights.Has(rightToAsk(op.Query)) {
-		query := bytes.Clone(op.Query)
-		if w.Reply.inLog = s.newAnswerInLog(query); w.Reply.inLog == nil {
-			w.Reply.query = query
-		}
+		w.Reply.query = bytes.Clone(op.Query)
 	}
 	if kind == codec.KindLive {
 		s.hot.sample(op.Shard, command)
@@ -293,9 +289,6 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 			reply.ForgottenUpTo, reply.StalenessMs = known.After, known.ForMs
 		} else if write.query != nil {
 			reply = w.answerAfterSaving(p.Shard, write, reply)
-		} else if write.inLog != nil && write.inLog.Answer != nil {
-			s.config.Metrics.Answered(p.Shard)
-			reply = write.inLog.addTo(reply)
 		}
 		s.acks.acknowledge(now, write, reply)
 	}

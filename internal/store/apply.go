@@ -24,12 +24,6 @@ type Task struct {
 	Err error
 }
 
-// Asker is a token whose entry has queries that are to be answered between its commands.
-type Asker interface {
-	// Reads is called just before the entry's task is applied.
-	Reads() []*engine.ReadBefore
-}
-
 // Bytes is about how much work the task is.
 func (t *Task) Bytes() (n int) {
 	for i := range t.Entries {
@@ -88,9 +82,6 @@ func (a *Applier) addJobs(t *Task) {
 			outcomes = a.jobs[:n+1][n].Outcomes
 		}
 		a.jobs = append(a.jobs, engine.Job{Shard: t.Machine.Shard, Index: uint64(e.Index), Stamp: e.Stamp, Data: e.Data, Outcomes: outcomes})
-		if asker, ok := t.Tokens[i].(Asker); ok {
-			a.jobs[len(a.jobs)-1].Reads = asker.Reads()
-		}
 	}
 }
 
@@ -108,8 +99,7 @@ func (a *Applier) finish(t *Task, jobs []engine.Job) []engine.Job {
 					a.result = append(a.result, byte(outcome))
 				}
 			}
-			jobs[0].Data, jobs[0].Reads = nil, nil
-			jobs = jobs[1:]
+			jobs[0].Data, jobs = nil, jobs[1:]
 		case len(e.Data) > 0:
 			a.result = append(a.result, m.catalog.Apply(e.Data, e.Stamp)...)
 			m.published.Store(m.catalog.Map())

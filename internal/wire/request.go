@@ -22,8 +22,7 @@ const MaxAckWithin = time.Second
 //   - A check that saves after has Asks and SavesEvent set. The node logs the event that is inside the query, and sends
 //     both replies.
 //   - A check that saves first has Asks and a Command. The node sends one reply, under AckTag. If it could answer
-//     the query right after applying the command, the answer follows the outcomes. It answers a query that excludes the event just
-//     before the command instead.
+//     the query right after applying the command, the answer follows the outcomes.
 //   - A ping has neither. The node sends an empty reply under AnswerTag.
 type Op struct {
 	AnswerTag, AckTag uint64

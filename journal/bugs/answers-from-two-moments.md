@@ -10,32 +10,28 @@ Found by an independent tester.
 
 The fix that holds an event back until those questions are answered gave a check that saves after two round trips as well, and so the same bug. One that doesn't save always had two reads.
 
-**Fix.** Under rules 4, an entity's two kinds of question are one query.
-
-- For a check that saves after or not at all, the shard answers the excluding questions, adds the event, and answers the others under the same lock.
-- A check that saves first sends that query with its write, one write for each entity. The applier answers it just before the write's command, when the entry is committed (`engine.ReadBefore`).
-  So the answer has only durable events, racing checks see one another in the order of the log, and the log's entries are what they were.
-- Such an answer can lack an event that a check which saves after has counted and not yet sent. It then has `may_miss_concurrent`.
-- If the acknowledgement is lost, the client asks the same query as a read. The event is saved by then, so the excluding answers are incomplete.
-- If the schema changes, the query is planned again with the event. A named check keeps all of an entity's earlier answers or none.
-
-**Other ways,** weighed and not built. Answering at admission and holding the reply until the commit would count earlier entries that can still fail. Keeping both round trips, and flagging the answers when they differ,
-would leave every burst and every busy entity incomplete.
+**Fix.** Under rules 4, a check that saves after or not at all asks both kinds in one query. The shard answers the excluding questions, adds the event, and answers the others under the same lock.
+If the schema changes meanwhile, a named check keeps all of an entity's earlier answers or none.
 
 **A wrong guess.** The simulator's new check failed for checks that save after in 5 of 503 seeds. That looked like the documented rule for an event that was sent before, so the check was narrowed.
 But an independent tester's checker then found it in 110 of 4,877 pairs of answers on real nodes, some before any fault. The likely cause there is a large answer: it is read twice, and the second read takes the check's own event for one sent before.
-The excluding questions left out what was admitted after that event, and the others counted it. In a joined query both count it (`overlayRead.judgeAllBut`), and the simulator's check covers both ways of saving.
+The excluding questions left out what was admitted after that event, and the others counted it. In a joined query both count it (`overlayRead.judgeAllBut`).
 The tester's checker then found none in 4,239. Two tests in `internal/engine` had expected the difference, and expect none.
 
-**What remains,** and came with the fix. An answer from inside an entry names that entry's position, and lacks the entry's later events. So two answers with one position can differ, as those of checks that save after do.
-Ending the entry after each such check was tried, and not kept. With 5,000 callers on one card it cut 53,600 checks a second to 8,600, and failed 107,787 in 4 s where none had failed.
-`TestKnownAnswersThatExcludeAnEventHaveOneValueAtEachPosition` in `internal/proof/sim` shows it.
+**What remains.** A check that saves first, and any check of a client of the last release or in a cluster that has not switched to rules 4. The same query can't serve a check that saves first: its ordinary answers would then count unsaved events, which the first
+promise forbids. Yet its excluding answers must count them, or a burst gets past its limit. With one moment for both, one of those two promises has to go.
 
-**Measured.** On three real nodes, through a rolling upgrade from 18b4357 and then changes of the schema, planned stops, kills and pauses, none of 14,731 checks through a new gateway had two moments once the cluster had switched.
-Those through a gateway of 18b4357 went on having them, as did all before the switch. No burst passed a limit.
+**Tried, and undone.** Such a check sent its query with its write, and the applier answered it just before the write's command, from durable events alone. On three real nodes, through an upgrade, changes of the schema, kills and pauses,
+none of 14,731 checks had two moments, and no burst of checks that save first passed its limit. But it brought three bugs, of which an independent tester showed the first two with no fault at all:
 
-**Cost.** Such a check takes one round trip instead of two, but a write for each entity. Its excluding answers are incomplete if a crash or a broken connection loses the acknowledgement, or if one run of the applier
-has given 16 MiB of answers. The applier's loop builds those answers, large ones too. Its answers don't count the unsaved events of checks that save after, and are flagged instead. Clients of the last release, and a cluster that has not switched to rules 4, keep the two round trips.
+- A burst that mixed both ways of saving let up to 17 attempts past a limit of 10, in 58 and 163 of 200 bursts. The answers from the log couldn't count the unsaved events, so 94 to 98% of them had `may_miss_concurrent`. Before, no burst passed and none was flagged.
+- With 50 answers of 500 KB at once, 2 to 6% counted their own event and were incomplete, as was now and then another caller's small one. The applier had to bound its answers, and once the event is applied no read can leave it out.
+- Racing answers named one position and had different values. Ending the entry after each such check cut 53,600 checks a second on one card to 8,600.
 
-**Tests.** `TestAnswersWithAndWithoutAnEventComeFromOneMoment` in `internal/proof/e2e`, `TestANamedCheckKeepsAllOfAnEntitysAnswersOrNone` in `internal/transport`, and `TestRacingChecksThatSaveFirstEachSeeOneMoment` with its neighbours in
-`internal/proof/sim`, whose random seeds hold every such check to one moment (`judgeMoments`). These failed without the fix. `TestOneReadAnswersWithAndWithoutTheEvent` is in `internal/engine`.
+An attempt that passes a limit is worse than two values that are each right for their moment, so the change was undone.
+
+**Other ways,** weighed and not built. Answering at admission and holding the reply until the commit has the first of those bugs too. Keeping both round trips, and flagging the answers when they differ,
+would leave every burst and every busy entity incomplete.
+
+**Tests.** `TestAnswersWithAndWithoutAnEventThatIsNotSavedFirstComeFromOneMoment` in `internal/proof/e2e`, `TestANamedCheckKeepsAllOfAnEntitysAnswersOrNone` in `internal/transport`, `TestOneReadAnswersWithAndWithoutTheEvent` in `internal/engine`, and the simulator's
+random seeds (`judgeMoments`). `TestACheckThatSavesFirstAndExcludesItsEventCountsAnUnsentOne` there holds what the undone change broke. `TestKnownAChecksAnswersComeFromOneMoment` in `internal/proof/e2e` shows what remains.

@@ -251,15 +251,14 @@ func TestThePageAsksAboutAQuotedKeyAsTyped(t *testing.T) {
 	}
 }
 
-func TestAnswersWithAndWithoutAnEventComeFromOneMoment(t *testing.T) {
+func TestAnswersWithAndWithoutAnEventThatIsNotSavedFirstComeFromOneMoment(t *testing.T) {
 	c, with, without := startSingle(t), attemptsOfC1(), attemptsOfC1()
 	without.ExcludeEvent = true
 	c.keepPaying(1)
-	for i := range 600 {
-		event, own := payment(fmt.Sprint(i), "c1", 1, time.Now()), int64(1)
-		save := []lately.SaveMode{lately.SaveNo, lately.SaveAfter, lately.SaveFirst}[i%3]
-		if save == lately.SaveNo {
-			own = 0
+	for i := range 200 {
+		event, save, own := payment(fmt.Sprint(i), "c1", 1, time.Now()), lately.SaveAfter, int64(1)
+		if i%2 == 0 {
+			save, own = lately.SaveNo, 0
 		}
 		got, err := c.client.Check(t.Context(), lately.Check{Event: &event, Save: save, Questions: []lately.Question{with, without}})
 		must(t, err)

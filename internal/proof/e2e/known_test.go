@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -121,4 +122,20 @@ func (c *cluster) keepPaying(batch int) {
 			_, _ = client.Record(c.t.Context(), events...) // they only have to race
 		}
 	})
+}
+
+func TestKnownAChecksAnswersComeFromOneMoment(t *testing.T) {
+	bug := knownbug.Racy(t, "answers-from-two-moments")
+	c, with, without := startSingle(t), attemptsOfC1(), attemptsOfC1()
+	without.ExcludeEvent = true
+	c.keepPaying(1)
+	for i := range 200 {
+		event := payment(fmt.Sprint(i), "c1", 1, time.Now())
+		got, err := c.client.Check(t.Context(), lately.Check{Event: &event, Questions: []lately.Question{with, without}})
+		must(t, err)
+		if a := got.Answers; a[0].Complete && a[1].Complete && a[0].Value != a[1].Value+1 {
+			bug.Errorf("%d attempts with the event, and %d without it", a[0].Value, a[1].Value)
+			return
+		}
+	}
 }

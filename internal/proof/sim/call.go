@@ -205,7 +205,7 @@ func (l *caller) check(timeout time.Duration, how checkOptions, p *payment) *cal
 
 func (k *call) startCheck(check api.Check) *call {
 	l := k.caller
-	joins := l.view.Rules >= codec.RulesV4
+	joins := l.view.Rules >= codec.RulesV4 && check.Save != api.SaveFirst
 	return k.start(client.NewCheck(l.view, l.options(k.timeout), check, nil, receiver[api.CheckResult](func(result api.CheckResult, err *api.Error) {
 		k.end(err)
 		switch {
@@ -221,14 +221,13 @@ func (k *call) startCheck(check api.Check) *call {
 			}
 		}
 		if joins {
-			k.judgeMoments(check.Save)
+			k.judgeMoments()
 		}
 	})), len(k.answers)+2*len(k.payments))
 }
 
-// judgeMoments holds that an answer which leaves the event out differs by just that from the one which counts it, and counts only
-// what is committed if the check saves first.
-func (k *call) judgeMoments(save api.SaveMode) {
+// judgeMoments holds that an answer which leaves the event out differs by just that from the one which counts it.
+func (k *call) judgeMoments() {
 	c := k.caller.c
 	for i, without := range k.answers {
 		if without.leftOut == nil || !without.complete {
@@ -237,11 +236,6 @@ func (k *call) judgeMoments(save api.SaveMode) {
 		own := without.leftOut.bit
 		if with := k.answers[max(i-1, 0)]; with.key == without.key && with.complete && with.shown|own != without.shown|own {
 			c.fail("fresh", "%v has %b with its event, and %b without it", k, with.shown, without.shown)
-		}
-		for _, e := range without.key.events {
-			if save == api.SaveFirst && without.shown&e.bit != 0 && e.logged == 0 {
-				c.fail("durable", "%v counted %v, though it isn't committed", k, e)
-			}
 		}
 	}
 }

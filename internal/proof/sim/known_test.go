@@ -166,18 +166,3 @@ func TestKnownAnIdleCallersFirstCallGetsPastACutFromItsPrimary(t *testing.T) {
 		}
 	})
 }
-
-func TestKnownAnswersThatExcludeAnEventHaveOneValueAtEachPosition(t *testing.T) {
-	bug := knownbug.Open(t, "answers-from-two-moments")
-	tellKnown(t, bug, "", datacentre, func(s *story) {
-		counts := map[uint64]int{}
-		for _, k := range s.raceSavingFirst() {
-			position := k.answers[0].served.Position
-			if other, found := counts[position]; found && other != k.counted() {
-				bug.Errorf("the position %d has the counts %d and %d", position, other, k.counted())
-				return
-			}
-			counts[position] = k.counted()
-		}
-	})
-}

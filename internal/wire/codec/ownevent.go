@@ -66,18 +66,6 @@ func EventOfQuery(query []byte) (version uint32, key []byte, event OwnEvent) {
 	return version, key, event
 }
 
-// CountUnsentEvent changes a query's UnsentEvent to LeaveOutEvent, for a read that comes just before that event is applied. Its
-// questions that don't exclude the event then count it. It reports whether the query had such an event.
-func CountUnsentEvent(query []byte) bool {
-	if _, _, event := EventOfQuery(query); event.Use != UnsentEvent {
-		return false
-	}
-	r := NewReader(query)
-	r.QueryHeader()
-	r.Rest()[1] = byte(LeaveOutEvent)
-	return true
-}
-
 // AppendCommandOfQuery appends the live command that saves the event inside a query. It appends nothing if the query
 // has no update. Equal queries and salts give equal bytes, by which a shard recognises a resent command.
 func AppendCommandOfQuery(dst, query []byte, salt uint16) []byte {
@@ -139,11 +127,11 @@ func (c *Codec) SaveAfter(p *Plan, updates []Update) {
 	}
 }
 
-// SaveFirst readies the queries that exclude the event, for a cluster without RulesV4, which is asked them before the event is sent.
-// They count the events of the checks that came earlier, saved or not, or else all the attempts of a burst would find none.
+// SaveFirst readies the queries that exclude the event, which are asked before it is sent. They count the events
+// of the checks that came earlier, saved or not, or else all the attempts of a burst would find none.
 func (c *Codec) SaveFirst(p *Plan, updates []Update) { p.exclude(LeaveOutEvent, updates) }
 
-// SaveFirstAlone readies the queries that exclude the event, for a shard that answers them just before it applies that.
+// SaveFirstAlone is SaveFirst for a shard that has no pending events, as in a replay.
 func (c *Codec) SaveFirstAlone(p *Plan, updates []Update) { p.exclude(UnsentEvent, updates) }
 
 // SaveNo readies the queries that exclude an event which the check doesn't save. They bring only its ID and its time,

@@ -89,8 +89,4 @@ var requestPathGuards = []guard{
 		"conn.node.notePong()", ""},
 	{"an idle client forgets an old failure", simulator, "client/node.go",
 		"case owed == 0 && !n.isDialing():", "case owed < 0:"},
-	{"an answer from inside an entry says if it passed a counted event", simulator, "host/readpath.go",
-		" || rp.pending[id].keepsUnsaved(now, v, key)", " || len(key) < 0"},
-	{"each entity of a check that asks in the log has its own write", simulator, "client/encode.go",
-		"apart := w.check != nil && w.check.asksInLog", "apart := false"},
 }
