@@ -126,32 +126,30 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [A check's event that ends rejected can flag its entity, and no log names it](bugs/an-entity-stays-flagged-with-all-its-events.md)
-- [A large Avro double is rejected by a float field](bugs/a-large-avro-double-is-rejected.md)
+- [A check that saves first fails when one node freezes during a change of the schema](bugs/a-check-fails-for-a-freeze-at-a-schema-change.md)
+- [A column that mostly agrees with an optional field flags a healthy stream](bugs/a-column-that-mostly-agrees-flags-a-healthy-stream.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
-- [A new `require` makes a repair drop events that were saved before it](bugs/a-new-require-drops-saved-events-from-a-repair.md)
-- [A renamed field is missed for a multiple of 10,000 records](bugs/a-rename-is-missed-past-its-bound.md)
-- [A restore can't repeat an erasure whose type or check was dropped since](bugs/a-restore-cannot-repeat-an-erasure-after-a-drop.md)
-- [A snapshot's rows count as new events if their op is c](bugs/a-snapshot-with-the-op-of-an-insert-counts.md)
-- [A stream's short backlog loses a first sighting](bugs/a-short-backlog-loses-a-first-sighting.md)
+- [A repeated erasure ignores its reach if its time was repeated already](bugs/a-second-repeat-ignores-its-reach.md)
 - [A type that is added again with another key inherits its erasures](bugs/a-type-with-a-new-key-inherits-erasures.md)
 - [After a recovery, a client saves values in the wrong objects](bugs/a-recovery-reuses-a-version-of-the-schema.md)
-- [After a schema change, an event with a long string conflicts with itself](bugs/a-long-string-conflicts-with-itself.md)
+- [An import drops a longer key's event within a repeat's reach, without a flag](bugs/an-import-drops-a-longer-keys-event-within-the-reach.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 - [An object that is added to a young type misses events that were stamped ahead](bugs/an-object-on-a-young-type-misses-events-stamped-ahead.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
-- [In a file of unwrapped change records, a changed key counts twice although the records show it](bugs/an-unwrapped-change-of-a-key-counts-twice.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
-- [One shard's refused events keep a client from writing to a healthy shard](bugs/refused-events-keep-a-client-from-a-healthy-shard.md)
 - [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)
-- [The repair of a restore's gap takes a file that lacks a column](bugs/a-gaps-repair-takes-a-file-without-a-column.md)
+- [Short IDs of two partitions share a remembered row, so a bulk update flags a change stream](bugs/short-ids-of-two-partitions-share-a-remembered-row.md)
+- [The advised repair leaves a first sighting flagged, and advises nothing more](bugs/the-advised-repair-leaves-a-revived-first-sighting-flagged.md)
+- [The advised repair of a broken run advises itself](bugs/an-advised-repair-of-a-broken-run-advises-itself.md)
 
 ### Partly fixed
 
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
+- [A renamed field is missed for a multiple of 10,000 records](bugs/a-rename-is-missed-past-its-bound.md)
+- [A restore can't repeat an erasure whose type or check was dropped since](bugs/a-restore-cannot-repeat-an-erasure-after-a-drop.md)
 - [A run of events without an optional field flags a healthy stream for its whole past](bugs/an-optional-field-flags-a-healthy-stream.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
@@ -161,7 +159,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 - [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
-- [The unread rows of a connector's backlog lie outside the marked period](bugs/a-backlogs-unread-rows-lie-outside-the-mark.md)
 
 ### Fixed
 
@@ -175,9 +172,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A backup with another backup's files passes the check](bugs/a-backup-of-mixed-files-passes.md)
 - [A boolean with no value in a mapping file is false](bugs/an-empty-switch-in-a-mapping-file-is-false.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
+- [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
 - [A check's answers lack its refused event](bugs/a-checks-answers-lack-its-refused-event.md)
+- [A check's event that ends rejected can flag its entity, and no log names it](bugs/an-entity-stays-flagged-with-all-its-events.md)
 - [A checkpoint that can't be read is never replaced](bugs/an-unreadable-checkpoint-stays.md)
 - [A consumer accepts a `--rename` that finds nothing](bugs/consume-accepts-a-rename-that-finds-nothing.md)
 - [A cut-off node refuses new tokens, and misleads `drain`](bugs/a-cut-off-node-misleads.md)
@@ -202,12 +201,14 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A handover makes cards incomplete for the events of failed checks](bugs/a-handover-marks-the-events-of-failed-checks.md)
 - [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
 - [A join or a removal can flag a shard's answers for 40 s](bugs/a-planned-move-flags-a-shard-for-40-s.md)
+- [A large Avro double is rejected by a float field](bugs/a-large-avro-double-is-rejected.md)
 - [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
 - [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
 - [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
+- [A new `require` makes a repair drop events that were saved before it](bugs/a-new-require-drops-saved-events-from-a-repair.md)
 - [A new Avro stream passes the check of spellings if its first record has no date](bugs/a-first-null-date-passes-the-spelling-check.md)
 - [A new entity type misses the events of a sender that lags](bugs/a-new-type-misses-events.md)
 - [A new object skips events that were removed and imported again](bugs/a-new-object-skips-events-that-come-again.md)
@@ -257,6 +258,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A shard forgets to wait for vouch](bugs/a-shard-forgets-to-wait-for-vouch.md)
 - [A shard that is recovered empty forgets every erasure, and its repair brings the entities back](bugs/an-empty-shard-forgets-old-erasures.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
+- [A snapshot's rows count as new events if their op is c](bugs/a-snapshot-with-the-op-of-an-insert-counts.md)
 - [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
 - [A spin lock froze a whole node](bugs/spin-lock-freezes-a-node.md)
 - [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)
@@ -265,6 +267,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A stop beside a broken link is called safe](bugs/safe-to-stop-beside-a-broken-link.md)
 - [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
 - [A stream's IDs fill the nodes, and end all writes](bugs/a-streams-ids-fill-the-nodes.md)
+- [A stream's short backlog loses a first sighting](bugs/a-short-backlog-loses-a-first-sighting.md)
 - [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
 - [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)
 - [A type that is added again brings an erased key into a backup](bugs/a-type-that-is-added-again-brings-an-erased-key-into-a-backup.md)
@@ -274,6 +277,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
 - [After a restore, a gateway stranded some callers](bugs/gateway-strands-callers.md)
 - [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
+- [After a schema change, an event with a long string conflicts with itself](bugs/a-long-string-conflicts-with-itself.md)
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
 - [After an upgrade, no mapping counts the unwrapped changes that have only their record's time](bugs/unwrapped-changes-in-a-topic-are-left-without-a-time.md)
 - [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
@@ -317,6 +321,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
 - [Honest reruns of an import are refused](bugs/honest-reruns-are-refused.md)
 - [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
+- [In a burst of large answers, `exclude_event` fails on a healthy cluster](bugs/large-answers-lose-exclude-event.md)
+- [In a file of unwrapped change records, a changed key counts twice although the records show it](bugs/an-unwrapped-change-of-a-key-counts-twice.md)
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
 - [Large posts that compete took a node past its memory](bugs/large-posts-take-a-node-past-its-memory.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
@@ -330,6 +336,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
+- [One shard's refused events keep a client from writing to a healthy shard](bugs/refused-events-keep-a-client-from-a-healthy-shard.md)
 - [One silence lengthens a connection's patience for good](bugs/one-silence-lengthens-patience-for-good.md)
 - [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
@@ -359,12 +366,14 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
 - [The last release's program loads a newer program's `--disjoint` import again](bugs/the-last-release-repeats-a-newer-import.md)
 - [The Python and Java clients shared their calls between a cluster and its restore](bugs/python-client-uses-a-test-of-a-backup.md)
+- [The repair of a restore's gap takes a file that lacks a column](bugs/a-gaps-repair-takes-a-file-without-a-column.md)
 - [The repair that a refused import prints leaves the rest of its files unloaded](bugs/an-imports-advised-repair-leaves-rows-out.md)
 - [The rerun of a `--disjoint` import from files that have grown loses rows](bugs/a-rerun-from-grown-files-loses-rows.md)
 - [The rerun of a `--disjoint` import loses or doubles rows](bugs/a-disjoint-rerun-loses-rows.md)
 - [The resend of a check's event is rejected, and counts](bugs/resend-of-checks-event-is-rejected.md)
 - [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
+- [The unread rows of a connector's backlog lie outside the marked period](bugs/a-backlogs-unread-rows-lie-outside-the-mark.md)
 - [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)
 - [Two refusals contradict each other for a Parquet ID with a binary part](bugs/two-refusals-contradict-for-a-parquet-id.md)

@@ -1,6 +1,6 @@
 # In a burst of large answers, `exclude_event` fails on a healthy cluster
 
-State: open
+State: fixed
 
 Found by an independent tester. It came with the fix for [answers from two moments](answers-from-two-moments.md), and 18b4357 doesn't have it.
 
@@ -21,3 +21,7 @@ In two runs a small check of a fresh card also got an incomplete 1 in place of 0
 `Applier.answerBefore` (`internal/engine/readbefore.go`) gives no answer once one `Apply` has given 16 MiB, for whichever callers and shards. `Proposal.Reads` (`internal/serve/answerinlog.go`) asks for none
 while the connection has over `MaxRequestBytes` unsent, and a gateway's callers share that connection. The event is applied all the same, so the read that follows can't leave it out.
 The steps don't show which of the two limits was reached. `docs/guarantees.md` names neither.
+
+**Fix.** The change that caused it [was undone](answers-from-two-moments.md), which brings that lesser bug back.
+
+**Test.** `TestALargeAnswerExcludesAnEventThatIsSavedFirst` in `internal/proof/e2e` has one large answer only, and passed with the bug. No test has the burst, since the code that failed is gone.

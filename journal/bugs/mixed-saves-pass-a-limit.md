@@ -1,6 +1,6 @@
 # A burst that mixes both ways of saving passes a limit on a healthy cluster
 
-State: open
+State: fixed
 
 Found by an independent tester. It came with the fix for [answers from two moments](answers-from-two-moments.md), and 18b4357 doesn't have it.
 
@@ -19,3 +19,7 @@ So a rule that ignores the flag loses its bound with no fault. If all checks sav
 
 `Applier.answerBefore` (`internal/engine/readbefore.go`) counts only the log's events. A check that saves after and excludes its event sends that event one round trip after its answer, so later checks that save first miss it.
 `ReadPath.DescribeAnswerInLog` flags them. The manual describes the flag, but doesn't advise one way of saving for all of an entity's checks.
+
+**Fix.** The change that caused it [was undone](answers-from-two-moments.md), which brings that lesser bug back.
+
+**Test.** `TestACheckThatSavesFirstAndExcludesItsEventCountsAnUnsentOne` in `internal/proof/sim`.
