@@ -18,12 +18,12 @@ The same file is refused if any card had a refund in the minutes before the back
 **Cause.** `checkColumns` in `internal/tools/history/columns.go` refuses only for an object that holds something of the period, or that is new. In a gap the cluster holds nothing, and the repair's end then calls the object complete.
 It should also refuse when the period overlaps a loss of a restore or a recovery.
 
-**Fix.** The repair of a period that overlaps a loss of events on any shard needs a column, or `--absent`, for every field that an object uses. That covers a recovery, a rewound clock and given-up events too:
+**Fix.** The repair of a period that overlaps a loss of events on any shard needs a column, or `--absent`, for every field that an object uses. That covers a recovery, a stream's loss, a rewound clock and given-up events too:
 in each, what the shard holds doesn't show which objects had events. A repair of entities is checked as before.
 
 **Failed try.** Refusing for every kind of loss kept the same command from finishing an interrupted repair, which `TestRepairThroughAKillAndAFailover` showed. So that loss is left out.
 By the code, an interrupted repair that is finished with another file, which lacks a column, is then refused only if some shard still holds the object in the period. That was not run.
 
-**Cost.** Such a repair needs `--absent` for a field that its file rightly lacks, as the manual says.
+**Cost.** Such a repair needs `--absent` for a field that its file rightly lacks, as the manual says. The example in `docs/kafka.md` lacked one.
 
 **Test.** `TestAGapsRepairNeedsEachColumn` in `internal/tools/history`.

@@ -45,7 +45,7 @@ func (r *repair) checkColumns(ctx context.Context) error {
 // lacksEvents reports whether a loss is of events that the shard may have no trace of. An interrupted repair's is left
 // out, so that the same command can finish it.
 func lacksEvents(l codec.Loss) bool {
-	return slices.Contains([]codec.Gap{codec.GapRestore, codec.GapLoss, codec.GapRewind, codec.GapPending}, l.Gap)
+	return slices.Contains([]codec.Gap{codec.GapRestore, codec.GapLoss, codec.GapRewind, codec.GapStream, codec.GapPending}, l.Gap)
 }
 
 // uncoveredObjects returns a refusal for each object that needs a field for which some file has no column, and the first of them.
