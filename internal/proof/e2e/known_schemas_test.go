@@ -53,7 +53,7 @@ func TestARedefinedObjectIsAnsweredAtOnce(t *testing.T) {
 	}
 }
 
-// The test follows the order of a restore's steps: the schema, and then the erasures.
+// Against the order of a restore's steps, the test drops the check before it repeats the erasure.
 func TestKnownARestoreRepeatsAnErasureAfterACheckWasRemoved(t *testing.T) {
 	bug := knownbug.Open(t, "a-restore-cannot-repeat-an-erasure-after-a-drop")
 	t.Parallel()
