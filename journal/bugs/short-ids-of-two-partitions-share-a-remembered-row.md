@@ -1,6 +1,6 @@
 # Short IDs of two partitions share a remembered row, so a bulk update flags a change stream
 
-State: open
+State: fixed
 
 Found by an independent tester. Release 18b4357 passes. eda9bf6 fails too, so [the fix for bulk updates](a-bulk-update-flags-a-change-stream.md) has been incomplete from its first version.
 
@@ -12,7 +12,13 @@ The consumer isn't restarted.
 
 **Seen,** in 3 of 3 runs. It logs "records reuse IDs for other values", and all 10 cards are incomplete until a repair. With one partition, or payments numbered from 520000 or 1000000000, nothing is flagged.
 
-**Cause.** `recentRows.add` in `internal/tools/consume/repeats.go` keys its table by `xxh3.HashStringSeed(id, partition)`. For up to 8 bytes XXH3 only XORs the seed into the input before it mixes, so near seeds
-and near IDs cancel: `10003|ok` with seed 1 has the hash of `10010|ok` with seed 0, and `100` with 2 that of `101` with 1. An update is then compared with another row. The tests use one partition.
+**Cause.** `recentRows.add` in `internal/tools/consume/repeats.go` keyed its table by `xxh3.HashStringSeed(id, partition)`. For up to 8 bytes XXH3 only XORs the seed into the input before it mixes, so near seeds
+and near IDs cancel: `10003|ok` with seed 1 has the hash of `10010|ok` with seed 0, and `100` with 2 that of `101` with 1. An update was then compared with another row. The tests used one partition.
 
-**Idea.** Key the table by the pair of the partition and the ID's hash.
+**Fix.** The table's key is the pair of the partition and the ID's hash.
+
+**Siblings,** read and not run. `Decoder.ChangedRow` and `worker.notePlace` also pass a seed, but it is the hash of the values before, so two seeds are not near.
+
+**Test.** `TestShortIDsOfSeveralPartitionsKeepTheirOwnRows` in `internal/tools/consume`.
+
+**Cost.** Eight more bytes for each remembered row, of which there are at most 200,000.

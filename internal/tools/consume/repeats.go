@@ -20,7 +20,13 @@ const rememberedRows = 100_000
 // recentRows has the last record of each ID that was read lately. It is safe for concurrent use.
 type recentRows struct {
 	mu           sync.Mutex
-	newer, older map[uint64]rowVersion // by a hash of the partition and the ID
+	newer, older map[rowKey]rowVersion
+}
+
+// rowKey keeps the partition out of the hash, since with XXH3 near seeds and near short inputs cancel each other.
+type rowKey struct {
+	partition int32
+	id        uint64 // a hash
 }
 
 type rowVersion struct {
@@ -30,7 +36,7 @@ type rowVersion struct {
 
 // add remembers a record, and reports whether the last one of its ID came before it and had the same used values.
 func (r *recentRows) add(record *kgo.Record, id string, used uint64) (repeats bool) {
-	key := xxh3.HashStringSeed(id, uint64(record.Partition))
+	key := rowKey{record.Partition, xxh3.HashString(id)}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	last, found := r.newer[key]
@@ -38,7 +44,7 @@ func (r *recentRows) add(record *kgo.Record, id string, used uint64) (repeats bo
 		last, found = r.older[key]
 	}
 	if r.newer == nil || len(r.newer) == rememberedRows {
-		r.newer, r.older = map[uint64]rowVersion{}, r.newer
+		r.newer, r.older = map[rowKey]rowVersion{}, r.newer
 	}
 	r.newer[key] = rowVersion{record.Offset, used}
 	return found && last.offset < record.Offset && last.used == used

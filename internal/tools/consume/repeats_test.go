@@ -31,6 +31,19 @@ func TestARowRepeatsOnlyAnEarlierRecordThatIsRemembered(t *testing.T) {
 	want("a forgotten record", 4, 8, false)
 }
 
+func TestShortIDsOfSeveralPartitionsKeepTheirOwnRows(t *testing.T) {
+	const ids, partitions = 400, 4
+	var rows recentRows
+	for offset := range int64(2) {
+		for i := range ids * partitions {
+			record, id := &kgo.Record{Partition: int32(i % partitions), Offset: offset}, strconv.Itoa(10_000+i/partitions)+"|ok"
+			if repeats := rows.add(record, id, uint64(i)); repeats != (offset == 1) {
+				t.Fatalf("%s in partition %d at offset %d: repeats is %v", id, record.Partition, offset, repeats)
+			}
+		}
+	}
+}
+
 func TestKnownARowRepeatsARecordFromLongBefore(t *testing.T) {
 	bug := knownbug.Open(t, "a-bulk-update-flags-a-change-stream")
 	var rows recentRows
