@@ -18,12 +18,15 @@ import (
 // the count that convinces grows with the field's rarity.
 //
 // Events with both come from a rename that writes both names for a while, and from an optional field beside another
-// column. If the member has always been a copy of the field, they excuse nothing. Otherwise each starts the count again.
+// column. Each starts the count again, unless the member has proved to be a copy of the field. That takes few events if
+// none has lacked the field yet. Otherwise the field may be optional, beside a column that only mostly agrees with it.
 const (
 	// expectedArrivals is how many of those events would have had the field, at its earlier rate.
 	expectedArrivals = 30
 	// maxStandIns is enough however rare the field is, and whatever the member's values are.
 	maxStandIns = 10_000
+	// enoughCopies is how many events with both prove a copy, if others among them have lacked the field.
+	enoughCopies = 1000
 	// maxKnownValues bounds how many of a member's values are remembered.
 	maxKnownValues = 1024
 )
@@ -32,6 +35,7 @@ const (
 type standIn struct {
 	events, both int  // that have had the member, and the field too
 	differs      bool // it has been no copy of the field
+	agreed       bool // in enough events to be a copy, unless it differs
 	// Of the events without the field since the count began: all, and those whose member could stand for a value of it.
 	run, count int
 	enough     int
@@ -139,7 +143,9 @@ func enoughStandIns(events, arrivals int) int {
 func (e *standIn) noteBoth(member, field string) {
 	e.both++
 	e.enough = enoughStandIns(e.events, e.both) // the field may be rarer beside this member than elsewhere
-	if e.differs = e.differs || !isCopy(member, field); e.differs {
+	e.differs = e.differs || !isCopy(member, field)
+	e.agreed = e.agreed || e.both >= enoughCopies || e.both >= expectedArrivals && e.since == 0
+	if e.differs || !e.agreed {
 		e.run, e.count = 0, 0
 	}
 	e.learn(member, xxh3.HashString(field))

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -138,6 +139,59 @@ func TestAGradualRenameIsMarkedFromItsFirstEvent(t *testing.T) {
 		if at, since := firstRename(t, 5000, gradually(name, c.value)); at > c.latest || since != 2000 {
 			t.Errorf("%s: noticed at %d since %d, want by %d since 2000", name, at, since, c.latest)
 		}
+	}
+}
+
+func TestAColumnThatMostlyAgreesWithAnOptionalFieldIsNoRename(t *testing.T) {
+	for _, share := range []float64{0.02, 0.2, 0.5, 0.9} {
+		for seed := range uint64(20) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			members := func(int) string {
+				due := 1 + random.IntN(4)
+				if random.Float64() >= share {
+					return fmt.Sprintf(`"amount_due":%d`, due)
+				}
+				amount := due
+				if random.IntN(50) == 0 {
+					amount = 7
+				}
+				return fmt.Sprintf(`"amount":%d,"amount_due":%d`, amount, due)
+			}
+			if at, _ := firstRename(t, 4000, members); at >= 0 {
+				t.Errorf("share %v, seed %d: noticed at %d", share, seed, at)
+			}
+		}
+	}
+}
+
+// halfRenamed has only the new name in every second event from this one on, and both names in the rest.
+func halfRenamed(from int) func(int) string {
+	return func(i int) string {
+		if i >= from && i%2 == 0 {
+			return fmt.Sprintf(`"amt":%d`, 1+i)
+		}
+		return fmt.Sprintf(`"amount":%d,"amt":%[1]d`, 1+i)
+	}
+}
+
+func TestARenameIsNoticedWhileAProducerWritesBothNames(t *testing.T) {
+	for from, latest := range map[int]int{0: 2200, 30: 300} {
+		if at, since := firstRename(t, 3000, halfRenamed(from)); at > latest || since != from {
+			t.Errorf("noticed at %d since %d, want by %d since %d", at, since, latest, from)
+		}
+	}
+}
+
+func TestKnownAnOptionalFieldThatAlwaysEqualsAColumnIsNoRename(t *testing.T) {
+	bug := knownbug.Open(t, "a-column-that-mostly-agrees-flags-a-healthy-stream")
+	members := func(i int) string {
+		if i%10 == 0 {
+			return fmt.Sprintf(`"amount":%d,"amount_due":%[1]d`, 1+i)
+		}
+		return fmt.Sprintf(`"amount_due":%d`, 1+i)
+	}
+	if at, _ := firstRename(t, 12_000, members); at >= 0 {
+		bug.Errorf("the field's share has never changed, and event %d flags the stream", at)
 	}
 }
 

@@ -1,6 +1,6 @@
 # A column that mostly agrees with an optional field flags a healthy stream
 
-State: open
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 passes, and so does eda9bf6: the fix for gradual renames (380943a) caused it.
 
@@ -12,10 +12,18 @@ Found by an independent tester. Release 18b4357 passes, and so does eda9bf6: the
 **Seen,** in 3 of 3 runs, at 7 of their 15 starts. After about 250 records the consumer logs "a field seems to have been renamed", and every card, even one with no events, is incomplete until a repair.
 Its first advice, `--rename billing_country=shipping_country`, would save wrong members. With the column named `payer`, nothing is flagged.
 
-**Cause.** `standIn.noteBoth` in `internal/ingest/renames.go` takes the member for a copy until it has seen one difference, and each decoder begins anew. About 50 events with both are then enough,
-so a column that agrees in 98 of 100 passes for a copy at about every third start of a decoder.
+**Cause.** `standIn.noteBoth` in `internal/ingest/renames.go` took the member for a copy until it had seen one difference, and each decoder begins anew. About 50 events with both were then enough,
+so a column that agrees in 98 of 100 passed for a copy at about every third start of a decoder.
 
-[The fix's own file](an-optional-field-flags-a-healthy-stream.md) counts as a cost only a column that always agrees. That shows too, at every start: an optional `refund_amount` that equals an undeclared `amount`,
-in each tenth record, is flagged at record 406. The README and the changelog's upgrade steps should warn of both. `--ignore` prevents the next mark.
+**Fix.** A member has to prove that it is a copy, and until then each event with both starts the count again. 30 agreeing events prove it if none has lacked the field before them, since the field's share then falls, as in a rename.
+Otherwise it takes 1,000. A column that agrees in 99 of 100 passes that at about one start in 23,000.
 
-**Idea.** In a rename the field's share beside the member falls. Here it is the same from the first record on.
+Two simpler ways were weighed and not built. Without [the rule for copies](an-optional-field-flags-a-healthy-stream.md), every gradual rename is short and complete until its last producer has changed over.
+With only the falling share, so is one during which the consumer restarts.
+
+**Still open.** A column that agrees in the first 1,000 events with both flags the stream, as an undeclared `amount` does beside an optional `refund_amount` that equals it. A consumer that starts in the middle of a rename
+reads the same records, and there the answers are short, so the flag stays. `--ignore` prevents it.
+
+**Cost.** If events lack the field from a consumer's start on, a gradual rename is flagged only after 1,000 events with both names, or at a run without the field. Answers are short and complete until then. The mark still goes back to the first event that lacked it.
+
+**Test.** `TestAColumnThatMostlyAgreesWithAnOptionalFieldIsNoRename` and `TestARenameIsNoticedWhileAProducerWritesBothNames`, and for the rest `TestKnownAnOptionalFieldThatAlwaysEqualsAColumnIsNoRename`, in `internal/ingest`.

@@ -21,7 +21,7 @@ before the last one with both names were never marked, and nothing was flagged f
 
 **Fix.** The values tell the two apart, so the decoder looks at them.
 
-- A member that has always been a copy of the field, also in cents, is the field. Events with both then excuse nothing, and about 30 without it convince, however they are spread.
+- A member that has always been a copy of the field, also in cents, and [in enough events](a-column-that-mostly-agrees-flags-a-healthy-stream.md), is the field. Events with both then excuse nothing, and about 30 without it convince, however they are spread.
 - A value that has come with several values of the field stands for none of them, as a country doesn't for a merchant. Nor does one that has come only without the field while others came with it, as `cash` does here.
   Events with such a value don't count, unless 10,000 in a row lack the field.
 - Whatever convinces, the mark goes back to the first event that had only the member.
