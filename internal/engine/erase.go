@@ -51,7 +51,7 @@ func (st *store) applyErasure(c *codec.Erasure) codec.Outcome {
 		st.writeNote(note, erasureFinished, 1)
 		st.noteRevision()
 	default:
-		if c.Time <= last.Time {
+		if c.Time < last.Time || c.Time == last.Time && c.Reach <= last.Reach {
 			return codec.Duplicate
 		}
 		wasErased := c.Action == codec.EraseWholeBuckets && !st.mayHaveUndone(c.Time)

@@ -144,7 +144,8 @@ func (st *store) tryLateUpdate(u *update) codec.Outcome {
 
 // tryUpdate tells whether an imported update is new (Saved), or why it is not known to be.
 func (st *store) tryUpdate(u *update) codec.Outcome {
-	if st.erased(u, st.neverTaken(u)) {
+	// An importer skips an erased update. One within a repeated erasure's reach must be sent, so that its entity gets the doubt.
+	if st.erased(u, st.neverTaken(u)) && !st.holdsKeyErasedAhead(u, codec.DoubtfulEvents) {
 		return codec.Erased
 	}
 	if at, found := st.ids.Find(u.id); found {

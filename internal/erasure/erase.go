@@ -213,9 +213,12 @@ func (r *run) plan(ctx context.Context, t *target) error {
 		return err
 	}
 	t.Matched = last.Matched || last.Held
+	// No event is stamped further ahead, and a late copy of the command must not reach further than the first.
+	reach := min(t.givenReach, last.Now+api.MaxEarliness.Milliseconds())
 	switch {
-	case t.asOf > last.Time:
-		t.Time, t.command = t.asOf, &codec.Erasure{Action: codec.EraseAsOf, Key: t.key, Time: t.asOf, Reach: t.givenReach, Matched: t.Matched}
+	case t.asOf > last.Time, t.asOf > 0 && reach > last.Reach:
+		t.Time = max(t.asOf, last.Time)
+		t.command = &codec.Erasure{Action: codec.EraseAsOf, Key: t.key, Time: t.Time, Reach: reach, Matched: t.Matched}
 	case last.Time == 0 || r.request.Now && t.asOf == 0:
 		t.isNew, t.command = true, &codec.Erasure{Action: codec.EraseNow, Key: t.key, Count: last.Count, Matched: t.Matched}
 	default:

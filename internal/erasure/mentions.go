@@ -112,7 +112,7 @@ func (r *run) eraseHolder(ctx context.Context, t *target, m mention) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if after.Doubted && after.Time != before.Time {
+	if after.Doubted && (after.Time != before.Time || after.Reach != before.Reach) {
 		r.incomplete++
 	}
 	if after.Held && !t.isNew {

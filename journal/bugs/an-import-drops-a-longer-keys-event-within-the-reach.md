@@ -1,6 +1,6 @@
 # An import drops a longer key's event within a repeat's reach, without a flag
 
-State: open
+State: fixed
 
 Found by an independent tester. It came with the blocklist's entries for doubtful events.
 
@@ -17,3 +17,11 @@ It takes only that the event's time lies inside a span of the pair's ledger, as 
 
 **Cause.** `erased` in `internal/engine/erase.go` now says `Erased` for such a pair's update, through `holdsKeyErasedAhead`. When the import asks the shard about it, `askIDs` in `internal/tools/history/compare.go`
 makes that `isHeld`, so the update is never sent. But only an update that is applied gets its doubt, in `erasedOrExempt`. Earlier the shard called it new, and it was sent without inputs and flagged.
+
+**Fix.** `tryUpdate` in `internal/engine/inspect.go` answers for such an update by its ID and the ledger, as for any other. So the import sends it, and the shard rejects it and notes the doubt. No log entry applies differently.
+
+**Failed try.** A first test imported the earlier file with one more row. It passed without the fix: the span matched the file's first rows, so the import never asked about the last.
+
+**Cost.** If the shard has forgotten that span's IDs, the import needs `--disjoint` or a repair, as it does for the span's other rows.
+
+**Test.** `TestAnImportFlagsALongerKeyWhoseEventWithinARepeatsReachItKeepsOut` in `internal/tools/history`.

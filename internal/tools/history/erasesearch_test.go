@@ -292,3 +292,57 @@ func TestANewStreamCannotBringBackAKeyThatLeftTheBlocklists(t *testing.T) {
 	c.t = knownbug.Open(t, "an-erased-key-comes-back")
 	c.wantNowhere("gone")
 }
+
+func TestAnImportFlagsALongerKeyWhoseEventWithinARepeatsReachItKeepsOut(t *testing.T) {
+	erasedAt := noon - 3*hour
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	earlier := []payment{{id: "earlier", time: erasedAt - minute, card: "c0", shop: "gone"}}
+	for i := range 40 { // every shard's ledger gets a span around the later event
+		for _, time := range []int64{erasedAt + 5*second, erasedAt + 15*second} {
+			earlier = append(earlier, payment{id: fmt.Sprint(i, "-", time), time: time, card: fmt.Sprint("other", i), shop: fmt.Sprint("s", i)})
+		}
+	}
+	c.load(earlier, Import{})
+	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: []string{"gone"}, AsOf: erasedAt, Reach: erasedAt + 30*second}}})
+	later := []payment{{id: "later", time: erasedAt + 10*second, card: "c1", shop: "gone"}}
+	for range 2 {
+		c.load(later, Import{Disjoint: true})
+		c.wantOf(visitOf("c1"), "0?")
+		c.wantOf(visitOf("c2"), 0)
+	}
+}
+
+func TestASecondRepeatAddsTheReachThatTheFirstLacked(t *testing.T) {
+	for _, retriedBetween := range []bool{false, true} {
+		c := newCluster(t, 1, codec.NewestRules, mentions)
+		request, export := c.eraseAheadAndRestore()
+		c.eraseBy(requestFor("shop", request.Keys[0].AsOf, "gone"))
+		if retriedBetween {
+			c.live(export...)
+		}
+		if got := c.eraseBy(request).Results[0]; got.Reach != request.Keys[0].Reach {
+			t.Errorf("got %+v", got)
+		}
+		c.live(export...)
+		c.wantNowhere("gone")
+
+		c.pass(2 * minute)
+		c.payAtGone(2)
+		if got := c.eraseBy(request).Results[0]; !got.Earlier || !got.HasLater {
+			t.Errorf("a third repeat got %+v", got)
+		}
+	}
+}
+
+func TestASecondRepeatsReachErasesALongerKeyThatTheFirstHadKept(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.pass(30 * second)
+	c.live(payment{id: "ahead", time: c.now + 40*second, card: "c0", shop: "gone", amount: 1}) // in the next bucket
+	b := c.backUp()
+	first := c.eraseEverywhere("shop", "gone").Results[0]
+	c.pass(2 * minute)
+	c.restore(b)
+	c.eraseBy(requestFor("shop", first.Time, "gone"))
+	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: first.Parts, AsOf: first.Time, Reach: first.Reach}}})
+	c.wantNowhere("gone")
+}
