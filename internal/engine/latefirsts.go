@@ -143,10 +143,14 @@ func (st *store) isStaleRemovedFirst(key []byte) bool {
 	return key[1] == noteRemovedFirst && (!st.repair.active || binary.LittleEndian.Uint32(key[10:]) != uint32(st.repair.revision))
 }
 
-// settleLateFirsts ends the doubt of the first sightings for which a repair of all entities has the whole keep before them.
+// settleLateFirsts ends the doubt of the first sightings for which a repair of all entities has the whole keep before them,
+// or all that the shard has had before them.
 func (st *store) settleLateFirsts(repaired codec.Period) {
 	for _, o := range st.objects {
-		h := st.history(o)
-		h.lateFirsts = h.lateFirsts.without(codec.Period{From: repaired.From + o.Keep + o.Bucket, To: repaired.To})
+		h, settled := st.history(o), repaired
+		if st.ledgers[st.entity(o.entity).ordinal].First() < repaired.From {
+			settled.From += o.Keep + o.Bucket
+		}
+		h.lateFirsts = h.lateFirsts.without(settled)
 	}
 }

@@ -1,6 +1,6 @@
 # The advised repair of a broken run advises itself
 
-State: open
+State: fixed
 
 Found by an independent tester. It came with the proof of runs of sightings; earlier the answer was wrong and complete.
 
@@ -15,3 +15,9 @@ Found by an independent tester. It came with the proof of runs of sightings; ear
 
 **Cause.** `settledHistory` in `internal/tools/history/advice.go` ends the advised period at the last settled event. The sighting after the gap is newer, so `provesRun` in `internal/engine/brokenruns.go` fails again.
 The advice changes only once that sighting is five minutes old, and doesn't say so.
+
+**Fix.** The advised period, from `allHistory`, ends after the newest event. If that is too recent for a repair, the advice says when to export the files, as any other does.
+
+**Cost.** On a cluster with live events, the advised repair can start only after about five minutes, or once the streams have passed its end.
+
+**Test.** `TestTheAdvisedRepairCoversARecentSightingAfterABrokenRun` in `internal/tools/history`.

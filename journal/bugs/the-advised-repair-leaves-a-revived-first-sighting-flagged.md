@@ -1,6 +1,6 @@
 # The advised repair leaves a first sighting flagged, and advises nothing more
 
-State: open
+State: fixed
 
 Found by an independent tester. It came with the proof of runs of sightings. Release 18b4357 doesn't have it.
 
@@ -17,3 +17,10 @@ In random runs a repair that adds an old event also flagged a first sighting and
 
 **Cause.** `noteRevivedRun` in `internal/engine/latefirsts.go` adds the time to `lateFirsts`. `settleLateFirsts` clears only times from `keep` and a bucket after the repair's start, even if the shard has no earlier event.
 The advice, from `settledHistory` in `internal/tools/history/advice.go`, starts at the oldest event. So a first sighting within `keep` of that is never cleared. The ledger doesn't report `lateFirsts` to the tools.
+
+**Fix.** If the shard's ledger has no event of the entity type before the repair's start, no earlier sighting can be missing, and `settleLateFirsts` clears the whole period.
+
+**Not changed.** Such a flag alone still prints no advice. A set notes only times, and not whether any member still has one of them as its first sighting, so the advice would outlast the flags.
+[The manual](../../docs/import.md) names the repair that clears it.
+
+**Test.** `TestTheAdvisedRepairCompletesAFirstSightingWithinKeepOfTheOldestEvent` in `internal/tools/history`.

@@ -261,17 +261,18 @@ func (j *Job) lossPeriods(ledgers []*codec.Ledger) map[codec.Gap]codec.Period {
 	}
 	// A run of sightings may reach from any of the loss's events to the present, and a repair of a part of it can't rebuild it.
 	if p, found := periods[codec.GapFirstSeen]; found {
-		periods[codec.GapFirstSeen] = p.Hull(settledHistory(ledgers))
+		periods[codec.GapFirstSeen] = p.Hull(allHistory(ledgers))
 	}
 	return periods
 }
 
-// settledHistory returns the period of all the events that a repair can cover.
-func settledHistory(ledgers []*codec.Ledger) (all codec.Period) {
+// allHistory returns the period of all events. That includes those too recent for a repair, since the sighting that follows
+// a gap may be one of them.
+func allHistory(ledgers []*codec.Ledger) (all codec.Period) {
 	for _, ledger := range ledgers {
 		for _, spans := range ledger.Spans {
 			for _, span := range spans {
-				all = all.Hull(span.Period().Intersect(codec.Period{To: ledger.Settled}))
+				all = all.Hull(span.Period())
 			}
 		}
 	}

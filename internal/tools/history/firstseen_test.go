@@ -115,3 +115,40 @@ func (c *cluster) advisedForFirstSightings() codec.Period {
 	c.must(err)
 	return j.aligned(j.lossPeriods(j.ledgers)[codec.GapFirstSeen])
 }
+
+// startRevived has a repair add an old event of c1, to which a dropped row may have led.
+func startRevived(t *testing.T) (c *cluster, truth []payment) {
+	c = newCluster(t, 1, codec.NewestRules, strings.Replace(cards(shops), "    objects:", "    seen: {keep: 30d}\n    objects:", 1))
+	for i := range 40 {
+		for _, days := range []int64{80, 70} {
+			truth = append(truth, payment{id: fmt.Sprint(i, "-", days), time: noon - days*day, card: fmt.Sprint("other", i), shop: "s1"})
+		}
+	}
+	truth = slices.Concat(truth, series("a", 1, 0, noon-50*day), series("b", 1, 0, noon-25*day), series("c", 1, 0, noon-3*day))
+	c.load(truth, Import{})
+	c.pass(second)
+	truth = append(truth, series("added", 1, 0, noon-70*day)...)
+	c.repair(codec.Period{From: noon - 70*day - 12*hour, To: noon - 69*day - 12*hour}, truth)
+	c.wantOf(firstSeenOfC1, fmt.Sprint(noon-70*day, "?"))
+	return c, truth
+}
+
+func TestTheAdvisedRepairCompletesAFirstSightingWithinKeepOfTheOldestEvent(t *testing.T) {
+	c, truth := startRevived(t)
+	c.repair(c.advisedForFirstSightings(), truth)
+	c.wantOf(firstSeenOfC1, noon-70*day)
+}
+
+func TestTheAdvisedRepairCoversARecentSightingAfterABrokenRun(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, strings.Replace(cards(shops), "    objects:", "    seen: {keep: 30d}\n    objects:", 1))
+	truth := slices.Concat(series("old", 1, 0, noon-45*day), series("new", 1, 0, noon))
+	c.load(slices.Concat(truth[:1], series("false", 1, 0, noon-20*day)), Import{})
+	c.live(truth[1])
+	c.removeBy(codec.Period{From: noon - 20*day - 12*hour, To: noon - 19*day - 12*hour}, nil)
+	c.wantOf(firstSeenOfC1, fmt.Sprint(noon-45*day, "?"))
+
+	advised := c.advisedForFirstSightings()
+	c.pass(max(advised.To-c.now, 0) + 5*minute)
+	c.repair(advised, truth)
+	c.wantOf(firstSeenOfC1, noon)
+}
