@@ -136,8 +136,7 @@ func TestKnownTheLaterOfTwoRecoveriesInOneCutKeepsItsChanges(t *testing.T) {
 }
 
 // The shards stay with n2 and n3, and the catalog that lasts is n1's. Each side adds its own object to one version of the schema.
-func TestKnownShardsTakeTheSchemaOfTheCatalogThatLasts(t *testing.T) {
-	bug := knownbug.Open(t, "a-given-up-catalog-overrules-the-recovered-one")
+func TestShardsTakeTheSchemaOfTheCatalogThatLasts(t *testing.T) {
 	c, network := startWithFirstNodeCutOff(t)
 	c.recoverOnFirstNodeIf(func(group shardmap.ShardID) bool { return group == shardmap.Catalog })
 	counting := func(kind string) admin.SchemaRequest {
@@ -166,6 +165,6 @@ func TestKnownShardsTakeTheSchemaOfTheCatalogThatLasts(t *testing.T) {
 	result, err := c.dial("").Check(c.ctx(), api.Check{Questions: []api.Question{{Entity: "card", Key: "unused", Object: "payments", Window: time.Hour}}})
 	c.must(err)
 	if got := result.Answers[0].Value; got != 0 {
-		bug.Errorf("a card with only a refund has %d payments", got)
+		t.Errorf("a card with only a refund has %d payments", got)
 	}
 }

@@ -34,7 +34,7 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 	case current.Restoring:
 		return result, api.Errorf(api.CodeInvalid, "the schema can't change while a backup is being restored")
 	}
-	next, changes, err := schema.Evolve(current.Schema, wanted, request.AllowDrop)
+	next, changes, err := schema.Evolve(catalog.SchemaToEvolve(current), wanted, request.AllowDrop)
 	result = admin.SchemaResult{Version: current.Schema.Version, Changes: changes}
 	if refusal := checkRules(current, catalog.Command{Schema: wanted}); refusal != nil {
 		return result, refusal
@@ -45,7 +45,7 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 	case request.DryRun:
 		return result, nil
 	case len(changes) == 0:
-		return result, m.awaitSchema(r.Context(), next.Version)
+		return result, m.awaitSchema(r.Context(), result.Version)
 	case request.IfVersion != 0 && request.IfVersion != result.Version:
 		return result, api.Errorf(api.CodeInvalid, "the schema has changed meanwhile, to version %d; look at the difference again", result.Version)
 	}

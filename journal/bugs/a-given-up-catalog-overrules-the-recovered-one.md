@@ -63,10 +63,18 @@ and `TestAShardRemembersItsRecoveriesThroughARepairAndARestart` in `engine`.
 **Cost.** A few bytes for each recovery in a shard's checkpoints and in the map. A shard that started anew has forgotten its earlier recoveries, so a lost node that returns with one of those
 marks a period that a repair may have closed already.
 
+## Shards that kept the losing side's schema
+
+**How it showed.** The catalog that lasted was n1's, and the shards were those of n2 and n3. Each side added an object as version 2, under one ID. A card with one refund then had one payment.
+
+**Fix.** A recovered catalog [skips the versions and IDs](a-recovery-reuses-a-version-of-the-schema.md) that the other may have handed out. Its change is therefore the newer, and the shards take it, drop the other's object and mark its own as new.
+
+**Test.** `TestShardsTakeTheSchemaOfTheCatalogThatLasts` on real processes, which fails without the fix.
+
 ## What remains
 
 - Of two recoveries in one cut, the later may be the one that loses, with its changes to tokens, nodes and schema. `TestKnownTheLaterOfTwoRecoveriesInOneCutKeepsItsChanges` shows it.
-- If the catalog that lasts is one side's, and some shards are the other's, those shards keep a change of the schema that their side made. The map may then have another object under the
-  same ID: a card with one refund had one payment. That takes recoveries on both sides, or `recover --shard catalog`. `TestKnownShardsTakeTheSchemaOfTheCatalogThatLasts` shows it. No fix was tried.
-  A primary compares only the schema's version with the map's (`logSchema`), and would have to compare the contents, and stop answering until an operator restarts the shard.
+- A shard that holds the losing side's change of the schema follows the map only once the lasting catalog has made a change of its own. If its side dropped an object that the map still has, it refuses that
+  change too, and takes no events until the object is dropped from the map. If both sides were recovered and both added objects, their IDs are the same: the shard marks the object as new, but keeps the other's data
+  under it, which a fill would count. All three come from reading the code.
 - A node of the previous release that leads the catalog which was given up still adopts its successor's map.

@@ -1,6 +1,6 @@
 # After a recovery, a client saves values in the wrong objects
 
-State: open
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 has it too, and there its gateway still did so 75 seconds later, with no pause.
 
@@ -18,6 +18,20 @@ If step 3 applies the file of step 1, both are right. With no pause, the gateway
 
 **Cause.** A recovered catalog gives its map a version above all that the lost nodes can have published, but `Evolve` in `internal/schema/evolve.go` numbers the next schema from the survivor's.
 Updates and queries name only that number, and objects by their place. So a client that holds the lost version 2 is taken to hold the new one, and nothing makes it refresh first.
-A recovery of the catalog could skip versions of the schema too, or a shard could compare a hash.
+Questions have the same fault by another way: a shard answers a question of any version if it has an object with that ID, and the IDs were handed out again too.
 
-**Test.** `TestKnownARecoveredClusterRefusesAnEventOfALostSchema` in `internal/proof/e2e`.
+**Fix.** Under rules 4, the first change of the schema after a recovery of the catalog skips 1,000 versions for each lineage passed, and 1,024 IDs of objects and of entity types
+(`SchemaToEvolve` in `internal/cluster/catalog/lineage.go`). A shard then refuses the stale client's events and questions as it does after any change, and the client refreshes.
+The skip is added to the present numbers, because a restored cluster is in lineage 0 again and keeps its schema's version. Fields' IDs are not skipped: they size every row, and no question names one.
+
+**Tests.** `TestARecoveredClusterRefusesCallsOfALostSchema` on real processes, and `TestARecoveredCatalogRepeatsNoVersionOrIDOfALostSchema` in `catalog`. Both fail without the fix.
+The tester's script passed 12 of 13 runs with the full pause. In the other, on an overloaded machine, the resumed gateway reported no event as saved for 60 seconds, and none was counted.
+Its replies and logs were not kept, so the cause is unknown.
+
+**Cost.** Versions of the schema have seven digits after such a change. Objects and types added after it have IDs of two bytes. The IDs last for about 60 recoveries that are each followed by a change.
+
+## What remains
+
+- Two recoveries that don't know of each other, each followed by a change of the schema, give different versions but the same IDs. A stale client's events are refused, but its question may be answered from another object.
+  A shard could refuse a question whose version is below the object's `AddedIn`. `TestKnownTwoRecoveredCatalogsGiveNoObjectIDTwice` shows the IDs; the wrong answer comes from reading the code.
+- A lost catalog that added over 1,024 objects, or a cluster that has not switched to rules 4, is not covered.

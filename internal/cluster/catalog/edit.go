@@ -170,7 +170,7 @@ func (e *edit) setSchema(next *schema.Schema) *api.Error {
 	if bytes.Equal(encode(next), encode(e.Schema)) {
 		return nil
 	}
-	if next.Version != e.Schema.Version+1 {
+	if next.Version != SchemaToEvolve(e.Map).Version+1 {
 		return invalid("the schema has changed meanwhile, to version %d; look at the difference again", e.Schema.Version)
 	}
 	e.Schema, e.SchemaChanged, e.changed = next, e.Version, true

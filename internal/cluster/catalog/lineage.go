@@ -1,6 +1,12 @@
 package catalog
 
-import "github.com/latelydb/lately/internal/cluster/shardmap"
+import (
+	"math"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
 
 // versionsPerLineage is how many versions of the map lie between two recoveries of the catalog. Nodes and clients order maps by
 // version alone, so each lineage has its own range: a catalog that was given up, and runs on behind a cut, can't overtake its successor.
@@ -26,4 +32,25 @@ const nodeIDsPerLineage = 4096
 // nodeIDInLineage moves an ID of an earlier lineage into this one's range. It keeps the low bits, which tell recoveries apart.
 func nodeIDInLineage(id shardmap.NodeID, lineage uint64) shardmap.NodeID {
 	return max(id, shardmap.NodeID(lineage*nodeIDsPerLineage)+id%nodeIDsPerLineage)
+}
+
+const (
+	// schemaVersionsPerLineage is how many changes of the schema a catalog may lose without its successor repeating a version.
+	schemaVersionsPerLineage = 1000
+	// skippedSchemaIDs is the same for added objects and entity types. Their IDs have 16 bits, too few for a range in each lineage.
+	skippedSchemaIDs = 1024
+)
+
+// SchemaToEvolve gives the schema from which the next one is numbered. If the catalog has been recovered since the last change, it
+// skips the versions and IDs that the lost catalog may have handed out. Clients and shards may still hold those, with other meanings.
+func SchemaToEvolve(m *shardmap.Map) *schema.Schema {
+	lineages := LineageOf(m) - m.SchemaChanged/versionsPerLineage
+	if lineages == 0 || m.Rules < codec.RulesV4 {
+		return m.Schema
+	}
+	s := *m.Schema
+	s.Version += uint32(lineages * schemaVersionsPerLineage)
+	s.LastEntity += min(skippedSchemaIDs, math.MaxUint16-s.LastEntity)
+	s.LastObject += min(skippedSchemaIDs, math.MaxUint16-s.LastObject)
+	return &s
 }

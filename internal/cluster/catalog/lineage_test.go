@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -21,5 +24,48 @@ func TestCatalogsOfDifferentLineagesGiveNoNodeIDTwice(t *testing.T) {
 			}
 			given[n.ID] = true
 		}
+	}
+}
+
+func TestARecoveredCatalogRepeatsNoVersionOrIDOfALostSchema(t *testing.T) {
+	add := func(m *shardmap.Map, name string) *schema.Schema {
+		text := "  " + name + ": {key: " + m.Schema.Fields[0].Name + ", objects: {n: {counter: {}, keep: 1h, bucket: 1s}}}\n"
+		wanted, err := schema.Parse([]byte(strings.Replace(string(m.Schema.YAML()), "entities:\n", "entities:\n"+text, 1)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		next, _, err := schema.Evolve(SchemaToEvolve(m), wanted, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return next
+	}
+	h := start(t)
+	h.accept(Command{Rules: codec.RulesV4})
+	for round, name := range []string{"first", "after_restore"} {
+		lost := add(h.Map(), "lost")
+		h.run(Command{Adopt: InLineage(h.Map(), 1025)})
+		h.refuse(Command{Schema: lost}, "changed meanwhile")
+		next := add(h.Map(), name)
+		h.accept(Command{Schema: next})
+		if added := next.Entity(name); next.Version <= lost.Version || added.ID <= lost.LastEntity || added.Objects[0].ID <= lost.LastObject {
+			t.Errorf("round %d: version %d has %+v, and the lost version %d had %+v", round, next.Version, added, lost.Version, lost.Entity("lost"))
+		}
+		if again := SchemaToEvolve(h.Map()); again != h.Map().Schema {
+			t.Errorf("round %d: the next change skips to version %d", round, again.Version)
+		}
+		restored := firstMap(t) // a restored cluster is in lineage 0, with the schema's version as it was
+		restored.Schema, restored.Rules = next, codec.RulesV4
+		h = harness{t, New()}
+		h.accept(Command{Adopt: restored})
+	}
+}
+
+func TestKnownTwoRecoveredCatalogsGiveNoObjectIDTwice(t *testing.T) {
+	bug := knownbug.Open(t, "a-recovery-reuses-a-version-of-the-schema")
+	m := firstMap(t)
+	m.Rules = codec.RulesV4
+	if one, other := SchemaToEvolve(InLineage(m, 1025)), SchemaToEvolve(InLineage(m, 1026)); one.LastObject == other.LastObject {
+		bug.Errorf("both sides number their next object from %d", one.LastObject)
 	}
 }

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -11,9 +10,6 @@ import (
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/dev"
-	"github.com/latelydb/lately/internal/transport"
-	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func (c *cluster) applyDropping(text string) {
@@ -88,56 +84,4 @@ entities:
 	if holdsPayee(restored) {
 		bug.Error("after the erasure was repeated, another account's sequence has the erased key")
 	}
-}
-
-// The test encodes the event itself, as a client does that has not refreshed its map since the loss.
-func TestKnownARecoveredClusterRefusesAnEventOfALostSchema(t *testing.T) {
-	bug := knownbug.Open(t, "a-recovery-reuses-a-version-of-the-schema")
-	t.Parallel()
-	summing := func(fields ...string) string {
-		text := "fields: {card: string, amount: int, fee: int}\nentities:\n  card:\n    key: card\n    objects:\n      n: {counter: {}, keep: 1h, bucket: 1s}\n"
-		for _, field := range fields {
-			text += fmt.Sprintf("      %s: {counter: {sum: %[1]s}, keep: 1h, bucket: 1s}\n", field)
-		}
-		return text
-	}
-	c := start(t, dev.Options{Shards: 1, Schema: []byte(summing())})
-	must(t, c.Kill(2))
-	apply := func(text string) {
-		path := writeFile(t, "schema.yaml", text)
-		eventually(t, "a change of the schema", stepTimeout, func() bool { return c.command("schema", "apply", "--yes", path).Run() == nil })
-	}
-	apply(summing("amount"))
-	lost := dialTransport(t, c).Map()
-	for node, p := range c.Processes()[:2] {
-		must(t, c.Kill(node))
-		must(t, os.RemoveAll(p.Data))
-	}
-	must(t, c.Restart(2))
-	c.recoverFrom("n3")
-	must(t, c.Restart(0))
-	must(t, c.Restart(1))
-	apply(summing("fee", "amount"))
-
-	encoder := codec.New(lost.Schema, lost.Secret, 1).NewEncoder()
-	event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("card", "c1"), api.Int("amount", 100), api.Int("fee", 1)}}
-	updates, _, _, invalid := encoder.Append(nil, nil, &event)
-	if invalid != nil {
-		t.Fatal(invalid)
-	}
-	var batch codec.Builder
-	batch.Reset(encoder)
-	batch.Add(updates[0].Data)
-	outcomes, err := dialTransport(t, c).Submit(t.Context(), 0, batch.AppendTo(nil))
-	t.Log("the event of the lost schema got", outcomes, err)
-	if fee := ask(t, dial(t, c.Addrs()), lately.Question{Entity: "card", Key: "c1", Object: "fee", Window: time.Hour}); fee.Value > 1 {
-		bug.Errorf("an event with an amount of 100 and a fee of 1 made the sum of fees %d", fee.Value)
-	}
-}
-
-func dialTransport(t *testing.T, c *cluster) *transport.Client {
-	client, err := transport.Dial(t.Context(), transport.Config{Addrs: c.Addrs(), Timeout: stepTimeout})
-	must(t, err)
-	t.Cleanup(func() { _ = client.Close() })
-	return client
 }
