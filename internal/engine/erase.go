@@ -240,23 +240,21 @@ func (st *store) wasRejectedAsErased(u *update, at uint64) bool {
 	return found && uint64(rejected) == at
 }
 
-// doubtIfMaybeLater is for an update of history that is kept out as erased. In the minute after an erasure it may instead
-// be a later event that never reached the shard. Unless the shard can rule that out, the entity's answers say so.
-func (st *store) doubtIfMaybeLater(u *update) {
+// mayFollowErasure is for an update of history that is kept out as erased. In the minute after an erasure it may instead
+// be a later event that never reached the shard. Unless the shard can rule that out, the entity's answers must say so.
+func (st *store) mayFollowErasure(u *update) bool {
 	if effect, _ := st.erasureAt(u.key, u.time); effect != erasesEarlier || st.rules < codec.RulesV4 {
-		return
+		return false
 	}
 	note := st.erasureNote(u.key)
 	ahead, _ := st.readNote(note, erasureAhead)
 	nextID, _ := st.readNote(note, erasureNextID)
-	if at, found := st.ids.Find(u.id); u.time == ahead || found && at < uint64(nextID) {
-		return
-	}
-	st.doubtTimeOf(u)
+	at, found := st.ids.Find(u.id)
+	return u.time != ahead && (!found || at >= uint64(nextID))
 }
 
 // isWithheldAfterErasure reports whether an update of history lacks its inputs because its key holds an erased one, although
-// it is of the minute after that erasure. It may then be a later event, as in doubtIfMaybeLater.
+// it is of the minute after that erasure. It may then be a later event, as in mayFollowErasure.
 func (st *store) isWithheldAfterErasure(u *update) bool {
 	return len(u.inputs) == 0 && st.rules >= codec.RulesV4 && len(st.blocked.entries) > 0 && st.holdsBlockedKey(u.key, u.time-maxEarliness)
 }

@@ -139,8 +139,8 @@ func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *keyindex.Slot,
 	if u.time <= st.erasedUpTo {
 		// A repair has cleared the ledger of its period, which then can't show that an update is new.
 		erased = st.erasedOrExempt(u, c.Mode != codec.Repairing && st.neverTaken(u))
-		if erased {
-			st.doubtIfMaybeLater(u)
+		if erased && st.mayFollowErasure(u) {
+			st.doubtTimeOf(u)
 		}
 		s = st.findAgain(u)
 	}

@@ -35,6 +35,8 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 		return append(dst, byte(min(st.newest, 1))), nil
 	case q.Kind == codec.InspectUpdates:
 		return st.tryUpdates(dst, q.Batch, st.tryUpdate)
+	case q.Kind == codec.InspectUnmatched:
+		return st.tryUpdates(dst, q.Batch, st.tryUnmatchedUpdate)
 	case q.Kind == codec.InspectIDs:
 		return st.tryUpdates(dst, q.Batch, st.tryLateUpdate)
 	case q.Kind == codec.InspectContents, q.Kind == codec.InspectRuns:
@@ -144,10 +146,22 @@ func (st *store) tryLateUpdate(u *update) codec.Outcome {
 
 // tryUpdate tells whether an imported update is new (Saved), or why it is not known to be.
 func (st *store) tryUpdate(u *update) codec.Outcome {
-	// An importer skips an erased update. One within a repeated erasure's reach must be sent, so that its entity gets the doubt.
-	if st.erased(u, st.neverTaken(u)) && !st.holdsKeyErasedAhead(u, codec.DoubtfulEvents) {
+	if st.erased(u, st.neverTaken(u)) {
 		return codec.Erased
 	}
+	return st.tryByID(u)
+}
+
+// tryUnmatchedUpdate is tryUpdate for an update that the ledger doesn't show to have been taken. An importer skips an erased
+// update, but must send one that may have come after the erasure, so that its entity gets a doubt.
+func (st *store) tryUnmatchedUpdate(u *update) codec.Outcome {
+	if _, found := st.ids.Find(u.id); !found && (st.mayFollowErasure(u) || st.holdsKeyErasedAhead(u, codec.DoubtfulEvents)) {
+		return st.tryByID(u)
+	}
+	return st.tryUpdate(u)
+}
+
+func (st *store) tryByID(u *update) codec.Outcome {
 	if at, found := st.ids.Find(u.id); found {
 		// Unlike a retry, a row is not excused by a change of the schema's fields: its new values were never taken.
 		if held := st.ids.At(at).Fingerprint; held != u.id.Fingerprint && held != u.datedFingerprint() {

@@ -18,7 +18,7 @@ With events that are stamped at the present, all 10 had 0.
 ## Cause
 
 `formatErasure` in `cmd/lately/erasures.go` prints the erasure's time, but not its reach. `eraseAsOf` in `internal/engine/eraseasof.go` sets the reach to that time, so the
-repair takes the erased event for a later one, and `doubtIfMaybeLater` doesn't flag it.
+repair takes the erased event for a later one, and `mayFollowErasure` doesn't flag it.
 
 ## Fix
 

@@ -18,10 +18,13 @@ It takes only that the event's time lies inside a span of the pair's ledger, as 
 **Cause.** `erased` in `internal/engine/erase.go` now says `Erased` for such a pair's update, through `holdsKeyErasedAhead`. When the import asks the shard about it, `askIDs` in `internal/tools/history/compare.go`
 makes that `isHeld`, so the update is never sent. But only an update that is applied gets its doubt, in `erasedOrExempt`. Earlier the shard called it new, and it was sent without inputs and flagged.
 
-**Fix.** `tryUpdate` in `internal/engine/inspect.go` answers for such an update by its ID and the ledger, as for any other. So the import sends it, and the shard rejects it and notes the doubt. No log entry applies differently.
+**Sibling.** The erased entity itself had the same hole. The repeat's own doubt hides it, until a repair of that minute settles the doubt. A later import then skipped the event, and the entity answered 0, complete.
+
+**Fix.** An import asks with `InspectUnmatched` about the updates that the ledger doesn't show to have been taken. If the shard would note a doubt on rejecting one, and doesn't know its ID, it answers as for any other update.
+So the import sends it, and the shard rejects it and notes the doubt. The search for erased keys still asks with `InspectUpdates`, since it must learn of every rejection. No log entry applies differently.
 
 **Failed try.** A first test imported the earlier file with one more row. It passed without the fix: the span matched the file's first rows, so the import never asked about the last.
 
 **Cost.** If the shard has forgotten that span's IDs, the import needs `--disjoint` or a repair, as it does for the span's other rows.
 
-**Test.** `TestAnImportFlagsALongerKeyWhoseEventWithinARepeatsReachItKeepsOut` in `internal/tools/history`.
+**Tests.** `TestAnImportFlagsALongerKeyWhoseEventWithinARepeatsReachItKeepsOut` and `TestAnImportFlagsAnEntityWhoseEventAfterItsErasureItKeepsOut` in `internal/tools/history`.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"math/bits"
 	"slices"
 	"sort"
@@ -177,16 +178,22 @@ func (s *shard) classify(ctx context.Context, ledger *codec.Ledger, sorted []upd
 			}
 		}
 	}
-	var asked []int
+	asked, rules := map[codec.InspectionKind][]int{}, s.job.cluster.Map().Rules
 	for i := range sorted {
 		// The shard may still remember the ID of an event that a repair has removed, and would then reject it.
 		if toAsk[i] || verdicts[i] == isNew && s.job.revised.Contains(sorted[i].time) {
-			asked = append(asked, i)
+			kind := codec.InspectUpdates
+			if verdicts[i] != isHeld && rules >= codec.RulesV4 {
+				kind = codec.InspectUnmatched
+			}
+			asked[kind] = append(asked[kind], i)
 		}
 	}
-	for indexes := range slices.Chunk(asked, codec.MaxInspectedUpdates) {
-		if err := s.askIDs(ctx, sorted, indexes, verdicts); err != nil {
-			return nil, err
+	for _, kind := range slices.Sorted(maps.Keys(asked)) {
+		for indexes := range slices.Chunk(asked[kind], codec.MaxInspectedUpdates) {
+			if err := s.askIDs(ctx, kind, sorted, indexes, verdicts); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return verdicts, nil
@@ -221,12 +228,12 @@ func (j *Job) derivesIDs() bool {
 func (j *Job) goesByIDs(p codec.Period) bool { return !j.derivesIDs() && !j.derivedIDs.Overlaps(p) }
 
 // askIDs asks the shard whether it remembers some updates' IDs, and replaces each verdict that the reply settles.
-func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verdicts []verdict) error {
+func (s *shard) askIDs(ctx context.Context, kind codec.InspectionKind, sorted []update, indexes []int, verdicts []verdict) error {
 	asked := make([]update, len(indexes))
 	for n, i := range indexes {
 		asked[n] = sorted[i]
 	}
-	outcomes, err := s.try(ctx, asked)
+	outcomes, err := s.tryBy(ctx, kind, asked)
 	if err != nil {
 		return err
 	}
@@ -275,7 +282,11 @@ func (s *shard) findConflicts(ctx context.Context, sorted []update, verdicts []v
 
 // try returns the outcomes that importing some updates would have, and changes nothing.
 func (s *shard) try(ctx context.Context, updates []update) ([]codec.Outcome, error) {
-	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectUpdates, Batch: s.idsOf(updates)})
+	return s.tryBy(ctx, codec.InspectUpdates, updates)
+}
+
+func (s *shard) tryBy(ctx context.Context, kind codec.InspectionKind, updates []update) ([]codec.Outcome, error) {
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: kind, Batch: s.idsOf(updates)})
 	if err != nil {
 		return nil, err
 	}

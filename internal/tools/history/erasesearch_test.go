@@ -293,15 +293,20 @@ func TestANewStreamCannotBringBackAKeyThatLeftTheBlocklists(t *testing.T) {
 	c.wantNowhere("gone")
 }
 
+// spansAround returns other entities' events, which give every shard's ledger a span around a time.
+func spansAround(time int64) (payments []payment) {
+	for i := range 40 {
+		for _, at := range []int64{time - 5*second, time + 5*second} {
+			payments = append(payments, payment{id: fmt.Sprint(i, "-", at), time: at, card: fmt.Sprint("other", i), shop: fmt.Sprint("s", i)})
+		}
+	}
+	return payments
+}
+
 func TestAnImportFlagsALongerKeyWhoseEventWithinARepeatsReachItKeepsOut(t *testing.T) {
 	erasedAt := noon - 3*hour
 	c := newCluster(t, 1, codec.NewestRules, mentions)
-	earlier := []payment{{id: "earlier", time: erasedAt - minute, card: "c0", shop: "gone"}}
-	for i := range 40 { // every shard's ledger gets a span around the later event
-		for _, time := range []int64{erasedAt + 5*second, erasedAt + 15*second} {
-			earlier = append(earlier, payment{id: fmt.Sprint(i, "-", time), time: time, card: fmt.Sprint("other", i), shop: fmt.Sprint("s", i)})
-		}
-	}
+	earlier := append(spansAround(erasedAt+10*second), payment{id: "earlier", time: erasedAt - minute, card: "c0", shop: "gone"})
 	c.load(earlier, Import{})
 	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: []string{"gone"}, AsOf: erasedAt, Reach: erasedAt + 30*second}}})
 	later := []payment{{id: "later", time: erasedAt + 10*second, card: "c1", shop: "gone"}}
@@ -345,4 +350,18 @@ func TestASecondRepeatsReachErasesALongerKeyThatTheFirstHadKept(t *testing.T) {
 	c.eraseBy(requestFor("shop", first.Time, "gone"))
 	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: first.Parts, AsOf: first.Time, Reach: first.Reach}}})
 	c.wantNowhere("gone")
+}
+
+func TestAnImportFlagsAnEntityWhoseEventAfterItsErasureItKeepsOut(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyShops)
+	erasedAt := noon - 3*hour
+	earlier := spansAround(erasedAt + 10*second)
+	c.load(earlier, Import{})
+	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: []string{"gone"}, AsOf: erasedAt, Reach: erasedAt + 30*second}}})
+	c.repair(codec.Period{From: erasedAt - hour, To: erasedAt + hour}, earlier)
+	c.wantOf(shopCount, 0)
+	for range 2 {
+		c.load([]payment{{id: "later", time: erasedAt + 10*second, card: "c1", shop: "gone"}}, Import{Disjoint: true})
+		c.wantOf(shopCount, "0?")
+	}
 }
