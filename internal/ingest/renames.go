@@ -23,8 +23,10 @@ import (
 const (
 	// expectedArrivals is how many of those events would have had the field, at its earlier rate.
 	expectedArrivals = 30
-	// maxStandIns is enough however rare the field is, and whatever the member's values are.
+	// maxStandIns is enough however rare the field is.
 	maxStandIns = 10_000
+	// longRun is how many times the count that convinces is enough in a row, whatever the member's values are.
+	longRun = 10
 	// enoughCopies is how many events with both prove a copy, if others among them have lacked the field.
 	enoughCopies = 1000
 	// maxKnownValues bounds how many of a member's values are remembered.
@@ -45,9 +47,8 @@ type standIn struct {
 
 // knownValue is what has come with one value of a member.
 type knownValue struct {
-	field      uint64 // a hash of the field's first value, or 0
-	varies     bool   // the field has had other values too
-	bothBefore int    // the events that had both, when this value first came
+	hadField   bool
+	bothBefore int // the events that had both, when this value first came
 }
 
 // Renamed says that a field seems to come under another name, so that answers from it are short.
@@ -148,7 +149,7 @@ func (e *standIn) noteBoth(member, field string) {
 	if e.differs || !e.agreed {
 		e.run, e.count = 0, 0
 	}
-	e.learn(member, xxh3.HashString(field))
+	e.learn(member, true)
 }
 
 // noteAlone weighs an event that lacks the field, and reports whether there have been enough like it. enough holds for a
@@ -158,23 +159,22 @@ func (e *standIn) noteAlone(member string, at int64, enough int) bool {
 		e.enough = enough
 	}
 	e.run, e.since = e.run+1, min(cmp.Or(e.since, at), at)
-	// A country that has come with many merchants stands for none. Nor does a category that has never had one, while others did.
-	known := e.learn(member, 0)
-	if standsForNone := known.varies || known.field == 0 && known.bothBefore < e.both; !e.differs || !standsForNone {
+	// A category that has never had a merchant, while others did, stands for none.
+	known := e.learn(member, false)
+	if standsForNone := !known.hadField && known.bothBefore < e.both; !e.differs || !standsForNone {
 		e.count++
 	}
-	return e.count >= e.enough || e.run >= maxStandIns
+	return e.count >= e.enough || e.run >= min(longRun*e.enough, maxStandIns)
 }
 
-// learn notes that a value of the member has come with the field's value of this hash, or with none if that is 0.
-func (e *standIn) learn(member string, field uint64) knownValue {
+// learn notes that a value of the member has come, with the field or without it.
+func (e *standIn) learn(member string, withField bool) knownValue {
 	key := xxh3.HashString(member)
 	known, found := e.values[key]
 	if !found {
 		known.bothBefore = e.both
 	}
-	known.field = cmp.Or(known.field, field)
-	known.varies = known.varies || field != 0 && field != known.field
+	known.hadField = known.hadField || withField
 	if e.values == nil {
 		e.values = map[uint64]knownValue{}
 	}

@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -95,19 +96,48 @@ func firstRename(t *testing.T, events int, members func(i int) string) (at, sinc
 	return -1, -1
 }
 
-func TestARunWithoutAnOptionalFieldIsNoRename(t *testing.T) {
-	for name, c := range map[string]struct{ with, without string }{
-		"a value that never has the field": {`"amount":%d,"amount_kind":"sale"`, `"amount_kind":"none"`},
-		"a value that has had many":        {`"amount":%d,"amount_unit":"EUR"`, `"amount_unit":"EUR"`},
-	} {
-		members := func(i int) string {
-			if i%50 == 9 || i >= 2000 {
-				return c.without
-			}
-			return fmt.Sprintf(c.with, i)
+// optionalAmount lacks the field in each fiftieth event, and in all from event 2,000 on.
+func optionalAmount(with, without string) func(int) string {
+	return func(i int) string {
+		if i%50 == 9 || i >= 2000 {
+			return without
 		}
-		if at, since := firstRename(t, 13_000, members); at != 2000+maxStandIns-1 || since != 9 {
-			t.Errorf("%s: noticed at %d since %d, want only the longest run, and all before it", name, at, since)
+		return fmt.Sprintf(with, i)
+	}
+}
+
+func TestARunOfAKindThatNeverHasTheFieldTakesTenTimesAsLong(t *testing.T) {
+	at, since := firstRename(t, 3000, optionalAmount(`"amount":%d,"amount_kind":"sale"`, `"amount_kind":"none"`))
+	if at < 2300 || at > 2330 || since != 9 {
+		t.Errorf("noticed at %d since %d, want after about 300 in a row, and all before them", at, since)
+	}
+}
+
+func TestKnownARunWithoutAnOptionalFieldIsNoRename(t *testing.T) {
+	bug := knownbug.Open(t, "an-optional-field-flags-a-healthy-stream")
+	if at, _ := firstRename(t, 2040, optionalAmount(`"amount":%d,"amount_unit":"EUR"`, `"amount_unit":"EUR"`)); at >= 0 {
+		bug.Errorf("event %d flags the stream", at)
+	}
+}
+
+func TestAFieldThatGivesWayToARoundedColumnIsNoticedSoon(t *testing.T) {
+	members := func(i int) string {
+		cents := 100 + i*37%5000
+		if i >= 2000 {
+			return fmt.Sprintf(`"amount_eur":%d`, cents/100)
+		}
+		return fmt.Sprintf(`"amount":%d,"amount_eur":%d`, cents, cents/100)
+	}
+	if at, since := firstRename(t, 3000, members); at > 2040 || since != 2000 {
+		t.Errorf("noticed at %d since %d, want by 2040 since 2000", at, since)
+	}
+}
+
+func TestARenameSaysFromWhenToRepair(t *testing.T) {
+	text := Renamed{Field: "amount", Column: "amt", Since: 1799100009000}.String()
+	for _, want := range []string{"--rename amt=amount", "--ignore amt", "repair from 2027-01-04T22:00:09Z"} {
+		if !strings.Contains(text, want) {
+			t.Errorf("%q lacks %q", text, want)
 		}
 	}
 }

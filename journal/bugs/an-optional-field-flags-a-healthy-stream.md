@@ -19,18 +19,22 @@ that this decoder ever read, which can be weeks. `--ignore` prevents the next ma
 **Failed try.** At first an event with both names reset `since` too, so that the mark covered only the run. The run still flagged the stream. Worse, if producers changed over one by one, the events that lacked the field
 before the last one with both names were never marked, and nothing was flagged for as long as one producer wrote both.
 
-**Fix.** The values tell the two apart, so the decoder looks at them.
+A second try also passed over each value that had come with several values of the field, as a country does with merchants. An independent tester then replaced `amount` with a rounded `amount_eur`, which is such a column too,
+and 7,000 events were missing from a complete sum. A short answer is worse than a false flag, so that rule is deleted.
+
+**Fix.** The values often tell the two apart, so the decoder looks at them.
 
 - A member that has always been a copy of the field, also in cents, and [in enough events](a-column-that-mostly-agrees-flags-a-healthy-stream.md), is the field. Events with both then excuse nothing, and about 30 without it convince, however they are spread.
-- A value that has come with several values of the field stands for none of them, as a country doesn't for a merchant. Nor does one that has come only without the field while others came with it, as `cash` does here.
-  Events with such a value don't count, unless 10,000 in a row lack the field.
+- A value that has come only without the field while others came with it, as `cash` does here, stands for none of the field's values.
+  Events with such a value don't count, unless ten times as many in a row lack the field: about 300 for a common one.
 - Whatever convinces, the mark goes back to the first event that had only the member.
 
-**Still open.** A member that is no copy, and whose values each go with one of the field's or are ever new, may be a name's ID. It may as well be a second column beside an optional field, and the records are the same bytes.
+**Still open.** A member that is no copy, may be a name's ID, or a rounded amount. It may as well be a second column beside an optional field, and the records are the same bytes.
 Only a run decides then. So such a rename is short and complete until its last producer has changed over, and is then marked from its start. And a run without the optional field flags such a stream from the first event that lacked it.
 `--rename` or `--ignore` settles both.
 
-**Cost.** Two hashes for each event that has a member of a similar name, and up to 1,024 remembered values for each such member. A field that gives way to a coarser column, as a merchant to its category, is noticed after 10,000 events, where it took 30.
+**Cost.** A hash for each event that has a member of a similar name, and up to 1,024 remembered values for each such member.
 An optional field that always equals another column flags its stream, until that column is given to `--ignore`.
 
-**Test.** `TestARunWithoutAnOptionalFieldIsNoRename` and `TestAGradualRenameIsMarkedFromItsFirstEvent`, and for the rest `TestKnownAGradualRenameThatConvertsIsNoticedAtOnce`, in `internal/ingest`.
+**Test.** `TestARunOfAKindThatNeverHasTheFieldTakesTenTimesAsLong`, `TestAFieldThatGivesWayToARoundedColumnIsNoticedSoon`, `TestARenameSaysFromWhenToRepair` and `TestAGradualRenameIsMarkedFromItsFirstEvent`,
+and for the rest `TestKnownARunWithoutAnOptionalFieldIsNoRename` and `TestKnownAGradualRenameThatConvertsIsNoticedAtOnce`, in `internal/ingest`.
