@@ -99,9 +99,12 @@ the restore answer "complete: false" until you have.`,
 			return nil
 		}
 		progress, line = showShards(cmd, "loading")
-		tokens.OnNewAdmin = func(name, token string) {
+		tokens.OnNewAdmin = func(name, token string) error {
+			if _, err := fmt.Fprintf(out, "\nUse this admin token from here on. It is named %s, and is printed this once:\n%s\n", name, token); err != nil {
+				return fmt.Errorf("printing the new admin token: %w", err)
+			}
 			conn.tokenFlag = token
-			fmt.Fprintf(out, "\nUse this admin token from here on. It is named %s, and is printed this once:\n%s\n", name, token)
+			return nil
 		}
 		err = backup.Restore(ctx, config, dir, m, progress, tokens)
 		line.Stop()

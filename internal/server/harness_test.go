@@ -100,10 +100,14 @@ func (c *cluster) must(err error) {
 
 // run runs a command against the cluster, and gives all that it printed.
 func (c *cluster) run(args ...string) (string, error) {
+	out, err := c.command(args...).CombinedOutput()
+	return string(out), err
+}
+
+func (c *cluster) command(args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(c.ctx(), devtest.Binary(c.t), args...)
 	cmd.Env = slices.Concat(os.Environ(), []string{"LATELY_ADDR=" + strings.Join(c.Addrs(), ",")}, c.env)
-	out, err := cmd.CombinedOutput()
-	return string(out), err
+	return cmd
 }
 
 func (c *cluster) succeeds(args ...string) string {

@@ -3,6 +3,7 @@ package server_test
 import (
 	"encoding/json"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -79,6 +80,29 @@ func TestARestoreKeepsATokenRevokedAfterItsBackup(t *testing.T) {
 	}
 	successor := strings.TrimSpace(c.succeeds("token", "create", "write", "--rights", "read,write", "--token", newAdmin))
 	c.save(c.dial(successor))
+}
+
+func TestARestoreThatCannotPrintTheNextAdminTokenKeepsTheFirst(t *testing.T) {
+	c, _, first := startSecure(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.succeeds("backup", backup)
+	c.restartOnEmptyDisks()
+
+	readOnly, err := os.Open(os.DevNull)
+	c.must(err)
+	defer readOnly.Close()
+	var complaint strings.Builder
+	restore := c.command("restore", backup, "--token", first["admin"])
+	restore.Stdout, restore.Stderr = readOnly, &complaint
+	if err := restore.Run(); err == nil || !strings.Contains(complaint.String(), "printing the new admin token") {
+		t.Fatalf("the restore gave %v: %s", err, &complaint)
+	}
+	c.fails("if an interrupted restore printed an admin token", "restore", backup, "--token", "lately_unknown")
+
+	newAdmin := printedToken.FindString(c.succeeds("restore", backup, "--token", first["admin"]))
+	if list := c.succeeds("token", "list", "--token", newAdmin); strings.Count(list, "restored-") != 1 {
+		t.Errorf("want only the printed token, and got:\n%s", list)
+	}
 }
 
 func TestALateCopyOfItsCreationRevivesNoToken(t *testing.T) {

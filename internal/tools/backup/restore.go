@@ -9,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
@@ -68,6 +69,9 @@ func createCluster(ctx context.Context, cluster *admin.Client, m *Manifest) erro
 	_, err := cluster.Init(ctx, admin.InitRequest{
 		Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true, BackupID: m.ID(), Needs: m.Format, ShardBytes: m.shardBytes,
 	})
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeUnauthenticated {
+		return fmt.Errorf("%w; if an interrupted restore printed an admin token, give that one", err)
+	}
 	if !errors.Is(err, admin.ErrInitialised) {
 		return err
 	}

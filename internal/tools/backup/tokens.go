@@ -24,8 +24,8 @@ func (m *Manifest) wasRevoked(first admin.TokenName) bool {
 type FirstTokens struct {
 	// Keep names those that stay valid.
 	Keep []string
-	// OnNewAdmin is given the token that takes the place of a revoked admin token.
-	OnNewAdmin func(name, token string)
+	// OnNewAdmin is given the token that takes the place of a revoked admin token. If it fails, nothing is revoked.
+	OnNewAdmin func(name, token string) error
 }
 
 func listTokens(ctx context.Context, cluster *admin.Client) ([]admin.TokenName, error) {
@@ -71,7 +71,9 @@ func (f FirstTokens) revoke(ctx context.Context, cluster *admin.Client) (*admin.
 		if err := retry.Within(ctx, retryTimeout, func(ctx context.Context) error { return cluster.AddToken(ctx, record) }); err != nil {
 			return nil, err
 		}
-		f.OnNewAdmin(record.Name, token)
+		if err := f.OnNewAdmin(record.Name, token); err != nil {
+			return nil, fmt.Errorf("%w; nothing was revoked, so run the restore again", err)
+		}
 		cluster = cluster.As(token)
 	}
 	for _, t := range revoked {
