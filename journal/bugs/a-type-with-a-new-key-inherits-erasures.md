@@ -1,6 +1,6 @@
 # A type that is added again with another key inherits its erasures
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -25,8 +25,8 @@ A type should get its ID back only with the same key.
 **Fix.** Under version 4 of the rules, the schema records each dropped type with the names of its key's fields. A type gets its ID back only with the same name and key, also after it has had another key in between.
 With another key it is a new type, as if it had another name. The node that takes the change works out the IDs and logs the result, so old logs replay as before.
 
-**Limit.** A type that was dropped before the cluster switched to version 4 has no such record, and its key can't be found out. It gets its ID back by name, once, since a new ID would let a fill bring erased keys back.
-`docs/schema.md` says so.
+**Still open.** A type that was dropped before the cluster switched to version 4 has no such record, and its key can't be found out. It gets its ID back by name, once, since a new ID would let a fill bring erased keys back.
+`docs/schema.md` says so. `TestKnownATypeDroppedBeforeVersion4InheritsNoErasure` in `internal/tools/history` shows it.
 
 **Tests.** `TestATypeWithANewKeyInheritsNoErasure` in `internal/tools/history`, and `TestATypeGetsItsIDBackOnlyWithItsKey` in `internal/schema`. Both failed before. The reverse case was not run again, beyond the check that a longer key gets a new ID.
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -19,18 +20,30 @@ func (c *cluster) wantOrFlag(bug testing.TB, entity, key, object string, want in
 }
 
 func TestATypeWithANewKeyInheritsNoErasure(t *testing.T) {
+	fillWithANewKey(t, codec.NewestRules).wantOrFlag(t, "user", "17", "n", 1)
+}
+
+func TestKnownATypeDroppedBeforeVersion4InheritsNoErasure(t *testing.T) {
+	bug := knownbug.Open(t, "a-type-with-a-new-key-inherits-erasures")
+	fillWithANewKey(t, codec.RulesV3).wantOrFlag(bug, "user", "17", "n", 1)
+}
+
+// fillWithANewKey erases the user with device 17 and drops the type, under the given rules. Under the newest, it then adds
+// the type with the key shop, and fills it.
+func fillWithANewKey(t *testing.T, atDrop codec.Rules) *cluster {
 	userBy := func(key string) string {
 		return cards("  user: {key: " + key + ", objects: {n: {counter: {}, keep: 24h, bucket: 1s}}}")
 	}
-	c := newCluster(t, 1, codec.NewestRules, userBy("device"))
+	c := newCluster(t, 1, atDrop, userBy("device"))
 	file := []payment{{id: "1", time: noon - hour, card: "c1", device: "17", shop: "5"}, {id: "2", time: noon - hour, card: "c2", device: "99", shop: "17"}}
 	c.load(file, Import{})
 	c.erase("user", "17")
 	c.evolve(cards())
+	c.everywhere(codec.SetRules(codec.NewestRules))
 	c.evolve(userBy("shop"))
 	c.pass(2 * minute)
 	c.must(c.fill(file, Fill{Objects: []string{"user.n"}, Since: time.UnixMilli(noon - 2*day)}))
-	c.wantOrFlag(t, "user", "17", "n", 1)
+	return c
 }
 
 func TestAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead(t *testing.T) {
