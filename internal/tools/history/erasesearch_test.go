@@ -365,3 +365,25 @@ func TestAnImportFlagsAnEntityWhoseEventAfterItsErasureItKeepsOut(t *testing.T) 
 		c.wantOf(shopCount, "0?")
 	}
 }
+
+func TestErasingAgainCompletesALongerKeyThatARepeatHadFlagged(t *testing.T) {
+	eraseAgain := func() (*cluster, []payment) {
+		c := newCluster(t, 1, codec.NewestRules, mentions)
+		request, export := c.eraseAheadAndRestore()
+		c.eraseBy(request)
+		c.vouch()
+		c.pass(20 * minute)
+		c.repair(codec.Period{From: noon - hour, To: noon + 15*minute}, export)
+		c.wantOf(visitOf("c0"), "0?")
+		c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: []string{"gone"}}}, Now: true})
+		c.wantOf(shopCount, 0)
+		return c, export
+	}
+	c, export := eraseAgain()
+	c.repair(codec.Period{From: noon, To: noon + minute}, export)
+	c.wantOf(visitOf("c0"), 0)
+
+	c, _ = eraseAgain()
+	c.t = knownbug.Open(t, "erasing-again-leaves-a-longer-key-flagged")
+	c.wantOf(visitOf("c0"), 0)
+}
