@@ -1,0 +1,20 @@
+# An entity's repair clears a given-up event's mark from a file that lacks a column
+
+State: open
+
+Found by an independent tester. [The fix for a gap's repair](a-gaps-repair-takes-a-file-without-a-column.md) doesn't reach it.
+
+**Steps.** Start three nodes and a gateway. `card` has a count and a sum of `refund`, by the second.
+
+1. Import a payment of c1, without a refund.
+2. Kill two nodes. Send the gateway a check that saves after, with a refund of 700 for c1. Wait until it logs that it gave the event up, and start the nodes. c1 is now incomplete.
+3. Once the event is 5 minutes old, run `lately repair --entity card --key c1 --to TIME`, with a CSV file that has both events and no column `refund`.
+
+**Expected.** A refusal: "Each file needs a column for every field that an object uses". The repair of that period from the same file is refused.
+
+**Seen,** for 3 of 3 cards. The command notes the missing column and exits with 0. The sum of refunds is 0, complete.
+
+**Cause.** For a repair of entities, `checkColumns` in `internal/tools/history/columns.go` returns after it has listed what they hold, before it looks at the losses.
+But `endRepair` in `internal/engine/repair.go` clears those entities' marks of missing events.
+
+**Test.** `TestKnownAnEntitysRepairNeedsEachColumnOfAGivenUpEvent` in `internal/tools/history`.
