@@ -40,9 +40,6 @@ type Gateway struct {
 	retiredCounts clientCounts
 	closing       sync.WaitGroup // of retired clients
 
-	// scrapers holds the tokens that had the read right when a node was last asked.
-	scrapers sync.Map
-
 	probing  sync.Mutex
 	probedAt time.Time
 	probeErr error
@@ -81,28 +78,15 @@ func (g *Gateway) Close() {
 	g.nodes.Close()
 }
 
-// ForReaders serves only callers with the read right. While no node answers, it goes by a node's last word on a
-// token, since an outage is when the gateway's metrics are wanted most.
+// ForReaders serves only callers whose read right a node confirms. An earlier verdict can't stand in for a late one,
+// since a node is slowest to judge a token that has been revoked.
 func (g *Gateway) ForReaders(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := g.options.Browsers.Check(r); err != nil {
 			g.Refuse(w, r, err)
 			return
 		}
-		token := security.BearerToken(r)
-		err := g.confirmRights(r, wire.RightRead)
-		switch {
-		case g.config.TLS == nil:
-		case err == nil:
-			g.scrapers.Store(token, true)
-		case denied(err):
-			g.scrapers.Delete(token)
-		default:
-			if _, known := g.scrapers.Load(token); known {
-				err = nil
-			}
-		}
-		if err != nil {
+		if err := g.confirmRights(r, wire.RightRead); err != nil {
 			g.Refuse(w, r, err)
 			return
 		}

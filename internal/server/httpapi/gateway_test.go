@@ -214,12 +214,15 @@ func TestTokens(t *testing.T) {
 		}
 	}
 
-	// In an outage, the gateway's metrics are for those whom it knew as readers.
+	// A gateway that gets no node's verdict can't tell whether a token has been revoked since its last scrape.
 	scraper := gateway.with("Authorization", "Bearer "+token("write"))
 	scraper.get("/metrics").is(200)
+	if err := cluster.Admin().RevokeToken(t.Context(), "write"); err != nil {
+		t.Fatal(err)
+	}
 	if err := cluster.Stop(); err != nil {
 		t.Fatal(err)
 	}
-	scraper.get("/metrics").is(200)
+	scraper.get("/metrics").is(503)
 	gateway.with("Authorization", "Bearer "+writeOnly).get("/metrics").is(503)
 }
