@@ -214,7 +214,18 @@ func (w *Write) end(c *Client) {
 		return
 	}
 	w.state = callEnded
-	w.check.eventSettled(c, &w.results[0], w.summarizeAll())
+	durable := w.isDurable()
+	err := w.summarizeAll()
+	if durable {
+		err = nil // the answers count the event, even if its result can't say which call saved it
+	}
+	w.check.eventSettled(c, &w.results[0], err)
+}
+
+// isDurable reports whether a check's event is valid, and every entity holds it. Call it before summarizeAll.
+func (w *Write) isDurable() bool {
+	mayLack := func(u update) bool { return !u.outcome.OK() && u.outcome != codec.Unattributed }
+	return w.results[0].Err == nil && !slices.ContainsFunc(w.updates, mayLack)
 }
 
 func (w *Write) abort(c *Client, reason *api.Error) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -46,4 +47,55 @@ func TestARetryOnABusyShardGetsDuplicate(t *testing.T) {
 			t.Errorf("the retry of a saved event got %v", results[0].Status)
 		}
 	})
+}
+
+// The first try is saved and its reply lost, and the second is encoded for a newer schema, so the shard takes it for another call's.
+func TestACheckIsAnsweredIfOnlyItsEventsSenderIsUnknown(t *testing.T) {
+	const template = `
+fields: {type: string, card_id: string, merchant_id: string%s}
+entities:
+  card: {key: card_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}}}
+  merchant: {key: merchant_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}}}
+`
+	for name, merchantSaves := range map[string]bool{"every entity holds the event": true, "one entity lacks it": false} {
+		t.Run(name, func(t *testing.T) {
+			onFakeTime(t, func(t *testing.T) {
+				f := startFake(t, fakeOptions{nodes: 1, shards: 1, rules: codec.RulesV4, schema: fmt.Sprintf(template, "")})
+				client, lost := f.dial(t, transport.Config{}), make(chan struct{})
+				f.setScript(func(x *exchange) bool {
+					x.serve()
+					x.hangUp = true
+					f.script = func(x *exchange) bool { return x.refuse(wire.Unknown) }
+					close(lost)
+					return true
+				})
+				check := attemptsOf("c1")
+				check.Event = new(attempt("e1", "c1", api.String("merchant_id", "m1")))
+				var checked api.CheckResult
+				done := make(chan error)
+				go func() {
+					var err error
+					checked, err = client.Check(t.Context(), check)
+					done <- err
+				}()
+				<-lost
+				f.evolve(t, fmt.Sprintf(template, ", note: string"))()
+				f.setScript(func(x *exchange) bool {
+					x.serve()
+					if body := x.reply.Body; !merchantSaves && x.Kind == kindWrite && len(body) > 1 && body[1] == byte(codec.Duplicate) {
+						body[1] = byte(codec.TooEarly)
+					}
+					return true
+				})
+
+				err := <-done
+				if checked.Result.Status != api.Unknown {
+					t.Errorf("the event is %v, though no shard can tell which call saved it", checked.Result.Status)
+				}
+				if merchantSaves && (err != nil || checked.Answers[0].Value != 1) || !merchantSaves && (err == nil || checked.Answers != nil) {
+					t.Errorf("the check gave %+v, %v", checked.Answers, err)
+				}
+			})
+		})
+	}
 }

@@ -1,6 +1,6 @@
 # A check that saves first fails when one node freezes during a change of the schema
 
-State: open
+State: fixed
 
 Found by an independent tester. 18b4357 has it too.
 
@@ -16,5 +16,20 @@ Nothing is lost or counted twice. In one run without the changes of the schema, 
 
 ## Cause
 
-This is read from the code. The first try commits and its reply is lost. The event is encoded again for the new schema, so the shard doesn't recognise the batch, and says `Duplicate`.
+The first try commits and its reply is lost. The event is encoded again for the new schema, so the shard doesn't recognise the batch, and says `Duplicate`.
 `write.settle` (`internal/client/write.go`) makes that `Unattributed`, and the check then fails without its answers, although its event is known to be saved.
+
+## Fix
+
+If every entity holds the event, the check goes on to its answers, as it does after `Duplicate` (`Write.isDurable`). The result stays `unknown`, since `saved` or `duplicate` could be false.
+The Python and Java clients treat their own second tries in the same way. If any entity may lack the event, or the newest schema refuses it, the check fails.
+
+The fault runs took answers beside such an `unknown` for a malformed reply. They accept them for this one error, and the judge demands that they count the check's own event.
+
+## What remains
+
+Over HTTP the status follows the event, so the answers come with 503, as for a check that saves after. The Python and Java clients return them. Go's `Record` returns the `unknown` with its error, as its documentation says.
+
+## Test
+
+`TestACheckIsAnsweredIfOnlyItsEventsSenderIsUnknown` in `internal/transport` loses a reply and changes the schema before the second try. It also has the case in which one entity lacks the event.

@@ -117,7 +117,7 @@ func (e *Encoder) Answers(questions []api.Question, checked api.CheckResult) {
 	e.endCheck(checked.Result)
 }
 
-// endCheck ends a reply that has answers. The event of a check that saves it afterwards may be unknown beside them.
+// endCheck ends a reply that has answers. The check's event may be unknown beside them.
 func (e *Encoder) endCheck(result *api.Result) {
 	if result != nil {
 		e.result(`,"result":`, result)

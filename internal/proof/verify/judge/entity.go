@@ -58,9 +58,13 @@ func (r reading) streamedBefore() history.Instant {
 func (r reading) labelled() bool { return r.AtMs == 0 }
 
 // saves reports whether the reading's own call brought the update, which the
-// answer must then include.
+// answer must then include, even if the call's result is unknown.
 func (r reading) saves(u *update) bool {
-	return len(r.call.Writes) == 1 && r.call.Writes[0].Event == u.index && (r.call.Writes[0].Acknowledged() || r.provisional())
+	if len(r.call.Writes) != 1 {
+		return false
+	}
+	own := r.call.Writes[0]
+	return own.Event == u.index && (own.Acknowledged() || own.Status == history.Unknown || r.provisional())
 }
 
 // shortfall is the promise that a reading breaks if it lacks a write.

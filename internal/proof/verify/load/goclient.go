@@ -9,6 +9,7 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/verify/history"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // sendGo makes a call through the Go client, and fills in what came back.
@@ -51,8 +52,9 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 		}
 	}
 	var failure *lately.Error
+	answeredAnyway := err == nil && len(r.questions) > 0 && len(results) > 0 && results[0].Err != nil && isUnattributed(results[0].Err.Message)
 	switch {
-	case !allAcknowledged(call.Writes) && (!r.saveAfter || results[0].Status == lately.Rejected):
+	case !allAcknowledged(call.Writes) && !answeredAnyway && (!r.saveAfter || results[0].Status == lately.Rejected):
 		if err == nil {
 			call.Malformed = "no error, though an event is not saved"
 		}
@@ -119,6 +121,9 @@ func goEvent(e *event) lately.Event {
 	}
 	return converted
 }
+
+// isUnattributed reports whether an event's error says that only the call which saved it is unknown.
+func isUnattributed(message string) bool { return message == codec.Unattributed.Err().Message }
 
 func allAcknowledged(writes []history.Write) bool {
 	return !slices.ContainsFunc(writes, func(w history.Write) bool { return !w.Acknowledged() })

@@ -37,7 +37,7 @@ type (
 		Answers []httpAnswer
 		Error   httpError
 	}
-	httpError  struct{ Code string }
+	httpError  struct{ Code, Message string }
 	httpResult struct {
 		ID       string
 		Status   history.Status
@@ -184,9 +184,10 @@ func readReply(r *request, status int, body []byte, call *history.Call) error {
 			w.Status = history.Unknown // it was rejected before all its entities had decided
 		}
 	}
-	// A check that saves after has answers beside an event that is unknown.
+	// A check that saves after has answers beside an event that is unknown, and so has one whose event is unattributed.
 	hasAnswers := len(reply.Answers)+len(reply.Values) > 0
-	answeredAnyway := r.saveAfter && status == http.StatusServiceUnavailable && hasAnswers
+	unattributed := reply.Result != nil && isUnattributed(reply.Result.Error.Message)
+	answeredAnyway := (r.saveAfter || unattributed) && status == http.StatusServiceUnavailable && hasAnswers
 	answered := status == http.StatusOK || answeredAnyway
 	switch {
 	case want == http.StatusOK && status != want && len(r.questions) > 0 && reply.Error.Code != "":
