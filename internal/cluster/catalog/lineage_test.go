@@ -69,3 +69,16 @@ func TestKnownTwoRecoveredCatalogsGiveNoObjectIDTwice(t *testing.T) {
 		bug.Errorf("both sides number their next object from %d", one.LastObject)
 	}
 }
+
+// The second recovery's survivor has the first recovery, but not the change of the schema that followed it.
+func TestKnownRecoveriesInARowGiveNoObjectIDTwice(t *testing.T) {
+	bug := knownbug.Open(t, "two-recoveries-in-a-row-reuse-an-objects-id")
+	h := start(t)
+	h.accept(Command{Rules: codec.RulesV4})
+	h.run(Command{Adopt: InLineage(h.Map(), 1025)})
+	lost := SchemaToEvolve(h.Map()).LastObject
+	h.run(Command{Adopt: InLineage(h.Map(), 2049)})
+	if next := SchemaToEvolve(h.Map()).LastObject; next <= lost {
+		bug.Errorf("the lost change numbered its objects from %d, and the next does from %d", lost, next)
+	}
+}

@@ -83,3 +83,39 @@ func TestAShortBacklogKeepsAFirstSighting(t *testing.T) {
 		t.Errorf("the first sighting is %v late, and complete is %t", got.Time.Sub(first), got.Complete)
 	}
 }
+
+// ExtractNewRecordState writes such records if its add.headers has op and source.snapshot.
+func TestKnownASnapshotsMarkInAHeaderIsRead(t *testing.T) {
+	bug := knownbug.Open(t, "a-snapshots-mark-in-a-header-is-missed")
+	s := startStreamed(t)
+	for i, snapshot := range []string{"true", "last", "false"} {
+		s.send(s.producer, &kgo.Record{
+			Value:   fmt.Appendf(nil, `{"id":"e%d","time":%d,"type":"payment","outcome":"ok","card_id":"c0","amount":1}`, i, time.Now().UnixMilli()),
+			Headers: []kgo.RecordHeader{{Key: "__op", Value: []byte("c")}, {Key: "__source_snapshot", Value: []byte(snapshot)}},
+		})
+	}
+	s.consume()
+	if got := s.onceCurrent(lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour}); got.Value != 1 {
+		bug.Errorf("two rows of a snapshot and one insert count as %d", got.Value)
+	}
+}
+
+func TestKnownTheUnparsedRecordsOfABacklogAreInsideTheMark(t *testing.T) {
+	bug := knownbug.Open(t, "a-backlog-that-cannot-be-parsed-lies-outside-the-mark")
+	s := startStreamed(t)
+	record := func(id int, at time.Time, note string) string {
+		const row = `{"id":"e%d","type":"payment","outcome":"ok","card_id":"c0","amount":1,"note":"%s"}`
+		return fmt.Sprintf(`{"op":"c","after":`+row+`,"source":{"ts_ms":%d}}`, id, note, at.UnixMilli())
+	}
+	s.sendValues(record(0, time.Now(), "cafe"))
+	s.consume("--flatten", "after", "--rename", "source.ts_ms=time", "--dead-letter", "rejected")
+	lastHour := lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour}
+	s.onceCurrent(lastHour)
+
+	s.sendMany(30, func(i int) string { return record(1+i, time.Now().Add(-45*time.Minute), "caf\xe9") })
+	s.onceCurrent(lastHour)
+	eventually(t, "a flag", streamTimeout, func() bool { return !ask(t, s.client, lastHour).Complete })
+	if got := ask(t, s.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: 40 * time.Minute, Ago: 25 * time.Minute}); got.Complete && got.Value != 30 {
+		bug.Errorf("the rows' own period has %d of 30, and is complete", got.Value)
+	}
+}

@@ -1,0 +1,16 @@
+# A snapshot's rows count if their mark is in a header
+
+State: open
+
+Found by an independent tester. It remains of [an earlier bug](a-snapshot-with-the-op-of-an-insert-counts.md).
+
+**Steps.** Produce 51 unwrapped rows of one card with the header `__op` at `c`. The header `__source_snapshot` is `true` in 50 and `false` in the last, as with `ReadToInsertEvent` and `add.headers`. Consume them, and ask for the card's count.
+Do the same with the headers `ce_iodebeziumop` and `ce_iodebeziumsnapshot`.
+
+**Expected.** 1, since the consumer takes the operation from those headers, and a snapshot's rows are skipped.
+
+**Seen,** in every run. 51, and complete. With `__source_snapshot` in the value it is 1. No real connector was run.
+
+**Cause.** `Format.read` in `internal/tools/consume/format.go` reads only the operation and the old key from the headers, and `isFromSnapshot` looks only at the value.
+
+**Test.** `TestKnownASnapshotsMarkInAHeaderIsRead` in `internal/proof/e2e`.
