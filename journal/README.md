@@ -126,14 +126,15 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [A check that saves first fails when one node freezes during a change of the schema](bugs/a-check-fails-for-a-freeze-at-a-schema-change.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
-- [A restore revokes the first admin token although it could not print the next](bugs/a-restore-revokes-the-admin-token-without-handing-over-the-next.md)
+- [A repair skips saved events whose value doesn't fit a field that was declared later](bugs/a-new-fields-type-drops-saved-events-from-a-repair.md)
+- [An entity's repair clears a given-up event's mark from a file that lacks a column](bugs/an-entitys-repair-takes-a-file-without-a-column.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 - [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
+- [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)
 
 ### Partly fixed
 
@@ -170,6 +171,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
+- [A check that saves first fails when one node freezes during a change of the schema](bugs/a-check-fails-for-a-freeze-at-a-schema-change.md)
 - [A check's answers lack its refused event](bugs/a-checks-answers-lack-its-refused-event.md)
 - [A check's event that ends rejected can flag its entity, and no log names it](bugs/an-entity-stays-flagged-with-all-its-events.md)
 - [A checkpoint that can't be read is never replaced](bugs/an-unreadable-checkpoint-stays.md)
@@ -190,6 +192,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
 - [A full catalog refuses repairs](bugs/a-full-catalog-refuses-repairs.md)
 - [A gateway misjudges a check that its token may not make](bugs/gateway-misjudges-rights.md)
+- [A gateway serves its metrics to a revoked token](bugs/a-gateway-serves-metrics-to-a-revoked-token.md)
 - [A gateway went over to any other cluster at one of its addresses](bugs/gateway-joins-another-cluster.md)
 - [A gateway whose first nodes were replaced left its cluster for a test of its backup](bugs/gateway-leaves-a-live-cluster-for-a-test-of-its-backup.md)
 - [A handover drops admitted events](bugs/handover-drops-admitted-events.md)
@@ -242,6 +245,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
+- [A restore revokes the first admin token although it could not print the next](bugs/a-restore-revokes-the-admin-token-without-handing-over-the-next.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
 - [A rolling upgrade makes cards incomplete for the events of failed checks](bugs/an-upgrade-marks-the-events-of-failed-checks.md)
@@ -331,6 +335,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)
 - [No flags read R's CSV rightly if it has both Namibia and a missing value](bugs/no-flags-read-an-r-file-rightly.md)
 - [Nulls become keys, and `NA` becomes a null](bugs/nulls-and-keys-are-confused.md)
+- [One bad key makes a partial check with a short timeout lose its good answers](bugs/a-bad-key-times-out-a-partial-check.md)
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
@@ -340,7 +345,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
 - [Ordinary events with `op`, `source` and `before` were refused as change records](bugs/audit-events-are-taken-for-change-records.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
-- [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)
 - [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)
 - [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)

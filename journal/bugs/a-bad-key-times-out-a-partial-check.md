@@ -1,6 +1,6 @@
 # One bad key makes a partial check with a short timeout lose its good answers
 
-State: open
+State: fixed
 
 Found by an independent tester. [The fix for redefined objects](a-redefined-object-is-invalid-for-half-a-minute.md) caused it: the build before, and release 18b4357, pass.
 
@@ -14,7 +14,9 @@ With the user `17`, or a timeout of 50 ms, every card is answered. With one node
 
 A key often comes from a payment's data, so this needs no mistake in the caller's code, unlike an unknown name.
 
-**Cause.** `Codec.Plan` in `internal/wire/codec/query.go` now marks such a refusal as `Stale`. `Check.encode` in `internal/client/plan.go` then sets `needsMap`, and the check sends none of its questions
-until a refresh has confirmed the schema. Refreshes begin at least `awaitedRefreshGap`, 25 ms, apart. A partial check could send its good questions meanwhile.
+**Cause.** `Codec.Plan` in `internal/wire/codec/query.go` marked such a refusal as `Stale`. `Check.encode` in `internal/client/plan.go` then sets `needsMap`, and the check sends none of its questions
+until a refresh has confirmed the schema. Refreshes begin at least `awaitedRefreshGap`, 25 ms, apart.
 
-**Test.** `TestKnownABadKeyCostsAPartialCheckOnlyItsOwnAnswer` in `internal/client`.
+**Fix.** That change was undone. It cost good answers on a healthy cluster, and the bug that it had fixed is a clear error for half a minute after a rare change.
+
+**Test.** `TestABadKeyCostsAPartialCheckOnlyItsOwnAnswer` in `internal/client`.

@@ -1,6 +1,6 @@
 # Questions about a redefined object are invalid for up to half a minute
 
-State: fixed
+State: open
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -14,8 +14,4 @@ A type that returns with a key of another length is refused in the same way (5 o
 
 **Cause.** `Codec.Plan` in `internal/wire/codec/query.go` marks a refusal as `Stale` only for an unknown name or a window past `keep`. So the client doesn't look for a newer schema until its routine refresh.
 
-**Fix.** The client has its schema confirmed before it refuses a question for its key or its options. It refuses at once only a key that is empty, has an empty part or is given twice, and an empty member, which no schema accepts.
-
-**Tests.** `TestARedefinedObjectIsAnsweredAtOnce` in `internal/proof/e2e`, and `TestARefusalIsStaleUnlessNoSchemaCouldAcceptTheQuestion` in `internal/wire/codec`. Both failed before.
-
-**Cost.** A check with such an invalid question waits for one refresh of the map, as one with an unknown name does. If no node can confirm the schema, it waits until its deadline.
+**Test.** `TestKnownARedefinedObjectIsAnsweredAtOnce` in `internal/proof/e2e`.

@@ -35,17 +35,18 @@ func TestALongStringDoesNotConflictWithItself(t *testing.T) {
 }
 
 // The client's routine refresh of its map hides this bug.
-func TestARedefinedObjectIsAnsweredAtOnce(t *testing.T) {
+func TestKnownARedefinedObjectIsAnsweredAtOnce(t *testing.T) {
+	bug := knownbug.Racy(t, "a-redefined-object-is-invalid-for-half-a-minute")
 	c := startSingle(t)
 	ask(t, c.client, attemptsOfC1())
 	const counter = "      attempts: {counter: {}, keep: 1h, bucket: 1s}\n"
 	c.applyDropping(strings.Replace(singleSchema, counter, "", 1))
 	c.applyDropping(strings.Replace(singleSchema, counter, "      attempts: {distinct: {of: device_id}, keep: 1h, bucket: 1m}\n", 1))
 	q := attemptsOfC1()
-	q.Member, q.Window = lately.StringValue("d1"), time.Minute
+	q.Member, q.Window = lately.StringValue("d1"), time.Minute // a window as long as keep has the client look for a newer schema
 	ask(t, dial(t, c.Addrs()), q)
 	if _, err := c.client.Check(t.Context(), lately.Check{Questions: []lately.Question{q}}); err != nil {
-		t.Errorf("a client that knew the old object got %v", err)
+		bug.Errorf("a client that knew the old object got %v", err)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"strings"
 	"time"
 
@@ -42,7 +41,7 @@ type Plan struct {
 type Refusal struct {
 	Question int
 	Err      *api.Error
-	Stale    bool // a newer schema might accept it, as by defining the type or the object anew
+	Stale    bool // a newer schema might accept it
 }
 
 // Plan fills p from questions.
@@ -58,7 +57,7 @@ func (c *Codec) Plan(p *Plan, questions []api.Question) {
 				continue
 			}
 			if err := c.setKey(p, entity, q); err != nil {
-				p.Refused, entity = append(p.Refused, Refusal{i, err, hasKey(q)}), nil
+				p.Refused, entity = append(p.Refused, Refusal{i, err, false}), nil
 				continue
 			}
 		}
@@ -70,7 +69,7 @@ func (c *Codec) Plan(p *Plan, questions []api.Question) {
 		slot := &entity.Slots[index]
 		ask, err := c.ask(p, slot, q)
 		if err != nil {
-			p.Refused = append(p.Refused, Refusal{i, err, q.Member != api.EmptyValue()})
+			p.Refused = append(p.Refused, Refusal{i, err, (q.Window + q.Ago).Milliseconds() >= slot.Keep})
 			continue
 		}
 		query := c.queryFor(p, q.ExcludeEvent)
@@ -79,14 +78,6 @@ func (c *Codec) Plan(p *Plan, questions []api.Question) {
 		}
 		query.Data, query.Questions, query.slots = ask.appendTo(query.Data), append(query.Questions, i), append(query.slots, slot)
 	}
-}
-
-// hasKey reports whether a question has a key that some schema could accept.
-func hasKey(q *api.Question) bool {
-	if len(q.KeyParts) == 0 {
-		return q.Key != ""
-	}
-	return q.Key == "" && !slices.Contains(q.KeyParts, "")
 }
 
 func (c *Codec) setKey(p *Plan, entity *EntityLayout, q *api.Question) (err *api.Error) {

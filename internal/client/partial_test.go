@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // No refresh of the map comes within the timeout, as when the last one began under 25 ms ago.
-func TestKnownABadKeyCostsAPartialCheckOnlyItsOwnAnswer(t *testing.T) {
-	bug := knownbug.Open(t, "a-bad-key-times-out-a-partial-check")
+func TestABadKeyCostsAPartialCheckOnlyItsOwnAnswer(t *testing.T) {
 	const timeout = 10 * time.Millisecond
 	h, got := newHarness(t, 0), new(checkOutcome)
 	good := api.Question{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}
@@ -19,6 +17,6 @@ func TestKnownABadKeyCostsAPartialCheckOnlyItsOwnAnswer(t *testing.T) {
 	h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: timeout, Expires: true}, check, nil, got))
 	h.pass(timeout / 2)
 	if len(h.takeSent()) == 0 {
-		bug.Error("the good question has not been sent after half of the timeout")
+		t.Error("the good question has not been sent after half of the timeout")
 	}
 }
