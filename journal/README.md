@@ -126,11 +126,16 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
+- [A changed key counts twice if its place in the log has a short name](bugs/a-short-name-of-a-place-in-the-log-is-missed.md)
+- [A connector's backlog that can't be parsed lies outside the marked period](bugs/a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
 - [A repair skips saved events whose value doesn't fit a field that was declared later](bugs/a-new-fields-type-drops-saved-events-from-a-repair.md)
+- [A snapshot's rows count if their mark is in a header](bugs/a-snapshots-mark-in-a-header-is-missed.md)
+- [After two recoveries in a row, a client is answered from the wrong object](bugs/two-recoveries-in-a-row-reuse-an-objects-id.md)
 - [An entity's repair clears a given-up event's mark from a file that lacks a column](bugs/an-entitys-repair-takes-a-file-without-a-column.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
+- [Capitals hide a change record in a file](bugs/capitals-hide-a-change-record.md)
 - [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)

@@ -14,4 +14,9 @@ A type that returns with a key of another length is refused in the same way (5 o
 
 **Cause.** `Codec.Plan` in `internal/wire/codec/query.go` marks a refusal as `Stale` only for an unknown name or a window past `keep`. So the client doesn't look for a newer schema until its routine refresh.
 
+**Tried, and undone.** The client had its schema confirmed before it refused a question for its key or its options. That passed the steps above. But a check sends nothing until that refresh has ended,
+so [one bad key cost a partial check its good answers](a-bad-key-times-out-a-partial-check.md), which is worse.
+
+**Lead.** Refuse at once, and begin a refresh without waiting for it. Only the first questions would then be refused.
+
 **Test.** `TestKnownARedefinedObjectIsAnsweredAtOnce` in `internal/proof/e2e`.
