@@ -11,6 +11,7 @@ Send 30 checks, one after another, with `"partial": true` and `"timeout_ms": 10`
 
 **Seen,** in 3 of 3 runs. In 72 of the 90 checks both questions got `unavailable`, on an idle and healthy cluster. A node's own HTTP API does the same.
 With the user `17`, or a timeout of 50 ms, every card is answered. With one node paused, the refusal of such a question took 105 ms.
+A check that saves its event got 503 and `unknown` in place of 400 and `rejected`, in 64 of 80 tries. Nothing was saved.
 
 A key often comes from a payment's data, so this needs no mistake in the caller's code, unlike an unknown name.
 

@@ -2,7 +2,7 @@
 
 State: open
 
-Found by an independent tester. It is a sibling of [the bug with a new `require`](a-new-require-drops-saved-events-from-a-repair.md), whose fix doesn't reach it.
+Found by an independent tester. It is a sibling of [the bug with a new `require`](a-new-require-drops-saved-events-from-a-repair.md), whose fix doesn't reach it. Release 18b4357 has it too.
 
 **Steps.** Start three nodes, where `card` has a count, and take a backup.
 
@@ -13,7 +13,8 @@ Found by an independent tester. It is a sibling of [the bug with a new `require`
 
 **Expected.** 10, a flag or a refusal. The file is whole and true, and the cluster had confirmed every event.
 
-**Seen.** The repair exits with 0, and the count is 5, complete. With `zip: string` it is 10.
+**Seen,** in 2 of 2 runs. The repair exits with 0, and the count is 5, complete. With `zip: string` it is 10.
+To save time, those runs had late events, and repaired and asked about only the gap's first seconds.
 
 **Cause.** `mayPrecedeRequirement` in `internal/tools/history/requirements.go` takes a bad row for one that may have been saved only if its error is a `RequirementError`.
 An earlier schema also accepted a value that doesn't fit a field whose `AddedIn` is above 1.

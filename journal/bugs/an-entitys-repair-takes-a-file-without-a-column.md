@@ -2,7 +2,7 @@
 
 State: open
 
-Found by an independent tester. [The fix for a gap's repair](a-gaps-repair-takes-a-file-without-a-column.md) doesn't reach it.
+Found by an independent tester. [The fix for a gap's repair](a-gaps-repair-takes-a-file-without-a-column.md) doesn't reach it. Release 18b4357 has it too.
 
 **Steps.** Start three nodes and a gateway. `card` has a count and a sum of `refund`, by the second.
 
@@ -12,7 +12,7 @@ Found by an independent tester. [The fix for a gap's repair](a-gaps-repair-takes
 
 **Expected.** A refusal: "Each file needs a column for every field that an object uses". The repair of that period from the same file is refused.
 
-**Seen,** for 3 of 3 cards. The command notes the missing column and exits with 0. The sum of refunds is 0, complete.
+**Seen,** in 2 of 2 runs. The command notes the missing column and exits with 0. The sum of refunds is 0, complete.
 
 **Cause.** For a repair of entities, `checkColumns` in `internal/tools/history/columns.go` returns after it has listed what they hold, before it looks at the losses.
 But `endRepair` in `internal/engine/repair.go` clears those entities' marks of missing events.
