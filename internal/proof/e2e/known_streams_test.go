@@ -119,3 +119,19 @@ func TestKnownTheUnparsedRecordsOfABacklogAreInsideTheMark(t *testing.T) {
 		bug.Errorf("the rows' own period has %d of 30, and is complete", got.Value)
 	}
 }
+
+func TestKnownALateLiveEventKeepsAFirstSighting(t *testing.T) {
+	bug := knownbug.Open(t, "a-live-event-older-than-keep-loses-a-first-sighting")
+	t.Parallel()
+	c := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte("fields: {card: string}\nentities: {card: {key: card, seen: {keep: 2m}}}\n")})
+	client := dial(t, c.Addrs())
+	first := time.Now().Add(-3 * time.Minute).Truncate(time.Millisecond)
+	for i := 2; i >= 0; i-- {
+		at := first.Add(time.Duration(i) * 90 * time.Second)
+		_, err := client.Record(t.Context(), lately.Event{ID: fmt.Sprint("e", i), Time: at, Fields: []lately.Field{lately.String("card", "c1")}})
+		must(t, err)
+	}
+	if got := ask(t, client, lately.Question{Entity: "card", Key: "c1", Seen: lately.SeenFirst}); got.Complete && !got.Time.Equal(first) {
+		bug.Errorf("the first sighting is %v late, and complete", got.Time.Sub(first))
+	}
+}
