@@ -54,17 +54,22 @@ const placeholderID = "-"
 // an error both still have what could be read.
 func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row) error {
 	var firstErr error
-	note := func(name string, err error) {
-		if err != nil && firstErr == nil {
+	onlyNewFields := true // no error is of a field that the first version of the schema had
+	note := func(name string, isNew bool, err error) {
+		if err == nil {
+			return
+		}
+		onlyNewFields = onlyNewFields && isNew
+		if firstErr == nil {
 			firstErr = fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	b.effects.anyRecord.mark()
 	var err error
 	event.ID, err = b.id()
-	note("id", err)
+	note("id", false, err)
 	event.Time, err = b.time()
-	note("time", err)
+	note("time", false, err)
 
 	clear(values)
 	values[schema.EventID] = api.StringValue(event.ID)
@@ -81,7 +86,7 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 			*value = api.StringValue(in.Text())
 		default:
 			*value, err = b.value(s, in)
-			note(s.name, err)
+			note(s.name, s.field.AddedIn > 1, err)
 		}
 		if !value.IsAbsent() {
 			fields = append(fields, api.Field{})
@@ -91,6 +96,9 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 	}
 	fields = b.appendDropped(fields)
 	event.Fields = fields[first:len(fields):len(fields)]
+	if firstErr != nil && onlyNewFields {
+		return NewRuleError{firstErr}
+	}
 	if firstErr != nil {
 		return firstErr
 	}
@@ -103,8 +111,8 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 		return nil
 	case !slices.ContainsFunc(b.schema.Entities, func(e schema.Entity) bool { return e.HasKey(values) }):
 		return KeylessError(invalid.Message)
-	case !b.schema.MeetsRequirements(values):
-		return RequirementError(invalid.Message)
+	case b.schema.Version > 1 && !b.schema.MeetsRequirements(values):
+		return NewRuleError{errors.New(invalid.Message)}
 	}
 	return errors.New(invalid.Message)
 }
@@ -114,10 +122,11 @@ type KeylessError string
 
 func (e KeylessError) Error() string { return string(e) }
 
-// RequirementError is the error of a record that can be read and has a key, but lacks a field that the schema requires.
-type RequirementError string
+// NewRuleError is the error of a record that an earlier version of the schema may have accepted: it lacks a required
+// field, or a value doesn't fit a field that was declared after the first version.
+type NewRuleError struct{ error }
 
-func (e RequirementError) Error() string { return string(e) }
+func (e NewRuleError) Unwrap() error { return e.error }
 
 var (
 	errMissing = errors.New("is missing")

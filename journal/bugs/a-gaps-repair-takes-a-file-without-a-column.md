@@ -19,7 +19,7 @@ The same file is refused if any card had a refund in the minutes before the back
 It should also refuse when the period overlaps a loss of a restore or a recovery.
 
 **Fix.** The repair of a period that overlaps a loss of events on any shard needs a column, or `--absent`, for every field that an object uses. That covers a recovery, a stream's loss, a rewound clock and given-up events too:
-in each, what the shard holds doesn't show which objects had events. A repair of entities is checked as before.
+in each, what the shard holds doesn't show which objects had events. A repair of entities was left out, which was [another bug](an-entitys-repair-takes-a-file-without-a-column.md).
 
 **Failed try.** Refusing for every kind of loss kept the same command from finishing an interrupted repair, which `TestRepairThroughAKillAndAFailover` showed. So that loss is left out.
 By the code, an interrupted repair that is finished with another file, which lacks a column, is then refused only if some shard still holds the object in the period. That was not run.

@@ -92,7 +92,7 @@ const withAllEvents = "with files that hold all the true events of that period:"
 func (j *Job) refuseBadRows(count int, book *notebook) error {
 	message := english.Plural(count, "row is", "rows are") + " bad. Correct the file, or give --skip-bad-rows to load the others."
 	if j.rows.any(perhapsSaved) {
-		message += " " + adviseRequirement
+		message += " " + adviseNewRules
 	}
 	if !j.rows.any(differs) {
 		return refuse("%s", message)

@@ -19,6 +19,13 @@ func (r *repair) checkColumns(ctx context.Context) error {
 		listed := func(part codec.Part) error {
 			return refusals[codec.ObjectRef{Entity: codec.EntityOf(part.Key), Object: part.Object}]
 		}
+		if r.keys != nil && len(r.keys[s.number]) == 0 {
+			return nil
+		}
+		// What the shard holds of a loss doesn't show which objects had events in it, and the repair may end the loss for all.
+		if slices.ContainsFunc(r.ledgers[s.number].Losses, func(l codec.Loss) bool { return lacksEvents(l) && l.Overlaps(r.period) }) {
+			return first
+		}
 		contents := codec.Inspection{Kind: codec.InspectContents, Period: r.period}
 		if r.keys != nil {
 			for _, key := range r.keys[s.number] {
@@ -28,10 +35,6 @@ func (r *repair) checkColumns(ctx context.Context) error {
 				}
 			}
 			return nil
-		}
-		// What the shard holds of a loss doesn't show which objects had events in it, and the repair ends the loss for all.
-		if slices.ContainsFunc(r.ledgers[s.number].Losses, func(l codec.Loss) bool { return lacksEvents(l) && l.Overlaps(r.period) }) {
-			return first
 		}
 		for object, before := range r.ledgers[s.number].Lacking {
 			if refusals[object] != nil && r.period.From < before && before <= r.period.To {
@@ -48,10 +51,14 @@ func lacksEvents(l codec.Loss) bool {
 	return slices.Contains([]codec.Gap{codec.GapRestore, codec.GapLoss, codec.GapRewind, codec.GapStream, codec.GapPending}, l.Gap)
 }
 
-// uncoveredObjects returns a refusal for each object that needs a field for which some file has no column, and the first of them.
+// uncoveredObjects returns a refusal for each repaired object that needs a field for which some file has no column, and
+// the first of them.
 func (r *repair) uncoveredObjects() (refusals map[codec.ObjectRef]error, first error) {
 	refusals = map[codec.ObjectRef]error{}
 	for _, entity := range r.codec.Layout().Entities {
+		if r.entity != "" && r.entity != entity.Name {
+			continue
+		}
 		for _, slot := range entity.Slots {
 			if field, file := r.lackedColumn(&entity, &slot); field != "" {
 				refusal := refuseUncovered(file, field, objectName(&entity, &slot))

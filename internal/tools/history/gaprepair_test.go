@@ -72,3 +72,43 @@ func TestARepairSkipsRowsWithoutARequiredFieldThatItCannotLose(t *testing.T) {
 		skip(c, repair)
 	}
 }
+
+// giveUp marks a payment as one whose sender gave it up, and waits until it can be repaired.
+func (c *cluster) giveUp(p payment) {
+	event := p.event()
+	updates, _, _, _ := c.codec.NewEncoder().Append(nil, nil, &event)
+	var missing codec.Missing
+	c.codec.AddMissing(&missing, updates[0])
+	c.apply(updates[0].Shard, missing.Command())
+	c.pass(10 * minute)
+}
+
+func TestAnEntitysRepairNeedsEachColumnOfAGivenUpEvent(t *testing.T) {
+	c := start(t)
+	c.evolve(cards(devices)) // whose column a card's repair doesn't need
+	c.giveUp(payment{id: "e1", time: noon, card: "c1", amount: 700})
+	ofCard := repairOfCard("c1", noon+minute)
+	c.wantRepairRefused(c.jobOn(fmt.Sprintf("id,time,card,shop\ne1,%d,c1,\n", noon), Options{}), ofCard, "has no column for amount")
+	c.wantOrFlag(t, "card", "c1", "spend", 700)
+	_, err := c.jobOn(fmt.Sprintf("id,time,card,shop,amount\ne1,%d,c1,,700\n", noon), Options{}).Repair(t.Context(), ofCard)
+	c.must(err)
+	c.want("c1", "spend", day, 700)
+}
+
+func TestARepairKeepsEventsFromBeforeAFieldsType(t *testing.T) {
+	c := start(t)
+	gap := c.loseInARestore([]payment{{id: "e1", time: noon, card: "c1"}, {id: "e2", time: noon, card: "c1"}})
+	c.evolve(strings.Replace(cards(), "fields: {", "fields: {zip: int, ", 1))
+	fileWith := func(zip string) string { // no version of the schema accepted e3
+		return fmt.Sprintf("id,time,card,shop,amount,zip\ne1,%[1]d,c1,,0,10115\ne2,%[1]d,c1,,0,%[2]s\ne3,%[1]d,c1,,much,N1\n", noon, zip)
+	}
+	ofCard := gap
+	ofCard.Entity, ofCard.Keys = "card", [][]string{{"c1"}}
+	for _, options := range []Options{{SkipBadRows: true}, {SkipBadRows: true, Force: true}, {}} {
+		c.wantRepairRefused(c.jobOn(fileWith("SW1A 1AA"), options), gap, "empty that value")
+		c.wantRepairRefused(c.jobOn(fileWith("SW1A 1AA"), options), ofCard, "empty that value")
+	}
+	_, err := c.jobOn(fileWith(""), Options{SkipBadRows: true}).Repair(t.Context(), gap)
+	c.must(err)
+	c.want("c1", "n", day, 2)
+}

@@ -63,33 +63,3 @@ func TestAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead(t *testing.T) {
 		c.wantOrFlag(t, "device", p.device, "spend", 100)
 	}
 }
-
-// giveUp marks a payment as one whose sender gave it up, and waits until it can be repaired.
-func (c *cluster) giveUp(p payment) {
-	event := p.event()
-	updates, _, _, _ := c.codec.NewEncoder().Append(nil, nil, &event)
-	var missing codec.Missing
-	c.codec.AddMissing(&missing, updates[0])
-	c.apply(updates[0].Shard, missing.Command())
-	c.pass(10 * minute)
-}
-
-func TestKnownAnEntitysRepairNeedsEachColumnOfAGivenUpEvent(t *testing.T) {
-	bug := knownbug.Open(t, "an-entitys-repair-takes-a-file-without-a-column")
-	c := start(t)
-	c.giveUp(payment{id: "e1", time: noon, card: "c1", amount: 700})
-	_, err := c.jobOn(fmt.Sprintf("id,time,card\ne1,%d,c1\n", noon), Options{}).Repair(t.Context(), repairOfCard("c1", noon+minute))
-	t.Log("the repair's error:", err)
-	c.wantOrFlag(bug, "card", "c1", "spend", 700)
-}
-
-func TestKnownARepairKeepsEventsFromBeforeAFieldsType(t *testing.T) {
-	bug := knownbug.Open(t, "a-new-fields-type-drops-saved-events-from-a-repair")
-	c := start(t)
-	gap := c.loseInARestore([]payment{{id: "e1", time: noon, card: "c1"}, {id: "e2", time: noon, card: "c1"}})
-	c.evolve(strings.Replace(cards(), "fields: {", "fields: {zip: int, ", 1))
-	file := fmt.Sprintf("id,time,card,amount,zip\ne1,%[1]d,c1,0,10115\ne2,%[1]d,c1,0,SW1A 1AA\n", noon)
-	_, err := c.jobOn(file, Options{SkipBadRows: true}).Repair(t.Context(), gap)
-	t.Log("the repair's error:", err)
-	c.wantOrFlag(bug, "card", "c1", "n", 2)
-}

@@ -195,7 +195,7 @@ func (j *Job) encodeRow(b *encoded, index int, encoder *codec.Encoder, row *inge
 	switch _, isKeyless := errors.AsType[ingest.KeylessError](row.Err); {
 	case isKeyless && selected.keys == nil && selected.period.Contains(time):
 		return invalid | keyless, row.Err
-	case row.Err != nil && j.mayPrecedeRequirement(encoder, row, selected):
+	case row.Err != nil && j.mayPrecedeRule(encoder, row, selected):
 		return invalid | perhapsSaved, row.Err
 	case row.Err != nil:
 		return invalid, row.Err

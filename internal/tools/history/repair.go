@@ -35,6 +35,7 @@ type Repair struct {
 type repair struct {
 	*Job
 	period  codec.Period
+	entity  string     // as in Repair
 	keys    [][][]byte // by shard; nil for a repair of all entities
 	events  int        // as in Repair
 	preview *preview
@@ -50,7 +51,7 @@ type repair struct {
 // still be wrong afterwards, it returns an *Unfinished along with the report.
 func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err error) {
 	defer func() { report.Summary = j.end() }()
-	r := &repair{Job: j, events: options.Events, period: codec.Period{From: millisOf(options.From), To: periodBefore(options.To).To}}
+	r := &repair{Job: j, entity: options.Entity, events: options.Events, period: codec.Period{From: millisOf(options.From), To: periodBefore(options.To).To}}
 	selected := selection{period: r.period}
 	selected.keys, err = r.encodeKeys(options)
 	if err != nil {

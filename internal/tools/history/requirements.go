@@ -9,16 +9,18 @@ import (
 )
 
 // A schema doesn't record when a requirement was added, and a restore forgets when each version was applied. So a row
-// that lacks a required field may be an event that was rejected, or one that was saved before. Only the operator knows.
+// that breaks a requirement, or the type of a field that was declared later, may be an event that was rejected, or one
+// that was saved before. Only the operator knows.
 
-// adviseRequirement is the cure for the rows that are perhapsSaved.
-const adviseRequirement = "Some rows lack a required field. If their events were saved before the schema required it, " +
-	"take it out of require, run this command again, and put it back."
+// adviseNewRules is the cure for the rows that are perhapsSaved.
+const adviseNewRules = "Some rows may be events that were saved under an earlier schema. " +
+	"If one was saved before a field was declared, and its value doesn't fit, empty that value in the file. " +
+	"If a field that it lacks was required later, take it out of require, run this command again, and put it back."
 
-// mayPrecedeRequirement reports whether an invalid row is selected, and an earlier version of the schema may have accepted it.
-func (j *Job) mayPrecedeRequirement(encoder *codec.Encoder, row *ingest.Row, selected *selection) bool {
+// mayPrecedeRule reports whether an invalid row is selected, and an earlier version of the schema may have accepted it.
+func (j *Job) mayPrecedeRule(encoder *codec.Encoder, row *ingest.Row, selected *selection) bool {
 	time := row.Event.Time.UnixMilli()
-	if _, unmet := errors.AsType[ingest.RequirementError](row.Err); !unmet || j.codec.Schema().Version == 1 || !selected.period.Contains(time) {
+	if _, isNew := errors.AsType[ingest.NewRuleError](row.Err); !isNew || !selected.period.Contains(time) {
 		return false
 	}
 	if selected.keys == nil {
@@ -37,5 +39,5 @@ func (r *repair) refusePerhapsSaved() error {
 	if !r.rows.any(perhapsSaved) {
 		return nil
 	}
-	return refuse("a repair can't skip rows that may be saved events. %s Remove from the files the rows whose events were rejected.", adviseRequirement)
+	return refuse("a repair can't skip all of the bad rows. %s Remove from the files the rows whose events were rejected.", adviseNewRules)
 }

@@ -25,7 +25,7 @@ const (
 	doubtful                      // some entity may or may not have it
 	beside                        // it lies just outside a span, perhaps only because its time is rounded
 	keyless                       // it is in the period, and invalid since it has no entity's key
-	perhapsSaved                  // it is selected, and invalid only by a requirement that an earlier schema may have lacked
+	perhapsSaved                  // it is selected, and invalid only by a rule that an earlier schema may have lacked
 	reported                      // it has been reported as bad
 
 	bad     = invalid | reusesID | differs
