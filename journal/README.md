@@ -222,6 +222,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A pending event loses its room in the client at a change of the schema](bugs/a-pending-event-loses-its-room-at-a-schema-change.md)
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A planned restart during moves flags shards for 40 s](bugs/a-restart-during-moves-flags-shards.md)
+- [A prefetch races with the growth of the pool](bugs/a-prefetch-races-with-the-pools-growth.md)
 - [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
 - [A primary's answer can lack `refusing_writes` while memory is short](bugs/a-primary-briefly-lacks-refusing-writes.md)
 - [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)

@@ -17,11 +17,12 @@ func (t *Table) Locate(hash uint64) (page *arena.Ref, offset arena.Ref) {
 	return &t.index.pages[home/idLinesPerPage], arena.Ref(home % idLinesPerPage * 64)
 }
 
-// HintTail prefetches the part of the log that so many more IDs will take.
+// HintTail prefetches the part of the log's last page that so many more IDs will take. A Ref past that page might lie in a
+// region that the pool has yet to add.
 func (t *Table) HintTail(hints *arena.Hints, ids int) {
-	tail := t.lastPage + arena.Ref(t.Tail%idsPerPage*IDBytes)
-	for at := 0; at < ids*IDBytes+64; at += 64 {
-		hints.Add(t.pool, tail+arena.Ref(at))
+	tail := int(t.Tail % idsPerPage * IDBytes)
+	for at := tail; at < min(tail+ids*IDBytes+64, idPageBytes); at += 64 {
+		hints.Add(t.pool, t.lastPage+arena.Ref(at))
 	}
 }
 

@@ -90,3 +90,17 @@ func TestAnIDIndexWhoseSecretLeaksTakesAnother(t *testing.T) {
 		t.Fatal("the new index is crowded")
 	}
 }
+
+// What follows a page may be a region that another goroutine is adding to the pool.
+func TestHintsOfTheLogStayInItsLastPage(t *testing.T) {
+	table := NewTable(newHeap(), 0)
+	for n := range uint64(idsPerPage - 1) {
+		table.Add(&ID{Low: n})
+	}
+	var got, want arena.Hints
+	table.HintTail(&got, 64)
+	want.Add(table.pool, table.lastPage+(idsPerPage-1)*IDBytes)
+	if got != want {
+		t.Error("the hints are not just the page's last ID")
+	}
+}
