@@ -80,14 +80,24 @@ func isTelltale(key string) bool {
 	return false
 }
 
+// clueKey spells a key that only a connector writes in small letters, since some warehouses export names in capitals.
+// Other keys keep their case, or more ordinary events would pass for change records.
+func clueKey(key string) string {
+	if lower := strings.ToLower(key); strings.HasPrefix(lower, "__") || strings.HasPrefix(lower, "iodebezium") {
+		return lower
+	}
+	return key
+}
+
 // cluesIn returns the clues among the parts of a path, from some byte on. A change record may be at the top, or be any
 // object that the mapping opens, such as the payload of Kafka Connect's envelope.
 func (p *plan) cluesIn(path string, from int) (clues []clue) {
 	for {
-		key, _, leads := strings.Cut(path[from:], ".")
+		name, _, leads := strings.Cut(path[from:], ".")
+		key := clueKey(name)
 		isClue := isTelltale(key) || slices.Contains([]string{"before", "after", "source", "table", "type", "data", "sql", "message"}, key)
 		if isClue && (from == 0 || p.opens(path[:from-1])) {
-			member := path[:from+len(key)]
+			member := path[:from+len(name)]
 			clues = append(clues, clue{
 				prefix: path[:from], key: key, value: api.CompositeValue(), leads: leads,
 				opened: p.opens(member), ignored: slices.Contains(p.Ignore, member),
@@ -97,12 +107,12 @@ func (p *plan) cluesIn(path string, from int) (clues []clue) {
 			if key := placeClue(path[:from], key); key != "" {
 				clues = append(clues, clue{key: key})
 			}
-			if prefix, found := cutSnapshotMember(path); found {
+			if prefix, found := cutSnapshotMember(path[:from] + key); found {
 				clues = append(clues, clue{prefix: prefix, key: snapshotKey})
 			}
 			return clues
 		}
-		from += len(key) + 1
+		from += len(name) + 1
 	}
 }
 
@@ -186,9 +196,12 @@ func (e envelope) opChange() Change {
 	return NoChange
 }
 
-// isFromSnapshot takes both the boolean of Debezium's early versions and the text of its later ones.
-func (e envelope) isFromSnapshot() bool {
-	switch e.text(snapshotKey) {
+// isTrue takes the capitals with which spreadsheets and data frames write a boolean.
+func (e envelope) isTrue(key string) bool { return strings.EqualFold(e.text(key), "true") }
+
+// marksSnapshot takes both the boolean of Debezium's early versions and the text of its later ones.
+func marksSnapshot(mark string) bool {
+	switch strings.ToLower(mark) {
 	case "true", "first", "first_in_data_collection", "last_in_data_collection", "last", "incremental":
 		return true
 	}
@@ -207,7 +220,7 @@ func (e envelope) change() Change {
 	switch data, _ := e.find("data"); {
 	case e.has("iodebeziumop"):
 		return cmp.Or(debeziumChange(e.text("iodebeziumop")), unknownChange)
-	case e.text("__deleted") == "true":
+	case e.isTrue("__deleted"):
 		return Delete
 	case e.has("__op"):
 		return debeziumChange(e.text("__op"))
@@ -216,7 +229,7 @@ func (e envelope) change() Change {
 		return cmp.Or(e.opChange(), unknownOp)
 	case e.isDebezium():
 		return e.opChange()
-	case e.isCanal() && (e.text("isDdl") == "true" || data.value.IsAbsent() && rowChanges[kind] == NoChange):
+	case e.isCanal() && (e.isTrue("isDdl") || data.value.IsAbsent() && rowChanges[kind] == NoChange):
 		return marker
 	case e.isCanal():
 		return cmp.Or(rowChanges[kind], unknownChange)
@@ -230,10 +243,13 @@ func (e envelope) change() Change {
 
 // Headers is what a stream's record says of its change outside its value.
 type Headers struct {
-	Op string // Debezium's code for the operation
+	Op       string // Debezium's code for the operation
+	Snapshot string // its source.snapshot
 	// NewKey says that the row's primary key was updated, which Debezium sends as a delete and an insert.
 	NewKey bool
 }
+
+func (h Headers) showChange() bool { return h.Op != "" || h.NewKey }
 
 // checkChange returns nil if the current record is an event. columnOf names the column that has filled a slot.
 func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) error {
@@ -248,7 +264,7 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 	if headers.NewKey && (change == Insert || change == NoChange) {
 		change = Update
 	}
-	if change == Insert && e.isFromSnapshot() { // the transform ReadToInsertEvent changes only the op
+	if change == Insert && (marksSnapshot(e.text(snapshotKey)) || marksSnapshot(headers.Snapshot)) { // the transform ReadToInsertEvent changes only the op
 		change = Snapshot
 	}
 	b.change = change
@@ -279,12 +295,12 @@ func (e envelope) times(headers Headers) (sent []string, made string) {
 	switch {
 	case e.has("iodebeziumop"):
 		made = "time"
-	case e.has("__op") || e.has("__deleted") || headers != Headers{} && !e.isDebezium():
+	case e.has("__op") || e.has("__deleted") || headers.showChange() && !e.isDebezium():
 		sent = []string{HeadersColumn + ".__ts_ms", HeadersColumn + ".__ts_us", HeadersColumn + ".__ts_ns"}
 		members, made = []string{"__ts_ms", "__ts_us", "__ts_ns"}, "__source_ts_ms"
 	case e.isDebezium() && e.hasObject("source"):
 		members, made = []string{"ts_ms", "ts_us", "ts_ns"}, "source.ts_ms"
-	case e.isDebezium() && !e.isReadForItsRow() && headers == Headers{}:
+	case e.isDebezium() && !e.isReadForItsRow() && !headers.showChange():
 		return nil, "" // an ordinary event may have such members, and no other time
 	case e.isDebezium():
 		made = "source.ts_ms"
@@ -299,6 +315,14 @@ func (e envelope) times(headers Headers) (sent []string, made string) {
 	return append(sent, TimestampColumn), e.prefix + made
 }
 
+// spell returns a column's name as times has it.
+func (e envelope) spell(column string) string {
+	if key, found := strings.CutPrefix(column, e.prefix); found {
+		return e.prefix + clueKey(key)
+	}
+	return column
+}
+
 // binlogPlace matches the ID that Debezium gives a CloudEvent from MySQL or MariaDB.
 var binlogPlace = regexp.MustCompile(`^name:.*;file:.*;pos:`)
 
@@ -307,7 +331,7 @@ func (b *builder) checkEnvelopeUnused(e envelope, headers Headers, columnOf func
 	sendTimes, changeTime := e.times(headers)
 	for i := range b.slots[:b.firstDropped] {
 		switch column, s := columnOf(i), &b.slots[i]; {
-		case slices.Contains(b.timeSlots, i) && slices.Contains(sendTimes, column) && !s.verbatim:
+		case slices.Contains(b.timeSlots, i) && slices.Contains(sendTimes, e.spell(column)) && !s.verbatim:
 			return fmt.Errorf("%w: %s is when the connector sent the change, so one that it sends again would count twice. "+
 				"Take the time from the row, or give --rename %s. If the record has no other time, --verbatim time accepts this one, and that risk", ErrUnfitMapping, column, argument(changeTime+"=time"))
 		case slices.Contains(b.idSlots, i) && e.isCanal() && column == e.prefix+"id":

@@ -241,3 +241,23 @@ func TestCanalsTypesAreNoValuesForANull(t *testing.T) {
 		t.Errorf("got %v and %v, want only the card", event.Fields, err)
 	}
 }
+
+// Spreadsheets and pandas write booleans with capitals, and some warehouses do so with names.
+func TestCapitalsHideNoUnwrappedChangeRecord(t *testing.T) {
+	s := parseSchema(t, []byte(shopSchema))
+	for _, c := range []struct{ header, insert, other string }{
+		{"__deleted", "False", "True"},
+		{"__op,__source_snapshot", "c,FALSE", "c,TRUE"},
+		{"__OP", "c", "d"},
+		{"__OP,__SOURCE_SNAPSHOT", "c,false", "c,last"},
+		{"IODEBEZIUMOP", "c", "u"},
+	} {
+		file := fmt.Sprintf("ID,TIME,CARD_ID,COUNTRY,%s\ne,1799100000000,c,TR,%s\ne,1799100000000,c,ZA,%s\n", c.header, c.insert, c.other)
+		loadFor(t, s, file, flags(t, "--changes", "insert", "--absent", "amount")).want(t, eventOf("c", "TR"))
+		loadFor(t, s, file, flags(t, "--changes", "insert,update,delete,snapshot", "--absent", "amount")).want(t, eventOf("c", "TR"), eventOf("c", "ZA"))
+		if o := loadFor(t, s, file, flags(t, "--absent", "amount")); len(o.events) != 1 || len(o.bad) != 1 {
+			t.Errorf("without --changes, %q gave %+v, want an event and a bad row", file, o)
+		}
+	}
+	loadFor(t, s, "ID,CARD_ID,__OP,__TS_MS\ne,c,c,1799100000000\n", flags(t, "--rename", "__TS_MS=time", "--absent", "amount,country")).wantRefusal(t, "when the connector sent")
+}

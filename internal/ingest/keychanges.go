@@ -25,8 +25,11 @@ func placeClue(prefix, key string) string {
 	switch key {
 	case "event_serial_no", "iodebeziumeventserialno", "__source_event_serial_no", "iodebeziumop":
 		return ""
-	case "__lsn", "__source_lsn", "__source_change_lsn", "__source_scn", "__source_pos":
+	case "__lsn", "__source_lsn", "__change_lsn", "__source_change_lsn", "__scn", "__source_scn", "__pos", "__source_pos":
 		return placeKey
+	// ExtractNewRecordState takes a member of source by its own name too. But __ts_ms is the envelope's, and may differ within a pair.
+	case "__name", "__db", "__schema", "__table", "__server_id", "__gtid", "__file", "__row", "__txid", "__commit_lsn", "__commit_scn", "__rs_id", "__ssn":
+		return placeDetailKey
 	}
 	switch {
 	case prefix == "source." || strings.HasSuffix(prefix, ".source.") || strings.HasPrefix(key, "iodebezium"):

@@ -15,7 +15,10 @@ func TestAChangedKeyInAFileOfUnwrappedRecordsIsRefused(t *testing.T) {
 		}
 		return loadFor(t, s, record("c", "1", places[0])+record("d", "1", places[1])+record("c", "2", places[2]), m)
 	}
-	for _, members := range []string{`"__source_lsn":%d`, `"__lsn":%d`, `"__source_pos":4,"__source_file":"bin.%d"`} {
+	for _, members := range []string{
+		`"__source_lsn":%d`, `"__lsn":%d`, `"__source_pos":4,"__source_file":"bin.%d"`,
+		`"__pos":%d`, `"__scn":%d`, `"__change_lsn":%d`, `"__pos":4,"__file":"bin.%d"`, `"__SOURCE_LSN":%d`,
+	} {
 		if o := load(members, 10, 20, 21); o.err != nil || len(o.events) != 2 {
 			t.Errorf("%s: a delete and an unrelated insert gave %+v", members, o)
 		}

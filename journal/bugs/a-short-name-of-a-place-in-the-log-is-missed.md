@@ -1,6 +1,6 @@
 # A changed key counts twice if its place in the log has a short name
 
-State: open
+State: fixed
 
 Found by an independent tester. It remains of [an earlier bug](an-unwrapped-change-of-a-key-counts-twice.md).
 
@@ -15,6 +15,9 @@ Found by an independent tester. It remains of [an earlier bug](an-unwrapped-chan
 
 **Seen,** in every run. Two events. With `__source_pos` or `__lsn` the file is refused. No real connector was run.
 
-**Cause.** `placeClue` in `internal/ingest/keychanges.go` knows the short name of `lsn` only. A fix needs the short names of details such as `__file` too.
+**Cause.** `placeClue` in `internal/ingest/keychanges.go` knew the short name of `lsn` only.
 
-**Test.** `TestKnownAChangedKeyIsRefusedByTheShortNameOfItsPlace` in `internal/ingest`.
+**Fix.** The three short names are places, and the short names of the details that tell places apart, such as `__file` and `__table`, are read with them. `__ts_ms` is not, since it is the time of sending.
+The check only ever refuses, so no row is lost. With `__pos` and no `__file`, unrelated changes at one position of two logs are refused too, as with `__source_pos`.
+
+**Test.** `TestAChangedKeyInAFileOfUnwrappedRecordsIsRefused` in `internal/ingest`.

@@ -1,6 +1,6 @@
 # A snapshot's rows count if their mark is in a header
 
-State: open
+State: fixed
 
 Found by an independent tester. It remains of [an earlier bug](a-snapshot-with-the-op-of-an-insert-counts.md).
 
@@ -11,6 +11,8 @@ Do the same with the headers `ce_iodebeziumop` and `ce_iodebeziumsnapshot`.
 
 **Seen,** in every run. 51, and complete. With `__source_snapshot` in the value it is 1. No real connector was run.
 
-**Cause.** `Format.read` in `internal/tools/consume/format.go` reads only the operation and the old key from the headers, and `isFromSnapshot` looks only at the value.
+**Cause.** `Format.read` in `internal/tools/consume/format.go` read only the operation and the old key from the headers, and `isFromSnapshot` looked only at the value.
 
-**Test.** `TestKnownASnapshotsMarkInAHeaderIsRead` in `internal/proof/e2e`.
+**Fix.** The consumer reads `__source_snapshot`, `__snapshot` and `ce_iodebeziumsnapshot` from the headers too. As in the value, the mark only turns an insert into a snapshot's row, so a record without an operation stays an event.
+
+**Test.** `TestASnapshotsMarkInAHeaderIsRead` in `internal/proof/e2e`. Its first form failed with the fix too, since it sent its records through a function that drops headers.

@@ -1,6 +1,6 @@
 # Capitals hide a change record in a file
 
-State: open
+State: partly fixed
 
 Found by an independent tester. It is older than the reading of `source.snapshot`, which shares it.
 
@@ -14,6 +14,12 @@ Found by an independent tester. It is older than the reading of `source.snapshot
 
 **Seen,** in every run. Every row is an event, and the command succeeds. An import of 50 rows of a snapshot and one insert gave a complete count of 51. In small letters each file gives only its insert.
 
-**Cause.** In `internal/ingest/changes.go`, `isTelltale` and `cluesIn` compare names exactly, and `envelope.change` and `isFromSnapshot` do so with `true`.
+**Cause.** In `internal/ingest/changes.go`, `isTelltale` and `cluesIn` compared names exactly, and `envelope.change` and `isFromSnapshot` did so with `true`.
 
-**Test.** `TestKnownCapitalsHideNoChangeRecord` in `internal/ingest`.
+**Fix.** Names that only a connector writes, which begin with `__` or `iodebezium`, are read in any case, and so are the booleans. That covers the place in the log, and the refusal of `__TS_MS` as the time.
+Without `--changes`, a file's rows of other kinds are bad rows whose message names the cure, so a file that merely has `__deleted` at `True` is refused until `--changes insert,delete` is given.
+
+**Still open.** An envelope whose own names are in capitals, as `OP,AFTER.ID`, is taken for an ordinary event, so its updates count. From the code, Maxwell's and Canal's go the same way.
+Ordinary events have such names too, and a consumer would begin to skip them, so these need a refusal rather than a wider guess.
+
+**Tests.** `TestCapitalsHideNoUnwrappedChangeRecord` in `internal/ingest`, and `TestKnownCapitalsHideNoEnvelope` for what is open.

@@ -85,18 +85,17 @@ func TestAShortBacklogKeepsAFirstSighting(t *testing.T) {
 }
 
 // ExtractNewRecordState writes such records if its add.headers has op and source.snapshot.
-func TestKnownASnapshotsMarkInAHeaderIsRead(t *testing.T) {
-	bug := knownbug.Open(t, "a-snapshots-mark-in-a-header-is-missed")
+func TestASnapshotsMarkInAHeaderIsRead(t *testing.T) {
 	s := startStreamed(t)
 	for i, snapshot := range []string{"true", "last", "false"} {
-		s.send(s.producer, &kgo.Record{
+		must(t, s.producer.ProduceSync(t.Context(), &kgo.Record{
 			Value:   fmt.Appendf(nil, `{"id":"e%d","time":%d,"type":"payment","outcome":"ok","card_id":"c0","amount":1}`, i, time.Now().UnixMilli()),
 			Headers: []kgo.RecordHeader{{Key: "__op", Value: []byte("c")}, {Key: "__source_snapshot", Value: []byte(snapshot)}},
-		})
+		}).FirstErr())
 	}
 	s.consume()
 	if got := s.onceCurrent(lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour}); got.Value != 1 {
-		bug.Errorf("two rows of a snapshot and one insert count as %d", got.Value)
+		t.Errorf("two rows of a snapshot and one insert count as %d", got.Value)
 	}
 }
 

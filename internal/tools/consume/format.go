@@ -46,11 +46,8 @@ func (f Format) read(ctx context.Context, record *kgo.Record, columns []string) 
 	if err != nil {
 		return value, err
 	}
-	for _, name := range []string{"__op", "ce_iodebeziumop"} {
-		if op := header(record, name); op != nil {
-			value.Headers.Op = string(bytes.Trim(op, `"`))
-		}
-	}
+	value.Headers.Op = connectorHeader(record, "__op", "ce_iodebeziumop")
+	value.Headers.Snapshot = connectorHeader(record, "__source_snapshot", "__snapshot", "ce_iodebeziumsnapshot")
 	value.Headers.NewKey = header(record, "__debezium.oldkey") != nil
 	if names(columns, keyColumn) && len(record.Key) > 0 {
 		key, err := f.readKey(ctx, record)
@@ -88,6 +85,16 @@ func header(record *kgo.Record, name string) (value []byte) {
 		}
 	}
 	return value
+}
+
+// connectorHeader returns the text of a header that has several names, without the quotes that a JSON converter adds.
+func connectorHeader(record *kgo.Record, aliases ...string) (text string) {
+	for _, name := range aliases {
+		if value := header(record, name); value != nil {
+			text = string(bytes.Trim(value, `"`))
+		}
+	}
+	return text
 }
 
 var errBinary = errors.New("is binary, and only text, JSON and Avro are read; have the producer copy it into the value")
