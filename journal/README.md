@@ -126,15 +126,12 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [A changed key counts twice if its place in the log has a short name](bugs/a-short-name-of-a-place-in-the-log-is-missed.md)
 - [A connector's backlog that can't be parsed lies outside the marked period](bugs/a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md)
 - [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
-- [A snapshot's rows count if their mark is in a header](bugs/a-snapshots-mark-in-a-header-is-missed.md)
 - [After two recoveries in a row, a client is answered from the wrong object](bugs/two-recoveries-in-a-row-reuse-an-objects-id.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
-- [Capitals hide a change record in a file](bugs/capitals-hide-a-change-record.md)
 - [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
@@ -154,6 +151,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a recovery, a client saves values in the wrong objects](bugs/a-recovery-reuses-a-version-of-the-schema.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
 - [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
+- [Capitals hide a change record in a file](bugs/capitals-hide-a-change-record.md)
 - [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
@@ -175,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
+- [A changed key counts twice if its place in the log has a short name](bugs/a-short-name-of-a-place-in-the-log-is-missed.md)
 - [A check that saves first fails when one node freezes during a change of the schema](bugs/a-check-fails-for-a-freeze-at-a-schema-change.md)
 - [A check's answers lack its refused event](bugs/a-checks-answers-lack-its-refused-event.md)
 - [A check's event that ends rejected can flag its entity, and no log names it](bugs/an-entity-stays-flagged-with-all-its-events.md)
@@ -265,6 +264,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A shard that is recovered empty forgets every erasure, and its repair brings the entities back](bugs/an-empty-shard-forgets-old-erasures.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
 - [A snapshot's rows count as new events if their op is c](bugs/a-snapshot-with-the-op-of-an-insert-counts.md)
+- [A snapshot's rows count if their mark is in a header](bugs/a-snapshots-mark-in-a-header-is-missed.md)
 - [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
 - [A spin lock froze a whole node](bugs/spin-lock-freezes-a-node.md)
 - [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)

@@ -92,3 +92,16 @@ on one core, saved 198 a second, failed 90% of the checks, and had not recovered
 - `long-tail` sized its second step from a slow first one, and wrote 5.4 GB in place of 3. A step now lasts at most 15 s.
 - "Sending late" included the warm-up, in which 200 clients connect, and so could exceed the p99 of the checks themselves.
 - In a collapsed step the servers' CPU was reported as 23 cores of 6. A node that had missed its first reading was counted from its start.
+
+## The fixes against the third release, twice more
+
+The command is that of [the manual](../docs/performance.md#this-version-against-the-third-release). Each pair ran in turn, three times each, and no answer was wrong.
+
+| version | check p50, ms | p99, ms | server CPU a check, µs | memory, MiB | CPU that the host withheld, s |
+| --- | --- | --- | --- | --- | --- |
+| 18b4357 | 0.58; 13; 1.3 | 3.2; calls failed; 8.7 | 188; 196; 202 | 1,673; 1,843; 1,730 | 0; 198; 77 |
+| 2aa0868 | 0.61; 2.2; 3.2 | 5.1; 24; 25 | 187; 208; 206 | 2,070; 2,112; 2,056 | 11; 116; 95 |
+| 18b4357 | 0.69; 0.56; 0.56 | 4.5; 2.5; 2.2 | 200; 184; 185 | 1,715; 1,752; 1,794 | 2; 0; 0 |
+| a6a2f6e | 0.64; 0.59; 0.61 | 4.2; 2.9; 3.2 | 192; 187; 188 | 2,025; 2,058; 2,075 | 0; 0; 0 |
+
+The first pair's times follow the host. The second agrees with the manual's figures.

@@ -20,6 +20,7 @@ Found by an independent tester. It is older than the reading of `source.snapshot
 Without `--changes`, a file's rows of other kinds are bad rows whose message names the cure, so a file that merely has `__deleted` at `True` is refused until `--changes insert,delete` is given.
 
 **Still open.** An envelope whose own names are in capitals, as `OP,AFTER.ID`, is taken for an ordinary event, so its updates count. From the code, Maxwell's and Canal's go the same way.
+So does an unwrapped file whose header was rewritten to `Op` and `Source Snapshot`, which gets only a note about ignored columns.
 Ordinary events have such names too, and a consumer would begin to skip them, so these need a refusal rather than a wider guess.
 
 **Tests.** `TestCapitalsHideNoUnwrappedChangeRecord` in `internal/ingest`, and `TestKnownCapitalsHideNoEnvelope` for what is open.
