@@ -16,5 +16,6 @@ Found by the project's benchmarks.
 
 **Cost.** With three nodes on two cores and 1,000 checks a second, an import ran at 91,000 and 112,000 events a second, against 153,000 and 158,000. Without live traffic nothing changes.
 
-**What is open.** Moves don't give way, which was not attempted. `TestKnownAMoveGivesWayOnANodeThatIsBehind` in `internal/node` shows that cause: a node that is a second behind sends pages as fast as an idle one.
+**What is open.** Moves don't give way. A pause while the node is behind [was tried](../flow.md#moves-beside-a-saturated-node), and its effect was within the noise. It would also slow the growth that ends an overload.
+`TestKnownAMoveGivesWayOnANodeThatIsBehind` in `internal/node` shows that cause: a node that is a second behind sends pages as fast as an idle one.
 No test shows the failed events themselves, since the simulator charges nothing for a transfer, and real nodes would have to saturate CI's machine.
