@@ -86,6 +86,9 @@ func (b *batchState) apply(st *store, u *update, s *keyindex.Slot, line *dedup.L
 		s = st.findAgain(u)
 	}
 	if outcome == codec.Saved {
+		if st.markExpiredSightings(u) {
+			s = st.findAgain(u)
+		}
 		st.write(u, s, noteInFill)
 	}
 	return outcome

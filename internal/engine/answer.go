@@ -121,7 +121,7 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 		}
 	}
 	switch {
-	case v.inputKind == inputMember && v.pendingOverflow():
+	case v.inputKind == inputMember && v.keepsOutPendingSince(v.start):
 		return codec.GapMaxMembers
 	case v.lacksPending:
 		return codec.GapPending

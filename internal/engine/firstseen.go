@@ -73,6 +73,31 @@ func (st *store) doubtOrphans(h *history) {
 	st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapFirstSeen, Period: h.orphans}})
 }
 
+// leavesOutSighting reports whether a live input is too old for its set, and may yet lead to a first sighting. That takes a keep
+// under maxLateness. The first sighting can't be made exact, since the rows that this one may continue no longer linger.
+func (st *store) leavesOutSighting(key []byte, in input, time int64) bool {
+	o := in.object
+	return st.lingers(o) && time < o.horizon(st.stamp) && !st.lingersAcross(key, o, uint64(in.value), time)
+}
+
+// markExpiredSightings gives an overflow mark to each set that leaves out a live update's sighting. No window reaches that
+// mark, so it only makes first sightings incomplete. It reports whether it changed the entity's record.
+func (st *store) markExpiredSightings(u *update) (changed bool) {
+	for _, in := range u.inputs {
+		if st.leavesOutSighting(u.key, in, u.time) {
+			var record block.Editor
+			slot := st.findAgain(u)
+			slot = st.editRecord(&record, slot, u.key, u.hash)
+			before := len(record.Block)
+			st.noteOverflow(in.object, &record, u.time)
+			st.usage[in.object.ordinal].bytes += int64(len(record.Block) - before)
+			slot.Set(&record)
+			changed = true
+		}
+	}
+	return changed
+}
+
 // firstSeenGap says whether a sighting that would have led to a first one may be missing.
 func (st *store) firstSeenGap(v *view, first int64) codec.Gap {
 	before := codec.Period{From: v.floor(first - v.Keep), To: first + 1}
@@ -87,10 +112,14 @@ func (st *store) firstSeenGap(v *view, first int64) codec.Gap {
 	if st.history(v.object).lateFirsts.contains(first) || st.doubtsRun(v, first) {
 		return codec.GapFirstSeen
 	}
-	if st.overflows && v.record != nil && st.lastRefusal(v.object, v.record) >= before.From {
-		return codec.GapMaxMembers
+	refused := v.keepsOutPendingSince(before.From) || st.overflows && v.record != nil && st.lastRefusal(v.object, v.record) >= before.From
+	switch {
+	case !refused:
+		return codec.GapNone
+	case v.Keep < maxLateness: // the mark may be from markExpiredSightings
+		return codec.GapFirstSeen
 	}
-	return codec.GapNone
+	return codec.GapMaxMembers
 }
 
 // overflowBearsOnFirsts reports whether a set's expired overflow mark must stay. The member that was refused may have
@@ -104,7 +133,7 @@ func (st *store) overflowBearsOnFirsts(o *object, record block.Block) bool {
 	return refused >= 0 && record.Find(o.ID).Exists() || refused >= o.horizon(o.horizon(st.stamp))
 }
 
-// lastRefusal returns when a full set last refused a member, or -1. After a cut, first sightings are incomplete anyway.
+// lastRefusal returns the latest time of a sighting that a set left out, or -1. After a cut, first sightings are incomplete anyway.
 func (st *store) lastRefusal(o *object, record block.Block) int64 {
 	if s := record.Overflow(o.ID); s.Exists() && codec.LoadTime(record[s.Start:]) >= st.cutFor(o, record) {
 		return codec.LoadTime(record[s.Start:])

@@ -238,3 +238,90 @@ func TestARepairWithTheSameEventsKeepsALingeringRun(t *testing.T) {
 	r.payAtShop("s1", r.now-4*minute)
 	r.want(firstAtShop("s1"), fmt.Sprint(noon))
 }
+
+const shortKeepSchema = `
+fields: {card: string, shop: string}
+entities:
+  card:
+    key: card
+    seen: {keep: 1d}
+    objects:
+      shops: {distinct: {of: shop, first_seen: true, list: 3}, keep: 2m, bucket: 1m}
+`
+
+func TestALiveEventOlderThanKeepFlagsOnlyTheFirstSightingsThatItMayLeadTo(t *testing.T) {
+	r := newRig(t, shortKeepSchema)
+	r.must(codec.SetRules(codec.RulesV4))
+	events := []api.Event{shopEvent("s1", noon-3*minute), shopEvent("s1", noon-90_000), shopEvent("s1", noon)}
+	r.must(r.live(events[2], events[1], event("other", noon-90_000, api.String("card", "c2"), api.String("shop", "s1"))))
+	if got, _ := r.wait(events[0]).ask(firstAtShop("s1"), events[0]); got != fmt.Sprint(noon-90_000, "+") {
+		t.Errorf("a check that counts the event before it is saved got %s", got)
+	}
+	r.must(r.live(events[0]))
+	r.want(question("card", "c1", "shops", 2*minute), "1")
+	r.want(api.Question{Entity: "card", Key: "c1", Seen: api.SeenFirst}, fmt.Sprint(noon-3*minute))
+	ofOther := firstAtShop("s1")
+	ofOther.Key = "c2"
+	r.want(ofOther, fmt.Sprint(noon-90_000))
+	for range 10 {
+		r.want(firstAtShop("s1"), fmt.Sprint(noon-90_000, "+"))
+		r.pass(minute)
+		r.payAtShop("s1", r.now)
+		sweepAll(r.shard)
+		r.restart()
+	}
+	if got := r.ask(firstAtShop("s1")); got.Reason != codec.GapFirstSeen.Reason() {
+		t.Errorf("the reason is %q", got.Reason)
+	}
+	r.payAtShop("s2", r.now)
+	r.want(firstAtShop("s2"), fmt.Sprint(r.now))
+}
+
+func TestALiveEventOlderThanKeepWithinARunFlagsNothing(t *testing.T) {
+	r := newRig(t, shortKeepSchema)
+	r.must(codec.SetRules(codec.RulesV4))
+	for range 5 {
+		r.payAtShop("s1", r.now)
+		r.pass(minute)
+	}
+	r.payAtShop("s1", noon+1)
+	r.want(firstAtShop("s1"), fmt.Sprint(noon))
+}
+
+func TestFirstSightingsOfAShortKeepAreRightOrIncomplete(t *testing.T) {
+	const keep = 2 * minute
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		r := newRig(t, shortKeepSchema)
+		r.must(codec.SetRules(codec.RulesV4))
+		swept := load(t, NewSeededPool([32]byte{1}), drain(r.shard.Snapshot()))
+		r.onEntry = func(job Job) {
+			job.Shard, job.Outcomes = swept, nil
+			new(Applier).Apply([]Job{job})
+			sweepAll(swept)
+		}
+		sightings := map[string][]int64{}
+		for step := range 200 {
+			r.pass(random.Int64N(2 * minute))
+			shop, at := fmt.Sprint("s", random.IntN(2)), r.now-random.Int64N(5*minute)
+			sightings[shop] = append(sightings[shop], at)
+			r.payAtShop(shop, at)
+			for shop, times := range sightings {
+				want := "none"
+				if slices.Max(times) >= (r.now-keep)/minute*minute {
+					want = fmt.Sprint(firstSighting(times, keep))
+				}
+				got := r.askShard(swept, firstAtShop(shop))
+				if got.Complete && show(got) != want {
+					t.Fatalf("seed %d, step %d: %s was first seen at %s, want %s", seed, step, shop, show(got), want)
+				}
+				r.want(firstAtShop(shop), show(got))
+			}
+			if swept.Digest() != r.shard.Digest() {
+				t.Fatalf("seed %d, step %d: the copies differ", seed, step)
+			}
+		}
+		checkAccounts(t, swept)
+		swept.Close()
+	}
+}

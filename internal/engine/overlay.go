@@ -451,6 +451,11 @@ func (e *entity) adoptInputs(inputs []input) []input {
 // count adds the i-th update, which judge has parsed into u, to the totals.
 func (r *overlayRead) count(i int, u *update) {
 	if r.st.mayHaveStaleInputs(u) {
+		for _, in := range u.inputs {
+			if totals := r.totals.of(in.object); r.st.leavesOutSighting(r.key, in, u.time) {
+				totals.keptOutAt = max(totals.keptOutAt, u.time)
+			}
+		}
 		r.st.dropStaleInputs(u, lookInFill)
 	}
 	if u.time <= r.st.erasedUpTo {

@@ -28,7 +28,7 @@ type objectTotals struct {
 	items []pendingItem
 	// gained is how many members a set has that the stored one lacks.
 	gained int64
-	// keptOutAt is the latest time of an input that max_members keeps out of a set, or 0.
+	// keptOutAt is the latest time of an input that max_members or leavesOutSighting keeps out of a set, or 0.
 	keptOutAt int64
 }
 
@@ -336,9 +336,9 @@ func (v *view) pendingSighting(member uint64) (_ sighting, found bool) {
 	return m.seen, found
 }
 
-// pendingOverflow reports whether max_members keeps a pending input out of a set's window.
-func (v *view) pendingOverflow() bool {
-	return v.pending != nil && v.pending.of(v.object).keptOutAt >= max(v.start, 1)
+// keepsOutPendingSince reports whether a view's set leaves out a pending input of a time or later.
+func (v *view) keepsOutPendingSince(time int64) bool {
+	return v.pending != nil && v.pending.of(v.object).keptOutAt >= max(time, 1)
 }
 
 // pendingItems returns the pending items in a view's window, oldest first, as far as its limit reaches and one further.

@@ -161,7 +161,7 @@ func (st *store) mergeMemberLeaf(o *object, p *tree.Path) {
 	st.trees.CloseLeaf(st.size(o), p, &emptied)
 }
 
-// noteOverflow records that max_members kept out a member seen at this time.
+// noteOverflow records that a set has left out a member seen at this time.
 func (st *store) noteOverflow(o *object, record *block.Editor, time int64) {
 	st.overflows = true
 	s := record.Block.Overflow(o.ID)

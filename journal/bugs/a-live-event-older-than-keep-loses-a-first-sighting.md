@@ -1,8 +1,8 @@
 # A live event that is older than keep loses a first sighting
 
-State: open
+State: fixed
 
-Found by an independent tester. Release 18b4357 has it too. [An earlier file](late-event-loses-first-sighting.md) notes it, but the manual doesn't.
+Found by an independent tester. Release 18b4357 has it too. [An earlier file](late-event-loses-first-sighting.md) notes it.
 
 **Steps.** Give `card` `seen: {keep: 2m}`. Save events of one card over HTTP, stamped now, 90 seconds ago and 3 minutes ago. All are `saved`. Ask when the card was first seen.
 
@@ -12,4 +12,13 @@ Found by an independent tester. Release 18b4357 has it too. [An earlier file](la
 
 **Cause.** `streamCommand.save` in `internal/engine/stretch.go` sends expired sightings through `backdate`. A live event's are dropped, and nothing is marked.
 
-**Test.** `TestKnownALateLiveEventKeepsAFirstSighting` in `internal/proof/e2e`.
+**Fix.** The answer is incomplete. It can't be exact: rows linger for one `keep` at most, so a row that the late sighting continues may be gone.
+Under rules 4 the set records the sighting that it leaves out in its overflow mark, as it does for `max_members`, unless the member's stored run spans that time already. No window reaches an expired mark, so it
+flags only first sightings. The sweep drops it with the set, and a repair clears it. A check that counts the event before it is saved is flagged too.
+
+**Considered, and not built.** Sending live events through `backdate` would make orphans of most, and their doubt covers every entity and object of the shard. A note for each entity would never expire.
+
+**Cost.** The mark has only the latest time and no member, so it also flags the set's other members whose runs began earlier. Under earlier rules, before an upgrade's switch, the sighting is still dropped without a mark.
+
+**Tests.** `TestALateLiveEventLeavesNoWrongFirstSighting` in `internal/proof/e2e`; `TestALiveEventOlderThanKeep...` and the seeded `TestFirstSightingsOfAShortKeepAreRightOrIncomplete` in `internal/engine`;
+`TestARepairCompletesAFirstSightingThatALiveEventCameTooLateFor` in `internal/tools/history`.

@@ -32,7 +32,7 @@ Under rules 4 the row lingers for 10 minutes after it expires, which is how late
 Keeping the row is not enough. The member may come back on time first, after what looks like a gap, and overwrite it. So the old row then moves to a second key in the same table,
 where snapshots, erasures and the sweep treat it like any other. Checks count a pending event in the same way.
 
-Siblings: a stream's backlog, an import and a repair bring still older sightings. See [the restore](a-restore-loses-a-first-sighting.md). An event that is older than `keep` when it comes live counts for nothing, also not for a first sighting. That takes a `keep` under 5 minutes.
+Siblings: a stream's backlog, an import and a repair bring still older sightings. See [the restore](a-restore-loses-a-first-sighting.md). A live event that is older than `keep` is [another bug](a-live-event-older-than-keep-loses-a-first-sighting.md).
 
 **Tests.** `TestALateEventThatClosesAGapKeepsTheFirstSighting` and the seeded `TestFirstSightingsAgainstAListOfEvents` in `internal/engine`.
 

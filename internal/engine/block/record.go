@@ -17,7 +17,7 @@ type Form uint8
 const (
 	FormInline   Form = iota // a table or a run
 	FormTree                 // a tree's number u32; a set has a second, for its counts
-	FormOverflow             // of a set: the latest time of a member that max_members kept out
+	FormOverflow             // of a set: the latest time of a member that it left out, as for max_members
 	FormBits     = 2
 	FormMask     = 1<<FormBits - 1
 )

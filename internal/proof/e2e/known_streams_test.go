@@ -119,8 +119,7 @@ func TestKnownTheUnparsedRecordsOfABacklogAreInsideTheMark(t *testing.T) {
 	}
 }
 
-func TestKnownALateLiveEventKeepsAFirstSighting(t *testing.T) {
-	bug := knownbug.Open(t, "a-live-event-older-than-keep-loses-a-first-sighting")
+func TestALateLiveEventLeavesNoWrongFirstSighting(t *testing.T) {
 	t.Parallel()
 	c := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte("fields: {card: string}\nentities: {card: {key: card, seen: {keep: 2m}}}\n")})
 	client := dial(t, c.Addrs())
@@ -131,6 +130,6 @@ func TestKnownALateLiveEventKeepsAFirstSighting(t *testing.T) {
 		must(t, err)
 	}
 	if got := ask(t, client, lately.Question{Entity: "card", Key: "c1", Seen: lately.SeenFirst}); got.Complete && !got.Time.Equal(first) {
-		bug.Errorf("the first sighting is %v late, and complete", got.Time.Sub(first))
+		t.Errorf("the first sighting is %v late, and complete", got.Time.Sub(first))
 	}
 }

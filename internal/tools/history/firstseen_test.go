@@ -152,3 +152,25 @@ func TestTheAdvisedRepairCoversARecentSightingAfterABrokenRun(t *testing.T) {
 	c.repair(advised, truth)
 	c.wantOf(firstSeenOfC1, noon)
 }
+
+func TestARepairCompletesAFirstSightingThatALiveEventCameTooLateFor(t *testing.T) {
+	for name, repair := range map[string]Repair{
+		"of the card": repairOfCard("c1", noon+minute),
+		"of a period": repairOf(codec.Period{From: noon - 3*minute, To: noon + minute}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, codec.NewestRules, strings.Replace(cards(), "    objects:", "    seen: {keep: 2m}\n    objects:", 1))
+			truth := series("late", 3, 90*second, noon)
+			c.live(truth[2], truth[1], truth[0])
+			for i := range 7 {
+				c.pass(minute)
+				c.live(series(fmt.Sprint("later", i), 1, 0, c.now)...)
+			}
+			c.failOver(0)
+			c.wantOf(firstSeenOfC1, fmt.Sprint(noon-90*second, "?"))
+			_, err := c.job(truth).Repair(t.Context(), repair)
+			c.must(err)
+			c.wantOf(firstSeenOfC1, noon-3*minute)
+		})
+	}
+}
