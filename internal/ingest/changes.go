@@ -69,6 +69,7 @@ type clue struct {
 	opened   bool // the mapping reads inside this member
 	ignored  bool // by Ignore
 	elements int  // of an array that the mapping reads inside
+	respelt  bool // its name is not the connector's own spelling; see respelt.go
 }
 
 // isTelltale reports whether a key marks some kind of change record. The other clues are common in ordinary events.
@@ -89,26 +90,36 @@ func clueKey(key string) string {
 	return key
 }
 
+// envelopeKeys are the members of the connectors' envelopes that tell the kind of a change.
+var envelopeKeys = []string{"op", "isDdl", "database", "before", "after", "source", "table", "type", "data", "sql", "message"}
+
 // cluesIn returns the clues among the parts of a path, from some byte on. A change record may be at the top, or be any
 // object that the mapping opens, such as the payload of Kafka Connect's envelope.
 func (p *plan) cluesIn(path string, from int) (clues []clue) {
 	for {
 		name, _, leads := strings.Cut(path[from:], ".")
 		key := clueKey(name)
-		isClue := isTelltale(key) || slices.Contains([]string{"before", "after", "source", "table", "type", "data", "sql", "message"}, key)
-		if isClue && (from == 0 || p.opens(path[:from-1])) {
+		meant, respelt := key, !isTelltale(key) && !slices.Contains(envelopeKeys, key)
+		if respelt {
+			meant = respeltKey(name)
+		}
+		if meant != "" && (from == 0 || p.opens(path[:from-1])) {
 			member := path[:from+len(name)]
 			clues = append(clues, clue{
-				prefix: path[:from], key: key, value: api.CompositeValue(), leads: leads,
+				prefix: path[:from], key: meant, value: api.CompositeValue(), leads: leads, respelt: respelt,
 				opened: p.opens(member), ignored: slices.Contains(p.Ignore, member),
 			})
 		}
 		if !leads {
 			if key := placeClue(path[:from], key); key != "" {
 				clues = append(clues, clue{key: key})
+			} else if key := placeClue(strings.ToLower(path[:from]), strings.ToLower(name)); key != "" {
+				clues = append(clues, clue{key: key, respelt: true})
 			}
 			if prefix, found := cutSnapshotMember(path[:from] + key); found {
 				clues = append(clues, clue{prefix: prefix, key: snapshotKey})
+			} else if prefix, found := cutRespeltSnapshotMember(path[:from], name); found {
+				clues = append(clues, clue{prefix: prefix, key: snapshotKey, respelt: true})
 			}
 			return clues
 		}
@@ -141,12 +152,15 @@ func (b *builder) noteClues(clues []clue, value api.Value) {
 
 // envelope is an object that may describe a change.
 type envelope struct {
-	clues  []clue
-	prefix string
+	clues   []clue
+	prefix  string
+	respelt bool // respelt clues count too
 }
 
+func (e envelope) takes(c clue) bool { return e.respelt || !c.respelt }
+
 func (e envelope) find(key string) (clue, bool) {
-	if i := slices.IndexFunc(e.clues, func(c clue) bool { return c.key == key && c.prefix == e.prefix }); i >= 0 {
+	if i := slices.IndexFunc(e.clues, func(c clue) bool { return c.key == key && c.prefix == e.prefix && e.takes(c) }); i >= 0 {
 		return e.clues[i], true
 	}
 	return clue{}, false
@@ -224,6 +238,8 @@ func (e envelope) change() Change {
 		return Delete
 	case e.has("__op"):
 		return debeziumChange(e.text("__op"))
+	case e.isUnprefixed():
+		return debeziumChange(e.text("op"))
 	// Audit logs have these members too. Ignore settles only an unknown op, since it may also keep a known one out of a field.
 	case e.isDebezium() && e.hasObject("source") && e.isReadForItsRow() && !op.ignored:
 		return cmp.Or(e.opChange(), unknownOp)
@@ -251,11 +267,11 @@ type Headers struct {
 
 func (h Headers) showChange() bool { return h.Op != "" || h.NewKey }
 
-// checkChange returns nil if the current record is an event. columnOf names the column that has filled a slot.
-func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) error {
-	e, change := envelope{clues: b.clues}, NoChange
-	for _, c := range b.clues {
-		if change == NoChange && isTelltale(c.key) {
+// recognise finds the envelope among a record's clues, and the kind of its change.
+func recognise(e envelope, headers Headers) (envelope, Change) {
+	change := NoChange
+	for _, c := range e.clues {
+		if change == NoChange && isTelltale(c.key) && e.takes(c) {
 			e.prefix = c.prefix
 			change = e.change()
 		}
@@ -267,7 +283,16 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 	if change == Insert && (marksSnapshot(e.text(snapshotKey)) || marksSnapshot(headers.Snapshot)) { // the transform ReadToInsertEvent changes only the op
 		change = Snapshot
 	}
-	b.change = change
+	return e, change
+}
+
+// checkChange returns nil if the current record is an event. columnOf names the column that has filled a slot.
+func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) error {
+	e, change := recognise(envelope{clues: b.clues}, headers)
+	if change == NoChange {
+		e, change = recogniseRespelt(b.clues)
+	}
+	b.envelope, b.change = e, change
 	switch data, _ := e.find("data"); {
 	case change == NoChange:
 		return nil
@@ -276,6 +301,8 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 	case change == unknownOp:
 		return fmt.Errorf("%w: it looks like a change record, but %s is no known kind of change. If it is an ordinary event, give --ignore %s",
 			ErrUnreadRows, api.Quote(e.text("op")), argument(e.prefix+"op"))
+	case !b.counts(change) && e.respelt && len(b.Changes) == 0:
+		return errRespelt(change)
 	case !b.counts(change):
 		return NoEventError{change}
 	case data.elements > 1:
@@ -295,7 +322,7 @@ func (e envelope) times(headers Headers) (sent []string, made string) {
 	switch {
 	case e.has("iodebeziumop"):
 		made = "time"
-	case e.has("__op") || e.has("__deleted") || headers.showChange() && !e.isDebezium():
+	case e.has("__op") || e.has("__deleted") || e.isUnprefixed() || headers.showChange() && !e.isDebezium():
 		sent = []string{HeadersColumn + ".__ts_ms", HeadersColumn + ".__ts_us", HeadersColumn + ".__ts_ns"}
 		members, made = []string{"__ts_ms", "__ts_us", "__ts_ns"}, "__source_ts_ms"
 	case e.isDebezium() && e.hasObject("source"):
@@ -315,12 +342,12 @@ func (e envelope) times(headers Headers) (sent []string, made string) {
 	return append(sent, TimestampColumn), e.prefix + made
 }
 
-// spell returns a column's name as times has it.
-func (e envelope) spell(column string) string {
+// isOneOf reports whether a column has one of the names that a connector writes.
+func (e envelope) isOneOf(column string, names ...string) bool {
 	if key, found := strings.CutPrefix(column, e.prefix); found {
-		return e.prefix + clueKey(key)
+		column = e.prefix + clueKey(key)
 	}
-	return column
+	return slices.ContainsFunc(names, func(name string) bool { return column == name || e.respelt && fold(column) == fold(name) })
 }
 
 // binlogPlace matches the ID that Debezium gives a CloudEvent from MySQL or MariaDB.
@@ -331,17 +358,18 @@ func (b *builder) checkEnvelopeUnused(e envelope, headers Headers, columnOf func
 	sendTimes, changeTime := e.times(headers)
 	for i := range b.slots[:b.firstDropped] {
 		switch column, s := columnOf(i), &b.slots[i]; {
-		case slices.Contains(b.timeSlots, i) && slices.Contains(sendTimes, e.spell(column)) && !s.verbatim:
+		case slices.Contains(b.timeSlots, i) && e.isOneOf(column, sendTimes...) && !s.verbatim:
 			return fmt.Errorf("%w: %s is when the connector sent the change, so one that it sends again would count twice. "+
 				"Take the time from the row, or give --rename %s. If the record has no other time, --verbatim time accepts this one, and that risk", ErrUnfitMapping, column, argument(changeTime+"=time"))
-		case slices.Contains(b.idSlots, i) && e.isCanal() && column == e.prefix+"id":
+		case slices.Contains(b.idSlots, i) && e.isCanal() && e.isOneOf(column, e.prefix+"id") && (!e.respelt || e.hasObject("data")):
 			return fmt.Errorf("%w: %s numbers Canal's batches, so different rows would count as one. Name the table's key, as --id-from %sdata.0.COLUMN",
 				ErrUnfitMapping, column, e.prefix)
 		case len(b.idSlots) == 1 && b.idSlots[0] == i && (e.has("iodebeziumop") || headers.Op != "") && binlogPlace.MatchString(b.inputs[i].Text()):
 			return fmt.Errorf("%w: %s is a place in the binary log, which a statement's rows share, so they would count as one. Name the table's key with --id-from",
 				ErrUnfitMapping, column)
-		case s.field != nil && len(s.columns) == 0 && column == e.prefix+"type" && (e.isCanal() || e.has("database")):
-			return fmt.Errorf("%w: %s is the kind of change, and no column of the row. Give --ignore %[2]s, or --set %s=VALUE", ErrUnfitMapping, column, s.name)
+		case s.field != nil && len(s.columns) == 0 && (e.isCanal() || e.has("database")) && e.isOneOf(column, e.prefix+"type"):
+			return fmt.Errorf("%w: %s is the kind of change, and no column of the row. Give --ignore %[2]s, or --set %s=VALUE. If you mean that value, give --rename %[2]s=%[3]s",
+				ErrUnfitMapping, column, s.name)
 		}
 	}
 	return nil

@@ -35,10 +35,11 @@ const (
 // builder makes events of the inputs in a plan's slots. It is for one goroutine.
 type builder struct {
 	*plan
-	inputs []input
-	clues  []clue // of the current record
-	change Change // likewise
-	times  timeParser
+	inputs   []input
+	clues    []clue   // of the current record
+	change   Change   // likewise
+	envelope envelope // likewise
+	times    timeParser
 	// written is the last record's time as its clock showed it, whatever zone the mapping gave it; 0 if unreadable.
 	written int64
 }

@@ -171,7 +171,7 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 }
 
 // holdsClues reports whether a member may be Debezium's source, which says what kind of change a record is even if it is ignored.
-func (n *jsonNode) holdsClues() bool { return n.key == "source" && len(n.clues) > 0 }
+func (n *jsonNode) holdsClues() bool { return len(n.clues) > 0 && strings.EqualFold(n.key, "source") }
 
 func (j *jsonWalker) readValue(node *jsonNode) {
 	first, clues := j.cursor.Peek(), len(j.clues)

@@ -56,7 +56,7 @@ func (w *worker) notePlace(line int) {
 	var place uint64
 	isNamed := false
 	for _, c := range w.clues {
-		if (c.key == placeKey || c.key == placeDetailKey) && !c.value.IsAbsent() {
+		if (c.key == placeKey || c.key == placeDetailKey) && !c.value.IsAbsent() && w.envelope.takes(c) {
 			place, isNamed = xxh3.HashStringSeed(c.value.String(), place), isNamed || c.key == placeKey
 		}
 	}

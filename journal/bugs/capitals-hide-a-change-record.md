@@ -1,6 +1,6 @@
 # Capitals hide a change record in a file
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester. It is older than the reading of `source.snapshot`, which shares it.
 
@@ -19,8 +19,12 @@ Found by an independent tester. It is older than the reading of `source.snapshot
 **Fix.** Names that only a connector writes, which begin with `__` or `iodebezium`, are read in any case, and so are the booleans. That covers the place in the log, and the refusal of `__TS_MS` as the time.
 Without `--changes`, a file's rows of other kinds are bad rows whose message names the cure, so a file that merely has `__deleted` at `True` is refused until `--changes insert,delete` is given.
 
-**Still open.** An envelope whose own names are in capitals, as `OP,AFTER.ID`, is taken for an ordinary event, so its updates count. From the code, Maxwell's and Canal's go the same way.
-So does an unwrapped file whose header was rewritten to `Op` and `Source Snapshot`, which gets only a note about ignored columns.
-Ordinary events have such names too, and a consumer would begin to skip them, so these need a refusal rather than a wider guess.
+Ordinary events have names such as `OP` and `AFTER` too, so those are read in a second pass, in `internal/ingest/respelt.go`, and only if the exact names show no change. That pass ignores case and punctuation,
+and also takes `op` beside `source_ts_ms` or `Source Snapshot` for an unwrapped record. An insert is an event under both readings. Any other change refuses a file, or stops a consumer with nothing skipped, until `--changes` is given:
+`insert` for change records, and all four kinds for ordinary events. Markers and unknown kinds are still read as ordinary events, so a real marker is a bad row.
 
-**Tests.** `TestCapitalsHideNoUnwrappedChangeRecord` in `internal/ingest`, and `TestKnownCapitalsHideNoEnvelope` for what is open.
+**Cost.** Ordinary events that match a whole envelope but for its spelling, as `{"Op": "u", "After": {...}}` does, need `--changes insert,update,delete,snapshot`.
+A flat record with only `op` stays an ordinary event in any spelling, as a ledger's `c` and `d` must.
+
+**Tests.** `TestCapitalsHideNoUnwrappedChangeRecord`, `TestCapitalsHideNoEnvelope`, `TestARespeltChangeIsRefusedUntilChangesSaysWhatCounts`, `TestCapitalsHideNoMisreadingOfAnEnvelope`
+and `TestOrdinaryEventsWithAnEnvelopesNamesInCapitalsCount` in `internal/ingest`.
