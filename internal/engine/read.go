@@ -114,9 +114,9 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		if r.Failed() || n == api.MaxQuestions {
 			return nil, ErrInvalid
 		}
-		// Objects keep their IDs and meanings, so a query for another version is good if what it names is here.
+		// Objects keep their IDs and meanings within a lineage, so a query for another version is good if what it names is here.
 		v.object = e.object(v.ask.Object)
-		if v.object == nil || !v.canAnswer(&v.ask) {
+		if v.object == nil || !st.schema.Agrees(version, &v.Object) || !v.canAnswer(&v.ask) {
 			if version != st.schema.Version {
 				return nil, ErrWrongSchema
 			}

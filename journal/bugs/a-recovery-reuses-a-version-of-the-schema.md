@@ -30,8 +30,13 @@ Its replies and logs were not kept, so the cause is unknown.
 
 **Cost.** Versions of the schema have seven digits after such a change. Objects and types added after it have IDs of two bytes. The IDs last for about 60 recoveries that are each followed by a change.
 
+Recoveries that don't know of each other's changes still give the same IDs, and [shards tell them apart by the version](two-recoveries-in-a-row-reuse-an-objects-id.md).
+
 ## What remains
 
-- Two recoveries that don't know of each other, each followed by a change of the schema, give different versions but the same IDs. A stale client's events are refused, but its question may be answered from another object.
-  A shard could refuse a question whose version is below the object's `AddedIn`. `TestKnownTwoRecoveredCatalogsGiveNoObjectIDTwice` shows the IDs; the wrong answer comes from reading the code.
-- A lost catalog that added over 1,024 objects, or a cluster that has not switched to rules 4, is not covered.
+None of this has been shown on real processes.
+
+- A cluster that has not switched to rules 4 is not covered, since its catalog accepts only the next version.
+- A recovery whose survivor never heard of an earlier one, and that goes through a node with the same ID, begins the same lineage again. Its versions are then those of the lost one,
+  as `TestKnownARecoveryThatMissedAnotherRepeatsNoVersion` shows. Only a clock or a random number could tell the two apart, and a lineage has room for neither.
+- A lost catalog that made a thousand changes is not covered.

@@ -1,6 +1,6 @@
 # After two recoveries in a row, a client is answered from the wrong object
 
-State: open
+State: fixed
 
 Found by an independent tester. It remains of [an earlier bug](a-recovery-reuses-a-version-of-the-schema.md), and needs no cut.
 
@@ -18,4 +18,11 @@ Found by an independent tester. It remains of [an earlier bug](a-recovery-reuses
 **Cause.** `SchemaToEvolve` in `internal/cluster/catalog/lineage.go` skips versions for each lineage passed, but 1,024 IDs only once. The lost change had made the same skip from the same schema, so both give the same IDs.
 A shard answers a question of any version if it has an object with that ID.
 
-**Test.** `TestKnownRecoveriesInARowGiveNoObjectIDTwice` in `internal/cluster/catalog` shows the IDs.
+**Fix.** IDs have 16 bits, too few to be unique across lineages, but each lineage has its own thousand versions. So a shard answers about an object that was added after a recovery
+only if the question's version is in the same thousand as the shard's (`Schema.Agrees`). Otherwise it says that the schema is wrong, and the client refreshes. That also covers two recoveries on both sides of one cut.
+No entry applies differently.
+
+**Cost.** At the first change after a second recovery, questions about such objects wait for one refresh, as those of a named check do at any change.
+
+**Tests.** `TestAClusterThatWasRecoveredTwiceRefusesCallsOfALostSchema` on real processes, which fails without the fix, and `TestNoLineageTakesAnothersObjectForItsOwn` in `catalog`.
+They replace two expected-to-fail tests that asked for distinct IDs, which was one way to a fix and not the promise.

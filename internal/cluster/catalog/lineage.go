@@ -34,12 +34,9 @@ func nodeIDInLineage(id shardmap.NodeID, lineage uint64) shardmap.NodeID {
 	return max(id, shardmap.NodeID(lineage*nodeIDsPerLineage)+id%nodeIDsPerLineage)
 }
 
-const (
-	// schemaVersionsPerLineage is how many changes of the schema a catalog may lose without its successor repeating a version.
-	schemaVersionsPerLineage = 1000
-	// skippedSchemaIDs is the same for added objects and entity types. Their IDs have 16 bits, too few for a range in each lineage.
-	skippedSchemaIDs = 1024
-)
+// skippedSchemaIDs is how many objects and entity types the first lineage may lose without a successor repeating an ID. IDs have 16 bits,
+// too few for a range in each lineage, so two successors may repeat each other's. Shards tell those apart by the schema's version.
+const skippedSchemaIDs = 1024
 
 // SchemaToEvolve gives the schema from which the next one is numbered. If the catalog has been recovered since the last change, it
 // skips the versions and IDs that the lost catalog may have handed out. Clients and shards may still hold those, with other meanings.
@@ -49,7 +46,7 @@ func SchemaToEvolve(m *shardmap.Map) *schema.Schema {
 		return m.Schema
 	}
 	s := *m.Schema
-	s.Version += uint32(lineages * schemaVersionsPerLineage)
+	s.Version += uint32(lineages * schema.VersionsPerLineage)
 	s.LastEntity += min(skippedSchemaIDs, math.MaxUint16-s.LastEntity)
 	s.LastObject += min(skippedSchemaIDs, math.MaxUint16-s.LastObject)
 	return &s

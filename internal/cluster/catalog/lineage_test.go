@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -27,26 +28,28 @@ func TestCatalogsOfDifferentLineagesGiveNoNodeIDTwice(t *testing.T) {
 	}
 }
 
-func TestARecoveredCatalogRepeatsNoVersionOrIDOfALostSchema(t *testing.T) {
-	add := func(m *shardmap.Map, name string) *schema.Schema {
-		text := "  " + name + ": {key: " + m.Schema.Fields[0].Name + ", objects: {n: {counter: {}, keep: 1h, bucket: 1s}}}\n"
-		wanted, err := schema.Parse([]byte(strings.Replace(string(m.Schema.YAML()), "entities:\n", "entities:\n"+text, 1)))
-		if err != nil {
-			t.Fatal(err)
-		}
-		next, _, err := schema.Evolve(SchemaToEvolve(m), wanted, false)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return next
+// withType gives the schema that follows the map's, and adds an entity type with one object.
+func withType(t *testing.T, m *shardmap.Map, name string) *schema.Schema {
+	text := "  " + name + ": {key: " + m.Schema.Fields[0].Name + ", objects: {n: {counter: {}, keep: 1h, bucket: 1s}}}\n"
+	wanted, err := schema.Parse([]byte(strings.Replace(string(m.Schema.YAML()), "entities:\n", "entities:\n"+text, 1)))
+	if err != nil {
+		t.Fatal(err)
 	}
+	next, _, err := schema.Evolve(SchemaToEvolve(m), wanted, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return next
+}
+
+func TestARecoveredCatalogRepeatsNoVersionOrIDOfALostSchema(t *testing.T) {
 	h := start(t)
 	h.accept(Command{Rules: codec.RulesV4})
 	for round, name := range []string{"first", "after_restore"} {
-		lost := add(h.Map(), "lost")
+		lost := withType(t, h.Map(), "lost")
 		h.run(Command{Adopt: InLineage(h.Map(), 1025)})
 		h.refuse(Command{Schema: lost}, "changed meanwhile")
-		next := add(h.Map(), name)
+		next := withType(t, h.Map(), name)
 		h.accept(Command{Schema: next})
 		if added := next.Entity(name); next.Version <= lost.Version || added.ID <= lost.LastEntity || added.Objects[0].ID <= lost.LastObject {
 			t.Errorf("round %d: version %d has %+v, and the lost version %d had %+v", round, next.Version, added, lost.Version, lost.Entity("lost"))
@@ -61,24 +64,35 @@ func TestARecoveredCatalogRepeatsNoVersionOrIDOfALostSchema(t *testing.T) {
 	}
 }
 
-func TestKnownTwoRecoveredCatalogsGiveNoObjectIDTwice(t *testing.T) {
-	bug := knownbug.Open(t, "a-recovery-reuses-a-version-of-the-schema")
+// Each lineage makes the first change after its recovery, knowing nothing of the others'. 1025 and 1026 are on two sides of a cut, and
+// 2049 follows them from a survivor that missed their changes.
+func TestNoLineageTakesAnothersObjectForItsOwn(t *testing.T) {
 	m := firstMap(t)
 	m.Rules = codec.RulesV4
-	if one, other := SchemaToEvolve(InLineage(m, 1025)), SchemaToEvolve(InLineage(m, 1026)); one.LastObject == other.LastObject {
-		bug.Errorf("both sides number their next object from %d", one.LastObject)
+	var schemas []*schema.Schema
+	for _, lineage := range []uint64{0, 1025, 1026, 2049} {
+		schemas = append(schemas, withType(t, InLineage(m, lineage), "added"))
+	}
+	for _, own := range schemas {
+		added, common := &own.Entity("added").Objects[0], &own.Entity(m.Schema.Entities[0].Name).Objects[0]
+		for _, asked := range schemas {
+			if answers := asked.Entity("added").Objects[0].ID == added.ID && own.Agrees(asked.Version, added); answers != (asked == own) {
+				t.Errorf("version %d answers about the object that version %d added: %t", own.Version, asked.Version, answers)
+			}
+			if !own.Agrees(asked.Version, common) {
+				t.Errorf("version %d refuses version %d an object that both have", own.Version, asked.Version)
+			}
+		}
 	}
 }
 
-// The second recovery's survivor has the first recovery, but not the change of the schema that followed it.
-func TestKnownRecoveriesInARowGiveNoObjectIDTwice(t *testing.T) {
-	bug := knownbug.Open(t, "two-recoveries-in-a-row-reuse-an-objects-id")
-	h := start(t)
-	h.accept(Command{Rules: codec.RulesV4})
-	h.run(Command{Adopt: InLineage(h.Map(), 1025)})
-	lost := SchemaToEvolve(h.Map()).LastObject
-	h.run(Command{Adopt: InLineage(h.Map(), 2049)})
-	if next := SchemaToEvolve(h.Map()).LastObject; next <= lost {
-		bug.Errorf("the lost change numbered its objects from %d, and the next does from %d", lost, next)
+// Both recoveries go through node 1, and the second starts from a disk that missed the first.
+func TestKnownARecoveryThatMissedAnotherRepeatsNoVersion(t *testing.T) {
+	bug := knownbug.Open(t, "a-recovery-reuses-a-version-of-the-schema")
+	m := firstMap(t)
+	m.Rules = codec.RulesV4
+	recovered := func() *shardmap.Map { return InLineage(m, (replica.Epoch(1).BeforeRecoveryBy(1) + 1).Lineage()) }
+	if lost, next := withType(t, recovered(), "lost"), withType(t, recovered(), "next"); lost.Version == next.Version {
+		bug.Errorf("two schemas have the version %d", next.Version)
 	}
 }

@@ -8,15 +8,44 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// The test encodes an event and a question itself, as a client does that has not refreshed its map since the loss.
 func TestARecoveredClusterRefusesCallsOfALostSchema(t *testing.T) {
 	t.Parallel()
+	loseASchema(t, func(*cluster) {})
+}
+
+// The lost change is the first after a recovery, and so is the one that takes its place. Both give their objects the same IDs.
+func TestAClusterThatWasRecoveredTwiceRefusesCallsOfALostSchema(t *testing.T) {
+	t.Parallel()
+	loseASchema(t, func(c *cluster) {
+		c.replaceFirstTwoNodes()
+		eventually(t, "three copies of every group", stepTimeout, func() bool {
+			status, err := c.Admin().Status(t.Context())
+			return err == nil && status.Condition == admin.Healthy
+		})
+	})
+}
+
+// replaceFirstTwoNodes loses their disks, and recovers from the third node.
+func (c *cluster) replaceFirstTwoNodes() {
+	for node, p := range c.Processes()[:2] {
+		must(c.t, c.Kill(node))
+		must(c.t, os.RemoveAll(p.Data))
+	}
+	must(c.t, c.Restart(2))
+	c.recoverFrom("n3")
+	must(c.t, c.Restart(0))
+	must(c.t, c.Restart(1))
+}
+
+// loseASchema encodes an event and a question itself, as a client does that has not refreshed its map since the loss.
+func loseASchema(t *testing.T, before func(*cluster)) {
 	summing := func(fields ...string) string {
 		text := "fields: {card: string, amount: int, fee: int}\nentities:\n  card:\n    key: card\n    objects:\n      n: {counter: {}, keep: 1h, bucket: 1s}\n"
 		for _, field := range fields {
@@ -25,6 +54,7 @@ func TestARecoveredClusterRefusesCallsOfALostSchema(t *testing.T) {
 		return text
 	}
 	c := start(t, dev.Options{Shards: 1, Schema: []byte(summing())})
+	before(c)
 	must(t, c.Kill(2))
 	apply := func(text string) {
 		path := writeFile(t, "schema.yaml", text)
@@ -33,14 +63,7 @@ func TestARecoveredClusterRefusesCallsOfALostSchema(t *testing.T) {
 	apply(summing("amount"))
 	held := dialTransport(t, c).Map()
 	lost := codec.New(held.Schema, held.Secret, 1)
-	for node, p := range c.Processes()[:2] {
-		must(t, c.Kill(node))
-		must(t, os.RemoveAll(p.Data))
-	}
-	must(t, c.Restart(2))
-	c.recoverFrom("n3")
-	must(t, c.Restart(0))
-	must(t, c.Restart(1))
+	c.replaceFirstTwoNodes()
 	apply(summing("fee", "amount") + "  price:\n    key: amount\n    objects:\n      n: {counter: {}, keep: 1h, bucket: 1s}\n")
 
 	event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("card", "c1"), api.Int("amount", 100), api.Int("fee", 1)}}
