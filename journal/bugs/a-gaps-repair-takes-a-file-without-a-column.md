@@ -22,7 +22,7 @@ It should also refuse when the period overlaps a loss of a restore or a recovery
 in each, what the shard holds doesn't show which objects had events. A repair of entities was left out, which was [another bug](an-entitys-repair-takes-a-file-without-a-column.md).
 
 **Failed try.** Refusing for every kind of loss kept the same command from finishing an interrupted repair, which `TestRepairThroughAKillAndAFailover` showed. So that loss is left out.
-By the code, an interrupted repair that is finished with another file, which lacks a column, is then refused only if some shard still holds the object in the period. That was not run.
+That left [another bug](an-interrupted-repair-ends-without-a-column.md).
 
 **Cost.** Such a repair needs `--absent` for a field that its file rightly lacks, as the manual says. The example in `docs/kafka.md` lacked one.
 

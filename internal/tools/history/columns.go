@@ -1,60 +1,68 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
+// uncovered is an object that needs a field for which some file has no column.
+type uncovered struct {
+	object  codec.ObjectRef
+	refusal error
+}
+
 // checkColumns refuses a repair that would empty an object, or call an empty one complete, because the files have no
 // column for a field that it needs.
-func (r *repair) checkColumns(ctx context.Context) error {
-	refusals, first := r.uncoveredObjects()
-	if first == nil || r.rows.period.Empty() {
+func (r *repair) checkColumns(ctx context.Context, book *notebook) error {
+	objects := r.uncoveredObjects()
+	if len(objects) == 0 || r.rows.period.Empty() {
+		return nil
+	}
+	resumed := book.resumedRepair(r.noteKind(), r.period)
+	listed := func(part codec.Part) error {
+		for _, u := range objects {
+			if u.object == idOf(part).ref() {
+				return u.refusal
+			}
+		}
 		return nil
 	}
 	return r.eachShard(ctx, func(ctx context.Context, s *shard) error {
-		listed := func(part codec.Part) error {
-			return refusals[codec.ObjectRef{Entity: codec.EntityOf(part.Key), Object: part.Object}]
+		ledger, keys := r.ledgers[s.number], r.keysOf(s)
+		if len(keys) > 0 && slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return r.endsBlindly(l, resumed) }) {
+			return objects[0].refusal
 		}
-		if r.keys != nil && len(r.keys[s.number]) == 0 {
-			return nil
-		}
-		// What the shard holds of a loss doesn't show which objects had events in it, and the repair may end the loss for all.
-		if slices.ContainsFunc(r.ledgers[s.number].Losses, func(l codec.Loss) bool { return lacksEvents(l) && l.Overlaps(r.period) }) {
-			return first
-		}
-		contents := codec.Inspection{Kind: codec.InspectContents, Period: r.period}
-		if r.keys != nil {
-			for _, key := range r.keys[s.number] {
-				contents.Key = key
-				if err := s.list(ctx, contents, listed); err != nil {
-					return err
-				}
-			}
-			return nil
-		}
-		for object, before := range r.ledgers[s.number].Lacking {
-			if refusals[object] != nil && r.period.From < before && before <= r.period.To {
-				return refusals[object]
+		for _, u := range objects {
+			if before := ledger.Lacking[u.object]; r.keys == nil && r.period.From < before && before <= r.period.To {
+				return u.refusal
 			}
 		}
-		return s.list(ctx, contents, listed)
+		for _, key := range keys {
+			if err := s.list(ctx, codec.Inspection{Kind: codec.InspectContents, Period: r.period, Key: key}, listed); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
-// lacksEvents reports whether a loss is of events that the shard may have no trace of. An interrupted repair's is left
-// out, so that the same command can finish it.
-func lacksEvents(l codec.Loss) bool {
-	return slices.Contains([]codec.Gap{codec.GapRestore, codec.GapLoss, codec.GapRewind, codec.GapStream, codec.GapPending}, l.Gap)
+// endsBlindly reports whether the repair may end a part of a loss, of which the shard can't show which objects had events.
+// resumed is the period of an interrupted repair of the same events, whose columns were checked before it left its own losses.
+func (r *repair) endsBlindly(l codec.Loss, resumed codec.Period) bool {
+	ended := l.Intersect(r.period)
+	switch {
+	case ended.Empty(), l.Gap == codec.GapUndone: // only vouch ends that
+		return false
+	case l.Gap == codec.GapRepairing, l.Gap == codec.GapFirstSeen:
+		return !resumed.Covers(ended)
+	}
+	return true
 }
 
-// uncoveredObjects returns a refusal for each repaired object that needs a field for which some file has no column, and
-// the first of them.
-func (r *repair) uncoveredObjects() (refusals map[codec.ObjectRef]error, first error) {
-	refusals = map[codec.ObjectRef]error{}
+// uncoveredObjects lists those among the repaired objects, in the schema's order.
+func (r *repair) uncoveredObjects() (objects []uncovered) {
 	for _, entity := range r.codec.Layout().Entities {
 		if r.entity != "" && r.entity != entity.Name {
 			continue
@@ -62,11 +70,11 @@ func (r *repair) uncoveredObjects() (refusals map[codec.ObjectRef]error, first e
 		for _, slot := range entity.Slots {
 			if field, file := r.lackedColumn(&entity, &slot); field != "" {
 				refusal := refuseUncovered(file, field, objectName(&entity, &slot))
-				refusals[codec.ObjectRef{Entity: entity.ID, Object: slot.ID}], first = refusal, cmp.Or(first, refusal)
+				objects = append(objects, uncovered{codec.ObjectRef{Entity: entity.ID, Object: slot.ID}, refusal})
 			}
 		}
 	}
-	return refusals, first
+	return objects
 }
 
 // lackedColumn returns a field that an object needs, and a file that has no column for it, unless the mapping expects that.

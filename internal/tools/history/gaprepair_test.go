@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -111,4 +112,56 @@ func TestARepairKeepsEventsFromBeforeAFieldsType(t *testing.T) {
 	_, err := c.jobOn(fileWith(""), Options{SkipBadRows: true}).Repair(t.Context(), gap)
 	c.must(err)
 	c.want("c1", "n", day, 2)
+}
+
+func TestTheRepairOfAMergedLossNeedsEachColumn(t *testing.T) {
+	c := start(t)
+	lost := series("lost", 1, 0, noon)
+	c.loseInARestore(lost)
+	for i := range int64(70) { // each splits the gap, until its oldest pieces are merged
+		c.removeBy(codec.Period{From: noon + minute + 2*i*second, To: noon + minute + (2*i+1)*second}, nil)
+	}
+	merged := repairOf(codec.Period{From: noon, To: noon + minute})
+	c.wantRepairRefused(c.jobOn(fmt.Sprintf("id,time,card,shop\nlost0,%d,c1,s1\n", noon), Options{}), merged, "has no column for amount")
+	_, err := c.job(lost).Repair(t.Context(), merged)
+	c.must(err)
+}
+
+func TestTheRepairOfFirstSightingsNeedsEachColumn(t *testing.T) {
+	c := start(t, shops)
+	old := series("old", 1, 0, noon-100*day)
+	c.load(old, Import{})
+	c.load(series("new", 1, 0, noon-20*day), Import{})
+	first := api.Question{Entity: "card", Key: "c1", Object: "shops", Member: api.StringValue("s1"), Seen: api.SeenFirst}
+	c.wantOf(first, fmt.Sprint(noon-20*day, "?"))
+	expired := codec.Period{From: noon - 101*day, To: noon - 99*day}
+	c.wantRepairRefused(c.jobOn(fmt.Sprintf("id,time,card,amount\nold0,%d,c1,10\n", old[0].time), Options{}), repairOf(expired), "has no column for shop")
+	c.repair(expired, old)
+	c.wantOf(first, noon-100*day)
+}
+
+// Each case kills a repair at a later command than the one before.
+func TestAnInterruptedRepairNeedsTheColumnsOfItsFirstRun(t *testing.T) {
+	whole, withoutAmount := "id,time,card,amount\n", "id,time,card\n" // no event has a device
+	for i, amount := range append(make([]string, 20), "10") {
+		row := fmt.Sprintf("e%d,%d,c1", i, noon-hour+int64(i))
+		whole += row + "," + amount + "\n"
+		withoutAmount += row + "\n"
+	}
+	for _, repair := range []Repair{repairOf(codec.Period{From: noon - 2*hour, To: noon - 30*minute}), repairOfCard("c1", noon-30*minute)} {
+		for lives := 2; ; lives++ {
+			c := start(t, devices)
+			_, err := c.jobOn(whole, Options{}).Import(t.Context(), Import{})
+			c.must(err)
+			c.lives, c.batchBytes = lives, 200
+			if _, err := c.jobOn(whole, Options{}).Repair(t.Context(), repair); err == nil {
+				break
+			}
+			c.lives = 0
+			c.wantRepairRefused(c.jobOn(withoutAmount, Options{}), repair, "has no column for amount")
+			_, err = c.jobOn(whole, Options{}).Repair(t.Context(), repair)
+			c.must(err)
+			c.want("c1", "spend", day, 10)
+		}
+	}
 }

@@ -336,6 +336,20 @@ func (b *notebook) repeatsRepair(kind noteKind, p codec.Period) bool {
 	return false
 }
 
+// resumedRepair returns the period of the last unfinished repair that overlaps p, if that had just the draft's events and values.
+func (b *notebook) resumedRepair(kind noteKind, p codec.Period) codec.Period {
+	for _, n := range slices.Backward(b.earlier) {
+		switch isRepair := n.kind == notePeriodRepair || n.kind == noteEntityRepair; {
+		case !isRepair || n.Done || !n.period.Overlaps(p):
+		case n.kind == kind && n.content == b.draft.content:
+			return n.period
+		default:
+			return codec.Period{}
+		}
+	}
+	return codec.Period{}
+}
+
 func sameEvents(a, b codec.Tally) bool { return a.Count == b.Count && a.Identity == b.Identity }
 
 // finish encodes and names the draft.

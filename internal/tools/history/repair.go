@@ -152,7 +152,7 @@ func (r *repair) check(ctx context.Context, book *notebook) error {
 	if tooRecent.Load() {
 		return r.refuseTooRecent()
 	}
-	if err := r.checkColumns(ctx); err != nil {
+	if err := r.checkColumns(ctx, book); err != nil {
 		return err
 	}
 	if err := r.countWitnesses(ctx); err != nil {
