@@ -10,6 +10,8 @@ Found by a code review.
 
 **Fix.** Replay notes the earliest arrival in its input, or the earliest time of an imported event, and lists a value as incomplete if its window starts before that.
 
+That left out [nulls and first sightings](replay-calls-early-nulls-complete.md).
+
 **Test.** `TestAWindowThatStartsBeforeTheDataIsIncomplete` in `internal/tools/replay`.
 
 **Cost.** The rows of the first window are marked even if there really was nothing earlier.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -164,7 +165,7 @@ func (j *joiner) beginRow(event []byte) {
 	}
 	for i := range j.answers {
 		answer := &j.answers[i] // it stays so if the event lacks its key
-		answer.Kind, answer.Complete, answer.Err = api.AnswerNone, true, nil
+		*answer = api.Answer{Kind: api.AnswerNone, Complete: true}
 	}
 	for in.More() {
 		j.answers[in.Uvarint()].Complete = false
@@ -191,7 +192,7 @@ func (j *joiner) endRow() error {
 		default:
 			c.value = answer.Number()
 		}
-		if !answer.Complete || answer.Kind != api.AnswerNone && answer.From.UnixMilli() < j.start {
+		if !answer.Complete || j.reachesBeforeStart(&j.check.Values[i], answer) {
 			incomplete = append(incomplete, j.check.Names[i])
 		}
 	}
@@ -201,6 +202,17 @@ func (j *joiner) endRow() error {
 	}
 	j.cells[len(j.cells)-2].value, j.cells[len(j.cells)-1].value = api.StringValue(status), api.StringValue(strings.Join(incomplete, " "))
 	return j.out.add(j.cells)
+}
+
+// reachesBeforeStart reports whether events from before the input could have changed an answer, be it null.
+func (j *joiner) reachesBeforeStart(value *schema.CheckValue, answer *api.Answer) bool {
+	if value.Seen == api.SeenFirst && answer.Kind == api.AnswerTime {
+		// A sighting within keep before this one would have led to it.
+		_, slot, _ := j.codec.FindObject(value.Entity + "." + value.Object) // the schema has checked it
+		from := answer.Time.UnixMilli() - slot.Keep
+		return from-from%max(slot.Bucket, 1) < j.start || answer.From.UnixMilli() < j.start
+	}
+	return !answer.From.IsZero() && answer.From.UnixMilli() < j.start
 }
 
 // status returns what the live check would have said of the event, or the code of the error that would have failed it.

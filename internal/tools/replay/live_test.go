@@ -201,7 +201,7 @@ func rowOf(s *schema.Schema, event *api.Event, result *api.CheckResult, status s
 			e.Items(answer.Items)
 			values[i] = string(e.Bytes())
 		}
-		if !answer.Complete || answer.Kind != api.AnswerNone && answer.From.UnixMilli() < start.UnixMilli() {
+		if !answer.Complete || !answer.From.IsZero() && answer.From.UnixMilli() < start.UnixMilli() {
 			incomplete = append(incomplete, result.Names[i])
 		}
 	}

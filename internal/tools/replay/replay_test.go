@@ -281,6 +281,30 @@ func TestAWindowThatStartsBeforeTheDataIsIncomplete(t *testing.T) {
 	}
 }
 
+func TestANullOrAFirstSightingThatEarlierEventsMayChangeIsIncomplete(t *testing.T) {
+	const schema = `
+fields: {card: string, shop: string, amount: int}
+entities:
+  shop: {key: shop, seen: {keep: 1h}}
+  card: {key: card, seen: {keep: 1h}, objects: {most: {counter: {max: amount}, keep: 1h, bucket: 1m}}}
+checks: {pay: {most: {ask: card.most, window: 1h}, first: {ask: card, seen: first}, last: {ask: card, seen: last, exclude_event: true}}}
+`
+	const events = `id,time,card,shop,amount
+e1,2020-01-01T10:00:00Z,c1,,
+e2,2020-01-01T10:01:00Z,,s1,
+e3,2020-01-01T10:50:00Z,c1,,
+e4,2020-01-01T11:40:00Z,c1,,
+e5,2020-01-01T11:41:00Z,c2,,
+`
+	var got []string
+	for _, row := range run(t, schema, Options{Check: "pay"}, events).rows(t) {
+		got = append(got, row[len(row)-1])
+	}
+	if want := []string{"most first last", "", "most first last", "first", ""}; !slices.Equal(got, want) {
+		t.Errorf("incomplete are %q, want %q", got, want)
+	}
+}
+
 func TestAnOverlongKeyLeavesTheOtherEntitiesTheirEvent(t *testing.T) {
 	const schema = `
 fields: {card: string, device: string}
