@@ -18,7 +18,7 @@ program can act differently in them. Those that hold only in part say what is a 
 | A few corrected times, imported by themselves, can count twice. | Each is [an ID that returns with a new time](bugs/rows-at-other-times-count-twice.md), and matches nothing that the cluster keeps, so there is no sign on which to refuse. | In part. Refusing every import into a cluster that has forgotten any ID would end the silence, and would make `--disjoint` a routine word that guards nothing. |
 | A stream that is behind saves backdated events that came late. | Without `LogAppendTime` and a running consumer, nobody notes when a record arrives. | Yes. The records before it are the only evidence, so on a quiet partition it may be any time late. That it may be 10 minutes behind those, and not 5, is a choice that allows for producers' clocks. A current stream [applies the 5 minutes](bugs/a-stream-saves-late-events.md). No count is wrong for it. |
 | In a file of change records that don't name their place in the log, a changed primary key is a new event. | Without Kafka's headers and that place, it is the same bytes as a delete and an unrelated insert. | Yes. With its `source` it [is refused](bugs/changes-count-as-events.md). An unwrapped record can name its place too, and is then [refused as well](bugs/an-unwrapped-change-of-a-key-counts-twice.md). |
-| A field that a producer renames to an unrelated name goes unnoticed. | Its records are the same bytes as valid events of another kind, which lack an optional field. | Yes, unless the schema has `require`. A similar name [is noticed](bugs/a-producer-renames-a-field.md), after some records, since the first few are the same bytes too. That a restart begins that count again [is a bug](bugs/a-rename-is-missed-past-its-bound.md). |
+| A field that a producer renames to an unrelated name goes unnoticed. | Its records are the same bytes as valid events of another kind, which lack an optional field. | Yes, unless the schema has `require`. A similar name [is noticed](bugs/a-producer-renames-a-field.md), after some records, since the first few are the same bytes too. That each consumer counts by itself [is a bug](bugs/a-rename-is-missed-past-its-bound.md). |
 | Nodes that `lately recover` gave up go on as a second cluster, if they reach nobody who knows. | A majority that is cut off from the survivor and the operator sees what it would if the survivor had died, and then it must go on. | Yes. That its events are lost afterwards is a choice: they could be merged by their IDs, which would be a feature. Their period is marked once one of those nodes hears of the recovery, with [one exception](bugs/a-given-up-catalog-overrules-the-recovered-one.md#what-remains). |
 | Most wall clocks must agree. | Windows are defined by time, and clocks that are all wrong together look right. | Yes. A minority of wrong clocks is no such case, and [was a bug](bugs/two-wrong-clocks.md). |
 | Hashes collide. | An ID or a member of up to 1,024 bytes has a fixed number of bits. | In part. Keeping members whole would be exact, and would multiply a set's memory. The odds are in [the guarantees](../docs/guarantees.md). |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,7 +37,7 @@ func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
 }
 
 // Decode returns the record's event, which is valid for the schema. Its strings are parts of record, and its Fields
-// are appended to fields. With ErrUnreadRows the event has the record's time, if that can be read.
+// are appended to fields. After an error the event has the record's time, if that can be read.
 func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
 	return d.decode(record, Headers{}, nil, fields)
 }
@@ -66,6 +67,7 @@ func (d *Decoder) DecodeRecord(record Record, fields []api.Field) (api.Event, er
 		return event, err
 	}
 	if errors.Is(err, errNotUTF8) {
+		event, _ = d.decode(strings.ToValidUTF8(string(record.JSON), "?"), record.Headers, nil, fields) // only for its time
 		return event, errors.New("the record has text that is not UTF-8")
 	}
 	for _, m := range record.marks {
@@ -89,9 +91,6 @@ func (d *Decoder) restoreFloats(marks []mark) {
 		}
 	}
 }
-
-// IsChange reports whether the last record that could be read was a change record.
-func (d *Decoder) IsChange() bool { return d.json.change != NoChange }
 
 // checkMark returns an error if a marked value of the last record went to a slot that would misread it.
 func (d *Decoder) checkMark(m mark) error {

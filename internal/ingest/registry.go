@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"unicode/utf8"
 
 	"github.com/twmb/franz-go/pkg/sr"
 )
@@ -144,7 +143,7 @@ func plainJSON(value []byte) (Record, error) {
 	switch {
 	case len(value) > MaxRecordBytes:
 		return Record{}, errRecordTooLarge
-	case !bytes.HasPrefix(bytes.TrimLeft(value, " \t\r\n\ufeff"), []byte("{")) || !utf8.Valid(value):
+	case !bytes.HasPrefix(bytes.TrimLeft(value, " \t\r\n\ufeff"), []byte("{")):
 		return Record{}, errNotJSON
 	}
 	return Record{JSON: bytes.TrimPrefix(value, []byte("\ufeff"))}, nil

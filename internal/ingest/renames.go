@@ -67,6 +67,7 @@ func (r Renamed) String() string {
 type renameWatch struct {
 	events   atomic.Int64
 	arrivals []atomic.Int64 // how many events had each field slot
+	tooOld   []atomic.Int64 // how many recalled events may be older than each field slot
 
 	mu       sync.Mutex
 	standIns map[memberForSlot]*standIn
@@ -78,7 +79,7 @@ type memberForSlot struct {
 }
 
 func newRenameWatch(fields int) *renameWatch {
-	return &renameWatch{arrivals: make([]atomic.Int64, fields), standIns: map[memberForSlot]*standIn{}}
+	return &renameWatch{arrivals: make([]atomic.Int64, fields), tooOld: make([]atomic.Int64, fields), standIns: map[memberForSlot]*standIn{}}
 }
 
 // WatchWith makes a new Decoder count toward renames together with another of the same schema and mapping, which may run on another goroutine.
@@ -86,7 +87,31 @@ func (d *Decoder) WatchWith(other *Decoder) { d.watch = other.watch }
 
 // WatchForRenames follows a Decode that gave a valid event, of this time. It lists the fields that the event seems to have lost.
 // Only a similar name is evidence, since events of another kind, with numbers of their own, come in runs.
-func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
+func (d *Decoder) WatchForRenames(at int64) []Renamed { return d.watchForRenames(at, nil) }
+
+// Arrived has the field slots that one partition's recalled events have brought so far.
+type Arrived map[int]bool
+
+// RecallForRenames is WatchForRenames for an event that was saved earlier. The schema or the producer may have got a field
+// only since then, so the event is no evidence about one that has yet to arrive.
+func (d *Decoder) RecallForRenames(at int64, arrived Arrived) []Renamed {
+	return d.watchForRenames(at, arrived)
+}
+
+// HasStandIn follows a Decode that gave a valid event. It reports whether that lacks a field, and has an ignored member of a similar name.
+func (d *Decoder) HasStandIn() bool {
+	for _, node := range d.json.ignored {
+		for i, similar := range node.resembles {
+			if s := &d.json.slots[i]; similar && s.mustArrive() && d.values[s.field.ID].IsAbsent() && d.json.need(s.field.ID, d.values) != notNeeded {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// watchForRenames takes nil for an event that is new.
+func (d *Decoder) watchForRenames(at int64, arrived Arrived) (renamed []Renamed) {
 	w := d.watch
 	w.events.Add(1)
 	for i := range w.arrivals {
@@ -95,6 +120,12 @@ func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
 			continue
 		}
 		field := d.values[s.field.ID]
+		if arrived != nil {
+			if arrived[i] = arrived[i] || !field.IsAbsent(); !arrived[i] {
+				w.tooOld[i].Add(1)
+				continue
+			}
+		}
 		if !field.IsAbsent() {
 			w.arrivals[i].Add(1)
 		}
@@ -109,7 +140,7 @@ func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
 			case !field.IsAbsent():
 				evidence.noteBoth(node.value.String(), field.String())
 			case d.json.need(s.field.ID, d.values) == notNeeded:
-			case evidence.noteAlone(node.value.String(), at, enoughStandIns(int(w.events.Load()), int(w.arrivals[i].Load()))):
+			case evidence.noteAlone(node.value.String(), at, enoughStandIns(int(w.events.Load()-w.tooOld[i].Load()), int(w.arrivals[i].Load()))):
 				renamed = append(renamed, Renamed{s.name, node.name, evidence.since})
 				evidence.since = 0
 			}

@@ -262,3 +262,35 @@ func TestDecodersCountTowardARenameTogether(t *testing.T) {
 		t.Errorf("the rename was noticed %d times, want once, at the last record", noticed.Load())
 	}
 }
+
+func TestRecalledEventsFromBeforeAFieldDoNotMakeItLookRare(t *testing.T) {
+	decoder, err := NewDecoder(parseSchema(t, []byte(shopSchema)), &Mapping{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	count := func(events int, member string, arrived Arrived) (renamed int) {
+		for range events {
+			if _, err := decoder.Decode(fmt.Sprintf(`{"id":"e","time":1799100000000,"card_id":"c",%q:1}`, member), nil); err != nil {
+				t.Fatal(err)
+			}
+			renamed += len(decoder.watchForRenames(1799100000000, arrived))
+		}
+		return renamed
+	}
+	if count(1000, "amount", nil)+count(2*maxStandIns, "amt", Arrived{}) > 0 {
+		t.Error("events from before the field look renamed")
+	}
+	if count(40, "amt", nil) == 0 {
+		t.Error("40 renamed events are not noticed")
+	}
+}
+
+func TestKnownConsumersCountTowardARenameTogether(t *testing.T) {
+	bug := knownbug.Open(t, "a-rename-is-missed-past-its-bound")
+	for range 2 {
+		if at, _ := firstRename(t, maxStandIns*3/5, func(int) string { return `"amt":1` }); at >= 0 {
+			return
+		}
+	}
+	bug.Error("two consumers have read 12,000 events with amt for amount, and neither has noticed")
+}

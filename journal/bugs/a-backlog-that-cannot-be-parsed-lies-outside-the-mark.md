@@ -1,6 +1,6 @@
 # A connector's backlog that can't be parsed lies outside the marked period
 
-State: open
+State: partly fixed
 
 Found by an independent tester. It remains of [an earlier bug](a-backlogs-unread-rows-lie-outside-the-mark.md).
 
@@ -14,4 +14,17 @@ in a string. Ask for the 40 minutes that ended 25 minutes ago.
 **Cause.** `encodeAll` in `internal/tools/consume/read.go` has a record's time only if the record was parsed, and otherwise marks by the partition's clock. The log doesn't say that the rows may be older.
 From the code, broken JSON and Avro of an unknown schema go the same way.
 
-**Test.** `TestKnownTheUnparsedRecordsOfABacklogAreInsideTheMark` in `internal/proof/e2e`.
+**Fix.** `oldestRowTime` in `internal/tools/consume/doubt.go` gives every invalid record a time.
+
+- A record that is not UTF-8 is read once more with those bytes replaced, only for its time.
+- Any invalid record is marked from its own time, if that can be read. Only change records were, so an ordinary producer's invalid backlog had the same fault.
+- Otherwise it is marked from its partition's last event that came on time, since a connector sends in order. So is a batch that is too large. After a restart, the consumer finds that event by reading
+  at least 10,000 of the partition's earlier records again.
+
+**Still open.** A record with no readable time may be older than the last event, if another producer went on through the outage. And a partition may have no last event: it is new, the brokers have deleted it, or
+only skipped records came lately. Nothing in the topic then bounds the records' age. The only sound mark is all of history, for any ten broken records, and that was not built.
+
+**Cost.** On a quiet partition, a run of broken records flags all the time since its last event. A run of invalid records with very old times does so in any stream.
+
+**Tests.** `TestTheUnparsedRecordsOfABacklogAreInsideTheMark`, `TestAnOrdinaryProducersInvalidBacklogIsInsideTheMark` and `TestABacklogWithNoReadableTimeIsMarkedFromThePartitionsLastEvent`, and for the rest
+`TestKnownABacklogWithNoReadableTimeIsMarkedBehindNewerEvents`, in `internal/proof/e2e`. No test has an old batch that is too large.

@@ -18,7 +18,7 @@ go the same way, which was not tried.
 **Fix.** The mark of an invalid change record, or of a record whose rows can't be read, begins 10 minutes before the record's own time, if that is earlier than its partition's clock. The log names the oldest
 time of a run, and names the period again when a later record extends it.
 
-An ordinary invalid record is marked by the clock. If its time is far behind that, it wouldn't have counted had it been valid, and the time is often the very thing that is wrong.
+An ordinary invalid record was still marked by the clock, until [a later fix](a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md).
 
 **Cost.** A run of invalid change records with very old times flags all the time since, until it is repaired.
 

@@ -22,6 +22,8 @@ That table was empty after a restart, a rebalance or a change of schema. So befo
 
 **Still open.** Past 100,000 other IDs, or if the brokers have deleted the earlier record, the run is flagged. No answer is wrong, and `--ignore` for the unused column prevents it.
 A table without a bound would break the consumer's bound on memory. Leaving unused fields out of the event would make it conflict with the same event from a check or a file.
+Unlike the false flags of renames, this one is a choice: the earlier record is usually still in the topic. But finding it means a search of up to 10 minutes of the partition, 36 million records at 60,000 a second,
+while the shard that reported the conflict waits. That was not built. To excuse an update whose earlier record is unknown would hide a lost change of a used value.
 
 **Cost.** For such a mapping only: a hash and a lock for each record, a table of up to 200,000 IDs, and up to 100,000 records read again after each assignment, for at most 30 s at a time. None was measured.
 

@@ -33,6 +33,13 @@ and 7,000 events were missing from a complete sum. A short answer is worse than 
 Only a run decides then. So such a rename is short and complete until its last producer has changed over, and is then marked from its start. And a run without the optional field flags such a stream from the first event that lacked it.
 `--rename` or `--ignore` settles both.
 
+**Why no rule can fix the rest.** Take the open test's records: `amount` beside `amount_unit`, missing from each fiftieth event, and then from 40 in a row. They come from a healthy producer with 40 events that have no amount.
+They also come from one that has stopped writing `amount` and meant the other column to replace it, since a conversion may map many values to one. A consumer sees only the records, so it flags both or neither, and the second is a short answer.
+Likewise, the events that lack the field during a converting rename are those of an optional field at the same share. Only the operator knows, and says so with `--rename` or `--ignore`.
+
+The rules were also removed one at a time, in search of fewer: the table of values, the long run, each of the two proofs of a copy, the need for a proof, and the allowance for a rare field. Each removal failed a test of
+a rename or of a healthy stream, so all stay.
+
 **Cost.** A hash for each event that has a member of a similar name, and up to 1,024 remembered values for each such member.
 An optional field that always equals another column flags its stream, until that column is given to `--ignore`.
 

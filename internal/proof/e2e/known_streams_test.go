@@ -9,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -23,29 +22,6 @@ func (s *streamed) onceCurrent(q lately.Question) (got lately.Answer) {
 		return got.Served.StreamLag > 0 && asked.Add(-got.Served.StreamLag).After(produced)
 	})
 	return got
-}
-
-// One consumer that reads all of these records flags the stream after about 30 of the renamed ones.
-func TestKnownARenamedFieldIsNoticedThroughRestarts(t *testing.T) {
-	bug := knownbug.Open(t, "a-rename-is-missed-past-its-bound")
-	s := startStreamed(t)
-	var got lately.Answer
-	sent := 0
-	for _, batch := range []struct {
-		records int
-		name    string
-	}{{10_100, "amount"}, {6000, "amt"}, {6000, "amt"}} {
-		s.sendMany(batch.records, func(i int) string {
-			return fmt.Sprintf(`{"id":"e%d","time":NOW,"type":"payment","outcome":"ok","card_id":"c0",%q:1}`, sent+i, batch.name)
-		})
-		sent += batch.records
-		consumer := s.consume()
-		got = s.onceCurrent(lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour})
-		s.interrupt(consumer)
-	}
-	if got.Complete && got.Value != int64(sent) {
-		bug.Errorf("after 12,000 records with amt for amount, the sum is %d of %d, and complete", got.Value, sent)
-	}
 }
 
 func TestTheInvalidRowsOfABacklogAreInsideTheMark(t *testing.T) {
@@ -96,26 +72,6 @@ func TestASnapshotsMarkInAHeaderIsRead(t *testing.T) {
 	s.consume()
 	if got := s.onceCurrent(lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour}); got.Value != 1 {
 		t.Errorf("two rows of a snapshot and one insert count as %d", got.Value)
-	}
-}
-
-func TestKnownTheUnparsedRecordsOfABacklogAreInsideTheMark(t *testing.T) {
-	bug := knownbug.Open(t, "a-backlog-that-cannot-be-parsed-lies-outside-the-mark")
-	s := startStreamed(t)
-	record := func(id int, at time.Time, note string) string {
-		const row = `{"id":"e%d","type":"payment","outcome":"ok","card_id":"c0","amount":1,"note":"%s"}`
-		return fmt.Sprintf(`{"op":"c","after":`+row+`,"source":{"ts_ms":%d}}`, id, note, at.UnixMilli())
-	}
-	s.sendValues(record(0, time.Now(), "cafe"))
-	s.consume("--flatten", "after", "--rename", "source.ts_ms=time", "--dead-letter", "rejected")
-	lastHour := lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour}
-	s.onceCurrent(lastHour)
-
-	s.sendMany(30, func(i int) string { return record(1+i, time.Now().Add(-45*time.Minute), "caf\xe9") })
-	s.onceCurrent(lastHour)
-	eventually(t, "a flag", streamTimeout, func() bool { return !ask(t, s.client, lastHour).Complete })
-	if got := ask(t, s.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: 40 * time.Minute, Ago: 25 * time.Minute}); got.Complete && got.Value != 30 {
-		bug.Errorf("the rows' own period has %d of 30, and is complete", got.Value)
 	}
 }
 

@@ -19,10 +19,12 @@ const maxSearch = 30 * time.Second
 // offsetRange is a partition's offsets from start up to, but without, end.
 type offsetRange struct{ start, end int64 }
 
+func isEmptyRange(_ int32, r offsetRange) bool { return r.end <= r.start }
+
 // readAgain shows records that the stream has taken, as far as the brokers have them, until look wants no more or
 // maxSearch has passed.
 func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, isolation kgo.IsolationLevel, look func(*kgo.Record) (more bool)) error {
-	maps.DeleteFunc(ranges, func(_ int32, r offsetRange) bool { return r.end <= r.start })
+	maps.DeleteFunc(ranges, isEmptyRange)
 	if len(ranges) == 0 {
 		return nil
 	}
@@ -65,6 +67,9 @@ func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, i
 func (s *session) readEventsAgain(ctx context.Context, ranges map[int32]offsetRange, r *Reader, look func(*kgo.Record, *api.Event) (more bool)) error {
 	var unreachable error
 	err := s.readAgain(ctx, ranges, kgo.ReadCommitted(), func(record *kgo.Record) (more bool) {
+		if record.Attrs.IsControl() {
+			return true
+		}
 		event, err := r.event(ctx, record)
 		if errors.Is(err, ingest.ErrRegistry) {
 			unreachable = err

@@ -58,6 +58,7 @@ func (f *Feed) Assign(ctx context.Context, numbers []int, describe func(context.
 	var added []*partition
 	for _, number := range readable {
 		p := f.resumePartition(number, places[number], topic, now)
+		p.earlier = offsetRange{held[0].Named(f.settings.Name).Partitions[number].Start, p.read.Offset}
 		added = append(added, p)
 		assignments[number] = Assignment{Position: p.read}
 	}

@@ -24,6 +24,18 @@ type recentRejection struct {
 	flagged bool
 }
 
+// oldestRowTime returns how old the events in an invalid record may be, or 0 if only the partition's clock says. own is
+// the record's time, and out of range if it couldn't be read.
+func (f *Feed) oldestRowTime(ctx context.Context, p *partition, own int64) (int64, error) {
+	switch {
+	case own >= api.MinTimeMillis && own < api.MaxTimeMillis:
+		return own, nil
+	case f.DeadLetter == nil: // the consumer stops at the record
+		return 0, nil
+	}
+	return f.lastEventTime(ctx, p)
+}
+
 // flagRejections marks the rejections that are doubtful or in a run. A late event is marked as missing for its own
 // entities, until it is imported. Any other record could be anyone's, so its whole period is marked.
 func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Rejection) error {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -34,6 +36,9 @@ type Feed struct {
 	Rules func() codec.Rules
 	// admitSpelling returns nil if the stream may bring a column in Avro's spelling. A feed of JSON needs none.
 	admitSpelling func(context.Context, ingest.Unconfirmed) error
+	// recall shows the events among records that the stream has taken; see recall.go.
+	recall    func(context.Context, map[int32]offsetRange, func(*Reader, *kgo.Record)) error
+	recalling sync.Mutex // for renames
 
 	Counts      *Counts
 	Log         *slog.Logger
@@ -58,6 +63,12 @@ type partition struct {
 	clock      recordClock
 	rejected   []recentRejection // within runSpan of the last
 	recalled   bool              // the rows of the records before its assignment have been read; see repeats.go
+
+	// See recall.go.
+	earlier         offsetRange // what the stream had taken when the partition was assigned
+	lastEvent       int64       // the time of the last event that came on time, or 0
+	lastEventSought bool
+	renamesRecalled atomic.Bool
 
 	mu         sync.Mutex
 	read       codec.Position // the queues have all that comes before it
@@ -84,6 +95,7 @@ func NewFeed(shards Shards, topic *Topic, settings *Settings) *Feed {
 	f.stampedByBrokers = topic.StampedByBrokers
 	f.Log = slog.New(slog.DiscardHandler)
 	f.Rules = func() codec.Rules { return codec.NewestRules }
+	f.recall = func(context.Context, map[int32]offsetRange, func(*Reader, *kgo.Record)) error { return nil }
 	f.seenEnds = map[int]seenEnd{}
 	f.senders = make([]sender, f.codec.Shards())
 	return f

@@ -235,14 +235,20 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			rejected = api.Errorf(api.CodeInvalid, "%v", err)
 		}
 		if rejected == nil {
-			f.flagLostFields(r, p, record)
+			if err := f.flagLostFields(ctx, r, p, record); err != nil {
+				return read, nil, err
+			}
+			p.lastEvent = r.time
 			e.repeatsRow = f.repeatsRow(r, record)
 			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
 			continue
 		}
 		var rowsTime int64
-		if errors.Is(err, ingest.ErrUnreadRows) || err != nil && r.decoder.IsChange() {
-			rowsTime = max(r.time, 0)
+		if err != nil {
+			var failed error
+			if rowsTime, failed = f.oldestRowTime(ctx, p, r.time); failed != nil {
+				return read, nil, failed
+			}
 		}
 		rejections = append(rejections, Rejection{
 			Record: record, Err: rejected, event: e, rowsTime: rowsTime,

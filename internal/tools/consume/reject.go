@@ -1,6 +1,7 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -22,7 +23,7 @@ type Rejection struct {
 	event *event
 	// doubtful says that its event may be sound, so that answers which lack it are incomplete.
 	doubtful bool
-	// rowsTime is the time of a record whose rows can't be read or of an invalid change record, or else 0. A connector's backlog may be of any age.
+	// rowsTime is the oldestRowTime of an invalid record, or else 0. A producer's backlog may be of any age.
 	rowsTime int64
 }
 
@@ -103,8 +104,13 @@ func (f *Feed) rejectBatch(ctx context.Context, p *partition, tooLarge *kgo.ErrD
 	if err := f.reject(ctx, []Rejection{{Record: e.Record, Err: cause, MayCount: true, event: e}}); err != nil {
 		return err
 	}
-	p.lose(tooLarge.NextOffset, read.Clock)
+	last, err := f.lastEventTime(ctx, p)
+	if err != nil {
+		return err
+	}
+	since := min(read.Clock, cmp.Or(last, read.Clock))
+	p.lose(tooLarge.NextOffset, since)
 	f.enqueue(p, codec.Position{Offset: tooLarge.NextOffset, Epoch: max(tooLarge.Epoch, -1)}, nil)
-	f.logLoss("a batch was too large to read", p.number, lostSince(read.Clock), "offset", tooLarge.Offset)
+	f.logLoss("a batch was too large to read", p.number, lostSince(since), "offset", tooLarge.Offset)
 	return errors.New("a batch was skipped")
 }

@@ -6,8 +6,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/zeebo/xxh3"
-
-	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // If a table's updates are events, the update of a column that no object uses repeats an ID with other values. A shard
@@ -15,7 +13,7 @@ import (
 // the record before it. Where it doesn't have that record, the rejection counts towards a run like any other.
 
 // rememberedRows is how many IDs a feed remembers at least, and half of the most.
-const rememberedRows = 100_000
+const rememberedRows = recalledRecords
 
 // recentRows has the last record of each ID that was read lately. It is safe for concurrent use.
 type recentRows struct {
@@ -60,36 +58,15 @@ func (f *Feed) repeatsRow(r *Reader, record *kgo.Record) bool {
 // recallRows remembers the last records that were taken before this session got its partitions, since the first updates
 // that it reads may repeat those. Each partition has an equal share of rememberedRows.
 func (s *session) recallRows(ctx context.Context, fetches kgo.Fetches) error {
-	reader := s.readers[0]
-	if !reader.decoder.CountsUpdates() {
+	if !s.readers[0].decoder.CountsUpdates() {
 		return nil
 	}
-	last, share := map[int32]offsetRange{}, int64(rememberedRows/max(len(s.feed.assigned()), 1))
+	last := map[int32]offsetRange{}
 	fetches.EachPartition(func(fetched kgo.FetchTopicPartition) {
 		if p := s.feed.partition(int(fetched.Partition)); p != nil && !p.recalled && len(fetched.Records) > 0 {
 			p.recalled = true
-			end := p.position().Offset
-			last[fetched.Partition] = offsetRange{end - share, end}
+			last[fetched.Partition] = p.earlierWithin(s.feed.recallShare())
 		}
 	})
-	if len(last) == 0 {
-		return nil
-	}
-	held, err := inspect(ctx, s.shards, 0)
-	if err != nil {
-		return err
-	}
-	stream := held.Named(s.Name)
-	for number, r := range last {
-		if stream == nil || int(number) >= len(stream.Partitions) {
-			return ErrMoved
-		}
-		last[number] = offsetRange{max(r.start, stream.Partitions[number].Start), r.end}
-	}
-	return s.readEventsAgain(ctx, last, reader, func(record *kgo.Record, event *api.Event) (more bool) {
-		if timeliness(event, record, 0, 0) == nil {
-			s.feed.repeatsRow(reader, record)
-		}
-		return true
-	})
+	return s.recall(ctx, last, func(r *Reader, record *kgo.Record) { s.feed.repeatsRow(r, record) })
 }

@@ -51,6 +51,7 @@ func (s *session) run(ctx context.Context, seenEnds map[int]seenEnd) (err error)
 	s.feed.seenEnds = seenEnds
 	s.feed.EpochEnds = s.brokers.epochEnds
 	s.feed.admitSpelling = s.admitSpelling
+	s.feed.recall = s.recall
 	s.feed.Rules = func() codec.Rules { return s.cluster.Map().Rules }
 	if s.DeadLetters != "" {
 		s.feed.DeadLetter = s.deadLetter

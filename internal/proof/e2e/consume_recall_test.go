@@ -1,0 +1,157 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/proof/knownbug"
+)
+
+var (
+	debeziumArgs  = []string{"--flatten", "after", "--rename", "source.ts_ms=time", "--dead-letter", "rejected"}
+	lastHourSpend = lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour}
+)
+
+func insertAt(id int, at time.Time, note string) string {
+	const row = `{"id":"e%d","type":"payment","outcome":"ok","card_id":"c0","amount":1,"note":"%s"}`
+	return fmt.Sprintf(`{"op":"c","after":`+row+`,"source":{"ts_ms":%d}}`, id, note, at.UnixMilli())
+}
+
+// sendBacklog sends 30 records of 45 minutes ago that can't count, waits for their flag, and asks for their own period.
+func (s *streamed) sendBacklog(record func(id int, at time.Time) string) lately.Answer {
+	s.t.Helper()
+	s.sendMany(30, func(i int) string { return record(1+i, time.Now().Add(-45*time.Minute)) })
+	s.onceCurrent(lastHourSpend)
+	eventually(s.t, "a flag", streamTimeout, func() bool { return !ask(s.t, s.client, lastHourSpend).Complete })
+	return ask(s.t, s.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: 40 * time.Minute, Ago: 25 * time.Minute})
+}
+
+func brokenInsert(id int, at time.Time) string { return insertAt(id, at, `a "quote`) }
+
+func TestTheUnparsedRecordsOfABacklogAreInsideTheMark(t *testing.T) {
+	s := startStreamed(t)
+	s.sendValues(insertAt(0, time.Now(), "cafe"))
+	s.consume(debeziumArgs...)
+	s.onceCurrent(lastHourSpend)
+	if got := s.sendBacklog(func(id int, at time.Time) string { return insertAt(id, at, "caf\xe9") }); got.Complete && got.Value != 30 {
+		t.Errorf("the rows' own period has %d of 30, and is complete", got.Value)
+	}
+}
+
+func TestAnOrdinaryProducersInvalidBacklogIsInsideTheMark(t *testing.T) {
+	s := startStreamed(t)
+	s.sendValues(paymentJSON("first", "c0", 1, time.Now()))
+	s.consume("--dead-letter", "rejected")
+	s.onceCurrent(lastHourSpend)
+	got := s.sendBacklog(func(id int, at time.Time) string {
+		return fmt.Sprintf(`{"id":"e%d","time":%d,"type":"payment","outcome":"ok","card_id":"c0","amount":"$1"}`, id, at.UnixMilli())
+	})
+	if got.Complete {
+		t.Errorf("the events' own period has %d of 30, and is complete", got.Value)
+	}
+}
+
+func TestABacklogWithNoReadableTimeIsMarkedFromThePartitionsLastEvent(t *testing.T) {
+	for name, restarts := range map[string]bool{"one consumer": false, "a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startStreamed(t)
+			outage := time.Now().Add(-50 * time.Minute)
+			s.sendRecord(&kgo.Record{Value: []byte(insertAt(0, outage, "")), Timestamp: outage})
+			consumer := s.consume(debeziumArgs...)
+			s.onceCurrent(lastHourSpend)
+			if restarts {
+				s.interrupt(consumer)
+				s.consume(debeziumArgs...)
+				s.onceCurrent(lastHourSpend)
+			}
+			if got := s.sendBacklog(brokenInsert); got.Complete {
+				t.Errorf("the rows' own period has %d of 31, and is complete", got.Value)
+			}
+			if !ask(t, s.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour, Ago: 3 * time.Hour}).Complete {
+				t.Error("a time long before the outage is incomplete")
+			}
+		})
+	}
+}
+
+// A second producer has kept the partition busy through the first one's outage.
+func TestKnownABacklogWithNoReadableTimeIsMarkedBehindNewerEvents(t *testing.T) {
+	bug := knownbug.Open(t, "a-backlog-that-cannot-be-parsed-lies-outside-the-mark")
+	s := startStreamed(t)
+	s.sendValues(insertAt(0, time.Now(), ""))
+	s.consume(debeziumArgs...)
+	s.onceCurrent(lastHourSpend)
+	if got := s.sendBacklog(brokenInsert); got.Complete {
+		bug.Errorf("the rows' own period has %d of 30, and is complete", got.Value)
+	}
+}
+
+// sendNamed sends payments of 1 that have their amount under this name.
+func (s *streamed) sendNamed(count int, name string, at time.Time) {
+	s.t.Helper()
+	records := make([]*kgo.Record, count)
+	for i := range records {
+		s.serial++
+		value := fmt.Appendf(nil, `{"id":"e%d","time":%d,"type":"payment","outcome":"ok","card_id":"c0",%q:1}`, s.serial, at.UnixMilli(), name)
+		records[i] = &kgo.Record{Value: value, Timestamp: at}
+	}
+	must(s.t, s.producer.ProduceSync(s.t.Context(), records...).FirstErr())
+}
+
+// consumeOnce runs a consumer until it has read everything.
+func (s *streamed) consumeOnce(args ...string) lately.Answer {
+	s.t.Helper()
+	consumer := s.consume(args...)
+	defer s.interrupt(consumer)
+	return s.onceCurrent(lastHourSpend)
+}
+
+// One consumer that reads all of these records flags the stream after about 30 of the renamed ones.
+func TestARenamedFieldIsNoticedThroughRestarts(t *testing.T) {
+	for name, batch := range map[string]int{"long sessions": 6000, "short sessions": 20} {
+		t.Run(name, func(t *testing.T) {
+			s := startStreamed(t)
+			s.sendNamed(10_100, "amount", time.Now())
+			got := s.consumeOnce()
+			for range 2 {
+				s.sendNamed(batch, "amt", time.Now())
+				got = s.consumeOnce()
+			}
+			if got.Complete {
+				t.Errorf("after %d records with amt for amount, the sum is %d, and complete", 2*batch, got.Value)
+			}
+		})
+	}
+}
+
+func TestARestartDoesNotFlagAFieldThatTheMappingHasFollowed(t *testing.T) {
+	s := startStreamed(t)
+	s.sendNamed(10_100, "amount", time.Now())
+	s.consumeOnce()
+	for range 2 {
+		s.sendNamed(100, "amt", time.Now())
+		if got := s.consumeOnce("--rename", "amt=amount,amount=amount"); !got.Complete || got.Value != s.serial {
+			t.Errorf("the sum is %d of %d, and complete is %t", got.Value, s.serial, got.Complete)
+		}
+	}
+}
+
+// The producer begins to send an optional amount, so the earlier records lack it and have a member of a similar name.
+func TestARestartDoesNotFlagTheTimeBeforeAFieldCame(t *testing.T) {
+	s := startStreamed(t)
+	payments := func(from, count int, members func(i int) string) {
+		s.sendMany(count, func(i int) string {
+			return fmt.Sprintf(`{"id":"e%d","time":NOW,"type":"payment","outcome":"ok","card_id":"c0","amount_kind":"x"%s}`, from+i, members(i))
+		})
+	}
+	payments(0, 10_100, func(int) string { return "" })
+	s.consumeOnce("--absent", "amount")
+	payments(10_100, 100, func(i int) string { return []string{`,"amount":1`, ""}[i%2] })
+	if got := s.consumeOnce(); !got.Complete || got.Value != 50 {
+		t.Errorf("the sum is %d of 50, and complete is %t", got.Value, got.Complete)
+	}
+}

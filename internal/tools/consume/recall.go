@@ -1,0 +1,96 @@
+package consume
+
+import (
+	"cmp"
+	"context"
+	"maps"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// The shards keep only a stream's offsets. A consumer that needs to know what came before its assignment reads those
+// records again. Most streams never need that, so it waits until a record does.
+
+// recalledRecords is how many records are read again for the partitions together.
+const recalledRecords = 100_000
+
+// recallShare is each assigned partition's part of recalledRecords.
+func (f *Feed) recallShare() int64 { return recalledRecords / int64(max(len(f.assigned()), 1)) }
+
+// earlierWithin returns the offsets from before the partition's assignment that are among the last so many read.
+func (p *partition) earlierWithin(records int64) offsetRange {
+	return offsetRange{max(p.earlier.start, p.position().Offset-records), p.earlier.end}
+}
+
+// recall shows the events that came on time among earlier records. It reads them with a Reader of its own, since
+// the caller's is in the middle of a batch.
+func (s *session) recall(ctx context.Context, ranges map[int32]offsetRange, look func(*Reader, *kgo.Record)) error {
+	if maps.DeleteFunc(ranges, isEmptyRange); len(ranges) == 0 {
+		return nil
+	}
+	topic, err := s.brokers.describe(ctx)
+	if err != nil {
+		return err
+	}
+	for number, r := range ranges { // a search for deleted records would last until its time is up
+		if int(number) < len(topic.Partitions) && topic.Partitions[number].Err == nil {
+			ranges[number] = offsetRange{max(r.start, topic.Partitions[number].First), r.end}
+		}
+	}
+	reader, err := NewReader(s.shards.Codec(), &s.Mapping, s.Format)
+	if err != nil {
+		return err
+	}
+	reader.decoder.WatchWith(s.readers[0].decoder)
+	return s.readEventsAgain(ctx, ranges, reader, func(record *kgo.Record, event *api.Event) (more bool) {
+		if timeliness(event, record, 0, 0) == nil {
+			look(reader, record)
+		}
+		return true
+	})
+}
+
+// lastEventTime returns the time of a partition's last event that came on time, or 0 if none is found. A producer that
+// sends in order has nothing older in its backlog.
+func (f *Feed) lastEventTime(ctx context.Context, p *partition) (int64, error) {
+	if p.lastEvent > 0 || p.lastEventSought {
+		return p.lastEvent, nil
+	}
+	p.lastEventSought = true
+	last := map[int32]offsetRange{int32(p.number): p.earlierWithin(max(f.recallShare(), trialRecords))}
+	err := f.recall(ctx, last, func(r *Reader, _ *kgo.Record) { p.lastEvent = r.time })
+	return p.lastEvent, err
+}
+
+// recallRenames goes before the watch for renames sees an event. At the first event that may have lost a field, it
+// counts the records from before each partition's assignment, and returns the renames that those show by themselves.
+func (f *Feed) recallRenames(ctx context.Context, r *Reader, p *partition) (renamed []ingest.Renamed, _ error) {
+	if p.renamesRecalled.Load() || !r.decoder.HasStandIn() {
+		return nil, nil
+	}
+	f.recalling.Lock()
+	defer f.recalling.Unlock()
+	last, arrived, share := map[int32]offsetRange{}, map[int32]ingest.Arrived{}, f.recallShare()
+	for _, other := range f.assigned() {
+		if !other.renamesRecalled.Load() {
+			defer other.renamesRecalled.Store(true)
+			last[int32(other.number)], arrived[int32(other.number)] = other.earlierWithin(share), ingest.Arrived{}
+		}
+	}
+	// Once the count convinces, each further event is reported, so only the earliest report of each rename is kept.
+	since := map[ingest.Renamed]int64{}
+	err := f.recall(ctx, last, func(r *Reader, record *kgo.Record) {
+		for _, found := range r.decoder.RecallForRenames(r.time, arrived[record.Partition]) {
+			names := ingest.Renamed{Field: found.Field, Column: found.Column}
+			since[names] = min(cmp.Or(since[names], found.Since), found.Since)
+		}
+	})
+	for found, at := range since {
+		found.Since = at
+		renamed = append(renamed, found)
+	}
+	return renamed, err
+}
