@@ -12,4 +12,7 @@ Found by an independent tester.
 
 **Test.** `TestACheckThatDoesNotSaveExcludesItsEvent` and `TestAnUnsavedEventIsExcludedByItsIDAlone` in `internal/proof/e2e`. No test covers the forgotten IDs.
 
+**Replay** with `--save no` kept the fault: a repeated event counted in its own `exclude_event` values, unmarked. A fixer found it in comparing a replay with a live cluster (165 rows of 3,000).
+`planRow` in `internal/tools/replay/split.go` now brings the ID as a live check does. The test is `TestARepeatedEventThatIsExcludedWithoutSavingIsIncomplete`.
+
 **Cost.** About 20 bytes in such a query. An event without an ID can't be recognised, and nothing is left out for it.

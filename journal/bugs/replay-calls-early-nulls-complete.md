@@ -5,7 +5,7 @@ State: fixed
 Found by a fixer, in tracing about 2,000 differences that a tester's script showed between `lately replay` and a live cluster. Release 18b4357 marks no early value at all.
 
 **Those differences were no bug.** Each was in `lately_incomplete`, and none in a value or a status. Replay [marks windows that start before its data](replay-calls-early-windows-complete.md), and the script
-expected the marks of a cluster that knows that it has had no earlier event. Once its file starts with another card's event of two days before, it shows no difference.
+expected the marks of a cluster that knows that it has had no earlier event. Once its file starts with another card's event of two days before, it shows no difference, except [one with `--save no`](exclude-event-without-saving.md) that is fixed too.
 
 **How it shows.** The same rows lacked marks that they should have.
 

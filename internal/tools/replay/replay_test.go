@@ -305,6 +305,19 @@ e5,2020-01-01T11:41:00Z,c2,,
 	}
 }
 
+func TestARepeatedEventThatIsExcludedWithoutSavingIsIncomplete(t *testing.T) {
+	const schema = `
+fields: {card: string}
+entities: {card: {key: card, objects: {uses: {counter: {}, keep: 1h, bucket: 1m}}}}
+checks: {pay: {earlier: {ask: card.uses, window: 1h, exclude_event: true}}}
+`
+	const events = "id,time,card\ne0,2020-01-01T00:00:00Z,c0\ne1,2020-01-01T10:00:00Z,c1\ne1,2020-01-01T10:00:00Z,c1\ne2,2020-01-01T10:00:00Z,c1\n"
+	rows := run(t, schema, Options{Check: "pay", AskFirst: true}, events).rows(t)
+	if got, want := fmt.Sprint(rows[1][2:], rows[2][2:], rows[3][2:]), "[0 saved ] [1 duplicate earlier] [1 saved ]"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
 func TestAnOverlongKeyLeavesTheOtherEntitiesTheirEvent(t *testing.T) {
 	const schema = `
 fields: {card: string, device: string}

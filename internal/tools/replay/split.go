@@ -232,7 +232,9 @@ func (s *splitter) countsDespiteDelay(row *ingest.Row, arrival int64) bool {
 func (s *splitter) planRow(plan *codec.Plan, row *ingest.Row) {
 	clear(s.answers)
 	s.check.PlanRow(plan, row.Values, s.answers)
-	if !s.AskFirst {
+	if s.AskFirst {
+		s.encoder.SaveNo(plan, row.Event.ID, row.Event.Time.UnixMilli())
+	} else {
 		s.codec.SaveFirstAlone(plan, s.updates)
 	}
 }
