@@ -83,6 +83,7 @@ func (st *store) describeErasure(key []byte, now int64) *codec.ErasureState {
 		s.Repeated, s.Ahead = row(erasureRepeated), st.erasedAhead(key)
 	}
 	s.Matched, s.Finished = s.Time > 0 && row(erasureUnmatched) == 0, row(erasureFinished) == 1
+	s.Inherited = st.isInherited(e, note, s.Time)
 	for i := range e.objects {
 		s.Doubted = s.Doubted || !st.openDoubt(st.doubtNote(key, &e.objects[i]), s.Time+1).Empty()
 	}

@@ -124,6 +124,7 @@ func (st *store) periodGap(v *view, p codec.Period, firstSeen bool) codec.Gap {
 
 // completeSince notes that the object has been given all that it lacked from a time on.
 func (st *store) completeSince(o *object, since int64) {
+	st.keepNewTypeGap(st.entity(o.entity))
 	h := st.history(o)
 	h.completeFrom = min(h.completeFrom, since)
 	if st.filling(o) && h.completeFrom <= o.horizon(st.stamp) {

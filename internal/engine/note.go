@@ -25,6 +25,7 @@ const (
 	noteAnyDoubtedRun          // of the shard: the latest such time
 	noteFilledSightings        // of an object: the period in which fills have given it sightings
 	noteErasedAhead            // of an entity: the IDs of the events that were stamped ahead when it was erased
+	noteNewTypeGap             // of an entity type: the time before which it lacked events when it was added
 
 	chunksPerNote = 128
 )

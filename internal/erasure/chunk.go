@@ -29,6 +29,9 @@ func (e *Eraser) BlockKeysIn(ctx context.Context, events []api.Event) error {
 	if err != nil {
 		return err
 	}
+	if refusal := RefuseInherited(e.codec.Schema(), erased); refusal != nil {
+		return refusal
+	}
 	return e.blockAgain(ctx, erased)
 }
 
@@ -67,9 +70,13 @@ func (e *Eraser) findRejected(ctx context.Context, events []api.Event) (map[stri
 	})
 }
 
-// earliestMentions returns, for each encoded key that other entities could hold, the time of the earliest event that names it.
+// earliestMentions returns, for each encoded key that other entities could hold or whose type may inherit erasures, the time
+// of the earliest event that names it.
 func (e *Eraser) earliestMentions(events []api.Event) map[string]int64 {
-	references, earliest := HeldReferences(e.codec), map[string]int64{}
+	references := slices.DeleteFunc(references(e.codec.Schema()), func(r Reference) bool {
+		return !r.isHeld(e.codec) && (!r.IsOwnKey() || !MayInherit(r.Type))
+	})
+	earliest := map[string]int64{}
 	row := make(schema.Row, e.codec.Schema().RowLen())
 	for _, event := range events {
 		if api.CheckTime(event.Time) != nil {

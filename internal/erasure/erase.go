@@ -73,6 +73,7 @@ type target struct {
 	blockedUpTo  int64
 	repeated     int64    // as in its codec.ErasureState
 	ahead        []uint64 // likewise
+	inherited    bool     // likewise
 }
 
 // run is one call of Erase.

@@ -10,18 +10,21 @@ import (
 // Extent says which of a key's events are erased: all before a time, and some later ones, which were stamped ahead. Other
 // events of that minute came after the erasure, and count.
 type Extent struct {
-	Before int64
-	at     []int64 // in order, and none is before Before
+	Before    int64
+	at        []int64 // in order, and none is before Before
+	inherited bool    // as in codec.ErasureState
 }
 
 func newExtent(before int64, times []int64) Extent {
 	later := slices.DeleteFunc(slices.Sorted(slices.Values(times)), func(time int64) bool { return time < before })
-	return Extent{before, slices.Clone(slices.Compact(later))}
+	return Extent{Before: before, at: slices.Clone(slices.Compact(later))}
 }
 
 // Union returns the extent of the events that are in either.
 func (e Extent) Union(other Extent) Extent {
-	return newExtent(max(e.Before, other.Before), slices.Concat(e.at, other.at))
+	union := newExtent(max(e.Before, other.Before), slices.Concat(e.at, other.at))
+	union.inherited = e.inherited || other.inherited
+	return union
 }
 
 // Has reports whether the events of a time are erased.
@@ -41,7 +44,7 @@ func (e *Eraser) Extents(ctx context.Context, rejected map[string][]int64) (map[
 		err := e.withShardsSchema(ctx, func() error {
 			return e.eachTarget(ctx, Finding, targets, func(ctx context.Context, t *target) error {
 				state, err := e.stateOf(ctx, t.key)
-				t.Time = state.Time
+				t.Time, t.inherited = state.Time, state.Inherited
 				return err
 			})
 		})
@@ -51,7 +54,9 @@ func (e *Eraser) Extents(ctx context.Context, rejected map[string][]int64) (map[
 	}
 	extents := map[string]Extent{}
 	for _, t := range targets {
-		extents[string(t.key)] = newExtent(t.Time+1, rejected[string(t.key)])
+		extent := newExtent(t.Time+1, rejected[string(t.key)])
+		extent.inherited = t.inherited
+		extents[string(t.key)] = extent
 	}
 	return extents, nil
 }

@@ -1,6 +1,6 @@
 # A type that is added again with another key inherits its erasures
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -25,9 +25,13 @@ A type should get its ID back only with the same key.
 **Fix.** Under version 4 of the rules, the schema records each dropped type with the names of its key's fields. A type gets its ID back only with the same name and key, also after it has had another key in between.
 With another key it is a new type, as if it had another name. The node that takes the change works out the IDs and logs the result, so old logs replay as before.
 
-**Still open.** A type that was dropped before the cluster switched to version 4 has no such record, and its key can't be found out. It gets its ID back by name, once, since a new ID would let a fill bring erased keys back.
-`docs/schema.md` says so. `TestKnownATypeDroppedBeforeVersion4InheritsNoErasure` in `internal/tools/history` shows it.
+A type that was dropped before the switch to version 4 has no such record, and its key can't be found out. It gets its ID back by name, since a new ID would let a fill bring erased keys back.
+So a shard reports an erasure as *inherited* if an earlier release made it before the type was last added. An import, a fill, a repair or a chunk of the API that has an event which such an erasure rejects
+is refused, and lists the keys. Erasing a key again confirms its erasure, and a new name for the type drops them all. That also covers a type that had returned before the upgrade.
+The check needs version 4, like the rest of the fix: it can't mend a fill that ran before the upgrade ended.
 
-**Tests.** `TestATypeWithANewKeyInheritsNoErasure` in `internal/tools/history`, and `TestATypeGetsItsIDBackOnlyWithItsKey` in `internal/schema`. Both failed before. The reverse case was not run again, beyond the check that a longer key gets a new ID.
+**Tests.** `TestATypeGetsItsIDBackOnlyWithItsKey` in `internal/schema`. In `internal/tools/history`: `TestATypeWithANewKeyInheritsNoErasure`, `TestAFillRefusesTheErasuresOfATypeDroppedBeforeVersion4`, which follows both ways out,
+and `TestAnInheritedErasureIsStillRefusedAfterAFillOfLaterEvents`. All failed before. The reverse case was not run again, beyond the check that a longer key gets a new ID.
 
-**Cost.** A type that returns with its key's field under another name doesn't inherit its erasures, so they must be repeated before a fill.
+**Cost.** A type that returns with its key's field under another name doesn't inherit its erasures, so they must be repeated before a fill. One that returns with the same key needs an earlier release's erasures confirmed.
+Jobs and chunks of the API now also ask about the keys of every type that was added after the first schema.

@@ -85,22 +85,40 @@ func (j *Job) askProbes(ctx context.Context, probes *spool) error {
 // findErasedRows finds the erased entities that the files have updates for. It must end before any shard is compared,
 // since one shard's erased key decides what the others are sent.
 func (j *Job) findErasedRows(ctx context.Context) error {
-	if len(j.erasures.references) == 0 || !slices.ContainsFunc(j.ledgers, func(l *codec.Ledger) bool { return l.ErasedUpTo > 0 }) {
+	if len(j.askedTypes()) == 0 || !slices.ContainsFunc(j.ledgers, func(l *codec.Ledger) bool { return l.ErasedUpTo > 0 }) {
 		return nil
 	}
-	return j.eachLoadedShard(ctx, Comparing, func(ctx context.Context, s *shard, updates []update) error { return s.findErased(ctx, updates) })
+	err := j.eachLoadedShard(ctx, Comparing, func(ctx context.Context, s *shard, updates []update) error { return s.findErased(ctx, updates) })
+	if err != nil {
+		return err
+	}
+	if refusal := erasure.RefuseInherited(j.codec.Schema(), j.erasures.keys); refusal != nil {
+		return refuse("%s", refusal.Message)
+	}
+	return nil
 }
 
-// findErased records which of a shard's updates belong to erased entities whose keys other entities can hold.
+// askedTypes returns the entity types whose keys other entities can hold, and those that may have inherited erasures.
+func (j *Job) askedTypes() map[schema.EntityID]bool {
+	types := map[schema.EntityID]bool{}
+	for _, r := range j.erasures.references {
+		types[r.Entity] = true
+	}
+	for _, e := range j.codec.Schema().Entities {
+		if erasure.MayInherit(&e) {
+			types[e.ID] = true
+		}
+	}
+	return types
+}
+
+// findErased records which of a shard's updates belong to erased entities of the askedTypes.
 func (s *shard) findErased(ctx context.Context, updates []update) error {
 	erasedUpTo := s.job.ledgers[s.number].ErasedUpTo
-	mentioned := map[schema.EntityID]bool{}
-	for _, r := range s.job.erasures.references {
-		mentioned[r.Entity] = true
-	}
+	types := s.job.askedTypes()
 	var asked []update
 	for _, u := range updates {
-		if u.time <= erasedUpTo && mentioned[codec.EntityOf(u.key())] {
+		if u.time <= erasedUpTo && types[codec.EntityOf(u.key())] {
 			asked = append(asked, u)
 		}
 	}

@@ -73,6 +73,9 @@ type ErasureState struct {
 	Matched  bool   // an erasure has found the key
 	Finished bool   // the last one has removed the key from all other entities
 	Doubted  bool   // a period after Time is incomplete until a repair
+	// Inherited says that an earlier release erased it before its type was last added, perhaps under another key.
+	// Finishing or repeating the erasure ends that.
+	Inherited bool
 
 	// Repeated is the reach of its last erasure, if that was repeated after the shard had lost the erased events' IDs.
 	Repeated int64
@@ -92,7 +95,7 @@ func (s *ErasureState) AppendTo(dst []byte) []byte {
 	for _, event := range s.Ahead {
 		dst = binary.LittleEndian.AppendUint64(dst, event)
 	}
-	return appendFlags(dst, s.AwaitsVouch, s.Outdated, s.Held, s.Matched, s.Finished, s.Doubted)
+	return appendFlags(dst, s.AwaitsVouch, s.Outdated, s.Held, s.Matched, s.Finished, s.Doubted, s.Inherited)
 }
 
 // ParseErasureState parses the answer to InspectErasure.
@@ -103,7 +106,7 @@ func ParseErasureState(answer []byte) (ErasureState, error) {
 	for range r.Int(MaxAheadEvents) {
 		s.Ahead = append(s.Ahead, r.Uint64())
 	}
-	r.flags(&s.AwaitsVouch, &s.Outdated, &s.Held, &s.Matched, &s.Finished, &s.Doubted)
+	r.flags(&s.AwaitsVouch, &s.Outdated, &s.Held, &s.Matched, &s.Finished, &s.Doubted, &s.Inherited)
 	if !r.Done() {
 		return ErasureState{}, ErrMalformed
 	}

@@ -1,0 +1,94 @@
+package history
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+var usersFile = []payment{{id: "1", time: noon - hour, card: "c1", device: "17", shop: "5"}, {id: "2", time: noon - hour, card: "c2", device: "99", shop: "17"}}
+
+func keyedType(name, key string) string {
+	return cards("  " + name + ": {key: " + key + ", objects: {n: {counter: {}, keep: 24h, bucket: 1s}}}")
+}
+
+// returnWithKey erases the user with device 17, drops the type and adds it with a key, under the given rules. It ends under the newest.
+func returnWithKey(t *testing.T, key string, atDrop, atReturn codec.Rules) *cluster {
+	c := newCluster(t, 1, atDrop, keyedType("user", "device"))
+	c.load(usersFile, Import{})
+	c.erase("user", "17")
+	c.evolve(cards())
+	c.everywhere(codec.SetRules(atReturn))
+	c.evolve(keyedType("user", key))
+	c.everywhere(codec.SetRules(codec.NewestRules))
+	c.everywhere(codec.SchemaInForce(c.codec.Schema().Version))
+	c.pass(2 * minute)
+	return c
+}
+
+func (c *cluster) fillUsers(name string) error {
+	return c.fill(usersFile, Fill{Objects: []string{name + ".n"}, Since: time.UnixMilli(noon - 2*day)})
+}
+
+func userCount(name string) api.Question {
+	return api.Question{Entity: name, Key: "17", Object: "n", Window: api.Day}
+}
+
+func (c *cluster) wantInheritedRefused() {
+	c.t.Helper()
+	err := c.fillUsers("user")
+	if refusal, ok := errors.AsType[*Refusal](err); !ok || !strings.Contains(refusal.Message, `user "17"`) {
+		c.t.Fatalf("the fill got %v", err)
+	}
+	if err := c.eraser().BlockKeysIn(c.t.Context(), []api.Event{usersFile[0].event(), usersFile[1].event()}); err == nil {
+		c.t.Fatal("a chunk of the API may be sent")
+	}
+	c.wantOf(userCount("user"), "0?")
+}
+
+func TestATypeWithANewKeyInheritsNoErasure(t *testing.T) {
+	c := returnWithKey(t, "shop", codec.NewestRules, codec.NewestRules)
+	c.must(c.fillUsers("user"))
+	c.wantOf(userCount("user"), 1)
+}
+
+func TestAFillRefusesTheErasuresOfATypeDroppedBeforeVersion4(t *testing.T) {
+	for _, rules := range [][2]codec.Rules{{codec.RulesV2, codec.RulesV2}, {codec.RulesV3, codec.RulesV3}, {codec.RulesV3, codec.NewestRules}} {
+		c := returnWithKey(t, "shop", rules[0], rules[1])
+		c.wantInheritedRefused()
+		c.evolve(keyedType("customer", "shop"))
+		c.pass(2 * minute)
+		c.must(c.fillUsers("customer"))
+		c.wantOf(userCount("customer"), 1)
+
+		c = returnWithKey(t, "device", rules[0], rules[1])
+		c.wantInheritedRefused()
+		c.eraseEverywhere("user", "17")
+		c.must(c.fillUsers("user"))
+		c.wantOf(userCount("user"), 0)
+	}
+}
+
+func TestAnInheritedErasureIsStillRefusedAfterAFillOfLaterEvents(t *testing.T) {
+	c := returnWithKey(t, "shop", codec.RulesV3, codec.RulesV3)
+	command, _ := c.codec.MarkFilled([]string{"user.n"}, time.UnixMilli(noon-minute))
+	c.everywhere(command)
+	c.wantInheritedRefused()
+}
+
+func TestAnEarlierReleasesErasureOfAnAddedTypeIsNotRefused(t *testing.T) {
+	c := newCluster(t, 1, codec.RulesV3, cards())
+	c.load(usersFile, Import{})
+	c.evolve(keyedType("user", "device"))
+	c.pass(second)
+	c.erase("user", "17")
+	c.everywhere(codec.SetRules(codec.NewestRules))
+	c.everywhere(codec.SchemaInForce(c.codec.Schema().Version))
+	c.pass(2 * minute)
+	c.must(c.fillUsers("user"))
+	c.wantOf(userCount("user"), 0)
+}
