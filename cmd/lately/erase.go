@@ -49,11 +49,15 @@ key has had events since, it keeps them and fails. --now erases those too.`,
 	cmd.Flags().Var(timeFlag{&asOf}, "as-of", "repeat the erasure of this time, and keep later events")
 	cmd.Flags().Var(timeFlag{&reach}, "reach", "with --as-of: the time that the erasure was reaching, if that was later")
 	log := cmd.Flags().String("repeat", "", "repeat each erasure of this type in `FILE`, the saved output of this command, as of its time")
+	in := cmd.Flags().String("in", "", "with --as-of or --repeat: the `FIELDS` that held the key at the time, as account,payee; the type's own key comes first")
 	cmd.MarkFlagsMutuallyExclusive("now", "as-of", "repeat")
 	cmd.MarkFlagsMutuallyExclusive("file", "repeat")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !reach.IsZero() && (asOf.IsZero() || reach.Before(asOf) || reach.Sub(asOf) > api.MaxEarliness) {
 			return errors.New("--reach needs --as-of, and lies at most a minute after it")
+		}
+		if *in != "" && asOf.IsZero() && *log == "" {
+			return errors.New("--in needs --as-of or --repeat")
 		}
 		client, err := conn.dial(cmd.Context())
 		if err != nil {
@@ -61,18 +65,26 @@ key has had events since, it keeps them and fails. --now erases those too.`,
 		}
 		defer client.Close()
 		request.Entity = args[0]
+		places := erasure.ParsePlaces(*in)
 		if *log != "" {
 			if request.Keys, err = erasuresToRepeat(args, *log, list.Encoding); err != nil {
 				return err
 			}
+			for i := range request.Keys {
+				if request.Keys[i].In == nil {
+					request.Keys[i].In = places
+				}
+			}
 			return erase(cmd, client, request)
 		}
-		keys, err := keysToErase(cmd.Context(), client, args, *path, list)
-		if err != nil {
-			return err
+		keys := [][]string{args[1:]}
+		if asOf.IsZero() || client.Schema().Entity(request.Entity) != nil { // or the erasure says what to do about a dropped type
+			if keys, err = keysToErase(cmd.Context(), client, args, *path, list); err != nil {
+				return err
+			}
 		}
 		for _, parts := range keys {
-			key := erasure.Key{Parts: parts}
+			key := erasure.Key{Parts: parts, In: places}
 			if !asOf.IsZero() {
 				key.AsOf = asOf.UnixMilli()
 			}
@@ -102,6 +114,9 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 	out := cmd.OutOrStdout()
 	var missing, earlier, later []string
 	for _, result := range report.Results {
+		if result.In.String() == request.Entity && len(client.Schema().DroppedKeys(request.Entity)) == 0 {
+			result.In = nil // the type's name says it
+		}
 		if result.Time != 0 {
 			fmt.Fprintln(out, formatErasure(request.Entity, result))
 		}

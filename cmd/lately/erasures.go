@@ -26,7 +26,7 @@ const (
 var (
 	plainKeyPart = regexp.MustCompile(`^[\w.:@/+=-]+$`)
 	keyPart      = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^ ]+`)
-	erasureLine  = regexp.MustCompile(`^erased ([^ ]+) (.+) as of ([^ ,]+)(?:, reaching ([^ ]+))?$`)
+	erasureLine  = regexp.MustCompile(`^erased ([^ ]+) (.+) as of ([^ ,]+)(?:, reaching ([^ ,]+))?(?:, in ([^ ]+))?$`)
 	// keyListLine matches those messages, whose keys may have any words in them.
 	keyListLine = regexp.MustCompile(`^(\d+ |lately: )?(` + notFoundOpening + "|" + onlyFinishedOpening + "|" + keptEventsOpening + ")")
 )
@@ -36,6 +36,9 @@ func formatErasure(entity string, r erasure.Result) string {
 	line := fmt.Sprintf("erased %s %s as of %s", entity, formatKey(r.Parts), format(r.Time))
 	if r.Reach > r.Time {
 		line += ", reaching " + format(r.Reach)
+	}
+	if r.In != nil {
+		line += ", in " + r.In.String()
 	}
 	return line
 }
@@ -90,7 +93,7 @@ func parseErasure(line string) (entity string, key erasure.Key, _ error) {
 	if err != nil {
 		return "", key, err
 	}
-	key.AsOf = asOf.UnixMilli()
+	key.AsOf, key.In = asOf.UnixMilli(), erasure.ParsePlaces(match[5])
 	if match[4] != "" {
 		reach, err := api.ParseTime(match[4])
 		if err != nil {

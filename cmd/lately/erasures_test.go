@@ -38,3 +38,13 @@ func TestASavedErasureKeepsItsReach(t *testing.T) {
 		t.Errorf("got %v and %v", got, err)
 	}
 }
+
+func TestASavedErasureKeepsItsPlaces(t *testing.T) {
+	for _, reach := range []int64{0, 1e12 + 20_000} {
+		want := []erasure.Key{{Parts: []string{"b", "a, in c"}, AsOf: 1e12, Reach: reach, In: erasure.Places{{"bank", "account"}, {"to-bank", "empfänger"}}}}
+		line := formatErasure("account", erasure.Result{Parts: want[0].Parts, Time: want[0].AsOf, Reach: reach, In: want[0].In})
+		if got, err := readErasures(ingest.Source{Data: strings.NewReader(line), Size: int64(len(line))}, "", "account"); !reflect.DeepEqual(got, want) {
+			t.Errorf("got %v and %v", got, err)
+		}
+	}
+}

@@ -15,6 +15,7 @@ package erasure
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -34,18 +35,20 @@ type Request struct {
 // Key is the key of an entity.
 type Key struct {
 	Parts []string
-	AsOf  int64 // if set, repeat the erasure of this time, and keep later events
-	Reach int64 // with AsOf: as in that erasure's Result
+	AsOf  int64  // if set, repeat the erasure of this time, and keep later events
+	Reach int64  // with AsOf: as in that erasure's Result
+	In    Places // likewise, if known
 }
 
 // Result is what became of one key.
 type Result struct {
 	Parts    []string
-	Time     int64 // of its erasure, or 0 if the call failed before that
-	Reach    int64 // if later than Time, it may have had events that were stamped ahead until then
-	Earlier  bool  // it had been erased before, and this call has only finished that
-	Matched  bool  // this erasure or an earlier one has found the key
-	HasLater bool  // it has had events since Time, which are kept
+	Time     int64  // of its erasure, or 0 if the call failed before that
+	Reach    int64  // if later than Time, it may have had events that were stamped ahead until then
+	In       Places // where it searched
+	Earlier  bool   // it had been erased before, and this call has only finished that
+	Matched  bool   // this erasure or an earlier one has found the key
+	HasLater bool   // it has had events since Time, which are kept
 }
 
 // Report says what an erasure has done, even if it has failed.
@@ -81,7 +84,7 @@ type run struct {
 	*Eraser
 	request    Request
 	targets    []*target
-	references []Reference // to the request's type
+	references []Reference // to the request's type, for the slice under way
 
 	mu         sync.Mutex // guards what follows, and the targets during a search
 	entities   int
@@ -137,11 +140,16 @@ func (r *run) attempt(ctx context.Context) error {
 			return api.Errorf(api.CodeInvalid, "%s is in the future, so no erasure has that time", time.UnixMilli(t.asOf).UTC().Format(time.RFC3339Nano))
 		}
 	}
-	entity := codec.EntityOf(r.targets[0].key)
-	r.references = slices.DeleteFunc(references(r.codec.Schema()), func(other Reference) bool { return other.Entity != entity })
-	for targets := range slices.Chunk(r.targets, codec.MaxBlocked/len(r.references)) {
-		if err := r.eraseSlice(ctx, targets); err != nil {
-			return err
+	byPlaces := map[string][]*target{}
+	for _, t := range r.targets {
+		byPlaces[t.In.String()] = append(byPlaces[t.In.String()], t)
+	}
+	for _, places := range slices.Sorted(maps.Keys(byPlaces)) {
+		r.references = ParsePlaces(places).references(r.codec.Schema(), r.codec.Schema().Entity(r.request.Entity))
+		for targets := range slices.Chunk(byPlaces[places], codec.MaxBlocked/len(r.references)) {
+			if err := r.eraseSlice(ctx, targets); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -155,7 +163,12 @@ func (r *run) encodeKeys() error {
 		byKey[string(t.key)] = t
 	}
 	listed := map[*target]bool{}
+	finder := newPlaceFinder(r.codec.Schema(), r.request.Entity)
 	for _, given := range r.request.Keys {
+		places, err := finder.placesFor(given)
+		if err != nil {
+			return err
+		}
 		key, err := r.codec.Key(r.request.Entity, given.Parts)
 		if err != nil {
 			return err
@@ -165,6 +178,7 @@ func (r *run) encodeKeys() error {
 			t = &target{Result: Result{Parts: given.Parts}, key: key}
 			byKey[string(key)] = t
 		}
+		t.In = t.In.with(places)
 		t.asOf, t.givenReach = max(t.asOf, given.AsOf), max(t.givenReach, given.Reach)
 		if !listed[t] {
 			targets, listed[t] = append(targets, t), true

@@ -47,3 +47,46 @@ func (s *Schema) takeEntityID(e *Entity) EntityID {
 	s.LastEntity++
 	return s.LastEntity
 }
+
+// DroppedCheckKey is the fields that a named check of an earlier version gave as the key of an entity type.
+type DroppedCheckKey struct {
+	Entity string   `json:"entity"`
+	Key    []string `json:"key"`
+}
+
+// rememberCheckKeys records the keys that old's checks give and those of s don't. Earlier erasures have searched them.
+func (s *Schema) rememberCheckKeys(old *Schema) {
+	s.DroppedCheckKeys = nil
+	known := s.checkKeys()
+	for _, key := range slices.Concat(old.DroppedCheckKeys, old.checkKeys()) {
+		if !slices.ContainsFunc(known, func(k DroppedCheckKey) bool { return k.Entity == key.Entity && slices.Equal(k.Key, key.Key) }) {
+			known, s.DroppedCheckKeys = append(known, key), append(s.DroppedCheckKeys, key)
+		}
+	}
+}
+
+func (s *Schema) checkKeys() (keys []DroppedCheckKey) {
+	for _, check := range s.Checks {
+		for _, value := range check.Values {
+			if value.Key != nil && !slices.Equal(value.Key, s.keyNames(s.Entity(value.Entity))) {
+				keys = append(keys, DroppedCheckKey{value.Entity, value.Key})
+			}
+		}
+	}
+	return keys
+}
+
+// DroppedKeys lists the fields that held the key of a type with this name in earlier versions, as its own key or as a check's.
+func (s *Schema) DroppedKeys(entity string) (keys [][]string) {
+	for _, dropped := range s.DroppedTypes {
+		if dropped.Name == entity {
+			keys = append(keys, dropped.Key)
+		}
+	}
+	for _, dropped := range s.DroppedCheckKeys {
+		if dropped.Entity == entity {
+			keys = append(keys, dropped.Key)
+		}
+	}
+	return keys
+}

@@ -16,9 +16,10 @@ type DroppedField struct {
 }
 
 // RememberFields records the fields of old, the version that s follows, if they or any earlier ones differ from its own.
-// It also records the key fields of the types that s drops. It completes Evolve in a cluster whose nodes all know these records.
+// It also records the key fields of the types and checks that s drops. It completes Evolve in a cluster whose nodes all know these records.
 func (s *Schema) RememberFields(old *Schema) {
 	s.rememberKeys(old)
+	s.rememberCheckKeys(old)
 	s.FieldsKnownFrom, s.DroppedFields = old.FieldsKnownFrom, slices.Clone(old.DroppedFields)
 	for _, field := range old.Fields {
 		if s.FieldByID(field.ID) == nil {

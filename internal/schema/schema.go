@@ -64,6 +64,8 @@ type Schema struct {
 	DroppedTypes    []DroppedType       `json:"dropped_types,omitempty"`
 	DroppedEntities map[string]EntityID `json:"dropped_entities,omitempty"`
 
+	DroppedCheckKeys []DroppedCheckKey `json:"dropped_check_keys,omitempty"`
+
 	// FieldsKnownFrom is the earliest version whose fields follow from Fields and DroppedFields. It is 0 until
 	// RememberFields has seen the fields change.
 	FieldsKnownFrom uint32         `json:"fields_known_from,omitempty"`

@@ -1,6 +1,6 @@
 # A restore can't repeat an erasure whose type or check was dropped since
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -21,10 +21,12 @@ The sequence of a2 has a1 and c1 again, and the pair (a2, a1) answers 1, complet
 `internal/erasure/references.go` takes the places to search from the present schema, and the printed line of an erasure doesn't record them. Removing a check is called a change that discards nothing.
 The steps could have each erasure repeated under the schema of its time, or before the changes too.
 
-**Fix.** The restore's first step, and the manual, have the operator apply the changes in their order, and repeat earlier erasures before a change that drops or alters a check, a type or a field.
-Each erasure then searches the places that it searched the first time.
+**Fix.** An erasure's line names the fields that it searched, and `--repeat` searches those as well as the present ones. It blocks the key for them too, so the repair of the gap doesn't bring it back.
+The schema records the keys of the checks that it drops. A repeat that doesn't say where its erasure searched, as one for the API's, is refused if the type has lost such a key, until `--in` names the fields.
+A repeat is also refused if its type is gone or has another key, where it used to erase another person. The refusal says to add the type again, and the restore's steps put erasures before such a drop.
 
-**Still open.** Nothing enforces that order. An erasure's printed line doesn't record where it searched, so a repeat under the later schema still misses those places without a word.
-By the code, an import or a repair under the later schema doesn't withhold the key from them either, since it takes its references from the present schema. That was not run.
+**Tried.** Changing only the order of the restore's steps enforced nothing. Having every repeat search all former fields was rejected: one whose erasure followed the check's removal would erase what that had left alone.
 
-**Tests.** `TestKnownARestoreRepeatsAnErasureAfterACheckWasRemoved` in `internal/proof/e2e` shows the open part. `TestARestoresStepsRepeatAnErasureBeforeADrop` follows the printed order.
+**Tests.** `TestARestoreRepeatsAnErasureAfterACheckWasRemoved` and `TestARepeatThatCouldMissAPlaceIsRefusedWithAWayOut` in `internal/proof/e2e`. Both failed before. `TestARestoresStepsRepeatAnErasureBeforeADrop` follows the printed order.
+
+**Cost.** Most lines are longer. Once a type has lost a check's key, every `--as-of` for it needs `--in`. A key that the file has twice is erased as of its later time, in the fields of both lines.

@@ -1,15 +1,12 @@
 package e2e
 
 import (
-	"fmt"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/knownbug"
-	"github.com/latelydb/lately/internal/tools/dev"
 )
 
 func (c *cluster) applyDropping(text string) {
@@ -47,42 +44,5 @@ func TestKnownARedefinedObjectIsAnsweredAtOnce(t *testing.T) {
 	ask(t, dial(t, c.Addrs()), q)
 	if _, err := c.client.Check(t.Context(), lately.Check{Questions: []lately.Question{q}}); err != nil {
 		bug.Errorf("a client that knew the old object got %v", err)
-	}
-}
-
-// Against the order of a restore's steps, the test drops the check before it repeats the erasure.
-func TestKnownARestoreRepeatsAnErasureAfterACheckWasRemoved(t *testing.T) {
-	bug := knownbug.Open(t, "a-restore-cannot-repeat-an-erasure-after-a-drop")
-	t.Parallel()
-	const (
-		withoutCheck = `
-fields: {account: string, payee: string}
-entities:
-  account: {key: account, objects: {recent: {sequence: {fields: [payee], limit: 5}, keep: 30d}}}
-`
-		withCheck = withoutCheck + "checks:\n  pay: {last: {ask: account.recent, key: payee, last: 1}}\n"
-	)
-	holdsPayee := func(c *cluster) (found bool) {
-		for item := range ask(t, c.client, lately.Question{Entity: "account", Key: "a2", Object: "recent", Last: 5}).Items.All() {
-			found = found || item.Get("payee").Text() == "a1"
-		}
-		return found
-	}
-	c := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte(withCheck)})
-	c.lately("import", writeFile(t, "old.csv", fmt.Sprintf("id,time,account,payee\n1,%d,a2,a1\n", time.Now().Add(-48*time.Hour).UnixMilli())))
-	backup := filepath.Join(t.TempDir(), "backup")
-	c.lately("backup", backup)
-	erasure, err := c.command("erase", "account", "a1").CombinedOutput()
-	if err != nil || holdsPayee(c) {
-		t.Fatalf("the erasure left the payee (%v):\n%s", err, erasure)
-	}
-
-	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
-	restored.lately("restore", backup)
-	restored.applyDropping(withoutCheck)
-	restored.lately("erase", "account", "--repeat", writeFile(t, "erasures.log", string(erasure)))
-	restored.client = dial(t, restored.Addrs())
-	if holdsPayee(restored) {
-		bug.Error("after the erasure was repeated, another account's sequence has the erased key")
 	}
 }

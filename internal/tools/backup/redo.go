@@ -13,8 +13,8 @@ import (
 // is the command that loads the events since the backup.
 func StepsAfterRestore(m *Manifest, present []admin.TokenName, gapRepair string) []string {
 	steps := []string{fmt.Sprintf("Apply any schema change made since %s. The backup has version %d.\n"+
-		"Keep their order. Before one that drops or alters a check, an entity type or a field, repeat the\n"+
-		"erasures that preceded it, as below: an erasure searches only where the present schema has its key.\n  lately schema apply FILE",
+		"Keep their order. Before one that drops an entity type, repeat the\n"+
+		"erasures that preceded it, as below: an erasure needs its type.\n  lately schema apply FILE",
 		m.Started.Format(time.RFC3339), m.Schema.Version)}
 	if len(m.Tokens)+len(present) > 0 {
 		steps = append(steps, tokenStep(m.Tokens, present))

@@ -58,7 +58,7 @@ func (k Kind) Rules() Rules {
 
 // RulesOfSchema returns the rules that a cluster must have to take the schema, and names a feature that needs them.
 func RulesOfSchema(s *schema.Schema) (rules Rules, feature string) {
-	if s.FieldsKnownFrom != 0 || len(s.DroppedTypes) > 0 {
+	if s.FieldsKnownFrom != 0 || len(s.DroppedTypes)+len(s.DroppedCheckKeys) > 0 {
 		return RulesV4, "the schema's record of its earlier fields"
 	}
 	feature = s.NewFeature()

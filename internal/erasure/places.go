@@ -1,0 +1,115 @@
+package erasure
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Places names the fields in which an erasure searched for its key: first those of its type's key, and then each key that
+// a named check gave. A repeat needs them, since the schema may have lost some since.
+type Places [][]string
+
+// ParsePlaces reads what Places.String wrote. It returns nil for the empty string.
+func ParsePlaces(text string) (places Places) {
+	if text == "" {
+		return nil
+	}
+	for place := range strings.SplitSeq(text, ",") {
+		places = append(places, strings.Split(place, "+"))
+	}
+	return places
+}
+
+// String gives, for example, "account,payee", or "bank+account,to_bank+payee" for keys of two fields.
+func (p Places) String() string {
+	texts := make([]string, len(p))
+	for i, place := range p {
+		texts[i] = strings.Join(place, "+")
+	}
+	return strings.Join(texts, ",")
+}
+
+func (p Places) has(place []string) bool {
+	return slices.ContainsFunc(p, func(other []string) bool { return slices.Equal(other, place) })
+}
+
+// with returns p and the others that it lacks.
+func (p Places) with(others Places) Places {
+	p = slices.Clip(p)
+	for _, place := range others {
+		if !p.has(place) {
+			p = append(p, place)
+		}
+	}
+	return p
+}
+
+// placeFinder knows where a schema has, and has had, the key of a type.
+type placeFinder struct {
+	schema           *schema.Schema
+	entity           string
+	present, dropped Places
+}
+
+func newPlaceFinder(s *schema.Schema, entity string) placeFinder {
+	f := placeFinder{schema: s, entity: entity}
+	for _, r := range references(s) {
+		if r.Type.Name == entity {
+			var names []string
+			for _, field := range r.Fields {
+				names = append(names, s.FieldByID(field).Name)
+			}
+			f.present = append(f.present, names)
+		}
+	}
+	f.dropped = f.present.with(s.DroppedKeys(entity))[len(f.present):]
+	return f
+}
+
+// placesFor returns the places to search for a key. It refuses a repeat that might miss one, or erase another person.
+func (f placeFinder) placesFor(key Key) (Places, *api.Error) {
+	switch {
+	case key.AsOf == 0, key.In == nil && len(f.dropped) == 0:
+		return f.present, nil
+	case f.present == nil:
+		return nil, api.Errorf(api.CodeInvalid, "nothing is erased: the schema has no %s, but other entities may hold its keys. "+
+			"Add the type with the key that it had, and repeat its erasures. You can drop it again afterwards", api.Quote(f.entity))
+	case key.In == nil:
+		return nil, api.Errorf(api.CodeInvalid, "nothing is erased: the schema has the key of %s in %s, and an earlier version had it in %s. "+
+			"Give --in with the fields that held it at the time of the erasure: first the type's key, and then each key that a check gave, with commas between",
+			f.entity, f.present, f.dropped)
+	case !slices.Equal(key.In[0], f.present[0]):
+		return nil, api.Errorf(api.CodeInvalid, "nothing is erased: that erasure was of a key in %s, but %s has its key in %s, where the value may be another person's. "+
+			"Repeat it by itself, on a type that has the key of that time. If there is none, add one under another name, and drop it afterwards",
+			key.In[:1], f.entity, f.present[:1])
+	case slices.ContainsFunc(key.In, func(place []string) bool { return len(place) != len(f.present[0]) }):
+		return nil, api.Errorf(api.CodeInvalid, "nothing is erased: each key in %s must have as many fields as that of %s", key.In, f.entity)
+	}
+	for _, name := range slices.Concat(key.In...) {
+		if f.schema.Field(name) == nil && !slices.ContainsFunc(f.schema.DroppedFields, func(d schema.DroppedField) bool { return d.Name == name }) {
+			return nil, api.Errorf(api.CodeInvalid, "nothing is erased: the schema has no field %s. Apply the schema changes that preceded the erasure first",
+				api.Quote(name))
+		}
+	}
+	return f.present.with(key.In), nil
+}
+
+// references leaves out the places whose fields were dropped, since nothing holds their values.
+func (p Places) references(s *schema.Schema, entity *schema.Entity) (all []Reference) {
+	for _, place := range p {
+		var fields []schema.FieldID
+		for _, name := range place {
+			if field := s.Field(name); field != nil {
+				fields = append(fields, field.ID)
+			}
+		}
+		if len(fields) == len(place) {
+			all = append(all, Reference{codec.Reference{Entity: entity.ID, Fields: fields}, entity})
+		}
+	}
+	return all
+}
