@@ -129,13 +129,21 @@ func (st *store) noteErasedAhead(key []byte) {
 	for n := uint64(0); n < codec.MaxAheadEvents; n += chunksPerNote {
 		st.dropNote(st.erasedAheadNote(key, n))
 	}
-	entity, n := st.boundHash(key), uint64(0)
+	ids, _ := st.listedAhead(key)
+	for n, id := range ids {
+		st.writeNote(st.erasedAheadNote(key, uint64(n)), uint64(n)%chunksPerNote, int64(id))
+	}
+}
+
+// listedAhead returns the IDs of an entity's listed events, and the latest of their times.
+func (st *store) listedAhead(key []byte) (ids []uint64, newest int64) {
+	entity := st.boundHash(key)
 	for _, e := range st.aheadEvents.list {
 		if e.entity == entity && e.time > st.stamp {
-			st.writeNote(st.erasedAheadNote(key, n), n%chunksPerNote, int64(e.id))
-			n++
+			ids, newest = append(ids, e.id), max(newest, e.time)
 		}
 	}
+	return ids, newest
 }
 
 // erasedAhead returns codec.ErasureState.Ahead.

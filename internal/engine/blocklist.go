@@ -131,6 +131,11 @@ func (st *store) holdsBlockedKey(key []byte, time int64) bool {
 	return st.holdsKeyBlockedFor(codec.AllEvents, key, time)
 }
 
+// isSettledByErasure reports whether all of a longer key's events in a doubt's period have been erased since.
+func (st *store) isSettledByErasure(key []byte, doubt codec.Period) bool {
+	return st.holdsKeyBlockedFor(codec.SettledDoubts, key, doubt.To-1)
+}
+
 func (st *store) holdsKeyBlockedFor(scope codec.BlockScope, key []byte, time int64) bool {
 	e := st.entityOf(key)
 	if e == nil {

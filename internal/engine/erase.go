@@ -82,6 +82,9 @@ func (st *store) describeErasure(key []byte, now int64) *codec.ErasureState {
 	if s.Reach > s.Time {
 		s.Repeated, s.Ahead = row(erasureRepeated), st.erasedAhead(key)
 	}
+	if st.newest > st.stamp {
+		s.HeldAhead, s.HeldReach = st.listedAhead(key)
+	}
 	s.Matched, s.Finished = s.Time > 0 && row(erasureUnmatched) == 0, row(erasureFinished) == 1
 	s.Inherited = st.isInherited(e, note, s.Time)
 	for i := range e.objects {

@@ -116,7 +116,7 @@ func (st *store) periodGap(v *view, p codec.Period, firstSeen bool) codec.Gap {
 	if st.lacksEventIn(v.key, p) {
 		return codec.GapPending
 	}
-	if doubt := st.doubtIn(v.key, v.object, p); !doubt.Empty() && !st.answersAfter(v, doubt) {
+	if doubt := st.doubtIn(v.key, v.object, p); !doubt.Empty() && !st.answersAfter(v, doubt) && !st.isSettledByErasure(v.key, doubt) {
 		return codec.GapInexact
 	}
 	return codec.GapNone

@@ -31,20 +31,59 @@ func (r *run) reserve(ctx context.Context, targets []*target) ([]codec.ErasureSt
 
 // block adds keys to every shard's blocklist, also if nothing can hold them yet: the schema may gain a sequence of them.
 func (r *run) block(ctx context.Context, targets []*target) (waited bool, _ error) {
-	var commands [][]byte
+	// One command has all of a reference's keys, since a shard may make room by dropping what an earlier one added.
+	commands := r.blockings(targets, func(b *codec.Blocking, t *target, hash uint64) { b.Add(codec.AllEvents, hash, t.blockedUpTo) })
+	return r.submitBlockings(ctx, commands)
+}
+
+// blockAhead keeps keys out of their erased events that were stamped later than the erasures. reserve must not renew these
+// entries with its own, since both together may not fit.
+func (r *run) blockAhead(ctx context.Context, targets []*target) error {
+	_, err := r.submitBlockings(ctx, r.blockings(targets, func(b *codec.Blocking, t *target, hash uint64) {
+		if t.repeated > t.Time {
+			b.Add(codec.DoubtfulEvents, hash, t.repeated)
+		}
+		for _, id := range t.ahead {
+			b.Add(codec.OneEvent(id), hash, t.Reach)
+		}
+	}))
+	return err
+}
+
+// settleDoubts completes the longer keys that an earlier erasure of the same keys has left flagged and without a record.
+// It doesn't wait for room, since without it they only stay flagged.
+func (r *run) settleDoubts(ctx context.Context, targets []*target) error {
+	commands := r.blockings(targets, func(b *codec.Blocking, t *target, hash uint64) {
+		if t.followsAnother && (Reference{Reference: b.Reference}).inKeys(r.codec) {
+			b.Add(codec.SettledDoubts, hash, t.Time)
+		}
+	})
+	return r.eachShard(ctx, Blocking, func(ctx context.Context, shard int) error {
+		for _, command := range commands {
+			if err := r.submit(ctx, shard, command); err != nil && !isExactly(err, errBlocklistFull) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// blockings returns the commands with the entries that add gives for each reference and key.
+func (r *run) blockings(targets []*target, add func(_ *codec.Blocking, _ *target, hash uint64)) (commands [][]byte) {
 	for _, reference := range r.references {
-		// One command has them all, since a shard may make room by dropping what an earlier one added.
 		blocking := codec.Blocking{Version: r.codec.Schema().Version, Reference: reference.Reference}
 		for _, t := range targets {
 			if hash, err := r.codec.BlockedHash(reference.Reference, t.key); err == nil {
-				blocking.Hashes, blocking.Times = append(blocking.Hashes, hash), append(blocking.Times, t.blockedUpTo)
+				add(&blocking, t, hash)
 			}
 		}
-		if len(blocking.Hashes) > 0 {
-			commands = append(commands, blocking.Command())
-		}
-		commands = append(commands, r.blockingsAhead(reference, targets)...)
+		commands = append(commands, blocking.Commands()...)
 	}
+	return commands
+}
+
+// submitBlockings sends commands to every shard, and waits for room if it may.
+func (r *run) submitBlockings(ctx context.Context, commands [][]byte) (waited bool, _ error) {
 	for _, command := range commands {
 		for {
 			err := r.eachShard(ctx, Blocking, func(ctx context.Context, shard int) error { return r.submit(ctx, shard, command) })
@@ -62,30 +101,6 @@ func (r *run) block(ctx context.Context, targets []*target) (waited bool, _ erro
 		}
 	}
 	return waited, nil
-}
-
-// blockingsAhead returns the commands that keep erased keys out of the events which were stamped later than their erasures.
-func (r *run) blockingsAhead(reference Reference, targets []*target) (commands [][]byte) {
-	var hashes []uint64
-	var times []int64
-	for _, t := range targets {
-		hash, err := r.codec.BlockedHash(reference.Reference, t.key)
-		if err != nil {
-			continue
-		}
-		if t.repeated > t.Time {
-			hashes, times = append(hashes, codec.DoubtfulEvents.Of(hash)), append(times, t.repeated)
-		}
-		for _, id := range t.ahead {
-			hashes, times = append(hashes, codec.OneEvent(id).Of(hash)), append(times, t.Reach)
-		}
-	}
-	for start := 0; start < len(hashes); start += codec.MaxBlocked {
-		end := min(start+codec.MaxBlocked, len(hashes))
-		blocking := codec.Blocking{Version: r.codec.Schema().Version, Reference: reference.Reference, Hashes: hashes[start:end], Times: times[start:end]}
-		commands = append(commands, blocking.Command())
-	}
-	return commands
 }
 
 // blockAgain puts encoded keys that were erased earlier back on the blocklists.

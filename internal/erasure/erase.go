@@ -2,10 +2,11 @@
 //
 // An erasure has a time, which the entity's shard gives it. It takes the keys in slices that fit a blocklist, and for each slice:
 //
-//  1. It notes the items that hold the keys and are stamped ahead, and puts the keys on every shard's blocklist, waiting for room.
+//  1. It blocks the keys for their events that are stamped ahead, notes the items that those have made already, and puts the keys
+//     on every shard's blocklist, waiting for room.
 //  2. It drops the entities. From then on their shards reject their earlier events.
 //  3. It gives the blocklists the erasures' times, so that no earlier event can bring the keys into other entities.
-//     They also get the IDs of the erased events that were stamped ahead.
+//     They also get the IDs of the erased events that were stamped ahead and came meanwhile.
 //  4. It searches every shard for the keys that other entities hold already.
 //  5. It records that the erasures are finished.
 //
@@ -66,17 +67,18 @@ var ErrTimeNeeded = errors.New("a restore or a recovery may have undone erasures
 // target is one key's erasure. It outlasts a change of the schema, so that the next attempt doesn't erase again.
 type target struct {
 	Result
-	asOf         int64
-	givenReach   int64
-	key          []byte
-	command      *codec.Erasure // that erases it, until its shard has confirmed that
-	isNew        bool           // this call gave it its time
-	finished     bool
-	watchedSince []codec.ErasureState // the shards' states from just before a new erasure blocked the key
-	blockedUpTo  int64
-	repeated     int64    // as in its codec.ErasureState
-	ahead        []uint64 // likewise
-	inherited    bool     // likewise
+	asOf           int64
+	givenReach     int64
+	key            []byte
+	command        *codec.Erasure // that erases it, until its shard has confirmed that
+	isNew          bool           // this call gave it its time
+	followsAnother bool           // it is new, and the key had been erased before
+	finished       bool
+	watchedSince   []codec.ErasureState // the shards' states from just before a new erasure blocked the key
+	blockedUpTo    int64
+	repeated       int64    // as in its codec.ErasureState
+	ahead          []uint64 // likewise
+	inherited      bool     // likewise
 }
 
 // run is one call of Erase.
@@ -192,6 +194,9 @@ func (r *run) eraseSlice(ctx context.Context, targets []*target) error {
 	if err := r.eachTarget(ctx, Finding, targets, r.plan); err != nil {
 		return err
 	}
+	if err := r.blockAhead(ctx, targets); err != nil {
+		return err
+	}
 	if err := r.noteItemsAhead(ctx, targets); err != nil {
 		return err
 	}
@@ -210,7 +215,13 @@ func (r *run) eraseSlice(ctx context.Context, targets []*target) error {
 	if _, err := r.block(ctx, targets); err != nil {
 		return err
 	}
+	if err := r.blockAhead(ctx, targets); err != nil {
+		return err
+	}
 	if err := r.removeMentions(ctx, targets); err != nil {
+		return err
+	}
+	if err := r.settleDoubts(ctx, targets); err != nil {
 		return err
 	}
 	return r.eachTarget(ctx, Erasing, targets, func(ctx context.Context, t *target) error {
@@ -236,6 +247,7 @@ func (r *run) plan(ctx context.Context, t *target) error {
 		t.command = &codec.Erasure{Action: codec.EraseAsOf, Key: t.key, Time: t.Time, Reach: reach, Matched: t.Matched}
 	case last.Time == 0 || r.request.Now && t.asOf == 0:
 		t.isNew, t.command = true, &codec.Erasure{Action: codec.EraseNow, Key: t.key, Count: last.Count, Matched: t.Matched}
+		t.ahead, t.Reach, t.followsAnother = last.HeldAhead, last.HeldReach, last.Time > 0
 	default:
 		t.Time, t.Earlier, t.finished = last.Time, true, last.Finished
 		t.Reach, t.HasLater = last.Reach, last.Held

@@ -19,14 +19,19 @@ The other entities' shards know of the erasure only by their blocklists.
   Test: `TestARetryOfEventsThatWereStampedAheadLosesTheKeyAndALaterEventKeepsIt`.
 - A job was interrupted while the blocklists had no room for its erased keys, as with more than 65,536 of them. It blocks each chunk's keys on that chunk's shard, and waits for room.
   Test: `TestAKilledImportLeavesNoErasedKeyThoughTheBlocklistsAreFull`. Having the job blank the items itself was dropped, since a list's blanked item has no encoding in an update.
+- Such a retry landed during the erasure, before its ID was blocked. The erasure now blocks the entity's listed IDs before anything else.
+  Test: `TestARetryDuringAnErasureCannotBringBackAnEventThatWasStampedAhead`, which failed before. A first version renewed those entries together with the keys', and so waited for ever if they
+  didn't all fit: `TestAnErasureThatFillsTheBlocklistsEndsThoughAnEventIsStampedAhead`.
 
-**Open.** Running `lately erase` on the key again removes it in the first case. The second needs `--now`.
+**Open.** Running `lately erase` on the key again removes it in the first case. The others need `--now`.
 
 - A new stream brings an earlier event of a key that is off the blocklists. Two designs were weighed, and neither was built. The consumer could ask and block as an import does, but the right to block would let a stream's token
   drop other senders' events. A shard could refuse a stream's events from before the last entry that it dropped, but every new stream's backlog would then need a repair, and an earlier release's erasures would still be missed.
   Test: `TestANewStreamCannotBringBackAKeyThatLeftTheBlocklists`.
-- The retried event isn't on its shard's list, since 1,024 others were stamped ahead when it came, or the shard had the earlier rules. Or the retry lands in the moment between the entity's drop and the blocking of its IDs.
+- The retried event isn't on its shard's list, since 1,024 others were stamped ahead when it came, or the shard had the earlier rules.
   Test: `TestTheRetryOfAnEventBehindManyThatWereStampedAheadCannotBringAKeyBack`.
+- An event that is stamped ahead first comes between the erasure's start and the entity's drop. The entity loses it, and the others take it for a later one, since items and buckets have no IDs.
+  Clearing them up to the erasure's reach would take the key from real later events, with no flag. Test: `TestKnownAnEventThatIsStampedAheadAndComesDuringAnErasureGoesEverywhereOrNowhere`.
 
-**Cost.** An erasure writes to every shard, whatever the schema. An import that has rows of erased keys reads each one's time, and logs one more command for each chunk that names one. It may wait ten minutes for room, and then stops.
+**Cost.** An erasure writes to every shard, whatever the schema. An import that has rows of erased keys reads each one's time, and logs one more command for each chunk that names one. It may wait ten minutes for room, which it says, and then stops.
 A shard's list takes 24 KiB at most, and each erased event that was stamped ahead takes a place on the blocklists.

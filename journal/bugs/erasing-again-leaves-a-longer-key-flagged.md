@@ -1,6 +1,6 @@
 # Erasing with --now leaves a longer key flagged after a repeat
 
-State: open
+State: partly fixed
 
 Found by an independent tester.
 
@@ -11,8 +11,17 @@ Save an event of c at T+5s, which is rejected, and flags the card and the pair. 
 
 **Seen.** The card is complete, and the pair stays incomplete. The same happens after a restore, a repeat and the gap's repair.
 
-**Likely cause.** The pair has only a doubt and no record, so the erasure's search (`internal/erasure/mentions.go`) doesn't find it.
+**Cause.** The pair has only a doubt and no record, so the erasure's search (`internal/erasure/mentions.go`) doesn't find it.
 
-**Why it is open.** A doubt's note has only the hash of its key, so no search can tell which notes belong to a key's longer keys. A repair of that minute after the second erasure clears the flag. No value is wrong.
+A doubt's note has only the hash of its key, so no search can tell which notes belong to a key's longer keys.
 
-**Test.** `TestErasingAgainCompletesALongerKeyThatARepeatHadFlagged` in `internal/tools/history`, which also shows that the repair works.
+**Fix.** After its search, a second erasure of a key puts one more entry on the blocklists, with its time. A question has the longer key itself, and ignores a doubt that ends by then.
+The entry that blocks the key couldn't serve: it is there before the search, when a longer key may still have a short count.
+
+**Still open.** The flag is back once 65,536 later erasures have pushed that entry out, and stays if the blocklist had no room for it. No value is wrong, and a repair of that minute clears the flag for good.
+A note that lasts would take memory on every shard for each such erasure.
+
+**Cost.** A second erasure of a key that longer keys can hold takes one more place on each blocklist.
+
+**Tests.** In `internal/tools/history`, `TestErasingAgainCompletesALongerKeyThatARepeatHadFlagged` failed before. It ends with the open part, and shows that the repair works.
+`TestAnInterruptedSecondErasureLeavesALongerKeyFlaggedOrErased` guards the order.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -30,6 +29,7 @@ type erasures struct {
 	mu   sync.Mutex                // guards keys until the comparison begins, from when they are only read
 	keys map[string]erasure.Extent // by encoded key
 
+	waitNote sync.Once
 	indexing sync.Once
 	byHash   []map[uint64]erasure.Extent // for each reference, the keys by their hashes on a blocklist
 }
@@ -162,8 +162,8 @@ func (s *shard) blockErased(ctx context.Context, c chunk) error {
 	}
 	s.job.erasures.indexing.Do(s.job.indexErased)
 	for i, r := range s.job.erasures.references {
-		if blocking := s.job.blockingFor(c, r, s.job.erasures.byHash[i]); len(blocking.Hashes) > 0 {
-			if err := s.blockOnceThereIsRoom(ctx, blocking.Command()); err != nil {
+		for _, command := range s.job.blockingsFor(c, r, s.job.erasures.byHash[i]) {
+			if err := s.blockOnceThereIsRoom(ctx, command); err != nil {
 				return err
 			}
 		}
@@ -186,29 +186,27 @@ func (j *Job) indexErased() {
 	}
 }
 
-func (j *Job) blockingFor(c chunk, r erasure.Reference, erased map[uint64]erasure.Extent) codec.Blocking {
-	blocking := codec.Blocking{Version: j.codec.Schema().Version, Reference: r.Reference}
+func (j *Job) blockingsFor(c chunk, r erasure.Reference, erased map[uint64]erasure.Extent) (commands [][]byte) {
 	var batch codec.Batch
 	if len(erased) == 0 || !batch.Open(c.command) {
-		return blocking
+		return nil
 	}
-	reader, upTo := engine.NewUpdateReader(j.codec.Schema()), map[uint64]int64{}
+	blocking := codec.Blocking{Version: j.codec.Schema().Version, Reference: r.Reference}
+	reader, added := engine.NewUpdateReader(j.codec.Schema()), map[uint64]bool{}
 	for range batch.Count {
 		key, body, time := batch.Next()
 		reader.Cells(key, body, r.Fields[0], func(cell []byte) {
 			hash := j.codec.CellHash(cell)
-			if extent := erased[hash]; time < extent.Before {
-				upTo[hash] = extent.Before - 1
-			} else if extent.Has(time) {
+			if extent := erased[hash]; time < extent.Before && !added[hash] {
+				added[hash] = true
+				blocking.Add(codec.AllEvents, hash, extent.Before-1)
+			} else if time >= extent.Before && extent.Has(time) {
 				id, _ := codec.IdentityOf(body)
-				upTo[codec.OneEvent(id).Of(hash)] = time
+				blocking.Add(codec.OneEvent(id), hash, time)
 			}
 		})
 	}
-	for _, hash := range slices.Sorted(maps.Keys(upTo)) {
-		blocking.Hashes, blocking.Times = append(blocking.Hashes, hash), append(blocking.Times, upTo[hash])
-	}
-	return blocking
+	return blocking.Commands()
 }
 
 // A full blocklist has room once its erasures are five minutes old, unless a stream is behind.
@@ -226,6 +224,10 @@ func (s *shard) blockOnceThereIsRoom(ctx context.Context, command []byte) error 
 		if outcomes[0] != codec.BlocklistFull {
 			return outcomes[0].Err()
 		}
+		s.job.erasures.waitNote.Do(func() {
+			s.job.note(s.job.sources[0].Name, "waiting for room on the blocklists, which keep the erased keys that the files name out of other entities. "+
+				"They are full of recent erasures, or a stream is behind. This can take ten minutes")
+		})
 		if !s.job.sleep(ctx, roomPause) {
 			return ctx.Err()
 		}

@@ -218,7 +218,8 @@ func TestARepeatFlagsALongerKeyWhoseEventWithinTheReachItKeepsOut(t *testing.T) 
 	c.wantOf(visitOf("c2"), 0)
 }
 
-func TestARepeatErasesTheBackupsEventsThatWereStampedAhead(t *testing.T) {
+// restoreEventAhead undoes an erasure by a backup that has an event which was stamped ahead.
+func restoreEventAhead(t *testing.T) (*cluster, erasure.Result) {
 	c := newCluster(t, 1, codec.NewestRules, mentions)
 	c.pass(30 * second)
 	c.live(payment{id: "ahead", time: c.now + 40*second, card: "c0", shop: "gone", amount: 1}) // in the next bucket
@@ -226,6 +227,11 @@ func TestARepeatErasesTheBackupsEventsThatWereStampedAhead(t *testing.T) {
 	first := c.eraseEverywhere("shop", "gone").Results[0]
 	c.pass(2 * minute)
 	c.restore(b)
+	return c, first
+}
+
+func TestARepeatErasesTheBackupsEventsThatWereStampedAhead(t *testing.T) {
+	c, first := restoreEventAhead(t)
 	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: first.Parts, AsOf: first.Time, Reach: first.Reach}}})
 	c.wantNowhere("gone")
 }
@@ -340,13 +346,7 @@ func TestASecondRepeatAddsTheReachThatTheFirstLacked(t *testing.T) {
 }
 
 func TestASecondRepeatsReachErasesALongerKeyThatTheFirstHadKept(t *testing.T) {
-	c := newCluster(t, 1, codec.NewestRules, mentions)
-	c.pass(30 * second)
-	c.live(payment{id: "ahead", time: c.now + 40*second, card: "c0", shop: "gone", amount: 1}) // in the next bucket
-	b := c.backUp()
-	first := c.eraseEverywhere("shop", "gone").Results[0]
-	c.pass(2 * minute)
-	c.restore(b)
+	c, first := restoreEventAhead(t)
 	c.eraseBy(requestFor("shop", first.Time, "gone"))
 	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: first.Parts, AsOf: first.Time, Reach: first.Reach}}})
 	c.wantNowhere("gone")
@@ -384,6 +384,69 @@ func TestErasingAgainCompletesALongerKeyThatARepeatHadFlagged(t *testing.T) {
 	c.wantOf(visitOf("c0"), 0)
 
 	c, _ = eraseAgain()
-	c.t = knownbug.Open(t, "erasing-again-leaves-a-longer-key-flagged")
 	c.wantOf(visitOf("c0"), 0)
+	c.payAtGone(2)
+	c.wantOf(visitOf("c0"), 1)
+
+	c.pass(6 * minute)
+	c.fillBlocklists()
+	c.t = knownbug.Open(t, "erasing-again-leaves-a-longer-key-flagged")
+	c.wantOf(visitOf("c0"), 1)
+}
+
+func TestAnInterruptedSecondErasureLeavesALongerKeyFlaggedOrErased(t *testing.T) {
+	for lives, isFinished := 1, false; !isFinished; lives++ {
+		c := newCluster(t, 1, codec.NewestRules, mentions)
+		request, export := c.eraseAheadAndRestore()
+		c.eraseBy(request)
+		c.vouch()
+		c.pass(20 * minute)
+		c.repair(codec.Period{From: noon - hour, To: noon + 15*minute}, export)
+		c.payAtGone(2)
+		c.pass(2 * minute)
+		c.lives = lives
+		_, err := c.eraser().Erase(t.Context(), erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: []string{"gone"}}}, Now: true})
+		c.lives, isFinished = 0, err == nil
+		if got := c.ask(visitCount); got.Complete && got.Value != 0 {
+			t.Errorf("after %d commands: got %+v", lives, got)
+		}
+	}
+}
+
+// The event has reached only the shop. Its retry lands before each of the erasure's commands in turn.
+func TestARetryDuringAnErasureCannotBringBackAnEventThatWasStampedAhead(t *testing.T) {
+	for before, isRetried := 0, true; isRetried; before++ {
+		c := newCluster(t, 1, codec.NewestRules, onlyShops)
+		ahead := payment{id: "ahead", time: noon + 20*second, card: "c0", shop: "gone", amount: 1}
+		c.live(ahead)
+		c.evolve(mentions)
+		isRetried = false
+		commands := 0
+		c.onSubmit = func() {
+			if commands == before {
+				c.pass(1)
+				c.live(ahead)
+				c.pass(1)
+				isRetried = true
+			}
+			commands++
+		}
+		c.eraseEverywhere("shop", "gone")
+		c.wantNowhere("gone")
+		if t.Failed() {
+			t.Fatalf("the retry came before command %d", before)
+		}
+	}
+}
+
+func TestKnownAnEventThatIsStampedAheadAndComesDuringAnErasureGoesEverywhereOrNowhere(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.onSubmit = func() {
+		c.onSubmit = nil
+		c.live(payment{id: "ahead", time: noon + 20*second, card: "c0", shop: "gone", amount: 1})
+	}
+	c.eraseEverywhere("shop", "gone")
+	c.wantOf(shopCount, 0)
+	c.t = knownbug.Open(t, "an-erased-key-comes-back")
+	c.wantNowhere("gone")
 }

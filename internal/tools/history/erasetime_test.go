@@ -188,6 +188,25 @@ func TestALargeErasureKeepsTheEventsThatComeWhileItWaits(t *testing.T) {
 	c.wantOnlySecondPayment()
 }
 
+func TestAnErasureThatFillsTheBlocklistsEndsThoughAnEventIsStampedAhead(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	c := newCluster(t, 1, codec.NewestRules, onlyShops)
+	keys := []string{"gone"}
+	for i := range codec.MaxBlocked - 1 {
+		keys = append(keys, fmt.Sprint("s", i))
+	}
+	c.live(payment{id: "ahead", time: noon + 20*second, shop: "gone"})
+	eraser := c.eraser()
+	eraser.WaitForRoom = func(context.Context) error {
+		if c.pass(6 * minute); c.now > noon+30*minute {
+			return errors.New("it waits for its own entries")
+		}
+		return nil
+	}
+	_, err := eraser.Erase(t.Context(), requestFor("shop", 0, keys...))
+	c.must(err)
+}
+
 func TestAnErasedMemberHasOnePlaceInAList(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, mentions)
 	listed := api.Question{Entity: "card", Key: "c0", Object: "shops", Last: 3}
@@ -333,6 +352,18 @@ func TestAKilledImportLeavesNoErasedKeyThoughTheBlocklistsAreFull(t *testing.T) 
 	c.wantOf(lastItems, "1")
 }
 
+func TestAnImportSaysOnceWhyItWaitsForTheBlocklists(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.eraseLongAgo("shop", "gone")
+	var notes []string
+	file := csvOf([]payment{{id: "old", time: noon - hour, card: "c0", shop: "gone", amount: 1}})
+	_, err := c.jobOn(file, Options{OnNote: func(_, note string) { notes = append(notes, note) }}).Import(t.Context(), Import{})
+	c.must(err)
+	if strings.Count(strings.Join(notes, "\n"), "waiting for room") != 1 {
+		t.Errorf("got the notes %q", notes)
+	}
+}
+
 func TestAnImportedChunkCannotBringBackAKeyThatLeftTheBlocklists(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, mentions)
 	c.eraseLongAgo("shop", "gone")
@@ -372,6 +403,7 @@ func TestALongerKeyIsFlaggedWhenAFilesEventMayFollowAnErasure(t *testing.T) {
 	}
 	c.wantOf(visitOf("c1"), 0)
 	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: []string{"gone"}}}, Now: true})
+	c.wantOf(visitCount, 0)
 	c.repair(codec.Period{From: noon, To: noon + minute}, export)
 	c.wantOf(visitCount, 0)
 }

@@ -69,6 +69,9 @@ const (
 	// DoubtfulEvents is for those up to the reach of a repeated erasure. They may be later ones, so a longer key that
 	// rejects one is incomplete.
 	DoubtfulEvents BlockScope = 2
+	// SettledDoubts keeps no event out. It says that an erasure has searched the shard, so that no longer key lacks an
+	// event up to its time. The search can't find a longer key that has a doubt and no record.
+	SettledDoubts BlockScope = 4
 )
 
 // OneEvent is for the event with an ID hash, which was stamped ahead and has been erased.
@@ -106,6 +109,21 @@ type Blocking struct {
 	UpTo   int64
 	Hashes []uint64 // from BlockedHash; up to MaxMentions, or MaxBlocked with Times
 	Times  []int64  // if given, they replace UpTo, one for each hash; needs RulesV4
+}
+
+// Add adds an entry, which keeps the key with a BlockedHash out of a scope's events up to a time.
+func (b *Blocking) Add(scope BlockScope, hash uint64, upTo int64) {
+	b.Hashes, b.Times = append(b.Hashes, scope.Of(hash)), append(b.Times, upTo)
+}
+
+// Commands encodes the entries that Add has added, in as few commands as hold them.
+func (b *Blocking) Commands() (commands [][]byte) {
+	for start := 0; start < len(b.Hashes); start += MaxBlocked {
+		part, end := *b, min(start+MaxBlocked, len(b.Hashes))
+		part.Hashes, part.Times = b.Hashes[start:end], b.Times[start:end]
+		commands = append(commands, part.Command())
+	}
+	return commands
 }
 
 // Command encodes the blocking.

@@ -80,6 +80,9 @@ type ErasureState struct {
 	// Repeated is the reach of its last erasure, if that was repeated after the shard had lost the erased events' IDs.
 	Repeated int64
 	Ahead    []uint64 // the ID hashes of the events that its last erasure dropped, and that were stamped ahead
+
+	HeldAhead []uint64 // the same for the events that it has now
+	HeldReach int64    // none of those is later
 }
 
 // MaxAheadEvents is how many events that are stamped ahead a shard lists at a time.
@@ -88,12 +91,14 @@ const MaxAheadEvents = 1024
 // AppendTo appends the state's encoding.
 func (s *ErasureState) AppendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.Version)), s.Count)
-	for _, time := range []int64{s.Now, s.Newest, s.Time, s.Reach, s.Repeated} {
+	for _, time := range []int64{s.Now, s.Newest, s.Time, s.Reach, s.Repeated, s.HeldReach} {
 		dst = AppendTime(dst, time)
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(s.Ahead)))
-	for _, event := range s.Ahead {
-		dst = binary.LittleEndian.AppendUint64(dst, event)
+	for _, events := range [][]uint64{s.Ahead, s.HeldAhead} {
+		dst = binary.AppendUvarint(dst, uint64(len(events)))
+		for _, event := range events {
+			dst = binary.LittleEndian.AppendUint64(dst, event)
+		}
 	}
 	return appendFlags(dst, s.AwaitsVouch, s.Outdated, s.Held, s.Matched, s.Finished, s.Doubted, s.Inherited)
 }
@@ -102,9 +107,11 @@ func (s *ErasureState) AppendTo(dst []byte) []byte {
 func ParseErasureState(answer []byte) (ErasureState, error) {
 	r := NewReader(answer)
 	s := ErasureState{Version: uint32(r.Int(maxVersion)), Count: r.Uvarint(), Now: r.Time(), Newest: r.Time(), Time: r.Time(), Reach: r.Time()}
-	s.Repeated = r.Time()
-	for range r.Int(MaxAheadEvents) {
-		s.Ahead = append(s.Ahead, r.Uint64())
+	s.Repeated, s.HeldReach = r.Time(), r.Time()
+	for _, events := range []*[]uint64{&s.Ahead, &s.HeldAhead} {
+		for range r.Int(MaxAheadEvents) {
+			*events = append(*events, r.Uint64())
+		}
 	}
 	r.flags(&s.AwaitsVouch, &s.Outdated, &s.Held, &s.Matched, &s.Finished, &s.Doubted, &s.Inherited)
 	if !r.Done() {
