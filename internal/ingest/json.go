@@ -158,7 +158,8 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 		if !similar || !s.expected || !s.constant.IsAbsent() {
 			continue
 		}
-		if name := fold(s.name); fold(key) == name || fold(parent.key+key) == name {
+		// A name as short as ip stands in too many objects for each record to be rejected; the survey and the watch judge it.
+		if name := fold(s.name); len(name) > 2 && (fold(key) == name || fold(parent.key+key) == name) {
 			node.sameNamedSlot = i
 		}
 	}

@@ -41,7 +41,20 @@ func resembles(column, field string) bool {
 			return true
 		}
 	}
-	return false
+	return holdsName(column, field)
+}
+
+// holdsName reports whether a column's name holds every word of another name, as ip_address holds ip. Too many names
+// hold id or one letter for that to mean anything.
+func holdsName(column, name string) bool {
+	columnWords, isTelling := words(column), false
+	for _, word := range words(name) {
+		if !slices.Contains(columnWords, word) {
+			return false
+		}
+		isTelling = isTelling || len(word) > 1 && word != "id"
+	}
+	return isTelling
 }
 
 func abbreviates(short, word string) bool {

@@ -246,8 +246,10 @@ func (p *plan) resolve(name string) column {
 		}
 	}
 	if !p.isNeeded(&c) && !c.excluded {
-		for _, field := range p.schema.Fields {
-			c.resembles = append(c.resembles, resembles(name, field.Name))
+		// A producer's columns often share a prefix, so one word of a mapped column is no evidence.
+		holds := func(mapped string) bool { return holdsName(name, mapped) }
+		for _, s := range p.slots[:len(p.schema.Fields)] {
+			c.resembles = append(c.resembles, resembles(name, s.name) || slices.ContainsFunc(s.columns, holds))
 		}
 	}
 	return c

@@ -189,10 +189,14 @@ const notNeeded evidence = 0
 // need says what a row loses by lacking a field. A nil row stands for any.
 func (p *plan) need(field schema.FieldID, row schema.Row) evidence {
 	need := notNeeded
+	isFed := func(object schema.ObjectID) bool { return len(p.Objects) == 0 || slices.Contains(p.Objects, object) }
 	for _, entity := range p.schema.Entities {
+		if entity.SeenKeep > 0 && isFed(schema.SeenObjectID) && slices.Contains(entity.Key, field) {
+			return missedInAnswer
+		}
 		for i := range entity.Objects {
 			object := &entity.Objects[i]
-			if (len(p.Objects) > 0 && !slices.Contains(p.Objects, object.ID)) || rulesOut(object.Where, row) {
+			if !isFed(object.ID) || rulesOut(object.Where, row) {
 				continue
 			}
 			isCondition := slices.ContainsFunc(object.Where, func(c schema.Condition) bool { return c.Field == field })

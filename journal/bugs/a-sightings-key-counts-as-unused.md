@@ -1,0 +1,16 @@
+# The key of an entity that has only `seen` counts as unused
+
+State: fixed
+
+Found by an independent tester.
+
+**How it showed.** A `device` had `seen` and no objects. A file or a stream brought its key as `device_id`. The import succeeded, the consumer logged nothing, and known devices had never been seen, complete.
+With a counter on the entity, the file was refused and the stream flagged.
+
+**Cause.** `plan.need` in `internal/ingest` went through an entity's objects, and `seen` is not among them. Every check of a missing field asks it, as does the comparison of a row's updates.
+
+**Fix.** The key of an entity with `seen` is needed by every row, except in a fill of other objects.
+
+**Cost.** Such files are refused until `--rename` or `--absent` is given.
+
+**Tests.** `TestARenameIsNoticedWhateverTheFieldIsCalledOrUsedFor` and `TestAFileIsRefusedWhateverItsMisnamedFieldIsCalledOrUsedFor` in `internal/ingest`.
