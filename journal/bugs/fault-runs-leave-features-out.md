@@ -18,7 +18,14 @@ It still bounds their values.
 **Imports and a recovery.** `TestAJudgedLoadThroughImportsAndARecovery` imports past events of the load's own entities, twice each, while a node is stopped, slowed or killed. It then loses two disks under load, and runs `lately recover`.
 The disks go one after the other, so the survivor has every acknowledged write, and the judge demands them all, and a flag on every window that begins before the recovery. It found no bug.
 
-**What remains.** The judge knows no erasure, so the erased cards are outside the load, and the test checks them itself. Repairs, and a recovery that really loses writes, are in no judged run. The consumer has met only an imitation of Kafka, as
+**Repairs.** `TestAJudgedLoadThroughRepairs` repairs the past of the load's entities three times, while a node is stopped, slowed or killed. Each repair adds events, and the last also removes a wrong import.
+The judge knows no repair, so the test takes two kinds of answer about the repaired events out of the record: those that are flagged while a repair runs, and those from the wrong import until its repair has ended.
+All others must be exact, and no flag may outlast its repair.
+
+**A recovery that loses writes.** In `TestAJudgedLoadThroughARecoveryThatLosesWrites`, the survivor has missed the end of the load. It must have all that came before, nothing later, and a flag on every window.
+Neither test found a bug.
+
+**What remains.** The judge knows no erasure, so the erased cards are outside the load, and the test checks them itself. No judged repair reaches live events, and no load runs during the recovery that loses writes. The consumer has met only an imitation of Kafka, as
 [its page](../../docs/kafka.md) says, and CI skips the long test of a restore's gap.
 
 **Cost.** Each test takes about 20 s.

@@ -160,18 +160,24 @@ func TestAJudgedLoadThroughHandoversChangesOfFieldsErasuresAndARestore(t *testin
 	restored.wantErased("early", early, false)
 	restored.wantErased("late", late, false)
 
-	record, err := r.traffic.ReadRestored(ctx, verify.Nodes(restored.Processes()), backedUp)
-	must(t, err)
-	// Every window reaches the restore's gap, so it must have the flag that the judge would object to.
+	r.judgeSetBack(ctx, "restored", restored, backedUp)
+}
+
+// judgeSetBack follows finish. It judges a cluster that has gone back to its state of some moment within a span.
+func (r *judgedRun) judgeSetBack(ctx context.Context, which string, c *cluster, to history.Span) {
+	r.t.Helper()
+	record, err := r.traffic.ReadRestored(ctx, verify.Nodes(c.Processes()), to)
+	must(r.t, err)
+	// Every window reaches the gap, so it must have the flag that the judge would object to.
 	for _, call := range record.Calls {
 		for i := range call.Reads {
 			if !call.Reads[i].Incomplete {
-				t.Fatalf("after the restore, an answer is complete: %+v", call.Reads[i])
+				r.t.Fatalf("an answer of the %s cluster is complete: %+v", which, call.Reads[i])
 			}
 			call.Reads[i].Incomplete = false
 		}
 	}
-	wantPromisesKept(t, "restored", record)
+	wantPromisesKept(r.t, which, record)
 }
 
 // awaitWrites returns once every shard has acknowledged a write that was sent after the call.
@@ -181,18 +187,33 @@ func (r *judgedRun) awaitWrites() {
 	eventually(r.t, "every shard to take a write", stepTimeout, func() bool { return r.traffic.WritableSince(from) })
 }
 
-// importTwice imports past events of the load's entities while the next fault begins, and again at once.
-func (r *judgedRun) importTwice(age time.Duration) {
-	export, err := r.traffic.DrawExport(2000, age)
+// exportedEvents is how many events each export has.
+const exportedEvents = 2000
+
+// export writes a file of past events of the load's entities.
+func (r *judgedRun) export(age time.Duration) (*judged.Export, string) {
+	export, err := r.traffic.DrawExport(exportedEvents, age)
 	must(r.t, err)
-	path := writeFile(r.t, "export.jsonl", string(export.JSON))
+	return export, writeFile(r.t, "export.jsonl", string(export.JSON))
+}
+
+// besideFault takes a step while the next fault begins, and waits for the fault's end.
+func (r *judgedRun) besideFault(step func()) {
 	ended := make(chan history.Fault, 1)
 	go func() { ended <- r.injector.Inject(r.t.Context(), r.traffic) }()
-	for range 2 {
-		// Without a memory of the IDs, the second import is as one of hours later.
-		r.traffic.RecordImport(export, r.timed("import", "--unique-ids", path))
-	}
+	step()
 	r.faults = append(r.faults, <-ended)
+}
+
+// importTwice imports an export while the next fault begins, and again at once.
+func (r *judgedRun) importTwice(age time.Duration) {
+	export, path := r.export(age)
+	r.besideFault(func() {
+		for range 2 {
+			// Without a memory of the IDs, the second import is as one of hours later.
+			r.traffic.RecordImport(export, r.timed("import", "--unique-ids", path))
+		}
+	})
 }
 
 // recoverFrom runs "lately recover" until it has noticed the loss, and has succeeded.
@@ -206,6 +227,22 @@ func (c *cluster) recoverFrom(survivor string) {
 	})
 }
 
+// replaceTwoDisks starts n1 and n2 on empty directories.
+func (r *judgedRun) replaceTwoDisks() {
+	for node, p := range r.Processes()[:2] {
+		must(r.t, os.RemoveAll(p.Data))
+		must(r.t, r.Restart(node))
+	}
+}
+
+func (r *judgedRun) awaitThreeCopies() {
+	r.t.Helper()
+	eventually(r.t, "three copies of every shard", stepTimeout, func() bool {
+		status, err := r.Admin().Status(r.t.Context())
+		return err == nil && status.Balanced && status.Condition == admin.Healthy
+	})
+}
+
 // recoverFromOneNode loses two disks, one after the other, so that the survivor has every acknowledged write. It returns the span of the recovery.
 func (r *judgedRun) recoverFromOneNode() history.Span {
 	fault := history.Fault{Kind: "two lost disks", Majority: true, Start: r.traffic.Now()}
@@ -215,16 +252,10 @@ func (r *judgedRun) recoverFromOneNode() history.Span {
 	recovery := history.Span{Start: r.traffic.Now()}
 	r.recoverFrom("n3")
 	recovery.End = r.traffic.Now()
-	for node, p := range r.Processes()[:2] {
-		must(r.t, os.RemoveAll(p.Data))
-		must(r.t, r.Restart(node))
-	}
+	r.replaceTwoDisks()
 	r.awaitWrites()
 	fault.End = r.traffic.Now()
-	eventually(r.t, "three copies of every shard", stepTimeout, func() bool {
-		status, err := r.Admin().Status(r.t.Context())
-		return err == nil && status.Balanced && status.Condition == admin.Healthy
-	})
+	r.awaitThreeCopies()
 	fault.Whole = r.traffic.Now()
 	r.faults = append(r.faults, fault)
 	return recovery
@@ -247,4 +278,44 @@ func TestAJudgedLoadThroughImportsAndARecovery(t *testing.T) {
 	if report.Seen["writes imported"] == 0 || report.Seen["answers about the time before a recovery"] == 0 {
 		t.Errorf("the run lacked imports or answers after the recovery:\n%s", report)
 	}
+}
+
+// killAndAwaitWrites returns once the other two nodes have taken writes, and so both have all that was acknowledged before.
+// The fault ends with the kill.
+func (r *judgedRun) killAndAwaitWrites(node int) history.Fault {
+	fault := history.Fault{Kind: "kill", Restarted: []string{r.Processes()[node].Name}}
+	fault.Start = r.traffic.Now()
+	must(r.t, r.Kill(node))
+	fault.End = r.traffic.Now()
+	r.awaitWrites()
+	return fault
+}
+
+// n3 misses the end of the load, and is then all that is left. It must have what came before, and flag every window.
+func TestAJudgedLoadThroughARecoveryThatLosesWrites(t *testing.T) {
+	t.Parallel()
+	r := startJudgedRun(t)
+	r.besideFault(func() { r.record(payment("kept", "kept", 1, time.Now())) })
+	first := r.killAndAwaitWrites(0)
+	must(t, r.Restart(0))
+	first.End = r.traffic.Now()
+	r.awaitThreeCopies()
+	first.Whole = r.traffic.Now()
+	last := r.killAndAwaitWrites(2)
+	survivorsState := history.Span{Start: first.Start, End: last.End}
+	r.record(payment("lost", "lost", 1, time.Now()))
+	r.faults = append(r.faults, first, last)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*stepTimeout)
+	defer cancel()
+	wantPromisesKept(t, "first", r.finish(ctx))
+	must(t, r.Kill(0))
+	must(t, r.Kill(1))
+	must(t, r.Restart(2))
+	r.recoverFrom("n3")
+	r.replaceTwoDisks()
+	r.awaitThreeCopies()
+	r.want("kept", "attempts", 1, false)
+	r.want("lost", "attempts", 0, false)
+	r.judgeSetBack(ctx, "recovered", r.cluster, survivorsState)
 }
