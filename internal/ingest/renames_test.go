@@ -114,9 +114,19 @@ func TestARunOfAKindThatNeverHasTheFieldTakesTenTimesAsLong(t *testing.T) {
 }
 
 func TestKnownARunWithoutAnOptionalFieldIsNoRename(t *testing.T) {
-	bug := knownbug.Open(t, "an-optional-field-flags-a-healthy-stream")
-	if at, _ := firstRename(t, 2040, optionalAmount(`"amount":%d,"amount_unit":"EUR"`, `"amount_unit":"EUR"`)); at >= 0 {
-		bug.Errorf("event %d flags the stream", at)
+	for name, members := range map[string]func(int) string{
+		"a value that never has the field": optionalAmount(`"amount":%d,"amount_kind":"sale"`, `"amount_kind":"none"`),
+		"a value that has had many":        optionalAmount(`"amount":%d,"amount_unit":"EUR"`, `"amount_unit":"EUR"`),
+	} {
+		t.Run(name, func(t *testing.T) {
+			bug := knownbug.Open(t, "an-optional-field-flags-a-healthy-stream")
+			switch at, since := firstRename(t, 13_000, members); {
+			case since != 9:
+				t.Errorf("noticed at %d since %d, want by the longest run, and all before it", at, since)
+			case at != 2000+maxStandIns-1:
+				bug.Errorf("event %d flags the stream, want only the longest run to", at)
+			}
+		})
 	}
 }
 

@@ -57,6 +57,10 @@ func TestARestoreKeepsRevokedTokensRevoked(t *testing.T) {
 			t.Errorf("the first token %s got %q, want %q", name, got, want)
 		}
 	}
+	c.succeeds("token", "create", "write", "--rights", "read,write", "--token", newAdmin)
+	if got := c.refusalOf(first["write"], newAdmin); got != api.CodeUnauthenticated {
+		t.Errorf("after the printed step, the first token write got %q", got)
+	}
 }
 
 func TestARestoreKeepsATokenRevokedAfterItsBackup(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -49,46 +50,50 @@ func TestARetryOnABusyShardGetsDuplicate(t *testing.T) {
 	})
 }
 
-// The first try is saved and its reply lost, and the second is encoded for a newer schema, so the shard takes it for another call's.
-func TestACheckIsAnsweredIfOnlyItsEventsSenderIsUnknown(t *testing.T) {
+// checkAcrossASchemaChange has the first try saved and its reply lost. The second is encoded for a newer schema, so the shard
+// takes it for another call's.
+func checkAcrossASchemaChange(t *testing.T, merchantSaves bool) (checked api.CheckResult, _ error) {
 	const template = `
 fields: {type: string, card_id: string, merchant_id: string%s}
 entities:
   card: {key: card_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}}}
   merchant: {key: merchant_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}}}
 `
+	f := startFake(t, fakeOptions{nodes: 1, shards: 1, rules: codec.RulesV4, schema: fmt.Sprintf(template, "")})
+	client, lost := f.dial(t, transport.Config{}), make(chan struct{})
+	f.setScript(func(x *exchange) bool {
+		x.serve()
+		x.hangUp = true
+		f.script = func(x *exchange) bool { return x.refuse(wire.Unknown) }
+		close(lost)
+		return true
+	})
+	check := attemptsOf("c1")
+	check.Event = new(attempt("e1", "c1", api.String("merchant_id", "m1")))
+	done := make(chan error)
+	go func() {
+		var err error
+		checked, err = client.Check(t.Context(), check)
+		done <- err
+	}()
+	<-lost
+	f.evolve(t, fmt.Sprintf(template, ", note: string"))()
+	f.setScript(func(x *exchange) bool {
+		x.serve()
+		if body := x.reply.Body; !merchantSaves && x.Kind == kindWrite && len(body) > 1 && body[1] == byte(codec.Duplicate) {
+			body[1] = byte(codec.TooEarly)
+		}
+		return true
+	})
+	err := <-done
+	return checked, err
+}
+
+func TestACheckIsAnsweredIfOnlyItsEventsSenderIsUnknown(t *testing.T) {
 	for name, merchantSaves := range map[string]bool{"every entity holds the event": true, "one entity lacks it": false} {
 		t.Run(name, func(t *testing.T) {
 			onFakeTime(t, func(t *testing.T) {
-				f := startFake(t, fakeOptions{nodes: 1, shards: 1, rules: codec.RulesV4, schema: fmt.Sprintf(template, "")})
-				client, lost := f.dial(t, transport.Config{}), make(chan struct{})
-				f.setScript(func(x *exchange) bool {
-					x.serve()
-					x.hangUp = true
-					f.script = func(x *exchange) bool { return x.refuse(wire.Unknown) }
-					close(lost)
-					return true
-				})
-				check := attemptsOf("c1")
-				check.Event = new(attempt("e1", "c1", api.String("merchant_id", "m1")))
-				var checked api.CheckResult
-				done := make(chan error)
-				go func() {
-					var err error
-					checked, err = client.Check(t.Context(), check)
-					done <- err
-				}()
-				<-lost
-				f.evolve(t, fmt.Sprintf(template, ", note: string"))()
-				f.setScript(func(x *exchange) bool {
-					x.serve()
-					if body := x.reply.Body; !merchantSaves && x.Kind == kindWrite && len(body) > 1 && body[1] == byte(codec.Duplicate) {
-						body[1] = byte(codec.TooEarly)
-					}
-					return true
-				})
-
-				err := <-done
+				checked, err := checkAcrossASchemaChange(t, merchantSaves)
 				if checked.Result.Status != api.Unknown {
 					t.Errorf("the event is %v, though no shard can tell which call saved it", checked.Result.Status)
 				}
@@ -98,4 +103,13 @@ entities:
 			})
 		})
 	}
+}
+
+func TestKnownACheckThatSavesFirstHasNoAnswersBesideUnknown(t *testing.T) {
+	bug := knownbug.Open(t, "answers-come-beside-an-unknown-event")
+	onFakeTime(t, func(t *testing.T) {
+		if checked, err := checkAcrossASchemaChange(t, true); err == nil && checked.Result.Status == api.Unknown {
+			bug.Errorf("the event is unknown, and the check has the answer %d", checked.Answers[0].Value)
+		}
+	})
 }

@@ -13,3 +13,5 @@ Found by an independent tester.
 **Test.** `TestARepairStopsTheJobsThatComparedBeforeIt`. The tester's check of the `--disjoint` case wanted all rows to count even if the import had failed. `TestARepairBesideADisjointImport` takes its place on real processes, with 25 cards and an import that is shown to be midway: the import must stop and add nothing, the repaired period must be exact at once, and the whole once the printed advice has been followed.
 
 **Cost.** A repair of any period stops such a job, which must be run again.
+
+**A second check.** An independent review ran the tester's `--disjoint` case. The import stops with an error, and the script objects only to the rows that it didn't load. The test on real processes is as strict.

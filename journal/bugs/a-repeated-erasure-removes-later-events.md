@@ -32,3 +32,7 @@ the command without a count.
 so it refuses them. That test, the runbook in `docs/backup.md` and `TestAnErasureIsRepeatedAsOfItsTimeAfterARestore` take their place.
 
 **Cost.** Each key takes two reads and two commands, and each slice two commands on every shard. Erasures are refused while an upgrade is under way.
+
+**A second check.** An independent review ran both restore scenarios, and `erase` refuses them. One stops there. The other ignores the refusal and vouches falsely, so it ends with the erased payment beside the three later ones.
+No test on real processes had followed an erased card's later payments through the repair of the gap.
+`TestARestoresStepsKeepThePaymentsThatFollowedAnErasure` does. Its repair must wait about 7 minutes, so it runs only with `-patient`. CI checks that step only on a made-up clock.

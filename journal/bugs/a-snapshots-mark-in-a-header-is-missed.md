@@ -16,3 +16,5 @@ Do the same with the headers `ce_iodebeziumop` and `ce_iodebeziumsnapshot`.
 **Fix.** The consumer reads `__source_snapshot`, `__snapshot` and `ce_iodebeziumsnapshot` from the headers too. As in the value, the mark only turns an insert into a snapshot's row, so a record without an operation stays an event.
 
 **Test.** `TestASnapshotsMarkInAHeaderIsRead` in `internal/proof/e2e`. Its first form failed with the fix too, since it sent its records through a function that drops headers.
+
+An independent review checked that change. The records and the assertion are the same, and the test fails if the consumer doesn't read the header. It doesn't cover `__snapshot` or `ce_iodebeziumsnapshot`.

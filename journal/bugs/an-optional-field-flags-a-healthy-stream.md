@@ -45,3 +45,6 @@ An optional field that always equals another column flags its stream, until that
 
 **Test.** `TestARunOfAKindThatNeverHasTheFieldTakesTenTimesAsLong`, `TestAFieldThatGivesWayToARoundedColumnIsNoticedSoon`, `TestARenameSaysFromWhenToRepair` and `TestAGradualRenameIsMarkedFromItsFirstEvent`,
 and for the rest `TestKnownARunWithoutAnOptionalFieldIsNoRename` and `TestKnownAGradualRenameThatConvertsIsNoticedAtOnce`, in `internal/ingest`.
+
+**A second check.** Deleting the second try also weakened `TestARunWithoutAnOptionalFieldIsNoRename`, which had demanded no flag before 10,000 events in a row. An independent review found that one of its cases had been cut to 40 events.
+The other had become a test that demands the flag after about 300, though that stream is healthy too. The expected-to-fail test has both cases again, as strict as they were. They are flagged after 32 and 320 events.

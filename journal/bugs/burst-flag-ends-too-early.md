@@ -13,3 +13,5 @@ Found by a review of the manual, and shown by an independent tester.
 **Test.** `TestABurstIsFlaggedUntilAPausedSenderHasBroughtItsEvents` in the simulator, and `TestANewPrimaryFlagsAnswersForAsLongAsEarlierSendersTry` in `host`. The tester's script required some unflagged answer 5 s after the failure, so it can't pass. `TestABurstIsFlaggedWhileTheSenderOfItsFirstAttemptsIsCutOff` takes its place on real processes, and also waits for an unflagged answer that counts every attempt. The simulator's oracle has lost its excuse for senders that were cut off or paused, and `lately verify` judges races over 25 s instead of 1.5 s.
 
 **Cost.** After a crash, or a restart of the whole cluster, a shard's checks that save after or exclude their event are flagged for 40 s. A planned stop flags nothing.
+
+**A second check.** An independent review ran the tester's script. None of its second ten attempts has an unflagged answer, and the card ends with all 20. The test on real processes is as strict.

@@ -21,3 +21,5 @@ connector. Unwrapped records have no `source`, which leaves [a limit](../inheren
 **Test.** `TestAChangeRecordMeansTheSameInAFileAndAStream`, `TestAChangedKeyInAFileIsRefused` and `TestAFilesUpdatesAreBadUntilChangesSaysWhatCounts` in `internal/ingest`; `TestAChangedKeyIsNoNewEventAndTheConnectorsTimeIsRefused` in `internal/proof/e2e`, which takes the place of the tester's case of a resend, since that mapping is refused.
 
 **Cost.** A consumer with `--rename ts_ms=time` stops until it is given `source.ts_ms`. The changes of a connector that was down for over 5 minutes are then late. Reading a file takes 24 bytes of memory for each insert and delete.
+
+**A second check.** An independent review ran the tester's case of a resend, whose consumer stops at the first record. The test on real processes now also checks that the refused mapping has saved nothing.

@@ -15,3 +15,6 @@ client, which could be a new one of the restored cluster.
 **Tests.** `TestAllOfAGatewaysTokensFollowARestore` and `TestAGatewayFollowsAClusterThatIsRestoredAtItsAddresses`, on real processes.
 
 **Cost.** In an outage, each token's client asks every configured address twice a second. A new token's first call after a restore can take 2 s.
+
+**A second check.** The tester's script now stops, since a restore revokes its first tokens. An independent review found that in `TestAllOfAGatewaysTokensFollowARestore` the busy service had paused when the idle one resumed, and that the idle one only read.
+The busy one now goes on calling, and the idle one saves an event too.

@@ -26,3 +26,5 @@ Another change overwrote the file of both tests, and they were missing for a whi
 
 **What remains.** Nothing can stop the second primary during the cut, and until it ends, each side's answers lack the other's events. The note of a dropped log is
 kept in memory, so it is lost if all of the log's nodes crash in the moment between dropping it and telling the shard, or if they never return.
+
+**A second check.** An independent review ran the tester's script, which stops at the refusal, and found the two tests as strict.

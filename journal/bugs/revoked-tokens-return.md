@@ -29,3 +29,6 @@ So did one that was replaced under its own name, if an earlier release or a node
 **Cost.** `lately token list` needs the catalog. The memory of revocations needs rules 4. After a restore, services that use a first token need a new one, as all others do, unless it was kept.
 
 **A limit.** Empty nodes know only their certificates, so they accept the first admin token until the restore has ended, and a node on an empty disk until it has a map. New certificates avoid that.
+
+**A second check.** An independent review ran the tester's case of a replaced token. The leaked token is refused at once, and the script stops since the restore has revoked its admin token too.
+`TestARestoreKeepsRevokedTokensRevoked` is stricter, since the script accepted a warning. It now also runs the printed step, and tries the leaked token again.

@@ -192,6 +192,9 @@ func TestAChangedKeyIsNoNewEventAndTheConnectorsTimeIsRefused(t *testing.T) {
 	s.sendRecord(&kgo.Record{Value: insert(1)})
 	s.sendRecord(&kgo.Record{Value: insert(2), Headers: []kgo.RecordHeader{{Key: "__debezium.oldkey", Value: []byte(`{"id":1}`)}}})
 	s.refused("--rename source.ts_ms=time", s.consumeArgs("--flatten", "after", "--rename", "ts_ms=time", "--dead-letter", "rejected")...)
+	if got := s.spendOf(0).Value; got != 0 {
+		t.Errorf("the refused mapping has saved %d", got)
+	}
 	s.consume("--flatten", "after", "--rename", "source.ts_ms=time")
 	s.spent[0] = 10
 	s.wantAll(true)

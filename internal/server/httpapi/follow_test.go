@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -128,7 +130,19 @@ func TestAllOfAGatewaysTokensFollowARestore(t *testing.T) {
 	busy.eventually(func() reply { return busy.askBriefly(card, false) }, "error.code", "unauthenticated")
 	busy = newService()
 	busy.eventually(func() reply { return busy.ask(attempts(card)) }, "answers.0.value", "1")
+	var (
+		over  atomic.Bool
+		calls sync.WaitGroup
+	)
+	defer calls.Wait()
+	defer over.Store(true)
+	calls.Go(func() {
+		for ; !over.Load(); time.Sleep(time.Millisecond) {
+			busy.askBriefly(card, false)
+		}
+	})
 	idle.ask(attempts(card)).values("1")
+	idle.record(payment(card)).is(200)
 }
 
 func TestAGatewayIgnoresANewClusterAtItsAddresses(t *testing.T) {

@@ -100,3 +100,21 @@ func TestAnUnknownRetryNeedsACause(t *testing.T) {
 		{"a record that lacks the causes", func(s *story) { s.Format = 3 }, true},
 	})
 }
+
+// answeredUnknown ends with a check that saves first and is answered beside an unknown result, and with an audit of its merchant.
+func answeredUnknown() *story {
+	s, by := newStory(), server{"n3", history.RolePrimary, 3, 30}
+	s.Events = append(s.Events, history.Event{TimeMs: s.WallMs(s.now), Card: "new", Merchant: "new", Amount: 200})
+	s.call("check", history.Call{Writes: wrote(len(s.Events)-1, history.Unknown, "unavailable"), Reads: []history.Read{by.answer("card", "new", "attempts", 1)}})
+	s.call("last audit", history.Call{Purpose: history.Audit, Reads: []history.Read{by.answer("card", "new", "attempts", 1), by.answer("merchant", "new", "cards", 1)}})
+	return s
+}
+
+func TestAnswersBesideAnUnknownEventSayThatEveryEntityHoldsIt(t *testing.T) {
+	lose := func(s *story) { s.at("last audit").Reads[1].Value = 0 }
+	testExcuses(t, Durable, answeredUnknown, []excuseCase{
+		{"every entity has it", func(*story) {}, true},
+		{"an entity that the check didn't ask lacks it", lose, false},
+		{"the check had no answers", func(s *story) { lose(s); s.at("check").Reads = nil }, true},
+	})
+}

@@ -14,9 +14,11 @@ type attempt struct {
 	call *history.Call
 }
 
-// holds reports whether the try's reply says that an entity has the event.
+// holds reports whether the try's reply says that an entity has the event. The answers of a check that saves first say so,
+// even if its result is unknown.
 func (t attempt) holds(entity string) bool {
-	return t.Acknowledged() || t.Status == history.Rejected && slices.Contains(t.SavedFor, entity)
+	answered := t.Status == history.Unknown && !t.call.SaveAfter && len(t.call.Reads) > 0
+	return t.Acknowledged() || answered || t.Status == history.Rejected && slices.Contains(t.SavedFor, entity)
 }
 
 // judgeWrites checks each event's outcomes against each other and against the
