@@ -11,10 +11,14 @@ import (
 
 // canFollow reports whether the stored bytes keep their meaning under the next schema.
 func (st *store) canFollow(next *parsedSchema) bool {
-	if st.Era == math.MaxUint16 || next.schema.LastObject < st.schema.LastObject {
+	overruled := st.isOverruledBy(next)
+	if st.Era == math.MaxUint16 || next.schema.LastObject < st.schema.LastObject && !overruled {
 		return false
 	}
 	return !slices.ContainsFunc(next.objects, func(o *object) bool {
+		if overruled && st.reusesID(o) {
+			return false
+		}
 		old := st.entity(o.entity).object(o.ID)
 		if old == nil {
 			return o.ID != codec.SeenObject && o.ID <= st.schema.LastObject
@@ -38,6 +42,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 		st.noteFieldsChange(next)
 	}
 	histories, usage := make([]history, len(next.objects)), make([]objectUsage, len(next.objects))
+	overruled := st.isOverruledBy(next)
 	unsent := st.unsentBefore() // inherit empties the present histories
 	for i, o := range next.objects {
 		e := st.predecessor(next.entity(o.entity))
@@ -46,6 +51,9 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 			old = nil // it was dropped and added again, in versions that the shard has skipped
 		}
 		histories[i] = st.inherit(o, e, old, unsent[o.entity])
+		if overruled && st.reusesID(o) {
+			histories[i].cuts = []cut{{st.Era, cutAll}}
+		}
 		if old != nil {
 			usage[i] = st.usage[old.ordinal]
 		}
@@ -54,9 +62,12 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	for i := range next.entities {
 		if e := st.predecessor(&next.entities[i]); e != nil {
 			ledgers[i] = st.ledgers[e.ordinal]
-		} else {
-			ledgers[i].StartID = st.ids.Tail
+			continue
 		}
+		if st.missedPastOf(next.entities[i].AddedIn) {
+			ledgers[i] = ledger.Unverified(st.stamp+maxEarliness, st.stamp)
+		}
+		ledgers[i].StartID = st.ids.Tail
 	}
 	for i, l := range st.ledgers {
 		if kept := next.entity(st.entities[i].id); kept == nil || st.predecessor(kept) == nil {
@@ -75,6 +86,9 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	st.usage = usage
 	st.ledgers = ledgers
 	st.moveNear()
+	if overruled {
+		st.trimAllRecords()
+	}
 	if !isChange {
 		st.schemaInForce = next.schema.Version
 	}
@@ -121,7 +135,7 @@ func (st *store) inherit(o *object, e *entity, old *object, unsent int64) (h his
 		if e == nil {
 			newest = st.stamp + maxEarliness
 		}
-		if o.AddedIn > 1 {
+		if o.AddedIn > 1 || st.missedPastOf(o.AddedIn) {
 			st.markIncomplete(o, &h, max(st.stamp, newest+1, unsent), codec.GapAdded)
 			st.changedAt = max(st.changedAt, h.completeFrom)
 		}

@@ -168,3 +168,30 @@ func TestShardsTakeTheSchemaOfTheCatalogThatLasts(t *testing.T) {
 		t.Errorf("a card with only a refund has %d payments", got)
 	}
 }
+
+// The catalog that lasts makes no change of its own. The other drops an object, from the shards that stay with it.
+func TestShardsFollowALastingCatalogThatChangedNothing(t *testing.T) {
+	c, network := startWithFirstNodeCutOff(t)
+	c.recoverOnFirstNodeIf(func(group shardmap.ShardID) bool { return group == shardmap.Catalog })
+	dropping := admin.SchemaRequest{YAML: "fields: {card_id: string}\nentities:\n  card: {key: card_id, seen: {keep: 1h}}\n", AllowDrop: true}
+	c.must(retry.Every(50*time.Millisecond, retry.NeverFinal).Until(c.ctx(), func(ctx context.Context) error {
+		_, err := c.Admin().At(c.Addrs()[1]).ApplySchema(ctx, dropping)
+		return err
+	}))
+	network.Heal(true)
+	c.awaitSettled(3)
+
+	client := c.dial("")
+	c.must(retry.Every(50*time.Millisecond, retry.NeverFinal).Until(c.ctx(), func(ctx context.Context) error {
+		_, err := askAll(ctx, client)
+		return err
+	}))
+	c.save(client)
+	answers, err := askAll(c.ctx(), client)
+	c.must(err)
+	for i, a := range answers {
+		if a.Value != 1 || a.Complete {
+			t.Fatalf("card %d has one event from before the drop and one from after, and got %+v", i, a)
+		}
+	}
+}

@@ -182,6 +182,7 @@ func (m *member) surveyLoads(ctx context.Context) {
 		if answer == nil {
 			continue
 		}
+		m.overruleLostSchema(ctx, answer.Copies)
 		interval = loadEvery
 		if answer.ReadsPerSecond+answer.UpdatesPerSecond == 0 {
 			interval = idleLoadEvery

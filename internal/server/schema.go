@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -101,5 +102,20 @@ func (m *member) confirmNewTypes(ctx context.Context) {
 			m.survey(ctx).LackingSchema(version) == nil {
 			m.proposeAsLeader(ctx, catalog.Command{SchemaInForce: version})
 		}
+	}
+}
+
+// overruleLostSchema publishes the map's schema under a new version, if one of a node's shards has a later one from a catalog that was
+// given up. A shard takes only higher versions, and would refuse all events until the next change. The catalog's primary calls it.
+func (m *member) overruleLostSchema(ctx context.Context, copies []admin.CopyReport) {
+	current := m.latest.Load()
+	next := *catalog.SchemaToEvolve(current)
+	next.Version++
+	hasLostSchema := func(c admin.CopyReport) bool {
+		// A primary of an earlier epoch may be about to have its log voided.
+		return c.Serving && c.Epoch >= current.Group(c.Shard).HaveEpoch && current.Schema.Version < c.Schema && c.Schema < next.Version
+	}
+	if !current.Restoring && slices.ContainsFunc(copies, hasLostSchema) && m.proposeAsLeader(ctx, catalog.Command{Schema: &next}) {
+		m.log.Warn("a shard has the schema of a catalog that was given up; replacing it with the cluster's", "version", next.Version)
 	}
 }

@@ -71,10 +71,27 @@ marks a period that a repair may have closed already.
 
 **Test.** `TestShardsTakeTheSchemaOfTheCatalogThatLasts` on real processes, which fails without the fix.
 
+## Shards that could not follow the lasting schema
+
+**Found by** a reading of the code, and then shown on real processes and in the engine.
+
+**How it showed.** A shard with the losing side's change refused all events until the lasting catalog made a change of its own. If its side had dropped an object, or added more, it refused that change too.
+If both sides had added a counter under one ID, it kept the other's data, which a fill then counted. Sightings of the first version that its side had dropped returned empty, and complete.
+
+**Causes.** A shard takes only a higher version, and only one that follows from its own. And whatever is of version 1 was taken to have had all events.
+
+**Fix.** The catalog's primary sees each shard's version when it asks a node for its load. If one is above the map's, it publishes the map's schema again in its own lineage (`overruleLostSchema`).
+Under rules 4 a shard takes a schema of another lineage even if that reuses its IDs (`internal/engine/overruled.go`). It frees what it has under them at once, and those objects start empty and incomplete.
+A type of the first version that returns has a ledger with no counts, so a fill needs `--since`.
+
+**Tests.** `TestShardsFollowALastingCatalogThatChangedNothing` on real processes. `TestAShardTakesASchemaThatOverrulesItsOwn` and `TestATypeThatAnOverruledSchemaDroppedReturnsIncomplete` in `engine`. All fail without the fix.
+
+**Cost.** Such a shard goes through all its records once, under its lock. It refuses events until the primary next asks its node, which takes 5 seconds in a small cluster and up to a second for each node in a large one.
+The losing side's objects, and what a `keep` that it raised has kept, are dropped without a question.
+
 ## What remains
 
 - Of two recoveries in one cut, the later may be the one that loses, with its changes to tokens, nodes and schema. `TestKnownTheLaterOfTwoRecoveriesInOneCutKeepsItsChanges` shows it.
-- A shard that holds the losing side's change of the schema follows the map only once the lasting catalog has made a change of its own. If its side dropped an object that the map still has, it refuses that
-  change too, and takes no events until the object is dropped from the map. If both sides were recovered and both added objects, their IDs are the same: the shard marks the object as new, but keeps the other's data
-  under it, which a fill would count. All three come from reading the code.
+- Two cases come from reading the code. If both sides added an entity type under one ID, the lasting type inherits the other's erasures of equal keys. And if the losing side dropped a type, its
+  senders leave that type out, so a shard that never took the change lacks those events and has no mark.
 - A node of the previous release that leads the catalog which was given up still adopts its successor's map.

@@ -1,0 +1,48 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A shard may have taken its schema from a catalog that was then given up. The next schema, from the catalog that lasts, doesn't follow
+// from that one. It may have objects that the shard has dropped, and others under the IDs of those that the shard has added.
+// Under RulesV4 the shard takes it all the same, and those objects start empty and incomplete, as new ones do.
+
+// isOverruledBy reports whether the next schema is of another lineage, and uses or will use an ID that the shard has used otherwise.
+func (st *store) isOverruledBy(next *parsedSchema) bool {
+	if st.parsedSchema == nil || st.rules < codec.RulesV4 || st.schema.InLineageOf(next.schema.Version) {
+		return false
+	}
+	return next.schema.LastObject < st.schema.LastObject || slices.ContainsFunc(next.objects, st.reusesID)
+}
+
+// reusesID reports whether an object of the next schema is new to the shard, though its ID is not.
+func (st *store) reusesID(o *object) bool {
+	old := st.entity(o.entity).object(o.ID)
+	return o.ID != codec.SeenObject && o.ID <= st.schema.LastObject && (old == nil || old.AddedIn != o.AddedIn)
+}
+
+// missedPastOf reports whether an object or type that is new to the shard is of the first version, and so was dropped by an overruled
+// schema. Anything else of that version has had all events, and has no mark that says from when.
+func (st *store) missedPastOf(addedIn uint32) bool {
+	return addedIn == 1 && st.parsedSchema != nil && st.rules >= codec.RulesV4
+}
+
+// trimAllRecords frees the data of dropped objects now. The sweep would take a tree for one of the object that next has its ID.
+func (st *store) trimAllRecords() {
+	var record block.Editor
+	for hash, more := hashing.KeyHash(0), st.index.Directory != nil; more; more = hash != 0 {
+		slots := st.index.Slots(st.index.SegmentOf(hash))
+		for i := range slots {
+			if s := &slots[i]; *s != 0 {
+				st.editRecord(&record, s, nil, 0)
+				s.Set(&record)
+			}
+		}
+		hash = st.index.After(hash)
+	}
+}
