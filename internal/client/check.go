@@ -97,6 +97,9 @@ func (k *Check) savesAfter() bool { return k.check.Save == api.SaveAfter && k.ch
 func (k *Check) mustSave() bool { return k.check.Saves() && k.result.Result == nil }
 
 func (k *Check) submit(c *Client) {
+	if k.plan != nil && len(k.plan.Refused) > 0 && !k.needsMap && !k.confirmed {
+		c.doubtSchema()
+	}
 	switch {
 	case k.needsMap && k.ContextEnded && k.successorIn == nil:
 		k.abort(c, k.Failure)

@@ -70,7 +70,7 @@ type Output struct {
 type Refresh struct {
 	// Awaited says that calls wait for it, between BeginRefresh and EndRefresh.
 	Awaited bool
-	// Suggested says that an operation found no copy, which may have moved.
+	// Suggested says that an operation found no copy, which may have moved, or that a newer schema may accept a refused question.
 	Suggested bool
 	// Announced, if not zero, is a version of the map that a node has told of.
 	Announced uint64
@@ -106,6 +106,8 @@ type Client struct {
 	// maintainAt is when idle connections are next looked for, and predialedVersion is the map that was then current.
 	maintainAt       flow.Instant
 	predialedVersion uint64
+	// nextSchemaDoubt is when a refused question may next suggest a refresh.
+	nextSchemaDoubt flow.Instant
 
 	stats        Stats
 	out, flushed Output

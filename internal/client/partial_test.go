@@ -20,3 +20,15 @@ func TestABadKeyCostsAPartialCheckOnlyItsOwnAnswer(t *testing.T) {
 		t.Error("the good question has not been sent after half of the timeout")
 	}
 }
+
+func TestARefusedQuestionSuggestsARefreshNowAndThen(t *testing.T) {
+	h := newHarness(t, 0)
+	check := api.Check{Questions: []api.Question{{Entity: "card", Key: "c1", Object: "attempts", Member: api.StringValue("d1"), Window: time.Minute}}}
+	for i, want := range []bool{true, false, true, false} {
+		h.client.Start(NewCheck(h.client.view, Options{Began: h.client.now}, check, nil, ignored[api.CheckResult]{}), nil)
+		if out := h.client.Flush(); out.Refresh != (Refresh{Suggested: want}) || out.Finished.head == nil {
+			t.Errorf("check %d asks for %+v, and has ended: %t", i, out.Refresh, out.Finished.head != nil)
+		}
+		h.client.Advance(h.client.now + schemaDoubtGap/2)
+	}
+}

@@ -1,6 +1,6 @@
 # Questions about a redefined object are invalid for up to half a minute
 
-State: open
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -17,6 +17,12 @@ A type that returns with a key of another length is refused in the same way (5 o
 **Tried, and undone.** The client had its schema confirmed before it refused a question for its key or its options. That passed the steps above. But a check sends nothing until that refresh has ended,
 so [one bad key cost a partial check its good answers](a-bad-key-times-out-a-partial-check.md), which is worse.
 
-**Lead.** Refuse at once, and begin a refresh without waiting for it. Only the first questions would then be refused.
+**Fix.** The client refuses such a question at once, as before, and begins a refresh that no check waits for (`doubtSchema` in `internal/client/plan.go`).
 
-**Test.** `TestKnownARedefinedObjectIsAnsweredAtOnce` in `internal/proof/e2e`.
+**Cost.** A client that is given bad keys all the time asks for the map every 2 seconds.
+
+**Tests.** `TestARedefinedObjectIsAnsweredBeforeTheRoutineRefresh` in `internal/proof/e2e`, and `TestARefusedQuestionSuggestsARefreshNowAndThen` in `internal/client`. Both fail without the fix.
+
+## What remains
+
+The first such question is still refused, and so are those until the refresh has ended, or for 2 seconds if bad keys have just caused one. `TestKnownARedefinedObjectIsAnsweredAtOnce` shows it.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/transport"
 )
 
 func (c *cluster) applyDropping(text string) {
@@ -31,9 +32,8 @@ func TestALongStringDoesNotConflictWithItself(t *testing.T) {
 	}
 }
 
-// The client's routine refresh of its map hides this bug.
-func TestKnownARedefinedObjectIsAnsweredAtOnce(t *testing.T) {
-	bug := knownbug.Racy(t, "a-redefined-object-is-invalid-for-half-a-minute")
+// redefineAttempts makes the counter a set, unknown to the cluster's client, and returns a check that only the set can answer.
+func redefineAttempts(t *testing.T) (*cluster, lately.Check) {
 	c := startSingle(t)
 	ask(t, c.client, attemptsOfC1())
 	const counter = "      attempts: {counter: {}, keep: 1h, bucket: 1s}\n"
@@ -42,7 +42,22 @@ func TestKnownARedefinedObjectIsAnsweredAtOnce(t *testing.T) {
 	q := attemptsOfC1()
 	q.Member, q.Window = lately.StringValue("d1"), time.Minute // a window as long as keep has the client look for a newer schema
 	ask(t, dial(t, c.Addrs()), q)
-	if _, err := c.client.Check(t.Context(), lately.Check{Questions: []lately.Question{q}}); err != nil {
+	return c, lately.Check{Questions: []lately.Question{q}}
+}
+
+func TestARedefinedObjectIsAnsweredBeforeTheRoutineRefresh(t *testing.T) {
+	c, check := redefineAttempts(t)
+	eventually(t, "an answer", transport.RoutineRefreshGap/3, func() bool {
+		_, err := c.client.Check(t.Context(), check)
+		return err == nil
+	})
+}
+
+// The client's routine refresh of its map hides this bug.
+func TestKnownARedefinedObjectIsAnsweredAtOnce(t *testing.T) {
+	bug := knownbug.Racy(t, "a-redefined-object-is-invalid-for-half-a-minute")
+	c, check := redefineAttempts(t)
+	if _, err := c.client.Check(t.Context(), check); err != nil {
 		bug.Errorf("a client that knew the old object got %v", err)
 	}
 }
