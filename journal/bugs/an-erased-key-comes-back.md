@@ -23,7 +23,7 @@ The other entities' shards know of the erasure only by their blocklists.
   Test: `TestARetryDuringAnErasureCannotBringBackAnEventThatWasStampedAhead`, which failed before. A first version renewed those entries together with the keys', and so waited for ever if they
   didn't all fit: `TestAnErasureThatFillsTheBlocklistsEndsThoughAnEventIsStampedAhead`.
 
-**Open.** Running `lately erase` on the key again removes it in the first case. The others need `--now`.
+**Open.** Running `lately erase` on the key again removes it in the first case. The next two need `--now`.
 
 - A new stream brings an earlier event of a key that is off the blocklists. Two designs were weighed, and neither was built. The consumer could ask and block as an import does, but the right to block would let a stream's token
   drop other senders' events. A shard could refuse a stream's events from before the last entry that it dropped, but every new stream's backlog would then need a repair, and an earlier release's erasures would still be missed.
@@ -32,6 +32,8 @@ The other entities' shards know of the erasure only by their blocklists.
   Test: `TestTheRetryOfAnEventBehindManyThatWereStampedAheadCannotBringAKeyBack`.
 - An event that is stamped ahead first comes between the erasure's start and the entity's drop. The entity loses it, and the others take it for a later one, since items and buckets have no IDs.
   Clearing them up to the erasure's reach would take the key from real later events, with no flag. Test: `TestKnownAnEventThatIsStampedAheadAndComesDuringAnErasureGoesEverywhereOrNowhere`.
+- An import or a repair brings a key that is off the blocklists into a field that only a removed check gave as its `key`. Jobs ask about the present schema's fields, and an erasure's note doesn't say where it searched.
+  `--as-of` with `--in` removes it again. Test: the end of `TestARepairBringsNoErasedKeyIntoTheFieldOfARemovedCheck`.
 
 **Cost.** An erasure writes to every shard, whatever the schema. An import that has rows of erased keys reads each one's time, and logs one more command for each chunk that names one. It may wait ten minutes for room, which it says, and then stops.
 A shard's list takes 24 KiB at most, and each erased event that was stamped ahead takes a place on the blocklists.

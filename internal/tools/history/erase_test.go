@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately/internal/erasure"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -90,6 +92,24 @@ func TestAnErasureReachesTheFieldsThatAChecksKeyNames(t *testing.T) {
 	for payee, want := range map[string]int{"gone": 0, "stays": 1} {
 		c.wantOf(api.Question{Entity: "route", KeyParts: []string{"d", payee}, Object: "n", Window: api.Day}, want)
 	}
+}
+
+func TestARepairBringsNoErasedKeyIntoTheFieldOfARemovedCheck(t *testing.T) {
+	withoutCheck, _, _ := strings.Cut(payees, "checks:")
+	c := newCluster(t, 1, codec.NewestRules, payees)
+	export := []payment{{id: "1", time: c.now, card: "c0", device: "d", shop: "gone", amount: 1}}
+	c.live(export...)
+	c.pass(minute)
+	c.evolve(withoutCheck)
+	c.eraseBy(erasure.Request{Entity: "card", Keys: []erasure.Key{{Parts: []string{"gone"}, AsOf: noon + second, In: erasure.ParsePlaces("card,shop")}}})
+	c.pass(20 * minute)
+	c.repair(codec.Period{From: noon, To: noon + minute}, export)
+	c.wantNowhere("gone")
+
+	c.fillBlocklists()
+	c.repair(codec.Period{From: noon, To: noon + minute}, export)
+	c.t = knownbug.Open(t, "an-erased-key-comes-back")
+	c.wantNowhere("gone")
 }
 
 // eraser waits for room on a blocklist by moving the clock.
