@@ -261,10 +261,12 @@ func (r *run) drop(ctx context.Context, t *target) error {
 	if t.command == nil {
 		return nil
 	}
-	if err := r.send(ctx, *t.command); err != nil {
-		return err
+	state, err := r.sendAndRead(ctx, *t.command)
+	if err == nil && t.isNew && state.Time < t.blockedUpTo {
+		// Another call's erasure came first, but this one has blocked the key for longer. All shards must agree on the time.
+		t.command.Count = state.Count
+		state, err = r.sendAndRead(ctx, *t.command)
 	}
-	state, err := r.stateOf(ctx, t.key)
 	if err != nil {
 		return err
 	}

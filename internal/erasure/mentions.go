@@ -103,10 +103,7 @@ func (r *run) eraseHolder(ctx context.Context, t *target, m mention) error {
 	} else {
 		command.Reach = t.repeated
 	}
-	if err := r.send(ctx, command); err != nil {
-		return err
-	}
-	after, err := r.stateOf(ctx, m.Key)
+	after, err := r.sendAndRead(ctx, command)
 	if err != nil {
 		return err
 	}

@@ -196,6 +196,14 @@ func (e *Eraser) send(ctx context.Context, command codec.Erasure) error {
 	return e.submit(ctx, e.codec.ShardOfKey(command.Key), command.Command())
 }
 
+// sendAndRead returns the state of the command's entity afterwards.
+func (e *Eraser) sendAndRead(ctx context.Context, command codec.Erasure) (codec.ErasureState, error) {
+	if err := e.send(ctx, command); err != nil {
+		return codec.ErasureState{}, err
+	}
+	return e.stateOf(ctx, command.Key)
+}
+
 // requireRules refuses a cluster whose shards can't tell an erasure's copy from a new one.
 func (e *Eraser) requireRules(ctx context.Context) error {
 	if e.Cluster.Map().Rules < codec.RulesV4 {

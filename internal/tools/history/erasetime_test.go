@@ -69,6 +69,40 @@ func TestLateCopiesOfAnErasureEraseNothingMore(t *testing.T) {
 	c.wantNowhere("gone")
 }
 
+// interleaver calls before ahead of each query.
+type interleaver struct {
+	*cluster
+	before func()
+}
+
+func (i *interleaver) Query(ctx context.Context, shard int, query []byte) ([]byte, error) {
+	i.before()
+	return i.cluster.Query(ctx, shard, query)
+}
+
+// The other erasure runs before each of the first one's queries in turn.
+func TestOverlappingErasuresKeepTheEventsAfterTheirTimes(t *testing.T) {
+	request := requestFor("shop", 0, "gone")
+	request.Now = true
+	for at, overlaps := 0, true; overlaps; at++ {
+		c := newCluster(t, 1, codec.NewestRules, mentions)
+		c.payAtGone(1)
+		c.pass(2 * minute)
+		var other int64
+		queries := 0
+		report, err := (&erasure.Eraser{Serial: true, Cluster: &interleaver{c, func() {
+			if queries++; queries == at+1 {
+				other = c.eraseBy(request).Results[0].Time
+				c.pass(second)
+			}
+		}}}).Erase(t.Context(), request)
+		c.must(err)
+		overlaps = other != 0
+		c.live(payment{id: "later", time: max(other, report.Results[0].Time) + 1, card: "c0", shop: "gone", amount: 2})
+		c.wantOnlySecondPayment()
+	}
+}
+
 func TestARerunFinishesAnErasureAndKeepsLaterEvents(t *testing.T) {
 	for lives, isFinished := 1, false; !isFinished; lives++ { // the first run is killed after each of its commands
 		c := newCluster(t, 1, codec.NewestRules, mentions)
