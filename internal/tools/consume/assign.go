@@ -189,8 +189,7 @@ func lostSince(clock int64) codec.Period {
 
 // RepairPeriod returns the times that a repair of a loss must cover, in whole minutes.
 func RepairPeriod(lost codec.Period) (from, to string) {
-	const minute = int64(time.Minute / time.Millisecond)
-	return formatTime(lost.From / minute * minute), formatTime((min(lost.To, time.Now().UnixMilli()+2*maxEarliness)/minute + 1) * minute)
+	return formatTime(lost.From / minuteMillis * minuteMillis), formatTime((min(lost.To, time.Now().UnixMilli()+2*maxEarliness)/minuteMillis + 1) * minuteMillis)
 }
 
 func (f *Feed) logLoss(cause string, number int, lost codec.Period, details ...any) {

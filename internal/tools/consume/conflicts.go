@@ -2,7 +2,6 @@ package consume
 
 import (
 	"maps"
-	"math"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -19,10 +18,10 @@ type conflict struct {
 
 // noteConflict marks the rejections of every run that this one is part of, on their own shards, and returns the period
 // that it has marked. It needs p.mu.
-func (p *partition) noteConflict(offset int64, c conflict) (marked codec.Period) {
-	p.conflicts[offset] = append(p.conflicts[offset], c)
+func (p *partition) noteConflict(number int64, c conflict) (marked codec.Period) {
+	p.conflicts[number] = append(p.conflicts[number], c)
 	var near []int64
-	for other := offset - runSpan + 1; other < offset+runSpan; other++ {
+	for other := number - runSpan + 1; other < number+runSpan; other++ {
 		if _, found := p.conflicts[other]; found {
 			near = append(near, other)
 		}
@@ -44,9 +43,11 @@ func (p *partition) noteConflict(offset int64, c conflict) (marked codec.Period)
 
 // forgetConflicts drops the rejections that no shard can add a run to. It needs p.mu.
 func (p *partition) forgetConflicts() {
-	slowest := int64(math.MaxInt64)
+	slowest := p.enqueued
 	for i := range p.queues {
-		slowest = min(slowest, p.queues[i].taken)
+		if waiting := p.queues[i].updates; len(waiting) > 0 {
+			slowest = min(slowest, waiting[0].number)
+		}
 	}
-	maps.DeleteFunc(p.conflicts, func(offset int64, _ []conflict) bool { return offset <= slowest-runSpan })
+	maps.DeleteFunc(p.conflicts, func(number int64, _ []conflict) bool { return number <= slowest-runSpan })
 }

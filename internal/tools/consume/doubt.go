@@ -13,22 +13,27 @@ import (
 // One rejected record is its producer's mistake, and the dead letter says so. This file makes answers incomplete when
 // the dead letters are probably sound events that the answers should have counted.
 
-// runLength rejections within runSpan offsets of a partition are a run: a producer has been down, or has changed its format.
+// runLength rejections within runSpan records of a partition are a run: a producer has been down, or has changed its format.
+// Records that are no events don't count towards the span, or a table's updates would hide the loss of all its inserts.
 const runLength, runSpan = 10, 100
 
 // recentRejection is what a partition keeps of a rejection, in case it turns out to be part of a run.
 type recentRejection struct {
 	offset  int64
+	number  int64          // the event's
 	since   int64          // the partition's clock before the record, or the earlier time of its rows
 	late    []codec.Update // of a valid event that was too late
 	flagged bool
 }
 
+// isTime reports whether an invalid record's time could be read.
+func isTime(at int64) bool { return at >= api.MinTimeMillis && at < api.MaxTimeMillis }
+
 // oldestRowTime returns how old the events in an invalid record may be, or 0 if only the partition's clock says. own is
-// the record's time, and out of range if it couldn't be read.
+// the record's time, as far as it could be read.
 func (f *Feed) oldestRowTime(ctx context.Context, p *partition, own int64) (int64, error) {
 	switch {
-	case own >= api.MinTimeMillis && own < api.MaxTimeMillis:
+	case isTime(own):
 		return own, nil
 	case f.DeadLetter == nil: // the consumer stops at the record
 		return 0, nil
@@ -41,8 +46,8 @@ func (f *Feed) oldestRowTime(ctx context.Context, p *partition, own int64) (int6
 func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Rejection) error {
 	missing := map[int]*codec.Missing{}
 	for _, r := range rejections {
-		p.rejected = slices.DeleteFunc(p.rejected, func(old recentRejection) bool { return old.offset <= r.Record.Offset-runSpan })
-		added := recentRejection{offset: r.Record.Offset, since: r.event.before.Clock}
+		p.rejected = slices.DeleteFunc(p.rejected, func(old recentRejection) bool { return old.number <= r.event.number-runSpan })
+		added := recentRejection{offset: r.Record.Offset, number: r.event.number, since: r.event.before.Clock}
 		if r.rowsTime > 0 {
 			added.since = min(added.since, r.rowsTime)
 		}

@@ -44,7 +44,8 @@ type Feed struct {
 	Log         *slog.Logger
 	skipsLogged sync.Map // what is logged once: reasons of the type skipped, and fields that events go without
 
-	rows recentRows
+	rows        recentRows
+	lostMinutes lostMinutes
 
 	seenEnds map[int]seenEnd // by partition; it belongs to the caller of NoteEnds
 
@@ -61,6 +62,7 @@ type partition struct {
 	generation int64 // what the shards add to Kafka's offsets; see offsetsPerGeneration
 	furthest   int64 // the highest offset of any shard, when the partition was assigned
 	clock      recordClock
+	numbered   int64             // the number of its next event
 	rejected   []recentRejection // within runSpan of the last
 	recalled   bool              // the rows of the records before its assignment have been read; see repeats.go
 
@@ -72,10 +74,11 @@ type partition struct {
 
 	mu         sync.Mutex
 	read       codec.Position // the queues have all that comes before it
+	enqueued   int64          // numbered, as of read
 	queues     []queue        // by shard
 	watermarks []watermark    // not yet reached, oldest first
 	revoked    bool
-	// conflicts has the recent offsets whose records have reused an ID or were too early, and those of their updates that are not marked.
+	// conflicts has the numbers of the recent events that have reused an ID or were too early, and those of their updates that are not marked.
 	conflicts      map[int64][]conflict
 	conflictLogged bool // of the present run
 }

@@ -18,6 +18,7 @@ type event struct {
 	*kgo.Record
 	batch        *batch
 	before       codec.Position // how far its partition had been read
+	number       int64          // among its partition's records that are events or rejected, since the assignment
 	entities     int            // that it has an update for
 	untimely     []codec.Update // its updates, if it is too late or too early
 	deadLettered bool           // it is in the dead-letter topic; under Feed.rejecting
@@ -173,6 +174,9 @@ func (f *Feed) add(ctx context.Context, r *Reader, p *partition, records []*kgo.
 		err = f.confirmSchema(ctx, rejections)
 	}
 	if err == nil {
+		err = f.doubtLostEvents(ctx, rejections)
+	}
+	if err == nil {
 		rejections, err = f.dropResends(ctx, r, p, rejections)
 	}
 	if err != nil {
@@ -234,6 +238,8 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		default:
 			rejected = api.Errorf(api.CodeInvalid, "%v", err)
 		}
+		e.number = p.numbered
+		p.numbered++
 		if rejected == nil {
 			if err := f.flagLostFields(ctx, r, p, record); err != nil {
 				return read, nil, err
@@ -251,7 +257,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			}
 		}
 		rejections = append(rejections, Rejection{
-			Record: record, Err: rejected, event: e, rowsTime: rowsTime,
+			Record: record, Err: rejected, event: e, rowsTime: rowsTime, ownTime: r.time,
 			// An invalid record can't be looked up. A shard that is past a record may have taken it, by an earlier schema or mapping.
 			// A consumer that reads a record again, after a crash or a restore, may lack the proof of when it arrived, and save it.
 			MayCount: err != nil || record.Offset < p.furthest || rejected == errArrivedLate,
@@ -291,6 +297,6 @@ func (f *Feed) enqueue(p *partition, read codec.Position, byShard [][]update) {
 		}
 	}
 	read.Clock = max(read.Clock, p.read.Clock)
-	p.read = read
+	p.read, p.enqueued = read, p.numbered
 	p.passWatermarks()
 }

@@ -3,7 +3,6 @@ package consume
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -25,6 +24,7 @@ type Rejection struct {
 	doubtful bool
 	// rowsTime is the oldestRowTime of an invalid record, or else 0. A producer's backlog may be of any age.
 	rowsTime int64
+	ownTime  int64 // as far as it could be read; see isTime
 }
 
 var errBehindPartition = api.Errorf(api.CodeTooLate, "time: is too far behind the records that came before it in its partition; load history with an import")
@@ -62,8 +62,7 @@ func (f *Feed) confirmSchema(ctx context.Context, rejections []Rejection) error 
 		return nil
 	}
 	// Any ID will do, since a shard refuses to look up one of another version.
-	anyKey := binary.AppendUvarint(nil, uint64(f.codec.Schema().Entities[0].ID))
-	_, err := f.inspectIDs(ctx, 0, []update{{data: codec.AppendProbe(nil, 0, anyKey, [codec.IDBytes]byte{})}})
+	_, err := f.inspectIDs(ctx, 0, []update{f.probe(0)})
 	return err
 }
 

@@ -136,6 +136,40 @@ func TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsLate(t *testing.T) {
 	}
 }
 
+// The record stands for one that was valid under the schema of its time.
+func TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsInvalid(t *testing.T) {
+	s := carryingStream(t)
+	b := s.backUp()
+	p := payment{id: "p", time: s.now, card: "c1"}
+	s.live(p)
+	s.appendInvalid(p)
+	s.catchUp()
+	s.want("c1", "count", hour, 1)
+	s.restore(b)
+	s.mayLose = true
+	s.vouch("payments")
+	s.catchUp()
+	s.pass(12 * minute)
+	s.catchUp()
+	s.want("c1", "count", hour, "0?")
+}
+
+func (s *stream) appendInvalid(p payment) {
+	record := strings.Replace(jsonOf(p), `"amount":0`, `"amount":"high"`, 1)
+	s.appendRecord(0, record, s.now)
+	s.due[record] = true
+}
+
+func TestAnInvalidRecordFromAfterARestoreLetsItsGapClose(t *testing.T) {
+	s := carryingStream(t)
+	s.restore(s.backUp())
+	s.vouch("payments")
+	s.pass(12 * minute)
+	s.appendInvalid(payment{id: "p", time: s.now, card: "c1"})
+	s.catchUp()
+	s.want("c1", "count", hour, 0)
+}
+
 func TestStreamsCloseARestoresGapOnlyOnceAllAreNamed(t *testing.T) {
 	s := carryingStream(t)
 	b := s.backUp()
