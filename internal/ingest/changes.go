@@ -27,6 +27,9 @@ const (
 	unknownOp     Change = "unknown op" // it looks like Debezium's envelope, but may be an ordinary event
 )
 
+// rowKinds are the kinds that --changes may list.
+var rowKinds = []Change{Insert, Update, Delete, Snapshot}
+
 // NoEventError is the error for a change record that the mapping doesn't count.
 type NoEventError struct{ Change Change }
 
@@ -70,6 +73,7 @@ type clue struct {
 	ignored  bool // by Ignore
 	elements int  // of an array that the mapping reads inside
 	respelt  bool // its name is not the connector's own spelling; see respelt.go
+	inUnion  bool // see wrapped.go
 }
 
 // isTelltale reports whether a key marks some kind of change record. The other clues are common in ordinary events.
@@ -121,7 +125,7 @@ func (p *plan) cluesIn(path string, from int) (clues []clue) {
 			} else if prefix, found := cutRespeltSnapshotMember(path[:from], name); found {
 				clues = append(clues, clue{prefix: prefix, key: snapshotKey, respelt: true})
 			}
-			return clues
+			return append(clues, p.unionClues(path)...)
 		}
 		from += len(name) + 1
 	}
@@ -160,10 +164,18 @@ type envelope struct {
 func (e envelope) takes(c clue) bool { return e.respelt || !c.respelt }
 
 func (e envelope) find(key string) (clue, bool) {
-	if i := slices.IndexFunc(e.clues, func(c clue) bool { return c.key == key && c.prefix == e.prefix && e.takes(c) }); i >= 0 {
-		return e.clues[i], true
+	var first clue
+	found := false
+	for _, c := range e.clues {
+		switch {
+		case c.key != key || c.prefix != e.prefix || !e.takes(c):
+		case c.inUnion && !c.value.IsAbsent():
+			return c, true
+		case !found:
+			first, found = c, true
+		}
 	}
-	return clue{}, false
+	return first, found
 }
 
 func (e envelope) has(key string) bool {
@@ -210,6 +222,12 @@ func (e envelope) opChange() Change {
 	return NoChange
 }
 
+// hasUnreadOp reports whether an unwrapped record's __op is an object or an array, which may hide any kind of change.
+func (e envelope) hasUnreadOp() bool {
+	op, _ := e.find("__op")
+	return !op.ignored && e.hasObject("__op")
+}
+
 // isTrue takes the capitals with which spreadsheets and data frames write a boolean.
 func (e envelope) isTrue(key string) bool { return strings.EqualFold(e.text(key), "true") }
 
@@ -236,6 +254,8 @@ func (e envelope) change() Change {
 		return cmp.Or(debeziumChange(e.text("iodebeziumop")), unknownChange)
 	case e.isTrue("__deleted"):
 		return Delete
+	case e.hasUnreadOp():
+		return unknownOp
 	case e.has("__op"):
 		return debeziumChange(e.text("__op"))
 	case e.isUnprefixed():
@@ -288,19 +308,29 @@ func recognise(e envelope, headers Headers) (envelope, Change) {
 
 // checkChange returns nil if the current record is an event. columnOf names the column that has filled a slot.
 func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) error {
+	b.noteFolderClues()
+	b.noteSourceText()
 	e, change := recognise(envelope{clues: b.clues}, headers)
 	if change == NoChange {
 		e, change = recogniseRespelt(b.clues)
 	}
 	b.envelope, b.change = e, change
+	// An insert that has only __deleted passes for an ordinary event.
+	if change != NoChange || slices.ContainsFunc(b.clues, func(c clue) bool { return c.key == "__deleted" && c.value != api.CompositeValue() }) {
+		b.effects.changes.mark()
+	}
 	switch data, _ := e.find("data"); {
 	case change == NoChange:
 		return nil
 	case change == unknownChange:
 		return fmt.Errorf("%w: it is a change record of an unknown kind", ErrUnreadRows)
 	case change == unknownOp:
+		op := "op"
+		if e.has("__op") {
+			op = "__op"
+		}
 		return fmt.Errorf("%w: it looks like a change record, but %s is no known kind of change. If it is an ordinary event, give --ignore %s",
-			ErrUnreadRows, api.Quote(e.text("op")), argument(e.prefix+"op"))
+			ErrUnreadRows, api.Quote(e.text(op)), argument(e.prefix+op))
 	case !b.counts(change) && e.respelt && len(b.Changes) == 0:
 		return errRespelt(change)
 	case !b.counts(change):

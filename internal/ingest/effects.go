@@ -3,6 +3,7 @@ package ingest
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 )
 
@@ -15,6 +16,7 @@ type effects struct {
 	timeZone   effect
 	timeFormat effect
 	nullValues effect
+	changes    effect
 
 	anyRecord effect // some record has been read, valid or not
 	anyTime   effect // some record had a valid time
@@ -49,6 +51,21 @@ func (e *effects) check(m *Mapping) error {
 	return nil
 }
 
+// checkChanges refuses files in which --changes was to leave some kinds out, and found no change record. A stream gets only
+// a note, since the last release's consumer took the flag for unwrapped records that have no mark.
+func (e *effects) checkChanges(m *Mapping) error {
+	leavesOut := slices.ContainsFunc(rowKinds, func(kind Change) bool { return !slices.Contains(m.Changes, string(kind)) })
+	if e.changesAreUnused(m) && leavesOut {
+		return errors.New("--changes had no effect, because no record has a connector's mark of its kind, such as op or __op, so updates and deletes would count. " +
+			"Export the records with that mark, or export the table's rows. If every record is an event, leave the flag out")
+	}
+	return nil
+}
+
+func (e *effects) changesAreUnused(m *Mapping) bool {
+	return len(m.Changes) > 0 && e.anyRecord.Load() && !e.changes.Load()
+}
+
 func (e *effects) zoneIsUnused(m *Mapping) bool {
 	return m.TimeZone != "" && m.TimeZone != "UTC" && !e.timeZone.Load()
 }
@@ -71,6 +88,9 @@ func (e *effects) notes(m *Mapping) (notes []string) {
 	}
 	if len(m.Null) > 0 && !e.nullValues.Load() {
 		notes = append(notes, "--null-values had no effect, because no field has such a value")
+	}
+	if e.changesAreUnused(m) {
+		notes = append(notes, "--changes had no effect, because no record is marked as a change record")
 	}
 	return notes
 }

@@ -23,13 +23,17 @@ func (p *plan) readFolders(path string) (notes []string, _ error) {
 		if unescaped, err := url.PathUnescape(text); err == nil {
 			text = unescaped
 		}
+		isNull := text == "__HIVE_DEFAULT_PARTITION__" || text == "NULL"
+		if !isNull {
+			p.addFolderClues(name, text)
+		}
 		for _, f := range p.resolve(name).feeds {
 			s := &p.slots[f.slot]
 			if s.field == nil {
 				continue
 			}
 			s.inFolder = true
-			if text == "__HIVE_DEFAULT_PARTITION__" || text == "NULL" {
+			if isNull {
 				continue
 			}
 			var err error
@@ -42,6 +46,27 @@ func (p *plan) readFolders(path string) (notes []string, _ error) {
 		}
 	}
 	return notes, nil
+}
+
+// addFolderClues takes a folder such as op=u for a member of the records. Ordinary events may lie in such a folder too, so
+// it counts as a respelt name, which refuses the file until the mapping says which kinds count.
+func (p *plan) addFolderClues(name, text string) {
+	for _, c := range p.cluesIn(name, 0) {
+		if !c.leads && !isObjectKey(c.key) && c.key != placeKey && c.key != placeDetailKey {
+			// A snapshot's mark is heeded only in a record that is known for an insert.
+			c.value, c.respelt = api.StringValue(text), c.respelt || c.key != snapshotKey
+			p.folderClues = append(p.folderClues, c)
+		}
+	}
+}
+
+// noteFolderClues enters those of the folders' clues for which the current record has no value.
+func (b *builder) noteFolderClues() {
+	for _, c := range b.folderClues {
+		if own, _ := (envelope{clues: b.clues, prefix: c.prefix, respelt: true}).find(c.key); own.value.IsAbsent() {
+			b.clues = slices.Insert(b.clues, 0, c)
+		}
+	}
 }
 
 // folderValue is what a folder gives to a slot. A row's Text carries it too, so that a rejected row keeps it in another folder.

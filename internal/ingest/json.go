@@ -171,8 +171,11 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 	return node
 }
 
-// holdsClues reports whether a member may be Debezium's source, which says what kind of change a record is even if it is ignored.
-func (n *jsonNode) holdsClues() bool { return len(n.clues) > 0 && strings.EqualFold(n.key, "source") }
+// holdsClues reports whether an object may be Debezium's source, or a union around a clue. These say what kind of change
+// a record is even if they are ignored.
+func (n *jsonNode) holdsClues() bool {
+	return slices.ContainsFunc(n.clues, func(c clue) bool { return c.key == "source" || !isObjectKey(c.key) })
+}
 
 func (j *jsonWalker) readValue(node *jsonNode) {
 	first, clues := j.cursor.Peek(), len(j.clues)

@@ -19,12 +19,14 @@ const (
 	placeDetailKey = ".."
 )
 
-// placeClue returns one of those keys for a member of the object at a prefix, or "". SQL Server's serial number is no
-// such clue, since it tells the records of one place apart.
+// placeClue returns one of those keys for a member of the object at a prefix, or "". SQL Server's serial number and a
+// record's number in its transaction are no such clues, since they tell the records of one place apart.
 func placeClue(prefix, key string) string {
-	switch key {
-	case "event_serial_no", "iodebeziumeventserialno", "__source_event_serial_no", "iodebeziumop":
+	switch fold(key) {
+	case "eventserialno", "iodebeziumeventserialno", "sourceeventserialno", "iodebeziumop", "iodebeziumtxtotalorder", "iodebeziumtxdatacollectionorder":
 		return ""
+	}
+	switch key {
 	case "__lsn", "__source_lsn", "__change_lsn", "__source_change_lsn", "__scn", "__source_scn", "__pos", "__source_pos":
 		return placeKey
 	// ExtractNewRecordState takes a member of source by its own name too. But __ts_ms is the envelope's, and may differ within a pair.

@@ -25,7 +25,8 @@ type plan struct {
 	folders   []folderValue
 	dateSlot  int // of a column named date, which completes a bare time of day; noSlot with TimeFrom
 
-	firstDropped int // the first slot of a dropped field
+	firstDropped int    // the first slot of a dropped field
+	folderClues  []clue // with their values
 }
 
 const noSlot = -1
@@ -132,7 +133,7 @@ func (p *plan) check() error {
 		}
 	}
 	for _, name := range p.Changes {
-		if !slices.Contains([]Change{Insert, Update, Delete, Snapshot}, Change(name)) {
+		if !slices.Contains(rowKinds, Change(name)) {
 			return fmt.Errorf("--changes: %s is not insert, update, delete or snapshot", api.Quote(name))
 		}
 	}

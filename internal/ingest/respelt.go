@@ -46,14 +46,14 @@ func (e envelope) isUnprefixed() bool { return e.has("op") && e.has(unprefixedKe
 // events, since a real marker has no row, and is then invalid.
 func recogniseRespelt(clues []clue) (envelope, Change) {
 	e, change := recognise(envelope{clues: clues, respelt: true}, Headers{})
-	if !slices.Contains([]Change{Insert, Update, Delete, Snapshot}, change) {
+	if !slices.Contains(rowKinds, change) {
 		return envelope{}, NoChange
 	}
 	return e, change
 }
 
 func errRespelt(change Change) error {
-	return fmt.Errorf("%w: it looks like a change record of the kind %s, though its names are not spelt as a connector writes them. "+
+	return fmt.Errorf("%w: it looks like a change record of the kind %s, though a connector would not write it just so. "+
 		"If these are change records, give --changes insert, which skips the other kinds. If they are ordinary events, give --changes insert,update,delete,snapshot",
 		ErrUnfitMapping, change)
 }

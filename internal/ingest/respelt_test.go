@@ -64,9 +64,10 @@ func TestOrdinaryEventsWithAnEnvelopesNamesInCapitalsCount(t *testing.T) {
 		`"op":"d","__source_ts_ms":1,ROW`:                       "",
 		`"is_ddl":true,"type":"query",ROW`:                      "",
 	} {
-		for _, changes := range []string{"", " --changes insert"} {
+		// The delete gives --changes an effect, without which the file is refused.
+		for changes, deleted := range map[string]string{"": "", " --changes insert": "\n" + `{"__op":"d"}`} {
 			m := flags(t, strings.Fields("--absent amount "+flatten+changes)...)
-			loadFor(t, s, "{"+strings.ReplaceAll(members, "ROW", row)+"}", m).want(t, eventOf("c", "TR"))
+			loadFor(t, s, "{"+strings.ReplaceAll(members, "ROW", row)+"}"+deleted, m).want(t, eventOf("c", "TR"))
 		}
 	}
 }
