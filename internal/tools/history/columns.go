@@ -9,8 +9,9 @@ import (
 
 // uncovered is an object that needs a field for which some file has no column.
 type uncovered struct {
-	object  codec.ObjectRef
-	refusal error
+	object    codec.ObjectRef
+	isCounter bool
+	refusal   error
 }
 
 // checkColumns refuses a repair that would empty an object, or call an empty one complete, because the files have no
@@ -19,6 +20,9 @@ func (r *repair) checkColumns(ctx context.Context, book *notebook) error {
 	objects := r.uncoveredObjects()
 	if len(objects) == 0 || r.rows.period.Empty() {
 		return nil
+	}
+	if i := slices.IndexFunc(objects, func(u uncovered) bool { return !u.isCounter }); i >= 0 && book.mayRestoreDisplaced(r.period) {
+		return objects[i].refusal
 	}
 	resumed := book.resumedRepair(r.noteKind(), r.period)
 	listed := func(part codec.Part) error {
@@ -70,7 +74,7 @@ func (r *repair) uncoveredObjects() (objects []uncovered) {
 		for _, slot := range entity.Slots {
 			if field, file := r.lackedColumn(&entity, &slot); field != "" {
 				refusal := refuseUncovered(file, field, objectName(&entity, &slot))
-				objects = append(objects, uncovered{codec.ObjectRef{Entity: entity.ID, Object: slot.ID}, refusal})
+				objects = append(objects, uncovered{codec.ObjectRef{Entity: entity.ID, Object: slot.ID}, slot.Kind.IsCounter(), refusal})
 			}
 		}
 	}

@@ -165,3 +165,21 @@ func TestAnInterruptedRepairNeedsTheColumnsOfItsFirstRun(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRepairOfADisplacedMemberNeedsItsColumn(t *testing.T) {
+	wrongDay := codec.Period{From: noon - 2*day, To: noon - day}
+	for _, repair := range []Repair{repairOf(codec.Period{From: noon - 8*day, To: wrongDay.To}), repairOfCard("c1", wrongDay.To)} {
+		c := start(t, "      shops: {distinct: {of: shop}, keep: 7d, bucket: 1h}")
+		truth := series("true", 1, 0, noon-4*day)
+		c.load(append(series("false", 1, 0, wrongDay.From), truth...), Import{})
+		if _, err := c.jobOn(csvOf(nil), Options{Force: true}).Repair(t.Context(), repairOf(wrongDay)); err == nil {
+			t.Fatal("the false event has displaced nothing")
+		}
+		c.want("c1", "shops", 7*day, "0?")
+		repair.Events = 1
+		c.wantRepairRefused(c.jobOn(fmt.Sprintf("id,time,card,amount\ntrue0,%d,c1,10\n", truth[0].time), Options{}), repair, "has no column for shop")
+		_, err := c.job(truth).Repair(t.Context(), repair)
+		c.must(err)
+		c.want("c1", "shops", 7*day, 1)
+	}
+}
