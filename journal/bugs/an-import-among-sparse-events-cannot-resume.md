@@ -31,4 +31,7 @@ import has come, and a rerun to prove that nothing else has reached the rest sin
 That takes a new stored record, which every other import, repair, erasure and new stream would have to void. It would still not cover a file that overlaps saved events, since the merge also loses which of the unsent rows
 those were. A mistake in it counts rows twice, where the refusal loses nothing.
 
+A note could also keep each shard's tally from before the first run, and a rerun accept just the first rows that make up the difference. That proves itself, but only while no merge has crossed the period's edge on any shard,
+which live traffic soon causes. It was not built either.
+
 **Test.** `TestKnownAnImportAmongSparseEventsCanBeRunAgain` in `internal/tools/history`, which also follows the repair to the right count.

@@ -43,6 +43,7 @@ type cluster struct {
 	copies  [][2]*engine.Shard // the first is the primary
 	index   uint64
 	catalog *catalog.State
+	lineage uint64 // of the catalog
 
 	batchBytes int  // of jobs, if not 0
 	hasCountry bool // files have a column that the first schema lacks
@@ -203,7 +204,9 @@ func (c *cluster) vouch(streams ...string) {
 
 func (c *cluster) Codec() *codec.Codec { return c.codec }
 
-func (c *cluster) Map() *shardmap.Map { return &shardmap.Map{Rules: c.copies[0][0].Rules()} }
+func (c *cluster) Map() *shardmap.Map {
+	return &shardmap.Map{Version: catalog.FirstVersion(c.lineage), Rules: c.copies[0][0].Rules()}
+}
 
 func (c *cluster) Refresh(context.Context) error { return nil }
 

@@ -229,6 +229,8 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 		return nil, j.refuseResembling(found.period)
 	case options.Disjoint && found.repaired:
 		return nil, j.refuseRepaired(found.period)
+	case options.Disjoint && found.period.From < book.unrecordedBefore:
+		return nil, j.refuseUnrecorded(found.period)
 	case options.Disjoint:
 		return unverified()
 	default:

@@ -121,6 +121,8 @@ type notebook struct {
 	repaired map[uint64]knownEvent
 	// beforeForeign is how many of earlier precede the catalog's last job that has no note, such as an import over HTTP.
 	beforeForeign int
+	// unrecordedBefore is the event time before which the notes may lack an import, since the catalog was recovered.
+	unrecordedBefore int64
 	// prefixes are the imports whose files had just the first rows of this job's, shortest first.
 	prefixes []*note
 	// retimed covers the periods of the imports that had all the events of this job's files, or of their first rows, and some at other times.
@@ -141,6 +143,9 @@ type knownEvent struct {
 }
 
 func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
+	if err := j.markRecovery(ctx); err != nil {
+		return nil, err
+	}
 	var jobs []admin.Job
 	if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
 		jobs, err = j.catalog.Jobs(ctx)
@@ -148,7 +153,7 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 	}); err != nil {
 		return nil, fmt.Errorf("listing earlier imports: %w", err)
 	}
-	b := &notebook{known: map[uint64]knownEvent{}, repaired: map[uint64]knownEvent{}}
+	b := &notebook{known: map[uint64]knownEvent{}, repaired: map[uint64]knownEvent{}, unrecordedBefore: j.unrecordedBefore(jobs)}
 	for _, job := range jobs {
 		b.newest = job.Name
 		n, ok := decodeNote(job)
@@ -369,7 +374,10 @@ func (n *note) finish(lastJob string) {
 
 // saveNote writes a note to the catalog. If that has a note of this name already, only Done changes.
 func (j *Job) saveNote(ctx context.Context, n *note, done bool) error {
-	job := admin.Job{Name: n.Name, Note: n.Note, ShortNote: n.ShortNote, Done: done, Repair: !n.kind.isImport() && n.kind != noteFill}
+	return j.saveJob(ctx, admin.Job{Name: n.Name, Note: n.Note, ShortNote: n.ShortNote, Done: done, Repair: !n.kind.isImport() && n.kind != noteFill})
+}
+
+func (j *Job) saveJob(ctx context.Context, job admin.Job) error {
 	if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
 		_, err := j.catalog.Job(ctx, job)
 		return err

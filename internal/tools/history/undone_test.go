@@ -138,3 +138,35 @@ func TestTheGapOfAShardThatWasAlwaysIdleReachesOnlyAsFarAsKeep(t *testing.T) {
 		t.Fatalf("the advice is %q: %v", advice, err)
 	}
 }
+
+func TestADisjointImportIsNotRepeatedAfterTheCatalogHasLostItsNote(t *testing.T) {
+	c := start(t)
+	payments, notices, later := series("p", 10, second, noon-hour), series("n", 2, second, noon-hour), series("l", 1, 0, noon-hour)
+	c.load(payments, Import{UniqueIDs: true})
+	survived := c.jobs()
+	c.load(notices, Import{UniqueIDs: true, Disjoint: true})
+	c.load(later, Import{UniqueIDs: true, Disjoint: true})
+	c.lineage++
+	c.startCatalog(survived)
+
+	advised := c.importRefused("the catalog was recovered", later, Import{Disjoint: true})
+	c.vouch()
+	c.pass(hour)
+	c.importRefused("the catalog was recovered", notices, Import{Disjoint: true})
+	c.want("c1", "n", day, 13)
+
+	c.repair(advised, slices.Concat(payments, notices, later))
+	for range 2 {
+		_, err := c.jobOn(csvOf(series("new", 1, 0, noon-hour)), Options{Force: true}).Import(t.Context(), Import{Disjoint: true})
+		c.must(err)
+	}
+	c.want("c1", "n", day, 14)
+
+	c.load(series("payment since", 10, second, noon+30*minute), Import{UniqueIDs: true})
+	c.load(series("notice since", 1, 0, noon+30*minute), Import{Disjoint: true})
+	c.want("c1", "n", day, 25)
+
+	c.lineage = 0
+	c.restore(c.backUp())
+	c.importRefused("the catalog was recovered", series("unknown", 1, 0, noon-hour), Import{Disjoint: true})
+}

@@ -1,0 +1,26 @@
+# A `--disjoint` import counts twice after the catalog is recovered
+
+State: fixed
+
+Found by an independent tester.
+
+**Steps.** Start ten nodes.
+
+1. Import payments, and then two files of chargebacks with `--disjoint`. Give `--unique-ids`, in place of waiting until their IDs are forgotten.
+2. Lose the catalog's nodes, and run `lately recover --accept-loss`.
+3. Repeat the two imports, as the command says, and vouch.
+
+**Expected.** 102 events for each card, a refusal, or incomplete answers.
+
+**Seen.** Both exit with 0, and 101 of 101 complete answers are 104. So it is if the catalog goes on from a copy that missed the imports, and they are repeated in the other order.
+
+**Cause.** Only its note in the catalog shows that such an import was made. Shards know its chunks by the note's name, which depends on the job before it, so the repeat gets a new name.
+
+**Fix.** `internal/tools/history/lostnotes.go`. Once the catalog has been recovered, `--disjoint` is refused for rows that the ledger can't decide, if they are from before the recovery. The refusal prints a repair,
+and `--force` loads a file that is known to be new. Nothing records the recovery's time, so the first job after it stores a mark, whose time stands for it.
+
+**Considered, and not built.** Naming the chunks by their content alone would skip rows that a repair has removed, if the repair's note is lost too. Refusing only until `lately vouch` would let a later rerun of the file count twice.
+
+**Cost.** After such a recovery, each `--disjoint` import of rows from before the mark needs `--force`, even of a new file. A recovery by an earlier release isn't noticed, nor one whose cluster is backed up and restored before any job has run.
+
+**Test.** `TestADisjointImportIsNotRepeatedAfterTheCatalogHasLostItsNote` in `internal/tools/history`. On real processes both variants are now refused, and no complete answer is wrong (1 run each).
