@@ -190,6 +190,11 @@ func (j *Job) refuseDisjoint(p codec.Period) error {
 	return j.refuseImport(p, "--disjoint is wrong: the cluster has some of these events. Leave out the files that were imported, or run a repair %s", withAllEvents)
 }
 
+func (j *Job) refusePartlyLost(p codec.Period) error {
+	return j.refuseImport(p, "these events were imported before, but a recovery or a restore may have lost some of them, and the cluster can't tell which. "+
+		"Before lately vouch, run a repair %s", withAllEvents)
+}
+
 func (j *Job) refuseRepaired(p codec.Period) error {
 	return j.refuseImport(p, "these events were imported before, and a repair of their period has followed. If its files had them, they count already. "+
 		"If they didn't, give --force. If you can't tell, run a repair %s", withAllEvents)

@@ -85,13 +85,13 @@ func (b *notebook) mayRestoreDisplaced(p codec.Period) bool {
 		next     codec.Period // of the repair whose note comes next
 	)
 	for _, n := range slices.Backward(b.earlier) {
-		switch {
-		case n.kind == notePeriodRepair:
+		switch n.kind {
+		case notePeriodRepair:
 			next = n.period
 			if n.Done {
 				repaired = append(repaired, n.period)
 			}
-		case n.kind == noteDisplaced:
+		case noteDisplaced:
 			open := n.period.Intersect(p)
 			if !next.Covers(open) && !open.CoveredBy(slices.Values(repaired)) {
 				return true

@@ -186,7 +186,8 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 // chooseNote refuses the import, or returns its note. That is an earlier import's note if this one resumes it.
 func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*note, error) {
 	same := book.same()
-	if same != nil && !j.trusts(same) {
+	mayBeLost := same != nil && !j.trusts(same)
+	if mayBeLost {
 		same = nil
 	}
 	for _, n := range []*note{same, book.loaded()} {
@@ -216,6 +217,8 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 		return nil, refusePartialOverlap()
 	case found.period.Empty():
 		return book.finish(noteImport), nil
+	case mayBeLost:
+		return nil, j.refusePartlyLost(found.period)
 	case j.options.Force:
 		return unverified()
 	case !found.changed.Empty():
@@ -223,6 +226,8 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 	case same != nil:
 		return nil, j.refuseImport(found.period, "an import of these events began and didn't end, and the cluster has since counted some of them together "+
 			"with other events, so it can't tell which it lacks. Run a repair %s", withAllEvents)
+	case options.Disjoint && (found.held || found.recognised) && j.mayHaveLostImports():
+		return nil, j.refusePartlyLost(found.period)
 	case options.Disjoint && (found.held || found.recognised):
 		return nil, j.refuseDisjoint(found.period)
 	case options.Disjoint && book.resemblesEarlierRelease():

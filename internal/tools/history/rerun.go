@@ -63,8 +63,10 @@ func (j *Job) findEarlierRuns(ctx context.Context, book *notebook, selected sele
 
 // trusts reports whether a note says what the shards have. A restore or a recovery may have kept a finished note, and
 // lost its events.
-func (j *Job) trusts(n *note) bool {
-	return !n.Done || !j.hasLoss(codec.GapLoss) && !j.hasLoss(codec.GapUndone)
+func (j *Job) trusts(n *note) bool { return !n.Done || !j.mayHaveLostImports() }
+
+func (j *Job) mayHaveLostImports() bool {
+	return j.hasLoss(codec.GapLoss) || j.hasLoss(codec.GapUndone)
 }
 
 func (j *Job) hasAdditionsSince(version uint32) bool {

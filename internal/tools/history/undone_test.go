@@ -1,10 +1,13 @@
 package history
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -169,4 +172,31 @@ func TestADisjointImportIsNotRepeatedAfterTheCatalogHasLostItsNote(t *testing.T)
 	c.lineage = 0
 	c.restore(c.backUp())
 	c.importRefused("the catalog was recovered", series("unknown", 1, 0, noon-hour), Import{Disjoint: true})
+}
+
+func TestADisjointImportThatARecoveryHasLostInPartNeedsARepair(t *testing.T) {
+	c := start(t)
+	var payments, notices []payment
+	for i := range 8 { // so that some card is on another shard than c1
+		p := payment{id: fmt.Sprint("p", i), time: noon - hour, card: fmt.Sprint("c", i)}
+		payments = append(payments, p)
+		p.id = fmt.Sprint("n", i)
+		notices = append(notices, p)
+	}
+	c.load(payments, Import{UniqueIDs: true})
+	b := c.backUp()
+	c.load(notices, Import{Disjoint: true, UniqueIDs: true})
+	c.recoverFrom(c.shardOf("c1"), b.pages[c.shardOf("c1")])
+
+	const because = "a recovery or a restore may have lost"
+	advised := c.importRefused(because, notices, Import{Disjoint: true})
+	c.importRefused(because, append(series("added", 1, 0, noon-hour), notices...), Import{Disjoint: true})
+	c.refused(because, func() (Report, error) {
+		return c.jobOn(csvOf(notices), Options{Force: true}).Import(t.Context(), Import{})
+	})
+	c.repair(advised, slices.Concat(payments, notices))
+	c.vouch()
+	for _, p := range payments {
+		c.wantOf(api.Question{Entity: "card", Key: p.card, Object: "n", Window: time.Hour, Ago: 30 * time.Minute}, 2)
+	}
 }
