@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -37,39 +35,19 @@ func TestAChunkThatComesAgainWithOtherValuesConflicts(t *testing.T) {
 }
 
 func TestAChunkIsComparedByTheFieldsThatItWasTakenWith(t *testing.T) {
-	names := []string{"a", "b", "c"}
 	for seed := range uint64(20) {
 		random, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, schemaWith())
 		r.must(codec.SetRules(codec.RulesV4))
-		some := func() []string {
-			return slices.DeleteFunc(slices.Clone(names), func(string) bool { return random.IntN(2) == 0 })
-		}
-		type taken struct {
-			api.Event
-			declared []string
-		}
-		var all []taken
+		var all []drawnVisit
 		chunk := func(number int, e api.Event) []byte {
 			return r.chunk(api.Import{Job: "history", Chunk: uint64(number), Disjoint: true, Events: []api.Event{e}})
 		}
 		for step := range 8 {
-			declared := some()
-			r.evolve(schemaWith(declared...))
-			e := visit(fmt.Sprint("e", step), "s1")
-			for _, name := range some() {
-				e.Fields = append(e.Fields, api.String(name, "x"))
-			}
-			r.must(chunk(step, e))
-			all = append(all, taken{e, append(declared, "shop")})
+			all = append(all, r.drawVisit(random, step))
+			r.must(chunk(step, all[step].Event))
 			r.pass(day) // its ID is forgotten
-			for number, c := range all {
-				r.expect(codec.Duplicate, chunk(number, c.Event))
-				for _, name := range c.declared {
-					other := c.Event
-					other.Fields = slices.DeleteFunc(slices.Clone(c.Fields), func(f api.Field) bool { return f.Name == name })
-					other.Fields = append(other.Fields, api.String(name, "y"))
-					r.expect(codec.IDConflict, chunk(number, other))
-				}
+			for number, v := range all {
+				r.expectComparison(v, func(e api.Event) []byte { return chunk(number, e) })
 			}
 		}
 	}

@@ -28,39 +28,51 @@ func visit(id, shop string, others ...api.Field) api.Event {
 	return event(id, noon, append([]api.Field{api.String("card", "c1"), api.String("shop", shop)}, others...)...)
 }
 
+// drawnVisit is an event, and the fields that the schema had when it was drawn.
+type drawnVisit struct {
+	api.Event
+	declared []string
+}
+
+// drawVisit gives the schema a random set of optional fields, and returns an event with another.
+func (r *rig) drawVisit(random *rand.Rand, step int) drawnVisit {
+	some := func() []string {
+		return slices.DeleteFunc([]string{"a", "b", "c"}, func(string) bool { return random.IntN(2) == 0 })
+	}
+	declared := some()
+	r.evolve(schemaWith(declared...))
+	e := visit(fmt.Sprint("e", step), "s1")
+	for _, name := range some() {
+		e.Fields = append(e.Fields, api.String(name, "x"))
+	}
+	return drawnVisit{e, append(declared, "shop")}
+}
+
+// expectComparison sends a saved event again as it was, and then with another value in each declared field.
+func (r *rig) expectComparison(v drawnVisit, command func(api.Event) []byte) {
+	r.t.Helper()
+	r.expect(codec.Duplicate, command(v.Event))
+	for _, name := range v.declared {
+		other := v.Event
+		other.Fields = slices.DeleteFunc(slices.Clone(v.Fields), func(f api.Field) bool { return f.Name == name })
+		other.Fields = append(other.Fields, api.String(name, "y"))
+		r.expect(codec.IDConflict, command(other))
+	}
+}
+
 func TestAnEventIsComparedByTheFieldsThatItWasSavedWith(t *testing.T) {
-	names := []string{"a", "b", "c"}
 	for seed := range uint64(40) {
 		random, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, schemaWith())
 		r.must(codec.SetRules(codec.RulesV4))
-		some := func() []string {
-			return slices.DeleteFunc(slices.Clone(names), func(string) bool { return random.IntN(2) == 0 })
-		}
-		type saved struct {
-			api.Event
-			declared []string
-		}
-		var all []saved
+		var all []drawnVisit
 		for step := range 12 {
-			declared := some()
-			r.evolve(schemaWith(declared...))
-			e := visit(fmt.Sprint("e", step), "s1")
-			for _, name := range some() {
-				e.Fields = append(e.Fields, api.String(name, "x"))
-			}
-			r.must(r.live(e))
-			all = append(all, saved{e, append(declared, "shop")})
+			all = append(all, r.drawVisit(random, step))
+			r.must(r.live(all[step].Event))
 			if random.IntN(3) == 0 {
 				r.restart()
 			}
-			for _, s := range all {
-				r.expect(codec.Duplicate, r.live(s.Event))
-				for _, name := range s.declared {
-					other := s.Event
-					other.Fields = slices.DeleteFunc(slices.Clone(s.Fields), func(f api.Field) bool { return f.Name == name })
-					other.Fields = append(other.Fields, api.String(name, "y"))
-					r.expect(codec.IDConflict, r.live(other))
-				}
+			for _, v := range all {
+				r.expectComparison(v, func(e api.Event) []byte { return r.live(e) })
 			}
 		}
 		r.want(question("card", "c1", "n", hour), fmt.Sprint(len(all)))
