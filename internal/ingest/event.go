@@ -124,10 +124,30 @@ type KeylessError string
 func (e KeylessError) Error() string { return string(e) }
 
 // NewRuleError is the error of a record that an earlier version of the schema may have accepted: it lacks a required
-// field, or a value doesn't fit a field that was declared after the first version.
+// field, or a value is unfit or ambiguous for a field that was declared after the first version.
 type NewRuleError struct{ error }
 
 func (e NewRuleError) Unwrap() error { return e.error }
+
+// doubt returns the error of a record whose value for this slot is ambiguous.
+func (s *slot) doubt(err error) error {
+	if s.field != nil && s.field.AddedIn > 1 {
+		return NewRuleError{err}
+	}
+	return err
+}
+
+// firstFault returns the first of a record's errors that isn't nil. It is a NewRuleError only if the other is one too, or nil.
+func firstFault(first, second error) error {
+	if first == nil {
+		return second
+	}
+	newRule, isNew := errors.AsType[NewRuleError](first)
+	if _, bothNew := errors.AsType[NewRuleError](second); isNew && second != nil && !bothNew {
+		return newRule.error
+	}
+	return first
+}
 
 var (
 	errMissing = errors.New("is missing")

@@ -98,15 +98,15 @@ func (j *jsonWalker) columnOf(slot int) string {
 	return ""
 }
 
-func (j *jsonWalker) findDoubt() error {
+func (j *jsonWalker) findDoubt() (doubt error) {
 	for i := range j.sources[:j.firstDropped] {
 		switch source := &j.sources[i]; {
 		case source.conflict == nil || i == j.dateSlot:
 		case source.conflict == source.node:
-			return fmt.Errorf("%s: is given twice, with different values", j.slots[i].name)
+			doubt = firstFault(doubt, j.slots[i].doubt(fmt.Errorf("%s: is given twice, with different values", j.slots[i].name)))
 		default:
-			return fmt.Errorf("%s and %s both mean %q, with different values: choose with --rename or --ignore",
-				api.Quote(source.node.name), api.Quote(source.conflict.name), j.slots[i].name)
+			doubt = firstFault(doubt, j.slots[i].doubt(fmt.Errorf("%s and %s both mean %q, with different values: choose with --rename or --ignore",
+				api.Quote(source.node.name), api.Quote(source.conflict.name), j.slots[i].name)))
 		}
 	}
 	for _, node := range j.sameNamed {
@@ -114,10 +114,14 @@ func (j *jsonWalker) findDoubt() error {
 		// A null under a name that the user gave settles it.
 		isSettled := len(s.columns) > 0 && j.sources[node.sameNamedSlot].node != nil
 		if j.inputs[node.sameNamedSlot].IsAbsent() && !isSettled {
-			return errSameName(node.name, s)
+			err := errSameName(node.name, s)
+			if j.schema.Version > 1 { // an earlier version may have had no object that uses the field
+				err = NewRuleError{err}
+			}
+			doubt = firstFault(doubt, err)
 		}
 	}
-	return nil
+	return doubt
 }
 
 func errSameName(path string, s *slot) error {

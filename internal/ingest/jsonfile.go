@@ -101,6 +101,6 @@ func (w *worker) addJSON(line int, text, record string) {
 	if err := w.checkChange(Headers{}, w.json.columnOf); err != nil {
 		w.passOver(line, text, err)
 	} else if row := w.addRecord(line, text); w.json.doubt != nil {
-		row.Err = w.json.doubt
+		row.Err = firstFault(w.json.doubt, row.Err)
 	}
 }

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -107,15 +106,15 @@ func (t *table) readCells(w *worker, line int, text string) bool {
 		}
 		value, err := t.read(w.cells[column], &w.slots[slot], w.plan)
 		w.inputs[slot] = input{Value: value, origin: t.origin, quoted: w.cells[column].quoted}
-		if err != nil && doubt == nil && !w.isDropped(slot) {
-			doubt = fmt.Errorf("%s: %w", w.slots[slot].name, err)
+		if err != nil && !w.isDropped(slot) {
+			doubt = firstFault(doubt, w.slots[slot].doubt(fmt.Errorf("%s: %w", w.slots[slot].name, err)))
 		}
 	}
 	for n, column := range t.watched {
 		w.watch(t.columns, n, valueOf(column))
 	}
 	row := w.addRecord(line, text)
-	row.Err = cmp.Or(doubt, row.Err)
+	row.Err = firstFault(doubt, row.Err)
 	return row.Err == nil
 }
 

@@ -25,7 +25,7 @@ The message names the cure: empty the value, which the cluster had ignored, or r
 The repair doesn't empty the value itself, since it would then load events that were rightly rejected after the declaration.
 
 **Siblings.** A string that is too long for a later field needs no rule: a test showed that the repair takes its row, which is bad only if no key is left.
-By the code, a cell that its file's format can't decode is still an ordinary bad row, whatever its field. That was not run.
+A row that the reader finds ambiguous was left out, which was [another bug](a-new-field-makes-saved-events-ambiguous.md).
 
 **Cost.** Rejected events whose only fault is in such a field must be removed from a repair's files, where `--skip-bad-rows` was enough.
 

@@ -15,6 +15,7 @@ import (
 // adviseNewRules is the cure for the rows that are perhapsSaved.
 const adviseNewRules = "Some rows may be events that were saved under an earlier schema. " +
 	"If one was saved before a field was declared, and its value doesn't fit, empty that value in the file. " +
+	"If a row is ambiguous, give the flag that its message names. " +
 	"If a field that it lacks was required later, take it out of require, run this command again, and put it back."
 
 // mayPrecedeRule reports whether an invalid row is selected, and an earlier version of the schema may have accepted it.
