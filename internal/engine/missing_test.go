@@ -113,3 +113,22 @@ func TestAFloodOfEventsThatAreGivenUpTakesBoundedMemory(t *testing.T) {
 		t.Error("marks outlast every window")
 	}
 }
+
+// A check counts an event that is just too early, and its mark may get an earlier stamp than that check's clock showed.
+func TestAnEventThatIsJustTooEarlyIsMarked(t *testing.T) {
+	for _, c := range []struct {
+		rules codec.Rules
+		ahead int64
+		want  string
+	}{
+		{codec.RulesV4, maxEarliness + 800, "0+"},
+		{codec.RulesV4, maxEarliness + 2*stampDoubt, "0+"},
+		{codec.RulesV4, maxEarliness + 2*stampDoubt + 1, "0"},
+		{codec.RulesV3, maxEarliness + 800, "0"},
+	} {
+		r := tallowmere(t)
+		r.must(codec.SetRules(c.rules))
+		r.giveUp(payment("early", noon+c.ahead, "c1", "m1", 1))
+		r.want(attemptsOf("c1", hour), c.want)
+	}
+}

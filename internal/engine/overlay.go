@@ -27,6 +27,8 @@ type Overlay struct {
 	Incomplete bool
 	// Verdict is what the last read has found will become of its own event, even if its answer then needed more room.
 	Verdict codec.Verdict
+	// MayEndOutOfTime says that the verdict is Saved, though the event's own entry may reject it as late or early.
+	MayEndOutOfTime bool
 
 	updates []pendingUpdate
 	// bodies holds copies of the updates' bodies.
@@ -144,6 +146,11 @@ func staysOnTime(time, now int64) bool {
 	return now-maxLateness+senderTriesMs <= time && time <= now+maxEarliness-2*stampDoubt
 }
 
+// isNearALimit reports whether an entry's stamp may be far enough from now for the event to be late or early.
+func isNearALimit(time, now int64) bool {
+	return time < now-maxLateness+stampDoubt || time > now+maxEarliness-stampDoubt
+}
+
 // verdictsLastMs is how far "now" may move before an overlay judges its updates again. A read under a clock that has
 // jumped finds them all late or early. That read is refused, and what it found must not outlast the jump.
 const verdictsLastMs = stampDoubt / 2
@@ -195,10 +202,12 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent, joined
 	default:
 		verdict = r.leaveOutOwn(update, joined)
 	}
-	if verdict.Outcome() == codec.Saved && len(own.Body) > 0 && !staysOnTime(own.Time, v.now) {
+	isUnsaved := verdict.Outcome() == codec.Saved && len(own.Body) > 0
+	if isUnsaved && !staysOnTime(own.Time, v.now) {
 		verdict &^= codec.VerdictTaken
 	}
 	o.Verdict = verdict
+	o.MayEndOutOfTime = isUnsaved && isNearALimit(own.Time, v.now)
 	v.pending = &o.totals
 	v.holdsOwnEvent = r.holdsOwnEvent
 	v.lacksPending = o.Incomplete || o.unreadable

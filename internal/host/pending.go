@@ -87,8 +87,16 @@ func releaseOverlay(o *engine.Overlay) {
 	overlays.Put(o)
 }
 
+// pendingUse says what an answer has to do with pending events.
+type pendingUse struct {
+	counts bool
+	// mayLoseOwn says that the check's event may be rejected as late or early. So may those of the attempts before it, which
+	// then stop counting before their sender has marked them.
+	mayLoseOwn bool
+}
+
 // readShard answers a query from a copy's state, and from what is pending if the query asks for that.
-func (rp *ReadPath) readShard(dst []byte, id shardmap.ShardID, v *View, query []byte, clock Clock, wallMs int64, large bool) (answer []byte, position uint64, countsPending bool, err error) {
+func (rp *ReadPath) readShard(dst []byte, id shardmap.ShardID, v *View, query []byte, clock Clock, wallMs int64, large bool) (answer []byte, position uint64, use pendingUse, err error) {
 	read := func(pending *engine.Overlay) (codec.Verdict, bool) {
 		if large {
 			answer, position, err = v.Machine.Shard.ReadOver(dst, query, pending, wallMs)
@@ -99,16 +107,18 @@ func (rp *ReadPath) readShard(dst []byte, id shardmap.ShardID, v *View, query []
 		if pending == nil || err != nil && !errors.As(err, new(engine.NeedsRoom)) {
 			return 0, false
 		}
+		use.mayLoseOwn = pending.MayEndOutOfTime
 		return pending.Verdict, true
 	}
 	version, key, event := codec.EventOfQuery(query)
-	if event.Use.CountsPending() {
+	use.counts = event.Use.CountsPending()
+	if use.counts {
 		own := pendingUpdate{key: key, body: event.Body, time: event.Time, version: version, savesAfter: event.Use == codec.CountEvent}
 		rp.pending[id].read(clock.Mono(), v, own, read)
 	} else {
 		read(nil)
 	}
-	return answer, position, event.Use.CountsPending(), err
+	return answer, position, use, err
 }
 
 // read calls answer with the pending updates of a check's entity, and then keeps the check's own unless it is admitted.

@@ -483,3 +483,37 @@ func TestANewPrimaryFlagsAnswersForAsLongAsEarlierSendersTry(t *testing.T) {
 		}
 	}
 }
+
+// Later checks stop counting such an event as soon as its entry has rejected it, and its sender marks it only afterwards.
+func TestACheckWhoseEventMayEndOutOfTimeSaysThatItMayMissAttempts(t *testing.T) {
+	p := newPrimary(t)
+	p.readPath.skew.Store(Time{WallMs: p.WallMs(), Mono: p.now}.skew())
+	p.readPath.views[0].Store(p.view)
+	mayMiss := func(event []codec.Update) bool {
+		var plan codec.Plan
+		p.codec.Plan(&plan, []api.Question{{Entity: "card", Key: "c", Object: "attempts", Window: time.Hour}})
+		p.codec.SaveAfter(&plan, event)
+		reply, _ := p.readPath.Read(nil, wire.Read{Query: plan.Queries[0].Data}, 0, p)
+		if reply.Status != wire.OK {
+			t.Fatalf("got %+v", reply)
+		}
+		return reply.MayMissConcurrent
+	}
+	eventAhead := func(ms int) []codec.Update {
+		defer func(now replica.Instant) { p.now = now }(p.now)
+		p.now += time.Duration(ms) * time.Millisecond
+		return p.newEvent("c", "")
+	}
+	for ms, want := range map[int]bool{
+		-300_800: true, -299_500: true, -298_500: false, 0: false, 58_500: false, 59_500: true, 60_800: true,
+	} {
+		if got := mayMiss(eventAhead(ms)); got != want {
+			t.Errorf("an event %d ms ahead: flagged %t, want %t", ms, got, want)
+		}
+	}
+	saved := eventAhead(-299_500)
+	p.commit(p.take(saved))
+	if mayMiss(saved) {
+		t.Error("the retry of a saved event was flagged")
+	}
+}

@@ -198,12 +198,12 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 
 	now, streamsReached := Time{WallMs: clock.WallMs()}, v.Machine.Shard.StreamsReached()
 	var (
-		countsPending bool
-		err           error
+		pending pendingUse
+		err     error
 	)
 	reply.Body = dst
 	if len(r.Query) > 0 {
-		reply.Body, reply.Position, countsPending, err = rp.readShard(dst, r.Shard, v, r.Query, clock, now.WallMs, large)
+		reply.Body, reply.Position, pending, err = rp.readShard(dst, r.Shard, v, r.Query, clock, now.WallMs, large)
 	}
 	// The process may have been paused at any point so far, so time is checked last.
 	now.Mono = clock.Mono()
@@ -237,7 +237,7 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 		reply.StreamLagMs = uint64(max(now.WallMs-streamsReached, 1))
 	}
 	reply.Status, reply.RefusingWrites = wire.OK, rp.refusesWrites(r.Shard, v, now.Mono)
-	reply.MayMissConcurrent = countsPending && (reply.Role != wire.RolePrimary || now.Mono < v.MayMissUntil)
+	reply.MayMissConcurrent = pending.counts && (reply.Role != wire.RolePrimary || now.Mono < v.MayMissUntil || pending.mayLoseOwn)
 	return reply, Reply
 }
 

@@ -252,3 +252,37 @@ func TestAnswersThatMayMissABurstSaySo(t *testing.T) {
 		return !reply.MayMiss
 	})
 }
+
+// The sender's clock is a little over a minute ahead, so a primary counts its events and then rejects them.
+func TestABurstThatIsJustTooEarlyIsFlagged(t *testing.T) {
+	t.Parallel()
+	c := startForBursts(t)
+	for _, rule := range burstRules[:2] {
+		card, approved, givenUp := rule.String(), 0, 0
+		for i := range burstAttempts {
+			event := payment(fmt.Sprint(card, i), card, 1, time.Now().Add(time.Minute+800*time.Millisecond))
+			event.Fields = append(event.Fields, lately.String("device_id", "device of "+card))
+			result := make(chan lately.Result, 1)
+			checked, err := c.client.Check(t.Context(), lately.Check{Name: rule.check, Event: &event, Save: rule.save, OnResult: func(r lately.Result) { result <- r }})
+			if err != nil { // the rejection came first
+				continue
+			}
+			if final := <-result; final.Status == lately.Rejected && len(final.SavedFor) == 0 {
+				givenUp++
+			}
+			answer := checked.Answers[0]
+			if rule.check == "excluding" {
+				answer.Value++
+			}
+			if answer.Complete && !answer.Served.MayMissConcurrent && answer.Value <= burstLimit {
+				approved++
+			}
+		}
+		if approved > burstLimit {
+			t.Errorf("%v: %d attempts were approved with no flag", rule, approved)
+		}
+		if givenUp > 0 {
+			eventually(t, "the card to be incomplete", waitTimeout, func() bool { return !ask(t, c.client, attemptsOn(card)).Complete })
+		}
+	}
+}
