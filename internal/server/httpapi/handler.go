@@ -204,10 +204,15 @@ func (x *exchange) serve(e endpoint) *api.Error {
 	return err
 }
 
+// explainTimeout ends the wait for a frozen node, once the others have refused a token. They may take 2 seconds to, since they wait for it too.
+const explainTimeout = 4 * time.Second
+
 // explainForbidden tells a revoked token from one that lacks a right. On a connection that is already open, a node
 // refuses both alike.
 func (x *exchange) explainForbidden(forbidden *api.Error) *api.Error {
-	if err := asError(x.client.Refresh(x.r.Context())); err != nil && err.Code == api.CodeUnauthenticated {
+	ctx, cancel := context.WithTimeout(x.r.Context(), explainTimeout)
+	defer cancel()
+	if err := asError(x.client.Refresh(ctx)); err != nil && err.Code == api.CodeUnauthenticated {
 		return err
 	}
 	return forbidden
