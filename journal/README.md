@@ -126,43 +126,51 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [A connector's backlog that can't be parsed lies outside the marked period](bugs/a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md)
-- [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
+- [A check that saves first can have answers beside `unknown`](bugs/answers-come-beside-an-unknown-event.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
-- [After two recoveries in a row, a client is answered from the wrong object](bugs/two-recoveries-in-a-row-reuse-an-objects-id.md)
+- [A planned stop can flag a few answers](bugs/a-planned-stop-can-flag-a-few-answers.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
-- [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
-- [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)
 
 ### Partly fixed
 
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
 - [A column that mostly agrees with an optional field flags a healthy stream](bugs/a-column-that-mostly-agrees-flags-a-healthy-stream.md)
+- [A connector's backlog that can't be parsed lies outside the marked period](bugs/a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
 - [A renamed field is missed for a multiple of 10,000 records](bugs/a-rename-is-missed-past-its-bound.md)
-- [A restore can't repeat an erasure whose type or check was dropped since](bugs/a-restore-cannot-repeat-an-erasure-after-a-drop.md)
 - [A run of events without an optional field flags a healthy stream for its whole past](bugs/an-optional-field-flags-a-healthy-stream.md)
-- [A type that is added again with another key inherits its erasures](bugs/a-type-with-a-new-key-inherits-erasures.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [After a recovery, a client saves values in the wrong objects](bugs/a-recovery-reuses-a-version-of-the-schema.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
 - [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
-- [Capitals hide a change record in a file](bugs/capitals-hide-a-change-record.md)
+- [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
 - [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 - [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
+- [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)
 
 ### Fixed
 
 - [`--backslash-escapes` left both backslashes in an unquoted cell, unless tabs separated it](bugs/backslash-escapes-skips-unquoted-cells.md)
 - [`--make-ids` doubles the rows of overlapping files](bugs/made-ids-double-overlapping-files.md)
+- [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
+- [`lately recover` gave up on the catalog that it had just recovered](bugs/recover-gives-up-beside-silent-holders.md)
+- [`lately remove` never returns if another node has the removed one's address](bugs/remove-waits-for-the-node-that-took-its-address.md)
+- [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)
+- [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
+- [`remove` misses a node that has just joined](bugs/remove-misses-a-node-that-has-just-joined.md)
+- [`remove` takes out a dead newcomer that some shards need](bugs/remove-strands-the-shards-of-a-dead-newcomer.md)
+- [`unique_ids` counts live events again](bugs/unique-ids-count-live-events-again.md)
+- [`where: {outcome: != ok}` counted the opposite](bugs/not-equal-counts-the-opposite.md)
 - [A 32-bit Parquet column with 33-bit deltas is read as other numbers](bugs/parquet-deltas-of-33-bits-are-misread.md)
+- [A `--disjoint` import counts twice after the catalog is recovered](bugs/a-disjoint-import-counts-twice-after-a-recovery.md)
+- [A `--disjoint` import that a recovery has lost in part is called imported](bugs/a-lost-disjoint-import-is-called-imported.md)
 - [A `--disjoint` import that a repair has stopped counts twice when it is run again](bugs/a-disjoint-import-counts-twice-after-a-repair.md)
 - [A `--start` in the future reads from the present](bugs/a-start-in-the-future-reads-at-once.md)
 - [A backup after a drop holds an erased key](bugs/a-backup-after-a-drop-holds-an-erased-key.md)
@@ -170,10 +178,12 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A backup with another backup's files passes the check](bugs/a-backup-of-mixed-files-passes.md)
 - [A boolean with no value in a mapping file is false](bugs/an-empty-switch-in-a-mapping-file-is-false.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
+- [A burst that is stamped just too early passes its limit, with no flag](bugs/a-burst-that-is-just-too-early-passes.md)
 - [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
 - [A changed key counts twice if its place in the log has a short name](bugs/a-short-name-of-a-place-in-the-log-is-missed.md)
+- [A changed primary key counts twice in a file, with transaction metadata or a `source` that is text](bugs/a-change-of-a-key-hides-its-place.md)
 - [A check that saves first fails when one node freezes during a change of the schema](bugs/a-check-fails-for-a-freeze-at-a-schema-change.md)
 - [A check's answers lack its refused event](bugs/a-checks-answers-lack-its-refused-event.md)
 - [A check's event that ends rejected can flag its entity, and no log names it](bugs/an-entity-stays-flagged-with-all-its-events.md)
@@ -196,6 +206,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A full catalog refuses repairs](bugs/a-full-catalog-refuses-repairs.md)
 - [A gateway misjudges a check that its token may not make](bugs/gateway-misjudges-rights.md)
 - [A gateway serves its metrics to a revoked token](bugs/a-gateway-serves-metrics-to-a-revoked-token.md)
+- [A gateway takes 10 seconds to refuse a revoked token beside a frozen node](bugs/a-revoked-token-waits-for-a-frozen-node.md)
 - [A gateway went over to any other cluster at one of its addresses](bugs/gateway-joins-another-cluster.md)
 - [A gateway whose first nodes were replaced left its cluster for a test of its backup](bugs/gateway-leaves-a-live-cluster-for-a-test-of-its-backup.md)
 - [A handover drops admitted events](bugs/handover-drops-admitted-events.md)
@@ -208,6 +219,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
+- [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
 - [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
 - [A new `require` makes a repair drop events that were saved before it](bugs/a-new-require-drops-saved-events-from-a-repair.md)
 - [A new Avro stream passes the check of spellings if its first record has no date](bugs/a-first-null-date-passes-the-spelling-check.md)
@@ -230,6 +242,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
+- [A rename goes unnoticed for a mapped column or a name of two letters](bugs/some-renames-look-like-nothing.md)
 - [A repair crashes on rows of erased entities](bugs/a-repair-crashes-on-erased-rows.md)
 - [A repair drops a later event from an erased entity's longer keys](bugs/a-repair-drops-a-later-event-from-longer-keys.md)
 - [A repair of one entity doesn't end the doubt of an expired given-up event](bugs/an-entitys-repair-leaves-an-expired-marks-doubt.md)
@@ -238,6 +251,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repair refuses the database's count if a row has no key](bugs/a-stated-count-is-refused-for-a-keyless-row.md)
 - [A repair removes an import that lands beside it](bugs/a-repair-removes-an-import.md)
 - [A repair renewed the doubt that it settled](bugs/a-repair-renews-the-doubt-that-it-settles.md)
+- [A repair skips saved events whose rows a later field makes ambiguous](bugs/a-new-field-makes-saved-events-ambiguous.md)
 - [A repair skips saved events whose value doesn't fit a field that was declared later](bugs/a-new-fields-type-drops-saved-events-from-a-repair.md)
 - [A repair takes a file that lacks a column](bugs/a-repair-takes-a-file-without-a-column.md)
 - [A repair takes a file that lacks rows](bugs/a-repair-takes-a-short-file.md)
@@ -248,9 +262,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A request's body with a null `timeout_ms` can't be imported](bugs/a-request-with-a-null-timeout-is-no-file.md)
 - [A resent check that also has `exclude_event` counts too few](bugs/a-resent-check-with-exclude-event-counts-too-few.md)
 - [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
+- [A restore can't repeat an erasure whose type or check was dropped since](bugs/a-restore-cannot-repeat-an-erasure-after-a-drop.md)
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
 - [A restore revokes the first admin token although it could not print the next](bugs/a-restore-revokes-the-admin-token-without-handing-over-the-next.md)
+- [A restore's gap closes without the events whose records have become invalid](bugs/a-restores-gap-closes-without-invalid-records.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
 - [A rolling upgrade makes cards incomplete for the events of failed checks](bugs/an-upgrade-marks-the-events-of-failed-checks.md)
@@ -277,6 +293,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
 - [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)
 - [A type that is added again brings an erased key into a backup](bugs/a-type-that-is-added-again-brings-an-erased-key-into-a-backup.md)
+- [A type that is added again with another key inherits its erasures](bugs/a-type-with-a-new-key-inherits-erasures.md)
 - [A vouch closes a restore's gap without a stream that is newer than the backup](bugs/a-vouch-closes-a-gap-without-a-newer-stream.md)
 - [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
@@ -287,6 +304,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
 - [After an upgrade, no mapping counts the unwrapped changes that have only their record's time](bugs/unwrapped-changes-in-a-topic-are-left-without-a-time.md)
 - [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
+- [After two recoveries in a row, a client is answered from the wrong object](bugs/two-recoveries-in-a-row-reuse-an-objects-id.md)
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
 - [All streams shared one "forgotten" time](bugs/streams-share-one-forgotten-time.md)
 - [An `until` past `keep` gives no items, or saves a refused check's event](bugs/until-past-keep.md)
@@ -306,6 +324,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An import drops a longer key's event within a repeat's reach, without a flag](bugs/an-import-drops-a-longer-keys-event-within-the-reach.md)
 - [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
+- [An interrupted repair can be finished with a file that lacks a column](bugs/an-interrupted-repair-ends-without-a-column.md)
 - [An object that is added to a young type misses events that were stamped ahead](bugs/an-object-on-a-young-type-misses-events-stamped-ahead.md)
 - [An ordinary event with `"op": "m"` is skipped as a marker, and answers are complete](bugs/an-ordinary-op-m-is-skipped-as-a-marker.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
@@ -314,6 +333,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Callers with no token blocked a gateway](bugs/tokenless-callers-block-a-gateway.md)
 - [Canal's records are misread](bugs/canal-records-are-misread.md)
 - [Canal's rows with a NULL are rejected under the manual's mapping](bugs/canal-rows-with-a-null-are-rejected.md)
+- [Capitals hide a change record in a file](bugs/capitals-hide-a-change-record.md)
+- [Changes count as events if their mark is wrapped, or is in a folder's name](bugs/a-wrapped-mark-hides-a-change-record.md)
 - [Changes of a row count as new events](bugs/changes-count-as-events.md)
 - [Checkpoints starve the sweep](bugs/checkpoints-starve-the-sweep.md)
 - [Clients and the status page drop flags](bugs/clients-drop-flags.md)
@@ -323,7 +344,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Escapes stay in keys](bugs/escapes-stay-in-keys.md)
 - [Events that are given up are not always marked](bugs/counted-events-vanish-with-their-sender.md)
 - [Events that are shaped like change records, and have only `ts_ms`, are refused with no cure](bugs/events-shaped-like-changes-have-no-time.md)
-- [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
 - [Far fewer than 2,048 given-up events go to the filter](bugs/few-given-up-events-go-to-the-filter.md)
 - [Files lose rows above a header, and fields](bugs/files-lose-rows-and-fields.md)
 - [For 30 s after an upgrade's switch, nodes use no standby](bugs/no-standby-after-a-switch-of-rules.md)
@@ -335,8 +355,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
 - [Large posts that compete took a node past its memory](bugs/large-posts-take-a-node-past-its-memory.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
-- [`lately recover` gave up on the catalog that it had just recovered](bugs/recover-gives-up-beside-silent-holders.md)
-- [`lately remove` never returns if another node has the removed one's address](bugs/remove-waits-for-the-node-that-took-its-address.md)
 - [Legal batches of small records take a consumer past 1 GiB](bugs/large-batches-take-a-consumer-past-its-memory.md)
 - [Listing a shard's keys is not audited](bugs/listing-keys-is-not-audited.md)
 - [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)
@@ -351,19 +369,18 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
 - [Ordinary events with `op`, `source` and `before` were refused as change records](bugs/audit-events-are-taken-for-change-records.md)
+- [Overlapping erasures of one key drop later events from other entities](bugs/overlapping-erasures-drop-later-events.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
-- [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)
-- [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
-- [`remove` misses a node that has just joined](bugs/remove-misses-a-node-that-has-just-joined.md)
-- [`remove` takes out a dead newcomer that some shards need](bugs/remove-strands-the-shards-of-a-dead-newcomer.md)
 - [Removed nodes came back as a second cluster](bugs/removed-nodes-return.md)
 - [Replacing the authority cuts off running Python and Java clients](bugs/python-and-java-keep-the-old-authority.md)
+- [Replay calls a null or a first sighting complete that earlier events may change](bugs/replay-calls-early-nulls-complete.md)
 - [Replay doesn't mark windows that start before its data](bugs/replay-calls-early-windows-complete.md)
 - [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
 - [Rows with rounded, shifted or corrected times count twice](bugs/rows-at-other-times-count-twice.md)
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
 - [Short IDs of two partitions share a remembered row, so a bulk update flags a change stream](bugs/short-ids-of-two-partitions-share-a-remembered-row.md)
+- [Skipped records hide a run of dead letters](bugs/skipped-records-hide-a-run.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
 - [Small faults of the status page](bugs/faults-of-the-status-page.md)
 - [Some pages contradicted each other or the product](bugs/the-manual-contradicts-itself.md)
@@ -377,8 +394,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The Go client saves a string that is not UTF-8, which no other path can name](bugs/go-client-saves-text-that-is-not-utf-8.md)
 - [The import of late records doesn't always end their flag](bugs/an-import-leaves-late-records-flagged.md)
 - [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
+- [The key of an entity that has only `seen` counts as unused](bugs/a-sightings-key-counts-as-unused.md)
 - [The last release's program loads a newer program's `--disjoint` import again](bugs/the-last-release-repeats-a-newer-import.md)
 - [The Python and Java clients shared their calls between a cluster and its restore](bugs/python-client-uses-a-test-of-a-backup.md)
+- [The repair of a displaced member takes a file that lacks its column](bugs/a-displaced-member-is-repaired-without-its-column.md)
+- [The repair of a merged loss takes a file that lacks a column](bugs/a-merged-loss-is-repaired-without-a-column.md)
 - [The repair of a restore's gap takes a file that lacks a column](bugs/a-gaps-repair-takes-a-file-without-a-column.md)
 - [The repair that a refused import prints leaves the rest of its files unloaded](bugs/an-imports-advised-repair-leaves-rows-out.md)
 - [The rerun of a `--disjoint` import from files that have grown loses rows](bugs/a-rerun-from-grown-files-loses-rows.md)
@@ -392,10 +412,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Two refusals contradict each other for a Parquet ID with a binary part](bugs/two-refusals-contradict-for-a-parquet-id.md)
 - [Two restores at once leave shards half loaded](bugs/two-restores-leave-shards-half-loaded.md)
 - [Two wrong clocks among five nodes expired whole shards](bugs/two-wrong-clocks.md)
-- [`unique_ids` counts live events again](bugs/unique-ids-count-live-events-again.md)
 - [Valid checks fail at a schema change while a node or a zone is silent](bugs/checks-fail-at-a-schema-change-beside-a-silent-node.md)
 - [Valid events are rejected under a schema that nobody has confirmed](bugs/unconfirmed-schema-rejects-events.md)
-- [`where: {outcome: != ok}` counted the opposite](bugs/not-equal-counts-the-opposite.md)
 - [With `save: no`, `exclude_event` leaves nothing out](bugs/exclude-event-without-saving.md)
 - [With large answers, two racing checks leave each other out](bugs/large-answers-reorder-a-burst.md)
 - [With one clock off, the loss of a good node stopped every shard](bugs/one-wrong-clock-and-a-stop.md)
