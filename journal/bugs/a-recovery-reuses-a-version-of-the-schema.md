@@ -26,7 +26,7 @@ The skip is added to the present numbers, because a restored cluster is in linea
 
 **Tests.** `TestARecoveredClusterRefusesCallsOfALostSchema` on real processes, and `TestARecoveredCatalogRepeatsNoVersionOrIDOfALostSchema` in `catalog`. Both fail without the fix.
 The tester's script passed 12 of 13 runs with the full pause. In the other, on an overloaded machine, the resumed gateway reported no event as saved for 60 seconds, and none was counted.
-Its replies and logs were not kept, so the cause is unknown. It did not repeat in 48 later runs, eight at a time on four cores, of which 13 paused for over a minute.
+Its replies and logs were not kept, so the cause is unknown. It did not repeat in 48 later runs, eight at a time on four cores, of which 12 paused for over a minute.
 In an earlier batch of 30, six gateways were gone, with empty logs. Each was paused when the shell that had started the batch ended, which points at the harness.
 
 **Cost.** Versions of the schema have seven digits after such a change. Objects and types added after it have IDs of two bytes. The IDs last for about 60 recoveries that are each followed by a change.

@@ -11,7 +11,7 @@ Seen by an independent tester, and then repeated on real processes.
 **Cause.** On an open connection a node refuses a revoked token as it does a missing right, so the gateway asks for the map to tell 401 from 403. That request takes no refusal as final
 until every node has answered or timed out, and `explainForbidden` gave it no limit of its own.
 
-**Fix.** It has 4 seconds. It can't have much less, since a node that doesn't know a token waits 2 seconds for each of the catalog's holders, in case the token is new.
+**Fix.** It has 4 seconds, and the same steps then took 2 and 4. The limit can't be much lower, since a node that doesn't know a token waits 2 seconds for each of the catalog's holders, in case the token is new.
 
 **Cost.** If no node answers within that time, the refusal is a 403.
 

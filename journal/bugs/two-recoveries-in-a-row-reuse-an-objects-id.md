@@ -20,7 +20,7 @@ A shard answers a question of any version if it has an object with that ID.
 
 **Fix.** IDs have 16 bits, too few to be unique across lineages, but each lineage has its own thousand versions. So a shard answers about an object that was added after a recovery
 only if the question's version is in the same thousand as the shard's (`Schema.Agrees`). Otherwise it says that the schema is wrong, and the client refreshes. That also covers two recoveries on both sides of one cut.
-No entry applies differently.
+No entry applies differently. The steps above then gave 100 in 3 of 3 runs, and 1 in 3 of 3 with the build before.
 
 **Cost.** At the first change after a second recovery, questions about such objects wait for one refresh, as those of a named check do at any change.
 
