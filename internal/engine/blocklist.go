@@ -171,7 +171,7 @@ func (st *store) blankBlockedValues(u *update) {
 			}
 			hash, start, end := st.mentionAt(in.object, in.cells, column)
 			blocks := func(scope codec.BlockScope) bool { return st.blocked.has(i, scope.Of(hash), u.time) }
-			if end > 0 && (blocks(codec.AllEvents) || blocks(codec.DoubtfulEvents) || blocks(codec.OneEvent(u.event))) {
+			if end > 0 && (blocks(codec.AllEvents) || blocks(codec.DoubtfulEvents) || blocks(codec.OneEvent(u.event)) || blocks(codec.ItemsOfEvent(u.event))) {
 				// The cells are a part of the log entry, so they are copied.
 				in.cells = slices.Concat(in.cells[:start], st.blankFor(in.object, hash), in.cells[end:])
 			}

@@ -16,11 +16,14 @@ const (
 	erasureCount        // how often it has been
 	// RulesV4 adds these.
 	erasureUnmatched // 1 if no erasure has found the key
-	erasureFinished  // 1 if the last one has removed the key from all other entities
+	erasureFinished  // 1 if the last one has removed the key from all other entities, or itemsAheadGone
 	erasureAhead     // the time of an event that was stamped ahead and has been erased, if the shard knew one
 	erasureNextID    // the IDs before this one in the ID log came before the last erasure
 	erasureRepeated  // the reach of an erasure that was repeated, by which time the shard had lost the erased events' IDs
 )
+
+// itemsAheadGone is the value of erasureFinished for codec.ErasureState.ItemsAheadGone.
+const itemsAheadGone = 2
 
 // applyErasure applies a command of codec.KindErasure.
 func (st *store) applyErasure(c *codec.Erasure) codec.Outcome {
@@ -34,12 +37,20 @@ func (st *store) applyErasure(c *codec.Erasure) codec.Outcome {
 		return codec.TooEarly
 	}
 	note, last := st.erasureNote(c.Key), st.describeErasure(c.Key, st.stamp)
+	if c.Action != codec.EraseAsOf && (last.Time >= c.Time || st.hasOnlyLaterEvents(c.Key, c.Time)) {
+		withoutReach := *c
+		withoutReach.Reach = 0
+		c = &withoutReach
+	}
 	switch c.Action {
 	case codec.EraseNow:
 		if c.Count != last.Count {
 			return codec.Duplicate
 		}
 		st.erase(c.Key)
+		if reach, _ := st.readNote(note, erasureReach); reach > st.stamp {
+			st.writeNote(note, erasureFinished, itemsAheadGone)
+		}
 	case codec.EraseHolder:
 		if outcome := st.eraseHolder(e, c, last); outcome != codec.Saved {
 			return outcome
@@ -65,7 +76,7 @@ func (st *store) applyErasure(c *codec.Erasure) codec.Outcome {
 func (st *store) describeErasure(key []byte, now int64) *codec.ErasureState {
 	s := &codec.ErasureState{
 		Version: st.schema.Version, Now: max(now, st.stamp), Newest: st.newest, Outdated: st.revisions.sinceBackup(),
-		AwaitsVouch: slices.ContainsFunc(st.losses, isUndone),
+		AwaitsVouch: slices.ContainsFunc(st.losses, isUndone), Undone: st.undonePeriod(),
 	}
 	e := st.entityOf(key)
 	if e == nil {
@@ -86,6 +97,7 @@ func (st *store) describeErasure(key []byte, now int64) *codec.ErasureState {
 		s.HeldAhead, s.HeldReach = st.listedAhead(key)
 	}
 	s.Matched, s.Finished = s.Time > 0 && row(erasureUnmatched) == 0, row(erasureFinished) == 1
+	s.ItemsAheadGone = row(erasureFinished) == itemsAheadGone
 	s.Inherited = st.isInherited(e, note, s.Time)
 	for i := range e.objects {
 		s.Doubted = s.Doubted || !st.openDoubt(st.doubtNote(key, &e.objects[i]), s.Time+1).Empty()

@@ -24,9 +24,21 @@ type division struct {
 
 // mayHaveUndone reports whether a restore or a recovery may have undone what the shard did at a time.
 func (st *store) mayHaveUndone(time int64) bool {
-	return slices.ContainsFunc(st.losses, func(l loss) bool {
-		return (l.Gap == codec.GapRestore || l.Gap == codec.GapLoss) && l.entity == 0 && l.Contains(time)
-	})
+	return slices.ContainsFunc(st.losses, func(l loss) bool { return undoesCommands(l) && l.Contains(time) })
+}
+
+// undonePeriod covers all the times for which mayHaveUndone holds.
+func (st *store) undonePeriod() (undone codec.Period) {
+	for _, l := range st.losses {
+		if undoesCommands(l) {
+			undone = undone.Hull(l.Period)
+		}
+	}
+	return undone
+}
+
+func undoesCommands(l loss) bool {
+	return (l.Gap == codec.GapRestore || l.Gap == codec.GapLoss) && l.entity == 0
 }
 
 // eraseAsOf erases an entity as of the command's time. keepsSpanning is as in a division.

@@ -55,7 +55,7 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 		}
 		return change.AppendTo(dst), nil
 	case q.Kind == codec.InspectMentions:
-		l := &lister{store: st}
+		l := &lister{store: st, period: q.Period}
 		l.mentions, err = codec.ParseMentions(q.Batch)
 		if err != nil {
 			return nil, ErrInvalid

@@ -14,8 +14,8 @@ import (
 // This file finds and removes an erased key where other entities hold it. codec/mention.go has the terms.
 
 // listMentions is listRecord for a search. It gives a part with no object for a key that has a value, and for each
-// value in each sequence or list, in order of time, one for its oldest item, its newest, and each that another shard's clock may take
-// for stamped ahead. It looks at every item that is still stored, expired or not.
+// value in each sequence or list, in order of time, one for its oldest item, its newest, each in the period, and each that another
+// shard's clock may take for stamped ahead. It looks at every item that is still stored, expired or not.
 func (l *lister) listMentions(record block.Block) (done bool) {
 	key, _ := record.Key()
 	e := l.entityOf(key)
@@ -51,7 +51,7 @@ func (l *lister) listMentions(record block.Block) (done bool) {
 		for _, hash := range slices.Sorted(maps.Keys(found)) {
 			times := slices.Compact(slices.Sorted(slices.Values(found[hash])))
 			for i, time := range times {
-				if i == 0 || i == len(times)-1 || time > l.stamp-maxEarliness {
+				if i == 0 || i == len(times)-1 || time > l.stamp-maxEarliness || l.period.Contains(time) {
 					l.parts = append(l.parts, codec.Part{Key: key, Object: o.ID, Row: hash, Seen: time + 1})
 				}
 			}

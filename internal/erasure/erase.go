@@ -2,8 +2,8 @@
 //
 // An erasure has a time, which the entity's shard gives it. It takes the keys in slices that fit a blocklist, and for each slice:
 //
-//  1. It blocks the keys for their events that are stamped ahead, notes the items that those have made already, and puts the keys
-//     on every shard's blocklist, waiting for room.
+//  1. It blocks the keys for their events that are stamped ahead, finds the items that those have made already, and puts the keys
+//     on every shard's blocklist, waiting for room. Then it removes the keys from those items.
 //  2. It drops the entities. From then on their shards reject their earlier events.
 //  3. It gives the blocklists the erasures' times, so that no earlier event can bring the keys into other entities.
 //     They also get the IDs of the erased events that were stamped ahead and came meanwhile.
@@ -79,6 +79,7 @@ type target struct {
 	repeated       int64    // as in its codec.ErasureState
 	ahead          []uint64 // likewise
 	inherited      bool     // likewise
+	itemsAheadGone bool     // likewise, if this call only finishes the erasure
 }
 
 // run is one call of Erase.
@@ -92,7 +93,6 @@ type run struct {
 	entities   int
 	incomplete int
 	sequences  map[sequenceValue]bool
-	itemsAhead map[sequenceValue][]int64 // the times of those from before a new erasure
 }
 
 type sequenceValue struct {
@@ -106,7 +106,7 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (report Report, _ e
 	if err := e.requireRules(ctx); err != nil {
 		return report, err
 	}
-	r := &run{Eraser: e, request: request, sequences: map[sequenceValue]bool{}, itemsAhead: map[sequenceValue][]int64{}}
+	r := &run{Eraser: e, request: request, sequences: map[sequenceValue]bool{}}
 	err := e.withShardsSchema(ctx, func() error {
 		if err := r.attempt(ctx); err != nil {
 			return err
@@ -197,7 +197,8 @@ func (r *run) eraseSlice(ctx context.Context, targets []*target) error {
 	if err := r.blockAhead(ctx, targets); err != nil {
 		return err
 	}
-	if err := r.noteItemsAhead(ctx, targets); err != nil {
+	itemsAhead, err := r.findItemsAhead(ctx, targets)
+	if err != nil {
 		return err
 	}
 	before, err := r.reserve(ctx, targets)
@@ -208,6 +209,9 @@ func (r *run) eraseSlice(ctx context.Context, targets []*target) error {
 		if t.watchedSince == nil {
 			t.watchedSince = before
 		}
+	}
+	if err := r.redactItemsAhead(ctx, targets, itemsAhead); err != nil {
+		return err
 	}
 	if err := r.eachTarget(ctx, Erasing, targets, r.drop); err != nil {
 		return err
@@ -252,6 +256,7 @@ func (r *run) plan(ctx context.Context, t *target) error {
 		t.Time, t.Earlier, t.finished = last.Time, true, last.Finished
 		t.Reach, t.HasLater = last.Reach, last.Held
 		t.repeated, t.ahead = last.Repeated, last.Ahead
+		t.itemsAheadGone = last.ItemsAheadGone
 	}
 	return nil
 }

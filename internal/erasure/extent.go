@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -13,6 +14,9 @@ type Extent struct {
 	Before    int64
 	at        []int64 // in order, and none is before Before
 	inherited bool    // as in codec.ErasureState
+
+	presumed []int64         // in order: the times of events that may instead be later ones. See PresumedExtents
+	holders  map[string]bool // the longer keys whose own shards can judge those events
 }
 
 func newExtent(before int64, times []int64) Extent {
@@ -24,18 +28,32 @@ func newExtent(before int64, times []int64) Extent {
 func (e Extent) Union(other Extent) Extent {
 	union := newExtent(max(e.Before, other.Before), slices.Concat(e.at, other.at))
 	union.inherited = e.inherited || other.inherited
+	union.presumed = newExtent(union.Before, slices.Concat(e.presumed, other.presumed)).at
+	if len(union.presumed) > 0 {
+		union.holders = map[string]bool{}
+		maps.Copy(union.holders, e.holders)
+		maps.Copy(union.holders, other.holders)
+	}
 	return union
 }
 
 // Has reports whether the events of a time are erased.
-func (e Extent) Has(time int64) bool {
+func (e Extent) Has(time int64) bool { return e.HasFor(nil, time) }
+
+// HasFor is Has for the entity with a longer key, which is encoded.
+func (e Extent) HasFor(holder []byte, time int64) bool {
 	_, found := slices.BinarySearch(e.at, time)
-	return found || time < e.Before
+	_, isPresumed := slices.BinarySearch(e.presumed, time)
+	return found || time < e.Before || isPresumed && !e.holders[string(holder)]
 }
 
 // Extents makes the extents of erased keys, which are encoded, from the times of events that their shards reject.
 func (e *Eraser) Extents(ctx context.Context, rejected map[string][]int64) (map[string]Extent, error) {
-	var targets []*target
+	extents, _, err := e.readExtents(ctx, rejected)
+	return extents, err
+}
+
+func (e *Eraser) readExtents(ctx context.Context, rejected map[string][]int64) (_ map[string]Extent, targets []*target, _ error) {
 	for key, times := range rejected {
 		targets = append(targets, &target{key: []byte(key), Result: Result{Time: slices.Max(times)}})
 	}
@@ -45,11 +63,12 @@ func (e *Eraser) Extents(ctx context.Context, rejected map[string][]int64) (map[
 			return e.eachTarget(ctx, Finding, targets, func(ctx context.Context, t *target) error {
 				state, err := e.stateOf(ctx, t.key)
 				t.Time, t.inherited = state.Time, state.Inherited
+				t.finished, t.repeated = state.Finished, state.Repeated
 				return err
 			})
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	extents := map[string]Extent{}
@@ -58,5 +77,5 @@ func (e *Eraser) Extents(ctx context.Context, rejected map[string][]int64) (map[
 		extent.inherited = t.inherited
 		extents[string(t.key)] = extent
 	}
-	return extents, nil
+	return extents, targets, nil
 }

@@ -2,8 +2,10 @@ package erasure
 
 import (
 	"context"
+	"maps"
 	"slices"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -20,7 +22,7 @@ func (r *run) eachMention(ctx context.Context, targets []*target, isSearched fun
 		if !isSearched(reference, r.codec) {
 			continue
 		}
-		err := r.search(ctx, reference, keys, func(ctx context.Context, m mention) (Extent, error) { return visit(ctx, byKey[m.erased], m) })
+		err := r.search(ctx, reference, keys, codec.Period{}, func(ctx context.Context, m mention) (Extent, error) { return visit(ctx, byKey[m.erased], m) })
 		if err != nil {
 			return err
 		}
@@ -32,31 +34,71 @@ func (m mention) sequenceValue() sequenceValue {
 	return sequenceValue{string(m.Key), int(m.Object), m.Row}
 }
 
-// noteItemsAhead finds the items that hold keys which are about to be erased, if any may be stamped ahead. After the
+// findItemsAhead finds the items that hold keys which are about to be erased, and may be stamped ahead. After the
 // erasure, nothing tells such an item from that of a later event.
-func (r *run) noteItemsAhead(ctx context.Context, targets []*target) error {
+func (r *run) findItemsAhead(ctx context.Context, targets []*target) (found map[*target][]mention, _ error) {
 	states, err := r.shardStates(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	now, newest := states[0].Now, int64(0)
 	for _, s := range states {
 		now, newest = min(now, s.Now), max(newest, s.Newest)
 	}
 	if newest <= now {
-		return nil
+		return nil, nil
 	}
+	found = map[*target][]mention{}
 	targets = slices.DeleteFunc(slices.Clone(targets), func(t *target) bool { return !t.isNew || t.command == nil })
-	return r.eachMention(ctx, targets, Reference.inItems, func(_ context.Context, _ *target, m mention) (Extent, error) {
+	return found, r.eachMention(ctx, targets, Reference.inItems, func(_ context.Context, t *target, m mention) (Extent, error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		for _, time := range m.times {
-			if value := m.sequenceValue(); time > now {
-				r.itemsAhead[value] = append(r.itemsAhead[value], time)
-			}
+		if first, _ := slices.BinarySearch(m.times, now+1); first < len(m.times) {
+			m.Key, m.times = slices.Clone(m.Key), m.times[first:]
+			found[t] = append(found[t], m)
 		}
 		return Extent{}, nil
 	})
+}
+
+// redactItemsAhead takes the keys out of what findItemsAhead found. It comes before the drop, so that a run which only
+// finishes the erasure can spare every item that is later than its time.
+func (r *run) redactItemsAhead(ctx context.Context, targets []*target, found map[*target][]mention) error {
+	if len(found) == 0 {
+		return nil
+	}
+	byShard := make([]map[schema.FieldID][]codec.Part, r.codec.Shards())
+	for _, t := range targets {
+		for _, m := range found[t] {
+			if byShard[m.shard] == nil {
+				byShard[m.shard] = map[schema.FieldID][]codec.Part{}
+			}
+			for _, time := range m.times {
+				m.Seen = time + 1
+				byShard[m.shard][m.field] = append(byShard[m.shard][m.field], m.Part)
+			}
+			t.Matched, t.command.Matched, r.sequences[m.sequenceValue()] = true, true, true
+		}
+	}
+	return r.eachShard(ctx, Erasing, func(ctx context.Context, shard int) error {
+		for _, field := range slices.Sorted(maps.Keys(byShard[shard])) {
+			batch := r.newRedactions(ctx, shard, field, true)
+			for _, part := range byShard[shard][field] {
+				if err := batch.Add(part); err != nil {
+					return err
+				}
+			}
+			if err := batch.Flush(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// mayBeUndoneOn reports whether a restore or a recovery may have undone a shard's part of an earlier call's erasure.
+func (t *target) mayBeUndoneOn(shard int) bool {
+	return !t.isNew && t.watchedSince[shard].Undone.Contains(t.Time)
 }
 
 // removeMentions takes the keys out of all other entities.
@@ -74,11 +116,8 @@ func (r *run) judgeItems(t *target, m mention) Extent {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	extent := Extent{Before: t.Time + 1}
-	switch { // events that were stamped ahead are erased too
-	case t.isNew:
-		extent = newExtent(t.Time+1, r.itemsAhead[m.sequenceValue()])
-	case !t.finished:
-		extent.Before = t.Reach + 1
+	if !t.isNew && !t.finished && !t.itemsAheadGone || t.mayBeUndoneOn(m.shard) {
+		extent.Before = t.Reach + 1 // events that were stamped ahead are erased too
 	}
 	if !extent.Has(m.times[len(m.times)-1]) {
 		t.HasLater = !t.isNew
@@ -95,13 +134,17 @@ func (r *run) eraseHolder(ctx context.Context, t *target, m mention) error {
 	if err != nil {
 		return err
 	}
-	command := codec.Erasure{Action: codec.EraseAsOf, Key: m.Key, Time: t.Time, Matched: true}
-	if t.finished {
+	command := codec.Erasure{Action: codec.FinishHolder, Key: m.Key, Time: t.Time, Matched: true}
+	if t.itemsAheadGone || t.isNew && len(t.ahead) > 0 || t.mayBeUndoneOn(m.shard) {
+		command.Reach = t.Reach // the holder may still have an event that was stamped ahead
+	}
+	switch {
+	case t.finished:
 		command.Action = codec.EraseWholeBuckets
-	} else if t.isNew {
+	case t.isNew:
 		command.Action, command.Count, command.WatchedSince = codec.EraseHolder, before.Count, t.watchedSince[m.shard].Now
-	} else {
-		command.Reach = t.repeated
+	case t.repeated > t.Time:
+		command.Action, command.Reach = codec.EraseAsOf, t.repeated
 	}
 	after, err := r.sendAndRead(ctx, command)
 	if err != nil {

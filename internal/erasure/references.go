@@ -40,6 +40,11 @@ func HeldReferences(c *codec.Codec) []Reference {
 // IsOwnKey reports whether the reference's fields are those of its type's key.
 func (r Reference) IsOwnKey() bool { return slices.Equal(r.Fields, r.Type.Key) }
 
+// OwnKey returns the reference to the same type by the fields of its key.
+func (r Reference) OwnKey() Reference {
+	return Reference{codec.Reference{Entity: r.Entity, Fields: r.Type.Key}, r.Type}
+}
+
 func (r Reference) isHeld(c *codec.Codec) bool { return r.inKeys(c) || r.inItems(c) }
 
 // inKeys reports whether another entity's key can hold the key.

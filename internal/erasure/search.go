@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -12,15 +13,16 @@ import (
 type mention struct {
 	codec.Part
 	shard  int
+	field  schema.FieldID
 	erased string  // the encoded key
-	times  []int64 // of its items, in order: the oldest, the newest, and all that may be stamped ahead
+	times  []int64 // of its items, in order: the oldest, the newest, and all that may be stamped ahead or are in the search's period
 }
 
 // visitor sees to a mention. It returns the extent of the items that lose the key.
 type visitor func(context.Context, mention) (Extent, error)
 
-// search scans every shard for the mentions of encoded keys.
-func (e *Eraser) search(ctx context.Context, r Reference, keys []string, visit visitor) error {
+// search scans every shard for the mentions of encoded keys. It lists every item of a period, which may be empty.
+func (e *Eraser) search(ctx context.Context, r Reference, keys []string, period codec.Period, visit visitor) error {
 	for keys := range slices.Chunk(keys, codec.MaxMentions/2) {
 		var hashes []uint64
 		byCell, wanted := map[uint64]string{}, map[string]bool{}
@@ -36,8 +38,8 @@ func (e *Eraser) search(ctx context.Context, r Reference, keys []string, visit v
 		}
 		mentions := codec.NewMentions(r.Fields[0], hashes)
 		err := e.eachShard(ctx, Searching, func(ctx context.Context, shard int) error {
-			return e.searchShard(ctx, shard, &mentions, func(m mention) (Extent, error) {
-				m.erased = byCell[m.Row]
+			return e.searchShard(ctx, shard, &mentions, period, func(m mention) (Extent, error) {
+				m.erased, m.field = byCell[m.Row], r.Fields[0]
 				if m.Object == 0 {
 					m.erased = r.HeldKey(e.codec, m.Key)
 				}
@@ -54,15 +56,16 @@ func (e *Eraser) search(ctx context.Context, r Reference, keys []string, visit v
 	return nil
 }
 
-func (e *Eraser) searchShard(ctx context.Context, shard int, mentions *codec.Mentions, visit func(mention) (Extent, error)) error {
-	newBatch := func(oneMoment bool) *codec.PartBatch {
-		return e.codec.NewPartBatch(func(parts []codec.Part) error {
-			redaction := codec.Redaction{Version: e.codec.Schema().Version, Field: mentions.Field, Parts: parts, OneMoment: oneMoment}
-			return e.submit(ctx, shard, redaction.Command())
-		})
-	}
-	earlier, ahead := newBatch(false), newBatch(true)
-	err := e.listMentions(ctx, shard, mentions, func(m mention) error {
+func (e *Eraser) newRedactions(ctx context.Context, shard int, field schema.FieldID, oneMoment bool) *codec.PartBatch {
+	return e.codec.NewPartBatch(func(parts []codec.Part) error {
+		redaction := codec.Redaction{Version: e.codec.Schema().Version, Field: field, Parts: parts, OneMoment: oneMoment}
+		return e.submit(ctx, shard, redaction.Command())
+	})
+}
+
+func (e *Eraser) searchShard(ctx context.Context, shard int, mentions *codec.Mentions, period codec.Period, visit func(mention) (Extent, error)) error {
+	earlier, ahead := e.newRedactions(ctx, shard, mentions.Field, false), e.newRedactions(ctx, shard, mentions.Field, true)
+	err := e.listMentions(ctx, shard, mentions, period, func(m mention) error {
 		extent, err := visit(m)
 		if err != nil || m.Object == 0 {
 			return err
@@ -71,7 +74,7 @@ func (e *Eraser) searchShard(ctx context.Context, shard int, mentions *codec.Men
 		if part.Seen = extent.Before; oldest < extent.Before {
 			err = earlier.Add(part)
 		}
-		for _, time := range extent.at {
+		for _, time := range slices.Concat(extent.at, extent.presumed) {
 			if part.Seen = time + 1; err == nil && oldest <= time && time <= newest {
 				err = ahead.Add(part)
 			}
@@ -88,7 +91,7 @@ func (e *Eraser) searchShard(ctx context.Context, shard int, mentions *codec.Men
 }
 
 // listMentions joins the parts that a shard lists for one value in one place.
-func (e *Eraser) listMentions(ctx context.Context, shard int, mentions *codec.Mentions, visit func(mention) error) error {
+func (e *Eraser) listMentions(ctx context.Context, shard int, mentions *codec.Mentions, period codec.Period, visit func(mention) error) error {
 	ask := func(q codec.Inspection) ([]byte, error) { return e.inspect(ctx, shard, q) }
 	var items mention
 	endItems := func() error {
@@ -97,7 +100,7 @@ func (e *Eraser) listMentions(ctx context.Context, shard int, mentions *codec.Me
 		}
 		return visit(items)
 	}
-	err := codec.Inspection{Kind: codec.InspectMentions, Batch: mentions.Bytes()}.EachPart(ask, func(part codec.Part) (err error) {
+	err := codec.Inspection{Kind: codec.InspectMentions, Batch: mentions.Bytes(), Period: period}.EachPart(ask, func(part codec.Part) (err error) {
 		if part.Object == 0 {
 			return visit(mention{Part: part, shard: shard})
 		}
@@ -122,7 +125,7 @@ func (e *Eraser) Redact(ctx context.Context, erased map[string]Extent) error {
 				continue
 			}
 			keys := slices.DeleteFunc(slices.Sorted(maps.Keys(erased)), func(key string) bool { return codec.EntityOf([]byte(key)) != r.Entity })
-			if err := e.search(ctx, r, keys, func(_ context.Context, m mention) (Extent, error) { return erased[m.erased], nil }); err != nil {
+			if err := e.search(ctx, r, keys, codec.Period{}, func(_ context.Context, m mention) (Extent, error) { return erased[m.erased], nil }); err != nil {
 				return err
 			}
 		}

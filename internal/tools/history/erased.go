@@ -1,9 +1,11 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -45,9 +47,12 @@ func (e *erasures) add(extents map[string]erasure.Extent) {
 // holdsErasedKey reports whether an update doesn't count because its key holds one whose event is erased.
 func (j *Job) holdsErasedKey(u *update) bool {
 	return slices.ContainsFunc(j.erasures.references, func(r erasure.Reference) bool {
-		return j.erasures.keys[r.HeldKey(j.codec, u.key())].Has(u.time)
+		return j.erasures.keys[r.HeldKey(j.codec, u.key())].HasFor(u.key(), u.time)
 	})
 }
+
+// noID is the ID in a probe for an event that the entity's shard never gets.
+var noID [codec.IDBytes]byte
 
 // addProbes adds a probe for each entity that a row names, that may have been erased since, and for which b's updates
 // have none.
@@ -62,24 +67,45 @@ func (j *Job) addProbes(b *encoded, index int, row schema.Row, time int64) {
 			continue
 		}
 		if shard := j.codec.ShardOfKey(key); time <= j.ledgers[shard].ErasedUpTo {
-			_, body, _ := codec.SplitUpdate(b.updates[0].Data)
-			b.probes[shard].add(index, codec.AppendProbe(nil, time, key, [codec.IDBytes]byte(body)))
+			id := noID
+			if own, _ := r.OwnKey().KeyIn(j.codec, row); bytes.Equal(own, key) {
+				_, body, _ := codec.SplitUpdate(b.updates[0].Data)
+				id = [codec.IDBytes]byte(body)
+			}
+			b.probes[shard].add(index, codec.AppendProbe(nil, time, key, id))
 		}
 	}
 }
 
 // askProbes finds the erased entities among those for which the files gave probes.
 func (j *Job) askProbes(ctx context.Context, probes *spool) error {
+	named := map[string][]int64{}
 	for number := range j.codec.Shards() {
 		updates, err := probes.load(number, &j.rows, new(loadBuffer))
 		if err != nil {
 			return fmt.Errorf("reading back the temporary file in %s: %w", os.TempDir(), err)
 		}
-		if err := (&shard{job: j, number: number}).findErased(ctx, updates); err != nil {
+		var own, others []update
+		for _, u := range updates {
+			if _, body, _ := codec.SplitUpdate(u.data); [codec.IDBytes]byte(body) == noID {
+				others = append(others, u)
+			} else {
+				own = append(own, u)
+			}
+		}
+		s := &shard{job: j, number: number}
+		if err := s.findErased(ctx, own); err != nil {
 			return err
 		}
+		rejected, err := s.findRejected(ctx, others)
+		if err != nil {
+			return err
+		}
+		maps.Copy(named, rejected)
 	}
-	return nil
+	extents, err := j.eraser().PresumedExtents(ctx, named)
+	j.erasures.add(extents)
+	return err
 }
 
 // findErasedRows finds the erased entities that the files have updates for. It must end before any shard is compared,
@@ -114,6 +140,17 @@ func (j *Job) askedTypes() map[schema.EntityID]bool {
 
 // findErased records which of a shard's updates belong to erased entities of the askedTypes.
 func (s *shard) findErased(ctx context.Context, updates []update) error {
+	rejected, err := s.findRejected(ctx, updates)
+	if err != nil {
+		return err
+	}
+	extents, err := s.job.eraser().Extents(ctx, rejected)
+	s.job.erasures.add(extents)
+	return err
+}
+
+// findRejected returns, by encoded key, the times of the updates that the shard takes for erased.
+func (s *shard) findRejected(ctx context.Context, updates []update) (map[string][]int64, error) {
 	erasedUpTo := s.job.ledgers[s.number].ErasedUpTo
 	types := s.job.askedTypes()
 	var asked []update
@@ -126,7 +163,7 @@ func (s *shard) findErased(ctx context.Context, updates []update) error {
 	for updates := range slices.Chunk(asked, codec.MaxInspectedUpdates) {
 		outcomes, err := s.try(ctx, updates)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for i, outcome := range outcomes {
 			if key := string(updates[i].key()); outcome == codec.Erased {
@@ -134,9 +171,7 @@ func (s *shard) findErased(ctx context.Context, updates []update) error {
 			}
 		}
 	}
-	extents, err := s.job.eraser().Extents(ctx, rejected)
-	s.job.erasures.add(extents)
-	return err
+	return rejected, nil
 }
 
 // withhold strips the inputs from each update whose key holds one that was erased after the event. The empty
@@ -202,7 +237,7 @@ func (j *Job) blockingsFor(c chunk, r erasure.Reference, erased map[uint64]erasu
 				blocking.Add(codec.AllEvents, hash, extent.Before-1)
 			} else if time >= extent.Before && extent.Has(time) {
 				id, _ := codec.IdentityOf(body)
-				blocking.Add(codec.OneEvent(id), hash, time)
+				blocking.Add(codec.ItemsOfEvent(id), hash, time)
 			}
 		})
 	}

@@ -77,6 +77,10 @@ const (
 // OneEvent is for the event with an ID hash, which was stamped ahead and has been erased.
 func OneEvent(id uint64) BlockScope { return BlockScope(id | 1) }
 
+// ItemsOfEvent is for an event that a job takes for an erased one. Unlike OneEvent it leaves longer keys alone, since the job
+// may be wrong, and their shards must then flag them.
+func ItemsOfEvent(id uint64) BlockScope { return OneEvent(^id) }
+
 // Of returns the hash of the entry for a key with a BlockedHash.
 func (s BlockScope) Of(hash uint64) uint64 { return hash ^ uint64(s) }
 

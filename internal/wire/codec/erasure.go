@@ -11,6 +11,7 @@ type ErasureAction byte
 // The actions of an erasure.
 const (
 	// EraseNow drops the entity as of the entry's stamp, unless it has been erased since the sender read its Count.
+	// The sender must have removed the key from the items that are stamped ahead.
 	EraseNow ErasureAction = iota
 	// EraseAsOf drops the entity's events up to Time, unless an erasure has reached that far. A bucket that spans Time can't
 	// be divided, so it is dropped too, and its later part is incomplete until a repair.
@@ -23,6 +24,8 @@ const (
 	// EraseHolder is for an entity whose key holds one that was just erased, as of Time. If it has had no update since
 	// WatchedSince, it goes whole, with its events that were stamped ahead. Otherwise this is EraseAsOf.
 	EraseHolder
+	// FinishHolder is EraseAsOf for an entity whose key holds one that an interrupted erasure has dropped.
+	FinishHolder
 )
 
 // Erasure is a command of KindErasure.
@@ -32,7 +35,9 @@ type Erasure struct {
 	Key     []byte
 	Count   uint64 // of EraseNow and EraseHolder, from the entity's ErasureState
 	Time    int64  // of all actions but EraseNow
-	Reach   int64  // of EraseAsOf: that of the erasure which it repeats, if known
+	// Reach is that of the erasure which the command repeats or finishes, if known. Only EraseAsOf applies it to an entity
+	// that has had this erasure, or whose events are all known to have come after it.
+	Reach int64
 	// WatchedSince, of EraseHolder, is the shard's time from just before the held key was put on its blocklist.
 	WatchedSince int64
 	Matched      bool // this erasure or an earlier one has found the key in the cluster
@@ -47,7 +52,7 @@ func (e *Erasure) Command() []byte {
 }
 
 func (e *Erasure) read(r *Reader) {
-	e.Action = ErasureAction(r.Int(int(EraseHolder)))
+	e.Action = ErasureAction(r.Int(int(FinishHolder)))
 	e.Version = uint32(r.Int(maxVersion))
 	e.Count = r.Uvarint()
 	e.Time = r.Time()
@@ -61,9 +66,10 @@ type ErasureState struct {
 	// These are of the shard.
 	Version     uint32 // of its schema
 	Now         int64
-	Newest      int64 // it has no later event
-	AwaitsVouch bool  // a restore or a recovery may have undone erasures
-	Outdated    bool  // the newest backup lacks one of its revisions
+	Newest      int64  // it has no later event
+	AwaitsVouch bool   // a restore or a recovery may have undone erasures
+	Outdated    bool   // the newest backup lacks one of its revisions
+	Undone      Period // a restore or a recovery may have undone what it did then
 
 	// These are of the entity.
 	Held     bool   // the shard has a record of it
@@ -76,6 +82,8 @@ type ErasureState struct {
 	// Inherited says that an earlier release erased it before its type was last added, perhaps under another key.
 	// Finishing or repeating the erasure ends that.
 	Inherited bool
+	// ItemsAheadGone says of an unfinished erasure with a reach that the items which were stamped ahead have lost the key.
+	ItemsAheadGone bool
 
 	// Repeated is the reach of its last erasure, if that was repeated after the shard had lost the erased events' IDs.
 	Repeated int64
@@ -100,6 +108,7 @@ func (s *ErasureState) AppendTo(dst []byte) []byte {
 			dst = binary.LittleEndian.AppendUint64(dst, event)
 		}
 	}
+	dst = appendFlags(s.Undone.AppendTo(dst), s.ItemsAheadGone)
 	return appendFlags(dst, s.AwaitsVouch, s.Outdated, s.Held, s.Matched, s.Finished, s.Doubted, s.Inherited)
 }
 
@@ -113,6 +122,8 @@ func ParseErasureState(answer []byte) (ErasureState, error) {
 			*events = append(*events, r.Uint64())
 		}
 	}
+	s.Undone = r.Period()
+	r.flags(&s.ItemsAheadGone)
 	r.flags(&s.AwaitsVouch, &s.Outdated, &s.Held, &s.Matched, &s.Finished, &s.Doubted, &s.Inherited)
 	if !r.Done() {
 		return ErasureState{}, ErrMalformed

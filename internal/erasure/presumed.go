@@ -1,0 +1,73 @@
+package erasure
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// PresumedExtents is Extents for events that name their keys only in another field, such as a payee. The key's shard never got
+// those, so within an erasure's reach it rejects the later ones too. What the other entities hold tells them apart:
+//
+//   - A finished erasure leaves no erased item with the key. So if an item has it, the events of that time came later.
+//   - A longer key that exists has its own record of the erasure, or had no event before it.
+//
+// Any other such event is presumed to be erased.
+func (e *Eraser) PresumedExtents(ctx context.Context, rejected map[string][]int64) (map[string]Extent, error) {
+	extents, targets, err := e.readExtents(ctx, rejected)
+	if err != nil {
+		return nil, err
+	}
+	var keys []string
+	var period codec.Period
+	for _, t := range targets {
+		extent := extents[string(t.key)]
+		first, _ := slices.BinarySearch(extent.at, t.repeated+1) // a repeat keeps out all events within its reach
+		if !t.finished || first == len(extent.at) {
+			continue
+		}
+		extent.at, extent.presumed = extent.at[:first], extent.at[first:]
+		extent.holders = map[string]bool{}
+		extents[string(t.key)], keys = extent, append(keys, string(t.key))
+		period = period.Hull(codec.Period{From: extent.presumed[0], To: slices.Max(extent.presumed) + 1})
+	}
+	if len(keys) == 0 {
+		return extents, nil
+	}
+	return extents, e.withShardsSchema(ctx, func() error { return e.spareLaterEvents(ctx, extents, keys, period) })
+}
+
+// spareLaterEvents narrows the presumed part of some keys' extents, which lies in a period.
+func (e *Eraser) spareLaterEvents(ctx context.Context, extents map[string]Extent, keys []string, period codec.Period) error {
+	states, err := e.shardStates(ctx)
+	if err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	spare := func(_ context.Context, m mention) (Extent, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		extent := extents[m.erased]
+		switch {
+		case states[m.shard].Undone.Contains(extent.Before - 1): // the shard may have the erased events again
+		case m.Object == 0:
+			extent.holders[string(m.Key)] = true
+		default:
+			extent.presumed = slices.DeleteFunc(extent.presumed, func(time int64) bool {
+				_, found := slices.BinarySearch(m.times, time)
+				return found
+			})
+			extents[m.erased] = extent
+		}
+		return Extent{}, nil
+	}
+	for _, r := range HeldReferences(e.codec) {
+		ofType := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return codec.EntityOf([]byte(key)) != r.Entity })
+		if err := e.search(ctx, r, ofType, period, spare); err != nil {
+			return err
+		}
+	}
+	return nil
+}
