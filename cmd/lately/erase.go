@@ -154,7 +154,8 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 	}
 	if report.Incomplete > 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "A bucket that spans the erasure can't be divided, so %s may have lost later events. "+
-			"Those answers are incomplete until lately repair has covered the bucket.\n", words.Count(report.Incomplete, "key"))
+			"Those answers are incomplete until lately repair has covered the bucket. "+
+			"If a key's line has a reach, they may need lately erase --now instead.\n", words.Count(report.Incomplete, "key"))
 	}
 	if report.OutdatesBackup {
 		fmt.Fprintln(cmd.ErrOrStderr(), history.OutdatedBackup)

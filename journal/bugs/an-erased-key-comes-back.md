@@ -34,6 +34,9 @@ The other entities' shards know of the erasure only by their blocklists.
   Clearing them up to the erasure's reach would take the key from real later events, with no flag. Test: `TestKnownAnEventThatIsStampedAheadAndComesDuringAnErasureGoesEverywhereOrNowhere`.
 - An import or a repair brings a key that is off the blocklists into a field that only a removed check gave as its `key`. Jobs ask about the present schema's fields, and an erasure's note doesn't say where it searched.
   `--as-of` with `--in` removes it again. Test: the end of `TestARepairBringsNoErasedKeyIntoTheFieldOfARemovedCheck`.
+- An event that was stamped ahead named the key only in another field, such as a payee, and a repair or a fill has it again. Its item gets the key back, since the key's shard never got the event, and takes it for a later one.
+  That is so if it lies beyond the erasure's reach, or if the shard's ledger calls it new, as after an interrupted repair. Its longer keys stay erased. Found while [another bug](a-job-takes-a-payees-later-events.md) was fixed, and no fix was tried.
+  `--now` removes the key again. Test: `TestKnownARepairCannotBringBackAPayeeThatWasStampedAhead`.
 
 **Cost.** An erasure writes to every shard, whatever the schema. An import that has rows of erased keys reads each one's time, and logs one more command for each chunk that names one. It may wait ten minutes for room, which it says, and then stops.
 A shard's list takes 24 KiB at most, and each erased event that was stamped ahead takes a place on the blocklists.

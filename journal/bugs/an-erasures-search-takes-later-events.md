@@ -29,7 +29,7 @@ Both are in `internal/erasure/erase.go`.
 
 Both places guessed afterwards which events had come before the erasure. Each has a record of that instead.
 
-1. If any shard has an event that is stamped ahead, the erasure searches the items once before it drops the entities. Each sequence then loses the key up to the erasure's time, and at the very times of those items.
+1. If any shard has an event that is stamped ahead, the erasure searches the items once before it drops the entities. Each sequence loses the key at the very times of those items, and then up to the erasure's time.
 2. For five minutes after a key is blocked, a shard notes each update of an entity whose key holds it. One with no update goes whole, and one with only later events stays.
    One with both loses the bucket that spans the erasure, which is flagged, reported, and mended by a repair. The shard decides this as it applies the command, so no event can slip between the test and the drop.
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/erasure"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -72,6 +73,36 @@ func TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut(t *testing.T) {
 	for i := range 20 {
 		c.wantOf(routeOf(fmt.Sprint("d", i)), 3)
 	}
+}
+
+func TestARerunOfAKilledRepairKeepsAPayeesLaterEvents(t *testing.T) {
+	period := codec.Period{From: noon, To: noon + minute}
+	for seed := range uint64(4) {
+		for lives, isFinished := 1, false; !isFinished; lives++ {
+			c := newCluster(t, seed, codec.NewestRules, payees)
+			export := c.erasePayee()
+			c.lives = lives
+			_, err := c.job(export).Repair(t.Context(), repairOf(period))
+			c.lives, isFinished = 0, err == nil
+			c.repair(period, export)
+			for i := range 20 {
+				c.wantOf(routeOf(fmt.Sprint("d", i)), 3)
+				c.wantOf(sentBy(fmt.Sprint("c", i)), "3gone 2gone 1gone")
+			}
+		}
+	}
+}
+
+func TestKnownARepairCannotBringBackAPayeeThatWasStampedAhead(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, payees)
+	export := []payment{{id: "ahead", time: noon + 40*second, card: "early", device: "early", shop: "gone", amount: 9}}
+	c.live(export...)
+	c.eraseEverywhere("card", "gone")
+	c.pass(hour)
+	c.repair(codec.Period{From: noon, To: noon + minute}, export)
+	c.wantOf(routeOf("early"), 0)
+	c.t = knownbug.Open(t, "an-erased-key-comes-back")
+	c.wantNowhere("gone")
 }
 
 func TestALongerKeyIsFlaggedThoughItsShardHasTheItemOfTheEventThatIsKeptOut(t *testing.T) {

@@ -1,0 +1,27 @@
+# A repair or a fill takes a payee's later events for erased ones
+
+State: fixed
+
+Found by an independent tester.
+
+**How it showed.** A check gave `payee` as a card's key. The card had an event that was stamped 5 s ahead, and was erased. Then 30 events with it as their payee were saved.
+Once their IDs were forgotten, a fill or a repair from a true export took the payee from all 30 items. A repair also took the 30 longer keys from 1 to 0, and 5 of those were complete.
+
+**Cause.**
+
+1. The job asked the card's shard about events that it never gets. Within the erasure's reach, that shard rejects whatever it has no note of.
+2. To keep the key out of an item, the job blocked the event on the sequence's shard. A longer key on that shard then took the event for one that is known to be erased, and got no doubt.
+   That also hit events which name the card itself, and first come by an import.
+
+**Fix.**
+
+1. For such events the job searches the other entities first (`PresumedExtents`). A finished erasure leaves no erased item with the key, so an item that has it shows that the events of its time came later.
+   A longer key that exists is sent the event, since it has its own record of the erasure. Any other such event stays out, and its longer keys are flagged.
+   Taking all of them for later ones would have been simpler, but would have given the key back to items that were stamped ahead.
+2. The job's entries on the blocklists apply only to items.
+
+**Cost.** One more search of every shard, in a job whose files have such an event. An erased event with the very time of a later one is taken for later too.
+A later event that first comes by a job still loses the key in its item, and nothing flags that item.
+
+**Tests.** In `internal/tools/history/erasereach_test.go`: `TestAJobKeepsLaterEventsThatNameAnErasedKeyAsTheirPayee`, `TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut`
+and `TestALongerKeyIsFlaggedThoughItsShardHasTheItemOfTheEventThatIsKeptOut`, which failed before, and `TestARerunOfAKilledRepairKeepsAPayeesLaterEvents`.
