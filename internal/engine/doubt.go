@@ -16,6 +16,7 @@ const (
 	doubtFrom = iota
 	doubtTo
 	doubtRevision
+	doubtObject // from RulesV4 on, since the note's key is only a hash
 )
 
 // repairRecord is a repair of all entities that has ended.
@@ -68,6 +69,9 @@ func (st *store) doubt(key []byte, o *object, p codec.Period) {
 		st.dropNote(note) // or the new doubt would renew it
 	}
 	st.extendDoubt(note, p)
+	if st.rules >= codec.RulesV4 {
+		st.writeNote(note, doubtObject, o.doubtName())
+	}
 }
 
 // isBeingSettled reports whether the repair under way covers a doubt from before it began. The repair's own loss marks that

@@ -42,6 +42,8 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 	case q.Kind == codec.InspectContents, q.Kind == codec.InspectRuns:
 		l := &lister{store: st, period: q.Period, longRuns: q.Kind == codec.InspectRuns}
 		return l.list(&q, l.listRecord).AppendTo(dst), nil
+	case q.Kind == codec.InspectDoubts:
+		return st.listDoubts(&q).AppendTo(dst), nil
 	case q.Kind == codec.InspectRemoval:
 		preview, err := st.previewRemoval(&q, now)
 		if err != nil {

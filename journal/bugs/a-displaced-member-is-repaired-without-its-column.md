@@ -14,8 +14,11 @@ Found by a fixer, as a sibling of [a merged loss's repair](a-merged-loss-is-repa
 
 **Cause.** `checkColumns` in `internal/tools/history/columns.go` goes by what the shards hold and by their losses. An entity's doubt is neither, and the repair ends it.
 
-**Fix.** While the catalog's notes show displaced events that a repair may bring back, it needs a column, or `--absent`, for every field that its sets and sequences use.
+**Fix.** Under rules 4 the repair asks each shard which objects are in doubt for its period (`internal/engine/listdoubts.go`), and needs a column, or `--absent`, for every field that those use.
+That also covers the doubts that an erasure leaves, and those of a given-up event that has expired, which had the same fault.
 
-**Not covered, by the code, and not run.** Doubts that no note records: those left by an entity's repair, by an erasure, or by a given-up event that has expired. The file must lack the column, and no repaired entity may hold that object in the period.
+**First try.** Going by the catalog's notes of displaced events fixed only this case.
 
-**Test.** `TestTheRepairOfADisplacedMemberNeedsItsColumn` in `internal/tools/history`.
+**Cost.** A few bytes in each doubt. A repair whose files lack a column lists the shards that have had doubts a second time. Before an upgrade's switch, doubts are not checked.
+
+**Tests.** `TestTheRepairOfADisplacedMemberNeedsItsColumn` and `TestTheRepairOfAnExpiredGivenUpEventNeedsItsSetsColumn` in `internal/tools/history`. No test has an erasure's doubt.

@@ -9,9 +9,8 @@ import (
 
 // uncovered is an object that needs a field for which some file has no column.
 type uncovered struct {
-	object    codec.ObjectRef
-	isCounter bool
-	refusal   error
+	object  codec.ObjectRef
+	refusal error
 }
 
 // checkColumns refuses a repair that would empty an object, or call an empty one complete, because the files have no
@@ -21,8 +20,9 @@ func (r *repair) checkColumns(ctx context.Context, book *notebook) error {
 	if len(objects) == 0 || r.rows.period.Empty() {
 		return nil
 	}
-	if i := slices.IndexFunc(objects, func(u uncovered) bool { return !u.isCounter }); i >= 0 && book.mayRestoreDisplaced(r.period) {
-		return objects[i].refusal
+	kinds := []codec.InspectionKind{codec.InspectContents}
+	if r.cluster.Map().Rules >= codec.RulesV4 {
+		kinds = append(kinds, codec.InspectDoubts)
 	}
 	resumed := book.resumedRepair(r.noteKind(), r.period)
 	listed := func(part codec.Part) error {
@@ -44,8 +44,10 @@ func (r *repair) checkColumns(ctx context.Context, book *notebook) error {
 			}
 		}
 		for _, key := range keys {
-			if err := s.list(ctx, codec.Inspection{Kind: codec.InspectContents, Period: r.period, Key: key}, listed); err != nil {
-				return err
+			for _, kind := range kinds {
+				if err := s.list(ctx, codec.Inspection{Kind: kind, Period: r.period, Key: key}, listed); err != nil {
+					return err
+				}
 			}
 		}
 		return nil
@@ -74,7 +76,7 @@ func (r *repair) uncoveredObjects() (objects []uncovered) {
 		for _, slot := range entity.Slots {
 			if field, file := r.lackedColumn(&entity, &slot); field != "" {
 				refusal := refuseUncovered(file, field, objectName(&entity, &slot))
-				objects = append(objects, uncovered{codec.ObjectRef{Entity: entity.ID, Object: slot.ID}, slot.Kind.IsCounter(), refusal})
+				objects = append(objects, uncovered{codec.ObjectRef{Entity: entity.ID, Object: slot.ID}, refusal})
 			}
 		}
 	}

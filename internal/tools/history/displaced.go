@@ -76,27 +76,3 @@ func (b *notebook) stillDisplaced(p codec.Period) (displaced codec.Period) {
 	}
 	return displaced
 }
-
-// mayRestoreDisplaced reports whether a repair of p may end the doubt of true events that an earlier repair has left missing,
-// of which the shards hold nothing. Those lie outside the period of that repair, whose note follows the one that says so.
-func (b *notebook) mayRestoreDisplaced(p codec.Period) bool {
-	var (
-		repaired []codec.Period
-		next     codec.Period // of the repair whose note comes next
-	)
-	for _, n := range slices.Backward(b.earlier) {
-		switch n.kind {
-		case notePeriodRepair:
-			next = n.period
-			if n.Done {
-				repaired = append(repaired, n.period)
-			}
-		case noteDisplaced:
-			open := n.period.Intersect(p)
-			if !next.Covers(open) && !open.CoveredBy(slices.Values(repaired)) {
-				return true
-			}
-		}
-	}
-	return false
-}

@@ -183,3 +183,20 @@ func TestTheRepairOfADisplacedMemberNeedsItsColumn(t *testing.T) {
 		c.want("c1", "shops", 7*day, 1)
 	}
 }
+
+func TestTheRepairOfAnExpiredGivenUpEventNeedsItsSetsColumn(t *testing.T) {
+	for _, repair := range []Repair{repairOf(codec.Period{From: noon, To: noon + minute}), repairOfCard("c1", noon+minute)} {
+		c := start(t, shops)
+		lost := series("lost", 1, 0, noon)
+		c.giveUp(lost[0])
+		c.pass(50 * day)
+		c.live(series("later", 1, 0, c.now)...)
+		c.pass(50 * day)
+		first := api.Question{Entity: "card", Key: "c1", Object: "shops", Member: api.StringValue("s1"), Seen: api.SeenFirst}
+		c.wantOf(first, fmt.Sprint(noon+50*day+10*minute, "?"))
+		c.wantRepairRefused(c.jobOn(fmt.Sprintf("id,time,card,amount\nlost0,%d,c1,10\n", noon), Options{}), repair, "has no column for shop")
+		_, err := c.job(lost).Repair(t.Context(), repair)
+		c.must(err)
+		c.wantOf(first, noon)
+	}
+}
