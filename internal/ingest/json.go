@@ -124,6 +124,12 @@ func (j *jsonWalker) findDoubt() (doubt error) {
 	return doubt
 }
 
+// rejectsNamesake reports whether a record is rejected if it lacks a field and has that name elsewhere. That costs all its entities the
+// event, which is too much for a name as common as ip, or for a key that only sightings need. The survey and the watch judge those.
+func (p *plan) rejectsNamesake(s *slot) bool {
+	return len(fold(s.name)) > 2 && p.needOfObjects(s.field.ID, nil) != notNeeded
+}
+
 func errSameName(path string, s *slot) error {
 	take := "--rename " + argument(path+"="+s.name)
 	if dot := strings.LastIndexByte(path, '.'); dot > 0 && len(s.columns) == 0 {
@@ -159,11 +165,10 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 	node.clues = j.cluesIn(path, len(path)-len(key))
 	for i, similar := range node.resembles {
 		s := &j.slots[i]
-		if !similar || !s.expected || !s.constant.IsAbsent() {
+		if !similar || !s.expected || !s.constant.IsAbsent() || !j.rejectsNamesake(s) {
 			continue
 		}
-		// A name as short as ip stands in too many objects for each record to be rejected; the survey and the watch judge it.
-		if name := fold(s.name); len(name) > 2 && (fold(key) == name || fold(parent.key+key) == name) {
+		if name := fold(s.name); fold(key) == name || fold(parent.key+key) == name {
 			node.sameNamedSlot = i
 		}
 	}

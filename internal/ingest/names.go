@@ -45,16 +45,13 @@ func resembles(column, field string) bool {
 }
 
 // holdsName reports whether a column's name holds every word of another name, as ip_address holds ip. Too many names
-// hold id or one letter for that to mean anything.
+// hold id or one letter for that to mean anything, and all of an object's members hold its path.
 func holdsName(column, name string) bool {
-	columnWords, isTelling := words(column), false
-	for _, word := range words(name) {
-		if !slices.Contains(columnWords, word) {
-			return false
-		}
-		isTelling = isTelling || len(word) > 1 && word != "id"
-	}
-	return isTelling
+	columnWords := words(column)
+	isMissing := func(word string) bool { return !slices.Contains(columnWords, word) }
+	isTelling := func(word string) bool { return len(word) > 1 && word != "id" }
+	lastPart := name[strings.LastIndexByte(name, '.')+1:]
+	return slices.ContainsFunc(words(lastPart), isTelling) && !slices.ContainsFunc(words(name), isMissing)
 }
 
 func abbreviates(short, word string) bool {

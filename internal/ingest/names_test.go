@@ -33,7 +33,9 @@ func TestARenameIsNoticedWhateverTheFieldIsCalledOrUsedFor(t *testing.T) {
 		"a name of two letters": {"", `"ip":"a"`, `"ipAddress":"a"`, "ip"},
 		"such a name, nested":   {"", `"ip":"a"`, `"peer":{"ip":"a"}`, "ip"},
 		"the key of a sighting": {"", `"device":"a"`, `"device_id":"a"`, "device"},
+		"such a key, nested":    {"", `"device":"a"`, `"peer":{"device":"a"}`, "device"},
 
+		"a mapped ID's sibling":    {"user.id=ip", `"user":{"id":"a"}`, `"user":{"anonymous_id":"a"}`, ""},
 		"a mapped column's prefix": {"txn_gross=amount", `"txn_gross":1`, `"txn_step":1`, ""},
 		"a mapped path's sibling":  {"total.gross=amount", `"total":{"gross":1}`, `"total":{"items":1}`, ""},
 		"two letters in a word":    {"", `"ip":"a"`, `"zip":"a"`, ""},

@@ -188,15 +188,23 @@ const notNeeded evidence = 0
 
 // need says what a row loses by lacking a field. A nil row stands for any.
 func (p *plan) need(field schema.FieldID, row schema.Row) evidence {
+	isSeenByField := func(e schema.Entity) bool { return e.SeenKeep > 0 && slices.Contains(e.Key, field) }
+	if p.feeds(schema.SeenObjectID) && slices.ContainsFunc(p.schema.Entities, isSeenByField) {
+		return missedInAnswer
+	}
+	return p.needOfObjects(field, row)
+}
+
+func (p *plan) feeds(object schema.ObjectID) bool {
+	return len(p.Objects) == 0 || slices.Contains(p.Objects, object)
+}
+
+func (p *plan) needOfObjects(field schema.FieldID, row schema.Row) evidence {
 	need := notNeeded
-	isFed := func(object schema.ObjectID) bool { return len(p.Objects) == 0 || slices.Contains(p.Objects, object) }
 	for _, entity := range p.schema.Entities {
-		if entity.SeenKeep > 0 && isFed(schema.SeenObjectID) && slices.Contains(entity.Key, field) {
-			return missedInAnswer
-		}
 		for i := range entity.Objects {
 			object := &entity.Objects[i]
-			if !isFed(object.ID) || rulesOut(object.Where, row) {
+			if !p.feeds(object.ID) || rulesOut(object.Where, row) {
 				continue
 			}
 			isCondition := slices.ContainsFunc(object.Where, func(c schema.Condition) bool { return c.Field == field })

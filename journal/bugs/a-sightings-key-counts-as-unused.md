@@ -11,6 +11,9 @@ With a counter on the entity, the file was refused and the stream flagged.
 
 **Fix.** The key of an entity with `seen` is needed by every row, except in a fill of other objects.
 
-**Cost.** Such files are refused until `--rename` or `--absent` is given.
+**A regression.** The first fix also brought such keys under the rule that rejects a record which has the field's name only in a nested object. An independent tester's stream with an optional `device_id` beside `referrer.device_id` then lost 20 of a card's 400 events
+to the dead letters, unflagged. That rule is again only for fields that objects need.
+
+**Cost.** Such files are refused until `--rename` or `--absent` is given. A stream that never has the key, but has a column such as `device_type`, is flagged after 10,000 events unless it is given `--absent` or `--ignore`.
 
 **Tests.** `TestARenameIsNoticedWhateverTheFieldIsCalledOrUsedFor` and `TestAFileIsRefusedWhateverItsMisnamedFieldIsCalledOrUsedFor` in `internal/ingest`.

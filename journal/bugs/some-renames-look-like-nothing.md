@@ -15,6 +15,8 @@ The same happened when `ip` became `ip_address`, and an import of such a file su
 **Not taken.** Applying the whole of `resembles` to mapped columns. Producers' columns share prefixes, so `txn_step` would pass for `txn_gross`. Comparing only a path's last part has the same fault, with `name`.
 A record that lacks `amount` and has `order.amount` is rejected by itself. That rule still leaves names of two letters out: a stream with an optional `ip` beside `proxy.ip` would begin to lose events, where the watch only flags them.
 
+**A regression.** The first fix took any word of a mapped path for telling. An independent tester showed that `user.anonymous_id` then resembled `user.id`, so a few guests flagged a healthy stream. The path's last part must now have such a word.
+
 **Cost.** More files are refused until `--rename` or `--absent` is given, and a run without such an optional field [can flag a healthy stream](an-optional-field-flags-a-healthy-stream.md).
 
 **Tests.** `TestARenameIsNoticedWhateverTheFieldIsCalledOrUsedFor` and `TestAFileIsRefusedWhateverItsMisnamedFieldIsCalledOrUsedFor` in `internal/ingest`.
