@@ -154,3 +154,22 @@ func TestAHashInUpperCaseMatchesItsToken(t *testing.T) {
 		t.Errorf("the token stands for %+v", got)
 	}
 }
+
+func TestARenewalUnderAnAuthorityThatWasReplacedIsRefused(t *testing.T) {
+	for _, replaced := range []string{CAFile, filepath.Join(NodeDir, CAFile)} {
+		dir, _ := issue(t)
+		nodePath := filepath.Join(dir, NodeDir, nodeFile)
+		before, own, other := must(os.ReadFile(nodePath)), must(os.ReadFile(filepath.Join(dir, CAFile))), newIssuer().root
+		write(dir, replaced, other)
+		if _, err := Issue(dir, nil, time.Hour); err == nil || !strings.Contains(err.Error(), "would refuse") {
+			t.Errorf("with another authority in %s, got %v", replaced, err)
+		}
+		if !slices.Equal(before, must(os.ReadFile(nodePath))) {
+			t.Errorf("with another authority in %s, the nodes' certificate and key were overwritten", replaced)
+		}
+		write(dir, replaced, slices.Concat(other, own))
+		must(Issue(dir, nil, time.Hour))
+		must(0, os.Remove(filepath.Join(dir, replaced)))
+		must(Issue(dir, nil, time.Hour))
+	}
+}

@@ -78,6 +78,9 @@ func Issue(dir string, hosts []string, life time.Duration) (Issued, error) {
 	if err != nil {
 		return issued, fmt.Errorf("read the authority in %s: %w", authorityPath, err)
 	}
+	if err := checkStillTrusted(dir, authority.Leaf); err != nil {
+		return issued, err
+	}
 
 	nodePath := filepath.Join(dir, NodeDir, nodeFile)
 	template := &x509.Certificate{
@@ -110,6 +113,27 @@ func Issue(dir string, hosts []string, life time.Duration) (Issued, error) {
 	}
 	issued.Expires = template.NotAfter
 	return issued, renameio.WriteFile(nodePath, append(certificate, key...), 0o600)
+}
+
+// checkStillTrusted refuses an authority that the directory's own CAFiles have dropped, since nodes would refuse what it signs.
+func checkStillTrusted(dir string, authority *x509.Certificate) error {
+	for _, path := range []string{filepath.Join(dir, CAFile), filepath.Join(dir, NodeDir, CAFile)} {
+		text, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		roots, err := parseRoots(text, path)
+		if err != nil {
+			return err
+		}
+		if _, err := authority.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err != nil {
+			return fmt.Errorf(`the authority in %s is not valid under %s, so nodes would refuse its certificate; `+
+				`see "Replacing the authority" in docs/security.md: %w`, filepath.Join(dir, authorityFile), path, err)
+		}
+	}
+	return nil
 }
 
 // createAuthority writes the authority's key last, as its presence means that all else is there.
