@@ -147,13 +147,45 @@ func (st *store) listedAhead(key []byte) (ids []uint64, newest int64) {
 }
 
 // erasedAhead returns codec.ErasureState.Ahead.
-func (st *store) erasedAhead(key []byte) (ids []uint64) {
-	for n := range uint64(codec.MaxAheadEvents) {
-		id, found := st.readNote(st.erasedAheadNote(key, n), n%chunksPerNote)
+func (st *store) erasedAhead(key []byte) []uint64 { return readErasedAhead[uint64](st, key, 0) }
+
+// firstNamedAhead is the number of the first time of codec.ErasureState.NamedAhead, which follow the IDs in an entity's notes.
+const firstNamedAhead = 2 * codec.MaxAheadEvents
+
+// namedAhead returns codec.ErasureState.NamedAhead.
+func (st *store) namedAhead(key []byte) []int64 {
+	return readErasedAhead[int64](st, key, firstNamedAhead)
+}
+
+func readErasedAhead[T int64 | uint64](st *store, key []byte, first uint64) (values []T) {
+	for n := first; n < first+codec.MaxAheadEvents; n++ {
+		value, found := st.readNote(st.erasedAheadNote(key, n), n%chunksPerNote)
 		if !found {
 			break
 		}
-		ids = append(ids, uint64(id))
+		values = append(values, T(value))
 	}
-	return ids
+	return values
+}
+
+// noteNamedAhead adds to the namedAhead of an entity that is being erased. The erasure itself covers the times that have passed.
+func (st *store) noteNamedAhead(key []byte, added []int64) {
+	times := st.namedAhead(key)
+	for n := range uint64(len(times)) {
+		st.dropNote(st.erasedAheadNote(key, firstNamedAhead+n))
+	}
+	latest := st.stamp + 2*maxEarliness // which allows for another shard's clock
+	times = slices.DeleteFunc(append(times, added...), func(time int64) bool { return time <= st.stamp || time > latest })
+	slices.Sort(times)
+	times = slices.Compact(times)
+	for i, time := range times[:min(len(times), codec.MaxAheadEvents)] {
+		n := firstNamedAhead + uint64(i)
+		st.writeNote(st.erasedAheadNote(key, n), n%chunksPerNote, time)
+		st.erasedUpTo = max(st.erasedUpTo, time)
+	}
+}
+
+// isNamedAhead reports whether an update is a probe without an ID, for an event of a time in its entity's namedAhead.
+func (st *store) isNamedAhead(u *update) bool {
+	return u.time <= st.erasedUpTo && u.id.Low == st.boundHash(u.key) && slices.Contains(st.namedAhead(u.key), u.time)
 }

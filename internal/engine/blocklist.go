@@ -160,8 +160,9 @@ func (st *store) holdsKeyBlockedFor(scope codec.BlockScope, key []byte, time int
 	return false
 }
 
-// blankBlockedValues takes the keys that were erased after an update out of its items.
-func (st *store) blankBlockedValues(u *update) {
+// blankBlockedValues takes the keys that were erased after an update out of its items. It returns the objects whose item
+// may instead be of a later event.
+func (st *store) blankBlockedValues(u *update) (doubtful []*object) {
 	for i, reference := range st.blocked.references {
 		for n := range u.inputs {
 			in := &u.inputs[n]
@@ -171,12 +172,20 @@ func (st *store) blankBlockedValues(u *update) {
 			}
 			hash, start, end := st.mentionAt(in.object, in.cells, column)
 			blocks := func(scope codec.BlockScope) bool { return st.blocked.has(i, scope.Of(hash), u.time) }
-			if end > 0 && (blocks(codec.AllEvents) || blocks(codec.DoubtfulEvents) || blocks(codec.OneEvent(u.event)) || blocks(codec.ItemsOfEvent(u.event))) {
-				// The cells are a part of the log entry, so they are copied.
-				in.cells = slices.Concat(in.cells[:start], st.blankFor(in.object, hash), in.cells[end:])
+			switch {
+			case end == 0:
+				continue
+			case blocks(codec.AllEvents), blocks(codec.DoubtfulEvents), blocks(codec.OneEvent(u.event)), blocks(codec.ItemsOfEvent(u.event)):
+			case blocks(codec.DoubtfulItemsOf(u.event)):
+				doubtful = append(doubtful, in.object)
+			default:
+				continue
 			}
+			// The cells are a part of the log entry, so they are copied.
+			in.cells = slices.Concat(in.cells[:start], st.blankFor(in.object, hash), in.cells[end:])
 		}
 	}
+	return doubtful
 }
 
 // rewind follows a clock that is set back, so that no entry blocks the events that are still to happen.

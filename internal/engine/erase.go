@@ -48,7 +48,8 @@ func (st *store) applyErasure(c *codec.Erasure) codec.Outcome {
 			return codec.Duplicate
 		}
 		st.erase(c.Key)
-		if reach, _ := st.readNote(note, erasureReach); reach > st.stamp {
+		st.noteNamedAhead(c.Key, c.NamedAhead)
+		if reach, _ := st.readNote(note, erasureReach); reach > st.stamp || len(st.namedAhead(c.Key)) > 0 {
 			st.writeNote(note, erasureFinished, itemsAheadGone)
 		}
 	case codec.EraseHolder:
@@ -97,6 +98,7 @@ func (st *store) describeErasure(key []byte, now int64) *codec.ErasureState {
 		s.HeldAhead, s.HeldReach = st.listedAhead(key)
 	}
 	s.Matched, s.Finished = s.Time > 0 && row(erasureUnmatched) == 0, row(erasureFinished) == 1
+	s.NamedAhead = st.namedAhead(key)
 	s.ItemsAheadGone = row(erasureFinished) == itemsAheadGone
 	s.Inherited = st.isInherited(e, note, s.Time)
 	for i := range e.objects {

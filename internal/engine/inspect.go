@@ -148,7 +148,7 @@ func (st *store) tryLateUpdate(u *update) codec.Outcome {
 
 // tryUpdate tells whether an imported update is new (Saved), or why it is not known to be.
 func (st *store) tryUpdate(u *update) codec.Outcome {
-	if st.erased(u, st.neverTaken(u)) {
+	if st.erased(u, st.neverTaken(u)) || st.isNamedAhead(u) {
 		return codec.Erased
 	}
 	return st.tryByID(u)

@@ -5,6 +5,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/engine/table"
 	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // write counts an update in its objects, and returns how many of them were being filled and held it already.
@@ -22,7 +23,10 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 		return held
 	}
 	if u.time <= st.erasedUpTo {
-		st.blankBlockedValues(u)
+		for _, o := range st.blankBlockedValues(u) {
+			st.doubt(u.key, o, codec.Period{From: u.time, To: u.time + 1})
+			s = st.findAgain(u)
+		}
 	}
 	if st.isWatched(u.key) {
 		st.noteHoldersUpdate(u)

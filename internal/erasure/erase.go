@@ -79,6 +79,7 @@ type target struct {
 	repeated       int64    // as in its codec.ErasureState
 	ahead          []uint64 // likewise
 	inherited      bool     // likewise
+	namedAhead     []int64  // likewise
 	itemsAheadGone bool     // likewise, if this call only finishes the erasure
 }
 
@@ -255,7 +256,7 @@ func (r *run) plan(ctx context.Context, t *target) error {
 	default:
 		t.Time, t.Earlier, t.finished = last.Time, true, last.Finished
 		t.Reach, t.HasLater = last.Reach, last.Held
-		t.repeated, t.ahead = last.Repeated, last.Ahead
+		t.repeated, t.ahead, t.namedAhead = last.Repeated, last.Ahead, last.NamedAhead
 		t.itemsAheadGone = last.ItemsAheadGone
 	}
 	return nil
@@ -277,7 +278,7 @@ func (r *run) drop(ctx context.Context, t *target) error {
 	}
 	t.command, t.HasLater = nil, state.Held && !t.isNew
 	t.Time, t.Reach, t.blockedUpTo = state.Time, state.Reach, state.Time
-	t.repeated, t.ahead = state.Repeated, state.Ahead
+	t.repeated, t.ahead, t.namedAhead = state.Repeated, state.Ahead, state.NamedAhead
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if state.Doubted && !t.isNew {

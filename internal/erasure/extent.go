@@ -40,6 +40,12 @@ func (e Extent) Union(other Extent) Extent {
 // Has reports whether the events of a time are erased.
 func (e Extent) Has(time int64) bool { return e.HasFor(nil, time) }
 
+// Presumes reports whether the events of a time are taken for erased, though they may be later ones.
+func (e Extent) Presumes(time int64) bool {
+	_, found := slices.BinarySearch(e.at, time)
+	return !found && time >= e.Before && e.Has(time)
+}
+
 // HasFor is Has for the entity with a longer key, which is encoded.
 func (e Extent) HasFor(holder []byte, time int64) bool {
 	_, found := slices.BinarySearch(e.at, time)
@@ -63,7 +69,7 @@ func (e *Eraser) readExtents(ctx context.Context, rejected map[string][]int64) (
 			return e.eachTarget(ctx, Finding, targets, func(ctx context.Context, t *target) error {
 				state, err := e.stateOf(ctx, t.key)
 				t.Time, t.inherited = state.Time, state.Inherited
-				t.finished, t.repeated = state.Finished, state.Repeated
+				t.finished, t.repeated, t.namedAhead = state.Finished, state.Repeated, state.NamedAhead
 				return err
 			})
 		})

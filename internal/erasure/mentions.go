@@ -67,6 +67,7 @@ func (r *run) redactItemsAhead(ctx context.Context, targets []*target, found map
 	if len(found) == 0 {
 		return nil
 	}
+	ownField := r.references[0].Type.Key[0]
 	byShard := make([]map[schema.FieldID][]codec.Part, r.codec.Shards())
 	for _, t := range targets {
 		for _, m := range found[t] {
@@ -77,7 +78,14 @@ func (r *run) redactItemsAhead(ctx context.Context, targets []*target, found map
 				m.Seen = time + 1
 				byShard[m.shard][m.field] = append(byShard[m.shard][m.field], m.Part)
 			}
+			if m.field != ownField {
+				t.command.NamedAhead = append(t.command.NamedAhead, m.times...)
+			}
 			t.Matched, t.command.Matched, r.sequences[m.sequenceValue()] = true, true, true
+		}
+		if len(found[t]) > 0 {
+			times := slices.Compact(slices.Sorted(slices.Values(t.command.NamedAhead)))
+			t.command.NamedAhead = times[:min(len(times), codec.MaxAheadEvents)]
 		}
 	}
 	return r.eachShard(ctx, Erasing, func(ctx context.Context, shard int) error {
@@ -95,6 +103,9 @@ func (r *run) redactItemsAhead(ctx context.Context, targets []*target, found map
 		return nil
 	})
 }
+
+// lastErased is the erasure's reach, extended to the events that are known to have named the key in another field.
+func (t *target) lastErased() int64 { return slices.Max(append([]int64{t.Reach}, t.namedAhead...)) }
 
 // mayBeUndoneOn reports whether a restore or a recovery may have undone a shard's part of an earlier call's erasure.
 func (t *target) mayBeUndoneOn(shard int) bool {
@@ -117,7 +128,7 @@ func (r *run) judgeItems(t *target, m mention) Extent {
 	defer r.mu.Unlock()
 	extent := Extent{Before: t.Time + 1}
 	if !t.isNew && !t.finished && !t.itemsAheadGone || t.mayBeUndoneOn(m.shard) {
-		extent.Before = t.Reach + 1 // events that were stamped ahead are erased too
+		extent.Before = t.lastErased() + 1 // events that were stamped ahead are erased too
 	}
 	if !extent.Has(m.times[len(m.times)-1]) {
 		t.HasLater = !t.isNew
@@ -135,8 +146,8 @@ func (r *run) eraseHolder(ctx context.Context, t *target, m mention) error {
 		return err
 	}
 	command := codec.Erasure{Action: codec.FinishHolder, Key: m.Key, Time: t.Time, Matched: true}
-	if t.itemsAheadGone || t.isNew && len(t.ahead) > 0 || t.mayBeUndoneOn(m.shard) {
-		command.Reach = t.Reach // the holder may still have an event that was stamped ahead
+	if t.itemsAheadGone || t.isNew && len(t.ahead)+len(t.namedAhead) > 0 || t.mayBeUndoneOn(m.shard) {
+		command.Reach = t.lastErased() // the holder may still have an event that was stamped ahead
 	}
 	switch {
 	case t.finished:

@@ -9,12 +9,13 @@ import (
 )
 
 // PresumedExtents is Extents for events that name their keys only in another field, such as a payee. The key's shard never got
-// those, so within an erasure's reach it rejects the later ones too. What the other entities hold tells them apart:
+// those, so within an erasure's reach it rejects the later ones too. It knows the times of the erased items. For the other events,
+// what the other entities hold decides:
 //
 //   - A finished erasure leaves no erased item with the key. So if an item has it, the events of that time came later.
 //   - A longer key that exists has its own record of the erasure, or had no event before it.
 //
-// Any other such event is presumed to be erased.
+// Any other such event is presumed to be erased, and what loses the key for it is flagged.
 func (e *Eraser) PresumedExtents(ctx context.Context, rejected map[string][]int64) (map[string]Extent, error) {
 	extents, targets, err := e.readExtents(ctx, rejected)
 	if err != nil {
@@ -24,11 +25,12 @@ func (e *Eraser) PresumedExtents(ctx context.Context, rejected map[string][]int6
 	var period codec.Period
 	for _, t := range targets {
 		extent := extents[string(t.key)]
-		first, _ := slices.BinarySearch(extent.at, t.repeated+1) // a repeat keeps out all events within its reach
-		if !t.finished || first == len(extent.at) {
+		isErased := func(time int64) bool { return time <= t.repeated || slices.Contains(t.namedAhead, time) }
+		extent.presumed = slices.DeleteFunc(slices.Clone(extent.at), isErased)
+		if !t.finished || len(extent.presumed) == 0 {
 			continue
 		}
-		extent.at, extent.presumed = extent.at[:first], extent.at[first:]
+		extent.at = slices.DeleteFunc(extent.at, func(time int64) bool { return !isErased(time) })
 		extent.holders = map[string]bool{}
 		extents[string(t.key)], keys = extent, append(keys, string(t.key))
 		period = period.Hull(codec.Period{From: extent.presumed[0], To: slices.Max(extent.presumed) + 1})

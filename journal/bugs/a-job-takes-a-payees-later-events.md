@@ -16,12 +16,13 @@ Once their IDs were forgotten, a fill or a repair from a true export took the pa
 **Fix.**
 
 1. For such events the job searches the other entities first (`PresumedExtents`). A finished erasure leaves no erased item with the key, so an item that has it shows that the events of its time came later.
-   A longer key that exists is sent the event, since it has its own record of the erasure. Any other such event stays out, and its longer keys are flagged.
+   A longer key that exists is sent the event, since it has its own record of the erasure. Any other such event stays out, and its longer keys and the objects that have its items are flagged.
    Taking all of them for later ones would have been simpler, but would have given the key back to items that were stamped ahead.
 2. The job's entries on the blocklists apply only to items.
 
-**Cost.** One more search of every shard, in a job whose files have such an event. An erased event with the very time of a later one is taken for later too.
-A later event that first comes by a job still loses the key in its item, and nothing flags that item.
+**Cost.** One more search of every shard, in a job whose files have such an event. A later event that no item shows, as when it first comes by a job, flags the sequence or the list that gets it.
+That lasts until newer items replace it, or until `erase --now` and a repair.
 
-**Tests.** In `internal/tools/history/erasereach_test.go`: `TestAJobKeepsLaterEventsThatNameAnErasedKeyAsTheirPayee`, `TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut`
-and `TestALongerKeyIsFlaggedThoughItsShardHasTheItemOfTheEventThatIsKeptOut`, which failed before, and `TestARerunOfAKilledRepairKeepsAPayeesLaterEvents`.
+**Tests.** In `internal/tools/history/erasereach_test.go`: `TestAJobKeepsLaterEventsThatNameAnErasedKeyAsTheirPayee`, `TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut`,
+`TestALongerKeyIsFlaggedThoughItsShardHasTheItemOfTheEventThatIsKeptOut`, `TestAnItemIsFlaggedIfItLosesAPayeeThatMayBeOfALaterEvent` and
+`TestARerunOfAKilledRepairKeepsOnlyAPayeesLaterEvents`. All failed before.

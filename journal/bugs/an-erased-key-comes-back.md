@@ -22,6 +22,8 @@ The other entities' shards know of the erasure only by their blocklists.
 - Such a retry landed during the erasure, before its ID was blocked. The erasure now blocks the entity's listed IDs before anything else.
   Test: `TestARetryDuringAnErasureCannotBringBackAnEventThatWasStampedAhead`, which failed before. A first version renewed those entries together with the keys', and so waited for ever if they
   didn't all fit: `TestAnErasureThatFillsTheBlocklistsEndsThoughAnEventIsStampedAhead`.
+- A repair or a fill had an event that was stamped ahead, and named the key only as a payee. The key's shard never got it, and took it for a later one. The erasure now gives that shard the times of such items,
+  up to 1,024 for a key, and a job asks for them. A later event of the very same time loses the key too. Test: `TestARepairCannotBringBackAPayeeThatWasStampedAhead`, which failed before.
 
 **Open.** Running `lately erase` on the key again removes it in the first case. The next two need `--now`.
 
@@ -34,9 +36,9 @@ The other entities' shards know of the erasure only by their blocklists.
   Clearing them up to the erasure's reach would take the key from real later events, with no flag. Test: `TestKnownAnEventThatIsStampedAheadAndComesDuringAnErasureGoesEverywhereOrNowhere`.
 - An import or a repair brings a key that is off the blocklists into a field that only a removed check gave as its `key`. Jobs ask about the present schema's fields, and an erasure's note doesn't say where it searched.
   `--as-of` with `--in` removes it again. Test: the end of `TestARepairBringsNoErasedKeyIntoTheFieldOfARemovedCheck`.
-- An event that was stamped ahead named the key only in another field, such as a payee, and a repair or a fill has it again. Its item gets the key back, since the key's shard never got the event, and takes it for a later one.
-  That is so if it lies beyond the erasure's reach, or if the shard's ledger calls it new, as after an interrupted repair. Its longer keys stay erased. Found while [another bug](a-job-takes-a-payees-later-events.md) was fixed, and no fix was tried.
-  `--now` removes the key again. Test: `TestKnownARepairCannotBringBackAPayeeThatWasStampedAhead`.
+- An event that was stamped ahead named the key only in another field, such as a payee. The erasure's printed reach doesn't cover it, so a repeat misses it if the key's own shard has lost the erasure.
+  Printing a longer reach was weighed, but a repeat of the whole log would then flag keys whose erasures were never undone. Test: `TestKnownARepeatErasesAPayeeThatWasStampedAhead`.
+  By the code, a chunk of `POST /v1/import` brings such an event's key back too, and so does a job if no item had the event at the erasure. `--now` removes the key again.
 
 **Cost.** An erasure writes to every shard, whatever the schema. An import that has rows of erased keys reads each one's time, and logs one more command for each chunk that names one. It may wait ten minutes for room, which it says, and then stops.
 A shard's list takes 24 KiB at most, and each erased event that was stamped ahead takes a place on the blocklists.

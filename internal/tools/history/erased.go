@@ -237,7 +237,11 @@ func (j *Job) blockingsFor(c chunk, r erasure.Reference, erased map[uint64]erasu
 				blocking.Add(codec.AllEvents, hash, extent.Before-1)
 			} else if time >= extent.Before && extent.Has(time) {
 				id, _ := codec.IdentityOf(body)
-				blocking.Add(codec.ItemsOfEvent(id), hash, time)
+				scope := codec.ItemsOfEvent(id)
+				if extent.Presumes(time) {
+					scope = codec.DoubtfulItemsOf(id)
+				}
+				blocking.Add(scope, hash, time)
 			}
 		})
 	}

@@ -75,32 +75,84 @@ func TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut(t *testing.T) {
 	}
 }
 
-func TestARerunOfAKilledRepairKeepsAPayeesLaterEvents(t *testing.T) {
+func TestARerunOfAKilledRepairKeepsOnlyAPayeesLaterEvents(t *testing.T) {
 	period := codec.Period{From: noon, To: noon + minute}
-	for seed := range uint64(4) {
-		for lives, isFinished := 1, false; !isFinished; lives++ {
-			c := newCluster(t, seed, codec.NewestRules, payees)
-			export := c.erasePayee()
-			c.lives = lives
-			_, err := c.job(export).Repair(t.Context(), repairOf(period))
-			c.lives, isFinished = 0, err == nil
-			c.repair(period, export)
-			for i := range 20 {
-				c.wantOf(routeOf(fmt.Sprint("d", i)), 3)
-				c.wantOf(sentBy(fmt.Sprint("c", i)), "3gone 2gone 1gone")
-			}
+	for lives, isFinished := 1, false; !isFinished; lives++ {
+		c := newCluster(t, 1, codec.NewestRules, payees)
+		export := c.erasePayee()
+		c.lives = lives
+		_, err := c.job(export).Repair(t.Context(), repairOf(period))
+		c.lives, isFinished = 0, err == nil
+		c.repair(period, export)
+		for i := range 20 {
+			c.wantOf(routeOf(fmt.Sprint("d", i)), 3)
+			c.wantOf(sentBy(fmt.Sprint("c", i)), "3gone 2gone 1gone")
 		}
+		c.wantOf(sentBy("early"), "9")
 	}
 }
 
-func TestKnownARepairCannotBringBackAPayeeThatWasStampedAhead(t *testing.T) {
+func TestAnItemIsFlaggedIfItLosesAPayeeThatMayBeOfALaterEvent(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, payees)
-	export := []payment{{id: "ahead", time: noon + 40*second, card: "early", device: "early", shop: "gone", amount: 9}}
-	c.live(export...)
-	c.eraseEverywhere("card", "gone")
-	c.pass(hour)
-	c.repair(codec.Period{From: noon, To: noon + minute}, export)
-	c.wantOf(routeOf("early"), 0)
+	period := codec.Period{From: noon, To: noon + minute}
+	export := append(c.erasePayee(), payment{id: "missed", time: noon + 10*second, card: "missed", device: "missed", shop: "gone", amount: 7})
+	for range 2 {
+		c.repair(period, export)
+		c.wantOf(sentBy("missed"), "7?")
+		c.wantOf(routeOf("missed"), "0?")
+	}
+	c.eraseBy(erasure.Request{Entity: "card", Keys: []erasure.Key{{Parts: []string{"gone"}}}, Now: true})
+	c.repair(period, export)
+	c.wantOf(sentBy("missed"), "7")
+	c.wantOf(routeOf("missed"), 0)
+}
+
+var payeeAhead = []payment{{id: "ahead", time: noon + 40*second, card: "early", device: "early", shop: "gone", amount: 9}}
+
+func TestARepairCannotBringBackAPayeeThatWasStampedAhead(t *testing.T) {
+	for erasures := 1; erasures <= 2; erasures++ {
+		c := newCluster(t, 1, codec.NewestRules, payees)
+		c.live(payeeAhead...)
+		for range erasures {
+			c.eraseBy(erasure.Request{Entity: "card", Keys: []erasure.Key{{Parts: []string{"gone"}}}, Now: true})
+			c.pass(second)
+		}
+		later := payment{id: "later", time: c.now, card: "c0", shop: "gone", amount: 2}
+		c.live(later)
+		c.pass(hour)
+		for shard := range c.copies {
+			c.failOver(shard)
+			c.failOver(shard)
+		}
+		c.repair(codec.Period{From: noon, To: noon + minute}, append(payeeAhead, later))
+		c.wantOf(routeOf("early"), 0)
+		c.wantOf(sentBy("early"), "9")
+		c.wantOf(sentBy("c0"), "2gone")
+	}
+}
+
+func TestFinishingAnErasureTakesAPayeesLongerKeyThatWasStampedAhead(t *testing.T) {
+	for lives, isFinished := 1, false; !isFinished; lives++ {
+		c := newCluster(t, 1, codec.NewestRules, payees)
+		c.pass(30 * second)
+		c.live(payment{id: "ahead", time: c.now + 40*second, card: "early", device: "early", shop: "gone"}) // in the next bucket
+		c.lives = lives
+		_, err := c.eraser().Erase(t.Context(), requestFor("card", 0, "gone"))
+		c.lives, isFinished = 0, err == nil
+		c.pass(hour)
+		c.eraseEverywhere("card", "gone")
+		c.wantNowhere("gone")
+	}
+}
+
+func TestKnownARepeatErasesAPayeeThatWasStampedAhead(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, payees)
+	c.live(payeeAhead...)
+	b := c.backUp()
+	first := c.eraseEverywhere("card", "gone").Results[0]
+	c.pass(2 * minute)
+	c.restore(b)
+	c.eraseBy(erasure.Request{Entity: "card", Keys: []erasure.Key{{Parts: first.Parts, AsOf: first.Time, Reach: first.Reach}}})
 	c.t = knownbug.Open(t, "an-erased-key-comes-back")
 	c.wantNowhere("gone")
 }

@@ -81,6 +81,9 @@ func OneEvent(id uint64) BlockScope { return BlockScope(id | 1) }
 // may be wrong, and their shards must then flag them.
 func ItemsOfEvent(id uint64) BlockScope { return OneEvent(^id) }
 
+// DoubtfulItemsOf is ItemsOfEvent for an event that may well be a later one, so an object whose item loses the key is incomplete.
+func DoubtfulItemsOf(id uint64) BlockScope { return OneEvent(id ^ 1<<63) }
+
 // Of returns the hash of the entry for a key with a BlockedHash.
 func (s BlockScope) Of(hash uint64) uint64 { return hash ^ uint64(s) }
 

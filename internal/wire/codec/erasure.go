@@ -41,6 +41,8 @@ type Erasure struct {
 	// WatchedSince, of EraseHolder, is the shard's time from just before the held key was put on its blocklist.
 	WatchedSince int64
 	Matched      bool // this erasure or an earlier one has found the key in the cluster
+	// NamedAhead, of EraseNow, is as in ErasureState. It has up to MaxAheadEvents times.
+	NamedAhead []int64
 }
 
 // Command encodes the erasure.
@@ -48,7 +50,11 @@ func (e *Erasure) Command() []byte {
 	dst := binary.AppendUvarint([]byte{byte(KindErasure), byte(e.Action)}, uint64(e.Version))
 	dst = appendFlags(AppendTime(binary.AppendUvarint(dst, e.Count), e.Time), e.Matched)
 	dst = AppendTime(AppendTime(dst, e.Reach), e.WatchedSince)
-	return AppendBytes(dst, e.Key)
+	dst = AppendBytes(dst, e.Key)
+	if len(e.NamedAhead) > 0 {
+		dst = appendTimesAhead(dst, e.NamedAhead)
+	}
+	return dst
 }
 
 func (e *Erasure) read(r *Reader) {
@@ -59,6 +65,25 @@ func (e *Erasure) read(r *Reader) {
 	r.flags(&e.Matched)
 	e.Reach, e.WatchedSince = r.Time(), r.Time()
 	e.Key = r.Take(uint64(r.Int(MaxKeyBytes)))
+	e.NamedAhead = nil
+	if r.More() {
+		e.NamedAhead = r.timesAhead()
+	}
+}
+
+func appendTimesAhead(dst []byte, times []int64) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(times)))
+	for _, time := range times {
+		dst = AppendTime(dst, time)
+	}
+	return dst
+}
+
+func (r *Reader) timesAhead() (times []int64) {
+	for range r.Int(MaxAheadEvents) {
+		times = append(times, r.Time())
+	}
+	return times
 }
 
 // ErasureState is the answer to InspectErasure.
@@ -82,12 +107,14 @@ type ErasureState struct {
 	// Inherited says that an earlier release erased it before its type was last added, perhaps under another key.
 	// Finishing or repeating the erasure ends that.
 	Inherited bool
-	// ItemsAheadGone says of an unfinished erasure with a reach that the items which were stamped ahead have lost the key.
+	// ItemsAheadGone says that it is unfinished, may have had events that were stamped ahead, and has taken the key from their items.
 	ItemsAheadGone bool
 
 	// Repeated is the reach of its last erasure, if that was repeated after the shard had lost the erased events' IDs.
 	Repeated int64
 	Ahead    []uint64 // the ID hashes of the events that its last erasure dropped, and that were stamped ahead
+	// NamedAhead has the times, in order, of the erased items that were stamped ahead and had the key in another field than its own.
+	NamedAhead []int64
 
 	HeldAhead []uint64 // the same for the events that it has now
 	HeldReach int64    // none of those is later
@@ -108,7 +135,7 @@ func (s *ErasureState) AppendTo(dst []byte) []byte {
 			dst = binary.LittleEndian.AppendUint64(dst, event)
 		}
 	}
-	dst = appendFlags(s.Undone.AppendTo(dst), s.ItemsAheadGone)
+	dst = appendFlags(s.Undone.AppendTo(appendTimesAhead(dst, s.NamedAhead)), s.ItemsAheadGone)
 	return appendFlags(dst, s.AwaitsVouch, s.Outdated, s.Held, s.Matched, s.Finished, s.Doubted, s.Inherited)
 }
 
@@ -122,6 +149,7 @@ func ParseErasureState(answer []byte) (ErasureState, error) {
 			*events = append(*events, r.Uint64())
 		}
 	}
+	s.NamedAhead = r.timesAhead()
 	s.Undone = r.Period()
 	r.flags(&s.ItemsAheadGone)
 	r.flags(&s.AwaitsVouch, &s.Outdated, &s.Held, &s.Matched, &s.Finished, &s.Doubted, &s.Inherited)
