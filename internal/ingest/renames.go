@@ -38,6 +38,7 @@ type standIn struct {
 	events, both int  // that have had the member, and the field too
 	differs      bool // it has been no copy of the field
 	agreed       bool // in enough events to be a copy, unless it differs
+	recalledBoth bool // a recalled event had both
 	// Of the events without the field since the count began: all, and those whose member could stand for a value of it.
 	run, count int
 	enough     int
@@ -67,10 +68,12 @@ func (r Renamed) String() string {
 type renameWatch struct {
 	events   atomic.Int64
 	arrivals []atomic.Int64 // how many events had each field slot
-	tooOld   []atomic.Int64 // how many recalled events may be older than each field slot
 
 	mu       sync.Mutex
 	standIns map[memberForSlot]*standIn
+	// The same two counts, of recalled events.
+	recalledEvents   int
+	recalledArrivals []int
 }
 
 type memberForSlot struct {
@@ -79,7 +82,7 @@ type memberForSlot struct {
 }
 
 func newRenameWatch(fields int) *renameWatch {
-	return &renameWatch{arrivals: make([]atomic.Int64, fields), tooOld: make([]atomic.Int64, fields), standIns: map[memberForSlot]*standIn{}}
+	return &renameWatch{arrivals: make([]atomic.Int64, fields), recalledArrivals: make([]int, fields), standIns: map[memberForSlot]*standIn{}}
 }
 
 // WatchWith makes a new Decoder count toward renames together with another of the same schema and mapping, which may run on another goroutine.
@@ -87,31 +90,7 @@ func (d *Decoder) WatchWith(other *Decoder) { d.watch = other.watch }
 
 // WatchForRenames follows a Decode that gave a valid event, of this time. It lists the fields that the event seems to have lost.
 // Only a similar name is evidence, since events of another kind, with numbers of their own, come in runs.
-func (d *Decoder) WatchForRenames(at int64) []Renamed { return d.watchForRenames(at, nil) }
-
-// Arrived has the field slots that one partition's recalled events have brought so far.
-type Arrived map[int]bool
-
-// RecallForRenames is WatchForRenames for an event that was saved earlier. The schema or the producer may have got a field
-// only since then, so the event is no evidence about one that has yet to arrive.
-func (d *Decoder) RecallForRenames(at int64, arrived Arrived) []Renamed {
-	return d.watchForRenames(at, arrived)
-}
-
-// HasStandIn follows a Decode that gave a valid event. It reports whether that lacks a field, and has an ignored member of a similar name.
-func (d *Decoder) HasStandIn() bool {
-	for _, node := range d.json.ignored {
-		for i, similar := range node.resembles {
-			if s := &d.json.slots[i]; similar && s.mustArrive() && d.values[s.field.ID].IsAbsent() && d.json.need(s.field.ID, d.values) != notNeeded {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// watchForRenames takes nil for an event that is new.
-func (d *Decoder) watchForRenames(at int64, arrived Arrived) (renamed []Renamed) {
+func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
 	w := d.watch
 	w.events.Add(1)
 	for i := range w.arrivals {
@@ -120,12 +99,6 @@ func (d *Decoder) watchForRenames(at int64, arrived Arrived) (renamed []Renamed)
 			continue
 		}
 		field := d.values[s.field.ID]
-		if arrived != nil {
-			if arrived[i] = arrived[i] || !field.IsAbsent(); !arrived[i] {
-				w.tooOld[i].Add(1)
-				continue
-			}
-		}
 		if !field.IsAbsent() {
 			w.arrivals[i].Add(1)
 		}
@@ -140,7 +113,7 @@ func (d *Decoder) watchForRenames(at int64, arrived Arrived) (renamed []Renamed)
 			case !field.IsAbsent():
 				evidence.noteBoth(node.value.String(), field.String())
 			case d.json.need(s.field.ID, d.values) == notNeeded:
-			case evidence.noteAlone(node.value.String(), at, enoughStandIns(int(w.events.Load()-w.tooOld[i].Load()), int(w.arrivals[i].Load()))):
+			case evidence.noteAlone(node.value.String(), at, w.enoughFor(evidence, i)):
 				renamed = append(renamed, Renamed{s.name, node.name, evidence.since})
 				evidence.since = 0
 			}
@@ -148,6 +121,47 @@ func (d *Decoder) watchForRenames(at int64, arrived Arrived) (renamed []Renamed)
 		}
 	}
 	return renamed
+}
+
+// HasStandIn follows a Decode that gave a valid event. It reports whether that lacks a field, and has an ignored member of a similar name.
+func (d *Decoder) HasStandIn() bool {
+	for _, node := range d.json.ignored {
+		for i, similar := range node.resembles {
+			if s := &d.json.slots[i]; similar && s.mustArrive() && d.values[s.field.ID].IsAbsent() && d.json.need(s.field.ID, d.values) != notNeeded {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// RecallForRenames follows a Decode of an event that was saved earlier. It learns only how common each field is, and which
+// members have come beside it. Such events are not counted: they come in another order than at first, and may have been repaired.
+func (d *Decoder) RecallForRenames() {
+	w := d.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.recalledEvents++
+	for i := range w.arrivals {
+		if s := &d.json.slots[i]; !s.mustArrive() || d.values[s.field.ID].IsAbsent() {
+			continue
+		}
+		w.recalledArrivals[i]++
+		for _, node := range d.json.ignored {
+			if node.resembles[i] {
+				w.evidenceOf(memberForSlot{node.name, i}).recalledBoth = true
+			}
+		}
+	}
+}
+
+// enoughFor returns the count that convinces, until a member comes beside the field. It needs the lock.
+func (w *renameWatch) enoughFor(evidence *standIn, slot int) int {
+	enough := enoughStandIns(int(w.events.Load()), int(w.arrivals[slot].Load()))
+	if evidence.recalledBoth {
+		return enough
+	}
+	return min(enough, enoughStandIns(w.recalledEvents, w.recalledArrivals[slot]))
 }
 
 // evidenceOf needs the lock. It starts again if the names are endless, as when a map's keys are data.

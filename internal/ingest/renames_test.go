@@ -278,19 +278,23 @@ func TestRecalledEventsFromBeforeAFieldDoNotMakeItLookRare(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	count := func(events int, member string, arrived Arrived) (renamed int) {
+	count := func(events int, member string, recalled bool) (renamed int) {
 		for range events {
 			if _, err := decoder.Decode(fmt.Sprintf(`{"id":"e","time":1799100000000,"card_id":"c",%q:1}`, member), nil); err != nil {
 				t.Fatal(err)
 			}
-			renamed += len(decoder.watchForRenames(1799100000000, arrived))
+			if recalled {
+				decoder.RecallForRenames()
+			} else {
+				renamed += len(decoder.WatchForRenames(1799100000000))
+			}
 		}
 		return renamed
 	}
-	if count(1000, "amount", nil)+count(2*maxStandIns, "amt", Arrived{}) > 0 {
+	if count(1000, "amount", false)+count(2*maxStandIns, "amt", true) > 0 {
 		t.Error("events from before the field look renamed")
 	}
-	if count(40, "amt", nil) == 0 {
+	if count(40, "amt", false) == 0 {
 		t.Error("40 renamed events are not noticed")
 	}
 }

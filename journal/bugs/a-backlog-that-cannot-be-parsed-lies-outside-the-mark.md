@@ -18,13 +18,14 @@ From the code, broken JSON and Avro of an unknown schema go the same way.
 
 - A record that is not UTF-8 is read once more with those bytes replaced, only for its time.
 - Any invalid record is marked from its own time, if that can be read. Only change records were, so an ordinary producer's invalid backlog had the same fault.
+  A time that is older than every `keep` counts as unreadable: at first it didn't, and an independent tester flagged all history with one placeholder (`TestAPlaceholderTimeInARunDoesNotFlagAllHistory`).
 - Otherwise it is marked from its partition's last event that came on time, since a connector sends in order. So is a batch that is too large. After a restart, the consumer finds that event by reading
   at least 10,000 of the partition's earlier records again.
 
 **Still open.** A record with no readable time may be older than the last event, if another producer went on through the outage. And a partition may have no last event: it is new, the brokers have deleted it, or
 only skipped records came lately. Nothing in the topic then bounds the records' age. The only sound mark is all of history, for any ten broken records, and that was not built.
 
-**Cost.** On a quiet partition, a run of broken records flags all the time since its last event. A run of invalid records with very old times does so in any stream.
+**Cost.** On a quiet partition, a run of broken records flags all the time since its last event. A run of invalid records with old times inside `keep` flags all the time since those.
 
 **Tests.** `TestTheUnparsedRecordsOfABacklogAreInsideTheMark`, `TestAnOrdinaryProducersInvalidBacklogIsInsideTheMark` and `TestABacklogWithNoReadableTimeIsMarkedFromThePartitionsLastEvent`, and for the rest
 `TestKnownABacklogWithNoReadableTimeIsMarkedBehindNewerEvents`, in `internal/proof/e2e`. No test has an old batch that is too large.

@@ -18,15 +18,17 @@ A review of [the limits that no fix can remove](../inherent-limits.md) found the
 
 **Fix.** A session's decoders share one `renameWatch`, so the bound doesn't grow with the cores. That costs an atomic count for each event and field, and a lock for each ignored member with a similar name. Speed was not measured.
 
-A new session makes the count again. At its first event that lacks a field and has a member of a similar name, `recallRenames` in `internal/tools/consume/recall.go` reads the last 100,000 records of its partitions
-once more. So it knows that the field was common, about 30 events convince it, and the mark goes back past the restart. Earlier events count only from the field's first arrival in their partition,
-or a field that the schema or a producer has just got would look renamed in all of them. The mark also goes to the shards that had passed the record before the restart.
+A new session learns how common the field was. At its first event that lacks a field and has a member of a similar name, `recallRenames` in `internal/tools/consume/recall.go` reads the last 100,000 records of its partitions
+once more. If the field was common there, and never came beside that member, about 30 new events convince it instead of 10,000. The mark also goes to the shards that had passed the record before the restart.
 
-**Still open.** Each consumer counts by itself: about 30 events each for a common field, and up to 10,000 each for a rare one. A field that has not come in the records that are read again is counted from the restart.
+**Failed try.** At first the earlier records were counted too, so that the count and the mark went back past the restart. An independent tester showed two false flags. A rename that had been rolled back and repaired was flagged again
+at each restart. And the partitions are read again one after another, which made a run of an optional field's events that had never happened.
+
+**Still open.** Each consumer counts by itself and from its start: about 30 events each for a common field, and up to 10,000 each for a rare one, or after a time with both names. The mark begins with that session's first such event.
 An exact count would have to be stored with the stream. Dividing the bound among the consumers would flag healthy streams that have a rare field.
 
-**Cost.** A stream with such events pauses for that reading once after each assignment, for at most 30 s. If a flagged period was repaired without a change of the mapping, a restart can flag it again
-while it is among those records. The pause was not measured.
+**Cost.** A stream with such events pauses for that reading once after each assignment, for at most 30 s.
 
 **Tests.** `TestDecodersCountTowardARenameTogether`, `TestRecalledEventsFromBeforeAFieldDoNotMakeItLookRare`, and for the rest `TestKnownConsumersCountTowardARenameTogether`, in `internal/ingest`.
-`TestARenamedFieldIsNoticedThroughRestarts`, `TestARestartDoesNotFlagTheTimeBeforeAFieldCame` and `TestARestartDoesNotFlagAFieldThatTheMappingHasFollowed` in `internal/proof/e2e`. No test has a shard that is ahead.
+`TestARenamedFieldIsNoticedThroughRestarts`, `TestARestartDoesNotFlagARunAmongEarlierRecords`, `TestARestartDoesNotFlagTheTimeBeforeAFieldCame`, `TestARestartDoesNotFlagAFieldThatTheMappingHasFollowed`,
+and for the rest `TestKnownARenamedFieldIsNoticedThroughShortSessions`, in `internal/proof/e2e`. No test has a shard that is ahead.

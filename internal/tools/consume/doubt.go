@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -33,12 +34,22 @@ func isTime(at int64) bool { return at >= api.MinTimeMillis && at < api.MaxTimeM
 // the record's time, as far as it could be read.
 func (f *Feed) oldestRowTime(ctx context.Context, p *partition, own int64) (int64, error) {
 	switch {
-	case isTime(own):
+	case isTime(own) && own >= f.now.Load()-longestKeep(f.codec.Schema()): // an older one may be a placeholder
 		return own, nil
 	case f.DeadLetter == nil: // the consumer stops at the record
 		return 0, nil
 	}
 	return f.lastEventTime(ctx, p)
+}
+
+func longestKeep(s *schema.Schema) (keep int64) {
+	for _, entity := range s.Entities {
+		keep = max(keep, int64(entity.SeenKeep))
+		for _, object := range entity.Objects {
+			keep = max(keep, int64(object.Keep))
+		}
+	}
+	return keep
 }
 
 // flagRejections marks the rejections that are doubtful or in a run. A late event is marked as missing for its own

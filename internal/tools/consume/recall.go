@@ -1,13 +1,11 @@
 package consume
 
 import (
-	"cmp"
 	"context"
 	"maps"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -66,31 +64,19 @@ func (f *Feed) lastEventTime(ctx context.Context, p *partition) (int64, error) {
 }
 
 // recallRenames goes before the watch for renames sees an event. At the first event that may have lost a field, it
-// counts the records from before each partition's assignment, and returns the renames that those show by themselves.
-func (f *Feed) recallRenames(ctx context.Context, r *Reader, p *partition) (renamed []ingest.Renamed, _ error) {
+// learns from the records before each partition's assignment how common the fields were.
+func (f *Feed) recallRenames(ctx context.Context, r *Reader, p *partition) error {
 	if p.renamesRecalled.Load() || !r.decoder.HasStandIn() {
-		return nil, nil
+		return nil
 	}
 	f.recalling.Lock()
 	defer f.recalling.Unlock()
-	last, arrived, share := map[int32]offsetRange{}, map[int32]ingest.Arrived{}, f.recallShare()
+	last, share := map[int32]offsetRange{}, f.recallShare()
 	for _, other := range f.assigned() {
 		if !other.renamesRecalled.Load() {
 			defer other.renamesRecalled.Store(true)
-			last[int32(other.number)], arrived[int32(other.number)] = other.earlierWithin(share), ingest.Arrived{}
+			last[int32(other.number)] = other.earlierWithin(share)
 		}
 	}
-	// Once the count convinces, each further event is reported, so only the earliest report of each rename is kept.
-	since := map[ingest.Renamed]int64{}
-	err := f.recall(ctx, last, func(r *Reader, record *kgo.Record) {
-		for _, found := range r.decoder.RecallForRenames(r.time, arrived[record.Partition]) {
-			names := ingest.Renamed{Field: found.Field, Column: found.Column}
-			since[names] = min(cmp.Or(since[names], found.Since), found.Since)
-		}
-	})
-	for found, at := range since {
-		found.Since = at
-		renamed = append(renamed, found)
-	}
-	return renamed, err
+	return f.recall(ctx, last, func(r *Reader, _ *kgo.Record) { r.decoder.RecallForRenames() })
 }

@@ -141,11 +141,10 @@ func (t *trial) describeMissing() string {
 // flagLostFields follows the reading of a record whose event will be saved. If the producer seems to have renamed a
 // field, it marks the period of the events that have lacked it.
 func (f *Feed) flagLostFields(ctx context.Context, r *Reader, p *partition, record *kgo.Record) error {
-	earlier, err := f.recallRenames(ctx, r, p)
-	if err != nil {
+	if err := f.recallRenames(ctx, r, p); err != nil {
 		return err
 	}
-	for _, renamed := range append(earlier, r.decoder.WatchForRenames(r.time)...) {
+	for _, renamed := range r.decoder.WatchForRenames(r.time) {
 		p.lose(record.Offset+1, renamed.Since)
 		p.loseNow(lostSince(renamed.Since)) // some shards may have passed this record before the assignment
 		if _, logged := f.skipsLogged.LoadOrStore([2]string{renamed.Field, renamed.Column}, true); !logged {
