@@ -44,9 +44,9 @@ func (f *Feed) oldestRowTime(ctx context.Context, p *partition, own int64) (int6
 
 func longestKeep(s *schema.Schema) (keep int64) {
 	for _, entity := range s.Entities {
-		keep = max(keep, int64(entity.SeenKeep))
+		keep = max(keep, entity.SeenKeep)
 		for _, object := range entity.Objects {
-			keep = max(keep, int64(object.Keep))
+			keep = max(keep, object.Keep)
 		}
 	}
 	return keep
