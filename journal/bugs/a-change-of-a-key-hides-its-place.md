@@ -1,6 +1,6 @@
 # A changed primary key counts twice in a file, with transaction metadata or a `source` that is text
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester. The records were model-written, and no real connector was run.
 
@@ -12,6 +12,6 @@ The records were CloudEvents with `iodebeziumtxtotalorder` and `iodebeziumtxdata
 **Fix.** The numbers are no part of the place, and SQL Server's serial number is left out in any spelling. The members of a `source` that is JSON text are read in every format, which also finds a snapshot's mark there.
 Text that begins with a brace and isn't JSON is taken whole as the place.
 
-**Not done.** By the code, a snapshot's mark is missed in such text, and a `source` that is a Parquet map names no place. Neither was run.
+**Still open.** A snapshot's mark is missed in such text. A `source` that is a Parquet map isn't read, so both a snapshot's row with the `op` `c` and a changed key count as inserts. No fix was tried.
 
-**Test.** `TestAChangedKeyIsRefusedHoweverItsPlaceIsWritten` in `internal/ingest`.
+**Test.** `TestAChangedKeyIsRefusedHoweverItsPlaceIsWritten`, and for the rest `TestKnownASourceIsReadInAnyForm`, in `internal/ingest`.

@@ -1,6 +1,6 @@
 # A `--disjoint` import counts twice after the catalog is recovered
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester.
 
@@ -21,6 +21,9 @@ and `--force` loads a file that is known to be new. Nothing records the recovery
 
 **Considered, and not built.** Naming the chunks by their content alone would skip rows that a repair has removed, if the repair's note is lost too. Refusing only until `lately vouch` would let a later rerun of the file count twice.
 
-**Cost.** After such a recovery, each `--disjoint` import of rows from before the mark needs `--force`, even of a new file. A recovery by an earlier release isn't noticed, nor one whose cluster is backed up and restored before any job has run.
+**Cost.** After such a recovery, each `--disjoint` import of rows from before the mark needs `--force`, even of a new file.
+
+**Still open.** A recovery isn't noticed if its cluster is backed up and restored before any job has run, and the repeat then counts twice.
+`TestKnownADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster` shows it. By the code, nor is a recovery that an earlier release made. No fix was tried.
 
 **Test.** `TestADisjointImportIsNotRepeatedAfterTheCatalogHasLostItsNote` in `internal/tools/history`. On real processes both variants are now refused, and no complete answer is wrong (1 run each).

@@ -1,6 +1,6 @@
 # A primary whose disk has no inodes stops its shards at the next schema change
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester.
 
@@ -38,7 +38,8 @@ its shards under the old schema for ever, while every sender has the new one. Th
 
 The store probes with a file of one block every second, and not only once the log lacks a file. So the node counts as full within a second, and hands its primaries over. The steps above passed on real processes.
 
-A map that can't be saved for another reason, such as a changed permission on the data directory, still only logs an error each second.
+**Still open.** A map that can't be saved for another reason, such as a changed permission on the data directory, still only logs an error each second.
+The node keeps its primaries, as `TestKnownANodeThatCannotSaveItsMapStopsNoShard` in `internal/proof/e2e` shows. No fix was tried.
 
 **Test.** `TestAnIdleDiskThatTakesNoNewFileIsFull` in `internal/store`, which failed before.
 

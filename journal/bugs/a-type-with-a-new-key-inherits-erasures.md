@@ -1,6 +1,6 @@
 # A type that is added again with another key inherits its erasures
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -28,7 +28,8 @@ With another key it is a new type, as if it had another name. The node that take
 A type that was dropped before the switch to version 4 has no such record, and its key can't be found out. It gets its ID back by name, since a new ID would let a fill bring erased keys back.
 So a shard reports an erasure as *inherited* if an earlier release made it before the type was last added. An import, a fill, a repair or a chunk of the API that has an event which such an erasure rejects
 is refused, and lists the keys. Erasing a key again confirms its erasure, and a new name for the type drops them all. That also covers a type that had returned before the upgrade.
-The check needs version 4, like the rest of the fix: it can't mend a fill that ran before the upgrade ended.
+
+**Still open.** The check needs version 4, like the rest of the fix. A fill that runs before the upgrade has ended still leaves such a key at 0, complete, as `TestKnownAFillDuringTheUpgradeInheritsNoErasure` shows.
 
 **Tests.** `TestATypeGetsItsIDBackOnlyWithItsKey` in `internal/schema`. In `internal/tools/history`: `TestATypeWithANewKeyInheritsNoErasure`, `TestAFillRefusesTheErasuresOfATypeDroppedBeforeVersion4`, which follows both ways out,
 and `TestAnInheritedErasureIsStillRefusedAfterAFillOfLaterEvents`. All failed before. The reverse case was not run again, beyond the check that a longer key gets a new ID.

@@ -1,6 +1,6 @@
 # Changes count as events if their mark is wrapped, or is in a folder's name
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester. The records were model-written, and no real connector was run.
 
@@ -13,9 +13,11 @@ So did `import` with envelopes in the folders `op=r` and `op=c`.
 A folder gives a mark to the records that lack it. Ordinary events may have a wrapped `op`, or lie in such a folder, so both are refused until `--changes` says what counts.
 Files in which `--changes` finds no change record are refused, unless it lists every kind. That also covers marks under other names.
 
-**Not done.** A stream gets only a note for such a `--changes`, since release 18b4357 took the flag for unwrapped records without a mark. An `__op` with unknown text still means an ordinary event, as in that release.
-One recognised record in a command's files is enough for the flag to have had an effect.
+**Still open.** A stream gets only a note for such a `--changes`, since release 18b4357 took the flag for unwrapped records without a mark. An `__op` with unknown text still means an ordinary event, as in that release.
+One recognised record in a command's files is enough for the flag to have had an effect. In each case an update counts as an event,
+and answers are complete. No fix was tried.
 
 **Cost.** To import a table's rows with a consumer's mapping, leave `--changes` out. No release had the flag for files.
 
 **Tests.** `TestAWrappedMarkHidesNoChangeRecord`, `TestAFolderMayGiveTheKindOfAChange` and `TestFilesWithoutAChangeRecordAreRefusedWithChanges` in `internal/ingest`.
+For the rest, `TestKnownAStreamWithChangesCountsNoUpdateWhoseMarkIsUnknown` and `TestKnownAFileWithChangesCountsNoUpdateWhoseMarkIsUnknown`.

@@ -6,7 +6,7 @@ Found by an independent check of a record, which saw it in 6 of 713,584 calls. [
 
 **Steps.** Send a check that saves first. Its event is saved, the reply is lost, and the schema changes before the second try.
 
-**Expected,** by the manual of 18b4357: "A `rejected` or `unknown` event gets no answers". That fix reworded the sentence.
+**Expected,** by the manual of 18b4357: "A `rejected` or `unknown` event gets no answers". That fix had reworded the sentence, which the manual has again.
 
 **Seen.** The result is `unknown`, and the check has its answers: with no error in Go, and with 503 over HTTP. The event is durable in every entity, and the answers count it once.
 Only a caller that takes an answered check's result to be `saved` or `duplicate` is misled.

@@ -1,6 +1,6 @@
 # One value gets two keys from Avro and Parquet
 
-State: fixed
+State: partly fixed
 
 Found by a code review.
 
@@ -26,3 +26,6 @@ So `--disjoint` is refused beside an earlier release's import with the same coun
 
 **Cost.** Text in plain bytes needs `--verbatim`, and binary values that are mostly printable must be exported as hexadecimal text. The cluster doesn't know a stream's format, so a JSON stream
 brings the refusal of Parquet's dates too, and a retired stream brings none. A consumer's token can't read the ledger, so it sees earlier events only once their IDs are forgotten, normally after 10 minutes.
+
+**Still open.** Once an Avro stream has been retired, a Parquet file's dates are taken in their own spelling, so one value is two keys, and answers are complete. No fix was tried.
+`TestKnownAParquetDateIsNoSecondKeyAfterAnAvroStreamIsRetired` in `internal/proof/e2e` shows it.

@@ -1,12 +1,17 @@
 package e2e
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
+	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/transport"
 )
 
@@ -59,5 +64,29 @@ func TestKnownARedefinedObjectIsAnsweredAtOnce(t *testing.T) {
 	c, check := redefineAttempts(t)
 	if _, err := c.client.Check(t.Context(), check); err != nil {
 		bug.Errorf("a client that knew the old object got %v", err)
+	}
+}
+
+// A handover for another reason hides this bug.
+func TestKnownANodeThatCannotSaveItsMapStopsNoShard(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{Shards: 1, Schema: []byte(singleSchema)})
+	c.record(payment("before", "c1", 10, time.Now()))
+	primary := c.primaryOf("c1")
+	other := c.Addrs()[(primary+1)%3]
+	next := filepath.Join(c.Processes()[primary].Data, "map.new")
+	eventually(t, "a directory in place of the map's next file", waitTimeout, func() bool { return os.Mkdir(next, 0o700) == nil })
+	defer func() { _ = os.Remove(next) }()
+	kafkatest.Spawn(t, c.command("schema", "apply", writeFile(t, "schema.yaml", strings.Replace(singleSchema, "fields: {", "fields: {note: string, ", 1))))
+	eventually(t, "the new schema", waitTimeout, func() bool {
+		m, err := c.Admin().At(other).Map(t.Context())
+		return err == nil && m.Schema.Version > 1
+	})
+
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // a full disk is noticed within one
+	defer cancel()
+	_, err := dial(t, []string{other}).Record(ctx, payment("after", "c1", 10, time.Now()))
+	if bug := knownbug.Racy(t, "a-primary-without-inodes-stops-its-shards"); err != nil {
+		bug.Errorf("the shard takes no event: %v", err)
 	}
 }

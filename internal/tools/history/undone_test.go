@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -199,4 +200,25 @@ func TestADisjointImportThatARecoveryHasLostInPartNeedsARepair(t *testing.T) {
 	for _, p := range payments {
 		c.wantOf(api.Question{Entity: "card", Key: p.card, Object: "n", Window: time.Hour, Ago: 30 * time.Minute}, 2)
 	}
+}
+
+func TestKnownADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster(t *testing.T) {
+	c := start(t)
+	notices := series("n", 2, second, noon-hour)
+	c.load(series("p", 10, second, noon-hour), Import{UniqueIDs: true})
+	survived := c.jobs()
+	c.load(series("earlier", 1, 0, noon-hour), Import{UniqueIDs: true, Disjoint: true})
+	c.load(notices, Import{UniqueIDs: true, Disjoint: true})
+	c.lineage++
+	c.startCatalog(survived)
+	b := c.backUp()
+	c.lineage = 0
+	c.restore(b)
+	c.want("c1", "n", day, "13?")
+
+	_, err := c.job(notices).Import(t.Context(), Import{UniqueIDs: true, Disjoint: true})
+	t.Logf("the repeated import returned %v", err)
+	c.vouch()
+	c.t = knownbug.Open(t, "a-disjoint-import-counts-twice-after-a-recovery")
+	c.wantOf(api.Question{Entity: "card", Key: "c1", Object: "n", Window: time.Hour, Ago: 30 * time.Minute}, 13)
 }
