@@ -61,7 +61,7 @@ paths:
           description: The answers, in the order of the questions.
           content: {application/json: {schema: {$ref: "#/components/schemas/Answers"}}}
         "503":
-          description: The check failed, or its event is unknown. Such an event may have answers beside it, with save after, or if only the call that saved it is unknown.
+          description: The check failed, or its event is unknown. With save after, such an event may have answers beside it.
           content:
             application/json:
               schema: {anyOf: [{$ref: "#/components/schemas/Failure"}, {$ref: "#/components/schemas/Answers"}]}
@@ -98,7 +98,7 @@ paths:
           description: The check's values.
           content: {application/json: {schema: {$ref: "#/components/schemas/Values"}}}
         "503":
-          description: The check failed, or its event is unknown. Such an event may have values beside it, with save after, or if only the call that saved it is unknown.
+          description: The check failed, or its event is unknown. With save after, such an event may have values beside it.
           content:
             application/json:
               schema: {anyOf: [{$ref: "#/components/schemas/Failure"}, {$ref: "#/components/schemas/Values"}]}
