@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -275,6 +276,20 @@ func TestALiveEventOlderThanKeepFlagsOnlyTheFirstSightingsThatItMayLeadTo(t *tes
 	}
 	r.payAtShop("s2", r.now)
 	r.want(firstAtShop("s2"), fmt.Sprint(r.now))
+}
+
+func TestKnownALiveEventOlderThanKeepFlagsNoOtherMember(t *testing.T) {
+	r := newRig(t, shortKeepSchema)
+	r.must(codec.SetRules(codec.RulesV4))
+	for range 5 {
+		r.payAtShop("s1", r.now)
+		r.pass(minute)
+	}
+	r.want(firstAtShop("s1"), fmt.Sprint(noon))
+	r.payAtShop("s2", r.now-4*minute)
+	if bug, got := knownbug.Open(t, "a-live-event-older-than-keep-loses-a-first-sighting"), r.ask(firstAtShop("s1")); !got.Complete {
+		bug.Errorf("a member with no late event has %s", show(got))
+	}
 }
 
 func TestALiveEventOlderThanKeepWithinARunFlagsNothing(t *testing.T) {

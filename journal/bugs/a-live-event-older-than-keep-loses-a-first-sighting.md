@@ -1,6 +1,6 @@
 # A live event that is older than keep loses a first sighting
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 has it too. [An earlier file](late-event-loses-first-sighting.md) notes it.
 
@@ -18,7 +18,8 @@ flags only first sightings. The sweep drops it with the set, and a repair clears
 
 **Considered, and not built.** Sending live events through `backdate` would make orphans of most, and their doubt covers every entity and object of the shard. A note for each entity would never expire.
 
-**Cost.** The mark has only the latest time and no member, so it also flags the set's other members whose runs began earlier. Under earlier rules, before an upgrade's switch, the sighting is still dropped without a mark.
+**Still open.** The mark has only the latest time and no member, so it also flags the set's other members whose runs began earlier, until those runs end or a repair. An independent tester showed that on real processes, and
+`TestKnownALiveEventOlderThanKeepFlagsNoOtherMember` in `internal/engine` does. The fix caused it, and no value is wrong. Under earlier rules, before an upgrade's switch, the sighting is still dropped without a mark.
 
 **Tests.** `TestALateLiveEventLeavesNoWrongFirstSighting` in `internal/proof/e2e`; `TestALiveEventOlderThanKeep...` and the seeded `TestFirstSightingsOfAShortKeepAreRightOrIncomplete` in `internal/engine`;
 `TestARepairCompletesAFirstSightingThatALiveEventCameTooLateFor` in `internal/tools/history`.
