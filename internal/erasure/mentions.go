@@ -104,8 +104,15 @@ func (r *run) redactItemsAhead(ctx context.Context, targets []*target, found map
 	})
 }
 
-// lastErased is the erasure's reach, extended to the events that are known to have named the key in another field.
-func (t *target) lastErased() int64 { return slices.Max(append([]int64{t.Reach}, t.namedAhead...)) }
+// knownReach is the time up to which the key is known to have had events that were stamped ahead, in any field, or else the
+// erasure's time. Reach alone shows no such event, since other entities' events can extend it.
+func (t *target) knownReach() int64 {
+	reach := t.Time
+	if len(t.ahead) > 0 || t.repeated > t.Time {
+		reach = t.Reach
+	}
+	return slices.Max(append([]int64{reach}, t.namedAhead...))
+}
 
 // mayBeUndoneOn reports whether a restore or a recovery may have undone a shard's part of an earlier call's erasure.
 func (t *target) mayBeUndoneOn(shard int) bool {
@@ -127,8 +134,11 @@ func (r *run) judgeItems(t *target, m mention) Extent {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	extent := Extent{Before: t.Time + 1}
-	if !t.isNew && !t.finished && !t.itemsAheadGone || t.mayBeUndoneOn(m.shard) {
-		extent.Before = t.lastErased() + 1 // events that were stamped ahead are erased too
+	if !t.isNew && !t.finished && !t.itemsAheadGone {
+		extent.Before = t.Reach + 1 // events that were stamped ahead are erased too
+	}
+	if t.mayBeUndoneOn(m.shard) {
+		extent.Before = max(extent.Before, t.knownReach()+1)
 	}
 	if !extent.Has(m.times[len(m.times)-1]) {
 		t.HasLater = !t.isNew
@@ -146,8 +156,8 @@ func (r *run) eraseHolder(ctx context.Context, t *target, m mention) error {
 		return err
 	}
 	command := codec.Erasure{Action: codec.FinishHolder, Key: m.Key, Time: t.Time, Matched: true}
-	if t.itemsAheadGone || t.isNew && len(t.ahead)+len(t.namedAhead) > 0 || t.mayBeUndoneOn(m.shard) {
-		command.Reach = t.lastErased() // the holder may still have an event that was stamped ahead
+	if t.itemsAheadGone || t.isNew || t.mayBeUndoneOn(m.shard) {
+		command.Reach = t.knownReach() // the holder may still have an event that was stamped ahead
 	}
 	switch {
 	case t.finished:

@@ -19,6 +19,10 @@ It gave longer keys the reach only if the card's shard had lost the erasure.
 - In both cases a longer key loses its events up to the reach, and is flagged, unless it has had the erasure or its shard saw that all of its events came later.
   A new erasure had the same flaw for a longer key that got an event during the search, and does the same.
 
+The first version did this for every erasure with a reach. But other entities' fast clocks can give a key a reach, and a second tester saw 16 of 30 longer keys lose a later event for it, flagged.
+So the key must be known to have had an event that was stamped ahead: `TestOtherEntitiesFastClocksTakeNoLaterEventFromALongerKeyInARerun`, which failed with that version.
+An event that found its shard's list full isn't known, and [stays](an-erased-key-comes-back.md).
+
 **Cost.** Such a longer key is flagged even if it had no event that was stamped ahead. It stays so until `erase --now`, or until its windows have moved on. A run that fails just before the drop
 has already taken the key from the items that are stamped ahead. On a shard that lost the erasure, a later item within the reach loses the key with no flag, as in any repeat.
 Finishing an erasure of an earlier release works as before, since nothing says what that one has done.

@@ -32,6 +32,8 @@ The other entities' shards know of the erasure only by their blocklists.
   Test: `TestANewStreamCannotBringBackAKeyThatLeftTheBlocklists`.
 - The retried event isn't on its shard's list, since 1,024 others were stamped ahead when it came, or the shard had the earlier rules.
   Test: `TestTheRetryOfAnEventBehindManyThatWereStampedAheadCannotBringAKeyBack`.
+  Such an event also stays in a longer key if the erasure is interrupted, and by the code on a shard that lost the erasure while the key's own kept it.
+  [Clearing the whole reach](a-rerun-of-an-erasure-misjudges-its-reach.md) was worse. Test: `TestKnownARerunErasesAnEventBehindManyThatWereStampedAhead`.
 - An event that is stamped ahead first comes between the erasure's start and the entity's drop. The entity loses it, and the others take it for a later one, since items and buckets have no IDs.
   Clearing them up to the erasure's reach would take the key from real later events, with no flag. Test: `TestKnownAnEventThatIsStampedAheadAndComesDuringAnErasureGoesEverywhereOrNowhere`.
 - An import or a repair brings a key that is off the blocklists into a field that only a removed check gave as its `key`. Jobs ask about the present schema's fields, and an erasure's note doesn't say where it searched.

@@ -207,6 +207,47 @@ func TestFinishingAnErasureTakesEventsThatWereStampedAheadAndKeepsLaterOnes(t *t
 	}
 }
 
+// eraseAmidFastClocks erases the shop while others have events that are stamped ahead, and is killed just after the drop.
+func (c *cluster) eraseAmidFastClocks(others int, own payment) {
+	for i := range others {
+		c.live(payment{id: fmt.Sprint("other", i), time: c.now + 50*second, shop: fmt.Sprint("s", i)})
+	}
+	c.live(own)
+	key, _ := c.codec.Key("shop", []string{"gone"})
+	for lives := 1; c.erasureOf(key).Time == 0; lives++ {
+		c.lives = lives
+		if _, err := c.eraser().Erase(c.t.Context(), requestFor("shop", 0, "gone")); err == nil {
+			c.t.Fatal("the erasure wasn't interrupted")
+		}
+		c.lives = 0
+	}
+	if state := c.erasureOf(key); state.Reach <= state.Time {
+		c.t.Fatal("the erasure has no reach")
+	}
+}
+
+func TestOtherEntitiesFastClocksTakeNoLaterEventFromALongerKeyInARerun(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.pass(50 * second)
+	c.eraseAmidFastClocks(2500, payment{id: "earlier", time: c.now - minute, card: "c0", shop: "gone", amount: 1})
+	c.pass(20 * second) // into the next bucket
+	c.payAtGone(2)
+	c.eraseEverywhere("shop", "gone")
+	if got := c.ask(visitCount); got.Value != 1 {
+		t.Errorf("got %+v", got)
+	}
+	c.wantOf(lastItems, "2gone 1")
+}
+
+func TestKnownARerunErasesAnEventBehindManyThatWereStampedAhead(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.pass(50 * second)
+	c.eraseAmidFastClocks(4*codec.MaxAheadEvents, payment{id: "ahead", time: c.now + 40*second, card: "c0", shop: "gone", amount: 1})
+	c.eraseEverywhere("shop", "gone")
+	c.t = knownbug.Open(t, "an-erased-key-comes-back")
+	c.wantNowhere("gone")
+}
+
 func (c *cluster) erasureOf(key []byte) codec.ErasureState {
 	answer, err := c.Query(c.t.Context(), c.codec.ShardOfKey(key), codec.Inspection{Kind: codec.InspectErasure, Key: key}.Query())
 	c.must(err)
