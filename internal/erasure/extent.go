@@ -16,6 +16,7 @@ type Extent struct {
 	inherited bool    // as in codec.ErasureState
 
 	presumed []int64         // in order: the times of events that may instead be later ones. See PresumedExtents
+	shown    []int64         // those of them at which a later event's item has the key, so that no search may redact by time
 	holders  map[string]bool // the longer keys whose own shards can judge those events
 }
 
@@ -30,6 +31,7 @@ func (e Extent) Union(other Extent) Extent {
 	union.inherited = e.inherited || other.inherited
 	union.presumed = newExtent(union.Before, slices.Concat(e.presumed, other.presumed)).at
 	if len(union.presumed) > 0 {
+		union.shown = slices.Concat(e.shown, other.shown)
 		union.holders = map[string]bool{}
 		maps.Copy(union.holders, e.holders)
 		maps.Copy(union.holders, other.holders)
@@ -44,6 +46,10 @@ func (e Extent) Has(time int64) bool { return e.HasFor(nil, time) }
 func (e Extent) Presumes(time int64) bool {
 	_, found := slices.BinarySearch(e.at, time)
 	return !found && time >= e.Before && e.Has(time)
+}
+
+func (e Extent) isRedactedAt(time int64) bool {
+	return !e.Presumes(time) || !slices.Contains(e.shown, time)
 }
 
 // HasFor is Has for the entity with a longer key, which is encoded.

@@ -13,7 +13,7 @@ import (
 // what the other entities hold decides:
 //
 //   - A finished erasure leaves no erased item with the key. So if an item has it, the events of that time came later.
-//   - A longer key that exists has its own record of the erasure, or had no event before it.
+//   - A longer key that exists has its own record of the erasure, or had no event before it, unless its type was added later.
 //
 // Any other such event is presumed to be erased, and what loses the key for it is flagged.
 func (e *Eraser) PresumedExtents(ctx context.Context, rejected map[string][]int64) (map[string]Extent, error) {
@@ -25,7 +25,7 @@ func (e *Eraser) PresumedExtents(ctx context.Context, rejected map[string][]int6
 	var period codec.Period
 	for _, t := range targets {
 		extent := extents[string(t.key)]
-		isErased := func(time int64) bool { return time <= t.repeated || slices.Contains(t.namedAhead, time) }
+		isErased := func(time int64) bool { return time <= t.repeated }
 		extent.presumed = slices.DeleteFunc(slices.Clone(extent.at), isErased)
 		if !t.finished || len(extent.presumed) == 0 {
 			continue
@@ -38,11 +38,33 @@ func (e *Eraser) PresumedExtents(ctx context.Context, rejected map[string][]int6
 	if len(keys) == 0 {
 		return extents, nil
 	}
-	return extents, e.withShardsSchema(ctx, func() error { return e.spareLaterEvents(ctx, extents, keys, period) })
+	if err := e.withShardsSchema(ctx, func() error { return e.findLaterEvents(ctx, extents, keys, period) }); err != nil {
+		return nil, err
+	}
+	for _, t := range targets {
+		extents[string(t.key)] = extents[string(t.key)].decide(t.namedAhead)
+	}
+	return extents, nil
 }
 
-// spareLaterEvents narrows the presumed part of some keys' extents, which lies in a period.
-func (e *Eraser) spareLaterEvents(ctx context.Context, extents map[string]Extent, keys []string, period codec.Period) error {
+// decide leaves a time presumed only if it has both an erased item and a later one, or neither.
+func (e Extent) decide(erasedItems []int64) Extent {
+	candidates := e.presumed
+	e.at, e.presumed = slices.Clone(e.at), nil
+	for _, time := range candidates {
+		switch isErased := slices.Contains(erasedItems, time); {
+		case isErased == slices.Contains(e.shown, time):
+			e.presumed = append(e.presumed, time)
+		case isErased:
+			e.at = append(e.at, time)
+		}
+	}
+	slices.Sort(e.at)
+	return e
+}
+
+// findLaterEvents sets shown and holders in some keys' extents, whose presumed times lie in a period.
+func (e *Eraser) findLaterEvents(ctx context.Context, extents map[string]Extent, keys []string, period codec.Period) error {
 	states, err := e.shardStates(ctx)
 	if err != nil {
 		return err
@@ -55,12 +77,13 @@ func (e *Eraser) spareLaterEvents(ctx context.Context, extents map[string]Extent
 		switch {
 		case states[m.shard].Undone.Contains(extent.Before - 1): // the shard may have the erased events again
 		case m.Object == 0:
-			extent.holders[string(m.Key)] = true
+			extent.holders[string(m.Key)] = e.codec.Schema().EntityByID(codec.EntityOf(m.Key)).AddedIn <= 1
 		default:
-			extent.presumed = slices.DeleteFunc(extent.presumed, func(time int64) bool {
-				_, found := slices.BinarySearch(m.times, time)
-				return found
-			})
+			for _, time := range m.times {
+				if _, found := slices.BinarySearch(extent.presumed, time); found && !slices.Contains(extent.shown, time) {
+					extent.shown = append(extent.shown, time)
+				}
+			}
 			extents[m.erased] = extent
 		}
 		return Extent{}, nil

@@ -75,7 +75,7 @@ func (e *Eraser) searchShard(ctx context.Context, shard int, mentions *codec.Men
 			err = earlier.Add(part)
 		}
 		for _, time := range slices.Concat(extent.at, extent.presumed) {
-			if part.Seen = time + 1; err == nil && oldest <= time && time <= newest {
+			if part.Seen = time + 1; err == nil && oldest <= time && time <= newest && extent.isRedactedAt(time) {
 				err = ahead.Add(part)
 			}
 		}

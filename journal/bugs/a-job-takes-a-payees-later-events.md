@@ -1,6 +1,6 @@
 # A repair or a fill takes a payee's later events for erased ones
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester.
 
@@ -20,8 +20,18 @@ Once their IDs were forgotten, a fill or a repair from a true export took the pa
    Taking all of them for later ones would have been simpler, but would have given the key back to items that were stamped ahead.
 2. The job's entries on the blocklists apply only to items.
 
+A second tester found two mistakes in the first version, and each has a test that failed with it.
+
+- A longer key whose type was added after the erasure has no record of it, and counted an erased event. Only types of the first schema are now trusted, and the others are flagged as before.
+  Test: `TestAFillBringsNoErasedPayeeIntoALongerKeyThatIsNewerThanTheErasure`.
+- Later items with the very time of an erased one lost the key, unflagged. A job now leaves them alone, unless it writes them again. Then they lose the key, and are flagged.
+  Test: `TestAJobKeepsOrFlagsLaterItemsWithTheTimeOfAnErasedPayee`.
+
 **Cost.** One more search of every shard, in a job whose files have such an event. A later event that no item shows, as when it first comes by a job, flags the sequence or the list that gets it.
 That lasts until newer items replace it, or until `erase --now` and a repair.
+
+**Open.** A list is flagged even if that member comes again later, so that it lacks nothing. The second tester found this, and it is a regression. The shard may not have the later event yet when it must decide,
+and not flagging lists would hide the cases in which one does lose the key. Test: `TestKnownAListThatLacksNoPayeeIsComplete`.
 
 **Tests.** In `internal/tools/history/erasereach_test.go`: `TestAJobKeepsLaterEventsThatNameAnErasedKeyAsTheirPayee`, `TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut`,
 `TestALongerKeyIsFlaggedThoughItsShardHasTheItemOfTheEventThatIsKeptOut`, `TestAnItemIsFlaggedIfItLosesAPayeeThatMayBeOfALaterEvent` and

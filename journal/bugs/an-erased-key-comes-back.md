@@ -23,7 +23,7 @@ The other entities' shards know of the erasure only by their blocklists.
   Test: `TestARetryDuringAnErasureCannotBringBackAnEventThatWasStampedAhead`, which failed before. A first version renewed those entries together with the keys', and so waited for ever if they
   didn't all fit: `TestAnErasureThatFillsTheBlocklistsEndsThoughAnEventIsStampedAhead`.
 - A repair or a fill had an event that was stamped ahead, and named the key only as a payee. The key's shard never got it, and took it for a later one. The erasure now gives that shard the times of such items,
-  up to 1,024 for a key, and a job asks for them. A later event of the very same time loses the key too. Test: `TestARepairCannotBringBackAPayeeThatWasStampedAhead`, which failed before.
+  up to 1,024 for a key, and a job asks for them. If a job writes a later event of the very same time, that loses the key too, and is flagged. Test: `TestARepairCannotBringBackAPayeeThatWasStampedAhead`, which failed before.
 
 **Open.** Running `lately erase` on the key again removes it in the first case. The next two need `--now`.
 

@@ -131,6 +131,56 @@ func TestARepairCannotBringBackAPayeeThatWasStampedAhead(t *testing.T) {
 	}
 }
 
+func TestKnownAListThatLacksNoPayeeIsComplete(t *testing.T) {
+	asList := strings.NewReplacer("{sequence: {fields: [amount, shop], limit: 3},", "{distinct: {of: shop, list: 3}, bucket: 1m,", "ask: card.sent,", "ask: card.sent, window: 1h,")
+	c := newCluster(t, 1, codec.NewestRules, asList.Replace(payees))
+	c.repair(codec.Period{From: noon, To: noon + minute}, c.erasePayee())
+	c.t = knownbug.Open(t, "a-job-takes-a-payees-later-events")
+	for i := range 20 {
+		c.wantOf(sentBy(fmt.Sprint("c", i)), "gone")
+	}
+}
+
+func TestAJobKeepsOrFlagsLaterItemsWithTheTimeOfAnErasedPayee(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, payees)
+	c.live(payeeAhead...)
+	c.eraseEverywhere("card", "gone")
+	c.pass(40 * second)
+	export := []payment{payeeAhead[0], {id: "later", time: c.now, card: "c0", device: "d0", shop: "gone", amount: 2}}
+	c.live(export[1])
+	c.evolve(strings.Replace(payees, "objects: {n:", "objects: {m: {counter: {}, keep: 24h, bucket: 1m}, n:", 1))
+	c.pass(hour)
+	c.must(c.fill(export, Fill{Objects: []string{"route.m"}, Since: time.UnixMilli(noon - day)}))
+	c.wantOf(sentBy("c0"), "2gone")
+	c.repair(codec.Period{From: noon, To: noon + minute}, export)
+	if got := c.ask(sentBy("c0")); got.Complete && spell(got) != "2gone" {
+		t.Errorf("got %q, complete", spell(got))
+	}
+	c.wantOf(routeOf("d0"), 1)
+	if got := spell(c.ask(sentBy("early"))); strings.Contains(got, "gone") {
+		t.Errorf("the erased item is %q", got)
+	}
+}
+
+func TestAFillBringsNoErasedPayeeIntoALongerKeyThatIsNewerThanTheErasure(t *testing.T) {
+	withoutItems := strings.Replace(payees, "[amount, shop]", "[amount]", 1)
+	c := newCluster(t, 1, codec.NewestRules, strings.Replace(withoutItems, "  route:", "  # route:", 1))
+	export := append(spansAround(noon+40*second), payeeAhead[0], payment{id: "own", time: noon + 50*second, card: "gone"})
+	c.live(export...)
+	c.eraseEverywhere("card", "gone")
+	c.pass(hour)
+	c.evolve(withoutItems)
+	c.pass(2 * minute)
+	export = append(export, payment{id: "later", time: c.now, card: "c0", device: "early", shop: "gone"})
+	c.live(export[len(export)-1])
+	c.pass(hour)
+	c.live(elsewhere(c.now)...)
+	c.must(c.fill(export, Fill{Objects: []string{"route.n"}, Since: time.UnixMilli(noon - day)}))
+	if got := c.ask(routeOf("early")); got.Value != 1 {
+		t.Errorf("got %d", got.Value)
+	}
+}
+
 func TestFinishingAnErasureTakesAPayeesLongerKeyThatWasStampedAhead(t *testing.T) {
 	for lives, isFinished := 1, false; !isFinished; lives++ {
 		c := newCluster(t, 1, codec.NewestRules, payees)
