@@ -56,14 +56,18 @@ func TestAnOrdinaryProducersInvalidBacklogIsInsideTheMark(t *testing.T) {
 }
 
 func TestABacklogWithNoReadableTimeIsMarkedFromThePartitionsLastEvent(t *testing.T) {
-	for name, restarts := range map[string]bool{"one consumer": false, "a restart": true} {
+	for name, c := range map[string]struct {
+		restarts bool
+		updates  int
+	}{"one consumer": {}, "a restart": {restarts: true}, "a restart after many updates": {true, 500}} {
 		t.Run(name, func(t *testing.T) {
 			s := startStreamed(t)
 			outage := time.Now().Add(-50 * time.Minute)
 			s.sendRecord(&kgo.Record{Value: []byte(insertAt(0, outage, "")), Timestamp: outage})
+			s.sendMany(c.updates, func(int) string { return changeRecord("u", 0, "ok") })
 			consumer := s.consume(debeziumArgs...)
 			s.onceCurrent(lastHourSpend)
-			if restarts {
+			if c.restarts {
 				s.interrupt(consumer)
 				s.consume(debeziumArgs...)
 				s.onceCurrent(lastHourSpend)

@@ -25,21 +25,34 @@ type recentRejection struct {
 	since   int64          // the partition's clock before the record, or the earlier time of its rows
 	late    []codec.Update // of a valid event that was too late
 	flagged bool
+	undated bool // since may have to go back to the last event before the assignment
 }
 
 // isTime reports whether an invalid record's time could be read.
 func isTime(at int64) bool { return at >= api.MinTimeMillis && at < api.MaxTimeMillis }
 
-// oldestRowTime returns how old the events in an invalid record may be, or 0 if only the partition's clock says. own is
-// the record's time, as far as it could be read.
-func (f *Feed) oldestRowTime(ctx context.Context, p *partition, own int64) (int64, error) {
-	switch {
-	case isTime(own) && own >= f.now.Load()-longestKeep(f.codec.Schema()): // an older one may be a placeholder
-		return own, nil
-	case f.DeadLetter == nil: // the consumer stops at the record
-		return 0, nil
+// oldestRowTime returns how old the events in an invalid record may be. own is the record's time, as far as it could be
+// read. Without one, the partition's last event stands in, since a producer that sends in order has nothing older in its
+// backlog. It returns 0 if that event came before the assignment.
+func (f *Feed) oldestRowTime(p *partition, own int64) int64 {
+	if isTime(own) && own >= f.now.Load()-longestKeep(f.codec.Schema()) { // an older one may be a placeholder
+		return own
 	}
-	return f.lastEventTime(ctx, p)
+	return p.lastEvent
+}
+
+// dateRejections looks for the event before the assignment only once a mark needs it, since that holds the stream up.
+func (f *Feed) dateRejections(ctx context.Context, p *partition, due []recentRejection) error {
+	for i := range due {
+		if r := &due[i]; r.undated {
+			at, err := f.earlierEventTime(ctx, p)
+			if err != nil {
+				return err
+			}
+			r.since, r.undated = min(r.since, cmp.Or(at, r.since)), false
+		}
+	}
+	return nil
 }
 
 func longestKeep(s *schema.Schema) (keep int64) {
@@ -59,6 +72,7 @@ func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Re
 	for _, r := range rejections {
 		p.rejected = slices.DeleteFunc(p.rejected, func(old recentRejection) bool { return old.number <= r.event.number-runSpan })
 		added := recentRejection{offset: r.Record.Offset, number: r.event.number, since: r.event.before.Clock}
+		added.undated = r.Err.Code == api.CodeInvalid && r.rowsTime == 0
 		if r.rowsTime > 0 {
 			added.since = min(added.since, r.rowsTime)
 		}
@@ -76,6 +90,9 @@ func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Re
 				continue
 			}
 			due = due[len(due)-1:]
+		}
+		if err := f.dateRejections(ctx, p, due); err != nil {
+			return err
 		}
 		if !isLogged {
 			f.logDoubt(p.number, &r, due)

@@ -67,10 +67,11 @@ type partition struct {
 	recalled   bool              // the rows of the records before its assignment have been read; see repeats.go
 
 	// See recall.go.
-	earlier         offsetRange // what the stream had taken when the partition was assigned
-	lastEvent       int64       // the time of the last event that came on time, or 0
-	lastEventSought bool
-	renamesRecalled atomic.Bool
+	earlier            offsetRange // what the stream had taken when the partition was assigned
+	lastEvent          int64       // the time of the last event since then that came on time, or 0
+	earlierEvent       int64       // the same, before the assignment
+	earlierEventSought bool
+	renamesRecalled    atomic.Bool
 
 	mu         sync.Mutex
 	read       codec.Position // the queues have all that comes before it

@@ -251,10 +251,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		}
 		var rowsTime int64
 		if err != nil {
-			var failed error
-			if rowsTime, failed = f.oldestRowTime(ctx, p, r.time); failed != nil {
-				return read, nil, failed
-			}
+			rowsTime = f.oldestRowTime(p, r.time)
 		}
 		rejections = append(rejections, Rejection{
 			Record: record, Err: rejected, event: e, rowsTime: rowsTime, ownTime: r.time,

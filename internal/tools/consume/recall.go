@@ -51,16 +51,14 @@ func (s *session) recall(ctx context.Context, ranges map[int32]offsetRange, look
 	})
 }
 
-// lastEventTime returns the time of a partition's last event that came on time, or 0 if none is found. A producer that
-// sends in order has nothing older in its backlog.
-func (f *Feed) lastEventTime(ctx context.Context, p *partition) (int64, error) {
-	if p.lastEvent > 0 || p.lastEventSought {
-		return p.lastEvent, nil
+// earlierEventTime returns the time of a partition's last event that came on time before its assignment, or 0 if none is found.
+func (f *Feed) earlierEventTime(ctx context.Context, p *partition) (_ int64, err error) {
+	if !p.earlierEventSought {
+		p.earlierEventSought = true
+		last := map[int32]offsetRange{int32(p.number): p.earlierWithin(max(f.recallShare(), trialRecords))}
+		err = f.recall(ctx, last, func(r *Reader, _ *kgo.Record) { p.earlierEvent = r.time })
 	}
-	p.lastEventSought = true
-	last := map[int32]offsetRange{int32(p.number): p.earlierWithin(max(f.recallShare(), trialRecords))}
-	err := f.recall(ctx, last, func(r *Reader, _ *kgo.Record) { p.lastEvent = r.time })
-	return p.lastEvent, err
+	return p.earlierEvent, err
 }
 
 // recallRenames goes before the watch for renames sees an event. At the first event that may have lost a field, it

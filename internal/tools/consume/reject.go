@@ -103,11 +103,11 @@ func (f *Feed) rejectBatch(ctx context.Context, p *partition, tooLarge *kgo.ErrD
 	if err := f.reject(ctx, []Rejection{{Record: e.Record, Err: cause, MayCount: true, event: e}}); err != nil {
 		return err
 	}
-	last, err := f.lastEventTime(ctx, p)
-	if err != nil {
+	due := []recentRejection{{since: min(read.Clock, cmp.Or(p.lastEvent, read.Clock)), undated: p.lastEvent == 0}}
+	if err := f.dateRejections(ctx, p, due); err != nil {
 		return err
 	}
-	since := min(read.Clock, cmp.Or(last, read.Clock))
+	since := due[0].since
 	p.lose(tooLarge.NextOffset, since)
 	f.enqueue(p, codec.Position{Offset: tooLarge.NextOffset, Epoch: max(tooLarge.Epoch, -1)}, nil)
 	f.logLoss("a batch was too large to read", p.number, lostSince(since), "offset", tooLarge.Offset)
