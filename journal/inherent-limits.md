@@ -23,6 +23,7 @@ program can act differently in them. Those that hold only in part say what is a 
 | A repair's added rows can hide missing ones. | A repair exists to replace the cluster's events, so a file that lacks one and adds one is the same as a correction. | Yes. A file with fewer rows [is refused](bugs/a-repair-takes-a-short-file.md). |
 | Records that an unclean election cut, before any consumer saw them, are lost with no flag. | The brokers keep [no trace of them](bugs/an-unclean-election-cuts-unread-records.md). | Yes. |
 | A single dead letter leaves answers complete. | It is a rejected event, which counts nowhere. | In part. [Marking each](bugs/answers-lack-dead-letters.md) is possible, and a steady trickle would then flag every entity. |
+| One invalid record in a restore's gap keeps it flagged until a repair. | A schema that was lost with the cluster [may have accepted it](bugs/a-restores-gap-closes-without-invalid-records.md). | In part. The operator could state that the schema hadn't changed, which would be a feature. |
 | A Python or Java client may follow a test of a backup. | Its cluster is silent and a restore has most of its addresses, [as after a real loss](bugs/python-client-uses-a-test-of-a-backup.md). | In part. These clients have no map, which would show the addresses that the cluster has left. |
 | An empty node accepts the first admin token. | It knows [only its certificates](bugs/revoked-tokens-return.md). | Yes. New certificates avoid it. |
 | Most wall clocks must agree. | Windows are defined by time, and clocks that are all wrong together look right. | Yes. A minority of wrong clocks is no such case, and [was a bug](bugs/two-wrong-clocks.md). |

@@ -235,6 +235,19 @@ func TestKnownAnOptionalFieldThatAlwaysEqualsAColumnIsNoRename(t *testing.T) {
 	}
 }
 
+func TestKnownAColumnThatComesInPlaceOfAnOptionalFieldIsNoRename(t *testing.T) {
+	bug := knownbug.Open(t, "an-optional-field-flags-a-healthy-stream")
+	members := func(i int) string {
+		if i%20 == 19 {
+			return `"amount_due":1`
+		}
+		return `"amount":1`
+	}
+	if at, _ := firstRename(t, 12_000, members); at >= 0 {
+		bug.Errorf("the field's share has never changed, and event %d flags the stream", at)
+	}
+}
+
 func TestKnownAGradualRenameThatConvertsIsNoticedAtOnce(t *testing.T) {
 	bug := knownbug.Open(t, "an-optional-field-flags-a-healthy-stream")
 	if at, _ := firstRename(t, 4000, gradually("amount_local", converted)); at < 0 {

@@ -15,5 +15,6 @@ With a counter on the entity, the file was refused and the stream flagged.
 to the dead letters, unflagged. That rule is again only for fields that objects need.
 
 **Cost.** Such files are refused until `--rename` or `--absent` is given. A stream that never has the key, but has a column such as `device_type`, is flagged after 10,000 events unless it is given `--absent` or `--ignore`.
+So is one whose key is optional, with `referrer.device_id` in its place, as an independent tester showed, and a young one can be refused. That is [the open bug of optional fields](an-optional-field-flags-a-healthy-stream.md).
 
 **Tests.** `TestARenameIsNoticedWhateverTheFieldIsCalledOrUsedFor` and `TestAFileIsRefusedWhateverItsMisnamedFieldIsCalledOrUsedFor` in `internal/ingest`.

@@ -33,6 +33,9 @@ and 7,000 events were missing from a complete sum. A short answer is worse than 
 Only a run decides then. So such a rename is short and complete until its last producer has changed over, and is then marked from its start. And a run without the optional field flags such a stream from the first event that lacked it.
 `--rename` or `--ignore` settles both.
 
+It takes no run if the column only ever comes in the field's place, as a guest's `customer_email` does for `customer`. About 30 such events then flag the stream, as one producer of many that renames the field must.
+`TestKnownAColumnThatComesInPlaceOfAnOptionalFieldIsNoRename` shows it.
+
 **Why no rule can fix the rest.** Take the open test's records: `amount` beside `amount_unit`, missing from each fiftieth event, and then from 40 in a row. They come from a healthy producer with 40 events that have no amount.
 They also come from one that has stopped writing `amount` and meant the other column to replace it, since a conversion may map many values to one. A consumer sees only the records, so it flags both or neither, and the second is a short answer.
 Likewise, the events that lack the field during a converting rename are those of an optional field at the same share. Only the operator knows, and says so with `--rename` or `--ignore`.

@@ -18,5 +18,6 @@ A record that lacks `amount` and has `order.amount` is rejected by itself. That 
 **A regression.** The first fix took any word of a mapped path for telling. An independent tester showed that `user.anonymous_id` then resembled `user.id`, so a few guests flagged a healthy stream. The path's last part must now have such a word.
 
 **Cost.** More files are refused until `--rename` or `--absent` is given, and a run without such an optional field [can flag a healthy stream](an-optional-field-flags-a-healthy-stream.md).
+So can a column that comes in its place, from the upgrade on. An independent tester showed that with guests' `customer_email` beside `--rename customer=account_id`. `--ignore` prevents it.
 
 **Tests.** `TestARenameIsNoticedWhateverTheFieldIsCalledOrUsedFor` and `TestAFileIsRefusedWhateverItsMisnamedFieldIsCalledOrUsedFor` in `internal/ingest`.
