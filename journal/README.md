@@ -136,23 +136,32 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Partly fixed
 
+- [A `--disjoint` import counts twice after the catalog is recovered](bugs/a-disjoint-import-counts-twice-after-a-recovery.md)
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
+- [A changed primary key counts twice in a file, with transaction metadata or a `source` that is text](bugs/a-change-of-a-key-hides-its-place.md)
 - [A column that mostly agrees with an optional field flags a healthy stream](bugs/a-column-that-mostly-agrees-flags-a-healthy-stream.md)
 - [A connector's backlog that can't be parsed lies outside the marked period](bugs/a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md)
+- [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
+- [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
 - [A renamed field is missed for a multiple of 10,000 records](bugs/a-rename-is-missed-past-its-bound.md)
+- [A repair or a fill takes a payee's later events for erased ones](bugs/a-job-takes-a-payees-later-events.md)
 - [A run of events without an optional field flags a healthy stream for its whole past](bugs/an-optional-field-flags-a-healthy-stream.md)
+- [A type that is added again with another key inherits its erasures](bugs/a-type-with-a-new-key-inherits-erasures.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [After a recovery, a client saves values in the wrong objects](bugs/a-recovery-reuses-a-version-of-the-schema.md)
+- [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
 - [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
+- [Changes count as events if their mark is wrapped, or is in a folder's name](bugs/a-wrapped-mark-hides-a-change-record.md)
 - [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
 - [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 - [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
+- [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)
 
 ### Fixed
@@ -169,7 +178,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`unique_ids` counts live events again](bugs/unique-ids-count-live-events-again.md)
 - [`where: {outcome: != ok}` counted the opposite](bugs/not-equal-counts-the-opposite.md)
 - [A 32-bit Parquet column with 33-bit deltas is read as other numbers](bugs/parquet-deltas-of-33-bits-are-misread.md)
-- [A `--disjoint` import counts twice after the catalog is recovered](bugs/a-disjoint-import-counts-twice-after-a-recovery.md)
 - [A `--disjoint` import that a recovery has lost in part is called imported](bugs/a-lost-disjoint-import-is-called-imported.md)
 - [A `--disjoint` import that a repair has stopped counts twice when it is run again](bugs/a-disjoint-import-counts-twice-after-a-repair.md)
 - [A `--start` in the future reads from the present](bugs/a-start-in-the-future-reads-at-once.md)
@@ -183,7 +191,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
 - [A changed key counts twice if its place in the log has a short name](bugs/a-short-name-of-a-place-in-the-log-is-missed.md)
-- [A changed primary key counts twice in a file, with transaction metadata or a `source` that is text](bugs/a-change-of-a-key-hides-its-place.md)
 - [A check that saves first fails when one node freezes during a change of the schema](bugs/a-check-fails-for-a-freeze-at-a-schema-change.md)
 - [A check's answers lack its refused event](bugs/a-checks-answers-lack-its-refused-event.md)
 - [A check's event that ends rejected can flag its entity, and no log names it](bugs/an-entity-stays-flagged-with-all-its-events.md)
@@ -219,7 +226,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
-- [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
 - [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
 - [A new `require` makes a repair drop events that were saved before it](bugs/a-new-require-drops-saved-events-from-a-repair.md)
 - [A new Avro stream passes the check of spellings if its first record has no date](bugs/a-first-null-date-passes-the-spelling-check.md)
@@ -234,7 +240,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A planned restart during moves flags shards for 40 s](bugs/a-restart-during-moves-flags-shards.md)
 - [A prefetch races with the growth of the pool](bugs/a-prefetch-races-with-the-pools-growth.md)
-- [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
 - [A primary's answer can lack `refusing_writes` while memory is short](bugs/a-primary-briefly-lacks-refusing-writes.md)
 - [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
@@ -243,6 +248,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
 - [A rename goes unnoticed for a mapped column or a name of two letters](bugs/some-renames-look-like-nothing.md)
+- [A renewal used the authority that had been replaced](bugs/a-renewal-uses-the-replaced-authority.md)
 - [A repair crashes on rows of erased entities](bugs/a-repair-crashes-on-erased-rows.md)
 - [A repair drops a later event from an erased entity's longer keys](bugs/a-repair-drops-a-later-event-from-longer-keys.md)
 - [A repair of one entity doesn't end the doubt of an expired given-up event](bugs/an-entitys-repair-leaves-an-expired-marks-doubt.md)
@@ -293,13 +299,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
 - [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)
 - [A type that is added again brings an erased key into a backup](bugs/a-type-that-is-added-again-brings-an-erased-key-into-a-backup.md)
-- [A type that is added again with another key inherits its erasures](bugs/a-type-with-a-new-key-inherits-erasures.md)
 - [A vouch closes a restore's gap without a stream that is newer than the backup](bugs/a-vouch-closes-a-gap-without-a-newer-stream.md)
 - [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
 - [After a restore, a gateway stranded some callers](bugs/gateway-strands-callers.md)
-- [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
 - [After a schema change, an event with a long string conflicts with itself](bugs/a-long-string-conflicts-with-itself.md)
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
 - [After an upgrade, no mapping counts the unwrapped changes that have only their record's time](bugs/unwrapped-changes-in-a-topic-are-left-without-a-time.md)
@@ -334,7 +338,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Canal's records are misread](bugs/canal-records-are-misread.md)
 - [Canal's rows with a NULL are rejected under the manual's mapping](bugs/canal-rows-with-a-null-are-rejected.md)
 - [Capitals hide a change record in a file](bugs/capitals-hide-a-change-record.md)
-- [Changes count as events if their mark is wrapped, or is in a folder's name](bugs/a-wrapped-mark-hides-a-change-record.md)
 - [Changes of a row count as new events](bugs/changes-count-as-events.md)
 - [Checkpoints starve the sweep](bugs/checkpoints-starve-the-sweep.md)
 - [Clients and the status page drop flags](bugs/clients-drop-flags.md)
@@ -346,6 +349,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Events that are shaped like change records, and have only `ts_ms`, are refused with no cure](bugs/events-shaped-like-changes-have-no-time.md)
 - [Far fewer than 2,048 given-up events go to the filter](bugs/few-given-up-events-go-to-the-filter.md)
 - [Files lose rows above a header, and fields](bugs/files-lose-rows-and-fields.md)
+- [Finishing or repeating an erasure misjudges the events within its reach](bugs/a-rerun-of-an-erasure-misjudges-its-reach.md)
 - [For 30 s after an upgrade's switch, nodes use no standby](bugs/no-standby-after-a-switch-of-rules.md)
 - [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
 - [Honest reruns of an import are refused](bugs/honest-reruns-are-refused.md)
@@ -366,7 +370,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
 - [One shard's refused events keep a client from writing to a healthy shard](bugs/refused-events-keep-a-client-from-a-healthy-shard.md)
 - [One silence lengthens a connection's patience for good](bugs/one-silence-lengthens-patience-for-good.md)
-- [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
 - [Ordinary events with `op`, `source` and `before` were refused as change records](bugs/audit-events-are-taken-for-change-records.md)
 - [Overlapping erasures of one key drop later events from other entities](bugs/overlapping-erasures-drop-later-events.md)
