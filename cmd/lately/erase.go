@@ -49,7 +49,7 @@ key has had events since, it keeps them and fails. --now erases those too.`,
 	cmd.Flags().Var(timeFlag{&asOf}, "as-of", "repeat the erasure of this time, and keep later events")
 	cmd.Flags().Var(timeFlag{&reach}, "reach", "with --as-of: the time that the erasure was reaching, if that was later")
 	log := cmd.Flags().String("repeat", "", "repeat each erasure of this type in `FILE`, the saved output of this command, as of its time")
-	in := cmd.Flags().String("in", "", "with --as-of or --repeat: the `FIELDS` that held the key at the time, as account,payee; the type's own key comes first")
+	in := cmd.Flags().String("in", "", "with --as-of or --repeat: the `FIELDS` that held the key at the time, as account,payee; the type's own key comes first. A line that names its fields keeps them")
 	cmd.MarkFlagsMutuallyExclusive("now", "as-of", "repeat")
 	cmd.MarkFlagsMutuallyExclusive("file", "repeat")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -118,7 +118,7 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 			result.In = nil // the type's name says it
 		}
 		if result.Time != 0 {
-			fmt.Fprintln(out, formatErasure(request.Entity, result))
+			fmt.Fprintln(out, erasure.Line(request.Entity, result))
 		}
 		key := api.Quote(strings.Join(result.Parts, ","))
 		if !result.Matched {

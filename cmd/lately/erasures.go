@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/latelydb/lately/internal/erasure"
@@ -24,36 +23,11 @@ const (
 )
 
 var (
-	plainKeyPart = regexp.MustCompile(`^[\w.:@/+=-]+$`)
-	keyPart      = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^ ]+`)
-	erasureLine  = regexp.MustCompile(`^erased ([^ ]+) (.+) as of ([^ ,]+)(?:, reaching ([^ ,]+))?(?:, in ([^ ]+))?$`)
+	keyPart     = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^ ]+`)
+	erasureLine = regexp.MustCompile(`^erased ([^ ]+) (.+) as of ([^ ,]+)(?:, reaching ([^ ,]+))?(?:, in ([^ ]+))?$`)
 	// keyListLine matches those messages, whose keys may have any words in them.
 	keyListLine = regexp.MustCompile(`^(\d+ |lately: )?(` + notFoundOpening + "|" + onlyFinishedOpening + "|" + keptEventsOpening + ")")
 )
-
-func formatErasure(entity string, r erasure.Result) string {
-	format := func(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }
-	line := fmt.Sprintf("erased %s %s as of %s", entity, formatKey(r.Parts), format(r.Time))
-	if r.Reach > r.Time {
-		line += ", reaching " + format(r.Reach)
-	}
-	if r.In != nil {
-		line += ", in " + r.In.String()
-	}
-	return line
-}
-
-// formatKey writes only ASCII, so that no shell or editor can change a key by saving it in another encoding.
-func formatKey(parts []string) string {
-	shown := make([]string, len(parts))
-	for i, part := range parts {
-		shown[i] = part
-		if !plainKeyPart.MatchString(part) {
-			shown[i] = strconv.QuoteToASCII(part)
-		}
-	}
-	return strings.Join(shown, " ")
-}
 
 // readErasures returns the erasures of one entity type in the saved output of lately erase, which has other lines too.
 func readErasures(source ingest.Source, encoding, entity string) (keys []erasure.Key, _ error) {
@@ -63,7 +37,7 @@ func readErasures(source ingest.Source, encoding, entity string) (keys []erasure
 	}
 	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ").Replace(text), "\n") {
 		line = strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")) // each of several joined files may have a mark
-		// formatKey escapes these characters, so only a wrong encoding brings them.
+		// erasure.Line escapes these characters, so only a wrong encoding brings them.
 		if !utf8.ValidString(line) || strings.ContainsAny(line, "\x00\ufffd") {
 			return nil, fmt.Errorf("line %d is in another encoding: save the whole file as UTF-8, or name its one encoding, as --encoding windows-1252", i+1)
 		}

@@ -12,7 +12,7 @@ import (
 func TestSavedErasuresAreReadExactlyOrRefused(t *testing.T) {
 	const asOf = " as of 2001-09-09T01:46:40.000Z\n"
 	want := []erasure.Key{{Parts: []string{"Müller"}, AsOf: 1e12}}
-	printed := formatErasure("card", erasure.Result{Parts: want[0].Parts, Time: 1e12}) + "\n"
+	printed := erasure.Line("card", erasure.Result{Parts: want[0].Parts, Time: 1e12}) + "\n"
 	utf16 := strings.Join(strings.Split(printed, ""), "\x00") + "\x00"
 	for name, file := range map[string]struct{ text, encoding, refusal string }{
 		"as printed":             {text: printed},
@@ -33,7 +33,7 @@ func TestSavedErasuresAreReadExactlyOrRefused(t *testing.T) {
 
 func TestASavedErasureKeepsItsReach(t *testing.T) {
 	want := []erasure.Key{{Parts: []string{"c1"}, AsOf: 1e12, Reach: 1e12 + 20_000}}
-	line := formatErasure("card", erasure.Result{Parts: want[0].Parts, Time: want[0].AsOf, Reach: want[0].Reach})
+	line := erasure.Line("card", erasure.Result{Parts: want[0].Parts, Time: want[0].AsOf, Reach: want[0].Reach})
 	if got, err := readErasures(ingest.Source{Data: strings.NewReader(line), Size: int64(len(line))}, "", "card"); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v and %v", got, err)
 	}
@@ -42,7 +42,7 @@ func TestASavedErasureKeepsItsReach(t *testing.T) {
 func TestASavedErasureKeepsItsPlaces(t *testing.T) {
 	for _, reach := range []int64{0, 1e12 + 20_000} {
 		want := []erasure.Key{{Parts: []string{"b", "a, in c"}, AsOf: 1e12, Reach: reach, In: erasure.Places{{"bank", "account"}, {"to-bank", "empfänger"}}}}
-		line := formatErasure("account", erasure.Result{Parts: want[0].Parts, Time: want[0].AsOf, Reach: reach, In: want[0].In})
+		line := erasure.Line("account", erasure.Result{Parts: want[0].Parts, Time: want[0].AsOf, Reach: reach, In: want[0].In})
 		if got, err := readErasures(ingest.Source{Data: strings.NewReader(line), Size: int64(len(line))}, "", "account"); !reflect.DeepEqual(got, want) {
 			t.Errorf("got %v and %v", got, err)
 		}

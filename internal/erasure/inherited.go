@@ -1,7 +1,6 @@
 package erasure
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -11,14 +10,12 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// shownInherited is how many keys a refusal lists.
-const shownInherited = 100
-
 // MayInherit reports whether a type may have erasures from before it was dropped and added again.
 func MayInherit(e *schema.Entity) bool { return e.AddedIn > 1 }
 
 // RefuseInherited returns an error if an encoded key's erasure may be of another person, as codec.ErasureState.Inherited
 // says. Loading that key's events would leave them out of answers that are complete.
+// The error has a Line for every such key. Repeating those confirms the erasures and erases no more, also before a vouch.
 func RefuseInherited(s *schema.Schema, erased map[string]Extent) *api.Error {
 	var lines []string
 	for _, key := range slices.Sorted(maps.Keys(erased)) {
@@ -26,19 +23,16 @@ func RefuseInherited(s *schema.Schema, erased map[string]Extent) *api.Error {
 		if entity == nil || !erased[key].inherited {
 			continue
 		}
-		line := "\n  " + entity.Name
+		erasure := Result{Time: erased[key].Before - 1, In: newPlaceFinder(s, entity.Name).present}
 		for n := range entity.Key {
-			line += fmt.Sprintf(" %q", codec.KeyPart([]byte(key), n, len(entity.Key)))
+			erasure.Parts = append(erasure.Parts, string(codec.KeyPart([]byte(key), n, len(entity.Key))))
 		}
-		lines = append(lines, line)
+		lines = append(lines, "\n  "+Line(entity.Name, erasure))
 	}
 	if len(lines) == 0 {
 		return nil
 	}
-	if more := len(lines) - shownInherited; more > 0 {
-		lines = append(lines[:shownInherited], fmt.Sprintf("\n  and %d more", more))
-	}
 	return api.Errorf(api.CodeInvalid, "an earlier release erased these keys before their type was dropped and added again, and didn't record the type's key fields:%s\n"+
-		"If the type has the same key fields as then, confirm the erasures by running lately erase on the keys again, without --now.\n"+
+		"If the type has the same key fields as then, confirm the erasures: save this message in a file, and run lately erase TYPE --repeat FILE for each type above.\n"+
 		"If not, these are other people: drop the type, and add it under a new name.", strings.Join(lines, ""))
 }

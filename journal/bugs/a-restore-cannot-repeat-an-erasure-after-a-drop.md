@@ -25,6 +25,11 @@ The steps could have each erasure repeated under the schema of its time, or befo
 The schema records the keys of the checks that it drops. A repeat that doesn't say where its erasure searched, as one for the API's, is refused if the type has lost such a key, until `--in` names the fields.
 A repeat is also refused if its type is gone or has another key, where it used to erase another person. The refusal says to add the type again, and the restore's steps put erasures before such a drop.
 
+**A regression, mended.** An independent tester dropped `card`, and added it with its key's field renamed from `card_no` to `card_id`. The repeat that must precede a fill was refused, also with `--in card_id`.
+The refusal's only cure, a type under another name, is for a restore and doesn't protect the new type, so the fill brought the erased cards back. The refusal and the manual now say to name both fields,
+as `, in card_id,card_no`, and give the text to replace. `--in` still doesn't override a line's own fields: in a file with lines of several ages, that could erase another person unasked.
+So the operator has to edit the file. `TestARefusedRepeatSaysHowToFollowARenamedKeyField` follows the refusal's words through to the fill, and failed before.
+
 **Tried.** Changing only the order of the restore's steps enforced nothing. Having every repeat search all former fields was rejected: one whose erasure followed the check's removal would erase what that had left alone.
 
 **Tests.** `TestARestoreRepeatsAnErasureAfterACheckWasRemoved` and `TestARepeatThatCouldMissAPlaceIsRefusedWithAWayOut` in `internal/proof/e2e`. Both failed before. `TestARestoresStepsRepeatAnErasureBeforeADrop` follows the printed order.

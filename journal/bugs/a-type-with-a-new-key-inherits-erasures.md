@@ -29,10 +29,15 @@ A type that was dropped before the switch to version 4 has no such record, and i
 So a shard reports an erasure as *inherited* if an earlier release made it before the type was last added. An import, a fill, a repair or a chunk of the API that has an event which such an erasure rejects
 is refused, and lists the keys. Erasing a key again confirms its erasure, and a new name for the type drops them all. That also covers a type that had returned before the upgrade.
 
+**A regression, mended.** An independent tester found that the refusal listed only 100 keys. Under 18b4357, erase 50 cards and so 1,000 pairs, drop `pair` and add it again, and upgrade: a fill took ten rounds of
+refusal and confirmation, and the operator had no other list of the pairs. After a restore the cure itself was refused until `lately vouch`, since it gave no time. The refusal now has every such erasure, with its time,
+in the form that `lately erase --repeat` reads. On real processes one round is enough, also after restoring a backup of 18b4357. The message grows by a line for each key.
+`TestOneRefusalHasAllThatConfirmsInheritedErasures` failed before. Passing over a longer key that holds a confirmed key was not tried, since it would leave the limit in place for all other keys.
+
 **Still open.** The check needs version 4, like the rest of the fix. A fill that runs before the upgrade has ended still leaves such a key at 0, complete, as `TestKnownAFillDuringTheUpgradeInheritsNoErasure` shows.
 
 **Tests.** `TestATypeGetsItsIDBackOnlyWithItsKey` in `internal/schema`. In `internal/tools/history`: `TestATypeWithANewKeyInheritsNoErasure`, `TestAFillRefusesTheErasuresOfATypeDroppedBeforeVersion4`, which follows both ways out,
 and `TestAnInheritedErasureIsStillRefusedAfterAFillOfLaterEvents`. All failed before. The reverse case was not run again, beyond the check that a longer key gets a new ID.
 
-**Cost.** A type that returns with its key's field under another name doesn't inherit its erasures, so they must be repeated before a fill. One that returns with the same key needs an earlier release's erasures confirmed.
+**Cost.** A type that returns with its key's field under another name doesn't inherit its erasures, so they must be repeated, naming both fields, before a fill. One that returns with the same key needs an earlier release's erasures confirmed.
 Jobs and chunks of the API now also ask about the keys of every type that was added after the first schema.

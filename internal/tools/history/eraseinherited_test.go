@@ -2,10 +2,13 @@ package history
 
 import (
 	"errors"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -42,7 +45,7 @@ func userCount(name string) api.Question {
 func (c *cluster) wantInheritedRefused() {
 	c.t.Helper()
 	err := c.fillUsers("user")
-	if refusal, ok := errors.AsType[*Refusal](err); !ok || !strings.Contains(refusal.Message, `user "17"`) {
+	if refusal, ok := errors.AsType[*Refusal](err); !ok || !strings.Contains(refusal.Message, "erased user 17 as of ") {
 		c.t.Fatalf("the fill got %v", err)
 	}
 	if err := c.eraser().BlockKeysIn(c.t.Context(), []api.Event{usersFile[0].event(), usersFile[1].event()}); err == nil {
@@ -71,6 +74,57 @@ func TestAFillRefusesTheErasuresOfATypeDroppedBeforeVersion4(t *testing.T) {
 		c.eraseEverywhere("user", "17")
 		c.must(c.fillUsers("user"))
 		c.wantOf(userCount("user"), 0)
+	}
+}
+
+func TestOneRefusalHasAllThatConfirmsInheritedErasures(t *testing.T) {
+	for _, restores := range []bool{false, true} {
+		var file []payment
+		for n := range 150 {
+			file = append(file, payment{id: strconv.Itoa(n), time: noon - hour, card: "c1", device: strconv.Itoa(n), shop: "5"})
+		}
+		c := newCluster(t, 1, codec.RulesV3, keyedType("user", "device"))
+		c.load(file, Import{})
+		for _, p := range file {
+			c.erase("user", p.device)
+		}
+		c.evolve(cards())
+		c.evolve(keyedType("user", "device"))
+		c.everywhere(codec.SetRules(codec.NewestRules))
+		c.everywhere(codec.SchemaInForce(c.codec.Schema().Version))
+		c.pass(2 * minute)
+		file = append(file, payment{id: "later", time: c.now, card: "c1", device: "17", shop: "5"})
+		c.load(file[len(file)-1:], Import{})
+		c.pass(10 * minute)
+		if restores {
+			c.restore(c.backUp())
+		}
+
+		fill := Fill{Objects: []string{"user.n"}, Since: time.UnixMilli(noon - 2*day)}
+		refusal, ok := errors.AsType[*Refusal](c.fill(file, fill))
+		if !ok {
+			t.Fatal("the fill wasn't refused")
+		}
+		request := erasure.Request{Entity: "user"}
+		for _, line := range regexp.MustCompile(`(?m)^  erased user (\d+) as of (\S+), in (\S+)$`).FindAllStringSubmatch(refusal.Message, -1) {
+			asOf, err := api.ParseTime(line[2])
+			c.must(err)
+			request.Keys = append(request.Keys, erasure.Key{Parts: line[1:2], AsOf: asOf.UnixMilli(), In: erasure.ParsePlaces(line[3])})
+		}
+		if len(request.Keys) != 150 {
+			t.Fatalf("the refusal has %d erasures to repeat, want 150:\n%s", len(request.Keys), refusal.Message)
+		}
+		for _, result := range c.eraseBy(request).Results {
+			if !result.Earlier {
+				t.Fatalf("confirming %v made a new erasure", result.Parts)
+			}
+		}
+		c.must(c.fill(file, fill))
+		if restores {
+			c.wantOf(userCount("user"), "1?")
+		} else {
+			c.wantOf(userCount("user"), 1)
+		}
 	}
 }
 
