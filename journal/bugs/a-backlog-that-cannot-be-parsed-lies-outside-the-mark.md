@@ -21,7 +21,6 @@ From the code, broken JSON and Avro of an unknown schema go the same way.
   A time that is older than every `keep` counts as unreadable: at first it didn't, and an independent tester flagged all history with one placeholder (`TestAPlaceholderTimeInARunDoesNotFlagAllHistory`).
 - Otherwise it is marked from its partition's last event that came on time, since a connector sends in order. So is a batch that is too large. After a restart, the consumer finds that event by reading
   at least 10,000 of the partition's earlier records again, once a mark needs it.
-  At first every such record began that search, and an independent tester held a stream of 96 partitions up for 25 s with one in each. A run in each of them just after a restart should still take that long.
 
 **Still open.** A record with no readable time may be older than the last event, if another producer went on through the outage. And a partition may have no last event: it is new, the brokers have deleted it, or
 only skipped records came lately. Nothing in the topic then bounds the records' age. The only sound mark is all of history, for any ten broken records, and that was not built.

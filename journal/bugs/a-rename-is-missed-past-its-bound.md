@@ -27,7 +27,8 @@ at each restart. And the partitions are read again one after another, which made
 **Still open.** Each consumer counts by itself and from its start: about 30 events each for a common field, and up to 10,000 each for a rare one, or after a time with both names. The mark begins with that session's first such event.
 An exact count would have to be stored with the stream. Dividing the bound among the consumers would flag healthy streams that have a rare field.
 
-**Cost.** A stream with such events pauses for that reading once after each assignment, for at most 30 s.
+**Cost.** A stream with such events pauses for that reading once after each assignment, for at most 30 s. An independent tester measured 25 s with 96 partitions, since the client waited up to 5 s in each
+fetch that found nothing. With a wait of 100 ms, the same script took 2.9 s, in one run. No test has that.
 
 **Tests.** `TestDecodersCountTowardARenameTogether`, `TestRecalledEventsFromBeforeAFieldDoNotMakeItLookRare`, and for the rest `TestKnownConsumersCountTowardARenameTogether`, in `internal/ingest`.
 `TestARenamedFieldIsNoticedThroughRestarts`, `TestARestartDoesNotFlagARunAmongEarlierRecords`, `TestARestartDoesNotFlagTheTimeBeforeAFieldCame`, `TestARestartDoesNotFlagAFieldThatTheMappingHasFollowed`,

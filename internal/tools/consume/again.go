@@ -35,6 +35,7 @@ func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, i
 	batches := &unpacker{one: s.unpacker.one}
 	client, err := kgo.NewClient(slices.Concat(s.Kafka, s.fetchOptions(), []kgo.Opt{
 		kgo.WithDecompressor(batches), kgo.KeepControlRecords(), kgo.FetchIsolationLevel(isolation),
+		kgo.FetchMaxWait(100 * time.Millisecond), // a fetch of only the partitions that are at their end holds up the others
 		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.Topic: starts}),
 	})...)
 	if err != nil {
