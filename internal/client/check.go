@@ -277,7 +277,7 @@ func (k *Check) decode(c *Client, query *codec.Query, answers []byte, reply *wir
 		Staleness: time.Duration(reply.StalenessMs) * time.Millisecond, RefusingWrites: reply.RefusingWrites,
 		StreamLag: time.Duration(reply.StreamLagMs) * time.Millisecond,
 		// A node of version 2 doesn't say so.
-		MayMissConcurrent: reply.MayMissConcurrent || query.Use.CountsPending() && reply.Role != wire.RolePrimary,
+		MayMissConcurrent: reply.MayMissConcurrent || query.Use.CountsPending() && reply.Role != wire.RolePrimary || k.leftOutRefusedEvent(query),
 	}
 	for _, i := range query.Questions {
 		answer := &k.result.Answers[i]
@@ -289,6 +289,12 @@ func (k *Check) decode(c *Client, query *codec.Query, answers []byte, reply *wir
 			*answer = api.Answer{Err: errEventNotCounted}
 		}
 	}
+}
+
+// leftOutRefusedEvent reports whether a query was answered, ahead of the event's own, by a copy that refuses the event. That copy
+// counts no attempt like it, and the check may end before the second query brings the rejection.
+func (k *Check) leftOutRefusedEvent(query *codec.Query) bool {
+	return k.savesAfter() && query.Use == codec.LeaveOutEvent && !query.Verdict.Outcome().OK()
 }
 
 var errEventNotCounted = api.Errorf(api.CodeUnavailable,

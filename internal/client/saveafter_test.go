@@ -79,3 +79,37 @@ func TestACheckGivesNoAnswerThatLacksItsEvent(t *testing.T) {
 		})
 	}
 }
+
+// No later check counts such an event, and the query that would bring its rejection may get no reply in time.
+func TestAnAnswerThatExcludesARefusedEventSaysThatItMayMissAttempts(t *testing.T) {
+	for name, c := range map[string]struct {
+		save    api.SaveMode
+		outcome codec.Outcome
+		flagged bool
+	}{
+		"on time":            {api.SaveAfter, codec.Saved, false},
+		"saved before":       {api.SaveAfter, codec.Duplicate, false},
+		"too late":           {api.SaveAfter, codec.TooLate, true},
+		"too early":          {api.SaveAfter, codec.TooEarly, true},
+		"in conflict":        {api.SaveAfter, codec.IDConflict, true},
+		"late and not saved": {api.SaveNo, codec.TooLate, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const timeout = 20 * time.Millisecond
+			h, got := newHarness(t, 0), new(checkOutcome)
+			h.client.view.Rules = codec.RulesV4
+			question := api.Question{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour, ExcludeEvent: true}
+			event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
+			check := api.Check{Event: &event, Save: c.save, Questions: []api.Question{question}}
+			h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: timeout, Expires: true}, check, nil, got))
+			h.answer(codec.Verdict(c.outcome), 1)
+			h.pass(2 * timeout)
+			if !got.ended || got.err != nil {
+				t.Fatalf("the check gave %+v", got)
+			}
+			if flagged := got.Answers[0].Served.MayMissConcurrent; flagged != c.flagged {
+				t.Errorf("flagged is %t, want %t", flagged, c.flagged)
+			}
+		})
+	}
+}

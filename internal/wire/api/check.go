@@ -171,7 +171,7 @@ type Served struct {
 	RefusingWrites bool
 	// MayMissConcurrent says that the answer may lack attempts that raced with its check, so a burst may pass a limit.
 	// It is set if the check saves after or excludes its event, and another copy answered for the primary, or a primary
-	// did within 40 s of an unplanned election, or the event is within a second of a limit of lateness or earliness.
+	// did within 40 s of an unplanned election, or the event may yet be rejected, as at a limit of lateness or earliness.
 	// The answer still has every acknowledged write.
 	MayMissConcurrent bool
 	// StreamLag is how far behind the slowest stream is: the answer has every record that reached
