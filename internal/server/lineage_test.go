@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -193,5 +195,50 @@ func TestShardsFollowALastingCatalogThatChangedNothing(t *testing.T) {
 		if a.Value != 1 || a.Complete {
 			t.Fatalf("card %d has one event from before the drop and one from after, and got %+v", i, a)
 		}
+	}
+}
+
+// The catalog and a device's shard are recovered on n1, and a card's shard stays with n2 and n3. Their catalog drops the devices.
+func TestKnownATypeThatTheLosingSideDroppedHasItsLostEventsMarked(t *testing.T) {
+	bug := knownbug.Racy(t, "a-given-up-catalog-overrules-the-recovered-one")
+	c, network := startWithFirstNodeCutOff(t)
+	all, keys := c.Addrs(), c.dial("").Codec()
+	shardOf := func(entity, key string) int {
+		shard, _ := keys.ShardOf(entity, key)
+		return shard
+	}
+	card, deviceShard := "k", shardOf("device", "d")
+	for shardOf("card", card) == deviceShard {
+		card += "k"
+	}
+	c.recoverOnFirstNodeIf(func(group shardmap.ShardID) bool { return group == shardmap.Catalog || group == shardmap.ShardID(deviceShard) })
+	withoutDevices := regexp.MustCompile(`(?s)  device:\n.*?(  account:\n)`).ReplaceAllString(string(examples.Tallowmere), "$1")
+	c.must(retry.Every(50*time.Millisecond, retry.NeverFinal).Until(c.ctx(), func(ctx context.Context) error {
+		_, err := c.Admin().At(all[1]).ApplySchema(ctx, admin.SchemaRequest{YAML: withoutDevices, AllowDrop: true})
+		return err
+	}))
+
+	// The event is stamped as far ahead as it may be, which is past the loss that the drop's own log entry leaves.
+	time.Sleep(3 * time.Second)
+	c.addrs = all[1:]
+	stamp := time.Now().Add(api.MaxEarliness - time.Second)
+	payment := api.Event{ID: "p", Time: stamp, Fields: []api.Field{api.String("type", "payment"), api.String("card_id", card), api.String("device_id", "d")}}
+	_, err := c.dial("").Record(c.ctx(), payment)
+	c.must(err)
+	c.addrs = all
+	network.Heal(true)
+	c.awaitSettled(3)
+
+	client := c.dial("")
+	var ledger *codec.Ledger
+	c.must(retry.Every(50*time.Millisecond, retry.NeverFinal).Until(c.ctx(), func(ctx context.Context) error {
+		answer, err := client.Query(ctx, deviceShard, new(codec.Inspection{Kind: codec.InspectLedger}).Query())
+		if err == nil {
+			ledger, err = codec.ParseLedger(answer)
+		}
+		return err
+	}))
+	if !slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return l.Contains(stamp.UnixMilli()) }) {
+		bug.Errorf("the device's shard lacks an acknowledged event of %d, and its losses are %v", stamp.UnixMilli(), ledger.Losses)
 	}
 }
