@@ -17,6 +17,8 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/proof/verify/faults"
+	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -211,7 +213,9 @@ func TestKnownATypeThatTheLosingSideDroppedHasItsLostEventsMarked(t *testing.T) 
 	for shardOf("card", card) == deviceShard {
 		card += "k"
 	}
-	c.recoverOnFirstNodeIf(func(group shardmap.ShardID) bool { return group == shardmap.Catalog || group == shardmap.ShardID(deviceShard) })
+	c.recoverOnFirstNodeIf(func(group shardmap.ShardID) bool {
+		return group == shardmap.Catalog || group == shardmap.ShardID(deviceShard)
+	})
 	withoutDevices := regexp.MustCompile(`(?s)  device:\n.*?(  account:\n)`).ReplaceAllString(string(examples.Tallowmere), "$1")
 	c.must(retry.Every(50*time.Millisecond, retry.NeverFinal).Until(c.ctx(), func(ctx context.Context) error {
 		_, err := c.Admin().At(all[1]).ApplySchema(ctx, admin.SchemaRequest{YAML: withoutDevices, AllowDrop: true})
@@ -240,5 +244,79 @@ func TestKnownATypeThatTheLosingSideDroppedHasItsLostEventsMarked(t *testing.T) 
 	}))
 	if !slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return l.Contains(stamp.UnixMilli()) }) {
 		bug.Errorf("the device's shard lacks an acknowledged event of %d, and its losses are %v", stamp.UnixMilli(), ledger.Losses)
+	}
+}
+
+// The catalog is recovered on n2, where it lasts, and on n1, which keeps the shards with n3. Each side adds a type of its own.
+func TestKnownATypeDoesNotInheritTheErasuresOfOneThatTheLosingSideAdded(t *testing.T) {
+	bug := knownbug.Open(t, "a-given-up-catalog-overrules-the-recovered-one")
+	network := faults.NewNetwork()
+	t.Cleanup(network.Close)
+	c := start(t, dev.Options{Nodes: 3, Advertise: network.Add})
+	c.must(network.Err())
+	for _, other := range []int{0, 2} {
+		network.Cut(1, other)
+		network.Cut(other, 1)
+	}
+	c.kill("n3")
+	all := c.Addrs()
+	eventually := func(try func(context.Context) error) {
+		t.Helper()
+		c.must(retry.Every(50*time.Millisecond, retry.NeverFinal).Until(c.ctx(), try))
+	}
+	recoverCatalog := func(addr, silent string) {
+		c.addrs = []string{addr}
+		c.awaitNote(silent + " don't answer")
+		c.recoverOnFirstNodeIf(func(group shardmap.ShardID) bool { return group == shardmap.Catalog })
+	}
+	adding := func(entity, key string) admin.SchemaRequest {
+		added := fmt.Sprintf("  %s: {key: %s, objects: {visits: {counter: {}, keep: 1h, bucket: 1s}}}\n", entity, key)
+		return admin.SchemaRequest{YAML: string(examples.Tallowmere) + added}
+	}
+	stamp := time.Now()
+	recoverCatalog(all[1], "n1 and n3")
+	eventually(func(ctx context.Context) error {
+		_, refusal := c.Admin().At(all[1]).ApplySchema(ctx, adding("buyer", "account_id")) // n2 records it, and reaches no shard
+		if applied, err := c.Admin().At(all[1]).Schema(ctx); err != nil || applied.Version == 1 {
+			return errors.Join(errors.New("the schema is as it was"), refusal, err)
+		}
+		return nil
+	})
+	recoverCatalog(all[0], "n2 and n3")
+	c.restart("n3")
+	eventually(func(ctx context.Context) error {
+		_, err := c.Admin().At(all[0]).ApplySchema(ctx, adding("seller", "merchant_id"))
+		return err
+	})
+	client := c.dial("")
+	eventually(func(ctx context.Context) error {
+		_, _, err := client.Erase(ctx, "seller", "k")
+		return err
+	})
+	c.addrs = all
+	network.Heal(true)
+	c.awaitSettled(3)
+
+	// These events are from before the erasure, like those of a fill, which would also make the answers complete.
+	client = c.dial("")
+	visits := func(key string) (count int64) {
+		eventually(func(ctx context.Context) error {
+			_, err := client.Record(ctx, api.Event{ID: key, Time: stamp, Fields: []api.Field{api.String("account_id", key)}})
+			if err != nil && !strings.HasPrefix(err.Error(), "erased:") {
+				return err
+			}
+			result, err := client.Check(ctx, api.Check{Questions: []api.Question{{Entity: "buyer", Key: key, Object: "visits", Window: time.Hour}}})
+			if err == nil {
+				count = result.Answers[0].Value
+			}
+			return err
+		})
+		return count
+	}
+	if got := visits("j"); got != 1 {
+		t.Fatalf("a buyer whose key nobody erased has %d of 1 visit", got)
+	}
+	if got := visits("k"); got != 1 {
+		bug.Errorf("a buyer with the key of an erased seller has %d of 1 visit", got)
 	}
 }

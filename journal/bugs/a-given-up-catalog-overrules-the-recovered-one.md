@@ -92,6 +92,11 @@ The losing side's objects, and what a `keep` that it raised has kept, are droppe
 ## What remains
 
 - Of two recoveries in one cut, the later may be the one that loses, with its changes to tokens, nodes and schema. `TestKnownTheLaterOfTwoRecoveriesInOneCutKeepsItsChanges` shows it.
-- Two cases come from reading the code. If both sides added an entity type under one ID, the lasting type inherits the other's erasures of equal keys. And if the losing side dropped a type, its
-  senders leave that type out, so a shard that never took the change lacks those events and has no mark.
+- If the losing side dropped a type, its senders leave that type out. One recovery is enough: the catalog and a device's shard were recovered on n1, and n2 and n3 dropped `device`.
+  A payment that they saved a minute later counted for its card after the cut, but its device had 0 events, complete, in three runs of three on real processes. The device's voided log
+  ends with the drop, and so does its mark. `TestKnownATypeThatTheLosingSideDroppedHasItsLostEventsMarked` shows the short mark; without the drop, the mark covers the event.
+  No fix was tried. Marking until the log is voided would not do, since senders leave the type out until the last shard has the lasting schema. The type needs a mark on every shard up to then.
+- If both sides were recovered and added a type, the two have one ID, and the lasting type inherits the other's erasures of equal keys. Seller `k` was erased on the losing side. A fill then
+  skipped buyer `k`'s event as "of an erased entity", and the answer was 0, complete. `TestKnownATypeDoesNotInheritTheErasuresOfOneThatTheLosingSideAdded` shows it with a late event.
+  No fix was tried. A shard would have to forget the erasures of an overruled type, but keep them if both sides added the same one.
 - A node of the previous release that leads the catalog which was given up still adopts its successor's map.
