@@ -320,3 +320,50 @@ func TestKnownATypeDoesNotInheritTheErasuresOfOneThatTheLosingSideAdded(t *testi
 		bug.Errorf("a buyer with the key of an erased seller has %d of 1 visit", got)
 	}
 }
+
+// The fields have changed once before the cut. The catalog that is given up adds another, and its side saves an event that has it.
+func TestKnownARetryIsADuplicateAfterItsSchemaWasOverruled(t *testing.T) {
+	bug := knownbug.Open(t, "a-retry-conflicts-after-its-schema-was-overruled")
+	network := faults.NewNetwork()
+	t.Cleanup(network.Close)
+	c := start(t, dev.Options{Nodes: 3, Advertise: network.Add})
+	c.must(network.Err())
+	all := c.Addrs()
+	eventually := func(try func(context.Context) error) {
+		t.Helper()
+		c.must(retry.Every(50*time.Millisecond, retry.NeverFinal).Until(c.ctx(), try))
+	}
+	addFields := func(fields string) {
+		added := admin.SchemaRequest{YAML: strings.Replace(string(examples.Tallowmere), "\nfields:\n", "\nfields:\n"+fields, 1)}
+		eventually(func(ctx context.Context) error {
+			_, err := c.Admin().At(all[1]).ApplySchema(ctx, added)
+			return err
+		})
+	}
+	addFields("  x: int\n")
+	for _, other := range []int{1, 2} {
+		network.Cut(0, other)
+		network.Cut(other, 0)
+	}
+	c.awaitNote("n2 and n3 don't answer")
+	c.recoverOnFirstNodeIf(func(group shardmap.ShardID) bool { return group == shardmap.Catalog })
+	addFields("  x: int\n  y: int\n")
+
+	c.addrs = all[1:]
+	event := api.Event{ID: "e", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "k"), api.Int("x", 1), api.Int("y", 2)}}
+	_, err := c.dial("").Record(c.ctx(), event)
+	c.must(err)
+	c.addrs = all
+	network.Heal(true)
+	c.awaitSettled(3)
+
+	client := c.dial("")
+	eventually(func(ctx context.Context) error {
+		_, err := client.Record(ctx, event)
+		if err != nil && strings.HasPrefix(err.Error(), "id_conflict:") {
+			bug.Errorf("the retry of a saved event got %v", err)
+			return nil
+		}
+		return err
+	})
+}
