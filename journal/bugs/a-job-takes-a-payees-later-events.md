@@ -33,6 +33,11 @@ That lasts until newer items replace it, or until `erase --now` and a repair.
 **Open.** A list is flagged even if that member comes again later, so that it lacks nothing. The second tester found this, and it is a regression. The shard may not have the later event yet when it must decide,
 and not flagging lists would hide the cases in which one does lose the key. Test: `TestKnownAListThatLacksNoPayeeIsComplete`.
 
+That tester found two more cases, for later events with the very time of an erased payee's event that was stamped ahead, as with times in whole seconds. No fix was tried.
+
+- A job leaves the card's own later events out of its longer keys, flagged, since an extent is by key and not by field. This is a regression too. Test: `TestKnownAFillKeepsACardsOwnEventAtTheTimeOfAnErasedPayment`.
+- An item that a repair writes again loses the key, and is complete if the question reaches no further back, as with `last: 1`. Test: `TestKnownTheLastItemIsFlaggedIfARepairTakesItsPayee`.
+
 **Tests.** In `internal/tools/history/erasereach_test.go`: `TestAJobKeepsLaterEventsThatNameAnErasedKeyAsTheirPayee`, `TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut`,
 `TestALongerKeyIsFlaggedThoughItsShardHasTheItemOfTheEventThatIsKeptOut`, `TestAnItemIsFlaggedIfItLosesAPayeeThatMayBeOfALaterEvent` and
 `TestARerunOfAKilledRepairKeepsOnlyAPayeesLaterEvents`. All failed before.
