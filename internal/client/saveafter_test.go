@@ -20,16 +20,20 @@ func (o *checkOutcome) Receive(result api.CheckResult, err *api.Error) {
 	*o = checkOutcome{result, err, true}
 }
 
-// answer replies to the one query that has been sent with a verdict on its event, and with so many counts.
-func (h *harness) answer(verdict codec.Verdict, counts int) {
-	h.t.Helper()
+func answerBody(verdict codec.Verdict, counts int) []byte {
 	body := []byte{byte(verdict)}
 	for range counts {
 		body = binary.AppendVarint(codec.AppendTime(append(body, byte(codec.FormInt)), 1), 7)
 	}
+	return body
+}
+
+// answer replies to the one query that has been sent with a verdict on its event, and with so many counts.
+func (h *harness) answer(verdict codec.Verdict, counts int) {
+	h.t.Helper()
 	for _, op := range h.takeSent() {
 		if op.Asks {
-			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: body})
+			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: answerBody(verdict, counts)})
 			return
 		}
 	}

@@ -18,7 +18,10 @@ But an independent tester's checker then found it in 110 of 4,877 pairs of answe
 The excluding questions left out what was admitted after that event, and the others counted it. In a joined query both count it (`overlayRead.judgeAllBut`).
 The tester's checker then found none in 4,239. Two tests in `internal/engine` had expected the difference, and expect none.
 
-**What remains.** A check that saves first, and any check of a client of the last release or in a cluster that has not switched to rules 4. The same query can't serve a check that saves first: its ordinary answers would then count unsaved events, which the first
+**What remains.** A check that saves first, and any check of a client of the last release or in a cluster that has not switched to rules 4.
+A client joins the questions only once its own map has those rules (`internal/client/plan.go`), and it fetches an announced map at most every 500 ms. A tester saw one such pair 40 ms after the nodes had switched,
+and a rerun had one at a gateway after 17 ms, and none later. That fits, though a record doesn't show a client's map.
+The same query can't serve a check that saves first: its ordinary answers would then count unsaved events, which the first
 promise forbids. Yet its excluding answers must count them, or a burst gets past its limit. With one moment for both, one of those two promises has to go.
 
 **Tried, and undone.** Such a check sent its query with its write, and the applier answered it just before the write's command, from durable events alone. On three real nodes, through an upgrade, changes of the schema, kills and pauses,
