@@ -24,7 +24,8 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 	}
 	if u.time <= st.erasedUpTo {
 		for _, o := range st.blankBlockedValues(u) {
-			st.doubt(u.key, o, codec.Period{From: u.time, To: u.time + 1})
+			// answersAfter trusts the items of a doubt's last millisecond, so the doubt ends one later than this item's.
+			st.doubt(u.key, o, codec.Period{From: u.time, To: u.time + 2})
 			s = st.findAgain(u)
 		}
 	}

@@ -15,6 +15,7 @@ type Extent struct {
 	at        []int64 // in order, and none is before Before
 	inherited bool    // as in codec.ErasureState
 
+	named    []int64         // in order: the times of erased events that name the key only in another field
 	presumed []int64         // in order: the times of events that may instead be later ones. See PresumedExtents
 	shown    []int64         // those of them at which a later event's item has the key, so that no search may redact by time
 	holders  map[string]bool // the longer keys whose own shards can judge those events
@@ -29,6 +30,7 @@ func newExtent(before int64, times []int64) Extent {
 func (e Extent) Union(other Extent) Extent {
 	union := newExtent(max(e.Before, other.Before), slices.Concat(e.at, other.at))
 	union.inherited = e.inherited || other.inherited
+	union.named = newExtent(union.Before, slices.Concat(e.named, other.named)).at
 	union.presumed = newExtent(union.Before, slices.Concat(e.presumed, other.presumed)).at
 	if len(union.presumed) > 0 {
 		union.shown = slices.Concat(e.shown, other.shown)
@@ -39,13 +41,28 @@ func (e Extent) Union(other Extent) Extent {
 	return union
 }
 
+// In returns the extent of the events that have the key in a reference's fields. The key's shard judges each event that has
+// it in its own fields, so the times of other fields' events don't apply to those.
+func (e Extent) In(r Reference) Extent {
+	if r.IsOwnKey() {
+		e.named, e.presumed = nil, nil
+	}
+	return e
+}
+
 // Has reports whether the events of a time are erased.
 func (e Extent) Has(time int64) bool { return e.HasFor(nil, time) }
 
 // Presumes reports whether the events of a time are taken for erased, though they may be later ones.
 func (e Extent) Presumes(time int64) bool {
+	return !e.isKnown(time) && e.Has(time)
+}
+
+// isKnown reports whether the events of a time are erased without a presumption.
+func (e Extent) isKnown(time int64) bool {
 	_, found := slices.BinarySearch(e.at, time)
-	return !found && time >= e.Before && e.Has(time)
+	_, isNamed := slices.BinarySearch(e.named, time)
+	return found || isNamed || time < e.Before
 }
 
 func (e Extent) isRedactedAt(time int64) bool {
@@ -54,9 +71,8 @@ func (e Extent) isRedactedAt(time int64) bool {
 
 // HasFor is Has for the entity with a longer key, which is encoded.
 func (e Extent) HasFor(holder []byte, time int64) bool {
-	_, found := slices.BinarySearch(e.at, time)
 	_, isPresumed := slices.BinarySearch(e.presumed, time)
-	return found || time < e.Before || isPresumed && !e.holders[string(holder)]
+	return e.isKnown(time) || isPresumed && !e.holders[string(holder)]
 }
 
 // Extents makes the extents of erased keys, which are encoded, from the times of events that their shards reject.

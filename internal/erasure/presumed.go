@@ -50,16 +50,15 @@ func (e *Eraser) PresumedExtents(ctx context.Context, rejected map[string][]int6
 // decide leaves a time presumed only if it has both an erased item and a later one, or neither.
 func (e Extent) decide(erasedItems []int64) Extent {
 	candidates := e.presumed
-	e.at, e.presumed = slices.Clone(e.at), nil
+	e.presumed = nil
 	for _, time := range candidates {
 		switch isErased := slices.Contains(erasedItems, time); {
 		case isErased == slices.Contains(e.shown, time):
 			e.presumed = append(e.presumed, time)
 		case isErased:
-			e.at = append(e.at, time)
+			e.named = append(e.named, time)
 		}
 	}
-	slices.Sort(e.at)
 	return e
 }
 

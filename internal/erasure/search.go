@@ -74,7 +74,7 @@ func (e *Eraser) searchShard(ctx context.Context, shard int, mentions *codec.Men
 		if part.Seen = extent.Before; oldest < extent.Before {
 			err = earlier.Add(part)
 		}
-		for _, time := range slices.Concat(extent.at, extent.presumed) {
+		for _, time := range slices.Concat(extent.at, extent.named, extent.presumed) {
 			if part.Seen = time + 1; err == nil && oldest <= time && time <= newest && extent.isRedactedAt(time) {
 				err = ahead.Add(part)
 			}
@@ -125,7 +125,8 @@ func (e *Eraser) Redact(ctx context.Context, erased map[string]Extent) error {
 				continue
 			}
 			keys := slices.DeleteFunc(slices.Sorted(maps.Keys(erased)), func(key string) bool { return codec.EntityOf([]byte(key)) != r.Entity })
-			if err := e.search(ctx, r, keys, codec.Period{}, func(_ context.Context, m mention) (Extent, error) { return erased[m.erased], nil }); err != nil {
+			extentOf := func(_ context.Context, m mention) (Extent, error) { return erased[m.erased].In(r), nil }
+			if err := e.search(ctx, r, keys, codec.Period{}, extentOf); err != nil {
 				return err
 			}
 		}

@@ -27,16 +27,21 @@ A second tester found two mistakes in the first version, and each has a test tha
 - Later items with the very time of an erased one lost the key, unflagged. A job now leaves them alone, unless it writes them again. Then they lose the key, and are flagged.
   Test: `TestAJobKeepsOrFlagsLaterItemsWithTheTimeOfAnErasedPayee`.
 
+That tester then found two more regressions, for later events with the very time of an erased payee's event that was stamped ahead, as with times in whole seconds. Both are fixed, and their tests are in `erasesametime_test.go`.
+
+- A job left the card's own later events out of its longer keys, flagged, and took the card from their items, since an extent was by key and not by field.
+  The times of payee events now apply only to references that are not the type's own key (`Extent.In`).
+  Tests: `TestAFillKeepsACardsOwnEventAtTheTimeOfAnErasedPayment` and `TestARepairKeepsACardInTheItemOfItsOwnEventAtTheTimeOfAnErasedPayment`.
+- An item that lost the key on a presumption was complete if the question reached no further back, as with `last: 1`. A question for items trusts those of a doubt's last millisecond, so this doubt now ends a millisecond later.
+  For an item of a minute's last millisecond, the repair that ends the flag must therefore cover the next minute too.
+  Tests: `TestTheLastItemIsFlaggedIfARepairTakesItsPayee` and `TestErasingAgainEndsTheFlagOfALastItemThatLostItsPayee`.
+
 **Cost.** One more search of every shard, in a job whose files have such an event. A later event that no item shows, as when it first comes by a job, flags the sequence or the list that gets it.
 That lasts until newer items replace it, or until `erase --now` and a repair.
 
 **Open.** A list is flagged even if that member comes again later, so that it lacks nothing. The second tester found this, and it is a regression. The shard may not have the later event yet when it must decide,
-and not flagging lists would hide the cases in which one does lose the key. Test: `TestKnownAListThatLacksNoPayeeIsComplete`.
-
-That tester found two more cases, for later events with the very time of an erased payee's event that was stamped ahead, as with times in whole seconds. No fix was tried.
-
-- A job leaves the card's own later events out of its longer keys, flagged, since an extent is by key and not by field. This is a regression too. Test: `TestKnownAFillKeepsACardsOwnEventAtTheTimeOfAnErasedPayment`.
-- An item that a repair writes again loses the key, and is complete if the question reaches no further back, as with `last: 1`. Test: `TestKnownTheLastItemIsFlaggedIfARepairTakesItsPayee`.
+and not flagging lists would hide the cases in which one does lose the key. No fix was tried: the job would have to tell the shard which items a later one replaces, and a blocklist entry is for all objects of an event.
+Test: `TestKnownAListThatLacksNoPayeeIsComplete`.
 
 **Tests.** In `internal/tools/history/erasereach_test.go`: `TestAJobKeepsLaterEventsThatNameAnErasedKeyAsTheirPayee`, `TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut`,
 `TestALongerKeyIsFlaggedThoughItsShardHasTheItemOfTheEventThatIsKeptOut`, `TestAnItemIsFlaggedIfItLosesAPayeeThatMayBeOfALaterEvent` and

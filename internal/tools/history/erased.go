@@ -47,7 +47,7 @@ func (e *erasures) add(extents map[string]erasure.Extent) {
 // holdsErasedKey reports whether an update doesn't count because its key holds one whose event is erased.
 func (j *Job) holdsErasedKey(u *update) bool {
 	return slices.ContainsFunc(j.erasures.references, func(r erasure.Reference) bool {
-		return j.erasures.keys[r.HeldKey(j.codec, u.key())].HasFor(u.key(), u.time)
+		return j.erasures.keys[r.HeldKey(j.codec, u.key())].In(r).HasFor(u.key(), u.time)
 	})
 }
 
@@ -214,7 +214,7 @@ func (j *Job) indexErased() {
 				continue
 			}
 			if hash, err := j.codec.BlockedHash(r.Reference, []byte(key)); err == nil {
-				extents[hash] = extent
+				extents[hash] = extent.In(r)
 			}
 		}
 		j.erasures.byHash = append(j.erasures.byHash, extents)
