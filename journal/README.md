@@ -130,9 +130,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
 - [A planned stop can flag a few answers](bugs/a-planned-stop-can-flag-a-few-answers.md)
+- [A retry gets `id_conflict` after its schema was overruled](bugs/a-retry-conflicts-after-its-schema-was-overruled.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
+- [Two copies stand in for one primary at once](bugs/two-copies-stand-in-at-once.md)
 
 ### Partly fixed
 
