@@ -77,18 +77,20 @@ func TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut(t *testing.T) {
 
 func TestARerunOfAKilledRepairKeepsOnlyAPayeesLaterEvents(t *testing.T) {
 	period := codec.Period{From: noon, To: noon + minute}
-	for lives, isFinished := 1, false; !isFinished; lives++ {
-		c := newCluster(t, 1, codec.NewestRules, payees)
-		export := c.erasePayee()
-		c.lives = lives
-		_, err := c.job(export).Repair(t.Context(), repairOf(period))
-		c.lives, isFinished = 0, err == nil
-		c.repair(period, export)
-		for i := range 20 {
-			c.wantOf(routeOf(fmt.Sprint("d", i)), 3)
-			c.wantOf(sentBy(fmt.Sprint("c", i)), "3gone 2gone 1gone")
+	for seed := range uint64(4) {
+		for lives, isFinished := 1, false; !isFinished; lives++ {
+			c := newCluster(t, seed, codec.NewestRules, payees)
+			export := c.erasePayee()
+			c.lives = lives
+			_, err := c.job(export).Repair(t.Context(), repairOf(period))
+			c.lives, isFinished = 0, err == nil
+			c.repair(period, export)
+			for i := range 20 {
+				c.wantOf(routeOf(fmt.Sprint("d", i)), 3)
+				c.wantOf(sentBy(fmt.Sprint("c", i)), "3gone 2gone 1gone")
+			}
+			c.wantOf(sentBy("early"), "9")
 		}
-		c.wantOf(sentBy("early"), "9")
 	}
 }
 
