@@ -111,6 +111,16 @@ func TestAnItemIsFlaggedIfItLosesAPayeeThatMayBeOfALaterEvent(t *testing.T) {
 
 var payeeAhead = []payment{{id: "ahead", time: noon + 40*second, card: "early", device: "early", shop: "gone", amount: 9}}
 
+func TestARepairLeavesNoTraceOfAPayeeThatWasStampedAhead(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, payees)
+	c.live(payeeAhead...)
+	c.eraseEverywhere("card", "gone")
+	c.pass(hour)
+	c.repair(codec.Period{From: noon, To: noon + minute}, payeeAhead)
+	c.wantOf(routeOf("early"), 0)
+	c.wantNowhere("gone")
+}
+
 func TestARepairCannotBringBackAPayeeThatWasStampedAhead(t *testing.T) {
 	for erasures := 1; erasures <= 2; erasures++ {
 		c := newCluster(t, 1, codec.NewestRules, payees)
