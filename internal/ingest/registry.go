@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/sr"
 )
@@ -60,10 +61,23 @@ func (r Record) With(name string, member Record) Record {
 // Registry reads records that name their schema in a schema registry. It writes an Avro record as JSON, so that one
 // mapping serves both. It is safe for concurrent use. A nil Registry reads only plain JSON.
 type Registry struct {
+	*schemaCache
+	searches bool // see ForSearch
+}
+
+type schemaCache struct {
 	client *sr.Client
 
 	mu      sync.Mutex
 	schemas map[schemaID]*avroType // nil for a JSON schema
+	misses  recentMisses
+}
+
+// recentMisses has the schemas that searches have asked for in vain, for up to missLifetime.
+type recentMisses struct {
+	since  time.Time
+	causes map[schemaID]error
+	waited time.Duration // for those replies
 }
 
 // schemaID names a schema by its number, or else by its GUID.
@@ -87,16 +101,30 @@ var (
 	ErrUnusableSchema = errors.New("can't be used")
 	// ErrUnknownSchema says that the registry lacks the schema that the record names.
 	ErrUnknownSchema = errors.New("is not in the registry; check --schema-registry")
+	// ErrNotAsked says that a search has passed over a record, which may be sound, rather than wait for its schema.
+	ErrNotAsked = errors.New("the record's schema was not asked for")
 )
 
 const (
 	maxCachedSchemas = 1024
 	maxReferences    = 256
+	// Searches wait for about maxMissWait in each missLifetime for schemas that turn out to be missing.
+	missLifetime = time.Minute
+	maxMissWait  = 10 * time.Second
 )
 
 // NewRegistry returns a reader that asks the client for each schema once.
 func NewRegistry(client *sr.Client) *Registry {
-	return &Registry{client: client, schemas: map[schemaID]*avroType{}}
+	return &Registry{schemaCache: &schemaCache{client: client, schemas: map[schemaID]*avroType{}}}
+}
+
+// ForSearch returns a Registry for records that were read before, which shares r's schemas. It remembers which are
+// missing. r asks for those at every record, since a schema may be registered at any moment.
+func (r *Registry) ForSearch() *Registry {
+	if r == nil {
+		return nil
+	}
+	return &Registry{schemaCache: r.schemaCache, searches: true}
 }
 
 // Read returns a value as JSON. The ID of its schema is in header, if that isn't empty, or else in front of the value.
@@ -149,12 +177,35 @@ func plainJSON(value []byte) (Record, error) {
 	return Record{JSON: bytes.TrimPrefix(value, []byte("\ufeff"))}, nil
 }
 
-func (r *Registry) schema(ctx context.Context, id schemaID) (parsed *avroType, err error) {
+func (r *Registry) schema(ctx context.Context, id schemaID) (*avroType, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if parsed, isCached := r.schemas[id]; isCached {
 		return parsed, nil
 	}
+	if !r.searches {
+		return r.load(ctx, id)
+	}
+	began := time.Now()
+	if began.Sub(r.misses.since) > missLifetime {
+		r.misses = recentMisses{since: began, causes: map[schemaID]error{}}
+	}
+	if cause := r.misses.causes[id]; cause != nil {
+		return nil, cause
+	}
+	if r.misses.waited >= maxMissWait {
+		return nil, ErrNotAsked
+	}
+	parsed, err := r.load(ctx, id)
+	if err != nil && !errors.Is(err, ErrRegistry) {
+		r.misses.causes[id] = err
+		r.misses.waited += time.Since(began)
+	}
+	return parsed, err
+}
+
+// load asks the registry for a schema, and caches it. It needs the lock.
+func (r *Registry) load(ctx context.Context, id schemaID) (parsed *avroType, err error) {
 	found, err := r.fetch(ctx, id)
 	// Any other failure, even a 404, may come from a wrong address, and must not condemn the records.
 	if refusal, ok := errors.AsType[*sr.ResponseError](err); ok && refusal.ErrorCode == sr.ErrSchemaNotFound.Code {

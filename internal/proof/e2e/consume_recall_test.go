@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -205,5 +208,26 @@ func TestAPlaceholderTimeInARunDoesNotFlagAllHistory(t *testing.T) {
 	}
 	if !ask(t, s.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour, Ago: 3 * time.Hour}).Complete {
 		t.Error("a time long before the run is incomplete")
+	}
+}
+
+func TestASearchAsksOnceForASchemaThatTheRegistryLacks(t *testing.T) {
+	s := startStreamed(t)
+	var calls atomic.Int64
+	registry := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		calls.Add(1)
+		http.Error(w, `{"error_code": 40403}`, http.StatusNotFound)
+	}))
+	defer registry.Close()
+	unknown := func(int) string { return "\x00\x00\x00\x00\x02{}" }
+	args := []string{"--schema-registry", registry.URL, "--dead-letter", "rejected"}
+	s.sendMany(200, unknown)
+	s.sendValues(paymentJSON("first", "c0", 1, time.Now()))
+	s.consumeOnce(args...)
+	calls.Store(0)
+	s.sendMany(1, unknown)
+	s.sendValues(paymentJSON("second", "c0", 1, time.Now()))
+	if got := s.consumeOnce(args...); got.Value != 2 || calls.Load() > 20 {
+		t.Errorf("the sum is %d of 2, after %d calls to the registry for one new record", got.Value, calls.Load())
 	}
 }

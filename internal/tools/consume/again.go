@@ -65,9 +65,10 @@ func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, i
 }
 
 // readEventsAgain is readAgain for the committed records that hold valid events. It fails if the registry can't be asked.
-func (s *session) readEventsAgain(ctx context.Context, ranges map[int32]offsetRange, r *Reader, look func(*kgo.Record, *api.Event) (more bool)) error {
+// unjudged is the timestamp of the first record whose schema it didn't wait for, or 0.
+func (s *session) readEventsAgain(ctx context.Context, ranges map[int32]offsetRange, r *Reader, look func(*kgo.Record, *api.Event) (more bool)) (unjudged int64, err error) {
 	var unreachable error
-	err := s.readAgain(ctx, ranges, kgo.ReadCommitted(), func(record *kgo.Record) (more bool) {
+	err = s.readAgain(ctx, ranges, kgo.ReadCommitted(), func(record *kgo.Record) (more bool) {
 		if record.Attrs.IsControl() {
 			return true
 		}
@@ -76,7 +77,10 @@ func (s *session) readEventsAgain(ctx context.Context, ranges map[int32]offsetRa
 			unreachable = err
 			return false
 		}
+		if at := record.Timestamp.UnixMilli(); unjudged == 0 && errors.Is(err, ingest.ErrNotAsked) && isTime(at) {
+			unjudged = at
+		}
 		return err != nil || look(record, &event)
 	})
-	return errors.Join(err, unreachable, ctx.Err())
+	return unjudged, errors.Join(err, unreachable, ctx.Err())
 }

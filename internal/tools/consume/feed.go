@@ -37,7 +37,7 @@ type Feed struct {
 	// admitSpelling returns nil if the stream may bring a column in Avro's spelling. A feed of JSON needs none.
 	admitSpelling func(context.Context, ingest.Unconfirmed) error
 	// recall shows the events among records that the stream has taken; see recall.go.
-	recall    func(context.Context, map[int32]offsetRange, func(*Reader, *kgo.Record)) error
+	recall    func(context.Context, map[int32]offsetRange, func(*Reader, *kgo.Record)) (unjudged int64, err error)
 	recalling sync.Mutex // for renames
 
 	Counts      *Counts
@@ -99,7 +99,7 @@ func NewFeed(shards Shards, topic *Topic, settings *Settings) *Feed {
 	f.stampedByBrokers = topic.StampedByBrokers
 	f.Log = slog.New(slog.DiscardHandler)
 	f.Rules = func() codec.Rules { return codec.NewestRules }
-	f.recall = func(context.Context, map[int32]offsetRange, func(*Reader, *kgo.Record)) error { return nil }
+	f.recall = func(context.Context, map[int32]offsetRange, func(*Reader, *kgo.Record)) (int64, error) { return 0, nil }
 	f.seenEnds = map[int]seenEnd{}
 	f.senders = make([]sender, f.codec.Shards())
 	return f

@@ -23,6 +23,9 @@ type Format struct {
 	Registry *ingest.Registry // nil if the records are plain JSON
 }
 
+// forSearch returns the format in which to read records again.
+func (f Format) forSearch() Format { return Format{Registry: f.Registry.ForSearch()} }
+
 // The columns by which a mapping reaches the parts of a record outside its value.
 const (
 	keyColumn       = "kafka:key"

@@ -1,6 +1,7 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"maps"
 
@@ -24,23 +25,23 @@ func (p *partition) earlierWithin(records int64) offsetRange {
 }
 
 // recall shows the events that came on time among earlier records. It reads them with a Reader of its own, since
-// the caller's is in the middle of a batch.
-func (s *session) recall(ctx context.Context, ranges map[int32]offsetRange, look func(*Reader, *kgo.Record)) error {
+// the caller's is in the middle of a batch. It returns what readEventsAgain does.
+func (s *session) recall(ctx context.Context, ranges map[int32]offsetRange, look func(*Reader, *kgo.Record)) (unjudged int64, _ error) {
 	if maps.DeleteFunc(ranges, isEmptyRange); len(ranges) == 0 {
-		return nil
+		return 0, nil
 	}
 	topic, err := s.brokers.describe(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for number, r := range ranges { // a search for deleted records would last until its time is up
 		if int(number) < len(topic.Partitions) && topic.Partitions[number].Err == nil {
 			ranges[number] = offsetRange{max(r.start, topic.Partitions[number].First), r.end}
 		}
 	}
-	reader, err := NewReader(s.shards.Codec(), &s.Mapping, s.Format)
+	reader, err := NewReader(s.shards.Codec(), &s.Mapping, s.Format.forSearch())
 	if err != nil {
-		return err
+		return 0, err
 	}
 	reader.decoder.WatchWith(s.readers[0].decoder)
 	return s.readEventsAgain(ctx, ranges, reader, func(record *kgo.Record, event *api.Event) (more bool) {
@@ -52,13 +53,17 @@ func (s *session) recall(ctx context.Context, ranges map[int32]offsetRange, look
 }
 
 // earlierEventTime returns the time of a partition's last event that came on time before its assignment, or 0 if none is found.
-func (f *Feed) earlierEventTime(ctx context.Context, p *partition) (_ int64, err error) {
+func (f *Feed) earlierEventTime(ctx context.Context, p *partition) (int64, error) {
 	if !p.earlierEventSought {
 		p.earlierEventSought = true
 		last := map[int32]offsetRange{int32(p.number): p.earlierWithin(max(f.recallShare(), trialRecords))}
-		err = f.recall(ctx, last, func(r *Reader, _ *kgo.Record) { p.earlierEvent = r.time })
+		unjudged, err := f.recall(ctx, last, func(r *Reader, _ *kgo.Record) { p.earlierEvent = r.time })
+		if err != nil {
+			return 0, err
+		}
+		p.earlierEvent = cmp.Or(p.earlierEvent, unjudged) // that record may be the event
 	}
-	return p.earlierEvent, err
+	return p.earlierEvent, nil
 }
 
 // recallRenames goes before the watch for renames sees an event. At the first event that may have lost a field, it
@@ -76,5 +81,6 @@ func (f *Feed) recallRenames(ctx context.Context, r *Reader, p *partition) error
 			last[int32(other.number)] = other.earlierWithin(share)
 		}
 	}
-	return f.recall(ctx, last, func(r *Reader, _ *kgo.Record) { r.decoder.RecallForRenames() })
+	_, err := f.recall(ctx, last, func(r *Reader, _ *kgo.Record) { r.decoder.RecallForRenames() })
+	return err
 }

@@ -68,5 +68,6 @@ func (s *session) recallRows(ctx context.Context, fetches kgo.Fetches) error {
 			last[fetched.Partition] = p.earlierWithin(s.feed.recallShare())
 		}
 	})
-	return s.recall(ctx, last, func(r *Reader, record *kgo.Record) { s.feed.repeatsRow(r, record) })
+	_, err := s.recall(ctx, last, func(r *Reader, record *kgo.Record) { s.feed.repeatsRow(r, record) })
+	return err
 }

@@ -70,11 +70,11 @@ func (s *session) hasBrought(ctx context.Context, column ingest.Unconfirmed) (br
 			}
 		}
 	}
-	reader, err := NewReader(s.shards.Codec(), &s.Mapping, s.Format)
+	reader, err := NewReader(s.shards.Codec(), &s.Mapping, s.Format.forSearch())
 	if err != nil {
 		return false, err
 	}
-	err = s.readEventsAgain(ctx, last, reader, func(*kgo.Record, *api.Event) (more bool) {
+	_, err = s.readEventsAgain(ctx, last, reader, func(*kgo.Record, *api.Event) (more bool) {
 		brought = slices.Contains(reader.unconfirmed, column)
 		return !brought
 	})

@@ -111,15 +111,19 @@ func (s *session) readStartAgain(ctx context.Context) (count int64, _ error) {
 	for number, p := range held.Named(s.Name).Partitions {
 		taken[int32(number)] = offsetRange{p.Start, kafkaOffset(p.Offset)}
 	}
+	reader, err := NewReader(s.shards.Codec(), &s.Mapping, s.Format.forSearch())
+	if err != nil {
+		return 0, err
+	}
 	others := 0
 	err = s.readAgain(ctx, taken, kgo.ReadUncommitted(), func(record *kgo.Record) (more bool) {
-		_, err := s.trial.reader.event(ctx, record)
+		_, err := reader.event(ctx, record)
 		if _, isSkipped := errors.AsType[skipped](err); isSkipped || record.Attrs.IsControl() {
 			count++
 		} else {
 			others++
 		}
-		if value, err := s.trial.reader.format.read(ctx, record, s.trial.reader.columns); err == nil && !record.Attrs.IsControl() {
+		if value, err := reader.format.read(ctx, record, reader.columns); err == nil && !record.Attrs.IsControl() {
 			s.trial.Add(value)
 		}
 		return others <= trialRecords
