@@ -22,6 +22,11 @@ From the code, broken JSON and Avro of an unknown schema go the same way.
 - Otherwise it is marked from its partition's last event that came on time, since a connector sends in order. So is a batch that is too large. After a restart, the consumer finds that event by reading
   at least 10,000 of the partition's earlier records again, once a mark needs it.
 
+**Mistakes in that fix,** which an independent tester found.
+
+- The search counted its 10,000 records back from the end of the run, so updates among the run's records left it nothing to read, and the backlog's window was short and complete. It now counts back from the
+  assignment (`TestUpdatesAmongARunDoNotHideTheEventBeforeARestart`).
+
 **Still open.** A record with no readable time may be older than the last event, if another producer went on through the outage. And a partition may have no last event: it is new, the brokers have deleted it, or
 only skipped records came lately. Nothing in the topic then bounds the records' age. The only sound mark is all of history, for any ten broken records, and that was not built.
 

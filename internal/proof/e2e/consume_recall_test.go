@@ -231,3 +231,20 @@ func TestASearchAsksOnceForASchemaThatTheRegistryLacks(t *testing.T) {
 		t.Errorf("the sum is %d of 2, after %d calls to the registry for one new record", got.Value, calls.Load())
 	}
 }
+
+func TestUpdatesAmongARunDoNotHideTheEventBeforeARestart(t *testing.T) {
+	s := startStreamed(t)
+	outage := time.Now().Add(-50 * time.Minute)
+	s.sendRecord(&kgo.Record{Value: []byte(insertAt(0, outage, "")), Timestamp: outage})
+	s.consumeOnce(debeziumArgs...)
+	s.consume(debeziumArgs...)
+	s.onceCurrent(lastHourSpend)
+	for i := range 10 { // in all, more records than a search reads
+		s.sendValues(brokenInsert(1+i, outage))
+		s.sendMany(5000, func(int) string { return changeRecord("u", 0, "ok") })
+	}
+	s.onceCurrent(lastHourSpend)
+	if got := ask(t, s.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: 40 * time.Minute, Ago: 25 * time.Minute}); got.Complete {
+		t.Errorf("the rows' own period has %d of 11, and is complete", got.Value)
+	}
+}
