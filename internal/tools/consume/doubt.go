@@ -35,7 +35,7 @@ func isTime(at int64) bool { return at >= api.MinTimeMillis && at < api.MaxTimeM
 // read. Without one, the partition's last event stands in, since a producer that sends in order has nothing older in its
 // backlog. It returns 0 if that event came before the assignment.
 func (f *Feed) oldestRowTime(p *partition, own int64) int64 {
-	if isTime(own) && own >= f.now.Load()-longestKeep(f.codec.Schema()) { // an older one may be a placeholder
+	if isTime(own) && own >= f.now.Load()-longestReach(f.codec.Schema()) { // an older one may be a placeholder
 		return own
 	}
 	return p.lastEvent
@@ -55,14 +55,15 @@ func (f *Feed) dateRejections(ctx context.Context, p *partition, due []recentRej
 	return nil
 }
 
-func longestKeep(s *schema.Schema) (keep int64) {
+// longestReach returns how far back a window may begin, once its start is rounded down to a bucket.
+func longestReach(s *schema.Schema) (reach int64) {
 	for _, entity := range s.Entities {
-		keep = max(keep, entity.SeenKeep)
+		reach = max(reach, entity.SeenKeep)
 		for _, object := range entity.Objects {
-			keep = max(keep, object.Keep)
+			reach = max(reach, object.Keep+object.Bucket)
 		}
 	}
-	return keep
+	return reach
 }
 
 // flagRejections marks the rejections that are doubtful or in a run. A late event is marked as missing for its own
