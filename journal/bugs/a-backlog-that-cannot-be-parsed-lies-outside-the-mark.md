@@ -27,6 +27,8 @@ From the code, broken JSON and Avro of an unknown schema go the same way.
 - The search counted its 10,000 records back from the end of the run, so updates among the run's records left it nothing to read, and the backlog's window was short and complete. It now counts back from the
   assignment (`TestUpdatesAmongARunDoNotHideTheEventBeforeARestart`).
 - A time just older than every `keep` was taken for a placeholder, though a window's first bucket may reach it. The bound is now `keep` plus `bucket` (`TestATimeInAWindowsFirstBucketIsNoPlaceholder`).
+- The consumer decided whether to log before the search had moved the mark back, so no line named the longer period. It now decides afterwards, for each record that it marks. That also names the period when a run
+  takes in an older single record, or when an invalid record joins a run of late ones (`TestTheLogNamesAllThatARunMarks`).
 
 **Still open.** A record with no readable time may be older than the last event, if another producer went on through the outage. And a partition may have no last event: it is new, the brokers have deleted it, or
 only skipped records came lately. Nothing in the topic then bounds the records' age. The only sound mark is all of history, for any ten broken records, and that was not built.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -80,10 +79,6 @@ func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Re
 		if r.Err.Code == api.CodeTooLate && f.Rules() >= codec.RulesV4 { // earlier nodes take no marks from a consumer
 			added.late = r.event.untimely
 		}
-		// The log names whole minutes to repair, and must name them again if the period grows.
-		isLogged := slices.ContainsFunc(p.rejected, func(old recentRejection) bool {
-			return old.flagged && old.since/time.Minute.Milliseconds() <= added.since/time.Minute.Milliseconds()
-		})
 		p.rejected = append(p.rejected, added)
 		due := p.rejected
 		if len(due) < runLength {
@@ -95,7 +90,7 @@ func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Re
 		if err := f.dateRejections(ctx, p, due); err != nil {
 			return err
 		}
-		if !isLogged {
+		if slices.ContainsFunc(due, p.isUnlogged) {
 			f.logDoubt(p.number, &r, due)
 		}
 		for i := range due {
@@ -110,6 +105,14 @@ func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Re
 			return nil
 		}
 		return submitOK(ctx, f.shards, shard, missing[shard].Command())
+	})
+}
+
+// isUnlogged reports whether marking a rejection would go beyond what the log has named. The log names whole minutes to
+// repair, and none for late records.
+func (p *partition) isUnlogged(r recentRejection) bool {
+	return !r.flagged && !slices.ContainsFunc(p.rejected, func(old recentRejection) bool {
+		return old.flagged && old.since/minuteMillis <= r.since/minuteMillis && (old.late == nil || r.late != nil)
 	})
 }
 
