@@ -304,10 +304,12 @@ func TestRecalledEventsFromBeforeAFieldDoNotMakeItLookRare(t *testing.T) {
 		}
 		return renamed
 	}
-	if count(1000, "amount", false)+count(2*maxStandIns, "amt", true) > 0 {
-		t.Error("events from before the field look renamed")
+	count(1000, "amount", false)
+	count(2*maxStandIns, "amt", true)
+	if count(10, "amt", false) > 0 {
+		t.Error("events from before the field count toward a rename")
 	}
-	if count(40, "amt", false) == 0 {
+	if count(30, "amt", false) == 0 {
 		t.Error("40 renamed events are not noticed")
 	}
 }

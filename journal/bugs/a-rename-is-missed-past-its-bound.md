@@ -28,7 +28,7 @@ at each restart. And the partitions are read again one after another, which made
 An exact count would have to be stored with the stream. Dividing the bound among the consumers would flag healthy streams that have a rare field.
 
 **Cost.** A stream with such events pauses for that reading once after each assignment, for at most 30 s. An independent tester measured 25 s with 96 partitions, since the client waited up to 5 s in each
-fetch that found nothing. With a wait of 100 ms, the same script took 2.9 s, in one run. No test has that.
+fetch that found nothing. With a wait of 100 ms, the same script took 2.9 s, in one run. `TestASearchDoesNotLetABrokerWaitForNewRecords` checks the wait that a fetch asks for.
 
 **Tests.** `TestDecodersCountTowardARenameTogether`, `TestRecalledEventsFromBeforeAFieldDoNotMakeItLookRare`, and for the rest `TestKnownConsumersCountTowardARenameTogether`, in `internal/ingest`.
 `TestARenamedFieldIsNoticedThroughRestarts`, `TestARestartDoesNotFlagARunAmongEarlierRecords`, `TestARestartDoesNotFlagTheTimeBeforeAFieldCame`, `TestARestartDoesNotFlagAFieldThatTheMappingHasFollowed`,
