@@ -67,6 +67,7 @@ func debeziumChange(op string) Change {
 type clue struct {
 	prefix   string // the path of its object and a dot, or "" at the top
 	key      string
+	name     string // the key as the record spells it
 	value    api.Value
 	leads    bool // the column lies inside this member
 	opened   bool // the mapping reads inside this member
@@ -74,6 +75,7 @@ type clue struct {
 	elements int  // of an array that the mapping reads inside
 	respelt  bool // its name is not the connector's own spelling; see respelt.go
 	inUnion  bool // see wrapped.go
+	unread   bool // its members can't be read by name, as in a list or a Parquet map
 }
 
 // isTelltale reports whether a key marks some kind of change record. The other clues are common in ordinary events.
@@ -110,7 +112,7 @@ func (p *plan) cluesIn(path string, from int) (clues []clue) {
 		if meant != "" && (from == 0 || p.opens(path[:from-1])) {
 			member := path[:from+len(name)]
 			clues = append(clues, clue{
-				prefix: path[:from], key: meant, value: api.CompositeValue(), leads: leads, respelt: respelt,
+				prefix: path[:from], key: meant, name: name, value: api.CompositeValue(), leads: leads, respelt: respelt,
 				opened: p.opens(member), ignored: slices.Contains(p.Ignore, member),
 			})
 		}
@@ -151,6 +153,13 @@ func (b *builder) noteClues(clues []clue, value api.Value) {
 			c.value = value
 		}
 		b.clues = append(b.clues, c)
+	}
+}
+
+// markUnread follows noteClues for a list or a map, whose clues begin at first.
+func (b *builder) markUnread(first int) {
+	for i := first; i < len(b.clues); i++ {
+		b.clues[i].unread = !b.clues[i].leads
 	}
 }
 
@@ -222,10 +231,23 @@ func (e envelope) opChange() Change {
 	return NoChange
 }
 
-// hasUnreadOp reports whether an unwrapped record's __op is an object or an array, which may hide any kind of change.
+// hasUnreadOp reports whether an unwrapped record's __op has a value that is none of Debezium's codes, and so may mean any kind of change.
 func (e envelope) hasUnreadOp() bool {
 	op, _ := e.find("__op")
-	return !op.ignored && e.hasObject("__op")
+	return !op.ignored && !op.value.IsAbsent() && debeziumChange(e.text("__op")) == NoChange
+}
+
+// hasUnreadSource reports whether the source in Debezium's envelope has members that can't be read. They may mark a snapshot's
+// row, or give the place in the log by which the update of a primary key is found.
+func (e envelope) hasUnreadSource() bool {
+	source, _ := e.find("source")
+	return source.unread && !source.ignored && e.isDebezium() && e.isReadForItsRow()
+}
+
+// column returns the path of a member, as the record spells it.
+func (e envelope) column(key string) string {
+	c, _ := e.find(key)
+	return e.prefix + c.name
 }
 
 // isTrue takes the capitals with which spreadsheets and data frames write a boolean.
@@ -329,8 +351,13 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 		if e.has("__op") {
 			op = "__op"
 		}
-		return fmt.Errorf("%w: it looks like a change record, but %s is no known kind of change. If it is an ordinary event, give --ignore %s",
-			ErrUnreadRows, api.Quote(e.text(op)), argument(e.prefix+op))
+		return fmt.Errorf("%w: it looks like a change record, but %s is no known kind of change. If it is an ordinary event, give --ignore %s. "+
+			"If not, write its kind as Debezium does: c, u, d or r",
+			ErrUnreadRows, api.Quote(e.text(op)), argument(e.column(op)))
+	case (change == Insert || change == Delete) && e.hasUnreadSource() && (b.counts(Insert) != b.counts(Snapshot) || b.counts(Insert) != b.counts(Update)):
+		return fmt.Errorf("%w: %s is a list, a map or text that is not JSON, so a snapshot's row or the update of a primary key may pass for an insert. "+
+			"Write it as an object, as JSON text, or as a column for each member. If every record with the op c is a new row, give --ignore %[2]s",
+			ErrUnfitMapping, argument(e.column("source")))
 	case !b.counts(change) && e.respelt && len(b.Changes) == 0:
 		return errRespelt(change)
 	case !b.counts(change):

@@ -68,7 +68,11 @@ func (c *columns) checkChange(w *worker, valueOf func(column int) api.Value) err
 	w.clues = w.clues[:0]
 	for column, clues := range c.clues {
 		if len(clues) > 0 {
-			w.noteClues(clues, valueOf(column))
+			first, value := len(w.clues), valueOf(column)
+			w.noteClues(clues, value)
+			if value.Kind() == api.KindComposite {
+				w.markUnread(first)
+			}
 		}
 	}
 	return w.checkChange(Headers{}, func(slot int) string {

@@ -185,7 +185,7 @@ func (s *Sample) Add(record Record) bool {
 	return true
 }
 
-// CheckFirst judges a stream's first events. It returns an error if --rename, --flatten or --time-zone has had no effect.
+// CheckFirst judges a stream's first events. It returns an error if --rename, --flatten, --time-zone or --changes has had no effect.
 func (s *Sample) CheckFirst() error {
 	p := s.decoder.json.plan
 	if s.survey.records == 0 {

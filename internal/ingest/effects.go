@@ -48,16 +48,15 @@ func (e *effects) check(m *Mapping) error {
 			"If these are, leave the flag out. If they count a local clock's time, as Debezium writes a DATETIME, " +
 			"put local- before their unit, as --time-format local-microseconds")
 	}
-	return nil
+	return e.checkChanges(m)
 }
 
-// checkChanges refuses files in which --changes was to leave some kinds out, and found no change record. A stream gets only
-// a note, since the last release's consumer took the flag for unwrapped records that have no mark.
+// checkChanges refuses data in which --changes was to leave some kinds out, and found no change record.
 func (e *effects) checkChanges(m *Mapping) error {
 	leavesOut := slices.ContainsFunc(rowKinds, func(kind Change) bool { return !slices.Contains(m.Changes, string(kind)) })
 	if e.changesAreUnused(m) && leavesOut {
 		return errors.New("--changes had no effect, because no record has a connector's mark of its kind, such as op or __op, so updates and deletes would count. " +
-			"Export the records with that mark, or export the table's rows. If every record is an event, leave the flag out")
+			"Have the connector write that mark, or import the table's rows. If every record is an event, leave the flag out")
 	}
 	return nil
 }

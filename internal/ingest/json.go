@@ -191,6 +191,9 @@ func (j *jsonWalker) readValue(node *jsonNode) {
 	if first == '{' || first == '[' {
 		j.noteClues(node.clues, api.CompositeValue())
 	}
+	if first == '[' {
+		j.markUnread(clues)
+	}
 	switch {
 	case first == '{' && (node.readInto || node.flattened || (node.depth < maxDepth && (!node.excluded || node.holdsClues()))):
 		j.put(node, api.CompositeValue())

@@ -61,7 +61,7 @@ func (f *Files) Check() (notes []string, _ error) {
 		return notes, fmt.Errorf("--make-ids: some rows (%d) have the time and key of a row in an earlier file, so they may be the same events or further ones. "+
 			"If the files overlap, cut them so that they don't. If they are parts of one export, give --parts", f.ids.inEarlierFiles)
 	}
-	return notes, cmp.Or(f.effects.check(f.mapping), f.effects.checkChanges(f.mapping), f.changes.check())
+	return notes, cmp.Or(f.effects.check(f.mapping), f.changes.check())
 }
 
 // Reader reads one Source once.

@@ -43,10 +43,10 @@ func cutRespeltSnapshotMember(prefix, name string) (envelopePrefix string, found
 func (e envelope) isUnprefixed() bool { return e.has("op") && e.has(unprefixedKey) }
 
 // recogniseRespelt follows a recognise that found no change. It leaves markers and unknown kinds to be read as ordinary
-// events, since a real marker has no row, and is then invalid.
+// events, since a real marker has no row, and is then invalid. But only a connector writes __op, even in a folder's name.
 func recogniseRespelt(clues []clue) (envelope, Change) {
 	e, change := recognise(envelope{clues: clues, respelt: true}, Headers{})
-	if !slices.Contains(rowKinds, change) {
+	if !slices.Contains(rowKinds, change) && !e.hasUnreadOp() {
 		return envelope{}, NoChange
 	}
 	return e, change

@@ -33,11 +33,15 @@ func (p *plan) unionClues(path string) (clues []clue) {
 }
 
 // noteSourceText enters the clues inside a source that is JSON text. It leaves the record's values alone, since an
-// ordinary event's source may be any text.
+// ordinary event's source may be any text. Other text is unread if it has the punctuation of an object or a list.
 func (b *builder) noteSourceText() {
-	for _, source := range b.clues {
+	for n, source := range b.clues {
 		text := source.value.Text()
-		if source.key != "source" || !strings.HasPrefix(strings.TrimSpace(text), "{") || !slices.ContainsFunc(b.clues, func(c clue) bool { return c.key == "op" }) {
+		if source.key != "source" || !strings.ContainsAny(text, "{[=") || !slices.ContainsFunc(b.clues, func(c clue) bool { return c.key == "op" }) {
+			continue
+		}
+		if !strings.HasPrefix(strings.TrimSpace(text), "{") {
+			b.clues[n].unread = true
 			continue
 		}
 		prefix, first := source.prefix+"source.", len(b.clues)
@@ -48,6 +52,7 @@ func (b *builder) noteSourceText() {
 		}
 		if cursor.Finish() != nil { // such as Python's spelling of an object, which still names the place
 			b.clues = append(b.clues[:first], clue{key: placeKey, value: source.value})
+			b.clues[n].unread = true
 		}
 		for i := first; i < len(b.clues); i++ {
 			b.clues[i].respelt = b.clues[i].respelt || source.respelt

@@ -23,14 +23,16 @@ func TestAWrappedMarkHidesNoChangeRecord(t *testing.T) {
 		{`{ROW,"__op":"c","__source_snapshot":{"string":"last"}}`, "", NoEventError{Snapshot}},
 		{`{ROW,"__op":{"S":"r"}}`, "", ErrUnreadRows},
 		{`{ROW,"__op":{"S":"r"}}`, "--ignore __op", nil},
-		{`{ROW,"__op":"upsert"}`, "", nil},
+		{`{ROW,"__op":"upsert"}`, "", ErrUnreadRows},
+		{`{ROW,"__op":"upsert"}`, "--ignore __op", nil},
 		{`{"op":"c","after":{"db.Value":{ROW}},"source":{"snapshot":{"string":"true"}}}`, "--flatten after.db.Value --ignore source", NoEventError{Snapshot}},
 		{`{"op":{"string":"u"},"after":{ROW}}`, "--flatten after", ErrUnfitMapping},
 		{`{"op":{"string":"u"},"after":{ROW}}`, "--flatten after --changes insert", NoEventError{Update}},
 		{`{"OP":"u","AFTER":{ROW,"long":28}}`, "--flatten AFTER --changes insert", NoEventError{Update}},
 		{`{"op":"c","after":{ROW},"source":"{\"snapshot\":\"true\"}"}`, "--flatten after", NoEventError{Snapshot}},
 		{`{"op":"c","after":{ROW},"source":"{\"snapshot\":\"false\"}"}`, "--flatten after", nil},
-		{`{"op":"c","after":{ROW},"source":"{web"}`, "--flatten after", nil},
+		{`{"op":"c","after":{ROW},"source":"{web"}`, "--flatten after", ErrUnfitMapping},
+		{`{"op":"c","after":{ROW},"source":"{web"}`, "--flatten after --ignore source", nil},
 		{`{"op":"open",ROW,"source":"[web]"}`, "", nil},
 	} {
 		record, m := strings.ReplaceAll(c.record, "ROW", wrappedRow), flags(t, strings.Fields(c.args+" --absent amount")...)
@@ -86,14 +88,14 @@ func TestFilesWithoutAChangeRecordAreRefusedWithChanges(t *testing.T) {
 		t.Fatal(err)
 	}
 	sample.Add(Record{JSON: []byte(file)})
-	if err, notes := sample.CheckFirst(), fmt.Sprint(sample.Notes()); err != nil || !strings.Contains(notes, "--changes had no effect") {
-		t.Errorf("a stream gave %v and %s, want only a note", err, notes)
+	if err := sample.CheckFirst(); !strings.Contains(fmt.Sprint(err), "--changes had no effect") {
+		t.Errorf("a new stream gave %v, want a refusal", err)
 	}
 }
 
 func TestAChangedKeyIsRefusedHoweverItsPlaceIsWritten(t *testing.T) {
 	const row = `"after":{"id":"ID","time":1799100000000,"card_id":"c"}`
-	s, m := parseSchema(t, []byte(shopSchema)), flags(t, "--flatten", "after", "--changes", "insert", "--absent", "amount")
+	s := parseSchema(t, []byte(shopSchema))
 	for _, c := range []struct{ header, line string }{
 		{"", `{"iodebeziumop":"OP",` + row + `,"iodebeziumlsn":"LSN","iodebeziumtxtotalorder":"ID","iodebeziumtxdatacollectionorder":"ID"}`},
 		{"", `{"op":"OP",` + row + `,"source":"{\"lsn\":LSN,\"event_serial_no\":ID}"}`},
@@ -102,6 +104,10 @@ func TestAChangedKeyIsRefusedHoweverItsPlaceIsWritten(t *testing.T) {
 		{"", `{"op":"OP",` + row + `,"source":{"changeLsn":LSN,"eventSerialNo":ID}}`},
 		{"op,after.id,after.time,after.card_id,source\n", `OP,ID,1799100000000,c,"{""lsn"":LSN}"`},
 	} {
+		m := flags(t, "--flatten", "after", "--changes", "insert", "--absent", "amount")
+		if strings.Contains(c.line, "'") { // Python's text is refused otherwise
+			m.Ignore = []string{"source"}
+		}
 		record := func(op, id, lsn string) string {
 			return strings.NewReplacer("OP", op, "ID", id, "LSN", lsn).Replace(c.line) + "\n"
 		}
