@@ -84,6 +84,9 @@ func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Pr
 	}
 	newest := cluster.NewestMap(ctx, clusterMap, clusterMap.Nodes, silenceLimit/4) // so that no shard's schema or rules are newer
 	m.Schema, m.Format = newest.Schema, newest.Rules.OrFirst()
+	if mark, missing := admin.MissingRecoveryMark(newest, m.Jobs); missing { // the restored cluster's map won't show the recovery
+		m.Jobs = append(m.Jobs, mark)
+	}
 	m.Finished, m.Bytes = time.Now().UTC(), progress.Bytes.Load()
 	return m, writeManifest(dir, m)
 }

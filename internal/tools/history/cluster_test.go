@@ -167,6 +167,9 @@ type backup struct {
 
 func (c *cluster) backUp() backup {
 	b := backup{began: c.now, jobs: c.jobs()}
+	if mark, missing := admin.MissingRecoveryMark(c.Map(), b.jobs); missing {
+		b.jobs = append(b.jobs, mark)
+	}
 	for _, copies := range c.copies {
 		b.pages = append(b.pages, pagesOf(copies[0]))
 	}

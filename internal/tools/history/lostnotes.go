@@ -2,51 +2,36 @@ package history
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"strings"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Only its note shows that a Disjoint import was made, and a recovery of the catalog may lose notes. Nothing records when
-// that was, so the first job after it stores a mark in the catalog, whose time is no earlier. Backups keep the marks.
-
-const recoveryMarkPrefix = "history-recovery-"
-
-// recoveryMark names the mark of the catalog's last recovery, or is empty if there was none.
-func (j *Job) recoveryMark() string {
-	m := j.cluster.Map()
-	if catalog.LineageOf(m) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%s%x-%d", recoveryMarkPrefix, m.Cluster, catalog.LineageOf(m))
-}
+// that was, so the first job after it stores a mark in the catalog, whose time is no earlier. A backup keeps the marks, and adds
+// the last one if no job has stored it yet.
 
 // markRecovery stores that mark, unless the catalog has it.
 func (j *Job) markRecovery(ctx context.Context) error {
-	if j.recoveryMark() == "" || j.options.DryRun {
+	mark, wasRecovered := admin.MissingRecoveryMark(j.cluster.Map(), nil)
+	if !wasRecovered || j.options.DryRun {
 		return nil
 	}
-	return j.saveJob(ctx, admin.Job{Name: j.recoveryMark(), Done: true, Repair: true})
+	return j.saveJob(ctx, mark)
 }
 
 // unrecordedBefore returns the event time before which an import may have saved rows and lost its note, or 0.
 func (j *Job) unrecordedBefore(jobs []admin.Job) (before int64) {
-	unmarked := j.recoveryMark()
+	if _, missing := admin.MissingRecoveryMark(j.cluster.Map(), jobs); missing {
+		return math.MaxInt64
+	}
 	for _, job := range jobs {
-		if strings.HasPrefix(job.Name, recoveryMarkPrefix) {
+		if strings.HasPrefix(job.Name, admin.RecoveryMarkPrefix) {
 			before = max(before, job.Before.Add(api.MaxEarliness).UnixMilli()+1)
 		}
-		if job.Name == unmarked {
-			unmarked = ""
-		}
-	}
-	if unmarked != "" {
-		return math.MaxInt64
 	}
 	return before
 }

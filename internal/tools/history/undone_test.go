@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -202,7 +201,7 @@ func TestADisjointImportThatARecoveryHasLostInPartNeedsARepair(t *testing.T) {
 	}
 }
 
-func TestKnownADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster(t *testing.T) {
+func TestADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster(t *testing.T) {
 	c := start(t)
 	notices := series("n", 2, second, noon-hour)
 	c.load(series("p", 10, second, noon-hour), Import{UniqueIDs: true})
@@ -216,9 +215,7 @@ func TestKnownADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster(t *
 	c.restore(b)
 	c.want("c1", "n", day, "13?")
 
-	_, err := c.job(notices).Import(t.Context(), Import{UniqueIDs: true, Disjoint: true})
-	t.Logf("the repeated import returned %v", err)
+	c.importRefused("the catalog was recovered", notices, Import{UniqueIDs: true, Disjoint: true})
 	c.vouch()
-	c.t = knownbug.Open(t, "a-disjoint-import-counts-twice-after-a-recovery")
 	c.wantOf(api.Question{Entity: "card", Key: "c1", Object: "n", Window: time.Hour, Ago: 30 * time.Minute}, 13)
 }

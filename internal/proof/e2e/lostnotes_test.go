@@ -1,0 +1,34 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/tools/dev"
+)
+
+// The restored cluster can't tell which notes the recovery has lost, so it must refuse the rows whether or not it has them.
+func TestABackupKeepsTheSignOfARecoveryThatNoJobHasFollowed(t *testing.T) {
+	t.Parallel()
+	at := time.Now().Add(-30 * time.Minute)
+	notices := writeFile(t, "notices.jsonl", paymentJSON("n1", "c1", 5, at))
+	old := start(t, dev.Options{Shards: 1})
+	old.lately("import", "--unique-ids", writeFile(t, "payments.jsonl", paymentJSON("p1", "c1", 10, at)))
+	before, after := filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")
+	old.lately("backup", before)
+	must(t, old.Kill(2))
+	old.replaceFirstTwoNodes()
+	old.lately("backup", after)
+	must(t, old.Destroy())
+
+	restored := start(t, dev.Options{NoInit: true})
+	restored.lately("restore", after)
+	restored.refused("the catalog was recovered", "import", "--disjoint", notices)
+	restored.lately("import", "--disjoint", "--force", notices)
+	must(t, restored.Destroy())
+
+	neverRecovered := start(t, dev.Options{NoInit: true})
+	neverRecovered.lately("restore", before)
+	neverRecovered.lately("import", "--disjoint", notices)
+}
