@@ -33,6 +33,8 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 		return st.describeStreams(now).AppendTo(dst), nil
 	case q.Kind == codec.InspectHasEvents:
 		return append(dst, byte(min(st.newest, 1))), nil
+	case q.Kind == codec.InspectHadStreams:
+		return append(dst, byte(min(st.streams.passed, 1))), nil
 	case q.Kind == codec.InspectUpdates:
 		return st.tryUpdates(dst, q.Batch, st.tryUpdate)
 	case q.Kind == codec.InspectUnmatched:

@@ -53,7 +53,7 @@ type Mapping struct {
 	Objects []schema.ObjectID `yaml:"-"`
 	// TimeFields are int fields that are written as the event's time is. Their values are Unix milliseconds.
 	TimeFields []string `yaml:"-"`
-	// BesideStreams says that the events go to a cluster which consumes a stream.
+	// BesideStreams says that the events go to a cluster which consumes a stream, or may have done so.
 	BesideStreams bool `yaml:"-"`
 
 	file *Mapping // what --mapping read

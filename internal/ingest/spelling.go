@@ -16,8 +16,8 @@ import (
 //	a timestamp with microseconds 2027-01-05T09:00:00.000123Z    2027-01-05T09:00:00Z
 //
 // Clusters hold keys, members and IDs in all four spellings, so none may change. Where the two formats can meet, the
-// operator must instead confirm a spelling with --verbatim: in a Parquet file for a cluster that has a stream, and in a
-// stream's Avro, if the stream begins to bring such a type to a cluster that has events.
+// operator must instead confirm a spelling with --verbatim: in a Parquet file for a cluster that has had a stream, and in
+// a stream's Avro, if the stream begins to bring such a type to a cluster that has events.
 
 // midnightOf reads a count of days since 1970, as both formats store a date.
 func midnightOf(days int64) time.Time { return time.Unix(days*int64(api.Day/time.Second), 0).UTC() }
@@ -38,7 +38,7 @@ func errUnlikeAvro(s *slot, in *input) error {
 		avro = "as " + api.Quote(in.Text()+"T00:00:00Z")
 	}
 	return fmt.Errorf("is read as %s, and a stream spells the same value from Avro %s, so it could count as two. "+
-		"If a stream brings it as Avro, export the column as text in that spelling; if none does, give --verbatim %s", api.Quote(in.text()), avro, argument(cmp.Or(s.part, s.name)))
+		"If a stream brings or has brought it as Avro, export the column as text in that spelling; if none has, give --verbatim %s", api.Quote(in.text()), avro, argument(cmp.Or(s.part, s.name)))
 }
 
 // Unconfirmed is a column of an Avro record that gives a key, a member or an ID in a spelling which isn't Parquet's.

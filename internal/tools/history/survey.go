@@ -2,6 +2,9 @@ package history
 
 import (
 	"context"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // prepare reads the cluster's ledgers and notes, and then the files.
@@ -12,12 +15,29 @@ func (j *Job) prepare(ctx context.Context, selected selection) (book *notebook, 
 			return nil, err
 		}
 	}
-	j.options.Mapping.BesideStreams = j.hasStreams()
+	j.options.Mapping.BesideStreams, err = j.mayHaveHadStreams(ctx)
+	if err != nil {
+		return nil, err
+	}
 	book, err = j.readNotes(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return book, j.read(ctx, selected)
+}
+
+// mayHaveHadStreams counts retired streams too, whose keys and members remain. Nodes of earlier releases can't tell of those.
+func (j *Job) mayHaveHadStreams(ctx context.Context) (bool, error) {
+	if j.hasStreams() || j.cluster.Map().Rules < codec.RulesV4 {
+		return true, nil
+	}
+	had := make([]bool, j.codec.Shards()) // a recovery may have emptied some shards
+	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
+		answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectHadStreams})
+		had[s.number] = slices.Equal(answer, []byte{1})
+		return err
+	})
+	return slices.Contains(had, true), err
 }
 
 // survey is the comparison stage, and changes nothing in the cluster. For each shard it drops repeated rows, adds the

@@ -11,11 +11,10 @@ import (
 	"github.com/twmb/franz-go/pkg/sr"
 	"github.com/twmb/franz-go/pkg/sr/srfake"
 
-	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/tools/dev"
 )
 
-func TestKnownAParquetDateIsNoSecondKeyAfterAnAvroStreamIsRetired(t *testing.T) {
+func TestAParquetDateIsNoSecondKeyAfterAnAvroStreamIsRetired(t *testing.T) {
 	const (
 		schema = `{"type": "record", "name": "Value", "fields": [{"name": "id", "type": "string"}, {"name": "time", "type": "long"},
 			{"name": "card_id", "type": {"type": "int", "logicalType": "date"}}, {"name": "amount", "type": "long"}]}`
@@ -35,6 +34,26 @@ func TestKnownAParquetDateIsNoSecondKeyAfterAnAvroStreamIsRetired(t *testing.T) 
 	s.interrupt(consumer)
 	s.lately("consume", "retire", "payments", "--brokers", s.brokers.Addrs())
 
+	at := time.Now().Add(-30 * time.Minute)
+	s.refused("--verbatim card_id", "import", "--set", constants, parquetWithDate(t, "b", at, day))
+	s.want(key, "spend", 10, true)
+	s.lately("import", writeFile(t, "history.jsonl", paymentJSON("b", key, 5, at)))
+	s.want(key, "spend", 15, true)
+
+	s.lately("import", "--set", constants, "--verbatim", "card_id", parquetWithDate(t, "c", at.Add(time.Minute), day+1))
+	s.want("2027-01-06", "spend", 5, true)
+}
+
+func TestAParquetDateNeedsNoConfirmationWhereNoStreamEverRan(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{})
+	c.record(payment("a", "2027-01-05", 10, time.Now()))
+	c.lately("import", "--set", "type=payment,outcome=ok", parquetWithDate(t, "b", time.Now().Add(-30*time.Minute), 20_823))
+	c.want("2027-01-05", "spend", 15, true)
+}
+
+// parquetWithDate writes a payment of 5 whose card is a date, in days since 1970.
+func parquetWithDate(t *testing.T, id string, at time.Time, day int32) (path string) {
 	type row struct {
 		ID     string `parquet:"id"`
 		Time   int64  `parquet:"time"`
@@ -42,10 +61,6 @@ func TestKnownAParquetDateIsNoSecondKeyAfterAnAvroStreamIsRetired(t *testing.T) 
 		Amount int64  `parquet:"amount"`
 	}
 	var file strings.Builder
-	must(t, parquet.Write(&file, []row{{"b", time.Now().Add(-30 * time.Minute).UnixMilli(), day, 5}}))
-	out, err := s.command("import", "--set", constants, writeFile(t, "history.parquet", file.String())).CombinedOutput()
-	got := ask(t, s.client, lately.Question{Entity: "card", Key: key, Object: "spend", Window: time.Hour})
-	if bug := knownbug.Open(t, "one-value-gets-two-keys"); err == nil && got.Complete && got.Value != 15 {
-		bug.Errorf("the key has %d of 15, complete, after an import that said %s", got.Value, out)
-	}
+	must(t, parquet.Write(&file, []row{{id, at.UnixMilli(), day, 5}}))
+	return writeFile(t, "history.parquet", file.String())
 }
