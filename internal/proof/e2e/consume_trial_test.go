@@ -34,6 +34,21 @@ func TestAYoungStreamIsNotJudgedByTheFirstRecordAfterARestart(t *testing.T) {
 	}
 }
 
+func TestOnlyANewStreamIsRefusedIfChangesFindsNoChangeRecord(t *testing.T) {
+	s := startStreamed(t)
+	s.sendValues(paymentJSON("first", "c0", 10, time.Now()))
+	s.refused("--changes had no effect", s.consumeArgs("--changes", "insert")...)
+	consumer := s.consume()
+	s.spent[0] = 10
+	s.wantAll(true)
+	s.interrupt(consumer)
+
+	s.sendValues(paymentJSON("next", "c0", 5, time.Now()))
+	s.consume("--changes", "insert")
+	s.spent[0] = 15
+	s.wantAll(true)
+}
+
 func TestANewStreamConfirmsAnAvroDateOnlyBesideOtherEvents(t *testing.T) {
 	const (
 		schema = `{"type": "record", "name": "Value", "fields": [{"name": "id", "type": "string"}, {"name": "time", "type": "long"},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 // The restored cluster can't tell which notes the recovery has lost, so it must refuse the rows whether or not it has them.
@@ -31,4 +32,19 @@ func TestABackupKeepsTheSignOfARecoveryThatNoJobHasFollowed(t *testing.T) {
 	neverRecovered := start(t, dev.Options{NoInit: true})
 	neverRecovered.lately("restore", before)
 	neverRecovered.lately("import", "--disjoint", notices)
+}
+
+func TestARecoveryByTheLastReleaseIsNoticedAfterTheUpgrade(t *testing.T) {
+	c := startReleased(t, released(t, devtest.LastRelease), dev.Options{Shards: 1})
+	at := time.Now().Add(-30 * time.Minute)
+	c.lately("import", "--unique-ids", writeFile(t, "payments.jsonl", paymentJSON("p1", "c1", 10, at)))
+	must(t, c.Kill(2))
+	c.replaceFirstTwoNodes()
+	c.awaitReady()
+	for node := range c.Processes() {
+		c.stopGracefully(node)
+		c.run(node, devtest.Binary(t))
+	}
+	c.awaitNewestRules()
+	c.using(devtest.Binary(t)).refused("the catalog was recovered", "import", "--disjoint", writeFile(t, "notices.jsonl", paymentJSON("n1", "c1", 5, at)))
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -201,9 +202,9 @@ func TestADisjointImportThatARecoveryHasLostInPartNeedsARepair(t *testing.T) {
 	}
 }
 
-func TestADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster(t *testing.T) {
-	c := start(t)
-	notices := series("n", 2, second, noon-hour)
+// restoreAfterLosingNotes recovers the catalog without two imports, and restores a backup of that cluster. It returns the second import's rows.
+func (c *cluster) restoreAfterLosingNotes(byEarlierRelease bool) (notices []payment) {
+	notices = series("n", 2, second, noon-hour)
 	c.load(series("p", 10, second, noon-hour), Import{UniqueIDs: true})
 	survived := c.jobs()
 	c.load(series("earlier", 1, 0, noon-hour), Import{UniqueIDs: true, Disjoint: true})
@@ -211,11 +212,27 @@ func TestADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster(t *testi
 	c.lineage++
 	c.startCatalog(survived)
 	b := c.backUp()
+	if byEarlierRelease {
+		b.jobs = survived
+	}
 	c.lineage = 0
 	c.restore(b)
 	c.want("c1", "n", day, "13?")
+	return notices
+}
 
-	c.importRefused("the catalog was recovered", notices, Import{UniqueIDs: true, Disjoint: true})
+func TestADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster(t *testing.T) {
+	c := start(t)
+	c.importRefused("the catalog was recovered", c.restoreAfterLosingNotes(false), Import{UniqueIDs: true, Disjoint: true})
 	c.vouch()
+	c.wantOf(api.Question{Entity: "card", Key: "c1", Object: "n", Window: time.Hour, Ago: 30 * time.Minute}, 13)
+}
+
+func TestKnownADisjointImportIsNotRepeatedAfterAnEarlierReleasesBackupOfARecoveredCluster(t *testing.T) {
+	c := start(t)
+	_, err := c.job(c.restoreAfterLosingNotes(true)).Import(t.Context(), Import{UniqueIDs: true, Disjoint: true})
+	t.Logf("the repeated import returned %v", err)
+	c.vouch()
+	c.t = knownbug.Open(t, "a-disjoint-import-counts-twice-after-a-recovery")
 	c.wantOf(api.Question{Entity: "card", Key: "c1", Object: "n", Window: time.Hour, Ago: 30 * time.Minute}, 13)
 }
