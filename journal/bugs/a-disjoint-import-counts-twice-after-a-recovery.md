@@ -18,12 +18,17 @@ Found by an independent tester.
 
 **Fix.** `internal/tools/history/lostnotes.go`. Once the catalog has been recovered, `--disjoint` is refused for rows that the ledger can't decide, if they are from before the recovery. The refusal prints a repair,
 and `--force` loads a file that is known to be new. Nothing records the recovery's time, so the first job after it stores a mark, whose time stands for it.
+A restored cluster's map shows no recovery, so a backup adds the mark to its manifest if no job has stored it yet. It then gets the time of the restore.
+A recovery that release 18b4357 made is noticed once the cluster is upgraded, since the upgrade moves the map into the catalog's lineage.
 
 **Considered, and not built.** Naming the chunks by their content alone would skip rows that a repair has removed, if the repair's note is lost too. Refusing only until `lately vouch` would let a later rerun of the file count twice.
 
 **Cost.** After such a recovery, each `--disjoint` import of rows from before the mark needs `--force`, even of a new file.
 
-**Still open.** A recovery isn't noticed if its cluster is backed up and restored before any job has run, and the repeat then counts twice.
-`TestKnownADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster` shows it. By the code, nor is a recovery that an earlier release made. No fix was tried.
+**Still open.** An earlier release's backup has no such mark, and nothing else in it shows that the catalog was recovered. After its restore the repeat counts twice.
+`TestKnownADisjointImportIsNotRepeatedAfterAnEarlierReleasesBackupOfARecoveredCluster` shows it. The only sound rule would take every such backup for a recovered one. That was not built:
+each `--disjoint` import that an ordinary restore asks to repeat would need `--force`, which also turns off the other checks against counting twice.
 
 **Test.** `TestADisjointImportIsNotRepeatedAfterTheCatalogHasLostItsNote` in `internal/tools/history`. On real processes both variants are now refused, and no complete answer is wrong (1 run each).
+For the backup, `TestADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster` there, and `TestABackupKeepsTheSignOfARecoveryThatNoJobHasFollowed` in `internal/proof/e2e`.
+`TestARecoveryByTheLastReleaseIsNoticedAfterTheUpgrade` there covers behaviour that needed no change.

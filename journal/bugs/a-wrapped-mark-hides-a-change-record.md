@@ -12,12 +12,17 @@ So did `import` with envelopes in the folders `op=r` and `op=c`.
 **Fix.** A union's branch gives the value of any mark, also of `__deleted`, of a snapshot and of a place in the log. Any other object in `__op` is rejected, and `--ignore __op` settles that.
 A folder gives a mark to the records that lack it. Ordinary events may have a wrapped `op`, or lie in such a folder, so both are refused until `--changes` says what counts. A plain row in `op=u` has no envelope, and stays an ordinary event.
 Files in which `--changes` finds no change record are refused, unless it lists every kind. That also covers marks under other names.
+An `__op` whose value is none of Debezium's codes, as `UPDATE` or `1`, is rejected like an object there, also in a folder's name. A new stream is refused for a `--changes` without effect, as files are.
 
-**Still open.** A stream gets only a note for such a `--changes`, since release 18b4357 took the flag for unwrapped records without a mark. An `__op` with unknown text still means an ordinary event, as in that release.
-One recognised record in a command's files is enough for the flag to have had an effect. In each case an update counts as an event,
-and answers are complete. No fix was tried.
+**Still open.** A mark under an unknown name, as `__operation`, is the same bytes as an ordinary column. `--changes` notices it only if no record has a known mark, and a stream that has
+taken events then gets only a warning. Such an update counts as an event, and answers are complete.
 
-**Cost.** To import a table's rows with a consumer's mapping, leave `--changes` out. No release had the flag for files.
+**Considered, and not built.** Refusing each unmarked record under `--changes` would refuse a repair whose files have both change records and ordinary events, and a topic that has both. One command has one mapping, so
+no flag would cure that. Stopping a running stream would stop those that release 18b4357 reads correctly, such as unwrapped inserts with `--changes insert`.
 
-**Tests.** `TestAWrappedMarkHidesNoChangeRecord`, `TestAFolderMayGiveTheKindOfAChange` and `TestFilesWithoutAChangeRecordAreRefusedWithChanges` in `internal/ingest`.
-For the rest, `TestKnownAStreamWithChangesCountsNoUpdateWhoseMarkIsUnknown` and `TestKnownAFileWithChangesCountsNoUpdateWhoseMarkIsUnknown`.
+**Cost.** To import a table's rows with a consumer's mapping, leave `--changes` out. No release had the flag for files. Ordinary events with their own `__op`, which release 18b4357 took, need `--ignore __op`:
+without it they are dead letters, and their period is incomplete. A new stream whose first records are all ordinary events can't be started with a `--changes` that leaves kinds out.
+
+**Tests.** `TestAWrappedMarkHidesNoChangeRecord`, `TestAFolderMayGiveTheKindOfAChange`, `TestFilesWithoutAChangeRecordAreRefusedWithChanges`, `TestAnUnknownMarkIsRefusedUntilItIsIgnored`,
+`TestAStreamWithChangesCountsNoUpdateWhoseMarkIsUnknown` and `TestAFileWithChangesCountsNoUpdateWhoseMarkIsUnknown` in `internal/ingest`; `TestOnlyANewStreamIsRefusedIfChangesFindsNoChangeRecord` in `internal/proof/e2e`.
+For the rest, `TestKnownAMarkOfAnUnknownNameIsNoticedBesideAKnownOne`.

@@ -37,7 +37,7 @@ func TestABackupKeepsTheSignOfARecoveryThatNoJobHasFollowed(t *testing.T) {
 func TestARecoveryByTheLastReleaseIsNoticedAfterTheUpgrade(t *testing.T) {
 	c := startReleased(t, released(t, devtest.LastRelease), dev.Options{Shards: 1})
 	at := time.Now().Add(-30 * time.Minute)
-	c.lately("import", "--unique-ids", writeFile(t, "payments.jsonl", paymentJSON("p1", "c1", 10, at)))
+	c.lately("import", "--unique-ids", writeFile(t, "payments.jsonl", paymentJSON("p1", "c1", 10, at)+"\n"+paymentJSON("p2", "c1", 10, at)))
 	must(t, c.Kill(2))
 	c.replaceFirstTwoNodes()
 	c.awaitReady()
