@@ -140,7 +140,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [A `--disjoint` import counts twice after the catalog is recovered](bugs/a-disjoint-import-counts-twice-after-a-recovery.md)
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
-- [A changed primary key counts twice in a file, with transaction metadata or a `source` that is text](bugs/a-change-of-a-key-hides-its-place.md)
 - [A column that mostly agrees with an optional field flags a healthy stream](bugs/a-column-that-mostly-agrees-flags-a-healthy-stream.md)
 - [A connector's backlog that can't be parsed lies outside the marked period](bugs/a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md)
 - [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
@@ -163,7 +162,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 - [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
-- [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)
 
 ### Fixed
@@ -193,6 +191,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
 - [A changed key counts twice if its place in the log has a short name](bugs/a-short-name-of-a-place-in-the-log-is-missed.md)
+- [A changed primary key counts twice in a file, with transaction metadata or a `source` that is text](bugs/a-change-of-a-key-hides-its-place.md)
 - [A check that saves first fails when one node freezes during a change of the schema](bugs/a-check-fails-for-a-freeze-at-a-schema-change.md)
 - [A check's answers lack its refused event](bugs/a-checks-answers-lack-its-refused-event.md)
 - [A check's event that ends rejected can flag its entity, and no log names it](bugs/an-entity-stays-flagged-with-all-its-events.md)
@@ -373,6 +372,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
 - [One shard's refused events keep a client from writing to a healthy shard](bugs/refused-events-keep-a-client-from-a-healthy-shard.md)
 - [One silence lengthens a connection's patience for good](bugs/one-silence-lengthens-patience-for-good.md)
+- [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
 - [Ordinary events with `op`, `source` and `before` were refused as change records](bugs/audit-events-are-taken-for-change-records.md)
 - [Overlapping erasures of one key drop later events from other entities](bugs/overlapping-erasures-drop-later-events.md)
