@@ -41,8 +41,9 @@ type Overlay struct {
 	judged int
 	inputs []input        // of the counted updates
 	byID   map[uint64]int // the counted update of each ID
-	// unreadable says that an update is of a schema version that the shard no longer knows.
-	unreadable bool
+	// uncountable says that the totals lack an update which a check may have counted: the shard no longer
+	// knows its schema version, or it has become too late while no write of it was under way.
+	uncountable bool
 	// skippedOwn says that the totals have passed over a read's own event, so that they must start over to count it.
 	skippedOwn bool
 	totals     pendingTotals
@@ -180,7 +181,7 @@ func (o *Overlay) countLeftOut(s *Shard, v *view, e *entity, own codec.OwnEvent)
 			r.startOver()
 		}
 		r.countOwn(pendingUpdate{body: own.Body, time: own.Time, version: s.store.schema.Version})
-		v.lacksPending = o.Incomplete || o.unreadable
+		v.lacksPending = o.Incomplete || o.uncountable
 	}
 }
 
@@ -210,7 +211,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent, joined
 	o.MayEndOutOfTime = isUnsaved && isNearALimit(own.Time, v.now)
 	v.pending = &o.totals
 	v.holdsOwnEvent = r.holdsOwnEvent
-	v.lacksPending = o.Incomplete || o.unreadable
+	v.lacksPending = o.Incomplete || o.uncountable
 	return verdict
 }
 
@@ -241,7 +242,7 @@ func (r *overlayRead) startOver() {
 	r.totals.reset(r.entity)
 	r.inputs = r.inputs[:0]
 	r.judged, r.settled = 0, 0
-	r.unreadable, r.skippedOwn = false, false
+	r.uncountable, r.skippedOwn = false, false
 	r.basis.judgedAt = r.now
 }
 
@@ -283,6 +284,9 @@ func (r *overlayRead) judgeUpTo(end int) (last codec.Verdict) {
 				r.count(r.judged, &u)
 			} else {
 				r.settled++
+			}
+			if outcome := verdict.Outcome(); !r.updates[r.judged].taken && (outcome == codec.TooLate || outcome == codec.TooLateForgotten) {
+				r.uncountable = true
 			}
 		}
 	}
@@ -425,7 +429,7 @@ func (r *overlayRead) parse(p *pendingUpdate, u *update) codec.Outcome {
 		p.taken = false
 		earlier := r.st.earlierSchema(p.version)
 		if earlier == nil {
-			r.unreadable = r.unreadable || p.version < r.st.schema.Version && !r.st.holdsID(u.id)
+			r.uncountable = r.uncountable || p.version < r.st.schema.Version && !r.st.holdsID(u.id)
 			return codec.WrongSchema
 		}
 		layout = earlier.entity(r.entity.id)

@@ -517,3 +517,26 @@ func TestACheckWhoseEventMayEndOutOfTimeSaysThatItMayMissAttempts(t *testing.T) 
 		t.Error("the retry of a saved event was flagged")
 	}
 }
+
+// The sender hears only refusals, so it marks nothing before it gives up.
+func TestARefusedEventThatBecomesTooLateMakesAnswersIncomplete(t *testing.T) {
+	for _, attempts := range []int{1, 2 * busyUpdates} {
+		p := newPrimary(t)
+		eventBehind := func(card string, age time.Duration) []codec.Update {
+			p.now -= age
+			defer func() { p.now += age }()
+			return p.newEvent(card, "")
+		}
+		for i := range attempts {
+			p.expect("c", eventBehind("c", 295*time.Second), i+1)
+		}
+		p.wait(4 * time.Second)
+		p.expect("c", p.newEvent("c", ""), attempts+1)
+		p.wait(4 * time.Second)
+		p.expect("c", p.newEvent("c", ""), "2+")
+
+		// No check has counted an event that was late when it came.
+		p.take(eventBehind("other", 310*time.Second))
+		p.expect("other", p.newEvent("other", ""), 1)
+	}
+}

@@ -1,0 +1,20 @@
+# Refused events stop counting once they are too late, with no flag
+
+State: fixed
+
+Found by an independent tester, from a lead of [a sibling's](a-burst-that-is-just-too-early-passes.md) review. 18b4357 has it too.
+
+**Steps.** One of three nodes is past its memory, so a shard refuses events. Send 50 checks that save after on one card, 400 ms apart, each stamped 298 s ago.
+
+**Seen.** The counts levelled off at 8, complete and without `may_miss_concurrent`, so all 50 passed a limit of 10. If their gateway was killed and the shortage ended, ordinary checks counted from 1 again, with no flag at all.
+
+**Cause.** A read judges the primary's kept updates anew, by its own time. One that had been counted turned too late and left the totals. Its sender heard only refusals, and so marked nothing for 30 s.
+
+**Fix.** A read is incomplete if it finds a kept update too late. Only updates that a check has counted are kept, and they end marked anyway, so the flag merely comes sooner.
+In the tester's two cases, 8 and 10 attempts now pass without a flag.
+
+**Considered.** Counting such an update on would give an exact count for a few seconds more. But its own retry would then be told that it counts, although no entry can save it.
+
+**Cost.** A late event whose entry fails beside a check of its entity is kept too, and flags that entity for up to 40 s.
+
+**Test.** `TestARefusedEventThatBecomesTooLateMakesAnswersIncomplete` in `internal/host` failed before.
