@@ -378,6 +378,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Overlapping erasures of one key drop later events from other entities](bugs/overlapping-erasures-drop-later-events.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
+- [Refused events stop counting once they are too late, with no flag](bugs/refused-events-that-become-late-stop-counting.md)
 - [Removed nodes came back as a second cluster](bugs/removed-nodes-return.md)
 - [Replacing the authority cuts off running Python and Java clients](bugs/python-and-java-keep-the-old-authority.md)
 - [Replay calls a null or a first sighting complete that earlier events may change](bugs/replay-calls-early-nulls-complete.md)
