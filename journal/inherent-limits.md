@@ -19,7 +19,7 @@ program can act differently in them. Those that hold only in part say what is a 
 | A stream that is behind saves backdated events that came late. | Without `LogAppendTime` and a running consumer, nobody notes when a record arrives. | Yes. The records before it are the only evidence, so on a quiet partition it may be any time late. That it may be 10 minutes behind those, and not 5, is a choice that allows for producers' clocks. A current stream [applies the 5 minutes](bugs/a-stream-saves-late-events.md). No count is wrong for it. |
 | In a file of change records that don't name their place in the log, a changed primary key is a new event. | Without Kafka's headers and that place, it is the same bytes as a delete and an unrelated insert. | Yes. With its `source` it [is refused](bugs/changes-count-as-events.md). An unwrapped record can name its place too, and is then [refused as well](bugs/an-unwrapped-change-of-a-key-counts-twice.md). |
 | A field that a producer renames to an unrelated name goes unnoticed. | Its records are the same bytes as valid events of another kind, which lack an optional field. | Yes, unless the schema has `require`. A similar name [is noticed](bugs/a-producer-renames-a-field.md), after some records, since the first few are the same bytes too. That each consumer counts by itself [is a bug](bugs/a-rename-is-missed-past-its-bound.md). |
-| Nodes that `lately recover` gave up go on as a second cluster, if they reach nobody who knows. | A majority that is cut off from the survivor and the operator sees what it would if the survivor had died, and then it must go on. | Yes. That its events are lost afterwards is a choice: they could be merged by their IDs, which would be a feature. Their period is marked once one of those nodes hears of the recovery, with [one exception](bugs/a-given-up-catalog-overrules-the-recovered-one.md#what-remains). |
+| Nodes that `lately recover` gave up go on as a second cluster, if they reach nobody who knows. | A majority that is cut off from the survivor and the operator sees what it would if the survivor had died, and then it must go on. | Yes. That its events are lost afterwards is a choice: they could be merged by their IDs, which would be a feature. Their period is marked once one of those nodes hears of the recovery. |
 | A repair's added rows can hide missing ones. | A repair exists to replace the cluster's events, so a file that lacks one and adds one is the same as a correction. | Yes. A file with fewer rows [is refused](bugs/a-repair-takes-a-short-file.md). |
 | Records that an unclean election cut, before any consumer saw them, are lost with no flag. | The brokers keep [no trace of them](bugs/an-unclean-election-cuts-unread-records.md). | Yes. |
 | A single dead letter leaves answers complete. | It is a rejected event, which counts nowhere. | In part. [Marking each](bugs/answers-lack-dead-letters.md) is possible, and a steady trickle would then flag every entity. |

@@ -120,7 +120,7 @@ func (a *aheadEvents) read(r *codec.Reader) {
 
 // erasedAheadNote returns the note that has the nth ID of an erased entity, in the row n%chunksPerNote.
 func (st *store) erasedAheadNote(key []byte, n uint64) noteKey {
-	low, high := st.hasher.Sum128(key)
+	low, high := st.erasureHash(key)
 	return newNoteKey(noteErasedAhead, low, high+n/chunksPerNote)
 }
 

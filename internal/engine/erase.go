@@ -172,7 +172,7 @@ func (st *store) dropKey(key []byte) bool {
 }
 
 func (st *store) erasureNote(entityKey []byte) noteKey {
-	low, high := st.hasher.Sum128(entityKey)
+	low, high := st.erasureHash(entityKey)
 	return newNoteKey(noteErasure, low, high)
 }
 

@@ -26,7 +26,7 @@ const (
 )
 
 func (st *store) holderNote(key []byte) noteKey {
-	low, high := st.hasher.Sum128(key)
+	low, high := st.erasureHash(key)
 	return newNoteKey(noteHolder, low, high)
 }
 

@@ -26,6 +26,7 @@ const (
 	noteFilledSightings        // of an object: the period in which fills have given it sightings
 	noteErasedAhead            // of an entity: the IDs of the events that were stamped ahead when it was erased
 	noteNewTypeGap             // of an entity type: the time before which it lacked events when it was added
+	noteFirstType              // of an entity type's ID that an overruled schema gave: a hash of the type that first had it
 
 	chunksPerNote = 128
 )

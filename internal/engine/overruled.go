@@ -12,12 +12,14 @@ import (
 // from that one. It may have objects that the shard has dropped, and others under the IDs of those that the shard has added.
 // Under RulesV4 the shard takes it all the same, and those objects start empty and incomplete, as new ones do.
 
+// changesLineage reports whether the next schema may not follow from the shard's.
+func (st *store) changesLineage(next *parsedSchema) bool {
+	return st.parsedSchema != nil && st.rules >= codec.RulesV4 && !st.schema.InLineageOf(next.schema.Version)
+}
+
 // isOverruledBy reports whether the next schema is of another lineage, and uses or will use an ID that the shard has used otherwise.
 func (st *store) isOverruledBy(next *parsedSchema) bool {
-	if st.parsedSchema == nil || st.rules < codec.RulesV4 || st.schema.InLineageOf(next.schema.Version) {
-		return false
-	}
-	return next.schema.LastObject < st.schema.LastObject || slices.ContainsFunc(next.objects, st.reusesID)
+	return st.changesLineage(next) && (next.schema.LastObject < st.schema.LastObject || slices.ContainsFunc(next.objects, st.reusesID))
 }
 
 // reusesID reports whether an object of the next schema is new to the shard, though its ID is not.
@@ -30,6 +32,18 @@ func (st *store) reusesID(o *object) bool {
 // schema. Anything else of that version has had all events, and has no mark that says from when.
 func (st *store) missedPastOf(addedIn uint32) bool {
 	return addedIn == 1 && st.parsedSchema != nil && st.rules >= codec.RulesV4
+}
+
+// forgetLostVersions follows noteFieldsChange. Senders compute earlier fingerprints from the next schema's record of its fields,
+// so the version of an ID becomes unknown if that record gives it other fields than it had.
+func (st *store) forgetLostVersions(next *parsedSchema) {
+	for _, periods := range [][]fieldsPeriod{st.ids.earlierFields, st.streams.backlog.earlierFields} {
+		for i, p := range periods {
+			if !slices.Equal(st.schema.FieldsIn(p.version), next.schema.FieldsIn(p.version)) {
+				periods[i].version = 0
+			}
+		}
+	}
 }
 
 // trimAllRecords frees the data of dropped objects now. The sweep would take a tree for one of the object that next has its ID.

@@ -106,3 +106,143 @@ func TestATypeThatAnOverruledSchemaDroppedReturnsIncomplete(t *testing.T) {
 	}
 	t.Error("its ledger would let a fill from any file pass")
 }
+
+// recoveredChange is inLineage with the records and versions that a cluster gives.
+func recoveredChange(t *testing.T, base *schema.Schema, lineage uint32, text string) *schema.Schema {
+	skipped := *base
+	skipped.Version += lineage * schema.VersionsPerLineage
+	skipped.LastEntity += 1024
+	skipped.LastObject += 1024
+	next, _, err := schema.Evolve(&skipped, mustParse(t, text), true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if next.Version == skipped.Version {
+		next.Version++
+		return next
+	}
+	next.RememberFields(base)
+	return next
+}
+
+// withType adds a type, and a field for its key.
+func withType(name, key string) string {
+	return schemaWith(key) + fmt.Sprintf("  %s: {key: %s, objects: {n: {counter: {}, keep: 1h, bucket: 1s}}}\n", name, key)
+}
+
+func TestOnlyTheSameTypeKeepsTheErasuresOfAnOverruledOne(t *testing.T) {
+	seller, buyer := withType("seller", "a"), withType("buyer", "b")
+	for name, c := range map[string]struct {
+		lasting, later string
+		dropped        bool
+		want           codec.Outcome
+		awaitsVouch    bool
+	}{
+		"the same type":                  {lasting: seller, want: codec.Erased},
+		"the same type, added later":     {lasting: schemaWith(), later: seller, want: codec.Erased, awaitsVouch: true},
+		"another type":                   {lasting: buyer, want: codec.Saved, awaitsVouch: true},
+		"another type, added later":      {lasting: schemaWith(), later: buyer, want: codec.Saved, awaitsVouch: true},
+		"another than one since dropped": {lasting: buyer, dropped: true, want: codec.Saved, awaitsVouch: true},
+		"its name with another key":      {lasting: withType("seller", "b"), want: codec.Saved, awaitsVouch: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, schemaWith())
+			r.must(codec.SetRules(codec.RulesV4))
+			base := r.codec.Schema()
+			r.useSchema(recoveredChange(t, base, 1025, seller))
+			r.pass(second)
+			r.erase("seller", "k")
+			r.erase("card", "gone")
+			if c.dropped {
+				r.evolve(schemaWith())
+			}
+			r.useSchema(recoveredChange(t, base, 1026, c.lasting))
+			if c.later != "" {
+				r.evolve(c.later)
+			}
+			r.restart()
+			checkAccounts(t, r.shard)
+			late := func(id string) []byte { return r.live(event(id, noon, api.String("a", "k"), api.String("b", "k"))) }
+			r.expect(c.want, late("1"))
+			r.expect(codec.Erased, r.live(event("2", noon, api.String("card", "gone"))))
+			if got := r.ask(question("card", "c1", "n", minute)); got.Complete == c.awaitsVouch {
+				t.Errorf("before a vouch, a card has %s", show(got))
+			}
+			r.erase(r.codec.Schema().Entities[1].Name, "k")
+			r.must(codec.Vouch(r.now + hour))
+			r.want(question("card", "c1", "n", minute), "0")
+			r.expect(codec.Erased, late("3"))
+		})
+	}
+}
+
+func TestABlockedKeyStaysOutOnlyOfTheFieldThatItWasErasedFrom(t *testing.T) {
+	for key, want := range map[string]codec.Outcome{"a": codec.Erased, "b": codec.Saved} {
+		r := newRig(t, schemaWith())
+		r.must(codec.SetRules(codec.RulesV4))
+		base := r.codec.Schema()
+		r.evolve(withType("seller", "a"))
+		seller := r.codec.Schema().Entity("seller")
+		reference := codec.Reference{Entity: seller.ID, Fields: seller.Key}
+		erased, _ := r.codec.Key("seller", []string{"k"})
+		hash, _ := r.codec.BlockedHash(reference, erased)
+		r.must((&codec.Blocking{Version: r.codec.Schema().Version, Reference: reference, UpTo: r.now, Hashes: []uint64{hash}}).Command())
+
+		r.useSchema(recoveredChange(t, base, 1025, withType("buyer", key)))
+		r.restart()
+		r.expect(want, r.live(event("1", r.now, api.String(key, "k"))))
+	}
+}
+
+func TestAChangeThatFollowsARecoveryUndoesNoErasure(t *testing.T) {
+	r := newRig(t, withType("seller", "a"))
+	r.must(codec.SetRules(codec.RulesV4))
+	r.pass(second)
+	r.erase("seller", "k")
+	r.useSchema(recoveredChange(t, r.codec.Schema(), 1025, schemaWith()))
+	r.useSchema(recoveredChange(t, r.codec.Schema(), 1025, withType("seller", "a")))
+	r.want(question("card", "c1", "n", minute), "0")
+	r.expect(codec.Erased, r.live(event("1", noon, api.String("a", "k"))))
+}
+
+func TestARetryOutlastsTheFieldsOfAnOverruledSchema(t *testing.T) {
+	for name, c := range map[string]struct {
+		losing  [][]string
+		lasting []string
+	}{
+		"one was added":             {[][]string{{"a", "b"}}, []string{"a"}},
+		"one was dropped":           {[][]string{{}}, []string{"a"}},
+		"one was added and dropped": {[][]string{{"a", "b"}, {"a"}}, []string{"a"}},
+		"each side added one":       {[][]string{{"a", "b"}}, []string{"a", "c"}},
+		"both added the same":       {[][]string{{"a", "b"}}, []string{"a", "b"}},
+		"nothing was lost":          {nil, []string{"a", "b"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, schemaWith())
+			r.must(codec.SetRules(codec.RulesV4))
+			var saved []api.Event
+			save := func() {
+				saved = append(saved, visit(fmt.Sprint(len(saved)), "s1", api.String("a", "x"), api.String("b", "y"), api.String("c", "z")))
+				r.must(r.live(saved[len(saved)-1]))
+			}
+			save()
+			r.evolve(schemaWith("a"))
+			base := r.codec.Schema()
+			if c.losing == nil {
+				save()
+			}
+			common := len(saved)
+			for _, fields := range c.losing {
+				r.evolve(schemaWith(fields...))
+				save()
+			}
+			r.useSchema(recoveredChange(t, base, 1025, schemaWith(c.lasting...)))
+			r.restart()
+			r.expect(codec.Duplicate, r.live(saved...))
+			for _, e := range saved[:common] {
+				r.expect(codec.IDConflict, r.live(visit(e.ID, "s2")))
+			}
+			r.want(question("card", "c1", "n", minute), fmt.Sprint(len(saved)))
+		})
+	}
+}

@@ -40,6 +40,10 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	default:
 		st.Era++
 		st.noteFieldsChange(next)
+		if st.changesLineage(next) {
+			st.forgetLostVersions(next)
+			st.setLostErasuresAside(next)
+		}
 	}
 	histories, usage := make([]history, len(next.objects)), make([]objectUsage, len(next.objects))
 	overruled := st.isOverruledBy(next)

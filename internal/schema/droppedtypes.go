@@ -23,7 +23,7 @@ func (s *Schema) keyNames(e *Entity) (names []string) {
 func (s *Schema) rememberKeys(old *Schema) {
 	for _, e := range old.Entities {
 		if s.Entity(e.Name) == nil {
-			s.DroppedTypes = append(s.DroppedTypes, DroppedType{e.ID, e.Name, old.keyNames(&e)})
+			s.DroppedTypes = append(s.DroppedTypes, old.Identify(&e))
 			delete(s.DroppedEntities, e.Name)
 		}
 	}

@@ -1,5 +1,10 @@
 package schema
 
+import (
+	"cmp"
+	"slices"
+)
+
 // VersionsPerLineage is how far apart the versions of two lineages of the catalog lie. A lineage is the catalog's history between
 // two recoveries. It may lose so many changes of the schema without a successor repeating a version.
 const VersionsPerLineage = 1000
@@ -14,4 +19,48 @@ func (s *Schema) InLineageOf(version uint32) bool {
 // don't know of each other's changes hand out the same IDs, but all skip those of the first lineage.
 func (s *Schema) Agrees(version uint32, o *Object) bool {
 	return o.AddedIn < VersionsPerLineage || s.InLineageOf(version)
+}
+
+// KnownTypes returns the entity types that the schema has or has dropped. Key is nil where no version recorded it.
+func (s *Schema) KnownTypes() []DroppedType {
+	types := slices.Clone(s.DroppedTypes)
+	for i := range s.Entities {
+		types = append(types, s.Identify(&s.Entities[i]))
+	}
+	for name, id := range s.DroppedEntities {
+		types = append(types, DroppedType{ID: id, Name: name})
+	}
+	slices.SortFunc(types, func(a, b DroppedType) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Name, b.Name)) })
+	return types
+}
+
+// Identify returns what makes an entity type the same in every version: its ID, its name and its key's.
+func (s *Schema) Identify(e *Entity) DroppedType { return DroppedType{e.ID, e.Name, s.keyNames(e)} }
+
+// MayBe reports whether two types are the same, as far as is recorded.
+func (t DroppedType) MayBe(other DroppedType) bool {
+	return t.ID == other.ID && t.Name == other.Name && (t.Key == nil || other.Key == nil || slices.Equal(t.Key, other.Key))
+}
+
+// FieldName returns the name of a field that the schema has or has dropped, or "" if it records none with the ID.
+func (s *Schema) FieldName(id FieldID) string {
+	if field := s.FieldByID(id); field != nil {
+		return field.Name
+	}
+	if i := slices.IndexFunc(s.DroppedFields, func(f DroppedField) bool { return f.ID == id }); i >= 0 {
+		return s.DroppedFields[i].Name
+	}
+	return ""
+}
+
+// FieldsIn returns, in order of ID, the fields that the schema takes a version to have declared.
+func (s *Schema) FieldsIn(version uint32) []Field {
+	fields := slices.Clone(s.Fields)
+	for _, dropped := range s.DroppedFields {
+		if version < dropped.DroppedIn {
+			fields = append(fields, dropped.Field)
+		}
+	}
+	slices.SortFunc(fields, func(a, b Field) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.DeleteFunc(fields, func(f Field) bool { return f.AddedIn > version })
 }

@@ -201,8 +201,7 @@ func TestShardsFollowALastingCatalogThatChangedNothing(t *testing.T) {
 }
 
 // The catalog and a device's shard are recovered on n1, and a card's shard stays with n2 and n3. Their catalog drops the devices.
-func TestKnownATypeThatTheLosingSideDroppedHasItsLostEventsMarked(t *testing.T) {
-	bug := knownbug.Racy(t, "a-given-up-catalog-overrules-the-recovered-one")
+func TestATypeThatTheLosingSideDroppedHasItsLostEventsMarked(t *testing.T) {
 	c, network := startWithFirstNodeCutOff(t)
 	all, keys := c.Addrs(), c.dial("").Codec()
 	shardOf := func(entity, key string) int {
@@ -243,13 +242,12 @@ func TestKnownATypeThatTheLosingSideDroppedHasItsLostEventsMarked(t *testing.T) 
 		return err
 	}))
 	if !slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return l.Contains(stamp.UnixMilli()) }) {
-		bug.Errorf("the device's shard lacks an acknowledged event of %d, and its losses are %v", stamp.UnixMilli(), ledger.Losses)
+		t.Errorf("the device's shard lacks an acknowledged event of %d, and its losses are %v", stamp.UnixMilli(), ledger.Losses)
 	}
 }
 
 // The catalog is recovered on n2, where it lasts, and on n1, which keeps the shards with n3. Each side adds a type of its own.
-func TestKnownATypeDoesNotInheritTheErasuresOfOneThatTheLosingSideAdded(t *testing.T) {
-	bug := knownbug.Open(t, "a-given-up-catalog-overrules-the-recovered-one")
+func TestATypeDoesNotInheritTheErasuresOfOneThatTheLosingSideAdded(t *testing.T) {
 	network := faults.NewNetwork()
 	t.Cleanup(network.Close)
 	c := start(t, dev.Options{Nodes: 3, Advertise: network.Add})
@@ -317,13 +315,12 @@ func TestKnownATypeDoesNotInheritTheErasuresOfOneThatTheLosingSideAdded(t *testi
 		t.Fatalf("a buyer whose key nobody erased has %d of 1 visit", got)
 	}
 	if got := visits("k"); got != 1 {
-		bug.Errorf("a buyer with the key of an erased seller has %d of 1 visit", got)
+		t.Errorf("a buyer with the key of an erased seller has %d of 1 visit", got)
 	}
 }
 
 // The fields have changed once before the cut. The catalog that is given up adds another, and its side saves an event that has it.
-func TestKnownARetryIsADuplicateAfterItsSchemaWasOverruled(t *testing.T) {
-	bug := knownbug.Open(t, "a-retry-conflicts-after-its-schema-was-overruled")
+func TestARetryIsADuplicateAfterItsSchemaWasOverruled(t *testing.T) {
 	network := faults.NewNetwork()
 	t.Cleanup(network.Close)
 	c := start(t, dev.Options{Nodes: 3, Advertise: network.Add})
@@ -361,7 +358,7 @@ func TestKnownARetryIsADuplicateAfterItsSchemaWasOverruled(t *testing.T) {
 	eventually(func(ctx context.Context) error {
 		_, err := client.Record(ctx, event)
 		if err != nil && strings.HasPrefix(err.Error(), "id_conflict:") {
-			bug.Errorf("the retry of a saved event got %v", err)
+			t.Errorf("the retry of a saved event got %v", err)
 			return nil
 		}
 		return err

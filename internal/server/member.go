@@ -87,7 +87,7 @@ func openMember(s *server, saved identity, fresh bool, newest func() *shardmap.M
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", s.config.Dir, err)
 	}
-	m.logEnds.note(m.node.Status().Copies)
+	m.logEnds.note(saved.Map, m.node.Status().Copies)
 	if err := m.catchUpWith(newest()); err != nil {
 		return nil, errors.Join(err, m.node.Close())
 	}

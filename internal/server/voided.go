@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -49,21 +48,26 @@ func (l logEnd) afterParting(surviving []int64) (p codec.Period, outlasted bool)
 
 // logEnds remembers the end of each log that the node has held, since a voided one is dropped before the map says why.
 type logEnds struct {
-	mu   sync.Mutex
-	ends map[lineage]logEnd
+	mu      sync.Mutex
+	ends    map[lineage]logEnd
+	leftOut leftOutTypes
 
-	// reporting is held while shards are told, and guards reported, the periods that they have been told of.
-	reporting sync.Mutex
-	reported  map[lineage]codec.Period
+	// reporting is held while shards are told, and guards the rest.
+	reporting    sync.Mutex
+	found        map[lineage]codec.Period // of the voided logs
+	foundLeftOut codec.Period
+	untold       map[shardmap.ShardID]codec.Period // what was found, and has yet to reach each shard
 }
 
 func newLogEnds() *logEnds {
-	return &logEnds{ends: map[lineage]logEnd{}, reported: map[lineage]codec.Period{}}
+	return &logEnds{ends: map[lineage]logEnd{}, found: map[lineage]codec.Period{}, untold: map[shardmap.ShardID]codec.Period{}}
 }
 
-func (e *logEnds) note(copies []admin.CopyReport) {
+func (e *logEnds) note(current *shardmap.Map, copies []admin.CopyReport) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.leftOut.noteMap(current)
+	e.leftOut.noteCopies(copies)
 	for _, c := range copies {
 		if c.Shard != shardmap.Catalog && c.EndIndex > 0 {
 			l := lineage{c.Shard, replica.Epoch(c.EndEpoch).Lineage()}
@@ -90,29 +94,55 @@ func (e *logEnds) outlastingRecovery(current *shardmap.Map) map[lineage]codec.Pe
 	return late
 }
 
+// findLosses adds the periods that are new to untold. The caller holds reporting.
+func (e *logEnds) findLosses(current *shardmap.Map) {
+	e.mu.Lock()
+	e.leftOut.noteMap(current)
+	leftOut, lackedType := e.leftOut.period, e.leftOut.lackedTypeOf(current.Schema)
+	e.mu.Unlock()
+
+	var ofAll codec.Period
+	if leftOut != e.foundLeftOut {
+		ofAll, e.foundLeftOut = leftOut, leftOut
+	}
+	for l, p := range e.outlastingRecovery(current) {
+		if p == e.found[l] {
+			continue
+		}
+		e.found[l], e.untold[l.shard] = p, e.untold[l.shard].Hull(p)
+		if lackedType {
+			ofAll = ofAll.Hull(p)
+		}
+	}
+	if !ofAll.Empty() {
+		for shard := range shardmap.ShardID(len(current.Shards)) {
+			e.untold[shard] = e.untold[shard].Hull(ofAll)
+		}
+	}
+}
+
 // watchForVoidedLogs runs until the context ends.
 func (m *member) watchForVoidedLogs(ctx context.Context) {
 	every(ctx, readinessInterval, func() { m.reportVoidedLogs(ctx) })
 }
 
-// reportVoidedLogs has each shard whose log here outlasted its recovery extend its loss, unless it has already.
+// reportVoidedLogs has each shard that lacks events which this node acknowledged extend its loss, unless it has already.
 func (m *member) reportVoidedLogs(ctx context.Context) {
 	m.logEnds.reporting.Lock()
 	defer m.logEnds.reporting.Unlock()
 	current := m.latest.Load()
-	late := m.logEnds.outlastingRecovery(current)
-	maps.DeleteFunc(late, func(l lineage, p codec.Period) bool { return p == m.logEnds.reported[l] })
-	if len(late) == 0 {
+	m.logEnds.findLosses(current)
+	if len(m.logEnds.untold) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
-	if err := m.extendLosses(ctx, current, late); err != nil {
+	if err := m.extendLosses(ctx, current); err != nil {
 		m.log.Error("a shard has yet to be told of events that this node saved after a recovery gave it up", "error", err)
 	}
 }
 
-func (m *member) extendLosses(ctx context.Context, current *shardmap.Map, late map[lineage]codec.Period) error {
+func (m *member) extendLosses(ctx context.Context, current *shardmap.Map) error {
 	// A node that was removed serves no map to a client of its own.
 	config := transport.Config{TLS: m.peerTLS, Logger: m.log}
 	for _, n := range current.Nodes {
@@ -122,22 +152,22 @@ func (m *member) extendLosses(ctx context.Context, current *shardmap.Map, late m
 	if err != nil {
 		return err
 	}
-	for l, p := range late {
+	for shard, p := range m.logEnds.untold {
 		lost := codec.Period{
-			From: p.From - api.MaxLateness.Milliseconds(),
+			From: max(p.From-api.MaxLateness.Milliseconds(), 0),
 			To:   p.To + (logEndSlack + api.MaxEarliness).Milliseconds() + 1,
 		}
-		outcomes, submitErr := client.Submit(ctx, int(l.shard), codec.ExtendLoss(lost))
+		outcomes, submitErr := client.Submit(ctx, int(shard), codec.ExtendLoss(lost))
 		if submitErr == nil && outcomes[0] != codec.Saved {
-			submitErr = fmt.Errorf("%v answered %v", l.shard, outcomes[0])
+			submitErr = fmt.Errorf("%v answered %v", shard, outcomes[0])
 		}
 		if submitErr != nil {
 			err = submitErr
 			continue
 		}
-		m.logEnds.reported[l] = p
+		delete(m.logEnds.untold, shard)
 		m.log.Warn("this node went on saving events after a recovery gave it up; they are lost, and their period is incomplete",
-			"group", l.shard.String(), "until", time.UnixMilli(p.To).UTC())
+			"group", shard.String(), "until", time.UnixMilli(p.To).UTC())
 	}
 	return errors.Join(err, client.Close())
 }

@@ -89,14 +89,39 @@ A type of the first version that returns has a ledger with no counts, so a fill 
 **Cost.** Such a shard goes through all its records once, under its lock. It refuses events until the primary next asks its node, which takes 5 seconds in a small cluster and up to a second for each node in a large one.
 The losing side's objects, and what a `keep` that it raised has kept, are dropped without a question.
 
+## A type that the losing side dropped
+
+**How it showed.** The catalog and a device's shard were recovered on n1, and n2 and n3 dropped `device`. A payment that they saved a minute later counted for its card after the cut,
+but its device had 0 events, complete, in three runs of three on real processes.
+
+**Cause.** Senders leave a dropped type out. The device's voided log ended with the drop, and so did its mark, while other shards went on acknowledging events.
+
+**Fix.** A node remembers which types its maps have had (`internal/server/leftout.go`). When it takes the map of a later lineage, it looks for a schema that lacked one of that map's types and was
+no older than the type. It then has every shard extend its loss, from when it took that schema until the last of its own copies has left it. The period of a voided log also goes to every shard
+if the recovered catalog has added a type, which the losing side's senders left out too. No entry applies differently.
+
+**Tests.** `TestATypeThatTheLosingSideDroppedHasItsLostEventsMarked` on real processes, `TestEveryShardIsToldWhileOneHadASchemaThatLeftATypeOut` and
+`TestATypeThatTheRecoveredCatalogAddedLacksOnlyTheEventsOfVoidedLogs`. All fail without the fix. The added type has only the last, and was not run on real processes.
+
+**Cost.** The mark is of all types on all shards, and needs `lately vouch` and a repair. It covers all of the past if the node has restarted since the drop.
+Like the mark of a voided log, it is held in memory until the shards have it, so it is lost if all such nodes die in that moment.
+
+## A type that inherited the erasures of the losing side's
+
+**How it showed.** Both sides were recovered and added a type, under one ID. Seller `k` was erased on the losing side. A fill then skipped buyer `k`'s event as "of an erased entity", and the answer was 0, complete.
+
+**Cause.** An erasure's note is a hash of the type's ID and the key. A blocklist names fields by ID too, and no recovery skips those, so one recovery was enough for it to keep a key out of another field.
+
+**Fix.** When a shard takes a schema of another lineage, it looks for types that the new schema neither has nor has dropped, by ID, name and key (`internal/engine/eraseoverruled.go`). It notes which type first had each such ID,
+and any other type with that ID gets notes of its own. The same type keeps its erasures, even if it is added later. The blocklist's entries for a field whose ID has lost its name no longer apply.
+The same type may also return under another ID, whose keys are on other shards. So the shard marks its past as it does when a recovery may have undone an erasure, until `lately vouch`.
+
+**Tests.** `TestATypeDoesNotInheritTheErasuresOfOneThatTheLosingSideAdded` on real processes, and `TestOnlyTheSameTypeKeepsTheErasuresOfAnOverruledOne` and
+`TestABlockedKeyStaysOutOnlyOfTheFieldThatItWasErasedFrom` in `engine`. All fail without the fix. `TestAChangeThatFollowsARecoveryUndoesNoErasure` shows that an ordinary drop is not taken for this.
+
+**Cost.** If the losing side added a type, all answers of the shards that had it are incomplete until the operator vouches, even if nothing was erased. Erasures of a type that was added after a recovery take one more lookup.
+
 ## What remains
 
 - Of two recoveries in one cut, the later may be the one that loses, with its changes to tokens, nodes and schema. `TestKnownTheLaterOfTwoRecoveriesInOneCutKeepsItsChanges` shows it.
-- If the losing side dropped a type, its senders leave that type out. One recovery is enough: the catalog and a device's shard were recovered on n1, and n2 and n3 dropped `device`.
-  A payment that they saved a minute later counted for its card after the cut, but its device had 0 events, complete, in three runs of three on real processes. The device's voided log
-  ends with the drop, and so does its mark. `TestKnownATypeThatTheLosingSideDroppedHasItsLostEventsMarked` shows the short mark; without the drop, the mark covers the event.
-  No fix was tried. Marking until the log is voided would not do, since senders leave the type out until the last shard has the lasting schema. The type needs a mark on every shard up to then.
-- If both sides were recovered and added a type, the two have one ID, and the lasting type inherits the other's erasures of equal keys. Seller `k` was erased on the losing side. A fill then
-  skipped buyer `k`'s event as "of an erased entity", and the answer was 0, complete. `TestKnownATypeDoesNotInheritTheErasuresOfOneThatTheLosingSideAdded` shows it with a late event.
-  No fix was tried. A shard would have to forget the erasures of an overruled type, but keep them if both sides added the same one.
 - A node of the previous release that leads the catalog which was given up still adopts its successor's map.
