@@ -85,7 +85,8 @@ func (f placeFinder) placesFor(key Key) (Places, *api.Error) {
 	case !slices.Equal(key.In[0], f.present[0]):
 		return nil, api.Errorf(api.CodeInvalid, "nothing is erased: that erasure was of a key in %s, but %s has its key in %s, where the value may be another person's. "+
 			"If the key's field was only renamed, so that the values mean the same people, name both: "+
-			"replace \", in %[1]s\" with \", in %[3]s,%[1]s\" in the file, or give --in %[4]s for an erasure that has no such line. "+
+			"in a copy of the file, and only in the lines that begin with \"erased %[2]s \", replace \", in %[1]s\" with \", in %[3]s,%[1]s\". "+
+			"For an erasure that has no such line, give --in %[4]s. "+
 			"If they are other people, the erasure is needed only after a restore or a recovery: "+
 			"repeat it by itself, under the name of a type that has the key of that time. If there is none, add one, and drop it afterwards",
 			key.In[:1], f.entity, f.present[:1], f.present[:1].with(key.In))

@@ -30,6 +30,10 @@ The refusal's only cure, a type under another name, is for a restore and doesn't
 as `, in card_id,card_no`, and give the text to replace. `--in` still doesn't override a line's own fields: in a file with lines of several ages, that could erase another person unasked.
 So the operator has to edit the file. `TestARefusedRepeatSaysHowToFollowARenamedKeyField` follows the refusal's words through to the fill, and failed before.
 
+Another tester found that this advice spoilt a file with several types: `, in card_no` also begins a longer key's `, in card_no+shop`, whose erasure could then not be repeated.
+The refusal now says to edit a copy, and only its own type's lines. `TestFollowingOneTypesRenamedKeyFieldSparesAnothersErasures` follows it for both types in either order, and failed before with the card first.
+Release 18b4357 printed no time, so its erasures need `--as-of`, which the manual now says. That was followed on real processes, through an upgrade.
+
 **Tried.** Changing only the order of the restore's steps enforced nothing. Having every repeat search all former fields was rejected: one whose erasure followed the check's removal would erase what that had left alone.
 
 **Tests.** `TestARestoreRepeatsAnErasureAfterACheckWasRemoved` and `TestARepeatThatCouldMissAPlaceIsRefusedWithAWayOut` in `internal/proof/e2e`. Both failed before. `TestARestoresStepsRepeatAnErasureBeforeADrop` follows the printed order.
