@@ -18,6 +18,7 @@ type Extent struct {
 	named    []int64         // in order: the times of erased events that name the key only in another field
 	presumed []int64         // in order: the times of events that may instead be later ones. See PresumedExtents
 	shown    []int64         // those of them at which a later event's item has the key, so that no search may redact by time
+	unclear  []int64         // the same for an item that may instead be an erased one, which only the erasure may redact
 	holders  map[string]bool // the longer keys whose own shards can judge those events
 }
 
@@ -34,6 +35,7 @@ func (e Extent) Union(other Extent) Extent {
 	union.presumed = newExtent(union.Before, slices.Concat(e.presumed, other.presumed)).at
 	if len(union.presumed) > 0 {
 		union.shown = slices.Concat(e.shown, other.shown)
+		union.unclear = slices.Concat(e.unclear, other.unclear)
 		union.holders = map[string]bool{}
 		maps.Copy(union.holders, e.holders)
 		maps.Copy(union.holders, other.holders)
@@ -66,7 +68,7 @@ func (e Extent) isKnown(time int64) bool {
 }
 
 func (e Extent) isRedactedAt(time int64) bool {
-	return !e.Presumes(time) || !slices.Contains(e.shown, time)
+	return !e.Presumes(time) || !slices.Contains(e.shown, time) && !slices.Contains(e.unclear, time)
 }
 
 // HasFor is Has for the entity with a longer key, which is encoded.
@@ -92,6 +94,7 @@ func (e *Eraser) readExtents(ctx context.Context, rejected map[string][]int64) (
 				state, err := e.stateOf(ctx, t.key)
 				t.Time, t.inherited = state.Time, state.Inherited
 				t.finished, t.repeated, t.namedAhead = state.Finished, state.Repeated, state.NamedAhead
+				t.itemsAheadGone = state.ItemsAheadGone
 				return err
 			})
 		})

@@ -36,12 +36,28 @@ That tester then found two more regressions, for later events with the very time
   For an item of a minute's last millisecond, the repair that ends the flag must therefore cover the next minute too.
   Tests: `TestTheLastItemIsFlaggedIfARepairTakesItsPayee` and `TestErasingAgainEndsTheFlagOfALastItemThatLostItsPayee`.
 
+Leads from that tester showed two states in which the fix didn't apply. Both are fixed.
+
+- **The erasure was unfinished,** because it was interrupted or an earlier release made it. A job took every payee event within the reach for erased. Later items lost the payee with no flag,
+  and the card's own events of those times were left out of its longer keys, flagged. Such a job now searches too. It trusts no longer key, and trusts items only if the erasure is known to have redacted those that were stamped ahead.
+  The three tests in `eraseunfinished_test.go` failed before. Two of them kill the erasure after each of its commands.
+- **A restore's or a recovery's gap held the erasure's time,** as when the backup came within five minutes of it. That shard's items prove nothing, so the job's last search took the payee from later items, and left no doubt.
+  Once streams had closed the gap, they were complete. That search now leaves an item alone if its time is only presumed and the job found it with the key.
+  `TestAFillInARestoresGapKeepsALaterItemsPayee` failed before, and `TestAFillTakesAnErasedPayeeFromAnItemThatARecoveryBroughtBack` checks the other direction.
+
+In both states, an item that proves nothing still loses the payee if a job writes it again, as a repair does, and is then flagged: `TestARepairOfARestoresGapKeepsALaterItemsPayeeOrFlagsIt`.
+If it is an erased item that the job doesn't write, and the key's shard lacks its time, it keeps the key until the erasure is finished or repeated.
+
 **Cost.** One more search of every shard, in a job whose files have such an event. A later event that no item shows, as when it first comes by a job, flags the sequence or the list that gets it.
 That lasts until newer items replace it, or until `erase --now` and a repair.
 
 **Open.** A list is flagged even if that member comes again later, so that it lacks nothing. The second tester found this, and it is a regression. The shard may not have the later event yet when it must decide,
 and not flagging lists would hide the cases in which one does lose the key. No fix was tried: the job would have to tell the shard which items a later one replaces, and a blocklist entry is for all objects of an event.
 Test: `TestKnownAListThatLacksNoPayeeIsComplete`.
+
+A sequence that lacks only an erased payee is flagged too, if a later item has the key at that item's very time, even in the card's own field. Test: `TestKnownASequenceThatLacksOnlyAnErasedPayeeIsComplete`.
+Leaving the card's own field out of `findLaterEvents` was tried. It ended that flag, but a later payment of the same time that first came by the job then lost its payee with no flag, so it was undone.
+`TestAnItemIsFlaggedIfItLosesItsPayeeAtTheTimeOfAnErasedPaymentAndOfTheCardsOwnEvent` shows that, and that `erase --now` and a repair end both flags.
 
 **Tests.** In `internal/tools/history/erasereach_test.go`: `TestAJobKeepsLaterEventsThatNameAnErasedKeyAsTheirPayee`, `TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut`,
 `TestALongerKeyIsFlaggedThoughItsShardHasTheItemOfTheEventThatIsKeptOut`, `TestAnItemIsFlaggedIfItLosesAPayeeThatMayBeOfALaterEvent` and

@@ -41,6 +41,10 @@ The other entities' shards know of the erasure only by their blocklists.
 - An event that was stamped ahead named the key only in another field, such as a payee. The erasure's printed reach doesn't cover it, so a repeat misses it if the key's own shard has lost the erasure.
   Printing a longer reach was weighed, but a repeat of the whole log would then flag keys whose erasures were never undone. Test: `TestKnownARepeatErasesAPayeeThatWasStampedAhead`.
   By the code, a chunk of `POST /v1/import` brings such an event's key back too, and so does a job if no item had the event at the erasure. `--now` removes the key again.
+- An event was stamped ahead, and saved before the key's type was added. The key was erased before that event's time. The key's shard never got the event, so the erasure has no reach, and `redactItemsAhead` gives it only the times of items in other fields.
+  A fill then takes the event for a later one. An independent tester found this. Test: `TestKnownAFillRevivesNoKeyOfAnEventThatWasStampedAheadBeforeItsTypeWasAdded`. Two fixes were tried, and undone.
+  Extending the erasure's reach to such items changed nothing, since the shard takes an event that it never saw for a new one. Recording their times, and rejecting every event of the key at a recorded time, kept the key out.
+  But jobs then took the key's own later events of those times from its items and longer keys, and four tests failed.
 
 **Cost.** An erasure writes to every shard, whatever the schema. An import that has rows of erased keys reads each one's time, and logs one more command for each chunk that names one. It may wait ten minutes for room, which it says, and then stops.
 A shard's list takes 24 KiB at most, and each erased event that was stamped ahead takes a place on the blocklists.

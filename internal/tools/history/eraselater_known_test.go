@@ -1,7 +1,9 @@
 package history
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/proof/knownbug"
@@ -29,4 +31,35 @@ func TestKnownALaterItemWithinARepeatsReachKeepsTheKeyOrIsFlagged(t *testing.T) 
 	if bug := knownbug.Open(t, "a-repeated-erasure-revives-events-stamped-ahead"); got.Complete && spell(got) != "2gone" {
 		bug.Errorf("the items are %q, and complete", spell(got))
 	}
+}
+
+// cardsOfDevices adds a sequence that has cards in their own field to the schema payees.
+const cardsOfDevices = "  device: {key: device, objects: {sent: {sequence: {fields: [amount, card], limit: 3}, keep: 24h}}}\nchecks:"
+
+func TestKnownASequenceThatLacksOnlyAnErasedPayeeIsComplete(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, strings.Replace(payees, "checks:", cardsOfDevices, 1))
+	export := c.laterAtAnErasedPayeesTime(payment{card: "gone", device: "d0", shop: "other"})
+	c.pass(hour)
+	c.repair(codec.Period{From: noon, To: noon + minute}, export)
+	c.t = knownbug.Open(t, "a-job-takes-a-payees-later-events")
+	c.wantOf(sentBy("early"), "9")
+}
+
+func TestKnownAFillRevivesNoKeyOfAnEventThatWasStampedAheadBeforeItsTypeWasAdded(t *testing.T) {
+	const withoutShop = `
+fields: {card: string, device: string, shop: string, amount: int}
+entities:
+  card: {key: card, objects: {sent: {sequence: {fields: [amount, shop], limit: 3}, keep: 24h}}}
+`
+	const withShop = withoutShop + "  shop: {key: shop, objects: {n: {counter: {}, keep: 24h, bucket: 1m}}}\n"
+	c := newCluster(t, 1, codec.NewestRules, withoutShop)
+	c.live(payeeAhead...)
+	c.evolve(withShop)
+	c.eraseEverywhere("shop", "gone")
+	c.wantNowhere("gone")
+	c.evolve(strings.Replace(withShop, "{sent:", "{again: {sequence: {fields: [shop], limit: 3}, keep: 24h}, sent:", 1))
+	c.pass(hour)
+	c.must(c.fill(payeeAhead, Fill{Objects: []string{"card.again"}, Since: time.UnixMilli(noon - day)}))
+	c.t = knownbug.Open(t, "an-erased-key-comes-back")
+	c.wantNowhere("gone")
 }

@@ -48,8 +48,7 @@ func TestTheLastItemIsFlaggedIfARepairTakesItsPayee(t *testing.T) {
 }
 
 func TestARepairKeepsACardInTheItemOfItsOwnEventAtTheTimeOfAnErasedPayment(t *testing.T) {
-	const device = "  device: {key: device, objects: {sent: {sequence: {fields: [amount, card], limit: 3}, keep: 24h}}}\nchecks:"
-	c := newCluster(t, 1, codec.NewestRules, strings.Replace(payees, "checks:", device, 1))
+	c := newCluster(t, 1, codec.NewestRules, strings.Replace(payees, "checks:", cardsOfDevices, 1))
 	export := c.laterAtAnErasedPayeesTime(payment{card: "gone", device: "d0", shop: "other", amount: 2})
 	q := sentBy("d0")
 	q.Entity = "device"
@@ -84,4 +83,17 @@ func TestErasingAgainEndsTheFlagOfALastItemThatLostItsPayee(t *testing.T) {
 		c.repair(codec.Period{From: noon, To: noon + 2*minute}, export)
 		c.wantOf(q, "7")
 	}
+}
+
+func TestAnItemIsFlaggedIfItLosesItsPayeeAtTheTimeOfAnErasedPaymentAndOfTheCardsOwnEvent(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, strings.Replace(payees, "checks:", cardsOfDevices, 1))
+	export := c.laterAtAnErasedPayeesTime(payment{card: "gone", device: "d0", shop: "other"})
+	export = append(export, payment{id: "missed", time: c.now, card: "missed", device: "missed", shop: "gone", amount: 7})
+	c.pass(hour)
+	c.repair(codec.Period{From: noon, To: noon + minute}, export)
+	c.wantOf(sentBy("missed"), "7?")
+	c.eraseBy(erasure.Request{Entity: "card", Keys: []erasure.Key{{Parts: []string{"gone"}}}, Now: true})
+	c.repair(codec.Period{From: noon, To: noon + 2*minute}, export)
+	c.wantOf(sentBy("missed"), "7")
+	c.wantOf(sentBy("early"), "9")
 }
