@@ -24,8 +24,19 @@ func isEmptyRange(_ int32, r offsetRange) bool { return r.end <= r.start }
 // readAgain shows records that the stream has taken, as far as the brokers have them, until look wants no more or
 // maxSearch has passed.
 func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, isolation kgo.IsolationLevel, look func(*kgo.Record) (more bool)) error {
-	maps.DeleteFunc(ranges, isEmptyRange)
-	if len(ranges) == 0 {
+	if maps.DeleteFunc(ranges, isEmptyRange); len(ranges) == 0 {
+		return nil
+	}
+	topic, err := s.brokers.describe(ctx)
+	if err != nil {
+		return err
+	}
+	for number, r := range ranges { // a search for deleted records would last until its time is up
+		if int(number) < len(topic.Partitions) && topic.Partitions[number].Err == nil {
+			ranges[number] = offsetRange{max(r.start, topic.Partitions[number].First), r.end}
+		}
+	}
+	if maps.DeleteFunc(ranges, isEmptyRange); len(ranges) == 0 {
 		return nil
 	}
 	starts := map[int32]kgo.Offset{}

@@ -30,15 +30,6 @@ func (s *session) recall(ctx context.Context, ranges map[int32]offsetRange, look
 	if maps.DeleteFunc(ranges, isEmptyRange); len(ranges) == 0 {
 		return 0, nil
 	}
-	topic, err := s.brokers.describe(ctx)
-	if err != nil {
-		return 0, err
-	}
-	for number, r := range ranges { // a search for deleted records would last until its time is up
-		if int(number) < len(topic.Partitions) && topic.Partitions[number].Err == nil {
-			ranges[number] = offsetRange{max(r.start, topic.Partitions[number].First), r.end}
-		}
-	}
 	reader, err := NewReader(s.shards.Codec(), &s.Mapping, s.Format.forSearch())
 	if err != nil {
 		return 0, err
