@@ -85,6 +85,10 @@ func newRenameWatch(fields int) *renameWatch {
 	return &renameWatch{arrivals: make([]atomic.Int64, fields), recalledArrivals: make([]int, fields), standIns: map[memberForSlot]*standIn{}}
 }
 
+// isWatched reports whether a field may be lost by a rename. Beside --rename, --absent says only that some records lack
+// the column, so such a field counts as lost once it has come.
+func (s *slot) isWatched() bool { return s.mustArrive() || s.isUsed && len(s.columns) > 0 }
+
 // WatchWith makes a new Decoder count toward renames together with another of the same schema and mapping, which may run on another goroutine.
 func (d *Decoder) WatchWith(other *Decoder) { d.watch = other.watch }
 
@@ -95,7 +99,7 @@ func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
 	w.events.Add(1)
 	for i := range w.arrivals {
 		s := &d.json.slots[i]
-		if !s.mustArrive() {
+		if !s.isWatched() {
 			continue
 		}
 		field := d.values[s.field.ID]
@@ -113,6 +117,7 @@ func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
 			case !field.IsAbsent():
 				evidence.noteBoth(node.value.String(), field.String())
 			case d.json.need(s.field.ID, d.values) == notNeeded:
+			case !s.expected && w.arrivals[i].Load() == 0 && w.recalledArrivals[i] == 0:
 			case evidence.noteAlone(node.value.String(), at, w.enoughFor(evidence, i)):
 				renamed = append(renamed, Renamed{s.name, node.name, evidence.since})
 				evidence.since = 0
@@ -127,7 +132,7 @@ func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
 func (d *Decoder) HasStandIn() bool {
 	for _, node := range d.json.ignored {
 		for i, similar := range node.resembles {
-			if s := &d.json.slots[i]; similar && s.mustArrive() && d.values[s.field.ID].IsAbsent() && d.json.need(s.field.ID, d.values) != notNeeded {
+			if s := &d.json.slots[i]; similar && s.isWatched() && d.values[s.field.ID].IsAbsent() && d.json.need(s.field.ID, d.values) != notNeeded {
 				return true
 			}
 		}
@@ -143,7 +148,7 @@ func (d *Decoder) RecallForRenames() {
 	defer w.mu.Unlock()
 	w.recalledEvents++
 	for i := range w.arrivals {
-		if s := &d.json.slots[i]; !s.mustArrive() || d.values[s.field.ID].IsAbsent() {
+		if s := &d.json.slots[i]; !s.isWatched() || d.values[s.field.ID].IsAbsent() {
 			continue
 		}
 		w.recalledArrivals[i]++

@@ -323,3 +323,31 @@ func TestKnownConsumersCountTowardARenameTogether(t *testing.T) {
 	}
 	bug.Error("two consumers have read 12,000 events with amt for amount, and neither has noticed")
 }
+
+func TestAFieldThatOnlySomeRecordsHaveIsWatchedOnceItHasCome(t *testing.T) {
+	for name, c := range map[string]struct {
+		live, recalled int
+		noticed        bool
+	}{"it has come": {1000, 0, true}, "it came before a restart": {0, 1000, true}, "it has never come": {}} {
+		decoder, err := NewDecoder(parseSchema(t, []byte(shopSchema)), &Mapping{Rename: map[string]string{"gross": "amount"}, Absent: []string{"amount"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		read := func(events int, member string, follow func()) {
+			for range events {
+				if _, err := decoder.Decode(fmt.Sprintf(`{"id":"e","time":1799100000000,"card_id":"c",%q:1}`, member), nil); err != nil {
+					t.Fatal(err)
+				}
+				follow()
+			}
+		}
+		noticed := false
+		watch := func() { noticed = len(decoder.WatchForRenames(1799100000000)) > 0 || noticed }
+		read(c.recalled, "gross", decoder.RecallForRenames)
+		read(c.live, "gross", watch)
+		read(maxStandIns, "gross_amount", watch)
+		if noticed != c.noticed || !decoder.HasStandIn() {
+			t.Errorf("%s: noticed is %t, and a recall would begin is %t", name, noticed, decoder.HasStandIn())
+		}
+	}
+}
