@@ -111,9 +111,9 @@ func isKeyOrMember(s *schema.Schema, field schema.FieldID) bool {
 }
 
 func (p *plan) check() error {
-	idNames := []string{"id"}
+	var idParts []string
 	if len(p.IDFrom) > 1 {
-		idNames = append(idNames, p.IDFrom...)
+		idParts = p.IDFrom
 	}
 	for _, setting := range []struct {
 		flag        string
@@ -121,8 +121,8 @@ func (p *plan) check() error {
 	}{
 		{"--rename", slices.Sorted(maps.Values(p.Rename)), []string{"id", "time"}},
 		{"--set", slices.Sorted(maps.Keys(p.Set)), nil},
-		{"--absent", p.Absent, nil},
-		{"--verbatim", p.Verbatim, append(idNames, "time")},
+		{"--absent", p.Absent, idParts},
+		{"--verbatim", p.Verbatim, append([]string{"id", "time"}, idParts...)},
 		{"--numeric", p.Numeric, []string{"id"}},
 	} {
 		for _, name := range setting.fields {
@@ -202,7 +202,7 @@ type column struct {
 	name      string
 	feeds     []feed
 	excluded  bool   // by Ignore
-	resembles []bool // by field slot, unless it is needed
+	resembles []bool // by slot of a field or of the ID, unless it is needed
 }
 
 type feed struct {
@@ -251,6 +251,10 @@ func (p *plan) resolve(name string) column {
 		holds := func(mapped string) bool { return holdsName(name, mapped) }
 		for _, s := range p.slots[:len(p.schema.Fields)] {
 			c.resembles = append(c.resembles, resembles(name, s.name) || slices.ContainsFunc(s.columns, holds))
+		}
+		for _, i := range p.idSlots { // these follow the fields
+			part := p.slots[i].part
+			c.resembles = append(c.resembles, part != "" && resembles(lastName(name), lastName(part)))
 		}
 	}
 	return c

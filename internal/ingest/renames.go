@@ -57,11 +57,18 @@ type Renamed struct {
 	Field, Column string
 	// Since is the earliest time among the events that have had only the column, and that no earlier Renamed covered.
 	Since int64
+	// IsIDPart says that Field is a column of --id-from.
+	IsIDPart bool
 }
 
 func (r Renamed) String() string {
+	since := time.UnixMilli(r.Since).UTC().Format(time.RFC3339)
+	if r.IsIDPart {
+		return fmt.Sprintf("events lack %s, a part of their ID, so that some which differ in %s count as one. If that is the part, name it in --id-from; if not, give --ignore %s. Then repair from %s",
+			api.Quote(r.Field), api.Quote(r.Column), argument(r.Column), since)
+	}
 	return fmt.Sprintf("events lack %s and have %s. If that is the field, give --rename %s; if not, --ignore %s. Then repair from %s, when the first lacked it",
-		r.Field, api.Quote(r.Column), argument(r.Column+"="+r.Field), argument(r.Column), time.UnixMilli(r.Since).UTC().Format(time.RFC3339))
+		r.Field, api.Quote(r.Column), argument(r.Column+"="+r.Field), argument(r.Column), since)
 }
 
 // renameWatch is what the Decoders of one stream have counted together.
@@ -74,6 +81,7 @@ type renameWatch struct {
 	// The same two counts, of recalled events.
 	recalledEvents   int
 	recalledArrivals []int
+	partialIDs       partialIDs
 }
 
 type memberForSlot struct {
@@ -119,13 +127,13 @@ func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
 			case d.json.need(s.field.ID, d.values) == notNeeded:
 			case !s.expected && w.arrivals[i].Load() == 0 && w.recalledArrivals[i] == 0:
 			case evidence.noteAlone(node.value.String(), at, w.enoughFor(evidence, i)):
-				renamed = append(renamed, Renamed{s.name, node.name, evidence.since})
+				renamed = append(renamed, Renamed{Field: s.name, Column: node.name, Since: evidence.since})
 				evidence.since = 0
 			}
 			w.mu.Unlock()
 		}
 	}
-	return renamed
+	return append(renamed, d.watchIDParts(at)...)
 }
 
 // HasStandIn follows a Decode that gave a valid event. It reports whether that lacks a field, and has an ignored member of a similar name.

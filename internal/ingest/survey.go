@@ -305,7 +305,7 @@ func (s *survey) checkNamed(p *plan) error {
 		others = " (unused are " + quoteAll(s.ignored) + ")"
 	}
 	for i := range p.slots[:p.firstDropped] {
-		if slot := &p.slots[i]; len(slot.columns) > 0 && !s.named[i] && !slot.inFolder && !slices.Contains(p.Absent, slot.name) {
+		if slot := &p.slots[i]; len(slot.columns) > 0 && !s.named[i] && !slot.inFolder && (slot.field == nil || !slices.Contains(p.Absent, slot.name)) {
 			return fmt.Errorf("%s: the file has no column %s%s", p.flagFor(slot), quoteAll(slot.columns), others)
 		}
 	}

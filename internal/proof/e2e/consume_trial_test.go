@@ -108,7 +108,7 @@ func TestAStreamConfirmsAnAvroDateThatComesAfterItsFirstEvent(t *testing.T) {
 			defer registry.Close()
 			registry.SeedSchema("payments", 1, plainID, sr.Schema{Schema: start + "]}"})
 			registry.SeedSchema("payments", 2, datedID, sr.Schema{Schema: start + dated + "]}"})
-			args := []string{"--schema-registry", registry.URL(), "--set", "type=payment,outcome=ok", "--id-from", "id,order.day"}
+			args := []string{"--schema-registry", registry.URL(), "--set", "type=payment,outcome=ok", "--id-from", "id,order.day", "--absent", "order.day"}
 			s.sendRecord(payment(c.schemaID, "a", c.order...))
 			consumer := s.consume(args...)
 			s.spent[0] = 10

@@ -29,7 +29,7 @@ type trial struct {
 
 // check returns a *Stop if the records so far would refuse a new stream.
 func (t *trial) check() error {
-	if err := cmp.Or(t.CheckFirst(), t.CheckIgnored()); err != nil {
+	if err := cmp.Or(t.CheckFirst(), t.CheckIDParts(), t.CheckIgnored()); err != nil {
 		return stop("%v", err)
 	}
 	return nil
@@ -89,7 +89,7 @@ func (s *session) judgeWithStart(ctx context.Context) error {
 	t.left = 0
 	noEvents := max(skipped, t.passed)
 	// A stream that has taken an event has passed this check before, though the brokers may have deleted that record.
-	if first := t.CheckFirst(); first != nil {
+	if first := cmp.Or(t.CheckFirst(), t.CheckIDParts()); first != nil {
 		if err := s.refuseIfNew(ctx, noEvents, stop("%v", first)); err != nil {
 			return err
 		}
