@@ -1,6 +1,6 @@
 # Answers lacked a run of dead letters, and were complete
 
-State: fixed
+State: partly fixed
 
 **Found by** a code review, and by an independent tester who restarted a consumer in the midst of invalid records.
 
@@ -13,7 +13,9 @@ as missing for their own entities, as a given-up event is, so the runbook's impo
 
 Marking every late record was rejected. Marks past 2,048 go into a filter, so a steady trickle would in the end flag every entity.
 
-**What is still a plain rejection.** The count is still in memory, so a restart can hide up to nine records before it.
+**Still open.** The count is in memory, so a restart, a rebalance or a change of the schema can hide up to nine records before it. An independent tester sent nine invalid or late records on each side of a restart,
+and the answers stayed complete, as in release 18b4357. `TestKnownARunOfDeadLettersIsFlaggedAcrossARestart` in `internal/proof/e2e` shows it. No fix was tried, for lack of time: the count would have to be stored with
+the stream, or the earlier records judged again, which would also flag letters that have since been imported.
 
 **Reused IDs.** The first version missed these, since the shards reject them, each at its own pace. `conflicts.go` keeps their offsets until every shard has passed them, and counts a run
 across all shards. Their times are marked on their own shards. A mark for one entity would not do, because a shard drops the mark of an ID that it holds.
