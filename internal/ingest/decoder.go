@@ -46,7 +46,7 @@ func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []
 	if err := d.json.read(record, nil); err != nil {
 		return api.Event{}, err
 	}
-	if err := d.json.checkChange(headers, d.json.columnOf); errors.Is(err, ErrUnreadRows) {
+	if err := d.json.checkRecord(headers); errors.Is(err, ErrUnreadRows) {
 		if at, unreadable := d.json.time(); unreadable == nil {
 			return api.Event{Time: at}, err
 		}
@@ -57,7 +57,7 @@ func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []
 	d.restoreFloats(marks)
 	var event api.Event
 	err := d.json.build(&event, fields, d.values)
-	return event, cmp.Or(d.json.doubt, err)
+	return event, cmp.Or(d.json.findDoubt(d.values), err)
 }
 
 // DecodeRecord is Decode for a record that may have come from Avro.
@@ -169,7 +169,7 @@ func (s *Sample) Add(record Record) bool {
 	walker, values := s.decoder.json, s.decoder.values
 	walker.survey = newSurvey(walker.plan) // its own, so that all its values are looked at
 	var samples []sample
-	if walker.read(string(record.JSON), &samples) != nil || walker.checkChange(record.Headers, walker.columnOf) != nil ||
+	if walker.read(string(record.JSON), &samples) != nil || walker.checkRecord(record.Headers) != nil ||
 		walker.build(new(api.Event), nil, values) != nil {
 		return false
 	}

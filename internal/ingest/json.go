@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
 )
@@ -39,7 +40,8 @@ type jsonNode struct {
 	depth         int
 	readInto      bool // the mapping names something inside it
 	flattened     bool
-	sameNamedSlot int // the slot of the field whose name it has, though it feeds nothing; or noSlot
+	besideRow     string // see memberBesideRow
+	sameNamedSlot int    // the slot of the field whose name it has, though it feeds nothing; or noSlot
 
 	sampledFor *survey
 	samples    int
@@ -51,6 +53,7 @@ type jsonSource struct {
 	node     *jsonNode // set even if the value was null
 	match    match
 	conflict *jsonNode // fits as well, and has another value
+	null     *jsonNode // fits too, is null, and is not beside the row
 }
 
 const (
@@ -84,9 +87,6 @@ func (j *jsonWalker) read(record string, samples *[]sample) error {
 	if invalid := j.cursor.Finish(); invalid != nil {
 		return errors.New(invalid.Message)
 	}
-	if j.doubt == nil {
-		j.doubt = j.findDoubt()
-	}
 	return nil
 }
 
@@ -98,7 +98,11 @@ func (j *jsonWalker) columnOf(slot int) string {
 	return ""
 }
 
-func (j *jsonWalker) findDoubt() (doubt error) {
+// findDoubt follows build, which has filled row. It returns an error if the record may not mean what the row says.
+func (j *jsonWalker) findDoubt(row schema.Row) (doubt error) {
+	if j.doubt != nil {
+		return j.doubt
+	}
 	for i := range j.sources[:j.firstDropped] {
 		switch source := &j.sources[i]; {
 		case source.conflict == nil || i == j.dateSlot:
@@ -111,9 +115,9 @@ func (j *jsonWalker) findDoubt() (doubt error) {
 	}
 	for _, node := range j.sameNamed {
 		s := &j.slots[node.sameNamedSlot]
-		// A null under a name that the user gave settles it.
+		// A null under a name that the user gave settles it for this record, and leaves the namesake to the rename watch.
 		isSettled := len(s.columns) > 0 && j.sources[node.sameNamedSlot].node != nil
-		if j.inputs[node.sameNamedSlot].IsAbsent() && !isSettled {
+		if j.inputs[node.sameNamedSlot].IsAbsent() && !isSettled && j.need(s.field.ID, row) != notNeeded {
 			err := errSameName(node.name, s)
 			if j.schema.Version > 1 { // an earlier version may have had no object that uses the field
 				err = NewRuleError{err}
@@ -162,6 +166,7 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 	}
 	node := &jsonNode{column: j.resolve(path), key: key, depth: parent.depth + 1, readInto: j.readsInside(path), sameNamedSlot: noSlot}
 	node.flattened = slices.Contains(j.Flatten, path)
+	node.besideRow = j.memberBesideRow(path)
 	node.clues = j.cluesIn(path, len(path)-len(key))
 	for i, similar := range node.resembles {
 		s := &j.slots[i]
@@ -171,6 +176,10 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 		if name := fold(s.name); fold(key) == name || fold(parent.key+key) == name {
 			node.sameNamedSlot = i
 		}
+	}
+	if node.sameNamedSlot != noSlot { // it is evidence for no other field
+		clear(node.resembles)
+		node.resembles[node.sameNamedSlot] = true
 	}
 	if parent.members == nil {
 		parent.members = map[string]*jsonNode{}
@@ -275,8 +284,11 @@ func (j *jsonWalker) put(node *jsonNode, value api.Value) {
 			if source.node == nil {
 				source.node = node
 			}
+			if node.besideRow == "" {
+				source.null = node
+			}
 		case f.match > source.match:
-			*source, j.inputs[f.slot].Value = jsonSource{node: node, match: f.match}, value
+			*source, j.inputs[f.slot].Value = jsonSource{node: node, match: f.match, null: source.null}, value
 		case f.match == source.match && value != j.inputs[f.slot].Value:
 			source.conflict = node
 		}
@@ -288,11 +300,12 @@ func (j *jsonWalker) skip(node *jsonNode, value api.Value) {
 	if node.excluded || value.IsAbsent() {
 		return
 	}
+	if len(node.resembles) > 0 && (node.sameNamedSlot == noSlot || len(j.slots[node.sameNamedSlot].columns) > 0) {
+		j.ignored, node.value = append(j.ignored, node), value
+	}
 	if node.sameNamedSlot != noSlot {
 		j.sameNamed = append(j.sameNamed, node)
 		value = api.Value{} // each record answers for it, so the survey need only list it
-	} else if len(node.resembles) > 0 {
-		j.ignored, node.value = append(j.ignored, node), value
 	}
 	if node.sampledFor != j.survey {
 		node.sampledFor, node.samples = j.survey, 0

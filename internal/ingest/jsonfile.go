@@ -98,9 +98,10 @@ func (w *worker) addJSON(line int, text, record string) {
 		return
 	}
 	text = w.withFolders(text)
-	if err := w.checkChange(Headers{}, w.json.columnOf); err != nil {
+	if err := w.json.checkRecord(Headers{}); err != nil {
 		w.passOver(line, text, err)
-	} else if row := w.addRecord(line, text); w.json.doubt != nil {
-		row.Err = firstFault(w.json.doubt, row.Err)
+		return
 	}
+	row := w.addRecord(line, text)
+	row.Err = firstFault(w.json.findDoubt(row.Values), row.Err)
 }

@@ -1,0 +1,54 @@
+package ingest
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// An envelope has the row's earlier state and the connector's own facts beside the row. Their names may equal a field's, as
+// before.code, source.name and transaction.id do, but they hold no value that the row has lost.
+
+// rowsBeside maps those members to the ones that may hold the row.
+var rowsBeside = map[string][]string{
+	"before": {"after"}, "old": {"data"},
+	"source": {"after", "before"}, "transaction": {"after", "before"}, "op": {"after", "before"}, "ts_ms": {"after", "before"},
+}
+
+// memberBesideRow returns the key of the member of that kind into which a path leads, or "". It holds only for change records.
+func (p *plan) memberBesideRow(path string) string {
+	prefix := ""
+	isRead := func(row string) bool { return p.opens(prefix+row) || p.opens(prefix+strings.ToUpper(row)) }
+	for name := range strings.SplitSeq(path, ".") {
+		if key := strings.ToLower(name); slices.ContainsFunc(rowsBeside[key], isRead) && !slices.Contains(p.Flatten, prefix+name) {
+			return key
+		}
+		prefix += name + "."
+	}
+	return ""
+}
+
+// checkRecord follows read, and returns nil if the record is an event. It keeps a change record's other members from
+// standing in for a column of the row.
+func (j *jsonWalker) checkRecord(headers Headers) error {
+	if err := j.checkChange(headers, j.columnOf); err != nil || j.change == NoChange {
+		return err
+	}
+	isBeside := func(member string) bool { return member != "" && (member != "before" || j.change != Delete) } // a delete's row is in before
+	isBesideRow := func(node *jsonNode) bool { return isBeside(node.besideRow) }
+	j.sameNamed, j.ignored = slices.DeleteFunc(j.sameNamed, isBesideRow), slices.DeleteFunc(j.ignored, isBesideRow)
+	if j.samples != nil {
+		for i, s := range *j.samples {
+			if isBeside(j.memberBesideRow(s.column.name)) {
+				(*j.samples)[i].value = api.Value{} // the survey only lists it
+			}
+		}
+	}
+	for i, source := range j.sources {
+		if s := &j.slots[i]; source.null != nil && isBesideRow(source.node) && s.field != nil && len(s.columns) == 0 {
+			j.sources[i], j.inputs[i] = jsonSource{node: source.null}, input{}
+		}
+	}
+	return nil
+}
