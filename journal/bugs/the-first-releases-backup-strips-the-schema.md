@@ -33,3 +33,12 @@ When a manifest has format 1, the check reads the start of each shard's file, an
 **Test.** `TestTheFirstReleasesProgramBacksUpANewerClusterWhole` in `internal/proof/e2e`, with the real program of 9dbbff6. It failed before.
 
 **Cost.** Checking such a backup reads one more page of each shard.
+
+## The later releases' programs
+
+**Found by** an independent tester. The programs of 063c2de and 18b4357 write the cluster's true format, so that fix passed them over. But they drop what version 4 added to the schema: its record of dropped types, fields and keys of checks.
+After a restore from such a backup, a type that returned had none of its erasures, and a changed event got `duplicate`.
+
+**Fix.** The schema comes from the shards whenever a manifest has no hashes, which holds for every earlier program. Testing the format was the mistake: it tells which cluster was backed up, and not which program did it.
+
+**Test.** `TestAnEarlierReleasesProgramBacksUpWhatTheSchemaHasDropped`, with both real programs. It failed before.

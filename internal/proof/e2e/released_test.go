@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/tools/backup"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -162,4 +164,33 @@ func TestTheFirstReleasesProgramBacksUpANewerClusterWhole(t *testing.T) {
 	restored.client = dial(t, restored.Addrs())
 	restored.record(payment("e2", "c1", 7, time.Now()))
 	restored.want("c1", "spend", 12, false)
+}
+
+func TestAnEarlierReleasesProgramBacksUpWhatTheSchemaHasDropped(t *testing.T) {
+	t.Parallel()
+	const withNote, withoutNote = "fields: {card_id: string, note: string}", "fields: {card_id: string}"
+	const entities = "\nentities: {card: {key: card_id, objects: {n: {counter: {}, keep: 1h, bucket: 1m}}}}\n"
+	for _, release := range []devtest.Release{devtest.SecondRelease, devtest.LastRelease} {
+		t.Run(string(release), func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			original := start(t, dev.Options{Nodes: 1, Shards: 2, Schema: []byte(withNote + entities)})
+			must(t, os.WriteFile(filepath.Join(dir, "schema.yaml"), []byte(withoutNote+entities), 0o600))
+			original.lately("schema", "apply", "--allow-drop", filepath.Join(dir, "schema.yaml"))
+			original.lately("backup", filepath.Join(dir, "new"))
+			must(t, commandOf(t, release.Binary(t), original.Addrs(), "backup", filepath.Join(dir, "old")).Run())
+
+			want, err := backup.Check(t.Context(), filepath.Join(dir, "new"), new(backup.Progress))
+			must(t, err)
+			got, err := backup.Check(t.Context(), filepath.Join(dir, "old"), new(backup.Progress))
+			must(t, err)
+			wantText, err := json.Marshal(want.Schema)
+			must(t, err)
+			gotText, err := json.Marshal(got.Schema)
+			must(t, err)
+			if len(want.Schema.DroppedFields) == 0 || !bytes.Equal(gotText, wantText) {
+				t.Errorf("the schema to restore is\n%s\nand not\n%s", gotText, wantText)
+			}
+		})
+	}
 }

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/store/checkpoint"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Progress counts a backup's, a check's or a restore's work. It may be read while that runs.
@@ -46,7 +45,7 @@ func Check(ctx context.Context, dir string, progress *Progress) (*Manifest, erro
 	if err == nil && m.ShardSHA256 == nil {
 		err = checkSize(dir, m)
 	}
-	if err == nil && m.Format <= codec.RulesV1 {
+	if err == nil && m.ShardSHA256 == nil {
 		err = completeFromShards(dir, m)
 	}
 	return m, err

@@ -8,8 +8,8 @@ import (
 
 var errReadEnough = errors.New("the rest is not needed")
 
-// completeFromShards corrects a manifest that the first release's program wrote. That program backs up a cluster of any
-// release, but always writes format 1, and leaves out the settings of the schema that it doesn't know. The shards have both.
+// completeFromShards corrects a manifest that an earlier release's program wrote. Such a program backs up a cluster of any
+// release, but leaves out the parts of the schema that it doesn't know, and the first always writes format 1. The shards have both.
 func completeFromShards(dir string, m *Manifest) error {
 	pool := engine.NewPool()
 	for number := range m.Shards {
