@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/latelydb/lately/internal/server/standby"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -146,14 +147,35 @@ func (x *exchange) askCluster(ctx context.Context, check api.Check) (api.CheckRe
 		ticket.Settle(result)
 	}
 	checked, err := x.client.CheckWithin(ctx, check, x.holdAnswer)
-	if err == nil && checked.Result != nil && checked.Result.Status == api.Pending {
+	if err != nil || checked.Result == nil {
+		return checked, err
+	}
+	switch checked.Result.Status {
+	case api.Pending:
 		if unsafe := ticket.Secure(ctx, x.checkName, x.body); unsafe != nil {
 			result := *checked.Result
 			result.Status, result.Err = api.Unknown, unsafe
 			checked.Result = &result
 		}
+	case api.Unknown:
+		x.secureCounted(ctx, ticket, checked.Answers)
 	}
-	return checked, err
+	return checked, nil
+}
+
+// secureCounted keeps a burst's bound through this node's death, if it is both the sender of an unknown event and a primary
+// that has counted it. A flood of refused events would fill the standby, so their answers are flagged instead.
+func (x *exchange) secureCounted(ctx context.Context, ticket *standby.Ticket, answers []api.Answer) {
+	countedHere := false
+	for i := range answers {
+		if served := &answers[i].Served; served.Node == x.h.options.Self {
+			served.MayMissConcurrent = served.MayMissConcurrent || served.RefusingWrites
+			countedHere = countedHere || !served.MayMissConcurrent
+		}
+	}
+	if countedHere {
+		_ = ticket.Secure(ctx, x.checkName, x.body) // the result is unknown either way
+	}
 }
 
 // checkStatus is the status of a failed check: that of its event if the event is at fault, else that of the error.

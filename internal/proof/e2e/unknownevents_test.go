@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/tools/dev"
+)
+
+type attemptReply struct {
+	Result  struct{ Status string }
+	Answers []struct {
+		Served struct {
+			MayMissConcurrent bool `json:"may_miss_concurrent"`
+			RefusingWrites    bool `json:"refusing_writes"`
+		}
+	}
+}
+
+// attemptAt sends a check that saves after to one node, over HTTP.
+func (c *cluster) attemptAt(t *testing.T, node int, id, card string, age time.Duration) (reply attemptReply, _ error) {
+	body := fmt.Sprintf(`{"save": "after", "event": {"id": %q, "time": %d, "type": "payment", "card_id": %q},
+		"questions": [{"entity": "card", "key": %[3]q, "object": "attempts", "window": "1h"}]}`, id, time.Now().Add(-age).UnixMilli(), card)
+	_, text, err := postOnce(t.Context(), "http://"+c.Addrs()[node]+"/v1/check", []byte(body))
+	if err != nil {
+		return reply, err
+	}
+	return reply, json.Unmarshal(text, &reply)
+}
+
+// Such an event is unknown because it is nearly too late, as others are during a change of the schema.
+func TestUnknownEventsThatANodeHasCountedOutliveIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{})
+	for round := range 3 {
+		const callers = 16
+		var (
+			paying  sync.WaitGroup
+			counted [callers]atomic.Int64
+		)
+		card := fmt.Sprint("c", round)
+		primary := c.primaryOf(card)
+		for caller := range callers {
+			paying.Go(func() {
+				for n := 0; ; n++ {
+					reply, err := c.attemptAt(t, primary, fmt.Sprint(caller, "-", n), card, 271*time.Second)
+					if err != nil { // the node has gone
+						return
+					}
+					if len(reply.Answers) > 0 && !reply.Answers[0].Served.MayMissConcurrent {
+						counted[caller].Add(1)
+					}
+				}
+			})
+		}
+		eventually(t, "payments", waitTimeout, func() bool { return counted[0].Load() > 20 })
+		must(t, c.Kill(primary))
+		paying.Wait()
+		var want int64
+		for caller := range callers {
+			want += counted[caller].Load()
+		}
+		eventually(t, fmt.Sprintf("the %d counted attempts, or a flag", want), waitTimeout, func() bool {
+			answer := ask(t, c.client, attemptsOn(card))
+			return answer.Value >= want || !answer.Complete
+		})
+		if round < 2 {
+			c = start(t, dev.Options{}) // this one flags its answers for 40 s
+		}
+	}
+}
+
+func TestANodeFlagsTheAttemptsThatOnlyItKnows(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{Shards: 1, NodeArgs: func(int) []string { return []string{"--memory", "16MiB"} }})
+	sent := 0
+	eventually(t, "a shortage of memory", waitTimeout, func() bool {
+		events := make([]lately.Event, 2000)
+		for i := range events {
+			sent++
+			events[i] = payment(fmt.Sprint("e", sent), fmt.Sprint(sent, strings.Repeat("x", 200)), 1, time.Now())
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = c.client.Record(ctx, events...) // it fails once the shortage has begun
+		reply, err := c.attemptAt(t, 0, "probe", fmt.Sprint("probe", sent), 0)
+		return err == nil && reply.Result.Status == "unknown" && len(reply.Answers) > 0 && reply.Answers[0].Served.RefusingWrites
+	})
+	primary := c.primaryOf("c")
+	for node := range 3 {
+		var reply attemptReply
+		eventually(t, "a refused attempt", waitTimeout, func() bool {
+			sent++
+			var err error
+			reply, err = c.attemptAt(t, node, "attempt", fmt.Sprint("new", sent), 0)
+			return err == nil && reply.Result.Status == "unknown" && len(reply.Answers) > 0 && reply.Answers[0].Served.RefusingWrites
+		})
+		if flagged := reply.Answers[0].Served.MayMissConcurrent; node == primary && !flagged {
+			t.Error("the primary's own answer has no flag")
+		}
+	}
+}
