@@ -56,6 +56,8 @@ type pendingUpdate struct {
 	version uint32
 	// taken says that the node has admitted it as a write.
 	taken bool
+	// kept says that it was listed only because a check has counted it.
+	kept bool
 	// Set when it is judged:
 	saved                  bool // the shard holds its ID
 	fingerprint            uint32
@@ -96,7 +98,7 @@ func (o *Overlay) Add(version uint32, time int64, body []byte, taken bool) bool 
 		o.Incomplete = true
 		return false
 	}
-	o.updates = append(o.updates, pendingUpdate{body: o.keep(body), time: time, version: version, taken: taken})
+	o.updates = append(o.updates, pendingUpdate{body: o.keep(body), time: time, version: version, taken: taken, kept: !taken})
 	return true
 }
 
@@ -147,8 +149,8 @@ func staysOnTime(time, now int64) bool {
 	return now-maxLateness+senderTriesMs <= time && time <= now+maxEarliness-2*stampDoubt
 }
 
-// isNearALimit reports whether an entry's stamp may be far enough from now for the event to be late or early.
-func isNearALimit(time, now int64) bool {
+// MayBeOutOfTime reports whether an entry's stamp may be far enough from now for the event to be late or early.
+func MayBeOutOfTime(time, now int64) bool {
 	return time < now-maxLateness+stampDoubt || time > now+maxEarliness-stampDoubt
 }
 
@@ -208,7 +210,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent, joined
 		verdict &^= codec.VerdictTaken
 	}
 	o.Verdict = verdict
-	o.MayEndOutOfTime = isUnsaved && isNearALimit(own.Time, v.now)
+	o.MayEndOutOfTime = isUnsaved && MayBeOutOfTime(own.Time, v.now)
 	v.pending = &o.totals
 	v.holdsOwnEvent = r.holdsOwnEvent
 	v.lacksPending = o.Incomplete || o.uncountable
@@ -285,7 +287,7 @@ func (r *overlayRead) judgeUpTo(end int) (last codec.Verdict) {
 			} else {
 				r.settled++
 			}
-			if outcome := verdict.Outcome(); !r.updates[r.judged].taken && (outcome == codec.TooLate || outcome == codec.TooLateForgotten) {
+			if outcome := verdict.Outcome(); r.updates[r.judged].kept && (outcome == codec.TooLate || outcome == codec.TooLateForgotten) {
 				r.uncountable = true
 			}
 		}
@@ -358,7 +360,7 @@ func (r *overlayRead) judgeAllBut(own *pendingUpdate) {
 
 // addOwn copies the event, whose bytes belong to the query.
 func (r *overlayRead) addOwn(own pendingUpdate) {
-	own.body = r.keep(own.body)
+	own.body, own.kept = r.keep(own.body), true
 	r.updates = append(r.updates, own)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -35,5 +36,25 @@ func TestKnownAHandoverBesideAReaderSendsItsTransfer(t *testing.T) {
 	}
 	if !sendsTransfer(true) {
 		bug.Error("the handover left without the event that a check has counted")
+	}
+}
+
+func TestKnownAnEventThatOnlyAnExcludingQueryBroughtIsMarked(t *testing.T) {
+	p := newPrimary(t)
+	var plan codec.Plan
+	p.codec.Plan(&plan, []api.Question{{Entity: "card", Key: "c", Object: "attempts", Window: time.Hour, ExcludeEvent: true}})
+	p.codec.SaveAfter(&plan, p.newEvent("c", ""))
+	excluding := slices.IndexFunc(plan.Queries, func(q codec.Query) bool { return q.Use == codec.LeaveOutEvent })
+	if _, _, _, err := p.readPath.readShard(nil, 0, p.view, plan.Queries[excluding].Data, p, p.WallMs(), false); err != nil {
+		t.Fatal(err)
+	}
+	saved := p.newEvent("c", "")
+	entry := p.take(saved)
+	p.expect("c", saved, "2!")
+	p.commit(entry)
+	p.wait(KeptFor + 2*time.Second)
+	bug := knownbug.Open(t, "an-excluded-event-ends-unmarked")
+	if got := p.check("c", p.newEvent("c", "")); got != "2+" {
+		bug.Errorf("the card has %s attempts, want 2 and a flag", got)
 	}
 }

@@ -41,6 +41,8 @@ type pendingList struct {
 	sweepAt   replica.Instant
 	// arrivals is the last number that an update was given.
 	arrivals int64
+	// readAtMs is the wall time of the last read.
+	readAtMs int64
 
 	// These are scratch space.
 	news     inboxNews
@@ -114,7 +116,7 @@ func (rp *ReadPath) readShard(dst []byte, id shardmap.ShardID, v *View, query []
 	use.counts = event.Use.CountsPending()
 	if use.counts {
 		own := pendingUpdate{key: key, body: event.Body, time: event.Time, version: version, savesAfter: event.Use == codec.CountEvent}
-		rp.pending[id].read(clock.Mono(), v, own, read)
+		rp.pending[id].read(clock.Mono(), wallMs, v, own, read)
 	} else {
 		read(nil)
 	}
@@ -124,9 +126,10 @@ func (rp *ReadPath) readShard(dst []byte, id shardmap.ShardID, v *View, query []
 // read calls answer with the pending updates of a check's entity, and then keeps the check's own unless it is admitted.
 //
 // No update leaves the list meanwhile, and one that left earlier is in the shard's state, so none is missed.
-func (p *pendingList) read(now replica.Instant, v *View, own pendingUpdate, answer func(*engine.Overlay) (_ codec.Verdict, answered bool)) {
+func (p *pendingList) read(now replica.Instant, wallMs int64, v *View, own pendingUpdate, answer func(*engine.Overlay) (_ codec.Verdict, answered bool)) {
 	p.mu.Lock()
 	defer p.unlock()
+	p.readAtMs = wallMs
 	p.refresh(now, v)
 
 	hash := hashKey(own.key)
@@ -205,7 +208,7 @@ func (p *pendingList) newOverlay(key []byte, hash uint64) *engine.Overlay {
 	o := overlays.Get().(*engine.Overlay)
 	for _, u := range updates {
 		if u.admitted != nil {
-			u.admitted.countIn(o)
+			u.admitted.countIn(o, p.readAtMs)
 		} else {
 			o.Add(u.version, u.time, u.body, false)
 		}
@@ -275,7 +278,7 @@ func (p *pendingList) list(state entryState) {
 			e.hashes = append(e.hashes, hashKey(key))
 			e.updates = append(e.updates, admittedUpdate{pendingUpdate: p.arrive(pendingUpdate{key: key, body: body, time: time, version: batch.Version})})
 			if o := p.busy[string(key)]; o != nil {
-				e.updates[len(e.updates)-1].countIn(o)
+				e.updates[len(e.updates)-1].countIn(o, p.readAtMs)
 			}
 		}
 	}

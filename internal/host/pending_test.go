@@ -409,7 +409,7 @@ func TestAReadThatIsHeldUpDelaysNoWrite(t *testing.T) {
 		p.expect("c", p.newEvent("c", ""), n)
 	}
 	key, _, _ := codec.SplitUpdate(p.newEvent("c", "")[0].Data)
-	p.readPath.pending[0].read(p.now, p.view, pendingUpdate{key: key}, func(*engine.Overlay) (codec.Verdict, bool) {
+	p.readPath.pending[0].read(p.now, p.WallMs(), p.view, pendingUpdate{key: key}, func(*engine.Overlay) (codec.Verdict, bool) {
 		// Each of these would wait for this very goroutine, if it needed the list's lock.
 		p.commit(p.take(p.newEvent("c", "")))
 		(&Host{readPath: p.readPath, now: Time{Mono: p.now + time.Second}}).sweepPending()
@@ -538,5 +538,27 @@ func TestARefusedEventThatBecomesTooLateMakesAnswersIncomplete(t *testing.T) {
 		// No check has counted an event that was late when it came.
 		p.take(eventBehind("other", 310*time.Second))
 		p.expect("other", p.newEvent("other", ""), 1)
+	}
+}
+
+// The node can't tell whether the shard has rejected such an event for its time or refused it for its schema.
+func TestEventsThatAreOutOfTimeAreNotKeptThroughAChangeOfTheSchema(t *testing.T) {
+	for _, ahead := range []time.Duration{64 * time.Second, -310 * time.Second} {
+		for _, isApplied := range []bool{true, false} {
+			p := newPrimary(t)
+			p.now += ahead
+			event := p.newEvent("c", "")
+			p.now -= ahead
+			entry := p.take(event)
+			p.setSchema(2)
+			p.expect("c", p.newEvent("c", ""), 1)
+			if isApplied {
+				p.commit(entry)
+			} else {
+				p.gatherer.Finish(p.now, entry, false)
+			}
+			p.wait(5 * time.Second)
+			p.expect("c", p.newEvent("c", ""), 2)
+		}
 	}
 }

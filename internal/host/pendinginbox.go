@@ -45,8 +45,10 @@ type admittedUpdate struct {
 	counted bool
 }
 
-func (u *admittedUpdate) countIn(o *engine.Overlay) {
-	u.counted = true
+// countIn doesn't let an update outlive its entry if that may reject it for its time, since an early one would count once it
+// is on time. The event of a check is kept all the same, if its own read has counted it.
+func (u *admittedUpdate) countIn(o *engine.Overlay, wallMs int64) {
+	u.counted = u.counted || !engine.MayBeOutOfTime(u.time, wallMs)
 	o.Add(u.version, u.time, u.body, true)
 }
 

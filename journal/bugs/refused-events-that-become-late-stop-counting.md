@@ -15,6 +15,7 @@ In the tester's two cases, 8 and 10 attempts now pass without a flag.
 
 **Considered.** Counting such an update on would give an exact count for a few seconds more. But its own retry would then be told that it counts, although no entry can save it.
 
-**Cost.** A late event whose entry fails beside a check of its entity is kept too, and flags that entity for up to 40 s.
+**A wrong first try** took every update that wasn't admitted for a counted one. But an admitted update of an earlier schema loses that state, and [events that were late from the start were kept](rejected-early-events-count-later.md) too.
+The judged load then found a false flag during a change of the schema, in 2 of 6 runs. An overlay now remembers which updates were kept.
 
 **Test.** `TestARefusedEventThatBecomesTooLateMakesAnswersIncomplete` in `internal/host` failed before.

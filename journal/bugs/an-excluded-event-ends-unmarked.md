@@ -1,0 +1,17 @@
+# An event that only an excluding question brought ends with no mark
+
+State: open
+
+Found by an independent tester's record check, with plain kills of a gateway.
+
+**Steps.** A check saves after and has `exclude_event`, so it takes two round trips. Kill its gateway between them. Send one more check on that card, and another 48 s later.
+
+**Seen,** in 2 of 2 runs: counts of 2 and then 2 again, complete. The manual says that a primary marks each event that it has counted and still lacks after 40 seconds.
+The first check's caller got no answer, so nothing was approved on it, and the bound of bursts holds.
+
+**Cause.** `readShard` takes an event for that of a check which saves after only if the query counts it. The first round trip leaves it out, and looks the same as the query of a check that saves first.
+
+**Considered, and not built.** Marking all such events would flag an entity until a repair whenever a check that saves first is refused, although its caller was told so.
+Telling the two apart needs a new field in queries.
+
+**Test.** `TestKnownAnEventThatOnlyAnExcludingQueryBroughtIsMarked` in `internal/host`.
