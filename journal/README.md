@@ -130,6 +130,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
 - [A planned stop can flag a few answers](bugs/a-planned-stop-can-flag-a-few-answers.md)
+- [An event that only an excluding question brought ends with no mark](bugs/an-excluded-event-ends-unmarked.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
@@ -355,6 +356,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Escapes stay in keys](bugs/escapes-stay-in-keys.md)
 - [Events that are given up are not always marked](bugs/counted-events-vanish-with-their-sender.md)
 - [Events that are shaped like change records, and have only `ts_ms`, are refused with no cure](bugs/events-shaped-like-changes-have-no-time.md)
+- [Events that were rejected as too early count a few seconds later](bugs/rejected-early-events-count-later.md)
 - [Far fewer than 2,048 given-up events go to the filter](bugs/few-given-up-events-go-to-the-filter.md)
 - [Files lose rows above a header, and fields](bugs/files-lose-rows-and-fields.md)
 - [Finishing or repeating an erasure misjudges the events within its reach](bugs/a-rerun-of-an-erasure-misjudges-its-reach.md)
