@@ -246,3 +246,14 @@ func TestARetryOutlastsTheFieldsOfAnOverruledSchema(t *testing.T) {
 		})
 	}
 }
+
+// A node that has restarted since an overruled schema dropped a type doesn't know when that was, and marks all of the past.
+func TestAVouchAndARepairEndTheMarkOfALeftOutType(t *testing.T) {
+	r := newestTallowmere(t)
+	r.must(codec.ExtendLoss(codec.Period{To: r.now}))
+	r.pass(10 * minute)
+	r.must(codec.Vouch(r.now))
+	r.want(attemptsOf("c1", hour), "0+")
+	r.repairNothing(codec.Period{From: noon - day, To: noon}, nil)
+	r.want(attemptsOf("c1", hour), "0")
+}

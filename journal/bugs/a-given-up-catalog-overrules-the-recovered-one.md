@@ -102,9 +102,12 @@ if the recovered catalog has added a type, which the losing side's senders left 
 
 **Tests.** `TestATypeThatTheLosingSideDroppedHasItsLostEventsMarked` on real processes, `TestEveryShardIsToldWhileOneHadASchemaThatLeftATypeOut` and
 `TestATypeThatTheRecoveredCatalogAddedLacksOnlyTheEventsOfVoidedLogs`. All fail without the fix. The added type has only the last, and was not run on real processes.
+`TestAVouchAndARepairEndTheMarkOfALeftOutType` follows the way out. The case above was also run by hand, with and without a restart of n2 and n3: the device had 0 events,
+incomplete, and 1, complete, after the repair that `lately vouch` printed.
 
 **Cost.** The mark is of all types on all shards, and needs `lately vouch` and a repair. It covers all of the past if the node has restarted since the drop.
 Like the mark of a voided log, it is held in memory until the shards have it, so it is lost if all such nodes die in that moment.
+A node sends it only after a recovery of the catalog. If only shards were recovered, and a type is added during the cut, their voided logs still mark only themselves. That follows from the code, and was not tried.
 
 ## A type that inherited the erasures of the losing side's
 
