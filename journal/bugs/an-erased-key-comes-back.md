@@ -38,6 +38,8 @@ The other entities' shards know of the erasure only by their blocklists.
   Clearing them up to the erasure's reach would take the key from real later events, with no flag. Test: `TestKnownAnEventThatIsStampedAheadAndComesDuringAnErasureGoesEverywhereOrNowhere`.
 - An import or a repair brings a key that is off the blocklists into a field that only a removed check gave as its `key`. Jobs ask about the present schema's fields, and an erasure's note doesn't say where it searched.
   `--as-of` with `--in` removes it again. Test: the end of `TestARepairBringsNoErasedKeyIntoTheFieldOfARemovedCheck`.
+- The same holds for the key field of a type that was dropped, as an independent tester found. Adding the type again and erasing the key removes it. No fix was tried: a shard answers no probe for a type
+  that its schema lacks, so it takes a change to jobs and shards. Test: `TestKnownARepairBringsNoErasedKeyIntoTheFieldOfADroppedType`, which also follows that way out.
 - An event that was stamped ahead named the key only in another field, such as a payee. The erasure's printed reach doesn't cover it, so a repeat misses it if the key's own shard has lost the erasure.
   Printing a longer reach was weighed, but a repeat of the whole log would then flag keys whose erasures were never undone. Test: `TestKnownARepeatErasesAPayeeThatWasStampedAhead`.
   By the code, a chunk of `POST /v1/import` brings such an event's key back too, and so does a job if no item had the event at the erasure. `--now` removes the key again.
