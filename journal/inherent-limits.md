@@ -21,6 +21,7 @@ program can act differently in them. Those that hold only in part say what is a 
 | A field that a producer renames to an unrelated name goes unnoticed. | Its records are the same bytes as valid events of another kind, which lack an optional field. | Yes, unless the schema has `require`. A similar name [is noticed](bugs/a-producer-renames-a-field.md), after some records, since the first few are the same bytes too. That each consumer counts by itself [is a bug](bugs/a-rename-is-missed-past-its-bound.md). |
 | Nodes that `lately recover` gave up go on as a second cluster, if they reach nobody who knows. | A majority that is cut off from the survivor and the operator sees what it would if the survivor had died, and then it must go on. | Yes. That its events are lost afterwards is a choice: they could be merged by their IDs, which would be a feature. Their period is marked once one of those nodes hears of the recovery. |
 | A repair's added rows can hide missing ones. | A repair exists to replace the cluster's events, so a file that lacks one and adds one is the same as a correction. | Yes. A file with fewer rows [is refused](bugs/a-repair-takes-a-short-file.md). |
+| A repair of lost events can't tell an export that lacks some of them. | Their count was lost with them. An export that breaks off inside the gap is the same bytes as the whole export of a history in which traffic stopped there, and the cluster's state is the same in both. | Yes, without `--events`. An export that ends before the loss [is refused](bugs/a-gaps-repair-takes-an-export-that-ends-before-it.md). That `--events` isn't always required is a choice, which keeps the released runbook working. |
 | Records that an unclean election cut, before any consumer saw them, are lost with no flag. | The brokers keep [no trace of them](bugs/an-unclean-election-cuts-unread-records.md). | Yes. |
 | A single dead letter leaves answers complete. | It is a rejected event, which counts nowhere. | In part. [Marking each](bugs/answers-lack-dead-letters.md) is possible, and a steady trickle would then flag every entity. |
 | One invalid record in a restore's gap keeps it flagged until a repair. | A schema that was lost with the cluster [may have accepted it](bugs/a-restores-gap-closes-without-invalid-records.md). | In part. The operator could state that the schema hadn't changed, which would be a feature. |

@@ -82,6 +82,11 @@ func countIn(updates []update, entity schema.EntityID, p codec.Period) (count ui
 // takeCensus compares a shard's updates with its ledger, and adds to the preview what they lack or what it can't count.
 func (r *repair) takeCensus(s *shard, updates []update) {
 	ledger, p := r.ledgers[s.number], r.preview
+	if r.addsEvents(s.number, updates, r.unreachedLoss()) {
+		p.mu.Lock()
+		p.addsLost = true
+		p.mu.Unlock()
+	}
 	for _, c := range r.censuses(s.number) {
 		inside, supplied := countIn(updates, c.entity.ID, c.kept), countIn(updates, c.entity.ID, c.stretch())
 		interrupted := slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return l.Gap == codec.GapRepairing && l.Overlaps(c.kept) })
@@ -163,6 +168,7 @@ func (r *repair) refuseUncounted(book *notebook) error {
 	const cannot = "the cluster can't confirm that the files are whole, and a repair removes whatever they lack: "
 	state := "count " + what + " in your own database, and give that number as --events."
 	repeats := book.repeatsRepair(r.noteKind(), r.period)
+	gap := r.unreachedLoss()
 	switch {
 	case r.events > 0:
 		return nil
@@ -171,6 +177,10 @@ func (r *repair) refuseUncounted(book *notebook) error {
 	case !p.unknown.Empty() && (!repeats || r.keys == nil):
 		return refuse("%sit has no count from %s to %s, because of an upgrade or an earlier repair. To go on, %s",
 			cannot, formatTime(p.unknown.From), formatTime(p.unknown.To), state)
+	case !gap.Empty() && !p.addsLost && !repeats:
+		return refuse("the files may end too early: they add no event to the gap that a restore or a recovery has left from %s to %s, "+
+			"and the repair would make its answers complete. Export them again once your database has that period. If they lack nothing, %s",
+			formatTime(gap.From), formatTime(gap.To), state)
 	case p.wider.Empty():
 		return nil
 	}

@@ -70,7 +70,10 @@ func TestNoRepairMakesAnUndoneErasureComplete(t *testing.T) {
 		c.erase("card", "c1")
 		goBack(b)
 		c.pass(7 * minute)
-		report := c.repair(codec.Period{From: noon - 2*day, To: noon + 2*minute}, history)
+		all := repairOf(codec.Period{From: noon - 2*day, To: noon + 2*minute})
+		all.Events = len(history) // no event was lost, which the files can't show
+		report, err := c.job(history).Repair(c.t.Context(), all)
+		c.must(err)
 		if !slices.Contains(report.Advice, describeUndone) {
 			c.t.Fatalf("the repair said %q", report.Advice)
 		}

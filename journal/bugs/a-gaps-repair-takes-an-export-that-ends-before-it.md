@@ -1,0 +1,28 @@
+# The repair of a restore's gap takes an export that ends before it
+
+State: fixed
+
+Found by an independent tester. Release 18b4357 has it too: [the fix for short files](a-repair-takes-a-short-file.md) left it out.
+
+**How it showed.** A card had 2 events before a backup and 8 after it. After a restore and `vouch`, the printed repair was given an export
+from before the backup, as a lagging warehouse gives. It exited with 0, and the card answered 2 of 10, complete.
+
+**Cause.** The repair compares its files with the events that the cluster holds. It holds none of those that it lost, so any file passed.
+
+**Fix.** `lostperiod.go` finds the newest gap of a restore or a recovery that the period overlaps. The files must show that they reach it, in one of two ways:
+
+- They have more events in it than a shard's ledger. The events of a type from before it was added don't count.
+- They have a row, inside the period or after it, that is over a minute newer than the loss, or newer than the cluster's return. A row from the future doesn't count.
+
+Otherwise the repair is refused until it gets a newer export or `--events`. The rerun of an interrupted repair is exempt, since its first run may have loaded the lost events already.
+
+**What is left** is [inherent](../inherent-limits.md): an export that breaks off inside the gap, or lacks some of its events, passes unless `--events` is given.
+So does one with a row in the gap that the cluster had rejected. The manual advises `--events` for every repair of lost events.
+The rule doesn't cover a stream's lost records, given-up events, or a gap that over 64 other losses have merged with another.
+
+**Not chosen.** Requiring `--events` for every gap would stop the last step of the released runbook, even with a true export.
+
+**Cost.** A cluster that lost no event, and whose export has no later one, needs `--events`. `TestNoRepairMakesAnUndoneErasureComplete` is such a case, and now gives it.
+
+**Tests.** In `internal/tools/history`: `TestAGapsRepairRefusesAnExportThatEndsBeforeIt`, `TestARecoverysRepairRefusesAnExportThatEndsBeforeIt` and
+`TestANewTypesEventsDoNotShowThatAnExportReachesAGap`. `TestAGapThatLostNothingCanBeRepaired` follows the cures, and `TestAnInterruptedRepairOfAGapCanBeRunAgain` the reruns.
