@@ -416,6 +416,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The repair of a displaced member takes a file that lacks its column](bugs/a-displaced-member-is-repaired-without-its-column.md)
 - [The repair of a merged loss takes a file that lacks a column](bugs/a-merged-loss-is-repaired-without-a-column.md)
 - [The repair of a restore's gap takes a file that lacks a column](bugs/a-gaps-repair-takes-a-file-without-a-column.md)
+- [The repair of a restore's gap takes an export that ends before it](bugs/a-gaps-repair-takes-an-export-that-ends-before-it.md)
 - [The repair that a refused import prints leaves the rest of its files unloaded](bugs/an-imports-advised-repair-leaves-rows-out.md)
 - [The rerun of a `--disjoint` import from files that have grown loses rows](bugs/a-rerun-from-grown-files-loses-rows.md)
 - [The rerun of a `--disjoint` import loses or doubles rows](bugs/a-disjoint-rerun-loses-rows.md)
