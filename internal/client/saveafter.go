@@ -181,16 +181,22 @@ func (s *eventSave) holdsBack(query *codec.Query) bool {
 var errNotTaken = api.Errorf(api.CodeUnavailable,
 	"no primary has promised to save the event yet: one is busy or being replaced, the schema is changing, or the event is nearly too late or too early")
 
+func bringsUpdate(q codec.Query) bool { return q.Use == codec.CountEvent && q.Update >= 0 }
+
 // checkHasEnded sums up what the copies that answered expect of the event, and returns the check's error. A rejection fails the check.
 func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *api.Error {
 	r := &s.predicted
 	r.Status = api.Pending
+	// A plan that was made anew for a schema which refuses the event has no verdict on it.
+	if len(s.writes) > 0 && !slices.ContainsFunc(plan.Queries, bringsUpdate) {
+		r.Status = api.Unknown
+	}
 	var rejection *api.Error
 	mayCount := false
 	for i := range plan.Queries {
 		q := &plan.Queries[i]
 		switch outcome := q.Verdict.Outcome(); {
-		case q.Use != codec.CountEvent || q.Update < 0:
+		case !bringsUpdate(*q):
 		case outcome.OK() || outcome.Retryable():
 			mayCount = true // for this entity
 			s.counted = s.counted || outcome == codec.Saved

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -115,5 +117,34 @@ func TestAnAnswerThatExcludesARefusedEventSaysThatItMayMissAttempts(t *testing.T
 				t.Errorf("flagged is %t, want %t", flagged, c.flagged)
 			}
 		})
+	}
+}
+
+// The check's last plan is of a schema that refuses the event and is not confirmed, so none of its queries has a verdict.
+func TestAPartialCheckThatTimesOutBetweenSchemasPromisesNothing(t *testing.T) {
+	const timeout = 20 * time.Millisecond
+	h, got := newHarness(t, 0), new(checkOutcome)
+	event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
+	question := api.Question{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}
+	check := api.Check{Event: &event, Save: api.SaveAfter, Partial: true, Questions: []api.Question{question}}
+	h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: timeout, Expires: true}, check, nil, got))
+	for _, op := range h.takeSent() {
+		if op.Asks {
+			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.WrongSchema})
+		}
+	}
+
+	stricter, err := schema.Parse(append([]byte("require: [device_id]\n"), examples.Tallowmere...))
+	h.must(err)
+	stricter.Version++
+	next := *h.client.view.Map
+	next.Version, next.Schema = next.Version+1, stricter
+	h.client.BeginRefresh()
+	h.client.SetView(&View{Map: &next, Codec: codec.New(stricter, [16]byte{1}, 1)})
+	h.client.EndRefresh(false)
+	h.flush()
+	h.pass(2 * timeout)
+	if !got.ended || got.Result.Status != api.Unknown {
+		t.Errorf("the check has ended: %t, and its event is %+v", got.ended, got.Result)
 	}
 }

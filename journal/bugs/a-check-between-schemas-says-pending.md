@@ -1,0 +1,16 @@
+# A partial check that times out between two schemas says pending
+
+State: fixed
+
+Found by an independent tester's record check.
+
+**Steps.** Send partial checks that save after, with timeouts of 5 to 30 ms and events that lack a field. Pause a node for 1.2 s, and then apply a schema that requires the field. Repeat that nine times.
+
+**Seen,** for one or two events in each of 2 runs: `pending`, for an event that no primary had admitted. It was then rejected, with no log line and no mark, and its card stayed at 0, complete.
+
+**Cause.** The shard refused the old schema, and the refresh brought the new one unconfirmed. The check was planned anew, and since that schema refuses the event, no query carried it.
+At the timeout `checkHasEnded` began with `pending`, and found no verdict to lower that. Only a partial check got so far, since any other fails at its timeout.
+
+**Fix.** With no verdict at all, the event is `unknown`. The tester's script then showed none among 17,520 pending events in four runs.
+
+**Test.** `TestAPartialCheckThatTimesOutBetweenSchemasPromisesNothing` in `internal/client` failed before.
