@@ -241,6 +241,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A node that dies takes the attempts that only it had counted along](bugs/a-node-takes-its-unknown-attempts-along.md)
 - [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
 - [A Parquet file loses a field if the column under another name begins with nulls](bugs/parquet-misses-a-renamed-column-that-begins-with-nulls.md)
+- [A partial check that times out between two schemas says pending](bugs/a-check-between-schemas-says-pending.md)
 - [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
 - [A pending event loses its room in the client at a change of the schema](bugs/a-pending-event-loses-its-room-at-a-schema-change.md)
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
