@@ -315,7 +315,7 @@ func TestFirstSightingsOfAShortKeepAreRightOrIncomplete(t *testing.T) {
 			new(Applier).Apply([]Job{job})
 			sweepAll(swept)
 		}
-		sightings := map[string][]int64{}
+		sightings, complete := map[string][]int64{}, 0
 		for step := range 200 {
 			r.pass(random.Int64N(2 * minute))
 			shop, at := fmt.Sprint("s", random.IntN(2)), r.now-random.Int64N(5*minute)
@@ -330,11 +330,17 @@ func TestFirstSightingsOfAShortKeepAreRightOrIncomplete(t *testing.T) {
 				if got.Complete && show(got) != want {
 					t.Fatalf("seed %d, step %d: %s was first seen at %s, want %s", seed, step, shop, show(got), want)
 				}
+				if got.Complete && want != "none" {
+					complete++
+				}
 				r.want(firstAtShop(shop), show(got))
 			}
 			if swept.Digest() != r.shard.Digest() {
 				t.Fatalf("seed %d, step %d: the copies differ", seed, step)
 			}
+		}
+		if complete == 0 {
+			t.Errorf("seed %d: no first sighting was complete, so none was compared", seed)
 		}
 		checkAccounts(t, swept)
 		swept.Close()

@@ -258,7 +258,7 @@ func TestABurstThatIsJustTooEarlyIsFlagged(t *testing.T) {
 	t.Parallel()
 	c := startForBursts(t)
 	for _, rule := range burstRules[:2] {
-		card, approved, givenUp := rule.String(), 0, 0
+		card, answered, approved, givenUp := rule.String(), 0, 0, 0
 		for i := range burstAttempts {
 			event := payment(fmt.Sprint(card, i), card, 1, time.Now().Add(time.Minute+800*time.Millisecond))
 			event.Fields = append(event.Fields, lately.String("device_id", "device of "+card))
@@ -267,6 +267,7 @@ func TestABurstThatIsJustTooEarlyIsFlagged(t *testing.T) {
 			if err != nil { // the rejection came first
 				continue
 			}
+			answered++
 			if final := <-result; final.Status == lately.Rejected && len(final.SavedFor) == 0 {
 				givenUp++
 			}
@@ -278,8 +279,8 @@ func TestABurstThatIsJustTooEarlyIsFlagged(t *testing.T) {
 				approved++
 			}
 		}
-		if approved > burstLimit {
-			t.Errorf("%v: %d attempts were approved with no flag", rule, approved)
+		if answered == 0 || approved > burstLimit {
+			t.Errorf("%v: %d attempts were answered, and %d approved with no flag", rule, answered, approved)
 		}
 		if givenUp > 0 {
 			eventually(t, "the card to be incomplete", waitTimeout, func() bool { return !ask(t, c.client, attemptsOn(card)).Complete })
