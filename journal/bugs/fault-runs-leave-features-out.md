@@ -28,4 +28,6 @@ Neither test found a bug.
 **What remains.** The judge knows no erasure, so the erased cards are outside the load, and the test checks them itself. No judged repair reaches live events, and no load runs during the recovery that loses writes. The consumer has met only an imitation of Kafka, as
 [its page](../../docs/kafka.md) says, and CI skips the long test of a restore's gap.
 
+No expected-to-fail test holds this. What remains is runs that are missing, and no wrong answer is known that such a test could assert. One that erased a judged card would fail because the judge is wrong, not the product.
+
 **Cost.** Each test takes about 20 s.
