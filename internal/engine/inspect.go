@@ -28,7 +28,11 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 	case q.Kind == codec.InspectErasure && st.rules < codec.RulesV4:
 		return nil, ErrUnavailable
 	case q.Kind == codec.InspectErasure:
-		return st.describeErasure(q.Key, now).AppendTo(dst), nil
+		state := st.describeErasure(q.Key, now)
+		if erasedUpTo, isDropped := st.erasureOfDroppedType(q.Key); isDropped {
+			state.Time, state.Reach = erasedUpTo, erasedUpTo
+		}
+		return state.AppendTo(dst), nil
 	case q.Kind == codec.InspectStreams:
 		return st.describeStreams(now).AppendTo(dst), nil
 	case q.Kind == codec.InspectHasEvents:
@@ -36,7 +40,7 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 	case q.Kind == codec.InspectHadStreams:
 		return append(dst, byte(min(st.streams.passed, 1))), nil
 	case q.Kind == codec.InspectUpdates:
-		return st.tryUpdates(dst, q.Batch, st.tryUpdate)
+		return st.tryUpdatesAndProbes(dst, q.Batch)
 	case q.Kind == codec.InspectUnmatched:
 		return st.tryUpdates(dst, q.Batch, st.tryUnmatchedUpdate)
 	case q.Kind == codec.InspectIDs:
@@ -108,12 +112,27 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 
 // tryUpdates appends, for each update of a batch, the outcome that try gives it.
 func (st *store) tryUpdates(dst, command []byte, try func(*update) codec.Outcome) ([]byte, error) {
-	err := st.eachInspected(command, func(u *update) { dst = append(dst, byte(try(u))) })
+	err := st.eachInspected(command, func(u *update) { dst = append(dst, byte(try(u))) }, nil)
 	return dst, err
 }
 
-// eachInspected parses the key, time and ID of each update in an inspection's batch.
-func (st *store) eachInspected(command []byte, visit func(*update)) error {
+// tryUpdatesAndProbes answers codec.InspectUpdates, which may also ask whether the key of a dropped type was erased.
+func (st *store) tryUpdatesAndProbes(dst, command []byte) ([]byte, error) {
+	err := st.eachInspected(command, func(u *update) { dst = append(dst, byte(st.tryUpdate(u))) }, func(key []byte, time int64) bool {
+		erasedUpTo, isDropped := st.erasureOfDroppedType(key)
+		outcome := codec.Saved
+		if erasedUpTo > 0 && time <= erasedUpTo {
+			outcome = codec.Erased
+		}
+		dst = append(dst, byte(outcome))
+		return isDropped
+	})
+	return dst, err
+}
+
+// eachInspected parses the key, time and ID of each update in an inspection's batch. A key of a type that the schema lacks
+// makes the batch invalid, unless visitUnknown is set and accepts it.
+func (st *store) eachInspected(command []byte, visit func(*update), visitUnknown func(key []byte, time int64) bool) error {
 	u := new(update) // one for all, since it escapes through visit
 	var batch codec.Batch
 	if !batch.Open(command) || batch.Count > codec.MaxInspectedUpdates {
@@ -126,7 +145,10 @@ func (st *store) eachInspected(command []byte, visit func(*update)) error {
 		key, body, time := batch.Next()
 		e := st.entityOf(key)
 		if e == nil {
-			return ErrInvalid
+			if visitUnknown == nil || !visitUnknown(key, time) {
+				return ErrInvalid
+			}
+			continue
 		}
 		*u = update{key: key, time: time, entity: e.ordinal, id: dedup.NewID(body, st.boundHash(key))}
 		_, u.earlier = codec.CutEarlier(body)

@@ -47,7 +47,7 @@ func (st *store) describeLastChange(batch []byte) (*codec.LastChange, error) {
 	return answer, st.eachInspected(batch, func(u *update) {
 		at, found := st.ids.Find(u.id)
 		answer.SavedSince = append(answer.SavedSince, found && at >= st.lastChange.nextID && st.tryUpdate(u) != codec.IDConflict)
-	})
+	}, nil)
 }
 
 func (c *lastChange) appendTo(dst []byte) []byte {

@@ -73,7 +73,7 @@ func (e *Eraser) findRejected(ctx context.Context, events []api.Event) (map[stri
 // earliestMentions returns, for each encoded key that other entities could hold or whose type may inherit erasures, the time
 // of the earliest event that names it.
 func (e *Eraser) earliestMentions(events []api.Event) map[string]int64 {
-	references := slices.DeleteFunc(references(e.codec.Schema()), func(r Reference) bool {
+	references := slices.DeleteFunc(erasableReferences(e.codec.Schema()), func(r Reference) bool {
 		return !r.isHeld(e.codec) && (!r.IsOwnKey() || !MayInherit(r.Type))
 	})
 	earliest := map[string]int64{}

@@ -32,9 +32,27 @@ func references(s *schema.Schema) (all []Reference) {
 	return all
 }
 
+// droppedReferences lists the keys of the dropped types whose fields the schema still has. Their erasures remain in force.
+func droppedReferences(s *schema.Schema) (all []Reference) {
+	for _, dropped := range s.DroppedTypes {
+		for _, r := range (Places{dropped.Key}).references(s, &schema.Entity{ID: dropped.ID, Name: dropped.Name}) {
+			r.Type.Key = r.Fields
+			if len(r.Fields) > 0 {
+				all = append(all, r)
+			}
+		}
+	}
+	return all
+}
+
+// erasableReferences lists the ways in which an event can name an entity that may have been erased.
+func erasableReferences(s *schema.Schema) []Reference {
+	return append(references(s), droppedReferences(s)...)
+}
+
 // HeldReferences lists the references whose keys other entities can store unhashed, in their keys, sequences or lists.
 func HeldReferences(c *codec.Codec) []Reference {
-	return slices.DeleteFunc(references(c.Schema()), func(r Reference) bool { return !r.isHeld(c) })
+	return slices.DeleteFunc(erasableReferences(c.Schema()), func(r Reference) bool { return !r.isHeld(c) })
 }
 
 // IsOwnKey reports whether the reference's fields are those of its type's key.
@@ -67,7 +85,7 @@ func (r Reference) KeyIn(c *codec.Codec, row schema.Row) (_ []byte, named bool) 
 	for _, field := range r.Fields {
 		parts = append(parts, row[field].String())
 	}
-	key, err := c.Key(r.Type.Name, parts)
+	key, err := c.KeyOf(r.Type, parts)
 	return key, err == nil
 }
 
@@ -81,7 +99,7 @@ func (r Reference) HeldKey(c *codec.Codec, key []byte) string {
 	for _, field := range r.Fields {
 		parts = append(parts, string(codec.KeyPart(key, slices.Index(holder.Key, field), len(holder.Key))))
 	}
-	held, err := c.Key(r.Type.Name, parts)
+	held, err := c.KeyOf(r.Type, parts)
 	if err != nil {
 		return ""
 	}

@@ -120,7 +120,7 @@ func (e *Eraser) listMentions(ctx context.Context, shard int, mentions *codec.Me
 // Redact removes keys that were erased earlier, which are encoded, from all sequences and lists.
 func (e *Eraser) Redact(ctx context.Context, erased map[string]Extent) error {
 	return e.withShardsSchema(ctx, func() error {
-		for _, r := range references(e.codec.Schema()) {
+		for _, r := range erasableReferences(e.codec.Schema()) {
 			if !r.inItems(e.codec) {
 				continue
 			}

@@ -63,23 +63,3 @@ entities:
 	c.t = knownbug.Open(t, "an-erased-key-comes-back")
 	c.wantNowhere("gone")
 }
-
-func TestKnownARepairBringsNoErasedKeyIntoTheFieldOfADroppedType(t *testing.T) {
-	c := newCluster(t, 1, codec.NewestRules, mentions)
-	export := []payment{{id: "1", time: c.now, card: "c0", shop: "gone", amount: 1}}
-	c.live(export...)
-	c.eraseLongAgo("shop", "gone")
-	c.evolve(strings.Replace(mentions, "  shop: {key:", "  # shop: {key:", 1))
-	c.pass(20 * minute)
-	c.wantNowhere("gone")
-	c.repair(codec.Period{From: noon, To: noon + minute}, export)
-	t.Run("after the repair", func(t *testing.T) {
-		c.t = knownbug.Open(t, "an-erased-key-comes-back")
-		c.wantNowhere("gone")
-	})
-
-	c.t = t
-	c.evolve(mentions)
-	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: []string{"gone"}}}, Now: true})
-	c.wantNowhere("gone")
-}

@@ -109,11 +109,12 @@ type Job struct {
 // NewJob prepares a job. It treats the sources as one file.
 func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options Options) *Job {
 	options.Mapping = *options.Mapping.Merged()
+	c := cluster.Codec()
 	return &Job{
-		batchBytes: batchBytes, version: cluster.Codec().Schema().Version,
-		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
+		batchBytes: batchBytes, version: c.Schema().Version,
+		cluster: cluster, catalog: catalog, codec: c, sources: sources, options: options,
 		atOnce: shardsAtOnce, sleep: retry.Sleep,
-		erasures: erasures{references: erasure.HeldReferences(cluster.Codec()), keys: map[string]erasure.Extent{}},
+		erasures: erasures{references: erasure.HeldReferences(c), keys: map[string]erasure.Extent{}},
 		memory:   semaphore.NewWeighted(loadedBytes), window: newWindow(),
 	}
 }

@@ -53,6 +53,11 @@ func (c *Codec) Key(entityName string, parts []string) ([]byte, *api.Error) {
 	return c.appendAskedKey(nil, entity, parts)
 }
 
+// KeyOf is Key for a type that the schema may have dropped. The schema must have the fields of its key.
+func (c *Codec) KeyOf(entity *schema.Entity, parts []string) ([]byte, *api.Error) {
+	return c.appendAskedKey(nil, &EntityLayout{Entity: entity}, parts)
+}
+
 func (c *Codec) unknownEntity(name string) *api.Error {
 	var names []string
 	for _, entity := range c.schema.Entities {
