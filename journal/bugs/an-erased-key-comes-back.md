@@ -24,6 +24,10 @@ The other entities' shards know of the erasure only by their blocklists.
   didn't all fit: `TestAnErasureThatFillsTheBlocklistsEndsThoughAnEventIsStampedAhead`.
 - A repair or a fill had an event that was stamped ahead, and named the key only as a payee. The key's shard never got it, and took it for a later one. The erasure now gives that shard the times of such items,
   up to 1,024 for a key, and a job asks for them. If a job writes a later event of the very same time, that loses the key too, and is flagged. Test: `TestARepairCannotBringBackAPayeeThatWasStampedAhead`, which failed before.
+- An import, a fill or a repair brought a key that was off the blocklists into the key field of a type that had been dropped, as an independent tester found. Jobs asked only about the present schema's types,
+  and a shard answered no probe for another. Jobs and `POST /v1/import` now also ask about each dropped type whose key's fields remain, and the shard answers from the erasure's note. No log entry applies differently.
+  Tests: `TestARepairBringsNoErasedKeyIntoTheFieldOfADroppedType`, `TestADroppedTypesErasureKeepsOutOnlyItsKeysEarlierEvents` and `TestAFillOfARenamedTypeRevivesNoErasedKey`, which all fail without the fix.
+  That costs a job a probe for each such type and each row from before its shard's last erasure, and a chunk of the API the round trip that it had before the drop.
 
 **Open.** Running `lately erase` on the key again removes it in the first case. The next two need `--now`.
 
@@ -38,8 +42,13 @@ The other entities' shards know of the erasure only by their blocklists.
   Clearing them up to the erasure's reach would take the key from real later events, with no flag. Test: `TestKnownAnEventThatIsStampedAheadAndComesDuringAnErasureGoesEverywhereOrNowhere`.
 - An import or a repair brings a key that is off the blocklists into a field that only a removed check gave as its `key`. Jobs ask about the present schema's fields, and an erasure's note doesn't say where it searched.
   `--as-of` with `--in` removes it again. Test: the end of `TestARepairBringsNoErasedKeyIntoTheFieldOfARemovedCheck`.
-- The same holds for the key field of a type that was dropped, as an independent tester found. Adding the type again and erasing the key removes it. No fix was tried: a shard answers no probe for a type
-  that its schema lacks, so it takes a change to jobs and shards. Test: `TestKnownARepairBringsNoErasedKeyIntoTheFieldOfADroppedType`, which also follows that way out.
+  Asking about the removed checks' fields too was tried, and undone. It kept that key out. But an erasure that came after the check's removal never searched the field, and a repair then took the events of
+  another person with the same value: a longer key went from 1 to 0, complete. A refusal can't tell the two apart either, and in the second case only erasing that person would end it.
+- The same holds for the key field of a dropped type, if an earlier release erased the key or dropped the type. Adding the type again and erasing the key removes it.
+  Answering probes from an earlier release's erasures too was tried, and undone. Such an erasure may be [inherited](a-type-with-a-new-key-inherits-erasures.md), so a fill left another person at 0, complete,
+  and `TestAFillRefusesTheErasuresOfATypeDroppedBeforeVersion4` failed. An earlier release's drop recorded no key fields to ask about.
+  Test: `TestKnownARepairBringsNoKeyThatAnEarlierReleaseErasedIntoTheFieldOfADroppedType`, which also follows that way out.
+  By the code, so does a job bring back a dropped type's key from an event that was stamped ahead, once it is off the blocklists, since the probe covers only the events up to the erasure's time.
 - An event that was stamped ahead named the key only in another field, such as a payee. The erasure's printed reach doesn't cover it, so a repeat misses it if the key's own shard has lost the erasure.
   Printing a longer reach was weighed, but a repeat of the whole log would then flag keys whose erasures were never undone. Test: `TestKnownARepeatErasesAPayeeThatWasStampedAhead`.
   By the code, a chunk of `POST /v1/import` brings such an event's key back too, and so does a job if no item had the event at the erasure. `--now` removes the key again.
