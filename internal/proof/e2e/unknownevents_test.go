@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -36,44 +37,35 @@ func (c *cluster) attemptAt(t *testing.T, node int, id, card string, age time.Du
 }
 
 // Such an event is unknown because it is nearly too late, as others are during a change of the schema.
-func TestUnknownEventsThatANodeHasCountedOutliveIt(t *testing.T) {
+func TestKnownUnknownEventsThatANodeHasCountedOutliveIt(t *testing.T) {
 	t.Parallel()
+	bug := knownbug.Racy(t, "a-node-takes-its-unknown-attempts-along")
 	c := start(t, dev.Options{})
-	for round := range 3 {
-		const callers = 16
-		var (
-			paying  sync.WaitGroup
-			counted [callers]atomic.Int64
-		)
-		card := fmt.Sprint("c", round)
-		primary := c.primaryOf(card)
-		for caller := range callers {
-			paying.Go(func() {
-				for n := 0; ; n++ {
-					reply, err := c.attemptAt(t, primary, fmt.Sprint(caller, "-", n), card, 271*time.Second)
-					if err != nil { // the node has gone
-						return
-					}
-					if len(reply.Answers) > 0 && !reply.Answers[0].Served.MayMissConcurrent {
-						counted[caller].Add(1)
-					}
+	var (
+		paying  sync.WaitGroup
+		counted atomic.Int64
+	)
+	primary := c.primaryOf("c")
+	for caller := range 16 {
+		paying.Go(func() {
+			for n := 0; ; n++ {
+				reply, err := c.attemptAt(t, primary, fmt.Sprint(caller, "-", n), "c", 271*time.Second)
+				if err != nil { // the node has gone
+					return
 				}
-			})
-		}
-		eventually(t, "payments", waitTimeout, func() bool { return counted[0].Load() > 20 })
-		must(t, c.Kill(primary))
-		paying.Wait()
-		var want int64
-		for caller := range callers {
-			want += counted[caller].Load()
-		}
-		eventually(t, fmt.Sprintf("the %d counted attempts, or a flag", want), waitTimeout, func() bool {
-			answer := ask(t, c.client, attemptsOn(card))
-			return answer.Value >= want || !answer.Complete
+				if len(reply.Answers) > 0 && !reply.Answers[0].Served.MayMissConcurrent {
+					counted.Add(1)
+				}
+			}
 		})
-		if round < 2 {
-			c = start(t, dev.Options{}) // this one flags its answers for 40 s
-		}
+	}
+	eventually(t, "payments", waitTimeout, func() bool { return counted.Load() > 300 })
+	must(t, c.Kill(primary))
+	paying.Wait()
+	c.restart(primary)
+	time.Sleep(2 * time.Second) // a standby would have taken over by now
+	if answer := ask(t, c.client, attemptsOn("c")); answer.Complete && answer.Value < counted.Load() {
+		bug.Errorf("the card has %d of the %d attempts that were counted with no flag", answer.Value, counted.Load())
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/latelydb/lately/internal/server/standby"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -158,23 +157,18 @@ func (x *exchange) askCluster(ctx context.Context, check api.Check) (api.CheckRe
 			checked.Result = &result
 		}
 	case api.Unknown:
-		x.secureCounted(ctx, ticket, checked.Answers)
+		x.flagRefusedHere(checked.Answers)
 	}
 	return checked, nil
 }
 
-// secureCounted keeps a burst's bound through this node's death, if it is both the sender of an unknown event and a primary
-// that has counted it. A flood of refused events would fill the standby, so their answers are flagged instead.
-func (x *exchange) secureCounted(ctx context.Context, ticket *standby.Ticket, answers []api.Answer) {
-	countedHere := false
+// flagRefusedHere flags the answers in which this node has counted an event that it refuses. No other process knows that
+// event, and a flood of them would fill the standby.
+func (x *exchange) flagRefusedHere(answers []api.Answer) {
 	for i := range answers {
-		if served := &answers[i].Served; served.Node == x.h.options.Self {
-			served.MayMissConcurrent = served.MayMissConcurrent || served.RefusingWrites
-			countedHere = countedHere || !served.MayMissConcurrent
+		if served := &answers[i].Served; served.RefusingWrites && served.Node == x.h.options.Self {
+			served.MayMissConcurrent = true
 		}
-	}
-	if countedHere {
-		_ = ticket.Secure(ctx, x.checkName, x.body) // the result is unknown either way
 	}
 }
 
