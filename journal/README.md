@@ -144,6 +144,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A column that mostly agrees with an optional field flags a healthy stream](bugs/a-column-that-mostly-agrees-flags-a-healthy-stream.md)
 - [A connector's backlog that can't be parsed lies outside the marked period](bugs/a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md)
 - [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
+- [A node that dies takes the attempts that only it had counted along](bugs/a-node-takes-its-unknown-attempts-along.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
 - [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
@@ -239,7 +240,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A new object skips events that were removed and imported again](bugs/a-new-object-skips-events-that-come-again.md)
 - [A new primary's flag ends before earlier attempts are back](bugs/burst-flag-ends-too-early.md)
 - [A node that a test had paused still answered](bugs/a-paused-node-still-answers.md)
-- [A node that dies takes the attempts that only it had counted along](bugs/a-node-takes-its-unknown-attempts-along.md)
 - [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
 - [A Parquet file loses a field if the column under another name begins with nulls](bugs/parquet-misses-a-renamed-column-that-begins-with-nulls.md)
 - [A partial check that times out between two schemas says pending](bugs/a-check-between-schemas-says-pending.md)
