@@ -238,7 +238,7 @@ func (p *pendingList) refresh(now replica.Instant, v *View) {
 		}
 	}
 	for _, transfer := range p.news.transfers {
-		p.inherit(now, transfer)
+		p.inherit(now, transfer, v.SchemaVersion)
 	}
 	if now >= p.sweepAt {
 		p.sweepAt = now + sweepInterval
@@ -295,8 +295,7 @@ func (p *pendingList) finish(now replica.Instant, state entryState, shardVersion
 		switch u := &e.updates[i]; {
 		case state.applied && u.version >= version:
 			p.kept.remove(e.hashes[i], u.body)
-		case shardVersion != 0 && u.version > shardVersion && p.kept.has(e.hashes[i], u.body):
-			// The shard can read only the encoding that is kept already.
+		case p.keepsReadableEncoding(e.hashes[i], &u.pendingUpdate, shardVersion):
 		case u.counted:
 			p.kept.add(e.hashes[i], u.pendingUpdate, now+KeptFor)
 		}
@@ -305,6 +304,11 @@ func (p *pendingList) finish(now replica.Instant, state entryState, shardVersion
 		p.dropBusy() // the overlays mark this entry's updates as admitted
 	}
 	state.recycle()
+}
+
+// keepsReadableEncoding reports whether an update is of a schema that the shard has yet to get, and must not replace the one that is kept.
+func (p *pendingList) keepsReadableEncoding(hash uint64, u *pendingUpdate, shardVersion uint32) bool {
+	return shardVersion != 0 && u.version > shardVersion && p.kept.has(hash, u.body)
 }
 
 // sweepPending expires the overlays and kept updates of the shards that get no reads, and logs the marks that are due.

@@ -178,13 +178,16 @@ func (rp *ReadPath) NoteRefusedRetry(id shardmap.ShardID, command []byte, now re
 	rp.pending[id].inbox.addTransfer(t)
 }
 
-func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer) {
+func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer, shardVersion uint32) {
 	// A predecessor counted its updates before any that this node has. Refused retries have no epoch, and arrive now.
 	fromPredecessor := t.Epoch != 0
 	if fromPredecessor {
 		p.dropBusy()
 	}
 	for _, u := range t.updates {
+		if !fromPredecessor && p.keepsReadableEncoding(hashKey(u.key), &u.pendingUpdate, shardVersion) {
+			continue
+		}
 		update := p.arrive(u.pendingUpdate)
 		if fromPredecessor {
 			update.arrival += math.MinInt64

@@ -1,6 +1,6 @@
 # A new primary stops counting an event whose retry has the next schema
 
-State: open
+State: fixed
 
 Found by a review of the tests, which repeated a judged run on crowded cores.
 
@@ -11,4 +11,6 @@ One primary, in one epoch, answered racing checks with 1, 2, 3 and 3. Each case 
 replaces the kept update with an encoding that the shard can't read yet. The event is then left out until the shard has that schema. `pendingList.finish` guards against the same replacement.
 The test shows this cause. A record has no single attempts, so it doesn't prove that those runs met it.
 
-**Test.** `TestKnownARefusedRetryOfANewerSchemaLeavesItsEventCounted` in `internal/host`.
+**Fix.** Both now ask `keepsReadableEncoding`.
+
+**Test.** `TestARefusedRetryOfANewerSchemaLeavesItsEventCounted` in `internal/host` failed before.

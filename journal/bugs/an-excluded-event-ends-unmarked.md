@@ -9,6 +9,9 @@ Found by an independent tester's record check, with plain kills of a gateway.
 **Seen,** in 2 of 2 runs: counts of 2 and then 2 again, complete. The manual says that a primary marks each event that it has counted and still lacks after 40 seconds.
 The first check's caller got no answer, so nothing was approved on it, and the bound of bursts holds.
 
+The record check also had four events within a second of a limit of time that racing checks counted, and that were then rejected and never marked. Their own checks got no answer, or a flagged one.
+And one event of a check that saves first, rejected as too early during a change of the schema, was counted by three answers up to 1.7 s later. Those were not traced.
+
 **Cause.** `readShard` takes an event for that of a check which saves after only if the query counts it. The first round trip leaves it out, and looks the same as the query of a check that saves first.
 
 **Considered, and not built.** Marking all such events would flag an entity until a repair whenever a check that saves first is refused, although its caller was told so.

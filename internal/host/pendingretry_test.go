@@ -3,13 +3,12 @@ package host
 import (
 	"testing"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // The sender has the next schema before the shard does.
-func TestKnownARefusedRetryOfANewerSchemaLeavesItsEventCounted(t *testing.T) {
+func TestARefusedRetryOfANewerSchemaLeavesItsEventCounted(t *testing.T) {
 	p := newPrimary(t)
 	p.view.MayMissUntil, p.view.SchemaVersion = p.now+MayMissFor, 1
 	p.readPath.views[0].Store(p.view)
@@ -22,9 +21,7 @@ func TestKnownARefusedRetryOfANewerSchemaLeavesItsEventCounted(t *testing.T) {
 	next.Version = 2
 	sender := &primary{T: t, now: p.now, codec: codec.New(next, [16]byte{}, 1)}
 	p.readPath.NoteRefusedRetry(0, sender.commandOf(sender.newEvent("c", "")), p.now)
-	if bug, got := knownbug.Open(t, "a-refused-retry-uncounts-its-event"), p.check("c", p.newEvent("c", "")); got != "2" {
-		bug.Errorf("the second attempt counts %s", got)
-	}
+	p.expect("c", p.newEvent("c", ""), 2)
 	p.setSchema(2)
 	p.view.SchemaVersion = 2
 	p.expect("c", p.newEvent("c", ""), 3)
