@@ -129,7 +129,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A check that saves first can have answers beside `unknown`](bugs/answers-come-beside-an-unknown-event.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
-- [A new primary stops counting an event whose retry has the next schema](bugs/a-refused-retry-uncounts-its-event.md)
 - [A planned stop can flag a few answers](bugs/a-planned-stop-can-flag-a-few-answers.md)
 - [An event that only an excluding question brought ends with no mark](bugs/an-excluded-event-ends-unmarked.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
@@ -238,6 +237,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A new Avro stream passes the check of spellings if its first record has no date](bugs/a-first-null-date-passes-the-spelling-check.md)
 - [A new entity type misses the events of a sender that lags](bugs/a-new-type-misses-events.md)
 - [A new object skips events that were removed and imported again](bugs/a-new-object-skips-events-that-come-again.md)
+- [A new primary stops counting an event whose retry has the next schema](bugs/a-refused-retry-uncounts-its-event.md)
 - [A new primary's flag ends before earlier attempts are back](bugs/burst-flag-ends-too-early.md)
 - [A node that a test had paused still answered](bugs/a-paused-node-still-answers.md)
 - [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
