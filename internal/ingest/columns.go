@@ -13,7 +13,7 @@ type columns struct {
 	all     []column
 	source  []int // by slot: the column that feeds it, or noColumn
 	ignored []int
-	watched []int    // the ignored columns, if a field is missing that one of them might be
+	watched []int    // the ignored columns, if a field is missing that one of them might be; else those that resemble a part of the ID
 	clues   [][]clue // by column; nil unless the rows may be change records
 	clash   error    // two columns mean the same
 }
@@ -44,6 +44,7 @@ func resolveColumns(p *plan, names []string) *columns {
 			c.ignored = append(c.ignored, i)
 		}
 	}
+	c.watched = slices.DeleteFunc(slices.Clone(c.ignored), func(i int) bool { return !p.resemblesIDPart(&c.all[i]) })
 	for i := range p.schema.Fields {
 		if p.slots[i].expected && c.source[i] == noColumn {
 			c.watched = c.ignored
@@ -129,10 +130,11 @@ func (c *columns) describe(s *survey, p *plan) {
 	}
 }
 
-// watch offers the survey a value of the nth watched column.
+// watch offers the survey a value of the nth watched column. It takes every value of one that resembles a part of the ID.
 func (w *worker) watch(c *columns, n int, value api.Value) {
-	if w.sampled[n] < samplesPerBatch && !value.IsAbsent() {
+	ignored := &c.all[c.watched[n]]
+	if (w.sampled[n] < samplesPerBatch || w.resemblesIDPart(ignored)) && !value.IsAbsent() {
 		w.sampled[n]++
-		w.samples = append(w.samples, sample{&c.all[c.watched[n]], value})
+		w.samples = append(w.samples, sample{ignored, value})
 	}
 }

@@ -57,6 +57,7 @@ func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []
 	d.restoreFloats(marks)
 	var event api.Event
 	err := d.json.build(&event, fields, d.values)
+	d.json.releaseNamesakes(d.values)
 	return event, cmp.Or(d.json.findDoubt(d.values), err)
 }
 
@@ -173,6 +174,7 @@ func (s *Sample) Add(record Record) bool {
 		walker.build(new(api.Event), nil, values) != nil {
 		return false
 	}
+	walker.releaseNamesakes(values)
 	if s.unconfirmed == nil {
 		s.unconfirmed = s.decoder.Unconfirmed(record)
 	}

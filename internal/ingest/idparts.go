@@ -8,11 +8,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // An ID of several columns takes a missing one for empty text. If --id-from misspells a column, or a producer renames
-// it, different events share an ID, and all but the first are dropped as duplicates. A file is refused for that as a
-// whole. This file has the checks for a stream.
+// it, different events share an ID, and all but the first are dropped as duplicates. Files are refused for that, and so
+// is a new stream. In an established stream it makes answers incomplete.
 
 // CheckIDParts judges a stream's first events. It returns an error if none has some column of --id-from.
 func (s *Sample) CheckIDParts() error {
@@ -53,30 +54,79 @@ func (p *partialIDs) first(key partialID, value firstValue) firstValue {
 	return value
 }
 
-// watchIDParts lists the parts of its ID that the last event seems to have lost. A part may be optional, so the evidence
-// is an earlier event with the same ID, and another value in the member that resembles the part.
-func (d *Decoder) watchIDParts(at int64) (renamed []Renamed) {
-	for _, i := range d.json.idSlots {
-		// A row's updates repeat its ID while that column is null, and may change any other.
-		isNullInRow := d.json.change != NoChange && d.json.columnOf(i) != ""
-		if !d.json.inputs[i].IsAbsent() || isNullInRow {
+// lackedPart is an event that lacks a part of its ID, and has an ignored column that resembles the part. A part may be
+// optional, so only an earlier event with the same key and another value shows that it was lost.
+type lackedPart struct {
+	part, column string
+	key          partialID
+	value        firstValue
+}
+
+// appendLackedParts weighs an ignored column of the event that b has just built. isNamed reports whether the record has a slot's column.
+func (b *builder) appendLackedParts(lacked []lackedPart, ignored sample, id string, at int64, isNamed func(slot int) bool) []lackedPart {
+	for _, i := range b.idSlots {
+		// A row's updates repeat its ID while that column is null or left out, and may change any other.
+		if !ignored.column.resemblesSlot(i) || b.change == Update || b.change != NoChange && isNamed(i) {
 			continue
 		}
-		for _, node := range d.json.ignored {
-			if !node.resembles[i] {
-				continue
-			}
-			key := partialID{xxh3.HashString(d.values[schema.EventID].Text()), xxh3.HashString(node.name)}
-			value := firstValue{xxh3.HashString(node.value.String()), at}
-			d.watch.mu.Lock()
-			first := d.watch.partialIDs.first(key, value)
-			d.watch.mu.Unlock()
-			if first.hash != value.hash {
-				renamed = append(renamed, Renamed{Field: d.json.slots[i].part, Column: node.name, Since: min(first.at, at), IsIDPart: true})
-			}
+		if part, _ := b.value(&b.slots[i], &b.inputs[i]); part.IsAbsent() { // build has found no error
+			name := ignored.column.name
+			key := partialID{xxh3.HashString(id), xxh3.HashString(name)}
+			lacked = append(lacked, lackedPart{b.slots[i].part, name, key, firstValue{xxh3.HashString(ignored.value.String()), at}})
+		}
+	}
+	return lacked
+}
+
+func (c *column) resemblesSlot(slot int) bool { return slot < len(c.resembles) && c.resembles[slot] }
+
+func (p *plan) resemblesIDPart(c *column) bool {
+	return slices.ContainsFunc(p.idSlots, c.resemblesSlot)
+}
+
+// lackedParts weighs all the ignored members of the record.
+func (j *jsonWalker) lackedParts(id string, at int64) (lacked []lackedPart) {
+	isNamed := func(slot int) bool { return j.columnOf(slot) != "" }
+	for _, node := range j.ignored {
+		lacked = j.appendLackedParts(lacked, sample{&node.column, node.value}, id, at, isNamed)
+	}
+	return lacked
+}
+
+// watchIDParts lists the parts of its ID that a stream's last event seems to have lost.
+func (d *Decoder) watchIDParts(at int64) (renamed []Renamed) {
+	for _, lacked := range d.json.lackedParts(d.values[schema.EventID].Text(), at) {
+		d.watch.mu.Lock()
+		first := d.watch.partialIDs.first(lacked.key, lacked.value)
+		d.watch.mu.Unlock()
+		if first.hash != lacked.value.hash {
+			renamed = append(renamed, Renamed{Field: lacked.part, Column: lacked.column, Since: min(first.at, at), IsIDPart: true})
 		}
 	}
 	return renamed
+}
+
+// noteLackedParts enters a file's valid row in its batch's survey.
+func (w *worker) noteLackedParts(id string) {
+	if w.json != nil {
+		w.survey.lackedParts = append(w.survey.lackedParts, w.json.lackedParts(id, 0)...)
+		return
+	}
+	for _, ignored := range w.samples {
+		w.survey.lackedParts = w.appendLackedParts(w.survey.lackedParts, ignored, id, 0, func(int) bool { return true })
+	}
+}
+
+// checkLackedParts takes in the next batch, and refuses files in which different rows share an ID for lack of a part.
+func (r *Reader) checkLackedParts(batch *survey) error {
+	for _, lacked := range batch.lackedParts {
+		if r.partialIDs.first(lacked.key, lacked.value).hash != lacked.value.hash {
+			both := strings.Join(r.plan.IDFrom, ",") + "," + lacked.column
+			return fmt.Errorf("--id-from: rows lack %s, so that some which differ in %s would count as one. If that is the part under another name, give --id-from %s; if not, --ignore %s",
+				api.Quote(lacked.part), api.Quote(lacked.column), argument(both), argument(lacked.column))
+		}
+	}
+	return nil
 }
 
 // lastName returns the last member's name in a path.

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/latelydb/lately/internal/proof/knownbug"
@@ -19,6 +21,8 @@ func TestEventsThatShareAnIDForLackOfAPartAreNoticed(t *testing.T) {
 		"other IDs":                {`"session":"s","attempt_no":1`, `"session":"t","attempt_no":2`, false},
 		"a whole ID":               {`"session":"s","attempt":1,"attempt_no":1`, `"session":"s","attempt":1,"attempt_no":2`, false},
 		"an ignored column":        {`"session":"s","attempt_trace":1`, `"session":"s","attempt_trace":2`, false},
+		"an update without nulls":  {`"__op":"c","session":"s","attempt_no":1`, `"__op":"u","session":"s","attempt_no":2`, false},
+		"two inserts":              {`"__op":"c","session":"s","attempt_no":1`, `"__op":"c","session":"s","attempt_no":2`, true},
 		"a row's update":           {`"__op":"c","session":"s","attempt":null,"attempt_no":1`, `"__op":"u","session":"s","attempt":null,"attempt_no":2`, false},
 	} {
 		mapping := &Mapping{IDFrom: []string{"session", "attempt"}, Ignore: []string{"attempt_trace"}, Changes: []string{"insert", "update"}}
@@ -36,6 +40,10 @@ func TestEventsThatShareAnIDForLackOfAPartAreNoticed(t *testing.T) {
 		if (len(renamed) > 0) != c.noticed || c.noticed && renamed[0] != (Renamed{"attempt", "attempt_no", start, true}) {
 			t.Errorf("%s: got %v", name, renamed)
 		}
+		file := fmt.Sprintf(`{%[1]s,%[2]s} {%[1]s,%[3]s} {%[1]s,"__op":"c","session":"u","attempt":1,"attempt_trace":1}`, `"time":1799100000000,"card_id":"c","amount":1`, c.first, c.second)
+		if err := loadFor(t, parseSchema(t, []byte(shopSchema)), strings.ReplaceAll(file, " ", "\n"), *mapping).err; (err != nil) != c.noticed {
+			t.Errorf("%s, as a file: got %v", name, err)
+		}
 	}
 }
 
@@ -52,4 +60,37 @@ func TestKnownAPartOfTheIDUnderAnUnrelatedNameIsNoticed(t *testing.T) {
 		}
 	}
 	bug.Error("50 events share an ID, and none is rejected or flagged")
+}
+
+func TestAnExportThatSpansTheRenameOfAPartNeedsBothNames(t *testing.T) {
+	const rows = 2 * samplesPerBatch
+	asJSON, asCSV := "", "time,card_id,amount,session,attempt,attempt_no\n"
+	for i := range rows { // only the last pair of each half shares a session
+		const record = `{"time":1799100000000,"card_id":"c","amount":1,"session":"%s%d",%q:%d}` + "\n"
+		session := min(i, rows-2)
+		asJSON += fmt.Sprintf(record, "old", session, "attempt", i) + fmt.Sprintf(record, "new", session, "attempt_no", i)
+		asCSV += fmt.Sprintf("1799100000000,c,1,old%[1]d,%[2]d,\n1799100000000,c,1,new%[1]d,,%[2]d\n", session, i)
+	}
+	s := parseSchema(t, []byte(shopSchema))
+	for _, file := range []string{asJSON, asCSV} {
+		loadFor(t, s, file, flags(t, "--id-from", "session,attempt")).wantRefusal(t, "--id-from session,attempt,attempt_no")
+		loadFor(t, s, file, flags(t, "--id-from", "session,attempt_no")).wantRefusal(t, "--id-from session,attempt_no,attempt")
+		o := loadFor(t, s, file, flags(t, "--id-from", "session,attempt,attempt_no"))
+		if different := len(slices.Compact(slices.Sorted(slices.Values(o.events)))); o.err != nil || different != 2*rows {
+			t.Errorf("with both names, got %d different events and %v", different, o.err)
+		}
+		if err := loadFor(t, s, file, flags(t, "--id-from", "session,attempt", "--ignore", "attempt_no")).err; err != nil {
+			t.Errorf("with --ignore, got %v", err)
+		}
+	}
+}
+
+func TestAFieldThatIsAnOptionalPartOfTheIDIsWatchedOnceItHasCome(t *testing.T) {
+	const start = `{"time":1799100000000,"card_id":"c","order":"o",`
+	mapping := &Mapping{IDFrom: []string{"order", "amount"}, Absent: []string{"amount"}}
+	for _, later := range []string{`"amount_due":1}`, `"cart":{"amount":1}}`} {
+		if !noticesRename(t, parseSchema(t, []byte(shopSchema)), mapping, start+`"amount":1}`, start+later) {
+			t.Errorf("%s in place of the field wasn't noticed", later)
+		}
+	}
 }

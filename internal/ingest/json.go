@@ -40,12 +40,13 @@ type jsonNode struct {
 	depth         int
 	readInto      bool // the mapping names something inside it
 	flattened     bool
-	besideRow     string // see memberBesideRow
-	sameNamedSlot int    // the slot of the field whose name it has, though it feeds nothing; or noSlot
+	besideRow     string    // see memberBesideRow
+	sameNamedSlot int       // the slot of the field whose name it has, though it feeds nothing; or noSlot
+	forOthers     *jsonNode // the same member as evidence for the other slots that it resembles, if there are any
 
 	sampledFor *survey
 	samples    int
-	value      api.Value // in the current record, if it is among the ignored
+	value      api.Value // in the current record, if it is among the ignored or the sameNamed
 }
 
 // jsonSource is where a slot's value came from.
@@ -114,11 +115,8 @@ func (j *jsonWalker) findDoubt(row schema.Row) (doubt error) {
 		}
 	}
 	for _, node := range j.sameNamed {
-		s := &j.slots[node.sameNamedSlot]
-		// A null under a name that the user gave settles it for this record, and leaves the namesake to the rename watch.
-		isSettled := len(s.columns) > 0 && j.sources[node.sameNamedSlot].node != nil
-		if j.inputs[node.sameNamedSlot].IsAbsent() && !isSettled && j.need(s.field.ID, row) != notNeeded {
-			err := errSameName(node.name, s)
+		if lacks, needs := j.lacksField(node.sameNamedSlot, row); lacks && needs {
+			err := errSameName(node.name, &j.slots[node.sameNamedSlot])
 			if j.schema.Version > 1 { // an earlier version may have had no object that uses the field
 				err = NewRuleError{err}
 			}
@@ -126,6 +124,30 @@ func (j *jsonWalker) findDoubt(row schema.Row) (doubt error) {
 		}
 	}
 	return doubt
+}
+
+// lacksField reports whether the record lacks a slot's field, and if so, whether its row needs that.
+func (j *jsonWalker) lacksField(slot int, row schema.Row) (lacks, needs bool) {
+	s := &j.slots[slot]
+	// A null under a name that the user gave settles it for this record, and leaves the namesake to the rename watch.
+	isSettled := len(s.columns) > 0 && j.sources[slot].node != nil
+	if !j.inputs[slot].IsAbsent() || isSettled {
+		return false, false
+	}
+	return true, j.need(s.field.ID, row) != notNeeded || slices.Contains(j.AlsoNeeded, s.field.ID)
+}
+
+// releaseNamesakes follows build, which has filled row. A namesake of a field that the row neither has nor needs may be
+// another field, as refund.amount may be refund_amount, so the survey and the watch get it as an ignored member.
+func (j *jsonWalker) releaseNamesakes(row schema.Row) {
+	for _, node := range j.sameNamed {
+		if node.forOthers == nil {
+			continue
+		}
+		if lacks, needs := j.lacksField(node.sameNamedSlot, row); lacks && !needs {
+			j.skip(node.forOthers, node.value)
+		}
+	}
 }
 
 // rejectsNamesake reports whether a record is rejected if it lacks a field and has that name elsewhere. That costs all its entities the
@@ -177,8 +199,13 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 			node.sameNamedSlot = i
 		}
 	}
-	if node.sameNamedSlot != noSlot { // it is evidence for no other field
-		clear(node.resembles)
+	if node.sameNamedSlot != noSlot { // it is evidence for no other field until releaseNamesakes
+		others := node.column
+		others.resembles[node.sameNamedSlot] = false
+		if slices.Contains(others.resembles, true) {
+			node.forOthers = &jsonNode{column: others, sameNamedSlot: noSlot}
+		}
+		node.resembles = make([]bool, len(others.resembles))
 		node.resembles[node.sameNamedSlot] = true
 	}
 	if parent.members == nil {
@@ -300,8 +327,9 @@ func (j *jsonWalker) skip(node *jsonNode, value api.Value) {
 	if node.excluded || value.IsAbsent() {
 		return
 	}
+	node.value = value
 	if len(node.resembles) > 0 && (node.sameNamedSlot == noSlot || len(j.slots[node.sameNamedSlot].columns) > 0) {
-		j.ignored, node.value = append(j.ignored, node), value
+		j.ignored = append(j.ignored, node)
 	}
 	if node.sameNamedSlot != noSlot {
 		j.sameNamed = append(j.sameNamed, node)

@@ -51,6 +51,8 @@ type Mapping struct {
 
 	// Objects, if not empty, are the only objects that the events will feed. Fields that they don't use aren't missed.
 	Objects []schema.ObjectID `yaml:"-"`
+	// AlsoNeeded are fields that the command itself reads, even of an event from which no object needs them.
+	AlsoNeeded []schema.FieldID `yaml:"-"`
 	// TimeFields are int fields that are written as the event's time is. Their values are Unix milliseconds.
 	TimeFields []string `yaml:"-"`
 	// BesideStreams says that the events go to a cluster which consumes a stream, or may have done so.

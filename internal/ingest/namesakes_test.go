@@ -3,6 +3,8 @@ package ingest
 import (
 	"strings"
 	"testing"
+
+	"github.com/latelydb/lately/internal/schema"
 )
 
 const namesakeSchema = `
@@ -101,4 +103,54 @@ func TestTheWatchSeesANamesakeBesideARenamedNull(t *testing.T) {
 			t.Errorf("%s with %s: the watch reported %q, want %q", c.later, c.args, got, c.want)
 		}
 	}
+}
+
+func TestANamesakeThatAnEventDoesNotNeedIsEvidenceForOtherFields(t *testing.T) {
+	s := parseSchema(t, []byte(`
+fields: {card: string, type: string, amount: int, refund_amount: int}
+entities:
+  card:
+    key: card
+    objects:
+      spend: {counter: {sum: amount}, where: {type: payment}, keep: 1d, bucket: 1h}
+      refunded: {counter: {sum: refund_amount}, where: {type: refund}, keep: 1d, bucket: 1h}
+`))
+	record := func(members string) string { return `{"id":"e","time":1799100000000,"card":"c",` + members + "}\n" }
+	for members, isLost := range map[string]bool{
+		`"type":"refund","refund_details":{"amount":1}`:                   true,
+		`"type":"refund","refund_amount":1,"refund_details":{"amount":1}`: false,
+		`"type":"view","refund_details":{"amount":1}`:                     false,
+	} {
+		sample, err := NewSample(s, new(Mapping))
+		if err != nil {
+			t.Fatal(err)
+		}
+		sample.Add(Record{JSON: []byte(record(members))})
+		for reader, err := range map[string]error{"a file": loadFor(t, s, record(members), Mapping{}).err, "a new stream": sample.CheckIgnored()} {
+			if (err != nil) != isLost || isLost && !strings.Contains(err.Error(), "--rename refund_details.amount=refund_amount") {
+				t.Errorf("%s with %s: got %v", reader, members, err)
+			}
+		}
+		if got := noticesRename(t, s, new(Mapping), record(`"type":"refund","refund_amount":1`), record(members)); got != isLost {
+			t.Errorf("an established stream with %s: noticed is %t", members, got)
+		}
+	}
+}
+
+// noticesRename reports whether the watch objects to a run of one valid record after a run of another.
+func noticesRename(t *testing.T, s *schema.Schema, m *Mapping, earlier, later string) (noticed bool) {
+	t.Helper()
+	decoder, err := NewDecoder(s, m)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, record := range []string{earlier, later} {
+		for range 1000 {
+			if _, err := decoder.Decode(record, nil); err != nil {
+				t.Fatal(err)
+			}
+			noticed = len(decoder.WatchForRenames(1)) > 0 || noticed
+		}
+	}
+	return noticed
 }

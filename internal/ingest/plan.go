@@ -49,6 +49,7 @@ type slot struct {
 	isTime     bool
 	retyped    bool // a dropped field had its name and another type
 	isUsed     bool // by some object
+	isInID     bool // it is a field, and one of several columns of --id-from has its name
 	expected   bool // objects use it, and the user hasn't said that the data lacks it
 
 	// part is its column, if it is one of several parts of the ID. Verbatim may name that, to confirm this part's spelling
@@ -78,6 +79,7 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 		slot.isCompared = isKeyOrMember(s, field.ID)
 		slot.isTime = slices.Contains(p.TimeFields, field.Name)
 		slot.isUsed = p.need(field.ID, nil) != notNeeded
+		slot.isInID = len(p.IDFrom) > 1 && slices.Contains(p.IDFrom, field.Name)
 		slot.expected = slot.isUsed && !slices.Contains(p.Absent, field.Name)
 		if text, isSet := p.Set[field.Name]; isSet {
 			slot.constant, err = field.Type.Convert(api.StringValue(text))

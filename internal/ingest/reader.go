@@ -41,6 +41,8 @@ type Files struct {
 	effects *effects
 	ids     *idMaker // nil unless the mapping asks for it
 	changes changeLog
+
+	partialIDs partialIDs
 }
 
 // NewFiles prepares to read files with a mapping.
@@ -73,6 +75,8 @@ type Reader struct {
 	keywords []keywords
 	ids      *idMaker // nil unless the mapping asks for it
 	changes  *changeLog
+
+	partialIDs *partialIDs
 }
 
 // file is an opened source, in whatever format.
@@ -97,7 +101,7 @@ func (f *Files) Open(source Source) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{plan: p, survey: newSurvey(p), keywords: p.keywords(), ids: f.ids, changes: &f.changes}
+	r := &Reader{plan: p, survey: newSurvey(p), keywords: p.keywords(), ids: f.ids, changes: &f.changes, partialIDs: &f.partialIDs}
 	f.changes.files = append(f.changes.files, source.Name)
 	if r.ids != nil {
 		r.ids.file++
@@ -186,6 +190,9 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 			r.changes.add(batch.survey.changes)
 			if batch.err == nil && r.file.columns != nil {
 				batch.err = r.survey.checkIgnored(r.plan, true)
+			}
+			if batch.err == nil {
+				batch.err = r.checkLackedParts(batch.survey)
 			}
 			if err := errors.Join(batch.err, context.Cause(ctx)); err != nil {
 				return err

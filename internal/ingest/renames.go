@@ -64,7 +64,8 @@ type Renamed struct {
 func (r Renamed) String() string {
 	since := time.UnixMilli(r.Since).UTC().Format(time.RFC3339)
 	if r.IsIDPart {
-		return fmt.Sprintf("events lack %s, a part of their ID, so that some which differ in %s count as one. If that is the part, name it in --id-from; if not, give --ignore %s. Then repair from %s",
+		return fmt.Sprintf("events lack %s, a part of their ID, so that some which differ in %s count as one. If that is the part, name it in --id-from; if not, give --ignore %s. "+
+			"Then repair from %s. If the export has both names, give the repair both in --id-from",
 			api.Quote(r.Field), api.Quote(r.Column), argument(r.Column), since)
 	}
 	return fmt.Sprintf("events lack %s and have %s. If that is the field, give --rename %s; if not, --ignore %s. Then repair from %s, when the first lacked it",
@@ -93,9 +94,11 @@ func newRenameWatch(fields int) *renameWatch {
 	return &renameWatch{arrivals: make([]atomic.Int64, fields), recalledArrivals: make([]int, fields), standIns: map[memberForSlot]*standIn{}}
 }
 
-// isWatched reports whether a field may be lost by a rename. Beside --rename, --absent says only that some records lack
-// the column, so such a field counts as lost once it has come.
-func (s *slot) isWatched() bool { return s.mustArrive() || s.isUsed && len(s.columns) > 0 }
+// isWatched reports whether a field may be lost by a rename. Beside --rename or --id-from, --absent says only that
+// some records lack the column, so such a field counts as lost once it has come.
+func (s *slot) isWatched() bool {
+	return s.mustArrive() || s.isUsed && (len(s.columns) > 0 || s.isInID)
+}
 
 // WatchWith makes a new Decoder count toward renames together with another of the same schema and mapping, which may run on another goroutine.
 func (d *Decoder) WatchWith(other *Decoder) { d.watch = other.watch }

@@ -27,6 +27,8 @@ type survey struct {
 	changes   []loggedChange        // of a batch
 	nearMiss  string
 	castText  string // describes a value that looksCast or isPadded
+
+	lackedParts []lackedPart // of a batch
 }
 
 // evidence says whether an ignored column is a certain field.

@@ -82,6 +82,12 @@ func (w *worker) addRecord(line int, text string) *Row {
 	row.Batch, row.Line, row.Text, row.Values = w.batch, line, text, w.values[len(w.values)-width:]
 	row.Err = w.build(&row.Event, w.fields, row.Values)
 	w.fields = w.fields[:len(w.fields)+len(row.Event.Fields)]
+	if w.json != nil {
+		w.json.releaseNamesakes(row.Values)
+	}
+	if row.Err == nil {
+		w.noteLackedParts(row.Event.ID)
+	}
 
 	w.survey.records++
 	w.notePlace(line)

@@ -13,4 +13,7 @@ Found by an independent tester. Release 18b4357 has it too.
 **Cost.** An optional renamed column beside another of the field's name, as `billing.country` beside `shipping.country`, can now
 [flag a healthy stream](an-optional-field-flags-a-healthy-stream.md) after a run without it. Give the other column to `--ignore`. In a file, the null still settles its row.
 
+**A regression of the fix,** found by an independent tester, and not fixed. Under `--rename amt=amount`, with a sum that has no `where`, about 190 views with `"amt": null` and `cart.amount` flag a healthy stream.
+A producer that moved the value to `money.amount` sends records of the same shape, so to excuse them would bring the short sum back. `--ignore cart.amount` settles it, and the log and the manual say so.
+
 **Test.** `TestTheWatchSeesANamesakeBesideARenamedNull` in `internal/ingest`.

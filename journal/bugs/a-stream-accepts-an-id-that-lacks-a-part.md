@@ -15,11 +15,19 @@ Found by an independent tester. Release 18b4357 has it too.
 - A new stream is refused if none of its first records has the column. `--absent COLUMN` says that only some records have it. An established stream gets a warning.
 - Two events that lack the column, share their ID, and differ in an ignored column of a similar name make their period incomplete. That needs no count, so one pair is enough.
 
-**Still open.** A rename to an unrelated name isn't noticed, as with a field. Nor is a pair that lies across a restart or two consumers, or over 50,000 such events apart, or whose column is null in a change record.
+**Still open.** A rename to an unrelated name isn't noticed, as with a field. Nor is a pair that lies across a restart or two consumers, or over 50,000 such events apart, or whose column is null in a change record, or one of which is an update.
 An ID that lacks a part also differs from the one that a check sent, so that event counts twice until a pair shows the rename. To reject every record that lacks a part would stop streams with an optional one, which earlier releases accept.
 
 **Cost.** A new stream whose first records all lack an optional part needs `--absent`, which `TestAStreamConfirmsAnAvroDateThatComesAfterItsFirstEvent` now gives. A resend that lacks an optional part, and has changed
 a column of a similar name, flags a healthy stream until that column is given to `--ignore`.
 
-**Tests.** `TestEventsThatShareAnIDForLackOfAPartAreNoticed`, and for the rest `TestKnownAPartOfTheIDUnderAnUnrelatedNameIsNoticed`, in `internal/ingest`.
+**Regressions and a gap of the fix,** found by an independent tester.
+
+- If the part is also a field, the `--absent` that the refusal asks for turned off that field's watch, so a set had 0 of 50 members, complete. Such a field is now watched once it has come, as one with `--rename` is.
+- Where a connector leaves nulls out, one update of a pending row flagged a healthy stream, if a column of a similar name changed. An update is now no evidence. So a rename that shows only in updates is noticed only if the part is a field too.
+- The printed cure failed for an export that spans the rename: with the new name the old rows shared an ID, and with the old name the repair ended the flag and left 1 of 50. Files now get the same check of pairs,
+  and are refused with the `--id-from` that names both columns. That also refuses a file in which a resend has changed such a column, until it is given to `--ignore`.
+- A file with no column at all for an optional part is still refused, even with `--absent`. To accept it would let an export with the part under an unrelated name lose rows. One null settles it.
+
+**Tests.** `TestEventsThatShareAnIDForLackOfAPartAreNoticed`, `TestAFieldThatIsAnOptionalPartOfTheIDIsWatchedOnceItHasCome` and `TestAnExportThatSpansTheRenameOfAPartNeedsBothNames`, and for the rest `TestKnownAPartOfTheIDUnderAnUnrelatedNameIsNoticed`, in `internal/ingest`.
 `TestANewStreamIsRefusedIfItsRecordsLackAPartOfTheID` and `TestARenamedPartOfTheIDMakesAnswersIncomplete` in `internal/proof/e2e`.

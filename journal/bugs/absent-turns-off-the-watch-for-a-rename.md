@@ -14,4 +14,7 @@ Found by an independent tester. Release 18b4357 has no such watch.
 
 **Cost.** Such a field is optional, so [a column of a similar name](an-optional-field-flags-a-healthy-stream.md) can now flag its healthy stream too, until it is given to `--ignore`.
 
+**A regression of the fix,** found by an independent tester, and not fixed. With `--rename amt=amount --absent amount`, views that have `cart.amount` and no `amt` flag a healthy stream, where `--absent` used to settle it.
+They look like the rename that this fix notices. `--ignore cart.amount` settles it, and the manual now says what `--absent` means beside `--rename`.
+
 **Test.** `TestAFieldThatOnlySomeRecordsHaveIsWatchedOnceItHasCome` in `internal/ingest`.

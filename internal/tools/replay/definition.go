@@ -67,7 +67,27 @@ func define(o *Options) (*definition, error) {
 			return nil, fmt.Errorf("--on: %w", err)
 		}
 	}
+	d.mapping.AlsoNeeded = d.fieldsRead()
 	return d, d.listColumns()
+}
+
+// fieldsRead lists the fields that the check and the options take from an event.
+func (d *definition) fieldsRead() []schema.FieldID {
+	fields := []schema.FieldID{d.arrival, d.sent}
+	for i := range d.check.Values {
+		value := &d.check.Values[i]
+		fields = append(fields, d.input.KeyFields(value)...)
+		if value.Member != "" {
+			fields = append(fields, d.input.Field(value.Member).ID)
+		}
+	}
+	for _, label := range d.labels {
+		fields = append(fields, label.ID)
+	}
+	for _, c := range d.conditions {
+		fields = append(fields, c.field)
+	}
+	return fields
 }
 
 // withOnlyAskedObjects drops the objects that can't affect the check. Every entity type stays, since each can refuse

@@ -332,3 +332,28 @@ checks: {pay: {of_card: {ask: card.uses, window: 1h}, of_device: {ask: device.us
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestAValueThatOnlyTheReplayNeedsIsNotLostByNesting(t *testing.T) {
+	const schema = `
+fields: {type: string, card: string, device: string, shop: string, amount: int}
+entities:
+  card: {key: card, objects: {shops: {distinct: {of: shop}, where: {type: payment}, keep: 1h, bucket: 1m}}}
+  device: {key: device, objects: {paid: {counter: {sum: amount}, where: {type: payment}, keep: 1h, bucket: 1m}}}
+checks: {login: {paid: {ask: device.paid, window: 1h}, known: {ask: card.shops, member: shop, window: 1h}}}
+`
+	const events = `{"id":"p","time":"2020-01-01T10:00:00Z","type":"payment","card":"c","device":"d","shop":"s","amount":1}
+{"id":"l","time":"2020-01-01T10:00:01Z","type":"login","card":"c","context":{%q:"1"}}`
+	for _, c := range []struct {
+		field   string
+		options Options
+	}{{"device", Options{}}, {"shop", Options{}}, {"amount", Options{Labels: []string{"amount"}}}, {"amount", Options{On: []string{"amount=1"}}}} {
+		c.options.Check = "login"
+		file := fmt.Sprintf(events, c.field)
+		if o := run(t, schema, c.options, file); o.err == nil || !strings.Contains(fmt.Sprint(o.bad), "--flatten context") {
+			t.Errorf("context.%s: got %v and the bad rows %q", c.field, o.err, o.bad)
+		}
+		c.options.Mapping.Flatten = []string{"context"}
+		run(t, schema, c.options, file).rows(t)
+	}
+	run(t, schema, Options{Check: "login"}, fmt.Sprintf(events, "amount")).rows(t)
+}
