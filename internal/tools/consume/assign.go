@@ -202,7 +202,7 @@ func (f *Feed) logLoss(cause string, number int, lost codec.Period, details ...a
 func (f *Feed) resumePartition(number int, places shardPlaces, topic *Topic, now int64) *partition {
 	furthest, first := places.furthest().Offset, topic.Partitions[number].First
 	p := &partition{number: number, generation: generationStart(furthest), furthest: kafkaOffset(furthest), read: codec.Position{Offset: math.MaxInt64}}
-	p.conflicts = map[int64][]conflict{}
+	p.conflicts = map[int64]conflicted{}
 	var lost codec.Period
 	for _, place := range places {
 		place.Offset = kafkaOffset(place.Offset)

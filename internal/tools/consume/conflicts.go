@@ -16,10 +16,17 @@ type conflict struct {
 	period codec.Period // in which its event is missing
 }
 
+// conflicted is an event that some shards have rejected.
+type conflicted struct {
+	offset   int64
+	unmarked []conflict
+}
+
 // noteConflict marks the rejections of every run that this one is part of, on their own shards, and returns the period
 // that it has marked. It needs p.mu.
-func (p *partition) noteConflict(number int64, c conflict) (marked codec.Period) {
-	p.conflicts[number] = append(p.conflicts[number], c)
+func (p *partition) noteConflict(e *event, c conflict) (marked codec.Period) {
+	number := e.number
+	p.conflicts[number] = conflicted{e.Offset, append(p.conflicts[number].unmarked, c)}
 	var near []int64
 	for other := number - runSpan + 1; other < number+runSpan; other++ {
 		if _, found := p.conflicts[other]; found {
@@ -31,11 +38,11 @@ func (p *partition) noteConflict(number int64, c conflict) (marked codec.Period)
 			continue
 		}
 		for _, member := range near[:runLength] {
-			for _, c := range p.conflicts[member] {
+			for _, c := range p.conflicts[member].unmarked {
 				q := &p.queues[c.shard]
 				q.lost, marked = q.lost.Hull(c.period), marked.Hull(c.period)
 			}
-			p.conflicts[member] = nil
+			p.conflicts[member] = conflicted{offset: p.conflicts[member].offset}
 		}
 	}
 	return marked
@@ -49,5 +56,5 @@ func (p *partition) forgetConflicts() {
 			slowest = min(slowest, waiting[0].number)
 		}
 	}
-	maps.DeleteFunc(p.conflicts, func(number int64, _ []conflict) bool { return number <= slowest-runSpan })
+	maps.DeleteFunc(p.conflicts, func(number int64, _ conflicted) bool { return number <= slowest-runSpan })
 }

@@ -20,12 +20,16 @@ const runLength, runSpan = 10, 100
 // recentRejection is what a partition keeps of a rejection, in case it turns out to be part of a run.
 type recentRejection struct {
 	offset  int64
-	number  int64          // the event's
+	number  int64          // the event's; negative if it came before the assignment
 	since   int64          // the partition's clock before the record, or the earlier time of its rows
 	late    []codec.Update // of a valid event that was too late
-	flagged bool
-	undated bool // since may have to go back to the last event before the assignment
+	undated bool           // since may have to go back to the last event before the assignment
+
+	lateTime     int64 // of the event in late, which a handover keeps in place of the updates
+	markedBefore int64 // a shard that has reached this offset has the mark; 0 if there is none
 }
+
+func (r *recentRejection) flagged() bool { return r.markedBefore > 0 }
 
 // isTime reports whether an invalid record's time could be read.
 func isTime(at int64) bool { return at >= api.MinTimeMillis && at < api.MaxTimeMillis }
@@ -34,11 +38,14 @@ func isTime(at int64) bool { return at >= api.MinTimeMillis && at < api.MaxTimeM
 // read. Without one, the partition's last event stands in, since a producer that sends in order has nothing older in its
 // backlog. It returns 0 if that event came before the assignment.
 func (f *Feed) oldestRowTime(p *partition, own int64) int64 {
-	if isTime(own) && own >= f.now.Load()-longestReach(f.codec.Schema()) { // an older one may be a placeholder
+	if isTime(own) && f.isInReach(own) { // an older one may be a placeholder
 		return own
 	}
 	return p.lastEvent
 }
+
+// isInReach reports whether some window may reach a time.
+func (f *Feed) isInReach(at int64) bool { return at >= f.now.Load()-longestReach(f.codec.Schema()) }
 
 // dateRejections looks for the event before the assignment only once a mark needs it, since that holds the stream up.
 func (f *Feed) dateRejections(ctx context.Context, p *partition, due []recentRejection) error {
@@ -77,7 +84,7 @@ func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Re
 			added.since = min(added.since, r.rowsTime)
 		}
 		if r.Err.Code == api.CodeTooLate && f.Rules() >= codec.RulesV4 { // earlier nodes take no marks from a consumer
-			added.late = r.event.untimely
+			added.late, added.lateTime = r.event.untimely, r.ownTime
 		}
 		p.rejected = append(p.rejected, added)
 		due := p.rejected
@@ -90,8 +97,12 @@ func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Re
 		if err := f.dateRejections(ctx, p, due); err != nil {
 			return err
 		}
+		if err := f.recallLateUpdates(ctx, p, due); err != nil {
+			return err
+		}
 		if slices.ContainsFunc(due, p.isUnlogged) {
-			f.logDoubt(p.number, &r, due)
+			// The marks of an earlier assignment have been logged, and perhaps repaired.
+			f.logDoubt(p.number, &r, slices.DeleteFunc(slices.Clone(due), func(old recentRejection) bool { return old.flagged() && old.number < 0 }))
 		}
 		for i := range due {
 			f.flag(p, &due[i], r.Record.Offset, missing)
@@ -109,19 +120,19 @@ func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Re
 }
 
 // isUnlogged reports whether marking a rejection would go beyond what the log has named. The log names whole minutes to
-// repair, and none for late records.
+// repair, and none for late records. What an earlier assignment has logged may be in another consumer's log.
 func (p *partition) isUnlogged(r recentRejection) bool {
-	return !r.flagged && !slices.ContainsFunc(p.rejected, func(old recentRejection) bool {
-		return old.flagged && old.since/minuteMillis <= r.since/minuteMillis && (old.late == nil || r.late != nil)
+	return !r.flagged() && !slices.ContainsFunc(p.rejected, func(old recentRejection) bool {
+		return old.flagged() && old.number >= 0 && old.since/minuteMillis <= r.since/minuteMillis && (old.late == nil || r.late != nil)
 	})
 }
 
 // flag marks a rejection, before any shard has passed the offset that is being read.
 func (f *Feed) flag(p *partition, r *recentRejection, reading int64, missing map[int]*codec.Missing) {
-	if r.flagged {
+	if r.flagged() {
 		return
 	}
-	r.flagged = true
+	r.markedBefore = reading + 1
 	if r.late == nil {
 		p.lose(reading+1, r.since)
 	}

@@ -39,6 +39,8 @@ type Feed struct {
 	// recall shows the events among records that the stream has taken; see recall.go.
 	recall    func(context.Context, map[int32]offsetRange, func(*Reader, *kgo.Record)) (unjudged int64, err error)
 	recalling sync.Mutex // for renames
+	// updatesAt returns the updates of the valid events at some offsets that the stream has taken; see handover.go.
+	updatesAt func(ctx context.Context, number int, offsets []int64) (map[int64][]codec.Update, error)
 
 	Counts      *Counts
 	Log         *slog.Logger
@@ -74,13 +76,14 @@ type partition struct {
 	renamesRecalled    atomic.Bool
 
 	mu         sync.Mutex
-	read       codec.Position // the queues have all that comes before it
-	enqueued   int64          // numbered, as of read
-	queues     []queue        // by shard
-	watermarks []watermark    // not yet reached, oldest first
+	read       codec.Position    // the queues have all that comes before it
+	enqueued   int64             // numbered, as of read
+	handed     []handedRejection // lastRejections, as of read
+	queues     []queue           // by shard
+	watermarks []watermark       // not yet reached, oldest first
 	revoked    bool
-	// conflicts has the numbers of the recent events that have reused an ID or were too early, and those of their updates that are not marked.
-	conflicts      map[int64][]conflict
+	// conflicts has the recent events that have reused an ID or were too early, by their numbers.
+	conflicts      map[int64]conflicted
 	conflictLogged bool // of the present run
 }
 

@@ -155,9 +155,9 @@ func (f *Feed) settle(sent sentStretch, shard int, outcomes []codec.Outcome) {
 			q.lost = q.lost.Hull(codec.Period{From: time, To: time + 1})
 		case outcome == codec.IDConflict && !u.repeatsRow:
 			_, _, time := codec.SplitUpdate(u.data)
-			reused = reused.Hull(p.noteConflict(u.number, conflict{shard, codec.Period{From: time, To: time + 1}}))
+			reused = reused.Hull(p.noteConflict(u.event, conflict{shard, codec.Period{From: time, To: time + 1}}))
 		case outcome == codec.TooEarly: // its producer's clock is wrong, so it happened when its record came
-			reused = reused.Hull(p.noteConflict(u.number, conflict{shard, lostSince(u.before.Clock)}))
+			reused = reused.Hull(p.noteConflict(u.event, conflict{shard, lostSince(u.before.Clock)}))
 		case isRejection(outcome):
 		case u.Offset >= q.taken:
 			kept = append(kept, u)

@@ -295,5 +295,6 @@ func (f *Feed) enqueue(p *partition, read codec.Position, byShard [][]update) {
 	}
 	read.Clock = max(read.Clock, p.read.Clock)
 	p.read, p.enqueued = read, p.numbered
+	p.handed = p.lastRejections()
 	p.passWatermarks()
 }

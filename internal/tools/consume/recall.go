@@ -47,8 +47,14 @@ func (s *session) recall(ctx context.Context, ranges map[int32]offsetRange, look
 func (f *Feed) earlierEventTime(ctx context.Context, p *partition) (int64, error) {
 	if !p.earlierEventSought {
 		p.earlierEventSought = true
-		start := max(p.earlier.start, p.earlier.end-max(f.recallShare(), trialRecords)) // however much has been read since
-		last := map[int32]offsetRange{int32(p.number): {start, p.earlier.end}}
+		end := p.earlier.end
+		for _, r := range p.rejected {
+			if r.undated { // one that was handed over needs the event before itself
+				end = min(end, r.offset)
+			}
+		}
+		start := max(p.earlier.start, end-max(f.recallShare(), trialRecords)) // however much has been read since
+		last := map[int32]offsetRange{int32(p.number): {start, end}}
 		unjudged, err := f.recall(ctx, last, func(r *Reader, _ *kgo.Record) { p.earlierEvent = r.time })
 		if err != nil {
 			return 0, err

@@ -29,7 +29,8 @@ type session struct {
 	feed         *Feed
 	group        *kgo.Client
 	unpacker     unpacker
-	leaderless   sync.Map // the numbers of the assigned partitions that wait for a leader
+	leaderless   sync.Map         // the numbers of the assigned partitions that wait for a leader
+	committed    map[int32]string // the metadata of the group's offsets, from fetching them until assign
 	fail         context.CancelCauseFunc
 	lastRejected time.Time // when a rejection was last logged
 }
@@ -52,6 +53,7 @@ func (s *session) run(ctx context.Context, seenEnds map[int]seenEnd) (err error)
 	s.feed.EpochEnds = s.brokers.epochEnds
 	s.feed.admitSpelling = s.admitSpelling
 	s.feed.recall = s.recall
+	s.feed.updatesAt = s.updatesAt
 	s.feed.Rules = func() codec.Rules { return s.cluster.Map().Rules }
 	if s.DeadLetters != "" {
 		s.feed.DeadLetter = s.deadLetter

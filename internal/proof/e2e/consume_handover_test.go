@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/proof/knownbug"
+)
+
+func invalidPayment(i int) string {
+	return fmt.Sprintf(`{"id":"e%d","time":NOW,"type":"payment","outcome":"ok","card_id":"c0","amount":"$1"}`, i)
+}
+
+// splitRun has one consumer reject nine records, and the next, with more arguments, nine more.
+func (s *streamed) splitRun(record func(i int) string, more ...string) lately.Answer {
+	s.t.Helper()
+	s.sendValues(paymentJSON("first", "c0", 1, time.Now()))
+	s.sendMany(9, record)
+	if got := s.consumeOnce("--dead-letter", "rejected"); !got.Complete {
+		s.t.Fatalf("nine dead letters made the answer incomplete: %s", got.Reason)
+	}
+	s.sendMany(9, func(i int) string { return record(9 + i) })
+	got := s.consumeOnce(append(more, "--dead-letter", "rejected")...)
+	s.deadLetters(18)
+	return got
+}
+
+func TestARunOfDeadLettersIsFlaggedAcrossARestart(t *testing.T) {
+	t.Parallel()
+	for name, record := range map[string]func(int) string{
+		"invalid":    invalidPayment,
+		"reused IDs": func(i int) string { return paymentJSON("first", "c0", int64(2+i), time.Now()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if startStreamed(t).splitRun(record).Complete {
+				t.Error("18 records in a row are dead letters, and the answer is complete")
+			}
+		})
+	}
+}
+
+func TestLateRecordsFromBeforeARestartAreFlaggedForTheirOwnEntities(t *testing.T) {
+	s := startStreamed(t)
+	s.splitRun(func(i int) string {
+		return paymentJSON(fmt.Sprint("e", i), fmt.Sprint("c", 1+i), 1, time.Now().Add(-20*time.Minute))
+	})
+	for card := range streamCards {
+		if got, want := s.spendOf(card).Complete, card < 1 || card > 18; got != want {
+			t.Errorf("card %d: complete is %v, want %v", card, got, want)
+		}
+	}
+}
+
+func TestRecordsThatAnEarlierMappingAcceptedAreNoRun(t *testing.T) {
+	s := startStreamed(t)
+	s.sendMany(9, func(i int) string {
+		return fmt.Sprintf(`{"id":"old%d","at":NOW,"type":"payment","outcome":"ok","card_id":"c0","amount":1}`, i)
+	})
+	s.consumeOnce("--dead-letter", "rejected", "--rename", "at=time")
+	s.sendValues(paymentJSON("new", "c0", 1, time.Now()))
+	s.sendMany(9, invalidPayment)
+	if got := s.consumeOnce("--dead-letter", "rejected"); got.Value != 10 || !got.Complete {
+		t.Errorf("the sum is %d (complete: %v), want a complete 10", got.Value, got.Complete)
+	}
+}
+
+// A new group lacks the last commit, as the group of a consumer that was killed just before it does.
+func TestKnownARunOfDeadLettersIsFlaggedWithoutTheLastCommit(t *testing.T) {
+	bug := knownbug.Open(t, "answers-lack-dead-letters")
+	if startStreamed(t).splitRun(invalidPayment, "--group", "another").Complete {
+		bug.Error("18 records in a row are dead letters, and the answer is complete")
+	}
+}
