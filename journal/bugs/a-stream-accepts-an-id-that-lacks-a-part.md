@@ -31,3 +31,7 @@ a column of a similar name, flags a healthy stream until that column is given to
 
 **Tests.** `TestEventsThatShareAnIDForLackOfAPartAreNoticed`, `TestAFieldThatIsAnOptionalPartOfTheIDIsWatchedOnceItHasCome` and `TestAnExportThatSpansTheRenameOfAPartNeedsBothNames`, and for the rest `TestKnownAPartOfTheIDUnderAnUnrelatedNameIsNoticed`, in `internal/ingest`.
 `TestANewStreamIsRefusedIfItsRecordsLackAPartOfTheID` and `TestARenamedPartOfTheIDMakesAnswersIncomplete` in `internal/proof/e2e`.
+
+**A regression.** An independent tester found that a small, established stream was refused as new if its backlog had more tombstones than it had ever taken records, with this check or that of `--changes`.
+The backlog's skipped records were counted as taken ones. A stream now passes with a warning if an event is found among the records that it has taken (`TestTombstonesInItsBacklogDoNotMakeAStreamNew`).
+If the brokers have deleted all of those, it can still be refused, and the message names the flag that settles it.

@@ -49,6 +49,22 @@ func TestOnlyANewStreamIsRefusedIfChangesFindsNoChangeRecord(t *testing.T) {
 	s.wantAll(true)
 }
 
+func TestTombstonesInItsBacklogDoNotMakeAStreamNew(t *testing.T) {
+	s := startStreamed(t)
+	s.sendValues(paymentJSON("first", "c0", 10, time.Now()))
+	s.consumeOnce()
+
+	s.sendMany(50, func(int) string { return "" })
+	s.sendValues(paymentJSON("next", "c0", 5, time.Now()))
+	consumer := s.consume("--changes", "insert")
+	s.waitForLog(consumer, "--changes had no effect")
+	if !strings.Contains(consumer.Log(), "this one goes on") {
+		t.Fatalf("the stream was refused:\n%s", consumer.Log())
+	}
+	s.spent[0] = 15
+	s.wantAll(true)
+}
+
 func TestANewStreamConfirmsAnAvroDateOnlyBesideOtherEvents(t *testing.T) {
 	const (
 		schema = `{"type": "record", "name": "Value", "fields": [{"name": "id", "type": "string"}, {"name": "time", "type": "long"},

@@ -82,7 +82,7 @@ func (s *session) tryMapping(ctx context.Context, fetches kgo.Fetches) error {
 // repeated with those that the stream has taken.
 func (s *session) judgeWithStart(ctx context.Context) error {
 	t := &s.trial
-	skipped, err := s.readStartAgain(ctx)
+	skipped, tookEvent, err := s.readStartAgain(ctx)
 	if err != nil || t.check() == nil {
 		return err
 	}
@@ -90,7 +90,11 @@ func (s *session) judgeWithStart(ctx context.Context) error {
 	noEvents := max(skipped, t.passed)
 	// A stream that has taken an event has passed this check before, though the brokers may have deleted that record.
 	if first := cmp.Or(t.CheckFirst(), t.CheckIDParts()); first != nil {
-		if err := s.refuseIfNew(ctx, noEvents, stop("%v", first)); err != nil {
+		newUpTo := noEvents
+		if tookEvent { // t.passed also counts the backlog, which may be longer than all that was taken
+			newUpTo = 0
+		}
+		if err := s.refuseIfNew(ctx, newUpTo, stop("%v", first)); err != nil {
 			return err
 		}
 	}
@@ -102,10 +106,10 @@ func (s *session) judgeWithStart(ctx context.Context) error {
 
 // readStartAgain adds the first records that the stream has taken to the sample, and counts those that were no events. The
 // shards keep only offsets, by which a stream that began with a snapshot looks old before it has brought any event.
-func (s *session) readStartAgain(ctx context.Context) (count int64, _ error) {
+func (s *session) readStartAgain(ctx context.Context) (count int64, foundEvent bool, _ error) {
 	held, err := inspect(ctx, s.shards, 0)
 	if err != nil || held.Named(s.Name) == nil {
-		return 0, err
+		return 0, false, err
 	}
 	taken := map[int32]offsetRange{}
 	for number, p := range held.Named(s.Name).Partitions {
@@ -113,7 +117,7 @@ func (s *session) readStartAgain(ctx context.Context) (count int64, _ error) {
 	}
 	reader, err := NewReader(s.shards.Codec(), &s.Mapping, s.Format.forSearch())
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	others := 0
 	err = s.readAgain(ctx, taken, kgo.ReadUncommitted(), func(record *kgo.Record) (more bool) {
@@ -122,13 +126,14 @@ func (s *session) readStartAgain(ctx context.Context) (count int64, _ error) {
 			count++
 		} else {
 			others++
+			foundEvent = foundEvent || err == nil
 		}
 		if value, err := reader.format.read(ctx, record, reader.columns); err == nil && !record.Attrs.IsControl() {
 			s.trial.Add(value)
 		}
 		return others <= trialRecords
 	})
-	return count, err
+	return count, foundEvent, err
 }
 
 // describeMissing returns "" if every field that objects use has come in some record.
