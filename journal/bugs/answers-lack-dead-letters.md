@@ -13,14 +13,24 @@ as missing for their own entities, as a given-up event is, so the runbook's impo
 
 Marking every late record was rejected. Marks past 2,048 go into a filter, so a steady trickle would in the end flag every entity.
 
-**Still open.** The count is in memory, so a restart, a rebalance or a change of the schema can hide up to nine records before it. An independent tester sent nine invalid or late records on each side of a restart,
-and the answers stayed complete, as in release 18b4357. `TestKnownARunOfDeadLettersIsFlaggedAcrossARestart` in `internal/proof/e2e` shows it. No fix was tried, for lack of time: the count would have to be stored with
-the stream, or the earlier records judged again, which would also flag letters that have since been imported.
+**Across assignments.** The count was in memory, so a restart, a rebalance or a change of the schema began it again. An independent tester sent nine invalid or late records on each side of a restart,
+and the answers stayed complete, as in release 18b4357. A consumer now commits a partition's last nine rejections, and its last nine reused IDs, as the metadata of the group's offset (`handover.go`):
+each second, before it gives the partition up, and when it stops. The next consumer counts on from them. It doesn't mark again those that were marked. It reads records again only when late ones
+become part of a run, to learn their entities, and marks their period if they are gone.
+
+Judging the earlier records again was considered and not built. It can't tell a dead letter from a record that an earlier schema or mapping accepted.
+
+**Still open.** The count lacks what the group's last commit lacks: the last second of a killed consumer, or everything if the group is changed, reset or expired, or the earlier consumer was of an earlier release.
+`TestKnownARunOfDeadLettersIsFlaggedWithoutTheLastCommit` in `internal/proof/e2e` shows it. Waiting for a commit after each rejection would close the first case, but the group's coordinator could then hold up the stream.
 
 **Reused IDs.** The first version missed these, since the shards reject them, each at its own pace. `conflicts.go` keeps their offsets until every shard has passed them, and counts a run
 across all shards. Their times are marked on their own shards. A mark for one entity would not do, because a shard drops the mark of an ID that it holds.
 
 **Tests** (`internal/tools/history`): `TestARunOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported`, `TestATrickleOfDeadLettersFlagsNothing`, `TestARunOfReusedIDsIsFlagged` and
 `TestATopicThatGoesWholeToTheDeadLettersIsFlagged`, whose edge moved from 100 to 10. `TestDeadLettersFitWhateverTheirTopicsLimit` has 3,001 letters, and now expects the flag.
+Across assignments: `TestAHandoverContinuesTheCountOfARun` in `internal/tools/consume`, and in `internal/proof/e2e` `TestARunOfDeadLettersIsFlaggedAcrossARestart`,
+`TestLateRecordsFromBeforeARestartAreFlaggedForTheirOwnEntities` and `TestRecordsThatAnEarlierMappingAcceptedAreNoRun`.
 
 **Cost.** A producer that sends an old day again flags its entities, though they count, since the IDs are forgotten. The `stream` right now allows marks.
+A restart no longer ends a run, so a dead letter within 100 records of one is marked too. Unmarked letters that were repaired are marked if later ones make them a run, as without a restart.
+A rebalance waits up to a second for the commit, if a partition that moves has recent rejections.
