@@ -178,9 +178,11 @@ func (w *Write) encodeEvents(e *encoding, encoder *codec.Encoder, firstRound boo
 		}
 		e.updates = append(e.updates[:first], w.addUpdates(e, i, tried, e.updates[first:])...)
 		earlier = earlier[n:]
-		// The event of a check that saves after was valid when it was first sent, and its own updates tell its fate.
-		if invalid != nil && len(w.updates) == listed && w.imported == nil && (!w.ofCheck || w.check != nil) &&
-			(w.confirmed || w.refusal != nil) && mayHaveBeenAccepted(w.codec.Schema(), &w.events[i]) {
+		switch {
+		case invalid == nil || len(w.updates) > listed || w.imported != nil:
+		case w.ofCheck && w.check == nil: // it saves after, so it was valid when it was first sent, and perhaps in an earlier call
+			w.results[i].MayCount = true
+		case (w.confirmed || w.refusal != nil) && mayHaveBeenAccepted(w.codec.Schema(), &w.events[i]):
 			w.addLookups(e, encoder, i)
 		}
 	}

@@ -120,17 +120,20 @@ func TestAnAnswerThatExcludesARefusedEventSaysThatItMayMissAttempts(t *testing.T
 	}
 }
 
-// The check's last plan is of a schema that refuses the event and is not confirmed, so none of its queries has a verdict.
-func TestAPartialCheckThatTimesOutBetweenSchemasPromisesNothing(t *testing.T) {
+// checkAcrossANewRequire starts a check that saves after. The shard refuses its schema, and the next one refuses its event.
+func checkAcrossANewRequire(t *testing.T, confirmed bool, onResult func(api.Result)) *checkOutcome {
 	const timeout = 20 * time.Millisecond
 	h, got := newHarness(t, 0), new(checkOutcome)
 	event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
 	question := api.Question{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}
-	check := api.Check{Event: &event, Save: api.SaveAfter, Partial: true, Questions: []api.Question{question}}
+	check := api.Check{Event: &event, Save: api.SaveAfter, Partial: true, Questions: []api.Question{question}, OnResult: onResult}
 	h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: timeout, Expires: true}, check, nil, got))
 	for _, op := range h.takeSent() {
 		if op.Asks {
 			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.WrongSchema})
+		}
+		if op.Writes() {
+			h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(codec.WrongSchema)}})
 		}
 	}
 
@@ -141,10 +144,24 @@ func TestAPartialCheckThatTimesOutBetweenSchemasPromisesNothing(t *testing.T) {
 	next.Version, next.Schema = next.Version+1, stricter
 	h.client.BeginRefresh()
 	h.client.SetView(&View{Map: &next, Codec: codec.New(stricter, [16]byte{1}, 1)})
-	h.client.EndRefresh(false)
+	h.client.EndRefresh(confirmed)
 	h.flush()
 	h.pass(2 * timeout)
-	if !got.ended || got.Result.Status != api.Unknown {
+	return got
+}
+
+// The check's last plan is of a schema that is not confirmed, so none of its queries has a verdict.
+func TestAPartialCheckThatTimesOutBetweenSchemasPromisesNothing(t *testing.T) {
+	if got := checkAcrossANewRequire(t, false, nil); !got.ended || got.Result.Status != api.Unknown {
 		t.Errorf("the check has ended: %t, and its event is %+v", got.ended, got.Result)
+	}
+}
+
+// The shard refused the event for its schema, without looking for its ID.
+func TestAChecksEventThatANewSchemaRejectsMayHaveBeenSavedBefore(t *testing.T) {
+	var final api.Result
+	checkAcrossANewRequire(t, true, func(result api.Result) { final = result })
+	if final.Status != api.Rejected || !final.MayCount {
+		t.Errorf("the event is %+v", final)
 	}
 }

@@ -14,3 +14,8 @@ At the timeout `checkHasEnded` began with `pending`, and found no verdict to low
 **Fix.** With no verdict at all, the event is `unknown`. The tester's script then showed none among 17,520 pending events in four runs.
 
 **Test.** `TestAPartialCheckThatTimesOutBetweenSchemasPromisesNothing` in `internal/client` failed before.
+
+## A sibling: rejected, though it was saved
+
+The same record check once had `OnResult` say `rejected` without `MayCount`, for a saved event that was sent again in a check while a new `require` arrived. The shards had refused it for its schema, and so never looked for its ID.
+Such a result now has `MayCount`. That is also set for an event that was never saved, since a check's event gets no lookup. `TestAChecksEventThatANewSchemaRejectsMayHaveBeenSavedBefore` failed before.
