@@ -447,8 +447,8 @@ func TestANewPrimaryCountsTheRetriesThatItRefuses(t *testing.T) {
 	p.readPath.views[0].Store(p.view)
 	for n := 1; n <= busyUpdates; n++ {
 		retry := p.commandOf(p.newEvent("c", ""))
-		p.readPath.NoteRefusedRetry(0, retry, p.now)
-		p.readPath.NoteRefusedRetry(0, retry, p.now)
+		p.readPath.NoteRefusedRetry(0, retry, p.now, p.WallMs())
+		p.readPath.NoteRefusedRetry(0, retry, p.now, p.WallMs())
 		clear(retry)
 		p.expect("c", p.newEvent("c", ""), 2*n)
 	}

@@ -20,7 +20,7 @@ func TestARefusedRetryOfANewerSchemaLeavesItsEventCounted(t *testing.T) {
 	}
 	next.Version = 2
 	sender := &primary{T: t, now: p.now, codec: codec.New(next, [16]byte{}, 1)}
-	p.readPath.NoteRefusedRetry(0, sender.commandOf(sender.newEvent("c", "")), p.now)
+	p.readPath.NoteRefusedRetry(0, sender.commandOf(sender.newEvent("c", "")), p.now, p.WallMs())
 	p.expect("c", p.newEvent("c", ""), 2)
 	p.setSchema(2)
 	p.view.SchemaVersion = 2

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/bloom"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -164,14 +165,15 @@ func (h *Host) receiveTransfer(t *PendingTransfer) {
 
 // NoteRefusedRetry is called when the node refuses the retry of a check's event, which comes without the check's query. A new
 // primary counts that event from now on: an earlier primary may have counted it, and this retry is the only evidence.
-func (rp *ReadPath) NoteRefusedRetry(id shardmap.ShardID, command []byte, now replica.Instant) {
+// One that is out of time is left to its sender, since it may have been so from the start.
+func (rp *ReadPath) NoteRefusedRetry(id shardmap.ShardID, command []byte, now replica.Instant, wallMs int64) {
 	var batch codec.Batch
 	if v := rp.View(id); v == nil || now >= v.MayMissUntil || !batch.Open(slices.Clone(command)) || batch.Kind != codec.KindLive {
 		return
 	}
 	t := new(PendingTransfer)
 	for range batch.Count {
-		if key, body, time := batch.Next(); key != nil {
+		if key, body, time := batch.Next(); key != nil && !engine.MayBeOutOfTime(time, wallMs) {
 			t.updates = append(t.updates, transferredUpdate{pendingUpdate{key: key, body: body, time: time, version: batch.Version, savesAfter: true}, KeptFor})
 		}
 	}

@@ -67,7 +67,7 @@ func (w *Worker) write(s *Session, op *wire.Op) {
 	}
 	if reply, admitted := w.server.admit(w.now, s, op, command); !admitted {
 		if op.FromCheck && !op.SavesEvent {
-			w.server.readPath.NoteRefusedRetry(op.Shard, command, w.now)
+			w.server.readPath.NoteRefusedRetry(op.Shard, command, w.now, w.server.config.Clock.WallMs())
 		}
 		reply.Tag = op.AckTag
 		w.send(s, reply)

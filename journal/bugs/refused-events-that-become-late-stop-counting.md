@@ -18,4 +18,9 @@ In the tester's two cases, 8 and 10 attempts now pass without a flag.
 **A wrong first try** took every update that wasn't admitted for a counted one. But an admitted update of an earlier schema loses that state, and [events that were late from the start were kept](rejected-early-events-count-later.md) too.
 The judged load then found a false flag during a change of the schema, in 2 of 6 runs. An overlay now remembers which updates were kept.
 
+**A second false flag** showed in the simulator. A new primary keeps the retries that it refuses, also those that were late from the start. It now leaves a retry that is out of time to its sender.
+
+**The simulator's judge** had excused the lack of any event that was within 5 s of being late, which hid this bug. It now excuses only one that no check has counted on that node, or that its entry has rejected.
+In return it accepts a flag while an event that a check brought on time is unsaved and late.
+
 **Test.** `TestARefusedEventThatBecomesTooLateMakesAnswersIncomplete` in `internal/host` failed before.

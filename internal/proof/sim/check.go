@@ -57,17 +57,19 @@ func (l *oracle) shownPending(p *process, r *read, complete bool) {
 	for _, e := range r.key.events {
 		age := time.Duration(l.nowMs()-e.timeMs) * time.Millisecond
 		checkedAt, checked := p.checked[e]
+		checked = checked && c.now-checkedAt < stillCountedFor
 		switch shown := r.shown&e.bit != 0; {
 		case shown && e.lateFromTheStart && l.shiftMs == 0:
 			c.fail("late", "%v was counted, though it was late from the start", e)
 		case shown && e.logged == 0:
 			c.stats["events counted before they were committed"]++
-		case shown, !complete, age > lateness-5*time.Second:
+		case shown, !complete:
+		case age > lateness-5*time.Second && (!checked || e.logged > 0): // it came too late, or its entry rejected it
 		case e == own:
 			c.fail("fresh", "a check lacks its own event %v", e)
 		case p.inHand[e] > 0 && e.schemaVersion <= version: // no check can have counted one of a later schema
 			c.fail("fresh", "a check lacks %v, which its node has taken", e)
-		case checked && c.now-checkedAt < stillCountedFor:
+		case checked:
 			c.fail("fresh", "a check lacks %v, which its node counted at %v", e, checkedAt)
 		case !r.reply.MayMissConcurrent && e.counted.binds(c.now):
 			c.fail("fresh", "a check of epoch %d lacks %v without saying that it may, though epoch %d counted it at %v", r.reply.Epoch, e, e.counted.epoch, e.counted.at)
@@ -79,7 +81,9 @@ func (l *oracle) shownPending(p *process, r *read, complete bool) {
 	if outcome := r.query.Verdict.Outcome(); !outcome.OK() && l.nowMs()-own.timeMs < lateness.Milliseconds()-clockErrorMs {
 		c.fail("late", "%v was foreseen to be %v", own, outcome)
 	}
-	p.checked[own] = c.now
+	if r.query.Verdict.Outcome().OK() {
+		p.checked[own] = c.now
+	}
 	switch {
 	case r.reply.Role == wire.RolePrimary:
 		own.counted = countedEvent{r.reply.Epoch, c.now}

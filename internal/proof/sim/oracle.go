@@ -85,6 +85,11 @@ func (e *event) outlivedItsSender(askedAt, now time.Duration) bool {
 	return e.checkedAt != 0 && e.ackedAt > askedAt && now > e.checkedAt+stillCountedFor
 }
 
+// becameLate reports whether a check brought the event on time, and it is unsaved and now too late.
+func (e *event) becameLate(askedAt time.Duration, nowMs int64) bool {
+	return e.checkedAt != 0 && !e.lateFromTheStart && e.ackedAt > askedAt && nowMs-e.timeMs > lateness.Milliseconds()-clockErrorMs
+}
+
 func (e *event) fields() []api.Field {
 	return []api.Field{api.String(e.key.entity.keyField, e.key.name), api.Int(e.key.entity.amountField, int64(e.bit))}
 }
@@ -328,6 +333,7 @@ func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	case a.leftOut != nil && a.leftOut.logged > 0: // an event that is committed can no longer be left out
 	case a.countsPending && c.codec.Schema() != eventSchema: // a copy can't read pending events of a version that it never had
 	case slices.ContainsFunc(a.key.events, func(e *event) bool { return e.outlivedItsSender(a.askedAt, c.now) }):
+	case a.countsPending && slices.ContainsFunc(a.key.events, func(e *event) bool { return e.becameLate(a.askedAt, l.nowMs()) }):
 	default:
 		c.fail("durable", "%s is incomplete for no cause: %s", a.key.name, sum.Reason)
 	}
