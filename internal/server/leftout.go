@@ -105,3 +105,30 @@ func (l *leftOutTypes) noteCopies(copies []admin.CopyReport) {
 func (l *leftOutTypes) lackedTypeOf(present *schema.Schema) bool {
 	return l.superseded != nil && l.superseded.lacksTypeOf(present, present.Version)
 }
+
+// logSchemas lists the versions of the schema that one log has had, oldest first. The node's maps don't show that, since a log may take
+// the cluster's schema between the end of a cut and its own end.
+type logSchemas []logSchema
+
+type logSchema struct {
+	version uint32
+	until   int64 // the last stamp at which the log may have had it
+}
+
+func (s logSchemas) noting(c admin.CopyReport) logSchemas {
+	if len(s) > 0 {
+		last := &s[len(s)-1]
+		last.until = max(last.until, c.Stamp)
+		if c.Schema <= last.version {
+			return s
+		}
+	}
+	return append(s, logSchema{c.Schema, c.Stamp})
+}
+
+// lackedTypeOf reports whether the log had a version, at a stamp or later, to which the present schema has added a type.
+// The senders of its events then left that type out.
+func (s logSchemas) lackedTypeOf(present *schema.Schema, since int64) bool {
+	i := slices.IndexFunc(s, func(had logSchema) bool { return had.until >= since })
+	return i >= 0 && slices.ContainsFunc(present.Entities, func(e schema.Entity) bool { return e.AddedIn > max(s[i].version, 1) })
+}

@@ -108,3 +108,30 @@ func TestATypeThatTheRecoveredCatalogAddedLacksOnlyTheEventsOfVoidedLogs(t *test
 		}
 	}
 }
+
+func TestAVoidedLogThatLackedATypeMarksEveryShard(t *testing.T) {
+	added := schema.Entity{ID: 3, AddedIn: 2}
+	for name, c := range map[string]struct {
+		versions [3]uint32 // of the log, at minutes 10, 12 and 20
+		want     codec.Period
+	}{
+		"the log never had the type":    {[3]uint32{1, 1, 1}, codec.Period{From: 15 * minuteMs, To: 20 * minuteMs}},
+		"it took the type at its end":   {[3]uint32{1, 1, 2}, codec.Period{From: 15 * minuteMs, To: 20 * minuteMs}},
+		"it had it before the recovery": {[3]uint32{1, 2, 2}, codec.Period{}},
+		"it was seen being dropped":     {[3]uint32{2, 2, 0}, codec.Period{}},
+	} {
+		n := &watchedNode{logEnds: newLogEnds()}
+		n.takeMap(0, 1, cardType)
+		for i, minute := range []int64{10, 12, 20} {
+			n.see(minute, c.versions[i], true)
+		}
+		n.takeMap(0, 2, cardType, added)
+		if got := n.tellOtherShard(); !got.Empty() {
+			t.Errorf("%s: without a recovery, the loss is %v", name, got)
+		}
+		n.current.Shards[0] = shardmap.Shard{HaveEpoch: uint64(replica.FirstEpoch(1)), Recoveries: []int64{15 * minuteMs}}
+		if got := n.tellOtherShard(); got != c.want {
+			t.Errorf("%s: the loss is %v, want %v", name, got, c.want)
+		}
+	}
+}

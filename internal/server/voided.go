@@ -11,6 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -50,6 +51,7 @@ func (l logEnd) afterParting(surviving []int64) (p codec.Period, outlasted bool)
 type logEnds struct {
 	mu      sync.Mutex
 	ends    map[lineage]logEnd
+	schemas map[lineage]logSchemas
 	leftOut leftOutTypes
 
 	// reporting is held while shards are told, and guards the rest.
@@ -60,7 +62,10 @@ type logEnds struct {
 }
 
 func newLogEnds() *logEnds {
-	return &logEnds{ends: map[lineage]logEnd{}, found: map[lineage]codec.Period{}, untold: map[shardmap.ShardID]codec.Period{}}
+	return &logEnds{
+		ends: map[lineage]logEnd{}, schemas: map[lineage]logSchemas{},
+		found: map[lineage]codec.Period{}, untold: map[shardmap.ShardID]codec.Period{},
+	}
 }
 
 func (e *logEnds) note(current *shardmap.Map, copies []admin.CopyReport) {
@@ -76,6 +81,7 @@ func (e *logEnds) note(current *shardmap.Map, copies []admin.CopyReport) {
 				end.recoveries = known
 			}
 			e.ends[l] = end
+			e.schemas[l] = e.schemas[l].noting(c)
 		}
 	}
 }
@@ -94,6 +100,12 @@ func (e *logEnds) outlastingRecovery(current *shardmap.Map) map[lineage]codec.Pe
 	return late
 }
 
+func (e *logEnds) logLackedType(l lineage, present *schema.Schema, since int64) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.schemas[l].lackedTypeOf(present, since)
+}
+
 // findLosses adds the periods that are new to untold. The caller holds reporting.
 func (e *logEnds) findLosses(current *shardmap.Map) {
 	e.mu.Lock()
@@ -110,7 +122,7 @@ func (e *logEnds) findLosses(current *shardmap.Map) {
 			continue
 		}
 		e.found[l], e.untold[l.shard] = p, e.untold[l.shard].Hull(p)
-		if lackedType {
+		if lackedType || e.logLackedType(l, current.Schema, p.From) {
 			ofAll = ofAll.Hull(p)
 		}
 	}
