@@ -94,6 +94,7 @@ type Host struct {
 	prefetching         []*group
 	peers               []*peer
 	incarnations        map[shardmap.NodeID]uint64
+	dropped             []DroppedLog // see TakeDroppedLogs
 
 	disk         diskState
 	round        roundState

@@ -50,6 +50,25 @@ type PeerStatus struct {
 	ClockAheadMs int64
 }
 
+// DroppedLog is the end of a log whose copy was deleted.
+type DroppedLog struct {
+	Group     shardmap.ShardID
+	EndEpoch  replica.Epoch
+	LastStamp int64
+}
+
+func (h *Host) noteDroppedLog(g *group) {
+	if _, _, _, end := g.copy.Indexes(); end.Index > 0 {
+		h.dropped = append(h.dropped, DroppedLog{g.id, end.Epoch, g.copy.LastStamp()})
+	}
+}
+
+// TakeDroppedLogs returns the logs that were deleted since its last call. Status may never have shown their last entries.
+func (h *Host) TakeDroppedLogs() (dropped []DroppedLog) {
+	dropped, h.dropped = h.dropped, nil
+	return dropped
+}
+
 // Counters returns the counters alone.
 func (h *Host) Counters() Counters { return h.counters }
 

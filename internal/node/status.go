@@ -53,6 +53,16 @@ func (n *Node) Status() admin.Report {
 	return r
 }
 
+// TakeDroppedLogs returns the end of each log that was deleted since its last call.
+func (n *Node) TakeDroppedLogs() (ends []admin.CopyReport) {
+	n.step(func(h *host.Host) {
+		for _, l := range h.TakeDroppedLogs() {
+			ends = append(ends, admin.CopyReport{Shard: l.Group, EndEpoch: uint64(l.EndEpoch), Stamp: l.LastStamp})
+		}
+	})
+	return ends
+}
+
 // revisedSinceBackup counts the shards led here whose last import, repair or erasure the newest backup lacks.
 func (n *Node) revisedSinceBackup() (shards int) {
 	n.eachView(func(_ shardmap.ShardID, v *host.View) {

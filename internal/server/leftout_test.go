@@ -135,3 +135,18 @@ func TestAVoidedLogThatLackedATypeMarksEveryShard(t *testing.T) {
 		}
 	}
 }
+
+func TestADroppedLogIsLostUntilItsLastEntry(t *testing.T) {
+	n := &watchedNode{logEnds: newLogEnds()}
+	n.takeMap(0, 1, cardType)
+	n.see(10, 1, true)
+	n.noteDropped([]admin.CopyReport{{Stamp: 20 * minuteMs}})
+	if n.findLosses(n.current); len(n.untold) > 0 {
+		t.Errorf("without a recovery, the losses are %v", n.untold)
+	}
+	n.current.Shards[0] = shardmap.Shard{HaveEpoch: uint64(replica.FirstEpoch(1)), Recoveries: []int64{15 * minuteMs}}
+	n.findLosses(n.current)
+	if want := (codec.Period{From: 15 * minuteMs, To: 20 * minuteMs}); n.untold[0] != want {
+		t.Errorf("the loss is %v, want %v", n.untold[0], want)
+	}
+}

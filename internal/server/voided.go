@@ -86,6 +86,18 @@ func (e *logEnds) note(current *shardmap.Map, copies []admin.CopyReport) {
 	}
 }
 
+// noteDropped takes the last stamps of deleted logs. An idle log's last entry may be much later than the one that note saw.
+func (e *logEnds) noteDropped(logs []admin.CopyReport) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, c := range logs {
+		l := lineage{c.Shard, replica.Epoch(c.EndEpoch).Lineage()}
+		if end, known := e.ends[l]; known && c.Stamp > end.stamp {
+			e.ends[l], e.schemas[l] = logEnd{c.Stamp, end.recoveries}, e.schemas[l].noting(c)
+		}
+	}
+}
+
 // outlastingRecovery gives the periods in which logs went on, although a recovery has voided them.
 func (e *logEnds) outlastingRecovery(current *shardmap.Map) map[lineage]codec.Period {
 	e.mu.Lock()
@@ -143,6 +155,7 @@ func (m *member) reportVoidedLogs(ctx context.Context) {
 	m.logEnds.reporting.Lock()
 	defer m.logEnds.reporting.Unlock()
 	current := m.latest.Load()
+	m.logEnds.noteDropped(m.node.TakeDroppedLogs())
 	m.logEnds.findLosses(current)
 	if len(m.logEnds.untold) == 0 {
 		return

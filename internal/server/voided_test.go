@@ -119,3 +119,25 @@ func TestEventsSavedBesideARecoveryThatTheCatalogMissedAreMarkedAsLost(t *testin
 		}))
 	}
 }
+
+// The shards are idle until the cut ends, right after the lost events. Their logs are voided before the nodes next look at them.
+func TestEventsSavedJustBeforeTheirLogIsVoidedAreMarkedAsLost(t *testing.T) {
+	c, network := startWithFirstNodeCutOff(t)
+	all := c.Addrs()
+	c.addrs = all[1:]
+	client := c.dial("")
+	c.save(client)
+	c.addrs = all
+	c.recoverOnFirstNodeIf(func(group shardmap.ShardID) bool { return group != shardmap.Catalog })
+
+	events, stamp := c.nextRound(), time.Now().Add(api.MaxEarliness-time.Second)
+	for i := range events {
+		events[i].Time = stamp
+	}
+	_, err := client.Record(c.ctx(), events...)
+	c.must(err)
+	network.Heal(true)
+	for shard := range shards {
+		c.must(c.awaitLoss(c.ctx(), shard, stamp))
+	}
+}
