@@ -107,7 +107,36 @@ incomplete, and 1, complete, after the repair that `lately vouch` printed.
 
 **Cost.** The mark is of all types on all shards, and needs `lately vouch` and a repair. It covers all of the past if the node has restarted since the drop.
 Like the mark of a voided log, it is held in memory until the shards have it, so it is lost if all such nodes die in that moment.
-A node sends it only after a recovery of the catalog. If only shards were recovered, and a type is added during the cut, their voided logs still mark only themselves. That follows from the code, and was not tried.
+
+## A type that was added after a recovery of shards alone
+
+**Found by** a reading of the code, and then shown on real processes. Two of five nodes were cut off. The other three kept the catalog, recovered the shards that had no primary, and added `buyer`.
+
+**How it showed.** The two saved a payment. After the cut its card had 0 events, incomplete, but its buyer had 0, complete.
+
+**Cause.** Their senders had never heard of the type. The voided log's period went to every shard only after a recovery of the catalog.
+
+**Fix.** A node notes the versions of the schema that each of its logs has had (`logSchemas`). If a voided log had one, after the histories parted, to which the cluster has added a type,
+its period goes to every shard. The log's last version would not do, since the log may take the new one just before it is voided.
+
+**Tests.** `TestATypeAddedAfterARecoveryOfShardsHasItsLostEventsMarked` on real processes, and `TestAVoidedLogThatLackedATypeMarksEveryShard`. Both fail without the fix.
+The case above was run again by hand, and the buyer had 0, incomplete.
+
+**The reverse** gave no wrong answer. One shard was recovered on n1, and n2 and n3 kept the catalog and added the type. The shard refused the event, since it takes no writes until it has a second copy, which the catalog must place.
+
+**Cost.** Every shard then needs `lately vouch` and a repair, and not only the recovered ones.
+
+## A log that was voided right after its last event
+
+**Found by** a reading of the code, and then shown on real processes. The shards were recovered on n1. n2 and n3 were idle, then saved 100 events that were stamped 59 seconds ahead, and the cut ended at once.
+
+**How it showed.** In two runs of six, all 100 cards had 0 events, complete.
+
+**Cause.** A node looks at its logs' ends four times a second, and allowed one second for what it had missed. But an idle log's previous entry may be 20 seconds old, so the mark ended that much too early.
+
+**Fix.** The host keeps the last stamp of each log that it deletes, until the node has taken it (`Host.TakeDroppedLogs`). In six more runs, all answers were incomplete.
+
+**Tests.** `TestADroppedLogIsLostUntilItsLastEntry`, and `TestEventsSavedJustBeforeTheirLogIsVoidedAreMarkedAsLost` on real processes. The second has the steps of the case above, which needs a race. It passed its one run without the fix.
 
 ## A type that inherited the erasures of the losing side's
 
