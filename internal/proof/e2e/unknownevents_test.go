@@ -19,6 +19,7 @@ type attemptReply struct {
 	Result  struct{ Status string }
 	Answers []struct {
 		Served struct {
+			Node, Role        string
 			MayMissConcurrent bool `json:"may_miss_concurrent"`
 			RefusingWrites    bool `json:"refusing_writes"`
 		}
@@ -85,17 +86,23 @@ func TestANodeFlagsTheAttemptsThatOnlyItKnows(t *testing.T) {
 		reply, err := c.attemptAt(t, 0, "probe", fmt.Sprint("probe", sent), 0)
 		return err == nil && reply.Result.Status == "unknown" && len(reply.Answers) > 0 && reply.Answers[0].Served.RefusingWrites
 	})
-	primary := c.primaryOf("c")
-	for node := range 3 {
-		var reply attemptReply
-		eventually(t, "a refused attempt", waitTimeout, func() bool {
-			sent++
-			var err error
-			reply, err = c.attemptAt(t, node, "attempt", fmt.Sprint("new", sent), 0)
-			return err == nil && reply.Result.Status == "unknown" && len(reply.Answers) > 0 && reply.Answers[0].Served.RefusingWrites
-		})
-		if flagged := reply.Answers[0].Served.MayMissConcurrent; node == primary && !flagged {
-			t.Error("the primary's own answer has no flag")
+	// Each node is asked, and the replies say which is the primary, since a busy machine can cause a handover.
+	eventually(t, "a primary's own answer", waitTimeout, func() (isSeen bool) {
+		for node, p := range c.Processes() {
+			var reply attemptReply
+			eventually(t, "a refused attempt", waitTimeout, func() bool {
+				sent++
+				var err error
+				reply, err = c.attemptAt(t, node, "attempt", fmt.Sprint("new", sent), 0)
+				return err == nil && reply.Result.Status == "unknown" && len(reply.Answers) > 0 && reply.Answers[0].Served.RefusingWrites
+			})
+			if served := reply.Answers[0].Served; served.Node == p.Name && served.Role == "primary" {
+				isSeen = true
+				if !served.MayMissConcurrent {
+					t.Error("the primary's own answer has no flag")
+				}
+			}
 		}
-	}
+		return isSeen
+	})
 }
