@@ -4,7 +4,7 @@ State: fixed
 
 Found by a review of the tests, which repeated a judged run on crowded cores.
 
-**How it showed.** `TestAJudgedLoadThroughHandoversChangesOfFieldsErasuresAndARestore` broke "Bursts are stopped" in 1 of 40 runs with more late events, and in 2 of 28 that also had five times the bursts.
+**How it showed.** `TestAJudgedLoadThroughHandoversChangesOfFieldsErasuresAndARestore` broke "Bursts are stopped" in 1 of 40 runs with more late events, and in 3 of 40 that also had five times the bursts.
 One primary, in one epoch, answered racing checks with 1, 2, 3 and 3. Each case came within seconds of a kill, and during a change of the schema. The answers that were looked at had `may_miss_concurrent`.
 
 **Cause.** For 40 seconds after an unplanned election, a primary keeps the retries that it refuses (`NoteRefusedRetry`). If the sender has the next schema before the shard does, `pendingList.inherit`
