@@ -56,8 +56,8 @@ type pendingUpdate struct {
 	version uint32
 	// taken says that the node has admitted it as a write.
 	taken bool
-	// kept says that it was listed only because a check has counted it.
-	kept bool
+	// owed says that it is the event of a check that has counted it, and that no write of it is under way.
+	owed bool
 	// Set when it is judged:
 	saved                  bool // the shard holds its ID
 	fingerprint            uint32
@@ -98,8 +98,16 @@ func (o *Overlay) Add(version uint32, time int64, body []byte, taken bool) bool 
 		o.Incomplete = true
 		return false
 	}
-	o.updates = append(o.updates, pendingUpdate{body: o.keep(body), time: time, version: version, taken: taken, kept: !taken})
+	o.updates = append(o.updates, pendingUpdate{body: o.keep(body), time: time, version: version, taken: taken})
 	return true
+}
+
+// AddKept is Add for an update of which no write is under way. If it is the event of a check that saves after, reads are
+// incomplete once it is too late.
+func (o *Overlay) AddKept(version uint32, time int64, body []byte, savesAfter bool) {
+	if o.Add(version, time, body, false) {
+		o.updates[len(o.updates)-1].owed = savesAfter
+	}
 }
 
 // keep returns a copy of a body, which lasts until Reset.
@@ -287,7 +295,7 @@ func (r *overlayRead) judgeUpTo(end int) (last codec.Verdict) {
 			} else {
 				r.settled++
 			}
-			if outcome := verdict.Outcome(); r.updates[r.judged].kept && (outcome == codec.TooLate || outcome == codec.TooLateForgotten) {
+			if outcome := verdict.Outcome(); r.updates[r.judged].owed && (outcome == codec.TooLate || outcome == codec.TooLateForgotten) {
 				r.uncountable = true
 			}
 		}
@@ -360,7 +368,7 @@ func (r *overlayRead) judgeAllBut(own *pendingUpdate) {
 
 // addOwn copies the event, whose bytes belong to the query.
 func (r *overlayRead) addOwn(own pendingUpdate) {
-	own.body, own.kept = r.keep(own.body), true
+	own.body, own.owed = r.keep(own.body), true
 	r.updates = append(r.updates, own)
 }
 

@@ -210,7 +210,7 @@ func (p *pendingList) newOverlay(key []byte, hash uint64) *engine.Overlay {
 		if u.admitted != nil {
 			u.admitted.countIn(o, p.readAtMs)
 		} else {
-			o.Add(u.version, u.time, u.body, false)
+			o.AddKept(u.version, u.time, u.body, u.savesAfter)
 		}
 	}
 	p.ofEntity = emptied(updates)

@@ -196,7 +196,7 @@ func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer, shardVers
 		}
 		p.kept.add(hashKey(u.key), update, now+u.keepFor)
 		if o := p.busy[string(u.key)]; o != nil {
-			o.Add(u.version, u.time, u.body, false)
+			o.AddKept(u.version, u.time, u.body, u.savesAfter)
 		}
 	}
 	p.kept.inheritMarks(t.marks, now+KeptFor)

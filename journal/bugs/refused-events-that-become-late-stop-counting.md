@@ -10,7 +10,7 @@ Found by an independent tester, from a lead of [a sibling's](a-burst-that-is-jus
 
 **Cause.** A read judges the primary's kept updates anew, by its own time. One that had been counted turned too late and left the totals. Its sender heard only refusals, and so marked nothing for 30 s.
 
-**Fix.** A read is incomplete if it finds a kept update too late. Only updates that a check has counted are kept, and they end marked anyway, so the flag merely comes sooner.
+**Fix.** A read is incomplete if it finds the kept event of a check that saves after too late. Those end marked anyway, so the flag merely comes sooner.
 In the tester's two cases, 8 and 10 attempts now pass without a flag.
 
 **Considered.** Counting such an update on would give an exact count for a few seconds more. But its own retry would then be told that it counts, although no entry can save it.
@@ -19,6 +19,7 @@ In the tester's two cases, 8 and 10 attempts now pass without a flag.
 The judged load then found a false flag during a change of the schema, in 2 of 6 runs. An overlay now remembers which updates were kept.
 
 **A second false flag** showed in the simulator. A new primary keeps the retries that it refuses, also those that were late from the start. It now leaves a retry that is out of time to its sender.
+One seed in 10,000 had a third: a plain write's event, which another's check had counted. Nothing is promised of those, so they no longer flag.
 
 **The simulator's judge** had excused the lack of any event that was within 5 s of being late, which hid this bug. It now excuses only one that no check has counted on that node, or that its entry has rejected.
 In return it accepts a flag while an event that a check brought on time is unsaved and late.

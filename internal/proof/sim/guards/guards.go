@@ -101,7 +101,7 @@ var replicationGuards = []guard{
 	{"a pending event that is never saved is marked", simulator, "host/pendingmarks.go",
 		"k.marksDue = true", ""},
 	{"only a write counts as taken", simulator, "host/pending.go",
-		"u.time, u.body, false)", "u.time, u.body, true)"},
+		"AddKept(u.version, u.time, u.body, u.savesAfter)", "Add(u.version, u.time, u.body, true)"},
 	{"a successor is handed what checks have counted", simulator, "host/pendingtransfer.go",
 		"h.readPath.pending[g.id].inbox.addTransfer(t)", ""},
 	{"a new primary says that it may miss attempts", simulator, "host/readpath.go",
