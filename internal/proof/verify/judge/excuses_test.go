@@ -64,6 +64,32 @@ func TestAFlagAfterASchemaChangeNeedsACopyThatForgotTheSchema(t *testing.T) {
 	})
 }
 
+func TestAFlagForALateEventNeedsOneThatWasOnTimeWhenItCame(t *testing.T) {
+	sentAtAge := func(age time.Duration, more ...func(*story)) func(*story) {
+		return func(s *story) {
+			s.SchemaChanges = nil
+			unsaved := s.at("unsaved")
+			s.Events[unsaved.Writes[0].Event].TimeMs = s.WallMs(unsaved.Start - age)
+			for _, alter := range more {
+				alter(s)
+			}
+		}
+	}
+	testExcuses(t, WellFormed, flaggedAfterRestart, []excuseCase{
+		{"it became too late", sentAtAge(299 * time.Second), true},
+		{"it is still on time", sentAtAge(280 * time.Second), false},
+		{"it was too late when it came", sentAtAge(310 * time.Second), false},
+		{"it was rejected at once", sentAtAge(299*time.Second, func(s *story) {
+			unsaved := s.at("unsaved")
+			unsaved.End, unsaved.Writes = unsaved.Start+time.Millisecond, wrote(unsaved.Writes[0].Event, history.Rejected, "too_late")
+		}), false},
+		{"no copy keeps it any more", sentAtAge(339*time.Second, func(s *story) {
+			s.at("unsaved").Start -= 40 * time.Second
+			s.at("unsaved").End -= 40 * time.Second
+		}), false},
+	})
+}
+
 // unknownRetry ends with a retry that is unknown at once, long after the story's fault.
 func unknownRetry() *story {
 	s := newStory()

@@ -146,13 +146,21 @@ func (l *entityHistory) mayLackAnEvent(r reading) bool {
 }
 
 // mayBeUnableToCount reports whether a reading that counts pending events may be incomplete, because its copy may hold an
-// unsaved event of the entity under a schema that it doesn't know.
+// unsaved event of the entity under a schema that it doesn't know, or one that has become too late since it came.
 func (j *judge) mayBeUnableToCount(l *entityHistory, r reading) bool {
 	return r.provisional() && slices.ContainsFunc(l.updates, func(u *update) bool {
 		return u.acked >= r.owed() && !r.saves(u) && slices.ContainsFunc(u.tries, func(t attempt) bool {
-			return t.call.Start < r.call.End && r.call.Start < t.keptUntil() && j.mayHaveForgottenSchema(r, t)
+			mayBeKept := t.call.Start < r.call.End && r.call.Start < t.keptUntil()
+			return mayBeKept && (j.mayHaveForgottenSchema(r, t) || j.mayHaveBecomeLate(u, t, r))
 		})
 	})
+}
+
+// mayHaveBecomeLate reports whether an update may have been on time at a try, and too late by a reading. A copy keeps
+// only a check's own event, or one that had a second to spare, and so can't have been rejected sooner.
+func (j *judge) mayHaveBecomeLate(u *update, t attempt, r reading) bool {
+	mayBeCounted := t.call.SaveAfter || t.Open() || t.call.End-t.call.Start >= time.Second
+	return mayBeCounted && j.WallMs(t.call.Start-clockTolerance)-u.TimeMs <= lateLimit.Milliseconds() && !j.surelyOnTime(u, r.call)
 }
 
 // keptUntil returns when no copy counts the try's event any more for that try's sake.
