@@ -11,7 +11,8 @@ from before the backup, as a lagging warehouse gives. It exited with 0, and the 
 
 **Fix.** `lostperiod.go` finds the newest gap of a restore or a recovery that the period overlaps. The files must show that they reach it, in one of two ways:
 
-- They have more events in it than a shard's ledger. The events of a type from before it was added don't count.
+- They have more events in it than a shard's ledger. Only the first schema's types count.
+  A first version counted a later type from the time that it was complete, but a tester's fill moved that time back without adding to the ledger's counts, and the short export passed again.
 - They have a row, inside the period or after it, that is over a minute newer than the loss, or newer than the cluster's return. A row from the future doesn't count.
 
 Otherwise the repair is refused until it gets a newer export or `--events`. The rerun of an interrupted repair is exempt, since its first run may have loaded the lost events already.

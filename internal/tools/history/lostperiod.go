@@ -38,26 +38,24 @@ func (r *repair) unreachedLoss() (gap codec.Period) {
 func (r *repair) addsEvents(shard int, sorted []update, gap codec.Period) bool {
 	ledger := r.ledgers[shard]
 	return slices.ContainsFunc(r.codec.Layout().Entities, func(entity codec.EntityLayout) bool {
+		if entity.AddedIn > 1 { // its ledger lacks the events from before it was added, even after a fill, although they weren't lost
+			return false
+		}
 		count := func(p codec.Period) uint64 {
 			from := sort.Search(len(sorted), func(i int) bool { return sorted[i].time >= p.From })
 			to := sort.Search(len(sorted), func(i int) bool { return sorted[i].time >= p.To })
 			return countIn(sorted[from:max(from, to)], entity.ID, p)
 		}
-		// A type lacks the events from before it was added, although they weren't lost.
-		counted := codec.Period{From: gap.To, To: gap.To}
-		for _, slot := range entity.Slots {
-			counted.From = min(counted.From, max(gap.From, ledger.Lacking[codec.ObjectRef{Entity: entity.ID, Object: slot.ID}]))
-		}
 		var inSpans uint64
 		for _, span := range ledger.Spans[entity.ID] {
-			if !span.Period().Overlaps(counted) {
+			if !span.Period().Overlaps(gap) {
 				continue
 			}
 			if !span.Unverifiable && count(span.Period()) > span.Count {
 				return true
 			}
-			inSpans += count(span.Period().Intersect(counted))
+			inSpans += count(span.Period().Intersect(gap))
 		}
-		return count(counted) > inSpans
+		return count(gap) > inSpans
 	})
 }

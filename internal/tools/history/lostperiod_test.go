@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -56,6 +57,9 @@ func TestANewTypesEventsDoNotShowThatAnExportReachesAGap(t *testing.T) {
 	kept, lost := changed(series("kept", 2, second, noon-minute), withDevice), changed(series("lost", 1, 0, noon), withDevice)
 	c, gap := restoredWithout(t, kept, lost)
 	c.evolve(cards(devices))
+	c.repairRefused(endsTooEarly, kept, gap)
+	c.pass(10 * minute)
+	c.must(c.fill(kept, Fill{Objects: []string{"device.uses"}, Since: time.UnixMilli(noon - hour)}))
 	c.repairRefused(endsTooEarly, kept, gap)
 	c.mustRepair(slices.Concat(kept, lost), gap)
 	c.want("c1", "n", day, 3)
