@@ -122,7 +122,8 @@ func (r *Reader) checkLackedParts(batch *survey) error {
 	for _, lacked := range batch.lackedParts {
 		if r.partialIDs.first(lacked.key, lacked.value).hash != lacked.value.hash {
 			both := strings.Join(r.plan.IDFrom, ",") + "," + lacked.column
-			return fmt.Errorf("--id-from: rows lack %s, so that some which differ in %s would count as one. If that is the part under another name, give --id-from %s; if not, --ignore %s",
+			return fmt.Errorf("--id-from: rows lack %s, so that some which differ in %s would count as one. If that is the part under another name, give --id-from %s; if not, --ignore %s. "+
+				"The longer --id-from changes every ID, so rows that were loaded before need a repair: an import with --disjoint would count them twice",
 				api.Quote(lacked.part), api.Quote(lacked.column), argument(both), argument(lacked.column))
 		}
 	}

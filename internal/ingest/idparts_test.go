@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
@@ -73,7 +75,7 @@ func TestAnExportThatSpansTheRenameOfAPartNeedsBothNames(t *testing.T) {
 	}
 	s := parseSchema(t, []byte(shopSchema))
 	for _, file := range []string{asJSON, asCSV} {
-		loadFor(t, s, file, flags(t, "--id-from", "session,attempt")).wantRefusal(t, "--id-from session,attempt,attempt_no")
+		loadFor(t, s, file, flags(t, "--id-from", "session,attempt")).wantRefusal(t, "--id-from session,attempt,attempt_no", "changes every ID", "need a repair")
 		loadFor(t, s, file, flags(t, "--id-from", "session,attempt_no")).wantRefusal(t, "--id-from session,attempt_no,attempt")
 		o := loadFor(t, s, file, flags(t, "--id-from", "session,attempt,attempt_no"))
 		if different := len(slices.Compact(slices.Sorted(slices.Values(o.events)))); o.err != nil || different != 2*rows {
@@ -92,5 +94,53 @@ func TestAFieldThatIsAnOptionalPartOfTheIDIsWatchedOnceItHasCome(t *testing.T) {
 		if !noticesRename(t, parseSchema(t, []byte(shopSchema)), mapping, start+`"amount":1}`, start+later) {
 			t.Errorf("%s in place of the field wasn't noticed", later)
 		}
+	}
+}
+
+// parquetAcrossARename has two attempts under each name of their column. No column has the field amount, and a time would fit it.
+func parquetAcrossARename(t *testing.T, part parquet.Node, values [2]parquet.Value) string {
+	var out strings.Builder
+	w := parquet.NewWriter(&out, parquet.NewSchema("row", parquet.Group{
+		"attempt": parquet.Optional(part), "attempt_no": parquet.Optional(part), "card_id": parquet.String(), "time": parquet.Int(64),
+	}))
+	for i := range 4 {
+		row := parquet.Row{
+			parquet.Value{}.Level(0, 0, 0), parquet.Value{}.Level(0, 0, 1),
+			parquet.ValueOf(fmt.Sprint("c", i/2)).Level(0, 0, 2), parquet.Int64Value(1799100000000).Level(0, 0, 3),
+		}
+		row[i/2] = values[i%2].Level(0, 1, i/2)
+		if _, err := w.WriteRows([]parquet.Row{row}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return out.String()
+}
+
+func TestARenamedPartIsNoticedInParquetTimestampsAndBytes(t *testing.T) {
+	s := parseSchema(t, []byte(shopSchema))
+	times := [2]parquet.Value{parquet.Int64Value(1799100000000), parquet.Int64Value(1799100001000)}
+	binary := [2]parquet.Value{parquet.ByteArrayValue([]byte{0xff, 1}), parquet.ByteArrayValue([]byte{0xff, 2})}
+	for name, c := range map[string]struct {
+		part   parquet.Node
+		values [2]parquet.Value
+	}{
+		"timestamps": {parquet.Timestamp(parquet.Millisecond), times},
+		"bytes":      {parquet.Leaf(parquet.ByteArrayType), binary},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := parquetAcrossARename(t, c.part, c.values)
+			loadFor(t, s, file, flags(t, "--id-from", "card_id,attempt")).wantRefusal(t, "--id-from card_id,attempt,attempt_no")
+			o := loadFor(t, s, file, flags(t, "--id-from", "card_id,attempt,attempt_no"))
+			if different := len(slices.Compact(slices.Sorted(slices.Values(o.events)))); o.err != nil || different != 4 {
+				t.Errorf("with both names, got %d different events and %v", different, o.err)
+			}
+			resent := parquetAcrossARename(t, c.part, [2]parquet.Value{c.values[0], c.values[0]})
+			if err := loadFor(t, s, resent, flags(t, "--id-from", "card_id,attempt")).err; err != nil {
+				t.Errorf("equal rows: got %v", err)
+			}
+		})
 	}
 }

@@ -1,9 +1,11 @@
 package ingest
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/schema"
 )
 
@@ -153,4 +155,46 @@ func noticesRename(t *testing.T, s *schema.Schema, m *Mapping, earlier, later st
 		}
 	}
 	return noticed
+}
+
+// Payments show that cart.amount is not tip_amount. The member cart.total_amount, which is no namesake, is the control.
+func TestKnownANamesakeThatCameBesideAnOptionalFieldIsNoRename(t *testing.T) {
+	bug := knownbug.Open(t, "an-optional-field-flags-a-healthy-stream")
+	s := parseSchema(t, []byte(`
+fields: {card: string, type: string, amount: int, tip_amount: int}
+entities:
+  card:
+    key: card
+    objects:
+      spend: {counter: {sum: amount}, where: {type: payment}, keep: 1d, bucket: 1h}
+      tips: {counter: {sum: tip_amount}, keep: 1d, bucket: 1h}
+`))
+	for _, c := range []struct {
+		member  string
+		mapping Mapping
+		report  testing.TB
+	}{{"amount", Mapping{}, bug}, {"amount", Mapping{Ignore: []string{"cart.amount"}}, t}, {"total_amount", Mapping{}, t}} {
+		decoder, err := NewDecoder(s, &c.mapping)
+		if err != nil {
+			t.Fatal(err)
+		}
+		file, isFlagged := "", false
+		for i := -1000; i < 1000; i++ { // the stream begins with payments, which the file lacks
+			kind := `"type":"view"`
+			if i < 0 || i%4 == 0 {
+				kind = `"type":"payment","amount":5,"tip_amount":1`
+			}
+			record := fmt.Sprintf(`{"id":"e%d","time":1799100000000,"card":"c","cart":{%q:%d},%s}`, i, c.member, 2000+i, kind)
+			if _, err := decoder.Decode(record, nil); err != nil {
+				t.Fatal(err)
+			}
+			isFlagged = len(decoder.WatchForRenames(1)) > 0 || isFlagged
+			if i >= 0 {
+				file += record + "\n"
+			}
+		}
+		if err := loadFor(t, s, file, c.mapping).err; err != nil || isFlagged {
+			c.report.Errorf("cart.%s: a stream is flagged: %t; a file gets %v", c.member, isFlagged, err)
+		}
+	}
 }

@@ -83,11 +83,33 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 		p.slots[i].mayBeCast = p.slots[i].isCompared
 	}
 	r.watched = slices.DeleteFunc(slices.Clone(r.watched), func(column int) bool { return r.converters[column] == nil })
+	r.watchIDParts(p)
 	r.spare.New = func() any {
 		return &parquetRows{inputs: make([][]input, len(names)), values: make([]parquet.Value, parquetChunkRows)}
 	}
 	notes, err := r.readBinaryAsHex(p)
 	return &file{next: r.next, ahead: parquetChunksAhead, columns: r.columns, notes: notes}, cmp.Or(r.check(p), err)
+}
+
+// watchIDParts lets checkLackedParts compare the timestamps and plain bytes of ignored columns that resemble a part of the ID.
+func (r *parquetReader) watchIDParts(p *plan) {
+	paths := r.file.Schema().Columns()
+	for _, column := range r.watched {
+		if !p.resemblesIDPart(&r.all[column]) || r.isUsed(column) {
+			continue
+		}
+		leaf, _ := r.file.Schema().Lookup(paths[column]...)
+		t := leaf.Node.Type()
+		_, isTimestamp := logicalTypeOf(t).(*format.TimestampType)
+		r.all[column].onlyForID = isTimestamp || t.Kind() == parquet.Int96
+		if isPlainBytes(t) && (r.clues == nil || len(r.clues[column]) == 0) {
+			r.converters[column] = convertAnyBytes
+		}
+	}
+}
+
+func isPlainBytes(t parquet.Type) bool {
+	return (t.Kind() == parquet.ByteArray || t.Kind() == parquet.FixedLenByteArray) && logicalTypeOf(t) == nil
 }
 
 // collectionName returns the name of the outermost list or map on the path to a column.
@@ -152,8 +174,7 @@ func (r *parquetReader) refuseFieldsInMaps(p *plan) error {
 func (r *parquetReader) readBinaryAsHex(p *plan) (notes []string, _ error) {
 	for column, path := range r.file.Schema().Columns() {
 		leaf, _ := r.file.Schema().Lookup(path...)
-		t := leaf.Node.Type()
-		isBytes := (t.Kind() == parquet.ByteArray || t.Kind() == parquet.FixedLenByteArray) && logicalTypeOf(t) == nil
+		isBytes := isPlainBytes(leaf.Node.Type())
 		// A number or a time would take some hexadecimal digits for decimal ones.
 		feedsOnlyStrings := !slices.ContainsFunc(r.all[column].feeds, func(f feed) bool {
 			if p.isDropped(f.slot) && p.isNeeded(&r.all[column]) {
@@ -310,7 +331,7 @@ func (r *parquetReader) readRow(w *worker, inputs [][]input, index, number int) 
 		}
 	}
 	for n, column := range r.watched {
-		if len(inputs[column]) > 0 && inputs[column][index].origin == typed {
+		if len(inputs[column]) > 0 && (inputs[column][index].origin == typed || r.all[column].onlyForID) {
 			w.watch(r.columns, n, inputs[column][index].Value)
 		}
 	}

@@ -205,6 +205,8 @@ type column struct {
 	feeds     []feed
 	excluded  bool   // by Ignore
 	resembles []bool // by slot of a field or of the ID, unless it is needed
+
+	onlyForID bool // its values are timestamps, which the survey would take for a field's numbers
 }
 
 type feed struct {

@@ -66,7 +66,7 @@ func (s *survey) ignore(name string, fields int) []evidence {
 // sample weighs one value of an ignored column, from the record that b has just built.
 func (s *survey) sample(b *builder, c *column, value api.Value, row schema.Row) {
 	found := s.ignore(c.name, len(b.schema.Fields))
-	if value.IsAbsent() {
+	if value.IsAbsent() || c.onlyForID {
 		return
 	}
 	for i := range min(len(found), len(c.resembles)) {

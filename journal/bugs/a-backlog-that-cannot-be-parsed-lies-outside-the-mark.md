@@ -35,5 +35,9 @@ only skipped records came lately. Nothing in the topic then bounds the records' 
 
 **Cost.** On a quiet partition, a run of broken records flags all the time since its last event. A run of invalid records with old times inside `keep` flags all the time since those.
 
+That can undo a repair's effect on the flag, as an independent tester found. A backlog of an hour ago ends in 12 invalid records, and is repaired. One unparsable record then joins that run, and is dated by the partition's last valid event,
+which is older than the run. So the repaired window is incomplete again for all entities, with the right value, until another repair. A valid event in between, or a readable time, leaves it complete.
+A restart used to prevent it, and no longer does, since [a run outlasts one](answers-lack-dead-letters.md). This is open, and no test has it.
+
 **Tests.** `TestTheUnparsedRecordsOfABacklogAreInsideTheMark`, `TestAnOrdinaryProducersInvalidBacklogIsInsideTheMark` and `TestABacklogWithNoReadableTimeIsMarkedFromThePartitionsLastEvent`, and for the rest
 `TestKnownABacklogWithNoReadableTimeIsMarkedBehindNewerEvents`, in `internal/proof/e2e`. No test has an old batch that is too large.

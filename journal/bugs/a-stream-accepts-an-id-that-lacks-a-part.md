@@ -28,8 +28,12 @@ a column of a similar name, flags a healthy stream until that column is given to
 - The printed cure failed for an export that spans the rename: with the new name the old rows shared an ID, and with the old name the repair ended the flag and left 1 of 50. Files now get the same check of pairs,
   and are refused with the `--id-from` that names both columns. That also refuses a file in which a resend has changed such a column, until it is given to `--ignore`.
 - A file with no column at all for an optional part is still refused, even with `--absent`. To accept it would let an export with the part under an unrelated name lose rows. One null settles it.
+- The files' check missed Parquet's timestamps, which were kept from the survey, and its plain bytes, which all read as the same malformed text. A repair ended the flag and left 1 of 50. Both are now compared (`watchIDParts` in `parquet.go`).
+  Timestamps are compared to the millisecond, as an ID from Parquet has them, and binary values of over 8 KiB still look equal.
+- The advised `--id-from` has one more part, so an old row's ID changes from `s/1` to `s/1/`. A growing file that was imported with `--disjoint` then counted its old rows twice: 100 for 50, complete.
+  The refusal now says that such rows need a repair. Nothing stops an operator who imports them with `--disjoint` anyway, since that flag is trusted.
 
-**Tests.** `TestEventsThatShareAnIDForLackOfAPartAreNoticed`, `TestAFieldThatIsAnOptionalPartOfTheIDIsWatchedOnceItHasCome` and `TestAnExportThatSpansTheRenameOfAPartNeedsBothNames`, and for the rest `TestKnownAPartOfTheIDUnderAnUnrelatedNameIsNoticed`, in `internal/ingest`.
+**Tests.** `TestEventsThatShareAnIDForLackOfAPartAreNoticed`, `TestAFieldThatIsAnOptionalPartOfTheIDIsWatchedOnceItHasCome`, `TestARenamedPartIsNoticedInParquetTimestampsAndBytes` and `TestAnExportThatSpansTheRenameOfAPartNeedsBothNames`, and for the rest `TestKnownAPartOfTheIDUnderAnUnrelatedNameIsNoticed`, in `internal/ingest`.
 `TestANewStreamIsRefusedIfItsRecordsLackAPartOfTheID` and `TestARenamedPartOfTheIDMakesAnswersIncomplete` in `internal/proof/e2e`.
 
 **A regression.** An independent tester found that a small, established stream was refused as new if its backlog had more tombstones than it had ever taken records, with this check or that of `--changes`.

@@ -36,6 +36,12 @@ Only a run decides then. So such a rename is short and complete until its last p
 It takes no run if the column only ever comes in the field's place, as a guest's `customer_email` does for `customer`. About 30 such events then flag the stream, as one producer of many that renames the field must.
 `TestKnownAColumnThatComesInPlaceOfAnOptionalFieldIsNoRename` shows it.
 
+**A regression that is open,** found by an independent tester. Payments have `amount`, an optional `tip_amount` and `cart.amount`, and views have only `cart.amount`. The stream is flagged as if `tip_amount` had been renamed,
+even after 12,000 payments, and a new stream or a file is refused. With `cart.total_amount` all is well, and `--ignore cart.amount` settles it. `TestKnownANamesakeThatCameBesideAnOptionalFieldIsNoRename` shows it.
+The cause is [the fix for a hidden rename](a-namesake-rejects-an-event-that-needs-no-such-field.md): `releaseNamesakes` shows `cart.amount` to the survey and the watch only in records that lack `amount`, so they never see it beside `tip_amount`.
+The records do tell this case apart, so it can be fixed. To undo that fix would bring back a short sum with no flag. To release the namesake in records that have the other field was not tried:
+the survey would then also weigh it for every other missing number, and could refuse files that pass today.
+
 **Why no rule can fix the rest.** Take the open test's records: `amount` beside `amount_unit`, missing from each fiftieth event, and then from 40 in a row. They come from a healthy producer with 40 events that have no amount.
 They also come from one that has stopped writing `amount` and meant the other column to replace it, since a conversion may map many values to one. A consumer sees only the records, so it flags both or neither, and the second is a short answer.
 Likewise, the events that lack the field during a converting rename are those of an optional field at the same share. Only the operator knows, and says so with `--rename` or `--ignore`.

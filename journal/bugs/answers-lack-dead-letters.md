@@ -32,5 +32,5 @@ Across assignments: `TestAHandoverContinuesTheCountOfARun` in `internal/tools/co
 `TestLateRecordsFromBeforeARestartAreFlaggedForTheirOwnEntities` and `TestRecordsThatAnEarlierMappingAcceptedAreNoRun`.
 
 **Cost.** A producer that sends an old day again flags its entities, though they count, since the IDs are forgotten. The `stream` right now allows marks.
-A restart no longer ends a run, so a dead letter within 100 records of one is marked too. Unmarked letters that were repaired are marked if later ones make them a run, as without a restart.
+A restart no longer ends a run, so a dead letter within 100 records of one is marked too. If it has no readable time, its mark [can cover the repaired period again](a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md). Unmarked letters that were repaired are marked if later ones make them a run, as without a restart.
 A rebalance waits up to a second for the commit, if a partition that moves has recent rejections.
