@@ -93,7 +93,7 @@ on one core, saved 198 a second, failed 90% of the checks, and had not recovered
 - "Sending late" included the warm-up, in which 200 clients connect, and so could exceed the p99 of the checks themselves.
 - In a collapsed step the servers' CPU was reported as 23 cores of 6. A node that had missed its first reading was counted from its start.
 
-## The fixes against the third release, twice more
+## The fixes against the third release, in further pairs
 
 The command is that of [the manual](../docs/performance.md#this-version-against-the-third-release). Each pair ran in turn, three times each, and no answer was wrong.
 
@@ -103,5 +103,11 @@ The command is that of [the manual](../docs/performance.md#this-version-against-
 | 2aa0868 | 0.61; 2.2; 3.2 | 5.1; 24; 25 | 187; 208; 206 | 2,070; 2,112; 2,056 | 11; 116; 95 |
 | 18b4357 | 0.69; 0.56; 0.56 | 4.5; 2.5; 2.2 | 200; 184; 185 | 1,715; 1,752; 1,794 | 2; 0; 0 |
 | a6a2f6e | 0.64; 0.59; 0.61 | 4.2; 2.9; 3.2 | 192; 187; 188 | 2,025; 2,058; 2,075 | 0; 0; 0 |
+| 18b4357 | 0.62; 0.61; 0.54 | 5.1; 3.1; 2.1 | 194; 191; 183 | 1,668; 1,737; 1,781 | not noted |
+| 6bfaa37 | 0.66; 0.64; 0.58 | 4.2; 3.9; 2.4 | 196; 193; 186 | 2,066; 2,065; 2,054 | not noted |
+| 18b4357 | 0.69; 1.3; 0.70 | 9.5; 15; 6.4 | 198; 211; 198 | 1,675; 1,720; 1,767 | 8; 45; 10 |
+| e5a669a | 1.4; 1.1; 1.4 | 40; 11; 180, and calls failed | 210; 208; 206 | 2,091; 2,079; 2,089 | 33; 28; 43 |
 
-The first pair's times follow the host. The second agrees with the manual's figures.
+The first and the last pair ran on a busy host. In the last, the new version did worse than the release even where the host withheld as much from both:
+one run refused 6,008 checks and 15,042 events as overloaded. That was not traced. [The manual's pair](../docs/performance.md#this-version-against-the-third-release) ran minutes later,
+on 1f19dc7, which differs only in the reader of files, and the host withheld under a second from each run.
