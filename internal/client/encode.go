@@ -179,7 +179,10 @@ func (w *Write) encodeEvents(e *encoding, encoder *codec.Encoder, firstRound boo
 		e.updates = append(e.updates[:first], w.addUpdates(e, i, tried, e.updates[first:])...)
 		earlier = earlier[n:]
 		switch {
-		case invalid == nil || len(w.updates) > listed || w.imported != nil:
+		case invalid == nil || w.imported != nil:
+		case len(w.updates) > listed: // an earlier call may also have reached the entities that refused the schema
+			isDuplicate := func(u update) bool { return u.outcome == codec.Duplicate }
+			w.results[i].MayCount = w.results[i].MayCount || slices.ContainsFunc(w.updates[listed:], isDuplicate)
 		case w.ofCheck && w.check == nil: // it saves after, so it was valid when it was first sent, and perhaps in an earlier call
 			w.results[i].MayCount = true
 		case (w.confirmed || w.refusal != nil) && mayHaveBeenAccepted(w.codec.Schema(), &w.events[i]):

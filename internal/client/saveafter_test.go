@@ -120,6 +120,19 @@ func TestAnAnswerThatExcludesARefusedEventSaysThatItMayMissAttempts(t *testing.T
 	}
 }
 
+// requireAMerchant ends a refresh with a schema that requires merchant_id.
+func (h *harness) requireAMerchant(confirmed bool) {
+	stricter, err := schema.Parse(append([]byte("require: [merchant_id]\n"), examples.Tallowmere...))
+	h.must(err)
+	stricter.Version++
+	next := *h.client.view.Map
+	next.Version, next.Schema = next.Version+1, stricter
+	h.client.BeginRefresh()
+	h.client.SetView(&View{Map: &next, Codec: codec.New(stricter, [16]byte{1}, 1)})
+	h.client.EndRefresh(confirmed)
+	h.flush()
+}
+
 // checkAcrossANewRequire starts a check that saves after. The shard refuses its schema, and the next one refuses its event.
 func checkAcrossANewRequire(t *testing.T, confirmed bool, onResult func(api.Result)) *checkOutcome {
 	const timeout = 20 * time.Millisecond
@@ -137,15 +150,7 @@ func checkAcrossANewRequire(t *testing.T, confirmed bool, onResult func(api.Resu
 		}
 	}
 
-	stricter, err := schema.Parse(append([]byte("require: [device_id]\n"), examples.Tallowmere...))
-	h.must(err)
-	stricter.Version++
-	next := *h.client.view.Map
-	next.Version, next.Schema = next.Version+1, stricter
-	h.client.BeginRefresh()
-	h.client.SetView(&View{Map: &next, Codec: codec.New(stricter, [16]byte{1}, 1)})
-	h.client.EndRefresh(confirmed)
-	h.flush()
+	h.requireAMerchant(confirmed)
 	h.pass(2 * timeout)
 	return got
 }
@@ -163,5 +168,27 @@ func TestAChecksEventThatANewSchemaRejectsMayHaveBeenSavedBefore(t *testing.T) {
 	checkAcrossANewRequire(t, true, func(result api.Result) { final = result })
 	if final.Status != api.Rejected || !final.MayCount {
 		t.Errorf("the event is %+v", final)
+	}
+}
+
+type recordOutcome struct{ results []api.Result }
+
+func (o *recordOutcome) Receive(results []api.Result, _ *api.Error) { o.results = results }
+
+// One entity holds the event from an earlier call, and the other refused it for its schema.
+func TestAResendThatANewSchemaRejectsMayCountBeyondItsDuplicates(t *testing.T) {
+	for first, want := range map[codec.Outcome]bool{codec.Duplicate: true, codec.Saved: false} {
+		h, got := newHarness(t, 0), new(recordOutcome)
+		fields := []api.Field{api.String("type", "payment"), api.String("card_id", "c1"), api.String("device_id", "d1")}
+		h.start(NewRecord(h.client.view, Options{Began: h.client.now}, []api.Event{{ID: "e1", Time: time.Now(), Fields: fields}}, got))
+		for _, op := range h.takeSent() {
+			if op.Writes() {
+				h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(first), byte(codec.WrongSchema)}})
+			}
+		}
+		h.requireAMerchant(true)
+		if len(got.results) != 1 || got.results[0].Status != api.Rejected || got.results[0].MayCount != want {
+			t.Errorf("beside %v, the results are %+v", first, got.results)
+		}
 	}
 }

@@ -19,3 +19,6 @@ At the timeout `checkHasEnded` began with `pending`, and found no verdict to low
 
 The same record check once had `OnResult` say `rejected` without `MayCount`, for a saved event that was sent again in a check while a new `require` arrived. The shards had refused it for its schema, and so never looked for its ID.
 Such a result now has `MayCount`. That is also set for an event that was never saved, since a check's event gets no lookup. `TestAChecksEventThatANewSchemaRejectsMayHaveBeenSavedBefore` failed before.
+
+That first fix missed an event of two entities, as the next record check showed once. One said `duplicate` and the other refused the schema, so the result named only the first in `saved_for`.
+Any call's event that a new schema rejects now has `MayCount` if some entity had it already. `TestAResendThatANewSchemaRejectsMayCountBeyondItsDuplicates` failed before.
