@@ -1,6 +1,6 @@
 # A bot's checks on one card get other cards' checks refused
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester.
 
@@ -15,5 +15,9 @@ Found by an independent tester.
 **Siblings tried.** With the bot on clients of its own, and with a bot that only reads.
 
 **Test.** `TestABotThatSaturatesANodeSparesItsNeighbours` in `internal/proof/sim`.
+
+**What remains.** A last rerun of the tester's case still failed. Three nodes share one CPU, and the bot's 20,000 checks a second go through the ordinary callers' clients. Over a tenth of the ordinary calls failed
+in 4 to 7 of the flood's 10 seconds, in five runs of six. An earlier commit that also had the fix failed four of five, so no later change is to blame. No answer was wrong. It was not traced.
+`TestKnownABotThatSavesAfterSparesItsNeighbours` shows such failures in the simulator, which doesn't prove the same cause.
 
 **Cost.** In a general overload, an honest entity with over a tenth of a node's reads loses its checks first. A Go client of the last release takes the refusal for the whole node's, so upgrade shared clients and gateways.

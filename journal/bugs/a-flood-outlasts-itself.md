@@ -26,3 +26,5 @@ Found by an independent tester.
 **Tests.** Those of `internal/client/eventwindow_test.go` count what a client sends. `TestALongTurnOfChecksIsInterruptedForOtherWork` in `internal/node` holds the loop's interruption. The wait between refreshes has no test of its own, and was measured on real processes.
 
 **Cost.** A backlog reaches a new primary in several round trips, and not in one. That primary flags its answers for longer than a sender tries, so none is short unseen.
+
+**A last rerun** of the tester's case passed twice. A third run, beside three other floods on the same machine, took 12 s to recover where 10 are allowed. That was not traced.

@@ -166,3 +166,19 @@ func TestKnownAnIdleCallersFirstCallGetsPastACutFromItsPrimary(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownABotThatSavesAfterSparesItsNeighbours(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	bug := knownbug.Open(t, "a-bots-checks-fail-its-neighbours")
+	tellKnown(t, bug, "", answering, func(s *story) {
+		clients := s.newCrowd(20)
+		bot, neighbours := clients.checkers([]string{s.oracle.nameIn(0, card, "hot")}, true), clients.checkers(s.crowdCards(), true)
+		bot.timeout, neighbours.timeout = 100*time.Millisecond, 100*time.Millisecond
+		bot.start(20_000)
+		neighbours.start(500)
+		s.run(2 * time.Second)
+		if failed := neighbours.shed + neighbours.timedOut; failed > neighbours.sent/100 {
+			bug.Errorf("%d of the neighbours' %d checks failed", failed, neighbours.sent)
+		}
+	})
+}
