@@ -27,4 +27,4 @@ Found by an independent tester.
 
 **Cost.** A backlog reaches a new primary in several round trips, and not in one. That primary flags its answers for longer than a sender tries, so none is short unseen.
 
-**A last rerun** of the tester's case passed twice. A third run, beside three other floods on the same machine, took 12 s to recover where 10 are allowed. That was not traced.
+**A last rerun** of the tester's case passed twice. A third run, beside three other overload runs on the same machine, took 12 s to recover where 10 are allowed. That was not traced.

@@ -10,7 +10,7 @@ Found by an independent tester's record check, with plain kills of a gateway.
 The first check's caller got no answer, so nothing was approved on it, and the bound of bursts holds.
 
 The record check also had four events within a second of a limit of time that racing checks counted, and that were then rejected and never marked. Their own checks got no answer, or a flagged one.
-And a few events of checks that save first, rejected as too early beside a change of the schema, were counted by answers over a second later: 13 answers in 19 runs. Those were not traced.
+And a few events of checks that save first, rejected as too early beside a change of the schema, were counted by answers over a second later: 13 and 5 answers in two sets of 20 runs. Those were not traced.
 
 **Cause.** `readShard` takes an event for that of a check which saves after only if the query counts it. The first round trip leaves it out, and looks the same as the query of a check that saves first.
 
