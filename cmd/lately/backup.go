@@ -72,23 +72,22 @@ With --archive-key it is encrypted, and LOCATION may be s3://BUCKET/PREFIX.`,
 }
 
 func backupLocation(ctx context.Context, location, keyFile string) (backup.Location, error) {
-	if keyFile == "" && !bucket.IsURL(location) {
+	if keyFile == "" && location != "" && !bucket.IsURL(location) {
 		return backup.Dir(location), nil
 	}
 	a, err := archive.Open(ctx, location, keyFile)
-	return backup.Encrypted{Archive: a}, err
+	return backup.Location{Archive: a}, err
 }
 
 // asArchive returns nil if the location holds a backup.
-func asArchive(ctx context.Context, location backup.Location) (*archive.Archive, error) {
-	encrypted, isEncrypted := location.(backup.Encrypted)
-	if !isEncrypted {
+func asArchive(ctx context.Context, location backup.Location, keyFile string) (*archive.Archive, error) {
+	if keyFile == "" {
 		return nil, nil
 	}
-	if isBackup, err := encrypted.Exists(ctx); isBackup || err != nil {
+	if isBackup, err := location.Archive.HoldsBackup(ctx); isBackup || err != nil {
 		return nil, err
 	}
-	return encrypted.Archive, nil
+	return location.Archive, nil
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -132,7 +131,7 @@ answer "complete: false" until you have.`,
 		if err != nil {
 			return err
 		}
-		switch a, err := asArchive(ctx, from); {
+		switch a, err := asArchive(ctx, from, keyFile); {
 		case err != nil:
 			return err
 		case a == nil && !asOf.IsZero():

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 
@@ -34,7 +35,7 @@ func TestAURLIsRefusedInThePlaceOfAPath(t *testing.T) {
 
 func TestABackupNeverTakesAURLForADirectory(t *testing.T) {
 	for location, isDir := range map[string]bool{"s3://bucket/monday": false, "gs://bucket/monday": false, "./s3://bucket": true, "2027-01-05T09:00:00Z": true} {
-		if got, err := backupLocation(t.Context(), location, ""); (err == nil) != isDir || (got == backup.Dir(location)) != isDir {
+		if got, err := backupLocation(t.Context(), location, ""); (err == nil) != isDir || reflect.DeepEqual(got, backup.Dir(location)) != isDir {
 			t.Errorf("%s gives %#v, %v", location, got, err)
 		}
 	}

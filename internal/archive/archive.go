@@ -49,8 +49,8 @@ func ReadKey(path string) (Key, error) {
 		return Key{}, err
 	}
 	key, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
-	if err != nil || len(key) != len(Key{}) {
-		return Key{}, fmt.Errorf("%s must hold 64 hexadecimal digits, as from \"openssl rand -hex 32\"", path)
+	if err != nil || len(key) != len(Key{}) || Key(key) == (Key{}) {
+		return Key{}, fmt.Errorf("%s must hold 64 random hexadecimal digits, as from \"openssl rand -hex 32\"", path)
 	}
 	return Key(key), nil
 }
@@ -78,10 +78,13 @@ type Archive struct {
 	bucket   bucket.Bucket
 	key      Key
 	location string
+	timeout  time.Duration // of one request
 }
 
 // New returns the archive in a bucket. location names it in messages.
-func New(b bucket.Bucket, key Key, location string) *Archive { return &Archive{b, key, location} }
+func New(b bucket.Bucket, key Key, location string) *Archive {
+	return &Archive{b, key, location, requestTimeout}
+}
 
 // Open returns the archive at a location, as in bucket.Open. It makes no request.
 func Open(ctx context.Context, location, keyFile string) (*Archive, error) {
@@ -104,7 +107,7 @@ func (a *Archive) String() string { return a.location }
 var sealedBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (a *Archive) put(ctx context.Context, name string, plain []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	var salt [saltBytes]byte
 	_, _ = rand.Read(salt[:]) // never fails
@@ -119,12 +122,24 @@ func (a *Archive) put(ctx context.Context, name string, plain []byte) error {
 }
 
 func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	sealed, err := a.bucket.Get(ctx, name)
+	sealed, err := a.fetch(ctx, name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return a.unseal(name, sealed)
+}
+
+func (a *Archive) fetch(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	stored, err := a.bucket.Get(ctx, name)
+	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", name, err)
 	}
+	return stored, nil
+}
+
+func (a *Archive) unseal(name string, sealed []byte) ([]byte, error) {
 	if rest, ok := bytes.CutPrefix(sealed, []byte(magic)); ok && len(rest) > saltBytes {
 		aead, nonce := a.key.cipherOf(name, rest[:saltBytes])
 		if plain, err := aead.Open(rest[saltBytes:saltBytes], nonce, rest[saltBytes:], nil); err == nil {
@@ -153,19 +168,18 @@ func (a *Archive) getJSON(ctx context.Context, name string, value any) error {
 }
 
 func (a *Archive) folders(ctx context.Context, folder string) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	return a.bucket.Folders(ctx, folder)
 }
 
 // list leaves out what other programs have put there, such as Thumbs.db.
 func (a *Archive) list(ctx context.Context, folder, after string) ([]bucket.Object, bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	objects, more, err := a.bucket.List(ctx, folder, after)
 	objects = slices.DeleteFunc(objects, func(o bucket.Object) bool {
-		name := path.Base(o.Name)
-		return name != backupManifest && strings.Trim(name, "0123456789abcdef-") != ""
+		return strings.Trim(path.Base(o.Name), "0123456789abcdef-") != ""
 	})
 	return objects, more && len(objects) > 0, err
 }

@@ -1,49 +1,92 @@
 package archive
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
+	"path"
+	"slices"
+	"strings"
 
+	"github.com/latelydb/lately/internal/archive/bucket"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
-// An encrypted backup is an archive whose only timeline has one checkpoint of each shard, and a manifest in place of a log and a catalog.
+// A backup is an archive whose only timeline has one checkpoint of each shard. A manifest takes the place of the log and the catalog.
 
-const backupManifest = "manifest"
+// BackupManifest names a backup's last object.
+const BackupManifest = "manifest.json"
 
 // backupLineage is no cluster's, since generation 0 always has the ID 0.
 var backupLineage = shardmap.Lineage{ID: math.MaxUint64}
 
+// Keyless returns the archive of a backup that has no key. Its objects are sealed with a key of zeros, which shows damage and hides
+// nothing. Nobody retries a backup's requests, so they may take as long as the disk needs.
+func Keyless(dir string) *Archive {
+	return &Archive{bucket: bucket.Directory(dir), location: dir, timeout: math.MaxInt64}
+}
+
+func (a *Archive) isKeyless() bool { return a.key == Key{} }
+
 // BackupOf returns the timeline for a backup of a cluster.
 func (a *Archive) BackupOf(cluster [16]byte) Timeline { return Timeline{a, cluster, backupLineage} }
 
-// IsBackup reports whether the timeline is from BackupOf.
-func (t Timeline) IsBackup() bool { return t.Lineage == backupLineage }
+func (t Timeline) isBackup() bool { return t.Lineage == backupLineage }
 
-func (t Timeline) backupFolder() string { return t.folder() + "backup/" }
+// HoldsBackup reports whether the archive is a backup, finished or not, rather than a running cluster's or empty.
+func (a *Archive) HoldsBackup(ctx context.Context) (bool, error) {
+	timelines, err := a.Timelines(ctx)
+	return len(timelines) == 1 && timelines[0].isBackup(), err
+}
 
-// BeginBackup fails unless the archive is empty, or holds only an unfinished backup of the same cluster.
-func (t Timeline) BeginBackup(ctx context.Context) error {
-	timelines, err := t.archive.Timelines(ctx)
-	if err != nil || len(timelines) == 0 {
+// BeginBackup fails unless the archive is empty, or holds only an unfinished backup, which it deletes. It ignores the objects that
+// match a pattern.
+func (a *Archive) BeginBackup(ctx context.Context, ignored string) error {
+	if _, err := a.fetch(ctx, BackupManifest); err == nil {
+		return fmt.Errorf("%v already holds a backup: name a new location", a)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	manifests, err := t.archive.names(ctx, t.backupFolder())
+	timelines, err := a.Timelines(ctx)
 	if err != nil {
 		return err
-	} else if len(manifests) > 0 || len(timelines) > 1 || timelines[0] != t {
-		return fmt.Errorf("%v already holds a backup or an archive: name a new location", t.archive)
 	}
-	return t.archive.deleteBefore(ctx, t.folder(), t.folder()+"~", nil)
+	unfinished := slices.DeleteFunc(timelines, func(t Timeline) bool { return !t.isBackup() })
+	request, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	objects, _, err := a.bucket.List(request, "", "")
+	for _, o := range objects {
+		if isIgnored, _ := path.Match(ignored, o.Name); !isIgnored && (len(unfinished) == 0 || !strings.HasPrefix(o.Name, unfinished[0].folder())) {
+			return fmt.Errorf("%v is not empty: name a new location", a)
+		}
+	}
+	if err != nil || len(unfinished) == 0 {
+		return err
+	}
+	return unfinished[0].delete(ctx)
 }
 
-// FinishBackup writes the manifest.
-func (t Timeline) FinishBackup(ctx context.Context, manifest any) error {
-	return t.archive.putJSON(ctx, t.backupFolder()+backupManifest, manifest)
+// FinishBackup writes the manifest. Without a key it stays plain text, for operators and their scripts.
+func (a *Archive) FinishBackup(ctx context.Context, manifest []byte) error {
+	if a.isKeyless() {
+		return a.bucket.Put(ctx, BackupManifest, manifest)
+	}
+	return a.put(ctx, BackupManifest, manifest)
 }
 
-// ReadBackup reads the manifest.
-func (t Timeline) ReadBackup(ctx context.Context, manifest any) error {
-	return t.archive.getJSON(ctx, t.backupFolder()+backupManifest, manifest)
+// ReadBackup reads the manifest, or fails with fs.ErrNotExist.
+func (a *Archive) ReadBackup(ctx context.Context) ([]byte, error) {
+	stored, err := a.fetch(ctx, BackupManifest)
+	switch {
+	case err != nil:
+		return nil, err
+	case !a.isKeyless():
+		return a.unseal(BackupManifest, stored)
+	case bytes.HasPrefix(stored, []byte(magic)):
+		return nil, fmt.Errorf("%v is encrypted, and needs --archive-key", a)
+	}
+	return stored, nil
 }

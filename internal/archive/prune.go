@@ -18,12 +18,16 @@ func (t Timeline) Prune(ctx context.Context, shards int, horizon int64) error {
 		switch {
 		case err != nil || earlier.Lineage.Generation >= t.Lineage.Generation:
 		case reachesHorizon:
-			err = t.archive.deleteBefore(ctx, earlier.folder(), earlier.folder()+"~", nil)
+			err = earlier.delete(ctx)
 		default:
 			reachesHorizon, err = earlier.prune(ctx, shards, horizon)
 		}
 	}
 	return err
+}
+
+func (t Timeline) delete(ctx context.Context) error {
+	return t.archive.deleteBefore(ctx, t.folder(), t.folder()+"~", nil)
 }
 
 // prune keeps each shard's last checkpoint from before the horizon, and all that follows it. It reports whether every shard has one.
@@ -93,7 +97,7 @@ func (a *Archive) deleteBefore(ctx context.Context, folder, bound string, spared
 				names = append(names, o.Name)
 			}
 		}
-		request, cancel := context.WithTimeout(ctx, requestTimeout)
+		request, cancel := context.WithTimeout(ctx, a.timeout)
 		err = a.bucket.Delete(request, names)
 		cancel()
 		if err != nil || !more {

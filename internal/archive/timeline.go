@@ -47,7 +47,7 @@ func (a *Archive) Timelines(ctx context.Context) (timelines []Timeline, _ error)
 		t.Cluster = [16]byte(cluster)
 		switch {
 		case t.folder() != folder:
-			return nil, fmt.Errorf("%v was written with another --archive-key: %w", a, ErrForeign)
+			return nil, fmt.Errorf("%v was written with another --archive-key, or with none: %w", a, ErrForeign)
 		case len(timelines) > 0 && timelines[0].Cluster != t.Cluster:
 			return nil, fmt.Errorf("%v holds two clusters: %w", a, ErrForeign)
 		}
@@ -64,7 +64,7 @@ func (t Timeline) Survey(ctx context.Context) (begun bool, successor *shardmap.M
 	}
 	newest := timelines[len(timelines)-1]
 	switch {
-	case timelines[0].IsBackup():
+	case timelines[0].isBackup():
 		return false, nil, fmt.Errorf("%v holds a backup, so give the archive a new location: %w", t.archive, ErrForeign)
 	case newest.Cluster != t.Cluster:
 		return false, nil, fmt.Errorf("%v is another cluster's, so give this one a new location: %w", t.archive, ErrForeign)

@@ -18,6 +18,9 @@ import (
 // directory is a bucket on a file system. A file whose name starts with a dot is the draft of an object.
 type directory string
 
+// Directory returns the bucket at a local path.
+func Directory(path string) Bucket { return directory(path) }
+
 func (d directory) path(name string) string { return filepath.Join(string(d), name) }
 
 // await gives up on a call when the context ends, since a mounted file system may hang.
@@ -74,7 +77,8 @@ func (d directory) list(folder, after string) (objects []Object, _ error) {
 		switch {
 		case err != nil:
 			return unlessMissing(err)
-		case entry.IsDir() && name != "." && name+"/" < after && !strings.HasPrefix(after, name+"/"):
+		case entry.IsDir() && name == "lost+found", // which only root may read
+			entry.IsDir() && name != "." && name+"/" < after && !strings.HasPrefix(after, name+"/"):
 			return fs.SkipDir
 		case entry.IsDir() || name <= after || strings.HasPrefix(entry.Name(), "."):
 			return nil

@@ -6,19 +6,61 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/tools/backup"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"
 )
+
+func lastFileOfShard(backup string, shard int) string {
+	return slices.Max(valueOf(filepath.Glob(fmt.Sprintf("%s/*/files/%05d/*", backup, shard))))
+}
+
+func TestABackupReplacesOnlyAnUnfinishedOne(t *testing.T) {
+	t.Parallel()
+	c, dir, key := start(t, dev.Options{Nodes: 1, Shards: 2}), t.TempDir(), archiveKeyFile(t, "a")
+	notes := filepath.Join(dir, "notes")
+	must(t, os.Mkdir(filepath.Join(dir, "lost+found"), 0))
+	c.lately("backup", dir)
+	c.refused("or with none", "restore", "--check", dir, "--archive-key", key)
+	first := lastFileOfShard(dir, 0)
+	must(t, os.Rename(filepath.Join(dir, "manifest.json"), notes))
+	c.refused("never finished", "restore", "--check", dir)
+	c.refused("is not empty", "backup", dir)
+	valueOf(os.Stat(first))
+	must(t, os.Remove(notes))
+	c.lately("backup", dir)
+	c.lately("restore", "--check", dir)
+	if _, err := os.Stat(first); err == nil {
+		t.Error("the unfinished backup's files remain")
+	}
+
+	dir = t.TempDir()
+	c.lately("backup", dir, "--archive-key", key)
+	c.refused("is encrypted", "restore", "--check", dir)
+	c.refused("already holds a backup", "backup", dir)
+}
+
+func TestTheLastReleaseRestoresABackupFromBeforeTheSwitch(t *testing.T) {
+	last, dir := released(t, devtest.LastRelease), filepath.Join(t.TempDir(), "backup")
+	c := start(t, dev.Options{Binary: last, Nodes: 1, Shards: 2})
+	c.record(payment("p", "c", 5, time.Now()))
+	c.using(devtest.Binary(t)).lately("backup", dir)
+	restored := startEmpty(t, last, dev.Options{Nodes: 1})
+	restored.lately("restore", dir)
+	restored.client = dial(t, restored.Addrs())
+	restored.want("c", "spend", 5, false)
+}
 
 func TestBackupUnderLoadAndRestoreIntoMoreNodes(t *testing.T) {
 	t.Parallel()
@@ -42,11 +84,11 @@ func TestBackupUnderLoadAndRestoreIntoMoreNodes(t *testing.T) {
 	must(t, old.Destroy())
 
 	restored := start(t, dev.Options{Nodes: 5, NoInit: true})
-	shard := filepath.Join(dir, "shard-00003.checkpoint")
+	shard := lastFileOfShard(dir, 3)
 	whole, err := os.ReadFile(shard)
 	must(t, err)
 	must(t, os.WriteFile(shard, whole[:len(whole)-1], 0o600))
-	restored.refused("shard-00003", "restore", dir)
+	restored.refused(filepath.Base(shard), "restore", dir)
 	must(t, os.WriteFile(shard, whole, 0o600))
 	restored.lately("restore", dir)
 	restored.client = dial(t, restored.Addrs())
@@ -115,8 +157,10 @@ func TestAnOutdatedBackupIsReportedAndItsRestoreWaitsForTheOperatorsWord(t *test
 	}
 }
 
-// takeShardHashes gives one backup's manifest the hashes of another's shards.
-func takeShardHashes(t *testing.T, dir, from string) {
+// takeShards gives one backup the shards of another.
+func takeShards(t *testing.T, dir, from string) {
+	timeline := valueOf(filepath.Glob(filepath.Join(dir, "0*")))[0]
+	must(t, errors.Join(os.RemoveAll(timeline), os.Rename(filepath.Join(from, filepath.Base(timeline)), timeline)))
 	var manifests [2]struct {
 		SHA256   string                     `json:"sha256"`
 		Manifest map[string]json.RawMessage `json:"manifest"`
@@ -127,7 +171,9 @@ func takeShardHashes(t *testing.T, dir, from string) {
 		must(t, json.Unmarshal(text, &manifests[i]))
 	}
 	changed := &manifests[0]
-	changed.Manifest["shard_sha256"] = manifests[1].Manifest["shard_sha256"]
+	for _, field := range []string{"shard_sha256", "checkpoints"} {
+		changed.Manifest[field] = manifests[1].Manifest[field]
+	}
 	text, err := json.Marshal(changed.Manifest)
 	must(t, err)
 	changed.SHA256 = fmt.Sprintf("%x", sha256.Sum256(text))
@@ -146,9 +192,7 @@ func TestARestoredShardTakesTheBackupsNewestSchema(t *testing.T) {
 	old.lately("schema", "apply", withNewObject(t))
 	old.lately("backup", dir)
 	must(t, old.Destroy())
-	const shard = "shard-00000.checkpoint"
-	must(t, os.Rename(filepath.Join(early, shard), filepath.Join(dir, shard)))
-	takeShardHashes(t, dir, early)
+	takeShards(t, dir, early)
 
 	// The restore goes on where one was interrupted, so the shard has served for a while before its pages come.
 	restored := start(t, dev.Options{NoInit: true})
@@ -175,9 +219,9 @@ func TestAnInterruptedRestoreServesNothingAndCanBeRunAgain(t *testing.T) {
 	restored := start(t, dev.Options{NoInit: true})
 	manifest, err := backup.Check(t.Context(), backup.Dir(dir), new(backup.Progress))
 	must(t, err)
-	shard := filepath.Join(dir, "shard-00011.checkpoint")
+	shard := lastFileOfShard(dir, 11)
 	must(t, os.Rename(shard, shard+".away"))
-	if err := backup.Restore(t.Context(), transport.Config{Addrs: restored.Addrs()}, backup.Dir(dir), manifest, new(backup.Progress), backup.FirstTokens{}); !errors.Is(err, fs.ErrNotExist) {
+	if err := backup.Restore(t.Context(), transport.Config{Addrs: restored.Addrs()}, backup.Dir(dir), manifest, new(backup.Progress), backup.FirstTokens{}); !errors.Is(err, archive.ErrUnreadable) {
 		t.Fatalf("got error %v, want that of the missing file", err)
 	}
 	restored.client = dial(t, restored.Addrs())

@@ -20,7 +20,7 @@ func TestASlowRestoreFlagsAllShardsUntilItsEnd(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	old.lately("backup", backup)
 	must(t, old.Destroy())
-	last := filepath.Join(backup, "shard-00011.checkpoint")
+	last := lastFileOfShard(backup, 11)
 	content, err := os.ReadFile(last)
 	must(t, err)
 	newPipe := func() { must(t, errors.Join(os.Remove(last), syscall.Mkfifo(last, 0o600))) }

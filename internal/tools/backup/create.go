@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -42,8 +43,11 @@ func Create(ctx context.Context, cluster *admin.Client, to Location, progress *P
 	if err != nil {
 		return nil, err
 	}
-	if err := to.begin(ctx, m); err != nil {
+	if err := to.Archive.BeginBackup(ctx, shardFiles); err != nil {
 		return nil, err
+	}
+	if !to.needsShardFiles(clusterMap.Rules) {
+		m.Checkpoints = make([]archive.Checkpoint, m.Shards)
 	}
 
 	m.ShardSHA256 = make([]string, m.Shards)
@@ -83,7 +87,7 @@ func Create(ctx context.Context, cluster *admin.Client, to Location, progress *P
 		m.Jobs = append(m.Jobs, mark)
 	}
 	m.Finished, m.Bytes = time.Now().UTC(), progress.Bytes.Load()
-	return m, to.finish(ctx, m)
+	return m, writeManifest(ctx, to, m)
 }
 
 func listJobs(ctx context.Context, cluster *admin.Client) (jobs []admin.Job, err error) {

@@ -2,72 +2,33 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
 
-	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/archive"
 )
 
-// Location is where a backup is kept.
-type Location interface {
-	// begin fails unless the location is new, empty, or left by a backup that didn't finish.
-	begin(ctx context.Context, m *Manifest) error
-	// saveShard stores what send writes, in place of any earlier try.
-	saveShard(ctx context.Context, m *Manifest, shard int, send func(io.Writer) error) error
-	finish(ctx context.Context, m *Manifest) error
-
-	manifest(ctx context.Context) (*Manifest, error)
-	openShard(ctx context.Context, m *Manifest, shard int) (_ io.ReadCloser, name string, _ error)
+// Location is where a backup is kept, in the format of package archive.
+type Location struct {
+	Archive *archive.Archive
+	dir     string // empty if the backup has a key
 }
 
-// Dir is a directory that holds a backup as plain files.
-type Dir string
+// Dir returns the location of a backup that has no key.
+func Dir(dir string) Location { return Location{archive.Keyless(dir), dir} }
 
-func shardFile(dir string, shard int) string {
-	return filepath.Join(dir, fmt.Sprintf("shard-%05d.checkpoint", shard))
+// saveShard stores what send writes, in place of any earlier try.
+func (l Location) saveShard(ctx context.Context, m *Manifest, shard int, send func(io.Writer) error) (err error) {
+	if m.hasShardFiles() {
+		return writeShardFile(l.dir, shard, send)
+	}
+	m.Checkpoints[shard], _, err = l.Archive.BackupOf(m.Cluster).PutCheckpoint(ctx, send)
+	return err
 }
 
-func (d Dir) begin(context.Context, *Manifest) error {
-	entries, err := os.ReadDir(string(d))
-	if errors.Is(err, fs.ErrNotExist) {
-		return disk.OS.MkdirAll(string(d))
-	} else if err != nil {
-		return err
+func (l Location) openShard(ctx context.Context, m *Manifest, shard int) (_ io.ReadCloser, name string, _ error) {
+	if m.hasShardFiles() {
+		return openShardFile(l.dir, shard)
 	}
-	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == manifestFile }) {
-		return fmt.Errorf("%s already holds a backup: name a new directory", d)
-	}
-	for _, entry := range entries {
-		if ours, _ := filepath.Match("shard-*.checkpoint", entry.Name()); !ours && entry.Name() != "lost+found" {
-			return fmt.Errorf("%s is not empty: name a new directory", d)
-		}
-	}
-	return nil
-}
-
-func (d Dir) saveShard(_ context.Context, _ *Manifest, shard int, send func(io.Writer) error) error {
-	file, err := os.OpenFile(shardFile(string(d), shard), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := send(file); err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-func (d Dir) finish(_ context.Context, m *Manifest) error { return writeManifest(string(d), m) }
-
-func (d Dir) manifest(context.Context) (*Manifest, error) { return readManifest(string(d)) }
-
-func (d Dir) openShard(_ context.Context, _ *Manifest, shard int) (io.ReadCloser, string, error) {
-	name := shardFile(string(d), shard)
-	file, err := os.Open(name)
-	return file, name, err
+	stream, _, err := l.Archive.BackupOf(m.Cluster).OpenCheckpoint(ctx, m.Checkpoints[shard])
+	return io.NopCloser(stream), l.Archive.String(), err
 }

@@ -6,27 +6,22 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
-	manifestFile = "manifest.json"
-	bufferBytes  = 1 << 20
+	bufferBytes = 1 << 20
 	// retryTimeout is how long a step may fail before the command gives up: several failovers' worth.
 	retryTimeout = 30 * time.Second
 )
@@ -44,9 +39,9 @@ type Manifest struct {
 	Shards  int            `json:"shards"`
 	Schema  *schema.Schema `json:"schema"`
 	Jobs    []admin.Job    `json:"jobs,omitempty"`
-	// ShardSHA256 has the hash of each shard's file. Earlier releases wrote none.
+	// ShardSHA256 has the hash of each shard's stream. Earlier releases wrote none.
 	ShardSHA256 []string `json:"shard_sha256,omitempty"`
-	// Checkpoints, of an Encrypted backup, has one for each shard.
+	// Checkpoints has one for each shard. Earlier releases wrote none.
 	Checkpoints []archive.Checkpoint `json:"checkpoints,omitempty"`
 	// Tokens give no access, since a restore must not bring back one that was revoked after the backup.
 	Tokens []admin.TokenName `json:"tokens,omitempty"`
@@ -63,11 +58,11 @@ func (m *Manifest) ID() []byte {
 	return sum[:6]
 }
 
-func readManifest(dir string) (*Manifest, error) {
-	path := filepath.Join(dir, manifestFile)
-	text, err := os.ReadFile(path)
+func readManifest(ctx context.Context, from Location) (*Manifest, error) {
+	path := fmt.Sprintf("the %s in %v", archive.BackupManifest, from.Archive)
+	text, err := from.Archive.ReadBackup(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s has no %s: it is not a backup, or the backup never finished, or it is encrypted and needs --archive-key", dir, manifestFile)
+		return nil, fmt.Errorf("%v has no %s: it is not a backup, or the backup never finished, or it is an archive and needs --archive-key", from.Archive, archive.BackupManifest)
 	} else if err != nil {
 		return nil, err
 	}
@@ -81,18 +76,14 @@ func readManifest(dir string) (*Manifest, error) {
 	}
 	switch err := json.Unmarshal(sealed.Manifest, &m); {
 	case m.Format > codec.NewestRules:
-		return nil, errNewerFormat(path, &m)
-	case err != nil || m.Schema == nil || m.Shards < 1 || m.Shards > admin.MaxShards:
+		return nil, fmt.Errorf("%s has format %d, which needs a newer version of Lately", path, m.Format)
+	case err != nil || m.Schema == nil || m.Shards < 1 || m.Shards > admin.MaxShards || !m.hasShardFiles() && len(m.Checkpoints) != m.Shards:
 		return nil, fmt.Errorf("%s describes no cluster", path)
 	}
 	return &m, nil
 }
 
-func errNewerFormat(name string, m *Manifest) error {
-	return fmt.Errorf("%s has format %d, which needs a newer version of Lately", name, m.Format)
-}
-
-func writeManifest(dir string, m *Manifest) error {
+func writeManifest(ctx context.Context, to Location, m *Manifest) error {
 	text, err := json.Marshal(m)
 	if err != nil {
 		return err
@@ -101,14 +92,7 @@ func writeManifest(dir string, m *Manifest) error {
 	if err != nil {
 		return err
 	}
-	// The shards' names must be durable before the manifest's is.
-	if err := disk.OS.SyncDir(dir); err != nil {
-		return err
-	}
-	if err := renameio.WriteFile(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600, renameio.WithTempDir(dir)); err != nil {
-		return err
-	}
-	return disk.OS.SyncDir(dir)
+	return to.Archive.FinishBackup(ctx, append(text, '\n'))
 }
 
 // envelope guards the manifest, since one wrong digit of the secret would make every key look new.

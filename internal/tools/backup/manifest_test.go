@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -40,7 +41,7 @@ func writeSample(t *testing.T, format codec.Rules) string {
 		data := writeShard(t, dir, m, shard, "a page")
 		m.Bytes, m.ShardSHA256 = m.Bytes+int64(len(data)), append(m.ShardSHA256, fmt.Sprintf("%x", sha256.Sum256(data)))
 	}
-	must(t, writeManifest(dir, m))
+	must(t, writeManifest(t.Context(), Dir(dir), m))
 	return dir
 }
 
@@ -51,9 +52,9 @@ func TestCheckNamesWhatIsWrong(t *testing.T) {
 		must(t, os.WriteFile(path, bytes.ReplaceAll(text, []byte(from), []byte(to)), 0o600))
 	}
 	for cause, harm := range map[string]func(dir string){
-		"":                  func(dir string) { edit(filepath.Join(dir, manifestFile), "\n", "\r\n") },
-		"checksum is wrong": func(dir string) { edit(filepath.Join(dir, manifestFile), " 123,", " 124,") },
-		"never finished":    func(dir string) { must(t, os.Remove(filepath.Join(dir, manifestFile))) },
+		"":                  func(dir string) { edit(filepath.Join(dir, archive.BackupManifest), "\n", "\r\n") },
+		"checksum is wrong": func(dir string) { edit(filepath.Join(dir, archive.BackupManifest), " 123,", " 124,") },
+		"never finished":    func(dir string) { must(t, os.Remove(filepath.Join(dir, archive.BackupManifest))) },
 		"wrong checksum":    func(dir string) { edit(shardFile(dir, 1), "a page", "a wage") },
 		"no such file":      func(dir string) { must(t, os.Remove(shardFile(dir, 1))) },
 		"it holds shard 0": func(dir string) {
@@ -76,11 +77,11 @@ func TestCheckRefusesAnotherBackupsShard(t *testing.T) {
 	for name, isOld := range map[string]bool{"by its hash": false, "by its size, if the manifest has no hashes": true} {
 		t.Run(name, func(t *testing.T) {
 			dir, page := writeSample(t, codec.NewestRules), "a wage"
-			m, err := readManifest(dir)
+			m, err := readManifest(t.Context(), Dir(dir))
 			must(t, err)
 			if isOld {
 				m.ShardSHA256, page = nil, "a longer page"
-				must(t, writeManifest(dir, m))
+				must(t, writeManifest(t.Context(), Dir(dir), m))
 			}
 			_, err = Check(t.Context(), Dir(dir), new(Progress))
 			must(t, err)

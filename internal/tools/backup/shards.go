@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"runtime"
 	"sync/atomic"
 
@@ -25,7 +24,7 @@ type Progress struct {
 
 // Check reads a whole backup, and verifies every checksum.
 func Check(ctx context.Context, from Location, progress *Progress) (*Manifest, error) {
-	m, err := from.manifest(ctx)
+	m, err := readManifest(ctx, from)
 	if err != nil {
 		return nil, err
 	}
@@ -38,29 +37,13 @@ func Check(ctx context.Context, from Location, progress *Progress) (*Manifest, e
 			return ctx.Err()
 		})
 	})
-	if dir, isDir := from.(Dir); isDir && err == nil && m.ShardSHA256 == nil {
-		err = checkSize(string(dir), m)
+	if err == nil && m.ShardSHA256 == nil {
+		err = checkSize(from.dir, m)
 	}
 	if err == nil {
 		err = completeFromShards(ctx, from, m)
 	}
 	return m, err
-}
-
-// checkSize is all that shows a mix of files in the backup of an earlier release, whose manifest has no hashes.
-func checkSize(dir string, m *Manifest) error {
-	var size int64
-	for shard := range m.Shards {
-		info, err := os.Stat(shardFile(dir, shard))
-		if err != nil {
-			return err
-		}
-		size += info.Size()
-	}
-	if size != m.Bytes {
-		return fmt.Errorf("the shards in %s take %d bytes, and its manifest says %d: some are from another backup; copy the backup again", dir, size, m.Bytes)
-	}
-	return nil
 }
 
 func eachShard(ctx context.Context, shards, atOnce int, progress *Progress, work func(context.Context, int) error) error {
