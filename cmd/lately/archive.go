@@ -114,7 +114,7 @@ func restoreArchive(cmd *cobra.Command, config transport.Config, a *archive.Arch
 func repeatErasures(cmd *cobra.Command, client *transport.Client, later follow.LaterErasures) error {
 	out := cmd.OutOrStdout()
 	for _, request := range later.Requests {
-		_, err := (&erasure.Eraser{Cluster: client, WaitsForRoom: true}).Erase(cmd.Context(), request)
+		_, err := (&erasure.Eraser{Cluster: client, WaitsForRoom: true, WaitsForAsOf: true}).Erase(cmd.Context(), request)
 		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeInvalid {
 			fmt.Fprintf(out, "These erasures need a later schema. Save the lines, apply that, and run \"lately erase %s --repeat FILE\":\n", request.Entity)
 			for _, key := range request.Keys {

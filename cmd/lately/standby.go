@@ -114,6 +114,13 @@ func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive) er
 	if err := cluster.Fence(ctx); err != nil {
 		return fmt.Errorf("the archive doesn't tell the old cluster to stop yet: %w", err)
 	}
+	erasures, err := cluster.PartialErasures(ctx)
+	if err == nil {
+		err = repeatErasures(cmd, cluster.Client, erasures)
+	}
+	if err != nil {
+		return fmt.Errorf("repeating the archive's last erasures: %w; run the same command again", err)
+	}
 	return printStepsAfterArchive(cmd, cluster.Client)
 }
 

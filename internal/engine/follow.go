@@ -33,6 +33,21 @@ func (s *Shard) followState() codec.FollowState {
 	return state
 }
 
+// describeFollowing answers codec.FollowQuery.
+func (s *Shard) describeFollowing() codec.FollowState {
+	state, unfinished := s.followState(), codec.Period{}
+	if state.Phase == codec.PhaseOpen {
+		unfinished = s.store.undonePeriod()
+	}
+	for _, cutoff := range s.store.cutoffs.pending {
+		unfinished = unfinished.Hull(codec.Period{From: cutoff.upTo - maxCutoffLead, To: cutoff.upTo})
+	}
+	if !unfinished.Empty() {
+		state.UnfinishedFrom = max(unfinished.From, 1)
+	}
+	return state
+}
+
 // applyFollow needs no partial entry, since a shard that follows answers no reads.
 func (a *Applier) applyFollow(job *Job, command []byte, last bool) {
 	a.flush()

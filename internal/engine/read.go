@@ -55,7 +55,7 @@ func (s *Shard) readWithin(dst []byte, query *codec.ParsedQuery, pending *Overla
 	s.lockFor(query)
 	defer s.mu.RUnlock()
 	if codec.IsFollowQuery(query.Data) && !s.closed {
-		return s.followState().AppendTo(dst), s.index, nil
+		return s.describeFollowing().AppendTo(dst), s.index, nil
 	}
 	if !s.serving() || s.store.follows {
 		return dst, s.index, ErrUnavailable

@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -131,10 +132,15 @@ func (r *run) attempt(ctx context.Context) error {
 	}
 	awaitsVouch := slices.ContainsFunc(states, func(s codec.ErasureState) bool { return s.AwaitsVouch })
 	for _, t := range r.targets {
-		switch {
+		switch ahead := time.UnixMilli(t.asOf).Sub(time.UnixMilli(states[r.codec.ShardOfKey(t.key)].Now)); {
 		case t.asOf == 0 && awaitsVouch && !r.request.Now:
 			return ErrTimeNeeded
-		case t.asOf > states[r.codec.ShardOfKey(t.key)].Now:
+		case ahead > 0 && ahead <= 2*api.MaxEarliness && r.WaitsForAsOf:
+			if err := r.wait(ctx, WaitingForCutoff, ahead); err != nil {
+				return err
+			}
+			return r.attempt(ctx)
+		case ahead > 0:
 			return api.Errorf(api.CodeInvalid, "%s is in the future, so no erasure has that time", formatTime(t.asOf))
 		}
 	}

@@ -62,6 +62,8 @@ type Eraser struct {
 	RequestTimeout time.Duration
 	// WaitsForRoom has an erasure wait while a blocklist is full. Otherwise that is an error.
 	WaitsForRoom bool
+	// WaitsForAsOf has a repeat wait for a time that is no further ahead than a new cutoff can be. Otherwise that is an error.
+	WaitsForAsOf bool
 	// Sleep replaces retry.Sleep, for a test that has its own clock.
 	Sleep func(context.Context, time.Duration) bool
 	// Serial sends one request at a time, so that a test's seed decides their order.

@@ -185,6 +185,9 @@ func (c *Cluster) syncJobs(ctx context.Context, jobs []admin.Job) error {
 
 // Open follows Sync, and makes the cluster serve.
 func (c *Cluster) Open(ctx context.Context) error {
+	if err := c.findErasuresFrom(ctx); err != nil {
+		return err
+	}
 	err := c.Stop(ctx)
 	for errors.Is(err, errOvertaken) { // a standby's process has begun to load a checkpoint
 		if err = c.CatchUp(ctx); err == nil {

@@ -31,7 +31,10 @@ type loggedErasure struct {
 // LaterErasures reads the log from where the shards are to its end, through all later timelines. It reads the whole log if some
 // shard is open already, and so no longer knows where it stopped.
 func (f *Follower) LaterErasures(ctx context.Context) (later LaterErasures, _ error) {
-	s, from, ends := f.source, int64(Newest), map[int]codec.LogPosition{}
+	if err := f.findErasuresFrom(ctx); err != nil {
+		return later, err
+	}
+	s, from, ends := f.source, f.erasuresFrom, map[int]codec.LogPosition{}
 	for _, shard := range f.shards {
 		if from = min(from, shard.Stamp); shard.Phase == codec.PhaseFollowing {
 			ends[shard.number] = shard.At
@@ -70,6 +73,49 @@ func (f *Follower) LaterErasures(ctx context.Context) (later LaterErasures, _ er
 		clear(ends)
 	}
 	return later, nil
+}
+
+// PartialErasures follows a standby's Open. It returns the replaced cluster's archived erasures of which some shard may lack a part,
+// since the shards have stopped at different moments.
+func (c *Cluster) PartialErasures(ctx context.Context) (partial LaterErasures, _ error) {
+	if err := c.findErasuresFrom(ctx); err != nil || c.erasuresFrom == Newest {
+		return partial, err
+	}
+	timelines, err := c.source.archive.Timelines(ctx)
+	own := c.Client.Map().FoundingLineage()
+	if timelines = slices.DeleteFunc(timelines, func(t archive.Timeline) bool { return t.Lineage.Generation >= own.Generation }); len(timelines) == 0 {
+		return partial, err
+	}
+	replaced := timelines[len(timelines)-1]
+	log := replaced.ReadLog(c.erasuresFrom, c.source.onUnreadable)
+	logged, _, err := scanForErasures(ctx, log, c.erasuresFrom, map[int]codec.LogPosition{})
+	if len(logged) == 0 {
+		return partial, err
+	}
+	schemas, err := schemasOf(ctx, replaced, log.Catalog, logged)
+	partial.add(logged, schemas)
+	return partial, err
+}
+
+// findErasuresFrom asks the shards only once, since their answer is up to 5 minutes earlier after they have opened.
+func (f *Follower) findErasuresFrom(ctx context.Context) error {
+	if f.erasuresFrom != 0 {
+		return nil
+	}
+	from := slices.Repeat([]int64{Newest}, len(f.shards))
+	if err := f.each(ctx, replaysAtOnce, func(ctx context.Context, s *shard) error {
+		state, err := f.stateOf(ctx, s)
+		for _, stamp := range []int64{state.Stamp, state.UnfinishedFrom} {
+			if stamp != 0 {
+				from[s.number] = min(from[s.number], max(stamp-clockSkewMs, 1))
+			}
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	f.erasuresFrom = slices.Min(from)
+	return nil
 }
 
 // scanForErasures keeps in ends how far it has seen each shard's log.

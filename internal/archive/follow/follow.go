@@ -56,6 +56,8 @@ type Follower struct {
 	shards   []*shard
 	log      *archive.LogReader  // nil if it must start again
 	catalog  archive.CatalogName // the newest that the log has named
+	// erasuresFrom is 0, or the stamp from which the log has every erasure that some shard lacks a part of.
+	erasuresFrom int64
 }
 
 type shard struct {
@@ -122,12 +124,20 @@ func (f *Follower) each(ctx context.Context, atOnce int, work func(context.Conte
 	return group.Wait()
 }
 
-func (f *Follower) inspect(ctx context.Context, s *shard) error {
+func (f *Follower) stateOf(ctx context.Context, s *shard) (codec.FollowState, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	answer, err := f.cluster.Query(ctx, s.number, codec.FollowQuery())
+	if err != nil {
+		return codec.FollowState{}, err
+	}
+	return codec.ParseFollowState(answer)
+}
+
+func (f *Follower) inspect(ctx context.Context, s *shard) error {
+	state, err := f.stateOf(ctx, s)
 	if err == nil {
-		s.FollowState, err = codec.ParseFollowState(answer)
+		s.FollowState = state
 	}
 	s.needsLog, s.isDone = true, false
 	return err

@@ -235,17 +235,21 @@ func apply(shard *engine.Shard, stamp int64, entry []byte) []codec.Outcome {
 // work saves events for a while.
 func (w *world) work(duration time.Duration) {
 	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Duration(1+w.random.IntN(200)) * time.Millisecond) {
-		w.events++
-		event := api.Event{ID: fmt.Sprint(w.events), Time: time.Now(), Fields: []api.Field{api.String("card", fmt.Sprint(w.random.IntN(40)))}}
-		updates, _, _, err := w.codec.NewEncoder().AppendCheckEvent(nil, nil, &event)
-		if err != nil {
-			w.t.Fatal(err)
-		}
-		var batch codec.Builder
-		batch.ResetLive(w.codec)
-		batch.Add(updates[0].Data)
-		w.locked(func() { w.commit(updates[0].Shard, batch.AppendTo(nil)) })
+		w.save(fmt.Sprint(w.random.IntN(40)))
 	}
+}
+
+func (w *world) save(card string) {
+	w.events++
+	event := api.Event{ID: fmt.Sprint(w.events), Time: time.Now(), Fields: []api.Field{api.String("card", card)}}
+	updates, _, _, err := w.codec.NewEncoder().AppendCheckEvent(nil, nil, &event)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	var batch codec.Builder
+	batch.ResetLive(w.codec)
+	batch.Add(updates[0].Data)
+	w.locked(func() { w.commit(updates[0].Shard, batch.AppendTo(nil)) })
 }
 
 func (w *world) failOver(shard int) {

@@ -130,6 +130,9 @@ type FollowState struct {
 	// At and Stamp are those of the last archived entry that the shard has.
 	At    LogPosition
 	Stamp int64
+	// UnfinishedFrom, unless it is 0, is no later than the DropEntity of any erasure that the shard has begun and not ended. On an
+	// open shard, it also covers the erasures in its gap.
+	UnfinishedFrom int64
 }
 
 // FollowQuery returns the only query that a shard answers while its cluster is being restored.
@@ -142,13 +145,14 @@ func IsFollowQuery(query []byte) bool {
 
 // AppendTo appends the state's encoding.
 func (s FollowState) AppendTo(dst []byte) []byte {
-	return AppendTime(s.At.AppendTo(varint.Append(dst, uint64(s.Phase), s.Checkpoint, s.Pages)), s.Stamp)
+	dst = s.At.AppendTo(varint.Append(dst, uint64(s.Phase), s.Checkpoint, s.Pages))
+	return AppendTime(AppendTime(dst, s.Stamp), s.UnfinishedFrom)
 }
 
 // ParseFollowState parses the answer to FollowQuery.
 func ParseFollowState(answer []byte) (FollowState, error) {
 	r := NewReader(answer)
-	s := FollowState{FollowPhase(r.Int(int(PhaseOpen))), r.Uvarint(), r.Uvarint(), r.LogPosition(), r.Time()}
+	s := FollowState{FollowPhase(r.Int(int(PhaseOpen))), r.Uvarint(), r.Uvarint(), r.LogPosition(), r.Time(), r.Time()}
 	if !r.Done() {
 		return FollowState{}, ErrMalformed
 	}

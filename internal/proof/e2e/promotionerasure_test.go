@@ -1,0 +1,83 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// cutLogs rewrites an archived log, so that every shard but one stops before the first command of an erasure.
+func cutLogs(t *testing.T, dir, key string, spared int) {
+	timeline := valueOf(valueOf(archive.Open(t.Context(), dir, key)).Timelines(t.Context()))[0]
+	log, isCut := timeline.ReadLog(0, func(err error) { t.Error(err) }), map[int]bool{}
+	var segment archive.Segment
+	segment.Reset("")
+	must(t, log.Refresh(t.Context()))
+	for runs, err := log.Next(t.Context()); err == nil; runs, err = log.Next(t.Context()) {
+		for _, run := range runs {
+			var kept []byte
+			for stamp, entry := range codec.StampedEntries(run.Entries) {
+				for command := range codec.Commands(entry) {
+					isCut[run.Shard] = isCut[run.Shard] || run.Shard != spared && codec.KindOf(command) == codec.KindCutoff
+				}
+				if !isCut[run.Shard] {
+					kept = codec.AppendStamped(kept, stamp, entry)
+				}
+			}
+			if kept != nil {
+				segment.Add(run.Shard, run.After, kept)
+			}
+		}
+	}
+	must(t, os.RemoveAll(valueOf(filepath.Glob(dir + "/*/log"))[0]))
+	must(t, timeline.PutSegment(t.Context(), 1, time.Now().UnixMilli(), segment))
+}
+
+func TestAPromotionFinishesAnErasureThatOnlyOneShardHas(t *testing.T) {
+	t.Parallel()
+	const merchant = "merchant-to-be-erased"
+	dir, key := t.TempDir(), archiveKeyFile(t, "a")
+	east := start(t, dev.Options{Nodes: 1, Shards: 3, NodeArgs: archivingTo(dir, key)})
+	accounts := strings.Split("abcdefghijklmnopqrstuvwxyz", "")
+	for _, account := range accounts {
+		event := payment(account, "c", 1, time.Now())
+		event.Fields = append(event.Fields, lately.String("account_id", account), lately.String("merchant_id", merchant))
+		east.record(event)
+	}
+	east.awaitArchive()
+	east.lately("erase", "merchant", merchant)
+	east.awaitArchive()
+	home := valueOf(east.client.Locate(t.Context(), "merchant", merchant)).Shard
+	must(t, east.Destroy())
+	cutLogs(t, dir, key, home)
+
+	isMentioned := func(c *cluster) bool {
+		client := dial(t, c.Addrs())
+		return slices.ContainsFunc(accounts, func(account string) bool {
+			actions := ask(t, client, lately.Question{Entity: "account", Key: account, Object: "actions", Last: 1})
+			return slices.Collect(actions.Items.All())[0].Get("merchant_id").String() == merchant
+		})
+	}
+	for _, atFirstWithoutArchive := range []bool{false, true} {
+		copied := t.TempDir()
+		must(t, os.CopyFS(copied, os.DirFS(dir)))
+		r := &regions{judgedRun: &judgedRun{cluster: east}, west: start(t, dev.Options{Nodes: 1, NoInit: true}), archiveArgs: []string{copied, "--archive-key", key}}
+		if atFirstWithoutArchive {
+			r.follow()
+			if r.west.lately("promote", "--without-archive"); !isMentioned(r.west) {
+				t.Fatal("the other shards' logs have the erasure too")
+			}
+		}
+		if out := r.west.lately("promote", copied, "--archive-key", key); !strings.Contains(out, "Repeated 1 later erasure of merchant") || isMentioned(r.west) {
+			t.Errorf("an account names the merchant: %v. The promotion printed:\n%s", isMentioned(r.west), out)
+		}
+	}
+}
