@@ -383,7 +383,7 @@ func (st *store) advance(stamp int64) {
 	if st.streaming {
 		st.noteLeap(before)
 	}
-	if st.lossIsOpen {
+	if st.openLoss != 0 {
 		st.growOpenLoss(before)
 	}
 	if st.hasNewTypes {

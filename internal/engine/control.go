@@ -82,6 +82,9 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 	case c.Kind == codec.KindExtendLoss:
 		st.extendLoss(c.Lost)
 		return codec.Saved
+	case c.Kind == codec.KindSourceStopped:
+		st.openLoss &^= openForSource
+		return codec.Saved
 	case c.Kind == codec.KindVouch:
 		st.vouch(c.UpTo, c.AllStreams)
 		return codec.Saved

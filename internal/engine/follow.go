@@ -131,7 +131,10 @@ func (s *Shard) stopFollowing(phase codec.FollowPhase, now int64) codec.Outcome 
 	st := s.store
 	st.follows, s.following, st.roster = false, following{}, roster{} // the senders were another cluster's
 	st.resumeAfterGap(st.stamp, now)
-	st.lossIsOpen, st.cutoffs.recoveredAt = true, st.stamp
+	if st.openLoss != 0 { // the archived cluster's stop says nothing of the nodes that it had itself replaced
+		st.openLoss = openUntilVouch
+	}
+	st.openLoss, st.cutoffs.recoveredAt = st.openLoss|openForSource, st.stamp
 	st.advance(now)
 	return codec.Saved
 }

@@ -127,3 +127,39 @@ func TestAFollowerTakesOnlyTheNextEntriesAndFlagsWhatItLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSourcesStopEndsOnlyTheGrowthOfItsOwnGap(t *testing.T) {
+	promote := func(source *rig) *rig {
+		follower := newFollower(source)
+		for _, command := range append(checkpointCommands(source, 7, 0), codec.Follow{Action: codec.StopFollowing}.Command()) {
+			follower.must(command)
+		}
+		return follower
+	}
+	recovered := func(r *rig) *rig {
+		r.must(codec.AcceptLoss())
+		return r
+	}
+	for name, steps := range map[string][]func(*rig) *rig{
+		"promoted": {promote}, "promoted twice": {promote, promote}, "recovered before": {recovered, promote}, "recovered since": {promote, recovered},
+	} {
+		r := newRig(t, followSchema)
+		r.must(codec.SetRules(codec.RulesV5))
+		for _, step := range steps {
+			r = step(r)
+		}
+		r.restart()
+		r.pass(hour)
+		r.must(codec.SourceStopped())
+		r.pass(10 * minute)
+		for window, want := range map[int64]bool{8 * minute: name == "promoted", 10 * minute: false} {
+			if a := r.ask(question("user", "u", "all", window)); a.Complete != want {
+				t.Errorf("%s: 10 minutes after the stop, the last %v have %s", name, duration(window), show(a))
+			}
+		}
+		r.repairNothing(codec.Period{To: r.now - 7*minute}, nil)
+		if a := r.ask(question("user", "u", "all", 2*hour)); a.Complete {
+			t.Errorf("%s: with no vouch, a window from before the promotion has %s", name, show(a))
+		}
+	}
+}

@@ -81,12 +81,12 @@ type shortcuts struct {
 // gapState knows why an answer may lack events, and which repairs have made up for them. See gaps.go.
 type gapState struct {
 	*recordState
-	repair     repairState
-	losses     []loss
-	lossIsOpen openLoss
-	lacks      lacks
-	missing    missingEvents
-	roster     roster
+	repair   repairState
+	losses   []loss
+	openLoss openLoss
+	lacks    lacks
+	missing  missingEvents
+	roster   roster
 
 	doubtsBefore  int64 // no doubt ends later
 	repairs       []repairRecord

@@ -31,30 +31,36 @@ func (st *gapState) lose(gap codec.Gap, since int64) {
 	st.addLoss(undone)
 }
 
-// openLoss is set from a recovery until an operator vouches. The nodes that the recovery gave up may be acknowledging events
-// behind a cut all that time, so the loss grows with the stamp.
-type openLoss bool
+// openLoss says whose nodes may be acknowledging the shard's events behind a cut. While it is not 0, the loss grows with the stamp.
+type openLoss byte
+
+const (
+	// openUntilVouch is for nodes that only an operator can know to be off, such as those that a recovery gave up.
+	openUntilVouch openLoss = 1 << iota
+	// openForSource is for the cluster whose archive the shard last followed. codec.SourceStopped ends it too.
+	openForSource
+)
 
 func (o *openLoss) appendTo(dst []byte) []byte {
-	if *o {
-		return append(dst, 1)
+	if *o != 0 {
+		return append(dst, byte(*o))
 	}
 	return dst
 }
 
-func (o *openLoss) read(r *codec.Reader) { *o = r.Int(1) == 1 }
+func (o *openLoss) read(r *codec.Reader) { *o = openLoss(r.Int(int(openUntilVouch | openForSource))) }
 
-// LossIsOpen reports whether the shard has been recovered, and no operator has vouched since.
+// LossIsOpen reports whether the gap of a recovery or a promotion is still growing.
 func (s *Shard) LossIsOpen() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return bool(s.store.lossIsOpen)
+	return s.store.openLoss != 0
 }
 
 func (st *store) acceptLoss() {
 	st.lose(codec.GapLoss, st.wroteAt)
 	if st.rules >= codec.RulesV5 {
-		st.lossIsOpen, st.cutoffs.recoveredAt = true, st.stamp
+		st.openLoss, st.cutoffs.recoveredAt = openUntilVouch, st.stamp
 	}
 	st.noteLegacyRecovery()
 }

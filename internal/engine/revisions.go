@@ -54,8 +54,8 @@ func (s *Shard) BackedUpAt() int64 {
 // vouch clears the mark for undone revisions, and ends an open loss. upTo keeps a delayed command from doing so for a later loss.
 func (st *onceState) vouch(upTo int64, allStreams bool) {
 	st.losses = slices.DeleteFunc(st.losses, func(l loss) bool { return isUndone(l) && l.To <= upTo })
-	if bool(st.lossIsOpen) && !slices.ContainsFunc(st.losses, isUndone) {
-		st.lossIsOpen, upTo = false, st.stamp+maxEarliness+1 // the loss has grown since the operator read it
+	if st.openLoss != 0 && !slices.ContainsFunc(st.losses, isUndone) {
+		st.openLoss, upTo = 0, st.stamp+maxEarliness+1 // the loss has grown since the operator read it
 	}
 	if allStreams {
 		st.vouchForStreams(upTo)

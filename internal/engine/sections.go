@@ -28,7 +28,7 @@ func (st *store) byTag() []section {
 		3: &st.tallies,
 		4: &st.cutoffs,
 		5: &st.roster,
-		6: &st.lossIsOpen,
+		6: &st.openLoss,
 		7: &st.raisedLimits,
 		8: &st.streamTimes,
 	}

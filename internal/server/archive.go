@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/node"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -19,6 +20,8 @@ const (
 	archiveProgressPath = "/v1/peer/archive"
 	// revocationWait is how long a revocation's reply waits for the archive.
 	revocationWait = 3 * time.Second
+	// stopReportWait outlasts a failover in the promoted cluster.
+	stopReportWait = 30 * time.Second
 )
 
 var errStandby = api.Errorf(api.CodeUnavailable, "this cluster is a standby, or is being restored from an archive")
@@ -109,6 +112,19 @@ func (s *server) successorOf(ctx context.Context, own *shardmap.Map) *shardmap.M
 	defer cancel()
 	_, successor, _ := s.config.Archive.TimelineOf(own).Survey(ctx) // the shipper reports failures
 	return successor
+}
+
+// reportStop runs on a replaced node whose directory is barred. The last such node ends the growth of the promoted cluster's gap.
+func (m *member) reportStop(ctx context.Context, own, promoted *shardmap.Map) {
+	ctx, cancel := context.WithTimeout(ctx, stopReportWait)
+	defer cancel()
+	allHaveStopped, err := m.config.Archive.TimelineOf(own).NoteStop(ctx, m.id, own)
+	if allHaveStopped {
+		err = m.tellEveryShard(ctx, promoted, codec.SourceStopped())
+	}
+	if err != nil {
+		m.log.Warn(`the promoted cluster may not learn that this node has stopped, and then needs "lately vouch" to end its gap`, "error", err)
+	}
 }
 
 func (m *member) mirror(r *http.Request, mirror catalog.Mirror) (changed, error) {

@@ -21,13 +21,13 @@ import (
 // recovered cluster's map, it stops its data plane, has every shard mark those events' period as lost, and bars its directory.
 
 // leaveRecoveredCluster runs after the data plane has stopped, and returns the error that ends the process. The directory is barred
-// last, so that a node which is interrupted reports again at its next start.
+// after the report, so that a node which is interrupted reports again at its next start.
 func (m *member) leaveRecoveredCluster(ctx context.Context, recovered *shardmap.Map) error {
 	own := m.latest.Load()
 	if lost := lostPeriod(recovered, own, m.id, m.node.LastStamp()); !lost.Empty() {
 		m.log.Warn("this node went on after a recovery or a promotion gave it up, and has stopped; waiting until every shard has marked that period as lost",
 			"from", time.UnixMilli(lost.From).UTC(), "to", time.UnixMilli(lost.To).UTC())
-		if err := m.extendLosses(ctx, recovered, lost); err != nil {
+		if err := m.tellEveryShard(ctx, recovered, codec.ExtendLoss(lost)); err != nil {
 			return fmt.Errorf("some shards don't know that this node's last events are lost; start it again to tell them: %w", err)
 		}
 	}
@@ -35,7 +35,11 @@ func (m *member) leaveRecoveredCluster(ctx context.Context, recovered *shardmap.
 	self, _ := barred.Node(m.id)
 	self.GivenUpAt, _ = recovered.GivesUp(m.id, own)
 	barred.SetNode(self)
-	return errors.Join(m.errRemoved(), m.dir.require(recovered.Rules), m.dir.save(identity{m.id, barred}))
+	err := errors.Join(m.dir.require(recovered.Rules), m.dir.save(identity{m.id, barred}))
+	if err == nil && m.config.Archive != nil && recovered.WasPromotedFrom(own.Lineage()) {
+		m.reportStop(ctx, own, recovered)
+	}
+	return errors.Join(m.errRemoved(), err)
 }
 
 // lostPeriod covers the times of the events that a node may have acknowledged, and that the recovered cluster doesn't know it lacks.
@@ -61,8 +65,8 @@ func eventTimes(since, lastStamp int64) codec.Period {
 	return codec.Period{From: max(since-api.MaxLateness.Milliseconds(), 0), To: lastStamp + api.MaxEarliness.Milliseconds() + 1}
 }
 
-// extendLosses tries until the context ends, since a recovered shard takes no command before it has a second copy.
-func (m *member) extendLosses(ctx context.Context, recovered *shardmap.Map, lost codec.Period) error {
+// tellEveryShard tries until the context ends, since a recovered shard takes no command before it has a second copy.
+func (m *member) tellEveryShard(ctx context.Context, recovered *shardmap.Map, command []byte) error {
 	config := transport.Config{TLS: m.peerTLS, Logger: m.log}
 	for _, n := range recovered.Nodes {
 		if !n.IsGivenUp() {
@@ -77,7 +81,7 @@ func (m *member) extendLosses(ctx context.Context, recovered *shardmap.Map, lost
 	for shard := range recovered.Shards {
 		shards.Go(func() error {
 			return retry.Every(time.Second, retry.NeverFinal).Until(ctx, func(ctx context.Context) error {
-				outcomes, err := client.Submit(ctx, shard, codec.ExtendLoss(lost))
+				outcomes, err := client.Submit(ctx, shard, command)
 				if err == nil && outcomes[0] != codec.Saved {
 					err = fmt.Errorf("shard %d answered %v", shard, outcomes[0])
 				}

@@ -32,7 +32,7 @@ func (m *member) reportVoidedLogs(ctx context.Context, reported codec.Period) co
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
-	if err := m.extendLosses(ctx, current, lost); err != nil {
+	if err := m.tellEveryShard(ctx, current, codec.ExtendLoss(lost)); err != nil {
 		m.log.Error("a shard has yet to be told of events that this node saved after a recovery gave it up", "error", err)
 		return reported
 	}

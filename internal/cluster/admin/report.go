@@ -70,7 +70,7 @@ type CopyReport struct {
 	StampAhead bool  `json:"stamp_ahead,omitempty"`
 	// ArchivedUpTo is as in Status, for this group and as far as the node knows.
 	ArchivedUpTo int64 `json:"archived_up_to,omitempty"`
-	// LossIsOpen says that the shard has been recovered, and that no operator has vouched since.
+	// LossIsOpen says that the gap of a recovery or a promotion is still growing.
 	LossIsOpen bool `json:"loss_is_open,omitempty"`
 
 	// Wait is a replica.Wait: why the copy doesn't do its part, or empty if it does.

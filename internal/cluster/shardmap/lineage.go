@@ -69,6 +69,12 @@ func (m *Map) FoundingLineage() Lineage {
 	return forks.lineage()
 }
 
+// WasPromotedFrom reports whether the cluster's present nodes took the place of those of exactly this lineage.
+func (m *Map) WasPromotedFrom(l Lineage) bool {
+	_, descends := m.ForkFrom(l)
+	return descends && m.FoundingLineage().Generation == l.Generation+1
+}
+
 // FollowsArchive reports whether the cluster is a standby, or is being restored from an archive.
 func (m *Map) FollowsArchive() bool {
 	return m.Restoring && len(m.Forks) > 0 && m.FoundingLineage() == m.Lineage()

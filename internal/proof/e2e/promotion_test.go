@@ -110,6 +110,14 @@ func (r *regions) judgeWest(stopped history.Span) {
 	}
 }
 
+// gapGrows asks for a window that begins just after the latest event which any node could have saved before the call.
+func (c *cluster) gapGrows() bool {
+	since := time.Now().Add(time.Minute + time.Second).Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(since.Add(-time.Minute)))
+	c.record(payment(since.String(), "probe", 1, time.Now()))
+	return !ask(c.t, c.client, lately.Question{Entity: "card", Key: "probe", Object: "attempts", Since: since}).Complete
+}
+
 func TestAJudgedPromotionAfterTheRegionIsKilled(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "archive")
@@ -124,10 +132,19 @@ func TestAJudgedPromotionAfterTheRegionIsKilled(t *testing.T) {
 	stopped.End = r.traffic.Now()
 	r.judgeWest(stopped)
 
+	// The gap grows until the last of the old nodes has learned of the promotion.
+	r.west.client = dial(t, r.west.Addrs())
 	for node := range r.Processes() {
+		if !r.west.gapGrows() {
+			t.Errorf("the gap has ended, though only %d of the old nodes have stopped for good", node)
+		}
 		must(t, r.Restart(node))
+		_ = r.awaitExit(node) // it ends with an error
 	}
 	r.awaitExits()
+	if r.west.gapGrows() {
+		t.Error("the old nodes have stopped for good, and the gap still grows")
+	}
 
 	// The promoted cluster's own archive is enough to replace it in turn.
 	r.west.awaitArchive()

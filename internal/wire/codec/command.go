@@ -50,6 +50,7 @@ const (
 	KindFollow
 	KindChangeRoster
 	KindMoveStream
+	KindSourceStopped
 	kinds
 )
 
@@ -130,6 +131,9 @@ func AcceptLoss() []byte { return []byte{byte(KindAcceptLoss)} }
 
 // ExtendLoss returns the command that adds a period to what a recovery has lost. A copy that was given up went on saving events then.
 func ExtendLoss(p Period) []byte { return p.AppendTo([]byte{byte(KindExtendLoss)}) }
+
+// SourceStopped returns the command that tells a promoted shard that no node of the replaced cluster can save another event.
+func SourceStopped() []byte { return []byte{byte(KindSourceStopped)} }
 
 // Rewind returns the command that sets a shard's stamp back to that of its entry. Windows that reach data which the
 // old stamp had expired become incomplete.
@@ -284,7 +288,7 @@ func ParseControl(command []byte) (Control, error) {
 		if !c.Resumes && len(command) > 1 {
 			r.Fail()
 		}
-	case KindShedIDs, KindAcceptLoss, KindRewind, KindRestoreEnd:
+	case KindShedIDs, KindAcceptLoss, KindSourceStopped, KindRewind, KindRestoreEnd:
 	default:
 		r.Fail()
 	}

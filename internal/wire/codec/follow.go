@@ -71,7 +71,7 @@ const (
 	EndCheckpoint
 	// Replay applies those of its entries that the shard lacks.
 	Replay
-	// StopFollowing opens the shard for good. The time since its last entry is a loss, which grows until an operator vouches.
+	// StopFollowing opens the shard for good. The time since its last entry is a loss, which grows until Vouch or SourceStopped.
 	StopFollowing
 )
 

@@ -20,6 +20,7 @@ var kindNames = [kinds]string{
 	KindRestorePage:   "restore page",
 	KindRestoreEnd:    "end restore",
 	KindFollow:        "follow archive",
+	KindSourceStopped: "end a promotion's gap",
 	KindRedact:        "remove erased keys",
 	KindBlock:         "block erased keys",
 	KindRepair:        "repair",
