@@ -17,6 +17,7 @@ import (
 	"github.com/latelydb/lately/internal/proof/bench"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/subprocess"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -84,7 +85,7 @@ func (c *cluster) start(ctx context.Context, program, dir string, cpus probe.CPU
 	}
 	cmd := exec.Command(program, append([]string{"--bind", "127.0.0.1", "--port", port, "--dir", dir, "--logfile", "log"}, args...)...)
 	cmd.Stderr = os.Stderr
-	s.ended, err = cpus.Start(cmd)
+	s.ended, err = subprocess.Start(cmd, cpus)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/latelydb/lately/internal/proof/bench/report"
 	"github.com/latelydb/lately/internal/proof/workload"
+	"github.com/latelydb/lately/internal/tools/subprocess"
 )
 
 // importBeside runs "lately import" on the load's CPUs, with the history of a second population.
@@ -33,7 +34,7 @@ func importBeside(ctx context.Context, c *runner) (*report.Summary, error) {
 			importer := c.cluster.Endpoint().command(ctx, c.Binary, append([]string{"import", "--disjoint", path}, c.ImportArgs...)...)
 			var log strings.Builder
 			importer.Stderr = &log
-			ended, err := c.ClientCPUs.Start(importer)
+			ended, err := subprocess.Start(importer, c.ClientCPUs)
 			if err == nil {
 				err = <-ended
 			}

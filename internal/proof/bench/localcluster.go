@@ -18,6 +18,7 @@ import (
 	"github.com/latelydb/lately/internal/proof/verify/faults"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/subprocess"
 )
 
 // localCluster is Lately on this machine.
@@ -130,7 +131,7 @@ func (c *localCluster) startGateway(ctx context.Context, setup Setup) error {
 	} else {
 		gateway.Args = append(gateway.Args, fmt.Sprint("--cores=", len(cpus)))
 	}
-	ended, err := cpus.Start(gateway)
+	ended, err := subprocess.Start(gateway, cpus)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
+	"github.com/latelydb/lately/internal/tools/subprocess"
 )
 
 // Reading a fleet's metrics and kernel counts takes one of the load's cores for up to fleetScrapeTime. So the runner reads them only
@@ -136,7 +137,7 @@ func (c *runner) spawn(ctx context.Context, group *errgroup.Group, worker worker
 	if err != nil {
 		return nil, err
 	}
-	ended, err := worker.cpus.Start(cmd)
+	ended, err := subprocess.Start(cmd, worker.cpus)
 	if err != nil {
 		return nil, err
 	}

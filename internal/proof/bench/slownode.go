@@ -6,8 +6,8 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
+	"github.com/latelydb/lately/internal/tools/subprocess"
 )
 
 // slowNode delays all that one node sends, from a third of the run on. The figures
@@ -44,7 +44,7 @@ func stolenCore(ctx context.Context, c *runner) (*report.Summary, error) {
 	run, summary, err := c.measure(ctx, func(ctx context.Context, p *phase) error {
 		return p.at(ctx, from, "a program spins on each CPU of n1", func() error {
 			for _, cpu := range cpus.Share(victim, c.Nodes) {
-				if _, err := (probe.CPUs{cpu}).Start(exec.CommandContext(spinning, "sh", "-c", "while :; do :; done")); err != nil {
+				if _, err := subprocess.Start(exec.CommandContext(spinning, "sh", "-c", "while :; do :; done"), []int{cpu}); err != nil {
 					return err
 				}
 			}

@@ -7,11 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/latelydb/lately/internal/tools/subprocess"
 )
 
 // Process describes one node, as cluster.json does. Running Argv starts it again.
@@ -41,35 +42,19 @@ func spawn(p Process, env []string, cpus []int) (*child, error) {
 		return nil, err
 	}
 	defer log.Close()
-	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
+	cmd := Child(context.Background(), p.Argv[0], p.Argv[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), env...)
-	cmd.SysProcAttr = childAttributes()
-
-	c := &child{exited: make(chan struct{})}
-	started := make(chan error)
-	go func() {
-		// A child inherits its CPUs from the thread that forks it, and dies with that thread. So it gets a thread of
-		// its own. Only a confined one ends with this goroutine, since the thread may have forked a command before.
-		runtime.LockOSThread()
-		if len(cpus) == 0 {
-			defer runtime.UnlockOSThread()
-		}
-		err := confineThread(cpus)
-		if err == nil {
-			err = cmd.Start()
-		}
-		c.process = cmd.Process
-		started <- err
-		if err == nil {
-			c.err = cmd.Wait()
-			c.state = cmd.ProcessState
-			close(c.exited)
-		}
-	}()
-	if err := <-started; err != nil {
+	ended, err := subprocess.Start(cmd, cpus)
+	if err != nil {
 		return nil, fmt.Errorf("starting %s: %w", p.Name, err)
 	}
+	c := &child{process: cmd.Process, exited: make(chan struct{})}
+	go func() {
+		c.err = <-ended
+		c.state = cmd.ProcessState
+		close(c.exited)
+	}()
 	return c, nil
 }
 
@@ -134,10 +119,11 @@ func (c *Cluster) Command(ctx context.Context, args ...string) *exec.Cmd {
 	return cmd
 }
 
-// Child is exec.CommandContext, for a program that ends with this process.
+// Child is exec.CommandContext, for a program that ends with this process, and doesn't get a terminal's Ctrl-C.
 func Child(ctx context.Context, program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, program, args...)
-	cmd.SysProcAttr = childAttributes()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	subprocess.EndWithThread(cmd)
 	return cmd
 }
 

@@ -14,9 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,6 +23,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/subprocess"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -63,33 +62,21 @@ func Start(t testing.TB) *Server {
 	}
 	weed.Dir = t.TempDir()
 	log, err := os.Create(filepath.Join(weed.Dir, "log"))
-	if err == nil {
-		defer log.Close()
-		weed.Stdout, weed.Stderr, weed.Env = log, log, append(os.Environ(), "TMPDIR="+weed.Dir)
-		err = startForTest(t, weed)
-	}
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer log.Close()
+	weed.Stdout, weed.Stderr, weed.Env = log, log, append(os.Environ(), "TMPDIR="+weed.Dir)
+	ended, err := subprocess.Start(weed, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { <-ended }) // the test's end kills it
 	if err := s.awaitBucket(t.Context()); err != nil {
 		text, _ := os.ReadFile(log.Name())
 		t.Fatalf("SeaweedFS didn't start: %v\n%s", err, text)
 	}
 	return s
-}
-
-// startForTest keeps the thread that forks the child, since the child dies with that thread.
-func startForTest(t testing.TB, child *exec.Cmd) error {
-	started := make(chan error)
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	running.Go(func() {
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		started <- child.Start()
-		_ = child.Wait() // the test's end kills it
-	})
-	return <-started
 }
 
 func (s *Server) awaitBucket(ctx context.Context) error {

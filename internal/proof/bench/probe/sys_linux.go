@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
 	"strconv"
-	"syscall"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/latelydb/lately/internal/tools/subprocess"
 )
 
 // AllowedCPUs returns the CPUs that this process may use.
@@ -25,28 +25,6 @@ func AllowedCPUs() (cpus CPUs) {
 	return cpus
 }
 
-// Start runs cmd on the given CPUs, and ends it if this process dies. The
-// channel gets the result of its Wait.
-func (c CPUs) Start(cmd *exec.Cmd) (<-chan error, error) {
-	started, ended := make(chan error), make(chan error, 1)
-	go func() {
-		// A child inherits the affinity of the thread that forks it, and gets its
-		// death signal when that thread ends. So the thread stays locked, and is
-		// thrown away with this goroutine.
-		runtime.LockOSThread()
-		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		err := c.pin(0)
-		if err == nil {
-			err = cmd.Start()
-		}
-		started <- err
-		if err == nil {
-			ended <- cmd.Wait()
-		}
-	}()
-	return ended, <-started
-}
-
 // Pin moves a process to the given CPUs.
 func (c CPUs) Pin(pid int) error {
 	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
@@ -55,24 +33,9 @@ func (c CPUs) Pin(pid int) error {
 	}
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name()) // the kernel lists only numbers
-		if err := c.pin(id); err != nil && !errors.Is(err, unix.ESRCH) {
+		if err := subprocess.ConfineThread(id, c); err != nil && !errors.Is(err, unix.ESRCH) {
 			return err
 		}
-	}
-	return nil
-}
-
-// pin moves one thread; 0 is the caller's.
-func (c CPUs) pin(thread int) error {
-	if len(c) == 0 {
-		return nil
-	}
-	var set unix.CPUSet
-	for _, cpu := range c {
-		set.Set(cpu)
-	}
-	if err := unix.SchedSetaffinity(thread, &set); err != nil {
-		return fmt.Errorf("using CPUs %v: %w", c, err)
 	}
 	return nil
 }
