@@ -77,7 +77,7 @@ func (c *Cluster) Close() {
 func (c *Cluster) findOrCreate(ctx context.Context, archived *shardmap.Map) (*shardmap.Map, error) {
 	request := admin.InitRequest{
 		Schema: archived.Schema, Shards: len(archived.Shards), Secret: archived.Secret, Restoring: true, Needs: archived.Rules,
-		Forks: append(slices.Clip(archived.Forks), shardmap.Fork{ID: rand.Uint64(), Replaced: archived.NodesEver()}),
+		Forks: append(slices.Clip(archived.Forks), shardmap.Fork{ID: rand.Uint64(), Replaced: archived.NodesEver(), Standby: c.isStandby}),
 	}
 	if c.isStandby {
 		request.Cluster, request.BackupID = archived.Cluster, archived.Cluster[:]

@@ -95,25 +95,27 @@ func (s *Survey) summarize(status *admin.Status) {
 			toMove++
 		}
 	}
-	all := len(status.Shards)
+	all, everyShard := len(status.Shards), "Every shard serves"
+	if s.m.IsStandby() {
+		everyShard = "Every shard stands by"
+		status.Notes = append(status.Notes, `This standby refuses every call until "lately promote". The metrics of "lately standby" say how far behind it is.`)
+	}
 	switch {
-	case s.m.FollowsArchive():
-		status.Condition, status.Summary = admin.Waiting, "The cluster follows an archive. No shard serves until it is promoted, or its restore has finished."
-	case s.m.Restoring:
+	case s.m.Restoring && !s.m.IsStandby():
 		status.Condition, status.Summary = admin.Waiting, "No shard serves until a restore has finished."
 	case counts[admin.Waiting] > 0:
 		status.Condition, status.Summary = admin.Waiting, fmt.Sprintf("Waiting: %d of %d shards.", counts[admin.Waiting], all)
 	case counts[admin.Degraded] > 0:
-		status.Condition, status.Summary = admin.Degraded, fmt.Sprintf("Every shard serves, %d of %d degraded.", counts[admin.Degraded], all)
+		status.Condition, status.Summary = admin.Degraded, everyShard+fmt.Sprintf(", %d of %d degraded.", counts[admin.Degraded], all)
 	case status.Catalog.Condition == admin.Waiting || status.Catalog.Condition == admin.Degraded:
-		status.Condition, status.Summary = admin.Degraded, "Every shard serves, but the catalog lacks copies."
+		status.Condition, status.Summary = admin.Degraded, everyShard+", but the catalog lacks copies."
 	case toMove > 0 || status.CopiesToMake > 0:
 		status.Condition = admin.Moving
-		status.Summary = fmt.Sprintf("Every shard serves, with %s still to move.", words.Count(max(toMove, status.CopiesToMake), "copy"))
+		status.Summary = everyShard + fmt.Sprintf(", with %s still to move.", words.Count(max(toMove, status.CopiesToMake), "copy"))
 	case counts[admin.Moving] > 0:
-		status.Condition, status.Summary = admin.Moving, "Every shard serves, while primaries move."
+		status.Condition, status.Summary = admin.Moving, everyShard+", while primaries move."
 	default:
-		status.Condition, status.Summary = admin.Healthy, "Every shard serves, with all its copies."
+		status.Condition, status.Summary = admin.Healthy, everyShard+", with all its copies."
 	}
 	status.Balanced = status.Balanced && counts[admin.Moving] == 0 && status.Catalog.Condition != admin.Moving
 

@@ -25,9 +25,7 @@ func (g *group) status() admin.ShardStatus {
 
 func (g *group) judge() (admin.Condition, string) {
 	switch {
-	case g.m.FollowsArchive() && (g.primary != nil || g.handingOver()) && g.id != shardmap.Catalog:
-		return admin.Waiting, `every call is refused until "lately promote" or "lately restore" has finished`
-	case g.m.Restoring && (g.primary != nil || g.handingOver()) && g.id != shardmap.Catalog:
+	case g.m.Restoring && !g.m.IsStandby() && (g.primary != nil || g.handingOver()) && g.id != shardmap.Catalog:
 		return admin.Waiting, `a backup is being restored, and every call is refused until "lately restore" finishes. If it was interrupted, run it again`
 	case g.handingOver() && len(g.absent()) > 0:
 		return admin.Degraded, g.clause(g.absent(), "doesn't answer", "don't answer")[0]

@@ -45,6 +45,8 @@ type Fork struct {
 	At int64 `json:"at"`
 	// Replaced is 0 for a recovery. Otherwise the lineage was built from an archive on nodes of its own, and this is the parent's NodesEver.
 	Replaced int `json:"replaced,omitempty"`
+	// Standby tells such a lineage that waits for a promotion from one that is only being restored.
+	Standby bool `json:"standby,omitempty"`
 }
 
 // Forks lists the recoveries that led to a lineage, oldest first.
@@ -79,6 +81,9 @@ func (m *Map) WasPromotedFrom(l Lineage) bool {
 func (m *Map) FollowsArchive() bool {
 	return m.Restoring && len(m.Forks) > 0 && m.FoundingLineage() == m.Lineage()
 }
+
+// IsStandby reports whether the cluster follows an archive until it is promoted.
+func (m *Map) IsStandby() bool { return m.FollowsArchive() && m.Forks[len(m.Forks)-1].Standby }
 
 // NodesEver counts the present and former members.
 func (m *Map) NodesEver() int { return len(m.Nodes) + len(m.Removed) }

@@ -146,6 +146,10 @@ func TestCallersAndConsumersFollowAPromotionWithoutTheArchive(t *testing.T) {
 	r := &regions{judgedRun: &judgedRun{cluster: east}, west: start(t, dev.Options{Nodes: 1, NoInit: true}), archiveArgs: []string{dir, "--archive-key", key}}
 	east.refused("already belong to a cluster", "standby", dir, "--archive-key", key)
 	r.follow()
+	eventually(t, "the standby's status to be good", waitTimeout, func() bool {
+		out, err := r.west.command("status").Output()
+		return err == nil && strings.Contains(string(out), "Every shard stands by")
+	})
 	r.west.refused("is a standby", "token", "revoke", "any")
 	s, both := streamTo(east), slices.Concat(r.west.Addrs(), east.Addrs())
 	s.client = dial(t, both)
