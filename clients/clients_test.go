@@ -45,6 +45,7 @@ func TestPython(t *testing.T) {
 	b.run("venv/bin/python", "-m", "mypy", "--config-file", "source/pyproject.toml", "source/tests") // against the installed types
 	b.throughFailovers("venv/bin/python", "source/tests/steady.py", "blocking")
 	b.throughFailovers("venv/bin/python", "source/tests/steady.py", "asyncio")
+	b.throughAPromotion("venv/bin/python", "source/tests/on_cue.py")
 }
 
 // javaHosts takes the place of /etc/hosts in the Java client's tests.
@@ -71,6 +72,7 @@ func TestJava(t *testing.T) {
 	b.must(os.WriteFile(filepath.Join(b.dir, "hosts"), []byte(javaHosts), 0o600))
 	b.run("java", "-Djdk.net.hosts.file=hosts", "-cp", path, "org.junit.platform.console.ConsoleLauncher", "--select-package", tests, "--fail-if-no-tests", "--details", "summary")
 	b.throughFailovers("java", "-cp", path, tests+".Steady")
+	b.throughAPromotion("java", "-cp", path, tests+".OnCue")
 }
 
 // bed is a directory with a copy of one client's source, and a cluster with TLS.
@@ -78,6 +80,8 @@ type bed struct {
 	t       *testing.T
 	dir     string
 	env     []string
+	certs   string
+	options dev.Options
 	cluster *dev.Cluster
 	client  *lately.Client
 }
@@ -98,10 +102,11 @@ func setUp(t *testing.T, language string) *bed {
 	config.TLS, err = security.ClientTLS(filepath.Join(certs, security.CAFile))
 	b.must(err)
 
-	b.cluster = devtest.Start(t, dev.Options{
+	b.certs, b.options = certs, dev.Options{
 		Schema: schema, Shards: 6, Token: config.Token, TLS: config.TLS,
 		NodeArgs: func(int) []string { return []string{"--certs", certs} },
-	})
+	}
+	b.cluster = devtest.Start(t, b.options)
 	config.Addrs = b.cluster.Addrs()
 	b.client, err = lately.Dial(t.Context(), config)
 	b.must(err)

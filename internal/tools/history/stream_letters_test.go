@@ -171,6 +171,50 @@ func TestAnInvalidRecordFromAfterARestoreLetsItsGapClose(t *testing.T) {
 	s.want("c1", "count", hour, 0)
 }
 
+// promote replaces each shard with one that has followed an archive up to the backup.
+func (c *cluster) promote(b backup) {
+	for shard, pages := range b.pages {
+		for i, replaced := range c.copies[shard] {
+			replaced.Close()
+			c.copies[shard][i] = c.newShard(shard)
+		}
+		c.apply(shard, codec.SetRules(codec.RulesV5))
+		c.apply(shard, codec.Follow{Action: codec.BeginCheckpoint, Checkpoint: 1}.Command())
+		for number, page := range pages {
+			c.apply(shard, codec.Follow{Action: codec.LoadPage, Checkpoint: 1, Number: uint64(number), Data: page}.Command())
+		}
+	}
+	c.everywhere(codec.Follow{Action: codec.EndCheckpoint, Checkpoint: 1}.Command())
+	c.everywhere(codec.Follow{Action: codec.StopFollowing}.Command())
+	c.startCatalog(b.jobs)
+}
+
+func TestStreamsCloseAPromotionsGap(t *testing.T) {
+	for _, sourceStops := range []bool{false, true} {
+		s := carryingStream(t)
+		b := s.backUp()
+		s.appendPayments(0, 50)
+		s.catchUp()
+		s.promote(b)
+		s.want("c1", "count", hour, "0?")
+		s.pass(20 * minute)
+		s.appendPayments(0, 7)
+		if sourceStops {
+			s.everywhere(codec.SourceStopped())
+		}
+		s.pass(12 * minute)
+		s.catchUp()
+		s.want("c1", "count", hour, "57?")
+		s.vouch("payments")
+		if s.catchUp(); !sourceStops {
+			s.want("c1", "count", hour, "57?")
+			s.pass(12 * minute)
+			s.catchUp()
+		}
+		s.want("c1", "count", hour, 57)
+	}
+}
+
 func TestStreamsCloseARestoresGapOnlyOnceAllAreNamed(t *testing.T) {
 	s := carryingStream(t)
 	b := s.backUp()
