@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +17,7 @@ import (
 const (
 	// A channel that waits sends one datagram after resendAfter, and doubles that wait each time. Pings and further requests
 	// repair most losses sooner, since they carry whatever is unconfirmed.
-	resendAfter = 200 * time.Millisecond
+	resendAfter, maxResendGap = 200 * time.Millisecond, 1600 * time.Millisecond
 	// A channel that is opening does so after helloAfter, and gives way to TCP once it has sent firstHellos. If any channel
 	// has opened before, a stall is far more likely than a firewall, and it sends maxHellos.
 	helloAfter, firstHellos, maxHellos = 40 * time.Millisecond, 3, 5
@@ -37,6 +39,8 @@ type channel struct {
 	resends  uint8
 	// bulky says that a reply took several round trips, so the channel gives way to TCP once it is idle.
 	bulky bool
+	// dormant is described in dormant.go. staysAwake keeps a channel from that while it is opening.
+	dormant, staysAwake bool
 	// counted says that it is among channels.trials.
 	counted bool
 	// lender, if set, has lent its buffer to the connection's frames.
@@ -72,6 +76,10 @@ type channelHistory struct {
 	trialAt     flow.Instant
 	trialGap    time.Duration
 	passedTrial bool
+	// hadChannel says that one has opened. The node has left datagrams unanswered since missedSince, unless that is zero, and aliveAt
+	// is the last moment at which other evidence shows it alive.
+	hadChannel           bool
+	missedSince, aliveAt flow.Instant
 }
 
 // SetTicket lets new connections for reads use datagrams, through Config.SendDatagram.
@@ -107,7 +115,7 @@ func (c *Client) runChannels() flow.Instant {
 
 func (c *Client) openChannel(conn *Conn) bool {
 	n := conn.node
-	opens := conn == n.conns[readOp] && !conn.triedChannel && (c.prefersChannel(n) || c.now < n.frozenUntil)
+	opens := conn == n.conns[readOp] && !conn.triedChannel && (c.prefersChannel(n) && conn.Relay == 0 || c.now < n.frozenUntil)
 	if opens {
 		c.startChannel(conn)
 	}
@@ -123,7 +131,7 @@ func (c *Client) startChannel(conn *Conn) {
 	conn.channel.Caller = datagram.NewCaller(c.channels.ticket, n.id, id, conn.channel)
 	c.channels.byID[id] = conn
 	if c.now < n.frozenUntil { // it sends nothing, and gives way to TCP when the time is up
-		conn.channel.resends = maxHellos
+		conn.channel.staysAwake, conn.channel.resends = true, maxHellos
 		conn.channel.await(n.frozenUntil - c.now)
 	} else {
 		conn.channel.Resend(c.wallMs())
@@ -211,29 +219,43 @@ func (c *Client) resendDue() {
 		case ch.conn.dropped:
 		case c.now < ch.resendAt:
 			s.due = min(s.due, ch.resendAt)
-		case !ch.conn.connected && (ch.resends+1 >= maxHellos || ch.resends+1 >= firstHellos && !s.worked):
-			c.dialInstead(ch.conn)
+		case ch.conn.connected || ch.dormant || ch.resends+1 < maxHellos && (ch.resends+1 < firstHellos || s.worked):
+			ch.resend()
+		case ch.conn != ch.conn.node.trial && !ch.staysAwake && c.presumesDead(ch.conn.node, ch.conn.heardAt):
+			c.makeDormant(ch.conn)
+			ch.resend()
 		default:
-			wait := helloAfter
-			if ch.conn.connected {
-				wait = resendAfter
-			}
-			ch.resends++
-			ch.await(wait << ch.resends)
-			ch.Resend(c.wallMs())
+			c.dialInstead(ch.conn)
 		}
 	}
 }
 
+// resend also has the shell look up the address of a dormant channel's node again, since that may return on another machine.
+func (ch *channel) resend() {
+	wait := helloAfter
+	if ch.conn.connected {
+		wait = resendAfter
+	}
+	if wait<<(ch.resends+1) <= maxResendGap {
+		ch.resends++
+	}
+	if ch.dormant {
+		ch.conn.Addr = netip.AddrPort{}
+	}
+	ch.await(wait << ch.resends)
+	ch.Resend(ch.client.wallMs())
+}
+
 // dialInstead hands the shell a connection whose channel has not opened, and so has sent none of its requests. A trial just ends.
 func (c *Client) dialInstead(conn *Conn) {
+	c.wake(conn)
 	conn.channel.stopWaiting()
 	if c.noteOpening(conn, false); conn == conn.node.trial {
 		c.endTrial(conn.node, false)
 		return
 	}
 	c.closeChannel(conn)
-	conn.channel, conn.triedChannel = nil, true
+	conn.channel, conn.triedChannel, conn.Relay = nil, true, cmp.Or(conn.Relay, conn.node.takeRelay())
 	c.out.Dial = append(c.out.Dial, conn)
 }
 
@@ -256,6 +278,8 @@ func (c *Client) ReceiveDatagram(packet []byte) {
 			ch.restartWait()
 		}
 	case datagram.Challenged:
+		ch.staysAwake = true // its cookie would expire
+		c.wake(conn)
 		if ch.resends = 0; ch.resendAt != 0 {
 			ch.await(helloAfter)
 		}
@@ -293,9 +317,13 @@ func (c *Client) ReceiveDatagram(packet []byte) {
 }
 
 // DatagramRefused takes the start of a datagram that a machine has sent back, because nothing listens on its port.
-// The client then dials the node, which shows whether its process is gone.
+// Unless the client presumes the node dead, it dials it, which shows whether its process is gone.
 func (c *Client) DatagramRefused(packet []byte) {
-	if conn := c.connOf(packet); conn != nil {
+	switch conn := c.connOf(packet); {
+	case conn == nil:
+	case conn != conn.node.trial && c.presumesDead(conn.node, c.now):
+		c.Disconnected(conn, api.Errorf(api.CodeUnavailable, "%s is not running: its machine has refused a datagram", conn.node.name), true)
+	default:
 		c.endChannel(conn, "takes no datagrams")
 		conn.node.tcpUntil = 0 // another try costs only a round trip, and the node may be restarting
 	}

@@ -79,6 +79,10 @@ const pingSlot = 1<<31 - 1
 
 // send adds one operation to the connection's request. It has a read, a write, or both.
 func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
+	if conn.isDormant() { // the caller has chosen this node, and so takes it for alive
+		conn.node.aliveAt = c.now
+		c.wake(conn)
+	}
 	if conn.slots == nil {
 		conn.slots, conn.free = conn.inlineSlots[:0], conn.inlineFree[:0]
 	}
@@ -197,19 +201,22 @@ func (c *Client) Disconnected(conn *Conn, reason *api.Error, gone bool) {
 	switch {
 	case deniesToken(reason):
 		n.down, n.owedSince, n.predial = nil, 0, false
-	case conn.connected:
+	case conn.connected && !gone:
 		n.predial = true
 		if owed, _ := n.count(); owed == conn.owed && n.silent == nil {
 			n.owedSince = 0
 		}
 	default:
 		n.down, n.gone, n.predial = reason, gone, true
+		if conn.channel == nil { // TCP has done no better than datagrams
+			n.missedSince, n.tcpUntil = c.now, 0
+		}
 		n.redialGap = min(max(2*n.redialGap, minRedialGap), maxRedialGap)
 		n.redialAt = c.now + n.redialGap
 		c.out.Refresh.Suggested = c.out.Refresh.Suggested || len(conn.slots) > 0 && !c.isMerelyDead(n)
 	}
 	// A node whose connection broke is dialed again at once, which shows whether its process is gone.
-	c.drop(conn, reason, conn.connected)
+	c.drop(conn, reason, conn.connected && !gone)
 }
 
 func deniesToken(reason *api.Error) bool {
@@ -219,6 +226,7 @@ func deniesToken(reason *api.Error) bool {
 // drop closes a connection and sends its operations elsewhere, or with askAgain first to the same node.
 func (c *Client) drop(conn *Conn, reason *api.Error, askAgain bool) {
 	n := conn.node
+	c.wake(conn)
 	conn.dropped, conn.frames = true, wire.Requests{}
 	c.settleDial(conn)
 	n.conns[slices.Index(n.conns[:], conn)] = nil
@@ -227,6 +235,11 @@ func (c *Client) drop(conn *Conn, reason *api.Error, askAgain bool) {
 		c.stats.Connections--
 	}
 	c.detector.owed -= conn.owed
+	c.evacuate(conn, reason, askAgain)
+}
+
+// evacuate retries the operations that wait on a connection.
+func (c *Client) evacuate(conn *Conn, reason *api.Error, askAgain bool) {
 	final := deniesToken(reason)
 	for _, o := range conn.waitingOps() {
 		if w, ok := o.self.(*write); ok {
@@ -321,7 +334,7 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 		c.notePrimaryAnswered(r, n, c.now-max(s.sentAt, conn.connectedAt))
 	}
 	c.noteCuts(n, r, reply)
-	c.learnFrom(r.shard, reply)
+	c.learnFrom(n, r.shard, reply)
 	switch {
 	case r.done:
 	case present:
@@ -357,7 +370,7 @@ func (c *Client) receiveAck(conn *Conn, index uint32, reply *wire.Reply) {
 	if conn.doubled == 0 {
 		conn.doublings = 0
 	}
-	c.learnFrom(w.shard, reply)
+	c.learnFrom(n, w.shard, reply)
 	switch {
 	case w.done:
 	case present:

@@ -109,7 +109,7 @@ func (c *Client) noteOpening(conn *Conn, opened bool) {
 	n := conn.node
 	if opened {
 		c.channels.noteHeard(c.now)
-		n.trialGap, n.trialAt, n.tcpUntil = 0, 0, 0
+		n.trialGap, n.trialAt, n.tcpUntil, n.hadChannel = 0, 0, 0, true
 		return
 	}
 	c.channels.failed = true
@@ -133,7 +133,7 @@ func (c *Client) hasTicket() bool {
 
 // prefersChannel reports whether a new connection for reads should use datagrams.
 func (c *Client) prefersChannel(n *node) bool {
-	return c.hasTicket() && c.now >= n.tcpUntil && !c.channels.seemBlocked()
+	return c.hasTicket() && (c.now >= n.tcpUntil || n.isReported()) && !c.channels.seemBlocked()
 }
 
 var errBackToDatagrams = api.Errorf(api.CodeUnavailable, "the connection gives way to datagrams")

@@ -98,10 +98,23 @@ func (c *Client) probeNode(n *node, kind opKind) {
 	if c.now < n.redialAt || c.closed || n.gone && n.isReported() && !n.report.by.isAvoided() {
 		return
 	}
+	if c.prefersChannel(n) {
+		kind = readOp
+	}
 	if n.conns == [2]*Conn{} {
 		c.connTo(n, kind)
 	}
+	c.probeDormant(n.conns[readOp])
 	c.pingConnections(n)
+}
+
+// seekReturn is for news that an avoided node may be back. A datagram costs so little that the client tries one at once.
+func (c *Client) seekReturn(n *node) {
+	if conn := n.conns[readOp]; conn != nil {
+		c.probeDormant(conn)
+	} else if c.prefersChannel(n) && !c.closed && !n.removed {
+		c.connTo(n, readOp)
+	}
 }
 
 func (c *Client) pingConnections(n *node) {
@@ -136,7 +149,7 @@ func (c *Client) maintain() {
 		for kind := range n.conns {
 			if conn := n.conns[kind]; conn != nil {
 				inUse[kind] = inUse[kind] || len(conn.slots) > 0 && c.now-conn.usedAt <= c.maintenanceInterval()
-				c.dropIfIdleOrStuck(conn)
+				c.reviewConnection(conn)
 			}
 		}
 		c.returnToChannel(n)
@@ -179,7 +192,7 @@ func (c *Client) maintain() {
 // in use looks at the node again. An idle one does so once, and then forgets the failure.
 func (c *Client) reviewFailure(n *node, inUse bool) {
 	switch owed, _ := n.count(); {
-	case !n.isAvoided():
+	case !n.isAvoided() || n.conns[readOp].isDormant():
 	case inUse || len(n.election.shards) > 0: // forgetting would start the wait of its parked operations again, each second
 		c.probeNode(n, readOp)
 	case owed == 0 && !n.isDialing():
@@ -190,7 +203,11 @@ func (c *Client) reviewFailure(n *node, inUse bool) {
 	}
 }
 
-func (c *Client) dropIfIdleOrStuck(conn *Conn) {
+func (c *Client) reviewConnection(conn *Conn) {
+	if conn.isDormant() {
+		c.reviewDormant(conn)
+		return
+	}
 	idle := conn.owed+conn.unacknowledged == 0 && c.now-conn.usedAt >= c.config.IdleTimeout
 	limit := maxReplyWait + conn.sendTime()
 	stuck := slices.ContainsFunc(conn.slots, func(s slot) bool { return (s.read != nil || s.write != nil) && c.now-s.sentAt > limit })

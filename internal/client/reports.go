@@ -72,6 +72,8 @@ func (c *Client) takeReports(witness *node, body []byte) {
 		if n.report.by == witness && !listed[n] {
 			if n.report = (report{}); !n.isAvoided() {
 				c.returnTo(n)
+			} else {
+				c.seekReturn(n)
 			}
 		}
 	}

@@ -56,11 +56,14 @@ func (c *Client) Primary(shard shardmap.ShardID) shardmap.NodeID {
 }
 
 // learnFrom takes what a reply says of its shard.
-func (c *Client) learnFrom(shard shardmap.ShardID, reply *wire.Reply) {
+func (c *Client) learnFrom(from *node, shard shardmap.ShardID, reply *wire.Reply) {
 	if reply.Status == wire.OK && reply.Position != 0 {
 		c.shards[shard].position = reply.Position
 	}
 	c.learn(wire.Leadership{Shard: shard, Primary: reply.Primary, Epoch: reply.Epoch})
+	if reply.Primary != 0 && reply.Primary != from.id {
+		c.noteFollowed(c.byID[reply.Primary])
+	}
 }
 
 // learn takes a node's word for who leads a shard, unless a later epoch is known.
@@ -78,6 +81,9 @@ func (c *Client) learn(l wire.Leadership) {
 	c.noteSuccessor(l.Shard, former)
 	// Within an epoch, copies may name the old primary and its successor in turn. Only probes follow those.
 	if newEpoch {
+		if n := c.byID[l.Primary]; n != nil && n.isAvoided() {
+			c.seekReturn(n)
+		}
 		c.rerouteHeldEvents(l.Shard)
 		c.releaseAll(l.Shard)
 		c.resendRefusedEvents(l.Shard)

@@ -141,7 +141,7 @@ func (n *node) measure(now flow.Instant, sample time.Duration) {
 
 func (n *node) count() (owed, unacknowledged int) {
 	for _, conn := range n.conns {
-		if conn != nil {
+		if conn != nil && !conn.isDormant() {
 			owed, unacknowledged = owed+conn.owed, unacknowledged+conn.unacknowledged
 		}
 	}
@@ -229,6 +229,12 @@ func (c *Client) Heard(conn *Conn) {
 	}
 	n := conn.node
 	c.settleReplacement(conn)
+	if conn.channel == nil {
+		n.aliveAt = c.now
+	} else {
+		n.missedSince = 0
+	}
+	c.wake(n.conns[readOp])
 	wasAvoided := n.isAvoided()
 	n.forgetFailure()
 	c.detector.heardAt, conn.unproven = c.now, false
@@ -314,10 +320,13 @@ func (c *Client) detectSilence() {
 	for i := 0; i < len(c.nodes); i++ { // the list may grow meanwhile
 		n := c.nodes[i]
 		owed, unacknowledged := n.count()
+		if owed+unacknowledged == 0 && n.conns[readOp].isDormant() {
+			continue
+		}
 		readsLate := owed > 0 && c.now-n.owedSince >= n.leastPatience/2
 		writesLate := unacknowledged > 0 && c.now >= n.pingAt
 		for _, conn := range n.conns {
-			if conn != nil && conn.pingedAt == 0 && (readsLate && conn.owed > 0 || writesLate && conn.unacknowledged > 0 || conn.isOverdue(c.now)) {
+			if conn != nil && conn.pingedAt == 0 && !conn.isDormant() && (readsLate && conn.owed > 0 || writesLate && conn.unacknowledged > 0 || conn.isOverdue(c.now)) {
 				c.ping(conn)
 			}
 			c.suspectIfForgotten(conn)
@@ -353,7 +362,9 @@ func (c *Client) leaveIfSilent(n *node) {
 	for kind := range n.conns {
 		conn := n.conns[kind]
 		switch {
-		case conn == nil:
+		case conn == nil || conn.isDormant():
+		case conn.isDead(c.now) && conn.channel != nil && c.presumesDead(n, conn.heardAt):
+			c.makeDormant(conn)
 		case conn.isDead(c.now) && c.payForReplacement(conn):
 			n.predial = true
 			c.drop(conn, c.whyUnusable(n), false)

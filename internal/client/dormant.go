@@ -1,0 +1,72 @@
+package client
+
+import (
+	"cmp"
+	"net/netip"
+
+	"github.com/latelydb/lately/internal/flow"
+)
+
+// A node that answers no datagram is far more often dead than behind a firewall of its own. If every client replaced its channel, or
+// dialed, a zone that returns would meet tens of thousands of handshakes. So while other nodes answer datagrams, a client leaves a channel only
+// on evidence that its node lives: bytes by TCP, or a copy that still names it as primary when an election would have ended.
+//
+// Until then the channel is dormant. No operation waits on it, the failure detector ignores it, and it sends one datagram in each
+// maxResendGap. It works again, without a handshake, as soon as its node answers.
+
+// presumesDead notes that a node has answered no datagram since some time, and reports whether it is therefore not worth a dial.
+func (c *Client) presumesDead(n *node, since flow.Instant) bool {
+	s := &c.channels
+	n.missedSince = cmp.Or(n.missedSince, since)
+	othersAnswer := s.worked && (s.silence.since > n.missedSince || !s.areAllSilent(c.now))
+	return othersAnswer && n.aliveAt <= n.missedSince && (n.hadChannel || n.down != nil || n.isReported())
+}
+
+func (conn *Conn) isDormant() bool { return conn != nil && conn.channel != nil && conn.channel.dormant }
+
+// makeDormant sends a channel's operations elsewhere, as if it had been dropped.
+func (c *Client) makeDormant(conn *Conn) {
+	n := conn.node
+	conn.channel.dormant, n.owedSince = true, cmp.Or(n.owedSince, conn.heardAt)
+	c.detector.owed -= conn.owed
+	c.evacuate(conn, c.whyUnusable(n), false)
+}
+
+// wake gives a dormant channel back to the failure detector, which replaces it unless one more datagram is answered within maxSilence.
+func (c *Client) wake(conn *Conn) {
+	if !conn.isDormant() {
+		return
+	}
+	c.probeDormant(conn)
+	conn.channel.dormant, conn.channel.resends, conn.heardAt = false, 0, c.now+maxSilence-reconnectAfter
+	c.detector.owed += conn.owed
+	c.detector.readsDue = min(c.detector.readsDue, c.now+maxSilence)
+}
+
+// probeDormant has a dormant channel send at once, because its node may be back.
+func (c *Client) probeDormant(conn *Conn) {
+	if conn.isDormant() {
+		conn.Addr, conn.node.redialAt = netip.AddrPort{}, c.now+resendAfter
+		conn.channel.await(0)
+	}
+}
+
+// noteFollowed takes a reply in which one node has named another as its primary. A copy stops doing that well within electionTime of
+// the primary's death.
+func (c *Client) noteFollowed(n *node) {
+	if n == nil {
+		return
+	}
+	if n.aliveAt = max(n.aliveAt, c.now-electionTime); n.aliveAt > n.missedSince {
+		c.wake(n.conns[readOp])
+	}
+}
+
+// reviewDormant drops a dormant channel that is of no more use, and wakes it once no other node answers datagrams either.
+func (c *Client) reviewDormant(conn *Conn) {
+	if _, member := c.view.Node(conn.Node); !member || c.now-conn.usedAt >= c.config.IdleTimeout {
+		c.drop(conn, c.whyUnusable(conn.node), false)
+	} else if !c.presumesDead(conn.node, conn.heardAt) {
+		c.wake(conn)
+	}
+}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// zone returns every third node, so each shard has one copy there.
+func (s *story) zone() (nodes []*machine) {
+	for i := 0; i < s.nodes; i += 3 {
+		nodes = append(nodes, s.machines[i])
+	}
+	return nodes
+}
+
+func (w *crowd) connect() {
+	for _, l := range w.callers {
+		l.step(l.core.Connect)
+	}
+}
+
+// handshakes counts the crowd's dials, and its clients that have fetched the map.
+func (w *crowd) handshakes() (dials, fetches int) {
+	for _, l := range w.callers {
+		if dials += l.dials; l.refreshedAt != 0 {
+			fetches++
+		}
+	}
+	return dials, fetches
+}
+
+// workOfASecond counts the crowd's packets and timers in the next second.
+func (w *crowd) workOfASecond() int {
+	work := func() (n int) {
+		for _, l := range w.callers {
+			n += l.packets + l.ticks
+		}
+		return n
+	}
+	before := work()
+	w.run(time.Second)
+	return work() - before
+}
+
+var zoneFailures = map[string]func(*story, *machine){
+	"killed": func(_ *story, m *machine) { m.kill() },
+	"frozen": func(_ *story, m *machine) { m.process.pause() },
+	"cut off": func(s *story, m *machine) {
+		s.isolate(m)
+		s.callers.cut(s.callers.linksWith(m)...)
+	},
+}
+
+func TestAZoneThatFailsAndReturnsCostsNoCheckAndNoDial(t *testing.T) {
+	const clients = 20
+	for name, fail := range zoneFailures {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tellOfFleetWithDatagrams(t, func(s *story) {
+				w := s.newCrowd(clients).checkers(s.crowdCards(), true)
+				w.connect()
+				w.start(float64(clients * s.nodes)) // a fleet's client asks each node about once a second
+				s.run(2 * time.Second)
+				w.timeout = 50 * time.Millisecond
+				opened := s.stats["channels opened"]
+				quiet := w.workOfASecond()
+				for _, m := range s.zone() {
+					fail(s, m)
+				}
+				s.run(4 * time.Second)
+				away := w.workOfASecond()
+				s.heal()
+				s.until("the return of the zone's shards", func() bool { return s.shardsLedBy(s.n1) == 1 })
+				s.run(time.Second)
+				dials, fetches := w.handshakes()
+				s.expect(w.failed()+dials+fetches == 0, "%d checks failed, with %d dials and %d fetches of the map", w.failed(), dials, fetches)
+				s.expect(away < quiet*3/2, "a second of the outage cost the clients %d packets and timers, and one before it %d", away, quiet)
+				opened = s.stats["channels opened"] - opened
+				s.expect(opened == 0 || name == "killed" && opened == clients*len(s.zone()), "the return opened %d channels", opened)
+				w.perSecond = 0
+			})
+		})
+	}
+}
+
+func TestAFleetsClientDialsANodeThatLivesBehindAFirewallOfItsOwn(t *testing.T) {
+	tellOfFleetWithDatagrams(t, func(s *story) {
+		w, l := s.busyFleetClient()
+		s.network.dropsDatagram = func(l link, _ []byte) bool { return l.to == s.n1.id }
+		w.expectRecoveryWithin(3 * time.Second)
+		k := s.awaitEnd(l.check(20*time.Millisecond, savingAfter, s.pay()))
+		s.expect(k.pending && l.dials == 1, "after %d dials, %v got %+v: %v", l.dials, k, k.answers, k.err)
+	})
+}
+
+func TestAFleetsClientFindsARelayPastACutFromOneNode(t *testing.T) {
+	tellOfFleetWithDatagrams(t, func(s *story) {
+		w, l := s.busyFleetClient()
+		s.callers.cut(s.callers.linksWith(s.n1)...)
+		s.expectSaved(l.record(8*time.Second, s.pay()))
+		w.perSecond = 0
+	})
+}
