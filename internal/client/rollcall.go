@@ -42,7 +42,7 @@ func (c *Client) introduce(conn *Conn) {
 		s.id = c.config.Rand.Uint64()
 	}
 	conn.named = true
-	conn.frames.AddPresence(wire.Presence{Sender: s.id})
+	conn.frames.AddPresence(wire.Presence{Sender: s.id, InNode: conn.Node == c.config.InNode})
 }
 
 // receiveRollCall replaces the connection's earlier roll call, since the new one lists every shard that still waits.

@@ -42,6 +42,8 @@ type Check struct {
 	// Sender is the ID of the check's client. ReadPath.Answer sets AwaitsRoster if it holds the check until the shard has logged that.
 	Sender       uint64
 	AwaitsRoster bool
+	// SenderInNode is wire.Presence.InNode.
+	SenderInNode bool
 	// ListedIn is nil, or a roster that covers Sender. ReadPath.Answer sets it, and the sender's next check brings it to save the search.
 	ListedIn *codec.Roster
 }

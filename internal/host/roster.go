@@ -13,7 +13,7 @@ import (
 // A new primary stops flagging its answers as soon as it has evidence that its log lacks no event which an earlier primary has counted:
 //
 //  1. Each shard's log keeps a roster of senders. A primary gives an unflagged answer to a check that saves after only if the check's
-//     sender is committed there.
+//     sender is committed there. The node's own HTTP client is exempt, since it waits for its event's commit, and would die with the node.
 //  2. A sender leaves the roster only behind all its admitted events in the log, and only while the shard has no flags.
 //  3. A new primary calls the roll. A sender answers once it has settled all the events that it held when the call came.
 //
@@ -33,8 +33,11 @@ type shardRoster struct {
 	rollCall uint64
 }
 
-// lists reports whether a later primary will wait for the events of a check's sender.
+// lists reports whether a later primary will wait for the events of a check's sender, or needn't.
 func (v *View) lists(c *Check) bool {
+	if c.SenderInNode {
+		return v.Roster != nil
+	}
 	if v.Roster == nil || v.Roster != c.ListedIn && !v.Roster.IsOpen() && !v.Roster.Has(c.Sender) {
 		return false
 	}

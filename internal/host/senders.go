@@ -27,9 +27,10 @@ type Senders struct {
 	// rollCall is the one that is under way, or nil.
 	rollCall atomic.Pointer[wire.Reply]
 
-	mu   sync.Mutex
-	all  codec.Roster
-	byID map[uint64]*sender
+	mu sync.Mutex
+	// listed is all without the node's own HTTP client.
+	all, listed codec.Roster
+	byID        map[uint64]*sender
 	// unreached are the connections that may not have had the roll call, and closed those that ended within senderLingers.
 	unreached []*SenderConn
 	closed    []closedConn
@@ -55,14 +56,18 @@ type closedConn struct {
 }
 
 // Connect registers a connection. The host calls push, which must not block, to send it a roll call.
-func (s *Senders) Connect(id uint64, push func(wire.Reply)) *SenderConn {
+func (s *Senders) Connect(who wire.Presence, push func(wire.Reply)) *SenderConn {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	id := who.Sender
 	if s.byID[id] == nil && len(s.all) >= maxSenders {
 		id = codec.Anyone
 	}
 	if s.byID[id] == nil {
 		s.byID[id], s.all = &sender{id: id}, s.all.With(codec.Roster{id})
+	}
+	if !who.InNode && !s.listed.Has(id) {
+		s.listed = s.listed.With(codec.Roster{id})
 		s.joined.Store(true)
 	}
 	c := &SenderConn{sender: s.byID[id], push: push}
@@ -98,7 +103,7 @@ func (s *Senders) RollCallFor(c *SenderConn) *wire.Reply {
 // Joined reports whether the host should be stepped, to log a new sender.
 func (s *Senders) Joined() bool { return s.joined.Load() }
 
-// current forgets the senders that are gone, and returns the rest.
+// current forgets the senders that are gone, and returns those that rosters should list.
 func (s *Senders) current(now replica.Instant) codec.Roster {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -113,9 +118,9 @@ func (s *Senders) current(now replica.Instant) codec.Roster {
 		}
 	}
 	if slices.Sort(gone); len(gone) > 0 {
-		s.all = s.all.Without(gone)
+		s.all, s.listed = s.all.Without(gone), s.listed.Without(gone)
 	}
-	return s.all
+	return s.listed
 }
 
 // call starts a roll call, which replaces any other.

@@ -19,7 +19,7 @@ func (w *Worker) receivePresence(s *Session, message []byte) error {
 	}
 	if !s.named {
 		s.named = true
-		w.server.enlist(s, presence.Sender)
+		w.server.enlist(s, presence)
 	}
 	s.senderConn.Answered(presence.RollCall)
 	if w.server.tellRollCall(s) {
@@ -28,19 +28,19 @@ func (w *Worker) receivePresence(s *Session, message []byte) error {
 	return nil
 }
 
-func (s *Server) enlist(session *Session, sender uint64) {
+func (s *Server) enlist(session *Session, sender wire.Presence) {
 	s.EndSession(session)
 	session.senderConn = s.readPath.Senders.Connect(sender, func(rollCall wire.Reply) {
 		session.out.add(rollCall)
 		session.out.flush()
 	})
-	session.senderID = session.senderConn.ID()
+	session.senderID, session.inNode = session.senderConn.ID(), sender.InNode
 }
 
 // senderOf returns the ID under which rosters list a session's client. One that has not named itself is codec.Anyone.
 func (s *Server) senderOf(session *Session) uint64 {
 	if session.senderConn == nil {
-		s.enlist(session, codec.Anyone)
+		s.enlist(session, wire.Presence{Sender: codec.Anyone})
 	}
 	return session.senderID
 }

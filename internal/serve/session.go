@@ -30,6 +30,8 @@ type Session struct {
 	senderConn *host.SenderConn
 	senderID   uint64
 	named      bool
+	// inNode is as in wire.Presence.
+	inNode bool
 	// listedIn is the host.Check.ListedIn of its last check under that name.
 	listedIn *codec.Roster
 	// number tells it from the node's other sessions. Until hotUntil, its client counts as offering more than its share of reads.

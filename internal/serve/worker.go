@@ -119,7 +119,7 @@ func (w *Worker) run(op *operation) {
 	op.now, op.sessionAsks = w.now, s.asks
 	if op.check.Query.Event.Use.CountsPending() && !op.savesFirst() && op.rights.Has(rightsOfSender) {
 		op.check.Sender = w.server.senderOf(s)
-		op.check.ListedIn = s.listedIn
+		op.check.ListedIn, op.check.SenderInNode = s.listedIn, s.inNode
 		defer func() { s.listedIn = op.check.ListedIn }()
 	}
 	switch {

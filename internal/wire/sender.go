@@ -17,6 +17,8 @@ type Presence struct {
 	Sender uint64
 	// RollCall is the number of the roll call that it answers, or zero.
 	RollCall uint64
+	// InNode says that the client serves this node's own HTTP calls. It returns no unflagged answer before the event has committed.
+	InNode bool
 }
 
 // IsPresence tells a Presence from a Request.
@@ -25,13 +27,17 @@ func IsPresence(message []byte) bool { return len(message) > 0 && message[0] == 
 // AddPresence appends a frame of its own.
 func (r *Requests) AddPresence(p Presence) {
 	frame, start := BeginFrame(r.copied)
-	r.copied, r.open = EndFrame(varint.Append(append(frame, kindPresence), p.Sender, p.RollCall), start), false
+	var inNode uint64
+	if p.InNode {
+		inNode = 1
+	}
+	r.copied, r.open = EndFrame(varint.Append(append(frame, kindPresence), p.Sender, p.RollCall, inNode), start), false
 }
 
 // ParsePresence decodes a message for which IsPresence holds.
 func ParsePresence(message []byte) (Presence, error) {
 	d := varint.NewReader(message[1:])
-	p := Presence{d.Uvarint(), d.Uvarint()}
+	p := Presence{d.Uvarint(), d.Uvarint(), d.AtMost(1) == 1}
 	if d.Failed() || d.More() {
 		return Presence{}, ErrMalformed
 	}

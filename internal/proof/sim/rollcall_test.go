@@ -54,6 +54,28 @@ func TestFlagsEndOnceEverySenderHasAnswered(t *testing.T) {
 	}
 }
 
+// n1's own client dies with it. That of n2 is a sender like any other while n1 leads.
+func TestARollCallDoesNotWaitForTheDeadPrimarysOwnClient(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		inN1, inN2, other := s.callers.add(client.Config{InNode: s.n1.id}), s.callers.add(client.Config{InNode: s.n2.id}), s.newClient()
+		s.expectSaved(s.pendingChecks(inN2, 1)...)
+		s.run(rollCallLimit)
+		s.expectFlag(inN1, false, "before the fault")
+		s.keepFromStanding(s.n3)
+		calls := s.hideEvents(inN2)
+		inN1.kill()
+		s.callers.all = s.callers.all[1:]
+		s.n1.kill()
+		s.run(rollCallLimit)
+		s.expectFlag(other, true, "while n2's client holds events")
+		inN2.resume()
+		s.run(rollCallLimit)
+		s.expectFlag(other, false, "once it has brought them")
+		s.expectFlag(inN2, false, "at its own node")
+		s.expectSaved(calls...)
+	})
+}
+
 func TestFlagsLastUntilAPausedSenderHasAnswered(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		paused, other := s.newClient(), s.newClient()

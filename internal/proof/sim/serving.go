@@ -68,7 +68,7 @@ func (p *process) startServing() {
 	p.worker, p.wakeAt = p.server.NewWorker(), flow.Never
 	p.endHotPeriod()
 	if !p.c.onlyNamedSenders {
-		p.host.ReadPath().Senders.Connect(codec.Anyone, func(wire.Reply) {})
+		p.host.ReadPath().Senders.Connect(wire.Presence{Sender: codec.Anyone}, func(wire.Reply) {})
 	}
 }
 
