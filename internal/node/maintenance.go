@@ -38,7 +38,7 @@ func (n *Node) runMaintenance() {
 		case <-scrub.C:
 			err = errors.Join(err, n.store.Scrub())
 		case <-second.C:
-			n.metrics.sample()
+			n.metrics.sample(&n.loops)
 			sizer.resize(n)
 			n.server.EndHotPeriod(time.Now())
 			if replaying && n.Ready() {

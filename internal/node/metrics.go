@@ -25,6 +25,7 @@ type metrics struct {
 
 	// The rest belongs to sample.
 	sampledAt                 time.Time
+	worked                    time.Duration
 	last                      [][2]uint64
 	readBuckets, writeBuckets []uint64
 }
@@ -34,6 +35,8 @@ type shardCounts struct{ reads, updates atomic.Uint64 }
 type rates struct {
 	byShard           map[shardmap.ShardID]shardRates
 	readP99, writeP99 time.Duration
+	// busy is the share of their time in which the event loops worked.
+	busy float64
 }
 
 type shardRates struct{ reads, updates float64 }
@@ -87,13 +90,15 @@ func (m *metrics) Acknowledged(shard shardmap.ShardID, outcomes []byte, took tim
 }
 
 // sample works out the rates since its last call.
-func (m *metrics) sample() {
+func (m *metrics) sample(loops *loopGroup) {
 	seconds := time.Since(m.sampledAt).Seconds()
 	m.sampledAt = time.Now()
 	r := &rates{
 		byShard: map[shardmap.ShardID]shardRates{},
 		readP99: recentP99(m.readSeconds, &m.readBuckets), writeP99: recentP99(m.writeSeconds, &m.writeBuckets),
 	}
+	worked := time.Duration(loops.busy.Load())
+	r.busy, m.worked = (worked-m.worked).Seconds()/seconds/float64(max(loops.limit.Load(), 1)), worked
 	for i := range m.byShard {
 		if now := [2]uint64{m.byShard[i].reads.Load(), m.byShard[i].updates.Load()}; now != m.last[i] {
 			r.byShard[shardmap.ShardID(i)] = shardRates{float64(now[0]-m.last[i][0]) / seconds, float64(now[1]-m.last[i][1]) / seconds}

@@ -29,7 +29,7 @@ func (n *Node) hostStatus() (s host.Status) {
 func (n *Node) Status() admin.Report {
 	from, rates := n.hostStatus(), n.metrics.rates.Load()
 	r := admin.Report{Vitals: admin.Vitals{
-		ReadP99Ms: rates.readP99.Seconds() * 1000, WriteP99Ms: rates.writeP99.Seconds() * 1000,
+		ReadP99Ms: rates.readP99.Seconds() * 1000, WriteP99Ms: rates.writeP99.Seconds() * 1000, Busy: rates.busy,
 		MemoryUsed: n.pool.Used(), MemoryBudget: n.config.MemoryBudget, LogTail: int64(from.LogTail),
 		MemoryShort: from.Room.Memory > pressure.None, MemoryFull: from.Room.Memory == pressure.Full, DiskFull: from.Room.DiskFull,
 		DiskStalled: from.DiskStalled, ClockInDoubt: !from.ClockAgrees, Slow: from.Slow, Leaving: from.Leaving, Streams: n.streams(),

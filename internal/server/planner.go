@@ -202,7 +202,8 @@ func (m *member) surveyLoad(ctx context.Context, n shardmap.Node) *health.Answer
 
 func loadOf(a *health.Answer, asked time.Time) placement.Load {
 	load := placement.Load{
-		At: asked, MemoryUsed: a.MemoryUsed, MemoryBudget: a.MemoryBudget, DiskFull: a.DiskFull, CopyBytes: map[shardmap.ShardID]int64{},
+		At: asked, MemoryUsed: a.MemoryUsed, MemoryBudget: a.MemoryBudget, DiskFull: a.DiskFull, MostlyIdle: a.Busy < 0.5,
+		CopyBytes: map[shardmap.ShardID]int64{},
 	}
 	for _, c := range a.Copies {
 		load.CopyBytes[c.Shard] = c.Bytes

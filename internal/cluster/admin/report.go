@@ -15,6 +15,8 @@ type Vitals struct {
 	UpdatesPerSecond float64 `json:"updates_per_s"`
 	ReadP99Ms        float64 `json:"read_p99_ms"`
 	WriteP99Ms       float64 `json:"write_p99_ms"`
+	// Busy is the share of their time in which the node's event loops worked.
+	Busy float64 `json:"busy"`
 
 	MemoryUsed   int64 `json:"memory_used"`
 	MemoryBudget int64 `json:"memory_budget"`

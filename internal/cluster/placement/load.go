@@ -23,6 +23,8 @@ type Load struct {
 	At                       time.Time
 	MemoryUsed, MemoryBudget int64
 	DiskFull                 bool
+	// MostlyIdle says that the node's event loops slept more than they worked, so that it needs no relief from a busy shard.
+	MostlyIdle bool
 	// CopyBytes has the size of each copy on the node, also of those that are still being filled.
 	CopyBytes map[shardmap.ShardID]int64
 	Primaries []ShardLoad
@@ -97,7 +99,7 @@ func (l *loads) heats(m *shardmap.Map) []int {
 	for i, s := range m.Shards {
 		weight := float64(1 + s.Heat)
 		if seen := l.weights[shardmap.ShardID(i)]; seen[0] > 0 {
-			if low, high := min(seen[0], seen[1]), max(seen[0], seen[1]); low >= 2*weight {
+			if low, high := min(seen[0], seen[1]), max(seen[0], seen[1]); low >= 2*weight && !l.nodes[s.Want[0]].MostlyIdle {
 				weight = low
 			} else if high <= 0.6*weight {
 				weight = high

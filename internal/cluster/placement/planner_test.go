@@ -224,21 +224,27 @@ func TestOneBrokenLinkCondemnsNobody(t *testing.T) {
 
 func TestHotShardsNeighboursMoveAway(t *testing.T) {
 	f := newFleet(t, 12, 96, inZones(3))
+	host, mostlyIdle := f.state.Map().Shards[5].Want[0], false
 	report := func(hotRate float64) {
-		var load Load
+		load := Load{MostlyIdle: mostlyIdle}
 		for id := range shardmap.ShardID(96) {
 			load.Primaries = append(load.Primaries, ShardLoad{Shard: id, Rate: 900 + float64(id*37%200)})
 		}
 		load.Primaries[5].Rate = hotRate
-		f.planner.ObserveLoad(1, load)
-		f.planner.ObserveLoad(1, load)
+		f.planner.ObserveLoad(host, load)
+		f.planner.ObserveLoad(host, load)
 		f.settle()
 	}
 	report(1500)
 	if f.state.Map().Version != 1 {
 		t.Fatal("noise moved a primary")
 	}
-	host := f.state.Map().Shards[5].Want[0]
+	mostlyIdle = true
+	report(20_000)
+	if f.state.Map().Version != 1 {
+		t.Fatal("primaries left a node that has CPU to spare")
+	}
+	mostlyIdle = false
 	report(20_000)
 	for id, s := range f.state.Map().Shards {
 		if (s.Want[0] == host) != (id == 5) {
