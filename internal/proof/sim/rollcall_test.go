@@ -76,6 +76,26 @@ func TestARollCallDoesNotWaitForTheDeadPrimarysOwnClient(t *testing.T) {
 	})
 }
 
+func TestASenderThatEndedWithoutClosingItsChannelsSoonLeavesTheRoster(t *testing.T) {
+	tellOnce(t, withDatagrams, func(s *story) {
+		ended, idle, busy := s.newClient(), s.newClient(), s.newClient()
+		s.connectToSecondaries(idle)
+		ended.kill()
+		for range 45 {
+			s.expectFlag(busy, false, "before the fault")
+			s.run(time.Second)
+		}
+		opened := s.stats["channels opened"]
+		s.expectFlag(idle, false, "after an idle spell")
+		s.expect(s.stats["channels opened"] == opened, "an idle client has lost its channel")
+		s.n1.kill()
+		s.run(rollCallLimit)
+		s.awaitEnd(busy.check(looseTimeout, savingAfter, s.pay()))
+		s.run(time.Second)
+		s.expectFlag(busy, false, "45 s after a sender has ended")
+	})
+}
+
 func TestFlagsLastUntilAPausedSenderHasAnswered(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		paused, other := s.newClient(), s.newClient()

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"hash"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 
 	// A listener remembers a channel for longer than its cookie lasts, so a recorded hello can't open the channel again.
 	cookieLifetime, idleLifetime = 10 * time.Second, 5 * time.Minute
+
+	// A client may end without closing its channels, and would hold up each roll call while they last. So each sweep asks the channels
+	// that were idle since the last for a sign of life, and ends those that have left maxKeepalives unanswered.
+	maxKeepalives, keepalivesAtOnce = 2, 4
 
 	maxChannels     = 1 << 14
 	maxRequestBytes = 64 << 10
@@ -52,6 +57,9 @@ type Listener[S any] struct {
 	key     *ecdh.PrivateKey
 	share   share
 
+	// idle are the channels that have yet to be sent this sweep's keepalive.
+	idle []ID
+
 	now, sweptAt time.Duration
 	wallMs       int64
 	scratch      [MaxBytes]byte
@@ -62,7 +70,9 @@ type accepted[S any] struct {
 	session S
 	in      inbox
 	heardAt time.Duration
-	emit    func(to netip.AddrPort, packet []byte)
+	// keepalives counts those since heardAt.
+	keepalives uint8
+	emit       func(to netip.AddrPort, packet []byte)
 	// onEnd is nil unless the channel has a session and is open.
 	onEnd func(S)
 }
@@ -126,15 +136,36 @@ func NewListener[S any](config Config[S]) *Listener[S] {
 // Advance sets the node's monotonic and wall times for the datagrams that follow, and forgets idle channels.
 func (l *Listener[S]) Advance(now time.Duration, wallMs int64) {
 	l.now, l.wallMs = max(l.now, now), wallMs
-	if now-l.sweptAt < cookieLifetime {
-		return
+	if now-l.sweptAt >= cookieLifetime {
+		l.sweep()
 	}
-	l.sweptAt = now
+	for range min(len(l.idle), keepalivesAtOnce) {
+		l.channels[l.idle[0]].sendKeepalive()
+		l.idle = l.idle[1:]
+	}
+}
+
+func (l *Listener[S]) sweep() {
+	l.sweptAt, l.idle = l.now, nil
 	for id, c := range l.channels {
-		if idle := now - c.heardAt; idle > idleLifetime || c.ended != Nothing && idle > cookieLifetime {
+		switch idle := l.now - c.heardAt; {
+		case idle <= cookieLifetime:
+		case idle > idleLifetime || c.ended != Nothing || c.keepalives >= maxKeepalives:
 			c.end(Forgotten)
 			delete(l.channels, id)
+		default:
+			l.idle = append(l.idle, id)
 		}
+	}
+	slices.Sort(l.idle) // so that a simulation repeats exactly
+}
+
+func (c *accepted[S]) sendKeepalive() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ended == Nothing {
+		c.keepalives++
+		c.stream.flush(flagConfirm, true)
 	}
 }
 
@@ -173,7 +204,7 @@ func (l *Listener[S]) open(c *accepted[S], packet []byte, start int) (r record, 
 	if r, ok = c.stream.keys.open(packet, start, l.scratch[:]); !ok {
 		return r, false
 	}
-	c.heardAt = l.now
+	c.heardAt, c.keepalives = l.now, 0
 	if r.wallMs > l.wallMs+MaxAhead.Milliseconds() {
 		c.end(Ahead)
 	} else if r.flags&flagClose != 0 {
