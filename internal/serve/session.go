@@ -76,6 +76,10 @@ func (s *Session) Unsent() int { return s.out.conn.Unsent() }
 // requests of a client with a slow clock would seem ever older, and a quiet node would refuse them as late.
 func (s *Session) arrival(r *wire.Request, notBefore, now flow.Instant) flow.Instant {
 	drift := max(now-s.offsetAt, 0) / 1000
+	// A request that a cut has held up would seem to have waited since the last poll, and an idle node would cut checks for that.
+	if notBefore-r.SentAt > s.clockOffset+drift+flow.MaxHold {
+		notBefore = now
+	}
 	s.clockOffset = min(max(s.clockOffset+drift, notBefore-r.SentAt), now-r.SentAt)
 	s.offsetAt = now
 	return r.SentAt + s.clockOffset
