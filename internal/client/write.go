@@ -132,7 +132,7 @@ func (w *write) sendTo(c *Client, n *node) {
 // large for a moment, and it would otherwise dial every node just when all are busiest.
 func (w *write) sparesDial(n *node) bool {
 	conn := n.conns[readOp]
-	return w.gathered && len(w.command) <= flow.FullBytes/2 && n.conns[writeOp] == nil && conn != nil && conn.channel != nil
+	return (w.gathered || w.fromCheck) && len(w.command) <= flow.FullBytes/2 && n.conns[writeOp] == nil && conn != nil && conn.channel != nil
 }
 
 // takesSmallWrite reports whether a node's connection for reads takes another small write. Those add up while a node is stalled,
