@@ -26,7 +26,8 @@ import (
 func (p *program) driveCommand() *cobra.Command {
 	var out string
 	var watch bool
-	cmd := p.processCommand(&cobra.Command{
+	pr := &process{traffic: defaultTraffic()}
+	cmd := p.processCommand(pr, &cobra.Command{
 		Use:   "drive",
 		Short: "Send one process's share of a run to a loaded cluster",
 		Long: `Send one process's share of a run to a cluster that "bench load" has loaded.
@@ -56,6 +57,7 @@ It causes no faults itself.`,
 		return nil
 	})
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` for this process's result")
+	cmd.Flags().IntVar(&pr.consumerWorkers, "consumer-workers", 0, "service: so many workers, the last ones, are one consumer each and send no checks; the others but worker 0 send only checks")
 	cmd.Flags().BoolVar(&watch, "watch", true, "the last worker reads the nodes' metrics, and times round trips before the start")
 	_ = cmd.MarkFlagRequired("out") // fails only for a flag that doesn't exist
 	return cmd
@@ -103,9 +105,13 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	}
 	defer clients.Close()
 	store, senders := load.Store(clients), slices.Clone(clients)
-	if config.Shape.SaveAfter {
+	if _, others := config.Plan.Sends(p.worker); config.Shape.SaveAfter && others {
 		calls.Blocking = false
-		consumers, err := dialClients(ctx, p.target, p.endpoint, config.Workload, calls, p.consumers(p.worker, p.workers), scenario.dialsAtStart)
+		count := p.consumers(p.worker, p.workers)
+		if p.consumerWorkers > 0 {
+			count = 1
+		}
+		consumers, err := dialClients(ctx, p.target, p.endpoint, config.Workload, calls, count, scenario.dialsAtStart)
 		if err != nil {
 			return nil, err
 		}
@@ -188,7 +194,10 @@ func (p *process) share(scenario scenario) (config load.Config, clients int, del
 		Plan: workload.Plan{Seed: p.Seed, Length: p.Warmup + p.Duration, ChecksPerSec: p.ChecksPerSec, Workers: p.workers, Peak: p.peak()},
 	}
 	config.Fleet = flow.IsFleet(p.Nodes)
-	clients = shareOf(p.clients(p.workers), p.worker, p.workers)
+	config.Plan.ConsumerWorkers = p.consumerWorkers
+	if checking := p.workers - p.consumerWorkers; p.worker < checking {
+		clients = shareOf(p.clients(checking), p.worker, checking)
+	}
 	if !p.isBot {
 		config.Plan.Ramp = p.Ramp
 		return config, clients, 0, nil

@@ -19,7 +19,7 @@ import (
 )
 
 func (p *program) loadCommand() *cobra.Command {
-	return p.processCommand(&cobra.Command{
+	return p.processCommand(&process{traffic: defaultTraffic()}, &cobra.Command{
 		Use:   "load",
 		Short: "Load one process's share of the history into a cluster",
 		Long: `Load one process's share of the history into a cluster.

@@ -24,13 +24,13 @@ type process struct {
 	workerFlag, startFlag string
 
 	worker, workers int
+	consumerWorkers int
 	isBot           bool
 	target          Target
 	endpoint        Endpoint
 }
 
-func (p *program) processCommand(cmd *cobra.Command, run func(*process, *cobra.Command) error) *cobra.Command {
-	pr := &process{traffic: defaultTraffic()}
+func (p *program) processCommand(pr *process, cmd *cobra.Command, run func(*process, *cobra.Command) error) *cobra.Command {
 	pr.addFlags(cmd.Flags())
 	cmd.Flags().StringVar(&pr.workerFlag, "worker", "0/1", "this process's number and their count, as `I/N`; worker 0 judges, and needs --ledger")
 	cmd.Flags().StringVar(&pr.startFlag, "start-at", "", "the `TIME` at which all start: Unix seconds, or RFC 3339")
@@ -76,7 +76,10 @@ func (p *process) settle() error {
 	if err := p.traffic.settle(); err != nil {
 		return err
 	}
-	if p.clients(p.workers) < p.workers {
+	if p.consumerWorkers < 0 || p.consumerWorkers > 0 && (!p.shape().SaveAfter || p.Scenario != "steady" || p.consumerWorkers > p.workers-2) {
+		return errors.New("--consumer-workers needs --callers service and --scenario steady, and must leave two workers for the checks")
+	}
+	if checking := p.workers - p.consumerWorkers; p.clients(checking) < checking {
 		return errors.New("there are more workers than --clients")
 	}
 	return nil

@@ -16,8 +16,20 @@ type Plan struct {
 	ChecksPerSec float64 // of all workers together
 	Workers      int
 	Peak         Peak
+	// ConsumerWorkers, unless it is zero, is how many of the workers, the last ones, send the events that have no
+	// check. Worker 0 then sends only what is followed, and those in between only checks.
+	ConsumerWorkers int
 	// Ramp is how long the traffic takes to rise evenly from nothing.
 	Ramp time.Duration
+}
+
+// Sends reports whether a worker sends checks, and whether it sends events that have none.
+func (p Plan) Sends(worker int) (checks, others bool) {
+	if worker == 0 || p.ConsumerWorkers == 0 {
+		return true, true
+	}
+	others = worker >= p.Workers-p.ConsumerWorkers
+	return !others, others
 }
 
 // Peak is a stretch of a plan in which all traffic is multiplied. The zero value is none.
@@ -44,6 +56,8 @@ type Stream struct {
 	ramp       float64
 	judges     bool
 	otherShare float64 // worker 0's share of the events that aren't followed
+
+	sendsChecks, sendsOthers bool
 }
 
 // Arrival is an event and when it is due.
@@ -67,9 +81,17 @@ func (w *Workload) Stream(plan Plan, worker int) *Stream {
 		otherShare: 1,
 	}
 	rate := plan.ChecksPerSec * w.EventsPerCheck
-	if w.Flood { // nothing is followed
+	s.sendsChecks, s.sendsOthers = plan.Sends(worker)
+	switch {
+	case w.Flood: // nothing is followed
 		rate /= float64(plan.Workers)
-	} else if plan.Workers > 1 {
+	case !s.sendsChecks:
+		rate /= float64(plan.ConsumerWorkers)
+	case !s.sendsOthers:
+		rate /= float64(plan.Workers - plan.ConsumerWorkers - 1)
+	case plan.ConsumerWorkers > 0:
+		s.otherShare = 0
+	case plan.Workers > 1:
 		// Worker 0 also judges, so it is given a little less than an even share.
 		followed := w.FollowedShare()
 		s.otherShare = max(0, (0.8/float64(plan.Workers)-followed)/(1-followed))
@@ -124,6 +146,9 @@ func (s *Stream) Next(a *Arrival) bool {
 		a.Event = Event{}
 		s.workload.Draw(s.rand, &a.Event)
 		if inPeak && s.peak.EventFactor != 0 && !a.Event.Checked && s.rand.Float64()*s.peak.Factor >= s.peak.EventFactor {
+			continue
+		}
+		if a.Event.Checked && !s.sendsChecks || !a.Event.Checked && !s.sendsOthers {
 			continue
 		}
 		followed := a.Event.Followed != 0

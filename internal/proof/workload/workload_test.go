@@ -42,8 +42,8 @@ func TestZipfFollowsItsLaw(t *testing.T) {
 func TestWorkersTogetherSendTheWorkload(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	w := Tallowmere(200_000, 0)
-	for _, workers := range []int{1, 2, 24} {
-		plan := Plan{Seed: 3, Start: time.UnixMilli(1 << 40), Length: 5 * time.Second, ChecksPerSec: 9000, Workers: workers}
+	for workers, consumers := range map[int]int{1: 0, 2: 0, 24: 0, 9: 3} {
+		plan := Plan{Seed: 3, Start: time.UnixMilli(1 << 40), Length: 5 * time.Second, ChecksPerSec: 9000, Workers: workers, ConsumerWorkers: consumers}
 		counts := map[string]int{}
 		for worker := range workers {
 			var a Arrival
@@ -51,6 +51,9 @@ func TestWorkersTogetherSendTheWorkload(t *testing.T) {
 				e := &a.Event
 				if worker > 0 && e.Followed != 0 {
 					t.Fatalf("worker %d sends an event of a followed key", worker)
+				}
+				if worker > 0 && consumers > 0 && e.Checked == (worker >= workers-consumers) {
+					t.Fatalf("worker %d sends an event of the other kind", worker)
 				}
 				lateness := plan.Start.Add(a.Due).UnixMilli() - e.Time
 				for what, is := range map[string]bool{
