@@ -83,6 +83,10 @@ func (st *recordState) replaceRow(key []byte, o *object, rowKey uint64, replacem
 			st.usage[o.ordinal].bytes += int64(len(record.Block) - before)
 			return
 		}
+		if o.content == tree.HoldsMembers {
+			// A leaf of an earlier era may have members that the set's counts have dropped, and must not lose again.
+			st.seekMember(new(tree.Path), o, st.treeAt(record.Bytes(), 0), rowKey)
+		}
 		removed, found := st.trees.Replace(st.size(o), st.treeAt(record.Bytes(), 0), rowKey, replacement...)
 		if found && o.content == tree.HoldsMembers {
 			st.addToTree(o, st.treeAt(record.Bytes(), 1), o.bucketOf(removed), -1)

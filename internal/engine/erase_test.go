@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -36,4 +38,24 @@ func TestAnErasedEventThatIsGivenUpFlagsNothing(t *testing.T) {
 	r.want(attemptsOf("c1", hour), "0")
 	r.giveUp(payment("later", noon+1, "c1", "m1", 1))
 	r.want(attemptsOf("c1", hour), "0+")
+}
+
+func TestErasingAMemberThatExpiredBeforeKeepWasRaisedLowersNoCount(t *testing.T) {
+	const text = "fields: {user: string, item: string}\nentities: {user: {key: user, objects: {items: {distinct: {of: item}, keep: %s, bucket: 1m}}}}"
+	r := newestRig(t, fmt.Sprintf(text, "1h"))
+	see := func(prefix string, items int) {
+		for i := range items {
+			r.must(r.live(event(fmt.Sprint(prefix, i), r.now, api.String("user", "u"), api.String("item", fmt.Sprint(prefix, i)))))
+		}
+	}
+	see("old", 3000)
+	r.pass(50 * minute)
+	see("new", 5)
+	r.pass(20 * minute)
+	r.evolve(fmt.Sprintf(text, "3h"))
+	r.markFilled(time.UnixMilli(r.now-day), "user.items")
+
+	key, _ := r.codec.Key("user", []string{"u"})
+	r.must((&codec.Erasure{Version: r.codec.Schema().Version, Action: codec.DropEntity, Key: key, Time: r.now - 30*minute - 1}).Command())
+	r.want(question("user", "u", "items", 3*hour), "5")
 }
