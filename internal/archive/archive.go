@@ -113,7 +113,9 @@ func (a *Archive) put(ctx context.Context, name string, plain []byte) error {
 	_, _ = rand.Read(salt[:]) // never fails
 	aead, nonce := a.key.cipherOf(name, salt[:])
 	sealed := sealedBuffers.Get().(*[]byte)
-	*sealed = aead.Seal(append(append((*sealed)[:0], magic...), salt[:]...), nonce, plain, nil)
+	// Seal would allocate the exact size, and so again for each object that is larger than the last.
+	*sealed = slices.Grow((*sealed)[:0], len(magic)+saltBytes+len(plain)+aead.Overhead())
+	*sealed = aead.Seal(append(append(*sealed, magic...), salt[:]...), nonce, plain, nil)
 	if err := a.bucket.Put(ctx, name, *sealed); err != nil {
 		return fmt.Errorf("writing %s: %w", name, err) // a failed request may still be reading the buffer
 	}

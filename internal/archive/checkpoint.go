@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"sync"
 
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/checkpoint"
@@ -58,9 +59,13 @@ func (t Timeline) Checkpoints(ctx context.Context, shard int) (all []Checkpoint,
 	return all, err
 }
 
+var fileBuffers = sync.Pool{New: func() any { return new([fileBytes]byte) }}
+
 // PutCheckpoint stores the stream that send writes, which is of package checkpoint.
 func (t Timeline) PutCheckpoint(ctx context.Context, send func(io.Writer) error) (_ Checkpoint, bytes int64, _ error) {
-	w := &fileWriter{ctx: ctx, timeline: t}
+	buffer := fileBuffers.Get().(*[fileBytes]byte)
+	defer fileBuffers.Put(buffer)
+	w := &fileWriter{ctx: ctx, timeline: t, pending: buffer[:0]}
 	err := send(w)
 	if err == nil {
 		err = w.flush()

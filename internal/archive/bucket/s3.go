@@ -46,6 +46,7 @@ func openS3(ctx context.Context, location string) (Bucket, error) {
 		// Many other servers lack Amazon's newer checksums, and an archive authenticates its objects itself.
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+		o.ContinueHeaderThresholdBytes = -1 // "Expect: 100-continue" would add a round trip between regions to each large segment
 	})
 	return b, nil
 }

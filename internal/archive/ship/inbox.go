@@ -3,6 +3,7 @@ package ship
 import (
 	"sync"
 
+	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 )
@@ -12,7 +13,7 @@ const blockEntries, blockBytes = 512, 64 << 10
 // inbox takes the applied entries of all shards, one after another. It is all that an event loop touches: most entries are
 // small, and putting each straight into its shard's tail would cost four cache misses (journal/one-archive.md).
 type inbox struct {
-	mu           sync.Mutex
+	mu           adaptive.Mutex
 	blocks       []*block
 	bytes, limit int64
 }
