@@ -192,7 +192,7 @@ func (c *Client) writeToChannel(conn *Conn) bool {
 		frameLenders.Put(ch.lender)
 		ch.lender = nil
 	}
-	if ch.resendAt == 0 {
+	if ch.resendAt == 0 && ch.expectsDatagram() {
 		ch.await(resendAfter)
 	}
 	return true
@@ -273,8 +273,8 @@ func (c *Client) ReceiveDatagram(packet []byte) {
 		}
 		return c.receiveMessage(conn, message)
 	}) {
-	case datagram.Nothing: // it may have confirmed a message that needs no reply
-		if conn.connected && conn.owed == 0 && !ch.Unconfirmed() {
+	case datagram.Nothing: // it may have confirmed a write
+		if conn.connected && !ch.expectsDatagram() {
 			ch.restartWait()
 		}
 	case datagram.Challenged:
@@ -343,9 +343,15 @@ func (c *Client) connOf(packet []byte) *Conn {
 	return nil
 }
 
+// expectsDatagram ignores the messages that have no reply. The next request repeats them, and so do the node's roll calls and the
+// client's inquiries.
+func (ch *channel) expectsDatagram() bool {
+	return ch.conn.owed > 0 || ch.conn.unacknowledged > 0 && ch.Unconfirmed()
+}
+
 // restartWait is called when the node has sent something new.
 func (ch *channel) restartWait() {
-	if ch.resends = 0; ch.conn.owed > 0 || ch.Unconfirmed() {
+	if ch.resends = 0; ch.expectsDatagram() {
 		ch.await(resendAfter)
 	} else {
 		ch.stopWaiting()

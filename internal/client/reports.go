@@ -25,6 +25,25 @@ type report struct {
 	since flow.Instant
 }
 
+// falseAlarms delays a client's pings and inquiries while their suspects keep proving alive. When all nodes are slow, each late read would
+// otherwise more than double its packets, and keep them slow. The steps settle where about 3% of the replies follow a false alarm.
+type falseAlarms struct {
+	// extra is the share of its usual patience by which a read waits longer.
+	extra float64
+}
+
+func (a *falseAlarms) note(wasFalseAlarm bool) {
+	step := 127.0 / 128
+	if wasFalseAlarm {
+		step = 1.25
+	}
+	a.extra = min(max((1+a.extra)*step, 1), unreportedFactor) - 1
+}
+
+func (a *falseAlarms) stretch(patience time.Duration) time.Duration {
+	return min(patience+time.Duration(a.extra*float64(patience)), maxSilence)
+}
+
 func (n *node) isReported() bool { return n.report.by != nil }
 
 // witnessFor returns the node of a shard's copy that can be asked about a suspect, or nil.

@@ -41,6 +41,7 @@ type detector struct {
 	readsDue, writesDue flow.Instant
 	// heardAt is when bytes last came on any connection.
 	heardAt flow.Instant
+	alarms  falseAlarms
 }
 
 // due ignores readsDue while nothing is owed, so a client whose reads all come in time never wakes for them.
@@ -235,6 +236,7 @@ func (c *Client) Heard(conn *Conn) {
 		n.missedSince = 0
 	}
 	c.wake(n.conns[readOp])
+	c.detector.alarms.note(n.owedSince != 0 && n.inquiredAt > n.owedSince && c.now-n.owedSince < maxSilence)
 	wasAvoided := n.isAvoided()
 	n.forgetFailure()
 	c.detector.heardAt, conn.unproven = c.now, false
@@ -336,13 +338,29 @@ func (c *Client) detectSilence() {
 		}
 		if n.owedSince != 0 {
 			c.leaveIfSilent(n)
+		}
+		if n.isAvoided() && !n.conns[readOp].hasWaitingReads() { // its writes wait for news
+			d.readsDue, d.writesDue = min(d.readsDue, c.now+maxSilence/2), min(d.writesDue, n.writesDue(c.now+maxSilence/2))
+			continue
+		}
+		if n.owedSince != 0 {
 			// Until the least patience ends the looks fall on its quarters, and after that they grow rarer.
 			d.readsDue = min(d.readsDue, max(n.owedSince+n.leastPatience/2, c.now+max(n.leastPatience, (c.now-n.owedSince)/2)/4))
 		}
-		if unacknowledged > 0 {
-			d.writesDue = min(d.writesDue, max(n.pingAt, c.now+maxSilence/8))
-		}
+		d.writesDue = min(d.writesDue, n.writesDue(c.now+maxSilence/8))
 	}
+}
+
+// writesDue returns when to look for the node's overdue acknowledgements.
+func (n *node) writesDue(earliest flow.Instant) flow.Instant {
+	if _, unacknowledged := n.count(); unacknowledged == 0 {
+		return flow.Never
+	}
+	return max(n.pingAt, earliest)
+}
+
+func (conn *Conn) hasWaitingReads() bool {
+	return conn != nil && (conn.quorumReads.head != nil || conn.otherReads.head != nil)
 }
 
 func (c *Client) ping(conn *Conn) {
@@ -369,7 +387,7 @@ func (c *Client) leaveIfSilent(n *node) {
 			n.predial = true
 			c.drop(conn, c.whyUnusable(n), false)
 			c.dialReplacement(n, opKind(kind))
-		case silence >= n.leastPatience && c.now >= conn.searchAt:
+		case (silence >= n.leastPatience || n.isReported()) && c.now >= conn.searchAt:
 			ops, passedOver := conn.outOfPatience(silence)
 			for _, o := range ops {
 				if o.conn == conn && c.mayLeave(o, n, silence) {

@@ -193,13 +193,13 @@ func TestConnectingCostsFourDatagramsForEachNodeAndNoDial(t *testing.T) {
 	})
 }
 
-func TestAMessageWithoutAReplyIsConfirmedOnce(t *testing.T) {
+func TestAMessageWithoutAReplyCostsOneDatagram(t *testing.T) {
 	tell(t, withDatagrams, func(s *story) {
 		l := s.callers.add(client.Config{SendsChecks: true})
 		l.step(l.core.Connect)
 		s.run(20 * time.Second)
-		// Two hellos, the client's name, and the request to confirm that.
-		s.expect(int(l.core.Stats().Datagrams) == 4*s.nodes, "the client has %+v", l.core.Stats())
+		// Two hellos and the client's name.
+		s.expect(int(l.core.Stats().Datagrams) == 3*s.nodes, "the client has %+v", l.core.Stats())
 	})
 }
 

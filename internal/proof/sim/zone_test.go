@@ -101,3 +101,22 @@ func TestAFleetsClientFindsARelayPastACutFromOneNode(t *testing.T) {
 		w.perSecond = 0
 	})
 }
+
+func TestAFleetThatIsSlowEverywhereGetsFewPingsAndInquiries(t *testing.T) {
+	tellOfFleetWithDatagrams(t, func(s *story) {
+		w, l := s.busyFleetClient()
+		packetsPerCheck := func() float64 {
+			packets, checks := l.packets, w.sent
+			s.run(2 * time.Second)
+			return float64(l.packets-packets) / float64(w.sent-checks)
+		}
+		prompt := packetsPerCheck()
+		for _, m := range s.machines {
+			s.network.delays[link{m.id, l.id}] = w.timeout / 2
+		}
+		slow := packetsPerCheck()
+		w.perSecond = 0
+		t.Logf("a check took %.2f packets, and then %.2f", prompt, slow)
+		s.expect(slow < 1.15*prompt && w.failed() == 0, "slow replies cost too many packets, or %d checks", w.failed())
+	})
+}
