@@ -62,6 +62,16 @@ func (c *Client) noteFollowed(n *node) {
 	}
 }
 
+// noteElected takes the news that an avoided node leads a new epoch. If its channel is dormant, the node has most likely returned, so
+// operations needn't wait for its first word. Should the news be old, the failure detector finds the silence again.
+func (c *Client) noteElected(n *node) {
+	if conn := n.conns[readOp]; conn.isDormant() {
+		c.Heard(conn)
+	} else {
+		c.seekReturn(n)
+	}
+}
+
 // reviewDormant drops a dormant channel that is of no more use, and wakes it once no other node answers datagrams either.
 func (c *Client) reviewDormant(conn *Conn) {
 	if _, member := c.view.Node(conn.Node); !member || c.now-conn.usedAt >= c.config.IdleTimeout {

@@ -82,7 +82,7 @@ func (c *Client) learn(l wire.Leadership) {
 	// Within an epoch, copies may name the old primary and its successor in turn. Only probes follow those.
 	if newEpoch {
 		if n := c.byID[l.Primary]; n != nil && n.isAvoided() {
-			c.seekReturn(n)
+			c.noteElected(n)
 		}
 		c.rerouteHeldEvents(l.Shard)
 		c.releaseAll(l.Shard)
