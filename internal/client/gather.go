@@ -19,8 +19,10 @@ type gatherer struct {
 	callers            flow.Callers
 	// inFlight counts the writes that are sent and await a reply, apart from the events of checks.
 	inFlight int
-	salts    uint32
-	spare    []*write
+	// waitingBytes is the sum of the throttled nodes'.
+	waitingBytes int
+	salts        uint32
+	spare        []*write
 }
 
 // sendQueue is what has gathered for one node.

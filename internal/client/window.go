@@ -9,12 +9,19 @@ import (
 
 // throttle slows a client's writes to a node that has refused some because it is behind. An event needs all of its
 // updates, on several nodes, so dropping updates at random would save almost no event whole. The client therefore sends
-// the refused writes again, and keeps whole calls back until the node's window has room. Calls that wait too long fail.
+// the refused writes again, and keeps whole calls back until the node's window has room. A call fails once its caller can wait no longer.
 type throttle struct {
 	window flow.Window
 	// refused are the writes to be sent again, which go before the waiting calls.
-	refused []refusedWrite
-	waiting flow.Waitlist[*Write]
+	refused      []refusedWrite
+	waiting      flow.Waitlist[waitingCall]
+	waitingBytes int
+}
+
+// waitingCall has its size beside it, since a call that ends gives up its encoding.
+type waitingCall struct {
+	*Write
+	bytes int
 }
 
 // refusedWrite has its size beside it, since a late reply to an earlier attempt may yet take it out of the window.
@@ -73,19 +80,29 @@ func (c *Client) waitForRoom(call *Write) bool {
 	if fullest == nil {
 		return false
 	}
-	fullest.waiting.Push(c.now, call, len(e.bytes)+len(e.updates)*bytesPerUpdate)
+	bytes := len(e.bytes) + len(e.updates)*bytesPerUpdate
+	fullest.waiting.Push(c.now, waitingCall{call, bytes}, call.Began, call.Timeout)
+	fullest.waitingBytes, c.gatherer.waitingBytes = fullest.waitingBytes+bytes, c.gatherer.waitingBytes+bytes
 	c.shedExpired(fullest)
 	return true
 }
 
+// shedExpired fails the calls that have waited too long, or that there is no memory for.
 func (c *Client) shedExpired(n *node) {
-	for {
-		call, expired := n.waiting.Expired(c.now, c.config.MaxPendingBytes/2/len(c.gatherer.throttled))
-		if !expired {
-			return
-		}
-		c.abort(&call.call, errShed)
+	for !n.waiting.Empty() && (c.hasTooManyWaiting(n) || n.waiting.ExpiresOldest(c.now)) {
+		c.abort(&c.stopWaiting(n, n.waiting.RemoveOldest()).call, errShed)
 	}
+}
+
+// hasTooManyWaiting reports whether the waiting calls fill their half of the client's memory for writes, and this node has more than its share.
+func (c *Client) hasTooManyWaiting(n *node) bool {
+	g, limit := &c.gatherer, c.config.MaxPendingBytes/2
+	return g.waitingBytes > limit && n.waitingBytes > limit/len(g.throttled)
+}
+
+func (c *Client) stopWaiting(n *node, w waitingCall) *Write {
+	n.waitingBytes, c.gatherer.waitingBytes = n.waitingBytes-w.bytes, c.gatherer.waitingBytes-w.bytes
+	return w.Write
 }
 
 // sendThrottled sends each throttled node its next batch, once the last is answered or has timed out.
@@ -127,7 +144,7 @@ func (c *Client) sendWithinWindow(n *node) {
 		}
 	}
 	for !n.waiting.Empty() && n.window.Fullness() < 1 {
-		if call := n.waiting.Next(c.now); call.waiting() {
+		if call := c.stopWaiting(n, n.waiting.Next(c.now)); call.waiting() {
 			c.gather(call)
 		}
 	}

@@ -173,34 +173,34 @@ func TestAFlightLeavesWhenTheLastIsAnsweredOrItIsFullOrDue(t *testing.T) {
 
 func TestAWaitlistServesTheNewestOnceItIsLate(t *testing.T) {
 	var l Waitlist[int]
-	for i := range 6 {
-		l.Push(start+time.Duration(i)*ms, i, 10)
+	for i := range 4 {
+		l.Push(start, i, start, 0)
 	}
-	got := []int{l.Next(start + MaxWait/4), l.Next(start + MaxWait*3/4)}
-	for _, bound := range []struct {
-		now   Instant
-		bytes int
-	}{{start, 40}, {start, 30}, {start + sheddingWait + 2*ms + 1, 40}, {start + sheddingWait + 2*ms + 1, 40}} {
-		if call, ok := l.Expired(bound.now, bound.bytes); ok {
-			got = append(got, call)
-		}
-	}
-	if want := []int{0, 5, 1, 2}; !slices.Equal(got, want) {
+	if got, want := []int{l.Next(start + ms), l.Next(start + sheddingWait), l.RemoveOldest()}, []int{0, 3, 1}; !slices.Equal(got, want) {
 		t.Errorf("calls left in the order %v, want %v", got, want)
 	}
 }
 
-func TestCallsExpireSoonerOnlyWhileOthersDo(t *testing.T) {
+func TestCallsExpireEarlyOnlyWhileOthersAsPatientDo(t *testing.T) {
+	const short, long = 2 * time.Second, 15 * time.Second
 	var l Waitlist[int]
 	at := start
-	for i, c := range []struct{ pause, wait time.Duration }{{0, MaxWait}, {0, sheddingWait}, {DecayTime, MaxWait}} {
+	for i, c := range []struct{ pause, timeout, wait time.Duration }{
+		{0, short, short - sheddingWait},
+		{0, short, sheddingWait},
+		{0, long, long - sheddingWait},
+		{0, long, sheddingWait},
+		{0, short, sheddingWait},
+		{DecayTime, short, short - sheddingWait},
+		{0, 0, PendingTimeout},
+	} {
 		at += c.pause
-		l.Push(at, i, 0)
-		at += c.wait + 1
-		_, early := l.Expired(at-1, 0)
-		if _, expired := l.Expired(at, 0); early || !expired {
+		l.Push(at, i, at, c.timeout)
+		if l.ExpiresOldest(at+min(c.wait, sheddingWait+1)) || l.ExpiresOldest(at+c.wait) || !l.ExpiresOldest(at+c.wait+1) {
 			t.Fatalf("call %d didn't expire after exactly %v", i, c.wait)
 		}
+		at += c.wait + 1
+		l.RemoveOldest()
 	}
 }
 

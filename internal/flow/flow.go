@@ -36,7 +36,7 @@
 // An event needs all of its updates, on several nodes, so refusing a random part
 // of the updates would save almost no event whole. A refusal therefore only slows
 // the client down ([Window]): it keeps one packet in flight, sends the refused
-// updates again, and fails whole calls that wait too long ([Waitlist]).
+// updates again, and holds whole calls back for as long as their callers wait ([Waitlist]).
 //
 // A node that has more checks than it can answer in time tells its clients which
 // share to hold back ([CheckLimit]). Those of hot keys and hot clients go first

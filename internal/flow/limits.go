@@ -64,9 +64,9 @@ const (
 	minBacklogBytes, maxBacklogBytes = 2 << 20, 16 << 20
 	// The events of checks may take checkEventBytes, however slow the node is.
 	checkEventBytes = 4 << 20
-	// MaxWait is how long a call or an import waits for room before it is refused.
+	// MaxWait is how long an import waits for room before it is refused. A call waits longer if its caller does.
 	MaxWait = time.Second
-	// sheddingWait replaces MaxWait for calls while others are expiring. A flight waits as long for the one before.
+	// sheddingWait is all that a call waits while others are expiring. A flight waits as long for the one before.
 	sheddingWait = 2 * MaxBacklog
 	// A node that has refused a client nothing for recoveredAfter is taken to have room again.
 	recoveredAfter = MaxWait / 4

@@ -168,6 +168,9 @@ func TestWithoutFaultsEveryWriteIsAnsweredByItsDeadline(t *testing.T) {
 	}
 }
 
+// floodTimeout lets a call wait for room for a second.
+const floodTimeout = 1200 * time.Millisecond
+
 func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates half a million events")
@@ -185,6 +188,7 @@ func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 			t.Parallel()
 			tellOnce(t, crowded.with(func(s *shape) { s.applyPerByte = c.applyPerByte }), func(s *story) {
 				w := s.newWriters(c.clients, payloadBytes)
+				w.timeout = floodTimeout
 				w.start(10 * capacity)
 				s.run(2 * time.Second)
 				before := w.served
@@ -216,10 +220,11 @@ func TestAFloodCostsFewPacketsAndSparesItsNeighbours(t *testing.T) {
 			t.Parallel()
 			tellOnce(t, packetsCost, func(s *story) {
 				flood, neighbour := s.newWriters(clients, payloadBytes), s.newWriters(1, payloadBytes)
+				flood.timeout, neighbour.timeout = floodTimeout, floodTimeout
 				flood.start(10 * capacity)
 				neighbour.start(capacity / float64(clients) / 5)
 				s.run(2 * time.Second)
-				saved, packets, shed := flood.served+neighbour.served, flood.packets(), neighbour.shed
+				saved, packets, shed := flood.served+neighbour.served, flood.packets(), neighbour.failed()
 				s.run(2 * time.Second)
 				share := float64(flood.served+neighbour.served-saved) / 2 / capacity
 				perConnection := float64(flood.packets()-packets) / 2 / float64(clients*len(s.machines))
@@ -227,7 +232,7 @@ func TestAFloodCostsFewPacketsAndSparesItsNeighbours(t *testing.T) {
 				s.expect(share >= leastShare, "%.0f%% of capacity was saved", 100*share)
 				// Ten flights a second would each have a refusal and an acknowledgement.
 				s.expect(perConnection < 30, "a connection had %.0f packets a second", perConnection)
-				s.expect(neighbour.shed == shed, "%d of the neighbour's events were shed", neighbour.shed-shed)
+				s.expect(neighbour.failed() == shed, "%d of the neighbour's events were shed", neighbour.failed()-shed)
 
 				flood.perSecond = 0
 				s.run(2 * time.Second)

@@ -50,3 +50,28 @@ func TestAStallOfAllNodesStartsNoElection(t *testing.T) {
 		})
 	}
 }
+
+// The consumers fill four fifths of the nodes' time, so the stall's backlog takes four times as long to work off.
+func TestAStallOfABusyFleetLosesNoEventThatCanWait(t *testing.T) {
+	skipIfShort(t)
+	const nodes, load, stall, timeout = 15, 0.8, 3 * time.Second / 2, 15 * time.Second
+	fleet := crowded.with(func(s *shape) {
+		s.nodes, s.shards, s.applyPerByte, s.applyPerUpdate = nodes, 2*nodes, 0, 500*time.Microsecond
+	})
+	capacity := nodes * float64(time.Second) / float64(fleet.applyPerUpdate) / float64(fleet.copies*updatesPerEvent)
+	tellOnce(t, fleet, func(s *story) {
+		w := s.newWriters(nodes/3, 1000)
+		w.timeout = timeout
+		w.start(load * capacity)
+		s.run(time.Second)
+		for _, m := range s.machines {
+			m.process.pause()
+			s.after(stall, m.process.resume)
+		}
+		s.run(stall + time.Duration(1.5*load/(1-load)*float64(stall)))
+		s.expect(s.stats["refused: write_backlog"] > 0, "the stall caused no refusal")
+		s.expect(w.failed() == 0, "%d of %d calls failed", w.failed(), w.sent)
+		w.expectPrompt(2 * promised)
+		s.expect(w.served == w.sent, "%d calls still wait", w.sent-w.served)
+	})
+}
