@@ -111,11 +111,11 @@ func TestAStreamIsHardlyEverTakenForBlockedCallers(t *testing.T) {
 
 func TestAWindowNarrowsToWhatTheNodeTakesAndIsLiftedWithoutRefusals(t *testing.T) {
 	var w Window
-	w.Add(1600)
+	w.Add(1100)
 	if w.Fullness() != 0 {
 		t.Error("a new window has a bound")
 	}
-	w.Refused(start, 600)
+	w.Refused(start, 100)
 	w.Refused(start, 400)
 	if w.limit != 600 || w.MayResend() {
 		t.Errorf("the bound is %d, or refused batches may pass it", w.limit)
@@ -125,8 +125,8 @@ func TestAWindowNarrowsToWhatTheNodeTakesAndIsLiftedWithoutRefusals(t *testing.T
 	if w.limit != 700 || !w.MayResend() || w.BeginFlight(start, 0) || !w.BeginFlight(start+RoundInterval, 0) {
 		t.Errorf("the bound is %d, or refused batches don't go just after their pause", w.limit)
 	}
-	w.Resent(1000)
-	w.Add(-1400)
+	w.Resent(500)
+	w.Add(-900)
 	w.Served(start+MaxWait/2, 800)
 	w.LiftIfRecovered(start + recoveredAfter)
 	if w.limit != 700 {
@@ -135,6 +135,19 @@ func TestAWindowNarrowsToWhatTheNodeTakesAndIsLiftedWithoutRefusals(t *testing.T
 	w.LiftIfRecovered(start + 2*DecayTime)
 	if w.Limited() {
 		t.Error("the bound stays for good")
+	}
+}
+
+func TestAWindowAtMostHalvesInEachPause(t *testing.T) {
+	var w Window
+	w.Add(1000)
+	for i, want := range []int{500, 250} {
+		now := start + time.Duration(i)*RoundInterval
+		w.Refused(now, 600)
+		if w.Refused(now, 400); w.limit != want {
+			t.Errorf("the bound is %d, want %d", w.limit, want)
+		}
+		w.Resent(1000)
 	}
 }
 

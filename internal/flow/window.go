@@ -10,9 +10,9 @@ import "time"
 type Window struct {
 	// pending is all that is gathered, sent or to be sent again, and refused is the last of those.
 	pending, refused int
-	// limit is zero if there is none.
-	limit     int
-	refusedAt Instant
+	// limit is zero if there is none. The refusals of the present pause narrow it to no less than least.
+	limit, least int
+	refusedAt    Instant
 	// No flight leaves before resumeAt. The pause grows while the node serves nothing.
 	pause    time.Duration
 	resumeAt Instant
@@ -34,17 +34,18 @@ func (w *Window) Fullness() float64 {
 	return float64(w.pending) / float64(w.limit)
 }
 
-// Refused narrows the window to what the node has taken. The bytes stay pending, and wait for MayResend.
+// Refused narrows the window to what the node has taken, but by at most half in each pause, since a node that has stalled takes
+// nothing. The bytes stay pending, and wait for MayResend.
 func (w *Window) Refused(now Instant, bytes int) {
 	w.refused, w.refusedAt = w.refused+bytes, now
-	taken := max(w.pending-w.refused, 1)
-	if !w.Limited() || taken < w.limit {
-		w.limit = taken
+	if !w.Limited() {
+		w.limit, w.resumeAt = max(w.pending, 1), now
 	}
 	if now >= w.resumeAt {
-		w.pause = Backoff(w.pause)
+		w.pause, w.least = Backoff(w.pause), (w.limit+1)/2
 		w.resumeAt = now + w.pause
 	}
+	w.limit = min(w.limit, max(w.pending-w.refused, w.least))
 }
 
 // BeginFlight reports whether the client may send now, given how many of the pending bytes are only gathered. If so,

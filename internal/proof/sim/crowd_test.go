@@ -168,8 +168,8 @@ func TestWithoutFaultsEveryWriteIsAnsweredByItsDeadline(t *testing.T) {
 	}
 }
 
-// floodTimeout lets a call wait for room for a second.
-const floodTimeout = 1200 * time.Millisecond
+// floodTimeout is that of "lately bench --scenario overload". The floods outlast it.
+const floodTimeout = 2 * time.Second
 
 func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 	if testing.Short() {
