@@ -363,6 +363,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
+- [A stall sheds events whose callers would have waited](bugs/a-stall-sheds-events-that-could-wait.md)
 - [After a new entity type, a retry gets `saved` or `too_late`](bugs/a-retry-is-saved-again-after-a-new-type.md)
 - [After a recovery, a client saves values in the wrong objects](bugs/a-recovery-reuses-a-version-of-the-schema.md)
 - [After a restart, a record of an unknown schema holds a stream up for minutes](bugs/a-search-asks-again-for-every-missing-schema.md)
