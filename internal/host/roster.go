@@ -25,6 +25,8 @@ type shardRoster struct {
 	// applied is the roster in the shard's state, and listed is that without the senders who are about to leave.
 	applied codec.Roster
 	listed  *codec.Roster
+	// matches is the list of connected senders that applied was last found to equal.
+	matches codec.Roster
 	// joining and leaving are for Flush to log. changeAt is the index of the change that is yet to be applied, or zero.
 	joining, leaving codec.Roster
 	changeAt         replica.Index
@@ -52,7 +54,7 @@ func (r *shardRoster) isComplete(epoch replica.Epoch) bool {
 
 func (r *shardRoster) read(g *group) {
 	r.applied, r.joining, r.leaving, r.changeAt = g.machine.Shard.Roster(), nil, nil, 0
-	r.listed = g.host.shareRoster(r.applied)
+	r.listed, r.matches = g.host.shareRoster(r.applied), nil
 	g.host.rostersDue = true
 }
 
@@ -88,10 +90,13 @@ func (h *Host) UpdateRosters() {
 	connected := h.readPath.Senders.current(h.now.Mono)
 	for _, g := range h.groups {
 		r, v := &g.roster, g.view
-		if v == nil || v.Roster == nil || r.changeAt != 0 || !h.mayChangeRoster(v) {
+		if v == nil || v.Roster == nil || r.changeAt != 0 || !h.mayChangeRoster(v) || isSameList(r.matches, connected) {
 			continue
 		}
 		r.joining, r.leaving = connected.Without(r.applied), r.applied.Without(connected)
+		if len(r.joining)+len(r.leaving) == 0 {
+			r.matches = connected
+		}
 		// An open roster covers those who are joining, whose checks would otherwise wait.
 		if len(r.leaving) > 0 && (r.applied.IsOpen() && len(r.joining) > 0 || h.hasFlags(g)) {
 			r.leaving = nil
@@ -104,6 +109,9 @@ func (h *Host) UpdateRosters() {
 		}
 	}
 }
+
+// isSameList compares two rosters without reading them, since none is ever changed in place.
+func isSameList(a, b codec.Roster) bool { return len(a) > 0 && len(a) == len(b) && &a[0] == &b[0] }
 
 func (h *Host) mayChangeRoster(v *View) bool {
 	return v.Rules >= codec.KindChangeRoster.Rules() && !h.shards.Restoring && (v.Writes == Accepted || v.Writes.OnlyEvents())

@@ -91,7 +91,7 @@ func (g *loopGroup) run(n *Node) {
 
 // resize sets how many loops may run, and how they wait. Surplus loops park after their turn.
 func (g *loopGroup) resize(loops int, paced, inFleet bool) {
-	g.reserveThreads(threadsFor(loops, paced))
+	g.reserveThreads(threadsFor(loops))
 	g.limit.Store(int64(loops))
 	g.paced.Store(paced)
 	if inFleet && loops == 1 {

@@ -25,6 +25,7 @@ func (n *Node) runMaintenance() {
 	defer scrub.Stop()
 	var probedAt time.Time
 	var sizer sizer
+	defer sizer.threads.close()
 	for replaying := true; ; {
 		manage := n.store.KeepSpace
 		if time.Since(probedAt) >= probeEvery {

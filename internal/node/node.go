@@ -168,7 +168,7 @@ func Open(config Config) (*Node, error) {
 	})
 	n.step(n.tick)
 	config.Metrics.MustRegister(collector{n})
-	n.loops.reserveThreads(threadsFor(cores(), false))
+	n.loops.reserveThreads(threadsFor(cores()))
 	for _, run := range []func(){func() { n.loops.run(n) }, func() { n.runSyncer(opened) }, n.runMaintenance, n.watchNeighbours, n.runCheckpoints, n.runSweeps, n.largeReader.run} {
 		n.goroutines.Go(run)
 	}

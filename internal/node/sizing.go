@@ -2,23 +2,18 @@ package node
 
 import (
 	"maps"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
-	"time"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/latelydb/lately/internal/flow"
 )
 
 // sizer measures the CPU that the node gets, and sizes its loops as flow.CoreShare says.
 type sizer struct {
-	share flow.CoreShare
-	// ran and waited are the threads' totals as of readAt.
-	ran, waited time.Duration
-	readAt      flow.Instant
+	share   flow.CoreShare
+	threads threadMeter
+	readAt  flow.Instant
 }
 
 // resize runs about once a second. It leaves a small cluster's node at its full size, where pacing gains no capacity.
@@ -26,24 +21,17 @@ func (s *sizer) resize(n *Node) {
 	loops, paced, at := cores(), false, now().Mono
 	arrivals, inFleet := n.loops.arrivals.Swap(0), flow.IsFleet(len(n.shards.Load().Nodes))
 	if inFleet {
-		ran, waited := threadTimes()
-		use := flow.CPUUse{Ran: max(ran-s.ran, 0), Waited: max(waited-s.waited, 0), Arrivals: arrivals} // a thread may have ended
+		ran, waited := s.threads.read()
+		use := flow.CPUUse{Ran: ran, Waited: waited, Arrivals: arrivals}
 		loops, paced = s.share.Next(use, max(at-s.readAt, 1), cores())
-		s.ran, s.waited, s.readAt = ran, waited, at
+		s.readAt = at
 	}
 	n.loops.resize(loops, paced, inFleet)
 }
 
 // threadsFor returns how many threads Go may run at once. A loop keeps its thread even while it sleeps. So beside one
 // for each loop, Go needs as many to serve HTTP, and spare ones so that an fsync never waits for a thread.
-//
-// A paced node has two for all of that, since Go wakes a spare thread to look for work whenever a goroutine starts to run.
-func threadsFor(loops int, paced bool) int {
-	if paced {
-		return 3
-	}
-	return 2*loops + 2
-}
+func threadsFor(loops int) int { return 2*loops + 2 }
 
 // reservedThreads has an entry for each node of this process, of which only tests run more than one.
 var reservedThreads = struct {
@@ -62,15 +50,4 @@ func (g *loopGroup) reserveThreads(threads int) {
 	if len(r.byNode) > 0 {
 		runtime.GOMAXPROCS(slices.Max(slices.Collect(maps.Values(r.byNode))) + len(r.byNode) - 1)
 	}
-}
-
-// threadTimes returns how long the process's threads have run, and have waited for a core. Both are zero without Linux's /proc.
-func threadTimes() (ran, waited time.Duration) {
-	threads, _ := procfs.AllThreads(os.Getpid())
-	for _, thread := range threads {
-		stat, _ := thread.Schedstat() // zero for a thread that has just ended
-		ran += time.Duration(stat.RunningNanoseconds)
-		waited += time.Duration(stat.WaitingNanoseconds)
-	}
-	return ran, waited
 }

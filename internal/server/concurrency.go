@@ -10,9 +10,11 @@ import (
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-// every calls step at intervals until the context ends.
+var processStart = time.Now()
+
+// every calls step at intervals until the context ends. All intervals count from one moment, so that steps share their wake-ups.
 func every(ctx context.Context, interval time.Duration, step func()) {
-	for retry.Sleep(ctx, interval) {
+	for retry.Sleep(ctx, interval-time.Since(processStart)%interval) {
 		step()
 	}
 }

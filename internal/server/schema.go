@@ -99,11 +99,11 @@ func newestTypeOf(current *shardmap.Map) (version uint32) {
 // confirmNewTypes does what an apply that failed has left undone, whenever this node leads the catalog. A new entity type
 // is incomplete until the map says that every shard has it.
 func (m *member) confirmNewTypes(ctx context.Context) {
-	for retry.Sleep(ctx, time.Second) {
+	every(ctx, time.Second, func() {
 		current := m.latest.Load()
 		if version := newestTypeOf(current); version > current.SchemaInForce && !current.Restoring && m.node.Leads(shardmap.Catalog) &&
 			m.checkSwitched() == nil && reachesAllSenders(m.survey(ctx), version) {
 			m.proposeAsLeader(ctx, catalog.Command{SchemaInForce: version})
 		}
-	}
+	})
 }

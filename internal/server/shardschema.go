@@ -11,7 +11,6 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // A shard's log may have a schema that reached no surviving node's map. A recovered catalog adopts that schema before it makes
@@ -58,11 +57,11 @@ func (m *member) shardSchema(r *http.Request) (*schema.Schema, error) {
 // that has one refuses all events.
 func (m *member) adoptShardSchemaOnce(ctx context.Context) {
 	var checked shardmap.Lineage
-	for retry.Sleep(ctx, time.Second) {
+	every(ctx, time.Second, func() {
 		if lineage := m.lineage(); lineage != checked && m.node.Leads(shardmap.Catalog) {
 			if _, err := m.mapWithNewestSchema(ctx); err == nil {
 				checked = lineage
 			}
 		}
-	}
+	})
 }
