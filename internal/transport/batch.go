@@ -35,11 +35,8 @@ func (c *Client) CheckBatch(ctx context.Context, batch api.Batch, holdAnswer fun
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if c.config.Timeout > 0 { // it bounds the whole batch
-		var release func()
-		ctx, release = context.WithTimeout(ctx, c.config.Timeout)
-		defer release()
-	}
+	ctx, release := c.withTimeout(ctx)
+	defer release()
 	var (
 		results = make([]api.CheckResult, len(batch.Events))
 		ended   = make(chan *batchCheck, batchWindow)

@@ -108,11 +108,3 @@ func (c *Client) withFreshSchema(ctx context.Context, f func(*codec.Codec) *api.
 	}
 	return refusal
 }
-
-// withTimeout applies Config.Timeout to a call of several steps.
-func (c *Client) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	if c.config.Timeout == 0 {
-		return ctx, func() {}
-	}
-	return context.WithTimeout(ctx, c.config.Timeout)
-}

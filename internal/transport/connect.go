@@ -25,11 +25,7 @@ func (c *Client) Connect(ctx context.Context) {
 func (c *Client) ConnectBy(ctx context.Context, datagrams func() bool) {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	if deadline, ok := ctx.Deadline(); ok {
-		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
-		defer cancel()
-	}
-	connected, endWait := context.WithCancel(ctx)
+	connected, endWait := withHalfTheTime(ctx, flow.Never)
 	go c.keepConnected(datagrams, endWait)
 	<-connected.Done()
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -40,7 +39,6 @@ const (
 type directory struct {
 	seeds      []string
 	httpClient jsonhttp.Client
-	endDials   context.CancelFunc
 	current    atomic.Pointer[client.View]
 	wake       chan struct{}
 	// archived is signalled once a node has said that the cluster has an archive.
@@ -59,41 +57,18 @@ type directory struct {
 }
 
 func openDirectory(ctx context.Context, config Config, binding Binding) (*directory, *api.Error) {
-	dial, endDials := cancellableDials(config.DialContext)
 	d := &directory{
 		seeds: socket.WithSecondTry(slices.Clone(config.Addrs)), wake: make(chan struct{}, 1), archived: make(chan struct{}, 1),
-		httpClient: jsonhttp.New(config.Token, config.TLS, dial), endDials: endDials,
+		httpClient: jsonhttp.New(config.Token, config.TLS, config.DialContext),
 	}
 	d.httpClient.Cluster, d.onRefreshFailure = binding.Cluster, binding.OnRefreshFailure
 	d.httpClient.Lineage = func() shardmap.Lineage { return binding.Lineage }
 	if err := retry.Until(ctx, func(ctx context.Context) error { return d.fetch(ctx, false, nil) }); err != nil {
-		d.close()
+		d.httpClient.Close()
 		return nil, typedError(err)
 	}
 	d.checkForPromotion(ctx)
 	return d, nil
-}
-
-type dialFunc = func(ctx context.Context, network, addr string) (net.Conn, error)
-
-// cancellableDials lets close end the dials of a caller's own function, which may have no timeout. net/http lets a dial outlive
-// its request, and CloseIdleConnections misses one whose request is still being cancelled.
-func cancellableDials(dial dialFunc) (dialFunc, context.CancelFunc) {
-	open, endDials := context.WithCancel(context.Background())
-	if dial == nil {
-		return nil, endDials
-	}
-	return func(ctx context.Context, network, addr string) (net.Conn, error) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(open, cancel)()
-		return dial(ctx, network, addr)
-	}, endDials
-}
-
-func (d *directory) close() {
-	d.endDials()
-	d.httpClient.Close()
 }
 
 func (d *directory) view() *client.View { return d.current.Load() }
@@ -138,7 +113,7 @@ func (d *directory) takeIfDue(sinceLast, lastTook, routine time.Duration) (wait 
 // runRefresher refreshes the map until the client is closed, one request at a time however many calls want it.
 func (c *Client) runRefresher() {
 	d, ctx := c.directory, c.lifetime
-	defer d.close()
+	defer d.httpClient.Close()
 	routine := RoutineRefreshGap - rand.N(RoutineRefreshGap/2) // so that clients which start together don't ask together
 	var took time.Duration
 	for last := now(); ctx.Err() == nil; {

@@ -23,11 +23,7 @@ func (d *directory) checkForPromotion(ctx context.Context) {
 	if len(d.archived) == 0 {
 		return
 	}
-	wait := promotionPoll
-	if deadline, ok := ctx.Deadline(); ok {
-		wait = min(wait, time.Until(deadline)/2)
-	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
+	ctx, cancel := withHalfTheTime(ctx, promotionPoll)
 	defer cancel()
 	var asking sync.WaitGroup
 	for _, addr := range d.possibleStandbys() {

@@ -44,24 +44,43 @@ type Client struct {
 
 	scheme    string
 	transport *http.Transport
+	endDials  context.CancelFunc
 }
 
+type dialFunc = func(ctx context.Context, network, addr string) (net.Conn, error)
+
 // New returns a client. The TLS configuration is nil for plain HTTP, and dial is nil for socket.Dial.
-func New(token string, tlsConfig *tls.Config, dial func(ctx context.Context, network, addr string) (net.Conn, error)) Client {
+func New(token string, tlsConfig *tls.Config, dial dialFunc) Client {
+	open, endDials := context.WithCancel(context.Background())
 	if dial == nil {
-		dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-			defer cancel()
-			return socket.Dial(ctx, network, addr)
-		}
+		dial = dialWithTimeout
+	} else {
+		dial = dialWhile(open, dial)
 	}
-	c := Client{Token: token, scheme: "http", transport: &http.Transport{
+	c := Client{Token: token, scheme: "http", endDials: endDials, transport: &http.Transport{
 		DialContext: dial, TLSClientConfig: tlsConfig.Clone(), TLSHandshakeTimeout: handshakeTimeout, IdleConnTimeout: idleTimeout,
 	}}
 	if tlsConfig != nil {
 		c.scheme = "https"
 	}
 	return c
+}
+
+func dialWithTimeout(ctx context.Context, network, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return socket.Dial(ctx, network, addr)
+}
+
+// dialWhile ends the dials of a caller's own function, which may have no timeout, when open ends. net/http lets a dial outlive
+// its request, and CloseIdleConnections misses one whose request is still being cancelled.
+func dialWhile(open context.Context, dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(open, cancel)()
+		return dial(ctx, network, addr)
+	}
 }
 
 // WithIdleTimeout returns a client with connections of its own, which stay open for this long when idle.
@@ -78,8 +97,11 @@ func (c Client) WithIdleConnections(perNode int) Client {
 	return c
 }
 
-// Close closes the idle connections.
-func (c Client) Close() { c.transport.CloseIdleConnections() }
+// Close closes the idle connections. If New was given a dial function, it also ends that function's dials, now and for good.
+func (c Client) Close() {
+	c.endDials()
+	c.transport.CloseIdleConnections()
+}
 
 // Open sends a body, and returns that of a successful reply. Any other reply is a *wire.RefusedError, a redirect too.
 func (c Client) Open(ctx context.Context, addr, method, path string, body []byte) (io.ReadCloser, error) {
