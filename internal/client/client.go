@@ -81,6 +81,8 @@ type Refresh struct {
 	Suggested bool
 	// Announced, if not zero, is a version of the map that a node has told of.
 	Announced uint64
+	// Needless says that a node has the same map, and Archived that it has an archive. They answer AskMapVersion.
+	Needless, Archived bool
 }
 
 // Client is the state of one client. It is not safe for concurrent use.

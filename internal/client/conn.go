@@ -292,6 +292,8 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 		c.out.Refresh.Announced = max(c.out.Refresh.Announced, reply.Position)
 		c.takeReports(conn.node, reply.Body)
 	case index == inquirySlot:
+	case index == mapVersionSlot:
+		c.receiveMapVersion(conn, reply)
 	case reply.Tag == wire.TagRollCall:
 		return c.receiveRollCall(conn, reply)
 	case reply.Tag == wire.TagPrimaries:

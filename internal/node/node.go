@@ -60,7 +60,7 @@ type Config struct {
 	// of the local catalog copy after a change. Neither may block.
 	OnNewerMap func(from shardmap.NodeID)
 	OnCatalog  func(*shardmap.Map)
-	// OnApplied is as in store.Config.
+	// OnApplied is as in store.Config. It is set if the node has an archive.
 	OnApplied func(shardmap.ShardID, []replica.Entry)
 }
 
@@ -164,7 +164,7 @@ func Open(config Config) (*Node, error) {
 	n.largeReader.init(n)
 	n.server = serve.New(serve.Config{
 		Self: config.Self, Map: config.Map, ReadPath: n.readPath, Clock: systemClock{}, MemoryBudget: config.MemoryBudget,
-		MemoryUsed: n.pool.Used, Metrics: n.metrics, Defer: n.largeReader.add,
+		MemoryUsed: n.pool.Used, Metrics: n.metrics, Defer: n.largeReader.add, Archived: config.OnApplied != nil,
 	})
 	n.step(n.tick)
 	config.Metrics.MustRegister(collector{n})

@@ -34,6 +34,8 @@ type Config struct {
 	// Defer takes a read that would delay other clients if a worker answered it: its answer is large, or its client is
 	// slow to take replies. The shell later calls Server.AnswerDeferred or RefuseDeferred, which may admit a write. Defer must not block.
 	Defer func(DeferredRead)
+	// Archived says that the node has an archive, so clients must watch for the promotion of a standby.
+	Archived bool
 	// NeverQuiet lets a simulation with few clients gather writes and hold acknowledgements, as a busy node does.
 	NeverQuiet bool
 }

@@ -140,7 +140,7 @@ func (w *Worker) run(op *operation) {
 		w.server.inquiries.add(inquiry{op.Suspect, s, w.now + flow.InquiryLasts})
 		s.replied = true // with any news that the client has missed
 	default: // a ping
-		s.out.add(wire.Reply{Tag: op.AnswerTag})
+		s.out.add(wire.Pong(op.AnswerTag, w.server.shards.Load().Version, w.server.config.Archived))
 		s.replied = true
 	}
 }

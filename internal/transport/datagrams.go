@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
@@ -54,7 +55,7 @@ func (c *Client) renewTicketIfDue(timeout time.Duration, sources []string) {
 	if err != nil || !ticket.IsWhole() {
 		return
 	}
-	d.lineage, d.renewAt = lineage, now()+ticketRenewal
+	d.lineage, d.renewAt = lineage, now()+ticketRenewal-rand.N(ticketRenewal/2) // so that clients which start together don't ask together
 	udp := d.socket
 	if udp == nil {
 		if udp, err = c.openSocket(); err != nil {

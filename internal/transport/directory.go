@@ -14,6 +14,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/jsonhttp"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -28,9 +29,11 @@ const (
 	// A slow refresh opens connections to several nodes, which may all be short of CPU. The next suggested one therefore
 	// waits slowRefreshFactor times as long as it took.
 	slowRefreshFactor = 3
-	// RoutineRefreshGap is the longest that a client goes without asking for the map.
+	// RoutineRefreshGap is the longest that a client goes without comparing its map with a node's.
 	RoutineRefreshGap = 30 * time.Second
-	refreshTimeout    = 2 * time.Second
+	// A fetch costs both ends a TLS handshake. So versionLead before a routine one, the client asks on an open connection whether it is needed.
+	versionLead    = 2 * time.Second
+	refreshTimeout = 2 * time.Second
 	// confirmationWait is how long a refresh that has an answer waits for silent nodes. Other calls may need the next refresh.
 	confirmationWait = 500 * time.Millisecond
 )
@@ -49,6 +52,8 @@ type directory struct {
 	refusedAt atomic.Pointer[string]
 	// firstSource is the address that brought the first map.
 	firstSource atomic.Pointer[string]
+	// matchedAt is the flow.Instant at which a node last said that it has the same map.
+	matchedAt atomic.Int64
 	// onRefreshFailure may be nil.
 	onRefreshFailure func(*api.Error)
 
@@ -84,6 +89,12 @@ func (d *directory) boundClient() jsonhttp.Client {
 
 // request notes a reason to refresh the map. It doesn't block.
 func (d *directory) request(why client.Refresh) {
+	if why.Needless {
+		d.matchedAt.Store(int64(now()))
+	}
+	if why.Archived {
+		signal(d.archived)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	was := d.wanted
@@ -117,13 +128,10 @@ func (c *Client) runRefresher() {
 	routine := RoutineRefreshGap - rand.N(RoutineRefreshGap/2) // so that clients which start together don't ask together
 	var took time.Duration
 	for last := now(); ctx.Err() == nil; {
-		wait, awaited := d.takeIfDue(now()-last, took, routine)
+		routineAt := max(last, flow.Instant(d.matchedAt.Load())) + routine
+		wait, awaited := d.takeIfDue(now()-last, took, routineAt-last)
 		if wait > 0 {
-			select {
-			case <-time.After(wait):
-			case <-d.wake:
-			case <-ctx.Done():
-			}
+			c.awaitRefresh(wait, routineAt-versionLead-now())
 			continue
 		}
 		last = now()
@@ -143,6 +151,22 @@ func (c *Client) runRefresher() {
 			core.EndRefresh(confirmed)
 		}
 		c.unlock(thisGoroutine)
+	}
+}
+
+// awaitRefresh waits for at most so long. If untilAsking passes meanwhile, it asks a node for the version of its map.
+func (c *Client) awaitRefresh(wait, untilAsking time.Duration) {
+	var ask <-chan time.Time
+	if untilAsking > 0 {
+		ask = time.After(untilAsking)
+	}
+	select {
+	case <-ask:
+		c.lock(now()).AskMapVersion()
+		c.unlock(thisGoroutine)
+	case <-time.After(wait):
+	case <-c.directory.wake:
+	case <-c.lifetime.Done():
 	}
 }
 

@@ -348,7 +348,7 @@ func (n *fakeNode) serve(conn net.Conn) {
 			case n.dead:
 				x.hangUp = true
 			case x.Kind == kindPing:
-				x.reply = &wire.Reply{Tag: x.Tag}
+				x.reply = new(wire.Pong(x.Tag, cmp.Or(n.cutOffAt, f.shardMap).Version, false))
 				n.pings++
 			case f.script == nil || !f.script(&x):
 				x.serve()

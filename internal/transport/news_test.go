@@ -58,3 +58,30 @@ func testRedirect(t *testing.T, late bool) {
 		t.Errorf("%d checks went to the old primary", misled.Load())
 	}
 }
+
+func TestAConnectedClientFetchesOnlyAMapThatHasChanged(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f := startFake(t, fakeOptions{nodes: 3, shards: 3})
+		client := f.dial(t, transport.Config{IdleTimeout: 10 * time.Minute})
+		ask(t, client, "c1")
+		fetchesIn := func(d time.Duration) (fetches int) {
+			f.locked(func() { f.mapRequests = 0 })
+			time.Sleep(d)
+			f.locked(func() { fetches = f.mapRequests })
+			return fetches
+		}
+		if n := fetchesIn(5 * time.Minute); n != 0 {
+			t.Errorf("the client fetched its own map %d times", n)
+		}
+		newer := *client.Map()
+		newer.Version++
+		f.locked(func() { f.shardMap = &newer })
+		if n := fetchesIn(transport.RoutineRefreshGap); n != 1 || client.Map().Version != newer.Version {
+			t.Errorf("after a change, %d fetches brought version %d", n, client.Map().Version)
+		}
+		time.Sleep(5 * time.Minute)
+		if n := fetchesIn(transport.RoutineRefreshGap); n == 0 || client.Stats().Connections != 0 {
+			t.Errorf("an idle client has %d connections, and made %d fetches", client.Stats().Connections, n)
+		}
+	})
+}

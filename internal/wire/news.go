@@ -66,3 +66,15 @@ func Silences(body []byte) iter.Seq[Silence] {
 		}
 	}
 }
+
+// Pong returns the reply to a ping, which has the version of the node's map and says whether the node has an archive.
+func Pong(tag, mapVersion uint64, archived bool) Reply {
+	reply := Reply{Tag: tag, Position: mapVersion}
+	if archived {
+		reply.Epoch = 1
+	}
+	return reply
+}
+
+// MapOfPong undoes Pong. Version 4 nodes send zero, which is no map's version.
+func (r *Reply) MapOfPong() (version uint64, archived bool) { return r.Position, r.Epoch == 1 }
