@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -168,7 +169,8 @@ func (w *Write) submitOwnWrites(c *Client) {
 		codec.SetSalt(own.command, w.saltOfNextWrite(c))
 		own.inDoubt = w.ofCheck && slices.ContainsFunc(own.members, func(m member) bool { return w.updates[m.index].inDoubt })
 		if codec.KindOf(own.command).FromConsumer() {
-			own.ackWithin = c.pace().Acknowledge - c.pace().Gather
+			own.ackWithin = min(c.pace().Acknowledge-c.pace().Gather, flow.NodeDeadline) // the shard's next command waits for it
+			own.ofStream, own.small = true, len(own.command) <= flow.SmallQueueBytes && c.hasTicket()
 		}
 		own.urgent = own.urgent || w.check != nil
 		if w.check != nil && !w.updates[own.members[0].index].isLookup {

@@ -30,6 +30,8 @@ type write struct {
 
 	// gathered says that the gatherer made it, and may use it again.
 	gathered bool
+	// ofStream says that a stream's consumer has gathered it.
+	ofStream bool
 	// small says that it may share a connection with reads.
 	small bool
 	// These are as in wire.Op.
@@ -132,7 +134,7 @@ func (w *write) sendTo(c *Client, n *node) {
 // large for a moment, and it would otherwise dial every node just when all are busiest.
 func (w *write) sparesDial(n *node) bool {
 	conn := n.conns[readOp]
-	return (w.gathered || w.fromCheck) && len(w.command) <= flow.FullBytes/2 && n.conns[writeOp] == nil && conn != nil && conn.channel != nil
+	return (w.gathered || w.fromCheck || w.ofStream) && len(w.command) <= flow.FullBytes/2 && n.conns[writeOp] == nil && conn != nil && conn.channel != nil
 }
 
 // takesSmallWrite reports whether a node's connection for reads takes another small write. Those add up while a node is stalled,

@@ -52,11 +52,7 @@ func (c *Client) CheckWithin(ctx context.Context, timeout time.Duration, check a
 	}
 	call := client.NewCheck(c.directory.view(), options, check, holdAnswer, w)
 	defer c.convoys.end()
-	if c.convoys.begin(options.Began) && options.Timeout >= minConvoyTimeout {
-		c.startInConvoy(newCall{call: call, release: w.release})
-	} else {
-		c.start(newCall{call: call, release: w.release}, thisGoroutine)
-	}
+	c.startBlocking(newCall{call: call, release: w.release}, c.convoys.begin(options.Began) && options.Timeout >= minConvoyTimeout)
 	return w.wait(ctx, c, call, &c.checkWaiters)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/erasure"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -55,11 +56,12 @@ func (c *Client) checkShard(shard int) *api.Error {
 
 // submit sends one command to each of the shards.
 func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]codec.Outcome, *api.Error) {
-	var call *client.Write
-	_, _ = await(ctx, c, &c.recordWaiters, func(options client.Options, done client.Receiver[[]api.Result]) client.Call { // Outcomes has the error
-		call = client.NewCommand(options, shards, command, done)
-		return call
-	})
+	w := newWaiter[[]api.Result](&c.recordWaiters)
+	call := client.NewCommand(c.optionsOf(ctx), shards, command, w)
+	// A consumer submits for all shards at once, from a goroutine for each. In a fleet, each command would fill little of its packet.
+	inConvoy := codec.KindOf(command).FromConsumer() && len(command) <= flow.SmallQueueBytes && flow.IsFleet(len(c.Map().Nodes))
+	c.startBlocking(newCall{call: call, release: w.release}, inConvoy)
+	_, _ = w.wait(ctx, c, call, &c.recordWaiters) // Outcomes has the error
 	return call.Outcomes()
 }
 

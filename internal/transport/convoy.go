@@ -55,9 +55,10 @@ func (v *convoys) setForming(forming bool) (was bool) {
 	return was
 }
 
-// startInConvoy leaves a call in the intake. The convoy's first caller starts all that are there.
-func (c *Client) startInConvoy(call newCall) {
-	if !c.intake.add(call) {
+// startBlocking starts a call whose caller waits for it. One that joins a convoy stays in the intake, and the convoy's first
+// caller starts all that are there.
+func (c *Client) startBlocking(call newCall, inConvoy bool) {
+	if !inConvoy || !c.intake.add(call) {
 		c.start(call, thisGoroutine)
 		return
 	}

@@ -1,6 +1,7 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -36,7 +38,7 @@ type session struct {
 }
 
 const (
-	// sendInterval is the time between a busy shard's commands. It is a round of the nodes', with the time to reply.
+	// sendInterval is the least time between a busy shard's commands. It is a round of the nodes', with the time to reply.
 	sendInterval = flow.Gather + flow.RoundInterval
 	// drainTime is how long a session that ends goes on sending what it has read.
 	drainTime = 3 * time.Second
@@ -100,9 +102,15 @@ func (s *session) send(ctx context.Context) {
 	defer sending.Wait()
 	ticker := time.NewTicker(sendInterval)
 	defer ticker.Stop()
+	var known *shardmap.Map
+	var shards []int
 	for ctx.Err() == nil {
 		<-ticker.C
-		for shard := range s.feed.senders {
+		if current := s.cluster.Map(); current != known {
+			known, shards = current, shardsByPrimary(current)
+			ticker.Reset(max(sendInterval, flow.PaceFor(len(current.Nodes), 0).Gather))
+		}
+		for _, shard := range shards {
 			if out := &s.feed.senders[shard]; out.due.Load() && out.busy.CompareAndSwap(false, true) {
 				sending.Go(func() {
 					defer out.busy.Store(false)
@@ -113,6 +121,15 @@ func (s *session) send(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// shardsByPrimary lists the shards, with those that one node should lead side by side.
+func shardsByPrimary(m *shardmap.Map) (shards []int) {
+	for shard := range m.Shards {
+		shards = append(shards, shard)
+	}
+	slices.SortFunc(shards, func(a, b int) int { return cmp.Compare(m.Shards[a].Want[0], m.Shards[b].Want[0]) })
+	return shards
 }
 
 func (s *session) flush(ctx context.Context, shard int) (err error) {
