@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -34,6 +35,8 @@ type Gateway struct {
 	connections *Connections
 	log         *slog.Logger
 	queue       socketQueue
+	// refusedBytes is what the events of refused checks are charged.
+	refusedBytes atomic.Int64
 
 	mu            sync.Mutex
 	home          home.Home
@@ -41,7 +44,7 @@ type Gateway struct {
 	dials         int
 	lastMap       *shardmap.Map // of the last client to be retired
 	retiredCounts clientCounts
-	closing       sync.WaitGroup // of retired clients
+	closing       sync.WaitGroup // of retired clients, and of goWith
 
 	probing  sync.Mutex
 	probedAt time.Time
@@ -57,6 +60,8 @@ type tokenClient struct {
 
 	giveBack func()
 	hot      hotChecks
+
+	refused, refusedAsHot refusedBatch
 
 	seeking sync.Mutex // held while the gateway looks for a restored cluster with this token
 

@@ -231,9 +231,11 @@ func (x *exchange) authorize(rights wire.Rights) *api.Error {
 	return x.h.options.Authorize(x.r, rights)
 }
 
+const headerForward = "Lately-Forward"
+
 // forwarding returns the context for the client's call, which honours the Lately-Forward header.
 func (x *exchange) forwarding() (context.Context, *api.Error) {
-	switch forward := x.r.Header.Get("Lately-Forward"); {
+	switch forward := x.r.Header.Get(headerForward); {
 	case forward == "" || strings.EqualFold(forward, "yes"):
 		return x.r.Context(), nil
 	case !strings.EqualFold(forward, "no"):

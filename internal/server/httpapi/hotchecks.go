@@ -77,7 +77,7 @@ func (h *hotChecks) refusal(k *queuedCheck, overloaded bool, hotKeys func() []cl
 	}
 	if h.refusals++; !slices.Equal(entities, h.entities) {
 		h.entities = append([]string(nil), entities...)
-		err := api.Errorf(api.CodeHotKey, "this gateway has more checks than it can answer in time, and this one's key has far more than its share: %s; nothing of it was done",
+		err := api.Errorf(api.CodeHotKey, "this gateway has more checks than it can answer in time, and this one's key has far more than its share: %s"+sendEventAgain,
 			strings.Join(h.entities, ", "))
 		err.Entities = h.entities
 		h.reply = newQueueReply(err)

@@ -103,15 +103,18 @@ func statedTimeout(body []byte) (timeout time.Duration) {
 type queueReply struct {
 	body   []byte
 	length []string
+	isHot  bool
 }
 
 func newQueueReply(err *api.Error) queueReply {
 	var out apijson.Encoder
 	out.Failure(err, nil)
-	return queueReply{out.Bytes(), []string{strconv.Itoa(len(out.Bytes()))}}
+	return queueReply{out.Bytes(), []string{strconv.Itoa(len(out.Bytes()))}, err.Code == api.CodeHotKey}
 }
 
-var queueTooLong = newQueueReply(api.Errorf(api.CodeOverloaded, "this gateway has more checks than it can answer within this one's timeout; nothing of it was done"))
+const sendEventAgain = "; if it saves an event, that may not count, so send it to /v1/events with the same ID"
+
+var queueTooLong = newQueueReply(api.Errorf(api.CodeOverloaded, "this gateway has more checks than it can answer within this one's timeout"+sendEventAgain))
 
 // queueRefusal returns the reply to a check that has waited too long.
 func (g *Gateway) queueRefusal(call *front.Call) (_ queueReply, refused bool) {
@@ -143,4 +146,5 @@ func (g *Gateway) serveCall(call *front.Call) {
 	_, _ = call.Write(refusal.body) // it fails only if the caller has gone
 	path, _ := endpointOf(call.Request.URL.Path)
 	g.metrics.byPath[path].refused.Inc()
+	g.keepEvent(call.Request, call.Body, refusal.isHot)
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -38,17 +39,25 @@ func newStoreName(m *shardmap.Map) *storeName {
 // a recovery has given up. Only the caller can tell such a test from a restore that has replaced its cluster. An unfinished restore
 // has no name, so that no caller moves to it.
 func (x *exchange) checkStore(client *transport.Client) *api.Error {
-	m := client.Map()
-	name := x.h.store.Load()
-	if name == nil || name.of != m {
-		name = newStoreName(m)
-		x.h.store.Store(name)
-	}
-	cluster, store, fences := name.cluster, name.header[0], m.Fences()
-	if !m.Restoring {
+	name := x.h.storeOf(client.Map())
+	if !name.of.Restoring {
 		x.w.Header()[headerStore] = name.header
 	}
-	meant := x.r.Header.Get(headerStore)
+	return name.admit(x.r, client)
+}
+
+func (h *Handler) storeOf(m *shardmap.Map) *storeName {
+	name := h.store.Load()
+	if name == nil || name.of != m {
+		name = newStoreName(m)
+		h.store.Store(name)
+	}
+	return name
+}
+
+func (name *storeName) admit(r *http.Request, client *transport.Client) *api.Error {
+	m, cluster, store := name.of, name.cluster, name.header[0]
+	meant := r.Header.Get(headerStore)
 	if meant == "" || meant == store || meant == cluster {
 		return nil
 	}
@@ -57,7 +66,7 @@ func (x *exchange) checkStore(client *transport.Client) *api.Error {
 	if _, err := fmt.Sscanf(meant, cluster+recoveredFormat, &seenFences, &lineage); err != nil {
 		return api.Errorf(api.CodeUnavailable, "this is another cluster than the one that the caller has used; to use this one, restart the caller")
 	}
-	if seenFences <= fences && (lineage == 0 || slices.ContainsFunc(m.Forks, func(f shardmap.Fork) bool { return f.ID == lineage })) {
+	if seenFences <= m.Fences() && (lineage == 0 || slices.ContainsFunc(m.Forks, func(f shardmap.Fork) bool { return f.ID == lineage })) {
 		return nil
 	}
 	client.SuggestRefresh() // the caller may have heard of the recovery first

@@ -72,6 +72,24 @@ func (buffers *Buffers) DecodeCheck(body []byte, name string) (CheckRequest, *ap
 	return request, d.finish()
 }
 
+// EventSavedAfter returns the event of a check's body, if that says "save": "after" and the event can be read. It skips the other options.
+func (buffers *Buffers) EventSavedAfter(body []byte) (event api.Event, ok bool) {
+	var d decoder
+	d.reset(body)
+	savesAfter := false
+	for name := range d.members {
+		if name == "event" {
+			var err *api.Error
+			d.fields = reserve(&buffers.fields, 16)
+			event, err = d.event()
+			ok = err == nil
+		} else if value := d.value(); name == "save" {
+			savesAfter = value == api.StringValue("after")
+		}
+	}
+	return event, ok && savesAfter && d.finish() == nil
+}
+
 // setAside takes the bad questions out of a partial check, and fails any other check that has one.
 func (r *CheckRequest) setAside(d *decoder) {
 	r.unreadable = d.badQuestions
