@@ -136,7 +136,9 @@ func (h *HTTP) postCheck(path string, c *load.Check, decode func(*load.Check, []
 	h.pool.post(path, h.body, h.calls.CheckTimeout, func(status int, text []byte) {
 		defer c.Done()
 		switch {
-		case status == 0:
+		case status == neverSent:
+			c.Failure = "never sent, since all connections were busy"
+		case status == noReply:
 			c.Failure = "no reply"
 		case status != http.StatusOK && !hasAnswers(text):
 			c.Failure = http.StatusText(status)

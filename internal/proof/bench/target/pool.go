@@ -2,13 +2,13 @@ package target
 
 import (
 	"bufio"
-	"bytes"
-	"fmt"
 	"net"
-	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
+
+	"github.com/latelydb/lately/internal/wire/socket"
 )
 
 // With more than maxConnections in each process, the kernel would spend the load's time searching for free ports.
@@ -27,10 +27,12 @@ type pool struct {
 	waiting []*request
 }
 
+const noReply, neverSent = 0, -1
+
 type request struct {
 	text     []byte
 	deadline time.Time
-	// done gets the status 0 if there was no reply. body is valid until it returns.
+	// done gets an HTTP status, noReply or neverSent. body is valid until it returns.
 	done func(status int, body []byte)
 }
 
@@ -41,8 +43,11 @@ type connection struct {
 
 // post doesn't wait for the reply.
 func (p *pool) post(path string, body []byte, timeout time.Duration, done func(status int, body []byte)) {
-	text := fmt.Appendf(make([]byte, 0, 160+len(body)), "POST %s HTTP/1.1\r\nHost: %s\r\nUser-Agent: lately-bench\r\n"+
-		"Content-Length: %d\r\nContent-Type: application/json\r\n\r\n", path, p.addr, len(body))
+	text := make([]byte, 0, 160+len(body))
+	for _, part := range [...]string{"POST ", path, " HTTP/1.1\r\nHost: ", p.addr, "\r\nUser-Agent: lately-bench\r\nContent-Length: "} {
+		text = append(text, part...)
+	}
+	text = append(strconv.AppendInt(text, int64(len(body)), 10), "\r\nContent-Type: application/json\r\n\r\n"...)
 	p.dispatch(&request{append(text, body...), time.Now().Add(timeout), done})
 }
 
@@ -76,8 +81,9 @@ func (c *connection) send(r *request) {
 func (p *pool) run(first *request) {
 	c := &connection{current: first}
 	var err error
-	c.Conn, err = (&net.Dialer{Deadline: first.deadline}).Dial("tcp", p.addr)
+	c.Conn, err = (&net.Dialer{Deadline: first.deadline, KeepAlive: -1}).Dial("tcp", p.addr)
 	if err == nil {
+		c.Conn = socket.Direct(c.Conn)
 		c.send(first)
 		p.readReplies(c)
 		_ = c.Close() // it has failed, or been asked to
@@ -88,7 +94,7 @@ func (p *pool) run(first *request) {
 	unanswered, next := c.current, p.next()
 	p.mu.Unlock()
 	if unanswered != nil {
-		unanswered.done(0, nil)
+		unanswered.done(noReply, nil)
 	}
 	if next != nil {
 		p.dispatch(next)
@@ -99,7 +105,7 @@ func (p *pool) run(first *request) {
 // oldest, then once it was behind every request would leave with no time left, and would cost a connection.
 func (p *pool) next() (r *request) {
 	for len(p.waiting) > 0 && time.Until(p.waiting[0].deadline) <= 0 {
-		go p.waiting[0].done(0, nil)
+		go p.waiting[0].done(neverSent, nil)
 		p.waiting = p.waiting[1:]
 	}
 	if last := len(p.waiting) - 1; last >= 0 {
@@ -108,23 +114,22 @@ func (p *pool) next() (r *request) {
 	return r
 }
 
+var replyReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 16<<10) }}
+
 func (p *pool) readReplies(c *connection) {
-	in := bufio.NewReaderSize(c, 16<<10)
-	var body bytes.Buffer
+	in := replyReaders.Get().(*bufio.Reader)
+	defer replyReaders.Put(in)
+	in.Reset(c.Conn)
 	for {
-		response, err := http.ReadResponse(in, nil) //nolint:bodyclose // it is read to its end, or the connection is closed
+		response, err := readReply(in)
 		if err != nil {
-			return
-		}
-		body.Reset()
-		if _, err := body.ReadFrom(response.Body); err != nil {
 			return
 		}
 		_ = c.SetDeadline(time.Time{}) // as in send
 		p.mu.Lock()
 		answered := c.current
 		c.current = nil
-		if answered != nil && !response.Close {
+		if answered != nil && !response.closes {
 			c.current = p.next()
 			if c.current == nil {
 				p.idle = append(p.idle, c)
@@ -138,8 +143,8 @@ func (p *pool) readReplies(c *connection) {
 		if next != nil {
 			c.send(next)
 		}
-		answered.done(response.StatusCode, body.Bytes())
-		if response.Close {
+		answered.done(response.status, response.body)
+		if response.closes {
 			return
 		}
 	}
