@@ -124,46 +124,66 @@ func (c *Client) Record(b *load.Batch) {
 	}()
 }
 
-// checkCall is reused with its check.
+// checkCall is reused as soon as its check is answered, as a handler's memory would be. The check itself lasts until its event is
+// acknowledged, which in a fleet is long enough to leave the processor's cache.
 type checkCall struct {
 	renderer
+	workload  *workload.Workload // of the questions
 	questions []lately.Question
 	answers   []lately.Answer
 	done      func(lately.CheckResult, error)
-	saved     func(lately.Result)
-	from      *Client
-	request   lately.Check
+
+	from    *Client
+	check   *load.Check
+	request lately.Check
 }
 
-// Check implements load.Store.
-func (c *Client) Check(check *load.Check) {
-	w := c.workload
-	call, reused := check.Scratch.(*checkCall)
-	if !reused {
-		call = &checkCall{done: func(result lately.CheckResult, err error) {
-			if err != nil {
-				check.Failure = cause(err)
-			} else {
-				call.answers = result.Answers // a named check may have more values than the workload has questions
-				c.readAnswers(check, result.Answers[:len(w.Questions)])
-			}
-			check.Done()
-		}}
-		call.saved = func(result lately.Result) {
+var checkCalls sync.Pool
+
+func newCheckCall(w *workload.Workload) *checkCall {
+	if call, reused := checkCalls.Get().(*checkCall); reused && call.workload == w {
+		return call
+	}
+	call := &checkCall{workload: w, answers: make([]lately.Answer, len(w.Questions))}
+	call.done = call.end
+	for _, q := range w.Questions {
+		o := &w.Objects[q.Object]
+		call.questions = append(call.questions, lately.Question{Entity: o.Entity, Object: o.Name, Window: q.Window, Last: o.Last()})
+	}
+	return call
+}
+
+func (call *checkCall) end(result lately.CheckResult, err error) {
+	check := call.check
+	if err != nil {
+		check.Failure = cause(err)
+	} else {
+		call.answers = result.Answers // a named check may have more values than the workload has questions
+		call.from.readAnswers(check, result.Answers[:len(call.questions)])
+	}
+	checkCalls.Put(call)
+	check.Done()
+}
+
+// onResultOf returns the check's OnResult, which is reused with the check.
+func onResultOf(check *load.Check) func(lately.Result) {
+	if check.Scratch == nil {
+		check.Scratch = func(result lately.Result) {
 			if result.Status.OK() {
 				check.Saved("")
 			} else {
 				check.Saved(string(result.Err.Code))
 			}
 		}
-		for _, q := range w.Questions {
-			o := &w.Objects[q.Object]
-			call.questions = append(call.questions, lately.Question{Entity: o.Entity, Object: o.Name, Window: q.Window, Last: o.Last()})
-		}
-		call.answers = make([]lately.Answer, len(call.questions))
-		check.Scratch = call
 	}
+	return check.Scratch.(func(lately.Result))
+}
 
+// Check implements load.Store.
+func (c *Client) Check(check *load.Check) {
+	w := c.workload
+	call := newCheckCall(w)
+	call.from, call.check = c, check
 	event := &call.render(w, check.Event)[0]
 	for i, q := range w.Questions {
 		o := &w.Objects[q.Object]
@@ -180,7 +200,7 @@ func (c *Client) Check(check *load.Check) {
 		request.Event, request.Save = event, lately.SaveFirst
 	}
 	if check.SaveAfter {
-		request.Event, request.Save, request.OnResult = event, lately.SaveAfter, call.saved
+		request.Event, request.Save, request.OnResult = event, lately.SaveAfter, onResultOf(check)
 	}
 	if c.calls.AnyFresh {
 		request.Read = lately.ReadAnyFresh
