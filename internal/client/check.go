@@ -397,7 +397,9 @@ func (k *Check) end(c *Client) {
 	c.end(&k.call)
 	if k.savesAfter() && !k.mustSave() {
 		k.err = k.saveAfter.checkHasEnded(c, k.plan, k.err)
-		k.flagUncommitted()
+		if c.config.InNode != 0 {
+			k.flagUncommitted()
+		}
 	}
 	k.decideReuse()
 }

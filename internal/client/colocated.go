@@ -35,8 +35,11 @@ func (c *Client) isColocated(id shardmap.NodeID) bool {
 
 // awaitCommit keeps the check open if a colocated primary has answered a query, and counted an event that it has yet to commit.
 func (k *Check) awaitCommit(c *Client, query *codec.Query, reply *wire.Reply, from *node) {
+	if !c.isColocated(from.id) {
+		return
+	}
 	w := k.saveAfter.writeOf(query)
-	if w == nil || reply.Role != wire.RolePrimary || query.Verdict.Outcome() != codec.Saved || !c.isColocated(from.id) {
+	if w == nil || reply.Role != wire.RolePrimary || query.Verdict.Outcome() != codec.Saved {
 		return
 	}
 	w.commit.needed = true

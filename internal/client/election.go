@@ -45,7 +45,7 @@ func (w *electionWait) due() flow.Instant {
 
 // parkForElection parks an operation if it needs a primary that is away, and reports whether it has.
 func (c *Client) parkForElection(o *op) bool {
-	n := c.byID[c.Primary(o.shard)]
+	n := c.knownNode(c.Primary(o.shard))
 	if n == nil || !n.isAvoided() || n.removed || o.only != 0 || o.self.copies(c) > primaryToRead {
 		return false
 	}

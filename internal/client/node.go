@@ -51,14 +51,19 @@ type node struct {
 	cuts nodeCuts
 }
 
+// knownNode returns nil for a node that the client hasn't used.
+func (c *Client) knownNode(id shardmap.NodeID) *node {
+	cached := c.cacheSlot(id)
+	if n := *cached; n == nil || n.id != id {
+		*cached = c.byID[id]
+	}
+	return *cached
+}
+
 // node returns nil for a node that the map doesn't have.
 func (c *Client) node(id shardmap.NodeID) *node {
-	cached := c.cacheSlot(id)
-	if n := *cached; n != nil && n.id == id {
+	if n := c.knownNode(id); n != nil {
 		return n
-	}
-	if *cached = c.byID[id]; *cached != nil {
-		return *cached
 	}
 	member, ok := c.view.Node(id)
 	if !ok {
@@ -67,7 +72,7 @@ func (c *Client) node(id shardmap.NodeID) *node {
 	}
 	n := &node{id: id, name: member.Name, removed: member.IsGivenUp()}
 	c.byID[id], c.nodes = n, append(c.nodes, n)
-	*cached = n
+	*c.cacheSlot(id) = n
 	return n
 }
 

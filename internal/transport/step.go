@@ -101,6 +101,7 @@ func (c *Client) setTimer(due flow.Instant) {
 // onTimer first reads the datagrams that have come. In a process that is short of CPU, Go runs timers long before it looks
 // at sockets, and the nodes would seem silent.
 func (c *Client) onTimer() {
+	growStack(0)
 	c.mu.Lock()
 	udp := c.datagrams.socket
 	c.mu.Unlock()
@@ -111,6 +112,14 @@ func (c *Client) onTimer() {
 	c.tickAt = flow.Never
 	core.Tick()
 	c.unlock(thisGoroutine)
+}
+
+// growStack makes a new goroutine's stack large enough for a step. Go would otherwise copy it several times, deep within the step.
+//
+//go:noinline
+func growStack(at int) byte {
+	var room [6 << 10]byte
+	return room[at]
 }
 
 // runFlusher starts the calls and writes the requests that other goroutines have left to it, until the client is closed.
