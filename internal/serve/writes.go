@@ -218,7 +218,7 @@ func (s *Server) proposeRound(h *host.Host, now flow.Instant, applying flow.Appl
 	q.mu.Lock()
 	q.roundMoved.Store(false)
 	cutsChecks := s.cutsChecks(now)
-	q.gatherer.SlowsImports = cutsChecks || h.PeerIsBehind()
+	q.gatherer.SlowsImports = cutsChecks || q.delaysLive.Load() || h.PeerIsBehind()
 	q.gatherer.Nodes = len(s.shards.Load().Nodes)
 	expired := q.gatherer.AdmitWaiting(now, applying)
 	q.round = q.gatherer.Seal(now, h.BeginRound(s.waiting(now)), q.round[:0])

@@ -11,7 +11,10 @@ Found by the project's benchmarks.
 **Fix.** A node that has live writes and is 30 ms behind with applying says so in its heartbeats (`internal/host/behind.go`). Its peers then admit ten chunks a second. The simulator's case fails no live event.
 
 **A gap in that fix.** Its test passed by its seed: 15 of 30 seeds failed 7 to 34% of the live events. All waiting chunks were let in at once, at an import's start and whenever the slow node had caught up.
-The gap between chunks now halves with each, from 100 ms. Three of 30 seeds still fail 1.2 to 1.4%, where the test allows 1%. Without the slow start, nine failed up to 13%.
+The gap between chunks now halves with each, from 100 ms. Three of 30 seeds still failed 1.2 to 1.4%, where the test allows 1%. Without the slow start, nine failed up to 13%.
+
+We blamed that ramp, but with one that took 100 ms for each doubling, a seed in 60 still failed. The slow node slowed its peers and not itself. Its own chunks, which a client awaits, kept the peers' from being applied,
+until 400 ms of those were overdue and went ahead of live writes. Now it slows its own too. None of 200 seeds fails a live event, and the import gets 108 chunks through in place of 116.
 
 **Failed tries.** At 100 ms behind, 13% still failed. Refusing the chunks instead halved an import's rate, and could have stopped it for good.
 
