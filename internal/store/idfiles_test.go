@@ -15,6 +15,7 @@ import (
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/store/mark"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -201,6 +202,7 @@ func TestAPowerCutAtAnyStepLeavesOneWholeCheckpoint(t *testing.T) {
 		b := newBusyShard(t, uint64(crashAt))
 		b.rounds(7)
 		before := b.digest
+		b.store.config.Mark = mark.UnlessCrashed{Mark: b.store.config.Mark, Crashed: b.files.Crashed}
 		b.files.CrashAt(crashAt)
 		_, err := b.tryRound()
 		after := b.machine.Shard.Digest()

@@ -81,7 +81,7 @@ func (s *Store) Sync() (replica.Address, error) {
 	synced, err := s.log.Sync()
 	length := uint64(synced)
 	// The next process may write other records in the place of those that failed. A snapshot with the old ones would then be long enough.
-	if err != nil && !errors.Is(err, wal.ErrFull) && !errors.Is(err, wal.ErrClosed) && !errors.Is(err, disk.ErrCrashed) {
+	if err != nil && !errors.Is(err, wal.ErrFull) && !errors.Is(err, wal.ErrClosed) {
 		length |= setAside
 	}
 	if !s.keepsMark.Load() {

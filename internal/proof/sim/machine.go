@@ -100,7 +100,7 @@ func (m *machine) open(bootstrap bool) {
 	m.off = false
 	s, state, err := store.Open(store.Config{
 		MinIDFileBytes: 100, // so that a few events are enough to take both forms of checkpoint
-		FS:             m.disk, Dir: "/data", Mark: m.mark, Pool: c.pool, Self: m.id, Map: m.shards, Bootstrap: bootstrap,
+		FS:             m.disk, Dir: "/data", Mark: mark.UnlessCrashed{Mark: m.mark, Crashed: m.disk.Crashed}, Pool: c.pool, Self: m.id, Map: m.shards, Bootstrap: bootstrap,
 		WallMs: m.WallMs(), SegmentBytes: c.segmentBytes, Rand: c.source,
 	})
 	if errors.Is(err, disk.ErrFull) && !m.disk.Crashed() {

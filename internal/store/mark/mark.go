@@ -38,3 +38,16 @@ func (m *Mem) Set(v Value) { *m = Mem{v, true} }
 
 // Close implements [Mark]. The value stays.
 func (m *Mem) Close() error { return nil }
+
+// UnlessCrashed is for tests. It ignores a process that has crashed inside a call to a simulated disk, whose code still runs to the end of its step.
+type UnlessCrashed struct {
+	Mark
+	Crashed func() bool
+}
+
+// Set implements Mark.
+func (u UnlessCrashed) Set(v Value) {
+	if !u.Crashed() {
+		u.Mark.Set(v)
+	}
+}
