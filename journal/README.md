@@ -41,6 +41,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Backup and restore](backup-and-restore.md) | What is in a backup, and how does it get into a new cluster? |
 | [What a restore undoes](what-a-restore-undoes.md) | What becomes of the imports, repairs and erasures that followed the backup? |
 | [One archive](one-archive.md) | How does a cluster survive its region, and how does a standby take over? |
+| [After a promotion](after-a-promotion.md) | Who finishes an erasure that only some shards have, and when may the gap end with no operator? |
 | [Moving to a mirror](moving-to-a-mirror.md) | How does a stream go on from a copy of its topic, with no repair? |
 
 ## The engine and its files

@@ -50,7 +50,7 @@ no longer descends from it, and is built again.
 
 A client used to ask only its cluster's own nodes for news, which a region that is cut off and serving never has. Now a node with an archive says so with its map, and only then does the client ask its other addresses each second.
 
-The gap could end by itself once every old node had confirmed its stop. But an undone erasure needs `lately vouch` anyway, and a region that is destroyed confirms nothing. So the vouch ends it, as after a recovery.
+At first only `lately vouch` ended the gap, as after a recovery. The old nodes' stops now [do so too](after-a-promotion.md).
 
 ## Tokens, jobs and erasures
 
@@ -63,7 +63,19 @@ The gap could end by itself once every old node had confirmed its stop. But an u
 
 `gocloud.dev/blob` has one interface for S3 and directories. We took Amazon's S3 client, whose configuration the consumer uses already, and `renameio`: a follower needs a listing that starts after a name,
 and a directory needs its fsyncs. Checkpoints are cut into files of 4 MiB, so every object is one request and one AES-GCM message, and there are no multipart uploads to clean up.
-`lately backup --archive-key` writes the same files. The plain format stays, since the released command takes no key.
+
+## Backups
+
+At first only `lately backup --archive-key` wrote the archive's files, since the released command takes no key. That left two writers and two manifests to change whenever a checkpoint does.
+
+| a backup without a key | verdict |
+| --- | --- |
+| Require a key | It breaks every nightly job. |
+| Store the objects as they are | It needs a second kind of object, with a checksum of its own. |
+| **Seal them with a key of zeros** | Chosen. It hides nothing, shows damage, and takes no code. `manifest.json` stays plain, since scripts wait for it. |
+
+The manual promises that the last release can restore a backup from before the switch, and its reader takes no list of files. So ten lines still write one file a shard until then.
+An archive's requests time out after 20 s, which a backup on a slow disk never did. The test of a slow restore showed that in reading, and a keyless backup has no timeout.
 
 ## Its cost
 
@@ -84,6 +96,29 @@ On six cores at 15,000 checks a second, with a directory and beside another benc
 
 With the last version, at 1,500 checks a second on that core of a busy machine, the pairs were 466 and 437, 393 and 489, and 458 and 456 µs. Their p99s were 5.6 and 7.3, 3.7 and 12.8, and 7.3 and 11.3 ms, so the archive raised it each time.
 The S3 server shared the callers' core, and we didn't separate its part from the nodes'.
+
+### Whether shipping delays checks
+
+Three nodes shared two cores of a busy machine, with 192 shards and 3,000 or 4,000 checks a second. Profiles and execution traces showed:
+
+| suspect | finding | change |
+| --- | --- | --- |
+| Encryption on an event loop | None. A loop only copies into the inbox, which was 1.4% of a node's CPU. | |
+| The inbox's lock | A quarter of that. It was a `sync.Mutex`, and [a loop that sleeps on a lock](what-a-check-waits-behind.md) leaves its core idle. | It spins first, as the loops' other locks do. We couldn't measure this gain by itself. |
+| Garbage | None between checkpoints. While it archived checkpoints and a backlog, it made 48 of a node's 79 MB in 3 s. | Buffers are reused. In `BenchmarkPutCheckpoint`, 8 MiB took 8.8, 11.2 and 11.5 ms and 22 MB of garbage, and now 4.5, 3.2 and 3.0 ms and 0.1 MB. |
+| Bursts | Sorting the inbox runs for about 1 ms. Building and sealing a segment of 0.4 MB ran for up to 7.3 ms in a trace of 4 s, waits for the core included. | Up to 2.1 ms in one trace after both changes. Segments are five times as large at the full load. |
+
+Three rounds of 8 s, in turn, at 3,000 checks a second:
+
+| archive | CPU for a check, µs | p99, ms |
+| --- | --- | --- |
+| none | 377, 359, 403 | 6.0, 4.6, 7.9 |
+| a directory | 424, 372, 405 | 10.0, 7.3, 6.3 |
+| SeaweedFS, on the callers' core | 339, 278, 363 | 8.7, 5.8, 6.1 |
+
+The archive can't save CPU, so the noise is over 20%, and these runs show neither target. On a SeaweedFS that had just started, the first checkpoints came after 15 s in one run and about 45 s in another, so short runs may time those.
+
+Over plain HTTP, Amazon's client hashes each body. We kept that: without it, the server would accept a damaged upload. Over TLS the client skips it already.
 
 [The manual](../docs/archive.md#cost) has the loss and the promotion's time. A sixth run gave no figure for the loss: the machine had twice as many busy threads as cores, and no probe was acknowledged in its last second.
 
