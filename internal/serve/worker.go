@@ -78,7 +78,7 @@ func (w *Worker) malformed(err error) error {
 // connection's operations keep their order.
 func (w *Worker) enqueue(op *operation) {
 	if !op.Asks || len(op.Command) > 0 || len(w.queries)+len(op.Query) > IdleBufferBytes {
-		if n := len(w.queued); n > 0 && w.queued[n-1].session == op.session {
+		if w.hasQueued(op.session) {
 			w.runQueued()
 		}
 		op.parse()
@@ -92,10 +92,20 @@ func (w *Worker) enqueue(op *operation) {
 	w.queued = append(w.queued, *op)
 	if len(w.queued) == engine.LookaheadQueries {
 		w.runQueued()
-		w.flushReplies(len(w.sessions) - 1) // the last session may have more
+		w.flushReplies(op.session) // its message may have more operations
 		w.now = w.server.config.Clock.Mono()
 		w.reportReads()
 	}
+}
+
+// hasQueued looks at the whole queue, since a socket for datagrams mixes its sessions' messages.
+func (w *Worker) hasQueued(s *Session) bool {
+	for i := range w.queued {
+		if w.queued[i].session == s {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *Worker) runQueued() {
@@ -148,18 +158,21 @@ func (w *Worker) run(op *operation) {
 // Flush runs the queued operations, and sends the replies so far. The sessions may then go to another worker.
 func (w *Worker) Flush() {
 	w.runQueued()
-	w.flushReplies(len(w.sessions))
+	w.flushReplies(nil)
 }
 
-// flushReplies ends the turn for the first so many of its sessions, which have no queued operations.
-func (w *Worker) flushReplies(count int) {
-	for _, s := range w.sessions[:count] {
+// flushReplies ends the turn for all of its sessions but one, which may be nil. They have no queued operations.
+func (w *Worker) flushReplies(except *Session) {
+	w.sessions = slices.DeleteFunc(w.sessions, func(s *Session) bool {
+		if s == except {
+			return false
+		}
 		if s.replied {
 			s.out.flush()
 		}
 		s.inTurn, s.replied = false, false
-	}
-	w.sessions = slices.Delete(w.sessions, 0, count)
+		return true
+	})
 }
 
 // End flushes and ends a turn.

@@ -4,7 +4,7 @@ package main
 var requestPathGuards = []guard{
 	// A node's serving.
 	{"a connection's operations keep their order", simulator, "serve/worker.go",
-		"n > 0 && w.queued[n-1].session == op.session {", "n < 0 {"},
+		"if w.hasQueued(op.session) {", "if false {"},
 	{"an event waits for the answer that excludes it", "host", "host/check.go",
 		" && c.Query.Event.Use == codec.CountEvent", ""},
 	{"held reads are bounded", simulator, "serve/hold.go",
