@@ -6,6 +6,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/hashing"
 	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/prefetch"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -44,6 +45,7 @@ func (l *Lookahead) Add(s *Shard, query *codec.ParsedQuery) {
 	if l.count < len(l.queries) && !query.Questions.Failed() {
 		q := &l.queries[l.count]
 		q.shard, q.data, q.key, q.own = s, query.Questions, query.Key, query.Event
+		prefetch.ToWrite(&s.mu)
 		l.hints.AddSpan(arena.SpanOf(s, shardHotBytes))
 		l.count++
 	}

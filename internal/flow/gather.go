@@ -136,14 +136,27 @@ func (g *Gatherer[R]) Admit(now Instant, w Write[R]) bool {
 	return true
 }
 
-// Prefetch starts to load the memory that a small write to a shard would change. The shard need not exist.
-func (g *Gatherer[R]) Prefetch(shard shardmap.ShardID) {
-	if int(shard) < len(g.open) && g.open[shard] != nil {
-		e := g.open[shard]
-		prefetch.Value(e)
-		prefetch.Room(e.buffer, writeOverhead)
-		prefetch.Room(e.Replies, 1)
-		prefetch.Room(e.shares, 1)
+// Upcoming describes a write that is about to be offered. Its shard need not exist.
+type Upcoming struct {
+	Shard shardmap.ShardID
+	Bytes int
+}
+
+// Prefetch starts to load the memory that some writes would change.
+func (g *Gatherer[R]) Prefetch(writes []Upcoming) {
+	for _, w := range writes {
+		if int(w.Shard) < len(g.open) {
+			prefetch.ToWrite(g.open[w.Shard])
+			prefetch.ToWrite(&g.backlog.byShard[w.Shard])
+		}
+	}
+	for _, w := range writes {
+		if int(w.Shard) < len(g.open) && g.open[w.Shard] != nil {
+			e := g.open[w.Shard]
+			prefetch.Room(e.buffer, w.Bytes)
+			prefetch.Room(e.Replies, 1)
+			prefetch.Room(e.shares, 1)
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
-	"github.com/latelydb/lately/internal/prefetch"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 )
 
@@ -43,8 +43,8 @@ type pendingList struct {
 	// busyEpoch is the epoch in which this node led the shard when they were made, or 0 if it didn't.
 	busyEpoch replica.Epoch
 	sweepAt   replica.Instant
-
-	news []entryState // scratch space
+	// few is the usual room of entries.
+	few [2 * fewEntries]*admittedEntry
 }
 
 // pendingUpdate is an update, as a batch or a query carries it.
@@ -59,6 +59,8 @@ func hashKey(key []byte) uint64 { return xxh3.Hash(key) }
 func (t keyTag) bit() uint64 { return 1 << (t % 64) }
 
 const (
+	// manyEntries is how many entries a shard has under way on a node that is about to refuse writes.
+	manyEntries = 3 * flow.MaxBacklog / 2 / flow.RoundInterval
 	// busyUpdates is the size from which an overlay is worth keeping for its entity's next read.
 	busyUpdates = 8
 	// sweepInterval is how long an overlay is kept, and so how long it may count an update that was rejected.
@@ -195,12 +197,9 @@ func (p *pendingList) refresh(now Time, v *View) {
 		p.dropBusy()
 		p.busyEpoch = epoch
 	}
-	p.inbox.drain(&p.news)
-	for i := range p.news {
-		prefetch.Value(p.news[i].entry)
-	}
+	var room [manyEntries]entryState
 	p.entries, p.oldestOpenedAt = emptied(p.entries), now.Mono
-	for _, state := range p.news {
+	for _, state := range p.inbox.drain(room[:0]) {
 		if state.finished {
 			p.finish(now, state)
 		} else {
@@ -217,8 +216,8 @@ func (p *pendingList) refresh(now Time, v *View) {
 // listNewlyAdmitted adds to the busy overlays the updates that were admitted since refresh. A delayed read could otherwise find an
 // update applied to the shard that its overlay has never listed.
 func (p *pendingList) listNewlyAdmitted() {
-	p.inbox.peek(&p.news)
-	for _, state := range p.news {
+	var room [manyEntries]entryState
+	for _, state := range p.inbox.peek(room[:0]) {
 		p.list(state)
 	}
 }

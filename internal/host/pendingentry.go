@@ -16,6 +16,8 @@ type admittedEntry struct {
 	listed []byte
 	tags   []keyTag
 	places []updatePlace
+	// usualTags is the first room of tags, so that loading the entry loads them too.
+	usualTags [128]keyTag
 }
 
 // keyTag is the low bits of a key's hash.
@@ -31,19 +33,20 @@ type updatePlace struct {
 // admittedEntries starts each with room for a usual round, since growing it step by step costs more than listing its updates.
 var admittedEntries = sync.Pool{New: func() any {
 	const updates = 64
-	return &admittedEntry{listed: make([]byte, 0, 64*updates), tags: make([]keyTag, 0, updates), places: make([]updatePlace, 0, updates)}
+	e := &admittedEntry{listed: make([]byte, 0, 64*updates), places: make([]updatePlace, 0, updates)}
+	e.tags = e.usualTags[:0]
+	return e
 }}
 
 func (e *admittedEntry) recycle(commands []byte) {
 	if cap(commands) <= flow.FullBytes {
-		*e = admittedEntry{listed: commands[:0], tags: e.tags[:0], places: e.places[:0]}
+		e.listed, e.tags, e.places = commands[:0], e.usualTags[:0], e.places[:0]
 		admittedEntries.Put(e)
 	}
 }
 
 // list takes all of the entry's commands so far, and parses those that are new.
 func (e *admittedEntry) list(commands []byte) {
-	prefetch.Start(e.tags, min(len(e.tags)+1, 256))
 	added := commands[len(e.listed):]
 	if len(added) == 0 {
 		return

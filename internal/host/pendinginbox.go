@@ -2,9 +2,10 @@ package host
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
+	"unsafe"
 
+	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 )
@@ -15,9 +16,14 @@ type pendingInbox struct {
 	// watched makes the inbox keep an entry that is applied before the list has seen it.
 	watched atomic.Bool
 
-	mu      sync.Mutex
-	entries []entryState // oldest first
+	mu adaptive.Mutex
+	// entries are oldest first. They lie in few whenever a check has found them to fit, so that loading the inbox loads them too.
+	entries []entryState
+	few     [fewEntries]entryState
 }
+
+// fewEntries is how many entries a shard has under way on a node that keeps up.
+const fewEntries = 4
 
 // entryState is the write path's record of one admitted entry.
 type entryState struct {
@@ -62,25 +68,30 @@ func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flo
 	}
 }
 
-// peek copies the state of the entries.
-func (in *pendingInbox) peek(news *[]entryState) {
+// peek appends the state of the entries to news.
+func (in *pendingInbox) peek(news []entryState) []entryState {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.copyEntries(news)
+	return in.appendEntries(news)
 }
 
 // drain is peek, but also removes the finished entries.
-func (in *pendingInbox) drain(news *[]entryState) {
+func (in *pendingInbox) drain(news []entryState) []entryState {
 	in.watched.Store(true)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.copyEntries(news)
+	news = in.appendEntries(news)
 	in.entries = slices.DeleteFunc(in.entries, func(s entryState) bool { return s.finished })
+	if len(in.entries) <= fewEntries/2 && unsafe.SliceData(in.entries) != &in.few[0] {
+		clear(in.few[:])
+		in.entries = append(in.few[:0], in.entries...)
+	}
+	return news
 }
 
-func (in *pendingInbox) copyEntries(news *[]entryState) {
+func (in *pendingInbox) appendEntries(news []entryState) []entryState {
 	for i := range in.entries {
 		in.entries[i].seen = true
 	}
-	*news = append(emptied(*news), in.entries...)
+	return append(news, in.entries...)
 }

@@ -1,10 +1,7 @@
 package host
 
 import (
-	"unsafe"
-
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/prefetch"
 	"github.com/latelydb/lately/internal/replica"
 )
@@ -12,9 +9,35 @@ import (
 // Prefetch starts to load what a check of a shard reads first. The shard need not exist.
 func (rp *ReadPath) Prefetch(id shardmap.ShardID) {
 	if int(id) < len(rp.pending) {
-		prefetch.Value(&rp.pending[id])
+		prefetch.ToWrite(&rp.pending[id])
 		prefetch.Value(rp.View(id))
 	}
+}
+
+// PrefetchForWrite is Prefetch for a write without questions.
+func (rp *ReadPath) PrefetchForWrite(id shardmap.ShardID) {
+	if int(id) < len(rp.pending) {
+		prefetch.ToWrite(&rp.pending[id].inbox)
+		prefetch.Value(rp.View(id))
+	}
+}
+
+// PrefetchAdmitted follows either of those. It starts to load the room for a command of so many bytes in the shard's newest admitted
+// entry, and for a check also the tags of all its entries.
+func (rp *ReadPath) PrefetchAdmitted(id shardmap.ShardID, commandBytes int, forCheck bool) {
+	if int(id) >= len(rp.pending) || !rp.pending[id].inbox.mu.TryLock() {
+		return
+	}
+	in := &rp.pending[id].inbox
+	for i := range in.entries {
+		if forCheck {
+			prefetch.Value(in.entries[i].entry)
+		}
+		if i == len(in.entries)-1 {
+			prefetch.Room(in.entries[i].commands, commandBytes)
+		}
+	}
+	in.mu.Unlock()
 }
 
 // Prefetch loads into the CPU's cache the memory of the groups that a step is about to touch. It changes nothing.
@@ -28,13 +51,13 @@ func (h *Host) Prefetch(count int, groupOf func(i int) shardmap.ShardID) {
 	groups := h.prefetching[:0]
 	for i := range count {
 		if g := h.group(groupOf(i)); g != nil {
-			arena.PrefetchValue(g, int(unsafe.Sizeof(*g)))
+			prefetch.ToWrite(g)
 			groups = append(groups, g)
 		}
 	}
 	for _, g := range groups {
-		arena.PrefetchValue(g.view, int(unsafe.Sizeof(*g.view)))
-		arena.PrefetchValue(g.task, int(unsafe.Sizeof(*g.task)))
+		prefetch.Value(g.view)
+		prefetch.ToWrite(g.task)
 	}
 	for depth := range replica.PrefetchDepth + 1 {
 		for _, g := range groups {

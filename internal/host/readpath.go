@@ -58,7 +58,8 @@ func NewReadPath(shards int) *ReadPath {
 	rp.pending = make([]pendingList, shards)
 	rp.hintBudget.share = int64(maxHintBytes / max(shards, 1))
 	for i := range rp.pending {
-		rp.pending[i].hints.budget = &rp.hintBudget
+		p := &rp.pending[i]
+		p.hints.budget, p.entries, p.inbox.entries = &rp.hintBudget, p.few[:0], p.inbox.few[:0]
 	}
 	rp.skew.Store(inDoubt)
 	rp.Senders.byID = map[uint64]*sender{}

@@ -77,7 +77,8 @@ func (s *session) Unsent() int { return s.stream.Unsent() }
 
 func (s *session) joinQueue(l *loop) {
 	s.served.Prefetch()
-	prefetch.Value(s.in)
+	prefetch.ToWrite(s.in)
+	prefetch.ToWrite(s.stream)
 	if s.served.Asks() {
 		l.askers = append(l.askers, s)
 	} else {

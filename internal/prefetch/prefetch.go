@@ -10,6 +10,13 @@ func Value[T any](value *T) {
 	}
 }
 
+// ToWrite is Value for a value that is about to be changed or locked.
+func ToWrite[T any](value *T) {
+	if value != nil {
+		RangeToWrite(uintptr(unsafe.Pointer(value)), int(unsafe.Sizeof(*value)))
+	}
+}
+
 // Bytes starts to load a slice, which may be empty.
 func Bytes(bytes []byte) {
 	if len(bytes) > 0 {
@@ -25,4 +32,8 @@ func Start[T any](values []T, count int) {
 }
 
 // Room starts to load the memory that appending so many values to a slice would write.
-func Room[T any](values []T, count int) { Start(values[len(values):], count) }
+func Room[T any](values []T, count int) {
+	if room := values[len(values):min(len(values)+count, cap(values))]; len(room) > 0 {
+		RangeToWrite(uintptr(unsafe.Pointer(&room[0])), len(room)*int(unsafe.Sizeof(room[0])))
+	}
+}

@@ -28,3 +28,17 @@ next:
 	SUBS   $1, R1
 	BGT    next
 	RET
+
+// func RangeToWrite(address uintptr, bytes int)
+TEXT ·RangeToWrite(SB), NOSPLIT, $0-16
+	MOVD address+0(FP), R0
+	MOVD bytes+8(FP), R1
+	ADD  R0, R1
+	AND  $~63, R0
+
+next:
+	PRFM (R0), PSTL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  next
+	RET

@@ -11,3 +11,9 @@ func Range(address uintptr, bytes int)
 //
 //go:noescape
 func Each(addresses *uintptr, count, further int)
+
+// RangeToWrite is Range for bytes that are about to be changed. It also takes their lines from other cores' caches, which a store
+// would otherwise wait for after the line has come.
+//
+//go:noescape
+func RangeToWrite(address uintptr, bytes int)

@@ -5,3 +5,5 @@ package prefetch
 func Range(uintptr, int) {}
 
 func Each(*uintptr, int, int) {}
+
+func RangeToWrite(uintptr, int) {}

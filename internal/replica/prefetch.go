@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"unsafe"
-
-	"github.com/latelydb/lately/internal/engine/arena"
-)
+import "github.com/latelydb/lately/internal/prefetch"
 
 // PrefetchDepth is how many pointers lie between a copy and the farthest memory that an ordinary step needs.
 const PrefetchDepth = 3
@@ -14,10 +10,10 @@ const PrefetchDepth = 3
 func (c *Copy) Prefetch(depth int) {
 	switch depth {
 	case 0:
-		prefetch(c)
+		prefetch.ToWrite(c)
 	case 1:
-		prefetch(c.log)
-		prefetch(c.lead)
+		prefetch.ToWrite(c.log)
+		prefetch.ToWrite(c.lead)
 	case 2:
 		prefetchLast(c.log.slots, 2)
 		prefetchLast(c.log.origins, 1)
@@ -30,20 +26,13 @@ func (c *Copy) Prefetch(depth int) {
 		prefetchLast(c.log.membership().Voters, 1)
 		if c.lead != nil {
 			for _, f := range c.lead.followers {
-				prefetch(f)
+				prefetch.ToWrite(f)
 			}
 		}
 	}
 }
 
-func prefetch[T any](value *T) {
-	if value != nil {
-		arena.PrefetchValue(value, int(unsafe.Sizeof(*value)))
-	}
-}
-
 func prefetchLast[T any](values []T, count int) {
-	if last := values[max(len(values)-count, 0):]; len(last) > 0 {
-		arena.PrefetchValue(&last[0], len(last)*int(unsafe.Sizeof(last[0])))
-	}
+	last := values[max(len(values)-count, 0):]
+	prefetch.Start(last, len(last))
 }

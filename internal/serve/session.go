@@ -60,7 +60,7 @@ func (s *Server) NewSession(conn Conn, rights func() wire.Rights, audit func(act
 }
 
 // Prefetch starts to load the session into the processor's cache.
-func (s *Session) Prefetch() { prefetch.Value(s) }
+func (s *Session) Prefetch() { prefetch.ToWrite(s) }
 
 // Asks reports whether the connection has ever carried a question. A client sends large batches of writes on another
 // connection, which the shell serves after those that ask.

@@ -58,7 +58,10 @@ func (w *Worker) Receive(s *Session, message []byte, notBefore flow.Instant) err
 		w.server.tellRollCall(s)
 	}
 	arrival, op := s.arrival(&request, notBefore, w.now), &w.received
-	for request.More() {
+	for done := 0; request.More(); done++ {
+		if !s.asks && done%prefetchedCommands == 0 {
+			w.prefetchCommands(request)
+		}
 		*op = operation{server: w.server, session: s, rights: s.rights, arrival: arrival, scratch: &w.commandBuffer}
 		if err := request.Next(&op.Op); err != nil {
 			return w.malformed(err)
@@ -115,7 +118,7 @@ func (w *Worker) runQueued() {
 			w.lookahead.Add(view.Machine.Shard, &op.check.Query)
 		}
 	}
-	w.server.writes.prefetch(w.queued)
+	w.prefetchEvents()
 	w.lookahead.Fetch()
 	for i := range w.queued {
 		w.run(&w.queued[i])

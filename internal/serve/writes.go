@@ -193,16 +193,6 @@ func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedB
 	return reply, true
 }
 
-// prefetch starts to load what admitting some operations' events would change, unless the queue is busy.
-func (q *writeQueue) prefetch(ops []operation) {
-	if len(ops) > 0 && ops[0].SavesEvent && q.mu.TryLock() {
-		for i := range ops {
-			q.gatherer.Prefetch(ops[i].Shard)
-		}
-		q.mu.Unlock()
-	}
-}
-
 var tooManyWrites = []byte("too many writes are waiting")
 
 func (s *Server) importRefusal() wire.Reply {

@@ -56,7 +56,7 @@ type Applier struct {
 func (a *Applier) Run(tasks []*Task) {
 	a.jobs, a.buffer = a.jobs[:0], a.buffer[:0]
 	for _, t := range tasks {
-		prefetch.Value(t.Machine)
+		prefetch.ToWrite(t.Machine)
 		prefetch.Start(t.Entries, 1)
 		prefetch.Start(t.Tokens, 1)
 	}

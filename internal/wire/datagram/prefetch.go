@@ -19,7 +19,7 @@ func (l *Listener[S]) Prefetch(count int, packet func(i int) []byte, loadSession
 	for i := range min(count, prefetchedPackets) {
 		id, _ := IDOf(packet(i))
 		if c := l.channels[id]; c != nil {
-			prefetch.Value(c)
+			prefetch.ToWrite(c)
 			channels = append(channels, c)
 		}
 	}
