@@ -16,8 +16,8 @@
 //  2. The node's [Gatherer] admits the write, and merges it with the other
 //     writes of its shard into one log entry.
 //  3. A round ([Rounds]) proposes all entries together: one frame to each peer,
-//     and one fsync. A busy node has one in each [RoundInterval], or half as
-//     many in a fleet.
+//     and one fsync. A busy node has one in each [RoundInterval], a third fewer
+//     once they are large, or half as many in a fleet.
 //  4. The secondaries fsync and acknowledge. If the round was small, they do that
 //     in their own next round, so that a node of a large cluster makes one fsync
 //     and one packet to each peer in a round, however many peers it has. In a

@@ -12,6 +12,9 @@ const (
 	Gather = 10 * time.Millisecond
 	// RoundInterval is the time between a busy node's rounds.
 	RoundInterval = 12 * time.Millisecond
+	// largeRoundInterval follows a round of live writes that is too large to wait for the secondaries' own rounds. Its writes have
+	// that time to spare, and each round costs a step of every shard's protocol on all its nodes.
+	largeRoundInterval = 18 * time.Millisecond
 	// NodeDeadline is the rest of a write's deadline, after the client's Gather.
 	NodeDeadline = 30 * time.Millisecond
 	// ShortWait is the most that anything waits for what is already under way: an urgent
@@ -166,6 +169,8 @@ const (
 	_ = uint64(promisedAcknowledgement*4/5 - Gather - NodeDeadline)
 	// A write may wait for its primary's round and for a secondary's, and for the fsync of each.
 	_ = uint64(NodeDeadline - 2*(RoundInterval+ShortWait))
+	// A write of a large round waits for one round and one fsync, and may be applied as late as on a node that keeps up.
+	_ = uint64(NodeDeadline - largeRoundInterval - ShortWait - behindBy)
 	// A node whose writes are merely waiting for their deadline is far from refusing any.
 	_ = uint64(MaxBacklog - 3*NodeDeadline)
 	// A refused batch is tried again before the calls behind it give up.

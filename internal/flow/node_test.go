@@ -80,6 +80,8 @@ func TestRoundsAreSpacedByTheNodesOwnLoad(t *testing.T) {
 func TestKindsOfRound(t *testing.T) {
 	small, large := Waiting{Bytes: 100}, Waiting{Bytes: 2 * smallRoundBytes}
 	urgent, behindUrgent := Waiting{Bytes: 100, Urgent: true}, Waiting{Bytes: 100, Urgent: true, UrgentInFlight: true}
+	imports := Waiting{Bytes: large.Bytes, Imports: true}
+	const afterLarge = RoundInterval + largeRoundInterval
 	var r Rounds
 	for i, step := range []struct {
 		at       time.Duration
@@ -96,9 +98,12 @@ func TestKindsOfRound(t *testing.T) {
 		{ms + ShortWait, behindUrgent, false, UrgentRound},
 		{ms + ShortWait, urgent, false, UrgentRound},
 		{RoundInterval, large, false, FullRound},
-		{2 * RoundInterval, urgent, false, FullRound},
-		{3*RoundInterval - 1, Waiting{}, true, NoRound},
-		{3 * RoundInterval, Waiting{}, true, SmallRound},
+		{afterLarge - 1, large, true, NoRound},
+		{afterLarge, urgent, false, FullRound},
+		{afterLarge + RoundInterval - 1, Waiting{}, true, NoRound},
+		{afterLarge + RoundInterval, Waiting{}, true, SmallRound},
+		{afterLarge + 2*RoundInterval, imports, false, FullRound},
+		{afterLarge + 3*RoundInterval, imports, false, FullRound},
 	} {
 		if got := r.Begin(start+step.at, step.waiting, step.unsynced); got != step.want {
 			t.Errorf("step %d: got kind %d, want %d", i, got, step.want)

@@ -63,6 +63,9 @@ func (r *Rounds) Begin(now Instant, w Waiting, unsynced bool) RoundKind {
 	}
 	period := r.Interval()
 	wasIdle := now-r.nextFull >= period
+	if w.Bytes > smallRoundBytes && !w.Imports && r.Period == 0 {
+		period = max(period, largeRoundInterval)
+	}
 	r.nextFull = now + period
 	if w.Urgent || r.mayHurry(w) && (w.Quiet || wasIdle || w.Bytes > smallRoundBytes) {
 		return FullRound
