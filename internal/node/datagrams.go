@@ -31,6 +31,7 @@ type datagramSocket struct {
 	lineage shardmap.Lineage
 	// corks counts the loops that are about to flush the socket, so that replies share a system call. queued counts those replies.
 	corks, queued atomic.Int64
+	sending       atomic.Bool
 	sent          prometheus.Counter
 	buffer        socket.PacketBuffer
 }
@@ -95,19 +96,27 @@ func (s *datagramSocket) uncork() {
 	s.flush()
 }
 
+// flush leaves its replies to any loop that is sending already, and doesn't wait for that loop's system call.
 func (s *datagramSocket) flush() {
-	if queued := s.queued.Swap(0); queued > 0 {
-		s.sent.Add(float64(queued))
+	for s.queued.Load() > 0 && s.sending.CompareAndSwap(false, true) {
+		s.sent.Add(float64(s.queued.Swap(0)))
 		s.socket.Flush()
+		s.sending.Store(false)
 	}
 }
 
 func (s *datagramSocket) joinQueue(l *loop) { l.askers = append(l.askers, s) }
 
-// receive stands for many clients, so it takes as many datagrams as a loop would claim connections, whatever their size.
+// weight leaves the node's other sockets to other loops.
+func (s *datagramSocket) weight() int { return askersAtOnce }
+
+// datagramsPerTurn take about flow.AnswerBudget to answer.
+const datagramsPerTurn = 64
+
+// receive stands for many clients, so it counts datagrams, whatever their size.
 func (s *datagramSocket) receive(worker *serve.Worker, bytes int) {
 	s.allow(bytes)
-	for taken, more := 0, true; more && taken < largePoll; {
+	for taken, more := 0, true; more && taken < datagramsPerTurn; {
 		var packets []socket.Packet
 		packets, more = s.socket.Receive(&s.buffer)
 		taken += len(packets)

@@ -168,7 +168,7 @@ func (l *loop) answerChecks(began flow.Instant) {
 	waiting := &l.node.loops.askers
 	left, at := len(l.askers)+waiting.len(), began
 	answered := left > 0
-	for l.worker.Begin(at); left > 0 && at-began < flow.AnswerBudget; left -= askersAtOnce {
+	for l.worker.Begin(at); left > 0 && at-began < flow.AnswerBudget; {
 		if l.askers = waiting.exchange(l.askers, min(left, askersAtOnce)); waiting.len() > 0 {
 			l.node.loops.keepPolling()
 		}
@@ -176,6 +176,7 @@ func (l *loop) answerChecks(began flow.Instant) {
 			a.receive(l.worker, flow.TurnShare(len(l.askers)+waiting.len()))
 		}
 		l.worker.Flush()
+		left = min(left-len(l.askers), waiting.len()) // other loops may have taken the rest
 		l.askers = slices.DeleteFunc(l.askers, asker.leavesLoop)
 		at = now().Mono
 		l.worker.Begin(at)

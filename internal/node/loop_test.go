@@ -133,11 +133,26 @@ func TestOnePollFindsOtherWorkBehindManyConnections(t *testing.T) {
 // slowAsker takes a whole turn's time.
 type slowAsker struct{ served *[]*slowAsker }
 
+func (a *slowAsker) weight() int      { return 1 }
 func (a *slowAsker) leavesLoop() bool { return true }
 
 func (a *slowAsker) receive(*serve.Worker, int) {
 	*a.served = append(*a.served, a)
 	time.Sleep(2 * flow.AnswerBudget)
+}
+
+// busySocket is a datagramSocket whose turn is a slowAsker's.
+type busySocket struct{ slowAsker }
+
+func (*busySocket) weight() int { return new(datagramSocket).weight() }
+
+func TestALoopLeavesTheSecondSocketForDatagramsToAnother(t *testing.T) {
+	l := newIdleLoop()
+	var served []*slowAsker
+	l.askers = []asker{&busySocket{slowAsker{&served}}, &busySocket{slowAsker{&served}}}
+	if l.answerChecks(now().Mono); len(served) != 1 || l.node.loops.askers.len() != 1 {
+		t.Errorf("the loop served %d sockets, and left %d", len(served), l.node.loops.askers.len())
+	}
 }
 
 func TestALongTurnEndsAndLeavesItsAskersToAnyLoopInOrder(t *testing.T) {

@@ -86,6 +86,8 @@ func (s *session) joinQueue(l *loop) {
 	}
 }
 
+func (s *session) weight() int { return 1 }
+
 // receive passes up to about so many bytes of requests to a worker.
 func (s *session) receive(worker *serve.Worker, bytes int) {
 	s.mustWait = s.stream.Unsent() > 0
