@@ -59,7 +59,8 @@ func TestRoundsAreSpacedByTheNodesOwnLoad(t *testing.T) {
 	}{
 		"a quiet node has a round for each write": {10 * ms, 100, 100},
 		"single writes from many clients":         {ms, 83, 84},
-		"a busy node":                             {10 * time.Microsecond, 83, 84},
+		"a busy node":                             {50 * time.Microsecond, 83, 84},
+		"a node whose rounds are large":           {10 * time.Microsecond, 55, 56},
 	} {
 		g, r, rounds := NewGatherer[int](1, unwatched{}), Rounds{}, 0
 		for now := start; now < start+3*time.Second; now += c.gap {
