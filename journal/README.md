@@ -406,6 +406,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An update counts if its `__op` header comes with a schema](bugs/a-header-with-its-schema-hides-an-update.md)
 - [An update that lacks a part of its ID is skipped with no flag](bugs/an-update-that-lacks-a-part-of-its-id-is-skipped.md)
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
+- [Answers stayed unsent when two clients' datagrams were mixed](bugs/interleaved-datagrams-strand-answers.md)
 - [Beside a crash, the resend of a check's event with a long string was `rejected` without `may_count`, and counted](bugs/a-resend-overtakes-a-checks-event.md)
 - [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
 - [Callers with no token blocked a gateway](bugs/tokenless-callers-block-a-gateway.md)
