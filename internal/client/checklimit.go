@@ -115,7 +115,7 @@ func (n *node) cutFor(now flow.Instant, class int, hotKeys uint8) wire.Cut {
 // patienceBeforePing gives more time to a node that has said that it is overloaded. Its reads are slow, and pings would slow them further.
 func (c *Client) patienceBeforePing(r *read, n *node) time.Duration {
 	if told := &n.cuts[r.class]; c.now < told.until && told.cuts != (wire.Cuts{}) {
-		return min(unreportedFactor*r.patience(n), maxSilence)
+		return min(busyFactor*r.patience(n), maxSilence)
 	}
 	return c.detector.alarms.stretch(r.patience(n))
 }

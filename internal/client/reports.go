@@ -37,7 +37,7 @@ func (a *falseAlarms) note(wasFalseAlarm bool) {
 	if wasFalseAlarm {
 		step = 1.25
 	}
-	a.extra = min(max((1+a.extra)*step, 1), unreportedFactor) - 1
+	a.extra = min(max((1+a.extra)*step, 1), busyFactor) - 1
 }
 
 func (a *falseAlarms) stretch(patience time.Duration) time.Duration {

@@ -20,8 +20,9 @@ const (
 	maxSilence = flow.MaxHold
 	// minPatience bounds the rate of pings for a call that has almost no time left.
 	minPatience = 250 * time.Microsecond
-	// A read waits unreportedFactor times as long for a primary whose silence no witness reports.
-	unreportedFactor = 4
+	// A read waits unreportedFactor times as long for a primary whose silence no witness reports, and up to busyFactor times as long
+	// while nodes are known to be busy.
+	unreportedFactor, busyFactor = 2, 4
 	// A connection takes several round trips, and perhaps a TLS handshake.
 	minDialSilence = 50 * time.Millisecond
 	// A ping queues behind the writes that were sent before it. This allows for 40 Mbit/s.
@@ -117,7 +118,7 @@ func (c *Client) patience(o *op, n *node) time.Duration {
 	if n.isReported() || n.isDialing() || n.id != c.Primary(o.shard) || o.self.copies(c) == anySecondary {
 		return patience
 	}
-	return max(patience, min(unreportedFactor*n.readPatience(), maxSilence))
+	return max(patience, c.detector.alarms.stretch(unreportedFactor*n.readPatience()))
 }
 
 // sendTime is how long the connection's writes may take to reach the node.

@@ -33,7 +33,7 @@ func (h *harness) timeToLeave(witnessReports bool) time.Duration {
 
 func TestAReadLeavesItsPrimarySoonOnlyOnAWitnesssWord(t *testing.T) {
 	const ms = time.Millisecond
-	for reports, want := range map[bool][2]time.Duration{true: {2 * ms, 5 * ms}, false: {35 * ms, 50 * ms}} {
+	for reports, want := range map[bool][2]time.Duration{true: {2 * ms, 5 * ms}, false: {18 * ms, 25 * ms}} {
 		h := newHarnessOf(t, 0, 1, 2, 3)
 		if waited := h.timeToLeave(reports); waited < want[0] || waited > want[1] {
 			t.Errorf("with a report %t, the read left after %v, want %v", reports, waited, want)

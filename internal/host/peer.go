@@ -18,6 +18,8 @@ const (
 	// settleTime is how long a peer must have reported CaughtUp before it is believed. A node that has just returned doesn't yet
 	// know what it missed. If it were made primary, it would answer nothing until its replay ended.
 	settleTime = time.Second
+	// reconnectTime takes its place after a cut, which may heal later for the clients. Their retries have backed off too.
+	reconnectTime = 3 * time.Second
 )
 
 // peer is another node that this one shares a group with, or has lately talked to.
@@ -32,7 +34,9 @@ type peer struct {
 	lastAt   replica.Instant
 	supports []Support
 	// behindAt is when it last restarted, was heard again after a silence, or reported a backlog.
-	behindAt   replica.Instant
+	behindAt replica.Instant
+	// returnedAt is when its present process was last heard again after a silence, or zero.
+	returnedAt replica.Instant
 	clock      clockSample
 	roundTrips roundTrips
 	// ownLinkAt is when a heartbeat last left beside a round without sharing its packet.
@@ -85,9 +89,13 @@ func (h *Host) health(id shardmap.NodeID) replica.Health {
 	}
 	if i, known := h.findPeer(id); known && h.alive(h.peers[i]) {
 		p := h.peers[i]
-		return replica.Health{Alive: true, Fit: p.last.Fit, Slow: p.last.Slow, CaughtUp: h.now.Mono-p.behindAt > settleTime, Full: p.last.Room.isFull()}
+		return replica.Health{Alive: true, Fit: p.last.Fit, Slow: p.last.Slow, CaughtUp: p.hasSettled(h.now.Mono), Full: p.last.Room.isFull()}
 	}
 	return replica.Health{}
+}
+
+func (p *peer) hasSettled(now replica.Instant) bool {
+	return now-p.behindAt > settleTime && (p.returnedAt == 0 || now-p.returnedAt > reconnectTime)
 }
 
 func (h *Host) fit() bool { return !h.leaving && !h.diskStalled() && h.readPath.clockAgrees(h.now) }
@@ -158,6 +166,9 @@ func (h *Host) Receive(f *Frame) {
 	}
 	if !h.alive(p) {
 		h.tickAt, p.behindAt = h.now.Mono, h.now.Mono
+		if p.heardAt != 0 {
+			p.returnedAt = h.now.Mono
+		}
 	}
 	p.heardAt, p.gone = h.now.Mono, false
 	p.pongDue = cmp.Or(f.Ping, p.pongDue)

@@ -120,3 +120,44 @@ func TestAFleetThatIsSlowEverywhereGetsFewPingsAndInquiries(t *testing.T) {
 		s.expect(slow < 1.15*prompt && w.failed() == 0, "slow replies cost too many packets, or %d checks", w.failed())
 	})
 }
+
+// cutZoneUnevenly has each machine begin and stop dropping what it sends across the zone's border at its own moment of a second.
+func (s *story) cutZoneUnevenly(lasts time.Duration) {
+	var sides [2][]nodeID
+	for i, m := range s.machines {
+		sides[min(i%3, 1)] = append(sides[min(i%3, 1)], m.id)
+	}
+	for _, l := range s.callers.all {
+		sides[1] = append(sides[1], l.id)
+	}
+	for side, senders := range sides {
+		for _, from := range senders {
+			change := func(by int) {
+				for _, to := range sides[1-side] {
+					s.network.cuts[link{from, to}] += by
+				}
+			}
+			s.after(s.between(0, time.Second), func() { change(1) })
+			s.after(lasts+s.between(0, time.Second), func() { change(-1) })
+		}
+	}
+}
+
+// Clients lose nodes that the witnesses still hear. A check may fail if the cut comes between a primary's pong and its answer.
+func TestAZoneThatIsCutOffMachineByMachineFailsHardlyACheck(t *testing.T) {
+	tellOfFleetWithDatagrams(t, func(s *story) {
+		s.latency = 1500 * time.Microsecond // as between zones
+		w := s.newCrowd(40).checkers(s.crowdCards(), true)
+		w.connect()
+		w.start(2000)
+		s.run(time.Second)
+		w.timeout = 50 * time.Millisecond
+		s.cutZoneUnevenly(4 * time.Second)
+		s.run(5 * time.Second)
+		s.until("the return of the zone's shards", func() bool { return s.shardsLedBy(s.n1) == 1 })
+		s.run(time.Second)
+		w.perSecond = 0
+		dials, _ := w.handshakes()
+		s.expect(w.failed() <= 4 && dials < len(w.callers)/2, "%d of %d checks failed, with %d dials", w.failed(), w.sent, dials)
+	})
+}
