@@ -156,6 +156,7 @@ func (k *Check) isOverLimit(c *Client) bool {
 func (c *Client) passesLimit(r *read, n *node, encoded *wire.Op) bool {
 	r.class = uint8(flow.ClassOf(encoded.TimeLeft))
 	encoded.TakesCuts = c.view.Rules >= codec.RulesV5
+	encoded.Rerouted = encoded.TakesCuts && r.rerouted
 	k, ofCheck := r.owner.(*Check)
 	if !ofCheck || !encoded.TakesCuts || k.draw.rank == 1 && k.draw.hotKeys == 0 {
 		return true

@@ -56,7 +56,7 @@ func (c *Client) sendDeferredIfDue() {
 	}
 	wait := c.pace().AcknowledgeCheck
 	for _, n := range c.deferring {
-		if c.closing || n.deferred.pace.Waited(c.now) >= wait/2 {
+		if d := &n.deferred; len(d.writes) > 0 && (d.isWorthAPacket(c.now) || c.isOverdue(d.writes[0])) {
 			c.sendDeferred(n)
 		}
 	}
@@ -66,23 +66,32 @@ func (c *Client) sendDeferredIfDue() {
 	}
 }
 
+// isWorthAPacket reports whether the next flight would fill one, or has long found no read. A packet and its reply cost a node as much as twenty updates.
+func (d *deferredEvents) isWorthAPacket(now flow.Instant) bool {
+	return d.pace.Waited(now) >= flow.MaxWait/4 || d.pace.Room(now, len(d.writes))*len(d.writes[0].eventQuery) >= flow.SmallQueueBytes
+}
+
 // sendDeferred sends one flight. A node that has ordinary checks cut gets only the events that can wait no longer.
 func (c *Client) sendDeferred(n *node) {
 	d := &n.deferred
-	room := d.pace.Flight(c.now, len(d.writes), n.cutsOrdinaryChecks(c.now))
+	room, sent := d.pace.Room(c.now, len(d.writes)), 0
+	if n.cutsOrdinaryChecks(c.now) {
+		room = 0
+	}
 	for bytes := 0; len(d.writes) > 0 && len(n.events.shards) == 0; {
 		w := d.writes[0]
 		// The rest of a large flight would delay the reads on their connection, and isn't worth a handshake for the other.
 		w.small = bytes == 0 || bytes+len(w.eventQuery) <= flow.SmallQueueBytes
-		if hasRoom := room > 0 && (w.small || n.conns[writeOp] != nil); !hasRoom && !c.isOverdue(w) {
-			return
+		if hasRoom := sent < room && (w.small || n.conns[writeOp] != nil); !hasRoom && !c.isOverdue(w) {
+			break
 		}
 		d.writes[0], d.writes = nil, d.writes[1:]
 		if !c.discard(&w.op) {
-			room, bytes = room-1, bytes+len(w.eventQuery)
+			sent, bytes = sent+1, bytes+len(w.eventQuery)
 			c.route(&w.op)
 		}
 	}
+	d.pace.Sent(c.now, sent, len(d.writes) > 0 && !n.cutsOrdinaryChecks(c.now))
 }
 
 func (n *node) cutsOrdinaryChecks(now flow.Instant) bool {

@@ -148,6 +148,11 @@ func (o *Overlay) Reset() {
 	if cap(o.bodies) > keptBodyBytes {
 		o.bodies = nil
 	}
+	o.Clear()
+}
+
+// Clear empties the overlay, and keeps all of its memory for the same entity.
+func (o *Overlay) Clear() {
 	o.updates, o.inputs, o.bodies = emptied(o.updates), emptied(o.inputs), o.bodies[:0]
 	o.CatchUp = nil
 	o.Incomplete = false

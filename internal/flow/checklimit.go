@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -47,10 +48,11 @@ func RankOf(hotKeys uint8, hotClient bool) Rank {
 	return Rank(2 * hotKeys)
 }
 
+func (r Rank) hotKeys() Rank { return r / 2 }
+
 // Reads sums up the reads of one class that a node has taken from its sockets.
 type Reads struct {
-	// Of all the reads, slow have waited for a good part of their timeouts, and refused got no answer for lack of time.
-	count, slow, refused int
+	count, late int
 	// waited is the time that they spent in the sockets, and patience the time that their callers gave them.
 	waited, patience time.Duration
 	// arrived counts them by rank, and offered includes the reads that clients have held back.
@@ -59,13 +61,10 @@ type Reads struct {
 }
 
 // Add counts a read that stands for so many offered ones.
-func (r *Reads) Add(waited, timeLeft time.Duration, rank Rank, offered float64, refused bool) {
+func (r *Reads) Add(waited, timeLeft time.Duration, rank Rank, offered float64) {
 	r.count++
-	if IsSlow(waited, timeLeft) {
-		r.slow++
-	}
-	if refused {
-		r.refused++
+	if IsLate(waited, timeLeft) {
+		r.late++
 	}
 	r.waited += waited
 	r.patience += patienceOf(timeLeft)
@@ -77,7 +76,7 @@ func (r *Reads) Add(waited, timeLeft time.Duration, rank Rank, offered float64, 
 func (r *Reads) Empty() bool { return r.count == 0 }
 
 func (r *Reads) include(more *Reads) {
-	r.count, r.slow, r.refused = r.count+more.count, r.slow+more.slow, r.refused+more.refused
+	r.count, r.late = r.count+more.count, r.late+more.late
 	r.waited, r.patience = r.waited+more.waited, r.patience+more.patience
 	for rank, offered := range more.offered {
 		r.arrived[rank] += more.arrived[rank]
@@ -91,43 +90,41 @@ func (r *Reads) include(more *Reads) {
 // nodes, whose work is wasted if one refuses. So a node tells its clients how much to cut, and they refuse whole checks without
 // sending them. Each read that they do send says how many it stands for, so the node knows what is offered however late a client hears.
 //
-// While reads queue, the rate at which the node answers them is its capacity. It allows a little less, and less still until the queue
-// has gone. While they don't queue, it allows more and more. It gives what it allows to the lowest [Rank] first.
+// It has two rules:
 //
-// A stall also leaves a queue, which the node soon works off. So the first rank, which has the ordinary checks, is cut only once a queue
-// has lasted for a whole timeout or is growing fast, and only if the later ranks are not the cause.
+//   - Ordinary checks, which are those of the first [Rank], get all that the node can answer. They are cut only once their queue stands
+//     at half of their timeout, since the node soon works off the queue that a stall leaves.
+//   - Hot checks, which are the others, cost nothing until they fill the node. From then on they get only its spare time.
 //
 // The zero value cuts nothing.
 type CheckLimit struct {
 	// Cuts holds, for each rank, the share of checks to hold back.
 	Cuts [Ranks]float64
-	// Strained says that a good share of the latest reads were slow, so that the node has no time to spare.
-	Strained bool
+	// Full says that the node has no time to spare, and would gain little by cutting more hot checks.
+	Full bool
 
-	// reads are those of the present interval, which began at since. lastWait is the mean wait in the one before.
-	reads    Reads
-	since    Instant
-	lastWait time.Duration
-	// queuedSince is the end of the first of the intervals in a row in which reads have queued, or zero. firstWait was its mean wait.
-	queuedSince Instant
-	firstWait   time.Duration
+	// reads are those of the present interval, which began at since, when the loops had worked for so long. lastWait is the mean wait in the one before.
+	reads            Reads
+	since            Instant
+	worked, lastWait time.Duration
 
-	// served is the recent rate of answers. offered holds fading sums of reads by rank, and offeredIn of the seconds in which those
-	// reached the sockets.
-	served    float64
+	// These are recent averages: the rate of answers, the share of their time that the loops work, and the hot ranks' share of the reads.
+	served, busy, hot float64
+	// offered holds fading sums of reads by rank, and offeredIn of the seconds in which those reached the sockets.
 	offered   [Ranks]float64
 	offeredIn float64
 
-	// usual is the rate of answers before the limit began. usualLater is the share of the recent reads that the ranks after the first have sent.
-	usual, usualLater float64
+	// queuedFor is the part of a period for which reads have been slow, and longestWait the highest mean wait meanwhile.
+	queuedFor   float64
+	longestWait time.Duration
+	// busySince is when the loops last had time to spare.
+	busySince Instant
 
-	// allowed is the rate that the node asks for while it has no queue, or zero for any. It last cut anything at cutAt.
+	// allowed is the rate of reads that the node asks for, or zero for any. limitsHot says that hot checks get only spare time.
 	allowed   float64
-	cutAt     Instant
-	cutsFirst bool
-	// isWary says that the node has been overloaded again since the limit began, last at backedOffAt.
-	isWary      bool
-	backedOffAt Instant
+	limitsHot bool
+	// cutAt and cutHotAt are when those two last began, or cut anything.
+	cutAt, cutHotAt Instant
 }
 
 // interval describes the time in which a CheckLimit has counted its reads.
@@ -135,25 +132,21 @@ type interval struct {
 	end Instant
 	// wait and patience are the means of its reads.
 	length, wait, patience time.Duration
-	// answered is their rate, without those that were refused.
-	answered float64
-	// later is the share of them that the ranks after the first have sent.
-	later                float64
-	queued, delaysWrites bool
+	// hot is the share of them that the ranks after the first have sent.
+	hot float64
 }
 
-// canOutwaitStalls reports whether the reads have such long timeouts that a limit can wait until they are about to fail.
-func (i *interval) canOutwaitStalls() bool { return i.patience > MaxHold }
+func (i *interval) isSlow() bool { return i.wait > slowWait(i.patience) }
 
 // weight returns how much the interval counts in an average over the given time. One that held a pause of the node says little.
 func (i *interval) weight(over time.Duration) float64 {
 	return min(float64(i.length)/float64(over), 0.25)
 }
 
-// Add counts reads, and reports whether it has renewed the Cuts. delaysWrites says that the node misses the deadlines of writes.
-func (l *CheckLimit) Add(now Instant, reads *Reads, delaysWrites bool) (renewed bool) {
+// Add counts reads, and reports whether it has renewed the Cuts. worked is how long the node's loops have worked so far, for each core.
+func (l *CheckLimit) Add(now Instant, reads *Reads, worked time.Duration) (renewed bool) {
 	if now-l.since > DecayTime { // clients have forgotten the cuts too
-		*l = CheckLimit{since: now, reads: *reads, lastWait: reads.waited / time.Duration(reads.count)}
+		*l = CheckLimit{since: now, worked: worked, reads: *reads, lastWait: reads.waited / time.Duration(reads.count)}
 		return true
 	}
 	r := &l.reads
@@ -162,150 +155,120 @@ func (l *CheckLimit) Add(now Instant, reads *Reads, delaysWrites bool) (renewed 
 	if i.length < limitMemory && (i.length < max(i.patience/8, ShortWait) || r.count < fewestLimitReads) {
 		return false
 	}
-	i.answered = float64(r.count-r.refused) / i.length.Seconds()
-	i.queued = l.showsQueue(&i)
-
-	l.measureOffered(&i)
-	i.later, i.delaysWrites = l.laterShare(), delaysWrites
-	if i.queued {
-		l.tighten(&i)
-	} else {
-		l.loosen(&i)
-	}
-	l.Strained = float64(r.slow) >= goodShare*float64(r.count)
-	// A bot has just begun. By the time that a queue stands, ordinary checks would be failing.
-	if l.allowed == 0 && i.later > max(goodShare, hotJump*l.usualLater) && l.Strained && !i.canOutwaitStalls() {
-		l.allowed, l.cutAt = l.served, now
-	}
+	l.measure(&i, worked)
+	stands := l.queueStands(&i)
+	l.limitAll(&i, stands)
+	l.limitHot(&i, stands)
 	l.share(&i)
-	l.remember(&i)
-	l.reads, l.since, l.lastWait = Reads{}, now, i.wait
+	l.hot += i.weight(DecayTime) * (i.hot - l.hot)
+	l.reads, l.since, l.worked, l.lastWait = Reads{}, now, worked, i.wait
 	return true
 }
 
-// showsQueue reports whether fewer reads would wait less. A node that is merely slow to wake answers some reads promptly, and a
-// standing queue delays nearly all. But a node that shares its core may delay all, however few they are. So the further the limit
-// has fallen below the usual load, the nearer to their timeouts the waits must be.
-func (l *CheckLimit) showsQueue(i *interval) bool {
-	fallen := 1 - l.allowed/(usualHeadroom*l.usual)
-	return 4*l.reads.slow >= 3*l.reads.count && (l.allowed == 0 || float64(i.wait) > fallen*float64(i.patience))
-}
-
-// remember brings the averages up to date, once the interval has been compared with them.
-func (l *CheckLimit) remember(i *interval) {
-	if l.served == 0 {
-		l.served, l.usual, l.usualLater = i.answered, i.answered, i.later
-	}
-	if i.answered > 0 {
-		l.served += i.weight(limitMemory) * (i.answered - l.served)
-	}
-	if l.allowed == 0 {
-		l.usual += i.weight(DecayTime/4) * (l.served - l.usual)
-	}
-	l.usualLater += i.weight(DecayTime/4) * (i.later - l.usualLater)
-}
-
-func (l *CheckLimit) measureOffered(i *interval) {
-	kept := 1 - i.weight(limitMemory)
-	if i.queued { // the load may just have jumped
-		kept = 1 - i.weight(limitMemory/4)
-	}
+func (l *CheckLimit) measure(i *interval, worked time.Duration) {
+	r, weight := &l.reads, i.weight(limitMemory)
 	// If the wait has grown, the reads arrived in less time than the node took for them.
 	arrivedIn := i.length - (i.wait - l.lastWait)
-	l.offeredIn = max(kept*l.offeredIn+arrivedIn.Seconds(), i.length.Seconds()/2)
-	for rank, offered := range l.reads.offered {
-		l.offered[rank] = kept*l.offered[rank] + offered
+	l.offeredIn = max((1-weight)*l.offeredIn+arrivedIn.Seconds(), i.length.Seconds()/2)
+	for rank, offered := range r.offered {
+		l.offered[rank] = (1-weight)*l.offered[rank] + offered
 	}
-}
-
-func (l *CheckLimit) tighten(i *interval) {
-	if l.queuedSince == 0 {
-		l.queuedSince, l.firstWait = i.end, i.wait
+	for _, arrived := range r.arrived[l.firstRank()+1:] {
+		i.hot += float64(arrived) / float64(r.count)
 	}
-	lasted, capacity := i.end-l.queuedSince, limitBackoff*i.answered
-	stands := lasted >= i.patience && (i.wait > l.firstWait || i.wait > i.patience/2)
-	// The node is answering as fast as ever, so no stall explains this growth.
-	jumped := lasted > 0 && i.answered >= limitBackoff*l.served && i.wait-l.lastWait > i.length/4
-	overloaded := (stands || jumped) && i.wait > 2*slowWait(i.patience)
-	if i.canOutwaitStalls() {
-		overloaded = overloaded && i.wait > i.patience/2 && lasted >= i.patience/4
+	if l.served == 0 {
+		weight = 1
 	}
-	switch {
-	case l.allowed == 0 && overloaded:
-		l.allowed, l.cutAt, l.backedOffAt = max(l.served, capacity), i.end, i.end
-	case l.allowed == 0:
-	case lasted == 0 || capacity == 0: // a stall, or a run of late reads, says nothing of the capacity
-	case overloaded && !l.cutsFirst && i.end-l.backedOffAt > 2*limitMemory: // the later ranks have filled the node again
-		l.allowed, l.backedOffAt, l.isWary = min(l.allowed, max(l.served, capacity)), i.end, true
-	case capacity > l.allowed || i.wait > l.lastWait:
-		l.allowed += i.weight(limitMemory/4) * (max(capacity, l.allowed*3/4) - l.allowed)
+	l.busy += weight * (min(float64(worked-l.worked)/float64(i.length), 2) - l.busy) // a turn counts when it ends
+	if r.late == 0 || l.served == 0 {                                                // late reads cost less, and would flatter the node's speed
+		l.served += weight * (float64(r.count)/i.length.Seconds() - l.served)
 	}
-	l.cutsFirst = l.cutsFirst || overloaded && i.later < goodShare
-}
-
-func (l *CheckLimit) loosen(i *interval) {
-	l.queuedSince = 0
-	// Overshooting by a small excess can't build a queue quickly.
-	growth, isBold := slowLimitGrowth, l.cutsFirst || !l.isWary && l.totalOffered() < (1+spareShare)*l.allowed*l.offeredIn
-	switch {
-	case isBold && i.wait < maxSlice: // the node is often idle
-		growth = idleLimitGrowth
-	case isBold && i.wait < ShortWait: // with long timeouts, a full node may have no slow read yet
-		growth = limitGrowth
-	case !l.cutsFirst && i.delaysWrites && l.cutAt == l.since && i.later > 2*leastRankShare: // the later ranks have the time that writes need
-		growth = -limitGrowth
-	}
-	if l.allowed *= 1 + growth*i.length.Seconds(); i.end-l.cutAt > limitLasts {
-		l.allowed = 0
-	}
-}
-
-func (l *CheckLimit) totalOffered() (total float64) {
-	for _, offered := range l.offered {
-		total += offered
-	}
-	return total
 }
 
 // firstRank returns the lowest rank that offers more than a few stray reads.
-func (l *CheckLimit) firstRank() int {
-	return max(slices.IndexFunc(l.offered[:], func(offered float64) bool { return offered > leastRankShare/4*l.served*l.offeredIn }), 0)
+func (l *CheckLimit) firstRank() Rank {
+	return Rank(max(slices.IndexFunc(l.offered[:], func(offered float64) bool { return offered > l.leastOfRank()/4 }), 0))
 }
 
-func (l *CheckLimit) laterShare() float64 {
-	later := 0
-	for _, arrived := range l.reads.arrived[l.firstRank()+1:] {
-		later += arrived
+// leastOfRank is how many of its offered reads each rank gets in any case, so that none is shut out.
+func (l *CheckLimit) leastOfRank() float64 { return leastRankShare * l.served * l.offeredIn }
+
+// queueStands reports whether reads are about to fail, and their queue has lasted for a while without shrinking.
+func (l *CheckLimit) queueStands(i *interval) (stands bool) {
+	period := max(limitMemory, i.patience/4)
+	l.queuedFor, l.longestWait = l.queuedFor+i.weight(period), max(l.longestWait, i.wait)
+	isDue := l.queuedFor >= 1 && i.wait > i.patience/2
+	if stands = isDue && l.longestWait-i.wait < period/4; isDue || !i.isSlow() {
+		l.queuedFor, l.longestWait = 0, 0
 	}
-	return float64(later) / float64(l.reads.count)
+	return stands
 }
 
-// share divides what is allowed among the ranks. Each gets a little first, so that none is shut out.
+// limitAll follows the node's capacity. While reads queue, that is the rate at which it answers them. While they don't, it may be more.
+func (l *CheckLimit) limitAll(i *interval, stands bool) {
+	// A node that shares its core may delay all reads, however few they are.
+	queued := i.isSlow() && (l.busy > busyShare || l.reads.late > 0)
+	switch {
+	case stands && i.hot < goodShare:
+		l.allowed, l.cutAt = limitBackoff*l.served, i.end
+	case l.allowed == 0 || i.end-l.cutAt > limitMemory:
+		l.allowed = 0
+	case queued:
+		l.allowed += i.weight(limitMemory) * (limitBackoff*l.served - l.allowed)
+	default:
+		l.allowed = max(l.allowed*(1+float64(i.length)/float64(DecayTime)), l.rateAt(busyShare))
+	}
+}
+
+// rateAt estimates the rate of reads at which the loops would work for a share of their time.
+func (l *CheckLimit) rateAt(busy float64) float64 {
+	return l.served * busy / max(l.busy, leastRankShare)
+}
+
+func (l *CheckLimit) limitHot(i *interval, stands bool) {
+	if l.busy <= busyShare {
+		l.busySince = i.end
+	}
+	// By the time that a bot's queue stands, ordinary checks have failed, unless they can outwait it.
+	fills := i.isSlow() && i.hot > 2*l.hot+goodShare || i.end-l.busySince > limitMemory
+	if i.hot > 0 && (stands || fills && i.patience <= MaxHold) {
+		l.limitsHot, l.cutHotAt = true, i.end
+	}
+	l.limitsHot = l.limitsHot && i.end-l.cutHotAt <= DecayTime
+}
+
+// share turns the limits into Cuts. The lowest rank is served first.
 func (l *CheckLimit) share(i *interval) {
-	if l.Cuts = ([Ranks]float64{}); l.allowed == 0 {
-		l.cutsFirst, l.isWary = false, false
-		return
+	l.Cuts, l.Full = [Ranks]float64{}, i.isSlow() || l.busy > busyShare
+	all, least := math.Inf(1), l.leastOfRank()
+	if l.allowed > 0 { // less, so that the queue is gone in twice the reads' timeout
+		all = l.allowed * l.offeredIn * max(1-float64(max(i.wait-slowWait(i.patience), 0))/float64(2*i.patience), 0.5)
 	}
-	excess := float64(max(i.wait-slowWait(i.patience), 0)) / float64(drainPatiences*i.patience)
-	all := l.allowed * l.offeredIn * max(1-excess, 0.5)
-	left, least, total := all, all*leastRankShare, l.totalOffered()
+	given, first := 0.0, l.firstRank()
 	for _, offered := range l.offered {
-		left -= min(offered, least)
+		given += min(offered, least)
 	}
-	first, spare := l.firstRank(), min(all*spareShare, total-all)
-	if l.isWary {
-		spare = all * warySpareShare
-	}
-	for rank := first; rank < Ranks && total+spare > all; rank++ {
+	for rank := first; int(rank) < Ranks; rank++ {
+		room, cutAt := all, &l.cutAt
+		if rank > first && l.limitsHot {
+			room, cutAt = min(all, l.spareRate(i, rank.hotKeys() > first.hotKeys())*l.offeredIn), &l.cutHotAt
+		}
 		wanted := max(l.offered[rank]-least, 0)
-		if wanted > left && (rank > first || l.cutsFirst) {
-			l.Cuts[rank], l.cutAt = (wanted-left)/l.offered[rank], i.end
+		gets := min(wanted, max(room-given, 0))
+		if given += gets; gets < wanted {
+			l.Cuts[rank], *cutAt = (wanted-gets)/l.offered[rank], i.end
+			l.Full = l.Full && (rank == first || gets == 0)
 		}
-		// A full node answers some checks too late, so the later ranks must leave a part unused.
-		if rank == first {
-			wanted += spare
-		}
-		left = max(left-wanted, 0)
 	}
-	l.cutsFirst = l.cutsFirst && (l.Cuts[first] > 0 || i.queued || i.later < leastRankShare)
+}
+
+// spareRate returns the rate of all reads up to which the node has time for hot checks. A hot client may be an honest gateway, so it may fill the loops.
+func (l *CheckLimit) spareRate(i *interval, hasHotKey bool) float64 {
+	switch {
+	case i.isSlow():
+		return 0
+	case hasHotKey:
+		return l.rateAt(busyShare)
+	}
+	return l.rateAt(limitBackoff)
 }

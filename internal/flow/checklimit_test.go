@@ -14,6 +14,7 @@ type queueModel struct {
 	delay  time.Duration
 	random *rand.Rand
 	now    Instant
+	worked time.Duration
 	queue  []modelRead
 }
 
@@ -55,8 +56,9 @@ func (m *queueModel) run(d time.Duration, stalled bool, loads ...float64) (tally
 		var reads Reads
 		r := m.queue[0]
 		m.queue = m.queue[1:]
-		reads.Add(m.now-r.arrival, m.timeout, r.rank, r.offered, IsLate(m.now-r.arrival, m.timeout))
-		m.limit.Add(m.now, &reads, false)
+		reads.Add(m.now-r.arrival, m.timeout, r.rank, r.offered)
+		m.worked += time.Second / modelCapacity
+		m.limit.Add(m.now, &reads, m.worked)
 		if IsLate(m.now-r.arrival, m.timeout) {
 			tally.late[r.rank]++
 		} else {
@@ -157,5 +159,28 @@ func TestOnlyABusySourceWithAGoodShareIsHot(t *testing.T) {
 		if hot != c.becomesHot {
 			t.Errorf("%+v: hot is %t", c, hot)
 		}
+	}
+}
+
+func TestASourceIsHotOnlyWellAboveItsUsualShare(t *testing.T) {
+	h, random, now := HotReads{Window: KeyReads}, rand.New(rand.NewPCG(1, 2)), start
+	offer := func(share float64) (hot bool) {
+		for end := now + UsualSampleInterval; now < end; now += 50 * time.Microsecond {
+			if random.Float64() < share {
+				hot = h.Add(now, 7, 1) || hot
+			} else {
+				h.Add(now, random.Uint64(), 1)
+			}
+		}
+		return hot
+	}
+	for i := range 50 {
+		if hot := offer(0.4); i < 5 && !hot || i >= 10 && hot {
+			t.Fatalf("after %d samples of a steady share, hot is %t", i, hot)
+		}
+		h.Usual.Learn(&h)
+	}
+	if !offer(0.65) {
+		t.Error("a source that has grown is not hot")
 	}
 }

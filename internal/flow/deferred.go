@@ -1,9 +1,6 @@
 package flow
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // DeferredPace is the rate at which a client sends one node the events of the checks that it has held back. Nobody waits for
 // those, so they get the node's spare time: the rate grows until an acknowledgement says that the node is behind, and then falls.
@@ -27,22 +24,22 @@ func (p *DeferredPace) Begin(now Instant) {
 // Waited returns how long the events have waited for the next flight.
 func (p *DeferredPace) Waited(now Instant) time.Duration { return now - p.flightAt }
 
-// Flight returns how many of the waiting updates leave now. If the node has no time at all, none does.
-func (p *DeferredPace) Flight(now Instant, waiting int, nodeIsFull bool) int {
-	seconds := p.Waited(now).Seconds()
-	if p.flightAt = now; nodeIsFull {
-		return 0
-	}
+// Room returns how many of the waiting updates may leave now.
+func (p *DeferredPace) Room(now Instant, waiting int) int {
 	p.least = max(p.least, float64(waiting)/MaxDeferred.Seconds())
 	p.rate = max(p.rate, p.least)
-	room := p.credit + p.rate*seconds
-	if room >= float64(waiting) {
+	return min(int(p.credit+p.rate*p.Waited(now).Seconds()), waiting)
+}
+
+// Sent notes a flight of so many updates. The rate grows only if it is what has held others back.
+func (p *DeferredPace) Sent(now Instant, updates int, othersWait bool) {
+	seconds := p.Waited(now).Seconds()
+	p.flightAt, p.credit = now, p.credit+p.rate*seconds-float64(updates)
+	if !othersWait || p.credit < 0 || p.credit >= 1 {
 		p.credit = 0
-		return waiting
+		return
 	}
 	p.rate *= 1 + deferredGrowth*seconds
-	room, p.credit = math.Modf(room)
-	return int(room)
 }
 
 // NodeIsBehind lowers the rate. The acknowledgements of one round trip count once.

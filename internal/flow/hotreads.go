@@ -1,17 +1,21 @@
 package flow
 
-// HotReads finds the sources that offer more than hotReadShare of a loop's recent reads. A source is an entity or a client, named by a hash.
+// HotReads finds the sources that offer far more than their usual share of a loop's recent reads. A source is an entity or a client, named by a hash.
 //
 // Sources share counters, and each counter follows its majority (Boyer and Moore, 1991). The counts are halved after Window
 // reads or after hotReadsHalfLife, whichever is first. So a bot shows within milliseconds, and nothing is hot on a quiet node.
 type HotReads struct {
 	Window int
+	// Usual is a recent copy of the node's.
+	Usual UsualShares
 
-	counters [64]hotCounter
+	counters [hotCounters]hotCounter
 	reads    int
 	total    float64
 	halveAt  Instant
 }
+
+const hotCounters = 64
 
 type hotCounter struct {
 	source uint64
@@ -27,16 +31,17 @@ func (h *HotReads) Add(now Instant, source uint64, offered float64) (hot bool) {
 	}
 	h.reads++
 	h.total += offered
-	c := &h.counters[source%uint64(len(h.counters))]
-	if c.source != source {
-		if c.lead -= offered; c.lead < 0 {
-			*c = hotCounter{source: source, lead: -c.lead, reads: 1}
-		}
-		return false
+	c := &h.counters[source%hotCounters]
+	c.add(source, offered)
+	return c.source == source && c.reads >= fewestHotSamples && c.lead >= fewestHotReads && c.lead > (hotReadShare+h.Usual.of(source))*h.total
+}
+
+func (c *hotCounter) add(source uint64, amount float64) {
+	if c.source == source {
+		c.lead, c.reads = c.lead+amount, c.reads+1
+	} else if c.lead -= amount; c.lead < 0 {
+		*c = hotCounter{source: source, lead: -c.lead, reads: 1}
 	}
-	c.lead += offered
-	c.reads++
-	return c.reads >= fewestHotSamples && c.lead >= fewestHotReads && c.lead > hotReadShare*h.total
 }
 
 func (h *HotReads) halve(now Instant) {
@@ -45,4 +50,35 @@ func (h *HotReads) halve(now Instant) {
 		h.counters[i].lead /= 2
 		h.counters[i].reads /= 2
 	}
+}
+
+// UsualShares remembers which share of a node's reads its busiest sources have while it keeps up. A big merchant or a gateway has a
+// large share at all times, so it is not what has changed when the node is overloaded.
+type UsualShares struct {
+	// Each counter's lead is a fading sum of its source's shares, and samples is the like count.
+	counters [hotCounters]hotCounter
+	samples  float64
+}
+
+// UsualSampleInterval is how often a loop passes its HotReads to Learn.
+const UsualSampleInterval = hotReadsHalfLife
+
+// Learn adds the present shares of one loop.
+func (u *UsualShares) Learn(h *HotReads) {
+	const kept = 1 - float64(UsualSampleInterval)/float64(usualMemory)
+	u.samples = kept*u.samples + 1
+	for i := range u.counters {
+		u.counters[i].lead *= kept
+		if present := &h.counters[i]; present.reads >= fewestHotSamples {
+			u.counters[i].add(present.source, present.lead/h.total)
+		}
+	}
+}
+
+// of takes a node's first moments for a whole DecayTime, or a bot that is already running would seem usual.
+func (u *UsualShares) of(source uint64) float64 {
+	if c := &u.counters[source%hotCounters]; c.source == source {
+		return c.lead / max(u.samples, float64(DecayTime/UsualSampleInterval))
+	}
+	return 0
 }

@@ -97,27 +97,17 @@ const (
 	promisedAnswer = 8 * time.Millisecond
 	// A read is slow if it has waited in a node's socket for over 1/slowPart of its timeout, and over ShortWait.
 	slowPart = 10
-	// A CheckLimit works a queue off in drainPatiences times its reads' timeout.
-	drainPatiences = 2
-	// It takes the node's speed from the last limitMemory, and judges at least fewestLimitReads at a time if that many come meanwhile.
+	// A CheckLimit takes the node's speed from the last limitMemory, and judges at least fewestLimitReads at a time if that many come meanwhile.
 	limitMemory, fewestLimitReads = 50 * time.Millisecond, 16
 	// While reads queue it allows limitBackoff times what is answered.
 	limitBackoff = 0.9
-	// While they don't, it grows by limitGrowth times itself in a second. That is idleLimitGrowth if reads hardly wait at all,
-	// and slowLimitGrowth if it cuts only the later ranks.
-	limitGrowth, idleLimitGrowth, slowLimitGrowth = 1.0, 3.0, 0.1
-	// It begins early if the later ranks' share of the reads has grown hotJump times, and ends once it has cut nothing for limitLasts.
-	hotJump, limitLasts = 8, DecayTime
-	// Below usualHeadroom times the usual load, it takes longer waits to lower it.
-	usualHeadroom = 1.4
-	// The later ranks may be the cause of a queue if they send goodShare of the reads.
-	goodShare = 0.25
-	// Each rank gets at least leastRankShare of it, and the later ranks leave spareShare of it unused, or warySpareShare
-	// once they have overloaded the node twice.
-	leastRankShare, spareShare, warySpareShare = 1.0 / 16, 0.15, 0.25
+	// Loops that work for over busyShare of their time have none to spare: a short stall then fails checks.
+	busyShare = 0.75
+	// The hot ranks may be the cause of a queue if they send goodShare of the reads. Each rank may send leastRankShare of them.
+	goodShare, leastRankShare = 0.25, 1.0 / 16
 
-	// An entity or a client with more than hotReadShare of a loop's reads is hot.
-	hotReadShare = 0.15
+	// An entity or a client is hot if its share of a loop's reads is more than hotReadShare above its average of the last usualMemory.
+	hotReadShare, usualMemory = 0.15, 5 * time.Minute
 	// Hot keys are found among KeyReads reads. Hot clients need ClientReads, since a loop takes each client's reads in runs.
 	KeyReads, ClientReads = 384, 4096
 	// HotReads halves its counts at least every hotReadsHalfLife.

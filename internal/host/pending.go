@@ -38,6 +38,8 @@ type pendingList struct {
 	hints          hints
 	// busy has the overlays of entities with many updates. They last until the next sweep.
 	busy map[string]*engine.Overlay
+	// cleared has the memory of those that the last sweep dropped. A bot's would otherwise grow to megabytes twice a second, while checks wait.
+	cleared map[string]*engine.Overlay
 	// busyTags has the bit of each of those entities' tags, which spares most other keys a search of busy.
 	busyTags uint64
 	// busyEpoch is the epoch in which this node led the shard when they were made, or 0 if it didn't.
@@ -165,7 +167,7 @@ func (p *pendingList) flagsUntil(now Time, v *View) replica.Instant {
 // newOverlay collects an entity's admitted updates in the order of the log, and then its hints. It goes through the tags of all
 // admitted updates, which takes less time than keeping an index of them would.
 func (p *pendingList) newOverlay(key []byte, hash uint64, withHints bool) *engine.Overlay {
-	o := overlays.Get().(*engine.Overlay)
+	o := p.emptyOverlay(key)
 	for _, e := range p.entries {
 		for i, tag := range e.tags {
 			if tag != keyTag(hash) {
@@ -185,6 +187,14 @@ func (p *pendingList) newOverlay(key []byte, hash uint64, withHints bool) *engin
 		}
 	}
 	return o
+}
+
+func (p *pendingList) emptyOverlay(key []byte) *engine.Overlay {
+	if o := p.cleared[string(key)]; o != nil {
+		delete(p.cleared, string(key))
+		return o
+	}
+	return overlays.Get().(*engine.Overlay)
 }
 
 // refresh processes the inbox's new entries, and expires overlays and hints.
@@ -223,10 +233,14 @@ func (p *pendingList) listNewlyAdmitted() {
 }
 
 func (p *pendingList) dropBusy() {
-	for _, o := range p.busy {
+	for _, o := range p.cleared {
 		releaseOverlay(o)
 	}
-	clear(p.busy)
+	clear(p.cleared)
+	for _, o := range p.busy {
+		o.Clear()
+	}
+	p.busy, p.cleared = p.cleared, p.busy
 	p.busyTags = 0
 }
 

@@ -137,7 +137,9 @@ func (l *loop) turn() {
 	backlog := n.tasks.backlog(began)
 	l.answerChecks(began)
 	l.workForSlice(began, backlog)
-	n.loops.busy.Add(int64(now().Mono - began))
+	took := now().Mono - began
+	n.loops.busy.Add(int64(took))
+	n.server.Worked(took / time.Duration(n.loops.limit.Load()))
 }
 
 // workForSlice does steps 3 to 5 of a turn.

@@ -3,6 +3,7 @@ package serve
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,12 +22,12 @@ type checkLimit struct {
 	limit flow.CheckLimit
 }
 
-// add reports whether the reads have shown the node to be strained.
-func (l *checkLimit) add(now flow.Instant, reads *flow.Reads, delaysWrites bool) bool {
+// add reports whether the reads have shown the node to have no time to spare.
+func (l *checkLimit) add(now flow.Instant, reads *flow.Reads, worked time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case !l.limit.Add(now, reads, delaysWrites):
+	case !l.limit.Add(now, reads, worked):
 		return false
 	case l.limit.Cuts == [flow.Ranks]float64{}:
 		l.cuts.Store(nil)
@@ -34,7 +35,7 @@ func (l *checkLimit) add(now flow.Instant, reads *flow.Reads, delaysWrites bool)
 		l.cuts.Store(new(l.limit.Cuts))
 		l.cutsUntil.Store(int64(now + flow.DecayTime))
 	}
-	return l.limit.Strained
+	return l.limit.Full
 }
 
 // cutsChecks reports whether the node has lately had clients hold checks back.
@@ -47,21 +48,47 @@ func (s *Server) cutsChecks(now flow.Instant) bool {
 	return false
 }
 
+// Worked counts the time of a loop's turn, divided by the number of loops that may run.
+func (s *Server) Worked(d time.Duration) { s.worked.Add(int64(d)) }
+
+// usualShares is shared by the workers, since some run only while the node is busy.
+type usualShares struct {
+	mu            sync.Mutex
+	keys, clients flow.UsualShares
+}
+
 // readCounts is what one worker has counted for the limits.
 type readCounts struct {
 	// unreported holds, by class, the reads that the limits have yet to get.
 	unreported       [flow.TimeoutClasses]flow.Reads
 	hotKeys, clients flow.HotReads
+	sampleAt         flow.Instant
 }
 
 func newReadCounts() readCounts {
 	return readCounts{hotKeys: flow.HotReads{Window: flow.KeyReads}, clients: flow.HotReads{Window: flow.ClientReads}}
 }
 
+// sample renews the worker's copy of the usual shares. It first adds its own counts, unless the node is overloaded.
+func (c *readCounts) sample(s *Server, now flow.Instant) {
+	u := &s.usual
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if now-c.sampleAt < flow.DecayTime && !s.cutsChecks(now) {
+		u.keys.Learn(&c.hotKeys)
+		u.clients.Learn(&c.clients)
+	}
+	c.hotKeys.Usual, c.clients.Usual, c.sampleAt = u.keys, u.clients, now+flow.UsualSampleInterval
+}
+
 // count notes a read, and finds out whether its entity or its client is hot, and whether there is time for it.
 func (c *readCounts) count(op *operation) {
 	s, offered := op.session, 1/(1-op.Cut.Share())
-	if key := op.check.Query.Key; len(key) > 0 {
+	if op.now >= c.sampleAt {
+		c.sample(op.server, op.now)
+	}
+	// An outage's backlog comes all at once, and would make any busy key seem to have a bot's rate.
+	if key := op.check.Query.Key; len(key) > 0 && !op.Rerouted {
 		op.hotKey = c.hotKeys.Add(op.now, xxh3.Hash(key), offered)
 	}
 	// A client answers only for the checks that no key answers for, or a gateway's other callers would pay for one bot.
@@ -80,13 +107,13 @@ func (c *readCounts) count(op *operation) {
 		cuts := op.server.limits[class].cuts.Load()
 		op.outOfTime = op.outOfTime || cuts != nil && cuts[rank] > 0.5
 	}
-	c.unreported[class].Add(waited, op.TimeLeft, rank, offered, op.outOfTime)
+	c.unreported[class].Add(waited, op.TimeLeft, rank, offered)
 }
 
 func (w *Worker) reportReads() {
 	for class := range w.counts.unreported {
 		if reads := &w.counts.unreported[class]; !reads.Empty() {
-			if w.server.limits[class].add(w.now, reads, w.server.writes.delaysLive.Load()) {
+			if w.server.limits[class].add(w.now, reads, time.Duration(w.server.worked.Load())) {
 				w.server.noteBehind(w.now)
 			}
 			*reads = flow.Reads{}

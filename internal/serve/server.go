@@ -56,6 +56,7 @@ type Server struct {
 	sessions atomic.Uint64 // how many there have been
 
 	limits [flow.TimeoutClasses]checkLimit
+	usual  usualShares
 	writes writeQueue
 	memory memoryPressure
 	hot    hotEntities
@@ -65,6 +66,8 @@ type Server struct {
 
 	inquiries    inquiries
 	delayedReads atomic.Uint64
+	// worked is the sum of what Worked was given.
+	worked atomic.Int64
 }
 
 // New returns a server without sessions.

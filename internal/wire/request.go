@@ -42,11 +42,13 @@ type Op struct {
 	TakesStandIn bool
 
 	// TakesCuts says that the client reads Reply.Cuts and Reply.HotKey. A node under rules before version 5 may not know this
-	// field, or the next two.
+	// field, or the next three.
 	TakesCuts bool
 	// HotKeys counts the hot keys of the read's check, on any node. Cut is the share of such checks that the client is holding back.
 	HotKeys uint8
 	Cut     Cut
+	// Rerouted says that the read has waited in its client, or has asked another copy first.
+	Rerouted bool
 
 	Command    []byte
 	SavesEvent bool
@@ -92,6 +94,7 @@ const (
 	hotKeysShift = 2
 	takesCutsBit = 0x10
 	hasCutBit    = 0x20
+	reroutedBit  = 0x40
 )
 
 func flagIf(set bool, flag byte) byte {
@@ -119,7 +122,7 @@ func appendOpBeforeCommand(dst []byte, o *Op) []byte {
 	dst = binary.AppendUvarint(dst, cmp.Or(uint64(o.Suspect), uint64(o.Shard)))
 	if o.Asks {
 		microseconds := (min(o.TimeLeft, MaxTimeLeft) + time.Microsecond - 1) / time.Microsecond // rounded up, since zero means no limit
-		mode := byte(o.Mode) | o.HotKeys<<hotKeysShift | flagIf(o.TakesCuts, takesCutsBit) | flagIf(o.Cut != 0, hasCutBit)
+		mode := byte(o.Mode) | o.HotKeys<<hotKeysShift | flagIf(o.TakesCuts, takesCutsBit) | flagIf(o.Cut != 0, hasCutBit) | flagIf(o.Rerouted, reroutedBit)
 		dst = binary.AppendUvarint(append(dst, mode), uint64(microseconds))
 		if o.Cut != 0 {
 			dst = binary.AppendUvarint(dst, uint64(o.Cut))
@@ -181,10 +184,11 @@ func (r *Request) Next(o *Op) error {
 	}
 	if o.Asks {
 		mode := d.Byte()
-		if mode >= hasCutBit<<1 {
+		if mode >= reroutedBit<<1 {
 			return ErrMalformed
 		}
 		o.Mode, o.HotKeys, o.TakesCuts = Mode(mode&modeBits), mode>>hotKeysShift&MaxHotKeys, mode&takesCutsBit != 0
+		o.Rerouted = mode&reroutedBit != 0
 		o.TimeLeft = time.Duration(d.AtMost(math.MaxInt64/2000)) * time.Microsecond
 		if mode&hasCutBit != 0 {
 			o.Cut = Cut(d.AtMost(maxCut))

@@ -220,6 +220,7 @@ func TestChecksWithAShortTimeoutLoseOnlyTheExcess(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	tellOnce(t, answering, func(s *story) {
 		share := s.answeredAtTwiceTheCapacity()
+		t.Logf("%.0f%% of capacity was answered", 100*share)
 		s.expect(share >= 0.9, "%.0f%% of capacity was answered", 100*share)
 	})
 }

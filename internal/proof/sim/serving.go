@@ -146,6 +146,7 @@ func (p *process) turn() {
 	if p.c.oneCore {
 		p.applyForSlice()
 	}
+	p.server.Worked(p.spent)
 	p.busyUntil, p.spent = p.c.now+p.spent, 0
 	if len(p.ready) > 0 || p.c.oneCore && p.hasTasks() {
 		p.scheduleTurn()

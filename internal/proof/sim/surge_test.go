@@ -162,6 +162,7 @@ func TestABotAlonePaysForItsChecks(t *testing.T) {
 				s.expect(refused > 0 && bot.shedAsHot-botsOnset.shedAsHot == refused, "of the bot's %d failures, not all were hot_key", refused)
 				bot.perSecond = 0
 				v.expectRecovery()
+				s.until("the bot's events", func() bool { return bot.unsaved() == 0 })
 			})
 		})
 	}
@@ -184,8 +185,18 @@ func TestAClientThatFloodsWithManyKeysAlonePaysForThat(t *testing.T) {
 	})
 }
 
-// A big merchant is as hot as a bot's card. While the nodes have capacity for it, that must cost it next to nothing, though they stall now and then.
-func TestStallsGetNoHotKeyShutOut(t *testing.T) {
+// stallNodes stalls a random node in each period.
+func (s *story) stallNodes(times int, period, stall time.Duration) {
+	for range times {
+		s.run(period)
+		stalled := pick(s.rand, s.machines...).process
+		stalled.pause()
+		s.after(stall, stalled.resume)
+	}
+}
+
+// A sale makes a merchant as hot as a bot's card. While the nodes have capacity for it, that must cost it nothing, though they stall now and then.
+func TestStallsGetNoHotKeyRefused(t *testing.T) {
 	skipIfShort(t)
 	tellOnce(t, oneCore, func(s *story) {
 		v := s.startService(50)
@@ -193,15 +204,60 @@ func TestStallsGetNoHotKeyShutOut(t *testing.T) {
 		merchant := v.payments.newBot()
 		merchant.start(0.2 * oneCoreCapacity)
 		s.run(time.Second / 2)
-		for range 30 {
-			s.run(50 * time.Millisecond)
-			stalled := pick(s.rand, s.machines...).process
-			stalled.pause()
-			s.after(5*time.Millisecond, stalled.resume)
-		}
+		s.stallNodes(30, 50*time.Millisecond, 5*time.Millisecond)
 		merchant.perSecond = 0
 		v.offer(0, 0)
-		s.expect(merchant.shed <= merchant.sent/100 && v.payments.shed == 0, "%d of the merchant's checks were refused, and %d others", merchant.shed, v.payments.shed)
+		s.expect(merchant.shed == 0 && v.payments.shed == 0, "%d of the merchant's checks were refused, and %d others", merchant.shed, v.payments.shed)
+	})
+}
+
+// startBigMerchant returns a service of which one key has always had a third of the checks. No check of it may fail as hot_key.
+func (s *story) startBigMerchant(load float64) (v service, merchant *crowd) {
+	v = s.newService(50)
+	merchant = v.payments.newBot()
+	merchant.isBot = false
+	// A new node needs a second to learn the share, and its clients two to forget that the key was hot.
+	for _, load := range []float64{0.2, 0.2, 0.2, load} {
+		v.offer(load*2/3, load)
+		merchant.setRate(load / 3 * oneCoreCapacity)
+		s.run(3 * time.Second / 4)
+	}
+	return v, merchant
+}
+
+func TestABigMerchantLosesNoMoreThanOthersInASurge(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v, merchant := s.startBigMerchant(usualLoad)
+		v.offer(2, usualLoad)
+		merchant.setRate(oneCoreCapacity)
+		s.run(time.Second / 2)
+		others, own := *v.payments, *merchant
+		s.run(time.Second / 2)
+		share := func(now *crowd, before crowd) float64 {
+			return float64(now.served-before.served) / float64(now.sent-before.sent)
+		}
+		ofOthers, ofMerchant := share(v.payments, others), share(merchant, own)
+		// Each of its checks needs the fullest node, and four in five of the others do.
+		s.expect(ofOthers < 0.9 && ofMerchant > 0.75*ofOthers, "%.2f of the merchant's checks were answered, and %.2f of the others", ofMerchant, ofOthers)
+		merchant.perSecond = 0
+		v.offer(0, 0)
+		s.until("the events of refused checks", func() bool { return merchant.unsaved() == 0 })
+	})
+}
+
+// Virtual machines stall for longer than a check waits.
+func TestLongStallsOfIdleNodesHoldNoCheckBack(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v, merchant := s.startBigMerchant(0.25)
+		v.payments.timeout, merchant.timeout = 50*time.Millisecond, 50*time.Millisecond
+		s.stallNodes(8, 300*time.Millisecond, 100*time.Millisecond)
+		merchant.perSecond = 0
+		v.offer(0, 0)
+		for _, l := range merchant.callers {
+			s.expect(l.core.Stats().HeldBackChecks == 0, "%v held checks back", l)
+		}
 	})
 }
 
