@@ -208,33 +208,22 @@ func TestASilentOrStalledCallerLosesItsConnection(t *testing.T) {
 	}
 }
 
-func TestABusyServerLetsTheNewestConnectionsInFirst(t *testing.T) {
+func TestASwampedServerAcceptsFewConnectionsAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var busy atomic.Bool
-		busy.Store(true)
-		s := &Server{HTTP: newHTTPServer(), Busy: busy.Load, track: func(net.Conn, http.ConnState) {}}
-		each := admittedPerCore * runtime.GOMAXPROCS(0)
-		read := make([]atomic.Bool, 3*each)
-		for i := range read {
-			caller, accepted := net.Pipe()
-			defer caller.Close()
-			go func() {
-				_, err := io.WriteString(caller, "P")
-				read[i].Store(err == nil)
-			}()
-			s.running.Add(1)
-			s.admit(accepted)
-		}
-		for _, firstRead := range []int{2 * each, 0} {
-			time.Sleep(admissionGap)
-			synctest.Wait()
-			for i := range read {
-				if read[i].Load() != (i >= firstRead) {
-					t.Errorf("connection %d: read is %t, and should be from %d on", i, read[i].Load(), firstRead)
-				}
+		var swamped atomic.Bool
+		s := &Server{Swamped: swamped.Load}
+		_, accepted := net.Pipe()
+		for _, want := range []time.Duration{0, 3 * admissionGap, 0} {
+			swamped.Store(want > 0)
+			began := time.Now()
+			for range 3 * admittedPerCore * runtime.GOMAXPROCS(0) {
+				s.paceAccepts(accepted)
 			}
-			busy.Store(false)
+			if took := time.Since(began); took != want {
+				t.Errorf("the connections took %v, and should take %v", took, want)
+			}
 		}
+		time.Sleep(time.Second)
 	})
 }
 

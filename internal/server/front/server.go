@@ -32,15 +32,15 @@ type Server struct {
 	// Takes reports whether Handle serves the POSTs to a path.
 	Takes  func(path string) bool
 	Handle func(*Call)
-	// Busy, if set, reports whether requests are waiting too long. See lobby.go.
-	Busy func() bool
+	// Swamped, if set, reports whether requests have been waiting too long for a while. See admission.go.
+	Swamped func() bool
 
-	lobby   lobby
-	loans   loanListener
-	track   func(net.Conn, http.ConnState)
-	closing atomic.Bool
-	open    sync.Map // of *conn
-	running sync.WaitGroup
+	admission admission
+	loans     loanListener
+	track     func(net.Conn, http.ConnState)
+	closing   atomic.Bool
+	open      sync.Map // of *conn
+	running   sync.WaitGroup
 }
 
 // Serve runs until ctx ends, and then gives the requests in progress some time to finish.
@@ -86,7 +86,8 @@ func (s *Server) accept(listener net.Listener) error {
 		}
 		s.track(accepted, http.StateNew)
 		s.running.Add(1)
-		s.admit(accepted)
+		go s.run(accepted)
+		s.paceAccepts(accepted)
 	}
 }
 

@@ -77,9 +77,16 @@ func (q *socketQueue) refuses(now time.Time, waited, timeout time.Duration, hasH
 	return q.refusing && (now.Sub(q.overloadedSince) > swampedAfter || (isStated || isCrowded) && !hasHungUp())
 }
 
-// isLong reports whether the gateway is in an overload.
-func (q *socketQueue) isLong() bool { return q.isLongAt(time.Now()) }
+// isSwamped reports whether an overload has lasted for swampedAfter.
+func (q *socketQueue) isSwamped() bool {
+	now := time.Now()
+	isLong := q.isLongAt(now)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return isLong && now.Sub(q.overloadedSince) > swampedAfter
+}
 
+// isLongAt reports whether the gateway is in an overload.
 func (q *socketQueue) isLongAt(now time.Time) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()

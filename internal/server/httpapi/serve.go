@@ -69,7 +69,7 @@ func ServeGateway(ctx context.Context, listener net.Listener, cluster transport.
 	})
 	server := &front.Server{
 		HTTP: NewServer(mux, connections, slog.Default()), WriteTimeout: transferTimeout, Handle: gateway.serveCall,
-		Busy: gateway.queue.isLong,
+		Swamped: gateway.queue.isSwamped,
 		Takes: func(path string) bool {
 			endpoint, _ := endpointOf(path)
 			return endpoint == checkPath || endpoint == namedCheckPath

@@ -25,13 +25,14 @@ func (l timedListener) Accept() (net.Conn, error) {
 	if !ok {
 		return conn, err
 	}
-	c := &timedConn{direct: d}
+	c := &timedConn{direct: d, listener: l.TCPListener}
 	d.reads.try = c.receive
 	return c, nil
 }
 
 type timedConn struct {
 	*direct
+	listener *net.TCPListener
 	// control is where the kernel puts the time.
 	control struct {
 		unix.Cmsghdr
@@ -60,6 +61,12 @@ func (c *timedConn) arrivedAt() time.Time {
 		return time.Time{}
 	}
 	return time.Unix(c.control.at.Unix())
+}
+
+func (c *timedConn) setBacklog(connections int) {
+	if raw, err := c.listener.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.Listen(int(fd), connections) }) // it fails only if the listener has closed
+	}
 }
 
 func (c *timedConn) hasHungUp() (hungUp bool) {
