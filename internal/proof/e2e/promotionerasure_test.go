@@ -10,6 +10,7 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -53,19 +54,23 @@ func TestAPromotionFinishesAnErasureThatOnlyOneShardHas(t *testing.T) {
 		east.record(event)
 	}
 	east.awaitArchive()
-	east.lately("erase", "merchant", merchant)
+	isMentioned := func(c *cluster) bool {
+		if c.client == nil {
+			c.client = dial(t, c.Addrs())
+		}
+		return slices.ContainsFunc(accounts, func(account string) bool {
+			actions := ask(t, c.client, lately.Question{Entity: "account", Key: account, Object: "actions", Last: 1})
+			return slices.Collect(actions.Items.All())[0].Get("merchant_id").String() == merchant
+		})
+	}
+	east.record(payment("ahead", "c", 1, time.Now().Add(4*time.Second))) // so the first promotion usually precedes the cutoff
+	kafkatest.Spawn(t, east.command("erase", "merchant", merchant))
+	eventually(t, "the erasure's search to end", waitTimeout, func() bool { return !isMentioned(east) })
 	east.awaitArchive()
 	home := valueOf(east.client.Locate(t.Context(), "merchant", merchant)).Shard
 	must(t, east.Destroy())
 	cutLogs(t, dir, key, home)
 
-	isMentioned := func(c *cluster) bool {
-		client := dial(t, c.Addrs())
-		return slices.ContainsFunc(accounts, func(account string) bool {
-			actions := ask(t, client, lately.Question{Entity: "account", Key: account, Object: "actions", Last: 1})
-			return slices.Collect(actions.Items.All())[0].Get("merchant_id").String() == merchant
-		})
-	}
 	for _, atFirstWithoutArchive := range []bool{false, true} {
 		copied := t.TempDir()
 		must(t, os.CopyFS(copied, os.DirFS(dir)))

@@ -30,7 +30,8 @@ func TestWhatALostRegionCosts(t *testing.T) {
 	}
 	server, key := s3test.Start(t), archiveKeyFile(t, "a")
 	fromEast, fromWest := server.NewRoute(t), server.NewRoute(t)
-	east := start(t, dev.Options{NodeArgs: archivingTo(fromEast.Location("archive"), key, "--memory", *regionMemory)})
+	fromEast.IsCut.Store(true) // the log of the history's import would take more disk than all else
+	east := start(t, dev.Options{Shards: 192, NodeArgs: archivingTo(fromEast.Location("archive"), key, "--memory", *regionMemory)})
 	west := start(t, dev.Options{NoInit: true, NodeArgs: archivingTo(fromWest.Location("archive"), key, "--memory", *regionMemory)})
 	client := dial(t, slices.Concat(east.Addrs(), west.Addrs()))
 
@@ -43,11 +44,12 @@ func TestWhatALostRegionCosts(t *testing.T) {
 			isChecking = valueOf(east.Admin().Status(t.Context())).Nodes[0].ReadsPerSecond > 500
 		}
 	}
+	fromEast.IsCut.Store(false)
 	began := time.Now()
 	follower := kafkatest.Spawn(t, west.command("standby", fromWest.Location("archive"), "--archive-key", key))
 	eventually(t, "the standby to catch up", 15*time.Minute, func() bool { return strings.Contains(follower.Log(), "has caught up") })
 	east.awaitArchive()
-	t.Logf("a node holds %d MiB, and building the standby took %.1f s", valueOf(east.Admin().Status(t.Context())).Nodes[0].MemoryUsed>>20, time.Since(began).Seconds())
+	t.Logf("a node holds %d MiB, and archiving it and building the standby took %.1f s", valueOf(east.Admin().Status(t.Context())).Nodes[0].MemoryUsed>>20, time.Since(began).Seconds())
 
 	// Each probe pays with enough cards to reach every shard.
 	var questions []lately.Question
