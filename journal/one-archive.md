@@ -75,7 +75,7 @@ At first only `lately backup --archive-key` wrote the archive's files, since the
 | **Seal them with a key of zeros** | Chosen. It hides nothing, shows damage, and takes no code. `manifest.json` stays plain, since scripts wait for it. |
 
 The manual promises that the last release can restore a backup from before the switch, and its reader takes no list of files. So ten lines still write one file a shard until then.
-An archive's requests time out after 20 s, which a backup on a slow disk never did. The test of a slow restore showed that in reading, and a keyless backup has no timeout.
+An archive's requests time out after 20 s, which a backup on a slow disk never did. So a keyless backup has no timeout.
 
 ## Its cost
 
@@ -117,6 +117,9 @@ Three rounds of 8 s, in turn, at 3,000 checks a second:
 | SeaweedFS, on the callers' core | 339, 278, 363 | 8.7, 5.8, 6.1 |
 
 The archive can't save CPU, so the noise is over 20%, and these runs show neither target. On a SeaweedFS that had just started, the first checkpoints came after 15 s in one run and about 45 s in another, so short runs may time those.
+
+A quiet machine (Zen 3) settled it for a directory. At 15,000 checks a second on six cores, two pairs of 11 s from *before* these changes gave 218.6 and 217.0 µs a check without the archive, and 216.5 and 218.1 with it.
+The p99s were 1.34 and 1.38 ms, against 1.41 twice. So shipping the log hardly delays checks on nodes that have their own cores, and our guess that it did was wrong.
 
 Over plain HTTP, Amazon's client hashes each body. We kept that: without it, the server would accept a damaged upload. Over TLS the client skips it already.
 
