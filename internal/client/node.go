@@ -100,7 +100,7 @@ func (c *Client) scheduleMaintenance() {
 // probeNode dials or pings a node that operations are avoiding, so that the client learns when it is back. One of its
 // connections may be open and idle, and would then never bring a word. A witness tells of the return of a node that it has reported.
 func (c *Client) probeNode(n *node, kind opKind) {
-	if c.now < n.redialAt || c.closed || n.gone && n.isReported() && !n.report.by.isAvoided() {
+	if c.now < n.redialAt || c.closed || n.awaitsWitness() {
 		return
 	}
 	if c.prefersChannel(n) {
@@ -182,7 +182,7 @@ func (c *Client) maintain() {
 	c.maintainAt = flow.Never
 	for _, n := range c.nodes {
 		for kind, used := range inUse {
-			if used && n.predial {
+			if used && n.predial && !n.awaitsWitness() {
 				c.connTo(n, opKind(kind))
 			}
 		}

@@ -46,6 +46,9 @@ func (a *falseAlarms) stretch(patience time.Duration) time.Duration {
 
 func (n *node) isReported() bool { return n.report.by != nil }
 
+// awaitsWitness reports whether the node's process is gone, and a witness will tell when it is of use again.
+func (n *node) awaitsWitness() bool { return n.gone && n.isReported() && !n.report.by.isAvoided() }
+
 // witnessFor returns the node of a shard's copy that can be asked about a suspect, or nil.
 func (c *Client) witnessFor(shard shardmap.ShardID, suspect *node) *node {
 	for id := range c.secondaries(shard, 0) {

@@ -30,6 +30,8 @@ type Silence struct {
 type suspicion struct {
 	// pingedAt is zero if there is none. verdictAt is zero once the peer has been found silent.
 	pingedAt, verdictAt replica.Instant
+	// restarted says that a new process of the peer has been heard since.
+	restarted bool
 }
 
 // Suspect pings a peer, unless that has been done or is needless. A node of rules 4 would not reply.
@@ -39,7 +41,7 @@ func (h *Host) Suspect(id shardmap.NodeID) {
 		return
 	}
 	if p, now := h.peers[i], h.now.Mono; p.suspicion.pingedAt == 0 && now-p.heardAt >= justHeard {
-		p.suspicion, p.pingDue = suspicion{now, now + pingMargin + 2*p.roundTrips.median()}, true
+		p.suspicion, p.pingDue = suspicion{pingedAt: now, verdictAt: now + pingMargin + 2*p.roundTrips.median()}, true
 	}
 }
 
@@ -87,6 +89,23 @@ func (h *Host) nextVerdict() replica.Instant {
 		}
 	}
 	return due
+}
+
+// reviewSuspicion takes a frame as proof that its sender answers for its shards again, unless it has restarted. A new process leads
+// nothing, so it counts as silent until its successors serve. Otherwise each check would ask it first, and no stand-in would get a pledge.
+func (h *Host) reviewSuspicion(p *peer, f *Frame) {
+	s := &p.suspicion
+	if s.pingedAt == 0 {
+		return
+	}
+	s.restarted = s.restarted || p.gone || f.Heartbeat != nil && f.Heartbeat.Nonce != p.last.Nonce
+	lacksPrimary := func(g *group) bool {
+		v := g.view
+		return v != nil && (v.Primary == 0 || v.Primary == p.id || v.Leads && v.LeaseUntil == 0)
+	}
+	if !s.restarted || h.now.Mono-s.pingedAt > 2*replica.LeaseTime || !slices.ContainsFunc(h.groups, lacksPrimary) {
+		h.endSuspicion(p)
+	}
 }
 
 func (h *Host) endSuspicion(p *peer) {

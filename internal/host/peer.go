@@ -170,12 +170,12 @@ func (h *Host) Receive(f *Frame) {
 			p.returnedAt = h.now.Mono
 		}
 	}
+	h.reviewSuspicion(p, f)
 	p.heardAt, p.gone = h.now.Mono, false
 	p.pongDue = cmp.Or(f.Ping, p.pongDue)
 	if f.Pong != 0 {
 		h.timePing(p, f.Pong)
 	}
-	h.endSuspicion(p)
 	if f.Heartbeat != nil {
 		h.onHeartbeat(p, f.Heartbeat)
 	}
