@@ -125,6 +125,8 @@ func (s *sweeper) interval() time.Duration {
 	return sweepEvery
 }
 
+func (s *sweeper) isDue(now time.Time) bool { return now.Sub(s.sweptAt) >= s.interval() }
+
 // beginPass spreads the pass over half of the time until the next, if the pool is small enough.
 func (s *sweeper) beginPass(now time.Time) {
 	slices := time.Duration(s.node.pool.Used()/sweptBytesPerSlice + 1)
@@ -147,7 +149,7 @@ func (s *sweeper) runSlice() time.Duration {
 	n, started := s.node, time.Now()
 	urgent := s.isUrgent(started)
 	if s.pause == 0 {
-		if !urgent && started.Sub(s.sweptAt) < s.interval() {
+		if !urgent && !s.isDue(started) {
 			return time.Second
 		}
 		s.beginPass(started)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
+	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 
 	plan "github.com/latelydb/lately/internal/cluster/placement"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -111,5 +114,35 @@ func TestABackupShowsProgressWhileItsCheckpointIsWritten(t *testing.T) {
 	})
 	if err != nil || signs == 0 {
 		t.Errorf("the backup gave %v, after %d signs of progress", err, signs)
+	}
+}
+
+func TestANodeSlowsItsBulkWorkOnlyWhileItsLoopsAreBusy(t *testing.T) {
+	t.Parallel()
+	n, resume := openWithCards(t)
+	resume()
+	slowdowns := func(h *host.Host) (moves, catchingUp float64) {
+		return math.Float64frombits(n.bulk.slowdown.Load()), reflect.ValueOf(h).Elem().FieldByName("catchUp").FieldByName("slowdown").Float()
+	}
+	waitFor(t, n, "the slowdown", func(h *host.Host) bool {
+		n.loops.busy.Add(int64(time.Hour))
+		return min(slowdowns(h)) > 4
+	})
+	waitFor(t, n, "its end", func(h *host.Host) bool { return max(slowdowns(h)) < 2 })
+}
+
+func TestAPacedNodeSweepsLessOftenAndSpreadsEachPass(t *testing.T) {
+	n := &Node{pool: engine.NewPool(), config: Config{MemoryBudget: 1 << 30}}
+	for paced, interval := range map[bool]time.Duration{false: sweepEvery, true: pacedSweepEvery} {
+		n.loops.paced.Store(paced)
+		began, s := time.Now(), sweeper{node: n}
+		s.beginPass(began)
+		if s.pause != interval/fewestSweepPauses {
+			t.Errorf("paced is %t, and the slices are %v apart", paced, s.pause)
+		}
+		s.endPass(began.Add(interval / 2))
+		if s.isDue(began.Add(interval-time.Second)) || !s.isDue(began.Add(interval)) {
+			t.Errorf("paced is %t, and the next pass is not due after %v", paced, interval)
+		}
 	}
 }
