@@ -182,7 +182,7 @@ func (c *Client) maintain() {
 	c.maintainAt = flow.Never
 	for _, n := range c.nodes {
 		for kind, used := range inUse {
-			if used && n.predial && !n.awaitsWitness() {
+			if isReplaced := n.awaitsWitness() && c.now-n.report.since < electionTime; used && n.predial && !isReplaced {
 				c.connTo(n, opKind(kind))
 			}
 		}

@@ -197,8 +197,9 @@ func (l *CheckLimit) leastOfRank() float64 { return leastRankShare * l.served * 
 func (l *CheckLimit) queueStands(i *interval) (stands bool) {
 	period := max(limitMemory, i.patience/4)
 	l.queuedFor, l.longestWait = l.queuedFor+i.weight(period), max(l.longestWait, i.wait)
-	isDue := l.queuedFor >= 1 && i.wait > i.patience/2
-	if stands = isDue && l.longestWait-i.wait < period/4; isDue || !i.isSlow() {
+	isFlowing := l.reads.count >= fewestLimitReads // a few reads that are late have not made each other so
+	isDue := isFlowing && l.queuedFor >= 1 && i.wait > i.patience/2
+	if stands = isDue && l.longestWait-i.wait < period/4; isDue || !i.isSlow() || !isFlowing {
 		l.queuedFor, l.longestWait = 0, 0
 	}
 	return stands

@@ -43,7 +43,11 @@ func TestNoCheckOfACrowdNoticesAFailedNode(t *testing.T) {
 				t.Logf("%d checks took %d packets, %d redirects and %d tail exchanges", checks, packets, redirects, exchanges)
 				s.expect(s.shardsLedBy(s.n3) == s.shards/3, "n3, which is the planned successor of none, leads %d shards", s.shardsLedBy(s.n3))
 				s.expect(exchanges < 100, "the stand-ins made %d tail exchanges", exchanges)
-				s.expect(packets < 2*checks+clients*100, "%d checks took %d packets", checks, packets)
+				extra := 60
+				if primaryFailures[name] == nil { // clients still reach the primary, and learn of its loss only shard by shard
+					extra = 80
+				}
+				s.expect(packets < 2*checks+clients*extra, "%d checks took %d packets", checks, packets)
 
 				w.perSecond = 1000
 				s.heal()
