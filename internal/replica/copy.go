@@ -182,6 +182,7 @@ func (c *Copy) Flush() {
 // forgotten them.
 func (c *Copy) Restarted(id NodeID) {
 	c.election.votes.forget(id)
+	c.quorum.forget(id)
 	if c.pledged.from == id {
 		c.pledged = heldPledge{}
 	}

@@ -1,12 +1,14 @@
 package replica
 
+import "slices"
+
 // Ticket is the number of the tail exchange that a held quorum read waits for.
 type Ticket uint64
 
 // quorumReads lets a secondary answer with every acknowledged write while the primary is slow or silent. Each such write is on at
 // least one of the two secondaries. So they send each other the tails of their logs, which is called a tail exchange. If the
 // longer log ends in an entry of their common epoch, that entry is committed once both have fsynced it, just as if the primary
-// had counted them.
+// had counted them. Among the four voters of a move, the exchange needs two replies with the same end.
 type quorumReads struct {
 	// nonce keeps a reply that was meant for an earlier process from being accepted.
 	nonce uint64
@@ -14,14 +16,20 @@ type quorumReads struct {
 	wanted, started, confirmed Ticket
 	asking, gapSent            bool
 	askedAt, retryAt, giveUpAt Instant
-	// level is where both logs end in the current exchange, once the other copy has fsynced.
-	level Index
+	// replied are the copies whose fsynced logs end at repliedEnd, in the current exchange. level is that index, once they are a majority
+	// with this copy.
+	replied           []NodeID
+	repliedEnd, level Index
 	// The exchange applyTicket becomes confirmed once applyIndex is applied.
 	applyTicket Ticket
 	applyIndex  Index
 }
 
 func (q *quorumReads) waiting() bool { return q.asking || q.wanted > q.started }
+
+func (q *quorumReads) forget(id NodeID) {
+	q.replied = slices.DeleteFunc(q.replied, func(other NodeID) bool { return other == id })
+}
 
 // abandon gives up the current exchange. Its reads wait for the next.
 func (q *quorumReads) abandon() {
@@ -45,10 +53,11 @@ func (c *Copy) startLevelling() {
 	}
 	q.started++
 	q.asking, q.gapSent, q.level = true, false, 0
+	q.replied, q.repliedEnd = q.replied[:0], 0
 	q.askedAt, q.retryAt = c.env.Now(), c.env.Now()+levelRetry
 	// The primary is asked only if the other secondary is not alive.
 	askPrimary := true
-	for _, id := range c.log.membership().Voters {
+	for _, id := range c.votersInForce() {
 		if id != c.self && id != c.primary && c.env.Health(id).Alive {
 			c.sendTail(id, c.commit, q.nonce+uint64(q.started))
 			askPrimary = false
@@ -66,7 +75,7 @@ func (c *Copy) tickQuorum() {
 		q.asking, q.level, q.wanted = false, 0, q.started
 	case q.asking && q.level == 0 && now >= q.retryAt:
 		q.gapSent, q.retryAt = false, now+min(now-q.askedAt, maxLevelRetry)
-		for _, id := range c.log.membership().Voters {
+		for _, id := range c.votersInForce() {
 			if id != c.self {
 				c.sendTail(id, c.commit, q.nonce+uint64(q.started))
 			}
@@ -145,17 +154,49 @@ func (c *Copy) onLevelReply(m *Message) {
 		}
 		return
 	}
-	if !c.acceptTail(m) || m.End.Index == 0 || !c.isMajorityWith(m.From) {
+	if !c.acceptTail(m) || m.End.Index == 0 {
 		return
 	}
-	q.level = m.End.Index
-	c.commitLevelled()
+	if m.End.Index < q.repliedEnd {
+		c.sendTail(m.From, c.commit, m.Nonce)
+		return
+	}
+	q.forget(m.From)
+	if m.End.Index > q.repliedEnd {
+		for _, id := range q.replied {
+			c.sendTail(id, c.commit, m.Nonce)
+		}
+		q.replied, q.repliedEnd = q.replied[:0], m.End.Index
+	}
+	if q.replied = append(q.replied, m.From); c.isMajorityWith(q.replied...) {
+		q.level = q.repliedEnd
+		c.commitLevelled()
+	}
 }
 
-// isMajorityWith reports whether this copy and the other are a majority of every membership that may be in force.
-func (c *Copy) isMajorityWith(other NodeID) bool {
+// votersInForce returns those of every membership that may be in force.
+func (c *Copy) votersInForce() []NodeID {
+	voters := slices.Clip(c.log.membership().Voters)
 	for _, r := range c.log.membershipsFrom(c.commit) {
-		if !r.has(c.self) || !r.has(other) || r.majority() > 2 {
+		for _, id := range r.Voters {
+			if !slices.Contains(voters, id) {
+				voters = append(voters, id)
+			}
+		}
+	}
+	return voters
+}
+
+// isMajorityWith reports whether this copy and some others are a majority of every membership that may be in force.
+func (c *Copy) isMajorityWith(others ...NodeID) bool {
+	for _, r := range c.log.membershipsFrom(c.commit) {
+		count := 1
+		for _, id := range others {
+			if id != c.self && r.has(id) {
+				count++
+			}
+		}
+		if !r.has(c.self) || count < r.majority() {
 			return false
 		}
 	}

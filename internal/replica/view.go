@@ -19,7 +19,7 @@ type View struct {
 	FreshAsOf Instant
 	// Confirmed is the last tail exchange whose entries are applied.
 	Confirmed Ticket
-	// CanExchange is set on a trusted copy that makes a majority with one other. It doesn't in the middle of a move.
+	// CanExchange is set on a trusted copy that is a voter in every membership that may be in force.
 	CanExchange bool
 	Trusted     bool
 }
@@ -36,7 +36,7 @@ func (c *Copy) View() View {
 	}
 	if v.Trusted {
 		v.FreshAsOf, v.Confirmed, v.InterimUntil = c.fresh.asOf, c.quorum.confirmed, c.interimUntil()
-		v.CanExchange = c.isMajorityWith(c.self)
+		v.CanExchange = c.isMajorityWith(c.votersInForce()...)
 	}
 	return v
 }

@@ -121,8 +121,10 @@ const (
 	QuorumOwnEpoch
 	// QuorumSync: both fsync the levelled log.
 	QuorumSync
-	// QuorumIsMajority: the two are a majority of the voters.
+	// QuorumIsMajority: the copies are a majority of the voters.
 	QuorumIsMajority
+	// QuorumSameEnd: if that takes two replies, both end at one entry.
+	QuorumSameEnd
 
 	// PledgeHoldsAcks: under a pledge, a copy's acknowledgements count only for the stand-in.
 	PledgeHoldsAcks

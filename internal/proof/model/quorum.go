@@ -32,17 +32,28 @@ func (r *run) onLevel(m message) {
 	}
 }
 
+// gatherer is the only copy that keeps a reply to wait for a second. If all did, the states would not fit in memory.
+const gatherer node = 1
+
 func (r *run) onLevelReply(m message) {
 	c := &r.copies[m.to]
 	if c.role == primary || !r.acceptTail(m) {
 		return
 	}
-	if !c.isMajority(only(m.to)|only(m.from)) && !r.without(QuorumIsMajority) {
+	copies, end, owed := only(m.to)|only(m.from), m.log.length, m.owed
+	if !c.isMajority(copies) && c.levelled != 0 && (end == c.levelledTo || r.without(QuorumSameEnd)) {
+		copies, end, owed = copies|c.levelled, min(end, c.levelledTo), min(owed, c.levelledOwed)
+	}
+	if !c.isMajority(copies) && !r.without(QuorumIsMajority) {
+		if m.to == gatherer {
+			c.levelled, c.levelledTo, c.levelledOwed = only(m.from), m.log.length, m.owed
+		}
 		return
 	}
-	r.say("%s answers as a quorum up to %d", m.to, m.log.length)
-	r.commit(m.to, min(m.log.length, c.log.length))
-	if c.commit < m.owed {
+	c.levelled, c.levelledTo, c.levelledOwed = 0, 0, 0
+	r.say("%s answers as a quorum up to %d", m.to, end)
+	r.commit(m.to, min(end, c.log.length))
+	if c.commit < owed {
 		r.fail("a quorum read lacks an acknowledged write")
 	}
 }

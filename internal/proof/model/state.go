@@ -151,6 +151,10 @@ type term struct {
 	match [maxNodes]uint8
 	// support holds the copies whose answers to heartbeats still count toward the lease.
 	support set
+	// levelled is a copy that has replied to a quorum request, and is no majority with this one. It has fsynced up to
+	// levelledTo. The checker alone sees levelledOwed, which is what that read must have.
+	levelled                 set
+	levelledTo, levelledOwed uint8
 	// released says that the epoch's primary is known to have given it up.
 	released bool
 	// successor is whom a primary has handed over to, and drained says that its promise to back no other still runs.

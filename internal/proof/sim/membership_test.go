@@ -274,13 +274,40 @@ func TestPrimaryOfAnIdleGroupLearnsThatACopyIsTrusted(t *testing.T) {
 	})
 }
 
-// Two of four voters are no majority, so holding the read would only keep its client from asking elsewhere.
-func TestQuorumReadIsRefusedAtOnceAmongFourVoters(t *testing.T) {
+func (s *story) growToFourVoters() {
+	s.planner.want(0, 1, 2, 3, 4)
+	s.until("n4's promotion", func() bool { return s.votes(s.n2, 4) })
+	s.save()
+}
+
+func TestAQuorumReadAmongFourVotersNeedsThree(t *testing.T) {
 	tell(t, spareNodes, func(s *story) {
-		s.planner.want(0, 1, 2, 3, 4)
-		s.until("n4's promotion", func() bool { return s.votes(s.n2, 4) })
+		s.growToFourVoters()
+		s.n1.kill()
+		reconnect := s.isolate(s.node(4))
 		r := s.ask(s.n2, wire.Quorum)
-		s.run(20 * time.Millisecond)
-		s.expect(r.reply.Status == wire.NotPrimary && r.reply.Primary == 1, "n2 replied %+v", r.reply)
+		s.run(50 * time.Millisecond)
+		s.expect(!r.answered(), "two of four voters have answered")
+		reconnect()
+		s.run(100 * time.Millisecond)
+		s.expect(r.answered() && r.reply.Role == wire.RoleQuorum, "n2 replied %+v", r.reply)
+	})
+}
+
+func TestATailExchangeAmongFourVotersCommitsOnlyWhatThreeHold(t *testing.T) {
+	tell(t, spareNodes, func(s *story) {
+		s.growToFourVoters()
+		s.run(50 * time.Millisecond)
+		s.intercept(1, 2, replica.Append)
+		s.intercept(1, 4, replica.Append)
+		s.offer(s.n1)
+		s.isolate(s.n1)
+		late := s.intercept(3, 2, replica.LevelReply)
+		r := s.ask(s.n2, wire.Quorum)
+		s.run(50 * time.Millisecond)
+		late.deliver()
+		s.until("the answer", r.answered)
+		commit := s.state(s.n2).Commit
+		s.expect(commit == s.state(s.n3).End.Index && commit == s.state(s.node(4)).End.Index, "n2 has committed up to %d", commit)
 	})
 }

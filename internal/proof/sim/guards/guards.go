@@ -101,7 +101,9 @@ var replicationGuards = []guard{
 	{"a quorum read needs a trusted partner", simulator, "replica/quorum.go",
 		"if m.Nonce == 0 || !c.trusted() {", "if c.ballot.Trust = Trusted; m.Nonce == 0 {"},
 	{"a quorum read needs a majority", simulator, "replica/quorum.go",
-		"!r.has(c.self) || !r.has(other) || r.majority() > 2", "r.majority() < 0"},
+		"!r.has(c.self) || count < r.majority()", "count < 0"},
+	{"a tail exchange among four needs two replies with one end", simulator, "replica/quorum.go",
+		"q.replied[:0], m.End.Index", "q.replied, m.End.Index"},
 	{"a quorum read waits for its own fsync", simulator, "replica/quorum.go",
 		" || c.stored < q.level", ""},
 
