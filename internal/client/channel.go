@@ -41,6 +41,8 @@ type channel struct {
 	bulky bool
 	// dormant is described in dormant.go. staysAwake keeps a channel from that while it is opening.
 	dormant, staysAwake bool
+	// probeDue has it send although a witness still reports its node.
+	probeDue bool
 	// counted says that it is among channels.trials.
 	counted bool
 	// lender, if set, has lent its buffer to the connection's frames.
@@ -219,6 +221,8 @@ func (c *Client) resendDue() {
 		case ch.conn.dropped:
 		case c.now < ch.resendAt:
 			s.due = min(s.due, ch.resendAt)
+		case ch.conn.connected && !ch.probeDue && c.willHearOfReturn(ch.conn.node):
+			ch.await(max(c.maintainAt-c.now, 0) + c.maintenanceInterval()) // which spares a timer
 		case ch.conn.connected || ch.dormant || ch.resends+1 < maxHellos && (ch.resends+1 < firstHellos || s.worked):
 			ch.resend()
 		case ch.conn != ch.conn.node.trial && !ch.staysAwake && c.presumesDead(ch.conn.node, ch.conn.heardAt):
@@ -239,7 +243,7 @@ func (ch *channel) resend() {
 	if wait<<(ch.resends+1) <= maxResendGap {
 		ch.resends++
 	}
-	if ch.dormant {
+	if ch.probeDue = false; ch.dormant {
 		ch.conn.Addr = netip.AddrPort{}
 	}
 	ch.await(wait << ch.resends)

@@ -12,7 +12,7 @@ import (
 // on evidence that its node lives: bytes by TCP, or a copy that still names it as primary when an election would have ended.
 //
 // Until then the channel is dormant. No operation waits on it, the failure detector ignores it, and it sends one datagram in each
-// maxResendGap. It works again, without a handshake, as soon as its node answers.
+// maxResendGap unless a witness is to tell of the node's return. It works again, without a handshake, as soon as its node answers.
 
 // presumesDead notes that a node has answered no datagram since some time, and reports whether it is therefore not worth a dial.
 func (c *Client) presumesDead(n *node, since flow.Instant) bool {
@@ -37,16 +37,22 @@ func (c *Client) wake(conn *Conn) {
 	if !conn.isDormant() {
 		return
 	}
-	c.probeDormant(conn)
+	c.probeChannel(conn)
+	conn.Addr = netip.AddrPort{}
 	conn.channel.dormant, conn.channel.resends, conn.heardAt = false, 0, c.now+maxSilence-reconnectAfter
 	c.detector.owed += conn.owed
 	c.detector.readsDue = min(c.detector.readsDue, c.now+maxSilence)
 }
 
-// probeDormant has a dormant channel send at once, because its node may be back.
-func (c *Client) probeDormant(conn *Conn) {
-	if conn.isDormant() {
-		conn.Addr, conn.node.redialAt = netip.AddrPort{}, c.now+resendAfter
+// willHearOfReturn reports whether the client will hear of a node's return from the witness that has reported it. An idle client hears nothing.
+func (c *Client) willHearOfReturn(n *node) bool {
+	return n.isReported() && !n.report.by.isAvoided() && c.now-c.detector.heardAt < maxSilence
+}
+
+// probeChannel has a channel that waits send at once, because its node may be back.
+func (c *Client) probeChannel(conn *Conn) {
+	if conn != nil && conn.channel != nil && conn.channel.resendAt != 0 && (conn.connected || conn.isDormant()) {
+		conn.channel.probeDue, conn.node.redialAt = true, c.now+resendAfter
 		conn.channel.await(0)
 	}
 }

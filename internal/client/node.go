@@ -109,14 +109,16 @@ func (c *Client) probeNode(n *node, kind opKind) {
 	if n.conns == [2]*Conn{} {
 		c.connTo(n, kind)
 	}
-	c.probeDormant(n.conns[readOp])
+	if conn := n.conns[readOp]; conn.isDormant() {
+		c.probeChannel(conn)
+	}
 	c.pingConnections(n)
 }
 
 // seekReturn is for news that an avoided node may be back. A datagram costs so little that the client tries one at once.
 func (c *Client) seekReturn(n *node) {
 	if conn := n.conns[readOp]; conn != nil {
-		c.probeDormant(conn)
+		c.probeChannel(conn)
 	} else if c.prefersChannel(n) && !c.closed && !n.removed {
 		c.connTo(n, readOp)
 	}

@@ -102,7 +102,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 		return
 	}
 	if b.Nonce != p.last.Nonce {
-		p.beatDue, p.urgent, p.returnedAt = true, true, 0
+		p.beatDue, p.urgent, p.reconnectedBy = true, true, 0
 	}
 	if b.Nonce != p.last.Nonce || !b.CaughtUp {
 		p.behindAt = h.now.Mono

@@ -19,7 +19,8 @@ const (
 	// know what it missed. If it were made primary, it would answer nothing until its replay ended.
 	settleTime = time.Second
 	// reconnectTime takes its place after a cut, which may heal later for the clients. Their retries have backed off too.
-	reconnectTime = 3 * time.Second
+	// reconnectSpread keeps a whole zone's shards from moving at one moment.
+	reconnectTime, reconnectSpread = 2500 * time.Millisecond, 2 * time.Second
 )
 
 // peer is another node that this one shares a group with, or has lately talked to.
@@ -35,10 +36,10 @@ type peer struct {
 	supports []Support
 	// behindAt is when it last restarted, was heard again after a silence, or reported a backlog.
 	behindAt replica.Instant
-	// returnedAt is when its present process was last heard again after a silence, or zero.
-	returnedAt replica.Instant
-	clock      clockSample
-	roundTrips roundTrips
+	// reconnectedBy is reconnectTime after its present process was last heard again after a silence.
+	reconnectedBy replica.Instant
+	clock         clockSample
+	roundTrips    roundTrips
 	// ownLinkAt is when a heartbeat last left beside a round without sharing its packet.
 	ownLinkAt replica.Instant
 	// beatDue sends a heartbeat with this step; urgent asks for one back.
@@ -95,7 +96,7 @@ func (h *Host) health(id shardmap.NodeID) replica.Health {
 }
 
 func (p *peer) hasSettled(now replica.Instant) bool {
-	return now-p.behindAt > settleTime && (p.returnedAt == 0 || now-p.returnedAt > reconnectTime)
+	return now-p.behindAt > settleTime && now > p.reconnectedBy
 }
 
 func (h *Host) fit() bool { return !h.leaving && !h.diskStalled() && h.readPath.clockAgrees(h.now) }
@@ -167,7 +168,7 @@ func (h *Host) Receive(f *Frame) {
 	if !h.alive(p) {
 		h.tickAt, p.behindAt = h.now.Mono, h.now.Mono
 		if p.heardAt != 0 {
-			p.returnedAt = h.now.Mono
+			p.reconnectedBy = h.now.Mono + reconnectTime + time.Duration(h.config.Rand.Int64N(int64(reconnectSpread)))
 		}
 	}
 	h.reviewSuspicion(p, f)
