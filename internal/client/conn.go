@@ -217,6 +217,9 @@ func (c *Client) Disconnected(conn *Conn, reason *api.Error, gone bool) {
 	}
 	// A node whose connection broke is dialed again at once, which shows whether its process is gone.
 	c.drop(conn, reason, conn.connected && !gone)
+	if conn.connected && !c.closed { // the node may have restarted, and would then never withdraw its reports
+		c.takeReports(n, nil)
+	}
 }
 
 func deniesToken(reason *api.Error) bool {
