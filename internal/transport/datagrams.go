@@ -14,6 +14,7 @@ import (
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/prefetch"
 	"github.com/latelydb/lately/internal/wire/datagram"
 	"github.com/latelydb/lately/internal/wire/retry"
 	"github.com/latelydb/lately/internal/wire/socket"
@@ -119,6 +120,8 @@ var packetBuffers = sync.Pool{New: func() any { return new(socket.PacketBuffer) 
 
 // receiveDatagrams acts on all that has come. Any goroutine may call it.
 func (c *Client) receiveDatagrams(udp socket.Datagrams) {
+	prefetch.Value(c) // these load during the system call
+	prefetch.Value(c.core)
 	buffer := packetBuffers.Get().(*socket.PacketBuffer)
 	defer packetBuffers.Put(buffer)
 	for more := true; more; {

@@ -302,7 +302,7 @@ func countDatagrams(clients load.Clients) (total float64) {
 // touched, spaces collections by its size, and that much heap is faulted in now. It grows with the rate, since a
 // process that stands in for many callers would otherwise collect many times as often as each of them.
 func steadyHeap(checksPerSecond float64) []byte {
-	const bytesPerCheck, seconds = 16 << 10, 30 // pods make the most garbage
+	const bytesPerCheck, seconds = 2 << 10, 120 // Go collects every two minutes in any case
 	size := min(max(int(checksPerSecond*bytesPerCheck*seconds), 64<<20), 2<<30)
 	ballast, garbage := make([]byte, size), make([]byte, size)
 	probe.FaultIn(garbage)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/prefetch"
 	"github.com/latelydb/lately/internal/proof/bench/report"
 	"github.com/latelydb/lately/internal/proof/oracle"
 	"github.com/latelydb/lately/internal/proof/workload"
@@ -313,6 +314,9 @@ func (r *run) handOver(toRecord chan<- *Batch) {
 }
 
 func (r *run) endBatch(b *Batch) {
+	prefetch.Start(b.Events, len(b.Events))
+	prefetch.Start(b.Failures, len(b.Events))
+	prefetch.Start(b.due, len(b.Events))
 	now := time.Since(r.start)
 	for i := range b.Events {
 		if b.Failures[i] == "" && !b.resent && r.follows(&b.Events[i]) {
