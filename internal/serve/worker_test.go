@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/wire"
 )
@@ -50,6 +51,19 @@ func TestATurnSendsEveryAnswerOfAClientWhoseMessagesComeApart(t *testing.T) {
 	reads := slices.Repeat([]wire.Op{opInSlot(2, true)}, engine.LookaheadQueries)
 	if sent := len(interleave(t, reads...)); sent != 1+len(reads) {
 		t.Errorf("%d of %d answers were sent", sent, 1+len(reads))
+	}
+}
+
+func TestTheReplyToAPingDescribesTheMap(t *testing.T) {
+	a := newAdmitting(t)
+	a.server.config.Archived = true
+	a.server.SetMap(&shardmap.Map{Version: 7})
+	w := a.server.NewWorker()
+	w.Begin(time.Second)
+	receiveOps(t, w, a.session, opInSlot(1, false))
+	w.End()
+	if version, archived := a.conn.replies[len(a.conn.replies)-1].MapOfPong(); version != 7 || !archived {
+		t.Errorf("the replies are %+v", a.conn.replies)
 	}
 }
 

@@ -62,6 +62,13 @@ func (c *Client) CheckAsync(ctx context.Context, check api.Check, done func(api.
 	c.StartCheck(ctx, check, callback[api.CheckResult](done))
 }
 
+// SaveAfter saves an event as a check with SaveAfter would whose caller has left. The event must not be changed afterwards.
+func (c *Client) SaveAfter(event *api.Event, onResult func(api.Result)) {
+	ended, end := context.WithCancel(context.Background())
+	end()
+	c.CheckAsync(ended, api.Check{Event: event, Save: api.SaveAfter, OnResult: onResult}, func(api.CheckResult, error) {})
+}
+
 // StartCheck is CheckAsync with a Receiver.
 func (c *Client) StartCheck(ctx context.Context, check api.Check, done client.Receiver[api.CheckResult]) {
 	c.startCheckWithin(ctx, check, nil, done)

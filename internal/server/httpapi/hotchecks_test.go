@@ -34,7 +34,7 @@ func (m *botModel) run(payments, bots int) (tally botTally) {
 		if isBot {
 			k.body = []byte(`{"card":"c1","merchant":77}`)
 		}
-		refused := m.queue.refuses(k.readAt, k.waited, k.timeout, func() bool { return false })
+		refused := m.queue.refuses(k.readAt, k.waited, k.timeout, never, never)
 		reply, asHot := m.hot.refusal(&k, m.queue.isLongAt(k.readAt), hotKeys)
 		if m.freeAt += modelRefusal; !refused && !asHot {
 			m.freeAt += modelAnswer - modelRefusal

@@ -24,10 +24,11 @@ const (
 	// Whatever its timeout, a check is also late if about maxQueued others came up while it waited. Each of those holds a connection,
 	// and with many thousands the gateway slows down. It refuses such checks once their queue has grown for growsFor.
 	maxQueued, growsFor = 1000, 50 * time.Millisecond
-	// An overload ends once no check has been late for overloadLasts.
-	overloadLasts = 100 * time.Millisecond
-	// A caller that has hung up can't be told of a refusal. So its check is served, which saves its event, unless the overload has
-	// lasted for swampedAfter.
+	// An overload ends once no check has been late for overloadLasts. If it has swamped the gateway, it also lasts for swampedLasts after
+	// the last long run of late checks. Callers that have lost their connections leave a lull, and then all return.
+	overloadLasts, swampedLasts = 100 * time.Millisecond, time.Second
+	// A caller that has hung up can't be told of a refusal. So if only serving its check would save its event, the gateway does that,
+	// unless the overload has lasted for swampedAfter.
 	swampedAfter = 500 * time.Millisecond
 	// A caller that states no timeout shows it by hanging up. The gateway looks for that once a check has waited minHangUp.
 	minHangUp = 5 * time.Millisecond
@@ -38,9 +39,9 @@ type socketQueue struct {
 	mu sync.Mutex
 	// The present overload began at overloadedSince, and had its last late check at lateAt.
 	overloadedSince, lateAt time.Time
-	// runSince is when the present run of late checks began. refusing says that one such run has been long.
-	runSince time.Time
-	refusing bool
+	// runSince is when the present run of late checks began. refusing says that one such run has been long, as last at longRunAt.
+	runSince, longRunAt time.Time
+	refusing            bool
 	// runWait is that of the run's first check.
 	runWait time.Duration
 	// recent holds when the last checks came up, and next is the oldest of them.
@@ -53,11 +54,11 @@ type socketQueue struct {
 // refuses takes a check that has waited so long. Its timeout is zero if it states none.
 //
 // A pause makes a few checks late, which can still be answered. So none is refused until late ones have kept coming for half of its timeout.
-func (q *socketQueue) refuses(now time.Time, waited, timeout time.Duration, hasHungUp func() bool) bool {
+func (q *socketQueue) refuses(now time.Time, waited, timeout time.Duration, hasHungUp, keepsEvent func() bool) bool {
 	showsTimeout := timeout == 0 && waited >= minHangUp && hasHungUp()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if now.Sub(q.lateAt) > overloadLasts {
+	if q.hasEnded(now) {
 		q.overloadedSince, q.refusing, q.hungUpAfter = now, false, api.DefaultTimeout
 	}
 	if showsTimeout {
@@ -73,17 +74,31 @@ func (q *socketQueue) refuses(now time.Time, waited, timeout time.Duration, hasH
 		q.runSince, q.runWait = now, waited
 	}
 	run := now.Sub(q.runSince)
-	q.lateAt, q.refusing = now, q.refusing || run >= timeout/2 || isCrowded && run >= growsFor && waited > q.runWait
-	return q.refusing && (now.Sub(q.overloadedSince) > swampedAfter || (isStated || isCrowded) && !hasHungUp())
+	if q.lateAt = now; run >= timeout/2 || isCrowded && run >= growsFor && waited > q.runWait {
+		q.refusing, q.longRunAt = true, now
+	}
+	switch {
+	case !q.refusing || q.hasSwamped():
+		return q.refusing
+	case hasHungUp():
+		return keepsEvent()
+	}
+	return isStated || isCrowded
+}
+
+func (q *socketQueue) hasSwamped() bool {
+	return q.refusing && q.lateAt.Sub(q.overloadedSince) > swampedAfter
+}
+
+func (q *socketQueue) hasEnded(now time.Time) bool {
+	return now.Sub(q.lateAt) > overloadLasts && (!q.hasSwamped() || now.Sub(q.longRunAt) > swampedLasts)
 }
 
 // isSwamped reports whether an overload has lasted for swampedAfter.
 func (q *socketQueue) isSwamped() bool {
-	now := time.Now()
-	isLong := q.isLongAt(now)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return isLong && now.Sub(q.overloadedSince) > swampedAfter
+	return q.hasSwamped() && !q.hasEnded(time.Now())
 }
 
 // isLongAt reports whether the gateway is in an overload.
@@ -126,7 +141,9 @@ var queueTooLong = newQueueReply(api.Errorf(api.CodeOverloaded, "this gateway ha
 // queueRefusal returns the reply to a check that has waited too long.
 func (g *Gateway) queueRefusal(call *front.Call) (_ queueReply, refused bool) {
 	k := queuedCheck{call.Body, call.ReadAt, socket.Waited(call.Conn, call.ReadAt), statedTimeout(call.Body)}
-	refused = g.queue.refuses(k.readAt, k.waited, k.timeout, func() bool { return socket.HasHungUp(call.Conn) })
+	refused = g.queue.refuses(k.readAt, k.waited, k.timeout, func() bool { return socket.HasHungUp(call.Conn) }, func() bool {
+		return g.keeperOfEvent(call.Request, call.Body) != nil
+	})
 	if !k.mayBeRefusedAsHot(maxHotKeys) {
 		return queueTooLong, refused
 	}

@@ -18,6 +18,9 @@ const (
 	modelCapacity             = 12_000
 )
 
+func always() bool { return true }
+func never() bool  { return false }
+
 // run sends checks for a second.
 func (m *queueModel) run(perSecond int) (answered, refused int) {
 	for range perSecond {
@@ -25,7 +28,7 @@ func (m *queueModel) run(perSecond int) (answered, refused int) {
 		m.freeAt = max(m.freeAt, m.arrival)
 		waited := m.freeAt - m.arrival
 		hungUp := waited > m.timeout
-		refuses := m.queue.refuses(time.Unix(1e9, 0).Add(m.freeAt), waited, m.stated, func() bool { return hungUp })
+		refuses := m.queue.refuses(time.Unix(1e9, 0).Add(m.freeAt), waited, m.stated, func() bool { return hungUp }, never)
 		if refuses {
 			m.freeAt += modelRefusal
 			refused++
@@ -73,9 +76,37 @@ func TestAShortOverloadServesEveryCallerThatHasHungUp(t *testing.T) {
 	for _, stated := range []time.Duration{0, 10 * time.Millisecond} {
 		var q socketQueue
 		for at := time.Duration(0); at < 2*swampedAfter; at += time.Millisecond {
-			if refuses := q.refuses(time.Unix(1e9, 0).Add(at), 50*time.Millisecond, stated, func() bool { return true }); refuses != (at > swampedAfter) {
+			if refuses := q.refuses(time.Unix(1e9, 0).Add(at), 50*time.Millisecond, stated, always, never); refuses != (at > swampedAfter) {
 				t.Fatalf("after %v, with a stated timeout of %v: refused is %t", at, stated, refuses)
 			}
+		}
+	}
+}
+
+func TestACallerThatHasHungUpIsRefusedSoonIfItsEventIsKept(t *testing.T) {
+	const timeout = 10 * time.Millisecond
+	var q socketQueue
+	for at := time.Duration(0); at < swampedAfter; at += time.Millisecond {
+		if refuses := q.refuses(time.Unix(1e9, 0).Add(at), 5*timeout, timeout, always, always); refuses != (at >= timeout/2) {
+			t.Fatalf("after %v, refused is %t", at, refuses)
+		}
+	}
+}
+
+func TestALullEndsOnlyAShortOverload(t *testing.T) {
+	for _, c := range []struct {
+		overload, lull time.Duration
+		goesOn         bool
+	}{{swampedAfter / 2, 2 * overloadLasts, false}, {2 * swampedAfter, 2 * overloadLasts, true}, {2 * swampedAfter, 2 * swampedLasts, false}} {
+		var q socketQueue
+		refusesAt := func(at time.Duration) bool {
+			return q.refuses(time.Unix(1e9, 0).Add(at), 5*time.Millisecond, 10*time.Millisecond, never, never)
+		}
+		for at := time.Duration(0); at < c.overload; at += time.Millisecond {
+			refusesAt(at)
+		}
+		if refusesAt(c.overload+c.lull) != c.goesOn {
+			t.Errorf("%+v is wrong", c)
 		}
 	}
 }

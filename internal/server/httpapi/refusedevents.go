@@ -1,13 +1,13 @@
 package httpapi
 
 import (
-	"bytes"
 	"context"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -36,8 +36,8 @@ func refusedCharge(checks, bodyBytes int) int64 { return int64(checks*bytesPerRe
 // keepEvent saves the event of a refused check later, if there is room and the check would have saved it after its answers.
 // Nodes push the events of hot keys back, so those have their own batches, and get only half of the room.
 func (g *Gateway) keepEvent(r *http.Request, body []byte, isHot bool) {
-	c := g.connectedClient(security.BearerToken(r))
-	if c == nil || !bytes.Contains(body, []byte(`"after"`)) || !g.maySave(c, r) {
+	c := g.keeperOfEvent(r, body)
+	if c == nil {
 		return
 	}
 	batch, room := &c.refused, int64(maxRefusedBytes)
@@ -55,6 +55,14 @@ func (g *Gateway) keepEvent(r *http.Request, body []byte, isHot bool) {
 	}
 	g.refusedBytes.Add(refusedCharge(1, len(body)))
 	batch.bodies, batch.sizes = append(batch.bodies, body...), append(batch.sizes, len(body))
+}
+
+// keeperOfEvent returns the client that would save the event of a check if that were refused, or nil.
+func (g *Gateway) keeperOfEvent(r *http.Request, body []byte) *tokenClient {
+	if c := g.connectedClient(security.BearerToken(r)); c != nil && hasMember(body, "save", "after") && g.maySave(c, r) {
+		return c
+	}
+	return nil
 }
 
 // maySave reports whether the head of a request would have let its check save an event.
@@ -89,11 +97,16 @@ func (g *Gateway) saveRefused(c *tokenClient, batch *refusedBatch) {
 	events := make([]api.Event, 0, len(sizes))
 	var buffers apijson.Buffers
 	for _, size := range sizes {
-		if event, ok := buffers.EventSavedAfter(bodies[:size]); ok {
-			event.Fields = slices.Clone(event.Fields)
+		event, ok := buffers.EventSavedAfter(bodies[:size])
+		event.Fields, bodies = slices.Clone(event.Fields), bodies[size:]
+		switch {
+		case !ok:
+		case slices.ContainsFunc(event.Fields, func(f api.Field) bool { return schema.IsTooLong(f.Value) }):
+			// A batch would reject it, so a bot could hide its attempts behind a long string.
+			c.client.SaveAfter(new(event), g.metrics.laterResult)
+		default:
 			events = append(events, event)
 		}
-		bodies = bodies[size:]
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), refusedTimeout)
 	defer cancel()

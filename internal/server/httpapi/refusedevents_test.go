@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/latelydb/lately/examples"
@@ -49,7 +50,10 @@ func TestAGatewaySavesTheEventsOfChecksThatItRefuses(t *testing.T) {
 	r, body := request(unsaved, "after")
 	gateway.KeepEvent(r, body[:len(body)-1], false)
 
+	r, body = request(saved, "after")
+	gateway.KeepEvent(r, bytes.Replace(body, []byte(`"id":`), []byte(`"account_id":"`+strings.Repeat("x", 2000)+`","id":`), 1), false)
+
 	gateway.Close()
-	node.ask(attempts(saved)).values("100")
+	node.ask(attempts(saved)).values("101")
 	node.ask(attempts(unsaved)).values("0")
 }
