@@ -13,11 +13,17 @@ func (c *Copy) paced(f *follower) bool {
 	}
 	membership, without := c.log.membership(), 1
 	for _, other := range c.lead.followers {
-		if other != f && membership.has(other.id) && c.keepsUp(other) && other.sent >= c.log.lastEvicted() {
+		if other != f && membership.has(other.id) && (c.keepsUp(other) || c.awaitsFirstAck(other)) && other.sent >= c.log.lastEvicted() {
 			without++
 		}
 	}
 	return without >= membership.majority()
+}
+
+// awaitsFirstAck reports whether a new primary has yet to learn if a follower keeps up. It most likely does, and a node that wins
+// many elections at once would otherwise read all their logs back for the third copy.
+func (c *Copy) awaitsFirstAck(f *follower) bool {
+	return f.pace == searching && c.env.Health(f.id).Alive && c.env.Now()-c.lead.electedAt < resendWait
 }
 
 // stream sends a follower the entries that it lacks, within maxInflightBytes and the rate limit.
