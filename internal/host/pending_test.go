@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -467,5 +468,29 @@ func TestPendingUpdatesOfKeysWithOneTagAreCountedApart(t *testing.T) {
 		p.take(p.newEvent(first, ""))
 		p.expect(first, nil, count, "!")
 		p.expect(second, nil, "1!")
+	}
+}
+
+func TestABusyEntityKeepsItsOverlaysMemoryUntilItIsQuiet(t *testing.T) {
+	p := newPrimary(t)
+	list := &p.readPath.pending[0]
+	for n := 1; n <= 2*busyUpdates; n++ {
+		p.admit("c", p.newEvent("c", ""), n, "!")
+	}
+	before := slices.Collect(maps.Values(list.busy))
+	p.wait(sweepInterval)
+	if !slices.Equal(slices.Collect(maps.Values(list.cleared)), before) || len(before) != 1 {
+		t.Fatal("the sweep has let the overlay go")
+	}
+	p.admit("c", p.newEvent("c", ""), 2*busyUpdates+1, "!")
+	if !slices.Equal(slices.Collect(maps.Values(list.busy)), before) {
+		t.Error("the entity has a new overlay")
+	}
+	for range 2 {
+		p.wait(sweepInterval)
+		p.admit(fmt.Sprint(p.now), p.newEvent(fmt.Sprint(p.now), ""), 1, "!")
+	}
+	if len(list.busy)+len(list.cleared) > 0 {
+		t.Error("a quiet entity still has its overlay")
 	}
 }

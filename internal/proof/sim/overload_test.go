@@ -265,3 +265,22 @@ func TestRefusalsOfShortChecksHoldBackNoLongOnes(t *testing.T) {
 		s.expect(short.timedOut > 0 && long.served == long.sent, "%d of %d long checks were answered, and %d short ones timed out", long.served, long.sent, short.timedOut)
 	})
 }
+
+func TestAnOutagesBacklogMakesNoKeyHot(t *testing.T) {
+	tellOnce(t, answering, func(s *story) {
+		w := s.newCrowd(4).checkers(s.crowdCards()[:3], false)
+		w.timeout = 5 * time.Second
+		w.start(3 * 60)
+		s.run(time.Second / 2)
+		for _, m := range s.machines {
+			m.kill()
+		}
+		s.run(2 * time.Second)
+		s.heal()
+		s.until("the backlog's answers", func() bool { return w.served == w.sent })
+		w.perSecond = 0
+		for _, l := range w.callers {
+			s.expect(len(l.core.HotKeys()) == 0, "%v takes %v for hot", l, l.core.HotKeys())
+		}
+	})
+}

@@ -110,6 +110,7 @@ func (v service) expectRecovery() {
 	w.expectPrompt(promisedAnswer)
 	v.consumers.perSecond = 0
 	w.until("the events of refused checks", func() bool { return w.unsaved() == 0 })
+	w.until("the consumers' batches", func() bool { return v.consumers.served == v.consumers.sent })
 }
 
 func TestASurgeCostsOnlyItsExcessInEachSecond(t *testing.T) {

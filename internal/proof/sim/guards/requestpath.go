@@ -37,6 +37,10 @@ var requestPathGuards = []guard{
 		"op.addLimit(&reply)", ""},
 	{"the checks of hot keys are cut first", simulator, "serve/checklimit.go",
 		"reply.HotKey = op.hotKey", ""},
+	{"a key with its usual share is not hot", simulator, "serve/checklimit.go",
+		"u.keys.Learn(&c.hotKeys)", ""},
+	{"an outage's backlog makes no key hot", simulator, "serve/checklimit.go",
+		" && !op.Rerouted", ""},
 
 	// The client.
 	{"a resent write is marked", simulator, "client/write.go",
