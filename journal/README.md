@@ -69,6 +69,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | --- | --- |
 | [The flow of work](flow.md) | How long does a write wait, and who refuses it under overload? |
 | [One order of work](one-order-of-work.md) | Which checks are refused in a flood or beside a bot, and by whom? |
+| [Spare time for hot checks](spare-time-for-hot-checks.md) | Why did payments still fail beside a bot, and what is the simplest limit that spares them? |
 | [What a check waits behind](what-a-check-waits-behind.md) | Why did a node of two cores fall behind while a sixth of its CPU was idle? |
 | [Gathering in the client](client-gathering.md) | How long does a client hold a write back? |
 | [One kind of request](one-request.md) | Why does every operation carry its time left, and why has the client no sockets? |
@@ -364,6 +365,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
+- [A quick restart fails more checks than a kill](bugs/a-quick-restart-fails-checks.md)
 - [A stall sheds events whose callers would have waited](bugs/a-stall-sheds-events-that-could-wait.md)
 - [After a new entity type, a retry gets `saved` or `too_late`](bugs/a-retry-is-saved-again-after-a-new-type.md)
 - [After a recovery, a client saves values in the wrong objects](bugs/a-recovery-reuses-a-version-of-the-schema.md)

@@ -4,6 +4,8 @@
 They hold the rest back without sending them: first the checks with hot keys, which fail as `hot_key`, then those of hot clients, and then any. The events of those checks wait in the client for the node's spare time.
 This replaces the node's budget for a turn, its separate rule for hot entities, and the limit that each client [learned from refusals](one-request.md).
 
+[A later page](spare-time-for-hot-checks.md) replaces the rules by which the node finds that share, and what makes a key hot.
+
 ## The problem
 
 These figures are from a study of 0da54a9e with throwaway patches, on nodes of one core or less, in the `service` shape with a timeout of 10 ms. Shares are of the capacity.
@@ -69,9 +71,9 @@ Five busy cores can't generate these loads, so we made three one-core nodes abou
 | a bot of 6,000 beside 4,000 checks a second: others that failed, by second | 36 to 77% | 0.1 to 17%; in a longer run 0.4 to 31%, with one node full of the bot's events alone |
 | a bot of 4,000 beside 3,600, two runs | not run | 0.7% in each |
 
-[The manual](../docs/scenarios.md#payments-in-an-overload) has one run of each at full size. Doubled traffic met its target, and the flood of checks, the bot and the changes of nodes missed theirs.
+We made one run of each at full size. Doubled traffic met its target, and the flood of checks, the bot and the changes of nodes missed theirs.
 The bot failed 1.4% of other checks before it was left a quarter unused, and 0.46% afterwards. Only the first run had another cluster beside it, so the change may not explain all of that.
-We have not traced the misses. For the flood, the load's own lateness is a suspect, as are the held events, which drain at no less than a fifteenth of their number a second.
+We [traced the misses later](spare-time-for-hot-checks.md). For the flood, the load's own lateness is a suspect, as are the held events, which drain at no less than a fifteenth of their number a second.
 A bot's events cost the nodes about 25 µs each even when its checks are refused, since each update travels as a command of its own. Merging them is the next thing to try.
 
 ## Through a gateway

@@ -11,4 +11,6 @@ Found by an independent tester before the release, with `lately verify --nodes 1
 **Fix.** The judge takes `hot_key` wherever it takes `overloaded`. So do the tests that send many checks about one key.
 A later run showed that the load also wanted status 503 for such a check over HTTP, where the manual gives 429. It now wants 429.
 
+**The cause, removed later.** A read that has waited in its client [no longer counts toward making its key hot](../spare-time-for-hot-checks.md#who-is-hot). The judge still takes the code, since the load's bursts on one key can earn it.
+
 **Tests.** `TestOnlyAHotKeysCheckGets429BesideAnUnknownEvent`, and a case of `TestAnUnknownRetryNeedsACause`.

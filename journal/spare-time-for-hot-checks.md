@@ -1,0 +1,61 @@
+# Spare time for hot checks
+
+**Decision.** A node measures how busy its loops are. Hot checks and held events get what keeps that within three quarters. Ordinary checks are cut only once their queue stands.
+A key is hot only well above its usual share. This replaces the rules of [the first limit](one-order-of-work.md), and keeps its protocol.
+
+## The problem
+
+Beside a bot of 20,000 checks a second, 0.46 to 1.4% of other checks failed, and the aim was 0.1%. The limit had 15 tuned numbers, and modes that no one could predict. Honest keys failed as `hot_key`:
+8,963 times in a flood of ordinary checks, and 329 times on 96 machines that were 21% busy and stalled now and then.
+
+## What a trace showed
+
+One real node with one core stood for one of three, so that three cores could overload it. A throwaway patch logged its reads, waits, cuts and turns every 5 ms, beside a profile.
+The bot's start failed next to nothing. The failures came in spells of 30 to 150 ms, with these causes:
+
+| cause | seen as | change |
+| --- | --- | --- |
+| Clients raised the pace of held events until the node was 8 ms behind. That is already too late for a check of 10 ms. The pace also grew while something else held the events back. | A node that was 99% busy, with 98% of the bot's checks cut | Acknowledgements slow the pace once the loops have no time to spare, and it grows only while it is used up |
+| A few held events got a packet of their own every 20 to 40 ms, from each of 200 clients. | A node went from 45 to 70% busy with few of the bot's checks | They wait for a read to share with, until they fill a packet or 250 ms have passed |
+| The overlay of a hot key was thrown away twice a second, and grown again. | Single reads of 4 to 11 ms; page faults under `countNext` | It keeps its memory |
+| While a bot kept the limit alive, any stall made it cut ordinary checks too, for 150 ms. | Twice the failures that the stall itself caused | Ordinary checks have a limit of their own, which needs a standing queue and ends 50 ms after its last cut |
+
+We didn't measure these one by one, since stalls of that machine failed as many checks as each of them.
+
+## The limit
+
+Waits say that a node is full only when it is too late: they averaged 0.1 ms at 45% busy, 0.4 ms at 75%, and several milliseconds near 100%. So the first limit had to guess at the distance, with a spare share, a wary mode and three rates of growth.
+The share of time that the loops work says it directly. Hot checks get the rate at which that would be three quarters, and none of it while reads are slow. Nothing is searched for, and five numbers went, for one new one.
+
+| option | result |
+| --- | --- |
+| Busy for at most 70% | In the simulator, a sale that the nodes could carry lost 2.5% of its checks in two seeds of four. With 75% it lost none in six |
+| **75%** | Beside a simulated bot, 0 to 42 payments failed at its start and none of 6,300 afterwards, in twelve runs |
+| Fall to 90% of what is answered at any slow moment | 82% of the capacity was answered at twice the load. Moving there over 50 ms gave 92% |
+| Count a standing queue only from when reads are about to fail | With timeouts of 2 s, the queue took 10 s to drain |
+| Let any four slow intervals make a standing queue | A random seed cut checks on an idle node, whose few reads the network had delayed |
+| A limit by shares alone, with no rates | A fleet's clients hear from a node every 400 ms, so it would take over 5 s to lift. By reasoning |
+| Merge a client's held events into one command for each shard | By the trace it would save about a quarter of their cost, since the overlay and three copies' applying remain. Not built |
+| Have a bot's checks wait to share packets | With 200 clients, a third would find another within 2.5 ms. By reasoning |
+
+A node that shares its core is seldom that busy. There only the waits protect ordinary checks, as before.
+
+## Who is hot
+
+A merchant with 8% of a fleet's payments has two thirds of its node's reads. It is not what has changed when all traffic doubles, or when its node stalls. So a node keeps the average share of its busiest keys and clients,
+over five minutes in which it has cut nothing, and a key is hot at 15 points above that.
+
+We had turned this down because a bot can start slowly. It can, and then gets `overloaded` like everyone else. But it could already get that by using many cards, so it gains nothing new.
+
+After an outage, clients send their backlog at once, and a key with 60 checks a second seemed to have thousands. Such reads are now marked, and don't count.
+
+## Results
+
+RESULTS
+
+## What it costs
+
+- A hot key loses checks on a node that is over three quarters busy, although the node could have answered more of them.
+- A merchant is hot for some minutes after its shard has moved, since the new node doesn't know its usual share.
+- A flood is cut 50 ms later than it was.
+- Once a flood has lasted 15 s, its held events can wait no longer, and take their part of the node. At four times the capacity for 24 s, one node then answered 38% of its capacity in the worst second, and lost no event.
