@@ -273,3 +273,19 @@ func TestOnlyThisShardsWholeSnapshotLoads(t *testing.T) {
 		s.Close()
 	}
 }
+
+func TestASetPastItsLoweredMaxMembersRefusesAnExpiredMemberThatIsNotSweptYet(t *testing.T) {
+	const text = "fields: {user: string, item: string}\nentities: {user: {key: user, objects: {items: {distinct: {of: item, max_members: %d}, keep: 1h, bucket: 1m}}}}"
+	r := newestRig(t, fmt.Sprintf(text, 10))
+	see := func(item string) {
+		r.must(r.live(event(fmt.Sprint(r.index), r.now, api.String("user", "u"), api.String("item", item))))
+	}
+	see("old")
+	r.pass(30 * minute)
+	see("a")
+	r.evolve(fmt.Sprintf(text, 1))
+	see("a")
+	r.pass(33 * minute)
+	see("old")
+	r.want(question("user", "u", "items", hour), "1+")
+}

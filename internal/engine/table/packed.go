@@ -139,10 +139,12 @@ func AddMemberInPlace(ed *block.Editor, member uint64, time, unit, trimBefore in
 	at := t.seek(member, ed.End)
 	m := t.Mem
 	stride := memberKeyWidth + width
-	switch {
+	switch room := maxMembers*stride - (ed.End - t.first()); {
+	case room < 0: // the limit was lowered, so a row that has expired must not come back
+		return false
 	case at < ed.End && t.Word(at) == member:
 		a = max(a, t.Word(at+memberKeyWidth)&arena.Mask(width))
-	case ed.End-t.first() >= maxMembers*stride:
+	case room == 0:
 		return false
 	default:
 		m = ed.Resize(at, stride)
