@@ -46,6 +46,9 @@ const hotKeyLasts = 2 * flow.DecayTime
 
 // noteCuts takes what the reply to a read says of its node's load.
 func (c *Client) noteCuts(n *node, r *read, reply *wire.Reply) {
+	if reply.Status == wire.NotPrimary { // a node that has restarted is busy catching up, and others answer for it
+		return
+	}
 	limits, told := &c.limits, &n.cuts[r.class]
 	if told.cuts, told.until = reply.Cuts, c.now+flow.DecayTime; reply.Cuts != (wire.Cuts{}) {
 		limits.until = told.until

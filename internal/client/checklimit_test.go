@@ -99,6 +99,17 @@ func TestAClientHoldsBackTheShareOfEachKindThatANodeCuts(t *testing.T) {
 	}
 }
 
+func TestARedirectsCutsHoldNoCheckBack(t *testing.T) {
+	h := newHarness(t, 0)
+	h.client.view.Rules = codec.RulesV5
+	h.check(time.Second)
+	op := h.takeSent()[0]
+	h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.NotPrimary, Cuts: wire.Cuts{wire.CutOf(1)}})
+	if h.check(time.Second); h.client.Stats().HeldBackChecks > 0 {
+		t.Error("the check was held back")
+	}
+}
+
 func TestCutsLapseWhenTheNodeIsNotHeard(t *testing.T) {
 	l := newLimited(t, wire.Cuts{wire.CutOf(1)})
 	l.pass(flow.DecayTime)
