@@ -48,6 +48,51 @@ looks at its sockets each 0.5 ms, and is not woken. That helps only a process wi
 Three pairs of runs on the busy machine settled little: 181, 180 and 167 µs a check without it, and 138, 200 and 166 with it, while the nodes' own cost moved as much. Context switches fell from 0.9 a check to 0.6.
 In a throwaway program in C, polling each millisecond took a packet from 22 µs to 16.
 
+## A second pass, and how to measure 1%
+
+The whole fleet's callers then took 178 µs on a Zen 3, and the aim became 110. **That is missed, and this pass gained only a few percent.**
+
+Whole runs on the busy machine differed by 10%, and two runs side by side by 5%. So a throwaway build drew 13 switches at random every 60 ms, and logged its CPU time and its checks.
+A regression over 90 s then gives each switch by itself, to about 1 µs. Switches that were wired to nothing showed up to 1.3.
+The process had 200 clients and 12 consumers of 16 nodes, and took 142 µs for each of 4,000 checks a second, on a Zen 5.
+
+| switch | µs a check | kept? |
+| --- | --- | --- |
+| prefetch nodes, connections and channels | -5.9 | as before |
+| prefetch the open batches; the writes that a reply will acknowledge; the keys | -2.0; -1.6; -1.2 | as before |
+| grow a timer's stack once, before its step | -2.1 | yes |
+| prefetch the client while the kernel reads its socket | -1.7 | yes |
+| prefetch the benchmark's own record of a batch | -2.4 | yes |
+| eleven other changes to what is prefetched | -0.7 to +1.6 | no |
+| no context for a consumer's calls; no read before each timer | 0.0; -0.6 | no |
+| poll each 1 ms in place of 0.5; send each 1 ms | -6.8; -4.7 | No. Each adds up to 0.5 ms to a check. |
+| one call for a millisecond's events, in place of one for eight; hand events over each 4 ms | -4.7; -2.3 | No. They change the load, and not the client. |
+
+Profiles showed these, which were then removed:
+
+| cost | µs a check, before and after |
+| --- | --- |
+| The benchmark kept a check's questions and answers, 6 KB, until its event was acknowledged. So each check began with cold ones. Planning, decoding and the benchmark's own part | 11; 7 |
+| Routine fetches of the map, with 320 clients in the process. A process of the fleet has 80. | 4; 0 |
+| A look-up in a map for each node, a search for commits that only a node's own client awaits, and a second look for long strings | 4; 0 |
+
+**A wrong guess.** The first try added most of those prefetches at once. The time in the prefetch instructions rose from 5 µs to 15, and the total did not fall. A core has only so many misses under way, so the
+cost goes by the lines that it touches, whoever asks for them.
+
+**Why it is flat.** A throwaway program followed pointers through 512 pages. A step took 4 ns, and 26 ns after a sleep of 150 µs, or 3 and 14 in huge pages. So on this virtual machine, a core that has slept has lost much of its caches, and a
+load process sleeps every two or three checks. Mapping the program's code in huge pages gained 2% in two pairs of runs. It needs the file system's help, and was not built.
+A third of the cost is the kernel's, for 5.4 packets each way.
+
+## Collections
+
+A check makes about 1.3 KB of garbage. Half is the results of its 6.7 events, which are the caller's to keep, and the rest is the caller's own strings and context. The process above keeps 35 MB alive, in about 115,000 objects,
+and no kind of them has over a seventh.
+
+With 16 MiB of extra room, it collected every 6 s. Marking took 35 ms, write barriers 15 to 25, and sweeping 7. They share the core with a load that takes two thirds of it, so the core was full for 130 to 200 ms,
+and the run's p99 was 34 to 88 ms. Halving the heap would not bring that to 8. **So the load keeps its room,** now sized to last until Go's periodic collection after two minutes: 1.2 GB in the fleet, in place of 2 GiB.
+
+The poller got only half of its usual time during a collection. Waking it by one of Go's timers too made no difference that two pairs of runs could show.
+
 ## What did nothing, or was not built
 
 - An IPv4 socket in place of one for both families: the profile has under 0.3 µs in the difference.

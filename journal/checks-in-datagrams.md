@@ -69,6 +69,23 @@ One run each, of 6 s on a busy machine, with TLS and no wrong answer:
 
 A consumer's small batches use the channels too. In a fleet nearly all of them fit one datagram, and those for many nodes share a system call.
 
+`lately consume` at first had none of that. It sent each shard's command from a goroutine of its own, over TCP, as often as every 15 ms. In a fleet it now opens channels, sends every 40 ms in the order of the primaries,
+and lets the commands wait 0.5 ms for each other. Putting them in the client's own queues would have held each for another 40 ms. Two consumers of 13 nodes and 52 shards, at 5,700 events a second, one run each on a busy machine:
+TCP segments fell by 4,100 a second, and datagrams rose by 1,440, where one each way for each node and tick makes 1,300. The consumers took 0.34 cores in place of 0.44, and the nodes 1.14 in place of 1.32.
+
+## Keeping the map current
+
+Each client fetched the map every 15 to 30 s, over a new TLS connection: about 60 handshakes a second in the fleet.
+
+| option | verdict |
+| --- | --- |
+| Keep the HTTPS connection open. | It ties each client to one node, which may be cut off, and costs a socket and three goroutines. Not built. |
+| Nodes announce every new version, and silence means none. | Every client would fetch within moments of each step of a move, and a client that sends nothing hears nothing. Not built. |
+| **Ping one node 2 s before the fetch is due. The reply has the version.** | Chosen. Without a matching reply the fetch goes ahead, so older nodes, lost packets and idle clients need no rule of their own. |
+
+A revocation changes the version, so a revoked client still fetches, and is refused. The reply also says whether the node has an archive, which no map does. Tickets are renewed every 5 to 10 minutes, which leaves two handshakes a second.
+The first version let the reply count as proof that an idle TCP connection works. A firewall that forgot the connection just afterwards then cost a call, which the test of such firewalls found.
+
 ## Telling a firewall from a stall
 
 Both look like silence, and the wrong guess costs a TLS handshake for each pair.
@@ -120,5 +137,5 @@ Two more findings concern the roll call. [A lost one was not repeated](bugs/a-lo
 - Tickets are sealed under a key derived from the nodes' private key. So nodes with other keys decline a ticket. A node's X25519 key lasts as long as its process.
 - A socket's buffer is shared, so it is not fair between clients when it overflows. Channels are limited for each socket, and not for each token.
 - A connection that is never idle stays on TCP, and a channel that is never idle keeps carrying large answers.
-- `lately consume` and a node's own HTTP calls use TCP.
+- A node's own HTTP calls use TCP.
 - Over TCP, a machine that was frozen with its clocks can still answer stale.
