@@ -79,4 +79,3 @@ The one at 45,000 had a spell of 25 s at 11 to 36 ms while the host stole nothin
 - Beyond what it holds, consumers fail some events as `overloaded`, although their callers would wait. We think that one refusal narrows a consumer's window to one batch for each round trip of 100 ms.
 - A run of three minutes has about six handovers with no fault.
 - The benchmark doesn't measure from outside how soon a check's event is durable.
-- Each client fetches the map over a new TLS connection at least every 30 s, which takes about 1% of the CPU.

@@ -1,7 +1,6 @@
 package front
 
 import (
-	"context"
 	"io"
 	"net"
 	"runtime"
@@ -29,9 +28,12 @@ func TestTheBacklogIsShortOnlyWhileTheServerIsSwamped(t *testing.T) {
 	}
 	var swamped atomic.Bool
 	s, usual, ended := &Server{HTTP: newHTTPServer(), WriteTimeout: time.Minute, Swamped: swamped.Load}, backlog(), make(chan error, 1)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer func() { cancel(); <-ended }()
-	go func() { ended <- s.Serve(ctx, socket.TimedListener(listener), time.Minute) }()
+	t.Cleanup(func() {
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	})
+	go func() { ended <- s.Serve(t.Context(), socket.TimedListener(listener), time.Minute) }()
 
 	for _, isSwamped := range []bool{true, false, true} {
 		swamped.Store(isSwamped)
