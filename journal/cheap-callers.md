@@ -72,9 +72,12 @@ Profiles showed these, which were then removed:
 
 | cost | µs a check, before and after |
 | --- | --- |
-| The benchmark kept a check's questions and answers, 6 KB, until its event was acknowledged. So each check began with cold ones. Planning, decoding and the benchmark's own part | 11; 7 |
-| Routine fetches of the map, with 320 clients in the process. A process of the fleet has 80. | 4; 0 |
-| A look-up in a map for each node, a search for commits that only a node's own client awaits, and a second look for long strings | 4; 0 |
+| The benchmark kept a check's questions and answers, 6 KB, until its event was acknowledged. So each check began with cold ones. Filling, planning and decoding them | 5.3 to 7.7; 3.6 to 3.8 |
+| Routine fetches of the map, in one profile of 320 clients. A process of the fleet has 80. | 4; none |
+| A look-up in a map for each node. Routing and queueing a check | 7.7 to 9.5; 4.9 to 5.4 |
+
+Three pairs of whole runs in turn took 149, 184 and 163 µs before, and 149, 135 and 135 after. Most of that difference is the machine's: against the kernel's time for sending, the gain is about 3%, and the rows add up to 8%.
+Allocations fell from 17.8 to 16.2. The whole fleet at 50,000 on a Zen 3 showed no gain from the first of these changes, and took 191.
 
 **A wrong guess.** The first try added most of those prefetches at once. The time in the prefetch instructions rose from 5 µs to 15, and the total did not fall. A core has only so many misses under way, so the
 cost goes by the lines that it touches, whoever asks for them.

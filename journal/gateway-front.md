@@ -1,7 +1,7 @@
 # A front for the gateway's checks
 
 **Decision.** A gateway reads requests itself, serves small checks without `net/http`'s server, and lends the connection to that server for
-everything else. It asks the kernel how long each check has waited, and refuses old ones unparsed. In an overload, new connections enter newest first.
+everything else. It asks the kernel how long each check has waited, and refuses old ones unparsed. It saves their events in batches. In a lasting overload, the kernel turns most new connections away.
 While it is busy, its checks leave for the nodes in convoys.
 
 ## The problem
@@ -84,9 +84,56 @@ So it is served, unless the overload has lasted half a second.
 `gateway-overload` sent that one core 21,000 a second, and 12% of 7,000 were answered. The load itself was 9 ms late. Refusals are system calls too, so at such a rate they take about half of that core.
 At three times 5,000, it answered 139% of 5,000 on average and 61% in the worst second, and was back to normal at once.
 
+## The events of refused checks
+
+At first a refused check's event was dropped. That broke no promise, since nothing was acknowledged and the manual said to send it again. But in an attack most attempts are refused, a service that is
+under attack is least able to send them again, and later counts were short with no flag. The Go client keeps the events of the checks that it holds back.
+
+| option | verdict |
+| --- | --- |
+| Have the Python and Java clients send them again. | It doubles the requests to a gateway that is overloaded, and does nothing for other callers. Not built. |
+| Run each as a check whose caller has left. | It costs planning, four operations and 2 KB for each. It is used only for an event with too long a string, which a batch would reject. |
+| Keep the bodies until the overload ends. | Counts would be short just while it matters. Not built. |
+| **Copy the body, and record the events of 20 ms in one batch.** | Chosen. Copying, decoding and batching took 1.5% of a core at about 10,000 refusals a second, in one profile on a Zen 5. |
+
+The reply still says to send the event again, because the gateway's try is bounded by 10 s and 48 MiB.
+
+## The overload again
+
+**The benchmark's load was collapsing by itself.** Once it was 20 ms late, each of its dials timed out before anything was sent. It dialed 18,000 times a second, and the gateway saw few requests.
+Now a new connection takes whichever request is newest, at most 16 dials are under way, a caller's 20 ms run from its sending, and usual replies skip `net/http`. With six processes on a quiet machine it is 0.4 ms late, where it was 9.
+
+Sending the newest first can't flatter a wait, which still counts from when the check was due. It could flatter the gateway, by dropping requests that separate callers would have sent. So those are now a failure of their own, `never sent`.
+They were 4% of the peak's checks in the first two quiet runs.
+
+**Then the gateway showed two faults.**
+
+1. The lobby still accepted and closed every abandoned connection. That could take most of the core, so the few that it let in waited too long as well. Now the gateway calls `listen` again with a backlog of four for each core, and
+   the kernel drops the other dials. That deleted the lobby. It begins only after half a second, since a patient caller whose dial is dropped waits a whole second.
+2. When a delay cost all callers their connections, the lull ended the overload. The gateway then served abandoned checks for half a second again. Now it remembers having been swamped for a second,
+   and refuses an abandoned check at once if it can keep the event.
+
+Checks answered each second of the peak, with one core for the gateway and callers that hang up after 20 ms:
+
+| | sent a second | answered, in each run |
+| --- | --- | --- |
+| busy Zen 5, whose one core for the load was often late: the lobby | 15,000; 15,000; 18,000 | 255; 9,900; 24 |
+| the short backlog, in turn with those | the same | 11,600; 7,500; 11,800 |
+| quiet Zen 3, where the core holds 6,000 within 8 ms: release `0da54a9e` | 18,000 | none, nor 2 s afterwards |
+| the short backlog | 18,000 | 7,000; 2,700; with no `timeout_ms`, 2,100 |
+
+## The cost again
+
+On the quiet Zen 3, one core took 146 µs a check at 5,000 a second (p99 3.7 ms), 125 at 6,000 (3.9), 117 at 7,000 (16) and 102 at 9,000 (29). Release `0da54a9e` took 163 at 5,000, and failed over 1% of those checks. **The aim of 60 is still missed.**
+
+A profile of 127 µs on a busy Zen 5 has 38 in system calls, of which 17 send the reply and wake its caller. The 5.7 other events take about 25, the client's part of the check about 25, and JSON 14, of which 8 are the 50 items.
+No function of the program takes over 3. We changed nothing: removing all of HTTP's own work would still leave about 110.
+
 ## What it costs
 
 - A check whose caller leaves runs on until its timeout.
-- A refused check's event is not saved, since it was never parsed. In a lasting overload that holds for callers that hang up too.
+- A refused check that saves first loses its event, and its caller is told so. In a lasting overload that also holds for callers that hang up.
+- If a caller repeats a refused check after the gateway has saved its event, values with `exclude_event` come back flagged.
+- While the gateway is swamped, a probe of its health may not get a connection either.
 - Refusals in the queue are counted, and not logged.
 - Only Linux tells a check's wait. A node's own HTTP port has none of this but the convoys.
