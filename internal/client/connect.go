@@ -98,6 +98,7 @@ func (c *Client) endTrial(n *node, opened bool) {
 		c.scheduleMaintenance()
 	case n.conns[readOp] != nil && n.conns[readOp].channel == nil:
 		n.passedTrial = true
+		c.giveWayToTrial(n.conns[readOp])
 	default:
 		c.closeTrial(n)
 	}
@@ -139,18 +140,35 @@ func (c *Client) prefersChannel(n *node) bool {
 var errBackToDatagrams = api.Errorf(api.CodeUnavailable, "the connection gives way to datagrams")
 
 // returnToChannel repeats a node's first failed trial. It also tries datagrams beside a TCP connection for reads, and replaces
-// that in an idle moment once they work.
+// that once they work.
 func (c *Client) returnToChannel(n *node) {
 	conn := n.conns[readOp]
 	usesTCP := conn != nil && conn.channel == nil && conn.connected
 	switch {
 	case !c.hasTicket() || c.now < n.trialAt:
 	case usesTCP && n.passedTrial:
-		if conn.owed+conn.unacknowledged == 0 {
-			c.Disconnected(conn, errBackToDatagrams, false)
-			c.endTrial(n, true)
-		}
+		c.giveWayToTrial(conn)
 	case (usesTCP || conn == nil && n.trialGap == minTrialGap) && c.channels.trials < flow.DialBurst:
 		c.startTrial(n)
 	}
+}
+
+// giveWayToTrial replaces a TCP connection for reads by the channel that has opened beside it, unless a later read could overtake an earlier one.
+// A busy client is always owed acknowledgements. Its connection then stays to bring them, as the one for writes.
+func (c *Client) giveWayToTrial(conn *Conn) {
+	n := conn.node
+	switch other := n.conns[writeOp]; {
+	case !conn.connected || conn.owed > 0:
+		return
+	case conn.unacknowledged == 0:
+		c.Disconnected(conn, errBackToDatagrams, false)
+	case other == nil:
+		n.conns[readOp], n.conns[writeOp] = nil, conn
+	default:
+		if other.connected && other.owed+other.unacknowledged == 0 && c.now-other.usedAt > c.maintenanceInterval() {
+			c.drop(other, errBackToDatagrams, false) // which makes room for the next try
+		}
+		return
+	}
+	c.endTrial(n, true)
 }

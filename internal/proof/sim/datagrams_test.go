@@ -125,6 +125,21 @@ func TestAFleetsClientIsSoonBackOnItsChannelsAfterACut(t *testing.T) {
 	})
 }
 
+func TestAClientThatIsNeverIdleMovesToDatagramsWithoutARetry(t *testing.T) {
+	tellOnce(t, crowded.with(func(s *shape) { s.nodes, s.shards = 3, 6 }), func(s *story) {
+		w := s.newCrowd(1).checkers(s.crowdCards(), true)
+		l := w.callers[0]
+		w.start(2000)
+		s.run(time.Second / 2)
+		failed, retries := w.failed(), l.core.Stats().Retries
+		l.useDatagrams()
+		s.run(5 * time.Second)
+		w.perSecond = 0
+		after := l.core.Stats()
+		s.expect(after.Channels == s.nodes && after.Retries == retries && w.failed() == failed, "%d checks failed, and the client has %+v", w.failed()-failed, after)
+	})
+}
+
 func TestACheckGetsPastANewPortAtOnce(t *testing.T) {
 	tell(t, withDatagrams, func(s *story) {
 		l := s.newClient()
