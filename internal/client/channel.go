@@ -37,7 +37,7 @@ type channel struct {
 	resendAt flow.Instant
 	place    int
 	resends  uint8
-	// bulky says that a reply took several round trips, so the channel gives way to TCP once it is idle.
+	// bulky says that its messages are large, so the channel gives way to TCP once it is idle.
 	bulky bool
 	// dormant is described in dormant.go. staysAwake keeps a channel from that while it is opening.
 	dormant, staysAwake bool

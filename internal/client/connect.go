@@ -126,6 +126,13 @@ func (c *Client) avoidChannels(n *node) {
 	n.tcpUntil, n.trialAt, n.passedTrial = c.now+maxTrialGap, c.now+maxTrialGap, false
 }
 
+// LeaveChannels has each channel give way to TCP in its next idle moment, for maxTrialGap.
+func (c *Client) LeaveChannels() {
+	for _, conn := range c.channels.byID {
+		conn.channel.bulky = true
+	}
+}
+
 func (s *channels) seemBlocked() bool { return s.failed && !s.worked }
 
 func (c *Client) hasTicket() bool {

@@ -57,6 +57,21 @@ func TestChecksInDatagramsStayExactThroughARestart(t *testing.T) {
 	c.verify(client)
 }
 
+func TestABusyClientOfASmallClusterMovesToDatagrams(t *testing.T) {
+	c, _, tokens := startSecure(t)
+	client := c.dial(tokens["write"])
+	ctx := c.ctx()
+	client.Connect(ctx)
+	if client.Stats().Channels > 0 {
+		t.Error("a client that has sent nothing uses datagrams")
+	}
+	for card := 0; client.Stats().Channels < len(client.Addrs()); card++ {
+		_, err := client.Check(ctx, checkOf(card, nil, api.SaveNo))
+		c.must(err)
+	}
+	c.checkEachCard(client)
+}
+
 func TestATicketHasOnlyThePresentRightsOfItsToken(t *testing.T) {
 	c, _, tokens := startSecure(t)
 	reader := c.dialWithDatagrams(tokens["read"])

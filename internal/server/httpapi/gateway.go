@@ -247,7 +247,7 @@ func (g *Gateway) dial(c *tokenClient) (*transport.Client, error) {
 	}
 	connecting, stop := context.WithTimeout(ctx, connectTimeout)
 	defer stop()
-	client.Connect(connecting)
+	client.ConnectBy(connecting, client.InFleet)
 	return client, nil
 }
 
