@@ -110,18 +110,23 @@ func (s *datagramSocket) joinQueue(l *loop) { l.askers = append(l.askers, s) }
 // weight leaves the node's other sockets to other loops.
 func (s *datagramSocket) weight() int { return askersAtOnce }
 
-// datagramsPerTurn take about flow.AnswerBudget to answer.
-const datagramsPerTurn = 64
+// datagramsPerTurn take a little over flow.AnswerBudget to answer.
+const datagramsPerTurn = 96
 
-// receive stands for many clients, so it counts datagrams, whatever their size.
+// receive stands for many clients, so it counts datagrams, whatever their size. It sends each client its replies together, as
+// a connection would. Otherwise a backlog would cost more for each check than the load that has caused it.
 func (s *datagramSocket) receive(worker *serve.Worker, bytes int) {
 	s.allow(bytes)
+	s.cork()
+	worker.HoldReplies()
 	for taken, more := 0, true; more && taken < datagramsPerTurn; {
 		var packets []socket.Packet
 		packets, more = s.socket.Receive(&s.buffer)
 		taken += len(packets)
 		s.serve(worker, packets)
 	}
+	worker.Flush()
+	s.uncork()
 }
 
 func (s *datagramSocket) serve(worker *serve.Worker, packets []socket.Packet) {
@@ -133,14 +138,11 @@ func (s *datagramSocket) serve(worker *serve.Worker, packets []socket.Packet) {
 	s.listener.Advance(at.Mono, at.WallMs)
 	s.node.loops.arrivals.Add(int64(len(packets)))
 	s.listener.Prefetch(len(packets), func(i int) []byte { return packets[i].Bytes }, (*serve.Session).Prefetch)
-	s.cork()
 	for _, packet := range packets {
 		s.listener.Receive(packet.Peer, packet.Bytes, func(session *serve.Session, message []byte) error {
 			return worker.Receive(session, message, s.notBefore)
 		})
 	}
-	worker.Flush()
-	s.uncork()
 }
 
 func (s *datagramSocket) leavesLoop() bool { return s.release() }

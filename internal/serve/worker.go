@@ -23,6 +23,8 @@ type Worker struct {
 	counts readCounts
 	// sessions are those that the turn has received from.
 	sessions []*Session
+	// holdsReplies lasts from HoldReplies until Flush.
+	holdsReplies bool
 	// received is the operation that is being decoded.
 	received operation
 	// queued are the operations that wait to share their cache misses, and queries holds their bytes.
@@ -95,7 +97,9 @@ func (w *Worker) enqueue(op *operation) {
 	w.queued = append(w.queued, *op)
 	if len(w.queued) == engine.LookaheadQueries {
 		w.runQueued()
-		w.flushReplies(op.session) // its message may have more operations
+		if !w.holdsReplies {
+			w.flushReplies(op.session) // its message may have more operations
+		}
 		w.now = w.server.config.Clock.Mono()
 		w.reportReads()
 	}
@@ -158,10 +162,14 @@ func (w *Worker) run(op *operation) {
 	}
 }
 
+// HoldReplies is for a shell that may receive from a session several times before the next Flush. Its replies then share a packet.
+func (w *Worker) HoldReplies() { w.holdsReplies = true }
+
 // Flush runs the queued operations, and sends the replies so far. The sessions may then go to another worker.
 func (w *Worker) Flush() {
 	w.runQueued()
 	w.flushReplies(nil)
+	w.holdsReplies = false
 }
 
 // flushReplies ends the turn for all of its sessions but one, which may be nil. They have no queued operations.

@@ -67,6 +67,29 @@ func TestTheReplyToAPingDescribesTheMap(t *testing.T) {
 	}
 }
 
+type countingConn struct{ packets int }
+
+func (c *countingConn) Unsent() int { return 0 }
+func (c *countingConn) Send([]byte) { c.packets++ }
+
+func TestHeldRepliesOfABacklogShareOnePacketForEachClient(t *testing.T) {
+	server := newAdmitting(t).server
+	var conns [3]countingConn
+	var sessions []*Session
+	for i := range conns {
+		sessions = append(sessions, server.NewSession(&conns[i], func() wire.Rights { return wire.AllRights }, nil))
+	}
+	w := server.NewWorker()
+	w.Begin(time.Second)
+	w.HoldReplies()
+	for _, s := range slices.Repeat(sessions, engine.LookaheadQueries) {
+		receiveOps(t, w, s, opInSlot(1, true))
+	}
+	if w.End(); conns != [3]countingConn{{1}, {1}, {1}} {
+		t.Errorf("the clients got %v packets", conns)
+	}
+}
+
 func TestOperationsKeepTheirOrderThoughAnotherClientsComeBetween(t *testing.T) {
 	ping := opInSlot(2, false)
 	if replies := interleave(t, ping); len(replies) != 2 || replies[1].Tag != ping.AnswerTag {
