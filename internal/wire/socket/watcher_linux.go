@@ -110,7 +110,7 @@ func (w *watcher) runOn(waker *os.File, paced bool) (next *os.File) {
 	raw, _ := waker.SyscallConn() // this and Read fail only for a file that is closed
 	_ = raw.Read(func(fd uintptr) bool {
 		w.receive()
-		if busy, judged := w.isBusy(); judged && busy != paced {
+		if busy, judged := w.isBusy(paced); judged && busy != paced {
 			next, _ = w.openWaker(busy) // without a free descriptor, the present waker will do
 		}
 		if paced {
@@ -135,10 +135,14 @@ func (w *watcher) receive() {
 	}
 }
 
-func (w *watcher) isBusy() (busy, judged bool) {
+// isBusy counts a paced watcher's arrivals twice, since one look then finds several replies to a check in one socket.
+func (w *watcher) isBusy(paced bool) (busy, judged bool) {
 	passed := time.Since(w.countedFrom)
 	if passed < paceWindow {
 		return false, false
+	}
+	if paced {
+		w.arrivals *= 2
 	}
 	busy = w.sockets.Load() >= minPacedSockets && time.Duration(w.arrivals)*pollGap > minArrivals*passed
 	w.arrivals, w.countedFrom = 0, w.countedFrom.Add(passed)
