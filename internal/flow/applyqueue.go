@@ -34,8 +34,8 @@ type ApplyBacklog struct {
 	Bytes int
 	// Awaited says that a client waits for one of them.
 	Awaited bool
-	// Lag is how long the oldest has waited.
-	Lag time.Duration
+	// Lag is how long the oldest has waited, and AwaitedLag the oldest that a client waits for.
+	Lag, AwaitedLag time.Duration
 }
 
 // Behind reports whether the node is short of CPU.
@@ -51,16 +51,18 @@ func (q *ApplyQueue[T]) Empty() bool { return len(q.awaited)+len(q.others) == 0 
 
 // Backlog describes the tasks that wait now.
 func (q *ApplyQueue[T]) Backlog(now Instant) ApplyBacklog {
-	return ApplyBacklog{Bytes: q.bytes, Awaited: len(q.awaited) > 0, Lag: q.lag(now)}
+	return ApplyBacklog{Bytes: q.bytes, Awaited: len(q.awaited) > 0, Lag: q.lag(now), AwaitedLag: lagOf(q.awaited, now)}
 }
 
-func (q *ApplyQueue[T]) lag(now Instant) (lag time.Duration) {
-	for _, queue := range [...][]queuedTask[T]{q.awaited, q.others} {
-		if len(queue) > 0 {
-			lag = max(lag, now-queue[0].since)
-		}
+func (q *ApplyQueue[T]) lag(now Instant) time.Duration {
+	return max(lagOf(q.awaited, now), lagOf(q.others, now))
+}
+
+func lagOf[T any](queue []queuedTask[T], now Instant) time.Duration {
+	if len(queue) == 0 {
+		return 0
 	}
-	return lag
+	return max(now-queue[0].since, 0)
 }
 
 // Take appends the next tasks to a batch: at least one if there is any, and about as many as take the time to apply.

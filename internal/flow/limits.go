@@ -151,6 +151,8 @@ const (
 	applyTimePerByte, maxBatchTime = 16 * time.Nanosecond, 400 * time.Microsecond
 	// A node whose oldest task has waited for behindBy is short of CPU.
 	behindBy = 8 * time.Millisecond
+	// stallGrace outlasts a garbage collection, and ends well before admission takes the node for saturated.
+	stallGrace = MaxBacklog * 3 / 4
 	// SecondaryLag is how long entries that nobody waits for give way to those that clients do. It rides out a slow
 	// second. A node with CPU to spare applies them at once.
 	SecondaryLag = 400 * time.Millisecond

@@ -2,14 +2,16 @@ package flow
 
 import "time"
 
-// Slice returns how long a loop works on writes, peers and applying before it looks for reads again. lag is how long
-// the oldest of that work has waited, and answering is how long the turn has just spent on reads. checkEvents is the
-// share of the node's backlog limit that the events of checks fill.
+// Slice returns how long a loop works on writes, peers and applying before it looks for reads again. answering is
+// how long the turn has just spent on reads. checkEvents is the share of the node's backlog limit that the events of checks fill.
 //
 // A node with CPU to spare answers within MinSlice. One that is behind takes longer slices, so that reads share their
 // system calls, and gives that work at least a quarter of its time. It gives it more as the events of checks pile up, since
 // each of those that waits makes its entity's checks slower.
-func Slice(lag, answering time.Duration, checkEvents float64) time.Duration {
+//
+// Entries that nobody waits for count only after stallGrace. So the checks that a short stall has left are answered first.
+func Slice(backlog ApplyBacklog, answering time.Duration, checkEvents float64) time.Duration {
+	lag := max(backlog.AwaitedLag, backlog.Lag-stallGrace)
 	slice := min(max(lag/8, MinSlice), maxSlice)
 	if lag <= behindBy {
 		return slice

@@ -145,7 +145,7 @@ func (l *loop) turn() {
 // workForSlice does steps 3 to 5 of a turn.
 func (l *loop) workForSlice(began flow.Instant, backlog flow.ApplyBacklog) {
 	n, answered := l.node, now().Mono
-	slice := flow.Slice(backlog.Lag, answered-began, n.server.CheckEvents())
+	slice := flow.Slice(backlog, answered-began, n.server.CheckEvents())
 	if backlog.Outlasts(flow.MinSlice) {
 		n.loops.keepPolling()
 	}

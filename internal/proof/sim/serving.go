@@ -158,7 +158,7 @@ func (p *process) turn() {
 // applyForSlice ends the turn of a node whose one loop also applies entries, and pays for packets.
 func (p *process) applyForSlice() {
 	p.spent, p.packets = p.spent+time.Duration(p.packets)*p.c.perPacket, 0
-	until := p.spent + flow.Slice(p.tasks.Backlog(p.Mono()).Lag, p.spent, p.server.CheckEvents())
+	until := p.spent + flow.Slice(p.tasks.Backlog(p.Mono()), p.spent, p.server.CheckEvents())
 	for p.spent < until && p.hasTasks() {
 		if len(p.batch) == 0 {
 			p.batch = p.tasks.Take(p.Mono(), nil, 0)
