@@ -29,6 +29,8 @@ type datagramSocket struct {
 	listener *datagram.Listener[*serve.Session]
 	// lineage is that of the tickets which its channels were opened with.
 	lineage shardmap.Lineage
+	// worker is that of the loop which has claimed the socket.
+	worker *serve.Worker
 	// corks counts the loops that are about to flush the socket, so that replies share a system call. queued counts those replies.
 	corks, queued atomic.Int64
 	sending       atomic.Bool
@@ -66,7 +68,7 @@ func (n *Node) ServeDatagrams(addr netip.AddrPort, access DatagramAccess) error 
 				rights, audit := access.Grant(holder, channel.From)
 				return n.server.NewSession(channel, rights, audit), rights() != 0
 			},
-			Ended: n.server.EndSession,
+			Ended: s.endSession,
 		})
 		n.goroutines.Go(func() {
 			<-n.loops.stopped
@@ -86,6 +88,12 @@ func (s *datagramSocket) send(to netip.AddrPort, packet []byte) {
 	if s.queued.Add(1); s.corks.Load() == 0 {
 		s.flush()
 	}
+}
+
+// endSession first runs the operations that came ahead of the channel's end.
+func (s *datagramSocket) endSession(session *serve.Session) {
+	s.worker.Flush()
+	s.node.server.EndSession(session)
 }
 
 // cork holds replies back until uncork.
@@ -117,6 +125,7 @@ const datagramsPerTurn = 96
 // a connection would. Otherwise a backlog would cost more for each check than the load that has caused it.
 func (s *datagramSocket) receive(worker *serve.Worker, bytes int) {
 	s.allow(bytes)
+	s.worker = worker
 	s.cork()
 	worker.HoldReplies()
 	for taken, more := 0, true; more && taken < datagramsPerTurn; {
