@@ -72,6 +72,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Spare time for hot checks](spare-time-for-hot-checks.md) | Why did payments still fail beside a bot, and what is the simplest limit that spares them? |
 | [What a check waits behind](what-a-check-waits-behind.md) | Why did a node of two cores fall behind while a sixth of its CPU was idle? |
 | [Gathering in the client](client-gathering.md) | How long does a client hold a write back? |
+| [The capacity of three nodes](three-nodes.md) | What does a check cost three busy nodes, and what do its longest waits wait for? |
 | [One kind of request](one-request.md) | Why does every operation carry its time left, and why has the client no sockets? |
 | [Event loops](event-loops.md) | Why did loops save CPU and lengthen the tail, and what cured that? |
 | [Garbage collections and the tail](collections.md) | Why did a 12 ms collection slow checks for 100 ms, and what allocated? |
