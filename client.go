@@ -77,7 +77,8 @@ type Client struct {
 // and a node that can't be reached is no error.
 //
 // In a cluster of more than 12 nodes, a client on Linux sends checks as sealed UDP datagrams,
-// to the nodes' usual port. It uses TCP wherever those don't get through.
+// to the nodes' usual port. In a smaller one it does so once it makes many small calls.
+// It uses TCP wherever those don't get through.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Addrs) > 1 { // so that a thousand clients which start together don't all ask one node
 		first := rand.IntN(len(config.Addrs))

@@ -55,7 +55,8 @@ refuses one that is over 2 s ahead. Taken plainly, that rule has two faults.
 
 ## Who takes them
 
-A client takes datagrams in a cluster of more than 12 nodes, which is where acknowledgements begin to wait for a packet. On three nodes the prototype gained nothing.
+A client takes datagrams in a cluster of more than 12 nodes, which is where acknowledgements begin to wait for a packet. On three nodes the prototype gained nothing, and neither did the light load below.
+But at a high load they save three nodes 7%, so there [a client with many small packets](three-nodes.md#datagrams) now takes them too.
 
 One run each, of 6 s on a busy machine, with TLS and no wrong answer:
 

@@ -17,7 +17,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-func TestAClientTakesDatagramsOnlyInAFleet(t *testing.T) {
+func TestAClientBeginsWithDatagramsOnlyInAFleet(t *testing.T) {
 	c := start(t, dev.Options{Nodes: 12})
 	expect := func(connections, channels int) {
 		client, err := lately.Dial(c.ctx(), lately.Config{Addrs: c.Addrs()[len(c.Addrs())-1:]})

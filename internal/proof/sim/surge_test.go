@@ -102,6 +102,17 @@ func (s *story) startService(clients int) service {
 	return v
 }
 
+// moveToDatagrams does for the payments' clients what package transport does for busy ones.
+func (v service) moveToDatagrams() {
+	w := v.payments
+	for _, l := range w.callers {
+		l.useDatagrams()
+	}
+	for _, l := range w.callers {
+		w.until("a client's channels", func() bool { return l.core.Stats().Channels == w.nodes })
+	}
+}
+
 // expectRecovery has every check answered within 8 ms from 2 s after the trouble, and every event saved in the end.
 func (v service) expectRecovery() {
 	w := v.payments
@@ -115,14 +126,21 @@ func (v service) expectRecovery() {
 
 func TestASurgeCostsOnlyItsExcessInEachSecond(t *testing.T) {
 	skipIfShort(t)
-	for name, surge := range map[string]struct{ checks, batches float64 }{
-		"all traffic doubles":   {2 * usualLoad, 2 * usualLoad},
-		"four times the checks": {4, 1},
+	for name, surge := range map[string]struct {
+		checks, batches float64
+		datagrams       bool
+	}{
+		"all traffic doubles":     {2 * usualLoad, 2 * usualLoad, false},
+		"it doubles in datagrams": {2 * usualLoad, 2 * usualLoad, true},
+		"four times the checks":   {4, 1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			tellOnce(t, oneCore, func(s *story) {
 				v := s.startService(50)
+				if surge.datagrams {
+					v.moveToDatagrams()
+				}
 				v.offer(surge.checks, surge.batches)
 				s.run(time.Second / 2)
 				for range 2 {
