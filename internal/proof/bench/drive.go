@@ -200,6 +200,7 @@ func (p *process) share(scenario scenario) (config load.Config, clients int, del
 	}
 	if !p.isBot {
 		config.Plan.Ramp = p.Ramp
+		config.Traces = config.Fleet && config.Shape.SaveAfter && p.worker == 0 // only that worker is sure to have both kinds of client
 		return config, clients, 0, nil
 	}
 	if scenario.bot == nil || scenario.botSharesClients {

@@ -9,7 +9,6 @@ import (
 	"github.com/latelydb/lately/internal/proof/bench/load"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
-	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 func idleDefaults(o *options, given func(string) bool) {
@@ -62,7 +61,7 @@ func blocking(ctx context.Context, c *runner) (*report.Summary, error) {
 			callers.Go(func() {
 				random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 				for time.Since(start) < c.Duration/4 && ctx.Err() == nil {
-					event, sent := drawChecked(w, random), time.Now()
+					event, sent := load.DrawChecked(w, random), time.Now()
 					if load.SaveOne(client, event, loop.withCheck) {
 						waits.Record(time.Since(sent))
 					} else {
@@ -81,14 +80,4 @@ func blocking(ctx context.Context, c *runner) (*report.Summary, error) {
 		summary.Failed += waits.Failed()
 	}
 	return summary, ctx.Err()
-}
-
-// drawChecked returns a new event of the kind that comes with a check.
-func drawChecked(w *workload.Workload, random *rand.Rand) (e workload.Event) {
-	for !e.Checked {
-		e = workload.Event{}
-		w.Draw(random, &e)
-	}
-	e.ID, e.Time, e.Followed = [2]uint64{random.Uint64(), random.Uint64()}, time.Now().UnixMilli(), 0
-	return e
 }

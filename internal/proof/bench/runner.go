@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -168,5 +169,6 @@ func (c *runner) loadHistory(ctx context.Context) error {
 			return err
 		}
 	}
+	syscall.Sync() // or the kernel would write what is left in its cache during the run, and hold up every fsync
 	return os.Rename(draft, c.Ledger)
 }

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,6 +46,7 @@ type Config struct {
 	CheckTimeout time.Duration
 	Shape        Shape
 	Fleet        bool // the cluster is a fleet
+	Traces       bool // measure how soon events are durable
 	StartsLate   bool // the plan's start may be long past, and all that was due since is then sent at once
 	Neighbours   bool // keep a series of the checks that the store marks as Neighbour
 }
@@ -63,6 +65,7 @@ type run struct {
 	skipped         atomic.Uint64
 	failuresMu      sync.Mutex
 
+	tracers  tracers
 	gathered []*Batch
 	resends  []workload.Arrival
 }
@@ -77,6 +80,7 @@ func Run(ctx context.Context, store Store, config Config) (*report.Part, error) 
 	defer sleeper.Close()
 	stream := config.Workload.Stream(config.Plan, config.Worker)
 	r := &run{Config: config, store: store, part: report.NewPart(config.Workload, config.Plan, config.Worker)}
+	r.tracers.random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) // a second run with the same seed needs new entities too
 	r.checks.New = func() any { return &Check{ended: r.endCheck, saved: r.endSave} }
 	r.batches.New = func() any { return &Batch{ended: r.endBatch} }
 	if config.Neighbours {
@@ -124,7 +128,7 @@ func (r *run) pace(ctx context.Context, stream *workload.Stream, sleeper *sleepe
 	var ahead []workload.Arrival // drawn, and not yet sent
 	var next workload.Arrival
 	var handOverAt time.Duration
-	for more := stream.Next(&next); (more || len(ahead) > 0) && ctx.Err() == nil; {
+	for more := stream.Next(&next); (more || len(ahead)+len(r.tracers.open) > 0) && ctx.Err() == nil; {
 		now := time.Since(r.start)
 		due := 0
 		for ; due < len(ahead) && ahead[due].Due <= now; due++ {
@@ -137,6 +141,7 @@ func (r *run) pace(ctx context.Context, stream *workload.Stream, sleeper *sleepe
 		for ; len(r.resends) > 0 && r.resends[0].Due <= now; r.resends = r.resends[1:] {
 			r.gather(&r.resends[0], true)
 		}
+		r.trace(now, toRecord)
 		if now >= handOverAt {
 			r.handOver(toRecord)
 			handOverAt = max(now, 0) + handOverEvery

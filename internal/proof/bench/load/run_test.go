@@ -260,3 +260,38 @@ func TestLedgerCarriesTheModelAcrossRuns(t *testing.T) {
 		t.Error("the ledger opened for another keyspace")
 	}
 }
+
+// slowCommits counts the event of a check at once in all its entities but the merchant, and there only after some plain reads.
+type slowCommits struct {
+	*listStore
+	// readsLeft is by event ID, and belongs to the generator's goroutine.
+	readsLeft map[[2]uint64]int
+}
+
+func (s slowCommits) Check(c *Check) {
+	e := c.Event
+	switch left := s.readsLeft[e.ID]; {
+	case c.SaveAfter:
+		s.readsLeft[e.ID] = 11
+		c.Event.Followed &^= workload.Fields(workload.FieldMerchant)
+	case left > 0:
+		s.readsLeft[e.ID]--
+	default:
+		e.ID[0], e.Followed = ^e.ID[0], workload.Fields(workload.FieldMerchant)
+		s.save(&e, true)
+	}
+	s.listStore.Check(c)
+}
+
+func TestAnEventIsDurableOnlyOnceEveryEntityCountsIt(t *testing.T) {
+	w, plan := workload.Tallowmere(300, 1), testPlan()
+	plan.Workers, plan.Length, plan.ChecksPerSec = 1, 2*time.Second, 100
+	part, err := Run(t.Context(), slowCommits{newListStore(w), map[[2]uint64]int{}}, Config{Workload: w, Plan: plan, Shape: Shapes[0], Traces: true, StartsLate: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := (&report.Run{Main: part}).Summary()
+	if took := s.Figures["check_event_durable_p50_ms"]; took < 60 || s.Held {
+		t.Errorf("an event that the twelfth read counted was durable after %v ms, and held is %v", took, s.Held)
+	}
+}

@@ -43,6 +43,9 @@ type Part struct {
 	Failures     map[string]uint64
 	Verdict      oracle.Verdict
 
+	// These are the times until plain reads counted a sample of events. Only worker 0 has them.
+	CheckEventsCounted, OtherEventsCounted Histogram
+
 	// Bot is the traffic of a bot that shared this process's clients.
 	Bot *Part `json:",omitempty"`
 	// Attempts are the checks of such a bot, and ClockSlack is how far two processes' times of them may be off.

@@ -16,6 +16,8 @@ const (
 	AckLimit   Millis = 50
 	// In a fleet these replace AckLimit. The second is for the events of checks that save after.
 	FleetAckLimit, FleetLaterAckLimit Millis = 100, 1000
+	// Plain reads must count the event of such a check within FleetCountedLimit, and any other within FleetAckLimit.
+	FleetCountedLimit Millis = 50
 )
 
 // Summary is a run's result. A figure that wasn't measured is zero.
@@ -26,7 +28,7 @@ type Summary struct {
 	Seed     uint64 `json:"seed"`
 	Accounts uint64 `json:"accounts"`
 	Traffic
-	Held bool `json:"held"` // within both limits, with nothing failed or wrong
+	Held bool `json:"held"` // within all limits, with nothing failed or wrong
 	Cost
 	// Machine includes the load, and MachineCPUPerCheck is its CPU time for a check.
 	Machine            *probe.Machine `json:"machine,omitempty"`
@@ -157,6 +159,8 @@ func (r *Run) Summary() *Summary {
 		s.Figures["check_event_ack_p99_ms"], s.Figures["other_event_ack_p99_ms"] = float64(ofChecks), float64(ofOthers)
 	}
 	s.Held = s.CheckP99 <= CheckLimit && p.acknowledgedInTime(acks, later) && s.Failed == 0 && s.Wrong == 0
+	s.addCounted("check_event", &p.CheckEventsCounted, FleetCountedLimit)
+	s.addCounted("other_event", &p.OtherEventsCounted, FleetAckLimit)
 	if u := p.Servers; u != nil {
 		s.Cost = r.cost(s.ChecksPerSec)
 		s.Series.ServerCores, s.Series.ResidentMiB = u.CoresUsed, u.ResidentMiB
@@ -168,6 +172,14 @@ func (r *Run) Summary() *Summary {
 		}
 	}
 	return s
+}
+
+// addCounted reports how soon a kind of event was durable, if that was measured.
+func (s *Summary) addCounted(kind string, times *Histogram, limit Millis) {
+	if times.Succeeded()+times.Failed() > 0 {
+		s.Figures[kind+"_durable_p50_ms"], s.Figures[kind+"_durable_p99_ms"] = float64(times.Quantile(0.5)), float64(times.Quantile(0.99))
+		s.Held = s.Held && times.Quantile(0.99) <= limit
+	}
 }
 
 // compareWithQuiet sets the waits during an attack against those before it.
