@@ -58,7 +58,8 @@ func (r *Rounds) Begin(now Instant, w Waiting, unsynced bool) RoundKind {
 	if w.Urgent {
 		r.nextUrgent = now + ShortWait
 	}
-	if now < r.fullDue(w, unsynced) {
+	due := r.fullDue(w, unsynced)
+	if now < due {
 		return UrgentRound
 	}
 	period := r.Interval()
@@ -66,7 +67,9 @@ func (r *Rounds) Begin(now Instant, w Waiting, unsynced bool) RoundKind {
 	if w.Bytes > smallRoundBytes && !w.Imports && r.Period == 0 {
 		period = max(period, largeRoundInterval)
 	}
-	r.nextFull = now + period
+	if r.nextFull = now + period; IsFleet(r.Nodes) && now-due < 2*PollInterval {
+		r.nextFull = due + period // or each of a paced node's rounds would be longer by its wait for a poll
+	}
 	if w.Urgent || r.mayHurry(w) && (w.Quiet || wasIdle || w.Bytes > smallRoundBytes) {
 		return FullRound
 	}
