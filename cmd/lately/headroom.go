@@ -29,8 +29,9 @@ const worthReturning = 8 << 20
 // gateways keep a few megabytes on the Go heap and turn them over many times a second. Each collection holds a core for
 // some milliseconds, so at Go's default they set the p99.
 //
-// It lets up to limit bytes of garbage gather, and never collects sooner than GOGC says. Only one may run in a process.
-func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64) {
+// It lets up to limit bytes of garbage gather, and never collects sooner than GOGC says. While sharesCore reports true, it always waits for
+// that limit, since a collection then holds up the checks of several nodes. Only one may run in a process.
+func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, sharesCore func() bool) {
 	least := debug.SetGCPercent(100)
 	debug.SetGCPercent(least)
 	if least < 0 {
@@ -57,7 +58,7 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64) {
 			now = readHeap()
 			wanted := min(int64(float64(now.allocated-last.allocated)*spacing.Seconds()/now.at.Sub(last.at).Seconds()), limit)
 			room = max(wanted, room/4)
-			idle, usualGarbage := room < worthReturning, max(now.live*int64(least)/100, worthReturning)
+			idle, usualGarbage := room < worthReturning && !sharesCore(), max(now.live*int64(least)/100, worthReturning)
 			if idle && now.held-now.live > usualGarbage+worthReturning {
 				debug.FreeOSMemory()
 				now = readHeap()
@@ -66,8 +67,11 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64) {
 		}
 		// Setting it stops the world, so small changes are skipped.
 		next := max(least, int(100*room/max(now.live, 4<<20)))
+		if sharesCore() && now.objects-now.live < limit {
+			next = -1 // at any other value Go collects every two minutes; the memory limit still holds
+		}
 		largeChange, backToLeast := next > percent*5/4 || next < percent*4/5, next == least && percent != least
-		if largeChange || backToLeast {
+		if next != percent && (largeChange || backToLeast) {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
@@ -76,8 +80,8 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64) {
 
 // heapState counts in bytes.
 type heapState struct {
-	at                    time.Time
-	allocated, live, held int64
+	at                             time.Time
+	allocated, live, objects, held int64
 }
 
 func readHeap() heapState {
@@ -87,5 +91,5 @@ func readHeap() heapState {
 	}
 	metrics.Read(samples)
 	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
-	return heapState{time.Now(), value(0), value(1), value(2) + value(3)}
+	return heapState{time.Now(), value(0), value(1), value(2), value(2) + value(3)}
 }

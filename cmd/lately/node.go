@@ -58,7 +58,7 @@ node with a new disk. It logs JSON lines to standard error.`,
 				return fmt.Errorf("--memory: %w", err)
 			}
 			node.LimitHeap(config.MemoryBudget)
-			go keepHeadroom(cmd.Context(), nodeCollectionSpacing(), min(ampleHeadroom, config.MemoryBudget/16))
+			go keepHeadroom(cmd.Context(), nodeCollectionSpacing(), min(ampleHeadroom, config.MemoryBudget/16), node.IsPaced)
 			return server.Run(cmd.Context(), config)
 		},
 	}

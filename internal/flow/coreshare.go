@@ -10,6 +10,9 @@ const (
 	pacedArrivals = 2
 )
 
+// OutrunsPolls reports whether a paced node must apply without a pause, since one slice in each PollInterval hasn't kept up.
+func (b ApplyBacklog) OutrunsPolls() bool { return b.Lag > 2*behindBy }
+
 // CPUUse is what a node did in a stretch of time.
 type CPUUse struct {
 	// Ran is its threads' time on a core, and Waited their time in the kernel's queue for one.

@@ -31,6 +31,8 @@ type datagramSocket struct {
 	lineage shardmap.Lineage
 	// worker is that of the loop which has claimed the socket.
 	worker *serve.Worker
+	// watched says that it is in the poller.
+	watched bool
 	// corks counts the loops that are about to flush the socket, so that replies share a system call. queued counts those replies.
 	corks, queued atomic.Int64
 	sending       atomic.Bool
@@ -74,7 +76,7 @@ func (n *Node) ServeDatagrams(addr netip.AddrPort, access DatagramAccess) error 
 			<-n.loops.stopped
 			_ = stream.Close() // a UDP socket holds nothing unsent
 		})
-		if err := n.loops.poller.Add(stream, s); err != nil {
+		if err := s.setWatched(true); err != nil {
 			return err
 		}
 		all = append(all, s)

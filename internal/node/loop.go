@@ -14,7 +14,7 @@ import (
 // fsyncs. Each turn has these steps:
 //
 //  1. Poll the sockets. If there is nothing to do, sleep there until a packet comes or something is due.
-//     A node that is paced ([flow.CoreShare]) sleeps until its next poll instead.
+//     A node that is paced takes one turn in each flow.PollInterval instead (pace.go).
 //  2. Answer the checks that have arrived, taking a few connections at a time, for up to flow.AnswerBudget.
 //  3. Step the host with the peers' frames, and with the round or tick that is due.
 //  4. For one slice of time, admit batches of writes and apply committed entries.
@@ -68,14 +68,14 @@ func (l *loop) run() {
 			return
 		}
 		switch {
+		case l.mayNap(at):
+			l.nap(at)
 		case l.hasConnections() || n.nextDue() <= at:
 			l.poll(0)
 			if at-l.busySince > inviteAfter {
 				l.busySince = at
 				group.invite(at)
 			}
-		case group.paced.Load():
-			l.nap(at)
 		case group.beginSleep():
 			l.sleep(group.planSleep(at, n.nextDue))
 			group.endSleep()
@@ -104,25 +104,23 @@ func (l *loop) sleep(limit time.Duration) {
 	l.busySince = l.polledAt
 }
 
-// nap waits for the next multiple of flow.PollInterval, whatever falls due before. Nodes that share a core then share its timer interrupt too.
-func (l *loop) nap(at flow.Instant) {
-	sleepers := &l.node.loops.sleepers
-	sleepers.Add(1)
-	napUntil(at.Truncate(flow.PollInterval) + flow.PollInterval)
-	l.sleep(0)
-	sleepers.Add(-1)
-}
-
 // poll claims the connections that have new bytes, unless another loop is reading them.
 func (l *loop) poll(limit time.Duration) {
 	group := &l.node.loops
 	notBefore := flow.Instant(group.emptiedAt.Load())
+	paced := group.paced.Load()
+	if paced {
+		limit = 0 // no datagram would end the wait
+	}
 	l.ready = group.poller.Wait(l.ready, l.events, limit)
 	group.arrivals.Add(int64(len(l.ready)))
 	l.polledAt = now().Mono
 	group.polledAt.Store(int64(l.polledAt))
 	if len(l.ready) < largePoll-1 { // one event may have been a wake-up
 		group.emptiedAt.Store(int64(l.polledAt))
+	}
+	if paced {
+		l.node.datagrams.Load().each(func(s *datagramSocket) { l.ready = append(l.ready, s) })
 	}
 	for _, s := range l.ready {
 		if s.reading().claim(notBefore) {

@@ -89,11 +89,10 @@ func (g *loopGroup) run(n *Node) {
 	loops.Wait()
 }
 
-// resize sets how many loops may run, and how they wait. Surplus loops park after their turn.
-func (g *loopGroup) resize(loops int, paced, inFleet bool) {
+// resize sets how many loops may run. Surplus loops park after their turn.
+func (g *loopGroup) resize(loops int, inFleet bool) {
 	g.reserveThreads(threadsFor(loops))
 	g.limit.Store(int64(loops))
-	g.paced.Store(paced)
 	if inFleet && loops == 1 {
 		g.watchdog.Reset(fleetWatchInterval)
 	} else {

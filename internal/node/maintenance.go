@@ -40,7 +40,9 @@ func (n *Node) runMaintenance() {
 			err = errors.Join(err, n.store.Scrub())
 		case <-second.C:
 			n.metrics.sample(&n.loops)
-			sizer.resize(n)
+			if err := sizer.resize(n); err != nil {
+				n.log.Error("watching a UDP socket failed; the node goes on polling it", "error", err)
+			}
 			n.server.EndHotPeriod(time.Now())
 			if replaying && n.Ready() {
 				replaying, err = false, errors.Join(err, n.store.Log().Unmap())

@@ -17,7 +17,7 @@ type sizer struct {
 }
 
 // resize runs about once a second. It leaves a small cluster's node at its full size, where pacing gains no capacity.
-func (s *sizer) resize(n *Node) {
+func (s *sizer) resize(n *Node) error {
 	loops, paced, at := cores(), false, now().Mono
 	arrivals, inFleet := n.loops.arrivals.Swap(0), flow.IsFleet(len(n.shards.Load().Nodes))
 	if inFleet {
@@ -26,7 +26,8 @@ func (s *sizer) resize(n *Node) {
 		loops, paced = s.share.Next(use, max(at-s.readAt, 1), cores())
 		s.readAt = at
 	}
-	n.loops.resize(loops, paced, inFleet)
+	n.loops.resize(loops, inFleet)
+	return n.setPaced(paced)
 }
 
 // threadsFor returns how many threads Go may run at once. A loop keeps its thread even while it sleeps. So beside one
