@@ -19,11 +19,18 @@ func readCPUSeconds() (t cpuSeconds, err error) {
 		return t, err
 	}
 	t.own = float64(own.Nano()) / 1e9
+	uptime := now().Mono.Seconds()
 	for id, cpu := range stat.CPU {
 		if allowed.IsSet(int(id)) {
-			idle, busy := cpu.Idle+cpu.Iowait+cpu.Nice, cpu.User+cpu.System+cpu.Steal
-			t.idle, t.busy, t.all = t.idle+idle, t.busy+busy, t.all+idle+busy+cpu.IRQ+cpu.SoftIRQ
+			t.add(cpu, uptime)
 		}
 	}
 	return t, nil
+}
+
+// add counts all of a CPU's time as busy that the kernel doesn't account for otherwise. The kernel times idleness exactly, but only
+// samples programs at its ticks, when paced nodes are nearly always asleep.
+func (t *cpuSeconds) add(cpu procfs.CPUStat, uptime float64) {
+	idle := cpu.Idle + cpu.Iowait + cpu.Nice
+	t.all, t.idle, t.busy = t.all+uptime, t.idle+idle, t.busy+uptime-idle-cpu.IRQ-cpu.SoftIRQ
 }
