@@ -10,8 +10,11 @@ const (
 	pacedArrivals = 2
 )
 
-// OutrunsPolls reports whether a paced node must apply without a pause, since one slice in each PollInterval hasn't kept up.
-func (b ApplyBacklog) OutrunsPolls() bool { return b.Lag > 2*behindBy }
+// PacedTaskBytes bounds what a paced node applies at once of a shard's backlog. After a stall of the disk all the nodes of a core have
+// one, and checks would wait while each in turn worked its own off. The share still grows with the backlog, so a node keeps up with any load.
+func PacedTaskBytes(backlog uint64) uint64 {
+	return max(backlog/8, uint64(MinSlice/applyTimePerByte/2))
+}
 
 // CPUUse is what a node did in a stretch of time.
 type CPUUse struct {

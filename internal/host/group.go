@@ -184,10 +184,16 @@ func (h *Host) leadsAShard() bool {
 	return slices.ContainsFunc(h.groups, func(g *group) bool { return g.id != shardmap.Catalog && g.view != nil && g.view.Leads })
 }
 
+// SetPaced says whether the shell is paced, as in flow.CoreShare.
+func (h *Host) SetPaced(paced bool) { h.paced = paced }
+
 func (h *Host) startTask(g *group) {
 	t, limit := g.task, min(max(g.copy.Backlog()/tasksPerBacklog, taskBytes), maxTaskBytes)
 	if long := min(g.copy.Backlog()/tasksPerReplay, maxReplayBytes); long > limit && !h.leadsAShard() {
 		limit = long
+	}
+	if h.paced && h.leadsAShard() {
+		limit = min(limit, flow.PacedTaskBytes(g.copy.Backlog()))
 	}
 	t.Entries, t.Tokens, t.Snapshot = g.copy.Committed(emptied(t.Entries), limit), emptied(t.Tokens), nil
 	if h.checkpointer.next == g {

@@ -115,6 +115,7 @@ type Host struct {
 	// behindUntil is shortly after the last call of NoteBehind, and peerBehindUntil after the last heartbeat that told of one.
 	behindUntil, peerBehindUntil replica.Instant
 	room                         Room
+	paced                        bool
 	leaving                      bool
 	caughtUp                     bool
 	fetching                     int

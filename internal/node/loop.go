@@ -68,7 +68,7 @@ func (l *loop) run() {
 			return
 		}
 		switch {
-		case l.mayNap(at):
+		case l.mayNap():
 			l.nap(at)
 		case l.hasConnections() || n.nextDue() <= at:
 			l.poll(0)
@@ -144,6 +144,9 @@ func (l *loop) turn() {
 func (l *loop) workForSlice(began flow.Instant, backlog flow.ApplyBacklog) {
 	n, answered := l.node, now().Mono
 	slice := flow.Slice(backlog, answered-began, n.server.CheckEvents())
+	if n.loops.paced.Load() {
+		slice = flow.MinSlice // its tasks grow with their backlog instead
+	}
 	if backlog.Outlasts(flow.MinSlice) {
 		n.loops.keepPolling()
 	}

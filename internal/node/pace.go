@@ -44,9 +44,9 @@ func (s *datagramSocket) setWatched(watched bool) error {
 }
 
 // mayNap reports whether all that is due can wait for the next poll.
-func (l *loop) mayNap(at flow.Instant) bool {
+func (l *loop) mayNap() bool {
 	n := l.node
-	return n.loops.paced.Load() && !l.hasConnections() && n.loops.askers.len() == 0 && !n.tasks.backlog(at).OutrunsPolls()
+	return n.loops.paced.Load() && !l.hasConnections() && n.loops.askers.len() == 0
 }
 
 func (l *loop) nap(at flow.Instant) {

@@ -3,3 +3,5 @@ package node
 func currentCore() int { return noCore }
 
 func moveOffCores([]int) {}
+
+func setThreadPreempting(int, bool) {}

@@ -32,3 +32,16 @@ func moveOffCores(cores []int) {
 		_ = unix.SchedSetaffinity(0, &allowed) // it includes the set that was just accepted
 	}
 }
+
+// setThreadPreempting moves a thread between the kernel's two ordinary policies, and leaves any other alone. A failure only costs speed.
+func setThreadPreempting(thread int, preempts bool) {
+	attributes, err := unix.SchedGetAttr(thread, 0)
+	if err != nil || attributes.Policy != unix.SCHED_NORMAL && attributes.Policy != unix.SCHED_BATCH {
+		return
+	}
+	wanted := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: attributes.Nice}
+	if preempts {
+		wanted.Policy = unix.SCHED_NORMAL
+	}
+	_ = unix.SchedSetAttr(thread, &wanted, 0)
+}

@@ -27,6 +27,7 @@ func (s *sizer) resize(n *Node) error {
 		s.readAt = at
 	}
 	n.loops.resize(loops, inFleet)
+	s.threads.setPreempting(!paced)
 	return n.setPaced(paced)
 }
 

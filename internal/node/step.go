@@ -127,6 +127,7 @@ func (n *Node) tick(h *host.Host) {
 	n.pressure = n.pressure.Next(n.pool.Used(), n.config.MemoryBudget)
 	h.SetRoom(host.Room{Memory: n.pressure, DiskFull: n.store.Space().Full})
 	n.scheduleCPUUse(h)
+	h.SetPaced(n.loops.paced.Load())
 	slowdown := n.spareTime.Slowdown(now().Mono, time.Duration(n.loops.busy.Load()), int(n.loops.limit.Load()))
 	n.bulk.setSlowdown(slowdown)
 	h.SlowCatchUp(slowdown)

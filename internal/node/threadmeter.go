@@ -15,11 +15,14 @@ type threadMeter struct {
 	threads map[string]*meteredThread // by path
 	// listed is how many threads Go had when they were last listed.
 	listed int
+	// waitsItsTurn is the opposite of what setPreempting last got.
+	waitsItsTurn bool
 }
 
 type meteredThread struct {
 	file        *os.File
 	ran, waited time.Duration
+	id          int
 }
 
 // read returns the times since the last call. Both are zero without Linux's /proc.
@@ -48,7 +51,8 @@ func (m *threadMeter) openNewThreads() {
 			continue
 		}
 		if file, err := os.Open(path + "/schedstat"); err == nil {
-			m.threads[path] = &meteredThread{file: file}
+			id, _ := strconv.Atoi(filepath.Base(path)) // the kernel has named it
+			m.threads[path] = &meteredThread{file: file, id: id}
 		}
 	}
 }
@@ -73,6 +77,18 @@ func (m *threadMeter) forget(path string) {
 	_ = m.threads[path].file.Close() // it was only read
 	delete(m.threads, path)
 	m.listed = 0
+}
+
+// setPreempting says whether a thread that wakes may interrupt another process. Paced nodes wake together, and each that interrupts
+// another's turn only delays the answers which that has half made.
+func (m *threadMeter) setPreempting(preempts bool) {
+	if preempts != m.waitsItsTurn {
+		return // new threads inherit it
+	}
+	for _, t := range m.threads {
+		setThreadPreempting(t.id, preempts)
+	}
+	m.waitsItsTurn = !preempts
 }
 
 func (m *threadMeter) close() {
