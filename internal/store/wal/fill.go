@@ -16,8 +16,12 @@ var zeroBlocks = sync.OnceValue(func() []byte { return disk.NewBlocks(fillStepBy
 
 func (f *files) fillableBytes() int64 { return f.segmentBytes &^ (disk.BlockBytes - 1) }
 
-// fillSpare ends its work once two thirds of the present segment are used.
+// fillSpare ends its work once two thirds of the present segment are used. A log whose writes skip the page cache syncs seldom, and
+// may share its disk with many others, so there the zeros would cost more than the commits that they save.
 func (l *Log) fillSpare() (err error) {
+	if l.writer.skipsCache.Load() {
+		return nil
+	}
 	l.mu.Lock()
 	due := (l.files.segmentBytes - l.room) * 3 / 2
 	l.mu.Unlock()
