@@ -67,8 +67,11 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, share
 		}
 		// Setting it stops the world, so small changes are skipped.
 		next := max(least, int(100*room/max(now.live, 4<<20)))
-		if sharesCore() && now.objects-now.live < limit {
+		if sharesCore() {
 			next = -1 // at any other value Go collects every two minutes; the memory limit still holds
+			if now.objects-now.live > limit {
+				runtime.GC()
+			}
 		}
 		largeChange, backToLeast := next > percent*5/4 || next < percent*4/5, next == least && percent != least
 		if next != percent && (largeChange || backToLeast) {

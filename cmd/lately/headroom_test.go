@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"runtime"
 	"runtime/metrics"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 var garbage []byte
@@ -42,4 +45,29 @@ func TestHeadroomFollowsTheLoadWithinItsLimit(t *testing.T) {
 		}
 	})
 	await("when idle, it is returned", func() bool { return readHeap().held < limit/4 && heapGoal() < limit/4 }, func() { time.Sleep(50 * time.Millisecond) })
+}
+
+func TestANodeThatSharesItsCoreCollectsOnlyAtTheLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	const limit = 64 << 20
+	runtime.GC()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var keeper sync.WaitGroup
+	keeper.Go(func() { keepHeadroom(ctx, time.Millisecond, limit, func() bool { return true }) })
+	defer keeper.Wait()
+	defer cancel()
+
+	for heapGoal() < readHeap().live*2+limit && retry.Sleep(ctx, 10*time.Millisecond) {
+	}
+	before := readHeap().objects
+	for range 96 {
+		garbage = make([]byte, limit/64)
+	}
+	for readHeap().objects > before+limit && retry.Sleep(ctx, 10*time.Millisecond) {
+	}
+	if ctx.Err() != nil {
+		t.Errorf("the goal is %d, with %+v", heapGoal(), readHeap())
+	}
 }

@@ -33,6 +33,9 @@ type CoreShare struct {
 	crowded bool
 }
 
+// Crowded reports what Next last found.
+func (s *CoreShare) Crowded() bool { return s.crowded }
+
 // Next takes the node's use of the last stretch, and returns how many loops may run in the next, and whether it is paced.
 func (s *CoreShare) Next(use CPUUse, stretch time.Duration, cores int) (loops int, paced bool) {
 	// The node stays crowded down to a quarter of that wait, since the smaller size shortens the wait too.

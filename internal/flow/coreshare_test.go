@@ -31,3 +31,18 @@ func TestANodeIsSizedByTheCPUThatItGets(t *testing.T) {
 		}
 	}
 }
+
+func TestAPacedNodeWorksABacklogOffInSmallStepsAndKeepsUpWithAFlood(t *testing.T) {
+	const afterAStall, floodPerPoll = 40 << 10, 30 << 10
+	if step := time.Duration(PacedTaskBytes(afterAStall)) * applyTimePerByte; step > MinSlice {
+		t.Errorf("a step after a stall takes %v", step)
+	}
+	var backlog uint64
+	for range 1000 {
+		backlog += floodPerPoll
+		backlog -= PacedTaskBytes(backlog)
+	}
+	if lag := time.Duration(backlog/floodPerPoll) * PollInterval; lag > fleetRoundInterval {
+		t.Errorf("a flood's entries wait for %v", lag)
+	}
+}

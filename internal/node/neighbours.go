@@ -34,7 +34,8 @@ func (n *Node) scheduleCPUUse(h *host.Host) {
 	}
 	delayed := n.server.DelayedReads()
 	w.lookedAt, w.delayedReads, w.delaysReads = at, delayed, delayed > w.delayedReads
-	if at-w.measuredAt >= cpuUseEvery || w.delaysReads && h.WantsCPUUse() {
+	// A paced node knows that it shares its CPUs. How much only matters if its peers don't.
+	if due := at-w.measuredAt >= cpuUseEvery; due && !n.loops.paced.Load() || (due || w.delaysReads) && h.WantsCPUUse() {
 		w.measuredAt = at
 		w.due.raise()
 	}

@@ -27,7 +27,7 @@ func (s *sizer) resize(n *Node) error {
 		s.readAt = at
 	}
 	n.loops.resize(loops, inFleet)
-	s.threads.setPreempting(!paced)
+	s.threads.setPreempting(!inFleet || !s.share.Crowded())
 	return n.setPaced(paced)
 }
 

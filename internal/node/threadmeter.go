@@ -79,8 +79,8 @@ func (m *threadMeter) forget(path string) {
 	m.listed = 0
 }
 
-// setPreempting says whether a thread that wakes may interrupt another process. Paced nodes wake together, and each that interrupts
-// another's turn only delays the answers which that has half made.
+// setPreempting says whether a thread that wakes may interrupt the one that has its core. Where nodes share a core, each
+// interruption costs two switches, and delays answers that are half made.
 func (m *threadMeter) setPreempting(preempts bool) {
 	if preempts != m.waitsItsTurn {
 		return // new threads inherit it
