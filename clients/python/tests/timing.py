@@ -1,56 +1,57 @@
-"""Times a check of Tallowmere, with a full sequence in each reply. Usage: timing.py HOST:PORT [CHECK]"""
+"""The Python caller of benchmarks/interfaces. Usage: timing.py blocking|asyncio HOST:PORT FIELDS"""
 
 import asyncio
+import itertools
+import json
 import statistics
 import sys
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable
+from typing import Any
 
 import lately
 import lately.aio
 
-CALLS = 10_000
-KEYS = {"card_id": "c1", "device_id": "d1", "account_id": "a1", "merchant_id": "m2", "amount": 1299}
-CHECK = sys.argv[2] if len(sys.argv) > 2 else "checkout"
+BATCH = 500
 
 
-@contextmanager
-def reported(label: str) -> Iterator[list[float]]:
+async def measure(call: Callable[[], object]) -> tuple[float, float]:
+    """Repeats a call for a second, and returns its median wait and its mean CPU time, in seconds."""
     waits: list[float] = []
-    began, cpu = time.perf_counter(), time.process_time()
-    yield waits
-    rate, cost = len(waits) / (time.perf_counter() - began), (time.process_time() - cpu) / len(waits)
-    cuts = statistics.quantiles(waits, n=100)
-    print(
-        f"{label}: {rate:.0f}/s, p50 {cuts[49] * 1e3:.2f} ms, p99 {cuts[98] * 1e3:.2f} ms, {cost * 1e6:.0f} µs of CPU"
-    )
+    end, cpu = time.perf_counter() + 1, time.process_time()
+    while (began := time.perf_counter()) < end:
+        if isinstance(result := call(), Awaitable):
+            await result
+        waits.append(time.perf_counter() - began)
+    return statistics.median(waits), (time.process_time() - cpu) / len(waits)
 
 
-def time_blocking(addr: str) -> None:
-    with lately.Client([addr]) as client:
-        payment = KEYS | {"type": "payment", "outcome": "ok", "merchant_id": "m1", "time": time.time_ns() // 10**6}
-        client.record(payment | {"id": f"timing-{time.time_ns()}-{n}"} for n in range(50))
-        with reported("blocking, 1 caller") as waits:
-            for _ in range(CALLS):
-                began = time.perf_counter()
-                client.check(CHECK, KEYS, save="no")
-                waits.append(time.perf_counter() - began)
+async def report(client: lately.Client | lately.aio.Client, fields: dict[str, Any]) -> None:
+    ids = itertools.count()
+
+    def record() -> object:
+        now = time.time_ns() // 10**6
+        return client.record([fields | {"id": f"timing-{next(ids)}", "time": now} for _ in range(BATCH)])
+
+    check_wait, check_cpu = await measure(lambda: client.check("risk", fields, save="no"))
+    record_wait, record_cpu = await measure(record)
+    figures = {
+        "check_p50_ms": check_wait * 1e3,
+        "check_cpu_us": check_cpu * 1e6,
+        "record_p50_ms": record_wait * 1e3,
+        "event_cpu_us": record_cpu * 1e6 / BATCH,
+    }
+    print(json.dumps(figures))
 
 
-async def time_asyncio(addr: str, callers: int) -> None:
-    async def call() -> None:
-        for _ in range(CALLS // callers):
-            began = time.perf_counter()
-            await client.check(CHECK, KEYS, save="no")
-            waits.append(time.perf_counter() - began)
-
-    async with lately.aio.Client([addr]) as client:
-        with reported(f"asyncio, {callers} at once") as waits:
-            await asyncio.gather(*(call() for _ in range(callers)))
+async def main(way: str, addr: str, fields: str) -> None:
+    if way == "asyncio":
+        async with lately.aio.Client([addr], timeout=30) as awaited:
+            await report(awaited, json.loads(fields))
+    else:
+        with lately.Client([addr], timeout=30) as blocking:
+            await report(blocking, json.loads(fields))
 
 
 if __name__ == "__main__":
-    time_blocking(sys.argv[1])
-    for at_once in 1, 16:
-        asyncio.run(time_asyncio(sys.argv[1], at_once))
+    asyncio.run(main(*sys.argv[1:]))

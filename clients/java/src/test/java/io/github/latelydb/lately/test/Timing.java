@@ -1,62 +1,71 @@
 package io.github.latelydb.lately.test;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.github.latelydb.lately.CheckOption;
 import io.github.latelydb.lately.Event;
 import io.github.latelydb.lately.LatelyClient;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** Times a check of Tallowmere, with a full sequence in each reply. Its arguments are HOST:PORT [CHECK]. */
+/** The Java caller of benchmarks/interfaces. Its arguments are HOST:PORT FIELDS. */
 final class Timing {
-    private static final int CALLS = 32_000;
-    private static String check = "checkout";
+    private static final int BATCH = 500;
+
+    /** A call's median wait and mean CPU time, in nanoseconds. */
+    private record Cost(double waited, double cpu) {}
 
     private Timing() {}
 
-    public static void main(String[] args) throws InterruptedException {
-        check = args.length > 1 ? args[1] : check;
-        LatelyClient client = LatelyClient.builder(args[0]).build();
-        client.record(Stream.generate(Timing::payment).limit(50).toList());
-        time(client, 16, "warming up");
-        time(client, 1, "1 thread");
-        time(client, 16, "16 threads");
-    }
-
-    private static Event payment() {
-        return Event.of(UUID.randomUUID().toString(), Instant.now())
-                .with("type", "payment").with("outcome", "ok").with("amount", 1299)
-                .with("card_id", "c1").with("device_id", "d1").with("account_id", "a1").with("merchant_id", "m1");
-    }
-
-    private static void time(LatelyClient client, int threads, String label) throws InterruptedException {
-        Event event = payment().with("merchant_id", "m2");
-        long[] waits = new long[CALLS];
-        var callers = new ArrayList<Thread>();
-        long cpu = cpuNanos();
-        long began = System.nanoTime();
-        for (int thread = 0; thread < threads; thread++) {
-            int first = thread;
-            callers.add(new Thread(() -> {
-                for (int i = first; i < CALLS; i += threads) {
-                    long asked = System.nanoTime();
-                    client.check(check, event, CheckOption.NO_SAVE);
-                    waits[i] = System.nanoTime() - asked;
-                }
-            }));
-            callers.get(thread).start();
-        }
-        for (Thread caller : callers) {
-            caller.join();
-        }
-        double rate = CALLS * 1e9 / (System.nanoTime() - began);
-        Arrays.sort(waits);
+    public static void main(String[] args) throws IOException {
+        LatelyClient client = LatelyClient.builder(args[0]).timeout(Duration.ofSeconds(30)).build();
+        JsonNode fields = new ObjectMapper().readTree(args[1]);
+        Event checked = event(fields);
+        Cost check = measure(() -> client.check("risk", checked, CheckOption.NO_SAVE));
+        Cost save = measure(() -> client.record(Stream.generate(() -> event(fields)).limit(BATCH).toList()));
         System.out.printf(
-                "%s: %.0f/s, p50 %.2f ms, p99 %.2f ms, %d us of CPU%n",
-                label, rate, waits[CALLS / 2] / 1e6, waits[CALLS * 99 / 100] / 1e6, (cpuNanos() - cpu) / CALLS / 1000);
+                Locale.ROOT,
+                "{\"check_p50_ms\": %f, \"check_cpu_us\": %f, \"record_p50_ms\": %f, \"event_cpu_us\": %f}%n",
+                check.waited / 1e6, check.cpu / 1e3, save.waited / 1e6, save.cpu / 1e3 / BATCH);
+    }
+
+    private static Event event(JsonNode fields) {
+        Event event = Event.of(UUID.randomUUID().toString(), Instant.now());
+        for (var each = fields.fields(); each.hasNext();) {
+            var field = each.next();
+            JsonNode value = field.getValue();
+            event = switch (value.asToken()) {
+                case VALUE_STRING -> event.with(field.getKey(), value.textValue());
+                case VALUE_NUMBER_INT -> event.with(field.getKey(), value.longValue());
+                case VALUE_NUMBER_FLOAT -> event.with(field.getKey(), value.doubleValue());
+                default -> event.with(field.getKey(), value.booleanValue());
+            };
+        }
+        return event;
+    }
+
+    private static Cost measure(Runnable call) {
+        repeat(call, Duration.ofSeconds(3)); // while the JVM compiles it
+        return repeat(call, Duration.ofSeconds(1));
+    }
+
+    private static Cost repeat(Runnable call, Duration length) {
+        var waits = new ArrayList<Long>();
+        long before = cpuNanos();
+        for (long start = System.nanoTime(); System.nanoTime() - start < length.toNanos();) {
+            long began = System.nanoTime();
+            call.run();
+            waits.add(System.nanoTime() - began);
+        }
+        double cpu = (double) (cpuNanos() - before) / waits.size();
+        Collections.sort(waits);
+        return new Cost(waits.get(waits.size() / 2), cpu);
     }
 
     private static long cpuNanos() {
