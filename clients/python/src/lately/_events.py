@@ -10,6 +10,8 @@ from uuid import UUID
 
 from ._types import Event
 
+_PLAIN_TYPES = frozenset({str, int, bool, type(None)})
+
 
 def plain_event(event: Event) -> dict[str, object]:
     """Returns a copy of the event for sending. Raises TypeError or ValueError, naming the field, if there is none."""
@@ -18,7 +20,11 @@ def plain_event(event: Event) -> dict[str, object]:
             f"an event must map field names to values, and this is a {type(event).__name__}"
             ' (record takes a list of events, such as a data frame\'s to_dict("records"))'
         )
-    return {field: _plain(field, value) for field, value in dict(event).items()}
+    plain: dict[str, object] = dict(event)
+    for field, value in plain.items():
+        if type(value) not in _PLAIN_TYPES and not (type(value) is float and math.isfinite(value)):
+            plain[field] = _plain(field, value)
+    return plain
 
 
 def _plain(field: str, value: object) -> object:

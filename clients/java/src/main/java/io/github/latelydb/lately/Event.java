@@ -2,17 +2,20 @@ package io.github.latelydb.lately;
 
 import java.math.BigDecimal;
 import java.time.Instant;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 
 /** Something that happened. Sending it again with the same ID counts it once. It is immutable. */
 public final class Event {
-    private final Map<String, Object> members;
+    // Each field that is added copies all the others, which is far cheaper with arrays than with a map.
+    private final String[] names;
+    private final Object[] values;
 
-    private Event(Map<String, Object> members) {
-        this.members = Collections.unmodifiableMap(members);
+    private Event(String[] names, Object[] values) {
+        this.names = names;
+        this.values = values;
     }
 
     /** Returns an event with no fields yet. Its time is kept to the millisecond. */
@@ -22,7 +25,7 @@ public final class Event {
 
     /** Returns an event with no ID or time, which can only supply the keys of a check that doesn't save it. */
     public static Event keys() {
-        return new Event(Map.of());
+        return new Event(new String[0], new Object[0]);
     }
 
     /** Returns this event with one more field. Null and the empty string mean that the field is absent. */
@@ -52,21 +55,39 @@ public final class Event {
 
     /** Returns the event's ID, or the empty string if it has none. */
     public String id() {
-        return String.valueOf(members.getOrDefault("id", ""));
+        int index = indexOf("id");
+        return index < values.length ? String.valueOf(values[index]) : "";
     }
 
     Map<String, Object> members() {
+        var members = new LinkedHashMap<String, Object>(2 * names.length);
+        for (int i = 0; i < names.length; i++) {
+            members.put(names[i], values[i]);
+        }
         return members;
     }
 
     private Event put(String name, Object value) {
-        var more = new LinkedHashMap<>(members);
-        more.put(Objects.requireNonNull(name, "field"), value);
-        return new Event(more);
+        int index = indexOf(Objects.requireNonNull(name, "field"));
+        int size = Math.max(names.length, index + 1);
+        String[] newNames = Arrays.copyOf(names, size);
+        Object[] newValues = Arrays.copyOf(values, size);
+        newNames[index] = name;
+        newValues[index] = value;
+        return new Event(newNames, newValues);
+    }
+
+    /** Returns the number of members if there is none of that name. */
+    private int indexOf(String name) {
+        int index = 0;
+        while (index < names.length && !name.equals(names[index])) {
+            index++;
+        }
+        return index;
     }
 
     @Override
     public String toString() {
-        return members.toString();
+        return members().toString();
     }
 }
