@@ -158,6 +158,8 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Judging the promises](judging-the-promises.md) | How does `lately verify` find one short answer among millions? |
 | [Judging a benchmark](judging-a-benchmark.md) | How are answers checked at full load, from many machines? |
 | [Measuring on one machine](one-machine-runs.md) | Which figure is the headline, and which runs are behind the manual's figures? |
+| [One set of figures](one-set-of-figures.md) | How are all of the manual's figures taken at one commit, beside an earlier build? |
+| [Figures from before the set](earlier-figures.md) | What did the manual report until then? |
 | [Valkey as a peer](valkey-as-a-peer.md) | How is the comparison with Valkey kept fair? |
 | [The baseline](baseline.md) | Which version are later ones measured against? |
 | [What the contracts deleted](what-the-contracts-deleted.md) | Why did simpler contracts leave the source larger? |

@@ -2,7 +2,7 @@
 
 **Decision.** Objects stay in their records up to twice the size, every first touch of a page is part of a burst of prefetches, an ordinary
 live update skips the checks for history, and the binary is built with a profile. The aim was 0.7 of the second release's time for an update and for a
-check. **It was missed:** both take about 0.8 ([figures](../docs/parts.md#against-the-second-release)).
+check. **It was missed:** both take about 0.8 ([figures](earlier-figures.md#against-the-second-release)).
 
 ## Measuring
 

@@ -5,7 +5,7 @@ that it does less for each update: it uses a cheaper hash for its index, edits r
 
 Every copy applies every update, 46 for each check on three nodes, so the applier bounds capacity. The first aim was
 250 ns an update, and the second to halve what the first round reached. **Neither was met.** The second round took 4,100
-instructions to about 2,400, and the time down by about a quarter. [The manual](../docs/parts.md#the-engine) has the present
+instructions to about 2,400, and the time down by about a quarter. [A page of figures](earlier-figures.md#the-engine) has the present
 figures, and [a third round](engine-misses.md) followed this page.
 
 ## Measuring on a machine that won't hold still

@@ -15,7 +15,7 @@ and made 8 to 12 system calls and about one context switch for each check.
 
 Three nodes had two cores each, on a 32-core virtual machine. Runs were 6 to 8 s long, with `--history 10`. A cell is the checks' p50 and p99 in ms, and the nodes' CPU for a check.
 **Each figure on this page is from one run,** and the host often withheld CPU time: the release's own p99 at one load ranged from 5.9 to 35 ms. So rows
-compare only runs that were next to each other, and we trusted counts, such as a thread's switches, more than the p99. [Performance](../docs/performance.md) has the repeated runs.
+compare only runs that were next to each other, and we trusted counts, such as a thread's switches, more than the p99. [Performance](earlier-figures.md#three-nodes) has the repeated runs.
 
 ## The first version was cheaper, and slower
 

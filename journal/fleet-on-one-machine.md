@@ -58,7 +58,7 @@ Clients that look at their sockets every 1 ms in place of 0.5 save 5% of the loa
 
 ## The figures
 
-These have the whole history. [The manual](../docs/fleet.md) has those of stalls, cold starts and faults.
+These have the whole history. [A page of figures](earlier-figures.md#a-fleet) has those of stalls, cold starts and faults.
 
 | commit | checks a second | seconds | p50 | p99 | p99.9 | cores | µs a check | failed |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

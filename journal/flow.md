@@ -111,7 +111,7 @@ Real nodes ran floods of 10 s, in turn with the commit before, four times each. 
 | 2 clients, the same nodes | 36,000 to 67,000 | 37,000 to 52,000 | 32 to 58 ms | 22 to 68 ms | 50 to 68% | 8 to 22% |
 | 200 clients with batches, one node | 61,000 to 71,000 | 73,000 to 102,000 | 9 to 184 ms | 13 to 29 ms | 0.1% at most | none |
 
-With the fourth cure, the pods' check p99 was 82 and 104 ms, beside 623 and 197 ms without it. [The scenarios](../docs/scenarios.md#too-many-writes) have full runs with all four, in which checks still miss their 8 ms.
+With the fourth cure, the pods' check p99 was 82 and 104 ms, beside 623 and 197 ms without it. [The scenarios](earlier-figures.md#too-many-writes) have full runs with all four, in which checks still miss their 8 ms.
 
 At an ordinary load, in two runs of 7 s for each shape, the waits were about the same. The nodes' CPU for a check changed by
 +3 and +8% in the service shape, by -4 and -5% in pods, and by -3 and -10% in bulk.

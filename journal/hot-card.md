@@ -12,7 +12,7 @@ hundred times the usual writes, and its neighbours must not notice. Raised until
 refused.
 
 The runs below are `lately bench --scenario hot-card` at 10,000 checks a second on 3 nodes with 2 cores each, one run for
-each figure. [Scenarios](../docs/scenarios.md) has the present ones.
+each figure. [Scenarios](earlier-figures.md#scenarios) has later ones.
 
 ## Four ways for it to hurt a neighbour
 

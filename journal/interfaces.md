@@ -37,7 +37,7 @@ two cores of a busy AMD EPYC machine. Each cell has two runs, of which the secon
 
 I had expected the values to be what costs. In Go's profile it was the second round trip, with its wake-ups, and a replay plays its events twice. The node spent 25 µs in the engine.
 
-The aim for such a check was a p99 of 8 ms at half of the main job's capacity. At 14,000 a second, which is about half of what earlier releases held on those cores, [it was 4.4](../docs/parts.md#expressions-and-reductions), in one short run.
+The aim for such a check was a p99 of 8 ms at half of the main job's capacity. At 14,000 a second, which is about half of what earlier releases held on those cores, [it was 4.4](earlier-figures.md#a-check-of-40-values), in one short run.
 
 Python was the worst, and a third of a blocking call's profile was `http.client` parsing five headers with the email parser. Five runs in turn gave these medians, with the worst:
 

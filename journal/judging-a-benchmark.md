@@ -96,7 +96,7 @@ Every answer was right, and nearly every target was missed. The baseline itself 
 | `long-tail-restart` | ready after 22 s, with writes refused for over 15 s |
 
 The same scenarios had passed a trial on 5,000 accounts at 500 checks a second. The collapse needed a real backlog, and
-a scenario that goes on after the failover itself. [Scenarios](../docs/scenarios.md) has the present figures.
+a scenario that goes on after the failover itself. [Scenarios](earlier-figures.md#scenarios) has later figures.
 
 One test of the judge was itself wrong. It doubled the first followed payment, and now and then that payment reached
 only a distinct set, where doubling changes nothing. It now doubles one that a counter sees.

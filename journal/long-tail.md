@@ -14,7 +14,7 @@ into it. Writes resume after one lease time and an election.
 
 **The node restarts**, and must apply it all.
 
-[Scenarios](../docs/scenarios.md) has the present figures.
+[Scenarios](earlier-figures.md#scenarios) has later figures.
 
 ## The lagging secondary
 

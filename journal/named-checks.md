@@ -46,4 +46,4 @@ whole. Half of the cost is in the nodes, and twice the capacity would need the g
 In a profile of the gateway, system calls took 36%, the scheduler 9%, writing the values 8%, and the batches of events 6%. Each reply
 took two writes, because `net/http` has a buffer of 4 KiB. The gateway now joins them, so a lone check takes 3.3 writes where it took 4.3.
 Its CPU changed by less than the noise. What is left to try is fewer items, and taking the 6.7 events a check from a stream and not over HTTP.
-The present figure is in [the manual](../docs/parts.md#named-checks-through-a-gateway).
+A later figure is in [a page of figures](earlier-figures.md#named-checks-through-a-gateway).

@@ -1,7 +1,7 @@
 # Measuring on one machine
 
 **Decision.** The headline is the `service` shape with TLS, at a rate that was held for 14 minutes. Capacity is measured with one cluster on the machine, beside
-Valkey and the first release. [Performance](../docs/performance.md) and [scenarios](../docs/scenarios.md) have the present figures, and this page has the runs behind them.
+Valkey and the first release. [Performance](earlier-figures.md#three-nodes) and [scenarios](earlier-figures.md#scenarios) have the figures, and this page has the runs behind them.
 
 ## The problem
 
@@ -95,7 +95,7 @@ on one core, saved 198 a second, failed 90% of the checks, and had not recovered
 
 ## The fixes against the third release, in further pairs
 
-The command is that of [the manual](../docs/performance.md#this-version-against-the-fourth-release). Each pair ran in turn, three times each, and no answer was wrong.
+The command is that of [a page of figures](earlier-figures.md#this-version-against-the-fourth-release). Each pair ran in turn, three times each, and no answer was wrong.
 
 | version | check p50, ms | p99, ms | server CPU a check, µs | memory, MiB | CPU that the host withheld, s |
 | --- | --- | --- | --- | --- | --- |

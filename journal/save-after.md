@@ -97,7 +97,7 @@ With 20,000 such checks a second on one card, none of 300,000 answers was short 
 against 0.3 to 0.4 ms for plain checks beside the same events. A neighbour in the shard went from 0.3 to 0.5 ms, to 0.6 to 0.7 ms. What is
 left is the judging after each change, which comes with every 64 updates that are applied.
 
-That cost can [keep an overload up after a stall](../docs/faults.md#a-stall-at-high-load). Reading over pending updates then took half of the nodes'
+That cost can [keep an overload up after a stall](earlier-figures.md#a-stall-at-high-load). Reading over pending updates then took half of the nodes'
 CPU, spread over judging, summing and scanning. A sequence used to sort all its pending items for each read. It now sorts only those that its
 limit leaves, which took a read over 4,096 from 790 to 25 µs (`-bench ReadItemsOverPending`), and did not end the overload.
 

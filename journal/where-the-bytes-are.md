@@ -1,7 +1,7 @@
 # Where a node's bytes are
 
 **Decision.** No new encoding. The aim was 1,900 bytes an account after a day, and **it was missed:** larger inline objects took the
-[measured figure](../docs/parts.md#against-the-second-release) down by 4%.
+[measured figure](earlier-figures.md#against-the-second-release) down by 4%.
 
 ## An account after a day
 
@@ -76,6 +76,6 @@ The same load, with 107 MB of tail, and with frames and entries recycled:
 So a node holds about 75 MB, a twentieth of its tail, and the collector's headroom. With a tail of half the state, that is within a tenth of the pool only from about 2.7 GB on,
 by calculation. The headroom is two thirds of it, and is the price of rare collections. A seventh of all allocation was for status reports, whose lists of copies are now sized once.
 
-A [busy node with 3 GB in its pool](../docs/performance.md#memory-and-disk) then held 13 to 14% more, so **that calculation was too kind.** Its log's index took 97 MB for 1.2 GB of tail,
+A [busy node with 3 GB in its pool](earlier-figures.md#memory-and-disk) then held 13 to 14% more, so **that calculation was too kind.** Its log's index took 97 MB for 1.2 GB of tail,
 a twelfth, since entries are small at 5,000 checks a second and the slices keep spare capacity. The collector doubles that. Two cures remain untried:
 a floor below 100% for the collector's headroom, and an index outside the Go heap.

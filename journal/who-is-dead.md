@@ -84,7 +84,7 @@ So those runs don't show the pledges' gain. The simulator's counts above do.
 What is left of a freeze is mostly 40 ms just after the election. A profile of that moment has no one cause: applying 27%, answering 35%, the host's steps 19%. Indexing the [claims](claims.md) for resent batches took 5 to 9%. Scanning them at first instead gained nothing in five pairs of runs, and was dropped.
 A witness tells waiting clients of a successor 24 at a time. That rests on reasoning, for a fleet's 960 clients.
 
-A zone of 15 nodes was frozen once, and failed no check with a timeout of 50 ms. A zone of 96 [did badly](../docs/fleet.md#on-one-machine), most of all as it returned.
+A zone of 15 nodes was frozen once, and failed no check with a timeout of 50 ms. A zone of 96 [did badly](earlier-figures.md#on-one-machine), most of all as it returned.
 
 Later runs of 12 s on the quiet machine, at 366b557d, gave these percentages of failed checks in their worst second:
 

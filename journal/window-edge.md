@@ -32,7 +32,7 @@ So an idle shard logs a tick every 10 to 20 s. All shards tick in the same step 
   window, and a tiny entity would no longer be one record.
 - **A sweep that speeds up when it finds much to free** brings the spike back.
 
-We built none of them, as the first design showed no edge to remove. [Scenarios](../docs/scenarios.md) has the figures.
+We built none of them, as the first design showed no edge to remove. [Scenarios](earlier-figures.md#scenarios) has the figures.
 
 ## With IDs full
 

@@ -20,5 +20,5 @@ Holding a thin client's `duplicate` until the first try answers would make the c
 **Cost.** Every copy parses each batch once more, hashes each update, and keeps 8 bytes of it for up to 30 s: 5 MiB for a copy at most. The first version kept that much while idle, which a review found. A resent batch that has a duplicate searches all of its shard's claims. Speed was not measured.
 A Python or Java caller's own retry is `unknown` too, if that call needed a second try.
 
-**Measured cost.** With all fixes, three nodes that take 160,000 events a second hold about 330 MiB more than the third release does ([performance](../../docs/performance.md)). That fits the claims' size by
+**Measured cost.** With all fixes, three nodes that take 160,000 events a second hold about 330 MiB more than the third release does ([performance](../earlier-figures.md#three-nodes)). That fits the claims' size by
 arithmetic, but was not traced to them.

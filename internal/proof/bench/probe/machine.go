@@ -29,7 +29,7 @@ func WatchMachine(ctx context.Context, from, to time.Time) *Machine {
 		return nil
 	}
 	seconds := to.Sub(from).Seconds()
-	return &Machine{Processor: processorName(), CoresUsed: used.Seconds() / seconds, CoresStolen: (stolenSeconds() - stolenBefore) / seconds}
+	return &Machine{Processor: ProcessorName(), CoresUsed: used.Seconds() / seconds, CoresStolen: (stolenSeconds() - stolenBefore) / seconds}
 }
 
 // ProcessCPU returns the CPU time that a process has used, or 0 if it has ended.

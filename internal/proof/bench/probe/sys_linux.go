@@ -40,8 +40,8 @@ func (c CPUs) Pin(pid int) error {
 	return nil
 }
 
-// processorName adds the family and model, since a virtual machine often hides the rest of the name.
-func processorName() string {
+// ProcessorName adds the family and model, since a virtual machine often hides the rest of the name.
+func ProcessorName() string {
 	fs, _ := procfs.NewDefaultFS()
 	cpus, err := fs.CPUInfo()
 	if err != nil || len(cpus) == 0 {

@@ -13,7 +13,8 @@ func AllowedCPUs() CPUs { return nil }
 // Pin does nothing.
 func (CPUs) Pin(int) error { return nil }
 
-func processorName() string { return runtime.GOARCH }
+// ProcessorName returns the architecture.
+func ProcessorName() string { return runtime.GOARCH }
 
 func syncData(f *os.File) error { return f.Sync() }
 
