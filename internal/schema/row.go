@@ -13,6 +13,20 @@ type Row []api.Value
 // RowLen returns the length of this schema's rows.
 func (s *Schema) RowLen() int { return int(s.LastField) + 1 }
 
+// ForBinding returns a schema that binds events as s does, in a time that grows only with their own fields. Neither may be changed afterwards.
+func (s *Schema) ForBinding() *Schema {
+	const searchIsAsFastUpTo = 16
+	if len(s.Fields) <= searchIsAsFastUpTo {
+		return s
+	}
+	indexed := *s
+	indexed.fieldsByName = make(map[string]*Field, len(s.Fields))
+	for i := range s.Fields {
+		indexed.fieldsByName[s.Fields[i].Name] = &s.Fields[i]
+	}
+	return &indexed
+}
+
 // Bind fills row, of length RowLen, from an event. It checks everything that can be checked without a clock: the ID,
 // the time, each value, the requirements, and that the event carries some entity's key. It also returns how many of
 // the event's fields are undeclared. It allocates only for an error, or to turn a number into a string.

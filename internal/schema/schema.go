@@ -59,6 +59,8 @@ type Schema struct {
 	Zones    map[string][]byte                 `json:"zones,omitempty"`
 	findZone func(name string) ([]byte, error) // set only while a file is parsed
 
+	fieldsByName map[string]*Field // set only by ForBinding
+
 	// The highest IDs that any version has used.
 	LastField  FieldID  `json:"last_field"`
 	LastEntity EntityID `json:"last_entity"`
@@ -181,6 +183,9 @@ var eventIDField = Field{ID: EventID, Name: "id", Type: String, AddedIn: 1}
 
 // Field returns the field that senders give under this name, or nil.
 func (s *Schema) Field(name string) *Field {
+	if s.fieldsByName != nil {
+		return s.fieldsByName[name]
+	}
 	for i := range s.Fields {
 		if s.Fields[i].Name == name {
 			return &s.Fields[i]

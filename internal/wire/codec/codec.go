@@ -18,6 +18,7 @@ import (
 // use.
 type Codec struct {
 	schema *schema.Schema
+	binder *schema.Schema // the same, indexed for binding events
 	layout *Layout
 	hasher Hasher
 	shards int
@@ -29,7 +30,7 @@ type Codec struct {
 
 // New returns the codec of a cluster with this secret and number of shards.
 func New(s *schema.Schema, secret [16]byte, shards int) *Codec {
-	c := &Codec{schema: s, layout: NewLayout(s), hasher: NewHasher(secret), shards: shards}
+	c := &Codec{schema: s, binder: s.ForBinding(), layout: NewLayout(s), hasher: NewHasher(secret), shards: shards}
 	c.fieldLives = fieldLives(s)
 	c.fieldChanges = fieldChanges(c.fieldLives)
 	c.checks = sync.OnceValue(c.encodeChecks)

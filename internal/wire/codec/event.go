@@ -69,7 +69,7 @@ func (e *Encoder) Codec() *Codec { return e.codec }
 // Append validates an event and appends its updates, at least one, to updates, and their bytes to buf. It also counts
 // the event's undeclared fields. On an error both slices come back as they were.
 func (e *Encoder) Append(updates []Update, buf []byte, event *api.Event) (_ []Update, _ []byte, undeclared int, err *api.Error) {
-	undeclared, err = e.codec.schema.Bind(e.row, event)
+	undeclared, err = e.codec.binder.Bind(e.row, event)
 	if err != nil {
 		return updates, buf, undeclared, err
 	}
@@ -81,7 +81,7 @@ func (e *Encoder) Append(updates []Update, buf []byte, event *api.Event) (_ []Up
 // AppendCheckEvent is Append for the event of a check. A string that is too long keeps that event only out of the
 // entities and objects that need the string.
 func (e *Encoder) AppendCheckEvent(updates []Update, buf []byte, event *api.Event) (_ []Update, _ []byte, undeclared int, err *api.Error) {
-	undeclared, e.long, err = e.codec.schema.BindCheckEvent(e.row, event)
+	undeclared, e.long, err = e.codec.binder.BindCheckEvent(e.row, event)
 	if err == nil {
 		e.codec.schema.BindDropped(e.row, event.Fields)
 		updates, buf = e.appendUpdates(updates, buf, event.Time.UnixMilli())

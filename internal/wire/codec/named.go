@@ -173,7 +173,7 @@ func (k *NamedCheck) Plan(p *Plan, event *api.Event, now time.Time, answers []ap
 
 // bind fills p.row. The caller clears it, since a kept plan must not keep the event's text.
 func (k *NamedCheck) bind(p *Plan, event *api.Event, eventTime time.Time) *api.Error {
-	s := k.codec.schema
+	s := k.codec.binder
 	p.row = slices.Grow(p.row[:0], s.RowLen())[:s.RowLen()]
 	_, err := s.BindCheckFields(p.row, event, eventTime)
 	return err
