@@ -53,8 +53,8 @@ func consume(ctx context.Context, t *trial) (figures, error) {
 	saved := 0
 	for err == nil && saved < t.events {
 		select {
-		case <-ended:
-			err = fmt.Errorf("the consumer stopped: %v", cmd.ProcessState)
+		case why := <-ended:
+			err = fmt.Errorf("the consumer stopped: %w", why)
 		case <-time.After(50 * time.Millisecond):
 			saved, err = t.saved(ctx)
 		}
@@ -64,7 +64,7 @@ func consume(ctx context.Context, t *trial) (figures, error) {
 	}
 	took := time.Since(began)
 	stop()
-	<-ended
+	<-ended //nolint:errcheck // it was killed
 	return t.throughput(cmd, took, saved, t.events)
 }
 

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -63,8 +62,8 @@ func (t *trial) startGateway(ctx context.Context) (addr string, err error) {
 	ended, err := subprocess.Start(t.lately(ctx, "gateway", "--listen", addr), nil)
 	for err == nil {
 		select {
-		case <-ended:
-			err = errors.New("the gateway stopped")
+		case why := <-ended:
+			err = fmt.Errorf("the gateway stopped: %w", why)
 		case <-time.After(20 * time.Millisecond):
 			if conn, err := net.Dial("tcp", addr); err == nil {
 				return addr, conn.Close()
