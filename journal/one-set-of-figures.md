@@ -15,6 +15,7 @@ Loads were round numbers, where the targets name shares of a capacity. Nobody co
 | In what order? | Three runs of a row together, or one of every row and then again. | The second. A host steals cores for minutes at a time, which would spoil all runs of a row. |
 | What becomes of a failed run? | Repeat it, or keep it. | It counts as one of the three, and is named under its table. A wrong answer fails a run, so a repeat would hide it. |
 | Are the capacities found or given? | The program could feed each search's result to the other rows. | Given. Both builds must get one load, and so must runs that are merged from several days. |
+| Can two small clusters share the machine? | We ran three nodes at 18,000 checks a second on 16 cores, alone and then beside a surge on the other 16, three times. The p99 was 1.9, 1.9 and 1.7 ms alone, and 3.8, 2.1 and 5.8 beside it. 29, 0 and 5 checks failed, against 16, 1 and 236. | No. The host stole 0.1 to 0.4 of a core only while both ran. |
 | How long is a step of a search? | A search has about five steps, so at 30 s all shapes and both builds would take 100 minutes. | 30 s for the headline and for Valkey, and 10 s for the rest. |
 
 The earlier benchmark always counts system calls when it runs as root, and has no flag against that. Turning that off for today's build alone would have been a gain from nothing, so the rows leave it to the user's rights.

@@ -36,6 +36,9 @@ func (m machine) tables() []table {
 	}
 }
 
+// warmUp lasts until busy clients have moved to datagrams.
+const warmUp = " --warmup 4s --ramp 3s"
+
 func bench(flags string, args ...any) string { return "lately bench " + fmt.Sprintf(flags, args...) }
 
 // Columns that several tables have.

@@ -7,7 +7,7 @@ import "fmt"
 func (m machine) capacities() table {
 	const quick = " --duration 10s"
 	columns := []column{{title: "checks a second", read: figure("capacity_checks_per_s"), higherIsBetter: true}, p50, p99, serverCPU}
-	return newTable("capacity", "--scenario capacity --history 20 --warmup 2s --json "+m.servers(6), columns,
+	return newTable("capacity", "--scenario capacity --history 20 --json "+m.servers(6)+warmUp, columns,
 		row{name: "service", label: "`service`", target: "7 times Valkey", command: bench("--checks-per-s %.0f", m.capacity), earlier: ownBench},
 		row{name: "valkey", label: "Valkey, `bulk`", command: "valkey --target valkey --callers bulk --checks-per-s 6500"},
 		row{name: "tls", label: "`service` with TLS", command: bench("--tls --checks-per-s %.0f"+quick, m.capacity), earlier: ownBench},
@@ -52,12 +52,12 @@ func (m machine) long() table {
 		{title: "and of checkpoints", read: field("checkpoint_bytes_per_event")},
 	}
 	return newTable("long", nodeShare+m.servers(6), columns,
-		row{name: "tls", label: "`service` with TLS", command: bench("--checks-per-s %.0f --warmup 2s --duration 840s", m.longLoad), once: true})
+		row{name: "tls", label: "`service` with TLS", command: bench("--checks-per-s %.0f --duration 840s"+warmUp, m.longLoad), once: true})
 }
 
 // oneGateway is three nodes of two cores, and a gateway of one.
 func (m machine) oneGateway() string {
-	return fmt.Sprintf("--target named --history 2 --warmup 2s --json %s --gateway-cpus %d", m.servers(7), m.firstCPU+6)
+	return fmt.Sprintf("--target named --history 2 --json %s --gateway-cpus %d"+warmUp, m.servers(7), m.firstCPU+6)
 }
 
 func (m machine) gateway() table {
@@ -71,6 +71,7 @@ const shortFleet = "--fleet --history 0.5"
 func (m machine) fleet() table {
 	columns := []column{
 		offered, p50, p99, worstSecond, {title: "batches' acknowledgement p99, ms", read: figure("other_event_ack_p99_ms")}, failedCalls,
+		{title: "a check's event is durable, p99, ms", read: figure("check_event_durable_p99_ms")},
 		{title: "handovers", read: field("handovers")},
 		{title: "busy cores", read: field("machine.cores_used")},
 		{title: "the machine's CPU a check, µs", read: field("machine_cpu_us_per_check")},

@@ -12,7 +12,7 @@ type rig struct {
 }
 
 func (r rig) commonFlags() string {
-	return fmt.Sprintf("--checks-per-s %.0f --history 2 --warmup 2s --json", r.share*r.capacity)
+	return fmt.Sprintf("--checks-per-s %.0f --history 2 --json"+warmUp, r.share*r.capacity)
 }
 
 // bench leaves CPUs for so many more nodes.

@@ -15,7 +15,8 @@ final class OnCue {
         LatelyClient client = Cluster.as("write").build();
         for (Scanner ids = new Scanner(System.in); ids.hasNextLine(); ) {
             CheckResult checked = client.check("pay", Event.of(ids.nextLine(), Instant.now()).with("card", "c"));
-            System.out.println(checked.getLong("tries").orElseThrow() + " " + !checked.incomplete().containsKey("tries"));
+            boolean complete = !checked.incomplete().containsKey("tries");
+            System.out.println(checked.getLong("tries").orElseThrow() + " " + complete);
         }
     }
 }
