@@ -150,9 +150,12 @@ func (a *ackSchedule) schedule(o *outbox) {
 	a.due.Store(int64(a.queue[0].at))
 }
 
-// flushUntil sends the acknowledgements that are due by a time.
+// One entry of a hot shard may have writes of every client, and a packet for each would keep checks waiting for milliseconds.
+const ackPacketsAtOnce = 32
+
+// flushUntil sends the acknowledgements that are due by a time. Those beyond ackPacketsAtOnce stay due.
 func (a *ackSchedule) flushUntil(limit flow.Instant) {
-	for flow.Instant(a.due.Load()) <= limit {
+	for sent := 0; sent < ackPacketsAtOnce && flow.Instant(a.due.Load()) <= limit; {
 		next, found := a.pop(limit)
 		if !found {
 			return
@@ -168,6 +171,7 @@ func (a *ackSchedule) flushUntil(limit flow.Instant) {
 		}
 		o.mu.Unlock()
 		if isDue {
+			sent++
 			o.flush()
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/wire"
 )
@@ -54,6 +55,27 @@ func TestOutboxesThatShareBuffersKeepEachReplyWholeAndInOrder(t *testing.T) {
 			if reply.Tag != uint64(n) || !bytes.Equal(reply.Body, added[i][n]) {
 				t.Fatalf("reply %d of outbox %d has changed", n, i)
 			}
+		}
+	}
+}
+
+func TestAcknowledgementsToManyClientsTakeSeveralTurns(t *testing.T) {
+	const now = time.Second
+	var (
+		acks  ackSchedule
+		conns [3 * ackPacketsAtOnce]recordingConn
+	)
+	for i := range conns {
+		acks.acknowledge(now, &pendingWrite{session: &Session{out: outbox{conn: &conns[i]}}}, wire.Reply{})
+	}
+	for turn := 1; turn <= 3; turn++ {
+		acks.flushUntil(2 * now)
+		sent := 0
+		for i := range conns {
+			sent += len(conns[i].replies)
+		}
+		if sent != turn*ackPacketsAtOnce {
+			t.Errorf("%d were sent in %d turns", sent, turn)
 		}
 	}
 }
