@@ -131,6 +131,18 @@ func TestTheEventsOfHeldBackChecksWaitButNotUntilTheyAreGivenUp(t *testing.T) {
 	}
 }
 
+func TestAnIdleNodeSoonGetsALargeBacklogOfSuchEvents(t *testing.T) {
+	l := newLimited(t, wire.Cuts{wire.CutOf(1)})
+	l.pay("c1", 8000)
+	for range 8 * time.Second / flow.ShortWait {
+		l.pass(flow.ShortWait)
+		l.serveAll()
+	}
+	if l.client.Unsaved() > 0 {
+		t.Errorf("%d events still wait", l.client.Unsaved())
+	}
+}
+
 func TestSuchEventsDoNotWaitIfThatCouldLoseThem(t *testing.T) {
 	for name, c := range map[string]struct {
 		before, after func(l *limited)

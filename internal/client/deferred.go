@@ -44,7 +44,7 @@ func (c *Client) deferEvent(w *write) {
 
 // sendDeferredAlong lets a node's next flight share the packet of a read.
 func (c *Client) sendDeferredAlong(n *node) {
-	if len(n.deferred.writes) > 0 && n.deferred.pace.Waited(c.now) >= flow.Gather {
+	if d := &n.deferred; len(d.writes) > 0 && (d.pace.Waited(c.now) >= flow.Gather || d.fillsAPacket(c.now)) {
 		c.sendDeferred(n)
 	}
 }
@@ -57,6 +57,9 @@ func (c *Client) sendDeferredIfDue() {
 	wait := c.pace().AcknowledgeCheck
 	for _, n := range c.deferring {
 		if d := &n.deferred; len(d.writes) > 0 && (d.isWorthAPacket(c.now) || c.isOverdue(d.writes[0])) {
+			if d.fillsAPacket(c.now) && !n.cutsOrdinaryChecks(c.now) {
+				wait = flow.Gather
+			}
 			c.sendDeferred(n)
 		}
 	}
@@ -68,7 +71,12 @@ func (c *Client) sendDeferredIfDue() {
 
 // isWorthAPacket reports whether the next flight would fill one, or has long found no read. A packet and its reply cost a node as much as twenty updates.
 func (d *deferredEvents) isWorthAPacket(now flow.Instant) bool {
-	return d.pace.Waited(now) >= flow.MaxWait/4 || d.pace.Room(now, len(d.writes))*len(d.writes[0].eventQuery) >= flow.SmallQueueBytes
+	return d.pace.Waited(now) >= flow.MaxWait/4 || d.fillsAPacket(now)
+}
+
+// fillsAPacket asks for only half of what a flight may hold, since the pace grows only while all of its room is used.
+func (d *deferredEvents) fillsAPacket(now flow.Instant) bool {
+	return d.pace.Room(now, len(d.writes))*len(d.writes[0].eventQuery) >= flow.SmallQueueBytes/2
 }
 
 // sendDeferred sends one flight. A node that has ordinary checks cut gets only the events that can wait no longer.
