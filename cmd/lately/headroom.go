@@ -11,12 +11,13 @@ import (
 // collectionSpacing keeps collections out of the p99. A check meets up to four nodes, and each collection slows a busy one for about 30 ms.
 const collectionSpacing = 20 * time.Second
 
-// nodeCollectionSpacing is longer for a node with one core, where a collection holds up every check, and also those of the nodes that share the core.
+// nodeCollectionSpacing allows for a node near its capacity, which takes longer to catch up. It is longer still for a node with one core,
+// where a collection holds up every check, and also those of the nodes that share the core.
 func nodeCollectionSpacing() time.Duration {
 	if runtime.GOMAXPROCS(0) == 1 {
 		return 6 * collectionSpacing
 	}
-	return collectionSpacing
+	return 3 * collectionSpacing
 }
 
 // ampleHeadroom bounds a node's garbage. More would be fresh pages, which a rise in load must fault in just as CPU runs short.

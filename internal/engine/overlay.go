@@ -144,7 +144,7 @@ func (o *Overlay) Reset() {
 	// Clearing a map takes as long as it ever was large, which the next entity shouldn't pay for.
 	o.byID.free()
 	o.totals.members.free()
-	const keptBodyBytes = 4 << 10
+	const keptBodyBytes = 256 << 10 // a busy entity fills its next overlay as far as its last
 	if cap(o.bodies) > keptBodyBytes {
 		o.bodies = nil
 	}

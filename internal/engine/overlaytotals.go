@@ -160,9 +160,11 @@ func (t *objectTotals) changeCount(i int, by int64) (unused *table.FloatSum) {
 	return unused
 }
 
-// removeAt moves the shorter side of a slice, so that removing the oldest element takes constant time.
+// removeAt moves the shorter side of a slice, so that removing the oldest element takes constant time. A short slice
+// keeps its start, and so its capacity.
 func removeAt[T any](s []T, i int) []T {
-	if i >= len(s)/2 {
+	const short = 128
+	if i >= len(s)/2 || len(s) <= short {
 		return slices.Delete(s, i, i+1)
 	}
 	copy(s[1:], s[:i])

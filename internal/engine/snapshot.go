@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"sync"
 
 	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/block"
@@ -96,13 +97,18 @@ func (s *Shard) Snapshot() *Snapshot {
 	return s.beginSnapshot()
 }
 
+var stateBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (s *Shard) beginSnapshot() *Snapshot {
 	st := s.store
 	sn := &Snapshot{store: st, queued: arena.NewQueue(st.Pool), schema: st.parsedSchema, era: st.Era, seenSince: st.erasOfSeen()}
 	st.snapshot = sn
 	st.Serial++
 	sn.write(itemHead, nil, s.appendHead(nil))
-	sn.write(itemState, nil, st.appendState(nil))
+	state := stateBuffers.Get().(*[]byte)
+	*state = st.appendState((*state)[:0])
+	sn.write(itemState, nil, *state)
+	stateBuffers.Put(state)
 	sn.ids = IDRange{s.stores, st.ids.Head, st.ids.Tail}
 	sn.pin(&st.ids.Table, 0)
 	sn.pin(&st.streams.backlog.Table, backlogTable)
