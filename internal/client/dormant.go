@@ -72,6 +72,7 @@ func (c *Client) noteFollowed(n *node) {
 // operations needn't wait for its first word. Should the news be old, the failure detector finds the silence again.
 func (c *Client) noteElected(n *node) {
 	if conn := n.conns[readOp]; conn.isDormant() {
+		conn.pingLeftAt = c.now // or the node would count as backed up
 		c.Heard(conn)
 	} else {
 		c.seekReturn(n)
