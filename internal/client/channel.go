@@ -137,7 +137,7 @@ func (c *Client) startChannel(conn *Conn) {
 		conn.channel.await(n.frozenUntil - c.now)
 	} else {
 		conn.channel.Resend(c.wallMs())
-		conn.channel.await(helloAfter)
+		conn.channel.awaitReply(helloAfter)
 	}
 }
 
@@ -146,6 +146,9 @@ func (ch *channel) Emit(packet []byte) {
 	ch.client.stats.Datagrams++
 	ch.client.config.SendDatagram(ch.conn, packet)
 }
+
+// awaitReply is await for a datagram that may merely be slow.
+func (ch *channel) awaitReply(wait time.Duration) { ch.await(ch.client.detector.alarms.stretch(wait)) }
 
 // await has the channel send again after so long.
 func (ch *channel) await(wait time.Duration) {
@@ -195,7 +198,7 @@ func (c *Client) writeToChannel(conn *Conn) bool {
 		ch.lender = nil
 	}
 	if ch.resendAt == 0 && ch.expectsDatagram() {
-		ch.await(resendAfter)
+		ch.awaitReply(resendAfter)
 	}
 	return true
 }
@@ -246,7 +249,7 @@ func (ch *channel) resend() {
 	if ch.probeDue = false; ch.dormant {
 		ch.conn.Addr = netip.AddrPort{}
 	}
-	ch.await(wait << ch.resends)
+	ch.awaitReply(wait << ch.resends)
 	ch.Resend(ch.client.wallMs())
 }
 
@@ -282,10 +285,11 @@ func (c *Client) ReceiveDatagram(packet []byte) {
 			ch.restartWait()
 		}
 	case datagram.Challenged:
+		c.detector.alarms.note(ch.resends > 0 && !ch.dormant)
 		ch.staysAwake = true // its cookie would expire
 		c.wake(conn)
 		if ch.resends = 0; ch.resendAt != 0 {
-			ch.await(helloAfter)
+			ch.awaitReply(helloAfter)
 		}
 	case datagram.Opened:
 		c.noteOpening(conn, true)
@@ -356,7 +360,7 @@ func (ch *channel) expectsDatagram() bool {
 // restartWait is called when the node has sent something new.
 func (ch *channel) restartWait() {
 	if ch.resends = 0; ch.expectsDatagram() {
-		ch.await(resendAfter)
+		ch.awaitReply(resendAfter)
 	} else {
 		ch.stopWaiting()
 	}

@@ -181,6 +181,7 @@ func (c *Client) maintain() {
 		return true
 	})
 	c.forgetCooledKeys()
+	c.detector.alarms.fade()
 	c.maintainAt = flow.Never
 	for _, n := range c.nodes {
 		for kind, used := range inUse {

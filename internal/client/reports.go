@@ -25,7 +25,7 @@ type report struct {
 	since flow.Instant
 }
 
-// falseAlarms delays a client's pings and inquiries while their suspects keep proving alive. When all nodes are slow, each late read would
+// falseAlarms delays a client's pings, inquiries and resends while their suspects keep proving alive. When all nodes are slow, each late read would
 // otherwise more than double its packets, and keep them slow. The steps settle where about 3% of the replies follow a false alarm.
 type falseAlarms struct {
 	// extra is the share of its usual patience by which a read waits longer.
@@ -40,8 +40,11 @@ func (a *falseAlarms) note(wasFalseAlarm bool) {
 	a.extra = min(max((1+a.extra)*step, 1), busyFactor) - 1
 }
 
+// fade runs about once a second, so that a client with few replies forgets too.
+func (a *falseAlarms) fade() { a.extra *= 0.75 }
+
 func (a *falseAlarms) stretch(patience time.Duration) time.Duration {
-	return min(patience+time.Duration(a.extra*float64(patience)), maxSilence)
+	return patience + time.Duration(a.extra*float64(patience))
 }
 
 func (n *node) isReported() bool { return n.report.by != nil }

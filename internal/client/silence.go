@@ -118,7 +118,10 @@ func (c *Client) patience(o *op, n *node) time.Duration {
 	if n.isReported() || n.isDialing() || n.id != c.Primary(o.shard) || o.self.copies(c) == anySecondary {
 		return patience
 	}
-	return max(patience, c.detector.alarms.stretch(unreportedFactor*n.readPatience()))
+	if patience >= maxSilence {
+		return c.detector.alarms.stretch(patience)
+	}
+	return max(patience, c.detector.alarms.stretch(min(unreportedFactor*n.readPatience(), maxSilence)))
 }
 
 // sendTime is how long the connection's writes may take to reach the node.
@@ -237,7 +240,7 @@ func (c *Client) Heard(conn *Conn) {
 		n.missedSince = 0
 	}
 	c.wake(n.conns[readOp])
-	c.detector.alarms.note(n.owedSince != 0 && n.inquiredAt > n.owedSince && c.now-n.owedSince < maxSilence)
+	c.detector.alarms.note(n.owedSince != 0 && n.inquiredAt > n.owedSince && c.now-n.owedSince < reconnectAfter)
 	wasAvoided := n.isAvoided()
 	n.forgetFailure()
 	c.detector.heardAt, conn.unproven = c.now, false

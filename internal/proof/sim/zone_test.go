@@ -103,22 +103,26 @@ func TestAFleetsClientFindsARelayPastACutFromOneNode(t *testing.T) {
 }
 
 func TestAFleetThatIsSlowEverywhereGetsFewPingsAndInquiries(t *testing.T) {
-	tellOfFleetWithDatagrams(t, func(s *story) {
-		w, l := s.busyFleetClient()
-		packetsPerCheck := func() float64 {
-			packets, checks := l.packets, w.sent
-			s.run(2 * time.Second)
-			return float64(l.packets-packets) / float64(w.sent-checks)
-		}
-		prompt := packetsPerCheck()
-		for _, m := range s.machines {
-			s.network.delays[link{m.id, l.id}] = w.timeout / 2
-		}
-		slow := packetsPerCheck()
-		w.perSecond = 0
-		t.Logf("a check took %.2f packets, and then %.2f", prompt, slow)
-		s.expect(slow < 1.15*prompt && w.failed() == 0, "slow replies cost too many packets, or %d checks", w.failed())
-	})
+	for timeout, delay := range map[time.Duration]time.Duration{20 * time.Millisecond: 10 * time.Millisecond, looseTimeout: 400 * time.Millisecond} {
+		tellOfFleetWithDatagrams(t, func(s *story) {
+			w, l := s.busyFleetClient()
+			w.timeout, w.perSecond = timeout, 50
+			packetsPerCheck := func() float64 {
+				s.run(time.Second)
+				packets, checks := l.packets, w.sent
+				s.run(5 * time.Second)
+				return float64(l.packets-packets) / float64(w.sent-checks)
+			}
+			prompt := packetsPerCheck()
+			for _, m := range s.machines {
+				s.network.delays[link{m.id, l.id}] = delay
+			}
+			slow := packetsPerCheck()
+			w.perSecond = 0
+			t.Logf("a check took %.2f packets, and %.2f when replies were %v late", prompt, slow, delay)
+			s.expect(slow < 1.4*prompt && w.failed() == 0, "slow replies cost too many packets, or %d checks", w.failed())
+		})
+	}
 }
 
 // cutZoneUnevenly has each machine begin and stop dropping what it sends across the zone's border at its own moment of a second.
