@@ -16,6 +16,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [A failover under load](a-failover-under-load.md) | Why did a frozen node take the others down under a tight timeout, and why is a kill slow? |
 | [Reads through a failover](reads-through-a-failover.md) | How are checks answered while a primary is silent, and when it returns? |
 | [Who is dead, and who answers then](who-is-dead.md) | How does a check with 10 ms outlive its primary, and the election? |
+| [A zone that fails, and returns](a-zone-that-returns.md) | Why did a return cost more than the outage, and when may a client leave its channel? |
 | [Hedged reads](hedged-reads.md) | How can a second copy give a fresh answer when the primary is slow, and why is none asked? |
 | [Slow nodes](slow-nodes.md) | How does a node that is slow but alive lose its primaries, and get them back? |
 | [Reads through a handover](reads-through-a-handover.md) | How does a primary move without a gap in reads? |

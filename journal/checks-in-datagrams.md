@@ -99,6 +99,8 @@ Both look like silence, and the wrong guess costs a TLS handshake for each pair.
 After a stall of 2 s the fleet still made 9,166 dials. On 13 nodes with 246 clients, 960 such requests were fetches of the map, and 317 were consumers whose backlogs were too large for a small batch.
 Now a client with channels fetches only after failures have suggested it for 2 to 4 s, or if a node has no copy of the shard. A backlog of up to 64 KiB for a node stays on its channel. Only the routine fetches were left.
 
+A dead node was still taken for a firewall, until channels learned to [lie dormant](a-zone-that-returns.md).
+
 ## What went wrong
 
 - The first run showed no difference. Local clusters claimed each port by holding its UDP twin, so nodes couldn't listen, and clients fell back to TCP.

@@ -36,10 +36,17 @@ A client with no ID, such as one of 0da54a9e, is listed as *anyone*, who never a
 
 ## What still waits for the timer
 
-- A sender that died with the primary, or within a second before it. That includes a node that took checks over HTTP, since it is their sender. Its events may be lost, and nobody can say.
-- A sender that vanished without closing its datagram channel, for the minutes until the node forgets that.
+- A sender that died with the primary, or within a second before it. Its events may be lost, and nobody can say.
+- A sender that vanished without closing its datagram channel, for the 30 to 40 s until it has missed two keepalives. That was 5 minutes at first.
 - An idle sender that has a connection to the old primary and none to the new one.
 - A primary whose own entry failed while it went on leading.
+
+## A node's own client
+
+A node that took checks over HTTP was their sender, and died with its primaries, so every crash of such a node kept its flags for the whole timer. But that client [waits for the commit](a-node-waits-for-its-own-commit.md),
+and flags any answer that it returns without. So its own node's rosters now leave it out, and it still answers roll calls for the shards that others have led. Unflagged answers may lack one of its flagged attempts sooner than before.
+
+Unlisting idle senders would have needed no keepalives, and was only weighed. A quiet client of a fleet would then wait for a commit in nearly every check. A keepalive costs an idle channel two datagrams in 20 s.
 
 ## The price
 
