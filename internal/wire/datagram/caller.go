@@ -32,11 +32,12 @@ const (
 // Caller is a client's end of a channel. It is not safe for concurrent use. Methods that may send take the wall time.
 type Caller struct {
 	stream
-	in     inbox
-	ticket Ticket
-	node   shardmap.NodeID
-	cookie cookie
-	open   bool
+	in        inbox
+	ticket    Ticket
+	node      shardmap.NodeID
+	cookie    cookie
+	nodeShare share
+	open      bool
 }
 
 // NewCaller returns a channel that Resend begins to open.
@@ -77,17 +78,24 @@ func (c *Caller) Receive(packet []byte, wallMs int64, take func(message []byte) 
 	switch {
 	case kind == kindReset && len(body) == 1 && Event(body[0]) >= Forgotten && Event(body[0]) <= Ahead:
 		return Event(body[0])
-	case c.cookie != cookie{}:
-		return c.receiveRecord(packet, take)
 	case kind == kindCookie && len(body) == len(cookie{})+len(share{}):
+		// A second cookie answers a repeated hello, unless its share shows that the node has restarted since the first.
+		if c.open || c.nodeShare == share(body[len(cookie{}):]) {
+			return Nothing
+		}
+		if c.cookie != (cookie{}) {
+			return Forgotten
+		}
 		said := transcript{c.node, c.id, cookie(body), share(body[len(cookie{}):]), shareOf(c.ticket.key)}
 		secret, ok := agree(c.ticket.Secret, c.ticket.key, said.nodeShare)
 		if !ok {
 			return Nothing
 		}
-		c.cookie, c.keys = said.cookie, clientKeys(secret, said)
+		c.cookie, c.nodeShare, c.keys = said.cookie, said.nodeShare, clientKeys(secret, said)
 		c.Resend(wallMs)
 		return Challenged
+	case c.cookie != cookie{}:
+		return c.receiveRecord(packet, take)
 	}
 	return Nothing
 }

@@ -417,3 +417,10 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestACookieFromAnotherProcessEndsAChannelThatIsOpening(t *testing.T) {
+	p := newPair()
+	drain(&p.toNode, p.atNode)
+	p.startNode(1, issuer)
+	p.settle().expect(t, 0, Forgotten)
+}
