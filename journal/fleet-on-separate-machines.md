@@ -36,3 +36,29 @@ A second run of 85 s had a timeout of 50 ms. A cut there reaches the machines on
 | the 77 other seconds | 2,331, nearly all in eight of them |
 
 No event failed, and none of a million judged answers was wrong. 329 of the failures were `hot_key`, although there was no bot.
+The bare echo had waits of over 50 ms in six of those eight seconds too, so machines stalled then.
+
+That run led to two changes, which have not run on separate machines since: clients now [outlast a cut that spreads machine by machine](who-is-dead.md), and a key is [hot only above its usual share](one-order-of-work.md).
+
+## Toward a thousand
+
+First 1,000 nodes ran on one busy 32-core machine. A node reserves about 110 MB of disk, which that machine lacked, so the build had log segments of 4 MiB in place of 16.
+`lately init` took 11 s on the quiet machine and 43 s on the busy one, and an idle node took 1.7% of a core. At 200 checks a second nothing failed, and none of 1,882 judged answers was wrong.
+
+We then asked for 984 machines, and could borrow at most 500. So 465 two-core machines each ran a node and two of the 960 clients, 32 four-core machines each ran a consumer, and the judge had eight cores.
+The rest was as above, at commit 6c33c5d6 and the full load. One run each:
+
+| | seconds | check p50, ms | the slowest of four bare round trips | ratio | check p99 | bare p99 | a node's µs a check | failed calls | handovers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| as it was | 90 | 5.12 | 3.26 | 1.57 | 31 | 22 | 1,012 | none | 4 |
+| no node is paced | 60 | 3.97 | 3.17 | **1.25** | 1,114 | 27 | 1,153 | none | 12 |
+
+One bare round trip had a p50 of 2.1 ms in both. None of 2.5 million judged answers was wrong. Batches were acknowledged in 139 and 156 ms at p99, which misses their 100.
+A node's machine had 3,600 datagrams a second and was a quarter to a third busy. A consumer had 15,800, on 1.2 cores. So at this size no relay is needed.
+
+**Nodes paced themselves on idle machines.** The tunnel and the load woke on the node's core, so the one node that we looked at waited for a core four fifths as long as it ran. One worse second makes a node [crowded](sharing-cores.md),
+and it then stays so. That saved an eighth of its CPU where CPU was plentiful, and cost each check over a millisecond. A node with several cores now isn't paced while they are idle for over half of the time.
+The second row simply had pacing off, and the rule itself has not run on those machines.
+
+**The second run's p99 is one client's.** The judge sends all checks of the hottest merchant, 4,300 a second, from one client. Its host took 31% of its machine's time, and for 30 s its checks waited 0.1 to 1 s.
+Its median then fell to 15 ms, but its p99 stayed at 1.1 s in every second. The median load process had a p99 of 23 ms.

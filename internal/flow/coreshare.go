@@ -22,6 +22,8 @@ type CPUUse struct {
 	Ran, Waited time.Duration
 	// Arrivals counts its datagrams, and the times that a connection had new bytes.
 	Arrivals int64
+	// Idle is the share of the time in which its cores had no work at all. It is zero for a node with one core.
+	Idle float64
 }
 
 // CoreShare sizes a fleet's node by the CPU that it gets, which is less than its cores if other processes run on them.
@@ -29,6 +31,7 @@ type CPUUse struct {
 // A node is crowded once its threads wait for a core longer than they run. More threads would then only lengthen the kernel's
 // queue, so it runs as few loops as its load needs. If that is one, and packets come often, it is also paced: no packet wakes
 // it, and it looks at its sockets after each PollInterval. Its packets then share a wake-up, system calls and cache misses.
+// That delays each check, so a node whose cores are mostly idle isn't paced.
 type CoreShare struct {
 	crowded bool
 }
@@ -44,5 +47,5 @@ func (s *CoreShare) Next(use CPUUse, stretch time.Duration, cores int) (loops in
 		return cores, false
 	}
 	loops = min(1+int(2*use.Ran/stretch), cores) // each is at most half busy
-	return loops, loops == 1 && use.Arrivals >= int64(pacedArrivals*stretch/PollInterval)
+	return loops, loops == 1 && use.Idle <= 0.5 && use.Arrivals >= int64(pacedArrivals*stretch/PollInterval)
 }

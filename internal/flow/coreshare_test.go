@@ -32,6 +32,16 @@ func TestANodeIsSizedByTheCPUThatItGets(t *testing.T) {
 	}
 }
 
+func TestANodeWhoseCoresAreMostlyIdleIsNotPaced(t *testing.T) {
+	var share CoreShare
+	for idle, want := range map[float64]bool{0.7: false, 0.3: true} {
+		use := CPUUse{Ran: 130 * time.Millisecond, Waited: 150 * time.Millisecond, Arrivals: 2000, Idle: idle}
+		if _, paced := share.Next(use, time.Second, 2); paced != want {
+			t.Errorf("with %v of its cores idle, paced is %v", idle, paced)
+		}
+	}
+}
+
 func TestAPacedNodeWorksABacklogOffInSmallStepsAndKeepsUpWithAFlood(t *testing.T) {
 	const afterAStall, floodPerPoll = 40 << 10, 30 << 10
 	if step := time.Duration(PacedTaskBytes(afterAStall)) * applyTimePerByte; step > MinSlice {

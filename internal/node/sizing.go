@@ -14,6 +14,7 @@ type sizer struct {
 	share   flow.CoreShare
 	threads threadMeter
 	readAt  flow.Instant
+	cpus    cpuSeconds
 }
 
 // resize runs about once a second. It leaves a small cluster's node at its full size, where pacing gains no capacity.
@@ -22,13 +23,27 @@ func (s *sizer) resize(n *Node) error {
 	arrivals, inFleet := n.loops.arrivals.Swap(0), flow.IsFleet(len(n.shards.Load().Nodes))
 	if inFleet {
 		ran, waited := s.threads.read()
-		use := flow.CPUUse{Ran: ran, Waited: waited, Arrivals: arrivals}
+		use := flow.CPUUse{Ran: ran, Waited: waited, Arrivals: arrivals, Idle: s.idleShare()}
 		loops, paced = s.share.Next(use, max(at-s.readAt, 1), cores())
 		s.readAt = at
 	}
 	n.loops.resize(loops, inFleet)
 	s.threads.setPreempting(!inFleet || !s.share.Crowded())
 	return n.setPaced(paced)
+}
+
+// idleShare measures only where the answer matters: on a crowded node with several cores.
+func (s *sizer) idleShare() float64 {
+	if cores() == 1 || !s.share.Crowded() {
+		return 0
+	}
+	before := s.cpus
+	after, err := readCPUSeconds()
+	if err != nil || after.all <= before.all {
+		return 0
+	}
+	s.cpus = after
+	return after.since(before).Idle
 }
 
 // threadsFor returns how many threads Go may run at once. A loop keeps its thread even while it sleeps. So beside one
