@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/latelydb/lately/internal/node"
 )
 
 // collectionSpacing keeps collections out of the p99. A check meets up to four nodes, and each collection slows a busy one for about 30 ms.
@@ -30,8 +32,8 @@ const worthReturning = 8 << 20
 // gateways keep a few megabytes on the Go heap and turn them over many times a second. Each collection holds a core for
 // some milliseconds, so at Go's default they set the p99.
 //
-// It lets up to limit bytes of garbage gather, and never collects sooner than GOGC says. While sharesCore reports true, it always waits for
-// that limit, since a collection then holds up the checks of several nodes. Only one may run in a process.
+// It lets up to limit bytes of garbage gather, and never collects sooner than GOGC says. While sharesCore reports true, it starts each
+// collection itself, since one of Go's would hold up the checks of several nodes. Only one may run in a process.
 func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, sharesCore func() bool) {
 	least := debug.SetGCPercent(100)
 	debug.SetGCPercent(least)
@@ -69,9 +71,9 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, share
 		// Setting it stops the world, so small changes are skipped.
 		next := max(least, int(100*room/max(now.live, 4<<20)))
 		if sharesCore() {
-			next = -1 // at any other value Go collects every two minutes; the memory limit still holds
-			if now.objects-now.live > limit {
-				runtime.GC()
+			next = -1                           // the memory limit still holds
+			if now.objects-now.live > limit/2 { // one busy second may add as much again
+				node.CollectBesideOneLoop()
 			}
 		}
 		largeChange, backToLeast := next > percent*5/4 || next < percent*4/5, next == least && percent != least

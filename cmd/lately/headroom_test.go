@@ -47,7 +47,7 @@ func TestHeadroomFollowsTheLoadWithinItsLimit(t *testing.T) {
 	await("when idle, it is returned", func() bool { return readHeap().held < limit/4 && heapGoal() < limit/4 }, func() { time.Sleep(50 * time.Millisecond) })
 }
 
-func TestANodeThatSharesItsCoreCollectsOnlyAtTheLimit(t *testing.T) {
+func TestANodeThatSharesItsCoreStartsItsOwnCollections(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}

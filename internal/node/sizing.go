@@ -68,3 +68,12 @@ func (g *loopGroup) reserveThreads(threads int) {
 		runtime.GOMAXPROCS(slices.Max(slices.Collect(maps.Values(r.byNode))) + len(r.byNode) - 1)
 	}
 }
+
+// CollectBesideOneLoop collects garbage on one thread. Go would mark on every spare one, and the nodes that share a core would
+// wait for a slice of the kernel's for each.
+func CollectBesideOneLoop() {
+	reservedThreads.Lock()
+	defer reservedThreads.Unlock()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	runtime.GC()
+}
