@@ -17,6 +17,9 @@ const (
 	convoyWindow, minConvoyChecks, minConvoyCallers = 20 * time.Millisecond, 60, 4
 	// A check with less time than minConvoyTimeout leaves at once.
 	minConvoyTimeout = 5 * time.Millisecond
+	// A gateway that refuses checks answers too few to seem busy, and spends the time between them on refusals. So for a convoyWindow
+	// after each refusal, all checks join convoys, which wait overloadedConvoyWait.
+	overloadedConvoyWait = 2 * time.Millisecond
 )
 
 type convoys struct {
@@ -25,6 +28,25 @@ type convoys struct {
 	// underWay counts the checks that have not ended. The rest describes the window that ends at windowEnd.
 	underWay, mostUnderWay, checks int
 	windowEnd                      flow.Instant
+	overloadedUntil                flow.Instant
+}
+
+// NoteOverload says that the caller of CheckWithin has refused a check for want of CPU.
+func (c *Client) NoteOverload() { c.convoys.noteOverload(now()) }
+
+func (v *convoys) noteOverload(at flow.Instant) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.overloadedUntil = at + convoyWindow
+}
+
+func (v *convoys) wait(at flow.Instant) time.Duration {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if at < v.overloadedUntil {
+		return overloadedConvoyWait
+	}
+	return convoyWait
 }
 
 // begin counts a check, and reports whether it is to join a convoy.
@@ -38,7 +60,7 @@ func (v *convoys) begin(at flow.Instant) bool {
 	v.checks++
 	v.underWay++
 	v.mostUnderWay = max(v.mostUnderWay, v.underWay)
-	return v.busy
+	return v.busy || at < v.overloadedUntil
 }
 
 func (v *convoys) end() {
@@ -66,7 +88,7 @@ func (c *Client) startBlocking(call newCall, inConvoy bool) {
 		return
 	}
 	defer fatal.OnPanic()
-	time.Sleep(convoyWait)
+	time.Sleep(c.convoys.wait(now()))
 	c.convoys.setForming(false)
 	c.lock(now())
 	c.startIntake()

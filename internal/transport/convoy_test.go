@@ -26,3 +26,14 @@ func TestOnlyManyChecksOfManyCallersFormConvoys(t *testing.T) {
 		}
 	}
 }
+
+func TestEvenFewChecksJoinConvoysDuringAnOverload(t *testing.T) {
+	var v convoys
+	v.noteOverload(time.Second)
+	if at := time.Second + convoyWindow/2; !v.begin(at) || v.wait(at) != overloadedConvoyWait {
+		t.Error("a check left without a long convoy")
+	}
+	if at := time.Second + convoyWindow; v.begin(at) || v.wait(at) != convoyWait {
+		t.Error("the overload has not ended")
+	}
+}

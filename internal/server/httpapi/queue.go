@@ -170,5 +170,8 @@ func (g *Gateway) serveCall(call *front.Call) {
 	_, _ = call.Write(refusal.body) // it fails only if the caller has gone
 	path, _ := endpointOf(call.Request.URL.Path)
 	g.metrics.byPath[path].refused.Inc()
+	if c := g.connectedClient(security.BearerToken(call.Request)); c != nil && !refusal.isHot {
+		c.client.NoteOverload()
+	}
 	g.keepEvent(call.Request, call.Body, refusal.isHot)
 }
