@@ -40,6 +40,14 @@ A budget for inquiries was only weighed. A client whose budget is always empty w
 
 Two smaller costs went too, and were not measured by themselves. The failure detector looked at each reported node about 35 times in its first second. And each client sent it three more datagrams, which a frozen node had to answer as it woke.
 
+## Catching up on shared cores
+
+With all that, 96 nodes on one machine made under 50 dials in the second of the return, and were normal 2 s later. But 42% of that second's checks still failed, and the nodes' cores went from 43 to 88% busy.
+Each survivor paces its catching up by its own loops' time, so 64 of them sent 4 s of log at once. A node that waits for its cores now sends logs at twice the speed at which they were written, so catching up takes as long as the outage did.
+In one pair of runs with 15 nodes on two cores, reading logs back took 21 ms of the return's first quarter second in place of 78, and no check failed in place of 455. That machine was busy, and in two other pairs the failures were 0 against 8, and 62 against 0.
+
+A copy that is still being sent old entries is now handed no primary. One that lacked under 256 KiB used to count as caught up, and checks would have waited for the rest.
+
 ## A cut that arrives machine by machine
 
 On 96 separate machines, with the dormant channels, a zone's cut failed 2,812 checks in 2 s at 60,000 a second, and its return 1,196. The cut had reached the machines over 0.9 s.

@@ -15,6 +15,8 @@ const (
 	catchUpBurst    = 5 * time.Millisecond
 	// If the group that is catching up asks for nothing in this time, another may replace it.
 	catchUpTurnLapse = 25 * time.Millisecond
+
+	sharedCatchUpSpeed = 2
 )
 
 // catchUp rate-limits the backlogs that no commit waits for. One group at a time gets the whole rate, because a share of it might
@@ -23,10 +25,25 @@ type catchUp struct {
 	turn            *group
 	turnAt, readyAt replica.Instant
 	slowdown        float64
+	sharesCores     bool
 }
 
 // SlowCatchUp makes catching up so many times slower, as flow.SpareTime asks of a busy node.
-func (h *Host) SlowCatchUp(slowdown float64) { h.catchUp.slowdown = slowdown }
+//
+// sharesCores says that the node waits for its cores. Other nodes likely run on them, and may all catch up at once, as when a zone
+// returns. So the node sends its groups' logs at only sharedCatchUpSpeed times the speed at which they were written.
+func (h *Host) SlowCatchUp(slowdown float64, sharesCores bool) {
+	h.catchUp.slowdown, h.catchUp.sharesCores = slowdown, sharesCores
+}
+
+func (h *Host) groupsLed() (count int) {
+	for _, g := range h.groups {
+		if g.view != nil && g.view.Leads {
+			count++
+		}
+	}
+	return count
+}
 
 func (e *env) MayCatchUp() bool {
 	h, c := e.host, &e.host.catchUp
@@ -41,10 +58,14 @@ func (e *env) MayCatchUp() bool {
 	return h.now.Mono >= c.readyAt
 }
 
-func (e *env) CaughtUpBy(entries int, bytes uint64, done bool) {
+func (e *env) CaughtUpBy(entries int, bytes uint64, span time.Duration, done bool) {
 	c := &e.host.catchUp
 	pause := time.Duration(entries)*catchUpPerEntry + time.Duration(bytes)*catchUpPerByte
-	c.readyAt = max(c.readyAt, e.host.now.Mono-catchUpBurst) + time.Duration(max(c.slowdown, 1)*float64(pause))
+	pause = time.Duration(max(c.slowdown, 1) * float64(pause))
+	if c.sharesCores {
+		pause = max(pause, min(span/time.Duration(sharedCatchUpSpeed*max(e.host.groupsLed(), 1)), beatInterval))
+	}
+	c.readyAt = max(c.readyAt, e.host.now.Mono-catchUpBurst) + pause
 	if done {
 		c.turn = nil
 	}

@@ -50,6 +50,8 @@ type loopGroup struct {
 	// limit is how many loops may run, and paced says that they poll after each flow.PollInterval in place of sleeping in the poller.
 	limit atomic.Int64
 	paced atomic.Bool
+	// crowded is what flow.CoreShare last found.
+	crowded atomic.Bool
 	// arrivals is that of flow.CPUUse.
 	arrivals atomic.Int64
 	// Each tick of the watchdog goes to one of the parked loops.

@@ -28,6 +28,7 @@ func (s *sizer) resize(n *Node) error {
 		s.readAt = at
 	}
 	n.loops.resize(loops, inFleet)
+	n.loops.crowded.Store(inFleet && s.share.Crowded())
 	s.threads.setPreempting(!inFleet || !s.share.Crowded())
 	return n.setPaced(paced)
 }

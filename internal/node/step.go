@@ -130,7 +130,7 @@ func (n *Node) tick(h *host.Host) {
 	h.SetPaced(n.loops.paced.Load())
 	slowdown := n.spareTime.Slowdown(now().Mono, time.Duration(n.loops.busy.Load()), int(n.loops.limit.Load()))
 	n.bulk.setSlowdown(slowdown)
-	h.SlowCatchUp(slowdown)
+	h.SlowCatchUp(slowdown, n.loops.crowded.Load())
 	h.Tick()
 }
 

@@ -1,5 +1,7 @@
 package replica
 
+import "time"
+
 // catchUpStepBytes is how much a rate-limited follower is sent at a time. Reading it takes under a millisecond, however small the
 // entries.
 const catchUpStepBytes = 16 << 10
@@ -41,7 +43,8 @@ func (c *Copy) stream(f *follower) {
 			continue
 		}
 		f.sent = c.sendEntries(f, catchUpStepBytes)
-		c.env.CaughtUpBy(int(f.sent-from), c.log.weight(from, f.sent), !c.paced(f))
+		span := time.Duration(c.log.slot(f.sent).stamp-c.log.slot(from+1).stamp) * time.Millisecond
+		c.env.CaughtUpBy(int(f.sent-from), c.log.weight(from, f.sent), span, !c.paced(f))
 	}
 }
 

@@ -96,7 +96,7 @@ func (c *Copy) chooseSuccessor() NodeID {
 		if f == nil || !c.log.membership().has(id) || !c.keepsUp(f) || !c.answers(f) || !health.Fit {
 			continue
 		}
-		if health.CaughtUp && (unfit || !c.failedHandover(id)) {
+		if health.CaughtUp && !c.paced(f) && (unfit || !c.failedHandover(id)) {
 			return id
 		}
 		if unfit && fallback == 0 {

@@ -181,9 +181,9 @@ type Env interface {
 	Synced(Address) bool
 
 	// MayCatchUp reports whether the primary may now read some of a follower's backlog from disk. The primary then calls
-	// CaughtUpBy with how much it has read, and whether the backlog is gone.
+	// CaughtUpBy with how much it has read, how long that had taken to write, and whether the backlog is gone.
 	MayCatchUp() bool
-	CaughtUpBy(entries int, bytes uint64, done bool)
+	CaughtUpBy(entries int, bytes uint64, span time.Duration, done bool)
 	// PrefersPages reports whether sending a checkpoint is cheaper than sending a backlog of so many bytes.
 	PrefersPages(backlog uint64) bool
 	// RequestCheckpoint asks for a new checkpoint. The node later calls Checkpointed or CheckpointFailed.
