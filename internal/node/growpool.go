@@ -4,7 +4,7 @@ import "github.com/latelydb/lately/internal/flow"
 
 // growPool adds memory before applying needs it. A virtual machine holds a core for 5 to 8 ms to supply a fresh huge page
 // (journal/fresh-memory.md). So one loop at a time takes that fault, while it holds no connection, entry or lock, and after it has asked
-// another loop to watch the sockets. If checks are arriving and there is no core for another loop, it takes small pages instead.
+// another loop to watch the sockets. If checks are arriving and no core is free for another loop, it takes small pages instead.
 func (l *loop) growPool() {
 	n := l.node
 	if !n.pool.GrowsSoon() || !n.loops.growing.CompareAndSwap(false, true) {
@@ -12,7 +12,7 @@ func (l *loop) growPool() {
 	}
 	defer n.loops.growing.Store(false)
 	switch at := now().Mono; {
-	case n.loops.limit.Load() == 1 && at-l.answeredAt < flow.DecayTime:
+	case !n.loops.hasFreeCore() && at-l.answeredAt < flow.DecayTime:
 		n.pool.GrowInSmallPages()
 	case !l.hasConnections():
 		n.loops.invite(at)

@@ -138,6 +138,9 @@ func (g *loopGroup) keepPolling() {
 	}
 }
 
+// hasFreeCore reports whether fewer loops are at work than may be.
+func (g *loopGroup) hasFreeCore() bool { return g.running.Load()-g.sleepers.Load() < g.limit.Load() }
+
 // leaveIfSurplus reports whether the caller is to park, since more loops are running than there are cores. The kernel
 // would let those take turns of several milliseconds, each with claimed connections and locks. A loop that stands in for a
 // stuck one stays for as long as no other polls.
