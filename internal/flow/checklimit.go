@@ -84,6 +84,9 @@ func (r *Reads) include(more *Reads) {
 	}
 }
 
+// Worked is how long a node's loops have worked so far, for each core. Answering is the part that they have spent on reads.
+type Worked struct{ All, Answering time.Duration }
+
 // CheckLimit decides which share of their checks a node's clients hold back.
 //
 // Refusing a read saves a node little, since its packets and its event cost more than its answer. And a check needs several
@@ -104,12 +107,13 @@ type CheckLimit struct {
 	Full bool
 
 	// reads are those of the present interval, which began at since, when the loops had worked for so long. lastWait is the mean wait in the one before.
-	reads            Reads
-	since            Instant
-	worked, lastWait time.Duration
+	reads    Reads
+	since    Instant
+	worked   Worked
+	lastWait time.Duration
 
-	// These are recent averages: the rate of answers, the share of their time that the loops work, and the hot ranks' share of the reads.
-	served, busy, hot float64
+	// These are recent averages: the rate of answers, the shares of their time that the loops work and answer, and the hot ranks' share of the reads.
+	served, busy, answering, hot float64
 	// offered holds fading sums of reads by rank, and offeredIn of the seconds in which those reached the sockets.
 	offered   [Ranks]float64
 	offeredIn float64
@@ -143,8 +147,8 @@ func (i *interval) weight(over time.Duration) float64 {
 	return min(float64(i.length)/float64(over), 0.25)
 }
 
-// Add counts reads, and reports whether it has renewed the Cuts. worked is how long the node's loops have worked so far, for each core.
-func (l *CheckLimit) Add(now Instant, reads *Reads, worked time.Duration) (renewed bool) {
+// Add counts reads, and reports whether it has renewed the Cuts.
+func (l *CheckLimit) Add(now Instant, reads *Reads, worked Worked) (renewed bool) {
 	if now-l.since > DecayTime { // clients have forgotten the cuts too
 		*l = CheckLimit{since: now, worked: worked, reads: *reads, lastWait: reads.waited / time.Duration(reads.count)}
 		return true
@@ -160,12 +164,12 @@ func (l *CheckLimit) Add(now Instant, reads *Reads, worked time.Duration) (renew
 	l.limitAll(&i, stands)
 	l.limitHot(&i, stands)
 	l.share(&i)
-	l.hot += i.weight(DecayTime) * (i.hot - l.hot)
+	l.hot += i.weight(MaxHold) * (i.hot - l.hot)
 	l.reads, l.since, l.worked, l.lastWait = Reads{}, now, worked, i.wait
 	return true
 }
 
-func (l *CheckLimit) measure(i *interval, worked time.Duration) {
+func (l *CheckLimit) measure(i *interval, worked Worked) {
 	r, weight := &l.reads, i.weight(limitMemory)
 	// If the wait has grown, the reads arrived in less time than the node took for them.
 	arrivedIn := i.length - (i.wait - l.lastWait)
@@ -179,19 +183,24 @@ func (l *CheckLimit) measure(i *interval, worked time.Duration) {
 	if l.served == 0 {
 		weight = 1
 	}
-	l.busy += weight * (min(float64(worked-l.worked)/float64(i.length), 2) - l.busy) // a turn counts when it ends
-	if r.late == 0 || l.served == 0 {                                                // late reads cost less, and would flatter the node's speed
+	shareOf := func(d time.Duration) float64 { return min(float64(d)/float64(i.length), 2) } // a turn counts when it ends
+	l.busy += weight * (shareOf(worked.All-l.worked.All) - l.busy)
+	l.answering += weight * (shareOf(worked.Answering-l.worked.Answering) - l.answering)
+	if r.late == 0 || l.served == 0 { // late reads cost less, and would flatter the node's speed
 		l.served += weight * (float64(r.count)/i.length.Seconds() - l.served)
 	}
 }
 
 // firstRank returns the lowest rank that offers more than a few stray reads.
 func (l *CheckLimit) firstRank() Rank {
-	return Rank(max(slices.IndexFunc(l.offered[:], func(offered float64) bool { return offered > l.leastOfRank()/4 }), 0))
+	return Rank(max(slices.IndexFunc(l.offered[:], func(offered float64) bool { return offered > leastRankShare/4*l.served*l.offeredIn }), 0))
 }
 
-// leastOfRank is how many of its offered reads each rank gets in any case, so that none is shut out.
-func (l *CheckLimit) leastOfRank() float64 { return leastRankShare * l.served * l.offeredIn }
+// leastOfRank is how many of its offered reads each rank gets in any case. It is a share of the node's time, since reads that take so
+// little are not what fills a node, even one that has few others.
+func (l *CheckLimit) leastOfRank() float64 {
+	return l.served * l.offeredIn * leastRankShare / max(l.answering, leastRankShare)
+}
 
 // queueStands reports whether reads are about to fail, and their queue has lasted for a while without shrinking.
 func (l *CheckLimit) queueStands(i *interval) (stands bool) {

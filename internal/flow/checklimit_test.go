@@ -14,8 +14,10 @@ type queueModel struct {
 	delay  time.Duration
 	random *rand.Rand
 	now    Instant
-	worked time.Duration
-	queue  []modelRead
+	// Other work fills all idle time if isReplaying.
+	isReplaying       bool
+	worked, otherWork time.Duration
+	queue             []modelRead
 }
 
 type modelRead struct {
@@ -51,6 +53,9 @@ func (m *queueModel) run(d time.Duration, stalled bool, loads ...float64) (tally
 			}
 		}
 		if stalled || len(m.queue) == 0 {
+			if m.isReplaying {
+				m.otherWork += time.Second / modelCapacity
+			}
 			continue
 		}
 		var reads Reads
@@ -58,7 +63,7 @@ func (m *queueModel) run(d time.Duration, stalled bool, loads ...float64) (tally
 		m.queue = m.queue[1:]
 		reads.Add(m.now-r.arrival, m.timeout, r.rank, r.offered)
 		m.worked += time.Second / modelCapacity
-		m.limit.Add(m.now, &reads, m.worked)
+		m.limit.Add(m.now, &reads, Worked{m.worked + m.otherWork, m.worked})
 		if IsLate(m.now-r.arrival, m.timeout) {
 			tally.late[r.rank]++
 		} else {
@@ -131,6 +136,16 @@ func TestLaterRanksAreCutFirstButNotShutOut(t *testing.T) {
 	m.run(time.Second, false, loads...)
 	got := m.run(2*time.Second, false, loads...)
 	if got.cut[0] > 0 || got.cut[2] > got.answered[2]/20 || got.answered[4] < 2*modelCapacity/20 || got.late != [Ranks]int{} {
+		t.Errorf("%+v", got)
+	}
+}
+
+// A node that has just got its first shards back has few reads, so any busy key has a large share of them.
+func TestHotReadsThatTakeLittleTimeAreNotCutOnABusyNode(t *testing.T) {
+	m := newQueueModel(10 * ms)
+	m.isReplaying = true
+	m.run(time.Second, false, 0.05, 0, 0.04)
+	if got := m.run(time.Second, false, 0.05, 0, 0.04); got.cut != [Ranks]int{} {
 		t.Errorf("%+v", got)
 	}
 }

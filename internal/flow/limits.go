@@ -106,7 +106,7 @@ const (
 	limitBackoff = 0.9
 	// Loops that work for over busyShare of their time have none to spare: a short stall then fails checks.
 	busyShare = 0.75
-	// The hot ranks may be the cause of a queue if they send goodShare of the reads. Each rank may send leastRankShare of them.
+	// The hot ranks may be the cause of a queue if they send goodShare of the reads. Each rank may take leastRankShare of the node's time.
 	goodShare, leastRankShare = 0.25, 1.0 / 16
 
 	// An entity or a client is hot if its share of a loop's reads is more than hotReadShare above its average of the last usualMemory.

@@ -134,15 +134,16 @@ func (l *loop) turn() {
 	n, began := l.node, now().Mono
 	backlog := n.tasks.backlog(began)
 	l.answerChecks(began)
-	l.workForSlice(began, backlog)
+	answered := now().Mono
+	l.workForSlice(began, answered, backlog)
 	took := now().Mono - began
 	n.loops.busy.Add(int64(took))
-	n.server.Worked(took / time.Duration(n.loops.limit.Load()))
+	n.server.Worked(flow.Worked{All: took, Answering: answered - began}, n.loops.limit.Load())
 }
 
 // workForSlice does steps 3 to 5 of a turn.
-func (l *loop) workForSlice(began flow.Instant, backlog flow.ApplyBacklog) {
-	n, answered := l.node, now().Mono
+func (l *loop) workForSlice(began, answered flow.Instant, backlog flow.ApplyBacklog) {
+	n := l.node
 	slice := flow.Slice(backlog, answered-began, n.server.CheckEvents())
 	if n.loops.paced.Load() {
 		slice = flow.MinSlice // its tasks grow with their backlog instead

@@ -23,7 +23,7 @@ type checkLimit struct {
 }
 
 // add reports whether the reads have shown the node to have no time to spare.
-func (l *checkLimit) add(now flow.Instant, reads *flow.Reads, worked time.Duration) bool {
+func (l *checkLimit) add(now flow.Instant, reads *flow.Reads, worked flow.Worked) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
@@ -48,8 +48,15 @@ func (s *Server) cutsChecks(now flow.Instant) bool {
 	return false
 }
 
-// Worked counts the time of a loop's turn, divided by the number of loops that may run.
-func (s *Server) Worked(d time.Duration) { s.worked.Add(int64(d)) }
+// Worked counts a turn of one of so many loops that may run.
+func (s *Server) Worked(turn flow.Worked, loops int64) {
+	s.worked.Add(int64(turn.All) / loops)
+	s.answering.Add(int64(turn.Answering) / loops)
+}
+
+func (s *Server) workedSoFar() flow.Worked {
+	return flow.Worked{All: time.Duration(s.worked.Load()), Answering: time.Duration(s.answering.Load())}
+}
 
 // usualShares is shared by the workers, since some run only while the node is busy.
 type usualShares struct {
@@ -113,7 +120,7 @@ func (c *readCounts) count(op *operation) {
 func (w *Worker) reportReads() {
 	for class := range w.counts.unreported {
 		if reads := &w.counts.unreported[class]; !reads.Empty() {
-			if w.server.limits[class].add(w.now, reads, time.Duration(w.server.worked.Load())) {
+			if w.server.limits[class].add(w.now, reads, w.server.workedSoFar()) {
 				w.server.noteBehind(w.now)
 			}
 			*reads = flow.Reads{}

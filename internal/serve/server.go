@@ -66,8 +66,8 @@ type Server struct {
 
 	inquiries    inquiries
 	delayedReads atomic.Uint64
-	// worked is the sum of what Worked was given.
-	worked atomic.Int64
+	// These are the sums of what Worked was given.
+	worked, answering atomic.Int64
 }
 
 // New returns a server without sessions.

@@ -143,10 +143,12 @@ func (p *process) turn() {
 	}
 	p.worker.End()
 	p.inTurn = false
+	answering := p.spent
 	if p.c.oneCore {
+		answering += time.Duration(p.packets) * p.c.perPacket
 		p.applyForSlice()
 	}
-	p.server.Worked(p.spent)
+	p.server.Worked(flow.Worked{All: p.spent, Answering: answering}, 1)
 	p.busyUntil, p.spent = p.c.now+p.spent, 0
 	if len(p.ready) > 0 || p.c.oneCore && p.hasTasks() {
 		p.scheduleTurn()
