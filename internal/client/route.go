@@ -312,9 +312,14 @@ func (c *Client) deliver(o *op, reply *wire.Reply, from *node) {
 	if o.rerouted {
 		q = c.queueOf(o)
 	}
+	shard, isPrimarysAnswer := o.shard, o.kind == readOp && from.id == c.Primary(o.shard)
 	o.self.served(c, reply, from)
 	if q != nil {
 		c.release(q)
+	}
+	// A probe may have left the queue of reads that need the primary, and since have waited for so long that any copy would do.
+	if q != nil && isPrimarysAnswer {
+		c.release(&c.shards[shard].queues[primaryToRead])
 	}
 }
 

@@ -75,3 +75,21 @@ func TestAStallOfABusyFleetLosesNoEventThatCanWait(t *testing.T) {
 		s.expect(w.served == w.sent, "%d calls still wait", w.sent-w.served)
 	})
 }
+
+// The oldest check in a shard's queue is its probe. By the time of its answer, it has waited for so long that any copy may give that.
+func TestAQueueOfChecksEndsOnceItsPrimaryAnswersAgain(t *testing.T) {
+	const timeout = 2 * time.Second
+	for _, delay := range []time.Duration{3 * timeout / 8, 5 * timeout / 8, 3 * timeout / 4} {
+		tellOnce(t, crowded.with(func(s *shape) { s.latency = 5 * time.Millisecond }), func(s *story) {
+			w := s.newCrowd(1).checkers(s.crowdCards()[:1], true)
+			w.timeout = timeout
+			w.start(1000)
+			s.run(time.Second / 2)
+			s.network.delays[link{w.callers[0].id, s.n1.id}] = delay
+			s.run(2 * timeout)
+			s.heal()
+			s.run(timeout)
+			w.expectPrompt(2 * promised)
+		})
+	}
+}
