@@ -1,7 +1,7 @@
 # Garbage collections and the tail
 
 **Decision.** A node recycles the memory that passes through it with each write: frames between peers, and the buffers of entries' data, which the log, the links and
-the apply queue share by a count of references. So a busy node allocates little, and collects about every 20 s in place of every 3.
+the apply queue share by a count of references. So a busy node allocates little, and collects [at most once a minute](three-nodes.md#the-tail) if its garbage fits 128 MiB, where it did every 3 s.
 
 ## The problem
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -65,10 +67,16 @@ func TestABusyClientOfASmallClusterMovesToDatagrams(t *testing.T) {
 	if client.Stats().Channels > 0 {
 		t.Error("a client that has sent nothing uses datagrams")
 	}
-	for card := 0; client.Stats().Channels < len(client.Addrs()); card++ {
-		_, err := client.Check(ctx, checkOf(card, nil, api.SaveNo))
-		c.must(err)
+	var callers errgroup.Group
+	for range 8 { // so that the client is busy on a slow machine too
+		callers.Go(func() (err error) {
+			for card := 0; err == nil && client.Stats().Channels < len(client.Addrs()); card++ {
+				_, err = client.Check(ctx, checkOf(card, nil, api.SaveNo))
+			}
+			return err
+		})
 	}
+	c.must(callers.Wait())
 	c.checkEachCard(client)
 }
 
