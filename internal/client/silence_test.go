@@ -63,6 +63,20 @@ func TestAReportedNodesOwnWordEndsTheReport(t *testing.T) {
 	}
 }
 
+func TestAWitnesssReportsEndWithItsConnection(t *testing.T) {
+	h := newHarnessOf(t, 0, 1, 2, 3)
+	h.checkWith(Options{Timeout: time.Second, Only: 2})
+	read := h.takeSent()[0]
+	h.serve(read)
+	h.tellSilent(sentOp{wire.Op{Suspect: 1}, read.conn})
+	if !h.client.node(1).isReported() {
+		t.Fatal("the client has taken no report")
+	}
+	if h.client.Disconnected(read.conn, errNoCopy, false); h.client.node(1).isReported() {
+		t.Error("the report has outlasted its witness")
+	}
+}
+
 func TestWritesAskNoOtherCopyUntilAnElectionIsOverdue(t *testing.T) {
 	h := newHarnessOf(t, time.Millisecond, 1, 2, 3)
 	h.record(1)

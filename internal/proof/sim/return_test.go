@@ -22,6 +22,16 @@ func TestNodeThatStillReplaysIsHandedNoPrimary(t *testing.T) {
 	})
 }
 
+func TestANodeThatWasCutOffLeadsOnlyOnceItsClientsCanHaveReconnected(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		reconnect := s.isolate(s.n1)
+		s.run(2 * time.Second)
+		reconnect()
+		s.neverLeads(s.n1, 2*time.Second)
+		s.untilLeads(s.n1)
+	})
+}
+
 func TestQuorumReadDoesNotFetchALongBacklog(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.intercept(1, 3, replica.Append)
