@@ -33,12 +33,12 @@ A second run of 85 s had a timeout of 50 ms. A cut there reaches the machines on
 | one node is cut off, and returns 10 s later | none in the 2 s after either |
 | a zone is cut off | 2,812 in 2 s |
 | it returns 15 s later | 1,197 in 2 s |
-| the 77 other seconds | 2,331, nearly all in eight of them |
+| the 77 other seconds | 2,331, nearly all in nine of them |
 
 No event failed, and none of a million judged answers was wrong. 329 of the failures were `hot_key`, although there was no bot.
-The bare echo had waits of over 50 ms in six of those eight seconds too, so machines stalled then.
+The bare echo had waits of over 50 ms in six of those nine seconds too, so machines stalled then. Two others came just after the return.
 
-That run led to two changes, which have not run on separate machines since: clients now [outlast a cut that spreads machine by machine](who-is-dead.md), and a key is [hot only above its usual share](one-order-of-work.md).
+That run led to two changes, which have not run on separate machines since: clients now [outlast a cut that spreads machine by machine](a-zone-that-returns.md), and a key is [hot only above its usual share](spare-time-for-hot-checks.md).
 
 ## Toward a thousand
 

@@ -36,7 +36,7 @@ A paced node has three threads for Go. Two measured the same (13.2 cores against
 ## Why the kernel's queue is the signal
 
 - How late a timer fires needs no `/proc`, but we expect an idle virtual core to wake about as late as a crowded one. We didn't build it.
-- The idle time of a node's CPUs, from `/proc/stat`, is the whole host's in a container.
+- The idle time of a node's CPUs, from `/proc/stat`, is the whole host's in a container. So it only [vetoes pacing](fleet-on-separate-machines.md#toward-a-thousand).
 - Paced nodes wake together, so they keep each other crowded. Pacing therefore also ends when fewer than two packets come in an interval.
 
 A CPU quota needs none of this, since Go sizes the process by it. Small clusters are left out because a throwaway prototype saved a quarter of their CPU and gained no capacity.
