@@ -42,7 +42,7 @@ It needs fewer packets. A client could send its whole check to one node, which w
 | Datagrams | 7% of the CPU, as a multiple of applying's | three small |
 | A loop takes one socket at a time. | reads that waited over 3 ms: 2.5% to 0.5% | one node |
 | A backlog's replies share packets. Secondaries' entries give way to checks for 75 ms. | neither stands clear of the noise | the real rig |
-| A process's poller stays paced. It had counted fewer arrivals once it was, and so could stop again. | not measured; it concerns only processes with many clients | |
+| A process's poller stays paced. It had counted fewer arrivals once it was, and so could stop again. | 152 to 147 µs, and only for processes with many clients, such as the benchmark's | three small |
 | Small pages while every loop is at work. | reads over 3 ms: 5.3% to 2.3%, and 8.3% to 6.0%, for small pages always; nothing on one node | the real rig, twice |
 
 In turn with the code before them, on three small nodes, two runs of 4 s each gave these µs a check. Other changes of that time are included.
@@ -54,7 +54,7 @@ In turn with the code before them, on three small nodes, two runs of 4 s each ga
 | `pods`, 8,000 | 256; 207 | 208; 223 |
 | `save-first`, 7,000 | 300; 302 | 331; 313 |
 
-The last row may be a loss. Its clients' CPU rose as much, and its p99 was 9.2 and 7.8 ms against 5.2 and 16.
+The last row may be a loss. Its clients' CPU rose as much, and its p99 was 9.2 and 7.8 ms against 5.2 and 16. Datagrams aren't the cause: at 9,000 a second it cost 250 and 241 µs with them, and 256 and 242 without.
 
 ## Datagrams
 

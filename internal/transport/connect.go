@@ -26,7 +26,7 @@ func (c *Client) Connect(ctx context.Context) {
 		stats, at := c.Stats(), now()
 		sent := flow.Traffic{Packets: stats.Flushes - before.Flushes, Operations: stats.Requests - before.Requests, Stretch: at - since}
 		before, since = stats, at
-		if sent.SuitsTCP() && stats.Channels > 0 {
+		if sent.SuitsTCP() {
 			c.lock(at).LeaveChannels()
 			c.unlock(thisGoroutine)
 		}
