@@ -20,6 +20,8 @@ The bot's start failed next to nothing. The failures came in spells of 30 to 150
 | The overlay of a hot key was thrown away twice a second, and grown again. | Single reads of 4 to 11 ms; page faults under `countNext` | It keeps its memory |
 | While a bot kept the limit alive, any stall made it cut ordinary checks too, for 150 ms. | Twice the failures that the stall itself caused | Ordinary checks have a limit of their own, which needs a standing queue and ends 50 ms after its last cut |
 
+Two smaller changes followed. A turn now sends at most 32 packets of acknowledgements, since one entry of a hot shard has writes of every client. And bulk work gets what the loops leave of three quarters of the cores, where it had what they leave of all.
+
 We didn't measure these one by one, since stalls of that machine failed as many checks as each of them.
 
 ## The limit
@@ -34,6 +36,8 @@ The share of time that the loops work says it directly. Hot checks get the rate 
 | Fall to 90% of what is answered at any slow moment | 82% of the capacity was answered at twice the load. Moving there over 50 ms gave 92% |
 | Count a standing queue only from when reads are about to fail | With timeouts of 2 s, the queue took 10 s to drain |
 | Let any four slow intervals make a standing queue | A random seed cut checks on an idle node, whose few reads the network had delayed |
+| Give each rank at least a sixteenth of the node's reads | A refilled node that was busy catching up refused an honest merchant 262 times, by our reading of the codes. **A sixteenth of its time** leaves such a key alone |
+| Start held events at their own rate, and not slowly | Three runs showed no gain |
 | A limit by shares alone, with no rates | A fleet's clients hear from a node every 400 ms, so it would take over 5 s to lift. By reasoning |
 | Merge a client's held events into one command for each shard | By the trace it would save about a quarter of their cost, since the overlay and three copies' applying remain. Not built |
 | Have a bot's checks wait to share packets | With 200 clients, a third would find another within 2.5 ms. By reasoning |
@@ -47,11 +51,34 @@ over five minutes in which it has cut nothing, and a key is hot at 15 points abo
 
 We had turned this down because a bot can start slowly. It can, and then gets `overloaded` like everyone else. But it could already get that by using many cards, so it gains nothing new.
 
-After an outage, clients send their backlog at once, and a key with 60 checks a second seemed to have thousands. Such reads are now marked, and don't count.
+After an outage, clients send their backlog at once, and a key with 60 checks a second seemed to have thousands. Such reads are now marked, and don't count. `lately verify` with 14 faults then met no `hot_key`.
 
 ## Results
 
-RESULTS
+These ran alone on a 32-core Zen 3, while these changes and others were landing. Each figure is one run.
+
+    lately bench --callers service --history 2 --check-timeout 10ms --count-system-calls=false --server-cpus 0-5 --checks-per-s 15600 --scenario NAME
+
+| 3 nodes of two cores | before | after | aim |
+| --- | --- | --- | --- |
+| `bot`: other checks that failed | 1.06% | 0.15%; 0.12%; 0.008% | 0.1% |
+| the bot's checks that were answered | 12% | 14%; 24%; 32% | |
+| `check-overload --check-capacity 26000 --overload-factor 4`: the worst second's answers, of the capacity | 179% | 177% | 90% |
+| failed checks in the six seconds after it | 373, 1,493, 0, 0, 0, 36 | 405, 0, 103, 0, 0, 0 | none after 2 s |
+| honest checks that failed as `hot_key` in it | 8,963 | 2 | none |
+| `new-disk`: failed checks, all [in the kill's second](bugs/a-quick-restart-fails-checks.md) | 1,540 | 27; 99, which is 0.06 and 0.21% of three seconds | 0.1% |
+| `add-node --server-cpus 0-7` | 0.016% | not run | 0.1% |
+| `drain-node --server-cpus 0-7` | not run | 0.006% | 0.1% |
+
+| `--nodes 6 --checks-per-s 12600`, about half of their capacity | failed |
+| --- | --- |
+| `bot` | 0.58% |
+| `new-disk` | 907 checks; with bulk work kept within three quarters too, 2 and 263. Of the last, 262 were `hot_key`, before the floor counted time |
+| `add-node --server-cpus 0-6` | 0.01% |
+
+The earlier figure of 43% for a flood's worst second came from a run beside another cluster, and didn't come again.
+
+What remains beside a bot is a few single stalls of about 10 ms. On our busy machine, a profile put such stalls down to the node's garbage collector, to the trimming of its log, and to other programs on its core. We didn't trace those of the quiet machine.
 
 ## What it costs
 
