@@ -121,6 +121,7 @@ Checks answered each second of the peak, with one core for the gateway and calle
 | the short backlog, in turn with those | the same | 11,600; 7,500; 11,800 |
 | quiet Zen 3, where the core holds 6,000 within 8 ms: release `0da54a9e` | 18,000 | none, nor 2 s afterwards |
 | the short backlog | 18,000 | 7,000; 2,700; with no `timeout_ms`, 2,100 |
+| and the memory of being swamped | 18,000 | 5,500; 3,400; 5,900; with no `timeout_ms`, 3,300 |
 
 ## The cost again
 
