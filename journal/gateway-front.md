@@ -123,6 +123,9 @@ Checks answered each second of the peak, with one core for the gateway and calle
 | the short backlog | 18,000 | 7,000; 2,700; with no `timeout_ms`, 2,100 |
 | and the memory of being swamped | 18,000 | 5,500; 3,400; 5,900; with no `timeout_ms`, 3,300 |
 
+**So the aim of 90% in each second is still missed:** the worst seconds of those last runs had 1,300 to 3,200. Many seconds lay near or under the 3,000 at which convoys stop, and we think that this held them there.
+Convoys now go on while the gateway refuses checks, and wait 2 ms. Three runs on the busy machine could not tell whether that helps.
+
 ## The cost again
 
 On the quiet Zen 3, one core took 146 µs a check at 5,000 a second (p99 3.7 ms), 125 at 6,000 (3.9), 117 at 7,000 (16) and 102 at 9,000 (29). Release `0da54a9e` took 163 at 5,000, and failed over 1% of those checks. **The aim of 60 is still missed.**
