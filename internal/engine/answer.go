@@ -34,13 +34,16 @@ type view struct {
 	record block.Block // nil for an entity that has none
 	data   []byte      // of the object's section
 	isTree bool
-	start  int64 // of the window
-	from   int64 // what is earlier is outside the window, or has expired
-	until  int64 // this and what is later is outside it too
+	trees  *tree.Forest // that the record names; nil for the shard's
+	start  int64        // of the window
+	from   int64        // what is earlier is outside the window, or has expired
+	until  int64        // this and what is later is outside it too
 
 	reduction *codec.Reduction // of an ask with codec.OpReduce
 
 	// For the whole query:
+	composed      *workspace     // nil unless some of the entity's objects are there
+	lacksDisk     bool           // the read knows nothing of the objects on disk
 	pending       *pendingTotals // nil unless the query counts what is pending
 	lacksPending  bool           // the entity has pending updates that the read can't count
 	holdsOwnEvent bool           // the answers have the event that the query is to leave out
@@ -57,6 +60,9 @@ func (st *recordState) selectObject(v *view, o *object, from int64) *view {
 	v.object = o
 	v.start = from
 	v.from = from
+	if v.composed != nil {
+		v.record, v.trees = v.composed.holding(o)
+	}
 	if v.record != nil {
 		s, v.from = v.record.FindTag(o.tag), max(from, st.cutFor(o, v.record))
 	}
@@ -105,12 +111,15 @@ func (st *store) answer(dst []byte, v *view) []byte {
 
 func (st *recordState) storedMembers(v *view) int64 {
 	if v.isTree {
-		return st.membersInTree(st.treeAt(v.data, 1), uint64(v.from/v.bucket))
+		return st.membersInTree(st.treeOf(v, 1), uint64(v.from/v.bucket))
 	}
 	return table.MembersSince(v.data, v.from/v.unit)
 }
 
 func (st *store) gap(v *view, from int64) codec.Gap {
+	if v.lacksDisk && v.OnDisk {
+		return codec.GapDisk
+	}
 	if st.hasNewTypes && st.awaitsShards(st.entity(v.entity)) {
 		return codec.GapAdded
 	}
@@ -147,7 +156,7 @@ func (st *recordState) storedSighting(v *view, member uint64) (_ sighting, found
 	data, from := v.data, v.from
 	if v.isTree {
 		data = nil
-		if members := st.treeAt(v.data, 0); members.Root != 0 {
+		if members := st.treeOf(v, 0); members.Root != 0 {
 			var p tree.Path
 			st.trees.Seek(&p, members, tree.Latest(member))
 			leaf := st.Block(p.Leaf)

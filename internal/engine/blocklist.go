@@ -113,6 +113,7 @@ func (st *erasureState) addBlocked(reference codec.Reference, added []blockedVal
 	if st.rules >= codec.RulesV5 {
 		st.cutoffs.unblockedBefore = max(st.cutoffs.unblockedBefore, evictedBefore)
 	}
+	st.disk.noteErasure()
 	b.entries, st.hasBlocked = entries, len(entries) > 0
 	for _, v := range added {
 		st.erasedUpTo = max(st.erasedUpTo, v.upTo)

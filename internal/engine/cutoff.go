@@ -59,6 +59,7 @@ func (st *erasureState) endSearch(c *codec.Cutoff) codec.Outcome {
 	if c.RecoveredAt != st.cutoffs.recoveredAt || !slices.ContainsFunc(st.blocked.references, c.Equal) {
 		return codec.Overtaken
 	}
+	st.disk.noteErasure()
 	s, ended := &st.cutoffs, st.blocked.entriesOf(&c.Blocking, math.MaxInt64)
 	s.searched = slices.DeleteFunc(s.searched, func(v blockedValue) bool { return v.upTo < st.stamp-maxLateness && !st.mayHaveUndone(v.upTo) })
 	s.searched, _, _ = dropOldest(mergeBlocked(s.searched, ended), ended, math.MaxInt64)
@@ -110,7 +111,7 @@ func (st *erasureState) dropIfCutOff(key []byte) bool {
 		return false
 	}
 	e := st.entityOf(key)
-	st.dropKey(key)
+	st.dropContents(key)
 	st.dropSplitTotals(e, key)
 	if cutoff >= st.stamp-maxLateness { // no repair has reached past the cutoff, so no doubt is about a later event
 		st.dropDoubts(e, key, codec.Period{To: math.MaxInt64})

@@ -77,7 +77,17 @@ func (s *Shard) Digest() uint64 {
 		}
 	}
 	var sum uint64 // of the records, whose order differs from copy to copy
-	st.eachRecord(func(record block.Block) { sum += st.digestRecord(record) })
+	st.eachRecord(func(record block.Block) {
+		if key, _ := record.Key(); !st.isStaleNote(key) {
+			sum += st.digestRecord(record)
+		}
+	})
+	if st.usesDisk && s.serving() {
+		filed, err := st.digestFiles()
+		if sum += filed; err != nil {
+			s.change(func() { st.failDisk(err) })
+		}
+	}
 	d.add(sum)
 	return uint64(d)
 }
@@ -91,14 +101,13 @@ func (d *digest) addIDs(t *dedup.Table) {
 	}
 }
 
-func (st *store) digestRecord(record block.Block) (sum uint64) {
+func (st *recordState) digestRecord(record block.Block) (sum uint64) {
 	key, _ := record.Key()
 	e, keySum := st.entityOf(key), st.hasher.Sum64(key)
 	for s := record.FirstSection(); s.Exists(); s = record.SectionAt(s.End) {
 		var d digest
 		data := record[s.Start:s.End]
 		switch o := e.object(s.Object()); {
-		case st.isStaleNote(key):
 		case isNote(key):
 			d.addRows(data, 0)
 		case o == nil:
@@ -127,7 +136,7 @@ func (st *store) digestRecord(record block.Block) (sum uint64) {
 }
 
 // digestContents is told how much of a sequence's limit its later items have left.
-func (st *store) digestContents(d *digest, o *object, data []byte, horizon int64, limit int) {
+func (st *recordState) digestContents(d *digest, o *object, data []byte, horizon int64, limit int) {
 	if o.content != tree.HoldsItems {
 		d.addRows(data, horizon/o.unit)
 		return

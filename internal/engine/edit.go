@@ -10,10 +10,23 @@ import (
 
 // This file has the changes to one object that only history needs. They look the entity up each time, and aren't fast.
 
+// adoptFor precedes each access to an object in this file, so that their callers needn't know where it is stored.
+func (st *recordState) adoptFor(key []byte, o *object) {
+	if o.OnDisk {
+		st.adopt(key)
+	}
+}
+
 // viewOf returns all of an entity's object that has not expired. It is good until the next change.
 func (st *recordState) viewOf(key []byte, o *object) view {
 	v := view{object: o, key: key, now: st.stamp, from: o.horizon(st.stamp)}
-	if v.record = st.findRecord(key); v.record != nil {
+	if w := st.disk.workspace; w != nil {
+		v.record, v.trees = w.holding(o)
+	} else {
+		st.adoptFor(key, o)
+		v.record = st.findRecord(key)
+	}
+	if v.record != nil {
 		section := v.record.Find(o.ID)
 		v.from = max(v.from, st.cutFor(o, v.record))
 		v.data, v.isTree = v.record[section.Start:section.End], section.Form() == block.FormTree
@@ -24,6 +37,7 @@ func (st *recordState) viewOf(key []byte, o *object) view {
 // writeInput counts one input, however old it is.
 func (st *recordState) writeInput(key []byte, in *input, time int64) {
 	var record block.Editor
+	st.adoptFor(key, in.object)
 	s := st.openRecord(&record, key)
 	st.writeObject(&record, in, time)
 	s.Set(&record)
@@ -31,6 +45,7 @@ func (st *recordState) writeInput(key []byte, in *input, time int64) {
 
 // editObject calls edit with an editor that is narrowed to an object's section, if the entity has one.
 func (st *recordState) editObject(key []byte, o *object, edit func(record *block.Editor, s block.Section)) {
+	st.adoptFor(key, o)
 	if st.findRecord(key) == nil {
 		return
 	}
@@ -58,7 +73,7 @@ func (st *recordState) replaceItems(key []byte, o *object, items []run.Item) {
 func (st *recordState) bucketTotal(key []byte, o *object, bucket uint64) (_ table.Total, found bool) {
 	v := st.viewOf(key, o)
 	if v.isTree {
-		buckets := st.treeAt(v.data, 0)
+		buckets := st.treeOf(&v, 0)
 		if buckets.Root == 0 {
 			return table.Total{}, false
 		}
@@ -108,7 +123,7 @@ func (st *recordState) replaceMember(part *codec.Part, o *object, times ...int64
 // keptItems returns a copy of the items that every copy of a sequence retains, from old to new.
 func (st *recordState) keptItems(v *view) (items []run.Item) {
 	if v.isTree {
-		st.trees.EachLeaf(st.treeAt(v.data, 0), func(leaf block.Block) { items = run.Run(leaf.Body()).AppendItems(items, v.from) })
+		st.trees.EachLeaf(st.treeOf(v, 0), func(leaf block.Block) { items = run.Run(leaf.Body()).AppendItems(items, v.from) })
 	} else {
 		items = run.Run(v.data).AppendItems(nil, v.from)
 	}

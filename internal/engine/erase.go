@@ -151,7 +151,6 @@ func (st *erasureState) describeErasure(key []byte, places []uint64, now int64) 
 		return s
 	}
 	s.Time, s.Reach = st.erasedAsOf(note), st.reachOf(key)
-	s.Held = st.findRecord(key) != nil
 	s.Begun, s.Matched, s.Finished = st.noteRow(note, erasureBegun) > 0, st.wasMatched(note), st.noteRow(note, erasureFinished) == 1
 	s.HasPlaces = st.noteRow(note, erasureHasPlaces) == 1
 	s.Inherited = st.isInherited(note, s.Time, st.newTypeGapEnd(e))
@@ -180,6 +179,7 @@ func (st *erasureState) noteErasedAsOf(key []byte, cutoff, reach int64) {
 
 // noteErased records that an entity has a new erasure, which has not reached the other entities yet.
 func (st *erasureState) noteErased(note noteKey) {
+	st.disk.noteErasure()
 	if st.rules >= codec.RulesV4 {
 		st.writeNote(note, erasureFinished, 0)
 	}

@@ -33,9 +33,9 @@ func (st *erasureState) eraseAsOf(e *entity, key []byte, cutoff, reach int64, sp
 	d := division{erasureState: st, key: key, upTo: max(cutoff, min(reach, st.stamp+maxEarliness)), spanningBuckets: spanning}
 	if st.newest <= d.upTo {
 		st.dropSplitTotals(e, key)
-		st.dropKey(key)
+		st.dropContents(key)
 	} else if !d.divide(e) {
-		st.dropKey(key)
+		st.dropContents(key)
 	}
 	if d.upTo > cutoff {
 		// Nothing tells the erased events within the reach from later ones, so all stay out, and the answers say so.
@@ -49,6 +49,7 @@ func (st *erasureState) eraseAsOf(e *entity, key []byte, cutoff, reach int64, sp
 
 // divide reports whether the entity has anything left.
 func (d division) divide(e *entity) (remains bool) {
+	d.adopt(d.key)
 	record := d.findRecord(d.key)
 	if record == nil {
 		return false

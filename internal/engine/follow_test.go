@@ -112,7 +112,7 @@ func TestAFollowerTakesOnlyTheNextEntriesAndFlagsWhatItLacks(t *testing.T) {
 	follower.expect(codec.Unavailable, codec.AcceptLoss())
 	var ledger codec.ParsedQuery
 	ledger.Parse(codec.Inspection{Kind: codec.InspectLedger}.Query())
-	if _, _, err := follower.shard.ReadWithin(nil, &ledger, nil, follower.now, 1<<10); !errors.Is(err, ErrUnavailable) {
+	if _, _, err := follower.shard.ReadWithin(nil, &ledger, nil, nil, follower.now, 1<<10); !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("a shard that follows answered a query: %v", err)
 	}
 

@@ -291,7 +291,13 @@ func drain(sn *Snapshot) (pages [][]byte) {
 
 func load(t testing.TB, pool *Pool, pages [][]byte) *Shard {
 	t.Helper()
+	return loadWithDisk(t, pool, nil, pages)
+}
+
+func loadWithDisk(t testing.TB, pool *Pool, disk Disk, pages [][]byte) *Shard {
+	t.Helper()
 	s := NewShard(pool, testSecret, 0, 1)
+	s.UseDisk(disk)
 	for _, page := range pages {
 		if len(page) > MaxPageBytes {
 			t.Fatalf("a page has %d bytes", len(page))

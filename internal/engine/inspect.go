@@ -17,7 +17,7 @@ import (
 )
 
 // inspect answers the questions that import, repair and consumers ask of a whole shard.
-func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
+func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, error) {
 	q, err := codec.ParseInspection(query)
 	switch {
 	case err != nil:
@@ -28,11 +28,13 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 		return st.describeLedger(now).AppendTo(dst), nil
 	case q.Kind == codec.InspectErasure:
 		places := codec.NewReader(q.Batch)
-		return st.describeErasure(q.Key, places.Places(), now).AppendTo(dst), nil
+		state := st.describeErasure(q.Key, places.Places(), now)
+		state.Held, err = st.isHeld(q.Key, pages)
+		return state.AppendTo(dst), err
 	case q.Kind == codec.InspectPending:
 		return st.listPending(dst, q.Batch)
 	case q.Kind == codec.InspectLegacyErasure:
-		return st.inspectLegacyErasure(dst, q.Key, now)
+		return st.inspectLegacyErasure(dst, q.Key, pages, now)
 	case q.Kind == codec.InspectStreams:
 		streams := st.describeStreams(now)
 		if len(q.Batch) > 0 {
@@ -56,12 +58,12 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 	case q.Kind == codec.InspectIDs:
 		return st.tryUpdates(dst, q.Batch, st.tryLateUpdate)
 	case q.Kind == codec.InspectContents, q.Kind == codec.InspectRuns:
-		l := &lister{gapState: &st.gapState, period: q.Period, longRuns: q.Kind == codec.InspectRuns}
-		return l.list(&q, l.listRecord).AppendTo(dst), nil
+		l := &lister{gapState: &st.gapState, pages: pages, period: q.Period, longRuns: q.Kind == codec.InspectRuns}
+		return l.listEntities(dst, &q, l.listRecord)
 	case q.Kind == codec.InspectDoubts:
 		return st.listDoubts(&q).AppendTo(dst), nil
 	case q.Kind == codec.InspectRemoval:
-		preview, err := st.previewRemoval(&q, now)
+		preview, err := st.previewRemoval(&q, pages, now)
 		if err != nil {
 			return nil, err
 		}
@@ -73,12 +75,12 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 		}
 		return change.AppendTo(dst), nil
 	case q.Kind == codec.InspectMentions:
-		l := &lister{gapState: &st.gapState, period: q.Period}
+		l := &lister{gapState: &st.gapState, pages: pages, period: q.Period, searches: true}
 		l.mentions, err = codec.ParseMentions(q.Batch)
 		if err != nil {
 			return nil, ErrInvalid
 		}
-		return l.list(&q, l.listMentions).AppendTo(dst), nil
+		return l.listEntities(dst, &q, l.listMentions)
 	default:
 		return nil, ErrInvalid
 	}
@@ -231,6 +233,22 @@ type lister struct {
 	hash   hashing.KeyHash
 	object int
 	row    uint64
+
+	// See listfiles.go.
+	withDisk bool
+	searches bool // for mentions
+	pages    *Pages
+	composed *workspace // has the entity that is being listed
+	inFiles  bool       // the pass through memory has ended
+	ties     int        // how many of the files' keys with the cursor's hash are done
+	err      error
+}
+
+// listEntities is list for a visitor that looks at objects, wherever those are stored.
+func (l *lister) listEntities(dst []byte, q *codec.Inspection, visit func(block.Block) bool) ([]byte, error) {
+	l.withDisk = l.usesDisk && (len(q.Key) == 0 || l.entityOf(q.Key).keepsOnDisk())
+	dst = l.list(q, visit).AppendTo(dst)
+	return dst, l.err
 }
 
 // list calls visit for records until it returns false, to say that the page is full.
@@ -242,9 +260,14 @@ func (l *lister) list(q *codec.Inspection, visit func(block.Block) bool) *codec.
 		l.hash = hashing.KeyHash(r.Uvarint())
 		l.object = r.Int(math.MaxUint16)
 		l.row = r.Uvarint()
+		if l.inFiles = l.withDisk && len(q.Key) == 0 && r.More(); l.inFiles {
+			l.ties = r.Int(math.MaxUint16)
+		}
 	}
 	done := true
-	if len(q.Key) == 0 {
+	if l.withDisk {
+		done = l.listWithDisk(q.Key, visit)
+	} else if len(q.Key) == 0 {
 		done = l.listAll(visit)
 	} else if record := st.findRecord(q.Key); record != nil {
 		done = visit(record)
@@ -252,7 +275,11 @@ func (l *lister) list(q *codec.Inspection, visit func(block.Block) bool) *codec.
 	if done {
 		return &codec.Listing{Parts: l.parts}
 	}
-	return &codec.Listing{Parts: l.parts, Cursor: varint.Append(nil, order, uint64(l.hash), uint64(l.object), l.row)}
+	cursor := varint.Append(nil, order, uint64(l.hash), uint64(l.object), l.row)
+	if l.inFiles {
+		cursor = varint.Append(cursor, uint64(l.ties))
+	}
+	return &codec.Listing{Parts: l.parts, Cursor: cursor}
 }
 
 func (l *lister) listAll(visit func(block.Block) bool) (done bool) {
@@ -300,6 +327,10 @@ func (l *lister) listRecord(record block.Block) (done bool) {
 	}
 	for ; l.object < len(e.objects); l.object, l.row = l.object+1, 0 {
 		o := &e.objects[l.object]
+		record, trees := l.holding(record, o)
+		if record == nil {
+			continue
+		}
 		if s := record.Overflow(o.ID); l.rules >= codec.RulesV4 && s.Exists() && codec.LoadTime(record[s.Start:]) >= l.period.From {
 			l.parts = append(l.parts, codec.Part{Key: key, Object: o.ID, Row: codec.OverflowRow})
 		}
@@ -309,7 +340,7 @@ func (l *lister) listRecord(record block.Block) (done bool) {
 		}
 		data, isTree := record[s.Start:s.End], s.Form() == block.FormTree
 		if o.content != tree.HoldsItems {
-			if !l.listRows(key, o, data, isTree) {
+			if !l.listRows(&view{object: o, key: key, data: data, isTree: isTree, trees: trees}) {
 				return false
 			}
 		} else if isTree || l.period.Overlaps(codec.Period{From: run.Run(data).Oldest(), To: run.Run(data).Newest() + 1}) {
@@ -319,14 +350,15 @@ func (l *lister) listRecord(record block.Block) (done bool) {
 	return true
 }
 
-func (l *lister) listRows(key []byte, o *object, data []byte, isTree bool) (done bool) {
+func (l *lister) listRows(v *view) (done bool) {
+	key, o, data, isTree := v.key, v.object, v.data, v.isTree
 	last := uint64(math.MaxUint64)
 	if o.content == tree.HoldsBuckets {
 		l.row, last = max(l.row, uint64(l.period.From/o.Bucket)), uint64(max(l.period.To-1, 0)/o.Bucket)
 	}
 	var p tree.Path
 	if isTree {
-		t := l.treeAt(data, 0)
+		t := l.treeOf(v, 0)
 		if t.Root == 0 {
 			return true
 		}

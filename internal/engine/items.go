@@ -52,7 +52,7 @@ func (st *recordState) eachRun(v *view, visit func(run.Run) bool) {
 		}
 		return
 	}
-	t := st.treeAt(v.data, 0)
+	t := st.treeOf(v, 0)
 	if t.Root == 0 {
 		return
 	}

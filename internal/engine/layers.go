@@ -26,6 +26,7 @@ type store struct {
 	erasureState
 
 	idMemory  dedup.Heap
+	onDisk    diskState
 	retired   []*dedup.Table // for the sweep to free
 	sweep     sweepCursor
 	completed uint64 // serial of the latest snapshot that ran to its end
@@ -59,6 +60,7 @@ type recordState struct {
 	raisedLimits raisedLimits
 	notes        int64 // records that are no entity
 	shared       *Pool
+	disk         *diskState
 }
 
 // shortcuts summarises the rarely used state of every layer, so that an ordinary update or read needn't load that state.
@@ -76,6 +78,8 @@ type shortcuts struct {
 	backlogged      bool  // their backlog has IDs
 	maySplit        bool  // if not, split is inactive
 	repairing       bool  // the last repair that began has not ended
+	usesDisk        bool  // some schema has had an object on disk
+	diskFailed      bool  // see Shard.Err
 }
 
 // gapState knows why an answer may lack events, and which repairs have made up for them. See gaps.go.
@@ -134,11 +138,12 @@ type erasureState struct {
 	erasures bool // some note is of an erasure
 }
 
-func (st *store) init(pool *Pool, p placement) *store {
+func (st *store) init(pool *Pool, p placement, disk *device) *store {
 	*st = store{
 		recordState: recordState{Heap: block.Heap{Pool: pool.arena}, rules: codec.RulesV1, binder: newBinder(p.hasher), placement: p, shared: pool},
 		idMemory:    dedup.Heap{Heap: block.Heap{Pool: pool.arena}, Secrets: pool.secrets},
 	}
+	st.disk, st.onDisk.device = &st.onDisk, disk
 	st.setLayers(gapState{}, newOnceState(&st.idMemory), erasureState{})
 	st.index = keyindex.New(&st.Heap, pool.secrets, st.restartWalks)
 	st.trees.Init(&st.Heap, &st.recordState)

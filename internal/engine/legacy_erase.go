@@ -62,21 +62,23 @@ func (st *erasureState) applyLegacyErasure(c *codec.LegacyErasure) codec.Outcome
 
 // inspectLegacyErasure answers codec.InspectLegacyErasure. An erasure of RulesV4 begins by asking without a key, so refusing that
 // stops it before it has changed anything. Imports ask about keys, and go on working.
-func (st *erasureState) inspectLegacyErasure(dst, key []byte, now int64) ([]byte, error) {
+func (st *erasureState) inspectLegacyErasure(dst, key []byte, pages *Pages, now int64) (_ []byte, err error) {
 	switch {
 	case st.rules < codec.RulesV4:
 		return nil, ErrUnavailable
 	case st.rules >= codec.RulesV5 && len(key) == 0:
 		return nil, fmt.Errorf("%w: %s", ErrInvalid, codec.LegacyErasureRefusal)
 	}
-	return st.describeLegacyErasure(key, now).AppendTo(dst), nil
+	state := st.describeLegacyErasure(key, now)
+	state.Held, err = st.isHeld(key, pages)
+	return state.AppendTo(dst), err
 }
 
 func (st *erasureState) describeLegacyErasure(key []byte, now int64) *codec.LegacyErasureState {
 	d := st.describeErasure(key, nil, now)
 	s := &codec.LegacyErasureState{
 		Version: d.Version, Now: d.Now, Newest: d.Newest, Outdated: d.Outdated, AwaitsVouch: d.AwaitsVouch, Undone: d.Undone,
-		Held: d.Held, Time: d.Time, Reach: d.Time, Matched: d.Matched, Finished: d.Finished, Doubted: d.Doubted, Inherited: d.Inherited,
+		Time: d.Time, Reach: d.Time, Matched: d.Matched, Finished: d.Finished, Doubted: d.Doubted, Inherited: d.Inherited,
 	}
 	if st.entityOf(key) == nil {
 		return s
@@ -103,7 +105,7 @@ func (st *erasureState) erase(key []byte) codec.Outcome {
 	if e == nil {
 		return codec.WrongSchema // the sender's name for it may now mean a type with another ID
 	}
-	st.dropKey(key)
+	st.dropContents(key)
 	st.dropSplitTotals(e, key)
 	note := st.erasureNote(key)
 	upTo, _ := st.readNote(note, erasureReach)

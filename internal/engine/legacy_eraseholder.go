@@ -35,11 +35,15 @@ func (st *erasureState) holderNote(key []byte) noteKey {
 // isWatched reports whether a key holds one that is on the blocklist. Under RulesV5 the watch goes on until no live event
 // can enter a bucket that spans an older erasure.
 func (st *erasureState) isWatched(key []byte) bool {
+	return st.watchesHolders() && st.holdsBlockedKey(key, 0)
+}
+
+func (st *erasureState) watchesHolders() bool {
 	if !st.hasBlocked {
 		return false
 	}
 	older := st.cutoffs.olderUpTo
-	return (st.rules == codec.RulesV4 || older > 0 && st.stamp-maxLateness < older+st.longestBucket) && st.holdsBlockedKey(key, 0)
+	return st.rules == codec.RulesV4 || older > 0 && st.stamp-maxLateness < older+st.longestBucket
 }
 
 // hasOnlyLaterEvents reports whether a holder was watched from its first event on, and got none up to a time.
@@ -61,6 +65,7 @@ func (st *erasureState) noteHoldersUpdate(u *update) {
 // holdsEvents reports whether an entity has anything that hasn't expired. Whether it has a record is no test, since copies
 // sweep at different moments.
 func (st *erasureState) holdsEvents(key []byte) bool {
+	st.adopt(key)
 	record := st.findRecord(key)
 	return record != nil && slices.ContainsFunc(st.partsOf(record), func(part codec.Part) (found bool) {
 		switch o := st.entityOf(key).object(part.Object); o.content {

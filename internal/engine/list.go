@@ -62,6 +62,10 @@ func appendBlankedMember(dst []byte, hash uint64) []byte {
 	return binary.LittleEndian.AppendUint64(append(dst, codec.CellNumber, 8<<codec.CellFormBits|codec.CellBytes), hash)
 }
 
+func isBlankedMember(cells []byte) bool {
+	return len(cells) > 8 && bytes.Equal(cells, appendBlankedMember(nil, binary.LittleEndian.Uint64(cells[len(cells)-8:])))
+}
+
 // findListed is r.IndexOf for a list, in which either the member's item or the given cell may be blanked.
 func (st *recordState) findListed(o *object, r run.Run, cell []byte) (index int, seen int64) {
 	index, seen = r.IndexOf(cell)

@@ -13,7 +13,7 @@ import (
 
 // usualTimes returns the event times for which saveUsual may be tried. They are none for most kinds of batch.
 func (b *batchState) usualTimes(st *store) codec.Period {
-	if b.kind != codec.KindLive || b.refused || st.rules < codec.RulesV2 || st.backlogged || st.hasMissing || st.maySplit || st.snapshot != nil {
+	if b.kind != codec.KindLive || b.refused || st.rules < codec.RulesV2 || st.backlogged || st.hasMissing || st.maySplit || st.usesDisk || st.snapshot != nil {
 		return codec.Period{}
 	}
 	return codec.Period{

@@ -65,6 +65,9 @@ func (s *Shard) FinishLoad() (err error) {
 			err = fmt.Errorf("%w: it is cut short or damaged", ErrCorrupt)
 			return
 		}
+		if err = s.store.disk.openFiles(); err != nil {
+			return
+		}
 		if l.restore == nil {
 			err = s.store.finishLoad()
 		} else {
@@ -144,7 +147,7 @@ func (l *loader) load(st *store, page []byte) error {
 func (l *loader) loadItem(st *store, kind byte, body []byte) error {
 	r, ok := codec.NewReader(body), false
 	switch {
-	case l.ended != (kind == itemDetachedIDs) || (l.items == 0) != (kind == itemHead) || (l.items == 1) != (kind == itemState):
+	case l.ended != (kind == itemDetachedIDs || kind == itemFile) || (l.items == 0) != (kind == itemHead) || (l.items == 1) != (kind == itemState):
 	case kind == itemHead:
 		if err := l.readHead(st, &r); err != nil {
 			return err
@@ -164,6 +167,10 @@ func (l *loader) loadItem(st *store, kind byte, body []byte) error {
 	case kind == itemEnd:
 		l.ended, ok = true, len(body) == crc32.Size
 	case st.parsedSchema == nil:
+	case kind == itemManifest:
+		ok = l.items == 2 && l.format >= codec.RulesV5 && st.readManifest(&r, l.thorough)
+	case kind == itemFile:
+		ok = st.loadFile(&r, l.thorough)
 	case kind == itemRecord:
 		ok = st.loadRecord(body, l.thorough)
 	case kind == itemLeaf:
@@ -181,7 +188,7 @@ func (l *loader) loadItem(st *store, kind byte, body []byte) error {
 }
 
 // loadBlock makes a block from its era and body.
-func (st *store) loadBlock(saved []byte) block.Editor {
+func (st *recordState) loadBlock(saved []byte) block.Editor {
 	ed := st.NewBlock(saved[2:], 0)
 	ed.Block.SetEra(binary.LittleEndian.Uint16(saved))
 	return ed
@@ -208,7 +215,7 @@ func (st *store) loadRecord(saved []byte, thorough bool) bool {
 	if isNote(key) {
 		st.notes++
 		st.erasures = st.erasures || key[1] == noteErasure
-	} else if !st.adoptSections(e, &record) {
+	} else if !st.claimSections(e, &record, thorough) {
 		record.Free()
 		return false
 	}
@@ -221,9 +228,16 @@ func readSection(r *codec.Reader) (object schema.ObjectID, f block.Form, data []
 	return schema.ObjectID(tag >> block.FormBits), block.Form(tag & block.FormMask), r.Take(uint64(r.Byte()) | uint64(r.Byte())<<8)
 }
 
-// adoptSections claims a loaded record's trees, and removes the sections of dropped objects.
-func (st *store) adoptSections(e *entity, record *block.Editor) bool {
+// claimSections claims a loaded record's trees, and removes the sections of dropped objects.
+func (st *store) claimSections(e *entity, record *block.Editor, thorough bool) bool {
 	for s := record.Block.FirstSection(); s.Exists(); {
+		if e.isDelta(s) {
+			if !st.validDelta(record.Block, s, thorough) {
+				return false
+			}
+			s = record.Block.SectionAt(s.End)
+			continue
+		}
 		o := st.owner(e, record.Block, s)
 		if o == nil {
 			record.RemoveSection(s)
@@ -303,6 +317,9 @@ func (st *store) loadIDs(r *codec.Reader, strict bool) bool {
 
 // finishLoad checks what spans items, and builds the ID indexes.
 func (st *store) finishLoad() error {
+	if !st.hasAllFiles() {
+		return fmt.Errorf("%w: it lacks some of its files", ErrCorrupt)
+	}
 	for t := range st.trees.All {
 		if !t.Referenced || !st.trees.InOrder(t) {
 			return fmt.Errorf("%w: tree %d has no owner, or its leaves overlap", ErrCorrupt, t.Number)

@@ -33,12 +33,14 @@ func (l *lister) listMentions(record block.Block) (done bool) {
 	}
 	for i := range e.objects {
 		o := &e.objects[i]
-		column, s := o.columnOf(l.mentions.Field), record.Find(o.ID)
-		if column < 0 || !s.Exists() {
+		column := o.columnOf(l.mentions.Field)
+		record, trees := l.holding(record, o)
+		if column < 0 || record == nil {
 			continue
 		}
+		s := record.Find(o.ID)
 		found := map[uint64][]int64{}
-		l.eachRun(&view{object: o, data: record[s.Start:s.End], isTree: s.Form() == block.FormTree}, func(r run.Run) bool {
+		l.eachRun(&view{object: o, data: record[s.Start:s.End], isTree: s.Form() == block.FormTree, trees: trees}, func(r run.Run) bool {
 			l.work += 1 + r.Count()/itemsPerWork
 			for _, it := range r.AppendItems(nil, 0) {
 				hash, _, _ := l.mentionAt(o, it.Cells, column)
@@ -128,6 +130,7 @@ func (st *erasureState) redact(d *codec.Redaction) codec.Outcome {
 	case d.Version != st.schema.Version:
 		return codec.WrongSchema
 	}
+	st.disk.noteErasure()
 	for _, part := range d.Parts {
 		o := st.entityOf(part.Key).object(part.Object)
 		if o == nil || o.columnOf(d.Field) < 0 || !st.owns(part.Key) {

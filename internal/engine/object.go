@@ -22,6 +22,7 @@ type entity struct {
 	// mayEndWithEarlier says that an update's body may end with codec.EarlierFingerprints.
 	mayEndWithEarlier bool
 	*codec.EntityLayout
+	onDisk objectSet
 }
 
 // object is one of an entity type's objects.
@@ -35,6 +36,7 @@ type object struct {
 	ordinal   int          // among all of the schema's objects
 	parts     []object     // the hidden objects that it takes to answer for this one
 	hidden    bool
+	number    uint8 // its index among the entity's objects
 	unit      int64 // of the times in its rows, in ms
 
 	// These save each write and question a few loads.
@@ -90,7 +92,7 @@ func (e *entity) describeMask() {
 	}
 }
 
-// numberObjects fills objectNumbers.
+// numberObjects sets objectNumbers, onDisk, and each object's number.
 func (e *entity) numberObjects() {
 	for i := range e.objects {
 		id := e.objects[i].ID
@@ -98,6 +100,10 @@ func (e *entity) numberObjects() {
 			e.objectNumbers = append(e.objectNumbers, make([]uint8, missing)...)
 		}
 		e.objectNumbers[id] = uint8(i + 1)
+		e.objects[i].number = uint8(i)
+		if e.objects[i].OnDisk {
+			e.onDisk.add(&e.objects[i])
+		}
 	}
 }
 
@@ -131,6 +137,11 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 		}
 	}
 	return o
+}
+
+// storesLike reports whether the bytes of an earlier version of the object mean the same to this one.
+func (o *object) storesLike(old *object) bool {
+	return old.inputKind == o.inputKind && old.fold == o.fold && old.Bucket == o.Bucket && old.unit == o.unit
 }
 
 // idempotent reports whether the object is the same after taking an event twice.

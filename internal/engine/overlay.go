@@ -82,11 +82,12 @@ type pendingUpdate struct {
 
 // overlayBasis is the state of a shard that an overlay's totals were last brought up to date with.
 type overlayBasis struct {
-	history  shardHistory
-	changes  uint64
-	idsEnd   uint64
-	judgedAt int64 // the "now" at which the first update was judged
-	readAt   int64 // the "now" of the last read
+	history   shardHistory
+	changes   uint64
+	idsEnd    uint64
+	judgedAt  int64 // the "now" at which the first update was judged
+	readAt    int64 // the "now" of the last read
+	lacksDisk bool  // as in that read's view
 }
 
 // shardHistory changes with everything that can change an entity's answers, other than a live update.
@@ -196,12 +197,15 @@ type overlayRead struct {
 	// These are as in the read's view. A pointer to that would move it to the heap, for every read.
 	key           []byte
 	record        block.Block
+	composed      *workspace
+	lacksDisk     bool
 	now           int64
 	holdsOwnEvent bool
 }
 
 func (o *Overlay) readFor(s *Shard, v *view, e *entity) overlayRead {
-	return overlayRead{Overlay: o, st: s.store, entity: e, bound: s.store.boundHash(v.key), key: v.key, record: v.record, now: v.now}
+	return overlayRead{Overlay: o, st: s.store, entity: e, bound: s.store.boundHash(v.key), key: v.key, record: v.record, composed: v.composed,
+		lacksDisk: v.lacksDisk, now: v.now}
 }
 
 // countLeftOut follows cover, and adds the read's own event to the totals.
@@ -236,7 +240,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own *codec.OwnEvent) codec
 func (r *overlayRead) follow(s *Shard) {
 	b, ids := &r.basis, &r.st.ids
 	switch age := r.now - b.judgedAt; {
-	case b.history != s.history() || r.skippedOwn || max(age, -age) > verdictsLastMs:
+	case b.history != s.history() || b.lacksDisk != r.lacksDisk || r.skippedOwn || max(age, -age) > verdictsLastMs:
 		r.startOver()
 	case r.now < b.readAt && r.revivesMembers(b.readAt):
 		r.startOver()
@@ -251,6 +255,7 @@ func (r *overlayRead) follow(s *Shard) {
 	b.changes = s.changes
 	b.idsEnd = ids.Tail
 	b.readAt = r.now
+	b.lacksDisk = r.lacksDisk
 }
 
 // revivesMembers reports whether this read sees stored members of a set that had expired for a read at a later time. The totals

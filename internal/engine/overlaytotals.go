@@ -223,7 +223,7 @@ func (r *overlayRead) reviewMember(key setMember, applied int) {
 }
 
 func (r *overlayRead) storedSet(set *object) (stored view) {
-	stored.record = r.record
+	stored.record, stored.composed = r.record, r.composed
 	r.st.selectObject(&stored, set, set.horizon(r.now))
 	return stored
 }
@@ -253,7 +253,7 @@ func (t *objectTotals) countMember(set *object, m pendingMember, sign int64) {
 func (st *recordState) hasMembers(v *view, n int64) bool {
 	var rows int64 // expired ones included, but known without a scan
 	if v.isTree {
-		rows = st.treeAt(v.data, 0).Rows
+		rows = st.treeOf(v, 0).Rows
 	} else {
 		rows = int64(table.Rows(v.data))
 	}

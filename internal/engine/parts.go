@@ -35,6 +35,7 @@ func newObjects(layout *codec.EntityLayout) []object {
 func partSlot(owner *codec.Slot, n int) *codec.Slot {
 	part := &codec.Slot{InputType: owner.InputType, Object: schema.Object{
 		ID: owner.ID + 1 + schema.ObjectID(n), Name: owner.Name, Kind: schema.Sum, Keep: owner.Keep, Bucket: owner.Bucket, AddedIn: owner.AddedIn,
+		OnDisk: owner.OnDisk,
 	}}
 	switch {
 	case owner.List > 0: // it keeps exact times, but expires a bucket at a time, as its set does

@@ -18,6 +18,9 @@ type Pool struct {
 	secrets *hashing.Secrets
 	// inlineBytes is maxInlineBytes. Tests lower it, so that fewer events make trees.
 	inlineBytes int
+	// entryBytes and fileBytes are maxEntryBytes and maxFileBytes, which tests lower too.
+	entryBytes, fileBytes int64
+	workspaces            sync.Pool
 }
 
 // NewPool returns an empty pool.
@@ -29,11 +32,16 @@ func NewPool() *Pool {
 
 // NewSeededPool returns a pool whose shards lay themselves out alike in every run, for simulations.
 func NewSeededPool(seed [32]byte) *Pool {
-	return &Pool{
+	p := &Pool{
 		arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(tree.Scratch) }},
-		secrets: hashing.NewSecrets(seed), inlineBytes: maxInlineBytes,
+		secrets: hashing.NewSecrets(seed), inlineBytes: maxInlineBytes, entryBytes: maxEntryBytes, fileBytes: maxFileBytes,
 	}
+	p.workspaces.New = func() any { return newWorkspace(p) }
+	return p
 }
+
+// UseSmallFiles makes merges split files at a size, so that a simulation has several with little data.
+func (p *Pool) UseSmallFiles(bytes int64) { p.fileBytes = bytes }
 
 // Arena is for state that is kept beside the shards, and counts toward Used as theirs does.
 func (p *Pool) Arena() *arena.Pool { return p.arena }

@@ -31,6 +31,15 @@ func (o *object) emptyTree(number uint32, c tree.Content) tree.Tree {
 	return t
 }
 
+// newTree returns an empty tree, for a record to name.
+func (st *recordState) newTree(o *object, c tree.Content) *tree.Tree {
+	number := st.trees.UnusedNumber()
+	t := st.trees.At(number)
+	*t = o.emptyTree(number, c)
+	t.Referenced = true
+	return t
+}
+
 // An object stays in its record while it is within these limits, since a write to a tree costs several cache and TLB
 // misses more. They are no part of the format, and copies may differ in them.
 const (
@@ -76,14 +85,11 @@ func (st *recordState) promote(o *object, record *block.Editor) {
 	var space [8]byte
 	numbers := space[:0]
 	for _, c := range o.contents() {
-		number := st.trees.UnusedNumber()
-		t := st.trees.At(number)
-		*t = o.emptyTree(number, c)
-		t.Referenced = true
-		numbers = binary.LittleEndian.AppendUint32(numbers, number)
+		numbers = binary.LittleEndian.AppendUint32(numbers, st.newTree(o, c).Number)
 	}
 	if len(record.Bytes()) > 0 {
 		leaf := st.NewBlock(record.Bytes(), 0)
+		leaf.Block.SetEra(record.Block.Era())
 		st.trees.AddLeaf(st.size(o), st.treeAt(numbers, 0), &leaf)
 		if o.Kind == schema.Distinct {
 			st.countMembers(o, st.treeAt(numbers, 1), leaf.Bytes())

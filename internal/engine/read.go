@@ -21,14 +21,14 @@ func (s *Shard) Read(dst, query []byte, now int64) (answer []byte, index uint64,
 // ReadOver is Read for a query that may count pending updates.
 func (s *Shard) ReadOver(dst []byte, query *codec.ParsedQuery, pending *Overlay, now int64) (answer []byte, index uint64, err error) {
 	var deferred DeferredReductions
-	answer, index, err = s.ReadDeferring(dst, query, pending, now, &deferred)
+	answer, index, err = s.ReadDeferring(dst, query, pending, nil, now, &deferred)
 	answer, err = deferred.Finish(answer, err)
 	return answer, index, err
 }
 
 // ReadDeferring is ReadOver for a caller that holds a lock. Once it has released that, it must pass the answer through deferred.Finish.
-func (s *Shard) ReadDeferring(dst []byte, query *codec.ParsedQuery, pending *Overlay, now int64, deferred *DeferredReductions) (answer []byte, index uint64, err error) {
-	answer, index, err = s.readWithin(dst, query, pending, now, smallAnswerBytes, deferred)
+func (s *Shard) ReadDeferring(dst []byte, query *codec.ParsedQuery, pending *Overlay, pages *Pages, now int64, deferred *DeferredReductions) (answer []byte, index uint64, err error) {
+	answer, index, err = s.readWithin(dst, query, pending, pages, now, smallAnswerBytes, deferred)
 	if err == nil {
 		return answer, index, nil
 	}
@@ -36,7 +36,7 @@ func (s *Shard) ReadDeferring(dst []byte, query *codec.ParsedQuery, pending *Ove
 		// Finding that much memory takes longer than filling it, and must not keep writes waiting.
 		grown := slices.Grow(dst, int(needed+needed/8))
 		clear(grown[len(grown):cap(grown)])
-		return s.readWithin(grown, query, pending, now, maxAnswerBytes, deferred)
+		return s.readWithin(grown, query, pending, pages, now, maxAnswerBytes, deferred)
 	}
 	return answer, index, err
 }
@@ -47,11 +47,26 @@ type NeedsRoom int
 func (n NeedsRoom) Error() string { return fmt.Sprintf("the answer needs %d bytes", int(n)) }
 
 // ReadWithin is ReadOver, but only measures an answer whose items would take it past room bytes, or whose reductions would take long.
-func (s *Shard) ReadWithin(dst []byte, query *codec.ParsedQuery, pending *Overlay, now int64, room int) (answer []byte, index uint64, err error) {
-	return s.readWithin(dst, query, pending, now, room, nil)
+func (s *Shard) ReadWithin(dst []byte, query *codec.ParsedQuery, pending *Overlay, pages *Pages, now int64, room int) (answer []byte, index uint64, err error) {
+	return s.readWithin(dst, query, pending, pages, now, room, nil)
 }
 
-func (s *Shard) readWithin(dst []byte, query *codec.ParsedQuery, pending *Overlay, now int64, room int, deferred *DeferredReductions) (answer []byte, index uint64, err error) {
+func (s *Shard) readWithin(dst []byte, query *codec.ParsedQuery, pending *Overlay, pages *Pages, now int64, room int, deferred *DeferredReductions) (answer []byte, index uint64, err error) {
+	answer, index, err = s.readLocked(dst, query, pending, pages, now, room, deferred)
+	switch {
+	case err == nil || !errors.Is(err, ErrNeedsPages):
+	case pages == nil:
+		err = s.readBlocking(func(pages *Pages) (err error) {
+			answer, index, err = s.readLocked(dst, query, pending, pages, now, room, deferred)
+			return err
+		})
+	case pages.GivenUp:
+		err = ErrUnavailable // an inspection can't be flagged
+	}
+	return answer, index, err
+}
+
+func (s *Shard) readLocked(dst []byte, query *codec.ParsedQuery, pending *Overlay, pages *Pages, now int64, room int, deferred *DeferredReductions) (answer []byte, index uint64, err error) {
 	s.lockFor(query)
 	defer s.mu.RUnlock()
 	if codec.IsFollowQuery(query.Data) && !s.closed {
@@ -60,25 +75,29 @@ func (s *Shard) readWithin(dst []byte, query *codec.ParsedQuery, pending *Overla
 	if !s.serving() || s.store.follows {
 		return dst, s.index, ErrUnavailable
 	}
-	answer, err = s.read(dst, query, pending, now, room, deferred)
+	var v view
+	v.key = query.Key
+	v.now = min(max(now, s.store.stamp), api.MaxTimeMillis)
+	v.maxLength = len(dst) + room
+	v.mayDefer = deferred != nil
+	switch {
+	case codec.IsInspection(query.Data):
+		answer, err = s.store.inspect(dst, query.Data, pages, now)
+	case s.store.usesDisk:
+		answer, err = s.readWithDisk(dst, query, pending, pages, &v, deferred)
+	default:
+		answer, err = s.read(dst, query, pending, &v, deferred)
+	}
 	if err != nil {
 		return dst, s.index, err
 	}
 	return answer, s.index, nil
 }
 
-func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, now int64, room int, deferred *DeferredReductions) ([]byte, error) {
+func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, v *view, deferred *DeferredReductions) ([]byte, error) {
 	st := s.store
-	if codec.IsInspection(query.Data) {
-		return st.inspect(dst, query.Data, now)
-	}
 	r, version, key, own := query.Questions, query.Version, query.Key, &query.Event
 	e, start := st.entityOf(key), len(dst)
-	var v view
-	v.key = key
-	v.now = min(max(now, st.stamp), api.MaxTimeMillis)
-	v.maxLength = start + room
-	v.mayDefer = deferred != nil
 	switch {
 	case r.Failed() || (own.Use.CountsPending() && pending == nil):
 		return nil, ErrInvalid
@@ -101,7 +120,7 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, now
 	if own.Use != codec.NoEvent {
 		verdict := codec.Verdict(codec.Saved)
 		if own.Use.CountsPending() {
-			verdict = pending.cover(s, &v, e, own)
+			verdict = pending.cover(s, v, e, own)
 		} else if len(own.Body) > 0 {
 			verdict = codec.Verdict(st.recognise(&update{time: own.Time, id: dedup.NewID(own.Body, st.boundHash(key))}, codec.Saved))
 		}
@@ -115,7 +134,7 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, now
 		if r.IncludesEvent() {
 			v.holdsOwnEvent, v.includesEvent = false, true
 			if own.Use == codec.LeaveOutEvent {
-				pending.countLeftOut(s, &v, e)
+				pending.countLeftOut(s, v, e)
 			}
 		}
 		r.Ask(&v.ask)
@@ -124,19 +143,19 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, now
 		}
 		// Objects keep their IDs and meanings within a lineage, so a query for another version is good if what it names is here.
 		v.object = e.object(v.ask.Object)
-		if v.object == nil || !st.schema.Agrees(version, &v.Object) || !v.canAnswer(&v.ask) || v.ask.Op == codec.OpReduce && !st.findReduction(&v, version, r) {
+		if v.object == nil || !st.schema.Agrees(version, &v.Object) || !v.canAnswer(&v.ask) || v.ask.Op == codec.OpReduce && !st.findReduction(v, version, r) {
 			if version != st.schema.Version {
 				return nil, ErrWrongSchema
 			}
 			return nil, ErrInvalid
 		}
-		dst = st.answer(dst, &v)
+		dst = st.answer(dst, v)
 		if len(dst)-start+v.unwritten+v.copiedBytes > maxAnswerBytes || v.leaves > maxQueryLeaves {
 			return nil, ErrTooLarge
 		}
 	}
 	switch {
-	case v.unwritten > 0 && room >= maxAnswerBytes:
+	case v.unwritten > 0 && v.maxLength-start >= maxAnswerBytes:
 		return nil, ErrTooLarge
 	case v.unwritten > 0:
 		return nil, NeedsRoom(len(dst) - start + v.unwritten)

@@ -24,6 +24,14 @@ func (st *recordState) treeAt(sectionBytes []byte, i int) *tree.Tree {
 	return st.trees.At(binary.LittleEndian.Uint32(sectionBytes[4*i:]))
 }
 
+// treeOf is treeAt for a view's section, which may lie in a workspace.
+func (st *recordState) treeOf(v *view, i int) *tree.Tree {
+	if v.trees != nil {
+		return v.trees.At(binary.LittleEndian.Uint32(v.data[4*i:]))
+	}
+	return st.treeAt(v.data, i)
+}
+
 // timeline returns the tree of a section that is ordered by time: a set's counts, or any other object's only tree.
 func (st *recordState) timeline(sectionBytes []byte) *tree.Tree {
 	return st.treeAt(sectionBytes, len(sectionBytes)/4-1)
@@ -42,7 +50,8 @@ func (st *recordState) findRecord(key []byte) block.Block {
 func (s *Shard) Holds(key []byte) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.serving() && s.store.findRecord(key) != nil
+	st := s.store
+	return s.serving() && (st.findRecord(key) != nil || st.usesDisk && st.disk.rangeOf(st.fileHash(key)).mayHave(st.fileHash(key)))
 }
 
 // eachRecord visits all records, in an order that differs from copy to copy.
@@ -92,6 +101,15 @@ func (st *recordState) trimAllRecords() {
 			}
 		}
 		hash = st.index.After(hash)
+	}
+}
+
+// dropContents drops all that an entity holds. It reads no file: an adopted record without sections hides the entity's entry.
+func (st *recordState) dropContents(key []byte) {
+	st.dropKey(key)
+	if st.entityOf(key).keepsOnDisk() {
+		st.markAdopted(key)
+		st.disk.noteErasure()
 	}
 }
 

@@ -67,7 +67,7 @@ func (st *recordState) foreseeCost(v view, rest codec.Reader, byWindow bool) (co
 func (st *recordState) storedItems(v *view, byWindow bool) int {
 	switch {
 	case !byWindow && v.isTree:
-		return int(st.treeAt(v.data, 0).Rows)
+		return int(st.treeOf(v, 0).Rows)
 	case !byWindow:
 		return run.Run(v.data).Count()
 	}

@@ -214,7 +214,7 @@ func TestALongReductionIsDeferredUntilTheShardIsUnlocked(t *testing.T) {
 
 	for name, wantsLarge := range map[string]bool{"latest": false, "median": true} {
 		_, plan, _ := r.planCheck(name, &own)
-		_, _, err := r.shard.ReadWithin(nil, codec.ParseQuery(plan.Queries[0].Data), nil, r.now, smallAnswerBytes)
+		_, _, err := r.shard.ReadWithin(nil, codec.ParseQuery(plan.Queries[0].Data), nil, nil, r.now, smallAnswerBytes)
 		if errors.As(err, new(NeedsRoom)) != wantsLarge {
 			t.Errorf("an event loop's read of %s gave %v", name, err)
 		}
@@ -222,7 +222,7 @@ func TestALongReductionIsDeferredUntilTheShardIsUnlocked(t *testing.T) {
 
 	var deferred DeferredReductions
 	_, plan, answers := r.planCheck("median", &own)
-	data, _, err := r.shard.ReadDeferring(nil, codec.ParseQuery(plan.Queries[0].Data), nil, r.now, &deferred)
+	data, _, err := r.shard.ReadDeferring(nil, codec.ParseQuery(plan.Queries[0].Data), nil, nil, r.now, &deferred)
 	r.erase("user", "u")
 	sweepAll(r.shard)
 	if data, err = deferred.Finish(data, err); err != nil || plan.Queries[0].Decode(data, answers) != nil || show(answers[0]) != "5000" {

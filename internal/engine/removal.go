@@ -16,8 +16,9 @@ import (
 // nothing, so that the repair tool can tell the operator beforehand what will be lost or stay inexact.
 type removal struct {
 	*store
-	period  codec.Period
-	inexact *codec.Inexact
+	*recordState // the store's, or in a preview a workspace's
+	period       codec.Period
+	inexact      *codec.Inexact
 	// preview is nil in a real repair. Otherwise it has, by entity type, what beginRepair would make each ledger's alone.
 	preview  []codec.Period
 	evidence codec.RunEvidence // of the part that is being removed
@@ -25,11 +26,11 @@ type removal struct {
 
 // removal returns that of the repair under way.
 func (st *store) removal() removal {
-	return removal{store: st, period: st.repair.period, inexact: &st.repair.left}
+	return removal{store: st, recordState: &st.recordState, period: st.repair.period, inexact: &st.repair.left}
 }
 
 // previewRemoval answers InspectRemoval.
-func (st *store) previewRemoval(q *codec.Inspection, now int64) (*codec.RemovalPreview, error) {
+func (st *store) previewRemoval(q *codec.Inspection, pages *Pages, now int64) (_ *codec.RemovalPreview, err error) {
 	in := codec.NewReader(q.Batch)
 	parts := in.Parts(codec.MaxRemovedParts)
 	if !in.Done() || q.Period.Empty() || st.itemsIn(parts) > codec.MaxRemovedItems {
@@ -39,14 +40,26 @@ func (st *store) previewRemoval(q *codec.Inspection, now int64) (*codec.RemovalP
 	if st.splitting() {
 		answer.Split = codec.Period{From: st.split.from, To: st.split.until}
 	}
-	r := removal{store: st, period: q.Period, inexact: &answer.Inexact, preview: make([]codec.Period, len(st.ledgers))}
+	r := removal{store: st, recordState: &st.recordState, period: q.Period, inexact: &answer.Inexact, preview: make([]codec.Period, len(st.ledgers))}
 	for i := range st.ledgers {
 		r.preview[i] = st.ledgers[i].Around(q.Period)
 	}
+	var w *workspace
+	if st.usesDisk {
+		w = st.borrowWorkspace()
+		defer w.giveBack()
+		r.recordState = &w.recordState
+	}
 	for i := range parts {
+		if w != nil && (i == 0 || !slices.Equal(parts[i].Key, parts[i-1].Key)) {
+			err = worse(err, w.fetch(parts[i].Key, pages))
+		}
+		if err != nil {
+			continue // to ask for all the pages at once
+		}
 		answer.Replaced = append(answer.Replaced, r.remove(&parts[i], max(now, st.stamp)))
 	}
-	return answer, nil
+	return answer, err
 }
 
 // remove removes the period's events from a part as it is now, since live writes may have changed it after it was listed.

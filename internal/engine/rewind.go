@@ -17,7 +17,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	case st.Era == math.MaxUint16:
 		return codec.Invalid
 	}
-	st.Era++
+	st.beginEra()
 	// Whatever has happened so far happened before this, by a right clock.
 	present := stamp + maxEarliness + 1
 	for _, o := range st.allObjects() {

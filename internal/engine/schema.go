@@ -51,6 +51,14 @@ func (p *Pool) parseSchema(text []byte) *parsedSchema {
 	if last := p.schema.Load(); last != nil && bytes.Equal(last.text, text) {
 		return last
 	}
+	parsed := parseSchemaText(text)
+	if parsed != nil {
+		p.schema.Store(parsed)
+	}
+	return parsed
+}
+
+func parseSchemaText(text []byte) *parsedSchema {
 	s := new(schema.Schema)
 	if jsonValues(text) > maxSchemaValues || json.Unmarshal(text, s) != nil {
 		return nil
@@ -62,7 +70,6 @@ func (p *Pool) parseSchema(text []byte) *parsedSchema {
 	parsed.layout = codec.NewLayout(s)
 	parsed.reductions = codec.NewReductions(s, parsed.layout)
 	parsed.compile()
-	p.schema.Store(parsed)
 	return parsed
 }
 
@@ -90,7 +97,7 @@ func within(v, low, high int64) bool { return low <= v && v <= high }
 // runnable checks what the engine relies on. A schema that package schema made passes.
 func (p *parsedSchema) runnable() bool {
 	s := p.schema
-	if len(s.Fields) > schema.MaxFields || len(s.Entities) > schema.MaxEntities {
+	if len(s.Fields) > schema.MaxFields || len(s.Entities) > schema.MaxEntities || s.LastObject == deltaObject && s.UsesDisk() {
 		return false
 	}
 	if s.Version == 0 || !within(s.RememberIDs, api.MinRememberIDs.Milliseconds(), schema.MaxRememberIDs) {
@@ -98,7 +105,8 @@ func (p *parsedSchema) runnable() bool {
 	}
 	entities, objects := map[schema.EntityID]bool{0: true}, map[schema.ObjectID]bool{codec.SeenObject: true}
 	for _, e := range s.Entities {
-		if entities[e.ID] || e.ObjectCount() > schema.MaxObjects || !within(e.SeenKeep, 0, schema.MaxKeep) {
+		if entities[e.ID] || e.ObjectCount() > schema.MaxObjects || !within(e.SeenKeep, 0, schema.MaxKeep) ||
+			e.SeenOnDisk && e.SeenKeep < schema.MinKeepOnDisk {
 			return false
 		}
 		entities[e.ID] = true
@@ -122,7 +130,7 @@ func runnableObject(o *schema.Object) bool {
 	if !within(o.Keep, 1, schema.MaxKeep) || (o.FirstSeen && o.Kind != schema.Distinct) || len(o.Fields) > schema.MaxSequenceFields {
 		return false
 	}
-	if o.LimitRaised && o.Kind != schema.Sequence {
+	if o.LimitRaised && o.Kind != schema.Sequence || o.OnDisk && o.Keep < schema.MinKeepOnDisk {
 		return false
 	}
 	if o.List != 0 && (o.Kind != schema.Distinct || !within(int64(o.List), 1, schema.MaxList)) {

@@ -23,7 +23,7 @@ func (st *store) canFollow(next *parsedSchema) bool {
 		if old == nil {
 			return o.ID != codec.SeenObject && o.ID <= st.schema.LastObject
 		}
-		return old.inputKind != o.inputKind || old.fold != o.fold || old.Bucket != o.Bucket || old.unit != o.unit ||
+		return !o.storesLike(old) || old.OnDisk && !o.OnDisk && old.AddedIn == o.AddedIn ||
 			old.Limit > o.Limit || old.Limit < o.Limit && (st.rules < codec.RulesV5 || !o.LimitRaised)
 	})
 }
@@ -31,7 +31,7 @@ func (st *store) canFollow(next *parsedSchema) bool {
 func (st *store) setSchema(text []byte) codec.Outcome {
 	next := st.shared.parseSchema(text)
 	switch {
-	case next == nil:
+	case next == nil, st.rules < codec.RulesV5 && next.schema.UsesDisk():
 		return codec.Invalid
 	case st.parsedSchema == nil:
 	case next.schema.Version <= st.schema.Version:
@@ -39,7 +39,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	case !st.canFollow(next):
 		return codec.Invalid
 	default:
-		st.Era++
+		st.beginEra()
 		st.noteFieldsChange(next)
 		st.noteRaisedLimits(next)
 		if st.changesLineage(next) {
@@ -48,6 +48,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 		}
 		st.keepDroppedTypesGaps(next)
 	}
+	st.moveToDisk(next)
 	histories, usage := make([]history, len(next.objects)), make([]objectUsage, len(next.objects))
 	overruled := st.isOverruledBy(next)
 	unsent := st.unsentBefore() // inherit empties the present histories

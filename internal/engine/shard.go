@@ -30,8 +30,8 @@ var (
 
 // Shard is one copy of one shard.
 //
-// One goroutine at a time may apply to it, or call Sweep, Digest, Load, FinishLoad, Close, Snapshot or a snapshot's
-// methods. Any goroutine may call the other methods.
+// One goroutine at a time may apply to it, or call Sweep, Digest, Load, FinishLoad, Close, Adopt, MayReadFiles,
+// WantsAdoption, Err, BeginPurge, Snapshot, Merge, or the methods of those two. Any goroutine may call the other methods.
 type Shard struct {
 	mu      adaptive.RWMutex // held for changes that a reader could see
 	store   *store
@@ -49,6 +49,8 @@ type Shard struct {
 	wholeEntry adaptive.RWMutex
 	partial    *partialEntry // of that entry, while store.inEntry is set
 	following  following
+
+	device device
 }
 
 // shardHotBytes, at the start of a Shard, hold all that a read or an update usually needs of it. A test checks that.
@@ -59,7 +61,7 @@ const allocationHeaderBytes = 8 // Go puts these before an object of this size
 // NewShard returns an empty copy of one of a cluster's shards. It takes no pool memory until it holds something.
 func NewShard(pool *Pool, secret [16]byte, shard, shards int) *Shard {
 	s := &Shard{pool: pool}
-	s.store = s.first.init(pool, placement{codec.NewHasher(secret), shard, shards})
+	s.store = s.first.init(pool, placement{codec.NewHasher(secret), shard, shards}, &s.device)
 	return s
 }
 
@@ -69,11 +71,14 @@ func (st *store) lend(space *tree.Scratch) {
 	st.trees.Scratch = space
 }
 
-// restartWalks sends the sweep and the snapshot back to the start of the index, whose order has changed.
+// restartWalks sends the sweep, the snapshot and the merge back to the start of the index, whose order has changed.
 func (st *store) restartWalks() {
 	st.sweep.hash, st.sweep.slot = 0, 0
 	if st.snapshot != nil {
 		st.snapshot.hash = 0
+	}
+	if m := st.disk.merge; m != nil {
+		m.walked = 0
 	}
 }
 
@@ -92,7 +97,8 @@ func (s *Shard) replaceStore() *store {
 	old := s.store
 	s.stores++
 	s.changes++
-	s.store = new(store).init(s.pool, old.placement)
+	s.store = new(store).init(s.pool, old.placement, &s.device)
+	s.store.diskFailed = old.diskFailed
 	s.store.rules = old.rules
 	s.store.stamp = old.stamp
 	s.store.lend(old.scratch)
@@ -137,7 +143,7 @@ func (st *store) release() {
 
 // serving reports whether the shard has contents to answer from and to change.
 func (s *Shard) serving() bool {
-	return s.store.parsedSchema != nil && s.restore == nil && s.loader == nil
+	return s.store.parsedSchema != nil && s.restore == nil && s.loader == nil && !s.store.diskFailed
 }
 
 // Index returns the index of the last entry that was wholly applied.

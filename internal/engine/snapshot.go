@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/engine/pagefile"
 	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -30,12 +31,13 @@ const (
 	itemIDs
 	itemEnd
 	itemDetachedIDs
+	itemManifest
+	itemFile
 )
 
 const (
-	endItemBytes = 2 + crc32.Size
-	// checksumResidue is the CRC-32C of any bytes that end with the CRC-32C of the rest.
-	checksumResidue = 0x48674bc7
+	endItemBytes    = 2 + crc32.Size
+	checksumResidue = pagefile.ChecksumResidue
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -60,6 +62,7 @@ type Snapshot struct {
 	seenSince map[schema.EntityID]uint16
 	kept      []byte // scratch space
 
+	files       []File
 	ids         IDRange
 	detached    pinnedLog // has no table unless the IDs are
 	logs        []pinnedLog
@@ -109,6 +112,13 @@ func (s *Shard) beginSnapshot() *Snapshot {
 	*state = st.appendState((*state)[:0])
 	sn.write(itemState, nil, *state)
 	stateBuffers.Put(state)
+	if st.diskFailed {
+		sn.write(itemHead, nil, nil) // a second head, so that nothing loads contents that may be wrong
+	}
+	if st.usesDisk {
+		sn.write(itemManifest, nil, st.disk.appendManifest(nil))
+		sn.files = st.disk.list()
+	}
 	sn.ids = IDRange{s.stores, st.ids.Head, st.ids.Tail}
 	sn.pin(&st.ids.Table, 0)
 	sn.pin(&st.streams.backlog.Table, backlogTable)
@@ -154,7 +164,7 @@ func (sn *Snapshot) writeRecord(b block.Block) {
 	}
 	sn.kept = append(sn.kept[:0], b[blockSavedAt:sections]...)
 	for s := b.FirstSection(); s.Exists(); s = b.SectionAt(s.End) {
-		if e.object(s.Object()) != nil && (s.Object() != codec.SeenObject || b.Era() >= sn.seenSince[e.id]) {
+		if e.object(s.Object()) != nil && (s.Object() != codec.SeenObject || b.Era() >= sn.seenSince[e.id]) || e.isDelta(s) {
 			sn.kept = append(sn.kept, b[s.Head:s.End]...)
 		}
 	}

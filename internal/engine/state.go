@@ -261,7 +261,7 @@ func readGap(r *codec.Reader, format codec.Rules) codec.Gap {
 	if format < codec.RulesV2 {
 		return codec.Gap(r.Int(int(codec.GapRestore)))
 	}
-	return codec.Gap(r.Int(int(codec.Gaps) - 1))
+	return codec.Gap(r.Int(int(codec.GapUndone)))
 }
 
 func (st *store) readHistory(h *history, r *codec.Reader, format codec.Rules) {

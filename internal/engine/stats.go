@@ -10,6 +10,11 @@ type Stats struct {
 	Entities int64
 	Newest   int64 // the latest event time, or 0
 	Objects  []ObjectStats
+
+	// The fields above describe memory, and these the objects on disk. An entity may count in both.
+	FileBytes, FiledEntities int64
+	UnmergedBytes            int64 // about how much of Bytes merges would free
+	FileIndexBytes           int64 // of the files' footers, which are in memory beside Bytes
 }
 
 // ObjectStats is the size of one object over all of a shard's entities, without keys, indexes and rounding.
@@ -43,6 +48,14 @@ func (s *Shard) Stats() Stats {
 	stats := Stats{
 		Bytes: st.totalBytes(), IDBytes: st.idHeap.Bytes, IDs: int64(st.ids.Len() + st.streams.backlog.Len()),
 		Entities: st.index.Records - st.notes, Newest: st.newest,
+	}
+	for _, r := range st.disk.ranges {
+		stats.UnmergedBytes += r.unmerged
+		if f := r.file; f != nil && f.index != nil {
+			stats.FileBytes += f.Size
+			stats.FiledEntities += f.entries
+			stats.FileIndexBytes += int64(f.index.Bytes())
+		}
 	}
 	for _, o := range st.allObjects() {
 		if !o.hidden {

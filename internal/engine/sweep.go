@@ -135,7 +135,7 @@ func (st *recordState) trimRecord(record *block.Editor, sweeping bool) {
 		e := st.entityOf(key)
 		for s := record.Block.FirstSection(); s.Exists(); {
 			o := st.owner(e, record.Block, s)
-			if o != nil && st.trimSection(o, record, &s, sweeping) {
+			if o != nil && st.trimSection(o, record, &s, sweeping) || e.isDelta(s) {
 				s = record.Block.SectionAt(s.End)
 				continue
 			}
@@ -206,7 +206,7 @@ func (st *store) sweepTree() (work int) {
 		work, more = leafWork, st.freeDeadLeaf(t)
 	default:
 		if o := st.entity(t.Entity).object(t.Object); o != nil && t.Root != 0 {
-			work, more = st.sweepLeaf(o, t)
+			work, more = st.sweepLeaf(o, t, &c.leaf)
 		}
 	}
 	if !more {
@@ -231,12 +231,11 @@ func (st *store) freeDeadLeaf(t *tree.Tree) (more bool) {
 	return true
 }
 
-func (st *store) sweepLeaf(o *object, t *tree.Tree) (work int, more bool) {
+func (st *recordState) sweepLeaf(o *object, t *tree.Tree, cursor *tree.Position) (work int, more bool) {
 	var p tree.Path
-	c := &st.sweep
-	st.trees.Seek(&p, t, c.leaf)
-	leaf, at := st.Block(p.Leaf), c.leaf
-	c.leaf, more = st.trees.Following(&p)
+	st.trees.Seek(&p, t, *cursor)
+	leaf, at := st.Block(p.Leaf), *cursor
+	*cursor, more = st.trees.Following(&p)
 	if st.snapshotNeeds(leaf) {
 		return leafWork, more
 	}

@@ -17,7 +17,7 @@ func (st *recordState) sumWindow(v *view, floats *table.FloatSum) (sum table.Tot
 		s.Until = uint64(v.until / v.unit)
 	}
 	if v.isTree {
-		st.trees.Sum(&s, st.treeAt(v.data, 0))
+		st.trees.Sum(&s, st.treeOf(v, 0))
 	} else {
 		s.AddTable(v.data)
 	}

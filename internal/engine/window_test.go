@@ -190,7 +190,7 @@ func TestASequenceOfAnySizeCanBeReadInParts(t *testing.T) {
 	}
 	next := items - 1
 	for q.Last = part; q.Skip < items; q.Skip += part {
-		_, _, err := r.shard.ReadWithin(nil, codec.ParseQuery(r.query(q)), nil, noon, smallAnswerBytes)
+		_, _, err := r.shard.ReadWithin(nil, codec.ParseQuery(r.query(q)), nil, nil, noon, smallAnswerBytes)
 		answer, _, _ := r.shard.Read(nil, r.query(q), noon)
 		if needed, _ := errors.AsType[NeedsRoom](err); int(needed) < len(answer) || int(needed) > len(answer)*101/100 {
 			t.Fatalf("%d bytes were measured as %v", len(answer), err)

@@ -31,12 +31,16 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 		st.noteHoldersUpdate(u)
 		s = st.findAgain(u)
 	}
-	var record block.Editor
-	s = st.editRecord(&record, s, u.key, u.hash)
-	for i := range u.inputs {
-		st.writeObject(&record, &u.inputs[i], u.time)
+	if st.usesDisk && st.entities[u.entity].keepsOnDisk() {
+		st.writeOrDefer(u)
+	} else {
+		var record block.Editor
+		s = st.editRecord(&record, s, u.key, u.hash)
+		for i := range u.inputs {
+			st.writeObject(&record, &u.inputs[i], u.time)
+		}
+		s.Set(&record)
 	}
-	s.Set(&record)
 	if st.splitting() {
 		st.recordInSplit(u)
 	}

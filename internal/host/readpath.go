@@ -247,9 +247,9 @@ func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine
 	case len(r.Query.Data) == 0:
 		reply.Body = dst
 	case r.Room > 0:
-		reply.Body, reply.Position, err = v.Machine.Shard.ReadDeferring(dst, &r.Query, pending, now.WallMs, &as.deferred)
+		reply.Body, reply.Position, err = v.Machine.Shard.ReadDeferring(dst, &r.Query, pending, nil, now.WallMs, &as.deferred)
 	default:
-		reply.Body, reply.Position, err = v.Machine.Shard.ReadWithin(dst, &r.Query, pending, now.WallMs, SmallAnswerBytes)
+		reply.Body, reply.Position, err = v.Machine.Shard.ReadWithin(dst, &r.Query, pending, nil, now.WallMs, SmallAnswerBytes)
 	}
 	// The process may have been paused at any point so far, so time is checked last.
 	now.Mono = clock.Mono()

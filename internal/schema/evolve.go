@@ -104,6 +104,16 @@ func (e *evolution) resize(what, setting string, from, to int64, format func(int
 	}
 }
 
+// move notes a change of `store`.
+func (e *evolution) move(what string, wasOnDisk, onDisk bool) {
+	switch {
+	case onDisk && !wasOnDisk:
+		e.note(Change{Action: Alter, What: what, Detail: "store memory -> disk"})
+	case wasOnDisk && !onDisk:
+		e.note(Change{Action: Refuse, What: what, Detail: "store disk -> memory"})
+	}
+}
+
 func (e *evolution) refuseUnlessEqual(what, from, to string) {
 	if from != to {
 		e.note(Change{Action: Refuse, What: what, Detail: from + " -> " + to})
@@ -193,6 +203,7 @@ func (e *evolution) evolveEntity(entity Entity) Entity {
 		e.refuseUnlessEqual(seen, e.old.formatSeen(was), e.next.formatSeen(&entity))
 	default:
 		e.resize(seen, "keep", was.SeenKeep, entity.SeenKeep, formatMillis)
+		e.move(seen, was.SeenOnDisk, entity.SeenOnDisk)
 	}
 
 	entity.Objects = slices.Clone(entity.Objects)
@@ -224,12 +235,14 @@ func (e *evolution) evolveObject(what string, was, object *Object) {
 
 	resized := *was
 	resized.Keep, resized.MaxMembers, resized.Limit = object.Keep, object.MaxMembers, max(was.Limit, object.Limit)
+	resized.OnDisk = object.OnDisk
 	object.LimitRaised = was.LimitRaised || object.Limit > was.Limit
 	if e.old.formatObject(&resized) != e.next.formatObject(object) {
 		e.refuseUnlessEqual(what, e.old.formatObject(was), e.next.formatObject(object))
 		return
 	}
 	e.resize(what, "keep", was.Keep, object.Keep, formatMillis)
+	e.move(what, was.OnDisk, object.OnDisk)
 	formatCount := func(n int64) string { return fmt.Sprint(n) }
 	e.resize(what, "max_members", int64(was.MaxMembers), int64(object.MaxMembers), formatCount)
 	e.resize(what, "limit", int64(was.Limit), int64(object.Limit), formatCount)

@@ -65,7 +65,14 @@ func (s *Schema) formatKey(e *Entity) string {
 }
 
 func (s *Schema) formatSeen(e *Entity) string {
-	return "{keep: " + formatMillis(e.SeenKeep) + s.formatWhere(e.SeenWhere) + "}"
+	return "{keep: " + formatMillis(e.SeenKeep) + s.formatWhere(e.SeenWhere) + formatStore(e.SeenOnDisk) + "}"
+}
+
+func formatStore(onDisk bool) string {
+	if onDisk {
+		return ", store: disk"
+	}
+	return ""
 }
 
 func (s *Schema) formatObject(o *Object) string {
@@ -95,7 +102,7 @@ func (s *Schema) formatObject(o *Object) string {
 	if o.Bucket != 0 {
 		text += ", bucket: " + formatMillis(o.Bucket)
 	}
-	return text + "}"
+	return text + formatStore(o.OnDisk) + "}"
 }
 
 // formatWhere returns ", where: {...}", or nothing. It sorts fields and values, so that conditions which differ only

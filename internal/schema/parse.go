@@ -192,8 +192,9 @@ func (s *Schema) parseEntity(entry setting) {
 		if !seen.is(yaml.MappingNode) {
 			seen.failf("must say how long to remember an idle entity, as in `seen: {keep: 90d}`")
 		}
-		settings := seen.options("keep", "where")
+		settings := seen.options("keep", "where", "store")
 		entity.SeenKeep, entity.SeenWhere, entity.SeenAddedIn = settings["keep"].duration(MaxKeep), s.parseWhere(settings["where"]), 1
+		entity.SeenOnDisk = parseStore(settings["store"], entity.SeenKeep)
 	}
 	if options["objects"].given() || entity.SeenKeep == 0 {
 		for _, object := range named(options["objects"], MaxObjects) {
@@ -207,7 +208,7 @@ func (s *Schema) parseEntity(entry setting) {
 }
 
 func (s *Schema) parseObject(entry setting) Object {
-	options := entry.options("counter", "distinct", "sequence", "where", "keep", "bucket")
+	options := entry.options("counter", "distinct", "sequence", "where", "keep", "bucket", "store")
 	s.LastObject++
 	object := Object{ID: s.LastObject, Name: entry.name, AddedIn: 1}
 	switch kind := oneOf(options, "counter", "distinct", "sequence"); kind.name {
@@ -226,6 +227,7 @@ func (s *Schema) parseObject(entry setting) Object {
 	s.LastObject += ObjectID(object.Parts())
 	object.Where = s.parseWhere(options["where"])
 	object.Keep = options["keep"].duration(MaxKeep)
+	object.OnDisk = parseStore(options["store"], object.Keep)
 
 	bucket := options["bucket"]
 	if object.Kind == Sequence {
@@ -241,6 +243,18 @@ func (s *Schema) parseObject(entry setting) Object {
 		bucket.failf("cuts keep into %d buckets, and the limit is %d: use longer ones", object.Keep/object.Bucket, MaxBuckets)
 	}
 	return object
+}
+
+func parseStore(store setting, keep Millis) (onDisk bool) {
+	switch {
+	case !store.given() || store.text() == "memory":
+		return false
+	case store.text() != "disk":
+		store.failf("must be memory or disk")
+	case keep < MinKeepOnDisk:
+		store.failf("needs a keep of at least %s: a shorter window costs less in memory", formatMillis(MinKeepOnDisk))
+	}
+	return true
 }
 
 // oneOf returns the one of these options that is given, or a setting without a name.

@@ -14,7 +14,7 @@ const SeenObjectID ObjectID = 0
 
 // SeenObject describes the entity's own first and last times, which behave as a set with one member. It has no name.
 func (e *Entity) SeenObject() Object {
-	return Object{ID: SeenObjectID, Kind: Distinct, Where: e.SeenWhere, Keep: e.SeenKeep, Bucket: 1, AddedIn: e.SeenAddedIn, MaxMembers: 1, FirstSeen: true}
+	return Object{ID: SeenObjectID, Kind: Distinct, Where: e.SeenWhere, Keep: e.SeenKeep, Bucket: 1, AddedIn: e.SeenAddedIn, MaxMembers: 1, FirstSeen: true, OnDisk: e.SeenOnDisk}
 }
 
 // AllObjects returns the entity's Objects, and then its SeenObject if it has one.

@@ -37,6 +37,7 @@ const (
 	MaxWords          = 32
 	MaxBuckets        = 1 << 24 // keep divided by bucket
 	MaxKeep           = Millis(20 * 366 * api.Day / time.Millisecond)
+	MinKeepOnDisk     = Millis(time.Hour / time.Millisecond)
 	MaxRememberIDs    = Millis(30 * api.Day / time.Millisecond)
 	DefaultMaxMembers = 16_000_000
 	MaxMaxMembers     = 1_000_000_000
@@ -118,6 +119,7 @@ type Entity struct {
 	SeenKeep    Millis `json:"seen_keep_ms,omitempty"`
 	SeenWhere   Where  `json:"seen_where,omitempty"`
 	SeenAddedIn uint32 `json:"seen_added_in,omitempty"`
+	SeenOnDisk  bool   `json:"seen_on_disk,omitempty"`
 }
 
 // Kind is a kind of object.
@@ -147,6 +149,7 @@ type Object struct {
 	Keep    Millis   `json:"keep_ms"`
 	Bucket  Millis   `json:"bucket_ms,omitempty"` // zero for a sequence
 	AddedIn uint32   `json:"added_in"`            // an object of version 1 is complete from the start
+	OnDisk  bool     `json:"on_disk,omitempty"`   // it has `store: disk`
 
 	Input       FieldID   `json:"input,omitempty"`        // any counter but Count (a number) and Distinct (any)
 	MaxMembers  int       `json:"max_members,omitempty"`  // Distinct
@@ -169,6 +172,13 @@ func (o *Object) Parts() int {
 	default:
 		return 0
 	}
+}
+
+// UsesDisk reports whether any object has `store: disk`.
+func (s *Schema) UsesDisk() bool {
+	return slices.ContainsFunc(s.Entities, func(e Entity) bool {
+		return slices.ContainsFunc(e.AllObjects(), func(o Object) bool { return o.OnDisk })
+	})
 }
 
 // ObjectCount counts the entity's objects with their parts.

@@ -20,6 +20,9 @@ func (s *Schema) FeatureOfVersion5() string {
 			return "the raised limit of " + entity.Name + "." + entity.Objects[i].Name
 		}
 	}
+	if s.UsesDisk() {
+		return "`store: disk`"
+	}
 	return s.EventFeatureOfVersion5()
 }
 

@@ -348,7 +348,7 @@ func (s *sink) Shards() int { return len(s.shards) }
 func (s *sink) Query(_ context.Context, shard int, query []byte) ([]byte, error) {
 	var parsed codec.ParsedQuery
 	parsed.Parse(query)
-	answer, _, err := s.shards[shard].ReadWithin(nil, &parsed, nil, time.Now().UnixMilli(), 1<<10)
+	answer, _, err := s.shards[shard].ReadWithin(nil, &parsed, nil, nil, time.Now().UnixMilli(), 1<<10)
 	return answer, err
 }
 

@@ -1,0 +1,198 @@
+package engine
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/pagefile"
+	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/varint"
+)
+
+// A snapshot holds records as they are, with their deltas, and names the files in its third item. A checkpoint leaves the files where
+// they lie. A snapshot that goes elsewhere is followed by an item for each.
+
+// AppendFileHeader starts the item for one of a snapshot's files, to send after its last page. The file's bytes are the rest of
+// the item, and may be cut into pages anywhere.
+func AppendFileHeader(dst []byte, f File) []byte {
+	start := len(dst)
+	dst = binary.AppendUvarint(append(dst, itemFile), uint64(8+crc32.Size+f.Size))
+	dst = binary.LittleEndian.AppendUint64(dst, f.ID)
+	return binary.LittleEndian.AppendUint32(dst, crc32.Update(checksumResidue, castagnoli, dst[start:]))
+}
+
+func (d *diskState) appendManifest(dst []byte) []byte {
+	dst = varint.Append(dst, uint64(d.generation), uint64(d.erasedIn), uint64(len(d.ranges)))
+	for _, r := range d.ranges {
+		dst = varint.Append(dst, r.from, uint64(r.merged), uint64(r.evicted), uint64(r.mergedAt), uint64(r.unmerged), oneIf(r.file != nil))
+		if f := r.file; f != nil {
+			dst = varint.Append(dst, f.ID, uint64(f.Size), uint64(f.footerAt), uint64(f.entries), oneIf(f.awaited))
+		}
+	}
+	for _, e := range d.eras {
+		dst = codec.AppendBytes(varint.Append(dst, uint64(e.end), uint64(e.number)), e.text)
+		dst = codec.AppendBytes(dst, e.raisedLimits.appendTo(nil))
+	}
+	return dst
+}
+
+// readManifest changes nothing unless the whole item is valid. A restore awaits every file.
+func (st *store) readManifest(r *codec.Reader, restores bool) bool {
+	d := diskState{device: st.disk.device, generation: uint32(r.Int(1 << 30))}
+	generation := func() uint32 { return uint32(r.Int(int(d.generation))) }
+	d.erasedIn = generation()
+	ids := map[uint64]bool{}
+	for i := range r.Count() {
+		next := hashRange{from: r.Uvarint(), merged: generation(), evicted: generation(), mergedAt: readTime(r), unmerged: int64(r.Int(1 << 48))}
+		if r.Int(1) == 1 {
+			f := &baseFile{File: File{r.Uvarint(), int64(r.Int(maxItemBytes))}}
+			f.footerAt, f.entries, f.awaited = int64(r.Int(int(f.Size))), int64(r.Int(int(f.Size))), r.Int(1) == 1 || restores
+			if ids[f.ID] {
+				return false
+			}
+			next.file, ids[f.ID] = f, true
+		}
+		if r.Failed() || i == 0 && next.from != 0 || i > 0 && next.from <= d.ranges[i-1].from {
+			return false
+		}
+		d.ranges = append(d.ranges, next)
+	}
+	for r.More() {
+		past := era{end: generation(), number: uint16(r.Int(int(st.Era))), parsedSchema: parseSchemaText(r.Bytes())}
+		if limits := codec.NewReader(r.Bytes()); limits.More() {
+			past.raisedLimits.read(&limits)
+		}
+		if past.parsedSchema == nil || slices.ContainsFunc(past.objects, func(old *object) bool {
+			o := st.entity(old.entity).object(old.ID)
+			return o != nil && !o.storesLike(old)
+		}) {
+			return false
+		}
+		past.histories = st.cutsUpTo(past.number, past.parsedSchema)
+		d.eras = append(d.eras, past)
+	}
+	if !r.Done() || len(d.ranges) == 0 || st.usesDisk {
+		return false
+	}
+	*st.disk, st.usesDisk, st.overflows = d, true, true
+	d.hasFiles.Store(len(ids) > 0)
+	return true
+}
+
+// loadFile checks a file that has come with a snapshot, and stores it.
+func (st *store) loadFile(r *codec.Reader, thorough bool) bool {
+	id, _, data := r.Uint64(), r.Take(crc32.Size), r.Rest()
+	d := st.disk
+	number := slices.IndexFunc(d.ranges, func(r hashRange) bool { return r.file != nil && r.file.File == File{id, int64(len(data))} })
+	if r.Failed() || number < 0 || thorough && !d.ranges[number].file.awaited {
+		return false
+	}
+	f := *d.ranges[number].file
+	f.index, _ = pagefile.ParseIndex(id, f.footerAt, data[f.footerAt:])
+	if f.index == nil || !st.validFile(&f, data, d.lastOf(number), thorough) {
+		return false
+	}
+	if d.Disk != nil {
+		// Other copies have stored it, so the outcome must not depend on this disk.
+		if err := d.Put(id, data); err != nil {
+			st.failDisk(err)
+		}
+	}
+	f.awaited = false
+	*d.ranges[number].file = f
+	return true
+}
+
+// validFile checks each page's checksum. If thorough is set, it also checks each entry, and that a lookup would find it.
+func (st *store) validFile(f *baseFile, data []byte, last uint64, thorough bool) bool {
+	w := st.borrowWorkspace()
+	defer w.giveBack()
+	var previous fileEntry
+	for number := range f.index.Pages() {
+		page, err := f.index.Open(number, data[f.index.Offset(number):f.index.Offset(number+1)])
+		if err != nil || f.index.First(number) > last {
+			return false
+		}
+		if !thorough {
+			continue
+		}
+		for key, entry := range page.All() {
+			next := fileEntry{hash: st.fileHash(key), key: key}
+			isPlaced := compareEntries(previous, next) < 0 && next.hash <= last && f.index.MayHave(next.hash) && f.index.Seek(next.hash) == number
+			if !isPlaced || len(key) == 0 || len(key) > codec.MaxKeyBytes || !st.owns(key) || len(entry) > 2*maxEntryBytes || !w.begin(key, nil, entry, true) {
+				return false
+			}
+			previous = next
+		}
+	}
+	return true
+}
+
+// openFiles reads the footers of the files that haven't come with the snapshot.
+func (d *diskState) openFiles() error {
+	for f := range d.files {
+		if f.awaited || f.index != nil {
+			continue
+		}
+		footer, err := d.read(f.ID, f.footerAt, int(f.Size-f.footerAt))
+		if err != nil {
+			return err
+		}
+		if f.index, err = pagefile.ParseIndex(f.ID, f.footerAt, footer); err != nil {
+			return f.damaged(err)
+		}
+	}
+	return d.err
+}
+
+// hasAllFiles reports whether a snapshot that has ended was whole.
+func (st *store) hasAllFiles() bool {
+	isAwaited := func(r hashRange) bool { return r.file != nil && r.file.awaited }
+	return !slices.ContainsFunc(st.disk.ranges, isAwaited) && (st.usesDisk || st.parsedSchema == nil || !st.schema.UsesDisk())
+}
+
+// validDelta checks a section of a record that is being loaded.
+func (st *store) validDelta(record block.Block, s block.Section, thorough bool) bool {
+	if !st.usesDisk || s.Form() != block.FormInline || s.End-s.Start < deltaHeaderBytes {
+		return false
+	}
+	if !thorough {
+		return true
+	}
+	var u deferredUpdate
+	key, _ := record.Key()
+	held, eras := delta(record[s.Start:s.End]), append(slices.Clip(st.disk.eras), st.presentEra())
+	e, r := st.entityOf(key), codec.NewReader(held[deltaHeaderBytes:])
+	if record.Find(deltaObject) != s || held.changed() > st.disk.generation {
+		return false
+	}
+	resident := st.residents(e, record)
+	for previous := uint64(0); r.More(); {
+		generation, _ := binary.Uvarint(r.Rest())
+		u.read(&r, key, eras)
+		if r.Failed() || generation < previous || generation > uint64(st.disk.generation) || slices.ContainsFunc(u.inputs, func(in input) bool {
+			o := e.object(in.object.ID)
+			return !in.valid() || o != nil && o.ID != codec.SeenObject && resident.has(o)
+		}) {
+			return false
+		}
+		previous = generation
+	}
+	return true
+}
+
+// valid reports whether an update can give this input to an object on disk.
+func (in *input) valid() bool {
+	switch o := in.object; {
+	case !o.OnDisk:
+		return false
+	case o.fold == table.FoldFloat:
+		return !math.IsNaN(table.FloatOf(in.value)) && !math.IsInf(table.FloatOf(in.value), 0)
+	default:
+		return o.inputKind != inputItem || o.validCells(in.cells) && (!o.isList() || len(in.cells) > 0) || o.isList() && isBlankedMember(in.cells)
+	}
+}

@@ -1,0 +1,311 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/engine/pagefile"
+)
+
+// A range is split before its file would pass maxFileBytes. A file that turns out a third larger ends there.
+const maxFileBytes = 12 << 20
+
+// ErrMergeOvertaken says that a schema change, a rewind, a restore or Close has made a merge's file useless.
+var ErrMergeOvertaken = errors.New("the shard has changed too much during the merge")
+
+// Merge writes a new file for one range of hashes, from the old file and from memory, while the shard goes on changing.
+//
+// Call Next until it is done, make the file durable, call Commit, call Evict until it reports false, and call Close.
+// The file takes the changes from before the merge's generation. Later ones stay in memory.
+type Merge struct {
+	shard  *Shard
+	store  *store
+	number int       // of its range
+	old    hashRange // as it was at the cut
+	last   uint64    // the last hash that the new file covers
+
+	// The cut:
+	generation          uint32
+	era                 uint16
+	stamp, expectedFrom int64
+
+	walked   hashing.KeyHash // how far the search for keys has come in the index
+	gathered bool
+	keys     []fileEntry // that memory has something of, and that Next has yet to reach
+	entries  []fileEntry // the same, of the pages of the old file that were read
+	page     int         // the next one to read
+	copied   []byte      // backs entries
+
+	writer  *pagefile.Writer
+	file    baseFile
+	written [][]byte // the keys to evict
+}
+
+// Merge begins to write the file with an ID, or returns nil if no range is due. pressed says that memory is short.
+func (s *Shard) Merge(id uint64, pressed bool) (m *Merge) {
+	s.change(func() {
+		st, d, number := s.store, s.store.disk, s.dueRange(pressed)
+		if number < 0 || d.merge != nil {
+			return
+		}
+		d.generation++
+		m = &Merge{
+			shard: s, store: st, number: number, old: d.ranges[number], writer: pagefile.NewWriter(id), file: baseFile{File: File{ID: id}},
+			generation: d.generation, era: st.Era, stamp: st.stamp, expectedFrom: st.late.expectedFrom,
+		}
+		files := uint64((m.old.fileBytes()+m.old.unmerged)/s.pool.fileBytes + 1)
+		m.last = m.old.from + (d.lastOf(number)-m.old.from)/files
+		if m.old.file != nil {
+			m.page = m.old.file.index.Seek(m.old.from)
+		}
+		d.merge = m
+	})
+	return m
+}
+
+func (m *Merge) isOvertaken() bool { return !m.isOpen() || m.store.Era != m.era }
+
+func (m *Merge) isOpen() bool {
+	return m.shard.store == m.store && m.store.disk.merge == m && m.shard.serving()
+}
+
+// Next does a slice of the work, and appends the file's next bytes, if any. done comes with the last.
+func (m *Merge) Next(dst []byte, pages *Pages) (_ []byte, done bool, err error) {
+	if m.isOvertaken() {
+		return dst, false, ErrMergeOvertaken
+	}
+	m.shard.pool.arena.Maintain()
+	if !m.gathered {
+		m.gather()
+		return dst, false, nil
+	}
+	if len(m.entries) == 0 && m.hasPages() {
+		if err := m.store.disk.supply(pages, m.readPages); err != nil {
+			return dst, false, err
+		}
+	}
+	w := m.store.borrowWorkspace()
+	defer w.giveBack()
+	for work := 0; work < scanBytes && (len(m.entries) > 0 || !m.hasPages()); work += recordWork + len(w.buffer) {
+		next, inMemory, found := m.takeNext()
+		if found && next.hash <= m.last && m.writer.Size() > m.shard.pool.fileBytes*4/3 && !m.writer.Continues(next.hash) {
+			m.last = next.hash - 1
+		}
+		if !found || next.hash > m.last {
+			dst, m.file.index = m.writer.Finish(dst)
+			m.file.Size, m.file.footerAt, m.file.entries = m.writer.Size(), m.file.index.Offset(m.file.index.Pages()), int64(m.writer.Entries())
+			return dst, true, nil
+		}
+		dst = m.write(dst, w, next, inMemory)
+	}
+	return dst, false, nil
+}
+
+// gather lists the range's keys in one segment of the index. A record that is added behind it has nothing from before the cut.
+func (m *Merge) gather() {
+	if st := m.store; st.index.Directory != nil {
+		slots := st.index.Slots(st.index.SegmentOf(m.walked))
+		for i, slot := range slots {
+			st.index.PrefetchAhead(slots, i)
+			if slot == 0 {
+				continue
+			}
+			record := st.Block(slot.Ref())
+			key, _ := record.Key()
+			e := st.entityOf(key)
+			if !e.keepsOnDisk() {
+				continue
+			}
+			if hash := st.fileHash(key); m.old.from <= hash && hash <= m.last && (deltaOf(record) != nil || st.residents(e, record) != objectSet{}) {
+				m.keys = append(m.keys, fileEntry{hash: hash, key: bytes.Clone(key)})
+			}
+		}
+		m.walked = st.index.After(m.walked)
+	}
+	if m.gathered = m.walked == 0; m.gathered {
+		slices.SortFunc(m.keys, compareEntries)
+		m.keys = slices.CompactFunc(m.keys, func(a, b fileEntry) bool { return compareEntries(a, b) == 0 })
+	}
+}
+
+func compareEntries(a, b fileEntry) int {
+	if a.hash != b.hash {
+		return cmp.Compare(a.hash, b.hash)
+	}
+	return bytes.Compare(a.key, b.key)
+}
+
+func (m *Merge) hasPages() bool {
+	f := m.old.file
+	return f != nil && m.page < f.index.Pages() && f.index.First(m.page) <= m.last
+}
+
+// readPages copies the old file's next entries, since the caller may reuse its pages before they are all written.
+func (m *Merge) readPages(pages *Pages) error {
+	entries, end, err := m.store.scan(nil, pages, m.old.file, m.page)
+	if err != nil {
+		return err
+	}
+	m.entries = slices.DeleteFunc(entries, func(e fileEntry) bool { return e.hash < m.old.from })
+	m.page, m.copied = end, m.copied[:0]
+	for i, e := range m.entries {
+		start := len(m.copied)
+		m.copied = append(append(m.copied, e.key...), e.entry...)
+		m.entries[i].key, m.entries[i].entry = m.copied[start:start+len(e.key)], m.copied[start+len(e.key):]
+	}
+	return nil
+}
+
+// takeNext returns the next entity in the order of the files.
+func (m *Merge) takeNext() (next fileEntry, inMemory, found bool) {
+	inMemory = len(m.keys) > 0 && (len(m.entries) == 0 || compareEntries(m.keys[0], m.entries[0]) <= 0)
+	inFile := len(m.entries) > 0 && (!inMemory || compareEntries(m.keys[0], m.entries[0]) == 0)
+	if inFile {
+		next, m.entries = m.entries[0], m.entries[1:]
+	}
+	if inMemory {
+		next.hash, next.key, m.keys = m.keys[0].hash, m.keys[0].key, m.keys[1:]
+	}
+	return next, inMemory, inMemory || inFile
+}
+
+// write adds an entity to the file, as it was at the cut. Resident objects that have changed since then won't be evicted, so
+// what the file has of them doesn't matter.
+func (m *Merge) write(dst []byte, w *workspace, next fileEntry, inMemory bool) []byte {
+	st, e := m.store, m.store.entityOf(next.key)
+	if !e.keepsOnDisk() {
+		return dst
+	}
+	var (
+		record block.Block
+		size   int64
+	)
+	if inMemory {
+		record = m.presentRecord(next.key)
+	}
+	updates := deltaOf(record).since(m.old.merged)
+	w.begin(next.key, record, next.entry, false)
+	w.replay(next.key, updates[:len(updates)-len(deltaOf(record).since(m.generation))])
+	w.moveTo(w.lastEra(), m.stamp, m.expectedFrom)
+	if record != nil {
+		size = st.residentBytes(e, record)
+	}
+	if size <= st.shared.entryBytes {
+		if size > 0 {
+			w.copyTo(&w.recordState, &w.record, &st.recordState, record)
+		}
+		w.trimAll()
+		size = w.residentBytes(e, w.record.Block)
+	}
+	if size > st.shared.entryBytes {
+		w.compose(next.key, st.findRecord(next.key), &m.old, next.entry)
+		m.shard.change(func() { st.adoptFrom(w, next.key) })
+		return m.writer.Add(dst, next.hash, next.key, nil)
+	}
+	if inMemory {
+		m.written = append(m.written, next.key)
+	}
+	if size == 0 {
+		return dst
+	}
+	w.buffer = w.appendEntry(w.buffer[:0], e, w.record.Block)
+	return m.writer.Add(dst, next.hash, next.key, w.buffer)
+}
+
+// presentRecord returns a key's record, if it still has one, after bringing that into the present era.
+func (m *Merge) presentRecord(key []byte) block.Block {
+	st := m.store
+	if found := st.findRecord(key); found == nil || found.Era() == st.Era {
+		return found
+	}
+	var record block.Editor
+	m.shard.change(func() { st.openRecord(&record, key).Set(&record) })
+	return record.Block
+}
+
+// Commit makes the shard read from the new file. If the file covers only the start of the range, the rest becomes a range of its own.
+func (m *Merge) Commit() error {
+	if m.isOvertaken() {
+		return ErrMergeOvertaken
+	}
+	m.shard.change(func() {
+		d := m.store.disk
+		rest, last := d.ranges[m.number], d.lastOf(m.number)
+		part := func(bytes int64) int64 { return min(share(bytes, m.last-rest.from, last-rest.from), bytes) }
+		d.ranges[m.number] = hashRange{
+			from: rest.from, file: new(m.file), merged: m.generation, evicted: rest.evicted, mergedAt: m.stamp, unmerged: part(rest.unmerged - m.old.unmerged),
+		}
+		if m.last < last {
+			rest.unmerged -= part(rest.unmerged)
+			rest.from = m.last + 1
+			d.ranges = slices.Insert(d.ranges, m.number+1, rest)
+		}
+		d.hasFiles.Store(true)
+	})
+	m.keys, m.entries, m.copied, m.writer = nil, nil, nil, nil
+	return nil
+}
+
+// Evict frees a slice of the memory whose contents the committed file has, and reports whether there is more.
+func (m *Merge) Evict() (more bool) {
+	const keysAtOnce = 64
+	if !m.isOpen() || m.store.disk.ranges[m.number].merged != m.generation {
+		return false
+	}
+	m.shard.change(func() {
+		count := min(len(m.written), keysAtOnce)
+		for _, key := range m.written[:count] {
+			m.evict(key)
+		}
+		if m.written = m.written[count:]; len(m.written) == 0 {
+			d := m.store.disk
+			d.ranges[m.number].evicted = m.generation
+			oldest := slices.MinFunc(d.ranges, func(a, b hashRange) int { return cmp.Compare(a.evicted, b.evicted) }).evicted
+			d.eras = slices.DeleteFunc(d.eras, func(e era) bool { return e.end <= oldest })
+		}
+	})
+	return len(m.written) > 0
+}
+
+func (m *Merge) evict(key []byte) {
+	st := m.store
+	hash := st.index.Hash(key)
+	slot, e := st.index.Find(key, hash), st.entityOf(key)
+	if slot == nil {
+		return
+	}
+	var record block.Editor
+	st.editRecord(&record, slot, key, hash)
+	held := openDelta(&record)
+	// In a later era, an object may be on disk that the file lacks.
+	isFiled, later := held.changed() < m.generation && st.Era == m.era, len(held.since(m.generation))
+	record.Splice(deltaHeaderBytes, len(held)-deltaHeaderBytes-later, 0)
+	for s := record.Block.FirstSection(); isFiled && s.Exists(); {
+		if o := e.object(s.Object()); o != nil && o.OnDisk || s.Object() == deltaObject && later == 0 {
+			st.releaseSection(o, record.Block, s)
+			record.RemoveSection(s)
+			s.End = s.Head
+		}
+		s = record.Block.SectionAt(s.End)
+	}
+	if !record.Block.FirstSection().Exists() {
+		record.Free()
+		st.index.Remove(hash, slot)
+		return
+	}
+	record.Compact()
+	slot.Set(&record)
+}
+
+// Close ends the merge, finished or not.
+func (m *Merge) Close() {
+	m.shard.change(func() {
+		if d := m.shard.store.disk; d.merge == m {
+			d.merge = nil
+		}
+	})
+}

@@ -1,0 +1,78 @@
+package engine
+
+import "slices"
+
+// This file decides which range to merge next.
+
+const (
+	// A range is merged once memory holds 1/mergeRatio of its file's size for it. That bounds the memory, and the bytes that are
+	// written for each one that was deferred.
+	mergeRatio = 20
+	// Less than minMergeBytes aren't worth a file, unless memory is short.
+	minMergeBytes = 32 << 10
+	// After maxFileAge a range is merged in any case, which drops what has expired.
+	maxFileAge = 24 * 60 * 60 * 1000
+)
+
+// MergeDue reports whether Merge has anything to do.
+func (s *Shard) MergeDue(pressed bool) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.dueRange(pressed) >= 0
+}
+
+// dueRange returns the number of the range to merge next, or -1. A purge comes first, and then the range that frees most memory.
+func (s *Shard) dueRange(pressed bool) int {
+	st, best := s.store, -1
+	if !st.usesDisk || !s.serving() || st.disk.Disk == nil {
+		return best
+	}
+	for i := range st.disk.ranges {
+		switch r := &st.disk.ranges[i]; {
+		case st.disk.awaitsPurge(r), r.isRemainder():
+			return i
+		case r.isDue(st.stamp, pressed) && (best < 0 || r.unmerged > st.disk.ranges[best].unmerged):
+			best = i
+		}
+	}
+	return best
+}
+
+func (r *hashRange) isDue(stamp int64, pressed bool) bool {
+	worthwhile := max(r.fileBytes()/mergeRatio, minMergeBytes)
+	if pressed {
+		worthwhile /= 8
+	}
+	isOld := max(stamp-r.mergedAt, r.mergedAt-stamp) > maxFileAge
+	return r.unmerged >= worthwhile || r.evicted < r.merged || isOld && r.unmerged+r.fileBytes() > 0
+}
+
+// fileBytes returns the size of the range's part of its file.
+func (r *hashRange) fileBytes() int64 {
+	if r.file == nil {
+		return 0
+	}
+	return r.file.footerAt - r.file.index.Offset(r.file.index.Seek(r.from))
+}
+
+// isRemainder reports whether a split has left the range with a file whose first part is outdated.
+func (r *hashRange) isRemainder() bool {
+	return r.file != nil && r.file.index.Pages() > 0 && r.file.index.First(0) < r.from
+}
+
+func (d *diskState) awaitsPurge(r *hashRange) bool {
+	return d.purgeUpTo > 0 && r.evicted <= d.purgeUpTo
+}
+
+// BeginPurge makes every range due that may hold erased data, in its file or in deferred updates.
+func (s *Shard) BeginPurge() {
+	s.change(func() { s.store.disk.purgeUpTo = s.store.disk.erasedIn })
+}
+
+// Purging reports whether some of the merges that BeginPurge has asked for have yet to end.
+func (s *Shard) Purging() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	d := s.store.disk
+	return s.serving() && d.Disk != nil && slices.ContainsFunc(d.ranges, func(r hashRange) bool { return d.awaitsPurge(&r) })
+}
