@@ -30,6 +30,8 @@ func NewBlocks(bytes int) []byte {
 type FS interface {
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// OpenDirect opens a file that no longer changes.
+	OpenDirect(path string) (DirectFile, error)
 	// Create starts a file that is written once, front to back. If it exists,
 	// it is overwritten in place, so that its blocks are not freed and allocated again.
 	Create(path string) (BulkFile, error)

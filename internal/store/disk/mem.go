@@ -89,7 +89,12 @@ func (c nameChange) apply(names map[string]*inode) {
 }
 
 // Open implements [FS].
-func (m *Mem) Open(path string) (File, error) {
+func (m *Mem) Open(path string) (File, error) { return m.open(path) }
+
+// OpenDirect implements [FS].
+func (m *Mem) OpenDirect(path string) (DirectFile, error) { return m.open(path) }
+
+func (m *Mem) open(path string) (*memFile, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	node, err := m.lookUp(path)

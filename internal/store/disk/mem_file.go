@@ -81,6 +81,14 @@ func (f *memFile) ReadAt(dst []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+func (f *memFile) readBlocks(blocks []byte, offset int64) (int, error) {
+	n, err := f.ReadAt(blocks, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return n, err
+}
+
 func (f *memFile) WriteAt(data []byte, offset int64) (n int, err error) {
 	err = f.do(func() error {
 		node, from := f.inode, int(offset)

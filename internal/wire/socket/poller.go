@@ -87,6 +87,9 @@ func (p *Poller[T]) Wake() {
 	}
 }
 
+// WakeFD returns the eventfd by which the kernel can do as Wake does, or -1 if the system has none.
+func (p *Poller[T]) WakeFD() int { return p.kernel.eventFD() }
+
 // Close frees the poller, once no goroutine calls Wait. The streams stay open.
 func (p *Poller[T]) Close() {
 	p.mu.Lock()

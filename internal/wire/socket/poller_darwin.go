@@ -58,3 +58,5 @@ func (k *kernelPoller) wake() {
 }
 
 func (k *kernelPoller) close() { _ = unix.Close(k.kqueue) } // it holds no data
+
+func (*kernelPoller) eventFD() int { return -1 }

@@ -61,3 +61,5 @@ func (k *kernelPoller) wake() {
 }
 
 func (k *kernelPoller) close() { _, _ = unix.Close(k.epoll), unix.Close(k.wakeFD) } // neither holds data
+
+func (k *kernelPoller) eventFD() int { return k.wakeFD }

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package disk
+
+const directFlag = 0
+
+// kernelQueue takes no read, so goroutines run them all.
+type kernelQueue struct{ eventFD int }
+
+func (*kernelQueue) submit([]*Read) int       { return 0 }
+func (*kernelQueue) collect(func(*Read, int)) {}
+func (*kernelQueue) close()                   {}
