@@ -159,6 +159,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "An fsync on {{ $labels.instance }} does not return."
+      - alert: LatelyDataFileDamaged
+        expr: lately_damaged_copies > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} can't read a data file, and no peer has replaced it. Start the shard's other nodes, and look at the disk."
+      - alert: LatelyAnswersLackTheDisk
+        expr: rate(lately_refusals_total{cause="disk_read"}[5m]) > ignoring(cause) 0.01 * rate(lately_reads_total[5m])
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} answers over 1% of its reads without their objects on disk. Its disk is too slow for the checks' timeouts."
       - alert: LatelyNodeSlow
         expr: lately_slow == 1
         for: 15m

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,6 +20,9 @@ import (
 // fileBytes bounds a checkpoint's files, and so the memory that it takes to write or read one.
 const fileBytes = 4 << 20
 
+// maxReuseMs is how long later checkpoints rely on an attachment's files. Damage to those therefore heals within that time.
+const maxReuseMs = 24 * 60 * 60 * 1000
+
 // Checkpoint names one of a shard's checkpoints. Its object lists its files, and is written after them.
 type Checkpoint struct {
 	Shard int
@@ -31,7 +35,16 @@ type Checkpoint struct {
 type manifest struct {
 	// Pages names the files that, when joined, are the stream of package checkpoint.
 	Pages []string `json:"pages"`
-	Bytes int64    `json:"bytes"`
+	// Bytes leaves out the Attachments, so it is about the memory that the shard needs.
+	Bytes int64 `json:"bytes"`
+	// Attachments has, for each of the shard's data files, which of the Pages hold it. Later checkpoints may name those too.
+	Attachments map[uint64]attachment `json:"attachments,omitempty"`
+}
+
+type attachment struct {
+	Pages []string `json:"pages"`
+	// Stamp is that of the checkpoint that wrote them.
+	Stamp int64 `json:"stamp"`
 }
 
 func (t Timeline) checkpointFolder(shard int) string {
@@ -63,17 +76,22 @@ var fileBuffers = sync.Pool{New: func() any { return new([fileBytes]byte) }}
 
 // PutCheckpoint stores the stream that send writes, which is of package checkpoint.
 func (t Timeline) PutCheckpoint(ctx context.Context, send func(io.Writer) error) (_ Checkpoint, bytes int64, _ error) {
+	return t.PutChanges(ctx, func(out io.Writer, _ func(uint64) bool) error { return send(out) })
+}
+
+// PutChanges is PutCheckpoint for a sender that calls wants before each attachment, and leaves it out if the archive has it already.
+func (t Timeline) PutChanges(ctx context.Context, send func(out io.Writer, wants func(attachment uint64) bool) error) (_ Checkpoint, bytes int64, _ error) {
 	buffer := fileBuffers.Get().(*[fileBytes]byte)
 	defer fileBuffers.Put(buffer)
 	w := &fileWriter{ctx: ctx, timeline: t, pending: buffer[:0]}
-	err := send(w)
+	err := send(w, w.beginAttachment)
 	if err == nil {
 		err = w.flush()
 	}
 	if err == nil {
 		err = t.archive.putJSON(ctx, t.nameOf(w.checkpoint), w.manifest)
 	}
-	return w.checkpoint, w.manifest.Bytes, err
+	return w.checkpoint, w.written, err
 }
 
 // fileWriter cuts a checkpoint's stream into files.
@@ -83,6 +101,40 @@ type fileWriter struct {
 	checkpoint Checkpoint
 	manifest   manifest
 	pending    []byte
+	written    int64
+	// attachment is the one that is being written, or 0. reusable are those of the shard's last checkpoint.
+	attachment uint64
+	reusable   map[uint64]attachment
+	// err is that of beginAttachment, which the next flush returns.
+	err error
+}
+
+func (w *fileWriter) beginAttachment(id uint64) (wanted bool) {
+	if w.err = w.flush(); w.err == nil && w.attachment == 0 {
+		w.manifest.Attachments = map[uint64]attachment{}
+		w.reusable, w.err = w.timeline.lastAttachments(w.ctx, w.checkpoint.Shard)
+	}
+	if w.attachment = id; w.err != nil {
+		return false
+	}
+	a, found := w.reusable[id]
+	if wanted = !found || w.checkpoint.Stamp-a.Stamp > maxReuseMs; wanted {
+		a = attachment{Stamp: w.checkpoint.Stamp}
+	}
+	w.manifest.Attachments[id], w.manifest.Pages = a, append(w.manifest.Pages, a.Pages...)
+	return wanted
+}
+
+func (t Timeline) lastAttachments(ctx context.Context, shard int) (map[uint64]attachment, error) {
+	all, err := t.Checkpoints(ctx, shard)
+	if err != nil || len(all) == 0 {
+		return nil, err
+	}
+	m, err := t.manifestOf(ctx, all[len(all)-1])
+	if errors.Is(err, ErrUnreadable) {
+		return nil, nil
+	}
+	return m.Attachments, err
 }
 
 func (w *fileWriter) Write(p []byte) (int, error) {
@@ -97,6 +149,9 @@ func (w *fileWriter) Write(p []byte) (int, error) {
 
 func (w *fileWriter) flush() error {
 	c := &w.checkpoint
+	if w.err != nil || w.attachment != 0 && len(w.pending) == 0 {
+		return w.err
+	}
 	if c.ID == 0 {
 		head, err := checkpoint.NewStreamReader(bytes.NewReader(w.pending), w.timeline.Cluster)
 		if err != nil {
@@ -110,7 +165,12 @@ func (w *fileWriter) flush() error {
 	if err := w.timeline.archive.put(w.ctx, w.timeline.fileFolder(c.Shard)+name, w.pending); err != nil {
 		return err
 	}
-	w.manifest = manifest{append(w.manifest.Pages, name), w.manifest.Bytes + int64(len(w.pending))}
+	w.manifest.Pages, w.written = append(w.manifest.Pages, name), w.written+int64(len(w.pending))
+	if a, found := w.manifest.Attachments[w.attachment]; found {
+		w.manifest.Attachments[w.attachment] = attachment{append(a.Pages, name), a.Stamp}
+	} else {
+		w.manifest.Bytes = w.written
+	}
 	w.pending = w.pending[:0]
 	return nil
 }
@@ -125,7 +185,7 @@ func (t Timeline) manifestOf(ctx context.Context, c Checkpoint) (m manifest, err
 	return m, err
 }
 
-// OpenCheckpoint returns a checkpoint's stream and its size. The stream fetches each file when it reaches that.
+// OpenCheckpoint returns a checkpoint's stream, and its size without attachments. The stream fetches each file when it reaches that.
 func (t Timeline) OpenCheckpoint(ctx context.Context, c Checkpoint) (_ io.Reader, bytes int64, _ error) {
 	m, err := t.manifestOf(ctx, c)
 	return &fileReader{ctx: ctx, archive: t.archive, folder: t.fileFolder(c.Shard), files: m.Pages}, m.Bytes, err

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -49,7 +50,7 @@ func (t Timeline) prune(ctx context.Context, shards int, horizon int64) (reaches
 			continue
 		}
 		neededFrom = min(neededFrom, base.Stamp)
-		if err := t.deleteCheckpointsBefore(ctx, base); err != nil {
+		if err := t.deleteCheckpointsBefore(ctx, base, checkpoints); err != nil {
 			return false, err
 		}
 	}
@@ -71,17 +72,37 @@ func (t Timeline) prune(ctx context.Context, shards int, horizon int64) (reaches
 }
 
 // deleteCheckpointsBefore also deletes the files of uploads that were never finished.
-func (t Timeline) deleteCheckpointsBefore(ctx context.Context, base Checkpoint) error {
-	kept, err := t.manifestOf(ctx, base)
+func (t Timeline) deleteCheckpointsBefore(ctx context.Context, base Checkpoint, all []Checkpoint) error {
+	kept, err := t.filesKept(ctx, base, all)
 	if err != nil {
 		return err
 	}
 	for _, folder := range []string{t.checkpointFolder(base.Shard), t.fileFolder(base.Shard)} {
-		if err := t.archive.deleteBefore(ctx, folder, fmt.Sprintf("%s%013d", folder, base.Stamp), kept.Pages); err != nil {
+		if err := t.archive.deleteBefore(ctx, folder, fmt.Sprintf("%s%013d", folder, base.Stamp), kept); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// filesKept lists the files from before the base that it, or a later checkpoint, names.
+func (t Timeline) filesKept(ctx context.Context, base Checkpoint, all []Checkpoint) (kept []string, _ error) {
+	first, _, err := t.archive.list(ctx, t.fileFolder(base.Shard), "")
+	if err != nil || len(first) == 0 || path.Base(first[0].Name) >= fmt.Sprintf("%013d", base.Stamp) {
+		return nil, err
+	}
+	for _, c := range all {
+		if c.Stamp < base.Stamp {
+			continue
+		}
+		m, err := t.manifestOf(ctx, c)
+		if err != nil && (c == base || !errors.Is(err, ErrUnreadable)) {
+			return nil, err
+		}
+		kept = append(kept, m.Pages...)
+	}
+	slices.Sort(kept)
+	return slices.Compact(kept), nil
 }
 
 // deleteBefore deletes the objects under a folder whose names come before a bound, but for those whose last parts are spared.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -32,6 +33,8 @@ type Check struct {
 	// Room, if not zero, is how long the answer may be in place of SmallAnswerBytes. ReadPath.Answer sets Needs to the length of an
 	// answer that passes it.
 	Room, Needs int
+	// Pages are what the query needs of the shard's data files. If it is nil, Answer blocks while it reads those.
+	Pages *engine.Pages
 
 	// Event is nil if the node has no event to admit.
 	Event Admitter

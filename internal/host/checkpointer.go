@@ -101,6 +101,9 @@ func (h *Host) dueForCheckpoint() (due *group, within replica.Address) {
 		oldestStamp int64
 	)
 	for _, g := range h.groups {
+		if g.damage.stopped {
+			continue
+		}
 		checkpoint, applied, _, _ := g.copy.Indexes()
 		// After an operator's recovery, the other copies refuse a checkpoint of the earlier branch, so a new one is needed.
 		if g.checkpointWanted || g.machine.Shrunk() || g.copy.BaseAt(applied).Epoch.Branch() > g.checkpoint.Base.Epoch.Branch() {

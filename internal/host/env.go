@@ -18,7 +18,7 @@ func (e *env) Stamp() (int64, bool) {
 
 func (e *env) Health(id replica.NodeID) replica.Health {
 	health := e.host.health(id)
-	health.Fit = health.Fit && !e.host.shouldYieldForRoom((*group)(e), id)
+	health.Fit = health.Fit && !e.host.shouldYieldForRoom((*group)(e), id) && (id != e.host.self || !e.damage.stopped)
 	return health
 }
 

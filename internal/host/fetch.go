@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
 )
 
@@ -23,13 +24,15 @@ type Fetch struct {
 	Urgent bool
 	// Replaces says that the copy is a voter, whose old state the checkpoint will free.
 	Replaces bool
-	asker    *group
+	// AtLeast, if not zero, is the oldest checkpoint that is of use. The peer writes a new one if need be.
+	AtLeast replica.Index
+	asker   *group
 }
 
 func (h *Host) startFetches() {
 	for _, urgent := range [...]bool{true, false} {
 		for _, g := range h.groups {
-			from := g.copy.PagesFrom()
+			from, atLeast := h.sourceFor(g)
 			if from == 0 || g.fetching || h.now.Mono < g.fetchAt || h.blocksCommits(g) != urgent {
 				continue
 			}
@@ -43,7 +46,7 @@ func (h *Host) startFetches() {
 			}
 			g.fetching = true
 			h.fetching++
-			h.out.Fetches = append(h.out.Fetches, Fetch{g.id, from, urgent, voter, g})
+			h.out.Fetches = append(h.out.Fetches, Fetch{g.id, from, urgent, voter, atLeast, g})
 		}
 	}
 }
@@ -66,11 +69,15 @@ func (h *Host) Fetched(f Fetch, c store.Checkpoint, m *store.Machine) {
 	h.fetching--
 	defer h.startFetches()
 	if m == nil {
-		g.fetchAt = h.now.Mono + fetchRetry
+		g.fetchAt = h.now.Mono + g.noteFailedFetch()
 		return
 	}
 	current := h.group(g.id) == g && c.Base.Epoch.Branch() == g.copy.Ballot().Epoch.Branch()
-	if !current || !g.copy.Install(c.Base, func(dropLog bool) { h.publishCheckpoint(g, c, dropLog) }) {
+	install := g.copy.Install
+	if current && g.machine.Damage() != nil {
+		install = g.copy.Reload
+	}
+	if !current || !install(c.Base, func(dropLog bool) { h.publishCheckpoint(g, c, dropLog) }) {
 		h.out.Retired, h.out.Obsolete = append(h.out.Retired, m), append(h.out.Obsolete, c)
 		return
 	}

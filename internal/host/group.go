@@ -57,6 +57,7 @@ type group struct {
 	checkpointForPeer        bool
 	fetching                 bool
 	fetchAt, unpinAt, shedAt replica.Instant
+	damage                   damage
 }
 
 type proposal struct {
@@ -108,7 +109,7 @@ func (g *group) setMachine(m *store.Machine) {
 		g.host.out.Retired = append(g.host.out.Retired, g.machine)
 	}
 	g.machine, g.task, g.applying = m, &store.Task{Group: g.id, Machine: m}, false
-	g.rules = shardRules{}
+	g.rules, g.damage = shardRules{}, damage{}
 	g.host.noteErasure(g.host.now.WallMs) // the node may never apply the erasures of this copy's earlier entries
 	if u := &g.host.checkpointer; u.next == g {
 		u.next = nil
@@ -238,6 +239,8 @@ func (h *Host) Applied(t *store.Task) {
 	g := h.group(t.Group)
 	switch {
 	case g == nil || g.task != t || errors.Is(t.Err, store.ErrRetired):
+	case errors.Is(t.Err, store.ErrDataDamaged):
+		h.stopApplying(g)
 	case t.Err != nil:
 		// The copy's own log is damaged, so it starts empty and is refilled by its peers. The incarnation rises by only one, so
 		// that it stays below that of any clone which this node has yet to hear of.

@@ -148,6 +148,8 @@ const (
 	AskTicket
 	// Large tries again with Check.Room, where its time and memory delay no other read.
 	Large
+	// NeedsPages tries again once Check.Pages have been read, or given up.
+	NeedsPages
 )
 
 // SmallAnswerBytes is the longest answer that ReadPath.Answer gives without Check.Room.
@@ -247,9 +249,9 @@ func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine
 	case len(r.Query.Data) == 0:
 		reply.Body = dst
 	case r.Room > 0:
-		reply.Body, reply.Position, err = v.Machine.Shard.ReadDeferring(dst, &r.Query, pending, nil, now.WallMs, &as.deferred)
+		reply.Body, reply.Position, err = v.Machine.Shard.ReadDeferring(dst, &r.Query, pending, r.Pages, now.WallMs, &as.deferred)
 	default:
-		reply.Body, reply.Position, err = v.Machine.Shard.ReadWithin(dst, &r.Query, pending, nil, now.WallMs, SmallAnswerBytes)
+		reply.Body, reply.Position, err = v.Machine.Shard.ReadWithin(dst, &r.Query, pending, r.Pages, now.WallMs, SmallAnswerBytes)
 	}
 	// The process may have been paused at any point so far, so time is checked last.
 	now.Mono = clock.Mono()
@@ -267,6 +269,12 @@ func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine
 		return refuse(wire.Unavailable, StampAhead.String(), Reply)
 	case rp.restoring.Load() && !codec.IsFollowQuery(r.Query.Data):
 		return refuse(wire.Unavailable, Restoring.String(), Reply)
+	case errors.Is(err, engine.ErrNeedsPages):
+		return refuse(wire.Unavailable, "the answer is on disk", NeedsPages)
+	case errors.Is(err, engine.ErrCorrupt) && r.Pages != nil && !r.Pages.GivenUp:
+		v.Machine.NoteDamage(err)
+		*r.Pages = engine.Pages{GivenUp: true}
+		return refuse(wire.Unavailable, err.Error(), NeedsPages)
 	case errors.Is(err, engine.ErrWrongSchema):
 		return refuse(wire.WrongSchema, err.Error(), Reply)
 	case err != nil && errors.As(err, new(engine.NeedsRoom)):

@@ -133,6 +133,17 @@ func (n *Node) Recover(ctx context.Context, group shardmap.ShardID, aboveEpoch u
 //
 // While it waits for that checkpoint, it calls onProgress in each second in which the node writes some of one, until one fails.
 func (n *Node) Backup(ctx context.Context, shard shardmap.ShardID, out io.Writer, onProgress func()) error {
+	if err := n.awaitCheckpoint(ctx, shard, onProgress); err != nil {
+		return err
+	}
+	return n.sendCheckpoint(shard, out, nil)
+}
+
+// awaitCheckpoint also waits until the checkpoint's data files hold nothing that those writes have erased.
+func (n *Node) awaitCheckpoint(ctx context.Context, shard shardmap.ShardID, onProgress func()) error {
+	if v := n.readPath.View(shard); v != nil {
+		v.Machine.BeginPurge()
+	}
 	if !n.Leads(shard) {
 		return errNotPrimary
 	}
@@ -148,7 +159,8 @@ func (n *Node) Backup(ctx context.Context, shard shardmap.ShardID, out io.Writer
 		}
 		lost = !held || c.Machine != from.Machine
 		if lost || c.Checkpoint >= from.Commit {
-			return true
+			last, _ := h.Checkpoint(shard)
+			return lost || c.Machine.IsPurged(last)
 		}
 		if c.Applied >= from.Commit && time.Since(askedAt) > time.Second {
 			askedAt = time.Now()
@@ -175,7 +187,7 @@ func (n *Node) Backup(ctx context.Context, shard shardmap.ShardID, out io.Writer
 	if lost {
 		return errNotPrimary
 	}
-	return n.sendCheckpoint(shard, out)
+	return nil
 }
 
 // Digest hashes a copy's live contents. Copies at one position have one digest.

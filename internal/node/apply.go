@@ -60,6 +60,7 @@ func (l *loop) apply(until flow.Instant) {
 	for at := now().Mono; !n.tasks.empty(); {
 		l.batch = n.tasks.take(at, l.batch, max(until-at, flow.MinSlice))
 		l.applier.Run(l.batch)
+		l.batch = slices.DeleteFunc(l.batch, n.adoptFor)
 		for _, t := range l.batch {
 			n.finishTask(t)
 		}
@@ -86,7 +87,7 @@ func (n *Node) finishTask(t *store.Task) {
 		n.snapshots <- t.Snapshot // there is only ever one
 	}
 	if t.Err != nil && !errors.Is(t.Err, store.ErrRetired) {
-		n.log.Error("a copy's log can't be read back", "group", t.Group.String(), "error", t.Err)
+		n.log.Error("a copy's log or data files can't be read back", "group", t.Group.String(), "error", t.Err)
 	}
 	n.announceCatalog(t.Machine)
 }

@@ -28,17 +28,19 @@ func (n *Node) CatalogAfter(index replica.Index) (replica.Index, *shardmap.Map, 
 }
 
 // SendCheckpoint streams a shard's checkpoint, at the pace of bulk work. It first writes a new one, unless the last suffices.
-func (n *Node) SendCheckpoint(ctx context.Context, shard shardmap.ShardID, suffices func(replica.Base) bool, out io.Writer) error {
+// That of a shard with data files never does, since those may still hold what was erased before it. wants is as in Store.SendSome.
+func (n *Node) SendCheckpoint(ctx context.Context, shard shardmap.ShardID, suffices func(replica.Base) bool, out io.Writer, wants func(file uint64) bool) error {
 	var hasOne bool
 	n.step(func(h *host.Host) {
 		last, found := h.Checkpoint(shard)
-		hasOne = found && suffices(last.Base)
+		hasOne = found && suffices(last.Base) && len(n.readPath.View(shard).Machine.Files()) == 0
 	})
-	out = pacedWriter{out, n.bulk.newPacer(false)}
-	if hasOne {
-		return n.sendCheckpoint(shard, out)
+	if !hasOne {
+		if err := n.awaitCheckpoint(ctx, shard, func() {}); err != nil {
+			return err
+		}
 	}
-	return n.Backup(ctx, shard, out, func() {})
+	return n.sendCheckpoint(shard, pacedWriter{out, n.bulk.newPacer(false)}, wants)
 }
 
 type pacedWriter struct {

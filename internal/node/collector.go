@@ -62,8 +62,18 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("lately_shards_changed_since_backup", "Shards led here whose last import, repair, erasure or schema change the newest backup lacks.", float64(n.revisedSinceBackup()))
 	c.collectCopies(s, status)
 	c.collectShards(s)
+	c.collectDataFiles(s)
 	c.collectStreams(s)
 	c.collectThrottling(s)
+}
+
+func (c collector) collectDataFiles(s scrape) {
+	var damaged float64
+	for _, m := range c.node.machines() {
+		damaged += oneIf(m.Damage() != nil)
+	}
+	s.gauge("lately_damaged_copies", "Copies that can't read a data file, and wait for a peer's state.", damaged)
+	s.gauge("lately_data_file_bytes", "Bytes of the files that hold objects with store: disk.", float64(c.node.dataBytes()))
 }
 
 func (c collector) collectStreams(s scrape) {
@@ -119,7 +129,7 @@ func (c collector) collectShards(s scrape) {
 	s.counter("lately_reads_total", "Reads answered, of one entity each.", reads)
 	s.counter("lately_updates_total", "Updates acknowledged, of one entity each.", updates)
 
-	var ids, idBytes, entities, newest int64
+	var ids, idBytes, entities, newest, unmerged int64
 	byObject, lastSaved := map[[2]string]int64{}, map[[2]string]int64{}
 	var backedUp int64
 	c.node.eachView(func(_ shardmap.ShardID, v *host.View) {
@@ -127,6 +137,7 @@ func (c collector) collectShards(s scrape) {
 			stats := v.Machine.Shard.Stats()
 			ids, idBytes, entities = ids+stats.IDs, idBytes+stats.IDBytes, entities+stats.Entities
 			newest, backedUp = max(newest, stats.Newest), max(backedUp, v.Machine.Shard.BackedUpAt())
+			unmerged += stats.UnmergedBytes
 			for _, o := range stats.Objects {
 				name := [2]string{o.Entity, o.Object}
 				byObject[name] += o.Bytes
@@ -143,6 +154,7 @@ func (c collector) collectShards(s scrape) {
 	s.gauge("lately_backup_timestamp_seconds", "When a backup last finished. A restart may set it back to 0.", float64(backedUp)/1000)
 	s.gauge("lately_remembered_ids", "Event IDs remembered, once for each entity.", float64(ids))
 	s.gauge("lately_id_memory_bytes", "Bytes that remembered IDs take.", float64(idBytes))
+	s.gauge("lately_unmerged_bytes", "Bytes of memory that merges into data files would free.", float64(unmerged))
 	s.gauge("lately_entities", "Entities in this node's copies.", float64(entities))
 	s.gauge("lately_newest_event_timestamp_seconds", "Time of the newest saved event.", float64(newest)/1000)
 }

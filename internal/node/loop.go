@@ -7,6 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/serve"
 	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
 
@@ -38,6 +39,8 @@ type loop struct {
 
 	applier store.Applier
 	batch   []*store.Task
+	// pagesRead is scratch space.
+	pagesRead []*disk.Read
 	// busySince is when the loop last woke, or last asked for another loop.
 	busySince flow.Instant
 	// polledAt is when this loop last looked at the sockets.
@@ -133,6 +136,7 @@ func (l *loop) poll(limit time.Duration) {
 func (l *loop) turn() {
 	n, began := l.node, now().Mono
 	backlog := n.tasks.backlog(began)
+	l.resumeChecks(began)
 	l.answerChecks(began)
 	answered := now().Mono
 	l.workForSlice(began, answered, backlog)

@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
 )
@@ -40,6 +38,7 @@ func (n *Node) runMaintenance() {
 			err = errors.Join(err, n.store.Scrub())
 		case <-second.C:
 			n.metrics.sample(&n.loops)
+			n.startMergesIfNeeded()
 			if err := sizer.resize(n); err != nil {
 				n.log.Error("watching a UDP socket failed; the node goes on polling it", "error", err)
 			}
@@ -55,10 +54,8 @@ func (n *Node) runMaintenance() {
 }
 
 func (n *Node) manageDiskSpace(manage func([]*store.Machine) error) error {
-	var machines []*store.Machine
-	n.eachView(func(_ shardmap.ShardID, v *host.View) { machines = append(machines, v.Machine) })
 	before := n.store.Space()
-	err := manage(machines)
+	err := manage(n.machines())
 	if space := n.store.Space(); space.Full != before.Full {
 		n.step(n.tick) // peers hear of it at once
 		if space.Full {

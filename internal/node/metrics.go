@@ -18,6 +18,7 @@ import (
 type metrics struct {
 	readSeconds, writeSeconds, syncSeconds prometheus.Histogram
 	logBytes, checkpointBytes, quorumReads prometheus.Counter
+	mergeBytes, pageReads                  prometheus.Counter
 	refusals, unsaved                      *prometheus.CounterVec
 
 	byShard []shardCounts
@@ -59,6 +60,8 @@ func newMetrics(n *Node) *metrics {
 		syncSeconds:     histogram("lately_log_sync_seconds", "Time to write and fsync a batch of the log."),
 		logBytes:        counter("lately_log_written_bytes_total", "Bytes written to the log."),
 		checkpointBytes: counter("lately_checkpoint_written_bytes_total", "Bytes written to checkpoints."),
+		mergeBytes:      counter("lately_merge_written_bytes_total", "Bytes that merges wrote to data files."),
+		pageReads:       counter("lately_data_reads_total", "Reads of data files for checks and inspections."),
 		quorumReads:     counter("lately_quorum_reads_total", "Reads that this node answered in their primary's place."),
 		refusals:        counters("lately_refusals_total", "Requests, or updates of a hot entity, that were turned away.", "cause"),
 		unsaved:         counters("lately_unsaved_updates_total", "Logged updates that added nothing.", "outcome"),

@@ -9,6 +9,7 @@
 //	link           dials one peer, and sends it what must be read back from the log (link.go)
 //	large reader   builds large answers, one at a time (largeread.go)
 //	background     writes checkpoints and sweeps, in slices (background.go)
+//	merges         writes and verifies data files, if the schema has objects on disk (merges.go)
 //	maintenance    frees what the host has finished with, manages disk space, and sizes the loops (maintenance.go, cleanup.go, sizing.go)
 package node
 
@@ -110,6 +111,8 @@ type Node struct {
 	bulk                    bulkLimiter
 	cleanup                 cleanupQueue
 	largeReader             largeReader
+	pageReads               *disk.ReadQueue
+	merging                 bool // it belongs to runMaintenance
 	buffers                 bufferTracker
 	metrics                 *metrics
 	largeRequests           *semaphore.Weighted
@@ -162,9 +165,11 @@ func Open(config Config) (*Node, error) {
 	n.readPath = n.host.ReadPath()
 	n.metrics = newMetrics(n)
 	n.largeReader.init(n)
+	n.pageReads = disk.NewReadQueue(n.loops.poller.WakeFD(), n.loops.poller.Wake)
 	n.server = serve.New(serve.Config{
 		Self: config.Self, Map: config.Map, ReadPath: n.readPath, Clock: systemClock{}, MemoryBudget: config.MemoryBudget,
 		MemoryUsed: n.pool.Used, Metrics: n.metrics, Defer: n.largeReader.add, Archived: config.OnApplied != nil,
+		ReadPages: n.readPages,
 	})
 	n.step(n.tick)
 	config.Metrics.MustRegister(collector{n})
@@ -235,6 +240,7 @@ func (n *Node) Close() error {
 	}
 	n.goroutines.Wait()
 	n.loops.reserveThreads(0)
+	n.pageReads.Close()
 	n.loops.poller.Close()
 	n.eachView(func(_ shardmap.ShardID, v *host.View) { v.Machine.Close() })
 	return errors.Join(n.store.Close(), n.mark.Close())
@@ -246,6 +252,11 @@ func (n *Node) eachView(use func(shardmap.ShardID, *host.View)) {
 			use(id, v)
 		}
 	}
+}
+
+func (n *Node) machines() (machines []*store.Machine) {
+	n.eachView(func(_ shardmap.ShardID, v *host.View) { machines = append(machines, v.Machine) })
+	return machines
 }
 
 // closeWithNode closes the connection when the node stops, or when the result is called.

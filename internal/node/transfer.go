@@ -51,8 +51,11 @@ func (n *Node) newTransfer(conn net.Conn, urgent bool) transfer {
 	return transfer{conn, n.bulk.newPacer(true)}
 }
 
-// fetch loads a peer's checkpoint of one group. The request is the group and an urgent flag.
+// fetch loads a peer's checkpoint of one group. The request is the group and an urgent flag, and then AtLeast unless that is zero.
 func (n *Node) fetch(f host.Fetch) {
+	if v := n.readPath.View(f.Group); v != nil && f.AtLeast != 0 {
+		n.log.Warn("replacing a copy from a peer", "group", f.Group.String(), "because", v.Machine.Damage())
+	}
 	checkpoint, machine, err := n.receivePages(f)
 	if err != nil && n.ctx.Err() == nil {
 		n.log.Warn("fetching a checkpoint failed", "group", f.Group.String(), "peer", n.shards.Load().Name(f.From), "error", err)
@@ -80,8 +83,11 @@ func (n *Node) receivePages(f host.Fetch) (store.Checkpoint, *store.Machine, err
 		return store.Checkpoint{}, nil, err
 	}
 	defer n.closeWithNode(conn)()
-	request := wire.AppendFrame(nil, varint.Append(nil, uint64(f.Group), varint.Flags(f.Urgent)))
-	if err := writeWithin(conn, request, transferTimeout); err != nil {
+	request := varint.Append(nil, uint64(f.Group), varint.Flags(f.Urgent))
+	if f.AtLeast != 0 {
+		request = varint.Append(request, uint64(f.AtLeast))
+	}
+	if err := writeWithin(conn, wire.AppendFrame(nil, request), transferTimeout); err != nil {
 		return store.Checkpoint{}, nil, err
 	}
 	return n.store.Receive(f.Group, bufio.NewReaderSize(n.newTransfer(conn, f.Urgent), transferBuffer))
@@ -96,17 +102,21 @@ func (n *Node) servePages(conn net.Conn) {
 	r := varint.NewReader(request)
 	group := replica.ReadGroup(&r)
 	r.Flags(&urgent)
-	if r.Err() != nil {
+	hasOne := true
+	if r.More() {
+		n.step(func(h *host.Host) { hasOne = h.EnsureCheckpoint(group, replica.Index(r.Uvarint())) })
+	}
+	if r.Err() != nil || !hasOne {
 		return
 	}
 	out := bufio.NewWriterSize(n.newTransfer(conn, urgent), transferBuffer)
-	if n.sendCheckpoint(group, out) == nil {
+	if n.sendCheckpoint(group, out, nil) == nil {
 		_ = out.Flush() // the receiver notices a short stream, and asks again
 	}
 }
 
-// sendCheckpoint streams the newest checkpoint of a copy, and keeps its file from being reused meanwhile.
-func (n *Node) sendCheckpoint(group shardmap.ShardID, out io.Writer) error {
+// sendCheckpoint streams the newest checkpoint of a copy, and keeps its file from being reused meanwhile. wants is as in Store.SendSome.
+func (n *Node) sendCheckpoint(group shardmap.ShardID, out io.Writer, wants func(file uint64) bool) error {
 	var checkpoint store.Checkpoint
 	var found bool
 	n.step(func(h *host.Host) {
@@ -119,7 +129,10 @@ func (n *Node) sendCheckpoint(group shardmap.ShardID, out io.Writer) error {
 		return errors.New("this node has no checkpoint of " + group.String())
 	}
 	defer n.cleanup.pin(checkpoint, -1)
-	err := n.store.Send(checkpoint, out)
+	err := n.store.SendSome(checkpoint, out, wants)
+	if v := n.readPath.View(group); v != nil && errors.Is(err, store.ErrDataDamaged) && v.Machine.Damage() == nil {
+		v.Machine.Verify(n.ctx.Err) // if a merge has replaced the file, a new checkpoint is enough
+	}
 	if errors.Is(err, disk.ErrDamaged) {
 		n.unreadable(group, err)
 	}

@@ -71,6 +71,24 @@ func (c *Copy) onOffer(m *Message) {
 	c.send(m.From, &Message{Kind: Ack, Refused: true, Prev: m.Prev, End: Position{Index: c.verified()}})
 }
 
+// Reload is Install for a copy whose state can't be read. It also takes a checkpoint that the copy has passed, if the log still has the
+// entries after it. The copy then starts again as after a crash, with all its votes and acknowledgements.
+func (c *Copy) Reload(b Base, save func(dropLog bool)) bool {
+	if b.Index > c.commit {
+		return c.Install(b, save)
+	}
+	if !c.log.has(b.Position) {
+		return false
+	}
+	c.Resign()
+	save(false)
+	c.log.compact(b.Index)
+	stored := c.stored
+	*c = *New(c.env, c.self, c.group, c.place, Saved{Ballot: c.ballot, Log: c.log, Commit: c.commit})
+	c.stored, c.unstored = stored, true
+	return true
+}
+
 // PagesFrom names the node whose checkpoint the copy needs, or is zero.
 func (c *Copy) PagesFrom() NodeID { return c.pagesFrom }
 

@@ -135,10 +135,7 @@ func (w *Worker) retryHeld(now flow.Instant) {
 		due = min(due, r.until)
 		return false
 	})
-	for _, out := range w.retried {
-		out.flush() // an outbox that is listed again has nothing left to send
-	}
-	w.retried = slices.Delete(w.retried, 0, len(w.retried))
+	w.flushRetried()
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -146,6 +143,13 @@ func (w *Worker) retryHeld(now flow.Instant) {
 	h.reads = append(reads, arrived...)
 	h.spare = slices.Delete(arrived, 0, len(arrived))
 	h.due.Store(min(h.due.Load(), int64(due)))
+}
+
+func (w *Worker) flushRetried() {
+	for _, out := range w.retried {
+		out.flush() // an outbox that is listed again has nothing left to send
+	}
+	w.retried = slices.Delete(w.retried, 0, len(w.retried))
 }
 
 // retry reports whether the read has ended.
@@ -164,7 +168,7 @@ func (w *Worker) retry(now flow.Instant, r *heldRead) (ended bool) {
 	reply, next := w.answer(r.operation, ticket, !expired)
 	r.until = min(r.until, now+holdLimit(r.operation)) // it may now wait for something else
 	switch {
-	case next == host.Large:
+	case next == host.Large, next == host.NeedsPages:
 	case next == host.Reply || expired:
 		server.countRead(r.Shard, &reply)
 		r.end(reply)

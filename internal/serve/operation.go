@@ -3,6 +3,7 @@ package serve
 import (
 	"bytes"
 
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
@@ -15,6 +16,7 @@ import (
 type operation struct {
 	wire.Op
 	check   host.Check
+	pages   engine.Pages
 	server  *Server
 	session *Session
 	// rights and sessionAsks are the session's, as of the turn that received the operation.
@@ -59,17 +61,23 @@ func (op *operation) detach() *operation {
 	kept := *op
 	kept.Query, kept.Command, kept.scratch = bytes.Clone(op.Query), bytes.Clone(op.Command), new([]byte)
 	kept.parse()
+	kept.pages.List = clonePages(op.pages.List)
 	return &kept
 }
 
 // try answers the questions, and admits the event if it could. room is as in host.Check.
+// If it returns host.NeedsPages, it has parked a copy of the operation.
 func (op *operation) try(dst []byte, ticket replica.Ticket, room int, mayWait bool) (reply wire.Reply, next host.Next, needs int) {
 	readPath, check := op.server.readPath, &op.check
 	check.Ticket, check.Room, check.Needs, check.MayWait, check.AwaitsRoster, check.Event = ticket, room, 0, mayWait, false, nil
+	check.Pages = &op.pages
 	if op.Writes() && !op.admitted {
 		check.Event, op.refusal, op.failedEntries = op, nil, readPath.FailedEntries(op.Shard)
 	}
 	reply, next = readPath.Answer(dst, check, op.server.config.Clock)
+	if next == host.NeedsPages && !op.park() {
+		return op.try(dst, ticket, room, mayWait)
+	}
 	return reply, next, check.Needs
 }
 
@@ -151,8 +159,8 @@ func (r DeferredRead) Key() []byte { return r.op.check.Query.Key }
 // it needs. It passes a refusal on even where a worker would have held the read, and the client then asks again.
 func (s *Server) AnswerDeferred(r DeferredRead, room int) (needs int) {
 	r.op.now = s.config.Clock.Mono()
-	reply, _, needs := r.op.try(nil, r.ticket, room, false)
-	if needs == 0 {
+	reply, next, needs := r.op.try(nil, r.ticket, room, false)
+	if s.startPageReads(); needs == 0 && next != host.NeedsPages {
 		s.countRead(r.op.Shard, &reply)
 		r.op.end(reply)
 		r.Session.out.flush()

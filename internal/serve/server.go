@@ -19,6 +19,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -36,6 +37,8 @@ type Config struct {
 	Defer func(DeferredRead)
 	// Archived says that the node has an archive, so clients must watch for the promotion of a standby.
 	Archived bool
+	// ReadPages starts reads of data files, and must not block or keep the slice. The shell later passes each to Worker.Resume.
+	ReadPages func([]*disk.Read)
 	// NeverQuiet lets a simulation with few clients gather writes and hold acknowledgements, as a busy node does.
 	NeverQuiet bool
 }
@@ -61,6 +64,7 @@ type Server struct {
 	memory memoryPressure
 	hot    hotEntities
 	held   heldReads
+	parked parkedReads
 	acks   ackSchedule
 	news   news
 
@@ -77,6 +81,7 @@ func New(config Config) *Server {
 	s.memory.demand = pressure.NewDemand(config.MemoryBudget)
 	s.memory.withRetries = pressure.NewDemand(config.MemoryBudget)
 	s.held.due.Store(int64(flow.Never))
+	s.parked.due.Store(int64(flow.Never))
 	s.acks.due.Store(int64(flow.Never))
 	s.inquiries.due.Store(int64(flow.Never))
 	s.news.primaries = make([]announcedPrimary, len(config.Map.Shards))
@@ -131,7 +136,7 @@ func (s *Server) WantsStep() bool {
 
 // Due returns when Worker.RunDue next has something to do.
 func (s *Server) Due() flow.Instant {
-	return flow.Instant(min(s.held.due.Load(), s.acks.due.Load(), s.inquiries.due.Load()))
+	return flow.Instant(min(s.held.due.Load(), s.parked.due.Load(), s.acks.due.Load(), s.inquiries.due.Load()))
 }
 
 // DelayedReads counts the reads that have waited in the node's sockets for long enough to make a client inquire.

@@ -31,9 +31,11 @@ type Worker struct {
 	queued    []operation
 	queries   []byte
 	lookahead engine.Lookahead
+	// unreadPages is for the answers that can't wait for the disk.
+	unreadPages engine.Pages
 
 	answerBuffer, commandBuffer []byte
-	// retried are the outboxes that retryHeld has added to.
+	// retried are the outboxes that held or parked reads have added to.
 	retried []*outbox
 }
 
@@ -168,6 +170,7 @@ func (w *Worker) HoldReplies() { w.holdsReplies = true }
 // Flush runs the queued operations, and sends the replies so far. The sessions may then go to another worker.
 func (w *Worker) Flush() {
 	w.runQueued()
+	w.server.startPageReads()
 	w.flushReplies(nil)
 	w.holdsReplies = false
 }
@@ -197,13 +200,15 @@ func (w *Worker) End() {
 func (w *Worker) RunDue(now flow.Instant, idle bool) {
 	w.server.inquiries.tell(&w.server.news, now)
 	w.retryHeld(now)
+	w.expireParked(now)
+	w.server.startPageReads()
 	if idle {
 		now += flow.ShortWait
 	}
 	w.server.acks.flushUntil(now)
 }
 
-// read returns the reply to an operation's questions, unless it has held or deferred the operation.
+// read returns the reply to an operation's questions, unless it has held, parked or deferred the operation.
 func (w *Worker) read(op *operation) (_ wire.Reply, ended bool) {
 	server, right := w.server, rightToAsk(&op.check.Query)
 	switch {
@@ -218,12 +223,19 @@ func (w *Worker) read(op *operation) (_ wire.Reply, ended bool) {
 	if right == wire.RightAdmin {
 		op.session.audit("inspect")
 	}
-	reply, next := w.answer(op, 0, true)
+	return w.answerOrHold(op, 0, true)
+}
+
+func (w *Worker) answerOrHold(op *operation, ticket replica.Ticket, mayWait bool) (_ wire.Reply, ended bool) {
+	server := w.server
+	reply, next := w.answer(op, ticket, mayWait)
 	switch {
-	case next == host.Reply:
+	case next == host.Large, next == host.NeedsPages:
+		return reply, false
+	case next == host.Reply, !mayWait:
 		server.countRead(op.Shard, &reply)
 		return reply, true
-	case next == host.Large, server.held.add(&heldRead{operation: op, until: w.now + holdLimit(op), needsTicket: next == host.AskTicket}):
+	case server.held.add(&heldRead{operation: op, until: w.now + holdLimit(op), ticket: ticket, needsTicket: next == host.AskTicket}):
 		return reply, false
 	}
 	server.config.Metrics.Refused("too_many_waiting", 1)

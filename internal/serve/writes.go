@@ -321,7 +321,8 @@ func (w *Worker) answerAfterSaving(shard shardmap.ShardID, write *pendingWrite, 
 	if write.session.Unsent() > 0 {
 		return saved
 	}
-	s, check := w.server, host.Check{Tag: write.tag, Shard: shard, SavesFirst: true}
+	s, check := w.server, host.Check{Tag: write.tag, Shard: shard, SavesFirst: true, Pages: &w.unreadPages}
+	w.unreadPages.Reset()
 	check.Query.Parse(write.query)
 	reply, _ := s.readPath.Answer(append(w.answerBuffer[:0], saved.Body...), &check, s.config.Clock)
 	if reply.Status != wire.OK || len(reply.Body) > flow.FullBytes {

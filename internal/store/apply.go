@@ -21,10 +21,14 @@ type Task struct {
 	// Snapshot, if set, asks for a checkpoint of the state after the last entry.
 	Snapshot *Snapshot
 
-	// Err is set by the Applier if none of the entries was applied.
+	// Err is set by the Applier if none of the entries counts as applied.
 	Err error
 	// ErasedAt is set by the Applier to the stamp of the first entry with engine.Job.MayErase, or to 0.
 	ErasedAt int64
+	// Adopts is set by the Applier if the shell is to call Machine.AdoptBusy, where it may block.
+	Adopts bool
+	// adopted says that Adopt has run since the Applier returned the task.
+	adopted bool
 }
 
 // Bytes is about how much work the task is.
@@ -50,6 +54,7 @@ type Applier struct {
 	jobs   []engine.Job
 	buffer []byte
 	result []byte
+	pages  engine.Pages
 }
 
 // Run applies the tasks together, so that the engine can look ahead across shards.
@@ -66,6 +71,9 @@ func (a *Applier) Run(tasks []*Task) {
 		// The log may be trimmed behind a retired machine before that is closed.
 		if t.Machine.closed || t.Err != nil && t.Machine.retired.Load() {
 			t.Err = ErrRetired
+		}
+		if t.Err == nil && t.Machine.Shard != nil && t.Machine.Shard.HasFiles() {
+			t.Err = a.adoptWithoutDisk(t)
 		}
 		if t.Err == nil && t.Machine.Shard != nil {
 			a.addJobs(t)
@@ -99,7 +107,13 @@ func (a *Applier) addJobs(t *Task) {
 // finish reports the task's results from the first of the jobs, and returns the other jobs.
 func (a *Applier) finish(t *Task, jobs []engine.Job) []engine.Job {
 	m := t.Machine
-	t.ErasedAt = 0
+	t.ErasedAt, t.Adopts = 0, false
+	if m.Shard != nil && m.Shard.HasFiles() {
+		if t.Err = m.files.noteDamage(m.Shard.Err()); t.Err != nil {
+			return jobs[len(t.Entries):]
+		}
+		t.Adopts = m.Shard.WantsAdoption() && !m.files.adopting.Swap(true)
+	}
 	if onApplied := a.Store.config.OnApplied; onApplied != nil && m.Shard != nil {
 		onApplied(t.Group, t.Entries)
 	}
@@ -110,7 +124,7 @@ func (a *Applier) finish(t *Task, jobs []engine.Job) []engine.Job {
 		case m.Shard != nil:
 			m.recent.Review(&jobs[0])
 			if jobs[0].MayErase && t.ErasedAt == 0 {
-				t.ErasedAt = e.Stamp
+				t.ErasedAt, m.files.mayHoldErased = e.Stamp, true
 			}
 			if t.Tokens[i] != nil {
 				for _, outcome := range jobs[0].Outcomes {

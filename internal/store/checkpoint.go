@@ -18,6 +18,8 @@ type Checkpoint struct {
 	Serial uint64
 	Base   replica.Base
 	Bytes  int64
+	// generation is that of its machine's data files.
+	generation uint64
 }
 
 // Snapshot is a checkpoint in the making. A task takes it; then Step writes it out
@@ -42,6 +44,7 @@ type Snapshot struct {
 	ids       idChain
 	keptBytes int64
 	takenFrom int64 // the machine's Bytes
+	files     []engine.File
 	// The checkpoint's own file is filled first and committed last.
 	writer, idWriter *checkpoint.Writer
 }
@@ -81,6 +84,9 @@ func (c *Snapshot) take(m *Machine) {
 		return
 	}
 	m.snapshot = m.Shard.Snapshot()
+	m.closeReplacedFiles()
+	c.files, c.generation = m.snapshot.Files(), m.files.generation
+	c.store.data.holdFor(c.Checkpoint, c.files)
 	ids := m.snapshot.IDs()
 	if files, from := c.store.planIDFiles(c.Serial, m.savedIDs, ids); files != nil {
 		m.snapshot.DetachIDs(from)
@@ -98,6 +104,7 @@ func (c *Snapshot) Step() (done bool, err error) {
 	c.Machine.endSnapshot()
 	if err == nil {
 		c.Machine.savedIDs = c.ids
+		c.Machine.files.noteSaved(c.files, c.generation)
 	}
 	c.Machine.mu.Unlock()
 	for _, w := range []*checkpoint.Writer{c.writer, c.idWriter} {
@@ -180,10 +187,11 @@ func (s *Store) Scrub() error {
 		return nil
 	}
 	s.log.Rotate()
-	return errors.Join(s.log.Scrub(), checkpoint.Scrub(s.config.FS, s.checkpointDir()), checkpoint.Scrub(s.config.FS, s.idDir()))
+	return errors.Join(s.log.Scrub(), s.deleteUnusedData(), checkpoint.Scrub(s.config.FS, s.checkpointDir()), checkpoint.Scrub(s.config.FS, s.idDir()))
 }
 
 // Remove deletes a checkpoint that no durable record names any more.
 func (s *Store) Remove(c Checkpoint) error {
+	defer s.data.releaseFor(c)
 	return errors.Join(checkpoint.Remove(s.config.FS, s.checkpointDir(), uint32(c.Group), c.Serial), s.releaseIDFiles(c.Group, c.Serial))
 }

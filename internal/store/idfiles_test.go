@@ -29,6 +29,7 @@ type busyShard struct {
 	machine *Machine
 	codec   *codec.Codec
 	now     int64
+	index   uint64
 	last    Checkpoint
 	digest  uint64 // at the last checkpoint
 }
@@ -38,17 +39,23 @@ func newBusyShard(t *testing.T, seed uint64) *busyShard {
 	if err != nil {
 		t.Fatal(err)
 	}
+	b := newShardWith(t, seed, parsed)
+	b.apply(codec.SetSchema(parsed))
+	return b
+}
+
+func newShardWith(t *testing.T, seed uint64, parsed *schema.Schema) *busyShard {
 	b := &busyShard{t: t, files: disk.NewMem(seed), now: 1_700_000_000_000}
 	b.store, b.config = bootstrap(t, b.files)
 	b.config.MinIDFileBytes, b.store.config.MinIDFileBytes = 1, 1
 	b.machine, b.codec = b.store.NewMachine(0), codec.New(parsed, b.config.Map.Secret, 1)
 	t.Cleanup(func() { b.machine.Close() })
-	b.apply(codec.SetSchema(parsed))
 	return b
 }
 
 func (b *busyShard) apply(command []byte) {
-	new(engine.Applier).Apply([]engine.Job{{Shard: b.machine.Shard, Stamp: b.now, Data: codec.AppendCommand(nil, command)}})
+	b.index++
+	new(engine.Applier).Apply([]engine.Job{{Shard: b.machine.Shard, Index: b.index, Stamp: b.now, Data: codec.AppendCommand(nil, command)}})
 }
 
 func (b *busyShard) snapshot() (*Snapshot, error) {

@@ -24,6 +24,7 @@ type Machine struct {
 	// saved is the size of its last checkpoint, and savedFrom what Bytes was when that was taken.
 	saved, savedFrom atomic.Int64
 	shrunk           atomic.Bool
+	files            machineFiles
 
 	// mu is held by whoever applies, sweeps or takes a slice of a snapshot. Readers don't take it.
 	mu        sync.Mutex
@@ -41,10 +42,12 @@ func (s *Store) NewMachine(group shardmap.ShardID) *Machine {
 	if group == shardmap.Catalog {
 		return &Machine{catalog: catalog.New()}
 	}
-	return &Machine{
+	m := &Machine{
 		Shard:  engine.NewShard(s.config.Pool, s.config.Map.Secret, int(group), len(s.config.Map.Shards)),
-		recent: NewRecentBatches(s.config.Pool),
+		recent: NewRecentBatches(s.config.Pool), files: machineFiles{store: s, group: group},
 	}
+	m.Shard.UseDisk(&m.files)
+	return m
 }
 
 // Retire says that the machine's copy no longer needs it, nor its entries in the log. Unlike Close, it never waits.
@@ -81,6 +84,7 @@ func (m *Machine) Sweep() bool {
 	more := m.Shard.Sweep()
 	if !more {
 		m.recent.compact()
+		m.closeReplacedFiles()
 	}
 	return more
 }
@@ -96,7 +100,8 @@ func (m *Machine) Digest() (index replica.Index, digest uint64, err error) {
 	case m.Shard == nil:
 		return m.index, xxh3.Hash(m.catalog.Marshal()), nil
 	}
-	return m.index, m.Shard.Digest(), nil
+	digest = m.Shard.Digest()
+	return m.index, digest, m.files.noteDamage(m.Shard.Err())
 }
 
 // Close frees the memory. Work that is queued for the machine fails with ErrRetired.
@@ -107,6 +112,7 @@ func (m *Machine) Close() {
 		m.endSnapshot()
 		m.Shard.Close()
 		m.recent.Close()
+		m.files.keepOnly(nil)
 	}
 	m.closed = true
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/store/disk"
@@ -40,6 +41,7 @@ func Open(config Config) (*Store, State, error) {
 		return nil, State{}, err
 	}
 	s := &Store{config: config, incarnationSalt: salt}
+	s.data.users, s.data.lists = map[checkpoint.Ref]int{}, map[uint64][]engine.File{}
 	p := &replay{self: config.Self, groups: map[shardmap.ShardID]*replayedGroup{}, incarnations: map[shardmap.NodeID]uint64{}}
 	options := wal.Options{Cluster: config.Map.Cluster, SegmentBytes: config.SegmentBytes, Rand: config.Rand, Each: config.Each}
 	log, found, err := wal.Open(config.FS, filepath.Join(config.Dir, "log"), options, p.visit)
@@ -58,7 +60,7 @@ func Open(config Config) (*Store, State, error) {
 }
 
 func (s *Store) recover(p *replay, found wal.Recovery) (state State, err error) {
-	for _, dir := range []string{s.checkpointDir(), s.idDir()} {
+	for _, dir := range []string{s.checkpointDir(), s.idDir(), s.dataDir()} {
 		if err := checkpoint.RemoveDrafts(s.config.FS, dir); err != nil {
 			return state, err
 		}
@@ -174,6 +176,7 @@ func (s *Store) loadCopy(g *replayedGroup, newestSerial uint64) (Copy, error) {
 			c.Machine.Close()
 			c.Machine = nil
 			s.idFiles.release(c.Checkpoint.Serial)
+			s.data.releaseFor(c.Checkpoint)
 		}
 		if c.Machine == nil {
 			c.Checkpoint, c.Machine = Checkpoint{Group: g.checkpoint.Group}, s.NewMachine(g.checkpoint.Group)
@@ -206,5 +209,5 @@ func (s *Store) removeUnpublished(files []checkpoint.Ref, copies []Copy) error {
 			}
 		}
 	}
-	return s.removeUnusedIDFiles()
+	return errors.Join(s.removeUnusedIDFiles(), s.deleteUnnamedData())
 }

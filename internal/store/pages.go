@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/store/disk"
@@ -95,17 +96,20 @@ func damaged(err error) error {
 	return fmt.Errorf("%w checkpoint: %w", disk.ErrDamaged, err)
 }
 
-// load builds a machine from the pages, handing each to also as it goes.
+// load builds a machine from the pages, handing each to also as it goes. A stream's attachments become its data files.
 func (s *Store) load(c Checkpoint, from source, also func(page []byte) error) (*Machine, error) {
 	m := s.NewMachine(c.Group)
 	m.index = c.Base.Index
 	var bytes int64
 	err := s.eachPageOf(from, func(page []byte) error {
+		if from.Attachment() != 0 {
+			return damaged(m.load(page))
+		}
 		bytes += int64(len(page))
 		return errors.Join(damaged(m.load(page)), also(page))
 	})
 	if err == nil && m.Shard != nil {
-		err = damaged(m.Shard.FinishLoad())
+		err = m.finishLoad(c)
 	}
 	if err != nil {
 		m.Close()
@@ -117,6 +121,22 @@ func (s *Store) load(c Checkpoint, from source, also func(page []byte) error) (*
 		s.idFiles.holdLoaded(c.Serial, from.idFiles)
 	}
 	return m, nil
+}
+
+func (m *Machine) finishLoad(c Checkpoint) error {
+	files := m.Shard.Files()
+	for _, file := range files {
+		if err := m.files.open(file); err != nil { // again, if a stream has brought it
+			return err
+		}
+	}
+	if err := m.Shard.FinishLoad(); err != nil {
+		return damaged(err)
+	}
+	m.files.store.data.holdFor(c, files)
+	m.files.noteSaved(files, 0)
+	m.files.mayHoldErased = true
+	return nil
 }
 
 // loadFile loads the checkpoint with c's group and serial, and fills in the rest of c.
@@ -136,10 +156,19 @@ func (s *Store) loadFile(c *Checkpoint) (*Machine, error) {
 	})
 }
 
-// Send streams a checkpoint, its IDs included, verifying it on the way. Any failure to read it is disk.ErrDamaged.
-func (s *Store) Send(c Checkpoint, out io.Writer) error {
+// Send streams a checkpoint, with its IDs and data files, verifying it on the way. Any failure to read it is disk.ErrDamaged.
+func (s *Store) Send(c Checkpoint, out io.Writer) error { return s.SendSome(c, out, nil) }
+
+// SendSome is Send, but calls wants before each data file, unless it is nil, and leaves out those that the receiver has already.
+func (s *Store) SendSome(c Checkpoint, out io.Writer, wants func(file uint64) bool) error {
 	to := &watchedWriter{Writer: out}
-	err := s.send(c, to)
+	files := s.data.of(c)
+	err := s.send(c, files, to)
+	for _, file := range files {
+		if err == nil && (wants == nil || wants(file.ID)) {
+			err = s.sendData(c.Group, file, to)
+		}
+	}
 	if to.failed || errors.Is(err, disk.ErrDamaged) {
 		return err
 	}
@@ -158,7 +187,7 @@ func (w *watchedWriter) Write(p []byte) (int, error) {
 	return n, err
 }
 
-func (s *Store) send(c Checkpoint, out io.Writer) error {
+func (s *Store) send(c Checkpoint, files []engine.File, out io.Writer) error {
 	r, err := s.open(c)
 	if err != nil {
 		return err
@@ -171,7 +200,11 @@ func (s *Store) send(c Checkpoint, out io.Writer) error {
 	if err := s.eachPageOf(r, w.Page); err != nil {
 		return err
 	}
-	return w.Commit()
+	var attachments []uint64
+	for _, file := range files {
+		attachments = append(attachments, file.ID)
+	}
+	return w.CommitBefore(attachments)
 }
 
 // Receive takes what another node's Send wrote, into a durable file and a new
@@ -209,6 +242,7 @@ func (s *Store) Receive(group shardmap.ShardID, in io.Reader) (Checkpoint, *Mach
 	}
 	if err := w.Commit(); err != nil {
 		m.Close()
+		s.data.releaseFor(c)
 		return c, nil, err
 	}
 	c.Bytes = w.Size()

@@ -86,7 +86,7 @@ func (s *Store) KeepSpace(machines []*Machine) error { return s.manageSpace(mach
 
 func (s *Store) manageSpace(machines []*Machine, probe int64) error {
 	needed := s.checkpointRoomNeeded(machines)
-	err := errors.Join(s.holdBallast(needed), s.log.Prepare())
+	err := errors.Join(s.deleteUnusedDataIfShort(needed), s.holdBallast(needed), s.log.Prepare())
 
 	s.ballast.mu.Lock()
 	defer s.ballast.mu.Unlock()
@@ -131,12 +131,12 @@ func (s *Store) takesFile(bytes int64) bool {
 	return !errors.Is(err, disk.ErrFull)
 }
 
-// checkpointRoomNeeded is the most room that new checkpoints of all the machines could take, one at a time.
+// checkpointRoomNeeded is the most room that new checkpoints of all the machines could take, one at a time, each after a merge.
 func (s *Store) checkpointRoomNeeded(machines []*Machine) int64 {
 	var growth, largest int64
 	for _, m := range machines {
 		bytes := m.Bytes()
-		growth, largest = growth+max(bytes-m.saved.Load(), 0), max(largest, bytes)
+		growth, largest = growth+max(bytes-m.saved.Load(), 0), max(largest, bytes+m.files.largest.Load())
 		// Ordinarily a checkpoint is only worth replacing for its room if that halves it.
 		from := m.savedFrom.Load()
 		worthwhile := from / 2
@@ -152,7 +152,8 @@ func (s *Store) checkpointRoomNeeded(machines []*Machine) int64 {
 const minShrinkBytes = 256 << 10
 
 // Shrunk reports whether so much has expired since the machine's last checkpoint that a new one should replace it.
-func (m *Machine) Shrunk() bool { return m.shrunk.Load() }
+// That is also so if the checkpoint keeps many data files that merges have replaced, or any that may hold erased data.
+func (m *Machine) Shrunk() bool { return m.shrunk.Load() || m.pinsReplacedFiles() }
 
 func (m *Machine) noteSaved(bytes, from int64) {
 	m.saved.Store(bytes)

@@ -57,6 +57,7 @@ type Store struct {
 	serial  atomic.Uint64
 	header  []byte
 	idFiles idFiles
+	data    dataFiles
 	ballast ballast
 	space   atomic.Pointer[Space]
 

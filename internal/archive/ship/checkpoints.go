@@ -25,7 +25,9 @@ func (s *Shipper) shipCheckpoints(ctx context.Context) error {
 		suffices := func(b replica.Base) bool {
 			return archive.PositionOf(b.Position).Reaches(sent.after) && isWithin(b.Stamp, interval/2)
 		}
-		c, bytes, err := s.timeline.PutCheckpoint(ctx, func(out io.Writer) error { return s.node.SendCheckpoint(ctx, shard, suffices, out) })
+		c, bytes, err := s.timeline.PutChanges(ctx, func(out io.Writer, wants func(uint64) bool) error {
+			return s.node.SendCheckpoint(ctx, shard, suffices, out, wants)
+		})
 		if err != nil {
 			return fmt.Errorf("%v: %w", shard, err)
 		}

@@ -63,8 +63,8 @@ type Node interface {
 	Map() *shardmap.Map
 	// Serves reports whether the node is a group's primary, has applied all that was acknowledged before the call, and trusts its clock.
 	Serves(shardmap.ShardID) bool
-	// SendCheckpoint streams a shard's checkpoint: the one on disk if that suffices, or else a new one.
-	SendCheckpoint(ctx context.Context, shard shardmap.ShardID, suffices func(replica.Base) bool, out io.Writer) error
+	// SendCheckpoint streams a shard's checkpoint: the one on disk if that suffices, or else a new one. It leaves out the data files that aren't wanted.
+	SendCheckpoint(ctx context.Context, shard shardmap.ShardID, suffices func(replica.Base) bool, out io.Writer, wants func(file uint64) bool) error
 	// CatalogAfter is as in store.Machine.
 	CatalogAfter(replica.Index) (replica.Index, *shardmap.Map, []catalog.Job)
 	// AskPeers gives use the Progress of each peer that answers.

@@ -301,7 +301,7 @@ func (n *fakeNode) AskPeers(_ context.Context, use func(*Progress)) {
 	}
 }
 
-func (n *fakeNode) SendCheckpoint(_ context.Context, shard shardmap.ShardID, suffices func(replica.Base) bool, out io.Writer) error {
+func (n *fakeNode) SendCheckpoint(_ context.Context, shard shardmap.ShardID, suffices func(replica.Base) bool, out io.Writer, _ func(uint64) bool) error {
 	var saved []byte
 	n.world.locked(func() {
 		h := n.world.shards[shard]

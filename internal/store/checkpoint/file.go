@@ -29,14 +29,39 @@ func parseName(name string) (ref Ref, ok bool) {
 	return ref, err == nil && ref.name() == name
 }
 
-// draft is a file that gets its final name once it is whole and durable.
-type draft struct {
+// Path returns where the file is, once it is published.
+func (r Ref) Path(dir string) string { return filepath.Join(dir, r.name()) }
+
+// Draft is a file that gets its final name once it is whole and durable.
+type Draft struct {
 	fs   disk.FS
 	path string // the final one
 	file disk.BulkFile
 }
 
-func (d *draft) publish() error {
+// NewDraft starts a file of any contents, over the blocks of the last one removed. The caller must Publish or Discard it.
+func NewDraft(files disk.FS, dir string, ref Ref) (*Draft, error) {
+	if err := files.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	path := ref.Path(dir)
+	// The old name must be gone for good before the bytes change.
+	if files.Rename(filepath.Join(dir, spareName), path+draftSuffix) == nil {
+		if err := files.SyncDir(dir); err != nil {
+			return nil, err
+		}
+	}
+	file, err := files.Create(path + draftSuffix)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{files, path, file}, nil
+}
+
+func (d *Draft) Write(data []byte) (int, error) { return d.file.Write(data) }
+
+// Publish makes the file durable under its final name. If it fails, the file is either absent or whole.
+func (d *Draft) Publish() error {
 	err := d.file.Finish()
 	if err == nil {
 		err = d.fs.Rename(d.path+draftSuffix, d.path)
@@ -48,34 +73,24 @@ func (d *draft) publish() error {
 	return d.fs.SyncDir(filepath.Dir(d.path))
 }
 
-func (d *draft) discard() {
+// Discard deletes the file.
+func (d *Draft) Discard() {
 	d.file.Abandon()
 	d.remove()
 }
 
 // remove may fail: RemoveDrafts takes what is left at the next start.
-func (d *draft) remove() { _ = d.fs.Remove(d.path + draftSuffix) }
+func (d *Draft) remove() { _ = d.fs.Remove(d.path + draftSuffix) }
 
 // Create starts a checkpoint file. The caller must Commit or Abort it.
 func Create(files disk.FS, dir string, cluster [16]byte, group uint32, serial uint64, meta []byte) (*Writer, error) {
-	if err := files.MkdirAll(dir); err != nil {
-		return nil, err
-	}
-	path := filepath.Join(dir, Ref{group, serial}.name())
-	// The old name must be gone for good before the bytes change.
-	if files.Rename(filepath.Join(dir, spareName), path+draftSuffix) == nil {
-		if err := files.SyncDir(dir); err != nil {
-			return nil, err
-		}
-	}
-	file, err := files.Create(path + draftSuffix)
+	d, err := NewDraft(files, dir, Ref{group, serial})
 	if err != nil {
 		return nil, err
 	}
-	d := &draft{files, path, file}
-	w, err := NewStreamWriter(file, cluster, group, serial, meta)
+	w, err := NewStreamWriter(d, cluster, group, serial, meta)
 	if err != nil {
-		d.discard()
+		d.Discard()
 		return nil, err
 	}
 	w.file = d
@@ -85,7 +100,7 @@ func Create(files disk.FS, dir string, cluster [16]byte, group uint32, serial ui
 // Open opens a committed checkpoint. If there is none, the error matches fs.ErrNotExist.
 func Open(files disk.FS, dir string, cluster [16]byte, group uint32, serial uint64) (*Reader, error) {
 	ref := Ref{group, serial}
-	path := filepath.Join(dir, ref.name())
+	path := ref.Path(dir)
 	file, err := files.Open(path)
 	if err != nil {
 		return nil, err
@@ -120,7 +135,7 @@ func List(files disk.FS, dir string) ([]Ref, error) {
 // Create may bring it back. Its file is kept for reuse until Scrub, so a Reader
 // that is still open may then report damage.
 func Remove(files disk.FS, dir string, group uint32, serial uint64) error {
-	path := filepath.Join(dir, Ref{group, serial}.name())
+	path := Ref{group, serial}.Path(dir)
 	err := files.Rename(path, filepath.Join(dir, spareName))
 	if errors.Is(err, disk.ErrFull) {
 		err = files.Remove(path)

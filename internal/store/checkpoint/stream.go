@@ -8,6 +8,9 @@
 // Each checksum continues the one before it, so pages that are missing, out of
 // order or from another checkpoint are caught where they occur, and only a
 // whole checkpoint has a valid end frame.
+//
+// A stream may have attachments, which are a shard's data files. A marker frame and a frame of their serial numbers then stand in for
+// the end frame. Each attachment follows as a stream of its own, so its bytes are the same after any checkpoint.
 package checkpoint
 
 import (
@@ -28,6 +31,7 @@ const (
 	frameHeaderBytes = 8
 	refBytes         = 12
 	endLength        = math.MaxUint32
+	markerLength     = math.MaxUint32 - 1
 
 	// readStepBytes keeps a false length from claiming memory before its bytes arrive.
 	readStepBytes = 256 << 10
@@ -46,7 +50,7 @@ type Ref struct {
 // Writer writes a checkpoint. After an error, every later call returns it.
 type Writer struct {
 	out      io.Writer
-	file     *draft // nil for a stream
+	file     *Draft // nil for a stream
 	header   [frameHeaderBytes]byte
 	checksum uint32
 	size     int64
@@ -98,17 +102,28 @@ func (w *Writer) Commit() error {
 	w.frame(endLength, nil)
 	err := w.err
 	if err == nil && w.file != nil {
-		err = w.file.publish()
+		err = w.file.Publish()
 		w.file = nil
 	}
 	w.Abort()
 	return err
 }
 
+// CommitBefore ends a stream that the caller follows with the streams of these attachments.
+func (w *Writer) CommitBefore(attachments []uint64) error {
+	if len(attachments) == 0 {
+		return w.Commit()
+	}
+	defer w.Abort()
+	w.frame(markerLength, nil)
+	list, err := binary.Append(nil, binary.LittleEndian, attachments)
+	return errors.Join(err, w.Page(list))
+}
+
 // Abort discards a file that has not been committed. After Commit it does nothing.
 func (w *Writer) Abort() {
 	if w.file != nil {
-		w.file.discard()
+		w.file.Discard()
 	}
 	w.file, w.err = nil, errFinished
 }
@@ -126,6 +141,11 @@ type Reader struct {
 	checksum uint32
 	offset   int64
 	err      error
+
+	cluster    [16]byte
+	attachment uint64
+	// unread lists the attachments after that one.
+	unread []byte
 }
 
 // NewStreamReader reads the start of a checkpoint. It never reads past the checkpoint's end.
@@ -134,30 +154,30 @@ func NewStreamReader(in io.Reader, cluster [16]byte) (*Reader, error) {
 }
 
 func newReader(in io.Reader, cluster [16]byte, name string) (*Reader, error) {
-	r := &Reader{in: in, name: name}
-	if err := r.readHead(cluster); err != nil {
+	r := &Reader{in: in, name: name, cluster: cluster}
+	if err := r.readHead(&r.ref); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
+	r.meta = slices.Clone(r.page[refBytes:])
 	return r, nil
 }
 
-func (r *Reader) readHead(cluster [16]byte) error {
+func (r *Reader) readHead(ref *Ref) error {
+	r.checksum = 0
 	preamble := make([]byte, disk.PreambleBytes)
 	if err := r.fill(preamble); err != nil {
 		return err
 	}
-	if err := format.CheckPreamble(preamble, cluster); err != nil {
+	if err := format.CheckPreamble(preamble, r.cluster); err != nil {
 		return err
 	}
-	end, err := r.readFrame()
-	if err != nil {
+	if _, err := r.readFrame(); err != nil {
 		return err
 	}
-	if end || len(r.page) < refBytes {
+	if len(r.page) < refBytes {
 		return fmt.Errorf("%w: it has no name", disk.ErrDamaged)
 	}
-	r.ref = Ref{binary.LittleEndian.Uint32(r.page), binary.LittleEndian.Uint64(r.page[4:])}
-	r.meta = slices.Clone(r.page[refBytes:])
+	*ref = Ref{binary.LittleEndian.Uint32(r.page), binary.LittleEndian.Uint64(r.page[4:])}
 	return nil
 }
 
@@ -167,14 +187,17 @@ func (r *Reader) Ref() Ref { return r.ref }
 // Meta returns the bytes with which the checkpoint was created.
 func (r *Reader) Meta() []byte { return r.meta }
 
+// Attachment returns the serial number of the attachment that the last page is of, or 0.
+func (r *Reader) Attachment() uint64 { return r.attachment }
+
 // Next returns the next page, verified, which is valid until the next call.
-// It returns io.EOF only after a whole checkpoint.
+// It returns io.EOF only after a whole checkpoint, and all its attachments.
 func (r *Reader) Next() ([]byte, error) {
 	if r.err != nil {
 		return nil, r.err
 	}
 	offset := r.offset
-	switch end, err := r.readFrame(); {
+	switch end, err := r.readPage(); {
 	case err != nil:
 		r.err = fmt.Errorf("%s at offset %d: %w", r.name, offset, err)
 	case end:
@@ -185,16 +208,39 @@ func (r *Reader) Next() ([]byte, error) {
 	return nil, r.err
 }
 
-func (r *Reader) readFrame() (end bool, err error) {
+// readPage goes on into the next attachment at the end of a stream.
+func (r *Reader) readPage() (end bool, err error) {
+	for {
+		kind, err := r.readFrame()
+		if kind == markerLength && r.attachment == 0 {
+			_, err = r.readFrame()
+			r.unread = slices.Clone(r.page)
+		}
+		if err != nil || kind == 0 || len(r.unread) < 8 {
+			return kind != 0, err
+		}
+		r.attachment, r.unread = binary.LittleEndian.Uint64(r.unread), r.unread[8:]
+		var found Ref
+		if err := r.readHead(&found); err != nil {
+			return false, err
+		}
+		if found != (Ref{r.ref.Group, r.attachment}) {
+			return false, fmt.Errorf("%w: %s is not the attachment that it lists", disk.ErrDamaged, found.name())
+		}
+	}
+}
+
+// readFrame returns endLength, markerLength, or 0 for a page.
+func (r *Reader) readFrame() (kind uint32, err error) {
 	if err := r.fill(r.header[:]); err != nil {
-		return false, err
+		return 0, err
 	}
 	length := binary.LittleEndian.Uint32(r.header[:])
-	if length == endLength {
-		end, length = true, 0
+	if length >= markerLength {
+		kind, length = length, 0
 	}
 	if length > MaxPageBytes {
-		return false, fmt.Errorf("%w: impossible page length", disk.ErrDamaged)
+		return 0, fmt.Errorf("%w: impossible page length", disk.ErrDamaged)
 	}
 	r.page = r.page[:0]
 	for len(r.page) < int(length) {
@@ -202,14 +248,14 @@ func (r *Reader) readFrame() (end bool, err error) {
 		step := min(int(length)-have, readStepBytes)
 		r.page = slices.Grow(r.page, step)[:have+step]
 		if err := r.fill(r.page[have:]); err != nil {
-			return false, err
+			return 0, err
 		}
 	}
 	r.checksum = disk.Checksum(disk.Checksum(r.checksum, r.header[:4]), r.page)
 	if r.checksum != binary.LittleEndian.Uint32(r.header[4:]) {
-		return false, fmt.Errorf("%w: wrong checksum", disk.ErrDamaged)
+		return 0, fmt.Errorf("%w: wrong checksum", disk.ErrDamaged)
 	}
-	return end, nil
+	return kind, nil
 }
 
 func (r *Reader) fill(dst []byte) error {

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+const (
+	// A merge rests for up to maxMergeRest after each pacerSlice, which makes about 30 MB/s. The rest shrinks while merges stay due.
+	maxMergeRest = 8 * time.Millisecond
+	// mergePoll is how often a node with objects on disk looks for a merge.
+	mergePoll = 100 * time.Millisecond
+	// verifyEvery is how often each data file is read whole, so that damage is found while the other copies are good.
+	verifyEvery = 24 * time.Hour
+)
+
+// startMergesIfNeeded starts the goroutines that look after data files, once the schema has an object on disk.
+func (n *Node) startMergesIfNeeded() {
+	if n.merging || !n.shards.Load().Schema.UsesDisk() && n.dataBytes() == 0 {
+		return
+	}
+	n.merging = true
+	n.goroutines.Go(n.runMerges)
+	n.goroutines.Go(n.verifyDataFiles)
+}
+
+func (n *Node) dataBytes() (bytes int64) {
+	for _, m := range n.machines() {
+		for _, file := range m.Files() {
+			bytes += file.Size
+		}
+	}
+	return bytes
+}
+
+// isPressed reports whether the node is near the use of memory at which it begins to refuse.
+func (n *Node) isPressed() bool {
+	return n.pool.Used() > pressure.ReserveStart(n.config.MemoryBudget)/8*7
+}
+
+func (n *Node) runMerges() {
+	rest, purgedAt := maxMergeRest, time.Time{}
+	for n.ctx.Err() == nil {
+		machines := n.machines()
+		if time.Since(purgedAt) > n.config.EraseWithin/4 {
+			purgedAt = time.Now()
+			for _, m := range machines {
+				m.BeginPurge()
+			}
+		}
+		rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
+		if merge := n.store.NextMerge(machines, n.isPressed()); merge != nil {
+			n.runMerge(merge, rest)
+			rest = rest * 7 / 8
+		} else {
+			rest = min(2*rest+pacerSlice, maxMergeRest)
+			retry.Sleep(n.ctx, mergePoll)
+		}
+	}
+}
+
+func (n *Node) runMerge(merge *store.Merge, rest time.Duration) {
+	pace := n.bulk.newPacer(false)
+	done, err := merge.Step()
+	for ; !done; done, err = merge.Step() {
+		if n.ctx.Err() != nil {
+			merge.Close()
+			return
+		}
+		n.checkpointSteps.Add(1) // a backup may be waiting for it
+		if !n.isPressed() {
+			pace.pauseAtLeast(rest)
+		}
+	}
+	n.metrics.mergeBytes.Add(float64(merge.Written()))
+	if err != nil && !errors.Is(err, store.ErrRetired) && !errors.Is(err, engine.ErrMergeOvertaken) {
+		n.log.Error("merging updates into a data file failed", "error", err)
+		retry.Sleep(n.ctx, time.Second)
+	}
+}
+
+// verifyDataFiles spreads each pass over verifyEvery. It takes the shards in any order, so that restarts favour none.
+func (n *Node) verifyDataFiles() {
+	for retry.Sleep(n.ctx, time.Second) {
+		machines, perPage := n.machines(), verifyEvery/time.Duration(n.dataBytes()/engine.MaxPageBytes+1)
+		for _, i := range rand.Perm(len(machines)) {
+			machines[i].Verify(func() error {
+				retry.Sleep(n.ctx, min(perPage, time.Second))
+				return n.ctx.Err()
+			})
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package serve
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+const (
+	// maxParkedBytes bounds the buffers that the disk has yet to fill. Past it, checks are answered from memory at once.
+	maxParkedBytes = 32 << 20
+	// maxInspectionWait is longer than a check's wait, since an inspection has no answer without its pages.
+	maxInspectionWait = 2 * time.Second
+)
+
+// parkedRead waits for pages of its shard's data files. It has taken no lease and admitted no event, so it is as if it arrived when
+// it is resumed. Past its deadline it is answered from memory, and the engine flags the answers that needed the pages.
+type parkedRead struct {
+	op    *operation
+	until flow.Instant
+	fetch store.PageFetch
+	bytes int64
+	// unread counts the fetch's reads that have yet to finish.
+	unread atomic.Int64
+	// place is its index in parkedReads.waiting, or -1 once a worker has taken it.
+	place int
+}
+
+type parkedReads struct {
+	// due is no later than the first deadline, or flow.Never.
+	due       atomic.Int64
+	bytes     atomic.Int64
+	anyUnsent atomic.Bool
+
+	// mu guards these, and each read's place.
+	mu      sync.Mutex
+	waiting []*parkedRead
+	unsent  []*disk.Read
+}
+
+// diskDeadline leaves a quarter of the caller's time for the answer's way back.
+func (op *operation) diskDeadline() flow.Instant {
+	limit := flow.MaxHold
+	if codec.IsInspection(op.Query) {
+		limit = maxInspectionWait
+	}
+	if op.TimeLeft == 0 {
+		return op.now + limit
+	}
+	return min(op.now+limit, op.arrival+op.TimeLeft*3/4)
+}
+
+// park reports whether a copy of the operation now waits for its pages. If not, the operation is ready for another try.
+func (op *operation) park() bool {
+	p, pages := &op.server.parked, &op.pages
+	view := op.server.readPath.View(op.Shard)
+	if pages.GivenUp || view == nil || op.now >= op.diskDeadline() || p.bytes.Load() > maxParkedBytes {
+		op.giveUpPages()
+		return false
+	}
+	r := &parkedRead{op: op.detach(), until: op.diskDeadline()}
+	if !r.fetch.Prepare(view.Machine, r.op.pages.List, r) {
+		pages.Reset()
+		return false
+	}
+	r.bytes = int64(len(op.Query)+len(op.Command)+r.fetch.Bytes()) + heldOverhead
+	r.unread.Store(int64(len(r.fetch.Reads)))
+	p.bytes.Add(r.bytes)
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r.place, p.waiting = len(p.waiting), append(p.waiting, r)
+	for i := range r.fetch.Reads {
+		p.unsent = append(p.unsent, &r.fetch.Reads[i].Read)
+	}
+	p.anyUnsent.Store(true)
+	p.due.Store(min(p.due.Load(), int64(r.until)))
+	return true
+}
+
+func (op *operation) giveUpPages() {
+	op.server.config.Metrics.Refused("disk_read", 1)
+	op.pages = engine.Pages{GivenUp: true}
+}
+
+// clonePages returns pages that outlast the buffers that they were read into.
+func clonePages(pages []engine.Page) []engine.Page {
+	pages = slices.Clone(pages)
+	for i := range pages {
+		pages[i].Data = bytes.Clone(pages[i].Data)
+	}
+	return pages
+}
+
+// startPageReads passes on the reads of all the operations that were parked since its last call, so that they share a system call.
+func (s *Server) startPageReads() {
+	if p := &s.parked; p.anyUnsent.Load() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.anyUnsent.Store(false)
+		s.config.ReadPages(p.unsent)
+		p.unsent = slices.Delete(p.unsent, 0, len(p.unsent))
+	}
+}
+
+// take reports whether the caller is the one to answer the read.
+func (p *parkedReads) take(r *parkedRead) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if r.place < 0 {
+		return false
+	}
+	last := len(p.waiting) - 1
+	p.waiting[r.place], p.waiting[last].place = p.waiting[last], r.place
+	p.waiting, r.place = slices.Delete(p.waiting, last, last+1), -1
+	if last == 0 {
+		p.due.Store(int64(flow.Never))
+	}
+	return true
+}
+
+// expired returns the reads whose deadlines have come, and sets due for the others.
+func (p *parkedReads) expired(now flow.Instant) (reads []*parkedRead) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	due := flow.Never
+	for _, r := range p.waiting {
+		if r.until <= now {
+			reads = append(reads, r)
+		} else {
+			due = min(due, r.until)
+		}
+	}
+	p.due.Store(int64(due))
+	return reads
+}
+
+// Resume takes reads from Config.ReadPages that have finished, and answers the operations that now have all their pages.
+func (w *Worker) Resume(now flow.Instant, reads []*disk.Read) {
+	p := &w.server.parked
+	for _, read := range reads {
+		r := read.Owner.(*parkedRead)
+		if r.unread.Add(-1) > 0 {
+			continue
+		}
+		if err := r.fetch.Finish(); p.take(r) {
+			w.resume(now, r.op, err == nil)
+		}
+		r.fetch.Release()
+		p.bytes.Add(-r.bytes)
+	}
+	w.server.startPageReads()
+	w.flushRetried()
+}
+
+func (w *Worker) expireParked(now flow.Instant) {
+	p := &w.server.parked
+	if now < flow.Instant(p.due.Load()) {
+		return
+	}
+	for _, r := range p.expired(now) {
+		if p.take(r) {
+			w.resume(now, r.op, false)
+		}
+	}
+	w.flushRetried()
+}
+
+func (w *Worker) resume(now flow.Instant, op *operation, hasPages bool) {
+	if w.now, op.now = now, now; !hasPages {
+		op.giveUpPages()
+	}
+	if reply, ended := w.answerOrHold(op, op.check.Ticket, op.check.MayWait); ended {
+		op.end(reply)
+		w.retried = append(w.retried, &op.session.out)
+	}
+}

@@ -1,0 +1,206 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/store/disk"
+)
+
+// ErrDataDamaged reports a data file that can't be read. Unlike a checkpoint, it can't be written again from memory.
+var ErrDataDamaged = fmt.Errorf("%w data file", disk.ErrDamaged)
+
+// machineFiles are a machine's open data files. It implements engine.Disk.
+type machineFiles struct {
+	store *Store
+	group shardmap.ShardID
+
+	// mu is never held during a read.
+	mu   sync.Mutex
+	byID map[uint64]*openFile
+
+	damage   atomic.Pointer[error]
+	adopting atomic.Bool
+	// largest is the size of the largest file so far. replaced is that of the last checkpoint's files which the machine has done with.
+	largest, replaced atomic.Int64
+	// The last checkpoint has savedGeneration. One with purgedGeneration lists no file that the last purge found to hold erased data.
+	savedGeneration, purgedGeneration atomic.Uint64
+	purging                           atomic.Bool
+
+	// The machine's lock guards the rest.
+	saved []engine.File
+	// generation counts the files that were replaced.
+	generation uint64
+	// merging is the ID of the file that a merge is writing, or 0.
+	merging       uint64
+	mayHoldErased bool
+}
+
+// openFile is closed once its machine and all reads have released it.
+type openFile struct {
+	disk.DirectFile
+	id    uint64
+	users atomic.Int64
+}
+
+// open replaces any open file with the same ID.
+func (f *machineFiles) open(file engine.File) error {
+	ref := dataRef(f.group, file.ID)
+	direct, err := f.store.config.FS.OpenDirect(ref.Path(f.store.dataDir()))
+	if err != nil {
+		return err
+	}
+	f.store.data.hold(ref)
+	opened := &openFile{DirectFile: direct, id: file.ID}
+	opened.users.Store(1)
+	f.largest.Store(max(f.largest.Load(), file.Size))
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.byID == nil {
+		f.byID = map[uint64]*openFile{}
+	}
+	if earlier := f.byID[file.ID]; earlier != nil {
+		f.release(earlier)
+	}
+	f.byID[file.ID] = opened
+	return nil
+}
+
+// acquire returns nil if the file has been replaced.
+func (f *machineFiles) acquire(id uint64) *openFile {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	file := f.byID[id]
+	if file != nil {
+		file.users.Add(1)
+	}
+	return file
+}
+
+func (f *machineFiles) release(file *openFile) {
+	if file.users.Add(-1) == 0 {
+		_ = file.Close() // it was only read
+		f.store.data.release(dataRef(f.group, file.id))
+	}
+}
+
+// closeReplacedFiles is called under the machine's lock.
+func (m *Machine) closeReplacedFiles() {
+	if m.files.largest.Load() > 0 {
+		kept := map[uint64]bool{m.files.merging: true}
+		for _, file := range m.Shard.Files() {
+			kept[file.ID] = true
+		}
+		m.files.keepOnly(kept)
+	}
+}
+
+func (f *machineFiles) keepOnly(kept map[uint64]bool) {
+	f.mu.Lock()
+	for _, id := range slices.Sorted(maps.Keys(f.byID)) {
+		if !kept[id] {
+			f.release(f.byID[id])
+			delete(f.byID, id)
+			f.generation++
+		}
+	}
+	f.mu.Unlock()
+	f.countReplaced()
+}
+
+func (f *machineFiles) noteSaved(files []engine.File, generation uint64) {
+	f.saved = files
+	f.savedGeneration.Store(generation)
+	f.countReplaced()
+}
+
+func (f *machineFiles) countReplaced() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var bytes int64
+	for _, file := range f.saved {
+		if f.byID[file.ID] == nil {
+			bytes += file.Size
+		}
+	}
+	f.replaced.Store(bytes)
+}
+
+// replacedPerCheckpoint bytes of replaced files are worth one byte of a new checkpoint. Checkpoints then add a quarter to what merges write.
+const replacedPerCheckpoint = 4
+
+func (m *Machine) pinsReplacedFiles() bool {
+	f := &m.files
+	replaced := f.replaced.Load()
+	return replaced > 0 && (replaced > replacedPerCheckpoint*max(m.saved.Load(), minShrinkBytes) || f.store.Space().Full) ||
+		f.savedGeneration.Load() < f.purgedGeneration.Load()
+}
+
+// ReadAt implements engine.Disk.
+func (f *machineFiles) ReadAt(id uint64, dst []byte, offset int64) error {
+	file := f.acquire(id)
+	if file == nil {
+		return ErrRetired
+	}
+	defer f.release(file)
+	return f.noteDamage(readData(file.DirectFile, id, offset, len(dst), func(data []byte) error {
+		copy(dst, data)
+		return nil
+	}))
+}
+
+// noteDamage returns the error as an ErrDataDamaged, unless it is nil.
+func (f *machineFiles) noteDamage(err error) error {
+	if err == nil {
+		return nil
+	}
+	if !errors.Is(err, ErrDataDamaged) {
+		err = fmt.Errorf("%w: %w", ErrDataDamaged, err)
+	}
+	f.damage.CompareAndSwap(nil, new(err))
+	return err
+}
+
+// NoteDamage records that one of the machine's data files can't be read.
+func (m *Machine) NoteDamage(err error) { _ = m.files.noteDamage(err) }
+
+// Damage returns the first failure to read one of the machine's data files. Only another copy can then replace the machine.
+func (m *Machine) Damage() error {
+	if err := m.files.damage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Files lists the machine's data files.
+func (m *Machine) Files() []engine.File {
+	if m.Shard == nil || !m.Shard.HasFiles() {
+		return nil
+	}
+	return m.Shard.Files()
+}
+
+// Verify reads the machine's data files whole, and notes any damage. It calls pause after each page, and ends if that fails.
+func (m *Machine) Verify(pause func() error) {
+	for _, file := range m.Files() {
+		held := m.files.acquire(file.ID)
+		if held == nil {
+			continue
+		}
+		err := m.files.store.scanData(m.files.group, file, func([]byte) error { return pause() })
+		m.files.release(held)
+		if errors.Is(err, ErrDataDamaged) {
+			m.NoteDamage(err)
+		}
+		if err != nil {
+			return
+		}
+	}
+}

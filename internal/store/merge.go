@@ -1,0 +1,151 @@
+package store
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+
+	"github.com/latelydb/lately/internal/engine"
+)
+
+// Merge writes one new data file, from an old one and the updates that memory holds for its range, while the machine goes on applying.
+// A crash before the next checkpoint loses only the work.
+type Merge struct {
+	machine *Machine
+	merge   *engine.Merge
+	id      uint64
+	writer  *dataWriter
+	buffer  []byte
+	// committed says that the shard reads the new file. What is left is to free the memory.
+	committed bool
+}
+
+// NextMerge begins a merge for the first of the machines that has one due, or returns nil. pressed says that memory is short, which
+// makes any range due that has something to free.
+func (s *Store) NextMerge(machines []*Machine, pressed bool) *Merge {
+	for _, m := range machines {
+		// The ballast has room for one more file, which a checkpoint must then give back.
+		if s.Space().Full && m.files.replaced.Load() > 0 {
+			return nil
+		}
+	}
+	for _, m := range machines {
+		if m.Shard == nil || m.Damage() != nil || !m.files.purging.Load() && !m.Shard.MergeDue(pressed) {
+			continue
+		}
+		var id uint64
+		// It is random because a transfer takes the file to other nodes.
+		if binary.Read(cmp.Or(s.config.Rand, rand.Reader), binary.LittleEndian, &id) != nil {
+			return nil
+		}
+		if merge := m.beginMerge(id|1, pressed); merge != nil {
+			return merge
+		}
+	}
+	return nil
+}
+
+func (m *Machine) beginMerge(id uint64, pressed bool) *Merge {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.closed || m.files.merging != 0 {
+		return nil
+	}
+	m.endPurgeIfDone()
+	merge := m.Shard.Merge(id, pressed)
+	if merge == nil {
+		return nil
+	}
+	m.files.merging = id
+	return &Merge{machine: m, merge: merge, id: id}
+}
+
+// Written is the size of the new file so far.
+func (g *Merge) Written() int64 {
+	if g.writer == nil {
+		return 0
+	}
+	return g.writer.Size
+}
+
+// Step does one slice. After an error the shard keeps its old file.
+func (g *Merge) Step() (done bool, err error) {
+	m := g.machine
+	if g.committed {
+		err = m.withPages(func(*engine.Pages) error {
+			done = !g.merge.Evict()
+			return nil
+		})
+	} else {
+		err = g.write()
+	}
+	if done || err != nil {
+		g.Close()
+	}
+	return done || err != nil, err
+}
+
+func (g *Merge) write() (err error) {
+	m, last := g.machine, false
+	if g.writer == nil {
+		g.writer, err = m.files.create(g.id)
+		return err
+	}
+	g.buffer = g.buffer[:0]
+	err = m.withPages(func(pages *engine.Pages) (err error) {
+		g.buffer, last, err = g.merge.Next(g.buffer, pages)
+		return err
+	})
+	if err == nil && len(g.buffer) > 0 {
+		err = g.writer.write(g.buffer)
+	}
+	if err != nil || !last {
+		return err
+	}
+	if err := g.writer.finish(); err != nil {
+		return err
+	}
+	g.committed = true
+	return m.withPages(func(*engine.Pages) error { return g.merge.Commit() })
+}
+
+// Close gives up a merge that Step hasn't ended.
+func (g *Merge) Close() {
+	g.writer.discard()
+	m := g.machine
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	g.merge.Close()
+	if m.files.merging = 0; m.closed {
+		m.files.keepOnly(nil)
+		return
+	}
+	m.closeReplacedFiles()
+	m.endPurgeIfDone()
+}
+
+// BeginPurge makes a merge due for each data file that may hold erased data. When they are done, Shrunk asks for a checkpoint.
+func (m *Machine) BeginPurge() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if f := &m.files; !m.closed && (f.largest.Load() > 0 || f.merging != 0) {
+		if m.Shard.BeginPurge(); f.mayHoldErased || m.Shard.Purging() {
+			f.mayHoldErased = false
+			f.purging.Store(true)
+		}
+		m.endPurgeIfDone()
+	}
+}
+
+func (m *Machine) endPurgeIfDone() {
+	if f := &m.files; f.purging.Load() && f.merging == 0 && !m.Shard.Purging() {
+		m.closeReplacedFiles()
+		f.purgedGeneration.Store(f.generation)
+		f.purging.Store(false)
+	}
+}
+
+// IsPurged reports whether the data files of one of the machine's checkpoints hold nothing that was erased before BeginPurge.
+func (m *Machine) IsPurged(c Checkpoint) bool {
+	return !m.files.purging.Load() && c.generation >= m.files.purgedGeneration.Load()
+}
