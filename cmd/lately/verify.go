@@ -55,6 +55,7 @@ is breaking. That cluster must have the example schema, and is sent test events.
 	flags.IntVar(&options.Parallel, "parallel", min(max(runtime.NumCPU()/2, 1), 8), "clusters at a time")
 	flags.StringVar(&options.Dir, "data", "", "the `DIR` for the clusters, and for the evidence of a failure (default: the temporary directory)")
 	flags.StringSliceVar(&options.Brokers, "brokers", nil, "send some events through new topics at these Kafka brokers, `HOST:PORT`, and break their consumers too")
+	flags.BoolVar(&options.OnDisk, "on-disk", false, "give the objects with a keep of a day or more store: disk")
 	flags.IntVar(&options.Rate, "rate", 1000, "calls a second, on each cluster")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the faults and the traffic (default: a new one)")
 	flags.DurationVar(&watch.Duration, "duration", time.Minute, "with --addr: how long to send; an interrupt ends it early")
@@ -106,7 +107,7 @@ is breaking. That cluster must have the example schema, and is sent test events.
 // checkVerifyMode refuses a flag that would silently do nothing.
 func checkVerifyMode(cmd *cobra.Command) error {
 	flags := cmd.Flags()
-	for _, name := range []string{"faults", "kinds", "nodes", "shards", "parallel", "data", "brokers"} {
+	for _, name := range []string{"faults", "kinds", "nodes", "shards", "parallel", "data", "brokers", "on-disk"} {
 		if flags.Changed(name) && (flags.Changed("addr") || flags.Changed("judge")) {
 			return fmt.Errorf("--%s is for clusters that verify starts itself, so it can't go with --addr or --judge", name)
 		}

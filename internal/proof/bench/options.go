@@ -64,6 +64,7 @@ type traffic struct {
 	PeakFor         time.Duration
 	Gateway         string
 	ClientProfile   string
+	OnDisk          bool
 
 	CountSystemCalls bool
 }
@@ -82,6 +83,7 @@ func defaultTraffic() traffic {
 func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&t.Target, "target", t.Target, `"lately" for the Go client, "http" for a gateway, "named" for a gateway and a named check, or "features" for the Go client and a check of 40 values; several, with commas, run in turn`)
 	flags.StringVar(&t.Workload, "workload", t.Workload, "tallowmere, api, game or year")
+	flags.BoolVar(&t.OnDisk, "on-disk", t.OnDisk, "objects with a keep of over a day have store: disk")
 	flags.StringVar(&t.Size, "size", t.Size, "the population: small (200,000 accounts), node-share (625,000 for each node) or full (60 million)")
 	flags.Uint64Var(&t.Accounts, "accounts", t.Accounts, "the population, instead of --size")
 	flags.IntVar(&t.Nodes, "nodes", t.Nodes, "data nodes")
@@ -215,7 +217,13 @@ func (t *traffic) fitsInRun(after, length time.Duration) bool {
 	return wholeSeconds(after) && wholeSeconds(length) && after+length <= t.Duration
 }
 
-func (t *traffic) workload() *workload.Workload { return workloads[t.Workload](t.Accounts, t.Keyspace) }
+func (t *traffic) workload() *workload.Workload {
+	w := workloads[t.Workload](t.Accounts, t.Keyspace)
+	if t.OnDisk {
+		w.Schema = workload.OnDisk(w.Schema, 25*time.Hour)
+	}
+	return w
+}
 
 func (t *traffic) history(end time.Time) workload.History {
 	return workload.History{Seed: t.Seed, Events: uint64(t.History * float64(t.Accounts)), End: end, Span: t.workload().HistorySpan}

@@ -229,6 +229,9 @@ func (s *callers) expectNormal(at time.Duration) {
 	for _, k := range s.calls {
 		acknowledge := flow.PaceFor(c.nodes, k.caller.config.Gather).Acknowledge
 		took := k.endedAt - k.beganAt - k.caller.mapDelayWithin(k.beganAt, k.endedAt)
+		if slices.ContainsFunc(k.answers, func(a answer) bool { return a.lacksDisk }) && 20*c.syncTime < flow.MaxHold {
+			c.fail("progress", "without any fault, %v was answered without the disk", k)
+		}
 		if k.err != nil || took > limit+acknowledge || k.results[0].Status != api.Saved {
 			c.fail("progress", "without any fault, %v took %v: %v, %v", k, took, k.results[0].Status, k.err)
 		}

@@ -57,6 +57,8 @@ type shape struct {
 	oneCore bool
 	// datagrams gives the clients tickets.
 	datagrams bool
+	// onDisk keeps every object but the counts on disk.
+	onDisk bool
 	// drift is how far a clock's rate may be from true.
 	drift float64
 	// oldRules, unless it is zero, starts the cluster with an earlier release's rules. If upgradeAt isn't zero, it takes the newest then.
@@ -109,8 +111,9 @@ func newSource(seed uint64) *rand.ChaCha8 {
 func newCluster(source *rand.ChaCha8, s shape, trace io.Writer) *cluster {
 	c := &cluster{shape: s, source: source, rand: rand.New(source), trace: trace, stats: Stats{}, pool: engine.NewSeededPool([32]byte{})}
 	c.logf("%+v", s)
+	c.pool.UseSmallFiles(4 << 10)
 	c.planner.init(c)
-	c.codec = codec.New(eventSchema, c.planner.latest.Secret, s.shards)
+	c.codec = codec.New(c.planner.latest.Schema, c.planner.latest.Secret, s.shards)
 	c.network.init(c)
 	c.probes.init(c)
 	c.callers.c = c

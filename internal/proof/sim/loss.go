@@ -49,7 +49,7 @@ func (m *machine) checkRepaired() {
 	twin := slices.ContainsFunc(c.machines, func(other *machine) bool { return other.clone && other.process != nil })
 	suspect := twin || m.shards != c.planner.latest || p.incarnation < c.audit.incarnations[m.id]
 	for id := range m.shards.Groups() {
-		if v := m.view(id); v != nil && !v.Trusted || v == nil && c.countsOn(m, id) {
+		if v := m.view(id); v != nil && (!v.Trusted || v.Machine.Damage() != nil) || v == nil && c.countsOn(m, id) {
 			suspect = true
 		}
 	}

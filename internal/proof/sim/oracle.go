@@ -253,6 +253,8 @@ type answer struct {
 	// shown has the bits of the events that it counts.
 	shown    uint64
 	complete bool
+	// lacksDisk says that the sum is flagged for that reason. Only the count is then judged.
+	lacksDisk bool
 }
 
 // shown judges the answer to a probe.
@@ -268,7 +270,7 @@ func (l *oracle) shown(p *process, r *read) {
 		served: api.Served{Role: role.String(), Epoch: r.reply.Epoch, Staleness: time.Duration(r.reply.StalenessMs) * time.Millisecond},
 	}
 	l.judge(&a, &values[0], &values[1])
-	r.shown = a.shown
+	r.shown, r.lacksDisk = a.shown, a.lacksDisk
 	if r.mode == wire.PrimaryOnly && role != wire.RolePrimary || r.mode != wire.Secondary && role == wire.RoleSecondary {
 		c.fail("fresh", "a read of mode %v was answered as %v", r.mode, role)
 	}
@@ -293,6 +295,9 @@ func (l *oracle) judge(a *answer, count, sum *api.Answer) {
 			c.fail("fresh", "a secondary that was %v behind answered", a.served.Staleness)
 		}
 	}
+	if a.lacksDisk {
+		l.judgeCountAlone(a, count, since)
+	}
 	for _, e := range a.key.events {
 		switch shown := a.shown&e.bit != 0; {
 		case shown && a.countsPending:
@@ -314,8 +319,25 @@ func (l *oracle) judge(a *answer, count, sum *api.Answer) {
 	}
 }
 
+// judgeCountAlone holds the count of an answer from memory between the events that were acknowledged by a time, and all of them.
+func (l *oracle) judgeCountAlone(a *answer, count *api.Answer, since time.Duration) {
+	c, least := l.c, int64(0)
+	c.stats["answers that lack the disk"]++
+	for _, e := range a.key.events {
+		if e.ackedAt < since && e != a.leftOut && !l.recovered[a.key.shard] {
+			least++
+		}
+	}
+	if count.Reason == codec.GapDisk.Reason() || count.Value < least || count.Value > int64(len(a.key.events)) {
+		c.fail("fresh", "without the disk, %s has a count of %d where %d were acknowledged: %s", a.key.name, count.Value, least, count.Reason)
+	}
+}
+
 func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	c := l.c
+	if a.lacksDisk = c.onDisk && sum.Reason == codec.GapDisk.Reason(); a.lacksDisk {
+		return
+	}
 	a.shown, a.complete = uint64(sum.Value), sum.Complete
 	if int64(bits.OnesCount64(a.shown)) != count.Value || a.shown>>len(a.key.events) != 0 {
 		c.fail("once", "%s has %d events with the sum %b", a.key.name, count.Value, a.shown)

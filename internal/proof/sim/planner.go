@@ -21,6 +21,9 @@ type planner struct {
 
 func (p *planner) init(c *cluster) {
 	m := &shardmap.Map{Cluster: [16]byte{1}, Version: 1, Schema: eventSchema}
+	if c.onDisk {
+		m.Schema = diskSchema
+	}
 	_, _ = c.source.Read(m.Secret[:]) // it never fails
 	for i := range c.nodes {
 		m.Nodes = append(m.Nodes, shardmap.Node{ID: nodeID(i + 1), Name: fmt.Sprint("n", i+1), State: shardmap.Active})

@@ -61,6 +61,9 @@ func newProcess(m *machine, s *store.Store, state store.State) *process {
 	}, m.time())
 	p.startServing()
 	p.later(m.c.between(0, maintenanceInterval), p.maintain)
+	if m.c.onDisk {
+		p.mergeNowAndThen()
+	}
 	return p
 }
 
@@ -242,7 +245,12 @@ func (p *process) apply(tasks []*store.Task) {
 	}
 	p.unless(&p.applyStalled, p.c.about(applyTime), func() {
 		p.applier.Run(tasks)
+		var finished []*store.Task
 		for i, t := range tasks {
+			if p.adoptFor(t) {
+				continue
+			}
+			finished = append(finished, t)
 			p.c.audit.applied(p, t, branches[i])
 			if t.Snapshot != nil {
 				p.writeSnapshot(t.Snapshot)
@@ -252,7 +260,7 @@ func (p *process) apply(tasks []*store.Task) {
 		p.runDue()
 		p.later(p.c.about(applyTime/4), func() {
 			p.step(func() {
-				for _, t := range tasks {
+				for _, t := range finished {
 					p.host.Applied(t)
 				}
 			})
@@ -325,8 +333,14 @@ func (p *process) fetch(f host.Fetch) {
 	var stream bytes.Buffer
 	if from := c.network.reach(p.machine, f.From); from != nil {
 		from.later(c.about(c.latency), func() {
-			if checkpoint, ok := from.host.Checkpoint(f.Group); ok {
+			hasOne := true
+			if f.AtLeast != 0 {
+				c.stats["fetches for damaged data files"]++
+				from.step(func() { hasOne = from.host.EnsureCheckpoint(f.Group, f.AtLeast) })
+			}
+			if checkpoint, ok := from.host.Checkpoint(f.Group); ok && hasOne {
 				if err := from.store.Send(checkpoint, &stream); err != nil {
+					from.verifyData()
 					from.unreadable(f.Group, err)
 				}
 			}
@@ -369,12 +383,6 @@ func (p *process) reportRoom() {
 }
 
 func (p *process) manageSpace() {
-	var machines []*store.Machine
-	for id := range p.shards.Groups() {
-		if v := p.view(id); v != nil {
-			machines = append(machines, v.Machine)
-		}
-	}
-	p.check("managing the disk", p.store.ManageSpace(machines))
+	p.check("managing the disk", p.store.ManageSpace(p.machines()))
 	p.spaceManagedAt = p.synced
 }

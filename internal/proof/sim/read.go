@@ -25,6 +25,7 @@ type read struct {
 	reply       wire.Reply
 	done        bool
 	shown       uint64
+	lacksDisk   bool
 }
 
 func (r *read) answered() bool { return r.done && r.reply.Status == wire.OK }

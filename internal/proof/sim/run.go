@@ -18,6 +18,8 @@ const (
 	FirstDatagramSeed = 1_000_000_000_000
 	// From FirstRollCallSeed on, only every second seed has datagrams, and only clients send checks that save after.
 	FirstRollCallSeed = 2 * FirstDatagramSeed
+	// FirstDiskSeed, added to any of those seeds, keeps most objects on disk.
+	FirstDiskSeed = 10 * FirstDatagramSeed
 
 	catalogID = shardmap.Catalog
 	// refusalLimit is how long writes and reads may be refused.
@@ -31,7 +33,11 @@ const (
 // is a *Violation.
 func Run(seed uint64, trace io.Writer) (stats Stats, err error) {
 	source := newSource(seed)
-	c := newCluster(source, randomShape(rand.New(source)).withRulesOf(seed), trace)
+	s := randomShape(rand.New(source))
+	if s.onDisk, seed = seed >= FirstDiskSeed, seed%FirstDiskSeed; !s.onDisk {
+		s = s.withRulesOf(seed)
+	}
+	c := newCluster(source, s, trace)
 	c.onlyNamedSenders = seed >= FirstRollCallSeed
 	c.datagrams = seed >= FirstDatagramSeed && (!c.onlyNamedSenders || seed%2 == 1)
 	return c.stats, c.catch(func() {
@@ -180,7 +186,7 @@ func (c *cluster) readUntil(deadline time.Duration, k *key, mode wire.Mode, m *m
 		if at == nil {
 			at = c.primary(k.shard)
 		}
-		if r := c.readOnce(at, k, mode); r.answered() {
+		if r := c.readOnce(at, k, mode); r.answered() && !r.lacksDisk {
 			return r
 		}
 	}
@@ -220,7 +226,7 @@ func (c *cluster) atRest() bool {
 		for _, m := range c.machines {
 			s, ok := m.status(id)
 			wanted := !m.clone && slices.Contains(place.Want, m.id)
-			if ok != wanted || ok && (!s.Trusted || s.Epoch != primary.Epoch || s.Applied != primary.End.Index || c.lacksRules(s.Machine)) {
+			if ok != wanted || ok && (!s.Trusted || s.Epoch != primary.Epoch || s.Applied != primary.End.Index || c.lacksRules(s.Machine) || s.Machine.Damage() != nil) {
 				return false
 			}
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/latelydb/lately/internal/schema"
@@ -27,7 +28,10 @@ entities:
       sum:     {counter: {sum: weight}, keep: 1h, bucket: 1s}
 `
 
-var eventSchema = mustParse(schemaText)
+// diskSchemaText leaves the counts in memory, where they can be judged beside a sum that lacks the disk.
+var diskSchemaText = regexp.MustCompile(`(sum|amounts|latest): +\{`).ReplaceAllString(schemaText, "${0}store: disk, ")
+
+var eventSchema, diskSchema = mustParse(schemaText), mustParse(diskSchemaText)
 
 func mustParse(text string) *schema.Schema {
 	s, err := schema.Parse([]byte(text))
@@ -42,7 +46,11 @@ func mustParse(text string) *schema.Schema {
 func (p *planner) changeSchema() {
 	c, present := p.c, p.latest.Schema
 	check := fmt.Sprintf("checks: {c%d: {count: {ask: card.count, window: 1m}}}", present.Version)
-	next, _, err := schema.Evolve(present, mustParse(schemaText+check), true)
+	text := schemaText
+	if c.onDisk {
+		text = diskSchemaText
+	}
+	next, _, err := schema.Evolve(present, mustParse(text+check), true)
 	if err != nil {
 		panic(err)
 	}

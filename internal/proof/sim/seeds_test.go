@@ -32,6 +32,12 @@ func TestSeedsWithDatagrams(t *testing.T) { runSeeds(t, FirstDatagramSeed+*first
 
 func TestSeedsWithRollCalls(t *testing.T) { runSeeds(t, FirstRollCallSeed+*firstSeed, *seeds/2) }
 
+func TestSeedsOnDisk(t *testing.T) {
+	for _, kind := range []uint64{0, FirstDatagramSeed, FirstRollCallSeed} {
+		runSeeds(t, FirstDiskSeed+kind+*firstSeed, *seeds/6)
+	}
+}
+
 func runSeeds(t *testing.T, first, count uint64) {
 	t.Helper()
 	if testing.Short() {

@@ -63,7 +63,7 @@ func (p *process) startServing() {
 		Defer: func(r serve.DeferredRead) {
 			p.later(time.Millisecond, func() { p.server.AnswerDeferred(r, wire.MaxMessageBytes) })
 		},
-		NeverQuiet: p.c.round > 0 && !p.c.crowded,
+		ReadPages: p.readPages, NeverQuiet: p.c.round > 0 && !p.c.crowded,
 	})
 	p.worker, p.wakeAt = p.server.NewWorker(), flow.Never
 	p.endHotPeriod()

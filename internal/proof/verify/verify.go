@@ -46,6 +46,7 @@ type Options struct {
 	Faults   int    // in all
 	Kinds    []string
 	Brokers  []string // if given, some events go through a topic there
+	OnDisk   bool     // keep the longer objects on disk
 	Rate     int      // calls a second, on each cluster
 	Seed     uint64
 	Progress io.Writer // gets a line for each fault
@@ -136,11 +137,15 @@ func (r *run) runCluster(ctx context.Context, number int) (err error) {
 	}()
 	network := faults.NewNetwork()
 	defer network.Close()
+	schema := load.Schema
+	if r.OnDisk {
+		schema = load.DiskSchema
+	}
 	starting, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	cluster, err := dev.Start(starting, dev.Options{
 		Binary: r.Binary, Dir: dir, Nodes: r.Nodes[(number-1)%len(r.Nodes)], Shards: r.Shards[(number-1)%len(r.Shards)],
-		Schema: load.Schema, Advertise: network.Add,
+		Schema: schema, Advertise: network.Add,
 		NodeArgs: func(int) []string { return []string{"--log-tail", logTail} },
 	})
 	if err != nil {
@@ -217,7 +222,7 @@ func (r *run) breakUnderLoad(ctx context.Context, number int, dir string, cluste
 	defer cancel()
 	record := traffic.Finish(auditing)
 	record.Cluster, record.Faults, record.RefusalLimit = fmt.Sprintf("%d nodes", len(injector.Members())), injected, RefusalLimit
-	record.ConsumerFaults = consumerFaults
+	record.ConsumerFaults, record.OnDisk = consumerFaults, r.OnDisk
 	return record, errors.Join(ctx.Err(), network.Err())
 }
 

@@ -12,12 +12,13 @@ import (
 
 // Levels rise and fall.
 type Levels struct {
-	Resident, StateBytes, IDBytes, IDs, LogTailBytes float64
+	Resident, StateBytes, IDBytes, IDs, LogTailBytes, DataBytes float64
 }
 
 // Counters only rise while a process lives.
 type Counters struct {
 	CPUSeconds, LogBytes, CheckpointBytes, Checkpoints, Elections, Handovers, Fsyncs float64
+	MergeBytes, DataReads                                                            float64
 
 	GatewayCPUSeconds float64 // part of CPUSeconds
 	Work
@@ -40,6 +41,7 @@ func (rs Readings) Levels() (sum Levels) {
 		sum.StateBytes += r.StateBytes
 		sum.IDBytes += r.IDBytes
 		sum.IDs += r.IDs
+		sum.DataBytes += r.DataBytes
 		sum.LogTailBytes += r.LogTailBytes
 	}
 	return sum
@@ -95,6 +97,8 @@ func (c *Counters) addRise(from, to Counters) {
 	c.LogBytes += to.LogBytes - from.LogBytes
 	c.CheckpointBytes += to.CheckpointBytes - from.CheckpointBytes
 	c.Checkpoints += to.Checkpoints - from.Checkpoints
+	c.MergeBytes += to.MergeBytes - from.MergeBytes
+	c.DataReads += to.DataReads - from.DataReads
 	c.Fsyncs += to.Fsyncs - from.Fsyncs
 	c.Handovers += to.Handovers - from.Handovers
 	c.Elections += to.Elections - from.Elections

@@ -85,6 +85,9 @@ type Cost struct {
 	ResidentBytes           float64    `json:"resident_bytes"` // of all nodes, after the run
 	LogBytesPerEvent        float64    `json:"log_bytes_per_event"`
 	CheckpointBytesPerEvent float64    `json:"checkpoint_bytes_per_event"`
+	DataBytesPerAccount     float64    `json:"data_bytes_per_account,omitempty"`
+	DataReadsPerCheck       float64    `json:"data_reads_per_check,omitempty"`
+	MergeBytesPerEvent      float64    `json:"merge_bytes_per_event,omitempty"`
 	Checkpoints             float64    `json:"checkpoints"`
 	FsyncsPerSec            float64    `json:"fsyncs_per_s"` // of all nodes
 	Elections               float64    `json:"elections"`
@@ -271,6 +274,9 @@ func (r *Run) cost(checksPerSec float64) Cost {
 		ResidentBytes:           u.After.Resident,
 		LogBytesPerEvent:        Ratio(u.During.LogBytes, copies*events),
 		CheckpointBytesPerEvent: Ratio(u.During.CheckpointBytes, copies*events),
+		DataBytesPerAccount:     Ratio(u.After.DataBytes, copies*accounts),
+		DataReadsPerCheck:       Ratio(u.During.DataReads, float64(p.Measured(p.Checks).Total().Succeeded())),
+		MergeBytesPerEvent:      Ratio(u.During.MergeBytes, copies*events),
 		Checkpoints:             u.During.Checkpoints,
 		FsyncsPerSec:            Ratio(u.During.Fsyncs, (p.Plan.Length - p.Warmup).Seconds()),
 		Elections:               u.During.Elections,

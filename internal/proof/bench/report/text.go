@@ -36,6 +36,9 @@ func (s *Summary) WriteText(out io.Writer) error {
 		fmt.Fprintf(w, "disk\t%.1f B of log and %.1f B of checkpoints an event; %.0f fsyncs/s, %.0f checkpoints, %.0f elections, %.0f handovers\n",
 			s.LogBytesPerEvent, s.CheckpointBytesPerEvent, s.FsyncsPerSec, s.Checkpoints, s.Elections, s.Handovers)
 	}
+	if s.DataBytesPerAccount > 0 {
+		fmt.Fprintf(w, "files\t%.0f B of data files an account; %.2f reads a check; %.0f B of merges an event\n", s.DataBytesPerAccount, s.DataReadsPerCheck, s.MergeBytesPerEvent)
+	}
 	if m := s.Machine; m != nil {
 		fmt.Fprintf(w, "machine\t%.2f cores busy, %.1f µs a check; %.2f cores stolen; %s\n", m.CoresUsed, s.MachineCPUPerCheck, m.CoresStolen, m.Processor)
 	}

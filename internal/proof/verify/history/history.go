@@ -33,6 +33,8 @@ type Header struct {
 	RefusalLimit time.Duration `json:"refusal_limit"`
 	// ConsumerFaults is how often a consumer of the topic was killed, stopped or paused.
 	ConsumerFaults int `json:"consumer_faults,omitempty"`
+	// OnDisk says that objects from LeastKeepOnDisk on are kept there.
+	OnDisk bool `json:"on_disk,omitempty"`
 	// UnlistedFaults says that the cluster may have had faults that the record doesn't list, as when it was only watched.
 	UnlistedFaults bool `json:"unlisted_faults,omitempty"`
 	// SchemaChanges are those that an operator made during the run, in order. None touched an object.
@@ -210,8 +212,10 @@ type Read struct {
 	Items  []Item `json:"items,omitempty"`
 	FromMs int64  `json:"from"`
 	// AtMs is set for a named check over HTTP, which gives it in place of FromMs, and doesn't say who answered.
-	AtMs        int64  `json:"at,omitempty"`
-	Incomplete  bool   `json:"incomplete,omitempty"`
+	AtMs       int64 `json:"at,omitempty"`
+	Incomplete bool  `json:"incomplete,omitempty"`
+	// LacksDisk says that the answer is incomplete because its data file wasn't read in time. Its value then means nothing.
+	LacksDisk   bool   `json:"lacks_disk,omitempty"`
 	MayMiss     bool   `json:"may_miss_concurrent,omitempty"`
 	Role        string `json:"role"`
 	Node        string `json:"node"`
@@ -252,3 +256,6 @@ type Fault struct {
 	// Stuck says why the cluster didn't become whole by itself.
 	Stuck string `json:"stuck,omitempty"`
 }
+
+// LeastKeepOnDisk is the shortest keep of an object with `store: disk`, in a cluster that has any.
+const LeastKeepOnDisk = 24 * time.Hour

@@ -44,6 +44,10 @@ func (j *judge) judgeCalls() {
 				j.Seen["answers to named checks"]++
 			}
 			j.judgeLabels(r, spec)
+			if r.LacksDisk && j.OnDisk && spec.Keep >= history.LeastKeepOnDisk {
+				j.Seen["answers that lack the disk"]++
+				continue
+			}
 			l := j.entity(r.Entity, r.Key)
 			j.judgeFlag(l, r)
 			l.readings = append(l.readings, r)

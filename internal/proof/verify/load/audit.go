@@ -56,9 +56,13 @@ func (l *Load) audit(ctx context.Context) {
 			for _, id := range batch {
 				r.questions = append(r.questions, l.population.wholeEntity(id.entity, id.key)...)
 			}
-			for ctx.Err() == nil && l.send(r).Failure != "" {
+			for ctx.Err() == nil && !isWhole(l.send(r)) {
 				time.Sleep(100 * time.Millisecond)
 			}
 		}
 	}
+}
+
+func isWhole(call history.Call) bool {
+	return call.Failure == "" && !slices.ContainsFunc(call.Reads, func(r history.Read) bool { return r.LacksDisk })
 }

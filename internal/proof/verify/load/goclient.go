@@ -125,6 +125,8 @@ func goEvent(e *event) lately.Event {
 // isUnattributed reports whether an event's error says that only the call which saved it is unknown.
 func isUnattributed(message string) bool { return message == codec.Unattributed.Err().Message }
 
+func lacksDisk(reason string) bool { return reason == codec.GapDisk.Reason() }
+
 func allAcknowledged(writes []history.Write) bool {
 	return !slices.ContainsFunc(writes, func(w history.Write) bool { return !w.Acknowledged() })
 }
@@ -143,7 +145,7 @@ func goQuestions(questions []history.Question) []lately.Question {
 func goRead(q history.Question, a *lately.Answer) history.Read {
 	read := history.Read{
 		Question: q, Value: a.Value, FromMs: a.From.UnixMilli(), Incomplete: !a.Complete, MayMiss: a.Served.MayMissConcurrent,
-		Role: a.Served.Role, Node: a.Served.Node, Shard: a.Served.Shard, Epoch: a.Served.Epoch,
+		LacksDisk: lacksDisk(a.Reason), Role: a.Served.Role, Node: a.Served.Node, Shard: a.Served.Shard, Epoch: a.Served.Epoch,
 		Position: a.Served.Position, StalenessMs: a.Served.Staleness.Milliseconds(), StreamLagMs: a.Served.StreamLag.Milliseconds(),
 	}
 	for item := range a.Items.All() {

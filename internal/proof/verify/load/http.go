@@ -54,6 +54,7 @@ type (
 		Items    []httpItem
 		From     time.Time
 		Complete bool
+		Reason   string
 		Served   struct {
 			Role, Node      string
 			Shard           int
@@ -211,7 +212,7 @@ func readReply(r *request, status int, body []byte, call *history.Call) error {
 	for i, a := range reply.Answers {
 		read := history.Read{
 			Question: r.questions[i], Value: a.Value, Items: historyItems(a.Items), FromMs: a.From.UnixMilli(), Incomplete: !a.Complete,
-			Role: a.Served.Role, Node: a.Served.Node, Shard: a.Served.Shard, Epoch: a.Served.Epoch,
+			LacksDisk: lacksDisk(a.Reason), Role: a.Served.Role, Node: a.Served.Node, Shard: a.Served.Shard, Epoch: a.Served.Epoch,
 			Position: a.Served.Position, StalenessMs: a.Served.StalenessMs, StreamLagMs: a.Served.StreamLagMs, MayMiss: a.Served.MayMiss,
 		}
 		call.Reads = append(call.Reads, read)

@@ -9,11 +9,15 @@ import (
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/proof/verify/history"
+	"github.com/latelydb/lately/internal/proof/workload"
 	"github.com/latelydb/lately/internal/schema"
 )
 
 // Schema is the example schema with its named check. The load also runs on a cluster that lacks the check.
 var Schema = slices.Concat(examples.Tallowmere, examples.Checkout)
+
+// DiskSchema keeps some of each entity's objects on disk.
+var DiskSchema = workload.OnDisk(Schema, history.LeastKeepOnDisk)
 
 const checkName = "checkout"
 
@@ -71,7 +75,7 @@ func (v *httpValues) reads(questions []history.Question) ([]history.Read, error)
 			return nil, fmt.Errorf("the value %s is %.50q", name, v.Values[name])
 		}
 		reads[i] = history.Read{
-			Question: questions[i], Items: historyItems(items), AtMs: v.At.UnixMilli(),
+			Question: questions[i], Items: historyItems(items), AtMs: v.At.UnixMilli(), LacksDisk: lacksDisk(v.Incomplete[name]),
 			Incomplete: v.Incomplete[name] != "", StalenessMs: v.StalenessMs, StreamLagMs: v.StreamLagMs, MayMiss: v.MayMiss,
 		}
 		if value != nil {

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+var threeNodesOnDisk = threeNodes.with(func(s *shape) { s.onDisk = true })
+
+// moveToDisk saves events, and waits until every copy has them only in a data file that its checkpoint lists.
+func (s *story) moveToDisk() {
+	s.saveMany(5)
+	s.expectSettled()
+	for _, m := range s.machines {
+		s.until("a merge", func() bool { return m.view(0).Machine.Shard.Stats().UnmergedBytes == 0 })
+		s.checkpoint(m)
+	}
+}
+
+// damageData spoils the first entity in each data file.
+func (m *machine) damageData() {
+	m.lose(subtleLoss)
+	for _, path := range m.disk.Paths() {
+		if strings.HasPrefix(path, "/data/data/") {
+			m.disk.FlipBit(path, 8*30)
+		}
+	}
+}
+
+func TestAStalledDiskCostsOnlyTheAnswersThatAreOnIt(t *testing.T) {
+	tell(t, threeNodesOnDisk, func(s *story) {
+		const timeout = 40 * time.Millisecond
+		l := s.connectedClient()
+		s.expectSaved(s.pendingChecks(l, 1)...)
+		s.moveToDisk()
+		s.n1.diskStalled = true
+		k := s.awaitEnd(l.check(timeout, checkOptions{save: api.SaveAfter, read: api.ReadPrimaryOnly}, s.pay()))
+		s.expect(k.err == nil && k.answers[0].lacksDisk && k.pending, "%v ended with %v and %+v", k, k.err, k.answers)
+		s.expectSaved(k)
+
+		s.n1.diskStalled = false
+		s.run(100 * time.Millisecond)
+		k = s.awaitEnd(l.ask(looseTimeout, api.Check{}, k.answers[0].key))
+		s.expect(k.answers[0].complete && k.counted() == len(k.answers[0].key.events), "afterwards, %v got %+v", k, k.answers)
+	})
+}
+
+func TestACopyWithADamagedDataFileIsReplacedAndStaysTrusted(t *testing.T) {
+	tell(t, threeNodesOnDisk, func(s *story) {
+		s.moveToDisk()
+		s.saveMany(3) // which the peer's checkpoint lacks
+		damaged := s.n1.view(0).Machine
+		s.n1.damageData()
+		r := s.readOnce(s.n1, s.oracle.keyWithRoom(0, 0), wire.Primary)
+		s.expect(r.answered() && r.lacksDisk, "the damaged page gave %v, with %b", r.reply.Status, r.shown)
+		s.until("the repair", func() bool {
+			s.readEverywhere(time.Millisecond)
+			s.expect(s.n1.view(0).Trusted, "the copy lost its vote")
+			return s.n1.view(0).Machine != damaged
+		})
+		s.run(50 * time.Millisecond)
+		s.restart(s.n1)
+		s.expect(s.n1.view(0).Trusted, "the repaired copy didn't survive a restart")
+	})
+}
+
+func TestTwoDamagedCopiesWaitForTheThirdAndTakeNothingFromEachOther(t *testing.T) {
+	tell(t, threeNodesOnDisk, func(s *story) {
+		s.moveToDisk()
+		s.n3.kill()
+		s.saveMany(3) // which only the damaged copies have
+		for _, m := range s.machines[:2] {
+			m.damageData()
+			m.process.verifyData()
+		}
+		isRepaired := func(m *machine) bool { return m.view(0).Machine.Damage() == nil }
+		s.expect(!s.runUntil(2*time.Second, func() bool { return slices.ContainsFunc(s.machines[:2], isRepaired) }), "a damaged file passed for a good one")
+		s.saveMany(3)
+	})
+}

@@ -1,0 +1,10 @@
+package main
+
+var dataFileGuards = []guard{
+	{"a checkpoint keeps the data files that merges replace", "store", "store/checkpoint.go",
+		"c.store.data.holdFor(c.Checkpoint, c.files)", ""},
+	{"a read keeps its data file from being overwritten", "store", "store/machinefiles.go",
+		"file.users.Add(-1) == 0", "file.users.Add(-1) >= 0"},
+	{"a damaged data file is sent to no peer", simulator, "store/dataformat.go",
+		"!bytes.Equal(trailer, s.dataTrailer(file.ID, checksum))", "bytes.Equal(trailer, nil)"},
+}
