@@ -470,6 +470,7 @@ func (w *twins) finish() {
 	w.other.BeginPurge()
 	w.mergeAll(w.t, w.other)
 	sweepAll(w.other)
+	sweepAll(w.other)
 	w.compareDigests()
 	if stats := w.other.Stats(); stats.Entities != 0 || stats.FiledEntities != 0 || len(w.other.store.disk.eras) > 0 {
 		w.t.Errorf("after everything expired, %d entities are in memory and %d in files, and %d eras are kept",

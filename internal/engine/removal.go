@@ -255,10 +255,12 @@ func (r removal) removeOverflow(key []byte, o *object) (refusedBefore uint64) {
 	}
 	var record block.Editor
 	slot := r.openRecord(&record, key)
+	before := len(record.Block)
 	record.RemoveSection(record.Block.Overflow(o.ID))
 	if r.ledgers[r.entity(o.entity).ordinal].Overlaps(codec.Period{From: v.from, To: r.period.From}) {
 		r.noteOverflow(o, &record, r.period.From-1)
 	}
+	*r.size(o) += int64(len(record.Block) - before)
 	slot.Set(&record)
 	return 0
 }

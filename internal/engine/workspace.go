@@ -171,5 +171,9 @@ func (w *workspace) trimAll() {
 			}
 		}
 	}
-	w.trimRecord(&w.record, true)
+	// An overflow mark may go only once its set has.
+	for before := 0; before != len(w.record.Block); {
+		before = len(w.record.Block)
+		w.trimRecord(&w.record, true)
+	}
 }
