@@ -12,7 +12,7 @@ import (
 // adopt makes all of an entity's objects resident until the next merge, so that a command can read and edit them. If that takes a page,
 // adopt reads it while the shard is locked. Shard.Adopt spares nearly every command that.
 func (st *recordState) adopt(key []byte) {
-	if !st.entityOf(key).keepsOnDisk() {
+	if !st.mayFile(key) {
 		return
 	}
 	if deltaOf(st.findRecord(key)).adopted() {
@@ -33,7 +33,7 @@ func (st *recordState) adoptFrom(w *workspace, key []byte) int64 {
 	var record block.Editor
 	st.markAdopted(key)
 	slot := st.openRecord(&record, key)
-	w.copyTo(st, &record, &w.recordState, w.record.Block)
+	w.copyTo(st, &record, &w.recordState, w.record.Block, w.entity.onDisk)
 	slot.Set(&record)
 	return int64(len(w.buffer))
 }

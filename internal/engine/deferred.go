@@ -76,11 +76,21 @@ func openDelta(record *block.Editor) delta {
 	return record.Bytes()
 }
 
+// noteChange follows a change to a resident object, and keeps a merge that is under way from evicting it.
+func (st *recordState) noteChange(record *block.Editor) {
+	held := openDelta(record)
+	held.setHeader(st.disk.generation, held.adopted())
+}
+
 // objectSet has a bit for each of an entity type's objects, by its index.
 type objectSet [2]uint64
 
 func (s *objectSet) add(o *object)      { s[o.number>>6&1] |= 1 << (o.number & 63) }
 func (s *objectSet) has(o *object) bool { return s[o.number>>6&1]>>(o.number&63)&1 != 0 }
+
+func (s objectSet) with(other objectSet) objectSet {
+	return objectSet{s[0] | other[0], s[1] | other[1]}
+}
 
 // residents returns the objects on disk of which a record has the contents. The record may be nil.
 func (st *recordState) residents(e *entity, record block.Block) (resident objectSet) {
@@ -101,16 +111,27 @@ func (st *recordState) residents(e *entity, record block.Block) (resident object
 // keepsOnDisk reports whether some of the type's objects are on disk. e may be nil.
 func (e *entity) keepsOnDisk() bool { return e != nil && e.onDisk != objectSet{} }
 
+// mayFile reports whether some of an entity's contents may lie outside its record's ordinary sections.
+func (st *recordState) mayFile(key []byte) bool { return st.usesDisk && st.entityOf(key).keepsOnDisk() }
+
 // isDelta reports whether a section is a delta that still matters. e may be nil.
 func (e *entity) isDelta(s block.Section) bool { return s.Object() == deltaObject && e.keepsOnDisk() }
 
 // writeOrDefer counts an update of an entity type with objects on disk.
 func (st *recordState) writeOrDefer(u *update) {
 	var record block.Editor
+	var resident objectSet
+	e, hash := &st.entities[u.entity], st.fileHash(u.key)
+	home := st.disk.rangeOf(hash)
+	if e.filed != e.onDisk && home.mergesOwed < mergesToReturn {
+		w := st.borrowWorkspace()
+		st.bringBack(w, u.key, home, nil)
+		w.giveBack()
+		resident = e.returning()
+	}
 	slot := st.findAgain(u)
 	slot = st.editRecord(&record, slot, u.key, u.hash)
-	d, e, hash := st.disk, &st.entities[u.entity], st.fileHash(u.key)
-	home, resident := d.rangeOf(hash), st.residents(e, record.Block)
+	resident = resident.with(st.residents(e, record.Block))
 	if deferred := st.encodeDeferred(u, &resident); deferred != nil && !st.appendDeferred(&record, deferred, home, hash) {
 		slot.Set(&record)
 		st.adopt(u.key)
@@ -130,9 +151,8 @@ func (st *recordState) writeOrDefer(u *update) {
 		}
 	}
 	if resident != (objectSet{}) {
-		header := openDelta(&record)
-		header.setHeader(d.generation, header.adopted())
-		if grown > 0 && st.residentBytes(e, record.Block) <= st.shared.entryBytes {
+		st.noteChange(&record)
+		if grown > 0 && st.entryBytes(e.filed, record.Block) <= st.shared.entryBytes {
 			home.unmerged += grown
 		}
 	}
@@ -173,7 +193,7 @@ func (st *recordState) appendDeferred(record *block.Editor, deferred []byte, hom
 	head := varint.Append(space[:0], uint64(d.generation), uint64(len(deferred)))
 	held := len(openDelta(record))
 	size := held + len(head) + len(deferred)
-	if d.Disk == nil || len(record.Block)+size-held > largeRecordBytes {
+	if len(record.Block)+size-held > largeRecordBytes {
 		return false
 	}
 	if size/crowdedBytes > held/crowdedBytes {

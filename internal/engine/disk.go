@@ -29,8 +29,10 @@ type diskState struct {
 	// The files that were merged up to generation erasedIn may hold erased data. Those up to purgeUpTo are due.
 	erasedIn, purgeUpTo uint32
 
+	importedAt  int64    // the stamp of the last batch of an import
 	crowded     [][]byte // keys with so many deferred updates that they should be adopted
 	overcrowded bool     // one of them will soon have no room for more
+	returns     uint64   // how often objects have finished returning to memory
 	merge       *Merge   // the one under way
 	buffer      []byte
 
@@ -45,6 +47,7 @@ type hashRange struct {
 	merged, evicted uint32
 	mergedAt        int64 // a stamp
 	unmerged        int64 // about how many bytes of memory a merge would free
+	mergesOwed      int   // to returning objects
 }
 
 // File is one of the immutable files that hold a shard's objects on disk.
@@ -127,7 +130,7 @@ func (d *diskState) noteErasure() { d.erasedIn = d.generation }
 // moveToDisk precedes a change to the next schema. The objects that it moves are resident until their ranges are merged.
 func (st *recordState) moveToDisk(next *parsedSchema) {
 	d := st.disk
-	if !st.usesDisk && next.schema.UsesDisk() {
+	if !st.usesDisk && d.Disk != nil && next.schema.UsesDisk() {
 		st.usesDisk, d.generation, d.ranges = true, 1, []hashRange{{mergedAt: st.stamp}}
 		st.overflows = true // a set may overflow in a workspace
 	}
@@ -136,7 +139,7 @@ func (st *recordState) moveToDisk(next *parsedSchema) {
 		switch o := next.entity(old.entity).object(old.ID); {
 		case old.OnDisk && (o == nil || o.Keep < old.Keep):
 			d.noteErasure()
-		case !old.OnDisk && o != nil && o.OnDisk:
+		case !st.entity(old.entity).filed.has(old) && o != nil && o.OnDisk:
 			moved += st.usage[old.ordinal].bytes
 		}
 	}

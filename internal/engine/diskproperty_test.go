@@ -18,7 +18,7 @@ import (
 )
 
 // twins gives one log to two copies. The rig's keeps everything in memory, and is never swept or loaded. The other's schema
-// has more and more objects on disk, and it is merged, swept, saved and loaded at random moments.
+// moves objects to disk and back, and it is merged, swept, saved and loaded at random moments.
 type twins struct {
 	*world
 	disk   *disktest.Disk
@@ -66,7 +66,7 @@ func newTwins(t *testing.T, seed uint64) *twins {
 	w.onEntry = w.mirror
 	w.must(codec.SetRules(codec.NewestRules))
 	for range seed % 3 * 30 {
-		w.moveOneToDisk(mustParse(t, w.schemaText()))
+		w.moveOne(mustParse(t, w.schemaText()))
 	}
 	w.useSchema(mustParse(t, w.schemaText()))
 	w.must(codec.OpenStream(&codec.Stream{Name: "s", ID: 1, HeldIDs: 1 << 20, Partitions: make([]codec.Partition, 1)}, 0))
@@ -74,16 +74,19 @@ func newTwins(t *testing.T, seed uint64) *twins {
 }
 
 func (w *twins) schemaText() string {
-	longer := strings.NewReplacer("keep: 3m", "keep: 2h", "keep: 10m", "keep: 1h", "keep: 20m", "keep: 90m", "limit: 20}", fmt.Sprint("limit: ", w.limit, "}"))
+	longer := strings.NewReplacer(
+		"keep: 3m", []string{"keep: 3m", "keep: 2h"}[min(w.random.IntN(4), 1)],
+		"keep: 10m", "keep: 1h", "keep: 20m", "keep: 90m", "limit: 20}", fmt.Sprint("limit: ", w.limit, "}"),
+	)
 	return longer.Replace(randomSchema(w.random)) +
 		"      full: {distinct: {of: item, first_seen: true, max_members: 3}, bucket: 10m, keep: 1h}\n" +
 		"      hourly: {counter: {sum: amount}, bucket: 1h, keep: 3h}\n" +
 		"      short: {distinct: {of: item, first_seen: true}, bucket: 1m, keep: 3m}\n"
 }
 
-func (w *twins) moveOneToDisk(s *schema.Schema) {
+func (w *twins) moveOne(s *schema.Schema) {
 	e := &s.Entities[min(w.random.IntN(8), 1)]
-	w.onDisk[e.Name+"."+e.AllObjects()[w.random.IntN(len(e.AllObjects()))].Name] = true
+	w.onDisk[e.Name+"."+e.AllObjects()[w.random.IntN(len(e.AllObjects()))].Name] = !w.chance(5)
 }
 
 // mirror gives the other copy an entry that the rig's has applied.
@@ -128,7 +131,7 @@ func (w *twins) act() {
 		w.fill()
 	case n < 157:
 		for range w.skewed(12) {
-			w.moveOneToDisk(w.codec.Schema())
+			w.moveOne(w.codec.Schema())
 		}
 		w.limit += w.skewed(4)
 		w.evolve(w.schemaText())
@@ -335,7 +338,7 @@ func (m *merger) step(s *Shard, supply func(try func(*Pages) error) error) (more
 	switch {
 	case m.merge == nil:
 		m.files++
-		m.merge = s.Merge(m.files, true)
+		m.merge = s.Merge(m.files, s.Stamp(), true)
 		return m.merge != nil, nil
 	case !m.done:
 		err = supply(func(pages *Pages) (err error) {
@@ -466,10 +469,11 @@ func (w *twins) finish() {
 	w.abandon()
 	w.pass(3 * day)
 	w.erase("user", "nobody")
-	sweepAll(w.other)
+	for range 3 {
+		sweepAll(w.other)
+	}
 	w.other.BeginPurge()
 	w.mergeAll(w.t, w.other)
-	sweepAll(w.other)
 	sweepAll(w.other)
 	w.compareDigests()
 	if stats := w.other.Stats(); stats.Entities != 0 || stats.FiledEntities != 0 || len(w.other.store.disk.eras) > 0 {

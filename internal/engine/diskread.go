@@ -85,7 +85,7 @@ func (s *Shard) readBlocking(read func(*Pages) error) error {
 
 // isHeld reports whether the shard stores anything of an entity, expired or not.
 func (st *recordState) isHeld(key []byte, pages *Pages) (bool, error) {
-	if !st.entityOf(key).keepsOnDisk() {
+	if !st.mayFile(key) {
 		return st.entityOf(key) != nil && st.findRecord(key) != nil, nil
 	}
 	w := st.borrowWorkspace()

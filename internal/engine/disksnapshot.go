@@ -9,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/pagefile"
 	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
@@ -25,10 +26,15 @@ func AppendFileHeader(dst []byte, f File) []byte {
 	return binary.LittleEndian.AppendUint32(dst, crc32.Update(checksumResidue, castagnoli, dst[start:]))
 }
 
-func (d *diskState) appendManifest(dst []byte) []byte {
+func (st *store) appendManifest(dst []byte) []byte {
+	d := st.disk
+	dst = varint.Append(dst, uint64(len(st.returning)))
+	for _, ref := range st.returning {
+		dst = varint.Append(dst, uint64(ref.Entity), uint64(ref.Object))
+	}
 	dst = varint.Append(dst, uint64(d.generation), uint64(d.erasedIn), uint64(len(d.ranges)))
 	for _, r := range d.ranges {
-		dst = varint.Append(dst, r.from, uint64(r.merged), uint64(r.evicted), uint64(r.mergedAt), uint64(r.unmerged), oneIf(r.file != nil))
+		dst = varint.Append(dst, r.from, uint64(r.merged), uint64(r.evicted), uint64(r.mergedAt), uint64(r.unmerged), uint64(r.mergesOwed), oneIf(r.file != nil))
 		if f := r.file; f != nil {
 			dst = varint.Append(dst, f.ID, uint64(f.Size), uint64(f.footerAt), uint64(f.entries), oneIf(f.awaited))
 		}
@@ -42,12 +48,18 @@ func (d *diskState) appendManifest(dst []byte) []byte {
 
 // readManifest changes nothing unless the whole item is valid. A restore awaits every file.
 func (st *store) readManifest(r *codec.Reader, restores bool) bool {
+	returning := make([]codec.ObjectRef, r.Int(len(st.objects)))
+	for i := range returning {
+		returning[i] = codec.ObjectRef{Entity: schema.EntityID(r.Int(math.MaxUint16)), Object: schema.ObjectID(r.Int(math.MaxUint16))}
+	}
+	running := st.withReturning(returning)
 	d := diskState{device: st.disk.device, generation: uint32(r.Int(1 << 30))}
 	generation := func() uint32 { return uint32(r.Int(int(d.generation))) }
 	d.erasedIn = generation()
 	ids := map[uint64]bool{}
 	for i := range r.Count() {
 		next := hashRange{from: r.Uvarint(), merged: generation(), evicted: generation(), mergedAt: readTime(r), unmerged: int64(r.Int(1 << 48))}
+		next.mergesOwed = r.Int(mergesToReturn)
 		if r.Int(1) == 1 {
 			f := &baseFile{File: File{r.Uvarint(), int64(r.Int(maxItemBytes))}}
 			f.footerAt, f.entries, f.awaited = int64(r.Int(int(f.Size))), int64(r.Int(int(f.Size))), r.Int(1) == 1 || restores
@@ -75,10 +87,10 @@ func (st *store) readManifest(r *codec.Reader, restores bool) bool {
 		past.histories = st.cutsUpTo(past.number, past.parsedSchema)
 		d.eras = append(d.eras, past)
 	}
-	if !r.Done() || len(d.ranges) == 0 || st.usesDisk {
+	if !r.Done() || len(d.ranges) == 0 || st.usesDisk || running == nil {
 		return false
 	}
-	*st.disk, st.usesDisk, st.overflows = d, true, true
+	*st.disk, st.usesDisk, st.overflows, st.parsedSchema = d, true, true, running
 	d.hasFiles.Store(len(ids) > 0)
 	return true
 }
@@ -152,7 +164,7 @@ func (d *diskState) openFiles() error {
 // hasAllFiles reports whether a snapshot that has ended was whole.
 func (st *store) hasAllFiles() bool {
 	isAwaited := func(r hashRange) bool { return r.file != nil && r.file.awaited }
-	return !slices.ContainsFunc(st.disk.ranges, isAwaited) && (st.usesDisk || st.parsedSchema == nil || !st.schema.UsesDisk())
+	return !slices.ContainsFunc(st.disk.ranges, isAwaited)
 }
 
 // validDelta checks a section of a record that is being loaded.
@@ -166,18 +178,14 @@ func (st *store) validDelta(record block.Block, s block.Section, thorough bool) 
 	var u deferredUpdate
 	key, _ := record.Key()
 	held, eras := delta(record[s.Start:s.End]), append(slices.Clip(st.disk.eras), st.presentEra())
-	e, r := st.entityOf(key), codec.NewReader(held[deltaHeaderBytes:])
+	r := codec.NewReader(held[deltaHeaderBytes:])
 	if record.Find(deltaObject) != s || held.changed() > st.disk.generation {
 		return false
 	}
-	resident := st.residents(e, record)
 	for previous := uint64(0); r.More(); {
 		generation, _ := binary.Uvarint(r.Rest())
 		u.read(&r, key, eras)
-		if r.Failed() || generation < previous || generation > uint64(st.disk.generation) || slices.ContainsFunc(u.inputs, func(in input) bool {
-			o := e.object(in.object.ID)
-			return !in.valid() || o != nil && o.ID != codec.SeenObject && resident.has(o)
-		}) {
+		if r.Failed() || generation < previous || generation > uint64(st.disk.generation) || slices.ContainsFunc(u.inputs, func(in input) bool { return !in.valid() }) {
 			return false
 		}
 		previous = generation
@@ -185,14 +193,14 @@ func (st *store) validDelta(record block.Block, s block.Section, thorough bool) 
 	return true
 }
 
-// valid reports whether an update can give this input to an object on disk.
+// valid reports whether an update can give this input.
 func (in *input) valid() bool {
 	switch o := in.object; {
-	case !o.OnDisk:
-		return false
 	case o.fold == table.FoldFloat:
 		return !math.IsNaN(table.FloatOf(in.value)) && !math.IsInf(table.FloatOf(in.value), 0)
+	case o.isList():
+		return len(in.cells) > 0 && o.validCells(in.cells) || isBlankedMember(in.cells)
 	default:
-		return o.inputKind != inputItem || o.validCells(in.cells) && (!o.isList() || len(in.cells) > 0) || o.isList() && isBlankedMember(in.cells)
+		return o.inputKind != inputItem || o.validCells(in.cells)
 	}
 }

@@ -22,18 +22,20 @@ const (
 	maxEntryBytes = 64 << 10
 )
 
-// eachOnDisk visits a record's sections that belong to objects on disk.
-func (st *recordState) eachOnDisk(e *entity, record block.Block, visit func(block.Section)) {
+// eachSectionOf visits a record's sections that hold anything of some objects.
+func (st *recordState) eachSectionOf(objects objectSet, record block.Block, visit func(block.Section)) {
+	key, _ := record.Key()
+	e := st.entityOf(key)
 	for s := record.FirstSection(); s.Exists(); s = record.SectionAt(s.End) {
-		if o := st.owner(e, record, s); o != nil && o.OnDisk && s.End > s.Start {
+		if o := st.owner(e, record, s); o != nil && objects.has(o) && s.End > s.Start {
 			visit(s)
 		}
 	}
 }
 
-// residentBytes returns about the size of a record's entry.
-func (st *recordState) residentBytes(e *entity, record block.Block) (size int64) {
-	st.eachOnDisk(e, record, func(s block.Section) {
+// entryBytes returns about the size of a record's entry.
+func (st *recordState) entryBytes(objects objectSet, record block.Block) (size int64) {
+	st.eachSectionOf(objects, record, func(s block.Section) {
 		size += int64(s.End - s.Head)
 		for i := 0; s.Form() == block.FormTree && i < (s.End-s.Start)/4; i++ {
 			size += st.treeAt(record[s.Start:], i).Bytes
@@ -42,10 +44,10 @@ func (st *recordState) residentBytes(e *entity, record block.Block) (size int64)
 	return size
 }
 
-// appendEntry appends a record's entry.
-func (st *recordState) appendEntry(dst []byte, e *entity, record block.Block) []byte {
+// appendEntry appends the entry of some of a record's objects.
+func (st *recordState) appendEntry(dst []byte, objects objectSet, record block.Block) []byte {
 	dst = binary.AppendUvarint(dst, uint64(record.Era()))
-	st.eachOnDisk(e, record, func(s block.Section) {
+	st.eachSectionOf(objects, record, func(s block.Section) {
 		dst = append(binary.AppendUvarint(dst, uint64(s.Tag)), 0, 0, 0)
 		start := len(dst)
 		if s.Form() == block.FormTree {

@@ -254,8 +254,8 @@ func (l *lister) listEntities(dst []byte, q *codec.Inspection, visit func(block.
 // list calls visit for records until it returns false, to say that the page is full.
 func (l *lister) list(q *codec.Inspection, visit func(block.Block) bool) *codec.Listing {
 	st := l.recordState
-	// Another process has another order, so a cursor from there starts the listing again.
-	order := uint64(st.index.Hash([]byte("\x00order")))
+	// Another process has another order, so a cursor from there starts the listing again. So does one from before objects left the files.
+	order := uint64(st.index.Hash([]byte("\x00order"))) + st.disk.returns
 	if r := codec.NewReader(q.Cursor); r.Uvarint() == order {
 		l.hash = hashing.KeyHash(r.Uvarint())
 		l.object = r.Int(math.MaxUint16)

@@ -78,7 +78,7 @@ type shortcuts struct {
 	backlogged      bool  // their backlog has IDs
 	maySplit        bool  // if not, split is inactive
 	repairing       bool  // the last repair that began has not ended
-	usesDisk        bool  // some schema has had an object on disk
+	usesDisk        bool  // the shard has a Disk, and some schema has had an object on it
 	diskFailed      bool  // see Shard.Err
 }
 

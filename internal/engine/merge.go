@@ -46,9 +46,9 @@ type Merge struct {
 }
 
 // Merge begins to write the file with an ID, or returns nil if no range is due. pressed says that memory is short.
-func (s *Shard) Merge(id uint64, pressed bool) (m *Merge) {
+func (s *Shard) Merge(id uint64, now int64, pressed bool) (m *Merge) {
 	s.change(func() {
-		st, d, number := s.store, s.store.disk, s.dueRange(pressed)
+		st, d, number := s.store, s.store.disk, s.dueRange(now, pressed)
 		if number < 0 || d.merge != nil {
 			return
 		}
@@ -117,10 +117,10 @@ func (m *Merge) gather() {
 			record := st.Block(slot.Ref())
 			key, _ := record.Key()
 			e := st.entityOf(key)
-			if !e.keepsOnDisk() {
+			if deltaOf(record) == nil && (!e.keepsOnDisk() || st.residents(e, record) == objectSet{}) {
 				continue
 			}
-			if hash := st.fileHash(key); m.old.from <= hash && hash <= m.last && (deltaOf(record) != nil || st.residents(e, record) != objectSet{}) {
+			if hash := st.fileHash(key); m.old.from <= hash && hash <= m.last {
 				m.keys = append(m.keys, fileEntry{hash: hash, key: bytes.Clone(key)})
 			}
 		}
@@ -177,42 +177,43 @@ func (m *Merge) takeNext() (next fileEntry, inMemory, found bool) {
 // what the file has of them doesn't matter.
 func (m *Merge) write(dst []byte, w *workspace, next fileEntry, inMemory bool) []byte {
 	st, e := m.store, m.store.entityOf(next.key)
-	if !e.keepsOnDisk() {
+	if e == nil {
 		return dst
 	}
 	var (
 		record block.Block
 		size   int64
 	)
+	if e.filed != e.onDisk {
+		m.shard.change(func() { st.bringBack(w, next.key, &m.old, next.entry) })
+		inMemory = true
+	}
 	if inMemory {
-		record = m.presentRecord(next.key)
+		record, m.written = m.presentRecord(next.key), append(m.written, bytes.Clone(next.key))
 	}
 	updates := deltaOf(record).since(m.old.merged)
 	w.begin(next.key, record, next.entry, false)
 	w.replay(next.key, updates[:len(updates)-len(deltaOf(record).since(m.generation))])
 	w.moveTo(w.lastEra(), m.stamp, m.expectedFrom)
 	if record != nil {
-		size = st.residentBytes(e, record)
+		size = st.entryBytes(e.filed, record)
 	}
 	if size <= st.shared.entryBytes {
 		if size > 0 {
-			w.copyTo(&w.recordState, &w.record, &st.recordState, record)
+			w.copyTo(&w.recordState, &w.record, &st.recordState, record, e.filed)
 		}
 		w.trimAll()
-		size = w.residentBytes(e, w.record.Block)
+		size = w.entryBytes(e.filed, w.record.Block)
 	}
 	if size > st.shared.entryBytes {
 		w.compose(next.key, st.findRecord(next.key), &m.old, next.entry)
 		m.shard.change(func() { st.adoptFrom(w, next.key) })
 		return m.writer.Add(dst, next.hash, next.key, nil)
 	}
-	if inMemory {
-		m.written = append(m.written, next.key)
-	}
-	if size == 0 {
+	if size == 0 && (record == nil || st.entryBytes(e.returning(), record) == 0) {
 		return dst
 	}
-	w.buffer = w.appendEntry(w.buffer[:0], e, w.record.Block)
+	w.buffer = w.appendEntry(w.buffer[:0], e.filed, w.record.Block)
 	return m.writer.Add(dst, next.hash, next.key, w.buffer)
 }
 
@@ -238,6 +239,7 @@ func (m *Merge) Commit() error {
 		part := func(bytes int64) int64 { return min(share(bytes, m.last-rest.from, last-rest.from), bytes) }
 		d.ranges[m.number] = hashRange{
 			from: rest.from, file: new(m.file), merged: m.generation, evicted: rest.evicted, mergedAt: m.stamp, unmerged: part(rest.unmerged - m.old.unmerged),
+			mergesOwed: max(rest.mergesOwed-1, 0),
 		}
 		if m.last < last {
 			rest.unmerged -= part(rest.unmerged)
@@ -245,6 +247,7 @@ func (m *Merge) Commit() error {
 			d.ranges = slices.Insert(d.ranges, m.number+1, rest)
 		}
 		d.hasFiles.Store(true)
+		m.store.endReturn()
 	})
 	m.keys, m.entries, m.copied, m.writer = nil, nil, nil, nil
 	return nil
@@ -285,7 +288,7 @@ func (m *Merge) evict(key []byte) {
 	isFiled, later := held.changed() < m.generation && st.Era == m.era, len(held.since(m.generation))
 	record.Splice(deltaHeaderBytes, len(held)-deltaHeaderBytes-later, 0)
 	for s := record.Block.FirstSection(); isFiled && s.Exists(); {
-		if o := e.object(s.Object()); o != nil && o.OnDisk || s.Object() == deltaObject && later == 0 {
+		if o := e.object(s.Object()); o != nil && e.filed.has(o) || s.Object() == deltaObject && later == 0 {
 			st.releaseSection(o, record.Block, s)
 			record.RemoveSection(s)
 			s.End = s.Head

@@ -8,43 +8,49 @@ const (
 	// A range is merged once memory holds 1/mergeRatio of its file's size for it. That bounds the memory, and the bytes that are
 	// written for each one that was deferred.
 	mergeRatio = 20
-	// Less than minMergeBytes aren't worth a file, unless memory is short.
-	minMergeBytes = 32 << 10
+	// A small file counts as 1/smallFileRatio of the largest, so that a trickle of updates doesn't merge it all the time.
+	smallFileRatio = 16
+	// When memory is short, 1/pressedRatio as many bytes are worth a merge.
+	pressedRatio = 8
+	// An import goes through one shard at a time. Merges wait until it has paused for importPause, so that they write its data once.
+	importPause = 10_000
 	// After maxFileAge a range is merged in any case, which drops what has expired.
 	maxFileAge = 24 * 60 * 60 * 1000
 )
 
 // MergeDue reports whether Merge has anything to do.
-func (s *Shard) MergeDue(pressed bool) bool {
+func (s *Shard) MergeDue(now int64, pressed bool) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.dueRange(pressed) >= 0
+	return s.dueRange(now, pressed) >= 0
 }
 
 // dueRange returns the number of the range to merge next, or -1. A purge comes first, and then the range that frees most memory.
-func (s *Shard) dueRange(pressed bool) int {
+func (s *Shard) dueRange(now int64, pressed bool) int {
 	st, best := s.store, -1
 	if !st.usesDisk || !s.serving() || st.disk.Disk == nil {
 		return best
 	}
 	for i := range st.disk.ranges {
 		switch r := &st.disk.ranges[i]; {
-		case st.disk.awaitsPurge(r), r.isRemainder():
+		case st.disk.awaitsPurge(r), r.isRemainder(), r.mergesOwed > 0:
 			return i
-		case r.isDue(st.stamp, pressed) && (best < 0 || r.unmerged > st.disk.ranges[best].unmerged):
+		case st.isDue(r, now, pressed) && (best < 0 || r.unmerged > st.disk.ranges[best].unmerged):
 			best = i
 		}
 	}
 	return best
 }
 
-func (r *hashRange) isDue(stamp int64, pressed bool) bool {
-	worthwhile := max(r.fileBytes()/mergeRatio, minMergeBytes)
-	if pressed {
-		worthwhile /= 8
+func (st *recordState) isDue(r *hashRange, now int64, pressed bool) bool {
+	worthwhile := max(r.fileBytes(), st.shared.fileBytes/smallFileRatio) / mergeRatio
+	switch {
+	case pressed:
+		worthwhile /= pressedRatio
+	case magnitude(now-st.disk.importedAt) < importPause:
+		return false
 	}
-	isOld := max(stamp-r.mergedAt, r.mergedAt-stamp) > maxFileAge
-	return r.unmerged >= worthwhile || r.evicted < r.merged || isOld && r.unmerged+r.fileBytes() > 0
+	return r.unmerged > worthwhile || r.evicted < r.merged || magnitude(st.stamp-r.mergedAt) > maxFileAge && r.unmerged+r.fileBytes() > 0
 }
 
 // fileBytes returns the size of the range's part of its file.

@@ -22,7 +22,8 @@ type entity struct {
 	// mayEndWithEarlier says that an update's body may end with codec.EarlierFingerprints.
 	mayEndWithEarlier bool
 	*codec.EntityLayout
-	onDisk objectSet
+	onDisk objectSet // the objects that files or deferred updates may hold
+	filed  objectSet // those of them that a merge writes
 }
 
 // object is one of an entity type's objects.
@@ -92,7 +93,7 @@ func (e *entity) describeMask() {
 	}
 }
 
-// numberObjects sets objectNumbers, onDisk, and each object's number.
+// numberObjects sets objectNumbers, onDisk, filed, and each object's number.
 func (e *entity) numberObjects() {
 	for i := range e.objects {
 		id := e.objects[i].ID
@@ -103,6 +104,7 @@ func (e *entity) numberObjects() {
 		e.objects[i].number = uint8(i)
 		if e.objects[i].OnDisk {
 			e.onDisk.add(&e.objects[i])
+			e.filed = e.onDisk
 		}
 	}
 }

@@ -107,7 +107,7 @@ func (st *recordState) trimAllRecords() {
 // dropContents drops all that an entity holds. It reads no file: an adopted record without sections hides the entity's entry.
 func (st *recordState) dropContents(key []byte) {
 	st.dropKey(key)
-	if st.entityOf(key).keepsOnDisk() {
+	if st.mayFile(key) {
 		st.markAdopted(key)
 		st.disk.noteErasure()
 	}

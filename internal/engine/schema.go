@@ -21,6 +21,7 @@ type parsedSchema struct {
 	longestBucket int64
 	reductions    *codec.Reductions
 	text          []byte
+	returning     []codec.ObjectRef // see tomemory.go
 }
 
 // entity returns nil if p is nil or has no such entity type.

@@ -23,7 +23,7 @@ func (st *store) canFollow(next *parsedSchema) bool {
 		if old == nil {
 			return o.ID != codec.SeenObject && o.ID <= st.schema.LastObject
 		}
-		return !o.storesLike(old) || old.OnDisk && !o.OnDisk && old.AddedIn == o.AddedIn ||
+		return !o.storesLike(old) ||
 			old.Limit > o.Limit || old.Limit < o.Limit && (st.rules < codec.RulesV5 || !o.LimitRaised)
 	})
 }
@@ -49,6 +49,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 		st.keepDroppedTypesGaps(next)
 	}
 	st.moveToDisk(next)
+	next = st.moveToMemory(next)
 	histories, usage := make([]history, len(next.objects)), make([]objectUsage, len(next.objects))
 	overruled := st.isOverruledBy(next)
 	unsent := st.unsentBefore() // inherit empties the present histories

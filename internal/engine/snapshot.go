@@ -116,7 +116,7 @@ func (s *Shard) beginSnapshot() *Snapshot {
 		sn.write(itemHead, nil, nil) // a second head, so that nothing loads contents that may be wrong
 	}
 	if st.usesDisk {
-		sn.write(itemManifest, nil, st.disk.appendManifest(nil))
+		sn.write(itemManifest, nil, st.appendManifest(nil))
 		sn.files = st.disk.list()
 	}
 	sn.ids = IDRange{s.stores, st.ids.Head, st.ids.Tail}

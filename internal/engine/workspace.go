@@ -101,7 +101,8 @@ func (w *workspace) replay(key, updates []byte) {
 		w.moveTo(u.era, u.stamp, u.expectedFrom)
 		w.hasBlocked = u.hasBlocked
 		for i := range u.inputs {
-			if in := &u.inputs[i]; w.entity.object(in.object.ID) != nil {
+			in := &u.inputs[i]
+			if o := w.entity.object(in.object.ID); o != nil && o.OnDisk && !w.resident.has(o) {
 				w.writeObject(&w.record, in, u.time)
 			}
 		}
@@ -155,9 +156,9 @@ func hasContents(record block.Block) bool {
 	return s.Exists() && (s.Object() != deltaObject || s.End < len(record))
 }
 
-// copyTo adds the objects on disk that a record has to another, which lacks them. Both must be of the present era.
-func (w *workspace) copyTo(to *recordState, target *block.Editor, from *recordState, source block.Block) {
-	w.buffer = from.appendEntry(w.buffer[:0], w.entity, source)
+// copyTo adds some of a record's objects to another, which lacks them. Both must be of the present era.
+func (w *workspace) copyTo(to *recordState, target *block.Editor, from *recordState, source block.Block, objects objectSet) {
+	w.buffer = from.appendEntry(w.buffer[:0], objects, source)
 	to.addEntry(target, w.entity, w.buffer, objectSet{}, false)
 }
 

@@ -110,7 +110,7 @@ func (e *evolution) move(what string, wasOnDisk, onDisk bool) {
 	case onDisk && !wasOnDisk:
 		e.note(Change{Action: Alter, What: what, Detail: "store memory -> disk"})
 	case wasOnDisk && !onDisk:
-		e.note(Change{Action: Refuse, What: what, Detail: "store disk -> memory"})
+		e.note(Change{Action: Alter, What: what, Detail: "store disk -> memory"})
 	}
 }
 

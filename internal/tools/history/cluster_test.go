@@ -41,6 +41,7 @@ type cluster struct {
 	codec   *codec.Codec
 	pool    *engine.Pool
 	copies  [][2]*engine.Shard // the first is the primary
+	disks   disks
 	index   uint64
 	catalog *catalog.State
 	lineage uint64 // of the catalog
@@ -56,6 +57,8 @@ type cluster struct {
 
 func newCluster(t testing.TB, seed uint64, rules codec.Rules, schemaText string) *cluster {
 	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), now: noon, pool: engine.NewSeededPool([32]byte{byte(seed)})}
+	c.disks.timing = rand.New(rand.NewPCG(seed, 2))
+	c.pool.UseSmallFiles(16 << 10)
 	c.copies = make([][2]*engine.Shard, 3)
 	for i := range c.copies {
 		c.copies[i] = [2]*engine.Shard{c.newShard(i), c.newShard(i)}
@@ -73,7 +76,9 @@ func newCluster(t testing.TB, seed uint64, rules codec.Rules, schemaText string)
 }
 
 func (c *cluster) newShard(number int) *engine.Shard {
-	return engine.NewShard(c.pool, secret, number, len(c.copies))
+	held := engine.NewShard(c.pool, secret, number, len(c.copies))
+	held.UseDisk(&c.disks)
+	return held
 }
 
 func (c *cluster) must(err error) {
@@ -122,7 +127,10 @@ func (c *cluster) apply(shard int, command []byte) []codec.Outcome {
 	c.index++
 	var jobs []engine.Job
 	for _, held := range c.copies[shard] {
-		jobs = append(jobs, engine.Job{Shard: held, Index: c.index, Stamp: c.now, Data: codec.AppendCommand(nil, command)})
+		jobs = append(jobs, engine.Job{Shard: held, Index: c.index, Stamp: c.now, Data: codec.AppendCommand(nil, c.commandFor(shard, held, command))})
+		if c.disks.timing.IntN(4) == 0 {
+			c.merge(held, true)
+		}
 	}
 	new(engine.Applier).Apply(jobs)
 	if !slices.Equal(jobs[0].Outcomes, jobs[1].Outcomes) {
@@ -171,7 +179,7 @@ func (c *cluster) backUp() backup {
 		b.jobs = append(b.jobs, mark)
 	}
 	for _, copies := range c.copies {
-		b.pages = append(b.pages, pagesOf(copies[0]))
+		b.pages = append(b.pages, c.pagesOf(copies[0]))
 	}
 	return b
 }

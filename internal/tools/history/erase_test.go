@@ -58,7 +58,7 @@ func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
 		t.Helper()
 		for shard := range c.copies {
 			c.failOver(shard)
-			stored := slices.Concat(pagesOf(c.copies[shard][0])...)
+			stored := c.storedAfterPurge(c.copies[shard][0])
 			if bytes.Contains(stored, []byte("that-left")) || !bytes.Contains(stored, []byte(stays)) {
 				t.Fatalf("shard %d holds an erased key, or has lost another", shard)
 			}
@@ -171,7 +171,7 @@ func (c *cluster) wantNowhere(text string) {
 	c.t.Helper()
 	for shard := range c.copies {
 		c.failOver(shard)
-		if bytes.Contains(slices.Concat(pagesOf(c.copies[shard][0])...), []byte(text)) {
+		if bytes.Contains(c.storedAfterPurge(c.copies[shard][0]), []byte(text)) {
 			c.t.Errorf("shard %d holds %q", shard, text)
 		}
 	}

@@ -159,6 +159,7 @@ func TestASplitExpiresAndItsMemoryIsFreed(t *testing.T) {
 	active := size()
 	c.pass(10 * minute)
 	c.failOver(shard)
+	c.failOver(shard) // back to the copy that was measured, since only one has its objects on disk
 	if expired := size(); expired > active-100 {
 		t.Errorf("the checkpoint went from %d bytes to %d", active, expired)
 	}
