@@ -51,63 +51,56 @@ func (st *recordState) markAdopted(key []byte) {
 // WantsAdoption reports whether some entities have deferred so many updates that Adopt should be called, with no entry.
 func (s *Shard) WantsAdoption() bool { return s.store.usesDisk && len(s.store.disk.crowded) > 0 }
 
-// MayReadFiles reports whether Adopt has anything to read before an entry is applied.
-func (s *Shard) MayReadFiles(entry []byte) bool { return len(s.keysToAdopt(entry)) > 0 }
-
-// Adopt brings into memory the entities whose files applying an entry would read, and those for which WantsAdoption is true.
-// The entry may be nil. Like a prefetch it changes no result, so it may also precede entries that come before this one.
+// Adopt brings into memory the entities whose files applying an entry would read. Like a prefetch it changes no result, so it may
+// also precede entries that come before this one. With a nil entry, it adopts the entities for which WantsAdoption is true.
 func (s *Shard) Adopt(entry []byte, pages *Pages) error {
 	st, d := s.store, s.store.disk
-	if !s.serving() || !st.usesDisk {
+	if !st.usesDisk || !s.serving() {
 		return nil
 	}
-	needed := s.keysToAdopt(entry)
-	keys := slices.Concat(needed, d.crowded)
-	return d.supply(pages, func(pages *Pages) (err error) {
-		for _, key := range keys {
-			_, _, failure := st.findEntry(key, st.findRecord(key), pages)
-			err = worse(err, failure)
-		}
-		if err != nil {
-			return err
-		}
-		w := st.borrowWorkspace()
-		defer w.giveBack()
-		for i, key := range keys {
-			if !st.entityOf(key).keepsOnDisk() {
-				continue
-			}
-			if err := w.fetch(key, pages); err != nil {
-				return err
-			}
-			s.change(func() {
-				// A merge gains little by evicting a crowded entity, which would soon be adopted again.
-				if size := st.adoptFrom(w, key); i < len(needed) && !d.overcrowded {
-					d.rangeOf(st.fileHash(key)).unmerged += size
-				}
-			})
-		}
-		d.crowded, d.overcrowded = nil, false
-		return nil
-	})
-}
-
-// keysToAdopt lists the entities that an entry may adopt, and that may have to be read for that.
-func (s *Shard) keysToAdopt(entry []byte) (keys [][]byte) {
-	st := s.store
-	if !s.HasFiles() || !s.serving() || !st.usesDisk {
-		return nil
-	}
-	visit := func(key []byte) {
-		if hash := st.fileHash(key); st.entityOf(key).keepsOnDisk() && st.disk.rangeOf(hash).mayHave(hash) && st.owns(key) && !deltaOf(st.findRecord(key)).adopted() {
+	var keys [][]byte
+	add := func(key []byte) {
+		if hash := st.fileHash(key); st.mayFile(key) && d.rangeOf(hash).mayHave(hash) && st.owns(key) && !deltaOf(st.findRecord(key)).adopted() {
 			keys = append(keys, key)
 		}
 	}
-	st.eachKeyRead(entry, visit)
-	for i := 0; st.disk.overcrowded && len(entry) > 0 && i < len(st.disk.crowded); i++ {
-		visit(st.disk.crowded[i])
+	st.eachKeyRead(entry, add)
+	keys = slices.CompactFunc(keys, slices.Equal)
+	forEntry, takesCrowded := len(keys), entry == nil || d.overcrowded
+	for i := 0; takesCrowded && i < len(d.crowded); i++ {
+		add(d.crowded[i])
 	}
-	return slices.CompactFunc(keys, slices.Equal)
+	if len(keys) > 0 {
+		if err := d.supply(pages, func(pages *Pages) error { return s.adoptAll(keys, forEntry, pages) }); err != nil {
+			return err
+		}
+	}
+	if takesCrowded {
+		d.crowded, d.overcrowded = nil, false
+	}
+	return nil
+}
+
+// adoptAll asks for all the pages at once. Only the first few of the keys count toward a merge, since the others are crowded, and
+// would soon be adopted again.
+func (s *Shard) adoptAll(keys [][]byte, counted int, pages *Pages) (err error) {
+	st := s.store
+	for _, key := range keys {
+		_, _, failure := st.findEntry(key, st.findRecord(key), pages)
+		err = worse(err, failure)
+	}
+	w := st.borrowWorkspace()
+	defer w.giveBack()
+	for i := 0; err == nil && i < len(keys); i++ {
+		if err = w.fetch(keys[i], pages); err == nil {
+			s.change(func() {
+				if size := st.adoptFrom(w, keys[i]); i < counted {
+					st.disk.rangeOf(st.fileHash(keys[i])).unmerged += size
+				}
+			})
+		}
+	}
+	return err
 }
 
 // eachKeyRead visits the entities whose contents an entry's commands may read.

@@ -133,9 +133,6 @@ func TestACheckWithoutItsPageFlagsOnlyWhatIsOnDisk(t *testing.T) {
 	r := filedCards(t, 10)
 	r.pay("c1", "m1")
 	var pages Pages
-	if !r.shard.Locate(codec.ParseQuery(r.query(spendOfC1)), &pages) || r.shard.Locate(codec.ParseQuery(r.query(attemptsOfC1)), &pages) {
-		t.Fatal("only the question to disk should need a page")
-	}
 	if _, err := r.readWith(&pages, attemptsOfC1, spendOfC1); !errors.Is(err, ErrNeedsPages) || len(pages.List) != 1 {
 		t.Fatalf("got %v, and %d pages", err, len(pages.List))
 	}
@@ -371,7 +368,7 @@ func TestAdoptForeseesWhatCommandsRead(t *testing.T) {
 	} {
 		command := command()
 		entry := codec.AppendCommand(nil, command)
-		if !r.shard.MayReadFiles(entry) || r.shard.Adopt(entry, nil) != nil || r.disk.Reads != i+1 {
+		if r.shard.Adopt(entry, nil) != nil || r.disk.Reads != i+1 {
 			t.Fatalf("command %d: %d reads", i, r.disk.Reads)
 		}
 		if r.must(command); r.disk.Reads != i+1 {

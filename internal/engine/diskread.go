@@ -9,26 +9,6 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// Locate adds to pages those that a query or an inspection would now ask for, and reports whether any must be read. A query
-// needs one at most.
-func (s *Shard) Locate(query *codec.ParsedQuery, pages *Pages) (needs bool) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	var err error
-	switch st := s.store; {
-	case !st.usesDisk || !s.serving() || st.follows:
-	case codec.IsInspection(query.Data):
-		_, err = st.inspect(nil, query.Data, pages, st.stamp)
-	case st.entityOf(query.Key).asksOfDisk(query.Questions) && !deltaOf(st.findRecord(query.Key)).adopted():
-		hash := st.fileHash(query.Key)
-		if home := st.disk.rangeOf(hash); home.mayHave(hash) {
-			page := home.file.index.Seek(hash)
-			_, err = pages.get(home.file, page, page+1)
-		}
-	}
-	return errors.Is(err, ErrNeedsPages)
-}
-
 // asksOfDisk reports whether any of a query's questions is for an object on disk. e may be nil.
 func (e *entity) asksOfDisk(questions codec.Reader) bool {
 	if !e.keepsOnDisk() {

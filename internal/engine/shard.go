@@ -30,7 +30,7 @@ var (
 
 // Shard is one copy of one shard.
 //
-// One goroutine at a time may apply to it, or call Sweep, Digest, Load, FinishLoad, Close, Adopt, MayReadFiles,
+// One goroutine at a time may apply to it, or call Sweep, Digest, Load, FinishLoad, Close, Adopt,
 // WantsAdoption, Err, BeginPurge, Snapshot, Merge, or the methods of those two. Any goroutine may call the other methods.
 type Shard struct {
 	mu      adaptive.RWMutex // held for changes that a reader could see

@@ -55,7 +55,7 @@ func (n *Node) runMerges() {
 			}
 		}
 		rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
-		if merge := n.store.NextMerge(machines, n.isPressed()); merge != nil {
+		if merge := n.store.NextMerge(machines, now().WallMs, n.isPressed()); merge != nil {
 			n.runMerge(merge, rest)
 			rest = rest * 7 / 8
 		} else {

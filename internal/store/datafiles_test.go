@@ -47,7 +47,7 @@ func (b *busyShard) merge() error {
 		batch.Add(updates[0].Data)
 	}
 	b.apply(batch.AppendTo(nil))
-	merge := b.store.NextMerge([]*Machine{b.machine}, true)
+	merge := b.store.NextMerge([]*Machine{b.machine}, b.now, true)
 	for {
 		if done, err := merge.Step(); done {
 			return err

@@ -22,7 +22,7 @@ type Merge struct {
 
 // NextMerge begins a merge for the first of the machines that has one due, or returns nil. pressed says that memory is short, which
 // makes any range due that has something to free.
-func (s *Store) NextMerge(machines []*Machine, pressed bool) *Merge {
+func (s *Store) NextMerge(machines []*Machine, wallMs int64, pressed bool) *Merge {
 	for _, m := range machines {
 		// The ballast has room for one more file, which a checkpoint must then give back.
 		if s.Space().Full && m.files.replaced.Load() > 0 {
@@ -30,7 +30,7 @@ func (s *Store) NextMerge(machines []*Machine, pressed bool) *Merge {
 		}
 	}
 	for _, m := range machines {
-		if m.Shard == nil || m.Damage() != nil || !m.files.purging.Load() && !m.Shard.MergeDue(pressed) {
+		if m.Shard == nil || m.Damage() != nil || !m.files.purging.Load() && !m.Shard.MergeDue(wallMs, pressed) {
 			continue
 		}
 		var id uint64
@@ -38,21 +38,21 @@ func (s *Store) NextMerge(machines []*Machine, pressed bool) *Merge {
 		if binary.Read(cmp.Or(s.config.Rand, rand.Reader), binary.LittleEndian, &id) != nil {
 			return nil
 		}
-		if merge := m.beginMerge(id|1, pressed); merge != nil {
+		if merge := m.beginMerge(id|1, wallMs, pressed); merge != nil {
 			return merge
 		}
 	}
 	return nil
 }
 
-func (m *Machine) beginMerge(id uint64, pressed bool) *Merge {
+func (m *Machine) beginMerge(id uint64, wallMs int64, pressed bool) *Merge {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.closed || m.files.merging != 0 {
 		return nil
 	}
 	m.endPurgeIfDone()
-	merge := m.Shard.Merge(id, pressed)
+	merge := m.Shard.Merge(id, wallMs, pressed)
 	if merge == nil {
 		return nil
 	}

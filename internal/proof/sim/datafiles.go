@@ -54,7 +54,7 @@ func (p *process) mergeNowAndThen() {
 		if i := slices.IndexFunc(machines, func(m *store.Machine) bool { return m.Damage() != nil }); i >= 0 {
 			c.audit.expectDamage(p, machines[i].Damage())
 		}
-		if merge := p.store.NextMerge(machines, true); merge != nil {
+		if merge := p.store.NextMerge(machines, p.WallMs(), true); merge != nil {
 			p.stepMerge(merge)
 		} else {
 			p.mergeNowAndThen()
