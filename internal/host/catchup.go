@@ -80,7 +80,7 @@ func (e *env) PrefersPages(backlog uint64) bool {
 		return false
 	}
 	failing := h.room.DiskFull || h.checkpointer.retryAt != 0 && h.now.Mono < h.checkpointer.retryAt+2*checkpointRetry
-	return !failing && backlog > uint64(e.machine.Bytes())/2
+	return !failing && backlog > uint64(e.machine.Bytes()+e.machine.DataBytes())/2
 }
 
 func (e *env) RequestCheckpoint() {

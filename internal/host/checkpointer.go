@@ -67,9 +67,10 @@ func (h *Host) RequestCheckpoint(id shardmap.ShardID) {
 }
 
 // Unreadable reports that an entry or the checkpoint of a copy turned out damaged
-// when a peer needed it. A fresh checkpoint from memory replaces both.
+// when a peer needed it. A fresh checkpoint from memory replaces both. It can't replace a data file, and a copy
+// with a damaged one keeps its log, to replay on a peer's checkpoint.
 func (h *Host) Unreadable(id shardmap.ShardID) {
-	if g := h.group(id); g != nil {
+	if g := h.group(id); g != nil && g.machine.Damage() == nil {
 		g.unreadable = true
 		h.RequestCheckpoint(id)
 	}

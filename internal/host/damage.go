@@ -28,7 +28,7 @@ func (h *Host) sourceFor(g *group) (shardmap.NodeID, replica.Index) {
 	if len(peers) == 0 {
 		return 0, 0
 	}
-	return peers[g.damage.failedFetches%len(peers)], max(g.checkpoint.Base.Index, 1)
+	return peers[g.damage.failedFetches%len(peers)], max(g.copy.LogBase(), 1)
 }
 
 // noteFailedFetch returns how long to wait before the next.

@@ -141,12 +141,11 @@ func (n *Node) Backup(ctx context.Context, shard shardmap.ShardID, out io.Writer
 
 // awaitCheckpoint also waits until the checkpoint's data files hold nothing that those writes have erased.
 func (n *Node) awaitCheckpoint(ctx context.Context, shard shardmap.ShardID, onProgress func()) error {
-	if v := n.readPath.View(shard); v != nil {
-		v.Machine.BeginPurge()
-	}
-	if !n.Leads(shard) {
+	v := n.readPath.View(shard)
+	if v == nil || !n.Leads(shard) {
 		return errNotPrimary
 	}
+	isPurged := v.Machine.Purge(true)
 	var (
 		from    host.CopyStatus
 		askedAt time.Time
@@ -157,10 +156,10 @@ func (n *Node) awaitCheckpoint(ctx context.Context, shard shardmap.ShardID, onPr
 		if from.View == nil {
 			from = c
 		}
-		lost = !held || c.Machine != from.Machine
+		lost = !held || c.Machine != v.Machine
 		if lost || c.Checkpoint >= from.Commit {
 			last, _ := h.Checkpoint(shard)
-			return lost || c.Machine.IsPurged(last)
+			return lost || isPurged(last)
 		}
 		if c.Applied >= from.Commit && time.Since(askedAt) > time.Second {
 			askedAt = time.Now()

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/engine"
@@ -15,14 +16,15 @@ const (
 	// A merge rests for up to maxMergeRest after each pacerSlice, which makes about 30 MB/s. The rest shrinks while merges stay due.
 	maxMergeRest = 8 * time.Millisecond
 	// mergePoll is how often a node with objects on disk looks for a merge.
-	mergePoll = 100 * time.Millisecond
+	mergePoll = 500 * time.Millisecond
 	// verifyEvery is how often each data file is read whole, so that damage is found while the other copies are good.
 	verifyEvery = 24 * time.Hour
 )
 
 // startMergesIfNeeded starts the goroutines that look after data files, once the schema has an object on disk.
 func (n *Node) startMergesIfNeeded() {
-	if n.merging || !n.shards.Load().Schema.UsesDisk() && n.dataBytes() == 0 {
+	// A standby's shards may have a newer schema than its map.
+	if m := n.shards.Load(); n.merging || !m.Schema.UsesDisk() && !m.Restoring && n.dataBytes() == 0 {
 		return
 	}
 	n.merging = true
@@ -32,9 +34,7 @@ func (n *Node) startMergesIfNeeded() {
 
 func (n *Node) dataBytes() (bytes int64) {
 	for _, m := range n.machines() {
-		for _, file := range m.Files() {
-			bytes += file.Size
-		}
+		bytes += m.DataBytes()
 	}
 	return bytes
 }
@@ -48,11 +48,9 @@ func (n *Node) runMerges() {
 	rest, purgedAt := maxMergeRest, time.Time{}
 	for n.ctx.Err() == nil {
 		machines := n.machines()
-		if time.Since(purgedAt) > n.config.EraseWithin/4 {
+		if time.Since(purgedAt) > n.config.EraseWithin/2 {
 			purgedAt = time.Now()
-			for _, m := range machines {
-				m.BeginPurge()
-			}
+			n.purge(machines)
 		}
 		rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
 		if merge := n.store.NextMerge(machines, now().WallMs, n.isPressed()); merge != nil {
@@ -62,6 +60,16 @@ func (n *Node) runMerges() {
 			rest = min(2*rest+pacerSlice, maxMergeRest)
 			retry.Sleep(n.ctx, mergePoll)
 		}
+	}
+}
+
+// purge has every data file rewritten, if anything was erased since the last call.
+func (n *Node) purge(machines []*store.Machine) {
+	if slices.ContainsFunc(machines, (*store.Machine).IsPurging) {
+		n.log.Warn("rewriting the data files takes over half of --erase-within, so erased data may stay longer than that; raise it")
+	}
+	for _, m := range machines {
+		m.Purge(false)
 	}
 }
 

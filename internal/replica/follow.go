@@ -89,6 +89,9 @@ func (c *Copy) Reload(b Base, save func(dropLog bool)) bool {
 	return true
 }
 
+// LogBase is the index of the oldest checkpoint that Reload would take.
+func (c *Copy) LogBase() Index { return c.log.base }
+
 // PagesFrom names the node whose checkpoint the copy needs, or is zero.
 func (c *Copy) PagesFrom() NodeID { return c.pagesFrom }
 

@@ -17,6 +17,9 @@ import (
 const (
 	// maxParkedBytes bounds the buffers that the disk has yet to fill. Past it, checks are answered from memory at once.
 	maxParkedBytes = 32 << 20
+	// maxPageReads may be at the disk. The others wait here, and the newest go first, so a disk that can't keep up still answers as many
+	// checks in time as it can. With first come, first served, it would answer them all too late.
+	maxPageReads = 64
 	// maxInspectionWait is longer than a check's wait, since an inspection has no answer without its pages.
 	maxInspectionWait = 2 * time.Second
 )
@@ -39,11 +42,13 @@ type parkedReads struct {
 	due       atomic.Int64
 	bytes     atomic.Int64
 	anyUnsent atomic.Bool
+	atDisk    atomic.Int64
 
 	// mu guards these, and each read's place.
 	mu      sync.Mutex
 	waiting []*parkedRead
-	unsent  []*disk.Read
+	unsent  []*parkedRead
+	batch   []*disk.Read // scratch space
 }
 
 // diskDeadline leaves a quarter of the caller's time for the answer's way back.
@@ -78,9 +83,7 @@ func (op *operation) park() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r.place, p.waiting = len(p.waiting), append(p.waiting, r)
-	for i := range r.fetch.Reads {
-		p.unsent = append(p.unsent, &r.fetch.Reads[i].Read)
-	}
+	p.unsent = append(p.unsent, r)
 	p.anyUnsent.Store(true)
 	p.due.Store(min(p.due.Load(), int64(r.until)))
 	return true
@@ -100,15 +103,24 @@ func clonePages(pages []engine.Page) []engine.Page {
 	return pages
 }
 
-// startPageReads passes on the reads of all the operations that were parked since its last call, so that they share a system call.
+// startPageReads passes on the reads of parked operations together, so that they share a system call.
 func (s *Server) startPageReads() {
-	if p := &s.parked; p.anyUnsent.Load() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.anyUnsent.Store(false)
-		s.config.ReadPages(p.unsent)
-		p.unsent = slices.Delete(p.unsent, 0, len(p.unsent))
+	p := &s.parked
+	if !p.anyUnsent.Load() || p.atDisk.Load() >= maxPageReads {
+		return
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	left := max(len(p.unsent)-int(maxPageReads-p.atDisk.Load()), 0)
+	for _, r := range p.unsent[left:] {
+		for i := range r.fetch.Reads {
+			p.batch = append(p.batch, &r.fetch.Reads[i].Read)
+		}
+	}
+	p.atDisk.Add(int64(len(p.unsent) - left))
+	p.anyUnsent.Store(left > 0)
+	s.config.ReadPages(p.batch)
+	p.unsent, p.batch = slices.Delete(p.unsent, left, len(p.unsent)), slices.Delete(p.batch, 0, len(p.batch))
 }
 
 // take reports whether the caller is the one to answer the read.
@@ -118,17 +130,27 @@ func (p *parkedReads) take(r *parkedRead) bool {
 	if r.place < 0 {
 		return false
 	}
+	p.remove(r)
+	return true
+}
+
+// remove is called under mu.
+func (p *parkedReads) remove(r *parkedRead) {
 	last := len(p.waiting) - 1
 	p.waiting[r.place], p.waiting[last].place = p.waiting[last], r.place
 	p.waiting, r.place = slices.Delete(p.waiting, last, last+1), -1
 	if last == 0 {
 		p.due.Store(int64(flow.Never))
 	}
-	return true
 }
 
-// expired returns the reads whose deadlines have come, and sets due for the others.
-func (p *parkedReads) expired(now flow.Instant) (reads []*parkedRead) {
+func (p *parkedReads) release(r *parkedRead) {
+	r.fetch.Release()
+	p.bytes.Add(-r.bytes)
+}
+
+// takeExpired takes the reads whose deadlines have come, and sets due for the others.
+func (p *parkedReads) takeExpired(now flow.Instant) (reads []*parkedRead) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	due := flow.Never
@@ -140,6 +162,15 @@ func (p *parkedReads) expired(now flow.Instant) (reads []*parkedRead) {
 		}
 	}
 	p.due.Store(int64(due))
+	for _, r := range reads {
+		p.remove(r)
+	}
+	p.unsent = slices.DeleteFunc(p.unsent, func(r *parkedRead) bool {
+		if r.place < 0 {
+			p.release(r)
+		}
+		return r.place < 0
+	})
 	return reads
 }
 
@@ -154,8 +185,8 @@ func (w *Worker) Resume(now flow.Instant, reads []*disk.Read) {
 		if err := r.fetch.Finish(); p.take(r) {
 			w.resume(now, r.op, err == nil)
 		}
-		r.fetch.Release()
-		p.bytes.Add(-r.bytes)
+		p.release(r)
+		p.atDisk.Add(-1)
 	}
 	w.server.startPageReads()
 	w.flushRetried()
@@ -166,10 +197,8 @@ func (w *Worker) expireParked(now flow.Instant) {
 	if now < flow.Instant(p.due.Load()) {
 		return
 	}
-	for _, r := range p.expired(now) {
-		if p.take(r) {
-			w.resume(now, r.op, false)
-		}
+	for _, r := range p.takeExpired(now) {
+		w.resume(now, r.op, false)
 	}
 	w.flushRetried()
 }

@@ -29,17 +29,15 @@ type machineFiles struct {
 	adopting atomic.Bool
 	// largest is the size of the largest file so far. replaced is that of the last checkpoint's files which the machine has done with.
 	largest, replaced atomic.Int64
-	// The last checkpoint has savedGeneration. One with purgedGeneration lists no file that the last purge found to hold erased data.
-	savedGeneration, purgedGeneration atomic.Uint64
-	purging                           atomic.Bool
+	savedGeneration   atomic.Uint64 // of the last checkpoint
+	purges            purges
 
 	// The machine's lock guards the rest.
 	saved []engine.File
 	// generation counts the files that were replaced.
 	generation uint64
 	// merging is the ID of the file that a merge is writing, or 0.
-	merging       uint64
-	mayHoldErased bool
+	merging uint64
 }
 
 // openFile is closed once its machine and all reads have released it.
@@ -140,7 +138,7 @@ func (m *Machine) pinsReplacedFiles() bool {
 	f := &m.files
 	replaced := f.replaced.Load()
 	return replaced > 0 && (replaced > replacedPerCheckpoint*max(m.saved.Load(), minShrinkBytes) || f.store.Space().Full) ||
-		f.savedGeneration.Load() < f.purgedGeneration.Load()
+		f.savedGeneration.Load() < f.purges.generation.Load()
 }
 
 // ReadAt implements engine.Disk.
@@ -185,6 +183,14 @@ func (m *Machine) Files() []engine.File {
 		return nil
 	}
 	return m.Shard.Files()
+}
+
+// DataBytes is the size of the machine's data files.
+func (m *Machine) DataBytes() (bytes int64) {
+	for _, file := range m.Files() {
+		bytes += file.Size
+	}
+	return bytes
 }
 
 // Verify reads the machine's data files whole, and notes any damage. It calls pause after each page, and ends if that fails.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/binary"
+	"slices"
 
 	"github.com/latelydb/lately/internal/engine"
 )
@@ -20,29 +21,34 @@ type Merge struct {
 	committed bool
 }
 
-// NextMerge begins a merge for the first of the machines that has one due, or returns nil. pressed says that memory is short, which
-// makes any range due that has something to free.
+// NextMerge begins a merge for the first of the machines that has one due, or returns nil. Awaited purges go first. pressed says
+// that memory is short, which makes smaller gains worth a merge.
 func (s *Store) NextMerge(machines []*Machine, wallMs int64, pressed bool) *Merge {
-	for _, m := range machines {
-		// The ballast has room for one more file, which a checkpoint must then give back.
-		if s.Space().Full && m.files.replaced.Load() > 0 {
-			return nil
-		}
+	// The ballast has room for one more file, which a checkpoint must then give back.
+	if s.Space().Full && slices.ContainsFunc(machines, func(m *Machine) bool { return m.files.replaced.Load() > 0 }) {
+		return nil
 	}
-	for _, m := range machines {
-		if m.Shard == nil || m.Damage() != nil || !m.files.purging.Load() && !m.Shard.MergeDue(wallMs, pressed) {
-			continue
-		}
-		var id uint64
-		// It is random because a transfer takes the file to other nodes.
-		if binary.Read(cmp.Or(s.config.Rand, rand.Reader), binary.LittleEndian, &id) != nil {
-			return nil
-		}
-		if merge := m.beginMerge(id|1, wallMs, pressed); merge != nil {
-			return merge
+	for _, isDue := range []func(*Machine) bool{
+		func(m *Machine) bool { return m.files.purges.isAwaited() },
+		func(m *Machine) bool { return m.files.purges.anyLeft() || m.Shard.MergeDue(wallMs, false) },
+		func(m *Machine) bool { return pressed && m.Shard.MergeDue(wallMs, true) },
+	} {
+		for _, m := range machines {
+			if m.Shard == nil || m.Damage() != nil || !isDue(m) {
+				continue
+			}
+			if merge := m.beginMerge(s.newFileID(), wallMs, pressed); merge != nil {
+				return merge
+			}
 		}
 	}
 	return nil
+}
+
+// newFileID draws at random, because a transfer takes the file to other nodes.
+func (s *Store) newFileID() (id uint64) {
+	_ = binary.Read(cmp.Or(s.config.Rand, rand.Reader), binary.LittleEndian, &id) // neither source fails
+	return id | 1
 }
 
 func (m *Machine) beginMerge(id uint64, wallMs int64, pressed bool) *Merge {
@@ -51,7 +57,7 @@ func (m *Machine) beginMerge(id uint64, wallMs int64, pressed bool) *Merge {
 	if m.closed || m.files.merging != 0 {
 		return nil
 	}
-	m.endPurgeIfDone()
+	m.advancePurges()
 	merge := m.Shard.Merge(id, wallMs, pressed)
 	if merge == nil {
 		return nil
@@ -121,31 +127,5 @@ func (g *Merge) Close() {
 		return
 	}
 	m.closeReplacedFiles()
-	m.endPurgeIfDone()
-}
-
-// BeginPurge makes a merge due for each data file that may hold erased data. When they are done, Shrunk asks for a checkpoint.
-func (m *Machine) BeginPurge() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if f := &m.files; !m.closed && (f.largest.Load() > 0 || f.merging != 0) {
-		if m.Shard.BeginPurge(); f.mayHoldErased || m.Shard.Purging() {
-			f.mayHoldErased = false
-			f.purging.Store(true)
-		}
-		m.endPurgeIfDone()
-	}
-}
-
-func (m *Machine) endPurgeIfDone() {
-	if f := &m.files; f.purging.Load() && f.merging == 0 && !m.Shard.Purging() {
-		m.closeReplacedFiles()
-		f.purgedGeneration.Store(f.generation)
-		f.purging.Store(false)
-	}
-}
-
-// IsPurged reports whether the data files of one of the machine's checkpoints hold nothing that was erased before BeginPurge.
-func (m *Machine) IsPurged(c Checkpoint) bool {
-	return !m.files.purging.Load() && c.generation >= m.files.purgedGeneration.Load()
+	m.advancePurges()
 }

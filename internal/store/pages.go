@@ -135,7 +135,7 @@ func (m *Machine) finishLoad(c Checkpoint) error {
 	}
 	m.files.store.data.holdFor(c, files)
 	m.files.noteSaved(files, 0)
-	m.files.mayHoldErased = true
+	m.files.purges.mayBeNeeded = true
 	return nil
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/store"
@@ -48,7 +49,7 @@ func (p *process) mergeNowAndThen() {
 		machines := p.machines()
 		c.rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
 		if len(machines) > 0 && c.chance(0.1) {
-			machines[0].BeginPurge()
+			machines[0].Purge(false)
 			p.verifyData()
 		}
 		if i := slices.IndexFunc(machines, func(m *store.Machine) bool { return m.Damage() != nil }); i >= 0 {
@@ -84,6 +85,23 @@ func (p *process) verifyData() {
 	for _, m := range p.machines() {
 		m.Verify(func() error { return nil })
 	}
+}
+
+// damageDataFile spoils a bit of a running node's data file. A check, a merge or a transfer may meet that before the node verifies its files.
+func (s *injector) damageDataFile() {
+	m := s.machines[s.rand.IntN(s.nodes)]
+	paths := m.dataFiles()
+	if p := m.process; p != nil && len(paths) > 0 && m.mayLose(subtleLoss, false) {
+		m.lose(subtleLoss)
+		path := pick(s.rand, paths...)
+		s.logf("%v gets a flipped bit: %s", m, path)
+		m.disk.FlipBit(path, s.rand.IntN(8*512))
+		s.lasts("damaged data file", func() { p.perform(p.verifyData) })
+	}
+}
+
+func (m *machine) dataFiles() []string {
+	return slices.DeleteFunc(m.disk.Paths(), func(path string) bool { return !strings.HasPrefix(path, "/data/data/") })
 }
 
 func (p *process) machines() (machines []*store.Machine) {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -25,10 +24,8 @@ func (s *story) moveToDisk() {
 // damageData spoils the first entity in each data file.
 func (m *machine) damageData() {
 	m.lose(subtleLoss)
-	for _, path := range m.disk.Paths() {
-		if strings.HasPrefix(path, "/data/data/") {
-			m.disk.FlipBit(path, 8*30)
-		}
+	for _, path := range m.dataFiles() {
+		m.disk.FlipBit(path, 8*30)
 	}
 }
 
@@ -80,6 +77,10 @@ func TestTwoDamagedCopiesWaitForTheThirdAndTakeNothingFromEachOther(t *testing.T
 		}
 		isRepaired := func(m *machine) bool { return m.view(0).Machine.Damage() == nil }
 		s.expect(!s.runUntil(2*time.Second, func() bool { return slices.ContainsFunc(s.machines[:2], isRepaired) }), "a damaged file passed for a good one")
-		s.saveMany(3)
+		for _, m := range s.machines[:2] {
+			_, _, err := m.view(0).Machine.Digest() // it stops the shard, as an entry that needs the damaged page does
+			s.expect(err != nil, "%v has a digest", m)
+		}
+		s.expectWait()
 	})
 }

@@ -102,6 +102,9 @@ func (c *cluster) runRandomFaults() {
 	c.probes.start(pick(c.rand, 10*time.Millisecond, 30*time.Millisecond, 30*time.Millisecond, 300*time.Millisecond))
 	c.callers.start(pick(c.rand, 30*time.Millisecond, 100*time.Millisecond, 300*time.Millisecond))
 	c.after(c.between(0, time.Second), s.injectAtRandom)
+	if c.onDisk && c.chance(0.5) {
+		c.after(c.between(time.Second, 3*time.Second), s.damageDataFile)
+	}
 	c.run(c.between(3*time.Second, 10*time.Second))
 
 	s.baseConditions, c.network.conditions, c.probes.bulky, c.probes.readStalls = conditions{}, conditions{}, 0, 0
