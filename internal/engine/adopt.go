@@ -152,7 +152,8 @@ func (st *store) eachUpdateThatReads(batch *codec.Batch, visit func(key []byte))
 					st.ledgers[e.ordinal].OverlapsOthers(codec.Period{From: o.horizon(time), To: min(time, st.storedFrom(o))}, writer)
 			}
 		}
-		if e.keepsOnDisk() && (st.isWatched(key) || slices.ContainsFunc(inputs[:max(e.parseInputs(body, inputs[:]), 0)], reads)) {
+		if e.keepsOnDisk() && (st.isWatched(key) || slices.ContainsFunc(inputs[:max(e.parseInputs(body, inputs[:]), 0)], reads)) &&
+			!st.isErasedAt(key, time) {
 			visit(key)
 		}
 	}

@@ -195,8 +195,9 @@ func (st *erasureState) holdsKeyBlockedFor(scope codec.BlockScope, key []byte, t
 func (st *erasureState) heldHash(reference codec.Reference, e *entity, key []byte) uint64 {
 	var room, cellRoom [128]byte
 	held := reference.AppendHeldKey(room[:0], key, e.Key)
-	if len(reference.Fields) == 1 { // one entry serves for keys and for items
-		held = codec.AppendPartAsCell(cellRoom[:0], st.schema.FieldByID(reference.Fields[0]).Type, held)
+	// One entry serves for keys and for items. Only a forged schema lacks the field.
+	if field := st.schema.FieldByID(reference.Fields[0]); len(reference.Fields) == 1 && field != nil {
+		held = codec.AppendPartAsCell(cellRoom[:0], field.Type, held)
 	}
 	return st.hasher.Sum64(held)
 }

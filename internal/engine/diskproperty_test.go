@@ -413,7 +413,11 @@ func (w *twins) read(shard *Shard, query []byte, pending *Overlay) (answer []byt
 	w.t.Helper()
 	w.noError(w.withPages(func(pages *Pages) (err error) {
 		var deferred DeferredReductions
+		before := shard.Bytes()
 		answer, _, err = shard.ReadDeferring(nil, codec.ParseQuery(query), pending, pages, w.now, &deferred)
+		if shard.Bytes() != before {
+			w.t.Fatalf("at entry %d, a read has changed the shard", w.index)
+		}
 		answer, err = deferred.Finish(answer, err)
 		if errors.Is(err, ErrNeedsPages) && w.chance(50) { // the file may be replaced while the read is parked
 			w.stepMerges()

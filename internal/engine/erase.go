@@ -36,6 +36,7 @@ func (st *erasureState) applyErasure(c *codec.Erasure) codec.Outcome {
 	case c.Time > st.stamp+maxCutoffLead:
 		return codec.TooEarly
 	}
+	st.disk.noteErasure() // Adopt may have put the key into memory, whatever the outcome
 	note := st.erasureNote(c.Key)
 	matched := c.Matched || st.wasMatched(note)
 	switch c.Action {

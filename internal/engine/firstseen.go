@@ -42,7 +42,7 @@ func (st *onceState) backdate(u *update, extend bool) (changed bool) {
 		}
 		seen, found := st.sightingOf(u.key, o, uint64(in.value))
 		switch {
-		case found && seen.first <= u.time, expired && st.lingersAcross(u.key, o, uint64(in.value), u.time):
+		case found && seen.first <= u.time, expired && st.lingersAcross(st.viewOf(u.key, o), uint64(in.value), u.time):
 			continue
 		case expired && (!found || u.time < o.floor(seen.first-o.Keep)):
 			row, lingers := st.lingeringRowFor(u.key, o, uint64(in.value), u.time)
@@ -75,16 +75,16 @@ func (st *gapState) doubtOrphans(h *history) {
 
 // leavesOutSighting reports whether a live input is too old for its set, and may yet lead to a first sighting. That takes a keep
 // under maxLateness. The first sighting can't be made exact, since the rows that this one may continue no longer linger.
-func (st *recordState) leavesOutSighting(key []byte, in input, time int64) bool {
+func (st *recordState) leavesOutSighting(in input, time int64, stored func(*object) view) bool {
 	o := in.object
-	return st.lingers(o) && time < o.horizon(st.stamp) && !st.lingersAcross(key, o, uint64(in.value), time)
+	return st.lingers(o) && time < o.horizon(st.stamp) && !st.lingersAcross(stored(o), uint64(in.value), time)
 }
 
 // markExpiredSightings gives an overflow mark to each set that leaves out a live update's sighting. No window reaches that
 // mark, so it only makes first sightings incomplete. It reports whether it changed the entity's record.
 func (st *recordState) markExpiredSightings(u *update) (changed bool) {
 	for _, in := range u.inputs {
-		if st.leavesOutSighting(u.key, in, u.time) {
+		if st.leavesOutSighting(in, u.time, func(o *object) view { return st.viewOf(u.key, o) }) {
 			var record block.Editor
 			slot := st.findAgain(u)
 			slot = st.editRecord(&record, slot, u.key, u.hash)

@@ -75,9 +75,9 @@ func (st *recordState) storedRun(v view, row uint64) (_ sighting, found bool) {
 }
 
 // lingersAcross reports whether a member's stored run spans a time already, so that a sighting then adds nothing.
-func (st *recordState) lingersAcross(key []byte, o *object, member uint64, time int64) bool {
-	run, found := st.storedRun(st.viewOf(key, o), member)
-	return st.lingers(o) && found && run.first <= time && time <= run.last
+func (st *recordState) lingersAcross(v view, member uint64, time int64) bool {
+	run, found := st.storedRun(v, member)
+	return st.lingers(v.object) && found && run.first <= time && time <= run.last
 }
 
 // firstOfRun returns the first sighting of the run that a member's sighting at a time continues, or else that time.

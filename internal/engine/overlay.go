@@ -453,7 +453,7 @@ func (st *onceState) holdsID(id dedup.ID) bool {
 func (r *overlayRead) countNext(u *update) {
 	if r.st.mayHaveStaleInputs(u) {
 		for _, in := range u.inputs {
-			if totals := r.totals.of(in.object); r.st.leavesOutSighting(r.key, in, u.time) {
+			if totals := r.totals.of(in.object); r.st.leavesOutSighting(in, u.time, r.storedSet) {
 				totals.keptOutAt = max(totals.keptOutAt, u.time)
 			}
 		}

@@ -27,6 +27,7 @@ func TestEvolve(t *testing.T) {
 	}{
 		{"shop: int", "shop: int, ip: string", "[+ field ip: string]", nil},
 		{"keep: 24h", "keep: 7d", "[~ object card.shops: keep 24h -> 7d]", nil},
+		{"keep: 24h", "keep: 24h, store: disk", "[~ object card.shops: store memory -> disk]", nil},
 		{"limit: 3", "limit: 4", "[~ object card.latest: limit 3 -> 4]", nil},
 		{"max_members: 10", "max_members: 20", "[~ object card.shops: max_members 10 -> 20]", nil},
 		{"  - type\n", "  - card\n", "[+ require: {fields: [card]} - require: {fields: [type]}]", nil},

@@ -11,11 +11,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/proof/slowtest"
+	"github.com/latelydb/lately/internal/proof/workload"
 	"github.com/latelydb/lately/internal/schema"
 )
 
@@ -46,6 +48,13 @@ e5,2020-01-01T10:11:00.000Z,,,,,,2,,,saved,
 `)
 	if o.Events != 6 || o.Rows != 4 || o.Incomplete != 1 || o.Statuses["saved"] != 4 {
 		t.Errorf("the summary is %+v", o.Summary)
+	}
+}
+
+func TestObjectsOnDiskReplayAsThoseInMemory(t *testing.T) {
+	onDisk, options := string(workload.OnDisk([]byte(shopSchema), time.Hour)), Options{Check: "wide"}
+	if got := run(t, onDisk, options, unsorted).text(t); onDisk == shopSchema || got != run(t, shopSchema, options, unsorted).text(t) {
+		t.Errorf("got\n%s", got)
 	}
 }
 
