@@ -61,7 +61,7 @@ func (op *operation) detach() *operation {
 	kept := *op
 	kept.Query, kept.Command, kept.scratch = bytes.Clone(op.Query), bytes.Clone(op.Command), new([]byte)
 	kept.parse()
-	kept.pages.List = clonePages(op.pages.List)
+	kept.pages.List = appendPages(nil, op.pages.List)
 	return &kept
 }
 

@@ -27,7 +27,7 @@ const (
 // parkedRead waits for pages of its shard's data files. It has taken no lease and admitted no event, so it is as if it arrived when
 // it is resumed. Past its deadline it is answered from memory, and the engine flags the answers that needed the pages.
 type parkedRead struct {
-	op    *operation
+	op    operation
 	until flow.Instant
 	fetch store.PageFetch
 	bytes int64
@@ -35,6 +35,27 @@ type parkedRead struct {
 	unread atomic.Int64
 	// place is its index in parkedReads.waiting, or -1 once a worker has taken it.
 	place int
+	// These back the operation's slices.
+	query, command, scratch []byte
+	pages                   [1]engine.Page
+}
+
+var spareParkedReads = sync.Pool{New: func() any { return new(parkedRead) }}
+
+// newParkedRead is operation.detach with recycled memory, since nearly every check of an object on disk is parked.
+func newParkedRead(op *operation) *parkedRead {
+	r := spareParkedReads.Get().(*parkedRead)
+	r.op, r.until = *op, op.diskDeadline()
+	r.query, r.command = append(r.query[:0], op.Query...), append(r.command[:0], op.Command...)
+	r.op.Query, r.op.Command, r.op.scratch = r.query, r.command, &r.scratch
+	r.op.pages.List = appendPages(r.pages[:0], op.pages.List)
+	r.op.parse()
+	return r
+}
+
+func (r *parkedRead) recycle() {
+	r.op, r.pages[0] = operation{}, engine.Page{}
+	spareParkedReads.Put(r)
 }
 
 type parkedReads struct {
@@ -71,7 +92,7 @@ func (op *operation) park() bool {
 		op.giveUpPages()
 		return false
 	}
-	r := &parkedRead{op: op.detach(), until: op.diskDeadline()}
+	r := newParkedRead(op)
 	if !r.fetch.Prepare(view.Machine, r.op.pages.List, r) {
 		pages.Reset()
 		return false
@@ -94,13 +115,13 @@ func (op *operation) giveUpPages() {
 	op.pages = engine.Pages{GivenUp: true}
 }
 
-// clonePages returns pages that outlast the buffers that they were read into.
-func clonePages(pages []engine.Page) []engine.Page {
-	pages = slices.Clone(pages)
-	for i := range pages {
-		pages[i].Data = bytes.Clone(pages[i].Data)
+// appendPages appends copies that outlast the buffers that the pages were read into.
+func appendPages(dst, pages []engine.Page) []engine.Page {
+	for _, page := range pages {
+		page.Data = bytes.Clone(page.Data)
+		dst = append(dst, page)
 	}
-	return pages
+	return dst
 }
 
 // startPageReads passes on the reads of parked operations together, so that they share a system call.
@@ -182,11 +203,15 @@ func (w *Worker) Resume(now flow.Instant, reads []*disk.Read) {
 		if r.unread.Add(-1) > 0 {
 			continue
 		}
-		if err := r.fetch.Finish(); p.take(r) {
-			w.resume(now, r.op, err == nil)
-		}
-		p.release(r)
 		p.atDisk.Add(-1)
+		err := r.fetch.Finish()
+		if !p.take(r) { // another worker may still be answering it from memory
+			p.release(r)
+			continue
+		}
+		w.resume(now, &r.op, err == nil)
+		p.release(r)
+		r.recycle()
 	}
 	w.server.startPageReads()
 	w.flushRetried()
@@ -198,7 +223,7 @@ func (w *Worker) expireParked(now flow.Instant) {
 		return
 	}
 	for _, r := range p.takeExpired(now) {
-		w.resume(now, r.op, false)
+		w.resume(now, &r.op, false)
 	}
 	w.flushRetried()
 }
