@@ -401,3 +401,39 @@ func TestReadsBesideMergesSeeEveryUpdate(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+func TestAMergeKeepsWhatAnUpdateAfterItsCutContinues(t *testing.T) {
+	r := filedCards(t, 10)
+	r.pass(300 * day)
+	r.merge = r.shard.Merge(r.files+1, r.now, false)
+	r.files++
+	r.pay("c1", "m0")
+	r.pass(100 * day)
+	r.settle()
+	r.want(api.Question{Entity: "card", Key: "c1", Seen: api.SeenFirst}, fmt.Sprint(noon))
+}
+
+func TestAListingFindsAnEntityThatLeavesTheFilesBetweenItsPasses(t *testing.T) {
+	for name, leave := range map[string]func(*diskRig){
+		"it has grown large":       func(r *diskRig) { r.pool.entryBytes = 1 },
+		"its objects go to memory": func(r *diskRig) { r.evolve(yearInMemory) },
+	} {
+		r, pages, keys := filedCards(t, 10), 0, map[string]bool{}
+		ask := func(q codec.Inspection) (answer []byte, err error) {
+			if pages++; pages == 2 {
+				leave(r)
+				r.pass(2 * day)
+				r.settle()
+			}
+			answer, _, err = r.shard.Read(nil, q.Query(), r.now)
+			return answer, err
+		}
+		err := codec.Inspection{Kind: codec.InspectContents, Period: codec.Period{To: r.now}}.EachPart(ask, func(part codec.Part) error {
+			keys[string(part.Key)] = true
+			return nil
+		})
+		if err != nil || len(keys) != 11 {
+			t.Errorf("%s: %d entities are listed: %v", name, len(keys), err)
+		}
+	}
+}
