@@ -173,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
+- [An erasure lowered a large set's count twice](bugs/an-erasure-lowers-a-sets-count-twice.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 
 ### Partly fixed

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/latelydb/lately/internal/engine/block"
@@ -46,6 +47,9 @@ func (st *recordState) markAdopted(key []byte) {
 	held.setHeader(st.disk.generation, true)
 	record.Splice(deltaHeaderBytes, len(held)-deltaHeaderBytes, 0)
 	slot.Set(&record)
+	if st.disk.spilledBytes > 0 {
+		st.disk.setSpilled(string(key), nil)
+	}
 }
 
 // WantsAdoption reports whether some entities have deferred so many updates that Adopt should be called, with no entry.
@@ -66,9 +70,11 @@ func (s *Shard) Adopt(entry []byte, pages *Pages) error {
 	}
 	st.eachKeyRead(entry, add)
 	keys = slices.CompactFunc(keys, slices.Equal)
-	forEntry, takesCrowded := len(keys), entry == nil || d.overcrowded
-	for i := 0; takesCrowded && i < len(d.crowded); i++ {
-		add(d.crowded[i])
+	forEntry, takesCrowded := len(keys), entry == nil || d.spilledBytes > maxSpilledBytes/2
+	if takesCrowded && len(d.crowded) > 0 {
+		for _, key := range slices.Sorted(maps.Keys(d.crowded)) {
+			add([]byte(key))
+		}
 	}
 	if len(keys) > 0 {
 		if err := d.supply(pages, func(pages *Pages) error { return s.adoptAll(keys, forEntry, pages) }); err != nil {
@@ -76,7 +82,7 @@ func (s *Shard) Adopt(entry []byte, pages *Pages) error {
 		}
 	}
 	if takesCrowded {
-		d.crowded, d.overcrowded = nil, false
+		clear(d.crowded)
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -29,6 +28,9 @@ const (
 
 	// Every read replays an entity's deferred updates. So the entity is adopted once they pass crowdedBytes, and an eighth of its page.
 	crowdedBytes = 2 << 10
+	// While the disk is too slow for that, a full record spills its updates into diskState.spilled. Entries wait for the disk once the
+	// shard has half of maxSpilledBytes there, and an update reads for itself past that.
+	maxSpilledBytes = 8 << 20
 )
 
 // deltaOf returns a record's delta, or nil. The record may be nil.
@@ -57,12 +59,33 @@ func (d delta) setHeader(changed uint32, adopted bool) {
 
 // since returns the deferred updates of a generation and later ones.
 func (d delta) since(generation uint32) []byte {
-	for r := codec.NewReader(d[min(len(d), deltaHeaderBytes):]); r.More(); r.Bytes() {
+	return updatesSince(d[min(len(d), deltaHeaderBytes):], generation)
+}
+
+func updatesSince(updates []byte, generation uint32) []byte {
+	for r := codec.NewReader(updates); r.More(); r.Bytes() {
 		if rest := r.Rest(); r.Uvarint() >= uint64(generation) {
 			return rest
 		}
 	}
 	return nil
+}
+
+// deferredSince is delta.since, with the updates that the record had no room for.
+func (d *diskState) deferredSince(key []byte, record block.Block, generation uint32) []byte {
+	updates := deltaOf(record).since(generation)
+	if spilled := updatesSince(d.spilled[string(key)], generation); spilled != nil {
+		return slices.Concat(spilled, updates)
+	}
+	return updates
+}
+
+// setSpilled replaces the updates that an entity's record had no room for.
+func (d *diskState) setSpilled(key string, updates []byte) {
+	d.spilledBytes += len(updates) - len(d.spilled[key])
+	if d.spilled[key] = updates; len(updates) == 0 {
+		delete(d.spilled, key)
+	}
 }
 
 // openDelta narrows a record's editor to its delta, which it adds if there is none.
@@ -132,7 +155,7 @@ func (st *recordState) writeOrDefer(u *update) {
 	slot := st.findAgain(u)
 	slot = st.editRecord(&record, slot, u.key, u.hash)
 	resident = resident.with(st.residents(e, record.Block))
-	if deferred := st.encodeDeferred(u, &resident); deferred != nil && !st.appendDeferred(&record, deferred, home, hash) {
+	if deferred := st.encodeDeferred(u, &resident); deferred != nil && !st.appendDeferred(&record, u.key, deferred, home, hash) {
 		slot.Set(&record)
 		st.adopt(u.key)
 		slot, resident = st.openRecord(&record, u.key), e.onDisk
@@ -186,29 +209,29 @@ func (st *recordState) encodeDeferred(u *update, resident *objectSet) []byte {
 }
 
 // appendDeferred adds an update to a record's delta. It reports false if the entity should be adopted instead: because
-// that takes no read and is due, or because the record has no room.
-func (st *recordState) appendDeferred(record *block.Editor, deferred []byte, home *hashRange, hash uint64) bool {
+// that takes no read and is due, or because the shard has no room.
+func (st *recordState) appendDeferred(record *block.Editor, key, deferred []byte, home *hashRange, hash uint64) bool {
 	var space [2 * binary.MaxVarintLen32]byte
 	d, before := st.disk, len(record.Block)
 	head := varint.Append(space[:0], uint64(d.generation), uint64(len(deferred)))
-	held := len(openDelta(record))
-	size := held + len(head) + len(deferred)
-	if len(record.Block)+size-held > largeRecordBytes {
-		return false
-	}
-	if size/crowdedBytes > held/crowdedBytes {
-		if !home.mayHave(hash) {
+	held, spilled, added := openDelta(record), d.spilled[string(key)], len(head)+len(deferred)
+	size, fits := len(spilled)+len(held)+added, len(record.Block)+added <= st.shared.spillBytes
+	if isFirstSpill := !fits && spilled == nil; isFirstSpill || size/crowdedBytes > (size-added)/crowdedBytes {
+		if !home.mayHave(hash) || !fits && d.spilledBytes > maxSpilledBytes {
 			return false
 		}
-		if x, page := home.file.index, home.file.index.Seek(hash); 8*int64(size) > x.Offset(page+1)-x.Offset(page) {
-			key, _ := record.Block.Key()
-			d.crowded = append(d.crowded, bytes.Clone(key))
-			d.overcrowded = d.overcrowded || len(record.Block) > largeRecordBytes/2
+		if x, page := home.file.index, home.file.index.Seek(hash); isFirstSpill || 8*int64(size) > x.Offset(page+1)-x.Offset(page) {
+			d.crowded[string(key)] = true
 		}
 	}
-	added := record.Splice(held, 0, size-held)[held:]
-	copy(added[copy(added, head):], deferred)
-	home.unmerged += int64(len(record.Block) - before)
+	home.unmerged += int64(len(record.Block) - before + added)
+	if fits {
+		end := record.Splice(len(held), 0, added)[len(held):]
+		copy(end[copy(end, head):], deferred)
+	} else {
+		d.setSpilled(string(key), append(append(append(spilled, held[deltaHeaderBytes:]...), head...), deferred...))
+		record.Splice(deltaHeaderBytes, len(held)-deltaHeaderBytes, 0)
+	}
 	return true
 }
 

@@ -29,12 +29,13 @@ type diskState struct {
 	// The files that were merged up to generation erasedIn may hold erased data. Those up to purgeUpTo are due.
 	erasedIn, purgeUpTo uint32
 
-	importedAt  int64    // the stamp of the last batch of an import
-	crowded     [][]byte // keys with so many deferred updates that they should be adopted
-	overcrowded bool     // one of them will soon have no room for more
-	returns     uint64   // how often objects have finished returning to memory
-	merge       *Merge   // the one under way
-	buffer      []byte
+	importedAt   int64             // the stamp of the last batch of an import
+	crowded      map[string]bool   // keys with so many deferred updates that they should be adopted
+	spilled      map[string][]byte // by key, the deferred updates that precede those of its record
+	spilledBytes int
+	returns      uint64 // how often objects have finished returning to memory
+	merge        *Merge // the one under way
+	buffer       []byte
 
 	workspace *workspace // set only in a workspace's own state
 }
@@ -132,6 +133,7 @@ func (st *recordState) moveToDisk(next *parsedSchema) {
 	d := st.disk
 	if !st.usesDisk && d.Disk != nil && next.schema.UsesDisk() {
 		st.usesDisk, d.generation, d.ranges = true, 1, []hashRange{{mergedAt: st.stamp}}
+		d.crowded, d.spilled = map[string]bool{}, map[string][]byte{}
 		st.overflows = true // a set may overflow in a workspace
 	}
 	var moved int64

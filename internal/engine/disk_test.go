@@ -437,3 +437,46 @@ func TestAListingFindsAnEntityThatLeavesTheFilesBetweenItsPasses(t *testing.T) {
 		}
 	}
 }
+
+func TestABurstOnOneEntityIsCountedWhileTheDiskStalls(t *testing.T) {
+	r := filedCards(t, 10)
+	var burst []api.Event
+	for range 10_000 {
+		burst = append(burst, r.paymentAt(r.now, "c1", "m0"))
+	}
+	for events := range slices.Chunk(burst, 1000) {
+		command := r.live(events...)
+		if err := r.shard.Adopt(codec.AppendCommand(nil, command), new(Pages)); err != nil {
+			t.Fatal(err)
+		}
+		r.must(command)
+	}
+	if r.want(attemptsOfC1, "10000"); r.disk.Reads != 0 {
+		t.Fatalf("the burst took %d reads", r.disk.Reads)
+	}
+	r.restart()
+	r.want(spendOfC1, "50005")
+	if err := r.shard.Adopt(nil, nil); err != nil || r.shard.store.disk.spilledBytes != 0 {
+		t.Fatalf("%d bytes are still spilled: %v", r.shard.store.disk.spilledBytes, err)
+	}
+	r.want(spendOfC1, "50005")
+}
+
+func TestAnEntityThatOutgrowsOneRecordCanBeAdopted(t *testing.T) {
+	text := "fields: {card: string, merchant: string, amount: int}\nentities:\n  card:\n    key: card\n    objects:\n"
+	for i := range 24 {
+		text += fmt.Sprintf("      set%d: {distinct: {of: merchant}, keep: 365d, bucket: 1d, store: %s}\n", i, []string{"memory", "disk"}[i%2])
+	}
+	r := newDiskRig(t, text)
+	for i := range 200 {
+		r.pay("c1", fmt.Sprint("m", i))
+	}
+	r.settle()
+	digest := r.shard.Digest()
+	key, _ := r.codec.Key("card", []string{"c1"})
+	r.shard.change(func() { r.shard.store.adopt(key) })
+	if r.restart(); r.shard.Digest() != digest || r.shard.Stats().FileBytes < 20_000 {
+		t.Error("the digest has changed, or the sets were never in a file")
+	}
+	r.want(question("card", "c1", "set23", day), "400")
+}

@@ -59,6 +59,9 @@ func newTwins(t *testing.T, seed uint64) *twins {
 	if seed%2 == 0 {
 		w.otherPool.inlineBytes, w.otherPool.entryBytes = alwaysInlineBytes, 16<<10
 	}
+	if seed%3 == 1 {
+		w.otherPool.spillBytes = 1000
+	}
 	w.otherPool.UseSmallFiles(64 << 10 << (seed % 4))
 	w.shard, w.other = NewShard(w.pool, testSecret, 0, 1), NewShard(w.otherPool, testSecret, 0, 1)
 	t.Cleanup(w.shard.Close)
@@ -380,6 +383,9 @@ func (w *twins) disturb() {
 	}
 	if w.chance(10) {
 		w.other.BeginPurge()
+	}
+	if w.chance(10) {
+		w.noError(w.other.Adopt(nil, nil))
 	}
 	if w.index/150%3 != 0 { // in the other periods, deferred updates pile up over several eras
 		w.stepMerges()

@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"maps"
 	"math"
 	"slices"
 
@@ -39,6 +40,10 @@ func (st *store) appendManifest(dst []byte) []byte {
 			dst = varint.Append(dst, f.ID, uint64(f.Size), uint64(f.footerAt), uint64(f.entries), oneIf(f.awaited))
 		}
 	}
+	dst = varint.Append(dst, uint64(len(d.spilled)))
+	for _, key := range slices.Sorted(maps.Keys(d.spilled)) {
+		dst = codec.AppendBytes(codec.AppendBytes(dst, []byte(key)), d.spilled[key])
+	}
 	for _, e := range d.eras {
 		dst = codec.AppendBytes(varint.Append(dst, uint64(e.end), uint64(e.number)), e.text)
 		dst = codec.AppendBytes(dst, e.raisedLimits.appendTo(nil))
@@ -73,6 +78,12 @@ func (st *store) readManifest(r *codec.Reader, restores bool) bool {
 		}
 		d.ranges = append(d.ranges, next)
 	}
+	d.crowded, d.spilled = map[string]bool{}, map[string][]byte{}
+	for range r.Count() {
+		key := string(r.Bytes())
+		d.setSpilled(key, slices.Clone(r.Bytes()))
+		d.crowded[key] = true
+	}
 	for r.More() {
 		past := era{end: generation(), number: uint16(r.Int(int(st.Era))), parsedSchema: parseSchemaText(r.Bytes())}
 		if limits := codec.NewReader(r.Bytes()); limits.More() {
@@ -86,6 +97,11 @@ func (st *store) readManifest(r *codec.Reader, restores bool) bool {
 		}
 		past.histories = st.cutsUpTo(past.number, past.parsedSchema)
 		d.eras = append(d.eras, past)
+	}
+	for key, updates := range d.spilled {
+		if !st.validUpdates(&d, []byte(key), updates) {
+			return false
+		}
 	}
 	if !r.Done() || len(d.ranges) == 0 || st.usesDisk || running == nil {
 		return false
@@ -175,17 +191,18 @@ func (st *store) validDelta(record block.Block, s block.Section, thorough bool) 
 	if !thorough {
 		return true
 	}
-	var u deferredUpdate
 	key, _ := record.Key()
-	held, eras := delta(record[s.Start:s.End]), append(slices.Clip(st.disk.eras), st.presentEra())
-	r := codec.NewReader(held[deltaHeaderBytes:])
-	if record.Find(deltaObject) != s || held.changed() > st.disk.generation {
-		return false
-	}
+	held := delta(record[s.Start:s.End])
+	return record.Find(deltaObject) == s && held.changed() <= st.disk.generation && st.validUpdates(st.disk, key, held[deltaHeaderBytes:])
+}
+
+func (st *store) validUpdates(d *diskState, key, updates []byte) bool {
+	var u deferredUpdate
+	r, eras := codec.NewReader(updates), append(slices.Clip(d.eras), st.presentEra())
 	for previous := uint64(0); r.More(); {
 		generation, _ := binary.Uvarint(r.Rest())
 		u.read(&r, key, eras)
-		if r.Failed() || generation < previous || generation > uint64(st.disk.generation) || slices.ContainsFunc(u.inputs, func(in input) bool { return !in.valid() }) {
+		if r.Failed() || generation < previous || generation > uint64(d.generation) || slices.ContainsFunc(u.inputs, func(in input) bool { return !in.valid() }) {
 			return false
 		}
 		previous = generation

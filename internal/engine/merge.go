@@ -191,9 +191,9 @@ func (m *Merge) write(dst []byte, w *workspace, next fileEntry, inMemory bool) [
 	if inMemory {
 		record, m.written = m.presentRecord(next.key), append(m.written, bytes.Clone(next.key))
 	}
-	updates := deltaOf(record).since(m.old.merged)
+	updates := st.disk.deferredSince(next.key, record, m.old.merged)
 	w.begin(next.key, record, next.entry, false)
-	w.replay(next.key, updates[:len(updates)-len(deltaOf(record).since(m.generation))])
+	w.replay(next.key, updates[:len(updates)-len(updatesSince(updates, m.generation))])
 	w.moveTo(w.lastEra(), m.stamp, m.expectedFrom)
 	if record != nil {
 		size = st.entryBytes(e.filed, record)
@@ -267,6 +267,11 @@ func (m *Merge) Evict() (more bool) {
 		if m.written = m.written[count:]; len(m.written) == 0 {
 			d := m.store.disk
 			d.ranges[m.number].evicted = m.generation
+			for key, updates := range d.spilled {
+				if d.rangeNumber(m.store.fileHash([]byte(key))) == m.number {
+					d.setSpilled(key, updatesSince(updates, m.generation))
+				}
+			}
 			oldest := slices.MinFunc(d.ranges, func(a, b hashRange) int { return cmp.Compare(a.evicted, b.evicted) }).evicted
 			d.eras = slices.DeleteFunc(d.eras, func(e era) bool { return e.end <= oldest })
 		}
@@ -287,8 +292,9 @@ func (m *Merge) evict(key []byte) {
 	// In a later era, an object may be on disk that the file lacks.
 	isFiled, later := held.changed() < m.generation && st.Era == m.era, len(held.since(m.generation))
 	record.Splice(deltaHeaderBytes, len(held)-deltaHeaderBytes-later, 0)
+	defers := st.disk.deferredSince(key, record.Block, m.generation) != nil
 	for s := record.Block.FirstSection(); isFiled && s.Exists(); {
-		if o := e.object(s.Object()); o != nil && e.filed.has(o) || s.Object() == deltaObject && later == 0 {
+		if o := e.object(s.Object()); o != nil && e.filed.has(o) || s.Object() == deltaObject && !defers {
 			st.releaseSection(o, record.Block, s)
 			record.RemoveSection(s)
 			s.End = s.Head

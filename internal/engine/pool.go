@@ -20,6 +20,7 @@ type Pool struct {
 	inlineBytes int
 	// entryBytes and fileBytes are maxEntryBytes and maxFileBytes, which tests lower too.
 	entryBytes, fileBytes int64
+	spillBytes            int // the size past which a record takes no deferred update
 	workspaces            sync.Pool
 }
 
@@ -34,7 +35,8 @@ func NewPool() *Pool {
 func NewSeededPool(seed [32]byte) *Pool {
 	p := &Pool{
 		arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(tree.Scratch) }},
-		secrets: hashing.NewSecrets(seed), inlineBytes: maxInlineBytes, entryBytes: maxEntryBytes, fileBytes: maxFileBytes,
+		secrets: hashing.NewSecrets(seed), inlineBytes: maxInlineBytes,
+		spillBytes: largeRecordBytes, entryBytes: maxEntryBytes, fileBytes: maxFileBytes,
 	}
 	p.workspaces.New = func() any { return newWorkspace(p) }
 	return p

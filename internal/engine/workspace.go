@@ -112,7 +112,7 @@ func (w *workspace) replay(key, updates []byte) {
 // compose gives the workspace an entity as it is now. entry is from the file of its range.
 func (w *workspace) compose(key []byte, inMemory block.Block, home *hashRange, entry []byte) {
 	w.begin(key, inMemory, entry, false)
-	w.replay(key, deltaOf(inMemory).since(home.merged))
+	w.replay(key, w.shard.disk.deferredSince(key, inMemory, home.merged))
 	w.moveTo(w.lastEra(), w.shard.stamp, w.shard.late.expectedFrom)
 }
 

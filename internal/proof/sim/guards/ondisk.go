@@ -10,7 +10,7 @@ var onDiskGuards = []guard{
 	{"a merge evicts nothing that changed after its cut", "engine", "engine/merge.go",
 		"held.changed() < m.generation && ", ""},
 	{"a read skips the deferred updates that a file has", "engine", "engine/workspace.go",
-		"since(home.merged)", "since(home.evicted)"},
+		"home.merged", "home.evicted"},
 	{"an erased entity's entry is void", "engine", "engine/record.go",
 		"st.markAdopted(key)", ""},
 	{"a full set in a file is flagged after a load", "engine", "engine/disksnapshot.go",
