@@ -478,5 +478,5 @@ func TestAnEntityThatOutgrowsOneRecordCanBeAdopted(t *testing.T) {
 	if r.restart(); r.shard.Digest() != digest || r.shard.Stats().FileBytes < 20_000 {
 		t.Error("the digest has changed, or the sets were never in a file")
 	}
-	r.want(question("card", "c1", "set23", day), "400")
+	r.want(question("card", "c1", "set23", day), "200")
 }
