@@ -66,7 +66,7 @@ func (n *yearNode) maintain() {
 	n.sweep()
 	for _, s := range n.shards {
 		stats := s.Stats()
-		held += stats.Bytes - stats.IDBytes + stats.FileIndexBytes
+		held += stats.Bytes - stats.IDBytes
 		for file := make([]byte, 0, 2*maxFileBytes); s.MergeDue(n.now, false); file = file[:0] {
 			var err error
 			n.files++

@@ -46,7 +46,7 @@ type hashRange struct {
 	file *baseFile // nil before its first merge; it may also have outdated entries for hashes before from
 	// The file has all changes from before generation merged. Memory has none from before evicted.
 	merged, evicted uint32
-	mergedAt        int64 // a stamp
+	trimmedAt       int64 // a stamp
 	unmerged        int64 // about how many bytes of memory a merge would free
 	mergesOwed      int   // to returning objects
 }
@@ -132,7 +132,7 @@ func (d *diskState) noteErasure() { d.erasedIn = d.generation }
 func (st *recordState) moveToDisk(next *parsedSchema) {
 	d := st.disk
 	if !st.usesDisk && d.Disk != nil && next.schema.UsesDisk() {
-		st.usesDisk, d.generation, d.ranges = true, 1, []hashRange{{mergedAt: st.stamp}}
+		st.usesDisk, d.generation, d.ranges = true, 1, []hashRange{{trimmedAt: st.stamp}}
 		d.crowded, d.spilled = map[string]bool{}, map[string][]byte{}
 		st.overflows = true // a set may overflow in a workspace
 	}

@@ -46,7 +46,8 @@ func TestARestoreSurvivesForgedBytesOfObjectsOnDisk(t *testing.T) {
 	}
 	restores := func() bool {
 		binary.LittleEndian.PutUint32(snapshot[len(snapshot)-crc32.Size:], crc32.Checksum(snapshot[:len(snapshot)-crc32.Size], castagnoli))
-		stream, writer := AppendFileHeader(bytes.Clone(snapshot), file.File), pagefile.NewWriter(file.ID)
+		stream, writer := AppendFileHeader(bytes.Clone(snapshot), file.File), new(pagefile.Writer)
+		writer.Reset(file.ID)
 		for _, e := range entries {
 			stream = writer.Add(stream, e.hash, e.key, e.entry)
 		}

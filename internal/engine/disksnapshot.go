@@ -35,7 +35,7 @@ func (st *store) appendManifest(dst []byte) []byte {
 	}
 	dst = varint.Append(dst, uint64(d.generation), uint64(d.erasedIn), uint64(len(d.ranges)))
 	for _, r := range d.ranges {
-		dst = varint.Append(dst, r.from, uint64(r.merged), uint64(r.evicted), uint64(r.mergedAt), uint64(r.unmerged), uint64(r.mergesOwed), oneIf(r.file != nil))
+		dst = varint.Append(dst, r.from, uint64(r.merged), uint64(r.evicted), uint64(r.trimmedAt), uint64(r.unmerged), uint64(r.mergesOwed), oneIf(r.file != nil))
 		if f := r.file; f != nil {
 			dst = varint.Append(dst, f.ID, uint64(f.Size), uint64(f.footerAt), uint64(f.entries), oneIf(f.awaited))
 		}
@@ -63,7 +63,7 @@ func (st *store) readManifest(r *codec.Reader, restores bool) bool {
 	d.erasedIn = generation()
 	ids := map[uint64]bool{}
 	for i := range r.Count() {
-		next := hashRange{from: r.Uvarint(), merged: generation(), evicted: generation(), mergedAt: readTime(r), unmerged: int64(r.Int(1 << 48))}
+		next := hashRange{from: r.Uvarint(), merged: generation(), evicted: generation(), trimmedAt: readTime(r), unmerged: int64(r.Int(1 << 48))}
 		next.mergesOwed = r.Int(mergesToReturn)
 		if r.Int(1) == 1 {
 			f := &baseFile{File: File{r.Uvarint(), int64(r.Int(maxItemBytes))}}
@@ -116,7 +116,7 @@ func (st *store) loadFile(r *codec.Reader, thorough bool) bool {
 	id, _, data := r.Uint64(), r.Take(crc32.Size), r.Rest()
 	d := st.disk
 	number := slices.IndexFunc(d.ranges, func(r hashRange) bool { return r.file != nil && r.file.File == File{id, int64(len(data))} })
-	if r.Failed() || number < 0 || thorough && !d.ranges[number].file.awaited {
+	if r.Failed() || number < 0 || d.ranges[number].file.index != nil {
 		return false
 	}
 	f := *d.ranges[number].file
@@ -131,6 +131,7 @@ func (st *store) loadFile(r *codec.Reader, thorough bool) bool {
 		}
 	}
 	f.awaited = false
+	f.index.MoveTo(&st.Heap)
 	*d.ranges[number].file = f
 	return true
 }
@@ -161,7 +162,8 @@ func (st *store) validFile(f *baseFile, data []byte, last uint64, thorough bool)
 }
 
 // openFiles reads the footers of the files that haven't come with the snapshot.
-func (d *diskState) openFiles() error {
+func (st *store) openFiles() error {
+	d := st.disk
 	for f := range d.files {
 		if f.awaited || f.index != nil {
 			continue
@@ -173,6 +175,7 @@ func (d *diskState) openFiles() error {
 		if f.index, err = pagefile.ParseIndex(f.ID, f.footerAt, footer); err != nil {
 			return f.damaged(err)
 		}
+		f.index.MoveTo(&st.Heap)
 	}
 	return d.err
 }

@@ -65,7 +65,7 @@ func (s *Shard) FinishLoad() (err error) {
 			err = fmt.Errorf("%w: it is cut short or damaged", ErrCorrupt)
 			return
 		}
-		if err = s.store.disk.openFiles(); err != nil {
+		if err = s.store.openFiles(); err != nil {
 			return
 		}
 		if l.restore == nil {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/hashing"
@@ -38,11 +39,28 @@ type Merge struct {
 	keys     []fileEntry // that memory has something of, and that Next has yet to reach
 	entries  []fileEntry // the same, of the pages of the old file that were read
 	page     int         // the next one to read
-	copied   []byte      // backs entries
+	// trimsAll says that entries without changes are rebuilt too, which drops what has expired.
+	trimsAll bool
 
-	writer  *pagefile.Writer
-	file    baseFile
-	written [][]byte // the keys to evict
+	file baseFile
+	*mergeBuffers
+}
+
+// mergeBuffers go from one merge to the next, since a node's garbage is resident memory.
+type mergeBuffers struct {
+	writer               pagefile.Writer
+	allKeys, allEntries  []fileEntry
+	keyBytes, entryBytes []byte // back those
+	footer               []byte
+	written              [][]byte // the keys to evict
+}
+
+var spareMergeBuffers = sync.Pool{New: func() any { return new(mergeBuffers) }}
+
+// keep appends data to a buffer, and returns the copy.
+func keep(buffer *[]byte, data []byte) []byte {
+	*buffer = append(*buffer, data...)
+	return slices.Clip((*buffer)[len(*buffer)-len(data):])
 }
 
 // Merge begins to write the file with an ID, or returns nil if no range is due. pressed says that memory is short.
@@ -54,9 +72,13 @@ func (s *Shard) Merge(id uint64, now int64, pressed bool) (m *Merge) {
 		}
 		d.generation++
 		m = &Merge{
-			shard: s, store: st, number: number, old: d.ranges[number], writer: pagefile.NewWriter(id), file: baseFile{File: File{ID: id}},
+			shard: s, store: st, number: number, old: d.ranges[number], file: baseFile{File: File{ID: id}},
 			generation: d.generation, era: st.Era, stamp: st.stamp, expectedFrom: st.late.expectedFrom,
 		}
+		m.mergeBuffers = spareMergeBuffers.Get().(*mergeBuffers)
+		m.allKeys, m.keyBytes, m.written = emptied(m.allKeys), m.keyBytes[:0], emptied(m.written)
+		m.writer.Reset(id)
+		m.trimsAll = m.old.evicted <= d.erasedIn || m.old.mergesOwed > 0 || magnitude(m.stamp-m.old.trimmedAt) > maxFileAge/2
 		files := uint64((m.old.fileBytes()+m.old.unmerged)/s.pool.fileBytes + 1)
 		m.last = m.old.from + (d.lastOf(number)-m.old.from)/files
 		if m.old.file != nil {
@@ -90,19 +112,32 @@ func (m *Merge) Next(dst []byte, pages *Pages) (_ []byte, done bool, err error) 
 	}
 	w := m.store.borrowWorkspace()
 	defer w.giveBack()
-	for work := 0; work < scanBytes && (len(m.entries) > 0 || !m.hasPages()); work += recordWork + len(w.buffer) {
+	for work := 0; work < scanBytes && (len(m.entries) > 0 || !m.hasPages()); work += recordWork {
 		next, inMemory, found := m.takeNext()
 		if found && next.hash <= m.last && m.writer.Size() > m.shard.pool.fileBytes*4/3 && !m.writer.Continues(next.hash) {
 			m.last = next.hash - 1
 		}
 		if !found || next.hash > m.last {
-			dst, m.file.index = m.writer.Finish(dst)
-			m.file.Size, m.file.footerAt, m.file.entries = m.writer.Size(), m.file.index.Offset(m.file.index.Pages()), int64(m.writer.Entries())
-			return dst, true, nil
+			return m.finish(dst)
 		}
-		dst = m.write(dst, w, next, inMemory)
+		if inMemory || m.trimsAll {
+			dst = m.write(dst, w, next, inMemory)
+			work += len(w.buffer)
+		} else {
+			dst = m.writer.Add(dst, next.hash, next.key, next.entry)
+			work += len(next.entry)
+		}
 	}
 	return dst, false, nil
+}
+
+func (m *Merge) finish(dst []byte) (_ []byte, done bool, err error) {
+	f := &m.file
+	dst, f.footerAt = m.writer.Finish(dst)
+	f.Size, f.entries = m.writer.Size(), int64(m.writer.Entries())
+	m.footer = append(m.footer[:0], dst[len(dst)-int(f.Size-f.footerAt):]...)
+	f.index, err = pagefile.ParseIndex(f.ID, f.footerAt, m.footer)
+	return dst, true, err
 }
 
 // gather lists the range's keys in one segment of the index. A record that is added behind it has nothing from before the cut.
@@ -121,14 +156,14 @@ func (m *Merge) gather() {
 				continue
 			}
 			if hash := st.fileHash(key); m.old.from <= hash && hash <= m.last {
-				m.keys = append(m.keys, fileEntry{hash: hash, key: bytes.Clone(key)})
+				m.allKeys = append(m.allKeys, fileEntry{hash: hash, key: keep(&m.keyBytes, key)})
 			}
 		}
 		m.walked = st.index.After(m.walked)
 	}
 	if m.gathered = m.walked == 0; m.gathered {
-		slices.SortFunc(m.keys, compareEntries)
-		m.keys = slices.CompactFunc(m.keys, func(a, b fileEntry) bool { return compareEntries(a, b) == 0 })
+		slices.SortFunc(m.allKeys, compareEntries)
+		m.keys = slices.CompactFunc(m.allKeys, func(a, b fileEntry) bool { return compareEntries(a, b) == 0 })
 	}
 }
 
@@ -146,16 +181,14 @@ func (m *Merge) hasPages() bool {
 
 // readPages copies the old file's next entries, since the caller may reuse its pages before they are all written.
 func (m *Merge) readPages(pages *Pages) error {
-	entries, end, err := m.store.scan(nil, pages, m.old.file, m.page)
+	entries, end, err := m.store.scan(m.allEntries[:0], pages, m.old.file, m.page)
 	if err != nil {
 		return err
 	}
 	m.entries = slices.DeleteFunc(entries, func(e fileEntry) bool { return e.hash < m.old.from })
-	m.page, m.copied = end, m.copied[:0]
+	m.page, m.allEntries, m.entryBytes = end, entries, m.entryBytes[:0]
 	for i, e := range m.entries {
-		start := len(m.copied)
-		m.copied = append(append(m.copied, e.key...), e.entry...)
-		m.entries[i].key, m.entries[i].entry = m.copied[start:start+len(e.key)], m.copied[start+len(e.key):]
+		m.entries[i].key, m.entries[i].entry = keep(&m.entryBytes, e.key), keep(&m.entryBytes, e.entry)
 	}
 	return nil
 }
@@ -186,10 +219,10 @@ func (m *Merge) write(dst []byte, w *workspace, next fileEntry, inMemory bool) [
 	)
 	if e.filed != e.onDisk {
 		m.shard.change(func() { st.bringBack(w, next.key, &m.old, next.entry) })
-		inMemory = true
+		inMemory, next.key = true, keep(&m.keyBytes, next.key)
 	}
 	if inMemory {
-		record, m.written = m.presentRecord(next.key), append(m.written, bytes.Clone(next.key))
+		record, m.written = m.presentRecord(next.key), append(m.written, next.key)
 	}
 	updates := st.disk.deferredSince(next.key, record, m.old.merged)
 	w.begin(next.key, record, next.entry, false)
@@ -237,19 +270,24 @@ func (m *Merge) Commit() error {
 		d := m.store.disk
 		rest, last := d.ranges[m.number], d.lastOf(m.number)
 		part := func(bytes int64) int64 { return min(share(bytes, m.last-rest.from, last-rest.from), bytes) }
+		m.file.index.MoveTo(&m.store.Heap)
 		d.ranges[m.number] = hashRange{
-			from: rest.from, file: new(m.file), merged: m.generation, evicted: rest.evicted, mergedAt: m.stamp, unmerged: part(rest.unmerged - m.old.unmerged),
+			from: rest.from, file: new(m.file), merged: m.generation, evicted: rest.evicted, trimmedAt: rest.trimmedAt, unmerged: part(rest.unmerged - m.old.unmerged),
 			mergesOwed: max(rest.mergesOwed-1, 0),
+		}
+		if m.trimsAll {
+			d.ranges[m.number].trimmedAt = m.stamp
 		}
 		if m.last < last {
 			rest.unmerged -= part(rest.unmerged)
 			rest.from = m.last + 1
 			d.ranges = slices.Insert(d.ranges, m.number+1, rest)
+		} else if rest.file != nil {
+			rest.file.index.Free(&m.store.Heap)
 		}
 		d.hasFiles.Store(true)
 		m.store.endReturn()
 	})
-	m.keys, m.entries, m.copied, m.writer = nil, nil, nil, nil
 	return nil
 }
 
@@ -260,11 +298,11 @@ func (m *Merge) Evict() (more bool) {
 		return false
 	}
 	m.shard.change(func() {
-		count := min(len(m.written), keysAtOnce)
-		for _, key := range m.written[:count] {
+		left := max(len(m.written)-keysAtOnce, 0)
+		for _, key := range m.written[left:] {
 			m.evict(key)
 		}
-		if m.written = m.written[count:]; len(m.written) == 0 {
+		if m.written = m.written[:left]; left == 0 {
 			d := m.store.disk
 			d.ranges[m.number].evicted = m.generation
 			for key, updates := range d.spilled {
@@ -315,6 +353,7 @@ func (m *Merge) Close() {
 	m.shard.change(func() {
 		if d := m.shard.store.disk; d.merge == m {
 			d.merge = nil
+			spareMergeBuffers.Put(m.mergeBuffers)
 		}
 	})
 }

@@ -50,7 +50,7 @@ func (st *recordState) isDue(r *hashRange, now int64, pressed bool) bool {
 	case magnitude(now-st.disk.importedAt) < importPause:
 		return false
 	}
-	return r.unmerged > worthwhile || r.evicted < r.merged || magnitude(st.stamp-r.mergedAt) > maxFileAge && r.unmerged+r.fileBytes() > 0
+	return r.unmerged > worthwhile || r.evicted < r.merged || magnitude(st.stamp-r.trimmedAt) > maxFileAge && r.unmerged+r.fileBytes() > 0
 }
 
 // fileBytes returns the size of the range's part of its file.

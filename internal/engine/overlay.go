@@ -121,10 +121,7 @@ func (o *Overlay) Add(version uint32, time int64, body []byte, taken bool) bool 
 }
 
 // keep returns a copy of a body, which lasts until Reset.
-func (o *Overlay) keep(body []byte) []byte {
-	o.bodies = append(o.bodies, body...)
-	return slices.Clip(o.bodies[len(o.bodies)-len(body):])
-}
+func (o *Overlay) keep(body []byte) []byte { return keep(&o.bodies, body) }
 
 // Len returns the number of updates that may still count.
 func (o *Overlay) Len() int { return len(o.updates) - o.settled }

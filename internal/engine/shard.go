@@ -127,6 +127,9 @@ func (st *store) release() {
 		return
 	}
 	st.index.Free()
+	for f := range st.disk.files {
+		f.index.Free(&st.Heap)
+	}
 	for t := range st.trees.All {
 		if t.Root != 0 {
 			st.trees.FreeSubtree(t.Root, t.Height)

@@ -14,7 +14,6 @@ type Stats struct {
 	// The fields above describe memory, and these the objects on disk. An entity may count in both.
 	FileBytes, FiledEntities int64
 	UnmergedBytes            int64 // about how much of Bytes merges would free
-	FileIndexBytes           int64 // of the files' footers, which are in memory beside Bytes
 }
 
 // ObjectStats is the size of one object over all of a shard's entities, without keys, indexes and rounding.
@@ -54,7 +53,6 @@ func (s *Shard) Stats() Stats {
 		if f := r.file; f != nil && f.index != nil {
 			stats.FileBytes += f.Size
 			stats.FiledEntities += f.entries
-			stats.FileIndexBytes += int64(f.index.Bytes())
 		}
 	}
 	for _, o := range st.allObjects() {

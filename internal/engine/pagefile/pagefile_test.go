@@ -10,8 +10,9 @@ import (
 )
 
 // sample returns a file of a narrow range of hashes, in which every tenth key shares its hash with the one before.
-func sample(keys int) (file []byte, x *Index, hashes []uint64) {
-	random, w := rand.New(rand.NewPCG(1, 2)), NewWriter(7)
+func sample(t *testing.T, keys int) (file []byte, x *Index, hashes []uint64) {
+	random, w := rand.New(rand.NewPCG(1, 2)), new(Writer)
+	w.Reset(7)
 	for range keys {
 		hashes = append(hashes, random.Uint64()>>10<<6)
 	}
@@ -22,7 +23,11 @@ func sample(keys int) (file []byte, x *Index, hashes []uint64) {
 		}
 		file = w.Add(file, hashes[i], fmt.Append(nil, i), valueOf(i))
 	}
-	file, x = w.Finish(file)
+	file, footerAt := w.Finish(file)
+	x, err := ParseIndex(7, footerAt, file[footerAt:])
+	if err != nil {
+		t.Fatal(err)
+	}
 	return file, x, hashes
 }
 
@@ -30,11 +35,9 @@ func valueOf(i int) []byte { return bytes.Repeat([]byte{byte(i)}, i*i%6000) }
 
 func TestOnePageHasEachKey(t *testing.T) {
 	for _, keys := range []int{0, 1, 3000} {
-		file, written, hashes := sample(keys)
-		footerAt := written.Offset(written.Pages())
-		x, err := ParseIndex(7, footerAt, file[footerAt:])
-		if err != nil || len(file)%blockBytes != 0 || crc32.Update(ChecksumResidue, castagnoli, file) != ChecksumResidue {
-			t.Fatalf("a file of %d bytes: %v", len(file), err)
+		file, x, hashes := sample(t, keys)
+		if len(file)%blockBytes != 0 || crc32.Update(ChecksumResidue, castagnoli, file) != ChecksumResidue {
+			t.Fatalf("a file of %d bytes has the wrong size or checksum", len(file))
 		}
 		for i, hash := range hashes {
 			number := x.Seek(hash)
@@ -47,7 +50,7 @@ func TestOnePageHasEachKey(t *testing.T) {
 }
 
 func TestFewAbsentKeysTakeARead(t *testing.T) {
-	_, x, _ := sample(3000)
+	_, x, _ := sample(t, 3000)
 	random, reads := rand.New(rand.NewPCG(3, 4)), 0
 	for range 100_000 {
 		if x.MayHave(random.Uint64() >> 10 << 6) {
@@ -60,7 +63,7 @@ func TestFewAbsentKeysTakeARead(t *testing.T) {
 }
 
 func TestAPageThatIsDamagedOrMisplacedIsRefused(t *testing.T) {
-	file, x, _ := sample(100)
+	file, x, _ := sample(t, 100)
 	first := file[:x.Offset(1)]
 	flipped := bytes.Clone(first)
 	flipped[20] ^= 4

@@ -3,24 +3,25 @@ package pagefile
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
 )
 
 // Writer makes a file, a page at a time.
 type Writer struct {
-	index  Index
-	hashes []uint64
-	page   []byte
-	sum    uint32 // of the bytes so far
+	id              uint64
+	size            int64
+	firsts, sectors []byte // as in the footer
+	hashes          []uint64
+	page            []byte
+	sum             uint32 // of the bytes so far
 }
 
-// NewWriter starts the file with an ID.
-func NewWriter(id uint64) *Writer {
-	return &Writer{index: Index{id: id, sectors: []uint32{0}}, sum: ChecksumResidue}
+// Reset starts the file with an ID.
+func (w *Writer) Reset(id uint64) {
+	*w = Writer{id: id, firsts: w.firsts[:0], sectors: append(w.sectors[:0], 0, 0, 0, 0), hashes: w.hashes[:0], page: w.page[:0], sum: ChecksumResidue}
 }
 
 // Size returns how many bytes the writer has given out.
-func (w *Writer) Size() int64 { return w.index.Offset(len(w.index.sectors) - 1) }
+func (w *Writer) Size() int64 { return w.size }
 
 // Entries returns how many were added.
 func (w *Writer) Entries() int { return len(w.hashes) }
@@ -37,7 +38,7 @@ func (w *Writer) Add(dst []byte, hash uint64, key, value []byte) []byte {
 		dst = w.endPage(dst, SectorBytes, 0)
 	}
 	if len(w.page) == 0 {
-		w.index.firsts = append(w.index.firsts, hash)
+		w.firsts = binary.LittleEndian.AppendUint64(w.firsts, hash)
 	}
 	w.hashes = append(w.hashes, hash)
 	w.page = append(binary.AppendUvarint(w.page, uint64(len(key))), key...)
@@ -49,26 +50,23 @@ func (w *Writer) Add(dst []byte, hash uint64, key, value []byte) []byte {
 func (w *Writer) endPage(dst []byte, unit, spared int64) []byte {
 	start, offset := len(dst), w.Size()
 	dst = append(binary.LittleEndian.AppendUint64(dst, uint64(len(w.page))<<32), w.page...)
-	binary.LittleEndian.PutUint32(dst[start:], checksum(w.index.id, offset, dst[start+4:]))
+	binary.LittleEndian.PutUint32(dst[start:], checksum(w.id, offset, dst[start+4:]))
 	end := offset + int64(len(dst)-start)
 	padding := -(end + spared) & (unit - 1)
-	w.index.sectors, w.page = append(w.index.sectors, uint32((end+padding+spared)/SectorBytes)), w.page[:0]
+	w.size = end + padding + spared
+	w.sectors, w.page = binary.LittleEndian.AppendUint32(w.sectors, uint32(w.size/SectorBytes)), w.page[:0]
 	dst = append(dst, make([]byte, padding)...)
 	w.sum = crc32.Update(w.sum, castagnoli, dst[start:])
 	return dst
 }
 
-// Finish appends the last page and the footer.
-func (w *Writer) Finish(dst []byte) ([]byte, *Index) {
+// Finish appends the last page and the footer, and returns where in the file that starts.
+func (w *Writer) Finish(dst []byte) (_ []byte, footerAt int64) {
 	if len(w.page) > 0 {
 		dst = w.endPage(dst, SectorBytes, 0)
 	}
-	x := &Index{w.index.id, slices.Clone(w.index.firsts), slices.Clone(w.index.sectors), newFilter(w.hashes)}
-	w.page = binary.AppendUvarint(w.page, uint64(x.Pages()))
-	for i, first := range x.firsts {
-		w.page = binary.AppendUvarint(binary.LittleEndian.AppendUint64(w.page, first), uint64(x.sectors[i+1]-x.sectors[i]))
-	}
-	w.page = append(w.page, x.filter...)
+	footerAt, w.page = w.size, append(append(appendFilter(w.page, w.hashes), w.firsts...), w.sectors...)
+	w.page = binary.LittleEndian.AppendUint32(w.page, uint32(len(w.firsts)/8))
 	dst = w.endPage(dst, blockBytes, crc32.Size)
-	return binary.LittleEndian.AppendUint32(dst, w.sum), x
+	return binary.LittleEndian.AppendUint32(dst, w.sum), footerAt
 }
