@@ -178,6 +178,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Partly fixed
 
+- [Copies differed after `max_members` was lowered](bugs/copies-differ-after-max-members-is-lowered.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 
 ### Stated limits
