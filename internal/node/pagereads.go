@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
@@ -41,4 +42,8 @@ func (n *Node) adoptFor(t *store.Task) (waits bool) {
 		})
 	}
 	return waits
+}
+
+func (n *Node) logDamage(shard shardmap.ShardID, err error) {
+	n.log.Error("a copy can't read a data file, and must be replaced from a peer", "group", shard.String(), "error", err)
 }

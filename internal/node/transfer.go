@@ -53,9 +53,6 @@ func (n *Node) newTransfer(conn net.Conn, urgent bool) transfer {
 
 // fetch loads a peer's checkpoint of one group. The request is the group and an urgent flag, and then AtLeast unless that is zero.
 func (n *Node) fetch(f host.Fetch) {
-	if v := n.readPath.View(f.Group); v != nil && f.AtLeast != 0 {
-		n.log.Warn("replacing a copy from a peer", "group", f.Group.String(), "because", v.Machine.Damage())
-	}
 	checkpoint, machine, err := n.receivePages(f)
 	if err != nil && n.ctx.Err() == nil {
 		n.log.Warn("fetching a checkpoint failed", "group", f.Group.String(), "peer", n.shards.Load().Name(f.From), "error", err)

@@ -82,6 +82,12 @@ func (f *machineFiles) acquire(id uint64) *openFile {
 	return file
 }
 
+func (f *machineFiles) has(id uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.byID[id] != nil
+}
+
 func (f *machineFiles) release(file *openFile) {
 	if file.users.Add(-1) == 0 {
 		_ = file.Close() // it was only read
@@ -162,7 +168,9 @@ func (f *machineFiles) noteDamage(err error) error {
 	if !errors.Is(err, ErrDataDamaged) {
 		err = fmt.Errorf("%w: %w", ErrDataDamaged, err)
 	}
-	f.damage.CompareAndSwap(nil, new(err))
+	if report := f.store.config.OnDamage; f.damage.CompareAndSwap(nil, new(err)) && report != nil {
+		report(f.group, err)
+	}
 	return err
 }
 
@@ -196,17 +204,12 @@ func (m *Machine) DataBytes() (bytes int64) {
 // Verify reads the machine's data files whole, and notes any damage. It calls pause after each page, and ends if that fails.
 func (m *Machine) Verify(pause func() error) {
 	for _, file := range m.Files() {
-		held := m.files.acquire(file.ID)
-		if held == nil {
-			continue
-		}
 		err := m.files.store.scanData(m.files.group, file, func([]byte) error { return pause() })
-		m.files.release(held)
-		if errors.Is(err, ErrDataDamaged) {
-			m.NoteDamage(err)
-		}
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrDataDamaged) {
 			return
+		}
+		if err != nil && m.files.has(file.ID) { // otherwise a merge has replaced it meanwhile
+			m.NoteDamage(err)
 		}
 	}
 }

@@ -48,6 +48,8 @@ type Config struct {
 	// OnApplied, if set, gets a shard's entries once they are applied, and before they are acknowledged. It must not block, or keep
 	// their data.
 	OnApplied func(shardmap.ShardID, []replica.Entry)
+	// OnDamage, if set, gets a machine's first failure to read a data file. It must not block.
+	OnDamage func(shardmap.ShardID, error)
 }
 
 // Store is an open store.

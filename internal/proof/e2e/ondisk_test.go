@@ -140,7 +140,9 @@ func TestObjectsOnDiskReachABackupAndAStandby(t *testing.T) {
 		t.Errorf("the restored node has the erased key, or no data file: %v", restored.dataFiles(0))
 	}
 
-	checkpoints := func() string { return fmt.Sprint(valueOf(filepath.Glob(filepath.Join(archive, "*", "checkpoints", "*", "*")))) }
+	checkpoints := func() string {
+		return fmt.Sprint(valueOf(filepath.Glob(filepath.Join(archive, "*", "checkpoints", "*", "*"))))
+	}
 	before := checkpoints()
 	eventually(t, "an archived checkpoint", waitTimeout, func() bool {
 		c.record(payment(time.Now().String(), "busy", 1, time.Now()))

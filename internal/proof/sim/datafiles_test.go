@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -82,5 +83,24 @@ func TestTwoDamagedCopiesWaitForTheThirdAndTakeNothingFromEachOther(t *testing.T
 			s.expect(err != nil, "%v has a digest", m)
 		}
 		s.expectWait()
+	})
+}
+
+func TestADiskThatFallsBehindGetsNoReadWhoseCheckIsOver(t *testing.T) {
+	tell(t, threeNodesOnDisk, func(s *story) {
+		const checks, mostAtDisk = 500, 64
+		s.moveToDisk()
+		s.n1.diskStalled = true
+		var reads []*read
+		for range checks {
+			reads = append(reads, s.ask(s.n1, wire.Primary))
+		}
+		s.run(flow.MaxHold + 50*time.Millisecond)
+		s.expect(!slices.ContainsFunc(reads, func(r *read) bool { return !r.lacksDisk }), "a read had no answer by its deadline")
+		before := s.stats["pages read"]
+		s.n1.diskStalled = false
+		r := s.readOnce(s.n1, reads[0].key, wire.Primary)
+		s.run(time.Second)
+		s.expect(r.answered() && !r.lacksDisk && s.stats["pages read"]-before == mostAtDisk+1, "%d pages were read", s.stats["pages read"]-before)
 	})
 }

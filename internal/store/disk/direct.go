@@ -25,14 +25,13 @@ type directFile struct {
 }
 
 func (osFS) OpenDirect(path string) (DirectFile, error) {
-	file, err := os.OpenFile(path, os.O_RDONLY|directFlag, 0)
-	if errors.Is(err, unix.EINVAL) { // not every file system takes direct reads
-		file, err = os.Open(path)
-	}
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	return &directFile{osFile{file}, uint32(file.Fd())}, nil
+	fd := file.Fd()
+	readDirectly(fd)
+	return &directFile{osFile{file}, uint32(fd)}, nil
 }
 
 func (f *directFile) readBlocks(blocks []byte, offset int64) (n int, err error) {

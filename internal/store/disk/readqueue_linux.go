@@ -6,7 +6,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const directFlag = unix.O_DIRECT
+// readDirectly also turns off updates of the access time, which could make a read wait for the file system's journal.
+// A file system may refuse either flag, and that costs only speed.
+func readDirectly(fd uintptr) {
+	_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
+	_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT|unix.O_NOATIME)
+}
 
 // kernelDepth is how many reads the kernel may have at once. It counts against the machine's fs.aio-max-nr.
 const kernelDepth = 256

@@ -2,7 +2,7 @@
 
 package disk
 
-const directFlag = 0
+func readDirectly(uintptr) {}
 
 // kernelQueue takes no read, so goroutines run them all.
 type kernelQueue struct{ eventFD int }
