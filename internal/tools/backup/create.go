@@ -168,7 +168,7 @@ func download(ctx context.Context, node *admin.Client, cluster [16]byte, shard i
 		return err
 	}
 	defer stream.Close()
-	return readPages(bufio.NewReaderSize(io.TeeReader(stream, out), bufferBytes), cluster, shard, func([]byte) error {
+	return readPages(bufio.NewReaderSize(io.TeeReader(stream, out), bufferBytes), cluster, shard, func([]byte, bool) error {
 		silence.Reset(limit)
 		return nil
 	})

@@ -25,7 +25,7 @@ func completeFromShards(ctx context.Context, from Location, m *Manifest) error {
 	pool := engine.NewPool()
 	for number := range m.Shards {
 		shard := engine.NewShard(pool, m.Secret, number, m.Shards)
-		err := readShard(ctx, from, m, number, func(page []byte) error {
+		err := readShard(ctx, from, m, number, func(page []byte, _ bool) error {
 			if err := shard.Load(page); err != nil || shard.Schema() == nil {
 				return err
 			}

@@ -48,7 +48,7 @@ type Manifest struct {
 	// RevokedTokens are the fingerprints of the first tokens that the cluster no longer accepted.
 	RevokedTokens []string `json:"revoked_tokens,omitempty"`
 
-	// shardBytes has the size of each shard's pages, as Check found it.
+	// shardBytes has the size of each shard's pages without its data files, as Check found it.
 	shardBytes []int64
 }
 

@@ -95,7 +95,7 @@ func loadShard(ctx context.Context, client *transport.Client, from Location, m *
 		return err
 	}
 	var number uint64
-	if err := readShard(ctx, from, m, shard, func(page []byte) error {
+	if err := readShard(ctx, from, m, shard, func(page []byte, _ bool) error {
 		err := submit(ctx, client, shard, codec.RestorePage(number, page))
 		number++
 		progress.Bytes.Add(int64(len(page)))

@@ -31,8 +31,10 @@ func Check(ctx context.Context, from Location, progress *Progress) (*Manifest, e
 	presumeRecovery(m)
 	m.shardBytes = make([]int64, m.Shards)
 	err = eachShard(ctx, m.Shards, runtime.GOMAXPROCS(0), progress, func(ctx context.Context, shard int) error {
-		return readShard(ctx, from, m, shard, func(page []byte) error {
-			m.shardBytes[shard] += int64(len(page))
+		return readShard(ctx, from, m, shard, func(page []byte, ofDataFile bool) error {
+			if !ofDataFile {
+				m.shardBytes[shard] += int64(len(page))
+			}
 			progress.Bytes.Add(int64(len(page)))
 			return ctx.Err()
 		})
@@ -62,7 +64,10 @@ func eachShard(ctx context.Context, shards, atOnce int, progress *Progress, work
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-func readShard(ctx context.Context, from Location, m *Manifest, shard int, visit func(page []byte) error) error {
+// pageVisitor gets a shard's pages in turn. Those of its data files come last, and take no memory in a node.
+type pageVisitor func(page []byte, ofDataFile bool) error
+
+func readShard(ctx context.Context, from Location, m *Manifest, shard int, visit pageVisitor) error {
 	file, name, err := from.openShard(ctx, m, shard)
 	if err != nil {
 		return err
@@ -79,7 +84,7 @@ func readShard(ctx context.Context, from Location, m *Manifest, shard int, visit
 }
 
 // readPages succeeds only if in holds a whole checkpoint of the shard.
-func readPages(in io.Reader, cluster [16]byte, shard int, visit func(page []byte) error) error {
+func readPages(in io.Reader, cluster [16]byte, shard int, visit pageVisitor) error {
 	pages, err := checkpoint.NewStreamReader(in, cluster)
 	if err != nil {
 		return err
@@ -94,7 +99,7 @@ func readPages(in io.Reader, cluster [16]byte, shard int, visit func(page []byte
 		} else if err != nil {
 			return err
 		}
-		if err := visit(page); err != nil {
+		if err := visit(page, pages.Attachment() != 0); err != nil {
 			return err
 		}
 	}
