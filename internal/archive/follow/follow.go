@@ -214,10 +214,15 @@ func (f *Follower) load(ctx context.Context, s *shard, c archive.Checkpoint) err
 		}
 		s.FollowState = codec.FollowState{Phase: codec.PhaseLoading, Checkpoint: c.ID, At: c.At}
 	}
+	var turn archive.DataTurn
+	defer turn.End()
 	for number := uint64(0); ; number++ {
 		page, err := pages.Next()
 		if err == io.EOF { //nolint:errorlint // a failed request may wrap io.EOF too
 			break
+		}
+		if pages.Attachment() != 0 {
+			turn.Await(ctx)
 		}
 		if err == nil && number >= s.Pages {
 			err = f.send(ctx, s, codec.Follow{Action: codec.LoadPage, Checkpoint: c.ID, Number: number, Data: page})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/transport"
@@ -95,7 +96,12 @@ func loadShard(ctx context.Context, client *transport.Client, from Location, m *
 		return err
 	}
 	var number uint64
-	if err := readShard(ctx, from, m, shard, func(page []byte, _ bool) error {
+	var turn archive.DataTurn
+	defer turn.End()
+	if err := readShard(ctx, from, m, shard, func(page []byte, ofDataFile bool) error {
+		if ofDataFile {
+			turn.Await(ctx)
+		}
 		err := submit(ctx, client, shard, codec.RestorePage(number, page))
 		number++
 		progress.Bytes.Add(int64(len(page)))
