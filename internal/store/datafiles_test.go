@@ -72,7 +72,7 @@ func TestAPowerCutAtAnyStepOfAMergeLeavesOneWholeState(t *testing.T) {
 		b := newShardOnDisk(t, uint64(crashAt))
 		before := b.digest
 		b.mustMerge()
-		b.files.CrashAt(crashAt)
+		b.crashAt(crashAt)
 		err := b.merge() // it would overwrite the checkpoint's file, if that had been released
 		if err == nil {
 			_, err = b.tryRound()

@@ -103,6 +103,11 @@ func (b *busyShard) rounds(n int) (written int64) {
 	return written
 }
 
+func (b *busyShard) crashAt(change int) {
+	b.store.config.Mark = mark.UnlessCrashed{Mark: b.store.config.Mark, Crashed: b.files.Crashed}
+	b.files.CrashAt(change)
+}
+
 func (b *busyShard) restart() State {
 	b.t.Helper()
 	b.machine.Close()
@@ -209,8 +214,7 @@ func TestAPowerCutAtAnyStepLeavesOneWholeCheckpoint(t *testing.T) {
 		b := newBusyShard(t, uint64(crashAt))
 		b.rounds(7)
 		before := b.digest
-		b.store.config.Mark = mark.UnlessCrashed{Mark: b.store.config.Mark, Crashed: b.files.Crashed}
-		b.files.CrashAt(crashAt)
+		b.crashAt(crashAt)
 		_, err := b.tryRound()
 		after := b.machine.Shard.Digest()
 		state := b.restart()
