@@ -55,6 +55,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [The engine's packages](engine-packages.md) | Which parts of the engine can stand alone, and why can't the others? |
 | [Layers of a shard's state](engine-layers.md) | How is one struct of 400 methods divided, at no cost in speed? |
 | [Checkpoints by age](checkpoints-by-age.md) | Must every shard be rewritten twice an hour, in case something was erased? |
+| [Deferred updates](deferred-updates.md) | How does every command work on an object on disk, with no second meaning of it? |
 | [Objects on disk](objects-on-disk.md) | Could a year of history leave memory, and checks still take under 8 ms? |
 | [Where a node's bytes are](where-the-bytes-are.md) | What would make an account smaller, and what does a node hold outside its pool? |
 | [Where IDs live](where-ids-live.md) | How are event IDs remembered in little memory? |

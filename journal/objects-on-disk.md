@@ -1,7 +1,7 @@
-# Long objects could live on disk
+# Long objects can live on disk
 
-**Decision.** A disk read for each entity keeps a check's p99 under 3 ms on a quiet machine, so objects on disk are worth building. They are **not built**. The chosen design is sorted, immutable files,
-with updates that wait in memory and are replayed at a read or a merge. All figures but those of `lately bench --workload year` are from throwaway prototypes.
+**Decision.** A disk read for each entity keeps a check's p99 under 3 ms on a quiet machine, so objects on disk were worth building. The chosen design is sorted, immutable files,
+with updates that wait in memory and are replayed at a read or a merge. [Deferred updates](deferred-updates.md) has what was built. All figures here but those of `lately bench --workload year` are from throwaway prototypes.
 
 ## The problem
 

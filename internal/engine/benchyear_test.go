@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
+
+var benchSpeedup = flag.Uint64("speedup", 1, "how many times faster BenchmarkYear's live days pass")
 
 // BenchmarkYear imports a year of a card issuer's events, and then lives through four more days. Its files are in memory, so its
 // times leave out all I/O. Run it with -accounts 20000 -shards 1.
@@ -27,7 +30,7 @@ func BenchmarkYear(b *testing.B) {
 			n.maintain()
 			n.perAccount(n.written, "files-B/account")
 			n.cost, n.written, n.merging, n.peak = cost{}, 0, nil, 0
-			n.live(4)
+			n.live(4 * int64(min(*benchSpeedup, 10)))
 		})
 	}
 }
@@ -87,10 +90,11 @@ func (n *yearNode) maintain() {
 }
 
 func (n *yearNode) live(days int64) {
-	traffic := workload.History{Seed: 2, Events: n.w.Accounts * workload.YearEvents * uint64(days) / 365, End: time.UnixMilli(n.now + days*day), Span: duration(days * day)}
+	span, pause := days*day/int64(*benchSpeedup), hour/int64(*benchSpeedup)
+	traffic := workload.History{Seed: 2, Events: n.w.Accounts * workload.YearEvents * uint64(days) / 365, End: time.UnixMilli(n.now + span), Span: duration(span)}
 	for chunk := range traffic.Chunks() {
 		for _, e := range n.w.AppendChunk(nil, traffic, chunk) {
-			if e.Time/hour > n.now/hour {
+			if e.Time/pause > n.now/pause {
 				n.maintain()
 			}
 			if n.now = e.Time; e.Checked {

@@ -331,6 +331,9 @@ func (m *Merge) evict(key []byte) {
 	isFiled, later := held.changed() < m.generation && st.Era == m.era, len(held.since(m.generation))
 	record.Splice(deltaHeaderBytes, len(held)-deltaHeaderBytes-later, 0)
 	defers := st.disk.deferredSince(key, record.Block, m.generation) != nil
+	if !isFiled && e != nil && st.disk.importedAt >= m.stamp { // the entity is busy only until the import ends
+		st.disk.ranges[m.number].unmerged += min(st.entryBytes(e.filed, record.Block), st.shared.entryBytes)
+	}
 	for s := record.Block.FirstSection(); isFiled && s.Exists(); {
 		if o := e.object(s.Object()); o != nil && e.filed.has(o) || s.Object() == deltaObject && !defers {
 			st.releaseSection(o, record.Block, s)
