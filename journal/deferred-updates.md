@@ -52,5 +52,8 @@ saved, loaded and transferred. Outcomes, answers with and without pending events
 
 Seventeen rules were then broken on purpose. Four seeds and the small tests caught fourteen. The other three need a coincidence, such as an entity that grows large between a listing's two passes, and each got a test of its own.
 
-Its disagreements that took longest were not about the disk. No earlier test had compared a swept copy with an unswept one under all of those commands, and it found two old bugs:
+The tests of package `history` drive the real tools, and now keep one copy of each shard on disk. They found what the engine's test could not. The eraser took the first part that a shard listed for a place as its oldest item.
+With a later mention in memory and an earlier one in a file, it left the erased key in an answer.
+
+The engine test's disagreements that took longest were not about the disk. No earlier test had compared a swept copy with an unswept one under all of those commands, and it found two old bugs:
 [a count that an erasure lowered twice](bugs/an-erasure-lowers-a-sets-count-twice.md), and [copies that differed after `max_members` was lowered](bugs/copies-differ-after-max-members-is-lowered.md).

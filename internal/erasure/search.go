@@ -111,7 +111,8 @@ func (e *Eraser) listMentions(ctx context.Context, shard int, mentions *codec.Me
 			err = endItems()
 			items = mention{Part: part, shard: shard, oldest: part.Seen - 1}
 		}
-		items.newest = part.Seen - 1
+		// A shard lists an object on disk twice: first its unmerged items, and then all of them.
+		items.oldest, items.newest = min(items.oldest, part.Seen-1), max(items.newest, part.Seen-1)
 		return err
 	})
 	if err != nil {

@@ -19,6 +19,8 @@ var onDiskGuards = []guard{
 		"v.lacksDisk && v.OnDisk", "false"},
 	{"pending members are looked up again once the page has come", "engine", "engine/overlay.go",
 		"b.lacksDisk != r.lacksDisk || ", ""},
+	{"an erasure joins a mention in memory with an older one in a file", historyTests, "erasure/search.go",
+		"min(items.oldest, part.Seen-1)", "items.oldest"},
 	{"a failed read stops the shard", "engine", "engine/adopt.go",
 		"st.failDisk(err)", ""},
 }
