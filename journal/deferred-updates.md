@@ -43,6 +43,9 @@ These were reasoned, and the alternatives not built, unless a row says otherwise
 The plan was to merge only the files with a tombstone or a redaction. That keeps erased bytes. A search sees what counts, on one copy. A file may hold the key in an item that a deferred update
 has displaced, or that expired after this copy's last merge and before the primary's. In memory the sweep removes such items within minutes, so the question never came up.
 
+The search itself reads every file on the primaries. Putting each entity together took 12.7 µs an account for a card, and 21 for a merchant, where memory takes 1.2 and 9. Passing over the entities
+that can't hold the field made that 2.4 and 14.
+
 Each copy could instead scan its files for the erased hashes, and rewrite only those with a hit. That saves the writes and not the reads, and is worth building for a large cluster that erases all day.
 
 ## The test that holds it together

@@ -116,6 +116,20 @@ func (n *yearNode) live(days int64) {
 		n.merging.report(n.b, "merge")
 	}
 	n.reload()
+	n.search("card_id")
+	n.search("merchant_id")
+}
+
+// search times an erasure's search for a value that nothing holds.
+func (n *yearNode) search(field string) {
+	mentions, started := codec.NewMentions(n.codec.Schema().Field(field).ID, []uint64{1}), time.Now()
+	for _, s := range n.shards {
+		n.must(codec.Inspection{Kind: codec.InspectMentions, Batch: mentions.Bytes()}.EachPart(func(q codec.Inspection) ([]byte, error) {
+			answer, _, err := s.Read(nil, q.Query(), n.now)
+			return answer, err
+		}, func(codec.Part) error { return nil }))
+	}
+	n.perAccount(int64(time.Since(started)), field+"-search-ns/account")
 }
 
 func (n *yearNode) check(e *workload.Event) {

@@ -42,7 +42,7 @@ func (l *lister) listWithDisk(key []byte, visit func(block.Block) bool) (done bo
 	}
 	l.inFiles = l.listAll(func(record block.Block) bool {
 		key, _ := record.Key()
-		if e := l.entityOf(key); !e.keepsOnDisk() || deltaOf(record) == nil && l.residents(e, record) == (objectSet{}) {
+		if e := l.entityOf(key); !l.mayFindOnDisk(key) || deltaOf(record) == nil && l.residents(e, record) == (objectSet{}) {
 			return visit(record)
 		}
 		hash := l.fileHash(key)
@@ -61,6 +61,21 @@ func (l *lister) listWithDisk(key []byte, visit func(block.Block) bool) (done bo
 		return visitComposed()
 	})
 	return false
+}
+
+// mayFindOnDisk reports whether the listing must look at an entity's objects on disk. A search passes over most.
+func (l *lister) mayFindOnDisk(key []byte) bool {
+	e := l.entityOf(key)
+	if !e.keepsOnDisk() || !l.searches {
+		return e.keepsOnDisk()
+	}
+	for i := range e.objects {
+		if o := &e.objects[i]; o.OnDisk && o.columnOf(l.mentions.Field) >= 0 {
+			return true
+		}
+	}
+	_, found := l.mentionInKey(e, key)
+	return found
 }
 
 // ownKeys gives the parts from an index on, which are of one entity, a key that outlasts the workspace's record.
@@ -91,7 +106,7 @@ func (l *lister) listFiles(w *workspace, visit func() bool) (done bool) {
 			if e.hash > uint64(l.hash) || e.hash == uint64(l.hash) && ties > l.ties {
 				l.hash, l.ties, l.object, l.row = hashing.KeyHash(e.hash), ties, 0, 0
 			}
-			if e.hash != uint64(l.hash) || ties != l.ties || !l.entityOf(e.key).keepsOnDisk() {
+			if e.hash != uint64(l.hash) || ties != l.ties || !l.mayFindOnDisk(e.key) {
 				continue
 			}
 			if w.compose(e.key, l.findRecord(e.key), home, e.entry); !visit() {

@@ -26,10 +26,8 @@ func (l *lister) listMentions(record block.Block) (done bool) {
 	if l.work > listWork {
 		return false
 	}
-	if n := slices.Index(e.Key, l.mentions.Field); n >= 0 {
-		if hash := l.hasher.Sum64(codec.KeyPart(key, n, len(e.Key))); l.mentions.Has(hash) {
-			l.parts = append(l.parts, codec.Part{Key: key, Row: hash})
-		}
+	if hash, found := l.mentionInKey(e, key); found {
+		l.parts = append(l.parts, codec.Part{Key: key, Row: hash})
 	}
 	for i := range e.objects {
 		o := &e.objects[i]
@@ -60,6 +58,16 @@ func (l *lister) listMentions(record block.Block) (done bool) {
 		}
 	}
 	return true
+}
+
+// mentionInKey returns the hash of the value that a key has in the searched field, if the search is for that.
+func (l *lister) mentionInKey(e *entity, key []byte) (hash uint64, found bool) {
+	n := slices.Index(e.Key, l.mentions.Field)
+	if n < 0 {
+		return 0, false
+	}
+	hash = l.hasher.Sum64(codec.KeyPart(key, n, len(e.Key)))
+	return hash, l.mentions.Has(hash)
 }
 
 // erasureTimeOf returns the time that is compared with a cutoff. Only a clock that has since been set back leaves an item after
