@@ -480,3 +480,26 @@ func TestAnEntityThatOutgrowsOneRecordCanBeAdopted(t *testing.T) {
 	}
 	r.want(question("card", "c1", "set23", day), "200")
 }
+
+func TestABurstPastAllRoomWaitsForTheDiskAndLosesNothing(t *testing.T) {
+	r, waits := filedCards(t, 10), false
+	payments, merchant := maxSpilledBytes/1000+500, strings.Repeat("m", 1000)
+	for range payments {
+		r.pay("c1", merchant)
+		waits = waits || errors.Is(r.shard.Adopt([]byte{}, new(Pages)), ErrNeedsPages)
+	}
+	if spilled := r.shard.store.disk.spilledBytes; !waits || spilled != 0 {
+		t.Errorf("an entry was told to wait: %v; %d bytes are still spilled", waits, spilled)
+	}
+	r.want(spendOfC1, fmt.Sprint(5+5*payments))
+}
+
+func TestAStandbyAdoptsForTheEntriesThatItReplays(t *testing.T) {
+	r := filedCards(t, 10)
+	key, _ := r.codec.Key("card", []string{"c1"})
+	erasure := codec.AppendCommand(nil, (&codec.Erasure{Version: 1, Action: codec.DropEntity, Key: key, Time: noon - day}).Command())
+	r.shard.store.follows = true
+	if err := r.shard.Adopt(codec.AppendCommand(nil, replayOf([]Job{{Index: 1, Stamp: r.now, Data: erasure}})), new(Pages)); !errors.Is(err, ErrNeedsPages) {
+		t.Errorf("got %v", err)
+	}
+}
