@@ -57,6 +57,8 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Checkpoints by age](checkpoints-by-age.md) | Must every shard be rewritten twice an hour, in case something was erased? |
 | [Deferred updates](deferred-updates.md) | How does every command work on an object on disk, with no second meaning of it? |
 | [Objects on disk](objects-on-disk.md) | Could a year of history leave memory, and checks still take under 8 ms? |
+| [A check that waits for the disk](reads-from-disk.md) | How does a loop read a page without blocking, and what does a year on disk cost? |
+| [Who owns a data file](data-files.md) | How do data files get through crashes, transfers, damage and erasure? |
 | [Where a node's bytes are](where-the-bytes-are.md) | What would make an account smaller, and what does a node hold outside its pool? |
 | [Where IDs live](where-ids-live.md) | How are event IDs remembered in little memory? |
 | [The window edge](window-edge.md) | What happens when millions of items expire together? |

@@ -111,6 +111,10 @@ Each build then restarted on it three times: the release first, and the other tw
 On another such machine, with a log of its own, the last build took 5.6 or 5.7 s in four runs of six, and 6.3 and 9.6 in the others. **5 s is still missed,** and applying is still four fifths of the CPU.
 I also gave long turns to a node whose primaries are all still replaying. That gained nothing: a copy doesn't stand for election until it has replayed.
 
+A sixth round aimed at 4 s, and changed nothing. One node replayed 0.82 GB on three cores of a busy Zen 5, in 2.8 to 3.8 s and 7.5 to 10.4 s of CPU. For 3 GB on 8 cores that is 3.8 to 5.3 s, if it scaled perfectly, and we didn't run that.
+The kernel took 0.2 to 1.8 s of it, for the same fresh pages. Writing objects took 28% of a profile, reading entries back 8%, parsing 8%, the IDs 6% and the claims of resent batches 4%.
+Prefetching the next entry in the mapped log took reading back to 5%. Neither that nor skipping the claims as well showed in the time, in four runs each, so we kept neither. **4 s is not met.**
+
 What bounds a restart in practice is the tail's default: half the size of the state, and at most 2 GiB. Copies take turns at
 checkpoints, so on average half of the tail is left to apply. The price is that checkpoints write up to twice the log's
 bytes.
