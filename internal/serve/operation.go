@@ -28,6 +28,7 @@ type operation struct {
 	hotKey, hotClient bool
 	// outOfTime says that the node is to refuse its questions for lack of time.
 	outOfTime bool
+	parkings  uint8
 	// scratch is where it builds the command of a check that saves after.
 	scratch *[]byte
 

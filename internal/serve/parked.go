@@ -20,6 +20,8 @@ const (
 	// maxPageReads may be at the disk. The others wait here, and the newest go first, so a disk that can't keep up still answers as many
 	// checks in time as it can. With first come, first served, it would answer them all too late.
 	maxPageReads = 64
+	// maxParkings bounds an operation's tries. It needs another only if a merge has replaced a file meanwhile.
+	maxParkings = 16
 	// maxInspectionWait is longer than a check's wait, since an inspection has no answer without its pages.
 	maxInspectionWait = 2 * time.Second
 )
@@ -88,7 +90,7 @@ func (op *operation) diskDeadline() flow.Instant {
 func (op *operation) park() bool {
 	p, pages := &op.server.parked, &op.pages
 	view := op.server.readPath.View(op.Shard)
-	if pages.GivenUp || view == nil || op.now >= op.diskDeadline() || p.bytes.Load() > maxParkedBytes {
+	if op.parkings++; pages.GivenUp || op.parkings > maxParkings || view == nil || op.now >= op.diskDeadline() || p.bytes.Load() > maxParkedBytes {
 		op.giveUpPages()
 		return false
 	}
