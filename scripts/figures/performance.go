@@ -92,9 +92,12 @@ func (m machine) year() table {
 	columns := []column{
 		{title: "resident bytes an account", read: field("bytes_per_account")},
 		{title: "checks a second", read: figure("capacity_checks_per_s"), higherIsBetter: true}, p50, p99, serverCPU,
+		{title: "disk reads a check", read: field("data_reads_per_check")},
 	}
 	flags := fmt.Sprintf("--workload year --accounts 100000 --scenario capacity --checks-per-s %.0f --duration 10s --json %s", m.capacity/2, m.servers(6))
-	return newTable("year", flags, columns, row{name: "memory", label: "in memory", command: bench("--keep $DIR/year-memory")})
+	return newTable("year", flags, columns,
+		row{name: "memory", label: "in memory", command: bench("--keep $DIR/year-memory")},
+		row{name: "disk", label: "with `store: disk`", target: "450 B", command: bench("--on-disk --keep $DIR/year-disk")})
 }
 
 func (m machine) liveImport() table {

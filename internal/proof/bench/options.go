@@ -220,7 +220,7 @@ func (t *traffic) fitsInRun(after, length time.Duration) bool {
 func (t *traffic) workload() *workload.Workload {
 	w := workloads[t.Workload](t.Accounts, t.Keyspace)
 	if t.OnDisk {
-		w.Schema = workload.OnDisk(w.Schema, 25*time.Hour)
+		w.KeepOnDisk(25 * time.Hour)
 	}
 	return w
 }

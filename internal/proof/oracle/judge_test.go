@@ -124,6 +124,22 @@ func TestTheFlagForPendingEventsNeedsACheckThatSavesAfterAndExcusesNoWrongValue(
 	}
 }
 
+func TestTheFlagForTheDiskExcusesOnlyALowValueOfAnObjectOnDisk(t *testing.T) {
+	for _, onDisk := range []bool{false, true} {
+		for gap := range codec.Gaps {
+			for value := range int64(3) {
+				got := wrong(workload.Object{Kind: workload.Count, OnDisk: onDisk}, func(s *story) {
+					s.saved(0, 0)
+					s.answer(s.ask(), Answer{Value: value, LowerBound: true, Reason: gap.Reason()})
+				})
+				if right := onDisk && gap == codec.GapDisk && value <= 1; got == right {
+					t.Errorf("on disk: %t, %d flagged with %q: judged wrong: %t", onDisk, value, gap.Reason(), got)
+				}
+			}
+		}
+	}
+}
+
 func TestACheckSeesTheEventThatItSaves(t *testing.T) {
 	for value := range int64(3) {
 		got := wrong(workload.Object{Kind: workload.Count}, func(s *story) {

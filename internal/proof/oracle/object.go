@@ -123,6 +123,13 @@ func (o *Object) value(of Bound, q *Question, from int64) int64 {
 	return 0
 }
 
+const diskWasLate = "the object is on disk, and the disk did not answer in time, so the value may be too low"
+
+// lacksDisk reports whether an answer about an object on disk is flagged because the disk was late. Its check counts as failed.
+func (q *Question) lacksDisk(a *Answer) bool {
+	return q.Spec.OnDisk && a.LowerBound && a.Reason == diskWasLate
+}
+
 // AtMost checks that an answer holds nothing that wasn't sent.
 func (o *Object) AtMost(q *Question, a *Answer) error {
 	if q.Spec.Kind == workload.Sequence {
@@ -132,7 +139,7 @@ func (o *Object) AtMost(q *Question, a *Answer) error {
 	if a.Value > most {
 		return fmt.Errorf("%d is too high: only %d had been sent", a.Value, most)
 	}
-	if a.LowerBound && !q.lacksOnlyPending(a) && (q.Spec.Limit == 0 || len(o.LastSeen) < q.Spec.Limit) {
+	if a.LowerBound && !q.lacksOnlyPending(a) && !q.lacksDisk(a) && (q.Spec.Limit == 0 || len(o.LastSeen) < q.Spec.Limit) {
 		return fmt.Errorf("%d is flagged as incomplete, though no limit was reached", a.Value)
 	}
 	return nil
@@ -141,6 +148,9 @@ func (o *Object) AtMost(q *Question, a *Answer) error {
 // AtLeast checks that an answer holds all that was acknowledged. own, unless it is nil, is an
 // event that the same check saved and that isn't yet among those. The answer must hold it too.
 func (o *Object) AtLeast(q *Question, own *workload.Event, a *Answer) error {
+	if q.lacksDisk(a) {
+		return nil
+	}
 	spec := q.Spec
 	ownCounts := own != nil && spec.Takes(own) && own.Time >= a.From
 	if spec.Kind == workload.Sequence {

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -18,4 +19,12 @@ func OnDisk(schema []byte, leastKeep time.Duration) []byte {
 		}
 		return []byte(string(option) + ", store: disk")
 	})
+}
+
+// KeepOnDisk gives `store: disk` to each object whose keep is at least so long.
+func (w *Workload) KeepOnDisk(leastKeep time.Duration) {
+	w.Schema, w.Objects = OnDisk(w.Schema, leastKeep), slices.Clone(w.Objects)
+	for i := range w.Objects {
+		w.Objects[i].OnDisk = w.Objects[i].Keep >= leastKeep
+	}
 }

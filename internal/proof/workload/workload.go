@@ -89,6 +89,7 @@ type Object struct {
 	Limit        int               // a Sequence's length, or a Distinct's max_members if it can be reached
 	Where        func(*Event) bool // nil matches every event
 	Keep, Bucket time.Duration
+	OnDisk       bool
 }
 
 // Takes reports whether e updates the object.
