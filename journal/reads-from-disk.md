@@ -37,7 +37,7 @@ The node had 24 shards with one copy each, and `--memory 500MiB`. Its 340 millio
 | reads of the disk | 3.72 for a check's four entities | one for each |
 | a check's p50 and p99 | 0.74 and **9.2 ms**; at 1,250 checks a second for 30 s, 0.96 and 6.7 ms | 8 ms |
 | opening the data directory on one core; ready | 0.84, 0.24 and 0.18 s; 1.4, 0.8 and 0.7 s | 3 s for 1,836,000 accounts; 1.4 to 6.2 s by calculation |
-| merges and checkpoints in those 240 s | 255 B an event | |
+| merges and checkpoints in those 240 s | 94 B an event | |
 
 Those 240 s held two thirds of a day's events, so the windows of an hour were 16 times as full as the issuer's. The second with the worst p99 had 184 ms, and the run's slowest acknowledgement took 451 ms, which points to the shared disk.
 
