@@ -20,7 +20,23 @@ A check that saves first gets its answers inside the acknowledgement, on the loo
 
 ## Figures
 
-All are from three cores of a busy Zen 5 virtual machine, whose disk other work shared and whose host may have cached the files. The load ran on those cores too. No unflagged answer was wrong.
+### On a quiet machine
+
+Three nodes had one core each of a Zen 3, and 12,000 accounts. A cluster on disk and one in memory ran side by side, once, with 7 s for each load. No answer was wrong, and no check failed. The host may have cached so few files.
+
+    lately bench --workload year --on-disk --accounts 12000 --shards 6 --clients 30 --scenario capacity \
+        --rates 1875,3000,4500,6500 --duration 7s --warmup 1s --count-system-calls=false --server-cpus 16-18 --client-cpus 20-27
+
+| checks a second | busy cores, on disk | in memory | p99 on disk, ms | in memory |
+| --- | --- | --- | --- | --- |
+| 1,875 | 0.93 | 0.67 | 1.8 | 0.9 |
+| 3,000 | 1.51 | 0.94 | 2.2 | 1.6 |
+| 4,500 | 2.15 | 1.20 | 5.9 | 1.4 |
+| 6,500 | 2.55 | 1.55 | 9.2 | 1.8 |
+
+The disk held 8 ms up to 1,500 checks a second for each core. Memory never reached its limit, so that is not shown to be two thirds of it. By the CPU it is about 0.6.
+
+The other figures are from three cores of a busy Zen 5 virtual machine, whose disk other work shared and whose host may have cached the files. The load ran on those cores too. No unflagged answer was wrong.
 
 ### A year of 250,000 accounts on one node
 
@@ -57,7 +73,7 @@ We then gave the node one core, and later moved the same data to memory with `la
 | 3,000 | 0.93, 0.62 | 0.31, 0.33 | failed, 6.0 | 1.8, 4.6 |
 | 4,000 | 0.71, 0.93 | 0.44, 0.35 | 17.9, failed | 1.5, 0.9 |
 
-Three nodes with 15,000 accounts and 1,875 checks a second took 572 to 701 µs of CPU a check on disk, and 314 to 416 µs in memory. **So a core answers about half as many checks, and the target was two thirds.** The p99 was not reliably within 8 ms on this machine.
+Three nodes with 15,000 accounts and 1,875 checks a second took 572 to 701 µs of CPU a check on disk, and 314 to 416 µs in memory. **So here a core answers about half as many checks, and the target was two thirds.** The p99 was not reliably within 8 ms on this machine.
 
 In a profile of those three nodes, merges took a fifth of the CPU, `io_submit` a tenth, and putting entities together a twentieth. Submitting cost about 15 µs for each read. Recycling parked reads halved the allocations of a check,
 from 63 to 30, and moved the CPU by less than the noise.
