@@ -68,6 +68,9 @@ In all these runs the benchmark's scrapes held the nodes' cores for about 20 ms 
 | Give each zone a third of the interval, by the wall clock. | It needs exactly three zones, and clocks within a millisecond or two. |
 | **A node whose entries took over half an interval puts its next round off, by up to 2 ms.** | That moves it toward its secondaries' next rounds. It needs no clock and no message, and where it can't help, it only makes rounds 8% longer. |
 
+A paced node begins a round at its next poll, so the next one is counted from when this one was due. In a model of 96 nodes that took the p99 from 47.4 ms to 45.7, for 4% more rounds.
+Shifting only after three quarters of an interval, and twice as far, gave 44.6 there, but failed the simulator's bound for nodes that aren't paced.
+
 ## What is left
 
 With all of this, a node that sizes itself by the CPU that it gets, and rarer scrapes, an idle node took 34 ms of CPU a second with TLS, and 48 in a run under a profiler. The aim was 30.

@@ -1,9 +1,9 @@
 # The whole fleet on one machine
 
 `lately bench --fleet` runs 96 nodes, 960 clients and 32 consumers on 32 cores, with TLS. The aim is 60,000 checks a second within 8 ms, for three minutes, at 330 µs of the whole machine for a check.
-**That aim is missed.** A Zen 3 carries 60,000 with a p99 of 11 ms at best, at 430 µs. For three minutes it held 40,000 in three runs of four, and 45,000 in one of two. Release `0da54a9e` missed 8 ms at 15,000 on a faster Zen 5, and collapsed at about 25,000.
+**That aim is missed.** A Zen 5 carries 60,000 for three minutes at 344 µs, with nothing failed and a p99 of 16 ms. A Zen 3 carries 60,000 with a p99 of 11 ms at best, at 430 µs. For three minutes it held 40,000 in three runs of four, and 45,000 in one of two. Release `0da54a9e` missed 8 ms at 15,000 on a faster Zen 5, and collapsed at about 25,000.
 
-Every quiet machine that we got was a virtual AMD Zen 3 (family 25). A throwaway prototype had held 30,000 on that kind and 50,000 on a Zen 5, in runs of 20 s, with no TLS, 96 shards and 14 consumers. We have no run on a Zen 5.
+Every quiet machine that we got was a virtual AMD Zen 3 (family 25). A throwaway prototype had held 30,000 on that kind and 50,000 on a Zen 5, in runs of 20 s, with no TLS, 96 shards and 14 consumers.
 The host's speed moved by about 15% between runs, and at times it stole over a core. Each of the later runs first waited up to 18 s for it to stop that.
 
 ## The way there
@@ -74,8 +74,39 @@ These have the whole history. [A page of figures](earlier-figures.md#a-fleet) ha
 Each run had about 1,160 checkpoints, and over 1.4 million judged answers, of which none was wrong. The two runs of 180 s that missed 8 ms also missed the 100 ms of acknowledgements, with 160 and 109.
 The one at 45,000 had a spell of 25 s at 11 to 36 ms while the host stole nothing. We have not traced it. Two more long runs, on hosts that stole cores, were stopped before they reported.
 
+## With short turns, and on a Zen 5
+
+These runs followed [the changes to a node that shares its core](sharing-cores.md#short-turns). The Zen 5 is a virtual machine too, with one disk for all nodes. No judged answer was wrong.
+
+| processor, commit | checks a second | seconds | p50 | p99 | µs a check: nodes + load, machine | cores stolen | handovers | failed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Zen 5, ae3cb1dc, before them | 60,000 | 60 | 3.3 | 37 | 219 + 144, 366 | 0.1 | 44 | 4,091 events |
+| Zen 5, 1985f54c | 60,000 | 180 | 2.9 | 16 | 210 + 131, 344 | 0.2 | none | none |
+| Zen 3, 1985f54c | 45,000 | 180 | 3.8 | 28 | 339 + 213, 556 | 1.3 | none | none |
+| Zen 3, 3b11c114, instrumented, one event of history | 50,000 | 100 | 5.5 | failed | 328 + 206, 537 | 2.2 | none | 70,000 checks |
+
+In the second row the median second had a p99 of 8 ms, and the best 4. Ten seconds had 40 to 100 ms. In a traced run, such groups of seconds were the load processes' collections, which all come together; this run had 25.
+Those also began the last row's collapse, at 83% busy, and it had not ended 14 s later. The host stole over half a core in six of our last eight runs on a Zen 3, so they say little about the changes.
+
+**The Zen 5's disk stalls.** In two instrumented runs, fsyncs began to take 100 to 900 ms after about 20 s, on all nodes at once. Each node then applied its backlog in one go, and checks waited 30 to 80 ms.
+Checks are now shielded from that, and the nodes write half as much. Acknowledgements can't be shielded.
+
+**Durability is now measured from outside.** The first load process sends one extra event with new entities for each 3,000 checks, and reads it every 5 ms until a plain check counts it everywhere. So a figure may be 5 ms too high.
+
+| p99, ms | a check's event is durable; aim 50 | another event; aim 100 | its acknowledgement; aim 100 |
+| --- | --- | --- | --- |
+| 13 nodes on a Zen 5, 4,000 checks a second, 26 samples of each | 45 | 84 | |
+| the second row above | 123 | 168 | 180 |
+| the third | 76 | 111 | 125 |
+
+The median for a check's event is 35 to 40 ms, so the 50 leave no room for stalls.
+
+At 500 checks a second the fleet takes 4.9 cores of the Zen 5, measured before `SCHED_BATCH`, and 5.7 of a Zen 3. The aim was 3. At that rate a node still has all of its 40 rounds, which are most of its cost.
+
+Consumers' packets are as they were. By the gain of gathering for 50 ms they cost about 2 cores, not 4. Batches timed to meet every third round would save under half of that, and by calculation take the acknowledgements' p99 to 95 ms without any stall.
+
 ## Left open
 
 - Beyond what it holds, consumers fail some events as `overloaded`, although their callers would wait. We think that one refusal narrows a consumer's window to one batch for each round trip of 100 ms.
-- A run of three minutes has about six handovers with no fault.
-- The benchmark doesn't measure from outside how soon a check's event is durable.
+- The seconds of 9 to 18 ms in the Zen 5's long run were not traced.
+- The judge doesn't yet rely on what the reads of extra events have shown.

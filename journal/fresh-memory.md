@@ -58,7 +58,7 @@ In a fleet a peer needs one or two shards from each node, and so at most 2,500 r
 A direct write must be of whole blocks, so it rewrites the end of the batch before. The page cache did just the same, and the bytes are equal, so a torn write harms nothing that was acknowledged.
 
 **New segments** were filled with 16 MiB of zeros at once, through the cache, for about 14 ms of CPU. Logs grow alike, so 96 nodes did that within a second or two. Direct writes from one buffer take 2 ms, and now keep step with the log: three bytes of zeros for two of records.
-Not filling them at all is simpler, but by the table's last row costs 17 ms a segment, and more on a file system with a journal.
+Not filling them costs 17 ms a segment by the table's last row, and more on a file system with a journal. A fleet's nodes pay that, until their segments are reused: the zeros took 96 nodes' writes from 133 MB a second to about 260.
 
 ## Checkpoints
 
