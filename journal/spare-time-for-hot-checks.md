@@ -76,9 +76,13 @@ These ran alone on a 32-core Zen 3, while these changes and others were landing.
 | `new-disk` | 907 checks; with bulk work kept within three quarters too, 2 and 263. Of the last, 262 were `hot_key`, before the floor counted time |
 | `add-node --server-cpus 0-6` | 0.01% |
 
+Later runs, once small clusters used datagrams, had `--warmup 4s --ramp 2s`. On 3 nodes the bot failed 0.11% of other checks in both of two runs, and 46 and 48% of its own were answered.
+On 6 nodes at 16,000 checks a second it failed 0.22%, nearly all in its first second. A flood of four times their 23,000 got 210% in its worst second, and 4 checks failed from 2 s afterwards.
+
 The earlier figure of 43% for a flood's worst second came from a run beside another cluster, and didn't come again.
 
 What remains beside a bot is a few single stalls of about 10 ms. On our busy machine, a profile put such stalls down to the node's garbage collector, to the trimming of its log, and to other programs on its core. We didn't trace those of the quiet machine.
+Beside a bot, a node still allocates about 12 MB a second, as pooled entries and overlays grow to the hot shard's size. It then collects about every 10 s, so that is the next thing to remove.
 
 ## What it costs
 
