@@ -31,9 +31,9 @@ func (h *Host) sourceFor(g *group) (shardmap.NodeID, replica.Index) {
 	return peers[g.damage.failedFetches%len(peers)], max(g.copy.LogBase(), 1)
 }
 
-// noteFailedFetch returns how long to wait before the next.
+// noteFailedFetch returns how long to wait before the next. The copy may have been dropped meanwhile, and then has no machine.
 func (g *group) noteFailedFetch() time.Duration {
-	if g.machine.Damage() == nil || g.copy.PagesFrom() != 0 {
+	if g.machine == nil || g.machine.Damage() == nil || g.copy.PagesFrom() != 0 {
 		return fetchRetry
 	}
 	g.damage.failedFetches++
