@@ -79,6 +79,9 @@ These ran alone on a 32-core Zen 3, while these changes and others were landing.
 Later runs, once small clusters used datagrams, had `--warmup 4s --ramp 2s`. On 3 nodes the bot failed 0.11% of other checks in both of two runs, and 46 and 48% of its own were answered.
 On 6 nodes at 16,000 checks a second it failed 0.22%, nearly all in its first second. A flood of four times their 23,000 got 210% in its worst second, and 4 checks failed from 2 s afterwards.
 
+The last runs, with the floor that counts time, met a host that stole 1.4 cores. The bot then failed 0.35, 0.48 and 1.8% on 3 nodes, and `new-disk` about 3.4% on 6 nodes at 16,000 checks a second.
+So they neither confirm that floor nor clear it.
+
 The earlier figure of 43% for a flood's worst second came from a run beside another cluster, and didn't come again.
 
 What remains beside a bot is a few single stalls of about 10 ms. On our busy machine, a profile put such stalls down to the node's garbage collector, to the trimming of its log, and to other programs on its core. We didn't trace those of the quiet machine.
