@@ -1,7 +1,7 @@
 # The capacity of three nodes
 
 **Decision.** A small cluster's busy clients send their checks as datagrams, and either of a node's loops takes either socket. Large rounds are 18 ms apart. A node answers a backlog with one packet for each client,
-and before it applies what nobody waits for. **A check costs a tenth to a fifth less, but seven times Valkey is missed.** Three nodes carried that load for 10 s with no failure, at a p99 of 12 ms.
+and before it applies what nobody waits for. **A check costs a tenth to a fifth less, but seven times Valkey is missed.** No run has shown a higher capacity within 8 ms.
 
 ## The problem
 
@@ -72,6 +72,9 @@ The way back still needs an idle moment, so such a client keeps its channels how
 A backlog is cheaper by TCP, where one read takes several requests, and dearer in datagrams, since each repeats what is unconfirmed. In the profiled run one node stayed up to 0.7 s behind for seconds.
 So a loop now takes up to 96 datagrams before it replies.
 
+Faults cost about the same either way. Three small nodes had 6,000 checks a second, with a timeout of 10 ms. A killed node's return failed over 100 checks in 3 runs of 12 with datagrams, and in 2 of 12 by TCP.
+A freeze and its end failed 65, 0, 0 and 0 against 34, 186, 0 and 0.
+
 ## The tail
 
 That run sampled the nodes' cores 4,000 times a second for 18 s, and they were 94% busy. We listed each spell in which reads waited over 7 ms, by what took most of its first 14 ms apart from the usual work.
@@ -86,9 +89,24 @@ That run sampled the nodes' cores 4,000 times a second for 18 s, and they were 9
 | trimming the log from the page cache | 3 | 46 | Nothing. |
 
 A node takes a dozen huge pages a second, so a fifth of any such stretches has one. None of the 14 worst spells began with a long slice of applying, and the load was 0.4 ms late at p99.
-The real rig's host took 0.4 to 1 of its 32 cores away in most runs. So near saturation, the host decides whether a run holds.
+The real rig's host took 0.4 to 1 of its 32 cores away in most runs.
 
 **An idle core beside a waiting thread** took 2 to 4% of one node's time. The kernel wakes a thread on its waker's core, where a loop keeps it waiting for a time slice.
+
+## The result
+
+These ran on the real rig, alone on a Zen 3. The first three had throwaway switches, and lack the small pages and, but for the third, the rarer collections.
+
+| checks a second | events of history for an account | seconds | cores that the host took | p50 and p99, ms | acknowledgements' p99 | failed | µs a check |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 50,000 | 3 | 10 | 0.8 | 1.6; 12 | 55 | 0 | 117 |
+| 45,000 | 3 | 30 | 0.8 | 1.7; 193 | 344 | 0 | 126 |
+| 44,000 | 3 | 48 | 1 | 1.7; 868 | 754 | 747 | 129 |
+| 38,000, the final code | 20 | 30 | 0.1 | 1.3; 31 | 60 | 0 | 148 |
+| 44,000, the final code | 20 | 30 | 0.1 | 6.3; 999 or more | 999 or more | 6,848 | 130 |
+
+**None held.** The short run flattered the code, since it had little history and ended before the first checkpoint and sweep. We didn't profile the last two, or run the earlier code beside them.
+That is the next step: a profile with 20 events of history, from the twentieth second on, with and without small pages.
 
 ## What didn't help
 
