@@ -51,7 +51,7 @@ final class Timing {
     }
 
     private static Cost measure(Runnable call) {
-        repeat(call, Duration.ofSeconds(3)); // while the JVM compiles it
+        repeat(call, Duration.ofSeconds(5)); // while the JVM compiles it
         return repeat(call, Duration.ofSeconds(1));
     }
 
