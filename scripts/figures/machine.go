@@ -15,7 +15,7 @@ type machine struct {
 
 func (m *machine) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&m.capacity, "capacity", 32_000, "the checks/s that the row capacity/service finds")
-	flags.Float64Var(&m.capacityOfSix, "capacity-of-six", 18_000, "those of capacity/six")
+	flags.Float64Var(&m.capacityOfSix, "capacity-of-six", 23_000, "those of capacity/six")
 	flags.Float64Var(&m.gatewayCapacity, "gateway-capacity", 6000, "those of capacity/gateway")
 	flags.Float64Var(&m.longLoad, "long-load", 25_000, "the checks/s to try for 14 minutes")
 	flags.Float64Var(&m.fleetLoad, "fleet-load", 40_000, "the checks/s that the fleet holds")
