@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -161,6 +162,19 @@ func TestATransferBringsTheDataFilesWholeOrNotAtAll(t *testing.T) {
 		to.machine, to.last, to.digest = m, c, from.digest
 	}
 	to.mustRestartWhole()
+}
+
+// withoutDescriptors is the file system of a process that has too many open files.
+type withoutDescriptors struct{ disk.FS }
+
+func (withoutDescriptors) OpenDirect(string) (disk.DirectFile, error) { return nil, syscall.EMFILE }
+
+func TestALackOfDescriptorsIsNoDamage(t *testing.T) {
+	b := newShardOnDisk(t, 1)
+	b.store.config.FS = withoutDescriptors{b.files}
+	if b.machine.Verify(t.Context().Err); b.machine.Damage() != nil {
+		t.Fatal(b.machine.Damage())
+	}
 }
 
 func TestAMissingDataFileMakesTheCopySuspect(t *testing.T) {

@@ -3,8 +3,10 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
@@ -97,7 +99,9 @@ func (f *machineFiles) Put(id uint64, data []byte) error {
 // scanData reads a whole data file, and returns nil only once it is verified. A failure to read it is ErrDataDamaged.
 func (s *Store) scanData(group shardmap.ShardID, file engine.File, use func(page []byte) error) error {
 	from, err := s.config.FS.OpenDirect(dataRef(group, file.ID).Path(s.dataDir()))
-	if err != nil {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		return err // a lack of descriptors says nothing about the file
+	} else if err != nil {
 		return unreadableData(file.ID, err)
 	}
 	defer from.Close()
