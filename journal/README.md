@@ -176,6 +176,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
+- [Objects on disk could all come into memory](bugs/objects-on-disk-flood-the-memory.md)
+- [A schema change left an erased key in checkpoints](bugs/a-schema-change-leaves-an-erased-key.md)
+- [A lack of descriptors counted as damage](bugs/a-lack-of-descriptors-counts-as-damage.md)
 - [An erasure lowered a large set's count twice](bugs/an-erasure-lowers-a-sets-count-twice.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 

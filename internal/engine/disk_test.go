@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -298,6 +299,43 @@ func TestExistingObjectsMoveToDiskAndBack(t *testing.T) {
 	r.settle()
 	if r.want(spendOfC1, "10"); r.disk.Reads != 0 {
 		t.Errorf("back in memory, a question took %d reads", r.disk.Reads)
+	}
+}
+
+func TestObjectsReturnToMemoryOnlyWhileItHasRoom(t *testing.T) {
+	r := filedCards(t, 100)
+	r.pool.LimitReturns(0)
+	r.evolve(yearInMemory)
+	r.pay("c1", "m0")
+	r.pass(2 * day) // makes a merge due
+	r.settle()
+	if r.want(spendOfC1, "10"); r.shard.Stats().Entities != 0 {
+		t.Errorf("%d entities are in memory", r.shard.Stats().Entities)
+	}
+	r.restart()
+	r.pool.LimitReturns(math.MaxInt64)
+	r.settle()
+	if r.want(spendOfC1, "10"); r.disk.Reads != 0 {
+		t.Errorf("with room, a question still took %d reads", r.disk.Reads)
+	}
+}
+
+func TestASchemaChangeDuringAnEvictionLeavesNoErasedKeyBehind(t *testing.T) {
+	r := filedCards(t, 10)
+	r.pay("that-left", "m0")
+	r.pass(2 * day)
+	r.settle()
+	r.erase("card", "that-left")
+	r.shard.BeginPurge()
+	for !r.committed {
+		if more, err := r.step(r.shard, func(try func(*Pages) error) error { return try(nil) }); !more || err != nil {
+			t.Fatalf("the purge began no merge, or gave %v", err)
+		}
+	}
+	r.evolve(yearOnDisk + "remember_ids: 1h\n")
+	r.settle()
+	if bytes.Contains(slices.Concat(r.saved()...), []byte("that-left")) {
+		t.Error("the key has outlasted the purge")
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -370,6 +371,10 @@ func (m *merger) abandon() {
 func (w *twins) stepMerges() {
 	if w.chance(60) {
 		w.abandon()
+	}
+	if w.files%3 == 1 { // memory has no room for returning objects
+		w.other.pool.LimitReturns(0)
+		defer w.other.pool.LimitReturns(math.MaxInt64)
 	}
 	for range w.skewed(40) {
 		_, err := w.step(w.other, w.withPages)

@@ -40,7 +40,8 @@ type Merge struct {
 	entries  []fileEntry // the same, of the pages of the old file that were read
 	page     int         // the next one to read
 	// trimsAll says that entries without changes are rebuilt too, which drops what has expired.
-	trimsAll bool
+	trimsAll        bool
+	postponesReturn bool
 
 	file baseFile
 	*mergeBuffers
@@ -78,6 +79,7 @@ func (s *Shard) Merge(id uint64, now int64, pressed bool) (m *Merge) {
 		m.mergeBuffers = spareMergeBuffers.Get().(*mergeBuffers)
 		m.allKeys, m.keyBytes, m.written = emptied(m.allKeys), m.keyBytes[:0], emptied(m.written)
 		m.writer.Reset(id)
+		m.postponesReturn = s.pool.postponesReturn(&m.old)
 		m.trimsAll = m.old.evicted <= d.erasedIn || m.old.mergesOwed > 0 || magnitude(m.stamp-m.old.trimmedAt) > maxFileAge/2
 		files := uint64((m.old.fileBytes()+m.old.unmerged)/s.pool.fileBytes + 1)
 		m.last = m.old.from + (d.lastOf(number)-m.old.from)/files
@@ -217,7 +219,7 @@ func (m *Merge) write(dst []byte, w *workspace, next fileEntry, inMemory bool) [
 		record block.Block
 		size   int64
 	)
-	if e.filed != e.onDisk {
+	if *m.filed(e) != e.onDisk {
 		m.shard.change(func() { st.bringBack(w, next.key, &m.old, next.entry) })
 		inMemory, next.key = true, keep(&m.keyBytes, next.key)
 	}
@@ -229,14 +231,14 @@ func (m *Merge) write(dst []byte, w *workspace, next fileEntry, inMemory bool) [
 	w.replay(next.key, updates[:len(updates)-len(updatesSince(updates, m.generation))])
 	w.moveTo(w.lastEra(), m.stamp, m.expectedFrom)
 	if record != nil {
-		size = st.entryBytes(e.filed, record)
+		size = st.entryBytes(*m.filed(e), record)
 	}
 	if size <= st.shared.entryBytes {
 		if size > 0 {
-			w.copyTo(&w.recordState, &w.record, &st.recordState, record, e.filed)
+			w.copyTo(&w.recordState, &w.record, &st.recordState, record, *m.filed(e))
 		}
 		w.trimAll()
-		size = w.entryBytes(e.filed, w.record.Block)
+		size = w.entryBytes(*m.filed(e), w.record.Block)
 	}
 	if size > st.shared.entryBytes {
 		w.compose(next.key, st.findRecord(next.key), &m.old, next.entry)
@@ -246,7 +248,7 @@ func (m *Merge) write(dst []byte, w *workspace, next fileEntry, inMemory bool) [
 	if size == 0 && (record == nil || st.entryBytes(e.returning(), record) == 0) {
 		return dst
 	}
-	w.buffer = w.appendEntry(w.buffer[:0], e.filed, w.record.Block)
+	w.buffer = w.appendEntry(w.buffer[:0], *m.filed(e), w.record.Block)
 	return m.writer.Add(dst, next.hash, next.key, w.buffer)
 }
 
@@ -275,6 +277,9 @@ func (m *Merge) Commit() error {
 			from: rest.from, file: new(m.file), merged: m.generation, evicted: rest.evicted, trimmedAt: rest.trimmedAt, unmerged: part(rest.unmerged - m.old.unmerged),
 			mergesOwed: max(rest.mergesOwed-1, 0),
 		}
+		if m.postponesReturn {
+			d.ranges[m.number].mergesOwed = rest.mergesOwed
+		}
 		if m.trimsAll {
 			d.ranges[m.number].trimmedAt = m.stamp
 		}
@@ -302,7 +307,8 @@ func (m *Merge) Evict() (more bool) {
 		for _, key := range m.written[left:] {
 			m.evict(key)
 		}
-		if m.written = m.written[:left]; left == 0 {
+		// In a later era evict leaves entities in memory, erased ones too, so the range stays due.
+		if m.written = m.written[:left]; left == 0 && m.store.Era == m.era {
 			d := m.store.disk
 			d.ranges[m.number].evicted = m.generation
 			for key, updates := range d.spilled {
@@ -332,10 +338,10 @@ func (m *Merge) evict(key []byte) {
 	record.Splice(deltaHeaderBytes, len(held)-deltaHeaderBytes-later, 0)
 	defers := st.disk.deferredSince(key, record.Block, m.generation) != nil
 	if !isFiled && e != nil && st.disk.importedAt >= m.stamp { // the entity is busy only until the import ends
-		st.disk.ranges[m.number].unmerged += min(st.entryBytes(e.filed, record.Block), st.shared.entryBytes)
+		st.disk.ranges[m.number].unmerged += min(st.entryBytes(*m.filed(e), record.Block), st.shared.entryBytes)
 	}
 	for s := record.Block.FirstSection(); isFiled && s.Exists(); {
-		if o := e.object(s.Object()); o != nil && e.filed.has(o) || s.Object() == deltaObject && !defers {
+		if o := e.object(s.Object()); o != nil && m.filed(e).has(o) || s.Object() == deltaObject && !defers {
 			st.releaseSection(o, record.Block, s)
 			record.RemoveSection(s)
 			s.End = s.Head

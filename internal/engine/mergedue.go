@@ -33,7 +33,7 @@ func (s *Shard) dueRange(now int64, pressed bool) int {
 	}
 	for i := range st.disk.ranges {
 		switch r := &st.disk.ranges[i]; {
-		case st.disk.awaitsPurge(r), r.isRemainder(), r.mergesOwed > 0:
+		case st.disk.awaitsPurge(r), r.isRemainder(), r.mergesOwed > 0 && !s.pool.postponesReturn(r):
 			return i
 		case st.isDue(r, now, pressed) && (best < 0 || r.unmerged > st.disk.ranges[best].unmerged):
 			best = i
@@ -43,7 +43,7 @@ func (s *Shard) dueRange(now int64, pressed bool) int {
 }
 
 func (st *recordState) isDue(r *hashRange, now int64, pressed bool) bool {
-	worthwhile := max(r.fileBytes(), st.shared.fileBytes/smallFileRatio) / mergeRatio
+	worthwhile := st.worthMerging(r)
 	switch {
 	case pressed:
 		worthwhile /= pressedRatio
@@ -51,6 +51,25 @@ func (st *recordState) isDue(r *hashRange, now int64, pressed bool) bool {
 		return false
 	}
 	return r.unmerged > worthwhile || r.evicted < r.merged || magnitude(st.stamp-r.trimmedAt) > maxFileAge && r.unmerged+r.fileBytes() > 0
+}
+
+// worthMerging returns how many unmerged bytes a range ordinarily gathers.
+func (st *recordState) worthMerging(r *hashRange) int64 {
+	return max(r.fileBytes(), st.shared.fileBytes/smallFileRatio) / mergeRatio
+}
+
+// MergesAreBehind reports whether the shard holds more in memory than all of its ranges ordinarily gather. Merges will free that.
+func (s *Shard) MergesAreBehind() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if !s.serving() {
+		return false
+	}
+	var excess int64
+	for _, r := range s.store.disk.ranges {
+		excess += r.unmerged - s.store.worthMerging(&r)
+	}
+	return excess > 0
 }
 
 // fileBytes returns the size of the range's part of its file.

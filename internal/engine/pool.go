@@ -2,6 +2,7 @@ package engine
 
 import (
 	cryptorand "crypto/rand"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -22,6 +23,7 @@ type Pool struct {
 	entryBytes, fileBytes int64
 	spillBytes            int // the size past which a record takes no deferred update
 	workspaces            sync.Pool
+	returnLimit           int64
 }
 
 // NewPool returns an empty pool.
@@ -36,7 +38,7 @@ func NewSeededPool(seed [32]byte) *Pool {
 	p := &Pool{
 		arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(tree.Scratch) }},
 		secrets: hashing.NewSecrets(seed), inlineBytes: maxInlineBytes,
-		spillBytes: largeRecordBytes, entryBytes: maxEntryBytes, fileBytes: maxFileBytes,
+		spillBytes: largeRecordBytes, entryBytes: maxEntryBytes, fileBytes: maxFileBytes, returnLimit: math.MaxInt64,
 	}
 	p.workspaces.New = func() any { return newWorkspace(p) }
 	return p
@@ -44,6 +46,9 @@ func NewSeededPool(seed [32]byte) *Pool {
 
 // UseSmallFiles makes merges split files at a size, so that a simulation has several with little data.
 func (p *Pool) UseSmallFiles(bytes int64) { p.fileBytes = bytes }
+
+// LimitReturns makes objects move from disk back to memory only while Used is below some bytes. Call it before any merge.
+func (p *Pool) LimitReturns(bytes int64) { p.returnLimit = bytes }
 
 // Arena is for state that is kept beside the shards, and counts toward Used as theirs does.
 func (p *Pool) Arena() *arena.Pool { return p.arena }

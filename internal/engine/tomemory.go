@@ -48,6 +48,19 @@ func (st *recordState) moveToMemory(next *parsedSchema) *parsedSchema {
 	return next.withReturning(returning)
 }
 
+// postponesReturn reports whether memory lacks the room for a range's returning objects. Its merges then keep them in the files.
+func (p *Pool) postponesReturn(r *hashRange) bool {
+	return r.mergesOwed == mergesToReturn && p.Used() >= p.returnLimit
+}
+
+// filed returns the entity type's objects that the merge writes to its file.
+func (m *Merge) filed(e *entity) *objectSet {
+	if m.postponesReturn {
+		return &e.onDisk
+	}
+	return &e.filed
+}
+
 // bringBack makes an entity's returning objects resident, if they hold anything.
 func (st *recordState) bringBack(w *workspace, key []byte, home *hashRange, entry []byte) {
 	w.compose(key, st.findRecord(key), home, entry)

@@ -40,9 +40,9 @@ func (n *Node) dataBytes() (bytes int64) {
 }
 
 // isPressed reports whether the node is near the use of memory at which it begins to refuse.
-func (n *Node) isPressed() bool {
-	return n.pool.Used() > pressure.ReserveStart(n.config.MemoryBudget)/8*7
-}
+func (n *Node) isPressed() bool { return n.pool.Used() > n.pressedAbove() }
+
+func (n *Node) pressedAbove() int64 { return pressure.ReserveStart(n.config.MemoryBudget) / 8 * 7 }
 
 func (n *Node) runMerges() {
 	rest, purgedAt := maxMergeRest, time.Time{}

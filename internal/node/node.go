@@ -165,6 +165,7 @@ func Open(config Config) (*Node, error) {
 	n.readPath = n.host.ReadPath()
 	n.metrics = newMetrics(n)
 	n.largeReader.init(n)
+	n.pool.LimitReturns(n.pressedAbove())
 	n.pageReads = disk.NewReadQueue(n.loops.poller.WakeFD(), n.loops.poller.Wake)
 	n.server = serve.New(serve.Config{
 		Self: config.Self, Map: config.Map, ReadPath: n.readPath, Clock: systemClock{}, MemoryBudget: config.MemoryBudget,

@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -107,6 +108,9 @@ func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) (reply
 	if refusal := refusalOf(view, command); refusal != host.Accepted {
 		return s.RefusalReply(op.Shard, refusal), false
 	}
+	if awaitsMerges(view, kind) {
+		return s.RefusalReply(op.Shard, host.MemoryShort), false
+	}
 	w := flow.Write[pendingWrite]{
 		Shard: op.Shard, Command: command, Urgent: op.Urgent, Lone: op.Lone, From: &from.sender,
 		Counted: op.FromCheck, Apart: op.FromCheck && !op.SavesEvent,
@@ -143,6 +147,12 @@ func refusalOf(view *host.View, command []byte) host.Refusal {
 		return refusal
 	}
 	return host.Accepted
+}
+
+// awaitsMerges reports whether a repair or an erasure must pause. They bring each entity that they edit from disk into memory, faster
+// than merges take it back. They go on if memory is short for another reason, since they may be the cure.
+func awaitsMerges(view *host.View, kind codec.Kind) bool {
+	return (kind == codec.KindRepair || kind == codec.KindRedact) && view.Memory > pressure.None && view.Machine.Shard.MergesAreBehind()
 }
 
 // gather offers a write to the gatherer, without the updates of hot entities if the node is behind.

@@ -21,6 +21,10 @@ var onDiskGuards = []guard{
 		"b.lacksDisk != r.lacksDisk || ", ""},
 	{"an erasure joins a mention in memory with an older one in a file", historyTests, "erasure/search.go",
 		"min(items.oldest, part.Seen-1)", "items.oldest"},
+	{"a purge goes on if a schema change has stopped an eviction", "engine", "engine/merge.go",
+		"left == 0 && m.store.Era == m.era", "left == 0"},
+	{"a merge that postpones a return still owes it", "engine", "engine/merge.go",
+		"d.ranges[m.number].mergesOwed = rest.mergesOwed", ""},
 	{"a failed read stops the shard", "engine", "engine/adopt.go",
 		"st.failDisk(err)", ""},
 }
