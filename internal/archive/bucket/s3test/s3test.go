@@ -71,7 +71,7 @@ func Start(t testing.TB) *Server {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = <-ended }) // the test's end kills it
+	t.Cleanup(func() { t.Log("SeaweedFS ended:", <-ended) }) // the test's end kills it
 	if err := s.awaitBucket(t.Context()); err != nil {
 		text, _ := os.ReadFile(log.Name())
 		t.Fatalf("SeaweedFS didn't start: %v\n%s", err, text)
