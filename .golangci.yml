@@ -22,8 +22,8 @@ linters:
           files: ["${base-path}/*.go", "${base-path}/internal/transport/*.go", "!$test"]
           deny:
             - {pkg: github.com/latelydb/lately/internal/engine, desc: the client must not pull in the server}
-            - {pkg: github.com/latelydb/lately/internal/node, desc: the client must not pull in the server}
-            - {pkg: github.com/latelydb/lately/internal/server, desc: the client must not pull in the server}
+            - {pkg: github.com/latelydb/lately/internal/eventloop, desc: the client must not pull in the server}
+            - {pkg: github.com/latelydb/lately/internal/daemon, desc: the client must not pull in the server}
     errcheck:
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
     nolintlint:

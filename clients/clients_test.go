@@ -23,7 +23,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )

@@ -30,7 +30,7 @@ cards still show exactly theirs.
 
 ## The cost
 
-Every update is now looked up in a map. `go test ./internal/node -bench HotSketch` gave 61 ns an update at 17,000 a second,
+Every update is now looked up in a map. `go test ./internal/eventloop -bench HotSketch` gave 61 ns an update at 17,000 a second,
 the table's turnover included, on a busy 32-core AMD EPYC machine. That is 0.1% of a core there, but would be several
 percent, under one lock, on a node that is flooded with millions. So above 65,536 updates a second only a share of the
 commands is read, and the counts are scaled.

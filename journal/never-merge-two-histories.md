@@ -73,7 +73,7 @@ and makes no change of its own until every shard has a primary to ask. All that 
 ## Evidence
 
 `TestNobodyMixesTwoHistories` keeps its own record of which changes each map descends from, and shows random maps of randomly recovered catalogs to nodes and a client. With maps ordered by version alone, its first seed fails. As built, it passed 10,000 seeds.
-The tests on real processes are in `internal/server/lineage_test.go` and `givenup_test.go`, and `internal/proof/e2e/lostschema_test.go`.
+The tests on real processes are in `internal/daemon/lineage_test.go` and `givenup_test.go`, and `internal/proof/e2e/lostschema_test.go`.
 
 ## Cost
 

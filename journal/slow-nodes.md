@@ -1,7 +1,7 @@
 # Slow nodes
 
 **Decision.** Nodes compare the round trips of their heartbeats to their peers. A node that most of its peers find much slower than the rest hands its
-primaries over, and takes them back after a probation that doubles with each relapse. The numbers are in [package host](../internal/host/slow.go).
+primaries over, and takes them back after a probation that doubles with each relapse. The numbers are in [package host](../internal/replicaset/slow.go).
 
 ## The problem
 

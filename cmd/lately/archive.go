@@ -13,8 +13,8 @@ import (
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/erasure"
+	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/tools/display"
-	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/words"
@@ -133,7 +133,7 @@ func repeatErasures(cmd *cobra.Command, client *transport.Client, later follow.L
 }
 
 func printStepsAfterArchive(cmd *cobra.Command, client *transport.Client) error {
-	gapRepair, err := history.RestoreGapRepair(cmd.Context(), client)
+	gapRepair, err := backfill.RestoreGapRepair(cmd.Context(), client)
 	if err != nil {
 		return fmt.Errorf("the cluster serves, but listing your next steps failed; follow docs/archive.md: %w", err)
 	}

@@ -12,9 +12,9 @@ import (
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/bucket"
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/tools/backup"
 	"github.com/latelydb/lately/internal/tools/display"
-	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -51,7 +51,7 @@ With --archive-key it is encrypted, and LOCATION may be s3://BUCKET/PREFIX.`,
 		defer client.Close()
 		var finish func(context.Context) error
 		if !client.Map().Restoring {
-			finish = history.BeginBackup(cmd.Context(), client)
+			finish = backfill.BeginBackup(cmd.Context(), client)
 		}
 		progress, line := showShards(cmd, "copying")
 		m, err := backup.Create(cmd.Context(), cluster, to, progress)
@@ -182,7 +182,7 @@ func printStepsAfterRestore(cmd *cobra.Command, conn *connection, m *backup.Mani
 		return err
 	}
 	defer client.Close()
-	gapRepair, err := history.RestoreGapRepair(cmd.Context(), client)
+	gapRepair, err := backfill.RestoreGapRepair(cmd.Context(), client)
 	if err != nil {
 		return err
 	}
@@ -205,14 +205,14 @@ func printIfBackupOutdated(cmd *cobra.Command, conn *connection) {
 		return
 	}
 	defer client.Close()
-	for _, line := range history.AdviseAfterSchemaChange(ctx, client) {
+	for _, line := range backfill.AdviseAfterSchemaChange(ctx, client) {
 		fmt.Fprintln(cmd.OutOrStdout(), line)
 	}
 }
 
 // printGaps says what makes a restored or recovered cluster complete.
 func printGaps(cmd *cobra.Command, client *transport.Client) error {
-	advice, err := history.Advise(cmd.Context(), client)
+	advice, err := backfill.Advise(cmd.Context(), client)
 	for _, line := range advice {
 		fmt.Fprintln(cmd.OutOrStdout(), line)
 	}

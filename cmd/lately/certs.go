@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/daemon/security"
 )
 
 func newCertsCommand() *cobra.Command {

@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/socket"
 )

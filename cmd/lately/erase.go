@@ -11,8 +11,8 @@ import (
 
 	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/tools/display"
-	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -159,7 +159,7 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 			"If a key's line has a reach, they may need lately erase --now instead.\n", words.Count(report.Incomplete, "key"))
 	}
 	if report.OutdatesBackup {
-		fmt.Fprintln(cmd.ErrOrStderr(), history.OutdatedBackup)
+		fmt.Fprintln(cmd.ErrOrStderr(), backfill.OutdatedBackup)
 	}
 	if len(request.Keys) > 0 && request.Keys[0].AsOf != 0 {
 		return nil // a repeat's keys may be newer than the backup, and their later events are meant to stay

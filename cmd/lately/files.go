@@ -15,8 +15,8 @@ import (
 
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/tools/display"
-	"github.com/latelydb/lately/internal/tools/history"
 )
 
 // shownBadRows keeps a file in the wrong form from flooding a terminal.
@@ -30,7 +30,7 @@ const jobGarbagePercent = 30
 // fileCommand is what import and repair share: files of events go to a cluster.
 type fileCommand struct {
 	conn     *connection
-	options  history.Options
+	options  backfill.Options
 	rejectTo string
 
 	schema  *schema.Schema
@@ -52,7 +52,7 @@ func addFileFlags(cmd *cobra.Command) *fileCommand {
 }
 
 // run opens the files, has work do the job, and reports on it. verb says what becomes of an event.
-func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work func(context.Context, *history.Job) (history.Report, error)) (err error) {
+func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work func(context.Context, *backfill.Job) (backfill.Report, error)) (err error) {
 	ctx := cmd.Context()
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(jobGarbagePercent))
@@ -86,7 +86,7 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 	c.options.OnBadRow = c.reportBadRow
 	c.options.OnNote = func(file, note string) { c.line.Printf("%s: note: %s\n", file, note) }
 	c.options.OnEvent = func(event string) { fmt.Fprintln(cmd.OutOrStdout(), event) }
-	job, started := history.NewJob(client, catalog, sources, c.options), time.Now()
+	job, started := backfill.NewJob(client, catalog, sources, c.options), time.Now()
 	noted := map[string]bool{}
 	c.line = display.ShowProgress(cmd.ErrOrStderr(), func() string {
 		if failure := client.DialFailure(); failure != nil && !noted[failure.Message] {
@@ -146,7 +146,7 @@ func openSources(paths []string) (sources []ingest.Source, written time.Time, re
 	return sources, written, release, nil
 }
 
-func (c *fileCommand) reportBadRow(row history.BadRow) {
+func (c *fileCommand) reportBadRow(row backfill.BadRow) {
 	c.bad++
 	switch {
 	case c.bad <= shownBadRows:

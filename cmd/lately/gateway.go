@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/daemon/httpapi"
+	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/heaplimit"
-	"github.com/latelydb/lately/internal/server/httpapi"
-	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/socket"
 )

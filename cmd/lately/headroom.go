@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/latelydb/lately/internal/node"
+	"github.com/latelydb/lately/internal/eventloop"
 )
 
 // collectionSpacing keeps collections out of the p99. A check meets up to four nodes, and each collection slows a busy one for about 30 ms.
@@ -73,7 +73,7 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, share
 		if sharesCore() {
 			next = -1                           // the memory limit still holds
 			if now.objects-now.live > limit/2 { // one busy second may add as much again
-				node.CollectBesideOneLoop()
+				eventloop.CollectBesideOneLoop()
 			}
 		}
 		largeChange, backToLeast := next > percent*5/4 || next < percent*4/5, next == least && percent != least

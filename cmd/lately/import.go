@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/tools/history"
+	"github.com/latelydb/lately/internal/tools/backfill"
 )
 
 func newImportCommand() *cobra.Command {
@@ -25,8 +25,8 @@ changes an event that was saved: "lately repair" does that.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	var (
-		options history.Import
-		fill    history.Fill
+		options backfill.Import
+		fill    backfill.Fill
 	)
 	files, flags := addFileFlags(cmd), cmd.Flags()
 	flags.Var(timeFlag{&options.Before}, "before", "leave out the events from this time on")
@@ -43,7 +43,7 @@ changes an event that was saved: "lately repair" does that.`,
 		if len(fill.Objects) == 0 && !fill.Since.IsZero() {
 			return errors.New("--since goes with --only")
 		}
-		return files.run(cmd, paths, "saved", func(ctx context.Context, job *history.Job) (history.Report, error) {
+		return files.run(cmd, paths, "saved", func(ctx context.Context, job *backfill.Job) (backfill.Report, error) {
 			if len(fill.Objects) == 0 {
 				return job.Import(ctx, options)
 			}

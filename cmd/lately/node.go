@@ -12,13 +12,13 @@ import (
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/ship"
 	"github.com/latelydb/lately/internal/buildinfo"
-	"github.com/latelydb/lately/internal/node"
-	"github.com/latelydb/lately/internal/server"
+	"github.com/latelydb/lately/internal/daemon"
+	"github.com/latelydb/lately/internal/eventloop"
 	"github.com/latelydb/lately/internal/store/mark"
 )
 
 func newNodeCommand() *cobra.Command {
-	var config server.Config
+	var config daemon.Config
 	var level slog.Level
 	var levelName, archiveAt, archiveKey string
 	cmd := &cobra.Command{
@@ -50,16 +50,16 @@ node with a new disk. It logs JSON lines to standard error.`,
 			config.Logger = newJSONLogger(cmd, level)
 			if config.MemoryBudget == 0 {
 				var err error
-				config.MemoryBudget, err = node.DefaultMemoryBudget()
+				config.MemoryBudget, err = eventloop.DefaultMemoryBudget()
 				if err != nil {
 					return err
 				}
-			} else if err := node.CheckMemoryBudget(config.MemoryBudget, config.Logger); err != nil {
+			} else if err := eventloop.CheckMemoryBudget(config.MemoryBudget, config.Logger); err != nil {
 				return fmt.Errorf("--memory: %w", err)
 			}
-			node.LimitHeap(config.MemoryBudget)
-			go keepHeadroom(cmd.Context(), nodeCollectionSpacing(), min(ampleHeadroom, config.MemoryBudget/16), node.IsPaced)
-			return server.Run(cmd.Context(), config)
+			eventloop.LimitHeap(config.MemoryBudget)
+			go keepHeadroom(cmd.Context(), nodeCollectionSpacing(), min(ampleHeadroom, config.MemoryBudget/16), eventloop.IsPaced)
+			return daemon.Run(cmd.Context(), config)
 		},
 	}
 	flags := cmd.Flags()
@@ -77,8 +77,8 @@ node with a new disk. It logs JSON lines to standard error.`,
 	flags.Var((*byteSize)(&config.MemoryBudget), "memory", "the budget for entities and IDs, such as 6GiB (default: from the machine's memory)")
 	flags.Var((*byteSize)(&config.LogTail), "log-tail", "how much log may gather before checkpoints trim it, such as 512MiB")
 	flags.StringVar(&config.MarkDir, "mark-dir", mark.DefaultDir, "a `DIR` that outlives the process but not the machine's boot")
-	flags.DurationVar(&config.ReplaceAfter, "replace-after", server.DefaultReplaceAfter, "how long a node may be silent before its copies are rebuilt elsewhere")
-	flags.DurationVar(&config.EraseWithin, "erase-within", node.DefaultEraseWithin, "how long erased data may stay in the node's files")
+	flags.DurationVar(&config.ReplaceAfter, "replace-after", daemon.DefaultReplaceAfter, "how long a node may be silent before its copies are rebuilt elsewhere")
+	flags.DurationVar(&config.EraseWithin, "erase-within", eventloop.DefaultEraseWithin, "how long erased data may stay in the node's files")
 	flags.StringVar(&archiveAt, "archive", "", "keep the cluster's history at this `LOCATION`: s3://BUCKET/PREFIX, or a directory that all nodes share")
 	addArchiveKeyFlag(cmd, &archiveKey)
 	flags.DurationVar(&config.ArchiveRetention, "archive-retention", ship.DefaultRetention, "how far back a restore from the archive can go")

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/tools/history"
+	"github.com/latelydb/lately/internal/tools/backfill"
 )
 
 func newRepairCommand() *cobra.Command {
@@ -32,7 +32,7 @@ run it again.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	var (
-		options history.Repair
+		options backfill.Repair
 		keys    []string
 	)
 	files, flags := addFileFlags(cmd), cmd.Flags()
@@ -48,11 +48,11 @@ run it again.`,
 		if options.Entity == "" && (options.From.IsZero() || options.To.IsZero()) {
 			return errors.New("give a period with --from and --to, or entities with --entity and --key")
 		}
-		return files.run(cmd, paths, "loaded", func(ctx context.Context, job *history.Job) (_ history.Report, err error) {
+		return files.run(cmd, paths, "loaded", func(ctx context.Context, job *backfill.Job) (_ backfill.Report, err error) {
 			options.Written = files.written
 			options.Keys, err = splitKeys(files.schema.Entity(options.Entity), keys)
 			if err != nil {
-				return history.Report{}, err
+				return backfill.Report{}, err
 			}
 			return job.Repair(ctx, options)
 		})

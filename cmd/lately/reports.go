@@ -11,20 +11,20 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/tools/display"
-	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/tools/replay"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/words"
 )
 
 // jobProgress gives the text of the progress line of an import, a repair or an erasure.
-func jobProgress(job *history.Job) string {
+func jobProgress(job *backfill.Job) string {
 	stage, done, total := job.Progress()
 	switch stage {
-	case history.Reading:
+	case backfill.Reading:
 		return fmt.Sprintf("reading   %s  of %s", display.ProgressBar(done, total), humanize.IBytes(uint64(total)))
-	case history.Comparing:
+	case backfill.Comparing:
 		return "comparing " + display.ProgressBar(done, total)
 	default:
 		return "sending   " + display.ProgressBar(done, total)
@@ -32,7 +32,7 @@ func jobProgress(job *history.Job) string {
 }
 
 // printJobReport sums up an import or a repair. verb says what became of the events that were sent.
-func printJobReport(out io.Writer, sources []ingest.Source, r history.Report, verb string, took time.Duration, dryRun bool) {
+func printJobReport(out io.Writer, sources []ingest.Source, r backfill.Report, verb string, took time.Duration, dryRun bool) {
 	parts := []string{fmt.Sprintf("%s %s in %.1fs", words.Count(r.Saved, "event"), verb, took.Seconds())}
 	if dryRun {
 		parts[0] = words.Count(r.Saved, "event") + " to send"

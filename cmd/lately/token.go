@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/daemon/security"
 )
 
 func newTokenCommand() *cobra.Command {

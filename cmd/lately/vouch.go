@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/tools/history"
+	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -38,8 +38,8 @@ the backup.`,
 			return err
 		}
 		defer client.Close()
-		shards, err := history.Vouch(cmd.Context(), client, *streams...)
-		switch _, isRefused := errors.AsType[*history.Refusal](err); {
+		shards, err := backfill.Vouch(cmd.Context(), client, *streams...)
+		switch _, isRefused := errors.AsType[*backfill.Refusal](err); {
 		case isRefused:
 			return err
 		case err != nil:

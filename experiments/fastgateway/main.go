@@ -17,7 +17,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/latelydb/lately/internal/server/httpapi"
+	"github.com/latelydb/lately/internal/daemon/httpapi"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/socket"
 )

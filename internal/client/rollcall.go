@@ -11,7 +11,7 @@ import (
 )
 
 // A new primary flags its answers until each sender has brought again the events that the old one may have counted. So a client names
-// itself on each connection, and answers a node's roll call once those events are settled. Package host has the other half.
+// itself on each connection, and answers a node's roll call once those events are settled. Package replicaset has the other half.
 
 // rollCallPause is how long the client waits before it looks again at the events that keep it from answering.
 const rollCallPause = 50 * time.Millisecond

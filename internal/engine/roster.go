@@ -3,7 +3,7 @@ package engine
 import "github.com/latelydb/lately/internal/wire/codec"
 
 // roster lists the senders that may hold an event which a primary has counted and the log lacks. The engine only keeps it for
-// package host. Until its first change it has codec.Anyone.
+// package replicaset. Until its first change it has codec.Anyone.
 type roster struct {
 	changed bool
 	senders codec.Roster

@@ -18,7 +18,7 @@ With the backup through n1, the token gets 401 (1 of 1). At 18b4357 the steps ha
 
 ## Cause
 
-`member.listTokens` (`internal/server/tokens.go`) derives `Revoked` from the `first-tokens.json` of whichever node answers, and not from the catalog's revocations. A node without
+`member.listTokens` (`internal/daemon/tokens.go`) derives `Revoked` from the `first-tokens.json` of whichever node answers, and not from the catalog's revocations. A node without
 that file lists none. And `tokenStep` (`internal/tools/backup/redo.go`) no longer names a token that is valid now and wasn't at the backup.
 
 ## Fix

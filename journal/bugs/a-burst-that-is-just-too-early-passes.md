@@ -28,5 +28,5 @@ Failing the questions would take from a partial check an answer that is right.
 
 **Cost.** Checks that count pending events are flagged if their event is 59 to 61 s ahead or 299 to 301 s late, even if it is then saved.
 
-**Tests.** `TestAnEventThatIsJustTooEarlyIsMarked` in `internal/engine`, `TestAnEventNearTheLimitsOfLatenessIsNotCalledTaken` in `internal/host`, and `TestABurstThatIsJustTooEarlyIsFlagged` on real processes. All failed before.
+**Tests.** `TestAnEventThatIsJustTooEarlyIsMarked` in `internal/engine`, `TestAnEventNearTheLimitsOfLatenessIsNotCalledTaken` in `internal/replicaset`, and `TestABurstThatIsJustTooEarlyIsFlagged` on real processes. All failed before.
 The second way ended when a check became [one operation](../one-operation.md), whose only reply brings the rejection: `TestACheckGivesNoAnswerThatLacksItsEvent` in `internal/client`.

@@ -38,7 +38,7 @@ A present client could report `unknown`, but the programs that call it by HTTP a
 A narrower fix was weighed and not built. The shard would tell present clients of a mismatch, and they would report `id_conflict` for an event that has no undeclared field and none that was ever added.
 That fails no retry, but covers few events of a schema that has grown, and needs an outcome that each node must hide from earlier clients.
 
-**Tests.** `TestAChunkThatComesAgainWithOtherValuesConflicts`, `TestAChunkIsComparedByTheFieldsThatItWasTakenWith`, `TestAnEventIsComparedByTheFieldsThatItWasSavedWith` and the others of `earlierfields_test.go` in `internal/engine` and `internal/tools/history`, `TestADroppedFieldIsReadButNeverRefused` in `internal/ingest`,
+**Tests.** `TestAChunkThatComesAgainWithOtherValuesConflicts`, `TestAChunkIsComparedByTheFieldsThatItWasTakenWith`, `TestAnEventIsComparedByTheFieldsThatItWasSavedWith` and the others of `earlierfields_test.go` in `internal/engine` and `internal/tools/backfill`, `TestADroppedFieldIsReadButNeverRefused` in `internal/ingest`,
 and `TestAChangedEventConflictsAfterAChangeOfFields` in `internal/proof/e2e`. `TestOldReleasesClientsAndNodesAreRefused` there shuts out the clients that send no earlier fingerprints, and `TestAChunkThatRules3TookCountsOnce` in `internal/engine` pins the limit.
 
 **Cost.** Once the fields have changed, each update is 10 bytes longer for good, and takes 7 more bytes and one more hash for each change that touched a field of its event. A chunk takes about 6 bytes for each such change. A retry that leaves out a dropped field is a conflict.

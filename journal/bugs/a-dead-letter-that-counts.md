@@ -13,7 +13,7 @@ check may have saved its event and nothing can look that up. A late event may co
 A first plan was to wait for 10 minutes, which also covers an original that its producer backdates and sends after the resend. But then every letter of a 6-minute outage
 says `true`, and the runbook's import is never allowed. Such an original is over 5 minutes late, and [should not be saved at all](a-stream-saves-late-events.md).
 
-**Tests.** `TestALetterMayCountIfAnotherEntitySavedItsEvent` and `TestALateResendMayCountWhileAnotherPartitionCanBringItsOriginal` (`internal/tools/history`). The runbook's
+**Tests.** `TestALetterMayCountIfAnotherEntitySavedItsEvent` and `TestALateResendMayCountWhileAnotherPartitionCanBringItsOriginal` (`internal/tools/backfill`). The runbook's
 test now lets its consumer catch up before the late records come.
 
 **Cost.** More letters say `true`, in a backlog nearly all, and their period needs a repair if an import is refused.

@@ -16,7 +16,7 @@ Found by an independent tester.
 
 **Cause.** Only its note in the catalog shows that such an import was made. Shards know its chunks by the note's name, which depends on the job before it, so the repeat gets a new name.
 
-**Fix.** `internal/tools/history/lostnotes.go`. Once the catalog has been recovered, `--disjoint` is refused for rows that the ledger can't decide, if they are from before the recovery. The refusal prints a repair,
+**Fix.** `internal/tools/backfill/lostnotes.go`. Once the catalog has been recovered, `--disjoint` is refused for rows that the ledger can't decide, if they are from before the recovery. The refusal prints a repair,
 and `--force` loads a file that is known to be new. Nothing records the recovery's time, so the first job after it stores a mark, whose time stands for it.
 A restored cluster's map shows no recovery, so a backup adds the mark to its manifest if no job has stored it yet. It then gets the time of the restore.
 A recovery that release 18b4357 made is noticed once the cluster is upgraded, since the upgrade moves the map into the catalog's lineage.
@@ -30,7 +30,7 @@ A recovery that release 18b4357 made is noticed once the cluster is upgraded, si
 Its manifest has no hashes of the shards, so that is a sign too. The fix had been put off for its cost, which stands: after such a restore, a `--disjoint` import that the ledger can't decide needs a repair,
 or `--force`, which also turns off the other checks against counting twice. But a refused import loses nothing.
 
-**Test.** `TestADisjointImportIsNotRepeatedAfterTheCatalogHasLostItsNote` in `internal/tools/history`. On real processes both variants are now refused, and no complete answer is wrong (1 run each).
+**Test.** `TestADisjointImportIsNotRepeatedAfterTheCatalogHasLostItsNote` in `internal/tools/backfill`. On real processes both variants are now refused, and no complete answer is wrong (1 run each).
 For the backup, `TestADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster` there, and `TestABackupKeepsTheSignOfARecoveryThatNoJobHasFollowed` in `internal/proof/e2e`.
 `TestARecoveryByTheLastReleaseIsNoticedAfterTheUpgrade` there covers behaviour that needed no change.
-For earlier backups, `TestADisjointImportIsNotRepeatedAfterAnEarlierReleasesBackupOfARecoveredCluster` in `internal/tools/history`, and `TestABackupThatCannotShowARecoveryCountsAsRecovered` in `internal/proof/e2e`.
+For earlier backups, `TestADisjointImportIsNotRepeatedAfterAnEarlierReleasesBackupOfARecoveredCluster` in `internal/tools/backfill`, and `TestABackupThatCannotShowARecoveryCountsAsRecovered` in `internal/proof/e2e`.

@@ -23,7 +23,7 @@ With 60,000 notices the rerun is refused, so it takes a file that is small besid
 
 ## Cause
 
-A repair that overlaps an import takes its note out of force (`importsInForce` in `internal/tools/history/note.go`), and `readNotes` deletes its sample from `known`. Only the repair's own sample of
+A repair that overlaps an import takes its note out of force (`importsInForce` in `internal/tools/backfill/note.go`), and `readNotes` deletes its sample from `known`. Only the repair's own sample of
 256 updates can then recognise the rows, and it seldom has one of a small file. So `chooseNote` takes the rerun for a new import. The note that is out of force still has the files' checksum, and could refuse it.
 
 **Fix.** What the notes know of a repaired period is kept apart, and `--disjoint` is refused for those events, unless the repair's sample shows that it lacked that job's events.
@@ -31,6 +31,6 @@ The message says that they count already if the repair's files had them, and nam
 
 Refusing every import whose note a repair has voided was rejected: a file of some size that a repair has removed is provably gone, and may come again.
 
-**Tests.** `TestASmallDisjointImportIsNotRepeatedAfterALargeRepair` and `TestADisjointImportCanFollowTheRepairThatRemovedIt` in `internal/tools/history`.
+**Tests.** `TestASmallDisjointImportIsNotRepeatedAfterALargeRepair` and `TestADisjointImportCanFollowTheRepairThatRemovedIt` in `internal/tools/backfill`.
 
 **Cost.** A small file that a large repair has removed needs `--force` to be imported again.

@@ -12,7 +12,7 @@ Found by a fixer, as a sibling of [a merged loss's repair](a-merged-loss-is-repa
 
 **Expected.** A refusal. **Seen,** in 1 of 1 runs: it exits with 0, and c1 has 0 shops, complete.
 
-**Cause.** `checkColumns` in `internal/tools/history/columns.go` goes by what the shards hold and by their losses. An entity's doubt is neither, and the repair ends it.
+**Cause.** `checkColumns` in `internal/tools/backfill/columns.go` goes by what the shards hold and by their losses. An entity's doubt is neither, and the repair ends it.
 
 **Fix.** Under rules 4 the repair asks each shard which objects are in doubt for its period (`internal/engine/listdoubts.go`), and needs a column, or `--absent`, for every field that those use.
 That also covers the doubts that an erasure leaves, and those of a given-up event that has expired, which had the same fault.
@@ -21,4 +21,4 @@ That also covers the doubts that an erasure leaves, and those of a given-up even
 
 **Cost.** A few bytes in each doubt. A repair whose files lack a column lists the shards that have had doubts a second time. Before an upgrade's switch, doubts are not checked.
 
-**Tests.** `TestTheRepairOfADisplacedMemberNeedsItsColumn` and `TestTheRepairOfAnExpiredGivenUpEventNeedsItsSetsColumn` in `internal/tools/history`. No test has an erasure's doubt.
+**Tests.** `TestTheRepairOfADisplacedMemberNeedsItsColumn` and `TestTheRepairOfAnExpiredGivenUpEventNeedsItsSetsColumn` in `internal/tools/backfill`. No test has an erasure's doubt.

@@ -17,7 +17,7 @@ clock makes late is marked as missing for its entities, and so is one that a sha
 For a new stream no bound is known, since even its first record's timestamp may be ahead, so its lag is the longest `keep` until it is current. A restore's gap closes by the proved reading too.
 Ignoring producers' timestamps altogether was rejected: IDs would then be held until the stream had caught up, and a long backlog would pass their bound.
 
-**Tests.** `TestRecordsThatAnotherProducersClockMakesLateAreFlagged` and `TestAFastClockInABacklogHidesNoLag` (`internal/tools/history`).
+**Tests.** `TestRecordsThatAnotherProducersClockMakesLateAreFlagged` and `TestAFastClockInABacklogHidesNoLag` (`internal/tools/backfill`).
 
 **Cost.** A truly late record in a backlog is flagged too, until it is imported. An answer's lag doesn't fall during a catch-up, also with `LogAppendTime`, and keeps growing while a stream stays over
 4 minutes behind. `lately status` and the metric still give the estimate. Rules 4: a time in a shard's snapshot.

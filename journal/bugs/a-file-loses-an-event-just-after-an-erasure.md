@@ -17,4 +17,4 @@ update that has no inputs and falls in the minute after its key was blocked. Hav
 **Cost.** The answer is flagged, not exact. That would need a record of every event that is stamped ahead, which a sender with a fast clock would make large. A longer key that never had the
 erased event is flagged for it too.
 
-**Test.** `TestAFilesEventThatMayFollowAnErasureIsFlagged` and `TestALongerKeyIsFlaggedWhenAFilesEventMayFollowAnErasure` in `internal/tools/history`.
+**Test.** `TestAFilesEventThatMayFollowAnErasureIsFlagged` and `TestALongerKeyIsFlaggedWhenAFilesEventMayFollowAnErasure` in `internal/tools/backfill`.

@@ -53,7 +53,7 @@ The doubt ends only when a later repair proves the run or rebuilds it.
 
 ## Tests
 
-`TestNoRepairLeavesAWrongFirstSightingComplete` in `internal/tools/history` draws histories, and repairs of periods and of entities that remove, correct and add events, with imports, restores, kills and failovers. It passed 8,000 seeds, and CI runs 40. The earlier code failed 3 of the first 40 of a version without imports and restores.
+`TestNoRepairLeavesAWrongFirstSightingComplete` in `internal/tools/backfill` draws histories, and repairs of periods and of entities that remove, correct and add events, with imports, restores, kills and failovers. It passed 8,000 seeds, and CI runs 40. The earlier code failed 3 of the first 40 of a version without imports and restores.
 `firstseen_test.go` has the single cases.
 
 ## Cost

@@ -23,7 +23,7 @@ Found by an independent tester.
 
 **Measured,** once each, on a busy machine. Service was normal within a second of the tester's flood, and of one that lasted 40 s. It took 5 s after twice the rate, before the last of these fixes, and 2.4 s after two nodes were twice frozen for 0.6 s. An earlier state of these fixes took 10.4 s after freezes at a load beyond the nodes' capacity, which was not repeated.
 
-**Tests.** Those of `internal/client/eventwindow_test.go` count what a client sends. `TestALongTurnOfChecksIsInterruptedForOtherWork` in `internal/node` holds the loop's interruption. The wait between refreshes has no test of its own, and was measured on real processes.
+**Tests.** Those of `internal/client/eventwindow_test.go` count what a client sends. `TestALongTurnOfChecksIsInterruptedForOtherWork` in `internal/eventloop` holds the loop's interruption. The wait between refreshes has no test of its own, and was measured on real processes.
 
 **Cost.** A backlog reaches a new primary in several round trips, and not in one. That primary flags its answers for longer than a sender tries, so none is short unseen.
 

@@ -6,7 +6,7 @@ Found by a code review.
 
 **How it shows.** A virtual machine whose monotonic clock stops while it is paused wakes after its shard has failed over. For about half a second it answers as `primary`, without the newer writes.
 
-**Cause.** `ReadPath.read` (`internal/host/readpath.go`) judges the lease by that clock alone.
+**Cause.** `ReadPath.read` (`internal/replicaset/readpath.go`) judges the lease by that clock alone.
 
 **Why no local check can fix it.** Take a node that is frozen just after a renewal, and wakes to an HTTP request before any peer's packet. Its memory, its clocks and its input are the same as if it had not been frozen. So either every read waits for a round trip to a peer, or this one is stale. The clock in a Go client's requests would reveal only long freezes, on connections that were open before.
 

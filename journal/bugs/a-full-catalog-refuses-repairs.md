@@ -10,4 +10,4 @@ Found by a code review.
 
 **Fix.** Under rules 4, repairs have 4 MiB more than the 32 that imports can fill. By arithmetic that is some thousands of repairs, and the catalog still fits a checkpoint's page. The limit on imports stays, and the manual states it. Letting a repair drop the notes that it covers was not tried.
 
-**Test.** `TestARepairIsTakenAfterManyImports` in `internal/server`.
+**Test.** `TestARepairIsTakenAfterManyImports` in `internal/daemon`.

@@ -6,7 +6,7 @@ Found by an independent tester.
 
 **How it shows.** A node that was full and behind stayed behind, and all its shards refused events. With a full disk, a node also took no new map. In the simulator, a failover among full disks left a shard unable to answer.
 
-**Cause.** `receivePages` (`internal/node/transfer.go`) refuses a checkpoint at the budget, though it would replace a copy, and the primary sends no entries meanwhile. `Receive` (`internal/store/pages.go`) and the map's file don't draw on the disk's reserve. A primary goes only by its own room.
+**Cause.** `receivePages` (`internal/eventloop/transfer.go`) refuses a checkpoint at the budget, though it would replace a copy, and the primary sends no entries meanwhile. `Receive` (`internal/store/pages.go`) and the map's file don't draw on the disk's reserve. A primary goes only by its own room.
 
 **Fix.** A voter whose node reports a full disk or memory is sent the log for as long as the primary has it, also if it had been offered a checkpoint. Otherwise it fetches one checkpoint at a time, which may draw on the ballast, and may begin up to 96 MiB past the memory budget. The map's file draws on the ballast too.
 
@@ -27,6 +27,6 @@ These are the seeds, of 40, in which no copy answered 10 s later:
 We had guessed that the primary lacked news of its peers' room. But where the nodes fill their own disks, each copy's own limit suffices. Where another program does, the burst is logged before any node has measured its disk again, so the heartbeats say that there is room.
 In the last row, the primary stays within a majority's room all along.
 
-**Test.** `TestACopyOnAFullDiskFetchesACheckpointIntoItsReserve` and `TestAFullNodeIsSentTheLogInPlaceOfACheckpoint` in `internal/proof/sim`; `TestAFullNodeFetchesOnlyWhatReplacesACopy` in `internal/node`. Those of `internal/proof/sim/limits_test.go` show that at the limit no answer is wrong, and that the shard resumes by itself once it has room.
+**Test.** `TestACopyOnAFullDiskFetchesACheckpointIntoItsReserve` and `TestAFullNodeIsSentTheLogInPlaceOfACheckpoint` in `internal/proof/sim`; `TestAFullNodeFetchesOnlyWhatReplacesACopy` in `internal/eventloop`. Those of `internal/proof/sim/limits_test.go` show that at the limit no answer is wrong, and that the shard resumes by itself once it has room.
 
 **Cost.** A full node holds one shard twice for a moment, and catches up one shard at a time.

@@ -15,7 +15,7 @@ Found by an independent tester. Release 18b4357 has it too: [the earlier fix](a-
 **Seen,** in 2 of 2 runs. It prints a note about the column, exits with 0 and closes the gap. The card's refunds are 50 of 750, complete.
 The same file is refused if any card had a refund in the minutes before the backup. So it takes an object with rare events, such as refunds or disputes, however long the gap is.
 
-**Cause.** `checkColumns` in `internal/tools/history/columns.go` refuses only for an object that holds something of the period, or that is new. In a gap the cluster holds nothing, and the repair's end then calls the object complete.
+**Cause.** `checkColumns` in `internal/tools/backfill/columns.go` refuses only for an object that holds something of the period, or that is new. In a gap the cluster holds nothing, and the repair's end then calls the object complete.
 It should also refuse when the period overlaps a loss of a restore or a recovery.
 
 **Fix.** The repair of a period that overlaps a loss of events on any shard needs a column, or `--absent`, for every field that an object uses. That covers a recovery, a stream's loss, a rewound clock and given-up events too:
@@ -26,4 +26,4 @@ That left [another bug](an-interrupted-repair-ends-without-a-column.md).
 
 **Cost.** Such a repair needs `--absent` for a field that its file rightly lacks, as the manual says. The example in `docs/kafka.md` lacked one.
 
-**Test.** `TestAGapsRepairNeedsEachColumn` in `internal/tools/history`.
+**Test.** `TestAGapsRepairNeedsEachColumn` in `internal/tools/backfill`.

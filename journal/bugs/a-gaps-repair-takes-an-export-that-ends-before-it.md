@@ -25,5 +25,5 @@ The rule doesn't cover a stream's lost records, given-up events, or a gap that o
 
 **Cost.** A cluster that lost no event, and whose export has no later one, needs `--events`. `TestNoRepairMakesAnUndoneErasureComplete` is such a case, and now gives it.
 
-**Tests.** In `internal/tools/history`: `TestAGapsRepairRefusesAnExportThatEndsBeforeIt`, `TestARecoverysRepairRefusesAnExportThatEndsBeforeIt` and
+**Tests.** In `internal/tools/backfill`: `TestAGapsRepairRefusesAnExportThatEndsBeforeIt`, `TestARecoverysRepairRefusesAnExportThatEndsBeforeIt` and
 `TestANewTypesEventsDoNotShowThatAnExportReachesAGap`. `TestAGapThatLostNothingCanBeRepaired` follows the cures, and `TestAnInterruptedRepairOfAGapCanBeRunAgain` the reruns.

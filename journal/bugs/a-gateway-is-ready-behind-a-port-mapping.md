@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** Readiness, and commands such as `import`, need a node at its advertised address. A call that times out while dialing names that address, and an import notes each node that it cannot connect to. See [the design](../dead-connections.md).
 
-**Tests.** `TestCallersBehindAPortMappingNameTheAdvertisedAddress` and `TestAnImportThatWaitsNamesTheNodeThatItCannotReach` in `internal/server/httpapi`, and `TestAnErrorNamesTheAddressThatCannotBeReached` in `internal/transport`.
+**Tests.** `TestCallersBehindAPortMappingNameTheAdvertisedAddress` and `TestAnImportThatWaitsNamesTheNodeThatItCannotReach` in `internal/daemon/httpapi`, and `TestAnErrorNamesTheAddressThatCannotBeReached` in `internal/transport`.

@@ -29,6 +29,6 @@ With TLS, a gateway that reaches no node serves no metrics. Its counters go on a
 
 ## Test
 
-The end of `TestTokens` in `internal/server/httpapi` scrapes, revokes the token, stops the cluster and scrapes again. It replaces the assertion that an outage leaves the metrics open to earlier readers.
+The end of `TestTokens` in `internal/daemon/httpapi` scrapes, revokes the token, stops the cluster and scrapes again. It replaces the assertion that an outage leaves the metrics open to earlier readers.
 
 An independent review checked that change. It is right, and stricter: the old assertion demanded the very fallback that let the revoked token in, and no released manual promises metrics during an outage.

@@ -98,7 +98,7 @@ but its device had 0 events, complete, in three runs of three on real processes.
 
 **Cause.** Senders leave a dropped type out. The device's voided log ended with the drop, and so did its mark, while other shards went on acknowledging events.
 
-**Fix.** A node remembers which types its maps have had (`internal/server/leftout.go`). When it takes the map of a later lineage, it looks for a schema that lacked one of that map's types and was
+**Fix.** A node remembers which types its maps have had (`internal/daemon/leftout.go`). When it takes the map of a later lineage, it looks for a schema that lacked one of that map's types and was
 no older than the type. It then has every shard extend its loss, from when it took that schema until the last of its own copies has left it. The period of a voided log also goes to every shard
 if the recovered catalog has added a type, which the losing side's senders left out too. No entry applies differently.
 

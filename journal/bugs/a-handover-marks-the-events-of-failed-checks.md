@@ -25,7 +25,7 @@ Control: without `exclude_event`, all stay complete. With it, release 18b4357 al
 
 ## Cause
 
-`pendingList.inherit` (`internal/host/pendingtransfer.go`) sets `savesAfter` on every update of a transfer, and `markExpired` then logs a mark, silently, that lasts until a repair.
+`pendingList.inherit` (`internal/replicaset/pendingtransfer.go`) sets `savesAfter` on every update of a transfer, and `markExpired` then logs a mark, silently, that lasts until a repair.
 [The fix that added this](counted-events-vanish-with-their-sender.md) names it as a cost. It takes only a planned restart, which is the usual cure for the shortage, and the transfer could carry the bit.
 
 ## Fix

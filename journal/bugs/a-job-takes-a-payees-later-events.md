@@ -61,7 +61,7 @@ A sequence that lacks only an erased payee is flagged too, if a later item has t
 Leaving the card's own field out of `findLaterEvents` was tried. It ended that flag, but a later payment of the same time that first came by the job then lost its payee with no flag, so it was undone.
 `TestAnItemIsFlaggedIfItLosesItsPayeeAtTheTimeOfAnErasedPaymentAndOfTheCardsOwnEvent` shows that, and that `erase --now` and a repair end both flags.
 
-**Tests.** In `internal/tools/history/erasereach_test.go`: `TestAJobKeepsLaterEventsThatNameAnErasedKeyAsTheirPayee`, `TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut`,
+**Tests.** In `internal/tools/backfill/erasereach_test.go`: `TestAJobKeepsLaterEventsThatNameAnErasedKeyAsTheirPayee`, `TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut`,
 `TestALongerKeyIsFlaggedThoughItsShardHasTheItemOfTheEventThatIsKeptOut`, `TestAnItemIsFlaggedIfItLosesAPayeeThatMayBeOfALaterEvent` and
 `TestARerunOfAKilledRepairKeepsOnlyAPayeesLaterEvents`. All failed before.
 

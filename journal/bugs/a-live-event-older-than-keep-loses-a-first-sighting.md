@@ -25,4 +25,4 @@ flags only first sightings. The sweep drops it with the set, and a repair clears
 And no judged run on real processes could wait for a first sighting to expire, since those use a `keep` of seconds. A list of members in the mark would grow without bound, and a filter of them would only make the flag rarer.
 
 **Tests.** `TestALateLiveEventLeavesNoWrongFirstSighting` in `internal/proof/e2e`; `TestALiveEventOlderThanKeep...` and the seeded `TestFirstSightingsOfAShortKeepAreRightOrIncomplete` in `internal/engine`;
-`TestARepairCompletesAFirstSightingThatALiveEventCameTooLateFor` in `internal/tools/history`.
+`TestARepairCompletesAFirstSightingThatALiveEventCameTooLateFor` in `internal/tools/backfill`.

@@ -23,12 +23,12 @@ Controls: the answer is incomplete if the stop comes 35 s after step 3, or if on
 
 ## Cause
 
-`Run` (`internal/server/server.go`) shuts the listener down before `member.close` closes the node's own client, which only then gives the events up. Checks' events travel on the client's connection for reads, and a mark needs the one for writes
+`Run` (`internal/daemon/server.go`) shuts the listener down before `member.close` closes the node's own client, which only then gives the events up. Checks' events travel on the client's connection for reads, and a mark needs the one for writes
 (`internal/client/write.go`). If that isn't open already, it can't be made. The primary's own mark would come after 40 s, but it is the same process. With three nodes, the other two have exited by then.
 
 ## Fix
 
-A stopping node refuses new calls of the HTTP interface, lets the running ones end, and closes its client while it still listens and votes (`internal/server/stop.go`). It then stays for as long as a stopping peer is closing its own client.
+A stopping node refuses new calls of the HTTP interface, lets the running ones end, and closes its client while it still listens and votes (`internal/daemon/stop.go`). It then stays for as long as a stopping peer is closing its own client.
 
 The first try stopped there, and still failed on three nodes. From reading, the primary hands over to a node that has just begun to stop, and no stopping node stands for election. So a node that a peer has kept waiting for a second may lead again.
 

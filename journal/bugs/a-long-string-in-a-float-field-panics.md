@@ -12,4 +12,4 @@ The HTTP server logged the panic at the level `debug`, with its failed handshake
 
 **Fix.** A string meets no test of order. A handler's panic is logged as an error.
 
-**Test.** `TestAValueThatGoesWithoutItsChecksEventIsNotTrusted` and `TestAHandlersPanicIsLoggedAsAnError` in `internal/server/httpapi`.
+**Test.** `TestAValueThatGoesWithoutItsChecksEventIsNotTrusted` and `TestAHandlersPanicIsLoggedAsAnError` in `internal/daemon/httpapi`.

@@ -14,7 +14,7 @@ Found by an independent tester.
 
 **Seen,** in 2 of 2 runs. The refusal says "Leave out the files that were imported, or run a repair". After the first cure, 29 of 200 complete answers lack their chargeback.
 
-**Cause.** `chooseNote` in `internal/tools/history/import.go` rightly distrusts the finished note, and then gave the refusal for a cluster that has lost nothing.
+**Cause.** `chooseNote` in `internal/tools/backfill/import.go` rightly distrusts the finished note, and then gave the refusal for a cluster that has lost nothing.
 
 **Fix.** While a recovery or a restore may have lost imports, the refusal says so and offers only the repair. The same file is refused with `--force` too, which had loaded it again on the shards that had kept it.
 
@@ -22,4 +22,4 @@ Found by an independent tester.
 
 **Cost.** The operator needs an export of the file's period, also if nothing was lost.
 
-**Test.** `TestADisjointImportThatARecoveryHasLostInPartNeedsARepair` in `internal/tools/history`.
+**Test.** `TestADisjointImportThatARecoveryHasLostInPartNeedsARepair` in `internal/tools/backfill`.

@@ -12,10 +12,10 @@ Found by a code review, and reproduced on real processes. [The fix for a gap's r
 
 **Expected.** A refusal. **Seen,** in 1 of 1 runs: it exits with 0, and that second's refunds are 0, complete.
 
-**Cause.** `internal/tools/history/columns.go` listed the kinds of loss that need every column. The list lacked merged losses, and those of first sightings, whose repair has the same fault.
+**Cause.** `internal/tools/backfill/columns.go` listed the kinds of loss that need every column. The list lacked merged losses, and those of first sightings, whose repair has the same fault.
 
 **Fix.** `endsBlindly` lists the exceptions instead: a loss that no repair ends, and [those of the run that is being finished](an-interrupted-repair-ends-without-a-column.md).
 
 **Cost.** More repairs need `--absent` for a field that their files rightly lack, as the manual says.
 
-**Tests.** `TestTheRepairOfAMergedLossNeedsEachColumn` and `TestTheRepairOfFirstSightingsNeedsEachColumn` in `internal/tools/history`.
+**Tests.** `TestTheRepairOfAMergedLossNeedsEachColumn` and `TestTheRepairOfFirstSightingsNeedsEachColumn` in `internal/tools/backfill`.

@@ -16,4 +16,4 @@ since that doubt begins when an object uses the field. The row's message names t
 
 **Cost.** Such rows need that flag, or must be removed from the file, where `--skip-bad-rows` was enough.
 
-**Test.** `TestARepairKeepsEventsThatALaterFieldMakesAmbiguous` in `internal/tools/history`.
+**Test.** `TestARepairKeepsEventsThatALaterFieldMakesAmbiguous` in `internal/tools/backfill`.

@@ -16,7 +16,7 @@ Found by an independent tester. It is a sibling of [the bug with a new `require`
 **Seen,** in 2 of 2 runs. The repair exits with 0, and the count is 5, complete. With `zip: string` it is 10.
 To save time, those runs had late events, and repaired and asked about only the gap's first seconds.
 
-**Cause.** `internal/tools/history/requirements.go` took a bad row for one that may have been saved only if it lacked a required field.
+**Cause.** `internal/tools/backfill/requirements.go` took a bad row for one that may have been saved only if it lacked a required field.
 An earlier schema also accepted a value that doesn't fit a field whose `AddedIn` is above 1.
 
 **Fix.** The reader gives one error, `ingest.NewRuleError`, to every row that an earlier schema may have accepted, and a repair refuses to skip those, also with `--force`.
@@ -29,4 +29,4 @@ A row that the reader finds ambiguous was left out, which was [another bug](a-ne
 
 **Cost.** Rejected events whose only fault is in such a field must be removed from a repair's files, where `--skip-bad-rows` was enough.
 
-**Test.** `TestARepairKeepsEventsFromBeforeAFieldsType` in `internal/tools/history`.
+**Test.** `TestARepairKeepsEventsFromBeforeAFieldsType` in `internal/tools/backfill`.

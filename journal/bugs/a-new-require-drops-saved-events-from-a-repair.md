@@ -18,7 +18,7 @@ Found by an independent tester. Release 18b4357 has it too.
 With no restore, any period from before the requirement can't be repaired from a true export either. The first refusal offers `--skip-bad-rows`, and the next says that the files lack events and offers `--force`,
 which removes the five saved events. No message, and no page of the manual, names the cure that works, which is to take the requirement out for the time of the repair.
 
-**Cause.** A job in `internal/tools/history` binds every row under the present schema's `require`, whatever its time, and `refuseBadRows` in `advice.go` gives such rows the advice for unreadable ones.
+**Cause.** A job in `internal/tools/backfill` binds every row under the present schema's `require`, whatever its time, and `refuseBadRows` in `advice.go` gives such rows the advice for unreadable ones.
 In a gap the cluster has no count that could show the loss. A repair could waive requirements for rows from before the last change of the schema, or refuse to skip such rows and name the cure.
 
 **Fix.** A repair is refused, also with `--skip-bad-rows` and `--force`, if a row of its period and entities is bad only by a requirement, unless the schema is still the first.
@@ -30,4 +30,4 @@ Waiving the requirement was considered and not built. No schema records when a r
 
 **Cost.** After any change of the schema, rejected events without a required field must be removed from a repair's files, where `--skip-bad-rows` was enough. While the requirement is out, live events aren't held to it.
 
-**Tests.** `TestARepairKeepsEventsFromBeforeARequirement` and `TestARepairSkipsRowsWithoutARequiredFieldThatItCannotLose` in `internal/tools/history`.
+**Tests.** `TestARepairKeepsEventsFromBeforeARequirement` and `TestARepairSkipsRowsWithoutARequiredFieldThatItCannotLose` in `internal/tools/backfill`.

@@ -13,6 +13,6 @@ If `apply` fails, the catalog's primary does so as soon as it is true. The gap g
 
 Siblings: a new object of an existing type is safe, since its own shard refuses events of the earlier version.
 
-**Tests.** `TestANewTypeIsIncompleteUntilAllShardsHaveIt` in `internal/engine`, and `TestTheCatalogConfirmsANewType` in `internal/server`.
+**Tests.** `TestANewTypeIsIncompleteUntilAllShardsHaveIt` in `internal/engine`, and `TestTheCatalogConfirmsANewType` in `internal/daemon`.
 
 **Cost.** One more entry in each shard and in the catalog. While any shard is down, a type that was just added stays incomplete on all of them. A type that is added before the upgrade has ended has only the minute.

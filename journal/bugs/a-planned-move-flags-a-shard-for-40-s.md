@@ -25,7 +25,7 @@ Release 18b4357 has it too, but there the flag lasts 3 s.
 
 ## Cause
 
-From reading, and not confirmed by a trace: `noteHandover` (`internal/host/pendingtransfer.go`) sends a transfer only if the copy has served in its epoch. A successor that hands over again before it serves sends none, so the next one takes its election for unplanned.
+From reading, and not confirmed by a trace: `noteHandover` (`internal/replicaset/pendingtransfer.go`) sends a transfer only if the copy has served in its epoch. A successor that hands over again before it serves sends none, so the next one takes its election for unplanned.
 In the run under load, the flag began after an epoch in which no node answered, between two that were 100 ms apart.
 
 A trace on real processes then confirmed it: in both runs that showed the flag, that shard alone had a handover by a primary that had not served. Such a primary also dropped the events that it had been handed, though the flag covered for that.

@@ -8,7 +8,7 @@ Found by an independent check of a record: two answers in 713,584 calls had `may
 
 **Cause.** The record was not kept, so it is not known which of these it was.
 
-- `sendTransfer` (`internal/host/pendingtransfer.go`) doesn't wait for a reader that holds the shard's list of pending events. It tries again at each later step, while the Release leaves at once.
+- `sendTransfer` (`internal/replicaset/pendingtransfer.go`) doesn't wait for a reader that holds the shard's list of pending events. It tries again at each later step, while the Release leaves at once.
   If the reader gets no CPU for the whole election, the successor serves without the counted events, and flags its answers until they arrive. The test shows the first half of this.
 - A primary that is silent for 250 ms gets a stand-in, as the manual says, and a busy machine can cause that.
 
@@ -24,4 +24,4 @@ A lease that ran out meanwhile would flag answers for 40 s.
 **Fix.** There is [no transfer](../one-operation.md). A primary tells its successor only how long to flag, which it reads without the list's lock, and sends that in the step of its Release.
 The second cause is documented behaviour: a check that can't wait for a handover or a silent primary gets a flagged answer.
 
-**Tests.** `TestAHandoverWaitsForNoCheckAndPassesOnItsFlags` in `internal/host`, and `TestTheLogOwnsPendingEvents` in `internal/proof/sim`.
+**Tests.** `TestAHandoverWaitsForNoCheckAndPassesOnItsFlags` in `internal/replicaset`, and `TestTheLogOwnsPendingEvents` in `internal/proof/sim`.

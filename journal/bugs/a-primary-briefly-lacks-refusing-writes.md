@@ -16,10 +16,10 @@ Found by an independent tester's recorder, on three nodes, of which one was shor
 
 **Cause.** The schema change plays no part. There are two cases.
 
-1. **The shard really takes events.** A node that starts reports the memory that it has used so far (`Node.tick` in `internal/node/step.go`), which is little until its copies have loaded.
-   `roomOf` in `internal/host/shortage.go` also forgets a node that has been silent for 3 s. The answers are right, and the recorder's rule was wrong: it assumed that a shard refused events for the whole of a write that ended as `overloaded`.
+1. **The shard really takes events.** A node that starts reports the memory that it has used so far (`Node.tick` in `internal/eventloop/step.go`), which is little until its copies have loaded.
+   `roomOf` in `internal/replicaset/shortage.go` also forgets a node that has been silent for 3 s. The answers are right, and the recorder's rule was wrong: it assumed that a shard refused events for the whole of a write that ended as `overloaded`.
    Only this case gives `pending`, so it is the likely cause of the three answers. Their record was not kept.
-2. **A primary is handing over.** `Host.refusal` in `internal/host/propose.go` then gives `NotPrimary` before it looks at memory, and that refusal is not `Lasting`.
+2. **A primary is handing over.** `Host.refusal` in `internal/replicaset/propose.go` then gives `NotPrimary` before it looks at memory, and that refusal is not `Lasting`.
    `refusesWrites` assumes refusals only for a copy that doesn't lead, and a refusal as `MemoryFull` calls no `NoteRefusal`. So the flag is missing until the handover ends.
    This is read from the code. It fits one recorded answer, from a stopping primary in the midst of a shortage, whose event was `unknown`. The steps above didn't repeat it.
 

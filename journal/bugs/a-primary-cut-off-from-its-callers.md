@@ -27,6 +27,6 @@ On real processes, 5 or 10 s apart and with 200 ms to 2 s, only the first call t
 
 **Rejected.** Letting a client force a handover would let any token move primaries. Relaying after every failed dial would make a dead zone cost the other nodes a handshake for each client and dead node, every few seconds.
 
-**Tests.** `TestWritesGoOnWhenCallersLoseThePrimary` in `internal/proof/sim`, and those of `internal/server/relay_test.go`, on real processes with TLS. The former first gave an idle client 2 s for a call long after the cut. A client learns of a cut only by a call, so that call has 5 s. `TestAnIdleCallersFirstCallGetsPastACutWithinFiveSeconds` checks that bound by itself.
+**Tests.** `TestWritesGoOnWhenCallersLoseThePrimary` in `internal/proof/sim`, and those of `internal/daemon/relay_test.go`, on real processes with TLS. The former first gave an idle client 2 s for a call long after the cut. A client learns of a cut only by a call, so that call has 5 s. `TestAnIdleCallersFirstCallGetsPastACutWithinFiveSeconds` checks that bound by itself.
 
 **Cost.** One more hop during the cut. A silent node costs its peers one handshake for each client that meets it and falls idle. The primary's audit log shows the relay's address, with the caller's token. Nodes and Go clients of the last release don't relay.

@@ -31,7 +31,7 @@ The events were refused in 2 of 2 runs, and the backup and the schema change fai
 ## Cause
 
 `ManageSpace` (`internal/store/space.go`) probes for a new file only once the log lacks some of its prepared files. Until the log has used one up, nothing shows the disk as full:
-neither a checkpoint nor a map that fails with `disk.ErrFull` sets `refusesFiles`. `saveMaps` (`internal/server/gossip.go`) installs no map that it can't save, so the node leads
+neither a checkpoint nor a map that fails with `disk.ErrFull` sets `refusesFiles`. `saveMaps` (`internal/daemon/gossip.go`) installs no map that it can't save, so the node leads
 its shards under the old schema for ever, while every sender has the new one. The refused events never use up a log file. By the code, any lasting failure to save the map has this effect.
 
 ## Fix

@@ -21,13 +21,13 @@ If 35 s pass between steps 2 and 3, every event is saved (1 of 1). So it needs a
 ## Cause
 
 An idle client fetches the map only every 15 to 30 s (`runRefresher` in `internal/transport/directory.go`), and `sources` lists only the nodes of its last map and its seeds.
-A removed node exits at once (`saveMaps` in `internal/server/gossip.go`), and doesn't stay for one such interval to hand out the new map. The Go client has the same code, and was not tried.
+A removed node exits at once (`saveMaps` in `internal/daemon/gossip.go`), and doesn't stay for one such interval to hand out the new map. The Go client has the same code, and was not tried.
 
 ## Fix
 
 If every node that remains has joined in the last 35 s, a removed node goes on handing out the map until the oldest of them has been there that long. By then every client has
 asked for the map once, and knows a node that stays. Any other removal ends as fast as before.
 
-**Test.** `TestAnIdleClientOutlivesTheReplacementOfAllNodes` in `internal/server`, which uses the Go client.
+**Test.** `TestAnIdleClientOutlivesTheReplacementOfAllNodes` in `internal/daemon`, which uses the Go client.
 
 **Cost.** `lately remove` waits for the nodes to exit, so that nobody turns them off too soon, and then takes up to 35 s. A gateway that has never been called knows only its `--addr`.

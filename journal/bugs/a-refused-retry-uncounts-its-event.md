@@ -13,4 +13,4 @@ The test shows this cause. A record has no single attempts, so it doesn't prove 
 
 **Fix.** Both now ask `keepsReadableEncoding`.
 
-**Test.** One in `internal/host` failed before. It went with the kept retries when a check became [one operation](../one-operation.md). A refused event of another schema now only flags its entity: `TestAnUnadmittedUpdateOfAnEarlierSchemaIsReportedUntilItIsSaved` in `internal/engine`, and `TestAnEventThatItsEntryRefusesForItsSchemaFlagsItsEntity` in the simulator.
+**Test.** One in `internal/replicaset` failed before. It went with the kept retries when a check became [one operation](../one-operation.md). A refused event of another schema now only flags its entity: `TestAnUnadmittedUpdateOfAnEarlierSchemaIsReportedUntilItIsSaved` in `internal/engine`, and `TestAnEventThatItsEntryRefusesForItsSchemaFlagsItsEntity` in the simulator.

@@ -21,4 +21,4 @@ Flagging the shard when a repair that removes events wrote such a row relied on 
 
 **Fix.** A repair [proves each run, or flags its member](a-first-sighting-rests-on-a-removed-event.md#fix). That page has the cost.
 
-**Tests.** `TestARunThatARepairRebuildsAcrossARemovedEventIsIncomplete` and `TestARunDoesNotRestOnAnEventRemovedAfterAnEntitysRepair` in `internal/tools/history`.
+**Tests.** `TestARunThatARepairRebuildsAcrossARemovedEventIsIncomplete` and `TestARunDoesNotRestOnAnEventRemovedAfterAnEntitysRepair` in `internal/tools/backfill`.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a review of changed tests. The model test of `internal/tools/history` excused every inexact answer of a key whose erased event was stamped ahead.
+**Found by** a review of changed tests. The model test of `internal/tools/backfill` excused every inexact answer of a key whose erased event was stamped ahead.
 With the excuse limited to the windows that reach that event, seeds 19 and 27 failed: windows that began an hour later stayed incomplete after a full repair.
 
 **Cause.** An object has one doubt, and a new one is joined to it. A full repair can't tell such an erased event from a later one, so it notes a doubt of that

@@ -28,7 +28,7 @@ a longer key at the erasure's time: nothing shows whether its open bucket has la
 **What is left.** An event that comes during the search can go with a longer key, if the erased entity itself doesn't get it, as with a payee. Clients of 18b4357 still send
 the command without a count.
 
-**Tests.** `internal/tools/history/erasetime_test.go`, and `TestARepeatedErasureKeepsLaterEvents` on real processes. The testers' two restore scenarios give the command no time,
+**Tests.** `internal/tools/backfill/erasetime_test.go`, and `TestARepeatedErasureKeepsLaterEvents` on real processes. The testers' two restore scenarios give the command no time,
 so it refuses them. That test, the runbook in `docs/backup.md` and `TestAnErasureIsRepeatedAsOfItsTimeAfterARestore` take their place.
 
 **Cost.** Each key takes two reads and two commands, and each slice two commands on every shard. Erasures are refused while an upgrade is under way.

@@ -41,7 +41,7 @@ That first fix left three ways back, which are closed too.
 ## Still open
 
 Another entity's item of a later event within the reach loses the key, and nothing flags it. A restored shard can't tell that event from an erased one, but could say so. That was not tried.
-`TestKnownALaterItemWithinARepeatsReachKeepsTheKeyOrIsFlagged` in `internal/tools/history` shows it.
+`TestKnownALaterItemWithinARepeatsReachKeepsTheKeyOrIsFlagged` in `internal/tools/backfill` shows it.
 By the code, a later item with the very time of an erased one that was stamped ahead [loses the key too](an-erasures-search-takes-later-events.md), with no restore.
 
 ## Fixed in version 5

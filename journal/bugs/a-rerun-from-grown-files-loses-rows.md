@@ -8,7 +8,7 @@ Found by an independent tester. The fix for finishing an import from a longer ex
 
 **Cause.** An unfinished import is recognised in two ways: by its events, wherever they stand, or as the files' first rows. Only in the second way does its number of rows bound its updates, but `importChunks` applied that bound to both. Rows that were left out pushed the last true rows past it.
 
-**Fix.** An import that is recognised by its events takes the present files' number of rows (`chooseNote` in `internal/tools/history`).
+**Fix.** An import that is recognised by its events takes the present files' number of rows (`chooseNote` in `internal/tools/backfill`).
 
 **Test.** `TestAnImportIsFinishedFromFilesWhoseRowsHaveMoved`, which counted 7,100 of 8,100 before the fix.
 

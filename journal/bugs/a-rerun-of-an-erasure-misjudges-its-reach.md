@@ -27,7 +27,7 @@ An event that found its shard's list full isn't known, and [stays](an-erased-key
 has already taken the key from the items that are stamped ahead. On a shard that lost the erasure, a later item within the reach loses the key with no flag, as in any repeat.
 Finishing an erasure of an earlier release works as before, since nothing says what that one has done.
 
-**Tests.** In `internal/tools/history/erasereach_test.go`: `TestFinishingAnErasureTakesEventsThatWereStampedAheadAndKeepsLaterOnes`, `TestARepeatTakesEventsThatWereStampedAheadFromTheShardsThatLostTheErasure`
+**Tests.** In `internal/tools/backfill/erasereach_test.go`: `TestFinishingAnErasureTakesEventsThatWereStampedAheadAndKeepsLaterOnes`, `TestARepeatTakesEventsThatWereStampedAheadFromTheShardsThatLostTheErasure`
 and `TestALongerKeyThatGetsAnEventDuringTheSearchLosesOneThatWasStampedAhead`, which failed before, and `TestARepeatKeepsTheLaterEventsOfAnErasureThatTheBackupHas`.
 
 **Since version 5,** an erasure has [no reach](../one-cutoff-for-an-erasure.md). `TestARerunFinishesAnErasureAndKeepsLaterEvents` and `TestTheEventsThatComeDuringTheSearchCountExactly` stand for these tests,

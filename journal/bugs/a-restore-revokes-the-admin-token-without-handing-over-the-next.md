@@ -20,6 +20,6 @@ It finishes if it is run with the printed token, which the error doesn't say.
 
 **Limits.** Output that is written and then lost, as to `/dev/null`, can't be noticed. The rescue by the nodes' certificate covers that.
 
-**Test.** `TestARestoreThatCannotPrintTheNextAdminTokenKeepsTheFirst` in `internal/server`. For the sibling it gives an unknown token, and kills nothing.
+**Test.** `TestARestoreThatCannotPrintTheNextAdminTokenKeepsTheFirst` in `internal/daemon`. For the sibling it gives an unknown token, and kills nothing.
 
 **Cost.** None.

@@ -21,4 +21,4 @@ and the error names the period to repair. That doesn't depend on the kind of err
 **Cost.** A record of the lost period that was invalid from the start can't be told from those, so it too makes a repair necessary.
 An independent tester showed that with one record without a key, under a schema that had never changed. A restored cluster can't know that, so this is [a limit](../inherent-limits.md). A stream with invalid records sends each shard about one query a minute.
 
-**Tests.** `TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsInvalid` and `TestAnInvalidRecordFromAfterARestoreLetsItsGapClose` in `internal/tools/history`.
+**Tests.** `TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsInvalid` and `TestAnInvalidRecordFromAfterARestoreLetsItsGapClose` in `internal/tools/backfill`.

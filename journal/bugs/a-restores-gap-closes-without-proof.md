@@ -12,7 +12,7 @@ State: fixed
 
 Waiting longer than 11 minutes would only move the bug. Saving late records while a gap is open would also save those that were rightly rejected, and perhaps imported.
 
-**Tests** (`internal/tools/history`): `TestAStartThatRetentionHasPassedIsFlagged`, `TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsLate` and
+**Tests** (`internal/tools/backfill`): `TestAStartThatRetentionHasPassedIsFlagged`, `TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsLate` and
 `TestStreamsCloseARestoresGapOnlyOnceAllAreNamed`. The model test's restore used to expect a closed gap with no vouch. It now requires an open one before, and a closed one after.
 
 **Cost.** Rules 4: one period in a shard's snapshot. A restore with late records needs their import.

@@ -15,4 +15,4 @@ So the shard reports `PredatesType` for a late update only while all of that typ
 
 **Cost.** For some minutes after a type is added, a client of an earlier release that gets this outcome rejects the event as before, but may give the code `unavailable`. Once the type is filled, a late retry is `too_late` again, with `saved_for` naming the older types.
 
-**Test.** `TestARetryIsADuplicateAfterATypeIsAdded` in `internal/server/httpapi`.
+**Test.** `TestARetryIsADuplicateAfterATypeIsAdded` in `internal/daemon/httpapi`.

@@ -27,7 +27,7 @@ Control: with another token revoked, none of 12,627 is lost.
 
 ## Cause
 
-The retries of a pending event, and its mark (`Client.markMissing` in `internal/transport/giveup.go`), go with the caller's token. `Server.vet` (`internal/serve/writes.go`) refuses both
+The retries of a pending event, and its mark (`Client.markMissing` in `internal/transport/giveup.go`), go with the caller's token. `Server.vet` (`internal/requests/writes.go`) refuses both
 once that is revoked.
 
 ## Fix
@@ -61,6 +61,6 @@ Whoever has stolen a token can make answers incomplete for 2 minutes longer, unt
 
 ## Tests
 
-`TestATokenThatWasJustRevokedMarksItsEventsAndDoesNothingElse` in `internal/server`, on real processes, and `TestAnEventIsMarkedThoughItsSendersTokenIsRevoked` and `TestACheckAfterTheRevocationMarksNothing` in
+`TestATokenThatWasJustRevokedMarksItsEventsAndDoesNothingElse` in `internal/daemon`, on real processes, and `TestAnEventIsMarkedThoughItsSendersTokenIsRevoked` and `TestACheckAfterTheRevocationMarksNothing` in
 `internal/transport` failed without their parts of the fix. The second replaces a test whose scripted nodes refused marks too, which no fix could pass.
 `TestOnlyARevokedWriterMayMarkAndOnlyForTwoMinutes` and `TestTheMapHasTheRecentRevocationsFromTheFourthRulesOn` hold the bounds.

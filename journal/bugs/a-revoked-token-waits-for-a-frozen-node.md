@@ -15,4 +15,4 @@ until every node has answered or timed out, and `explainForbidden` gave it no li
 
 **Cost.** If no node answers within that time, the refusal is a 403.
 
-**Test.** `TestAGatewayRefusesARevokedTokenWithoutWaitingOutAFrozenNode` in `internal/server/httpapi`, which fails without the fix.
+**Test.** `TestAGatewayRefusesARevokedTokenWithoutWaitingOutAFrozenNode` in `internal/daemon/httpapi`, which fails without the fix.

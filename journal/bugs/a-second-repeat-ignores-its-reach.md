@@ -22,4 +22,4 @@ The command's reach is cut to a minute after the shard's present before it is se
 
 **Cost.** If only the key's own shard had lost the erasure, a repeat with a reach also divides the longer keys that other shards had erased at that time. They lose their events up to the reach, and are flagged.
 
-**Test.** `TestARepeatWithAReachRevivesNothingAndFlagsWhatItKeepsOut` in `internal/tools/history`.
+**Test.** `TestARepeatWithAReachRevivesNothingAndFlagsWhatItKeepsOut` in `internal/tools/backfill`.

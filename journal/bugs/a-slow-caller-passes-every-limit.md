@@ -14,4 +14,4 @@ A window with `since` or `until` is exempt: the caller's clock sets it, and an e
 **Not chosen.** Measuring windows from the event's time would let a late event read data that has partly expired, and sets can't answer for a past moment. The shard can't set the flag, since the queries of a check that saves first don't carry the event.
 `may_miss_concurrent` says that an answer has every acknowledged write that matters, which would mislead here.
 
-**Test.** `TestAWindowThatBeginsAfterTheChecksEventIsIncomplete` in `internal/server/httpapi`.
+**Test.** `TestAWindowThatBeginsAfterTheChecksEventIsIncomplete` in `internal/daemon/httpapi`.

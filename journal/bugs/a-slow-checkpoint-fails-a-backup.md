@@ -10,6 +10,6 @@ Found by a code review, and shown by an independent tester.
 
 **Fix.** The node sends HTTP's `102 Processing` in each second in which it has written some of a checkpoint, and the command counts that as progress. The signs end once a checkpoint fails, so a backup beside a broken disk still fails.
 
-**Test.** `TestABackupShowsProgressWhileItsCheckpointIsWritten` in `internal/node`; `TestADownloadWaitsForANodeThatShowsProgress` in `internal/tools/backup`.
+**Test.** `TestABackupShowsProgressWhileItsCheckpointIsWritten` in `internal/eventloop`; `TestADownloadWaitsForANodeThatShowsProgress` in `internal/tools/backup`.
 
 **Cost.** None.

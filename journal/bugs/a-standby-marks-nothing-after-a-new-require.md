@@ -25,7 +25,7 @@ Control: if step 3 adds an unused field instead, nothing is missing or logged (6
 
 ## Cause
 
-`saveOrphans` (`internal/server/standby.go`) calls `Client.GiveUp` (`internal/transport/giveup.go`), which passes no codec. `giveUp` then has only the newest, which refuses the event, so there is no update to mark.
+`saveOrphans` (`internal/daemon/standby.go`) calls `Client.GiveUp` (`internal/transport/giveup.go`), which passes no codec. `giveUp` then has only the newest, which refuses the event, so there is no update to mark.
 The dead node was the event's primary too, so no other copy has counted it. [The same fault in a first sender](give-up-after-new-require.md) was fixed with the codec that first accepted the event, which a standby doesn't have.
 
 ## Fix

@@ -35,4 +35,4 @@ compares a later record with the start. The consumer should wait for that time b
 A new stream waits for a start that is up to a minute ahead of the cluster's clock, and refuses a later one. Waiting for any time was rejected: a mistyped year would leave a
 consumer that looks alive, and no stream whose lag could show.
 
-`TestAStreamBeginsOnlyOnceItsStartHasPassed` (`internal/tools/history`) shows it. It costs `--start now` up to a second, if the consumer's clock is ahead.
+`TestAStreamBeginsOnlyOnceItsStartHasPassed` (`internal/tools/backfill`) shows it. It costs `--start now` up to a second, if the consumer's clock is ahead.

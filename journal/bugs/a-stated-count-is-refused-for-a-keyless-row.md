@@ -11,6 +11,6 @@ State: fixed
 **Fix.** The period's rows without a key count too. Other bad rows don't, since skipping one may remove a true event, and the message says to correct them. Accepting the count both with and without such rows
 was rejected: a file that is short by as many rows would pass.
 
-**Test.** `TestAStatedCountIncludesTheRowsWithoutAKey` in `internal/tools/history`.
+**Test.** `TestAStatedCountIncludesTheRowsWithoutAKey` in `internal/tools/backfill`.
 
 **Cost.** None.

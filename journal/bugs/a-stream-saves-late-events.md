@@ -13,6 +13,6 @@ arrived, which is [inherent](../inherent-limits.md).
 
 A consumer that reads such a record again, after a crash or a restore, may lack the proof and save it. So its letter says that it may count.
 
-**Tests.** `TestABackdatedRecordIsLateIfItProvablyArrivedLate` in `internal/tools/history`, and `TestAStreamRejectsABackdatedEventThatIsEightMinutesLate` in `internal/proof/e2e`.
+**Tests.** `TestABackdatedRecordIsLateIfItProvablyArrivedLate` in `internal/tools/backfill`, and `TestAStreamRejectsABackdatedEventThatIsEightMinutesLate` in `internal/proof/e2e`.
 
 **Cost.** The records that a producer has buffered for 5 to 10 minutes are dead letters, and stop a consumer that has no dead-letter topic.

@@ -12,6 +12,6 @@ Found by independent testers.
 
 The consumer still asks one shard a second whether it is crowded. That only delays the pausing of partitions that are ahead.
 
-**Test.** `TestAShardThatIsShortOfMemoryShedsTheIDsOfAStoppedStream` in `internal/proof/sim`, and the tests of `internal/tools/history/stream_shed_test.go`.
+**Test.** `TestAShardThatIsShortOfMemoryShedsTheIDsOfAStoppedStream` in `internal/proof/sim`, and the tests of `internal/tools/backfill/stream_shed_test.go`.
 
 **Cost.** On nodes that are too small for a backlog's IDs, some of its records become dead letters, and need a repair.

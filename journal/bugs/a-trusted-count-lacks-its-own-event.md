@@ -13,4 +13,4 @@ Only `not_saved_for` told of it, and the checkout guide approves whatever is tru
 Marking the entity, so that later answers are flagged too, was rejected: any shopper could then leave a merchant's answers incomplete until a repair.
 An import's note and a consumer's log now also name a field that can't be derived. The note had no cause, and the log had no line.
 
-**Test.** `TestAValueThatGoesWithoutItsChecksEventIsNotTrusted` in `internal/server/httpapi`, and `TestAValueThatGoesWithoutItsEventIsListed` in `internal/tools/replay`.
+**Test.** `TestAValueThatGoesWithoutItsChecksEventIsNotTrusted` in `internal/daemon/httpapi`, and `TestAValueThatGoesWithoutItsEventIsListed` in `internal/tools/replay`.

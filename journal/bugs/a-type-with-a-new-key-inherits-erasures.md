@@ -37,7 +37,7 @@ in the form that `lately erase --repeat` reads. On real processes one round is e
 **Second fix.** The check needs version 4, so a fill that ran before the upgrade had ended still left such a key at 0, complete. A cluster now
 [serves nothing under earlier rules](../serving-only-the-last-release.md), as `TestANodeAmongAnOldReleaseServesNothingAndCanBeRolledBack` shows, so no fill runs without the check.
 
-**Tests.** `TestATypeGetsItsIDBackOnlyWithItsKey` in `internal/schema`. In `internal/tools/history`: `TestATypeWithANewKeyInheritsNoErasure`, `TestAFillRefusesTheErasuresOfATypeDroppedBeforeVersion4`, which follows both ways out,
+**Tests.** `TestATypeGetsItsIDBackOnlyWithItsKey` in `internal/schema`. In `internal/tools/backfill`: `TestATypeWithANewKeyInheritsNoErasure`, `TestAFillRefusesTheErasuresOfATypeDroppedBeforeVersion4`, which follows both ways out,
 and `TestAnInheritedErasureIsStillRefusedAfterAFillOfLaterEvents`. All failed before. The reverse case was not run again, beyond the check that a longer key gets a new ID.
 
 **Cost.** A type that returns with its key's field under another name doesn't inherit its erasures, so they must be repeated, naming both fields, before a fill. One that returns with the same key needs an earlier release's erasures confirmed.

@@ -15,6 +15,6 @@ The shard notes up to which time they were named, so a later restore needs their
 Refusing the vouch while a known stream is behind would not help: the gap waits for those anyway, and the missing stream is unknown. The second consumer's refusal stays, since the cluster can't tell
 which of its events it has. Both of its cures leave answers right or flagged.
 
-**Tests.** `TestStreamsCloseARestoresGapOnlyOnceAllAreNamed` in `internal/tools/history`, and `TestAStreamCatchesUpAfterARestore` in `internal/proof/e2e`.
+**Tests.** `TestStreamsCloseARestoresGapOnlyOnceAllAreNamed` in `internal/tools/backfill`, and `TestAStreamCatchesUpAfterARestore` in `internal/proof/e2e`.
 
 **Cost.** A restore that relies on streams needs the flag. Rules 4: a byte in the command, and a time in a shard's snapshot.

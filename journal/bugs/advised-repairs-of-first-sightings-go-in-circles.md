@@ -29,6 +29,6 @@ orphans that the next period's sightings may join. The advice has to name one pe
 
 For first sightings the advice names all the history that has settled.
 
-**Test.** `TestTheAdvisedRepairOfFirstSightingsIsTheLast` in `internal/tools/history`.
+**Test.** `TestTheAdvisedRepairOfFirstSightingsIsTheLast` in `internal/tools/backfill`.
 
 **Cost.** The operator needs an export of all history, also where a shorter one would have done.

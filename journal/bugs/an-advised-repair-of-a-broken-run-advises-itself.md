@@ -13,11 +13,11 @@ Found by an independent tester. It came with the proof of runs of sightings; ear
 
 **Seen.** Each repair exits with 0, leaves the first sighting incomplete, and prints the same command again. If c was also seen 3 days ago, one repair is enough.
 
-**Cause.** `settledHistory` in `internal/tools/history/advice.go` ends the advised period at the last settled event. The sighting after the gap is newer, so `provesRun` in `internal/engine/brokenruns.go` fails again.
+**Cause.** `settledHistory` in `internal/tools/backfill/advice.go` ends the advised period at the last settled event. The sighting after the gap is newer, so `provesRun` in `internal/engine/brokenruns.go` fails again.
 The advice changes only once that sighting is five minutes old, and doesn't say so.
 
 **Fix.** The advised period, from `allHistory`, ends after the newest event. If that is too recent for a repair, the advice says when to export the files, as any other does.
 
 **Cost.** On a cluster with live events, the advised repair can start only after about five minutes, or once the streams have passed its end.
 
-**Test.** `TestTheAdvisedRepairCoversARecentSightingAfterABrokenRun` in `internal/tools/history`.
+**Test.** `TestTheAdvisedRepairCoversARecentSightingAfterABrokenRun` in `internal/tools/backfill`.

@@ -22,7 +22,7 @@ If one copy of the shard survives, none returns.
 
 ## Cause
 
-An erasure's lasting record is a note on the entity's own shard (`erasureNote` in `internal/engine/erase.go`), and `findErased` (`internal/tools/history/erased.go`) asks only that shard.
+An erasure's lasting record is a note on the entity's own shard (`erasureNote` in `internal/engine/erase.go`), and `findErased` (`internal/tools/backfill/erased.go`) asks only that shard.
 `newRecoverCommand` (`cmd/lately/recover.go`) prints the same advice for `admin.Restart` as for `admin.Promote`. The other shards' blocklists, and the backup, still have these erasures, but nothing reads them for this.
 
 ## Fix

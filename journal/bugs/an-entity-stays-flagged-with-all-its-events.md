@@ -29,7 +29,7 @@ The last release shows neither.
 
 **Cause.** The copy and the sender disagree on whether the event was counted.
 
-- `pendingList.read` in `internal/host/pending.go` keeps the event as soon as an answer is computed. `ReadPath.read` may then refuse that answer, or the reply may be lost.
+- `pendingList.read` in `internal/replicaset/pending.go` keeps the event as soon as an answer is computed. `ReadPath.read` may then refuse that answer, or the reply may be lost.
   The copy forgets the event only if it applies a retry as the primary. Otherwise `keptUpdates.expire` marks it after 40 s, if the copy leads by then. It logs nothing.
 - `eventSave.finish` in `internal/client/saveafter.go` logs a rejected event only if `counted` is set. That needs the copy's reply, and `checkHasEnded` clears it if another entity rejects the event.
 

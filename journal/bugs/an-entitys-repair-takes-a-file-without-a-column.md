@@ -14,7 +14,7 @@ Found by an independent tester. [The fix for a gap's repair](a-gaps-repair-takes
 
 **Seen,** in 2 of 2 runs. The command notes the missing column and exits with 0. The sum of refunds is 0, complete.
 
-**Cause.** For a repair of entities, `checkColumns` in `internal/tools/history/columns.go` returned after it had listed what they hold, before it looked at the losses.
+**Cause.** For a repair of entities, `checkColumns` in `internal/tools/backfill/columns.go` returned after it had listed what they hold, before it looked at the losses.
 But `endRepair` in `internal/engine/repair.go` clears those entities' marks of missing events.
 
 **Fix.** Both kinds of repair follow one rule: if the period overlaps a loss of events on a shard that is repaired, each file needs a column, or `--absent`, for every field that a repaired object uses.
@@ -22,4 +22,4 @@ A repair of entities needs no column that only other types use.
 
 **Cost.** A shard's ledger doesn't say whose events were given up. So the rule also holds for an entity that only shares a shard with such a loss.
 
-**Test.** `TestAnEntitysRepairNeedsEachColumnOfAGivenUpEvent` in `internal/tools/history`.
+**Test.** `TestAnEntitysRepairNeedsEachColumnOfAGivenUpEvent` in `internal/tools/backfill`.

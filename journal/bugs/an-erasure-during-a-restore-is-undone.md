@@ -20,11 +20,11 @@ The answers are incomplete until `lately vouch`, and the manual says to repeat t
 
 ## Cause
 
-`Restoring` is among the refusals for which `Refusal.OnlyEvents` holds, in `internal/host/propose.go`, so that the restore's own commands pass. `vet` in `internal/serve/writes.go` lets `KindErase` pass too.
+`Restoring` is among the refusals for which `Refusal.OnlyEvents` holds, in `internal/replicaset/propose.go`, so that the restore's own commands pass. `vet` in `internal/requests/writes.go` lets `KindErase` pass too.
 The rerun's `RestoreBegin` then empties the shard. By the code, `KindMarkFilled`, `KindVouch` and the streams' commands may pass in the same way, which was not tried.
 
 ## Fix
 
-While a cluster is being restored, its nodes refuse every command but the restore's own (`refusalOf` in `internal/serve/writes.go`).
+While a cluster is being restored, its nodes refuse every command but the restore's own (`refusalOf` in `internal/requests/writes.go`).
 
 **Test.** `TestAnErasureIsRefusedDuringARestore` in `internal/proof/e2e`.

@@ -35,7 +35,7 @@ Both places guessed afterwards which events had come before the erasure. Each ha
 
 Two mistakes on the way: the short path for usual live updates skipped the note, which a test showed. And "the entity had no record" is no test for a new one, since copies sweep expired records at different moments.
 
-The tests are in `internal/tools/history/erasesearch_test.go`. The costs were not measured: up to one more search, and a lookup in the blocklist for each update of a longer key in those five minutes.
+The tests are in `internal/tools/backfill/erasesearch_test.go`. The costs were not measured: up to one more search, and a lookup in the blocklist for each update of a longer key in those five minutes.
 An event that is stamped ahead, and arrives between the first search and the drop, keeps its key in a sequence. A second run of the command names that key.
 
 The first fix blanked each sequence up to its newest item that was stamped ahead, and so took the key from later items before that one. A redaction can now name one millisecond.

@@ -21,4 +21,4 @@ Telling the two apart needs a new field in queries.
 No primary marks events any more. A client of release 0da54a9e still takes two trips, and the answers that count its first are flagged.
 The events that were rejected as too early were not traced, but their likely path is gone too: a check that saves first no longer shows its event to other checks before it is admitted.
 
-**Tests.** `TestTheLogOwnsPendingEvents` in `internal/proof/sim`. `TestRefusedEventsCountAndFlagTheirEntityForAsLongAsTheirSendersTry` and `TestEventsThatAreOutOfTimeBecomeNoHints` in `internal/host`.
+**Tests.** `TestTheLogOwnsPendingEvents` in `internal/proof/sim`. `TestRefusedEventsCountAndFlagTheirEntityForAsLongAsTheirSendersTry` and `TestEventsThatAreOutOfTimeBecomeNoHints` in `internal/replicaset`.

@@ -20,7 +20,7 @@ The rerun should load the rest. It is refused with "it can't tell which rows are
 
 ## Cause
 
-Every row of the first run lies between the earlier events' spans, so `chooseNote` (`internal/tools/history/import.go`) makes it a `noteImport`, which is resumed by the ledger, even under `--disjoint`.
+Every row of the first run lies between the earlier events' spans, so `chooseNote` (`internal/tools/backfill/import.go`) makes it a `noteImport`, which is resumed by the ledger, even under `--disjoint`.
 Its own spans then fill the ledger, and `merge` (`internal/engine/ledger/ledger.go`) joins earlier events' spans across the times of rows that aren't sent yet. On the rerun those rows are undecided.
 
 **So far.** The refusal says what has happened, with or without `--disjoint`, and its repair covers the whole file. It had advised to leave out a file that was only partly loaded.
@@ -34,4 +34,4 @@ those were. A mistake in it counts rows twice, where the refusal loses nothing.
 A note could also keep each shard's tally from before the first run, and a rerun accept just the first rows that make up the difference. That proves itself, but only while no merge has crossed the period's edge on any shard,
 which live traffic soon causes. It was not built either.
 
-**Test.** `TestKnownAnImportAmongSparseEventsCanBeRunAgain` in `internal/tools/history`, which also follows the repair to the right count.
+**Test.** `TestKnownAnImportAmongSparseEventsCanBeRunAgain` in `internal/tools/backfill`, which also follows the repair to the right count.

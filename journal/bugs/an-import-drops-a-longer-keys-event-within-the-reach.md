@@ -15,7 +15,7 @@ Found by an independent tester. It came with the blocklist's entries for doubtfu
 **Seen,** in 3 of 3 runs. The card is incomplete, but the pair answers 0, complete. Without c2's events, or before that change, it is incomplete.
 It takes only that the event's time lies inside a span of the pair's ledger, as it does on any busy shard.
 
-**Cause.** `erased` in `internal/engine/erase.go` now says `Erased` for such a pair's update, through `holdsKeyErasedAhead`. When the import asks the shard about it, `askIDs` in `internal/tools/history/compare.go`
+**Cause.** `erased` in `internal/engine/erase.go` now says `Erased` for such a pair's update, through `holdsKeyErasedAhead`. When the import asks the shard about it, `askIDs` in `internal/tools/backfill/compare.go`
 makes that `isHeld`, so the update is never sent. But only an update that is applied gets its doubt, in `erasedOrExempt`. Earlier the shard called it new, and it was sent without inputs and flagged.
 
 **Sibling.** The erased entity itself had the same hole. The repeat's own doubt hides it, until a repair of that minute settles the doubt. A later import then skipped the event, and the entity answered 0, complete.
@@ -27,4 +27,4 @@ So the import sends it, and the shard rejects it and notes the doubt. The search
 
 **Cost.** If the shard has forgotten that span's IDs, the import needs `--disjoint` or a repair, as it does for the span's other rows.
 
-**Tests.** `TestAnImportFlagsALongerKeyWhoseEventWithinARepeatsReachItKeepsOut` and `TestAnImportFlagsAnEntityWhoseEventAfterItsErasureItKeepsOut` in `internal/tools/history`.
+**Tests.** `TestAnImportFlagsALongerKeyWhoseEventWithinARepeatsReachItKeepsOut` and `TestAnImportFlagsAnEntityWhoseEventAfterItsErasureItKeepsOut` in `internal/tools/backfill`.

@@ -13,6 +13,6 @@ a connector's restart from an old offset, or if a shard has over 2,048 of them. 
 
 The flag itself still takes that repair. The filter can't tell which events it stands for, and it bounds the memory of marks that come just when memory is short.
 
-**Test.** `TestAnImportNamesTheRepairForLateRecordsThatStayFlagged` (`internal/tools/history`) follows the printed command to a complete answer, in both forms. `TestTheImportOfLateRecordsNamesTheRepairThatEndsTheirFlag` (`internal/proof/e2e`) does so on real processes. They take the place of the tester's case and of a test, which expected the import alone to end the flag.
+**Test.** `TestAnImportNamesTheRepairForLateRecordsThatStayFlagged` (`internal/tools/backfill`) follows the printed command to a complete answer, in both forms. `TestTheImportOfLateRecordsNamesTheRepairThatEndsTheirFlag` (`internal/proof/e2e`) does so on real processes. They take the place of the tester's case and of a test, which expected the import alone to end the flag.
 
 **Cost.** Every job prints that advice while a shard has any mark, also of an event that a client gave up.

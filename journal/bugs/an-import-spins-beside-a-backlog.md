@@ -13,6 +13,6 @@ revision that they raise. A new stream and a rewind move the settled time back, 
 
 An import of times that the stream has yet to pass still compares again after each of its changes, and so in effect waits for it: both may bring the same events.
 
-**Tests.** `TestABacklogDoesNotOvertakeAnImportOfEarlierTimes` and `TestABacklogOvertakesAnImportOfItsOwnEvents` in `internal/tools/history`.
+**Tests.** `TestABacklogDoesNotOvertakeAnImportOfEarlierTimes` and `TestABacklogOvertakesAnImportOfItsOwnEvents` in `internal/tools/backfill`.
 
 **Cost.** Rules 4: a flag in a chunk's header.

@@ -26,13 +26,13 @@ The table in "When an import is refused" has the same advice. So does the refusa
 
 ## Cause
 
-`chooseNote` (`internal/tools/history/import.go`) gives `refuseUnknown`, `refuseChanged` and `refuseDisjoint` only the period of the undecided rows, while the refusal drops the new rows too.
+`chooseNote` (`internal/tools/backfill/import.go`) gives `refuseUnknown`, `refuseChanged` and `refuseDisjoint` only the period of the undecided rows, while the refusal drops the new rows too.
 `refuseRest` and `refuseHalfLoaded` print the files' whole period.
 
 **Fix.** All three propose the repair of the files' whole period. Keeping the short repair and adding "import again" was rejected: the repair ends with 0, and whoever stops there has short, complete answers.
 
 **Sibling.** The refusal beside an unfinished repair names that repair's period, and says to run the refused command again.
 
-**Test.** `TestTheRepairThatARefusedImportPrintsLoadsAllItsRows` in `internal/tools/history`.
+**Test.** `TestTheRepairThatARefusedImportPrintsLoadsAllItsRows` in `internal/tools/backfill`.
 
 **Cost.** The repair is longer, and needs an export of all events of the files' period.

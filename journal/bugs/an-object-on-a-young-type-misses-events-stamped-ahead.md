@@ -21,6 +21,6 @@ A new object should lack at least what its type lacked when that was added.
 
 **Fix.** Under version 4 of the rules, a new object is incomplete at least as far as any object that its type had before the change. That holds for `seen` too, and if the same change drops the other objects.
 
-**Test.** `TestAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead` in `internal/tools/history`, which failed before.
+**Test.** `TestAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead` in `internal/tools/backfill`, which failed before.
 
 **Cost.** An object that is added within a minute of its type is incomplete until that minute has passed.

@@ -25,6 +25,6 @@ These brokers forget the group at the election. Apache Kafka, which was not trie
 
 **Sibling.** A loss that the owner had noticed waited in its queues, and was dropped if the partition was revoked before the next command.
 
-**Test.** `TestAnUncleanElectionIsFlaggedThoughThePartitionMoves` in `internal/tools/history`.
+**Test.** `TestAnUncleanElectionIsFlaggedThoughThePartitionMoves` in `internal/tools/backfill`.
 
 **Cost.** Rules 4. The new owner's answers are complete until the former one's next heartbeat, which is normally a second.

@@ -19,6 +19,6 @@ A shard's queue used to drop its pending loss after any command that reached the
 
 Records whose offsets no running consumer saw can't be noticed: the brokers keep no trace of them.
 
-**Test.** `TestAnUncleanElectionThatCutsOnlyUnreadRecordsIsFlagged` (`internal/tools/history`), which also has a clean election.
+**Test.** `TestAnUncleanElectionThatCutsOnlyUnreadRecordsIsFlagged` (`internal/tools/backfill`), which also has a clean election.
 
 **Cost.** One request to the brokers at each change of a partition's leader.

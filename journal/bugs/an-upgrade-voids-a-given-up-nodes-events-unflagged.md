@@ -15,7 +15,7 @@ An upgraded primary also cleared the map's list of its shard's recoveries, which
 | Compare the logs with the map at the start | A running node's log is voided by the first message after the cut, before any map arrives. |
 | The host notes where a log ended when it deletes it | Chosen. It polls no logs. The node tells every shard, as a removed one does, so it needn't track entity types. |
 
-**Fix.** `legacy_voided.go`, in `internal/host` and `internal/server`. As in the last release, the note is in memory, so a node that dies between the voiding and its report loses it.
+**Fix.** `legacy_voided.go`, in `internal/replicaset` and `internal/daemon`. As in the last release, the note is in memory, so a node that dies between the voiding and its report loses it.
 It also needs the recovery to have reached the catalog before the recovered node was upgraded.
 
 **Tests.** `TestNodesThatTheLastReleaseGaveUpHaveTheirEventsMarkedAfterTheUpgrade`, `TestNodesThatTheLastReleaseGaveUpHaveTheirEventsMarkedDuringTheUpgrade` and `TestAVoidedLogIsLostFromWhereTheHistoriesParted`.

@@ -31,7 +31,7 @@ Judging the earlier records again was considered and not built. It can't tell a 
 **Reused IDs.** The first version missed these, since the shards reject them, each at its own pace. `conflicts.go` keeps their offsets until every shard has passed them, and counts a run
 across all shards. Their times are marked on their own shards. A mark for one entity would not do, because a shard drops the mark of an ID that it holds.
 
-**Tests** (`internal/tools/history`): `TestARunOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported`, `TestATrickleOfDeadLettersFlagsNothing`, `TestARunOfReusedIDsIsFlagged` and
+**Tests** (`internal/tools/backfill`): `TestARunOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported`, `TestATrickleOfDeadLettersFlagsNothing`, `TestARunOfReusedIDsIsFlagged` and
 `TestATopicThatGoesWholeToTheDeadLettersIsFlagged`, whose edge moved from 100 to 10. `TestDeadLettersFitWhateverTheirTopicsLimit` has 3,001 letters, and now expects the flag.
 Across assignments: `TestAHandoverContinuesTheCountOfARun` in `internal/tools/consume`, and in `internal/proof/e2e` `TestARunOfDeadLettersIsFlaggedAcrossARestart`,
 `TestLateRecordsFromBeforeARestartAreFlaggedForTheirOwnEntities` and `TestRecordsThatAnEarlierMappingAcceptedAreNoRun`.

@@ -23,6 +23,6 @@ error by its code, so it would have taken any `unavailable` for a changed schema
 A consumer of an earlier release names no version, and keeps the bug. Refusing its advances would stop it in the midst of a rolling upgrade, so the changelog says to
 upgrade consumers before adding an entity type.
 
-**Tests.** `TestNoShardPassesRecordsThatWereReadWithAnOldSchema` and `TestARecordThatOnlyTheNewSchemaAcceptsIsNoDeadLetter` (`internal/tools/history`).
+**Tests.** `TestNoShardPassesRecordsThatWereReadWithAnOldSchema` and `TestARecordThatOnlyTheNewSchemaAcceptsIsNoDeadLetter` (`internal/tools/backfill`).
 
 **Cost.** Every change of the schema restarts each consumer's session once, also on an idle topic. A fetch with an invalid record costs one more read.

@@ -8,7 +8,7 @@ Found by a code review.
 
 **Cause.** `keptUpdates.dropOldest` keeps only a filter of the entities. A mark needs the key, the ID and the time.
 
-**Fix.** A copy keeps those three for each event that it drops, in up to 16 MiB more (`internal/host/pendingdropped.go`). After 40 s a primary logs marks for those that the shard still lacks. Past that budget, it logs a filter of the entities at once.
+**Fix.** A copy keeps those three for each event that it drops, in up to 16 MiB more (`internal/replicaset/pendingdropped.go`). After 40 s a primary logs marks for those that the shard still lacks. Past that budget, it logs a filter of the entities at once.
 
 A handover passes those lists on, with the events that its 1 MiB has no room for, once the cluster has rules 4.
 

@@ -25,7 +25,7 @@ A note that lasts would take memory on every shard for each such erasure.
 
 **Cost.** A second erasure of a key that longer keys can hold takes one more place on each blocklist.
 
-**Tests.** In `internal/tools/history`, `TestErasingAgainCompletesALongerKeyThatARepeatHadFlagged` failed before. It ends with the open part, and shows that the repair works.
+**Tests.** In `internal/tools/backfill`, `TestErasingAgainCompletesALongerKeyThatARepeatHadFlagged` failed before. It ends with the open part, and shows that the repair works.
 `TestAnInterruptedSecondErasureLeavesALongerKeyFlaggedOrErased` guards the order.
 
 ## Fixed in version 5

@@ -11,6 +11,6 @@ Found by an independent tester.
 **Fix.** A gateway asks a node for a token's rights when it connects for that token, and refuses a call that lacks one before it sends anything. A token's rights never
 change, so only a revocation is left to the nodes, and their refusal of any question fails a partial check as a whole.
 
-**Test.** `TestAGatewayJudgesAChecksRightsAsANodeDoes` in `internal/server/httpapi`.
+**Test.** `TestAGatewayJudgesAChecksRightsAsANodeDoes` in `internal/daemon/httpapi`.
 
 **Cost.** One more request for each token's first call.

@@ -22,7 +22,7 @@ Control: with one question for 10 items, the peak is 158 MB.
 
 ## Cause
 
-From reading, not from a profile: `cmd/lately/gateway.go` lets `keepHeadroom` gather 768 MiB of garbage, which comes on top of the 320 MiB that `internal/server/httpapi/budget.go` allows for requests and answers. Nothing bounds their sum.
+From reading, not from a profile: `cmd/lately/gateway.go` lets `keepHeadroom` gather 768 MiB of garbage, which comes on top of the 320 MiB that `internal/daemon/httpapi/budget.go` allows for requests and answers. Nothing bounds their sum.
 
 ## Fix
 

@@ -18,7 +18,7 @@ In two runs a small check of a fresh card also got an incomplete 1 in place of 0
 
 ## Cause
 
-`Applier.answerBefore` (`internal/engine/readbefore.go`) gives no answer once one `Apply` has given 16 MiB, for whichever callers and shards. `Proposal.Reads` (`internal/serve/answerinlog.go`) asks for none
+`Applier.answerBefore` (`internal/engine/readbefore.go`) gives no answer once one `Apply` has given 16 MiB, for whichever callers and shards. `Proposal.Reads` (`internal/requests/answerinlog.go`) asks for none
 while the connection has over `MaxRequestBytes` unsent, and a gateway's callers share that connection. The event is applied all the same, so the read that follows can't leave it out.
 The steps don't show which of the two limits was reached. `docs/guarantees.md` names neither.
 

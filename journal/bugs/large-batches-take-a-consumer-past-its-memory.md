@@ -31,6 +31,6 @@ Control: the timely records in batches of 10,000 peak at 450 MiB.
 **Fix.** A batch is turned into updates and letters 16,384 records at a time, and each part waits for room in the queues. The tester's two cases then peaked at 753 and 914 MiB, once each, so the command also has Go collect
 garbage at 768 MiB. The client decodes a whole batch at once, so one of over 1,048,576 records is too large, like one of over 64 MiB.
 
-**Tests.** `TestALargeBatchIsReadInParts` in `internal/tools/history`, and `TestABatchOfTooManyRecordsIsTooLarge` in `internal/tools/consume`. The peak itself is measured by hand.
+**Tests.** `TestALargeBatchIsReadInParts` in `internal/tools/backfill`, and `TestABatchOfTooManyRecordsIsTooLarge` in `internal/tools/consume`. The peak itself is measured by hand.
 
 **Cost.** A batch past that limit is one dead letter, and its period is incomplete. A rebalance waits while a large batch is being saved.

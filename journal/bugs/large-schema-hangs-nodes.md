@@ -22,7 +22,7 @@ parser into a remote crash.
 **Siblings.** A schema of 32 to 64 MiB didn't panic, but could be neither replicated nor restored. The same bound covers it. The Go client's lock had the same hole, in
 gateways and in users' own HTTP servers.
 
-**Tests.** `TestASmallFileCannotCompileToMoreThanANodeCanSend` (`internal/schema`) and `TestAPanicInAHandlersStepEndsTheProcess` (`internal/node`). The client's
+**Tests.** `TestASmallFileCannotCompileToMoreThanANodeCanSend` (`internal/schema`) and `TestAPanicInAHandlersStepEndsTheProcess` (`internal/eventloop`). The client's
 `OnPanic` and the catalog's size test have none of their own, as no known input reaches them.
 
 **Cost.** One deferred call in each step.

@@ -18,4 +18,4 @@ cluster has already is refused, until `--overlap` says that it is the same event
 
 **Cost.** Overlapping exports with `--make-ids` need `--overlap`.
 
-**Test.** `TestEqualRowsAreNumberedAcrossFiles` in `internal/ingest`; `TestMadeIDsThatRepeatAPartOfAnImportAreRefused` and `TestMadeIDsOfARerunOrALongerExportNeedNoFlag` in `internal/tools/history`.
+**Test.** `TestEqualRowsAreNumberedAcrossFiles` in `internal/ingest`; `TestMadeIDsThatRepeatAPartOfAnImportAreRefused` and `TestMadeIDsOfARerunOrALongerExportNeedNoFlag` in `internal/tools/backfill`.

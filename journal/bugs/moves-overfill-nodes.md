@@ -12,6 +12,6 @@ Found by an independent tester.
 
 A restore compares each node's share of the backup's files with its budget before it creates the cluster. Data can be larger in memory than in files, so a shard also refuses a restore's pages once one of its nodes is at its budget.
 
-**Test.** `TestANodeIsGivenOnlyTheCopiesThatFit`, `TestMovesUnderWayCountAgainstANodesRoom` and `TestADrainPassesOverAFullNode` in `internal/cluster/placement`; `TestARestoreThatDoesNotFitIsRefused` in `internal/proof/e2e`; `TestAFullShardRefusesARestoresPages` in `internal/host`.
+**Test.** `TestANodeIsGivenOnlyTheCopiesThatFit`, `TestMovesUnderWayCountAgainstANodesRoom` and `TestADrainPassesOverAFullNode` in `internal/cluster/placement`; `TestARestoreThatDoesNotFitIsRefused` in `internal/proof/e2e`; `TestAFullShardRefusesARestoresPages` in `internal/replicaset`.
 
 **Cost.** Moves start about 0.1 s later. A rebuild waits, with two copies, if no node has room. A backup that fills the nodes needs a larger `--memory` to be restored, even if much of it has expired.

@@ -9,7 +9,7 @@ Found by an independent tester.
 **Cause.** A node learnt a peer's new address only from that peer, or from the catalog. Without marks, an election needs every voter, and so does the catalog's. Two voters that weren't seeds never met.
 The earlier test made every node a seed.
 
-**Fix.** The reply to a request for the map lists the addresses that differ from it (`internal/server/addresses.go`). Nodes that aren't ready already poll seeds and members each second, so there is no new call, and nothing is added at rest.
+**Fix.** The reply to a request for the map lists the addresses that differ from it (`internal/daemon/addresses.go`). Nodes that aren't ready already poll seeds and members each second, so there is no new call, and nothing is added at rest.
 The request is unchanged, since earlier nodes refuse an unknown member there.
 
 A node may move twice, or back, before the catalog records it, so the newer of two addresses must win:

@@ -26,4 +26,4 @@ A merge that begins while memory is nearly short keeps returning objects in its 
 
 **What remains.** Steps are admitted until the primary sees the shortage, which is why the peaks above pass so small a budget. An import's peak was 84 to 98 MiB in the same runs.
 
-**Tests.** `TestObjectsReturnToMemoryOnlyWhileItHasRoom` (`internal/engine`), and the property test, some of whose merges postpone returns. `TestRepairsAndErasuresWaitOnlyForMemoryThatMergesWillFree` (`internal/serve`).
+**Tests.** `TestObjectsReturnToMemoryOnlyWhileItHasRoom` (`internal/engine`), and the property test, some of whose merges postpone returns. `TestRepairsAndErasuresWaitOnlyForMemoryThatMergesWillFree` (`internal/requests`).

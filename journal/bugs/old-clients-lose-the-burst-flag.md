@@ -6,7 +6,7 @@ Found by a code review.
 
 **How it shows.** A new primary or a stand-in answers a burst. A client of protocol version 2 gets a count that may be short, and it is complete.
 
-**Cause.** `outbox.append` (`internal/serve/outbox.go`) clears `MayMissConcurrent`, which that version doesn't know.
+**Cause.** `outbox.append` (`internal/requests/outbox.go`) clears `MayMissConcurrent`, which that version doesn't know.
 
 **Fix.** That protocol is deleted, on both sides. A node refuses the second release's clients at the handshake, and a client its nodes, each with the reason. An incomplete answer
 in the flag's place was the other choice, but it would keep code that only a release before the last one needs.

@@ -18,4 +18,4 @@ A blocklist keeps the later of two times, so the other entities rejected events 
 
 **Cost.** Two overlapping calls may return different times. The later one holds.
 
-**Test.** `TestOverlappingErasuresKeepTheEventsAfterTheirTimes` in `internal/tools/history`, which failed before.
+**Test.** `TestOverlappingErasuresKeepTheEventsAfterTheirTimes` in `internal/tools/backfill`, which failed before.

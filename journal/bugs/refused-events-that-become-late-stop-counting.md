@@ -24,4 +24,4 @@ One seed in 10,000 had a third: a plain write's event, which another's check had
 **The simulator's judge** had excused the lack of any event that was within 5 s of being late, which hid this bug. It now excuses only one that no check has counted on that node, or that its entry has rejected.
 In return it accepts a flag while an event that a check brought on time is unsaved and late.
 
-**Test.** `TestARefusedEventThatBecomesTooLateStillFlagsItsEntity` in `internal/host`. Since a check became [one operation](../one-operation.md), the flag is `may_miss_concurrent`.
+**Test.** `TestARefusedEventThatBecomesTooLateStillFlagsItsEntity` in `internal/replicaset`. Since a check became [one operation](../one-operation.md), the flag is `may_miss_concurrent`.

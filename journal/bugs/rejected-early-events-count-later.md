@@ -12,4 +12,4 @@ Found by an independent tester's record check. 18b4357 has it too.
 
 **Fix.** An admitted update is noted as counted only if it is over a second inside both limits of time. Nearer to them, a check's own event is kept by its own read, as before.
 
-**Test.** `TestEventsThatAreOutOfTimeBecomeNoHints` in `internal/host`, whose first form failed before.
+**Test.** `TestEventsThatAreOutOfTimeBecomeNoHints` in `internal/replicaset`, whose first form failed before.

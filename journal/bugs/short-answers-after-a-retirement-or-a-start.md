@@ -16,7 +16,7 @@ rejected: the documented way to replace a topic would then leave every window in
 **Fix for the start.** If no record from before `--start` is left in a partition, the last deleted one may be from after it. The stream then begins at that record, and the
 usual path for deleted records logs and marks the period. A partition whose records had all expired before the start is marked too, as nothing tells the two apart.
 
-**Tests.** `TestAStreamIsRetiredOnlyIfReadToItsEndOrAbandoned` and `TestAStartThatRetentionHasPassedIsFlagged` (`internal/tools/history`), and on real processes
+**Tests.** `TestAStreamIsRetiredOnlyIfReadToItsEndOrAbandoned` and `TestAStartThatRetentionHasPassedIsFlagged` (`internal/tools/backfill`), and on real processes
 `TestAStreamCatchesUpOnADayAndIgnoresARewind`.
 
 **Cost.** `retire` needs the brokers' flags, or `--abandon`.

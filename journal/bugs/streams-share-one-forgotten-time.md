@@ -15,7 +15,7 @@ one stream no longer harms another that is behind. The move to rules 4 counts as
 
 Dropping the test would count a producer's resend twice.
 
-**Tests.** `TestOneStreamsHistoryDoesNotVoidAnothersDisjoint` and `TestAStreamThatWasRetiredUnderOldRulesCountsOnce` (`internal/tools/history`).
+**Tests.** `TestOneStreamsHistoryDoesNotVoidAnothersDisjoint` and `TestAStreamThatWasRetiredUnderOldRulesCountsOnce` (`internal/tools/backfill`).
 
 **Cost.** Two numbers for each stream in a snapshot. On a cluster that had streams, a later one can't use `--disjoint` for times before the upgrade. It learns that only at the first
 such record, where it stops or writes a flagged dead letter.

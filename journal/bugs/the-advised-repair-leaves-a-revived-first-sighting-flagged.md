@@ -16,11 +16,11 @@ Found by an independent tester. It came with the proof of runs of sightings. Rel
 In random runs a repair that adds an old event also flagged a first sighting and printed no advice at all.
 
 **Cause.** `noteRevivedRun` in `internal/engine/latefirsts.go` adds the time to `lateFirsts`. `settleLateFirsts` clears only times from `keep` and a bucket after the repair's start, even if the shard has no earlier event.
-The advice, from `settledHistory` in `internal/tools/history/advice.go`, starts at the oldest event. So a first sighting within `keep` of that is never cleared. The ledger doesn't report `lateFirsts` to the tools.
+The advice, from `settledHistory` in `internal/tools/backfill/advice.go`, starts at the oldest event. So a first sighting within `keep` of that is never cleared. The ledger doesn't report `lateFirsts` to the tools.
 
 **Fix.** If the shard's ledger has no event of the entity type before the repair's start, no earlier sighting can be missing, and `settleLateFirsts` clears the whole period.
 
 **Not changed.** Such a flag alone still prints no advice. A set notes only times, and not whether any member still has one of them as its first sighting, so the advice would outlast the flags.
 [The manual](../../docs/import.md) names the repair that clears it.
 
-**Test.** `TestTheAdvisedRepairCompletesAFirstSightingWithinKeepOfTheOldestEvent` in `internal/tools/history`.
+**Test.** `TestTheAdvisedRepairCompletesAFirstSightingWithinKeepOfTheOldestEvent` in `internal/tools/backfill`.

@@ -23,7 +23,7 @@ With the second release's program (063c2de) in step 2, the schema is the same an
 
 ## Cause
 
-The old program decodes the map's schema into its own type, which drops the settings that it doesn't know, and writes that into the manifest. `backup` in `internal/server/backup.go` serves any release.
+The old program decodes the map's schema into its own type, which drops the settings that it doesn't know, and writes that into the manifest. `backup` in `internal/daemon/backup.go` serves any release.
 `Check` and `Restore` in `internal/tools/backup` never compare the manifest's format or schema with those in the shards' pages. So the map and the shards hold two schemas under one version, and senders encode for the wrong one.
 
 ## Fix

@@ -12,6 +12,6 @@ State: fixed
 
 A revoked token that never finishes a call is never refused, so its client stays. It can then hold what [any one token can](one-caller-holds-a-nodes-connections.md).
 
-**Test.** `TestTokens` (`internal/server/httpapi`) begins a body and never sends it, with no token, a wrong one and a revoked one. The gateway used to wait for it.
+**Test.** `TestTokens` (`internal/daemon/httpapi`) begins a body and never sends it, with no token, a wrong one and a revoked one. The gateway used to wait for it.
 
 **Cost.** None was measured. The order of two steps changed.

@@ -15,4 +15,4 @@ like any write, without that lock. If it came in between, and the round was seal
 Answering it before its admission too would also work, but would cost it an overlay, and its value would no longer be that of its position.
 
 **Tests.** `TestOfTwoChecksThatSaveInDifferentWaysOneCountsTheOther` on real processes failed in five runs of five without the fix. A first version with only small answers never failed.
-`TestNoChecksEventIsAdmittedBetweenAnotherChecksAnswerAndEvent` is in `internal/host`.
+`TestNoChecksEventIsAdmittedBetweenAnotherChecksAnswerAndEvent` is in `internal/replicaset`.

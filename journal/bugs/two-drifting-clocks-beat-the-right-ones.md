@@ -20,7 +20,7 @@ With n1 running, n4 and n5 stop answering and nothing is wrong (1 of 1). At 18b4
 
 ## Cause
 
-In `internal/host/clock.go`, `clockVotes.confirm` accepts a new skew if one trusted witness agrees and no majority disagrees. Two against two of five is no majority,
+In `internal/replicaset/clock.go`, `clockVotes.confirm` accepts a new skew if one trusted witness agrees and no majority disagrees. Two against two of five is no majority,
 so each wrong node confirms the other's next small step. At 5 s, `refute` makes the right nodes give up, since it takes the clock that is behind for the wrong one.
 
 By the code, one slewed clock of three does the same while a node is down: a slew moves the monotonic clock too, so it is no step. That was not shown.

@@ -13,10 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/target"
 	"github.com/latelydb/lately/internal/proof/verify/faults"
-	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/subprocess"
 )

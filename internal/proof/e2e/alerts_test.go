@@ -18,7 +18,7 @@ import (
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/archive/follow"
-	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"

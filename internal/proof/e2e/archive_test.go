@@ -16,7 +16,7 @@ import (
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/archive/bucket/s3test"
-	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -238,7 +238,7 @@ func TestAnswersThatMayMissABurstSaySo(t *testing.T) {
 	}
 
 	survivor, probes := c.Addrs()[c.primaryOf("c")], 0
-	eventually(t, "the new primary to stop flagging its answers", host.MayMissFor+waitTimeout, func() bool {
+	eventually(t, "the new primary to stop flagging its answers", replicaset.MayMissFor+waitTimeout, func() bool {
 		probes++
 		var reply struct {
 			Values  struct{ Attempts int }

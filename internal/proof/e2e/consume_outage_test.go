@@ -14,7 +14,7 @@ import (
 	"github.com/latelydb/lately"
 )
 
-// Nodes have only the real clock, so what lies beyond the 10 minutes of IDs is tested in package history, and here on request.
+// Nodes have only the real clock, so what lies beyond the 10 minutes of IDs is tested in package backfill, and here on request.
 var outage = flag.Duration("outage", 3*time.Second, "how long a stream's consumer stays away; from 12m on, a restore's gap is awaited too")
 
 func (s *streamed) post(path, body string, reply any) {

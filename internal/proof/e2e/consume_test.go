@@ -17,7 +17,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
-	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 )
 

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -209,7 +209,7 @@ func TestABurstIsFlaggedWhileTheSenderOfItsFirstAttemptsIsCutOff(t *testing.T) {
 		isClean()
 	}
 	cutOff.Store(false)
-	eventually(t, "an answer with no flag", host.MayMissFor+waitTimeout, isClean)
+	eventually(t, "an answer with no flag", replicaset.MayMissFor+waitTimeout, isClean)
 }
 
 // A check's event is pending for as long as its primary's lease outlasts the two others.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -46,7 +46,7 @@ func TestARejectedEventThatFlagsItsCardIsLogged(t *testing.T) {
 	if checked.Result == nil || checked.Result.Status != lately.Rejected {
 		t.Skipf("the check met a failover: %+v", checked.Result)
 	}
-	for end := time.Now().Add(host.HintLasts + 5*time.Second); time.Now().Before(end) && !strings.Contains(log.String(), "id=reused"); time.Sleep(250 * time.Millisecond) {
+	for end := time.Now().Add(replicaset.HintLasts + 5*time.Second); time.Now().Before(end) && !strings.Contains(log.String(), "id=reused"); time.Sleep(250 * time.Millisecond) {
 		if got := ask(t, c.client, attemptsOn("second")); !got.Complete && !strings.Contains(log.String(), "id=reused") {
 			t.Errorf("the card is incomplete (%s), and its sender has logged no event", got.Reason)
 			return

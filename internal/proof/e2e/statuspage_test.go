@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
 )
@@ -79,7 +79,7 @@ func (a *audit) view(p *process, id shardID) {
 }
 
 // sent notes what a node promises, and checks that messages don't breed.
-func (a *audit) sent(from *machine, f *host.Frame) {
+func (a *audit) sent(from *machine, f *replicaset.Frame) {
 	if second := a.c.now / time.Second; second != a.second {
 		a.second, a.frames = second, 0
 	}

@@ -3,13 +3,13 @@ package sim
 import (
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // stillCountedFor is how long a node must go on counting the event of a check that it has answered, with room for a fast clock.
-const stillCountedFor = host.HintLasts * 4 / 5
+const stillCountedFor = replicaset.HintLasts * 4 / 5
 
 // newCheck returns a check that saves a new event after it has answered.
 func (l *probes) newCheck(shard shardID, mode wire.Mode, age time.Duration) *read {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -224,8 +224,8 @@ func TestANewPrimarySaysForAWhileThatItMayMissAttempts(t *testing.T) {
 
 		s.planner.want(0, 3, 2, 1)
 		_, mayMiss = s.checkAt(s.n3)
-		s.expect(mayMiss && s.now-elected < host.MayMissFor*4/5, "%v later, its successor may miss attempts: %t", s.now-elected, mayMiss)
-		s.run(elected + host.MayMissFor*5/4 - s.now)
+		s.expect(mayMiss && s.now-elected < replicaset.MayMissFor*4/5, "%v later, its successor may miss attempts: %t", s.now-elected, mayMiss)
+		s.run(elected + replicaset.MayMissFor*5/4 - s.now)
 		_, mayMiss = s.checkAt(s.n3)
 		s.expect(!mayMiss, "the successor goes on saying that it may miss attempts")
 	})

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
-	"github.com/latelydb/lately/internal/serve"
+	"github.com/latelydb/lately/internal/requests"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -36,7 +36,7 @@ type connection struct {
 
 // requestQueue is the node's end of a connection or a channel.
 type requestQueue struct {
-	session *serve.Session
+	session *requests.Session
 	// requests wait in the node's socket, and reached it no earlier than notBefore. listed says that the loop knows of them.
 	requests  [][]byte
 	notBefore time.Duration
@@ -197,10 +197,10 @@ func (k *connection) sendReset() {
 	}
 }
 
-// Unsent implements serve.Conn. The simulated socket's buffer is full as soon as a packet is stuck.
+// Unsent implements requests.Conn. The simulated socket's buffer is full as soon as a packet is stuck.
 func (k *connection) Unsent() int { return len(k.toCaller.stuck) }
 
-// Send implements serve.Conn. The packet leaves once the node's loop has got that far.
+// Send implements requests.Conn. The packet leaves once the node's loop has got that far.
 func (k *connection) Send(frames []byte) {
 	if k.broken {
 		return

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -104,7 +104,7 @@ func TestOldEntryOnAMajorityIsNotCommitted(t *testing.T) {
 		s.n2.kill()
 		lost.lift()
 
-		s.watch(func(f *host.Frame) {
+		s.watch(func(f *replicaset.Frame) {
 			for i := range f.Messages {
 				if m := &f.Messages[i]; f.From == 1 {
 					m.Entries = slices.DeleteFunc(m.Entries, func(e replica.Entry) bool { return e.Epoch > old.Epoch })
@@ -115,7 +115,7 @@ func TestOldEntryOnAMajorityIsNotCommitted(t *testing.T) {
 		s.until("n3 taking the old entry", func() bool { return s.state(s.n3).End == old })
 		s.run(200 * time.Millisecond)
 		s.n1.kill()
-		s.watch(func(*host.Frame) {})
+		s.watch(func(*replicaset.Frame) {})
 
 		s.n2.start()
 		s.save()
@@ -213,7 +213,7 @@ func TestCrashWhileCuttingATail(t *testing.T) {
 func TestStaleMessagesChangeNothing(t *testing.T) {
 	tell(t, spareNodes, func(s *story) {
 		var tape []func()
-		s.watch(func(f *host.Frame) { tape = append(tape, s.network.seal(f)) })
+		s.watch(func(f *replicaset.Frame) { tape = append(tape, s.network.seal(f)) })
 		s.n1.kill()
 		s.save()
 		s.readEverywhere(50 * time.Millisecond)
@@ -223,7 +223,7 @@ func TestStaleMessagesChangeNothing(t *testing.T) {
 		s.planner.want(0, 1, 2, 3)
 		s.save()
 		s.expectSettled()
-		s.watch(func(*host.Frame) {})
+		s.watch(func(*replicaset.Frame) {})
 
 		before := s.state(s.n1)
 		for _, i := range s.rand.Perm(len(tape)) {
@@ -260,7 +260,9 @@ func TestCandidateFailsAtEachStep(t *testing.T) {
 			for events := range 20 {
 				tell(t, fiveCopies, func(s *story) {
 					polled := false
-					s.watch(func(f *host.Frame) { polled = polled || len(f.Messages) > 0 && f.Messages[0].Kind == replica.Poll })
+					s.watch(func(f *replicaset.Frame) {
+						polled = polled || len(f.Messages) > 0 && f.Messages[0].Kind == replica.Poll
+					})
 					s.n1.kill()
 					s.until("a poll", func() bool { return polled })
 					left := 3 * events
@@ -295,7 +297,7 @@ func TestFenceForAnEarlierEpochRewindsNoFollower(t *testing.T) {
 		s.restart(s.n1)
 		s.save()
 		s.expectSettled()
-		s.watch(func(f *host.Frame) {
+		s.watch(func(f *replicaset.Frame) {
 			s.expect(!slices.ContainsFunc(f.Messages, func(m replica.Message) bool { return m.Kind == replica.Offer }), "n1 offered a checkpoint")
 		})
 		late.deliver()

@@ -9,8 +9,8 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -89,7 +89,7 @@ func TestABurstStopsAtItsLimitThoughThePrimaryFails(t *testing.T) {
 				fail(s)
 				for i := range 40 {
 					if i == 30 {
-						s.run(map[bool]time.Duration{true: host.MayMissFor, false: host.MayMissInPartitionFor}[name == "killed"] + 5*time.Second)
+						s.run(map[bool]time.Duration{true: replicaset.MayMissFor, false: replicaset.MayMissInPartitionFor}[name == "killed"] + 5*time.Second)
 					}
 					calls = append(calls, clients[i%len(clients)].check(100*time.Millisecond, savingAfter, s.pay()))
 					s.run(120 * time.Millisecond)

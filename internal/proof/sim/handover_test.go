@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -171,7 +171,7 @@ func TestSuccessorBacksNobodyWhileTheOldPrimaryAnswers(t *testing.T) {
 		s.network.cut(s.network.around(1, false, true)...)
 		s.until("the release", func() bool { return s.n2.view(0).Standing })
 		grants, n2 := s.intercept(2, 3, replica.VoteReply), s.state(s.n2)
-		s.network.seal(&host.Frame{From: 3, To: 2, Incarnation: s.n3.process.incarnation, Messages: []replica.Message{
+		s.network.seal(&replicaset.Frame{From: 3, To: 2, Incarnation: s.n3.process.incarnation, Messages: []replica.Message{
 			{Kind: replica.Ack, Epoch: n2.Epoch + 1, Refused: true},
 			{Kind: replica.Vote, Epoch: n2.Epoch + 1, End: n2.End},
 		}})()

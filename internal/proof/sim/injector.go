@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 )
 
 // injector injects random faults, each of which undoes itself after a while.
@@ -78,7 +78,7 @@ func (s *injector) inject(id nodeID) {
 
 // watch aims faults at the few milliseconds in which epochs, voters or trust
 // change hands, which faults at random times would rarely hit.
-func (s *injector) watch(f *host.Frame) bool {
+func (s *injector) watch(f *replicaset.Frame) bool {
 	if s.aimedChance > 0 && s.now >= s.nextAimedAt && slices.ContainsFunc(f.Messages, isCritical) && s.chance(s.aimedChance) {
 		s.nextAimedAt = s.now + s.gap/2
 		target := pick(s.rand, f.From, f.To)

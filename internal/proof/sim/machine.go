@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/store/mark"
@@ -86,7 +86,7 @@ func (m *machine) Mono() time.Duration { return time.Duration(float64(m.c.now-m.
 
 func (m *machine) WallMs() int64 { return m.c.trueMs() + m.offsetMs + m.jumpMs }
 
-func (m *machine) time() host.Time { return host.Time{Mono: m.Mono(), WallMs: m.WallMs()} }
+func (m *machine) time() replicaset.Time { return replicaset.Time{Mono: m.Mono(), WallMs: m.WallMs()} }
 
 // start starts the node, if it is down.
 func (m *machine) start() {
@@ -202,14 +202,14 @@ func (m *machine) setFull(full bool) {
 	}
 }
 
-func (m *machine) status(id shardID) (host.CopyStatus, bool) {
+func (m *machine) status(id shardID) (replicaset.CopyStatus, bool) {
 	if m.process == nil {
-		return host.CopyStatus{}, false
+		return replicaset.CopyStatus{}, false
 	}
 	return m.process.host.CopyStatus(id)
 }
 
-func (m *machine) view(id shardID) *host.View {
+func (m *machine) view(id shardID) *replicaset.View {
 	if m.process == nil {
 		return nil
 	}

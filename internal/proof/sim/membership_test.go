@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -113,9 +113,9 @@ func TestVoteTellsOfTheCandidatesVoters(t *testing.T) {
 		s.until("n4's promotion", func() bool { return s.votes(s.n2, 4) })
 		s.run(time.Second)
 		told := false
-		s.watch(func(f *host.Frame) {
+		s.watch(func(f *replicaset.Frame) {
 			if f.From == 3 && slices.ContainsFunc(f.Messages, func(m replica.Message) bool { return m.Kind == replica.VoteReply }) {
-				told = slices.Contains(f.Known, host.Known{Node: 4, Incarnation: s.node(4).process.incarnation})
+				told = slices.Contains(f.Known, replicaset.Known{Node: 4, Incarnation: s.node(4).process.incarnation})
 			}
 		})
 		s.n1.kill()
@@ -195,7 +195,7 @@ func TestNewCopyDoesNotStandOnAnOldMembership(t *testing.T) {
 
 		s.planner.down = true
 		s.intercept(0, 1, replica.ProbeReply)
-		s.watch(func(f *host.Frame) {
+		s.watch(func(f *replicaset.Frame) {
 			for i := range f.Messages {
 				if m := &f.Messages[i]; f.To == 1 {
 					m.Entries = slices.DeleteFunc(m.Entries, func(e replica.Entry) bool { return e.Index > end.Index })
@@ -211,7 +211,7 @@ func TestNewCopyDoesNotStandOnAnOldMembership(t *testing.T) {
 		s.n3.restore(old)
 		s.n3.cutPower()
 		s.rules = nil
-		s.watch(func(*host.Frame) {})
+		s.watch(func(*replicaset.Frame) {})
 		s.n3.start()
 		reconnect()
 		s.n2.process.resume()
@@ -263,13 +263,13 @@ func TestPrimaryOfAnIdleGroupLearnsThatACopyIsTrusted(t *testing.T) {
 	tell(t, threeNodes.with(func(s *shape) { s.catalog = true }), func(s *story) {
 		s.n2.cutPower()
 		s.n2.start()
-		s.watch(func(f *host.Frame) {
+		s.watch(func(f *replicaset.Frame) {
 			f.Messages = slices.DeleteFunc(f.Messages, func(m replica.Message) bool {
 				return f.From == 2 && m.Kind == replica.Ack && m.Trust == replica.Trusted
 			})
 		})
 		s.run(time.Second)
-		s.watch(func(*host.Frame) {})
+		s.watch(func(*replicaset.Frame) {})
 		s.planner.want(catalogID, 2, 1, 3)
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replicaset"
 )
 
 // conditions say how badly the network treats any one packet.
@@ -27,7 +27,7 @@ type network struct {
 	// stalled holds the frames that wait in each stalled stream.
 	stalled map[stream][]func()
 	// filter, if set, sees each frame first, may change it, and says whether it is sent.
-	filter func(*host.Frame) bool
+	filter func(*replicaset.Frame) bool
 	// dropsDatagram, if set, says which datagrams between clients and nodes are lost.
 	dropsDatagram func(link, []byte) bool
 	lastPort      uint16
@@ -148,7 +148,7 @@ func (n *network) carry(arrive func()) {
 	}
 }
 
-func (n *network) send(from *machine, f *host.Frame) {
+func (n *network) send(from *machine, f *replicaset.Frame) {
 	n.c.audit.sent(from, f)
 	if n.filter != nil && !n.filter(f) || len(n.cuts) > 0 && n.cuts[link{f.From, f.To}] > 0 {
 		return
@@ -169,7 +169,7 @@ func (n *network) send(from *machine, f *host.Frame) {
 }
 
 // seal encodes a frame, and returns the function that delivers it.
-func (n *network) seal(f *host.Frame) (arrive func()) {
+func (n *network) seal(f *replicaset.Frame) (arrive func()) {
 	n.buffer = f.AppendHead(n.buffer[:0])
 	for i := range f.Messages {
 		n.buffer = f.Messages[i].Append(n.buffer)
@@ -183,7 +183,7 @@ func (n *network) seal(f *host.Frame) (arrive func()) {
 }
 
 func (p *process) receive(from nodeID, data []byte) {
-	f := host.NewFrame()
+	f := replicaset.NewFrame()
 	f.From, f.To = from, p.id
 	if err := f.Decode(data); err != nil {
 		p.c.fail("crash", "%v can't decode a frame from n%d: %v", p, from, err)
@@ -195,7 +195,7 @@ func (p *process) receive(from nodeID, data []byte) {
 	f.Recycle()
 }
 
-func describeFrame(f *host.Frame) (text string) {
+func describeFrame(f *replicaset.Frame) (text string) {
 	if b := f.Heartbeat; b != nil {
 		text = fmt.Sprintf(" heartbeat claims %v supports %v fit %v", b.Claims, b.Supports, b.Fit)
 	}

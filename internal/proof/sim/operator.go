@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 )
 
 // runLostMajority takes most of shard 0's nodes away under load, has an
@@ -124,7 +124,7 @@ func (c *cluster) recover(m *machine, id shardID, above replica.Epoch) {
 	c.stats["recoveries by an operator"]++
 	c.oracle.recovered[id] = true
 	m.process.step(func() {
-		if refusal := m.process.host.Recover(id, above, nil); refusal != host.Accepted {
+		if refusal := m.process.host.Recover(id, above, nil); refusal != replicaset.Accepted {
 			c.fail("progress", "%v refused to recover %v: %v", m, id, refusal)
 		}
 	})

@@ -7,8 +7,8 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -62,11 +62,11 @@ func TestANewPrimaryFlagsItsAnswersUntilAPartitionHasEnded(t *testing.T) {
 	tell(t, besideUnnamedSenders, func(s *story) {
 		s.keepFromStanding(s.n3)
 		reconnect := s.isolate(s.n1)
-		s.run(2 * host.MayMissFor)
+		s.run(2 * replicaset.MayMissFor)
 		_, mayMiss := s.checkAt(s.n2)
 		s.expect(mayMiss, "while senders may be cut off, the new primary claimed to miss nothing")
 		reconnect()
-		s.run(host.MayMissFor * 5 / 4)
+		s.run(replicaset.MayMissFor * 5 / 4)
 		_, mayMiss = s.checkAt(s.primary(0))
 		s.expect(!mayMiss, "the flag outlasts the senders' return")
 	})
@@ -189,7 +189,7 @@ func TestARefusedEventLeavesNoLastingFlagAfterAHandover(t *testing.T) {
 	tellOnce(t, datacentre, func(s *story) {
 		s.countRefused(1)
 		s.handTo(s.n2, 1, 3)
-		s.run(host.HintLasts + 10*time.Second)
+		s.run(replicaset.HintLasts + 10*time.Second)
 		k := s.awaitEnd(s.newClient().check(looseTimeout, savingAfter, s.pay()))
 		s.expect(k.err == nil && k.answers[0].complete && !k.answers[0].served.MayMissConcurrent, "a check got %+v, %v", k.answers[0], k.err)
 	})

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/serve"
+	"github.com/latelydb/lately/internal/requests"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -200,7 +200,7 @@ type probeConn struct {
 }
 
 // serveRequest gives a worker a turn with one request, on a new connection. It works on a paused process too.
-func (p *process) serveRequest(worker *serve.Worker, conn serve.Conn, ops []wire.Op) {
+func (p *process) serveRequest(worker *requests.Worker, conn requests.Conn, ops []wire.Op) {
 	frame, start := wire.BeginRequest(nil, p.Mono())
 	for i := range ops {
 		frame = wire.AppendOp(frame, &ops[i])
@@ -211,7 +211,7 @@ func (p *process) serveRequest(worker *serve.Worker, conn serve.Conn, ops []wire
 	p.scheduleWake()
 }
 
-func (p *process) serveProbe(worker *serve.Worker, conn *probeConn, ops ...wire.Op) {
+func (p *process) serveProbe(worker *requests.Worker, conn *probeConn, ops ...wire.Op) {
 	p.serveRequest(worker, conn, ops)
 	if conn.read == nil || conn.read.saves == nil {
 		conn.noteAdmitted()
@@ -231,10 +231,10 @@ func (k *probeConn) noteAdmitted() {
 	}
 }
 
-// Unsent implements serve.Conn.
+// Unsent implements requests.Conn.
 func (k *probeConn) Unsent() int { return 0 }
 
-// Send implements serve.Conn.
+// Send implements requests.Conn.
 func (k *probeConn) Send(frames []byte) {
 	for reply := range k.p.c.replies(frames) {
 		switch slot, isAck := wire.SlotOf(reply.Tag); {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/store/wal"
@@ -22,11 +22,11 @@ const (
 	maintenanceInterval = 250 * time.Millisecond
 )
 
-// process is one life of a node. It does what package node does, with an event
+// process is one life of a node. It does what package eventloop does, with an event
 // for each thing that a goroutine would do later.
 type process struct {
 	*machine
-	host    *host.Host
+	host    *replicaset.Host
 	store   *store.Store
 	applier store.Applier
 	serving
@@ -55,7 +55,7 @@ func newProcess(m *machine, s *store.Store, state store.State) *process {
 	p := &process{machine: m, store: s, incarnation: state.Incarnations[m.id], synced: s.End()}
 	p.inHand, p.checked = map[*event]int{}, map[*event]time.Duration{}
 	p.applier = store.Applier{Store: s, Done: p.entryApplied}
-	p.host = host.New(host.Config{
+	p.host = replicaset.New(replicaset.Config{
 		Self: m.id, Map: m.shards, Store: s, State: state, Rand: m.c.rand, LogTail: m.c.logTail, CheckpointAge: m.c.checkpointAge,
 		Round: m.c.round,
 	}, m.time())
@@ -182,7 +182,7 @@ func (p *process) scheduleTick(at time.Duration) {
 	})
 }
 
-func (p *process) send(f *host.Frame) {
+func (p *process) send(f *replicaset.Frame) {
 	p.incarnation = f.Incarnation
 	if f.DeferSync {
 		p.c.stats["frames of small rounds"]++
@@ -328,7 +328,7 @@ func (p *process) writeSnapshot(snapshot *store.Snapshot) {
 }
 
 // fetch copies a peer's checkpoint. The stream may break off anywhere.
-func (p *process) fetch(f host.Fetch) {
+func (p *process) fetch(f replicaset.Fetch) {
 	c := p.c
 	var stream bytes.Buffer
 	if from := c.network.reach(p.machine, f.From); from != nil {
@@ -375,7 +375,7 @@ func (p *process) maintain() {
 }
 
 func (p *process) reportRoom() {
-	room := host.Room{DiskFull: p.store.Space().Full}
+	room := replicaset.Room{DiskFull: p.store.Space().Full}
 	if p.memoryFull {
 		room.Memory = pressure.Full
 	}

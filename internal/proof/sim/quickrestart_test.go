@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/proof/slowtest"
+	"github.com/latelydb/lately/internal/replicaset"
 )
 
 // The node is back before its shards have new primaries, so it is not silent, and yet it leads nothing.
@@ -24,7 +24,7 @@ func TestNoCheckOfACrowdNoticesAQuickRestart(t *testing.T) {
 				s.run(100 * time.Millisecond)
 				s.n1.start()
 				most := 0
-				s.watch(func(f *host.Frame) {
+				s.watch(func(f *replicaset.Frame) {
 					entries := 0
 					for _, m := range f.Messages {
 						entries += len(m.Entries)

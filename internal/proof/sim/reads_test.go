@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -279,7 +279,7 @@ func TestNoticeOfAnOlderPrimaryChangesNothing(t *testing.T) {
 		s.offer(s.n1)
 		before := s.state(s.n2)
 		notice := replica.Message{Kind: replica.Notice, Epoch: before.Epoch, Trust: replica.Trusted, End: before.End}
-		s.network.send(s.n1, &host.Frame{From: 1, To: 2, Incarnation: s.n1.process.incarnation, Messages: []replica.Message{notice}})
+		s.network.send(s.n1, &replicaset.Frame{From: 1, To: 2, Incarnation: s.n1.process.incarnation, Messages: []replica.Message{notice}})
 		s.run(20 * time.Millisecond)
 		s.expect(before.Commit < before.End.Index && s.state(s.n2).Commit == before.Commit, "n2 went from %+v to %+v", before, s.state(s.n2))
 	})

@@ -7,9 +7,9 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/proof/slowtest"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -19,7 +19,7 @@ func TestARefusedFloodIsNotSavedOnceItHasEnded(t *testing.T) {
 		runInReserve := func(span time.Duration) {
 			s.runUntil(span, func() bool {
 				if p := s.n1.process; s.n1.view(0).Memory == pressure.None {
-					p.step(func() { p.host.SetRoom(host.Room{Memory: pressure.Moderate}) })
+					p.step(func() { p.host.SetRoom(replicaset.Room{Memory: pressure.Moderate}) })
 				}
 				return false
 			})

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -122,7 +122,7 @@ func (s *story) rewind() {
 	s.oracle.recovered[0] = true
 	p := s.primary(0).process
 	p.step(func() {
-		s.expect(p.host.Rewind(0, nil) == host.Accepted, "the primary refused to rewind")
+		s.expect(p.host.Rewind(0, nil) == replicaset.Accepted, "the primary refused to rewind")
 	})
 }
 

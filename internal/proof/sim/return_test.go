@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -38,7 +38,7 @@ func TestQuorumReadDoesNotFetchALongBacklog(t *testing.T) {
 		s.saveMany(100)
 		s.run(300 * time.Millisecond)
 		entries := 0
-		s.watch(func(f *host.Frame) {
+		s.watch(func(f *replicaset.Frame) {
 			for _, m := range f.Messages {
 				if m.Kind == replica.Level || m.Kind == replica.LevelReply {
 					entries += len(m.Entries)
@@ -63,7 +63,7 @@ func TestBacklogIsPacedUnlessCommitsWaitForIt(t *testing.T) {
 				}
 				s.run(300 * time.Millisecond)
 				largest := 0
-				s.watch(func(f *host.Frame) {
+				s.watch(func(f *replicaset.Frame) {
 					entries := 0
 					for _, m := range f.Messages {
 						entries += len(m.Entries)

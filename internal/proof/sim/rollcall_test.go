@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -101,7 +101,7 @@ func TestFlagsLastUntilAPausedSenderHasAnswered(t *testing.T) {
 		paused, other := s.newClient(), s.newClient()
 		calls := s.hideEvents(paused)
 		s.n1.kill()
-		s.run(host.MayMissFor / 2)
+		s.run(replicaset.MayMissFor / 2)
 		s.expectFlag(other, true, "while a sender is paused")
 		paused.resume()
 		s.run(rollCallLimit)
@@ -139,7 +139,7 @@ func TestASenderAnswersOnlyOnceItsEventsAreSaved(t *testing.T) {
 		s.n1.kill()
 		s.untilLeads(s.n2)
 		s.n2.memoryFull = true
-		s.until("a refusal", func() bool { return s.n2.view(0).Writes == host.MemoryFull })
+		s.until("a refusal", func() bool { return s.n2.view(0).Writes == replicaset.MemoryFull })
 		sender.resume()
 		s.run(2 * rollCallLimit)
 		s.expect(s.n2.view(0).MayMissUntil != 0, "the flags have ended, though the sender's events are refused")

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/proof/slowtest"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -28,7 +28,7 @@ func TestReadsAndFailoversGoOnWhenEveryDiskFillsAtOnce(t *testing.T) {
 		// A disk that fills before a used reserve has been replaced is exhausted at once.
 		s.until("a refusal", func() bool {
 			writes := s.n1.view(0).Writes
-			return writes == host.DiskFull || writes == host.DiskExhausted
+			return writes == replicaset.DiskFull || writes == replicaset.DiskExhausted
 		})
 		s.probes.gap = 0
 
@@ -53,7 +53,7 @@ func TestFullDisksWithWholeReservesRefuseOnlyEvents(t *testing.T) {
 		s.keepFull(s.machines...)
 		s.run(5 * time.Second)
 		writes := s.n1.view(0).Writes
-		s.expect(writes == host.DiskFull && writes.OnlyEvents(), "the primary says %q, which would keep erasures out too", writes)
+		s.expect(writes == replicaset.DiskFull && writes.OnlyEvents(), "the primary says %q, which would keep erasures out too", writes)
 		s.expect(s.ask(s.n1, wire.Primary).reply.RefusingWrites, "an answer doesn't say that events are refused")
 	})
 }
@@ -191,7 +191,7 @@ func TestAPrimaryThatHandsOverSaysThatItRefusesWrites(t *testing.T) {
 		s.offer(s.n1)
 		s.run(10 * time.Millisecond)
 		s.n3.memoryFull = true
-		s.until("a refusal", func() bool { return s.n1.view(0).Writes == host.MemoryFull })
+		s.until("a refusal", func() bool { return s.n1.view(0).Writes == replicaset.MemoryFull })
 		s.expect(s.ask(s.n1, wire.Primary).reply.RefusingWrites, "an answer doesn't say that events are refused")
 		s.planner.want(0, 2, 1, 3)
 		s.until("a handover", func() bool { return s.n1.view(0).Successor != 0 })

@@ -7,7 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -150,8 +150,8 @@ func TestASteadyLoadNeverHurriesACheckpoint(t *testing.T) {
 }
 
 // watchHeartbeats calls see for each one that is sent in the next second.
-func (s *story) watchHeartbeats(see func(*host.Frame)) {
-	s.network.filter = func(f *host.Frame) bool {
+func (s *story) watchHeartbeats(see func(*replicaset.Frame)) {
+	s.network.filter = func(f *replicaset.Frame) bool {
 		if f.Heartbeat != nil {
 			see(f)
 		}
@@ -164,7 +164,7 @@ func (s *story) watchHeartbeats(see func(*host.Frame)) {
 func TestAFleetsWitnessesFallSilentOnceTheClocksAgree(t *testing.T) {
 	tellOnce(t, smallFleet, func(s *story) {
 		s.run(5 * time.Second)
-		s.watchHeartbeats(func(f *host.Frame) {
+		s.watchHeartbeats(func(f *replicaset.Frame) {
 			s.expect(slices.Contains(s.node(f.From).process.shards.Peers(f.From), f.To), "n%d still sends heartbeats to n%d", f.From, f.To)
 		})
 	})
@@ -177,7 +177,7 @@ func TestABusyFleetsHeartbeatsShareItsRoundsPackets(t *testing.T) {
 		w, all, sharing := s.newWriters(2, 10), 0, 0
 		w.start(3000)
 		s.run(time.Second / 2)
-		s.watchHeartbeats(func(f *host.Frame) {
+		s.watchHeartbeats(func(f *replicaset.Frame) {
 			all++
 			if f.SharesPacket {
 				sharing++

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -46,16 +46,16 @@ func TestRulesThatWereLostWithAnEpochAreLoggedAgain(t *testing.T) {
 
 func TestANewCommandIsTurnedAwayUntilItsShardHasTheRules(t *testing.T) {
 	tell(t, beforeUpgrade, func(s *story) {
-		refusal := func() host.Refusal { return s.n1.view(0).RefusalOf([]byte{byte(codec.KindRepair)}) }
-		s.expect(refusal() == host.OldRules && refusal().Status() == wire.Unavailable, "before the switch it got %q", refusal())
+		refusal := func() replicaset.Refusal { return s.n1.view(0).RefusalOf([]byte{byte(codec.KindRepair)}) }
+		s.expect(refusal() == replicaset.OldRules && refusal().Status() == wire.Unavailable, "before the switch it got %q", refusal())
 
 		held := s.intercept(0, 1, replica.Ack)
 		s.planner.raiseRules()
 		s.tellOnly(s.n1)
 		s.offer(s.n1)
-		s.expect(refusal() == host.OldRules, "before the switch had committed it got %q", refusal())
+		s.expect(refusal() == replicaset.OldRules, "before the switch had committed it got %q", refusal())
 
 		held.lift()
-		s.until("its turn", func() bool { return refusal() == host.Accepted })
+		s.until("its turn", func() bool { return refusal() == replicaset.Accepted })
 	})
 }

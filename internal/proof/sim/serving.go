@@ -9,7 +9,7 @@ import (
 
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/serve"
+	"github.com/latelydb/lately/internal/requests"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -21,11 +21,11 @@ const (
 	refusalsPerAnswer = 20
 )
 
-// serving is a process's shell around package serve. It has one event loop for requests, and applies entries on another
+// serving is a process's shell around package requests. It has one event loop for requests, and applies entries on another
 // unless the shape has oneCore.
 type serving struct {
-	server *serve.Server
-	worker *serve.Worker
+	server *requests.Server
+	worker *requests.Worker
 
 	// connections are the clients' open ones, and ready are those with requests that the loop has yet to read.
 	connections []*connection
@@ -57,10 +57,10 @@ type serving struct {
 type appliedEntry struct{ data, outcomes []byte }
 
 func (p *process) startServing() {
-	p.server = serve.New(serve.Config{
+	p.server = requests.New(requests.Config{
 		Self: p.id, Map: p.shards, ReadPath: p.host.ReadPath(), Clock: loopClock{p}, Metrics: loopCosts{p},
 		MemoryBudget: cmp.Or(p.c.memoryBudget, memoryBudget), MemoryUsed: p.memoryUsed,
-		Defer: func(r serve.DeferredRead) {
+		Defer: func(r requests.DeferredRead) {
 			p.later(time.Millisecond, func() { p.server.AnswerDeferred(r, wire.MaxMessageBytes) })
 		},
 		ReadPages: p.readPages, NeverQuiet: p.c.round > 0 && !p.c.crowded,
@@ -86,7 +86,7 @@ func (p *process) endHotPeriod() {
 	p.later(time.Second, p.endHotPeriod)
 }
 
-func (p *process) newSession(conn serve.Conn) *serve.Session {
+func (p *process) newSession(conn requests.Conn) *requests.Session {
 	return p.server.NewSession(conn, func() wire.Rights { return wire.RightRead | wire.RightWrite | wire.RightAdmin }, func(string) {})
 }
 
@@ -101,7 +101,7 @@ func (p *process) endSession(k *requestQueue) {
 	})
 }
 
-func (p *process) receiveRequest(worker *serve.Worker, session *serve.Session, message []byte, notBefore flow.Instant) {
+func (p *process) receiveRequest(worker *requests.Worker, session *requests.Session, message []byte, notBefore flow.Instant) {
 	if err := worker.Receive(session, message, notBefore); err != nil {
 		p.c.fail("crash", "%v can't decode a request: %v", p, err)
 	}
@@ -214,7 +214,7 @@ func (p *process) scheduleWake() {
 
 // entryApplied takes the outcomes of an entry that this node has proposed.
 func (p *process) entryApplied(token any, at replica.Position, outcomes []byte, known codec.KnownClaims) {
-	proposal := token.(*serve.Proposal)
+	proposal := token.(*requests.Proposal)
 	p.applied = append(p.applied, appliedEntry{bytes.Clone(proposal.Data), bytes.Clone(outcomes)})
 	p.worker.Applied(proposal, at, outcomes, known)
 }
@@ -251,7 +251,7 @@ func (k loopClock) WallMs() int64 {
 	return wallMs
 }
 
-// loopCosts implements serve.Metrics, and charges the present turn for its work.
+// loopCosts implements requests.Metrics, and charges the present turn for its work.
 type loopCosts struct{ p *process }
 
 func (m loopCosts) spend(cost time.Duration) {

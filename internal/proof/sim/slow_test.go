@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/proof/slowtest"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -210,9 +210,9 @@ func TestNodesWithEqualCPUQuotasKeepTheirPrimaries(t *testing.T) {
 }
 
 func TestANodeYieldsToAnotherProgramOnlyIfItsPeersAreBetterOff(t *testing.T) {
-	crowded, full, alone := host.CPUUse{Others: 0.5}, host.CPUUse{}, host.CPUUse{Idle: 0.3}
+	crowded, full, alone := replicaset.CPUUse{Others: 0.5}, replicaset.CPUUse{}, replicaset.CPUUse{Idle: 0.3}
 	for name, c := range map[string]struct {
-		own, peers          host.CPUUse
+		own, peers          replicaset.CPUUse
 		delaysReads, yields bool
 	}{
 		"its core is taken":     {crowded, alone, true, true},
@@ -225,7 +225,7 @@ func TestANodeYieldsToAnotherProgramOnlyIfItsPeersAreBetterOff(t *testing.T) {
 				share, before := s.shardsLedBy(s.n1), s.epochs()
 				for range 60 { // which outlasts a probation
 					for _, m := range s.machines {
-						use := map[bool]host.CPUUse{true: c.own, false: c.peers}[m == s.n1]
+						use := map[bool]replicaset.CPUUse{true: c.own, false: c.peers}[m == s.n1]
 						m.process.step(func() { m.process.host.NoteCPUUse(use, c.delaysReads && s.shardsLedBy(m) > 0) })
 					}
 					s.run(200 * time.Millisecond)

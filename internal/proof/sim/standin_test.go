@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -27,7 +27,7 @@ func TestNoCheckOfACrowdNoticesAFailedNode(t *testing.T) {
 				s.run(time.Second)
 				w.timeout, w.deadline = 10*time.Millisecond, 10*time.Millisecond
 				exchanges := 0
-				s.watch(func(f *host.Frame) {
+				s.watch(func(f *replicaset.Frame) {
 					for _, m := range f.Messages {
 						if m.Kind == replica.Level {
 							exchanges++

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -118,7 +118,7 @@ func (s *story) neverLeads(m *machine, span time.Duration) {
 	s.expect(!s.runUntil(span, func() bool { return s.leads(m) && m.view(0).Epoch > epoch }), "%v was elected", m)
 }
 
-func (s *story) state(m *machine) host.CopyStatus {
+func (s *story) state(m *machine) replicaset.CopyStatus {
 	status, _ := m.status(0)
 	return status
 }
@@ -257,12 +257,12 @@ func (r *rule) deliver() {
 	}
 }
 
-func (s *story) filter(f *host.Frame) bool {
+func (s *story) filter(f *replicaset.Frame) bool {
 	for _, r := range s.rules {
 		if r.from != 0 && r.from != f.From || r.to != 0 && r.to != f.To {
 			continue
 		}
-		taken := host.Frame{From: f.From, To: f.To, Incarnation: f.Incarnation, Known: f.Known, DeferSync: f.DeferSync}
+		taken := replicaset.Frame{From: f.From, To: f.To, Incarnation: f.Incarnation, Known: f.Known, DeferSync: f.DeferSync}
 		if slices.Contains(r.kinds, heartbeats) {
 			taken.Heartbeat, f.Heartbeat = f.Heartbeat, nil
 			f.Ping, f.Pong = 0, 0
@@ -281,8 +281,8 @@ func (s *story) filter(f *host.Frame) bool {
 }
 
 // watch calls see with every frame before the rules get it.
-func (s *story) watch(see func(*host.Frame)) {
-	s.network.filter = func(f *host.Frame) bool {
+func (s *story) watch(see func(*replicaset.Frame)) {
+	s.network.filter = func(f *replicaset.Frame) bool {
 		see(f)
 		return s.filter(f)
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/retry"
 )

@@ -5,7 +5,7 @@ var dataFileGuards = []guard{
 		"c.store.data.holdFor(c.Checkpoint, c.files)", ""},
 	{"a read keeps its data file from being overwritten", "store", "store/machinefiles.go",
 		"file.users.Add(-1) == 0", "file.users.Add(-1) >= 0"},
-	{"a copy with a damaged data file keeps its log", simulator, "host/checkpointer.go",
+	{"a copy with a damaged data file keeps its log", simulator, "replicaset/checkpointer.go",
 		" && g.machine.Damage() == nil", ""},
 	{"a damaged data file is sent to no peer", simulator, "store/dataformat.go",
 		"!bytes.Equal(trailer, s.dataTrailer(file.ID, checksum))", "bytes.Equal(trailer, nil)"},

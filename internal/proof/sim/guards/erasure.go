@@ -1,6 +1,6 @@
 package main
 
-const historyTests = "tools/history"
+const historyTests = "tools/backfill"
 
 var erasureGuards = []guard{
 	{"a shard refuses a cutoff that an event has passed", historyTests, "engine/cutoff.go",
@@ -13,9 +13,9 @@ var erasureGuards = []guard{
 		"v.upTo < st.newest || ", ""},
 	{"finishing an older erasure keeps a bucket that may have later events", historyTests, "engine/erase.go",
 		"c.Time <= st.cutoffs.olderUpTo", "false"},
-	{"an erasure has large copies checkpointed", simulator, "host/group.go",
+	{"an erasure has large copies checkpointed", simulator, "replicaset/group.go",
 		"t.ErasedAt != 0", "false"},
-	{"a purge replaces a checkpoint that was under way", simulator, "host/checkpointer.go",
+	{"a purge replaces a checkpoint that was under way", simulator, "replicaset/checkpointer.go",
 		"h.checkpointer.cutAt}", "h.now.Mono}"},
 	{"an erasure passes the cutoff that a failed call left on some shards", historyTests, "erasure/erase.go",
 		" || t.pending > last.Time", ""},

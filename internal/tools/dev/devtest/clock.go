@@ -48,7 +48,7 @@ func WithClocks(t testing.TB, options *dev.Options) Clocks {
 	dir := t.TempDir()
 	clock, shift, overlay := filepath.Join(dir, "clock.go"), filepath.Join(dir, "shift.go"), filepath.Join(dir, "overlay.json")
 	path, err := buildShared("lately-with-clocks", func(root, path string) error {
-		original, added := filepath.Join(root, "internal/node/clock.go"), filepath.Join(root, "internal/node/testshift.go")
+		original, added := filepath.Join(root, "internal/eventloop/clock.go"), filepath.Join(root, "internal/eventloop/testshift.go")
 		source, err := os.ReadFile(original)
 		return errors.Join(
 			err,

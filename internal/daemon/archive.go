@@ -1,0 +1,132 @@
+package daemon
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/latelydb/lately/internal/archive/ship"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/eventloop"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+const (
+	archiveProgressPath = "/v1/peer/archive"
+	// revocationWait is how long a revocation's reply waits for the archive.
+	revocationWait = 3 * time.Second
+	// stopReportWait outlasts a failover in the promoted cluster.
+	stopReportWait = 30 * time.Second
+)
+
+var errStandby = api.Errorf(api.CodeUnavailable, "this cluster is a standby, or is being restored from an archive")
+
+// openShipper returns the node's OnApplied, which is nil without an archive.
+func (m *member) openShipper() func(shardmap.ShardID, []replica.Entry) {
+	if m.config.Archive == nil {
+		return nil
+	}
+	m.shipper = ship.New(ship.Config{
+		Archive: m.config.Archive, Retention: m.config.ArchiveRetention, Self: m.id, Map: m.opened,
+		TailBytes: 64<<20 + m.config.MemoryBudget/32, Logger: m.log, Metrics: m.metrics,
+	})
+	return m.shipper.Applied
+}
+
+func (m *member) shipArchive(ctx context.Context) {
+	if m.shipper != nil {
+		neighbours := m.peers.WithIdleTimeout(time.Minute)
+		defer neighbours.Close()
+		m.shipper.Run(ctx, shippingNode{m.node, m, neighbours})
+	}
+}
+
+// shippingNode is a ship.Node.
+type shippingNode struct {
+	*eventloop.Node
+	member     *member
+	neighbours *admin.Client
+}
+
+func (n shippingNode) Map() *shardmap.Map              { return n.member.installed.Load() }
+func (n shippingNode) Replace(successor *shardmap.Map) { n.member.updateMap(successor) }
+
+func (n shippingNode) AskPeers(ctx context.Context, use func(*ship.Progress)) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	eachNode(peersOf(n.Map(), n.member.id), func(_ int, peer shardmap.Node) {
+		var theirs ship.Progress
+		if n.neighbours.At(n.member.addresses.of(peer)).Call(ctx, http.MethodPost, archiveProgressPath, n.member.id, &theirs) == nil {
+			use(&theirs)
+		}
+	})
+}
+
+// archiveProgress tells a peer of the shards that it holds.
+func (m *member) archiveProgress(_ *http.Request, peer shardmap.NodeID) (*ship.Progress, error) {
+	if m.shipper == nil {
+		return new(ship.Progress), nil
+	}
+	current := m.latest.Load()
+	return m.shipper.Progress(func(shard shardmap.ShardID) bool { return current.Group(shard).Holds(peer) }), nil
+}
+
+func (m *member) noteArchived(report *admin.Report) {
+	progress, _ := m.archiveProgress(nil, m.id) // it can't fail
+	for i := range report.Copies {
+		report.Copies[i].ArchivedUpTo = progress.Shards[report.Copies[i].Shard].AsOf
+	}
+}
+
+// archiveLacks reports whether the cluster has an archive, and a version of the map hasn't reached that within revocationWait.
+func (m *member) archiveLacks(ctx context.Context, version uint64) bool {
+	hasVersion := func(ctx context.Context, addr string) (progress *ship.Progress, err error) {
+		if addr == "" {
+			progress, err = m.archiveProgress(nil, 0)
+		} else {
+			err = m.peers.At(addr).Call(ctx, http.MethodPost, archiveProgressPath, 0, &progress)
+		}
+		if err == nil && progress.MapVersion < version {
+			err = api.Errorf(api.CodeUnavailable, "the archive is behind")
+		}
+		return progress, err
+	}
+	return m.shipper != nil && retry.Every(100*time.Millisecond, retry.NeverFinal).Within(ctx, revocationWait, func(ctx context.Context) error {
+		_, err := atCatalogPrimary(ctx, m, hasVersion)
+		return err
+	}) != nil
+}
+
+// successorOf returns the map of a standby that was promoted in a cluster's place, or nil. An archive that doesn't answer soon
+// must not keep the node from starting.
+func (s *server) successorOf(ctx context.Context, own *shardmap.Map) *shardmap.Map {
+	if s.config.Archive == nil || own.Restoring {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	_, successor, _ := s.config.Archive.TimelineOf(own).Survey(ctx) // the shipper reports failures
+	return successor
+}
+
+// reportStop runs on a replaced node whose directory is barred. The last such node ends the growth of the promoted cluster's gap.
+func (m *member) reportStop(ctx context.Context, own, promoted *shardmap.Map) {
+	ctx, cancel := context.WithTimeout(ctx, stopReportWait)
+	defer cancel()
+	allHaveStopped, err := m.config.Archive.TimelineOf(own).NoteStop(ctx, m.id, own)
+	if allHaveStopped {
+		err = m.tellEveryShard(ctx, promoted, codec.SourceStopped())
+	}
+	if err != nil {
+		m.log.Warn(`the promoted cluster may not learn that this node has stopped, and then needs "lately vouch" to end its gap`, "error", err)
+	}
+}
+
+func (m *member) mirror(r *http.Request, mirror catalog.Mirror) (changed, error) {
+	return m.change(r, catalog.Command{Mirror: &mirror})
+}

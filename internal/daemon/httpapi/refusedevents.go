@@ -1,0 +1,117 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/latelydb/lately/internal/daemon/security"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/apijson"
+)
+
+// The checks that an overloaded gateway refuses are attempts all the same, and during an attack they are most of them. An event in a batch
+// costs a small part of a check. So the gateway gathers the refused checks that save after, and saves their events in batches.
+const (
+	refusedGather = 20 * time.Millisecond
+	// refusedTimeout outlasts a failover.
+	refusedTimeout = 10 * time.Second
+	// Such events hold at most maxRefusedBytes. Each is charged twice its check's body, and bytesPerRefused.
+	maxRefusedBytes, bytesPerRefused = 48 << 20, 2 << 10
+)
+
+// refusedBatch holds the bodies of one token's refused checks, one after another.
+type refusedBatch struct {
+	mu     sync.Mutex
+	bodies []byte
+	sizes  []int
+}
+
+func refusedCharge(checks, bodyBytes int) int64 { return int64(checks*bytesPerRefused + 2*bodyBytes) }
+
+// keepEvent saves the event of a refused check later, if there is room and the check would have saved it after its answers.
+// Nodes push the events of hot keys back, so those have their own batches, and get only half of the room.
+func (g *Gateway) keepEvent(r *http.Request, body []byte, isHot bool) {
+	c := g.keeperOfEvent(r, body)
+	if c == nil {
+		return
+	}
+	batch, room := &c.refused, int64(maxRefusedBytes)
+	if isHot {
+		batch, room = &c.refusedAsHot, room/2
+	}
+	if g.refusedBytes.Load() >= room {
+		g.metrics.events(api.Result{Err: errOverloaded})
+		return
+	}
+	batch.mu.Lock()
+	defer batch.mu.Unlock()
+	if len(batch.sizes) == 0 && !g.goWith(c, func() { g.saveRefused(c, batch) }) {
+		return
+	}
+	g.refusedBytes.Add(refusedCharge(1, len(body)))
+	batch.bodies, batch.sizes = append(batch.bodies, body...), append(batch.sizes, len(body))
+}
+
+// keeperOfEvent returns the client that would save the event of a check if that were refused, or nil.
+func (g *Gateway) keeperOfEvent(r *http.Request, body []byte) *tokenClient {
+	if c := g.connectedClient(security.BearerToken(r)); c != nil && hasMember(body, "save", "after") && g.maySave(c, r) {
+		return c
+	}
+	return nil
+}
+
+// maySave reports whether the head of a request would have let its check save an event.
+func (g *Gateway) maySave(c *tokenClient, r *http.Request) bool {
+	return c.rights.Has(wire.RightRead|wire.RightWrite) && g.options.Browsers.Check(r) == nil && r.Header.Get(headerForward) == "" &&
+		g.storeOf(c.client.Map()).admit(r, c.client) == nil
+}
+
+// goWith runs a function in a goroutine that the client's and the gateway's Close wait for, unless the client is retired.
+func (g *Gateway) goWith(c *tokenClient, run func()) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if c.retired {
+		return false
+	}
+	c.users++
+	g.closing.Go(func() {
+		defer g.giveBack(c)
+		run()
+	})
+	return true
+}
+
+func (g *Gateway) saveRefused(c *tokenClient, batch *refusedBatch) {
+	time.Sleep(refusedGather)
+	batch.mu.Lock()
+	bodies, sizes := batch.bodies, batch.sizes
+	batch.bodies, batch.sizes = nil, nil
+	batch.mu.Unlock()
+	defer g.refusedBytes.Add(-refusedCharge(len(sizes), len(bodies)))
+
+	events := make([]api.Event, 0, len(sizes))
+	var buffers apijson.Buffers
+	for _, size := range sizes {
+		event, ok := buffers.EventSavedAfter(bodies[:size])
+		event.Fields, bodies = slices.Clone(event.Fields), bodies[size:]
+		switch {
+		case !ok:
+		case slices.ContainsFunc(event.Fields, func(f api.Field) bool { return schema.IsTooLong(f.Value) }):
+			// A batch would reject it, so a bot could hide its attempts behind a long string.
+			c.client.SaveAfter(new(event), g.metrics.laterResult)
+		default:
+			events = append(events, event)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), refusedTimeout)
+	defer cancel()
+	for part := range slices.Chunk(events, api.MaxEvents) {
+		results, _ := c.client.Record(ctx, part...) // each result has its own error
+		g.metrics.events(results...)
+	}
+}

@@ -1,0 +1,59 @@
+package httpapi_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/daemon/httpapi"
+	"github.com/latelydb/lately/internal/transport"
+)
+
+func TestAGatewaySavesTheEventsOfChecksThatItRefuses(t *testing.T) {
+	cluster, node := start(t, string(examples.Tallowmere))
+	log := slog.New(slog.DiscardHandler)
+	gateway := httpapi.NewGateway(transport.Config{Addrs: cluster.Addrs()}, httpapi.Options{}, httpapi.NewConnections(1, log, nil), log)
+	request := func(card, save string) (*http.Request, []byte) {
+		body, err := json.Marshal(object{"event": payment(card), "save": save, "questions": []object{attempts(card)}, "timeout_ms": 30_000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/check", bytes.NewReader(body)), body
+	}
+	first, _ := request(fresh(), "first")
+	answered := httptest.NewRecorder()
+	if gateway.ServeHTTP(answered, first); answered.Code != http.StatusOK {
+		t.Fatal(answered.Body)
+	}
+
+	saved, unsaved := fresh(), fresh()
+	for i := range 100 {
+		r, body := request(saved, "after")
+		r.Header.Set("Lately-Store", answered.Header().Get("Lately-Store"))
+		gateway.KeepEvent(r, body, i%2 == 0)
+		gateway.KeepEvent(r, body, false) // its caller's retry
+	}
+	for _, save := range []string{"no", "first"} {
+		r, body := request(unsaved, save)
+		gateway.KeepEvent(r, bytes.Replace(body, []byte(`"id":`), []byte(`"save":"after","id":`), 1), false)
+	}
+	for name, value := range map[string]string{"Lately-Store": "another", "Lately-Forward": "no", "Sec-Fetch-Site": "cross-site"} {
+		r, body := request(unsaved, "after")
+		r.Header.Set(name, value)
+		gateway.KeepEvent(r, body, false)
+	}
+	r, body := request(unsaved, "after")
+	gateway.KeepEvent(r, body[:len(body)-1], false)
+
+	r, body = request(saved, "after")
+	gateway.KeepEvent(r, bytes.Replace(body, []byte(`"id":`), []byte(`"account_id":"`+strings.Repeat("x", 2000)+`","id":`), 1), false)
+
+	gateway.Close()
+	node.ask(attempts(saved)).values("101")
+	node.ask(attempts(unsaved)).values("0")
+}

@@ -1,0 +1,111 @@
+package daemon
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+const (
+	// unreadyAfter is how long a copy may be behind or without a primary before that counts against its node. It outlasts a failover.
+	unreadyAfter = 5 * time.Second
+	// cutOffAfter is how long a peer must be silent before that can't be put down to load.
+	cutOffAfter = 2 * replica.LeaseTime
+	// readinessInterval is short enough to see the progress of a copy that is catching up.
+	readinessInterval = unreadyAfter / 20
+)
+
+func (m *member) ready(*http.Request) (string, error) {
+	if m.stopping.Load() {
+		return "", errStopping
+	}
+	if _, ready := m.assess(); !ready {
+		return "", api.Errorf(api.CodeUnavailable, "some of this node's copies are catching up, or wait for a primary")
+	}
+	return "ready", nil
+}
+
+// assess gives the node's report, and whether it is ready.
+func (m *member) assess() (admin.Report, bool) {
+	m.readiness.mu.Lock()
+	defer m.readiness.mu.Unlock()
+	caughtUp, report := m.node.Ready(), m.node.Status()
+	return report, m.readiness.update(time.Now(), caughtUp, &report)
+}
+
+// watchReadiness keeps the copies' history current while nobody asks whether the node is ready.
+func (m *member) watchReadiness(ctx context.Context) {
+	every(ctx, readinessInterval, func() { m.assess() })
+}
+
+// readiness tells a passing delay from trouble. On a busy node some copy or other is often a moment behind, as all
+// are after a handover, and a load balancer that dropped the node for it would do so at the peak. So a node is first
+// ready when all its copies have caught up at once, and stays so until one of them has been stuck for the whole grace,
+// or has lost its majority.
+type readiness struct {
+	self   shardmap.NodeID
+	opened *shardmap.Map // the map at the start
+
+	mu       sync.Mutex
+	wasReady bool
+	copies   map[shardmap.ShardID]copyHistory
+	// clockAgreed is when the node's clock was last seen to agree with its peers'.
+	clockAgreed time.Time
+}
+
+type copyHistory struct {
+	epoch, applied uint64
+	voters         []shardmap.NodeID
+	changedAt      time.Time // when the epoch or the voters last changed
+	healthyAt      time.Time // when the copy last did its part, or had none to do
+}
+
+// update notes a report, marks its copies that are Settling, and reports whether the node is ready.
+func (r *readiness) update(now time.Time, caughtUp bool, report *admin.Report) bool {
+	r.wasReady = r.wasReady || caughtUp
+	if !report.ClockInDoubt {
+		r.clockAgreed = now
+	}
+	ready := r.wasReady && !report.Leaving && now.Sub(r.clockAgreed) < unreadyAfter
+	copies := make(map[shardmap.ShardID]copyHistory, len(report.Copies))
+	for i := range report.Copies {
+		c := &report.Copies[i]
+		history, known := r.copies[c.Shard]
+		if history.epoch != c.Epoch || !slices.Equal(history.voters, c.Voters) {
+			history.epoch, history.voters, history.changedAt = c.Epoch, c.Voters, now
+		}
+		// No majority needs a copy that is being made for a move. One that the node had before its restart is needed at once.
+		beingMade := !known || !slices.Contains(c.Voters, r.self)
+		restarting := !r.wasReady && slices.Contains(r.opened.Group(c.Shard).Have, r.self)
+		// Under enough load a secondary stays behind for as long as the load lasts. It is healthy if it keeps applying.
+		keepsApplying := c.Wait == string(replica.WaitForCatchUp) && c.Applied > history.applied && now.Sub(history.healthyAt) < unreadyAfter
+		history.applied = c.Applied
+		if c.Wait == "" || keepsApplying || (beingMade && !restarting) {
+			history.healthyAt = now
+		}
+		copies[c.Shard] = history
+		withinGrace := now.Sub(history.healthyAt) < unreadyAfter && !cutOff(c, report.Peers)
+		c.Settling = withinGrace && !restarting && now.Sub(history.changedAt) < unreadyAfter
+		ready = ready && withinGrace
+	}
+	r.copies = copies
+	return ready
+}
+
+// cutOff reports whether a copy waits while half of its voters are silent, which won't pass by itself.
+func cutOff(c *admin.CopyReport, peers []admin.PeerReport) bool {
+	silent := 0
+	for _, peer := range peers {
+		if peer.SilentMs > cutOffAfter.Milliseconds() && slices.Contains(c.Voters, peer.ID) {
+			silent++
+		}
+	}
+	return c.Wait != "" && silent > 0 && 2*silent >= len(c.Voters)
+}

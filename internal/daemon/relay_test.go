@@ -1,0 +1,129 @@
+package daemon_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+func TestAClientThatCantReachAPrimaryGoesThroughAPeer(t *testing.T) {
+	c, _, tokens := startSecure(t)
+	c.awaitSettled(3)
+	var healed atomic.Bool
+	direct := make(chan struct{}, 1)
+	dial := func(token string) *transport.Client {
+		client, err := transport.Dial(c.ctx(), transport.Config{
+			Addrs: c.Addrs()[1:], Token: token, TLS: c.options.TLS, Timeout: testTimeout,
+			DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+				if addr == c.Addrs()[0] && !healed.Load() {
+					return nil, syscall.EHOSTUNREACH
+				}
+				if addr == c.Addrs()[0] {
+					select {
+					case direct <- struct{}{}:
+					default:
+					}
+				}
+				return new(net.Dialer).DialContext(ctx, network, addr)
+			},
+		})
+		c.must(err)
+		t.Cleanup(func() { _ = client.Close() })
+		return client
+	}
+	client, reader := dial(tokens["admin"]), dial(tokens["read"])
+	c.save(client)
+	c.verify(reader)
+
+	results, _ := reader.Record(c.ctx(), c.nextRound()...)
+	c.rounds--
+	for _, r := range results {
+		if r.Err == nil || r.Err.Code != api.CodeForbidden {
+			t.Fatalf("a token that may only read got %+v", r)
+		}
+	}
+
+	healed.Store(true)
+	select {
+	case <-direct:
+	case <-c.ctx().Done():
+		t.Fatal("no client tried the direct path again")
+	}
+	c.save(client)
+	c.verify(reader)
+}
+
+func TestARelayNeedsATokenAndLeadsOnlyToNodes(t *testing.T) {
+	c, _, tokens := startSecure(t)
+	shards := c.currentMap()
+	relay, target := shards.Nodes[0], shards.Nodes[1]
+	status := func(err error) int {
+		if refused, ok := errors.AsType[*wire.RefusedError](err); ok {
+			return refused.StatusCode
+		}
+		return 0
+	}
+	dialer := wire.Dialer{Cluster: shards.Cluster, TLS: c.options.TLS}
+	if _, err := dialer.Through(relay.Addr, relay.ID, 99).Dial(c.ctx(), target.Addr, 99, wire.Client); status(err) != http.StatusUnauthorized {
+		t.Errorf("without a token: %v", err)
+	}
+	dialer.Token = tokens["admin"]
+	if _, err := dialer.Through(relay.Addr, relay.ID, 99).Dial(c.ctx(), target.Addr, 99, wire.Client); status(err) != http.StatusServiceUnavailable {
+		t.Errorf("to a node that the map lacks: %v", err)
+	}
+	if _, err := dialer.Through(relay.Addr, relay.ID, target.ID).Dial(c.ctx(), target.Addr, target.ID, wire.Log); status(err) != http.StatusForbidden {
+		t.Errorf("posing as a peer: %v", err)
+	}
+}
+
+// unrelayed fails a request for a relay.
+type unrelayed struct {
+	net.Conn
+	asked *atomic.Bool
+}
+
+func (c unrelayed) Write(p []byte) (int, error) {
+	if bytes.Contains(p, []byte("Lately-Purpose: relay")) {
+		c.asked.Store(true)
+		return 0, errors.ErrUnsupported
+	}
+	return c.Conn.Write(p)
+}
+
+func TestAFarClientReconnectsThoughNoNodeRelays(t *testing.T) {
+	c := start(t, dev.Options{Nodes: 3})
+	c.awaitSettled(3)
+	var askedForRelay atomic.Bool
+	client, err := transport.Dial(c.ctx(), transport.Config{
+		Addrs: c.Addrs()[1:], Timeout: testTimeout,
+		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if addr == c.Addrs()[0] {
+				if !askedForRelay.Load() {
+					return nil, syscall.EHOSTUNREACH
+				}
+				retry.Sleep(ctx, 600*time.Millisecond)
+			}
+			conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return unrelayed{conn, &askedForRelay}, nil
+		},
+	})
+	c.must(err)
+	defer client.Close()
+	c.save(client)
+	c.verify(client)
+}

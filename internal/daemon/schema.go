@@ -1,0 +1,109 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/health"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+// schemaTimeout outlasts a failover.
+const schemaTimeout = 8 * time.Second
+
+func (m *member) schema(*http.Request) (*schema.Schema, error) { return m.latest.Load().Schema, nil }
+
+func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admin.SchemaResult, error) {
+	var result admin.SchemaResult
+	wanted, err := schema.Parse([]byte(request.YAML))
+	if err != nil {
+		return result, api.Errorf(api.CodeInvalid, "%v", err)
+	}
+	current, err := m.mapWithNewestSchema(r.Context())
+	switch {
+	case err != nil:
+		return result, err
+	case current.Restoring:
+		return result, api.Errorf(api.CodeInvalid, "the schema can't change while a backup is being restored")
+	}
+	next, changes, err := schema.Evolve(catalog.SchemaToEvolve(current), wanted, request.AllowDrop)
+	result = admin.SchemaResult{Version: current.Schema.Version, Changes: changes}
+	if refusal := checkRules(current, catalog.Command{Schema: cmp.Or(next, wanted)}); refusal != nil {
+		return result, refusal
+	}
+	switch {
+	case err != nil:
+		return result, api.Errorf(api.CodeInvalid, "%v", err)
+	case request.DryRun:
+		return result, nil
+	case len(changes) == 0:
+		return result, m.awaitSchema(r.Context(), result.Version)
+	case request.IfVersion != 0 && request.IfVersion != result.Version:
+		return result, api.Errorf(api.CodeInvalid, "the schema has changed meanwhile, to version %d; look at the difference again", result.Version)
+	}
+	next.RememberFields(current.Schema)
+	if _, err := m.propose(r.Context(), catalog.Command{Schema: next}); err != nil {
+		return result, err
+	}
+	auditTarget(r, fmt.Sprint("version ", next.Version))
+	result.Version = next.Version
+	return result, m.awaitSchema(r.Context(), next.Version)
+}
+
+// awaitSchema returns once every shard has logged a version of the schema, so that no event acknowledged afterwards misses
+// a new object. If an entity type is new, every shard must also know that.
+func (m *member) awaitSchema(ctx context.Context, version uint32) error {
+	return retry.Within(ctx, schemaTimeout, func(ctx context.Context) error {
+		survey := m.survey(ctx)
+		lacking := survey.LackingSchema(version)
+		if current := m.latest.Load(); reachesAllSenders(survey, version) {
+			if min(version, newestTypeOf(current)) > current.SchemaInForce {
+				if _, err := m.propose(ctx, catalog.Command{SchemaInForce: version}); err != nil {
+					return err
+				}
+			}
+			lacking = survey.UnawareOfSchema(min(version, newestTypeOf(current)))
+		}
+		if lacking == nil {
+			return nil
+		}
+		return api.Errorf(api.CodeUnavailable, "schema version %d is recorded, but not yet in force in %s, which take it as soon as they serve",
+			version, health.Groups(lacking))
+	})
+}
+
+// reachesAllSenders reports whether no primary acknowledges events of an earlier version any more. Until an operator has vouched,
+// the nodes that a recovery gave up may.
+func reachesAllSenders(survey *health.Survey, version uint32) bool {
+	return survey.LackingSchema(version) == nil && survey.AwaitingVouch() == nil
+}
+
+// newestTypeOf returns the version that last added an entity type, or 0 if none needs to be confirmed to the shards.
+func newestTypeOf(current *shardmap.Map) (version uint32) {
+	for _, e := range current.Schema.Entities {
+		if e.AddedIn > 1 {
+			version = max(version, e.AddedIn)
+		}
+	}
+	return version
+}
+
+// confirmNewTypes does what an apply that failed has left undone, whenever this node leads the catalog. A new entity type
+// is incomplete until the map says that every shard has it.
+func (m *member) confirmNewTypes(ctx context.Context) {
+	every(ctx, time.Second, func() {
+		current := m.latest.Load()
+		if version := newestTypeOf(current); version > current.SchemaInForce && !current.Restoring && m.node.Leads(shardmap.Catalog) &&
+			m.checkSwitched() == nil && reachesAllSenders(m.survey(ctx), version) {
+			m.proposeAsLeader(ctx, catalog.Command{SchemaInForce: version})
+		}
+	})
+}

@@ -1,0 +1,99 @@
+package eventloop
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/requests"
+	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// taskQueue holds the committed entries that wait for a loop to apply them.
+type taskQueue struct {
+	count atomic.Int64
+
+	mu    sync.Mutex
+	tasks flow.ApplyQueue[*store.Task]
+}
+
+func (q *taskQueue) empty() bool { return q.count.Load() == 0 }
+
+func (q *taskQueue) push(at flow.Instant, tasks []*store.Task) {
+	if len(tasks) == 0 {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, t := range tasks {
+		q.tasks.Push(at, t, t.Bytes(), t.Awaited)
+	}
+	q.count.Add(int64(len(tasks)))
+}
+
+// take fills an empty batch with about as many tasks as take the time to apply.
+func (q *taskQueue) take(at flow.Instant, batch []*store.Task, within time.Duration) []*store.Task {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	batch = q.tasks.Take(at, batch, within)
+	q.count.Add(-int64(len(batch)))
+	return batch
+}
+
+func (q *taskQueue) backlog(at flow.Instant) flow.ApplyBacklog {
+	if q.empty() {
+		return flow.ApplyBacklog{}
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.tasks.Backlog(at)
+}
+
+// apply runs at least one batch of tasks, if there is any, and more until a time.
+func (l *loop) apply(until flow.Instant) {
+	n := l.node
+	for at := now().Mono; !n.tasks.empty(); {
+		l.batch = n.tasks.take(at, l.batch, max(until-at, flow.MinSlice))
+		l.applier.Run(l.batch)
+		l.batch = slices.DeleteFunc(l.batch, n.adoptFor)
+		for _, t := range l.batch {
+			n.finishTask(t)
+		}
+		n.inbox.addApplied(l.batch)
+		l.batch = slices.Delete(l.batch, 0, len(l.batch))
+		if at = now().Mono; until-at < flow.MinSlice/2 {
+			return
+		}
+	}
+}
+
+// entryApplied passes an entry's result to whoever proposed it on this node.
+func (l *loop) entryApplied(token any, at replica.Position, result []byte, known codec.KnownClaims) {
+	switch token := token.(type) {
+	case *requests.Proposal:
+		l.worker.Applied(token, at, result, known)
+	case adminCall:
+		token.succeed(result)
+	}
+}
+
+func (n *Node) finishTask(t *store.Task) {
+	if t.Snapshot != nil {
+		n.snapshots <- t.Snapshot // there is only ever one
+	}
+	if t.Err != nil && !errors.Is(t.Err, store.ErrRetired) {
+		n.log.Error("a copy's log or data files can't be read back", "group", t.Group.String(), "error", t.Err)
+	}
+	n.announceCatalog(t.Machine)
+}
+
+func (n *Node) announceCatalog(m *store.Machine) {
+	if published := m.Map(); published != nil {
+		n.config.OnCatalog(published)
+	}
+}

@@ -1,0 +1,54 @@
+package eventloop
+
+import (
+	"context"
+	"io"
+
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
+)
+
+// This file has what package ship needs of a node.
+
+// Serves is Leads, for a group that has also applied the map's rules and a schema, on a node that trusts its clock.
+func (n *Node) Serves(group shardmap.ShardID) bool {
+	v := n.readPath.View(group)
+	return v != nil && n.Leads(group) && n.readPath.TrustsClock(now()) &&
+		(group == shardmap.Catalog || v.Rules >= n.shards.Load().Rules && v.SchemaVersion != 0)
+}
+
+// CatalogAfter is as in store.Machine. It returns nothing if the node has no copy of the catalog.
+func (n *Node) CatalogAfter(index replica.Index) (replica.Index, *shardmap.Map, []catalog.Job) {
+	if v := n.readPath.View(shardmap.Catalog); v != nil {
+		return v.Machine.CatalogAfter(index)
+	}
+	return index, nil, nil
+}
+
+// SendCheckpoint streams a shard's checkpoint, at the pace of bulk work. It first writes a new one, unless the last suffices.
+// That of a shard with data files never does, since those may still hold what was erased before it. wants is as in Store.SendSome.
+func (n *Node) SendCheckpoint(ctx context.Context, shard shardmap.ShardID, suffices func(replica.Base) bool, out io.Writer, wants func(file uint64) bool) error {
+	var hasOne bool
+	n.step(func(h *replicaset.Host) {
+		last, found := h.Checkpoint(shard)
+		hasOne = found && suffices(last.Base) && len(n.readPath.View(shard).Machine.Files()) == 0
+	})
+	if !hasOne {
+		if err := n.awaitCheckpoint(ctx, shard, func() {}); err != nil {
+			return err
+		}
+	}
+	return n.sendCheckpoint(shard, pacedWriter{out, n.bulk.newPacer(false)}, wants)
+}
+
+type pacedWriter struct {
+	io.Writer
+	pacer *pacer
+}
+
+func (w pacedWriter) Write(p []byte) (int, error) {
+	w.pacer.pause()
+	return w.Writer.Write(p)
+}

@@ -1,0 +1,148 @@
+package eventloop
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"reflect"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	plan "github.com/latelydb/lately/internal/cluster/placement"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// openWithCards opens a single node with two shards, which is always short of memory. Shard 0 has cards that stay, and
+// shard 1 has some that expire in a second. The node's checkpoints wait at their first pause until resume is called.
+func openWithCards(t *testing.T) (n *Node, resume func()) {
+	s, err := schema.Parse([]byte(`
+fields: {kept: string, brief: string}
+entities:
+  kept: {key: kept, objects: {n: {counter: {}, keep: 1h, bucket: 1m}}}
+  brief: {key: brief, objects: {n: {counter: {}, keep: 1s, bucket: 1s}}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Version = 1
+	m := &shardmap.Map{
+		Cluster: [16]byte{1}, Version: 1, Schema: s, Rules: codec.NewestRules,
+		Nodes: []shardmap.Node{{ID: 1, Name: "n1", State: shardmap.Active}},
+	}
+	plan.First(m, 2)
+	n, err = Open(Config{
+		Self: 1, Map: m, Fresh: true, Dir: t.TempDir(), MarkDir: t.TempDir(), MemoryBudget: 1,
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), OnCatalog: func(*shardmap.Map) {},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.bulk.mu.Lock()
+	resume = sync.OnceFunc(n.bulk.mu.Unlock)
+	t.Cleanup(func() {
+		resume()
+		if err := n.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	waitFor(t, n, "the start", func(*replicaset.Host) bool {
+		return n.Leads(0) && n.Leads(1) && n.readPath.View(0).SchemaVersion == 1 && n.readPath.View(1).SchemaVersion == 1
+	})
+	saveCards(t, n, 0, "kept", 20_000)
+	return n, resume
+}
+
+func saveCards(t *testing.T, n *Node, shard shardmap.ShardID, field string, count int) {
+	m := n.shards.Load()
+	c := codec.New(m.Schema, m.Secret, len(m.Shards))
+	encoder := c.NewEncoder()
+	var builder codec.Builder
+	builder.ResetLive(c)
+	for i := range count {
+		id := fmt.Sprint(field, i)
+		updates, _, _, err := encoder.Append(nil, nil, &api.Event{ID: id, Time: time.Now(), Fields: []api.Field{api.String(field, id)}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if updates[0].Shard == int(shard) {
+			builder.Add(updates[0].Data)
+		}
+	}
+	n.step(func(h *replicaset.Host) { h.Propose(shard, codec.AppendCommand(nil, builder.AppendTo(nil)), nil, nil) })
+	waitFor(t, n, "saving", func(*replicaset.Host) bool { return n.readPath.View(shard).Machine.Shard.Stats().IDs > 0 })
+}
+
+func waitFor(t *testing.T, n *Node, what string, satisfied func(*replicaset.Host) bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := n.await(ctx, satisfied); err != nil {
+		t.Fatalf("waiting for %s: %v", what, err)
+	}
+}
+
+func TestTheSweepGoesOnWhileACheckpointWaits(t *testing.T) {
+	t.Parallel()
+	n, _ := openWithCards(t)
+	n.step(func(h *replicaset.Host) { h.RequestCheckpoint(0) })
+	waitFor(t, n, "the checkpoint's start", func(*replicaset.Host) bool { return n.checkpointSteps.Load() > 0 })
+	saveCards(t, n, 1, "brief", 100)
+	waitFor(t, n, "the sweep", func(h *replicaset.Host) bool {
+		h.Propose(1, nil, nil, nil) // data expires by the log's time
+		return n.readPath.View(1).Machine.Shard.Stats().Entities == 0
+	})
+}
+
+func TestABackupShowsProgressWhileItsCheckpointIsWritten(t *testing.T) {
+	t.Parallel()
+	n, resume := openWithCards(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	signs := 0
+	err := n.Backup(ctx, 0, io.Discard, func() {
+		signs++
+		resume()
+	})
+	if err != nil || signs == 0 {
+		t.Errorf("the backup gave %v, after %d signs of progress", err, signs)
+	}
+}
+
+func TestANodeSlowsItsBulkWorkOnlyWhileItsLoopsAreBusy(t *testing.T) {
+	t.Parallel()
+	n, resume := openWithCards(t)
+	resume()
+	slowdowns := func(h *replicaset.Host) (moves, catchingUp float64) {
+		return math.Float64frombits(n.bulk.slowdown.Load()), reflect.ValueOf(h).Elem().FieldByName("catchUp").FieldByName("slowdown").Float()
+	}
+	waitFor(t, n, "the slowdown", func(h *replicaset.Host) bool {
+		n.loops.busy.Add(int64(time.Hour))
+		return min(slowdowns(h)) > 4
+	})
+	waitFor(t, n, "its end", func(h *replicaset.Host) bool { return max(slowdowns(h)) < 2 })
+}
+
+func TestAPacedNodeSweepsLessOftenAndSpreadsEachPass(t *testing.T) {
+	n := &Node{pool: engine.NewPool(), config: Config{MemoryBudget: 1 << 30}}
+	for paced, interval := range map[bool]time.Duration{false: sweepEvery, true: pacedSweepEvery} {
+		n.loops.paced.Store(paced)
+		began, s := time.Now(), sweeper{node: n}
+		s.beginPass(began)
+		if s.pause != interval/fewestSweepPauses {
+			t.Errorf("paced is %t, and the slices are %v apart", paced, s.pause)
+		}
+		s.endPass(began.Add(interval / 2))
+		if s.isDue(began.Add(interval-time.Second)) || !s.isDue(began.Add(interval)) {
+			t.Errorf("paced is %t, and the next pass is not due after %v", paced, interval)
+		}
+	}
+}

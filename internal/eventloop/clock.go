@@ -1,0 +1,48 @@
+package eventloop
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/replicaset"
+)
+
+// Leases need a clock that runs through suspend, which Go's monotonic clock
+// doesn't, and asking the kernel for one is a system call on every read. But a
+// suspend also moves the wall clock away from Go's monotonic one. So Go's clock
+// is used for as long as those two keep step, and set anew when they don't.
+type anchor struct {
+	at         time.Time
+	wall, boot time.Duration
+}
+
+const anchorSlack = time.Millisecond
+
+var clockAnchor atomic.Pointer[anchor]
+
+// systemClock is the machine's clock, for readers.
+type systemClock struct{}
+
+func (systemClock) WallMs() int64       { return time.Now().UnixMilli() }
+func (systemClock) Mono() time.Duration { return now().Mono }
+
+func now() replicaset.Time { return anchoredTime(&clockAnchor, sinceBoot) }
+
+func anchoredTime(current *atomic.Pointer[anchor], readBoot func() time.Duration) replicaset.Time {
+	t := time.Now()
+	if a := current.Load(); a != nil {
+		elapsed := t.Sub(a.at)
+		step := time.Duration(t.UnixNano()) - a.wall - elapsed
+		if step.Abs() < anchorSlack {
+			return replicaset.Time{Mono: a.boot + elapsed, WallMs: t.UnixMilli()}
+		}
+	}
+	// An anchor is only good if nothing came between its two readings. The kernel's own reading is right however long
+	// it took, so where the system call is always slow, every caller pays for one.
+	boot := readBoot()
+	after := time.Now()
+	if after.Sub(t) < anchorSlack/10 {
+		current.Store(&anchor{t, time.Duration(t.UnixNano()), boot})
+	}
+	return replicaset.Time{Mono: boot, WallMs: after.UnixMilli()}
+}

@@ -1,0 +1,158 @@
+package eventloop
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/latelydb/lately/internal/heaplimit"
+	"github.com/latelydb/lately/internal/requests"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+const (
+	// largeReadMaxWait is how long a large read may wait for its turn before it is refused.
+	largeReadMaxWait = time.Second
+	maxLargeReads    = 1024
+	// Clients may leave maxUnsentBytes of answers untaken. An answer may fill two thirds of what is still free, so that slow
+	// readers of long answers leave room for shorter ones.
+	maxUnsentBytes = 2 * api.MaxRequestBytes
+	// Building an answer is followed by largeReadPauseFactor times as long a pause, which also pays for sending it.
+	largeReadPauseFactor = 3
+)
+
+// largeRead is a read whose answer passes replicaset.SmallAnswerBytes, whose reductions are long, or whose client is slow to take its replies.
+type largeRead struct {
+	requests.DeferredRead
+	entity uint64 // a hash of its key
+	round  uint64
+	until  time.Time
+	// needs is the size of its answer, if that has been built and found no room.
+	needs int
+}
+
+// largeReader builds large answers one at a time, on a part of one core. So however many callers
+// ask for them, they take bounded memory, and small reads don't queue behind them.
+type largeReader struct {
+	node    *Node
+	due     signal
+	sending []*requests.Session // that may not have taken their answers yet; it belongs to run
+
+	mu      sync.Mutex
+	waiting largeReadQueue
+}
+
+// largeReadQueue orders reads by rounds, in each of which an entity has one read at most. So the reads of a hot entity wait for
+// each other, and another entity's read waits for two rounds at most.
+type largeReadQueue []largeRead
+
+// add inserts a read. If the queue is then too long, it takes out the last one, which is of the entity that has the most.
+func (q *largeReadQueue) add(r largeRead) (displaced largeRead, isFull bool) {
+	reads := *q
+	if r.round = 0; len(reads) > 0 {
+		r.round = reads[0].round + 1 // or a stream of newcomers could keep the present round from ending
+	}
+	for i := len(reads) - 1; i >= 0; i-- {
+		if reads[i].entity == r.entity {
+			r.round = reads[i].round + 1
+			break
+		}
+	}
+	reads = slices.Insert(reads, sort.Search(len(reads), func(i int) bool { return reads[i].round > r.round }), r)
+	if isFull = len(reads) > maxLargeReads; isFull {
+		displaced = reads[maxLargeReads]
+		reads = slices.Delete(reads, maxLargeReads, len(reads))
+	}
+	*q = reads
+	return displaced, isFull
+}
+
+func (l *largeReader) init(n *Node) { l.node, l.due = n, newSignal() }
+
+// add never blocks.
+func (l *largeReader) add(r requests.DeferredRead) {
+	l.enqueue(largeRead{DeferredRead: r, entity: xxh3.Hash(r.Key()), until: time.Now().Add(largeReadMaxWait)})
+}
+
+func (l *largeReader) enqueue(r largeRead) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if displaced, isFull := l.waiting.add(r); isFull {
+		l.refuse(displaced.DeferredRead)
+	}
+	l.due.raise()
+}
+
+func (l *largeReader) refuse(r requests.DeferredRead) {
+	l.node.metrics.Refused("large_answers", 1)
+	l.node.server.RefuseDeferred(r)
+	l.node.wakeLoop()
+}
+
+func (l *largeReader) run() {
+	const shortestPause = time.Millisecond
+	var owed time.Duration
+	for l.node.ctx.Err() == nil {
+		room := l.room()
+		r, found, othersWait := l.next(room)
+		switch {
+		case found:
+			heaplimit.AwaitRoom()
+			started := time.Now()
+			if r.needs = l.node.server.AnswerDeferred(r.DeferredRead, room); r.needs > 0 {
+				l.enqueue(r)
+			} else {
+				l.sending = append(l.sending, r.Session)
+				l.node.wakeLoop()
+			}
+			owed += largeReadPauseFactor * time.Since(started)
+		case othersWait:
+			owed = shortestPause
+		default:
+			select {
+			case <-l.due:
+			case <-l.node.ctx.Done():
+			}
+		}
+		if owed >= shortestPause {
+			retry.Sleep(l.node.ctx, min(owed, largeReadMaxWait))
+			owed = 0
+		}
+	}
+}
+
+// room returns how long the next answer may be.
+func (l *largeReader) room() int {
+	unsent := l.node.server.HeldAnswerBytes()
+	l.sending = slices.DeleteFunc(l.sending, func(s *requests.Session) bool {
+		bytes := s.Unsent()
+		unsent += bytes
+		return bytes == 0
+	})
+	return (maxUnsentBytes - unsent) * 2 / 3
+}
+
+// next refuses the reads that have waited too long, and takes the first that may fit and whose client is taking its replies.
+func (l *largeReader) next(room int) (r largeRead, found, othersWait bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	l.waiting = slices.DeleteFunc(l.waiting, func(r largeRead) bool {
+		expired := now.After(r.until)
+		if expired {
+			l.refuse(r.DeferredRead)
+		}
+		return expired
+	})
+	i := slices.IndexFunc(l.waiting, func(r largeRead) bool { return r.needs < room && r.Session.Unsent() == 0 })
+	if i < 0 {
+		return r, false, len(l.waiting) > 0
+	}
+	r = l.waiting[i]
+	l.waiting = slices.Delete(l.waiting, i, i+1)
+	return r, true, len(l.waiting) > 0
+}

@@ -1,0 +1,70 @@
+package eventloop
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/socket"
+)
+
+func linkBetween(self, to shardmap.NodeID) *link {
+	return &link{node: &Node{config: Config{Self: self}}, linkKey: linkKey{to: to}}
+}
+
+func streamPair(t *testing.T) (dialed, accepted *socket.Stream) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	detach := func(conn net.Conn, err error) *socket.Stream {
+		if err != nil {
+			t.Fatal(err)
+		}
+		stream, err := socket.Detach(socket.Wrap(conn))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = stream.Close() })
+		return stream
+	}
+	return detach(net.Dial("tcp", listener.Addr().String())), detach(listener.Accept())
+}
+
+func TestEndsThatDialAtOnceKeepTheSameConnection(t *testing.T) {
+	for order := range 4 {
+		low, high := linkBetween(1, 2), linkBetween(2, 1)
+		lowDialed, highAccepted := streamPair(t)
+		highDialed, lowAccepted := streamPair(t)
+		offerBoth := func(l *link, dialed, accepted *socket.Stream, dialedFirst bool) {
+			if dialedFirst {
+				l.offer(dialed, true)
+			}
+			l.offer(accepted, false)
+			if !dialedFirst {
+				l.offer(dialed, true)
+			}
+		}
+		offerBoth(low, lowDialed, lowAccepted, order&1 == 0)
+		offerBoth(high, highDialed, highAccepted, order&2 == 0)
+		if low.current() != lowDialed || high.current() != highAccepted {
+			t.Errorf("order %d: the ends don't both send on the connection that the lower ID dialed", order)
+		}
+	}
+}
+
+// The old connection may be to a machine that lost power, and so never closed it.
+func TestAPeerThatDialsAgainReplacesAnOldConnection(t *testing.T) {
+	l := linkBetween(1, 2)
+	old, fresh := streamPair(t)
+	l.offer(old, true)
+	l.dialedAt = l.dialedAt.Add(-time.Minute)
+	l.offer(fresh, false)
+	l.forget(old)
+	if l.current() != fresh {
+		t.Error("the link doesn't send on the new connection")
+	}
+}

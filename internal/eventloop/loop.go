@@ -1,0 +1,223 @@
+package eventloop
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/requests"
+	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire/socket"
+)
+
+// loop is an event loop. It runs everything on a request's way to completion on one thread, except file writes and
+// fsyncs. Each turn has these steps:
+//
+//  1. Poll the sockets. If there is nothing to do, sleep there until a packet comes or something is due.
+//     A node that is paced takes one turn in each flow.PollInterval instead (pace.go).
+//  2. Answer the checks that have arrived, taking a few connections at a time, for up to flow.AnswerBudget.
+//  3. Step the host with the peers' frames, and with the round or tick that is due.
+//  4. For one slice of time, admit batches of writes and apply committed entries.
+//  5. Send the acknowledgements that are due.
+//
+// So a check waits for at most one slice, and nothing is handed to another goroutine. All of a node's loops share one
+// poller, one queue of askers and one of entries, and loopGroup decides how many of them run.
+type loop struct {
+	node   *Node
+	worker *requests.Worker
+	// index tells it from the node's other loops.
+	index int
+
+	events socket.Events
+	ready  []source
+	// These hold the connections that the loop has claimed and not yet drained, in the order of their turns. It keeps no
+	// asker through the rest of a turn.
+	askers  []asker
+	writers []*session
+	peers   []*peerConn
+
+	applier store.Applier
+	batch   []*store.Task
+	// pagesRead is scratch space.
+	pagesRead []*disk.Read
+	// busySince is when the loop last woke, or last asked for another loop.
+	busySince flow.Instant
+	// polledAt is when this loop last looked at the sockets.
+	polledAt flow.Instant
+	// answeredAt is when it last had a check to answer.
+	answeredAt flow.Instant
+}
+
+// largePoll is the most connections that one poll claims.
+const largePoll = 512
+
+func newLoop(n *Node, index int) *loop {
+	l := &loop{node: n, worker: n.server.NewWorker(), index: index, events: make(socket.Events, largePoll)}
+	l.applier = store.Applier{Store: n.store, Done: l.entryApplied}
+	return l
+}
+
+// run returns once the other loops can do without this one, or the node has stopped.
+func (l *loop) run() {
+	n, group := l.node, &l.node.loops
+	group.running.Add(1)
+	defer group.placement.leave(l.index)
+	l.busySince, l.polledAt = now().Mono, flow.Instant(group.polledAt.Load())
+	for n.ctx.Err() == nil {
+		at := now().Mono
+		if !l.hasConnections() && group.leaveIfSurplus(l.polledAt != flow.Instant(group.polledAt.Load())) {
+			n.wakeLoop()
+			return
+		}
+		switch {
+		case l.mayNap():
+			l.nap(at)
+		case l.hasConnections() || n.nextDue() <= at:
+			l.poll(0)
+			if at-l.busySince > inviteAfter {
+				l.busySince = at
+				group.invite(at)
+			}
+		case group.beginSleep():
+			l.sleep(group.planSleep(at, n.nextDue))
+			group.endSleep()
+		case group.lingerFor(at) > 0:
+			l.sleep(min(group.lingerFor(at), group.unwatched(n.nextDue())-at))
+		default:
+			group.running.Add(-1)
+			n.wakeLoop() // this loop may have scheduled something that the sleeping one doesn't know of
+			return
+		}
+		if group.running.Load() > 1 {
+			group.placement.settle(l.index)
+		}
+		l.turn()
+		l.growPool()
+	}
+}
+
+func (l *loop) hasConnections() bool { return len(l.askers)+len(l.writers)+len(l.peers) > 0 }
+
+func (l *loop) sleep(limit time.Duration) {
+	sleepers := &l.node.loops.sleepers
+	sleepers.Add(1)
+	l.poll(limit)
+	sleepers.Add(-1)
+	l.busySince = l.polledAt
+}
+
+// poll claims the connections that have new bytes, unless another loop is reading them.
+func (l *loop) poll(limit time.Duration) {
+	group := &l.node.loops
+	notBefore := flow.Instant(group.emptiedAt.Load())
+	paced := group.paced.Load()
+	if paced {
+		limit = 0 // no datagram would end the wait
+	}
+	l.ready = group.poller.Wait(l.ready, l.events, limit)
+	group.arrivals.Add(int64(len(l.ready)))
+	l.polledAt = now().Mono
+	group.polledAt.Store(int64(l.polledAt))
+	if len(l.ready) < largePoll-1 { // one event may have been a wake-up
+		group.emptiedAt.Store(int64(l.polledAt))
+	}
+	if paced {
+		l.node.datagrams.Load().each(func(s *datagramSocket) { l.ready = append(l.ready, s) })
+	}
+	for _, s := range l.ready {
+		if s.reading().claim(notBefore) {
+			s.joinQueue(l)
+		}
+	}
+	l.ready = slices.Delete(l.ready, 0, len(l.ready))
+}
+
+func (l *loop) turn() {
+	n, began := l.node, now().Mono
+	backlog := n.tasks.backlog(began)
+	l.resumeChecks(began)
+	l.answerChecks(began)
+	answered := now().Mono
+	l.workForSlice(began, answered, backlog)
+	took := now().Mono - began
+	n.loops.busy.Add(int64(took))
+	n.server.Worked(flow.Worked{All: took, Answering: answered - began}, n.loops.limit.Load())
+}
+
+// workForSlice does steps 3 to 5 of a turn.
+func (l *loop) workForSlice(began, answered flow.Instant, backlog flow.ApplyBacklog) {
+	n := l.node
+	slice := flow.Slice(backlog, answered-began, n.server.CheckEvents())
+	if n.loops.paced.Load() {
+		slice = flow.MinSlice // its tasks grow with their backlog instead
+	}
+	if backlog.Outlasts(flow.MinSlice) {
+		n.loops.keepPolling()
+	}
+	// Peers that are far ahead get as much time as the checks have just had, since nothing commits without them.
+	for until, again := 2*answered-began, true; again; again = len(l.peers) > 0 && now().Mono < until {
+		l.readPeers()
+		n.stepIfDue()
+	}
+	l.admitWrites(slice / 2)
+	l.apply(answered + slice)
+	n.stepIfDue()
+
+	at := now().Mono
+	datagrams := n.datagrams.Load()
+	datagrams.each((*datagramSocket).cork)
+	l.worker.RunDue(at, !n.tasks.backlog(at).Awaited)
+	datagrams.each((*datagramSocket).uncork)
+}
+
+// answerChecks serves a share of what each connection with questions has sent, in rotation, for about flow.AnswerBudget at most.
+func (l *loop) answerChecks(began flow.Instant) {
+	waiting := &l.node.loops.askers
+	left, at := len(l.askers)+waiting.len(), began
+	answered := left > 0
+	for l.worker.Begin(at); left > 0 && at-began < flow.AnswerBudget; {
+		if l.askers = waiting.exchange(l.askers, min(left, askersAtOnce)); waiting.len() > 0 {
+			l.node.loops.keepPolling()
+		}
+		for _, a := range l.askers {
+			a.receive(l.worker, flow.TurnShare(len(l.askers)+waiting.len()))
+		}
+		l.worker.Flush()
+		left = min(left-len(l.askers), waiting.len()) // other loops may have taken the rest
+		l.askers = slices.DeleteFunc(l.askers, asker.leavesLoop)
+		at = now().Mono
+		l.worker.Begin(at)
+	}
+	l.askers = waiting.exchange(l.askers, 0)
+	l.worker.End()
+	if answered {
+		l.answeredAt = began
+		l.node.metrics.readSeconds.Observe((at - began).Seconds())
+	}
+}
+
+// admitWrites serves the connections without questions in rotation: at least one, and more until the time is up.
+func (l *loop) admitWrites(within time.Duration) {
+	if len(l.writers) == 0 {
+		return
+	}
+	served := 0
+	for until := now().Mono + within; served < len(l.writers) && (served == 0 || now().Mono < until); served++ {
+		l.writers[served].receive(l.worker, flow.FullBytes/2)
+	}
+	l.worker.Flush()
+	for i := range served {
+		if s := l.writers[i]; !s.leavesLoop() {
+			s.joinQueue(l)
+		}
+	}
+	l.writers = slices.Delete(l.writers, 0, served)
+}
+
+func (l *loop) readPeers() {
+	l.peers = slices.DeleteFunc(l.peers, func(p *peerConn) bool {
+		p.receive()
+		return p.leavesLoop()
+	})
+}

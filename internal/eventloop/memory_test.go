@@ -1,0 +1,56 @@
+package eventloop
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"github.com/latelydb/lately/internal/replicaset"
+)
+
+func TestTheDefaultBudgetLeavesRoomToWork(t *testing.T) {
+	const mib = 1 << 20
+	for limit, want := range map[int64]int64{256: 64, 512: 128, 1024: 568, 4096: 3072, 65536: 49152} {
+		budget := budgetWithin(limit * mib)
+		if budget/mib != want || limit >= 1024 && budget+budget/8+384*mib > limit*mib {
+			t.Errorf("within %d MiB the budget is %d MiB, want %d", limit, budget/mib, want)
+		}
+	}
+}
+
+func TestAFullNodeFetchesOnlyWhatReplacesACopy(t *testing.T) {
+	const budget = 128 << 20
+	replacing := replicaset.Fetch{Replaces: true}
+	if !fetchFits(replacing, budget+4<<20, budget) {
+		t.Error("a full node can't replace a copy that is behind")
+	}
+	if fetchFits(replicaset.Fetch{}, budget, budget) || fetchFits(replacing, budget+leastWorkingMemory/2, budget) {
+		t.Error("a full node takes a new copy, or uses up its working memory")
+	}
+}
+
+func TestABudgetMustFitItsContainer(t *testing.T) {
+	for _, c := range []struct {
+		limit           string
+		budget          int64
+		refused, warned bool
+	}{
+		{"2147483648", 8 << 30, true, false},
+		{"2147483648", 2 << 30, false, true},
+		{"2147483648", budgetWithin(2 << 30), false, false},
+		{"max", 8 << 30, false, false},
+		{"garbled", 8 << 30, false, true},
+	} {
+		root := fstest.MapFS{
+			"proc/self/cgroup":    {Data: []byte("0::/\n")},
+			"proc/self/mountinfo": {Data: []byte("30 23 0:26 / /cgroup rw - cgroup2 cgroup2 rw\n")},
+			"cgroup/memory.max":   {Data: []byte(c.limit)},
+		}
+		var log strings.Builder
+		err := checkMemoryBudget(root, c.budget, slog.New(slog.NewTextHandler(&log, nil)))
+		if (err != nil) != c.refused || (log.Len() > 0) != c.warned {
+			t.Errorf("%+v: got %v, and the log %q", c, err, log.String())
+		}
+	}
+}

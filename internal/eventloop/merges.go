@@ -1,0 +1,107 @@
+package eventloop
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+const (
+	// A merge rests for up to maxMergeRest after each pacerSlice, which makes about 30 MB/s. The rest shrinks while merges stay due.
+	maxMergeRest = 8 * time.Millisecond
+	// mergePoll is how often a node with objects on disk looks for a merge.
+	mergePoll = 500 * time.Millisecond
+	// verifyEvery is how often each data file is read whole, so that damage is found while the other copies are good.
+	verifyEvery = 24 * time.Hour
+)
+
+// startMergesIfNeeded starts the goroutines that look after data files, once the schema has an object on disk.
+func (n *Node) startMergesIfNeeded() {
+	// A standby's shards may have a newer schema than its map.
+	if m := n.shards.Load(); n.merging || !m.Schema.UsesDisk() && !m.Restoring && n.dataBytes() == 0 {
+		return
+	}
+	n.merging = true
+	n.goroutines.Go(n.runMerges)
+	n.goroutines.Go(n.verifyDataFiles)
+}
+
+func (n *Node) dataBytes() (bytes int64) {
+	for _, m := range n.machines() {
+		bytes += m.DataBytes()
+	}
+	return bytes
+}
+
+// isPressed reports whether the node is near the use of memory at which it begins to refuse.
+func (n *Node) isPressed() bool { return n.pool.Used() > n.pressedAbove() }
+
+func (n *Node) pressedAbove() int64 { return pressure.ReserveStart(n.config.MemoryBudget) / 8 * 7 }
+
+func (n *Node) runMerges() {
+	rest, purgedAt := maxMergeRest, time.Time{}
+	for n.ctx.Err() == nil {
+		machines := n.machines()
+		if time.Since(purgedAt) > n.config.EraseWithin/2 {
+			purgedAt = time.Now()
+			n.purge(machines)
+		}
+		rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
+		if merge := n.store.NextMerge(machines, now().WallMs, n.isPressed()); merge != nil {
+			n.runMerge(merge, rest)
+			rest = rest * 7 / 8
+		} else {
+			rest = min(2*rest+pacerSlice, maxMergeRest)
+			retry.Sleep(n.ctx, mergePoll)
+		}
+	}
+}
+
+// purge has every data file rewritten, if anything was erased since the last call.
+func (n *Node) purge(machines []*store.Machine) {
+	if slices.ContainsFunc(machines, (*store.Machine).IsPurging) {
+		n.log.Warn("rewriting the data files takes over half of --erase-within, so erased data may stay longer than that; raise it")
+	}
+	for _, m := range machines {
+		m.Purge(false)
+	}
+}
+
+func (n *Node) runMerge(merge *store.Merge, rest time.Duration) {
+	pace := n.bulk.newPacer(false)
+	done, err := merge.Step()
+	for ; !done; done, err = merge.Step() {
+		if n.ctx.Err() != nil {
+			merge.Close()
+			return
+		}
+		n.checkpointSteps.Add(1) // a backup may be waiting for it
+		if !n.isPressed() {
+			pace.pauseAtLeast(rest)
+		}
+	}
+	n.metrics.mergeBytes.Add(float64(merge.Written()))
+	if err != nil && !errors.Is(err, store.ErrRetired) && !errors.Is(err, engine.ErrMergeOvertaken) {
+		n.log.Error("merging updates into a data file failed", "error", err)
+		retry.Sleep(n.ctx, time.Second)
+	}
+}
+
+// verifyDataFiles spreads each pass over verifyEvery. It takes the shards in any order, so that restarts favour none.
+func (n *Node) verifyDataFiles() {
+	for retry.Sleep(n.ctx, time.Second) {
+		machines, perPage := n.machines(), verifyEvery/time.Duration(n.dataBytes()/engine.MaxPageBytes+1)
+		for _, i := range rand.Perm(len(machines)) {
+			machines[i].Verify(func() error {
+				retry.Sleep(n.ctx, min(perPage, time.Second))
+				return n.ctx.Err()
+			})
+		}
+	}
+}

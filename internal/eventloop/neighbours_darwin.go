@@ -1,0 +1,5 @@
+package eventloop
+
+import "errors"
+
+func readCPUSeconds() (cpuSeconds, error) { return cpuSeconds{}, errors.ErrUnsupported }

@@ -1,0 +1,7 @@
+package eventloop
+
+func currentCore() int { return noCore }
+
+func moveOffCores([]int) {}
+
+func setThreadPreempting(int, bool) {}

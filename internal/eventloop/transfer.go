@@ -1,0 +1,145 @@
+package eventloop
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/varint"
+)
+
+const (
+	transferBuffer  = 128 << 10
+	transferTimeout = 10 * time.Second
+)
+
+// transfer is a connection that fails when it stalls, and that can leave the
+// cores to others as it goes.
+type transfer struct {
+	conn  net.Conn
+	pacer *pacer
+}
+
+func (t transfer) Read(p []byte) (int, error) {
+	t.pacer.pause()
+	if err := t.conn.SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
+		return 0, err
+	}
+	return t.conn.Read(p)
+}
+
+func (t transfer) Write(p []byte) (int, error) {
+	t.pacer.pause()
+	if err := writeWithin(t.conn, p, transferTimeout); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (n *Node) newTransfer(conn net.Conn, urgent bool) transfer {
+	if urgent {
+		return transfer{conn: conn}
+	}
+	return transfer{conn, n.bulk.newPacer(true)}
+}
+
+// fetch loads a peer's checkpoint of one group. The request is the group and an urgent flag, and then AtLeast unless that is zero.
+func (n *Node) fetch(f replicaset.Fetch) {
+	checkpoint, machine, err := n.receivePages(f)
+	if err != nil && n.ctx.Err() == nil {
+		n.log.Warn("fetching a checkpoint failed", "group", f.Group.String(), "peer", n.shards.Load().Name(f.From), "error", err)
+	}
+	if !n.step(func(h *replicaset.Host) { h.Fetched(f, checkpoint, machine) }) && machine != nil {
+		machine.Close()
+	}
+	if machine != nil {
+		n.announceCatalog(machine)
+	}
+}
+
+// fetchFits reports whether a node has the memory to begin a fetch. One that replaces a copy may use some of the working
+// memory, since the data of a copy that is behind doesn't expire.
+func fetchFits(f replicaset.Fetch, used, budget int64) bool {
+	return f.Urgent || used < budget || f.Replaces && used < budget+leastWorkingMemory/4
+}
+
+func (n *Node) receivePages(f replicaset.Fetch) (store.Checkpoint, *store.Machine, error) {
+	if !fetchFits(f, n.pool.Used(), n.config.MemoryBudget) {
+		return store.Checkpoint{}, nil, errors.New("the memory budget is used up")
+	}
+	conn, err := n.dial(f.From, n.shards.Load().Lineage(), wire.Pages)
+	if err != nil {
+		return store.Checkpoint{}, nil, err
+	}
+	defer n.closeWithNode(conn)()
+	request := varint.Append(nil, uint64(f.Group), varint.Flags(f.Urgent))
+	if f.AtLeast != 0 {
+		request = varint.Append(request, uint64(f.AtLeast))
+	}
+	if err := writeWithin(conn, wire.AppendFrame(nil, request), transferTimeout); err != nil {
+		return store.Checkpoint{}, nil, err
+	}
+	return n.store.Receive(f.Group, bufio.NewReaderSize(n.newTransfer(conn, f.Urgent), transferBuffer))
+}
+
+func (n *Node) servePages(conn net.Conn) {
+	request, err := wire.NewReader(transfer{conn: conn}, 32).Next()
+	if err != nil {
+		return
+	}
+	var urgent bool
+	r := varint.NewReader(request)
+	group := replica.ReadGroup(&r)
+	r.Flags(&urgent)
+	hasOne := true
+	if r.More() {
+		n.step(func(h *replicaset.Host) { hasOne = h.EnsureCheckpoint(group, replica.Index(r.Uvarint())) })
+	}
+	if r.Err() != nil || !hasOne {
+		return
+	}
+	out := bufio.NewWriterSize(n.newTransfer(conn, urgent), transferBuffer)
+	if n.sendCheckpoint(group, out, nil) == nil {
+		_ = out.Flush() // the receiver notices a short stream, and asks again
+	}
+}
+
+// sendCheckpoint streams the newest checkpoint of a copy, and keeps its file from being reused meanwhile. wants is as in Store.SendSome.
+func (n *Node) sendCheckpoint(group shardmap.ShardID, out io.Writer, wants func(file uint64) bool) error {
+	var checkpoint store.Checkpoint
+	var found bool
+	n.step(func(h *replicaset.Host) {
+		checkpoint, found = h.Checkpoint(group)
+		if found {
+			n.cleanup.pin(checkpoint, 1)
+		}
+	})
+	if !found {
+		return errors.New("this node has no checkpoint of " + group.String())
+	}
+	defer n.cleanup.pin(checkpoint, -1)
+	err := n.store.SendSome(checkpoint, out, wants)
+	if v := n.readPath.View(group); v != nil && errors.Is(err, store.ErrDataDamaged) && v.Machine.Damage() == nil {
+		v.Machine.Verify(n.ctx.Err) // if a merge has replaced the file, a new checkpoint is enough
+	}
+	if errors.Is(err, disk.ErrDamaged) {
+		n.unreadable(group, err)
+	}
+	return err
+}
+
+func writeWithin(conn net.Conn, data []byte, limit time.Duration) error {
+	if err := conn.SetWriteDeadline(time.Now().Add(limit)); err != nil {
+		return err
+	}
+	_, err := conn.Write(data)
+	return err
+}

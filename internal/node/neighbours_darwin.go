@@ -1,5 +1,0 @@
-package node
-
-import "errors"
-
-func readCPUSeconds() (cpuSeconds, error) { return cpuSeconds{}, errors.ErrUnsupported }

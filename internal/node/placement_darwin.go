@@ -1,7 +1,0 @@
-package node
-
-func currentCore() int { return noCore }
-
-func moveOffCores([]int) {}
-
-func setThreadPreempting(int, bool) {}

@@ -1,0 +1,34 @@
+//go:build !race
+
+package replicaset
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+func TestAnOrdinaryCheckAllocatesNothing(t *testing.T) {
+	p := newPrimary(t)
+	event := p.newEvent("c", "note")
+	p.take(event)
+	var plan codec.Plan
+	p.codec.Plan(&plan, []api.Question{{Entity: "card", Key: "c", Object: "attempts", Window: time.Hour}, {Entity: "card", Key: "c", Object: "notes"}})
+	plain := slices.Clone(plan.Queries[0].Data)
+	p.codec.SaveAfter(&plan, event)
+	room := make([]byte, 0, 256)
+	for _, query := range [][]byte{plain, plan.Queries[0].Data} {
+		read := func() {
+			if reply, _ := p.readPath.Answer(room, &Check{Query: *codec.ParseQuery(query)}, p); reply.Status != wire.OK {
+				t.Fatal(reply)
+			}
+		}
+		if n := testing.AllocsPerRun(100, read); n > 0 {
+			t.Errorf("a read allocates %v times", n)
+		}
+	}
+}

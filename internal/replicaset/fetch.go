@@ -1,0 +1,87 @@
+package replicaset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/store"
+)
+
+const (
+	fetchesAtOnce = 4
+	// pacedFetchesAtOnce is the lower limit that applies to learners, since no commit waits for them.
+	pacedFetchesAtOnce = 2
+	fetchRetry         = 200 * time.Millisecond
+)
+
+// Fetch asks for a peer's newest checkpoint of a group.
+type Fetch struct {
+	Group shardmap.ShardID
+	From  shardmap.NodeID
+	// Urgent says that commits wait for this copy, so the transfer isn't paced.
+	Urgent bool
+	// Replaces says that the copy is a voter, whose old state the checkpoint will free.
+	Replaces bool
+	// AtLeast, if not zero, is the oldest checkpoint that is of use. The peer writes a new one if need be.
+	AtLeast replica.Index
+	asker   *group
+}
+
+func (h *Host) startFetches() {
+	for _, urgent := range [...]bool{true, false} {
+		for _, g := range h.groups {
+			from, atLeast := h.sourceFor(g)
+			if from == 0 || g.fetching || h.now.Mono < g.fetchAt || h.blocksCommits(g) != urgent {
+				continue
+			}
+			voter := slices.Contains(h.shards.Group(g.id).Have, h.self)
+			if h.fetching >= fetchesAtOnce || !voter && h.fetching >= pacedFetchesAtOnce {
+				continue
+			}
+			// The reserves have room for one checkpoint, and none for a copy that the node doesn't have yet.
+			if h.room.isFull() && h.fetching > 0 || h.room.DiskFull && !voter && g.id != shardmap.Catalog {
+				continue
+			}
+			g.fetching = true
+			h.fetching++
+			h.out.Fetches = append(h.out.Fetches, Fetch{g.id, from, urgent, voter, atLeast, g})
+		}
+	}
+}
+
+// blocksCommits reports whether the group's other live voters are not a majority without this one.
+func (h *Host) blocksCommits(g *group) bool {
+	voters, others := h.shards.Group(g.id).Have, 0
+	for _, id := range voters {
+		if id != h.self && h.health(id).Alive {
+			others++
+		}
+	}
+	return 2*others <= len(voters)
+}
+
+// Fetched installs what Store.Receive returned. The machine is nil if the fetch failed.
+func (h *Host) Fetched(f Fetch, c store.Checkpoint, m *store.Machine) {
+	g := f.asker
+	g.fetching = false
+	h.fetching--
+	defer h.startFetches()
+	if m == nil {
+		g.fetchAt = h.now.Mono + g.noteFailedFetch()
+		return
+	}
+	current := h.group(g.id) == g && c.Base.Epoch.Branch() == g.copy.Ballot().Epoch.Branch()
+	install := g.copy.Install
+	if current && g.machine.Damage() != nil {
+		install = g.copy.Reload
+	}
+	if !current || !install(c.Base, func(dropLog bool) { h.publishCheckpoint(g, c, dropLog) }) {
+		h.out.Retired, h.out.Obsolete = append(h.out.Retired, m), append(h.out.Obsolete, c)
+		return
+	}
+	h.counters.Fetches++
+	g.setMachine(m)
+	h.touch(g)
+}

@@ -1,0 +1,69 @@
+package replicaset
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/replica"
+)
+
+func encode(f *Frame) []byte {
+	data := f.AppendHead(nil)
+	for i := range f.Messages {
+		data = f.Messages[i].Append(data)
+	}
+	return data
+}
+
+// fullFrame gives every field a value of its own.
+func fullFrame() *Frame {
+	return &Frame{
+		Incarnation: 1, Known: []Known{{2, 3}}, DeferSync: true,
+		Heartbeat: &Heartbeat{
+			Nonce: 4, SentAt: 5, WallMs: 6, EchoNonce: 7, EchoAt: 8, Held: 9, Supports: []Support{{10, 11}},
+			Claims:     []replica.Claim{{Group: shardmap.Catalog, Epoch: 12, Applied: 13, Commit: 14, Leased: true}},
+			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true}, Needed: true, Fit: true, FindsYouSlow: true,
+		},
+		Handover: &Handover{Group: 33, Epoch: 34, MayMissFor: 35},
+		Messages: []replica.Message{{
+			Group: 17, Kind: replica.Append, Trust: replica.Unproven, Refused: true, Leads: true, Successor: 18, Epoch: 30,
+			Prev: replica.Position{Epoch: 19, Index: 20}, End: replica.Position{Epoch: 21, Index: 22}, Commit: 23, Nonce: 24,
+			Membership: &replica.Membership{Since: replica.Position{Epoch: 25, Index: 26}, Voters: []shardmap.NodeID{27, 28}},
+			Entries: []replica.Entry{
+				{Position: replica.Position{Epoch: 29, Index: 21}, Stamp: 31, Data: []byte("commands"), Voters: []shardmap.NodeID{32}},
+			},
+		}},
+	}
+}
+
+func TestFrameRoundTrip(t *testing.T) {
+	want, got := fullFrame(), &Frame{}
+	if err := got.Decode(encode(want)); err != nil {
+		t.Fatal(err)
+	}
+	got.entries, got.input = nil, nil
+	for i := range got.Messages[0].Entries {
+		got.Messages[0].Entries[i].Buffer = nil
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v, want %+v", got, want)
+	}
+}
+
+// FuzzFrame checks that whatever decodes means the same after another round trip.
+func FuzzFrame(f *testing.F) {
+	f.Add(encode(fullFrame()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second Frame
+		if first.Decode(data) != nil {
+			return
+		}
+		again := encode(&first)
+		if err := second.Decode(again); err != nil || !bytes.Equal(encode(&second), again) {
+			t.Fatalf("%x became %x: %v", data, again, err)
+		}
+	})
+}

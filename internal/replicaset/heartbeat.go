@@ -1,0 +1,162 @@
+package replicaset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
+)
+
+const beatInterval = 100 * time.Millisecond
+
+// Heartbeat goes each way between two nodes, for all the groups that they share. Each one is also the reply to the last that came
+// the other way, which halves their number. As a reply it renews the receiver's leases, tells the receiver's secondaries how
+// fresh they are, and gives a reading of the sender's clock.
+type Heartbeat struct {
+	Nonce  uint64
+	SentAt replica.Instant
+	WallMs int64
+
+	// EchoNonce and EchoAt identify the heartbeat that this one replies to. Held is the time since that one arrived.
+	EchoNonce    uint64
+	EchoAt, Held replica.Instant
+	Supports     []Support
+
+	Claims []replica.Claim
+
+	MapVersion uint64
+	// Yours is the highest incarnation that the sender knows of the receiver.
+	Yours uint64
+	Room  Room
+	// Needed asks the receiver to go on sending heartbeats, and Urgent asks for one at once.
+	Needed, Urgent bool
+	Fit, CaughtUp  bool
+	// Slow is about the sender. FindsYouSlow says that the receiver is much slower than the sender's other peers.
+	Slow, FindsYouSlow bool
+	// OwnsCPUs says that other programs take little of the sender's CPUs.
+	OwnsCPUs bool
+	// Behind says that the sender's live writes wait for what it has yet to apply.
+	Behind bool
+}
+
+// Support is a lease grant: a trusted copy's promise to vote in no later epoch for replica.LeaseTime.
+type Support struct {
+	Group shardmap.ShardID
+	Epoch replica.Epoch
+}
+
+// beat renews the set of peers, and makes a heartbeat due to each.
+func (h *Host) beat() {
+	now := h.now.Mono
+	h.beatAt, h.caughtUp = now+beatInterval, true
+	for _, g := range h.groups {
+		h.suspectIfHeartbeatsAreMissing(g)
+		voters := g.copy.Voters()
+		for _, ids := range [...][]shardmap.NodeID{voters, h.shards.Group(g.id).Want} {
+			for _, id := range ids {
+				if id != h.self {
+					h.peer(id).neededAt = now
+				}
+			}
+		}
+		if slices.Contains(h.shards.Group(g.id).Have, h.self) {
+			wait, _ := g.copy.Waiting()
+			h.caughtUp = h.caughtUp && wait != replica.WaitForCatchUp && wait != replica.WaitForPages
+		}
+	}
+	h.seekClockWitnesses()
+	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool {
+		unused := now-max(p.neededAt, p.askedAt) > peerLinger && p.outbox == nil
+		if unused {
+			h.endSuspicion(p)
+		}
+		return unused
+	})
+	for _, p := range h.peers {
+		p.beatDue = true
+	}
+}
+
+func (h *Host) heartbeatTo(p *peer) *Heartbeat {
+	b := &Heartbeat{
+		Nonce: h.nonce, SentAt: h.now.Mono, WallMs: h.now.WallMs,
+		EchoNonce: p.last.Nonce, EchoAt: p.last.SentAt, Held: h.now.Mono - p.lastAt, Supports: p.supports,
+		MapVersion: h.shards.Version, Yours: h.incarnations[p.id], Room: h.room,
+		Needed: p.neededAt != 0 && h.now.Mono-p.neededAt < peerLinger, Urgent: p.urgent, Fit: h.fit(), CaughtUp: h.caughtUp,
+		Slow: h.slow(), FindsYouSlow: h.findsSlow(p), OwnsCPUs: h.crowding.ownsCPUs, Behind: h.now.Mono < h.behindUntil,
+	}
+	for _, g := range h.groups {
+		if claim, ok := g.copy.Claim(p.id); ok {
+			claim.RefusingWrites = h.readPath.refusedLately(g.id, h.now.Mono) || h.readPath.refusedKeys.anyIn(g.id, h.now.Mono)
+			b.Claims = append(b.Claims, claim)
+		}
+	}
+	return b
+}
+
+func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
+	h.learnIncarnation(h.self, b.Yours)
+	p.beatDue = p.beatDue || b.Urgent // even if a later heartbeat has overtaken it
+	if b.Nonce == p.last.Nonce && b.SentAt < p.last.SentAt {
+		return
+	}
+	if b.Nonce != p.last.Nonce {
+		p.beatDue, p.urgent, p.reconnectedBy = true, true, 0
+	}
+	if b.Nonce != p.last.Nonce || !b.CaughtUp {
+		p.behindAt = h.now.Mono
+	}
+	p.last, p.lastAt, p.supports = *b, h.now.Mono, make([]Support, 0, len(b.Claims))
+	if b.Needed {
+		p.askedAt = h.now.Mono
+	}
+	if b.MapVersion > h.shards.Version {
+		h.out.NewerMap = p.id
+	}
+
+	if b.Behind {
+		h.peerBehindUntil = h.now.Mono + beatInterval
+	}
+
+	var askedAt replica.Instant
+	if b.EchoNonce == h.nonce {
+		askedAt = b.EchoAt
+		roundTrip := max(0, h.now.Mono-b.EchoAt-b.Held)
+		h.timeRoundTrip(p, b.EchoAt, roundTrip)
+		h.sampleClock(p, b, roundTrip)
+		for _, s := range b.Supports {
+			if g := h.group(s.Group); g != nil {
+				g.copy.OnSupport(p.id, s.Epoch, askedAt)
+				h.touch(g)
+			}
+		}
+	}
+	for _, claim := range b.Claims {
+		if g := h.group(claim.Group); g != nil {
+			g = h.inBranch(g, claim.Epoch)
+			if claim.RefusingWrites {
+				h.readPath.showRefusalUntil(g.id, h.now.Mono+claimedRefusalShows)
+			}
+			if g.copy.OnClaim(p.id, claim, askedAt) {
+				p.supports = append(p.supports, Support{g.id, claim.Epoch})
+			}
+			h.touch(g)
+		}
+	}
+	for _, g := range h.groups {
+		if epoch, ok := g.copy.RenewHandoverPromise(p.id); ok {
+			p.supports = append(p.supports, Support{g.id, epoch})
+		}
+	}
+}
+
+// seekLease sends heartbeats to a new primary's voters at once, so that its lease needn't wait for the next beat.
+func (h *Host) seekLease(g *group) {
+	for _, id := range g.copy.Voters() {
+		if id != h.self {
+			p := h.peer(id)
+			p.beatDue, p.urgent = true, true
+		}
+	}
+}

@@ -1,0 +1,239 @@
+package replicaset
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+)
+
+const (
+	// silence is how long a peer may send nothing and still count as alive.
+	silence = 400 * time.Millisecond
+	// peerLinger is how long heartbeats go on after a node was last needed or asked for them.
+	peerLinger = 2 * time.Second
+	// settleTime is how long a peer must have reported CaughtUp before it is believed. A node that has just returned doesn't yet
+	// know what it missed. If it were made primary, it would answer nothing until its replay ended.
+	settleTime = time.Second
+	// reconnectTime takes its place after a cut, which may heal later for the clients. Their retries have backed off too.
+	// reconnectSpread keeps a whole zone's shards from moving at one moment.
+	reconnectTime, reconnectSpread = 2500 * time.Millisecond, 2 * time.Second
+)
+
+// peer is another node that this one shares a group with, or has lately talked to.
+type peer struct {
+	id shardmap.NodeID
+	// neededAt is when it was last a voter or a wanted node of one of this node's groups.
+	neededAt, askedAt, heardAt, since replica.Instant
+	// gone says that its machine has refused a connection since it was last heard.
+	gone bool
+	// last is its newest heartbeat, received at lastAt; supports are the lease grants to send in reply.
+	last     Heartbeat
+	lastAt   replica.Instant
+	supports []Support
+	// behindAt is when it last restarted, was heard again after a silence, or reported a backlog.
+	behindAt replica.Instant
+	// reconnectedBy is reconnectTime after its present process was last heard again after a silence.
+	reconnectedBy replica.Instant
+	clock         clockSample
+	roundTrips    roundTrips
+	// ownLinkAt is when a heartbeat last left beside a round without sharing its packet.
+	ownLinkAt replica.Instant
+	// beatDue sends a heartbeat with this step; urgent asks for one back.
+	beatDue, urgent bool
+	// pingDue sends a ping with this step, and pongDue is the time in one that needs its reply.
+	pingDue   bool
+	pongDue   replica.Instant
+	suspicion suspicion
+	outbox    *Frame
+}
+
+func (h *Host) findPeer(id shardmap.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(h.peers, id, func(p *peer, id shardmap.NodeID) int { return cmp.Compare(p.id, id) })
+}
+
+func (h *Host) peer(id shardmap.NodeID) *peer {
+	i, known := h.findPeer(id)
+	if !known {
+		h.peers = slices.Insert(h.peers, i, &peer{id: id, since: h.now.Mono, askedAt: h.now.Mono, beatDue: true, urgent: true})
+	}
+	return h.peers[i]
+}
+
+func (h *Host) alive(p *peer) bool {
+	return p.heardAt != 0 && h.now.Mono-p.heardAt < silence+h.grace()
+}
+
+// majorityHeardAt returns the last moment since which this node has heard from a majority of some voters, counting itself.
+func (h *Host) majorityHeardAt(voters []shardmap.NodeID) replica.Instant {
+	heard := make([]replica.Instant, 0, 8)
+	for _, id := range voters {
+		if id == h.self {
+			heard = append(heard, flow.Never)
+		} else if i, known := h.findPeer(id); known {
+			heard = append(heard, h.peers[i].heardAt)
+		}
+	}
+	slices.Sort(heard)
+	if i := len(heard) - len(voters)/2 - 1; i >= 0 {
+		return heard[i]
+	}
+	return 0
+}
+
+func (h *Host) health(id shardmap.NodeID) replica.Health {
+	if id == h.self {
+		return replica.Health{Alive: true, Fit: h.fit(), Slow: h.slow(), CaughtUp: h.caughtUp}
+	}
+	if i, known := h.findPeer(id); known && h.alive(h.peers[i]) {
+		p := h.peers[i]
+		return replica.Health{Alive: true, Fit: p.last.Fit, Slow: p.last.Slow, CaughtUp: p.hasSettled(h.now.Mono), Full: p.last.Room.isFull()}
+	}
+	return replica.Health{}
+}
+
+func (p *peer) hasSettled(now replica.Instant) bool {
+	return now-p.behindAt > settleTime && now > p.reconnectedBy
+}
+
+func (h *Host) fit() bool { return !h.leaving && !h.diskStalled() && h.readPath.clockAgrees(h.now) }
+
+func (h *Host) send(m replica.Message) {
+	p := h.peer(m.To)
+	if p.outbox == nil {
+		p.outbox = NewFrame()
+	}
+	p.outbox.add(m)
+}
+
+func (h *Host) flushPeers() {
+	for _, p := range h.peers {
+		if f := p.outbox; f != nil {
+			f.Known, p.outbox = h.incarnationsBehind(f.Messages), nil
+			h.output(p, f)
+		}
+		if p.beatDue {
+			h.frameTo(p).Heartbeat = h.heartbeatTo(p)
+			p.beatDue, p.urgent = false, false
+		}
+		if p.pingDue {
+			h.frameTo(p).Ping, p.pingDue = h.now.Mono, false
+		}
+		if p.pongDue != 0 {
+			h.frameTo(p).Pong, p.pongDue = p.pongDue, 0
+		}
+	}
+}
+
+func (h *Host) frameTo(p *peer) *Frame {
+	f := NewFrame()
+	h.output(p, f)
+	return f
+}
+
+func (h *Host) output(p *peer, f *Frame) {
+	f.From, f.To, f.Incarnation = h.self, p.id, h.incarnations[h.self]
+	h.out.Frames = append(h.out.Frames, f)
+}
+
+// onlyLingers reports whether a frame is a heartbeat from a node that this one has dropped, and that is about to drop this one. Taking
+// it would make that node a peer again, and the two would revive each other for ever. In a fleet that would be a dozen former witnesses
+// for each node. In a small cluster those heartbeats are few, and keep a node that has no shards informed.
+func (h *Host) onlyLingers(f *Frame) bool {
+	b := f.Heartbeat
+	if b == nil || b.Needed || b.Urgent || len(b.Claims) > 0 || !flow.IsFleet(len(h.shards.Nodes)) {
+		return false
+	}
+	_, known := h.findPeer(f.From)
+	return !known
+}
+
+// Receive handles a frame from another node. The host keeps its heartbeat, and retains its entries' buffer.
+func (h *Host) Receive(f *Frame) {
+	if f.From == h.self || f.From == 0 || h.onlyLingers(f) {
+		return
+	}
+	p := h.peer(f.From)
+	if f.Incarnation < h.incarnations[f.From] {
+		p.askedAt = h.now.Mono // heartbeats go on, and tell the sender of its newer incarnation
+		return
+	}
+	h.learnIncarnation(f.From, f.Incarnation)
+	for _, k := range f.Known {
+		h.learnIncarnation(k.Node, k.Incarnation)
+	}
+	if !h.alive(p) {
+		h.tickAt, p.behindAt = h.now.Mono, h.now.Mono
+		if p.heardAt != 0 {
+			p.reconnectedBy = h.now.Mono + reconnectTime + time.Duration(h.config.Rand.Int64N(int64(reconnectSpread)))
+		}
+	}
+	h.reviewSuspicion(p, f)
+	p.heardAt, p.gone = h.now.Mono, false
+	p.pongDue = cmp.Or(f.Ping, p.pongDue)
+	if f.Pong != 0 {
+		h.timePing(p, f.Pong)
+	}
+	if f.Heartbeat != nil {
+		h.onHeartbeat(p, f.Heartbeat)
+	}
+	if f.Handover != nil {
+		h.receiveHandover(f.Handover)
+	}
+	h.Prefetch(len(f.Messages), func(i int) shardmap.ShardID { return f.Messages[i].Group })
+	backlogged := h.diskBacklogged()
+	for i := range f.Messages {
+		m := &f.Messages[i]
+		neverDropped := m.Kind == replica.Ack || m.Kind == replica.Release
+		if (!backlogged && h.hasRoomFor(m)) || neverDropped {
+			m.From, m.To = f.From, h.self
+			h.disk.deferSync = f.DeferSync && m.Kind == replica.Append
+			h.deliver(m)
+			h.disk.deferSync = false
+		}
+	}
+}
+
+func (h *Host) deliver(m *replica.Message) {
+	if m.Kind == replica.Notice {
+		return
+	}
+	g := h.group(m.Group)
+	if g == nil {
+		g = h.deliverToNoCopy(m)
+		if g == nil {
+			return
+		}
+	}
+	g = h.inBranch(g, m.Epoch)
+	g.copy.Step(m)
+	if m.Kind == replica.AskPledge {
+		h.Suspect(g.copy.View().Primary)
+	}
+	h.touch(g)
+	if m.Kind != replica.Append && m.Kind != replica.Ack {
+		h.tickSoon()
+		h.requestSync()
+	}
+}
+
+// deliverToNoCopy returns a new copy, if the message shows that the group needs one here.
+func (h *Host) deliverToNoCopy(m *replica.Message) *group {
+	place := h.shards.Group(m.Group)
+	reported := replica.Position{Epoch: replica.Epoch(place.HaveEpoch), Index: replica.Index(place.HaveIndex)}
+	switch {
+	case len(place.Want) == 0:
+	case m.Kind == replica.Poll && !m.End.Before(reported):
+		// This node is a voter in a membership that the catalog has yet to hear of, and the election may need every voter.
+		return h.addEmptyGroup(m.Group)
+	case m.Kind == replica.Probe:
+		// A node with no copy replies as one that has lost all its state, since the suspect may need every voter's reply.
+		h.disk.held = append(h.disk.held, heldMessage{h.store.End(), replica.Message{
+			Kind: replica.ProbeReply, Group: m.Group, From: h.self, To: m.From, Epoch: reported.Epoch, Nonce: m.Nonce, Membership: &replica.Membership{},
+		}})
+	}
+	return nil
+}

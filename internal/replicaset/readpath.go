@@ -1,0 +1,310 @@
+package replicaset
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// View is a snapshot of a copy's state, for readers and writers. It never changes once published.
+type View struct {
+	replica.View
+	Machine *store.Machine
+	// Writes is why the copy would turn events away, if it would.
+	Writes Refusal
+	// Room is the shard's shortage of memory or disk, combined from its voters' nodes.
+	Room
+	// Successor is the node that a primary is handing over to.
+	Successor shardmap.NodeID
+	// StampAhead says that the stamp of the log, or of the state, is in the future.
+	StampAhead bool
+	// Rules are those that the shard has applied. They are refreshed only while they are older than the map's.
+	Rules codec.Rules
+	// SchemaVersion, of a serving primary, is the one that the shard has applied. It is refreshed in each epoch, and while it is
+	// older than the map's.
+	SchemaVersion uint32
+	// LoggedSchema, of a serving primary, is the version that the shard will have when it applies the next write.
+	LoggedSchema uint32
+	// MayMissUntil, of a serving primary, is when it can rely on knowing every event that an earlier primary has counted.
+	MayMissUntil replica.Instant
+	// Roster, of a serving primary, has the senders that a later primary will wait for.
+	Roster *codec.Roster
+}
+
+// ReadPath decides whether a copy may answer. It is safe for concurrent use, and has a lock of its own only for pending updates.
+type ReadPath struct {
+	Senders Senders
+
+	views         []atomic.Pointer[View]
+	refusingUntil []atomic.Int64 // a replica.Instant for each view
+	refusedKeys   refusedKeys
+	pending       []pendingList // by shard
+	skew          atomic.Int64
+	restoring     atomic.Bool
+	hintBudget    hintBudget
+}
+
+// NewReadPath returns the read path of a node that has no copies yet.
+func NewReadPath(shards int) *ReadPath {
+	rp := &ReadPath{views: make([]atomic.Pointer[View], shards+1), refusingUntil: make([]atomic.Int64, shards+1)}
+	rp.refusedKeys.byShard = make([]atomic.Int64, shards)
+	rp.pending = make([]pendingList, shards)
+	rp.hintBudget.share = int64(maxHintBytes / max(shards, 1))
+	for i := range rp.pending {
+		p := &rp.pending[i]
+		p.hints.budget, p.entries, p.inbox.entries = &rp.hintBudget, p.few[:0], p.inbox.few[:0]
+	}
+	rp.skew.Store(inDoubt)
+	rp.Senders.byID = map[uint64]*sender{}
+	return rp
+}
+
+// slot numbers the shards, and then the catalog.
+func (rp *ReadPath) slot(id shardmap.ShardID) (int, bool) {
+	if id == shardmap.Catalog {
+		return len(rp.views) - 1, true
+	}
+	return int(id), int(id) < len(rp.views)-1
+}
+
+// View returns nil if the node has no copy of the group.
+func (rp *ReadPath) View(id shardmap.ShardID) *View {
+	if slot, ok := rp.slot(id); ok {
+		return rp.views[slot].Load()
+	}
+	return nil
+}
+
+// ConfirmsSchema reports whether the node holds the lease of a shard that has no schema after a version. A schema is in force only
+// once every shard has it, so no later one is.
+func (rp *ReadPath) ConfirmsSchema(version uint32, now replica.Instant) bool {
+	for id := range shardmap.ShardID(len(rp.pending)) {
+		if v := rp.View(id); v != nil && now < v.LeaseUntil && v.LoggedSchema <= version {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *Host) publish(g *group) {
+	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor(), Rules: h.appliedRules(g)}
+	v.StampAhead = g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs
+	v.Room = h.roomOf(g)
+	v.SchemaVersion = h.appliedSchema(g, &v)
+	v.LoggedSchema = v.SchemaVersion
+	if v.Leads && g.schema.epoch == v.Epoch {
+		v.LoggedSchema = max(v.LoggedSchema, g.schema.version)
+	}
+	v.Roster = h.listedSenders(g, &v)
+	v.MayMissUntil = h.mayMissUntil(g, &v)
+	v.Writes = h.refusal(g, &v)
+	if v.Leads && g.id != shardmap.Catalog {
+		h.readPath.pending[g.id].majorityHeardAt.Store(int64(h.majorityHeardAt(g.copy.Voters())))
+	}
+	if g.view != nil && v == *g.view {
+		return
+	}
+	ledThisEpoch := g.view != nil && g.view.Leads && g.view.Epoch == v.Epoch
+	if v.Leads && !ledThisEpoch {
+		if g.copy.Invited() {
+			h.counters.Handovers++
+		} else {
+			h.counters.Elections++
+		}
+		h.seekLease(g)
+	}
+	h.sendHandover(g, g.view, &v)
+	published := v
+	g.view = &published
+	slot, _ := h.readPath.slot(g.id)
+	h.readPath.views[slot].Store(g.view)
+	h.out.Changed = append(h.out.Changed, g.id)
+}
+
+// Clock is the reader's clock. It has two methods, because the wall clock is needed before a read and the monotonic clock after
+// it.
+type Clock interface {
+	WallMs() int64
+	Mono() replica.Instant
+}
+
+// Next says what to do about a read.
+type Next uint8
+
+// What to do about a read.
+const (
+	// Reply sends the reply as it is.
+	Reply Next = iota
+	// Hold tries again when the view changes. A check that has waited too long tries without MayWait, and takes that reply.
+	Hold
+	// AskTicket calls Host.TicketFor, and then holds the read with that ticket.
+	AskTicket
+	// Large tries again with Check.Room, where its time and memory delay no other read.
+	Large
+	// NeedsPages tries again once Check.Pages have been read, or given up.
+	NeedsPages
+)
+
+// SmallAnswerBytes is the longest answer that ReadPath.Answer gives without Check.Room.
+const SmallAnswerBytes = 64 << 10
+
+// reading is the view by which a copy may answer a check, and the time at which it does.
+type reading struct {
+	view *View
+	// reply has the copy's role. interim says that it answers as one side of a handover.
+	reply   wire.Reply
+	interim bool
+	wallMs  int64
+	// deferred are the reductions of a large answer, which can run once the locks are released.
+	deferred engine.DeferredReductions
+}
+
+func refusal(reply wire.Reply, dst []byte, status wire.Status, why string) wire.Reply {
+	reply.Status, reply.Body = status, append(dst, why...)
+	return reply
+}
+
+// Answer answers a query, if the copy may, and then admits the check's event. The reply's body is appended to dst. An
+// empty query only asks whether the copy is the serving primary.
+func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next) {
+	reply, ticket, asks := wire.Reply{Tag: r.Tag, Status: wire.NotPrimary}, r.Ticket, len(r.Query.Data) > 0
+	refuse := func(status wire.Status, why string, next Next) (wire.Reply, Next) {
+		return refusal(reply, dst, status, why), next
+	}
+	// FreshAsOf and Confirmed describe what was applied when the view was published, so the view must be loaded before the state
+	// is read.
+	v := rp.View(r.Shard)
+	if v == nil || v.Machine.Shard == nil {
+		return reply, Reply
+	}
+	reply.Primary, reply.Epoch = v.Primary, uint64(v.Epoch)
+	interim := false
+	switch {
+	case r.Mode == wire.Secondary && v.Leads:
+		return refuse(wire.TooStale, "this copy is the primary", Reply)
+	case v.LeaseUntil != 0:
+		reply.Role = wire.RolePrimary
+	case r.Mode == wire.Secondary && v.FreshAsOf != 0:
+		reply.Role = wire.RoleSecondary
+	case r.Mode == wire.Secondary:
+		return refuse(wire.TooStale, "this copy has not caught up", Reply)
+	case ticket != 0 && v.Confirmed >= ticket:
+		reply.Role = wire.RoleQuorum
+	case v.InterimUntil != 0 && asks && (r.Mode != wire.PrimaryOnly || r.TakesStandIn && !r.MayWait):
+		reply.Role, interim = wire.RoleQuorum, true
+	case v.InterimUntil != 0 && r.TakesStandIn && v.HandedOver: // the client could reach the successor ahead of the Release
+		return reply, Hold
+	case v.Leads || v.Standing && r.Mode != wire.Quorum:
+		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", Hold)
+	case r.Mode != wire.Quorum || !v.CanExchange || !asks:
+		return reply, Reply
+	case ticket == 0:
+		return reply, AskTicket
+	default:
+		return refuse(wire.Unavailable, "neither the primary nor a majority of copies can be reached", Hold)
+	}
+
+	var next Next
+	as := reading{view: v, reply: reply, interim: interim, wallMs: clock.WallMs()}
+	if r.Query.Event.Use.CountsPending() {
+		reply, next = rp.answerAndAdmit(dst, r, &as, clock)
+	} else {
+		reply, next = rp.readState(dst, r, &as, nil, clock)
+		if reply.Status == wire.OK && (r.SavesFirst || r.Query.Event.IsSavedFirst()) {
+			reply.MayMissConcurrent = rp.logMayLackCounted(r.Shard, &as, clock.Mono())
+		}
+	}
+	as.reduce(dst, &reply)
+	return reply, next
+}
+
+// reduce completes an answer with its deferred reductions.
+func (as *reading) reduce(dst []byte, reply *wire.Reply) {
+	if reply.Status != wire.OK {
+		return
+	}
+	var err error
+	if reply.Body, err = as.deferred.Finish(reply.Body, nil); err != nil {
+		*reply = refusal(*reply, dst, wire.Invalid, err.Error())
+	}
+	as.deferred = engine.DeferredReductions{}
+}
+
+// readState answers from the copy's state and an overlay, which may be nil. It then makes sure that the copy still had its role.
+func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine.Overlay, clock Clock) (wire.Reply, Next) {
+	v, reply, interim := as.view, as.reply, as.interim
+	refuse := func(status wire.Status, why string, next Next) (wire.Reply, Next) {
+		return refusal(reply, dst, status, why), next
+	}
+	now, streamsReached := Time{WallMs: as.wallMs}, v.Machine.Shard.StreamsReached()
+	var err error
+	switch {
+	case len(r.Query.Data) == 0:
+		reply.Body = dst
+	case r.Room > 0:
+		reply.Body, reply.Position, err = v.Machine.Shard.ReadDeferring(dst, &r.Query, pending, r.Pages, now.WallMs, &as.deferred)
+	default:
+		reply.Body, reply.Position, err = v.Machine.Shard.ReadWithin(dst, &r.Query, pending, r.Pages, now.WallMs, SmallAnswerBytes)
+	}
+	// The process may have been paused at any point so far, so time is checked last.
+	now.Mono = clock.Mono()
+	after := rp.View(r.Shard)
+	switch staleness := now.Mono - v.FreshAsOf; {
+	case reply.Role == wire.RolePrimary && (after == nil || after.Epoch != v.Epoch || now.Mono >= after.LeaseUntil):
+		return refuse(wire.Unavailable, "the primary's lease has run out", Hold)
+	case interim && now.Mono >= v.InterimUntil:
+		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", Hold)
+	case reply.Role == wire.RoleSecondary && staleness > replica.MaxStaleness:
+		return refuse(wire.TooStale, "this copy is more than 2 s behind", Reply)
+	case !rp.clockAgrees(now):
+		return refuse(wire.Unavailable, ClockInDoubt.String(), Reply)
+	case v.StampAhead:
+		return refuse(wire.Unavailable, StampAhead.String(), Reply)
+	case rp.restoring.Load() && !codec.IsFollowQuery(r.Query.Data):
+		return refuse(wire.Unavailable, Restoring.String(), Reply)
+	case errors.Is(err, engine.ErrNeedsPages):
+		return refuse(wire.Unavailable, "the answer is on disk", NeedsPages)
+	case errors.Is(err, engine.ErrCorrupt) && r.Pages != nil && !r.Pages.GivenUp:
+		v.Machine.NoteDamage(err)
+		*r.Pages = engine.Pages{GivenUp: true}
+		return refuse(wire.Unavailable, err.Error(), NeedsPages)
+	case errors.Is(err, engine.ErrWrongSchema):
+		return refuse(wire.WrongSchema, err.Error(), Reply)
+	case err != nil && errors.As(err, new(engine.NeedsRoom)):
+		return refuse(wire.Overloaded, "the answer is large", Large)
+	case r.Room > 0 && len(reply.Body) > r.Room:
+		r.Needs = len(reply.Body)
+		return refuse(wire.Overloaded, "the answer is large", Large)
+	case errors.Is(err, engine.ErrInvalid):
+		return refuse(wire.Invalid, err.Error(), Reply)
+	case err != nil:
+		return refuse(wire.Unavailable, err.Error(), Reply)
+	case reply.Role == wire.RoleSecondary:
+		// Rounded up, with the allowance for a slow clock.
+		reply.StalenessMs = uint32(min((staleness+staleness/9)/time.Millisecond+1, 2000))
+	}
+	if streamsReached != 0 {
+		reply.StreamLagMs = uint64(max(now.WallMs-streamsReached, 1))
+	}
+	reply.Status, reply.RefusingWrites = wire.OK, rp.refusesWrites(r.Shard, v, now.Mono) || rp.refusedKeys.has(r.Shard, r.Query.Key, now.Mono)
+	return reply, Reply
+}
+
+// TicketFor requests the tail exchange that a newly arrived quorum read must wait for. The ticket is zero if the copy is gone.
+func (h *Host) TicketFor(id shardmap.ShardID) replica.Ticket {
+	g := h.group(id)
+	if g == nil {
+		return 0
+	}
+	h.touch(g)
+	h.tickSoon()
+	h.Suspect(g.copy.View().Primary)
+	return g.copy.AskQuorum()
+}

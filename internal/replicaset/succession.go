@@ -1,0 +1,136 @@
+package replicaset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/varint"
+)
+
+// A primary that hands a shard over has first committed all that it admitted, so its successor misses nothing that an unflagged
+// answer has counted. Any other new primary may lack such events until their senders bring them again, and flags its answers
+// meanwhile. It stops once they have all said so (roster.go), or once none can still be trying.
+
+const (
+	// MayMissFor is the longest that a new primary flags its answers after an unplanned election. A sender that is paused or backing off
+	// may take that long to bring its event.
+	MayMissFor = HintLasts
+	// MayMissInPartitionFor takes its place while a voter stays silent, since senders may be cut off together with that node.
+	MayMissInPartitionFor = flow.PendingTimeout + flow.MarkingTime
+)
+
+// Handover goes ahead of a primary's Release, and tells its successor how long the shard's answers must stay flagged.
+type Handover struct {
+	Group      shardmap.ShardID
+	Epoch      replica.Epoch
+	MayMissFor time.Duration
+}
+
+// succession tracks how long a primary's answers may miss the events that earlier primaries have counted.
+type succession struct {
+	// servedEpoch is the last in which this copy has served as primary, or has handed over. It began to at servedAt, and its answers
+	// may miss attempts until mayMissUntil.
+	servedEpoch            replica.Epoch
+	servedAt, mayMissUntil replica.Instant
+	// unheard are the voters of that moment which may have been cut off ever since.
+	unheard []shardmap.NodeID
+	// inheritedEpoch is that of the newest Handover received, which asked for flags until inheritedUntil.
+	inheritedEpoch replica.Epoch
+	inheritedUntil replica.Instant
+}
+
+// mayMissUntil returns the View's MayMissUntil.
+func (h *Host) mayMissUntil(g *group, v *View) replica.Instant {
+	if v.LeaseUntil == 0 || g.id == shardmap.Catalog {
+		return 0
+	}
+	if g.succession.servedEpoch != v.Epoch && v.SchemaVersion == 0 { // no earlier primary can have answered
+		g.succession = succession{servedEpoch: v.Epoch}
+	}
+	return h.mayMissIn(g, v.Epoch)
+}
+
+// mayMissIn returns until when this copy, as the primary of an epoch, may lack events that earlier primaries have counted.
+func (h *Host) mayMissIn(g *group, epoch replica.Epoch) replica.Instant {
+	s, now := &g.succession, h.now.Mono
+	if s.servedEpoch != epoch {
+		s.servedEpoch, s.servedAt, s.mayMissUntil = epoch, now, now+MayMissInPartitionFor
+		s.unheard = slices.Clone(g.copy.Voters())
+		h.readPath.pending[g.id].failuresFlagUntil.Store(0) // the next primary took over the flags for an earlier epoch's failures
+	}
+	if g.roster.isComplete(epoch) {
+		return 0
+	}
+	if s.inheritedEpoch+1 == epoch {
+		s.mayMissUntil, s.unheard = s.inheritedUntil, nil
+	}
+	if len(s.unheard) > 0 {
+		s.unheard = slices.DeleteFunc(s.unheard, func(id shardmap.NodeID) bool {
+			i, known := h.findPeer(id)
+			return id == h.self || known && (h.peers[i].gone || h.peers[i].heardAt >= s.servedAt)
+		})
+		if len(s.unheard) == 0 {
+			s.mayMissUntil = min(s.mayMissUntil, now+MayMissFor)
+		}
+	}
+	return s.mayMissUntil
+}
+
+// NoteGone records that a node's machine has refused a connection. The node's process is dead, and the network to it is whole.
+func (h *Host) NoteGone(id shardmap.NodeID) {
+	if i, known := h.findPeer(id); known {
+		h.peers[i].gone = true
+	}
+}
+
+// sendHandover tells the successor, if the change of view shows that this primary has just handed over. A primary that has not
+// served yet passes on what it has inherited.
+func (h *Host) sendHandover(g *group, before, after *View) {
+	handedOver := before != nil && before.Leads && !after.Leads && before.Epoch == after.Epoch && after.Primary != 0
+	if !handedOver || g.id == shardmap.Catalog {
+		return
+	}
+	now := h.now.Mono
+	mayMissFor := max(h.mayMissIn(g, after.Epoch), h.readPath.pending[g.id].flagsUntil(h.now, after), now) - now
+	if h.shards.Rules <= codec.RulesV4 { // a node that knows no later rules takes a longer time for a malformed frame
+		mayMissFor = min(mayMissFor, MayMissFor)
+	}
+	h.frameTo(h.peer(after.Primary)).Handover = &Handover{g.id, after.Epoch, mayMissFor}
+}
+
+func (h *Host) receiveHandover(from *Handover) {
+	if g := h.group(from.Group); g != nil && from.Epoch > g.succession.inheritedEpoch {
+		g.succession.inheritedEpoch, g.succession.inheritedUntil = from.Epoch, h.now.Mono+from.MayMissFor
+		h.touch(g)
+	}
+}
+
+// append ends with the empty list of events and the two empty filters that a node of rules 4 expects.
+func (t *Handover) append(dst []byte) []byte {
+	return varint.Append(dst, uint64(t.Group), uint64(t.Epoch), uint64(t.MayMissFor), 0, 0, 0)
+}
+
+// readHandover skips the unsaved events, filters and marks that a node of rules 4 hands over. If there are any, the successor flags
+// its answers until their senders have brought them.
+func readHandover(r *varint.Reader, hasMarks bool) *Handover {
+	t := &Handover{replica.ReadGroup(r), replica.Epoch(r.Uvarint()), time.Duration(r.AtMost(uint64(MayMissInPartitionFor)))}
+	skipped := 0
+	for range r.Count() {
+		_, _, _ = r.Uvarint(), r.Uvarint(), r.Uvarint() // the event's schema version, time and lifetime
+		skipped += len(r.Bytes()) + len(r.Bytes())      // its key and body
+	}
+	skipped += len(r.Bytes()) + len(r.Bytes())
+	if hasMarks {
+		for range r.Count() {
+			skipped += len(r.Bytes())
+		}
+	}
+	if skipped > 0 {
+		t.MayMissFor = MayMissFor
+	}
+	return t
+}

@@ -1,0 +1,178 @@
+package requests
+
+import (
+	"bytes"
+
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// operation is a client's read, write or check, parsed once. It depends on no other operation of its connection, so a node may hold it,
+// defer it or get it twice. A check's event waits with its questions, and the node admits it when it has answered or refused them.
+type operation struct {
+	wire.Op
+	check   replicaset.Check
+	pages   engine.Pages
+	server  *Server
+	session *Session
+	// rights and sessionAsks are the session's, as of the turn that received the operation.
+	rights      wire.Rights
+	sessionAsks bool
+	// arrival is when it reached the node's socket, and now when its present try began.
+	arrival, now flow.Instant
+	// hotKey and hotClient say whether its entity and its client offered more than their shares of reads when it arrived.
+	hotKey, hotClient bool
+	// outOfTime says that the node is to refuse its questions for lack of time.
+	outOfTime bool
+	parkings  uint8
+	// scratch is where it builds the command of a check that saves after.
+	scratch *[]byte
+
+	// admitted says that its command is in an entry. refusal is the reply to the command, if the present try has refused it.
+	admitted bool
+	refusal  *wire.Reply
+	// failedEntries is what ReadPath.FailedEntries gave before the present try.
+	failedEntries uint64
+}
+
+// parse reads the query. A check that saves first and excludes its event must be answered before that event is admitted, from
+// the updates that are ahead of it in the log.
+func (op *operation) parse() {
+	op.check.Tag, op.check.Shard, op.check.Mode, op.check.SavesFirst = op.AnswerTag, op.Shard, op.Mode, op.savesFirst()
+	op.check.TakesStandIn = op.TakesStandIn && !op.savesFirst()
+	op.check.Query.Parse(op.Query)
+	if event := &op.check.Query.Event; op.savesFirst() && event.Use == codec.UnsentEvent && len(event.Body) > 0 {
+		event.Use, op.check.Mode = codec.LeaveOutEvent, wire.PrimaryOnly
+	}
+}
+
+func (op *operation) savesFirst() bool { return op.Asks && len(op.Command) > 0 }
+
+// readsNow reports whether the operation has questions that don't wait for its command to be applied.
+func (op *operation) readsNow() bool {
+	return op.Asks && (!op.savesFirst() || op.check.Query.Event.Use.CountsPending())
+}
+
+// detach returns a copy that outlasts the turn.
+func (op *operation) detach() *operation {
+	kept := *op
+	kept.Query, kept.Command, kept.scratch = bytes.Clone(op.Query), bytes.Clone(op.Command), new([]byte)
+	kept.parse()
+	kept.pages.List = appendPages(nil, op.pages.List)
+	return &kept
+}
+
+// try answers the questions, and admits the event if it could. room is as in replicaset.Check.
+// If it returns replicaset.NeedsPages, it has parked a copy of the operation.
+func (op *operation) try(dst []byte, ticket replica.Ticket, room int, mayWait bool) (reply wire.Reply, next replicaset.Next, needs int) {
+	readPath, check := op.server.readPath, &op.check
+	check.Ticket, check.Room, check.Needs, check.MayWait, check.AwaitsRoster, check.Event = ticket, room, 0, mayWait, false, nil
+	check.Pages = &op.pages
+	if op.Writes() && !op.admitted {
+		check.Event, op.refusal, op.failedEntries = op, nil, readPath.FailedEntries(op.Shard)
+	}
+	reply, next = readPath.Answer(dst, check, op.server.config.Clock)
+	if next == replicaset.NeedsPages && !op.park() {
+		return op.try(dst, ticket, room, mayWait)
+	}
+	return reply, next, check.Needs
+}
+
+// Admit implements replicaset.Admitter.
+func (op *operation) Admit(reply wire.Reply, onTime bool) bool {
+	var answer *heldAnswer
+	if op.savesFirst() && onTime {
+		reply.Body = bytes.Clone(reply.Body)
+		answer = &heldAnswer{reply, op.failedEntries}
+	}
+	op.write(answer)
+	return op.admitted
+}
+
+// write admits the operation's command, or else sets its refusal.
+func (op *operation) write(answer *heldAnswer) {
+	s, command := op.server, op.Command
+	if op.SavesEvent {
+		*op.scratch = op.check.Query.AppendCommand((*op.scratch)[:0], op.Salt)
+		command = *op.scratch
+	}
+	if status, why := s.vet(op.rights, op.Shard, command); status != wire.OK {
+		op.refusal = new(s.refusal(status, why))
+		return
+	}
+	if refusal, admitted := s.admit(op, command, answer); !admitted {
+		op.refusal = new(refusal)
+		return
+	}
+	op.admitted = true
+	if kind := codec.KindOf(command); kind != codec.KindLive && kind != codec.KindMarkMissing && !kind.FromConsumer() && !kind.IsConsumersNote() || op.rights == wire.RightMark {
+		op.session.audit(kind.String())
+	}
+}
+
+// settleWrite admits the command unless that has been tried, and reports whether it has added a refusal to the outbox.
+func (op *operation) settleWrite() (replied bool) {
+	switch {
+	case !op.Writes() || op.admitted || op.refusal != nil:
+	case op.savesFirst():
+		op.server.readPath.BetweenChecks(op.Shard, func() { op.write(nil) })
+	default:
+		op.write(nil)
+	}
+	if op.refusal != nil {
+		op.refusal.Tag = op.AckTag
+		op.session.out.add(*op.refusal)
+	}
+	return op.refusal != nil
+}
+
+// end adds the answer or the refusal of the questions to the outbox, which the caller flushes unless it is full.
+//
+// The event of a check that saves after is admitted even if its questions are refused. A check that saves first has one reply. If
+// another try may answer its questions, the node refuses its event too, since no later answer could leave a saved event out.
+func (op *operation) end(reply wire.Reply) {
+	hopeless := reply.Status == wire.Invalid || reply.Status == wire.Forbidden
+	if op.savesFirst() && reply.Status != wire.OK && !hopeless && !op.admitted {
+		op.refusal = new(reply)
+	}
+	op.settleWrite()
+	op.addLimit(&reply)
+	if reply.Tag = op.AnswerTag; !op.savesFirst() && op.session.out.add(reply) > flow.FullBytes {
+		op.session.out.flush()
+	}
+}
+
+// DeferredRead is an operation that a worker has passed to Config.Defer.
+type DeferredRead struct {
+	Session *Session
+	op      *operation
+	ticket  replica.Ticket
+}
+
+// Key returns the encoded key of the read's entity.
+func (r DeferredRead) Key() []byte { return r.op.check.Query.Key }
+
+// AnswerDeferred builds an answer of any legal size, and ends the operation if that fits the room. Otherwise it returns the room that
+// it needs. It passes a refusal on even where a worker would have held the read, and the client then asks again.
+func (s *Server) AnswerDeferred(r DeferredRead, room int) (needs int) {
+	r.op.now = s.config.Clock.Mono()
+	reply, next, needs := r.op.try(nil, r.ticket, room, false)
+	if s.startPageReads(); needs == 0 && next != replicaset.NeedsPages {
+		s.countRead(r.op.Shard, &reply)
+		r.op.end(reply)
+		r.Session.out.flush()
+	}
+	return needs
+}
+
+// RefuseDeferred refuses a deferred read at once. Any goroutine may call it.
+func (s *Server) RefuseDeferred(r DeferredRead) {
+	const why = "too many large answers are being asked for; ask for fewer items, or reduce fewer rows"
+	r.op.now = s.config.Clock.Mono()
+	r.op.end(wire.Reply{Status: wire.Overloaded, Body: []byte(why)})
+	r.Session.out.flush()
+}

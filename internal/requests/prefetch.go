@@ -1,0 +1,46 @@
+package requests
+
+import (
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
+)
+
+// Admitting a write changes about ten cache lines of its shard, which on a node with several loops are often in another core's cache.
+// This file loads those of several writes together, so that their misses overlap. Nothing here changes a result.
+
+// prefetchedCommands is how many commands of a batch are loaded together.
+const prefetchedCommands = 8
+
+// prefetchEvents is for the events of the queued checks.
+func (w *Worker) prefetchEvents() {
+	const headBytes = 32
+	writes := make([]flow.Upcoming, 0, engine.LookaheadQueries)
+	for i := range w.queued {
+		if op := &w.queued[i]; op.SavesEvent {
+			writes = append(writes, flow.Upcoming{Shard: op.Shard, Bytes: headBytes + len(op.check.Query.Key) + len(op.check.Query.Event.Body)})
+		}
+	}
+	w.server.prefetchAdmission(writes, true)
+}
+
+// prefetchCommands is for the next commands of a request.
+func (w *Worker) prefetchCommands(request wire.Request) {
+	writes := make([]flow.Upcoming, 0, prefetchedCommands)
+	var op wire.Op
+	for len(writes) < cap(writes) && request.More() && request.Next(&op) == nil {
+		w.server.readPath.PrefetchForWrite(op.Shard)
+		writes = append(writes, flow.Upcoming{Shard: op.Shard, Bytes: min(len(op.Command), flow.SmallQueueBytes/4)})
+	}
+	w.server.prefetchAdmission(writes, false)
+}
+
+func (s *Server) prefetchAdmission(writes []flow.Upcoming, forChecks bool) {
+	if q := &s.writes; len(writes) > 0 && q.mu.TryLock() {
+		q.gatherer.Prefetch(writes)
+		q.mu.Unlock()
+	}
+	for _, w := range writes {
+		s.readPath.PrefetchAdmitted(w.Shard, w.Bytes, forChecks)
+	}
+}

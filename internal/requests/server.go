@@ -1,0 +1,173 @@
+// Package requests carries out the operations that clients send to a node: it answers reads, admits writes, and decides
+// when replies leave.
+//
+// It owns no socket, goroutine or clock, so the simulator runs it as a node does. The shell around it has four duties:
+//
+//  1. It gives each connection a [Session] until [Server.EndSession], and each of its event loops a [Worker].
+//  2. In each turn of a loop, it passes the messages that have arrived to [Worker.Receive].
+//  3. In each step of the host, it calls [Server.Step] before the host's Flush, and [Server.Stepped] after it.
+//  4. It passes applied entries to [Worker.Applied], and calls [Worker.RunDue] by the time that [Server.Due] returns.
+//
+// Several workers may run at once. Package flow tells the story of a write.
+package requests
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire"
+)
+
+// Config sets up a Server.
+type Config struct {
+	Self         shardmap.NodeID
+	Map          *shardmap.Map
+	ReadPath     *replicaset.ReadPath
+	Clock        replicaset.Clock
+	MemoryBudget int64
+	MemoryUsed   func() int64
+	Metrics      Metrics
+	// Defer takes a read that would delay other clients if a worker answered it: its answer is large, or its client is
+	// slow to take replies. The shell later calls Server.AnswerDeferred or RefuseDeferred, which may admit a write. Defer must not block.
+	Defer func(DeferredRead)
+	// Archived says that the node has an archive, so clients must watch for the promotion of a standby.
+	Archived bool
+	// ReadPages starts reads of data files, and must not block or keep the slice. The shell later passes each to Worker.Resume.
+	ReadPages func([]*disk.Read)
+	// NeverQuiet lets a simulation with few clients gather writes and hold acknowledgements, as a busy node does.
+	NeverQuiet bool
+}
+
+// Metrics counts what a Server does. Its methods must be safe for concurrent use.
+type Metrics interface {
+	Refused(cause string, count int)
+	Answered(shard shardmap.ShardID)
+	StoodIn()
+	Acknowledged(shard shardmap.ShardID, outcomes []byte, took time.Duration)
+}
+
+// Server is the state that a node's workers share.
+type Server struct {
+	config   Config
+	readPath *replicaset.ReadPath
+	shards   atomic.Pointer[shardmap.Map]
+	sessions atomic.Uint64 // how many there have been
+
+	limits [flow.TimeoutClasses]checkLimit
+	usual  usualShares
+	writes writeQueue
+	memory memoryPressure
+	hot    hotEntities
+	held   heldReads
+	parked parkedReads
+	acks   ackSchedule
+	news   news
+
+	inquiries    inquiries
+	delayedReads atomic.Uint64
+	// These are the sums of what Worked was given.
+	worked, answering atomic.Int64
+}
+
+// New returns a server without sessions.
+func New(config Config) *Server {
+	s := &Server{config: config, readPath: config.ReadPath}
+	s.writes.gatherer = flow.NewGatherer[pendingWrite](len(config.Map.Shards), s.readPath)
+	s.memory.demand = pressure.NewDemand(config.MemoryBudget)
+	s.memory.withRetries = pressure.NewDemand(config.MemoryBudget)
+	s.held.due.Store(int64(flow.Never))
+	s.parked.due.Store(int64(flow.Never))
+	s.acks.due.Store(int64(flow.Never))
+	s.inquiries.due.Store(int64(flow.Never))
+	s.news.primaries = make([]announcedPrimary, len(config.Map.Shards))
+	s.SetMap(config.Map)
+	return s
+}
+
+// SetMap takes a newer map.
+func (s *Server) SetMap(m *shardmap.Map) {
+	// A map doesn't say which version changed its rules, so the first one that this process has stands for that.
+	if old := s.shards.Swap(m); old == nil || old.Rules != m.Rules {
+		s.news.rulesChanged = m.Version
+	}
+	s.news.nodesChanged.Store(max(m.NodesChanged(), s.news.rulesChanged))
+}
+
+// Step proposes the round that is due, and starts the tail exchanges that reads wait for. The shell calls it under the
+// host's lock, after a step's inputs. applying describes the committed entries that wait to be applied.
+func (s *Server) Step(h *replicaset.Host, now flow.Instant, applying flow.ApplyBacklog) {
+	s.held.takeTickets(h)
+	h.UpdateRosters()
+	s.inquiries.step(h, now)
+	if s.news.noteSilent(h.SilentPeers()) {
+		s.inquiries.tellBy(now)
+	}
+	s.proposeRound(h, now, applying)
+}
+
+// Stepped acts on what the host's Flush returned, except for the abandoned tokens that aren't a *Proposal.
+func (s *Server) Stepped(now flow.Instant, out *replicaset.Output) {
+	for _, token := range out.Abandoned {
+		if p, ok := token.(*Proposal); ok {
+			s.fail(now, p, wire.Reply{Status: wire.Unknown, Body: []byte(Abandoned)})
+		}
+	}
+	if len(out.Changed) > 0 {
+		if s.news.notePrimaries(s.readPath, out.Changed) {
+			s.inquiries.tellBy(now + successorNewsWait)
+		}
+		s.held.viewsChanged()
+	}
+}
+
+// Abandoned explains why a proposal has no outcome.
+const Abandoned = "the primary changed, or ran out of disk, before the write was known to be saved"
+
+// WantsStep reports whether the host should be stepped now: a round has come forward, a read needs a ticket, or a sender or
+// an inquiry is new.
+func (s *Server) WantsStep() bool {
+	return s.writes.roundMoved.Load() || s.held.needTickets.Load() || s.readPath.Senders.Joined() || s.inquiries.anyArrived.Load()
+}
+
+// Due returns when Worker.RunDue next has something to do.
+func (s *Server) Due() flow.Instant {
+	return flow.Instant(min(s.held.due.Load(), s.parked.due.Load(), s.acks.due.Load(), s.inquiries.due.Load()))
+}
+
+// DelayedReads counts the reads that have waited in the node's sockets for long enough to make a client inquire.
+func (s *Server) DelayedReads() uint64 { return s.delayedReads.Load() }
+
+// refusal counts a refusal, and returns its reply without a tag.
+func (s *Server) refusal(status wire.Status, why string) wire.Reply {
+	s.config.Metrics.Refused(status.String(), 1)
+	return wire.Reply{Status: status, Body: []byte(why)}
+}
+
+func (s *Server) countRead(shard shardmap.ShardID, reply *wire.Reply) {
+	if reply.Status != wire.OK {
+		s.config.Metrics.Refused(reply.Status.String(), 1)
+		return
+	}
+	s.config.Metrics.Answered(shard)
+	if reply.Role == wire.RoleQuorum {
+		s.config.Metrics.StoodIn()
+	}
+}
+
+// RefusalReply counts a refused write, and returns its reply without a tag.
+func (s *Server) RefusalReply(shard shardmap.ShardID, refusal replicaset.Refusal) wire.Reply {
+	s.config.Metrics.Refused(refusal.Label(), 1)
+	reply := wire.Reply{Status: refusal.Status(), RefusingWrites: refusal.Lasting(), Body: []byte(refusal.String())}
+	if v := s.readPath.View(shard); v != nil {
+		reply.Primary, reply.Epoch = v.Primary, uint64(v.Epoch)
+		if v.Successor != 0 {
+			reply.Primary = v.Successor
+		}
+	}
+	return reply
+}

@@ -1,0 +1,115 @@
+package requests
+
+import (
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/prefetch"
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Conn is the sending half of a client's connection. Neither method may block.
+type Conn interface {
+	// Send takes all of the bytes, and doesn't keep them.
+	Send(frames []byte)
+	// Unsent returns how many of the sent bytes the network has yet to take.
+	Unsent() int
+}
+
+// Session is the state of one client's connection. The shell gives it to one worker at a time.
+type Session struct {
+	out           outbox
+	currentRights func() wire.Rights
+	audit         func(act string)
+	// sender is the client's share of the backlog of writes. It belongs to the writeQueue's lock.
+	sender flow.Sender
+
+	// senderConn is set once the client has named itself, or has sent a check that saves after.
+	senderConn *replicaset.SenderConn
+	senderID   uint64
+	named      bool
+	// inNode is as in wire.Presence.
+	inNode bool
+	// listedIn is the replicaset.Check.ListedIn of its last check under that name.
+	listedIn *codec.Roster
+	// number tells it from the node's other sessions. Until hotUntil, its client counts as offering more than its share of reads.
+	number   uint64
+	hotUntil flow.Instant
+
+	asks bool
+	// clockOffset is the node's clock less the client's, plus the fastest delivery of a request, as of offsetAt.
+	clockOffset time.Duration
+	offsetAt    flow.Instant
+	told        told
+
+	// The rest describes the present turn.
+	inTurn  bool
+	rights  wire.Rights
+	replied bool
+}
+
+// NewSession returns the session of a new connection. Workers call rights once in each turn, so a revoked token stops
+// working. They call audit with the name of each administrative command that they admit, and of each inspection.
+func (s *Server) NewSession(conn Conn, rights func() wire.Rights, audit func(act string)) *Session {
+	const aboveAnyOffset = flow.Never / 2
+	session := &Session{out: outbox{conn: conn}, currentRights: rights, audit: audit, number: s.sessions.Add(1), clockOffset: aboveAnyOffset}
+	session.told.nodes.Store(s.news.nodesChanged.Load())
+	return session
+}
+
+// Prefetch starts to load the session into the processor's cache.
+func (s *Session) Prefetch() { prefetch.ToWrite(s) }
+
+// Asks reports whether the connection has ever carried a question. A client sends large batches of writes on another
+// connection, which the shell serves after those that ask.
+func (s *Session) Asks() bool { return s.asks }
+
+// Unsent returns how many bytes of replies the client has yet to take.
+func (s *Session) Unsent() int { return s.out.conn.Unsent() }
+
+// arrival estimates when a request reached the node's socket, which was between notBefore and now. Requests that wait
+// in the socket together are told apart by the client's clock.
+//
+// The offset creeps up faster than two clocks drift apart, and each prompt request pulls it down again. Otherwise the
+// requests of a client with a slow clock would seem ever older, and a quiet node would refuse them as late.
+func (s *Session) arrival(r *wire.Request, notBefore, now flow.Instant) flow.Instant {
+	drift := max(now-s.offsetAt, 0) / 1000
+	// A request that a cut has held up would seem to have waited since the last poll, and an idle node would cut checks for that.
+	if notBefore-r.SentAt > s.clockOffset+drift+flow.MaxHold {
+		notBefore = now
+	}
+	s.clockOffset = min(max(s.clockOffset+drift, notBefore-r.SentAt), now-r.SentAt)
+	s.offsetAt = now
+	return r.SentAt + s.clockOffset
+}
+
+// rightToAsk returns the rights that a query needs.
+func rightToAsk(query *codec.ParsedQuery) wire.Rights {
+	if len(query.Data) == 0 {
+		return 0 // it only finds the primary
+	}
+	switch {
+	case codec.InspectsStreams(query.Data):
+		return wire.RightStream
+	case codec.IsInspection(query.Data):
+		return wire.RightAdmin // it lists keys
+	case query.Event.Use.CountsPending():
+		return wire.RightRead | wire.RightWrite // other checks will count its event
+	}
+	return wire.RightRead
+}
+
+// mayWrite reports whether some rights allow a kind of command.
+func mayWrite(rights wire.Rights, kind codec.Kind) bool {
+	switch {
+	case kind == codec.KindLive:
+		return rights.Has(wire.RightWrite)
+	case kind == codec.KindMarkMissing:
+		return rights&(wire.RightWrite|wire.RightStream|wire.RightMark) != 0
+	case kind.FromConsumer(), kind == codec.KindOpenStream, kind == codec.KindMoveStream, kind.IsConsumersNote():
+		return rights.Has(wire.RightStream)
+	}
+	return rights.Has(wire.RightAdmin)
+}

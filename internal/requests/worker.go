@@ -1,0 +1,270 @@
+package requests
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// maxUnsentBytes is how much of its replies a client may leave untaken before its reads are deferred.
+const maxUnsentBytes = 4 * flow.FullBytes
+
+// Worker serves operations on one goroutine. A turn is Begin, any number of calls of Receive, and End.
+type Worker struct {
+	server *Server
+
+	// now is the clock's last reading in this turn.
+	now    flow.Instant
+	counts readCounts
+	// sessions are those that the turn has received from.
+	sessions []*Session
+	// holdsReplies lasts from HoldReplies until Flush.
+	holdsReplies bool
+	// received is the operation that is being decoded.
+	received operation
+	// queued are the operations that wait to share their cache misses, and queries holds their bytes.
+	queued    []operation
+	queries   []byte
+	lookahead engine.Lookahead
+	// unreadPages is for the answers that can't wait for the disk.
+	unreadPages engine.Pages
+
+	answerBuffer, commandBuffer []byte
+	// retried are the outboxes that held or parked reads have added to.
+	retried []*outbox
+}
+
+// NewWorker returns a worker for one goroutine.
+func (s *Server) NewWorker() *Worker { return &Worker{server: s, counts: newReadCounts()} }
+
+// Begin starts a turn.
+func (w *Worker) Begin(now flow.Instant) { w.now = now }
+
+// Receive serves one message, which reached the node's socket no earlier than notBefore. It doesn't keep the message.
+// After an error, the shell closes the connection.
+func (w *Worker) Receive(s *Session, message []byte, notBefore flow.Instant) error {
+	if wire.IsPresence(message) {
+		return w.receivePresence(s, message)
+	}
+	var request wire.Request
+	if err := request.Open(message); err != nil {
+		return w.malformed(err)
+	}
+	if !s.inTurn {
+		s.inTurn, s.rights = true, s.currentRights()
+		w.sessions = append(w.sessions, s)
+		w.server.news.tell(s, w.now)
+		w.server.tellRollCall(s)
+	}
+	arrival, op := s.arrival(&request, notBefore, w.now), &w.received
+	for done := 0; request.More(); done++ {
+		if !s.asks && done%prefetchedCommands == 0 {
+			w.prefetchCommands(request)
+		}
+		*op = operation{server: w.server, session: s, rights: s.rights, arrival: arrival, scratch: &w.commandBuffer}
+		if err := request.Next(&op.Op); err != nil {
+			return w.malformed(err)
+		}
+		w.enqueue(op)
+	}
+	*op = operation{} // or the worker would keep the message alive
+	return nil
+}
+
+func (w *Worker) malformed(err error) error {
+	w.server.config.Metrics.Refused("malformed", 1)
+	return err
+}
+
+// enqueue lets a small read wait for others. Any other operation runs at once, after those that wait, so that a
+// connection's operations keep their order.
+func (w *Worker) enqueue(op *operation) {
+	if !op.Asks || len(op.Command) > 0 || len(w.queries)+len(op.Query) > IdleBufferBytes {
+		if w.hasQueued(op.session) {
+			w.runQueued()
+		}
+		op.parse()
+		w.run(op)
+		return
+	}
+	w.server.readPath.Prefetch(op.Shard)
+	w.queries = append(w.queries, op.Query...) // the connection's next read replaces the message
+	op.Query = w.queries[len(w.queries)-len(op.Query):]
+	op.parse()
+	w.queued = append(w.queued, *op)
+	if len(w.queued) == engine.LookaheadQueries {
+		w.runQueued()
+		if !w.holdsReplies {
+			w.flushReplies(op.session) // its message may have more operations
+		}
+		w.now = w.server.config.Clock.Mono()
+		w.reportReads()
+	}
+}
+
+// hasQueued looks at the whole queue, since a socket for datagrams mixes its sessions' messages.
+func (w *Worker) hasQueued(s *Session) bool {
+	for i := range w.queued {
+		if w.queued[i].session == s {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *Worker) runQueued() {
+	for i := range w.queued {
+		op := &w.queued[i]
+		if view := w.server.readPath.View(op.Shard); view != nil && view.Machine.Shard != nil {
+			w.lookahead.Add(view.Machine.Shard, &op.check.Query)
+		}
+	}
+	w.prefetchEvents()
+	w.lookahead.Fetch()
+	for i := range w.queued {
+		w.run(&w.queued[i])
+	}
+	w.queued, w.queries = slices.Delete(w.queued, 0, len(w.queued)), w.queries[:0]
+}
+
+func (w *Worker) run(op *operation) {
+	s := op.session
+	s.asks = s.asks || len(op.Query) > 0
+	op.now, op.sessionAsks = w.now, s.asks
+	if op.check.Query.Event.Use.CountsPending() && !op.savesFirst() && op.rights.Has(rightsOfSender) {
+		op.check.Sender = w.server.senderOf(s)
+		op.check.ListedIn, op.check.SenderInNode = s.listedIn, s.inNode
+		defer func() { s.listedIn = op.check.ListedIn }()
+	}
+	switch {
+	case op.readsNow():
+		if w.now-op.arrival > flow.MinSilence/4 {
+			w.server.delayedReads.Add(1)
+		}
+		if !op.savesFirst() { // the backlog of writes bounds those
+			w.counts.count(op)
+		}
+		if reply, ended := w.read(op); ended {
+			op.end(reply)
+			s.replied = true
+		}
+	case op.Writes():
+		s.replied = op.settleWrite() || s.replied
+	case op.Suspect != 0:
+		w.server.inquiries.add(inquiry{op.Suspect, s, w.now + flow.InquiryLasts})
+		s.replied = true // with any news that the client has missed
+	default: // a ping
+		s.out.add(wire.Pong(op.AnswerTag, w.server.shards.Load().Version, w.server.config.Archived))
+		s.replied = true
+	}
+}
+
+// HoldReplies is for a shell that may receive from a session several times before the next Flush. Its replies then share a packet.
+func (w *Worker) HoldReplies() { w.holdsReplies = true }
+
+// Flush runs the queued operations, and sends the replies so far. The sessions may then go to another worker.
+func (w *Worker) Flush() {
+	w.runQueued()
+	w.server.startPageReads()
+	w.flushReplies(nil)
+	w.holdsReplies = false
+}
+
+// flushReplies ends the turn for all of its sessions but one, which may be nil. They have no queued operations.
+func (w *Worker) flushReplies(except *Session) {
+	w.sessions = slices.DeleteFunc(w.sessions, func(s *Session) bool {
+		if s == except {
+			return false
+		}
+		if s.replied {
+			s.out.flush()
+		}
+		s.inTurn, s.replied = false, false
+		return true
+	})
+}
+
+// End flushes and ends a turn.
+func (w *Worker) End() {
+	w.Flush()
+	w.reportReads()
+}
+
+// RunDue retries held reads and sends the acknowledgements that are due. Unless the shell is about to apply more
+// entries that clients wait for, it sets idle, and those that are nearly due leave too.
+func (w *Worker) RunDue(now flow.Instant, idle bool) {
+	w.server.inquiries.tell(&w.server.news, now)
+	w.retryHeld(now)
+	w.expireParked(now)
+	w.server.startPageReads()
+	if idle {
+		now += flow.ShortWait
+	}
+	w.server.acks.flushUntil(now)
+}
+
+// read returns the reply to an operation's questions, unless it has held, parked or deferred the operation.
+func (w *Worker) read(op *operation) (_ wire.Reply, ended bool) {
+	server, right := w.server, rightToAsk(&op.check.Query)
+	switch {
+	case int(op.Shard) >= len(server.config.Map.Shards):
+		return server.refusal(wire.Invalid, noSuchShard), true
+	case !op.rights.Has(right):
+		return server.refusal(wire.Forbidden, lacksRight), true
+	case op.outOfTime:
+		server.config.Metrics.Refused("deadline", 1)
+		return wire.Reply{Status: wire.Overloaded, Body: tooLate}, true
+	}
+	if right == wire.RightAdmin {
+		op.session.audit("inspect")
+	}
+	return w.answerOrHold(op, 0, true)
+}
+
+func (w *Worker) answerOrHold(op *operation, ticket replica.Ticket, mayWait bool) (_ wire.Reply, ended bool) {
+	server := w.server
+	reply, next := w.answer(op, ticket, mayWait)
+	switch {
+	case next == replicaset.Large, next == replicaset.NeedsPages:
+		return reply, false
+	case next == replicaset.Reply, !mayWait:
+		server.countRead(op.Shard, &reply)
+		return reply, true
+	case server.held.add(&heldRead{operation: op, until: w.now + holdLimit(op), ticket: ticket, needsTicket: next == replicaset.AskTicket}):
+		return reply, false
+	}
+	server.config.Metrics.Refused("too_many_waiting", 1)
+	return wire.Reply{Status: wire.Overloaded, Body: []byte("too many reads are waiting")}, true
+}
+
+const (
+	noSuchShard = "the cluster has no such shard"
+	lacksRight  = "the token lacks the right"
+)
+
+var (
+	tooLate = []byte("the node has more checks than it can answer within this one's timeout")
+)
+
+// answer tries an operation. If it returns replicaset.Large, it has deferred it. The reply is valid until the next call.
+func (w *Worker) answer(op *operation, ticket replica.Ticket, mayWait bool) (reply wire.Reply, next replicaset.Next) {
+	next = replicaset.Large
+	if op.session.Unsent() <= maxUnsentBytes && (!op.savesFirst() || w.server.HeldAnswerBytes() <= maxHeldBytes) {
+		reply, next, _ = op.try(w.answerBuffer[:0], ticket, 0, mayWait)
+	}
+	if next == replicaset.Large {
+		if op.SavesEvent && op.check.Query.Event.Use == codec.CountEvent && !op.admitted && op.refusal == nil {
+			op.write(nil) // its answer will count the event whether or not that is applied by then
+		}
+		w.server.config.Defer(DeferredRead{Session: op.session, op: op.detach(), ticket: ticket})
+	}
+	if cap(reply.Body) > cap(w.answerBuffer) && cap(reply.Body) <= flow.FullBytes {
+		w.answerBuffer = reply.Body
+	}
+	return reply, next
+}

@@ -1,0 +1,98 @@
+package requests
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/wire"
+)
+
+// A socket for datagrams gives a worker its clients' messages in any order, where a connection's follow one another.
+
+// receiveOps passes the operations to a worker in one message.
+func receiveOps(t *testing.T, w *Worker, s *Session, ops ...wire.Op) {
+	t.Helper()
+	frame, start := wire.BeginRequest(nil, 0)
+	for i := range ops {
+		frame = wire.AppendOp(frame, &ops[i])
+	}
+	message, err := wire.NewReader(bytes.NewReader(wire.EndFrame(frame, start)), wire.MaxMessageBytes).Next()
+	if err == nil {
+		err = w.Receive(s, message, 0)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func opInSlot(slot uint32, asks bool) wire.Op {
+	op := wire.Op{Asks: asks, TimeLeft: time.Minute}
+	op.SetSlot(slot)
+	return op
+}
+
+// interleave gives a worker a read of one client, a read of another, and then more operations of the first. It returns the first's replies.
+func interleave(t *testing.T, more ...wire.Op) []wire.Reply {
+	a := newAdmitting(t)
+	w, other := a.server.NewWorker(), a.server.NewSession(new(recordingConn), func() wire.Rights { return wire.AllRights }, nil)
+	w.Begin(time.Second)
+	receiveOps(t, w, a.session, opInSlot(1, true))
+	receiveOps(t, w, other, opInSlot(1, true))
+	receiveOps(t, w, a.session, more...)
+	w.End()
+	return a.conn.replies
+}
+
+func TestATurnSendsEveryAnswerOfAClientWhoseMessagesComeApart(t *testing.T) {
+	reads := slices.Repeat([]wire.Op{opInSlot(2, true)}, engine.LookaheadQueries)
+	if sent := len(interleave(t, reads...)); sent != 1+len(reads) {
+		t.Errorf("%d of %d answers were sent", sent, 1+len(reads))
+	}
+}
+
+func TestTheReplyToAPingDescribesTheMap(t *testing.T) {
+	a := newAdmitting(t)
+	a.server.config.Archived = true
+	a.server.SetMap(&shardmap.Map{Version: 7})
+	w := a.server.NewWorker()
+	w.Begin(time.Second)
+	receiveOps(t, w, a.session, opInSlot(1, false))
+	w.End()
+	if version, archived := a.conn.replies[len(a.conn.replies)-1].MapOfPong(); version != 7 || !archived {
+		t.Errorf("the replies are %+v", a.conn.replies)
+	}
+}
+
+type countingConn struct{ packets int }
+
+func (c *countingConn) Unsent() int { return 0 }
+func (c *countingConn) Send([]byte) { c.packets++ }
+
+func TestHeldRepliesOfABacklogShareOnePacketForEachClient(t *testing.T) {
+	server := newAdmitting(t).server
+	var conns [3]countingConn
+	var sessions []*Session
+	for i := range conns {
+		sessions = append(sessions, server.NewSession(&conns[i], func() wire.Rights { return wire.AllRights }, nil))
+	}
+	w := server.NewWorker()
+	w.Begin(time.Second)
+	w.HoldReplies()
+	for _, s := range slices.Repeat(sessions, engine.LookaheadQueries) {
+		receiveOps(t, w, s, opInSlot(1, true))
+	}
+	if w.End(); conns != [3]countingConn{{1}, {1}, {1}} {
+		t.Errorf("the clients got %v packets", conns)
+	}
+}
+
+func TestOperationsKeepTheirOrderThoughAnotherClientsComeBetween(t *testing.T) {
+	ping := opInSlot(2, false)
+	if replies := interleave(t, ping); len(replies) != 2 || replies[1].Tag != ping.AnswerTag {
+		t.Errorf("the replies are %+v, and the ping's should be the second", replies)
+	}
+}

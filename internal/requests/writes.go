@@ -1,0 +1,381 @@
+package requests
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/latelydb/lately/internal/adaptive"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// writeQueue shares a flow.Gatherer between the workers that admit writes, propose them and acknowledge them.
+type writeQueue struct {
+	// roundMoved says that a write has brought the next round forward since the host's last step.
+	roundMoved atomic.Bool
+	// checkEvents holds the bits of what Gatherer.CheckEvents gave then.
+	checkEvents atomic.Uint64
+	// delaysLive holds what Gatherer.DelaysLive gave then.
+	delaysLive atomic.Bool
+	// behindUntil is a round after the last noteBehind, as a flow.Instant.
+	behindUntil atomic.Int64
+	// heldAnswerBytes is the size of the answers that wait for their writes.
+	heldAnswerBytes atomic.Int64
+
+	mu       adaptive.Mutex
+	gatherer *flow.Gatherer[pendingWrite]
+	// reported is what the host last heard to be waiting.
+	reported flow.Waiting
+
+	// round belongs to the host's lock.
+	round []*flow.Entry[pendingWrite]
+}
+
+// pendingWrite is what it takes to acknowledge an admitted write.
+type pendingWrite struct {
+	session    *Session
+	tag        uint64
+	outcomes   int
+	hasUpdates bool // or else its one outcome is of a command such as a stream's heartbeat
+	// apart marks the event of a check that has come without its query.
+	apart bool
+	// unawaited marks the event of a check, if no caller is blocked on it.
+	unawaited bool
+	// deadline is how long the acknowledgement may wait to share a packet, and sessionAsks says that answers go its way.
+	deadline    flow.Instant
+	sessionAsks bool
+	// A check that saves first has its query, or if that excludes the event, the answer that it got before the write was admitted.
+	query  []byte
+	answer *heldAnswer
+	// pushedBack, if set, marks the updates of the client's command that were left out, for want of memory or as hot.
+	pushedBack    []bool
+	shortOfMemory bool
+}
+
+// heldAnswer counts updates that were ahead of its check's event in the log. They are durable once that event is, unless the count of
+// the shard's failed entries has changed.
+type heldAnswer struct {
+	wire.Reply
+	failedEntries uint64
+}
+
+func (a *heldAnswer) bytes() int64 { return int64(len(a.Body)) }
+
+// HeldAnswerBytes returns the size of the answers that wait for their checks' events to commit.
+func (s *Server) HeldAnswerBytes() int { return int(s.writes.heldAnswerBytes.Load()) }
+
+// vet finds the faults of a command that don't depend on the shard's state.
+func (s *Server) vet(rights wire.Rights, shard shardmap.ShardID, command []byte) (status wire.Status, why string) {
+	kind := codec.KindOf(command)
+	if int(shard) >= len(s.config.Map.Shards) {
+		return wire.Invalid, noSuchShard
+	}
+	if !mayWrite(rights, kind) {
+		return wire.Forbidden, lacksRight
+	}
+	if err := codec.Validate(command); err != nil {
+		return wire.Invalid, err.Error()
+	}
+	switch kind {
+	case codec.KindLive, codec.KindImport, codec.KindCutoff, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact:
+	case codec.KindErasure, codec.KindBlock, codec.KindVouch, codec.KindBackedUp, codec.KindMarkMissing, codec.KindExtendLoss, codec.KindSourceStopped:
+	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindMoveStream, codec.KindRetireStream, codec.KindNoteLacks, codec.KindSaveTally:
+	case codec.KindErase, codec.KindLegacyErasure:
+		if s.shards.Load().Rules >= codec.RulesV5 {
+			return wire.Invalid, codec.LegacyErasureRefusal
+		}
+	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd, codec.KindFollow:
+		if !s.shards.Load().Restoring {
+			return wire.Invalid, "a backup can only be restored into a cluster that was created for it"
+		}
+	default:
+		return wire.Invalid, "only the cluster itself sends this command"
+	}
+	return wire.OK, ""
+}
+
+// admit puts a valid command into the next round, or else returns its reply without a tag.
+func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) (reply wire.Reply, admitted bool) {
+	now, from := op.now, op.session
+	kind, view := codec.KindOf(command), s.readPath.View(op.Shard)
+	if refusal := refusalOf(view, command); refusal != replicaset.Accepted {
+		return s.RefusalReply(op.Shard, refusal), false
+	}
+	if awaitsMerges(view, kind) {
+		return s.RefusalReply(op.Shard, replicaset.MemoryShort), false
+	}
+	w := flow.Write[pendingWrite]{
+		Shard: op.Shard, Command: command, Urgent: op.Urgent, Lone: op.Lone, From: &from.sender,
+		Counted: op.FromCheck, Apart: op.FromCheck && !op.SavesEvent,
+		Reply: pendingWrite{session: from, tag: op.AckTag, deadline: now + op.AckWithin, sessionAsks: op.sessionAsks, hasUpdates: kind.HasUpdates(), answer: answer},
+	}
+	w.Reply.apart, w.Reply.unawaited = w.Apart, op.FromCheck && op.AckWithin > 0
+	// If the client may not ask this query, it gets no answer here, and a refusal when it asks again as a read.
+	if !op.readsNow() && len(op.Query) > 0 && op.rights.Has(rightToAsk(&op.check.Query)) {
+		w.Reply.query = bytes.Clone(op.Query)
+	}
+	if kind == codec.KindLive {
+		s.hot.sample(op.Shard, command)
+		w.Reply.pushedBack = s.refusedForMemory(op.Shard, command, op.Retry)
+	}
+	if refused := w.Reply.pushedBack; refused != nil {
+		w.Reply.shortOfMemory = true
+		w.Command = codec.Filter(nil, command, func(i int) bool { return !refused[i] })
+		if len(w.Command) == 0 {
+			return s.RefusalReply(op.Shard, replicaset.MemoryShort), false
+		}
+	}
+	return s.gather(now, &w, view, kind == codec.KindLive)
+}
+
+// refusalOf says why a copy, whose view may be nil, doesn't admit a command.
+func refusalOf(view *replicaset.View, command []byte) replicaset.Refusal {
+	if view == nil {
+		return replicaset.NotPrimary
+	}
+	refusal, kind := view.RefusalOf(command), codec.KindOf(command)
+	// A rerun of the restore may replace what any other command has changed.
+	loadsBackup := kind.Restores()
+	if !refusal.OnlyEvents() || kind.HasUpdates() || refusal == replicaset.Restoring && !loadsBackup {
+		return refusal
+	}
+	return replicaset.Accepted
+}
+
+// awaitsMerges reports whether a repair or an erasure must pause. They bring each entity that they edit from disk into memory, faster
+// than merges take it back. They go on if memory is short for another reason, since they may be the cure.
+func awaitsMerges(view *replicaset.View, kind codec.Kind) bool {
+	return (kind == codec.KindRepair || kind == codec.KindRedact) && view.Memory > pressure.None && view.Machine.Shard.MergesAreBehind()
+}
+
+// gather offers a write to the gatherer, without the updates of hot entities if the node is behind.
+func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedBy *replicaset.View, live bool) (reply wire.Reply, admitted bool) {
+	q, metrics := &s.writes, s.config.Metrics
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	// Before a handover or a schema change, the host publishes a view and then takes a last round under this lock. A write that
+	// has missed that round must see that view.
+	if view := s.readPath.View(w.Shard); view != admittedBy {
+		if refusal := refusalOf(view, w.Command); refusal != replicaset.Accepted {
+			return s.RefusalReply(w.Shard, refusal), false
+		}
+	}
+	offered := w.Command
+	// A check's event is never pushed back as hot: its entity's later checks would have to count it all the same.
+	if live && !w.Counted && !w.Reply.shortOfMemory && q.gatherer.RefusesHot(now, w.Shard) {
+		w.Command, w.Reply.pushedBack = s.hot.pushBack(w.Shard, w.Command)
+	}
+	if len(w.Command) > 0 {
+		w.Reply.outcomes = codec.Count(w.Command)
+	}
+	if w.Reply.pushedBack != nil && !w.Reply.shortOfMemory {
+		s.noteRefusedKeys(w.Shard, offered, w.Reply.pushedBack)
+		metrics.Refused("hot_entity", len(w.Reply.pushedBack)-w.Reply.outcomes)
+	}
+	if len(w.Command) == 0 {
+		return wire.Reply{Primary: s.config.Self, Body: w.Reply.expandOutcomes(nil)}, false
+	}
+	if q.reported.Quiet {
+		w.Reply.deadline = now // a packet of its own costs a quiet node nothing that it needs
+	}
+	if !q.gatherer.Admit(now, *w) {
+		if !live {
+			return s.importRefusal(), false
+		}
+		s.readPath.NoteRefusal(w.Shard, now)
+		metrics.Refused("write_backlog", 1)
+		return wire.Reply{Status: wire.Overloaded, Congested: true, Primary: s.config.Self, Body: tooManyWrites}, false
+	}
+	w.Reply.session.out.unacknowledged.Add(1)
+	if w.Reply.answer != nil {
+		q.heldAnswerBytes.Add(w.Reply.answer.bytes())
+	}
+	if q.reported.Bytes == 0 || (w.Urgent || w.Lone && flow.IsFleet(q.gatherer.Nodes)) && !q.reported.Urgent {
+		q.roundMoved.Store(true)
+	}
+	return reply, true
+}
+
+var tooManyWrites = []byte("too many writes are waiting")
+
+func (s *Server) importRefusal() wire.Reply {
+	s.config.Metrics.Refused("import_backlog", 1)
+	return wire.Reply{Status: wire.Overloaded, Primary: s.config.Self, Body: []byte("the node is busy; live traffic goes first")}
+}
+
+// Proposal is the token of an entry of clients' writes.
+type Proposal flow.Entry[pendingWrite]
+
+func (s *Server) proposeRound(h *replicaset.Host, now flow.Instant, applying flow.ApplyBacklog) {
+	q := &s.writes
+	q.mu.Lock()
+	q.roundMoved.Store(false)
+	cutsChecks := s.cutsChecks(now)
+	q.gatherer.SlowsImports = cutsChecks || q.delaysLive.Load() || h.PeerIsBehind()
+	q.gatherer.Nodes = len(s.shards.Load().Nodes)
+	expired := q.gatherer.AdmitWaiting(now, applying)
+	q.round = q.gatherer.Seal(now, h.BeginRound(s.waiting(now)), q.round[:0])
+	q.reported = s.waiting(now)
+	q.checkEvents.Store(math.Float64bits(q.gatherer.CheckEvents(now)))
+	delaysLive := q.gatherer.DelaysLive(now, applying)
+	q.mu.Unlock()
+	if applying.Behind() {
+		s.noteBehind(now)
+	}
+	if q.delaysLive.Store(delaysLive); delaysLive || cutsChecks {
+		h.NoteBehind()
+	}
+
+	h.Prefetch(len(q.round), func(i int) shardmap.ShardID { return q.round[i].Shard })
+	for _, e := range q.round {
+		p := (*Proposal)(e)
+		if refusal := h.Propose(p.Shard, p.Data, p.Buffer, p); refusal != replicaset.Accepted {
+			s.fail(now, p, s.RefusalReply(p.Shard, refusal))
+		}
+	}
+	for i := range expired {
+		s.refuseAdmitted(now, &expired[i], s.importRefusal())
+	}
+}
+
+// waiting is called under the writeQueue's lock.
+func (s *Server) waiting(now flow.Instant) flow.Waiting {
+	w := s.writes.gatherer.Waiting(now)
+	w.Quiet = w.Quiet && !s.config.NeverQuiet
+	return w
+}
+
+// fail gives each write of an entry the same reply.
+func (s *Server) fail(now flow.Instant, p *Proposal, reply wire.Reply) {
+	for i := range p.Replies {
+		s.refuseAdmitted(now, &p.Replies[i], reply)
+	}
+	shard := p.Shard // finish recycles the entry
+	s.writes.finish(now, p, false)
+	s.readPath.NoteFailedEntry(shard, now)
+}
+
+func (s *Server) refuseAdmitted(now flow.Instant, w *pendingWrite, reply wire.Reply) {
+	w.deadline, reply.Tag = now, w.tag
+	s.acknowledge(now, w, reply)
+}
+
+func (s *Server) acknowledge(now flow.Instant, w *pendingWrite, reply wire.Reply) {
+	if w.answer != nil {
+		s.writes.heldAnswerBytes.Add(-w.answer.bytes())
+	}
+	s.acks.acknowledge(now, w, reply)
+}
+
+func (q *writeQueue) finish(now flow.Instant, p *Proposal, applied bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.gatherer.Finish(now, (*flow.Entry[pendingWrite])(p), applied)
+}
+
+// outcomesOfUpdates leaves out those of the commands that have none.
+func (p *Proposal) outcomesOfUpdates(outcomes []byte) (ofUpdates []byte) {
+	if !slices.ContainsFunc(p.Replies, func(w pendingWrite) bool { return !w.hasUpdates }) {
+		return outcomes
+	}
+	for i := range p.Replies {
+		write := &p.Replies[i]
+		if write.hasUpdates {
+			ofUpdates = append(ofUpdates, outcomes[:write.outcomes]...)
+		}
+		outcomes = outcomes[write.outcomes:]
+	}
+	return ofUpdates
+}
+
+// Applied acknowledges the writes of an entry that has been applied. The replies leave in RunDue, or with an answer.
+func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte, known codec.KnownClaims) {
+	s := w.server
+	for i := range p.Replies {
+		p.Replies[i].session.Prefetch()
+	}
+	now := s.config.Clock.Mono()
+	s.config.Metrics.Acknowledged(p.Shard, p.outcomesOfUpdates(outcomes), now-p.ProposedAt)
+	// A shard that has no schema yet, or another, logs updates and doesn't apply them. Checks must go on counting those.
+	applied := !slices.ContainsFunc(outcomes, func(outcome byte) bool { return codec.Outcome(outcome).Retryable() })
+	for i := range p.Replies {
+		write := &p.Replies[i]
+		reply := wire.Reply{Tag: write.tag, Primary: s.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index)}
+		reply.RefusingWrites, reply.Congested = write.shortOfMemory, write.apart && s.isBehind(now)
+		reply.Body = write.expandOutcomes(outcomes[:write.outcomes])
+		inDoubt := slices.Contains(reply.Body, byte(codec.Unattributed))
+		outcomes = outcomes[write.outcomes:]
+		if inDoubt { // the reply has no room for an answer's staleness, so the client asks that as a read
+			reply.ForgottenUpTo, reply.StalenessMs = known.After, known.ForMs
+		} else if write.query != nil {
+			reply = w.answerAfterSaving(p.Shard, write, reply)
+		} else if a := write.answer; a != nil && a.Epoch == reply.Epoch && a.failedEntries == s.readPath.FailedEntries(p.Shard) {
+			body := slices.Concat(reply.Body, a.Body)
+			reply = a.Reply
+			reply.Tag, reply.Body = write.tag, body
+		}
+		s.acknowledge(now, write, reply)
+	}
+	s.writes.finish(now, p, applied)
+}
+
+// answerAfterSaving adds the answer to a write's query, unless that would have to wait. The client then asks again, as a read.
+func (w *Worker) answerAfterSaving(shard shardmap.ShardID, write *pendingWrite, saved wire.Reply) wire.Reply {
+	if write.session.Unsent() > 0 {
+		return saved
+	}
+	s, check := w.server, replicaset.Check{Tag: write.tag, Shard: shard, SavesFirst: true, Pages: &w.unreadPages}
+	w.unreadPages.Reset()
+	check.Query.Parse(write.query)
+	reply, _ := s.readPath.Answer(append(w.answerBuffer[:0], saved.Body...), &check, s.config.Clock)
+	if reply.Status != wire.OK || len(reply.Body) > flow.FullBytes {
+		return saved
+	}
+	s.config.Metrics.Answered(shard)
+	w.answerBuffer = reply.Body
+	return reply
+}
+
+// expandOutcomes returns one outcome for each update that the client sent.
+func (w *pendingWrite) expandOutcomes(outcomes []byte) []byte {
+	if w.pushedBack == nil {
+		return outcomes
+	}
+	all := slices.Repeat([]byte{byte(codec.Overloaded)}, len(w.pushedBack))
+	for i, left := range w.pushedBack {
+		if !left {
+			all[i], outcomes = outcomes[0], outcomes[1:]
+		}
+	}
+	return all
+}
+
+// InFlight returns the size of the writes that are admitted and not yet acknowledged.
+func (s *Server) InFlight() int {
+	s.writes.mu.Lock()
+	defer s.writes.mu.Unlock()
+	return s.writes.gatherer.InFlight()
+}
+
+// noteBehind is called while entries or reads wait, so that the node has no time to spare.
+func (s *Server) noteBehind(now flow.Instant) {
+	s.writes.behindUntil.Store(int64(now + flow.RoundInterval))
+}
+
+func (s *Server) isBehind(now flow.Instant) bool { return int64(now) < s.writes.behindUntil.Load() }
+
+// CheckEvents returns the share of the backlog's limit that the events of checks filled at the host's last step.
+func (s *Server) CheckEvents() float64 { return math.Float64frombits(s.writes.checkEvents.Load()) }
+
+func (s *Server) refusesHot(shard shardmap.ShardID) bool {
+	s.writes.mu.Lock()
+	defer s.writes.mu.Unlock()
+	return s.writes.gatherer.RefusesHot(s.config.Clock.Mono(), shard)
+}

@@ -1,0 +1,315 @@
+package backfill
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// name hashes an update's event ID and entity key, so it stays the same if the event's time or values are corrected.
+func (u *update) name() uint64 {
+	key, body, _ := codec.SplitUpdate(u.data)
+	id, _ := codec.IdentityOf(body)
+	return id ^ xxh3.Hash(key)
+}
+
+// dropRepeats drops each update that has the ID and the key of an earlier one, and marks its row as a copy or a conflict.
+func (t *rowTable) dropRepeats(updates []update) []update {
+	firsts, kept := newNameTable(len(updates)), 0
+	for i := range updates {
+		u := &updates[i]
+		first := firsts.find(u.name(), updates)
+		switch {
+		case *first == 0 || !bytes.Equal(updates[*first-1].key(), u.key()):
+			if kept < i {
+				updates[kept] = *u
+			}
+			kept++
+			*first = uint32(kept)
+		case bytes.Equal(updates[*first-1].withoutEarlier(), u.withoutEarlier()):
+			t.mark(u.row, repeated)
+		default:
+			t.mark(u.row, reusesID)
+		}
+	}
+	return updates[:kept]
+}
+
+// nameTable maps the names of updates, which are hashes already, to their positions, which count from 1.
+type nameTable []nameEntry
+
+// nameEntry has only half of a name, so that more of a table stays in the cache.
+type nameEntry struct{ high, position uint32 }
+
+func newNameTable(names int) nameTable { return make(nameTable, 1<<bits.Len(uint(names+names/4))) }
+
+// find returns a pointer to a name's position among the updates, which is 0 for a new name.
+func (t nameTable) find(name uint64, updates []update) *uint32 {
+	for i, high := name, uint32(name>>32); ; i++ {
+		if entry := &t[i&uint64(len(t)-1)]; entry.position == 0 || entry.high == high && updates[entry.position-1].name() == name {
+			entry.high = high
+			return &entry.position
+		}
+	}
+}
+
+// sortByTime keeps the files' order among equal times, which is the order in which a sequence lists them.
+func sortByTime(updates []update) {
+	slices.SortFunc(updates, func(a, b update) int {
+		if a.time != b.time {
+			return cmp.Compare(a.time, b.time)
+		}
+		return cmp.Or(cmp.Compare(a.row, b.row), bytes.Compare(a.key(), b.key()))
+	})
+}
+
+// overlap is a span of a ledger, and the files' updates that lie in it.
+type overlap struct {
+	codec.Span
+	// indexes locate those updates in the shard's sorted list. The ones that the span most likely holds come first: the
+	// oldest, which an interrupted import has sent, or with inFileOrder the first rows of a file that has since grown.
+	indexes     []int
+	inFileOrder bool
+	first       codec.Tally // of the first Count of those updates
+	// sameEarlierValues says that those have the span's values under fields that the schema had before. Only a fill sets it.
+	sameEarlierValues bool
+}
+
+// tallyFirst sets first. It switches the indexes to the files' order if only that order matches the span's checksum.
+func (o *overlap) tallyFirst(sorted []update) {
+	tally := func(indexes []int) (t codec.Tally) {
+		for _, i := range indexes[:min(o.Count, uint64(len(indexes)))] {
+			sorted[i].addTo(&t)
+		}
+		return t
+	}
+	o.first = tally(o.indexes)
+	if o.sameEvents() || uint64(len(o.indexes)) <= o.Count {
+		return
+	}
+	byRow := slices.SortedStableFunc(slices.Values(o.indexes), func(a, b int) int { return cmp.Compare(sorted[a].row, sorted[b].row) })
+	if first := tally(byRow); first.Identity == o.Identity {
+		o.indexes, o.first = byRow, first
+		o.inFileOrder = true
+	}
+}
+
+// sameEvents reports whether the span holds exactly the first Count of the updates, going by their IDs and times.
+func (o *overlap) sameEvents() bool {
+	return !o.Unverifiable && o.Count > 0 && o.first.Count == o.Count && o.first.Identity == o.Identity
+}
+
+// sameValues is sameEvents, but also compares the events' fields.
+func (o *overlap) sameValues() bool { return o.sameEvents() && o.first.Content == o.Content }
+
+// findOverlaps returns an overlap for every span of a ledger, by entity type.
+func findOverlaps(ledger *codec.Ledger, sorted []update) map[schema.EntityID][]overlap {
+	overlaps := map[schema.EntityID][]overlap{}
+	for entity, spans := range ledger.Spans {
+		list := make([]overlap, len(spans))
+		for n, span := range spans {
+			list[n].Span = span
+		}
+		overlaps[entity] = list
+		for i := 0; i < len(sorted) && len(list) > 0; i++ {
+			u := &sorted[i]
+			for len(list) > 0 && list[0].Last < u.time {
+				list = list[1:]
+			}
+			if len(list) == 0 || u.time < list[0].First || codec.EntityOf(u.key()) != entity {
+				continue
+			}
+			list[0].indexes = append(list[0].indexes, i)
+		}
+		for n := range overlaps[entity] {
+			overlaps[entity][n].tallyFirst(sorted)
+		}
+	}
+	return overlaps
+}
+
+// verdict says whether a shard has an update.
+type verdict uint8
+
+const (
+	isNew     verdict = iota
+	isHeld            // the shard has it, or its row is bad or erased, so it is not sent
+	isUnknown         // its span doesn't match the files, and the shard has forgotten that span's IDs
+	isChanged         // its span has the same IDs and times as the files, but other values
+	isRounded         // it lies just outside a span, and may be one of that span's events with its time rounded
+)
+
+// classify returns the verdict on each of a shard's updates. It marks the rows that are erased, or that conflict with a saved event.
+func (s *shard) classify(ctx context.Context, ledger *codec.Ledger, sorted []update) ([]verdict, error) {
+	verdicts, toAsk := make([]verdict, len(sorted)), make([]bool, len(sorted))
+	for entity, overlaps := range findOverlaps(ledger, sorted) {
+		for _, o := range overlaps {
+			if !o.sameEvents() {
+				s.job.markRounded(ledger, entity, o.Span, sorted, verdicts, toAsk)
+			}
+		}
+		for _, o := range overlaps {
+			// A fill extends a span without counting its rows, so the span may hold more than its tally shows.
+			mayHoldMore := o.sameEvents() && sorted[slices.Max(o.indexes[:o.Count])].time < o.Last
+			for n, i := range o.indexes {
+				switch {
+				case !o.sameEvents():
+					verdicts[i] = isUnknown
+				case uint64(n) >= o.Count && (s.job.revised.Contains(sorted[i].time) || mayHoldMore):
+					verdicts[i] = isUnknown
+				case uint64(n) >= o.Count:
+					continue
+				case o.sameValues():
+					verdicts[i] = isHeld
+				default:
+					verdicts[i] = isChanged
+				}
+				toAsk[i] = verdicts[i] != isHeld || sorted[i].time <= ledger.ErasedUpTo
+			}
+		}
+	}
+	asked := map[codec.InspectionKind][]int{}
+	for i := range sorted {
+		// The shard may still remember the ID of an event that a repair has removed, and would then reject it.
+		if toAsk[i] || verdicts[i] == isNew && s.job.revised.Contains(sorted[i].time) {
+			kind := codec.InspectUpdates
+			if verdicts[i] != isHeld {
+				kind = codec.InspectUnmatched
+			}
+			asked[kind] = append(asked[kind], i)
+		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(asked)) {
+		for indexes := range slices.Chunk(asked[kind], codec.MaxInspectedUpdates) {
+			if err := s.askIDs(ctx, kind, sorted, indexes, verdicts); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return verdicts, nil
+}
+
+// markRounded finds the updates that may be a span's events with rounded times. Their IDs decide, if the shard still
+// remembers the span's. Otherwise their verdict is isRounded.
+func (j *Job) markRounded(ledger *codec.Ledger, entity schema.EntityID, span codec.Span, sorted []update, verdicts []verdict, toAsk []bool) {
+	remembered := span.First-api.MaxEarliness.Milliseconds() > ledger.Now-j.codec.Schema().RememberIDs
+	rounded := j.rows.precision.rounded(span)
+	for _, edge := range []codec.Period{{From: rounded.From, To: span.First}, {From: span.Last + 1, To: rounded.To}} {
+		i := sort.Search(len(sorted), func(i int) bool { return sorted[i].time >= edge.From })
+		for ; i < len(sorted) && sorted[i].time < edge.To; i++ {
+			if codec.EntityOf(sorted[i].key()) != entity {
+				continue
+			}
+			toAsk[i] = true
+			j.rows.mark(sorted[i].row, beside)
+			if !remembered || !j.goesByIDs(codec.Period{From: span.First, To: span.Last + 1}) {
+				verdicts[i] = isRounded
+			}
+		}
+	}
+}
+
+func (j *Job) derivesIDs() bool {
+	return j.options.Mapping.MakeIDs || len(j.options.Mapping.IDFrom) > 1
+}
+
+// goesByIDs reports whether a row of a period is new if the cluster doesn't know its ID. That is not so if either side's
+// IDs were made from other columns, since the same event may have another ID on the other side.
+func (j *Job) goesByIDs(p codec.Period) bool { return !j.derivesIDs() && !j.derivedIDs.Overlaps(p) }
+
+// askIDs asks the shard whether it remembers some updates' IDs, and replaces each verdict that the reply settles.
+func (s *shard) askIDs(ctx context.Context, kind codec.InspectionKind, sorted []update, indexes []int, verdicts []verdict) error {
+	asked := make([]update, len(indexes))
+	for n, i := range indexes {
+		asked[n] = sorted[i]
+	}
+	outcomes, err := s.tryBy(ctx, kind, asked)
+	if err != nil {
+		return err
+	}
+	for n, i := range indexes {
+		switch outcome := outcomes[n]; {
+		case outcome == codec.Erased:
+			s.job.rows.mark(sorted[i].row, erased)
+			verdicts[i] = isHeld
+		case verdicts[i] == isHeld, outcome == codec.Forgotten:
+		case outcome == codec.IDConflict:
+			s.job.rows.mark(sorted[i].row, differs)
+			verdicts[i] = isHeld
+		case outcome == codec.Duplicate:
+			verdicts[i] = isHeld
+		case verdicts[i] != isRounded && s.job.goesByIDs(codec.Period{From: sorted[i].time, To: sorted[i].time + 1}):
+			verdicts[i] = isNew
+		}
+	}
+	return nil
+}
+
+// findConflicts marks the rows that are new by the ledger, and whose IDs the shard remembers from other events. The shard
+// would reject them only once the others have been saved.
+func (s *shard) findConflicts(ctx context.Context, sorted []update, verdicts []verdict) error {
+	asked := make([]update, 0, codec.MaxInspectedUpdates)
+	for i, v := range verdicts {
+		if v == isNew {
+			asked = append(asked, sorted[i])
+		}
+		if len(asked) < cap(asked) && (i < len(verdicts)-1 || len(asked) == 0) {
+			continue
+		}
+		outcomes, err := s.try(ctx, asked)
+		if err != nil {
+			return err
+		}
+		for n, outcome := range outcomes {
+			if outcome == codec.IDConflict {
+				s.job.rows.mark(asked[n].row, differs)
+			}
+		}
+		asked = asked[:0]
+	}
+	return nil
+}
+
+// try returns the outcomes that importing some updates would have, and changes nothing.
+func (s *shard) try(ctx context.Context, updates []update) ([]codec.Outcome, error) {
+	return s.tryBy(ctx, codec.InspectUpdates, updates)
+}
+
+func (s *shard) tryBy(ctx context.Context, kind codec.InspectionKind, updates []update) ([]codec.Outcome, error) {
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: kind, Batch: s.idsOf(updates)})
+	if err != nil {
+		return nil, err
+	}
+	if len(answer) != len(updates) {
+		return nil, codec.ErrMalformed
+	}
+	outcomes := make([]codec.Outcome, len(answer))
+	for i, outcome := range answer {
+		outcomes[i] = codec.Outcome(outcome)
+	}
+	return outcomes, nil
+}
+
+// idsOf encodes updates for an inspection, without their inputs, which may be large.
+func (s *shard) idsOf(updates []update) []byte {
+	if len(updates) == 0 {
+		return nil
+	}
+	var builder codec.Builder
+	builder.ResetImport(s.job.codec, codec.ChunkHeader{})
+	for _, u := range updates {
+		_, body, _ := codec.SplitUpdate(u.data)
+		builder.Add(u.data[:len(u.data)-len(body)+codec.IDBytes])
+	}
+	return builder.AppendTo(nil)
+}

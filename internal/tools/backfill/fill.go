@@ -1,0 +1,317 @@
+package backfill
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Fill names the objects to fill. Each lacks the events from before it was added, or from beyond its earlier keep.
+type Fill struct {
+	Objects []string  // as "card.merchants", or "card" for an entity type's own first and last times
+	Before  time.Time // rows from this time on are left out; zero means none
+	// Since is the operator's statement that the files have every event from then on. The fill relies on it where a
+	// ledger has no count, and is still refused where a ledger shows that events are missing.
+	Since time.Time
+}
+
+// target is an object that is being filled.
+type target struct {
+	name   string
+	entity *codec.EntityLayout
+	*codec.Slot
+	lacksBefore int64 // it lacks events before this time, on some shard
+
+	mu sync.Mutex
+	// provenSince is the time from which the files have every event that the shards have saved.
+	provenSince int64
+	// unproven is the latest span that the files don't match, if there is one.
+	unproven overlap
+}
+
+func (t *target) ref() codec.ObjectRef { return codec.ObjectRef{Entity: t.entity.ID, Object: t.ID} }
+
+// Fill gives objects the events that they lack. It changes nothing unless the files are shown to have every event that
+// the cluster has saved within the objects' keep, or from Since on. An object remembers the IDs that a fill gives it, so
+// after a fill from a wrong file it would skip the right rows as duplicates.
+func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error) {
+	defer func() { report.Summary = j.end() }()
+	j.ledgers, err = j.readLedgers(ctx)
+	if err != nil {
+		return report, err
+	}
+	targets, err := j.findTargets(options.Objects, &report)
+	if err != nil || len(targets) == 0 {
+		return report, err
+	}
+	selected := selection{period: periodBefore(options.Before), fills: true}
+	for _, t := range targets {
+		selected.only = append(selected.only, t.name)
+		j.options.Mapping.Objects = append(j.options.Mapping.Objects, t.ID)
+	}
+	book, err := j.prepare(ctx, selected)
+	if err != nil {
+		return report, err
+	}
+	if err := j.refuseAbsent(targets); err != nil {
+		return report, err
+	}
+	reset := func() {
+		for _, t := range targets {
+			t.provenSince = millisOf(options.Since)
+		}
+	}
+	err = j.survey(ctx, book, reset, func(ctx context.Context, s *shard, sorted []update) error {
+		for i := range sorted {
+			book.recognise(&sorted[i], codec.Period{})
+		}
+		return s.prove(ctx, sorted, targets, options.Since)
+	})
+	if err != nil {
+		return report, err
+	}
+	if err := j.refuseUnderRepair(j.rows.period); err != nil {
+		return report, err
+	}
+	if err := j.refuseUnproven(targets, options); err != nil {
+		return report, err
+	}
+	if !book.moved.Empty() && !j.options.Force {
+		return report, j.refuseMoved(book, j.rows.period)
+	}
+	if j.options.DryRun {
+		j.rows.markAll(fresh)
+		return report, nil
+	}
+	if err := j.saveNote(ctx, book.finish(noteFill), false); err != nil {
+		return report, err
+	}
+	if err := j.eachLoadedShard(ctx, Sending, func(ctx context.Context, s *shard, updates []update) error {
+		return s.sendFill(ctx, updates, targets)
+	}); err != nil {
+		return report, err
+	}
+	losses, backup, err := j.finish(ctx)
+	if err != nil {
+		return report, err
+	}
+	report.Advice = slices.Concat(report.Advice, j.describeFilled(targets, len(losses) > 0), losses, backup)
+	return report, nil
+}
+
+func millisOf(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return max(t.UnixMilli(), 0)
+}
+
+// findTargets returns the named objects that lack events, and adds a line to the report for each of the others.
+func (j *Job) findTargets(names []string, report *Report) (targets []*target, _ error) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		entity, slot, err := j.codec.FindObject(name)
+		if err != nil {
+			return nil, err
+		}
+		t := &target{name: name, entity: entity, Slot: slot}
+		for _, ledger := range j.ledgers {
+			t.lacksBefore = max(t.lacksBefore, ledger.Lacking[t.ref()])
+		}
+		if t.lacksBefore > j.neededFrom(t) || t.FirstSeen && t.lacksBefore > 0 {
+			targets = append(targets, t)
+		} else {
+			report.Advice = append(report.Advice, name+" lacks nothing that a fill could give it, and was left alone. lately repair corrects what it holds.")
+		}
+	}
+	if len(targets) == 0 {
+		report.Advice = append(report.Advice, j.describeLosses(j.ledgers)...)
+	}
+	return targets, nil
+}
+
+// neededFrom returns the start of the target's longest window.
+func (j *Job) neededFrom(t *target) int64 { return horizon(&t.Object, j.ledgers[0].Now) }
+
+// prove compares the files with the events that a shard saved before each target was added. It raises the target's
+// provenSince past every span that they don't match.
+func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, since time.Time) error {
+	if s.job.options.Force {
+		return nil
+	}
+	ledger, err := s.ledger(ctx)
+	if err != nil {
+		return err
+	}
+	overlaps := s.job.findFillOverlaps(ledger, sorted)
+	atChange, err := s.overlapsAtLastChange(ctx, sorted)
+	if err != nil {
+		return err
+	}
+	for _, t := range targets {
+		lacksBefore := ledger.Lacking[t.ref()]
+		if t.entity.AddedIn > 1 && ledger.DroppedUpTo > 0 && since.IsZero() {
+			t.disprove(&overlap{Span: codec.Span{Last: ledger.DroppedUpTo, Unverifiable: true}}, min(ledger.DroppedUpTo+1, lacksBefore))
+		}
+		for _, witness := range s.job.codec.Schema().Entities {
+			// An entity type that was added has no ledger of earlier events, so the other types' ledgers are checked too.
+			if witness.ID != t.entity.ID && t.entity.AddedIn == 1 {
+				continue
+			}
+			lenient := !since.IsZero() || witness.AddedIn > 1
+			for _, o := range overlaps[witness.ID] {
+				// The object has itself received the events that have entered a span since the change. After a raised keep,
+				// the span also goes on past the times that the object lacks.
+				if slices.ContainsFunc(atChange[witness.ID], func(earlier overlap) bool {
+					return earlier.First <= o.First && min(o.Last, lacksBefore-1) <= earlier.Last && s.job.accountsForChange(&earlier, t, lenient)
+				}) {
+					continue
+				}
+				// The files can't be expected to have all of a span that starts before Since.
+				straddles := !o.Unverifiable && o.First < millisOf(since) && len(o.indexes) > 0
+				if o.First < lacksBefore && !straddles && !s.job.accountsFor(&o, t, lenient) {
+					t.disprove(&o, min(o.Last+1, lacksBefore))
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// overlapsAtLastChange compares the files with the shard's recent spans as they were at the last schema change. It leaves
+// out the updates that the shard has saved since.
+func (s *shard) overlapsAtLastChange(ctx context.Context, sorted []update) (map[schema.EntityID][]overlap, error) {
+	change, err := s.lastChange(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	ledger := &codec.Ledger{Spans: map[schema.EntityID][]codec.Span{}}
+	for entity, span := range change.Recent {
+		ledger.Spans[entity] = []codec.Span{span}
+	}
+	var recent, savedBefore []update
+	for _, u := range sorted {
+		if span, known := change.Recent[codec.EntityOf(u.key())]; known && span.First <= u.time && u.time <= span.Last {
+			recent = append(recent, u)
+		}
+	}
+	for updates := range slices.Chunk(recent, codec.MaxInspectedUpdates) {
+		change, err := s.lastChange(ctx, updates)
+		if err != nil {
+			return nil, err
+		}
+		for i, u := range updates {
+			if !change.SavedSince[i] {
+				savedBefore = append(savedBefore, u)
+			}
+		}
+	}
+	return s.job.findFillOverlaps(ledger, savedBefore), nil
+}
+
+func (s *shard) lastChange(ctx context.Context, updates []update) (*codec.LastChange, error) {
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectLastChange, Batch: s.idsOf(updates)})
+	if err != nil {
+		return nil, err
+	}
+	return codec.ParseLastChange(answer, len(updates))
+}
+
+// accountsFor reports whether the files have all the events of a span. If lenient, it also accepts a span that has no
+// count, one whose values differ, and one for which the files have more events.
+func (j *Job) accountsFor(o *overlap, t *target, lenient bool) bool {
+	switch {
+	case o.Unverifiable:
+		return lenient && j.rows.period.To > min(o.Last, t.lacksBefore)
+	case o.Count == 0:
+		return true
+	case o.sameEvents():
+		return lenient || o.sameValues() || o.sameEarlierValues
+	default:
+		return lenient && uint64(len(o.indexes)) > o.Count
+	}
+}
+
+// accountsForChange is accountsFor, for a span as it was at the last schema change. Unless lenient, the files may have no
+// further rows there, since those could be late events with wrong values, which a set would accept.
+func (j *Job) accountsForChange(o *overlap, t *target, lenient bool) bool {
+	return !o.Unverifiable && (lenient || uint64(len(o.indexes)) == o.Count) && j.accountsFor(o, t, lenient)
+}
+
+// disprove raises provenSince to before, because the files may lack events of the span o.
+func (t *target) disprove(o *overlap, before int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if before > t.provenSince {
+		t.provenSince = before
+		t.unproven = *o
+	}
+}
+
+func (s *shard) sendFill(ctx context.Context, updates []update, targets []*target) error {
+	reader := engine.NewUpdateReader(s.job.codec.Schema())
+	proven := slices.MinFunc(targets, func(a, b *target) int { return cmp.Compare(a.provenSince, b.provenSince) }).provenSince
+	var lacksBefore int64
+	for _, t := range targets {
+		lacksBefore = max(lacksBefore, s.job.ledgers[s.number].Lacking[t.ref()])
+	}
+	for i := range updates {
+		updates[i].data = updates[i].withoutEarlier()
+	}
+	updates = slices.DeleteFunc(updates, func(u update) bool {
+		if u.time < proven {
+			s.job.rows.mark(u.row, outside)
+			return true
+		}
+		if u.time >= lacksBefore { // the objects have had these events, and the rows were not compared with the ledger
+			return true
+		}
+		key, body, _ := codec.SplitUpdate(u.data)
+		unused := true
+		reader.Inputs(key, body, func(*codec.Slot, uint64) { unused = false })
+		return unused
+	})
+	sortByTime(updates)
+	if err := s.send(ctx, updates, s.fenced(&codec.ChunkHeader{Mode: codec.Filling, Only: true, Backdates: true}), func() {}); err != nil {
+		return err
+	}
+	if err := s.backdate(ctx, updates); err != nil {
+		return err
+	}
+	for _, t := range targets {
+		command, refusal := s.job.codec.MarkFilled([]string{t.name}, time.UnixMilli(t.provenSince))
+		if refusal != nil {
+			return refusal
+		}
+		if err := s.command(ctx, command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *Job) describeFilled(targets []*target, losses bool) (lines []string) {
+	var whole []string
+	for _, t := range targets {
+		if t.provenSince <= j.neededFrom(t) {
+			whole = append(whole, t.name)
+		} else if t.provenSince < t.lacksBefore {
+			lines = append(lines, fmt.Sprintf("%s is filled for windows that start at %s or later.", t.name, formatTime(t.provenSince)))
+		}
+	}
+	switch {
+	case len(whole) == 0:
+		return lines
+	case losses:
+		return append(lines, fmt.Sprintf("Filled %s. Some of its windows stay incomplete, for the reasons below.", strings.Join(whole, ", ")))
+	default:
+		return append(lines, fmt.Sprintf("Marked %s complete.", strings.Join(whole, ", ")))
+	}
+}

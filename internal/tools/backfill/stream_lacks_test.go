@@ -1,0 +1,181 @@
+package backfill
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+func streamOfCards(t *testing.T, rules codec.Rules) *stream {
+	s := newStream(&world{cluster: newCluster(t, 1, rules, cards())}, false, false)
+	s.mayLose = true
+	s.catchUp()
+	return s
+}
+
+// appendRenamed produces a payment of 5 whose amount is named x.
+func (s *stream) appendRenamed() payment {
+	s.serial++
+	p := payment{id: fmt.Sprint("renamed", s.serial), time: s.now, card: "c1", amount: 5}
+	s.appendRecord(0, strings.Replace(jsonOf(p), "amount", "x", 1), s.now)
+	return p
+}
+
+func (s *stream) passAndCatchUp(millis int64) {
+	s.pass(millis)
+	s.catchUp()
+}
+
+func spendAgo(ago int64) api.Question {
+	return api.Question{Entity: "card", Key: "c1", Object: "spend", Window: 10 * time.Minute, Ago: time.Duration(ago) * time.Millisecond}
+}
+
+func TestAfterARenameOnlyARepairEndsTheFlag(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	p := s.appendRenamed()
+	s.passAndCatchUp(hour)
+	s.mapping = ingest.Mapping{Rename: map[string]string{"x": "amount"}, Absent: []string{"amount"}}
+	s.catchUp()
+	s.want("c1", "n", day, 1)
+	s.want("c1", "spend", day, "0?")
+	s.want("c1", "spend", 30*minute, 0)
+	s.wantOf(spendAgo(2*hour), 0)
+	if lacked := s.copies[0][0].LackedValues(); len(lacked) != 1 || lacked[0].Name != "amount" || lacked[0].Since != p.time {
+		t.Errorf("the alert would name %v", lacked)
+	}
+	_, err := s.job([]payment{p}).Repair(t.Context(), repairOf(codec.Period{From: p.time, To: p.time + minute}))
+	s.must(err)
+	s.want("c1", "spend", day, 5)
+	if lacked := s.copies[0][0].LackedValues(); len(lacked) > 0 {
+		t.Errorf("after the repair, the alert would name %v", lacked)
+	}
+}
+
+func TestALaterLackDoesNotFlagARepairedPeriod(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.appendRenamed()
+	s.passAndCatchUp(hour)
+	p := s.appendRenamed()
+	s.passAndCatchUp(hour)
+	_, err := s.job([]payment{p}).Repair(t.Context(), repairOf(codec.Period{From: p.time - 20*minute, To: p.time + minute}))
+	s.must(err)
+	s.appendRenamed()
+	s.catchUp()
+	s.wantOf(spendAgo(115*minute), "0?")
+	s.wantOf(spendAgo(55*minute), 5)
+	s.want("c1", "spend", minute, "0?")
+}
+
+func TestOneStreamsAbsentDoesNotExplainAnothersLack(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.appendRenamed()
+	s.catchUp()
+	other := &stream{world: s.world, topicID: 9, settings: s.settings, mapping: ingest.Mapping{Absent: []string{"amount"}}}
+	other.settings.Name = "other"
+	other.start()
+	s.want("c1", "n", day, 1)
+	s.want("c1", "spend", day, "0?")
+}
+
+func TestALackFromBeforeAnUpgradesSwitchIsNotedAfterIt(t *testing.T) {
+	s := streamOfCards(t, codec.RulesV4)
+	c := s.start()
+	for range 2 {
+		s.appendRenamed()
+		s.must(s.read(c, 0, 1))
+		s.flushAll(c)
+		s.everywhere(codec.SetRules(codec.NewestRules))
+		c.Rules = func() codec.Rules { return codec.NewestRules }
+		s.pass(hour)
+	}
+	s.catchUp()
+	s.want("c1", "n", day, 2)
+	s.wantOf(spendAgo(115*minute), "0?")
+}
+
+func TestAStreamThatIsOverAMinuteBehindFlagsTheWindowsThatItHasNotReached(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.appendRecord(0, jsonOf(payment{id: "p", time: s.now - 4*minute, card: "c1", amount: 5}), s.now)
+	s.pass(minute)
+	s.want("c1", "spend", day, 0)
+	s.pass(1)
+	s.want("c1", "spend", day, "0?")
+	s.wantOf(spendAgo(3*minute), "0?")
+	s.wantOf(spendAgo(12*minute), 0)
+	s.catchUp()
+	s.want("c1", "spend", day, 5)
+	s.passAndCatchUp(hour) // the topic is idle
+	s.want("c1", "spend", day, 5)
+}
+
+func TestARunWithNoReadableTimeFlagsAllEarlierWindowsUntilItIsRepaired(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	p := payment{id: "p", time: s.now, card: "c1", amount: 5}
+	s.appendRecord(0, jsonOf(p), s.now)
+	for n := range 10 {
+		s.wantOf(spendAgo(5*hour), 0)
+		s.appendRecord(0, fmt.Sprint("garbage ", n), s.now)
+		s.catchUp()
+	}
+	s.passAndCatchUp(hour)
+	s.wantOf(spendAgo(5*hour), "0?")
+	s.want("c1", "spend", 30*minute, 0)
+	_, err := s.job([]payment{p}).Repair(t.Context(), repairOf(codec.Period{From: p.time - 10*minute, To: p.time + 3*minute}))
+	s.must(err)
+	s.want("c1", "spend", day, 5)
+}
+
+func TestASkippedUpdateThatLacksAPartOfItsIDFlagsItsObjects(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.mapping = ingest.Mapping{Flatten: []string{"after"}, IDFrom: []string{"after.order", "after.step"}, Changes: []string{"update"}}
+	for _, c := range []struct{ column, want string }{{"step", "5"}, {"x", "5?"}} {
+		const update = `{"op":"u","before":{"order":%[1]q,%[1]q:1},"after":{"order":%[1]q,%[1]q:2,"card":"c1","amount":5,"time":%d}}`
+		s.appendRecord(0, fmt.Sprintf(update, c.column, s.now), s.now)
+		s.catchUp()
+		s.want("c1", "spend", day, c.want)
+	}
+	s.mapping.Absent = []string{"after.step"}
+	s.catchUp()
+	s.want("c1", "spend", day, 5)
+}
+
+func TestARecordThatLacksItsOnlyKeyFlagsItsObjectsUntilItIsExplained(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	for _, c := range []struct{ key, want string }{{`"card":null`, "0"}, {`"x":"c1"`, "0?"}} {
+		s.appendRecord(0, fmt.Sprintf(`{"id":"p","time":%d,"amount":5,%s}`, s.now, c.key), s.now)
+		s.catchUp()
+		s.want("c1", "n", day, c.want)
+	}
+	s.mapping.Absent = []string{"card"}
+	s.catchUp()
+	s.want("c1", "n", day, 0)
+}
+
+func TestALetterAfterARestartMarksEarlierOnesUnlessTheyWereMarkedAndRepaired(t *testing.T) {
+	for earlier, want := range map[int]string{8: "5", 9: "5?", 10: "5"} {
+		s := streamOfCards(t, codec.NewestRules)
+		p := payment{id: "p", time: s.now, card: "c1", amount: 5}
+		appendInvalid := func() {
+			s.appendRecord(0, fmt.Sprintf(`{"id":"q","time":%d,"card":"c1","amount":"$1"}`, s.now), s.now)
+		}
+		s.appendRecord(0, jsonOf(p), s.now)
+		for range earlier {
+			appendInvalid()
+		}
+		s.catchUp()
+		s.passAndCatchUp(hour)
+		if earlier == 10 {
+			_, err := s.job([]payment{p}).Repair(t.Context(), repairOf(codec.Period{From: p.time - 20*minute, To: p.time + 3*minute}))
+			s.must(err)
+		}
+		appendInvalid()
+		s.catchUp()
+		s.wantOf(spendAgo(55*minute), want)
+		s.want("c1", "spend", minute, map[bool]string{true: "0", false: "0?"}[earlier == 8])
+	}
+}

@@ -1,0 +1,89 @@
+package backfill
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately/internal/proof/slowtest"
+	"github.com/latelydb/lately/internal/tools/consume"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+func (s *stream) offsetsFrom(_ context.Context, start time.Time) (offsets []int64, _ error) {
+	for _, log := range s.logs {
+		offsets = append(offsets, log.end)
+		if i := slices.IndexFunc(log.records, func(r *kgo.Record) bool { return !r.Timestamp.Before(start) }); i >= 0 {
+			offsets[len(offsets)-1] = log.records[i].Offset
+		}
+	}
+	return offsets, nil
+}
+
+// switchToMirror replaces the topic by a copy on other brokers, whose partitions have other numbers and offsets.
+func (s *stream) switchToMirror() {
+	s.topicID, s.source = s.topicID+1, s.source+"+"
+	first := s.logs
+	for number := range s.logs {
+		log := partitionLog{}
+		for _, r := range first[1-number].records {
+			log.records = append(log.records, &kgo.Record{Value: r.Value, Timestamp: r.Timestamp, Partition: int32(number), Offset: log.end})
+			log.end++
+		}
+		s.logs[number] = log
+	}
+	s.behind = true
+	s.t.Logf("%d: switched to a mirror", s.now)
+}
+
+// catchUp fails the test if a sound record becomes a dead letter, or if the stream is said to have lost any.
+func TestAStreamMovesToItsMirrorWithNothingLostOrDoubled(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	eachWorld(t, func(w *world, seed uint64) {
+		s := newStream(w, seed%2 == 0, false)
+		s.settings.Mirror = true
+		steps := []func(){
+			w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.changeSchema, w.repairPeriod, w.eraseOne, w.loseCluster,
+			s.produceNew, s.produceNew, s.produceNew, s.resend, s.consumeSome, s.consumeSome, s.consumeSome,
+			s.catchUp, s.catchUp, s.kill, s.outage, s.restoreAndWait, s.switchToMirror, s.switchToMirror,
+		}
+		for range 40 {
+			steps[w.random.IntN(len(steps))]()
+			w.check(false)
+		}
+		s.catchUp()
+		w.check(false)
+	})
+}
+
+func TestOnlyAMirrorIsTakenForOne(t *testing.T) {
+	s := newStream(newWorld(t, 1), false, false)
+	s.outage()
+	s.catchUp()
+	s.switchToMirror()
+	_, err := consume.Shards{Cluster: s.cluster, AtOnce: 1}.Register(t.Context(), s.describe, &s.settings)
+	if err == nil || !strings.Contains(err.Error(), "--mirror") {
+		t.Fatalf("a topic of other brokers got %v", err)
+	}
+	s.settings.Mirror = true
+	whole := s.logs
+	for number := range s.logs {
+		s.logs[number].records, s.logs[number].end = whole[number].records[:1], 1
+	}
+	if _, err := (consume.Shards{Cluster: s.cluster, AtOnce: 1}).Register(t.Context(), s.describe, &s.settings); err == nil || !strings.Contains(err.Error(), "is behind") {
+		t.Fatalf("a mirror that is behind got %v", err)
+	}
+	s.logs = whole
+	s.catchUp()
+
+	s.produceNew()
+	s.topicID, s.logs, s.mayLose = s.topicID+1, [2]partitionLog{}, true
+	s.produceNew()
+	if s.catchUp(); !s.hasLoss(codec.GapStream) {
+		t.Error("with --mirror, a topic that was created again has lost its unread records unflagged")
+	}
+}
