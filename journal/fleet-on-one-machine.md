@@ -107,6 +107,7 @@ Consumers' packets are as they were. By the gain of gathering for 50 ms they cos
 
 ## Left open
 
-- Beyond what it holds, consumers fail some events as `overloaded`, although their callers would wait. We think that one refusal narrows a consumer's window to one batch for each round trip of 100 ms.
+- With a timeout of 10 ms, an overload can outlast its cause. After a node was killed at 35,000 checks a second, on hosts that stole about two cores, most checks failed for the remaining 12 s in two runs of three.
+  Both sides went from about 70% busy to over 90%, with few dials. Two runs without short turns did no better. We have not traced it.
 - The seconds of 9 to 18 ms in the Zen 5's long run were not traced.
 - The judge doesn't yet rely on what the reads of extra events have shown.

@@ -1,6 +1,6 @@
 # Fresh memory and bursts on a loop's way
 
-**Decision.** A node that answers checks, and [has no core free](three-nodes.md#the-tail), grows its pool in small pages. A fleet's log is written past the page cache, and new segments are filled with zeros in step with the log. Checkpoints keep step with it too.
+**Decision.** A node that answers checks, and [has no core free](three-nodes.md#the-tail), grows its pool in small pages. A fleet's log is written past the page cache. In a small cluster, new segments are filled with zeros in step with the log. Checkpoints keep step with it too.
 
 ## The problem
 

@@ -79,7 +79,7 @@ Go's monitor wakes 100 times a second while a loop holds its thread, and interru
 It was not kept. Pacing an idle node saved 6%, and delays each check.
 
 A node still has three measures of CPU, since they answer different questions. The threads' waits can't show whether a core has room again once the node has no load, and `/proc/stat` is the whole host's in a container.
-The first now keeps its files open, and a paced node reads the second only if its peers own their cores.
+The first now keeps its files open, and a paced node with one core reads the second only if its peers own their cores.
 
 ## What didn't shorten the tail
 
