@@ -1,4 +1,4 @@
-// Package backfill is the record of a verification run: what clients sent,
+// Package history is the record of a verification run: what clients sent,
 // what they got back, and what was done to the cluster meanwhile.
 //
 // It is plain data, and shares no type with the product, so that a record
