@@ -21,7 +21,7 @@ type Clocks struct {
 
 // shiftSource joins the node's package. It takes each shift from a file that has the process's ID for its name, and
 // deletes the file to say so.
-const shiftSource = `package node
+const shiftSource = `package eventloop
 
 import ("fmt"; "os"; "sync/atomic"; "time")
 
