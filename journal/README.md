@@ -378,6 +378,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
 - [A quick restart fails more checks than a kill](bugs/a-quick-restart-fails-checks.md)
+- [A quiet socket keeps dead senders on the rosters](bugs/a-quiet-socket-keeps-dead-senders.md)
 - [After an outage, a busy shard's checks wait half of their timeout for good](bugs/a-shards-queue-outlasts-its-outage.md)
 - [A stall sheds events whose callers would have waited](bugs/a-stall-sheds-events-that-could-wait.md)
 - [After a new entity type, a retry gets `saved` or `too_late`](bugs/a-retry-is-saved-again-after-a-new-type.md)

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/requests"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/datagram"
@@ -33,6 +34,8 @@ type datagramSocket struct {
 	worker *requests.Worker
 	// watched says that it is in the poller.
 	watched bool
+	// hasChannels is as of its last turn.
+	hasChannels atomic.Bool
 	// corks counts the loops that are about to flush the socket, so that replies share a system call. queued counts those replies.
 	corks, queued atomic.Int64
 	sending       atomic.Bool
@@ -117,6 +120,16 @@ func (s *datagramSocket) flush() {
 
 func (s *datagramSocket) joinQueue(l *loop) { l.askers = append(l.askers, s) }
 
+// giveTurn has a loop serve the socket although no datagram may have come. Only in a turn does the listener end the channels of
+// clients that have gone, which would otherwise stay on the rosters and hold up the next roll call.
+func (s *datagramSocket) giveTurn() {
+	loops := &s.node.loops
+	if s.hasChannels.Load() && s.claim(flow.Instant(loops.emptiedAt.Load())) {
+		loops.askers.exchange([]asker{s}, 0)
+		loops.wakeBy(0)
+	}
+}
+
 // weight leaves the node's other sockets to other loops.
 func (s *datagramSocket) weight() int { return askersAtOnce }
 
@@ -138,6 +151,7 @@ func (s *datagramSocket) receive(worker *requests.Worker, bytes int) {
 	}
 	worker.Flush()
 	s.uncork()
+	s.hasChannels.Store(s.listener.HasChannels())
 }
 
 func (s *datagramSocket) serve(worker *requests.Worker, packets []socket.Packet) {

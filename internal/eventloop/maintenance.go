@@ -39,6 +39,7 @@ func (n *Node) runMaintenance() {
 		case <-second.C:
 			n.metrics.sample(&n.loops)
 			n.startMergesIfNeeded()
+			n.datagrams.Load().each((*datagramSocket).giveTurn)
 			if err := sizer.resize(n); err != nil {
 				n.log.Error("watching a UDP socket failed; the node goes on polling it", "error", err)
 			}

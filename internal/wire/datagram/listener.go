@@ -169,6 +169,9 @@ func (c *accepted[S]) sendKeepalive() {
 	}
 }
 
+// HasChannels reports whether Advance has any channel to look after.
+func (l *Listener[S]) HasChannels() bool { return len(l.channels) > 0 }
+
 // EndAll closes every channel.
 func (l *Listener[S]) EndAll() {
 	for _, c := range l.channels {
