@@ -61,6 +61,43 @@ So clients lost nodes that the witnesses still heard, and waited four times thei
 
 The simulator didn't show the return's failures. The later handing back rests on that run alone: shards went back within a second, to nodes that some clients couldn't reach yet.
 
+## Checks that cost more once they fail
+
+With a timeout of 10 ms and 35,000 checks a second, a fleet whose machine lost about two cores to other tenants sometimes never recovered from a kill.
+Only an inquiry counted as a false alarm, and a check that has timed out makes none. Its read still cost a ping and a pong, since four times the patience ends with the timeout.
+We tried counting pings too, and putting them off for up to 125 ms. A simulated check whose replies are 25 ms late then takes 3.3 packets in place of 6.1. An answered one takes 3.0.
+
+Witnesses also reported peers that were only slow, and each client that heard it sent a ping. So we had a witness wait longer after each false verdict.
+**Neither change was kept.** With both, 4 of 2,000 seeds made too little progress, and the test of a zone's uneven cut failed. The cause was not traced.
+
+`lately bench --fleet --history 0.2 --warmup 8s --duration 14s --scenario failover --check-timeout 10ms --checks-per-s 35000`, on a Zen 3, in turn, with counters in the clients:
+
+| two runs each | before | with both changes |
+| --- | --- | --- |
+| failed checks | 5,555 and 3,552 | 1,403 and 1,616 |
+| pings to reported nodes | about 12,000 and 5,000 | about 1,600 and 2,900 |
+| failed in the return's second | 2.9 and 0.6% | 1.2 and 1.5% |
+| worst second's p99 while the node was away | 9 ms, and over 1% failed | 4 and 6 ms |
+| cores lost to other tenants | 0.1 and 0.4 | 0 and 0.1 |
+
+**The earlier code had the busier machine, and none of the four runs collapsed.** So these runs don't prove the collapse gone, and the witnesses' change was not measured by itself.
+At the return one core was 94% busy for 2 s, while the others had at most 70. That is probably the restarted node's, which it shares with live ones.
+
+## A cold start
+
+A new client asked one more node for the map every 100 ms, and each try is a TLS handshake. With [a patch](../experiments/backing-off.patch) that is not in the product, it waits 400 ms once two nodes have accepted a connection and not answered, and 900 ms after three. Machines that don't accept are passed as fast as before.
+
+With 960 clients and 15 nodes on four cores, a cold start took 14,000 dials, and every check of its 6 s failed. With the patch it took 3,900, and none failed after 2 s (one run each).
+The later runs here also had the changes that were dropped. One of 96 nodes at 50,000 checks a second was normal after 5 s, with 1,900 dials. 5,060 checks came too late, and 1,686 events were refused as overloaded.
+We had blamed the channels' key exchanges, but they took only 8% of the clients' CPU in the first 3 s, and 6% of the nodes'.
+
+## What is left of a zone's failure
+
+At 22,000 checks a second, the fault's second now fails about 2,000 checks, and the return's 57 to 115. Nearly all were answered, but too late, while the clients' cores were 82% busy and the nodes' 55%.
+In that second the clients got 65,000 roll calls, and sent 72,000 inquiries about elections, 32,000 events and 28,000 pings to reported nodes, beside 87,000 reads. Their packets peak in the 200 ms after the elections.
+
+We tried spreading out the events that had waited on the dead node's connection, like the parked ones. It failed 1,987 checks in that second, against 2,148 in a run without it, and was dropped.
+
 ## Four voters
 
 A shard in the middle of a move had no stand-in, since two copies are no majority of four. A tail exchange now collects replies until a majority ends at the same entry.

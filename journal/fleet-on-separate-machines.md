@@ -62,3 +62,4 @@ The second row simply had pacing off, and the rule itself has not run on those m
 
 **The second run's p99 is one client's.** The judge sends all checks of the hottest merchant, 4,300 a second, from one client. Its host took 31% of its machine's time, and for 30 s its checks waited 0.1 to 1 s.
 Its median then fell to 15 ms, but its p99 stayed at 1.1 s in every second. The median load process had a p99 of 23 ms.
+The simulator then showed a client that never released one shard's queue after an outage, so that its checks waited half of their timeout. That is fixed.

@@ -125,6 +125,7 @@ Checks answered each second of the peak, with one core for the gateway and calle
 
 **So the aim of 90% in each second is still missed:** the worst seconds of those last runs had 1,300 to 3,200. Many seconds lay near or under the 3,000 at which convoys stop, and we think that this held them there.
 Convoys now go on while the gateway refuses checks, and wait 2 ms. Three runs on the busy machine could not tell whether that helps.
+On the quiet machine, two runs then answered 5,100 to 12,300 in each of six whole seconds, and one with no `timeout_ms` 6,800 to 11,200. Each had under 700 in the second before those, and about 2,900 in the one after. A fourth run timed out.
 
 ## The cost again
 
