@@ -85,7 +85,7 @@ At the return one core was 94% busy for 2 s, while the others had at most 70. Th
 
 ## A cold start
 
-A new client asked one more node for the map every 100 ms, and each try is a TLS handshake. With [a patch](../experiments/backing-off.patch) that is not in the product, it waits 400 ms once two nodes have accepted a connection and not answered, and 900 ms after three. Machines that don't accept are passed as fast as before.
+A new client asked one more node for the map every 100 ms, and each try is a TLS handshake. With a patch that is in the product since 2accc71d, it waits 400 ms once two nodes have accepted a connection and not answered, and 900 ms after three. Machines that don't accept are passed as fast as before.
 
 With 960 clients and 15 nodes on four cores, a cold start took 14,000 dials, and every check of its 6 s failed. With the patch it took 3,900, and none failed after 2 s (one run each).
 The later runs here also had the changes that were dropped. One of 96 nodes at 50,000 checks a second was normal after 5 s, with 1,900 dials. 5,060 checks came too late, and 1,686 events were refused as overloaded.
