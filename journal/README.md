@@ -92,6 +92,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [The fleet with many callers](fleet-with-many-callers.md) | What limits 960 clients on 96 machines, moves of copies, and a thousand machines? |
 | [A node's fixed costs](fixed-costs.md) | What does a node of a fleet pay for, however little it is asked? |
 | [The whole fleet on one machine](fleet-on-one-machine.md) | How much do 96 nodes and 960 clients hold on 32 cores, and what stops them there? |
+| [Small clusters at their capacity](small-clusters-at-their-capacity.md) | Three nodes hold over 44,000 checks a second, but at 60% of that a lost node fails up to 10% of checks |
 | [Datagrams between machines](fleet-on-separate-machines.md) | How far are 96 nodes, and a thousand, from the bare packets of separate machines? |
 | [A node that shares its core](sharing-cores.md) | How many threads does a node run on a crowded machine, and when does it poll on a timer? |
 | [Cold memory](cold-memory.md) | What does a node spend around the engine, and how much could any applier save? |

@@ -96,6 +96,26 @@ and the run's p99 was 34 to 88 ms. Halving the heap would not bring that to 8. *
 
 The poller got only half of its usual time during a collection. Waking it by one of Go's timers too made no difference that two pairs of runs could show.
 
+### Where the garbage comes from
+
+The full fleet's worst seconds still seemed to be these collections, so a load process's heap was profiled. **Nothing was changed as a result.**
+It was one run of 12 s on three busy cores, with 13 nodes, 80 clients and 2,000 checks a second. A check allocated 21 times, and 3.5 KB.
+That overstates a process of the full fleet: this one also judged the answers, and its pools grew, since its p99 was 80 ms.
+
+| source | bytes a check | what removing it would take |
+| --- | --- | --- |
+| the results of `RecordAsync` | 730 | They are the caller's to keep, so the API needs a way to lend a slice, as `Check.Into` does. |
+| the load's one string of IDs and keys for each call | 520 | Overwriting strings that the client may still hold. A real caller allocates them too. |
+| judging, in the first process only | about 500 | Reusing the judge's answers and lists. |
+| contexts with a timeout, one for each blocking check | about 400 | A lighter workload, since a real handler makes one. |
+| copies of bytes, as of each list of items | 230 | They are the caller's to keep, even when `Into` is reused. |
+| `context.AfterFunc` for each call with a callback | 220 | One watch for all the calls that share a context. |
+| the result of a check's event | 110 | It is the caller's to keep. |
+| the generator's closure for each sleep | 25 | Keeping it in the sleeper. |
+
+So with the same API and workload, a process that doesn't judge could shed about a ninth of these bytes. Go would still collect every two minutes, and a collection's
+cost goes by what is alive. That was 37 MB beside the untouched room, and no line of code had allocated more than 3.3 MB of it.
+
 ## What did nothing, or was not built
 
 - An IPv4 socket in place of one for both families: the profile has under 0.3 µs in the difference.

@@ -105,6 +105,21 @@ At 500 checks a second the fleet takes 4.9 cores of the Zen 5, measured before `
 
 Consumers' packets are as they were. By the gain of gathering for 50 ms they cost about 2 cores, not 4. Batches timed to meet every third round would save under half of that, and by calculation take the acknowledgements' p99 to 95 ms without any stall.
 
+## Four more runs on a Zen 5
+
+Each is `lately bench --fleet --duration 180s`, at 60,000 checks a second, with no handover. We spoilt the first three: a job of ours that searches and trims a build cache started during each, on the same cores and disk.
+We stopped it before the fourth. One run doesn't show how much of the difference is that job's.
+
+| commit | p50 | p99 | worst second | batches' acknowledgement p99 | µs a check | failed calls | cores stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d9ce1ecb | 3.1 | 25 | 754 | 803 | 370 | none | 0.2 |
+| d9ce1ecb | 3.4 | 58 | 467 | 885 | 393 | none | 0.3 |
+| d9ce1ecb | 3.3 | 34 | failed | 459 | 378 | 7,840 | 0.6 |
+| 0ffd90f2 | 2.8 | 12.5 | 180 | 98 | 340 | none | 0.3 |
+
+At 0ffd90f2, which has the back-off of handshakes, two cold starts at 40,000 checks a second were normal after 2 s, and two stalls after 2 and 7 s. The nearly idle fleet took 6.0 and 6.5 cores.
+Of three runs that kill a node at 40,000 with a timeout of 10 ms, the third failed all checks already before the kill. Other work may have started beside it. We have not traced it.
+
 ## Left open
 
 - With a timeout of 10 ms, an overload can outlast its cause. After a node was killed at 35,000 checks a second, on hosts that stole about two cores, most checks failed for the remaining 12 s in two runs of three.

@@ -1,6 +1,6 @@
 // Package eventloop is the shell around a host: sockets, files, goroutines and clocks.
 //
-// It carries out what packages host, serve and flow decide. Event loops do all that a request waits for, apart from
+// It carries out what packages replicaset, requests and flow decide. Event loops do all that a request waits for, apart from
 // the fsync. Other goroutines do only what may block, or what nobody waits for:
 //
 //	loops          read clients and peers, answer checks, step the host and apply entries (loop.go, loopgroup.go)

@@ -1,6 +1,6 @@
 package main
 
-// requestPathGuards are those of packages serve and client.
+// requestPathGuards are those of packages requests and client.
 var requestPathGuards = []guard{
 	// A node's serving.
 	{"a connection's operations keep their order", simulator, "requests/worker.go",
