@@ -15,8 +15,9 @@ const (
 	RulesV3
 	RulesV4
 	RulesV5
+	RulesV6
 
-	NewestRules = RulesV5
+	NewestRules = RulesV6
 )
 
 // OldestServedRules are the oldest under which a cluster serves clients, and every node and client must know them. Earlier
@@ -51,6 +52,8 @@ func RulesOfCommand(command []byte) Rules {
 // Rules returns the version of the rules that introduced this kind of command. Kinds are numbered in that order.
 func (k Kind) Rules() Rules {
 	switch {
+	case k > KindSourceStopped:
+		return RulesV6
 	case k > KindSchemaInForce:
 		return RulesV5
 	case k > KindMarkMissing:
