@@ -129,6 +129,7 @@ func (k *Check) planNamed(current *codec.Codec) *api.Error {
 	k.dropMembers()
 	earlier := slices.Clone(k.result.Answers)
 	k.result = api.CheckResult{Result: k.result.Result}
+	current.Plan(k.plan, nil) // if planning fails, no query may be left to refer to the dropped answers, or to another call's
 	named, err := current.Check(k.check.Name)
 	if err != nil {
 		return err
