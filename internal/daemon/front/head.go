@@ -7,6 +7,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // headLength returns the size of a request's head with its empty line, or 0 if that has yet to come.
@@ -18,6 +19,8 @@ func headLength(text []byte) (length int) {
 	}
 	return 0
 }
+
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, bufferBytes) }}
 
 // parseHead returns nil unless the head is well formed, and says where its request ends.
 func parseHead(text []byte) *http.Request {

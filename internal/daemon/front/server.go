@@ -103,8 +103,6 @@ type conn struct {
 	call        Call
 }
 
-var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, bufferBytes) }}
-
 func (s *Server) end(accepted net.Conn) {
 	_ = accepted.Close() // it may be closed already
 	s.track(accepted, http.StateClosed)
@@ -125,13 +123,10 @@ func (s *Server) run(accepted net.Conn) {
 	if !c.handshake() {
 		return
 	}
-	c.in = readers.Get().(*bufio.Reader)
-	c.in.Reset(c.Conn)
+	c.in = bufio.NewReaderSize(c.Conn, bufferBytes) // it is never recycled, since net/http may still read a loan that it has returned
 	for c.awaitRequest() && c.serveRequest() {
 		c.renewDeadlines(time.Now())
 	}
-	c.in.Reset(nil)
-	readers.Put(c.in)
 }
 
 func (c *conn) handshake() bool {
