@@ -14,6 +14,8 @@ type Error struct {
 	Entities []string `json:"entities,omitempty"`
 	// Cause is context.Canceled or context.DeadlineExceeded if that ended the call.
 	Cause error `json:"-"`
+
+	loggable string //nolint:unused // its twin in package api uses it
 }
 
 // Error returns the code and the message.

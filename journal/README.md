@@ -177,15 +177,10 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [Objects on disk could all come into memory](bugs/objects-on-disk-flood-the-memory.md)
-- [A schema change left an erased key in checkpoints](bugs/a-schema-change-leaves-an-erased-key.md)
-- [A lack of descriptors counted as damage](bugs/a-lack-of-descriptors-counts-as-damage.md)
-- [An erasure lowered a large set's count twice](bugs/an-erasure-lowers-a-sets-count-twice.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 
 ### Partly fixed
 
-- [Copies differed after `max_members` was lowered](bugs/copies-differ-after-max-members-is-lowered.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 
 ### Stated limits
@@ -194,7 +189,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A node of the last release doesn't learn that it was given up](bugs/an-old-node-does-not-learn-that-it-was-given-up.md)
 - [A value that moves from a `--rename`d column to the field's own name is lost](bugs/a-renamed-null-hides-a-move-to-the-fields-name.md)
 - [Two copies stand in for one primary at once](bugs/two-copies-stand-in-at-once.md)
-- [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
 
 ### Fixed
 
@@ -261,6 +255,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A hop's item has two values](bugs/a-hops-item-has-two-values.md)
 - [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
 - [A join or a removal can flag a shard's answers for 40 s](bugs/a-planned-move-flags-a-shard-for-40-s.md)
+- [A lack of descriptors counted as damage](bugs/a-lack-of-descriptors-counts-as-damage.md)
 - [A large Avro double is rejected by a float field](bugs/a-large-avro-double-is-rejected.md)
 - [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
 - [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
@@ -295,7 +290,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
 - [A primary's answer can lack `refusing_writes` while memory is short](bugs/a-primary-briefly-lacks-refusing-writes.md)
 - [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
+- [A quick restart fails more checks than a kill](bugs/a-quick-restart-fails-checks.md)
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
+- [A quiet socket keeps dead senders on the rosters](bugs/a-quiet-socket-keeps-dead-senders.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A recovery waits for the lost nodes' clocks](bugs/a-recovery-waits-for-the-lost-nodes-clocks.md)
@@ -326,6 +323,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
 - [A request's body with a null `timeout_ms` can't be imported](bugs/a-request-with-a-null-timeout-is-no-file.md)
 - [A resent check that also has `exclude_event` counts too few](bugs/a-resent-check-with-exclude-event-counts-too-few.md)
+- [A reset in the middle of a body crashes a gateway](bugs/a-reset-in-a-body-crashes-a-gateway.md)
 - [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
 - [A restore can't repeat an erasure whose type or check was dropped since](bugs/a-restore-cannot-repeat-an-erasure-after-a-drop.md)
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
@@ -343,6 +341,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A running consumer leaves a live cluster for another at one of its addresses](bugs/a-consumer-leaves-its-cluster-for-another.md)
 - [A running consumer never fed a new entity type](bugs/consumer-passes-records-under-an-old-schema.md)
 - [A schema change drops admitted events](bugs/schema-change-drops-admitted-events.md)
+- [A schema change left an erased key in checkpoints](bugs/a-schema-change-leaves-an-erased-key.md)
 - [A schema comes from the wrong context, or its deleted reference stalls a stream](bugs/a-schema-comes-from-the-wrong-context.md)
 - [A search for deleted records holds a small stream up for 30 s](bugs/a-search-waits-for-deleted-records.md)
 - [A second request for erasure exits with 0, and misses events that are on their way](bugs/a-second-erasure-misses-events-on-their-way.md)
@@ -358,6 +357,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A snapshot's rows count if their mark is in a header](bugs/a-snapshots-mark-in-a-header-is-missed.md)
 - [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
 - [A spin lock froze a whole node](bugs/spin-lock-freezes-a-node.md)
+- [A stall sheds events whose callers would have waited](bugs/a-stall-sheds-events-that-could-wait.md)
 - [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)
 - [A standby marks nothing when a new require refuses its events](bugs/a-standby-marks-nothing-after-a-new-require.md)
 - [A standby on its node's machine dies with it](bugs/a-standby-shares-its-nodes-machine.md)
@@ -378,10 +378,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
-- [A quick restart fails more checks than a kill](bugs/a-quick-restart-fails-checks.md)
-- [A quiet socket keeps dead senders on the rosters](bugs/a-quiet-socket-keeps-dead-senders.md)
-- [After an outage, a busy shard's checks wait half of their timeout for good](bugs/a-shards-queue-outlasts-its-outage.md)
-- [A stall sheds events whose callers would have waited](bugs/a-stall-sheds-events-that-could-wait.md)
 - [After a new entity type, a retry gets `saved` or `too_late`](bugs/a-retry-is-saved-again-after-a-new-type.md)
 - [After a recovery, a client saves values in the wrong objects](bugs/a-recovery-reuses-a-version-of-the-schema.md)
 - [After a restart, a record of an unknown schema holds a stream up for minutes](bugs/a-search-asks-again-for-every-missing-schema.md)
@@ -389,6 +385,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
 - [After a schema change, an event with a long string conflicts with itself](bugs/a-long-string-conflicts-with-itself.md)
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
+- [After an outage, a busy shard's checks wait half of their timeout for good](bugs/a-shards-queue-outlasts-its-outage.md)
 - [After an upgrade, a node that was given up loses its events with no flag](bugs/an-upgrade-voids-a-given-up-nodes-events-unflagged.md)
 - [After an upgrade, no mapping counts the unwrapped changes that have only their record's time](bugs/unwrapped-changes-in-a-topic-are-left-without-a-time.md)
 - [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
@@ -404,6 +401,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An erased member floods other entities' lists](bugs/an-erased-member-floods-a-list.md)
 - [An erasure during a restore is acknowledged, and undone](bugs/an-erasure-during-a-restore-is-undone.md)
 - [An erasure leaves the key behind](bugs/an-erasure-leaves-the-key-behind.md)
+- [An erasure lowered a large set's count twice](bugs/an-erasure-lowers-a-sets-count-twice.md)
 - [An erasure that began by a wrong clock never ends](bugs/an-erasure-that-began-by-a-wrong-clock-never-ends.md)
 - [An erasure through the API has no time to repeat, and the manual's stand-in loses events](bugs/an-api-erasure-has-no-time-to-repeat.md)
 - [An erasure's search takes later events from other entities, unflagged](bugs/an-erasures-search-takes-later-events.md)
@@ -417,6 +415,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
 - [An interrupted repair can be finished with a file that lacks a column](bugs/an-interrupted-repair-ends-without-a-column.md)
+- [An invalid card number is written to the log](bugs/an-invalid-value-reaches-the-log.md)
 - [An object that is added to a young type misses events that were stamped ahead](bugs/an-object-on-a-young-type-misses-events-stamped-ahead.md)
 - [An ordinary event with `"op": "m"` is skipped as a marker, and answers are complete](bugs/an-ordinary-op-m-is-skipped-as-a-marker.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
@@ -436,6 +435,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Clients and the status page drop flags](bugs/clients-drop-flags.md)
 - [Clients of 063c2de get a burst's answers with no flag](bugs/old-clients-lose-the-burst-flag.md)
 - [Connections that a firewall has forgotten fail many calls](bugs/forgotten-connections-fail-many-calls.md)
+- [Copies differed after `max_members` was lowered](bugs/copies-differ-after-max-members-is-lowered.md)
 - [Debezium's CloudEvents ID merges the rows of one MySQL statement](bugs/a-cloudevents-id-merges-the-rows-of-one-statement.md)
 - [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
 - [Escapes stay in keys](bugs/escapes-stay-in-keys.md)
@@ -464,6 +464,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [No flags read R's CSV rightly if it has both Namibia and a missing value](bugs/no-flags-read-an-r-file-rightly.md)
 - [Nodes that wait to stop go together, or outlast their removal](bugs/nodes-that-wait-to-stop-go-together.md)
 - [Nulls become keys, and `NA` becomes a null](bugs/nulls-and-keys-are-confused.md)
+- [Objects on disk could all come into memory](bugs/objects-on-disk-flood-the-memory.md)
 - [One bad key makes a partial check with a short timeout lose its good answers](bugs/a-bad-key-times-out-a-partial-check.md)
 - [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
@@ -484,6 +485,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
 - [Refused events stop counting once they are too late, with no flag](bugs/refused-events-that-become-late-stop-counting.md)
 - [Removed nodes came back as a second cluster](bugs/removed-nodes-return.md)
+- [Renaming a check crashes the nodes that serve it](bugs/renaming-a-check-crashes-nodes.md)
 - [Replacing the authority cuts off running Python and Java clients](bugs/python-and-java-keep-the-old-authority.md)
 - [Replay calls a null or a first sighting complete that earlier events may change](bugs/replay-calls-early-nulls-complete.md)
 - [Replay doesn't mark windows that start before its data](bugs/replay-calls-early-windows-complete.md)
@@ -540,6 +542,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`--make-ids` doubles the rows of overlapping files](bugs/made-ids-double-overlapping-files.md)
 - [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
 - [`erase` misleads about a derived key](bugs/erase-misleads-about-a-derived-key.md)
+- [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
 - [`give-up` can't vouch for a copy whose receipt's holder has been replaced](bugs/a-receipt-outlasts-its-holder.md)
 - [`give-up` vouches for the disk that it gives up](bugs/give-up-vouches-for-the-disk-that-it-gives-up.md)
 - [`lately recover` gave up on the catalog that it had just recovered](bugs/recover-gives-up-beside-silent-holders.md)

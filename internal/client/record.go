@@ -255,9 +255,7 @@ func (w *Write) abort(c *Client, reason *api.Error) {
 
 // unconfirmed adds to the reason that a call ends what the client's own schema has against it.
 func unconfirmed(invalid, reason *api.Error) *api.Error {
-	explained := *reason
-	explained.Message += ", before the cluster had confirmed the client's schema, which says: " + invalid.Message
-	return &explained
+	return reason.Citing(", before the cluster had confirmed the client's schema, which says: ", invalid)
 }
 
 func (w *Write) finish() {

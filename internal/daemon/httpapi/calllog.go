@@ -132,8 +132,8 @@ func describeFailure(failure *api.Error) []slog.Attr {
 	switch {
 	case failure == nil:
 		return nil
-	case failure.Retryable:
-		return []slog.Attr{slog.String("code", string(failure.Code)), slog.String("error", failure.Message)}
+	case failure.Loggable() != "":
+		return []slog.Attr{slog.String("code", string(failure.Code)), slog.String("error", failure.Loggable())}
 	}
 	return []slog.Attr{slog.String("code", string(failure.Code))}
 }

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
 )
 
@@ -43,6 +45,9 @@ type Error struct {
 	Entities []string `json:"entities,omitempty"`
 	// Cause is context.Canceled or context.DeadlineExceeded if that ended a Go client's call.
 	Cause error `json:"-"`
+
+	// loggable, if set, is the message without the refusal that it cites.
+	loggable string
 }
 
 // Errorf returns an Error that is retryable if its code is.
@@ -51,6 +56,32 @@ func Errorf(code Code, format string, args ...any) *Error {
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// Citing returns a copy of e whose message goes on with some words, and then with the message of a refusal. Use it wherever
+// one error includes another, since it keeps the refusal's text out of the logs.
+func (e *Error) Citing(words string, refusal *Error) *Error {
+	both := *e
+	both.Message = e.Message + words + refusal.Message
+	both.loggable = e.Loggable() + words + cmp.Or(refusal.Loggable(), string(refusal.Code))
+	return &both
+}
+
+// Loggable returns as much of the message as a log may hold. A retryable error describes the cluster. Any other may quote a
+// caller's key or value, so it gives nothing.
+func (e *Error) Loggable() string {
+	if !e.Code.Retryable() {
+		return ""
+	}
+	return cmp.Or(e.loggable, e.Message)
+}
+
+// LogValue has package slog write only the code and the loggable text.
+func (e *Error) LogValue() slog.Value {
+	if text := e.Loggable(); text != "" {
+		return slog.StringValue(string(e.Code) + ": " + text)
+	}
+	return slog.StringValue(string(e.Code))
+}
 
 // DeniesToken reports whether the error refuses the caller's token or its rights. e may be nil.
 func (e *Error) DeniesToken() bool {
