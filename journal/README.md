@@ -437,6 +437,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Connections that a firewall has forgotten fail many calls](bugs/forgotten-connections-fail-many-calls.md)
 - [Copies differed after `max_members` was lowered](bugs/copies-differ-after-max-members-is-lowered.md)
 - [Debezium's CloudEvents ID merges the rows of one MySQL statement](bugs/a-cloudevents-id-merges-the-rows-of-one-statement.md)
+- [Each derived field copies a long string, four times for each check](bugs/long-string-multiplies-in-derived-fields.md)
 - [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
 - [Escapes stay in keys](bugs/escapes-stay-in-keys.md)
 - [Events overtake every proposal of a large erasure](bugs/events-overtake-every-proposal-of-a-large-erasure.md)

@@ -414,6 +414,7 @@ func (k *Check) finish() {
 		k.dropMembers()
 	}
 	if k.plan != nil {
+		k.plan.ForgetEvent()
 		plans.Put(k.plan)
 	}
 	result, done := k.result, k.done

@@ -94,6 +94,9 @@ func (w *Write) encode(view *View) {
 		w.check.confirmed = w.confirmed
 		w.check.encode(view)
 	}
+	if w.ofCheck { // this derives the event's fields, which must not wait until the call ends under the client's lock
+		view.Schema.ExplainLongFields(&w.events[0], &w.results[0])
+	}
 	encoder, failure := w.encoder(e)
 	if failure == nil {
 		failure = w.encodeEvents(e, encoder, firstRound)

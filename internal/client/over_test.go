@@ -1,6 +1,8 @@
 package client
 
 import (
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +52,34 @@ func TestAPartialCheckNeverReducesMembersThatHaveNotAnswered(t *testing.T) {
 		h.pass(time.Second)
 		if !got.ended || got.err != nil || got.Answers[0].Items.Len() != 1 || got.Answers[1].Err == nil || len(got.Answers) != 2 {
 			t.Errorf("a timeout in round %d gave %+v", round+1, got)
+		}
+	}
+}
+
+// Replies are handled under the client's lock, or on a goroutine that all calls share. Deriving a field there from a long string
+// would delay every other call, and it would show here as a copy of that string.
+func TestNoFieldIsDerivedOnceACheckHasStarted(t *testing.T) {
+	s, err := schema.Parse([]byte(strings.Replace(overAccounts, "account: int", `account: int, email: string, address: {derive: "lower(email)"}`, 1)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	email := strings.Repeat("A", 4<<20)
+	for _, check := range []api.Check{{Save: api.SaveNo}, {Save: api.SaveFirst}, {Save: api.SaveAfter}} {
+		h, got := newHarness(t, 0), new(checkOutcome)
+		h.client.view.Schema, h.client.view.Codec = s, codec.New(s, [16]byte{1}, 1)
+		check.Name, check.Partial, check.Event = "pay", true, &api.Event{Fields: []api.Field{api.String("card", "c"), api.String("email", email)}}
+		if check.Saves() {
+			check.Event.ID, check.Event.Time = "e", time.Now()
+		}
+		call := NewCheck(h.client.view, Options{Began: h.client.now, Timeout: 10 * time.Millisecond, Expires: true}, check, nil, got)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		h.start(call)
+		h.pass(time.Second)
+		h.pass(time.Minute)
+		runtime.ReadMemStats(&after)
+		if allocated := int(after.TotalAlloc - before.TotalAlloc); !got.ended || allocated >= len(email) {
+			t.Errorf("with save %v it allocated %d bytes, and gave %v", check.Save, allocated, got.err)
 		}
 	}
 }

@@ -51,8 +51,6 @@ type Write struct {
 	// heldBytes is the memory that it keeps alive until its last write ends.
 	heldBytes int
 	rejected  *api.Result
-	// fitsUnder, if set, is a codec for which none of its strings is too long.
-	fitsUnder *codec.Codec
 	// calledPending says that the check's caller was told pending, and so won't send the event again.
 	calledPending bool
 
@@ -285,9 +283,6 @@ func (w *Write) summarizeAll() *api.Error {
 			w.summarize(r, updates[:n])
 		}
 		updates = updates[n:]
-		if w.ofCheck && w.codec != w.fitsUnder {
-			w.codec.Schema().ExplainLongFields(&w.events[i], r)
-		}
 		switch r.Status {
 		case api.Unknown:
 			unknown = cmp.Or(unknown, r.Err)

@@ -48,9 +48,8 @@ func newEventSave(k *Check, current *codec.Codec, updates []codec.Update, undecl
 	s.events, s.ofCheck, s.codec, s.undeclared = s.event[:], true, current, undeclared
 	s.results = s.inlineResults[:]
 	s.results[0].ID, s.predicted.ID = s.event[0].ID, s.event[0].ID
-	if current.Schema().ExplainLongFields(&s.event[0], s.predicted); s.predicted.TooLong == nil {
-		s.fitsUnder = current
-	}
+	current.Schema().ExplainLongFields(&s.event[0], &s.results[0])
+	s.predicted.TooLong, s.predicted.NotSavedFor = slices.Clone(s.results[0].TooLong), slices.Clone(s.results[0].NotSavedFor)
 
 	s.updates = append(s.inlineUpdates[:0], make([]update, len(updates))...)
 	s.writes = append(s.inlineWrites[:0], make([]write, len(updates))...)

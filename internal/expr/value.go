@@ -43,6 +43,8 @@ func (t Type) String() string {
 type Value struct {
 	number int128 // a whole number of units or milliseconds, 1 for true, or in its low half a float's bits
 	text   string
+	source *longText // the long input that text was cut from, or nil
+	offset uint32    // of text in source
 	state  state
 }
 
@@ -85,8 +87,12 @@ func (v *Value) Text() string { return v.text }
 // SetInt is the inverse of Int.
 func (v *Value) SetInt(n int64) { v.number, v.state = widen(n), present }
 
-// SetText sets a String.
-func (v *Value) SetText(text string) { v.text, v.state = text, present }
+// SetText sets a String, which may be too long to store.
+func (v *Value) SetText(text string) {
+	if v.text, v.source, v.state = text, nil, present; len(text) > api.MaxStringBytes {
+		v.source, v.offset = &longText{text: text}, 0
+	}
+}
 
 // SetFloat sets a Float. NaN gives Null, and an infinity gives Unknown.
 func (v *Value) SetFloat(f float64) {

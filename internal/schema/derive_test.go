@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -173,5 +174,30 @@ func TestTheDerivedFieldsOfAnEventHaveABoundedCost(t *testing.T) {
 	}
 	if _, err := Parse([]byte(strings.Replace(derivingSchema, "entities:", fields.String()+"entities:", 1))); err == nil || !strings.Contains(err.Error(), "4096 operations") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestDerivedFieldsShareOneLowercaseCopyOfALongString(t *testing.T) {
+	var fields strings.Builder
+	for i := range 30 {
+		fmt.Fprintf(&fields, "  has%d: {derive: \"lower(email) contains 'tool%[1]d'\"}\n", i)
+		fmt.Fprintf(&fields, "  part%d: {derive: \"lower(substring_index(trim(email), 'X', -%d))\"}\n", i, i+1)
+	}
+	s := parseDeriving(t, "entities:", fields.String()+"entities:")
+	part := strings.Repeat("Éa", 10_000) + "TOOL7"
+	email := " " + strings.Repeat(part+"X", 40) + part + "@Mail.TEST"
+	row, event := make(Row, s.RowLen()), eventAtDawn(api.String("email", email))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, _, err := s.BindCheckEvent(row, event)
+	runtime.ReadMemStats(&after)
+	if allocated := int(after.TotalAlloc - before.TotalAlloc); err != nil || allocated > 3*len(email) {
+		t.Errorf("a string of %d bytes took %d: %v", len(email), allocated, err)
+	}
+	lowered := strings.Replace(part, "TOOL", "tool", 1)
+	for name, want := range map[string]string{"domain": "mail.test", "has7": "true", "has8": "false", "part1": lowered + "x" + lowered + "@mail.test"} {
+		if got := row[s.AnyField(name).ID].String(); got != want {
+			t.Errorf("%s is %.40q, want %.40q", name, got, want)
+		}
 	}
 }

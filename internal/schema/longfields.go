@@ -60,6 +60,7 @@ func (s *Schema) BindCheckFields(row Row, event *api.Event, eventTime time.Time)
 // ExplainLongFields notes in the result of a check's event which of its fields are too long, and what goes without the event.
 func (s *Schema) ExplainLongFields(event *api.Event, result *api.Result) {
 	if s.Derived == nil && !slices.ContainsFunc(event.Fields, func(f api.Field) bool { return IsTooLong(f.Value) }) {
+		result.TooLong, result.NotSavedFor = nil, nil // an earlier schema may have had a derived field
 		return
 	}
 	row := make(Row, s.RowLen())

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/expr"
@@ -11,16 +12,18 @@ import (
 
 const reasonUnknown = "it could not be computed: a number overflowed, a time or a place is out of range, or a string of the event is too long"
 
-// Compute sets the answers of the check's hops and expressions. The others must be final, since each expression takes on the errors and
+// Compute follows Plan, and sets the answers of the check's hops and expressions. The others must be final, since each expression takes on the errors and
 // flags of those that it reads. now stands in for the time of an event that has none.
 func (k *NamedCheck) Compute(p *Plan, event *api.Event, now time.Time, answers []api.Answer) {
 	if len(k.Expressions)+len(k.hops) == 0 {
 		return
 	}
-	now = timeOr(event, now)
-	_ = k.bind(p, event, now) // Plan has accepted the event
-	k.ComputeRow(p, p.row, now, answers)
-	clear(p.row)
+	// Plan had only the client's clock for an event without a time. Its fields stand if deriving them again would read a long
+	// string, which would delay the other replies on this goroutine.
+	if event.Time.IsZero() && !slices.ContainsFunc(p.row, schema.IsTooLong) {
+		k.codec.binder.Derive(p.row, now)
+	}
+	k.ComputeRow(p, p.row, timeOr(event, now), answers)
 }
 
 // ComputeRow is Compute for an event that the schema has already bound.

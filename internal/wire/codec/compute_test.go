@@ -58,6 +58,9 @@ func answered(t testing.TB) (*api.CheckResult, func()) {
 	mean, since := api.Answer{Kind: api.AnswerFloat, Float: 4.5, Complete: true}, api.Answer{Kind: api.AnswerTime, Time: event.Time, Complete: true}
 	answers := append([]api.Answer{count, count, sum, sum, sum, mean, mean, since}, make([]api.Answer, 10)...)
 	var plan codec.Plan
+	if err := check.Plan(&plan, &event, event.Time, make([]api.Answer, len(answers))); err != nil {
+		t.Fatal(err)
+	}
 	return &api.CheckResult{Names: check.Names, Answers: answers}, func() { check.Compute(&plan, &event, event.Time, answers) }
 }
 

@@ -161,23 +161,20 @@ func (k *NamedCheck) asksOf(value int) []byte {
 // Plan fills p with the queries for an event. answers has a place for each of the check's values. Those whose key or member
 // the event lacks are set to AnswerNone. Decoding the queries sets the other questions' answers, and then Compute sets the rest.
 // now stands in for the time of an event that has none.
+//
+// p keeps the event's fields, sent and derived, for PlanMembers and Compute. Call ForgetEvent before keeping it for reuse.
 func (k *NamedCheck) Plan(p *Plan, event *api.Event, now time.Time, answers []api.Answer) *api.Error {
-	times := eventTimes{event.Time, timeOr(event, now)}
-	err := k.bind(p, event, times.orNow)
+	s, times := k.codec.binder, eventTimes{event.Time, timeOr(event, now)}
+	p.row = slices.Grow(p.row[:0], s.RowLen())[:s.RowLen()]
+	_, err := s.BindCheckFields(p.row, event, times.orNow)
 	if err == nil {
 		k.planRow(p, p.row, times, answers)
 	}
-	clear(p.row)
 	return err
 }
 
-// bind fills p.row. The caller clears it, since a kept plan must not keep the event's text.
-func (k *NamedCheck) bind(p *Plan, event *api.Event, eventTime time.Time) *api.Error {
-	s := k.codec.binder
-	p.row = slices.Grow(p.row[:0], s.RowLen())[:s.RowLen()]
-	_, err := s.BindCheckFields(p.row, event, eventTime)
-	return err
-}
+// ForgetEvent drops the plan's references to the strings of its event.
+func (p *Plan) ForgetEvent() { clear(p.row) }
 
 const reasonTooLong = "the event's field for this key or member is too long, so nothing is known of it"
 

@@ -58,10 +58,7 @@ func (k *NamedCheck) ValueOfAnswer(p *Plan, answer int) int {
 // PlanMembers follows the answers to Plan, for a check that has Hops. It makes the MemberQueries, and appends a place for each of their
 // answers. With countsPending, those count the entities' pending events, as the queries of a check that saves after do.
 func (k *NamedCheck) PlanMembers(p *Plan, event *api.Event, now time.Time, countsPending bool, answers []api.Answer) []api.Answer {
-	eventTime := timeOr(event, now)
-	_ = k.bind(p, event, eventTime) // Plan has accepted the event
-	answers = k.PlanMembersOfRow(p, p.row, eventTime, answers)
-	clear(p.row)
+	answers = k.PlanMembersOfRow(p, p.row, timeOr(event, now), answers)
 	for i := 0; countsPending && i < len(p.members.Queries); i++ {
 		p.members.Queries[i].bring(p, CountEvent, nil)
 	}
