@@ -19,7 +19,8 @@ func (n *Node) runMaintenance() {
 	defer second.Stop()
 	// Half of EraseWithin goes to waiting for checkpoints. Ending the segment,
 	// trimming it and scrubbing its file must fit into the other half. The random part keeps the nodes of a machine from all deleting files at once.
-	scrub := time.NewTicker(n.config.EraseWithin/8 - rand.N(n.config.EraseWithin/64+1))
+	scrubEvery := n.config.EraseWithin/8 - rand.N(n.config.EraseWithin/64+1)
+	scrub := time.NewTicker(scrubEvery)
 	defer scrub.Stop()
 	var probedAt time.Time
 	var sizer sizer
@@ -35,10 +36,13 @@ func (n *Node) runMaintenance() {
 			return
 		case <-n.maintenanceDue:
 		case <-scrub.C:
-			err = errors.Join(err, n.store.Scrub())
+			scrub.Reset(scrubEvery)
+			if scrubErr := n.store.Scrub(); scrubErr != nil {
+				err = errors.Join(err, scrubErr)
+				scrub.Reset(scrubEvery / 8)
+			}
 		case <-second.C:
 			n.metrics.sample(&n.loops)
-			n.startMergesIfNeeded()
 			n.datagrams.Load().each((*datagramSocket).giveTurn)
 			if err := sizer.resize(n); err != nil {
 				n.log.Error("watching a UDP socket failed; the node goes on polling it", "error", err)

@@ -21,17 +21,6 @@ const (
 	verifyEvery = 24 * time.Hour
 )
 
-// startMergesIfNeeded starts the goroutines that look after data files, once the schema has an object on disk.
-func (n *Node) startMergesIfNeeded() {
-	// A standby's shards may have a newer schema than its map.
-	if m := n.shards.Load(); n.merging || !m.Schema.UsesDisk() && !m.Restoring && n.dataBytes() == 0 {
-		return
-	}
-	n.merging = true
-	n.goroutines.Go(n.runMerges)
-	n.goroutines.Go(n.verifyDataFiles)
-}
-
 func (n *Node) dataBytes() (bytes int64) {
 	for _, m := range n.machines() {
 		bytes += m.DataBytes()
@@ -44,6 +33,7 @@ func (n *Node) isPressed() bool { return n.pool.Used() > n.pressedAbove() }
 
 func (n *Node) pressedAbove() int64 { return pressure.ReserveStart(n.config.MemoryBudget) / 8 * 7 }
 
+// runMerges runs on every node, whatever its schema: a shard that has once had an object on disk needs merges for good.
 func (n *Node) runMerges() {
 	rest, purgedAt := maxMergeRest, time.Time{}
 	for n.ctx.Err() == nil {

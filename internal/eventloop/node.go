@@ -112,7 +112,6 @@ type Node struct {
 	cleanup                 cleanupQueue
 	largeReader             largeReader
 	pageReads               *disk.ReadQueue
-	merging                 bool // it belongs to runMaintenance
 	buffers                 bufferTracker
 	metrics                 *metrics
 	largeRequests           *semaphore.Weighted
@@ -175,7 +174,10 @@ func Open(config Config) (*Node, error) {
 	n.step(n.tick)
 	config.Metrics.MustRegister(collector{n})
 	n.loops.reserveThreads(threadsFor(cores()))
-	for _, run := range []func(){func() { n.loops.run(n) }, func() { n.runSyncer(opened) }, n.runMaintenance, n.watchNeighbours, n.runCheckpoints, n.runSweeps, n.largeReader.run} {
+	for _, run := range []func(){
+		func() { n.loops.run(n) }, func() { n.runSyncer(opened) }, n.runMaintenance, n.watchNeighbours, n.runCheckpoints, n.runSweeps,
+		n.largeReader.run, n.runMerges, n.verifyDataFiles,
+	} {
 		n.goroutines.Go(run)
 	}
 	if v := n.readPath.View(shardmap.Catalog); v != nil {

@@ -161,3 +161,22 @@ func TestObjectsOnDiskReachABackupAndAStandby(t *testing.T) {
 		copied.awaitAllSpends()
 	}
 }
+
+func TestARestartedNodeWhoseLastObjectHasLeftTheDiskStillPurges(t *testing.T) {
+	t.Parallel()
+	const card = "card-of-a-customer-who-left"
+	c := start(t, dev.Options{
+		Nodes: 1, Shards: 1, Schema: workload.OnDisk(examples.Tallowmere, 24*time.Hour),
+		NodeArgs: func(int) []string { return []string{"--erase-within", "2s"} },
+	})
+	c.record(payment("p", card, 1, time.Now()), payment("p", "other", 1, time.Now()))
+	c.lately("schema", "apply", writeFile(t, "schema.yaml", string(examples.Tallowmere)))
+	c.restart(0)
+	c.lately("erase", "card", card)
+	c.lately("backup", filepath.Join(t.TempDir(), "backup"))
+	eventually(t, "the key to leave every file", waitTimeout, func() bool {
+		time.Sleep(200 * time.Millisecond)
+		return !c.holds(card)
+	})
+	c.want("other", "spend", 1, true)
+}
