@@ -48,7 +48,7 @@ func (l *cleanupQueue) run(s *store.Store) (err error) {
 	var unread []store.Checkpoint
 	l.mu.Lock()
 	machines, trim := l.machines, l.trim
-	l.machines, l.trim = nil, 0
+	l.machines = nil // l.trim stays, so that the next run repeats a trim that has failed
 	l.checkpoints = slices.DeleteFunc(l.checkpoints, func(c store.Checkpoint) bool {
 		if l.readers[c.Serial] == 0 {
 			unread = append(unread, c)

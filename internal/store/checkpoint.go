@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -116,7 +115,7 @@ func (c *Snapshot) Step() (done bool, err error) {
 	c.Bytes = c.Written + c.keptBytes
 	if err != nil {
 		// A failed commit may leave a whole file, which no record will name.
-		_ = c.store.Remove(c.Checkpoint) // the next start takes what this leaves
+		_ = c.store.Remove(c.Checkpoint) // Scrub takes what this leaves
 	} else {
 		c.Machine.noteSaved(c.Bytes, c.takenFrom)
 	}
@@ -177,21 +176,6 @@ func (c *Snapshot) nextPage(dst []byte) (page []byte, last bool, err error) {
 }
 
 func (s *Store) create(dir string, c Checkpoint, meta []byte) (*checkpoint.Writer, error) {
+	s.holdCheckpoint(c)
 	return checkpoint.Create(s.config.FS, dir, s.config.Map.Cluster, uint32(c.Group), c.Serial, meta)
-}
-
-// Scrub removes what files that are kept for reuse still hold of trimmed records and old checkpoints.
-// It does nothing while the disk is full, where the log might never get their blocks back.
-func (s *Store) Scrub() error {
-	if s.Space().Full {
-		return nil
-	}
-	s.log.Rotate()
-	return errors.Join(s.log.Scrub(), s.deleteUnusedData(), checkpoint.Scrub(s.config.FS, s.checkpointDir()), checkpoint.Scrub(s.config.FS, s.idDir()))
-}
-
-// Remove deletes a checkpoint that no durable record names any more.
-func (s *Store) Remove(c Checkpoint) error {
-	defer s.data.releaseFor(c)
-	return errors.Join(checkpoint.Remove(s.config.FS, s.checkpointDir(), uint32(c.Group), c.Serial), s.releaseIDFiles(c.Group, c.Serial))
 }

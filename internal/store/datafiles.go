@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -98,14 +97,20 @@ func (s *Store) spareUnusedData() error {
 	return checkpoint.Remove(s.config.FS, s.dataDir(), ref.Group, ref.Serial)
 }
 
-func (s *Store) deleteUnusedData() (err error) {
-	if !s.data.anyUnused() {
-		return nil
-	}
-	for s.data.anyUnused() {
-		err = errors.Join(err, s.spareUnusedData())
-	}
-	return errors.Join(err, checkpoint.Scrub(s.config.FS, s.dataDir()))
+func (d *dataFiles) isHeld(ref checkpoint.Ref) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.users[ref] > 0
+}
+
+func (s *Store) deleteUnusedData() error {
+	d := &s.data
+	d.deleting.Lock()
+	defer d.deleting.Unlock()
+	d.mu.Lock()
+	d.unused = nil
+	d.mu.Unlock()
+	return checkpoint.Scrub(s.config.FS, s.dataDir(), d.isHeld)
 }
 
 // deleteUnusedDataIfShort keeps unused files from making the disk look full.
@@ -117,11 +122,4 @@ func (s *Store) deleteUnusedDataIfShort(needed int64) error {
 		return err
 	}
 	return s.deleteUnusedData()
-}
-
-// deleteUnnamedData runs at start-up, once the checkpoints are loaded.
-func (s *Store) deleteUnnamedData() error {
-	files, err := checkpoint.List(s.config.FS, s.dataDir())
-	s.data.unused = slices.DeleteFunc(files, func(ref checkpoint.Ref) bool { return s.data.users[ref] > 0 })
-	return errors.Join(err, s.deleteUnusedData())
 }

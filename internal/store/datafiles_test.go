@@ -49,6 +49,9 @@ func (b *busyShard) merge() error {
 	}
 	b.apply(batch.AppendTo(nil))
 	merge := b.store.NextMerge([]*Machine{b.machine}, b.now, true)
+	if merge == nil {
+		return fmt.Errorf("no merge is due: %w", b.machine.Damage())
+	}
 	for {
 		if done, err := merge.Step(); done {
 			return err

@@ -41,8 +41,13 @@ func (f *machineFiles) create(id uint64) (*dataWriter, error) {
 	if err := s.spareUnusedData(); err != nil {
 		return nil, err
 	}
-	draft, err := checkpoint.NewDraft(s.config.FS, s.dataDir(), dataRef(f.group, id))
+	ref := dataRef(f.group, id)
+	s.data.deleting.Lock()
+	s.data.hold(ref)
+	s.data.deleting.Unlock()
+	draft, err := checkpoint.NewDraft(s.config.FS, s.dataDir(), ref)
 	if err != nil {
+		s.data.release(ref)
 		return nil, err
 	}
 	return &dataWriter{File: engine.File{ID: id}, files: f, draft: draft}, nil
@@ -63,9 +68,6 @@ func (w *dataWriter) finish() error {
 	if _, err := w.draft.Write(s.dataTrailer(w.ID, w.checksum)); err != nil {
 		return err
 	}
-	s.data.deleting.Lock()
-	s.data.hold(ref)
-	s.data.deleting.Unlock()
 	defer s.data.release(ref)
 	draft := w.draft
 	w.draft = nil
@@ -80,6 +82,7 @@ func (w *dataWriter) discard() {
 	if w != nil && w.draft != nil {
 		w.draft.Discard()
 		w.draft = nil
+		w.files.store.data.release(dataRef(w.files.group, w.ID))
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -116,11 +115,8 @@ func (s *Store) releaseIDFiles(group shardmap.ShardID, serial uint64) (err error
 	return err
 }
 
-// removeUnusedIDFiles runs at start-up, once the checkpoints are loaded.
-func (s *Store) removeUnusedIDFiles() error {
-	files, err := checkpoint.List(s.config.FS, s.idDir())
-	for _, f := range slices.DeleteFunc(files, func(f checkpoint.Ref) bool { return s.idFiles.users[f.Serial] > 0 }) {
-		err = errors.Join(err, checkpoint.Remove(s.config.FS, s.idDir(), f.Group, f.Serial))
-	}
-	return err
+func (f *idFiles) isHeld(ref checkpoint.Ref) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.users[ref.Serial] > 0
 }

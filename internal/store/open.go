@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
@@ -43,7 +44,7 @@ func Open(config Config) (*Store, State, error) {
 	s := &Store{config: config, incarnationSalt: salt}
 	s.data.users, s.data.lists = map[checkpoint.Ref]int{}, map[uint64][]engine.File{}
 	p := &replay{self: config.Self, groups: map[shardmap.ShardID]*replayedGroup{}, incarnations: map[shardmap.NodeID]uint64{}}
-	options := wal.Options{Cluster: config.Map.Cluster, SegmentBytes: config.SegmentBytes, Rand: config.Rand, Each: config.Each}
+	options := wal.Options{Cluster: config.Map.Cluster, SegmentBytes: config.SegmentBytes, Rand: config.Rand, Each: config.Each, Floor: floorOf}
 	log, found, err := wal.Open(config.FS, filepath.Join(config.Dir, "log"), options, p.visit)
 	if err != nil {
 		return nil, State{}, err
@@ -109,7 +110,10 @@ func (s *Store) recover(p *replay, found wal.Recovery) (state State, err error) 
 	if _, err := s.Sync(); err != nil {
 		return state, err
 	}
-	return state, s.removeUnpublished(files, state.Copies)
+	for _, c := range state.Copies {
+		s.holdCheckpoint(c.Checkpoint)
+	}
+	return state, s.deleteUnheldFiles()
 }
 
 func (s *Store) saveBootstrap(p *replay, incarnation uint64) {
@@ -143,8 +147,8 @@ func (s *Store) loadCopies(p *replay, files []checkpoint.Ref, incarnation uint64
 		if err == nil {
 			continue
 		}
-		if !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		if !isLoss(err) {
+			return fmt.Errorf("loading %v: %w; nothing was deleted, so start the node again, and replace its disk if the error lasts", ids[i], err)
 		}
 		state.Doubts = append(state.Doubts, fmt.Sprintf("%v: %v", ids[i], err))
 		p.incarnations[s.config.Self] = incarnation
@@ -171,7 +175,10 @@ func (s *Store) loadCopy(g *replayedGroup, newestSerial uint64) (Copy, error) {
 	} else {
 		// A damaged log may end before the record that published the file that is there.
 		c.Checkpoint = Checkpoint{Group: g.checkpoint.Group, Serial: newestSerial}
-		c.Machine, _ = s.loadFile(&c.Checkpoint)
+		var newestErr error
+		if c.Machine, newestErr = s.loadFile(&c.Checkpoint); newestErr != nil && !isLoss(newestErr) {
+			err = newestErr
+		}
 		if c.Machine != nil && c.Checkpoint.Base.Epoch.Branch() != g.ballot.Epoch.Branch() {
 			c.Machine.Close()
 			c.Machine = nil
@@ -197,17 +204,8 @@ func (s *Store) each(n int, work func(int)) {
 	}
 }
 
-func (s *Store) removeUnpublished(files []checkpoint.Ref, copies []Copy) error {
-	published := map[checkpoint.Ref]bool{}
-	for _, c := range copies {
-		published[checkpoint.Ref{Group: uint32(c.Checkpoint.Group), Serial: c.Checkpoint.Serial}] = true
-	}
-	for _, f := range files {
-		if !published[f] {
-			if err := checkpoint.Remove(s.config.FS, s.checkpointDir(), f.Group, f.Serial); err != nil {
-				return err
-			}
-		}
-	}
-	return errors.Join(s.removeUnusedIDFiles(), s.deleteUnnamedData())
+// isLoss reports whether an error shows that a file is missing or has the wrong bytes. A call that has failed shows nothing of the file.
+func isLoss(err error) bool {
+	var failedCall syscall.Errno
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) && !errors.As(err, &failedCall)
 }

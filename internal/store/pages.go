@@ -209,8 +209,13 @@ func (s *Store) send(c Checkpoint, files []engine.File, out io.Writer) error {
 
 // Receive takes what another node's Send wrote, into a durable file and a new
 // machine. Neither counts until the checkpoint is saved in the log.
-func (s *Store) Receive(group shardmap.ShardID, in io.Reader) (Checkpoint, *Machine, error) {
-	c := Checkpoint{Group: group, Serial: s.serial.Add(1)}
+func (s *Store) Receive(group shardmap.ShardID, in io.Reader) (c Checkpoint, _ *Machine, err error) {
+	c = Checkpoint{Group: group, Serial: s.serial.Add(1)}
+	defer func() {
+		if err != nil {
+			_ = s.Remove(c) // Scrub takes what this leaves
+		}
+	}()
 	r, err := checkpoint.NewStreamReader(in, s.config.Map.Cluster)
 	if err != nil {
 		return c, nil, err
@@ -242,7 +247,6 @@ func (s *Store) Receive(group shardmap.ShardID, in io.Reader) (Checkpoint, *Mach
 	}
 	if err := w.Commit(); err != nil {
 		m.Close()
-		s.data.releaseFor(c)
 		return c, nil, err
 	}
 	c.Bytes = w.Size()

@@ -114,6 +114,14 @@ func (s *Store) SaveDoubt(trust replica.Trust, incarnation uint64) {
 // SaveFloor says that the records before the address are no longer needed.
 func (s *Store) SaveFloor(at replica.Address) { s.save(s.begin(floorRecord, uint64(at)), nil) }
 
+// floorOf returns the address that SaveFloor has put in a record, or 0 for a record of another kind.
+func floorOf(record []byte) wal.LSN {
+	if r := varint.NewReader(record); recordKind(r.Uvarint()) == floorRecord {
+		return wal.LSN(r.Uvarint())
+	}
+	return 0
+}
+
 // Fill reads the data of evicted entries back from the log. It appends them to
 // buffer, and returns that.
 func (s *Store) Fill(group shardmap.ShardID, entries []replica.Entry, buffer []byte) ([]byte, error) {

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/store/wal"
 )
@@ -196,7 +195,7 @@ func (s *Store) freeUp(wanted int64) (free int64, err error) {
 		}
 		deleted, err = s.log.DeleteFreeFile()
 		if err == nil && !deleted {
-			err = errors.Join(checkpoint.Scrub(s.config.FS, s.checkpointDir()), checkpoint.Scrub(s.config.FS, s.idDir()))
+			err = s.deleteUnheldCheckpoints()
 		}
 		if err != nil {
 			return 0, err

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -62,6 +63,9 @@ type Store struct {
 	data    dataFiles
 	ballast ballast
 	space   atomic.Pointer[Space]
+
+	// checkpoints has the checkpoint.Ref of each checkpoint that is held.
+	checkpoints sync.Map
 
 	incarnationSalt uint64
 	// incarnation is the node's own, as last saved.

@@ -120,7 +120,7 @@ func TestRemovedBytesAreOverwrittenOrScrubbed(t *testing.T) {
 	if names, _ := disk.OS.List(dir); err != nil || len(names) != 1 || !bytes.Equal(data, stream(t, []byte("meta"), Ref{7, 2}, nil)) {
 		t.Fatalf("%v holds %d bytes (%v), want only the new checkpoint", names, len(data), err)
 	}
-	err = errors.Join(Remove(disk.OS, dir, 7, 2), Scrub(disk.OS, dir))
+	err = errors.Join(Remove(disk.OS, dir, 7, 2), Scrub(disk.OS, dir, func(Ref) bool { return true }))
 	if names, _ := disk.OS.List(dir); err != nil || len(names) > 0 {
 		t.Fatalf("Scrub left %v, %v", names, err)
 	}

@@ -79,7 +79,7 @@ func (d *Draft) Discard() {
 	d.remove()
 }
 
-// remove may fail: RemoveDrafts takes what is left at the next start.
+// remove may fail: Scrub takes what is left.
 func (d *Draft) remove() { _ = d.fs.Remove(d.path + draftSuffix) }
 
 // Create starts a checkpoint file. The caller must Commit or Abort it.
@@ -143,12 +143,21 @@ func Remove(files disk.FS, dir string, group uint32, serial uint64) error {
 	return unlessMissing(err)
 }
 
-// Scrub durably deletes the bytes of removed checkpoints.
-func Scrub(files disk.FS, dir string) error {
-	if err := unlessMissing(files.Remove(filepath.Join(dir, spareName))); err != nil {
-		return err
+// Scrub durably deletes the spare, and every file and draft that the caller doesn't hold. It goes on after an error.
+func Scrub(files disk.FS, dir string, isHeld func(Ref) bool) error {
+	return removeIf(files, dir, func(ref Ref, _ bool) bool { return !isHeld(ref) })
+}
+
+func removeIf(files disk.FS, dir string, isUnwanted func(ref Ref, isDraft bool) bool) error {
+	names, err := files.List(dir)
+	err = unlessMissing(err)
+	for _, name := range names {
+		final, isDraft := strings.CutSuffix(name, draftSuffix)
+		if ref, ours := parseName(final); name == spareName || ours && isUnwanted(ref, isDraft) {
+			err = errors.Join(err, unlessMissing(files.Remove(filepath.Join(dir, name))))
+		}
 	}
-	return unlessMissing(files.SyncDir(dir))
+	return errors.Join(err, unlessMissing(files.SyncDir(dir)))
 }
 
 func unlessMissing(err error) error {
@@ -164,17 +173,5 @@ func RemoveDrafts(files disk.FS, dir string) error {
 	if err := files.MkdirAll(dir); err != nil {
 		return err
 	}
-	names, err := files.List(dir)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		final, isDraft := strings.CutSuffix(name, draftSuffix)
-		if _, ours := parseName(final); isDraft && ours {
-			if err := files.Remove(filepath.Join(dir, name)); err != nil {
-				return err
-			}
-		}
-	}
-	return Scrub(files, dir)
+	return removeIf(files, dir, func(_ Ref, isDraft bool) bool { return isDraft })
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 // Errors that [Mem] injects.
@@ -31,6 +32,8 @@ type Mem struct {
 	crashIn  int  // changes until a crash; 0 means never
 	crashed  bool // every call fails until Restart or PowerCut
 	failSync bool
+	failIn   int // calls until one fails with EIO; 0 means never
+	noReads  bool
 }
 
 // nameChange is a creation (no from), a removal (no to) or a rename.
@@ -55,6 +58,16 @@ func (m *Mem) change() error {
 		m.crashIn--
 		m.crashed = m.crashIn == 0
 	}
+	return m.access()
+}
+
+// access comes before every call that reads or alters the disk, and counts down to the error that FailAt asked for.
+func (m *Mem) access() error {
+	if m.failIn > 0 {
+		if m.failIn--; m.failIn == 0 {
+			return syscall.EIO
+		}
+	}
 	return m.alive()
 }
 
@@ -67,7 +80,7 @@ func (m *Mem) alive() error {
 
 func (m *Mem) lookUp(path string) (*inode, error) {
 	if node := m.names[path]; node != nil {
-		return node, m.alive()
+		return node, m.access()
 	}
 	return nil, &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist}
 }
@@ -168,7 +181,7 @@ func (m *Mem) List(dir string) ([]string, error) {
 		}
 	}
 	slices.Sort(names)
-	return names, m.alive()
+	return names, m.access()
 }
 
 // MkdirAll implements [FS].

@@ -83,6 +83,22 @@ func (m *Mem) FailSync(fail bool) {
 	m.failSync = fail
 }
 
+// FailAt makes the nth call from now that reads or alters the disk fail with EIO. Later calls work again.
+// It returns how many calls the last FailAt had left, which is 0 if its error has happened.
+func (m *Mem) FailAt(n int) (left int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	left, m.failIn = m.failIn, n
+	return left
+}
+
+// FailReads says whether every read of a file fails with EIO.
+func (m *Mem) FailReads(fail bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.noReads = fail
+}
+
 // FlipBit inverts one bit of a file, on the device and in the cache.
 func (m *Mem) FlipBit(path string, bit int) {
 	m.damage(path, bit/8, 1, func(b byte) byte { return b ^ 1<<(bit%8) })

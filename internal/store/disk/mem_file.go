@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"syscall"
 )
 
 // tearBytes is the unit in which a power cut keeps or loses a write. It is far
@@ -70,6 +71,12 @@ func (f *memFile) do(operation func() error) error {
 
 func (f *memFile) ReadAt(dst []byte, offset int64) (n int, err error) {
 	err = f.do(func() error {
+		if err := f.fs.access(); err != nil {
+			return err
+		}
+		if f.fs.noReads {
+			return syscall.EIO
+		}
 		if offset < int64(len(f.inode.cached)) {
 			n = copy(dst, f.inode.cached[offset:])
 		}

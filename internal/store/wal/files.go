@@ -8,6 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/latelydb/lately/internal/store/disk"
@@ -57,11 +59,31 @@ type files struct {
 	reserves     []uint64
 	begun        int      // segments, by this process
 	void         []uint64 // segments past damage, which stay until an opening voids them
+	leftovers    []uint64 // segments that are not part of the log, but that an error has left under their names
 	closed       bool
 }
 
 func (f *files) path(number uint64, suffix string) string {
 	return filepath.Join(f.dir, fmt.Sprintf("%016x%s", number, suffix))
+}
+
+// list calls visit for each of the log's files in the directory, in the order of their numbers.
+func (f *files) list(visit func(number uint64, suffix string) error) error {
+	names, err := f.fs.List(f.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		suffix := filepath.Ext(name)
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 16, 63)
+		if err != nil || filepath.Base(f.path(number, suffix)) != name {
+			continue
+		}
+		if err := visit(number, suffix); err != nil {
+			return fmt.Errorf("%s %w", name, err)
+		}
+	}
+	return nil
 }
 
 func (f *files) random(dst []byte) error {
@@ -178,6 +200,9 @@ func (f *files) name(free uint64) (*segment, error) {
 	block := make([]byte, bodyOffset)
 	copy(block, encodeHeader(f.cluster, s.number, s.salt))
 	if err := f.publishFile(s, free, bytes.NewReader(block)); err != nil {
+		if !errors.Is(err, ErrFull) {
+			f.noteLeftover(s.number) // the file may have got its name
+		}
 		return nil, err
 	}
 	return s, nil
@@ -212,7 +237,12 @@ func (f *files) writeAndRename(s *segment, free uint64, head io.Reader) error {
 // retire durably takes a segment out of the log, and keeps its file for reuse
 // if that is of full size. The directory is synced for each one, or a power
 // cut could bring back a segment without its successor.
-func (f *files) retire(s *segment) error {
+func (f *files) retire(s *segment) (err error) {
+	defer func() {
+		if err != nil {
+			f.noteLeftover(s.number)
+		}
+	}()
 	size, err := s.file.Size()
 	err = errors.Join(err, s.file.Evict(), s.file.Close())
 	if err != nil {
@@ -249,18 +279,43 @@ func (f *files) removeVoid() error {
 	return f.remove(void, segmentSuffix)
 }
 
-// removeUnused removes the free files and the spare.
-func (f *files) removeUnused() error {
-	if spare := f.swapSpare(nil); spare != nil {
-		if err := f.retire(spare); err != nil {
-			return err
-		}
+func (f *files) noteLeftover(number uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.leftovers = append(f.leftovers, number)
+}
+
+// removeLeftovers forgets the leftovers only once they are durably gone. The caller holds f.maintenance.
+func (f *files) removeLeftovers() error {
+	f.mu.Lock()
+	leftovers := f.leftovers
+	f.mu.Unlock()
+	if len(leftovers) == 0 {
+		return nil
+	}
+	if err := f.remove(leftovers, segmentSuffix); err != nil {
+		return err
 	}
 	f.mu.Lock()
-	free := f.free
+	defer f.mu.Unlock()
+	f.leftovers = f.leftovers[len(leftovers):]
+	return nil
+}
+
+// takeAllFree empties the free list, and returns every free file that the directory has.
+func (f *files) takeAllFree() (free []uint64, err error) {
+	if err := f.list(func(number uint64, suffix string) error {
+		if suffix == freeSuffix {
+			free = append(free, number)
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	f.free = nil
-	f.mu.Unlock()
-	return f.remove(free, freeSuffix)
+	return free, nil
 }
 
 func (f *files) remove(numbers []uint64, suffix string) error {

@@ -61,6 +61,8 @@ type Options struct {
 	Rand io.Reader
 	// Each calls work(0) to work(n-1), side by side if it likes, to verify and read segments. Nil means in turn.
 	Each func(n int, work func(i int))
+	// Floor, if set, returns the place before which a record says that the log is no longer needed, or 0 for any other record.
+	Floor func(record []byte) LSN
 }
 
 // Log is an open log. Its locks are taken in the order writing, files.mu, mu.

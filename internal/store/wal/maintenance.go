@@ -20,10 +20,14 @@ func (l *Log) Prepare() error {
 }
 
 // Trim durably drops the segments that hold only records before the given
-// place. The newest synced segment always stays.
+// place. The newest synced segment always stays. After an error, call it again.
 func (l *Log) Trim(before LSN) error {
 	l.files.maintenance.Lock()
 	defer l.files.maintenance.Unlock()
+	// A segment must not go while an older one's file remains, or the log would have a hole.
+	if err := l.files.removeLeftovers(); err != nil {
+		return err
+	}
 	for {
 		oldest := l.popBefore(before)
 		if oldest == nil {
@@ -52,7 +56,7 @@ func (l *Log) popBefore(before LSN) *segment {
 func (l *Log) Scrub() error {
 	l.files.maintenance.Lock()
 	defer l.files.maintenance.Unlock()
-	if err := l.files.removeUnused(); err != nil {
+	if err := l.removeUnused(); err != nil {
 		return err
 	}
 	// Holding the lock for writing also waits for a segment that Sync is just starting.
@@ -66,6 +70,20 @@ func (l *Log) Scrub() error {
 		err = segments[i].truncate(segments[i].offset(segments[i].end))
 	}
 	return err
+}
+
+// removeUnused deletes the spare and the free files. It lists the directory, since an error may have left a free file off the free list.
+func (l *Log) removeUnused() error {
+	f := l.files
+	if spare := f.swapSpare(nil); spare != nil {
+		if err := f.retire(spare); err != nil {
+			return err
+		}
+	}
+	l.writing.Lock() // or Sync may be turning one of the listed files into a segment
+	free, err := f.takeAllFree()
+	l.writing.Unlock()
+	return errors.Join(err, f.remove(free, freeSuffix), f.removeLeftovers())
 }
 
 // truncateNewest truncates the segments that Sync may write to.

@@ -6,10 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/latelydb/lately/internal/store/disk"
 )
@@ -41,7 +38,7 @@ func Open(fs disk.FS, dir string, options Options, visit func(at LSN, record []b
 		segmentBytes: cmp.Or(options.SegmentBytes, DefaultSegmentBytes),
 		rand:         cmp.Or(options.Rand, rand.Reader),
 	}}
-	r := recoverer{log: l, files: l.files, visit: visit, each: options.Each}
+	r := recoverer{log: l, files: l.files, visit: visit, each: options.Each, floor: options.Floor}
 	if err := r.run(); err != nil {
 		for _, s := range r.opened {
 			_ = s.file.Close() // some are closed already
@@ -64,6 +61,7 @@ type recoverer struct {
 	files *files
 	visit func(LSN, []byte) error
 	each  func(n int, work func(i int))
+	floor func(record []byte) LSN
 
 	opened []*segment
 	chain  []*segment // the log's segments; a start of zero marks an unreadable one
@@ -97,16 +95,7 @@ func (r *recoverer) scan() error {
 	if err := fs.SyncDir(dir); err != nil {
 		return err
 	}
-	names, err := fs.List(dir)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		suffix := filepath.Ext(name)
-		number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 16, 63)
-		if err != nil || filepath.Base(r.files.path(number, suffix)) != name {
-			continue
-		}
+	return r.files.list(func(number uint64, suffix string) error {
 		r.files.last = max(r.files.last, number)
 		switch suffix {
 		case freeSuffix:
@@ -116,12 +105,10 @@ func (r *recoverer) scan() error {
 		case reserveSuffix:
 			r.files.reserves = append(r.files.reserves, number)
 		case segmentSuffix:
-			if err := r.inspect(number); err != nil {
-				return fmt.Errorf("%s %w", name, err)
-			}
+			return r.inspect(number)
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (r *recoverer) inspect(number uint64) error {
@@ -180,6 +167,9 @@ func (s *segment) withBody(use func(body []byte) error) error {
 // replay delivers the chain's records, up to the first damage.
 func (r *recoverer) replay() error {
 	if err := r.syncLastSegment(); err != nil {
+		return err
+	}
+	if err := r.skipTrimmed(); err != nil {
 		return err
 	}
 	var err error
