@@ -164,7 +164,7 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} can't read a data file, and no peer has replaced it. Start the shard's other nodes, and look at the disk."
+          summary: "{{ $labels.instance }} can't read a data file or its log, and no peer has replaced it. Start the shard's other nodes, and look at the disk."
       - alert: LatelyAnswersLackTheDisk
         expr: rate(lately_refusals_total{cause="disk_read"}[5m]) > ignoring(cause) 0.01 * rate(lately_reads_total[5m])
         for: 5m

@@ -280,6 +280,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A node that is cut off answers HTTP checks with no flag](bugs/a-cut-off-node-answers-unflagged.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A partial check that times out between two schemas says pending](bugs/a-check-between-schemas-says-pending.md)
+- [A passing read error made a node delete its copies](bugs/a-read-error-deletes-a-copy.md)
 - [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
 - [A pending event loses its room in the client at a change of the schema](bugs/a-pending-event-loses-its-room-at-a-schema-change.md)
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
@@ -325,6 +326,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A resent check that also has `exclude_event` counts too few](bugs/a-resent-check-with-exclude-event-counts-too-few.md)
 - [A reset in the middle of a body crashes a gateway](bugs/a-reset-in-a-body-crashes-a-gateway.md)
 - [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
+- [A restarted node never merged again once its last object had left the disk](bugs/a-restarted-node-never-merges-again.md)
 - [A restore can't repeat an erasure whose type or check was dropped since](bugs/a-restore-cannot-repeat-an-erasure-after-a-drop.md)
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
@@ -470,6 +472,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
+- [One failed trim made a node throw its whole log away](bugs/a-failed-trim-voids-the-log.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)

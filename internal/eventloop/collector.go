@@ -62,17 +62,17 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("lately_shards_changed_since_backup", "Shards led here whose last import, repair, erasure or schema change the newest backup lacks.", float64(n.revisedSinceBackup()))
 	c.collectCopies(s, status)
 	c.collectShards(s)
-	c.collectDataFiles(s)
+	c.collectDataFiles(s, status)
 	c.collectStreams(s)
 	c.collectThrottling(s)
 }
 
-func (c collector) collectDataFiles(s scrape) {
+func (c collector) collectDataFiles(s scrape, status replicaset.Status) {
 	var damaged float64
-	for _, m := range c.node.machines() {
-		damaged += oneIf(m.Damage() != nil)
+	for _, held := range status.Copies {
+		damaged += oneIf(held.Damaged)
 	}
-	s.gauge("lately_damaged_copies", "Copies that can't read a data file, and wait for a peer's state.", damaged)
+	s.gauge("lately_damaged_copies", "Copies that can't read a data file or their log, and wait for a peer's state.", damaged)
 	s.gauge("lately_data_file_bytes", "Bytes of the files that hold objects with store: disk.", float64(c.node.dataBytes()))
 }
 

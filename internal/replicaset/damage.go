@@ -8,32 +8,51 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// damage is the state of a copy that can't read one of its data files. Its log is whole, so it goes on voting and acknowledging.
-// It keeps its state until another voter's checkpoint has replaced that, since the others' files may turn out damaged too.
+// damage is the state of a copy that can't read one of its data files, or entries of its log. It still knows its ballot and where its
+// log ends, so it goes on voting and acknowledging. It keeps all that it has until another voter's checkpoint has replaced that, since
+// the error may pass, and the others' files may turn out damaged too.
 type damage struct {
-	// stopped says that an entry needed the damaged part. The copy then applies nothing more, and doesn't lead.
+	// stopped says that the next entry needs what can't be read. The copy then applies nothing, and doesn't lead.
 	stopped       bool
 	failedFetches int
+	// failedReads counts the tasks in a row whose entries couldn't be read from the log. The last of those ended at unreadUpTo, and
+	// the next one starts at rereadAt.
+	failedReads int
+	unreadUpTo  replica.Index
+	rereadAt    replica.Instant
 }
+
+const (
+	// The wait before unreadable entries are read again doubles from firstReread to about 3 s.
+	firstReread        = 100 * time.Millisecond
+	maxRereadDoublings = 5
+	// After readsBeforeFetch failures, which take 1.5 s, the copy also asks for a peer's checkpoint.
+	readsBeforeFetch = 5
+)
 
 // maxFetchDoublings bounds the wait after a failed repair at about 50 s. Each try may copy most of the shard.
 const maxFetchDoublings = 8
 
+// needsReplacing reports whether the copy wants a peer's checkpoint in place of what it can't read.
+func (g *group) needsReplacing() bool {
+	return g.machine.Damage() != nil || g.damage.failedReads >= readsBeforeFetch
+}
+
 // sourceFor returns the node whose checkpoint a copy needs, if any, and the Fetch's AtLeast.
 func (h *Host) sourceFor(g *group) (shardmap.NodeID, replica.Index) {
-	if from := g.copy.PagesFrom(); from != 0 || g.machine.Damage() == nil {
+	if from := g.copy.PagesFrom(); from != 0 || !g.needsReplacing() {
 		return from, 0
 	}
 	peers := slices.DeleteFunc(slices.Clone(g.copy.Voters()), func(id shardmap.NodeID) bool { return id == h.self || !h.health(id).Alive })
 	if len(peers) == 0 {
 		return 0, 0
 	}
-	return peers[g.damage.failedFetches%len(peers)], max(g.copy.LogBase(), 1)
+	return peers[g.damage.failedFetches%len(peers)], max(g.copy.LogBase(), g.damage.unreadUpTo, 1)
 }
 
 // noteFailedFetch returns how long to wait before the next. The copy may have been dropped meanwhile, and then has no machine.
 func (g *group) noteFailedFetch() time.Duration {
-	if g.machine == nil || g.machine.Damage() == nil || g.copy.PagesFrom() != 0 {
+	if g.machine == nil || !g.needsReplacing() || g.copy.PagesFrom() != 0 {
 		return fetchRetry
 	}
 	g.damage.failedFetches++
@@ -48,6 +67,15 @@ func (h *Host) stopApplying(g *group) {
 		h.checkpointer.next = nil
 	}
 	h.touch(g)
+}
+
+// rereadLater stops a copy whose task couldn't be read from the log, until a later task can.
+func (h *Host) rereadLater(g *group, upTo replica.Index) {
+	h.stopApplying(g)
+	d := &g.damage
+	d.unreadUpTo, d.rereadAt = upTo, h.now.Mono+firstReread<<min(d.failedReads, maxRereadDoublings)
+	d.failedReads++
+	g.applying = false
 }
 
 // EnsureCheckpoint reports whether a copy's checkpoint has reached an index. If not, it requests a new one.

@@ -74,7 +74,7 @@ func (h *Host) Fetched(f Fetch, c store.Checkpoint, m *store.Machine) {
 	}
 	current := h.group(g.id) == g && c.Base.Epoch.Branch() == g.copy.Ballot().Epoch.Branch()
 	install := g.copy.Install
-	if current && g.machine.Damage() != nil {
+	if current && g.needsReplacing() {
 		install = g.copy.Reload
 	}
 	if !current || !install(c.Base, func(dropLog bool) { h.publishCheckpoint(g, c, dropLog) }) {

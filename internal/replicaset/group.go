@@ -178,6 +178,9 @@ func (g *group) abandon(epoch replica.Epoch) {
 }
 
 func (h *Host) wantsTask(g *group) bool {
+	if g.damage.stopped {
+		return h.now.Mono >= g.damage.rereadAt
+	}
 	return h.now.Mono >= g.applyAt || h.checkpointer.next == g || g.copy.Awaited() || !g.copy.Follows(smallTaskBytes)
 }
 
@@ -242,13 +245,11 @@ func (h *Host) Applied(t *store.Task) {
 	case errors.Is(t.Err, store.ErrDataDamaged):
 		h.stopApplying(g)
 	case t.Err != nil:
-		// The copy's own log is damaged, so it starts empty and is refilled by its peers. The incarnation rises by only one, so
-		// that it stays below that of any clone which this node has yet to hear of.
-		h.incarnations[h.self]++
-		h.store.SaveIncarnation(h.self, h.incarnations[h.self])
-		h.drop(g)
-		h.addEmptyGroup(g.id)
+		h.rereadLater(g, t.Entries[len(t.Entries)-1].Index)
 	default:
+		if g.damage.stopped { // the log can be read again
+			g.damage = damage{}
+		}
 		if n := len(t.Entries); n > 0 {
 			g.copy.Applied(t.Entries[n-1].Index)
 		}

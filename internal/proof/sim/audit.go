@@ -159,7 +159,7 @@ func (a *audit) digest(m *machine, id shardID, branch uint64, state *store.Machi
 func (a *audit) expectDamage(p *process, err error) {
 	a.c.logf("%v can't read its disk: %v", p, err)
 	a.c.stats["damage met while running"]++
-	if !p.disk.Crashed() && p.loss.kind == nothingLost {
+	if !p.disk.Crashed() && !p.failedReads && p.loss.kind == nothingLost {
 		a.c.fail("crash", "%v can't read its undamaged disk: %v", p, err)
 	}
 }

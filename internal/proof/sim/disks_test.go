@@ -357,15 +357,43 @@ func TestDamageFoundWhileRunningIsRepaired(t *testing.T) {
 	})
 }
 
-func TestCopyThatCannotReplayItsOwnLogStartsOver(t *testing.T) {
+func TestCopyThatCannotReplayItsOwnLogKeepsItUntilAPeerHasReplacedIt(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.saveMany(30)
 		s.restart(s.n2)
 		s.n2.lose(subtleLoss)
 		s.n2.disk.Zero(s.n2.files(".log")[0], disk.BlockBytes+1024, 512)
-		s.until("n2 doubting itself", func() bool { return s.state(s.n2).Trust == replica.WentBack })
+		before := s.state(s.n2)
+		s.until("a peer's checkpoint", func() bool {
+			s.expect(s.state(s.n2).End.Index >= before.End.Index, "n2 dropped its log")
+			return s.state(s.n2).Machine != before.Machine
+		})
 		s.expectSettled()
 		s.restart(s.n2)
+	})
+}
+
+func TestReadErrorsInAReplayCostNoCopy(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		s.saveMany(10)
+		s.checkpoint(s.n1)
+		s.saveMany(10)
+		w := s.save()
+		for _, m := range s.machines {
+			m.cutPower()
+		}
+		for _, m := range s.machines {
+			m.start()
+			m.failedReads = true
+			m.disk.FailReads(true)
+		}
+		s.readEverywhere(s.between(500*time.Millisecond, 8*time.Second))
+		s.expect(s.stats["damage met while running"] > 0, "no read failed")
+		for _, m := range s.machines {
+			m.disk.FailReads(false)
+		}
+		s.expectService()
+		s.expect(s.counts(w), "the last write is gone")
 	})
 }
 

@@ -34,6 +34,8 @@ type machine struct {
 	marksLeft []*mark.Mem
 	// diskStalled holds up all disk work.
 	diskStalled bool
+	// failedReads says that reads have failed at some time, though nothing is damaged.
+	failedReads bool
 	memoryFull  bool
 	// syncDelay lengthens each fsync. What is saved meanwhile waits for the next.
 	syncDelay time.Duration
