@@ -39,7 +39,9 @@ func (k *Check) awaitCommit(c *Client, query *codec.Query, reply *wire.Reply, fr
 		return
 	}
 	w := k.saveAfter.writeOf(query)
-	if w == nil || reply.Role != wire.RolePrimary || query.Verdict.Outcome() != codec.Saved {
+	// A successor admits events before it serves, and then answers as one of a quorum.
+	leads := reply.Role == wire.RolePrimary || query.Verdict.Taken()
+	if w == nil || !leads || query.Verdict.Outcome() != codec.Saved {
 		return
 	}
 	w.commit.needed = true

@@ -10,8 +10,15 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// n1 is the primary, and shares its machine with n2.
 func TestANodesCheckWaitsForThePrimariesOnItsMachine(t *testing.T) {
+	testCommitWait(t, wire.RolePrimary)
+}
+
+// A successor that has yet to commit its first entry admits events, and answers as one of a quorum.
+func TestANodesCheckWaitsForASuccessorOnItsMachine(t *testing.T) { testCommitWait(t, wire.RoleQuorum) }
+
+// n1 is the primary, and shares its machine with n2.
+func testCommitWait(t *testing.T, role wire.Role) {
 	const epoch, timeout = 7, 100 * time.Millisecond
 	savedIn := func(epoch uint64) *wire.Reply { return &wire.Reply{Epoch: epoch, Body: []byte{byte(codec.Saved)}} }
 	for name, c := range map[string]struct {
@@ -43,7 +50,7 @@ func TestANodesCheckWaitsForThePrimariesOnItsMachine(t *testing.T) {
 				t.Errorf("the write is urgent: %v, and the check waits for it: %v", op.Urgent, waits)
 			}
 			verdict, endedAt := codec.Verdict(codec.Saved)|codec.VerdictTaken, "answer"
-			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Epoch: epoch, Body: answerBody(verdict, 1)})
+			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: role, Epoch: epoch, Body: answerBody(verdict, 1)})
 			if !got.ended && c.ack != nil {
 				c.ack.Tag, endedAt = op.AckTag, "ack"
 				h.reply(op.conn, *c.ack)

@@ -73,7 +73,7 @@ func (v *View) pausesAdmission() bool { return v.Successor != 0 || v.LoggedSchem
 func (rp *ReadPath) answerAndAdmit(dst []byte, c *Check, as *reading, clock Clock) (wire.Reply, Next) {
 	p, v, now := &rp.pending[c.Shard], as.view, clock.Mono()
 	isPrimary := as.reply.Role == wire.RolePrimary
-	cutOff := isPrimary && rp.secondariesAreSilent(c.Shard, now)
+	cutOff := v.Leads && rp.secondariesAreSilent(c.Shard, now)
 	mayWait := isPrimary && c.MayWait && c.Event != nil
 	if mayWait && (cutOff || v.pausesAdmission()) {
 		return as.reply, Hold
