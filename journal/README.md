@@ -349,6 +349,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A second request for erasure exits with 0, and misses events that are on their way](bugs/a-second-erasure-misses-events-on-their-way.md)
 - [A second search misjudges a longer key's bucket](bugs/a-second-search-misjudges-a-longer-keys-bucket.md)
 - [A second unclean election goes unnoticed, if no record was read since the first](bugs/a-second-unclean-election-goes-unnoticed.md)
+- [A sender answers the roll call before it has marked what it gave up](bugs/a-roll-call-is-answered-before-the-marks.md)
 - [A set counts members twice at a bucket's edge](bugs/a-set-counts-twice-at-a-buckets-edge.md)
 - [A shard forgets to wait for vouch](bugs/a-shard-forgets-to-wait-for-vouch.md)
 - [A shard that is recovered empty forgets every erasure, and its repair brings the entities back](bugs/an-empty-shard-forgets-old-erasures.md)
@@ -472,6 +473,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
+- [One crash loses a pending event just after a handover](bugs/a-successor-loses-its-own-pending-event.md)
 - [One failed trim made a node throw its whole log away](bugs/a-failed-trim-voids-the-log.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)

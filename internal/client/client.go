@@ -138,7 +138,7 @@ func New(config Config, view *View, now flow.Instant) *Client {
 	c.retries.due, c.gatherer.due = flow.Never, flow.Never
 	c.detector.readsDue, c.detector.writesDue = flow.Never, flow.Never
 	c.gatherer.salts = config.Rand.Uint32()
-	c.sender.sendsChecks = config.SendsChecks
+	c.sender.sendsChecks, c.sender.marking = config.SendsChecks, make([]atomic.Int32, len(view.Shards))
 	c.limits.draw = float64(c.gatherer.salts) / (1 << 32)
 	return c
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -22,8 +23,8 @@ type senderState struct {
 	sendsChecks bool
 	rollCalls   []rollCall
 	due         flow.Instant
-	// markingUntil is when the windows of each shard's last event that was given up will have been marked.
-	markingUntil map[shardmap.ShardID]flow.Instant
+	// marking counts, for each shard, the calls of BeginMarking that have not ended.
+	marking []atomic.Int32
 }
 
 type rollCall struct {
@@ -63,7 +64,7 @@ func (c *Client) answerRollCalls() flow.Instant {
 	if len(s.rollCalls) > 0 && c.now >= s.due {
 		s.due = c.now + rollCallPause
 		s.rollCalls = slices.DeleteFunc(s.rollCalls, func(call rollCall) bool {
-			if call.conn.dropped || c.mayBeMarking(call.Shards) || c.holdsEventFor(&call) {
+			if call.conn.dropped || slices.ContainsFunc(call.Shards, c.IsMarking) || c.holdsEventFor(&call) {
 				return call.conn.dropped
 			}
 			call.conn.frames.AddPresence(wire.Presence{Sender: s.id, RollCall: call.Number})
@@ -92,19 +93,27 @@ func (c *Client) holdsEventFor(call *rollCall) bool {
 	return false
 }
 
-// noteEndOfSave keeps the client from answering for an unsaved event's shards while the shell may be marking their windows.
+// noteEndOfSave keeps the client from answering for an unsaved event's shards until Config.OnGiveUp has had the event.
 func (c *Client) noteEndOfSave(s *eventSave) {
-	if !s.counted || s.isSettledEverywhere() {
-		return
-	}
-	if c.sender.markingUntil == nil {
-		c.sender.markingUntil = map[shardmap.ShardID]flow.Instant{}
-	}
-	for i := range s.writes {
-		c.sender.markingUntil[s.writes[i].shard] = c.now + flow.MarkingTime
+	if s.delaysRollCalls = !s.isSettledEverywhere(); s.delaysRollCalls {
+		s.eachShard(c.BeginMarking)
 	}
 }
 
-func (c *Client) mayBeMarking(shards []shardmap.ShardID) bool {
-	return slices.ContainsFunc(shards, func(shard shardmap.ShardID) bool { return c.now < c.sender.markingUntil[shard] })
+func (s *eventSave) eachShard(visit func(shardmap.ShardID)) {
+	for i := range s.writes {
+		visit(s.writes[i].shard)
+	}
+}
+
+// BeginMarking keeps the client from answering a shard's roll calls until EndMarking. The shell calls it from Config.OnGiveUp, and
+// ends it once the shard has logged the marks. Any goroutine may call either.
+func (c *Client) BeginMarking(shard shardmap.ShardID) { c.sender.marking[shard].Add(1) }
+
+// EndMarking ends one call of BeginMarking.
+func (c *Client) EndMarking(shard shardmap.ShardID) { c.sender.marking[shard].Add(-1) }
+
+// IsMarking reports whether the client has given up an event of a shard that has yet to log its mark.
+func (c *Client) IsMarking(shard shardmap.ShardID) bool {
+	return int(shard) < len(c.sender.marking) && c.sender.marking[shard].Load() > 0
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -15,6 +14,7 @@ func TestAnEventThatWasGivenUpDelaysOnlyItsShardsRollCall(t *testing.T) {
 		h.checkNewCards(0, 1)
 		conn, save := h.takeSent()[0].conn, h.client.calls.saves.head.self.(*eventSave)
 		save.counted = true
+		h.client.config.OnGiveUp = func(GivenUp) { h.client.BeginMarking(0) }
 		h.client.AbortCalls()
 		answers := func() bool {
 			before := conn.frames.Len()
@@ -25,7 +25,12 @@ func TestAnEventThatWasGivenUpDelaysOnlyItsShardsRollCall(t *testing.T) {
 		if answers() == waits {
 			t.Errorf("the roll call of %v was answered at once: %t", shard, waits)
 		}
-		h.client.Advance(h.client.now + flow.MarkingTime + time.Millisecond)
+		h.client.Flush().Finished.Finish()
+		if h.client.Advance(h.client.now + time.Hour); answers() {
+			t.Errorf("the roll call of %v was answered while the shell held a mark", shard)
+		}
+		h.client.EndMarking(0)
+		h.client.Advance(h.client.now + rollCallPause)
 		if answers() != waits {
 			t.Errorf("the roll call of %v was answered after the marks: %t", shard, !waits)
 		}

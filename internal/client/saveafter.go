@@ -28,6 +28,8 @@ type eventSave struct {
 	firstCodec *codec.Codec
 	// outlivesCheck says that the check has ended first, and so no longer reads the save.
 	outlivesCheck bool
+	// delaysRollCalls says that it has ended unsettled, and has called BeginMarking for its shards.
+	delaysRollCalls bool
 	// queries holds the eventQuery of each write.
 	queries []byte
 
@@ -273,6 +275,9 @@ func (s *eventSave) finish() {
 	// A node that was asked alone and is not the primary has promised nothing, and its caller is told so.
 	if result.Status == api.Unknown && (s.Only == 0 || result.Err.Code != api.CodeNotPrimary) || result.Status == api.Rejected && s.counted {
 		s.giveUp(result.Err)
+	}
+	if s.delaysRollCalls {
+		s.eachShard(s.client.EndMarking)
 	}
 	if s.onResult != nil {
 		s.onResult(result)

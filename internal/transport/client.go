@@ -46,6 +46,7 @@ type Client struct {
 	dialer    wire.Dialer
 	lastJob   atomic.Pointer[importJob]
 	missing   missingEvents
+	givenUp   giveUpLog
 	// lifetime ends when the client is closed, and with it all background work.
 	lifetime context.Context
 	stop     context.CancelFunc
@@ -154,7 +155,7 @@ func (c *Client) Close() error {
 	waitUntil(closeTimeout, allSettled)
 	c.lock(now()).AbortCalls()
 	c.unlock(thisGoroutine)
-	waitUntil(closeMarkTimeout, allSettled)
+	waitUntil(closeMarkTimeout, func() bool { return allSettled() && c.givenUp.isWritten() })
 	marked := c.missing.isEmpty() || c.lifetime.Err() != nil // an earlier Close has reported those
 	c.lock(now()).Close()
 	c.unlock(thisGoroutine)

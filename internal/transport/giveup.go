@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
@@ -41,8 +42,7 @@ func (s *shardMarks) add(with *codec.Codec, u codec.Update) {
 
 // giveUp logs the event of a check that the client could not save, and has its windows marked incomplete.
 func (c *Client) giveUp(g client.GivenUp) {
-	c.config.Logger.Error("gave up the event of a check that saves after; send it again, or repair its period",
-		"id", g.Event.ID, "event_time", g.Event.Time.UTC(), "error", g.Reason)
+	c.givenUp.add(c.config.Logger, g)
 	if g.LogOnly {
 		return
 	}
@@ -68,6 +68,7 @@ func (c *Client) queueMark(with *codec.Codec, u codec.Update) {
 	defer m.mu.Unlock()
 	if m.byShard[u.Shard] == nil {
 		m.byShard[u.Shard] = new(shardMarks)
+		c.core.BeginMarking(shardmap.ShardID(u.Shard))
 		go c.markMissing(u.Shard)
 	}
 	m.byShard[u.Shard].add(with, u)
@@ -112,4 +113,5 @@ func (c *Client) markMissing(shard int) {
 		}
 		retry.Sleep(background, markInterval)
 	}
+	c.core.EndMarking(shardmap.ShardID(shard))
 }
