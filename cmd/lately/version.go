@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/buildinfo"
+	"github.com/latelydb/lately/internal/zoneinfo"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -15,7 +16,8 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "lately %s (%s, %s/%s)\n", buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "lately %s (%s, %s/%s, time zones %s)\n",
+				buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, zoneinfo.Version)
 			return err
 		},
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/ncruces/go-strftime"
 
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/zoneinfo"
 )
 
 // timeRules say how times are written.
@@ -100,7 +101,7 @@ func newTimeRules(format, zone string, e *effects) (*timeRules, error) {
 	r := &timeRules{format: format, layouts: certainLayouts(), effects: e}
 	var err error
 	if zone != "" {
-		r.zone, err = time.LoadLocation(zone)
+		r.zone, err = zoneinfo.Load(zone)
 		if err != nil {
 			return nil, fmt.Errorf("--time-zone: %w", err)
 		}

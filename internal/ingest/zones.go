@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	_ "time/tzdata" // zones work on machines without a zone database
 	"unicode"
 
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/zoneinfo"
 )
 
 // cutZone splits off what follows a time of day: an offset such as Z, +01 or GMT+0100, or a name such as PST or
@@ -96,7 +96,7 @@ func (p *timeParser) loadZone(name string) (*time.Location, error) {
 	if location := p.zones[name]; location != nil {
 		return location, nil
 	}
-	location, err := time.LoadLocation(name)
+	location, err := zoneinfo.Load(name)
 	if err != nil {
 		return nil, errors.New("has an unknown time zone")
 	}
