@@ -469,6 +469,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Nodes that wait to stop go together, or outlast their removal](bugs/nodes-that-wait-to-stop-go-together.md)
 - [Nulls become keys, and `NA` becomes a null](bugs/nulls-and-keys-are-confused.md)
 - [Objects on disk could all come into memory](bugs/objects-on-disk-flood-the-memory.md)
+- [Old time zone rules put midnight an hour off](bugs/old-time-zones-move-midnight.md)
 - [One bad key makes a partial check with a short timeout lose its good answers](bugs/a-bad-key-times-out-a-partial-check.md)
 - [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
@@ -547,6 +548,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`--backslash-escapes` left both backslashes in an unquoted cell, unless tabs separated it](bugs/backslash-escapes-skips-unquoted-cells.md)
 - [`--make-ids` doubles the rows of overlapping files](bugs/made-ids-double-overlapping-files.md)
 - [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
+- [`a // b` means `a`, and drops the rest of a rule](bugs/floor-division-is-a-comment.md)
 - [`erase` misleads about a derived key](bugs/erase-misleads-about-a-derived-key.md)
 - [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
 - [`give-up` can't vouch for a copy whose receipt's holder has been replaced](bugs/a-receipt-outlasts-its-holder.md)

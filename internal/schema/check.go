@@ -112,6 +112,8 @@ func (s *Schema) parseChecks(checks setting) {
 		}
 		if _, mistake := s.CompileCheck(&check); mistake != nil {
 			options[mistake.Value][mistake.Setting].failf("%v", mistake.Cause)
+		} else if mistake := s.findMisleading(&check); mistake != nil {
+			options[mistake.Value][mistake.Setting].misleadsf("%v", mistake.Cause)
 		}
 		s.Checks = append(s.Checks, check)
 	}

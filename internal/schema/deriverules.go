@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+
+	"github.com/latelydb/lately/internal/expr"
 )
 
 // This file reads, prints and evolves derived fields, and says where a schema may use them.
@@ -28,6 +30,9 @@ func (s *Schema) parseDerived(entries []setting) {
 		if field.Type, err = d.add(s, field.Derive); err != nil {
 			sources[i].failf("%v", err)
 			return
+		}
+		if err := expr.FindMisleading(field.Derive, s.hasField); err != nil {
+			sources[i].misleadsf("%v", err)
 		}
 	}
 }
@@ -96,6 +101,12 @@ func (s *Schema) formatField(name string) string {
 		return string(field.Type)
 	}
 	return ""
+}
+
+// isRespelled reports whether a derived field's expression has changed in a way that keeps its meaning.
+func (e *evolution) isRespelled(name string) bool {
+	was, wanted := e.old.derivedField(name), e.wanted.derivedField(name)
+	return was != nil && wanted != nil && was.Derive != wanted.Derive && expr.Equivalent(was.Derive, wanted.Derive)
 }
 
 func (e *evolution) evolveDerived() {

@@ -135,7 +135,11 @@ func (e *evolution) evolveFields() {
 func (e *evolution) evolveField(field Field) Field {
 	what, definition := "field "+field.Name, e.wanted.formatField(field.Name)
 	if was := e.old.AnyField(field.Name); was != nil {
-		e.refuseUnlessEqual(what, e.old.formatField(field.Name), definition)
+		if e.isRespelled(field.Name) {
+			e.note(Change{Action: Alter, What: what, Detail: definition})
+		} else {
+			e.refuseUnlessEqual(what, e.old.formatField(field.Name), definition)
+		}
 		field.ID, field.AddedIn = was.ID, was.AddedIn
 	} else {
 		e.next.LastField++

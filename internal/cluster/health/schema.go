@@ -17,5 +17,8 @@ func (s *Survey) schemaNotes() (notes []string) {
 		notes = append(notes, fmt.Sprintf("The schema has outdated rules for %s, so local hours and days may be wrong. Apply it again: lately schema apply FILE",
 			strings.Join(zones, ", ")))
 	}
+	if err := s.m.Schema.MisleadingExpression(); err != nil {
+		notes = append(notes, fmt.Sprintf("An expression may not mean what it seems to. Correct the schema and apply it. %v.", err))
+	}
 	return notes
 }

@@ -35,3 +35,13 @@ func TestTheStatusNamesAnOutdatedZoneUntilTheSchemaIsAppliedAgain(t *testing.T) 
 		t.Errorf("applying it again did not end the note: %v", err)
 	}
 }
+
+func TestTheStatusNamesAStoredCommentUntilItIsRemoved(t *testing.T) {
+	stored := storedSchemaDeriving(t, "card > 5 // large")
+	if notes := notesOnSchema(stored); !strings.Contains(notes, "fields.f.derive: has //") {
+		t.Errorf("got %q", notes)
+	}
+	if next, _, err := schema.Evolve(stored, storedSchemaDeriving(t, "card > 5"), false); err != nil || notesOnSchema(next) != "" {
+		t.Errorf("removing the comment did not end the note: %v", err)
+	}
+}
