@@ -165,6 +165,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} can't read a data file or its log, and no peer has replaced it. Start the shard's other nodes, and look at the disk."
+      - alert: LatelyErasureOverdue
+        expr: lately_purge_overdue == 1
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} can't rewrite its data files within --erase-within, so they still hold erased data. Look at its disk, or add nodes."
       - alert: LatelyAnswersLackTheDisk
         expr: rate(lately_refusals_total{cause="disk_read"}[5m]) > ignoring(cause) 0.01 * rate(lately_reads_total[5m])
         for: 5m

@@ -48,9 +48,10 @@ That cure has limits. The log is still trimmed in time. And a copy that can't ap
 
 ## Erasure
 
-Any file may hold an erased key, in items that have expired or been displaced. So a *purge* rewrites them all, twice in each `--erase-within` at most. It then asks for a checkpoint, which frees the old ones. A backup or an archived
+Any file may hold an erased key, in items that have expired or been displaced. So a *purge* rewrites them all. It then asks for a checkpoint, which frees the old ones. A backup or an archived
 checkpoint waits for its shard's purge, since neither may hold what was erased before it.
 
-Our first version began a purge at each tick. Under steady erasures, one that outlasted the tick would have rewritten a shard's first files again and again, and never its last. One purge now ends before the next begins.
+Our first version began a purge at each tick. Under steady erasures, one that outlasted the tick would have rewritten a shard's first files again and again, and never its last. The second ended one purge before it began the next,
+and kept counters beside the shard's state, [which went wrong](bugs/an-erased-key-stays-in-a-checkpoint.md). A purge now merges the oldest range first, and begins by its erasure's time.
 
-This is the design's largest cost. A node with 370 GB can't keep an hour's promise at a sane rate of writes. Encrypting each entity with a key of its own would end the rewriting, but those keys would take much of the memory that was saved.
+This is the design's largest cost. A node with 370 GB must write 150 MB/s to keep an hour's promise. Encrypting each entity with a key of its own would end the rewriting, but those keys would take much of the memory that was saved.

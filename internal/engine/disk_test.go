@@ -252,11 +252,11 @@ func TestAPurgeLeavesNoErasedKeyInAnyFile(t *testing.T) {
 	r.restart()
 	r.shard.BeginPurge()
 	r.settle()
-	if r.shard.Purging() || bytes.Contains(slices.Concat(r.saved()...), []byte("secret")) {
+	if r.shard.PurgedUpTo() < r.shard.LastErasure() || bytes.Contains(slices.Concat(r.saved()...), []byte("secret")) {
 		t.Error("an erased key is still there")
 	}
 	r.restart()
-	if r.shard.BeginPurge(); r.shard.Purging() {
+	if r.shard.BeginPurge(); r.shard.PurgedUpTo() < r.shard.LastErasure() {
 		t.Error("a second purge has work to do")
 	}
 }

@@ -1,7 +1,5 @@
 package engine
 
-import "slices"
-
 // This file decides which range to merge next.
 
 const (
@@ -31,9 +29,12 @@ func (s *Shard) dueRange(now int64, pressed bool) int {
 	if !st.usesDisk || !s.serving() || st.disk.Disk == nil {
 		return best
 	}
+	if i := st.disk.oldestRange(); st.disk.awaitsPurge(&st.disk.ranges[i]) {
+		return i // so that steady erasures can't starve any range
+	}
 	for i := range st.disk.ranges {
 		switch r := &st.disk.ranges[i]; {
-		case st.disk.awaitsPurge(r), r.isRemainder(), r.mergesOwed > 0 && !s.pool.postponesReturn(r):
+		case r.isRemainder(), r.mergesOwed > 0 && !s.pool.postponesReturn(r):
 			return i
 		case st.isDue(r, now, pressed) && (best < 0 || r.unmerged > st.disk.ranges[best].unmerged):
 			best = i
@@ -83,21 +84,4 @@ func (r *hashRange) fileBytes() int64 {
 // isRemainder reports whether a split has left the range with a file whose first part is outdated.
 func (r *hashRange) isRemainder() bool {
 	return r.file != nil && r.file.index.Pages() > 0 && r.file.index.First(0) < r.from
-}
-
-func (d *diskState) awaitsPurge(r *hashRange) bool {
-	return d.purgeUpTo > 0 && r.evicted <= d.purgeUpTo
-}
-
-// BeginPurge makes every range due that may hold erased data, in its file or in deferred updates.
-func (s *Shard) BeginPurge() {
-	s.change(func() { s.store.disk.purgeUpTo = s.store.disk.erasedIn })
-}
-
-// Purging reports whether some of the merges that BeginPurge has asked for have yet to end.
-func (s *Shard) Purging() bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	d := s.store.disk
-	return s.serving() && d.Disk != nil && slices.ContainsFunc(d.ranges, func(r hashRange) bool { return d.awaitsPurge(&r) })
 }

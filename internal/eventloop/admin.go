@@ -145,7 +145,7 @@ func (n *Node) awaitCheckpoint(ctx context.Context, shard shardmap.ShardID, onPr
 	if v == nil || !n.Leads(shard) {
 		return errNotPrimary
 	}
-	isPurged := v.Machine.Purge(true)
+	isPurged := v.Machine.Purge(now().WallMs)
 	var (
 		from    replicaset.CopyStatus
 		askedAt time.Time

@@ -73,6 +73,8 @@ func (c collector) collectDataFiles(s scrape, status replicaset.Status) {
 		damaged += oneIf(held.Damaged)
 	}
 	s.gauge("lately_damaged_copies", "Copies that can't read a data file or their log, and wait for a peer's state.", damaged)
+	s.gauge("lately_purge_overdue", "Whether data files may still hold what was erased over --erase-within ago.",
+		oneIf(oldestPurge(c.node.machines()) > c.node.config.EraseWithin))
 	s.gauge("lately_data_file_bytes", "Bytes of the files that hold objects with store: disk.", float64(c.node.dataBytes()))
 }
 

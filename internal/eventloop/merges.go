@@ -3,7 +3,6 @@ package eventloop
 import (
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/engine"
@@ -35,16 +34,12 @@ func (n *Node) pressedAbove() int64 { return pressure.ReserveStart(n.config.Memo
 
 // runMerges runs on every node, whatever its schema: a shard that has once had an object on disk needs merges for good.
 func (n *Node) runMerges() {
-	rest, purgedAt := maxMergeRest, time.Time{}
-	for n.ctx.Err() == nil {
+	for rest := maxMergeRest; n.ctx.Err() == nil; {
 		machines := n.machines()
-		if time.Since(purgedAt) > n.config.EraseWithin/2 {
-			purgedAt = time.Now()
-			n.purge(machines)
-		}
+		isLate := n.purge(machines)
 		rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
 		if merge := n.store.NextMerge(machines, now().WallMs, n.isPressed()); merge != nil {
-			n.runMerge(merge, rest)
+			n.runMerge(merge, rest, isLate)
 			rest = rest * 7 / 8
 		} else {
 			rest = min(2*rest+pacerSlice, maxMergeRest)
@@ -53,17 +48,8 @@ func (n *Node) runMerges() {
 	}
 }
 
-// purge has every data file rewritten, if anything was erased since the last call.
-func (n *Node) purge(machines []*store.Machine) {
-	if slices.ContainsFunc(machines, (*store.Machine).IsPurging) {
-		n.log.Warn("rewriting the data files takes over half of --erase-within, so erased data may stay longer than that; raise it")
-	}
-	for _, m := range machines {
-		m.Purge(false)
-	}
-}
-
-func (n *Node) runMerge(merge *store.Merge, rest time.Duration) {
+// runMerge rests between the steps, unless memory is short or a purge is late.
+func (n *Node) runMerge(merge *store.Merge, rest time.Duration, isLate bool) {
 	pace := n.bulk.newPacer(false)
 	done, err := merge.Step()
 	for ; !done; done, err = merge.Step() {
@@ -72,7 +58,7 @@ func (n *Node) runMerge(merge *store.Merge, rest time.Duration) {
 			return
 		}
 		n.checkpointSteps.Add(1) // a backup may be waiting for it
-		if !n.isPressed() {
+		if !isLate && !n.isPressed() {
 			pace.pauseAtLeast(rest)
 		}
 	}

@@ -124,7 +124,8 @@ func (a *Applier) finish(t *Task, jobs []engine.Job) []engine.Job {
 		case m.Shard != nil:
 			m.recent.Review(&jobs[0])
 			if jobs[0].MayErase && t.ErasedAt == 0 {
-				t.ErasedAt, m.files.purges.mayBeNeeded = e.Stamp, true
+				t.ErasedAt = e.Stamp
+				m.files.purges.erasedAt.CompareAndSwap(0, e.Stamp)
 			}
 			if t.Tokens[i] != nil {
 				for _, outcome := range jobs[0].Outcomes {

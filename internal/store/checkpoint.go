@@ -17,8 +17,8 @@ type Checkpoint struct {
 	Serial uint64
 	Base   replica.Base
 	Bytes  int64
-	// generation is that of its machine's data files.
-	generation uint64
+	// purgedUpTo is what its machine's Shard.PurgedUpTo was at the cut.
+	purgedUpTo engine.PurgePoint
 }
 
 // Snapshot is a checkpoint in the making. A task takes it; then Step writes it out
@@ -84,7 +84,7 @@ func (c *Snapshot) take(m *Machine) {
 	}
 	m.snapshot = m.Shard.Snapshot()
 	m.closeReplacedFiles()
-	c.files, c.generation = m.snapshot.Files(), m.files.generation
+	c.files, c.purgedUpTo = m.snapshot.Files(), m.Shard.PurgedUpTo()
 	c.store.data.holdFor(c.Checkpoint, c.files)
 	ids := m.snapshot.IDs()
 	if files, from := c.store.planIDFiles(c.Serial, m.savedIDs, ids); files != nil {
@@ -103,7 +103,8 @@ func (c *Snapshot) Step() (done bool, err error) {
 	c.Machine.endSnapshot()
 	if err == nil {
 		c.Machine.savedIDs = c.ids
-		c.Machine.files.noteSaved(c.files, c.generation)
+		c.Machine.files.noteSaved(c.files)
+		c.Machine.files.purges.saved.Store(uint64(c.purgedUpTo))
 	}
 	c.Machine.mu.Unlock()
 	for _, w := range []*checkpoint.Writer{c.writer, c.idWriter} {

@@ -24,7 +24,7 @@ entities:
   card: {key: card_id, objects: {events: {counter: {}, keep: 30d, bucket: 1h, store: disk}}}
 `
 
-func newShardOnDisk(t *testing.T, seed uint64) *busyShard {
+func newEmptyShardOnDisk(t *testing.T, seed uint64) *busyShard {
 	parsed, err := schema.Parse([]byte(diskSchema))
 	if err != nil {
 		t.Fatal(err)
@@ -32,6 +32,11 @@ func newShardOnDisk(t *testing.T, seed uint64) *busyShard {
 	b := newShardWith(t, seed, parsed)
 	b.apply(codec.SetRules(codec.NewestRules))
 	b.apply(codec.SetSchema(parsed))
+	return b
+}
+
+func newShardOnDisk(t *testing.T, seed uint64) *busyShard {
+	b := newEmptyShardOnDisk(t, seed)
 	b.mustMerge()
 	b.rounds(1)
 	return b

@@ -29,13 +29,10 @@ type machineFiles struct {
 	adopting atomic.Bool
 	// largest is the size of the largest file so far. replaced is that of the last checkpoint's files which the machine has done with.
 	largest, replaced atomic.Int64
-	savedGeneration   atomic.Uint64 // of the last checkpoint
 	purges            purges
 
 	// The machine's lock guards the rest.
 	saved []engine.File
-	// generation counts the files that were replaced.
-	generation uint64
 	// merging is the ID of the file that a merge is writing, or 0.
 	merging uint64
 }
@@ -112,16 +109,14 @@ func (f *machineFiles) keepOnly(kept map[uint64]bool) {
 		if !kept[id] {
 			f.release(f.byID[id])
 			delete(f.byID, id)
-			f.generation++
 		}
 	}
 	f.mu.Unlock()
 	f.countReplaced()
 }
 
-func (f *machineFiles) noteSaved(files []engine.File, generation uint64) {
+func (f *machineFiles) noteSaved(files []engine.File) {
 	f.saved = files
-	f.savedGeneration.Store(generation)
 	f.countReplaced()
 }
 
@@ -144,7 +139,7 @@ func (m *Machine) pinsReplacedFiles() bool {
 	f := &m.files
 	replaced := f.replaced.Load()
 	return replaced > 0 && (replaced > replacedPerCheckpoint*max(m.saved.Load(), minShrinkBytes) || f.store.Space().Full) ||
-		f.savedGeneration.Load() < f.purges.generation.Load()
+		f.purges.needsCheckpoint()
 }
 
 // ReadAt implements engine.Disk.

@@ -57,7 +57,7 @@ func (m *Machine) beginMerge(id uint64, wallMs int64, pressed bool) *Merge {
 	if m.closed || m.files.merging != 0 {
 		return nil
 	}
-	m.advancePurges()
+	m.endPurges()
 	merge := m.Shard.Merge(id, wallMs, pressed)
 	if merge == nil {
 		return nil
@@ -127,5 +127,5 @@ func (g *Merge) Close() {
 		return
 	}
 	m.closeReplacedFiles()
-	m.advancePurges()
+	m.endPurges()
 }

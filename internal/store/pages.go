@@ -97,7 +97,7 @@ func damaged(err error) error {
 }
 
 // load builds a machine from the pages, handing each to also as it goes. A stream's attachments become its data files.
-func (s *Store) load(c Checkpoint, from source, also func(page []byte) error) (*Machine, error) {
+func (s *Store) load(c *Checkpoint, from source, also func(page []byte) error) (*Machine, error) {
 	m := s.NewMachine(c.Group)
 	m.index = c.Base.Index
 	var bytes int64
@@ -123,7 +123,7 @@ func (s *Store) load(c Checkpoint, from source, also func(page []byte) error) (*
 	return m, nil
 }
 
-func (m *Machine) finishLoad(c Checkpoint) error {
+func (m *Machine) finishLoad(c *Checkpoint) error {
 	files := m.Shard.Files()
 	for _, file := range files {
 		if err := m.files.open(file); err != nil { // again, if a stream has brought it
@@ -133,9 +133,9 @@ func (m *Machine) finishLoad(c Checkpoint) error {
 	if err := m.Shard.FinishLoad(); err != nil {
 		return damaged(err)
 	}
-	m.files.store.data.holdFor(c, files)
-	m.files.noteSaved(files, 0)
-	m.files.purges.mayBeNeeded = true
+	m.files.store.data.holdFor(*c, files)
+	m.files.noteSaved(files)
+	c.purgedUpTo = m.resumePurges()
 	return nil
 }
 
@@ -150,7 +150,7 @@ func (s *Store) loadFile(c *Checkpoint) (*Machine, error) {
 	}
 	defer r.Close()
 	c.Base = r.base
-	return s.load(*c, r, func(page []byte) error {
+	return s.load(c, r, func(page []byte) error {
 		c.Bytes += int64(len(page))
 		return nil
 	})
@@ -236,7 +236,7 @@ func (s *Store) Receive(group shardmap.ShardID, in io.Reader) (c Checkpoint, _ *
 		return c, nil, err
 	}
 	defer w.Abort()
-	m, err := s.load(c, from, func(page []byte) error {
+	m, err := s.load(&c, from, func(page []byte) error {
 		if err := s.MakeRoom(len(page)); err != nil {
 			return err
 		}

@@ -1,55 +1,100 @@
 package store
 
-import "sync/atomic"
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
 
-// purges take erased data out of a machine's data files. A purge merges each file that may hold some, and Machine.Shrunk then asks for
-// a checkpoint, which frees the old files. One purge ends before the next begins, so frequent erasures can't starve any file.
+	"github.com/latelydb/lately/internal/engine"
+)
+
+// purges take erased data out of a machine's data files and checkpoints. Once a purge's merges have ended, Machine.Shrunk asks for a
+// checkpoint, which frees the old files. What is owed follows from the shard's state, so a restart or a transfer can't lose it.
 type purges struct {
-	// These count purges. They change under the machine's lock.
-	wanted, awaited, begun, ended atomic.Uint64
-	// generation is that of the machine's files when the last purge ended.
-	generation atomic.Uint64
-	// mayBeNeeded says that something may have been erased since the last purge began. The machine's lock guards it.
-	mayBeNeeded bool
+	// These are of type engine.PurgePoint, and change under the machine's lock. saved is that of the last checkpoint.
+	begun, awaited, ended, saved atomic.Uint64
+	// erasedAt is the stamp of the first entry that may have erased something since the last purge began, or 0.
+	erasedAt atomic.Int64
+	// isLoaded says that the machine has come from a checkpoint whose erasures, of unknown times, no purge has begun for.
+	isLoaded atomic.Bool
+	// running is in order, and the machine's lock guards it. since is the erasedAt of its first purge.
+	running []purge
+	since   atomic.Int64
 }
 
-func (p *purges) anyLeft() bool   { return p.ended.Load() < p.wanted.Load() }
-func (p *purges) isAwaited() bool { return p.ended.Load() < p.awaited.Load() }
+type purge struct {
+	upTo     engine.PurgePoint
+	erasedAt int64
+}
 
-// Purge asks for a purge. One that is awaited goes before other merges. isPurged reports whether the data files of one of the
-// machine's checkpoints hold nothing that was erased before this call.
-func (m *Machine) Purge(awaited bool) (isPurged func(Checkpoint) bool) {
+func (p *purges) anyLeft() bool         { return p.ended.Load() < p.begun.Load() }
+func (p *purges) isAwaited() bool       { return p.ended.Load() < p.awaited.Load() }
+func (p *purges) needsCheckpoint() bool { return p.saved.Load() < p.ended.Load() }
+
+// Purge begins a purge that goes before other merges. isPurged reports whether one of the machine's checkpoints, with its data files,
+// holds nothing that was erased before this call.
+func (m *Machine) Purge(wallMs int64) (isPurged func(Checkpoint) bool) {
+	upTo := m.beginPurge(wallMs, true)
+	return func(c Checkpoint) bool { return c.purgedUpTo >= upTo }
+}
+
+// PurgeIfDue begins a purge once an erasure has waited so long for one. The wait lets one purge serve many erasures.
+func (m *Machine) PurgeIfDue(wallMs int64, wait time.Duration) {
+	p := &m.files.purges
+	erasedAt := p.erasedAt.Load()
+	switch {
+	case m.Shard == nil:
+	case uint64(m.Shard.LastErasure()) <= p.begun.Load():
+		p.erasedAt.Store(0)
+	case p.isLoaded.Load() || wallMs-erasedAt >= wait.Milliseconds():
+		m.beginPurge(wallMs, false)
+	case erasedAt > wallMs: // the clock has been set back
+		p.erasedAt.Store(wallMs)
+	}
+}
+
+func (m *Machine) beginPurge(wallMs int64, isAwaited bool) (upTo engine.PurgePoint) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.closed || m.Shard == nil {
+		return 0
+	}
 	p := &m.files.purges
-	if !m.closed && m.Shard != nil {
-		p.wanted.Store(p.begun.Load() + 1)
-		m.advancePurges()
+	if upTo = m.Shard.LastErasure(); uint64(upTo) > p.begun.Load() {
+		m.Shard.BeginPurge()
+		p.running = append(p.running, purge{upTo, cmp.Or(p.erasedAt.Swap(0), wallMs)})
+		p.begun.Store(uint64(upTo))
+		p.isLoaded.Store(false)
+		m.endPurges()
 	}
-	wanted := p.wanted.Load()
-	if awaited {
-		p.awaited.Store(wanted)
+	if isAwaited {
+		p.awaited.Store(uint64(upTo))
 	}
-	return func(c Checkpoint) bool { return p.ended.Load() >= wanted && c.generation >= p.generation.Load() }
+	return upTo
 }
 
-// IsPurging reports whether a purge has yet to end.
-func (m *Machine) IsPurging() bool { return m.files.purges.anyLeft() }
+// PurgingSince returns the time of the oldest erasure whose purge is under way, or 0.
+func (m *Machine) PurgingSince() int64 { return m.files.purges.since.Load() }
 
-// advancePurges ends the purge whose merges are done, and begins the next. It is called under the machine's lock.
-func (m *Machine) advancePurges() {
-	for p := &m.files.purges; p.anyLeft() && m.files.merging == 0 && !m.Shard.Purging(); {
-		if p.begun.Load() > p.ended.Load() {
-			m.closeReplacedFiles()
-			p.generation.Store(m.files.generation)
-			p.ended.Add(1)
-			continue
+// endPurges ends the purges whose merges are done. It is called under the machine's lock.
+func (m *Machine) endPurges() {
+	p, purgedUpTo := &m.files.purges, m.Shard.PurgedUpTo()
+	for ; len(p.running) > 0; p.running = p.running[1:] {
+		if p.running[0].upTo > purgedUpTo {
+			p.since.Store(p.running[0].erasedAt)
+			return
 		}
-		m.Shard.BeginPurge()
-		// Ordinary merges may have done the work already, but the checkpoint would still list the old files.
-		if p.begun.Add(1); !p.mayBeNeeded && !m.Shard.Purging() {
-			p.ended.Add(1)
-		}
-		p.mayBeNeeded = false
+		p.ended.Store(uint64(p.running[0].upTo))
 	}
+	p.since.Store(0)
+}
+
+// resumePurges follows the load of a checkpoint, and returns how far that is purged.
+func (m *Machine) resumePurges() engine.PurgePoint {
+	p, purgedUpTo := &m.files.purges, m.Shard.PurgedUpTo()
+	p.saved.Store(uint64(purgedUpTo))
+	p.ended.Store(uint64(purgedUpTo))
+	p.begun.Store(uint64(purgedUpTo))
+	p.isLoaded.Store(m.Shard.LastErasure() > purgedUpTo)
+	return purgedUpTo
 }

@@ -49,7 +49,7 @@ func (p *process) mergeNowAndThen() {
 		machines := p.machines()
 		c.rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
 		if len(machines) > 0 && c.chance(0.1) {
-			machines[0].Purge(false)
+			machines[0].PurgeIfDue(p.WallMs(), 0)
 			p.verifyData()
 		}
 		if i := slices.IndexFunc(machines, func(m *store.Machine) bool { return m.Damage() != nil }); i >= 0 {
