@@ -40,6 +40,10 @@ func (p *Program) Compile(source string, scope Scope) (Operand, error) {
 		c.failf("is always null")
 	case result.Type.Kind == Duration:
 		c.failf("gives a duration; choose its unit with seconds(), minutes(), hours() or days()")
+	case result.Type.Kind == String && c.hasEmptyLiteral:
+		before := p.Operations()
+		result = c.emit(result.Type, emptyToNull, result, result)
+		p.uncounted += p.Operations() - before
 	case result.Type.isExact() && !result.fitsInt64:
 		result = c.emit(result.Type, narrow, result, result)
 	}
@@ -47,6 +51,13 @@ func (p *Program) Compile(source string, scope Scope) (Operand, error) {
 }
 
 var narrow = operation{apply: func(out, a, _ *Value) { out.setExact(a.number, a.number.fitsInt64()) }}
+
+// emptyToNull makes a result follow the rule of fields, of which an empty one is absent.
+var emptyToNull = operation{apply: func(out, a, _ *Value) {
+	if *out = *a; a.text == "" {
+		out.state = null
+	}
+}}
 
 // compiler compiles one expression, and keeps its first mistake. After one, operands are null, so that the type rules
 // need no error check at each step.
@@ -56,6 +67,8 @@ type compiler struct {
 	scope  Scope
 	terms  int
 	err    error
+
+	hasEmptyLiteral bool
 }
 
 var nullOperand = constant(Type{}, Null)
@@ -87,6 +100,7 @@ func (c *compiler) compile(node ast.Node) Operand {
 	case *ast.FloatNode:
 		return c.fraction(node)
 	case *ast.StringNode:
+		c.hasEmptyLiteral = c.hasEmptyLiteral || node.Value == ""
 		return constant(Type{Kind: String}, Value{text: node.Value})
 	case *ast.IdentifierNode:
 		return c.resolve(node.Value, "")

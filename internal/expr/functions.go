@@ -127,8 +127,11 @@ func (c *compiler) round(name string, args []Operand) Operand {
 func (c *compiler) truncateFloat(x Operand, places uint8) Operand {
 	return c.emit(Type{Decimal, places}, operation{extraCost: 2 * libraryCost, apply: func(out, a, _ *Value) {
 		var space [32]byte
-		units, _, fits := api.ParseUnits(string(strconv.AppendFloat(space[:0], a.Float(), 'e', -1, 64)), int(places))
-		out.setExact(widen(units), fits)
+		mantissa, exponent, _ := strings.Cut(string(strconv.AppendFloat(space[:0], a.Float(), 'e', -1, 64)), "e")
+		const mantissaPlaces = 16
+		digits, _, _ := api.ParseUnits(mantissa, mantissaPlaces)
+		power, _ := strconv.Atoi(exponent)
+		out.setExact(timesPowerOfTen(digits, power+int(places)-mantissaPlaces))
 	}}, x, x)
 }
 

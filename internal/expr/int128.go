@@ -14,6 +14,21 @@ func widen(n int64) int128 { return int128{uint64(n >> 63), uint64(n)} }
 
 func powerOfTen(exponent uint8) int128 { return widen(int64(math.Pow10(int(exponent)))) }
 
+// timesPowerOfTen drops the digits that a negative exponent moves past the point.
+func timesPowerOfTen(n int64, exponent int) (product int128, fits bool) {
+	const largestStep = 18
+	if exponent < 0 {
+		for ; exponent < 0; exponent += largestStep {
+			n /= int64(powerOfTen(uint8(min(-exponent, largestStep))).low)
+		}
+		return widen(n), true
+	}
+	for product, fits = widen(n), true; exponent > 0 && fits; exponent -= largestStep {
+		product, fits = product.multiply(powerOfTen(uint8(min(exponent, largestStep))))
+	}
+	return product, fits
+}
+
 func (a int128) isZero() bool     { return a.high|a.low == 0 }
 func (a int128) isNegative() bool { return int64(a.high) < 0 }
 func (a int128) fitsInt64() bool  { return a == widen(int64(a.low)) }

@@ -25,6 +25,8 @@ type Program struct {
 	initial  Frame // holds the constants
 	steps    []step
 	rowSteps []step // those that depend on a row input
+	// uncounted steps are left out of Operations, so that a schema which an earlier release stored stays within its limit.
+	uncounted int
 }
 
 // Frame holds the registers of one run.
@@ -84,7 +86,7 @@ func (p *Program) RunRow(f Frame) {
 }
 
 // Operations returns the number of steps in the program.
-func (p *Program) Operations() int { return len(p.steps) + len(p.rowSteps) }
+func (p *Program) Operations() int { return len(p.steps) + len(p.rowSteps) - p.uncounted }
 
 // RowCost estimates the time of RunRow, in additions.
 func (p *Program) RowCost() (cost int) {

@@ -201,3 +201,11 @@ func TestDerivedFieldsShareOneLowercaseCopyOfALongString(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyDerivedStringIsAbsentForTheFieldsBelowIt(t *testing.T) {
+	s := parseDeriving(t, "lower(substring_index(email, '@', -1))", "amount > 9 ? 'large' : ''", "domain in ['mail.test']", "domain != null")
+	row := make(Row, s.RowLen())
+	if _, err := s.Bind(row, eventAtDawn(api.Int("amount", 1))); err != nil || derivedValues(s, row) != " false 20270704 2" {
+		t.Errorf("got %q, %v", derivedValues(s, row), err)
+	}
+}

@@ -152,7 +152,7 @@ func rounded(x term, places int) term {
 	return combine(fmt.Sprintf("round(%%s, %d)", places), typ{exact, places}, strict(func(args []any) any {
 		number, _ := new(big.Rat).SetString(spell(args[0]))
 		number.Mul(number, tenTo(places))
-		if x.typ.kind == float && !truncated(new(big.Rat).Mul(number, whole(10))).Num().IsInt64() {
+		if x.typ.kind == float && truncated(new(big.Rat).Mul(number, whole(10))).Num().BitLen() >= 128 {
 			return unknown{}
 		}
 		return number.Quo(truncated(number.Add(number, big.NewRat(int64(number.Sign()), 2))), tenTo(places))
