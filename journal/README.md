@@ -226,6 +226,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A cut-off node refuses new tokens, and misleads `drain`](bugs/a-cut-off-node-misleads.md)
 - [A dead letter said that it didn't count, and did](bugs/a-dead-letter-that-counts.md)
 - [A delete or a snapshot's row counts if its mark is `t` or `1`](bugs/a-delete-marked-t-counts.md)
+- [A derived `''` is absent for objects, but present for other derived fields](bugs/empty-derived-string-is-both-absent-and-present.md)
 - [A disk with no inodes left is not seen as full](bugs/a-disk-without-inodes-is-not-full.md)
 - [A failed erasure hides behind an overlapping one](bugs/a-failed-erasure-hides-behind-an-overlapping-one.md)
 - [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
@@ -322,6 +323,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repeated erasure ignores its reach if its time was repeated already](bugs/a-second-repeat-ignores-its-reach.md)
 - [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
+- [A replay lists a reduction that has all its rows as incomplete](bugs/replay-lists-a-settled-reduction.md)
 - [A request's body with a null `timeout_ms` can't be imported](bugs/a-request-with-a-null-timeout-is-no-file.md)
 - [A resent check that also has `exclude_event` counts too few](bugs/a-resent-check-with-exclude-event-counts-too-few.md)
 - [A reset in the middle of a body crashes a gateway](bugs/a-reset-in-a-body-crashes-a-gateway.md)
@@ -334,6 +336,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A restore's gap closes without the events whose records have become invalid](bugs/a-restores-gap-closes-without-invalid-records.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
 - [A retry gets `id_conflict` after its schema was overruled](bugs/a-retry-conflicts-after-its-schema-was-overruled.md)
+- [A retry with a later time is its own previous login](bugs/retry-is-its-own-previous-login.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
 - [A roll call whose datagram is lost is never repeated](bugs/a-lost-roll-call-is-never-repeated.md)
 - [A rolling upgrade makes cards incomplete for the events of failed checks](bugs/an-upgrade-marks-the-events-of-failed-checks.md)
@@ -479,6 +482,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One failed trim made a node throw its whole log away](bugs/a-failed-trim-voids-the-log.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
+- [One old imported event makes a replay call short windows complete](bugs/one-import-clears-a-replays-flags.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
 - [One partition loses pending events](bugs/one-cut-loses-pending-events.md)
 - [One shard's refused events keep a client from writing to a healthy shard](bugs/refused-events-keep-a-client-from-a-healthy-shard.md)
@@ -504,6 +508,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
 - [Shards wait for good after every node gets a new address](bugs/new-addresses-are-not-passed-on.md)
 - [Short IDs of two partitions share a remembered row, so a bulk update flags a change stream](bugs/short-ids-of-two-partitions-share-a-remembered-row.md)
+- [Six counts over a long sequence fail as `invalid`](bugs/reductions-fail-as-too-large.md)
 - [Skipped records hide a run of dead letters](bugs/skipped-records-hide-a-run.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
 - [Small faults of the status page](bugs/faults-of-the-status-page.md)
@@ -560,6 +565,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)
 - [`remove` misses a node that has just joined](bugs/remove-misses-a-node-that-has-just-joined.md)
 - [`remove` takes out a dead newcomer that some shards need](bugs/remove-strands-the-shards-of-a-dead-newcomer.md)
+- [`round` of a float gives up at a tenth of its range](bugs/round-overflows-a-digit-early.md)
 - [`unique_ids` counts live events again](bugs/unique-ids-count-live-events-again.md)
 - [`where: {outcome: != ok}` counted the opposite](bugs/not-equal-counts-the-opposite.md)
 - [erase --repeat misreads other encodings, and exits with 0](bugs/repeating-erasures-misreads-other-encodings.md)

@@ -15,6 +15,7 @@ type itemWalk struct {
 	skip, wanted int // what is left of each
 	passed       int // items at or after from, picked or not
 	picked       int
+	stopped      bool // by its visitor
 }
 
 func (st *recordState) newItemWalk(v *view) itemWalk {
@@ -67,18 +68,27 @@ func (st *recordState) eachRun(v *view, visit func(run.Run) bool) {
 // item comes as the cells of a block of its own. isCut says that there were fewer items than the walk wanted, and that the
 // sequence's limit has cut off one that is no earlier than the window.
 func (st *recordState) eachBlock(v *view, w *itemWalk, visit func(block codec.Block, items int) bool) (isCut bool) {
-	goesOn := true
-	st.eachRange(v, func(r run.Run, low, high int) bool {
-		first, end, more := w.pick(r, low, high)
-		goesOn = goesOn && (first == end || visit(r.Slice(first, end), end-first))
-		return more && goesOn
-	}, func(item pendingItem) bool {
-		first, end, more := w.pickOf(1, 0, int(oneIf(item.time < w.until)))
-		goesOn = goesOn && (first == end || visit(codec.Block{Newest: item.time, Items: item.cells, Bare: true}, 1))
-		return more && goesOn
-	})
-	return goesOn && w.wanted > 0 && st.cutOff(w.limit, w.passed, v.start)
+	st.eachRange(v, func(r run.Run, low, high int) bool { return w.visitRun(r, low, high, visit) },
+		func(item pendingItem) bool { return w.visitLoose(item, visit) })
+	return !w.isSettled() && st.cutOff(w.limit, w.passed, v.start)
 }
+
+// visitRun visits the items that the walk picks of a range, and reports whether the walk goes on.
+func (w *itemWalk) visitRun(r run.Run, low, high int, visit func(block codec.Block, items int) bool) bool {
+	first, end, more := w.pick(r, low, high)
+	w.stopped = w.stopped || first < end && !visit(r.Slice(first, end), end-first)
+	return more && !w.stopped
+}
+
+// visitLoose is visitRun for a pending item of the window.
+func (w *itemWalk) visitLoose(item pendingItem, visit func(block codec.Block, items int) bool) bool {
+	first, end, more := w.pickOf(1, 0, int(oneIf(item.time < w.until)))
+	w.stopped = w.stopped || first < end && !visit(codec.Block{Newest: item.time, Items: item.cells, Bare: true}, 1)
+	return more && !w.stopped
+}
+
+// isSettled reports whether the walk has ended before the window did, so that no older item could change its answer.
+func (w *itemWalk) isSettled() bool { return w.stopped || w.wanted <= 0 }
 
 // appendItems answers a question to a sequence.
 func (st *recordState) appendItems(dst []byte, v *view, gap codec.Gap, from int64) []byte {

@@ -79,7 +79,7 @@ func (s *Shard) readLocked(dst []byte, query *codec.ParsedQuery, pending *Overla
 	v.key = query.Key
 	v.now = min(max(now, s.store.stamp), api.MaxTimeMillis)
 	v.maxLength = len(dst) + room
-	v.mayDefer = deferred != nil
+	v.mayDefer, v.historyFrom = deferred != nil, s.historyFrom
 	switch {
 	case codec.IsInspection(query.Data):
 		answer, err = s.store.inspect(dst, query.Data, pages, now)
@@ -150,7 +150,7 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, v *
 			return nil, ErrInvalid
 		}
 		dst = st.answer(dst, v)
-		if len(dst)-start+v.unwritten+v.copiedBytes > maxAnswerBytes || v.leaves > maxQueryLeaves {
+		if len(dst)-start+v.unwritten > maxAnswerBytes || v.leaves > maxQueryLeaves {
 			return nil, ErrTooLarge
 		}
 	}
@@ -160,7 +160,7 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, v *
 	case v.unwritten > 0:
 		return nil, NeedsRoom(len(dst) - start + v.unwritten)
 	case v.deferred != nil:
-		*deferred = DeferredReductions{v.deferred, start}
+		*deferred = DeferredReductions{v.deferred, v.copies, start}
 	}
 	return dst, nil
 }

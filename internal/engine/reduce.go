@@ -3,7 +3,6 @@ package engine
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/latelydb/lately/internal/engine/run"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -28,7 +27,11 @@ type reductionWork struct {
 	isLong        bool // they are known to pass maxReductionCost
 	reductionCost int
 	deferred      []deferredReduction
-	copiedBytes   int // for those
+	copies        []*copiedRows // for those
+	copiedBytes   int
+	searchCost    int // of the searches for a retry's first try
+	laterAsks     codec.Reader
+	historyFrom   int64 // the shard's
 }
 
 // findReduction sets v.reduction, and reports whether there is one. A question names it by its place in one version of the schema.
@@ -42,7 +45,7 @@ func (st *recordState) findReduction(v *view, version uint32, rest codec.Reader)
 	if isFirst := v.reduction == nil; isFirst {
 		v.isLong = st.foreseeCost(*v, rest, false) > maxReductionCost && st.foreseeCost(*v, rest, true) > maxReductionCost
 	}
-	v.reduction = st.reductions.Find(&v.ask)
+	v.reduction, v.laterAsks = st.reductions.Find(&v.ask), rest
 	return v.reduction != nil
 }
 
@@ -86,6 +89,10 @@ func (st *recordState) storedItems(v *view, byWindow bool) int {
 func (st *recordState) appendReduction(dst []byte, v *view, gap codec.Gap, from int64) []byte {
 	reducer := v.reduction.Begin(v.ask.Reduction, v.now, gap)
 	defer reducer.Release()
+	hasEarlierTry := reducer.IsRetry() && st.mayHaveEarlierTry(v, reducer)
+	if hasEarlierTry {
+		reducer.NoteEarlierTry()
+	}
 	v.until = min(v.until, reducer.Before)
 	// Even in a long query, one that stops early takes less time than copying its rows would.
 	w, inPlace := st.newItemWalk(v), !v.isLong || v.mayDefer && v.reduction.MayStopEarly()
@@ -97,6 +104,7 @@ func (st *recordState) appendReduction(dst []byte, v *view, gap codec.Gap, from 
 	v.isLong = v.isLong || !inPlace
 	switch {
 	case inPlace:
+		from = narrowToHistory(from, v.historyFrom, &w, reducer)
 		dst = reducer.AppendAnswer(dst, isCut, from)
 		if len(dst) > v.maxLength {
 			v.unwritten++
@@ -104,6 +112,7 @@ func (st *recordState) appendReduction(dst []byte, v *view, gap codec.Gap, from 
 	case v.mayDefer:
 		v.deferred = append(v.deferred, deferredReduction{
 			Reduction: v.reduction, arguments: v.ask.Reduction, rows: st.copyRows(v), offset: len(dst), gap: gap, from: from, now: v.now,
+			walk: st.newItemWalk(v), isCutAtLimit: st.cutOff(w.limit, w.limit, v.start), hasEarlierTry: hasEarlierTry, historyFrom: v.historyFrom,
 		})
 	default:
 		v.unwritten++ // so the read ends with NeedsRoom
@@ -111,9 +120,43 @@ func (st *recordState) appendReduction(dst []byte, v *view, gap codec.Gap, from 
 	return dst
 }
 
+// mayHaveEarlierTry reports whether a retry's first try may have had an earlier time, so that the two have different pasts. The
+// reduction itself can't tell, since a row between the two times may end it.
+func (st *recordState) mayHaveEarlierTry(v *view, reducer *codec.Reducer) bool {
+	hasRowBetween := func(from, until int64) (found bool) {
+		search := *v
+		w := itemWalk{from: max(v.from, from), until: until, limit: v.Limit, wanted: v.Limit}
+		st.eachBlock(&search, &w, func(block codec.Block, items int) bool {
+			v.searchCost += items * len(v.Columns)
+			found = reducer.MayHaveEventsRow(&block)
+			return !found && v.searchCost <= maxReductionCost
+		})
+		return found
+	}
+	at := reducer.Before
+	if at == math.MaxInt64 || hasRowBetween(at, at+1) {
+		return false
+	}
+	longestRetry := st.schema.RememberIDs + (api.MaxLateness + api.MaxEarliness).Milliseconds()
+	return hasRowBetween(at-longestRetry, at) || v.searchCost > maxReductionCost
+}
+
+// SetHistoryStart tells the shard of a replay that it has only the events from a time on. The answer of a reduction that those
+// have settled then gives no earlier start than that. Call it before the shard is read.
+func (s *Shard) SetHistoryStart(time int64) { s.historyFrom = time }
+
+// narrowToHistory returns the start that a finished reduction's answer gives. See SetHistoryStart.
+func narrowToHistory(from, historyFrom int64, w *itemWalk, reducer *codec.Reducer) int64 {
+	if from < historyFrom && w.isSettled() && reducer.Oldest() >= historyFrom {
+		return historyFrom
+	}
+	return from
+}
+
 // DeferredReductions holds the reductions that a read has left out of its answer. The zero value holds none.
 type DeferredReductions struct {
 	reductions []deferredReduction
+	copies     []*copiedRows
 	start      int // of the answer in its buffer
 }
 
@@ -124,39 +167,11 @@ type deferredReduction struct {
 	offset    int // in the answer
 	gap       codec.Gap
 	from, now int64
-}
-
-// copiedRows are the items that a walk has picked.
-type copiedRows struct {
-	source rowSource
-	blocks []byte // as Block.AppendTo writes them
-	isCut  bool
-}
-
-// rowCopies recycles the copies, since allocating one took as long as reducing it.
-var rowCopies = sync.Pool{New: func() any { return new(copiedRows) }}
-
-// rowSource tells apart the rows that the questions of one query can read.
-type rowSource struct {
-	object        *object
-	walk          itemWalk
-	includesEvent bool
-}
-
-// copyRows copies the rows of a view's question, unless an earlier question has the same.
-func (st *recordState) copyRows(v *view) *copiedRows {
-	w := st.newItemWalk(v)
-	source := rowSource{v.object, w, v.includesEvent}
-	if i := slices.IndexFunc(v.deferred, func(r deferredReduction) bool { return r.rows.source == source }); i >= 0 {
-		return v.deferred[i].rows
-	}
-	rows := rowCopies.Get().(*copiedRows)
-	rows.source, rows.blocks = source, rows.blocks[:0]
-	rows.isCut = st.eachBlock(v, &w, func(block codec.Block, _ int) bool {
-		rows.blocks, v.copiedBytes = block.AppendTo(rows.blocks), v.copiedBytes+block.Size()
-		return v.copiedBytes <= maxAnswerBytes // or the query fails
-	})
-	return rows
+	walk      itemWalk
+	// isCutAtLimit says that the sequence may have lost an item of the window if it has just as many as its limit.
+	isCutAtLimit  bool
+	hasEarlierTry bool
+	historyFrom   int64
 }
 
 // Finish takes what ReadDeferring has returned, and puts the answers of the deferred reductions in their places. It needs no lock,
@@ -172,19 +187,19 @@ func (d *DeferredReductions) Finish(answer []byte, err error) ([]byte, error) {
 }
 
 func (d *DeferredReductions) recycle() {
-	for i, r := range d.reductions {
-		if !slices.ContainsFunc(d.reductions[:i], func(earlier deferredReduction) bool { return earlier.rows == r.rows }) {
-			rowCopies.Put(r.rows)
-		}
+	for _, rows := range d.copies {
+		rowCopies.Put(rows)
 	}
-	d.reductions = nil
+	d.reductions, d.copies = nil, nil
 }
 
 func (r *deferredReduction) answer() []byte {
-	reducer, wantsMore := r.Begin(r.arguments, r.now, r.gap), true
+	reducer, w := r.Begin(r.arguments, r.now, r.gap), &r.walk
 	defer reducer.Release()
-	for copied := codec.NewReader(r.rows.blocks); wantsMore && copied.More(); {
-		wantsMore = reducer.Add(new(copied.Block()))
+	if r.hasEarlierTry {
+		reducer.NoteEarlierTry()
 	}
-	return reducer.AppendAnswer(nil, wantsMore && r.rows.isCut, r.from)
+	lacksRows := r.rows.eachBlock(w, r.from, func(block codec.Block, _ int) bool { return reducer.Add(&block) })
+	isCut := !w.isSettled() && (lacksRows || w.passed > w.limit || w.passed == w.limit && r.isCutAtLimit)
+	return reducer.AppendAnswer(nil, isCut, narrowToHistory(r.from, r.historyFrom, w, reducer))
 }

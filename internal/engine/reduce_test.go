@@ -281,3 +281,81 @@ func BenchmarkReduce(b *testing.B) {
 		}
 	}
 }
+
+const retriesSchema = `
+fields: {user: string, city: string, age: {derive: "seconds(time - timestamp(1700000000000))"}}
+entities:
+  user:
+    key: user
+    objects:
+      named:   {sequence: {fields: [id, city, age], limit: 100}, keep: 1d}
+      unnamed: {sequence: {fields: [city, age], limit: 100}, keep: 1d}
+checks:
+  login:
+    named:    {ask: user.named, reduce: any, if: "city == event.city", before_event: true}
+    unnamed:  {ask: user.unnamed, reduce: any, if: "city == event.city", before_event: true}
+    stopped:  {ask: user.named, reduce: any, if: "city == 'oslo'", before_event: true}
+    the_last: {ask: user.unnamed, reduce: count, if: "city == 'oslo'", last: 1, before_event: true}
+`
+
+func TestARetryIsFlaggedUnlessItGetsThePastOfItsFirstTry(t *testing.T) {
+	r := newestRig(t, retriesSchema)
+	first, restamped := login("2", r.now-2*second, "", "lagos", 0), login("2", r.now, "", "lagos", 0)
+	r.must(r.live(login("1", r.now-60*second, "", "lyon", 0), first))
+	r.wantValues("login", restamped, r.wait(), "true+", "true+", "false+", "0+")
+
+	// A login between the two tries ends two reductions before they reach the first try's row.
+	r.must(r.live(login("3", r.now-second, "", "oslo", 0)))
+	r.wantValues("login", restamped, r.wait(), "true+", "true+", "true+", "1+")
+	r.wantValues("login", first, r.wait(), "false", "false", "false", "0")
+}
+
+func TestManyWindowsShareOneCopyOfALongSequence(t *testing.T) {
+	const rows, windows = 9000, 18
+	text, want := loginsSchema+"  windows:\n", []string{}
+	for i := 1; i <= windows; i++ {
+		text += fmt.Sprintf("    w%d: {ask: user.many, reduce: count, window: %ds}\n", i, 500*i)
+		text += fmt.Sprintf("    l%d: {ask: user.many, reduce: min, of: amount, last: %d, window: 9h, ago: 100s}\n", i, 400*i)
+		want = append(want, fmt.Sprint(500*i), fmt.Sprint(rows-100-400*i))
+	}
+	r := newestRig(t, text)
+	for i := range rows {
+		r.must(r.live(login(fmt.Sprint(i), r.now, "ok", fmt.Sprintf("%01000d", i), int64(i))))
+		r.now += second
+	}
+	r.wantValues("windows", login("own", r.now, "", "", 0), nil, want...)
+
+	// These rows pass the limit of a copy, which leaves only the value that needs the oldest of them incomplete.
+	for i := range rows {
+		r.must(r.live(login(fmt.Sprint("wide", i), r.now, fmt.Sprintf("%0900d", i), fmt.Sprintf("%01000d", i), int64(i))))
+		r.now += second
+	}
+	for i, got := range r.check("windows", login("own", r.now, "", "", 0), nil) {
+		if isWidest := want[i] == fmt.Sprint(rows); isWidest && !strings.HasSuffix(got, "+") || !isWidest && got != want[i] {
+			t.Errorf("value %d is %s, of %s", i, got, want[i])
+		}
+	}
+}
+
+// Alone, each of these reductions is small enough to be computed in place.
+func TestReductionsOfASharedCopyAgreeWithThoseInPlace(t *testing.T) {
+	for seed := range uint64(20) {
+		random, together, alone := rand.New(rand.NewPCG(seed, 0)), "  together:\n", ""
+		oneOf := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+		last := fmt.Sprint(", last: ", 50+random.IntN(200))
+		for i := range 60 {
+			value := "{ask: user.many, reduce: sum, of: amount" + fmt.Sprintf(", window: %ds", 1+random.IntN(20+15*int(seed))) + oneOf("", ", ago: 30s") +
+				oneOf(", last: 9", last, []string{"", last}[seed%2]) + oneOf("", "", ", before_event: true") + oneOf("", "", ", until: amount == 7") + "}"
+			together, alone = together+fmt.Sprintf("    v%d: %s\n", i, value), alone+fmt.Sprintf("  alone%d: {v: %s}\n", i, value)
+		}
+		r := newestRig(t, strings.Replace(loginsSchema, "limit: 10000", "limit: "+oneOf("300", "600"), 1)+together+alone)
+		var events []api.Event
+		for i := range 500 {
+			events = append(events, login(fmt.Sprint(i), r.now-random.Int64N(250)*second, "ok", fmt.Sprintf("%030d", i), random.Int64N(200)))
+		}
+		r.must(r.live(events[25:]...))
+		for i, got := range r.check("together", events[24], r.wait(events[:25]...)) {
+			r.wantValues(fmt.Sprint("alone", i), events[24], r.wait(events[:25]...), got)
+		}
+	}
+}

@@ -51,6 +51,8 @@ type Shard struct {
 	following  following
 
 	device device
+
+	historyFrom int64 // see SetHistoryStart
 }
 
 // shardHotBytes, at the start of a Shard, hold all that a read or an update usually needs of it. A test checks that.

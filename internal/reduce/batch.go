@@ -62,3 +62,9 @@ func sortKey(bits int64, t expr.Type) int64 {
 	}
 	return bits
 }
+
+// Clear drops the rows and their strings.
+func (b *Batch) Clear() {
+	clear(b.Texts)
+	b.cells, b.Texts = b.cells[:0], b.Texts[:0]
+}

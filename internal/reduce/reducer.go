@@ -23,6 +23,8 @@ type accumulator interface {
 type Reducer struct {
 	Frame expr.Frame
 	Rows  Batch // needs only the first Reduction.Columns of each row
+	// Oldest is set by Add, to the time of the last row that it needed.
+	Oldest int64
 
 	reduction *Reduction
 	state     accumulator
@@ -45,10 +47,11 @@ func (r *Reducer) Add() (needed int, wantsMore bool) {
 	if of == len(r.reduction.types) {
 		wantsMore = r.selectRows()
 	}
+	if needed = len(r.Rows.cells) / r.Rows.width; needed > 0 {
+		r.Oldest = r.Rows.cells[(needed-1)*r.Rows.width].Bits
+	}
 	r.state.add(&r.Rows, of)
-	needed = len(r.Rows.cells) / r.Rows.width
-	clear(r.Rows.Texts)
-	r.Rows.cells, r.Rows.Texts = r.Rows.cells[:0], r.Rows.Texts[:0]
+	r.Rows.Clear()
 	return needed, wantsMore
 }
 

@@ -3,6 +3,7 @@ package schema
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -74,8 +75,15 @@ func formatReduction(d *reduce.Definition) (text string) {
 type Reduction struct {
 	*reduce.Reduction
 	Event EventInputs
-	// EventsRow has the event's value for each of the sequence's fields. It is nil without BeforeEvent.
-	EventsRow []expr.Operand
+	// EventsRow lists the columns by which to recognize the event's own row, with its ID first. It is nil without BeforeEvent.
+	EventsRow []EventColumn
+}
+
+// EventColumn is a column of a sequence in which every try of an event has the same value.
+type EventColumn struct {
+	Column int
+	Value  expr.Operand // the event's
+	IsID   bool
 }
 
 // CompileReduction compiles a value that has a Reduce.
@@ -91,16 +99,26 @@ func (s *Schema) CompileReduction(v *CheckValue) (*Reduction, *reduce.Mistake) {
 func (r *Reduction) compile(s *Schema, definition *reduce.Definition, columns []reduce.Column) (mistake *reduce.Mistake) {
 	program := &expr.Program{Zone: s.zone}
 	if definition.BeforeEvent {
-		for _, column := range columns {
+		for i, column := range columns {
 			value, err := r.Event.resolve(s, program, column.Name)
 			if err != nil {
 				return &reduce.Mistake{Setting: "ask", Cause: err}
 			}
-			r.EventsRow = append(r.EventsRow, value)
+			switch derived := s.derivedField(column.Name); {
+			case column.Name == eventIDField.Name:
+				r.EventsRow = slices.Insert(r.EventsRow, 0, EventColumn{i, value, true})
+			case derived == nil || !s.readsTime(derived.ID): // a retry may have another time
+				r.EventsRow = append(r.EventsRow, EventColumn{i, value, false})
+			}
 		}
 	}
 	r.Reduction, mistake = reduce.Compile(definition, columns, program, func(field string) (expr.Operand, error) {
 		return r.Event.resolve(s, program, field)
 	})
 	return mistake
+}
+
+func (s *Schema) readsTime(id FieldID) bool {
+	field := s.compiledField(id)
+	return field != nil && field.readsTime
 }

@@ -137,3 +137,46 @@ c,2026-10-02T09:00:01Z,c,4611686018427387904
 		t.Errorf("the notes are %q", notes)
 	}
 }
+
+func incompleteOf(t *testing.T, o outcome) (lists []string) {
+	t.Helper()
+	for _, row := range o.rows(t) {
+		lists = append(lists, row[len(row)-1])
+	}
+	return lists
+}
+
+const recentPayments = `
+fields: {card: string, amount: int}
+entities: {card: {key: card, objects: {recent: {sequence: {fields: [amount], limit: 9}, keep: 30d}}}}
+checks:
+  week: {total: {ask: card.recent, window: 7d, reduce: sum, of: amount}}
+  newest:
+    two:   {ask: card.recent, reduce: sum, of: amount, last: 2}
+    run:   {ask: card.recent, reduce: count, until: "amount == 1"}
+    large: {ask: card.recent, reduce: any, if: "amount > 2"}
+`
+
+func TestAReductionIsCompleteOnceTheFilesEventsSettleIt(t *testing.T) {
+	const events = `id,time,arrived,card,amount
+e1,2020-01-01T10:00:00Z,2020-01-01T10:02:00Z,c1,1
+e2,2020-01-01T10:10:00Z,2020-01-01T10:10:00Z,c1,2
+e3,2020-01-01T10:20:00Z,2020-01-01T10:20:00Z,c1,3
+`
+	for arrival, want := range map[string][]string{"": {"two large", "large", ""}, "arrived": {"two run large", "two run large", "run"}} {
+		if got := incompleteOf(t, run(t, recentPayments, Options{Check: "newest", Arrival: arrival}, events)); !slices.Equal(got, want) {
+			t.Errorf("with --arrival %q, incomplete are %q, want %q", arrival, got, want)
+		}
+	}
+}
+
+func TestAnOldImportedEventMakesNoWindowComplete(t *testing.T) {
+	got := incompleteOf(t, run(t, recentPayments, Options{Check: "week", Arrival: "arrived", Sent: "time", On: []string{"card=c1"}}, `id,time,arrived,card,amount
+e1,2020-03-01T10:00:00Z,2020-03-01T10:00:00Z,c1,1
+old,2020-01-01T10:00:00Z,2020-03-02T10:00:00Z,c2,1
+e2,2020-03-09T10:00:00Z,2020-03-09T10:00:00Z,c1,1
+`))
+	if !slices.Equal(got, []string{"total", ""}) {
+		t.Errorf("incomplete are %q", got)
+	}
+}

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/latelydb/lately/internal/reduce"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -244,15 +243,11 @@ func (j *joiner) writeRow() error {
 
 // reachesBeforeStart reports whether events from before the input could have changed an answer, be it null.
 func (j *joiner) reachesBeforeStart(value *schema.CheckValue, answer *api.Answer) bool {
-	// A question about the newest events looks back only as far as those that it has found.
+	// A question about the newest events looks back only as far as those that it has found. For a reduction, the shard moves From.
 	if value.Seen == api.SeenLast && answer.Kind == api.AnswerTime {
 		return answer.Time.UnixMilli() < j.start
 	}
-	newest := value.Last
-	if value.Reduce != nil && value.Reduce.Function == reduce.Latest {
-		newest = max(value.Reduce.Top, 1)
-	}
-	if newest > 0 && answer.Kind == api.AnswerItems && answer.Items.Len() == newest {
+	if value.Reduce == nil && value.Last > 0 && answer.Kind == api.AnswerItems && answer.Items.Len() == value.Last {
 		for item := range answer.Items.Scan {
 			if item.Time.UnixMilli() < j.start {
 				return true

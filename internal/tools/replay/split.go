@@ -184,11 +184,7 @@ func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error 
 		update = stepUpdateOfRow
 	}
 	imported := s.countsDespiteDelay(row, arrival)
-	if imported {
-		s.start = min(s.start, row.Event.Time.UnixMilli())
-	} else {
-		s.start = min(s.start, arrival)
-	}
+	s.start = min(s.start, arrival) // an old event that arrived late doesn't show that the files have the others of its time
 	for i, u := range s.updates {
 		header := updateHeader{index: byte(i), imported: imported}
 		if s.Sent != "" {

@@ -50,10 +50,7 @@ func (d *Reduction) Begin(arguments []byte, now int64, gap Gap) *Reducer {
 	}
 	cells := NewReader(arguments)
 	_, _, eventTime := cells.reductionHeader()
-	r.Before, r.lacksTime = math.MaxInt64, d.BeforeEvent && eventTime == invalidTime
-	if d.BeforeEvent && eventTime != noTime {
-		r.Before = eventTime
-	}
+	r.Before, r.lacksTime = d.Before(arguments), d.BeforeEvent && eventTime == invalidTime
 	r.isText, r.batchRows = d.isText[:min(d.Columns, len(d.isText))], schema.MaxSequenceLimit
 	if r.gap, r.holdsEvent = gap, d.BeforeEvent && gap == GapOwnEvent; r.holdsEvent {
 		r.gap, r.isText = GapNone, d.isText
@@ -77,6 +74,16 @@ func (d *Reduction) Begin(arguments []byte, now int64, gap Gap) *Reducer {
 	}
 	r.rows.Begin()
 	return r
+}
+
+// Before returns the time from which a question with these arguments leaves items out.
+func (d *Reduction) Before(arguments []byte) int64 {
+	if !d.BeforeEvent {
+		return math.MaxInt64
+	}
+	header := NewReader(arguments)
+	_, _, eventTime := header.reductionHeader()
+	return cmp.Or(eventTime, math.MaxInt64)
 }
 
 // bytesCell decodes the bytes that a cell holds or names. None mean that the field is absent.
@@ -108,6 +115,9 @@ func (r *Reducer) Add(block *Block) (wantsMore bool) {
 	}
 	return wantsMore
 }
+
+// Oldest follows Add, and returns the time of the oldest item that the answer has needed.
+func (r *Reducer) Oldest() int64 { return r.rows.Oldest }
 
 // decode fills a batch's rows from some of a block's items, the newest of which has the time at. It returns the time of the item before them.
 func (r *Reducer) decode(cells []reduce.Cell, width int, block *Block, places []itemPlace, at int64) int64 {
@@ -171,18 +181,35 @@ func (r *Reducer) findEventsRow(cells []reduce.Cell, width int) int {
 	return math.MaxInt
 }
 
-// mayBeEventsRow reports whether a row agrees with the event wherever both have a value. An erasure may have blanked one of the
-// row's, and a check that saves nothing may leave out some of the event's.
+// mayBeEventsRow compares the IDs of a row and of the event. Without those, it reports whether they agree wherever both have a
+// value. An erasure may have blanked one of the row's, and a check that saves nothing may leave out some of the event's.
 func (r *Reducer) mayBeEventsRow(columns []reduce.Cell) bool {
-	for i, operand := range r.reduction.EventsRow {
-		switch stored, own := columns[i], &r.rows.Frame[operand.Register]; {
+	for _, c := range r.reduction.EventsRow {
+		switch stored, own := columns[c.Column], &r.rows.Frame[c.Value.Register]; {
 		case !stored.IsPresent || !own.IsPresent():
-		case r.isText[i] && r.rows.Rows.Texts[stored.Bits] != own.Text(), !r.isText[i] && stored.Bits != own.Int():
+		case r.isText[c.Column] && r.rows.Rows.Texts[stored.Bits] != own.Text(), !r.isText[c.Column] && stored.Bits != own.Int():
 			return false
+		case c.IsID:
+			return true
 		}
 	}
 	return true
 }
+
+// IsRetry reports whether the items must be earlier than an event which the shard has saved already.
+func (r *Reducer) IsRetry() bool { return r.holdsEvent }
+
+// MayHaveEventsRow searches a block for the row of a retry's first try, and doesn't reduce it.
+func (r *Reducer) MayHaveEventsRow(block *Block) bool {
+	defer r.rows.Rows.Clear()
+	r.places, _ = block.index(&r.names, r.places[:0])
+	cells, width := r.rows.Rows.Grow(len(r.places))
+	r.decode(cells, width, block, r.places, block.Newest)
+	return r.findEventsRow(cells, width) < len(r.places)
+}
+
+// NoteEarlierTry makes a retry's answer incomplete, since its first try may have had an earlier time.
+func (r *Reducer) NoteEarlierTry() { r.gap = GapOwnEvent }
 
 // AppendAnswer appends the answer for the blocks that were added. isCut says that it needed items that the limit has cut off.
 func (r *Reducer) AppendAnswer(dst []byte, isCut bool, from int64) []byte {
