@@ -399,6 +399,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
 - [All streams shared one "forgotten" time](bugs/streams-share-one-forgotten-time.md)
 - [An `until` past `keep` gives no items, or saves a refused check's event](bugs/until-past-keep.md)
+- [An archive can't be restored or followed across a change of the rules](bugs/an-archive-does-not-survive-a-change-of-rules.md)
 - [An empty batch kept a Python or Java client from ever following a restore](bugs/an-empty-batch-bars-a-restore.md)
 - [An empty member gets the size of the whole set](bugs/an-empty-member-counts-the-set.md)
 - [An empty node follows one that was given up](bugs/an-empty-node-follows-one-that-was-given-up.md)

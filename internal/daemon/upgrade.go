@@ -22,8 +22,8 @@ const upgradeInterval = time.Second
 func (m *member) raiseRules(ctx context.Context) {
 	var unready shardmap.NodeID
 	for m.latest.Load().Rules < codec.NewestRules && retry.Sleep(ctx, upgradeInterval) {
-		// A shard takes no rules in the midst of a restore.
-		if !m.node.Leads(shardmap.Catalog) || m.latest.Load().Restoring {
+		// A shard takes no rules in the midst of a restore. A standby must, or it could never read what an upgraded region archives.
+		if current := m.latest.Load(); !m.node.Leads(shardmap.Catalog) || current.Restoring && !current.IsStandby() {
 			continue
 		}
 		// A raised fence shows that a switch has begun, perhaps under an earlier primary.

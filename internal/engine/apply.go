@@ -262,11 +262,11 @@ func (a *Applier) applyControl(job *Job, command []byte, last bool) {
 	defer shard.mu.Unlock()
 	shard.store.lend(&a.scratch)
 	a.begin(job)
-	outcome := codec.Unavailable
 	if job.replayed || !shard.store.follows {
-		outcome = shard.control(command, job.stamp())
+		job.Outcomes = append(job.Outcomes, shard.control(command, job.stamp()))
+	} else {
+		job.Outcomes = append(job.Outcomes, shard.controlWhileFollowing(command))
 	}
-	job.Outcomes = append(job.Outcomes, outcome)
 	shard.publishStreams()
 	if last {
 		shard.endEntry(job.Index)

@@ -6,19 +6,44 @@ import (
 )
 
 // This file applies codec.Follow. While a shard follows, its own log only carries the archived shard's. Its own entries don't
-// move its stamp, it takes no other control command, and it answers no query but codec.FollowQuery.
+// move its stamp, it takes no other control command but a change of the rules, and it answers no query but codec.FollowQuery.
 
 // following is a shard's place in the archived shard's history. It counts while store.follows is set.
 type following struct {
 	checkpoint uint64
 	at         codec.LogPosition
+	// ownRules are those of the shard's own log, if they are later than the archived shard's, and else zero. The store has the
+	// archived shard's rules, so that it applies each entry as that shard did. It takes its own when it stops following.
+	ownRules codec.Rules
 }
 
 func (f following) appendTo(dst []byte) []byte {
-	return f.at.AppendTo(varint.Append(dst, f.checkpoint))
+	dst = f.at.AppendTo(varint.Append(dst, f.checkpoint))
+	if f.ownRules != 0 {
+		dst = append(dst, byte(f.ownRules))
+	}
+	return dst
 }
 
-func readFollowing(r *codec.Reader) following { return following{r.Uvarint(), r.LogPosition()} }
+func readFollowing(r *codec.Reader) following {
+	f := following{checkpoint: r.Uvarint(), at: r.LogPosition()}
+	if r.More() {
+		f.ownRules = codec.Rules(r.Int(int(codec.NewestRules)))
+	}
+	return f
+}
+
+// controlWhileFollowing applies a control command of the shard's own log. It takes only a change of the rules.
+func (s *Shard) controlWhileFollowing(command []byte) codec.Outcome {
+	c, err := codec.ParseControl(command)
+	if err != nil || c.Kind != codec.KindSetRules || c.Rules <= s.ownRules() || c.Rules > codec.NewestRules {
+		return codec.Unavailable
+	}
+	s.following.ownRules = c.Rules
+	return codec.Saved
+}
+
+func (s *Shard) ownRules() codec.Rules { return max(s.store.rules, s.following.ownRules) }
 
 func (s *Shard) followState() codec.FollowState {
 	state := codec.FollowState{Checkpoint: s.following.checkpoint, At: s.following.at}
@@ -103,7 +128,13 @@ func (s *Shard) follow(c *codec.Follow, now int64) codec.Outcome {
 		return codec.Overtaken
 	case c.Action == codec.LoadPage:
 		return s.restorePage(c.Number, c.Data)
-	case !s.restore.whole() || s.restore.format != s.store.rules || s.store.finishLoad() != nil:
+	case !s.restore.whole() || s.restore.format < codec.RulesV5:
+		return codec.Invalid
+	}
+	if s.restore.format < s.store.rules {
+		s.following.ownRules, s.store.rules = s.ownRules(), s.restore.format
+	}
+	if s.store.finishLoad() != nil {
 		return codec.Invalid
 	}
 	s.store.stamp, s.restore = s.restore.stamp, nil
@@ -117,7 +148,8 @@ func (s *Shard) beginCheckpoint(phase codec.FollowPhase, c *codec.Follow) codec.
 	}
 	s.restore = &restore{loader: loader{thorough: true}}
 	s.replaceStore().release()
-	s.store.stamp, s.store.follows, s.following = 0, true, following{c.Checkpoint, c.At}
+	s.store.rules = s.ownRules()
+	s.store.stamp, s.store.follows, s.following = 0, true, following{checkpoint: c.Checkpoint, at: c.At}
 	return codec.Saved
 }
 
@@ -129,6 +161,7 @@ func (s *Shard) stopFollowing(phase codec.FollowPhase, now int64) codec.Outcome 
 		return codec.Overtaken
 	}
 	st := s.store
+	st.setRules(s.ownRules())
 	st.follows, s.following, st.roster = false, following{}, roster{} // the senders were another cluster's
 	st.resumeAfterGap(st.stamp, now)
 	if st.openLoss != 0 { // the archived cluster's stop says nothing of the nodes that it had itself replaced

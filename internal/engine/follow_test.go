@@ -46,6 +46,9 @@ func TestAFollowerHasExactlyItsSourcesState(t *testing.T) {
 			w.onEntry = func(job Job) { log = append(log, job) }
 			w.must(codec.SetRules(codec.RulesV5))
 			follower := newFollower(w.rig)
+			// The follower's cluster is upgraded first. In some runs only that one is, or neither.
+			followerSwitch := w.random.IntN(80) - 10
+			sourceSwitch := max(followerSwitch, 0) + w.random.IntN(40)
 			send := func(command []byte) {
 				follower.must(command)
 				follower.pass(minute)
@@ -55,6 +58,12 @@ func TestAFollowerHasExactlyItsSourcesState(t *testing.T) {
 				}
 			}
 			for step, checkpoint := 0, uint64(0); step < 60; step++ {
+				if step == max(followerSwitch, 0) {
+					follower.must(codec.SetRules(codec.NewestRules))
+				}
+				if step == sourceSwitch {
+					w.must(codec.SetRules(codec.NewestRules))
+				}
 				known := len(log)
 				w.pass(int64(w.skewed(400_000)))
 				events := make([]api.Event, 1+w.skewed(300))
@@ -67,7 +76,7 @@ func TestAFollowerHasExactlyItsSourcesState(t *testing.T) {
 				} else if w.chance(10) {
 					w.erase("user", w.user())
 				}
-				if step == 0 || w.chance(20) {
+				if step == 0 || step == sourceSwitch || w.chance(20) {
 					for _, command := range checkpointCommands(w.rig, checkpoint+1, checkpoint) {
 						send(command)
 					}
@@ -78,6 +87,10 @@ func TestAFollowerHasExactlyItsSourcesState(t *testing.T) {
 				if follower.shard.Digest() != w.shard.Digest() || follower.shard.Stamp() != w.shard.Stamp() {
 					t.Fatalf("the follower differs from its source after entry %d", w.index)
 				}
+			}
+			follower.must(codec.Follow{Action: codec.StopFollowing}.Command())
+			if upgraded := follower.shard.store.rules == codec.NewestRules; upgraded != (followerSwitch < 60) {
+				t.Errorf("after a switch at step %d, the promoted shard has rules %d", followerSwitch, follower.shard.store.rules)
 			}
 		})
 	}

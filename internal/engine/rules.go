@@ -6,7 +6,7 @@ import "github.com/latelydb/lately/internal/wire/codec"
 func (s *Shard) Rules() codec.Rules {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.store.rules
+	return s.ownRules()
 }
 
 func (st *store) setRules(rules codec.Rules) codec.Outcome {

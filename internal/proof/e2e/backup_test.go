@@ -51,8 +51,8 @@ func TestABackupReplacesOnlyAnUnfinishedOne(t *testing.T) {
 	c.refused("already holds a backup", "backup", dir)
 }
 
-func TestTheLastReleaseRestoresABackupFromBeforeTheSwitch(t *testing.T) {
-	last, dir := released(t, devtest.LastRelease), filepath.Join(t.TempDir(), "backup")
+func TestTheFourthReleaseRestoresABackupFromBeforeTheSwitch(t *testing.T) {
+	last, dir := released(t, devtest.FourthRelease), filepath.Join(t.TempDir(), "backup")
 	c := start(t, dev.Options{Binary: last, Nodes: 1, Shards: 2})
 	c.record(payment("p", "c", 5, time.Now()))
 	c.using(devtest.Binary(t)).lately("backup", dir)

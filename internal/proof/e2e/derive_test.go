@@ -45,7 +45,7 @@ checks:
 )
 
 func TestEveryPathDerivesTheSameFieldsAndAnErasureRemovesADerivedKey(t *testing.T) {
-	program := released(t, devtest.LastRelease)
+	program := released(t, devtest.FourthRelease)
 	c := start(t, dev.Options{Nodes: 1, Schema: []byte(deriving)})
 	earlier := time.Now().Add(-time.Hour).UnixMilli()
 	c.refused("amount", "import", writeFile(t, "renamed.csv", fmt.Sprintf("id,time,card,email,total\nh,%d,c,ANN@x.test,5\n", earlier)))

@@ -157,8 +157,8 @@ const checksOfVersion5 = `
     twice:   {expr: "2 * event.amount"}
 `
 
-func TestTheLastReleaseIsRefusedOnlyTheChecksThatItCantRead(t *testing.T) {
-	program := released(t, devtest.LastRelease)
+func TestTheFourthReleaseIsRefusedOnlyTheChecksThatItCantRead(t *testing.T) {
+	program := released(t, devtest.FourthRelease)
 	c := start(t, dev.Options{Nodes: 1, Schema: []byte(string(examples.Tallowmere) + string(examples.Checkout) + checksOfVersion5)})
 	old := c.using(program)
 	for _, name := range []string{"computed", "reduced", "of_the_event"} {
@@ -192,7 +192,7 @@ func TestTheLastReleaseIsRefusedOnlyTheChecksThatItCantRead(t *testing.T) {
 }
 
 func TestAnExpressionIsRefusedUntilTheUpgradeHasEnded(t *testing.T) {
-	c := start(t, dev.Options{Binary: released(t, devtest.LastRelease)})
+	c := start(t, dev.Options{Binary: released(t, devtest.FourthRelease)})
 	file := writeFile(t, "schema.yaml", string(examples.Tallowmere)+"checks:"+checksOfVersion5)
 	today := c.using(devtest.Binary(t))
 	for i := range c.Addrs() {
@@ -220,7 +220,7 @@ checks:
 `
 
 func TestOnlyEventsThatMeetItsWhereAreSeen(t *testing.T) {
-	program := released(t, devtest.LastRelease)
+	program := released(t, devtest.FourthRelease)
 	c := start(t, dev.Options{Nodes: 1, Schema: []byte(seenByPayments)})
 	now := time.Now().UTC()
 	ago := func(minutes int) string { return now.Add(-time.Duration(minutes) * time.Minute).Format(time.RFC3339) }

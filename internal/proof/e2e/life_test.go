@@ -61,8 +61,10 @@ func everyKind(t *testing.T, release devtest.Release) string {
 	text, err := os.ReadFile("testdata/every-kind.yaml")
 	must(t, err)
 	lines := slices.Collect(strings.Lines(string(text)))
-	if release == devtest.FirstRelease {
-		lines = slices.DeleteFunc(lines, func(line string) bool { return strings.HasSuffix(line, "# second release\n") })
+	for mark, first := range map[string]devtest.Release{"# second release\n": devtest.SecondRelease, "# fifth release\n": devtest.LastRelease} {
+		if !release.AtLeast(first) {
+			lines = slices.DeleteFunc(lines, func(line string) bool { return strings.HasSuffix(line, mark) })
+		}
 	}
 	return strings.Join(lines, "")
 }
@@ -123,7 +125,7 @@ func (l *life) round() {
 
 	if l.release != devtest.FirstRelease && l.rounds > 1 {
 		retire := []string{"consume", "retire", fmt.Sprint("streamed", l.rounds-1)} // an erasure would wait for it
-		if l.release == devtest.LastRelease {
+		if l.release.AtLeast(devtest.FourthRelease) {
 			retire = append(retire, "--brokers", l.brokers)
 		}
 		l.lately(retire...)
@@ -159,12 +161,12 @@ func (l *life) round() {
 		l.repair(name("mended"), name("rebuilt"), from+5000)
 		l.stream(name("streamed"))
 	}
-	if l.release == devtest.ThirdRelease || l.release == devtest.LastRelease {
+	if l.release.AtLeast(devtest.ThirdRelease) {
 		l.users = append(l.users, name("lacking"))
 		l.splitAndMark(name("lacking"))
 		l.save(visitsOf(round+"split", name("live"), name("lacking")))
 	}
-	if l.release == devtest.LastRelease {
+	if l.release.AtLeast(devtest.FourthRelease) {
 		l.users = append(l.users, name("early"))
 		l.eraseStampedAhead(name("early"))
 	}
@@ -262,7 +264,7 @@ func (l *life) stream(user string) {
 	}
 	consumer := kafkatest.Spawn(l.t, l.command("consume", "--brokers", brokers.Addrs(), "--topic", user))
 	eventually(l.t, "the stream's events", streamTimeout, func() bool { return l.eventsOf(user) == fmt.Sprint(streamedRows) })
-	if l.release == devtest.LastRelease { // it retires a stream only if every shard has the last offsets
+	if l.release.AtLeast(devtest.FourthRelease) { // it retires a stream only if every shard has the last offsets
 		must(l.t, consumer.Process.Signal(os.Interrupt))
 		<-consumer.Exited
 	}
@@ -284,6 +286,9 @@ func (l *life) transcript() (t transcript) {
 	objects := []string{"events", "spend", "lowest", "largest", "shops", "filled", "unfilled"}
 	if l.release != devtest.FirstRelease {
 		objects = append(objects, "paid", "average", "spread")
+	}
+	if l.release.AtLeast(devtest.LastRelease) {
+		objects = append(objects, "on_disk", "prefixes")
 	}
 	for _, user := range l.users {
 		ask := func(q object) {

@@ -35,8 +35,8 @@ func TestABackupKeepsTheSignOfARecoveryThatNoJobHasFollowed(t *testing.T) {
 	neverRecovered.lately("import", "--disjoint", notices)
 }
 
-func TestARecoveryByTheLastReleaseIsNoticedAfterTheUpgrade(t *testing.T) {
-	c := startReleased(t, released(t, devtest.LastRelease), dev.Options{Shards: 1})
+func TestARecoveryByTheFourthReleaseIsNoticedAfterTheUpgrade(t *testing.T) {
+	c := startReleased(t, released(t, devtest.FourthRelease), dev.Options{Shards: 1})
 	at := time.Now().Add(-30 * time.Minute)
 	c.lately("import", "--unique-ids", writeFile(t, "payments.jsonl", paymentJSON("p1", "c1", 10, at)+"\n"+paymentJSON("p2", "c1", 10, at)))
 	must(t, c.Kill(2))
@@ -52,7 +52,7 @@ func TestARecoveryByTheLastReleaseIsNoticedAfterTheUpgrade(t *testing.T) {
 
 func TestABackupThatCannotShowARecoveryCountsAsRecovered(t *testing.T) {
 	t.Parallel()
-	for release, isRefused := range map[devtest.Release]bool{devtest.FirstRelease: true, devtest.ThirdRelease: true, devtest.LastRelease: false} {
+	for release, isRefused := range map[devtest.Release]bool{devtest.FirstRelease: true, devtest.ThirdRelease: true, devtest.FourthRelease: false} {
 		dir, _ := unpackSample(t, release)
 		restored := start(t, dev.Options{Nodes: 1, NoInit: true})
 		restored.lately("restore", filepath.Join(dir, "backup"))
@@ -66,11 +66,11 @@ func TestABackupThatCannotShowARecoveryCountsAsRecovered(t *testing.T) {
 	}
 }
 
-// The last release numbered a recovered catalog's maps, nodes, schemas and objects in ranges of their own.
-func TestAClusterThatTheLastReleaseRecoveredCanBeUpgradedAndRecoveredAgain(t *testing.T) {
+// The fourth release numbered a recovered catalog's maps, nodes, schemas and objects in ranges of their own.
+func TestAClusterThatTheFourthReleaseRecoveredCanBeUpgradedAndRecoveredAgain(t *testing.T) {
 	for name, finishesUpgrade := range map[string]bool{"after the switch": true, "before the switch": false} {
 		t.Run(name, func(t *testing.T) {
-			c := startEmpty(t, released(t, devtest.LastRelease), dev.Options{})
+			c := startEmpty(t, released(t, devtest.FourthRelease), dev.Options{})
 			c.lately("init", "--shards", "1", "--schema", writeFile(t, "schema.yaml", summing()))
 			c.awaitReady()
 			must(t, c.Kill(2))

@@ -149,9 +149,9 @@ func loseASchema(t *testing.T, before func(*cluster)) {
 	}
 }
 
-// The last release's client knows no lineages. It could take a new schema for one that was lost.
-func TestTheLastReleasesClientWorksAfterARecoveryUntilTheSchemaChanges(t *testing.T) {
-	old := released(t, devtest.LastRelease)
+// The fourth release's client knows no lineages. It could take a new schema for one that was lost.
+func TestTheFourthReleasesClientWorksAfterARecoveryUntilTheSchemaChanges(t *testing.T) {
+	old := released(t, devtest.FourthRelease)
 	c := start(t, dev.Options{Shards: 1, Schema: []byte(summing())})
 	must(t, c.Kill(2))
 	c.replaceFirstTwoNodes()

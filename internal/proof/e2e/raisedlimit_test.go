@@ -16,7 +16,7 @@ fields: {card: string}
 entities: {card: {key: card, objects: {rows: {sequence: {fields: [id], limit: %d}, keep: 1h}}}}
 checks: {all: {rows: {ask: card.rows}}}`, limit)
 	}
-	program := released(t, devtest.LastRelease)
+	program := released(t, devtest.FourthRelease)
 	c := start(t, dev.Options{Binary: program, Schema: []byte(withLimit(2))})
 	today, raised := c.using(devtest.Binary(t)), writeFile(t, "raised.yaml", withLimit(5))
 	for i := range c.Addrs() {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,8 +17,8 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
-// testdata/release-*.zip each hold what one release's own program wrote: a killed node's directory, a backup, and its
-// answers from each. Every later version must open them, so they are never replaced. scripts/write-release-sample adds one.
+// testdata/release-*.zip each hold what one release's own program wrote: a killed node's directory, a backup, an archive if it had those, and
+// its answers from each. Every later version must open them, so they are never replaced. scripts/write-release-sample adds one.
 var sampleRelease = flag.String("sample", "", "write the sample of this release")
 
 func samplePath(release devtest.Release) string {
@@ -34,12 +33,14 @@ func TestWriteReleaseSample(t *testing.T) {
 		t.Skip("only with -sample")
 	}
 	release := devtest.Release(*sampleRelease)
-	if time.Now().Year() > 2024 || !slices.Contains(devtest.Releases, release) {
-		t.Fatalf("run scripts/write-release-sample with one of %s", devtest.Releases)
+	if time.Now().Year() > 2024 || release != devtest.LastRelease {
+		t.Fatalf("run scripts/write-release-sample with %s", devtest.LastRelease)
 	}
 	var checkpoints checkpointer
-	l := startLife(startEmpty(t, release.Binary(t), dev.Options{Nodes: 1, NodeArgs: checkpoints.args}), release)
 	sample := t.TempDir()
+	archiving := archivingTo(filepath.Join(sample, "archive"), archiveKeyFile(t, "a"))
+	args := func(node int) []string { return append(archiving(node), checkpoints.args(node)...) }
+	l := startLife(startEmpty(t, release.Binary(t), dev.Options{Nodes: 1, NodeArgs: args}), release)
 
 	// The first round is in the backup and the checkpoints, and the second in the log alone.
 	var answers sampleAnswers
@@ -49,6 +50,7 @@ func TestWriteReleaseSample(t *testing.T) {
 	checkpoints.force(l.cluster)
 	l.round()
 	answers.Node = l.transcript()
+	l.awaitArchive()
 	must(t, l.Kill(0))
 	must(t, os.CopyFS(filepath.Join(sample, "n1"), os.DirFS(l.Processes()[0].Data)))
 	text, err := json.Marshal(answers)
@@ -86,6 +88,15 @@ func TestEveryReleasesSampleOpensWhole(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheLastReleasesSampleOfAnArchiveRestoresWhole(t *testing.T) {
+	t.Parallel()
+	dir, answers := unpackSample(t, devtest.LastRelease)
+	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
+	restored.lately("restore", filepath.Join(dir, "archive"), "--archive-key", archiveKeyFile(t, "a"))
+	restored.wantAnswers("in the archive", answers.Node, "complete", "reason")
+	restored.wantHistoryKnown(devtest.LastRelease, 2)
 }
 
 func unpackSample(t *testing.T, release devtest.Release) (dir string, answers sampleAnswers) {

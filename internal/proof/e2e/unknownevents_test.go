@@ -138,8 +138,8 @@ func TestACutOffNodeFlagsTheAttemptsThatItCannotCommit(t *testing.T) {
 func onItsOwnMachine(node int) []string { return []string{"--machine", fmt.Sprint("m", node)} }
 
 // Such a node asks its peers to hold its pending events. They refuse, so it must wait for each event to be saved.
-func TestTheLastReleasesNodeLosesNoPendingEventAmongNewPeers(t *testing.T) {
-	c := startReleased(t, released(t, devtest.LastRelease), dev.Options{})
+func TestTheFourthReleasesNodeLosesNoPendingEventAmongNewPeers(t *testing.T) {
+	c := startReleased(t, released(t, devtest.FourthRelease), dev.Options{})
 	for _, node := range []int{1, 2} {
 		c.stopGracefully(node)
 		c.run(node, devtest.Binary(t))
@@ -150,7 +150,7 @@ func TestTheLastReleasesNodeLosesNoPendingEventAmongNewPeers(t *testing.T) {
 
 // The first node's inner client has its map from before the switch.
 func TestPendingEventsOutliveTheirNodeJustAfterAnUpgradesSwitch(t *testing.T) {
-	c := startReleased(t, released(t, devtest.LastRelease), dev.Options{NodeArgs: onItsOwnMachine})
+	c := startReleased(t, released(t, devtest.FourthRelease), dev.Options{NodeArgs: onItsOwnMachine})
 	for node := range 3 {
 		c.stopGracefully(node)
 		c.run(node, devtest.Binary(t))

@@ -10,8 +10,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-func TestAFleetsClientUsesTCPForNodesOfTheLastRelease(t *testing.T) {
-	c := startReleased(t, released(t, devtest.LastRelease), dev.Options{})
+func TestAFleetsClientUsesTCPForNodesOfTheFourthRelease(t *testing.T) {
+	c := startReleased(t, released(t, devtest.FourthRelease), dev.Options{})
 	c.stopGracefully(0)
 	c.run(0, devtest.Binary(t))
 	c.awaitReady()

@@ -72,9 +72,9 @@ func (c *cluster) awaitLossOf(lost time.Time) {
 	})
 }
 
-// The last release's recovery leaves the nodes that it gives up as members, so their logs are voided when they return.
-func TestNodesThatTheLastReleaseGaveUpHaveTheirEventsMarkedAfterTheUpgrade(t *testing.T) {
-	old := released(t, devtest.LastRelease)
+// The fourth release's recovery leaves the nodes that it gives up as members, so their logs are voided when they return.
+func TestNodesThatTheFourthReleaseGaveUpHaveTheirEventsMarkedAfterTheUpgrade(t *testing.T) {
+	old := released(t, devtest.FourthRelease)
 	c, lost := outlastARecovery(t, old, old)
 	c.run(0, devtest.Binary(t))
 	c.run(1, devtest.Binary(t))
@@ -82,8 +82,8 @@ func TestNodesThatTheLastReleaseGaveUpHaveTheirEventsMarkedAfterTheUpgrade(t *te
 }
 
 // They need the map's list of the shard's recoveries, which the upgraded primary must keep when it reports a new voter.
-func TestNodesThatTheLastReleaseGaveUpHaveTheirEventsMarkedDuringTheUpgrade(t *testing.T) {
-	old := released(t, devtest.LastRelease)
+func TestNodesThatTheFourthReleaseGaveUpHaveTheirEventsMarkedDuringTheUpgrade(t *testing.T) {
+	old := released(t, devtest.FourthRelease)
 	c, lost := outlastARecovery(t, old, old)
 	_, err := c.Add()
 	must(t, err)
@@ -94,8 +94,8 @@ func TestNodesThatTheLastReleaseGaveUpHaveTheirEventsMarkedDuringTheUpgrade(t *t
 	c.awaitLossOf(lost)
 }
 
-func TestANodeOfTheLastReleaseThatWasGivenUpStopsOnceItIsUpgraded(t *testing.T) {
-	old := released(t, devtest.LastRelease)
+func TestANodeOfTheFourthReleaseThatWasGivenUpStopsOnceItIsUpgraded(t *testing.T) {
+	old := released(t, devtest.FourthRelease)
 	c, _ := outlastARecovery(t, old, devtest.Binary(t))
 	c.run(0, old)
 	c.run(1, old)

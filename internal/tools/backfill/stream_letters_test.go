@@ -178,7 +178,7 @@ func (c *cluster) promote(b backup) {
 			replaced.Close()
 			c.copies[shard][i] = c.newShard(shard)
 		}
-		c.apply(shard, codec.SetRules(codec.RulesV5))
+		c.apply(shard, codec.SetRules(codec.NewestRules))
 		c.apply(shard, codec.Follow{Action: codec.BeginCheckpoint, Checkpoint: 1}.Command())
 		for number, page := range pages {
 			c.apply(shard, codec.Follow{Action: codec.LoadPage, Checkpoint: 1, Number: uint64(number), Data: page}.Command())

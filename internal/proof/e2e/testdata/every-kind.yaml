@@ -6,6 +6,7 @@ fields:
   score: float
   risky: bool
   price: decimal(2) # second release
+  prefix: {derive: "left(shop, 3)"} # fifth release
 entities:
   user:
     key: user
@@ -21,6 +22,8 @@ entities:
       average: {counter: {mean: amount}, keep: 7320d, bucket: 1d} # second release
       spread:  {counter: {stddev: score}, keep: 7320d, bucket: 1d} # second release
       listed:  {distinct: {of: shop, list: 5}, keep: 7320d, bucket: 1d} # second release
+      on_disk: {counter: {sum: score}, keep: 7320d, bucket: 1d, store: disk} # fifth release
+      prefixes: {distinct: {of: prefix}, keep: 7320d, bucket: 1d} # fifth release
   visit:
     key: [user, shop]
     objects:

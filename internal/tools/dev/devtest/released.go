@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -16,11 +17,17 @@ const (
 	FirstRelease  Release = "9dbbff6"
 	SecondRelease Release = "063c2de"
 	ThirdRelease  Release = "18b4357"
-	LastRelease   Release = "0da54a9e"
+	FourthRelease Release = "0da54a9e"
+	LastRelease   Release = "de77b3aa"
 )
 
 // Releases lists them, the oldest first.
-var Releases = []Release{FirstRelease, SecondRelease, ThirdRelease, LastRelease}
+var Releases = []Release{FirstRelease, SecondRelease, ThirdRelease, FourthRelease, LastRelease}
+
+// AtLeast reports whether r is the other release or a later one.
+func (r Release) AtLeast(other Release) bool {
+	return slices.Index(Releases, r) >= slices.Index(Releases, other)
+}
 
 var errNoHistory = errors.New("this checkout lacks the earlier releases; get them with \"git fetch --unshallow\"")
 
