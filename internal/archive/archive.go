@@ -7,6 +7,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -32,7 +33,7 @@ const (
 	// magic starts every object, and ends with the format's version.
 	magic     = "LATELYAR\x01"
 	saltBytes = 24
-	// requestTimeout lets the largest usual object through at 1 MiB/s.
+	// requestTimeout is how long a request may go without moving any of an object's bytes.
 	requestTimeout = 20 * time.Second
 )
 
@@ -107,7 +108,7 @@ func (a *Archive) String() string { return a.location }
 var sealedBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (a *Archive) put(ctx context.Context, name string, plain []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	ctx, cancel := bucket.WithStallTimeout(ctx, a.timeout)
 	defer cancel()
 	var salt [saltBytes]byte
 	_, _ = rand.Read(salt[:]) // never fails
@@ -117,7 +118,7 @@ func (a *Archive) put(ctx context.Context, name string, plain []byte) error {
 	*sealed = slices.Grow((*sealed)[:0], len(magic)+saltBytes+len(plain)+aead.Overhead())
 	*sealed = aead.Seal(append(append(*sealed, magic...), salt[:]...), nonce, plain, nil)
 	if err := a.bucket.Put(ctx, name, *sealed); err != nil {
-		return fmt.Errorf("writing %s: %w", name, err) // a failed request may still be reading the buffer
+		return fmt.Errorf("writing %s: %w", name, cmp.Or(context.Cause(ctx), err)) // a failed request may still be reading the buffer
 	}
 	sealedBuffers.Put(sealed)
 	return nil
@@ -132,11 +133,11 @@ func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (a *Archive) fetch(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	ctx, cancel := bucket.WithStallTimeout(ctx, a.timeout)
 	defer cancel()
 	stored, err := a.bucket.Get(ctx, name)
 	if err != nil {
-		return nil, fmt.Errorf("reading %s: %w", name, err)
+		return nil, fmt.Errorf("reading %s: %w", name, cmp.Or(context.Cause(ctx), err))
 	}
 	return stored, nil
 }
@@ -187,8 +188,12 @@ func (a *Archive) list(ctx context.Context, folder, after string) ([]bucket.Obje
 }
 
 // names lists all the objects under a folder.
-func (a *Archive) names(ctx context.Context, folder string) (names []string, _ error) {
-	for after := ""; ; {
+func (a *Archive) names(ctx context.Context, folder string) ([]string, error) {
+	return a.namesAfter(ctx, folder, "")
+}
+
+func (a *Archive) namesAfter(ctx context.Context, folder, after string) (names []string, _ error) {
+	for {
 		objects, more, err := a.list(ctx, folder, after)
 		for _, o := range objects {
 			names, after = append(names, o.Name), o.Name

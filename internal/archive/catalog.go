@@ -56,6 +56,12 @@ func (t Timeline) Catalogs(ctx context.Context, named CatalogName) (catalogs []C
 	return catalogs, err
 }
 
+// HasCatalog reports whether the timeline has either of the objects that PutCatalog wrote under a name, or a later one.
+func (t Timeline) HasCatalog(ctx context.Context, name CatalogName) (bool, error) {
+	objects, _, err := t.archive.list(ctx, t.catalogFolder(), fmt.Sprintf("%s%s-%013d", t.catalogFolder(), name.version(), name.Time()-2))
+	return len(objects) > 0, err
+}
+
 // Catalog reads one version, from any of its objects.
 func (t Timeline) Catalog(ctx context.Context, name CatalogName) (*Catalog, error) {
 	c := new(Catalog)

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/latelydb/lately/internal/replica"
@@ -130,7 +131,7 @@ func (t Timeline) lastAttachments(ctx context.Context, shard int) (map[uint64]at
 	if err != nil || len(all) == 0 {
 		return nil, err
 	}
-	m, err := t.manifestOf(ctx, all[len(all)-1])
+	m, err := t.manifestWithAllFiles(ctx, all[len(all)-1])
 	if errors.Is(err, ErrUnreadable) {
 		return nil, nil
 	}
@@ -183,6 +184,38 @@ func PositionOf(p replica.Position) codec.LogPosition {
 func (t Timeline) manifestOf(ctx context.Context, c Checkpoint) (m manifest, err error) {
 	err = t.archive.getJSON(ctx, t.nameOf(c), &m)
 	return m, err
+}
+
+// manifestWithAllFiles fails with ErrUnreadable if one of the checkpoint's files is missing. It doesn't read those.
+func (t Timeline) manifestWithAllFiles(ctx context.Context, c Checkpoint) (manifest, error) {
+	m, err := t.manifestOf(ctx, c)
+	if err != nil || len(m.Pages) == 0 {
+		return m, err
+	}
+	folder := t.fileFolder(c.Shard)
+	oldestStamp, _, _ := strings.Cut(slices.Min(m.Pages), "-")
+	names, err := t.archive.namesAfter(ctx, folder, folder+oldestStamp)
+	for _, file := range m.Pages {
+		if _, found := slices.BinarySearch(names, folder+file); !found && err == nil {
+			err = unreadable(folder + file)
+		}
+	}
+	return m, err
+}
+
+// FindCheckpoint fails with ErrUnreadable unless a shard has a checkpoint, with all of its files, at or after a position.
+func (t Timeline) FindCheckpoint(ctx context.Context, shard int, from codec.LogPosition) error {
+	all, err := t.Checkpoints(ctx, shard)
+	if err != nil {
+		return err
+	}
+	err = unreadable(fmt.Sprintf("newest checkpoint of shard %d", shard))
+	for _, c := range slices.Backward(all) {
+		if c.At.Compare(from) >= 0 && errors.Is(err, ErrUnreadable) {
+			_, err = t.manifestWithAllFiles(ctx, c)
+		}
+	}
+	return err
 }
 
 // OpenCheckpoint returns a checkpoint's stream, and its size without attachments. The stream fetches each file when it reaches that.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/varint"
@@ -14,6 +15,9 @@ import (
 //
 //	segment  | name of the newest catalog that the writer knows to be archived | run | run | ... |
 //	run      | shard | position before the first entry | length | stamp, entry | stamp, entry | ... |
+
+// MaxEntryBytes is the largest entry that a follower can send to a shard. It leaves room for the command around the entry.
+const MaxEntryBytes = client.MaxCallBytes - 64
 
 // Run is a stretch of one shard's committed log.
 type Run struct {
@@ -51,7 +55,33 @@ func segmentName(nodeFolder string, at int64) string {
 
 // PutSegment writes a node's segment. Its time must be after that of the node's last one, and no earlier than any of its stamps.
 func (t Timeline) PutSegment(ctx context.Context, node shardmap.NodeID, at int64, s Segment) error {
-	return t.archive.put(ctx, segmentName(fmt.Sprintf("%s%05d/", t.logFolder(), node), at), s)
+	return t.archive.put(ctx, segmentName(t.nodeFolder(node), at), s)
+}
+
+func (t Timeline) nodeFolder(node shardmap.NodeID) string {
+	return fmt.Sprintf("%s%05d/", t.logFolder(), node)
+}
+
+// FindSegments looks for a node's segments of these times, which must rise. It makes one request, and returns how many of the
+// first times that has covered. It fails with ErrUnreadable if one of those is missing.
+func (t Timeline) FindSegments(ctx context.Context, node shardmap.NodeID, times []int64) (found int, _ error) {
+	folder := t.nodeFolder(node)
+	objects, more, err := t.archive.list(ctx, folder, segmentName(folder, times[0]-1))
+	if err != nil {
+		return 0, err
+	}
+	for i, at := range times {
+		name := segmentName(folder, at)
+		for len(objects) > 0 && objects[0].Name < name {
+			objects = objects[1:]
+		}
+		if len(objects) == 0 && more {
+			return i, nil
+		} else if len(objects) == 0 || objects[0].Name != name {
+			return i, unreadable(name)
+		}
+	}
+	return len(times), nil
 }
 
 func (a *Archive) segment(ctx context.Context, name string) (_ CatalogName, runs []Run, _ error) {

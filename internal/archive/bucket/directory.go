@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -44,8 +45,8 @@ func await[T any](ctx context.Context, call func() (T, error)) (none T, _ error)
 	}
 }
 
-// threads bounds the calls that hang, each of which holds a thread.
-var threads = semaphore.NewWeighted(16)
+// threads bounds the calls that hang, each of which holds a thread. A restore makes fewer at once, so none of its calls times out in the queue.
+var threads = semaphore.NewWeighted(40)
 
 func (d directory) Put(ctx context.Context, name string, data []byte) error {
 	_, err := await(ctx, func() (any, error) { return nil, d.put(name, data) })
@@ -64,7 +65,14 @@ func (d directory) put(name string, data []byte) error {
 }
 
 func (d directory) Get(ctx context.Context, name string) ([]byte, error) {
-	return await(ctx, func() ([]byte, error) { return os.ReadFile(d.path(name)) })
+	return await(ctx, func() ([]byte, error) {
+		file, err := os.Open(d.path(name))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return io.ReadAll(progressReader{ctx, file})
+	})
 }
 
 func (d directory) List(ctx context.Context, folder, after string) ([]Object, bool, error) {

@@ -54,19 +54,34 @@ func openS3(ctx context.Context, location string) (Bucket, error) {
 func (b *s3Bucket) key(name string) *string { return new(b.prefix + name) }
 
 func (b *s3Bucket) Put(ctx context.Context, name string, data []byte) error {
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: b.key(name), Body: bytes.NewReader(data)})
+	object := bytes.NewReader(data)
+	body := struct {
+		io.Reader
+		io.Seeker
+	}{progressReader{ctx, object}, object}
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: b.key(name), Body: body})
 	return err
 }
 
+// Get asks again if the reply's body breaks off, which the SDK leaves to its caller.
 func (b *s3Bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	reply, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name)})
-	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
-		return nil, fs.ErrNotExist
-	} else if err != nil {
-		return nil, err
+	const maxTries = 4
+	for try := 1; ; try++ {
+		reply, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name)})
+		if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
+			return nil, fs.ErrNotExist
+		} else if err != nil {
+			return nil, err
+		}
+		data, err := io.ReadAll(progressReader{ctx, reply.Body})
+		_ = reply.Body.Close() // it was only read
+		if err == nil {
+			return data, nil
+		} else if try == maxTries {
+			// The cause isn't wrapped, since a checkpoint's reader takes io.ErrUnexpectedEOF for damage.
+			return nil, errors.New("the reply broke off: " + err.Error())
+		}
 	}
-	defer reply.Body.Close()
-	return io.ReadAll(reply.Body)
 }
 
 func (b *s3Bucket) List(ctx context.Context, folder, after string) (objects []Object, more bool, _ error) {

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/archive"
-	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -28,8 +27,6 @@ const (
 	// loadsAtOnce and replaysAtOnce are numbers of shards. Each waits for a commit after every command.
 	loadsAtOnce, replaysAtOnce = 32, 512
 	replayBytes                = 256 << 10
-	// maxEntryBytes leaves room for the command around an entry.
-	maxEntryBytes = client.MaxCallBytes - 64
 )
 
 // Newest is the time of a restore that takes all that the archive has.
@@ -308,7 +305,7 @@ func (f *Follower) replay(ctx context.Context, s *shard, runs []archive.Run) err
 			if stamp > f.source.until || !joins || index != next.At.Index+1 {
 				continue
 			}
-			if len(entry) > maxEntryBytes { // the shard must wait for a checkpoint that has it
+			if len(entry) > archive.MaxEntryBytes { // the shard must wait for a checkpoint that has it
 				s.beyondGap = codec.LogPosition{Branch: run.After.Branch, Index: max(index, s.beyondGap.Index)}
 				break
 			}

@@ -3,7 +3,6 @@ package ship
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -18,6 +17,7 @@ type catalogState struct {
 	index            replica.Index
 	latest, archived archive.Catalog
 	name             archive.CatalogName
+	losses           int // Progress.Losses at that time
 }
 
 // shipCatalog archives the catalog when it has changed in a way that matters to a restore, and once in each checkpoint interval.
@@ -31,32 +31,22 @@ func (s *Shipper) shipCatalog(ctx context.Context) error {
 		c.index, c.latest = index, archive.Catalog{Map: cmp.Or(m, s.node.Map()), Jobs: jobs} // a new catalog has no map until its first change
 	}
 	known := s.summary()
-	if known.Catalog == "" || !restoreAlike(c.latest, c.archived) || now-c.name.Time() > s.config.checkpointInterval().Milliseconds() {
+	if known.Catalog != "" && !known.FindsCatalog { // the node's location may not be the cluster's archive
+		return nil
+	}
+	if known.Catalog == "" || known.Losses != c.losses || !restoreAlike(c.latest, c.archived) || now-c.name.Time() > s.config.checkpointInterval().Milliseconds() {
 		name, err := s.timeline.PutCatalog(ctx, &c.latest, uint64(c.index), time.Now().UnixMilli())
 		if err != nil {
 			return err
 		}
-		c.archived, c.name = c.latest, name
+		c.archived, c.name, c.losses = c.latest, name, known.Losses
+		s.noteCatalog(name, true, known.Losses)
 	}
 	s.merge(&Progress{
 		Timeline: known.Timeline, Losses: known.Losses, Catalog: c.name, MapVersion: c.latest.Map.Version,
 		Shards: map[shardmap.ShardID]ShardProgress{shardmap.Catalog: {AsOf: now}},
 	})
 	return nil
-}
-
-// verify has every node archive its shards afresh if the newest catalog is gone, since the rest has most likely gone with it.
-func (s *Shipper) verify(ctx context.Context) error {
-	known := s.summary()
-	if known.Catalog == "" || !s.owes(shardmap.Catalog) {
-		return nil
-	}
-	_, err := s.timeline.Catalogs(ctx, known.Catalog)
-	if errors.Is(err, archive.ErrUnreadable) {
-		s.config.Logger.Error("the archive has lost its contents, so its history starts again", "error", err)
-		s.merge(&Progress{Timeline: known.Timeline, Losses: known.Losses + 1})
-	}
-	return err
 }
 
 // restoreAlike ignores where the copies are, which changes often.

@@ -12,14 +12,18 @@ import (
 )
 
 // shipCheckpoints archives a checkpoint of each shard whose archived log has a gap, and of one whose last checkpoint is old.
+// Each try may write a checkpoint to the node's disk, so it waits while segments fail, and backs off after a failure of its own.
 func (s *Shipper) shipCheckpoints(ctx context.Context) error {
+	if s.failedSegments.Load() > 0 || time.Now().Before(s.nextCheckpointAt) {
+		return nil
+	}
 	interval, losses := s.config.checkpointInterval().Milliseconds(), s.summary().Losses
 	isWithin := func(stamp, ms int64) bool { // a stamp is in the future after a clock was set back
 		age := time.Now().UnixMilli() - stamp
 		return max(age, -age) < ms
 	}
 	for shard, sent := range s.dueForCheckpoint(func(stamp int64) bool { return !isWithin(stamp, interval) }) {
-		if !s.begun.Load() || !s.owes(shard) {
+		if !s.mayWrite() || !s.owes(shard) {
 			continue
 		}
 		suffices := func(b replica.Base) bool {
@@ -29,8 +33,11 @@ func (s *Shipper) shipCheckpoints(ctx context.Context) error {
 			return s.node.SendCheckpoint(ctx, shard, suffices, out, wants)
 		})
 		if err != nil {
+			s.nextCheckpointAt = time.Now().Add(segmentInterval << min(s.failedCheckpoints, 6))
+			s.failedCheckpoints++
 			return fmt.Errorf("%v: %w", shard, err)
 		}
+		s.failedCheckpoints = 0
 		s.bytes.Add(float64(bytes))
 		s.noteCheckpoint(shard, sent, c, losses)
 	}

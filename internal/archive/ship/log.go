@@ -12,7 +12,7 @@ import (
 const (
 	// segmentBytes is about the most that one segment takes of a backlog.
 	segmentBytes = 8 << 20
-	// segmentPatience is how long a first try may take, since a new request usually overtakes a stuck one. Each failure doubles it.
+	// segmentPatience is how long the first try of a small segment may take, since a new request usually overtakes a stuck one.
 	segmentPatience = time.Second
 )
 
@@ -21,10 +21,10 @@ func (s *Shipper) shipLog(ctx context.Context) error {
 	for {
 		asOf, losses := time.Now().UnixMilli(), s.summary().Losses
 		stretches := s.collect(asOf)
-		if !s.begun.Load() {
+		if !s.mayWrite() {
 			return nil
 		}
-		if err := s.putSegment(ctx, stretches, asOf); err != nil {
+		if err := s.putSegment(ctx, stretches, asOf, losses); err != nil {
 			return err
 		}
 		if hasMore := s.noteSent(stretches, asOf, losses); !hasMore {
@@ -37,7 +37,8 @@ func (s *Shipper) shipLog(ctx context.Context) error {
 func (s *Shipper) collect(now int64) map[shardmap.ShardID]stretch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !isArchivable(s.node.Map()) {
+	m := s.node.Map()
+	if !isArchivable(m) {
 		s.owedSince = now
 	}
 	var led []shardmap.ShardID
@@ -48,9 +49,13 @@ func (s *Shipper) collect(now int64) map[shardmap.ShardID]stretch {
 		} else {
 			delete(s.sent, shard)
 		}
+		if !t.leads && !m.Group(shard).Holds(s.config.Self) { // peers report no progress of a shard that has left the node
+			t.drop(&s.budget)
+		}
 		t.trim(s.archivedUpTo(shard), &s.budget)
 	}
 	s.fillTails() // only now does the inbox have all that a new primary's predecessor had acknowledged
+	s.uncollected = 0
 	// In a random order, no shard's backlog always waits for the others'.
 	stretches, room := make(map[shardmap.ShardID]stretch, len(led)), segmentBytes
 	for _, i := range rand.Perm(len(led)) {
@@ -69,11 +74,11 @@ func (s *Shipper) archivedUpTo(shard shardmap.ShardID) codec.LogPosition {
 }
 
 // putSegment writes nothing if there is no news. A segment that seemed to fail may yet arrive, so each try has a new name.
-func (s *Shipper) putSegment(ctx context.Context, stretches map[shardmap.ShardID]stretch, at int64) error {
+func (s *Shipper) putSegment(ctx context.Context, stretches map[shardmap.ShardID]stretch, at int64, losses int) error {
 	if len(stretches) == 0 { // only a primary's clock is known to be right
 		return nil
 	}
-	catalog := s.summary().Catalog
+	catalog := s.sight().catalog
 	s.segment.Reset(catalog)
 	empty := len(s.segment)
 	for shard, st := range stretches {
@@ -83,22 +88,35 @@ func (s *Shipper) putSegment(ctx context.Context, stretches map[shardmap.ShardID
 			at = max(at, st.stamp)
 		}
 	}
-	if len(s.segment) == empty && catalog == s.namedCatalog {
+	if len(s.segment) == empty && catalog == s.namedCatalog && s.failedSegments.Load() == 0 {
 		return nil
 	}
 	s.mu.Lock()
 	at = max(at, s.progress.SegmentTime+1)
 	s.progress.SegmentTime = at
 	s.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, segmentPatience<<min(s.failedSegments, 5))
+	ctx, cancel := context.WithTimeout(ctx, s.patience())
 	defer cancel()
+	began := time.Now()
 	if err := s.timeline.PutSegment(ctx, s.config.Self, at, s.segment); err != nil {
-		s.failedSegments++
+		s.failedSegments.Add(1)
 		return err
 	}
-	s.namedCatalog, s.failedSegments = catalog, 0
+	s.namedCatalog, s.lastUpload = catalog, time.Since(began)
+	s.failedSegments.Store(0)
 	s.bytes.Add(float64(len(s.segment)))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if losses == s.progress.Losses {
+		s.written = append(s.written, at)
+	}
 	return nil
+}
+
+// patience gives the segment a second for each MiB, or on a slower link twice the last upload's time. Each failure doubles it.
+func (s *Shipper) patience() time.Duration {
+	transfer := max(time.Duration(len(s.segment))*time.Second>>20, 2*s.lastUpload)
+	return (segmentPatience + transfer) << min(s.failedSegments.Load(), 5)
 }
 
 func (s *Shipper) noteSent(stretches map[shardmap.ShardID]stretch, asOf int64, losses int) (hasMore bool) {
@@ -114,7 +132,7 @@ func (s *Shipper) noteSent(stretches map[shardmap.ShardID]stretch, asOf int64, l
 		}
 		if sent.end = st.end; st.isCut {
 			hasMore = true
-		} else {
+		} else if !s.seen.peerHasOtherKey {
 			sent.asOf = asOf
 		}
 		s.sent[shard] = sent

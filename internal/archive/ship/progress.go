@@ -3,7 +3,10 @@ package ship
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/archive"
@@ -14,9 +17,9 @@ import (
 // Progress is what a node knows the archive to hold. Between Losses, every part of it only rises, so nodes merge theirs in any order.
 // Times are in Unix milliseconds.
 type Progress struct {
-	// Timeline keeps a node from believing a peer that writes to another archive.
+	// Timeline is the node's location, a space and its timeline's folder. Nodes may spell one location differently.
 	Timeline string `json:"timeline"`
-	// Losses counts how often the archive was found to have been emptied. That voids all that was known before.
+	// Losses counts how often the archive was found to have lost objects. That voids all that was known before.
 	Losses int `json:"losses,omitempty"`
 	// SegmentTime is that of the latest segment. A node's next one is later, so readers meet a shard's entries in their order.
 	SegmentTime int64                              `json:"segment_time"`
@@ -24,7 +27,12 @@ type Progress struct {
 	// Catalog is the newest version of the catalog, and MapVersion that of its map.
 	Catalog    archive.CatalogName `json:"catalog"`
 	MapVersion uint64              `json:"map_version"`
+	// FindsCatalog says that the node's last look for the newest catalog found it. It is not merged.
+	FindsCatalog bool `json:"finds_catalog,omitempty"`
 }
+
+// folder differs between nodes that have different keys.
+func (p *Progress) folder() string { return p.Timeline[strings.LastIndexByte(p.Timeline, ' ')+1:] }
 
 // ShardProgress is zero until the archive has a checkpoint of the shard. The catalog's has only AsOf.
 type ShardProgress struct {
@@ -77,7 +85,7 @@ func (s *Shipper) Progress(wanted func(shardmap.ShardID) bool) *Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.progress
-	p.Shards = maps.Clone(p.Shards)
+	p.Shards, p.FindsCatalog = maps.Clone(p.Shards), s.seen.findsCatalog()
 	maps.DeleteFunc(p.Shards, func(shard shardmap.ShardID, _ ShardProgress) bool { return !wanted(shard) })
 	return &p
 }
@@ -87,13 +95,29 @@ func (s *Shipper) summary() Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.progress
-	p.Shards = nil
+	p.Shards, p.FindsCatalog = nil, s.seen.findsCatalog()
 	return p
 }
 
+// askPeers asks once in each peerInterval, and at every call while the node waits to hear of a catalog.
 func (s *Shipper) askPeers(ctx context.Context) error {
-	if isArchivable(s.node.Map()) {
-		s.node.AskPeers(ctx, s.merge)
+	own := s.summary()
+	if !isArchivable(s.node.Map()) || own.FindsCatalog && time.Since(s.askedAt) < peerInterval-segmentInterval/2 {
+		return nil
+	}
+	s.askedAt = time.Now()
+	var finds, hasOtherKey atomic.Bool
+	s.node.AskPeers(ctx, func(theirs *Progress) {
+		if s.merge(theirs); theirs.FindsCatalog && theirs.folder() == own.folder() {
+			finds.Store(true)
+		} else if theirs.FindsCatalog {
+			hasOtherKey.Store(true)
+		}
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.seen.peerFindsCatalog, s.seen.peerHasOtherKey = finds.Load(), hasOtherKey.Load(); s.seen.peerHasOtherKey {
+		return errors.New("a peer writes another archive, so neither has every shard; give all nodes the same --archive and --archive-key")
 	}
 	return nil
 }
@@ -102,11 +126,12 @@ func (s *Shipper) merge(theirs *Progress) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := &s.progress
-	if theirs.Timeline != p.Timeline || theirs.Losses < p.Losses {
+	if theirs.folder() != p.folder() || theirs.Losses < p.Losses {
 		return
 	}
 	if theirs.Losses > p.Losses {
 		p.Losses, p.Catalog, p.MapVersion = theirs.Losses, "", 0
+		s.seen.catalog, s.seen.lacksCatalog, s.written = "", false, nil
 		clear(p.Shards)
 		clear(s.sent)
 	}

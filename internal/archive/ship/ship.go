@@ -39,7 +39,7 @@ const (
 	inboxInterval = 50 * time.Millisecond
 	// surveyInterval is how often a node looks for a promotion, and peerInterval how often it asks its peers.
 	surveyInterval, peerInterval = time.Second, 2 * time.Second
-	verifyInterval               = 5 * time.Second
+	auditInterval                = 5 * time.Second
 )
 
 // Config sets up a Shipper.
@@ -79,23 +79,34 @@ type Shipper struct {
 	timeline archive.Timeline
 	node     Node
 	inbox    inbox
-	// mayBegin says that the last survey found the archive to be this cluster's, and begun that the timeline has a catalog.
-	mayBegin, begun atomic.Bool
-	leadsCatalog    atomic.Bool
-	bytes           prometheus.Counter
-	failures        *prometheus.CounterVec
+	// mayBegin says that the last survey found the archive to be this cluster's.
+	mayBegin       atomic.Bool
+	failedSegments atomic.Int64 // in a row
+	// backlog wakes the log's step before its next turn.
+	backlog      chan struct{}
+	leadsCatalog atomic.Bool
+	bytes        prometheus.Counter
+	failures     *prometheus.CounterVec
 
 	// Each of these belongs to one step.
-	segment        archive.Segment
-	namedCatalog   archive.CatalogName // by the last segment
-	failedSegments int                 // in a row
-	catalog        catalogState
+	segment                               archive.Segment
+	namedCatalog                          archive.CatalogName // by the last segment
+	lastUpload                            time.Duration       // of a segment
+	catalog                               catalogState
+	failedCheckpoints                     int // in a row
+	nextCheckpointAt, askedAt, verifiedAt time.Time
+	audits                                int
+	auditedSegment                        int64
 
 	mu       sync.Mutex
 	tails    []tail
 	budget   budget
 	progress Progress
 	sent     map[shardmap.ShardID]sentLog // of the shards that the node leads
+	seen     sight
+	written  []int64 // the times of the node's recent segments
+	// uncollected counts the bytes that the node's primaries have logged since the last segment was made.
+	uncollected int
 	// owedSince is the node's start, or when the cluster could first be archived.
 	owedSince int64
 }
@@ -104,7 +115,7 @@ type Shipper struct {
 func New(config Config) *Shipper {
 	s := &Shipper{
 		config: config, timeline: config.Archive.TimelineOf(config.Map), tails: make([]tail, len(config.Map.Shards)),
-		sent: map[shardmap.ShardID]sentLog{}, owedSince: time.Now().UnixMilli(),
+		sent: map[shardmap.ShardID]sentLog{}, owedSince: time.Now().UnixMilli(), backlog: make(chan struct{}, 1),
 	}
 	s.inbox.limit, s.budget.limit = config.TailBytes/4, config.TailBytes*3/4
 	s.progress = Progress{Timeline: s.timeline.String(), Shards: map[shardmap.ShardID]ShardProgress{}}
@@ -124,7 +135,12 @@ func (s *Shipper) Applied(shard shardmap.ShardID, entries []replica.Entry) {
 
 // fillTails empties the inbox. The caller holds s.mu.
 func (s *Shipper) fillTails() {
-	s.inbox.drain(func(h head, entry []byte) { s.tails[h.shard].append(h, entry, &s.budget) })
+	s.inbox.drain(func(h head, entry []byte) {
+		t := &s.tails[h.shard]
+		if t.append(h, entry, &s.budget); t.leads {
+			s.uncollected += len(entry)
+		}
+	})
 }
 
 // Run archives until the context ends.
@@ -135,23 +151,26 @@ func (s *Shipper) Run(ctx context.Context, node Node) {
 		for retry.Sleep(ctx, inboxInterval) {
 			if s.inbox.isWorthDraining() {
 				s.mu.Lock()
-				s.fillTails()
+				if s.fillTails(); s.uncollected >= segmentBytes && len(s.backlog) == 0 { // an import could fill the tails within a segmentInterval
+					s.backlog <- struct{}{}
+				}
 				s.mu.Unlock()
 			}
 		}
 	})
-	steps.Go(func() { s.repeat(ctx, "survey", surveyInterval, s.survey) })
+	steps.Go(func() { s.repeat(ctx, "survey", surveyInterval, nil, s.survey) })
 	_ = s.askPeers(ctx) // or a restarted node would archive a checkpoint of each shard that it takes back
-	steps.Go(func() { s.repeat(ctx, "peers", peerInterval, s.askPeers) })
-	steps.Go(func() { s.repeat(ctx, "catalog", segmentInterval, s.shipCatalog) })
-	steps.Go(func() { s.repeat(ctx, "log", segmentInterval, s.shipLog) })
-	steps.Go(func() { s.repeat(ctx, "checkpoint", segmentInterval, s.shipCheckpoints) })
-	steps.Go(func() { s.repeat(ctx, "verify", verifyInterval, s.verify) })
-	steps.Go(func() { s.repeat(ctx, "prune", s.config.checkpointInterval()/4, s.prune) })
+	steps.Go(func() { s.repeat(ctx, "peers", segmentInterval, nil, s.askPeers) })
+	steps.Go(func() { s.repeat(ctx, "catalog", segmentInterval, nil, s.shipCatalog) })
+	steps.Go(func() { s.repeat(ctx, "log", segmentInterval, s.backlog, s.shipLog) })
+	steps.Go(func() { s.repeat(ctx, "checkpoint", segmentInterval, nil, s.shipCheckpoints) })
+	steps.Go(func() { s.repeat(ctx, "verify", segmentInterval, nil, s.verifyCatalog) })
+	steps.Go(func() { s.repeat(ctx, "audit", auditInterval, nil, s.audit) })
+	steps.Go(func() { s.repeat(ctx, "prune", s.config.checkpointInterval()/4, nil, s.prune) })
 	steps.Wait()
 }
 
-func (s *Shipper) repeat(ctx context.Context, name string, interval time.Duration, step func(context.Context) error) {
+func (s *Shipper) repeat(ctx context.Context, name string, interval time.Duration, sooner <-chan struct{}, step func(context.Context) error) {
 	failures, warnings := s.failures.WithLabelValues(name), rate.Sometimes{Interval: time.Minute}
 	for ticks := time.Tick(interval); ; {
 		if err := step(ctx); err != nil && ctx.Err() == nil {
@@ -162,6 +181,7 @@ func (s *Shipper) repeat(ctx context.Context, name string, interval time.Duratio
 		case <-ctx.Done():
 			return
 		case <-ticks:
+		case <-sooner:
 		}
 	}
 }
@@ -178,10 +198,9 @@ func (s *Shipper) survey(ctx context.Context) error {
 	if s.node.Map().Restoring {
 		return nil
 	}
-	begun, successor, err := s.timeline.Survey(ctx)
+	_, successor, err := s.timeline.Survey(ctx)
 	if err == nil || errors.Is(err, archive.ErrForeign) {
 		s.mayBegin.Store(err == nil && successor == nil)
-		s.begun.Store(begun)
 	}
 	if successor != nil {
 		s.node.Replace(successor)
@@ -192,7 +211,7 @@ func (s *Shipper) survey(ctx context.Context) error {
 
 func (s *Shipper) prune(ctx context.Context) error {
 	horizon := time.Now().Add(-s.config.Retention) // before owes vouches for the clock
-	if !s.begun.Load() || !s.owes(shardmap.Catalog) {
+	if !s.mayWrite() || !s.owes(shardmap.Catalog) {
 		return nil
 	}
 	return s.timeline.Prune(ctx, len(s.tails), horizon.UnixMilli())

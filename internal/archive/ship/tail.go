@@ -40,10 +40,7 @@ func (t *tail) append(h head, entry []byte, b *budget) {
 	hasRoom := b.used <= b.limit/2 || t.leads && b.used <= b.limit
 	keeps := hasRoom && h.size != dropped && isReplayable(entry)
 	if !keeps || at != (codec.LogPosition{Branch: t.end.Branch, Index: t.end.Index + 1}) {
-		for _, c := range t.chunks { // a stretch may point into them, so they aren't recycled
-			b.used -= int64(len(c.entries))
-		}
-		t.chunks = nil
+		t.drop(b)
 	}
 	if t.end, t.stamp = at, h.stamp; keeps {
 		c := t.chunkFor(at.Index, len(entry))
@@ -53,12 +50,20 @@ func (t *tail) append(h head, entry []byte, b *budget) {
 	}
 }
 
+// drop doesn't recycle the chunks, since a stretch may point into them.
+func (t *tail) drop(b *budget) {
+	for _, c := range t.chunks {
+		b.used -= int64(len(c.entries))
+	}
+	t.chunks = nil
+}
+
 // isReplayable is false for the entries that restore a shard or change its rules. An archived history starts after the last of
-// those. No other kind of command shares an entry with them.
+// those. No other kind of command shares an entry with them. An entry that is too large to replay needs a checkpoint too.
 func isReplayable(entry []byte) bool {
 	r := codec.NewReader(entry)
 	kind := codec.KindOf(r.Bytes())
-	return !kind.Restores() && kind != codec.KindSetRules
+	return !kind.Restores() && kind != codec.KindSetRules && len(entry) <= archive.MaxEntryBytes
 }
 
 func (t *tail) chunkFor(index uint64, size int) *chunk {
@@ -84,6 +89,7 @@ type stretch struct {
 }
 
 // read returns about limit bytes of the entries after a position. If the tail has dropped some of those, it starts later.
+// With a limit of 0 or less, the stretch is empty, and ends before the first of those entries.
 func (t *tail) read(after codec.LogPosition, limit int) stretch {
 	s, asked := stretch{after: t.end, end: t.end, stamp: t.stamp}, after
 	if after.Branch != s.end.Branch {
@@ -93,13 +99,14 @@ func (t *tail) read(after codec.LogPosition, limit int) stretch {
 		if c.end <= after.Index {
 			continue
 		}
-		if s.isCut = s.bytes >= limit; s.isCut {
-			break
-		}
 		piece := c.entries
 		if s.pieces == nil {
 			s.after.Index = max(after.Index, c.after)
 			piece = codec.SkipStamped(piece, s.after.Index-c.after)
+			s.end = s.after
+		}
+		if s.isCut = s.bytes >= limit; s.isCut {
+			break
 		}
 		s.pieces, s.end.Index, s.bytes = append(s.pieces, piece), c.end, s.bytes+len(piece)
 	}

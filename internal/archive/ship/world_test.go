@@ -2,6 +2,7 @@ package ship
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ import (
 	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 func must[T any](value T, err error) T {
@@ -42,6 +44,10 @@ type memoryBucket struct {
 	mu      sync.Mutex
 	objects map[string][]byte
 	putAt   map[string]time.Time
+}
+
+func newMemoryBucket() *memoryBucket {
+	return &memoryBucket{objects: map[string][]byte{}, putAt: map[string]time.Time{}}
 }
 
 func (b *memoryBucket) names(folder string) []string {
@@ -119,6 +125,11 @@ type world struct {
 	nodes  []*fakeNode
 	shards []*history
 	events int
+	// elsewhere and keys have the buckets and keys of the nodes that will start with others than the world's.
+	elsewhere map[int]*memoryBucket
+	keys      map[int]archive.Key
+	// checkpointsSent counts the tries to archive one.
+	checkpointsSent int
 }
 
 // history is a shard's committed log. entries[i] has the index i+1.
@@ -140,19 +151,22 @@ type fakeNode struct {
 	stop    func()
 	applied map[int]int // by shard
 	link    link
-	puts    int
+	// bytesPerSecond limits each upload, unless it is 0.
+	bytesPerSecond int
+	puts           int
 }
 
 func newWorld(t *testing.T, seed uint64, shards int, retention time.Duration, tailBytes int64) *world {
 	s := must(schema.Parse([]byte(`{fields: {card: string}, entities: {card: {key: card, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}}}}}`)))
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), retention: retention, tailBytes: tailBytes, nodes: make([]*fakeNode, 3),
-		bucket: &memoryBucket{objects: map[string][]byte{}, putAt: map[string]time.Time{}},
-		m:      &shardmap.Map{Cluster: [16]byte{1}, Version: 1, Rules: codec.RulesV5, Schema: s, Shards: make([]shardmap.Shard, shards)},
-		codec:  codec.New(s, [16]byte{}, shards),
+		bucket: newMemoryBucket(), elsewhere: map[int]*memoryBucket{}, keys: map[int]archive.Key{},
+		m:     &shardmap.Map{Cluster: [16]byte{1}, Version: 1, Rules: codec.RulesV5, Schema: s, Shards: make([]shardmap.Shard, shards)},
+		codec: codec.New(s, [16]byte{}, shards),
 	}
 	for number, shard := range w.newShards() {
 		w.shards = append(w.shards, &history{Shard: shard, primary: number % len(w.nodes)})
+		w.m.Shards[number].Want = []shardmap.NodeID{1, 2, 3}
 		w.commit(number, codec.SetRules(codec.RulesV5))
 		w.commit(number, codec.SetSchema(s))
 	}
@@ -183,9 +197,9 @@ func (w *world) restart(number int) {
 	if old := w.nodes[number]; old != nil {
 		old.stop()
 	}
-	n := &fakeNode{memoryBucket: w.bucket, world: w, number: number, applied: map[int]int{}}
+	n := &fakeNode{memoryBucket: cmp.Or(w.elsewhere[number], w.bucket), world: w, number: number, applied: map[int]int{}}
 	n.Shipper = New(Config{
-		Archive: archive.New(n, archive.Key{}, "memory"), Retention: w.retention, Self: shardmap.NodeID(number + 1), Map: w.m,
+		Archive: archive.New(n, w.keys[number], "memory"), Retention: w.retention, Self: shardmap.NodeID(number + 1), Map: w.m,
 		TailBytes: w.tailBytes, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	w.locked(func() {
@@ -267,7 +281,11 @@ func (n *fakeNode) catchUp(shard int) {
 
 func (n *fakeNode) Put(ctx context.Context, name string, data []byte) error {
 	var state link
-	n.world.locked(func() { state, n.puts = n.link, n.puts+1 })
+	var speed int
+	n.world.locked(func() { state, speed, n.puts = n.link, n.bytesPerSecond, n.puts+1 })
+	if speed > 0 && !retry.Sleep(ctx, time.Duration(len(data))*time.Second/time.Duration(speed)) {
+		return ctx.Err()
+	}
 	switch state {
 	case works:
 		return n.memoryBucket.Put(ctx, name, data)
@@ -309,6 +327,7 @@ func (n *fakeNode) SendCheckpoint(_ context.Context, shard shardmap.ShardID, suf
 			n.world.checkpoint(int(shard))
 		}
 		saved = h.saved
+		n.world.checkpointsSent++
 	})
 	_, err := out.Write(saved)
 	return err
