@@ -276,6 +276,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A new object skips events that were removed and imported again](bugs/a-new-object-skips-events-that-come-again.md)
 - [A new primary stops counting an event whose retry has the next schema](bugs/a-refused-retry-uncounts-its-event.md)
 - [A new primary's flag ends before earlier attempts are back](bugs/burst-flag-ends-too-early.md)
+- [A node drops log once it has over 8 MiB to archive](bugs/a-backlog-over-one-segment-is-dropped.md)
 - [A node that a test had paused still answered](bugs/a-paused-node-still-answers.md)
 - [A node that dies takes the attempts that only it had counted along](bugs/a-node-takes-its-unknown-attempts-along.md)
 - [A node that is cut off answers HTTP checks with no flag](bugs/a-cut-off-node-answers-unflagged.md)
@@ -400,6 +401,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [All streams shared one "forgotten" time](bugs/streams-share-one-forgotten-time.md)
 - [An `until` past `keep` gives no items, or saves a refused check's event](bugs/until-past-keep.md)
 - [An archive can't be restored or followed across a change of the rules](bugs/an-archive-does-not-survive-a-change-of-rules.md)
+- [An archive can't be restored, while the status calls it current](bugs/an-unrestorable-archive-looks-current.md)
 - [An empty batch kept a Python or Java client from ever following a restore](bugs/an-empty-batch-bars-a-restore.md)
 - [An empty member gets the size of the whole set](bugs/an-empty-member-counts-the-set.md)
 - [An empty node follows one that was given up](bugs/an-empty-node-follows-one-that-was-given-up.md)
@@ -522,6 +524,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The advised repair leaves a first sighting flagged, and advises nothing more](bugs/the-advised-repair-leaves-a-revived-first-sighting-flagged.md)
 - [The advised repair of a broken run advises itself](bugs/an-advised-repair-of-a-broken-run-advises-itself.md)
 - [The advised repairs of first sightings go in circles](bugs/advised-repairs-of-first-sightings-go-in-circles.md)
+- [The archive's timeouts ignore progress, and an outage rewrites checkpoints](bugs/archive-timeouts-ignore-progress.md)
 - [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
 - [The import of late records doesn't always end their flag](bugs/an-import-leaves-late-records-flagged.md)
 - [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
@@ -544,6 +547,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)
 - [Two refusals contradict each other for a Parquet ID with a binary part](bugs/two-refusals-contradict-for-a-parquet-id.md)
 - [Two restores at once leave shards half loaded](bugs/two-restores-leave-shards-half-loaded.md)
+- [Two runs of one backup both succeed, and it can't be restored](bugs/two-backups-ruin-each-other.md)
 - [Two wrong clocks among five nodes expired whole shards](bugs/two-wrong-clocks.md)
 - [Valid checks fail at a schema change while a node or a zone is silent](bugs/checks-fail-at-a-schema-change-beside-a-silent-node.md)
 - [Valid events are rejected under a schema that nobody has confirmed](bugs/unconfirmed-schema-rejects-events.md)

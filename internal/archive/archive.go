@@ -203,3 +203,14 @@ func (a *Archive) namesAfter(ctx context.Context, folder, after string) (names [
 		}
 	}
 }
+
+func (a *Archive) delete(ctx context.Context, names []string) error {
+	for page := range slices.Chunk(names, bucket.PageSize) {
+		request, cancel := context.WithTimeout(ctx, a.timeout)
+		err := a.bucket.Delete(request, page)
+		if cancel(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

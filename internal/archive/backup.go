@@ -3,13 +3,8 @@ package archive
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math"
-	"path"
-	"slices"
-	"strings"
 
 	"github.com/latelydb/lately/internal/archive/bucket"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -40,41 +35,6 @@ func (t Timeline) isBackup() bool { return t.Lineage == backupLineage }
 func (a *Archive) HoldsBackup(ctx context.Context) (bool, error) {
 	timelines, err := a.Timelines(ctx)
 	return len(timelines) == 1 && timelines[0].isBackup(), err
-}
-
-// BeginBackup fails unless the archive is empty, or holds only an unfinished backup, which it deletes. It ignores the objects that
-// match a pattern.
-func (a *Archive) BeginBackup(ctx context.Context, ignored string) error {
-	if _, err := a.fetch(ctx, BackupManifest); err == nil {
-		return fmt.Errorf("%v already holds a backup: name a new location", a)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	timelines, err := a.Timelines(ctx)
-	if err != nil {
-		return err
-	}
-	unfinished := slices.DeleteFunc(timelines, func(t Timeline) bool { return !t.isBackup() })
-	request, cancel := context.WithTimeout(ctx, a.timeout)
-	defer cancel()
-	objects, _, err := a.bucket.List(request, "", "")
-	for _, o := range objects {
-		if isIgnored, _ := path.Match(ignored, o.Name); !isIgnored && (len(unfinished) == 0 || !strings.HasPrefix(o.Name, unfinished[0].folder())) {
-			return fmt.Errorf("%v is not empty: name a new location", a)
-		}
-	}
-	if err != nil || len(unfinished) == 0 {
-		return err
-	}
-	return unfinished[0].delete(ctx)
-}
-
-// FinishBackup writes the manifest. Without a key it stays plain text, for operators and their scripts.
-func (a *Archive) FinishBackup(ctx context.Context, manifest []byte) error {
-	if a.isKeyless() {
-		return a.bucket.Put(ctx, BackupManifest, manifest)
-	}
-	return a.put(ctx, BackupManifest, manifest)
 }
 
 // ReadBackup reads the manifest, or fails with fs.ErrNotExist.

@@ -118,10 +118,7 @@ func (a *Archive) deleteBefore(ctx context.Context, folder, bound string, spared
 				names = append(names, o.Name)
 			}
 		}
-		request, cancel := context.WithTimeout(ctx, a.timeout)
-		err = a.bucket.Delete(request, names)
-		cancel()
-		if err != nil || !more {
+		if err := a.delete(ctx, names); err != nil || !more {
 			return err
 		}
 	}

@@ -43,7 +43,8 @@ func Create(ctx context.Context, cluster *admin.Client, to Location, progress *P
 	if err != nil {
 		return nil, err
 	}
-	if err := to.Archive.BeginBackup(ctx, shardFiles); err != nil {
+	run, err := to.Archive.BeginBackup(ctx, m.Cluster, shardFiles)
+	if err != nil {
 		return nil, err
 	}
 	if !to.needsShardFiles(clusterMap.Rules) {
@@ -87,7 +88,7 @@ func Create(ctx context.Context, cluster *admin.Client, to Location, progress *P
 		m.Jobs = append(m.Jobs, mark)
 	}
 	m.Finished, m.Bytes = time.Now().UTC(), progress.Bytes.Load()
-	return m, writeManifest(ctx, to, m)
+	return m, writeManifest(ctx, run, m)
 }
 
 func listJobs(ctx context.Context, cluster *admin.Client) (jobs []admin.Job, err error) {

@@ -83,7 +83,7 @@ func readManifest(ctx context.Context, from Location) (*Manifest, error) {
 	return &m, nil
 }
 
-func writeManifest(ctx context.Context, to Location, m *Manifest) error {
+func writeManifest(ctx context.Context, run archive.BackupRun, m *Manifest) error {
 	text, err := json.Marshal(m)
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func writeManifest(ctx context.Context, to Location, m *Manifest) error {
 	if err != nil {
 		return err
 	}
-	return to.Archive.FinishBackup(ctx, append(text, '\n'))
+	return run.Finish(ctx, append(text, '\n'))
 }
 
 // envelope guards the manifest, since one wrong digit of the secret would make every key look new.

@@ -33,6 +33,13 @@ func writeShard(t *testing.T, dir string, m *Manifest, shard int, page string) [
 	return stream.Bytes()
 }
 
+func replaceManifest(t *testing.T, dir string, m *Manifest) {
+	must(t, os.RemoveAll(filepath.Join(dir, archive.BackupManifest)))
+	run, err := Dir(dir).Archive.BeginBackup(t.Context(), m.Cluster, shardFiles)
+	must(t, err)
+	must(t, writeManifest(t.Context(), run, m))
+}
+
 func writeSample(t *testing.T, format codec.Rules) string {
 	s, err := schema.Parse(examples.Tallowmere)
 	must(t, err)
@@ -41,7 +48,7 @@ func writeSample(t *testing.T, format codec.Rules) string {
 		data := writeShard(t, dir, m, shard, "a page")
 		m.Bytes, m.ShardSHA256 = m.Bytes+int64(len(data)), append(m.ShardSHA256, fmt.Sprintf("%x", sha256.Sum256(data)))
 	}
-	must(t, writeManifest(t.Context(), Dir(dir), m))
+	replaceManifest(t, dir, m)
 	return dir
 }
 
@@ -81,7 +88,7 @@ func TestCheckRefusesAnotherBackupsShard(t *testing.T) {
 			must(t, err)
 			if isOld {
 				m.ShardSHA256, page = nil, "a longer page"
-				must(t, writeManifest(t.Context(), Dir(dir), m))
+				replaceManifest(t, dir, m)
 			}
 			_, err = Check(t.Context(), Dir(dir), new(Progress))
 			must(t, err)
