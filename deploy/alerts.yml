@@ -258,10 +258,15 @@ groups:
         annotations:
           summary: "The stream {{ $labels.stream }} is {{ $value | humanizeDuration }} behind, so answers lack its newest events, and are incomplete. Check its consumers."
       - alert: LatelyStreamLacksValue
-        expr: min by (job, stream, field) (lately_stream_lack_timestamp_seconds)
+        expr: min by (job, stream, field) (lately_stream_lack_timestamp_seconds{field!~"ambiguous .*"})
         labels: {severity: page}
         annotations:
           summary: "Records of the stream {{ $labels.stream }} lack {{ $labels.field }}, so the objects that need it are incomplete from {{ $value | humanizeTimestamp }}. If it is optional, give the consumers --absent {{ $labels.field }}. If it was renamed, give --rename, and then repair."
+      - alert: LatelyStreamIsAmbiguous
+        expr: min by (job, stream, field) (lately_stream_lack_timestamp_seconds{field=~"ambiguous .*"})
+        labels: {severity: page}
+        annotations:
+          summary: "Records of the stream {{ $labels.stream }} have an {{ $labels.field }}, so the objects that depend on it are incomplete from {{ $value | humanizeTimestamp }}. The consumers' log names the flag that settles it, after 'records are ambiguous'."
       - alert: LatelyDeadLetters
         expr: sum by (job) (rate(lately_consumer_dead_letters_total[5m])) / sum by (job) (rate(lately_consumer_records_total[5m])) > 0.001
         for: 5m

@@ -169,6 +169,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [The baseline](baseline.md) | Which version are later ones measured against? |
 | [What the contracts deleted](what-the-contracts-deleted.md) | Why did simpler contracts leave the source larger? |
 | [Cases that the contracts changed](cases-that-the-contracts-changed.md) | Did a fixed bug come back, and which test stands for each changed case? |
+| [A record with two readings is reported like one that lacks a value](ambiguous-records.md) | Why this design? |
 
 ## Bugs
 
@@ -193,8 +194,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Fixed
 
 - [A 32-bit Parquet column with 33-bit deltas is read as other numbers](bugs/parquet-deltas-of-33-bits-are-misread.md)
+- [A JSON null in a header or a key becomes the key `null`](bugs/a-json-null-header-is-a-key.md)
+- [A NaN in Parquet is a missing amount](bugs/a-nan-in-parquet-is-a-missing-amount.md)
 - [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
 - [A Parquet file loses a field if the column under another name begins with nulls](bugs/parquet-misses-a-renamed-column-that-begins-with-nulls.md)
+- [A Protobuf record of defaults is skipped as a tombstone](bugs/an-empty-protobuf-record-is-skipped.md)
 - [A `--disjoint` import counts twice after the catalog is recovered](bugs/a-disjoint-import-counts-twice-after-a-recovery.md)
 - [A `--disjoint` import that a recovery has lost in part is called imported](bugs/a-lost-disjoint-import-is-called-imported.md)
 - [A `--disjoint` import that a repair has stopped counts twice when it is run again](bugs/a-disjoint-import-counts-twice-after-a-repair.md)
@@ -261,6 +265,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
 - [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
+- [A late resend hides a rename from a stream without dead letters](bugs/a-late-resend-hides-a-rename.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
 - [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
@@ -297,10 +302,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
 - [A quiet socket keeps dead senders on the rosters](bugs/a-quiet-socket-keeps-dead-senders.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
+- [A record is read as another message, or with another context's schema](bugs/a-record-is-read-with-another-schema.md)
+- [A record is read with an older version of an imported schema](bugs/an-older-import-hides-a-field.md)
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A recovery waits for the lost nodes' clocks](bugs/a-recovery-waits-for-the-lost-nodes-clocks.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
+- [A rename goes unnoticed beside a `oneof`, an envelope, a mark or its old name](bugs/another-column-stands-in-for-a-renamed-one.md)
 - [A rename goes unnoticed for a mapped column or a name of two letters](bugs/some-renames-look-like-nothing.md)
 - [A renamed field is missed for a multiple of 10,000 records](bugs/a-rename-is-missed-past-its-bound.md)
 - [A renamed key, or a renamed field of a sequence, leaves answers complete](bugs/a-rename-leaves-some-objects-complete.md)
@@ -326,6 +334,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
 - [A replay lists a reduction that has all its rows as incomplete](bugs/replay-lists-a-settled-reduction.md)
 - [A request's body with a null `timeout_ms` can't be imported](bugs/a-request-with-a-null-timeout-is-no-file.md)
+- [A resend counts twice if the time is `kafka:timestamp`](bugs/a-records-timestamp-doubles-a-resend.md)
 - [A resent check that also has `exclude_event` counts too few](bugs/a-resent-check-with-exclude-event-counts-too-few.md)
 - [A reset in the middle of a body crashes a gateway](bugs/a-reset-in-a-body-crashes-a-gateway.md)
 - [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
@@ -430,6 +439,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An ordinary event with `"op": "m"` is skipped as a marker, and answers are complete](bugs/an-ordinary-op-m-is-skipped-as-a-marker.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
 - [An update counts if its `__op` header comes with a schema](bugs/a-header-with-its-schema-hides-an-update.md)
+- [An update of a row counts again, or its change is dropped](bugs/an-update-counts-again-or-is-dropped.md)
 - [An update that lacks a part of its ID is skipped with no flag](bugs/an-update-that-lacks-a-part-of-its-id-is-skipped.md)
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
 - [Answers stayed unsent when two clients' datagrams were mixed](bugs/interleaved-datagrams-strand-answers.md)
@@ -495,6 +505,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Ordinary events with `op`, `source` and `before` were refused as change records](bugs/audit-events-are-taken-for-change-records.md)
 - [Overlapping erasures of one key drop later events from other entities](bugs/overlapping-erasures-drop-later-events.md)
 - [Parquet text of fixed length is refused as bytes](bugs/parquet-text-of-fixed-length-is-refused.md)
+- [Protobuf records without a numeric key count for the key 0](bugs/unset-protobuf-keys-count-for-zero.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
@@ -520,6 +531,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Streams closed a restore's gap without proof](bugs/a-restores-gap-closes-without-proof.md)
 - [The Go client saves a string that is not UTF-8, which no other path can name](bugs/go-client-saves-text-that-is-not-utf-8.md)
 - [The Python and Java clients shared their calls between a cluster and its restore](bugs/python-client-uses-a-test-of-a-backup.md)
+- [The `--absent` for logins hides a rename in payments](bugs/absent-for-logins-excuses-payments.md)
 - [The `--absent` that a refusal asks for turns off the watch for a rename](bugs/absent-turns-off-the-watch-for-a-rename.md)
 - [The advised repair leaves a first sighting flagged, and advises nothing more](bugs/the-advised-repair-leaves-a-revived-first-sighting-flagged.md)
 - [The advised repair of a broken run advises itself](bugs/an-advised-repair-of-a-broken-run-advises-itself.md)

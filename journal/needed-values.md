@@ -1,5 +1,7 @@
 # A record is judged by the values that it needs
 
+[A later decision](ambiguous-records.md) replaced what this says of files that have both names, and of updates without the row before.
+
 ## The problem
 
 Eight open bugs were of streams and files, and six of them gave wrong answers with no flag. Their files show why each fix had left a rest: a renamed field and an optional one are the same bytes.

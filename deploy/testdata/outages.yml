@@ -56,6 +56,18 @@ tests:
           - exp_labels: {job: lately, stream: payments, field: amount, severity: page}
             exp_annotations: {summary: "Records of the stream payments lack amount, so the objects that need it are incomplete from 1970-01-01 00:04:00 +0000 UTC. If it is optional, give the consumers --absent amount. If it was renamed, give --rename, and then repair."}
 
+  - name: an ambiguity has its own page
+    interval: 1m
+    input_series:
+      - {series: 'lately_stream_lack_timestamp_seconds{job="lately", instance="n1", stream="payments", field="ambiguous time"}', values: _x4 240x5}
+    alert_rule_test:
+      - {alertname: LatelyStreamLacksValue, eval_time: 6m, exp_alerts: []}
+      - alertname: LatelyStreamIsAmbiguous
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: lately, stream: payments, field: ambiguous time, severity: page}
+            exp_annotations: {summary: "Records of the stream payments have an ambiguous time, so the objects that depend on it are incomplete from 1970-01-01 00:04:00 +0000 UTC. The consumers' log names the flag that settles it, after 'records are ambiguous'."}
+
   - name: one burst of late records warns, however busy the topic
     interval: 1m
     input_series:

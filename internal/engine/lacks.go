@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/varint"
@@ -28,7 +29,7 @@ func (st *onceState) noteLacks(c *codec.StreamLacks) codec.Outcome {
 		return codec.Overtaken
 	}
 	st.lacks = slices.DeleteFunc(st.lacks, func(l lack) bool {
-		return !st.lackMatters(&l) || l.stream == c.Stream && !l.isOfTime() && slices.Contains(c.Explained, l.Value)
+		return !st.lackMatters(&l) || l.stream == c.Stream && !l.isOfTime() && st.explains(c, l.Value)
 	})
 	for _, noted := range c.Noted {
 		if noted.To = min(noted.To, st.stamp+maxLateness); !noted.Empty() {
@@ -36,6 +37,13 @@ func (st *onceState) noteLacks(c *codec.StreamLacks) codec.Outcome {
 		}
 	}
 	return codec.Saved
+}
+
+// explains reports whether a command ends the notes of a value. From RulesV6 on, a field's name also ends those of each kind
+// of record, as card_id does card_id:type=login.
+func (st *onceState) explains(c *codec.StreamLacks, value codec.NeededValue) bool {
+	field, _, _ := strings.Cut(value.Name, ":")
+	return slices.Contains(c.Explained, value) || st.rules >= codec.RulesV6 && slices.Contains(c.Explained, codec.NeededValue{Name: field, Source: value.Source})
 }
 
 // addLack widens an object's note to span all its lacks, so that the order in which consumers report them changes nothing.

@@ -1,93 +1,127 @@
 package ingest
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/latelydb/lately/internal/schema"
 )
 
-// A file is seen whole, so most of its lacks need no explaining. It is ambiguous only if rows that lack a needed value have
-// an undeclared column which no row with that value has, since that column may be the value under another name.
+// Some records have two readings, and only the user knows which is right. Until the mapping says so, such a record refuses a
+// file or a new stream. An established stream goes on with one reading, and reports the objects that depend on the choice as it
+// reports those that lack a value. A setting that confirms that reading ends their flag.
 
-// columnUse says in which valid rows an undeclared column has had a value.
-type columnUse struct {
-	beside  valueSet // what some of those rows had
-	instead valueSet // what some of them lacked
+// ambiguousPrefix begins the name of each ambiguity. The alerts tell ambiguities from lacked values by it.
+const ambiguousPrefix = "ambiguous "
+
+// ambiguity is one way in which a record can have two readings.
+type ambiguity struct {
+	kind ambiguityKind
+	slot int // of the value in doubt, or noSlot if it is in doubt whether the record is a new event
 }
 
-// findRowLacks is findLacks for a file. A replay makes a row of every event, so the ID and the mark are needed even if no object is fed.
-func (w *worker) findRowLacks(row schema.Row) {
-	w.findLacks(row, w.hasColumn)
-	need := func(value int) {
-		if w.unexplained.has(value) {
-			w.lacks = append(w.lacks, Lack{Value: w.plan.values[value], index: value})
+type ambiguityKind uint8
+
+const (
+	unknownEarlierID ambiguityKind = iota // an update may have left its row's ID as it was; it is read as an event
+	changedValue                          // an update keeps its ID, and changes a value that objects use; it is skipped
+	implicitZero                          // Protobuf's 0 may be an unset key, member or ID; it is read as 0
+	sendTime                              // the time is the record's timestamp, so it may be a resend; it is read as a new event
+)
+
+// valueOf returns the name under which shards keep an ambiguity. It must never change.
+func (p *plan) valueOf(a ambiguity) Value {
+	switch a.kind {
+	case unknownEarlierID:
+		return Value{Name: ambiguousPrefix + "update"}
+	case changedValue:
+		return Value{Name: ambiguousPrefix + "update of " + p.slots[a.slot].name}
+	case implicitZero:
+		return Value{Name: ambiguousPrefix + "zero in " + p.slots[a.slot].name}
+	default:
+		return Value{Name: ambiguousPrefix + "time"}
+	}
+}
+
+// isConfirmed reports whether the mapping confirms the reading that a stream goes on with.
+func (p *plan) isConfirmed(a ambiguity) bool {
+	switch a.kind {
+	case unknownEarlierID:
+		return slices.Contains(p.Absent, earlierRow)
+	case changedValue:
+		return p.slots[a.slot].ignoresUpdates
+	case implicitZero:
+		return p.slots[a.slot].verbatim && !p.slots[a.slot].zeroIsNull
+	default:
+		return slices.Contains(p.Verbatim, "time")
+	}
+}
+
+// confirmed lists the ambiguities that the mapping settles.
+func (p *plan) confirmed() (values []Value) {
+	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}}
+	for slot := range p.markValue() {
+		all = append(all, ambiguity{changedValue, slot}, ambiguity{implicitZero, slot})
+	}
+	for _, a := range all {
+		if p.isConfirmed(a) {
+			values = append(values, p.valueOf(a))
 		}
 	}
-	for i := len(w.schema.Fields); i <= w.markValue(); i++ {
-		need(i)
+	return values
+}
+
+// raisedAmbiguity is an ambiguity of the current record.
+type raisedAmbiguity struct {
+	ambiguity
+	column string // the one that has caused it, if any has
+}
+
+// raise notes that the current record is ambiguous, unless the mapping has settled that.
+func (b *builder) raise(kind ambiguityKind, slot int, column string) {
+	if a := (ambiguity{kind, slot}); !b.isConfirmed(a) {
+		b.raised = append(b.raised, raisedAmbiguity{a, column})
 	}
-	if w.AlsoNeeded != nil {
-		for _, field := range w.AlsoNeeded(row) {
-			if i := w.slotOf(field); i != noSlot && w.slots[i].isUsed {
-				need(i)
+}
+
+// explain names both readings, and the setting for each.
+func (p *plan) explain(a raisedAmbiguity) string {
+	switch {
+	case a.kind == unknownEarlierID && a.column != "":
+		return fmt.Sprintf("an update changes no part of its ID in the row, and the record doesn't say what %s was before, so the event may count twice. "+
+			"If that column is the same in all of a row's changes, as a tenant is, give --constant %[1]s. If every update is an event, give --absent %s", argument(a.column), earlierRow)
+	case a.kind == unknownEarlierID:
+		return "an update doesn't have the row before it, so it may repeat an event that counts already. Have the connector send that row, as with REPLICA IDENTITY FULL in PostgreSQL. " +
+			"If every update is an event, put its place in the log into the ID, as --id-from after.id,source.lsn, or give --absent " + earlierRow + " if each one changes the ID already"
+	case a.kind == changedValue:
+		return fmt.Sprintf("an update keeps its ID, so it is no event, but it may change %s, which objects use. If each new value is an event, add %s to --id-from. "+
+			"If only the first value counts, give --ignore %s", p.slots[a.slot].name, argument(a.column), argument(earlierColumn(a.column)))
+	case a.kind == implicitZero:
+		return fmt.Sprintf("%s is 0, which Protobuf also gives for an unset field, so all events without one would share it. "+
+			"If 0 means none, give --zero-is-null %s. If it is a value, give --verbatim %[2]s", argument(a.column), p.slots[a.slot].name)
+	}
+	return TimestampColumn + " is when the record was sent, so an event that its producer sends again would count twice. Take the time from the value or a header. " +
+		"If a resend keeps its timestamp, or the record has no other time, --verbatim time accepts this one"
+}
+
+// appendAmbiguous appends a Lack for each object whose state depends on how the current record is read.
+func (b *builder) appendAmbiguous(lacks []Lack, row schema.Row) []Lack {
+	isInDoubt := func(slot int) bool {
+		return slices.ContainsFunc(b.raised, func(a raisedAmbiguity) bool { return a.slot == slot })
+	}
+	for _, a := range b.raised {
+		lack := Lack{Value: b.valueOf(a.ambiguity), Ambiguity: b.explain(a)}
+		for i := range b.objects {
+			if o := &b.objects[i]; (a.slot == noSlot || o.needs.has(a.slot) || slices.Contains(o.shown, a.slot)) && o.mayTake(row, isInDoubt) {
+				lack.Entity, lack.Object = o.entity, o.id
+				lacks = append(lacks, lack)
 			}
 		}
 	}
-}
-
-// standIns lists the undeclared columns that may be a value under another name.
-func (s *survey) standIns(value int) []string {
-	return slices.DeleteFunc(slices.Clone(s.ignored), func(name string) bool {
-		use := s.uses[name]
-		return !use.instead.has(value) || use.beside.has(value) && name != furtherColumns
-	})
-}
-
-// checkAmbiguity refuses an ambiguous file. isDecided reports whether further rows can no longer explain a value's lack.
-func (s *survey) checkAmbiguity(p *plan, isDecided func(value int) bool) error {
-	isAmbiguous := false
-	for i, rows := range s.lacking {
-		isAmbiguous = isAmbiguous || rows > 0 && isDecided(i) && len(s.standIns(i)) > 0
-	}
-	if !isAmbiguous {
-		return nil
-	}
-	var names, columns, renames []string
-	otherCures := ""
-	for i, value := range p.values {
-		standIns := s.standIns(i)
-		if len(standIns) == 0 {
-			continue
-		}
-		names, columns = append(names, value.Name), append(columns, standIns...)
-		switch likeliest := slices.IndexFunc(standIns, func(column string) bool { return resembles(column, value.Name) }); {
-		case i == p.markValue():
-			otherCures += ". If one marks the kind of a change, name it " + ChangeMark + ", with the values c, u, d and r"
-		case i >= len(p.schema.Fields):
-			otherCures += fmt.Sprintf(". If a part of the ID has two names, give both, as --id-from %s. That changes every ID, so rows that were loaded before need a repair: "+
-				"an import with --disjoint would count them twice", argument(strings.Join(p.IDFrom, ",")+","+standIns[max(likeliest, 0)]))
-		case likeliest >= 0:
-			renames = append(renames, flagToRead(standIns[likeliest], &p.slots[i]))
+	for _, doubt := range b.schemaDoubts { // any value may be another, so none rules an object out
+		for _, o := range b.objects {
+			lacks = append(lacks, Lack{Value: doubt.reading, Entity: o.entity, Object: o.id, Ambiguity: doubt.explanation})
 		}
 	}
-	columns = slices.DeleteFunc(slices.Clone(s.ignored), func(name string) bool { return !slices.Contains(columns, name) })
-	if len(renames) == 0 {
-		renames = []string{fmt.Sprintf("--rename %s, or --flatten %s if it is inside that column", argument(columns[0]+"=FIELD"), argument(columns[0]))}
-	}
-	return errors.New("found no column for " + strings.Join(names, ", ") + " in rows that need one, but would ignore " + quoteAll(columns) + ", which only such rows have" +
-		". If a field is there under another name, say which, as " + strings.Join(slices.Compact(renames), " ") + otherCures +
-		". If not, give " + absentFlag(names))
+	return lacks
 }
-
-// flagToRead returns the flag that reads a field from a column.
-func flagToRead(column string, s *slot) string {
-	if dot := strings.LastIndexByte(column, '.'); dot > 0 && len(s.columns) == 0 && fold(column[dot+1:]) == fold(s.name) {
-		return "--flatten " + argument(column[:dot])
-	}
-	return "--rename " + argument(column+"="+s.name)
-}
-
-func absentFlag(names []string) string { return "--absent " + argument(strings.Join(names, ",")) }

@@ -51,7 +51,7 @@ func TestAvroThroughARegistry(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	registry := NewRegistry(client)
+	registry := NewRegistry(client, "")
 	s := parseSchema(t, []byte("fields: {card_id: string, amount: decimal(2), score: float}\n"+
 		"entities: {card: {key: card_id, objects: {spend: {counter: {sum: amount}, keep: 1h, bucket: 1m}}}}"))
 	read := func(record []byte, zone string) (string, error) {
@@ -115,7 +115,7 @@ func readAvro(t *testing.T, field, avroType, value string) (string, error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	record, err := NewRegistry(client).Read(t.Context(), "payments-value", []byte("\x00\x00\x00\x00\x01\x02p"+varint(1799150400000)+"\x02a"+value), nil)
+	record, err := NewRegistry(client, "").Read(t.Context(), "payments-value", []byte("\x00\x00\x00\x00\x01\x02p"+varint(1799150400000)+"\x02a"+value), nil)
 	if err != nil {
 		return "", err
 	}

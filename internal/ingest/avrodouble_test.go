@@ -28,7 +28,7 @@ func TestAFloatFieldTakesAnyAvroDouble(t *testing.T) {
 	}
 	for _, amount := range []float64{1.2345678901234567e15, 1.2345678901234567e18, -1.2345678901234567e18, 1.2345678901234567e19, math.MaxFloat64} {
 		encoded := binary.LittleEndian.AppendUint64([]byte("\x00\x00\x00\x00\x01\x02p"+varint(1799150400000)+"\x02c"), math.Float64bits(amount))
-		record, err := NewRegistry(client).Read(t.Context(), "payments-value", encoded, nil)
+		record, err := NewRegistry(client, "").Read(t.Context(), "payments-value", encoded, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -32,6 +32,11 @@ func (b *builder) isBesideRow(c *column) bool {
 	return c.besideRow != "" && (c.besideRow != "before" || b.change != Delete)
 }
 
+// standsInForRow reports whether a column beside the current record's row has filled a field only because their names fit.
+func (b *builder) standsInForRow(slot int, c *column) bool {
+	return b.change != NoChange && b.isBesideRow(c) && b.slots[slot].field != nil && len(b.slots[slot].columns) == 0
+}
+
 // isConnectors reports whether a column of the current change record, with these clues, is known to be no column of its row.
 func (b *builder) isConnectors(c *column, clues []clue) bool {
 	return b.isBesideRow(c) || slices.ContainsFunc(clues, func(c clue) bool { return !c.leads }) && !b.envelope.isInRow(c.name)
@@ -47,7 +52,7 @@ func (j *jsonWalker) checkRecord(headers Headers) error {
 		node.isConnectors = j.isConnectors(&node.column, node.clues)
 	}
 	for i, source := range j.sources {
-		if s := &j.slots[i]; source.null != nil && j.isBesideRow(&source.node.column) && s.field != nil && len(s.columns) == 0 {
+		if source.node != nil && j.standsInForRow(i, &source.node.column) {
 			j.sources[i], j.inputs[i] = jsonSource{node: source.null}, input{}
 		}
 	}

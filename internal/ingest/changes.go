@@ -34,9 +34,9 @@ var rowKinds = []Change{Insert, Update, Delete, Snapshot}
 type NoEventError struct {
 	Change  Change
 	keepsID bool
-	// LacksID says that it is an update whose ID may have changed in a part that it lacks. Decode has then returned the
-	// event too, and Lacks applies.
-	LacksID bool
+	// InDoubt says that it is an update which may matter after all: it lacks a part of its ID, or changes a value that objects
+	// use. Decode has then returned the event too, and Lacks applies.
+	InDoubt bool
 }
 
 func (e NoEventError) Error() string {
@@ -347,6 +347,10 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 		e, change = recogniseRespelt(b.clues)
 	}
 	b.envelope, b.change, b.idChange = e, change, idDiffers
+	b.raised = b.raised[:0]
+	if slices.ContainsFunc(b.timeSlots, func(slot int) bool { return columnOf(slot) == TimestampColumn }) {
+		b.raise(sendTime, noSlot, TimestampColumn)
+	}
 	// An insert that has only __deleted passes for an ordinary event.
 	b.isMarked = change != NoChange || slices.ContainsFunc(b.clues, func(c clue) bool { return c.key == "__deleted" && c.value != api.CompositeValue() })
 	if b.isMarked {

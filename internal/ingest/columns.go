@@ -45,7 +45,7 @@ func resolveColumns(p *plan, names []string) *columns {
 		}
 	}
 	for i := range p.values {
-		if p.expected.has(i) && (i >= len(p.schema.Fields) || p.slots[i].isUsed && c.source[i] == noColumn) {
+		if p.expected.has(i) && (i >= len(p.schema.Fields) || p.slots[i].isUsed && (c.source[i] == noColumn || c.all[c.source[i]].besideRow != "")) {
 			c.watched = c.ignored
 		}
 	}
@@ -75,12 +75,18 @@ func (c *columns) checkChange(w *worker, valueOf func(column int) api.Value) err
 			}
 		}
 	}
-	return w.checkChange(Headers{}, func(slot int) string {
+	err := w.checkChange(Headers{}, func(slot int) string {
 		if c.source[slot] == noColumn {
 			return ""
 		}
 		return c.all[c.source[slot]].name
 	})
+	for slot, column := range c.source {
+		if column != noColumn && w.standsInForRow(slot, &c.all[column]) {
+			w.inputs[slot] = input{}
+		}
+	}
+	return err
 }
 
 func (c *columns) hasAll(slots []int) bool {

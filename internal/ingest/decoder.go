@@ -36,6 +36,7 @@ func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
 // Decode returns the record's event, which is valid for the schema. Its strings are parts of record, and its Fields
 // are appended to fields. After an error the event has the record's time, if that can be read.
 func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
+	d.json.schemaDoubts = nil
 	return d.decode(record, Headers{}, nil, fields)
 }
 
@@ -52,16 +53,18 @@ func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []
 		return api.Event{}, err
 	}
 	d.restoreFloats(marks)
+	d.raiseZeros(marks)
 	var event api.Event
 	err := d.json.build(&event, fields, d.values)
 	if err == nil && d.json.idChange == idSeemsToStay {
-		err = NoEventError{Change: Update, keepsID: true, LacksID: true}
+		err = NoEventError{Change: Update, keepsID: true, InDoubt: true}
 	}
 	return event, cmp.Or(d.json.findDoubt(), err)
 }
 
 // DecodeRecord is Decode for a record that may have come from Avro.
 func (d *Decoder) DecodeRecord(record Record, fields []api.Field) (api.Event, error) {
+	d.json.schemaDoubts = record.doubts
 	event, err := d.decode(string(record.JSON), record.Headers, record.marks, fields)
 	if _, isNoEvent := errors.AsType[NoEventError](err); isNoEvent {
 		return event, err
@@ -90,6 +93,17 @@ func (d *Decoder) restoreFloats(marks []mark) {
 			}
 			if f, err := strconv.ParseFloat(d.json.inputs[i].String(), 64); err == nil {
 				d.json.inputs[i].Value = api.FloatValue(f)
+			}
+		}
+	}
+}
+
+// raiseZeros finds the keys, members and IDs that may be unset. One of several parts of an ID tells events apart either way.
+func (d *Decoder) raiseZeros(marks []mark) {
+	for _, m := range marks {
+		for i := range d.json.markValue() {
+			if s := &d.json.slots[i]; m.kind == unsetOrZero && s.isCompared && s.part == "" && !s.zeroIsNull && d.json.columnOf(i) == m.path {
+				d.json.raise(implicitZero, i, m.path)
 			}
 		}
 	}

@@ -35,15 +35,17 @@ const (
 // builder makes events of the inputs in a plan's slots. It is for one goroutine.
 type builder struct {
 	*plan
-	inputs      []input
-	clues       []clue   // of the current record
-	change      Change   // likewise
-	envelope    envelope // likewise
-	isMarked    bool     // likewise: a connector has said what kind of change it is
-	idChange    idChange // likewise, if it is an update
-	present     valueSet // likewise, after findLacks
-	unexplained valueSet // likewise: those that are expected and not present
-	lacks       []Lack   // likewise
+	inputs       []input
+	clues        []clue            // of the current record
+	change       Change            // likewise
+	envelope     envelope          // likewise
+	isMarked     bool              // likewise: a connector has said what kind of change it is
+	idChange     idChange          // likewise, if it is an update
+	schemaDoubts []*schemaDoubt    // likewise
+	raised       []raisedAmbiguity // likewise
+	unexplained  valueSet          // likewise, after findLacks: the values that are expected and not present
+	lacks        []Lack            // likewise
+	ambiguous    []Lack            // likewise: the objects that depend on what is raised
 	// earlierHolders has the laterHolder of each such column that the current record gives in the row before.
 	earlierHolders []string
 	// namesOwnColumns says that records name their own columns, so that one which Maxwell's old leaves out is known to be unchanged.
@@ -54,7 +56,7 @@ type builder struct {
 }
 
 func newBuilder(p *plan) *builder {
-	return &builder{plan: p, inputs: make([]input, len(p.slots)), present: p.newValueSet(), unexplained: p.newValueSet(), times: timeParser{timeRules: p.times}}
+	return &builder{plan: p, inputs: make([]input, len(p.slots)), unexplained: p.newValueSet(), times: timeParser{timeRules: p.times}}
 }
 
 // placeholderID stands in until a row's ID has been made.

@@ -37,7 +37,7 @@ type jsonNode struct {
 	depth     int
 	readInto  bool // the mapping names something inside it
 	flattened bool
-	nullSlots []int  // those whose columns lie inside it, so that they are null if it is
+	nullSlots []int  // the slot of each named column that lies inside it, and so is null if it is
 	holder    string // its laterHolder
 
 	isConnectors bool // in the current record it is the connector's own, and so stands in for no column of the row
@@ -51,6 +51,9 @@ type jsonSource struct {
 	match    match
 	conflict *jsonNode // fits as well, and has another value
 	null     *jsonNode // fits too, is null, and is not beside the row
+	// underNull counts the slot's columns whose parent is null. The value is null only if all are: one unset member of a oneof says
+	// nothing about the member that is set.
+	underNull int
 }
 
 const (
@@ -110,8 +113,9 @@ func (j *jsonWalker) findDoubt() (doubt error) {
 		case source.conflict == source.node:
 			doubt = firstFault(doubt, j.slots[i].doubt(fmt.Errorf("%s: is given twice, with different values", j.slots[i].name)))
 		default:
-			doubt = firstFault(doubt, j.slots[i].doubt(fmt.Errorf("%s and %s both mean %q, with different values: choose with --rename or --ignore",
-				api.Quote(source.node.name), api.Quote(source.conflict.name), j.slots[i].name)))
+			doubt = firstFault(doubt, j.slots[i].doubt(fmt.Errorf("%s and %s both mean %q, with different values: choose with --rename %s or --rename %s",
+				api.Quote(source.node.name), api.Quote(source.conflict.name), j.slots[i].name,
+				argument(source.node.name+"="+j.slots[i].name), argument(source.conflict.name+"="+j.slots[i].name))))
 		}
 	}
 	return doubt
@@ -147,8 +151,10 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 		holder = parent.name
 	}
 	for i, s := range j.slots {
-		if slices.ContainsFunc(s.columns, func(column string) bool { return column != holder && IsWithin(column, holder) }) {
-			node.nullSlots = append(node.nullSlots, i)
+		for _, column := range s.columns {
+			if column != holder && IsWithin(column, holder) {
+				node.nullSlots = append(node.nullSlots, i)
+			}
 		}
 	}
 	if parent.members == nil {
@@ -215,8 +221,10 @@ func (j *jsonWalker) readScalar(node *jsonNode, value api.Value) {
 		value = api.Value{}
 	}
 	for _, i := range node.nullSlots {
-		if value.IsAbsent() && !j.hasColumn(i) {
-			j.sources[i].node = node
+		if source := &j.sources[i]; value.IsAbsent() && source.node == nil {
+			if source.underNull++; source.underNull == len(j.slots[i].columns) {
+				source.node = node
+			}
 		}
 	}
 	j.noteClues(node.clues, value)

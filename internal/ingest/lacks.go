@@ -35,6 +35,10 @@ type Lack struct {
 	Value
 	Object schema.ObjectID
 	Entity schema.EntityID
+	// Kind limits Name to records like this one, as :type=login does. It may be empty.
+	Kind string
+	// Ambiguity is set if the record has two readings, instead of lacking a value. It names them and their cures.
+	Ambiguity string
 
 	index int // in plan.values
 	// isFurther says that the object needs the value only if another value that the record lacks has been renamed.
@@ -143,20 +147,17 @@ func (p *plan) slotOf(field schema.FieldID) int {
 	return slices.IndexFunc(p.schema.Fields, func(f schema.Field) bool { return f.ID == field })
 }
 
-// findLacks follows a build that gave a valid or keyless row, and sets b.present, b.unexplained and b.lacks. hasColumn reports whether the record has a
+// findLacks follows a build that gave a valid or keyless row, and sets b.unexplained and b.lacks. hasColumn reports whether the record has a
 // column for a slot.
 func (b *builder) findLacks(row schema.Row, hasColumn func(slot int) bool) {
-	b.lacks = b.lacks[:0]
-	clear(b.present)
+	b.lacks, b.ambiguous = b.lacks[:0], b.appendAmbiguous(b.ambiguous[:0], row)
 	clear(b.unexplained)
 	for i := range b.values {
 		isPresent := b.isMarked
 		if i != b.markValue() {
 			isPresent = hasColumn(i) || b.slots[i].isGiven()
 		}
-		if isPresent {
-			b.present.add(i)
-		} else if b.expected.has(i) {
+		if !isPresent && b.expected.has(i) && !b.excuses(i, row) {
 			b.unexplained.add(i)
 		}
 	}
@@ -164,7 +165,7 @@ func (b *builder) findLacks(row schema.Row, hasColumn func(slot int) bool) {
 		return
 	}
 	for i := range b.objects {
-		if o := &b.objects[i]; b.unexplained.overlaps(o.needs) && b.mayTake(o, row) {
+		if o := &b.objects[i]; b.unexplained.overlaps(o.needs) && o.mayTake(row, b.unexplained.has) {
 			b.lacks = b.appendLacks(b.lacks, o, row)
 		}
 	}
@@ -181,7 +182,7 @@ func (b *builder) appendItemLacks(lacks []Lack, o *fedObject, ofTests []Lack) []
 	first := len(lacks)
 	add := func(value int) {
 		if !slices.ContainsFunc(lacks[first:], func(l Lack) bool { return l.index == value }) {
-			lacks = append(lacks, Lack{b.values[value], o.id, o.entity, value, false})
+			lacks = append(lacks, b.lackOf(value, o, false))
 		}
 	}
 	for _, slot := range o.shown {
@@ -201,10 +202,14 @@ func (b *builder) appendItemLacks(lacks []Lack, o *fedObject, ofTests []Lack) []
 	return lacks
 }
 
-// mayTake reports whether only unexplained lacks can keep an object from taking the record.
-func (b *builder) mayTake(o *fedObject, row schema.Row) bool {
+func (p *plan) lackOf(value int, o *fedObject, isFurther bool) Lack {
+	return Lack{Value: p.values[value], Object: o.id, Entity: o.entity, index: value, isFurther: isFurther}
+}
+
+// mayTake reports whether only the slots whose values are unknown can keep the object from taking a record.
+func (o *fedObject) mayTake(row schema.Row, isUnknown func(slot int) bool) bool {
 	for n, slots := range o.slots {
-		if !slices.ContainsFunc(slots, b.unexplained.has) && !o.tests[n:n+1].Matches(row) {
+		if !slices.ContainsFunc(slots, isUnknown) && !o.tests[n:n+1].Matches(row) {
 			return false
 		}
 	}
@@ -216,14 +221,14 @@ func (b *builder) appendLacks(lacks []Lack, o *fedObject, row schema.Row) []Lack
 	for n, slots := range o.slots {
 		for _, slot := range slots {
 			if b.unexplained.has(slot) {
-				lacks = append(lacks, Lack{b.values[slot], o.id, o.entity, slot, !takes})
+				lacks = append(lacks, b.lackOf(slot, o, !takes))
 			}
 		}
 		takes = takes && o.tests[n:n+1].Matches(row)
 	}
 	for i := len(b.schema.Fields); takes && i < len(b.values); i++ {
 		if b.unexplained.has(i) {
-			lacks = append(lacks, Lack{b.values[i], o.id, o.entity, i, false})
+			lacks = append(lacks, b.lackOf(i, o, false))
 		}
 	}
 	return lacks
@@ -232,12 +237,26 @@ func (b *builder) appendLacks(lacks []Lack, o *fedObject, row schema.Row) []Lack
 // Lacks follows a Decode that gave a valid event or a KeylessError. The list is good until the next call.
 func (d *Decoder) Lacks() []Lack {
 	d.json.findLacks(d.values, d.json.hasColumn)
-	return slices.DeleteFunc(d.json.lacks, func(l Lack) bool { return l.isFurther })
+	lacks := slices.DeleteFunc(d.json.lacks, func(l Lack) bool { return l.isFurther })
+	if len(lacks) > 0 {
+		kind := d.json.kindSuffix(d.json.kindOf(d.values))
+		for i := range lacks {
+			if lacks[i].index < len(d.json.schema.Fields) {
+				lacks[i].Kind = kind
+			}
+		}
+	}
+	return append(lacks, d.json.ambiguous...)
 }
 
-// Explained lists the values whose lack the mapping explains.
+// Explained lists the values whose lack the mapping explains, and the ambiguities that it settles.
 func (d *Decoder) Explained() []Value {
-	return slices.DeleteFunc(slices.Clone(d.json.values), func(v Value) bool { return !slices.Contains(d.json.Absent, v.Name) })
+	p := d.json.plan
+	explained := slices.DeleteFunc(slices.Clone(p.values), func(v Value) bool { return !slices.Contains(p.Absent, v.Name) })
+	for _, a := range p.absences {
+		explained = append(explained, Value{a.setting, p.values[a.slot].Source})
+	}
+	return append(explained, p.confirmed()...)
 }
 
 // AdviceOnLacks names both cures for some values that a stream's records lack.

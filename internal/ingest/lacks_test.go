@@ -117,7 +117,7 @@ func TestARenameAsksForNoAbsentIfTheFirstEventsDoNotNeedIt(t *testing.T) {
 	if !sample.Add(Record{JSON: []byte(expand(`{ROW,"type":"view","note":"n"}`))}) || sample.Check() != nil || sample.Lacked() != nil {
 		t.Errorf("got %v, and %q are lacked", sample.Check(), sample.Lacked())
 	}
-	if sample.Add(Record{JSON: []byte(`{"id":"e","time":1799100000000,"type":"view"}`)}) || !slices.Equal(sample.Lacked(), []string{"card"}) {
+	if sample.Add(Record{JSON: []byte(`{"id":"e","time":1799100000000,"type":"view"}`)}) || !slices.Equal(sample.Lacked(), []string{"card:type=view"}) {
 		t.Errorf("after a record with no key, %q are lacked", sample.Lacked())
 	}
 }
@@ -139,7 +139,7 @@ func TestAFileIsRefusedOnlyIfItIsAmbiguous(t *testing.T) {
 	const whole = `{PAYMENT,"amount":1,"amount_kind":"a"}`
 	for _, c := range []struct{ last, args, absent string }{
 		{`{PAYMENT}`, "", ""},
-		{`{PAYMENT,"amount_kind":"b"}`, "", ""},
+		{`{PAYMENT,"amount_kind":"b"}`, "", "amount:type=payment"},
 		{`{PAYMENT,"amount":1,"new":1}`, "", ""},
 		{`{PAYMENT,"amount":null,"new":1}`, "", ""},
 		{`{PAYMENT,"new":null}`, "", ""},
@@ -224,16 +224,20 @@ func TestAnUpdateIsAnEventOnlyIfItChangesTheID(t *testing.T) {
 		if _, isSkipped := errors.AsType[NoEventError](err); isSkipped != (c.want == idStays) || !isSkipped && (err != nil || decoder.MayRepeatID() != (c.want == idMayStay)) {
 			t.Errorf("%s with %q: got %v, and MayRepeatID is %t", c.record, c.args, err, decoder.MayRepeatID())
 		}
-		if o := loadFor(t, s, c.record, m); o.err != nil || len(o.bad) > 0 || (len(o.events) == 0) != (c.want == idStays) {
+		isAmbiguous := slices.ContainsFunc(decoder.Lacks(), func(l Lack) bool { return l.Ambiguity != "" })
+		if c.want != idStays && isAmbiguous != (c.want == idMayStay) {
+			t.Errorf("%s with %q: ambiguous is %t", c.record, c.args, isAmbiguous)
+		}
+		if o := loadFor(t, s, c.record, m); (o.err != nil) != isAmbiguous || len(o.bad) > 0 || (len(o.events) == 0) != (c.want == idStays) {
 			t.Errorf("%s with %q, as a file: got %+v", c.record, c.args, o)
 		}
 	}
 	const table = "op,before.id,before.status,after.id,after.status,after.time,after.card\nu,1,ok,1,ok,1799100000000,c\nu,2,new,2,ok,1799100000000,c\n"
-	if o := loadFor(t, s, table, flags(t, strings.Fields("--changes update "+debezium)...)); o.err != nil || len(o.events) != 1 || !strings.Contains(o.events[0], "2/ok") {
+	if o := loadFor(t, s, table, flags(t, strings.Fields("--changes update --ignore before.card "+debezium)...)); o.err != nil || len(o.events) != 1 || !strings.Contains(o.events[0], "2/ok") {
 		t.Errorf("a table gave %+v", o)
 	}
 	const oneColumn = "database,table,type,old,data.id,data.status,data.time,data.card\n" + `d,t,update,"{""status"":""new""}",1,ok,1799100000000,c` + "\n"
-	if o := loadFor(t, s, oneColumn, flags(t, strings.Fields("--changes update --set type=view "+maxwell)...)); o.err != nil || len(o.events) != 1 {
+	if o := loadFor(t, s, oneColumn, flags(t, strings.Fields("--changes update --absent __before --set type=view "+maxwell)...)); o.err != nil || len(o.events) != 1 {
 		t.Errorf("a table whose earlier rows can't be read gave %+v", o)
 	}
 }
@@ -248,7 +252,7 @@ func TestUpdatesThatLackAPartOfTheirIDAreNotSkippedUnnoticed(t *testing.T) {
 	renamed := expand(strings.ReplaceAll(update, "step", "x"))
 	loadFor(t, s, table, m).wantRefusal(t, `no column "after.step"`)
 	loadFor(t, s, expand(update)+renamed, m).wantRefusal(t, `would ignore "after.x", which`)
-	if o := loadFor(t, s, expand(update)+renamed, flags(t, strings.Fields(args+" --ignore after.x")...)); o.err != nil || len(o.bad) > 0 || len(o.events) != 1 {
+	if o := loadFor(t, s, expand(update)+renamed, flags(t, strings.Fields(args+" --ignore after.x,before.card,before.type")...)); o.err != nil || len(o.bad) > 0 || len(o.events) != 1 {
 		t.Errorf("a file that isn't ambiguous gave %+v", o)
 	}
 	sample, err := NewSample(s, &m)

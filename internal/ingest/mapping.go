@@ -31,15 +31,17 @@ type Mapping struct {
 	// Changes are the kinds of change record that are events. The default is inserts alone.
 	Changes []string `yaml:"changes"`
 
-	IDFrom  []string `yaml:"id-from"`
-	MakeIDs bool     `yaml:"make-ids"`
-	Parts   bool     `yaml:"parts"`
+	IDFrom   []string `yaml:"id-from"`
+	MakeIDs  bool     `yaml:"make-ids"`
+	Parts    bool     `yaml:"parts"`
+	Constant []string `yaml:"constant"`
 
 	TimeFrom   []string `yaml:"time-from"`
 	TimeFormat string   `yaml:"time-format"`
 	TimeZone   string   `yaml:"time-zone"`
 
 	Null         []string `yaml:"null-values"`
+	ZeroIsNull   []string `yaml:"zero-is-null"`
 	QuotedText   bool     `yaml:"quoted-text"`
 	Verbatim     []string `yaml:"verbatim"`
 	Numeric      []string `yaml:"numeric"`
@@ -68,15 +70,17 @@ func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&m.Flatten, "flatten", nil, "read the members of the object at this `PATH` as if they were at the top")
 	flags.Func("set", "give every event this value: `FIELD=VALUE`", addPairs(&m.Set))
 	flags.StringSliceVar(&m.Ignore, "ignore", nil, "this `COLUMN` means nothing, whatever it looks like")
-	flags.StringSliceVar(&m.Absent, "absent", nil, "records may rightly lack this `FIELD`, part of the ID, or __op: it has no other name")
+	flags.StringSliceVar(&m.Absent, "absent", nil, "records may rightly lack this `FIELD`, part of the ID, __op or __before; card_id:type=login excuses only logins")
 	flags.StringSliceVar(&m.Changes, "changes", nil, "the `KINDS` of change record that are events: insert (the default), update, delete, snapshot")
 	flags.StringSliceVar(&m.IDFrom, "id-from", nil, "join these `COLUMNS` to make the event's ID")
+	flags.StringSliceVar(&m.Constant, "constant", nil, "this `COLUMN` of the ID lies outside the row, and no update changes it")
 	flags.BoolVar(&m.MakeIDs, "make-ids", false, "the file has no IDs: make them from each row's time and key")
 	flags.BoolVar(&m.Parts, "parts", false, "with --make-ids: the files are parts of one export, so equal rows in two of them are two events")
 	flags.StringSliceVar(&m.TimeFrom, "time-from", nil, "join these `COLUMNS` to make the time, as date,time,zone")
 	flags.StringVar(&m.TimeFormat, "time-format", "", "the `FORMAT` of times: seconds, milliseconds, microseconds, nanoseconds, one of those after local-, or as '%d/%m/%Y %H:%M'")
 	flags.StringVar(&m.TimeZone, "time-zone", "", "the `ZONE` of times without an offset (UTC, Europe/Paris)")
 	flags.StringSliceVar(&m.Null, "null-values", nil, "this `TEXT`, such as NA, means that a value is missing")
+	flags.StringSliceVar(&m.ZeroIsNull, "zero-is-null", nil, "a 0 in this `FIELD` means that it is missing, as Protobuf writes an unset number")
 	flags.BoolVar(&m.QuotedText, "quoted-text", false, `a CSV cell in quotes is never a missing value, as R writes "NA" beside NA`)
 	flags.StringSliceVar(&m.Verbatim, "verbatim", nil, "take this `FIELD`'s text as it is, even NA or 2.0")
 	flags.StringSliceVar(&m.Numeric, "numeric", nil, "this string `FIELD` holds numbers, so 4021.0 is 4021")
@@ -163,6 +167,8 @@ func (m Mapping) Merged() *Mapping {
 	m.Null = slices.Concat(f.Null, m.Null)
 	m.Verbatim = slices.Concat(f.Verbatim, m.Verbatim)
 	m.Numeric = slices.Concat(f.Numeric, m.Numeric)
+	m.ZeroIsNull = slices.Concat(f.ZeroIsNull, m.ZeroIsNull)
+	m.Constant = slices.Concat(f.Constant, m.Constant)
 	m.Parts = m.Parts || f.Parts
 	m.QuotedText = m.QuotedText || f.QuotedText
 	if len(m.IDFrom) == 0 && !m.MakeIDs {

@@ -48,7 +48,7 @@ func TestAConnectorsMembersNeitherFillNorRejectARowsNull(t *testing.T) {
 		{`{"op":"c","transaction":{"id":"57","total_order":1},"after":{ROW,"transaction_id":null}}`, "--flatten after", ""},
 		{`{"op":"c","transaction":{"id":"57"},"after":{ROW,"transaction_id":"t"}}`, "--flatten after", `,"transaction_id":"t"`},
 		{`{"op":"c","transaction":{"id":"57"},"after":{ROW,"transaction_id":null}}`, "--flatten after --rename transaction.id=transaction_id", `,"transaction_id":"57"`},
-		{`{"op":"c","transaction":{"id":"57"},"after":{ROW}}`, "--flatten after", `,"transaction_id":"57"`},
+		{`{"op":"c","transaction":{"id":"57"},"after":{ROW}}`, "--flatten after", ""},
 		{`{ROW,"transaction_id":null,"transaction":{"id":"57"}}`, "", `,"transaction_id":"57"`},
 		{`{"op":"c","after":{ROW,"code":null,"reply":{"code":"51"}}}`, "--flatten after", ""},
 		{`{"op":"edit","before":{"code":"51"},"after":{ROW,"code":null}}`, "--flatten after", ""},

@@ -46,7 +46,7 @@ func TestParquetTypes(t *testing.T) {
 		Time   deprecated.Int96 `parquet:"time"`
 		Card   float64          `parquet:"card_id"`
 		Amount float64          `parquet:"amount"`
-	}{-1, deprecated.Int96{0x2a05f200, 1, 2461411}, 4021, math.NaN()}), Mapping{}).
+	}{-1, deprecated.Int96{0x2a05f200, 1, 2461411}, 4021, math.NaN()}), Mapping{Null: []string{"NaN"}}).
 		want(t, `{"id":"-1","time":"2027-01-05T00:00:05Z","card_id":"4021"}`)
 
 	local := parquetFile(t, struct {

@@ -82,7 +82,7 @@ func converterForKind(kind parquet.Kind) converter {
 	case parquet.Float:
 		return eachAsNarrowFloat(float32Bits, parquet.Value.Float)
 	case parquet.Double:
-		return each(func(v parquet.Value) api.Value { return floatOrMissing(v.Double()) })
+		return each(func(v parquet.Value) api.Value { return floatOrNaN(v.Double()) })
 	default:
 		return convertStrings
 	}
@@ -150,7 +150,7 @@ const (
 func eachAsNarrowFloat(bits uint8, read func(parquet.Value) float32) converter {
 	convert := each(func(v parquet.Value) api.Value {
 		f, _ := strconv.ParseFloat(strconv.FormatFloat(float64(read(v)), 'g', -1, 32), 64)
-		return floatOrMissing(f)
+		return floatOrNaN(f)
 	})
 	return func(dst []input, values []parquet.Value) {
 		convert(dst, values)
@@ -223,10 +223,10 @@ func convertStrings(dst []input, values []parquet.Value) {
 
 func startsWithCharacter(text string) bool { return text == "" || utf8.RuneStart(text[0]) }
 
-// floatOrMissing takes NaN as data frames mean it.
-func floatOrMissing(f float64) api.Value {
+// floatOrNaN reads a NaN as JSON's, which is a null only if --null-values says so.
+func floatOrNaN(f float64) api.Value {
 	if math.IsNaN(f) {
-		return api.Value{}
+		return apijson.BareNaN()
 	}
 	return api.FloatValue(f)
 }

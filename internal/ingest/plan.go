@@ -27,12 +27,18 @@ type plan struct {
 
 	firstDropped int    // the first slot of a dropped field
 	folderClues  []clue // with their values
-	earlierSlots []int  // one for each of idSlots, if updates count; see updates.go
+
+	// If updates count, laterSlots are idSlots and then the fields that objects use. Each has one of earlierSlots; see updates.go.
+	laterSlots, earlierSlots []int
 
 	// See lacks.go.
 	values   []Value
 	expected valueSet // those whose lack the mapping doesn't explain
 	objects  []fedObject
+
+	// See kinds.go.
+	absences  []absence
+	kindField *schema.Field // may be nil
 }
 
 const noSlot = -1
@@ -56,6 +62,9 @@ type slot struct {
 	retyped    bool // a dropped field had its name and another type
 	isUsed     bool // by some object
 	isTested   bool // by some fedObject
+
+	zeroIsNull     bool
+	ignoresUpdates bool // Ignore names its column in the row before an update
 
 	// part is its column, if it is one of several parts of the ID. Verbatim may name that, to confirm this part's spelling
 	// and change no reading: for "id" it would also take a binary part for text.
@@ -100,6 +109,9 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 		}
 	}
 	p.addNeeds()
+	if err := p.addKinds(); err != nil {
+		return nil, err
+	}
 	p.timeSlots = p.addParts("time", p.TimeFrom)
 	if len(p.TimeFrom) == 0 {
 		p.dateSlot = p.addSlot("date", schema.String, nil)
@@ -129,15 +141,20 @@ func (p *plan) check() error {
 	}{
 		{"--rename", slices.Sorted(maps.Values(p.Rename)), []string{"id", "time"}},
 		{"--set", slices.Sorted(maps.Keys(p.Set)), nil},
-		{"--absent", p.Absent, append([]string{ChangeMark}, idParts...)},
+		{"--absent", slices.DeleteFunc(slices.Clone(p.Absent), p.namesKind), append([]string{ChangeMark, earlierRow}, idParts...)},
 		{"--verbatim", p.Verbatim, append([]string{"id", "time"}, idParts...)},
 		{"--numeric", p.Numeric, []string{"id"}},
+		{"--zero-is-null", p.ZeroIsNull, []string{"id"}},
 	} {
 		for _, name := range setting.fields {
-			wasDropped := slices.ContainsFunc(p.schema.DroppedFields, func(f schema.DroppedField) bool { return f.Name == name })
-			if p.schema.Field(name) == nil && !wasDropped && !slices.Contains(setting.and, name) {
+			if !p.knowsField(name) && !slices.Contains(setting.and, name) {
 				return fmt.Errorf("%s: the schema has no field %s", setting.flag, api.Quote(name))
 			}
+		}
+	}
+	for _, column := range p.Constant {
+		if !slices.Contains(p.IDFrom, column) && p.Rename[column] != "id" {
+			return fmt.Errorf("--constant: %s is no part of the ID", api.Quote(column))
 		}
 	}
 	for _, name := range p.Changes {
@@ -162,6 +179,11 @@ func (p *plan) check() error {
 	return nil
 }
 
+// knowsField reports whether the schema has a field, or has dropped it.
+func (p *plan) knowsField(name string) bool {
+	return p.schema.Field(name) != nil || slices.ContainsFunc(p.schema.DroppedFields, func(f schema.DroppedField) bool { return f.Name == name })
+}
+
 func (p *plan) renamedTo(field string) (columns []string) {
 	for _, column := range slices.Sorted(maps.Keys(p.Rename)) {
 		if p.Rename[column] == field {
@@ -177,7 +199,8 @@ func (p *plan) addSlot(name string, kind schema.Type, columns []string) int {
 		name:       name,
 		columns:    columns,
 		kind:       kind,
-		plain:      kind == schema.String && len(p.Null) == 0 && !slices.Contains(p.Numeric, name),
+		plain:      kind == schema.String && len(p.Null) == 0 && !slices.Contains(p.Numeric, name) && !slices.Contains(p.ZeroIsNull, name),
+		zeroIsNull: slices.Contains(p.ZeroIsNull, name),
 		verbatim:   slices.Contains(p.Verbatim, name),
 		numeric:    slices.Contains(p.Numeric, name),
 		identifier: len(nameWords) > 0 && nameWords[len(nameWords)-1] == "id",

@@ -28,12 +28,13 @@ var decodingProtobuf = semaphore.NewWeighted(maxProtobufBytes)
 type protobufWriter struct{ recordWriter }
 
 // protobufToJSON reads a record. Its message's indexes follow the schema's ID: in header if that has the ID, and else in body.
-func protobufToJSON(file *protobufFile, body, header []byte) (_ Record, err error) {
+func protobufToJSON(file *protobufFile, body, header []byte, counting MessageIndexes) (_ Record, err error) {
+	var doubt *schemaDoubt
 	var kind protoreflect.MessageDescriptor
 	if _, _, indexes, headerErr := new(sr.ConfluentHeader).DecodeIDOrGUID(header); headerErr == nil {
-		kind, _, err = findMessage(file, indexes)
+		kind, _, doubt, err = findMessage(file, indexes, counting)
 	} else {
-		kind, body, err = findMessage(file, body)
+		kind, body, doubt, err = findMessage(file, body, counting)
 	}
 	if err != nil {
 		return Record{}, err
@@ -49,7 +50,8 @@ func protobufToJSON(file *protobufFile, body, header []byte) (_ Record, err erro
 	}
 	var w protobufWriter
 	w.message(message)
-	return w.result()
+	record, err := w.result()
+	return record.withDoubt(doubt), err
 }
 
 // unmarshalProtobuf turns a panic of the library's into the record's error. It panics if a map's entry repeats its key with another type.
@@ -84,9 +86,24 @@ func (w *protobufWriter) message(m protoreflect.Message) {
 	default:
 		w.out.ObjStart()
 		for i := range fields.Len() {
-			w.member(string(fields.Get(i).Name()), func() { w.field(m, fields.Get(i)) })
+			w.member(string(fields.Get(i).Name()), func() {
+				w.field(m, fields.Get(i))
+				if isUnsetOrZero(m, fields.Get(i)) {
+					w.mark(unsetOrZero)
+				}
+			})
 		}
 		w.out.ObjEnd()
+	}
+}
+
+// isUnsetOrZero reports whether a field is a plain proto3 number that has no bytes in the record.
+func isUnsetOrZero(m protoreflect.Message, field protoreflect.FieldDescriptor) bool {
+	switch field.Kind() {
+	case protoreflect.BoolKind, protoreflect.EnumKind, protoreflect.StringKind, protoreflect.BytesKind, protoreflect.MessageKind:
+		return false
+	default:
+		return !field.HasPresence() && !field.IsList() && !m.Has(field)
 	}
 }
 

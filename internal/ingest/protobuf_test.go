@@ -45,7 +45,7 @@ func protobufRegistry(t testing.TB) *Registry {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return NewRegistry(client)
+	return NewRegistry(client, "")
 }
 
 // nested encodes a length-delimited field. The tests encode by hand, so that they don't rest on the library.

@@ -35,7 +35,7 @@ var builtInImports = map[string]string{
 // protobufFile is a compiled schema.
 type protobufFile struct {
 	protoreflect.FileDescriptor
-	declaresEntries bool // see parseWithEntries
+	declaresEntries bool // see parseLeniently
 }
 
 // compileProtobuf compiles a schema with those that it imports. It refuses a rule even for tagged fields, since it reads no tags.
@@ -51,13 +51,13 @@ func compileProtobuf(ctx context.Context, client *sr.Client, schema registeredSc
 	}
 	const ownName = "(schema)"
 	sources := maps.Clone(builtInImports)
-	for _, s := range schemas {
-		sources[s.referredAs] = s.Text
+	for name, s := range chooseImports(schema, schemas) {
+		sources[name] = s.Text
 	}
 	sources[ownName] = schema.Text
 	texts := protocompile.SourceResolver{Accessor: protocompile.SourceAccessorFromMap(sources)}
 	find := func(name string) (protocompile.SearchResult, error) {
-		if parsed := parseWithEntries(name, sources[name]); parsed != nil {
+		if parsed, _ := parseLeniently(name, sources[name]); parsed != nil {
 			return protocompile.SearchResult{Proto: parsed}, nil
 		}
 		return texts.FindFileByPath(name)
@@ -71,21 +71,69 @@ func compileProtobuf(ctx context.Context, client *sr.Client, schema registeredSc
 	if files[0].Messages().Len() == 0 {
 		return nil, unusable("it has no message")
 	}
-	return &protobufFile{files[0], parseWithEntries(ownName, schema.Text) != nil}, nil
+	_, declaresEntries := parseLeniently(ownName, schema.Text)
+	return &protobufFile{files[0], declaresEntries}, nil
 }
 
-// parseWithEntries returns nil unless a schema declares its maps' entries as messages with the option map_entry, as Confluent's
-// serializers long did. The compiler takes that option in a descriptor, but not in text.
-func parseWithEntries(name, text string) *descriptorpb.FileDescriptorProto {
+// chooseImports returns one version of each imported file: the one that the schema itself refers to, or else the newest. A
+// producer is built with one version, and an import that was registered earlier still refers to an older one.
+func chooseImports(schema registeredSchema, all []registeredSchema) map[string]registeredSchema {
+	isDirect := func(s registeredSchema) bool {
+		return slices.ContainsFunc(schema.References, func(r sr.SchemaReference) bool {
+			return r.Name == s.reference.Name && r.Version == s.reference.Version && strings.HasSuffix(s.reference.Subject, r.Subject)
+		})
+	}
+	chosen := map[string]registeredSchema{}
+	for _, s := range all {
+		if other, found := chosen[s.reference.Name]; !found || !isDirect(other) && (isDirect(s) || s.reference.Version > other.reference.Version) {
+			chosen[s.reference.Name] = s
+		}
+	}
+	return chosen
+}
+
+// parseLeniently returns nil unless a schema has what a registry takes and the compiler may refuse in text. That is a map's entry
+// as a message with the option map_entry, or a custom option, which Kafka Connect writes without its import.
+func parseLeniently(name, text string) (_ *descriptorpb.FileDescriptorProto, declaresEntries bool) {
 	tree, err := parser.Parse(name, strings.NewReader(text), reporter.NewHandler(nil))
 	if err != nil {
-		return nil
+		return nil, false
 	}
 	parsed, err := parser.ResultFromAST(tree, false, reporter.NewHandler(nil))
-	if err != nil || !slices.ContainsFunc(parsed.FileDescriptorProto().GetMessageType(), declaresEntry) {
-		return nil
+	if err != nil {
+		return nil, false
 	}
-	return parsed.FileDescriptorProto()
+	file := parsed.FileDescriptorProto()
+	declaresEntries = slices.ContainsFunc(file.GetMessageType(), declaresEntry)
+	if !dropCustomOptions(file.ProtoReflect()) && !declaresEntries {
+		return nil, false
+	}
+	return file, declaresEntries
+}
+
+// dropCustomOptions reports whether a part of a parsed file had any. None changes a record's bytes.
+func dropCustomOptions(part protoreflect.Message) (dropped bool) {
+	for field, value := range part.Range {
+		switch {
+		case field.Message() == nil:
+		case !field.IsList():
+			dropped = dropCustomOptions(value.Message()) || dropped
+		default:
+			list, kept := value.List(), 0
+			for i := range list.Len() {
+				element := list.Get(i)
+				if option, ok := element.Message().Interface().(*descriptorpb.UninterpretedOption); ok && option.GetName()[0].GetIsExtension() {
+					dropped = true
+					continue
+				}
+				dropped = dropCustomOptions(element.Message()) || dropped
+				list.Set(kept, element)
+				kept++
+			}
+			list.Truncate(kept)
+		}
+	}
+	return dropped
 }
 
 func declaresEntry(message *descriptorpb.DescriptorProto) bool {
@@ -95,25 +143,49 @@ func declaresEntry(message *descriptorpb.DescriptorProto) bool {
 	return slices.ContainsFunc(message.GetOptions().GetUninterpretedOption(), marksEntry) || slices.ContainsFunc(message.GetNestedType(), declaresEntry)
 }
 
+// MessageIndexes says how a producer numbers the nested messages of a Protobuf schema. The zero value leaves that open.
+type MessageIndexes string
+
+// The compiler adds a message for each map, and producers differ in whether they count it.
+const (
+	DeclaredIndexes MessageIndexes = "declared"
+	CompiledIndexes MessageIndexes = "compiled"
+)
+
+var declaredReading = Value{Name: ambiguousPrefix + "message"}
+
 // findMessage reads the indexes that follow a schema's ID, and say which of its messages a record is. It returns what follows them.
-// They count only the messages that the schema's text declares, and not the entry that the compiler adds for each map.
-func findMessage(file *protobufFile, framed []byte) (message protoreflect.MessageDescriptor, rest []byte, err error) {
+func findMessage(file *protobufFile, framed []byte, counting MessageIndexes) (_ protoreflect.MessageDescriptor, rest []byte, _ *schemaDoubt, _ error) {
 	indexes, rest, err := new(sr.ConfluentHeader).DecodeIndex(framed, maxRecordDepth)
 	if err != nil {
-		return nil, nil, errors.New("no message's index follows the schema's ID")
+		return nil, nil, nil, errors.New("no message's index follows the schema's ID")
 	}
-	among := file.Messages()
+	declared, declaredErr := file.messageAt(indexes, file.declaresEntries)
+	compiled, compiledErr := file.messageAt(indexes, true)
+	switch {
+	case counting == CompiledIndexes, counting == "" && declaredErr != nil:
+		return compiled, rest, nil, compiledErr
+	case counting == DeclaredIndexes, compiledErr != nil, compiled == declared:
+		return declared, rest, nil, declaredErr
+	}
+	return declared, rest, &schemaDoubt{declaredReading, fmt.Sprintf("a record is a %s or a %s, since producers number the messages after a map in two ways. "+
+		"For the first, as from Confluent's Python client, give --protobuf-indexes %s. For the second, as from its Java client, give --protobuf-indexes %s",
+		compiled.FullName(), declared.FullName(), CompiledIndexes, DeclaredIndexes)}, nil
+}
+
+func (f *protobufFile) messageAt(indexes []int, countsEntries bool) (message protoreflect.MessageDescriptor, _ error) {
+	among := f.Messages()
 	for _, index := range indexes {
 		for i := 0; i <= index && i < among.Len(); i++ {
-			if among.Get(i).IsMapEntry() && !file.declaresEntries {
+			if among.Get(i).IsMapEntry() && !countsEntries {
 				index++
 			}
 		}
-		if index < 0 || index >= among.Len() {
-			return nil, nil, fmt.Errorf("it names message %d of %d", index, among.Len())
+		if index < 0 || index >= among.Len() || among.Get(index).IsMapEntry() {
+			return nil, fmt.Errorf("it names message %d of %d", index, among.Len())
 		}
 		message = among.Get(index)
 		among = message.Messages()
 	}
-	return message, rest, nil
+	return message, nil
 }

@@ -184,9 +184,6 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 			batch := <-done
 			r.survey.add(r.plan, batch.survey)
 			r.changes.add(batch.survey.changes)
-			if batch.err == nil && r.file.columns != nil { // no later row can have a field that the header lacks
-				batch.err = r.survey.checkAmbiguity(r.plan, func(value int) bool { return value < len(r.plan.schema.Fields) })
-			}
 			if err := errors.Join(batch.err, context.Cause(ctx)); err != nil {
 				return err
 			}
@@ -204,5 +201,5 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 	} else if err != nil {
 		return err
 	}
-	return r.survey.checkAmbiguity(r.plan, func(int) bool { return true })
+	return cmp.Or(r.survey.checkLacks(r.plan), r.survey.ambiguity)
 }

@@ -20,6 +20,20 @@ type Record struct {
 	Headers Headers
 	marks   []mark
 	ruled   []ruledField
+	doubts  []*schemaDoubt
+}
+
+// schemaDoubt is the ambiguity of a record that may have been written with another schema than it was read with.
+type schemaDoubt struct {
+	reading     Value // names the choice that was made
+	explanation string
+}
+
+func (r Record) withDoubt(doubt *schemaDoubt) Record {
+	if doubt != nil {
+		r.doubts = append(r.doubts, doubt)
+	}
+	return r
 }
 
 // TimestampColumn is the column by which a mapping reaches a record's own timestamp.
@@ -43,6 +57,7 @@ const (
 	hexadecimal   markKind = iota // bytes, which a number field could mistake for decimal digits
 	roundedFloat                  // a float too large to tell neighbouring whole numbers apart, as a key must
 	unlikeParquet                 // see spelling.go
+	unsetOrZero                   // a number of Protobuf's that is 0, in a field that doesn't record whether it was set
 )
 
 // With returns a record, which must be an object, with one more member.
@@ -52,6 +67,7 @@ func (r Record) With(name string, member Record) Record {
 		return r // the Decoder refuses it
 	}
 	with := Record{JSON: fmt.Appendf(nil, "{%q:%s", name, member.JSON), Headers: r.Headers, marks: slices.Clone(r.marks), ruled: slices.Concat(r.ruled, member.ruled)}
+	with.doubts = slices.Concat(r.doubts, member.doubts)
 	if !bytes.HasPrefix(bytes.TrimSpace(rest), []byte("}")) {
 		with.JSON = append(with.JSON, ',')
 	}
@@ -70,7 +86,8 @@ type Registry struct {
 }
 
 type schemaCache struct {
-	client *sr.Client
+	client  *sr.Client
+	indexes MessageIndexes
 
 	mu      sync.Mutex
 	schemas map[schemaID]*writerSchema
@@ -120,8 +137,22 @@ const (
 )
 
 // NewRegistry returns a reader that asks the client for each schema once.
-func NewRegistry(client *sr.Client) *Registry {
-	return &Registry{schemaCache: &schemaCache{client: client, schemas: map[schemaID]*writerSchema{}}}
+func NewRegistry(client *sr.Client, indexes MessageIndexes) *Registry {
+	return &Registry{schemaCache: &schemaCache{client: client, indexes: indexes, schemas: map[schemaID]*writerSchema{}}}
+}
+
+// Confirmed lists the ambiguities that the registry's settings settle; see Decoder.Explained.
+func (r *Registry) Confirmed() (values []Value) {
+	if r == nil {
+		return nil
+	}
+	if r.indexes == DeclaredIndexes {
+		values = append(values, declaredReading)
+	}
+	if prefix := namedContext(r.client); prefix != "" {
+		values = append(values, contextReading(prefix))
+	}
+	return values
 }
 
 // ForSearch returns a Registry for records that were read before, which shares r's schemas. It remembers which are
@@ -151,16 +182,16 @@ func (r *Registry) Read(ctx context.Context, subject string, value, header []byt
 	case err != nil:
 		return Record{}, err
 	case schema.protobuf != nil:
-		record, err := protobufToJSON(schema.protobuf, body, header)
-		return record, misfit("Protobuf", id, err)
+		record, err := protobufToJSON(schema.protobuf, body, header, r.indexes)
+		return record.withDoubt(schema.doubt), misfit("Protobuf", id, err)
 	case schema.avro == nil && len(body) > MaxRecordBytes:
 		return Record{}, errRecordTooLarge
 	case schema.avro == nil:
-		return Record{JSON: body, ruled: schema.ruled}, nil
+		return Record{JSON: body, ruled: schema.ruled}.withDoubt(schema.doubt), nil
 	}
 	record, err := avroToJSON(schema.avro, body)
 	record.ruled = schema.ruled
-	return record, misfit("Avro", id, err)
+	return record.withDoubt(schema.doubt), misfit("Avro", id, err)
 }
 
 // misfit names the schema in an error of decoding.

@@ -29,7 +29,7 @@ type registeredSchema struct {
 		Tags map[string][]string `json:"tags"` // by a pattern of a field's full name
 	} `json:"metadata"`
 
-	referredAs string // the name by which another schema imports it
+	reference sr.SchemaReference // by which another schema imports it
 }
 
 // writerSchema is what it takes to read the records that were written with one schema.
@@ -39,6 +39,7 @@ type writerSchema struct {
 	protobuf *protobufFile
 
 	ruled []ruledField
+	doubt *schemaDoubt // nil unless its number may mean another schema
 }
 
 // unusable says why no record of a schema can be read.
@@ -50,6 +51,9 @@ func unusable(format string, args ...any) error {
 func fetchSchema(ctx context.Context, client *sr.Client, id schemaID) (parsed writerSchema, err error) {
 	found, err := fetchByID(ctx, client, id)
 	if err != nil {
+		return parsed, err
+	}
+	if parsed.doubt, err = findRivalContext(ctx, client, id, found); err != nil {
 		return parsed, err
 	}
 	if strings.EqualFold(found.Type, "PROTOBUF") {
@@ -102,19 +106,25 @@ func isRefusal(err error, kinds ...*sr.Error) bool {
 }
 
 // withReferences returns a schema, after those that it needs. It asks for soft-deleted versions too, since old records still use them.
+// Of several versions of one name it takes the first, as Confluent's serializers do when they write a record. Protobuf's are written
+// by compiled code instead, so for those it takes all, and chooseImports decides.
 func withReferences(ctx context.Context, client *sr.Client, schema registeredSchema, seen map[sr.SchemaReference]bool) (schemas []registeredSchema, err error) {
 	for _, reference := range schema.References {
 		if contextOf(reference.Subject) == "" { // it is in the context of the schema that refers to it
 			reference.Subject = contextOf(schema.Subject) + reference.Subject
 		}
-		if seen[reference] {
+		identity := reference
+		if !strings.EqualFold(schema.Type, "PROTOBUF") {
+			identity = sr.SchemaReference{Name: reference.Name}
+		}
+		if seen[identity] {
 			continue
 		}
-		seen[reference] = true
+		seen[identity] = true
 		if len(seen) > maxReferences {
 			return nil, unusable("it refers to more than %d others", maxReferences)
 		}
-		found := registeredSchema{Subject: reference.Subject, referredAs: reference.Name}
+		found := registeredSchema{Subject: reference.Subject, reference: reference}
 		path := fmt.Sprintf("/subjects/%s/versions/%d", url.PathEscape(reference.Subject), reference.Version)
 		switch err := client.Do(sr.WithParams(ctx, sr.ShowDeleted), http.MethodGet, path, nil, &found); {
 		case isRefusal(err, sr.ErrSubjectNotFound, sr.ErrVersionNotFound):
@@ -129,14 +139,4 @@ func withReferences(ctx context.Context, client *sr.Client, schema registeredSch
 		schemas = append(schemas, needed...)
 	}
 	return append(schemas, schema), nil
-}
-
-// contextOf returns the prefix by which a subject names its context, as ":.eu:" in ":.eu:payments-value", or "".
-func contextOf(subject string) string {
-	if rest, found := strings.CutPrefix(subject, ":."); found {
-		if name, _, found := strings.Cut(rest, ":"); found {
-			return ":." + name + ":"
-		}
-	}
-	return ""
 }

@@ -33,7 +33,7 @@ func registryAt(t *testing.T, transport http.RoundTripper) *Registry {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return NewRegistry(client)
+	return NewRegistry(client, "")
 }
 
 const firstSchema = "\x00\x00\x00\x00\x01"
@@ -143,7 +143,7 @@ func TestTheSubjectOrTheURLChoosesAContext(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got, err := NewRegistry(client).Read(t.Context(), "payments-value", []byte(firstSchema+"\x02"), nil); err != nil || string(got.JSON) != want {
+		if got, err := NewRegistry(client, "").Read(t.Context(), "payments-value", []byte(firstSchema+"\x02"), nil); err != nil || string(got.JSON) != want {
 			t.Errorf("at %q: got %s and %v, want %s", path, got.JSON, err, want)
 		}
 	}

@@ -34,10 +34,12 @@ func (s *Sample) Add(record Record) bool {
 	if walker.read(string(record.JSON)) != nil || walker.checkRecord(record.Headers) != nil {
 		return false
 	}
+	walker.schemaDoubts = record.doubts
+	s.decoder.raiseZeros(record.marks)
 	err := walker.build(new(api.Event), nil, values)
 	if _, isKeyless := errors.AsType[KeylessError](err); err == nil || isKeyless {
 		walker.findLacks(values, walker.hasColumn)
-		s.survey.noteLacks(walker.builder, walker.appendUses(nil))
+		s.survey.noteLacks(walker.builder, walker.appendUses(nil), values, 0)
 	}
 	if err != nil {
 		return false
@@ -50,12 +52,12 @@ func (s *Sample) Add(record Record) bool {
 	return true
 }
 
-// Check returns an error if --flatten, --time-zone or --changes has had no effect, or if no event has a needed column that
+// Check returns an error if a record is ambiguous, if --flatten, --time-zone or --changes has had no effect, or if no event has a needed column that
 // --rename or --id-from names.
 func (s *Sample) Check() error {
 	p := s.decoder.json.plan
-	if s.survey.records == 0 {
-		return nil
+	if s.survey.records == 0 || s.survey.ambiguity != nil {
+		return s.survey.ambiguity
 	}
 	if err := p.effects.check(p.Mapping); err != nil {
 		return err
@@ -79,9 +81,9 @@ func (s *Sample) CheckSpelling() error {
 
 // Lacked lists the needed values that some event lacks, and whose lack the mapping doesn't explain.
 func (s *Sample) Lacked() (names []string) {
-	for i, value := range s.decoder.json.values {
-		if s.survey.lacking[i] > 0 {
-			names = append(names, value.Name)
+	for i, records := range s.survey.lacking {
+		if records > 0 {
+			names = append(names, s.survey.absentSettings(s.decoder.json.plan, i)...)
 		}
 	}
 	return names

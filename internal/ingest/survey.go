@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,6 +28,9 @@ type survey struct {
 	nearMiss  string
 	castText  string // describes a value that looksCast or isPadded
 
+	lackingKinds [][]string // by value: the kinds of the records that lack it
+	ambiguity    error      // of the first record that has two readings
+
 	lacked, counted valueSet // of the current record
 }
 
@@ -40,7 +44,7 @@ const (
 func newSurvey(p *plan) *survey {
 	return &survey{
 		named: make([]bool, len(p.slots)), arrived: make([]bool, len(p.schema.Fields)), uses: map[string]*columnUse{},
-		lacking: make([]int, len(p.values)), lacked: p.newValueSet(), counted: p.newValueSet(),
+		lacking: make([]int, len(p.values)), lackingKinds: make([][]string, len(p.values)), lacked: p.newValueSet(), counted: p.newValueSet(),
 	}
 }
 
@@ -50,24 +54,29 @@ func (s *survey) ignore(p *plan, name string) *columnUse {
 		name = furtherColumns
 	}
 	if s.uses[name] == nil {
-		s.ignored, s.uses[name] = append(s.ignored, name), &columnUse{p.newValueSet(), p.newValueSet()}
+		s.ignored, s.uses[name] = append(s.ignored, name), &columnUse{p.newValueSet()}
 	}
 	return s.uses[name]
 }
 
 // noteLacks follows findLacks. uses are those of the undeclared columns that have a value in the record.
-func (s *survey) noteLacks(b *builder, uses []*columnUse) {
+func (s *survey) noteLacks(b *builder, uses []*columnUse, row schema.Row, line int) {
+	if s.ambiguity == nil && len(b.ambiguous) > 0 {
+		s.ambiguity = errors.New(onLine(line, b.ambiguous[0].Ambiguity))
+	}
 	clear(s.lacked)
 	clear(s.counted)
 	for _, lack := range b.lacks {
-		s.lacked.add(lack.index)
+		if !s.lacked.has(lack.index) {
+			s.lacked.add(lack.index)
+			s.noteLackingKind(lack.index, b.kindOf(row))
+		}
 		if !lack.isFurther && !s.counted.has(lack.index) {
 			s.counted.add(lack.index)
 			s.lacking[lack.index]++
 		}
 	}
 	for _, use := range uses {
-		use.beside.addAll(b.present)
 		use.instead.addAll(s.lacked)
 	}
 }
@@ -137,6 +146,7 @@ func (s *survey) add(p *plan, batch *survey) {
 	s.valid += batch.valid
 	s.skipped += batch.skipped
 	s.long += batch.long
+	s.ambiguity = cmp.Or(s.ambiguity, batch.ambiguity)
 	s.firstLong = cmp.Or(s.firstLong, batch.firstLong)
 	s.nearMiss = cmp.Or(s.nearMiss, batch.nearMiss)
 	s.castText = cmp.Or(s.castText, batch.castText)
@@ -148,11 +158,12 @@ func (s *survey) add(p *plan, batch *survey) {
 	}
 	for i, rows := range batch.lacking {
 		s.lacking[i] += rows
+		for _, kind := range batch.lackingKinds[i] {
+			s.noteLackingKind(i, kind)
+		}
 	}
 	for _, name := range batch.ignored {
-		use := s.ignore(p, name)
-		use.beside.addAll(batch.uses[name].beside)
-		use.instead.addAll(batch.uses[name].instead)
+		s.ignore(p, name).instead.addAll(batch.uses[name].instead)
 	}
 }
 

@@ -6,7 +6,10 @@ import (
 )
 
 // The update of a table's row is an event only if it gives the row another ID. So where updates count, each part of the ID
-// has a second slot, for its value in the row before.
+// has a second slot, for its value in the row before. So has each field that objects use, since skipping its change may lose an event.
+
+// earlierRow is the name by which Mapping.Absent says that updates need no row before them, because each one changes the ID.
+const earlierRow = "__before"
 
 // laterRows maps each member that holds the row before an update to the member that holds the row after it.
 var laterRows = map[string]string{"before": "after", "old": "data", "BEFORE": "AFTER", "OLD": "DATA", "Before": "After", "Old": "Data"}
@@ -15,10 +18,35 @@ func (p *plan) addEarlierSlots() {
 	if !p.counts(Update) {
 		return
 	}
-	for _, i := range p.idSlots {
-		earlier := p.addSlot(p.slots[i].name, p.slots[i].kind, nil)
-		p.earlierSlots = append(p.earlierSlots, earlier)
+	p.laterSlots = slices.Clone(p.idSlots)
+	for i := range p.schema.Fields {
+		if p.slots[i].isUsed && len(p.idSlots) > 0 {
+			p.laterSlots = append(p.laterSlots, i)
+		}
 	}
+	for _, i := range p.laterSlots {
+		p.earlierSlots = append(p.earlierSlots, p.addSlot(p.slots[i].name, p.slots[i].kind, nil))
+	}
+	// Resolving a column counts as an effect of the mapping, and no record has had these yet.
+	trial := *p
+	trial.effects = newEffects(p.Mapping)
+	for _, column := range p.Ignore {
+		for _, f := range trial.earlierFeeds(column) {
+			p.slots[p.laterSlots[slices.Index(p.earlierSlots, f.slot)]].ignoresUpdates = true
+		}
+	}
+}
+
+// earlierColumn is the inverse of laterColumn. It prefers after to data, since a CloudEvent has Debezium's envelope in its data.
+func earlierColumn(column string) string {
+	names := strings.Split(column, ".")
+	for _, earlier := range []string{"before", "BEFORE", "Before", "old", "OLD", "Old"} {
+		if i := slices.Index(names[:len(names)-1], laterRows[earlier]); i >= 0 {
+			names[i] = earlier
+			break
+		}
+	}
+	return strings.Join(names, ".")
 }
 
 // laterColumn returns the column that has, after an update, what this one has before it. It returns "" if there is none, or if
@@ -55,7 +83,7 @@ func (p *plan) earlierFeeds(column string) (feeds []feed) {
 		return nil
 	}
 	for _, f := range p.resolve(later).feeds {
-		if n := slices.Index(p.idSlots, f.slot); n >= 0 {
+		if n := slices.Index(p.laterSlots, f.slot); n >= 0 {
 			feeds = append(feeds, feed{p.earlierSlots[n], f.match})
 		}
 	}
@@ -69,47 +97,111 @@ const (
 	idDiffers idChange = iota
 	idStays
 	idMayStay // the record doesn't have the row before, or not all of its ID
-	// idSeemsToStay is idStays for a row that lacks a part of its ID, which may have changed under another name. Such a
-	// record is built like an event, to find its lacks, and is then skipped.
+	// idSeemsToStay is idStays for a row that lacks a part of its ID, which may have changed under another name, or that
+	// changes a value which objects use. Such a record is built like an event, to find its lacks, and is then skipped.
 	idSeemsToStay
 )
 
 // compareIDs judges the current record, which is an update. columnOf names the column that has filled a slot.
 func (b *builder) compareIDs(e envelope, headers Headers, columnOf func(slot int) string) idChange {
-	if len(b.idSlots) == 0 || headers.NewKey || e.respelt && !b.leavesChangesOut() { // the last are ordinary events
+	if len(b.idSlots) == 0 || e.respelt && !b.leavesChangesOut() { // the last are ordinary events
 		return idDiffers
 	}
 	// Maxwell and Canal list only the columns that have changed. Debezium gives the whole row, or none.
 	listsChanges := b.namesOwnColumns && e.hasObject("old") && (e.isMaxwell() || e.isCanal())
-	hasEarlier := listsChanges
+	hasEarlier := listsChanges || slices.ContainsFunc(b.earlierSlots, func(slot int) bool { return !b.inputs[slot].IsAbsent() })
+	isOutside := func(column string) bool {
+		return column != "" && (!e.isInRow(column) || b.memberBesideRow(column) != "")
+	}
 	var differs, lacksEarlier, lacksPart bool
+	unknownPart := ""
 	for n, i := range b.idSlots {
-		column, earlier := columnOf(i), b.earlierSlots[n]
+		column := columnOf(i)
 		lacksPart = lacksPart || column == "" && !slices.Contains(b.Absent, b.slots[i].part)
-		isListed := columnOf(earlier) != "" || slices.ContainsFunc(b.earlierHolders, func(holder string) bool { return IsWithin(column, holder) })
-		switch {
-		case IsWithin(column, KeyColumn):
-			continue
-		case column != "" && (!e.isInRow(column) || b.memberBesideRow(column) != ""):
-			return idDiffers // the ID names the change, as a place in the log does
+		switch isListed, isChanged := b.compareWithEarlier(n, columnOf); {
+		case IsWithin(column, KeyColumn) && headers.NewKey:
+			return idDiffers
+		case IsWithin(column, KeyColumn), isOutside(column) && (namesTable(column) || slices.Contains(b.Constant, column)):
+		case isOutside(column) && namesChange(column):
+			return idDiffers
+		case isOutside(column):
+			unknownPart = column
 		case !isListed:
 			lacksEarlier = lacksEarlier || !listsChanges && column != ""
-			continue
+		default: // a table has nulls for a row that its record doesn't have
+			hasEarlier, differs = hasEarlier || b.namesOwnColumns, differs || isChanged
 		}
-		before, err := b.value(&b.slots[i], &b.inputs[earlier])
-		after, _ := b.value(&b.slots[i], &b.inputs[i]) // build reports that error
-		// A table has nulls for a row that its record doesn't have.
-		hasEarlier, differs = hasEarlier || b.namesOwnColumns || !before.IsAbsent(), differs || err != nil || before != after
 	}
 	switch {
-	case hasEarlier && differs:
+	case hasEarlier && differs, (!hasEarlier || lacksEarlier) && slices.Contains(b.Absent, earlierRow):
 		return idDiffers
 	case !hasEarlier || lacksEarlier:
+		b.raise(unknownEarlierID, noSlot, "")
 		return idMayStay
-	case lacksPart:
+	case unknownPart != "":
+		b.raise(unknownEarlierID, noSlot, unknownPart)
+		return idDiffers
+	}
+	for n := len(b.idSlots); n < len(b.laterSlots); n++ {
+		column := columnOf(b.laterSlots[n])
+		if isListed, isChanged := b.compareWithEarlier(n, columnOf); column != "" && !isOutside(column) && (isChanged || !isListed && !listsChanges) {
+			b.raise(changedValue, b.laterSlots[n], column)
+		}
+	}
+	if lacksPart || len(b.raised) > 0 {
 		return idSeemsToStay
 	}
 	return idStays
+}
+
+// compareWithEarlier reports whether the current update gives the earlier value of laterSlots[n], and whether that differs.
+func (b *builder) compareWithEarlier(n int, columnOf func(slot int) string) (isListed, isChanged bool) {
+	later, earlier := b.laterSlots[n], b.earlierSlots[n]
+	if columnOf(earlier) == "" && !slices.ContainsFunc(b.earlierHolders, func(holder string) bool { return IsWithin(columnOf(later), holder) }) {
+		return false, false
+	}
+	before, beforeErr := b.value(&b.slots[later], &b.inputs[earlier])
+	after, afterErr := b.value(&b.slots[later], &b.inputs[later])
+	if beforeErr != nil || afterErr != nil {
+		return true, b.inputs[earlier].Value != b.inputs[later].Value
+	}
+	return true, before != after
+}
+
+// connectorsName returns the name that a connector gives a column outside the row, without what its envelope, a header or a
+// CloudEvent puts in front. It is "" for a header that isn't the connector's.
+func connectorsName(column string) string {
+	column, isHeader := strings.CutPrefix(strings.ToLower(column), HeadersColumn+".")
+	if isHeader && !strings.HasPrefix(column, "__") && !strings.HasPrefix(column, "ce_") {
+		return ""
+	}
+	for _, union := range []string{".string", ".long", ".int"} { // Avro's JSON encoding
+		column = strings.TrimSuffix(column, union)
+	}
+	name := column[strings.LastIndexByte(column, '.')+1:]
+	for _, prefix := range []string{"__", "ce_", "iodebezium", "source_", "transaction_"} {
+		name = strings.TrimPrefix(name, prefix)
+	}
+	return fold(name)
+}
+
+// namesTable reports whether a column outside the row says where the row is, and so is the same in all its changes.
+func namesTable(column string) bool {
+	switch connectorsName(column) {
+	case "db", "database", "schema", "table", "collection", "keyspace", "name", "connector":
+		return true
+	}
+	return false
+}
+
+// namesChange reports whether a column outside the row is a change's place in the log, its transaction or its time.
+func namesChange(column string) bool {
+	switch connectorsName(column) {
+	case "lsn", "changelsn", "commitlsn", "scn", "commitscn", "sequence", "pos", "position", "gtid", "rsid", "txid", "xid", "id",
+		"tsms", "tsus", "tsns", "ts", "es", "time":
+		return true
+	}
+	return false
 }
 
 // isInRow reports whether a column of a change record is the table's, and not the connector's own.

@@ -54,6 +54,9 @@ func (b *builder) value(s *slot, in *input) (api.Value, error) {
 	if err != nil {
 		return api.Value{}, fmt.Errorf("%w%s", err, b.advise(s, meant))
 	}
+	if s.zeroIsNull && converted.String() == "0" {
+		return api.Value{}, nil
+	}
 	return converted, nil
 }
 

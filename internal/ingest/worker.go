@@ -86,7 +86,7 @@ func (w *worker) addRecord(line int, text string) *Row {
 	// If a table has its key under another name, one refusal says more than all its bad rows.
 	if _, isKeyless := errors.AsType[KeylessError](row.Err); row.Err == nil || isKeyless && w.json == nil {
 		w.findRowLacks(row.Values)
-		w.survey.noteLacks(w.builder, w.uses)
+		w.survey.noteLacks(w.builder, w.uses, row.Values, line)
 	}
 	if row.Err == nil && w.idChange == idSeemsToStay {
 		w.rows = w.rows[:len(w.rows)-1]
@@ -101,16 +101,17 @@ func (w *worker) addRecord(line int, text string) *Row {
 }
 
 // hasColumn reports whether the current row has a column for a slot. An export writes a null where its source had no column,
-// and rows that have lost a part of their ID count as one. So in a file, such a null is a value only if a connector wrote it.
+// and rows that have lost a part of their ID count as one. So in a file, such a null is no value.
 func (w *worker) hasColumn(slot int) bool {
 	switch s := &w.slots[slot]; {
-	case s.part != "" && w.change == NoChange:
+	case s.part != "":
 		value, _ := w.value(s, &w.inputs[slot]) // the row is valid
 		return !value.IsAbsent()
 	case w.json != nil:
 		return w.json.hasColumn(slot)
 	}
-	return w.reader.file.columns.source[slot] != noColumn
+	c := w.reader.file.columns
+	return c.source[slot] != noColumn && !w.standsInForRow(slot, &c.all[c.source[slot]])
 }
 
 // addUnreadable makes a row of a record whose values couldn't be told apart.

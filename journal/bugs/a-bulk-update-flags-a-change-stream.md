@@ -4,7 +4,8 @@ State: fixed
 
 **The last fix** is [one rule for all records](../needed-values.md). An update whose ID equals that of the row before it is no event, and is skipped. If its record lacks that row, a shard that has the
 ID decides the same, and the update is neither a dead letter nor part of a run. The table of recent rows is deleted. A changed value that isn't in the ID is thus dropped by the mapping's own word,
-where a run of those was flagged. Tests: `TestAnUpdateIsAnEventOnlyIfItChangesTheID` and `TestABulkUpdateThatKeepsItsIDsIsNoEventAndFlagsNothing`.
+where a run of those was flagged. Tests: `TestAnUpdateIsAnEventOnlyIfItChangesTheID` and `TestABulkUpdateThatKeepsItsIDsIsFlaggedOnlyIfItMayChangeAUsedValue`.
+Dropping that value was [another bug](an-update-counts-again-or-is-dropped.md).
 
 The rest of this file is from before that fix, and names code and tests that it has deleted.
 

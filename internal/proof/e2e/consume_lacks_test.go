@@ -7,7 +7,7 @@ import (
 )
 
 func (s *streamed) alertsOnLackOf(field string) bool {
-	return strings.Contains(s.get(s.Addrs()[0], "/metrics"), `lately_stream_lack_timestamp_seconds{field="`+field+`",stream="payments"}`)
+	return strings.Contains(s.get(s.Addrs()[0], "/metrics"), `lately_stream_lack_timestamp_seconds{field="`+field+`:type=payment",stream="payments"}`)
 }
 
 // dryRun returns the events and the notes.
@@ -25,7 +25,7 @@ func TestOneRecordThatLacksAValueFlagsItsObjectsUntilItIsExplained(t *testing.T)
 		t.Errorf("the dry run printed:\n%s", out)
 	}
 	consumer := s.consume()
-	s.waitForLog(consumer, "give --absent account_id,device_id,merchant_id,")
+	s.waitForLog(consumer, "give --absent account_id:type=payment,device_id:type=payment,merchant_id:type=payment,")
 	if got := s.onceCurrent(lastHourSpend); got.Value != 5 || !got.Complete || s.alertsOnLackOf("amount") {
 		t.Fatalf("before any record lacks its amount, the sum is %d, and complete is %t", got.Value, got.Complete)
 	}

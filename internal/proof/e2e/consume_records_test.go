@@ -102,7 +102,7 @@ func TestOnlyTheInsertsAmongChangeRecordsAreEvents(t *testing.T) {
 	s.interrupt(consumer)
 
 	s.sendValues(changeRecord("c", 3, "pending"), changeRecord("u", 3, "ok"))
-	s.consume(append(mapping, "--changes", "insert,update", "--id-from", "after.id,after.outcome")...)
+	s.consume(append(mapping, "--changes", "insert,update", "--id-from", "after.id,after.outcome", "--absent", "__before")...)
 	s.spent[0] += 10
 	s.wantAll(true)
 }
@@ -115,6 +115,10 @@ func TestAMappingReachesARecordsKeyHeadersAndTimestamp(t *testing.T) {
 	}
 	mapping := []string{"--rename", "kafka:headers.ce_id=id,kafka:timestamp=time"}
 	send("e0", "c0")
+	refused := s.consume(mapping...)
+	s.waitForLog(refused, "--verbatim time accepts this one")
+	<-refused.Exited
+	mapping = append(mapping, "--verbatim", "time")
 	consumer := s.consume(mapping...)
 	s.waitForLog(consumer, "records lack card_id")
 	s.waitForLog(consumer, "--rename kafka:key=FIELD")
@@ -233,7 +237,7 @@ func TestAStreamTakesAnOverlongStringAndFlagsARenamedField(t *testing.T) {
 	s.wantAll(true)
 
 	send(100, 101, `"amt":1`)
-	s.waitForLog(consumer, "amount,")
+	s.waitForLog(consumer, "amount:type=payment,")
 	eventually(t, "an incomplete answer", streamTimeout, func() bool { return !s.spendOf(0).Complete })
 }
 

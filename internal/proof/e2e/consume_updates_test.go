@@ -24,7 +24,7 @@ const (
 	restarts
 )
 
-// completeAfter inserts 20 rows and changes them all. It checks that each counts once, and reports whether that answer is complete.
+// completeAfter inserts 20 rows and changes them all. It checks that each counts once, and reports whether the count and the sum are complete.
 func completeAfter(t *testing.T, second rowChange, between interlude) bool {
 	const schema = "fields: {card_id: string, outcome: string, note: string, amount: int}\n" +
 		"entities: {card: {key: card_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}, spend: {counter: {sum: amount}, keep: 1h, bucket: 1s}}}}\n"
@@ -35,7 +35,7 @@ func completeAfter(t *testing.T, second rowChange, between interlude) bool {
 		for row := range rows {
 			before := "null"
 			if c.hasBefore {
-				before = fmt.Sprintf(`{"id":%d,"outcome":"ok"}`, row)
+				before = fmt.Sprintf(`{"id":%d,"card_id":"c1","outcome":"ok","note":"new","amount":1}`, row)
 			}
 			s.sendValues(fmt.Sprintf(`{"op":%q,"before":%s,"source":{"ts_ms":NOW},"after":{"id":%d,"card_id":"c1","outcome":"ok","note":%q,"amount":%d}}`, c.op, before, row, c.note, c.amount))
 		}
@@ -59,26 +59,28 @@ func completeAfter(t *testing.T, second rowChange, between interlude) bool {
 	}
 	send(second)
 	catchUp()
+	spend := attemptsOfC1()
+	spend.Object = "spend"
 	got := ask(t, s.client, attemptsOfC1())
 	if got.Value != rows {
 		t.Fatalf("%d of %d rows count", got.Value, rows)
 	}
-	return got.Complete
+	return got.Complete && ask(t, s.client, spend).Complete
 }
 
-func TestABulkUpdateThatKeepsItsIDsIsNoEventAndFlagsNothing(t *testing.T) {
+func TestABulkUpdateThatKeepsItsIDsIsFlaggedOnlyIfItMayChangeAUsedValue(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		rowChange
 		between  interlude
 		complete bool
 	}{
-		"an unused column":                 {rowChange{"u", "reviewed", 1, false}, catchesUp, true},
-		"an unused column at once":         {rowChange{"u", "reviewed", 1, false}, goesOn, true},
-		"an unused column after a restart": {rowChange{"u", "reviewed", 1, false}, restarts, true},
-		"a used column after a restart":    {rowChange{"u", "reviewed", 2, false}, restarts, true},
-		"a used column":                    {rowChange{"u", "reviewed", 2, false}, catchesUp, true},
-		"with the row before":              {rowChange{"u", "reviewed", 2, true}, restarts, true},
+		"an unused column":                 {rowChange{"u", "reviewed", 1, true}, catchesUp, true},
+		"an unused column at once":         {rowChange{"u", "reviewed", 1, true}, goesOn, true},
+		"an unused column after a restart": {rowChange{"u", "reviewed", 1, true}, restarts, true},
+		"a used column after a restart":    {rowChange{"u", "reviewed", 2, true}, restarts, false},
+		"a used column":                    {rowChange{"u", "reviewed", 2, true}, catchesUp, false},
+		"without the row before":           {rowChange{"u", "reviewed", 1, false}, restarts, false},
 		"inserts that reuse an ID":         {rowChange{"c", "another", 1, false}, catchesUp, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -134,7 +134,7 @@ func TestASkippedUpdateThatLacksAPartOfItsIDFlagsItsObjects(t *testing.T) {
 	s := streamOfCards(t, codec.NewestRules)
 	s.mapping = ingest.Mapping{Flatten: []string{"after"}, IDFrom: []string{"after.order", "after.step"}, Changes: []string{"update"}}
 	for _, c := range []struct{ column, want string }{{"step", "5"}, {"x", "5?"}} {
-		const update = `{"op":"u","before":{"order":%[1]q,%[1]q:1},"after":{"order":%[1]q,%[1]q:2,"card":"c1","amount":5,"time":%d}}`
+		const update = `{"op":"u","before":{"order":%[1]q,%[1]q:1,"card":"c1","amount":5},"after":{"order":%[1]q,%[1]q:2,"card":"c1","amount":5,"time":%d}}`
 		s.appendRecord(0, fmt.Sprintf(update, c.column, s.now), s.now)
 		s.catchUp()
 		s.want("c1", "spend", day, c.want)
@@ -178,4 +178,51 @@ func TestALetterAfterARestartMarksEarlierOnesUnlessTheyWereMarkedAndRepaired(t *
 		s.wantOf(spendAgo(55*minute), want)
 		s.want("c1", "spend", minute, map[bool]string{true: "0", false: "0?"}[earlier == 8])
 	}
+}
+
+func TestALateResendHidesNoLackFromAFeedWithoutDeadLetters(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	first := jsonOf(payment{id: "p", time: s.now, card: "c1", amount: 5})
+	s.appendRecord(0, first, s.now)
+	s.passAndCatchUp(6 * minute)
+	s.appendRecord(0, first, s.now)
+	s.appendRenamed()
+	c := s.start()
+	c.DeadLetter = nil
+	s.must(s.read(c, 0, 2))
+	s.flushAll(c)
+	s.want("c1", "n", day, 2)
+	s.want("c1", "spend", day, "5?")
+}
+
+func TestAnAbsentForOneKindOfRecordEndsOnlyThatKindsFlag(t *testing.T) {
+	const byShop = "      here: {counter: {}, where: {shop: s1}, keep: 24h, bucket: 1m}"
+	s := newStream(&world{cluster: newCluster(t, 1, codec.NewestRules, cards(byShop))}, false, false)
+	s.mayLose = true
+	for _, shop := range []string{"s1", "s2", "s3"} {
+		s.appendRecord(0, fmt.Sprintf(`{"id":%[1]q,"time":%d,"card":"c1","shop":%[1]q}`, shop, s.now), s.now)
+	}
+	for i, absent := range []string{"device", "amount:shop=s1", "amount:shop=s2", "amount"} {
+		s.mapping.Absent = []string{absent}
+		s.catchUp()
+		if lacked := s.copies[0][0].LackedValues(); len(lacked) != 3-i {
+			t.Errorf("after --absent %s, the alert would name %v", absent, lacked)
+		}
+	}
+	s.want("c1", "spend", day, 0)
+}
+
+func TestTheUpdateOfAnOldRowsUsedValueFlagsItsObjectUntilItIsIgnored(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.mapping = ingest.Mapping{Flatten: []string{"after"}, Changes: []string{"insert", "update"}}
+	before, after := payment{id: "p", time: s.now, card: "c1", amount: 5}, payment{id: "p", time: s.now, card: "c1", amount: 7}
+	s.appendRecord(0, `{"op":"c","after":`+jsonOf(before)+"}", s.now)
+	s.passAndCatchUp(hour)
+	s.appendRecord(0, `{"op":"u","before":`+jsonOf(before)+`,"after":`+jsonOf(after)+"}", s.now)
+	s.catchUp()
+	s.want("c1", "n", day, 1)
+	s.want("c1", "spend", day, "5?")
+	s.mapping.Ignore = []string{"before.amount"}
+	s.catchUp()
+	s.want("c1", "spend", day, 5)
 }

@@ -104,7 +104,7 @@ func drawTopic(s *stream) *topicModel {
 		for number := range records {
 			order, card := fmt.Sprint(partition, "-", number), modelCards[number%len(modelCards)]
 			for s.chance(3) { // an update that keeps its row's ID
-				s.appendRecord(partition, `{"op":"u","before":`+row("old", 1, card, s.now, 1)+`,"after":`+row("old", 1, card, s.now, 2)+"}", s.now)
+				s.appendRecord(partition, `{"op":"u","before":`+row("old", 1, card, s.now, 1)+`,"after":`+row("old", 1, card, s.now, 1)+"}", s.now)
 			}
 			record := insert(row(order, 1, card, s.now, number))
 			switch kind := pick(kinds...); {

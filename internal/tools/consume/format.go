@@ -35,7 +35,7 @@ const (
 // skipped is the error for a routine record that is no event.
 type skipped struct {
 	reason  string
-	lacksID bool // see ingest.NoEventError
+	inDoubt bool // see ingest.NoEventError
 }
 
 func (s skipped) Error() string { return s.reason }
@@ -44,17 +44,24 @@ var errTombstone = skipped{reason: "it is a tombstone, which has no value"}
 
 // read returns a record as JSON, with a member for each of its other parts that columns name.
 func (f Format) read(ctx context.Context, record *kgo.Record, columns []string) (ingest.Record, error) {
-	if len(record.Value) == 0 {
+	body, schemaID := record.Value, header(record, "__value_schema_id")
+	switch {
+	case body == nil:
 		return ingest.Record{}, errTombstone
+	case len(body) > 0 || len(schemaID) > 0: // a Protobuf message whose fields are all defaults has no bytes
+	case !names(columns, headersColumn) && !names(columns, timestampColumn): // it has no time, so it holds no event
+		return ingest.Record{}, errTombstone
+	default: // as in a CloudEvent without data
+		body = []byte("{}")
 	}
-	value, err := f.Registry.Read(ctx, record.Topic+"-value", record.Value, header(record, "__value_schema_id"))
+	value, err := f.Registry.Read(ctx, record.Topic+"-value", body, schemaID)
 	if err != nil {
 		return value, err
 	}
 	if value.Headers, err = readChangeHeaders(record, f.ignore); err != nil {
 		return value, err
 	}
-	if names(columns, keyColumn) && len(record.Key) > 0 {
+	if names(columns, keyColumn) && (len(record.Key) > 0 || record.Key != nil && len(header(record, "__key_schema_id")) > 0) {
 		key, err := f.readKey(ctx, record)
 		if err != nil {
 			return value, fmt.Errorf("%s: %w", keyColumn, err)
@@ -81,13 +88,13 @@ func names(columns []string, part string) bool {
 
 var errBinary = errors.New("is binary, and only text, JSON, Avro and Protobuf are read; have the producer copy it into the value")
 
-// readKey takes a key for Avro if it names a schema, for JSON if it is an object or a quoted string, and else for text.
+// readKey takes a key for Avro if it names a schema, for JSON if it is an object, a quoted string or null, and else for text.
 func (f Format) readKey(ctx context.Context, record *kgo.Record) (ingest.Record, error) {
 	key, schemaID := record.Key, header(record, "__key_schema_id")
 	switch {
-	case f.Registry != nil && (key[0] == 0 || len(schemaID) > 0):
+	case len(schemaID) > 0, f.Registry != nil && key[0] == 0:
 		return f.Registry.Read(ctx, record.Topic+"-key", key, schemaID)
-	case (key[0] == '{' || key[0] == '"') && jx.Valid(key):
+	case string(key) == jsonNull, (key[0] == '{' || key[0] == '"') && jx.Valid(key):
 		return ingest.Record{JSON: key}, nil
 	case !isText(key):
 		return ingest.Record{}, errBinary

@@ -24,19 +24,20 @@ func header(record *kgo.Record, name string) (value []byte) {
 
 // readChangeHeaders returns what a connector's headers say of a record's change.
 func readChangeHeaders(record *kgo.Record, ignore []string) (ingest.Headers, error) {
-	headers, err := ingest.ReadHeaders(func(name string) string {
-		if value := header(record, name); string(value) != "null" { // JsonConverter's null, without a schema
-			return string(unwrapHeader(value))
-		}
-		return ""
-	}, ignore)
+	headers, err := ingest.ReadHeaders(func(name string) string { return string(unwrapHeader(header(record, name))) }, ignore)
 	headers.NewKey = header(record, "__debezium.oldkey") != nil
 	return headers, err
 }
 
+// jsonNull is how Kafka Connect's JsonConverter writes a null without a schema. It puts the word in quotes.
+const jsonNull = "null"
+
 // unwrapHeader takes off what Kafka Connect's JsonConverter puts around a value: quotes, and an object with its schema.
-// It returns nil for a null in such an object.
+// It returns nil for a null.
 func unwrapHeader(value []byte) []byte {
+	if string(value) == jsonNull {
+		return nil
+	}
 	if len(value) == 0 || value[0] != '{' && value[0] != '"' || !jx.Valid(value) {
 		return value
 	}

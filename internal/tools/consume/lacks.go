@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -24,12 +26,49 @@ type lackPeriods map[lackKey]codec.Period
 
 func (l lackPeriods) add(key lackKey, period codec.Period) { l[key] = l[key].Hull(period) }
 
-// addEvent ends the period at a whole minute, so that a stream whose every record lacks a value needs one note a minute.
-func (l lackPeriods) addEvent(lacks []ingest.Lack, at int64) {
-	for _, lack := range lacks {
-		key := lackKey{codec.NeededValue(lack.Value), codec.ObjectRef{Entity: lack.Entity, Object: lack.Object}}
-		l.add(key, codec.Period{From: at, To: (at/minuteMillis + 1) * minuteMillis})
+// foundLacks has the lacks of the records between two rejections. A feed without a dead-letter topic stops at a rejection,
+// unless that turns out to be a resend, so it learns only afterwards which of these it must report.
+type foundLacks struct {
+	rejections int   // before those records
+	offset     int64 // of the first
+	periods    map[ingest.Lack]codec.Period
+}
+
+// addLacks follows encode. It ends each period at a whole minute, so that a stream whose every record lacks a value needs one note a minute.
+func (r *Reader) addLacks(record *kgo.Record, rejections int) {
+	at := min(r.time, record.Timestamp.UnixMilli()+maxEarliness)
+	for _, lack := range r.decoder.Lacks() {
+		if len(r.lacks) == 0 || r.lacks[len(r.lacks)-1].rejections != rejections {
+			r.lacks = append(r.lacks, foundLacks{rejections, record.Offset, map[ingest.Lack]codec.Period{}})
+		}
+		periods := r.lacks[len(r.lacks)-1].periods
+		periods[lack] = periods[lack].Hull(codec.Period{From: at, To: (at/minuteMillis + 1) * minuteMillis})
 	}
+}
+
+// noteFoundLacks names each lack after its kind of record, where it can, and reports it to the shards.
+func (f *Feed) noteFoundLacks(ctx context.Context, found []foundLacks) error {
+	periods := lackPeriods{}
+	for _, some := range found {
+		for lack, period := range some.periods {
+			if f.Rules() >= codec.RulesV6 && f.lacks.admitsKind(lack.Kind) { // earlier shards end a note only by its very name
+				lack.Name += lack.Kind
+			}
+			f.logLack(lack, period.From/minuteMillis*minuteMillis)
+			periods.add(lackKey{codec.NeededValue(lack.Value), codec.ObjectRef{Entity: lack.Entity, Object: lack.Object}}, period)
+		}
+	}
+	return f.noteLacks(ctx, periods)
+}
+
+// admitsKind bounds the kinds of record that get notes of their own, since a shard has room for only so many.
+func (n *lackNotes) admitsKind(kind string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.kinds) < ingest.MaxKinds && !slices.Contains(n.kinds, kind) {
+		n.kinds = append(n.kinds, kind)
+	}
+	return slices.Contains(n.kinds, kind)
 }
 
 // lackNotes is what a feed has told the shards. Its lock is held while it tells them more.
@@ -37,6 +76,7 @@ type lackNotes struct {
 	mu     sync.Mutex
 	noted  lackPeriods // the latest unbroken period of each
 	unsent lackPeriods // they wait for the cluster's switch to RulesV5, and so outlast a session
+	kinds  []string
 
 	// For the log:
 	names    []string
@@ -52,9 +92,6 @@ func (f *Feed) noteLacks(ctx context.Context, found lackPeriods) error {
 	for key, period := range found {
 		if !n.noted[key].Covers(period) {
 			n.unsent.add(key, period)
-		}
-		if key.value != codec.UnreadableTime {
-			n.addToLog(key.value.Name, period.From/minuteMillis*minuteMillis)
 		}
 	}
 	if len(n.unsent) == 0 || f.Rules() < codec.RulesV5 {
@@ -89,7 +126,7 @@ func (f *Feed) tellShards(ctx context.Context, lacks codec.StreamLacks) error {
 // ExplainLacks ends the flags of the lacks that a Reader's mapping explains.
 func (f *Feed) ExplainLacks(ctx context.Context, r *Reader) error {
 	var lacks codec.StreamLacks
-	for _, value := range r.decoder.Explained() {
+	for _, value := range append(r.decoder.Explained(), r.format.Registry.Confirmed()...) {
 		lacks.Explained = append(lacks.Explained, codec.NeededValue(value))
 	}
 	if len(lacks.Explained) == 0 || f.Rules() < codec.RulesV5 {
@@ -98,7 +135,18 @@ func (f *Feed) ExplainLacks(ctx context.Context, r *Reader) error {
 	return f.tellShards(ctx, lacks)
 }
 
-func (n *lackNotes) addToLog(name string, since int64) {
+// logLack logs an ambiguity once, and leaves a lacked value to logLacks.
+func (f *Feed) logLack(lack ingest.Lack, since int64) {
+	if lack.Ambiguity != "" {
+		if _, logged := f.skipsLogged.LoadOrStore(lack.Value, true); !logged {
+			f.Log.Error("records are ambiguous; the stream goes on, and the objects that depend on them are incomplete: "+lack.Ambiguity+
+				". That last setting also ends the flag. After any other cure, repair from the time in the alert", "from", formatTime(since))
+		}
+		return
+	}
+	n, name := &f.lacks, lack.Name
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if len(n.names) == 0 || since < n.since {
 		n.since, n.isLogDue = since, true
 	}

@@ -68,7 +68,7 @@ type Reader struct {
 	bytes   []byte
 	// The updates of the records that are being added, by shard: those to queue, and those of untimely events.
 	byShard, untimely [][]update
-	lacks             lackPeriods // of the events to queue
+	lacks             []foundLacks // of those records, in their order
 }
 
 // NewReader checks the mapping against the schema.
@@ -79,7 +79,7 @@ func NewReader(c *codec.Codec, mapping *ingest.Mapping, format Format) (*Reader,
 	}
 	format.ignore = mapping.Merged().Ignore
 	r := &Reader{decoder: decoder, format: format, encoder: c.NewEncoder(), byShard: make([][]update, c.Shards()), untimely: make([][]update, c.Shards())}
-	r.mapping, r.lacks = mapping, lackPeriods{}
+	r.mapping = mapping
 	r.columns = slices.DeleteFunc(decoder.Columns(), func(column string) bool { return !strings.HasPrefix(column, "kafka:") })
 	return r, nil
 }
@@ -95,7 +95,7 @@ func (r *Reader) event(ctx context.Context, record *kgo.Record) (api.Event, erro
 	r.fields, r.time = event.Fields, event.Time.UnixMilli()
 	r.unconfirmed = r.decoder.Unconfirmed(value)
 	if noEvent, isNoEvent := errors.AsType[ingest.NoEventError](err); isNoEvent {
-		return event, skipped{noEvent.Error(), noEvent.LacksID}
+		return event, skipped{noEvent.Error(), noEvent.InDoubt}
 	}
 	return event, err
 }
@@ -148,7 +148,7 @@ func (r *Reader) encode(ctx context.Context, e *event, arrivedAfter int64) (unti
 
 // reset lets go of the records that were last added.
 func (r *Reader) reset() {
-	clear(r.lacks)
+	r.lacks = nil
 	for shard := range r.byShard {
 		r.byShard[shard] = slices.Delete(r.byShard[shard], 0, len(r.byShard[shard]))
 		r.untimely[shard] = nil
@@ -185,13 +185,17 @@ func (f *Feed) add(ctx context.Context, r *Reader, p *partition, records []*kgo.
 	if err == nil {
 		rejections, err = f.dropResends(ctx, r, p, rejections)
 	}
+	stops := f.DeadLetter == nil && len(rejections) > 0
+	if stops {
+		r.lacks = slices.DeleteFunc(r.lacks, func(l foundLacks) bool { return l.offset >= rejections[0].Record.Offset })
+	}
 	if err == nil && len(r.lacks) > 0 {
-		err = f.noteLacks(ctx, r.lacks)
+		err = f.noteFoundLacks(ctx, r.lacks)
 	}
 	if err != nil {
 		return err
 	}
-	if f.DeadLetter == nil && len(rejections) > 0 {
+	if stops {
 		f.enqueue(p, rejections[0].event.before, rejections[0].event.countBefore(), r.byShard)
 		return rejections[0].stop()
 	}
@@ -237,7 +241,6 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		if !clockIsUnproved && !f.stampedByBrokers { // the brokers' own timestamp is better evidence
 			arrivedAfter = read.Clock
 		}
-		goesOn := f.DeadLetter != nil || len(rejections) == 0 // or else the feed stops before this record
 		rejected, err := r.encode(ctx, e, arrivedAfter)
 		switch skip, isSkipped := errors.AsType[skipped](err); {
 		case err == nil:
@@ -248,24 +251,22 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			}
 		case isSkipped:
 			f.skip(record, skip)
-			if skip.lacksID && goesOn {
-				r.addLacksOfUnsaved(record)
+			if skip.inDoubt {
+				r.addLacks(record, len(rejections))
 			}
 			continue
 		case halts(record, err) != nil:
 			return read, nil, halts(record, err)
 		default:
 			rejected = api.Errorf(api.CodeInvalid, "%v", err)
-			if _, isKeyless := errors.AsType[ingest.KeylessError](err); isKeyless && f.DeadLetter != nil {
-				r.addLacksOfUnsaved(record)
+			if _, isKeyless := errors.AsType[ingest.KeylessError](err); isKeyless && f.DeadLetter != nil && timeliness(&api.Event{Time: time.UnixMilli(r.time)}, record, 0, 0) == nil {
+				r.addLacks(record, len(rejections))
 			}
 		}
 		e.number = p.counting.events
 		p.counting.events++
 		if rejected == nil {
-			if goesOn {
-				r.lacks.addEvent(r.decoder.Lacks(), r.time)
-			}
+			r.addLacks(record, len(rejections))
 			f.logLongField(r, record)
 			p.lastEvent = r.time
 			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
@@ -280,13 +281,6 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		})
 	}
 	return read, rejections, nil
-}
-
-// addLacksOfUnsaved follows encode, for a record that might have been saved but for the values that it lacks.
-func (r *Reader) addLacksOfUnsaved(record *kgo.Record) {
-	if timeliness(&api.Event{Time: time.UnixMilli(r.time)}, record, 0, 0) == nil {
-		r.lacks.addEvent(r.decoder.Lacks(), r.time)
-	}
 }
 
 // countAgain numbers a record that every shard has passed, between a tally's count and the shards' offsets.

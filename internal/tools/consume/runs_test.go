@@ -93,7 +93,7 @@ func TestARecordThatASearchPassedOverStandsInForTheEarlierEvent(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := NewReader(codec.New(s, [16]byte{}, 1), new(ingest.Mapping), Format{Registry: ingest.NewRegistry(client)})
+	r, err := NewReader(codec.New(s, [16]byte{}, 1), new(ingest.Mapping), Format{Registry: ingest.NewRegistry(client, "")})
 	if err != nil {
 		t.Fatal(err)
 	}

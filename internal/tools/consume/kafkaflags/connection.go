@@ -4,6 +4,7 @@ package kafkaflags
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 
@@ -22,6 +23,7 @@ type Connection struct {
 	ca, cert, key          string
 	sasl                   saslFlags
 	registry, registryUser string
+	indexes                ingest.MessageIndexes
 }
 
 // AddFlags adds the flags that fill in k.
@@ -34,6 +36,12 @@ func (k *Connection) AddFlags(flags *pflag.FlagSet) {
 	k.sasl.add(flags)
 	flags.StringVar(&k.registry, "schema-registry", "", "read Avro and Protobuf, with the schemas at this `URL`")
 	flags.StringVar(&k.registryUser, "registry-user", "", "the registry user's `NAME`; the password is $LATELY_REGISTRY_PASSWORD")
+	flags.Func("protobuf-indexes", "`HOW` producers number nested messages after a map: declared (Java) or compiled (Python)", func(text string) error {
+		if k.indexes = ingest.MessageIndexes(text); k.indexes != ingest.DeclaredIndexes && k.indexes != ingest.CompiledIndexes {
+			return errors.New("must be declared or compiled")
+		}
+		return nil
+	})
 }
 
 // Options returns what a client needs to reach the brokers.
@@ -95,5 +103,5 @@ func (k *Connection) SchemaRegistry() (*ingest.Registry, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--schema-registry: %w", err)
 	}
-	return ingest.NewRegistry(client), nil
+	return ingest.NewRegistry(client, k.indexes), nil
 }
