@@ -305,6 +305,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A record is read as another message, or with another context's schema](bugs/a-record-is-read-with-another-schema.md)
 - [A record is read with an older version of an imported schema](bugs/an-older-import-hides-a-field.md)
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
+- [A recovery from a paused primary understates its loss](bugs/a-recovery-after-a-pause-understates-its-loss.md)
 - [A recovery waits for the lost nodes' clocks](bugs/a-recovery-waits-for-the-lost-nodes-clocks.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)

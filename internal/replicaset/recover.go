@@ -3,6 +3,7 @@ package replicaset
 import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -19,7 +20,7 @@ func (h *Host) Recover(id shardmap.ShardID, above replica.Epoch, fork []byte) Re
 	}
 	first := fork
 	if id != shardmap.Catalog {
-		first = h.lossEntry()
+		first = h.lossEntry(g)
 	} else if g == nil {
 		g = h.addEmptyGroup(id)
 	}
@@ -36,10 +37,14 @@ func (h *Host) TrustSurvivingClocks() {
 	}
 }
 
-func (h *Host) lossEntry() (entry []byte) {
+func (h *Host) lossEntry(g *group) (entry []byte) {
 	// An empty copy has the first rules, under which a loss doesn't wait for lately vouch.
 	if h.shards.Rules > codec.RulesV1 {
 		entry = codec.AppendCommand(nil, codec.SetRules(h.shards.Rules))
 	}
-	return codec.AppendCommand(entry, codec.AcceptLoss())
+	entry = codec.AppendCommand(entry, codec.AcceptLoss())
+	// That loss begins at the copy's last write. But a deposed primary may have logged that write long after its successor had saved
+	// others. Only the applied entries are known to be committed, and so to come before all that is lost.
+	from := max(g.machine.Shard.Stamp()-api.MaxLateness.Milliseconds(), 0)
+	return codec.AppendCommand(entry, codec.ExtendLoss(codec.Period{From: from, To: api.MaxTimeMillis}))
 }
