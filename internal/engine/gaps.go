@@ -7,7 +7,7 @@ import "github.com/latelydb/lately/internal/wire/codec"
 //	completeFrom  one object, of all entities  one for each object, in its history
 //	loss          all objects                  a short list
 //	lack          one object, of all entities  a short list
-//	missing       all objects, of one entity   thousands, and then a filter
+//	missing       any objects, of one entity   tens of thousands, and then a filter
 //	doubt         one object, of one entity    any number, as notes
 //
 // This file has all the code that goes through every kind.
@@ -24,7 +24,7 @@ func (st *store) periodGap(v *view, p codec.Period, firstSeen bool) codec.Gap {
 	if st.lacksValueIn(v.object, p) {
 		return codec.GapStream
 	}
-	if st.lacksEventIn(v.key, p) {
+	if st.lacksEventIn(v.key, v.object, p) {
 		return codec.GapPending
 	}
 	if doubt := st.doubtIn(v.key, v.object, p); !doubt.Empty() && !st.answersAfter(v, doubt) && !st.isSettledByErasure(v.key, doubt) {
@@ -40,6 +40,7 @@ func (st *gapState) noteGapUntil(end int64) { st.allCompleteFrom = max(st.allCom
 func (st *gapState) reviewGaps() {
 	st.allCompleteFrom = st.doubtsBefore
 	st.reviewMissing()
+	st.noteGapUntil(st.missing.spans.hull().To)
 	for _, h := range st.histories {
 		st.noteGapUntil(max(h.completeFrom, h.fedFrom))
 	}
@@ -55,7 +56,7 @@ func (st *gapState) reviewGaps() {
 func (st *gapState) closeRepairedGaps() {
 	r := &st.repair
 	st.recoverLosses(r.period, r.entity)
-	st.clearMissing(r.period, r.entity)
+	st.clearMissingEvents(r.period, r.entity)
 	if r.entity == 0 {
 		st.repairLacks(r.period)
 		st.recordRepair(repairRecord{r.period, r.revision})

@@ -12,14 +12,18 @@ import (
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// missingEvents are the events that their senders have given up, after checks had counted them. Each makes the windows
-// of its entity that hold its time incomplete, until the shard saves it or a repair covers it.
+// missingEvents are the events that the shard is known to lack. Each makes the windows of its entity that hold its time incomplete,
+// until a repair covers it.
 //
-// Such events come by the thousand just when memory is short, so their marks take a fixed amount of it. The oldest
-// go into a filter of entities, which only a repair of all entities clears, and which may claim an entity wrongly.
+// Such events come by the thousand just when memory is short, so their marks take a bounded amount of it, in three tiers:
+//
+//   - A mark names one event, and also ends when the shard saves that.
+//   - A span names an entity or one of its objects, and a period (missingspans.go).
+//   - A filter takes the entities of the oldest spans. Only a repair of all entities clears it, and it may claim an entity wrongly.
 type missingEvents struct {
 	marks []missingEvent // by entity, and then by event
-	// unlisted has the entities of the events that marks has no room for, and unlistedIn spans their times.
+	spans missingSpans
+	// unlisted has the entities of the events that neither has room for, and unlistedIn covers their times.
 	unlisted   bloom.Filter
 	unlistedIn codec.Period
 }
@@ -38,6 +42,9 @@ func compareMissing(a, b missingEvent) int {
 // markMissing applies a command of KindMarkMissing. It passes over the events that the shard has, that are erased, or that no check can have counted.
 func (st *store) markMissing(reported *codec.Missing) codec.Outcome {
 	m, possible := &st.missing, codec.Period{From: st.longestHorizon(), To: st.stamp + maxEarliness + 1}
+	if len(reported.Spans) > 0 && st.rules < codec.RulesV6 {
+		return codec.Invalid
+	}
 	if st.marksOutlastWindows() {
 		possible.From = 0
 	}
@@ -57,7 +64,15 @@ func (st *store) markMissing(reported *codec.Missing) codec.Outcome {
 		m.unlisted.Merge(reported.Unlisted)
 		m.unlistedIn = m.unlistedIn.Hull(period)
 	}
-	m.tidy()
+	for i := range reported.Spans {
+		reported.Spans[i].Period = reported.Spans[i].Intersect(possible)
+	}
+	st.addMissingSpans(reported.Spans...)
+	if st.rules >= codec.RulesV6 {
+		st.foldMarksIntoSpans()
+	} else {
+		m.tidy()
+	}
 	st.reviewMissing()
 	return codec.Saved
 }
@@ -80,7 +95,7 @@ func (m *missingEvents) add(mark missingEvent) {
 	}
 }
 
-// tidy moves the oldest marks into the filter if there are too many.
+// tidy moves the oldest marks into the filter if there are too many, before RulesV6.
 func (m *missingEvents) tidy() {
 	newestFirst := func(a, b missingEvent) int { return cmp.Compare(b.time, a.time) }
 	if len(m.marks) <= maxMissingEvents {
@@ -104,7 +119,9 @@ func (st *gapState) reviewMissing() {
 	}
 }
 
-func (m *missingEvents) isEmpty() bool { return len(m.marks) == 0 && m.unlistedIn.Empty() }
+func (m *missingEvents) isEmpty() bool {
+	return len(m.marks)+len(m.spans.MissingSpans) == 0 && m.unlistedIn.Empty()
+}
 
 // clearMarkOf clears the mark of an update that is being saved, if it has one.
 func (st *gapState) clearMarkOf(u *update) {
@@ -140,6 +157,15 @@ func (st *gapState) doubtFirstSightings(p codec.Period) {
 			st.extendDoubt(missedNote(mark.entity), codec.Period{From: mark.time, To: mark.time + 1})
 		}
 	}
+	for _, span := range st.missing.spans.MissingSpans {
+		switch expired := span.Intersect(p); {
+		case expired.Empty() || !st.mayKeepFirstSightings(span.Object):
+		case span.Entity == codec.AllEntities:
+			st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapFirstSeen, Period: expired}})
+		default:
+			st.extendDoubt(missedNote(span.Entity), expired)
+		}
+	}
 	if unlisted := st.missing.unlistedIn.Intersect(p); !unlisted.Empty() {
 		st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapFirstSeen, Period: unlisted}})
 	}
@@ -149,7 +175,14 @@ func missedNote(entity uint64) noteKey { return newNoteKey(noteMissed, entity, 0
 
 // clearMissing drops the marks of a period. entity is as in a loss.
 func (st *gapState) clearMissing(p codec.Period, entity uint64) {
+	st.clearObjectSpans(p, entity)
+	st.clearMissingEvents(p, entity)
+}
+
+// clearMissingEvents is clearMissing without the spans of single objects.
+func (st *gapState) clearMissingEvents(p codec.Period, entity uint64) {
 	m := &st.missing
+	m.spans.Remove(entity, p, func(object codec.MissingObject) bool { return object == codec.AllObjects })
 	m.marks = slices.DeleteFunc(m.marks, func(mark missingEvent) bool {
 		return p.Contains(mark.time) && (entity == 0 || mark.entity|1 == entity)
 	})
@@ -165,8 +198,8 @@ func (st *gapState) clearMissing(p codec.Period, entity uint64) {
 	st.hasMissing = !m.isEmpty()
 }
 
-// lacksEventIn reports whether an entity may have a missing event in a period.
-func (st *gapState) lacksEventIn(key []byte, p codec.Period) bool {
+// lacksEventIn reports whether an entity's object may have a missing event in a period.
+func (st *gapState) lacksEventIn(key []byte, o *object, p codec.Period) bool {
 	m := &st.missing
 	if !st.hasMissing {
 		return false
@@ -178,7 +211,7 @@ func (st *gapState) lacksEventIn(key []byte, p codec.Period) bool {
 			return true
 		}
 	}
-	return m.unlistedIn.Overlaps(p) && m.unlisted.MayHave(entity)
+	return m.spans.Overlap(entity, o.ID, p) || m.unlistedIn.Overlaps(p) && m.unlisted.MayHave(entity)
 }
 
 func (m *missingEvents) appendTo(dst []byte) []byte {
@@ -191,7 +224,8 @@ func (m *missingEvents) appendTo(dst []byte) []byte {
 	return m.unlistedIn.AppendTo(codec.AppendBytes(dst, m.unlisted))
 }
 
-func readMissingEvents(r *codec.Reader) (m missingEvents) {
+// read leaves the spans alone, which are a section.
+func (m *missingEvents) read(r *codec.Reader) {
 	for range r.Int(maxMissingEvents) {
 		m.marks = append(m.marks, missingEvent{entity: r.Uint64(), event: r.Uint64(), time: r.Time()})
 	}
@@ -200,7 +234,6 @@ func readMissingEvents(r *codec.Reader) (m missingEvents) {
 	if !m.unlisted.Valid() || !slices.IsSortedFunc(m.marks, compareMissing) {
 		r.Fail()
 	}
-	return m
 }
 
 // HasSaved reports whether the shard remembers the ID of an entity's live update.

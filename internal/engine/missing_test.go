@@ -16,10 +16,10 @@ func (r *rig) giveUp(events ...api.Event) {
 		updates, _, _, _ := encoder.Append(nil, nil, &events[i])
 		r.codec.AddMissing(&missing, updates[0])
 	}
-	if err := codec.Validate(missing.Command()); err != nil {
+	if err := codec.Validate(missing.Command(r.shard.Rules())); err != nil {
 		r.t.Fatal(err)
 	}
-	r.must(missing.Command())
+	r.must(missing.Command(r.shard.Rules()))
 }
 
 // repairNothing runs a repair whose files agree with what the shard has.
@@ -109,7 +109,7 @@ func TestAFloodOfEventsThatAreGivenUpTakesBoundedMemory(t *testing.T) {
 		t.Errorf("%d other cards of %d are incomplete", others, flood/2)
 	}
 	r.pass(400 * 24 * hour)
-	if m := &r.shard.store.missing; len(m.marks)+len(m.unlisted) > 0 || r.shard.store.hasMissing {
+	if m := &r.shard.store.missing; len(m.marks)+len(m.spans.MissingSpans)+len(m.unlisted) > 0 || r.shard.store.hasMissing {
 		t.Error("marks outlast every window")
 	}
 }

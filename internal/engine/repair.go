@@ -113,6 +113,7 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 		st.noteRemoval()
 	}
 	st.addLoss(loss{codec.Loss{Gap: codec.GapRepairing, Period: p}, st.repair.entity})
+	st.clearObjectSpans(p, st.repair.entity)
 	if e != nil {
 		st.ledgers[e.ordinal].BeginRepair(p, false)
 		st.dropDoubts(e, step.Key, p)

@@ -31,6 +31,7 @@ func (st *store) byTag() []section {
 		6: &st.openLoss,
 		7: &st.raisedLimits,
 		8: &st.streamTimes,
+		9: &st.missing.spans,
 	}
 }
 

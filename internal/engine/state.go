@@ -198,7 +198,7 @@ func (st *store) decodeState(r *codec.Reader, format codec.Rules) {
 		st.split = readBucketSplit(r)
 		st.blocked = readBlocklist(r)
 		st.lastChange = readLastChange(r, len(st.entities))
-		st.missing = readMissingEvents(r)
+		st.missing.read(r)
 	}
 	if st.knowsEarlierFields() {
 		st.ids.earlierFields = readEarlierFields(r)

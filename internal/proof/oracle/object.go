@@ -46,7 +46,7 @@ type Answer struct {
 }
 
 // tooManyPending is the reason for an answer that leaves out some of the entity's pending events.
-const tooManyPending = "some of the entity's events are not saved and could not be counted: they were refused or given up, or too many are waiting"
+const tooManyPending = "some of the entity's events are not saved and could not be counted: they were refused or given up, a value that the object needs could not be computed, or too many are waiting"
 
 // lacksOnlyPending reports whether an answer is flagged for no more than that. Pending events are
 // not acknowledged, so both bounds hold for it.

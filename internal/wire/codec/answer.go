@@ -59,7 +59,7 @@ var gapReasons = [Gaps]string{
 	GapRewind:     "a clock that ran ahead may have lost or doubled events inside the window",
 	GapRestore:    "the cluster was restored from a backup, and missed part of the window",
 	GapOwnEvent:   "the check's event was already saved, so it can't be left out, and the value may include it",
-	GapPending:    "some of the entity's events are not saved and could not be counted: they were refused or given up, or too many are waiting",
+	GapPending:    "some of the entity's events are not saved and could not be counted: they were refused or given up, a value that the object needs could not be computed, or too many are waiting",
 	GapLimit:      "the window may hold more events than the sequence's limit, and these are only the newest",
 	GapRepairing:  "a repair of part of the window has begun and not ended, so the value may be too low or too high",
 	GapInexact:    "a repair could not make all of the window exact, so the value may be too low or too high",

@@ -1,21 +1,27 @@
 package codec
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/latelydb/lately/internal/wire/bloom"
 )
 
-// maxMissingBytes bounds the updates that one Missing lists, which is about 1,500.
-const maxMissingBytes = 48 << 10
+const (
+	// maxMissingBytes bounds the updates that one Missing lists, which is about 1,500.
+	maxMissingBytes   = 48 << 10
+	maxSpansInCommand = 1 << 13
+)
 
-// Missing is the updates of one shard whose events a sender has given up, after their checks had been answered. Its
-// command makes the windows that hold those events incomplete, until the events are saved or a repair has covered them.
+// Missing is the events that one shard lacks, and that their sender can't save. Its command makes the windows that should hold them
+// incomplete, until a repair covers them. Saving a listed event ends its mark too.
 //
-// Its size is bounded. Once the list is full, a filter takes the further updates' entities, and a period their times.
-// The zero value is empty.
+// Its size is bounded. Once the list is full, further updates become spans. Once those are full, a filter takes the entities, and one
+// period their times. The zero value is empty.
 type Missing struct {
 	listed []byte
+	// Spans need RulesV6.
+	Spans MissingSpans
 	// Unlisted has the Hasher's Sum64 of each of those entities' keys.
 	Unlisted   bloom.Filter
 	UnlistedIn Period
@@ -32,7 +38,7 @@ type MissingUpdate struct {
 const MaxMissingEvents = 2048
 
 // IsEmpty reports whether it has no update, listed or not.
-func (m *Missing) IsEmpty() bool { return len(m.listed) == 0 && m.UnlistedIn.Empty() }
+func (m *Missing) IsEmpty() bool { return len(m.listed)+len(m.Spans) == 0 && m.UnlistedIn.Empty() }
 
 // IsFull reports whether the list takes no further update.
 func (m *Missing) IsFull() bool { return len(m.listed) >= maxMissingBytes }
@@ -49,25 +55,61 @@ func (c *Codec) AddMissing(m *Missing, update Update) {
 		m.List(MissingUpdate{Key: key, ID: body[:IDBytes], Time: time})
 		return
 	}
-	m.Unlisted.Add(c.hasher.Sum64(key))
-	m.UnlistedIn = m.UnlistedIn.Hull(Period{From: time, To: time + 1})
+	m.AddSpan(MissingSpan{c.EntityHash(key), AllObjects, Period{From: time, To: time + 1}})
 }
 
-// Command returns the command of KindMarkMissing. Sending it again does no harm.
-func (m *Missing) Command() []byte {
+// EntityHash returns the MissingSpan.Entity of an encoded key.
+func (c *Codec) EntityHash(key []byte) uint64 { return c.hasher.Sum64(key) }
+
+// AddSpan is for events that have no ID, whose IDs the shard holds, or that only some objects lack.
+func (m *Missing) AddSpan(span MissingSpan) {
+	if span.Entity == AllEntities {
+		span.Object = AllObjects // entity types share the IDs of objects
+	}
+	if from, to := m.Spans.find(span.Entity, span.Object); from < to || len(m.Spans) < maxSpansInCommand {
+		m.Spans.Add(span)
+	} else {
+		m.unlist(span)
+	}
+}
+
+func (m *Missing) unlist(span MissingSpan) {
+	if span.Entity == AllEntities {
+		m.Unlisted = bytes.Repeat([]byte{0xff}, bloom.Bytes)
+	}
+	m.Unlisted.Add(span.Entity)
+	m.UnlistedIn = m.UnlistedIn.Hull(span.Period)
+}
+
+// Command returns the command of KindMarkMissing for a cluster that has some rules. Sending it again does no harm.
+func (m *Missing) Command(rules Rules) []byte {
+	if rules < RulesV6 {
+		for _, span := range m.Spans {
+			m.unlist(span)
+		}
+		m.Spans = nil
+	}
 	command := AppendBytes([]byte{byte(KindMarkMissing)}, m.listed)
-	return m.UnlistedIn.AppendTo(AppendBytes(command, m.Unlisted))
+	return m.Spans.AppendTo(m.UnlistedIn.AppendTo(AppendBytes(command, m.Unlisted)))
+}
+
+// hasMissingSpans reports whether a command of KindMarkMissing goes on after its filter's period.
+func hasMissingSpans(command []byte) bool {
+	r := NewReader(command[1:])
+	_, _, _ = r.Bytes(), r.Bytes(), r.Period()
+	return r.More()
 }
 
 func (m *Missing) read(r *Reader) {
 	m.listed = r.Bytes()
 	m.Unlisted = r.Bytes()
 	m.UnlistedIn = r.Period()
+	m.Spans = r.MissingSpans()
 	list := NewReader(m.listed)
 	for list.More() {
 		list.missingUpdate()
 	}
-	if !list.Done() || len(m.listed) > 2*maxMissingBytes || !m.Unlisted.Valid() {
+	if !list.Done() || len(m.listed) > 2*maxMissingBytes || len(m.Spans) > maxSpansInCommand*maxSpansPerObject || !m.Unlisted.Valid() {
 		r.Fail()
 	}
 }

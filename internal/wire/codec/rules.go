@@ -46,6 +46,9 @@ func RulesOfCommand(command []byte) Rules {
 	if kind == KindAdvanceStream && len(command) > 1 && command[1]&flagSchema != 0 {
 		return RulesV4
 	}
+	if kind == KindMarkMissing && hasMissingSpans(command) {
+		return RulesV6
+	}
 	return kind.Rules()
 }
 
