@@ -79,9 +79,9 @@ func TestPythonSaysWhereAnEventWasNotSaved(t *testing.T) {
 	t.Parallel()
 	if got := setUp(t, "python").runPython(`
 client = lately.Client(addrs, token=token, ca=certs + "/ca.crt", timeout=30)
-result = client.check("pay", event("e1", "c1") | {"shop": "s" * 2000}).result
+result = client.check("pay", event("e1", "c1") | {"price": "1" * 2000}).result
 print(*result.too_long, "card.latest" in result.not_saved_for)
-`); got != "shop True" {
+`); got != "price True" {
 		t.Errorf("the result says: %s", got)
 	}
 }

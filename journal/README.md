@@ -170,6 +170,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [What the contracts deleted](what-the-contracts-deleted.md) | Why did simpler contracts leave the source larger? |
 | [Cases that the contracts changed](cases-that-the-contracts-changed.md) | Did a fixed bug come back, and which test stands for each changed case? |
 | [A record with two readings is reported like one that lacks a value](ambiguous-records.md) | Why this design? |
+| [One mark for every missing event](marks-of-missing-events.md) | Why this design? |
 
 ## Bugs
 
@@ -495,6 +496,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One crash loses a pending event just after a handover](bugs/a-successor-loses-its-own-pending-event.md)
 - [One failed trim made a node throw its whole log away](bugs/a-failed-trim-voids-the-log.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
+- [One long or underivable field hides saved events for good](bugs/a-long-string-hides-saved-events.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
 - [One old imported event makes a replay call short windows complete](bugs/one-import-clears-a-replays-flags.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)

@@ -1,18 +1,21 @@
 package client
 
-import "github.com/latelydb/lately/internal/schema"
+import (
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
 
 const reasonOmitted = "it lacks the check's event, since a field that it needs is too long or can't be derived"
 
-// flagOmissions makes an answer incomplete if its object goes without the event that the check saves. Otherwise a shopper could
-// keep each attempt out of a trusted count.
+// flagOmissions makes an answer incomplete if its object goes without the event that the check saves. A shard says so too,
+// less exactly, and only from RulesV6 on.
 func (k *Check) flagOmissions() {
 	result := k.result.Result
 	if result == nil || len(result.NotSavedFor) == 0 {
 		return
 	}
 	flagIf := func(question int, lacksEvent bool) {
-		if answer := &k.result.Answers[question]; lacksEvent && answer.Complete {
+		if answer := &k.result.Answers[question]; lacksEvent && (answer.Complete || answer.Reason == codec.GapPending.Reason()) {
 			answer.Complete, answer.Reason = false, reasonOmitted
 		}
 	}

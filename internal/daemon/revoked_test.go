@@ -138,7 +138,7 @@ func TestATokenThatWasJustRevokedMarksItsEventsAndDoesNothingElse(t *testing.T) 
 	for _, update := range updates {
 		var missing codec.Missing
 		sender.Codec().AddMissing(&missing, update)
-		_, err := sender.Submit(c.ctx(), update.Shard, missing.Command())
+		_, err := sender.Submit(c.ctx(), update.Shard, missing.Command(codec.NewestRules))
 		c.must(err)
 	}
 	c.await("the event's mark", func(*admin.Status) bool {

@@ -143,7 +143,7 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 	switch {
 	case v.inputKind == inputMember && v.keepsOutPendingSince(v.start):
 		return codec.GapMaxMembers
-	case v.lacksPending:
+	case v.lacksPending || v.omitsPendingSince(v.start):
 		return codec.GapPending
 	case v.holdsOwnEvent:
 		return codec.GapOwnEvent

@@ -113,6 +113,7 @@ type update struct {
 	entity int    // the ordinal of its type
 
 	earlier codec.EarlierFingerprints
+	omitted []byte // see codec.CutOmitted
 }
 
 // Apply applies jobs in order. Malformed bytes give the outcome Invalid. It never reads a job after it returns.
@@ -211,7 +212,7 @@ func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, command arena.
 		keyAt, keyBytes, bodyAt, bodyBytes, time := batch.NextOffsets()
 		u.key, u.time = command.Bytes(keyAt, keyBytes), time
 		e, body := st.entityOf(u.key), command.From(bodyAt)
-		u.earlier = nil
+		u.earlier, u.omitted = nil, nil
 		if e != nil && e.mayEndWithEarlier {
 			_, u.earlier = codec.CutEarlier(body.Bytes(0, bodyBytes))
 			bodyBytes -= len(u.earlier)
@@ -219,7 +220,11 @@ func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, command arena.
 		inputs := a.inputs[a.inputCount:][:schema.MaxObjects+1]
 		n := e.parsePlainInputs(body, bodyBytes, inputs)
 		if n < 0 {
-			n = e.parseAnyInputs(body.Bytes(0, bodyBytes), inputs)
+			start := body.Bytes(0, bodyBytes)
+			if st.rules >= codec.RulesV6 {
+				start, u.omitted = codec.CutOmitted(start)
+			}
+			n = e.parseAnyInputs(start, inputs)
 		}
 		if n < 0 {
 			u.key = nil

@@ -32,6 +32,7 @@ func (e *entity) parseInputs(body []byte, inputs []input) int {
 	if n := e.parsePlainInputs(arena.MemOf(body), len(body), inputs); n >= 0 {
 		return n
 	}
+	body, _ = codec.CutOmitted(body)
 	return e.parseAnyInputs(body, inputs)
 }
 

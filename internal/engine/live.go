@@ -25,7 +25,7 @@ func (b *batchState) usualTimes(st *store) codec.Period {
 // saveUsual saves an update if its ID is new and s is the slot of its record, which has caught up with the shard's era.
 // Otherwise it changes nothing. s and line may be nil.
 func (st *store) saveUsual(u *update, s *keyindex.Slot, line *dedup.Line) (saved bool) {
-	if s == nil || line == nil || *s == 0 || len(st.blocked.references) > 0 && st.mayNeedErasureNote(u.key) {
+	if s == nil || line == nil || *s == 0 || u.omitted != nil || len(st.blocked.references) > 0 && st.mayNeedErasureNote(u.key) {
 		return false
 	}
 	ref := s.Ref()

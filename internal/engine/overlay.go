@@ -391,7 +391,9 @@ func (r *overlayRead) judge(p *pendingUpdate, u *update) (_ codec.Verdict, isNew
 	u.time = p.time
 	u.entity = r.entity.ordinal
 	u.id = dedup.NewID(p.body, r.bound)
-	_, u.earlier = codec.CutEarlier(p.body)
+	start, earlier := codec.CutEarlier(p.body)
+	u.earlier = earlier
+	_, u.omitted = codec.CutOmitted(start)
 	if outcome := r.parse(p, u); outcome != codec.Saved {
 		return codec.Verdict(outcome), false
 	}
@@ -459,6 +461,7 @@ func (r *overlayRead) countNext(u *update) {
 	if u.time <= r.st.erasedUpTo {
 		r.st.blankBlockedValues(u)
 	}
+	r.noteOmitted(u)
 	i := r.judged
 	p := &r.updates[i]
 	r.judged++

@@ -30,6 +30,8 @@ type objectTotals struct {
 	gained int64
 	// keptOutAt is the latest time of an input that max_members or leavesOutSighting keeps out of a set, or 0.
 	keptOutAt int64
+	// omittedAt is the latest time of an update that omits the object, or 0.
+	omittedAt int64
 }
 
 type pendingBucket struct {

@@ -18,6 +18,9 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 	if st.hasMissing && mode == noteInFill {
 		st.clearMarkOf(u)
 	}
+	if u.omitted != nil {
+		st.markOmitted(u)
+	}
 	if len(u.inputs) == 0 {
 		return held
 	}

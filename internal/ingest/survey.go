@@ -208,7 +208,7 @@ func (s *survey) notes(p *plan, subject string) (notes []string) {
 		notes = append(notes, fmt.Sprintf("markers, and changes that --changes doesn't list, are skipped: there are %d", s.skipped))
 	}
 	if s.long > 0 {
-		notes = append(notes, fmt.Sprintf("%s. As in a check, such an event counts only where that value isn't needed: there are %d", s.firstLong, s.long))
+		notes = append(notes, fmt.Sprintf("%s. As in a check, a long string is no key and is stored abbreviated, and objects that need an unknown value become incomplete: there are %d", s.firstLong, s.long))
 	}
 	for _, note := range []string{s.nearMiss, s.castText} {
 		if note != "" {

@@ -393,7 +393,7 @@ func TestEventsThatTheLastReleaseHandsOverFlagItsSuccessor(t *testing.T) {
 	const group, epoch, mayMissFor, updates, version, emptyFilter, marks = 0, 1, 0, 1, 1, 0, 1
 	data := varint.Append(nil, group, epoch, mayMissFor, updates, version, uint64(at), uint64(flow.MarkingTime))
 	data = varint.Append(codec.AppendBytes(codec.AppendBytes(data, key), body), emptyFilter, emptyFilter, marks)
-	r := varint.NewReader(codec.AppendBytes(data, new(codec.Missing).Command()))
+	r := varint.NewReader(codec.AppendBytes(data, new(codec.Missing).Command(codec.RulesV4)))
 	if got := readHandover(&r, true); !r.Done() || *got != (Handover{group, epoch, MayMissFor}) {
 		t.Errorf("got %+v", got)
 	}

@@ -51,7 +51,7 @@ func (h *Host) logRules(g *group) {
 
 // RefusalOf is Writes for one command, which may need rules or a schema that the shard lacks, or memory that is kept for live events.
 func (v *View) RefusalOf(command []byte) Refusal {
-	if v.Writes != NotPrimary && codec.RulesOfCommand(command) > v.Rules {
+	if v.Writes != NotPrimary && (codec.RulesOfCommand(command) > v.Rules || v.Rules < codec.RulesV6 && codec.OmitsObjects(command)) {
 		return OldRules
 	}
 	// The shard has just refused this event's check as having the wrong schema. If it admitted the event, it might reach that

@@ -166,8 +166,8 @@ func (s *Schema) Sources(ids ...FieldID) (sent []FieldID) {
 }
 
 // underivable stands for a derived value that exists and can't be computed, such as one that overflows. It is a string that is too
-// long, since the same must follow: only what needs the field goes without the event, and a value that reads the field is incomplete.
-var underivable = api.StringValue(strings.Repeat("?", api.MaxStringBytes+1))
+// long, since neither can be a key or be asked about. It is not UTF-8, so no string that was sent equals it.
+var underivable = api.StringValue(strings.Repeat("\xff", api.MaxStringBytes+1))
 
 // Derive sets the derived fields of a row that has its ID and its other fields.
 func (s *Schema) Derive(row Row, eventTime time.Time) {

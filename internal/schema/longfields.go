@@ -2,8 +2,10 @@ package schema
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/latelydb/lately/internal/wire/api"
@@ -12,8 +14,11 @@ import (
 // LongFields lists the fields of a check's event whose strings are too long to be stored.
 //
 // A shopper chooses many of an event's strings. If one could make the event invalid, it would switch off every rule of
-// the check. So the event is left out only of the entities and objects that need such a field. A condition on a string
-// needs no storage, and is tested on the whole value.
+// the check. So a condition is tested on the whole string, and an object stores an abbreviation. Only an entity whose key is too
+// long goes without the event, and no question can name that entity.
+//
+// The list also has the fields whose values are unknown: a number or a bool that was given such a string, and a field that
+// can't be derived. An object that needs one of those lacks the event, and its shard marks that.
 type LongFields []FieldID
 
 // IsTooLong reports whether a value is a string that Lately can't store.
@@ -31,10 +36,49 @@ func (l LongFields) Has(id FieldID) bool { return slices.Contains(l, id) }
 // HasAny reports whether any of the fields is too long.
 func (l LongFields) HasAny(ids []FieldID) bool { return len(l) > 0 && slices.ContainsFunc(ids, l.Has) }
 
-// NeededBy reports whether an object would have to store one of the fields, or compare it as a number or a bool.
-func (l LongFields) NeededBy(o *Object) bool {
-	converts := func(c Condition) bool { return l.Has(c.Field) && len(c.Ints)+len(c.Floats)+len(c.Bools) > 0 }
-	return len(l) > 0 && (l.Has(o.Input) || l.HasAny(o.Fields) || slices.ContainsFunc(o.Where, converts))
+func (s *Schema) isUnknown(row Row, id FieldID) bool {
+	if !IsTooLong(row[id]) {
+		return false
+	}
+	field := s.FieldByID(id)
+	return field == nil || field.Type != String || row[id] == underivable
+}
+
+// TakesLongRow is Object.Takes for a row that has LongFields. It also reports whether the object may lack some of the event, because of
+// an unknown value. A sequence takes an item without such a value.
+func (s *Schema) TakesLongRow(o *Object, row Row) (takes, lacks bool) {
+	isUnknown := func(id FieldID) bool { return s.isUnknown(row, id) }
+	isUndecided := func(c Condition) bool { return c.Op != Exists && c.Op != Absent && isUnknown(c.Field) }
+	fails := func(c Condition) bool { return !isUndecided(c) && !c.holds(row[c.Field]) }
+	switch {
+	case row[o.Input].IsAbsent() || slices.ContainsFunc(o.Where, fails):
+		return false, false
+	case isUnknown(o.Input) || slices.ContainsFunc(o.Where, isUndecided):
+		return false, true
+	}
+	return true, slices.ContainsFunc(o.Fields, isUnknown)
+}
+
+// AppendStored appends a row as objects store it: without its unknown values, and with its long strings abbreviated.
+func (s *Schema) AppendStored(dst, row Row) Row {
+	for id, value := range row {
+		if s.isUnknown(row, FieldID(id)) {
+			value = api.Value{}
+		} else if IsTooLong(value) {
+			value = api.StringValue(abbreviate(value.Text()))
+		}
+		dst = append(dst, value)
+	}
+	return dst
+}
+
+// abbreviate replaces the middle of a long string with a hash of the whole, so that equal strings stay equal and others stay apart.
+// Stored data depends on the exact result.
+func abbreviate(text string) string {
+	const keptAtEachEnd = 490
+	hash := sha256.Sum256([]byte(text))
+	start, end := strings.ToValidUTF8(text[:keptAtEachEnd], ""), strings.ToValidUTF8(text[len(text)-keptAtEachEnd:], "")
+	return fmt.Sprintf("%s...%x...%s", start, hash[:16], end)
 }
 
 // BindCheckEvent is Bind for the event of a check. Strings that are too long stay in the row, and it lists their fields.
@@ -74,19 +118,18 @@ func (s *Schema) ExplainLongFields(event *api.Event, result *api.Result) {
 	}
 	for i := range s.Entities {
 		if entity := &s.Entities[i]; entity.HasKey(row) {
-			result.NotSavedFor = append(result.NotSavedFor, long.omissionsOf(entity, row)...)
+			result.NotSavedFor = append(result.NotSavedFor, s.omissionsOf(entity, row, long)...)
 		}
 	}
 }
 
 // omissionsOf names an entity that goes without the event in row, or else those of its objects that do.
-func (l LongFields) omissionsOf(entity *Entity, row Row) (names []string) {
-	if l.HasAny(entity.Key) {
+func (s *Schema) omissionsOf(entity *Entity, row Row, long LongFields) (names []string) {
+	if long.HasAny(entity.Key) {
 		return []string{entity.Name}
 	}
 	for _, o := range entity.AllObjects() {
-		fails := func(c Condition) bool { return (!l.Has(c.Field) || len(c.Strings) > 0) && !c.holds(row[c.Field]) }
-		if l.NeededBy(&o) && !row[o.Input].IsAbsent() && !slices.ContainsFunc(o.Where, fails) {
+		if _, lacks := s.TakesLongRow(&o, row); lacks {
 			names = append(names, omissionName(entity.Name, o.Name))
 		}
 	}

@@ -14,3 +14,5 @@ Marking the entity, so that later answers are flagged too, was rejected: any sho
 An import's note and a consumer's log now also name a field that can't be derived. The note had no cause, and the log had no line.
 
 **Test.** `TestAValueThatGoesWithoutItsChecksEventIsNotTrusted` in `internal/daemon/httpapi`, and `TestAValueThatGoesWithoutItsEventIsListed` in `internal/tools/replay`.
+
+Later answers stayed short, which was [a bug of its own](a-long-string-hides-saved-events.md).

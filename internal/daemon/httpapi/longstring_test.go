@@ -41,11 +41,12 @@ func TestALongStringDoesNotSwitchACheckOff(t *testing.T) {
 				c.t.Helper()
 				return c.post("/v1/checks/pay", object{"save": save, "event": set(event("card", card, "device", card, "agent", "a", "amount", 1), fields...)})
 			}
-			pay("agent", long).is(200, "values.tries", "1", "values.people", "1", "values.agents", "0", "values.known", "<nil>", "values.device", "1",
-				"result.status", status, "result.too_long", "[agent]", "result.not_saved_for", "[card.agents card.latest]").says("incomplete.known", "too long")
-			pay("device", long).is(200, "values.tries", "2", "values.agents", "1", "values.device", "<nil>", "result.not_saved_for", "[device]")
+			pay("agent", long).is(200, "values.tries", "1", "values.people", "1", "values.agents", "1", "values.known", "<nil>", "values.device", "1",
+				"result.status", status, "result.too_long", "[agent]", "result.not_saved_for", "-").says("incomplete.known", "too long")
+			pay("device", long).is(200, "values.tries", "2", "values.agents", "2", "values.device", "<nil>", "result.not_saved_for", "[device]")
 			pay("amount", long).is(200, "values.tries", "3", "values.large", "2", "result.not_saved_for", "[card.large]")
-			pay().is(200, "values.tries", "4", "result.too_long", "-", "result.not_saved_for", "-")
+			pay().is(200, "values.tries", "4", "result.too_long", "-", "result.not_saved_for", "-", "incomplete.agents", "-").
+				says("incomplete.large", "could not be computed")
 			c.post("/v1/check", object{"save": save, "event": event("card", card, "agent", long), "questions": []object{inHour("card", card, "tries")}}).
 				is(200, "answers.0.value", "5", "result.too_long", "[agent]")
 			c.eventually(func() reply { return c.ask(inHour("card", card, "tries")) }, "answers.0.value", "5")

@@ -206,7 +206,7 @@ func (l *life) splitAndMark(user string) {
 	updates, _, _, _ := client.Codec().NewEncoder().AppendCheckEvent(nil, nil, &givenUp)
 	var missing codec.Missing
 	client.Codec().AddMissing(&missing, updates[0])
-	submit(updates[0].Shard, missing.Command())
+	submit(updates[0].Shard, missing.Command(codec.NewestRules))
 }
 
 // dialAsIfCurrent adds to a node's first reply the header by which this release's client accepts it. No command of an old

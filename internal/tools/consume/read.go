@@ -301,7 +301,7 @@ func (p *partition) countAgain(ctx context.Context, r *Reader, record *kgo.Recor
 func (f *Feed) logLongField(r *Reader, record *kgo.Record) {
 	if reason := r.encoder.DescribeLongField(); reason != "" {
 		if _, logged := f.skipsLogged.LoadOrStore(reason, true); !logged {
-			f.Log.Warn("a value can't be stored, so events like this one count only where it isn't needed", "partition", record.Partition, "offset", record.Offset, "reason", reason)
+			f.Log.Warn("a value can't be stored as it is; a long string is no key and is abbreviated, and objects that need an unknown value become incomplete", "partition", record.Partition, "offset", record.Offset, "reason", reason)
 		}
 	}
 }

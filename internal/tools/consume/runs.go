@@ -191,7 +191,7 @@ func (f *Feed) mark(ctx context.Context, p *partition, due []*letter) error {
 			err = f.shards.advance(ctx, shard, f.stream, codec.OnlyLoss(p.number, period))
 		}
 		if err == nil && !missing[shard].IsEmpty() {
-			err = submitOK(ctx, f.shards, shard, missing[shard].Command())
+			err = submitOK(ctx, f.shards, shard, missing[shard].Command(f.codec.Rules()))
 		}
 		return err
 	})

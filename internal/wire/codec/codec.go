@@ -8,14 +8,14 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dchest/siphash"
 
 	"github.com/latelydb/lately/internal/schema"
 )
 
-// Codec encodes events and questions for one version of a cluster's schema. It is immutable and safe for concurrent
-// use.
+// Codec encodes events and questions for one version of a cluster's schema. It is safe for concurrent use.
 type Codec struct {
 	schema *schema.Schema
 	binder *schema.Schema // the same, indexed for binding events
@@ -26,6 +26,8 @@ type Codec struct {
 
 	fieldLives   []fieldLife
 	fieldChanges []fieldChange
+	// rules can change, since a stream's consumer keeps one codec through an upgrade.
+	rules atomic.Uint32
 }
 
 // New returns the codec of a cluster with this secret and number of shards.
@@ -34,8 +36,15 @@ func New(s *schema.Schema, secret [16]byte, shards int) *Codec {
 	c.fieldLives = fieldLives(s)
 	c.fieldChanges = fieldChanges(c.fieldLives)
 	c.checks = sync.OnceValue(c.encodeChecks)
+	c.SetRules(NewestRules)
 	return c
 }
+
+// SetRules has c encode events for a cluster with these rules. A new codec assumes NewestRules.
+func (c *Codec) SetRules(rules Rules) { c.rules.Store(uint32(rules)) }
+
+// Rules returns those that c encodes for.
+func (c *Codec) Rules() Rules { return Rules(c.rules.Load()) }
 
 // Schema returns the schema that c encodes for.
 func (c *Codec) Schema() *schema.Schema { return c.schema }

@@ -53,6 +53,8 @@ type Encoder struct {
 	row     schema.Row
 	long    schema.LongFields // of the row
 	scratch []byte
+	// stored is the row as objects store it, if it has long fields.
+	stored schema.Row
 
 	earlier     EarlierFingerprints // of the row
 	earlierFrom uint32              // the earliest version that those cover, or 0 if updates go without them
@@ -78,8 +80,7 @@ func (e *Encoder) Append(updates []Update, buf []byte, event *api.Event) (_ []Up
 	return updates, buf, undeclared, nil
 }
 
-// AppendCheckEvent is Append for the event of a check. A string that is too long keeps that event only out of the
-// entities and objects that need the string.
+// AppendCheckEvent is Append for the event of a check. It accepts the fields that schema.LongFields describes.
 func (e *Encoder) AppendCheckEvent(updates []Update, buf []byte, event *api.Event) (_ []Update, _ []byte, undeclared int, err *api.Error) {
 	undeclared, e.long, err = e.codec.binder.BindCheckEvent(e.row, event)
 	if err == nil {
@@ -121,7 +122,12 @@ func (e *Encoder) AppendLookups(updates []Update, event *api.Event) []Update {
 
 func (e *Encoder) appendUpdates(updates []Update, buf []byte, time int64) ([]Update, []byte) {
 	id := e.identify(e.row[schema.EventID].Text())
-	skipped := e.chunk.needless(e.row, time)
+	var skipped uint64
+	if len(e.long) > 0 {
+		e.stored = e.codec.schema.AppendStored(e.stored[:0], e.row)
+	} else {
+		skipped = e.chunk.needless(e.row, time)
+	}
 	for i := range e.codec.layout.Entities {
 		entity := &e.codec.layout.Entities[i]
 		if !entity.HasKey(e.row) || skipped&(1<<i) != 0 || e.long.HasAny(entity.Key) {
@@ -153,13 +159,27 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 	for range entity.MaskBytes() {
 		dst = append(dst, 0)
 	}
+	row, omitted := e.row, []byte(nil)
+	if len(e.long) > 0 {
+		row, omitted = e.stored, make([]byte, entity.MaskBytes())
+	}
 	for i := range entity.Slots {
 		slot := &entity.Slots[i]
-		if (from != nil && time < from[i]) || !slot.Takes(e.row) || e.long.NeededBy(&slot.Object) {
+		if from != nil && time < from[i] {
+			continue
+		}
+		takes := omitted == nil && slot.Takes(row)
+		if omitted != nil {
+			var lacks bool
+			if takes, lacks = e.codec.schema.TakesLongRow(&slot.Object, e.row); lacks {
+				omitted[i/8] |= 1 << (i % 8)
+			}
+		}
+		if !takes {
 			continue
 		}
 		dst[mask+i/8] |= 1 << (i % 8)
-		switch input := e.row[slot.Input]; {
+		switch input := row[slot.Input]; {
 		case slot.Kind == schema.Count || slot.ID == SeenObject:
 		case slot.Kind == schema.Distinct:
 			e.scratch = appendCell(e.scratch[:0], input)
@@ -169,15 +189,18 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 				dst = appendListed(dst, member, e.scratch)
 			}
 		case slot.Kind == schema.Sequence && i == len(entity.Objects)-1:
-			dst = slot.appendCells(dst, e.row) // nothing follows, so it needs no size
+			dst = slot.appendCells(dst, row) // nothing follows, so it needs no size
 		case slot.Kind == schema.Sequence:
-			e.scratch = slot.appendCells(e.scratch[:0], e.row)
+			e.scratch = slot.appendCells(e.scratch[:0], row)
 			dst = AppendBytes(dst, e.scratch)
 		case slot.InputType == schema.Float:
 			dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(input.Float()))
 		default:
 			dst = binary.AppendVarint(dst, input.Int())
 		}
+	}
+	if slices.ContainsFunc(omitted, func(bits byte) bool { return bits != 0 }) && e.codec.Rules() >= RulesV6 {
+		dst = appendOmitted(dst, dst[mask-IDBytes:], omitted)
 	}
 	return dst
 }

@@ -50,8 +50,8 @@ class ClusterTest {
 
     @Test
     void aResultSaysWhereItsEventWasNotSaved() throws IOException {
-        Result result = client.check("pay", payment(now).with("shop", "s".repeat(2000))).result().orElseThrow();
-        assertEquals(List.of("shop"), result.tooLong());
+        Result result = client.check("pay", payment(now).with("price", "1".repeat(2000))).result().orElseThrow();
+        assertEquals(List.of("price"), result.tooLong());
         assertTrue(result.notSavedFor().contains("card.latest"));
     }
 
