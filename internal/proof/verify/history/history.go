@@ -185,6 +185,8 @@ type Write struct {
 	Status   Status   `json:"status"`
 	Code     string   `json:"code,omitempty"`
 	SavedFor []string `json:"saved_for,omitempty"`
+	// Message is the error's, which says why a write is unknown.
+	Message string `json:"message,omitempty"`
 }
 
 // Acknowledged reports whether the write is durable for all its entities.

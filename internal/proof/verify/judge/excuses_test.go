@@ -54,6 +54,19 @@ func unknownRetry() *story {
 	return s
 }
 
+func TestAnAlteredRetryIsUnknownOnlyIfItsSecondTryMetTheConflict(t *testing.T) {
+	const resent = "one try got no reply and may count, and the next was refused: "
+	saying := func(variant history.Variant, message string) func(*story) {
+		return func(s *story) { w := &s.at("last retry").Writes[0]; w.Variant, w.Message = variant, message }
+	}
+	testExcuses(t, Once, unknownRetry, []excuseCase{
+		{"the conflict", saying(history.OtherAmount, resent+"id_conflict: id"), true},
+		{"another refusal", saying(history.OtherAmount, resent+"too_early: time"), false},
+		{"no cause", saying(history.OtherAmount, "n1 did not reply"), false},
+		{"a true retry", saying(history.Unaltered, resent+"id_conflict: id"), false},
+	})
+}
+
 func TestAnUnknownRetryNeedsACause(t *testing.T) {
 	lasting := func(timeout, length time.Duration) func(*story) {
 		return func(s *story) { c := s.at("last retry"); c.Timeout, c.End = timeout, c.Start+length }

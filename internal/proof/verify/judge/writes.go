@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/latelydb/lately/internal/proof/verify/history"
@@ -62,7 +63,18 @@ func (j *judge) judgeWrites() {
 }
 
 func (j *judge) describeTry(t attempt) string {
-	return fmt.Sprintf("event %d got %s %s (%s)", t.Event, t.Status, t.Code, j.when(t.call))
+	outcome := fmt.Sprint(t.Status, " ", t.Code)
+	if t.Message != "" {
+		outcome += fmt.Sprintf(" %q", t.Message)
+	}
+	return fmt.Sprintf("event %d got %s (%s)", t.Event, outcome, j.when(t.call))
+}
+
+// metConflict reports whether the shard refused a try for its ID. If the client had to send it twice, and lacks the first reply,
+// it calls the write unknown and gives that refusal in the message.
+func (t attempt) metConflict() bool {
+	return t.Status == history.Rejected && t.Code == "id_conflict" ||
+		t.Status == history.Unknown && strings.Contains(t.Message, "one try got no reply and may count, and the next was refused: id_conflict")
 }
 
 // judgeRetry checks a try that left after its event had been acknowledged.
@@ -71,7 +83,7 @@ func (j *judge) judgeRetry(t attempt) {
 	case t.Open() && j.mayStayOpen(t), t.Status == history.Streamed, t.Status == history.Imported:
 	case j.mayBeUnattributed(t) && t.Variant != history.OtherAmount:
 	case t.Variant == history.OtherAmount:
-		j.expect(Once, t.Status == history.Rejected && t.Code == "id_conflict", func() string {
+		j.expect(Once, t.metConflict(), func() string {
 			return j.describeTry(t) + ", though its ID was already saved with another amount"
 		})
 	default:

@@ -95,7 +95,7 @@ func (l *Load) goCheck(r *request, events []lately.Event, call *history.Call) la
 func noteResult(w *history.Write, result lately.Result) {
 	w.Status, w.SavedFor = history.Status(result.Status.String()), result.SavedFor
 	if result.Err != nil {
-		w.Code = string(result.Err.Code)
+		w.Code, w.Message = string(result.Err.Code), result.Err.Message
 	}
 }
 

@@ -176,7 +176,7 @@ func readReply(r *request, status int, body []byte, call *history.Call) error {
 			return errors.New("results are out of order")
 		}
 		w := &call.Writes[i]
-		w.Status, w.Code, w.SavedFor = result.Status, result.Error.Code, result.SavedFor
+		w.Status, w.Code, w.Message, w.SavedFor = result.Status, result.Error.Code, result.Error.Message, result.SavedFor
 		if w.Status == history.Unknown {
 			want = http.StatusServiceUnavailable
 		} else if w.Status == history.Rejected && want == http.StatusOK {
