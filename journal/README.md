@@ -557,6 +557,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
 - [The unread rows of a connector's backlog lie outside the marked period](bugs/a-backlogs-unread-rows-lie-outside-the-mark.md)
+- [Three tests of real processes fail now and then](bugs/three-tests-fail-now-and-then.md)
 - [Two checks that save in different ways get the same count](bugs/two-checks-get-one-count.md)
 - [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)

@@ -415,6 +415,7 @@ func (k *Check) finish() {
 	}
 	if k.plan != nil {
 		k.plan.ForgetEvent()
+		k.plan.Poison()
 		plans.Put(k.plan)
 	}
 	result, done := k.result, k.done

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/latelydb/lately/internal/poison"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -37,6 +38,7 @@ func newEncoding() *encoding {
 
 func (e *encoding) recycle() {
 	if cap(e.bytes) <= maxKeptBuffer {
+		poison.Bytes(e.bytes)
 		encodings.Put(e)
 	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"sync"
 
+	"github.com/latelydb/lately/internal/poison"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -51,6 +52,7 @@ func (s *eventSave) reuse() {
 	clear(fields)
 	*s = eventSave{}
 	s.event[0], s.queries = api.Event{Fields: fields[:0]}, queries[:0]
+	poison.Bytes(queries)
 	saves.Put(s)
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/hashing"
 	"github.com/latelydb/lately/internal/engine/pagefile"
 	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/poison"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/varint"
@@ -111,6 +112,7 @@ func (s *Shard) beginSnapshot() *Snapshot {
 	state := stateBuffers.Get().(*[]byte)
 	*state = st.appendState((*state)[:0])
 	sn.write(itemState, nil, *state)
+	poison.Bytes(*state)
 	stateBuffers.Put(state)
 	if st.diskFailed {
 		sn.write(itemHead, nil, nil) // a second head, so that nothing loads contents that may be wrong

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/poison"
 	"github.com/latelydb/lately/internal/prefetch"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -41,6 +42,7 @@ var admittedEntries = sync.Pool{New: func() any {
 func (e *admittedEntry) recycle(commands []byte) {
 	if cap(commands) <= flow.FullBytes {
 		e.listed, e.tags, e.places = commands[:0], e.usualTags[:0], e.places[:0]
+		poison.Bytes(commands)
 		admittedEntries.Put(e)
 	}
 }

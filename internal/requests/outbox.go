@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/poison"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -46,8 +47,10 @@ type (
 func giveBack(buffer []byte) {
 	switch buffer = buffer[:cap(buffer)]; len(buffer) {
 	case len(smallBuffer{}):
+		poison.Bytes(buffer)
 		smallBuffers.Put((*smallBuffer)(buffer))
 	case len(largeBuffer{}):
+		poison.Bytes(buffer)
 		largeBuffers.Put((*largeBuffer)(buffer))
 	}
 }

@@ -3,6 +3,8 @@ package wire
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/latelydb/lately/internal/poison"
 )
 
 // spareBuffers holds Readers' buffers by the logarithm of their size. A stream that comes in bursts grows and shrinks
@@ -28,6 +30,7 @@ func newBuffer(size int) []byte {
 
 func recycle(buffer []byte) {
 	if pool := poolFor(len(buffer)); pool != nil {
+		poison.Bytes(buffer)
 		pool.Put(&buffer)
 	}
 }

@@ -13,3 +13,5 @@ Found by an independent tester.
 **Test.** `TestANodesHalfAnsweredCheckFailsIfTheNextSchemaRefusesIt` in `internal/client` panics without the fix.
 
 **Cost.** None.
+
+**The class.** This crash and [a gateway's](a-reset-in-a-body-crashes-a-gateway.md) were both stale or recycled state. Builds with the race detector now overwrite the request path's buffers and plans as they go back to a pool (`internal/poison`). `TestAJudgedLoadWhileChecksComeAndGoAndCallersHangUp` renames and removes checks under a judged load while other callers reset their connections at random, and CI also runs it on such a build. Neither found a further bug.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/latelydb/lately/internal/daemon/front"
 	"github.com/latelydb/lately/internal/daemon/security"
+	"github.com/latelydb/lately/internal/poison"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -91,6 +92,7 @@ func (x *exchange) release() {
 	clear(x.answers) // their items may be large
 	x.releaseMemory()
 	*x = exchange{pool: x.pool, body: x.body[:0], buffers: x.buffers, answers: x.answers, out: x.out, holder: x.holder}
+	poison.Bytes(x.body)
 	x.pool.Put(x)
 }
 

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/latelydb/lately/internal/poison"
 )
 
 // DirectFile is a finished file that is read past the page cache. It is safe for concurrent use.
@@ -90,6 +92,7 @@ func (r *Read) finish(bytes int) bool {
 
 // Release recycles the buffer of a read that has finished, or was never started.
 func (r *Read) Release() {
+	poison.Bytes(*r.buffer)
 	readBuffers[bits.Len(uint(len(*r.buffer)-1))].Put(r.buffer)
 	*r = Read{Owner: r.Owner}
 }

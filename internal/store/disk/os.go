@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/latelydb/lately/internal/poison"
 )
 
 // OS is the machine's file system.
@@ -183,6 +185,7 @@ func (p *pacedFile) Finish() error {
 
 func (p *pacedFile) dropWindow() {
 	if cap(p.window) == writebackBytes {
+		poison.Bytes(p.window)
 		windows.Put((*[writebackBytes]byte)(p.window[:writebackBytes]))
 	}
 	p.window = nil

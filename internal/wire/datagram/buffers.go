@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/latelydb/lately/internal/poison"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -50,6 +51,7 @@ func (q *byteQueue) drop(count int) {
 		q.buffer.Next(count)
 	default:
 		if q.buffer.Reset(); q.buffer.Cap() <= WindowBytes {
+			poison.Bytes(q.buffer.AvailableBuffer())
 			buffers.Put(q.buffer)
 		}
 		q.buffer = nil
