@@ -81,7 +81,7 @@ func TestPythonSaysWhereAnEventWasNotSaved(t *testing.T) {
 client = lately.Client(addrs, token=token, ca=certs + "/ca.crt", timeout=30)
 result = client.check("pay", event("e1", "c1") | {"price": "1" * 2000}).result
 print(*result.too_long, "card.latest" in result.not_saved_for)
-`); got != "price True" {
+`); got != "price cents True" {
 		t.Errorf("the result says: %s", got)
 	}
 }

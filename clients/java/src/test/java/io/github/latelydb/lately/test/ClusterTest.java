@@ -51,7 +51,7 @@ class ClusterTest {
     @Test
     void aResultSaysWhereItsEventWasNotSaved() throws IOException {
         Result result = client.check("pay", payment(now).with("price", "1".repeat(2000))).result().orElseThrow();
-        assertEquals(List.of("price"), result.tooLong());
+        assertEquals(List.of("price", "cents"), result.tooLong());
         assertTrue(result.notSavedFor().contains("card.latest"));
     }
 
