@@ -28,6 +28,7 @@ print(*online[["card", "attempts_1h", "median", "is_busy"]].values[-3:].tolist()
 now = pandas.DataFrame({"card": ["regular"], "event_timestamp": [pandas.Timestamp.now("UTC")]})
 past = store.get_historical_features(now, names).to_df()
 print(past[online.columns].values.tolist() == online.values[-1:].tolist())
+print(store.get_historical_features(now.assign(card="bot"), names).to_df()[["attempts_1h", "median"]].values.tolist())
 `
 
 // It follows examples/feast/README.md, with the Feast that ".ci/run clients" installs.
@@ -43,6 +44,7 @@ func TestFeastServesWhatItWasTrainedOn(t *testing.T) {
 	b.env = append(os.Environ(), "LATELY_ADDR="+addr, "PYTHONPATH=.:"+filepath.Join(root, "clients", "python", "src"), "PYTHONDONTWRITEBYTECODE=1")
 
 	events, start := "id,time,card,amount\n", time.Now().Add(-10*time.Minute).Unix()
+	events += fmt.Sprintf("old,%d,other,1\n", time.Now().AddDate(0, 0, -100).UnixMilli()) // so that no window begins before the file
 	for n := range int64(104) { // the bot has more payments than its sequence keeps
 		events += fmt.Sprintf("e%d,%d000,%s,%[1]d.25\n", n, start+n, map[bool]string{true: "regular", false: "bot"}[n < 3])
 	}
@@ -51,7 +53,7 @@ func TestFeastServesWhatItWasTrainedOn(t *testing.T) {
 	b.run(devtest.Binary(t), "replay", "--schema", "schema.yaml", "--check", "card_activity", "--label", "card", "-o", "card_activity.parquet", "events.csv")
 	b.run(filepath.Join(root, "bin/feast/bin/feast"), "apply")
 	got, err := b.command(filepath.Join(root, "bin/feast/bin/python"), "-c", readThroughFeast).Output()
-	const want = "['1499', 0, nan, False] ['bot', 101, nan, True] ['regular', 3, 1.25, True] PRESENT NOT_FOUND PRESENT\nTrue\n"
+	const want = "['1499', 0, nan, False] ['bot', 101, nan, True] ['regular', 3, 1.25, True] PRESENT NOT_FOUND PRESENT\nTrue\n[[101.0, None]]\n"
 	if err != nil || string(got) != want {
 		t.Errorf("got %s, %v", got, err)
 	}
