@@ -58,9 +58,30 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 	return result, m.awaitSchema(r.Context(), next.Version)
 }
 
-// awaitSchema returns once every shard has logged a version of the schema, so that no event acknowledged afterwards misses
-// a new object. If an entity type is new, every shard must also know that.
+// awaitSchema returns once every call uses a version of the schema, or a later one.
 func (m *member) awaitSchema(ctx context.Context, version uint32) error {
+	if err := m.awaitPrimaries(ctx, version); err != nil {
+		return err
+	}
+	return m.awaitSecondaries(ctx, version)
+}
+
+// awaitSecondaries follows awaitPrimaries, and returns once no secondary answers by an earlier version. One that doesn't confirm
+// the version within api.MaxStaleness has it by then, or is too far behind to answer.
+func (m *member) awaitSecondaries(ctx context.Context, version uint32) error {
+	limited, cancel := context.WithTimeout(ctx, api.MaxStaleness)
+	defer cancel()
+	for !m.survey(limited).AllCopiesHaveSchema(version) {
+		if !retry.Sleep(limited, 25*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// awaitPrimaries returns once every shard has logged a version of the schema, so that no event acknowledged afterwards misses
+// a new object. If an entity type is new, every shard must also know that.
+func (m *member) awaitPrimaries(ctx context.Context, version uint32) error {
 	return retry.Within(ctx, schemaTimeout, func(ctx context.Context) error {
 		survey := m.survey(ctx)
 		lacking := survey.LackingSchema(version)

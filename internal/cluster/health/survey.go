@@ -104,6 +104,16 @@ func (s *Survey) LackingSchema(version uint32) []shardmap.ShardID {
 	return s.shardsBelow(version, func(c *admin.CopyReport) uint32 { return c.Schema })
 }
 
+// AllCopiesHaveSchema reports whether every node has answered, and each of its copies has applied a version of the schema.
+func (s *Survey) AllCopiesHaveSchema(version uint32) bool {
+	for id := range shardmap.ShardID(len(s.m.Shards)) {
+		if slices.ContainsFunc(s.copies[id], func(c copyAt) bool { return c.Schema < version }) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.m.Nodes, func(n shardmap.Node) bool { return !s.Up(n.ID) })
+}
+
 // UnawareOfSchema gives the shards whose primary doesn't know that all shards have a version of the schema, or that have none.
 func (s *Survey) UnawareOfSchema(version uint32) []shardmap.ShardID {
 	return s.shardsBelow(version, func(c *admin.CopyReport) uint32 { return c.SchemaInForce })

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -86,4 +88,32 @@ func TestImportOnlyFillsARaisedKeep(t *testing.T) {
 	c.want("c0", "attempts", 1, false)
 	c.lately("import", "--only", "card.attempts", path)
 	c.want("c0", "attempts", 101, true)
+}
+
+func TestEverySecondaryHasANewDefinitionOnceItsApplyHasReturned(t *testing.T) {
+	t.Parallel()
+	const versioned = `
+fields: {card: int}
+entities: {card: {key: card, seen: {keep: 1h}}}
+checks: {pay: {first: {ask: card, seen: first}, version: {expr: %d}}}`
+	c := start(t, dev.Options{Schema: fmt.Appendf(nil, versioned, 1)})
+	var clients []*lately.Client // each learns of a version by itself
+	for range 8 {
+		clients = append(clients, dial(t, c.Addrs()))
+	}
+	for version := int64(2); version < 8; version++ {
+		_, err := c.Admin().ApplySchema(t.Context(), admin.SchemaRequest{YAML: fmt.Sprintf(versioned, version)})
+		must(t, err)
+		for card, client := range clients {
+			keys := lately.Event{Fields: []lately.Field{lately.Int("card", int64(card))}}
+			var result lately.CheckResult
+			eventually(t, "a secondary answers", time.Minute, func() bool {
+				result, err = client.Check(t.Context(), lately.Check{Name: "pay", Event: &keys, Save: lately.SaveNo, Read: lately.ReadSecondary})
+				return err == nil
+			})
+			if got := result.Answers[1].Value; got != version {
+				t.Fatalf("after version %d was applied, a check used version %d", version, got)
+			}
+		}
+	}
 }
