@@ -171,6 +171,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Cases that the contracts changed](cases-that-the-contracts-changed.md) | Did a fixed bug come back, and which test stands for each changed case? |
 | [A record with two readings is reported like one that lacks a value](ambiguous-records.md) | Why this design? |
 | [One mark for every missing event](marks-of-missing-events.md) | Why this design? |
+| [Counting a burst over a list's members](bursts-over-members.md) | Why this design? |
 
 ## Bugs
 
@@ -211,6 +212,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A bare `NaN` in JSON becomes an absent value](bugs/a-bare-nan-becomes-absent.md)
 - [A boolean with no value in a mapping file is false](bugs/an-empty-switch-in-a-mapping-file-is-false.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
+- [A burst passes a limit on a value with `over`](bugs/burst-passes-a-limit-over-members.md)
 - [A burst that is stamped just too early passes its limit, with no flag](bugs/a-burst-that-is-just-too-early-passes.md)
 - [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
@@ -364,6 +366,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A second request for erasure exits with 0, and misses events that are on their way](bugs/a-second-erasure-misses-events-on-their-way.md)
 - [A second search misjudges a longer key's bucket](bugs/a-second-search-misjudges-a-longer-keys-bucket.md)
 - [A second unclean election goes unnoticed, if no record was read since the first](bugs/a-second-unclean-election-goes-unnoticed.md)
+- [A secondary answers by the old rule after `schema apply` has returned](bugs/secondary-uses-the-old-definition.md)
 - [A sender answers the roll call before it has marked what it gave up](bugs/a-roll-call-is-answered-before-the-marks.md)
 - [A set counts members twice at a bucket's edge](bugs/a-set-counts-twice-at-a-buckets-edge.md)
 - [A shard forgets to wait for vouch](bugs/a-shard-forgets-to-wait-for-vouch.md)
@@ -467,6 +470,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Events that are shaped like change records, and have only `ts_ms`, are refused with no cure](bugs/events-shaped-like-changes-have-no-time.md)
 - [Events that were rejected as too early count a few seconds later](bugs/rejected-early-events-count-later.md)
 - [Far fewer than 2,048 given-up events go to the filter](bugs/few-given-up-events-go-to-the-filter.md)
+- [Feast's history gives incomplete values as plain numbers](bugs/feast-history-has-untrusted-values.md)
 - [Files lose rows above a header, and fields](bugs/files-lose-rows-and-fields.md)
 - [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Finishing or repeating an erasure misjudges the events within its reach](bugs/a-rerun-of-an-erasure-misjudges-its-reach.md)
@@ -583,6 +587,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`lately recover` gave up on the catalog that it had just recovered](bugs/recover-gives-up-beside-silent-holders.md)
 - [`lately remove` never returns if another node has the removed one's address](bugs/remove-waits-for-the-node-that-took-its-address.md)
 - [`lately verify` fails a sound cluster for a `hot_key` refusal](bugs/verify-fails-on-hot-key.md)
+- [`over` gives 0 for a missing member, and counts an excluded event](bugs/over-differs-from-a-plain-question.md)
 - [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)
 - [`remove` misses a node that has just joined](bugs/remove-misses-a-node-that-has-just-joined.md)
 - [`remove` takes out a dead newcomer that some shards need](bugs/remove-strands-the-shards-of-a-dead-newcomer.md)

@@ -29,9 +29,9 @@ type Check struct {
 	// holdAnswer, if set, is asked for room before each entity's answers are kept.
 	holdAnswer func(bytes int) *api.Error
 
-	plan        *codec.Plan
-	named       *codec.NamedCheck // whose definition gave the answers
-	asksMembers bool              // it is in its second round (over.go)
+	plan  *codec.Plan
+	named *codec.NamedCheck // whose definition gave the answers
+	round checkRound
 	// needsMap says that a newer schema might accept what this one refuses.
 	needsMap bool
 
@@ -329,7 +329,7 @@ func (k *Check) settleOne(c *Client) {
 	case !k.waiting() || k.err == nil && k.unanswered > 0:
 	case k.err == nil && k.stale:
 		c.awaitMap(&k.call)
-	case k.err == nil && k.planMembers():
+	case k.err == nil && k.planMembers(c):
 		k.ask(c)
 	default:
 		k.end(c)
@@ -384,7 +384,7 @@ func (k *Check) abort(c *Client, reason *api.Error) {
 	if k.err == nil && (k.mustSave() || k.check.Name != "" && (k.result.Names == nil || unconfirmed)) { // even if it is partial
 		k.err = reason
 	}
-	k.planMembers() // so that a value fails if its members were never asked
+	k.planMembers(c) // so that a value fails if its members were never asked
 	for i := range k.result.Answers {
 		if k.isOpen(i) {
 			k.refuse(i, reason, false)

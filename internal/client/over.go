@@ -6,22 +6,35 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// A named check with `over` asks twice: once its lists have come, it asks about their members. Until the check finishes, the members'
-// answers follow those of its values.
+// A named check with `over` takes several rounds: once its lists have come, it asks about their members. Until the check finishes, the
+// members' answers follow those of its values.
+type checkRound uint8
 
-// planMembers plans the second round, and reports whether it had yet to.
-func (k *Check) planMembers() bool {
-	if k.result.Names == nil || len(k.named.Hops) == 0 || k.asksMembers {
+const (
+	askingValues checkRound = iota
+	askingMembers
+	askingLateMembers // whom racing events have added to a list; usually there are none
+)
+
+// planMembers plans the next round, and reports whether there is one.
+func (k *Check) planMembers(c *Client) bool {
+	if k.result.Names == nil || len(k.named.Hops) == 0 || k.round == askingLateMembers {
 		return false
 	}
-	k.asksMembers = true
-	k.result.Answers = k.named.PlanMembers(k.plan, k.check.Event, k.Wall, k.savesAfter(), slices.Clip(k.result.Answers))
+	if k.round++; k.round == askingLateMembers {
+		k.result.Answers = k.named.PlanLateMembers(k.plan, &k.check, k.Wall, k.result.Answers)
+		return len(k.queries()) > 0
+	}
+	k.result.Answers = k.named.PlanMembers(k.plan, &k.check, k.Wall, slices.Clip(k.result.Answers))
+	k.planUnsavedEvent(k.named.Codec(), k.plan.Members())
+	// A primary flags an answer that counts pending events, unless it knows the client as a sender.
+	c.sender.sendsChecks = c.sender.sendsChecks || len(k.queries()) > 0 && k.queries()[0].Use.CountsPending()
 	return true
 }
 
 // queries returns those of the check's present round.
 func (k *Check) queries() []codec.Query {
-	if k.asksMembers {
+	if k.round != askingValues {
 		return k.plan.MemberQueries()
 	}
 	return k.plan.Queries
@@ -29,8 +42,8 @@ func (k *Check) queries() []codec.Query {
 
 // dropMembers leaves only the answers of the check's values, in the caller's slice if that is long enough.
 func (k *Check) dropMembers() {
-	if k.asksMembers {
+	if k.round != askingValues {
 		k.result.Answers = append(slices.Clip(k.check.Into)[:0], k.result.Answers[:len(k.result.Names)]...)
-		k.asksMembers = false
+		k.round = askingValues
 	}
 }

@@ -24,7 +24,7 @@ func (k *Check) encode(view *View) {
 	if unplanned == nil && k.check.Saves() {
 		unplanned = k.planEvent(view)
 	} else if unplanned == nil {
-		k.planUnsavedEvent(view)
+		k.planUnsavedEvent(view.Codec, k.plan)
 	}
 	if k.hasUnsentEvent() {
 		k.refusePastKeep(view)
@@ -50,9 +50,9 @@ func (k *Check) encode(view *View) {
 func excludesEvent(q codec.Query) bool { return q.ExcludesEvent }
 
 // planUnsavedEvent puts the event's ID into the queries that exclude it, since another call may have saved it.
-func (k *Check) planUnsavedEvent(view *View) {
+func (k *Check) planUnsavedEvent(current *codec.Codec, plan *codec.Plan) {
 	event := k.check.Event
-	if event == nil || event.ID == "" || !slices.ContainsFunc(k.plan.Queries, excludesEvent) {
+	if event == nil || event.ID == "" || !slices.ContainsFunc(plan.Queries, excludesEvent) {
 		return
 	}
 	var at int64
@@ -61,7 +61,7 @@ func (k *Check) planUnsavedEvent(view *View) {
 	}
 	e := newEncoding()
 	defer e.recycle()
-	e.liveEncoder(view.Codec).SaveNo(k.plan, event.ID, at)
+	e.liveEncoder(current).SaveNo(plan, event.ID, at)
 }
 
 // planEvent puts the event into the queries that need it, and prepares its write unless that has been sent.

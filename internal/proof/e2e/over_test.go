@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -117,5 +118,97 @@ func TestAHopKeepsEveryMemberThroughAKilledNode(t *testing.T) {
 		if err != nil || result.Answers[1].Value != 465+int64(i)+1 {
 			t.Fatalf("check %d gave %+v, %v", i, result.Answers, err)
 		}
+	}
+}
+
+const overAccounts = `
+fields: {card: string, account: string, device: string}
+entities:
+  card: {key: card, objects: {accounts: {distinct: {of: account, list: 100}, keep: 1h, bucket: 1m}}}
+  account:
+    key: account
+    objects:
+      tries: {counter: {}, keep: 1h, bucket: 1m}
+      devices: {distinct: {of: device}, keep: 1h, bucket: 1m}
+checks:
+  pay:
+    accounts: {ask: card.accounts, window: 1h, last: 100}
+    earlier: {ask: card.accounts, window: 1h, last: 100, exclude_event: true}
+    tries: {ask: account.tries, window: 1h, over: accounts, reduce: sum}
+    others: {ask: account.tries, window: 1h, over: accounts, reduce: sum, exclude_event: true}
+    by_earlier: {ask: account.tries, window: 1h, over: earlier, reduce: sum, exclude_event: true}
+    known: {ask: account.devices, window: 1h, member: device, over: accounts, reduce: sum}
+`
+
+func (c *cluster) payOver(id, card, account string, save lately.SaveMode) (map[string]lately.Answer, error) {
+	event := lately.Event{ID: id, Time: time.Now(), Fields: []lately.Field{lately.String("card", card), lately.String("account", account)}}
+	result, err := c.client.Check(c.t.Context(), lately.Check{Name: "pay", Event: &event, Save: save})
+	values := map[string]lately.Answer{}
+	for i, name := range result.Names {
+		values[name] = result.Answers[i]
+	}
+	return values, err
+}
+
+func TestAHopTreatsAMissingMemberAndAnExcludedEventAsAPlainValueDoes(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{Nodes: 1, Schema: []byte(overAccounts)})
+	got, err := c.payOver("e", "c", "a", lately.SaveFirst)
+	if known := got["known"]; err != nil || known.Kind != lately.AnswerNone || !known.Complete {
+		t.Errorf("without a device it gave %+v, %v", known, err)
+	}
+	for id, wantsComplete := range map[string]bool{"e": false, "new": true} {
+		got, err := c.payOver(id, "c", "", lately.SaveNo)
+		if err != nil || got["others"].Complete != wantsComplete || !got["tries"].Complete || got["tries"].Value != 1 {
+			t.Errorf("the review of %s gave %+v, %v", id, got, err)
+		}
+	}
+}
+
+func TestOfRacingChecksTheKthSeesKOverItsMembers(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{Schema: []byte(overAccounts)})
+	var senders []*cluster
+	for range 4 {
+		sender := *c
+		sender.client = dial(t, c.Addrs())
+		senders = append(senders, &sender)
+	}
+	trusted := 0
+	for burst := range 150 {
+		var (
+			got    [12]map[string]lately.Answer
+			racers sync.WaitGroup
+		)
+		for i := range got {
+			save := []lately.SaveMode{lately.SaveAfter, lately.SaveFirst}[[]int{0, 1, i % 2}[burst%3]]
+			account := fmt.Sprint(burst, "-", i%[]int{3, len(got)}[burst%2])
+			racers.Go(func() {
+				got[i], _ = senders[i%len(senders)].payOver(fmt.Sprint(burst, "-", i), fmt.Sprint(burst), account, save)
+			})
+		}
+		racers.Wait()
+		judged := map[string]int64{"tries": 1, "others": 0}
+		if burst%2 == 1 { // an account's first attempt isn't asked about its own account, and so about the others of that account
+			judged["by_earlier"] = 0
+		}
+		for name, ofFirst := range judged {
+			var seen []int64
+			for _, values := range got {
+				if answer, answered := values[name]; answered && answer.Doubt() == "" {
+					seen = append(seen, answer.Value)
+				}
+			}
+			slices.Sort(seen)
+			for k, value := range seen {
+				if value < ofFirst+int64(k) || value >= ofFirst+int64(len(got)) {
+					t.Fatalf("in burst %d the trusted values of %s are %v", burst, name, seen)
+				}
+			}
+			trusted += len(seen)
+		}
+	}
+	if t.Logf("%d values were trusted", trusted); trusted == 0 {
+		t.Fail()
 	}
 }

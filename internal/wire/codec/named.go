@@ -71,6 +71,9 @@ func (c *Codec) Check(name string) (*NamedCheck, *api.Error) {
 	return nil, api.Errorf(api.CodeNotFound, "the schema has no check %s; it has %s", api.Quote(name), strings.Join(names, ", "))
 }
 
+// Codec returns the codec that made k.
+func (k *NamedCheck) Codec() *Codec { return k.codec }
+
 func (c *Codec) encodeChecks() map[string]*NamedCheck {
 	checks := make(map[string]*NamedCheck, len(c.schema.Checks))
 	for i := range c.schema.Checks {
@@ -127,6 +130,7 @@ func (c *Codec) encodeCheck(number int) *NamedCheck {
 		about := check.subjectOf(entity.ID, key, value.LeavesEventOut())
 		about.questions = append(about.questions, question)
 	}
+	check.findLists()
 	if len(check.subjects) == 0 { // AskVersion needs one
 		check.subjectOf(c.schema.Entities[0].ID, c.schema.Entities[0].Key, false)
 	}
@@ -150,12 +154,20 @@ func (k *NamedCheck) AsksAlike(value int, other *NamedCheck, otherValue int) boo
 }
 
 func (k *NamedCheck) asksOf(value int) []byte {
-	for _, about := range k.subjects {
-		if i := slices.IndexFunc(about.questions, func(q encodedQuestion) bool { return q.index == value }); i >= 0 {
-			return about.questions[i].asks
-		}
+	if _, question := k.questionOf(value); question != nil {
+		return question.asks
 	}
 	return nil
+}
+
+// questionOf returns nil for a value that asks nothing.
+func (k *NamedCheck) questionOf(value int) (*subject, *encodedQuestion) {
+	for at, about := range k.subjects {
+		if i := slices.IndexFunc(about.questions, func(q encodedQuestion) bool { return q.index == value }); i >= 0 {
+			return &k.subjects[at], &about.questions[i]
+		}
+	}
+	return nil, nil
 }
 
 // Plan fills p with the queries for an event. answers has a place for each of the check's values. Those whose key or member

@@ -16,6 +16,10 @@ import (
 //     is a member. Only there can the answer count the event or leave it out, and by the second round the event may be saved.
 //  2. PlanMembers makes the queries for the other members.
 //  3. Compute reduces the answers, and puts the result in the place of the event's own entity's.
+//
+// Two racing checks could each miss the other: A's list lacks B's account, and B asks about A's account before A's event gets there.
+// So if the question counts the check's event, step 2 also asks for the list again. By then the event has reached all of its entities, and
+// the later of two checks finds the earlier one. If the list has gained a member, PlanLateMembers asks about that in a third round trip.
 
 // hop is a schema.Hop with its question encoded.
 type hop struct {
@@ -24,27 +28,46 @@ type hop struct {
 	question  encodedQuestion
 	reduction *Reduction
 	result    []*Slot
+
+	listOwner     *subject
+	listQuestion  *encodedQuestion
+	listedByEvent subject // the member that the event's own item of the list names; without questions
 }
 
 // addHop takes the question of the next of the check's Hops.
 func (k *NamedCheck) addHop(entity *schema.Entity, question encodedQuestion) {
 	compiled := &k.Hops[len(k.hops)]
 	reduction := newReduction(compiled.Reduction, new(Slot), 0, 0) // its rows come from no sequence
-	k.hops = append(k.hops, hop{compiled, subject{entity: entity.ID, key: entity.Key}, question, reduction, []*Slot{reduction.resultSlot()}})
+	k.hops = append(k.hops, hop{
+		Hop: compiled, own: subject{entity: entity.ID, key: entity.Key}, question: question, reduction: reduction, result: []*Slot{reduction.resultSlot()},
+		listedByEvent: subject{entity: entity.ID, key: k.codec.schema.KeyFields(&k.Values[compiled.Value])},
+	})
+}
+
+// findLists gives each hop the question of its list, once all subjects are complete.
+func (k *NamedCheck) findLists() {
+	for i := range k.hops {
+		k.hops[i].listOwner, k.hops[i].listQuestion = k.questionOf(k.hops[i].List)
+	}
 }
 
 // hopMembers are the members that one hop of a plan asks about.
 type hopMembers struct {
-	answers []int // for each item of the list, the index of its member's answer, or noMember
-	isCut   bool  // the list has more than schema.MaxMembers keys
+	list   int            // the index of the answer whose items it goes over
+	reread int            // the index of the list's second answer, or noAnswer
+	asked  map[string]int // the index of each key's answer
+	// missesRacer says that the list has gained a member which the hop can't take, since the second answer can't leave the event out.
+	missesRacer bool
+	answers     []int // for each item of the list, the index of its member's answer, or noAnswer
+	isCut       bool  // the list has more than schema.MaxMembers keys
 }
 
-// noMember marks an item that has no key, or that of an earlier item.
-const noMember = -1
+// noAnswer is the index of an answer that isn't asked for. An item has none if it lacks a key, or has that of an earlier item.
+const noAnswer = -1
 
 const reasonListFull = "the list that it goes over is full, so it may lack some members"
 
-// MemberQueries returns the queries of PlanMembers.
+// MemberQueries returns the queries of PlanMembers or PlanLateMembers.
 func (p *Plan) MemberQueries() []Query { return p.members.Queries }
 
 // ValueOfAnswer returns the value that an answer was asked for, which is the answer's own index unless it is a member's.
@@ -55,48 +78,169 @@ func (k *NamedCheck) ValueOfAnswer(p *Plan, answer int) int {
 	return p.memberValues[answer-len(k.Names)]
 }
 
-// PlanMembers follows the answers to Plan, for a check that has Hops. It makes the MemberQueries, and appends a place for each of their
-// answers. With countsPending, those count the entities' pending events, as the queries of a check that saves after do.
-func (k *NamedCheck) PlanMembers(p *Plan, event *api.Event, now time.Time, countsPending bool, answers []api.Answer) []api.Answer {
-	answers = k.PlanMembersOfRow(p, p.row, timeOr(event, now), answers)
-	for i := 0; countsPending && i < len(p.members.Queries); i++ {
-		p.members.Queries[i].bring(p, CountEvent, nil)
+// PlanMembers follows the answers to Plan, for a check that has Hops. It makes the MemberQueries, and appends a place for each of their answers.
+func (k *NamedCheck) PlanMembers(p *Plan, check *api.Check, now time.Time, answers []api.Answer) []api.Answer {
+	round := k.beginRound(p, p.row, timeOr(check.Event, now), answers)
+	round.excludesByID = !check.Saves() && check.Event.ID != ""
+	round.askListedMembers()
+	if check.Saves() {
+		round.rereadLists()
 	}
-	return answers
+	p.members.Join()
+	if round.rereads || check.Save == api.SaveAfter {
+		p.members.countPending()
+	}
+	return round.answers
 }
 
-// PlanMembersOfRow is PlanMembers for an event that the schema has already bound.
+// PlanMembersOfRow is PlanMembers for an event that the schema has already bound, and that races with no other.
 func (k *NamedCheck) PlanMembersOfRow(p *Plan, row schema.Row, eventTime time.Time, answers []api.Answer) []api.Answer {
+	round := k.beginRound(p, row, eventTime, answers)
+	round.askListedMembers()
+	return round.answers
+}
+
+// PlanLateMembers follows the answers to PlanMembers. It makes the MemberQueries for the members that racing events have added, if any.
+func (k *NamedCheck) PlanLateMembers(p *Plan, check *api.Check, now time.Time, answers []api.Answer) []api.Answer {
+	round := k.beginRound(p, p.row, timeOr(check.Event, now), answers)
+	for i := range k.hops {
+		switch h, members := &k.hops[i], &p.hops[i]; {
+		case members.reread == noAnswer || !round.hasGainedMember(h, members):
+		case k.Values[h.List].ExcludeEvent:
+			members.missesRacer = true
+		case answers[h.List].Served.MayMissConcurrent || answers[members.reread].Served.MayMissConcurrent:
+			// The second list may lack the check's own event, and the hop gets their flag.
+		default:
+			members.list = members.reread
+			round.askMembers(h, members)
+		}
+	}
+	p.members.countPending()
+	return round.answers
+}
+
+// Members returns the plan that holds the MemberQueries.
+func (p *Plan) Members() *Plan { return p.members }
+
+// countPending makes the queries count their entities' pending events, as those of a check that saves after do.
+func (p *Plan) countPending() {
+	for i := range p.Queries {
+		p.Queries[i].bring(p, CountEvent, nil)
+	}
+}
+
+// memberRound plans one round trip of a check's hops.
+type memberRound struct {
+	*NamedCheck
+	plan      *Plan
+	row       schema.Row
+	eventTime time.Time
+	answers   []api.Answer
+	// excludesByID says that another call may have saved the event, for members that this one's event doesn't name.
+	excludesByID bool
+	rereads      bool // some list
+}
+
+func (k *NamedCheck) beginRound(p *Plan, row schema.Row, eventTime time.Time, answers []api.Answer) memberRound {
 	if p.members == nil {
 		p.members, p.hops = new(Plan), make([]hopMembers, schema.MaxHops)
 	}
-	second := p.members
-	second.Queries, p.memberValues = second.Queries[:0], p.memberValues[:0]
-	for i := range k.hops {
-		h, members := &k.hops[i], &p.hops[i]
-		members.answers, members.isCut = members.answers[:0], false
-		hasOwn, met := h.own.setKey(p, row), map[string]bool{}
-		for item := range answers[h.List].Items.Scan {
-			answer := noMember
-			switch {
-			case !h.setMemberKey(second, item) || met[string(second.key)]:
-			case len(met) == schema.MaxMembers:
-				members.isCut = true
-			case hasOwn && bytes.Equal(second.key, p.key):
-				answer, met[string(second.key)] = h.Value, true
-			default:
-				answer, met[string(second.key)] = len(answers), true
-				answers, p.memberValues = append(answers, api.Answer{}), append(p.memberValues, h.Value)
-				if h.question.canAsk(row, eventTime, &answers[answer]) {
-					query := k.codec.queryFor(second, false)
-					query.pin()
-					k.addQuestion(second, query, &h.question, answer, row, &eventTimes{eventTime, eventTime})
-				}
+	p.members.Queries, p.memberValues = p.members.Queries[:0], p.memberValues[:len(answers)-len(k.Names)]
+	return memberRound{NamedCheck: k, plan: p, row: row, eventTime: eventTime, answers: answers}
+}
+
+func (r *memberRound) askListedMembers() {
+	for i := range r.hops {
+		h, members := &r.hops[i], &r.plan.hops[i]
+		*members = hopMembers{list: h.List, reread: noAnswer, answers: members.answers}
+		r.askMembers(h, members)
+	}
+}
+
+// askMembers finds an answer for each item of a hop's list, and asks for those that it lacks.
+func (r *memberRound) askMembers(h *hop, members *hopMembers) {
+	second, hasOwn, earlier := r.plan.members, h.own.setKey(r.plan, r.row), members.asked
+	members.answers, members.asked, members.isCut = members.answers[:0], map[string]int{}, false
+	if !h.question.canAsk(r.row, r.eventTime, new(api.Answer)) {
+		return
+	}
+	for item := range r.answers[members.list].Items.Scan {
+		answer := noAnswer
+		switch {
+		case !h.setMemberKey(second, item) || members.hasAsked(second.key):
+		case len(members.asked) == schema.MaxMembers:
+			members.isCut = true
+		case hasOwn && bytes.Equal(second.key, r.plan.key):
+			answer = h.Value
+		default:
+			var isAnswered bool
+			if answer, isAnswered = earlier[string(second.key)]; !isAnswered {
+				answer = r.ask(h, &h.question, r.excludesByID && r.Values[h.Value].ExcludeEvent)
 			}
-			members.answers = append(members.answers, answer)
+		}
+		if members.answers = append(members.answers, answer); answer != noAnswer {
+			members.asked[string(second.key)] = answer
 		}
 	}
-	return answers
+}
+
+func (m *hopMembers) hasAsked(key []byte) bool {
+	_, has := m.asked[string(key)]
+	return has
+}
+
+// ask adds a question about the entity whose key the members' plan holds, and returns the index of its answer.
+func (r *memberRound) ask(h *hop, question *encodedQuestion, excludesEvent bool) int {
+	answer := len(r.answers)
+	r.answers, r.plan.memberValues = append(r.answers, api.Answer{}), append(r.plan.memberValues, h.Value)
+	query := r.codec.queryFor(r.plan.members, excludesEvent)
+	query.pin()
+	r.addQuestion(r.plan.members, query, question, answer, r.row, &eventTimes{r.eventTime, r.eventTime})
+	return answer
+}
+
+// rereadLists asks again for each list whose members count the event, and so its racers.
+func (r *memberRound) rereadLists() {
+	for i := range r.hops {
+		h, members := &r.hops[i], &r.plan.hops[i]
+		if !r.countsRacers(h) || !h.listOwner.setKey(r.plan.members, r.row) {
+			continue
+		}
+		for earlier := range i {
+			if r.hops[earlier].List == h.List {
+				members.reread = max(members.reread, r.plan.hops[earlier].reread)
+			}
+		}
+		if members.reread == noAnswer {
+			members.reread, r.rereads = r.ask(h, h.listQuestion, false), true
+		}
+	}
+}
+
+// countsRacers reports whether events like the check's own change a hop's answers, and can add members to its list.
+func (r *memberRound) countsRacers(h *hop) bool {
+	list := &r.Values[h.List]
+	// Rows before the event hold no racer. And among the last few rows, the event itself would displace one in the second answer.
+	if list.Reduce != nil && (list.Reduce.BeforeEvent || list.ExcludeEvent && list.Last > 0) {
+		return false
+	}
+	return r.answers[h.List].Kind == api.AnswerItems && h.own.setKey(r.plan, r.row) && h.question.slots[0].Takes(r.row) &&
+		h.question.canAsk(r.row, r.eventTime, new(api.Answer))
+}
+
+// hasGainedMember reports whether a list's second answer names a member that its first lacks, apart from the event's own item.
+func (r *memberRound) hasGainedMember(h *hop, members *hopMembers) bool {
+	second, lacksOwnItem := r.plan.members, r.Values[h.List].ExcludeEvent && h.listedByEvent.setKey(r.plan, r.row)
+	for item := range r.answers[members.reread].Items.Scan {
+		switch {
+		case !h.setMemberKey(second, item) || members.hasAsked(second.key):
+		case lacksOwnItem && bytes.Equal(second.key, r.plan.key) && item.Time.UnixMilli() == r.eventTime.UnixMilli():
+			lacksOwnItem = false
+		default:
+			return !members.isCut // which has made the hop incomplete already
+		}
+	}
+	return false
 }
 
 // setMemberKey encodes the key that an item holds into p.key, and reports whether it has all of it.
@@ -114,8 +258,8 @@ func (h *hop) setMemberKey(p *Plan, item api.Item) bool {
 
 // reduceMembers sets the hop's answer, which takes on the errors and flags of the list and of every member.
 func (h *hop) reduceMembers(p *Plan, members *hopMembers, row schema.Row, eventTime time.Time, answers []api.Answer) {
-	list, result := &answers[h.List], [1]api.Answer{{Kind: api.AnswerNone, Complete: true}}
-	if list.Kind == api.AnswerItems {
+	list, result := &answers[members.list], [1]api.Answer{{Kind: api.AnswerNone, Complete: true}}
+	if h.question.canAsk(row, eventTime, &result[0]) && list.Kind == api.AnswerItems {
 		p.scratch = h.reduction.appendArguments(p.scratch[:0], row, eventTime)
 		reducer := h.reduction.Begin(p.scratch, 0, GapNone)
 		h.addMembers(reducer, members, answers)
@@ -125,12 +269,16 @@ func (h *hop) reduceMembers(p *Plan, members *hopMembers, row schema.Row, eventT
 	}
 	answer := &result[0]
 	answer.From, answer.Served.Role = time.Time{}, api.RoleComputed
-	inherit(answer, list)
+	answer.Served.MayMissConcurrent = members.missesRacer
+	inherit(answer, &answers[h.List])
+	if members.reread != noAnswer {
+		inherit(answer, &answers[members.reread])
+	}
 	if answer.Complete && (members.isCut || h.Cap > 0 && list.Items.Len() == h.Cap) {
 		answer.Complete, answer.Reason = false, reasonListFull
 	}
 	for _, member := range members.answers {
-		if member != noMember {
+		if member != noAnswer {
 			answer.Took = max(answer.Took, answers[member].Took)
 			inherit(answer, &answers[member])
 		}
@@ -140,9 +288,9 @@ func (h *hop) reduceMembers(p *Plan, members *hopMembers, row schema.Row, eventT
 
 func (h *hop) addMembers(reducer *Reducer, members *hopMembers, answers []api.Answer) {
 	rest, batch := members.answers, &reducer.rows.Rows
-	for item := range answers[h.List].Items.Scan {
+	for item := range answers[members.list].Items.Scan {
 		member := rest[0]
-		if rest = rest[1:]; member == noMember {
+		if rest = rest[1:]; member == noAnswer {
 			continue
 		}
 		row, _ := batch.Grow(1)

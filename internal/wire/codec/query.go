@@ -39,7 +39,7 @@ type Plan struct {
 	row     schema.Row
 	frame   expr.Frame
 
-	// The second round of a check with `over`.
+	// The later rounds of a check with `over`.
 	members      *Plan
 	hops         []hopMembers
 	memberValues []int // the value that each member's answer is for

@@ -74,6 +74,9 @@ func HopValues(all []Transfer) []string {
 		know += int64(min(len(where(ofAccount(all, account), func(t Transfer) bool { return t.Payee != "" && t.Payee == own.Payee })), 1))
 	}
 	values := []string{spell(risky), spell(before), spell(know), headroom(all, ofCard[max(len(ofCard)-4, 0):]), "", spell(month), spell(before - month)}
+	if own.Payee == "" {
+		values[2] = ""
+	}
 	if own.Account != "" {
 		values[4] = spell(total(samePeriod(ofAccount(all, own.Account), own, time.DateOnly)))
 	}

@@ -1,0 +1,30 @@
+# Counting a burst over a list's members
+
+One shard puts racing checks in order, so the k-th sees k. A value with `over` reads a list on one shard and its members on others, and racing events reach those in different orders.
+[A tester showed](bugs/burst-passes-a-limit-over-members.md) that two checks could each miss the other, in 137 of 500 bursts.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Verdict |
+| --- | --- |
+| Flag a hop whose list has a very recent item | A threshold. It misses a slow sender, and flags honest repeats. |
+| Flag it if a member's last event is older than its item | Most objects keep no exact last time, and equal times prove nothing. A burst would be all flags, and so go to the fallback. |
+| Write to the member first, and then to the list | Changes how every such event is sent and retried, and always takes three round trips. |
+| Read the list again in the second round | Gives the right value, usually in the same two round trips. |
+
+## Why it is enough
+
+"The k-th sees k" holds if, among any set of racing checks, one sees them all. Take the last of these moments: an event of the set reaches its account, or the first event of an account reaches the list.
+Take the check that comes last at that account. Its first round sees the account's other events, and ends no earlier than that moment. So its second list names every account, and their answers have every event.
+
+The argument needs no second answer from the event's own account. That matters, since `exclude_event` can be answered only before the event is admitted.
+
+## A list that excludes the event
+
+For that reason such a list can't be replaced by its second answer. The second one only shows whether a racer has added an item, and the hop then gets `may_miss_concurrent`.
+
+Such a list also leaves out an account that the event is the first to name. That check counts none of the account's attempts, by definition, while a racer of the same account may get there before it. So those two can miss each other.
+A sequence shows the racer as another row, and a set shows it if its time is later. Otherwise no read can tell this from an account that was just used with another card, and no order of the two writes prevents it.
+The manual therefore says to put `exclude_event` on the value, for which the argument holds.
