@@ -184,6 +184,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Partly fixed
 
+- [A burst passes a limit on a value with `over`](bugs/burst-passes-a-limit-over-members.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 
 ### Stated limits
@@ -212,7 +213,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A bare `NaN` in JSON becomes an absent value](bugs/a-bare-nan-becomes-absent.md)
 - [A boolean with no value in a mapping file is false](bugs/an-empty-switch-in-a-mapping-file-is-false.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
-- [A burst passes a limit on a value with `over`](bugs/burst-passes-a-limit-over-members.md)
 - [A burst that is stamped just too early passes its limit, with no flag](bugs/a-burst-that-is-just-too-early-passes.md)
 - [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)

@@ -26,5 +26,10 @@ The argument needs no second answer from the event's own account. That matters, 
 For that reason such a list can't be replaced by its second answer. The second one only shows whether a racer has added an item, and the hop then gets `may_miss_concurrent`.
 
 Such a list also leaves out an account that the event is the first to name. That check counts none of the account's attempts, by definition, while a racer of the same account may get there before it. So those two can miss each other.
-A sequence shows the racer as another row, and a set shows it if its time is later. Otherwise no read can tell this from an account that was just used with another card, and no order of the two writes prevents it.
-The manual therefore says to put `exclude_event` on the value, for which the argument holds.
+The first check is flagged if its second list shows the racer, as another row of a sequence or a later time in a set. That misses a racer that reaches the list afterwards, or whose time is no later. This case is open.
+
+- Flagging every check that first lists an account, or those whose account was active in the last minutes, would send each shopper who tries another card to the fallback.
+- Refusing such a list would break "the card's other accounts", which is its usual purpose.
+- Left to try: a shard could say how many updates an entity has had. Each check would compare that between its rounds, for the list and for its own account. That changes the protocol.
+
+The manual says to put `exclude_event` on the value, for which the argument holds.

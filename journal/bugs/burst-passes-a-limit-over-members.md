@@ -1,6 +1,6 @@
 # A burst passes a limit on a value with `over`
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester.
 
@@ -24,3 +24,8 @@ The second round reads the list again, after the event has reached all of its en
 ## Cost
 
 Only for a hop whose question takes the check's event: one more read of the list, a second round trip even if the event's own entity is the only member, and a third if a racer adds a member. A client that saves first with such a check joins the shards' rosters of senders.
+
+## Open
+
+If the list itself has `exclude_event`, the attempt that first lists an account and a racer of the same account can still miss each other, with no flag.
+`TestKnownRacersOfANewMemberMissEachOtherIfTheListExcludesTheEvent` shows it, and the design says what is left to try.
