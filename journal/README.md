@@ -230,6 +230,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A column that mostly agrees with an optional field flags a healthy stream](bugs/a-column-that-mostly-agrees-flags-a-healthy-stream.md)
 - [A connector's backlog that can't be parsed lies outside the marked period](bugs/a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md)
 - [A consumer accepts a `--rename` that finds nothing](bugs/consume-accepts-a-rename-that-finds-nothing.md)
+- [A consumer whose coordinator is silent idles, and outlives SIGTERM](bugs/a-consumer-outlives-sigterm.md)
 - [A cut-off node refuses new tokens, and misleads `drain`](bugs/a-cut-off-node-misleads.md)
 - [A dead letter said that it didn't count, and did](bugs/a-dead-letter-that-counts.md)
 - [A delete or a snapshot's row counts if its mark is `t` or `1`](bugs/a-delete-marked-t-counts.md)
@@ -377,6 +378,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A snapshot's rows count as new events if their op is c](bugs/a-snapshot-with-the-op-of-an-insert-counts.md)
 - [A snapshot's rows count if their mark is in a header](bugs/a-snapshots-mark-in-a-header-is-missed.md)
 - [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
+- [A sound stream stops at a new column, after a move, or when its token expires](bugs/a-sound-stream-stops.md)
 - [A spin lock froze a whole node](bugs/spin-lock-freezes-a-node.md)
 - [A stall sheds events whose callers would have waited](bugs/a-stall-sheds-events-that-could-wait.md)
 - [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)
@@ -412,6 +414,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
 - [After two recoveries in a row, a client is answered from the wrong object](bugs/two-recoveries-in-a-row-reuse-an-objects-id.md)
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
+- [All of a card's payments are dead letters, and it answers 0](bugs/scattered-dead-letters-leave-a-card-complete.md)
 - [All streams shared one "forgotten" time](bugs/streams-share-one-forgotten-time.md)
 - [An `until` past `keep` gives no items, or saves a refused check's event](bugs/until-past-keep.md)
 - [An archive can't be restored or followed across a change of the rules](bugs/an-archive-does-not-survive-a-change-of-rules.md)
@@ -443,6 +446,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An object that is added to a young type misses events that were stamped ahead](bugs/an-object-on-a-young-type-misses-events-stamped-ahead.md)
 - [An ordinary event with `"op": "m"` is skipped as a marker, and answers are complete](bugs/an-ordinary-op-m-is-skipped-as-a-marker.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
+- [An unclean election loses records that no consumer had seen](bugs/an-unwatched-unclean-election-loses-records.md)
 - [An update counts if its `__op` header comes with a schema](bugs/a-header-with-its-schema-hides-an-update.md)
 - [An update of a row counts again, or its change is dropped](bugs/an-update-counts-again-or-is-dropped.md)
 - [An update that lacks a part of its ID is skipped with no flag](bugs/an-update-that-lacks-a-part-of-its-id-is-skipped.md)
@@ -515,6 +519,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Protobuf records without a numeric key count for the key 0](bugs/unset-protobuf-keys-count-for-zero.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)
+- [Records that never reached a mirror are missing, unflagged](bugs/a-mirror-lacks-its-tail-unflagged.md)
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
 - [Refused events stop counting once they are too late, with no flag](bugs/refused-events-that-become-late-stop-counting.md)
 - [Removed nodes came back as a second cluster](bugs/removed-nodes-return.md)
@@ -584,6 +589,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
 - [`give-up` can't vouch for a copy whose receipt's holder has been replaced](bugs/a-receipt-outlasts-its-holder.md)
 - [`give-up` vouches for the disk that it gives up](bugs/give-up-vouches-for-the-disk-that-it-gives-up.md)
+- [`lately record` gives a retry a new time](bugs/record-gives-a-retry-a-new-time.md)
 - [`lately recover` gave up on the catalog that it had just recovered](bugs/recover-gives-up-beside-silent-holders.md)
 - [`lately remove` never returns if another node has the removed one's address](bugs/remove-waits-for-the-node-that-took-its-address.md)
 - [`lately verify` fails a sound cluster for a `hot_key` refusal](bugs/verify-fails-on-hot-key.md)

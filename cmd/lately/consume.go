@@ -50,6 +50,13 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 	flags.BoolVar(&config.Disjoint, "disjoint", false, "state that the topic's events reach the cluster in no other way")
 	flags.BoolVar(&config.CarriesAll, "carries-all-events", false, "state that every event is in some stream, so that answers are complete again after a restore")
 	flags.BoolVar(&config.Mirror, "mirror", false, "state that the topic is a copy of the one that the stream has read so far, and move the stream to it")
+	flags.Func("mirrored-until", "state that the first topic got no record after this `TIME`, and that the mirror has all the others", func(text string) (err error) {
+		if config.MirroredUntil, err = api.ParseTime(text); err == nil && time.Until(config.MirroredUntil) > api.MaxEarliness {
+			return errors.New("is in the future")
+		}
+		return err
+	})
+	flags.BoolVar(&config.Mapping.UnreadableIsJunk, "unreadable-is-junk", false, "state that an occasional record with no readable key is no event")
 	flags.BoolVar(&config.UniqueKeys, "unique-keys", false, "read a topic that is, or may be, compacted, and state that this removes no event")
 	flags.StringVar(&c.idMemory, "id-memory", "640MiB", "the `SIZE` that each node may spend on IDs that wait for a stream which is behind")
 	flags.StringVar(&c.metrics, "metrics", "", "serve /metrics at this `HOST:PORT`")

@@ -22,7 +22,8 @@ func newRecordCommand() *cobra.Command {
 		Use:   "record [FIELD=VALUE... | JSON...]",
 		Short: "Save an event",
 		Long: `Saves one event, given as FIELD=VALUE; its id is random and its time is now unless
-you give them. Events can also be given as JSON objects, or as JSON Lines on
+you give them. An id needs a time too, so that a retry is the same event.
+Events can also be given as JSON objects, or as JSON Lines on
 standard input, each with its id and time. For events that are more than five
 minutes old, use "lately import".`,
 		Example: `  lately record type=payment outcome=ok amount=1299 card_id=c1 merchant_id=m1
@@ -77,13 +78,13 @@ func parseEvents(args []string) ([]api.Event, error) {
 }
 
 func parseAssignments(args []string) (event api.Event, err error) {
-	event = api.Event{ID: rand.Text(), Time: time.Now()}
+	hasID := false
 	for _, arg := range args {
 		switch name, value, ok := strings.Cut(arg, "="); {
 		case !ok || name == "":
 			return event, fmt.Errorf("%s is not FIELD=VALUE (to load a file, use lately import)", api.Quote(arg))
 		case name == "id":
-			event.ID = value
+			event.ID, hasID = value, true
 		case name == "time":
 			event.Time, err = api.ParseTime(value)
 			if err != nil {
@@ -92,6 +93,15 @@ func parseAssignments(args []string) (event api.Event, err error) {
 		default:
 			event.Fields = append(event.Fields, api.String(name, value))
 		}
+	}
+	switch {
+	case !hasID:
+		event.ID = rand.Text()
+	case event.Time.IsZero():
+		return event, fmt.Errorf("an event with an id needs a time too, or a later retry would count twice: give time=%s", time.Now().UTC().Format(time.RFC3339))
+	}
+	if event.Time.IsZero() {
+		event.Time = time.Now()
 	}
 	return event, nil
 }

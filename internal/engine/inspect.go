@@ -43,7 +43,8 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 		return streams.AppendTo(dst), nil
 	case q.Kind == codec.InspectStreamNewest:
 		key := codec.NewReader(q.Key)
-		return codec.AppendTime(dst, st.streamTimes[key.PartitionRef().Stream].newest), nil
+		times := st.streamTimes[key.PartitionRef().Stream]
+		return codec.AppendTime(codec.AppendTime(dst, times.newest), times.movedAt), nil
 	case q.Kind == codec.InspectTally:
 		key := codec.NewReader(q.Key)
 		return append(append(dst, 0), st.tallies[key.PartitionRef()]...), nil

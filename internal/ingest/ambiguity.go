@@ -27,6 +27,7 @@ const (
 	changedValue                          // an update keeps its ID, and changes a value that objects use; it is skipped
 	implicitZero                          // Protobuf's 0 may be an unset key, member or ID; it is read as 0
 	sendTime                              // the time is the record's timestamp, so it may be a resend; it is read as a new event
+	unreadableKey                         // it may be junk, or any entity's event; it is a dead letter
 )
 
 // valueOf returns the name under which shards keep an ambiguity. It must never change.
@@ -38,6 +39,8 @@ func (p *plan) valueOf(a ambiguity) Value {
 		return Value{Name: ambiguousPrefix + "update of " + p.slots[a.slot].name}
 	case implicitZero:
 		return Value{Name: ambiguousPrefix + "zero in " + p.slots[a.slot].name}
+	case unreadableKey:
+		return Value{Name: ambiguousPrefix + "key"}
 	default:
 		return Value{Name: ambiguousPrefix + "time"}
 	}
@@ -52,6 +55,8 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 		return p.slots[a.slot].ignoresUpdates
 	case implicitZero:
 		return p.slots[a.slot].verbatim && !p.slots[a.slot].zeroIsNull
+	case unreadableKey:
+		return p.UnreadableIsJunk
 	default:
 		return slices.Contains(p.Verbatim, "time")
 	}
@@ -59,7 +64,7 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 
 // confirmed lists the ambiguities that the mapping settles.
 func (p *plan) confirmed() (values []Value) {
-	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}}
+	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}, {unreadableKey, noSlot}}
 	for slot := range p.markValue() {
 		all = append(all, ambiguity{changedValue, slot}, ambiguity{implicitZero, slot})
 	}
@@ -96,6 +101,8 @@ func (p *plan) explain(a raisedAmbiguity) string {
 	case a.kind == changedValue:
 		return fmt.Sprintf("an update keeps its ID, so it is no event, but it may change %s, which objects use. If each new value is an event, add %s to --id-from. "+
 			"If only the first value counts, give --ignore %s", p.slots[a.slot].name, argument(a.column), argument(earlierColumn(a.column)))
+	case a.kind == unreadableKey:
+		return "a dead letter has no readable key, so any entity may lack its event. Look at it in the dead-letter topic. If such records are no events, give --unreadable-is-junk"
 	case a.kind == implicitZero:
 		return fmt.Sprintf("%s is 0, which Protobuf also gives for an unset field, so all events without one would share it. "+
 			"If 0 means none, give --zero-is-null %s. If it is a value, give --verbatim %[2]s", argument(a.column), p.slots[a.slot].name)

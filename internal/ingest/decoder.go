@@ -14,8 +14,9 @@ import (
 
 // Decoder maps JSON records that come one at a time, as from a stream. It is for one goroutine.
 type Decoder struct {
-	json   *jsonWalker
-	values schema.Row
+	json     *jsonWalker
+	values   schema.Row
+	wasBuilt bool // values has what could be read of the last record
 }
 
 // NewDecoder checks the mapping against the schema.
@@ -41,6 +42,7 @@ func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
 }
 
 func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []api.Field) (api.Event, error) {
+	d.wasBuilt = false
 	if err := d.json.read(record); err != nil {
 		return api.Event{}, err
 	}
@@ -56,6 +58,7 @@ func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []
 	d.raiseZeros(marks)
 	var event api.Event
 	err := d.json.build(&event, fields, d.values)
+	d.wasBuilt = d.json.doubt == nil
 	if err == nil && d.json.idChange == idSeemsToStay {
 		err = NoEventError{Change: Update, keepsID: true, InDoubt: true}
 	}
@@ -74,6 +77,7 @@ func (d *Decoder) DecodeRecord(record Record, fields []api.Field) (api.Event, er
 	}
 	if errors.Is(err, errNotUTF8) {
 		event, _ = d.decode(strings.ToValidUTF8(string(record.JSON), "?"), record.Headers, nil, fields) // only for its time
+		d.wasBuilt = false
 		return event, errors.New("the record has text that is not UTF-8")
 	}
 	for _, m := range record.marks {
@@ -119,13 +123,21 @@ func (d *Decoder) checkMark(m mark) error {
 		takesText := s.kind == schema.String && !slices.Contains(d.json.timeSlots, i)
 		switch {
 		case m.kind == hexadecimal && !takesText:
+			d.noteUnreadable(i)
 			return fmt.Errorf("%s: %s is Avro's bytes or Protobuf's, with no scale; give it a decimal type, or have the producer write text or a number",
 				s.name, api.Quote(m.path))
 		case m.kind == roundedFloat && (takesText || s.kind == schema.Int) && !s.verbatim:
+			d.noteUnreadable(i)
 			return fmt.Errorf("%s: %s is a float that is too large to hold every whole number; have the producer write text or a long", s.name, api.Quote(m.path))
 		}
 	}
 	return nil
+}
+
+func (d *Decoder) noteUnreadable(slot int) {
+	if slot < len(d.json.schema.Fields) {
+		d.json.unreadable.add(slot)
+	}
 }
 
 // Columns lists the columns that the mapping names.

@@ -43,6 +43,7 @@ type builder struct {
 	idChange     idChange          // likewise, if it is an update
 	schemaDoubts []*schemaDoubt    // likewise
 	raised       []raisedAmbiguity // likewise
+	unreadable   valueSet          // likewise, after build: the fields that have an error
 	unexplained  valueSet          // likewise, after findLacks: the values that are expected and not present
 	lacks        []Lack            // likewise
 	ambiguous    []Lack            // likewise: the objects that depend on what is raised
@@ -56,7 +57,7 @@ type builder struct {
 }
 
 func newBuilder(p *plan) *builder {
-	return &builder{plan: p, inputs: make([]input, len(p.slots)), unexplained: p.newValueSet(), times: timeParser{timeRules: p.times}}
+	return &builder{plan: p, inputs: make([]input, len(p.slots)), unreadable: p.newValueSet(), unexplained: p.newValueSet(), times: timeParser{timeRules: p.times}}
 }
 
 // placeholderID stands in until a row's ID has been made.
@@ -84,6 +85,7 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 	note("time", false, err)
 
 	clear(values)
+	clear(b.unreadable)
 	values[schema.EventID] = api.StringValue(event.ID)
 	first := len(fields)
 	for i := range b.schema.Fields {
@@ -99,6 +101,9 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 		default:
 			*value, err = b.value(s, in)
 			note(s.name, s.field.AddedIn > 1, err)
+			if err != nil {
+				b.unreadable.add(i)
+			}
 		}
 		if !value.IsAbsent() {
 			fields = append(fields, api.Field{})

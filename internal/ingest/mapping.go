@@ -57,6 +57,8 @@ type Mapping struct {
 	AlsoNeeded func(schema.Row) []schema.FieldID `yaml:"-"`
 	// TimeFields are int fields that are written as the event's time is. Their values are Unix milliseconds.
 	TimeFields []string `yaml:"-"`
+	// UnreadableIsJunk says that a stream's occasional record with no readable key is no event.
+	UnreadableIsJunk bool `yaml:"-"`
 	// BesideStreams says that the events go to a cluster which consumes a stream, or may have done so.
 	BesideStreams bool `yaml:"-"`
 

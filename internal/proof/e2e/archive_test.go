@@ -186,7 +186,7 @@ func TestCallersAndConsumersFollowAPromotionWithoutTheArchive(t *testing.T) {
 	}
 	s.produce(100)
 	r.west.refused("give --mirror", s.consumeArgs()...)
-	kafkatest.Spawn(t, r.west.command(s.consumeArgs(absent, "--mirror")...))
+	kafkatest.Spawn(t, r.west.command(s.consumeArgs(absent, "--mirror", "--mirrored-until", time.Now().Format(time.RFC3339))...))
 	s.wantAll(false)
 	if out := r.west.lately("vouch"); strings.Contains(out, "stream") {
 		t.Errorf("after the move, the vouch printed:\n%s", out)

@@ -207,7 +207,7 @@ func TestADeadLetterTopicWithTooFewReplicasIsLoggedAndOutlasted(t *testing.T) {
 	consumer = s.consume("--dead-letter", "rejected")
 	s.waitForLog(consumer, "consuming")
 	fault.Remove()
-	s.wantAll(true)
+	s.wantAll(false) // the dead letter has no readable key
 	s.deadLetters(1)
 }
 

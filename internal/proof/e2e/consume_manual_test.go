@@ -166,7 +166,7 @@ func TestTheRunbookForAProducersOutage(t *testing.T) {
 	}
 	p := openKafkaPage(t, "When a producer has been down")
 	metrics := valueOf(dev.FreeAddr())
-	p.consume("--dead-letter", "rejected", "--metrics", metrics)
+	p.consume("--dead-letter", "rejected", "--unreadable-is-junk", "--metrics", metrics)
 	p.waitForAllShards() // or else a partition that is behind might still bring the late events on time
 	now := time.Now()
 	late := paymentJSON("first", "c1", 10, now.Add(-6*time.Minute))

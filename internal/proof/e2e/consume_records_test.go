@@ -131,7 +131,7 @@ func TestAMappingReachesARecordsKeyHeadersAndTimestamp(t *testing.T) {
 	send("e3", "\x00\x00\x00\x00\x00\x00\x0f\xb5")
 	s.consume(append(mapping, "--rename", "kafka:key=card_id", "--dead-letter", "rejected")...)
 	s.spent[0] = 10
-	s.wantAll(true)
+	s.wantAll(false)
 	if reason := headerOf(s.deadLetters(1)[0], "lately-reason"); !strings.Contains(reason, "kafka:key: is binary") {
 		t.Errorf("a binary key is rejected with %q", reason)
 	}
@@ -172,7 +172,7 @@ func TestASchemasIDMayBeInAHeaderAndAnUnusableSchemaStopsTheConsumer(t *testing.
 	send('b', strings.Repeat("\x01", 17))
 	send('c', "")
 	s.refused("give --schema-registry", s.consumeArgs()...)
-	args := []string{"--schema-registry", registry.URL(), "--set", "type=payment,outcome=ok", "--dead-letter", "rejected"}
+	args := []string{"--schema-registry", registry.URL(), "--set", "type=payment,outcome=ok", "--dead-letter", "rejected", "--unreadable-is-junk"}
 	consumer := s.consume(args...)
 	s.spent[0] = 10
 	s.wantAll(true)

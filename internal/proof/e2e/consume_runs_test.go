@@ -19,9 +19,9 @@ func TestSkippedRecordsDoNotBreakUpARun(t *testing.T) {
 		"invalid":    {func(id int) string { return withAmount(insertAt(id, time.Now(), ""), `"1 USD"`) }, false},
 		"late":       {func(id int) string { return insertAt(id, time.Now().Add(-45*time.Minute), "") }, false},
 		"reused IDs": {func(id int) string { return withAmount(insertAt(0, time.Now(), ""), fmt.Sprint(1+id)) }, false},
-		"one in twenty is invalid": {func(id int) string {
+		"one in twenty is late": {func(id int) string {
 			if id%20 == 0 {
-				return withAmount(insertAt(id, time.Now(), ""), `"1 USD"`)
+				return insertAt(id, time.Now().Add(-45*time.Minute), "")
 			}
 			return insertAt(id, time.Now(), "")
 		}, true},

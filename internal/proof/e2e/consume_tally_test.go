@@ -8,8 +8,8 @@ import (
 	"github.com/latelydb/lately"
 )
 
-func invalidPayment(i int) string {
-	return fmt.Sprintf(`{"id":"e%d","time":NOW,"type":"payment","outcome":"ok","card_id":"c0","amount":"$1"}`, i)
+func keylessPayment(i int) string {
+	return fmt.Sprintf(`{"id":"e%d","time":NOW,"type":"payment","outcome":"ok","card_id":[],"amount":1}`, i)
 }
 
 // splitRun has one consumer reject nine records, and the next, with more arguments, nine more.
@@ -17,26 +17,18 @@ func (s *streamed) splitRun(record func(i int) string, more ...string) lately.An
 	s.t.Helper()
 	s.sendValues(paymentJSON("first", "c0", 1, time.Now()))
 	s.sendMany(9, record)
-	if got := s.consumeOnce("--dead-letter", "rejected"); !got.Complete {
+	if got := s.consumeOnce("--dead-letter", "rejected", "--unreadable-is-junk"); !got.Complete {
 		s.t.Fatalf("nine dead letters made the answer incomplete: %s", got.Reason)
 	}
 	s.sendMany(9, func(i int) string { return record(9 + i) })
-	got := s.consumeOnce(append(more, "--dead-letter", "rejected")...)
+	got := s.consumeOnce(append(more, "--dead-letter", "rejected", "--unreadable-is-junk")...)
 	s.deadLetters(18)
 	return got
 }
 
 func TestARunOfDeadLettersIsFlaggedAcrossARestart(t *testing.T) {
-	t.Parallel()
-	for name, record := range map[string]func(int) string{
-		"invalid":    invalidPayment,
-		"reused IDs": func(i int) string { return paymentJSON("first", "c0", int64(2+i), time.Now()) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			if startStreamed(t).splitRun(record).Complete {
-				t.Error("18 records in a row are dead letters, and the answer is complete")
-			}
-		})
+	if startStreamed(t).splitRun(keylessPayment).Complete {
+		t.Error("18 records in a row are dead letters, and the answer is complete")
 	}
 }
 
@@ -57,17 +49,17 @@ func TestRecordsThatAnEarlierMappingAcceptedAreNoRun(t *testing.T) {
 	s.sendMany(9, func(i int) string {
 		return fmt.Sprintf(`{"id":"old%d","at":NOW,"type":"payment","outcome":"ok","card_id":"c0","amount":1}`, i)
 	})
-	s.consumeOnce("--dead-letter", "rejected", "--rename", "at=time")
+	s.consumeOnce("--dead-letter", "rejected", "--unreadable-is-junk", "--rename", "at=time")
 	s.sendValues(paymentJSON("new", "c0", 1, time.Now()))
-	s.sendMany(9, invalidPayment)
-	if got := s.consumeOnce("--dead-letter", "rejected"); got.Value != 10 || !got.Complete {
+	s.sendMany(9, keylessPayment)
+	if got := s.consumeOnce("--dead-letter", "rejected", "--unreadable-is-junk"); got.Value != 10 || !got.Complete {
 		t.Errorf("the sum is %d (complete: %v), want a complete 10", got.Value, got.Complete)
 	}
 }
 
 // A new group lacks the last commit, as the group of a consumer that was killed just before it does.
 func TestARunOfDeadLettersIsFlaggedWithoutTheLastCommit(t *testing.T) {
-	if startStreamed(t).splitRun(invalidPayment, "--group", "another").Complete {
+	if startStreamed(t).splitRun(keylessPayment, "--group", "another").Complete {
 		t.Error("18 records in a row are dead letters, and the answer is complete")
 	}
 }

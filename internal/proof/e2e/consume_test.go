@@ -183,7 +183,7 @@ func TestRejectedRecordsStopTheConsumerOrGoToTheDeadLetters(t *testing.T) {
 	bad := map[string]string{
 		"not JSON": "invalid",
 		paymentJSON("late", "c1", 1, now.Add(-6*time.Minute)): "too_late",
-		paymentJSON("early", "c1", 1, now.Add(time.Hour)):     "too_early",
+		paymentJSON("early", "hasty", 1, now.Add(time.Hour)):  "too_early",
 		paymentJSON("taken", "other", 2, now):                 "id_conflict",
 	}
 	for value := range bad {
@@ -197,9 +197,10 @@ func TestRejectedRecordsStopTheConsumerOrGoToTheDeadLetters(t *testing.T) {
 	s.refused("Nothing was skipped", s.consumeArgs()...)
 	s.refused("UNKNOWN_TOPIC", s.consumeArgs("--dead-letter", "missing")...)
 
-	s.consume("--dead-letter", "rejected")
+	s.consume("--dead-letter", "rejected", "--unreadable-is-junk")
 	s.wantAll(true)
-	s.want("other", "spend", 1, true)
+	s.want("other", "spend", 1, false)
+	s.want("hasty", "spend", 0, false)
 	letters := s.brokers.Client(kgo.ConsumeTopics("rejected"))
 	for len(bad) > 0 {
 		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)

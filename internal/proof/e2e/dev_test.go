@@ -133,7 +133,8 @@ func TestDemo(t *testing.T) {
 func TestRecordAndAsk(t *testing.T) {
 	t.Parallel()
 	c := start(t, dev.Options{Nodes: 1})
-	event := []string{"record", "id=e1", "type=payment", "outcome=ok", "amount=1299", "card_id=c1", "account_id=a1", "merchant_id=Café \x1bNord"}
+	c.refused("needs a time too", "record", "id=e1", "card_id=c1")
+	event := []string{"record", "id=e1", "time=" + time.Now().UTC().Format(time.RFC3339), "type=payment", "outcome=ok", "amount=1299", "card_id=c1", "account_id=a1", "merchant_id=Café \x1bNord"}
 	for _, step := range []struct {
 		args []string
 		want string

@@ -198,6 +198,7 @@ func TestATopicThatGoesWholeToTheDeadLettersIsFlagged(t *testing.T) {
 	for unreadable, want := range map[int]string{9: "2", 10: "2?"} {
 		s := steadyStream(t, 1000)
 		s.mayLose = true
+		s.mapping.Absent = []string{"card", "device", "shop"}
 		s.appendPayments(0, 1)
 		for i := range unreadable {
 			s.appendRecord(0, fmt.Sprintf(`{"renamed":%d}`, i), s.now)
@@ -308,5 +309,32 @@ func TestAnUncleanElectionIsFlaggedThoughThePartitionMoves(t *testing.T) {
 		s.catchUp()
 		s.want("c1", "count", 5*hour, "10?")
 		s.want("c2", "count", 5*hour, "0?")
+	}
+}
+
+func TestAnElectionThatMayHaveBeenUncleanIsFlaggedOnce(t *testing.T) {
+	for _, isWatched := range []bool{false, true} {
+		s := steadyStream(t, 1000)
+		s.electsUncleanly = true
+		s.appendPayments(0, 10)
+		s.catchUp()
+		s.want("c1", "count", 5*hour, 10)
+		c := s.start()
+		watch := func() {
+			topic, _ := s.describe(t.Context())
+			c.NoteEnds(t.Context(), topic, map[int]int64{0: s.logs[0].end})
+		}
+		watch()
+		s.appendPayments(0, 20) // no consumer sees their offsets
+		s.truncateAt(&s.logs[0], 10)
+		if isWatched {
+			watch()
+		} else {
+			s.catchUp()
+		}
+		s.want("c1", "count", 5*hour, "10?")
+		s.catchUp()
+		s.passAndCatchUp(hour)
+		s.want("c1", "count", 30*minute, 0)
 	}
 }

@@ -278,6 +278,7 @@ func TestARecordThatSomeShardsHavePassedIsNotSkippedSilently(t *testing.T) {
 
 	s.logs[0].records[0].Value = []byte("invalid now")
 	s.due["invalid now"] = true
+	s.mapping.UnreadableIsJunk = true
 	s.catchUp() // which wants its dead letter
 }
 

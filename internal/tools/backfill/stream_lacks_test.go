@@ -160,8 +160,9 @@ func TestALetterAfterARestartMarksEarlierOnesUnlessTheyWereMarkedAndRepaired(t *
 	for earlier, want := range map[int]string{8: "5", 9: "5?", 10: "5"} {
 		s := streamOfCards(t, codec.NewestRules)
 		p := payment{id: "p", time: s.now, card: "c1", amount: 5}
+		s.mapping.UnreadableIsJunk = true
 		appendInvalid := func() {
-			s.appendRecord(0, fmt.Sprintf(`{"id":"q","time":%d,"card":"c1","amount":"$1"}`, s.now), s.now)
+			s.appendRecord(0, fmt.Sprintf(`{"id":"q","time":%d,"card":[],"amount":1}`, s.now), s.now)
 		}
 		s.appendRecord(0, jsonOf(p), s.now)
 		for range earlier {

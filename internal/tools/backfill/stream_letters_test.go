@@ -53,8 +53,9 @@ func TestARunOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported(t *testing.T)
 	s.want("c1", "count", 5*hour, 60)
 }
 
-func TestATrickleOfDeadLettersFlagsNothing(t *testing.T) {
+func TestATrickleOfLateRecordsAndDeclaredJunkFlagsNothing(t *testing.T) {
 	s := steadyStream(t, 10_000)
+	s.mapping.UnreadableIsJunk = true
 	for i := range 50 {
 		s.appendLate(0, 1)
 		s.appendRecord(0, fmt.Sprint("garbage ", i), s.now)
@@ -145,7 +146,7 @@ func TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsInvalid(t *testing.T) {
 	s.live(p)
 	s.appendInvalid(p)
 	s.catchUp()
-	s.want("c1", "count", hour, 1)
+	s.want("c1", "count", hour, "1?")
 	s.restore(b)
 	s.mayLose = true
 	s.vouch("payments")
@@ -168,7 +169,8 @@ func TestAnInvalidRecordFromAfterARestoreLetsItsGapClose(t *testing.T) {
 	s.pass(12 * minute)
 	s.appendInvalid(payment{id: "p", time: s.now, card: "c1"})
 	s.catchUp()
-	s.want("c1", "count", hour, 0)
+	s.want("c1", "count", hour, "0?")
+	s.want("c2", "count", hour, 0)
 }
 
 // promote replaces each shard with one that has followed an archive up to the backup.
@@ -347,13 +349,13 @@ func TestAFastClockInABacklogHidesNoLag(t *testing.T) {
 	}
 }
 
-func TestARunOfReusedIDsIsFlagged(t *testing.T) {
+func TestReusedIDsAreFlaggedHoweverRare(t *testing.T) {
 	for _, c := range []struct {
 		reuses, between int
 		want            string
-	}{{9, 0, "1"}, {10, 0, "1?"}, {10, 10, "1?"}, {50, 11, "1"}} {
+	}{{0, 0, "1"}, {9, 0, "1?"}, {10, 0, "1?"}, {10, 10, "1?"}, {50, 11, "1?"}} {
 		s := steadyStream(t, 10_000)
-		cards := []string{"c1", "c2", "c3", "c4"} // of several shards, none of which sees a run
+		cards := []string{"c1", "c2", "c3", "c4"} // of several shards
 		for _, card := range cards {
 			s.appendRecord(0, jsonOf(payment{id: "always the same", time: s.now, card: card}), s.now)
 		}

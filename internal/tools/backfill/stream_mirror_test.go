@@ -24,6 +24,15 @@ func (s *stream) offsetsFrom(_ context.Context, start time.Time) (offsets []int6
 	return offsets, nil
 }
 
+func (s *stream) lastTimestamps(_ context.Context, records int64) (timestamps []int64, _ error) {
+	for _, log := range s.logs {
+		for _, r := range log.records[max(len(log.records)-int(records), 0):] {
+			timestamps = append(timestamps, r.Timestamp.UnixMilli())
+		}
+	}
+	return timestamps, nil
+}
+
 // switchToMirror replaces the topic by a copy on other brokers, whose partitions have other numbers and offsets.
 func (s *stream) switchToMirror() {
 	s.topicID, s.source = s.topicID+1, s.source+"+"
@@ -36,7 +45,7 @@ func (s *stream) switchToMirror() {
 		}
 		s.logs[number] = log
 	}
-	s.behind = true
+	s.behind, s.settings.MirroredUntil = true, time.UnixMilli(s.now)
 	s.t.Logf("%d: switched to a mirror", s.now)
 }
 
@@ -85,5 +94,48 @@ func TestOnlyAMirrorIsTakenForOne(t *testing.T) {
 	s.produceNew()
 	if s.catchUp(); !s.hasLoss(codec.GapStream) {
 		t.Error("with --mirror, a topic that was created again has lost its unread records unflagged")
+	}
+}
+
+func TestAMoveFlagsWhatMayNotHaveReachedTheMirrorUntilARepair(t *testing.T) {
+	for _, statement := range []time.Time{{}, time.UnixMilli(noon - day)} { // the second is left over from an earlier move
+		s := streamOfCards(t, codec.NewestRules)
+		s.settings.Mirror = true
+		s.appendPayments(0, 3)
+		s.passAndCatchUp(hour)
+		unmirrored := payment{id: "tail", time: s.now, card: "c1"}
+		s.switchToMirror()
+		s.settings.MirroredUntil = statement
+		s.catchUp()
+		s.passAndCatchUp(hour)
+		s.want("c1", "n", day, "3?")
+		s.want("c1", "n", 30*minute, 0)
+		repair := repairOf(codec.Period{From: unmirrored.time - 10*minute, To: unmirrored.time + 2*minute})
+		repair.Events = 1
+		_, err := s.job([]payment{unmirrored}).Repair(t.Context(), repair)
+		s.must(err)
+		s.want("c1", "n", day, 4)
+	}
+}
+
+func TestOneFastClockNeitherPassesALaggingMirrorNorSpoilsAWholeOne(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.settings.Mirror = true
+	s.appendRecord(0, jsonOf(payment{id: "fast", time: s.now + 9*hour, card: "c2"}), s.now+9*hour)
+	for range 60 {
+		s.appendPayments(0, 1)
+		s.passAndCatchUp(minute)
+	}
+	s.switchToMirror()
+	whole := s.logs
+	s.logs[1].records, s.logs[1].end = whole[1].records[:20], 20
+	if _, err := (consume.Shards{Cluster: s.cluster, AtOnce: 1}).Register(t.Context(), s.describe, &s.settings); err == nil || !strings.Contains(err.Error(), "is behind") {
+		t.Fatalf("a mirror that is behind got %v", err)
+	}
+	s.logs = whole
+	s.catchUp()
+	s.want("c1", "n", day, 60)
+	if len(s.deadLettered) != 1 {
+		t.Errorf("there are %d dead letters, want only the fast one", len(s.deadLettered))
 	}
 }

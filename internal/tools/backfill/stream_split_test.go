@@ -25,6 +25,7 @@ func TestAnySplitOfATopicGivesTheSameCountsAndFlags(t *testing.T) {
 		s := newStream(w, false, false)
 		s.mayLose = true
 		s.mapping = ingest.Mapping{Flatten: []string{"after"}, IDFrom: []string{"after.order", "after.step"}, Changes: []string{"insert", "update"}}
+		s.mapping.UnreadableIsJunk = true
 		topic := drawTopic(s)
 		s.consumeInPieces()
 		topic.check(s)
@@ -75,14 +76,6 @@ func (m *topicModel) markRuns(letters []modelLetter) {
 	}
 }
 
-func (s *stream) cardsOfSameShard(card string) []string {
-	shardOf := func(card string) int {
-		key, _ := s.codec.Key("card", []string{card})
-		return s.codec.ShardOfKey(key)
-	}
-	return slices.DeleteFunc(slices.Clone(modelCards), func(other string) bool { return shardOf(other) != shardOf(card) })
-}
-
 func drawTopic(s *stream) *topicModel {
 	m := &topicModel{map[string]int64{}, map[string]int64{}, map[string]bool{}, map[string]bool{}}
 	pick := func(texts ...string) string { return texts[s.random.IntN(len(texts))] }
@@ -94,7 +87,7 @@ func drawTopic(s *stream) *topicModel {
 	renamed, newName := pick("", "", "amount", "amount", "step", "op"), pick("amt", "step_id", "x")
 	for partition := range s.logs {
 		const records = 150
-		var rejected, conflicts []modelLetter
+		var rejected []modelLetter
 		kinds := []string{pick("garbage", "invalid", "late", "reuse"), pick("late", "reuse")}[:1+s.random.IntN(8)/7]
 		isLetter := map[int]bool{}
 		for _, n := range s.random.Perm(115)[:s.between(9, 11)] {
@@ -111,12 +104,11 @@ func drawTopic(s *stream) *topicModel {
 			case isLetter[number] && kind == "garbage":
 				record, rejected = "garbage", append(rejected, modelLetter{number, modelCards})
 			case isLetter[number] && kind == "invalid":
-				record, rejected = insert(row(order, 1, card, s.now, `"$1"`)), append(rejected, modelLetter{number, modelCards})
+				record, m.marked["c0"] = insert(row(order, 1, "c0", s.now, `"$1"`)), true
 			case isLetter[number] && kind == "late":
 				record, rejected = insert(row(order, 1, card, s.now-6*minute, 1)), append(rejected, modelLetter{number, []string{card}})
 			case isLetter[number]:
-				record = insert(row(fmt.Sprint(partition, "-", number%len(modelCards)), 1, card, s.now, -1))
-				conflicts = append(conflicts, modelLetter{number, s.cardsOfSameShard(card)})
+				record, m.marked["c1"] = insert(row(fmt.Sprint(partition, "-", 1), 1, "c1", s.now, -1)), true
 			case number == renamedAt && renamed != "":
 				record = strings.Replace(record, `"`+renamed+`"`, `"`+newName+`"`, 1)
 				m.counts[card]++
@@ -138,7 +130,6 @@ func drawTopic(s *stream) *topicModel {
 			s.appendRecord(partition, record, s.now)
 		}
 		m.markRuns(rejected)
-		m.markRuns(conflicts)
 	}
 	return m
 }

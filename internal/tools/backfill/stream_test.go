@@ -24,6 +24,7 @@ func TestAStreamGivesTheRightNumberToo(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	eachWorld(t, func(w *world, seed uint64) {
 		s := newStream(w, seed%3 == 0, seed%5 == 0)
+		s.mapping.UnreadableIsJunk = true
 		steps := []func(){
 			w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importChunk, w.changeSchema, w.fill, w.repairPeriod,
 			w.repairCard, w.eraseOne, w.loseCluster,
@@ -47,12 +48,13 @@ func TestAStreamGivesTheRightNumberToo(t *testing.T) {
 // stream is a topic, and its consumers. A nil one is that of a world without any.
 type stream struct {
 	*world
-	settings  consume.Settings
-	mapping   ingest.Mapping
-	topicID   byte
-	source    string
-	logs      [2]partitionLog
-	consumers []*consumer // the last is the present one, and the others are zombies
+	settings        consume.Settings
+	mapping         ingest.Mapping
+	topicID         byte
+	source          string
+	electsUncleanly bool
+	logs            [2]partitionLog
+	consumers       []*consumer // the last is the present one, and the others are zombies
 
 	arrived      map[string]int64 // when each event that has come by no other path reached the topic
 	behind       bool
@@ -163,7 +165,7 @@ func (s *stream) produceLate() {
 }
 
 func (s *stream) describe(context.Context) (*consume.Topic, error) {
-	topic := &consume.Topic{ID: [16]byte{1, s.topicID}, Source: s.source, OffsetsFrom: s.offsetsFrom}
+	topic := &consume.Topic{ID: [16]byte{1, s.topicID}, Source: s.source, OffsetsFrom: s.offsetsFrom, LastTimestamps: s.lastTimestamps, ElectsUncleanly: s.electsUncleanly}
 	for _, log := range s.logs {
 		extent := consume.Extent{First: log.first, End: log.end, FirstTime: -1, Epoch: log.epoch()}
 		if len(log.records) > 0 {

@@ -75,6 +75,21 @@ func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, i
 	return nil
 }
 
+// lastTimestamps implements Topic.LastTimestamps. The marker of a transaction bears the mirror's own time, so it is left out.
+func (s *session) lastTimestamps(ctx context.Context, topic *Topic, records int64) (timestamps []int64, err error) {
+	ends := map[int32]offsetRange{}
+	for number, p := range topic.Partitions {
+		ends[int32(number)] = offsetRange{max(p.First, p.End-records), p.End}
+	}
+	err = s.readAgain(ctx, ends, kgo.ReadUncommitted(), func(record *kgo.Record) bool {
+		if !record.Attrs.IsControl() {
+			timestamps = append(timestamps, record.Timestamp.UnixMilli())
+		}
+		return true
+	})
+	return timestamps, err
+}
+
 // forSearch returns another Reader of the same mapping, since this one may be in the middle of a batch.
 func (r *Reader) forSearch() (*Reader, error) {
 	return NewReader(r.encoder.Codec(), r.mapping, r.format.forSearch())

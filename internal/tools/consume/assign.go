@@ -41,6 +41,13 @@ func (f *Feed) Assign(ctx context.Context, numbers []int, describe func(context.
 	if err != nil {
 		return nil, err
 	}
+	if f.Rules() >= codec.RulesV5 {
+		times, err := f.shards.timesOf(ctx, held, f.settings.Name)
+		if err != nil {
+			return nil, err
+		}
+		f.movedAt.Store(times.movedAt)
+	}
 	now := held[0].Now
 	f.now.Store(now)
 	places, err := f.placesOf(numbers, held, topic)
@@ -49,6 +56,9 @@ func (f *Feed) Assign(ctx context.Context, numbers []int, describe func(context.
 	}
 	readable := slices.DeleteFunc(slices.Sorted(slices.Values(numbers)), func(number int) bool { return topic.Partitions[number].Err != nil })
 	if err := f.followTruncations(ctx, readable, places, topic); err != nil {
+		return nil, err
+	}
+	if err := f.markElections(ctx, readable, places, topic); err != nil {
 		return nil, err
 	}
 	assignments := map[int]Assignment{}

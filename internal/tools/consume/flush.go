@@ -63,7 +63,7 @@ func (f *Feed) Flush(ctx context.Context, shard int) (more bool, err error) {
 	}
 	halted := slices.ContainsFunc(outcomes[:len(out.progress.Offsets)], isRejection)
 	for _, sent := range out.sent {
-		if err := f.countConflicts(ctx, sent, shard, outcomes); err != nil {
+		if err := f.markConflicts(ctx, sent, shard, outcomes); err != nil {
 			return false, err
 		}
 		f.settle(sent, shard, outcomes[:len(sent.updates)])

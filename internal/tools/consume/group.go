@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 // The consumer group shares out the partitions. Two clusters in one group would each get a part of the events, so
@@ -41,9 +43,50 @@ func (s *session) explainGroup(err error) error {
 	return err
 }
 
+const (
+	// sessionTimeout is how long a killed consumer's partitions wait. Nothing is lost if a live one is taken for dead.
+	sessionTimeout = 10 * time.Second
+	// rebalanceTimeout is how long the coordinator waits for a member to join again.
+	rebalanceTimeout = 20 * time.Second
+	// maxCoordinatorSilence is longer than any rebalance, during which a member sends no heartbeats.
+	maxCoordinatorSilence = rebalanceTimeout + 5*time.Second
+)
+
+// lastHeartbeat keeps when the group's coordinator last answered as it does a member.
+type lastHeartbeat struct{ at atomic.Pointer[time.Time] }
+
+// OnBrokerRead implements kgo.HookBrokerRead.
+func (h *lastHeartbeat) OnBrokerRead(_ kgo.BrokerMetadata, key int16, _ int, _, _ time.Duration, err error) {
+	if err == nil && (key == kmsg.Heartbeat.Int16() || key == kmsg.JoinGroup.Int16()) {
+		h.at.Store(new(time.Now()))
+	}
+}
+
+// check ends a session whose coordinator is silent. The client would wait for minutes, and report nothing.
+func (h *lastHeartbeat) check() error {
+	if time.Since(*h.at.Load()) > maxCoordinatorSilence {
+		return fmt.Errorf("the group's coordinator hasn't answered for %v", maxCoordinatorSilence)
+	}
+	return nil
+}
+
+// joinGroup starts s.group. leave closes it, and waits at most drainTime for a coordinator that doesn't answer.
+func (s *session) joinGroup(ctx context.Context) (leave func(), err error) {
+	requests, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	s.coordinator.at.Store(new(time.Now()))
+	s.group, err = kgo.NewClient(slices.Concat(s.Kafka, s.groupOptions(), s.fetchOptions(), []kgo.Opt{kgo.WithContext(requests), kgo.WithHooks(&s.coordinator)})...)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	return func() {
+		defer cancel()
+		defer time.AfterFunc(drainTime, cancel).Stop()
+		s.group.CloseAllowingRebalance()
+	}, nil
+}
+
 func (s *session) groupOptions() []kgo.Opt {
-	// A killed consumer's partitions wait for this long. Nothing is lost if a live one is taken for dead.
-	const sessionTimeout = 10 * time.Second
 	revoke := func(_ context.Context, _ *kgo.Client, revoked map[string][]int32) {
 		var numbers []int
 		for _, number := range revoked[s.Topic] {
@@ -55,7 +98,7 @@ func (s *session) groupOptions() []kgo.Opt {
 	return []kgo.Opt{
 		kgo.ConsumerGroup(s.groupName()), kgo.Balancers(clusterBalancer{kgo.CooperativeStickyBalancer(), s.clusterTag()}),
 		kgo.ConsumeTopics(s.Topic), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
-		kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatInterval), kgo.FetchMaxWait(heartbeatInterval / 2),
+		kgo.SessionTimeout(sessionTimeout), kgo.RebalanceTimeout(rebalanceTimeout), kgo.HeartbeatInterval(heartbeatInterval), kgo.FetchMaxWait(heartbeatInterval / 2),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), kgo.ConsumeResetOffset(kgo.NoResetOffset()),
 		kgo.AdjustFetchOffsetsFn(s.assign), kgo.OnPartitionsRevoked(revoke), kgo.OnPartitionsLost(revoke),
 	}

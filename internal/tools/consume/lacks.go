@@ -34,15 +34,21 @@ type foundLacks struct {
 	periods    map[ingest.Lack]codec.Period
 }
 
-// addLacks follows encode. It ends each period at a whole minute, so that a stream whose every record lacks a value needs one note a minute.
+// addLacks follows encode.
 func (r *Reader) addLacks(record *kgo.Record, rejections int) {
 	at := min(r.time, record.Timestamp.UnixMilli()+maxEarliness)
-	for _, lack := range r.decoder.Lacks() {
+	r.addLacksIn(codec.Period{From: at, To: at + 1}, r.decoder.Lacks(), record, rejections)
+}
+
+// addLacksIn ends the period at a whole minute, so that a stream whose every record lacks a value needs one note a minute.
+func (r *Reader) addLacksIn(period codec.Period, lacks []ingest.Lack, record *kgo.Record, rejections int) {
+	period.To = (period.To + minuteMillis - 1) / minuteMillis * minuteMillis
+	for _, lack := range lacks {
 		if len(r.lacks) == 0 || r.lacks[len(r.lacks)-1].rejections != rejections {
 			r.lacks = append(r.lacks, foundLacks{rejections, record.Offset, map[ingest.Lack]codec.Period{}})
 		}
 		periods := r.lacks[len(r.lacks)-1].periods
-		periods[lack] = periods[lack].Hull(codec.Period{From: at, To: (at/minuteMillis + 1) * minuteMillis})
+		periods[lack] = periods[lack].Hull(period)
 	}
 }
 

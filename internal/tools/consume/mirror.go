@@ -32,6 +32,31 @@ func moveStart(held []*codec.Streams, proposed *codec.Stream, topic *Topic, sett
 	return start, first.Source != proposed.Source || goesBack
 }
 
+// prepareMove finds where the stream starts in its mirror. It marks the records that may never have reached the mirror before any
+// shard moves, so that a consumer which dies in between leaves the mark.
+func (s Shards) prepareMove(ctx context.Context, held []*codec.Streams, stream *codec.Stream, mirror *Topic, settings *Settings, start int64) error {
+	times, err := s.timesOf(ctx, held, settings.Name)
+	if err == nil {
+		err = refuseLaggingMirror(ctx, mirror, times.newest, held[0].Now)
+	}
+	if err == nil {
+		err = startMirror(ctx, stream, mirror, start, held[0].Now)
+	}
+	// The flag may be left over from an earlier move, and then names a time before the stream's newest event.
+	if err != nil || !settings.MirroredUntil.IsZero() && times.newest <= settings.MirroredUntil.UnixMilli()+maxEarliness {
+		return err
+	}
+	if s.OnUnmirrored != nil {
+		s.OnUnmirrored(lostSince(start + mirrorOverlap))
+	}
+	return s.each(ctx, func(ctx context.Context, shard int) error {
+		if first := held[shard].Named(settings.Name); first != nil {
+			return s.advance(ctx, shard, first.ID, codec.OnlyLoss(0, lostSince(first.Clock())))
+		}
+		return nil
+	})
+}
+
 // startMirror is startAt for a move.
 func startMirror(ctx context.Context, stream *codec.Stream, topic *Topic, start, now int64) (err error) {
 	from := Settings{Start: time.UnixMilli(min(start, now))}
@@ -46,33 +71,41 @@ func (t *Topic) allOffsetsFrom(ctx context.Context, start time.Time) ([]int64, e
 	return offsets, cmp.Or(err, t.firstError())
 }
 
-// refuseLaggingMirror fails unless the mirror has a record as new as the stream's newest event. The consumer would take the end
-// of one that is behind for that of an idle topic, and call its answers complete.
-func (s Shards) refuseLaggingMirror(ctx context.Context, held []*codec.Streams, mirror *Topic, name string) error {
-	times := make([]int64, len(held))
+// streamTimes is what the shards know of a stream beside its offsets.
+type streamTimes struct {
+	newest  int64 // the latest time of an event that it has brought
+	movedAt int64 // the time up to which every shard had taken the first topic, or 0 if the stream has never moved
+}
+
+func (s Shards) timesOf(ctx context.Context, held []*codec.Streams, name string) (streamTimes, error) {
+	newest, movedAt := make([]int64, len(held)), make([]int64, len(held))
 	err := s.each(ctx, func(ctx context.Context, shard int) error {
-		first := held[shard].Named(name)
-		if first == nil {
+		stream := held[shard].Named(name)
+		if stream == nil {
 			return nil
 		}
-		answer, err := query(ctx, s, shard, codec.Inspection{Kind: codec.InspectStreamNewest, Key: codec.PartitionRef{Stream: first.ID}.AppendTo(nil)})
+		answer, err := query(ctx, s, shard, codec.Inspection{Kind: codec.InspectStreamNewest, Key: codec.PartitionRef{Stream: stream.ID}.AppendTo(nil)})
 		r := codec.NewReader(answer)
-		times[shard] = r.Time()
+		if newest[shard] = r.Time(); r.More() { // a node of version 5 gives no more
+			movedAt[shard] = r.Time()
+		}
 		return err
 	})
-	newest := slices.Max(times)
-	if err != nil || newest == 0 {
-		return err
+	return streamTimes{slices.Max(newest), slices.Min(movedAt)}, err
+}
+
+// refuseLaggingMirror fails unless one of the mirror's last records is as new as the stream's newest event. The consumer would take
+// the end of one that is behind for that of an idle topic. An earlier record, or one from the future, may only have a fast clock.
+func refuseLaggingMirror(ctx context.Context, mirror *Topic, newest, now int64) error {
+	if newest == 0 {
+		return nil
 	}
-	offsets, err := mirror.allOffsetsFrom(ctx, time.UnixMilli(newest-maxEarliness))
-	if err != nil {
+	timestamps, err := mirror.LastTimestamps(ctx, recordsPerTick)
+	if err != nil || slices.ContainsFunc(timestamps, func(at int64) bool { return at >= newest-maxEarliness && at <= now+maxEarliness }) {
 		return err
 	}
 	var records, deleted int64
-	for number, p := range mirror.Partitions {
-		if offsets[number] < p.End {
-			return nil
-		}
+	for _, p := range mirror.Partitions {
 		records, deleted = records+p.End-p.First, deleted+p.First
 	}
 	if records == 0 && deleted > 0 { // startAt has the period of the deleted records marked
@@ -80,4 +113,9 @@ func (s Shards) refuseLaggingMirror(ctx context.Context, held []*codec.Streams, 
 	}
 	return stop("the mirror is behind: the stream has brought an event of %s, and the mirror has no record that new. Start the consumer once it has caught up. "+
 		"If it never will, run lately consume retire --abandon, and repair the period", formatTime(newest))
+}
+
+func (s *session) logUnmirrored(lost codec.Period) {
+	from, to := RepairPeriod(lost)
+	s.Log.Error("the first topic's last records may not have reached the mirror; the stream goes on, and windows that reach this period are incomplete until a repair", "from", from, "to", to)
 }

@@ -60,7 +60,8 @@ type Reader struct {
 	encoder *codec.Encoder
 
 	// Of the last event:
-	fields      []api.Field
+	last        api.Event // as far as it could be read
+	wasDecoded  bool
 	time        int64
 	unconfirmed []ingest.Unconfirmed
 
@@ -68,7 +69,8 @@ type Reader struct {
 	bytes   []byte
 	// The updates of the records that are being added, by shard: those to queue, and those of untimely events.
 	byShard, untimely [][]update
-	lacks             []foundLacks // of those records, in their order
+	lacks             []foundLacks    // of those records, in their order
+	missed            []codec.Missing // by shard: the marks of those that are rejected
 }
 
 // NewReader checks the mapping against the schema.
@@ -79,20 +81,20 @@ func NewReader(c *codec.Codec, mapping *ingest.Mapping, format Format) (*Reader,
 	}
 	format.ignore = mapping.Merged().Ignore
 	r := &Reader{decoder: decoder, format: format, encoder: c.NewEncoder(), byShard: make([][]update, c.Shards()), untimely: make([][]update, c.Shards())}
-	r.mapping = mapping
+	r.mapping, r.missed = mapping, make([]codec.Missing, c.Shards())
 	r.columns = slices.DeleteFunc(decoder.Columns(), func(column string) bool { return !strings.HasPrefix(column, "kafka:") })
 	return r, nil
 }
 
 // event returns a record's event, which is good until the next call.
 func (r *Reader) event(ctx context.Context, record *kgo.Record) (api.Event, error) {
-	r.time = 0
+	r.time, r.wasDecoded = 0, false
 	value, err := r.format.read(ctx, record, r.columns)
 	if err != nil {
 		return api.Event{}, err
 	}
-	event, err := r.decoder.DecodeRecord(value, r.fields[:0])
-	r.fields, r.time = event.Fields, event.Time.UnixMilli()
+	event, err := r.decoder.DecodeRecord(value, r.last.Fields[:0])
+	r.last, r.time, r.wasDecoded = event, event.Time.UnixMilli(), true
 	r.unconfirmed = r.decoder.Unconfirmed(value)
 	if noEvent, isNoEvent := errors.AsType[ingest.NoEventError](err); isNoEvent {
 		return event, skipped{noEvent.Error(), noEvent.InDoubt}
@@ -149,6 +151,7 @@ func (r *Reader) encode(ctx context.Context, e *event, arrivedAfter int64) (unti
 // reset lets go of the records that were last added.
 func (r *Reader) reset() {
 	r.lacks = nil
+	clear(r.missed)
 	for shard := range r.byShard {
 		r.byShard[shard] = slices.Delete(r.byShard[shard], 0, len(r.byShard[shard]))
 		r.untimely[shard] = nil
@@ -272,13 +275,19 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
 			continue
 		}
-		rejections = append(rejections, Rejection{
+		if rejected == errBehindPartition && read.Clock < f.movedAt.Load() {
+			// The shards have taken this part of a mirror from the first topic. One record with a fast clock has the brokers start it so early.
+			continue
+		}
+		rejection := Rejection{
 			Record: record, Err: rejected, event: e, tallied: f.letterOf(p, e, rejected.Code, r.time), ownTime: r.time,
 			// An invalid record can't be looked up. A shard that is past a record may have taken it, by an earlier schema or mapping.
 			// A consumer that reads a record again, after a crash or a restore, may lack the proof of when it arrived, and save it.
 			MayCount: err != nil || record.Offset < p.furthest || rejected == errArrivedLate,
 			doubtful: rejected == errBehindPartition && clockIsUnproved || errors.Is(err, ingest.ErrUnknownSchema) || errors.Is(err, ingest.ErrUnreadRows),
-		})
+		}
+		rejection.isMarked = f.DeadLetter != nil && f.addMissed(r, &rejection, err, len(rejections))
+		rejections = append(rejections, rejection)
 	}
 	return read, rejections, nil
 }

@@ -34,8 +34,12 @@ type Topic struct {
 	Partitions []Extent
 	// StampedByBrokers says that the records' timestamps are the times of their arrival, and not the producers' own.
 	StampedByBrokers bool
+	// ElectsUncleanly says that a broker which lacks acknowledged records may become a partition's leader.
+	ElectsUncleanly bool
 	// OffsetsFrom returns each partition's first offset from a time on, and may set their Err. Only a move to a mirror calls it.
 	OffsetsFrom func(context.Context, time.Time) ([]int64, error)
+	// LastTimestamps returns the timestamps of up to so many records at the end of each partition. Only a move to a mirror calls it.
+	LastTimestamps func(ctx context.Context, records int64) ([]int64, error)
 
 	brokers int // in the cluster
 }
@@ -62,6 +66,8 @@ type Settings struct {
 	Disjoint     bool
 	// Mirror is the operator's word that the topic has the records of the one that the stream has read so far.
 	Mirror bool
+	// MirroredUntil is the operator's word that the first topic got no record after this time, and that the mirror has all the others.
+	MirroredUntil time.Time
 }
 
 // ErrMoved says that the shards are no longer where the consumer thought. It has to start again from their offsets.
@@ -125,6 +131,8 @@ func submitOK(ctx context.Context, cluster Cluster, shard int, command []byte) e
 type Shards struct {
 	Cluster
 	AtOnce int // 0 means all
+	// OnUnmirrored, if not nil, is told of the period that a move to a mirror makes incomplete.
+	OnUnmirrored func(codec.Period)
 }
 
 func (s Shards) each(ctx context.Context, step func(ctx context.Context, shard int) error) error {
@@ -236,10 +244,7 @@ func (s Shards) propose(ctx context.Context, held []*codec.Streams, topic *Topic
 	case err != nil:
 		return nil, false, err
 	case moves:
-		if err := s.refuseLaggingMirror(ctx, held, topic, settings.Name); err != nil {
-			return nil, false, err
-		}
-		return stream, true, startMirror(ctx, stream, topic, start, held[0].Now)
+		return stream, true, s.prepareMove(ctx, held, stream, topic, settings, start)
 	}
 	return stream, false, startAfresh(stream, held, topic, settings)
 }

@@ -21,6 +21,7 @@ type Rejection struct {
 	event *event
 	// doubtful says that its event may be sound, so that answers which lack it are incomplete.
 	doubtful bool
+	isMarked bool    // for exactly the entities and the time of its event
 	tallied  *letter // of a rejection by the consumer
 	ownTime  int64   // as far as it could be read; see isTime
 }

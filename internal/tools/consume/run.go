@@ -114,7 +114,7 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 			s.close()
 		}
 	}()
-	s.shards = Shards{Cluster: pinned{s.cluster, s.cluster.Codec()}}
+	s.shards = Shards{Cluster: pinned{s.cluster, s.cluster.Codec()}, OnUnmirrored: s.logUnmirrored}
 	for range runtime.GOMAXPROCS(0) {
 		reader, err := NewReader(s.shards.Codec(), &config.Mapping, config.Format)
 		if err != nil {
@@ -173,7 +173,10 @@ func (s *session) findStart(ctx context.Context) (_ *Topic, err error) {
 func (s *session) describe(ctx context.Context) (*Topic, error) {
 	topic, err := s.brokers.describe(ctx)
 	if err == nil {
-		topic.StampedByBrokers = s.stampedByBrokers
+		topic.StampedByBrokers, topic.ElectsUncleanly = s.stampedByBrokers, s.electsUncleanly
+		topic.LastTimestamps = func(ctx context.Context, records int64) ([]int64, error) {
+			return s.lastTimestamps(ctx, topic, records)
+		}
 		topic.OffsetsFrom = func(ctx context.Context, start time.Time) ([]int64, error) {
 			return s.brokers.offsetsFrom(ctx, topic, start)
 		}
@@ -198,6 +201,9 @@ func (s *session) checkConfigs(ctx context.Context) error {
 			return err
 		}
 	}
+	if s.electsUncleanly = configs["unclean.leader.election.enable"] == "true"; s.electsUncleanly {
+		s.Log.Warn("the topic allows unclean elections, so every change of a partition's leader makes answers incomplete until a repair; set its unclean.leader.election.enable to false", "topic", s.Topic)
+	}
 	s.stampedByBrokers = configs["message.timestamp.type"] == "LogAppendTime"
 	clock := "the producers'"
 	if s.stampedByBrokers {
@@ -221,12 +227,20 @@ func (s *session) refuseIfNew(ctx context.Context, records int64, refusal error)
 				taken += kafkaOffset(p.Offset) - p.Start
 			}
 		}
-		if taken > records {
+		if taken > records || s.hasMoved(held) {
 			s.Log.Warn("a new stream would be refused; this one goes on", "cause", refusal)
 			return nil
 		}
 	}
 	return refusal
+}
+
+// hasMoved reports whether the stream has moved to a mirror, which restarts the count of its records.
+func (s *session) hasMoved(held *codec.Streams) bool {
+	if s.feed == nil { // the session has yet to ask
+		return s.Mirror && held.Named(s.Name) != nil
+	}
+	return s.feed.movedAt.Load() > 0
 }
 
 // BytesPerHeldID is what a shard spends on an ID at the worst moment, when it has both an old index and a new one.

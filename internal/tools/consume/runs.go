@@ -9,8 +9,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// One rejected record is its producer's mistake, and the dead letter says so. This file makes answers incomplete when
-// the dead letters are probably sound events that the answers should have counted.
+// One late record is rejected as a live event would be, and one that can't be read may be junk. This file makes answers
+// incomplete when there are so many that they are probably sound events.
 
 // runLength rejections within runSpan records of a partition are a run: a producer has been down, or has changed its format.
 // Records that are no events don't count towards the span, or a table's updates would hide the loss of all its inserts.
@@ -20,7 +20,6 @@ const runLength, runSpan = 10, 100
 type letter struct {
 	number, offset int64
 	period         codec.Period // in which its event is missing
-	shards         []int        // that have rejected it; none if the consumer has
 	isMarked       bool
 
 	isLate bool // it is a valid event, which is missing only for its own entities
@@ -46,7 +45,6 @@ func (s *letters) add(added *letter, isDue bool) (due []*letter) {
 	i, found := slices.BinarySearchFunc(s.list, added.number, func(l *letter, number int64) int { return cmp.Compare(l.number, number) })
 	if found {
 		isDue = isDue || s.list[i].isMarked
-		added.shards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(added.shards, s.list[i].shards))))
 		s.list[i] = added
 	} else {
 		s.list = slices.Insert(s.list, i, added)
@@ -106,11 +104,16 @@ func (f *Feed) countRejections(ctx context.Context, r *Reader, p *partition, rej
 	if len(rejections) == 0 {
 		return nil
 	}
+	if err := f.shards.each(ctx, func(ctx context.Context, shard int) error { return f.markMissing(ctx, shard, &r.missed[shard]) }); err != nil {
+		return err
+	}
 	return f.updateTally(ctx, p, func(t *tally) error {
 		var due []*letter
 		t.rejected.forget(rejections[0].tallied.number)
 		for _, rejection := range rejections {
-			due = append(due, t.rejected.add(rejection.tallied, rejection.doubtful)...)
+			if !rejection.isMarked || rejection.doubtful {
+				due = append(due, t.rejected.add(rejection.tallied, rejection.doubtful)...)
+			}
 		}
 		t.rejected.forget(p.counting.events)
 		if err := f.recall(ctx, r, p, due); err != nil {
@@ -122,59 +125,19 @@ func (f *Feed) countRejections(ctx context.Context, r *Reader, p *partition, rej
 	})
 }
 
-// countConflicts follows a shard's answer to a stretch, and goes before that shard passes the updates that it has rejected. Only
-// a shard can tell that a record reuses an ID for other values, or that it and its timestamp are both too early.
-func (f *Feed) countConflicts(ctx context.Context, sent sentStretch, shard int, outcomes []codec.Outcome) error {
-	var found []*letter
-	for i, u := range sent.updates {
-		var period codec.Period
-		switch {
-		case outcomes[i] == codec.IDConflict && !u.mayRepeatID:
-			_, _, time := codec.SplitUpdate(u.data)
-			period = codec.Period{From: time, To: time + 1}
-		case outcomes[i] == codec.TooEarly: // its producer's clock is wrong, so it happened when its record came
-			period = lostSince(u.before.Clock)
-		default:
-			continue
-		}
-		found = append(found, &letter{number: u.number, offset: u.Offset, period: period, shards: []int{shard}})
-	}
-	if len(found) == 0 {
-		return nil
-	}
-	p := sent.partition
-	p.mu.Lock()
-	p.conflicts = append(p.conflicts, found...)
-	p.mu.Unlock()
-	return f.updateTally(ctx, p, func(t *tally) error { // one update serves all the shards that have waited for the tally
-		p.mu.Lock()
-		found, p.conflicts = p.conflicts, nil
-		p.mu.Unlock()
-		var due []*letter
-		for _, l := range found {
-			due = append(due, t.conflicts.add(l, false)...)
-		}
-		f.logRun(p, &t.conflicts, due, "records reuse IDs for other values, or their producer's clock is fast")
-		return f.mark(ctx, p, due)
-	})
-}
-
 // mark makes answers incomplete for some letters. A late event is marked as missing for its own entities, until it is imported.
-// Any other record's period is marked on the shards that have rejected it, or else on all.
+// Any other record's period is marked on all shards.
 func (f *Feed) mark(ctx context.Context, p *partition, due []*letter) error {
 	if len(due) == 0 {
 		return nil
 	}
 	var everywhere, withoutTime codec.Period
-	lost, missing := make([]codec.Period, len(f.senders)), make([]codec.Missing, len(f.senders))
+	missing := make([]codec.Missing, len(f.senders))
 	for _, l := range due {
 		for _, u := range l.late {
 			f.codec.AddMissing(&missing[u.Shard], u)
 		}
-		for _, shard := range l.shards {
-			lost[shard] = lost[shard].Hull(l.period)
-		}
-		if len(l.late)+len(l.shards) == 0 {
+		if len(l.late) == 0 {
 			everywhere = everywhere.Hull(l.period)
 		}
 		if l.hasNoTime {
@@ -187,11 +150,11 @@ func (f *Feed) mark(ctx context.Context, p *partition, due []*letter) error {
 		}
 	}
 	return f.shards.each(ctx, func(ctx context.Context, shard int) (err error) {
-		if period := lost[shard].Hull(everywhere); !period.Empty() {
-			err = f.shards.advance(ctx, shard, f.stream, codec.OnlyLoss(p.number, period))
+		if !everywhere.Empty() {
+			err = f.shards.advance(ctx, shard, f.stream, codec.OnlyLoss(p.number, everywhere))
 		}
-		if err == nil && !missing[shard].IsEmpty() {
-			err = submitOK(ctx, f.shards, shard, missing[shard].Command(f.codec.Rules()))
+		if err == nil {
+			err = f.markMissing(ctx, shard, &missing[shard])
 		}
 		return err
 	})

@@ -58,12 +58,12 @@ func TestTheLogNamesAllThatARunMarks(t *testing.T) {
 	}
 }
 
-// A slow shard rejects a record amid a flood of which the saved tally has only the end.
+// A consumer reads a record again amid a flood of which the saved tally has only the end.
 func TestATallyThatOverflowsMissesNoRun(t *testing.T) {
 	const shards = 1 << 16
 	var flood letters
 	for n := range int64(10 * maxSavedLetters) {
-		flood.add(&letter{number: 1<<50 + 2*n, offset: 1 << 50, shards: slices.Repeat([]int{shards - 1}, schema.MaxEntities)}, false)
+		flood.add(&letter{number: 1<<50 + 2*n, offset: 1 << 50}, false)
 	}
 	encoded := flood.appendTo(nil)
 	if 2*len(encoded)+4*binary.MaxVarintLen64 > codec.MaxTallyBytes {

@@ -25,12 +25,14 @@ type session struct {
 	brokers          brokers
 	topic            *Topic // as the stream was registered
 	stampedByBrokers bool
+	electsUncleanly  bool
 	readers          []*Reader
 	trial            trial
 	judgingSpelling  sync.Mutex
 
 	feed         *Feed
 	group        *kgo.Client
+	coordinator  lastHeartbeat
 	unpacker     unpacker
 	leaderless   sync.Map // the numbers of the assigned partitions that wait for a leader
 	fail         context.CancelCauseFunc
@@ -67,11 +69,11 @@ func (s *session) run(ctx context.Context, kept carryOver) (err error) {
 	if s.DeadLetters != "" {
 		s.feed.DeadLetter = s.deadLetter
 	}
-	s.group, err = kgo.NewClient(slices.Concat(s.Kafka, s.groupOptions(), s.fetchOptions())...)
+	leave, err := s.joinGroup(ctx)
 	if err != nil {
 		return stop("%v", err)
 	}
-	defer s.group.CloseAllowingRebalance()
+	defer leave()
 
 	var workers sync.WaitGroup
 	workers.Go(func() { s.send(ctx) })

@@ -62,6 +62,9 @@ func (s *session) hasBrought(ctx context.Context, column ingest.Unconfirmed) (br
 		if stream := held.Named(s.Name); stream != nil {
 			for number, p := range stream.Partitions {
 				end := max(kafkaOffset(p.Offset), last[int32(number)].end)
+				if s.hasMoved(held) { // it has taken the mirror's earlier records from the first topic
+					p.Start = 0
+				}
 				last[int32(number)] = offsetRange{max(p.Start, end-trialRecords), end}
 			}
 		}

@@ -33,14 +33,13 @@ func (e *event) countBefore() count { return count{e.before.Offset, e.before.Epo
 
 // tally is a partition's recent dead letters. Its lock is held while it is saved.
 type tally struct {
-	mu        sync.Mutex
-	rejected  letters // by the consumer
-	conflicts letters // by the shards
-	saved     []byte  // what its shard holds
-	err       error   // of an update, whose marks may be unsaved
+	mu       sync.Mutex
+	rejected letters
+	saved    []byte // what its shard holds
+	err      error  // of an update, whose marks may be unsaved
 }
 
-// maxSavedLetters bounds each of a saved tally's two lists, so that it fits codec.MaxTallyBytes.
+// maxSavedLetters bounds a saved tally, so that it fits codec.MaxTallyBytes.
 const maxSavedLetters = 256
 
 func (f *Feed) tallyPlace(p *partition) (shard int, _ codec.PartitionRef) {
@@ -69,10 +68,10 @@ func (f *Feed) saveTally(ctx context.Context, p *partition) error {
 	p.mu.Unlock()
 	t := &p.tally
 	t.rejected.forget(read.events)
-	t.conflicts.forget(passed.events)
 	var encoded []byte
-	if len(t.rejected.list)+len(t.conflicts.list) > 0 {
-		encoded = t.conflicts.appendTo(t.rejected.appendTo(appendInts(nil, p.generation, passed.offset, int64(passed.epoch), passed.events)))
+	if len(t.rejected.list) > 0 {
+		encoded = t.rejected.appendTo(appendInts(nil, p.generation, passed.offset, int64(passed.epoch), passed.events))
+		encoded = new(letters).appendTo(encoded) // consumers of version 5 expect a second list, of the shards' rejections
 	}
 	if revoked || bytes.Equal(encoded, t.saved) || f.Rules() < codec.RulesV5 {
 		return nil
@@ -106,14 +105,14 @@ func (f *Feed) loadTally(ctx context.Context, p *partition, first int64) error {
 	p.tally.saved = answer[1:]
 	r := codec.NewReader(p.tally.saved)
 	generation, passed := r.Varint(), count{r.Varint(), int32(r.Varint()), r.Varint()}
-	rejected, conflicts := readLetters(&r, len(f.senders)), readLetters(&r, len(f.senders))
+	rejected, _ := readLetters(&r, len(f.senders)), readLetters(&r, len(f.senders))
 	if !r.Done() || generation != p.generation || passed.offset > p.read.Offset { // a truncation or a restore, which marks its own period
 		return nil
 	}
 	if passed.offset < first {
 		passed.offset, passed.epoch = first, -1
 	}
-	p.tally.rejected, p.tally.conflicts = rejected, conflicts
+	p.tally.rejected = rejected
 	p.countFrom(passed)
 	return nil
 }
@@ -141,10 +140,7 @@ func (s *letters) appendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(appendInts(dst, floodEnd), uint64(len(list)))
 	for _, l := range list {
 		dst = l.period.AppendTo(appendInts(dst, l.number, l.offset))
-		dst = binary.AppendUvarint(append(dst, byte(varint.Flags(l.isMarked, l.isLate, l.hasNoTime, l.isUndated))), uint64(len(l.shards)))
-		for _, shard := range l.shards {
-			dst = binary.AppendUvarint(dst, uint64(shard))
-		}
+		dst = append(dst, byte(varint.Flags(l.isMarked, l.isLate, l.hasNoTime, l.isUndated)), 0) // and no shards, which only that second list names
 	}
 	return dst
 }
@@ -156,7 +152,7 @@ func readLetters(r *codec.Reader, shards int) letters {
 		flags := r.Int(math.MaxInt8)
 		l.isMarked, l.isLate, l.hasNoTime, l.isUndated = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
 		for range r.Int(shards) {
-			l.shards = append(l.shards, r.Int(shards-1))
+			r.Int(shards - 1)
 		}
 		s.list = append(s.list, l)
 	}

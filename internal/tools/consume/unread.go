@@ -2,6 +2,7 @@ package consume
 
 import (
 	"context"
+	"slices"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -38,14 +39,14 @@ func (f *Feed) NoteEnds(ctx context.Context, leaders *Topic, ends map[int]int64)
 	}
 }
 
-// checkSeenEnd marks a loss if a partition's log, which has a new leader and end, lacks records that were seen.
+// checkSeenEnd marks a loss if a partition's log, which has a new leader and end, lacks records that were seen, or may lack later ones.
 func (f *Feed) checkSeenEnd(ctx context.Context, number int, last seenEnd, end int64) error {
 	epochEnds, err := f.EpochEnds(ctx, map[int]int32{number: last.epoch})
 	cut, isKnown := epochEnds[number]
 	if !isKnown {
 		cut = end
 	}
-	if err != nil || cut >= last.end {
+	if err != nil || cut >= last.end && !f.electsUncleanly {
 		return err
 	}
 	lost := lostSince(last.clock)
@@ -53,7 +54,48 @@ func (f *Feed) checkSeenEnd(ctx context.Context, number int, last seenEnd, end i
 		return f.shards.advance(ctx, shard, f.stream, codec.OnlyLoss(number, lost))
 	})
 	if err == nil {
-		f.logLoss("the brokers have lost records, as in an unclean election", number, lost, "offset", cut)
+		f.logLoss(f.electionsLoss(), number, lost, "offset", cut)
 	}
 	return err
+}
+
+func (f *Feed) electionsLoss() string {
+	if f.electsUncleanly {
+		return "the partition has a new leader, and the topic allows an unclean election, so the brokers may have lost records"
+	}
+	return "the brokers have lost records, as in an unclean election"
+}
+
+// markElections marks each partition whose leader has changed since a shard last took from it, if that election may have been
+// unclean: the records that it cut leave no trace. The shard then keeps the new epoch, so that the next consumer marks nothing.
+func (f *Feed) markElections(ctx context.Context, numbers []int, places map[int]shardPlaces, topic *Topic) error {
+	if !f.electsUncleanly {
+		return nil
+	}
+	stretches := make([][]codec.Stretch, len(f.senders))
+	for _, number := range numbers {
+		var lost codec.Period
+		epoch := topic.Partitions[number].Epoch
+		// A shard that has halted at a rejection knows no epoch, so another's decides for it.
+		hasChanged := slices.ContainsFunc(places[number], func(p codec.Position) bool { return p.Epoch >= 0 && p.Epoch < epoch })
+		for shard, place := range places[number] {
+			if place.Epoch < epoch {
+				places[number][shard].Epoch = epoch
+				stretch := codec.Stretch{Partition: number, From: place.Offset, To: places[number][shard]}
+				if hasChanged {
+					stretch.Lost = lostSince(place.Clock)
+				}
+				stretches[shard], lost = append(stretches[shard], stretch), lost.Hull(stretch.Lost)
+			}
+		}
+		if !lost.Empty() {
+			f.logLoss(f.electionsLoss(), number, lost)
+		}
+	}
+	return f.shards.each(ctx, func(ctx context.Context, shard int) error {
+		if len(stretches[shard]) == 0 {
+			return nil
+		}
+		return f.shards.advance(ctx, shard, f.stream, stretches[shard]...)
+	})
 }

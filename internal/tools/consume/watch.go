@@ -1,6 +1,7 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ type watcher struct {
 func (s *session) watch(ctx context.Context) error {
 	w := watcher{session: s, leaders: s.topic}
 	for gap := alignedHeartbeatInterval; retry.Sleep(ctx, gap); {
-		if err := w.heartbeat(ctx); err != nil {
+		if err := cmp.Or(w.heartbeat(ctx), s.coordinator.check()); err != nil {
 			return err
 		}
 		gap = heartbeatInterval

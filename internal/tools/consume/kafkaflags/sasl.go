@@ -78,7 +78,7 @@ func (s *saslFlags) oauthBearer(secret string) (sasl.Mechanism, error) {
 		tokens = tokenFile(s.tokenFile)
 	case s.tokenFile == "" && s.tokenURL != "" && s.user != "" && secret != "":
 		client := clientcredentials.Config{ClientID: s.user, ClientSecret: secret, TokenURL: s.tokenURL, Scopes: s.scopes}
-		tokens = client.TokenSource(context.WithValue(context.Background(), oauth2.HTTPClient, &http.Client{Timeout: tokenTimeout}))
+		tokens = oauth2.ReuseTokenSource(nil, tokenEndpoint{&client})
 	default:
 		return nil, errors.New("--sasl oauthbearer needs either --oauth-token-file alone, or --oauth-token-url, --sasl-user and $LATELY_SASL_PASSWORD")
 	}
@@ -89,6 +89,18 @@ func (s *saslFlags) oauthBearer(secret string) (sasl.Mechanism, error) {
 		}
 		return oauth.Auth{Token: token.AccessToken, Extensions: s.extensions}, nil
 	}), nil
+}
+
+// tokenEndpoint fetches a token at each call.
+type tokenEndpoint struct{ client *clientcredentials.Config }
+
+// Token has one whose reply states no lifetime expire at once. The library would keep it for good.
+func (e tokenEndpoint) Token() (*oauth2.Token, error) {
+	token, err := e.client.Token(context.WithValue(context.Background(), oauth2.HTTPClient, &http.Client{Timeout: tokenTimeout}))
+	if err == nil && token.Expiry.IsZero() {
+		token.Expiry = time.Now()
+	}
+	return token, err
 }
 
 // tokenFile is the path of a file that holds a token.

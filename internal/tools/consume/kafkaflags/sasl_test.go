@@ -35,13 +35,13 @@ func wantLogin(t *testing.T, mechanism sasl.Mechanism, want string) {
 
 func TestATokenIsKeptUntilItIsAboutToExpire(t *testing.T) {
 	var calls atomic.Int64
-	replies := []string{`{"access_token": "brief", "expires_in": 1}`, `{"error": "temporarily_unavailable"}`, `{"access_token": "long", "expires_in": 3600}`}
+	replies := []string{`{"access_token": "undated"}`, `{"access_token": "brief", "expires_in": 1}`, `{"error": "temporarily_unavailable"}`, `{"access_token": "long", "expires_in": 3600}`}
 	endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if user, secret, _ := r.BasicAuth(); user != "lately" || secret != "sesame" || r.FormValue("scope") != "a b" || r.FormValue("grant_type") != "client_credentials" {
 			t.Errorf("%s:%s asked for %v", user, secret, r.Form)
 		}
 		w.Header().Set("Content-Type", "application/json")
-		fmt.Fprint(w, replies[(calls.Add(1)-1)%3])
+		fmt.Fprint(w, replies[(calls.Add(1)-1)%4])
 	}))
 	defer endpoint.Close()
 	t.Setenv("LATELY_SASL_PASSWORD", "sesame")
@@ -49,7 +49,7 @@ func TestATokenIsKeptUntilItIsAboutToExpire(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"Bearer brief", "temporarily_unavailable", "Bearer long", "Bearer long"} {
+	for _, want := range []string{"Bearer undated", "Bearer brief", "temporarily_unavailable", "Bearer long", "Bearer long"} {
 		wantLogin(t, mechanism, want)
 	}
 }

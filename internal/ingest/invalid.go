@@ -1,0 +1,74 @@
+package ingest
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/schema"
+)
+
+// An invalid record may hold a true event, which answers then lack. This file finds the objects that might have taken it, from
+// the values that could be read.
+
+// Target is an object of the entity whose key an invalid record names.
+type Target struct {
+	Entity schema.EntityID
+	Object schema.ObjectID
+}
+
+// Missed follows a Decode that found its record invalid. It returns the objects that might have taken the event: as targets
+// where the entity's key is known, and otherwise as lacks, which concern all entities.
+func (d *Decoder) Missed() (targets []Target, lacks []Lack) {
+	if !d.wasBuilt {
+		return nil, d.MissedUnread()
+	}
+	b := d.json.builder
+	b.findLacks(d.values, d.json.hasColumn)
+	isUnknown := func(slot int) bool { return d.isUnreadable(slot) || b.unexplained.has(slot) }
+	for i := range b.objects {
+		o := &b.objects[i]
+		if !o.mayTake(d.values, isUnknown) {
+			continue
+		}
+		key := b.keySlots(o)
+		switch lacked := slices.IndexFunc(key, b.unexplained.has); {
+		case slices.ContainsFunc(key, d.isUnreadable):
+			lacks = b.appendUnreadable(lacks, o)
+		case lacked >= 0:
+			lack := b.lackOf(key[lacked], o, false)
+			lack.Kind = b.kindSuffix(b.kindOf(d.values))
+			lacks = append(lacks, lack)
+		default:
+			targets = append(targets, Target{o.entity, o.id})
+		}
+	}
+	return targets, lacks
+}
+
+// HasReadableKeys follows a Decode that found its record invalid, and reports whether every key in it could be read.
+func (d *Decoder) HasReadableKeys() bool {
+	return d.wasBuilt && !slices.ContainsFunc(d.json.objects, func(o fedObject) bool { return slices.ContainsFunc(d.json.keySlots(&o), d.isUnreadable) })
+}
+
+func (d *Decoder) isUnreadable(slot int) bool {
+	return d.json.unreadable.has(slot) || d.json.sources[slot].conflict != nil
+}
+
+func (p *plan) keySlots(o *fedObject) []int {
+	return slices.Concat(o.slots[:len(p.schema.EntityByID(o.entity).Key)]...)
+}
+
+// MissedUnread is Missed for a record of which nothing could be read.
+func (d *Decoder) MissedUnread() (lacks []Lack) {
+	for i := range d.json.objects {
+		lacks = d.json.appendUnreadable(lacks, &d.json.objects[i])
+	}
+	return lacks
+}
+
+func (p *plan) appendUnreadable(lacks []Lack, o *fedObject) []Lack {
+	a := ambiguity{unreadableKey, noSlot}
+	if p.isConfirmed(a) {
+		return lacks
+	}
+	return append(lacks, Lack{Value: p.valueOf(a), Entity: o.entity, Object: o.id, Ambiguity: p.explain(raisedAmbiguity{ambiguity: a})})
+}

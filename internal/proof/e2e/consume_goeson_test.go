@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
+)
+
+func TestAConsumerEndsThoughItsCoordinatorNeverAnswers(t *testing.T) {
+	s := startStreamed(t)
+	joining := make(chan struct{}, 1)
+	s.brokers.ControlKey(kmsg.JoinGroup.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		s.brokers.KeepControl()
+		select {
+		case joining <- struct{}{}:
+		default:
+		}
+		return nil, nil, true // no reply
+	})
+	consumer := s.consume()
+	select {
+	case <-joining:
+	case <-consumer.Exited:
+	}
+	must(t, consumer.Process.Signal(syscall.SIGTERM))
+	const kubernetesGrace = 30 * time.Second
+	select {
+	case <-consumer.Exited:
+	case <-time.After(kubernetesGrace):
+		t.Error("the consumer is still running")
+	}
+}
+
+func TestAStreamIsNotJudgedAsNewAfterAMoveToItsMirror(t *testing.T) {
+	s := startStreamed(t)
+	send := func(member string, at time.Time) {
+		s.sendRecord(&kgo.Record{Value: fmt.Appendf(nil, `{%q:%s}`, member, paymentJSON(member, "c0", 1, at)), Timestamp: at})
+	}
+	now := time.Now()
+	sendBoth := func() {
+		send("data", now.Add(-30*time.Minute))
+		send("payload", now)
+	}
+	sendBoth()
+	s.consumeOnce("--flatten", "data,payload")
+	s.brokers = kafkatest.Start(t, streamPartitions, []string{"payments"}, kfake.ClusterID("west"))
+	s.producer = s.newProducer()
+	sendBoth()
+	if got := s.consumeOnce("--flatten", "data,payload", "--mirror", "--mirrored-until", now.Format(time.RFC3339)); got.Value != 2 || !got.Complete {
+		t.Errorf("the sum is %d of 2, and complete is %t", got.Value, got.Complete)
+	}
+}

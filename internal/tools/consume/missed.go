@@ -1,0 +1,87 @@
+package consume
+
+import (
+	"context"
+	"errors"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A producer never hears that its record was rejected. So before a shard passes one that is invalid, too early or reuses an ID,
+// the consumer marks the entities that lack its event. Late records are marked only in a run; see runs.go.
+
+// addMissed adds the marks of the record that r has just rejected to r.missed. It reports whether they say exactly which entities
+// lack the event and when, so that the record needs no place in a run. rejections is how many came before it.
+func (f *Feed) addMissed(r *Reader, rejection *Rejection, cause error, rejections int) (isExact bool) {
+	record, now := rejection.Record, f.now.Load()
+	sent := min(record.Timestamp.UnixMilli(), now+heartbeatInterval.Milliseconds())
+	period := codec.Period{From: max(sent-maxLateness, 0), To: sent + maxEarliness}
+	if _, isKeyless := errors.AsType[ingest.KeylessError](cause); isKeyless || rejection.Err.Code == api.CodeTooLate || rejection.doubtful {
+		return false
+	}
+	if rejection.Err.Code == api.CodeTooEarly {
+		for _, u := range rejection.event.untimely {
+			r.missed[u.Shard].AddSpan(f.spanOf(u.Data, codec.AllObjects, period))
+		}
+		return true
+	}
+	if isExact = isTime(r.time) && r.time >= now-f.codec.Schema().LongestWindow() && r.time < period.To; isExact {
+		period = codec.Period{From: r.time, To: r.time + 1}
+	} else {
+		period.From = min(period.From, rejection.tallied.period.From)
+	}
+	targets, lacks := r.missedObjects()
+	r.addLacksIn(period, lacks, record, rejections)
+	for _, u := range r.encoder.AppendLookups(nil, &r.last) {
+		for _, target := range targets {
+			if target.Entity == u.Entity {
+				r.missed[u.Shard].AddSpan(f.spanOf(u.Data, codec.OnlyObject(target.Object), period))
+			}
+		}
+	}
+	return isExact && r.decoder.HasReadableKeys()
+}
+
+// missedObjects is ingest.Decoder.Missed for the last record, which may not have reached the decoder.
+func (r *Reader) missedObjects() ([]ingest.Target, []ingest.Lack) {
+	if !r.wasDecoded {
+		return nil, r.decoder.MissedUnread()
+	}
+	return r.decoder.Missed()
+}
+
+func (f *Feed) spanOf(update []byte, object codec.MissingObject, period codec.Period) codec.MissingSpan {
+	key, _, _ := codec.SplitUpdate(update)
+	return codec.MissingSpan{Entity: f.codec.EntityHash(key), Object: object, Period: period}
+}
+
+// markConflicts follows a shard's answer to a stretch, and goes before that shard passes the updates that it has rejected. Only
+// a shard can tell that a record reuses an ID for other values, or that it and its timestamp are both too early.
+func (f *Feed) markConflicts(ctx context.Context, sent sentStretch, shard int, outcomes []codec.Outcome) error {
+	var missing codec.Missing
+	for i, u := range sent.updates {
+		switch {
+		case outcomes[i] == codec.IDConflict && !u.mayRepeatID:
+			_, _, time := codec.SplitUpdate(u.data)
+			missing.AddSpan(f.spanOf(u.data, codec.AllObjects, codec.Period{From: time, To: time + 1}))
+		case outcomes[i] == codec.TooEarly: // its producer's clock is wrong, so it happened when its record came
+			missing.AddSpan(f.spanOf(u.data, codec.AllObjects, lostSince(u.before.Clock)))
+		}
+	}
+	if !missing.IsEmpty() {
+		const cause = "records reuse IDs for other values, or their producer's clock is fast"
+		if _, logged := f.skipsLogged.LoadOrStore(cause, true); !logged {
+			f.Log.Error(cause+"; the stream goes on, and their entities' windows are incomplete until a repair", "partition", sent.partition.number)
+		}
+	}
+	return f.markMissing(ctx, shard, &missing)
+}
+
+func (f *Feed) markMissing(ctx context.Context, shard int, missing *codec.Missing) error {
+	if missing.IsEmpty() {
+		return nil
+	}
+	return submitOK(ctx, f.shards, shard, missing.Command(f.Rules()))
+}
