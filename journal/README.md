@@ -172,6 +172,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [A record with two readings is reported like one that lacks a value](ambiguous-records.md) | Why this design? |
 | [One mark for every missing event](marks-of-missing-events.md) | Why this design? |
 | [Counting a burst over a list's members](bursts-over-members.md) | Why this design? |
+| [A chunk of history carries its erased keys](erased-keys-in-chunks.md) | Why this design? |
 
 ## Bugs
 
@@ -483,6 +484,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
 - [Honest reruns of an import are refused](bugs/honest-reruns-are-refused.md)
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
+- [Imports brought erased keys back once the blocklists were full](bugs/imports-revive-erased-keys.md)
 - [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
 - [In a burst of large answers, `exclude_event` fails on a healthy cluster](bugs/large-answers-lose-exclude-event.md)
 - [In a file of unwrapped change records, a changed key counts twice although the records show it](bugs/an-unwrapped-change-of-a-key-counts-twice.md)

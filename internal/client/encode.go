@@ -129,6 +129,11 @@ func (w *Write) encoder(e *encoding) (*codec.Encoder, *api.Error) {
 		return nil, err
 	}
 	chunk.DigestValues(w.imported.Events)
+	erased := w.imported.Erased
+	if w.imported.ErasedUnder != w.codec.Schema().Version { // under this one, the events may name keys that nobody has looked up
+		erased.LookedAt = min(erased.LookedAt, 1)
+	}
+	chunk.SetErasedKeys(erased)
 	// Trusting one clock alone, if it ran ahead, would lose events.
 	if recorded := w.imported.Recorded; !recorded.IsZero() && recorded.Before(w.Wall.Add(time.Second)) {
 		chunk.SkipExpired(recorded)

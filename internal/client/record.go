@@ -85,6 +85,9 @@ func NewRecord(view *View, options Options, events []api.Event, done Receiver[[]
 type Import struct {
 	api.Import
 	Recorded time.Time
+	// Erased was looked up under the version ErasedUnder of the schema.
+	Erased      codec.ErasedKeys
+	ErasedUnder uint32
 }
 
 // NewImport returns a call that loads a chunk of history.

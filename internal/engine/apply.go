@@ -97,6 +97,7 @@ type batchHeader struct {
 
 type batchExtras struct {
 	chunk    codec.ChunkHeader // of an import
+	oldest   int64             // of an import: the time of its oldest update
 	screened screening
 	progress []byte // of a stream
 }
@@ -184,6 +185,10 @@ func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 		a.flush()
 		screened = st.screen(batch)
 	}
+	var oldest int64
+	if batch.Kind == codec.KindImport {
+		oldest = oldestTimeIn(batch)
+	}
 	for left := batch.Count; left > 0; {
 		p := a.addSlice(job)
 		h := &p.header
@@ -193,7 +198,7 @@ func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 		h.uniqueIDs = batch.Chunk.Unique
 		if batch.Kind != codec.KindLive {
 			h.extras = &a.extras[len(a.slices)-1]
-			*h.extras = batchExtras{batch.Chunk, screened, batch.Progress}
+			*h.extras = batchExtras{batch.Chunk, oldest, screened, batch.Progress}
 		}
 		p.startsBatch = left == batch.Count
 		a.parseUpdates(p, &batch, arena.MemOf(command), min(p.from+left, groupSize))

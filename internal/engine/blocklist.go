@@ -86,39 +86,45 @@ func (st *erasureState) block(c *codec.Blocking) codec.Outcome {
 		return codec.WrongSchema
 	}
 	latest := st.stamp + maxEarliness
-	outcome := st.addBlocked(c.Reference, st.blocked.entriesOf(c, latest))
+	_, outcome := st.addBlocked([]codec.Blocking{*c}, latest)
 	if outcome == codec.Saved {
 		st.erasedUpTo = max(st.erasedUpTo, min(c.UpTo, latest))
 	}
 	return outcome
 }
 
-// addBlocked adds all of a reference's entries or none, and sorts them.
-func (st *erasureState) addBlocked(reference codec.Reference, added []blockedValue) codec.Outcome {
-	b := &st.blocked
-	merged, spared, index := mergeBlocked(b.entries, added), added, b.indexOf(reference)
+// addBlocked adds all of the commands' entries or none, with no time after latest. It returns them in order.
+func (st *erasureState) addBlocked(blockings []codec.Blocking, latest int64) (added []blockedValue, _ codec.Outcome) {
+	next := blocklist{references: slices.Clip(st.blocked.references)}
+	for i := range blockings {
+		if next.indexOf(blockings[i].Reference) == len(next.references) {
+			next.references = append(next.references, blockings[i].Reference)
+		}
+		added = append(added, next.entriesOf(&blockings[i], latest)...)
+	}
+	if len(added) > codec.MaxBlocked || len(next.references) > codec.MaxPlaces {
+		return nil, codec.BlocklistFull
+	}
+	merged, spared := mergeBlocked(st.blocked.entries, added), added
 	if st.rules < codec.RulesV4 {
 		spared = nil
 	}
 	entries, evictedBefore, fits := dropOldest(merged, spared, st.settled(st.stamp))
-	if !fits || index == codec.MaxPlaces {
-		return codec.BlocklistFull
+	if !fits {
+		return nil, codec.BlocklistFull
 	}
-	if index == len(b.references) {
-		b.references = append(b.references, reference)
-	}
-	if st.rules >= codec.RulesV4 && !slices.Equal(entries, b.entries) {
+	if st.rules >= codec.RulesV4 && !slices.Equal(entries, st.blocked.entries) {
 		st.noteRevision()
 	}
-	if st.rules >= codec.RulesV5 {
-		st.cutoffs.unblockedBefore = max(st.cutoffs.unblockedBefore, evictedBefore)
+	if st.rules >= codec.RulesV5 && evictedBefore > 0 {
+		st.cutoffs.unblockedBefore, st.impositions.evictedUpTo = max(st.cutoffs.unblockedBefore, evictedBefore), st.impositions.lastOld
 	}
 	st.disk.noteErasure()
-	b.entries, st.hasBlocked = entries, len(entries) > 0
+	st.blocked, st.hasBlocked = blocklist{next.references, entries}, len(entries) > 0
 	for _, v := range added {
 		st.erasedUpTo = max(st.erasedUpTo, v.upTo)
 	}
-	return codec.Saved
+	return added, codec.Saved
 }
 
 // mergeBlocked returns a new list in order of hash. Of two entries with one hash, it keeps the later.

@@ -44,9 +44,12 @@ func (st *erasureState) applyCutoff(c *codec.Cutoff) codec.Outcome {
 	case c.Action == codec.ProposeCutoff && st.newest > slices.Min(c.Times):
 		return codec.Overtaken
 	}
-	added := st.blocked.entriesOf(&c.Blocking, math.MaxInt64)
-	if outcome := st.addBlocked(c.Reference, added); outcome != codec.Saved {
+	added, outcome := st.addBlocked([]codec.Blocking{c.Blocking}, math.MaxInt64)
+	if outcome != codec.Saved {
 		return outcome
+	}
+	if st.rules >= codec.RulesV6 {
+		st.impositions.note(slices.Min(c.Times), st.stamp)
 	}
 	added = slices.DeleteFunc(added, func(v blockedValue) bool { return v.upTo < st.newest || v.upTo <= timeIn(st.cutoffs.searched, v.hash) })
 	if st.cutoffs.pending = mergeBlocked(st.cutoffs.pending, added); len(st.cutoffs.pending) > maxPending {

@@ -31,6 +31,8 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 		state := st.describeErasure(q.Key, places.Places(), now)
 		state.Held, err = st.isHeld(q.Key, pages)
 		return state.AppendTo(dst), err
+	case q.Kind == codec.InspectStamp:
+		return codec.AppendTime(dst, st.stamp), nil
 	case q.Kind == codec.InspectPending:
 		return st.listPending(dst, q.Batch)
 	case q.Kind == codec.InspectLegacyErasure:

@@ -133,9 +133,10 @@ type erasureState struct {
 	*recordState
 	*gapState
 	*onceState
-	blocked  blocklist
-	cutoffs  cutoffs
-	erasures bool // some note is of an erasure
+	blocked     blocklist
+	cutoffs     cutoffs
+	impositions impositions
+	erasures    bool // some note is of an erasure
 }
 
 func (st *store) init(pool *Pool, p placement, disk *device) *store {

@@ -37,6 +37,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	}
 	st.wroteAt, st.erasedUpTo = min(st.wroteAt, stamp), min(st.erasedUpTo, stamp)
 	rewindBlocked(st.blocked.entries, stamp)
+	st.impositions.rewind(stamp)
 	st.cutoffs.rewind(stamp)
 	st.ahead.assume(min(st.newest, present))
 	st.aheadEvents = aheadEvents{}

@@ -45,4 +45,7 @@ func (st *store) upgradeFrom(earlier codec.Rules) {
 	if crosses(codec.RulesV5) {
 		st.cutoffs.olderUpTo = st.stamp + maxEarliness // by another shard's clock
 	}
+	if crosses(codec.RulesV6) && st.hasBlocked {
+		st.impositions.note(0, st.stamp) // earlier rules didn't note when
+	}
 }

@@ -23,15 +23,16 @@ type section interface {
 
 func (st *store) byTag() []section {
 	return []section{
-		1: &st.late,
-		2: &st.lacks,
-		3: &st.tallies,
-		4: &st.cutoffs,
-		5: &st.roster,
-		6: &st.openLoss,
-		7: &st.raisedLimits,
-		8: &st.streamTimes,
-		9: &st.missing.spans,
+		1:  &st.late,
+		2:  &st.lacks,
+		3:  &st.tallies,
+		4:  &st.cutoffs,
+		5:  &st.roster,
+		6:  &st.openLoss,
+		7:  &st.raisedLimits,
+		8:  &st.streamTimes,
+		9:  &st.missing.spans,
+		10: &st.impositions,
 	}
 }
 

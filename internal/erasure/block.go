@@ -116,7 +116,7 @@ func (r *run) imposeCutoffs(ctx context.Context, targets []*target, states []cod
 			reaches[string(t.key)] = Extent{DoubtfulBefore: t.Reach + 1}
 		}
 	}
-	return r.onceThereIsRoom(ctx, func() error { return r.block(ctx, r.references, reaches) })
+	return r.onceThereIsRoom(ctx, func() error { return r.block(ctx, r.blockingsOf(r.references, reaches)) })
 }
 
 // sendCutoffs tells every shard of the targets' cutoffs, also if nothing can hold the keys yet: the schema may gain a sequence of them.
@@ -150,8 +150,8 @@ func (e *Eraser) onceThereIsRoom(ctx context.Context, block func() error) error 
 	}
 }
 
-// block puts encoded keys that were erased earlier on the blocklists.
-func (e *Eraser) block(ctx context.Context, references []Reference, erased map[string]Extent) error {
+// blockingsOf returns the blocklists' entries for encoded keys that were erased earlier.
+func (e *Eraser) blockingsOf(references []Reference, erased map[string]Extent) (blockings []codec.Blocking) {
 	for _, r := range references {
 		blocking := codec.Blocking{Version: e.codec.Schema().Version, Reference: r.Reference}
 		for _, key := range r.keysOf(erased) {
@@ -159,10 +159,17 @@ func (e *Eraser) block(ctx context.Context, references []Reference, erased map[s
 				erased[key].In(r).AddTo(&blocking, hash)
 			}
 		}
-		for _, command := range blocking.Commands() {
-			if err := e.eachShard(ctx, Blocking, func(ctx context.Context, shard int) error { return e.submit(ctx, shard, command) }); err != nil {
-				return err
-			}
+		blockings = append(blockings, blocking.Split()...)
+	}
+	return blockings
+}
+
+// block puts entries on every shard's blocklist.
+func (e *Eraser) block(ctx context.Context, blockings []codec.Blocking) error {
+	for _, blocking := range blockings {
+		command := blocking.Command()
+		if err := e.eachShard(ctx, Blocking, func(ctx context.Context, shard int) error { return e.submit(ctx, shard, command) }); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -11,31 +11,52 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// BlockKeysIn puts the erased keys that some events of history name back on the blocklists, which hold only recent erasures.
-// The events can then be imported without bringing those keys into other entities.
-func (e *Eraser) BlockKeysIn(ctx context.Context, events []api.Event) error {
-	var rejected map[string]int64
+// FindKeysIn looks up the erased keys that some events of history name. With the result in their chunk, the events can be imported
+// without bringing those keys into other entities. That holds under the version of the schema that it returns.
+func (e *Eraser) FindKeysIn(ctx context.Context, events []api.Event) (erased codec.ErasedKeys, version uint32, _ error) {
 	err := e.withShardsSchema(ctx, func() (err error) {
-		rejected, err = e.findRejected(ctx, events)
+		erased, err = e.findKeys(ctx, e.earliestMentions(events))
+		if err == nil && e.Cluster.Map().Rules < codec.RulesV6 { // such a shard takes the entries only as commands of their own
+			erased, err = codec.ErasedKeys{}, e.block(ctx, erased.Blockings)
+		}
 		return err
 	})
-	if err != nil || len(rejected) == 0 {
-		return err
+	return erased, e.codec.Schema().Version, err
+}
+
+// clockSlack is more than the clocks of two nodes that give stamps can differ by, in milliseconds.
+const clockSlack = 5000
+
+func (e *Eraser) findKeys(ctx context.Context, earliest map[string]int64) (found codec.ErasedKeys, _ error) {
+	if len(earliest) == 0 {
+		return codec.ErasedKeys{LookedAt: codec.NamesNoKey}, nil
+	}
+	keys := slices.Sorted(maps.Keys(earliest))
+	before, err := e.stateOf(ctx, []byte(keys[0]))
+	if err != nil {
+		return found, err
+	}
+	rejected, err := e.findRejected(ctx, keys, earliest)
+	if err != nil {
+		return found, err
 	}
 	erased, err := e.Extents(ctx, rejected)
 	if err != nil {
-		return err
+		return found, err
+	}
+	if e.codec.Schema().Version != before.Version {
+		return found, errSchemaDiffers
 	}
 	if refusal := RefuseInherited(e.codec.Schema(), erased); refusal != nil {
-		return refusal
+		return found, refusal
 	}
-	return e.withShardsSchema(ctx, func() error { return e.block(ctx, HeldReferences(e.codec), erased) })
+	return codec.ErasedKeys{LookedAt: before.Now - clockSlack, Blockings: e.blockingsOf(HeldReferences(e.codec), erased)}, nil
 }
 
 // findRejected asks each key's own shard, which never forgets an erasure, whether it rejects the earliest event that names it.
-func (e *Eraser) findRejected(ctx context.Context, events []api.Event) (map[string]int64, error) {
-	earliest, byShard := e.earliestMentions(events), make([][]string, e.codec.Shards())
-	for _, key := range slices.Sorted(maps.Keys(earliest)) {
+func (e *Eraser) findRejected(ctx context.Context, keys []string, earliest map[string]int64) (map[string]int64, error) {
+	byShard := make([][]string, e.codec.Shards())
+	for _, key := range keys {
 		shard := e.codec.ShardOfKey([]byte(key))
 		byShard[shard] = append(byShard[shard], key)
 	}

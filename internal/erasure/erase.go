@@ -5,7 +5,7 @@
 //  1. It notes on each key's shard that an erasure has begun, so that a rerun doesn't take an earlier one for the last.
 //  2. It proposes a cutoff just past every shard's newest event. Each shard puts the keys on its blocklist, or refuses
 //     because a later event has come. After a refusal it proposes a later cutoff.
-//  3. It drops the entities, which makes the cutoff final.
+//  3. It drops the entities, which makes the cutoff final, and then imposes that on every shard.
 //  4. It searches every shard for the keys that other entities hold already.
 //  5. It records that the erasures are finished, first on their keys' shards and then on all.
 //
@@ -229,6 +229,10 @@ func (r *run) eraseSlice(ctx context.Context, targets []*target) error {
 		return err
 	}
 	if err := r.eachTarget(ctx, Erasing, targets, r.drop); err != nil {
+		return err
+	}
+	// An import that has looked the keys up until now has missed this erasure. The shards note that, and keep its chunks from bringing them back.
+	if err := r.onceThereIsRoom(ctx, func() error { return r.sendCutoffs(ctx, codec.ImposeCutoff, targets, states) }); err != nil {
 		return err
 	}
 	if err := r.removeMentions(ctx, targets, states); err != nil {

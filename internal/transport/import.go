@@ -33,15 +33,18 @@ func (c *Client) Import(ctx context.Context, chunk api.Import) ([]api.Result, er
 		job, err = c.job(ctx, chunk.Job, chunk.Before)
 		chunk.Before = job.Before
 	}
+	imported := client.Import{Import: chunk, Recorded: job.Recorded}
 	if err == nil && len(chunk.Events) <= api.MaxEvents {
-		err = typedError((&erasure.Eraser{Cluster: c}).BlockKeysIn(ctx, chunk.Events))
+		var failure error
+		imported.Erased, imported.ErasedUnder, failure = (&erasure.Eraser{Cluster: c}).FindKeysIn(ctx, chunk.Events)
+		err = typedError(failure)
 	}
 	if err != nil && !err.Retryable {
 		return nil, err
 	}
 	return await(ctx, c, &c.recordWaiters, func(options client.Options, done client.Receiver[[]api.Result]) client.Call {
 		options.Failure = cmp.Or(options.Failure, err)
-		return client.NewImport(c.directory.view(), options, client.Import{Import: chunk, Recorded: job.Recorded}, done)
+		return client.NewImport(c.directory.view(), options, imported, done)
 	})
 }
 

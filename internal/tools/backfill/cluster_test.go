@@ -365,6 +365,11 @@ func (c *cluster) live(payments ...payment) []codec.Outcome {
 }
 
 func (c *cluster) chunk(imported api.Import, payments ...payment) []codec.Outcome {
+	return c.send(c.chunkEncoder(imported, payments...), payments...)
+}
+
+// chunkEncoder looks up the payments' erased keys, as the API does before it sends a chunk.
+func (c *cluster) chunkEncoder(imported api.Import, payments ...payment) *codec.Encoder {
 	for _, p := range payments {
 		imported.Events = append(imported.Events, p.event())
 	}
@@ -372,7 +377,12 @@ func (c *cluster) chunk(imported api.Import, payments ...payment) []codec.Outcom
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	return c.send(chunk.NewEncoder(), payments...)
+	if c.Map().Rules >= codec.RulesV5 {
+		erased, _, err := c.eraser().FindKeysIn(c.t.Context(), imported.Events)
+		c.must(err)
+		chunk.SetErasedKeys(erased)
+	}
+	return chunk.NewEncoder()
 }
 
 // erase erases a key up to the present. Under earlier rules it does so as the first releases' API did, with no search.

@@ -26,6 +26,7 @@ import (
 // erasures are the erased entities that a job's files have events of.
 type erasures struct {
 	references []erasure.Reference
+	lookedAt   []int64 // by shard, as in codec.ErasedKeys; all zero before RulesV6
 
 	mu   sync.Mutex                // guards keys until the comparison begins, from when they are only read
 	keys map[string]erasure.Extent // by encoded key
@@ -171,21 +172,39 @@ func (j *Job) withhold(updates []update) []update {
 	return updates
 }
 
-// blockErased puts the erased keys in a chunk's items on its shard's blocklist, so that no sequence holds them even if the job
-// is killed. A job may have more such keys than a blocklist holds, but a chunk can't.
-func (s *shard) blockErased(ctx context.Context, c chunk) error {
-	if len(s.job.erasures.keys) == 0 {
+// readStamps must precede the job's first look at the ledgers, which say whether any key may be erased.
+func (j *Job) readStamps(ctx context.Context) error {
+	if j.erasures.lookedAt != nil {
 		return nil
 	}
-	s.job.erasures.indexing.Do(s.job.indexErased)
-	for i, r := range s.job.erasures.references {
-		for _, command := range s.job.blockingsFor(c, r, s.job.erasures.byHash[i]) {
-			if err := s.blockOnceThereIsRoom(ctx, command); err != nil {
-				return err
-			}
+	j.erasures.lookedAt = make([]int64, j.codec.Shards())
+	if j.cluster.Map().Rules < codec.RulesV6 {
+		return nil
+	}
+	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
+		if len(j.erasures.references) == 0 {
+			j.erasures.lookedAt[s.number] = codec.NamesNoKey
+			return nil
+		}
+		answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectStamp})
+		stamp := codec.NewReader(answer)
+		j.erasures.lookedAt[s.number] = stamp.Time()
+		return err
+	})
+}
+
+// erasedKeysIn returns the erased keys in a chunk's items, so that no sequence holds them even if the job is killed.
+// A job may have more such keys than a blocklist holds, but a chunk can't.
+func (s *shard) erasedKeysIn(updates []update) codec.ErasedKeys {
+	e := &s.job.erasures
+	erased := codec.ErasedKeys{LookedAt: e.lookedAt[s.number]}
+	if len(e.keys) > 0 {
+		e.indexing.Do(s.job.indexErased)
+		for i, r := range e.references {
+			erased.Blockings = append(erased.Blockings, s.job.blockingsFor(updates, r, e.byHash[i])...)
 		}
 	}
-	return nil
+	return erased
 }
 
 func (j *Job) indexErased() {
@@ -203,9 +222,8 @@ func (j *Job) indexErased() {
 	}
 }
 
-func (j *Job) blockingsFor(c chunk, r erasure.Reference, erased map[uint64]erasure.Extent) (commands [][]byte) {
-	var batch codec.Batch
-	if len(erased) == 0 || !batch.Open(c.command) {
+func (j *Job) blockingsFor(updates []update, r erasure.Reference, erased map[uint64]erasure.Extent) []codec.Blocking {
+	if len(erased) == 0 {
 		return nil
 	}
 	blocking := codec.Blocking{Version: j.codec.Schema().Version, Reference: r.Reference}
@@ -216,8 +234,8 @@ func (j *Job) blockingsFor(c chunk, r erasure.Reference, erased map[uint64]erasu
 			extent.AddTo(&blocking, hash)
 		}
 	}
-	for range batch.Count {
-		key, body, time := batch.Next()
+	for _, u := range updates {
+		key, body, time := codec.SplitUpdate(u.data)
 		if len(r.Fields) == 1 { // an item holds only a key of one part
 			reader.Cells(key, body, r.Fields[0], func(cell []byte) { add(j.codec.CellHash(cell), time) })
 		}
@@ -228,7 +246,7 @@ func (j *Job) blockingsFor(c chunk, r erasure.Reference, erased map[uint64]erasu
 			}
 		}
 	}
-	return blocking.Commands()
+	return blocking.Split()
 }
 
 // A full blocklist has room once its erasures are five minutes old, unless a stream is behind.
@@ -237,24 +255,36 @@ const (
 	roomTries = int(2 * api.MaxLateness / roomPause)
 )
 
-func (s *shard) blockOnceThereIsRoom(ctx context.Context, command []byte) error {
-	for range roomTries {
-		outcomes, err := s.submit(ctx, command)
-		if err != nil || outcomes[0].OK() {
-			return err
+// submitChunk sends a chunk with its erased keys. Before RulesV6, those go first, as commands of their own.
+func (s *shard) submitChunk(ctx context.Context, c chunk) ([]codec.Outcome, error) {
+	for i := 0; c.erased.LookedAt == 0 && i < len(c.erased.Blockings); i++ {
+		if outcomes, err := s.submit(ctx, c.erased.Blockings[i].Command()); err != nil || !outcomes[0].OK() {
+			return outcomes, err
 		}
-		if outcomes[0] != codec.BlocklistFull {
-			return outcomes[0].Err()
+	}
+	defer s.job.window.leave(s.job.window.enter())
+	return s.submit(ctx, c.command)
+}
+
+var errErasedMeanwhile = errors.New("an erasure has run meanwhile, and the blocklists are too full to keep its keys out. Run the same command again, which looks them up")
+
+func (s *shard) submitOnceThereIsRoom(ctx context.Context, c chunk) ([]codec.Outcome, error) {
+	for range roomTries {
+		switch outcomes, err := s.submitChunk(ctx, c); {
+		case err == nil && outcomes[0] == codec.ErasedMeanwhile:
+			return nil, errErasedMeanwhile
+		case err != nil || outcomes[0] != codec.BlocklistFull:
+			return outcomes, err
 		}
 		s.job.erasures.waitNote.Do(func() {
 			s.job.note(s.job.sources[0].Name, "waiting for room on the blocklists, which keep the erased keys that the files name out of other entities. "+
 				"They are full of recent erasures, or a stream is behind. This can take ten minutes")
 		})
 		if !s.job.sleep(ctx, roomPause) {
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
-	return errors.New("the files name erased keys, and the blocklists have no room to keep those out. " +
+	return nil, errors.New("the files name erased keys, and the blocklists have no room to keep those out. " +
 		"Run the same command again once no erasure is under way and every stream has caught up")
 }
 

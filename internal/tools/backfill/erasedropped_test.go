@@ -40,10 +40,7 @@ func TestADroppedTypesErasureKeepsOutOnlyItsKeysEarlierEvents(t *testing.T) {
 	for name, send := range map[string]func(*cluster){
 		"import": func(c *cluster) { c.load(file, Import{}) },
 		"repair": func(c *cluster) { c.repair(codec.Period{From: noon - hour, To: noon + minute}, file) },
-		"chunk": func(c *cluster) {
-			c.must(c.eraser().BlockKeysIn(c.t.Context(), []api.Event{file[0].event(), file[1].event(), file[2].event()}))
-			c.chunk(api.Import{Job: "j"}, file...)
-		},
+		"chunk":  func(c *cluster) { c.chunk(api.Import{Job: "j"}, file...) },
 	} {
 		for blocklists, erase := range map[string]func(*cluster){
 			"on the blocklists":  func(c *cluster) { c.eraseEverywhere("shop", "gone") },

@@ -47,7 +47,7 @@ func (c *cluster) wantInheritedRefused() {
 	if refusal, ok := errors.AsType[*Refusal](err); !ok || !strings.Contains(refusal.Message, "erased user 17 as of ") {
 		c.t.Fatalf("the fill got %v", err)
 	}
-	if err := c.eraser().BlockKeysIn(c.t.Context(), []api.Event{usersFile[0].event(), usersFile[1].event()}); err == nil {
+	if _, _, err := c.eraser().FindKeysIn(c.t.Context(), []api.Event{usersFile[0].event(), usersFile[1].event()}); err == nil {
 		c.t.Fatal("a chunk of the API may be sent")
 	}
 	c.wantOf(userCount("user"), "0?")

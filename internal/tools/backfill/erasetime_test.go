@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -357,15 +358,14 @@ func TestAnImportedChunkCannotBringBackAKeyThatLeftTheBlocklists(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, mentions)
 	c.eraseLongAgo("shop", "gone")
 	old := payment{id: "old", time: noon - hour, card: "c0", shop: "gone", amount: 1}
-	eraser := erasure.Eraser{Cluster: c, Serial: true}
-	if eraser.BlockKeysIn(t.Context(), []api.Event{old.event()}) == nil {
-		t.Fatal("the blocklists have no room, and the chunk may be sent")
+	if !slices.Contains(c.chunk(api.Import{Job: "j"}, old), codec.BlocklistFull) {
+		t.Fatal("the blocklists have no room, and the chunk is taken")
 	}
+	c.wantNowhere("gone")
 	c.pass(6 * minute)
-	if err := eraser.BlockKeysIn(t.Context(), []api.Event{old.event()}); err != nil {
-		t.Fatal(err)
+	if outcomes := c.chunk(api.Import{Job: "j"}, old); !slices.Contains(outcomes, codec.Saved) {
+		t.Fatal(outcomes)
 	}
-	c.chunk(api.Import{Job: "j"}, old)
 	c.wantNowhere("gone")
 	c.wantOf(lastItems, "1")
 }

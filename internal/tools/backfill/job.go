@@ -216,6 +216,9 @@ func (s *shard) reserveOnly(bytes int64) {
 
 // readLedgers reads every shard's ledger.
 func (j *Job) readLedgers(ctx context.Context) ([]*codec.Ledger, error) {
+	if err := j.readStamps(ctx); err != nil {
+		return nil, err
+	}
 	ledgers := make([]*codec.Ledger, j.codec.Shards())
 	return ledgers, j.eachShard(ctx, func(ctx context.Context, s *shard) (err error) {
 		ledgers[s.number], err = s.ledger(ctx)

@@ -178,11 +178,6 @@ func (w *world) importFile() {
 func (w *world) importChunk() {
 	w.serial++
 	payments := w.some(w.export(w.somePeriod()))
-	var events []api.Event
-	for _, p := range payments {
-		events = append(events, p.event())
-	}
-	w.must(w.eraser().BlockKeysIn(w.t.Context(), events))
 	w.chunk(api.Import{Job: fmt.Sprint(w.serial)}, payments...)
 	w.t.Logf("%d: a chunk of %d", w.now, len(payments))
 }

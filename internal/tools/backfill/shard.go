@@ -118,6 +118,7 @@ type chunk struct {
 	command []byte
 	rows    []uint32 // of its updates
 	mode    codec.ImportMode
+	erased  codec.ErasedKeys
 }
 
 func (c *chunk) size() int64 { return int64(cap(c.command) + 4*cap(c.rows)) }
@@ -139,12 +140,12 @@ func (s *shard) chunks(updates []update, perChunk int, header *codec.ChunkHeader
 				size += len(rest[count].data)
 				rest[count].addTo(&tally)
 			}
-			header.Digest = uint32(tally.Identity >> 32)
+			header.Digest, header.Erased = uint32(tally.Identity>>32), s.erasedKeysIn(rest[:count])
 			rows := make([]uint32, count)
 			for i := range rows {
 				rows[i] = rest[i].row
 			}
-			if !yield(chunk{s.batch(&builder, *header, rest[:count]), rows, header.Mode}) {
+			if !yield(chunk{s.batch(&builder, *header, rest[:count]), rows, header.Mode, header.Erased}) {
 				return
 			}
 			rest = rest[count:]
@@ -180,12 +181,7 @@ func (s *shard) sendUnloaded(ctx context.Context, chunks []chunk) error {
 }
 
 func (s *shard) sendChunk(ctx context.Context, c chunk) error {
-	if err := s.blockErased(ctx, c); err != nil {
-		return err
-	}
-	number := s.job.window.enter()
-	outcomes, err := s.submit(ctx, c.command)
-	s.job.window.leave(number)
+	outcomes, err := s.submitOnceThereIsRoom(ctx, c)
 	if err != nil {
 		return err
 	}

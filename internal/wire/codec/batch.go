@@ -75,7 +75,7 @@ func (b *Builder) Add(data []byte) {
 // Len returns the number of updates added.
 func (b *Builder) Len() int { return b.header.Count }
 
-// Size returns the size of the command, less its header of at most 70 bytes.
+// Size returns the size of the command, less its header. That has at most 70 bytes, beside a chunk's ErasedKeys.
 func (b *Builder) Size() int { return len(b.updates) }
 
 // AppendTo appends the command, which must hold an update. It yields one outcome for each, in order.

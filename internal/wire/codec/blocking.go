@@ -110,12 +110,12 @@ func (b *Blocking) Add(scope BlockScope, hash uint64, upTo int64) {
 	b.Hashes, b.Times = append(b.Hashes, scope.Of(hash)), append(b.Times, upTo)
 }
 
-// Commands encodes the entries that Add has added, in as few commands as hold them.
-func (b *Blocking) Commands() (commands [][]byte) {
+// Split returns the entries that Add has added, in as few commands as hold them.
+func (b *Blocking) Split() (commands []Blocking) {
 	for start := 0; start < len(b.Hashes); start += MaxBlocked {
 		part, end := *b, min(start+MaxBlocked, len(b.Hashes))
 		part.Hashes, part.Times = b.Hashes[start:end], b.Times[start:end]
-		commands = append(commands, part.Command())
+		commands = append(commands, part)
 	}
 	return commands
 }

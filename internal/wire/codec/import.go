@@ -34,6 +34,7 @@ type ChunkHeader struct {
 	Basis  Basis  // Checked or Fenced
 	// earlier has what Values was before each change of the schema's fields that altered it, oldest first.
 	earlier []earlierValues
+	Erased  ErasedKeys
 
 	Only      bool // the updates are for chosen objects
 	Unique    bool // the IDs needn't be remembered
@@ -81,10 +82,14 @@ const (
 	flagSettled     = 1 << 8
 	flagValues      = 1 << 9
 	flagEarlier     = 1 << 10 // only with flagValues
+	flagErased      = 1 << 11
 )
 
 // Rules returns the earliest rules under which a shard can take the command.
 func (h *ChunkHeader) Rules() Rules {
+	if h.Erased.LookedAt != 0 {
+		return RulesV6
+	}
 	if h.Fenced || h.Settled || h.HasValues {
 		return RulesV4
 	}
@@ -285,6 +290,9 @@ func (h *ChunkHeader) appendTo(dst []byte) []byte {
 	if len(h.earlier) > 0 {
 		flags |= flagEarlier
 	}
+	if h.Erased.LookedAt != 0 {
+		flags |= flagErased
+	}
 	dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, flags), h.Job)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.Number), uint64(h.Digest))
 	if h.HasValues {
@@ -299,11 +307,14 @@ func (h *ChunkHeader) appendTo(dst []byte) []byte {
 	if h.Mode == Checked || h.Fenced {
 		dst = h.Basis.appendTo(dst)
 	}
+	if h.Erased.LookedAt != 0 {
+		dst = h.Erased.appendTo(dst)
+	}
 	return dst
 }
 
 func (h *ChunkHeader) read(r *Reader) {
-	flags := r.Int(flagEarlier<<1 - 1)
+	flags := r.Int(flagErased<<1 - 1)
 	*h = ChunkHeader{
 		Mode: ImportMode(flags % flagFenced >> importModeShift), Fenced: flags&flagFenced != 0, Settled: flags&flagSettled != 0,
 		HasValues: flags&flagValues != 0,
@@ -324,5 +335,8 @@ func (h *ChunkHeader) read(r *Reader) {
 	}
 	if h.Mode == Checked || h.Fenced {
 		h.Basis = r.basis()
+	}
+	if flags&flagErased != 0 {
+		h.Erased.read(r)
 	}
 }

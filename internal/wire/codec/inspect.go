@@ -34,6 +34,7 @@ const (
 	InspectPending                                 // gets, for each hash of the Blocking in Batch, the latest cutoff whose search has not ended, or 0; needs RulesV5
 	InspectFollowing                               // gets a FollowState; needs RulesV5
 	InspectStreamNewest                            // gets the latest event time that the stream of the PartitionRef in Key has brought; needs RulesV5
+	InspectStamp                                   // gets the stamp of the shard's last entry; needs RulesV6
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates or InspectIDs holds a shard's lock.

@@ -32,6 +32,9 @@ const (
 
 	// RulesV3 adds these.
 	BlocklistFull // not applied: the shard has no room for more erased keys
+
+	// RulesV6 adds these.
+	ErasedMeanwhile // not applied: it is history, and may name an erased key that neither its sender nor the blocklist knows
 )
 
 // Unattributed is a Duplicate in a batch that was sent again, where the shard no longer knows whether the batch's own first
@@ -45,7 +48,7 @@ const PredatesType Outcome = 0x3e
 var outcomeNames = [...]string{
 	"unavailable", "saved", "duplicate", "too_late", "too_early", "id_conflict", "invalid", "wrong_schema",
 	"overloaded", "filled", "repeated", "erased", "too_late_forgotten", "forgotten", "under_repair", "overtaken",
-	"blocklist_full",
+	"blocklist_full", "erased_meanwhile",
 }
 
 func (o Outcome) String() string {
@@ -95,6 +98,8 @@ func (o Outcome) Err() *api.Error {
 		return api.Errorf(api.CodeUnavailable, "another import or repair has changed the shard meanwhile")
 	case BlocklistFull:
 		return api.Errorf(api.CodeOverloaded, "the shard has no room for more erased keys until their late events can no longer come")
+	case ErasedMeanwhile:
+		return api.Errorf(api.CodeUnavailable, "keys were erased while this chunk was on its way, and it may name one; send it again")
 	case TooEarly:
 		return api.Errorf(api.CodeTooEarly, "time: is more than %s ahead of the cluster's clock; check the sender's clock and time zone",
 			api.FormatDuration(api.MaxEarliness))
