@@ -173,6 +173,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [One mark for every missing event](marks-of-missing-events.md) | Why this design? |
 | [Counting a burst over a list's members](bursts-over-members.md) | Why this design? |
 | [A chunk of history carries its erased keys](erased-keys-in-chunks.md) | Why this design? |
+| [Where an unfinished promotion or restore is recorded](unfinished-takeovers.md) | Why this design? |
 
 ## Bugs
 
@@ -186,6 +187,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Partly fixed
 
 - [A burst passes a limit on a value with `over`](bugs/burst-passes-a-limit-over-members.md)
+- [A standby that a passing burst has filled stays full](bugs/a-filled-standby-stays-full.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 
 ### Stated limits
@@ -348,12 +350,15 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A restore can't repeat an erasure whose type or check was dropped since](bugs/a-restore-cannot-repeat-an-erasure-after-a-drop.md)
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
+- [A restore or a promotion brings erased entities back](bugs/a-restore-brings-erased-entities-back.md)
 - [A restore revokes the first admin token although it could not print the next](bugs/a-restore-revokes-the-admin-token-without-handing-over-the-next.md)
+- [A restore to a moment after a promotion reads the replaced region](bugs/a-restore-reads-the-replaced-region.md)
 - [A restore's gap closes without the events whose records have become invalid](bugs/a-restores-gap-closes-without-invalid-records.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
 - [A retry gets `id_conflict` after its schema was overruled](bugs/a-retry-conflicts-after-its-schema-was-overruled.md)
 - [A retry with a later time is its own previous login](bugs/retry-is-its-own-previous-login.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
+- [A revoked token works after a promotion, can be added again, or still locates](bugs/a-promotion-revives-a-revoked-token.md)
 - [A roll call whose datagram is lost is never repeated](bugs/a-lost-roll-call-is-never-repeated.md)
 - [A rolling upgrade makes cards incomplete for the events of failed checks](bugs/an-upgrade-marks-the-events-of-failed-checks.md)
 - [A row that an import left out is later called already saved](bugs/a-row-left-out-is-already-saved.md)
@@ -383,6 +388,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A spin lock froze a whole node](bugs/spin-lock-freezes-a-node.md)
 - [A stall sheds events whose callers would have waited](bugs/a-stall-sheds-events-that-could-wait.md)
 - [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)
+- [A standby can't be promoted while it reloads a shard](bugs/a-reloading-standby-cannot-be-promoted.md)
 - [A standby marks nothing when a new require refuses its events](bugs/a-standby-marks-nothing-after-a-new-require.md)
 - [A standby on its node's machine dies with it](bugs/a-standby-shares-its-nodes-machine.md)
 - [A standby that stops takes events with it](bugs/stopping-standby-takes-events-with-it.md)
@@ -409,6 +415,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
 - [After a schema change, an event with a long string conflicts with itself](bugs/a-long-string-conflicts-with-itself.md)
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
+- [After an interrupted promotion, the standby takes nothing more, and reports no lag](bugs/an-interrupted-promotion-freezes-the-standby.md)
 - [After an outage, a busy shard's checks wait half of their timeout for good](bugs/a-shards-queue-outlasts-its-outage.md)
 - [After an upgrade, a node that was given up loses its events with no flag](bugs/an-upgrade-voids-a-given-up-nodes-events-unflagged.md)
 - [After an upgrade, no mapping counts the unwrapped changes that have only their record's time](bugs/unwrapped-changes-in-a-topic-are-left-without-a-time.md)

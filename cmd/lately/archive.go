@@ -46,8 +46,8 @@ func openSource(cmd *cobra.Command, a *archive.Archive, asOf time.Time) (_ *foll
 func formatStamp(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
 
 func printShardAges(cmd *cobra.Command, status follow.Status) {
-	if status.Open > 0 {
-		return // an earlier run has opened those, and has printed this
+	if status.Oldest == 0 {
+		return // an earlier run has printed this
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Every shard has its history up to %s, and the newest entry is from %s.\n", formatStamp(status.Oldest), formatStamp(status.Latest))
 	for _, gap := range status.Gaps {
@@ -104,19 +104,35 @@ func restoreArchive(cmd *cobra.Command, config transport.Config, a *archive.Arch
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Restored to %s.\n", words.Count(len(cluster.Client.Map().Nodes), "node"))
 	}
-	if err := repeatErasures(cmd, cluster.Client, erasures); err != nil {
-		return fmt.Errorf("repeating the archive's later erasures: %w; run the same command again", err)
+	if err := finishTakeover(cmd, cluster, erasures); err != nil {
+		return err
 	}
 	return printStepsAfterArchive(cmd, cluster.Client)
 }
 
-// repeatErasures lists those that the restored schema can't take, for lately erase --repeat.
+// finishTakeover does the steps that follow the opening of a restored or promoted cluster.
+func finishTakeover(cmd *cobra.Command, cluster *follow.Cluster, erasures follow.LaterErasures) error {
+	if err := cluster.RepeatRevocations(cmd.Context()); err != nil {
+		return fmt.Errorf("repeating the archive's revocations: %w; then run the same command again", err)
+	}
+	if err := repeatErasures(cmd, cluster.Client, erasures); err != nil {
+		return fmt.Errorf("repeating the archive's erasures: %w; run the same command again", err)
+	}
+	if err := cluster.Finish(cmd.Context()); err != nil {
+		return fmt.Errorf("%w; run the same command again", err)
+	}
+	return nil
+}
+
+// repeatErasures goes on past those that the restored schema can't take. It lists those, and then fails.
 func repeatErasures(cmd *cobra.Command, client *transport.Client, later follow.LaterErasures) error {
 	out := cmd.OutOrStdout()
+	var left error
 	for _, request := range later.Requests {
-		_, err := (&erasure.Eraser{Cluster: client, WaitsForRoom: true, WaitsForAsOf: true}).Erase(cmd.Context(), request)
+		_, err := (&erasure.Eraser{Cluster: client, WaitsForRoom: true, WaitsForAsOf: true}).Erase(cmd.Context(), request.Within(client.Schema()))
 		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeInvalid {
-			fmt.Fprintf(out, "These erasures need a later schema. Save the lines, apply that, and run \"lately erase %s --repeat FILE\":\n", request.Entity)
+			left = errors.New("some need a later schema, so apply that")
+			fmt.Fprintf(out, "The schema can't take these erasures of %s (%s):\n", request.Entity, refusal.Message)
 			for _, key := range request.Keys {
 				fmt.Fprintln(out, erasure.Line(request.Entity, erasure.Result{Parts: key.Parts, Time: key.AsOf, In: key.In}))
 			}
@@ -129,7 +145,7 @@ func repeatErasures(cmd *cobra.Command, client *transport.Client, later follow.L
 	if later.MayLackSome {
 		fmt.Fprintln(out, "The archive has a gap after the restored time, so it may lack erasures. Repeat all since then from your own records.")
 	}
-	return nil
+	return left
 }
 
 func printStepsAfterArchive(cmd *cobra.Command, client *transport.Client) error {

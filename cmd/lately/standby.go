@@ -108,29 +108,35 @@ func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive) er
 			return fmt.Errorf("%w; run the same command again", err)
 		}
 		outcome = "Promoted. The cluster serves."
+	} else {
+		stopProgress()
+		printShardAges(cmd, cluster.Status())
 	}
-	stopProgress()
 	fmt.Fprintln(cmd.OutOrStdout(), outcome)
 	if err := cluster.Fence(ctx); err != nil {
 		return fmt.Errorf("the archive doesn't tell the old cluster to stop yet: %w", err)
 	}
 	erasures, err := cluster.PartialErasures(ctx)
-	if err == nil {
-		err = repeatErasures(cmd, cluster.Client, erasures)
-	}
 	if err != nil {
-		return fmt.Errorf("repeating the archive's last erasures: %w; run the same command again", err)
+		return fmt.Errorf("reading the archive's last erasures: %w; run the same command again", err)
+	}
+	if err := finishTakeover(cmd, cluster, erasures); err != nil {
+		return err
 	}
 	return printStepsAfterArchive(cmd, cluster.Client)
 }
 
 func promoteWithoutArchive(cmd *cobra.Command, conn *connection, config transport.Config) error {
-	status, err := follow.OpenAsItIs(cmd.Context(), config)
+	status, emptied, err := follow.OpenAsItIs(cmd.Context(), config)
 	if err != nil {
 		return err
 	}
 	printShardAges(cmd, status)
+	for _, shard := range emptied {
+		fmt.Fprintf(cmd.OutOrStdout(), "Shard %d was still loading a checkpoint. It starts empty, and all of its history is marked as lost.\n", shard)
+	}
 	fmt.Fprintln(cmd.OutOrStdout(), "Promoted. The cluster serves. The old one is told to stop once the nodes of both reach the archive again.")
+	fmt.Fprintln(cmd.OutOrStdout(), "It may lack the last revocations, and parts of the last erasures. Once the archive is back, run lately promote again with it.")
 	client, err := conn.dial(cmd.Context())
 	if err != nil {
 		return err

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -32,12 +36,16 @@ the backup.`,
 	}
 	conn := addConnectionFlags(cmd)
 	streams := cmd.Flags().StringSlice("streams", nil, "state that these `NAMES` are all your streams, so that they close the gap")
+	withoutArchive := cmd.Flags().Bool("without-archive", false, "state that you have yourself repeated the erasures that an unfinished restore or promotion has left")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		client, err := conn.dial(cmd.Context())
 		if err != nil {
 			return err
 		}
 		defer client.Close()
+		if err := endTakeover(cmd, conn, client.Map(), *withoutArchive); err != nil {
+			return err
+		}
 		shards, err := backfill.Vouch(cmd.Context(), client, *streams...)
 		switch _, isRefused := errors.AsType[*backfill.Refusal](err); {
 		case isRefused:
@@ -55,4 +63,19 @@ the backup.`,
 		return printGaps(cmd, client)
 	}
 	return cmd
+}
+
+// endTakeover refuses a vouch while a restore or a promotion owes erasures, unless the operator has taken those on.
+func endTakeover(cmd *cobra.Command, conn *connection, m *shardmap.Map, withoutArchive bool) error {
+	if !m.Takeover.Unfinished {
+		return nil
+	}
+	return conn.withAdmin(cmd.Context(), func(ctx context.Context, cluster *admin.Client) error {
+		takeover := cluster.NewestMap(ctx, m, m.Nodes, time.Second).Takeover // the command may have ended a moment ago
+		if takeover.Unfinished && !takeover.WithoutArchive && !withoutArchive {
+			return errors.New("the restore or promotion of this cluster has yet to repeat the archive's erasures, so run that command again; " +
+				"if you can't, repeat them from your own records, and vouch with --without-archive")
+		}
+		return cluster.NoteTakeover(ctx, shardmap.Takeover{})
+	})
 }

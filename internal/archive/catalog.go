@@ -9,14 +9,10 @@ import (
 	"strings"
 
 	"github.com/latelydb/lately/internal/cluster/catalog"
-	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
-// Catalog is one version of a cluster's catalog. Its map has the schema and the tokens' hashes.
-type Catalog struct {
-	Map  *shardmap.Map `json:"map"`
-	Jobs []catalog.Job `json:"jobs,omitempty"`
-}
+// Catalog is one version of a cluster's catalog.
+type Catalog = catalog.Contents
 
 // CatalogName names a Catalog in its timeline. A later version has a greater name.
 type CatalogName string

@@ -221,15 +221,14 @@ func (t Timeline) FindCheckpoint(ctx context.Context, shard int, from codec.LogP
 // OpenCheckpoint returns a checkpoint's stream, and its size without attachments. The stream fetches each file when it reaches that.
 func (t Timeline) OpenCheckpoint(ctx context.Context, c Checkpoint) (_ io.Reader, bytes int64, _ error) {
 	m, err := t.manifestOf(ctx, c)
-	return &fileReader{ctx: ctx, archive: t.archive, folder: t.fileFolder(c.Shard), files: m.Pages}, m.Bytes, err
+	get := func(file string) ([]byte, error) { return t.archive.get(ctx, t.fileFolder(c.Shard)+file) }
+	return &fileReader{get: get, files: m.Pages}, m.Bytes, err
 }
 
 type fileReader struct {
-	ctx     context.Context
-	archive *Archive
-	folder  string
-	files   []string
-	unread  []byte
+	get    func(file string) ([]byte, error)
+	files  []string
+	unread []byte
 }
 
 func (r *fileReader) Read(p []byte) (n int, err error) {
@@ -237,7 +236,7 @@ func (r *fileReader) Read(p []byte) (n int, err error) {
 		if len(r.files) == 0 {
 			return 0, io.EOF
 		}
-		if r.unread, err = r.archive.get(r.ctx, r.folder+r.files[0]); err != nil {
+		if r.unread, err = r.get(r.files[0]); err != nil {
 			return 0, err
 		}
 		r.files = r.files[1:]

@@ -19,6 +19,10 @@ import (
 // MaxEntryBytes is the largest entry that a follower can send to a shard. It leaves room for the command around the entry.
 const MaxEntryBytes = client.MaxCallBytes - 64
 
+// OpeningEntry stands for the entry that opened a promoted shard, and changes nothing if it is replayed. A log that begins with it
+// lacks nothing since the promotion.
+var OpeningEntry = codec.AppendCommand(nil, codec.Follow{Action: codec.StopFollowing}.Command())
+
 // Run is a stretch of one shard's committed log.
 type Run struct {
 	Shard int

@@ -130,3 +130,11 @@ func (m *member) reportStop(ctx context.Context, own, promoted *shardmap.Map) {
 func (m *member) mirror(r *http.Request, mirror catalog.Mirror) (changed, error) {
 	return m.change(r, catalog.Command{Mirror: &mirror})
 }
+
+func (m *member) noteTakeover(r *http.Request, takeover shardmap.Takeover) (changed, error) {
+	return m.change(r, catalog.Command{Takeover: &takeover})
+}
+
+func (m *member) repeatRevocations(r *http.Request, fingerprints []string) (changed, error) {
+	return m.change(r, catalog.Command{Revocations: fingerprints})
+}

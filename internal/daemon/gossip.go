@@ -222,7 +222,7 @@ func affectsNode(id shardmap.NodeID, old, next *shardmap.Map) bool {
 	isWholeMap := d.From == 0
 	membersChanged := d.Nodes != nil || d.Removed != nil
 	settingsChanged := d.Schema != nil || d.SchemaInForce != old.SchemaInForce ||
-		d.TokensChanged != old.TokensChanged || d.Restoring != old.Restoring || d.Rules != old.Rules
+		d.TokensChanged != old.TokensChanged || d.Restoring != old.Restoring || d.Takeover != old.Takeover || d.Rules != old.Rules
 	ownGroupChanged := slices.ContainsFunc(d.Groups, func(g shardmap.GroupChange) bool {
 		return g.ID == shardmap.Catalog || g.Holds(id) || old.Group(g.ID).Holds(id)
 	})

@@ -82,6 +82,8 @@ func (s *server) routes() http.Handler {
 	route("POST /v1/admin/schema", admins, s.afterSwitch(memberPost(s, (*member).applySchema)))
 	route("GET /v1/admin/backup", admins, s.afterSwitch(asMember(s, (*member).backup)))
 	route("POST /v1/admin/mirror", admins, memberPost(s, (*member).mirror))
+	route("POST /v1/admin/takeover", admins, memberPost(s, (*member).noteTakeover))
+	route("POST /v1/admin/revocations", admins, memberPost(s, (*member).repeatRevocations))
 	route("POST /v1/admin/finish-restore", admins, memberGet(s, (*member).finishRestore))
 	route("POST /v1/admin/nodes/{name}/drain", admins, memberGet(s, (*member).drain))
 	route("DELETE /v1/admin/nodes/{name}/drain", admins, memberGet(s, (*member).undrain))

@@ -98,7 +98,7 @@ func (f placeFinder) placesFor(key Key) (Places, *api.Error) {
 		return nil, api.Errorf(api.CodeInvalid, "nothing is erased: each key in %s must have as many fields as that of %s", key.In, f.entity)
 	}
 	for _, name := range slices.Concat(key.In...) {
-		if f.schema.AnyField(name) == nil && !slices.ContainsFunc(f.schema.DroppedFields, func(d schema.DroppedField) bool { return d.Name == name }) {
+		if !hasOrHadField(f.schema, name) {
 			return nil, api.Errorf(api.CodeInvalid, "nothing is erased: the schema has no field %s. Apply the schema changes that preceded the erasure first",
 				api.Quote(name))
 		}
@@ -122,4 +122,23 @@ func (p Places) references(s *schema.Schema, entity *schema.Entity) (all []Refer
 		}
 	}
 	return all
+}
+
+// Within returns a repeat for a schema from before the erasure. It leaves out the places whose fields that schema has never had,
+// and the keys that have no other place, since nothing can hold a key there.
+func (r Request) Within(s *schema.Schema) Request {
+	isLater := func(place []string) bool {
+		return slices.ContainsFunc(place, func(name string) bool { return !hasOrHadField(s, name) })
+	}
+	within := Request{Entity: r.Entity}
+	for _, key := range r.Keys {
+		if key.In = slices.DeleteFunc(slices.Clone(key.In), isLater); len(key.In) > 0 {
+			within.Keys = append(within.Keys, key)
+		}
+	}
+	return within
+}
+
+func hasOrHadField(s *schema.Schema, name string) bool {
+	return s.AnyField(name) != nil || slices.ContainsFunc(s.DroppedFields, func(d schema.DroppedField) bool { return d.Name == name })
 }

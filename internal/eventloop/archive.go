@@ -20,11 +20,11 @@ func (n *Node) Serves(group shardmap.ShardID) bool {
 }
 
 // CatalogAfter is as in store.Machine. It returns nothing if the node has no copy of the catalog.
-func (n *Node) CatalogAfter(index replica.Index) (replica.Index, *shardmap.Map, []catalog.Job) {
+func (n *Node) CatalogAfter(index replica.Index) (replica.Index, catalog.Contents) {
 	if v := n.readPath.View(shardmap.Catalog); v != nil {
 		return v.Machine.CatalogAfter(index)
 	}
-	return index, nil, nil
+	return index, catalog.Contents{}
 }
 
 // SendCheckpoint streams a shard's checkpoint, at the pace of bulk work. It first writes a new one, unless the last suffices.

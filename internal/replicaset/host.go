@@ -160,6 +160,7 @@ func (h *Host) SetMap(m *shardmap.Map) {
 	// Each peer of a fleet's node has few of its shards, and so needs few entries read back after an absence (journal/fresh-memory.md).
 	h.store.Log().SkipCache(flow.IsFleet(len(m.Nodes)))
 	h.chooseClockWitnesses()
+	h.readPath.mayHoldErased.Store(m.MayHoldErased())
 	h.readPath.restoring.Store(m.Restoring)
 	for id, place := range m.Groups() {
 		if g := h.group(id); g != nil {

@@ -49,7 +49,7 @@ var refusals = [...]struct {
 	OldRules:        {wire.Unavailable, "old_rules", "the shard takes this command once every node has been upgraded; see `lately status`"},
 	OldSchema:       {wire.WrongSchema, "old_schema", "the shard has yet to apply the schema that the events were encoded with"},
 	NewSchema:       {wire.WrongSchema, "new_schema", "the shard has a newer schema than the one that the events were encoded with"},
-	RestoreTooLarge: {wire.Overloaded, "memory_full", "the backup doesn't fit into a node's memory budget; restart the nodes with more --memory, and restore again"},
+	RestoreTooLarge: {wire.Overloaded, "memory_full", "the data doesn't fit into a node's memory budget; restart the nodes with more --memory, and run the command again, or promote a standby --without-archive"},
 	TooFewCopies:    {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
 	Restoring:       {wire.Unavailable, "restoring", "a backup is being restored"},
 	MemoryShort:     {wire.Overloaded, "memory_short", "a node that holds this shard is near its memory budget, and keeps the rest for known entities"},

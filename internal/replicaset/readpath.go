@@ -48,6 +48,7 @@ type ReadPath struct {
 	pending       []pendingList // by shard
 	skew          atomic.Int64
 	restoring     atomic.Bool
+	mayHoldErased atomic.Bool
 	hintBudget    hintBudget
 }
 
@@ -269,6 +270,8 @@ func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine
 		return refuse(wire.Unavailable, StampAhead.String(), Reply)
 	case rp.restoring.Load() && !codec.IsFollowQuery(r.Query.Data):
 		return refuse(wire.Unavailable, Restoring.String(), Reply)
+	case rp.mayHoldErased.Load() && !codec.IsInspection(r.Query.Data):
+		return refuse(wire.Unavailable, "the restore has yet to repeat later erasures; see `lately status`", Reply)
 	case errors.Is(err, engine.ErrNeedsPages):
 		return refuse(wire.Unavailable, "the answer is on disk", NeedsPages)
 	case errors.Is(err, engine.ErrCorrupt) && r.Pages != nil && !r.Pages.GivenUp:

@@ -56,14 +56,14 @@ func (m *Machine) Retire() { m.retired.Store(true) }
 // Map returns the catalog's map, or nil for a shard or an empty catalog.
 func (m *Machine) Map() *shardmap.Map { return m.published.Load() }
 
-// CatalogAfter returns the index that the catalog has applied. Unless that is the given one, it also returns the map and the import jobs.
-func (m *Machine) CatalogAfter(index replica.Index) (replica.Index, *shardmap.Map, []catalog.Job) {
+// CatalogAfter returns the index that the catalog has applied. Unless that is the given one, it also returns the contents.
+func (m *Machine) CatalogAfter(index replica.Index) (replica.Index, catalog.Contents) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.index == index {
-		return m.index, nil, nil
+		return m.index, catalog.Contents{}
 	}
-	return m.index, m.catalog.Map(), m.catalog.Jobs()
+	return m.index, m.catalog.Contents()
 }
 
 // Bytes is about how large a checkpoint of the machine would be.

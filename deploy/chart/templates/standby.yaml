@@ -10,6 +10,9 @@ container:
     - --idle-if-promoted
   env: [{{ include "lately.token" (list $all.tokensSecret "admin.token") }}]
   ports: [{name: standby, containerPort: 7397}]
+  volumeMounts: [{name: checkpoints, mountPath: /tmp}]
+spec:
+  volumes: [{name: checkpoints, emptyDir: {}}]
 {{- end }}
 
 {{- if .Values.standby.enabled }}

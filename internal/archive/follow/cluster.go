@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/latelydb/lately/internal/archive"
@@ -34,9 +35,12 @@ type Cluster struct {
 	source    *Source
 	admin     *admin.Client
 	isStandby bool
-	// settings are the last that the cluster was given, and doneJobs has each job that it is known to have.
+	// settings and revoked are the last that the cluster was given, and doneJobs has each job that it is known to have.
 	settings *archive.Catalog
+	revoked  []string
 	doneJobs map[string]bool
+	// mirroring orders the calls of mirrorCatalog, which shards make as they load.
+	mirroring sync.Mutex
 }
 
 // Attach creates a cluster out of the empty nodes at config.Addrs, or finds the one that an earlier call has created.
@@ -58,6 +62,7 @@ func (s *Source) Attach(ctx context.Context, config transport.Config, asStandby 
 		return nil, explainToken(err)
 	}
 	c.admin, c.Follower = c.admin.Of(m.Cluster).In(m.Lineage), s.Follower(c.Client)
+	c.beforeAdvance = c.mirrorCatalog
 	return c, nil
 }
 
@@ -111,7 +116,21 @@ func (c *Cluster) findOrCreate(ctx context.Context, archived *shardmap.Map) (*sh
 func (c *Cluster) IsOpen() bool { return !c.Client.Map().Restoring }
 
 // Sync brings the shards, the schema, the tokens and the records of imports up to date.
-func (c *Cluster) Sync(ctx context.Context) error {
+func (c *Cluster) Sync(ctx context.Context) error { return c.unlessOpen(ctx, c.sync(ctx)) }
+
+// unlessOpen drops an error if another process has opened the cluster, which then refuses a follower's commands.
+func (c *Cluster) unlessOpen(ctx context.Context, err error) error {
+	if retry.IsFinalRefusal(err) {
+		retry.Sleep(ctx, pollInterval) // so that every node has the map
+		_ = c.Client.Refresh(ctx)      // if that fails too, the first failure is reported
+	}
+	if c.IsOpen() {
+		return nil
+	}
+	return err
+}
+
+func (c *Cluster) sync(ctx context.Context) error {
 	if c.isStandby {
 		_, successor, err := c.timeline.Survey(ctx)
 		if err != nil {
@@ -128,14 +147,29 @@ func (c *Cluster) Sync(ctx context.Context) error {
 	if err := c.CatchUp(ctx); err != nil {
 		return explainToken(err)
 	}
-	if c.Status().Open == c.Client.Shards() {
-		return nil
-	}
 	return explainToken(c.syncCatalog(ctx))
 }
 
 func (c *Cluster) syncCatalog(ctx context.Context) error {
-	settings, err := c.source.settings(ctx, c.Status().Oldest, c.catalog)
+	status := c.Status()
+	if status.Open == c.Client.Shards() {
+		return nil
+	}
+	if err := c.mirrorAsOf(ctx, status.Oldest); err != nil {
+		return err
+	}
+	return c.syncJobs(ctx, c.settings.Jobs)
+}
+
+// mirrorCatalog runs before any shard advances, so the cluster has every revocation that was archived before the shards' stamps.
+func (c *Cluster) mirrorCatalog(ctx context.Context) error {
+	c.mirroring.Lock()
+	defer c.mirroring.Unlock()
+	return c.mirrorAsOf(ctx, 0)
+}
+
+func (c *Cluster) mirrorAsOf(ctx context.Context, oldestStamp int64) error {
+	settings, err := c.source.settings(ctx, oldestStamp, c.catalog)
 	if err != nil {
 		return err
 	}
@@ -145,12 +179,34 @@ func (c *Cluster) syncCatalog(ctx context.Context) error {
 	}
 	if c.settings == nil || c.settings.Map.Version != m.Version {
 		mirror := catalog.Mirror{Version: m.Version, SchemaChanged: m.SchemaChanged, Nodes: m.NodesEver(), Schema: m.Schema, Tokens: m.Tokens}
+		if own.Rules >= codec.RulesV6 {
+			mirror.Revoked = m.Revoked
+		}
 		if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) error { return c.admin.Mirror(ctx, mirror) }); err != nil {
 			return err
 		}
 	}
-	c.settings = settings
-	return c.syncJobs(ctx, settings.Jobs)
+	if c.settings = settings; m.Rules > own.Rules {
+		return fmt.Errorf("the archived cluster has switched to rules %d, and the standby has %d: upgrade the standby's nodes", m.Rules, own.Rules)
+	}
+	return c.syncRevocations(ctx, settings)
+}
+
+func (c *Cluster) syncRevocations(ctx context.Context, archived *archive.Catalog) error {
+	revoked := slices.Clip(archived.Revoked)
+	for _, r := range archived.Map.Revoked { // the release with rules 5 has archived only these
+		if !slices.Contains(revoked, r.Fingerprint()) {
+			revoked = append(revoked, r.Fingerprint())
+		}
+	}
+	if slices.Equal(revoked, c.revoked) || c.Client.Map().Rules < codec.RulesV6 {
+		return nil
+	}
+	err := retry.Within(ctx, requestTimeout, func(ctx context.Context) error { return c.admin.RepeatRevocations(ctx, revoked) })
+	if err == nil {
+		c.revoked = revoked
+	}
+	return err
 }
 
 func (c *Cluster) syncJobs(ctx context.Context, jobs []admin.Job) error {
@@ -181,83 +237,4 @@ func (c *Cluster) syncJobs(ctx context.Context, jobs []admin.Job) error {
 		c.doneJobs[job.Name] = job.Done
 	}
 	return nil
-}
-
-// Open follows Sync, and makes the cluster serve.
-func (c *Cluster) Open(ctx context.Context) error {
-	if err := c.findErasuresFrom(ctx); err != nil {
-		return err
-	}
-	err := c.Stop(ctx)
-	for errors.Is(err, errOvertaken) { // a standby's process has begun to load a checkpoint
-		if err = c.CatchUp(ctx); err == nil {
-			err = c.Stop(ctx)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return finish(ctx, c.admin, c.Client)
-}
-
-// finish returns once the client has the open cluster's map.
-func finish(ctx context.Context, cluster *admin.Client, client *transport.Client) error {
-	return retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
-		version, err := cluster.FinishRestore(ctx)
-		if err := errors.Join(err, client.Refresh(ctx)); err != nil || client.Map().Version >= version {
-			return err
-		}
-		return api.Errorf(api.CodeUnavailable, "some nodes have yet to hear that the cluster is open")
-	})
-}
-
-// Fence follows a standby's Open. It begins the cluster's timeline, which stops each replaced node that can reach the archive.
-func (c *Cluster) Fence(ctx context.Context) error {
-	own := c.Client.Map().Clone()
-	t := c.source.archive.TimelineOf(own)
-	begun, successor, err := t.Survey(ctx)
-	if successor != nil {
-		return fmt.Errorf("this cluster has itself been replaced: %w", ErrObsolete)
-	} else if begun || err != nil {
-		return err
-	}
-	settings, err := c.source.settings(ctx, 0, "")
-	if err != nil {
-		return err
-	}
-	own.Tokens = settings.Map.Tokens
-	_, err = t.PutCatalog(ctx, &archive.Catalog{Map: own, Jobs: settings.Jobs}, 0, time.Now().UnixMilli())
-	return err
-}
-
-// OpenAsItIs promotes a standby with what it has, for when the archive can't be reached.
-func OpenAsItIs(ctx context.Context, config transport.Config) (Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	cluster := admin.NewClient(config.Addrs, config.Token, config.TLS)
-	defer cluster.Close()
-	m, err := cluster.Map(ctx)
-	if err != nil {
-		return Status{}, err
-	} else if !m.FollowsArchive() {
-		return Status{}, errors.New("the cluster at --addr is no standby, or has been promoted already")
-	}
-	client, err := transport.DialCluster(ctx, config, transport.Binding{Cluster: m.Cluster, Lineage: m.Lineage(), OneJob: true})
-	if err != nil {
-		return Status{}, err
-	}
-	defer client.Close()
-	f := &Follower{source: new(Source), cluster: client, shards: newShards(client.Shards())}
-	if err := f.each(ctx, replaysAtOnce, func(ctx context.Context, s *shard) error {
-		if err := f.inspect(ctx, s); err != nil || s.Phase >= codec.PhaseFollowing {
-			return err
-		}
-		return errors.New("it is still loading a checkpoint, and needs the archive; nothing was promoted")
-	}); err != nil {
-		return Status{}, err
-	}
-	if err := f.Stop(ctx); err != nil {
-		return Status{}, err
-	}
-	return f.Status(), finish(ctx, cluster.Of(m.Cluster).In(m.Lineage), client)
 }

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -40,7 +41,7 @@ func (f *Follower) LaterErasures(ctx context.Context) (later LaterErasures, _ er
 			ends[shard.number] = shard.At
 		}
 	}
-	for _, t := range s.timelines {
+	for i, t := range s.timelines {
 		checkpoints := make([][]archive.Checkpoint, len(f.shards))
 		if err := f.each(ctx, loadsAtOnce, func(ctx context.Context, shard *shard) (err error) {
 			checkpoints[shard.number], err = t.Checkpoints(ctx, shard.number)
@@ -49,7 +50,7 @@ func (f *Follower) LaterErasures(ctx context.Context) (later LaterErasures, _ er
 			return later, err
 		}
 		for shard, all := range checkpoints {
-			if _, isKnown := ends[shard]; !isKnown && len(all) > 0 {
+			if _, isKnown := ends[shard]; !isKnown && len(all) > 0 && i == 0 { // a later timeline counts from its opening
 				ends[shard] = all[0].At
 			}
 		}
@@ -125,14 +126,14 @@ func scanForErasures(ctx context.Context, log *archive.LogReader, from int64, en
 	for err = log.Refresh(ctx); err == nil; runs, err = log.Next(ctx) {
 		for _, run := range runs {
 			end := ends[run.Shard]
-			hasGap = hasGap || run.After.Compare(end) > 0
-			at := run.After
+			at, joins := run.After, run.After.Compare(end) <= 0
 			for stamp, entry := range codec.StampedEntries(run.Entries) {
+				joins = joins || bytes.Equal(entry, archive.OpeningEntry)
 				if at.Index++; stamp >= from {
 					noteErasures(found, entry)
 				}
 			}
-			if at.Compare(end) > 0 {
+			if hasGap = hasGap || !joins; at.Compare(end) > 0 {
 				ends[run.Shard] = at
 			}
 		}

@@ -17,15 +17,18 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
 	// loadsAtOnce and replaysAtOnce are numbers of shards. Each waits for a commit after every command.
 	loadsAtOnce, replaysAtOnce = 32, 512
+	reloadsAtOnce              = 4
 	replayBytes                = 256 << 10
 )
 
@@ -55,6 +58,10 @@ type Follower struct {
 	catalog  archive.CatalogName // the newest that the log has named
 	// erasuresFrom is 0, or the stamp from which the log has every erasure that some shard lacks a part of.
 	erasuresFrom int64
+	// beforeAdvance runs after the follower has found something newer for a shard, and before it sends that.
+	beforeAdvance func(context.Context) error
+	// reloads bounds the checkpoints that wait in temporary files.
+	reloads *semaphore.Weighted
 }
 
 type shard struct {
@@ -170,7 +177,14 @@ func (f *Follower) loadIfNeeded(ctx context.Context, s *shard) error {
 			return nil
 		}
 		if err == nil {
-			err = f.load(ctx, s, c)
+			err = f.beforeAdvance(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		resumes := s.Phase == codec.PhaseLoading && s.Checkpoint == c.ID
+		if err = f.load(ctx, s, c, resumes); resumes && retry.IsFinalRefusal(err) {
+			err = f.load(ctx, s, c, false) // a shard that has refused one page refuses the rest, even after an upgrade
 		}
 		if errors.Is(err, archive.ErrUnreadable) {
 			f.source.onUnreadable(err)
@@ -193,19 +207,36 @@ func (f *Follower) newestCheckpoint(ctx context.Context, s *shard) (archive.Chec
 			return c, nil
 		}
 	}
-	return archive.Checkpoint{}, ErrNoCheckpoint
+	return archive.Checkpoint{}, f.source.errNoCheckpoint(all)
 }
 
-func (f *Follower) load(ctx context.Context, s *shard, c archive.Checkpoint) error {
-	stream, _, err := f.timeline.OpenCheckpoint(ctx, c)
+// load replaces a shard's contents only once it has the whole checkpoint, so an archive that fails meanwhile costs the shard nothing.
+func (f *Follower) load(ctx context.Context, s *shard, c archive.Checkpoint, resumes bool) error {
+	if s.Phase != codec.PhaseFollowing {
+		stream, _, err := f.timeline.OpenCheckpoint(ctx, c)
+		if err != nil {
+			return err
+		}
+		return f.sendCheckpoint(ctx, s, c, stream, resumes)
+	}
+	if err := f.reloads.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.reloads.Release(1)
+	stream, err := f.timeline.DownloadCheckpoint(ctx, c)
 	if err != nil {
 		return err
 	}
+	defer stream.Close()
+	return f.sendCheckpoint(ctx, s, c, stream, false)
+}
+
+func (f *Follower) sendCheckpoint(ctx context.Context, s *shard, c archive.Checkpoint, stream io.Reader, resumes bool) error {
 	pages, err := checkpoint.NewStreamReader(bufio.NewReader(stream), f.timeline.Cluster)
 	if err != nil {
 		return err
 	}
-	if s.Phase != codec.PhaseLoading || s.Checkpoint != c.ID {
+	if !resumes {
 		if err := f.send(ctx, s, codec.Follow{Action: codec.BeginCheckpoint, Checkpoint: c.ID, Number: s.Checkpoint, At: c.At}); err != nil {
 			return err
 		}
@@ -259,6 +290,9 @@ func (f *Follower) replayLog(ctx context.Context) error {
 			return err
 		}
 		f.catalog = max(f.catalog, f.log.Catalog)
+		if err := f.beforeAdvance(ctx); err != nil {
+			return err
+		}
 		byShard := map[int][]archive.Run{}
 		for _, run := range runs {
 			byShard[run.Shard] = append(byShard[run.Shard], run)

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 )
@@ -23,6 +25,8 @@ type Source struct {
 
 	archive *archive.Archive
 	until   int64
+	// promotedAt is when the first of the timelines took the place of an earlier one in the archive, or 0.
+	promotedAt int64
 	// timelines starts with the one that was being written at until, and goes on to the newest.
 	timelines    []archive.Timeline
 	onUnreadable func(error)
@@ -42,17 +46,43 @@ func OpenSource(ctx context.Context, a *archive.Archive, until int64, onUnreadab
 		if listErr != nil {
 			return nil, listErr
 		}
-		if catalogs[0].Time() <= until {
-			return &Source{archive: a, until: until, timelines: timelines[i:], onUnreadable: onUnreadable}, nil
+		source, began := &Source{archive: a, until: until, timelines: timelines[i:], onUnreadable: onUnreadable}, catalogs[0].Time()
+		if i > 0 { // a promoted cluster may have reached the archive only long after it began to serve
+			newest, err := t.Catalog(ctx, catalogs[len(catalogs)-1])
+			if err != nil {
+				return nil, err
+			}
+			began = openedAt(newest.Map)
+			source.promotedAt = began
 		}
-		err = fmt.Errorf("the archive goes back only to %s", time.UnixMilli(catalogs[0].Time()).UTC().Format(time.RFC3339))
+		if began <= until {
+			return source, nil
+		}
+		err = fmt.Errorf("the archive goes back only to %s", formatTime(began))
 	}
 	return nil, err
 }
 
+func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+
+// errNoCheckpoint names the moments that can be restored, if the cause is a promotion. all are the shard's checkpoints.
+func (s *Source) errNoCheckpoint(all []archive.Checkpoint) error {
+	if s.promotedAt == 0 {
+		return ErrNoCheckpoint
+	}
+	err := fmt.Errorf("%w since the promotion; give an --as-of before %s", ErrNoCheckpoint, formatTime(s.promotedAt))
+	if len(all) > 0 && all[0].Stamp > s.until {
+		err = fmt.Errorf("%w, or from %s on", err, formatTime(all[0].Stamp+999))
+	}
+	return err
+}
+
 // Follower returns a follower that feeds these shards.
 func (s *Source) Follower(cluster Shards) *Follower {
-	return &Follower{source: s, timeline: s.timelines[0], cluster: cluster, shards: newShards(cluster.Shards())}
+	return &Follower{
+		source: s, timeline: s.timelines[0], cluster: cluster, shards: newShards(cluster.Shards()),
+		beforeAdvance: func(context.Context) error { return nil }, reloads: semaphore.NewWeighted(reloadsAtOnce),
+	}
 }
 
 // settings returns the catalog for a cluster whose shards all have their entries up to a stamp. named is the newest version that
@@ -71,7 +101,15 @@ func (s *Source) settings(ctx context.Context, oldestStamp int64, named archive.
 		return cmp.Or(used[name], new(archive.Catalog))
 	}
 	newest, then := read(names[len(names)-1]), read(cmp.Or(archive.CatalogAt(names, s.until), names[0]))
+	if err != nil {
+		return nil, err
+	}
+	// Without this one, no import is known to have ended.
 	settled := read(archive.CatalogAt(names, oldestStamp-clockSkewMs))
+	if errors.Is(err, archive.ErrUnreadable) {
+		s.onUnreadable(err)
+		err = nil
+	}
 	if err == nil && len(s.timelines) > 1 {
 		newest, err = s.timelines[len(s.timelines)-1].NewestCatalog(ctx)
 	}
@@ -80,8 +118,8 @@ func (s *Source) settings(ctx context.Context, oldestStamp int64, named archive.
 	}
 	s.catalogs = used
 	m := then.Map.Clone()
-	m.Tokens, m.Version = newest.Map.Tokens, newest.Map.Version
-	return &archive.Catalog{Map: m, Jobs: unlessDoneBy(then.Jobs, settled.Jobs)}, nil
+	m.Tokens, m.Revoked, m.Version = newest.Map.Tokens, newest.Map.Revoked, newest.Map.Version
+	return &archive.Catalog{Map: m, Jobs: unlessDoneBy(then.Jobs, settled.Jobs), Revoked: newest.Revoked}, nil
 }
 
 // unlessDoneBy notes each job as unfinished, unless it had ended in an earlier list. Some shards may lack the rest of the others.

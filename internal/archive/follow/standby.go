@@ -45,7 +45,7 @@ func (s *Standby) Run(ctx context.Context) error {
 		status, err := s.sync(ctx)
 		switch {
 		case ctx.Err() != nil:
-		case s.isPromoted(ctx, err):
+		case s.cluster != nil && s.cluster.IsOpen():
 			s.asOf.Store(0)
 			s.Logger.Info("the cluster has been promoted, and follows the archive no more")
 			return nil
@@ -66,15 +66,6 @@ func (s *Standby) Run(ctx context.Context) error {
 	return nil
 }
 
-// isPromoted looks again after a failure, since an open cluster refuses the follower's commands.
-func (s *Standby) isPromoted(ctx context.Context, err error) bool {
-	if s.cluster != nil && retry.IsFinalRefusal(err) {
-		retry.Sleep(ctx, pollInterval)    // so that every node has the map
-		_ = s.cluster.Client.Refresh(ctx) // if that fails too, the first failure is reported
-	}
-	return s.cluster != nil && s.cluster.IsOpen()
-}
-
 func (s *Standby) sync(ctx context.Context) (Status, error) {
 	if s.cluster == nil {
 		source, err := OpenSource(ctx, s.Archive, Newest, func(err error) { s.Logger.Error("passing over an object", "error", err) })
@@ -88,8 +79,22 @@ func (s *Standby) sync(ctx context.Context) (Status, error) {
 	if err := s.cluster.Client.Refresh(ctx); err != nil || s.cluster.IsOpen() {
 		return Status{}, explainToken(err)
 	}
-	err := s.cluster.Sync(ctx)
-	return s.cluster.Status(), err
+	if !s.cluster.Client.Map().Takeover.Unfinished {
+		if err := s.cluster.Sync(ctx); err != nil || s.cluster.Status().Open == 0 {
+			return s.cluster.Status(), err
+		}
+	}
+	return Status{}, s.completePromotion(ctx)
+}
+
+// completePromotion opens a standby whose promotion has begun, since the command may have been interrupted. Open shards take
+// nothing more from the archive, so every moment for which the first region goes on would be lost.
+func (s *Standby) completePromotion(ctx context.Context) error {
+	withoutArchive := s.cluster.Client.Map().Takeover.WithoutArchive
+	if err := s.cluster.Open(ctx); err != nil || withoutArchive {
+		return err
+	}
+	return s.cluster.Fence(ctx)
 }
 
 // Handler serves the standby's metrics to Prometheus, at /metrics.

@@ -27,8 +27,9 @@ func (s *Shipper) shipCatalog(ctx context.Context) error {
 	if s.leadsCatalog.Store(s.owes(shardmap.Catalog)); !s.leadsCatalog.Load() || !s.mayBegin.Load() {
 		return nil
 	}
-	if index, m, jobs := s.node.CatalogAfter(c.index); m != nil || c.latest.Map == nil {
-		c.index, c.latest = index, archive.Catalog{Map: cmp.Or(m, s.node.Map()), Jobs: jobs} // a new catalog has no map until its first change
+	if index, contents := s.node.CatalogAfter(c.index); contents.Map != nil || c.latest.Map == nil {
+		contents.Map = cmp.Or(contents.Map, s.node.Map()) // a new catalog has no map until its first change
+		c.index, c.latest = index, contents
 	}
 	known := s.summary()
 	if known.Catalog != "" && !known.FindsCatalog { // the node's location may not be the cluster's archive
@@ -53,5 +54,6 @@ func (s *Shipper) shipCatalog(ctx context.Context) error {
 func restoreAlike(a, b archive.Catalog) bool {
 	sameJob := func(x, y catalog.Job) bool { return x.Name == y.Name && x.Done == y.Done }
 	return b.Map != nil && a.Map.Lineage() == b.Map.Lineage() && a.Map.SchemaChanged == b.Map.SchemaChanged &&
-		a.Map.TokensChanged == b.Map.TokensChanged && a.Map.NodesEver() == b.Map.NodesEver() && slices.EqualFunc(a.Jobs, b.Jobs, sameJob)
+		a.Map.TokensChanged == b.Map.TokensChanged && a.Map.NodesEver() == b.Map.NodesEver() &&
+		a.Map.Rules == b.Map.Rules && slices.Equal(a.Revoked, b.Revoked) && slices.EqualFunc(a.Jobs, b.Jobs, sameJob)
 }

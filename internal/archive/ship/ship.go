@@ -66,7 +66,7 @@ type Node interface {
 	// SendCheckpoint streams a shard's checkpoint: the one on disk if that suffices, or else a new one. It leaves out the data files that aren't wanted.
 	SendCheckpoint(ctx context.Context, shard shardmap.ShardID, suffices func(replica.Base) bool, out io.Writer, wants func(file uint64) bool) error
 	// CatalogAfter is as in store.Machine.
-	CatalogAfter(replica.Index) (replica.Index, *shardmap.Map, []catalog.Job)
+	CatalogAfter(replica.Index) (replica.Index, catalog.Contents)
 	// AskPeers gives use the Progress of each peer that answers.
 	AskPeers(ctx context.Context, use func(*Progress))
 	// Replace tells the node of a standby that was promoted in its cluster's place.

@@ -38,8 +38,12 @@ type budget struct{ used, limit int64 }
 func (t *tail) append(h head, entry []byte, b *budget) {
 	at := archive.PositionOf(h.Position)
 	hasRoom := b.used <= b.limit/2 || t.leads && b.used <= b.limit
-	keeps := hasRoom && h.size != dropped && isReplayable(entry)
-	if !keeps || at != (codec.LogPosition{Branch: t.end.Branch, Index: t.end.Index + 1}) {
+	keeps, opens := hasRoom && h.size != dropped, kindOf(entry) == codec.KindFollow
+	if opens {
+		entry = archive.OpeningEntry
+	}
+	keeps = keeps && (opens || isReplayable(entry))
+	if !keeps || opens || at != (codec.LogPosition{Branch: t.end.Branch, Index: t.end.Index + 1}) {
 		t.drop(b)
 	}
 	if t.end, t.stamp = at, h.stamp; keeps {
@@ -61,9 +65,13 @@ func (t *tail) drop(b *budget) {
 // isReplayable is false for the entries that restore a shard or change its rules. An archived history starts after the last of
 // those. No other kind of command shares an entry with them. An entry that is too large to replay needs a checkpoint too.
 func isReplayable(entry []byte) bool {
-	r := codec.NewReader(entry)
-	kind := codec.KindOf(r.Bytes())
+	kind := kindOf(entry)
 	return !kind.Restores() && kind != codec.KindSetRules && len(entry) <= archive.MaxEntryBytes
+}
+
+func kindOf(entry []byte) codec.Kind {
+	r := codec.NewReader(entry)
+	return codec.KindOf(r.Bytes())
 }
 
 func (t *tail) chunkFor(index uint64, size int) *chunk {

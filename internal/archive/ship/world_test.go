@@ -305,8 +305,8 @@ func (n *fakeNode) Serves(group shardmap.ShardID) (serves bool) {
 	return serves
 }
 
-func (n *fakeNode) CatalogAfter(replica.Index) (replica.Index, *shardmap.Map, []catalog.Job) {
-	return replica.Index(time.Now().Unix()), n.world.m, nil
+func (n *fakeNode) CatalogAfter(replica.Index) (replica.Index, catalog.Contents) {
+	return replica.Index(time.Now().Unix()), catalog.Contents{Map: n.world.m}
 }
 
 func (n *fakeNode) AskPeers(_ context.Context, use func(*Progress)) {

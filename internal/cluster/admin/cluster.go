@@ -105,6 +105,16 @@ func (c *Client) Mirror(ctx context.Context, mirror catalog.Mirror) error {
 	return c.Call(ctx, http.MethodPost, "/v1/admin/mirror", mirror, nil)
 }
 
+// NoteTakeover records how far a promotion or a restore is.
+func (c *Client) NoteTakeover(ctx context.Context, takeover shardmap.Takeover) error {
+	return c.Call(ctx, http.MethodPost, "/v1/admin/takeover", takeover, nil)
+}
+
+// RepeatRevocations revokes the tokens with these fingerprints for good, whether or not the cluster has them.
+func (c *Client) RepeatRevocations(ctx context.Context, fingerprints []string) error {
+	return c.Call(ctx, http.MethodPost, "/v1/admin/revocations", fingerprints, nil)
+}
+
 // FinishRestore opens a restored cluster to its users. It returns the version of a map that has the change.
 func (c *Client) FinishRestore(ctx context.Context) (uint64, error) {
 	return c.changeMap(ctx, "/v1/admin/finish-restore")

@@ -23,6 +23,10 @@ type Command struct {
 	Fork  *Fork         `json:"fork,omitempty"`
 	// Mirror needs RulesV5.
 	Mirror *Mirror `json:"mirror,omitempty"`
+	// Takeover records how far a promotion or a restore is. It needs RulesV6.
+	Takeover *shardmap.Takeover `json:"takeover,omitempty"`
+	// Revocations has the fingerprints of tokens that the archived cluster has revoked. It needs RulesV6.
+	Revocations []string `json:"revocations,omitempty"`
 	// Expel removes the nodes that a recovery of shards gives up. It needs RulesV5.
 	Expel []shardmap.NodeID `json:"expel,omitempty"`
 	// ShardSchema is the newest schema that a shard has after a Fork.
@@ -59,6 +63,9 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	}
 	if c.Expel != nil {
 		return codec.RulesV5, "a recovery"
+	}
+	if c.Takeover != nil || c.Revocations != nil {
+		return codec.RulesV6, "the record of a promotion's steps"
 	}
 	if c.Mirror != nil {
 		return codec.RulesV5, "an archive"

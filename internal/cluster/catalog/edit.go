@@ -55,6 +55,10 @@ func (e *edit) apply(c Command) *api.Error {
 		e.finishRestore()
 	case c.Mirror != nil:
 		return e.mirror(c.Mirror)
+	case c.Takeover != nil:
+		e.noteTakeover(*c.Takeover)
+	case c.Revocations != nil:
+		return e.repeatRevocations(c.Revocations)
 	case c.SchemaInForce > e.SchemaInForce && e.Rules >= codec.RulesV4:
 		e.changed, e.SchemaInForce = true, c.SchemaInForce
 	case c.Rules > e.Rules.OrFirst():
@@ -230,12 +234,16 @@ func (e *edit) revokeToken(name, fingerprint string) *api.Error {
 	}
 	for _, t := range e.Tokens {
 		if t.Name == name && e.Rules >= codec.RulesV4 {
-			e.revoked = append(e.revoked[max(len(e.revoked)+1-maxRevoked, 0):], t.Fingerprint())
+			e.rememberRevoked(t.Fingerprint())
 			e.noteRevocation(t)
 		}
 	}
 	e.setTokens(rest)
 	return nil
+}
+
+func (e *edit) rememberRevoked(fingerprint string) {
+	e.revoked, e.changed = append(e.revoked[max(len(e.revoked)+1-maxRevoked, 0):], fingerprint), true
 }
 
 // noteRevocation adds a token to the map's recent revocations, and drops those that are over.

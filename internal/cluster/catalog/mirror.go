@@ -6,6 +6,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Mirror gives a cluster that follows an archive the settings of the archived cluster.
@@ -17,6 +18,8 @@ type Mirror struct {
 	Schema        *schema.Schema `json:"schema"`
 	// Tokens replace the cluster's own, unless there are none.
 	Tokens []shardmap.Token `json:"tokens,omitempty"`
+	// Revoked is as in shardmap.Map. It counts from RulesV6 on.
+	Revoked []shardmap.Revocation `json:"revoked,omitempty"`
 }
 
 func (e *edit) mirror(c *Mirror) *api.Error {
@@ -33,7 +36,34 @@ func (e *edit) mirror(c *Mirror) *api.Error {
 	e.rebase(max(e.Version, c.Version+1))
 	e.Schema, e.SchemaChanged = c.Schema, c.SchemaChanged
 	if len(c.Tokens) > 0 {
-		e.setTokens(c.Tokens)
+		if e.setTokens(c.Tokens); e.Rules >= codec.RulesV6 {
+			e.Revoked = c.Revoked
+		}
+	}
+	return nil
+}
+
+// noteTakeover ignores a beginning once the cluster is open, since that is a late copy, or comes from a second command.
+func (e *edit) noteTakeover(t shardmap.Takeover) {
+	if !t.Unfinished && !e.Restoring || t.Unfinished && e.FollowsArchive() {
+		e.changed, e.Takeover = e.Takeover != t, t
+	}
+}
+
+// repeatRevocations revokes the tokens that have these fingerprints, and keeps all of them from being added.
+func (e *edit) repeatRevocations(fingerprints []string) *api.Error {
+	for _, t := range e.Tokens {
+		if slices.Contains(fingerprints, t.Fingerprint()) {
+			if err := e.revokeToken(t.Name, ""); err != nil {
+				return err
+			}
+		}
+	}
+	known := slices.Sorted(slices.Values(e.revoked))
+	for _, fingerprint := range fingerprints {
+		if _, isKnown := slices.BinarySearch(known, fingerprint); !isKnown {
+			e.rememberRevoked(fingerprint)
+		}
 	}
 	return nil
 }

@@ -36,6 +36,17 @@ func (s *State) Map() *shardmap.Map { return s.current }
 // Jobs gives a copy of the list of import jobs, oldest first.
 func (s *State) Jobs() []Job { return slices.Clone(s.jobs) }
 
+// Contents is all that a catalog holds. Its map has the schema and the tokens' hashes.
+type Contents struct {
+	Map  *shardmap.Map `json:"map"`
+	Jobs []Job         `json:"jobs,omitempty"`
+	// Revoked has the fingerprints of revoked tokens, oldest first.
+	Revoked []string `json:"revoked,omitempty"`
+}
+
+// Contents gives a copy of the state.
+func (s *State) Contents() Contents { return Contents{s.current, s.Jobs(), slices.Clone(s.revoked)} }
+
 // Apply runs one encoded Command, stamped in Unix milliseconds, and gives an
 // encoded Reply. A command that fails changes nothing, but may trim old job records.
 func (s *State) Apply(command []byte, stamp int64) []byte {

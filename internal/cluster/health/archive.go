@@ -42,3 +42,21 @@ func (s *Survey) noteArchive(status *admin.Status) {
 		status.Notes = append(status.Notes, fmt.Sprintf("The archive is %v behind. See the nodes' logs.", age.Round(time.Second)))
 	}
 }
+
+// takeoverNote says what a standby, a promotion or a restore from an archive waits for.
+func (s *Survey) takeoverNote() string {
+	switch t := s.m.Takeover; {
+	case s.m.IsStandby() && !t.Unfinished:
+		return `This standby refuses every call until "lately promote". The metrics of "lately standby" say how far behind it is.`
+	case !t.Unfinished:
+		return ""
+	case s.m.IsStandby():
+		return `A promotion has begun, so this standby takes nothing more from the archive. Unless "lately promote" is still running, run it again.`
+	case t.WithoutArchive:
+		return `This cluster was promoted without its archive, and may lack the last revocations and parts of the last erasures. ` +
+			`Run "lately promote" again with the archive. If that is lost, repeat them yourself, and run "lately vouch".`
+	case s.m.WasPromoted():
+		return `The promotion has yet to repeat the archive's last erasures. Unless "lately promote" is still running, run it again.`
+	}
+	return `The restore has yet to repeat the archive's later erasures. Unless "lately restore" is still running, run it again.`
+}

@@ -98,11 +98,15 @@ func (s *Survey) summarize(status *admin.Status) {
 	all, everyShard := len(status.Shards), "Every shard serves"
 	if s.m.IsStandby() {
 		everyShard = "Every shard stands by"
-		status.Notes = append(status.Notes, `This standby refuses every call until "lately promote". The metrics of "lately standby" say how far behind it is.`)
+	}
+	if note := s.takeoverNote(); note != "" {
+		status.Notes = append(status.Notes, note)
 	}
 	switch {
 	case s.m.Restoring && !s.m.IsStandby():
 		status.Condition, status.Summary = admin.Waiting, "No shard serves until a restore has finished."
+	case s.m.MayHoldErased():
+		status.Condition, status.Summary = admin.Waiting, "No shard answers until the restore has repeated later erasures."
 	case counts[admin.Waiting] > 0:
 		status.Condition, status.Summary = admin.Waiting, fmt.Sprintf("Waiting: %d of %d shards.", counts[admin.Waiting], all)
 	case counts[admin.Degraded] > 0:

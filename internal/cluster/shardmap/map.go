@@ -23,6 +23,8 @@ type Map struct {
 	Forks Forks `json:"forks,omitempty"`
 	// Restoring is set while a backup is being loaded into a new cluster.
 	Restoring bool `json:"restoring,omitempty"`
+	// Takeover needs RulesV6.
+	Takeover Takeover `json:"takeover,omitzero"`
 	// Rules is the version of the rules by which every shard applies its log, or is about to. It rises once every
 	// node knows a later one, and is zero in a cluster that began with RulesV1 and still has it.
 	Rules codec.Rules `json:"rules,omitempty"`

@@ -14,6 +14,10 @@ func TestAStandbyFollowsThroughARollingUpgradeOfBothRegions(t *testing.T) {
 	upgradeBothRegions(t, func(east, west *cluster) []*cluster { return []*cluster{west, east} })
 }
 
+func TestAStandbyThatIsUpgradedLastCatchesUp(t *testing.T) {
+	upgradeBothRegions(t, func(east, west *cluster) []*cluster { return []*cluster{east, west} })
+}
+
 func upgradeBothRegions(t *testing.T, inOrder func(east, west *cluster) []*cluster) {
 	last, present := released(t, devtest.LastRelease), devtest.Binary(t)
 	dir, key := t.TempDir(), archiveKeyFile(t, "a")

@@ -79,8 +79,14 @@ func createCluster(ctx context.Context, cluster *admin.Client, m *Manifest) erro
 	if !errors.Is(err, admin.ErrInitialised) {
 		return err
 	}
-	existing, mapErr := cluster.Map(ctx)
-	if mapErr != nil || !isRestoring(existing, m) {
+	var existing *shardmap.Map
+	if err := retry.Until(ctx, func(ctx context.Context) (err error) { // the nodes may be restarting
+		existing, err = cluster.Map(ctx)
+		return err
+	}); err != nil {
+		return fmt.Errorf("the nodes belong to a cluster, which may be this restore's, but asking them failed: %w", err)
+	}
+	if !isRestoring(existing, m) {
 		return fmt.Errorf("%w; a backup is restored into new nodes, with empty directories and no lately init", err)
 	}
 	return nil

@@ -1,0 +1,167 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+// This file ends a restore or a promotion. Opening the first shard can't be undone, so the catalog first records a
+// shardmap.Takeover. That stays, and shows in the status, until the caller has repeated the erasures and has called Finish.
+
+// Open follows Sync, and opens the cluster.
+func (c *Cluster) Open(ctx context.Context) error { return c.unlessOpen(ctx, c.open(ctx)) }
+
+func (c *Cluster) open(ctx context.Context) error {
+	if err := c.findErasuresFrom(ctx); err != nil {
+		return err
+	}
+	if err := c.beginTakeover(ctx, false); err != nil {
+		return err
+	}
+	err := c.Stop(ctx)
+	for errors.Is(err, errOvertaken) { // a standby's process has begun to load a checkpoint
+		if err = c.CatchUp(ctx); err == nil {
+			err = c.Stop(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.openCatalog(ctx)
+}
+
+// beginTakeover keeps the stamps that an earlier run has recorded, since an open shard no longer knows its own.
+func (c *Cluster) beginTakeover(ctx context.Context, withoutArchive bool) error {
+	t, status := c.Client.Map().Takeover, c.Status()
+	if !t.Unfinished {
+		t = shardmap.Takeover{Unfinished: true, Oldest: status.Oldest, Latest: status.Latest}
+	} else if !withoutArchive {
+		return nil
+	}
+	t.WithoutArchive = withoutArchive
+	return c.noteTakeover(ctx, t)
+}
+
+// Finish records that the archive's erasures have been repeated.
+func (c *Cluster) Finish(ctx context.Context) error { return c.noteTakeover(ctx, shardmap.Takeover{}) }
+
+func (c *Cluster) noteTakeover(ctx context.Context, t shardmap.Takeover) error {
+	if c.Client.Map().Rules < codec.RulesV6 {
+		return nil
+	}
+	return retry.Within(ctx, requestTimeout, func(ctx context.Context) error { return c.admin.NoteTakeover(ctx, t) })
+}
+
+// Status also covers the shards that an unfinished promotion or restore has opened.
+func (c *Cluster) Status() Status {
+	status := c.Follower.Status()
+	if t := c.Client.Map().Takeover; t.Unfinished {
+		status.Oldest, status.Latest = t.Oldest, max(t.Latest, status.Latest)
+	} else if status.Open > 0 {
+		status.Oldest = 0
+	}
+	return status
+}
+
+// openCatalog returns once the client has the open cluster's map.
+func (c *Cluster) openCatalog(ctx context.Context) error {
+	return retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
+		version, err := c.admin.FinishRestore(ctx)
+		if err := errors.Join(err, c.Client.Refresh(ctx)); err != nil || c.Client.Map().Version >= version {
+			return err
+		}
+		return api.Errorf(api.CodeUnavailable, "some nodes have yet to hear that the cluster is open")
+	})
+}
+
+// Fence follows a standby's Open. It begins the cluster's timeline, which stops each replaced node that can reach the archive.
+func (c *Cluster) Fence(ctx context.Context) error {
+	own := c.Client.Map().Clone()
+	t := c.source.archive.TimelineOf(own)
+	begun, successor, err := t.Survey(ctx)
+	if successor != nil {
+		return fmt.Errorf("this cluster has itself been replaced: %w", ErrObsolete)
+	} else if begun || err != nil {
+		return err
+	}
+	settings, err := c.source.settings(ctx, 0, "")
+	if err != nil {
+		return err
+	}
+	own.Tokens, settings.Map = settings.Map.Tokens, own
+	_, err = t.PutCatalog(ctx, settings, 0, openedAt(own))
+	return err
+}
+
+// openedAt returns when a promotion or a restore opened a cluster's present nodes, by their own clocks, or 0 if none did.
+func openedAt(m *shardmap.Map) int64 {
+	if generation := m.FoundingLineage().Generation; generation > 0 {
+		return m.Forks[generation-1].At
+	}
+	return 0
+}
+
+// RepeatRevocations follows Open. It revokes for good all that the archive's other clusters have revoked.
+func (c *Cluster) RepeatRevocations(ctx context.Context) error {
+	timelines, err := c.source.archive.Timelines(ctx)
+	if err != nil || c.Client.Map().Rules < codec.RulesV6 {
+		return err
+	}
+	own := c.source.archive.TimelineOf(c.Client.Map())
+	if timelines = slices.DeleteFunc(timelines, func(t archive.Timeline) bool { return t == own }); len(timelines) == 0 {
+		return nil
+	}
+	last, err := timelines[len(timelines)-1].NewestCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	return c.syncRevocations(ctx, last)
+}
+
+// OpenAsItIs promotes a standby with what it has, for when the archive can't be reached. A shard that was loading a checkpoint is
+// opened empty, with all of its history marked as lost. emptied lists those.
+func OpenAsItIs(ctx context.Context, config transport.Config) (_ Status, emptied []int, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	cluster := admin.NewClient(config.Addrs, config.Token, config.TLS)
+	defer cluster.Close()
+	m, err := cluster.Map(ctx)
+	switch {
+	case err != nil:
+		return Status{}, nil, err
+	case m.FollowsArchive() && !m.IsStandby():
+		return Status{}, nil, errors.New("the cluster at --addr is no standby, but an unfinished restore, which would lack its erasures; run lately restore again")
+	case !m.IsStandby():
+		return Status{}, nil, errors.New("the cluster at --addr is no standby, or has been promoted already")
+	}
+	client, err := transport.DialCluster(ctx, config, transport.Binding{Cluster: m.Cluster, Lineage: m.Lineage(), OneJob: true})
+	if err != nil {
+		return Status{}, nil, err
+	}
+	defer client.Close()
+	c := &Cluster{
+		Follower: &Follower{source: new(Source), cluster: client, shards: newShards(client.Shards())},
+		Client:   client, admin: cluster.Of(m.Cluster).In(m.Lineage),
+	}
+	if emptied, err = c.emptyUnloadedShards(ctx, m); err != nil {
+		return Status{}, nil, err
+	}
+	status := c.Status()
+	if err := c.beginTakeover(ctx, true); err != nil {
+		return Status{}, nil, err
+	}
+	if err := c.unlessOpen(ctx, c.Stop(ctx)); err != nil {
+		return Status{}, nil, fmt.Errorf("%w; run the same command again", err)
+	}
+	return status, emptied, c.openCatalog(ctx)
+}
