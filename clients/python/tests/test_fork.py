@@ -4,6 +4,8 @@ import asyncio
 import gc
 import multiprocessing
 import os
+import subprocess
+import sys
 import time
 from collections.abc import Callable
 from functools import partial
@@ -12,6 +14,7 @@ from typing import Any
 from uuid import uuid4
 
 import pytest
+from conftest import ScriptedNode
 
 import lately
 import lately.aio
@@ -86,3 +89,11 @@ def test_a_handshake_outlives_the_call_that_began_it(settings: dict[str, Any]) -
     slow: dict[str, Any] = {"addrs": os.environ["LATELY_SLOW_ADDR"].split(","), "timeout": 0.5}
     with lately.Client(**settings | slow) as client:
         run_in_children(work)
+
+
+def test_a_child_under_gevent_sends_nothing_of_its_parents_call(scripted: Callable[..., ScriptedNode]) -> None:
+    checked = {"incomplete": {}, "schema_version": 1, "at": "2027-01-05T10:00:00Z"}
+    node = scripted(*[(200, checked | {"values": {"n": n}}) for n in (1, 2, 3)])
+    program = Path(__file__).with_name("fork_while_dialing.py")
+    output = subprocess.check_output([sys.executable, program, node.addr], text=True, timeout=60)
+    assert (output.split(), len(node.requests)) == (["1", "2"], 2)

@@ -30,6 +30,20 @@ def test_a_bad_node_is_passed_over_and_then_avoided(connect: Connect, scripted: 
     assert len(good.callers) == 1
 
 
+def test_a_partial_check_goes_past_a_stale_node(connect: Connect, scripted: Scripted) -> None:
+    cut_off = scripted((200, ANSWERED[1] | {"values": {}, "errors": {"n": BUSY | {"code": "too_stale"}}}))
+    good = scripted(ANSWERED)
+    client = connect([cut_off.addr, good.addr], timeout=30)
+    assert [client.check("pay", EVENT, save="no", partial=True).values for _ in range(6)] == [{"n": 1}] * 6
+    assert len(cut_off.requests) == 1
+
+
+def test_a_stale_nodes_part_is_kept_if_the_next_try_fails(connect: Connect, scripted: Scripted) -> None:
+    node = scripted((200, ANSWERED[1] | {"errors": {"m": BUSY | {"code": "too_stale"}}}), (400, {"error": EARLY}))
+    checked = connect([node.addr, node.addr], timeout=30).check("pay", EVENT, save="no", partial=True)
+    assert (checked.values, list(checked.errors), len(node.requests)) == ({"n": 1}, ["m"], 2)
+
+
 def test_later_calls_name_the_store_that_first_served(connect: Connect, scripted: Scripted) -> None:
     node = scripted((503, {"error": BUSY}), CHECKED)
     client = connect([node.addr], timeout=30)

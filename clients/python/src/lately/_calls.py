@@ -63,6 +63,7 @@ class Call(ABC, Generic[T]):
         self._headers = {"X-Request-ID": re.sub("[^ -~]", "?", request_id[:MAX_REQUEST_ID])} if request_id else {}
         self._results = [Result(str(event.get("id", "")), "unknown") for event in saved_events]
         self._error: Error | None = None
+        self._fallback: T | None = None
         self._tries = 0
         self._unattributed: set[int] = set()  # the events whose duplicate may be the work of another of the tries
 
@@ -109,11 +110,21 @@ class Call(ABC, Generic[T]):
         """Returns whether the last reply has all that was asked. A gateway answers a partial check with no cluster."""
         return self._error is None and all(result.ok for result in self._results)
 
+    def is_stale(self) -> bool:
+        """Returns whether the last reply lacks values because its node reached no fresh copy. Another node may."""
+        return False
+
+    def keep_as_fallback(self) -> None:
+        """Has the call return the last reply's value if its later tries fail."""
+        self._fallback = self._value()
+
     def outcome(self) -> T:
         """Returns the call's value, or raises its Error."""
         error = self._error or next((result.error for result in self._results if result.status == "rejected"), None)
         if error is None:
             return self._value()
+        if self._fallback is not None:
+            return self._fallback
         results = [r if r.ok or r.error else replace(r, error=error) for r in self._reported()]
         raise Error(error.code, error.message, error.retryable, results, error.entities)
 

@@ -41,6 +41,9 @@ class _Asking(Call[A]):
     def is_whole(self) -> bool:
         return super().is_whole() and not self._answers.errors
 
+    def is_stale(self) -> bool:
+        return self._error is None and _has_stale_value(self._answers)
+
     def _value(self) -> A:
         return self._answers
 
@@ -117,8 +120,15 @@ class Batch(Call[list[CheckResult]]):
     def is_whole(self) -> bool:  # a node answers an empty batch without its cluster
         return super().is_whole() and bool(self._checked) and not any(checked.errors for checked in self._checked)
 
+    def is_stale(self) -> bool:
+        return self._error is None and any(map(_has_stale_value, self._checked))
+
     def _value(self) -> list[CheckResult]:
         return self._checked
+
+
+def _has_stale_value(answers: Answers) -> bool:
+    return any(error.code == "too_stale" for error in answers.errors.values())
 
 
 def _plain_question(question: Question) -> Json:

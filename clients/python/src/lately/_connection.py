@@ -7,6 +7,7 @@ import time
 from ._calls import Reply, Request
 from ._http import ReplyReader, encode, header_lines
 from ._nodes import Node, Nodes, start_tls
+from ._process import claim, current_process
 
 
 class Connection:
@@ -15,12 +16,13 @@ class Connection:
         self._headers = header_lines({"Host": node.addr} | nodes.headers)
         self._replies = ReplyReader()
         self._addresses = node.addresses
-        self._socket = node.addresses.connect(node.addresses.look_up(), deadline)
+        process = current_process()
+        self._socket = claim(node.addresses.connect(node.addresses.look_up(), deadline), process)
         self._ip = self._socket.getpeername()[0]
         self._socket.settimeout(_seconds_until(deadline))
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if nodes.tls:
-            self._socket = start_tls(nodes.tls, self._socket, node.addresses.host)
+            self._socket = claim(start_tls(nodes.tls, self._socket, node.addresses.host), process)
         self.heard_at = time.monotonic()
         """When the other end last showed that the connection works."""
 

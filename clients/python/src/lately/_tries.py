@@ -126,6 +126,9 @@ class Tries(Generic[T]):
             self.over = self._call.replied(attempt.node.addr, attempt.request, outcome)
             if self._call.is_whole():
                 self._nodes.store.note_working(outcome.store, attempt.began)
+            elif self._call.is_stale() and (self._count < len(self._nodes.all) or self.in_flight):
+                self._call.keep_as_fallback()
+                self.over = False
         attempt.node.note(served=self.over and isinstance(outcome, Reply))
         if self.over:
             self._nodes.note_duration((now - attempt.began) / self._timeout)

@@ -27,6 +27,7 @@ abstract class Call<T> {
     /** Header lines that each try adds to those of its connection. */
     String headers = "";
     private int tries;
+    private T fallback;
     /** The events whose duplicate may be the work of another of the tries. */
     private final BitSet unattributed = new BitSet();
 
@@ -89,6 +90,16 @@ abstract class Call<T> {
         return failure == null && results.stream().allMatch(Result::ok);
     }
 
+    /** Returns whether the last reply lacks values because its node reached no fresh copy. Another node may. */
+    boolean isStale() {
+        return false;
+    }
+
+    /** Has the call return the last reply's value if its later tries fail. */
+    void keepAsFallback() {
+        fallback = value();
+    }
+
     T outcome() {
         Failure cause = failure != null
                 ? failure
@@ -99,6 +110,9 @@ abstract class Call<T> {
                         .orElse(null);
         if (cause == null) {
             return value();
+        }
+        if (fallback != null) {
+            return fallback;
         }
         results.replaceAll(r -> r.ok() || r.failure() != null ? r : unknown(r.id(), cause));
         throw new LatelyException(cause, reported());

@@ -51,6 +51,11 @@ final class Checks {
         }
 
         @Override
+        boolean isStale() {
+            return failure == null && hasStaleValue(answers);
+        }
+
+        @Override
         T value() {
             return answers;
         }
@@ -159,8 +164,17 @@ final class Checks {
         }
 
         @Override
+        boolean isStale() {
+            return failure == null && checked.stream().anyMatch(Checks::hasStaleValue);
+        }
+
+        @Override
         List<CheckResult> value() {
             return checked;
         }
+    }
+
+    private static boolean hasStaleValue(Answers answers) {
+        return answers.failures().values().stream().anyMatch(failure -> failure.code().equals("too_stale"));
     }
 }

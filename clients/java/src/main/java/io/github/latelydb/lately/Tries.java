@@ -155,14 +155,19 @@ final class Tries {
         } else {
             call.lost(attempt.node.addr, (Try.Lost) attempt.outcome);
         }
-        attempt.node.note(call.isOver() && attempt.outcome instanceof Try.Reply);
+        boolean over = call.isOver();
+        if (!call.isWhole() && call.isStale() && (count < nodes.size() || !inFlight.isEmpty())) {
+            call.keepAsFallback();
+            over = false;
+        }
+        attempt.node.note(over && attempt.outcome instanceof Try.Reply);
         long now = System.nanoTime();
-        if (call.isOver()) {
+        if (over) {
             nodes.noteDuration((double) (now - attempt.began) / timeout);
         } else {
             nextAt = now + pause(overloaded);
         }
-        return call.isOver();
+        return over;
     }
 
     private long pause(boolean overloaded) {

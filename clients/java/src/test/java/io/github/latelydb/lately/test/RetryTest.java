@@ -54,6 +54,20 @@ class RetryTest {
     }
 
     @Test
+    void aPartialCheckGoesPastAStaleNode() throws IOException {
+        String whole = ANSWERED + result("e1", "saved") + "}";
+        String stale = BUSY.replace("'error'", "'n'").replace("unavailable", "too_stale");
+        String part = whole.replace("{'n': 1}", "{}, 'errors': {" + stale + "}");
+        try (var cutOff = new ScriptedNode(part); var good = new ScriptedNode(whole)) {
+            var client = LatelyClient.builder(cutOff.addr(), good.addr()).timeout(Duration.ofSeconds(30)).build();
+            for (int i = 0; i < 6; i++) {
+                client.check("pay", event("e1"), CheckOption.PARTIAL);
+            }
+            assertEquals(List.of(1, 6), List.of(cutOff.requests.size(), good.requests.size()));
+        }
+    }
+
+    @Test
     void laterCallsNameTheStoreThatFirstServed() throws IOException {
         try (var node = new ScriptedNode("503 {" + BUSY + "}", ANSWERED + result("e1", "saved") + "}")) {
             LatelyClient client = retryingClient(node);
