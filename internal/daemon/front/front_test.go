@@ -31,7 +31,8 @@ func echo(w http.ResponseWriter, r *http.Request, body []byte) {
 
 func newHTTPServer() *http.Server {
 	return &http.Server{
-		ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0), ConnState: func(net.Conn, http.ConnState) {},
+		ReadHeaderTimeout: time.Minute, ReadTimeout: time.Minute, IdleTimeout: time.Minute,
+		ErrorLog: log.New(io.Discard, "", 0), ConnState: func(net.Conn, http.ConnState) {},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
 			echo(w, r, body)
@@ -194,9 +195,12 @@ func TestStoppingFinishesACheckAndClosesIdleConnections(t *testing.T) {
 func TestASilentOrStalledCallerLosesItsConnection(t *testing.T) {
 	for name, sent := range map[string]string{"nothing": "", "half a head": plain + plain[:20], "half a body": plain + plain[:len(plain)-1], "idle": plain} {
 		behind := newHTTPServer()
-		if name == "idle" {
+		switch name {
+		case "idle":
 			behind.IdleTimeout = 20 * time.Millisecond
-		} else {
+		case "half a body":
+			behind.ReadTimeout, behind.IdleTimeout = 20*time.Millisecond, time.Hour
+		default:
 			behind.ReadHeaderTimeout, behind.IdleTimeout = 20*time.Millisecond, time.Hour
 		}
 		addr, _ := serve(t, behind, func(c *Call) { echo(c, c.Request, c.Body) })

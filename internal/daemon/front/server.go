@@ -24,7 +24,7 @@ const bufferBytes = 4096
 
 // Server serves HTTP/1.1. Set its exported fields, and call Serve once.
 type Server struct {
-	// HTTP serves all other requests. The front keeps its ReadHeaderTimeout and IdleTimeout, and uses its ErrorLog. Its ConnState
+	// HTTP serves all other requests. The front keeps its ReadHeaderTimeout, ReadTimeout and IdleTimeout, and uses its ErrorLog. Its ConnState
 	// sees only StateNew and StateClosed.
 	HTTP *http.Server
 	// WriteTimeout is how long a caller may take for the reply to a Call.
@@ -99,6 +99,8 @@ type conn struct {
 	idle atomic.Bool
 	// deadlinesAt is when the deadlines for idleness and for replies were set, or zero if others have replaced them.
 	deadlinesAt time.Time
+	// readTimeout is the one that peek last set in their place.
+	readTimeout time.Duration
 	last        head
 	call        Call
 }
@@ -163,11 +165,11 @@ func (c *conn) awaitRequest() bool {
 	return c.idle.CompareAndSwap(true, false) && err == nil
 }
 
-// peek returns all that is buffered, once that is at least so many bytes.
-func (c *conn) peek(bytes int) ([]byte, error) {
-	if bytes > c.in.Buffered() && !c.deadlinesAt.IsZero() {
-		c.deadlinesAt = time.Time{}
-		_ = c.SetReadDeadline(time.Now().Add(c.server.HTTP.ReadHeaderTimeout)) // as in run
+// peek returns all that is buffered, once that is at least so many bytes. A timeout runs from the first wait that has it.
+func (c *conn) peek(bytes int, timeout time.Duration) ([]byte, error) {
+	if bytes > c.in.Buffered() && (!c.deadlinesAt.IsZero() || timeout != c.readTimeout) {
+		c.deadlinesAt, c.readTimeout = time.Time{}, timeout
+		_ = c.SetReadDeadline(time.Now().Add(timeout)) // as in run
 	}
 	if _, err := c.in.Peek(bytes); err != nil {
 		return nil, err
@@ -177,11 +179,11 @@ func (c *conn) peek(bytes int) ([]byte, error) {
 
 // serveRequest reports whether the connection may carry another.
 func (c *conn) serveRequest() bool {
-	text, err := c.peek(1)
+	text, err := c.peek(1, c.server.HTTP.ReadHeaderTimeout)
 	request, headBytes := c.last.match(text)
 	if request == nil {
 		for headBytes = headLength(text); err == nil && headBytes == 0 && len(text) < bufferBytes; headBytes = headLength(text) {
-			text, err = c.peek(len(text) + 1)
+			text, err = c.peek(len(text)+1, c.server.HTTP.ReadHeaderTimeout)
 		}
 		if err != nil {
 			return false
@@ -199,7 +201,7 @@ func (c *conn) serveRequest() bool {
 	if size > bufferBytes {
 		return c.lend(size)
 	}
-	if text, err = c.peek(int(size)); err != nil {
+	if text, err = c.peek(int(size), c.server.HTTP.ReadTimeout); err != nil {
 		return false
 	}
 	err = c.call.run(c, request, text[headBytes:size])

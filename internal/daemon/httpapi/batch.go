@@ -13,7 +13,7 @@ func (x *exchange) batch() *api.Error {
 		return err
 	}
 	if check := x.client.Schema().Check(request.Name); check != nil {
-		if err := x.hold(len(request.Events)*len(check.Values)*int(unsafe.Sizeof(api.Answer{})), false); err != nil {
+		if err := x.holdDecoded(len(request.Events)*len(check.Values)*int(unsafe.Sizeof(api.Answer{})), false); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,12 @@ package httpapi_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 func TestABatchGivesEachKeyItsValuesAndSavesNothing(t *testing.T) {
@@ -35,4 +40,14 @@ func TestABatchGivesEachKeyItsValuesAndSavesNothing(t *testing.T) {
 		"results.1.doubts.tries", "-", "results.1.errors.total.code", "overflow").says("results.1.doubts.shops", "max_members")
 	c.post("/v1/check", object{"questions": []object{inHour("card", "1", "tries"), inHour("card", "1", "shops")}}).
 		is(200, "trusted", "false", "doubts.0", "-").says("doubts.1", "max_members")
+}
+
+func TestTheLargestBatchFitsTheSmallestBudget(t *testing.T) {
+	text := triesSchema + "checks:\n  wide:\n"
+	for i := range api.MaxQuestions {
+		text += fmt.Sprintf("    v%d: {ask: card.tries, window: %ds}\n", i, i+1)
+	}
+	cluster := devtest.Start(t, dev.Options{Nodes: 1, Schema: []byte(text), NodeArgs: func(int) []string { return []string{"--memory", "512MiB"} }})
+	batch := object{"check": "wide", "events": slices.Repeat([]object{{"card": "c"}}, 1000), "timeout_ms": 60_000}
+	callerAt(t, cluster.Addrs()[0]).post("/v1/batch", batch).is(200, "results.999.values.v0", "0")
 }

@@ -63,11 +63,14 @@ func (x *exchange) hold(bytes int, urgent bool) *api.Error {
 	return nil
 }
 
-// holdDecoded charges for decoding a whole body. The costliest legal request takes more than a small
+// holdDecoded charges for decoding a whole body, or for a batch's answers. The costliest legal request takes more than a small
 // budget has, so requests that would take much of the budget go outside it, one at a time.
 func (x *exchange) holdDecoded(bytes int, urgent bool) *api.Error {
 	if !x.h.isOversized(int64(bytes)) {
 		return x.hold(bytes, urgent)
+	}
+	if x.oversized {
+		return nil
 	}
 	x.oversized = x.h.oversized.CompareAndSwap(false, true)
 	if !x.oversized {

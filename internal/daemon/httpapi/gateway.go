@@ -41,10 +41,12 @@ type Gateway struct {
 	mu            sync.Mutex
 	home          home.Home
 	byToken       map[string]*tokenClient
+	retired       map[*tokenClient]bool // those that their last user will close
 	dials         int
 	lastMap       *shardmap.Map // of the last client to be retired
 	retiredCounts clientCounts
-	closing       sync.WaitGroup // of retired clients, and of goWith
+	closing       sync.WaitGroup // of retired clients
+	saving        sync.WaitGroup // of goWith
 
 	probing  sync.Mutex
 	probedAt time.Time
@@ -67,7 +69,6 @@ type tokenClient struct {
 
 	users    int
 	lastUsed time.Time
-	retired  bool // its last user closes it
 }
 
 // NewGateway returns a gateway that connects when it gets its first request, with config and the caller's token. It
@@ -75,16 +76,23 @@ type tokenClient struct {
 func NewGateway(config transport.Config, options Options, connections *Connections, log *slog.Logger) *Gateway {
 	g := &Gateway{
 		config: config, nodes: admin.NewClient(config.Addrs, "", config.TLS), connections: connections, log: log,
-		byToken: map[string]*tokenClient{},
+		byToken: map[string]*tokenClient{}, retired: map[*tokenClient]bool{},
 	}
 	options.Log = log
 	g.Handler = newHandler(g, options)
 	return g
 }
 
-// Close closes the clients. Call it once the HTTP server has stopped.
+// Close closes the clients, even those that a request still uses, so that each saves or gives up its pending events. Call it
+// once the HTTP server has stopped.
 func (g *Gateway) Close() {
 	g.retireIf(func(*tokenClient) bool { return true })
+	g.saving.Wait()
+	g.mu.Lock()
+	for c := range g.retired {
+		g.closeRetired(c)
+	}
+	g.mu.Unlock()
 	g.closing.Wait()
 	g.nodes.Close()
 }
@@ -213,11 +221,15 @@ func (g *Gateway) giveBack(c *tokenClient) {
 	g.closeIfDone(c)
 }
 
-// closeIfDone doesn't wait, since the client may still be saving the events of checks that it has answered.
 func (g *Gateway) closeIfDone(c *tokenClient) {
-	if !c.retired || c.users > 0 {
-		return
+	if c.users == 0 && g.retired[c] {
+		g.closeRetired(c)
 	}
+}
+
+// closeRetired doesn't wait, since the client may still be saving the events of checks that it has answered.
+func (g *Gateway) closeRetired(c *tokenClient) {
+	delete(g.retired, c)
 	g.closing.Go(func() {
 		if err := c.client.Close(); err != nil {
 			g.log.Warn("closing a client", "error", err)
@@ -304,7 +316,7 @@ func (g *Gateway) retire(c *tokenClient) {
 	delete(g.byToken, c.token)
 	g.retiredCounts = g.retiredCounts.plus(c.client)
 	g.lastMap = c.client.Map()
-	c.retired = true
+	g.retired[c] = true
 	g.closeIfDone(c)
 }
 

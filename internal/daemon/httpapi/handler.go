@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
@@ -60,6 +61,8 @@ type clientSource interface {
 	confirmRights(*http.Request, wire.Rights) *api.Error
 	// forget drops a client whose token the nodes have refused, so that the token is judged afresh before its next call.
 	forget(*transport.Client)
+	// latestMap returns nil if no client has had one.
+	latestMap() *shardmap.Map
 	counts() clientCounts
 }
 
@@ -73,6 +76,8 @@ func (c oneClient) borrow(*http.Request) (*transport.Client, wire.Rights, func()
 func (oneClient) confirmRights(*http.Request, wire.Rights) *api.Error { return nil }
 
 func (oneClient) forget(*transport.Client) {}
+
+func (c oneClient) latestMap() *shardmap.Map { return c.client.Map() }
 
 func (c oneClient) counts() clientCounts { return clientCounts{}.plus(c.client) }
 
@@ -159,7 +164,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		x.out.Failure(x.failure, nil)
 		x.finish()
 	} else if err := x.serve(e); err != nil {
-		x.fail(err)
+		x.fail(x.preferOtherCluster(err))
 	}
 	took := time.Since(x.start)
 	h.metrics.request(path, x.status, took)

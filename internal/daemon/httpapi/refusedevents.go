@@ -75,11 +75,11 @@ func (g *Gateway) maySave(c *tokenClient, r *http.Request) bool {
 func (g *Gateway) goWith(c *tokenClient, run func()) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if c.retired {
+	if g.byToken[c.token] != c {
 		return false
 	}
 	c.users++
-	g.closing.Go(func() {
+	g.saving.Go(func() {
 		defer g.giveBack(c)
 		run()
 	})

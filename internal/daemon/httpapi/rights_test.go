@@ -76,3 +76,13 @@ func TestAGatewayRefusesARevokedTokenWithoutWaitingOutAFrozenNode(t *testing.T) 
 		return got
 	}, "error.code", "unauthenticated")
 }
+
+// A caller takes 401 as final, but goes on to its other addresses after 503.
+func TestAnotherClustersCallerIsToldThatBeforeItsTokenIsRefused(t *testing.T) {
+	_, gateway, certs := startWithTokens(t, 1)
+	own := gateway.with("Authorization", "Bearer "+firstToken(t, certs, "read"))
+	own.eventually(func() reply { return own.ask(attempts("c")) }, "answers.0.value", "0")
+	stranger := gateway.with("Authorization", "Bearer of-another-cluster")
+	stranger.ask(attempts("c")).is(401)
+	stranger.with("Lately-Store", "01.02").ask(attempts("c")).is(503).says("error.message", "another cluster")
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/transport"
@@ -46,6 +47,21 @@ func (x *exchange) checkStore(client *transport.Client) *api.Error {
 	return name.admit(x.r, client)
 }
 
+var errOtherCluster = api.Errorf(api.CodeUnavailable, "this is another cluster than the one that the caller has used; to use this one, restart the caller")
+
+// preferOtherCluster replaces the refusal of a token that was meant for another cluster. The caller would take that refusal as
+// final, and not try its other addresses.
+func (x *exchange) preferOtherCluster(err *api.Error) *api.Error {
+	meant := x.r.Header.Get(headerStore)
+	if meant == "" || !err.DeniesToken() {
+		return err
+	}
+	if m := x.h.clients.latestMap(); m != nil && !strings.HasPrefix(meant, x.h.storeOf(m).cluster) {
+		return errOtherCluster
+	}
+	return err
+}
+
 func (h *Handler) storeOf(m *shardmap.Map) *storeName {
 	name := h.store.Load()
 	if name == nil || name.of != m {
@@ -64,7 +80,7 @@ func (name *storeName) admit(r *http.Request, client *transport.Client) *api.Err
 	var seenFences int
 	var lineage uint64
 	if _, err := fmt.Sscanf(meant, cluster+recoveredFormat, &seenFences, &lineage); err != nil {
-		return api.Errorf(api.CodeUnavailable, "this is another cluster than the one that the caller has used; to use this one, restart the caller")
+		return errOtherCluster
 	}
 	if seenFences <= m.Fences() && (lineage == 0 || slices.ContainsFunc(m.Forks, func(f shardmap.Fork) bool { return f.ID == lineage })) {
 		return nil
