@@ -254,11 +254,14 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A first sighting rests on an event that a repair has removed](bugs/a-first-sighting-rests-on-a-removed-event.md)
 - [A fleet's client fails for half a minute once its datagrams are dropped](bugs/blocked-datagrams-stop-a-fleets-client.md)
 - [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
+- [A fork under gevent gives the parent another card's answer](bugs/a-fork-under-gevent-swaps-answers.md)
 - [A full catalog refuses repairs](bugs/a-full-catalog-refuses-repairs.md)
 - [A gateway behind a port mapping is ready, and fails every check](bugs/a-gateway-is-ready-behind-a-port-mapping.md)
+- [A gateway drops a small check whose body comes after 10 seconds](bugs/a-gateway-drops-a-slow-body.md)
 - [A gateway misjudges a check that its token may not make](bugs/gateway-misjudges-rights.md)
 - [A gateway serves its metrics to a revoked token](bugs/a-gateway-serves-metrics-to-a-revoked-token.md)
 - [A gateway takes 10 seconds to refuse a revoked token beside a frozen node](bugs/a-revoked-token-waits-for-a-frozen-node.md)
+- [A gateway that stops beside an unfinished request drops its pending events unlogged](bugs/a-stopped-gateway-drops-events-unlogged.md)
 - [A gateway went over to any other cluster at one of its addresses](bugs/gateway-joins-another-cluster.md)
 - [A gateway whose first nodes were replaced left its cluster for a test of its backup](bugs/gateway-leaves-a-live-cluster-for-a-test-of-its-backup.md)
 - [A gevent worker freezes at its first call](bugs/a-gevent-worker-freezes.md)
@@ -293,6 +296,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A node that dies takes the attempts that only it had counted along](bugs/a-node-takes-its-unknown-attempts-along.md)
 - [A node that is cut off answers HTTP checks with no flag](bugs/a-cut-off-node-answers-unflagged.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
+- [A partial check stops at a node that is cut off](bugs/a-partial-check-stops-at-a-cut-off-node.md)
 - [A partial check that times out between two schemas says pending](bugs/a-check-between-schemas-says-pending.md)
 - [A passing read error made a node delete its copies](bugs/a-read-error-deletes-a-copy.md)
 - [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
@@ -446,6 +450,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An event that only an excluding question brought ends with no mark](bugs/an-excluded-event-ends-unmarked.md)
 - [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
 - [An idle consumer counts as traffic](bugs/an-idle-consumer-counts-as-traffic.md)
+- [An idle node refuses a legal batch every time](bugs/a-legal-batch-is-always-overloaded.md)
 - [An import drops a longer key's event within a repeat's reach, without a flag](bugs/an-import-drops-a-longer-keys-event-within-the-reach.md)
 - [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
@@ -458,6 +463,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An update counts if its `__op` header comes with a schema](bugs/a-header-with-its-schema-hides-an-update.md)
 - [An update of a row counts again, or its change is dropped](bugs/an-update-counts-again-or-is-dropped.md)
 - [An update that lacks a part of its ID is skipped with no flag](bugs/an-update-that-lacks-a-part-of-its-id-is-skipped.md)
+- [Another cluster at one address fails calls with 401](bugs/another-cluster-answers-401.md)
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
 - [Answers stayed unsent when two clients' datagrams were mixed](bugs/interleaved-datagrams-strand-answers.md)
 - [Beside a crash, the resend of a check's event with a long string was `rejected` without `may_count`, and counted](bugs/a-resend-overtakes-a-checks-event.md)

@@ -85,7 +85,7 @@ At the return one core was 94% busy for 2 s, while the others had at most 70. Th
 
 ## A cold start
 
-A new client asked one more node for the map every 100 ms, and each try is a TLS handshake. With a patch that is in the product since 2accc71d, it waits 400 ms once two nodes have accepted a connection and not answered, and 900 ms after three. Machines that don't accept are passed as fast as before.
+A new client asked one more node for the map every 100 ms, and each try is a TLS handshake. With [a patch](../experiments/backing-off.patch) that is not in the product, it waits 400 ms once two nodes have accepted a connection and not answered, and 900 ms after three. Machines that don't accept are passed as fast as before.
 
 With 960 clients and 15 nodes on four cores, a cold start took 14,000 dials, and every check of its 6 s failed. With the patch it took 3,900, and none failed after 2 s (one run each).
 The later runs here also had the changes that were dropped. One of 96 nodes at 50,000 checks a second was normal after 5 s, with 1,900 dials. 5,060 checks came too late, and 1,686 events were refused as overloaded.
@@ -106,3 +106,9 @@ A shard in the middle of a move had no stand-in, since two copies are no majorit
 The model holds for a move (0.7 million states), and among four voters with a crash, a delay (1.2) and a lost disk (6.2). Only one of its copies gathers replies, since with all four the lost disk passed 10 GB unfinished.
 
 Such a shard still gets no pledge, since the primary could remove the one copy that had pledged. So its checks wait through the election itself.
+
+## The back-off of handshakes, tried and withdrawn
+
+That patch's part for a cold start was put into the code by itself: a caller waited 400 and then 900 ms before it asked a further node, while earlier ones had accepted its connection and stayed silent.
+An independent tester then paused the first four of a new gateway's addresses, as a stalled machine would. The fifth was due after 2.3 s, which is past a dial's 2 s, and each dial began again at the first. So the gateway never connected, where it had taken 0.9 s.
+The change was taken out. A back-off has to leave time for the remaining addresses, or to begin at a random one.

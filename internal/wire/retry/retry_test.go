@@ -3,9 +3,7 @@ package retry_test
 import (
 	"context"
 	"errors"
-	"net/http/httptrace"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,24 +72,6 @@ func TestAnyOfGoesRoundSilentAndFailingNodes(t *testing.T) {
 			t.Errorf("of three refusals, got %v", err)
 		}
 	})
-}
-
-func TestAnyOfStartsFewHandshakesWithNodesThatAreAllSlow(t *testing.T) {
-	for accepts, want := range map[bool]int64{true: 4, false: 20} {
-		synctest.Test(t, func(t *testing.T) {
-			var asked atomic.Int64
-			go retry.AnyOf(t.Context(), make([]string, 96), func(ctx context.Context, _ string) (string, error) { //nolint:errcheck // the test ends it
-				if asked.Add(1); accepts {
-					httptrace.ContextClientTrace(ctx).TLSHandshakeStart()
-				}
-				<-ctx.Done()
-				return "", ctx.Err()
-			})
-			if time.Sleep(1950 * time.Millisecond); asked.Load() != want {
-				t.Errorf("nodes accept: %t; %d were asked in 2 s, want %d", accepts, asked.Load(), want)
-			}
-		})
-	}
 }
 
 func TestAPolicySetsThePausesAndTheEnd(t *testing.T) {
