@@ -283,6 +283,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
 - [A long string in a float field panics](bugs/a-long-string-in-a-float-field-panics.md)
 - [A map in a Protobuf schema stops the stream, or selects the wrong message](bugs/a-protobuf-map-hides-its-message.md)
+- [A mirror counts a duplicate again if its time is later than the first try's](bugs/a-mirror-counts-a-duplicate-again.md)
 - [A name's dead address fails every call](bugs/a-names-dead-address-fails-every-call.md)
 - [A nested name rejects an event that doesn't need that field](bugs/a-namesake-rejects-an-event-that-needs-no-such-field.md)
 - [A new Avro stream passes the check of spellings if its first record has no date](bugs/a-first-null-date-passes-the-spelling-check.md)
@@ -483,6 +484,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Each derived field copies a long string, four times for each check](bugs/long-string-multiplies-in-derived-fields.md)
 - [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
 - [Escapes stay in keys](bugs/escapes-stay-in-keys.md)
+- [Events merge because microseconds are cut from their IDs](bugs/microseconds-are-cut-from-an-id.md)
 - [Events overtake every proposal of a large erasure](bugs/events-overtake-every-proposal-of-a-large-erasure.md)
 - [Events that are given up are not always marked](bugs/counted-events-vanish-with-their-sender.md)
 - [Events that are shaped like change records, and have only `ts_ms`, are refused with no cure](bugs/events-shaped-like-changes-have-no-time.md)

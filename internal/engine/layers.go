@@ -108,15 +108,16 @@ type onceState struct {
 	changedAt int64           // the time up to which the last change of the schema left objects to be filled
 	ids       recentIDs
 
-	idHeap      *dedup.Heap
-	streams     streams
-	tallies     tallies
-	streamTimes streamTimes
-	lastChange  lastChange
-	revisions   revisions
-	revision    uint64 // see codec.Basis
-	lastUnique  uint64 // names the checked command that last raised revision
-	droppedUpTo int64  // the end of the ledgers that were dropped with their entity types
+	idHeap        *dedup.Heap
+	streams       streams
+	tallies       tallies
+	streamTimes   streamTimes
+	streamRepeats streamRepeats
+	lastChange    lastChange
+	revisions     revisions
+	revision      uint64 // see codec.Basis
+	lastUnique    uint64 // names the checked command that last raised revision
+	droppedUpTo   int64  // the end of the ledgers that were dropped with their entity types
 
 	// A repair removes events, and leaves their IDs. Those that stand before repairedIDs in the ID log therefore don't
 	// show that the shard has an event of the period repaired, which spans the repairs since the oldest of them.

@@ -45,6 +45,7 @@ func (st *onceState) moveStream(mirror *codec.Stream, replaces uint64) codec.Out
 	return st.openStream(mirror, replaces, func(first *codec.Stream) {
 		held := st.streamTimes[first.ID]
 		st.streamTimes.set(mirror.ID, streamTime{held.newest, max(first.Clock(), held.movedAt)})
+		st.streamRepeats.move(first.ID, mirror.ID)
 		mirror.Since = first.Since
 		s.repeats[i].upTo = max(s.repeats[i].upTo, st.stamp+maxEarliness)
 	})
@@ -58,6 +59,7 @@ func wasTakenBeforeMove(time, clock, movedAt int64, isForgotten bool) bool {
 
 func (st *onceState) dropRetiredTimes() {
 	maps.DeleteFunc(st.streamTimes, func(stream uint64, _ streamTime) bool { return !st.hasPartition(codec.PartitionRef{Stream: stream}) })
+	maps.DeleteFunc(st.streamRepeats, func(stream uint64, _ repeatTimes) bool { return !st.hasPartition(codec.PartitionRef{Stream: stream}) })
 }
 
 func (t *streamTimes) appendTo(dst []byte) []byte {

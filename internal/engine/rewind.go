@@ -44,7 +44,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	st.lastChange.recent = nil
 	st.ids.rewind(stamp)
 	st.streams.rewind(stamp)
-	st.streamTimes = nil // their times were wrong, and would pass over new events
+	st.streamTimes, st.streamRepeats = nil, nil // their times were wrong, and would pass over new events
 	st.reviewStreams()
 	if st.rules >= codec.RulesV5 {
 		st.raisedLimits.rewoundNewest = max(st.raisedLimits.rewoundNewest, st.newest)

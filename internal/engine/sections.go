@@ -33,6 +33,7 @@ func (st *store) byTag() []section {
 		8:  &st.streamTimes,
 		9:  &st.missing.spans,
 		10: &st.impositions,
+		11: &st.streamRepeats,
 	}
 }
 

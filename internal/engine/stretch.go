@@ -12,14 +12,15 @@ import (
 // streamCommand takes a stream's command, stretch by stretch, as codec.Progress describes.
 type streamCommand struct {
 	codec.Progress
-	partitions  []codec.Partition // the shard's own
-	repeatsUpTo int64             // the event time up to which Disjoint proves nothing
-	movedAt     int64             // as in streamTime
-	newest      int64             // event time, among the updates that the shard has taken
-	stretch     int               // the current one
-	left        int               // of its updates
-	update      int               // the next, of all
-	halted      bool              // one of its updates was rejected
+	partitions   []codec.Partition // the shard's own
+	repeatsUpTo  int64             // the event time up to which Disjoint proves nothing
+	movedAt      int64             // as in streamTime
+	newest       int64             // event time, among the updates that the shard has taken
+	newestRepeat int64             // among those whose IDs it had
+	stretch      int               // the current one
+	left         int               // of its updates
+	update       int               // the next, of all
+	halted       bool              // one of its updates was rejected
 }
 
 // open returns Saved if the command joins what the shard has.
@@ -41,7 +42,7 @@ func (c *streamCommand) open(st *store, progress []byte, updates int) codec.Outc
 	}) {
 		return codec.Overtaken
 	}
-	c.stretch = 0
+	c.stretch, c.newestRepeat = 0, 0
 	c.left = c.Stretches[0].Updates
 	c.update = 0
 	c.halted = false
@@ -62,6 +63,7 @@ func (c *streamCommand) finishStretches(st *store) {
 		c.stretch++
 		if c.stretch == len(c.Stretches) {
 			st.noteNewestOf(c.Stream, c.newest)
+			st.noteRepeat(c.Stream, c.newestRepeat)
 			st.reviewStreams()
 			st.recoverByStreams()
 			return
@@ -106,6 +108,7 @@ func (c *streamCommand) save(st *store, u *update, clock int64, s *keyindex.Slot
 		return st.recognise(u, codec.Overtaken)
 	case !st.admitStreamed(u, line):
 		outcome = st.recognise(u, codec.Duplicate)
+		c.newestRepeat = max(c.newestRepeat, u.time)
 	}
 	if u.time <= st.erasedUpTo {
 		if st.erasedOrExempt(u, outcome == codec.Saved) {
@@ -121,6 +124,9 @@ func (c *streamCommand) save(st *store, u *update, clock int64, s *keyindex.Slot
 			s = st.findAgain(u)
 		}
 		st.write(u, s, noteInFill)
+		if clock < c.movedAt {
+			st.doubtRepeat(c.Stream, u)
+		}
 	}
 	return outcome
 }

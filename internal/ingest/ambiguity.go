@@ -26,6 +26,7 @@ const (
 	unknownEarlierID ambiguityKind = iota // an update may have left its row's ID as it was; it is read as an event
 	changedValue                          // an update keeps its ID, and changes a value that objects use; it is skipped
 	implicitZero                          // Protobuf's 0 may be an unset key, member or ID; it is read as 0
+	cutFraction                           // a time in a key, a member or an ID may differ from another only past its millisecond; it is cut there
 	sendTime                              // the time is the record's timestamp, so it may be a resend; it is read as a new event
 	unreadableKey                         // it may be junk, or any entity's event; it is a dead letter
 )
@@ -39,6 +40,8 @@ func (p *plan) valueOf(a ambiguity) Value {
 		return Value{Name: ambiguousPrefix + "update of " + p.slots[a.slot].name}
 	case implicitZero:
 		return Value{Name: ambiguousPrefix + "zero in " + p.slots[a.slot].name}
+	case cutFraction:
+		return Value{Name: ambiguousPrefix + "fraction in " + p.slots[a.slot].verbatimName()}
 	case unreadableKey:
 		return Value{Name: ambiguousPrefix + "key"}
 	default:
@@ -55,6 +58,8 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 		return p.slots[a.slot].ignoresUpdates
 	case implicitZero:
 		return p.slots[a.slot].verbatim && !p.slots[a.slot].zeroIsNull
+	case cutFraction:
+		return p.slots[a.slot].verbatim || p.slots[a.slot].partConfirmed
 	case unreadableKey:
 		return p.UnreadableIsJunk
 	default:
@@ -66,7 +71,7 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 func (p *plan) confirmed() (values []Value) {
 	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}, {unreadableKey, noSlot}}
 	for slot := range p.markValue() {
-		all = append(all, ambiguity{changedValue, slot}, ambiguity{implicitZero, slot})
+		all = append(all, ambiguity{changedValue, slot}, ambiguity{implicitZero, slot}, ambiguity{cutFraction, slot})
 	}
 	for _, a := range all {
 		if p.isConfirmed(a) {
@@ -89,12 +94,21 @@ func (b *builder) raise(kind ambiguityKind, slot int, column string) {
 	}
 }
 
+// raiseCutFractions finds the times that have lost digits, among the current record's keys, members and ID.
+func (b *builder) raiseCutFractions() {
+	for slot := range b.markValue() {
+		if b.inputs[slot].isCut && b.slots[slot].isCompared && !b.slots[slot].isTime {
+			b.raise(cutFraction, slot, "")
+		}
+	}
+}
+
 // explain names both readings, and the setting for each.
 func (p *plan) explain(a raisedAmbiguity) string {
 	switch {
 	case a.kind == unknownEarlierID && a.column != "":
 		return fmt.Sprintf("an update changes no part of its ID in the row, and the record doesn't say what %s was before, so the event may count twice. "+
-			"If that column is the same in all of a row's changes, as a tenant is, give --constant %[1]s. If every update is an event, give --absent %s", argument(a.column), earlierRow)
+			"If that column is the same in all of a row's changes, as a tenant is, give --uncompared %[1]s. If every update is an event, give --absent %s", argument(a.column), earlierRow)
 	case a.kind == unknownEarlierID:
 		return "an update doesn't have the row before it, so it may repeat an event that counts already. Have the connector send that row, as with REPLICA IDENTITY FULL in PostgreSQL. " +
 			"If every update is an event, put its place in the log into the ID, as --id-from after.id,source.lsn, or give --absent " + earlierRow + " if each one changes the ID already"
@@ -103,6 +117,9 @@ func (p *plan) explain(a raisedAmbiguity) string {
 			"If only the first value counts, give --ignore %s", p.slots[a.slot].name, argument(a.column), argument(earlierColumn(a.column)))
 	case a.kind == unreadableKey:
 		return "a dead letter has no readable key, so any entity may lack its event. Look at it in the dead-letter topic. If such records are no events, give --unreadable-is-junk"
+	case a.kind == cutFraction:
+		return fmt.Sprintf("%s is a time that is read only to the millisecond, so values that differ in their microseconds would count as one. "+
+			"Have it written as text or as a plain number. If milliseconds tell its values apart, give --verbatim %[1]s", argument(p.slots[a.slot].verbatimName()))
 	case a.kind == implicitZero:
 		return fmt.Sprintf("%s is 0, which Protobuf also gives for an unset field, so all events without one would share it. "+
 			"If 0 means none, give --zero-is-null %s. If it is a value, give --verbatim %[2]s", argument(a.column), p.slots[a.slot].name)

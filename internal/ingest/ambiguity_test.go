@@ -58,7 +58,7 @@ func TestAnAmbiguousRecordIsRefusedOrFlaggedUntilTheMappingSettlesIt(t *testing.
 		{update(`null`), updates, both, "--absent __before", true},
 		{update(`{PAYMENT,"amount":1}`), updates, "ambiguous update of amount:spend, ambiguous update of amount:actions", "--ignore before.amount", false},
 		{update(`{ROW,"type":"payment","status":"void","amount":2}`), updates, "ambiguous update of status:spend", "--ignore before.status", false},
-		{update(`{PAYMENT,"amount":2}`), updates + "--id-from source.region,after.id", both, "--constant source.region", false},
+		{update(`{PAYMENT,"amount":2}`), updates + "--id-from source.region,after.id", both, "--uncompared source.region", false},
 		{update(`{PAYMENT,"amount":2}`), updates + "--id-from source.table,after.id", "", "", false},
 		{
 			`{"database":"d","table":"t","type":"update","data":{PAYMENT,"amount":2},"old":{"status":"new"}}`,
@@ -94,6 +94,7 @@ func TestNothingElseStandsInForARenamedColumn(t *testing.T) {
 		{`{PAYMENT,"payment":{"amount":null},"topup":null}`, oneof, ""},
 		{`{PAYMENT,"payment":null,"topup":null}`, oneof, ""},
 		{`{PAYMENT,"amt":1}`, "--absent amount:type=topup", lacked},
+		{`{ROW,"type":"view","__deleted":false}`, "--changes insert", "__op:actions"},
 		{`{PAYMENT,"amt":1}`, "--absent amount:type=topup,amount:type=payment", ""},
 	} {
 		if v := judgeRecord(t, Record{JSON: []byte(expand(c.record))}, c.args); v.flagged != c.flagged {
@@ -247,5 +248,36 @@ func TestANumberThatTwoContextsMayMeanIsAmbiguous(t *testing.T) {
 				t.Errorf("%s: %s confirms %v", subjects, path, named.Confirmed())
 			}
 		}
+	}
+}
+
+func TestATimeThatLosesItsMicrosecondsInAnIDIsAmbiguous(t *testing.T) {
+	r := newFakeRegistry(t)
+	r.schemas = 1
+	r.SeedSchema("a-value", 1, 1, sr.Schema{Schema: `{"type":"record","name":"P","fields":[{"name":"card","type":"string"},{"name":"time","type":"long"},
+		{"name":"created","type":{"type":"long","logicalType":"local-timestamp-micros"}}]}`})
+	for _, c := range []struct {
+		micros      int64
+		args        string
+		isAmbiguous bool
+	}{{1000, "", false}, {1001, "", true}, {1001, "--verbatim created", false}} {
+		args := "--set type=view --absent note --id-from card,created " + c.args
+		v := judgeRecord(t, r.read(r.connect("", ""), "\x02c"+varint(1799100000000)+varint(c.micros)), args)
+		o := loadFor(t, parseSchema(t, []byte(lacksSchema)), parquetFile(t, struct {
+			Card    string `parquet:"card"`
+			Time    int64  `parquet:"time"`
+			Created int64  `parquet:"created,timestamp(microsecond)"`
+		}{"c", 1799100000000, c.micros}), flags(t, strings.Fields(args)...))
+		if (v.flagged != "") != c.isAmbiguous || (o.err != nil) != c.isAmbiguous || c.isAmbiguous && !strings.Contains(o.err.Error(), "--verbatim created") {
+			t.Errorf("%+v: got %+v, and as a file %v", c, v, o.err)
+		}
+	}
+}
+
+func TestTwoProtobufColumnsMayHaveOneJSONName(t *testing.T) {
+	r := newFakeRegistry(t)
+	r.addProtobuf("a-value", 1, proto3+`message M { string line_1 = 1; optional string line1 = 2; }`)
+	if got := string(r.read(r.connect("", ""), "\x00"+nested(1, "a")+nested(2, "b")).JSON); got != `{"line_1":"a","line1":"b"}` {
+		t.Errorf("got %s", got)
 	}
 }

@@ -186,6 +186,9 @@ func (r *avroReader) integer(logical string, n int64) {
 	default:
 		kind = ""
 	}
+	if (kind == "local-timestamp" || kind == "time") && at.Nanosecond()%int(time.Millisecond) != 0 {
+		r.mark(cutToMillis)
+	}
 	switch {
 	case logical == "date":
 		r.out.Str(midnightOf(n).Format(time.RFC3339))

@@ -351,8 +351,9 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 	if slices.ContainsFunc(b.timeSlots, func(slot int) bool { return columnOf(slot) == TimestampColumn }) {
 		b.raise(sendTime, noSlot, TimestampColumn)
 	}
-	// An insert that has only __deleted passes for an ordinary event.
-	b.isMarked = change != NoChange || slices.ContainsFunc(b.clues, func(c clue) bool { return c.key == "__deleted" && c.value != api.CompositeValue() })
+	// An insert that has only __deleted passes for an ordinary event. So does an update, so that is a mark only if both count alike.
+	b.isMarked = change != NoChange || b.counts(Insert) == b.counts(Update) &&
+		slices.ContainsFunc(b.clues, func(c clue) bool { return c.key == "__deleted" && c.value != api.CompositeValue() })
 	if b.isMarked {
 		b.effects.changes.mark()
 	}

@@ -55,7 +55,7 @@ func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []
 		return api.Event{}, err
 	}
 	d.restoreFloats(marks)
-	d.raiseZeros(marks)
+	d.raiseMarked(marks)
 	var event api.Event
 	err := d.json.build(&event, fields, d.values)
 	d.wasBuilt = d.json.doubt == nil
@@ -102,11 +102,16 @@ func (d *Decoder) restoreFloats(marks []mark) {
 	}
 }
 
-// raiseZeros finds the keys, members and IDs that may be unset. One of several parts of an ID tells events apart either way.
-func (d *Decoder) raiseZeros(marks []mark) {
+// raiseMarked finds the keys, members and IDs that may be unset, or that are cut. A zero in one of several parts of an ID tells
+// events apart either way.
+func (d *Decoder) raiseMarked(marks []mark) {
 	for _, m := range marks {
 		for i := range d.json.markValue() {
-			if s := &d.json.slots[i]; m.kind == unsetOrZero && s.isCompared && s.part == "" && !s.zeroIsNull && d.json.columnOf(i) == m.path {
+			switch s := &d.json.slots[i]; {
+			case !s.isCompared || d.json.columnOf(i) != m.path:
+			case m.kind == cutToMillis:
+				d.json.inputs[i].isCut = true
+			case m.kind == unsetOrZero && s.part == "" && !s.zeroIsNull:
 				d.json.raise(implicitZero, i, m.path)
 			}
 		}

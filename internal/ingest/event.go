@@ -18,6 +18,7 @@ type input struct {
 	// narrowBits is the precision of the float that a number was stored as, if that has fewer than 64 bits; else 0.
 	narrowBits uint8
 	quoted     bool // it is a CSV cell in quotes
+	isCut      bool // it is a time that had digits past its millisecond
 	unlikeAvro bool // a stream spells this value of a Parquet file differently; see spelling.go
 }
 
@@ -78,6 +79,7 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 		}
 	}
 	b.effects.anyRecord.mark()
+	b.raiseCutFractions()
 	var err error
 	event.ID, err = b.id()
 	note("id", false, err)

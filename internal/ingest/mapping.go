@@ -31,10 +31,10 @@ type Mapping struct {
 	// Changes are the kinds of change record that are events. The default is inserts alone.
 	Changes []string `yaml:"changes"`
 
-	IDFrom   []string `yaml:"id-from"`
-	MakeIDs  bool     `yaml:"make-ids"`
-	Parts    bool     `yaml:"parts"`
-	Constant []string `yaml:"constant"`
+	IDFrom     []string `yaml:"id-from"`
+	MakeIDs    bool     `yaml:"make-ids"`
+	Parts      bool     `yaml:"parts"`
+	Uncompared []string `yaml:"uncompared"`
 
 	TimeFrom   []string `yaml:"time-from"`
 	TimeFormat string   `yaml:"time-format"`
@@ -75,7 +75,7 @@ func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&m.Absent, "absent", nil, "records may rightly lack this `FIELD`, part of the ID, __op or __before; card_id:type=login excuses only logins")
 	flags.StringSliceVar(&m.Changes, "changes", nil, "the `KINDS` of change record that are events: insert (the default), update, delete, snapshot")
 	flags.StringSliceVar(&m.IDFrom, "id-from", nil, "join these `COLUMNS` to make the event's ID")
-	flags.StringSliceVar(&m.Constant, "constant", nil, "this `COLUMN` of the ID lies outside the row, and no update changes it")
+	flags.StringSliceVar(&m.Uncompared, "uncompared", nil, "this `COLUMN` of the ID tells events apart, but makes no update an event")
 	flags.BoolVar(&m.MakeIDs, "make-ids", false, "the file has no IDs: make them from each row's time and key")
 	flags.BoolVar(&m.Parts, "parts", false, "with --make-ids: the files are parts of one export, so equal rows in two of them are two events")
 	flags.StringSliceVar(&m.TimeFrom, "time-from", nil, "join these `COLUMNS` to make the time, as date,time,zone")
@@ -170,7 +170,7 @@ func (m Mapping) Merged() *Mapping {
 	m.Verbatim = slices.Concat(f.Verbatim, m.Verbatim)
 	m.Numeric = slices.Concat(f.Numeric, m.Numeric)
 	m.ZeroIsNull = slices.Concat(f.ZeroIsNull, m.ZeroIsNull)
-	m.Constant = slices.Concat(f.Constant, m.Constant)
+	m.Uncompared = slices.Concat(f.Uncompared, m.Uncompared)
 	m.Parts = m.Parts || f.Parts
 	m.QuotedText = m.QuotedText || f.QuotedText
 	if len(m.IDFrom) == 0 && !m.MakeIDs {

@@ -47,9 +47,7 @@ func converterFor(t parquet.Type) converter {
 	case *format.DateType:
 		return convertDates
 	case *format.TimeType:
-		return eachAsText(func(v parquet.Value) string {
-			return time.Time{}.Add(time.Duration(v.Int64()) * logical.Unit.Value.Duration()).Format("15:04:05.999")
-		})
+		return eachAsTimeOfDay(logical.Unit.Value.Duration())
 	case *format.DecimalType:
 		return each(func(v parquet.Value) api.Value { return api.NumberValue(decimalText(v, int(logical.Scale))) })
 	case *format.UUIDType:
@@ -111,6 +109,19 @@ func convertDates(dst []input, values []parquet.Value) {
 	}
 }
 
+// eachAsTimeOfDay cuts off the fraction of a millisecond.
+func eachAsTimeOfDay(unit time.Duration) converter {
+	convert := eachAsText(func(v parquet.Value) string {
+		return time.Time{}.Add(time.Duration(v.Int64()) * unit).Format("15:04:05.999")
+	})
+	return func(dst []input, values []parquet.Value) {
+		convert(dst, values)
+		for i := range values {
+			dst[i].isCut = time.Duration(values[i].Int64())*unit%time.Millisecond != 0
+		}
+	}
+}
+
 // eachAsTimestamp cuts off the fraction of a millisecond.
 func eachAsTimestamp(from origin, read func(parquet.Value) time.Time) converter {
 	return func(dst []input, values []parquet.Value) {
@@ -119,7 +130,7 @@ func eachAsTimestamp(from origin, read func(parquet.Value) time.Time) converter 
 			if !values[i].IsNull() {
 				at := read(values[i])
 				isCut := at.Nanosecond()%int(time.Millisecond) != 0
-				dst[i] = input{Value: api.IntValue(at.UnixMilli()), origin: from, unlikeAvro: isCut && from == utcTimestamp}
+				dst[i] = input{Value: api.IntValue(at.UnixMilli()), origin: from, isCut: isCut, unlikeAvro: isCut && from == utcTimestamp}
 			}
 		}
 	}

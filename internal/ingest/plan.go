@@ -152,9 +152,9 @@ func (p *plan) check() error {
 			}
 		}
 	}
-	for _, column := range p.Constant {
+	for _, column := range p.Uncompared {
 		if !slices.Contains(p.IDFrom, column) && p.Rename[column] != "id" {
-			return fmt.Errorf("--constant: %s is no part of the ID", api.Quote(column))
+			return fmt.Errorf("--uncompared: %s is no part of the ID", api.Quote(column))
 		}
 	}
 	for _, name := range p.Changes {

@@ -86,7 +86,7 @@ func (w *protobufWriter) message(m protoreflect.Message) {
 	default:
 		w.out.ObjStart()
 		for i := range fields.Len() {
-			w.member(string(fields.Get(i).Name()), func() {
+			w.member(columnName(fields.Get(i)), func() {
 				w.field(m, fields.Get(i))
 				if isUnsetOrZero(m, fields.Get(i)) {
 					w.mark(unsetOrZero)

@@ -93,7 +93,8 @@ func chooseImports(schema registeredSchema, all []registeredSchema) map[string]r
 }
 
 // parseLeniently returns nil unless a schema has what a registry takes and the compiler may refuse in text. That is a map's entry
-// as a message with the option map_entry, or a custom option, which Kafka Connect writes without its import.
+// as a message with the option map_entry, a custom option, which Kafka Connect writes without its import, or two
+// fields with one JSON name.
 func parseLeniently(name, text string) (_ *descriptorpb.FileDescriptorProto, declaresEntries bool) {
 	tree, err := parser.Parse(name, strings.NewReader(text), reporter.NewHandler(nil))
 	if err != nil {
@@ -105,10 +106,36 @@ func parseLeniently(name, text string) (_ *descriptorpb.FileDescriptorProto, dec
 	}
 	file := parsed.FileDescriptorProto()
 	declaresEntries = slices.ContainsFunc(file.GetMessageType(), declaresEntry)
-	if !dropCustomOptions(file.ProtoReflect()) && !declaresEntries {
+	hadOptions, hadNamesakes := dropCustomOptions(file.ProtoReflect()), separateNamesakes(file.GetMessageType())
+	if !hadOptions && !hadNamesakes && !declaresEntries {
 		return nil, false
 	}
 	return file, declaresEntries
+}
+
+// namesakeSuffix begins what separateNamesakes adds to a field's name.
+const namesakeSuffix = "_lately_namesake_"
+
+// separateNamesakes renames each field whose JSON name may be an earlier one's, as with line_1 and line1, and reports whether there
+// was any. columnName gives the field its name back.
+func separateNamesakes(messages []*descriptorpb.DescriptorProto) (renamed bool) {
+	for _, message := range messages {
+		seen := map[string]bool{}
+		for _, field := range message.GetField() {
+			name := fold(field.GetName())
+			if seen[name] && field.GetLabel() != descriptorpb.FieldDescriptorProto_LABEL_REPEATED { // a map's name must match its entry's
+				field.Name, field.JsonName, renamed = new(fmt.Sprint(field.GetName(), namesakeSuffix, field.GetNumber())), nil, true
+			}
+			seen[name] = true
+		}
+		renamed = separateNamesakes(message.GetNestedType()) || renamed
+	}
+	return renamed
+}
+
+func columnName(field protoreflect.FieldDescriptor) string {
+	name, _, _ := strings.Cut(string(field.Name()), namesakeSuffix)
+	return name
 }
 
 // dropCustomOptions reports whether a part of a parsed file had any. None changes a record's bytes.

@@ -57,6 +57,7 @@ const (
 	hexadecimal   markKind = iota // bytes, which a number field could mistake for decimal digits
 	roundedFloat                  // a float too large to tell neighbouring whole numbers apart, as a key must
 	unlikeParquet                 // see spelling.go
+	cutToMillis                   // a local timestamp or a time of day that had further digits
 	unsetOrZero                   // a number of Protobuf's that is 0, in a field that doesn't record whether it was set
 )
 

@@ -35,7 +35,7 @@ func (s *Sample) Add(record Record) bool {
 		return false
 	}
 	walker.schemaDoubts = record.doubts
-	s.decoder.raiseZeros(record.marks)
+	s.decoder.raiseMarked(record.marks)
 	err := walker.build(new(api.Event), nil, values)
 	if _, isKeyless := errors.AsType[KeylessError](err); err == nil || isKeyless {
 		walker.findLacks(values, walker.hasColumn)

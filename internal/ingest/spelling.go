@@ -27,6 +27,9 @@ func (s *slot) needsOneSpelling() bool {
 	return s.isCompared && s.kind == schema.String && !s.verbatim && !s.partConfirmed
 }
 
+// verbatimName is what --verbatim takes, to confirm the spelling of just this slot.
+func (s *slot) verbatimName() string { return cmp.Or(s.part, s.name) }
+
 // isUnlikeParquet reports whether Parquet spells some values of a type differently.
 func (t *avroType) isUnlikeParquet() bool {
 	return t.logical == "date" || t.logical == "timestamp-micros" || t.logical == "timestamp-nanos"
@@ -38,7 +41,7 @@ func errUnlikeAvro(s *slot, in *input) error {
 		avro = "as " + api.Quote(in.Text()+"T00:00:00Z")
 	}
 	return fmt.Errorf("is read as %s, and a stream spells the same value from Avro %s, so it could count as two. "+
-		"If a stream brings or has brought it as Avro, export the column as text in that spelling; if none has, give --verbatim %s", api.Quote(in.text()), avro, argument(cmp.Or(s.part, s.name)))
+		"If a stream brings or has brought it as Avro, export the column as text in that spelling; if none has, give --verbatim %s", api.Quote(in.text()), avro, argument(s.verbatimName()))
 }
 
 // Unconfirmed is a column of an Avro record that gives a key, a member or an ID in a spelling which isn't Parquet's.
@@ -58,7 +61,7 @@ func (d *Decoder) Unconfirmed(record Record) (columns []Unconfirmed) {
 	for _, m := range record.marks {
 		for i := range d.json.firstDropped {
 			if s := &d.json.slots[i]; m.kind == unlikeParquet && s.needsOneSpelling() && d.json.columnOf(i) == m.path {
-				columns = append(columns, Unconfirmed{m.path, cmp.Or(s.part, s.name)})
+				columns = append(columns, Unconfirmed{m.path, s.verbatimName()})
 			}
 		}
 	}

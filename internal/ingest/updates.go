@@ -119,9 +119,10 @@ func (b *builder) compareIDs(e envelope, headers Headers, columnOf func(slot int
 		column := columnOf(i)
 		lacksPart = lacksPart || column == "" && !slices.Contains(b.Absent, b.slots[i].part)
 		switch isListed, isChanged := b.compareWithEarlier(n, columnOf); {
+		case slices.Contains(b.Uncompared, column):
 		case IsWithin(column, KeyColumn) && headers.NewKey:
 			return idDiffers
-		case IsWithin(column, KeyColumn), isOutside(column) && (namesTable(column) || slices.Contains(b.Constant, column)):
+		case IsWithin(column, KeyColumn), isOutside(column) && namesTable(column):
 		case isOutside(column) && namesChange(column):
 			return idDiffers
 		case isOutside(column):

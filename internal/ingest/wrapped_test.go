@@ -82,7 +82,7 @@ func TestFilesWithoutAChangeRecordAreRefusedWithChanges(t *testing.T) {
 	loadFor(t, s, "{"+wrappedRow+"}", m).wantRefusal(t, "--changes had no effect", "leave the flag out")
 	loadFor(t, s, file, flags(t, "--absent", "amount")).want(t, eventOf("c", "TR"))
 	loadFor(t, s, file, flags(t, "--absent", "amount", "--changes", "insert,update,delete,snapshot")).want(t, eventOf("c", "TR"))
-	loadFor(t, s, `{"__deleted":false,`+wrappedRow+"}", m).want(t, eventOf("c", "TR"))
+	loadFor(t, s, `{"__deleted":false,`+wrappedRow+"}", m).wantRefusal(t, "no column for __op")
 
 	sample, err := NewSample(s, &m)
 	if err != nil {

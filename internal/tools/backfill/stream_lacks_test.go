@@ -227,3 +227,17 @@ func TestTheUpdateOfAnOldRowsUsedValueFlagsItsObjectUntilItIsIgnored(t *testing.
 	s.catchUp()
 	s.want("c1", "spend", day, 5)
 }
+
+func TestAValueThatReturnsIsAnEventIfTheIDHasAnUncomparedPlaceInTheLog(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.mapping = ingest.Mapping{
+		Flatten: []string{"after"}, Changes: []string{"update"}, IDFrom: []string{"after.id", "after.shop", "source.lsn"}, Uncompared: []string{"source.lsn"},
+	}
+	row := func(shop string) string { return jsonOf(payment{id: "p", time: s.now, card: "c1", shop: shop}) }
+	shops := []string{"a", "b", "a", "b", "b"}
+	for lsn, shop := range shops[1:] {
+		s.appendRecord(0, fmt.Sprintf(`{"op":"u","source":{"lsn":%d},"before":%s,"after":%s}`, lsn, row(shops[lsn]), row(shop)), s.now)
+	}
+	s.catchUp()
+	s.want("c1", "n", day, 3)
+}

@@ -139,3 +139,21 @@ func TestOneFastClockNeitherPassesALaggingMirrorNorSpoilsAWholeOne(t *testing.T)
 		t.Errorf("there are %d dead letters, want only the fast one", len(s.deadLettered))
 	}
 }
+
+func TestADuplicateWithALaterTimeIsFlaggedIfAMirrorBringsItAgain(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.settings.Mirror = true
+	for _, wait := range []int64{9 * minute, 8 * minute} {
+		s.appendRecord(0, jsonOf(payment{id: "p", time: s.now, card: "c1"}), s.now)
+		s.catchUp()
+		s.passAndCatchUp(wait)
+	}
+	s.passAndCatchUp(second)
+	s.want("c1", "n", day, 1)
+	s.failOver(s.shardOf("c1")) // which reloads a snapshot
+	s.switchToMirror()
+	s.appendRecord(0, jsonOf(payment{id: "q", time: s.now, card: "c1"}), s.now)
+	s.catchUp()
+	s.want("c1", "n", day, "3?")
+	s.want("c1", "n", minute, 1)
+}

@@ -50,6 +50,7 @@ type stream struct {
 	*world
 	settings        consume.Settings
 	mapping         ingest.Mapping
+	format          consume.Format
 	topicID         byte
 	source          string
 	electsUncleanly bool
@@ -186,7 +187,7 @@ func (s *stream) start() *consumer {
 	c.DeadLetter = s.deadLetter
 	c.ReadAgain = s.readAgain
 	c.Rules = func() codec.Rules { return s.Map().Rules }
-	c.reader, err = consume.NewReader(s.codec, &s.mapping, consume.Format{})
+	c.reader, err = consume.NewReader(s.codec, &s.mapping, s.format)
 	s.must(err)
 	assignments, err := c.Assign(ctx, []int{0, 1}, s.describe)
 	s.must(err)
