@@ -127,7 +127,7 @@ var replicationGuards = []guard{
 	{"admitted writes are logged before a new schema or a handover", simulator, "replicaset/propose.go",
 		"\th.round.forced = true\n", ""},
 	{"a primary with silent secondaries calls no event pending", simulator, "replicaset/check.go",
-		"isPrimary && rp.secondariesAreSilent(c.Shard, now)", "false"},
+		"v.Leads && rp.secondariesAreSilent(c.Shard, now)", "false"},
 	{"a new primary flags for as long as a partition may hide senders", simulator, "replicaset/succession.go",
 		"now+MayMissInPartitionFor", "now+MayMissFor"},
 	{"only a write counts as taken", simulator, "replicaset/pending.go",
