@@ -39,6 +39,7 @@ func (c *Client) MarkFilled(ctx context.Context, objects []string, since time.Ti
 // Erase erases one entity up to the present, as durably as any write, and removes
 // its key from other entities' keys, sequences and lists. The key has one part for
 // each of the entity's key fields. Each call is a new request, and erases once.
+// Give a derived key as it is derived. If that matches nothing, the error has CodeNotFound.
 //
 // It needs every shard, and may search them all. It then waits until the erasure's
 // time has passed, which takes up to 70 seconds if some sender's clock is fast.

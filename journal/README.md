@@ -437,6 +437,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An empty node follows one that was given up](bugs/an-empty-node-follows-one-that-was-given-up.md)
 - [An entity's repair clears a given-up event's mark from a file that lacks a column](bugs/an-entitys-repair-takes-a-file-without-a-column.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
+- [An erased key of two fields stayed in other entities' sequences](bugs/a-key-of-two-fields-stays-in-items.md)
 - [An erased key stayed in a checkpoint, and went into later backups](bugs/an-erased-key-stays-in-a-checkpoint.md)
 - [An erased member floods other entities' lists](bugs/an-erased-member-floods-a-list.md)
 - [An erasure during a restore is acknowledged, and undone](bugs/an-erasure-during-a-restore-is-undone.md)

@@ -35,8 +35,8 @@ too, and sequences and lists lose that value. An erased card still counts among 
 device's cards until it expires there, and backups that were made earlier still
 hold it. One search serves thousands of keys, so give many at once, with --file.
 
-For a key that was erased before, the command only finishes that erasure. If the
-key has had events since, it keeps them and fails. --now erases those too.`,
+If a key was erased before and has had events since, the command only finishes
+that erasure, keeps those events and fails. --now erases them too.`,
 		Example: "  lately erase account a1\n  lately erase card --file cards.txt >> erasures.log\n  lately erase card --repeat erasures.log",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -108,11 +108,11 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 		stage, done, total := eraser.Progress()
 		return string(stage) + " " + display.ProgressBar(done, total)
 	})
-	report, err := eraser.Erase(cmd.Context(), request)
+	report, err := eraser.FinishOrRenew(cmd.Context(), request)
 	line.Stop()
 
 	out := cmd.OutOrStdout()
-	var missing, earlier, later []string
+	var missing, later []string
 	for _, result := range report.Results {
 		if result.In.String() == request.Entity && len(client.Schema().DroppedKeys(request.Entity)) == 0 {
 			result.In = nil // the type's name says it
@@ -126,8 +126,6 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 		}
 		if result.HasLater {
 			later = append(later, key)
-		} else if result.Earlier {
-			earlier = append(earlier, key)
 		}
 	}
 	switch {
@@ -164,17 +162,12 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 	if len(request.Keys) > 0 && request.Keys[0].AsOf != 0 {
 		return nil // a repeat's keys may be newer than the backup, and their later events are meant to stay
 	}
-	if len(earlier) > 0 {
-		fmt.Fprintf(cmd.ErrOrStderr(), onlyFinishedOpening+"%s: %s. Later events that are still on their way will count. For a new request, give --now\n",
-			words.Count(len(earlier), "key"), firstKeys(earlier))
-	}
-	switch derived := client.Schema().DerivedKeyField(request.Entity); {
+	switch underived := erasure.DoubtDerivedKeys(client.Schema(), request.Entity, report); {
 	case len(later) > 0:
 		return fmt.Errorf(keptEventsOpening+"%s had since an earlier erasure: %s. That erasure is finished. To erase those events too, give --now",
 			words.Count(len(later), "key"), firstKeys(later))
-	case found == 0 && derived != nil:
-		return fmt.Errorf("nothing matched, and the key of %s is derived: check that you gave the value of %q, and not what the events had",
-			request.Entity, derived.Derive)
+	case underived != nil:
+		return errors.New(underived.Message)
 	case found == 0:
 		return fmt.Errorf("nothing matched: check that these are keys of %s, written exactly as their events had them. "+
 			"If they are, nothing more is needed, since their earlier events are now rejected", request.Entity)

@@ -18,7 +18,7 @@ import (
 // These open the other messages that name keys.
 const (
 	notFoundOpening     = "not found: "
-	onlyFinishedOpening = "only finished the earlier erasure of "
+	onlyFinishedOpening = "only finished the earlier erasure of " // version 5 printed it
 	keptEventsOpening   = "kept the events that "
 )
 

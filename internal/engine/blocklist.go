@@ -211,17 +211,16 @@ func (st *erasureState) heldHash(reference codec.Reference, e *entity, key []byt
 // blankBlockedValues takes the keys that were erased after an update out of its items. It returns the objects whose item
 // may instead be of a later event.
 func (st *erasureState) blankBlockedValues(u *update) (doubtful []*object) {
+	e := st.entityOf(u.key)
 	for i, reference := range st.blocked.references {
 		for n := range u.inputs {
 			in := &u.inputs[n]
-			column := in.object.columnOf(reference.Fields[0])
-			if column < 0 || len(reference.Fields) > 1 {
+			item := heldItem{e, u.key, in.object, in.cells}
+			held := item.keyIn(reference.Fields)
+			if held == nil || len(reference.Fields) > 1 && st.rules < codec.RulesV6 {
 				continue
 			}
-			hash, start, end := st.mentionAt(in.object, in.cells, column)
-			if end == 0 {
-				continue
-			}
+			hash := st.hasher.Sum64(held)
 			if !st.blocked.has(i, hash, u.time) {
 				isBlocked, isDoubtful := st.isItemBlockedByReach(i, hash, u)
 				if !isBlocked {
@@ -232,7 +231,7 @@ func (st *erasureState) blankBlockedValues(u *update) (doubtful []*object) {
 				}
 			}
 			// The cells are a part of the log entry, so they are copied.
-			in.cells = slices.Concat(in.cells[:start], st.blankFor(in.object, hash), in.cells[end:])
+			in.cells = st.withoutKey(item, reference.Fields)
 		}
 	}
 	return doubtful

@@ -29,11 +29,11 @@ func (l *lister) listMentions(record block.Block) (done bool) {
 	if hash, found := l.mentionInKey(e, key); found {
 		l.parts = append(l.parts, codec.Part{Key: key, Row: hash})
 	}
+	fields := searchedFields(l.mentions.Field, l.mentions.LongKey)
 	for i := range e.objects {
 		o := &e.objects[i]
-		column := o.columnOf(l.mentions.Field)
 		record, trees := l.holding(record, o)
-		if column < 0 || record == nil {
+		if !e.mayHoldIn(o, fields) || record == nil {
 			continue
 		}
 		s := record.Find(o.ID)
@@ -41,8 +41,8 @@ func (l *lister) listMentions(record block.Block) (done bool) {
 		l.eachRun(&view{object: o, data: record[s.Start:s.End], isTree: s.Form() == block.FormTree, trees: trees}, func(r run.Run) bool {
 			l.work += 1 + r.Count()/itemsPerWork
 			for _, it := range r.AppendItems(nil, 0) {
-				hash, _, _ := l.mentionAt(o, it.Cells, column)
-				if l.mentions.Has(hash) {
+				held := heldItem{e, key, o, it.Cells}.keyIn(fields)
+				if hash := l.hasher.Sum64(held); held != nil && l.mentions.Has(hash) {
 					found[hash] = append(found[hash], l.erasureTimeOf(it))
 				}
 			}
@@ -119,37 +119,30 @@ func (o *object) cellAt(cells []byte, column int) (cell []byte, start, end int) 
 	}
 }
 
-// Cells calls visit with a field's cell in each item that an update gives to a sequence or a list.
-func (r *UpdateReader) Cells(key, body []byte, field schema.FieldID, visit func(cell []byte)) {
-	n := r.schema.entityOf(key).parseInputs(body, r.inputs[:])
-	for _, in := range r.inputs[:max(n, 0)] {
-		if column := in.object.columnOf(field); column >= 0 {
-			if cell, _, end := in.object.cellAt(in.cells, column); end > 0 {
-				visit(cell)
-			}
-		}
-	}
-}
-
 func (st *erasureState) redact(d *codec.Redaction) codec.Outcome {
 	switch {
 	case st.rules < codec.RulesV2, d.OneMoment && st.rules < codec.RulesV4, d.Doubtful && st.rules < codec.RulesV5, st.itemsIn(d.Parts) > codec.MaxRemovedItems:
+		return codec.Invalid
+	case len(d.LongKey.Fields) > 0 && st.rules < codec.RulesV6:
 		return codec.Invalid
 	case d.Version != st.schema.Version:
 		return codec.WrongSchema
 	}
 	st.disk.noteErasure()
+	fields := searchedFields(d.Field, d.LongKey)
 	for _, part := range d.Parts {
-		o := st.entityOf(part.Key).object(part.Object)
-		if o == nil || o.columnOf(d.Field) < 0 || !st.owns(part.Key) {
+		e := st.entityOf(part.Key)
+		o := e.object(part.Object)
+		if o == nil || !e.mayHoldIn(o, fields) || !st.owns(part.Key) {
 			continue
 		}
 		v := st.viewOf(part.Key, o)
 		items := st.keptItems(&v)
 		for i, it := range items {
-			hash, start, end := st.mentionAt(o, it.Cells, o.columnOf(d.Field))
-			if hash == part.Row && end > 0 && st.erasureTimeOf(it) < part.Seen && (!d.OneMoment || it.Time == part.Seen-1) {
-				items[i].Cells = slices.Replace(it.Cells, start, end, st.blankFor(o, hash)...)
+			item := heldItem{e, part.Key, o, it.Cells}
+			held := item.keyIn(fields)
+			if held != nil && st.hasher.Sum64(held) == part.Row && st.erasureTimeOf(it) < part.Seen && (!d.OneMoment || it.Time == part.Seen-1) {
+				items[i].Cells = st.withoutKey(item, fields)
 				if d.Doubtful {
 					st.doubtItem(part.Key, o, it.Time)
 				}

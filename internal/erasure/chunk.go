@@ -50,7 +50,7 @@ func (e *Eraser) findKeys(ctx context.Context, earliest map[string]int64) (found
 	if refusal := RefuseInherited(e.codec.Schema(), erased); refusal != nil {
 		return found, refusal
 	}
-	return codec.ErasedKeys{LookedAt: before.Now - clockSlack, Blockings: e.blockingsOf(HeldReferences(e.codec), erased)}, nil
+	return codec.ErasedKeys{LookedAt: before.Now - clockSlack, Blockings: e.blockingsOf(HeldReferences(e.codec), WithoutHolders(e.codec, erased))}, nil
 }
 
 // findRejected asks each key's own shard, which never forgets an erasure, whether it rejects the earliest event that names it.

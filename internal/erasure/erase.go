@@ -122,6 +122,31 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (report Report, _ e
 	return report, err
 }
 
+// FinishOrRenew is Erase, but then gives a new cutoff to each key whose earlier erasure that has only finished, unless the key has had
+// events since. A rerun and a second request look alike. This loses no saved event in the one case, and keeps out those that
+// are still on their way in the other.
+func (e *Eraser) FinishOrRenew(ctx context.Context, request Request) (Report, error) {
+	report, err := e.Erase(ctx, request)
+	again := Request{Entity: request.Entity, Now: true}
+	var renewed []*Result
+	for i, result := range report.Results {
+		if result.Earlier && !result.HasLater {
+			again.Keys, renewed = append(again.Keys, Key{Parts: result.Parts}), append(renewed, &report.Results[i])
+		}
+	}
+	if err != nil || len(renewed) == 0 || slices.ContainsFunc(request.Keys, func(k Key) bool { return k.AsOf != 0 }) {
+		return report, err
+	}
+	second, err := e.Erase(ctx, again)
+	for i, result := range second.Results {
+		if result.Time != 0 {
+			*renewed[i] = result
+		}
+	}
+	report.OutdatesBackup = report.OutdatesBackup || second.OutdatesBackup
+	return report, err
+}
+
 func (r *run) attempt(ctx context.Context) error {
 	states, err := r.shardStates(ctx)
 	if err != nil {
@@ -150,6 +175,10 @@ func (r *run) attempt(ctx context.Context) error {
 	}
 	for _, places := range slices.Sorted(maps.Keys(byPlaces)) {
 		r.references = ParsePlaces(places).references(r.codec.Schema(), r.codec.Schema().Entity(r.request.Entity))
+		if slices.ContainsFunc(r.references, func(in Reference) bool { return len(in.Fields) > 1 && in.inItems(r.codec) }) && !r.hasRules(ctx, codec.RulesV6) {
+			return api.Errorf(api.CodeUnavailable, "nothing is erased: sequences or lists hold keys of %s, and only version 6 can take a key of several fields "+
+				"out of those. Finish upgrading every node first", r.request.Entity)
+		}
 		for targets := range slices.Chunk(byPlaces[places], codec.MaxBlocked/len(r.references)) {
 			if err := r.eraseOrHalve(ctx, targets); err != nil {
 				return err

@@ -23,21 +23,8 @@ func newReference(entity *schema.Entity, fields []schema.FieldID) Reference {
 
 // references lists the ways in which an event can name an entity.
 func references(s *schema.Schema) (all []Reference) {
-	add := func(entity *schema.Entity, fields []schema.FieldID) {
-		r := newReference(entity, fields)
-		if !r.isAmong(all) {
-			all = append(all, r)
-		}
-	}
-	for i := range s.Entities {
-		add(&s.Entities[i], s.Entities[i].Key)
-	}
-	for _, check := range s.Checks {
-		for i, value := range check.Values {
-			if value.Asks() {
-				add(s.Entity(value.Entity), s.KeyFields(&check.Values[i]))
-			}
-		}
+	for _, r := range codec.References(s) {
+		all = append(all, newReference(s.EntityByID(r.Entity), r.Fields))
 	}
 	return all
 }
@@ -117,9 +104,9 @@ func (r Reference) inKeys(c *codec.Codec) bool {
 
 // inItems reports whether another entity's sequence or list can hold the key.
 func (r Reference) inItems(c *codec.Codec) bool {
-	return len(r.Fields) == 1 && slices.ContainsFunc(c.Layout().Entities, func(e codec.EntityLayout) bool {
+	return slices.ContainsFunc(c.Layout().Entities, func(e codec.EntityLayout) bool {
 		return (e.ID != r.Entity || !r.IsOwnKey()) && slices.ContainsFunc(e.Slots, func(slot codec.Slot) bool {
-			return slices.ContainsFunc(slot.Columns, func(column schema.Field) bool { return column.ID == r.Fields[0] })
+			return r.InItemsOf(e.Key, slot.Columns)
 		})
 	})
 }
@@ -149,4 +136,18 @@ func (r Reference) HeldKey(c *codec.Codec, key []byte) string {
 		return ""
 	}
 	return string(held)
+}
+
+// WithoutHolders returns the erased keys, but for those that went only because they hold another. Blocking such a key would take
+// its other fields out of the items too, such as the shop of an erased card's visit.
+func WithoutHolders(c *codec.Codec, erased map[string]Extent) map[string]Extent {
+	direct, references := maps.Clone(erased), HeldReferences(c)
+	maps.DeleteFunc(direct, func(key string, extent Extent) bool {
+		holder := c.Schema().EntityByID(codec.EntityOf([]byte(key)))
+		return holder != nil && slices.ContainsFunc(references, func(r Reference) bool {
+			held := erased[r.HeldKey(c, []byte(key))].In(r)
+			return len(r.Fields) < len(holder.Key) && held.Before >= extent.Before && max(held.Before, held.DoubtfulBefore) >= extent.DoubtfulBefore
+		})
+	})
+	return direct
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -22,20 +21,23 @@ type visitor func(context.Context, mention) (Extent, error)
 
 // search scans every shard for the mentions of encoded keys.
 func (e *Eraser) search(ctx context.Context, r Reference, keys []string, visit visitor) error {
+	var longKey codec.Reference
+	if len(r.Fields) > 1 && e.Cluster.Map().Rules >= codec.RulesV6 {
+		longKey = r.Reference
+	}
 	for keys := range slices.Chunk(keys, codec.MaxMentions/2) {
 		var hashes []uint64
 		byCell, wanted := map[uint64]string{}, map[string]bool{}
 		for _, key := range keys {
-			inKey, inCell, err := e.codec.MentionHashes(r.Fields[0], string(codec.KeyPart([]byte(key), 0, len(r.Fields))))
+			inKey, _, _ := e.codec.MentionHashes(r.Fields[0], string(codec.KeyPart([]byte(key), 0, len(r.Fields))))
+			inItem, err := e.codec.BlockedHash(r.Reference, []byte(key))
 			if err != nil {
-				continue // the field's type can't hold this key
+				continue // the fields' types can't hold this key
 			}
-			hashes, wanted[key] = append(hashes, inKey), true
-			if len(r.Fields) == 1 {
-				hashes, byCell[inCell] = append(hashes, inCell), key
-			}
+			hashes, wanted[key], byCell[inItem] = append(hashes, inKey, inItem), true, key
 		}
 		mentions := codec.NewMentions(r.Fields[0], hashes)
+		mentions.LongKey = longKey
 		err := e.eachShard(ctx, Searching, func(ctx context.Context, shard int) error {
 			return e.searchShard(ctx, shard, &mentions, func(m mention) (Extent, error) {
 				m.erased = byCell[m.Row]
@@ -55,15 +57,15 @@ func (e *Eraser) search(ctx context.Context, r Reference, keys []string, visit v
 	return nil
 }
 
-func (e *Eraser) newRedactions(ctx context.Context, shard int, field schema.FieldID, doubtful bool) *codec.PartBatch {
+func (e *Eraser) newRedactions(ctx context.Context, shard int, mentions *codec.Mentions, doubtful bool) *codec.PartBatch {
 	return e.codec.NewPartBatch(func(parts []codec.Part) error {
-		redaction := codec.Redaction{Version: e.codec.Schema().Version, Field: field, Parts: parts, Doubtful: doubtful}
+		redaction := codec.Redaction{Version: e.codec.Schema().Version, Field: mentions.Field, LongKey: mentions.LongKey, Parts: parts, Doubtful: doubtful}
 		return e.submit(ctx, shard, redaction.Command())
 	})
 }
 
 func (e *Eraser) searchShard(ctx context.Context, shard int, mentions *codec.Mentions, visit func(mention) (Extent, error)) error {
-	erased, doubtful := e.newRedactions(ctx, shard, mentions.Field, false), e.newRedactions(ctx, shard, mentions.Field, true)
+	erased, doubtful := e.newRedactions(ctx, shard, mentions, false), e.newRedactions(ctx, shard, mentions, true)
 	err := e.listMentions(ctx, shard, mentions, func(m mention) error {
 		extent, err := visit(m)
 		if err != nil || m.Object == 0 || m.oldest >= max(extent.Before, extent.DoubtfulBefore) {

@@ -231,12 +231,16 @@ func (e *Eraser) sendAndRead(ctx context.Context, command codec.Erasure) (codec.
 	return e.stateOf(ctx, command.Key)
 }
 
+func (e *Eraser) hasRules(ctx context.Context, rules codec.Rules) bool {
+	if e.Cluster.Map().Rules < rules {
+		_ = e.Cluster.Refresh(ctx) // the caller's refusal says more
+	}
+	return e.Cluster.Map().Rules >= rules
+}
+
 // requireRules refuses a cluster whose shards know no cutoffs yet.
 func (e *Eraser) requireRules(ctx context.Context) error {
-	if e.Cluster.Map().Rules < codec.RulesV5 {
-		_ = e.Cluster.Refresh(ctx) // the refusal below says more
-	}
-	if e.Cluster.Map().Rules < codec.RulesV5 {
+	if !e.hasRules(ctx, codec.RulesV5) {
 		return api.Errorf(api.CodeUnavailable, "nothing is erased: finish upgrading every node first, or erase with the release that the others run")
 	}
 	return nil

@@ -28,6 +28,9 @@ func (c *Client) Erase(ctx context.Context, entity string, key ...string) (asOf 
 	if failure != nil {
 		return asOf, failure
 	}
+	if doubt := erasure.DoubtDerivedKeys(c.Schema(), entity, report); doubt != nil {
+		return asOf, doubt
+	}
 	return time.UnixMilli(report.Results[0].Time).UTC(), nil
 }
 

@@ -23,7 +23,9 @@ By the code, the same happens between a restore's `vouch` and the repair of its 
 
 ## Fix
 
-The command names the keys whose earlier erasure it has only finished, says that events which are on their way will count, and names `--now`.
-It still exits with 0, and the event still counts without `--now`: a rerun and a second request look alike, and erasing again would take a rerun's later events in silence.
+The first fix only printed a notice, and the event still counted. A rerun and a second request look alike, and erasing again would take a rerun's later events in silence.
 
-`TestASecondErasureSaysThatItOnlyFinishedTheFirst` shows it on real processes. It costs one line on standard error.
+But that danger needs later events, and finishing the earlier erasure shows whether there are any. If there are, the command keeps them and exits with 1. If not, it now erases the key again, up to the present.
+So an exit with 0 always means that every event from before the command is erased.
+
+`TestASecondErasureKeepsOutAnEventThatWasOnItsWay` shows it on real processes. A rerun costs a second search, and prints a later time.

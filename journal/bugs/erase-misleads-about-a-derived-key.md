@@ -10,4 +10,7 @@ Found by an independent tester.
 
 **Fix.** The command names the expression, and the page on erasure says so too. It doesn't derive the key itself, since an expression may have several sources, and needn't leave its own result unchanged.
 
+A review then found that the API still answered 200, and that the command exited with 0 if a file had one key that matched. Both now fail if any derived key matches nothing.
+The cost is that a caller who erases a person whom the cluster never saw gets `not_found`, though that erasure is recorded.
+
 **Test.** `TestEveryPathDerivesTheSameFieldsAndAnErasureRemovesADerivedKey` in `internal/proof/e2e`.

@@ -61,6 +61,10 @@ func TestEveryPathDerivesTheSameFieldsAndAnErasureRemovesADerivedKey(t *testing.
 	}
 	wantValues(`{"tries":3,"endings":2,"same":3,"round":2}`)
 	c.refused(`the value of "lower(trim(email))"`, "erase", "person", "ANN@x.test")
+	if err := c.client.Erase(t.Context(), "person", "ANN@x.test"); err == nil || !strings.Contains(err.Error(), "lower(trim(email))") {
+		t.Errorf("erasing a derived key by its source gave %v", err)
+	}
+	c.refused("is derived", "erase", "person", "--file", writeFile(t, "keys.txt", "ann@x.test\nBob@x.test\n"))
 	c.lately("erase", "person", "ann@x.test")
 	wantValues(`{"tries":3,"endings":2,"same":0,"round":0}`)
 

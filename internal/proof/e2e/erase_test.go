@@ -178,16 +178,17 @@ func TestARepeatedErasureKeepsLaterEvents(t *testing.T) {
 	c.want(card, "attempts", 1, false) // the gap awaits its repair
 }
 
-func TestASecondErasureSaysThatItOnlyFinishedTheFirst(t *testing.T) {
+func TestASecondErasureKeepsOutAnEventThatWasOnItsWay(t *testing.T) {
 	t.Parallel()
 	c := start(t, dev.Options{})
 	c.record(payment("old", "c1", 1, time.Now().Add(-time.Minute)))
-	for _, wantsNotice := range []bool{false, true} {
-		out, err := c.command("erase", "card", "c1").CombinedOutput()
-		if err != nil || bytes.Contains(out, []byte("For a new request, give --now")) != wantsNotice {
-			t.Errorf("got %s and %v", out, err)
-		}
+	c.lately("erase", "card", "c1")
+	queued := payment("queued", "c1", 1, time.Now().Add(time.Millisecond))
+	c.lately("erase", "card", "c1")
+	if results, _ := c.client.Record(t.Context(), queued); results[0].Err == nil || results[0].Err.Code != lately.CodeErased {
+		t.Errorf("the event got %+v", results[0])
 	}
+	c.want("c1", "attempts", 0, true)
 }
 
 func TestARestoreOntoAnOldReleaseIsRefused(t *testing.T) {
@@ -221,7 +222,8 @@ func TestAnErasureThroughTheAPIGivesItsTime(t *testing.T) {
 	}
 	must(t, post(t.Context(), c.Addrs()[0], "/v1/erase", object{"entity": "card", "key": "c2"}, &reply))
 	for card, asOf := range map[string]time.Time{"c1": fromGo, "c2": reply.AsOf} {
-		if out := c.lately("erase", "card", card); !strings.Contains(out, asOf.Format("as of 2006-01-02T15:04:05.000Z")) {
+		c.record(payment("later", card, 1, asOf.Add(time.Millisecond))) // so that the command keeps the call's erasure, and prints it
+		if out := c.refused("--now", "erase", "card", card); !strings.Contains(out, asOf.Format("as of 2006-01-02T15:04:05.000Z")) {
 			t.Errorf("the call gave %v, and the command says %s", asOf, out)
 		}
 	}

@@ -208,9 +208,10 @@ func (s *shard) erasedKeysIn(updates []update) codec.ErasedKeys {
 }
 
 func (j *Job) indexErased() {
+	erased := erasure.WithoutHolders(j.codec, j.erasures.keys)
 	for _, r := range j.erasures.references {
 		extents := map[uint64]erasure.Extent{}
-		for key, extent := range j.erasures.keys {
+		for key, extent := range erased {
 			if codec.EntityOf([]byte(key)) != r.Entity {
 				continue
 			}
@@ -236,9 +237,7 @@ func (j *Job) blockingsFor(updates []update, r erasure.Reference, erased map[uin
 	}
 	for _, u := range updates {
 		key, body, time := codec.SplitUpdate(u.data)
-		if len(r.Fields) == 1 { // an item holds only a key of one part
-			reader.Cells(key, body, r.Fields[0], func(cell []byte) { add(j.codec.CellHash(cell), time) })
-		}
+		reader.KeysIn(key, body, r.Fields, func(held []byte) { add(j.codec.CellHash(held), time) })
 		// The job withholds a longer key's erased updates itself, but only the shard can flag it for a doubtful one.
 		if held := r.HeldKey(j.codec, key); time >= j.erasures.keys[held].Before && time < j.erasures.keys[held].DoubtfulBefore {
 			if hash, err := j.codec.BlockedHash(r.Reference, []byte(held)); err == nil {

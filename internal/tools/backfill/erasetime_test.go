@@ -293,7 +293,7 @@ func TestARepairFindsErasedKeysBeforeItComparesShards(t *testing.T) {
 	job.cluster = &watcher{c, func() { known = append(known, len(job.erasures.keys)) }}
 	_, err := job.Repair(t.Context(), repairOf(codec.Period{From: noon - hour, To: noon - 30*minute}))
 	c.must(err)
-	if len(known) == 0 || known[0] != len(shops) {
+	if len(known) == 0 || known[0] != 2*len(shops) { // each shop, and its visit
 		t.Errorf("the comparisons knew of %v erased keys", known)
 	}
 }

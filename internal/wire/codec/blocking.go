@@ -30,6 +30,41 @@ func (r Reference) InKeyOf(holder schema.EntityID, holderKey []schema.FieldID) b
 		!slices.ContainsFunc(r.Fields, func(field schema.FieldID) bool { return !slices.Contains(holderKey, field) })
 }
 
+// InItemsOf reports whether the items of an entity's sequence or list can hold the reference's key. Of a key with several fields,
+// the entity's own key may supply some, as it does a tenant.
+func (r Reference) InItemsOf(holderKey []schema.FieldID, columns []schema.Field) (found bool) {
+	for _, field := range r.Fields {
+		switch {
+		case len(r.Fields) > 1 && slices.Contains(holderKey, field):
+		case slices.ContainsFunc(columns, func(column schema.Field) bool { return column.ID == field }):
+			found = true
+		default:
+			return false
+		}
+	}
+	return found
+}
+
+// References lists the ways in which an event can name an entity.
+func References(s *schema.Schema) (all []Reference) {
+	add := func(r Reference) {
+		if !slices.ContainsFunc(all, r.Equal) {
+			all = append(all, r)
+		}
+	}
+	for _, entity := range s.Entities {
+		add(Reference{entity.ID, entity.Key})
+	}
+	for _, check := range s.Checks {
+		for i, value := range check.Values {
+			if value.Asks() {
+				add(Reference{s.Entity(value.Entity).ID, s.KeyFields(&check.Values[i])})
+			}
+		}
+	}
+	return all
+}
+
 // AppendHeldKey appends the parts of a longer encoded key that make up the reference, joined as in a key.
 func (r Reference) AppendHeldKey(dst, key []byte, holderKey []schema.FieldID) []byte {
 	for n, field := range r.Fields {

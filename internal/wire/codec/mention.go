@@ -19,8 +19,10 @@ const MaxMentions = 16 << 10
 
 // Mentions is a search for some values of a field.
 type Mentions struct {
-	Field  schema.FieldID
-	hashes []byte // eight bytes each, in order
+	Field schema.FieldID
+	// LongKey, if it has fields, has the items searched for whole keys of those, by their BlockedHash. It needs RulesV6.
+	LongKey Reference
+	hashes  []byte // eight bytes each, in order
 }
 
 // NewMentions takes up to MaxMentions hashes, and sorts them.
@@ -42,13 +44,14 @@ func (m *Mentions) Has(hash uint64) bool {
 
 // Bytes encodes the search, as the Batch of an inspection.
 func (m *Mentions) Bytes() []byte {
-	return append(binary.AppendUvarint(nil, uint64(m.Field)), m.hashes...)
+	return append(appendField(nil, uint64(m.Field), m.LongKey), m.hashes...)
 }
 
 // ParseMentions keeps a view of its input.
 func ParseMentions(data []byte) (Mentions, error) {
 	r := NewReader(data)
-	m := Mentions{Field: schema.FieldID(r.Int(math.MaxUint16)), hashes: r.Rest()}
+	field, longKey := r.field()
+	m := Mentions{Field: schema.FieldID(field), LongKey: longKey, hashes: r.Rest()}
 	if r.Failed() || len(m.hashes)%8 != 0 || len(m.hashes) > 8*MaxMentions {
 		return m, ErrMalformed
 	}
@@ -64,7 +67,7 @@ func (c *Codec) MentionHashes(field schema.FieldID, part string) (inKey, inCell 
 	return c.hasher.Sum64(appendKeyPart(nil, value, true)), c.hasher.Sum64(appendCell(nil, value)), nil
 }
 
-// CellHash returns the inCell of MentionHashes, given the cell.
+// CellHash returns the BlockedHash of a key as an item holds it.
 func (c *Codec) CellHash(cell []byte) uint64 { return c.hasher.Sum64(cell) }
 
 // AppendPartAsCell appends the cell that holds the same value as a part of an encoded key.
@@ -74,6 +77,16 @@ func AppendPartAsCell(dst []byte, t schema.Type, part []byte) []byte {
 	}
 	value, _ := t.Convert(api.StringValue(string(part))) // a malformed part gives an absent value
 	return appendCell(dst, value)
+}
+
+// AppendCellAsPart appends the part of an encoded key that has the same value as a cell, which must be no word.
+func AppendCellAsPart(dst []byte, t schema.Type, cell []byte, last bool) []byte {
+	r := NewReader(cell)
+	form, number, data := r.Cell()
+	if form == CellNumber {
+		return appendKeyPart(dst, numberValue(t, number), last)
+	}
+	return appendKeyPart(dst, bytesValue(t, string(data)), last)
 }
 
 // KeyPart returns the n-th of an encoded key's parts, of which it has so many.
@@ -94,6 +107,8 @@ func KeyPart(key []byte, n, parts int) []byte {
 type Redaction struct {
 	Version uint32 // of the schema
 	Field   schema.FieldID
+	// LongKey is as in Mentions. A part's Row is then the hash of a whole key.
+	LongKey Reference
 	Parts   []Part // within MaxRemovedParts and MaxRemovedItems
 	// OneMoment limits each part to the items of the millisecond before its Seen. It needs RulesV4.
 	OneMoment bool
@@ -105,7 +120,22 @@ type Redaction struct {
 const (
 	oneMomentBit = (math.MaxUint16 + 1) << iota
 	doubtfulBit
+	longKeyBit
 )
+
+func appendField(dst []byte, fieldAndBits uint64, longKey Reference) []byte {
+	if len(longKey.Fields) == 0 {
+		return binary.AppendUvarint(dst, fieldAndBits)
+	}
+	return longKey.AppendTo(binary.AppendUvarint(dst, fieldAndBits|longKeyBit))
+}
+
+func (r *Reader) field() (fieldAndBits int, longKey Reference) {
+	if fieldAndBits = r.Int(longKeyBit<<1 - 1); fieldAndBits&longKeyBit != 0 {
+		longKey = r.Reference()
+	}
+	return fieldAndBits, longKey
+}
 
 // Command encodes the redaction.
 func (d *Redaction) Command() []byte {
@@ -117,12 +147,13 @@ func (d *Redaction) Command() []byte {
 		field |= doubtfulBit
 	}
 	dst := binary.AppendUvarint([]byte{byte(KindRedact)}, uint64(d.Version))
-	return AppendParts(binary.AppendUvarint(dst, field), d.Parts)
+	return AppendParts(appendField(dst, field, d.LongKey), d.Parts)
 }
 
 func (d *Redaction) read(r *Reader) {
 	d.Version = uint32(r.Int(maxVersion))
-	field := r.Int(doubtfulBit | oneMomentBit | math.MaxUint16)
+	var field int
+	field, d.LongKey = r.field()
 	d.Field, d.OneMoment, d.Doubtful = schema.FieldID(field), field&oneMomentBit != 0, field&doubtfulBit != 0
 	d.Parts = r.Parts(MaxRemovedParts)
 }

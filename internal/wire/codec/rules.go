@@ -43,6 +43,13 @@ func RulesOfCommand(command []byte) Rules {
 	if kind == KindRepair && len(command) > 1 && RepairAction(command[1]) == RepairRemoveRuns {
 		return RulesV4
 	}
+	if kind == KindRedact {
+		r := NewReader(command[1:])
+		r.Uvarint() // the schema's version
+		if _, longKey := r.field(); len(longKey.Fields) > 0 {
+			return RulesV6
+		}
+	}
 	if kind == KindAdvanceStream && len(command) > 1 && command[1]&flagSchema != 0 {
 		return RulesV4
 	}
