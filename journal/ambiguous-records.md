@@ -33,6 +33,9 @@ A consumer names at most 16 kinds, so a field with many values can't fill the sh
 Both find a record's lacks by the same code. A stream flags each. A file is refused if the row also has an undeclared column, whatever other rows have. A row with no such column is saved with a note:
 no other name can hold the value, whereas a stream's record has a key and headers too. To refuse those as well would break every import of one kind of event that works today.
 
+A table's empty cell is a null. So a CSV export that spans a rename, with both columns in its header, is read as a stream is whose old column stays as a null: unnoticed, unless the field is in `require`.
+To refuse every empty cell beside an undeclared column would refuse most true exports.
+
 ## Not tried
 
 The rules follow the documentation of Debezium and of Confluent's registry, and the registry's source for the order in which it searches contexts. They ran only against imitations of the brokers and the registry.

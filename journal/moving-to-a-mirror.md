@@ -23,3 +23,4 @@ created again would lose its unread records unflagged.
 
 The first version trusted that the mirror "has or will get" every record. A test as a user moved to one that was still behind: the consumer took its end for an idle topic, and short answers were complete. Each shard now keeps the
 newest event time of each stream, and a mirror that doesn't reach it is refused. What the first topic got after that, and never passed on, can't be seen from the mirror, any more than a producer's backlog can.
+So [a move marks that period](bugs/a-mirror-lacks-its-tail-unflagged.md).
