@@ -187,6 +187,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Partly fixed
 
 - [A burst passes a limit on a value with `over`](bugs/burst-passes-a-limit-over-members.md)
+- [A promotion without the archive may have only a part of an erasure](bugs/a-promotion-without-the-archive-has-part-of-an-erasure.md)
 - [A standby that a passing burst has filled stays full](bugs/a-filled-standby-stays-full.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 
@@ -292,6 +293,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A new object skips events that were removed and imported again](bugs/a-new-object-skips-events-that-come-again.md)
 - [A new primary stops counting an event whose retry has the next schema](bugs/a-refused-retry-uncounts-its-event.md)
 - [A new primary's flag ends before earlier attempts are back](bugs/burst-flag-ends-too-early.md)
+- [A new stream can undo an erasure from before version 5](bugs/a-new-stream-undoes-an-old-erasure.md)
 - [A node drops log once it has over 8 MiB to archive](bugs/a-backlog-over-one-segment-is-dropped.md)
 - [A node that a test had paused still answered](bugs/a-paused-node-still-answers.md)
 - [A node that dies takes the attempts that only it had counted along](bugs/a-node-takes-its-unknown-attempts-along.md)
@@ -419,6 +421,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a restore, a gateway stranded some callers](bugs/gateway-strands-callers.md)
 - [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
 - [After a schema change, an event with a long string conflicts with itself](bugs/a-long-string-conflicts-with-itself.md)
+- [After a second recovery, the archive restores only the abandoned one, and counts as current](bugs/an-archive-keeps-the-abandoned-recovery.md)
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
 - [After an interrupted promotion, the standby takes nothing more, and reports no lag](bugs/an-interrupted-promotion-freezes-the-standby.md)
 - [After an outage, a busy shard's checks wait half of their timeout for good](bugs/a-shards-queue-outlasts-its-outage.md)
@@ -427,6 +430,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
 - [After two recoveries in a row, a client is answered from the wrong object](bugs/two-recoveries-in-a-row-reuse-an-objects-id.md)
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
+- [After wrong clocks are set right, the archive stays in the future](bugs/an-archive-stays-in-the-future.md)
 - [All of a card's payments are dead letters, and it answers 0](bugs/scattered-dead-letters-leave-a-card-complete.md)
 - [All streams shared one "forgotten" time](bugs/streams-share-one-forgotten-time.md)
 - [An `until` past `keep` gives no items, or saves a refused check's event](bugs/until-past-keep.md)

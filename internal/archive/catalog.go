@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
 // Catalog is one version of a cluster's catalog.
@@ -91,4 +92,26 @@ func CatalogAt(names []CatalogName, at int64) (found CatalogName) {
 		}
 	}
 	return found
+}
+
+// RivalLineage returns a lineage that has written to the timeline, and that a map neither has nor descends from. ours remembers the
+// objects that earlier calls have read.
+func (t Timeline) RivalLineage(ctx context.Context, own *shardmap.Map, ours map[string]bool) (_ shardmap.Lineage, found bool, _ error) {
+	names, err := t.archive.namesAfter(ctx, t.catalogFolder(), fmt.Sprintf("%s%04d", t.catalogFolder(), t.Lineage.Generation+1))
+	for _, name := range names {
+		if ours[name] {
+			continue
+		}
+		var c Catalog
+		if err := t.archive.getJSON(ctx, name, &c); errors.Is(err, ErrUnreadable) {
+			continue
+		} else if err != nil {
+			return shardmap.Lineage{}, false, err
+		}
+		if !own.Continues(c.Map.Lineage()) {
+			return c.Map.Lineage(), true, nil
+		}
+		ours[name] = true
+	}
+	return shardmap.Lineage{}, false, err
 }

@@ -119,7 +119,7 @@ func (w *fileWriter) beginAttachment(id uint64) (wanted bool) {
 		return false
 	}
 	a, found := w.reusable[id]
-	if wanted = !found || w.checkpoint.Stamp-a.Stamp > maxReuseMs; wanted {
+	if wanted = !found || a.Stamp > w.checkpoint.Stamp || w.checkpoint.Stamp-a.Stamp > maxReuseMs; wanted {
 		a = attachment{Stamp: w.checkpoint.Stamp}
 	}
 	w.manifest.Attachments[id], w.manifest.Pages = a, append(w.manifest.Pages, a.Pages...)

@@ -47,7 +47,11 @@ func (r *LogReader) Refresh(ctx context.Context) error {
 	folders, err := r.timeline.archive.folders(ctx, r.timeline.logFolder())
 	for _, folder := range folders {
 		if r.nodes[folder] == nil {
-			r.nodes[folder] = &nodeLog{listedUpTo: segmentName(folder, max(r.from-1, 0))}
+			from := r.from
+			if hasEra(folder) && IsInTheFuture(from) { // that stamp is from before the clocks were set back
+				from = 0
+			}
+			r.nodes[folder] = &nodeLog{listedUpTo: segmentName(folder, max(from-1, 0))}
 		}
 		r.nodes[folder].hasMore = true
 	}

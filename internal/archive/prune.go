@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
+
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Prune deletes all that no restore to the horizon, or to a later time, needs. It may be interrupted, or run twice at once.
@@ -34,6 +37,7 @@ func (t Timeline) delete(ctx context.Context) error {
 // prune keeps each shard's last checkpoint from before the horizon, and all that follows it. It reports whether every shard has one.
 func (t Timeline) prune(ctx context.Context, shards int, horizon int64) (reachesHorizon bool, _ error) {
 	neededFrom, reachesHorizon := horizon, true
+	bases := make([]codec.LogPosition, shards)
 	for shard := range shards {
 		checkpoints, err := t.Checkpoints(ctx, shard)
 		if err != nil {
@@ -49,7 +53,7 @@ func (t Timeline) prune(ctx context.Context, shards int, horizon int64) (reaches
 			reachesHorizon = false
 			continue
 		}
-		neededFrom = min(neededFrom, base.Stamp)
+		neededFrom, bases[shard] = min(neededFrom, base.Stamp), base.At
 		if err := t.deleteCheckpointsBefore(ctx, base, checkpoints); err != nil {
 			return false, err
 		}
@@ -60,6 +64,11 @@ func (t Timeline) prune(ctx context.Context, shards int, horizon int64) (reaches
 	}
 	for _, folder := range nodes {
 		if err := t.archive.deleteBefore(ctx, folder, segmentName(folder, neededFrom), nil); err != nil {
+			return false, err
+		}
+	}
+	if slices.ContainsFunc(nodes, hasEra) {
+		if err := t.deleteSegmentsUpTo(ctx, nodes, bases); err != nil {
 			return false, err
 		}
 	}
@@ -77,8 +86,56 @@ func (t Timeline) deleteCheckpointsBefore(ctx context.Context, base Checkpoint, 
 	if err != nil {
 		return err
 	}
+	for _, c := range all {
+		if c.At.Compare(base.At) < 0 && c.Stamp >= base.Stamp {
+			if err := t.deleteCheckpoint(ctx, c); err != nil {
+				return err
+			}
+		}
+	}
 	for _, folder := range []string{t.checkpointFolder(base.Shard), t.fileFolder(base.Shard)} {
 		if err := t.archive.deleteBefore(ctx, folder, fmt.Sprintf("%s%013d", folder, base.Stamp), kept); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteCheckpoint is for one from before clocks were set back, whose name says nothing of its age.
+func (t Timeline) deleteCheckpoint(ctx context.Context, c Checkpoint) error {
+	prefix := fmt.Sprintf("%s%013d-%x-", t.fileFolder(c.Shard), c.Stamp, c.ID)
+	names, err := t.archive.namesAfter(ctx, t.fileFolder(c.Shard), prefix)
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	return t.archive.delete(ctx, append(names, t.nameOf(c)))
+}
+
+// deleteSegmentsUpTo deletes each folder's first segments, as far as the shards' checkpoints at these positions supersede them.
+// It has to read them, so it is only for a timeline whose clocks were set back.
+func (t Timeline) deleteSegmentsUpTo(ctx context.Context, folders []string, bases []codec.LogPosition) error {
+	isNeeded := func(run Run) bool {
+		end := run.After
+		for range codec.StampedEntries(run.Entries) {
+			end.Index++
+		}
+		return run.Shard >= len(bases) || end.Compare(bases[run.Shard]) > 0
+	}
+	for _, folder := range folders {
+		names, err := t.archive.names(ctx, folder)
+		if err != nil {
+			return err
+		}
+		superseded := 0
+		for ; superseded < len(names); superseded++ {
+			if _, runs, err := t.archive.segment(ctx, names[superseded]); err != nil && !errors.Is(err, ErrUnreadable) {
+				return err
+			} else if slices.ContainsFunc(runs, isNeeded) {
+				break
+			}
+		}
+		if err := t.archive.delete(ctx, names[:superseded]); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,10 @@ package archive
 import (
 	"context"
 	"fmt"
+	"path"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -58,17 +62,40 @@ func segmentName(nodeFolder string, at int64) string {
 }
 
 // PutSegment writes a node's segment. Its time must be after that of the node's last one, and no earlier than any of its stamps.
-func (t Timeline) PutSegment(ctx context.Context, node shardmap.NodeID, at int64, s Segment) error {
+func (t Timeline) PutSegment(ctx context.Context, node LogWriter, at int64, s Segment) error {
 	return t.archive.put(ctx, segmentName(t.nodeFolder(node), at), s)
 }
 
-func (t Timeline) nodeFolder(node shardmap.NodeID) string {
-	return fmt.Sprintf("%s%05d/", t.logFolder(), node)
+// LogWriter names one of a node's folders of segments. The node takes another era when its clock has been set back.
+type LogWriter struct {
+	Node shardmap.NodeID
+	Era  int
+}
+
+func (t Timeline) nodeFolder(w LogWriter) string {
+	if w.Era > 0 {
+		return fmt.Sprintf("%s%05d-%d/", t.logFolder(), w.Node, w.Era)
+	}
+	return fmt.Sprintf("%s%05d/", t.logFolder(), w.Node)
+}
+
+func hasEra(folder string) bool { return strings.Contains(path.Base(folder), "-") }
+
+// IsInTheFuture reports whether a time is further ahead than the skew between right clocks explains.
+func IsInTheFuture(ms int64) bool { return time.Until(time.UnixMilli(ms)) > 10*time.Second }
+
+// LastSegmentAfter returns the latest time on the first page of a node's segments after a time, or 0 if there are none.
+func (t Timeline) LastSegmentAfter(ctx context.Context, node LogWriter, after int64) (last int64, _ error) {
+	objects, _, err := t.archive.list(ctx, t.nodeFolder(node), segmentName(t.nodeFolder(node), after))
+	if len(objects) > 0 {
+		last, _ = strconv.ParseInt(path.Base(objects[len(objects)-1].Name), 10, 64) // a malformed name has time 0
+	}
+	return last, err
 }
 
 // FindSegments looks for a node's segments of these times, which must rise. It makes one request, and returns how many of the
 // first times that has covered. It fails with ErrUnreadable if one of those is missing.
-func (t Timeline) FindSegments(ctx context.Context, node shardmap.NodeID, times []int64) (found int, _ error) {
+func (t Timeline) FindSegments(ctx context.Context, node LogWriter, times []int64) (found int, _ error) {
 	folder := t.nodeFolder(node)
 	objects, more, err := t.archive.list(ctx, folder, segmentName(folder, times[0]-1))
 	if err != nil {

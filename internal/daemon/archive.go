@@ -81,6 +81,12 @@ func (m *member) noteArchived(report *admin.Report) {
 	for i := range report.Copies {
 		report.Copies[i].ArchivedUpTo = progress.Shards[report.Copies[i].Shard].AsOf
 	}
+	if m.shipper == nil {
+		return
+	}
+	if fault := m.shipper.Fault(); fault != nil {
+		report.ArchiveFault = fault.Error()
+	}
 }
 
 // archiveLacks reports whether the cluster has an archive, and a version of the map hasn't reached that within revocationWait.

@@ -40,7 +40,7 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 	case q.Kind == codec.InspectStreams:
 		streams := st.describeStreams(now)
 		if len(q.Batch) > 0 {
-			streams.UnblockedBefore = st.cutoffs.unblockedBefore
+			streams.UnblockedBefore = max(st.cutoffs.unblockedBefore, st.olderErasuresEnd())
 		}
 		return streams.AppendTo(dst), nil
 	case q.Kind == codec.InspectStreamNewest:

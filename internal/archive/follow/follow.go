@@ -335,7 +335,7 @@ func (f *Follower) replay(ctx context.Context, s *shard, runs []archive.Run) err
 		index := run.After.Index
 		for stamp, entry := range codec.StampedEntries(run.Entries) {
 			index++
-			s.isDone = s.isDone || stamp > f.source.until
+			s.isDone = s.isDone || stamp > f.source.until && index > next.At.Index // stamps before a rewind may be later
 			if stamp > f.source.until || !joins || index != next.At.Index+1 {
 				continue
 			}

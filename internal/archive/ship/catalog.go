@@ -35,13 +35,16 @@ func (s *Shipper) shipCatalog(ctx context.Context) error {
 	if known.Catalog != "" && !known.FindsCatalog { // the node's location may not be the cluster's archive
 		return nil
 	}
-	if known.Catalog == "" || known.Losses != c.losses || !restoreAlike(c.latest, c.archived) || now-c.name.Time() > s.config.checkpointInterval().Milliseconds() {
+	if known.Catalog == "" || known.Losses != c.losses || !restoreAlike(c.latest, c.archived) || archive.IsInTheFuture(c.name.Time()) || now-c.name.Time() > s.config.checkpointInterval().Milliseconds() {
 		name, err := s.timeline.PutCatalog(ctx, &c.latest, uint64(c.index), time.Now().UnixMilli())
 		if err != nil {
 			return err
 		}
 		c.archived, c.name, c.losses = c.latest, name, known.Losses
 		s.noteCatalog(name, true, known.Losses)
+	}
+	if s.sight().hasRival {
+		return nil
 	}
 	s.merge(&Progress{
 		Timeline: known.Timeline, Losses: known.Losses, Catalog: c.name, MapVersion: c.latest.Map.Version,

@@ -17,8 +17,10 @@ import (
 
 const leavingCard = "card-that-is-to-be-erased"
 
-func (w *world) dropLeavingCard() {
-	key, invalid := w.codec.Key("card", []string{leavingCard})
+func (w *world) dropLeavingCard() { w.dropCard(leavingCard) }
+
+func (w *world) dropCard(card string) {
+	key, invalid := w.codec.Key("card", []string{card})
 	if invalid != nil {
 		w.t.Fatal(invalid)
 	}

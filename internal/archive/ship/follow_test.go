@@ -51,7 +51,7 @@ func TestAStandbyKeepsAShardUntilItHasAllOfTheNextCheckpoint(t *testing.T) {
 		var segment archive.Segment
 		segment.Reset("")
 		segment.Add(0, must(next, err).At)
-		must(0, timeline.PutSegment(t.Context(), 1, time.Now().UnixMilli(), segment))
+		must(0, timeline.PutSegment(t.Context(), archive.LogWriter{Node: 1}, time.Now().UnixMilli(), segment))
 
 		if err := f.CatchUp(t.Context()); !errors.Is(err, io.ErrClosedPipe) || w.held(standby, 0) != before {
 			t.Errorf("after %v, the standby has %d of its %d entries", err, w.held(standby, 0), before)

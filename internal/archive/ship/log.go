@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -59,6 +60,9 @@ func (s *Shipper) collect(now int64) map[shardmap.ShardID]stretch {
 	// In a random order, no shard's backlog always waits for the others'.
 	stretches, room := make(map[shardmap.ShardID]stretch, len(led)), segmentBytes
 	for _, i := range rand.Perm(len(led)) {
+		if archive.IsInTheFuture(s.tails[led[i]].stamp) { // the shard takes no events until lately recover has set it back
+			continue
+		}
 		st := s.tails[led[i]].read(s.archivedUpTo(led[i]), room)
 		stretches[led[i]], room = st, room-st.bytes
 	}
@@ -91,6 +95,9 @@ func (s *Shipper) putSegment(ctx context.Context, stretches map[shardmap.ShardID
 	if len(s.segment) == empty && catalog == s.namedCatalog && s.failedSegments.Load() == 0 {
 		return nil
 	}
+	if err := s.chooseFolder(ctx); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	at = max(at, s.progress.SegmentTime+1)
 	s.progress.SegmentTime = at
@@ -98,7 +105,7 @@ func (s *Shipper) putSegment(ctx context.Context, stretches map[shardmap.ShardID
 	ctx, cancel := context.WithTimeout(ctx, s.patience())
 	defer cancel()
 	began := time.Now()
-	if err := s.timeline.PutSegment(ctx, s.config.Self, at, s.segment); err != nil {
+	if err := s.timeline.PutSegment(ctx, s.writer, at, s.segment); err != nil {
 		s.failedSegments.Add(1)
 		return err
 	}
@@ -111,6 +118,29 @@ func (s *Shipper) putSegment(ctx context.Context, stretches map[shardmap.ShardID
 		s.written = append(s.written, at)
 	}
 	return nil
+}
+
+// chooseFolder finds a folder in which the node's segments can be named by the right time. The names in one folder must rise, so
+// a folder is of no use once clocks have been ahead, and have been set back.
+func (s *Shipper) chooseFolder(ctx context.Context) error {
+	if s.writer.Node != 0 && !archive.IsInTheFuture(s.summary().SegmentTime) {
+		return nil
+	}
+	for writer := (archive.LogWriter{Node: s.config.Self}); ; writer.Era++ {
+		last, err := s.timeline.LastSegmentAfter(ctx, writer, time.Now().UnixMilli())
+		if err != nil {
+			return err
+		} else if archive.IsInTheFuture(last) {
+			continue
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if archive.IsInTheFuture(s.progress.SegmentTime) {
+			s.progress.SegmentTime = 0
+		}
+		s.writer, s.written, s.progress.SegmentTime = writer, nil, max(s.progress.SegmentTime, last)
+		return nil
+	}
 }
 
 // patience gives the segment a second for each MiB, or on a slower link twice the last upload's time. Each failure doubles it.

@@ -3,7 +3,6 @@ package ship
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"strings"
 	"sync/atomic"
@@ -56,7 +55,12 @@ func (p ShardProgress) merge(other ShardProgress) ShardProgress {
 	if other.Checkpoint.Compare(p.Checkpoint) > 0 {
 		p.Checkpoint, p.CheckpointStamp = other.Checkpoint, other.CheckpointStamp
 	}
-	p.Whole, p.AsOf = later(p.Whole, other.Whole), max(p.AsOf, other.AsOf)
+	if archive.IsInTheFuture(p.AsOf) { // the clocks have been set back, and the archive must not seem current until they reach that time
+		p.AsOf = 0
+	}
+	if p.Whole = later(p.Whole, other.Whole); !archive.IsInTheFuture(other.AsOf) {
+		p.AsOf = max(p.AsOf, other.AsOf)
+	}
 	return p
 }
 
@@ -99,10 +103,14 @@ func (s *Shipper) summary() Progress {
 	return p
 }
 
-// askPeers asks once in each peerInterval, and at every call while the node waits to hear of a catalog.
+// askPeers asks once in each peerInterval, and at every call while the node waits to hear of a catalog. It also does while the
+// tails fill up, as in an import, since a secondary that dropped its tail would leave a gap at a failover.
 func (s *Shipper) askPeers(ctx context.Context) error {
 	own := s.summary()
-	if !isArchivable(s.node.Map()) || own.FindsCatalog && time.Since(s.askedAt) < peerInterval-segmentInterval/2 {
+	s.mu.Lock()
+	isUrgent := !own.FindsCatalog || s.budget.used > s.budget.limit/8
+	s.mu.Unlock()
+	if !isArchivable(s.node.Map()) || !isUrgent && time.Since(s.askedAt) < peerInterval-segmentInterval/2 {
 		return nil
 	}
 	s.askedAt = time.Now()
@@ -115,10 +123,8 @@ func (s *Shipper) askPeers(ctx context.Context) error {
 		}
 	})
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.seen.peerFindsCatalog, s.seen.peerHasOtherKey = finds.Load(), hasOtherKey.Load(); s.seen.peerHasOtherKey {
-		return errors.New("a peer writes another archive, so neither has every shard; give all nodes the same --archive and --archive-key")
-	}
+	s.seen.peerFindsCatalog, s.seen.peerHasOtherKey = finds.Load(), hasOtherKey.Load()
+	s.mu.Unlock()
 	return nil
 }
 
@@ -135,7 +141,10 @@ func (s *Shipper) merge(theirs *Progress) {
 		clear(p.Shards)
 		clear(s.sent)
 	}
-	p.SegmentTime, p.Catalog, p.MapVersion = max(p.SegmentTime, theirs.SegmentTime), max(p.Catalog, theirs.Catalog), max(p.MapVersion, theirs.MapVersion)
+	if !archive.IsInTheFuture(theirs.SegmentTime) {
+		p.SegmentTime = max(p.SegmentTime, theirs.SegmentTime)
+	}
+	p.Catalog, p.MapVersion = max(p.Catalog, theirs.Catalog), max(p.MapVersion, theirs.MapVersion)
 	for shard, news := range theirs.Shards {
 		s.advance(shard, news)
 	}

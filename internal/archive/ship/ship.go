@@ -11,6 +11,7 @@ package ship
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync"
@@ -95,6 +96,7 @@ type Shipper struct {
 	catalog                               catalogState
 	failedCheckpoints                     int // in a row
 	nextCheckpointAt, askedAt, verifiedAt time.Time
+	ownCatalogs                           map[string]bool // as in Timeline.RivalLineage
 	audits                                int
 	auditedSegment                        int64
 
@@ -103,6 +105,7 @@ type Shipper struct {
 	budget   budget
 	progress Progress
 	sent     map[shardmap.ShardID]sentLog // of the shards that the node leads
+	writer   archive.LogWriter            // zero until the node has chosen its folder
 	seen     sight
 	written  []int64 // the times of the node's recent segments
 	// uncollected counts the bytes that the node's primaries have logged since the last segment was made.
@@ -115,7 +118,7 @@ type Shipper struct {
 func New(config Config) *Shipper {
 	s := &Shipper{
 		config: config, timeline: config.Archive.TimelineOf(config.Map), tails: make([]tail, len(config.Map.Shards)),
-		sent: map[shardmap.ShardID]sentLog{}, owedSince: time.Now().UnixMilli(), backlog: make(chan struct{}, 1),
+		sent: map[shardmap.ShardID]sentLog{}, owedSince: time.Now().UnixMilli(), backlog: make(chan struct{}, 1), ownCatalogs: map[string]bool{},
 	}
 	s.inbox.limit, s.budget.limit = config.TailBytes/4, config.TailBytes*3/4
 	s.progress = Progress{Timeline: s.timeline.String(), Shards: map[shardmap.ShardID]ShardProgress{}}
@@ -213,6 +216,12 @@ func (s *Shipper) prune(ctx context.Context) error {
 	horizon := time.Now().Add(-s.config.Retention) // before owes vouches for the clock
 	if !s.mayWrite() || !s.owes(shardmap.Catalog) {
 		return nil
+	}
+	// Pruning might keep a rival's checkpoints in place of this cluster's, or take the catalogs that show the rival.
+	if rival, found, err := s.timeline.RivalLineage(ctx, s.node.Map(), map[string]bool{}); err != nil {
+		return err
+	} else if found {
+		return fmt.Errorf("lineage %v has written to the archive too", rival)
 	}
 	return s.timeline.Prune(ctx, len(s.tails), horizon.UnixMilli())
 }

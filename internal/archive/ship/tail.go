@@ -62,11 +62,12 @@ func (t *tail) drop(b *budget) {
 	t.chunks = nil
 }
 
-// isReplayable is false for the entries that restore a shard or change its rules. An archived history starts after the last of
-// those. No other kind of command shares an entry with them. An entry that is too large to replay needs a checkpoint too.
+// isReplayable is false for the entries that restore a shard, change its rules or set its stamps back. An archived history starts
+// after the last of those. No other kind of command shares an entry with them.
+// An entry that is too large to replay needs a checkpoint too.
 func isReplayable(entry []byte) bool {
 	kind := kindOf(entry)
-	return !kind.Restores() && kind != codec.KindSetRules && len(entry) <= archive.MaxEntryBytes
+	return !kind.Restores() && kind != codec.KindSetRules && kind != codec.KindRewind && len(entry) <= archive.MaxEntryBytes
 }
 
 func kindOf(entry []byte) codec.Kind {

@@ -3,7 +3,6 @@ package ship
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -23,6 +22,22 @@ type sight struct {
 	lacksCatalog bool
 	// peerFindsCatalog says that some peer's last look did. peerHasOtherKey says that some peer writes an archive with another key.
 	peerFindsCatalog, peerHasOtherKey bool
+	// hasRival says that another recovery of the cluster has written to the archive too. Only the catalog's primary looks for that.
+	hasRival bool
+}
+
+// Fault says why the node counts the archive as behind, and names the cure, if that needs an operator.
+func (s *Shipper) Fault() error {
+	switch seen := s.sight(); {
+	case seen.lacksCatalog:
+		return errors.New("the node's archive lacks the cluster's newest catalog; check that it is mounted, and that all nodes have the same --archive")
+	case seen.peerHasOtherKey:
+		return errors.New("a peer writes another archive, so neither has every shard; give all nodes the same --archive and --archive-key")
+	case seen.hasRival:
+		return errors.New("another recovery of this cluster has written to the archive too, and a restore may give that one's data; " +
+			"give the nodes a new --archive, and then delete the old one")
+	}
+	return nil
 }
 
 func (s *Shipper) sight() sight {
@@ -61,7 +76,7 @@ func (s *Shipper) verifyCatalog(ctx context.Context) error {
 	if s.noteCatalog(known.Catalog, isThere, known.Losses); isThere {
 		return nil
 	}
-	err = fmt.Errorf("%v lacks the cluster's newest catalog, so this node archives nothing; check that it is mounted, and that all nodes have the same --archive", s.config.Archive)
+	err = s.Fault()
 	if !s.sight().peerFindsCatalog && s.owes(shardmap.Catalog) {
 		s.startAgain(known, err)
 	}
@@ -80,7 +95,7 @@ func (s *Shipper) audit(ctx context.Context) error {
 	if !s.mayWrite() {
 		return nil
 	}
-	err := errors.Join(s.auditCheckpoint(ctx), s.auditSegments(ctx))
+	err := errors.Join(s.auditLineage(ctx), s.auditCheckpoint(ctx), s.auditSegments(ctx))
 	if errors.Is(err, archive.ErrUnreadable) {
 		// A node that has just lost its mount lacks the catalog too, and verifyCatalog deals with that.
 		if isThere, _ := s.timeline.HasCatalog(ctx, known.Catalog); isThere {
@@ -88,6 +103,20 @@ func (s *Shipper) audit(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// auditLineage looks for a rival. Readers order two recoveries by their nodes' IDs, and can't tell which the operator has kept.
+func (s *Shipper) auditLineage(ctx context.Context) (err error) {
+	var hasRival bool
+	if s.leadsCatalog.Load() {
+		if _, hasRival, err = s.timeline.RivalLineage(ctx, s.node.Map(), s.ownCatalogs); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	s.seen.hasRival = hasRival
+	s.mu.Unlock()
+	return s.Fault()
 }
 
 func (s *Shipper) auditCheckpoint(ctx context.Context) error {
@@ -106,14 +135,14 @@ func (s *Shipper) auditSegments(ctx context.Context) error {
 	// Checkpoints have superseded the older segments, and pruning may take them.
 	old, _ := slices.BinarySearch(s.written, time.Now().Add(-2*s.config.checkpointInterval()).UnixMilli())
 	s.written = s.written[old:]
-	times := s.written
+	times, writer := s.written, s.writer
 	s.mu.Unlock()
 	if len(times) == 0 {
 		return nil
 	}
 	next, _ := slices.BinarySearch(times, s.auditedSegment+1)
 	times = times[next%len(times):]
-	found, err := s.timeline.FindSegments(ctx, s.config.Self, times)
+	found, err := s.timeline.FindSegments(ctx, writer, times)
 	if found > 0 {
 		s.auditedSegment = times[found-1]
 	}

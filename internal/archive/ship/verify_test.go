@@ -10,6 +10,8 @@ import (
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/follow"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // lose deletes the objects whose names have a part.
@@ -83,4 +85,87 @@ func TestNodesReplaceWhatTheArchiveLoses(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnArchiveThatAnotherRecoveryHasWrittenCountsAsBehind(t *testing.T) {
+	for _, isRival := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, 3, time.Hour, 1<<20)
+			w.work(5 * time.Second)
+			w.stopAll()
+			first := w.m.Clone()
+			if first.Forks, w.m.Forks = (shardmap.Forks{{ID: 1}}), (shardmap.Forks{{ID: 1}, {ID: 2}}); isRival {
+				w.m.Forks = w.m.Forks[1:]
+			}
+			must(w.nodes[0].timeline.PutCatalog(t.Context(), &archive.Catalog{Map: first}, 1, time.Now().UnixMilli()))
+			w.startAll()
+			if w.work(45 * time.Second); (w.age() > 30*time.Second) != isRival || (w.nodes[0].Fault() != nil) != isRival {
+				t.Errorf("with a rival %v, the archive is said to be %v behind: %v", isRival, w.age(), w.nodes[0].Fault())
+			}
+			w.bucket = newMemoryBucket()
+			w.startAll()
+			if w.heal(); w.age() > time.Second {
+				t.Errorf("the new archive stays %v behind", w.age())
+			}
+			w.wantRestore(follow.Newest)
+		})
+	}
+}
+
+func (w *world) stopAll() {
+	for _, n := range w.nodes {
+		n.stop()
+	}
+}
+
+func (w *world) startAll() {
+	for node := range w.nodes {
+		w.restart(node)
+	}
+}
+
+// Each bubble's clock starts at the same time, so the second one sets all clocks back.
+func TestTheArchiveGoesOnAfterClocksWereSetBack(t *testing.T) {
+	const retention = time.Minute
+	var w *world
+	var standby *sink
+	var remembered *Progress
+	synctest.Test(t, func(bubble *testing.T) {
+		time.Sleep(time.Hour)
+		w = newWorld(t, 1, 3, retention, 1<<20)
+		w.work(5 * time.Second)
+		standby = w.newSink()
+		w.t = bubble // only the shards outlast it
+		must(0, w.source(follow.Newest).Follower(standby).CatchUp(bubble.Context()))
+		w.stopAll()
+		remembered = w.nodes[0].Progress(func(shardmap.ShardID) bool { return true })
+	})
+	synctest.Test(t, func(t *testing.T) {
+		w.t = t
+		clear(w.nodes)
+		for shard := range w.shards {
+			w.commit(shard, codec.Rewind())
+		}
+		w.startAll()
+		defer w.stopAll()
+		w.nodes[0].merge(remembered)
+		w.work(8 * time.Second)
+		w.wantRestore(time.Now().Add(-time.Second).UnixMilli())
+		w.work(2 * retention)
+		synctest.Wait()
+		for _, name := range w.bucket.names("") {
+			if w.bucket.putAt[name].After(time.Now()) && !strings.Contains(name, "/catalog/") {
+				t.Fatalf("%s has outlasted the retention", name)
+			}
+		}
+		w.heal()
+		synctest.Wait()
+		if must(0, w.source(follow.Newest).Follower(standby).CatchUp(t.Context())); w.held(standby, 0) != len(w.shards[0].entries) {
+			t.Errorf("the standby has %d of %d entries", w.held(standby, 0), len(w.shards[0].entries))
+		}
+		w.setLinks(refuses, 0, 1, 2)
+		if w.work(10 * time.Second); w.age() < 5*time.Second {
+			t.Errorf("the archive is down, and is said to be %v behind", w.age())
+		}
+	})
 }

@@ -215,10 +215,10 @@ func (w *world) restart(number int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { n.Run(ctx, n) })
-	n.stop = func() {
+	n.stop = sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
-	}
+	})
 }
 
 // commit has the primary apply an entry at once, and the secondaries perhaps later.
@@ -352,6 +352,8 @@ func (w *world) checkpoint(shard int) {
 type sink struct {
 	mu     sync.Mutex
 	shards []*engine.Shard
+	// failsAfter, unless it is 0, counts down to the command from which all fail.
+	failsAfter int
 }
 
 func (w *world) newSink() *sink {
@@ -374,6 +376,10 @@ func (s *sink) Query(_ context.Context, shard int, query []byte) ([]byte, error)
 func (s *sink) Submit(_ context.Context, shard int, command []byte) ([]codec.Outcome, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.failsAfter == 1 {
+		return nil, io.ErrClosedPipe
+	}
+	s.failsAfter = max(s.failsAfter-1, 0)
 	return apply(s.shards[shard], time.Now().UnixMilli(), codec.AppendCommand(nil, command)), nil
 }
 
@@ -390,8 +396,11 @@ func (w *world) held(s *sink, shard int) int {
 	return int(state.At.Index)
 }
 
-// countUpTo returns how many of the shard's entries have a stamp up to a time.
+// countUpTo returns the index of the shard's last entry with a stamp up to a time.
 func (h *history) countUpTo(stamp int64) int {
-	count, _ := slices.BinarySearchFunc(h.entries, stamp+1, func(e replica.Entry, after int64) int { return int(e.Stamp - after) })
+	count := len(h.entries)
+	for count > 0 && h.entries[count-1].Stamp > stamp {
+		count--
+	}
 	return count
 }

@@ -27,6 +27,8 @@ type Vitals struct {
 	DiskFull     bool `json:"disk_full,omitempty"`
 	DiskStalled  bool `json:"disk_stalled,omitempty"`
 	ClockInDoubt bool `json:"clock_in_doubt,omitempty"`
+	// ArchiveFault says why the node counts its archive as behind, if that needs an operator.
+	ArchiveFault string `json:"archive_fault,omitempty"`
 	// Slow is set while the node leaves its primaries to others, since it answers much later than they do.
 	Slow bool `json:"slow,omitempty"`
 	// Leaving is set while the node hands its primaries over to stop.

@@ -15,11 +15,15 @@ const archiveIsBehind = 30 * time.Second
 
 func (s *Survey) noteArchive(status *admin.Status) {
 	var without []string
+	var fault string
 	hasArchive, upTo := false, map[shardmap.ShardID]int64{}
 	for _, n := range s.m.Nodes {
 		if a := s.answers[n.ID]; a != nil && !a.Starting {
 			if hasArchive = hasArchive || a.HasArchive; !a.HasArchive {
 				without = append(without, n.Name)
+			}
+			if a.ArchiveFault != "" {
+				fault = fmt.Sprintf("The archive is falling behind. On %s, %s.", n.Name, a.ArchiveFault)
 			}
 			for _, c := range a.Copies {
 				upTo[c.Shard] = max(upTo[c.Shard], c.ArchivedUpTo)
@@ -36,6 +40,8 @@ func (s *Survey) noteArchive(status *admin.Status) {
 	switch age := status.Time.Sub(time.UnixMilli(status.ArchivedUpTo)); {
 	case without != nil:
 		status.Notes = append(status.Notes, fmt.Sprintf("The archive lacks the shards that are led by %s. Start every node with --archive.", words.List(without)))
+	case fault != "":
+		status.Notes = append(status.Notes, fault)
 	case status.ArchivedUpTo == 0:
 		status.Notes = append(status.Notes, "The archive is not known to have every shard yet. If that lasts, see the nodes' logs.")
 	case age > archiveIsBehind:

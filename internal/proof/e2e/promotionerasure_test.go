@@ -10,6 +10,7 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -39,10 +40,16 @@ func cutLogs(t *testing.T, dir, key string, spared int) {
 		}
 	}
 	must(t, os.RemoveAll(valueOf(filepath.Glob(dir + "/*/log"))[0]))
-	must(t, timeline.PutSegment(t.Context(), 1, time.Now().UnixMilli(), segment))
+	must(t, timeline.PutSegment(t.Context(), archive.LogWriter{Node: 1}, time.Now().UnixMilli(), segment))
 }
 
-func TestAPromotionFinishesAnErasureThatOnlyOneShardHas(t *testing.T) {
+func TestAPromotionFinishesAnErasureThatOnlyOneShardHas(t *testing.T) { promoteAmidAnErasure(t, false) }
+
+func TestKnownAPromotionWithoutTheArchiveHasPartOfAnErasure(t *testing.T) {
+	promoteAmidAnErasure(t, true)
+}
+
+func promoteAmidAnErasure(t *testing.T, atFirstWithoutArchive bool) {
 	t.Parallel()
 	const merchant = "merchant-to-be-erased"
 	dir, key := t.TempDir(), archiveKeyFile(t, "a")
@@ -71,18 +78,15 @@ func TestAPromotionFinishesAnErasureThatOnlyOneShardHas(t *testing.T) {
 	must(t, east.Destroy())
 	cutLogs(t, dir, key, home)
 
-	for _, atFirstWithoutArchive := range []bool{false, true} {
-		copied := t.TempDir()
-		must(t, os.CopyFS(copied, os.DirFS(dir)))
-		r := &regions{judgedRun: &judgedRun{cluster: east}, west: start(t, dev.Options{Nodes: 1, NoInit: true}), archiveArgs: []string{copied, "--archive-key", key}}
-		if atFirstWithoutArchive {
-			r.follow()
-			if r.west.lately("promote", "--without-archive"); !isMentioned(r.west) {
-				t.Fatal("the other shards' logs have the erasure too")
-			}
+	r := &regions{judgedRun: &judgedRun{cluster: east}, west: start(t, dev.Options{Nodes: 1, NoInit: true}), archiveArgs: []string{dir, "--archive-key", key}}
+	if atFirstWithoutArchive {
+		bug := knownbug.Open(t, "a-promotion-without-the-archive-has-part-of-an-erasure")
+		r.follow()
+		if r.west.lately("promote", "--without-archive"); isMentioned(r.west) {
+			bug.Error("an account names the erased merchant")
 		}
-		if out := r.west.lately("promote", copied, "--archive-key", key); !strings.Contains(out, "Repeated 1 later erasure of merchant") || isMentioned(r.west) {
-			t.Errorf("an account names the merchant: %v. The promotion printed:\n%s", isMentioned(r.west), out)
-		}
+	}
+	if out := r.west.lately("promote", dir, "--archive-key", key); !strings.Contains(out, "Repeated 1 later erasure of merchant") || isMentioned(r.west) {
+		t.Errorf("an account names the merchant: %v. The promotion printed:\n%s", isMentioned(r.west), out)
 	}
 }

@@ -290,7 +290,7 @@ func refuseUnblocked(held []*codec.Streams, start, forgotten int64) error {
 	if before == 0 || start-maxLateness >= before {
 		return nil
 	}
-	return stop("the stream would start at %s. Keys that were erased up to %s have left the blocklists, and its events could bring them back. "+
+	return stop("the stream would start at %s. Keys that were erased up to %s may have left the blocklists, and its events could bring them back. "+
 		"Give --start %s, and load the earlier events with lately import, which keeps those keys out.",
 		formatTime(start), formatTime(before), formatTime(max(before, forgotten)+maxLateness+time.Second.Milliseconds()))
 }
