@@ -226,6 +226,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A change record's other members reject or fill a row's NULL](bugs/an-envelopes-members-stand-in-for-a-null.md)
 - [A changed key counts twice if its place in the log has a short name](bugs/a-short-name-of-a-place-in-the-log-is-missed.md)
 - [A changed primary key counts twice in a file, with transaction metadata or a `source` that is text](bugs/a-change-of-a-key-hides-its-place.md)
+- [A channel whose cookie has gone stale never opens](bugs/a-channel-with-a-stale-cookie-never-opens.md)
 - [A check that saves first can have answers beside `unknown`](bugs/answers-come-beside-an-unknown-event.md)
 - [A check that saves first fails when one node freezes during a change of the schema](bugs/a-check-fails-for-a-freeze-at-a-schema-change.md)
 - [A check's answers lack its refused event](bugs/a-checks-answers-lack-its-refused-event.md)

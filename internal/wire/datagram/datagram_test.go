@@ -424,3 +424,21 @@ func TestACookieFromAnotherProcessEndsAChannelThatIsOpening(t *testing.T) {
 	p.startNode(1, issuer)
 	p.settle().expect(t, 0, Forgotten)
 }
+
+func TestACookieThatTheNodeNoLongerAcceptsEndsAChannelThatIsOpening(t *testing.T) {
+	for name, deliver := range map[string]func(*pair, []byte){
+		"the client's port has changed": func(p *pair, hello []byte) { p.listener.Receive(elsewhere, hello, p.echo) },
+		"it has expired": func(p *pair, hello []byte) {
+			p.listener.Advance(cookieLifetime+1, 0)
+			p.atNode(hello)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair()
+			drain(&p.toNode, p.atNode)
+			drain(&p.toClient, p.atClient)
+			drain(&p.toNode, func(hello []byte) { deliver(p, hello) })
+			p.settle().expect(t, 0, Forgotten)
+		})
+	}
+}

@@ -226,13 +226,20 @@ func (c *accepted[S]) receive(r record, serve func(S, []byte) error) {
 // greet answers a hello. It keeps nothing until the client has proved its address, its ticket and the ticket's secret.
 func (l *Listener[S]) greet(from netip.AddrPort, id ID, packet []byte) {
 	shown := packet[prefixBytes:][:len(cookie{})]
-	madeAt := time.Duration(binary.LittleEndian.Uint64(shown))
-	if want := l.cookie(from, id, madeAt); !hmac.Equal(shown, want[:]) || l.now-madeAt > cookieLifetime {
+	if cookie(shown) == (cookie{}) {
 		fresh := l.cookie(from, id, l.now)
 		l.config.Emit(from, append(append(appendPrefix(l.scratch[:0], kindCookie, id), fresh[:]...), l.share[:]...))
 		return
 	}
 	c, ok := l.channels[id], false
+	madeAt := time.Duration(binary.LittleEndian.Uint64(shown))
+	if want := l.cookie(from, id, madeAt); !hmac.Equal(shown, want[:]) || l.now-madeAt > cookieLifetime {
+		// The client has derived its keys from this cookie and takes no other, so it has to open a new channel.
+		if c == nil || c.From != from {
+			l.reset(from, id, Forgotten)
+			return
+		}
+	}
 	if c == nil {
 		c, ok = l.accept(from, id, shown, packet)
 	} else {
