@@ -53,6 +53,9 @@ type Check struct {
 	successorIn *Client
 
 	inlineReads [4]read
+	// deposits counts those that it has made.
+	deposits       int
+	inlineDeposits [4]deposit
 }
 
 // NewCheck returns a call that answers a check. Until done has the result, the questions and the event must not be
@@ -176,6 +179,7 @@ func (k *Check) ask(c *Client) {
 			k.sendQuery(c, query)
 		}
 	}
+	k.sendDeposits(c)
 	if startsSave {
 		k.saveAfter.sendRest(c)
 	}
@@ -239,7 +243,7 @@ func (k *Check) answered(c *Client, r *read, reply *wire.Reply, from *node) {
 			k.saveAfter.askedAgain = true
 		}
 		k.decode(c, r.query, reply.Body, reply, from)
-		k.awaitCommit(c, r.query, reply, from)
+		k.awaitSecondHolder(c, r.query, reply, from)
 	case wire.WrongSchema:
 		k.stale = true
 	case wire.Overloaded: // asking again, here or elsewhere, would only add to the load
@@ -397,9 +401,7 @@ func (k *Check) end(c *Client) {
 	c.end(&k.call)
 	if k.savesAfter() && !k.mustSave() {
 		k.err = k.saveAfter.checkHasEnded(c, k.plan, k.err)
-		if c.config.InNode != 0 {
-			k.flagUncommitted()
-		}
+		k.flagUncommitted()
 	}
 	k.decideReuse()
 }

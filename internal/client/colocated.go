@@ -7,14 +7,20 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// A pending event survives a crash because both its sender and its primary have it. The client that serves a node's HTTP calls
-// is no second holder for the primaries on its own machine. So its checks that save after wait until those primaries have
-// committed the event. They don't wait for other shards, so a slow shard delays only the checks that it must.
+// A pending event must survive the loss of the primary that has counted it, together with its sender. So a check that saves after waits
+// until a secondary has the update's deposit (deposit.go), or else until the primary has committed the update.
+//
+// The client that serves a node's HTTP calls always waits for the commits of the primaries on its own machine, since no roll call waits
+// for it there. It doesn't wait for the commits of other shards, so a slow shard delays only the checks that it must.
 
 // commitWait is a write's part in that.
 type commitWait struct {
-	// needed says that a colocated primary has counted the update in an answer.
-	needed bool
+	// primary, if not 0, has counted the update in an answer of the epoch countedIn.
+	primary     shardmap.NodeID
+	countedIn   uint64
+	isColocated bool
+	// isOptional says that the answer promises nothing which needs a second holder: it is flagged, or the event isn't new.
+	isOptional bool
 	// check, if set, is waiting for the write.
 	check *Check
 	// ended says that the write has been committed, refused or given up.
@@ -33,18 +39,28 @@ func (c *Client) isColocated(id shardmap.NodeID) bool {
 	return id == c.config.InNode || self.Machine != "" && self.Machine == other.Machine
 }
 
-// awaitCommit keeps the check open if a colocated primary has answered a query, and counted an event that it has yet to commit.
-func (k *Check) awaitCommit(c *Client, query *codec.Query, reply *wire.Reply, from *node) {
-	if !c.isColocated(from.id) {
-		return
-	}
+// awaitSecondHolder keeps the check open if a primary has answered a query, and counted an update that no other copy is known to have.
+func (k *Check) awaitSecondHolder(c *Client, query *codec.Query, reply *wire.Reply, from *node) {
 	w := k.saveAfter.writeOf(query)
 	// A successor admits events before it serves, and then answers as one of a quorum.
 	leads := reply.Role == wire.RolePrimary || query.Verdict.Taken()
-	if w == nil || !leads || query.Verdict.Outcome() != codec.Saved {
+	if w == nil || !leads {
 		return
 	}
-	w.commit.needed = true
+	isNew := query.Verdict.Outcome() == codec.Saved
+	isColocated := isNew && c.isColocated(from.id)
+	if wasRefused := reply.MayMissConcurrent && !query.Verdict.Taken(); !isColocated && (wasRefused || !c.takesDeposits(w.shard)) {
+		return
+	}
+	if isNew {
+		w.commit.primary, w.commit.countedIn, w.commit.isColocated = from.id, reply.Epoch, isColocated
+	}
+	if w.commit.isOptional = !isColocated && (reply.MayMissConcurrent || !isNew); w.needsNoWait() {
+		return
+	}
+	if !isColocated && !w.commit.ended {
+		k.sendDeposit(c, w)
+	}
 	if !w.commit.ended && w.commit.check == nil && w.conn != nil {
 		w.commit.check = k
 		k.unanswered++
@@ -54,25 +70,29 @@ func (k *Check) awaitCommit(c *Client, query *codec.Query, reply *wire.Reply, fr
 // endCommitWait takes a primary's reply to a write, or nil if the write was given up. A refusal ends the wait too, since the
 // retries may take far longer than any check.
 func (w *write) endCommitWait(c *Client, reply *wire.Reply) {
-	k := w.commit.check
-	w.commit.check, w.commit.ended = nil, true
+	w.commit.ended = true
 	if reply != nil && len(w.outcomesIn(reply)) > 0 && codec.Outcome(reply.Body[0]).OK() {
 		w.commit.epoch = reply.Epoch
 	}
-	if k != nil {
+	w.releaseCheck(c)
+}
+
+func (w *write) releaseCheck(c *Client) {
+	if k := w.commit.check; k != nil {
+		w.commit.check = nil
 		k.settleOne(c)
 	}
 }
 
-var errOnOneMachine = api.Errorf(api.CodeUnavailable, "the event is not saved yet, and only this node's machine is known to have it, so one crash would lose it")
+var errOnOneMachine = api.Errorf(api.CodeUnavailable, "the event is not saved yet, and only one of its shard's copies is known to have it, so one crash could lose it")
 
-// flagUncommitted runs when a check has ended. It flags each answer whose colocated primary has not committed the event, since
+// flagUncommitted runs when a check has ended. It flags each answer whose update is neither deposited nor committed by its primary, since
 // a crash could undo what that answer counted. If no other primary has committed it either, the event is unknown.
 func (k *Check) flagUncommitted() {
 	for i := range k.plan.Queries {
 		query := &k.plan.Queries[i]
 		w := k.saveAfter.writeOf(query)
-		if w == nil || !w.commit.needed {
+		if w == nil || w.commit.primary == 0 || w.isDeposited() {
 			continue
 		}
 		if result := k.result.Result; w.commit.epoch == 0 && result.Status == api.Pending {

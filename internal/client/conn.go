@@ -338,7 +338,11 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 		reply.Primary = n.id
 		c.notePrimaryAnswered(r, n, c.now-max(s.sentAt, conn.connectedAt))
 	}
-	c.noteCuts(n, r, reply)
+	if d, ok := r.owner.(*deposit); ok {
+		d.noteReply(c, reply, n, c.now-max(s.sentAt, conn.connectedAt))
+	} else {
+		c.noteCuts(n, r, reply)
+	}
 	c.learnFrom(n, r.shard, reply)
 	switch {
 	case r.done:

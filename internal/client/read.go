@@ -43,6 +43,8 @@ const (
 	secondaryOnly
 	// askOnce goes to one secondary, in quorum mode, and any reply settles it.
 	askOnce
+	// depositing is that of a deposit.
+	depositing
 )
 
 func (r *read) init(owner reader, k *call, query *codec.Query, policy readPolicy) {
@@ -54,7 +56,7 @@ func (r *read) wanted() bool { return r.call.waiting() }
 
 func (r *read) copies(c *Client) copies {
 	switch {
-	case r.policy == secondaryOnly:
+	case r.policy == secondaryOnly || r.policy == depositing:
 		return anySecondary
 	case r.policy == primaryOnly || r.only != 0:
 		return primaryToRead
@@ -69,7 +71,7 @@ func (r *read) patience(n *node) time.Duration {
 	switch r.policy {
 	case leaveWhenSilent, secondaryOnly:
 		return min(n.readPatience(), r.call.halfTimeout())
-	case leaveAtHalfTimeout:
+	case leaveAtHalfTimeout, depositing:
 		return min(maxSilence, r.call.halfTimeout())
 	}
 	return maxSilence
@@ -90,6 +92,10 @@ func (r *read) chooseMode(c *Client) wire.Mode {
 }
 
 func (r *read) sendTo(c *Client, n *node) {
+	if d, ok := r.owner.(*deposit); ok {
+		d.send(c, n)
+		return
+	}
 	conn := c.connTo(n, readOp)
 	r.mode = r.chooseMode(c)
 	if r.mode == wire.Quorum && r.policy != askOnce && r.query.Use.CountsPending() && n.id != c.Primary(r.shard) {

@@ -39,8 +39,8 @@ func (c *Client) introduce(conn *Conn) {
 	if conn.named || !s.sendsChecks || c.view.Rules < codec.KindChangeRoster.Rules() {
 		return
 	}
-	for s.id == codec.Anyone {
-		s.id = c.config.Rand.Uint64()
+	if s.id == codec.Anyone {
+		s.id = codec.DepositorID(c.config.Rand.Uint64())
 	}
 	conn.named = true
 	conn.frames.AddPresence(wire.Presence{Sender: s.id, InNode: conn.Node == c.config.InNode})

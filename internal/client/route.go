@@ -112,7 +112,7 @@ func (c *Client) tryNextCopy(o *op) {
 	if n == nil {
 		n = c.choose(o, true)
 	}
-	if n != nil && n.id != c.Primary(o.shard) && o.only == 0 {
+	if n != nil && n.id != c.Primary(o.shard) && o.only == 0 && !o.isDeposit() {
 		c.markRerouted(o)
 		if !c.mayLeavePrimary(o) {
 			n = c.usable(o, c.Primary(o.shard), true)
@@ -129,7 +129,7 @@ func (c *Client) tryNextCopy(o *op) {
 		c.enqueue(q, o)
 		return
 	}
-	c.out.Refresh.Suggested = true
+	c.out.Refresh.Suggested = c.out.Refresh.Suggested || !o.isDeposit()
 	c.fail(o, c.explain(o, errNoCopy))
 }
 
@@ -166,6 +166,9 @@ func (c *Client) choose(o *op, lenient bool) *node {
 			return nil
 		}
 		return c.node(o.only)
+	}
+	if o.isDeposit() {
+		return c.chooseHolder(o, lenient)
 	}
 	primary, copies := c.Primary(o.shard), o.self.copies(c)
 	s := &c.shards[o.shard]
@@ -304,7 +307,7 @@ func (c *Client) handle(o *op, reply *wire.Reply, from *node, sentAt flow.Instan
 // deliver passes a reply to its operation. It shows that the shard is being served, so the operations that wait follow.
 func (c *Client) deliver(o *op, reply *wire.Reply, from *node) {
 	c.leaveAttempt(o)
-	if reply.Status == wire.OK {
+	if reply.Status == wire.OK && (o.paid || !o.isDeposit()) { // or deposits would double the budget
 		c.retries.budget.Served(c.now, o.paid)
 		o.paid = false
 	}

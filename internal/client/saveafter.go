@@ -39,7 +39,7 @@ type eventSave struct {
 }
 
 // bytesPerSave is the size of an eventSave, and bytesPerSpilledWrite what each entity adds if its inline arrays are too small.
-const bytesPerSave, bytesPerSpilledWrite = 2304, 384
+const bytesPerSave, bytesPerSpilledWrite = 2688, 448
 
 func newEventSave(k *Check, current *codec.Codec, updates []codec.Update, undeclared int) *eventSave {
 	s := saves.Get().(*eventSave)
@@ -166,7 +166,7 @@ func (w *write) travelWith(r *read) {
 	if isFirst || !w.parked || w.done || bytes.Equal(r.query.EventOnly(), w.eventQuery) {
 		return
 	}
-	w.eventQuery, w.command = bytes.Clone(r.query.EventOnly()), nil
+	w.eventQuery, w.command, w.deposit = bytes.Clone(r.query.EventOnly()), nil, depositState{}
 }
 
 // travelAlone parts a write from its read, and routes it if it is parked.
@@ -235,7 +235,7 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 			}
 		default:
 			// A try that got no reply may yet arrive, and be on time by then.
-			unanswered := s.askedAgain || q.Update < len(s.writes) && s.writes[q.Update].inDoubt
+			unanswered := s.askedAgain || q.Update < len(s.writes) && (s.writes[q.Update].inDoubt || s.writes[q.Update].possibleDeposits > 0)
 			mayCount = mayCount || q.Verdict.MayCount() || outcome == codec.TooEarly && unanswered
 			if rejection == nil || rejection.Code == api.CodeErased {
 				rejection = outcome.Err()

@@ -65,6 +65,7 @@ type liveness struct {
 	// roundTrip is smoothed, and had its last sample at measuredAt.
 	roundTrip  time.Duration
 	measuredAt flow.Instant
+	deposits   depositTrip
 	// inquiredAt is when the client last asked a witness about it.
 	inquiredAt flow.Instant
 	report     report

@@ -46,6 +46,9 @@ type write struct {
 	save       *eventSave
 	entity     schema.EntityID
 	commit     commitWait
+	deposit    depositState
+	// possibleDeposits counts the attempts at a deposit that no copy has refused.
+	possibleDeposits int
 	// carrier, until the check ends, is the read of that query. parked says that the write waits for that read's next attempt, or for
 	// the check's next plan.
 	carrier *read

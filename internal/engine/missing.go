@@ -242,3 +242,22 @@ func (s *Shard) HasSaved(key, body []byte) bool {
 	defer s.mu.RUnlock()
 	return s.serving() && s.store.holdsID(dedup.NewID(body, s.store.boundHash(key)))
 }
+
+// RemoveSaved takes a run of live commands with one update each, and removes in place those whose IDs the shard remembers. It reports
+// false if it would have to wait for the shard.
+func (s *Shard) RemoveSaved(commands []byte) (unsaved []byte, done bool) {
+	if !s.mu.TryRLock() {
+		return commands, false
+	}
+	defer s.mu.RUnlock()
+	if !s.serving() {
+		return commands, true
+	}
+	unsaved = commands[:0]
+	for command := range codec.Commands(commands) {
+		if u, ok := codec.FirstUpdate(command); !ok || !s.store.holdsID(dedup.NewID(u.ID, s.store.boundHash(u.Key))) {
+			unsaved = codec.AppendCommand(unsaved, command)
+		}
+	}
+	return unsaved, true
+}

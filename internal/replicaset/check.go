@@ -124,6 +124,7 @@ func (rp *ReadPath) answerAndAdmit(dst []byte, c *Check, as *reading, clock Cloc
 	if !admitted && o.AwaitsAdmission {
 		reply.MayMissConcurrent = true
 		own := pendingUpdate{key: c.Query.Key, body: c.Query.Event.Body, time: c.Query.Event.Time, version: c.Query.Version}
+		own.ofCheck, own.sender = !o.MayEndOutOfTime, c.Sender
 		p.hints.add(now, o.hash, own, isPrimary && !changed && after.Successor == 0)
 	}
 	p.close(o, true)

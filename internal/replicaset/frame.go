@@ -10,7 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// Frame is what one step sends to one node: a heartbeat, a ping, a Handover, or messages of any groups.
+// Frame is what one step sends to one node: a heartbeat, a ping, a Handover, a DepositReport, or messages of any groups.
 type Frame struct {
 	From, To    shardmap.NodeID
 	Incarnation uint64
@@ -22,6 +22,7 @@ type Frame struct {
 	// DeferSync lets the receiver put off the fsync for these entries until its own next round.
 	DeferSync bool
 	Handover  *Handover
+	Deposits  *DepositReport
 	// Ping, unless it is zero, is the sender's time. The receiver sends that back at once, as Pong.
 	Ping, Pong replica.Instant
 
@@ -50,7 +51,7 @@ func (f *Frame) add(m replica.Message) {
 // frame. From and To are known from the connection.
 func (f *Frame) AppendHead(dst []byte) []byte {
 	hasPing := f.Ping != 0 || f.Pong != 0
-	dst = varint.Append(dst, f.Incarnation, varint.Flags(f.Heartbeat != nil, f.DeferSync, f.Handover != nil, false, hasPing), uint64(len(f.Known)))
+	dst = varint.Append(dst, f.Incarnation, varint.Flags(f.Heartbeat != nil, f.DeferSync, f.Handover != nil, false, hasPing, f.Deposits != nil), uint64(len(f.Known)))
 	for _, k := range f.Known {
 		dst = varint.Append(dst, uint64(k.Node), k.Incarnation)
 	}
@@ -62,6 +63,9 @@ func (f *Frame) AppendHead(dst []byte) []byte {
 	}
 	if hasPing {
 		dst = varint.Append(dst, uint64(f.Ping), uint64(f.Pong))
+	}
+	if f.Deposits != nil {
+		dst = f.Deposits.append(dst)
 	}
 	return dst
 }
@@ -82,10 +86,10 @@ func (f *Frame) Recycle() {
 // Decode fills in an empty frame, but for From and To. It copies the data.
 func (f *Frame) Decode(data []byte) error {
 	f.input = refcount.Clone(data)
-	var hasHeartbeat, hasHandover, hasMarks, hasPing bool
+	var hasHeartbeat, hasHandover, hasMarks, hasPing, hasDeposits bool
 	r := varint.NewReader(f.input.Bytes)
 	f.Incarnation = r.Uvarint()
-	r.Flags(&hasHeartbeat, &f.DeferSync, &hasHandover, &hasMarks, &hasPing)
+	r.Flags(&hasHeartbeat, &f.DeferSync, &hasHandover, &hasMarks, &hasPing, &hasDeposits)
 	for range r.Count() {
 		f.Known = append(f.Known, Known{replica.ReadNodeID(&r), r.Uvarint()})
 	}
@@ -97,6 +101,9 @@ func (f *Frame) Decode(data []byte) error {
 	}
 	if hasPing {
 		f.Ping, f.Pong = replica.Instant(r.Uvarint()), replica.Instant(r.Uvarint())
+	}
+	if hasDeposits {
+		f.Deposits = readDepositReport(&r)
 	}
 	for r.More() {
 		f.Messages = append(f.Messages, replica.Message{})

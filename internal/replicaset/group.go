@@ -48,6 +48,7 @@ type group struct {
 	rules      shardRules
 	succession succession
 	roster     shardRoster
+	holder     depositHolder
 
 	checkpoint store.Checkpoint
 	pin        pin

@@ -162,6 +162,7 @@ func (h *Host) SetMap(m *shardmap.Map) {
 	h.chooseClockWitnesses()
 	h.readPath.mayHoldErased.Store(m.MayHoldErased())
 	h.readPath.restoring.Store(m.Restoring)
+	h.readPath.setMap(m)
 	for id, place := range m.Groups() {
 		if g := h.group(id); g != nil {
 			g.copy.Place(place)
@@ -201,6 +202,7 @@ func (h *Host) Tick() {
 		h.logHousekeeping()
 		h.sweepPending()
 		h.callRolls()
+		h.reportDeposits()
 		h.beat()
 	}
 	h.startFetches()

@@ -183,6 +183,9 @@ func (h *Host) Receive(f *Frame) {
 	if f.Handover != nil {
 		h.receiveHandover(f.Handover)
 	}
+	if f.Deposits != nil {
+		h.receiveDepositReport(f.From, f.Deposits)
+	}
 	h.Prefetch(len(f.Messages), func(i int) shardmap.ShardID { return f.Messages[i].Group })
 	backlogged := h.diskBacklogged()
 	for i := range f.Messages {

@@ -23,7 +23,9 @@ import (
 //
 // Only checks wait for mu, which is held while one is answered. Writes go through the inbox, and the host uses only TryLock.
 type pendingList struct {
-	inbox pendingInbox
+	inbox    pendingInbox
+	deposits deposits
+	readPath *ReadPath
 	// majorityHeardAt, of a primary, is when it had last heard from a majority. refusalsFlagUntil copies that of the hints for the host.
 	// Each is a replica.Instant.
 	majorityHeardAt, refusalsFlagUntil atomic.Int64
@@ -54,6 +56,9 @@ type pendingUpdate struct {
 	key, body []byte
 	time      int64
 	version   uint32
+	// ofCheck says that a check of this sender has brought it, and that no shard would have rejected it as late or early.
+	ofCheck bool
+	sender  uint64
 }
 
 func hashKey(key []byte) uint64 { return xxh3.Hash(key) }
@@ -219,6 +224,7 @@ func (p *pendingList) refresh(now Time, v *View) {
 	}
 	if now.Mono >= p.sweepAt {
 		p.sweepAt = now.Mono + sweepInterval
+		p.depositOverdueHints(now.Mono, v.Epoch)
 		p.hints.sweep(now.Mono)
 	}
 }

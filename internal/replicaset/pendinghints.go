@@ -8,11 +8,12 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/bloom"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
-	// HintLasts is how long an event that was not admitted flags its entity's answers. By then its sender has saved it, or has given it
-	// up and had its windows marked incomplete.
+	// HintLasts is how long an event that was not admitted flags its entity's answers. By then its sender or its
+	// holder has had it saved or marked.
 	HintLasts = flow.SaveAfterTimeout + flow.MarkingTime
 
 	// maxHintBytes is a node's budget for hints. A shard may always use its equal share, so twice this is the bound.
@@ -21,10 +22,14 @@ const (
 	hintOverhead = 240
 )
 
-// hintBudget is shared by a node's shards.
-type hintBudget struct {
+// memoryBudget is shared by a node's shards.
+type memoryBudget struct {
 	used  atomic.Int64
 	share int64
+}
+
+func (b *memoryBudget) isExceeded(ofShard, ofNode int64) bool {
+	return ofShard > b.share && b.used.Load() > ofNode
 }
 
 // hints holds the updates that checks have counted, and that are neither saved nor admitted: the node refused them, failed to log
@@ -33,7 +38,7 @@ type hintBudget struct {
 //
 // When memory runs out the oldest hints are dropped, and a filter of their entities goes on flagging those.
 type hints struct {
-	budget *hintBudget
+	budget *memoryBudget
 	bytes  int64
 	// queue and the lists of byEntity are in the order in which hints were added, and may still have hints that are gone.
 	queue    []*hint
@@ -44,6 +49,9 @@ type hints struct {
 	// discarded.
 	dropped  [2]bloom.Filter
 	rotateAt replica.Instant
+	// unlisted rotates with dropped.
+	unlisted [2]droppedHints
+	hasher   *atomic.Pointer[codec.Hasher]
 
 	// refused counts the hints of that kind, of which the last expires at refusedUntil. The last that was dropped would have
 	// expired at droppedUntil.
@@ -57,6 +65,8 @@ type hint struct {
 	expiresAt     replica.Instant
 	// refused says that this copy left the update out while it was the serving primary.
 	refused bool
+	// isOwed says that a check has brought the update, and that this copy has yet to make a deposit of it.
+	isOwed bool
 }
 
 type hintID struct{ entity, event uint64 }
@@ -83,6 +93,7 @@ func (k *hints) add(now replica.Instant, entity uint64, update pendingUpdate, re
 		k.queue = append(k.queue, u)
 	}
 	u.expiresAt = now + HintLasts
+	u.isOwed = u.isOwed || update.ofCheck
 	if refused {
 		k.refusedUntil = u.expiresAt
 	}
@@ -95,7 +106,7 @@ func (k *hints) add(now replica.Instant, entity uint64, update pendingUpdate, re
 		update.key, update.body = data[:len(update.key)], data[len(update.key):]
 		k.replace(u, update)
 	}
-	if k.bytes > k.budget.share && k.budget.used.Load() > maxHintBytes {
+	if k.budget.isExceeded(k.bytes, maxHintBytes) {
 		k.dropOldest(k.bytes - k.bytes/16)
 	}
 }
@@ -158,6 +169,7 @@ func (k *hints) dropOldest(bytes int64) {
 	for ; k.bytes > bytes; k.queue = k.queue[1:] {
 		if u := k.queue[0]; !u.isGone() {
 			k.dropped[0].Add(u.id.entity)
+			k.unlisted[0].add(u, k.hasher.Load())
 			if u.refused {
 				k.droppedUntil = max(k.droppedUntil, u.expiresAt)
 			}
@@ -192,6 +204,7 @@ func (k *hints) sweep(now replica.Instant) {
 	}
 	if now >= k.rotateAt {
 		k.dropped = [2]bloom.Filter{nil, k.dropped[0]}
+		k.unlisted = [2]droppedHints{1: k.unlisted[0]}
 		k.rotateAt = now + HintLasts
 	}
 }

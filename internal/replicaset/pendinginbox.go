@@ -95,3 +95,10 @@ func (in *pendingInbox) appendEntries(news []entryState) []entryState {
 	}
 	return append(news, in.entries...)
 }
+
+// hasEntryFromBefore reports whether an entry that was opened before a moment has yet to be applied or to fail.
+func (in *pendingInbox) hasEntryFromBefore(moment flow.Instant) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.ContainsFunc(in.entries, func(s entryState) bool { return !s.finished && s.openedAt < moment })
+}

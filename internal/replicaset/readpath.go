@@ -49,7 +49,10 @@ type ReadPath struct {
 	skew          atomic.Int64
 	restoring     atomic.Bool
 	mayHoldErased atomic.Bool
-	hintBudget    hintBudget
+
+	hintBudget, depositBudget memoryBudget
+	// hasher is nil before RulesV6. It names entities in the marks for dropped hints.
+	hasher atomic.Pointer[codec.Hasher]
 }
 
 // NewReadPath returns the read path of a node that has no copies yet.
@@ -58,8 +61,11 @@ func NewReadPath(shards int) *ReadPath {
 	rp.refusedKeys.byShard = make([]atomic.Int64, shards)
 	rp.pending = make([]pendingList, shards)
 	rp.hintBudget.share = int64(maxHintBytes / max(shards, 1))
+	rp.depositBudget.share = int64(maxDepositBytes / max(shards, 1))
 	for i := range rp.pending {
 		p := &rp.pending[i]
+		p.readPath, p.deposits.budget = rp, &rp.depositBudget
+		p.hints.hasher = &rp.hasher
 		p.hints.budget, p.entries, p.inbox.entries = &rp.hintBudget, p.few[:0], p.inbox.few[:0]
 	}
 	rp.skew.Store(inDoubt)

@@ -90,7 +90,7 @@ func (h *Host) UpdateRosters() {
 	connected := h.readPath.Senders.current(h.now.Mono)
 	for _, g := range h.groups {
 		r, v := &g.roster, g.view
-		if v == nil || v.Roster == nil || r.changeAt != 0 || !h.mayChangeRoster(v) || isSameList(r.matches, connected) {
+		if v == nil || v.Roster == nil || r.changeAt != 0 || !h.mayLogNotes(v) || isSameList(r.matches, connected) {
 			continue
 		}
 		r.joining, r.leaving = connected.Without(r.applied), r.applied.Without(connected)
@@ -113,7 +113,7 @@ func (h *Host) UpdateRosters() {
 // isSameList compares two rosters without reading them, since none is ever changed in place.
 func isSameList(a, b codec.Roster) bool { return len(a) > 0 && len(a) == len(b) && &a[0] == &b[0] }
 
-func (h *Host) mayChangeRoster(v *View) bool {
+func (h *Host) mayLogNotes(v *View) bool {
 	return v.Rules >= codec.KindChangeRoster.Rules() && !h.shards.Restoring && (v.Writes == Accepted || v.Writes.OnlyEvents())
 }
 

@@ -38,6 +38,9 @@ type succession struct {
 	servedAt, mayMissUntil replica.Instant
 	// unheard are the voters of that moment which may have been cut off ever since.
 	unheard []shardmap.NodeID
+	// reports has the last DepositReport of each copy in servedEpoch. hasDeposits says that they have once shown what hasAllDeposits asks.
+	reports     []heardReport
+	hasDeposits bool
 	// inheritedEpoch is that of the newest Handover received, which asked for flags until inheritedUntil.
 	inheritedEpoch replica.Epoch
 	inheritedUntil replica.Instant
@@ -60,12 +63,13 @@ func (h *Host) mayMissIn(g *group, epoch replica.Epoch) replica.Instant {
 	if s.servedEpoch != epoch {
 		s.servedEpoch, s.servedAt, s.mayMissUntil = epoch, now, now+MayMissInPartitionFor
 		s.unheard = slices.Clone(g.copy.Voters())
+		s.reports, s.hasDeposits = nil, false
 		h.readPath.pending[g.id].failuresFlagUntil.Store(0) // the next primary took over the flags for an earlier epoch's failures
 	}
 	if g.roster.isComplete(epoch) {
 		return 0
 	}
-	if s.inheritedEpoch+1 == epoch {
+	if s.inheritedEpoch+1 == epoch && !s.hasDeposits {
 		s.mayMissUntil, s.unheard = s.inheritedUntil, nil
 	}
 	if len(s.unheard) > 0 {
@@ -76,6 +80,9 @@ func (h *Host) mayMissIn(g *group, epoch replica.Epoch) replica.Instant {
 		if len(s.unheard) == 0 {
 			s.mayMissUntil = min(s.mayMissUntil, now+MayMissFor)
 		}
+	}
+	if now < s.mayMissUntil && !s.hasDeposits && g.roster.epoch == epoch && h.hasAllDeposits(g) {
+		s.mayMissUntil, s.hasDeposits = min(s.mayMissUntil, s.servedAt+MayMissFor), true
 	}
 	return s.mayMissUntil
 }

@@ -84,6 +84,10 @@ func (w *Worker) malformed(err error) error {
 // enqueue lets a small read wait for others. Any other operation runs at once, after those that wait, so that a
 // connection's operations keep their order.
 func (w *Worker) enqueue(op *operation) {
+	if op.Deposits { // it depends on no other operation
+		w.deposit(op)
+		return
+	}
 	if !op.Asks || len(op.Command) > 0 || len(w.queries)+len(op.Query) > IdleBufferBytes {
 		if w.hasQueued(op.session) {
 			w.runQueued()

@@ -24,6 +24,7 @@ const MaxAckWithin = time.Second
 //     both replies.
 //   - A check that saves first has Asks and a Command. The node sends one reply, under AckTag. If it could answer
 //     the query right after applying the command, the answer follows the outcomes.
+//   - A deposit has Asks and Deposits set. A secondary keeps the event that is inside the query, and sends an empty answer.
 //   - A ping has neither. The node sends an empty reply under AnswerTag.
 //   - An inquiry is a ping with a Suspect. The node sends no reply, but only news.
 type Op struct {
@@ -52,7 +53,9 @@ type Op struct {
 
 	Command    []byte
 	SavesEvent bool
-	// Salt is that of the command which the node builds for SavesEvent.
+	// Deposits needs rules of version 6.
+	Deposits bool
+	// Salt is that of the command which the node builds for SavesEvent or Deposits.
 	Salt uint16
 	// Urgent says that a caller is blocked on the write, so the node starts a round for it at once.
 	Urgent bool
@@ -95,6 +98,7 @@ const (
 	takesCutsBit = 0x10
 	hasCutBit    = 0x20
 	reroutedBit  = 0x40
+	depositsBit  = 0x80
 )
 
 func flagIf(set bool, flag byte) byte {
@@ -123,7 +127,7 @@ func appendOpBeforeCommand(dst []byte, o *Op) []byte {
 	if o.Asks {
 		microseconds := (min(o.TimeLeft, MaxTimeLeft) + time.Microsecond - 1) / time.Microsecond // rounded up, since zero means no limit
 		mode := byte(o.Mode) | o.HotKeys<<hotKeysShift | flagIf(o.TakesCuts, takesCutsBit) | flagIf(o.Cut != 0, hasCutBit) | flagIf(o.Rerouted, reroutedBit)
-		dst = binary.AppendUvarint(append(dst, mode), uint64(microseconds))
+		dst = binary.AppendUvarint(append(dst, mode|flagIf(o.Deposits, depositsBit)), uint64(microseconds))
 		if o.Cut != 0 {
 			dst = binary.AppendUvarint(dst, uint64(o.Cut))
 		}
@@ -132,7 +136,7 @@ func appendOpBeforeCommand(dst []byte, o *Op) []byte {
 	if o.Writes() {
 		dst = binary.AppendUvarint(dst, uint64(min(o.AckWithin, MaxAckWithin).Milliseconds()))
 	}
-	if o.SavesEvent {
+	if o.SavesEvent || o.Deposits {
 		dst = binary.LittleEndian.AppendUint16(dst, o.Salt)
 	}
 	if len(o.Command) > 0 {
@@ -184,11 +188,8 @@ func (r *Request) Next(o *Op) error {
 	}
 	if o.Asks {
 		mode := d.Byte()
-		if mode >= reroutedBit<<1 {
-			return ErrMalformed
-		}
 		o.Mode, o.HotKeys, o.TakesCuts = Mode(mode&modeBits), mode>>hotKeysShift&MaxHotKeys, mode&takesCutsBit != 0
-		o.Rerouted = mode&reroutedBit != 0
+		o.Rerouted, o.Deposits = mode&reroutedBit != 0, mode&depositsBit != 0
 		o.TimeLeft = time.Duration(d.AtMost(math.MaxInt64/2000)) * time.Microsecond
 		if mode&hasCutBit != 0 {
 			o.Cut = Cut(d.AtMost(maxCut))
@@ -199,13 +200,13 @@ func (r *Request) Next(o *Op) error {
 	if hasCommand || o.SavesEvent {
 		o.AckWithin = time.Duration(d.AtMost(uint64(MaxAckWithin.Milliseconds()))) * time.Millisecond
 	}
-	if o.SavesEvent {
+	if o.SavesEvent || o.Deposits {
 		o.Salt = uint16(d.Byte()) | uint16(d.Byte())<<8
 	}
 	if hasCommand {
 		o.Command = d.Bytes()
 	}
-	contradictory := o.SavesEvent && (hasCommand || !o.Asks) || hasCommand && len(o.Command) == 0
+	contradictory := o.SavesEvent && (hasCommand || !o.Asks) || hasCommand && len(o.Command) == 0 || o.Deposits && o.Writes()
 	if d.Failed() || contradictory {
 		return ErrMalformed
 	}

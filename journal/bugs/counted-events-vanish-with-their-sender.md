@@ -1,6 +1,6 @@
 # Events that are given up are not always marked
 
-State: fixed for senders that live. Since a check became [one operation](../one-operation.md), an `unknown` event can vanish unmarked with its sender, but only flagged answers have counted it
+State: fixed
 
 Found by an independent tester, and a review of the manual.
 
@@ -19,3 +19,6 @@ Found by an independent tester, and a review of the manual.
 **Cost.** `Close` may take 12 s. An event whose sender died before the reply is marked too, with no log line.
 
 **Since a check became [one operation](../one-operation.md),** primaries no longer mark. Only flagged answers count such an event (`TestTheLogOwnsPendingEvents` in the simulator), and it can again vanish with its sender, which was told `unknown`.
+
+**It came back, and was fixed again.** An independent tester had ten refused attempts counted, and killed their gateway. 55 s later the card had 0, trusted. A copy now makes a [deposit](../deposits.md) of each hint before it expires, so the primary saves or marks the event.
+Hints that were dropped for want of memory are marked by their entities and periods, if one of their senders is gone by then. `TestRefusedEventsOfADeadSenderAreSavedOrMarked` in the simulator and `TestDroppedHintsAreMarkedOnceTheirSenderIsGone` in `replicaset` show both.

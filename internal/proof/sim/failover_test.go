@@ -178,9 +178,11 @@ func TestPendingEventsCountOrAreGivenUpAloud(t *testing.T) {
 		t.Run(outage.String(), func(t *testing.T) {
 			tell(t, datacentre, func(s *story) {
 				l := s.newClient()
+				s.intercept(1, 0, replica.Append)
+				calls := s.pendingChecks(l, 11)
 				s.n2.kill()
 				s.n3.kill()
-				calls := s.pendingChecks(l, 11)
+				s.rules = nil
 				s.run(outage)
 				s.n1.process.pause()
 				s.n2.start()

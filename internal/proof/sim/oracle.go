@@ -48,6 +48,9 @@ type updateID struct {
 }
 
 type key struct {
+	// hasMarkedEvent is set by a story in which the cluster must mark an event that it can't save.
+	hasMarkedEvent bool
+
 	entity *entity
 	name   string
 	shard  shardID
@@ -348,6 +351,7 @@ func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	}
 	switch {
 	case sum.Complete || l.recovered[a.key.shard]:
+	case a.key.hasMarkedEvent && sum.Reason == codec.GapPending.Reason():
 	case a.leftOut != nil && a.leftOut.logged > 0: // an event that is committed can no longer be left out
 	default:
 		c.fail("durable", "%s is incomplete for no cause: %s", a.key.name, sum.Reason)

@@ -52,7 +52,9 @@ func TestAPrimaryCallsNoEventPendingOnceItsSecondariesAreSilent(t *testing.T) {
 		l := s.newClient()
 		s.isolate(s.n1)
 		s.run(210 * time.Millisecond)
-		k := s.awaitEnd(l.check(10*time.Millisecond, savingAfter, s.pay()))
+		how := savingAfter
+		how.read = api.ReadPrimaryOnly
+		k := s.awaitEnd(l.check(10*time.Millisecond, how, s.pay()))
 		served := k.answers[0].served
 		s.expect(served.Role == api.RolePrimary && served.MayMissConcurrent && !k.pending, "pending is %t, beside %+v: %v", k.pending, served, k.err)
 	})

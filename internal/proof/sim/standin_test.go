@@ -47,7 +47,7 @@ func TestNoCheckOfACrowdNoticesAFailedNode(t *testing.T) {
 				if primaryFailures[name] == nil { // clients still reach the primary, and learn of its loss only shard by shard
 					extra = 80
 				}
-				s.expect(packets < 2*checks+clients*extra, "%d checks took %d packets", checks, packets)
+				s.expect(packets < 4*checks+clients*extra, "%d checks took %d packets", checks, packets)
 
 				w.perSecond = 1000
 				s.heal()

@@ -34,6 +34,16 @@ type MissingUpdate struct {
 	Time int64
 }
 
+// FirstUpdate describes the first update of a live command. It reports false for any other command.
+func FirstUpdate(command []byte) (MissingUpdate, bool) {
+	var batch Batch
+	if KindOf(command) != KindLive || !batch.Open(command) {
+		return MissingUpdate{}, false
+	}
+	key, body, time := batch.Next()
+	return MissingUpdate{Key: key, ID: body[:min(len(body), IDBytes)], Time: time}, len(body) >= IDBytes
+}
+
 // MaxMissingEvents is how many missing events a shard keeps track of one by one.
 const MaxMissingEvents = 2048
 

@@ -8,6 +8,17 @@ import (
 // Anyone stands in a Roster for all the senders that have no ID.
 const Anyone = 0
 
+// depositorMark is the low 16 bits of the IDs of senders that make deposits. Those of earlier releases have random IDs.
+const depositorMark = 0xde90
+
+// DepositorID returns the ID of a sender that deposits its pending events with secondaries, under RulesV6.
+func DepositorID(random uint64) uint64 { return random<<16 | depositorMark }
+
+// AllDeposit reports whether all of the roster's IDs are from DepositorID.
+func (r Roster) AllDeposit() bool {
+	return !slices.ContainsFunc(r, func(sender uint64) bool { return uint16(sender) != depositorMark })
+}
+
 // Roster is a set of senders' IDs, in ascending order. Nothing changes it in place.
 type Roster []uint64
 

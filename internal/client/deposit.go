@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A client doesn't know whether it shares a machine or a zone with a primary. So beside each query that brings an update, it sends the
+// update to one of the shard's secondaries, which is in another zone. If the client and the primary both die, that copy has it saved.
+
+// deposit is the read that does so. It moves on to the other secondary as any read of a secondary does.
+type deposit struct {
+	read
+	check *Check
+	write *write
+	query codec.Query
+}
+
+// depositState is a write's part in that.
+type depositState struct {
+	// underWay is the last deposit that was sent, until it ends.
+	underWay *deposit
+	// holder, if not 0, has taken the update while heldIn was the newest epoch that it knew.
+	holder shardmap.NodeID
+	heldIn uint64
+}
+
+func (o *op) isDeposit() bool {
+	r, isRead := o.self.(*read)
+	return isRead && r.policy == depositing
+}
+
+// takesDeposits reports whether a shard has secondaries that can.
+func (c *Client) takesDeposits(shard shardmap.ShardID) bool {
+	return c.view.Rules >= codec.RulesV6 && len(c.view.Shards[shard].Want) > 1
+}
+
+// sendDeposits follows the check's queries, whose packets the deposits may share. A check for one node makes its deposits only once
+// that node has answered as the primary.
+func (k *Check) sendDeposits(c *Client) {
+	for i := range k.reads {
+		if w := k.reads[i].event; w != nil && w.conn != nil && w.deposit.holder == 0 && k.Only == 0 {
+			k.sendDeposit(c, w)
+		}
+	}
+}
+
+// sendDeposit does nothing if one is under way.
+func (k *Check) sendDeposit(c *Client, w *write) {
+	if w.deposit.underWay != nil || w.done || !k.waiting() || !c.takesDeposits(w.shard) {
+		return
+	}
+	var d *deposit
+	if k.deposits < len(k.inlineDeposits) {
+		d = &k.inlineDeposits[k.deposits]
+	} else {
+		d = new(deposit)
+	}
+	k.deposits++
+	d.check, d.write, d.query = k, w, codec.Query{Shard: int(w.shard), Data: w.eventQuery}
+	d.init(d, &k.call, &d.query, depositing)
+	d.only, w.deposit = 0, depositState{underWay: d}
+	c.tryNextCopy(&d.op)
+}
+
+func (d *deposit) send(c *Client, n *node) {
+	encoded := wire.Op{Shard: d.shard, Asks: true, Mode: wire.Secondary, Query: d.query.Data, Deposits: true, Salt: d.write.salt}
+	d.write.possibleDeposits++
+	c.send(c.connTo(n, readOp), &d.read, nil, &encoded)
+}
+
+func (d *deposit) answered(c *Client, _ *read, reply *wire.Reply, from *node) {
+	c.retire(&d.op)
+	if reply.Status != wire.OK {
+		d.end(c, depositState{})
+		return
+	}
+	d.end(c, depositState{holder: from.id, heldIn: reply.Epoch})
+}
+
+func (d *deposit) refused(c *Client, _ *read, _ *api.Error) { d.end(c, depositState{}) }
+
+// end leaves a check that still needs a second holder to wait for the commit.
+func (d *deposit) end(c *Client, result depositState) {
+	w := d.write
+	if w.deposit.underWay != d {
+		return
+	}
+	switch w.deposit = result; {
+	case w.needsNoWait():
+		w.releaseCheck(c)
+	case w.commit.check != nil && result.holder == c.Primary(w.shard): // the holder has been elected meanwhile
+		d.check.sendDeposit(c, w)
+	}
+}
+
+// needsNoWait reports whether a check may end, as far as this update goes. An answer that is flagged in any case waits only for a
+// deposit that is under way, since an election may have left it little time.
+func (w *write) needsNoWait() bool {
+	return w.isDeposited() || w.commit.isOptional && w.deposit.underWay == nil
+}
+
+// isDeposited reports whether a secondary's deposit would make up for the loss of the primary that has counted the update. A holder that
+// knew of a later epoch may have told that epoch's primary already that it holds nothing.
+func (w *write) isDeposited() bool {
+	d, counted := &w.deposit, &w.commit
+	return d.holder != 0 && !counted.isColocated && d.holder != counted.primary && d.heldIn <= counted.countedIn
+}
+
+// noteReply takes the reply to any of its attempts.
+func (d *deposit) noteReply(c *Client, reply *wire.Reply, from *node, took time.Duration) {
+	from.deposits.measure(c.now, took)
+	if reply.Status != wire.OK && d.wanted() {
+		d.write.possibleDeposits--
+	}
+}
+
+// depositTrip is how long a node has lately taken for a deposit.
+type depositTrip struct {
+	took       time.Duration
+	measuredAt flow.Instant
+}
+
+// estimate fades, so that a node which was once slow gets another try.
+func (t *depositTrip) estimate(now flow.Instant) time.Duration {
+	const halfLife = 10 * time.Second
+	return t.took >> uint64((now-t.measuredAt)/halfLife)
+}
+
+func (t *depositTrip) measure(now flow.Instant, sample time.Duration) {
+	t.took, t.measuredAt = (3*t.estimate(now)+sample)/4, now
+}
+
+// chooseHolder returns the usable secondary that is likely to reply first, or nil. It gives up a little time to spare a dial or a packet.
+func (c *Client) chooseHolder(o *op, lenient bool) (best *node) {
+	const forDial, forPacket = 3 * time.Millisecond, time.Millisecond
+	least := flow.Never
+	for id := range c.secondaries(o.shard, 0) {
+		n := c.usable(o, id, lenient)
+		if n == nil {
+			continue
+		}
+		wait := max(n.deposits.estimate(c.now), n.silence(c.now), c.now-cmp.Or(n.owedSince, c.now))
+		if conn := n.conns[readOp]; conn == nil || !conn.connected {
+			wait += forDial
+		} else if conn.frames.Len() == 0 {
+			wait += forPacket
+		}
+		if wait < least {
+			best, least = n, wait
+		}
+	}
+	return best
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+func (s *story) killSender(l *caller, survivors ...*caller) {
+	l.kill()
+	s.callers.all = survivors
+}
+
+// answerAbout asks about the card of a check's event.
+func (s *story) answerAbout(l *caller, k *call) answer {
+	asked := s.awaitEnd(l.ask(looseTimeout, api.Check{}, k.payments[0].parts[0].key))
+	s.expect(asked.err == nil, "%v failed: %v", asked, asked.err)
+	return asked.answers[0]
+}
+
+func (s *story) expectCounted(l *caller, calls []*call) {
+	for _, k := range calls {
+		got := s.answerAbout(l, k)
+		s.expect(got.complete && got.shown&k.payments[0].parts[0].bit != 0, "the event of %v doesn't count: %+v", k, got)
+	}
+}
+
+func TestPendingEventsOutliveTheirSenderAndTheirPrimary(t *testing.T) {
+	for name, fail := range map[string]func(*story){
+		"killed":        func(s *story) { s.n1.kill() },
+		"restarted":     func(s *story) { s.n1.kill(); s.after(3*time.Second, s.n1.start) },
+		"without power": func(s *story) { s.n1.cutPower() },
+		"cut off":       func(s *story) { s.isolate(s.n1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, datacentre, func(s *story) {
+				near, far := s.newClient(), s.newClient()
+				calls := s.hideEvents(near)
+				s.killSender(near, far)
+				fail(s)
+				s.run(time.Second)
+				s.rules = nil
+				s.run(replicaset.MayMissFor / 2)
+				s.expectFlag(far, true, "while the events are only deposited")
+				s.run(30 * time.Second)
+				s.expectFlag(far, false, "within a minute")
+				s.expectCounted(far, calls)
+			})
+		})
+	}
+}
+
+func TestAnEventIsNotPendingUntilASecondCopyHasIt(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.callers.cut(append(s.callers.linksWith(s.n2), s.callers.linksWith(s.n3)...)...)
+		committed := s.pendingChecks(l, 1)[0]
+		s.expect(committed.payments[0].logged(), "the event was pending with no deposit and no commit")
+		s.intercept(1, 0, replica.Append)
+		k := s.awaitEnd(l.check(20*time.Millisecond, savingAfter, s.pay()))
+		s.expect(k.err == nil && !k.pending && k.answers[0].served.MayMissConcurrent, "pending is %t, beside %+v: %v", k.pending, k.answers, k.err)
+	})
+}
+
+func TestASlowOrFrozenSecondaryDelaysFewChecks(t *testing.T) {
+	for _, delay := range []time.Duration{8 * time.Millisecond, 200 * time.Millisecond, time.Minute} {
+		for _, slow := range []nodeID{2, 3} {
+			tell(t, datacentre, func(s *story) {
+				l, delayed := s.newClient(), 0
+				if s.network.delays[link{slow, l.id}] = delay; delay == time.Minute {
+					clear(s.network.delays)
+					s.node(slow).process.pause()
+				}
+				for range 200 {
+					k := s.awaitEnd(l.check(20*time.Millisecond, savingAfter, s.pay()))
+					s.expect(k.pending && !k.answers[0].served.MayMissConcurrent, "pending is %t, beside %+v: %v", k.pending, k.answers, k.err)
+					if s.run(5 * time.Millisecond); k.endedAt-k.beganAt > 5*time.Millisecond {
+						delayed++
+					}
+				}
+				s.expect(delayed <= 3, "%d checks waited for the secondary", delayed)
+			})
+		}
+	}
+}
+
+// The sender reaches no secondary, so only the primary's hints are left of its events.
+func TestRefusedEventsOfADeadSenderAreSavedOrMarked(t *testing.T) {
+	for _, staysFull := range []bool{false, true} {
+		tell(t, datacentre, func(s *story) {
+			sender, other := s.newClient(), s.newClient()
+			s.callers.cut(link{sender.id, 2}, link{sender.id, 3})
+			setFull := func(full bool) {
+				for _, m := range s.machines {
+					m.memoryFull = full
+				}
+			}
+			setFull(true)
+			s.until("a refusal", func() bool { return s.n1.view(0).Writes == replicaset.MemoryFull })
+			k := s.awaitEnd(sender.check(looseTimeout, savingAfter, s.pay()))
+			s.killSender(sender, other)
+			s.run(time.Second)
+			setFull(staysFull)
+			k.payments[0].parts[0].key.hasMarkedEvent = staysFull
+			s.run(replicaset.HintLasts)
+			if setFull(false); staysFull {
+				s.expect(!s.answerAbout(other, k).complete, "the card is complete without an event that a check has counted")
+			} else {
+				s.expectCounted(other, []*call{k})
+			}
+		})
+	}
+}

@@ -1,0 +1,228 @@
+package replicaset
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/varint"
+)
+
+// A copy reports to its primary while it has overdue deposits, and in each new epoch until that primary has stopped flagging. It drops
+// deposits only once the primary has applied the entry that saves or marks them.
+
+const (
+	depositReportEvery = 5 * beatInterval
+	fullDepositReport  = 32 << 10
+)
+
+// DepositReport goes from a copy to its primary. The reply has the same Group, Epoch and Number.
+type DepositReport struct {
+	Group   shardmap.ShardID
+	Epoch   replica.Epoch
+	IsReply bool
+	// Number is 0 unless the report has Overdue, which is a depositBatch's commands.
+	Number  uint64
+	Overdue []byte
+	// Drained says that the copy holds no deposit, and no unfinished entry, from an earlier epoch.
+	Drained bool
+	// Intact says that the copy has lost no deposit and no admitted entry since a primary last called the shard settled.
+	Intact bool
+	// Settled, in a reply, says that the primary has stopped flagging for earlier epochs.
+	Settled bool
+}
+
+// depositHolder is a copy's state as the sender of reports.
+type depositHolder struct {
+	intact bool
+	// The copy has known of epoch since epochSeenAt.
+	epoch       replica.Epoch
+	epochSeenAt replica.Instant
+	// settledIn is the last epoch whose primary has called the shard settled, and failures the last count of the copy's failed entries.
+	settledIn replica.Epoch
+	failures  uint64
+	// number is that of the report whose deposits the primary has yet to confirm, or 0.
+	number   uint64
+	reportAt replica.Instant
+}
+
+// heardReport is a primary's note of a copy's last report in its epoch.
+type heardReport struct {
+	from            shardmap.NodeID
+	number          uint64
+	drained, intact bool
+	// loggedAt is the entry that has its deposits, and isOwed says that it has had no reply.
+	loggedAt replica.Index
+	isOwed   bool
+}
+
+// reportDeposits runs at each heartbeat.
+func (h *Host) reportDeposits() {
+	if h.shards.Rules < codec.RulesV6 {
+		return
+	}
+	for id := range shardmap.ShardID(len(h.readPath.pending)) {
+		g := h.group(id)
+		if report := h.nextDepositReport(g, &h.readPath.pending[id]); report != nil {
+			h.sendDepositReport(g.view.Primary, report)
+		}
+		if g != nil && g.view != nil && g.view.LeaseUntil != 0 {
+			h.replyToDepositReports(g)
+		}
+	}
+}
+
+// nextDepositReport reviews a shard's deposits, and returns a report if one is due. g may be nil.
+func (h *Host) nextDepositReport(g *group, p *pendingList) *DepositReport {
+	d, now := &p.deposits, h.now.Mono
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if g == nil || g.view == nil {
+		d.review(now, nil)
+		return nil
+	}
+	holder, v := &g.holder, g.view
+	if failures := p.failures.Load(); d.review(now, g.machine.Shard) || failures != holder.failures {
+		holder.intact, holder.failures = false, failures
+	}
+	if holder.epoch != v.Epoch {
+		holder.epoch, holder.epochSeenAt = v.Epoch, now
+	}
+	if now < holder.reportAt || v.Primary == 0 {
+		return nil
+	}
+	report := DepositReport{Group: g.id, Epoch: v.Epoch, Number: holder.number, Drained: true, Intact: holder.intact}
+	for i := range d.batches {
+		b := &d.batches[i]
+		if holder.number == 0 && b.isOverdue(now) && len(report.Overdue) < fullDepositReport {
+			report.Number = (h.nonce + uint64(now)) | 1
+			b.report = report.Number
+		}
+		if b.report != 0 {
+			report.Overdue = append(report.Overdue, b.commands...)
+		}
+		report.Drained = report.Drained && b.epoch >= v.Epoch
+	}
+	report.Drained = report.Drained && !p.inbox.hasEntryFromBefore(holder.epochSeenAt)
+	if report.Number == 0 && holder.intact && holder.settledIn == v.Epoch {
+		return nil
+	}
+	holder.number, holder.reportAt = report.Number, now+depositReportEvery
+	return new(report)
+}
+
+func (h *Host) sendDepositReport(to shardmap.NodeID, report *DepositReport) {
+	if to == h.self {
+		h.receiveDepositReport(to, report)
+	} else {
+		h.frameTo(h.peer(to)).Deposits = report
+	}
+}
+
+func (h *Host) receiveDepositReport(from shardmap.NodeID, report *DepositReport) {
+	g := h.group(report.Group)
+	if g == nil || g.id == shardmap.Catalog {
+		return
+	}
+	h.publish(g)
+	switch {
+	case report.Epoch != g.view.Epoch:
+	case report.IsReply:
+		h.takeDepositReply(g, report)
+	case g.view.LeaseUntil != 0:
+		h.takeDepositReport(g, from, report)
+	}
+}
+
+func (h *Host) takeDepositReply(g *group, reply *DepositReport) {
+	holder, d := &g.holder, &h.readPath.pending[g.id].deposits
+	if reply.Settled {
+		holder.intact, holder.settledIn = true, reply.Epoch
+	}
+	if reply.Number != 0 && reply.Number == holder.number {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.dropIf(func(b *depositBatch) bool { return b.report == reply.Number })
+		holder.number, holder.reportAt = 0, 0
+	}
+}
+
+func (h *Host) takeDepositReport(g *group, from shardmap.NodeID, report *DepositReport) {
+	s := &g.succession
+	i := slices.IndexFunc(s.reports, func(r heardReport) bool { return r.from == from })
+	if i < 0 {
+		i, s.reports = len(s.reports), append(s.reports, heardReport{from: from})
+	}
+	heard := &s.reports[i]
+	if report.Number != heard.number && len(report.Overdue) > 0 {
+		if !h.mayLogNotes(g.view) {
+			return
+		}
+		h.logRules(g)
+		at, ok := g.copy.Propose(entryForDeposits(g.view, report.Overdue), nil, false)
+		if !ok {
+			return
+		}
+		heard.loggedAt = at.Index
+	}
+	heard.number, heard.drained, heard.intact, heard.isOwed = report.Number, report.Drained, report.Intact, true
+	h.touch(g)
+}
+
+// entryForDeposits saves the updates that the primary would admit, and then marks them all. A shard marks none that it has saved.
+func entryForDeposits(v *View, commands []byte) (entry []byte) {
+	var missing codec.Missing
+	for command := range codec.Commands(commands) {
+		u, isUpdate := codec.FirstUpdate(command)
+		if isUpdate && v.Memory == pressure.None && v.RefusalOf(command) == Accepted || codec.KindOf(command) == codec.KindMarkMissing {
+			entry = codec.AppendCommand(entry, command)
+		}
+		if isUpdate {
+			missing.List(u)
+		}
+		if missing.IsFull() {
+			entry, missing = codec.AppendCommand(entry, missing.Command(v.Rules)), codec.Missing{}
+		}
+	}
+	return codec.AppendCommand(entry, missing.Command(v.Rules))
+}
+
+func (h *Host) replyToDepositReports(g *group) {
+	_, applied, _, _ := g.copy.Indexes()
+	for i := range g.succession.reports {
+		if r := &g.succession.reports[i]; r.isOwed && applied >= r.loggedAt {
+			r.isOwed = false
+			h.sendDepositReport(r.from, &DepositReport{Group: g.id, Epoch: g.view.Epoch, IsReply: true, Number: r.number, Settled: h.now.Mono >= g.view.MayMissUntil})
+		}
+	}
+}
+
+// hasAllDeposits reports whether the log has every event that an earlier primary gave an unflagged answer for, or its mark.
+//
+// Two voters held each such event: the primary that admitted it, and the secondary with its deposit. So all but one must be intact, and
+// have nothing left. An old primary that is intact has committed all that it admitted.
+func (h *Host) hasAllDeposits(g *group) bool {
+	unproven := 0
+	for _, id := range g.copy.Voters() {
+		proves := func(r heardReport) bool { return r.from == id && r.drained && r.intact }
+		if !slices.ContainsFunc(g.succession.reports, proves) {
+			unproven++
+		}
+	}
+	return unproven <= 1 && len(g.copy.Voters()) > 2 && g.roster.absent.AllDeposit()
+}
+
+func (t *DepositReport) append(dst []byte) []byte {
+	dst = varint.Append(dst, uint64(t.Group), uint64(t.Epoch), varint.Flags(t.IsReply, t.Drained, t.Intact, t.Settled), t.Number)
+	return codec.AppendBytes(dst, t.Overdue)
+}
+
+// readDepositReport returns a report whose Overdue is a view of the frame.
+func readDepositReport(r *varint.Reader) *DepositReport {
+	t := &DepositReport{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint())}
+	r.Flags(&t.IsReply, &t.Drained, &t.Intact, &t.Settled)
+	t.Number, t.Overdue = r.Uvarint(), r.Bytes()
+	return t
+}

@@ -1,0 +1,139 @@
+package replicaset
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/adaptive"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A sender and its primary may share a machine or a zone. So a client deposits each update of a check that saves after with a secondary,
+// beside the check, and calls the event pending only once that has replied. A copy also takes a hint as a deposit before it expires.
+//
+// Nearly every deposit is dropped within a second, since the shard has saved it. One that its sender has had the time to save is
+// overdue, and its holder reports it to the primary, which saves or marks it (depositreports.go). See journal/deposits.md.
+
+const (
+	// DepositsOverdueAfter leaves a sender all its time, and the primary a few seconds before the event's hint expires.
+	DepositsOverdueAfter = flow.SaveAfterTimeout + flow.MarkingTime/2
+	// depositsLast is less than a shard remembers an ID. A holder that was away for longer would have saved events marked.
+	depositsLast = 9 * time.Minute
+	// firstDepositReview is when a batch is first compared with the shard. The gaps then double.
+	firstDepositReview = 500 * time.Millisecond
+
+	// maxDepositBytes is a node's budget. A shard may always use its equal share, so twice this is the bound.
+	maxDepositBytes  = 16 << 20
+	fullDepositBatch = 8 << 10
+)
+
+// deposits are those of one shard. Workers hold mu only to append.
+type deposits struct {
+	mu      adaptive.Mutex
+	budget  *memoryBudget
+	bytes   int64
+	batches []depositBatch
+}
+
+// depositBatch has the deposits of about one heartbeat.
+type depositBatch struct {
+	// commands is a run of commands: live ones with one update each, or those that mark missing events.
+	commands []byte
+	// epoch is the newest that the holder knew of when it took them.
+	epoch           replica.Epoch
+	since, reviewAt replica.Instant
+	// report is the number of the DepositReport that has the batch, or 0.
+	report uint64
+}
+
+func (b *depositBatch) isOverdue(now replica.Instant) bool {
+	return now-b.since >= DepositsOverdueAfter
+}
+
+// add is called under mu. since is when a check brought the update.
+func (d *deposits) add(command []byte, epoch replica.Epoch, since replica.Instant) {
+	n := len(d.batches)
+	if n == 0 || !d.batches[n-1].takes(epoch, since) {
+		d.batches = append(d.batches, depositBatch{epoch: epoch, since: since, reviewAt: since + firstDepositReview})
+	}
+	b := &d.batches[len(d.batches)-1]
+	d.set(b, codec.AppendCommand(b.commands, command))
+}
+
+func (b *depositBatch) takes(epoch replica.Epoch, since replica.Instant) bool {
+	return b.epoch == epoch && b.report == 0 && (since-b.since).Abs() < beatInterval && len(b.commands) < fullDepositBatch
+}
+
+func (d *deposits) set(b *depositBatch, commands []byte) {
+	added := int64(len(commands) - len(b.commands))
+	b.commands, d.bytes = commands, d.bytes+added
+	d.budget.used.Add(added)
+}
+
+func (d *deposits) dropIf(isDone func(*depositBatch) bool) {
+	d.batches = slices.DeleteFunc(d.batches, func(b depositBatch) bool {
+		if isDone(&b) {
+			d.set(&b, nil)
+		}
+		return len(b.commands) == 0
+	})
+}
+
+// addOverdue takes a command for the hints that are about to expire. It ignores the budget, since their own has bounded them.
+func (d *deposits) addOverdue(command []byte, epoch replica.Epoch, since replica.Instant) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.add(command, epoch, since)
+}
+
+// review drops the deposits that a shard, which may be nil, has saved. It reports whether it has also dropped any as too old.
+func (d *deposits) review(now replica.Instant, shard *engine.Shard) (forgot bool) {
+	for i := 0; i < len(d.batches) && shard != nil; i++ {
+		b := &d.batches[i]
+		if now < b.reviewAt {
+			continue
+		}
+		unsaved, done := shard.RemoveSaved(b.commands)
+		if !done {
+			break
+		}
+		d.set(b, bytes.Clone(unsaved))
+		b.reviewAt = now + (now - b.since)
+	}
+	d.dropIf(func(b *depositBatch) bool {
+		isTooOld := now-b.since > depositsLast && len(b.commands) > 0
+		forgot = forgot || isTooOld
+		return isTooOld
+	})
+	return forgot
+}
+
+// Deposit has a secondary keep the command of a query's event. newestSchema is the version in the node's map.
+// It refuses with wire.TooStale if another copy may do, since that status says nothing about the primary.
+func (rp *ReadPath) Deposit(id shardmap.ShardID, command []byte, query *codec.ParsedQuery, newestSchema uint32, clock Clock) wire.Reply {
+	d, reply, now := &rp.pending[id].deposits, wire.Reply{Role: wire.RoleSecondary}, Time{clock.Mono(), clock.WallMs()}
+	if v := rp.View(id); query.Version < newestSchema && v != nil && query.Version < v.Machine.Shard.SchemaVersion() {
+		return refusal(reply, nil, wire.WrongSchema, NewSchema.String())
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	// The view is loaded under the lock, so that no deposit of an earlier epoch can follow a report that there is none.
+	v := rp.View(id)
+	switch {
+	case v == nil || v.Leads || !v.CanExchange || rp.restoring.Load() || !rp.clockAgrees(now):
+		return refusal(reply, nil, wire.TooStale, "this node has no secondary that can take a deposit")
+	case engine.MayBeOutOfTime(query.Event.Time, now.WallMs): // the primary may reject it, and it must then never count
+		return refusal(reply, nil, wire.Invalid, "the event is nearly too late or too early")
+	case d.budget.isExceeded(d.bytes, maxDepositBytes):
+		return refusal(reply, nil, wire.TooStale, "too many deposits are unsaved")
+	}
+	d.add(command, v.Epoch, now.Mono)
+	reply.Epoch = uint64(v.Epoch)
+	return reply
+}

@@ -1,0 +1,17 @@
+# Pending events are lost with the zone of their sender and their primary
+
+State: fixed
+
+Found by three independent testers.
+
+**How it showed.** Fifteen attempts got `pending` with trusted answers, and their gateway and primary were killed together. 50 s later the card had 1 attempt of 16, trusted, and 19 passed a limit of 10. The same happened if the gateway was only paused, or if its token was revoked while its zone was cut off.
+
+**Cause.** Only those two processes knew the events, and the new primary's timer took a sender's silence for having nothing to bring. The manual had been changed to call that a limit.
+
+**Fix.** [Deposits](../deposits.md). The tester's card now has all 16 attempts. A gateway that is cut off with its primary reaches no secondary, so it says `unknown` and flags its answers. The tester's case of the revoked token therefore gets no `pending` event to lose, and the second test below takes its place.
+
+**Not changed.** A node that is cut off from its peers and then dies takes along the attempts that it answered over HTTP meanwhile. They were `unknown` and flagged, and no packet about them could leave the machine. Failing those checks would give later answers the same counts.
+
+**Test.** `TestPendingEventsOutliveTheirSenderAndTheirPrimary`, `TestAnEventIsNotPendingUntilASecondCopyHasIt` and `TestASlowOrFrozenSecondaryDelaysFewChecks` in the simulator.
+
+**Cost.** Twice the operations for a check that saves after. It needs rules 6 and a new client or gateway.

@@ -1,0 +1,43 @@
+# A secondary keeps each pending event
+
+**Decision.** Beside each query that brings an update, a client sends the update to one of the shard's secondaries, and waits for both replies. A copy has the primary save or mark any such *deposit*, and any hint, that is unsaved after 35 s.
+
+## The problem
+
+`pending` meant that a sender and a primary knew an event. Every zone has senders and primaries, so each loss of a zone lost some. A tester killed a gateway with its primary: the roll call timed out, and 19 attempts passed a limit of 10, all trusted.
+A paused sender, or one whose token was revoked behind a cut, did the same. And a primary forgot the refused events that it had counted, if only their sender died.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| Mark the shard when a roll call times out | Nobody knows the entities, so one lost zone would make a third of all shards incomplete for the longest `keep`. |
+| Wait for the commit | That is `save: first`. |
+| Wait for it only if the primary is in the client's zone | Clients don't know their zones, and four checks in five have such a primary. |
+| The primary forwards the update at once, and then answers | It would help old clients too, but adds a round trip between zones to each answer, for as many packets. |
+| The check's other primaries keep each other's updates | Few extra packets. But any node might then hold a shard's events, so a new primary would need word from the whole fleet, and a holder couldn't see what is saved. |
+| A deposit with both secondaries, as CURP does | No slow node could delay a check, but it triples the packets. |
+| **A deposit with the secondary that has lately replied first** | It doubles a check's operations, in parallel. |
+
+## The rules
+
+- A holder drops a deposit once its own copy has the event's ID. In a healthy cluster that is all that ever happens, so no message ends a deposit.
+- The primary logs overdue updates, if it would admit them, and then a mark for all of them. A shard marks none that it has saved, so one entry covers a full memory, a newer schema and an event that has become too late.
+- Two voters knew each pending event. So once all voters but one report that they have nothing left from earlier epochs, and have lost nothing since the shard was last settled, the log has them all. A lost zone then flags for 40 s, where it took over 6 minutes.
+- A holder that was away for 9 minutes drops what it holds. The shard has forgotten those IDs, and would mark events that it has saved.
+
+This is not the transfer that [was removed](one-operation.md). No handover waits for it, no answer counts a deposit, and a live sender is always first.
+
+## Wrong guesses
+
+- We first meant a secondary to hand over its deposits at each election. They would then have overtaken checks that were waiting for that election, and those with `exclude_event` would have found their own events saved.
+- Replies to deposits earned retries, like any reply. While memory was full, a second's 2,000 payments then took 3,185 other requests in place of 2,728.
+- A node that had just been elected refused deposits as `unavailable`. Clients took that for a primary without a lease, avoided it for 50 ms, and checks of 10 ms failed.
+- A deposit's reply often brings the report of a silent primary, just ahead of that primary's answer. Reads then left a primary that only its peers had lost, and tail exchanges rose from about 25 to over 100. A read now leaves on a report only after two round trips.
+- Choosing the holder by its speed alone cost packets. In a simulated surge on three nodes, answers fell to 85-97% of the capacity, from 110-120%. A deposit now prefers a node that the same step sends to anyway, which gives 102-116%.
+
+## What it costs
+
+A check that saves after has twice the operations. With one entity it takes four packets in place of two, and a fleet's checks will come near that ratio. It waits for the slower of two replies. A node keeps up to 32 MiB of deposits.
