@@ -55,7 +55,7 @@ type Served struct {
 	Node      string
 	Shard     int
 	Epoch     uint64        // rises with each new primary
-	Position  uint64        // in the shard's log; it rises across epochs
+	Position  uint64        // in the shard's log; it rises across epochs, and is 0 if the check saved first and excluded its event
 	Staleness time.Duration // the answer has every write acknowledged longer ago than this
 	// RefusingWrites says that the shard is turning events away. The answer has all that
 	// was acknowledged, but events that were sent lately may not have been.

@@ -548,7 +548,7 @@ components:
         node: {type: string}
         shard: {type: integer}
         epoch: {type: integer, format: int64}
-        position: {type: integer, format: int64}
+        position: {type: integer, format: int64, description: "0 if the check saved first, and excluded its event from a question about this entity."}
         staleness_ms: {type: integer, minimum: 0, maximum: 2000}
         stream_lag_ms: {type: integer, description: How far behind the slowest stream is on this shard. Present if the cluster consumes one.}
         refusing_writes: {type: boolean, description: Present while the shard is turning events away.}

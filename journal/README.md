@@ -174,6 +174,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Counting a burst over a list's members](bursts-over-members.md) | Why this design? |
 | [A chunk of history carries its erased keys](erased-keys-in-chunks.md) | Why this design? |
 | [Where an unfinished promotion or restore is recorded](unfinished-takeovers.md) | Why this design? |
+| [A secondary keeps each pending event](deposits.md) | Why this design? |
 
 ## Bugs
 
@@ -183,6 +184,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Open
 
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
+- [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
 
 ### Partly fixed
 
@@ -256,6 +258,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A first sighting rests on an event that a repair has removed](bugs/a-first-sighting-rests-on-a-removed-event.md)
 - [A fleet's client fails for half a minute once its datagrams are dropped](bugs/blocked-datagrams-stop-a-fleets-client.md)
 - [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
+- [A flooded gateway drops attempts, and marks none](bugs/a-busy-gateway-drops-attempts.md)
 - [A fork under gevent gives the parent another card's answer](bugs/a-fork-under-gevent-swaps-answers.md)
 - [A full catalog refuses repairs](bugs/a-full-catalog-refuses-repairs.md)
 - [A gateway behind a port mapping is ready, and fails every check](bugs/a-gateway-is-ready-behind-a-port-mapping.md)
@@ -539,6 +542,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Ordinary events with `op`, `source` and `before` were refused as change records](bugs/audit-events-are-taken-for-change-records.md)
 - [Overlapping erasures of one key drop later events from other entities](bugs/overlapping-erasures-drop-later-events.md)
 - [Parquet text of fixed length is refused as bytes](bugs/parquet-text-of-fixed-length-is-refused.md)
+- [Pending events are lost with the zone of their sender and their primary](bugs/pending-events-die-with-their-zone.md)
 - [Protobuf records without a numeric key count for the key 0](bugs/unset-protobuf-keys-count-for-zero.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)
@@ -589,7 +593,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
 - [The unread rows of a connector's backlog lie outside the marked period](bugs/a-backlogs-unread-rows-lie-outside-the-mark.md)
+- [Three results that didn't say what became of their events](bugs/a-result-misstates-its-event.md)
 - [Three tests of real processes fail now and then](bugs/three-tests-fail-now-and-then.md)
+- [Trusted answers about a bot's card lack the attempts that clients hold back](bugs/trusted-answers-lack-held-back-attempts.md)
 - [Two checks that save in different ways get the same count](bugs/two-checks-get-one-count.md)
 - [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)
@@ -609,7 +615,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
 - [`a // b` means `a`, and drops the rest of a rule](bugs/floor-division-is-a-comment.md)
 - [`erase` misleads about a derived key](bugs/erase-misleads-about-a-derived-key.md)
-- [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
 - [`give-up` can't vouch for a copy whose receipt's holder has been replaced](bugs/a-receipt-outlasts-its-holder.md)
 - [`give-up` vouches for the disk that it gives up](bugs/give-up-vouches-for-the-disk-that-it-gives-up.md)
 - [`lately record` gives a retry a new time](bugs/record-gives-a-retry-a-new-time.md)

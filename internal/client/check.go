@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -293,6 +294,9 @@ func (k *Check) decode(c *Client, query *codec.Query, answers []byte, reply *wir
 	}
 	for _, i := range query.Questions {
 		answer := &k.result.Answers[i]
+		if answer.Err != nil && errors.Is(answer.Err.Cause, codec.ErrPastKeep) && k.check.Saves() { // an invalid check must save nothing
+			*answer = api.Answer{Kind: api.AnswerNone, From: answer.From, Reason: codec.ErrPastKeep.Error()}
+		}
 		answer.Served = served
 		answer.Took = c.now - k.Began
 		if answer.Err != nil {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -38,6 +39,8 @@ type Config struct {
 	// OnGiveUp gets each event of a check with SaveAfter that the client has stopped trying to save. It runs in
 	// Finished.Finish.
 	OnGiveUp func(GivenUp)
+	// OnConflict gets a duplicate, and a type of entity that was added later and holds other values under its ID. It must not block.
+	OnConflict func(with *codec.Codec, event *api.Event, entity schema.EntityID)
 	// SendDatagram is needed once the client has a ticket. It must neither block nor keep the packet. See channel.go.
 	SendDatagram func(on *Conn, packet []byte)
 }

@@ -21,6 +21,8 @@ type commitWait struct {
 	isColocated bool
 	// isOptional says that the answer promises nothing which needs a second holder: it is flagged, or the event isn't new.
 	isOptional bool
+	// isTooEarly says that only the refusal of its deposit shows that the event will never count, so no acknowledgement ends the wait.
+	isTooEarly bool
 	// check, if set, is waiting for the write.
 	check *Check
 	// ended says that the write has been committed, refused or given up.
@@ -61,7 +63,8 @@ func (k *Check) awaitSecondHolder(c *Client, query *codec.Query, reply *wire.Rep
 	if !isColocated && !w.commit.ended {
 		k.sendDeposit(c, w)
 	}
-	if !w.commit.ended && w.commit.check == nil && w.conn != nil {
+	w.commit.isTooEarly = query.Verdict.Outcome() == codec.TooEarly
+	if (w.commit.isTooEarly || !w.commit.ended && w.conn != nil) && w.commit.check == nil {
 		w.commit.check = k
 		k.unanswered++
 	}
@@ -74,7 +77,9 @@ func (w *write) endCommitWait(c *Client, reply *wire.Reply) {
 	if reply != nil && len(w.outcomesIn(reply)) > 0 && codec.Outcome(reply.Body[0]).OK() {
 		w.commit.epoch = reply.Epoch
 	}
-	w.releaseCheck(c)
+	if !w.commit.isTooEarly {
+		w.releaseCheck(c)
+	}
 }
 
 func (w *write) releaseCheck(c *Client) {

@@ -26,3 +26,23 @@ func isOlderType(s *schema.Schema, entity, than schema.EntityID) bool {
 	a, b := s.EntityByID(entity), s.EntityByID(than)
 	return a != nil && b != nil && a.AddedIn < b.AddedIn
 }
+
+// isExcusedAtNewType reports whether an outcome leaves an event a duplicate, if an older type has said so.
+func isExcusedAtNewType(outcome codec.Outcome) bool {
+	return outcome == codec.PredatesType || outcome == codec.IDConflict
+}
+
+// reportConflictsAtNewTypes runs as a write ends. A new type may have saved another event with the ID of a duplicate, and then lacks that.
+func (w *Write) reportConflictsAtNewTypes(c *Client) {
+	for i := range w.updates {
+		u := &w.updates[i]
+		if u.outcome != codec.IDConflict || u.isLookup || w.events == nil || c.config.OnConflict == nil {
+			continue
+		}
+		near := w.updates[max(i-schema.MaxEntities, 0):min(i+schema.MaxEntities, len(w.updates))]
+		ofEvent := slices.DeleteFunc(slices.Clone(near), func(other update) bool { return other.event != u.event })
+		if isDuplicateAtOlderType(w.codec.Schema(), ofEvent, u.entity) {
+			c.config.OnConflict(w.codec, &w.events[u.event], u.entity)
+		}
+	}
+}

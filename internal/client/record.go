@@ -222,6 +222,7 @@ func (w *Write) isOutdated(view *View) bool {
 
 func (w *Write) end(c *Client) {
 	w.took = c.now - w.Began
+	w.reportConflictsAtNewTypes(c)
 	if w.isCaller {
 		c.gatherer.callers.Answered(c.now)
 	}
@@ -307,7 +308,7 @@ func (w *Write) summarize(r *api.Result, updates []update) {
 		switch {
 		case u.outcome.OK():
 			fresh = fresh || u.outcome != codec.Duplicate && !isDuplicateAtOlderType(w.codec.Schema(), updates, u.entity)
-		case u.outcome == codec.PredatesType && isDuplicateAtOlderType(w.codec.Schema(), updates, u.entity):
+		case isExcusedAtNewType(u.outcome) && isDuplicateAtOlderType(w.codec.Schema(), updates, u.entity):
 		case u.outcome == codec.Unattributed && w.check != nil: // it is durable, so the check has answers, and it may have saved the event
 			fresh = true
 		case u.outcome.Retryable(), u.outcome == codec.Unattributed:

@@ -10,7 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-func TestAnEventThatItsCheckCalledRejectedIsNotGivenUp(t *testing.T) {
+func TestAnEventThatItsCheckCalledRejectedIsNotMarkedByItsSender(t *testing.T) {
 	verdict := func(outcome codec.Outcome) wire.Reply {
 		return wire.Reply{Role: wire.RolePrimary, Body: []byte{byte(outcome)}}
 	}
@@ -47,7 +47,9 @@ func TestAnEventThatItsCheckCalledRejectedIsNotGivenUp(t *testing.T) {
 			for range 100 {
 				h.pass(time.Millisecond)
 			}
-			if result.Status != api.Rejected || len(given) != 0 {
+			// A copy will mark an event that it has counted and refused, so the sender must log that one.
+			isLogged := len(given) == 1 && given[0].LogOnly
+			if result.Status != api.Rejected || isLogged != (c.first.outcome == codec.Overloaded) || !isLogged && len(given) != 0 {
 				t.Errorf("the event ended as %+v, and was reported as %+v; want it rejected and not marked", result, given)
 			}
 		})

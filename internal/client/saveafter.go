@@ -226,7 +226,7 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 		q := &plan.Queries[i]
 		switch outcome := q.Verdict.Outcome(); {
 		case !bringsUpdate(*q):
-		case outcome == codec.PredatesType && foreseesDuplicateAtOlderType(c.view.Schema, plan, q):
+		case isExcusedAtNewType(outcome) && foreseesDuplicateAtOlderType(c.view.Schema, plan, q):
 		case outcome.OK() || outcome.Retryable():
 			mayCount = true // for this entity
 			s.counted = s.counted || outcome == codec.Saved
@@ -271,6 +271,7 @@ func (s *eventSave) finish() {
 	result := s.results[0]
 	if result.Status == api.Unknown && s.rejected != nil {
 		result = *s.rejected
+		s.giveUp(result.Err) // for the log, since a copy that has counted the event will have it saved or marked
 	}
 	// A node that was asked alone and is not the primary has promised nothing, and its caller is told so.
 	if result.Status == api.Unknown && (s.Only == 0 || result.Err.Code != api.CodeNotPrimary) || result.Status == api.Rejected && s.counted {
@@ -306,7 +307,7 @@ func (s *eventSave) giveUp(reason *api.Error) {
 			settledFor = append(settledFor, u.entity)
 		}
 	}
-	s.client.giveUp(GivenUp{Event: &s.event[0], Reason: reason, Codec: s.firstCodec, SettledFor: settledFor, LogOnly: s.wasDenied()})
+	s.client.giveUp(GivenUp{Event: &s.event[0], Reason: reason, Codec: s.firstCodec, SettledFor: settledFor, LogOnly: s.rejected != nil || s.wasDenied()})
 }
 
 // wasDenied reports whether every entity has refused the client's token before it could count the event.
@@ -323,7 +324,7 @@ type GivenUp struct {
 	Codec *codec.Codec
 	// SettledFor are the types of entity whose windows need no mark.
 	SettledFor []schema.EntityID
-	// LogOnly says that the sender marks no window. The token had no right to the event from the start.
+	// LogOnly says that the sender marks no window. The token had no right to the event from the start, or its check called it rejected.
 	LogOnly bool
 }
 

@@ -278,7 +278,11 @@ func (w *write) takeAnswer(c *Client, reply *wire.Reply, from *node) {
 	}
 	// A successor that is not serving yet answers as one of a quorum, with a flag. A read waits for it instead.
 	if reply.Role == wire.RolePrimary {
-		w.check.decode(c, w.along, answer, reply, from)
+		served := *reply
+		if w.along.Use == codec.UnsentEvent && w.along.Update >= 0 { // it counts the events ahead of its own, and no position lies between those
+			served.Position = 0
+		}
+		w.check.decode(c, w.along, answer, &served, from)
 	}
 }
 

@@ -47,6 +47,7 @@ type view struct {
 	pending       *pendingTotals // nil unless the query counts what is pending
 	lacksPending  bool           // the entity has pending updates that the read can't count
 	holdsOwnEvent bool           // the answers have the event that the query is to leave out
+	lacksOwnTime  bool           // that event has no time, so it may be any whose ID the shard has forgotten
 	includesEvent bool           // the query has passed its mark after which questions don't leave the event out
 	maxLength     int            // of the buffer that takes its answers
 	unwritten     int            // bytes of items that didn't fit
@@ -145,7 +146,7 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 		return codec.GapMaxMembers
 	case v.lacksPending || v.omitsPendingSince(v.start):
 		return codec.GapPending
-	case v.holdsOwnEvent:
+	case v.holdsOwnEvent, v.lacksOwnTime && !v.includesEvent && len(v.data) > 0 && v.from <= st.forgottenUpTo():
 		return codec.GapOwnEvent
 	}
 	return codec.GapNone

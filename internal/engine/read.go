@@ -128,6 +128,7 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, v *
 		v.holdsOwnEvent = v.holdsOwnEvent || verdict.Outcome() == codec.Duplicate && own.Use != codec.CountEvent
 		if own.IsOnlyID() {
 			v.holdsOwnEvent = verdict.Outcome() != codec.Saved || own.Time > 0 && st.forgot(e.ordinal, own.Time)
+			v.lacksOwnTime = own.Time == 0
 		}
 	}
 	for n := 0; r.More(); n++ {

@@ -84,13 +84,23 @@ func (op *operation) try(dst []byte, ticket replica.Ticket, room int, mayWait bo
 
 // Admit implements replicaset.Admitter.
 func (op *operation) Admit(reply wire.Reply, onTime bool) bool {
+	if op.isCalledTooEarly(&reply) { // after a stall it would be on time, and count although its check was told otherwise
+		op.refusal = &wire.Reply{Body: []byte{byte(codec.TooEarly)}}
+		return false
+	}
 	var answer *heldAnswer
 	if op.savesFirst() && onTime {
 		reply.Body = bytes.Clone(reply.Body)
+		op.flagIfHeldBack(&reply)
 		answer = &heldAnswer{reply, op.failedEntries}
 	}
 	op.write(answer)
 	return op.admitted
+}
+
+// isCalledTooEarly reports whether the answer to a check that saves after has that verdict on its event.
+func (op *operation) isCalledTooEarly(answer *wire.Reply) bool {
+	return op.SavesEvent && op.check.Query.Event.Use.CountsPending() && answer.Status == wire.OK && codec.Verdict(answer.Body[0]) == codec.Verdict(codec.TooEarly)
 }
 
 // write admits the operation's command, or else sets its refusal.
@@ -139,8 +149,11 @@ func (op *operation) end(reply wire.Reply) {
 	if op.savesFirst() && reply.Status != wire.OK && !hopeless && !op.admitted {
 		op.refusal = new(reply)
 	}
-	op.settleWrite()
+	if op.settleWrite(); op.admitted && op.isCalledTooEarly(&reply) { // it was admitted ahead of a large answer
+		reply.Body[0] |= byte(codec.VerdictTentative)
+	}
 	op.addLimit(&reply)
+	op.flagIfHeldBack(&reply)
 	if reply.Tag = op.AnswerTag; !op.savesFirst() && op.session.out.add(reply) > flow.FullBytes {
 		op.session.out.flush()
 	}

@@ -72,6 +72,7 @@ type Server struct {
 	delayedReads atomic.Uint64
 	// These are the sums of what Worked was given.
 	worked, answering atomic.Int64
+	heldBack          heldBackKeys
 }
 
 // New returns a server without sessions.

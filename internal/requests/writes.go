@@ -339,6 +339,7 @@ func (w *Worker) answerAfterSaving(shard shardmap.ShardID, write *pendingWrite, 
 		return saved
 	}
 	s.config.Metrics.Answered(shard)
+	s.heldBack.flag(&reply, check.Query.Key, s.config.Clock.Mono())
 	w.answerBuffer = reply.Body
 	return reply
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
@@ -32,20 +34,37 @@ type shardMarks struct {
 	updates  int
 }
 
-func (s *shardMarks) add(with *codec.Codec, u codec.Update) {
+// next returns the command that is to take one more mark.
+func (s *shardMarks) next() *codec.Missing {
 	if len(s.commands) == 0 || s.commands[len(s.commands)-1].IsFull() && s.updates < codec.MaxMissingEvents {
 		s.commands = append(s.commands, new(codec.Missing))
 	}
-	with.AddMissing(s.commands[len(s.commands)-1], u)
 	s.updates++
+	return s.commands[len(s.commands)-1]
 }
 
 // giveUp logs the event of a check that the client could not save, and has its windows marked incomplete.
 func (c *Client) giveUp(g client.GivenUp) {
 	c.givenUp.add(c.config.Logger, g)
-	if g.LogOnly {
-		return
+	if !g.LogOnly {
+		c.markEvent(g)
 	}
+}
+
+// MarkMissing has the windows of an event that its sender can't save marked incomplete. It doesn't wait, but Close does.
+func (c *Client) MarkMissing(event *api.Event) { c.markEvent(client.GivenUp{Event: event}) }
+
+// markConflict is client.Config.OnConflict. It takes a span, since the shard holds the event's ID.
+func (c *Client) markConflict(with *codec.Codec, event *api.Event, entity schema.EntityID) {
+	updates, _, _, _ := with.NewEncoder().AppendCheckEvent(nil, nil, event)
+	for _, u := range updates {
+		if u.Entity == entity {
+			c.queueMark(u.Shard, func(m *codec.Missing) { m.AddSpan(with.SpanOf(u)) })
+		}
+	}
+}
+
+func (c *Client) markEvent(g client.GivenUp) {
 	// The newest schema may give the event further entities, or may refuse it.
 	done := slices.Clone(g.SettledFor)
 	for _, with := range [...]*codec.Codec{g.Codec, c.directory.view().Codec} {
@@ -56,22 +75,22 @@ func (c *Client) giveUp(g client.GivenUp) {
 		for _, u := range updates {
 			if !slices.Contains(done, u.Entity) {
 				done = append(done, u.Entity)
-				c.queueMark(with, u)
+				c.queueMark(u.Shard, func(m *codec.Missing) { with.AddMissing(m, u) })
 			}
 		}
 	}
 }
 
-func (c *Client) queueMark(with *codec.Codec, u codec.Update) {
+func (c *Client) queueMark(shard int, add func(*codec.Missing)) {
 	m := &c.missing
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.byShard[u.Shard] == nil {
-		m.byShard[u.Shard] = new(shardMarks)
-		c.core.BeginMarking(shardmap.ShardID(u.Shard))
-		go c.markMissing(u.Shard)
+	if m.byShard[shard] == nil {
+		m.byShard[shard] = new(shardMarks)
+		c.core.BeginMarking(shardmap.ShardID(shard))
+		go c.markMissing(shard)
 	}
-	m.byShard[u.Shard].add(with, u)
+	add(m.byShard[shard].next())
 }
 
 // take returns what has come since the last call. If that is nothing, the shard's goroutine must end.

@@ -40,6 +40,6 @@ the sender logs it. It marks nothing itself, since no caller has acted on the ev
 
 **Limit.** The count is kept for the entities that the event had when it was first sent, and not for one that a change of the schema adds during the check.
 
-**Tests.** `TestARejectedEventThatFlagsItsCardIsLogged` in `internal/proof/e2e` has the conflict. Since a check became [one operation](../one-operation.md), no primary marks, so the fix and its cost are gone. `TestAnEventThatItsCheckCalledRejectedIsNotGivenUp` in `internal/client` has both kinds.
+**Tests.** `TestARejectedEventThatFlagsItsCardIsLogged` in `internal/proof/e2e` has the conflict. Since a check became [one operation](../one-operation.md), no primary marked, and the fix was removed. With [deposits](../deposits.md) they mark again, so a sender logs a rejected event that it leaves unsettled for some entity. `TestAnEventThatItsCheckCalledRejectedIsNotMarkedByItsSender` in `internal/client` has both kinds.
 
 **Cost.** A rejected event whose check met a fault or a timeout may be logged, and counted as given up, although no entity is ever flagged.

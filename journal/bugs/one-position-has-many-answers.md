@@ -14,3 +14,6 @@ Holding the shard for the whole entry would have been shorter, but a large impor
 **Test.** `TestOnePositionHasOneAnswer` in `internal/engine`.
 
 **Cost.** A read of an entity that a large batch is changing waits for that batch, and so do the reads behind it. An entry that spans two groups of updates ends the second early. Speed was not measured.
+
+**It came back for checks that save first and exclude their event.** An independent tester raced 16 callers, and 414 of 694 positions had several counts. Such a check is [answered at admission](../one-operation.md), and counts the events ahead of its own, but it named the applied position.
+Its own entry's position would have been no better, since racing checks share an entry. Those answers now have the position 0 (`TestAnAnswerFromAheadOfTheLogNamesNoPosition` in `httpapi`).

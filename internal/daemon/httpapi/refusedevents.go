@@ -33,7 +33,7 @@ type refusedBatch struct {
 
 func refusedCharge(checks, bodyBytes int) int64 { return int64(checks*bytesPerRefused + 2*bodyBytes) }
 
-// keepEvent saves the event of a refused check later, if there is room and the check would have saved it after its answers.
+// keepEvent saves the event of a refused check later, if the check would have saved it after its answers. Without room, it has the event marked.
 // Nodes push the events of hot keys back, so those have their own batches, and get only half of the room.
 func (g *Gateway) keepEvent(r *http.Request, body []byte, isHot bool) {
 	c := g.keeperOfEvent(r, body)
@@ -44,17 +44,25 @@ func (g *Gateway) keepEvent(r *http.Request, body []byte, isHot bool) {
 	if isHot {
 		batch, room = &c.refusedAsHot, room/2
 	}
-	if g.refusedBytes.Load() >= room {
-		g.metrics.events(api.Result{Err: errOverloaded})
+	if g.refusedBytes.Load() < room && g.addRefused(c, batch, body) {
 		return
 	}
+	g.metrics.events(api.Result{Err: errOverloaded})
+	if event, ok := new(apijson.Buffers).EventSavedAfter(body); ok {
+		c.client.MarkMissing(&event)
+	}
+}
+
+// addRefused reports false if the client is retired.
+func (g *Gateway) addRefused(c *tokenClient, batch *refusedBatch, body []byte) bool {
 	batch.mu.Lock()
 	defer batch.mu.Unlock()
 	if len(batch.sizes) == 0 && !g.goWith(c, func() { g.saveRefused(c, batch) }) {
-		return
+		return false
 	}
 	g.refusedBytes.Add(refusedCharge(1, len(body)))
 	batch.bodies, batch.sizes = append(batch.bodies, body...), append(batch.sizes, len(body))
+	return true
 }
 
 // keeperOfEvent returns the client that would save the event of a check if that were refused, or nil.
@@ -113,5 +121,10 @@ func (g *Gateway) saveRefused(c *tokenClient, batch *refusedBatch) {
 	for part := range slices.Chunk(events, api.MaxEvents) {
 		results, _ := c.client.Record(ctx, part...) // each result has its own error
 		g.metrics.events(results...)
+		for i := range results {
+			if results[i].Status == api.Unknown {
+				c.client.MarkMissing(&part[i])
+			}
+		}
 	}
 }

@@ -18,13 +18,7 @@ func TestAGatewaySavesTheEventsOfChecksThatItRefuses(t *testing.T) {
 	cluster, node := start(t, string(examples.Tallowmere))
 	log := slog.New(slog.DiscardHandler)
 	gateway := httpapi.NewGateway(transport.Config{Addrs: cluster.Addrs()}, httpapi.Options{}, httpapi.NewConnections(1, log, nil), log)
-	request := func(card, save string) (*http.Request, []byte) {
-		body, err := json.Marshal(object{"event": payment(card), "save": save, "questions": []object{attempts(card)}, "timeout_ms": 30_000})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/check", bytes.NewReader(body)), body
-	}
+	request := func(card, save string) (*http.Request, []byte) { return checkRequest(t, card, save) }
 	first, _ := request(fresh(), "first")
 	answered := httptest.NewRecorder()
 	if gateway.ServeHTTP(answered, first); answered.Code != http.StatusOK {
@@ -56,4 +50,26 @@ func TestAGatewaySavesTheEventsOfChecksThatItRefuses(t *testing.T) {
 	gateway.Close()
 	node.ask(attempts(saved)).values("101")
 	node.ask(attempts(unsaved)).values("0")
+}
+
+func TestAGatewayMarksTheRefusedEventsThatItHasNoRoomFor(t *testing.T) {
+	cluster, node := start(t, string(examples.Tallowmere))
+	log := slog.New(slog.DiscardHandler)
+	gateway := httpapi.NewGateway(transport.Config{Addrs: cluster.Addrs()}, httpapi.Options{}, httpapi.NewConnections(1, log, nil), log)
+	other, dropped := fresh(), fresh()
+	first, _ := checkRequest(t, other, "first")
+	gateway.ServeHTTP(httptest.NewRecorder(), first)
+	gateway.UseRoomForRefused()
+	r, body := checkRequest(t, dropped, "after")
+	gateway.KeepEvent(r, body, false)
+	gateway.Close()
+	node.ask(attempts(dropped), attempts(other)).is(200, "answers.0.complete", "false", "answers.1.complete", "true")
+}
+
+func checkRequest(t *testing.T, card, save string) (*http.Request, []byte) {
+	body, err := json.Marshal(object{"event": payment(card), "save": save, "questions": []object{attempts(card)}, "timeout_ms": 30_000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/check", bytes.NewReader(body)), body
 }

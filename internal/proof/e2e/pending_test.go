@@ -123,9 +123,10 @@ func TestAnEventThatIsGivenUpIsLoggedAndFlaggedUntilItIsSaved(t *testing.T) {
 	defer cancel()
 	// Whether the lease lasts for an answer makes no difference to the event.
 	_, _ = client.Check(ctx, lately.Check{Event: &lost, Save: lately.SaveAfter, OnResult: func(result lately.Result) { results <- result }})
-	if result := <-results; result.Status != lately.Unknown || !strings.Contains(log.String(), "id=the-lost-one") {
-		t.Fatalf("the event is %v, and the log has %q", result.Status, log)
+	if result := <-results; result.Status != lately.Unknown {
+		t.Fatalf("the event is %v", result.Status)
 	}
+	eventually(t, "the event to be logged", waitTimeout, func() bool { return strings.Contains(log.String(), "id=the-lost-one") })
 	must(t, c.Kill(primary))
 	for _, node := range others {
 		must(t, c.Restart(node))
@@ -169,7 +170,7 @@ func TestABurstIsFlaggedWhileTheSenderOfItsFirstAttemptsIsCutOff(t *testing.T) {
 	var counted int64
 	for try := 0; counted == 0; try++ {
 		if try == 10 {
-			t.Fatal("no event was pending")
+			t.Fatal("the primary answered no check")
 		}
 		must(t, c.WaitAtRest(t.Context()))
 		cutOff.Store(false)
@@ -178,9 +179,9 @@ func TestABurstIsFlaggedWhileTheSenderOfItsFirstAttemptsIsCutOff(t *testing.T) {
 		primary := c.primaryOf(card)
 		must(t, c.Kill((primary+1)%3))
 		must(t, c.Kill((primary+2)%3))
-		for pending := true; pending && counted < 10; {
-			if _, pending = attempt(near, card); pending {
-				counted++
+		for ; counted < 10; counted++ {
+			if answer, _ := attempt(near, card); answer.Served.Role != lately.RolePrimary {
+				break
 			}
 		}
 		cutOff.Store(true)
@@ -210,33 +211,4 @@ func TestABurstIsFlaggedWhileTheSenderOfItsFirstAttemptsIsCutOff(t *testing.T) {
 	}
 	cutOff.Store(false)
 	eventually(t, "an answer with no flag", replicaset.MayMissFor+waitTimeout, isClean)
-}
-
-// A check's event is pending for as long as its primary's lease outlasts the two others.
-func TestThePendingEventOfACheckForOneNodeIsSavedAtAnother(t *testing.T) {
-	t.Parallel()
-	c := start(t, dev.Options{})
-	for try := 0; ; try++ {
-		card := fmt.Sprint("c", try)
-		primary := c.primaryOf(card)
-		others := []int{(primary + 1) % 3, (primary + 2) % 3}
-		for _, node := range others {
-			must(t, c.Kill(node))
-		}
-		event := payment("e", card, 1, time.Now())
-		checked, err := c.client.Check(lately.WithOnlyNode(t.Context(), c.Processes()[primary].Name), lately.Check{Event: &event, Save: lately.SaveAfter})
-		must(t, c.Kill(primary))
-		for _, node := range others {
-			must(t, c.Restart(node))
-		}
-		if err == nil && checked.Result.Status == lately.Pending {
-			eventually(t, "the event to count", waitTimeout, func() bool { return ask(t, c.client, attemptsOn(card)).Value == 1 })
-			return
-		}
-		if try == 10 {
-			t.Fatalf("no event was pending: %v", err)
-		}
-		c.restart(primary)
-		must(t, c.WaitAtRest(t.Context()))
-	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -108,16 +109,32 @@ func TestACheckThatSavesFirstCountsNoEventThatItsPrimaryLoses(t *testing.T) {
 	})
 }
 
+// checkAfterALostReply returns a check that excludes its event, and how many events its card had before.
 // The primary gets the check, but its replies are lost. The copy that answers in its place has applied the event by then.
+func (s *story) checkAfterALostReply() (_ *call, before int) {
+	l := s.newClient()
+	before = s.awaitEnd(l.ask(looseTimeout, api.Check{}, s.oracle.keyWithRoom(0, 1))).counted()
+	reconnect := s.callers.cut(link{1, l.id})
+	k := s.awaitEnd(l.check(500*time.Millisecond, checkOptions{save: api.SaveAfter, excludes: true, omitsIncluding: true}, s.pay()))
+	s.expect(k.err == nil, "the check failed: %v", k.err)
+	reconnect()
+	s.expectSaved(k)
+	return k, before
+}
+
 func TestAStandInSaysThatItCannotLeaveOutASavedEvent(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
-		l := s.newClient()
-		before := s.awaitEnd(l.ask(looseTimeout, api.Check{}, s.oracle.keyWithRoom(0, 1))).counted()
-		reconnect := s.callers.cut(link{1, l.id})
-		k := s.awaitEnd(l.check(500*time.Millisecond, checkOptions{save: api.SaveAfter, excludes: true, omitsIncluding: true}, s.pay()))
-		s.expect(k.err == nil && !k.answers[0].complete && k.counted() == before+1, "after %d events, the check got %+v: %v", before, k.answers[0], k.err)
-		reconnect()
-		s.expectSaved(k)
+		k, before := s.checkAfterALostReply()
+		s.expect(!k.answers[0].complete && k.counted() == before+1, "after %d events, the check got %+v", before, k.answers[0])
+	})
+}
+
+func TestKnownACheckLeavesOutItsOwnFirstTry(t *testing.T) {
+	bug := knownbug.Open(t, "exclude-event-counts-its-own-first-try")
+	tellOnce(t, datacentre, func(s *story) {
+		if k, before := s.checkAfterALostReply(); k.counted() != before {
+			bug.Errorf("after %d events, the check counts %d without its own", before, k.counted())
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package codec
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math"
 	"time"
 
@@ -167,8 +168,13 @@ func pastKeep(slot *Slot, from time.Time) api.Answer {
 	if slot.sinceEvent {
 		return api.Answer{Kind: api.AnswerNone, From: from, Reason: reasonUnknown}
 	}
-	return api.Answer{Err: api.Errorf(api.CodeInvalid, "since: the window starts further back than the object's keep, %s", slot.keepText())}
+	err := api.Errorf(api.CodeInvalid, "since: %v, %s", ErrPastKeep, slot.keepText())
+	err.Cause = ErrPastKeep
+	return api.Answer{Err: err, From: from}
 }
+
+// ErrPastKeep is the cause of the error for a window that a shard can no longer answer.
+var ErrPastKeep = errors.New("the window starts further back than the object's keep")
 
 func overflow(slot *Slot) *api.Error {
 	if slot.Kind != schema.Sum {

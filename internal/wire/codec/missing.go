@@ -65,7 +65,13 @@ func (c *Codec) AddMissing(m *Missing, update Update) {
 		m.List(MissingUpdate{Key: key, ID: body[:IDBytes], Time: time})
 		return
 	}
-	m.AddSpan(MissingSpan{c.EntityHash(key), AllObjects, Period{From: time, To: time + 1}})
+	m.AddSpan(c.SpanOf(update))
+}
+
+// SpanOf returns the span of an update's entity and time.
+func (c *Codec) SpanOf(update Update) MissingSpan {
+	key, _, time := SplitUpdate(update.Data)
+	return MissingSpan{c.EntityHash(key), AllObjects, Period{From: time, To: time + 1}}
 }
 
 // EntityHash returns the MissingSpan.Entity of an encoded key.

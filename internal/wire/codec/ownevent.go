@@ -114,6 +114,7 @@ const (
 	// VerdictTaken marks an event that the primary has admitted, or that the shard holds already.
 	VerdictTaken Verdict = 0x80
 	// VerdictTentative marks a conflict with an event that is only pending. If that one is lost, this one may be saved.
+	// It also marks an event that is too early and was admitted all the same.
 	VerdictTentative Verdict = 0x40
 )
 
