@@ -72,7 +72,7 @@ func checkArchive(cmd *cobra.Command, a *archive.Archive, asOf time.Time) error 
 	return nil
 }
 
-func restoreArchive(cmd *cobra.Command, config transport.Config, a *archive.Archive, asOf time.Time) error {
+func restoreArchive(cmd *cobra.Command, conn *connection, config transport.Config, a *archive.Archive, asOf time.Time, replace bool) error {
 	ctx := cmd.Context()
 	source, stopProgress, err := openSource(cmd, a, asOf)
 	if err != nil {
@@ -105,6 +105,9 @@ func restoreArchive(cmd *cobra.Command, config transport.Config, a *archive.Arch
 		fmt.Fprintf(cmd.OutOrStdout(), "Restored to %s.\n", words.Count(len(cluster.Client.Map().Nodes), "node"))
 	}
 	if err := finishTakeover(cmd, cluster, erasures); err != nil {
+		return err
+	}
+	if err := settleCallers(cmd, conn, replace); err != nil {
 		return err
 	}
 	return printStepsAfterArchive(cmd, cluster.Client)

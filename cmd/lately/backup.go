@@ -16,6 +16,7 @@ import (
 	"github.com/latelydb/lately/internal/tools/backup"
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/retry"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -98,6 +99,10 @@ func newRestoreCommand() *cobra.Command {
 at --addr, however many they are, and loads the backup or archive at LOCATION. If it is
 interrupted, run it again.
 
+With --replace, the new cluster takes the old one's place: running gateways, consumers,
+and Python and Java clients move to it, and never go back. Without it they stay away,
+so that you can test a backup safely.
+
 From an archive, the cluster gets the newest tokens, and all events up to --as-of.
 The archive's later erasures are applied again.
 
@@ -107,12 +112,13 @@ since one may have been revoked after the backup, and prints a new admin token.
 
 It then lists what you must redo, in order. Windows that start before the restore
 answer "complete: false" until you have.`,
-		Example: `  lately restore --addr 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400 backups/monday
+		Example: `  lately restore --replace --addr 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400 backups/monday
   lately restore --archive-key archive.key --as-of 2027-01-05T09:00:00Z s3://fraud/lately`,
 		Args: cobra.ExactArgs(1),
 	}
 	conn := addConnectionFlags(cmd)
 	onlyCheck := cmd.Flags().Bool("check", false, "only verify what would be loaded; needs no cluster")
+	replace := cmd.Flags().Bool("replace", false, "take the place of the cluster that was saved, so that its running callers move here")
 	var (
 		tokens  backup.FirstTokens
 		keyFile string
@@ -141,7 +147,7 @@ answer "complete: false" until you have.`,
 		case a != nil && *onlyCheck:
 			return checkArchive(cmd, a, asOf)
 		case a != nil:
-			return restoreArchive(cmd, config, a, asOf)
+			return restoreArchive(cmd, conn, config, a, asOf, *replace)
 		}
 		progress, line := showShards(cmd, "checking")
 		m, err := backup.Check(ctx, from, progress)
@@ -168,12 +174,30 @@ answer "complete: false" until you have.`,
 			return err
 		}
 		fmt.Fprintf(out, "Restored to %s.\n", words.Count(len(config.Addrs), "node"))
+		if err := settleCallers(cmd, conn, *replace); err != nil {
+			return err
+		}
 		if err := printStepsAfterRestore(cmd, conn, m); err != nil {
 			return fmt.Errorf("the restore is done, but listing what you must redo failed; follow docs/backup.md: %w", err)
 		}
 		return nil
 	}
 	return cmd
+}
+
+// settleCallers ends a restore. It declares the cluster a replacement, or says that it is none.
+func settleCallers(cmd *cobra.Command, conn *connection, replace bool) error {
+	if !replace {
+		fmt.Fprintln(cmd.OutOrStdout(), "Without --replace, no running caller moves to this cluster. To use it, restart them with its addresses.")
+		return nil
+	}
+	if err := conn.withAdmin(cmd.Context(), func(ctx context.Context, cluster *admin.Client) error {
+		return retry.Until(ctx, cluster.DeclareReplacement)
+	}); err != nil {
+		return fmt.Errorf("the data is restored, but running callers may not move to it; restart them: %w", err)
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), "Running callers that have this cluster's addresses move to it. Go clients need a restart.")
+	return nil
 }
 
 func printStepsAfterRestore(cmd *cobra.Command, conn *connection, m *backup.Manifest) error {

@@ -48,3 +48,7 @@ func (m *member) finishRestore(r *http.Request) (changed, error) {
 	}
 	return changed{m.latest.Load().Version}, err
 }
+
+func (m *member) declareReplacement(r *http.Request) (changed, error) {
+	return m.change(r, catalog.Command{Replace: true})
+}

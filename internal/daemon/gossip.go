@@ -221,7 +221,7 @@ func affectsNode(id shardmap.NodeID, old, next *shardmap.Map) bool {
 	d := next.Since(old.Version)
 	isWholeMap := d.From == 0
 	membersChanged := d.Nodes != nil || d.Removed != nil
-	settingsChanged := d.Schema != nil || d.SchemaInForce != old.SchemaInForce ||
+	settingsChanged := d.Schema != nil || d.SchemaInForce != old.SchemaInForce || d.ReplacedAt != old.ReplacedAt ||
 		d.TokensChanged != old.TokensChanged || d.Restoring != old.Restoring || d.Takeover != old.Takeover || d.Rules != old.Rules
 	ownGroupChanged := slices.ContainsFunc(d.Groups, func(g shardmap.GroupChange) bool {
 		return g.ID == shardmap.Catalog || g.Holds(id) || old.Group(g.ID).Holds(id)

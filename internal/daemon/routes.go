@@ -85,6 +85,7 @@ func (s *server) routes() http.Handler {
 	route("POST /v1/admin/takeover", admins, memberPost(s, (*member).noteTakeover))
 	route("POST /v1/admin/revocations", admins, memberPost(s, (*member).repeatRevocations))
 	route("POST /v1/admin/finish-restore", admins, memberGet(s, (*member).finishRestore))
+	route("POST /v1/admin/replace", admins, memberGet(s, (*member).declareReplacement))
 	route("POST /v1/admin/nodes/{name}/drain", admins, memberGet(s, (*member).drain))
 	route("DELETE /v1/admin/nodes/{name}/drain", admins, memberGet(s, (*member).undrain))
 	route("DELETE /v1/admin/nodes/{name}", admins, memberGet(s, (*member).remove))

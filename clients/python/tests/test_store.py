@@ -10,6 +10,7 @@ import lately
 
 Serving = Callable[..., set[str | None]]
 OWN, RESTORE, OTHER, DOWN = "a.1", "a.2", "b.3", None
+REPLACEMENT, LATER_REPLACEMENT, OTHERS_REPLACEMENT = "a.4@9", "a.5@10.4-cc", "b.6@11"
 RECOVERED, RIVAL = "a.1.1-aa", "a.1.1-bb"
 
 
@@ -45,22 +46,17 @@ def test_a_restore_at_one_address_is_not_used(serving: Serving) -> None:
     assert serving(OWN, OWN, RESTORE) == {OWN}
 
 
-def test_a_restore_at_most_addresses_is_followed_for_good(serving: Serving) -> None:
-    assert serving(RESTORE, RESTORE, DOWN) == {RESTORE}
-    assert serving(DOWN, OWN, OWN) == set()
-
-
-def test_a_restore_beside_the_working_cluster_is_never_used(serving: Serving) -> None:
-    assert serving(OWN, RESTORE, RESTORE) == {OWN}
+def test_a_test_of_a_backup_is_not_used_at_any_number_of_addresses(serving: Serving) -> None:
     assert serving(DOWN, RESTORE, RESTORE) == set()
+    assert serving(RESTORE, RESTORE, RESTORE) == set()
+    assert serving(OWN, RESTORE, RESTORE) == {OWN}
 
 
-def test_an_empty_batch_bars_no_restore(serving: Serving, client: lately.Client, nodes: list[ScriptedNode]) -> None:
-    for node, store in zip(nodes, (OWN, RESTORE, RESTORE)):
-        node.store, node.replies = store, ((200, {"results": []}),)
-    for _ in range(9):
-        assert client.record([]) == []
-    assert serving(DOWN, RESTORE, RESTORE) == {RESTORE}
+def test_a_declared_replacement_is_followed_for_good(serving: Serving) -> None:
+    assert serving(REPLACEMENT, DOWN, DOWN) == {REPLACEMENT}
+    assert serving(DOWN, OWN, OWN) == set()
+    assert serving(DOWN, OWN, LATER_REPLACEMENT) == {LATER_REPLACEMENT}
+    assert serving(REPLACEMENT, REPLACEMENT, OTHERS_REPLACEMENT) == set()
 
 
 def test_another_cluster_is_not_used(serving: Serving) -> None:
@@ -71,3 +67,4 @@ def test_a_recovery_at_one_address_is_followed_for_good(serving: Serving) -> Non
     assert serving(RECOVERED, DOWN, DOWN) == {RECOVERED}
     assert serving(RECOVERED, OWN, RIVAL) == {RECOVERED}
     assert serving(DOWN, OWN, OWN) == set()
+    assert serving(RIVAL, RIVAL, RIVAL) == set()

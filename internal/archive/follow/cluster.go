@@ -85,7 +85,7 @@ func (c *Cluster) findOrCreate(ctx context.Context, archived *shardmap.Map) (*sh
 		Forks: append(slices.Clip(archived.Forks), shardmap.Fork{ID: rand.Uint64(), Replaced: archived.NodesEver(), Standby: c.isStandby}),
 	}
 	if c.isStandby {
-		request.Cluster, request.BackupID = archived.Cluster, archived.Cluster[:]
+		request.Cluster, request.BackupID, request.ReplacedAt = archived.Cluster, archived.Cluster[:], archived.ReplacedAt
 	} else {
 		sum := sha256.Sum256(fmt.Append(nil, archived.Cluster, c.source.timelines[0].Lineage, c.source.until))
 		request.BackupID = sum[:6]

@@ -105,6 +105,11 @@ func (c *Client) Mirror(ctx context.Context, mirror catalog.Mirror) error {
 	return c.Call(ctx, http.MethodPost, "/v1/admin/mirror", mirror, nil)
 }
 
+// DeclareReplacement has callers move to a restored cluster from the one that it is a restore of.
+func (c *Client) DeclareReplacement(ctx context.Context) error {
+	return c.Call(ctx, http.MethodPost, "/v1/admin/replace", nil, nil)
+}
+
 // NoteTakeover records how far a promotion or a restore is.
 func (c *Client) NoteTakeover(ctx context.Context, takeover shardmap.Takeover) error {
 	return c.Call(ctx, http.MethodPost, "/v1/admin/takeover", takeover, nil)

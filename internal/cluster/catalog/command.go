@@ -27,6 +27,8 @@ type Command struct {
 	Takeover *shardmap.Takeover `json:"takeover,omitempty"`
 	// Revocations has the fingerprints of tokens that the archived cluster has revoked. It needs RulesV6.
 	Revocations []string `json:"revocations,omitempty"`
+	// Replace sets the map's ReplacedAt, once. It needs RulesV6.
+	Replace bool `json:"replace,omitempty"`
 	// Expel removes the nodes that a recovery of shards gives up. It needs RulesV5.
 	Expel []shardmap.NodeID `json:"expel,omitempty"`
 	// ShardSchema is the newest schema that a shard has after a Fork.
@@ -66,6 +68,9 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	}
 	if c.Takeover != nil || c.Revocations != nil {
 		return codec.RulesV6, "the record of a promotion's steps"
+	}
+	if c.Replace {
+		return codec.RulesV6, "restore --replace"
 	}
 	if c.Mirror != nil {
 		return codec.RulesV5, "an archive"

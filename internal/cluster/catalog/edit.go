@@ -53,6 +53,8 @@ func (e *edit) apply(c Command) *api.Error {
 		return e.revokeToken(c.RevokeToken, c.Fingerprint)
 	case c.FinishRestore:
 		e.finishRestore()
+	case c.Replace && e.ReplacedAt == 0:
+		e.changed, e.ReplacedAt = true, e.stamp
 	case c.Mirror != nil:
 		return e.mirror(c.Mirror)
 	case c.Takeover != nil:

@@ -1,16 +1,13 @@
 // Package home keeps a long-running caller, such as a gateway or a consumer, to one cluster: the first that it reached, or a
-// restore of that one. A restored cluster has a new ID, and the old hash secret.
+// restore that an operator has declared its replacement. A restored cluster has a new ID, and the old hash secret.
 //
-// The caller follows its cluster into each lineage that descends from its own. It takes any other lineage, which a second recovery
-// has begun without knowing of the first, for a restore, unless its generation is lower.
+// The caller follows its cluster into each lineage that descends from its own, and into no other.
 package home
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -32,11 +29,8 @@ type Home struct {
 	history
 	secret [16]byte
 	// fences is the most that any of its maps has had.
-	fences int
-	// former are the histories that the caller has left. Their nodes may return, with old data.
-	former []history
-	// firstNodes are the cluster's nodes as the caller first saw them.
-	firstNodes []shardmap.Node
+	fences     int
+	replacedAt int64
 }
 
 // Cluster returns the cluster's ID, or zero.
@@ -61,86 +55,48 @@ func (h *Home) Adopt(m *shardmap.Map) bool {
 	if !h.Owns(m) || fences < h.fences {
 		return false
 	}
-	h.lineage, h.fences = m.Lineage(), fences
-	if h.firstNodes == nil {
-		h.firstNodes = m.Nodes
-	}
+	h.lineage, h.fences, h.replacedAt = m.Lineage(), fences, max(h.replacedAt, m.ReplacedAt)
 	return true
-}
-
-// hasLeft reports whether moving to a history would take the caller back.
-func (h *Home) hasLeft(other history) bool {
-	if other.cluster == h.cluster {
-		return other.lineage.Generation < h.lineage.Generation || slices.Contains(h.former, other)
-	}
-	return slices.ContainsFunc(h.former, func(left history) bool { return left.cluster == other.cluster })
 }
 
 // Search says where a caller looks for a restore.
 type Search struct {
-	Nodes   *admin.Client // with the caller's token
-	Addrs   []string      // those that the caller was given
-	LastMap *shardmap.Map // that it has had, or nil
-	Caller  string        // its name in messages
+	Nodes  *admin.Client // with the caller's token
+	Addrs  []string      // those that the caller was given
+	Caller string        // its name in messages
 }
 
-// SeekRestore returns the home of a restore of the cluster, if that answers at most of the caller's addresses, and the cluster
-// itself at none. One address is too little: it may have been reused, for a test of a backup. So may any that the cluster has
-// vacated, and those don't count, since its silence there says nothing. If the caller must stay, refusal
-// is what most addresses have instead, if it is another cluster or a refusal of the token.
+// SeekRestore returns the home of the latest restore that was declared the cluster's replacement, if one answers at any of the
+// caller's addresses. If the caller must stay, and its cluster answers at none, refusal is what most addresses have instead:
+// another cluster, or a refusal of the token.
 func (h *Home) SeekRestore(s Search) (restored *Home, refusal *api.Error) {
 	if h.cluster == [16]byte{} {
 		return nil, nil
 	}
-	clusters, refusals := s.askWhichCluster()
-	isMost := func(count int) bool { return 2*count > len(s.Addrs) }
-	for _, seen := range clusters {
-		if h.Owns(seen.Header()) && !seen.Restoring { // a standby has the cluster's ID
-			return nil, nil
-		}
-	}
-	if isMost(len(refusals)) {
-		return nil, refusals[0]
-	}
-	for other, seen := range clusters {
+	maps, refusals := s.askForMaps()
+	latest, others, ownAnswers := h.replacedAt, 0, false
+	for _, seen := range maps {
 		switch {
-		case !isMost(len(seen.at)) || seen.Restoring:
-		case seen.Secret != h.secret || h.hasLeft(other):
-			refusal = api.Errorf(api.CodeUnavailable,
-				"another cluster is at the %s's addresses, and is no restore of its own; to use that one, restart the %[1]s", s.Caller)
-		case !isMost(len(seen.at) - max(h.countVacated(s.LastMap, seen.at), h.countVacated(s.LastMap, seen.addrs()))):
-			refusal = api.Errorf(api.CodeUnavailable,
-				"the %s's cluster doesn't answer, and a restore is at addresses that the cluster had left; to use that one, restart the %[1]s", s.Caller)
+		case seen.Restoring: // a standby has the cluster's ID
+		case h.Owns(seen.Header()):
+			ownAnswers = true
+		case seen.Cluster != h.cluster && seen.Secret == h.secret && seen.ReplacedAt > latest:
+			latest = seen.ReplacedAt
+			restored = &Home{history: history{seen.Cluster, seen.Header().Lineage()}, secret: h.secret, replacedAt: latest}
 		default:
-			return &Home{history: other, secret: h.secret, former: append(slices.Clone(h.former), h.history)}, nil
+			others++
 		}
 	}
-	return nil, refusal
-}
-
-// countVacated counts the addresses that the cluster once had and, by its last map, has done without. That map may be nil.
-func (h *Home) countVacated(last *shardmap.Map, addrs []string) (count int) {
-	if last == nil || last.Cluster != h.cluster {
-		return 0
+	switch {
+	case restored != nil || ownAnswers:
+	case 2*len(refusals) > len(s.Addrs):
+		refusal = refusals[0]
+	case 2*others > len(maps):
+		refusal = api.Errorf(api.CodeUnavailable, "another cluster is at the %s's addresses, and no \"lately restore --replace\" "+
+			"has put it in the place of its own; to use that one, restart the %[1]s", s.Caller)
 	}
-	for _, addr := range addrs {
-		wasThere := func(n shardmap.Node) bool { return n.Addr == addr }
-		isThere := func(n shardmap.Node) bool { return n.Addr == addr && n.State == shardmap.Active }
-		if slices.ContainsFunc(slices.Concat(h.firstNodes, last.Nodes, last.Removed), wasThere) && !slices.ContainsFunc(last.Nodes, isThere) {
-			count++
-		}
-	}
-	return count
+	return restored, refusal
 }
-
-// sighting is a cluster that answers at some of the configured addresses.
-type sighting struct {
-	*shardmap.Delta
-	at []string
-}
-
-// addrs gives the addresses that the cluster's nodes advertise, of which the configured ones may be other names.
-func (s *sighting) addrs() []string { return AddrsOf(s.Nodes) }
 
 // AddrsOf lists the addresses that nodes advertise.
 func AddrsOf(nodes []shardmap.Node) (addrs []string) {
@@ -150,11 +106,10 @@ func AddrsOf(nodes []shardmap.Node) (addrs []string) {
 	return addrs
 }
 
-// askWhichCluster asks every address. It gives the answers by cluster, and the refusals of the token.
-func (s Search) askWhichCluster() (clusters map[history]*sighting, refusals []*api.Error) {
+// askForMaps asks every address. It gives the answers, and the refusals of the token.
+func (s Search) askForMaps() (maps []*shardmap.Delta, refusals []*api.Error) {
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 	defer cancel()
-	clusters = map[history]*sighting{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, addr := range s.Addrs {
@@ -164,14 +119,12 @@ func (s Search) askWhichCluster() (clusters map[history]*sighting, refusals []*a
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				of := history{answer.Cluster, answer.Header().Lineage()}
-				seen := cmp.Or(clusters[of], &sighting{Delta: answer})
-				seen.at, clusters[of] = append(seen.at, addr), seen
+				maps = append(maps, answer)
 			} else if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.DeniesToken() {
 				refusals = append(refusals, refusal)
 			}
 		})
 	}
 	calls.Wait()
-	return clusters, refusals
+	return maps, refusals
 }

@@ -22,6 +22,7 @@ type Delta struct {
 	Forks      Forks       `json:"forks,omitempty"`
 	Restoring  bool        `json:"restoring,omitempty"`
 	Takeover   Takeover    `json:"takeover,omitzero"`
+	ReplacedAt int64       `json:"replaced_at,omitempty"`
 	Rules      codec.Rules `json:"rules,omitempty"`
 	ShardCount int         `json:"shard_count"`
 
@@ -55,7 +56,7 @@ func (m *Map) Since(version uint64) *Delta {
 	}
 	d := &Delta{
 		Cluster: m.Cluster, Secret: m.Secret, From: version, Version: m.Version, Base: m.Base, Forks: m.Forks,
-		Restoring: m.Restoring, Takeover: m.Takeover, Rules: m.Rules, ShardCount: len(m.Shards),
+		Restoring: m.Restoring, Takeover: m.Takeover, ReplacedAt: m.ReplacedAt, Rules: m.Rules, ShardCount: len(m.Shards),
 		SchemaChanged: m.SchemaChanged, SchemaInForce: m.SchemaInForce, TokensChanged: m.TokensChanged,
 	}
 	isNew := func(changed uint64) bool { return version == 0 || changed > version }
@@ -110,6 +111,7 @@ func (m *Map) Merge(d *Delta) (*Map, error) {
 	next := m.Clone()
 	next.Version, next.Base, next.Restoring, next.Rules = d.Version, d.Base, d.Restoring, d.Rules
 	next.SchemaInForce, next.Forks, next.Takeover = d.SchemaInForce, d.Forks, d.Takeover
+	next.ReplacedAt = d.ReplacedAt
 	// An unchanged schema keeps its pointer, so that what was compiled from it stays valid.
 	if d.Schema != nil && (next.Schema == nil || d.SchemaChanged != m.SchemaChanged) {
 		next.Schema, next.SchemaChanged = d.Schema, d.SchemaChanged

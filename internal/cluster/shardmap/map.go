@@ -25,6 +25,9 @@ type Map struct {
 	Restoring bool `json:"restoring,omitempty"`
 	// Takeover needs RulesV6.
 	Takeover Takeover `json:"takeover,omitzero"`
+	// ReplacedAt is when an operator declared this restored cluster the replacement of its source, in Unix milliseconds, or 0.
+	// Callers move to it from any cluster with the same Secret and an earlier time. It needs RulesV6.
+	ReplacedAt int64 `json:"replaced_at,omitempty"`
 	// Rules is the version of the rules by which every shard applies its log, or is about to. It rises once every
 	// node knows a later one, and is zero in a cluster that began with RulesV1 and still has it.
 	Rules codec.Rules `json:"rules,omitempty"`

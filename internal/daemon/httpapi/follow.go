@@ -38,13 +38,13 @@ func (g *Gateway) retireIfObsolete(c *tokenClient, failure *api.Error) (moved bo
 // seekRestore moves the gateway to a restore of its cluster, if there is one. That retires every client.
 func (g *Gateway) seekRestore(token string) (moved bool, refusal *api.Error) {
 	from := g.currentHome()
-	restored, refusal := from.SeekRestore(home.Search{Nodes: g.nodes.As(token), Addrs: g.config.Addrs, LastMap: g.latestMap(), Caller: "gateway"})
+	restored, refusal := from.SeekRestore(home.Search{Nodes: g.nodes.As(token), Addrs: g.config.Addrs, Caller: "gateway"})
 	if restored == nil {
 		return false, refusal
 	}
 	g.mu.Lock()
 	if g.home.Is(from) { // else another call has moved the gateway already
-		g.log.Warn("a restore or another recovery of the cluster has taken its place; using that from now on")
+		g.log.Warn("a restore of the cluster has taken its place; using that from now on")
 		g.home = *restored
 	}
 	g.mu.Unlock()

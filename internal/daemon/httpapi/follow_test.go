@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // operator runs commands on a cluster.
@@ -82,14 +84,15 @@ func TestAGatewayFollowsAClusterThatIsRestoredAtItsAddresses(t *testing.T) {
 	t.Parallel()
 	cluster, card := operate(t, dev.Options{}), fresh()
 	// One gateway is watched by a load balancer. The others find out from their calls, of which partial ones never fail as a whole.
-	watched, unwatched, partial := startGateway(t, "--addr", cluster.addrs()), startGateway(t, "--addr", cluster.addrs()), startGateway(t, "--addr", cluster.addrs())
+	bothRegions := cluster.addrs() + "," + operate(t, dev.Options{NoInit: true}).addrs()
+	watched, unwatched, partial := startGateway(t, "--addr", cluster.addrs()), startGateway(t, "--addr", bothRegions), startGateway(t, "--addr", cluster.addrs())
 	for _, gateway := range []caller{watched, unwatched, partial} {
 		gateway.record(payment(card)).is(200)
 	}
 	backup := cluster.backUp()
 	cluster.restartOnEmptyDisks()
 	watched.get("/readyz").is(503)
-	cluster.run("restore", backup)
+	cluster.run("restore", "--replace", backup)
 
 	for deadline := time.Now().Add(time.Minute); watched.get("/readyz").status != 200; time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -125,7 +128,7 @@ func TestAllOfAGatewaysTokensFollowARestore(t *testing.T) {
 	busy.ask(attempts(card)).values("1")
 	backup := cluster.backUp()
 	cluster.restartOnEmptyDisks()
-	cluster.run("restore", backup, "--keep-tokens", "admin,write")
+	cluster.run("restore", "--replace", backup, "--keep-tokens", "admin,write")
 
 	busy.eventually(func() reply { return busy.askBriefly(card, false) }, "error.code", "unauthenticated")
 	busy = newService()
@@ -229,5 +232,43 @@ func TestACallThatNamesAnotherStoreIsRefused(t *testing.T) {
 			t.Errorf("%s is named as a restore of %s", name, store)
 		}
 		stranger.ask(attempts(card)).values("0")
+	}
+}
+
+func TestAGatewayIgnoresAnUndeclaredRestoreAtAllOfItsAddresses(t *testing.T) {
+	t.Parallel()
+	cluster, card := operate(t, dev.Options{Nodes: 1}), fresh()
+	gateway := startGateway(t, "--addr", cluster.addrs())
+	gateway.record(payment(card)).is(200)
+	backup := cluster.backUp()
+	cluster.restartOnEmptyDisks()
+	cluster.run("restore", backup)
+	gateway.answersNothing(card)
+}
+
+// The node's routine refresh of its map comes only after 15 seconds.
+func TestANodeThatWasCalledDuringARestoreSoonNamesItselfAReplacement(t *testing.T) {
+	t.Parallel()
+	cluster, card := operate(t, dev.Options{Nodes: 1}), fresh()
+	node := callerAt(t, cluster.addrs())
+	node = node.with("Lately-Store", node.record(payment(card)).is(200).header.Get("Lately-Store"))
+	backup := cluster.backUp()
+	cluster.restartOnEmptyDisks()
+	cluster.must(retry.Within(t.Context(), time.Minute, func(ctx context.Context) error {
+		_, err := cluster.Admin().Identity(ctx)
+		return err
+	}))
+	ended := make(chan error, 1)
+	go func() {
+		ended <- cluster.Command(t.Context(), "restore", "--replace", backup, "--addr", cluster.addrs()).Run()
+	}()
+	for len(ended) == 0 {
+		node.askBriefly(card, false).is(503)
+	}
+	cluster.must(<-ended)
+	for deadline := time.Now().Add(10 * time.Second); !strings.Contains(node.askBriefly(card, false).is(503).header.Get("Lately-Store"), "@"); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the node still doesn't say that it replaces the caller's cluster")
+		}
 	}
 }

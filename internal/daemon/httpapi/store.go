@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,10 +14,13 @@ import (
 )
 
 // headerStore names a cluster, as FAMILY.CLUSTER. The family comes from the hash secret, which the cluster shares with its restores.
+// In a restore that was declared a replacement, @TIME follows: the map's ReplacedAt.
 // After a recovery, .FENCES-LINEAGE follows: the map's Fences, and the ID of its lineage.
 const headerStore = "Lately-Store"
 
 const recoveredFormat = ".%d-%x"
+
+var replacedAtPart = regexp.MustCompile(`@[0-9]+`)
 
 // storeName holds the headerStore of one map, and its first part.
 type storeName struct {
@@ -29,6 +33,9 @@ func newStoreName(m *shardmap.Map) *storeName {
 	family := sha256.Sum256(m.Secret[:])
 	cluster := fmt.Sprintf("%x.%x", family[:8], m.Cluster[:8])
 	store := cluster
+	if m.ReplacedAt != 0 {
+		store += fmt.Sprint("@", m.ReplacedAt)
+	}
 	if m.Fences() > 0 {
 		store += fmt.Sprintf(recoveredFormat, m.Fences(), m.Lineage().ID)
 	}
@@ -37,8 +44,7 @@ func newStoreName(m *shardmap.Map) *storeName {
 
 // checkStore names the store in the reply, and refuses a request that has neither that name nor one of its earlier ones. The caller
 // would otherwise get zeros from whatever cluster has taken over an address, or save events in a test of a backup or on nodes that
-// a recovery has given up. Only the caller can tell such a test from a restore that has replaced its cluster. An unfinished restore
-// has no name, so that no caller moves to it.
+// a recovery has given up. An unfinished restore has no name, so that no caller moves to it.
 func (x *exchange) checkStore(client *transport.Client) *api.Error {
 	name := x.h.storeOf(client.Map())
 	if !name.of.Restoring {
@@ -74,12 +80,16 @@ func (h *Handler) storeOf(m *shardmap.Map) *storeName {
 func (name *storeName) admit(r *http.Request, client *transport.Client) *api.Error {
 	m, cluster, store := name.of, name.cluster, name.header[0]
 	meant := r.Header.Get(headerStore)
-	if meant == "" || meant == store || meant == cluster {
+	if meant == "" || meant == store {
+		return nil
+	}
+	if meant = replacedAtPart.ReplaceAllString(meant, ""); meant == cluster {
 		return nil
 	}
 	var seenFences int
 	var lineage uint64
 	if _, err := fmt.Sscanf(meant, cluster+recoveredFormat, &seenFences, &lineage); err != nil {
+		client.SuggestRefresh() // a restore may have ended, and the caller waits for its name
 		return errOtherCluster
 	}
 	if seenFences <= m.Fences() && (lineage == 0 || slices.ContainsFunc(m.Forks, func(f shardmap.Fork) bool { return f.ID == lineage })) {

@@ -171,7 +171,7 @@ func TestARunningConsumerFollowsARestoreAtTheSameAddresses(t *testing.T) {
 		must(t, s.Restart(i))
 	}
 	s.waitForLog(consumer, "starting again")
-	s.lately("restore", dir)
+	s.lately("restore", "--replace", dir)
 	s.client = dial(t, s.Addrs())
 	s.wantAll(false)
 }

@@ -16,8 +16,15 @@ import (
 
 // The consumer group shares out the partitions. Two clusters in one group would each get a part of the events, so
 // the cluster's ID is in the default group's name, and in the name of the protocol that a member must speak to join.
+// So is its lineage, since the nodes that a promotion or a recovery has replaced keep the ID, and may still have consumers.
 
-func (s *session) clusterTag() string { return fmt.Sprintf("%x", s.cluster.Map().Cluster[:4]) }
+func (s *session) clusterTag() string {
+	m := s.cluster.Map()
+	if lineage := m.Lineage(); lineage.Generation > 0 {
+		return fmt.Sprintf("%x-%08x", m.Cluster[:4], uint32(lineage.ID))
+	}
+	return fmt.Sprintf("%x", m.Cluster[:4])
+}
 
 func (s *session) groupName() string {
 	return cmp.Or(s.Group, "lately-"+s.Name+"-"+s.clusterTag())

@@ -48,9 +48,9 @@ func (d *clusterDialer) redial(ctx context.Context, lastMap *shardmap.Map) (*tra
 	}
 	nodes := admin.NewClient(d.Cluster.Addrs, d.Cluster.Token, d.Cluster.TLS)
 	defer nodes.Close()
-	switch restored, refusal := d.home.SeekRestore(home.Search{Nodes: nodes, Addrs: d.Cluster.Addrs, LastMap: lastMap, Caller: "consumer"}); {
+	switch restored, refusal := d.home.SeekRestore(home.Search{Nodes: nodes, Addrs: d.Cluster.Addrs, Caller: "consumer"}); {
 	case restored != nil:
-		d.Log.Warn("a restore or another recovery of the cluster has taken its place; feeding that from now on")
+		d.Log.Warn("a restore of the cluster has taken its place; feeding that from now on")
 		d.home = *restored
 		return dialHome()
 	case refusal != nil:

@@ -168,9 +168,6 @@ class Record(Call[list[Result]]):
             for index, result in zip(events, reply["results"], strict=True):
                 self._settle(index, result)
 
-    def is_whole(self) -> bool:
-        return super().is_whole() and bool(self._events)  # a node answers an empty batch without its cluster
-
     def _value(self) -> list[Result]:
         return self._reported()
 

@@ -117,8 +117,8 @@ class Batch(Call[list[CheckResult]]):
         if self._error is None:
             self._checked = [_check_result(checked, None) for checked in reply["results"]]
 
-    def is_whole(self) -> bool:  # a node answers an empty batch without its cluster
-        return super().is_whole() and bool(self._checked) and not any(checked.errors for checked in self._checked)
+    def is_whole(self) -> bool:
+        return super().is_whole() and not any(checked.errors for checked in self._checked)
 
     def is_stale(self) -> bool:
         return self._error is None and any(map(_has_stale_value, self._checked))

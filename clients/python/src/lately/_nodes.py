@@ -97,7 +97,7 @@ class Nodes:
             if not (token.isascii() and token.strip().isprintable()):
                 raise ValueError("the token has a character that no token has, such as a line break inside it")
             self.headers["Authorization"] = "Bearer " + token.strip()
-        self.store = Store(len({node.addr for node in self.all}))
+        self.store = Store()
         self._turns = itertools.count(random.randrange(len(self.all)))
         self._usual_share = 0.0
         self._cold_until: float | None = None

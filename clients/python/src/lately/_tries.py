@@ -46,7 +46,7 @@ class Try:
         self.node.note(served=served)
         if isinstance(outcome, Reply):
             self.node.overdue_since = 0.0
-        self.store.note(self.node.addr, outcome.store if isinstance(outcome, Reply) else None, accepted=served)
+            self.store.note(outcome.store, accepted=served)
 
 
 class Tries(Generic[T]):
@@ -124,9 +124,8 @@ class Tries(Generic[T]):
             self.over = self._call.lost(attempt.node.addr, outcome)
         else:
             self.over = self._call.replied(attempt.node.addr, attempt.request, outcome)
-            if self._call.is_whole():
-                self._nodes.store.note_working(outcome.store, attempt.began)
-            elif self._call.is_stale() and (self._count < len(self._nodes.all) or self.in_flight):
+            has_more_tries = self._count < len(self._nodes.all) or self.in_flight
+            if not self._call.is_whole() and self._call.is_stale() and has_more_tries:
                 self._call.keep_as_fallback()
                 self.over = False
         attempt.node.note(served=self.over and isinstance(outcome, Reply))

@@ -167,11 +167,6 @@ abstract class Call<T> {
         }
 
         @Override
-        boolean isWhole() {
-            return super.isWhole() && !events.isEmpty(); // a node answers an empty batch without its cluster
-        }
-
-        @Override
         List<Result> value() {
             return reported();
         }

@@ -159,8 +159,8 @@ final class Checks {
         }
 
         @Override
-        boolean isWhole() { // a node answers an empty batch without its cluster
-            return super.isWhole() && size > 0 && checked.stream().allMatch(one -> one.failures().isEmpty());
+        boolean isWhole() {
+            return super.isWhole() && checked.stream().allMatch(one -> one.failures().isEmpty());
         }
 
         @Override

@@ -31,7 +31,7 @@ final class Nodes {
             throw new IllegalArgumentException("give the HOST:PORT of a gateway or of some nodes");
         }
         this.all = all;
-        this.store = new Store(all.stream().map(node -> node.addr).distinct().count());
+        this.store = new Store();
     }
 
     int size() {

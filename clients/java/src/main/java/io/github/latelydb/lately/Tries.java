@@ -148,9 +148,6 @@ final class Tries {
         boolean overloaded = false;
         if (attempt.outcome instanceof Try.Reply reply) {
             call.replied(attempt.node.addr, attempt.request, reply);
-            if (call.isWhole()) {
-                nodes.store.noteWorking(reply.store(), attempt.began);
-            }
             overloaded = reply.status() == 429;
         } else {
             call.lost(attempt.node.addr, (Try.Lost) attempt.outcome);

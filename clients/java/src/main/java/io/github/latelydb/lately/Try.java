@@ -39,7 +39,7 @@ final class Try {
         if (outcome instanceof Reply) {
             node.overdueSince = null;
         }
-        store.note(node.addr, outcome instanceof Reply reply ? reply.store() : null, served);
+        store.note(outcome instanceof Reply reply ? reply.store() : null, served);
         this.outcome = outcome;
         ended.add(this);
     }

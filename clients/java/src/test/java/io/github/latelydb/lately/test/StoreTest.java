@@ -23,6 +23,9 @@ class StoreTest {
     private static final String OWN = "a.1";
     private static final String RESTORE = "a.2";
     private static final String OTHER = "b.3";
+    private static final String REPLACEMENT = "a.4@9";
+    private static final String LATER_REPLACEMENT = "a.5@10.4-cc";
+    private static final String OTHERS_REPLACEMENT = "b.6@11";
     private static final String RECOVERED = "a.1.1-aa";
     private static final String RIVAL = "a.1.1-bb";
     private static final String DOWN = "";
@@ -67,6 +70,7 @@ class StoreTest {
         assertEquals(Set.of(RECOVERED), serving(RECOVERED, DOWN, DOWN));
         assertEquals(Set.of(RECOVERED), serving(RECOVERED, OWN, RIVAL));
         assertEquals(Set.of(), serving(DOWN, OWN, OWN));
+        assertEquals(Set.of(), serving(RIVAL, RIVAL, RIVAL));
     }
 
     @Test
@@ -76,25 +80,18 @@ class StoreTest {
     }
 
     @Test
-    void aRestoreAtMostAddressesIsFollowedForGood() {
-        assertEquals(Set.of(RESTORE), serving(RESTORE, RESTORE, DOWN));
-        assertEquals(Set.of(), serving(DOWN, OWN, OWN));
-    }
-
-    @Test
-    void aRestoreBesideTheWorkingClusterIsNeverUsed() {
-        assertEquals(Set.of(OWN), serving(OWN, RESTORE, RESTORE));
+    void aTestOfABackupIsNotUsedAtAnyNumberOfAddresses() {
         assertEquals(Set.of(), serving(DOWN, RESTORE, RESTORE));
+        assertEquals(Set.of(), serving(RESTORE, RESTORE, RESTORE));
+        assertEquals(Set.of(OWN), serving(OWN, RESTORE, RESTORE));
     }
 
     @Test
-    void anEmptyBatchBarsNoRestore() {
-        nodes.get(1).store = RESTORE;
-        nodes.get(2).store = RESTORE;
-        for (int i = 0; i < 9; i++) {
-            assertEquals(List.of(), client.record(List.of()));
-        }
-        assertEquals(Set.of(RESTORE), serving(DOWN, RESTORE, RESTORE));
+    void aDeclaredReplacementIsFollowedForGood() {
+        assertEquals(Set.of(REPLACEMENT), serving(REPLACEMENT, DOWN, DOWN));
+        assertEquals(Set.of(), serving(DOWN, OWN, OWN));
+        assertEquals(Set.of(LATER_REPLACEMENT), serving(DOWN, OWN, LATER_REPLACEMENT));
+        assertEquals(Set.of(), serving(REPLACEMENT, REPLACEMENT, OTHERS_REPLACEMENT));
     }
 
     @Test
