@@ -456,7 +456,10 @@ func (x *exchange) serve() {
 	case x.Kind == kindWrite || !holds || leads == (x.Mode == wire.Secondary) && x.Mode != wire.Quorum:
 		x.reply.Status = wire.NotPrimary
 		return
-	case len(x.Body) == 0:
+	case x.Deposits && engine.MayBeOutOfTime(codec.ParseQuery(x.Body).Event.Time, f.now()):
+		x.reply.Status = wire.Invalid
+		return
+	case len(x.Body) == 0 || x.Deposits:
 		return
 	case x.Mode == wire.Secondary:
 		x.reply.Role, x.reply.StalenessMs = wire.RoleSecondary, 7

@@ -329,6 +329,9 @@ func (c *cluster) wantAnswers(when string, want transcript, ignored ...string) {
 	c.t.Helper()
 	for i, got := range c.answersWithoutLag(want.Questions) {
 		for field, value := range want.Answers[i] {
+			if value == any(pendingReasonOfVersion5) {
+				value = codec.GapPending.Reason()
+			}
 			// An answer without a window starts where the present time puts it.
 			moves := field == "served" || field == "from" && want.Questions[i]["since"] == nil
 			if !moves && !slices.Contains(ignored, field) && !reflect.DeepEqual(got[field], value) {
@@ -337,3 +340,5 @@ func (c *cluster) wantAnswers(when string, want transcript, ignored ...string) {
 		}
 	}
 }
+
+const pendingReasonOfVersion5 = "some of the entity's events are not saved and could not be counted: they were refused or given up, or too many are waiting"
