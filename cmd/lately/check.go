@@ -104,7 +104,7 @@ func namedCheck(name string, event []string, save string) (api.Check, error) {
 		return api.Check{}, errors.New("the check's name is empty")
 	}
 	if len(event) > 1 || !isJSON(event[0]) {
-		parsed, err := parseAssignments(event)
+		parsed, err := parseAssignments(event, mode == api.SaveFirst || mode == api.SaveAfter)
 		return api.Check{Name: name, Event: &parsed, Save: mode}, err
 	}
 	// As a request's body, so that an event which isn't saved needs no id and time here either.

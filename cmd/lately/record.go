@@ -63,7 +63,7 @@ func isJSON(arg string) bool { return strings.HasPrefix(strings.TrimSpace(arg), 
 
 func parseEvents(args []string) ([]api.Event, error) {
 	if !isJSON(args[0]) {
-		event, err := parseAssignments(args)
+		event, err := parseAssignments(args, true)
 		return []api.Event{event}, err
 	}
 	var events []api.Event
@@ -77,7 +77,7 @@ func parseEvents(args []string) ([]api.Event, error) {
 	return events, nil
 }
 
-func parseAssignments(args []string) (event api.Event, err error) {
+func parseAssignments(args []string, isSaved bool) (event api.Event, err error) {
 	hasID := false
 	for _, arg := range args {
 		switch name, value, ok := strings.Cut(arg, "="); {
@@ -97,7 +97,7 @@ func parseAssignments(args []string) (event api.Event, err error) {
 	switch {
 	case !hasID:
 		event.ID = rand.Text()
-	case event.Time.IsZero():
+	case event.Time.IsZero() && isSaved:
 		return event, fmt.Errorf("an event with an id needs a time too, or a later retry would count twice: give time=%s", time.Now().UTC().Format(time.RFC3339))
 	}
 	if event.Time.IsZero() {
