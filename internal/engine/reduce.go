@@ -104,8 +104,7 @@ func (st *recordState) appendReduction(dst []byte, v *view, gap codec.Gap, from 
 	v.isLong = v.isLong || !inPlace
 	switch {
 	case inPlace:
-		from = narrowToHistory(from, v.historyFrom, &w, reducer)
-		dst = reducer.AppendAnswer(dst, isCut, from)
+		dst = reducer.AppendAnswer(dst, isCut || needsEarlierHistory(from, v.historyFrom, &w, reducer), from)
 		if len(dst) > v.maxLength {
 			v.unwritten++
 		}
@@ -141,16 +140,13 @@ func (st *recordState) mayHaveEarlierTry(v *view, reducer *codec.Reducer) bool {
 	return hasRowBetween(at-longestRetry, at) || v.searchCost > maxReductionCost
 }
 
-// SetHistoryStart tells the shard of a replay that it has only the events from a time on. The answer of a reduction that those
-// have settled then gives no earlier start than that. Call it before the shard is read.
+// SetHistoryStart tells the shard of a replay that it has only the events from a time on. A reduction that earlier events
+// could change is then incomplete. Call it before the shard is read.
 func (s *Shard) SetHistoryStart(time int64) { s.historyFrom = time }
 
-// narrowToHistory returns the start that a finished reduction's answer gives. See SetHistoryStart.
-func narrowToHistory(from, historyFrom int64, w *itemWalk, reducer *codec.Reducer) int64 {
-	if from < historyFrom && w.isSettled() && reducer.Oldest() >= historyFrom {
-		return historyFrom
-	}
-	return from
+// needsEarlierHistory reports whether events from before a replay's start could change a finished reduction. See SetHistoryStart.
+func needsEarlierHistory(from, historyFrom int64, w *itemWalk, reducer *codec.Reducer) bool {
+	return historyFrom > 0 && from < historyFrom && (!w.isSettled() || reducer.Oldest() < historyFrom)
 }
 
 // DeferredReductions holds the reductions that a read has left out of its answer. The zero value holds none.
@@ -201,5 +197,5 @@ func (r *deferredReduction) answer() []byte {
 	}
 	lacksRows := r.rows.eachBlock(w, r.from, func(block codec.Block, _ int) bool { return reducer.Add(&block) })
 	isCut := !w.isSettled() && (lacksRows || w.passed > w.limit || w.passed == w.limit && r.isCutAtLimit)
-	return reducer.AppendAnswer(nil, isCut, narrowToHistory(r.from, r.historyFrom, w, reducer))
+	return reducer.AppendAnswer(nil, isCut || needsEarlierHistory(r.from, r.historyFrom, w, reducer), r.from)
 }

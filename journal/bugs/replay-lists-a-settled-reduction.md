@@ -14,7 +14,9 @@ The replay judged by the times of an answer's items, and a reduced value has non
 
 ## Fix
 
-The replay tells each shard where its history starts. If a reduction ends at a row no older than that, its answer gives that start in place of the window's. That also replaces the special case for `latest`.
+The replay tells each shard where its history starts. The shard flags a reduction whose window begins earlier, unless it ends at a row no older than that. That also replaces the special case for `latest`.
+
+The first try moved the answer's start up to the history's instead. The comparison with a live cluster then failed: a late event lay before that start, so its row was flagged as if its window had missed it.
 
 Putting the oldest row's time into every answer would have changed the protocol for something that only a replay needs.
 

@@ -243,11 +243,14 @@ func (j *joiner) writeRow() error {
 
 // reachesBeforeStart reports whether events from before the input could have changed an answer, be it null.
 func (j *joiner) reachesBeforeStart(value *schema.CheckValue, answer *api.Answer) bool {
-	// A question about the newest events looks back only as far as those that it has found. For a reduction, the shard moves From.
+	if value.Reduce != nil {
+		return false // its shard has judged that
+	}
+	// A question about the newest events looks back only as far as those that it has found.
 	if value.Seen == api.SeenLast && answer.Kind == api.AnswerTime {
 		return answer.Time.UnixMilli() < j.start
 	}
-	if value.Reduce == nil && value.Last > 0 && answer.Kind == api.AnswerItems && answer.Items.Len() == value.Last {
+	if value.Last > 0 && answer.Kind == api.AnswerItems && answer.Items.Len() == value.Last {
 		for item := range answer.Items.Scan {
 			if item.Time.UnixMilli() < j.start {
 				return true

@@ -71,6 +71,7 @@ checks:
     tenths_1s:  {ask: band.tenths, window: 1s}
     knows_card: {ask: shop.cards, window: 1m, member: card}
     previous:   {ask: card.recent, reduce: latest, before_event: true}
+    last_4:     {ask: card.recent, last: 4}
     median:     {ask: card.recent, last: 4, reduce: quantile, of: price, q: 0.5}
     similar_1s: {ask: card.recent, window: 1s, reduce: count, if: "abs(price - event.price) <= 0.5 * event.price && id != event.id"}
     streak_1s:  {ask: card.recent, window: 1s, reduce: sum, of: price, until: "type == 'login'"}
@@ -237,6 +238,17 @@ func rowOf(s *schema.Schema, event *api.Event, result *api.CheckResult, status s
 			dependsFrom = result.At.Add(-30 * time.Minute)
 		} else if asked.Over != nil {
 			asked.Expr = asked.Over.List
+		}
+		if asked.Name == "median" { // it needs just the items of that value
+			asked.Expr, dependsFrom = "last_4", time.Time{}
+		}
+		if asked.Name == "streak_1s" && answer.Kind != api.AnswerNone { // it ends at the newest login
+			for item := range result.Answers[slices.Index(result.Names, "recent_1s")].Items.All() {
+				if slices.ContainsFunc(item.Fields, func(f api.Field) bool { return f.Value.Text() == "login" }) {
+					dependsFrom = item.Time
+					break
+				}
+			}
 		}
 		readsIncomplete := slices.ContainsFunc(namePattern.FindAllString(asked.Expr, -1), func(name string) bool { return slices.Contains(incomplete, name) })
 		if !answer.Complete || readsIncomplete || !dependsFrom.IsZero() && dependsFrom.UnixMilli() < start.UnixMilli() {
