@@ -192,6 +192,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A promotion without the archive may have only a part of an erasure](bugs/a-promotion-without-the-archive-has-part-of-an-erasure.md)
 - [A standby that a passing burst has filled stays full](bugs/a-filled-standby-stays-full.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
+- [Pending events are lost with the zone of their sender and their primary](bugs/pending-events-die-with-their-zone.md)
 
 ### Stated limits
 
@@ -544,7 +545,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Ordinary events with `op`, `source` and `before` were refused as change records](bugs/audit-events-are-taken-for-change-records.md)
 - [Overlapping erasures of one key drop later events from other entities](bugs/overlapping-erasures-drop-later-events.md)
 - [Parquet text of fixed length is refused as bytes](bugs/parquet-text-of-fixed-length-is-refused.md)
-- [Pending events are lost with the zone of their sender and their primary](bugs/pending-events-die-with-their-zone.md)
 - [Protobuf records without a numeric key count for the key 0](bugs/unset-protobuf-keys-count-for-zero.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)

@@ -36,7 +36,7 @@ A client with no ID, such as one of 0da54a9e, is listed as *anyone*, who never a
 
 ## What still waits for the timer
 
-- A sender that died with the primary, or within a second before it. Its events may be lost, and nobody can say.
+- A sender that died with the primary, or within a second before it. Its events were lost, until secondaries took [deposits](deposits.md).
 - A sender that vanished without closing its datagram channel, for the 30 to 40 s until it has missed two keepalives. That was 5 minutes at first.
 - An idle sender that has a connection to the old primary and none to the new one.
 - A primary whose own entry failed while it went on leading.

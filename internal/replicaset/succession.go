@@ -13,7 +13,8 @@ import (
 
 // A primary that hands a shard over has first committed all that it admitted, so its successor misses nothing that an unflagged
 // answer has counted. Any other new primary may lack such events until their senders bring them again, and flags its answers
-// meanwhile. It stops once they have all said so (roster.go), or once none can still be trying.
+// meanwhile. It stops once they have all said so (roster.go), or once none can still be trying. A sender that is cut off may try for
+// minutes, but isn't waited for so long if the other copies have reported all their deposits (depositreports.go).
 
 const (
 	// MayMissFor is the longest that a new primary flags its answers after an unplanned election. A sender that is paused or backing off
@@ -83,6 +84,10 @@ func (h *Host) mayMissIn(g *group, epoch replica.Epoch) replica.Instant {
 	}
 	if now < s.mayMissUntil && !s.hasDeposits && g.roster.epoch == epoch && h.hasAllDeposits(g) {
 		s.mayMissUntil, s.hasDeposits = min(s.mayMissUntil, s.servedAt+MayMissFor), true
+	}
+	holdsDeposits := func(r heardReport) bool { return !r.drained }
+	if s.mayMissUntil > s.servedAt && !s.hasDeposits && slices.ContainsFunc(s.reports, holdsDeposits) {
+		return s.servedAt + MayMissInPartitionFor
 	}
 	return s.mayMissUntil
 }

@@ -1,6 +1,6 @@
 # Pending events are lost with the zone of their sender and their primary
 
-State: fixed
+State: partly fixed. The loss of one machine or zone loses nothing, and that of more still has no flag
 
 Found by three independent testers.
 
@@ -12,6 +12,11 @@ Found by three independent testers.
 
 **Not changed.** A node that is cut off from its peers and then dies takes along the attempts that it answered over HTTP meanwhile. They were `unknown` and flagged, and no packet about them could leave the machine. Failing those checks would give later answers the same counts.
 
-**Test.** `TestPendingEventsOutliveTheirSenderAndTheirPrimary`, `TestAnEventIsNotPendingUntilASecondCopyHasIt` and `TestASlowOrFrozenSecondaryDelaysFewChecks` in the simulator.
+**What is open.** If the copy with the deposit dies too, as in a power cut of the whole region, the last events are lost, and the timer still ends the flags (`TestKnownPendingEventsThatDieWithAllTheirHoldersLeaveAFlag`).
+The primary can tell: a listed sender is absent, and two voters are not intact. It could then log a span of all entities. But a clean restart of the whole cluster and its gateways looks the same, and would leave every answer incomplete until a repair.
+So a node must first record on its disk that it stopped cleanly, with no unsaved deposit, and count as intact for that. Rosters must also tell which senders have ever saved after.
+They list every gateway, service and node, so each power cut would otherwise flag even a cluster whose checks all save first. Neither is built.
+
+**Test.** `TestPendingEventsOutliveTheirSenderAndTheirPrimary`, `TestAnEventIsNotPendingUntilASecondCopyHasIt`, `TestFlagsLastWhileACopyIsKnownToHoldDeposits` and `TestASlowOrFrozenSecondaryDelaysFewChecks` in the simulator.
 
 **Cost.** Twice the operations for a check that saves after. It needs rules 6 and a new client or gateway.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -113,4 +114,44 @@ func TestRefusedEventsOfADeadSenderAreSavedOrMarked(t *testing.T) {
 			}
 		})
 	}
+}
+
+// n3 has the deposits, and says so to the new primary before it freezes.
+func TestFlagsLastWhileACopyIsKnownToHoldDeposits(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		near, far := s.newClient(), s.newClient()
+		s.callers.cut(link{near.id, 2})
+		s.keepFromStanding(s.n3)
+		s.expectSaved(s.pendingChecks(near, 3)...)
+		calls := s.hideEvents(near)
+		s.killSender(near, far)
+		s.n1.kill()
+		s.untilLeads(s.n2)
+		s.planner.want(0, 2, 3, 1)
+		s.n1.start()
+		s.run(5 * time.Second)
+		s.n3.process.pause()
+		s.run(time.Minute)
+		s.expectFlag(far, true, "while their holder is frozen")
+		s.n3.process.resume()
+		s.run(rollCallLimit)
+		s.expectFlag(far, false, "once it has reported them")
+		s.expectCounted(far, calls)
+	})
+}
+
+func TestKnownPendingEventsThatDieWithAllTheirHoldersLeaveAFlag(t *testing.T) {
+	bug := knownbug.Open(t, "pending-events-die-with-their-zone")
+	tellOnce(t, datacentre, func(s *story) {
+		near, far := s.newClient(), s.newClient()
+		calls := s.hideEvents(near)
+		s.killSender(near, far)
+		s.n1.kill()
+		s.restart(s.n2)
+		s.restart(s.n3)
+		s.run(replicaset.MayMissInPartitionFor + time.Minute)
+		if got := s.answerAbout(far, calls[0]); got.complete && got.shown&calls[0].payments[0].parts[0].bit == 0 {
+			bug.Errorf("the card is complete without its pending events: %+v", got)
+		}
+	})
 }
