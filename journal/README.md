@@ -214,6 +214,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A `--disjoint` import that a repair has stopped counts twice when it is run again](bugs/a-disjoint-import-counts-twice-after-a-repair.md)
 - [A `--start` in the future reads from the present](bugs/a-start-in-the-future-reads-at-once.md)
 - [A backup after a drop holds an erased key](bugs/a-backup-after-a-drop-holds-an-erased-key.md)
+- [A backup fails on a slow store, and a restore's second run on starting nodes](bugs/a-backup-or-its-restore-gives-up-early.md)
 - [A backup through a node with other first tokens forgets a revocation](bugs/a-backup-through-a-newer-node-forgets-a-revocation.md)
 - [A backup to a URL stays on the machine](bugs/a-backup-to-a-url-stays-on-the-machine.md)
 - [A backup with another backup's files passes the check](bugs/a-backup-of-mixed-files-passes.md)
@@ -526,6 +527,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Nulls become keys, and `NA` becomes a null](bugs/nulls-and-keys-are-confused.md)
 - [Objects on disk could all come into memory](bugs/objects-on-disk-flood-the-memory.md)
 - [Old time zone rules put midnight an hour off](bugs/old-time-zones-move-midnight.md)
+- [Once the gap is repaired, a second promotion repeats no erasure](bugs/a-late-promotion-repeats-no-erasure.md)
 - [One bad key makes a partial check with a short timeout lose its good answers](bugs/a-bad-key-times-out-a-partial-check.md)
 - [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)

@@ -79,6 +79,7 @@ func (f *Follower) LaterErasures(ctx context.Context) (later LaterErasures, _ er
 // PartialErasures follows a standby's Open. It returns the replaced cluster's archived erasures of which some shard may lack a part,
 // since the shards have stopped at different moments.
 func (c *Cluster) PartialErasures(ctx context.Context) (partial LaterErasures, _ error) {
+	c.erasuresFrom = cmp.Or(c.Client.Map().Takeover.ErasuresFrom, c.erasuresFrom)
 	if err := c.findErasuresFrom(ctx); err != nil || c.erasuresFrom == Newest {
 		return partial, err
 	}

@@ -22,9 +22,6 @@ import (
 func (c *Cluster) Open(ctx context.Context) error { return c.unlessOpen(ctx, c.open(ctx)) }
 
 func (c *Cluster) open(ctx context.Context) error {
-	if err := c.findErasuresFrom(ctx); err != nil {
-		return err
-	}
 	if err := c.beginTakeover(ctx, false); err != nil {
 		return err
 	}
@@ -44,7 +41,10 @@ func (c *Cluster) open(ctx context.Context) error {
 func (c *Cluster) beginTakeover(ctx context.Context, withoutArchive bool) error {
 	t, status := c.Client.Map().Takeover, c.Status()
 	if !t.Unfinished {
-		t = shardmap.Takeover{Unfinished: true, Oldest: status.Oldest, Latest: status.Latest}
+		if err := c.findErasuresFrom(ctx); err != nil {
+			return err
+		}
+		t = shardmap.Takeover{Unfinished: true, Oldest: status.Oldest, Latest: status.Latest, ErasuresFrom: c.erasuresFrom}
 	} else if !withoutArchive {
 		return nil
 	}

@@ -125,6 +125,9 @@ func (m *model) judge(until int64, isExcused bool) {
 
 func TestARestoreGivesWhatTheClusterHeldOrSaysWhatItLacks(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
+		if testing.Short() && seed != 1 {
+			t.Skip("its backlogs are slow under the race detector")
+		}
 		m := &model{world: newWorld(t, seed, 4, time.Hour, 256<<20), erasedAt: map[string]int64{}}
 		m.work(5 * time.Second)
 		began := time.Now().UnixMilli()

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -46,6 +47,7 @@ func (e *edit) mirror(c *Mirror) *api.Error {
 // noteTakeover ignores a beginning once the cluster is open, since that is a late copy, or comes from a second command.
 func (e *edit) noteTakeover(t shardmap.Takeover) {
 	if !t.Unfinished && !e.Restoring || t.Unfinished && e.FollowsArchive() {
+		t.ErasuresFrom = cmp.Or(e.Takeover.ErasuresFrom, t.ErasuresFrom)
 		e.changed, e.Takeover = e.Takeover != t, t
 	}
 }

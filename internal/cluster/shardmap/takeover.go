@@ -1,7 +1,6 @@
 package shardmap
 
-// Takeover is what a promotion, or a restore from an archive, has yet to do. It is zero before the command opens the first shard,
-// and once it has ended.
+// Takeover is what a promotion, or a restore from an archive, has yet to do. It is zero before the command opens the first shard.
 type Takeover struct {
 	// Unfinished says that the command has begun to open the shards, and has yet to repeat the archive's erasures.
 	Unfinished bool `json:"unfinished,omitempty"`
@@ -10,6 +9,9 @@ type Takeover struct {
 	// Oldest and Latest bound the stamps at which the shards have stopped following.
 	Oldest int64 `json:"oldest,omitempty"`
 	Latest int64 `json:"latest,omitempty"`
+	// ErasuresFrom is the stamp from which the archived log has every erasure that some shard lacked. It outlasts the takeover,
+	// since an archive may return only after the vouch and the gap's repair.
+	ErasuresFrom int64 `json:"erasures_from,omitempty"`
 }
 
 // WasPromoted reports whether the cluster's present nodes began as a standby.

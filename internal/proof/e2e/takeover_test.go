@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +44,37 @@ func (c *cluster) awaitNote(part string, isWanted bool) {
 	})
 }
 
+// relayCutting returns the address of a way to the cluster's first node, which cuts some calls off.
+func (c *cluster) relayCutting(cuts func(path string) bool) []string {
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.Addrs()[0]})
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if cuts(r.URL.Path) {
+			panic(http.ErrAbortHandler)
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	c.t.Cleanup(relay.Close)
+	return []string{relay.Listener.Addr().String()}
+}
+
+func TestARestoreThatIsRunAgainWaitsForItsNodes(t *testing.T) {
+	t.Parallel()
+	dir, restored := filepath.Join(t.TempDir(), "backup"), start(t, dev.Options{Nodes: 1, NoInit: true})
+	start(t, dev.Options{Nodes: 1, Shards: 2}).lately("backup", dir)
+	var isLoaded atomic.Bool
+	first := kafkatest.Spawn(t, command(t, restored.relayCutting(func(path string) bool {
+		isLoaded.CompareAndSwap(false, path == "/v1/admin/finish-restore")
+		return isLoaded.Load()
+	}), "restore", dir))
+	eventually(t, "the shards to load", stepTimeout, isLoaded.Load)
+	first.Kill()
+	var maps atomic.Int64
+	starting := restored.relayCutting(func(path string) bool { return path == "/v1/map" && maps.Add(1) <= 3 })
+	if out, err := command(t, starting, "restore", dir).CombinedOutput(); err != nil {
+		t.Errorf("the second run gave %v:\n%s", err, out)
+	}
+}
+
 func TestAStandbyCompletesAnInterruptedPromotion(t *testing.T) {
 	t.Parallel()
 	dir, key := t.TempDir(), archiveKeyFile(t, "a")
@@ -51,16 +83,14 @@ func TestAStandbyCompletesAnInterruptedPromotion(t *testing.T) {
 	east.awaitArchive()
 	west.loadArchive(transport.Config{}, dir, key, follow.Newest, true)
 
-	forward, shardsAreOpen := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: west.Addrs()[0]}), make(chan struct{}, 1000)
-	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/admin/finish-restore" {
+	shardsAreOpen := make(chan struct{}, 1000)
+	relay := west.relayCutting(func(path string) bool {
+		if path == "/v1/admin/finish-restore" {
 			shardsAreOpen <- struct{}{}
-			panic(http.ErrAbortHandler)
 		}
-		forward.ServeHTTP(w, r)
-	}))
-	defer relay.Close()
-	first := kafkatest.Spawn(t, command(t, []string{relay.Listener.Addr().String()}, "promote", dir, "--archive-key", key))
+		return path == "/v1/admin/finish-restore"
+	})
+	first := kafkatest.Spawn(t, command(t, relay, "promote", dir, "--archive-key", key))
 	select {
 	case <-shardsAreOpen:
 		first.Kill()

@@ -169,10 +169,20 @@ func download(ctx context.Context, node *admin.Client, cluster [16]byte, shard i
 		return err
 	}
 	defer stream.Close()
-	return readPages(bufio.NewReaderSize(io.TeeReader(stream, out), bufferBytes), cluster, shard, func([]byte, bool) error {
-		silence.Reset(limit)
-		return nil
-	})
+	return readPages(bufio.NewReaderSize(io.TeeReader(stream, untimedWriter{out, silence, limit}), bufferBytes), cluster, shard, func([]byte, bool) error { return nil })
+}
+
+// untimedWriter stops a timer during each write and then restarts it, so that a slow store doesn't count as a node's silence.
+type untimedWriter struct {
+	store io.Writer
+	timer *time.Timer
+	limit time.Duration
+}
+
+func (w untimedWriter) Write(p []byte) (int, error) {
+	w.timer.Stop()
+	defer w.timer.Reset(w.limit)
+	return w.store.Write(p)
 }
 
 // countingWriter remembers a failure of the store, which asking another node wouldn't cure.
