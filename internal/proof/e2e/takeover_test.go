@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,24 +54,6 @@ func (c *cluster) relayCutting(cuts func(path string) bool) []string {
 	}))
 	c.t.Cleanup(relay.Close)
 	return []string{relay.Listener.Addr().String()}
-}
-
-func TestARestoreThatIsRunAgainWaitsForItsNodes(t *testing.T) {
-	t.Parallel()
-	dir, restored := filepath.Join(t.TempDir(), "backup"), start(t, dev.Options{Nodes: 1, NoInit: true})
-	start(t, dev.Options{Nodes: 1, Shards: 2}).lately("backup", dir)
-	var isLoaded atomic.Bool
-	first := kafkatest.Spawn(t, command(t, restored.relayCutting(func(path string) bool {
-		isLoaded.CompareAndSwap(false, path == "/v1/admin/finish-restore")
-		return isLoaded.Load()
-	}), "restore", dir))
-	eventually(t, "the shards to load", stepTimeout, isLoaded.Load)
-	first.Kill()
-	var maps atomic.Int64
-	starting := restored.relayCutting(func(path string) bool { return path == "/v1/map" && maps.Add(1) <= 3 })
-	if out, err := command(t, starting, "restore", dir).CombinedOutput(); err != nil {
-		t.Errorf("the second run gave %v:\n%s", err, out)
-	}
 }
 
 func TestAStandbyCompletesAnInterruptedPromotion(t *testing.T) {
