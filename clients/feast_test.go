@@ -45,7 +45,7 @@ func TestFeastServesWhatItWasTrainedOn(t *testing.T) {
 
 	events, start := "id,time,card,amount\n", time.Now().Add(-10*time.Minute).Unix()
 	events += fmt.Sprintf("old,%d,other,1\n", time.Now().AddDate(0, 0, -100).UnixMilli()) // so that no window begins before the file
-	for n := range int64(104) { // the bot has more payments than its sequence keeps
+	for n := range int64(104) {                                                           // the bot has more payments than its sequence keeps
 		events += fmt.Sprintf("e%d,%d000,%s,%[1]d.25\n", n, start+n, map[bool]string{true: "regular", false: "bot"}[n < 3])
 	}
 	b.must(os.WriteFile(filepath.Join(b.dir, "events.csv"), []byte(events), 0o600))

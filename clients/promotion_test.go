@@ -67,7 +67,7 @@ func (b *bed) throughAPromotion(program ...string) {
 	if inSecond > 0 {
 		b.t.Fatal("the standby has served before its promotion")
 	}
-	b.run(inWest("promote", "--without-archive")...)
+	b.run(inWest("promote", "--old-region-is-off", "--without-archive")...)
 	for inSecond < 50 { // or until the program's time is up
 		pay()
 		time.Sleep(10 * time.Millisecond)

@@ -213,6 +213,17 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "The archive's step {{ $labels.step }} keeps failing, so old and erased data stay in it. The nodes' logs say why."
+      - alert: LatelyRegionLeaseOverdue
+        expr: max by (job) (lately_region_lease_overdue) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Neither the standby nor the archive renews the region's lease, and it stops serving when that runs out. Unless the standby is being promoted, see lately release."
+      - alert: LatelyStandbySilent
+        expr: max by (job) (lately_standbys_silent) > 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "A standby doesn't answer, so an outage of the archive could stop the cluster. If it is gone for good, run lately release."
       - alert: LatelyStandbyBehind
         expr: max by (job) (lately_standby_lag_seconds) > 60
         for: 10m

@@ -175,6 +175,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [A chunk of history carries its erased keys](erased-keys-in-chunks.md) | Why this design? |
 | [Where an unfinished promotion or restore is recorded](unfinished-takeovers.md) | Why this design? |
 | [A secondary keeps each pending event](deposits.md) | Why this design? |
+| [A lease between regions](a-lease-between-regions.md) | Why this design? |
 
 ## Bugs
 
@@ -354,6 +355,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repeated erasure ignores its reach if its time was repeated already](bugs/a-second-repeat-ignores-its-reach.md)
 - [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
+- [A replaced node serves again after a restart](bugs/a-replaced-node-serves-after-a-restart.md)
 - [A replay lists a reduction that has all its rows as incomplete](bugs/replay-lists-a-settled-reduction.md)
 - [A request's body with a null `timeout_ms` can't be imported](bugs/a-request-with-a-null-timeout-is-no-file.md)
 - [A resend counts twice if the time is `kafka:timestamp`](bugs/a-records-timestamp-doubles-a-resend.md)
@@ -605,6 +607,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)
 - [Two refusals contradict each other for a Parquet ID with a binary part](bugs/two-refusals-contradict-for-a-parquet-id.md)
+- [Two regions give trusted answers at once](bugs/two-regions-serve-at-once.md)
 - [Two restores at once leave shards half loaded](bugs/two-restores-leave-shards-half-loaded.md)
 - [Two runs of one backup both succeed, and it can't be restored](bugs/two-backups-ruin-each-other.md)
 - [Two wrong clocks among five nodes expired whole shards](bugs/two-wrong-clocks.md)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/follow"
+	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/transport"
 )
 
@@ -28,8 +29,12 @@ A standby serves nobody. The command keeps no state, so restart it at any time.`
 	addArchiveKeyFlag(cmd, &keyFile)
 	metrics := cmd.Flags().String("metrics", "", "serve /metrics at this `HOST:PORT`")
 	idle := cmd.Flags().Bool("idle-if-promoted", false, "don't exit once the standby is promoted, for a supervisor that always restarts")
+	length := cmd.Flags().Duration("lease", lease.Default, "how long the first region serves once it reaches neither this standby nor the archive, and so how long a promotion waits; a standby keeps its first value")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		standby := &follow.Standby{Logger: newJSONLogger(cmd, slog.LevelInfo)}
+		if *length < lease.Min || *length > lease.Max {
+			return fmt.Errorf("--lease: must be between %v and %v", lease.Min, lease.Max)
+		}
+		standby := &follow.Standby{Lease: *length, Logger: newJSONLogger(cmd, slog.LevelInfo)}
 		if standby.Config, err = conn.clientConfig(); err != nil {
 			return err
 		}
@@ -57,6 +62,9 @@ func newPromoteCommand() *cobra.Command {
 its addresses move to it, and never go back. The old cluster's nodes stop for good once
 they can reach the archive. This can't be undone: to practise, use "lately restore".
 
+It first waits until the old cluster's lease has run out, so that the two never serve at
+once. If it can't end that lease, it needs your word, as --old-region-is-off.
+
 Answers say "complete: false" until you have followed the steps that it prints.
 If it is interrupted, run it again.`,
 		Example: "  lately promote --addr west1:7400,west2:7400,west3:7400 --archive-key archive.key s3://fraud/lately",
@@ -66,6 +74,7 @@ If it is interrupted, run it again.`,
 	var keyFile string
 	addArchiveKeyFlag(cmd, &keyFile)
 	withoutArchive := cmd.Flags().Bool("without-archive", false, "in place of ARCHIVE, if that can't be reached: promote with what the standby has")
+	oldIsOff := cmd.Flags().Bool("old-region-is-off", false, "wait for no lease: you have made sure that the old cluster is off, and that no other standby was promoted")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config, err := conn.clientConfig()
 		switch {
@@ -73,6 +82,8 @@ If it is interrupted, run it again.`,
 			return err
 		case *withoutArchive == (len(args) == 1):
 			return errors.New("give either ARCHIVE or --without-archive")
+		case *withoutArchive && !*oldIsOff:
+			return fmt.Errorf("the archive may go on renewing the first region's lease, so %w; %s", follow.ErrMayStillServe, giveYourWord)
 		case *withoutArchive:
 			return promoteWithoutArchive(cmd, conn, config)
 		}
@@ -80,12 +91,14 @@ If it is interrupted, run it again.`,
 		if err != nil {
 			return err
 		}
-		return promote(cmd, config, a)
+		return promote(cmd, config, a, *oldIsOff)
 	}
 	return cmd
 }
 
-func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive) error {
+const giveYourWord = "make sure that the old cluster is off and that no other standby is promoted, and add --old-region-is-off"
+
+func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive, oldIsOff bool) error {
 	ctx := cmd.Context()
 	source, stopProgress, err := openSource(cmd, a, time.Time{})
 	if err != nil {
@@ -102,6 +115,11 @@ func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive) er
 		err := cluster.Sync(ctx)
 		if stopProgress(); err != nil {
 			return err
+		}
+		if !oldIsOff {
+			if err := outlastLease(cmd, cluster); err != nil {
+				return err
+			}
 		}
 		printShardAges(cmd, cluster.Status())
 		if err := cluster.Open(ctx); err != nil {
@@ -124,6 +142,16 @@ func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive) er
 		return err
 	}
 	return printStepsAfterArchive(cmd, cluster.Client)
+}
+
+func outlastLease(cmd *cobra.Command, cluster *follow.Cluster) error {
+	err := cluster.OutlastLease(cmd.Context(), func(wait time.Duration) {
+		fmt.Fprintf(cmd.OutOrStdout(), "Waiting %v, until the old cluster's lease has run out.\n", wait.Round(time.Second))
+	})
+	if errors.Is(err, follow.ErrMayStillServe) {
+		return fmt.Errorf("%w; %s", err, giveYourWord)
+	}
+	return err
 }
 
 func promoteWithoutArchive(cmd *cobra.Command, conn *connection, config transport.Config) error {

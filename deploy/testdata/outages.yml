@@ -194,3 +194,16 @@ tests:
       - expr: 'count by (alertname, severity) (ALERTS{job="archived", alertstate="firing"})'
         eval_time: 175m
         exp_samples: [{labels: '{alertname="LatelyArchiveBehind", severity="page"}', value: 1}]
+
+  - name: a silent standby warns, and a lease that nothing renews pages at once
+    interval: 1m
+    input_series:
+      - {series: 'lately_standbys_silent{job="leased", instance="n1"}', values: 1x20}
+      - {series: 'lately_region_lease_overdue{job="leased", instance="n1"}', values: 0x9 1x10}
+    promql_expr_test:
+      - expr: 'count by (alertname, severity) (ALERTS{job="leased", alertstate="firing"})'
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="LatelyStandbySilent", severity="warn"}', value: 1}]
+      - expr: 'count by (alertname) (ALERTS{job="leased", alertstate="firing", severity="page"})'
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="LatelyRegionLeaseOverdue"}', value: 1}]

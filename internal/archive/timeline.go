@@ -57,6 +57,7 @@ func (a *Archive) Timelines(ctx context.Context) (timelines []Timeline, _ error)
 }
 
 // Survey reports whether the timeline has begun. If a promoted standby has begun a later one, it returns that cluster's map.
+// Of two standbys that were both promoted, the one whose timeline a restore would read replaces the other.
 func (t Timeline) Survey(ctx context.Context) (begun bool, successor *shardmap.Map, _ error) {
 	timelines, err := t.archive.Timelines(ctx)
 	if err != nil || len(timelines) == 0 {
@@ -68,14 +69,12 @@ func (t Timeline) Survey(ctx context.Context) (begun bool, successor *shardmap.M
 		return false, nil, fmt.Errorf("%v holds a backup, so give the archive a new location: %w", t.archive, ErrForeign)
 	case newest.Cluster != t.Cluster:
 		return false, nil, fmt.Errorf("%v is another cluster's, so give this one a new location: %w", t.archive, ErrForeign)
-	case newest.Lineage.Generation > t.Lineage.Generation:
+	case newest.Lineage.Generation >= t.Lineage.Generation && newest != t:
 		catalog, err := newest.NewestCatalog(ctx)
 		if err != nil {
 			return false, nil, err
 		}
 		return false, catalog.Map, nil
-	case newest.Lineage.Generation == t.Lineage.Generation && !slices.Contains(timelines, t):
-		return false, nil, fmt.Errorf("another standby of %v was promoted before this one: %w", t.archive, ErrForeign)
 	}
 	return slices.Contains(timelines, t), nil, nil
 }

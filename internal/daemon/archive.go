@@ -54,7 +54,7 @@ type shippingNode struct {
 }
 
 func (n shippingNode) Map() *shardmap.Map              { return n.member.installed.Load() }
-func (n shippingNode) Replace(successor *shardmap.Map) { n.member.updateMap(successor) }
+func (n shippingNode) Replace(successor *shardmap.Map) { n.member.takeSuccessor(successor) }
 
 func (n shippingNode) AskPeers(ctx context.Context, use func(*ship.Progress)) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
@@ -120,13 +120,29 @@ func (s *server) successorOf(ctx context.Context, own *shardmap.Map) *shardmap.M
 	return successor
 }
 
-// reportStop runs on a replaced node whose directory is barred. The last such node ends the growth of the promoted cluster's gap.
+// takeSuccessor is updateMap for a map that may have come from the archive. A standby that writes the archive has replaced this
+// cluster even if it doesn't descend from it: it may have missed a recovery, or be the first of two that were promoted.
+func (m *member) takeSuccessor(next *shardmap.Map) {
+	if next.FoundingLineage() != m.opened.FoundingLineage() {
+		trySend(m.givenUp, next)
+	} else {
+		m.updateMap(next)
+	}
+}
+
+// reportStop runs on a replaced node whose directory is barred. The last such node ends the growth of the promoted cluster's gap,
+// unless there is another standby, which could yet be promoted without the archive.
 func (m *member) reportStop(ctx context.Context, own, promoted *shardmap.Map) {
 	ctx, cancel := context.WithTimeout(ctx, stopReportWait)
 	defer cancel()
-	allHaveStopped, err := m.config.Archive.TimelineOf(own).NoteStop(ctx, m.id, own)
+	timeline := m.config.Archive.TimelineOf(own)
+	allHaveStopped, err := timeline.NoteStop(ctx, m.id, own)
 	if allHaveStopped {
-		err = m.tellEveryShard(ctx, promoted, codec.SourceStopped())
+		var others map[uint64]bool
+		others, err = timeline.Standbys(ctx)
+		if delete(others, promoted.FoundingLineage().ID); err == nil && len(others) == 0 {
+			err = m.tellEveryShard(ctx, promoted, codec.SourceStopped())
+		}
 	}
 	if err != nil {
 		m.log.Warn(`the promoted cluster may not learn that this node has stopped, and then needs "lately vouch" to end its gap`, "error", err)

@@ -132,6 +132,9 @@ func (b *bootstrap) await(ctx context.Context) (*member, error) {
 // were given up while they were off may still be a majority by their own.
 func (b *bootstrap) resume(ctx context.Context, saved identity) (*member, error) {
 	newest := sync.OnceValue(func() *shardmap.Map {
+		if saved.Successor != nil {
+			return saved.Successor
+		}
 		return cmp.Or(b.successorOf(ctx, saved.Map), b.newestMap(ctx, saved.Map, b.withJoinNodes(peersOf(saved.Map, saved.Self))))
 	})
 	go newest()
@@ -227,11 +230,11 @@ func (b *bootstrap) enter(ctx context.Context, m *shardmap.Map) (*member, error)
 		// Under an older map than the lost one, the node would drop copies that it must keep.
 		m = b.newestMap(ctx, m, m.Nodes)
 	}
-	if err := b.dir.save(identity{self.ID, m}); err != nil {
+	if err := b.dir.save(identity{Self: self.ID, Map: m}); err != nil {
 		return nil, fmt.Errorf("save the map: %w", err)
 	}
 	b.log.Info("entering the cluster", "id", self.ID, "founder", fresh, "nodes", len(m.Nodes), "shards", len(m.Shards))
-	return openMember(ctx, b.server, identity{self.ID, m}, fresh, func() *shardmap.Map { return m })
+	return openMember(ctx, b.server, identity{Self: self.ID, Map: m}, fresh, func() *shardmap.Map { return m })
 }
 
 // checkNotRunningElsewhere refuses a new address for a member that still runs at its old one.

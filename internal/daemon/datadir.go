@@ -32,6 +32,8 @@ const (
 type identity struct {
 	Self shardmap.NodeID `json:"self"`
 	Map  *shardmap.Map   `json:"map"`
+	// Successor is the map of the recovery or the promotion that has given the node up, until the node has made its report there.
+	Successor *shardmap.Map `json:"successor,omitempty"`
 }
 
 // dataDir is a node's directory, locked against other processes until it is closed.

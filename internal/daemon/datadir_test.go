@@ -19,7 +19,7 @@ func sampleMapFile(t testing.TB) []byte {
 	}
 	m := &shardmap.Map{Cluster: [16]byte{7}, Version: 1, Schema: s, Nodes: []shardmap.Node{{ID: 1, State: shardmap.Active}}}
 	placement.First(m, 2)
-	data, err := encodeIdentity(identity{1, m}, codec.NewestRules)
+	data, err := encodeIdentity(identity{Self: 1, Map: m}, codec.NewestRules)
 	if err != nil {
 		t.Fatal(err)
 	}

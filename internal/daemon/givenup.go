@@ -20,11 +20,14 @@ import (
 // A node that a recovery has given up may only have been cut off, and have gone on acknowledging events. Once it sees the
 // recovered cluster's map, it stops its data plane, has every shard mark those events' period as lost, and bars its directory.
 
-// leaveRecoveredCluster runs after the data plane has stopped, and returns the error that ends the process. The directory is barred
-// after the report, so that a node which is interrupted reports again at its next start.
+// leaveRecoveredCluster runs after the data plane has stopped, and returns the error that ends the process. The recovered map is saved
+// before the report, so a node that is interrupted never serves again, whatever it can reach at its next start. It only reports again.
 func (m *member) leaveRecoveredCluster(ctx context.Context, recovered *shardmap.Map) error {
 	own := m.latest.Load()
 	if lost := lostPeriod(recovered, own, m.id, m.node.LastStamp()); !lost.Empty() {
+		if err := errors.Join(m.dir.require(codec.RulesV6), m.dir.save(identity{Self: m.id, Map: own, Successor: recovered})); err != nil {
+			m.log.Error("the directory doesn't record that this node was given up; empty it before the node starts again", "error", err)
+		}
 		m.log.Warn("this node went on after a recovery or a promotion gave it up, and has stopped; waiting until every shard has marked that period as lost",
 			"from", time.UnixMilli(lost.From).UTC(), "to", time.UnixMilli(lost.To).UTC())
 		if err := m.tellEveryShard(ctx, recovered, codec.ExtendLoss(lost)); err != nil {
@@ -35,7 +38,7 @@ func (m *member) leaveRecoveredCluster(ctx context.Context, recovered *shardmap.
 	self, _ := barred.Node(m.id)
 	self.GivenUpAt, _ = recovered.GivesUp(m.id, own)
 	barred.SetNode(self)
-	err := errors.Join(m.dir.require(recovered.Rules), m.dir.save(identity{m.id, barred}))
+	err := errors.Join(m.dir.require(recovered.Rules), m.dir.save(identity{Self: m.id, Map: barred}))
 	if err == nil && m.config.Archive != nil && recovered.WasPromotedFrom(own.Lineage()) {
 		m.reportStop(ctx, own, recovered)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"slices"
 	"strconv"
 	"sync"
@@ -204,10 +205,11 @@ func (m *member) saveMaps(ctx context.Context) {
 }
 
 func (m *member) saveMap(next *shardmap.Map) error {
-	return errors.Join(m.fence.raise(next.Rules), m.dir.save(identity{m.id, next}))
+	return errors.Join(m.fence.raise(next.Rules), m.dir.save(identity{Self: m.id, Map: next}))
 }
 
 func (m *member) installMap(next *shardmap.Map) {
+	m.leases.SetStandbys(next.Standbys)
 	m.node.SetMap(next)
 	if old := m.installed.Swap(next); old.Lineage() != next.Lineage() || servesWithoutLineage(old) != servesWithoutLineage(next) {
 		m.clients.endAll() // so that each client's next handshake is checked against this map
@@ -223,10 +225,11 @@ func affectsNode(id shardmap.NodeID, old, next *shardmap.Map) bool {
 	membersChanged := d.Nodes != nil || d.Removed != nil
 	settingsChanged := d.Schema != nil || d.SchemaInForce != old.SchemaInForce || d.ReplacedAt != old.ReplacedAt ||
 		d.TokensChanged != old.TokensChanged || d.Restoring != old.Restoring || d.Takeover != old.Takeover || d.Rules != old.Rules
+	standbysChanged := !reflect.DeepEqual(old.Standbys, next.Standbys)
 	ownGroupChanged := slices.ContainsFunc(d.Groups, func(g shardmap.GroupChange) bool {
 		return g.ID == shardmap.Catalog || g.Holds(id) || old.Group(g.ID).Holds(id)
 	})
-	return isWholeMap || membersChanged || settingsChanged || ownGroupChanged
+	return isWholeMap || membersChanged || settingsChanged || standbysChanged || ownGroupChanged
 }
 
 // gossip fetches the map from each peer whose heartbeat shows a newer one.

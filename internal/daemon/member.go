@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/archive/ship"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -26,7 +28,8 @@ type member struct {
 	cluster [16]byte
 	peers   *admin.Client // the server's, naming the cluster and the lineage in every call
 	node    *eventloop.Node
-	shipper *ship.Shipper      // nil without an archive
+	shipper *ship.Shipper // nil without an archive
+	leases  *lease.Holder
 	opened  *shardmap.Map      // the map on disk at the start
 	removed chan struct{}      // closed once the map says that the node was removed
 	givenUp chan *shardmap.Map // gets the map of a recovery that excludes the node
@@ -95,7 +98,9 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", s.config.Dir, err)
 	}
-	if err := m.catchUpWith(newest()); err != nil {
+	first := newest()
+	m.leases = lease.NewHolder(slices.Concat(saved.Map.Standbys, first.Standbys), eventloop.Mono, m.node.SetRegionLease)
+	if err := m.catchUpWith(first); err != nil {
 		return nil, errors.Join(err, m.node.Close())
 	}
 	if len(m.givenUp) > 0 {
@@ -118,7 +123,7 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 
 // catchUpWith gives the data plane a map that was fetched at the start. If the disk doesn't take it, saveMaps goes on trying.
 func (m *member) catchUpWith(newest *shardmap.Map) error {
-	m.updateMap(newest)
+	m.takeSuccessor(newest)
 	next := m.latest.Load()
 	if next != m.opened && m.saveMap(next) == nil && !next.WasRemoved(m.id) {
 		m.installMap(next)
@@ -141,7 +146,7 @@ func (m *member) dialPeer(ctx context.Context, dialer *wire.Dialer, to shardmap.
 
 // start runs the member's background work until the context ends.
 func (m *member) start(ctx context.Context, background *sync.WaitGroup) {
-	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.planWhileLeading, m.raiseRules, m.confirmNewTypes, m.watchReadiness, m.adoptShardSchemaOnce, m.watchForVoidedLogs, m.shipArchive} {
+	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.planWhileLeading, m.raiseRules, m.confirmNewTypes, m.watchReadiness, m.adoptShardSchemaOnce, m.watchForVoidedLogs, m.shipArchive, m.renewLeases, m.enlistStandbys} {
 		background.Go(func() { loop(ctx) })
 	}
 }

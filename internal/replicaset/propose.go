@@ -28,6 +28,7 @@ const (
 	OldSchema
 	NewSchema
 	RestoreTooLarge // only of a restore's pages
+	NoRegionLease
 	TooFewCopies
 	Restoring
 	MemoryShort // only of imports, and of the updates that package pressure picks
@@ -50,6 +51,7 @@ var refusals = [...]struct {
 	OldSchema:       {wire.WrongSchema, "old_schema", "the shard has yet to apply the schema that the events were encoded with"},
 	NewSchema:       {wire.WrongSchema, "new_schema", "the shard has a newer schema than the one that the events were encoded with"},
 	RestoreTooLarge: {wire.Overloaded, "memory_full", "the data doesn't fit into a node's memory budget; restart the nodes with more --memory, and run the command again, or promote a standby --without-archive"},
+	NoRegionLease:   {wire.Unavailable, "region_lease", "this region's lease has run out, so its standby may have been promoted; see `lately status`"},
 	TooFewCopies:    {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
 	Restoring:       {wire.Unavailable, "restoring", "a backup is being restored"},
 	MemoryShort:     {wire.Overloaded, "memory_short", "a node that holds this shard is near its memory budget, and keeps the rest for known entities"},

@@ -49,6 +49,7 @@ type ReadPath struct {
 	skew          atomic.Int64
 	restoring     atomic.Bool
 	mayHoldErased atomic.Bool
+	regionLease   atomic.Int64 // its end, as a replica.Instant
 
 	hintBudget, depositBudget memoryBudget
 	// hasher is nil before RulesV6. It names entities in the marks for dropped hints.
@@ -69,6 +70,7 @@ func NewReadPath(shards int) *ReadPath {
 		p.hints.budget, p.entries, p.inbox.entries = &rp.hintBudget, p.few[:0], p.inbox.few[:0]
 	}
 	rp.skew.Store(inDoubt)
+	rp.SetRegionLease(noStandby)
 	rp.Senders.byID = map[uint64]*sender{}
 	return rp
 }
@@ -276,6 +278,8 @@ func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine
 		return refuse(wire.Unavailable, StampAhead.String(), Reply)
 	case rp.restoring.Load() && !codec.IsFollowQuery(r.Query.Data):
 		return refuse(wire.Unavailable, Restoring.String(), Reply)
+	case !rp.HasRegionLease(now.Mono):
+		return refuse(wire.Unavailable, NoRegionLease.String(), Reply)
 	case rp.mayHoldErased.Load() && !codec.IsInspection(r.Query.Data):
 		return refuse(wire.Unavailable, "the restore has yet to repeat later erasures; see `lately status`", Reply)
 	case errors.Is(err, engine.ErrNeedsPages):

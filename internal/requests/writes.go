@@ -108,6 +108,9 @@ func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) (reply
 	if refusal := refusalOf(view, command); refusal != replicaset.Accepted {
 		return s.RefusalReply(op.Shard, refusal), false
 	}
+	if !s.readPath.HasRegionLease(now) {
+		return s.RefusalReply(op.Shard, replicaset.NoRegionLease), false
+	}
 	if awaitsMerges(view, kind) {
 		return s.RefusalReply(op.Shard, replicaset.MemoryShort), false
 	}

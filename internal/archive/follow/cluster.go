@@ -34,6 +34,7 @@ type Cluster struct {
 
 	source    *Source
 	admin     *admin.Client
+	addrs     []string // as configured
 	isStandby bool
 	// settings and revoked are the last that the cluster was given, and doneJobs has each job that it is known to have.
 	settings *archive.Catalog
@@ -51,7 +52,7 @@ func (s *Source) Attach(ctx context.Context, config transport.Config, asStandby 
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{source: s, admin: admin.NewClient(config.Addrs, config.Token, config.TLS), isStandby: asStandby}
+	c := &Cluster{source: s, admin: admin.NewClient(config.Addrs, config.Token, config.TLS), addrs: config.Addrs, isStandby: asStandby}
 	m, err := c.findOrCreate(ctx, settings.Map)
 	if err == nil {
 		config.Timeout = requestTimeout

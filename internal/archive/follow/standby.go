@@ -26,8 +26,11 @@ type Standby struct {
 	Archive *archive.Archive
 	Config  transport.Config
 	Logger  *slog.Logger
+	// Lease is the length of the lease that the first region is offered.
+	Lease time.Duration
 
 	cluster *Cluster
+	offer   leaseOffer
 	// asOf is the oldest of the shards' stamps. It is the start until there is one, and 0 after the promotion.
 	asOf atomic.Int64
 }
@@ -55,7 +58,9 @@ func (s *Standby) Run(ctx context.Context) error {
 			warnings.Do(func() { s.Logger.Warn("following the archive failed; trying again", "error", err) })
 		default:
 			s.asOf.Store(status.Oldest)
-			reports.Do(func() { s.Logger.Info("the standby has caught up", "as_of", time.UnixMilli(status.Oldest).UTC()) })
+			if s.offer.isReported { // an operator takes this line to mean that a promotion would work
+				reports.Do(func() { s.Logger.Info("the standby has caught up", "as_of", time.UnixMilli(status.Oldest).UTC()) })
+			}
 			if len(status.Gaps) > 0 {
 				warnings.Do(func() {
 					s.Logger.Warn("the archived log has a gap; these shards wait for their next checkpoints", "shards", len(status.Gaps))
@@ -80,9 +85,19 @@ func (s *Standby) sync(ctx context.Context) (Status, error) {
 		return Status{}, explainToken(err)
 	}
 	if !s.cluster.Client.Map().Takeover.Unfinished {
-		if err := s.cluster.Sync(ctx); err != nil || s.cluster.Status().Open == 0 {
-			return s.cluster.Status(), err
+		if err := s.cluster.Sync(ctx); err != nil {
+			return Status{}, err
 		}
+	}
+	if ended := s.cluster.Client.Map().EndedLease; !s.cluster.hasBegunToOpen() {
+		if ended == 0 {
+			s.offerLease(ctx)
+		}
+		if ended == 0 || !s.hasOutlastedLease(ended) {
+			return s.cluster.Status(), nil
+		}
+	} else if s.cluster.IsOpen() {
+		return Status{}, nil
 	}
 	return Status{}, s.completePromotion(ctx)
 }

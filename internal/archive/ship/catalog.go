@@ -3,6 +3,7 @@ package ship
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"slices"
 	"time"
 
@@ -58,5 +59,6 @@ func restoreAlike(a, b archive.Catalog) bool {
 	sameJob := func(x, y catalog.Job) bool { return x.Name == y.Name && x.Done == y.Done }
 	return b.Map != nil && a.Map.Lineage() == b.Map.Lineage() && a.Map.SchemaChanged == b.Map.SchemaChanged &&
 		a.Map.TokensChanged == b.Map.TokensChanged && a.Map.NodesEver() == b.Map.NodesEver() &&
+		a.Map.ReplacedAt == b.Map.ReplacedAt && reflect.DeepEqual(a.Map.Standbys, b.Map.Standbys) &&
 		a.Map.Rules == b.Map.Rules && slices.Equal(a.Revoked, b.Revoked) && slices.EqualFunc(a.Jobs, b.Jobs, sameJob)
 }

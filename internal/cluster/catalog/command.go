@@ -29,6 +29,12 @@ type Command struct {
 	Revocations []string `json:"revocations,omitempty"`
 	// Replace sets the map's ReplacedAt, once. It needs RulesV6.
 	Replace bool `json:"replace,omitempty"`
+	// Standby adds a standby, or updates its addresses. StandbyInForce and ReleaseStandby name one by its lineage's ID. They need RulesV6.
+	Standby        *shardmap.Standby `json:"standby,omitempty"`
+	StandbyInForce uint64            `json:"standby_in_force,omitempty"`
+	ReleaseStandby uint64            `json:"release_standby,omitempty"`
+	// EndLease sets a standby's EndedLease. It needs RulesV6.
+	EndLease time.Duration `json:"end_lease,omitempty"`
 	// Expel removes the nodes that a recovery of shards gives up. It needs RulesV5.
 	Expel []shardmap.NodeID `json:"expel,omitempty"`
 	// ShardSchema is the newest schema that a shard has after a Fork.
@@ -68,6 +74,9 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	}
 	if c.Takeover != nil || c.Revocations != nil {
 		return codec.RulesV6, "the record of a promotion's steps"
+	}
+	if c.Standby != nil || c.StandbyInForce != 0 || c.ReleaseStandby != 0 || c.EndLease != 0 {
+		return codec.RulesV6, "a standby's lease"
 	}
 	if c.Replace {
 		return codec.RulesV6, "restore --replace"

@@ -55,6 +55,14 @@ func (e *edit) apply(c Command) *api.Error {
 		e.finishRestore()
 	case c.Replace && e.ReplacedAt == 0:
 		e.changed, e.ReplacedAt = true, e.stamp
+	case c.Standby != nil:
+		e.addStandby(*c.Standby)
+	case c.StandbyInForce != 0:
+		e.noteStandbyInForce(c.StandbyInForce)
+	case c.ReleaseStandby != 0:
+		e.releaseStandby(c.ReleaseStandby)
+	case c.EndLease > e.EndedLease && e.IsStandby():
+		e.changed, e.EndedLease = true, c.EndLease
 	case c.Mirror != nil:
 		return e.mirror(c.Mirror)
 	case c.Takeover != nil:

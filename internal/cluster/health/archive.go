@@ -52,6 +52,8 @@ func (s *Survey) noteArchive(status *admin.Status) {
 // takeoverNote says what a standby, a promotion or a restore from an archive waits for.
 func (s *Survey) takeoverNote() string {
 	switch t := s.m.Takeover; {
+	case s.m.IsStandby() && !t.Unfinished && s.m.EndedLease != 0:
+		return `A promotion has ended the first region's lease, so that region stops serving. Unless "lately promote" is still running, run it again.`
 	case s.m.IsStandby() && !t.Unfinished:
 		return `This standby refuses every call until "lately promote". The metrics of "lately standby" say how far behind it is.`
 	case !t.Unfinished:

@@ -102,11 +102,14 @@ func (s *Survey) summarize(status *admin.Status) {
 	if note := s.takeoverNote(); note != "" {
 		status.Notes = append(status.Notes, note)
 	}
+	status.Notes = append(status.Notes, s.regionLeaseNotes()...)
 	switch {
 	case s.m.Restoring && !s.m.IsStandby():
 		status.Condition, status.Summary = admin.Waiting, "No shard serves until a restore has finished."
 	case s.m.MayHoldErased():
 		status.Condition, status.Summary = admin.Waiting, "No shard answers until the restore has repeated later erasures."
+	case s.nodesWithoutLease() > 0:
+		status.Condition, status.Summary = admin.Waiting, fmt.Sprintf("Waiting: the region's lease has run out on %s.", words.Count(s.nodesWithoutLease(), "node"))
 	case counts[admin.Waiting] > 0:
 		status.Condition, status.Summary = admin.Waiting, fmt.Sprintf("Waiting: %d of %d shards.", counts[admin.Waiting], all)
 	case counts[admin.Degraded] > 0:

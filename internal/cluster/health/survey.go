@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/placement"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -30,8 +31,9 @@ type Answer struct {
 	// Remaining comes from the catalog's primary, once it has a plan.
 	Remaining *placement.Work `json:"remaining,omitempty"`
 	// Unproven lists the groups whose copies there look whole, but have no disk mark to show it.
-	Unproven   []shardmap.ShardID `json:"unproven,omitempty"`
-	HasArchive bool               `json:"has_archive,omitempty"`
+	Unproven    []shardmap.ShardID `json:"unproven,omitempty"`
+	HasArchive  bool               `json:"has_archive,omitempty"`
+	RegionLease lease.Status       `json:"region_lease,omitzero"`
 	admin.Report
 }
 

@@ -118,15 +118,28 @@ func (m *Map) Includes(l Lineage, version uint64) bool {
 	return m.Lineage() == l && version <= m.Version
 }
 
-// GivesUp reports whether the map, which supersedes a node's own, excludes that node, and since when. It does if a recovery has
+// GivesUp reports whether the map, which takes the place of a node's own, excludes that node, and since when. It does if a recovery has
 // named the node, or if the node has taken changes from a catalog that a recovery has given up. A promoted standby excludes
 // all nodes of the cluster that it replaces.
 func (m *Map) GivesUp(id NodeID, own *Map) (since int64, excluded bool) {
 	if n, _ := m.record(id); m.FoundingLineage() == own.FoundingLineage() && m.Includes(own.Lineage(), own.Version) {
 		return n.GivenUpAt, n.IsGivenUp()
 	}
-	fork, _ := m.ForkFrom(own.Lineage())
-	return fork.At, true
+	return m.Forks.partedFrom(own.Forks), true
+}
+
+// partedFrom returns the time of the first fork that only one of two lineages has.
+func (f Forks) partedFrom(other Forks) int64 {
+	for len(f) > 0 && len(other) > 0 && f[0].ID == other[0].ID {
+		f, other = f[1:], other[1:]
+	}
+	var first int64
+	for _, rest := range []Forks{f, other} {
+		if len(rest) > 0 && (first == 0 || rest[0].At < first) {
+			first = rest[0].At
+		}
+	}
+	return first
 }
 
 // Fences counts the catalogs and the nodes that recoveries and promotions have given up. It never falls along one history, so a map with fewer

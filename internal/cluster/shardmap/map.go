@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -28,6 +29,11 @@ type Map struct {
 	// ReplacedAt is when an operator declared this restored cluster the replacement of its source, in Unix milliseconds, or 0.
 	// Callers move to it from any cluster with the same Secret and an earlier time. It needs RulesV6.
 	ReplacedAt int64 `json:"replaced_at,omitempty"`
+	// Standbys needs RulesV6.
+	Standbys []Standby `json:"standbys,omitempty"`
+	// EndedLease is set in a standby whose promotion has stopped the renewals of the first region's lease, and is that lease's
+	// length. It needs RulesV6.
+	EndedLease time.Duration `json:"ended_lease,omitempty"`
 	// Rules is the version of the rules by which every shard applies its log, or is about to. It rises once every
 	// node knows a later one, and is zero in a cluster that began with RulesV1 and still has it.
 	Rules codec.Rules `json:"rules,omitempty"`

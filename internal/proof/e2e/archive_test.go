@@ -164,7 +164,7 @@ func TestCallersAndConsumersFollowAPromotionWithoutTheArchive(t *testing.T) {
 	s.wantAll(true)
 
 	// The first region never hears of this, and goes on serving.
-	r.west.lately("promote", "--without-archive")
+	r.west.lately("promote", "--old-region-is-off", "--without-archive")
 	if late := dial(t, slices.Concat(east.Addrs(), r.west.Addrs())); ask(t, late, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour}).Complete {
 		t.Error("a client that starts after the promotion uses the first region")
 	}

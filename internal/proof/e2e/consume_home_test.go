@@ -56,7 +56,7 @@ func TestAPromotedClusterSharesNoGroupWithTheOneThatItReplaces(t *testing.T) {
 	copied := t.TempDir() // so that the first region never hears of the standby, and its consumer goes on
 	eventually(t, "a copy of the archive", waitTimeout, func() bool { return os.RemoveAll(copied) == nil && os.CopyFS(copied, os.DirFS(dir)) == nil })
 	west.loadArchive(transport.Config{}, copied, key, follow.Newest, true)
-	west.lately("promote", "--without-archive")
+	west.lately("promote", "--old-region-is-off", "--without-archive")
 
 	s.cluster, west.client = west, dial(t, west.Addrs())
 	s.consume()

@@ -44,7 +44,7 @@ func TestKnownAStandbyThatABurstHasFilledStaysFull(t *testing.T) {
 	must(t, west.Kill(0))
 	must(t, west.Restart(0))
 	west.awaitReady()
-	if out := west.lately("promote", dir, "--archive-key", key); strings.Contains(out, "has a gap") {
+	if out := west.lately("promote", "--old-region-is-off", dir, "--archive-key", key); strings.Contains(out, "has a gap") {
 		t.Errorf("with more memory, the promotion printed:\n%s", out)
 	}
 }

@@ -153,7 +153,7 @@ func TestObjectsOnDiskReachABackupAndAStandby(t *testing.T) {
 	follower := kafkatest.Spawn(t, standby.command("standby", archive, "--archive-key", key))
 	eventually(t, "the standby to catch up", stepTimeout, func() bool { return strings.Contains(follower.Log(), "has caught up") })
 	must(t, c.Destroy())
-	standby.lately("promote", archive, "--archive-key", key)
+	standby.lately("promote", "--old-region-is-off", archive, "--archive-key", key)
 
 	for _, copied := range []*cluster{restored, standby} {
 		copied.restart(0)

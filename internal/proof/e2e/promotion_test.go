@@ -79,7 +79,7 @@ func (r *regions) follow() {
 // promote returns the span within which each of the promoted shards stopped.
 func (r *regions) promote() history.Span {
 	r.t.Helper()
-	out := r.west.lately(append([]string{"promote"}, r.archiveArgs...)...)
+	out := r.west.lately(append([]string{"promote", "--old-region-is-off"}, r.archiveArgs...)...)
 	if !strings.Contains(out, "Promoted.") || strings.Contains(out, "has a gap") {
 		r.t.Errorf("the promotion printed:\n%s", out)
 	}
@@ -149,7 +149,7 @@ func TestAJudgedPromotionAfterTheRegionIsKilled(t *testing.T) {
 	// The promoted cluster's own archive is enough to replace it in turn.
 	r.west.awaitArchive()
 	third := start(t, dev.Options{Nodes: 1, NoInit: true})
-	third.lately(append([]string{"promote"}, r.archiveArgs...)...)
+	third.lately(append([]string{"promote", "--old-region-is-off"}, r.archiveArgs...)...)
 	r.west.awaitExits()
 	third.client = dial(t, third.Addrs())
 	third.want(r.roamers[0].card, "attempts", r.roamers[0].paid.Load(), false)

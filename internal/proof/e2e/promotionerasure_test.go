@@ -82,14 +82,14 @@ func promoteAmidAnErasure(t *testing.T, atFirstWithoutArchive bool) {
 	if atFirstWithoutArchive {
 		bug := knownbug.Open(t, "a-promotion-without-the-archive-has-part-of-an-erasure")
 		r.follow()
-		if r.west.lately("promote", "--without-archive"); isMentioned(r.west) {
+		if r.west.lately("promote", "--old-region-is-off", "--without-archive"); isMentioned(r.west) {
 			bug.Error("an account names the erased merchant")
 		}
 		if r.west.lately("vouch"); valueOf(r.west.Admin().Map(t.Context())).Takeover.ErasuresFrom == 0 {
 			t.Error("only the gap says where the missing erasures begin, and a repair will end that")
 		}
 	}
-	if out := r.west.lately("promote", dir, "--archive-key", key); !strings.Contains(out, "Repeated 1 later erasure of merchant") || isMentioned(r.west) {
+	if out := r.west.lately("promote", "--old-region-is-off", dir, "--archive-key", key); !strings.Contains(out, "Repeated 1 later erasure of merchant") || isMentioned(r.west) {
 		t.Errorf("an account names the merchant: %v. The promotion printed:\n%s", isMentioned(r.west), out)
 	}
 }

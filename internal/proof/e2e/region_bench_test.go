@@ -87,7 +87,7 @@ func TestWhatALostRegionCosts(t *testing.T) {
 	bench.Kill()
 
 	began = time.Now()
-	west.lately("promote", fromWest.Location("archive"), "--archive-key", key)
+	west.lately("promote", "--old-region-is-off", fromWest.Location("archive"), "--archive-key", key)
 	promoted := time.Since(began)
 	result, err := client.Check(t.Context(), lately.Check{Questions: questions})
 	must(t, err)

@@ -71,7 +71,7 @@ func TestAStandbyCompletesAnInterruptedPromotion(t *testing.T) {
 		}
 		return path == "/v1/admin/finish-restore"
 	})
-	first := kafkatest.Spawn(t, command(t, relay, "promote", dir, "--archive-key", key))
+	first := kafkatest.Spawn(t, command(t, relay, "promote", "--old-region-is-off", dir, "--archive-key", key))
 	select {
 	case <-shardsAreOpen:
 		first.Kill()
@@ -84,7 +84,7 @@ func TestAStandbyCompletesAnInterruptedPromotion(t *testing.T) {
 	east.awaitExits()
 	west.awaitNote("has yet to repeat", true)
 	west.refused("run that command again", "vouch")
-	if out := west.lately("promote", dir, "--archive-key", key); !strings.Contains(out, "has its history up to 20") {
+	if out := west.lately("promote", "--old-region-is-off", dir, "--archive-key", key); !strings.Contains(out, "has its history up to 20") {
 		t.Errorf("the second promotion printed:\n%s", out)
 	}
 	west.lately("vouch")
@@ -108,7 +108,7 @@ func TestAnInterruptedRestoreServesNoErasedEntity(t *testing.T) {
 	east.awaitArchive()
 
 	loaded := restored.loadArchive(transport.Config{}, dir, key, moment.UnixMilli(), false)
-	restored.refused("unfinished restore", "promote", "--without-archive")
+	restored.refused("unfinished restore", "promote", "--old-region-is-off", "--without-archive")
 	must(t, loaded.Open(t.Context()))
 	restored.awaitNote("has yet to repeat", true)
 	check := object{"timeout_ms": 500, "questions": []object{{"entity": "card", "key": "erased", "object": "spend", "window": "1h"}}}
@@ -153,12 +153,12 @@ func TestRevocationsSurviveAPromotionWithoutTheArchive(t *testing.T) {
 	east.awaitArchive()
 	must(t, east.Destroy())
 
-	west.lately(append([]string{"promote", "--without-archive"}, asAdmin...)...)
+	west.lately(append([]string{"promote", "--old-region-is-off", "--without-archive"}, asAdmin...)...)
 	if west.Admin().AddToken(ctx, early) == nil {
 		t.Error("a revoked token was added again")
 	}
 	west.awaitNote("promoted without its archive", true)
-	west.lately(append([]string{"promote", dir, "--archive-key", key}, asAdmin...)...)
+	west.lately(append([]string{"promote", "--old-region-is-off", dir, "--archive-key", key}, asAdmin...)...)
 	if out := west.lately(slices.Concat([]string{"token", "list"}, asAdmin)...); strings.Contains(out, "late") || west.Admin().AddToken(ctx, late) == nil {
 		t.Errorf("the archive has a token's revocation, and the promoted cluster takes it:\n%s", out)
 	}
@@ -181,7 +181,7 @@ func TestAShardThatIsLoadingHoldsNoPromotionUp(t *testing.T) {
 	state.At.Index++
 	valueOf(standby.Submit(t.Context(), 1, codec.Follow{Action: codec.BeginCheckpoint, Checkpoint: 1, Number: state.Checkpoint, At: state.At}.Command()))
 
-	if out := west.lately("promote", "--without-archive"); !strings.Contains(out, "Shard 1 was still loading") {
+	if out := west.lately("promote", "--old-region-is-off", "--without-archive"); !strings.Contains(out, "Shard 1 was still loading") {
 		t.Errorf("the promotion printed:\n%s", out)
 	}
 	west.lately("vouch")
@@ -210,7 +210,7 @@ func TestARestoreToAfterAPromotionNeverReadsTheReplacedRegion(t *testing.T) {
 	before := time.Now().Format(time.RFC3339Nano)
 	west.loadArchive(transport.Config{}, dir, key, follow.Newest, true)
 	must(t, east.Destroy())
-	west.lately("promote", "--without-archive")
+	west.lately("promote", "--old-region-is-off", "--without-archive")
 	west.client = dial(t, west.Addrs())
 	west.record(payment("q", "c", 7, time.Now()))
 	after := time.Now().Format(time.RFC3339Nano)

@@ -57,7 +57,7 @@ func upgradeBothRegions(t *testing.T, inOrder func(east, west *cluster) []*clust
 		must(t, east.Kill(node))
 	}
 
-	if out := r.west.lately(append([]string{"promote"}, r.archiveArgs...)...); strings.Contains(out, "has a gap") {
+	if out := r.west.lately(append([]string{"promote", "--old-region-is-off"}, r.archiveArgs...)...); strings.Contains(out, "has a gap") {
 		t.Errorf("the promotion printed:\n%s", out)
 	}
 	r.west.awaitNewestRules()

@@ -182,7 +182,7 @@ func (r *release) promoteAStandby() {
 	r.pod("west-standby").awaitLog("has caught up")
 	r.run("kubectl", "wait", "pod", "west-0", "west-1", "west-2", "--for=condition=Ready", "--timeout="+patience.String())
 	atWest := []string{"--addr", r.pod("west-0").ip, "--ca", "lately-tls/ca.crt", "--token", r.adminToken}
-	r.lately(append([]string{"promote", r.archive, "--archive-key", "archive.key"}, atWest...)...)
+	r.lately(append([]string{"promote", "--old-region-is-off", r.archive, "--archive-key", "archive.key"}, atWest...)...)
 	for i := range cards {
 		if got := strings.Fields(r.lately(append([]string{"ask", "card", fmt.Sprint("c", i), "attempts", "1h"}, atWest...)...)); !slices.Contains(got, fmt.Sprint(r.rounds)) {
 			r.t.Errorf("after %d events, the standby says of card %d: %v", r.rounds, i, got)

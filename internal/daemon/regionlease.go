@@ -1,0 +1,150 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/latelydb/lately/internal/archive/lease"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/eventloop"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+// This file renews the leases of package lease, and grants them in a standby.
+
+const grantLeasePath, remainingLeasePath = "/v1/peer/grant-lease", "/v1/peer/remaining-lease"
+
+// renewLeases gives each source a goroutine, so that one which hangs delays no other.
+func (m *member) renewLeases(ctx context.Context) {
+	nodes := m.peers.WithIdleTimeout(time.Minute)
+	defer nodes.Close()
+	var loops sync.WaitGroup
+	for _, step := range []func(){
+		func() { m.renewFromArchive(ctx) }, func() { m.renewFromStandbys(ctx, nodes) }, func() { m.renewFromPeers(ctx, nodes) }, m.leaseReporter(),
+	} {
+		loops.Go(func() {
+			step()
+			every(ctx, lease.RenewInterval, step)
+		})
+	}
+	loops.Wait()
+}
+
+func (m *member) renewFromArchive(ctx context.Context) {
+	if current := m.installed.Load(); len(current.Standbys) > 0 && m.config.Archive != nil {
+		ctx, cancel := context.WithTimeout(ctx, lease.Min)
+		defer cancel()
+		asked := eventloop.Mono()
+		claimed, _ := m.config.Archive.TimelineOf(current).Standbys(ctx) // the shipper reports failures
+		m.leases.NoteListing(asked, claimed)
+	}
+}
+
+func (m *member) renewFromStandbys(ctx context.Context, nodes *admin.Client) {
+	var calls sync.WaitGroup
+	for _, standby := range m.installed.Load().Standbys {
+		calls.Go(func() {
+			asked := eventloop.Mono()
+			if granted, err := askStandby(ctx, nodes, standby); err == nil {
+				m.leases.NoteAnswer(asked, standby.Lineage.ID, granted)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func askStandby(ctx context.Context, nodes *admin.Client, standby shardmap.Standby) (granted bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	nodes = nodes.In(func() shardmap.Lineage { return standby.Lineage })
+	return retry.AnyOf(ctx, standby.Addrs, func(ctx context.Context, addr string) (granted bool, err error) {
+		err = nodes.At(addr).Call(ctx, http.MethodPost, grantLeasePath, leaseRequest{}, &granted)
+		return granted, err
+	})
+}
+
+// renewFromPeers keeps a node serving that has lost its own routes out of the region.
+func (m *member) renewFromPeers(ctx context.Context, nodes *admin.Client) {
+	current, remaining := m.installed.Load(), m.leases.Remaining()
+	missedRenewal := func(s shardmap.Standby) bool { return remaining[s.Lineage.ID] < s.Lease-lease.RenewInterval*3/2 }
+	if slices.ContainsFunc(current.Standbys, missedRenewal) {
+		eachNode(peersOf(current, m.id), func(_ int, peer shardmap.Node) {
+			asked := eventloop.Mono()
+			m.leases.NotePeer(asked, m.remainingLeasesOf(ctx, nodes, peer))
+		})
+	}
+}
+
+// remainingLeasesOf returns nil if the node doesn't answer.
+func (m *member) remainingLeasesOf(ctx context.Context, nodes *admin.Client, n shardmap.Node) (remaining map[uint64]time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	if nodes.At(m.addresses.of(n)).Call(ctx, http.MethodGet, remainingLeasePath, nil, &remaining) != nil {
+		return nil
+	}
+	return remaining
+}
+
+func (m *member) remainingLeases(*http.Request) (map[uint64]time.Duration, error) {
+	return m.leases.Remaining(), nil
+}
+
+type leaseRequest struct {
+	// Forwarded says that the caller is another of the standby's nodes.
+	Forwarded bool `json:"forwarded,omitempty"`
+}
+
+// grantLease is answered by the standby's catalog primary, since any other node may have missed the start of a promotion.
+func (m *member) grantLease(r *http.Request, request leaseRequest) (bool, error) {
+	if request.Forwarded {
+		return m.grantLeaseHere()
+	}
+	return atCatalogPrimary(r.Context(), m, func(ctx context.Context, addr string) (granted bool, err error) {
+		if addr == "" {
+			return m.grantLeaseHere()
+		}
+		err = m.peers.At(addr).Call(ctx, http.MethodPost, grantLeasePath, leaseRequest{Forwarded: true}, &granted)
+		return granted, err
+	})
+}
+
+func (m *member) grantLeaseHere() (bool, error) {
+	if !m.node.Serves(shardmap.Catalog) {
+		return false, errNotCatalogPrimary
+	}
+	_, applied := m.node.CatalogAfter(0)
+	current := cmp.Or(applied.Map, m.latest.Load()) // a new catalog has no map until its first change
+	return current.IsStandby() && current.EndedLease == 0 && !current.Takeover.Unfinished, nil
+}
+
+// leaseReporter returns a step that keeps the metrics current, and logs each change.
+func (m *member) leaseReporter() func() {
+	metrics := promauto.With(m.metrics)
+	overdue := metrics.NewGauge(prometheus.GaugeOpts{
+		Name: "lately_region_lease_overdue", Help: "1 while nothing renews the node's lease from a standby. It stops serving when that runs out.",
+	})
+	silent := metrics.NewGauge(prometheus.GaugeOpts{Name: "lately_standbys_silent", Help: "The standbys that don't answer this node."})
+	started, wasOverdue := time.Now(), false
+	return func() {
+		status := m.leases.Status()
+		silent.Set(float64(status.SilentStandbys))
+		if status.Overdue == wasOverdue || time.Since(started) < peerTimeout { // every node starts without a lease
+			return
+		}
+		if wasOverdue = status.Overdue; wasOverdue {
+			overdue.Set(1)
+			m.log.Error(`neither the standby nor the archive renews this region's lease, and the node serves only until that runs out; see "lately status"`)
+		} else {
+			overdue.Set(0)
+			m.log.Info("this region's lease has been renewed or released")
+		}
+	}
+}

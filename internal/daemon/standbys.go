@@ -1,0 +1,118 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/latelydb/lately/internal/archive/lease"
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// This file keeps the map's list of the standbys from which nodes need leases.
+
+// announcementInterval is how often an announcement is read again, since its standby may have moved or returned.
+const announcementInterval = 5 * time.Second
+
+// enlistStandbys has the catalog's primary add each standby that has announced itself in the archive.
+func (m *member) enlistStandbys(ctx context.Context) {
+	if m.config.Archive == nil {
+		return
+	}
+	triedAt := map[uint64]time.Time{}
+	every(ctx, lease.RenewInterval, func() {
+		current := m.latest.Load()
+		if current.Restoring || current.Rules < codec.RulesV6 || !m.node.Leads(shardmap.Catalog) {
+			return
+		}
+		claimed, _ := m.config.Archive.TimelineOf(current).Standbys(ctx) // the shipper reports failures
+		var calls sync.WaitGroup
+		for id, isClaimed := range claimed {
+			if !isClaimed && time.Since(triedAt[id]) > announcementInterval {
+				triedAt[id] = time.Now()
+				calls.Go(func() {
+					if err := m.enlistStandby(ctx, id, claimed); err != nil {
+						m.log.Debug("an announced standby was not added", "error", err) // "lately standby" warns of this
+					}
+				})
+			}
+		}
+		calls.Wait()
+		for _, standby := range m.latest.Load().Standbys {
+			if !standby.InForce && m.isKnownToEveryShard(ctx, standby) {
+				_, _ = m.proposeHere(ctx, catalog.Command{StandbyInForce: standby.Lineage.ID}) // the next round tries again
+			}
+		}
+	})
+}
+
+// enlistStandby adds a standby only if it answers, or else an outage of the archive alone would stop the cluster. It releases a
+// silent one whose addresses the new one has taken, unless that was being promoted.
+func (m *member) enlistStandby(ctx context.Context, id uint64, claimed map[uint64]bool) error {
+	current := m.latest.Load()
+	timeline := m.config.Archive.TimelineOf(current)
+	standby, err := timeline.Standby(ctx, id)
+	if known, _ := current.Standby(id); err != nil || slices.Equal(known.Addrs, standby.Addrs) {
+		return err
+	}
+	if granted, err := askStandby(ctx, m.peers, standby); !granted {
+		return err
+	}
+	if _, err := m.propose(ctx, catalog.Command{Standby: &standby}); err != nil {
+		return err
+	}
+	replaced, err := m.releaseSilent(ctx, slices.DeleteFunc(slices.Clone(current.Standbys), func(old shardmap.Standby) bool {
+		isElsewhere := slices.ContainsFunc(old.Addrs, func(addr string) bool { return !slices.Contains(standby.Addrs, addr) })
+		return isElsewhere || old.Lineage.ID == id || claimed[old.Lineage.ID]
+	}))
+	for _, old := range replaced {
+		err = errors.Join(err, timeline.Forget(ctx, old.Lineage.ID))
+	}
+	return err
+}
+
+// isKnownToEveryShard reports whether most voters of each shard have the standby in their maps. No shard can then go on behind a cut
+// without hearing of it.
+func (m *member) isKnownToEveryShard(ctx context.Context, standby shardmap.Standby) bool {
+	current := m.latest.Load()
+	informed := make([]shardmap.NodeID, len(current.Nodes))
+	eachNode(current.Nodes, func(i int, n shardmap.Node) {
+		if _, isKnown := m.remainingLeasesOf(ctx, m.peers, n)[standby.Lineage.ID]; isKnown {
+			informed[i] = n.ID
+		}
+	})
+	return !slices.ContainsFunc(current.Shards, func(s shardmap.Shard) bool {
+		uninformed := slices.DeleteFunc(slices.Clone(s.Have), func(id shardmap.NodeID) bool { return slices.Contains(informed, id) })
+		return 2*len(uninformed) >= len(s.Have)
+	})
+}
+
+func (m *member) releaseStandbys(r *http.Request) ([]shardmap.Standby, error) {
+	current, err := m.confirmedMap(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	return m.releaseSilent(r.Context(), current.Standbys)
+}
+
+func (m *member) releaseSilent(ctx context.Context, standbys []shardmap.Standby) (released []shardmap.Standby, _ error) {
+	for _, standby := range standbys {
+		if _, err := askStandby(ctx, m.peers, standby); err == nil {
+			continue
+		}
+		if _, err := m.propose(ctx, catalog.Command{ReleaseStandby: standby.Lineage.ID}); err != nil {
+			return nil, err
+		}
+		released = append(released, standby)
+	}
+	return released, nil
+}
+
+func (m *member) endLease(r *http.Request, length time.Duration) (changed, error) {
+	return m.change(r, catalog.Command{EndLease: length})
+}
