@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +17,9 @@ import (
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/follow"
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/daemon/security"
+	"github.com/latelydb/lately/internal/tools/backup"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
@@ -54,6 +57,19 @@ func (c *cluster) relayCutting(cuts func(path string) bool) []string {
 	}))
 	c.t.Cleanup(relay.Close)
 	return []string{relay.Listener.Addr().String()}
+}
+
+func TestARestoreThatIsRunAgainWaitsForItsNodes(t *testing.T) {
+	t.Parallel()
+	dir, restored := filepath.Join(t.TempDir(), "backup"), start(t, dev.Options{Nodes: 1, NoInit: true})
+	start(t, dev.Options{Nodes: 1, Shards: 2}).lately("backup", dir)
+	m := valueOf(backup.Check(t.Context(), backup.Dir(dir), new(backup.Progress)))
+	valueOf(restored.Admin().Init(t.Context(), admin.InitRequest{Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true, BackupID: m.ID()}))
+	var maps atomic.Int64
+	starting := restored.relayCutting(func(path string) bool { return path == "/v1/map" && maps.Add(1) <= 3 })
+	if out, err := command(t, starting, "restore", dir).CombinedOutput(); err != nil {
+		t.Errorf("the second run gave %v:\n%s", err, out)
+	}
 }
 
 func TestAStandbyCompletesAnInterruptedPromotion(t *testing.T) {
