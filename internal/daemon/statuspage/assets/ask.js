@@ -25,6 +25,7 @@ export async function followSchema(cluster, version) {
     showKeys();
     if (showObjectChoices()) showOptionalFields();
     else showObject();
+    followAgo();
   } else {
     showEntity();
   }
@@ -41,6 +42,7 @@ export function askAbout(name, key) {
   byId('member').value = byId('ago').value = '';
   followAgo();
   byId('ask').requestSubmit();
+  byId('ask').scrollIntoView({block: 'center'});
 }
 
 function showEntity() {
@@ -80,7 +82,7 @@ function longestWindow() {
   return length / size + unit;
 }
 
-// followAgo fits the window to a new end, unless the user has typed a window.
+// followAgo fits the window to a new end or keep, unless the user has typed a window.
 function followAgo() {
   if (byId('window').value === offeredWindow) byId('window').value = offeredWindow = longestWindow();
 }

@@ -31,7 +31,8 @@ function sourcesOf(name) {
   const names = new Set([name]);
   for (const {name: derived, derive} of fieldsOf(schema).reverse()) {
     if (!derive || !names.delete(derived)) continue;
-    const words = [...derive.split(/[^\p{L}\p{N}_]+/u), ...derive.split(/['"]/)];
+    const withoutFunctions = derive.replace(/[\p{L}\p{N}_]+\s*\(/gu, '(');
+    const words = [...withoutFunctions.split(/[^\p{L}\p{N}_]+/u), ...derive.split(/['"]/)];
     fieldsOf(schema).filter(f => words.includes(f.name)).forEach(f => names.add(f.name));
   }
   return [...names];

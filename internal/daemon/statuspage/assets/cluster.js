@@ -109,7 +109,7 @@ function showNodes(nodes) {
     number(n.primaries),
     number(n.copies),
     ...[whole(n.reads_per_s), whole(n.updates_per_s), millis(n.read_p99_ms), millis(n.write_p99_ms)].map(text => number(n.up ? text : '–')),
-    el('td', {}, ...n.up ? [el('meter', {value: n.memory_used / n.memory_budget || 0, high: 0.8}), `${bytes(n.memory_used)} of ${bytes(n.memory_budget)}`] : ['–']),
+    el('td', {}, ...n.up ? [el('meter', {value: n.memory_used / n.memory_budget || 0, high: n.memory_short || n.memory_full ? 0 : 0.8}), `${bytes(n.memory_used)} of ${bytes(n.memory_budget)}`] : ['–']),
   ))));
 }
 

@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/tools/dev"
+)
+
+const weekdaySchema = `
+fields: {user: string, note: string, weekday: {derive: "weekday(time)"}}
+entities:
+  user:
+    key: user
+    objects:
+      days: {distinct: {of: weekday}, keep: 30d, bucket: 1d}
+      notes: {sequence: {fields: [note], limit: 3}, keep: 1d}
+checks: {pay: {usual_weekday: {ask: user.days, window: 2d, member: weekday}, latest_notes: {ask: user.notes}}}
+`
+
+func (b *browser) applySchema(cluster *dev.Cluster, yaml string) {
+	_, err := cluster.Admin().ApplySchema(b.t.Context(), admin.SchemaRequest{YAML: yaml, AllowDrop: true})
+	must(b.t, err)
+}
+
+func (b *browser) awaitTrue(script string) {
+	b.t.Helper()
+	eventually(b.t, script, 20*time.Second, func() bool { return b.eval("%s", script) == "true" })
+}
+
+func TestThePageOffersNoDerivedFieldAndKeepsNamesReadable(t *testing.T) {
+	b, cluster := visit(t)
+	b.applySchema(cluster, weekdaySchema)
+	event := object{"id": "e", "time": time.Now().UnixMilli(), "user": "u", "note": strings.Repeat("x", 900)}
+	must(t, post(t.Context(), cluster.Addrs()[0], "/v1/events", object{"events": []object{event}}, new(object)))
+	b.await("#check-fields", "user")
+	if offered := b.text("#check-fields"); strings.Contains(offered, "weekday") {
+		t.Errorf("the page offers the fields %q", offered)
+	}
+	b.fill(`#check-fields [data-id*=user] input`, "u")
+	b.click("#check button")
+	b.await("#check-values", "1 item")
+	b.click("#check-values summary")
+	b.await("#check-values", "xxx")
+	if lines := b.eval(`const r = new Range; r.selectNodeContents($('#check-values td')); new Set([...r.getClientRects()].map(box => box.bottom)).size`); lines != "1" {
+		t.Errorf("beside a long item, a value's name takes %s lines", lines)
+	}
+}
+
+func TestThePagesWindowFollowsALowerKeep(t *testing.T) {
+	b, cluster := visit(t)
+	b.applySchema(cluster, weekdaySchema)
+	b.awaitTrue(`$('#window').value === '30d'`)
+	b.applySchema(cluster, strings.Replace(weekdaySchema, "30d", "2d", 1))
+	b.awaitTrue(`$('#window').value === '2d'`)
+}
+
+func TestAHotKeysAnswerComesIntoView(t *testing.T) {
+	b, _ := visit(t)
+	b.call("Emulation.setDeviceMetricsOverride", params{"width": 390, "height": 500, "deviceScaleFactor": 1, "mobile": false}, nil)
+	b.await("#keys", "_id")
+	b.eval(`void import($('script[type=module]').src.replace('page.js', 'ask.js')).then(box => box.askAbout('card', ['c1']))`)
+	b.await("#answer", "Answered at")
+	b.awaitTrue(`$('#answer .value').getBoundingClientRect().bottom <= innerHeight`)
+}
+
+// A node refuses new entities before its data alone has filled its budget.
+func TestAMemoryBarWarnsOnceItsNodeIsShort(t *testing.T) {
+	b, _ := visit(t)
+	b.eval(`const plain = fetch; window.fetch = async (path, options) => {
+		const reply = await plain(path, options);
+		if (!String(path).includes('status')) return reply;
+		const status = await reply.json();
+		Object.assign(status.nodes[0], {memory_short: true, memory_used: status.nodes[0].memory_budget / 2});
+		return Response.json(status);
+	}; 0`)
+	b.await("#nodes", "memory short")
+	b.awaitTrue(`$('#nodes meter').value > $('#nodes meter').high`)
+}
