@@ -40,4 +40,13 @@ This is not the transfer that [was removed](one-operation.md). No handover waits
 
 ## What it costs
 
-A check that saves after has twice the operations. With one entity it takes four packets in place of two, and a fleet's checks will come near that ratio. It waits for the slower of two replies. A node keeps up to 32 MiB of deposits.
+A check that saves after has twice the operations. With one entity it takes four packets in place of two, and with more, most deposits share a packet. It waits for the slower of two replies. A node keeps up to 32 MiB of deposits.
+
+These are from `lately bench --callers service --history 1 --duration 8s`, with deposits switched off in the client and on, on four cores of a busy machine. No answer was wrong. Capacity was not measured, and a large fleet will share fewer packets.
+
+| | without | with |
+| --- | --- | --- |
+| 3 nodes, 5,000 checks a second, two runs: the servers' µs a check | 375, 365 | 422, 388 |
+| their packets a check | 3.9 | 4.2 |
+| the median check, in ms | 1.44, 1.06 | 2.30, 1.47 |
+| 15 nodes, 1,000 checks a second, one run: the servers' packets a check | 12.3 | 13.9 |
