@@ -271,7 +271,7 @@ func (s *eventSave) finish() {
 	result := s.results[0]
 	if result.Status == api.Unknown && s.rejected != nil {
 		result = *s.rejected
-		s.giveUp(result.Err) // for the log, since a copy that has counted the event will have it saved or marked
+		s.giveUp(s.rejected.Err) // for the log, since a copy that has counted the event will have it saved or marked
 	}
 	// A node that was asked alone and is not the primary has promised nothing, and its caller is told so.
 	if result.Status == api.Unknown && (s.Only == 0 || result.Err.Code != api.CodeNotPrimary) || result.Status == api.Rejected && s.counted {
