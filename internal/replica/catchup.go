@@ -13,13 +13,10 @@ func (c *Copy) paced(f *follower) bool {
 	if f.sent >= c.log.lastEvicted() || f.id == c.lead.successor {
 		return false
 	}
-	membership, without := c.log.membership(), 1
-	for _, other := range c.lead.followers {
-		if other != f && membership.has(other.id) && (c.keepsUp(other) || c.awaitsFirstAck(other)) && other.sent >= c.log.lastEvicted() {
-			without++
-		}
-	}
-	return without >= membership.majority()
+	return c.log.membership().IsMajority(func(id NodeID) bool {
+		other := c.lead.follower(id)
+		return id == c.self || other != f && (c.keepsUp(other) || c.awaitsFirstAck(other)) && other.sent >= c.log.lastEvicted()
+	})
 }
 
 // awaitsFirstAck reports whether a new primary has yet to learn if a follower keeps up. It most likely does, and a node that wins

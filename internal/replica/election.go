@@ -48,14 +48,12 @@ func (t tally) hasAll(voters []NodeID) bool {
 // elects reports whether the tally wins an election. That needs a majority of trusted voters, or else every voter. A suspect may
 // have lost a committed entry, but a unanimous vote includes another copy that still has it.
 func (c *Copy) elects(t tally) bool {
-	membership, trusted := c.log.membership(), 0
-	for _, id := range membership.Voters {
-		if trust, granted := t[id]; granted && trust == Trusted {
-			trusted++
-		}
-	}
+	trustedSuffice := c.log.membership().IsMajority(func(id NodeID) bool {
+		trust, granted := t[id]
+		return granted && trust == Trusted
+	})
 	pair, _ := c.twoBecomingThree()
-	return t.hasAll(pair) && (trusted >= membership.majority() || t.hasAll(c.membershipToHear().Voters))
+	return t.hasAll(pair) && (trustedSuffice || t.hasAll(c.membershipToHear().Voters))
 }
 
 // deferStanding schedules the next poll. Copies poll in the catalog's order of preference, which keeps primaries spread over the
@@ -189,7 +187,7 @@ func (c *Copy) onVoteReply(m *Message) {
 	}
 	votes[m.From] = m.Trust
 	if _, durable := votes[c.self]; durable && c.elects(votes) {
-		c.promote(slices.Clone(membership.Voters), nil)
+		c.promote(membership, nil)
 	}
 }
 
@@ -198,5 +196,5 @@ func (c *Copy) onVoteReply(m *Message) {
 func (c *Copy) Recover(above Epoch, first []byte) {
 	epoch := Epoch(max(above, c.ballot.Epoch).Branch()+1) * branchSpan
 	c.enter(Ballot{Epoch: epoch, Vote: c.self, Trust: c.ballot.Trust})
-	c.promote([]NodeID{c.self}, first)
+	c.promote(Membership{Voters: []NodeID{c.self}}, first)
 }

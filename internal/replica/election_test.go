@@ -59,7 +59,7 @@ func TestNoLogThatEndsBeforeTheMapsPositionIsElected(t *testing.T) {
 func TestALateAcknowledgementMakesNoEmptyLearnerTrusted(t *testing.T) {
 	c, _ := newVoter()
 	c.place.Want = []NodeID{1, 2, 4}
-	c.promote(c.Voters(), nil)
+	c.promote(c.Membership(), nil)
 	for _, ack := range []Message{
 		{Trust: Trusted, End: Position{1, 5}},
 		{Trust: WentBack, Refused: true, Prev: Position{1, 5}},

@@ -24,8 +24,11 @@ func (p Position) Append(dst []byte) []byte {
 // ReadPosition decodes a position.
 func ReadPosition(r *varint.Reader) Position { return Position{Epoch(r.Uvarint()), Index(r.Uvarint())} }
 
-// AppendVoters encodes a list of nodes.
-func AppendVoters(dst []byte, voters []NodeID) []byte {
+// AppendVoters encodes a list of nodes. A swap adds three to the list: a zero, which is no node's ID, and its two voters.
+func AppendVoters(dst []byte, voters []NodeID, swap Swap) []byte {
+	if swap != (Swap{}) {
+		voters = append(slices.Clip(voters), 0, swap.Out, swap.In)
+	}
 	dst = varint.Append(dst, uint64(len(voters)))
 	for _, id := range voters {
 		dst = varint.Append(dst, uint64(id))
@@ -34,15 +37,28 @@ func AppendVoters(dst []byte, voters []NodeID) []byte {
 }
 
 // ReadVoters decodes a list of nodes. An empty one is nil.
-func ReadVoters(r *varint.Reader) (voters []NodeID) {
+func ReadVoters(r *varint.Reader) (voters []NodeID, swap Swap) {
 	for range r.Count() {
 		voters = append(voters, ReadNodeID(r))
 	}
-	return voters
+	if n := len(voters) - 3; n > 0 && voters[n] == 0 {
+		voters, swap = voters[:n:n], Swap{voters[n+1], voters[n+2]}
+		if swap.Out == swap.In || !slices.Contains(voters, swap.Out) || !slices.Contains(voters, swap.In) {
+			r.Fail()
+		}
+	}
+	return voters, swap
 }
 
-func (r Membership) append(dst []byte) []byte    { return AppendVoters(r.Since.Append(dst), r.Voters) }
-func readMembership(r *varint.Reader) Membership { return Membership{ReadPosition(r), ReadVoters(r)} }
+func (r Membership) append(dst []byte) []byte {
+	return AppendVoters(r.Since.Append(dst), r.Voters, r.Swap)
+}
+
+func readMembership(r *varint.Reader) Membership {
+	membership := Membership{Since: ReadPosition(r)}
+	membership.Voters, membership.Swap = ReadVoters(r)
+	return membership
+}
 
 // Append encodes the base.
 func (b Base) Append(dst []byte) []byte {
@@ -69,7 +85,7 @@ func (m *Message) Append(dst []byte) []byte {
 	for i := range m.Entries {
 		e := &m.Entries[i]
 		dst = varint.Append(dst, uint64(e.Epoch), uint64(e.Stamp), uint64(len(e.Data)))
-		dst = AppendVoters(append(dst, e.Data...), e.Voters)
+		dst = AppendVoters(append(dst, e.Data...), e.Voters, e.Swap)
 	}
 	return dst
 }
@@ -94,7 +110,9 @@ func (m *Message) Read(r *varint.Reader, pool []Entry) []Entry {
 	first := len(pool)
 	for i := 0; i < count && r.More(); i++ {
 		position := Position{Epoch(r.AtMost(uint64(m.Epoch))), m.Prev.Index + 1 + Index(i)}
-		pool = append(pool, Entry{Position: position, Stamp: int64(r.Uvarint()), Data: slices.Clip(r.Bytes()), Voters: ReadVoters(r)})
+		e := Entry{Position: position, Stamp: int64(r.Uvarint()), Data: slices.Clip(r.Bytes())}
+		e.Voters, e.Swap = ReadVoters(r)
+		pool = append(pool, e)
 	}
 	m.Entries = pool[first:]
 	if len(m.Entries) != count {

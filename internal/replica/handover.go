@@ -91,7 +91,14 @@ func (c *Copy) candidates() []NodeID {
 func (c *Copy) chooseSuccessor() NodeID {
 	unfit := !c.env.Health(c.self).Fit
 	var fallback NodeID
-	for _, id := range c.candidates() {
+	candidates := c.candidates()
+	// The two voters of a swap don't meet every majority, so reads would wait for the election if one handed over to the other.
+	if swap := c.log.membership().Swap; swap.Out == c.self {
+		if i := slices.Index(candidates, swap.In); i >= 0 {
+			candidates = append(slices.Delete(candidates, i, i+1), swap.In)
+		}
+	}
+	for _, id := range candidates {
 		f, health := c.lead.follower(id), c.env.Health(id)
 		if f == nil || !c.log.membership().has(id) || !c.keepsUp(f) || !c.answers(f) || !health.Fit {
 			continue

@@ -75,15 +75,15 @@ func (l *leadership) follower(id NodeID) *follower {
 }
 
 // promote makes the copy primary. It logs the voters, and committing that entry also commits those of earlier epochs.
-func (c *Copy) promote(voters []NodeID, first []byte) {
+func (c *Copy) promote(membership Membership, first []byte) {
 	now, earlierEnd := c.env.Now(), c.log.last()
-	c.lead = &leadership{electedAt: now, movedAt: now, votersSince: now}
+	c.lead = &leadership{electedAt: now, movedAt: now}
 	c.primary, c.election.polls, c.election.votes = c.self, nil, nil
 	c.becomeTrusted()
 	if first != nil {
 		c.extend(Entry{Data: first}, false)
 	}
-	c.extend(Entry{Voters: voters}, false)
+	c.logVoters(membership)
 	c.lead.servesAt = c.log.last()
 	c.updateFollowers()
 	for _, f := range c.lead.followers {
@@ -210,16 +210,12 @@ func (c *Copy) advanceCommit() {
 
 // majorityValue returns the highest value that a majority of voters has reached.
 func majorityValue[T Index | Instant](c *Copy, own T, of func(*follower) T) T {
-	membership, values := c.log.membership(), make([]T, 0, 8)
-	for _, id := range membership.Voters {
+	return MajorityValue(c.log.membership(), func(id NodeID) T {
 		if id == c.self {
-			values = append(values, own)
-		} else {
-			values = append(values, of(c.lead.follower(id)))
+			return own
 		}
-	}
-	slices.Sort(values)
-	return values[len(values)-membership.majority()]
+		return of(c.lead.follower(id))
+	})
 }
 
 func (c *Copy) tickPrimary() (needsFastTick bool) {
@@ -265,15 +261,14 @@ func (c *Copy) commitTimeout() Instant {
 // awaitsCatchUp reports whether a majority is alive, and some follower is still catching up. Resigning would not help then, since
 // another primary would wait just as long.
 func (c *Copy) awaitsCatchUp() bool {
-	membership, alive, behind := c.log.membership(), 1, false
+	membership, behind := c.log.membership(), false
 	for _, f := range c.lead.followers {
 		if membership.has(f.id) && c.env.Health(f.id).Alive {
-			alive++
 			advancing := f.match < c.log.last() && c.env.Now()-f.advancedAt < stallLimit
 			// Only a recent probe counts: a suspect that has the whole log and is still not trusted is not catching up.
 			recovering := !f.trusted && f.nonce != 0 && c.env.Now()-f.probedAt < stallLimit
 			behind = behind || advancing || recovering
 		}
 	}
-	return behind && alive >= membership.majority()
+	return behind && membership.IsMajority(func(id NodeID) bool { return c.env.Health(id).Alive })
 }

@@ -74,7 +74,7 @@ func (l *Log) put(e *Entry, size int) {
 		l.cached = append(l.cached, cachedData{e.Data, e.Buffer})
 	}
 	if e.Voters != nil {
-		l.memberships = append(l.memberships, Membership{e.Position, e.Voters})
+		l.memberships = append(l.memberships, Membership{e.Position, e.Voters, e.Swap})
 	}
 }
 
@@ -86,7 +86,7 @@ func (l *Log) appendEntries(dst []Entry, after, through Index, limit uint64) []E
 		e := Entry{Position: Position{s.epoch, i}, Stamp: s.stamp, At: s.at}
 		switch r := l.membershipsFrom(i)[0]; {
 		case r.Since.Index == i:
-			e.Voters = r.Voters
+			e.Voters, e.Swap = r.Voters, r.Swap
 		case i > uncached:
 			cached := l.cached[i-uncached-1]
 			e.Data, e.Buffer = cached.data, cached.buffer

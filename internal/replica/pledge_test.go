@@ -32,7 +32,7 @@ func TestAStandInThatHasRestartedMustApplyWhatItHasSent(t *testing.T) {
 func TestAPrimaryThatHasPledgedCommitsOnlyWhatItsStandInHas(t *testing.T) {
 	c, _ := newVoter()
 	c.Step(&Message{Kind: AskPledge, From: 2})
-	c.promote(c.Voters(), nil)
+	c.promote(c.Membership(), nil)
 	c.stored = 6
 	for _, ack := range []struct {
 		from   NodeID

@@ -114,7 +114,10 @@ func (c *Copy) AppliedStamp() int64 { return c.log.slot(c.applied).stamp }
 // Ballot returns the copy's epoch, vote and trust.
 func (c *Copy) Ballot() Ballot { return c.ballot }
 
-// Voters returns the newest membership that the copy knows of.
+// Membership returns the newest membership that the copy knows of.
+func (c *Copy) Membership() Membership { return c.newestMembership() }
+
+// Voters returns the voters of that membership.
 func (c *Copy) Voters() []NodeID { return c.newestMembership().Voters }
 
 // Indexes returns the copy's checkpointed, applied and committed indexes, and the end of its log.

@@ -8,7 +8,7 @@ type Ticket uint64
 // quorumReads lets a secondary answer with every acknowledged write while the primary is slow or silent. Each such write is on at
 // least one of the two secondaries. So they send each other the tails of their logs, which is called a tail exchange. If the
 // longer log ends in an entry of their common epoch, that entry is committed once both have fsynced it, just as if the primary
-// had counted them. Among the four voters of a move, the exchange needs two replies with the same end.
+// had counted them. Among the four voters of a move, the exchange may need two replies with the same end.
 type quorumReads struct {
 	// nonce keeps a reply that was meant for an earlier process from being accepted.
 	nonce uint64
@@ -190,13 +190,8 @@ func (c *Copy) votersInForce() []NodeID {
 // isMajorityWith reports whether this copy and some others are a majority of every membership that may be in force.
 func (c *Copy) isMajorityWith(others ...NodeID) bool {
 	for _, r := range c.log.membershipsFrom(c.commit) {
-		count := 1
-		for _, id := range others {
-			if id != c.self && r.has(id) {
-				count++
-			}
-		}
-		if !r.has(c.self) || count < r.majority() {
+		isMajority := r.IsMajority(func(id NodeID) bool { return id == c.self || slices.Contains(others, id) })
+		if !r.has(c.self) || !isMajority {
 			return false
 		}
 	}

@@ -27,7 +27,7 @@ type incomingHandover struct {
 // meetsEveryMajority reports whether every majority includes this copy or the other.
 func (c *Copy) meetsEveryMajority(other NodeID) bool {
 	membership := c.log.membership()
-	return membership.has(c.self) && membership.has(other) && len(membership.Voters)-2 < membership.majority()
+	return membership.has(c.self) && membership.has(other) && membership.meetsEveryMajority(func(id NodeID) bool { return id == c.self || id == other })
 }
 
 // beginOverlap lets a primary that has just handed over go on answering reads for overlapTime.

@@ -91,8 +91,8 @@ func (c *Copy) newestMembership() Membership {
 
 // votersByTrust classifies the voters by their replies to a suspect's probes.
 type votersByTrust struct {
-	silent, wentBack       []NodeID
-	all, unproven, trusted int
+	silent, wentBack []NodeID
+	all, unproven    int
 }
 
 // sortVoters counts the suspect itself as having replied.
@@ -109,8 +109,6 @@ func (c *Copy) sortVoters(membership Membership) votersByTrust {
 			trust = reply.Trust
 		}
 		switch trust {
-		case Trusted:
-			v.trusted++
 		case Unproven:
 			v.unproven++
 		case WentBack:
@@ -134,15 +132,16 @@ func (v votersByTrust) oneSnapshotFromHalf() bool {
 func (c *Copy) tryHear() {
 	r, membership := c.recovery, c.newestMembership()
 	voters := c.sortVoters(membership)
+	repliedTrusted := func(id NodeID) bool { return r.replies[id] != nil && r.replies[id].Trust == Trusted }
 	// An uncommitted membership may be replaced by the previous one, so the replies must intersect every majority of both.
-	enough := membership.majority()
+	enough := membership.IsMajority(repliedTrusted)
 	for _, m := range r.replies {
 		if m.Leads && m.Epoch == c.ballot.Epoch && m.Membership.Since == membership.Since && m.Commit >= membership.Since.Index {
-			enough = len(membership.Voters) - membership.majority() + 1
+			enough = membership.meetsEveryMajority(repliedTrusted)
 		}
 	}
 	heardAll := len(voters.silent) == 0 && !voters.halfWentBack() && !voters.oneSnapshotFromHalf()
-	r.heard = voters.trusted >= enough || heardAll
+	r.heard = enough || heardAll
 	if r.heard && c.ballot.Vote == 0 && c.ballot.Epoch <= r.epoch {
 		c.ballot.Vote = c.self
 		c.env.SaveBallot(c.ballot)

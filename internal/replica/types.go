@@ -82,6 +82,7 @@ type Entry struct {
 	Stamp  int64
 	Data   []byte
 	Voters []NodeID
+	Swap   Swap
 	// Buffer holds Data, if that is to be recycled. The log retains it for itself, and for each entry that it gives out.
 	Buffer *refcount.Buffer
 	// Evicted says that Data must be read back from the local log, at At.
@@ -102,10 +103,10 @@ func ReleaseEntries(entries []Entry) {
 type Membership struct {
 	Since  Position
 	Voters []NodeID
+	Swap   Swap
 }
 
 func (r Membership) has(id NodeID) bool { return slices.Contains(r.Voters, id) }
-func (r Membership) majority() int      { return len(r.Voters)/2 + 1 }
 
 // Base describes a checkpoint: the position, stamp and membership of the last entry that it includes.
 type Base struct {
@@ -168,6 +169,8 @@ type Env interface {
 	Grace() time.Duration
 	// DisksFull reports whether every majority of the group includes a node whose disk is full.
 	DisksFull() bool
+	// MaySwap reports whether every node of the cluster can read a membership that has a Swap.
+	MaySwap() bool
 
 	// Send must copy the message's list of entries if it keeps it.
 	Send(Message)

@@ -68,20 +68,16 @@ func (h *Host) alive(p *peer) bool {
 }
 
 // majorityHeardAt returns the last moment since which this node has heard from a majority of some voters, counting itself.
-func (h *Host) majorityHeardAt(voters []shardmap.NodeID) replica.Instant {
-	heard := make([]replica.Instant, 0, 8)
-	for _, id := range voters {
+func (h *Host) majorityHeardAt(membership replica.Membership) replica.Instant {
+	return replica.MajorityValue(membership, func(id shardmap.NodeID) replica.Instant {
 		if id == h.self {
-			heard = append(heard, flow.Never)
-		} else if i, known := h.findPeer(id); known {
-			heard = append(heard, h.peers[i].heardAt)
+			return flow.Never
 		}
-	}
-	slices.Sort(heard)
-	if i := len(heard) - len(voters)/2 - 1; i >= 0 {
-		return heard[i]
-	}
-	return 0
+		if i, known := h.findPeer(id); known {
+			return h.peers[i].heardAt
+		}
+		return 0
+	})
 }
 
 func (h *Host) health(id shardmap.NodeID) replica.Health {

@@ -115,7 +115,7 @@ func (h *Host) publish(g *group) {
 	v.MayMissUntil = h.mayMissUntil(g, &v)
 	v.Writes = h.refusal(g, &v)
 	if v.Leads && g.id != shardmap.Catalog {
-		h.readPath.pending[g.id].majorityHeardAt.Store(int64(h.majorityHeardAt(g.copy.Voters())))
+		h.readPath.pending[g.id].majorityHeardAt.Store(int64(h.majorityHeardAt(g.copy.Membership())))
 	}
 	if g.view != nil && v == *g.view {
 		return

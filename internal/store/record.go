@@ -44,7 +44,7 @@ func (s *Store) SaveEntry(group shardmap.ShardID, e *replica.Entry, commit repli
 
 func (s *Store) saveEntry(kind recordKind, group shardmap.ShardID, e *replica.Entry, commit replica.Index) replica.Address {
 	header := s.begin(kind, uint64(group), uint64(e.Epoch), uint64(e.Index), uint64(e.Index-commit), uint64(e.Stamp))
-	return s.save(replica.AppendVoters(header, e.Voters), e.Data)
+	return s.save(replica.AppendVoters(header, e.Voters, e.Swap), e.Data)
 }
 
 // SaveAgain copies a group's last entries to the log's end, and returns their new
@@ -68,7 +68,9 @@ func (s *Store) SaveAgain(group shardmap.ShardID, entries []replica.Entry) ([]re
 func readEntry(r *varint.Reader) (e replica.Entry, commit replica.Index) {
 	e.Position = replica.ReadPosition(r)
 	commit = e.Index - replica.Index(r.AtMost(uint64(e.Index)))
-	e.Stamp, e.Voters, e.Data = int64(r.Uvarint()), replica.ReadVoters(r), slices.Clip(r.Take(uint64(len(r.Rest()))))
+	e.Stamp = int64(r.Uvarint())
+	e.Voters, e.Swap = replica.ReadVoters(r)
+	e.Data = slices.Clip(r.Take(uint64(len(r.Rest()))))
 	if e.Index == 0 {
 		r.Fail()
 	}

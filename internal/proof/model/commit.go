@@ -7,13 +7,13 @@ func (r *run) write(p, _ node) bool {
 		return false
 	}
 	r.say("%s logs a write", p)
-	r.extend(p, c.log.end().voters())
+	r.extend(p, c.log.end().inEpoch(c.epoch))
 	return true
 }
 
-func (r *run) extend(p node, voters set) {
+func (r *run) extend(p node, e entry) {
 	c := &r.copies[p]
-	c.log.add(newEntry(c.epoch, voters))
+	c.log.add(e)
 	// Without a crash to come, it makes no difference when the fsync ends.
 	if !r.mayCrash() {
 		r.sync(p)
@@ -106,7 +106,7 @@ func (r *run) advanceCommit(p node) {
 		}
 		own := c.log.entries[i].epoch() == c.epoch || r.without(CommitOwnEpoch)
 		keepsPledge := c.given.with&^holders == 0 || r.without(PledgeHoldsCommits)
-		if own && keepsPledge && holders.hasMajorityOf(c.log.end().voters()) {
+		if own && keepsPledge && c.log.end().isMajority(holders) {
 			r.say("%s commits up to %d", p, i)
 			r.commit(p, i)
 			r.shown = max(r.shown, i)

@@ -64,8 +64,7 @@ func (r *run) countVote(n, voter node, t trust) {
 	if t == trusted || r.without(SuspectsNeedAll) {
 		c.trustedVotes |= only(voter)
 	}
-	voters := c.log.end().voters()
-	if all := r.everyVoter(n); !c.trustedVotes.hasMajorityOf(voters) && c.votes&all != all {
+	if all := r.everyVoter(n); !c.log.end().isMajority(c.trustedVotes) && c.votes&all != all {
 		return
 	}
 	if pair, _ := c.twoBecomingThree(); c.votes&pair != pair && !r.without(TwoVotersElectsTogether) {
@@ -78,7 +77,7 @@ func (r *run) countVote(n, voter node, t trust) {
 	r.won |= 1 << c.epoch
 	c.term = term{role: primary, support: c.successorOf, successorOf: c.successorOf, inherited: c.inherited, overlap: c.overlap}
 	c.becomeTrusted()
-	r.extend(n, voters)
+	r.extend(n, c.log.end().inEpoch(c.epoch))
 }
 
 // everyVoter is whose votes an election needs if it counts a suspect.

@@ -91,6 +91,8 @@ const (
 
 	// OneChangeAtATime: voters change only once the last change is committed, in this epoch.
 	OneChangeAtATime
+	// SwapEndsFirst: while two voters share a vote, no other voter is added or removed.
+	SwapEndsFirst
 	// TwoVotersCommitsItsThird: when two voters become three, nothing commits until both of the two have fsynced that.
 	TwoVotersCommitsItsThird
 	// TwoVotersElectsTogether: until then, an election needs both of them too.

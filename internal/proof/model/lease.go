@@ -6,7 +6,7 @@ package model
 
 func (r *run) leased(p node) bool {
 	c := &r.copies[p]
-	return c.role == primary && (c.support | only(p)).hasMajorityOf(c.log.end().voters())
+	return c.role == primary && c.log.end().isMajority(c.support|only(p))
 }
 
 // hasPromised reports whether a copy may not back a new epoch.
@@ -133,8 +133,8 @@ func (r *run) handOver(p, to node) bool {
 
 // meetEveryMajority reports whether no majority of the first copy's voters does without both copies.
 func (r *run) meetEveryMajority(n, other node) bool {
-	voters := r.copies[n].log.end().voters()
-	return voters.has(other) && (!(voters &^ only(n) &^ only(other)).hasMajorityOf(voters) || r.without(HandoverMeetsMajorities))
+	end := r.copies[n].log.end()
+	return end.voters().has(other) && (!end.isMajority(end.voters()&^only(n)&^only(other)) || r.without(HandoverMeetsMajorities))
 }
 
 // renewPromise has a primary that has handed over support its successor's epoch, which it has yet to enter.

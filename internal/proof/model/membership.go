@@ -2,21 +2,59 @@ package model
 
 import "cmp"
 
+func (r *run) mayChangeVoters(p node) bool {
+	c := &r.copies[p]
+	settled := c.log.entries[c.commit] == c.log.end().entry || r.without(OneChangeAtATime)
+	return c.role == primary && settled && int(c.log.length) < r.Entries && int(r.used.changes) < r.Changes
+}
+
+// beginSwap has a primary add a voter that shares the vote of any present one.
+func (r *run) beginSwap(p, in node) bool {
+	c := &r.copies[p]
+	voters := c.log.end().voters()
+	if !r.mayChangeVoters(p) || voters.size() != 3 || voters.has(in) || r.copies[in].dismissed {
+		return false
+	}
+	out := node(r.choose(r.Nodes))
+	if !voters.has(out) {
+		return false
+	}
+	r.say("%s logs a swap of %s", p, node(only(in)|only(out)))
+	r.used.changes++
+	r.extend(p, newEntry(c.epoch, voters|only(in), only(in)|only(out)))
+	return true
+}
+
+// keepBoth has a primary end a swap by giving each of its two voters a vote.
+func (r *run) keepBoth(p, _ node) bool {
+	c := &r.copies[p]
+	end := c.log.end()
+	if end.swap == 0 || !r.mayChangeVoters(p) {
+		return false
+	}
+	r.say("%s logs the voters %s", p, node(end.voters()))
+	r.used.changes++
+	r.extend(p, newEntry(c.epoch, end.voters(), 0))
+	return true
+}
+
 // changeVoters has a primary add or remove one other voter.
 func (r *run) changeVoters(p, other node) bool {
 	c := &r.copies[p]
-	if c.role != primary || p == other || int(c.log.length) == r.Entries || int(r.used.changes) == r.Changes {
+	if p == other || !r.mayChangeVoters(p) {
 		return false
 	}
-	settled := c.log.entries[c.commit] == c.log.end().entry
+	if swap := c.log.end().swap; swap != 0 && !swap.has(other) && !r.without(SwapEndsFirst) {
+		return false
+	}
 	voters := c.log.end().voters() ^ only(other)
 	// The product adds only a learner that is taking its entries.
-	if !settled && !r.without(OneChangeAtATime) || voters.size() < cmp.Or(r.Fewest, r.Voters) || r.copies[other].dismissed {
+	if voters.size() < cmp.Or(r.Fewest, r.Voters) || r.copies[other].dismissed {
 		return false
 	}
 	r.say("%s logs the voters %s", p, node(voters))
 	r.used.changes++
-	r.extend(p, voters)
+	r.extend(p, newEntry(c.epoch, voters, 0))
 	return true
 }
 
@@ -84,7 +122,7 @@ func endToHear(l log, commit uint8) position {
 	end := l.end()
 	for i := commit + 1; i <= l.length; i++ {
 		if before := l.entries[i-1].voters(); before.size() == 3 && l.entries[i].voters().size() == 2 {
-			return position{end.index, newEntry(end.epoch(), before)}
+			return position{end.index, newEntry(end.epoch(), before, 0)}
 		}
 	}
 	return end

@@ -61,7 +61,7 @@ func (r *run) onLevelReply(m message) {
 // isMajority reports whether some copies are a majority of every membership that may be in force.
 func (c *replica) isMajority(copies set) bool {
 	for i := max(c.commit, 1); i <= c.log.length; i++ {
-		if !copies.hasMajorityOf(c.log.entries[i].voters()) {
+		if !c.log.entries[i].isMajority(copies) {
 			return false
 		}
 	}

@@ -61,6 +61,8 @@ var actions = []struct {
 	{false, (*run).startAgain},
 	{false, (*run).restoreStoppedDisk},
 	{true, (*run).changeVoters},
+	{true, (*run).beginSwap},
+	{false, (*run).keepBoth},
 	{true, (*run).dismiss},
 	{false, (*run).deleteCopy},
 	{true, (*run).askQuorum},

@@ -29,17 +29,35 @@ type set uint8
 func only(n node) set         { return 1 << n }
 func (s set) has(n node) bool { return s&only(n) != 0 }
 func (s set) size() int       { return bits.OnesCount8(uint8(s)) }
-func (s set) majority() int   { return s.size()/2 + 1 }
-
-// hasMajorityOf reports whether s holds a majority of the voters.
-func (s set) hasMajorityOf(voters set) bool { return (s & voters).size() >= voters.majority() }
 
 // entry is a log entry: its epoch, and the voters in force from it on.
-type entry uint8
+type entry struct {
+	epochAndVoters uint8
+	// swap is the two voters that share one vote, while one replaces the other.
+	swap set
+}
 
-func newEntry(epoch uint8, voters set) entry { return entry(epoch<<maxNodes) | entry(voters) }
-func (e entry) epoch() uint8                 { return uint8(e) >> maxNodes }
-func (e entry) voters() set                  { return set(e) & (1<<maxNodes - 1) }
+func newEntry(epoch uint8, voters, swap set) entry {
+	return entry{epoch<<maxNodes | uint8(voters), swap}
+}
+func (e entry) epoch() uint8 { return e.epochAndVoters >> maxNodes }
+func (e entry) voters() set  { return set(e.epochAndVoters) & (1<<maxNodes - 1) }
+
+// inEpoch returns an entry of another epoch that leaves the voters as they are.
+func (e entry) inEpoch(epoch uint8) entry { return newEntry(epoch, e.voters(), e.swap) }
+
+// isMajority reports whether some copies hold most of the votes.
+func (e entry) isMajority(copies set) bool {
+	single := e.voters() &^ e.swap
+	held, all := (copies & single).size(), single.size()
+	if e.swap != 0 {
+		all++
+		if copies&e.swap == e.swap {
+			held++
+		}
+	}
+	return 2*held > all
+}
 
 // log holds entries 1 to length. The rest of the array is zero, so that equal
 // logs compare equal; entries[0] stands for the start.
@@ -193,7 +211,7 @@ type state struct {
 // committed. Nodes that aren't voters are learners that have caught up.
 func initial(b Bounds) state {
 	s := state{shown: 1, won: 1 << 1}
-	s.committed.add(newEntry(1, only(node(b.Voters))-1))
+	s.committed.add(newEntry(1, only(node(b.Voters))-1, 0))
 	for n := range b.Nodes {
 		first := ballot{1, only(0)}
 		s.copies[n] = replica{ballot: first, onDisk: first, log: s.committed, synced: 1, commit: 1}

@@ -183,7 +183,7 @@ func (r *run) hear(m message) {
 			c.newest = end
 		}
 	}
-	if r.hasHeard(m.to, c.newest.voters()) {
+	if r.hasHeard(m.to, c.newest.entry) {
 		// Each reply has raised its epoch already. It may have voted in that one.
 		c.recovery = recovery{heard: true, target: c.target}
 		if c.vote == 0 {
@@ -194,14 +194,14 @@ func (r *run) hear(m message) {
 
 // hasHeard reports whether a suspect has heard from enough of the voters to know
 // of every epoch that it may have voted in.
-func (r *run) hasHeard(n node, voters set) bool {
-	c := &r.copies[n]
+func (r *run) hasHeard(n node, newest entry) bool {
+	c, voters := &r.copies[n], newest.voters()
 	if voters == 0 || r.without(HearBeforeTrust) {
 		return voters != 0
 	}
-	needed := voters.majority()
-	if c.settled == newEntry(c.epoch, voters) || r.without(HearMajority) {
-		needed = voters.size() - voters.majority() + 1
+	enough := newest.isMajority(c.repliedTrusted)
+	if c.settled == newest.inEpoch(c.epoch) || r.without(HearMajority) {
+		enough = !newest.isMajority(voters &^ c.repliedTrusted)
 	}
 	lost := c.repliedWentBack
 	if c.trust == wentBack {
@@ -212,7 +212,7 @@ func (r *run) hasHeard(n node, voters set) bool {
 	if someUnproven := voters&^lost&^c.repliedTrusted != 0; lostVoters > 0 && someUnproven && !r.without(LossBesideUnprovenWaits) {
 		lostVoters++
 	}
-	return (c.repliedTrusted&voters).size() >= needed || all && (2*lostVoters < voters.size() || r.without(TwoLossesWait))
+	return enough || all && (2*lostVoters < voters.size() || r.without(TwoLossesWait))
 }
 
 func (r *run) tryTrust(n node) {
