@@ -182,7 +182,7 @@ groups:
         for: 15m
         labels: {severity: warn}
         annotations:
-          summary: "{{ $labels.instance }} answers much later than its peers, which lead its shards for it."
+          summary: "{{ $labels.instance }} does its work much worse than its peers, which lead its shards for it."
       - alert: LatelyCheckpointsStopped
         expr: delta(lately_log_tail_bytes[30m]) > 2^30 and increase(lately_checkpoints_total[30m]) == 0
         labels: {severity: warn}

@@ -27,6 +27,7 @@ func (m *member) serveRelay(w http.ResponseWriter, r *http.Request, to shardmap.
 	far, err := socket.Dial(connecting, "tcp", m.addresses.of(target))
 	cancel()
 	if err != nil {
+		m.node.DoubtPort(to)
 		return api.Errorf(api.CodeUnavailable, "%s can't reach %s either: %v", m.self.Name, target.Name, err)
 	}
 	defer far.Close()

@@ -195,6 +195,7 @@ func (n *Node) openStore() (state store.State, err error) {
 	n.store, state, err = store.Open(store.Config{
 		FS: disk.OS, Dir: c.Dir, Mark: n.mark, Pool: n.pool, Self: c.Self, Map: c.Map,
 		Bootstrap: c.Fresh, WallMs: time.Now().UnixMilli(), Each: inParallel, OnApplied: c.OnApplied, OnDamage: n.logDamage,
+		ReadHangsAfter: readHangsAfter,
 	})
 	if err != nil {
 		return state, errors.Join(err, n.mark.Close())

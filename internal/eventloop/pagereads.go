@@ -3,6 +3,7 @@ package eventloop
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
@@ -11,6 +12,9 @@ import (
 )
 
 // This file reads data files for checks and for entries, so that no loop waits for the disk.
+
+// readHangsAfter is over ten thousand times what a read of an SSD takes.
+const readHangsAfter = 3 * time.Second
 
 func (n *Node) readPages(reads []*disk.Read) {
 	n.metrics.pageReads.Add(float64(len(reads)))

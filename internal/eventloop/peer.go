@@ -115,3 +115,15 @@ func (p *peerConn) leavesLoop() bool {
 	}
 	return p.release()
 }
+
+// DoubtPort reports that a dial to another node has failed. If that node is a peer that takes no new connections, it hands its shards over.
+func (n *Node) DoubtPort(id shardmap.NodeID) { n.step(func(h *replicaset.Host) { h.DoubtPort(id) }) }
+
+// testDial opens a connection as for a transfer, which replaces no link, and asks for nothing.
+func (n *Node) testDial(id shardmap.NodeID) {
+	conn, err := n.dial(id, n.shards.Load().Lineage(), wire.Pages)
+	if err == nil {
+		_ = conn.Close() // nothing was sent
+	}
+	n.step(func(h *replicaset.Host) { h.Dialed(id, err == nil) })
+}

@@ -33,6 +33,7 @@ func (n *Node) Status() admin.Report {
 		MemoryUsed: n.pool.Used(), MemoryBudget: n.config.MemoryBudget, LogTail: int64(from.LogTail),
 		MemoryShort: from.Room.Memory > pressure.None, MemoryFull: from.Room.Memory == pressure.Full, DiskFull: from.Room.DiskFull,
 		DiskStalled: from.DiskStalled, ClockInDoubt: !from.ClockAgrees, Slow: from.Slow, Leaving: from.Leaving, Streams: n.streams(),
+		SlowBecause:        string(from.SlowBecause),
 		RevisedSinceBackup: n.revisedSinceBackup(),
 	}}
 	r.Copies = slices.Grow(r.Copies, len(from.Copies))

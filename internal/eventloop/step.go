@@ -149,6 +149,9 @@ func (n *Node) carryOut(at time.Duration, out *replicaset.Output) {
 	for _, f := range out.Fetches {
 		n.goroutines.Go(func() { n.fetch(f) })
 	}
+	for _, id := range out.TestDials {
+		n.goroutines.Go(func() { n.testDial(id) })
+	}
 	if n.cleanup.add(out) {
 		n.maintenanceDue.raise()
 	}

@@ -48,11 +48,15 @@ func (c *Copy) HandOver() bool {
 	if now < l.nextHandoverFrom || l.awaitsRoom {
 		return false
 	}
+	l.lagged = c.lags()
 	l.successor = c.chooseSuccessor()
 	if l.successor == 0 {
 		return false
 	}
 	l.handoverUntil, l.lastCall = now+handoverWait, true
+	if l.lagged {
+		l.handoverUntil = now + laggingHandoverWait
+	}
 	return true
 }
 
@@ -89,7 +93,7 @@ func (c *Copy) candidates() []NodeID {
 }
 
 func (c *Copy) chooseSuccessor() NodeID {
-	unfit := !c.env.Health(c.self).Fit
+	mustGo := !c.env.Health(c.self).Fit || c.lead.lagged
 	var fallback NodeID
 	candidates := c.candidates()
 	// The two voters of a swap don't meet every majority, so reads would wait for the election if one handed over to the other.
@@ -100,13 +104,16 @@ func (c *Copy) chooseSuccessor() NodeID {
 	}
 	for _, id := range candidates {
 		f, health := c.lead.follower(id), c.env.Health(id)
-		if f == nil || !c.log.membership().has(id) || !c.keepsUp(f) || !c.answers(f) || !health.Fit {
+		if f == nil || !c.log.membership().has(id) || !health.Fit {
 			continue
 		}
-		if health.CaughtUp && !c.paced(f) && (unfit || !c.failedHandover(id)) {
+		if ready := c.keepsUp(f) && c.answers(f) || c.lead.lagged && f.pace != loading && c.supportsAtAll(f); !ready {
+			continue
+		}
+		if health.CaughtUp && !c.paced(f) && (mustGo || !c.failedHandover(id)) {
 			return id
 		}
-		if unfit && fallback == 0 {
+		if mustGo && fallback == 0 {
 			fallback = id
 		}
 	}
@@ -158,7 +165,11 @@ func (c *Copy) resign(successor NodeID) {
 	if successor != 0 {
 		c.beginOverlap(l, l.follower(successor))
 	}
-	c.deferStanding(LeaseTime)
+	wait := LeaseTime
+	if c.env.Health(c.self).Slow { // its Release may be late, and the others must have the first try all the same
+		wait += electionWait
+	}
+	c.deferStanding(wait)
 }
 
 func (c *Copy) onRelease(m *Message) {

@@ -24,6 +24,8 @@ type leadership struct {
 	// successor is set while the primary drains its log to hand over.
 	successor                       NodeID
 	handoverUntil, nextHandoverFrom Instant
+	// lagged says that the primary lagged when it chose the successor. It then resigns if the log doesn't drain in time.
+	lagged bool
 	// lastCall is set from when the successor is chosen until the next Flush. The node then proposes the writes that it has admitted.
 	lastCall bool
 
@@ -235,6 +237,10 @@ func (c *Copy) tickPrimary() (needsFastTick bool) {
 		return true
 	}
 	if l.successor != 0 && now > l.handoverUntil {
+		if l.lagged && c.OthersSuffice(func(NodeID) bool { return true }) {
+			c.resign(0)
+			return true
+		}
 		l.successor, l.nextHandoverFrom = 0, now+stallLimit
 	}
 	c.updateFollowers()

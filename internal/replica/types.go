@@ -146,7 +146,7 @@ type Health struct {
 	// Fit is false for a node that should be the primary of no group: it is stopping, its disk is stalled, or its clock
 	// disagrees.
 	Fit bool
-	// Slow is true for a node that answers much later than its peers. It should be a primary only where no other node can.
+	// Slow is true for a node that does its work much worse than its peers. It should be a primary only where no other node can.
 	Slow bool
 	// CaughtUp is false while the node replays or fetches a backlog.
 	CaughtUp bool

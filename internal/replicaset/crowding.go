@@ -1,5 +1,7 @@
 package replicaset
 
+import "github.com/latelydb/lately/internal/replica"
+
 // A node that shares its core with a busy program still answers most pings promptly, and a node whose reads queue may merely be the
 // first of a full cluster. So a node counts as slow for lack of CPU only by the kernel's accounts: other programs take a good part
 // of its CPUs, they have no idle time left, and most of its peers have their CPUs to themselves.
@@ -32,7 +34,7 @@ func (h *Host) NoteCPUUse(use CPUUse, delaysReads bool) {
 	if c.ownsCPUs || use.Idle >= fullBelow || !delaysReads && !h.slow() || !h.peersOwnCPUs() {
 		c.samples = 0
 	} else if c.samples++; c.samples >= crowdedSamples {
-		h.extendSlowPeriod()
+		h.extendSlowPeriod(replica.AnswersLate)
 		h.tickAt = h.now.Mono
 	}
 }

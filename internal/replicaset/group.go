@@ -59,6 +59,7 @@ type group struct {
 	fetching                 bool
 	fetchAt, unpinAt, shedAt replica.Instant
 	damage                   damage
+	work                     copyWork
 }
 
 type proposal struct {
@@ -220,6 +221,7 @@ func (h *Host) startTask(g *group) {
 	}
 	g.proposals = slices.Delete(g.proposals, 0, matched)
 	g.applying, g.applyAt, t.Awaited = true, h.now.Mono+applyPause, g.copy.Awaited() || h.fallsBehind(g, t)
+	g.work.taskAt = h.now.Mono
 	h.out.Tasks = append(h.out.Tasks, t)
 }
 

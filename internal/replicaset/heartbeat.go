@@ -38,6 +38,11 @@ type Heartbeat struct {
 	OwnsCPUs bool
 	// Behind says that the sender's live writes wait for what it has yet to apply.
 	Behind bool
+	// CommitsLate says that one of the sender's commits or fsyncs has lately taken over replica.LateCommit.
+	CommitsLate bool
+	// CannotDialYou says that the sender's new connections to the receiver fail. PortInDoubt says that some peer has said so to the
+	// sender, and asks the receiver to try too.
+	CannotDialYou, PortInDoubt bool
 }
 
 // Support is a lease grant: a trusted copy's promise to vote in no later epoch for replica.LeaseTime.
@@ -62,7 +67,7 @@ func (h *Host) beat() {
 		}
 		if slices.Contains(h.shards.Group(g.id).Have, h.self) {
 			wait, _ := g.copy.Waiting()
-			h.caughtUp = h.caughtUp && wait != replica.WaitForCatchUp && wait != replica.WaitForPages
+			h.caughtUp = h.caughtUp && wait != replica.WaitForCatchUp && wait != replica.WaitForPages && !g.isStuck()
 		}
 	}
 	h.seekClockWitnesses()
@@ -85,6 +90,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 		MapVersion: h.shards.Version, Yours: h.incarnations[p.id], Room: h.room,
 		Needed: p.neededAt != 0 && h.now.Mono-p.neededAt < peerLinger, Urgent: p.urgent, Fit: h.fit(), CaughtUp: h.caughtUp,
 		Slow: h.slow(), FindsYouSlow: h.findsSlow(p), OwnsCPUs: h.crowding.ownsCPUs, Behind: h.now.Mono < h.behindUntil,
+		CommitsLate: h.now.Mono < h.work.lateUntil, CannotDialYou: p.port.failures >= failedDials, PortInDoubt: h.work.portInDoubt,
 	}
 	for _, g := range h.groups {
 		if claim, ok := g.copy.Claim(p.id); ok {

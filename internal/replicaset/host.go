@@ -65,6 +65,8 @@ type Output struct {
 	Abandoned []any
 	// Fetches ask for a peer's Store.Send into Store.Receive, and then Fetched.
 	Fetches []Fetch
+	// TestDials ask for a new connection to each of these peers, which is closed at once, and then Dialed.
+	TestDials []shardmap.NodeID
 	// Changed are the groups whose views have changed.
 	Changed []shardmap.ShardID
 	// Retired machines are to be closed, and Obsolete checkpoints removed.
@@ -112,6 +114,7 @@ type Host struct {
 	clock        clockGuard
 	slowPeriod   slowPeriod
 	crowding     crowding
+	work         nodeWork
 	// behindUntil is shortly after the last call of NoteBehind, and peerBehindUntil after the last heartbeat that told of one.
 	behindUntil, peerBehindUntil replica.Instant
 	room                         Room
@@ -191,6 +194,7 @@ func (h *Host) Tick() {
 	h.starvation.Woke(h.now.Mono - h.tickAt)
 	h.judgeClock()
 	h.judgeSpeed()
+	h.judgeWork()
 	needsFastTick := h.pingLatePeers(h.now.Mono - h.tickAt)
 	for _, g := range h.groups {
 		needsFastTick = g.copy.Tick() || needsFastTick
@@ -241,7 +245,7 @@ func (h *Host) Flush() *Output {
 	o := &h.out
 	*o = Output{
 		Frames: emptied(o.Frames), Tasks: emptied(o.Tasks), Abandoned: emptied(o.Abandoned), Fetches: o.Fetches[:0],
-		Changed: o.Changed[:0], Retired: emptied(o.Retired), Obsolete: o.Obsolete[:0],
+		Changed: o.Changed[:0], Retired: emptied(o.Retired), Obsolete: o.Obsolete[:0], TestDials: o.TestDials[:0],
 	}
 	return &h.flushed
 }

@@ -48,6 +48,7 @@ type peer struct {
 	pingDue   bool
 	pongDue   replica.Instant
 	suspicion suspicion
+	port      portTest
 	outbox    *Frame
 }
 

@@ -119,9 +119,20 @@ func (h *Host) standsOut(p *peer, roundTrip time.Duration) bool {
 type slowPeriod struct {
 	until     replica.Instant
 	probation time.Duration
+	cause     replica.Slowness
 }
 
-func (h *Host) slow() bool { return h.now.Mono < h.slowPeriod.until }
+func (h *Host) slow() bool { return h.slowness() != "" }
+
+func (h *Host) slowness() replica.Slowness {
+	switch {
+	case h.hasOldMap():
+		return replica.HasOldMap
+	case h.now.Mono < h.slowPeriod.until:
+		return h.slowPeriod.cause
+	}
+	return ""
+}
 
 // mostPeersSay reports whether something holds for the last heartbeats of most live peers, and of at least two.
 func (h *Host) mostPeersSay(holds func(*Heartbeat) bool) bool {
@@ -140,22 +151,22 @@ func (h *Host) mostPeersSay(holds func(*Heartbeat) bool) bool {
 
 func (h *Host) judgeSpeed() {
 	if h.mostPeersSay(func(b *Heartbeat) bool { return b.FindsYouSlow }) {
-		h.extendSlowPeriod()
+		h.extendSlowPeriod(replica.AnswersLate)
 	}
 }
 
 // extendSlowPeriod also starts one. The peers then hear of it at once, or they would hand the first shards straight back.
-func (h *Host) extendSlowPeriod() {
+func (h *Host) extendSlowPeriod(cause replica.Slowness) {
 	if !h.slow() {
 		h.beatAt = h.now.Mono
 	}
 	s := &h.slowPeriod
 	switch {
-	case h.slow():
+	case h.now.Mono < s.until:
 	case s.until != 0 && h.now.Mono-s.until < maxProbation:
 		s.probation = min(2*s.probation, maxProbation)
 	default:
 		s.probation = minProbation
 	}
-	s.until = h.now.Mono + s.probation
+	s.until, s.cause = h.now.Mono+s.probation, cause
 }

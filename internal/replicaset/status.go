@@ -24,6 +24,7 @@ type Status struct {
 	LogTail                  uint64
 	ClockAgrees, DiskStalled bool
 	Leaving, Slow            bool
+	SlowBecause              replica.Slowness
 	Room                     Room
 }
 
@@ -69,7 +70,7 @@ func (h *Host) Counters() Counters { return h.counters }
 func (h *Host) Status() Status {
 	s := Status{
 		Counters: h.counters, LogTail: uint64(h.store.End() - h.checkpointer.floor), Room: h.room, Leaving: h.leaving, Slow: h.slow(),
-		ClockAgrees: h.readPath.clockAgrees(h.now), DiskStalled: h.diskStalled(), Copies: make([]CopyStatus, 0, len(h.groups)),
+		SlowBecause: h.slowness(), ClockAgrees: h.readPath.clockAgrees(h.now), DiskStalled: h.diskStalled(), Copies: make([]CopyStatus, 0, len(h.groups)),
 	}
 	for _, g := range h.groups {
 		if g.view != nil {

@@ -112,7 +112,7 @@ func (a *Applier) finish(t *Task, jobs []engine.Job) []engine.Job {
 		if t.Err = m.files.noteDamage(m.Shard.Err()); t.Err != nil {
 			return jobs[len(t.Entries):]
 		}
-		t.Adopts = m.Shard.WantsAdoption() && !m.files.adopting.Swap(true)
+		t.Adopts = m.Shard.WantsAdoption() && m.files.hanging.Load() == 0 && !m.files.adopting.Swap(true)
 	}
 	if onApplied := a.Store.config.OnApplied; onApplied != nil && m.Shard != nil {
 		onApplied(t.Group, t.Entries)

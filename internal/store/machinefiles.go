@@ -27,6 +27,8 @@ type machineFiles struct {
 
 	damage   atomic.Pointer[error]
 	adopting atomic.Bool
+	// hanging counts the reads that have ErrReadHangs, and have yet to end.
+	hanging atomic.Int32
 	// largest is the size of the largest file so far. replaced is that of the last checkpoint's files which the machine has done with.
 	largest, replaced atomic.Int64
 	purges            purges
@@ -173,9 +175,13 @@ func (f *machineFiles) noteDamage(err error) error {
 func (m *Machine) NoteDamage(err error) { _ = m.files.noteDamage(err) }
 
 // Damage returns the first failure to read one of the machine's data files. Only another copy can then replace the machine.
+// It returns ErrReadHangs for as long as a read hangs.
 func (m *Machine) Damage() error {
 	if err := m.files.damage.Load(); err != nil {
 		return *err
+	}
+	if m.files.hanging.Load() > 0 {
+		return ErrReadHangs
 	}
 	return nil
 }

@@ -78,7 +78,7 @@ func (g *Merge) Written() int64 {
 func (g *Merge) Step() (done bool, err error) {
 	m := g.machine
 	if g.committed {
-		err = m.withPages(func(*engine.Pages) error {
+		err = m.withPages(giveUp, func(*engine.Pages) error {
 			done = !g.merge.Evict()
 			return nil
 		})
@@ -98,7 +98,7 @@ func (g *Merge) write() (err error) {
 		return err
 	}
 	g.buffer = g.buffer[:0]
-	err = m.withPages(func(pages *engine.Pages) (err error) {
+	err = m.withPages(giveUp, func(pages *engine.Pages) (err error) {
 		g.buffer, last, err = g.merge.Next(g.buffer, pages)
 		return err
 	})
@@ -112,7 +112,7 @@ func (g *Merge) write() (err error) {
 		return err
 	}
 	g.committed = true
-	return m.withPages(func(*engine.Pages) error { return g.merge.Commit() })
+	return m.withPages(giveUp, func(*engine.Pages) error { return g.merge.Commit() })
 }
 
 // Close gives up a merge that Step hasn't ended.

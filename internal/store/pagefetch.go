@@ -73,7 +73,7 @@ func (f *PageFetch) Release() {
 }
 
 // withPages repeats some work under the machine's lock until it has its pages. It reads those without the lock, so applying goes on.
-func (m *Machine) withPages(work func(*engine.Pages) error) error {
+func (m *Machine) withPages(p patience, work func(*engine.Pages) error) error {
 	var pages engine.Pages
 	for {
 		m.mu.Lock()
@@ -92,10 +92,10 @@ func (m *Machine) withPages(work func(*engine.Pages) error) error {
 			pages.List = slices.DeleteFunc(pages.List, func(p engine.Page) bool { return p.Data == nil })
 			continue
 		}
-		defer fetch.Release()
-		for i := range fetch.Reads {
-			fetch.Reads[i].Run()
+		if err := m.readPages(fetch, p); err != nil {
+			return err
 		}
+		defer fetch.Release()
 		if err := fetch.Finish(); err != nil {
 			return err
 		}
@@ -108,7 +108,9 @@ var ErrAdoptFirst = errors.New("the entries need entities from the disk")
 
 func (a *Applier) adoptWithoutDisk(t *Task) error {
 	if t.adopted {
-		t.adopted = false
+		if t.adopted = false; t.Machine.retired.Load() {
+			return ErrRetired // Adopt may have left a read hanging, which applying would repeat
+		}
 		return nil
 	}
 	for i := range t.Entries {
@@ -127,16 +129,18 @@ func (a *Applier) adoptWithoutDisk(t *Task) error {
 func (t *Task) Adopt() {
 	t.adopted = true
 	for _, e := range t.Entries {
-		t.Machine.adopt(e.Data)
+		if !t.Machine.retired.Load() {
+			t.Machine.adopt(e.Data, waitUntilRetired)
+		}
 	}
 }
 
 // AdoptBusy reads the entities into memory that have so many unmerged updates that checks would be slow to replay them.
 func (m *Machine) AdoptBusy() {
-	m.adopt(nil)
+	m.adopt(nil, giveUp)
 	m.files.adopting.Store(false)
 }
 
-func (m *Machine) adopt(entry []byte) {
-	_ = m.withPages(func(pages *engine.Pages) error { return m.Shard.Adopt(entry, pages) }) // applying reads what this couldn't, or fails
+func (m *Machine) adopt(entry []byte, p patience) {
+	_ = m.withPages(p, func(pages *engine.Pages) error { return m.Shard.Adopt(entry, pages) }) // applying reads what this couldn't, or fails
 }

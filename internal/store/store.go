@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
@@ -49,6 +50,8 @@ type Config struct {
 	// OnApplied, if set, gets a shard's entries once they are applied, and before they are acknowledged. It must not block, or keep
 	// their data.
 	OnApplied func(shardmap.ShardID, []replica.Entry)
+	// ReadHangsAfter is how long a merge or an entry waits for one read before that has ErrReadHangs. Zero means for ever.
+	ReadHangsAfter time.Duration
 	// OnDamage, if set, gets a machine's first failure to read a data file. It must not block.
 	OnDamage func(shardmap.ShardID, error)
 }

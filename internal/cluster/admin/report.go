@@ -29,8 +29,9 @@ type Vitals struct {
 	ClockInDoubt bool `json:"clock_in_doubt,omitempty"`
 	// ArchiveFault says why the node counts its archive as behind, if that needs an operator.
 	ArchiveFault string `json:"archive_fault,omitempty"`
-	// Slow is set while the node leaves its primaries to others, since it answers much later than they do.
-	Slow bool `json:"slow,omitempty"`
+	// Slow is set while the node leaves its primaries to others, since they do its work better. SlowBecause is a replica.Slowness.
+	Slow        bool   `json:"slow,omitempty"`
+	SlowBecause string `json:"slow_because,omitempty"`
 	// Leaving is set while the node hands its primaries over to stop.
 	Leaving bool `json:"leaving,omitempty"`
 

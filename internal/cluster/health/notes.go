@@ -1,12 +1,14 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/placement"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -39,7 +41,8 @@ func groupNotes(groups []admin.ShardStatus, condition admin.Condition, one, many
 // nodeNotes lists the nodes that need attention. advise is false while groups wait for an operator, since the advice
 // for those would contradict what is said here about absent nodes.
 func (s *Survey) nodeNotes(advise bool) []string {
-	var silent, givenUp, dead, drained, clockInDoubt, slow []shardmap.NodeID
+	var silent, givenUp, dead, drained, clockInDoubt []shardmap.NodeID
+	slow := map[replica.Slowness][]shardmap.NodeID{}
 	for _, n := range s.m.Nodes {
 		switch a := s.answers[n.ID]; {
 		case n.IsGivenUp():
@@ -53,7 +56,8 @@ func (s *Survey) nodeNotes(advise bool) []string {
 		case a != nil && a.ClockInDoubt && len(a.Peers) > 0:
 			clockInDoubt = append(clockInDoubt, n.ID)
 		case a != nil && a.Slow:
-			slow = append(slow, n.ID)
+			cause := cmp.Or(replica.Slowness(a.SlowBecause), replica.AnswersLate)
+			slow[cause] = append(slow[cause], n.ID)
 		}
 	}
 	fate := "Copies are rebuilt on other nodes, if there are any, after --replace-after (by default a minute)."
@@ -72,7 +76,13 @@ func (s *Survey) nodeNotes(advise bool) []string {
 	}
 	note(s.clause(silent, "doesn't answer", "don't answer"), fate)
 	note(s.clause(clockInDoubt, "can't confirm its clock with its peers", "can't confirm their clocks with their peers"), "A node leads no shard until it can.")
-	note(s.clause(slow, "has answered much later than its peers", "have answered much later than their peers"), "Others lead the shards until that has passed.")
+	const othersLead = "Others lead the shards until that has passed."
+	note(s.clause(slow[replica.AnswersLate], "has answered much later than its peers", "have answered much later than their peers"), othersLead)
+	note(s.clause(slow[replica.CommitsLate], "has saved writes much later than its peers", "have saved writes much later than their peers"),
+		othersLead+" Check the speed and the MTU of the network.")
+	note(s.clause(slow[replica.HasOldMap], "can't get the newest map", "can't get the newest map"),
+		othersLead+" Changes of the schema and of tokens don't arrive there. Check DNS, outgoing connections and the disk.")
+	note(s.clause(slow[replica.TakesNoConnections], "has taken no new connections", "have taken no new connections"), othersLead)
 	note(s.clause(givenUp, "was removed by a recovery", "were removed by a recovery"),
 		"Copies are rebuilt once other nodes can take them. A removed node can join again on an empty directory.")
 	note(s.clause(dead, "was given up for dead", "were given up for dead"), deadFate)

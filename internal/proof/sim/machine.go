@@ -56,6 +56,8 @@ type machine struct {
 	promised map[shardID]replica.Position
 	// checkpointRest is added to each step of a checkpoint.
 	checkpointRest time.Duration
+	// dropsNewConnections fails the dials by which peers test the node.
+	dropsNewConnections bool
 }
 
 // snapshot is a copy of a data directory.

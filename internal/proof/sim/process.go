@@ -147,6 +147,12 @@ func (p *process) step(input func()) {
 	for _, f := range out.Fetches {
 		p.fetch(f)
 	}
+	for _, id := range out.TestDials {
+		p.later(p.c.about(2*p.c.latency), func() {
+			worked := p.c.network.reach(p.machine, id) != nil && !p.c.node(id).dropsNewConnections
+			p.step(func() { p.host.Dialed(id, worked) })
+		})
+	}
 	for _, m := range out.Retired {
 		p.later(p.c.about(applyTime), m.Close)
 	}

@@ -34,6 +34,8 @@ type Mem struct {
 	failSync bool
 	failIn   int // calls until one fails with EIO; 0 means never
 	noReads  bool
+	// readGate is locked while direct reads hang.
+	readGate sync.RWMutex
 }
 
 // nameChange is a creation (no from), a removal (no to) or a rename.
@@ -244,4 +246,10 @@ func (m *Mem) Contents(path string) []byte {
 		return slices.Clone(node.cached)
 	}
 	return nil
+}
+
+// HangReads makes direct reads block until the result is called.
+func (m *Mem) HangReads() (end func()) {
+	m.readGate.Lock()
+	return m.readGate.Unlock
 }

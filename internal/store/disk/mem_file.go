@@ -89,6 +89,8 @@ func (f *memFile) ReadAt(dst []byte, offset int64) (n int, err error) {
 }
 
 func (f *memFile) readBlocks(blocks []byte, offset int64) (int, error) {
+	f.fs.readGate.RLock()
+	defer f.fs.readGate.RUnlock()
 	n, err := f.ReadAt(blocks, offset)
 	if errors.Is(err, io.EOF) {
 		err = nil
