@@ -12,11 +12,11 @@ func (r *run) mayChangeVoters(p node) bool {
 func (r *run) beginSwap(p, in node) bool {
 	c := &r.copies[p]
 	voters := c.log.end().voters()
-	if !r.mayChangeVoters(p) || voters.size() != 3 || voters.has(in) || r.copies[in].dismissed {
+	if r.Replaced == 0 || !r.mayChangeVoters(p) || voters.size() != 3 || voters.has(in) || r.copies[in].dismissed {
 		return false
 	}
 	out := node(r.choose(r.Nodes))
-	if !voters.has(out) {
+	if !(voters & r.Replaced).has(out) {
 		return false
 	}
 	r.say("%s logs a swap of %s", p, node(only(in)|only(out)))
@@ -41,7 +41,7 @@ func (r *run) keepBoth(p, _ node) bool {
 // changeVoters has a primary add or remove one other voter.
 func (r *run) changeVoters(p, other node) bool {
 	c := &r.copies[p]
-	if p == other || !r.mayChangeVoters(p) {
+	if p == other || !r.mayChangeVoters(p) || r.Replaced != 0 && r.used.changes == 0 {
 		return false
 	}
 	if swap := c.log.end().swap; swap != 0 && !swap.has(other) && !r.without(SwapEndsFirst) {

@@ -13,6 +13,9 @@ var (
 	update = flag.Bool("update", false, "search anew for the stories in testdata")
 )
 
+// The two secondaries of the first state are alike, so one stands for both.
+const thePrimary, aSecondary set = 1 << 0, 1 << 2
+
 // Each scenario spends its states on a few kinds of trouble at once.
 var scenarios = []struct {
 	name   string
@@ -28,6 +31,7 @@ var scenarios = []struct {
 	{"two voters and a third", false, Bounds{Nodes: 3, Voters: 2, Epochs: 2, Entries: 3, Changes: 2, Losses: 1}},
 	{"a receipt and its old disk", false, three(Bounds{Epochs: 2, Entries: 2, Stops: 1, Losses: 1, OnlyStoppedDisk: true})},
 	{"membership", false, four(Bounds{Epochs: 2, Entries: 3, Changes: 2})},
+	{"swaps", false, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Replaced: thePrimary | aSecondary})},
 	{"quorum reads", false, three(Bounds{Epochs: 2, Entries: 3, Crashes: 1, QuorumReads: true})},
 	{"pledges", false, three(Bounds{Epochs: 2, Entries: 3, Pledges: 1, QuorumReads: true})},
 
@@ -58,7 +62,22 @@ var scenarios = []struct {
 	{"receipts with membership", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Stops: 1, Losses: 1, OnlyStoppedDisk: true})},
 	{"five voters with a lost disk", true, Bounds{Nodes: 5, Voters: 5, Epochs: 2, Entries: 2, Losses: 1}},
 	{"more membership", true, four(Bounds{Epochs: 3, Entries: 4, Changes: 2})},
-	{"three changes with a lost disk", true, four(Bounds{Epochs: 2, Entries: 4, Changes: 3, Losses: 1})},
+	{"swap of the primary with elections", true, four(Bounds{Epochs: 3, Entries: 4, Changes: 2, Replaced: thePrimary})},
+	{"swap of a secondary with elections", true, four(Bounds{Epochs: 3, Entries: 4, Changes: 2, Replaced: aSecondary})},
+	{"swap of the primary with leases", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Leases: true, Replaced: thePrimary})},
+	{"swap of a secondary with leases", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Leases: true, Replaced: aSecondary})},
+	{"swap of the primary with quorum reads", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, QuorumReads: true, Replaced: thePrimary})},
+	{"swap of a secondary with quorum reads", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, QuorumReads: true, Replaced: aSecondary})},
+	{"swap of the primary with pledges", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Pledges: 1, QuorumReads: true, Replaced: thePrimary})},
+	{"swap of a secondary with pledges", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Pledges: 1, QuorumReads: true, Replaced: aSecondary})},
+	{"swap of the primary with vouching", true, four(Bounds{Epochs: 2, Entries: 2, Changes: 1, Reboots: 2, Vouching: true, Replaced: thePrimary})},
+	{"swap of a secondary with vouching", true, four(Bounds{Epochs: 2, Entries: 2, Changes: 1, Reboots: 2, Vouching: true, Replaced: aSecondary})},
+	{"swap of the primary with receipts", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Stops: 1, Losses: 1, OnlyStoppedDisk: true, Replaced: thePrimary})},
+	{"swap of a secondary with receipts", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Stops: 1, Losses: 1, OnlyStoppedDisk: true, Replaced: aSecondary})},
+	{"swap of the primary with a deletion", true, four(Bounds{Epochs: 3, Entries: 3, Changes: 2, Deletions: 1, Replaced: thePrimary})},
+	{"swap of a secondary with a deletion", true, four(Bounds{Epochs: 3, Entries: 3, Changes: 2, Deletions: 1, Replaced: aSecondary})},
+	{"swap of the primary with a lost disk", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Losses: 1, Replaced: thePrimary})},
+	{"swap of a secondary with a lost disk", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Losses: 1, Replaced: aSecondary})},
 	{"deletion with elections", true, four(Bounds{Epochs: 3, Entries: 3, Changes: 2, Deletions: 1})},
 	{"membership with leases", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Leases: true})},
 	{"membership with a lost disk", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Losses: 1})},
@@ -155,7 +174,7 @@ var needs = []struct {
 	{"receipt-is-for-three", ReceiptIsForThree, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Stops: 1, Losses: 1, OnlyStoppedDisk: true})},
 	{"late-deposit-is-refused", LateDepositIsRefused, three(Bounds{Epochs: 2, Entries: 2, Stops: 1, Losses: 1, Delays: 1, OnlyStoppedDisk: true})},
 	{"one-change-at-a-time", OneChangeAtATime, four(Bounds{Epochs: 2, Entries: 3, Changes: 2})},
-	{"swap-ends-first", SwapEndsFirst, four(Bounds{Epochs: 2, Entries: 3, Changes: 2})},
+	{"swap-ends-first", SwapEndsFirst, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Replaced: thePrimary})},
 	{"two-voters-commits-its-third", TwoVotersCommitsItsThird, Bounds{Nodes: 3, Voters: 2, Epochs: 2, Entries: 2, Changes: 1, Losses: 1}},
 	{"two-voters-elects-together", TwoVotersElectsTogether, Bounds{Nodes: 3, Voters: 2, Epochs: 2, Entries: 3, Changes: 1, Losses: 1}},
 	{"hear-all-three", HearAllThree, three(Bounds{Fewest: 2, Epochs: 2, Entries: 2, Changes: 1, Losses: 1})},

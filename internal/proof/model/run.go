@@ -20,6 +20,8 @@ type Bounds struct {
 	Stops           int // clean stops that leave a receipt
 	Pledges         int // to stand-ins, without their renewals
 	Changes         int // voters added or removed
+	// Replaced, if not empty, makes the first voter that is added share the vote of one of these. Otherwise each has its own.
+	Replaced set
 	// Deletions counts copies deleted after their removal. To keep the states few,
 	// runs that also lose a disk take this order: changes, deletions, losses.
 	Deletions int
