@@ -79,8 +79,26 @@ func reportExisting(ctx context.Context, out io.Writer, cluster *admin.Client) e
 	if m.Restoring {
 		return errors.New(`the nodes belong to a cluster whose restore has not finished; run "lately restore" again`)
 	}
+	if err := awaitFirstPrimary(ctx, cluster); err != nil {
+		return err
+	}
 	fmt.Fprintf(out, "The nodes already form cluster %x, with %d shards. Nothing was changed; \"lately schema apply\" changes its schema.\n", m.Cluster, len(m.Shards))
 	return nil
+}
+
+// awaitFirstPrimary fails if the cluster has never served, and doesn't begin to. Any other trouble is no matter for "init".
+func awaitFirstPrimary(ctx context.Context, cluster *admin.Client) error {
+	errNeverServed := errors.New(`the nodes form a cluster that has no data, and doesn't start to serve. If they can reach each other, ` +
+		`an earlier "lately init" was interrupted: stop them, empty their directories, start them, and run it again`)
+	for waited := false; ; waited = true {
+		status, err := cluster.FreshStatus(ctx)
+		if err == nil && !status.NeverServed || err != nil && !waited {
+			return nil //nolint:nilerr // a cluster that gives no status may only be busy
+		}
+		if !retry.Sleep(ctx, 250*time.Millisecond) {
+			return errNeverServed
+		}
+	}
 }
 
 // awaitReady polls the nodes of a new cluster, which are in the order of their addresses.

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"io"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/tools/drain"
@@ -23,24 +25,43 @@ run it again.`,
 	cmd.RunE = conn.runAdmin(func(cmd *cobra.Command, first *admin.Client, names []string) error {
 		ctx, out := cmd.Context(), cmd.OutOrStdout()
 		if *ifPresent {
-			var err error
-			if names, err = drain.Present(ctx, first, names); err != nil {
-				return err
-			}
-			if len(names) == 0 {
-				fmt.Fprintln(out, "The cluster has none of these nodes.")
-				return nil
-			}
+			return removeWhilePresent(ctx, out, first, names)
 		}
-		cluster, version, err := drain.Start(ctx, first, names)
+		_, err := removeNodes(ctx, out, first, names)
+		return err
+	})
+	return cmd
+}
+
+// removeNodes returns a client that falls back on the nodes that stay.
+func removeNodes(ctx context.Context, out io.Writer, first *admin.Client, names []string) (*admin.Client, error) {
+	cluster, version, err := drain.Start(ctx, first, names)
+	if err != nil {
+		return nil, err
+	}
+	if err := drain.Remove(ctx, out, cluster, names, version); err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(out, "Removed %s.\n", words.List(names))
+	return cluster, nil
+}
+
+// removeWhilePresent looks again after each removal, since another of the nodes may have joined meanwhile, and the caller is about
+// to delete them all.
+func removeWhilePresent(ctx context.Context, out io.Writer, cluster *admin.Client, names []string) error {
+	for removed := false; ; removed = true {
+		present, err := drain.Present(ctx, cluster, names)
 		if err != nil {
 			return err
 		}
-		if err := drain.Remove(ctx, out, cluster, names, version); err != nil {
+		if len(present) == 0 {
+			if !removed {
+				fmt.Fprintln(out, "The cluster has none of these nodes.")
+			}
+			return nil
+		}
+		if cluster, err = removeNodes(ctx, out, cluster, present); err != nil {
 			return err
 		}
-		fmt.Fprintf(out, "Removed %s.\n", words.List(names))
-		return nil
-	})
-	return cmd
+	}
 }

@@ -54,7 +54,7 @@ wait for, and which nodes are safe to stop. It exits with 1 if a shard waits.`,
 var errShardsWait = errors.New("not every shard serves")
 
 func printSafeToStop(out io.Writer, status *admin.Status, name string) error {
-	i := slices.IndexFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name })
+	i := slices.IndexFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name && !n.IsGivenUp() })
 	switch {
 	case i < 0:
 		return fmt.Errorf("the cluster has no node named %q", name)

@@ -230,11 +230,12 @@ func (b *bootstrap) enter(ctx context.Context, m *shardmap.Map) (*member, error)
 		// Under an older map than the lost one, the node would drop copies that it must keep.
 		m = b.newestMap(ctx, m, m.Nodes)
 	}
-	if err := b.dir.save(identity{Self: self.ID, Map: m}); err != nil {
+	entered := identity{Self: self.ID, Map: m, Founding: fresh}
+	if err := b.dir.save(entered); err != nil {
 		return nil, fmt.Errorf("save the map: %w", err)
 	}
 	b.log.Info("entering the cluster", "id", self.ID, "founder", fresh, "nodes", len(m.Nodes), "shards", len(m.Shards))
-	return openMember(ctx, b.server, identity{Self: self.ID, Map: m}, fresh, func() *shardmap.Map { return m })
+	return openMember(ctx, b.server, entered, fresh, func() *shardmap.Map { return m })
 }
 
 // checkNotRunningElsewhere refuses a new address for a member that still runs at its old one.

@@ -34,6 +34,8 @@ type identity struct {
 	Map  *shardmap.Map   `json:"map"`
 	// Successor is the map of the recovery or the promotion that has given the node up, until the node has made its report there.
 	Successor *shardmap.Map `json:"successor,omitempty"`
+	// Founding is set from when "init" has given the node its first map until the node has written its first log.
+	Founding bool `json:"founding,omitempty"`
 }
 
 // dataDir is a node's directory, locked against other processes until it is closed.

@@ -77,7 +77,7 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 	mayDial := make(chan struct{})
 	var err error
 	m.node, err = eventloop.Open(eventloop.Config{
-		Self: m.id, Map: saved.Map, Fresh: fresh,
+		Self: m.id, Map: saved.Map, Fresh: fresh, WasFounding: saved.Founding && !fresh,
 		Dir: s.dir.copies(), MarkDir: s.config.MarkDir, MemoryBudget: s.config.MemoryBudget, LogTail: s.config.LogTail,
 		EraseWithin: s.config.EraseWithin, Logger: s.log, Metrics: s.metrics,
 		Dial: func(ctx context.Context, to shardmap.Node, lineage shardmap.Lineage, purpose wire.Purpose) (net.Conn, error) {
@@ -97,6 +97,11 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", s.config.Dir, err)
+	}
+	if saved.Founding {
+		if err := s.dir.save(identity{Self: m.id, Map: saved.Map}); err != nil {
+			return nil, errors.Join(fmt.Errorf("save the map: %w", err), m.node.Close())
+		}
 	}
 	first := newest()
 	m.leases = lease.NewHolder(slices.Concat(saved.Map.Standbys, first.Standbys), eventloop.Mono, m.node.SetRegionLease)

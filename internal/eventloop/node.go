@@ -46,7 +46,9 @@ type Config struct {
 	Self shardmap.NodeID
 	Map  *shardmap.Map
 	// Fresh is only for a cluster ID that was drawn a moment ago.
-	Fresh        bool
+	Fresh bool
+	// WasFounding is as in store.Config.
+	WasFounding  bool
 	Dir, MarkDir string
 	MemoryBudget int64
 	// LogTail and EraseWithin have defaults, which zero selects.
@@ -194,7 +196,7 @@ func (n *Node) openStore() (state store.State, err error) {
 	}
 	n.store, state, err = store.Open(store.Config{
 		FS: disk.OS, Dir: c.Dir, Mark: n.mark, Pool: n.pool, Self: c.Self, Map: c.Map,
-		Bootstrap: c.Fresh, WallMs: time.Now().UnixMilli(), Each: inParallel, OnApplied: c.OnApplied, OnDamage: n.logDamage,
+		Bootstrap: c.Fresh, WasFounding: c.WasFounding, WallMs: time.Now().UnixMilli(), Each: inParallel, OnApplied: c.OnApplied, OnDamage: n.logDamage,
 		ReadHangsAfter: readHangsAfter,
 	})
 	if err != nil {

@@ -75,6 +75,10 @@ func (s *Store) recover(p *replay, found wal.Recovery) (state State, err error) 
 	s.incarnation.Store(p.incarnations[s.config.Self])
 	incarnation := s.IncarnationAbove(p.incarnations[s.config.Self])
 	trust, doubt := s.assessTrust(p, found)
+	if s.resumesFounding(p, found) {
+		s.saveBootstrap(p, incarnation)
+		trust, doubt = replica.Unproven, "the node stopped while its cluster was being created"
+	}
 	s.setMarkAside(p, found, trust)
 	switch {
 	case s.config.Bootstrap && !found.Empty:

@@ -37,6 +37,8 @@ type Config struct {
 	// Bootstrap starts the copies that the map wants here as empty and trusted. It
 	// is only safe for a cluster ID that was drawn a moment ago.
 	Bootstrap bool
+	// WasFounding says that an earlier process was to Bootstrap this directory, and stopped before it had talked to any peer.
+	WasFounding bool
 	// WallMs seeds a new incarnation number, so that it is most likely the highest yet.
 	WallMs int64
 

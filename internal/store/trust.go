@@ -34,6 +34,13 @@ func (s *Store) assessTrust(p *replay, found wal.Recovery) (replica.Trust, strin
 	return replica.Trusted, ""
 }
 
+// resumesFounding reports whether the node stopped before it had written its first log. It may then write that now, but as a
+// suspect, since the directory could be an old snapshot of that moment.
+func (s *Store) resumesFounding(p *replay, found wal.Recovery) bool {
+	_, marked := s.config.Mark.Get()
+	return s.config.WasFounding && !p.hasFloor && !found.Damaged && !marked
+}
+
 // predates reports whether the node has run on this disk since it wrote a mark
 // of another log. Such a mark says nothing of the disk, for it or against it.
 //

@@ -139,7 +139,8 @@ func (c *Client) Init(ctx context.Context, r InitRequest) (*shardmap.Map, error)
 	if err != nil {
 		return nil, fmt.Errorf("encode the map: %w", err)
 	}
-	err = c.each(ctx, r.Addrs, func(ctx context.Context, _ int, node *Client) error {
+	// One node's failure cancels no other's call. A node that missed the map, and restarts, would count as a lost disk.
+	err = c.each(ctx, r.Addrs, func(_ context.Context, _ int, node *Client) error {
 		reply, err := node.open(ctx, http.MethodPost, "/v1/admin/init", body)
 		if err != nil {
 			return err

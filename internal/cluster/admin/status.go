@@ -26,6 +26,9 @@ const (
 
 // Status describes a cluster, as one node found it by asking all the others.
 type Status struct {
+	// NeverServed says that every node answers, and that no copy has ever logged anything.
+	NeverServed bool `json:"never_served,omitempty"`
+
 	Time    time.Time `json:"time"`
 	Cluster string    `json:"cluster"`
 	// Lineage is empty unless the catalog has been recovered.

@@ -15,7 +15,7 @@ import (
 func (s *Survey) Status() *admin.Status {
 	status := &admin.Status{
 		Time: s.now.UTC(), Cluster: hex.EncodeToString(s.m.Cluster[:]),
-		MapVersion: s.m.Version, SchemaVersion: s.m.Schema.Version, Notes: []string{},
+		MapVersion: s.m.Version, SchemaVersion: s.m.Schema.Version, Notes: []string{}, NeverServed: s.neverServed(),
 	}
 	if len(s.m.Forks) > 0 {
 		status.Lineage = s.m.Lineage().String()

@@ -61,7 +61,7 @@ func (s *Survey) nodeNotes(advise bool) []string {
 		}
 	}
 	fate := "Copies are rebuilt on other nodes, if there are any, after --replace-after (by default a minute)."
-	if placement.MassOutage(len(silent), len(s.m.Nodes)) {
+	if placement.MassOutage(s.m, func(id shardmap.NodeID) bool { return s.answers[id] == nil }) {
 		fate = `That is too many to replace unasked; "lately remove" replaces those that are lost for good.`
 	}
 	var notes []string

@@ -69,6 +69,14 @@ func NewSurvey(m *shardmap.Map, answers []*Answer, now time.Time) *Survey {
 // Up reports whether a node answered with its copies.
 func (s *Survey) Up(id shardmap.NodeID) bool { return s.answers[id] != nil && !s.answers[id].Starting }
 
+func (s *Survey) neverServed() bool {
+	hasEntries := func(c admin.CopyReport) bool { return c.EndIndex > 0 || c.Serving }
+	return s.m.Version == 1 &&
+		!slices.ContainsFunc(s.m.Nodes, func(n shardmap.Node) bool {
+			return !s.Up(n.ID) || slices.ContainsFunc(s.answers[n.ID].Copies, hasEntries)
+		})
+}
+
 // NodesToAskAgain lists the running nodes of the groups that deserve a second look. Nodes answer at different moments, so a
 // handover can look like a group without a primary, and a move like one that lacks a copy.
 func (s *Survey) NodesToAskAgain() map[shardmap.NodeID]bool {

@@ -21,8 +21,17 @@ type Silence struct {
 }
 
 // MassOutage reports whether so many nodes are silent that they share a cause,
-// such as a lost zone. They will probably return, and the rest can't afford their copies.
-func MassOutage(silent, nodes int) bool { return silent > max(1, nodes/5) }
+// such as a lost zone. They will probably return, and the rest can't afford their copies. Nobody waits for a node that is
+// being replaced already, so only active ones count.
+func MassOutage(m *shardmap.Map, isSilent func(shardmap.NodeID) bool) bool {
+	silent := 0
+	for _, n := range m.Nodes {
+		if n.State == shardmap.Active && isSilent(n.ID) {
+			silent++
+		}
+	}
+	return silent > max(1, len(m.Nodes)/5)
+}
 
 type silenceReport struct {
 	at     time.Time

@@ -100,7 +100,11 @@ func (p *Planner) Remaining(m *shardmap.Map) (work Work, known bool) {
 
 // declareDead gives a command for each active node that has been silent for the whole grace period.
 func (p *Planner) declareDead(m *shardmap.Map, silent map[shardmap.NodeID]time.Duration, now time.Time) []catalog.Command {
-	if MassOutage(len(silent), len(m.Nodes)) {
+	isSilent := func(id shardmap.NodeID) bool {
+		_, found := silent[id]
+		return found
+	}
+	if MassOutage(m, isSilent) {
 		// As the outage ends, the last nodes to return get the whole grace period too.
 		p.noReplacementsUntil = now.Add(p.replaceAfter)
 	}

@@ -158,6 +158,26 @@ func TestDestinationDiesDuringAMove(t *testing.T) {
 	f.checkGood()
 }
 
+func TestANodeThatIsBeingReplacedMakesNoMassOutage(t *testing.T) {
+	f := newFleet(t, 6, 24, inZones(3))
+	f.kill(1)
+	f.kill(4)
+	stateOfN4 := func() shardmap.NodeState {
+		n, _ := f.state.Map().Node(4)
+		return n.State
+	}
+	if f.run(3 * grace); stateOfN4() != shardmap.Active {
+		t.Fatal("a node of a silent zone was given up unasked")
+	}
+	f.setState(1, shardmap.Draining)
+	m, now := f.state.Map(), time.Now()
+	silent := map[shardmap.NodeID]time.Duration{1: 3 * grace, 4: 3 * grace}
+	deaths := NewPlanner(grace, now, func() {}).declareDead(m, silent, now.Add(3*grace))
+	if len(deaths) != 1 || deaths[0].SetState.Node != 4 {
+		t.Errorf("got %v, want n4 to be declared dead", deaths)
+	}
+}
+
 func TestThreeNodesKeepADeadNodesPlace(t *testing.T) {
 	f := newFleet(t, 3, 24, inZones(3))
 	f.kill(3)
