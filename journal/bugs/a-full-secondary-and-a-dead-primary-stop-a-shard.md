@@ -1,0 +1,15 @@
+# A full secondary and a dead primary stop a shard
+
+State: open
+
+Found by an independent tester.
+
+**How it showed.** Another program kept one secondary's disk full through a burst, and the primary then died. The shard neither answered nor saved until that disk had room. Nothing was lost.
+
+**Cause.** Only one copy can write. A write needs two, and so does the first entry of a new primary, before which it answers nothing.
+
+**Fix.** None yet. Free some space, or bring the dead node back, and the shard resumes by itself.
+
+Writes can't go on without acknowledging what one disk alone has. Reads do go on if the healthy copy is the stand-in, and knows that its last entries have committed. Under load it doesn't: the dead primary may have acknowledged them, and a later primary may yet discard them. It could answer without them, with a flag, which is not built. [Telling the primary of each node's room](a-full-node-never-catches-up.md) was tried, and changed nothing.
+
+**Test.** `TestKnownAFailoverBesideAFullSecondaryAnswersNothing` in the simulator.

@@ -1,0 +1,15 @@
+# A new pod and a dead peer stop a shard
+
+State: open
+
+Found by a review of the code.
+
+**How it showed.** A pod stops with both its peers up, and one of them dies before the next pod has started. Their shards wait for that peer, or for `lately give-up`, though two nodes run.
+
+**Cause.** A new pod has [no disk mark](../the-disk-mark-in-a-pod.md), and a node leaves a receipt only beside a peer that is down already.
+
+**Fix.** None yet. The two that run can't tell this from another history: the pod came back, committed with the third node while the second was cut off, and then got an old snapshot of its volume. Going on would lose those writes.
+
+By reasoning, a receipt with each peer doesn't help, since only one would be spent in that history. A receipt with one peer covers the death of the other, but makes every restart wait for its holder, also on machines that keep their marks.
+
+**Test.** `TestKnownANewPodBesideAPeerThatDiedMeanwhileWaits` in the simulator.
