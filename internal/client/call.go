@@ -99,6 +99,8 @@ type callLists struct {
 	awaitingMap, refreshing []*call
 	// someOutdated says that awaitingMap may hold writes for which the client's schema is new enough already.
 	someOutdated bool
+	// shared is nil unless the calls share their memory with those of other clients.
+	shared *SharedMemory
 }
 
 type callList struct{ head, tail *call }

@@ -87,7 +87,7 @@ var errQueueFull = api.Errorf(api.CodeOverloaded, "the client has too many unfin
 // hasRoom reports whether a shard can take another operation. A shard may hold as much as is still free, so stuck
 // shards always leave room for the others: n of them take n/(n+1) of the whole.
 func (c *Client) hasRoom(kind opKind, shard shardmap.ShardID) bool {
-	return c.shards[shard].pending[kind] < c.config.MaxPendingBytes-c.pending[kind]
+	return c.shards[shard].pending[kind] < c.config.MaxPendingBytes-c.usedBytes(kind)
 }
 
 // charge counts more bytes against an operation's shard, until it is done.
@@ -95,6 +95,7 @@ func (c *Client) charge(o *op, bytes int) {
 	o.bytes += bytes
 	c.shards[o.shard].pending[o.kind] += bytes
 	c.pending[o.kind] += bytes
+	c.calls.shared.add(o.kind, bytes)
 	if o.refusedEvent {
 		c.shards[o.shard].refusedEvents += bytes
 		c.retries.refusedEvents += bytes

@@ -27,8 +27,9 @@ From reading, not from a profile: `cmd/lately/gateway.go` lets `keepHeadroom` ga
 ## Fix
 
 A gateway sets Go's memory limit to 700 MiB, unless `GOMEMLIMIT` is lower. The steps above then peaked at 732 MB. It collects garbage more often near that limit.
-The limit is soft: each token has its own client, so several tokens with full backlogs of unsaved events can still pass it.
+The limit is soft, and a review found that several tokens could pass it, since each has its own client with its own backlog of unsaved events. The clients now share one budget.
+The cost is that one token's backlog leaves the others less room, though never none.
 
 ## Test
 
-`TestAGatewayLimitsItsMemory` in `e2e` reads the limit from the gateway's metrics. The load itself takes too much memory and time for CI.
+`TestClientsThatShareMemoryStayWithinOneLimit` in the simulator covers the budget. `TestAGatewayLimitsItsMemory` in `e2e` reads the limit from the gateway's metrics. The load itself takes too much memory and time for CI.

@@ -37,6 +37,8 @@ type Gateway struct {
 	queue       socketQueue
 	// refusedBytes is what the events of refused checks are charged.
 	refusedBytes atomic.Int64
+	// clientMemory keeps the clients of all tokens within the memory of one.
+	clientMemory transport.SharedMemory
 
 	mu            sync.Mutex
 	home          home.Home
@@ -234,6 +236,7 @@ func (g *Gateway) closeRetired(c *tokenClient) {
 		if err := c.client.Close(); err != nil {
 			g.log.Warn("closing a client", "error", err)
 		}
+		c.client.ShareMemory(nil)
 	})
 }
 
@@ -257,6 +260,7 @@ func (g *Gateway) dial(c *tokenClient) (*transport.Client, error) {
 		_ = client.Close() // it has made no call
 		return nil, refusal
 	}
+	client.ShareMemory(&g.clientMemory)
 	connecting, stop := context.WithTimeout(ctx, connectTimeout)
 	defer stop()
 	client.ConnectBy(connecting, client.InFleet)
