@@ -176,6 +176,8 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Where an unfinished promotion or restore is recorded](unfinished-takeovers.md) | Why this design? |
 | [A secondary keeps each pending event](deposits.md) | Why this design? |
 | [A lease between regions](a-lease-between-regions.md) | Why this design? |
+| [Judging a node by its work](judging-a-node-by-its-work.md) | Why this design? |
+| [Swapping a voter](swapping-a-voter.md) | Why this design? |
 
 ## Bugs
 
@@ -184,7 +186,10 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
+- [A full secondary and a dead primary stop a shard](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md)
+- [A new pod and a dead peer stop a shard](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
+- [Two damaged copies outrun the good one](bugs/two-damaged-copies-outrun-the-good-one.md)
 - [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
 
 ### Partly fixed
@@ -241,6 +246,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A connector's backlog that can't be parsed lies outside the marked period](bugs/a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md)
 - [A consumer accepts a `--rename` that finds nothing](bugs/consume-accepts-a-rename-that-finds-nothing.md)
 - [A consumer whose coordinator is silent idles, and outlives SIGTERM](bugs/a-consumer-outlives-sigterm.md)
+- [A cut in `init` leaves a dead cluster](bugs/a-cut-in-init-leaves-a-dead-cluster.md)
 - [A cut-off node refuses new tokens, and misleads `drain`](bugs/a-cut-off-node-misleads.md)
 - [A dead letter said that it didn't count, and did](bugs/a-dead-letter-that-counts.md)
 - [A delete or a snapshot's row counts if its mark is `t` or `1`](bugs/a-delete-marked-t-counts.md)
@@ -306,6 +312,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A node that dies takes the attempts that only it had counted along](bugs/a-node-takes-its-unknown-attempts-along.md)
 - [A node that is cut off answers HTTP checks with no flag](bugs/a-cut-off-node-answers-unflagged.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
+- [A node without new connections keeps its primaries](bugs/a-node-without-new-connections-keeps-its-primaries.md)
 - [A partial check stops at a node that is cut off](bugs/a-partial-check-stops-at-a-cut-off-node.md)
 - [A partial check that times out between two schemas says pending](bugs/a-check-between-schemas-says-pending.md)
 - [A passing read error made a node delete its copies](bugs/a-read-error-deletes-a-copy.md)
@@ -419,7 +426,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A trusted count lacks its own event](bugs/a-trusted-count-lacks-its-own-event.md)
 - [A type that is added again brings an erased key into a backup](bugs/a-type-that-is-added-again-brings-an-erased-key-into-a-backup.md)
 - [A type that is added again with another key inherits its erasures](bugs/a-type-with-a-new-key-inherits-erasures.md)
+- [A very slow node keeps its primaries, or gets them back every 5 seconds](bugs/a-very-slow-node-keeps-its-primaries.md)
 - [A vouch closes a restore's gap without a stream that is newer than the backup](bugs/a-vouch-closes-a-gap-without-a-newer-stream.md)
+- [A zone that fails during a move stops shards](bugs/a-zone-that-fails-during-a-move-stops-shards.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
@@ -536,6 +545,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
 - [One crash loses a pending event just after a handover](bugs/a-successor-loses-its-own-pending-event.md)
 - [One failed trim made a node throw its whole log away](bugs/a-failed-trim-voids-the-log.md)
+- [One hanging read of a data file stops writes](bugs/a-hanging-read-stops-a-shard.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One long or underivable field hides saved events for good](bugs/a-long-string-hides-saved-events.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
@@ -568,6 +578,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
 - [Shards wait for good after every node gets a new address](bugs/new-addresses-are-not-passed-on.md)
 - [Short IDs of two partitions share a remembered row, so a bulk update flags a change stream](bugs/short-ids-of-two-partitions-share-a-remembered-row.md)
+- [Shrinking under Helm deletes members that joined late](bugs/shrinking-deletes-a-late-joiner.md)
 - [Six counts over a long sequence fail as `invalid`](bugs/reductions-fail-as-too-large.md)
 - [Skipped records hide a run of dead letters](bugs/skipped-records-hide-a-run.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
@@ -621,11 +632,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [With several consumers, an unclean election cuts records that one had seen, with no flag](bugs/an-unclean-election-beside-a-rebalance-is-unflagged.md)
 - [`--backslash-escapes` left both backslashes in an unquoted cell, unless tabs separated it](bugs/backslash-escapes-skips-unquoted-cells.md)
 - [`--make-ids` doubles the rows of overlapping files](bugs/made-ids-double-overlapping-files.md)
+- [`--safe-to-stop` judges a removed namesake](bugs/safe-to-stop-judges-a-removed-namesake.md)
 - [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
 - [`a // b` means `a`, and drops the rest of a rule](bugs/floor-division-is-a-comment.md)
 - [`erase` misleads about a derived key](bugs/erase-misleads-about-a-derived-key.md)
 - [`give-up` can't vouch for a copy whose receipt's holder has been replaced](bugs/a-receipt-outlasts-its-holder.md)
 - [`give-up` vouches for the disk that it gives up](bugs/give-up-vouches-for-the-disk-that-it-gives-up.md)
+- [`give-up` waits for a dead joiner](bugs/give-up-waits-for-a-dead-joiner.md)
 - [`lately record` gives a retry a new time](bugs/record-gives-a-retry-a-new-time.md)
 - [`lately recover` gave up on the catalog that it had just recovered](bugs/recover-gives-up-beside-silent-holders.md)
 - [`lately remove` never returns if another node has the removed one's address](bugs/remove-waits-for-the-node-that-took-its-address.md)

@@ -28,3 +28,16 @@ A swap is written as three more numbers in the list of voters, so the formats of
 ## What was checked
 
 The model's first search mixed swaps of any voter with plain changes. With a lost disk it passed 22 GB unfinished, so swaps of the primary and of a secondary now have scenarios of their own.
+
+These hold, with the millions of states for a swap of the primary and of a secondary:
+
+| with | primary | secondary |
+| --- | --- | --- |
+| quorum reads | 0.9 | 0.8 |
+| leases | 12 | 12 |
+| two reboots and vouching | 47 | 47 |
+| a receipt and its old disk | 54 | 51 |
+| a lost disk | 70 | 63 |
+| a deletion and three epochs | 17 | 16 |
+
+A deletion together with a lost disk has not been searched with swaps, and nor have five voters. The simulator runs both.
