@@ -39,5 +39,6 @@ These hold, with the millions of states for a swap of the primary and of a secon
 | a receipt and its old disk | 54 | 51 |
 | a lost disk | 70 | 63 |
 | a deletion and three epochs | 17 | 16 |
+| pledges | 41 | 40 |
 
 A deletion together with a lost disk has not been searched with swaps, and nor have five voters. The simulator runs both.

@@ -83,7 +83,7 @@ func (l *oracle) shownPending(p *process, r *read, complete bool) {
 		c.fail("late", "%v was foreseen to be %v", own, outcome)
 	}
 	if r.query.Verdict.Outcome().OK() {
-		p.checked[own] = c.now
+		p.checked[own], own.countedByItsCheck = c.now, true
 	}
 	switch v := p.view(r.key.shard); {
 	case r.reply.MayMissConcurrent && v != nil && v.Successor != 0: // a primary that admits nothing more is like a stand-in

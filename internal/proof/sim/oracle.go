@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/replica"
@@ -61,6 +62,9 @@ type key struct {
 }
 
 type event struct {
+	// countedByItsCheck says that some copy has counted the event ahead of the log.
+	countedByItsCheck bool
+
 	counted countedEvent
 	key     *key
 	bit     uint64
@@ -336,6 +340,11 @@ func (l *oracle) judgeCountAlone(a *answer, count *api.Answer, since time.Durati
 	}
 }
 
+// wasCountedAndCameTooLate reports whether a check has counted an event that the log then rejected. Its shard rightly marks it as missing.
+func (l *oracle) wasCountedAndCameTooLate(e *event) bool {
+	return e.countedByItsCheck && e.logged > 0 && e.ackedAt == never && l.nowMs()-e.timeMs > lateness.Milliseconds()
+}
+
 func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	c := l.c
 	if a.lacksDisk = c.onDisk && sum.Reason == codec.GapDisk.Reason(); a.lacksDisk {
@@ -352,6 +361,7 @@ func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	switch {
 	case sum.Complete || l.recovered[a.key.shard]:
 	case a.key.hasMarkedEvent && sum.Reason == codec.GapPending.Reason():
+	case sum.Reason == codec.GapPending.Reason() && slices.ContainsFunc(a.key.events, l.wasCountedAndCameTooLate):
 	case a.leftOut != nil && a.leftOut.logged > 0: // an event that is committed can no longer be left out
 	default:
 		c.fail("durable", "%s is incomplete for no cause: %s", a.key.name, sum.Reason)
