@@ -178,6 +178,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [A lease between regions](a-lease-between-regions.md) | Why this design? |
 | [Judging a node by its work](judging-a-node-by-its-work.md) | Why this design? |
 | [Swapping a voter](swapping-a-voter.md) | Why this design? |
+| [Shards track unfinished imports](unfinished-imports.md) | Why this design? |
 
 ## Bugs
 
@@ -188,7 +189,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [A full secondary and a dead primary stop a shard](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md)
 - [A new pod and a dead peer stop a shard](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md)
-- [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
+- [A row with a corrected time counts twice, once its ID is forgotten](bugs/a-row-with-a-corrected-time-counts-twice.md)
+- [An established Avro stream gives a date a second key](bugs/an-established-stream-splits-a-date.md)
 - [Two damaged copies outrun the good one](bugs/two-damaged-copies-outrun-the-good-one.md)
 - [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
 
@@ -251,6 +253,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A dead letter said that it didn't count, and did](bugs/a-dead-letter-that-counts.md)
 - [A delete or a snapshot's row counts if its mark is `t` or `1`](bugs/a-delete-marked-t-counts.md)
 - [A derived `''` is absent for objects, but present for other derived fields](bugs/empty-derived-string-is-both-absent-and-present.md)
+- [A disjoint chunk that was sent again counted twice for a type that had been filled since](bugs/a-resent-chunk-doubles-a-new-type.md)
 - [A disk with no inodes left is not seen as full](bugs/a-disk-without-inodes-is-not-full.md)
 - [A failed erasure hides behind an overlapping one](bugs/a-failed-erasure-hides-behind-an-overlapping-one.md)
 - [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
@@ -279,6 +282,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A gateway went over to any other cluster at one of its addresses](bugs/gateway-joins-another-cluster.md)
 - [A gateway whose first nodes were replaced left its cluster for a test of its backup](bugs/gateway-leaves-a-live-cluster-for-a-test-of-its-backup.md)
 - [A gevent worker freezes at its first call](bugs/a-gevent-worker-freezes.md)
+- [A half-done import gave complete answers](bugs/a-half-done-import-gives-complete-answers.md)
 - [A handover drops admitted events](bugs/handover-drops-admitted-events.md)
 - [A handover makes cards incomplete for the events of failed checks](bugs/a-handover-marks-the-events-of-failed-checks.md)
 - [A hop's item has two values](bugs/a-hops-item-has-two-values.md)
@@ -379,6 +383,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A restore's gap closes without the events whose records have become invalid](bugs/a-restores-gap-closes-without-invalid-records.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
 - [A retry gets `id_conflict` after its schema was overruled](bugs/a-retry-conflicts-after-its-schema-was-overruled.md)
+- [A retry with a later time counted twice beside a repair or a new type's fill](bugs/a-retry-after-a-repair-or-a-fill-counts-twice.md)
 - [A retry with a later time is its own previous login](bugs/retry-is-its-own-previous-login.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
 - [A revoked token works after a promotion, can be added again, or still locates](bugs/a-promotion-revives-a-revoked-token.md)
@@ -429,6 +434,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A very slow node keeps its primaries, or gets them back every 5 seconds](bugs/a-very-slow-node-keeps-its-primaries.md)
 - [A vouch closes a restore's gap without a stream that is newer than the backup](bugs/a-vouch-closes-a-gap-without-a-newer-stream.md)
 - [A zone that fails during a move stops shards](bugs/a-zone-that-fails-during-a-move-stops-shards.md)
+- [After `remember_ids` was raised, an export with rounded times counted twice](bugs/raising-remember-ids-hides-rounded-times.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
@@ -478,6 +484,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An import drops a longer key's event within a repeat's reach, without a flag](bugs/an-import-drops-a-longer-keys-event-within-the-reach.md)
 - [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
+- [An import that was resumed after a fill doubled a new object, or left out a new type](bugs/an-import-that-is-resumed-after-a-fill-miscounts.md)
+- [An import went on through a recovery, and called the lost rows saved](bugs/an-import-goes-on-through-a-recovery.md)
+- [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 - [An interrupted repair can be finished with a file that lacks a column](bugs/an-interrupted-repair-ends-without-a-column.md)
 - [An invalid card number is written to the log](bugs/an-invalid-value-reaches-the-log.md)
 - [An object that is added to a young type misses events that were stamped ahead](bugs/an-object-on-a-young-type-misses-events-stamped-ahead.md)

@@ -64,7 +64,7 @@ func (c *retireCommand) run(cmd *cobra.Command, stream string) error {
 	fmt.Fprintln(cmd.OutOrStdout(), "retired", stream)
 	if !lost.Empty() {
 		from, to := consume.RepairPeriod(lost)
-		fmt.Fprintf(cmd.OutOrStdout(), "Windows that reach its unread records are incomplete until this has run:\n  lately repair --from %s --to %s FILE...\n", from, to)
+		fmt.Fprintf(cmd.OutOrStdout(), "Windows that reach its unread records are incomplete until this has run:\n  lately repair --from %s --to %s --events NUMBER FILE...\n", from, to)
 	}
 	return nil
 }

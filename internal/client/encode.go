@@ -134,6 +134,7 @@ func (w *Write) encoder(e *encoding) (*codec.Encoder, *api.Error) {
 		erased.LookedAt = min(erased.LookedAt, 1)
 	}
 	chunk.SetErasedKeys(erased)
+	chunk.RouteAsOf(w.imported.TakenUnder)
 	// Trusting one clock alone, if it ran ahead, would lose events.
 	if recorded := w.imported.Recorded; !recorded.IsZero() && recorded.Before(w.Wall.Add(time.Second)) {
 		chunk.SkipExpired(recorded)

@@ -88,6 +88,8 @@ type Import struct {
 	// Erased was looked up under the version ErasedUnder of the schema.
 	Erased      codec.ErasedKeys
 	ErasedUnder uint32
+	// TakenUnder, if not 0, is the earlier version of the schema under which the shards took all of the chunk.
+	TakenUnder uint32
 }
 
 // NewImport returns a call that loads a chunk of history.

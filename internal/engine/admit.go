@@ -46,6 +46,7 @@ func (b *batchState) open(shard *Shard, h *batchHeader) {
 		b.refused, st.wroteAt = b.refusal != codec.Saved, st.stamp
 		if !b.refused && !b.repeated {
 			st.noteRevision()
+			st.imports.followChunk(&b.chunk)
 			st.disk.importedAt = st.stamp
 		}
 	}

@@ -407,5 +407,6 @@ func (st *store) advance(stamp int64) {
 	}
 	if st.parsedSchema != nil {
 		st.expireIDs()
+		st.expireLaterIDs(before)
 	}
 }

@@ -15,7 +15,7 @@ type restore struct {
 
 // isBookkeeping reports whether a kind of command is frequent, removes no data and holds no key.
 func isBookkeeping(kind codec.Kind) bool {
-	return kind.FromConsumer() || kind.IsConsumersNote() || kind == codec.KindChangeRoster || kind == codec.KindBackedUp
+	return kind.FromConsumer() || kind.IsConsumersNote() || kind == codec.KindChangeRoster || kind == codec.KindBackedUp || kind == codec.KindImportStep
 }
 
 // control applies a command that is no batch.
@@ -101,6 +101,8 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.applyErasure(&c.Erasure)
 	case c.Kind == codec.KindBlock:
 		return st.block(&c.Blocking)
+	case c.Kind == codec.KindImportStep:
+		return st.applyImportStep(&c.ImportStep)
 	case c.Kind == codec.KindRepair:
 		return st.applyRepair(&c.Step)
 	default:

@@ -7,6 +7,7 @@ import "github.com/latelydb/lately/internal/wire/codec"
 //	completeFrom  one object, of all entities  one for each object, in its history
 //	loss          all objects                  a short list
 //	lack          one object, of all entities  a short list
+//	import        some objects and entities    a short list
 //	missing       any objects, of one entity   tens of thousands, and then a filter
 //	doubt         one object, of one entity    any number, as notes
 //
@@ -23,6 +24,9 @@ func (st *store) periodGap(v *view, p codec.Period, firstSeen bool) codec.Gap {
 	}
 	if st.lacksValueIn(v.object, p) {
 		return codec.GapStream
+	}
+	if st.awaitsImport(v.key, v.object, p) {
+		return codec.GapRepairing
 	}
 	if st.lacksEventIn(v.key, v.object, p) {
 		return codec.GapPending
@@ -47,6 +51,9 @@ func (st *gapState) reviewGaps() {
 	for _, l := range st.losses {
 		st.noteGapUntil(l.To)
 	}
+	for _, u := range st.imports {
+		st.noteGapUntil(u.period.To)
+	}
 	for _, l := range st.lacks {
 		st.noteGapUntil(l.To)
 	}
@@ -59,6 +66,7 @@ func (st *gapState) closeRepairedGaps() {
 	st.clearMissingEvents(r.period, r.entity)
 	if r.entity == 0 {
 		st.repairLacks(r.period)
+		st.repairImports(r.period)
 		st.recordRepair(repairRecord{r.period, r.revision})
 	}
 }

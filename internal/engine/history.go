@@ -132,6 +132,9 @@ func (st *onceState) filling(o *object) bool {
 // noteFill reports whether the object is being filled and holds the update already. If not, it notes that it is about to.
 func (st *onceState) noteFill(o *object, u *update, mode fillMode) (held bool) {
 	h, id := st.history(o), u.id
+	if mode != rewriteInFill && st.holdsOtherTry(o, u) {
+		return true
+	}
 	if u.time >= h.fedFrom || !st.filling(o) {
 		return false
 	}
@@ -183,9 +186,9 @@ func (st *onceState) lastRemoval(u *update) uint64 {
 	return 0
 }
 
-// idTables lists the shard's two memories of IDs, then the objects' fills.
+// idTables lists the shard's own tables of IDs, then the objects' fills.
 func (st *onceState) idTables() []*dedup.Table {
-	tables := []*dedup.Table{&st.ids.Table, &st.streams.backlog.Table}
+	tables := []*dedup.Table{&st.ids.Table, &st.streams.backlog.Table, &st.laterIDs}
 	for _, h := range st.histories {
 		if h.fill != nil {
 			tables = append(tables, h.fill)

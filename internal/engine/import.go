@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/latelydb/lately/internal/engine/dedup"
@@ -100,6 +101,17 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 func (st *store) hadOtherValues(c *codec.ChunkHeader, number uint64) bool {
 	noted, found := st.readNote(chunkValuesNote(c), number)
 	return c.HasValues && found && uint32(noted) != c.ValuesUnder(uint32(noted>>32))
+}
+
+// describeChunk answers codec.InspectChunk.
+func (st *store) describeChunk(dst, name []byte) []byte {
+	r := codec.NewReader(name)
+	c := &codec.ChunkHeader{Job: r.Uvarint(), Number: r.Uvarint()}
+	key, number := chunkNote(c)
+	if _, taken := st.readNote(key, number); !taken {
+		return append(dst, 0)
+	}
+	return binary.AppendUvarint(dst, uint64(max(st.noteRow(chunkValuesNote(c), number)>>32, 1))) // before RulesV4, no version was noted
 }
 
 func (b *batchState) applyImported(st *store, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
@@ -263,7 +275,7 @@ func (st *store) fill(c *codec.ChunkHeader, u *update, s *keyindex.Slot) codec.O
 	u.inputs = lacking
 	mode := noteInFill
 	switch {
-	case c.Unique && (!st.streaming || u.time < st.settled(st.stamp)):
+	case c.Unique && !st.mayBeRetried(u.time) && (!st.streaming || u.time < st.settled(st.stamp)):
 		mode = lookInFill
 	case st.rules >= codec.RulesV4:
 		mode = fillOnly

@@ -50,6 +50,10 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 	case q.Kind == codec.InspectTally:
 		key := codec.NewReader(q.Key)
 		return append(append(dst, 0), st.tallies[key.PartitionRef()]...), nil
+	case q.Kind == codec.InspectImport:
+		return st.describeImport(dst, q.Key), nil
+	case q.Kind == codec.InspectChunk:
+		return st.describeChunk(dst, q.Key), nil
 	case q.Kind == codec.InspectHasEvents:
 		return append(dst, byte(min(st.newest, 1))), nil
 	case q.Kind == codec.InspectHadStreams:
@@ -111,6 +115,9 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 	}
 	for _, lost := range st.losses {
 		l.Losses = append(l.Losses, lost.Loss)
+	}
+	for _, u := range st.imports {
+		l.Losses = append(l.Losses, codec.Loss{Period: u.period, Gap: codec.GapImporting})
 	}
 	for _, lacked := range st.lacks {
 		if loss := (codec.Loss{Period: lacked.Period, Gap: codec.GapStream}); !slices.Contains(l.Losses, loss) {

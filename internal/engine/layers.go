@@ -89,6 +89,7 @@ type gapState struct {
 	losses   []loss
 	openLoss openLoss
 	lacks    lacks
+	imports  unfinishedImports
 	missing  missingEvents
 	roster   roster
 
@@ -113,6 +114,7 @@ type onceState struct {
 	tallies       tallies
 	streamTimes   streamTimes
 	streamRepeats streamRepeats
+	laterIDs      dedup.Table // see laterretries.go
 	lastChange    lastChange
 	revisions     revisions
 	revision      uint64 // see codec.Basis
@@ -153,7 +155,7 @@ func (st *store) init(pool *Pool, p placement, disk *device) *store {
 }
 
 func newOnceState(idHeap *dedup.Heap) onceState {
-	st := onceState{idHeap: idHeap}
+	st := onceState{idHeap: idHeap, laterIDs: dedup.NewTable(idHeap, 0)}
 	st.ids.Table, st.streams.backlog.Table = dedup.NewTable(idHeap, 0), dedup.NewTable(idHeap, 0)
 	return st
 }

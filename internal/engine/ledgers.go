@@ -38,6 +38,9 @@ func (st *onceState) spanFor(u *update, writer uint32) *ledger.Span {
 	if time > st.stamp && st.rules < codec.RulesV5 {
 		st.noteStampedAhead(u)
 	}
+	if time < st.allCompleteFrom {
+		st.imports.followUpdate(time, writer)
+	}
 	if st.repairing {
 		l.Narrow(st.repair.period, time)
 	}

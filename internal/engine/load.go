@@ -304,6 +304,8 @@ func (st *store) loadIDs(r *codec.Reader, strict bool) bool {
 	table, number := &st.ids.Table, r.Uvarint()
 	if number == backlogTable && st.rules >= codec.RulesV2 {
 		table = &st.streams.backlog.Table
+	} else if number == laterIDsTable && st.rules >= codec.RulesV6 {
+		table = &st.laterIDs
 	} else if number != 0 {
 		table = nil
 		for _, o := range st.allObjects() {

@@ -18,6 +18,7 @@ const maxLosses = 64
 
 // lose notes that events which were saved from a stamp on, until now, may be missing, and so may any revision of the past.
 func (st *gapState) lose(gap codec.Gap, since int64) {
+	st.imports.dropPlans()
 	// They may have been late, or stamped ahead.
 	lost := loss{Loss: codec.Loss{Gap: gap, Period: codec.Period{To: st.stamp + maxEarliness + 1}}}
 	if st.rules < codec.RulesV2 {

@@ -16,7 +16,7 @@ func (s *Shard) SchemaInForce() uint32 {
 	return s.store.schemaInForce
 }
 
-func (st *gapState) setSchemaInForce(version uint32) codec.Outcome {
+func (st *onceState) setSchemaInForce(version uint32) codec.Outcome {
 	if version <= st.schemaInForce {
 		return codec.Duplicate
 	}
@@ -30,8 +30,9 @@ func (st *gapState) awaitsShards(e *entity) bool {
 	return st.rules >= codec.RulesV4 && e.AddedIn > st.schemaInForce
 }
 
-func (st *gapState) reviewNewTypes() {
+func (st *onceState) reviewNewTypes() {
 	st.hasNewTypes = slices.ContainsFunc(st.entities, func(e entity) bool { return st.awaitsShards(&e) })
+	st.reviewRetryTimes()
 }
 
 // extendNewTypesGap makes the types that await other shards lack all events so far. It follows each change of the stamp, so that
@@ -47,6 +48,7 @@ func (st *onceState) extendNewTypesGap() {
 			st.markIncomplete(&e.objects[j], st.history(&e.objects[j]), st.stamp+maxEarliness+1, codec.GapAdded)
 		}
 	}
+	st.reviewRetryTimes()
 }
 
 // predatesType reports whether an update may be the retry of an event that was saved before its entity type was added, and every

@@ -109,6 +109,7 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 	st.repaired, st.repairedIDs = st.repaired.Hull(p), st.ids.Tail
 	st.repair = repairState{run: step.Run, nextStep: 1, revision: st.revision, period: p, entity: st.lossKey(step.Key)}
 	st.repairing = true
+	st.imports.dropPlans()
 	if st.rules >= codec.RulesV4 {
 		st.noteRemoval()
 	}
@@ -163,6 +164,9 @@ func (st *store) saveRepaired(u *update, erased bool) codec.Outcome {
 	st.addToLedger(u, uint32(st.repair.run)|1, false)
 	if st.repair.entity != 0 {
 		st.ledgers[u.entity].Find(u.time).Unverifiable = true // other entities may hold other events of this time
+	}
+	if st.mayBeRetried(u.time) {
+		st.remember(u, nil)
 	}
 	if erased {
 		return codec.Erased

@@ -19,6 +19,7 @@ func (st *store) setRules(rules codec.Rules) codec.Outcome {
 	earlier := st.rules
 	st.rules = rules
 	st.upgradeFrom(earlier)
+	st.reviewRetryTimes()
 	return codec.Saved
 }
 

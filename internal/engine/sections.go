@@ -34,6 +34,7 @@ func (st *store) byTag() []section {
 		9:  &st.missing.spans,
 		10: &st.impositions,
 		11: &st.streamRepeats,
+		12: &st.imports,
 	}
 }
 

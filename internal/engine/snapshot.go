@@ -76,12 +76,15 @@ type Snapshot struct {
 // pinnedLog is the part of an ID table that is yet to be written.
 type pinnedLog struct {
 	table  *dedup.Table
-	number uint64 // of the object whose fill it is, backlogTable, or 0
+	number uint64 // of the object whose fill it is, backlogTable, laterIDsTable, or 0
 	end    uint64
 }
 
-// backlogTable is no object's number.
-const backlogTable = math.MaxUint16 + 1
+// These are no object's numbers.
+const (
+	backlogTable = math.MaxUint16 + 1 + iota
+	laterIDsTable
+)
 
 // Snapshot takes a cut at the present index, in time that doesn't depend on the shard's size. Close it before taking
 // another.
@@ -124,6 +127,9 @@ func (s *Shard) beginSnapshot() *Snapshot {
 	sn.ids = IDRange{s.stores, st.ids.Head, st.ids.Tail}
 	sn.pin(&st.ids.Table, 0)
 	sn.pin(&st.streams.backlog.Table, backlogTable)
+	if st.laterIDs.Len() > 0 {
+		sn.pin(&st.laterIDs, laterIDsTable)
+	}
 	for _, o := range st.allObjects() {
 		if st.history(o).fill != nil {
 			sn.pin(st.history(o).fill, uint64(o.ID))

@@ -102,6 +102,7 @@ func (c *streamCommand) apply(st *store, u *update, valid bool, s *keyindex.Slot
 func (c *streamCommand) save(st *store, u *update, clock int64, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
 	outcome := c.judge(st, u, clock)
 	switch {
+	case outcome == codec.Duplicate && st.rules >= codec.RulesV6 && st.repaired.Contains(u.time): // its ID may now have the corrected values
 	case outcome != codec.Saved:
 		outcome = st.recognise(u, outcome)
 	case c.halted:

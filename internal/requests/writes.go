@@ -84,7 +84,7 @@ func (s *Server) vet(rights wire.Rights, shard shardmap.ShardID, command []byte)
 		return wire.Invalid, err.Error()
 	}
 	switch kind {
-	case codec.KindLive, codec.KindImport, codec.KindCutoff, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact:
+	case codec.KindLive, codec.KindImport, codec.KindImportStep, codec.KindCutoff, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact:
 	case codec.KindErasure, codec.KindBlock, codec.KindVouch, codec.KindBackedUp, codec.KindMarkMissing, codec.KindExtendLoss, codec.KindSourceStopped:
 	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindMoveStream, codec.KindRetireStream, codec.KindNoteLacks, codec.KindSaveTally:
 	case codec.KindErase, codec.KindLegacyErasure:

@@ -37,6 +37,9 @@ func (c *Client) Import(ctx context.Context, chunk api.Import) ([]api.Result, er
 	if err == nil && len(chunk.Events) <= api.MaxEvents {
 		var failure error
 		imported.Erased, imported.ErasedUnder, failure = (&erasure.Eraser{Cluster: c}).FindKeysIn(ctx, chunk.Events)
+		if failure == nil {
+			failure = FollowEarlierTry(ctx, c, &imported)
+		}
 		err = typedError(failure)
 	}
 	if err != nil && !err.Retryable {

@@ -25,5 +25,8 @@ The rule doesn't cover a stream's lost records, given-up events, or a gap that o
 
 **Cost.** A cluster that lost no event, and whose export has no later one, needs `--events`. `TestNoRepairMakesAnUndoneErasureComplete` is such a case, and now gives it.
 
-**Tests.** In `internal/tools/backfill`: `TestAGapsRepairRefusesAnExportThatEndsBeforeIt`, `TestARecoverysRepairRefusesAnExportThatEndsBeforeIt` and
-`TestANewTypesEventsDoNotShowThatAnExportReachesAGap`. `TestAGapThatLostNothingCanBeRepaired` follows the cures, and `TestAnInterruptedRepairOfAGapCanBeRunAgain` the reruns.
+**The second fix.** That choice was wrong. An independent tester gave the printed repair an export with 3 of a card's 10 payments, one of them from inside the gap, and the card then had 3, complete. No property of the files shows that they are whole.
+So the rule above is gone, and a repair of all entities needs `--events` wherever a shard has missed events: after a restore or a recovery, and also for a stream's losses, given-up events and unfinished imports. The printed commands have the flag. A runbook without it is refused, and nothing changes.
+
+**Tests.** In `internal/tools/backfill`: `TestAGapsRepairRefusesAnExportThatLacksAnyOfItsEvents` and `TestARecoverysRepairNeedsACount`.
+`TestAGapThatLostNothingCanBeRepaired` follows the cure, and `TestAnInterruptedRepairOfAGapCanBeRunAgain` the reruns.

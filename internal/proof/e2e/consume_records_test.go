@@ -81,7 +81,7 @@ func TestTheImportOfLateRecordsNamesTheRepairThatEndsTheirFlag(t *testing.T) {
 				t.Fatalf("the import said %s", out)
 			}
 			s.spent[0] = int64(count)
-			s.lately(append(strings.Fields(string(repair[1])), "--absent", "merchant_id,device_id", file)...)
+			s.lately(append(strings.Fields(strings.Replace(string(repair[1]), "NUMBER", fmt.Sprint(count), 1)), "--absent", "merchant_id,device_id", file)...)
 			s.wantAll(true)
 		})
 	}

@@ -9,6 +9,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sr"
 	"github.com/twmb/franz-go/pkg/sr/srfake"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
 func TestAYoungStreamIsNotJudgedByTheFirstRecordAfterARestart(t *testing.T) {
@@ -144,5 +147,26 @@ func TestAStreamConfirmsAnAvroDateThatComesAfterItsFirstEvent(t *testing.T) {
 			s.spent[0] = 20
 			s.wantAll(true)
 		})
+	}
+}
+
+// The file has the date as text, which stands for a Parquet file that an earlier release has loaded.
+func TestKnownAnEstablishedStreamGivesADateOneKey(t *testing.T) {
+	bug := knownbug.Open(t, "an-established-stream-splits-a-date")
+	s, registry := startStreamed(t), srfake.New()
+	defer registry.Close()
+	registry.SeedSchema("payments", 1, 7, sr.Schema{Schema: `{"type": "record", "name": "Value", "fields": [{"name": "id", "type": "string"},
+		{"name": "time", "type": "long"}, {"name": "card_id", "type": {"type": "int", "logicalType": "date"}}, {"name": "amount", "type": "long"}]}`})
+	value := []byte("\x00\x00\x00\x00\x07\x02a")
+	for _, n := range []int64{time.Now().UnixMilli(), 20_823, 10} {
+		value = binary.AppendVarint(value, n)
+	}
+	must(t, s.producer.ProduceSync(t.Context(), &kgo.Record{Value: value}).FirstErr())
+	s.consume("--schema-registry", registry.URL(), "--set", "type=payment,outcome=ok")
+	s.wantAll(true)
+	s.want("2027-01-05T00:00:00Z", "spend", 10, true)
+	s.lately("import", writeFile(t, "history.jsonl", paymentJSON("old", "2027-01-05", 1, time.Now().Add(-30*time.Minute))))
+	if got := ask(t, s.client, lately.Question{Entity: "card", Key: "2027-01-05T00:00:00Z", Object: "spend", Window: time.Hour}); got.Complete && got.Value != 11 {
+		bug.Errorf("the date has %d of 11, and is complete", got.Value)
 	}
 }

@@ -75,6 +75,7 @@ func TestAJudgedLoadThroughRepairs(t *testing.T) {
 	repair(30 * time.Minute)
 	_, path = r.export(25 * time.Minute)
 	wrong := r.timed("import", "--unique-ids", path)
+	p.running = append(p.running, wrong)
 	wrong.End = repair(20*time.Minute, "--force").End
 	p.wrong = append(p.wrong, wrong)
 

@@ -94,7 +94,8 @@ func repairBesideADisjointImport(t *testing.T) bool {
 		return ask(t, c.client, lately.Question{Entity: "card", Key: fmt.Sprint("c", card), Object: "spend", Since: since})
 	}
 	repair := func(from time.Time) {
-		c.lately("repair", "--from", from.Format(time.RFC3339), "--to", to.Format(time.RFC3339), first, second)
+		c.lately("repair", "--from", from.Format(time.RFC3339), "--to", to.Format(time.RFC3339), "--absent", "device_id,account_id,merchant_id",
+			"--events", fmt.Sprint(2*to.Sub(from).Milliseconds()/step), first, second)
 	}
 	c.lately("import", "--unique-ids", first)
 

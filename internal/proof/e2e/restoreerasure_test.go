@@ -11,7 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
-var gapStep = regexp.MustCompile(`lately (repair --from \S+ --to \S+) FILE\.\.\.\s+Export the files after (\S+):`)
+var gapStep = regexp.MustCompile(`lately (repair --from \S+ --to \S+ --events) NUMBER FILE\.\.\.\s+Export the files after (\S+):`)
 
 // The card is erased after the backup, and pays again. The export of the gap has its erased payment too.
 func TestARestoresStepsKeepThePaymentsThatFollowedAnErasure(t *testing.T) {
@@ -52,7 +52,7 @@ func TestARestoresStepsKeepThePaymentsThatFollowedAnErasure(t *testing.T) {
 	exportAfter, err := time.Parse(time.RFC3339, step[2])
 	must(t, err)
 	time.Sleep(time.Until(exportAfter) + 2*time.Second)
-	c.lately(append(strings.Fields(step[1]), "--absent", "device_id,account_id,merchant_id", writeFile(t, "gap.csv", strings.Join(export, "\n")))...)
+	c.lately(append(strings.Fields(step[1]), fmt.Sprint(len(export)-1), "--absent", "device_id,account_id,merchant_id", writeFile(t, "gap.csv", strings.Join(export, "\n")))...)
 	c.want("erased", "attempts", 3, true)
 	c.want("other", "attempts", 3, true)
 }

@@ -71,7 +71,11 @@ func widen(p codec.Period, step int64) codec.Period {
 
 func (j *Job) repairCommand(p codec.Period) string {
 	p = j.aligned(p)
-	command := fmt.Sprintf("lately repair --from %s --to %s FILE...", formatTime(p.From), formatTime(p.To))
+	events := ""
+	if !j.missedIn(p).Empty() {
+		events = " --events NUMBER"
+	}
+	command := fmt.Sprintf("lately repair --from %s --to %s%s FILE...", formatTime(p.From), formatTime(p.To), events)
 	if p.To > j.ledgers[0].Settled {
 		command += fmt.Sprintf("\n  Export the files after %s: until then, late events of that period can still arrive.", formatTime(j.exportAfter(p.To)))
 	}
@@ -290,6 +294,11 @@ func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 	for _, gap := range slices.Sorted(maps.Keys(periods)) {
 		if gap == codec.GapUndone {
 			lines = append(lines, describeUndone)
+			continue
+		}
+		if gap == codec.GapImporting {
+			lines = append(lines, fmt.Sprintf("Some answers say complete: false, because an import has begun and not ended. Let it end, or run it again with the same files. "+
+				"If you no longer have those, run a repair %s\n  %s", withAllEvents, j.repairCommand(periods[gap])))
 			continue
 		}
 		lines = append(lines, fmt.Sprintf("Some answers say complete: false, because %s. To make them complete, run a repair %s\n  %s",

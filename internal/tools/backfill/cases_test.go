@@ -159,7 +159,7 @@ func TestTheGapAfterARestore(t *testing.T) {
 	c.refused("can still arrive", func() (Report, error) { return c.job(all).Repair(t.Context(), repairOf(gap)) })
 	c.pass(7 * minute)
 	traffic("after")
-	c.repair(gap, all[:100])
+	c.repairCounted(gap, all[:100])
 	c.want("c1", "n", c.now-gap.From, "150?")
 	c.want("c1", "n", day, "150?")
 	c.vouch()

@@ -82,11 +82,6 @@ func countIn(updates []update, entity schema.EntityID, p codec.Period) (count ui
 // takeCensus compares a shard's updates with its ledger, and adds to the preview what they lack or what it can't count.
 func (r *repair) takeCensus(s *shard, updates []update) {
 	ledger, p := r.ledgers[s.number], r.preview
-	if r.addsEvents(s.number, updates, r.unreachedLoss()) {
-		p.mu.Lock()
-		p.addsLost = true
-		p.mu.Unlock()
-	}
 	for _, c := range r.censuses(s.number) {
 		inside, supplied := countIn(updates, c.entity.ID, c.kept), countIn(updates, c.entity.ID, c.stretch())
 		interrupted := slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return l.Gap == codec.GapRepairing && l.Overlaps(c.kept) })
@@ -159,6 +154,20 @@ func (r *repair) countWitnesses(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// missedIn covers the parts of a period in which some shard has missed events, and doesn't know how many.
+func (j *Job) missedIn(p codec.Period) (missed codec.Period) {
+	for _, ledger := range j.ledgers {
+		for _, l := range ledger.Losses {
+			if slices.Contains(uncountedGaps, l.Gap) && l.Overlaps(p) {
+				missed = missed.Hull(l.Intersect(p))
+			}
+		}
+	}
+	return missed
+}
+
+var uncountedGaps = []codec.Gap{codec.GapRestore, codec.GapLoss, codec.GapStream, codec.GapPending, codec.GapImporting}
+
 // refuseUncounted refuses files that may lack events for all that the cluster can tell, unless the operator has counted them.
 func (r *repair) refuseUncounted(book *notebook) error {
 	p, what := r.preview, "the period's events"
@@ -168,7 +177,7 @@ func (r *repair) refuseUncounted(book *notebook) error {
 	const cannot = "the cluster can't confirm that the files are whole, and a repair removes whatever they lack: "
 	state := "count " + what + " in your own database, and give that number as --events."
 	repeats := book.repeatsRepair(r.noteKind(), r.period)
-	gap := r.unreachedLoss()
+	gap := r.missedIn(r.period)
 	switch {
 	case r.events > 0:
 		return nil
@@ -177,10 +186,9 @@ func (r *repair) refuseUncounted(book *notebook) error {
 	case !p.unknown.Empty() && (!repeats || r.keys == nil):
 		return refuse("%sit has no count from %s to %s, because of an upgrade or an earlier repair. To go on, %s",
 			cannot, formatTime(p.unknown.From), formatTime(p.unknown.To), state)
-	case !gap.Empty() && !p.addsLost && !repeats:
-		return refuse("the files may end too early: they add no event to the gap that a restore or a recovery has left from %s to %s, "+
-			"and the repair would make its answers complete. Export them again once your database has that period. If they lack nothing, %s",
-			formatTime(gap.From), formatTime(gap.To), state)
+	case !gap.Empty() && r.keys == nil:
+		return refuse("the cluster has no count of the events that it has missed from %s to %s, so it can't confirm that the files have them all, "+
+			"and the repair would make their answers complete. To go on, %s", formatTime(gap.From), formatTime(gap.To), state)
 	case p.wider.Empty():
 		return nil
 	}

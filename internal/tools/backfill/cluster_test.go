@@ -49,10 +49,12 @@ type cluster struct {
 	batchBytes int  // of jobs, if not 0
 	hasCountry bool // files have a column that the first schema lacks
 
-	unsteady   bool // requests meet failovers and lost replies
-	lives      int  // if positive, the job is killed at that command
-	onSubmit   func()
-	submitting int // the shard of the command for which onSubmit is called
+	unsteady    bool // requests meet failovers and lost replies
+	lives       int  // if positive, the job is killed at that command
+	countsSteps bool // lives and onSubmit also go by the steps around an import's chunks
+	onSubmit    func()
+	onCommand   func(command []byte)
+	submitting  int // the shard of the command for which onSubmit is called
 }
 
 func newCluster(t testing.TB, seed uint64, rules codec.Rules, schemaText string) *cluster {
@@ -224,6 +226,12 @@ func (c *cluster) Refresh(context.Context) error { return nil }
 func (c *cluster) Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error) {
 	if ctx.Err() != nil { // or the other shards would still get a command after one had refused it, or after a kill
 		return nil, ctx.Err()
+	}
+	if c.onCommand != nil {
+		c.onCommand(command)
+	}
+	if codec.KindOf(command) == codec.KindImportStep && !c.countsSteps {
+		return c.apply(shard, command), nil
 	}
 	if c.onSubmit != nil {
 		c.submitting = shard

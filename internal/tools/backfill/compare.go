@@ -12,7 +12,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -152,10 +151,11 @@ const (
 // classify returns the verdict on each of a shard's updates. It marks the rows that are erased, or that conflict with a saved event.
 func (s *shard) classify(ctx context.Context, ledger *codec.Ledger, sorted []update) ([]verdict, error) {
 	verdicts, toAsk := make([]verdict, len(sorted)), make([]bool, len(sorted))
+	var probes []roundedProbe
 	for entity, overlaps := range findOverlaps(ledger, sorted) {
 		for _, o := range overlaps {
 			if !o.sameEvents() {
-				s.job.markRounded(ledger, entity, o.Span, sorted, verdicts, toAsk)
+				probes = append(probes, s.job.markRounded(entity, o.Span, sorted, verdicts, toAsk)...)
 			}
 		}
 		for _, o := range overlaps {
@@ -178,6 +178,9 @@ func (s *shard) classify(ctx context.Context, ledger *codec.Ledger, sorted []upd
 			}
 		}
 	}
+	if err := s.probeRounded(ctx, sorted, probes, verdicts); err != nil {
+		return nil, err
+	}
 	asked := map[codec.InspectionKind][]int{}
 	for i := range sorted {
 		// The shard may still remember the ID of an event that a repair has removed, and would then reject it.
@@ -189,6 +192,7 @@ func (s *shard) classify(ctx context.Context, ledger *codec.Ledger, sorted []upd
 			asked[kind] = append(asked[kind], i)
 		}
 	}
+	s.askedIDs = len(asked[codec.InspectUnmatched]) > 0
 	for _, kind := range slices.Sorted(maps.Keys(asked)) {
 		for indexes := range slices.Chunk(asked[kind], codec.MaxInspectedUpdates) {
 			if err := s.askIDs(ctx, kind, sorted, indexes, verdicts); err != nil {
@@ -199,10 +203,38 @@ func (s *shard) classify(ctx context.Context, ledger *codec.Ledger, sorted []upd
 	return verdicts, nil
 }
 
-// markRounded finds the updates that may be a span's events with rounded times. Their IDs decide, if the shard still
-// remembers the span's. Otherwise their verdict is isRounded.
-func (j *Job) markRounded(ledger *codec.Ledger, entity schema.EntityID, span codec.Span, sorted []update, verdicts []verdict, toAsk []bool) {
-	remembered := span.First-api.MaxEarliness.Milliseconds() > ledger.Now-j.codec.Schema().RememberIDs
+// roundedProbe is an update that lies beside a span, and a time within that span.
+type roundedProbe struct {
+	index int
+	time  int64
+}
+
+// probeRounded asks the shard about each update as if it lay in the span beside it. If the shard has forgotten that span's IDs,
+// the verdict is isRounded.
+func (s *shard) probeRounded(ctx context.Context, sorted []update, probes []roundedProbe, verdicts []verdict) error {
+	probes = slices.DeleteFunc(probes, func(p roundedProbe) bool { return verdicts[p.index] != isNew })
+	for probes := range slices.Chunk(probes, codec.MaxInspectedUpdates) {
+		asked := make([]update, len(probes))
+		for n, p := range probes {
+			key, body, _ := codec.SplitUpdate(sorted[p.index].data)
+			asked[n].data = codec.AppendProbe(nil, p.time, key, [codec.IDBytes]byte(body))
+		}
+		outcomes, err := s.tryBy(ctx, codec.InspectUnmatched, asked)
+		if err != nil {
+			return err
+		}
+		for n, outcome := range outcomes {
+			if outcome != codec.Saved {
+				verdicts[probes[n].index] = isRounded
+			}
+		}
+	}
+	return nil
+}
+
+// markRounded finds the updates that may be a span's events with rounded times. It returns those for which the span's IDs can
+// decide, and gives the others the verdict isRounded.
+func (j *Job) markRounded(entity schema.EntityID, span codec.Span, sorted []update, verdicts []verdict, toAsk []bool) (probes []roundedProbe) {
 	rounded := j.rows.precision.rounded(span)
 	for _, edge := range []codec.Period{{From: rounded.From, To: span.First}, {From: span.Last + 1, To: rounded.To}} {
 		i := sort.Search(len(sorted), func(i int) bool { return sorted[i].time >= edge.From })
@@ -212,11 +244,14 @@ func (j *Job) markRounded(ledger *codec.Ledger, entity schema.EntityID, span cod
 			}
 			toAsk[i] = true
 			j.rows.mark(sorted[i].row, beside)
-			if !remembered || !j.goesByIDs(codec.Period{From: span.First, To: span.Last + 1}) {
+			if j.goesByIDs(span.Period()) {
+				probes = append(probes, roundedProbe{i, span.First})
+			} else {
 				verdicts[i] = isRounded
 			}
 		}
 	}
+	return probes
 }
 
 func (j *Job) derivesIDs() bool {

@@ -90,7 +90,7 @@ func TestARepeatedErasureKeepsOutTheEventsThatWereStampedAhead(t *testing.T) {
 	c.eraseBy(request)
 	c.vouch()
 	c.pass(20 * minute)
-	c.repair(codec.Period{From: noon - hour, To: noon + 15*minute}, export)
+	c.repairCounted(codec.Period{From: noon - hour, To: noon + 15*minute}, export)
 	c.wantNowhere("gone")
 }
 

@@ -139,7 +139,7 @@ func TestAnErasureIsRepeatedAsOfItsTimeAfterARestore(t *testing.T) {
 			c.eraseBy(requestFor("shop", erasedAt, "gone"))
 			c.vouch()
 			c.pass(20 * minute)
-			c.repair(codec.Period{From: noon - hour, To: noon + 15*minute}, export[:2])
+			c.repairCounted(codec.Period{From: noon - hour, To: noon + 15*minute}, export[:2])
 			c.wantOf(shopCount, len(export)-1)
 			c.wantOf(visitCount, len(export)-1)
 			c.wantOf(lastItems, map[bool]string{false: "2gone 1", true: "3gone 2gone 1"}[resumesFirst])

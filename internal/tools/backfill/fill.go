@@ -81,6 +81,9 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	if err := j.refuseUnderRepair(j.rows.period); err != nil {
 		return report, err
 	}
+	if err := j.refuseBeforeImportEnds(book, targets); err != nil {
+		return report, err
+	}
 	if err := j.refuseUnproven(targets, options); err != nil {
 		return report, err
 	}
@@ -97,6 +100,9 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	if err := j.eachLoadedShard(ctx, Sending, func(ctx context.Context, s *shard, updates []update) error {
 		return s.sendFill(ctx, updates, targets)
 	}); err != nil {
+		return report, err
+	}
+	if err := j.eachShard(ctx, failIfRecovered); err != nil {
 		return report, err
 	}
 	losses, backup, err := j.finish(ctx)
@@ -283,6 +289,9 @@ func (s *shard) sendFill(ctx context.Context, updates []update, targets []*targe
 		return err
 	}
 	if err := s.backdate(ctx, updates); err != nil {
+		return err
+	}
+	if err := failIfRecovered(ctx, s); err != nil {
 		return err
 	}
 	for _, t := range targets {

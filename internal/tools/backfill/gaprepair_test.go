@@ -33,7 +33,7 @@ func TestAGapsRepairNeedsEachColumn(t *testing.T) {
 	lost := series("lost", 1, 0, noon)
 	gap := c.loseInARestore(lost)
 	c.wantRepairRefused(c.jobOn(fmt.Sprintf("id,time,card\nlost0,%d,c1\n", noon), Options{}), gap, "has no column for")
-	_, err := c.job(lost).Repair(t.Context(), gap)
+	_, err := c.job(lost).Repair(t.Context(), counted(gap, lost))
 	c.must(err)
 	c.want("c1", "spend", day, 20)
 }
@@ -50,7 +50,7 @@ func TestARepairKeepsEventsFromBeforeARequirement(t *testing.T) {
 		c.wantRepairRefused(c.jobOn(csvOf(lost), options), ofCard, "take it out of require")
 	}
 	c.evolve(cards())
-	_, err := c.job(lost).Repair(t.Context(), gap)
+	_, err := c.job(lost).Repair(t.Context(), counted(gap, lost))
 	c.must(err)
 	c.evolve(cards("require: [shop]"))
 	c.want("c1", "n", day, 2)
@@ -109,6 +109,7 @@ func TestARepairKeepsEventsFromBeforeAFieldsType(t *testing.T) {
 		c.wantRepairRefused(c.jobOn(fileWith("SW1A 1AA"), options), gap, "empty that value")
 		c.wantRepairRefused(c.jobOn(fileWith("SW1A 1AA"), options), ofCard, "empty that value")
 	}
+	gap.Events = 2
 	_, err := c.jobOn(fileWith(""), Options{SkipBadRows: true}).Repair(t.Context(), gap)
 	c.must(err)
 	c.want("c1", "n", day, 2)

@@ -72,6 +72,9 @@ func (j *Job) Import(ctx context.Context, options Import) (report Report, err er
 	if err != nil || j.options.DryRun {
 		return report, err
 	}
+	if n.Done && !j.rows.any(fresh) {
+		clear(j.unsent) // the shards have the undecided updates too
+	}
 	if earlier := book.loaded(); earlier != nil && !earlier.Done {
 		if err := j.sendImport(ctx, earlier, 0, options.UniqueIDs); err != nil {
 			return report, err
@@ -83,6 +86,11 @@ func (j *Job) Import(ctx context.Context, options Import) (report Report, err er
 	for _, earlier := range book.prefixes {
 		if !earlier.Done {
 			if err := j.saveNote(ctx, earlier, true); err != nil {
+				return report, err
+			}
+		}
+		if j.hasLoss(codec.GapImporting) {
+			if err := j.endImport(ctx, earlier); err != nil {
 				return report, err
 			}
 		}
@@ -98,6 +106,12 @@ func (j *Job) sendImport(ctx context.Context, n *note, loadedRows uint32, unique
 	if err := j.saveNote(ctx, n, false); err != nil {
 		return err
 	}
+	if err := j.beginImport(ctx, n); err != nil {
+		return err
+	}
+	if err := j.planAhead(ctx, n, loadedRows); err != nil {
+		return err
+	}
 	j.enter(Sending, int64(j.codec.Shards()))
 	badBefore := j.rows.summary().Bad
 	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
@@ -107,13 +121,22 @@ func (j *Job) sendImport(ctx context.Context, n *note, loadedRows uint32, unique
 	if err != nil {
 		return err
 	}
+	if err := j.eachShard(ctx, failIfRecovered); errors.Is(err, errRecovered) {
+		return errors.Join(err, j.beginImport(ctx, n)) // the shard may have lost the mark too
+	} else if err != nil {
+		return err
+	}
 	if err := j.reportBadRows(ctx); err != nil {
 		return err
 	}
 	if conflicts := j.rows.summary().Bad - badBefore; conflicts > 0 {
-		return j.refuseRest("while the import ran, other events were saved under the IDs of " + words.Count(conflicts, "row"))
+		// Those rows are bad, and all others are loaded.
+		return errors.Join(j.refuseRest("while the import ran, other events were saved under the IDs of "+words.Count(conflicts, "row")), j.endImport(ctx, n))
 	}
-	return j.saveNote(ctx, n, true)
+	if err := j.saveNote(ctx, n, true); err != nil {
+		return err
+	}
+	return j.endImport(ctx, n)
 }
 
 func periodBefore(before time.Time) codec.Period {
@@ -135,12 +158,18 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 	if err != nil {
 		return err
 	}
+	if err := s.followPlans(ctx, book.unfinishedImports(), sorted, verdicts); err != nil {
+		return err
+	}
 	if err := s.findConflicts(ctx, sorted, verdicts); err != nil {
 		return err
 	}
 	s.job.findMoved(book, ledger, sorted)
 	var own undecided
 	loadedRows, prefixRows := book.loadedRows(), book.prefixRows()
+	s.job.unsent[s.number] = s.findUnsent(sorted, func(i int) bool {
+		return verdicts[i] == isNew || verdicts[i].isUndecided() && sorted[i].row >= loadedRows
+	})
 	for i, v := range verdicts {
 		u := &sorted[i]
 		if u.row < loadedRows && v != isNew {
@@ -194,6 +223,9 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 		if n != nil && !n.Done && n.kind == noteUnverifiedImport && !book.canResume(n) {
 			return nil, j.refuseHalfLoaded(book)
 		}
+	}
+	if j.leavesOutCompleteType() && (j.rows.any(fresh) || same != nil && same.sendsByNumber()) {
+		return nil, j.refuseHalfLoaded(book)
 	}
 	for n := range book.importsInForce(codec.Period{To: math.MaxInt64}) {
 		book.compareTimes(n, book.draft.content)
@@ -269,29 +301,28 @@ func (n *note) sendsByNumber() bool { return n.kind == noteUnverifiedImport && !
 
 // importChunks encodes the updates that the shard may lack.
 func (s *shard) importChunks(ctx context.Context, sorted []update, n *note, loadedRows uint32, uniqueIDs bool) ([]chunk, error) {
-	header := codec.ChunkHeader{Job: xxh3.HashString(n.Name), Unique: uniqueIDs, Backdates: true}
+	header := codec.ChunkHeader{Job: n.job(), Unique: uniqueIDs, Backdates: true}
 	if n.sendsByNumber() {
 		// Its updates share spans with other events, so the ledger can't show which were sent. The shard remembers its chunks' numbers instead.
 		header.Mode, header.Disjoint = codec.Numbered, true
 		if n.rows > 0 && (n.firstRow > 0 || int(n.rows) < len(s.job.rows.fates)) {
 			sorted = slices.DeleteFunc(sorted, func(u update) bool { return u.row < n.firstRow || u.row >= n.rows })
 		}
-		return slices.Collect(s.chunks(sorted, int(n.chunkUpdates), s.fenced(&header), func() { header.Number++ })), nil
+		return slices.Collect(s.chunks(sorted, int(n.chunkUpdates), s.fenced(&header), func(int) {}, func() { header.Number++ })), nil
 	}
-	ledger, err := s.ledger(ctx)
+	planned, err := s.planImport(ctx, sorted, n, loadedRows)
 	if err != nil {
 		return nil, err
 	}
-	if n.Done {
-		loadedRows = math.MaxUint32
-	}
-	unsent, err := s.findNew(ctx, ledger, sorted, loadedRows)
-	if err != nil {
-		return nil, err
-	}
+	ledger, unsent, positions, order := planned.ledger, planned.unsent, planned.positions, planned.order
 	header.Mode, header.Basis = codec.Checked, ledger.Basis
+	number := func(count int) {
+		if order != 0 {
+			header.Number, positions = codec.PlannedChunk(order, positions[count-1]+1), positions[count:]
+		}
+	}
 	encode := func(updates []update) []chunk {
-		return slices.Collect(s.chunks(updates, 0, &header, func() {
+		return slices.Collect(s.chunks(updates, 0, &header, number, func() {
 			if uniqueIDs {
 				header.Basis.Revision++
 			}
@@ -310,29 +341,69 @@ func (s *shard) importChunks(ctx context.Context, sorted []update, n *note, load
 	return append(chunks, encode(unsent[settled:])...), nil
 }
 
-// findNew returns the updates to send. It compares again, since the shard may have changed since the first comparison.
+// job returns the Job of an import's chunks.
+func (n *note) job() uint64 { return xxh3.HashString(n.Name) }
+
+// plannedImport is what a checked import must send to a shard, as of a ledger.
+type plannedImport struct {
+	ledger    *codec.Ledger
+	unsent    []update
+	positions []int  // of those, among all the shard's updates
+	order     uint32 // of the plan that the shard was given, or 0
+}
+
+// planImport finds the updates that the shard lacks, and gives it the plan if they will be sent in order of time.
+func (s *shard) planImport(ctx context.Context, sorted []update, n *note, loadedRows uint32) (p plannedImport, _ error) {
+	progress, err := s.progress(ctx, n.content) // before the ledger, which then has every live event from before its Settled
+	if err != nil {
+		return p, err
+	}
+	if p.ledger, err = s.ledger(ctx); err != nil {
+		return p, err
+	}
+	if n.Done {
+		loadedRows = math.MaxUint32
+	}
+	verdicts, err := s.compareAgain(ctx, p.ledger, n, sorted, loadedRows)
+	if err != nil {
+		return p, err
+	}
+	p.unsent, p.positions = findNew(p.ledger, sorted, verdicts)
+	if len(p.unsent) > 0 && progress.Settled > 0 && slices.IsSorted(p.positions) {
+		p.order, err = s.savePlan(ctx, n, p.ledger, progress.Settled, sorted, verdicts)
+	}
+	return p, err
+}
+
+// compareAgain returns the verdicts anew, since the shard may have changed since the first comparison.
 // An import of the files' first loadedRows has finished, so the shard has those that are undecided.
-func (s *shard) findNew(ctx context.Context, ledger *codec.Ledger, sorted []update, loadedRows uint32) ([]update, error) {
+func (s *shard) compareAgain(ctx context.Context, ledger *codec.Ledger, n *note, sorted []update, loadedRows uint32) ([]verdict, error) {
 	verdicts, err := s.classify(ctx, ledger, sorted)
 	if err != nil {
 		return nil, err
 	}
+	if err := s.followPlans(ctx, []*note{n}, sorted, verdicts); err != nil {
+		return nil, err
+	}
 	for i, v := range verdicts {
-		if v != isNew && v != isHeld && sorted[i].row >= loadedRows {
+		if v.isUndecided() && sorted[i].row >= loadedRows {
 			return nil, s.job.refuseRest("while the import ran, the cluster forgot the IDs by which it could tell the new rows from others of their period")
 		}
 	}
-	order := sendingOrder(ledger, sorted)
-	if slices.IsSorted(order) && !slices.ContainsFunc(verdicts, func(v verdict) bool { return v != isNew }) {
-		return sorted, nil // the usual case, which needs no copy
+	return verdicts, nil
+}
+
+// findNew returns the updates to send, and their positions in sorted.
+func findNew(ledger *codec.Ledger, sorted []update, verdicts []verdict) (unsent []update, positions []int) {
+	positions = slices.DeleteFunc(sendingOrder(ledger, sorted), func(i int) bool { return verdicts[i] != isNew })
+	if len(positions) == len(sorted) && slices.IsSorted(positions) {
+		return sorted, positions // the usual case, which needs no copy
 	}
-	unsent := make([]update, 0, len(sorted))
-	for _, i := range order {
-		if verdicts[i] == isNew {
-			unsent = append(unsent, sorted[i])
-		}
+	unsent = make([]update, len(positions))
+	for n, i := range positions {
+		unsent[n] = sorted[i]
 	}
-	return unsent, nil
+	return unsent, positions
 }
 
 // sendingOrder orders the updates by time, except in a span that matched the files' first rows. That span's updates stay in

@@ -10,7 +10,7 @@
 //     returns a Refusal, and nothing has changed.
 //  3. Send submits the updates, one command at a time to each shard.
 //
-// A job records its plan, and no progress. If it is killed and run again, the comparison finds what it had sent.
+// If a job is killed and run again, the comparison finds what it had sent. For an import, the shards help with that: see unfinished.go.
 //
 // The operator can settle a refusal in several ways. Disjoint, Since and Events state a fact that the cluster can't check, and are
 // refused where it can see that they are false. Force trusts the files where they contradict the cluster. Vouch is no
@@ -89,18 +89,20 @@ type Job struct {
 	batchBytes int // tests set less, so that a small file has several chunks
 	atOnce     int // shards worked on concurrently; tests set 1, so that a seed decides their order
 
-	version    uint32          // of the schema whose fields and entity types the updates have; see findEarlierRuns
-	ledgers    []*codec.Ledger // by shard, from before the files were read
-	revised    codec.Period    // covers the periods of all earlier fills and repairs
-	derivedIDs codec.Period    // covers those of the earlier jobs that made their IDs from other columns
-	spool      *spool
-	witnesses  *spool              // see census
-	memory     *semaphore.Weighted // limits the loaded updates to loadedBytes
-	window     *window
-	rows       rowTable
-	erasures   erasures
-	sleep      func(context.Context, time.Duration) bool
-	absent     map[string]string // fields for which a file has no column, and that file's name
+	version     uint32          // of the schema whose fields and entity types the updates have; see findEarlierRuns
+	ledgers     []*codec.Ledger // by shard, from before the files were read
+	recoveredAt []int64         // by shard; see readRecoveries
+	revised     codec.Period    // covers the periods of all earlier fills and repairs
+	derivedIDs  codec.Period    // covers those of the earlier jobs that made their IDs from other columns
+	unsent      []unsent        // of an import, by shard
+	spool       *spool
+	witnesses   *spool              // see census
+	memory      *semaphore.Weighted // limits the loaded updates to loadedBytes
+	window      *window
+	rows        rowTable
+	erasures    erasures
+	sleep       func(context.Context, time.Duration) bool
+	absent      map[string]string // fields for which a file has no column, and that file's name
 
 	stage       atomic.Int32
 	done, total atomic.Int64
@@ -113,7 +115,7 @@ func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options O
 	return &Job{
 		batchBytes: batchBytes, version: c.Schema().Version,
 		cluster: cluster, catalog: catalog, codec: c, sources: sources, options: options,
-		atOnce: shardsAtOnce, sleep: retry.Sleep,
+		unsent: make([]unsent, c.Shards()), atOnce: shardsAtOnce, sleep: retry.Sleep,
 		erasures: erasures{references: erasure.HeldReferences(c), keys: map[string]erasure.Extent{}},
 		memory:   semaphore.NewWeighted(loadedBytes), window: newWindow(),
 	}
@@ -217,6 +219,9 @@ func (s *shard) reserveOnly(bytes int64) {
 // readLedgers reads every shard's ledger.
 func (j *Job) readLedgers(ctx context.Context) ([]*codec.Ledger, error) {
 	if err := j.readStamps(ctx); err != nil {
+		return nil, err
+	}
+	if err := j.readRecoveries(ctx); err != nil {
 		return nil, err
 	}
 	ledgers := make([]*codec.Ledger, j.codec.Shards())

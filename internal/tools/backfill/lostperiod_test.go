@@ -2,13 +2,13 @@ package backfill
 
 import (
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-const endsTooEarly = "may end too early"
+const hasNoCount = "no count of the events that it has missed"
 
 // restoredWithout saves some payments, loses others in a restore, and returns the repair of all their day.
 func restoredWithout(t *testing.T, kept, lost []payment) (*cluster, Repair) {
@@ -19,28 +19,42 @@ func restoredWithout(t *testing.T, kept, lost []payment) (*cluster, Repair) {
 	return c, gap
 }
 
-func TestAGapsRepairRefusesAnExportThatEndsBeforeIt(t *testing.T) {
+// counted states how many of some true payments are in a repair's period.
+func counted(repair Repair, truth []payment) Repair {
+	repair.Events = countFor(repair, truth)
+	return repair
+}
+
+func (c *cluster) repairCounted(p codec.Period, truth []payment) {
+	c.t.Helper()
+	c.mustRepair(truth, counted(repairOf(p), truth))
+}
+
+func TestAGapsRepairRefusesAnExportThatLacksAnyOfItsEvents(t *testing.T) {
 	kept := slices.Concat(series("kept", 2, second, noon-minute), series("ahead", 1, 0, noon+30*second))
 	for name, at := range map[string]int64{"on time": noon, "late": noon - 4*minute, "among the kept": noon - minute, "ahead": noon + 50*second} {
 		t.Run(name, func(t *testing.T) {
-			lost := series("lost", 7, 0, at)
-			c, gap := restoredWithout(t, kept, lost)
-			c.repairRefused(endsTooEarly, kept, gap)
-			c.repairRefused(endsTooEarly, slices.Concat(kept, series("future", 1, 0, noon+400*day)), gap)
-			stated := gap
-			stated.Events = 10
-			c.repairRefused("--events is 10", kept, stated)
+			all := slices.Concat(kept, series("lost", 7, 0, at))
+			c, gap := restoredWithout(t, kept, all[len(kept):])
+			if command, err := RestoreGapRepair(t.Context(), c); err != nil || !strings.Contains(command, "--events NUMBER") {
+				t.Fatalf("got %q, %v", command, err)
+			}
+			for _, short := range [][]payment{kept, all[:9], slices.Concat(kept, series("later", 1, 0, c.now))} {
+				c.repairRefused(hasNoCount, short, gap)
+				c.repairRefused("--events is 10", short, counted(gap, all))
+			}
 			c.want("c1", "n", day, "3?")
-			for range 2 {
-				c.mustRepair(slices.Concat(kept, lost), gap)
+			for _, repair := range []Repair{counted(gap, all), gap} {
+				c.mustRepair(all, repair)
 				c.want("c1", "n", day, 10)
 			}
 		})
 	}
 }
 
-func TestARecoverysRepairRefusesAnExportThatEndsBeforeIt(t *testing.T) {
-	c, kept, lost := start(t), series("kept", 2, second, noon), series("lost", 1, 0, noon+10*minute)
+func TestARecoverysRepairNeedsACount(t *testing.T) {
+	c, kept := start(t), series("kept", 2, second, noon)
+	all := slices.Concat(kept, series("lost", 2, second, noon+10*minute))
 	c.live(kept...)
 	c.pass(20 * minute)
 	c.apply(c.shardOf("c1"), codec.AcceptLoss())
@@ -48,40 +62,17 @@ func TestARecoverysRepairRefusesAnExportThatEndsBeforeIt(t *testing.T) {
 	c.vouch()
 	c.pass(10 * minute)
 	gap := repairOf(codec.Period{From: noon - hour, To: noon + 33*minute})
-	c.repairRefused(endsTooEarly, kept, gap)
-	c.mustRepair(slices.Concat(kept, lost), gap)
-	c.want("c1", "n", day, 3)
-}
-
-func TestANewTypesEventsDoNotShowThatAnExportReachesAGap(t *testing.T) {
-	withDevice := func(p *payment) { p.device = "d1" }
-	kept, lost := changed(series("kept", 2, second, noon-minute), withDevice), changed(series("lost", 1, 0, noon), withDevice)
-	c, gap := restoredWithout(t, kept, lost)
-	c.evolve(cards(devices))
-	c.repairRefused(endsTooEarly, kept, gap)
-	c.pass(10 * minute)
-	c.must(c.fill(kept, Fill{Objects: []string{"device.uses"}, Since: time.UnixMilli(noon - hour)}))
-	c.repairRefused(endsTooEarly, kept, gap)
-	c.mustRepair(slices.Concat(kept, lost), gap)
-	c.want("c1", "n", day, 3)
+	c.repairRefused(hasNoCount, all[:3], gap)
+	c.mustRepair(all, counted(gap, all))
+	c.want("c1", "n", day, 4)
 }
 
 func TestAGapThatLostNothingCanBeRepaired(t *testing.T) {
 	kept := series("kept", 2, second, noon-minute)
-	t.Run("with a stated count", func(t *testing.T) {
-		c, gap := restoredWithout(t, kept, nil)
-		c.repairRefused("give that number as --events", kept, gap)
-		gap.Events = len(kept)
-		c.mustRepair(kept, gap)
-		c.want("c1", "n", day, 2)
-	})
-	t.Run("with an export that goes on after it", func(t *testing.T) {
-		c, gap := restoredWithout(t, kept, nil)
-		later := series("later", 1, 0, c.now)
-		c.live(later...)
-		c.mustRepair(slices.Concat(kept, later), gap)
-		c.want("c1", "n", day, 3)
-	})
+	c, gap := restoredWithout(t, kept, nil)
+	c.repairRefused("give that number as --events", kept, gap)
+	c.mustRepair(kept, counted(gap, kept))
+	c.want("c1", "n", day, 2)
 }
 
 func TestOtherRepairsNeedNotReachAGap(t *testing.T) {
@@ -99,7 +90,7 @@ func TestAnInterruptedRepairOfAGapCanBeRunAgain(t *testing.T) {
 	kept, lost := series("kept", 2, second, noon-minute), series("lost", 1, 0, noon)
 	for lives, finished := 2, false; !finished; lives++ {
 		c, gap := restoredWithout(t, kept, lost)
-		c.lives = lives
+		c.lives, gap.Events = lives, 3
 		_, err := c.job(slices.Concat(kept, lost)).Repair(t.Context(), gap)
 		c.lives, finished = 0, err == nil
 		c.mustRepair(slices.Concat(kept, lost), gap)

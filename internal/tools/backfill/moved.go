@@ -1,6 +1,8 @@
 package backfill
 
 import (
+	"context"
+	"slices"
 	"sort"
 
 	"github.com/latelydb/lately/internal/schema"
@@ -98,4 +100,52 @@ func (b *notebook) compareTimes(n *note, rows codec.Tally) {
 	if rows.Count == n.content.Count && rows.Content == n.content.Content && rows.Identity != n.content.Identity {
 		b.retimed = b.retimed.Hull(n.period)
 	}
+}
+
+// findLaterRetries extends book.retimed if a shard has some of a repair's events outside its period, as when a lost event was sent
+// again with a later time. It then remembers more of the files' IDs than the period's spans have room for.
+func (r *repair) findLaterRetries(ctx context.Context, s *shard, book *notebook, sorted []update) error {
+	ledger := r.ledgers[s.number]
+	room, matched := map[schema.EntityID]int{}, make([]bool, len(sorted))
+	for entity, overlaps := range findOverlaps(ledger, sorted) {
+		for _, o := range overlaps {
+			switch {
+			case o.Unverifiable || o.sameEvents() && uint64(len(o.indexes)) == o.Count:
+				for _, i := range o.indexes {
+					matched[i] = true
+				}
+			case o.Period().Overlaps(r.period):
+				room[entity] += int(o.Count)
+			}
+		}
+	}
+	var others []update
+	for i, u := range sorted {
+		if !matched[i] && !book.hasRepairAt(u.time) { // a repair leaves the IDs of the events that it removes
+			others = append(others, u)
+		}
+	}
+	for asked := range slices.Chunk(others, codec.MaxInspectedUpdates) {
+		outcomes, err := s.try(ctx, asked)
+		if err != nil {
+			return err
+		}
+		for i, outcome := range outcomes {
+			if outcome != codec.Duplicate && outcome != codec.IDConflict {
+				continue
+			}
+			entity := codec.EntityOf(asked[i].key())
+			if room[entity]--; room[entity] < 0 {
+				book.mu.Lock()
+				defer book.mu.Unlock()
+				book.retimed = book.retimed.Hull(codec.Period{From: max(r.period.From-r.codec.Schema().RememberIDs, 0), To: allHistory(r.ledgers).To})
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func (b *notebook) hasRepairAt(time int64) bool {
+	return slices.ContainsFunc(b.repairs, func(p codec.Period) bool { return p.Contains(time) })
 }

@@ -30,6 +30,7 @@ func TestARepairKeepsEventsThatALaterFieldMakesAmbiguous(t *testing.T) {
 			options := Options{SkipBadRows: true}
 			c.wantRepairRefused(c.jobOn(test.file, options), gap, cmp.Or(test.refusal, "give the flag"))
 			options.Mapping.Ignore, options.Mapping.Verbatim = test.ignore, test.literal
+			gap.Events = 2
 			_, err := c.jobOn(test.file, options).Repair(t.Context(), gap)
 			c.must(err)
 			c.want("c1", "n", day, 2)

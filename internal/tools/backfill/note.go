@@ -113,8 +113,9 @@ func decodeNote(job admin.Job) (n *note, ok bool) {
 
 // notebook has the notes of earlier jobs, and the draft of this job's note.
 type notebook struct {
-	earlier []*note // oldest first
-	newest  string  // the name of the catalog's last job
+	earlier []*note        // oldest first
+	newest  string         // the name of the catalog's last job
+	repairs []codec.Period // of those that are repairs
 	known   map[uint64]knownEvent
 	// repaired has the events that have left known for a repair of their time, which may have loaded them again.
 	repaired map[uint64]knownEvent
@@ -167,6 +168,9 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 			b.known[s.name] = knownEvent{s.time, n}
 		}
 		b.earlier = append(b.earlier, n)
+		if n.kind == notePeriodRepair || n.kind == noteEntityRepair {
+			b.repairs = append(b.repairs, n.period)
+		}
 		if n.derivedIDs {
 			j.derivedIDs = j.derivedIDs.Hull(n.period)
 		}
@@ -284,6 +288,11 @@ func (b *notebook) importsInForce(p codec.Period) iter.Seq[*note] {
 			}
 		}
 	}
+}
+
+// unfinishedImports returns the imports in force that reach into the draft's period, and haven't ended.
+func (b *notebook) unfinishedImports() []*note {
+	return slices.DeleteFunc(slices.Collect(b.importsInForce(b.draft.period)), func(n *note) bool { return n.Done })
 }
 
 // same returns the note of an earlier import of exactly these events, or nil if there is none or a repair may have undone it since.

@@ -39,7 +39,6 @@ type preview struct {
 	unknown     codec.Period // covers the spans that have no count
 	short       []census     // those that need witnesses
 	wider       codec.Period // covers those for which the witnesses weren't enough
-	addsLost    bool         // the files have an event of the unreachedLoss that the cluster lacks
 }
 
 func newPreview() *preview {

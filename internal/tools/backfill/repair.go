@@ -143,6 +143,9 @@ func (r *repair) check(ctx context.Context, book *notebook) error {
 				r.rows.mark(u.row, outside)
 			}
 		}
+		if err := r.findLaterRetries(ctx, s, book, sorted[:end]); err != nil {
+			return err
+		}
 		r.takeCensus(s, sorted)
 		return r.previewShard(ctx, s, sorted[:end])
 	})
@@ -203,6 +206,9 @@ func (r *repair) run(ctx context.Context, book *notebook) error {
 		}
 		return r.repairEntities(ctx, s, updates)
 	}); err != nil {
+		return err
+	}
+	if err := r.eachShard(ctx, failIfRecovered); err != nil {
 		return err
 	}
 	return r.saveNote(ctx, n, true)

@@ -39,7 +39,7 @@ func (r *repair) refuseContradictions(book *notebook) error {
 		refusal.Message = fmt.Sprintf("the files may be the wrong ones, or only a part of the export:\n  %s\n"+
 			"A repair removes whatever they lack. If that is what you want, give --force.", strings.Join(shortfalls, "\n  "))
 	}
-	if !book.moved.Empty() {
+	if !book.moved.Hull(book.retimed).Empty() {
 		moved := r.refuseMoved(book, r.period)
 		refusal.Message, refusal.Repair = strings.TrimSpace(refusal.Message+"\n"+moved.Message), moved.Repair
 	}

@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -164,8 +165,12 @@ func (b *notebook) prefixRows() uint32 {
 }
 
 // canResume reports whether an unfinished, unverified import can go on by its chunks' numbers. It can't if a later import
-// has brought some of its events, or if the rows that it left out are in another place.
+// or fill may have brought some of its events, or if the rows that it left out are in another place.
 func (b *notebook) canResume(n *note) bool {
+	since := b.earlier[slices.Index(b.earlier, n):]
+	if slices.ContainsFunc(since, func(later *note) bool { return later.kind == noteFill && later.period.Overlaps(n.period) }) {
+		return false
+	}
 	for later := range b.importsInForce(n.period) {
 		if later == n {
 			break
@@ -175,6 +180,40 @@ func (b *notebook) canResume(n *note) bool {
 		}
 	}
 	return n.firstRow == 0 || slices.ContainsFunc(b.prefixes, func(p *note) bool { return p.rows == n.firstRow })
+}
+
+// refuseBeforeImportEnds refuses a fill after which an unfinished import could not be resumed. See canResume and leavesOutCompleteType.
+func (j *Job) refuseBeforeImportEnds(book *notebook, targets []*target) error {
+	for n := range book.importsInForce(codec.Period{To: math.MaxInt64}) {
+		leavesOut := func(t *target) bool {
+			return n.rows > 0 && t.entity.AddedIn > n.version && (t.FirstSeen || n.period.To > j.neededFrom(t))
+		}
+		mayRepeat := n.kind == noteUnverifiedImport && n.period.Overlaps(j.rows.period)
+		if !n.Done && !j.options.Force && (mayRepeat || slices.ContainsFunc(targets, leavesOut)) {
+			return j.refuseForRepair(n.period, "an import of events from %s to %s began and didn't end, and couldn't be finished after this fill. "+
+				"Run that import again, and then this command, with files that have its events too. If you no longer have its files, run a repair %s",
+				formatTime(n.period.From), formatTime(n.period.To-1), withAllEvents)
+		}
+	}
+	return nil
+}
+
+// leavesOutCompleteType reports whether asOfVersion has dropped updates that some object of a newer entity type is taken to have.
+func (j *Job) leavesOutCompleteType() bool {
+	for _, entity := range j.codec.Layout().Entities {
+		if entity.AddedIn <= j.version {
+			continue
+		}
+		for _, slot := range entity.Slots {
+			kept := slot.FirstSeen || j.rows.period.To > horizon(&slot.Object, j.ledgers[0].Now)
+			if kept && slices.ContainsFunc(j.ledgers, func(l *codec.Ledger) bool {
+				return l.Lacking[codec.ObjectRef{Entity: entity.ID, Object: slot.ID}] < j.rows.period.To
+			}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // chunkUpdates returns how many updates make a chunk of about batchBytes, and never of much more.

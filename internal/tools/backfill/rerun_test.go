@@ -94,7 +94,7 @@ func TestADisjointImportOfAnEarlierReleaseStopsAtAChangedChunk(t *testing.T) {
 			t.Fatalf("got %v", err)
 		}
 	}
-	c.want("c1", "n", day, spell(before))
+	c.want("c1", "n", day, spell(before)+"?")
 }
 
 func TestAFileThatAnEarlierReleaseReadWithOtherIDsIsNotDisjoint(t *testing.T) {
@@ -194,7 +194,7 @@ func TestAnImportThatAChangeOfFieldsInterrupts(t *testing.T) {
 	for _, skip := range []bool{false, true} {
 		period = c.refused("can't be finished", func() (Report, error) { return c.jobOn(text, Options{SkipBadRows: skip}).Import(t.Context(), Import{}) })
 	}
-	c.repair(period, file)
+	c.repairCounted(period, file)
 	c.want("c1", "n", day, manyRows)
 	c.wantUses(manyRows)
 }
@@ -346,20 +346,24 @@ func TestTheRepairThatARefusedImportPrintsLoadsAllItsRows(t *testing.T) {
 	}
 }
 
-func TestKnownAnImportAmongSparseEventsCanBeRunAgain(t *testing.T) {
-	bug := knownbug.Open(t, "an-import-among-sparse-events-cannot-resume")
+func TestAnImportAmongSparseEventsCanBeRunAgain(t *testing.T) {
 	c := start(t)
 	few, many := series("few", 200, 5*minute, noon-hour-37), series("many", 20_000, 3*second, noon-hour-501)
 	c.load(few, Import{UniqueIDs: true})
 	c.batchBytes = 4 << 10
 	c.killImport(100, csvOf(many), Import{})
-	_, err := c.job(many).Import(t.Context(), Import{})
-	if refusal, refused := errors.AsType[*Refusal](err); refused {
-		bug.Errorf("the rerun is refused: %v", err)
-		c.importRefused("began and didn't end", many, Import{Disjoint: true})
-		c.repair(refusal.Repair, slices.Concat(few, many))
-	} else {
-		c.must(err)
-	}
+	c.load(many, Import{})
 	c.want("c1", "n", day, len(few)+len(many))
+}
+
+func TestKnownARowWithACorrectedTimeCountsOnce(t *testing.T) {
+	bug := knownbug.Open(t, "a-row-with-a-corrected-time-counts-twice")
+	c, saved := start(t), series("p", 3, second, noon+2*second)
+	c.live(saved...)
+	c.pass(hour)
+	truth := slices.Clone(saved)
+	truth[1].time -= 7 * minute
+	if _, err := c.job(truth[1:2]).Import(t.Context(), Import{}); err == nil {
+		c.wantOrFlag(bug, "card", "c1", "n", 3)
+	}
 }

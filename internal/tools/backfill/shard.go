@@ -38,6 +38,8 @@ type shard struct {
 	loaded *loadBuffer
 	// repairing says that the job has itself begun a repair of the shard.
 	repairing bool
+	// askedIDs says that classify has gone by IDs, which the shard will forget.
+	askedIDs bool
 }
 
 func (s *shard) inspect(ctx context.Context, q codec.Inspection) (answer []byte, err error) {
@@ -129,8 +131,9 @@ func (s *shard) fenced(header *codec.ChunkHeader) *codec.ChunkHeader {
 	return header
 }
 
-// chunks encodes updates in order: perChunk in each command, or batchBytes if that is 0. next adjusts the header after each command.
-func (s *shard) chunks(updates []update, perChunk int, header *codec.ChunkHeader, next func()) iter.Seq[chunk] {
+// chunks encodes updates in order: perChunk in each command, or batchBytes if that is 0. before adjusts the header for a
+// command of so many updates, and next does so after each command.
+func (s *shard) chunks(updates []update, perChunk int, header *codec.ChunkHeader, before func(count int), next func()) iter.Seq[chunk] {
 	return func(yield func(chunk) bool) {
 		var builder codec.Builder
 		for rest := s.job.withhold(updates); len(rest) > 0; next() {
@@ -140,6 +143,7 @@ func (s *shard) chunks(updates []update, perChunk int, header *codec.ChunkHeader
 				size += len(rest[count].data)
 				rest[count].addTo(&tally)
 			}
+			before(count)
 			header.Digest, header.Erased = uint32(tally.Identity>>32), s.erasedKeysIn(rest[:count])
 			rows := make([]uint32, count)
 			for i := range rows {
@@ -155,7 +159,7 @@ func (s *shard) chunks(updates []update, perChunk int, header *codec.ChunkHeader
 
 // send imports updates in order, one command at a time. next adjusts the header after each command.
 func (s *shard) send(ctx context.Context, updates []update, header *codec.ChunkHeader, next func()) error {
-	for c := range s.chunks(updates, 0, header, next) {
+	for c := range s.chunks(updates, 0, header, func(int) {}, next) {
 		if err := s.sendChunk(ctx, c); err != nil {
 			return err
 		}

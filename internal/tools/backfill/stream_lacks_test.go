@@ -48,7 +48,7 @@ func TestAfterARenameOnlyARepairEndsTheFlag(t *testing.T) {
 	if lacked := s.copies[0][0].LackedValues(); len(lacked) != 1 || lacked[0].Name != "amount" || lacked[0].Since != p.time {
 		t.Errorf("the alert would name %v", lacked)
 	}
-	_, err := s.job([]payment{p}).Repair(t.Context(), repairOf(codec.Period{From: p.time, To: p.time + minute}))
+	_, err := s.job([]payment{p}).Repair(t.Context(), counted(repairOf(codec.Period{From: p.time, To: p.time + minute}), []payment{p}))
 	s.must(err)
 	s.want("c1", "spend", day, 5)
 	if lacked := s.copies[0][0].LackedValues(); len(lacked) > 0 {
@@ -62,7 +62,7 @@ func TestALaterLackDoesNotFlagARepairedPeriod(t *testing.T) {
 	s.passAndCatchUp(hour)
 	p := s.appendRenamed()
 	s.passAndCatchUp(hour)
-	_, err := s.job([]payment{p}).Repair(t.Context(), repairOf(codec.Period{From: p.time - 20*minute, To: p.time + minute}))
+	_, err := s.job([]payment{p}).Repair(t.Context(), counted(repairOf(codec.Period{From: p.time - 20*minute, To: p.time + minute}), []payment{p}))
 	s.must(err)
 	s.appendRenamed()
 	s.catchUp()
@@ -125,7 +125,7 @@ func TestARunWithNoReadableTimeFlagsAllEarlierWindowsUntilItIsRepaired(t *testin
 	s.passAndCatchUp(hour)
 	s.wantOf(spendAgo(5*hour), "0?")
 	s.want("c1", "spend", 30*minute, 0)
-	_, err := s.job([]payment{p}).Repair(t.Context(), repairOf(codec.Period{From: p.time - 10*minute, To: p.time + 3*minute}))
+	_, err := s.job([]payment{p}).Repair(t.Context(), counted(repairOf(codec.Period{From: p.time - 10*minute, To: p.time + 3*minute}), []payment{p}))
 	s.must(err)
 	s.want("c1", "spend", day, 5)
 }
@@ -171,7 +171,7 @@ func TestALetterAfterARestartMarksEarlierOnesUnlessTheyWereMarkedAndRepaired(t *
 		s.catchUp()
 		s.passAndCatchUp(hour)
 		if earlier == 10 {
-			_, err := s.job([]payment{p}).Repair(t.Context(), repairOf(codec.Period{From: p.time - 20*minute, To: p.time + 3*minute}))
+			_, err := s.job([]payment{p}).Repair(t.Context(), counted(repairOf(codec.Period{From: p.time - 20*minute, To: p.time + 3*minute}), []payment{p}))
 			s.must(err)
 		}
 		appendInvalid()

@@ -410,7 +410,7 @@ func TestAnImportNamesTheRepairForLateRecordsThatStayFlagged(t *testing.T) {
 			s.must(err)
 			return at
 		}
-		_, err := s.job(late).Repair(t.Context(), Repair{From: parse(from), To: parse(to)})
+		_, err := s.job(late).Repair(t.Context(), Repair{From: parse(from), To: parse(to), Events: len(late)})
 		s.must(err)
 		s.want("c1", "count", 5*hour, count)
 	}

@@ -52,6 +52,9 @@ const (
 	Gaps
 )
 
+// GapImporting is an unfinished import, in a Ledger. An answer has room for no further gap, and gives GapRepairing for it.
+const GapImporting = Gaps
+
 var gapReasons = [Gaps]string{
 	GapAdded:      "the object was added after the window began",
 	GapKeepRaised: "the object's keep was raised, and the window reaches events that had expired by then",
@@ -62,7 +65,7 @@ var gapReasons = [Gaps]string{
 	GapOwnEvent:   "the check's event was already saved, so it can't be left out, and the value may include it",
 	GapPending:    "some of the entity's events are not saved and could not be counted: they were refused or given up, a value that the object needs could not be computed, or too many are waiting",
 	GapLimit:      "the window may hold more events than the sequence's limit, and these are only the newest",
-	GapRepairing:  "a repair of part of the window has begun and not ended, so the value may be too low or too high",
+	GapRepairing:  "an import or a repair of part of the window has begun and not ended, so the value may be too low or too high",
 	GapInexact:    "a repair could not make all of the window exact, so the value may be too low or too high",
 	GapStream:     "a stream's events inside the window were deleted before they were read, could not be read, lacked a needed value, could not be told from ones that count already, or have been unread for over a minute",
 	GapUndone:     "a restore or a recovery may have undone an import, a repair or an erasure, and no operator has vouched that it hasn't",

@@ -51,6 +51,7 @@ const (
 	KindChangeRoster
 	KindMoveStream
 	KindSourceStopped
+	KindImportStep
 	kinds
 )
 
@@ -198,6 +199,7 @@ type Control struct {
 	Resumes    bool   // of KindRestoreBegin
 	AllStreams bool   // of KindVouch
 	Step       RepairStep
+	ImportStep ImportStep
 	Redaction  Redaction
 	Missing    Missing
 	Blocking   Blocking
@@ -263,6 +265,8 @@ func ParseControl(command []byte) (Control, error) {
 		c.Missing.read(&r)
 	case KindRepair:
 		c.Step.read(&r)
+	case KindImportStep:
+		c.ImportStep.read(&r)
 	case KindExtendLoss:
 		c.Lost = r.Period()
 	case KindVouch:

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -19,6 +20,7 @@ type Chunk struct {
 	header  ChunkHeader
 	from    [][]int64 // by entity and slot, the time of the oldest event that the object is given
 	whole   bool      // every entity of an event gets an update, even one that has no use for it
+	asOf    uint32    // see RouteAsOf
 	scratch []byte
 	// With HasValues, the digests of the events' values by field, present or dropped. That of their IDs and times is the ID's.
 	values []uint32
@@ -159,12 +161,21 @@ func (k *Chunk) SkipExpired(passed time.Time) {
 	}
 }
 
+// RouteAsOf sends the chunk only to the shards that it reached under an earlier version of the schema. 0 means the present one.
+func (k *Chunk) RouteAsOf(version uint32) { k.asOf = version }
+
+// Inspection asks a shard whether it has taken the chunk.
+func (k *Chunk) Inspection() Inspection {
+	return Inspection{Kind: InspectChunk, Key: varint.Append(nil, k.header.Job, k.header.Number)}
+}
+
 // needless returns a bit for each entity type that needs no update: it has no use for the event, and won't remember
 // its ID. One update always goes out, so that the event gets an outcome. A live event has a nil chunk.
 func (k *Chunk) needless(row schema.Row, time int64) (skipped uint64) {
-	if k == nil || k.whole || (!k.header.Only && !k.header.Unique) {
+	if k == nil || k.whole || (!k.header.Only && !k.header.Unique && k.asOf == 0) {
 		return 0
 	}
+	version, remembers := cmp.Or(k.asOf, math.MaxUint32), !k.header.Only && !k.header.Unique
 	var keyed uint64
 	for i := range k.codec.layout.Entities {
 		entity := &k.codec.layout.Entities[i]
@@ -172,8 +183,11 @@ func (k *Chunk) needless(row schema.Row, time int64) (skipped uint64) {
 			continue
 		}
 		keyed, skipped = keyed|1<<i, skipped|1<<i
+		if entity.AddedIn > version {
+			continue
+		}
 		for n := range entity.Slots {
-			if time >= k.from[i][n] && entity.Slots[n].Takes(row) {
+			if slot := &entity.Slots[n]; remembers || slot.AddedIn <= version && time >= k.from[i][n] && slot.Takes(row) {
 				skipped &^= 1 << i
 				break
 			}

@@ -20,6 +20,7 @@ var kindNames = [kinds]string{
 	KindRestorePage:   "restore page",
 	KindRestoreEnd:    "end restore",
 	KindFollow:        "follow archive",
+	KindImportStep:    "track an import",
 	KindSourceStopped: "end a promotion's gap",
 	KindRedact:        "remove erased keys",
 	KindBlock:         "block erased keys",

@@ -1,0 +1,155 @@
+package engine
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// unfinishedImport is a run of lately import that has begun and not ended, from RulesV6 on. It makes answers about its entities, objects
+// and period incomplete, until it ends or a repair covers that.
+//
+// Its progress lets it be resumed. The ledger alone can't do that where its updates share a span with other events.
+type unfinishedImport struct {
+	events   uint64 // as in codec.ImportStep
+	period   codec.Period
+	objects  []codec.ObjectRef
+	entities codec.EntitySet
+	progress codec.ImportProgress
+}
+
+// unfinishedImports has two entries for an import of which a repair has covered the middle.
+type unfinishedImports []unfinishedImport
+
+// maxUnfinishedImports bounds the list. Past it, the oldest becomes a loss, which only a repair ends.
+const maxUnfinishedImports = 64
+
+func (all unfinishedImports) find(events uint64) *unfinishedImport {
+	for i := range all {
+		if all[i].events == events {
+			return &all[i]
+		}
+	}
+	return nil
+}
+
+func (st *onceState) applyImportStep(step *codec.ImportStep) codec.Outcome {
+	held := st.imports.find(step.Events)
+	switch step.Action {
+	case codec.ImportBegin:
+		if held == nil {
+			st.imports = append(st.imports, unfinishedImport{events: step.Events, entities: step.Entities})
+			held = st.imports.find(step.Events)
+		}
+		held.period, held.progress.Settled = held.period.Hull(step.Period), max(held.progress.Settled, st.settled(st.stamp))
+		held.entities = held.entities.Union(step.Entities)
+		for _, o := range step.Objects {
+			if st.entity(o.Entity).object(o.Object) != nil && !slices.Contains(held.objects, o) {
+				held.objects = append(held.objects, o)
+			}
+		}
+		st.noteGapUntil(held.period.To)
+		st.boundImports()
+	case codec.ImportPlan:
+		if held != nil && step.Revisions == st.revisions.count && st.isAtRevision(step.Revision, true) {
+			held.progress = codec.ImportProgress{SendingPlan: step.Plan, Settled: held.progress.Settled, Sent: sentOf(&held.progress, step.Plan.Order)}
+		}
+	case codec.ImportEnd:
+		st.imports = slices.DeleteFunc(st.imports, func(u unfinishedImport) bool { return u.events == step.Events })
+	}
+	return codec.Saved
+}
+
+// sentOf returns how many of the updates of some order the shard is known to have.
+func sentOf(p *codec.ImportProgress, order uint32) uint32 {
+	if p.Order != order {
+		return 0
+	}
+	return p.Sent
+}
+
+func (st *gapState) boundImports() {
+	if !st.keepsFirstSightings() {
+		st.imports = slices.DeleteFunc(st.imports, func(u unfinishedImport) bool { return u.period.To <= st.longestHorizon() })
+	}
+	for ; len(st.imports) > maxUnfinishedImports; st.imports = st.imports[1:] {
+		st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapPending, Period: st.imports[0].period}})
+	}
+}
+
+// followChunk advances the plan that a chunk belongs to. A chunk of the same job that follows no plan, or another, outdates it.
+func (all unfinishedImports) followChunk(c *codec.ChunkHeader) {
+	for i := range all {
+		switch p := &all[i].progress; {
+		case p.Order == 0 || p.Job != c.Job:
+		case c.Mode == codec.Checked && uint32(c.Number>>32) == p.Order:
+			p.Sent = max(p.Sent, uint32(c.Number))
+		default:
+			p.Outdated = true
+		}
+	}
+}
+
+// followUpdate outdates the plans that may list an update which another sender has just brought. writer is as in a ledger.
+func (all unfinishedImports) followUpdate(time int64, writer uint32) {
+	for i := range all {
+		if p := &all[i].progress; time < p.Settled && all[i].period.Contains(time) && writer != uint32(p.Job)|1 {
+			p.Outdated = true
+		}
+	}
+}
+
+// dropPlans forgets the progress of the imports whose updates the shard may have lost, or removed.
+func (all unfinishedImports) dropPlans() {
+	for i := range all {
+		all[i].progress = codec.ImportProgress{}
+	}
+}
+
+// awaitsImport reports whether an unfinished import may have more events of a period for an entity's object.
+func (st *gapState) awaitsImport(key []byte, o *object, p codec.Period) bool {
+	for i := range st.imports {
+		u := &st.imports[i]
+		if u.period.Overlaps(p) && slices.Contains(u.objects, codec.ObjectRef{Entity: o.entity, Object: o.ID}) && u.entities.Has(st.hasher.Sum64(key)) {
+			return true
+		}
+	}
+	return false
+}
+
+// repairImports removes from the unfinished imports a period that has been repaired for all entities.
+func (st *gapState) repairImports(repaired codec.Period) {
+	var left unfinishedImports
+	for _, u := range st.imports {
+		before, after := u, u
+		before.period.To = min(u.period.To, repaired.From)
+		after.period.From, after.objects = max(u.period.From, repaired.To), slices.Clone(u.objects)
+		left = append(left, before, after)
+	}
+	st.imports = slices.DeleteFunc(left, func(u unfinishedImport) bool { return u.period.Empty() })
+	st.boundImports()
+}
+
+// describeImport answers codec.InspectImport.
+func (st *gapState) describeImport(dst, name []byte) []byte {
+	events := codec.NewReader(name)
+	if held := st.imports.find(events.Uvarint()); held != nil {
+		return held.progress.AppendTo(dst)
+	}
+	return new(codec.ImportProgress).AppendTo(dst)
+}
+
+func (all *unfinishedImports) appendTo(dst []byte) []byte {
+	for _, u := range *all {
+		dst = codec.AppendObjects(u.period.AppendTo(binary.AppendUvarint(dst, u.events)), u.objects)
+		dst = u.progress.AppendTo(u.entities.AppendTo(dst))
+	}
+	return dst
+}
+
+func (all *unfinishedImports) read(r *codec.Reader) {
+	for r.More() {
+		*all = append(*all, unfinishedImport{r.Uvarint(), r.Period(), r.Objects(), r.EntitySet(), r.ImportProgress()})
+	}
+}
