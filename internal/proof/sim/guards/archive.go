@@ -3,6 +3,8 @@ package main
 const shipTests = "archive/ship"
 
 var archiveGuards = []guard{
+	{"a cut stretch of the log claims no entries that it lacks", "archive/ship", "archive/ship/tail.go",
+		"s.end = s.after", ""},
 	{"a follower takes only entries that join its log", "engine", "engine/follow.go",
 		" || !s.following.at.Reaches(c.At)", ""},
 	{"a replaced cluster's stop ends no earlier gap", "engine", "engine/follow.go",

@@ -99,4 +99,8 @@ var requestPathGuards = []guard{
 		"served.MayMissConcurrent = true", ""},
 	{"a node waits for the other primaries on its machine", "client", "client/colocated.go",
 		"self.Machine == other.Machine", "self.ID == other.ID"},
+	{"a sender deposits a pending event with a secondary", simulator, "client/deposit.go",
+		"c.view.Rules >= codec.RulesV6 &&", "c.view.Rules > codec.NewestRules &&"},
+	{"a primary deposits the events that it has refused", simulator, "replicaset/pending.go",
+		"p.depositOverdueHints(now.Mono, v.Epoch)", "_ = v"},
 }
