@@ -1,6 +1,10 @@
 package main
 
 var dataFileGuards = []guard{
+	{"a log opens from its floor, past a leftover segment", "store", "store/open.go",
+		", Floor: floorOf", ""},
+	{"a purge goes by what was evicted at its cut", "store", "engine/purge.go",
+		".evicted, 1)", ".merged, 1)"},
 	{"a checkpoint keeps the data files that merges replace", "store", "store/checkpoint.go",
 		"c.store.data.holdFor(c.Checkpoint, c.files)", ""},
 	{"a read keeps its data file from being overwritten", "store", "store/machinefiles.go",

@@ -3,6 +3,8 @@ package main
 const historyTests = "tools/backfill"
 
 var erasureGuards = []guard{
+	{"a shard refuses a chunk that an erasure has overtaken", "tools/backfill", "engine/erasedchunks.go",
+		"return codec.ErasedMeanwhile", "return codec.Saved"},
 	{"a shard refuses a cutoff that an event has passed", historyTests, "engine/cutoff.go",
 		"c.Action == codec.ProposeCutoff && st.newest > slices.Min(c.Times)", "false"},
 	{"a record from before a cutoff goes before its next update", historyTests, "engine/admit.go",
