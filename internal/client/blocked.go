@@ -9,6 +9,8 @@ import "github.com/latelydb/lately/internal/flow"
 // commonSilence holds what has happened since a channel last opened or brought bytes.
 type commonSilence struct {
 	since, replacedAt flow.Instant
+	// replaced is the node whose channel was replaced then.
+	replaced *node
 	// blockedAt is zero until TCP has brought a reply.
 	blockedAt flow.Instant
 }
@@ -24,7 +26,8 @@ func (s *channels) mayReplace(now flow.Instant) bool {
 	if at := s.silence.blockedAt; at != 0 && now >= at {
 		s.worked = false
 	}
-	return !s.areAllSilent(now) || now-s.silence.replacedAt > reconnectAfter
+	isTesting := s.silence.replaced != nil && (s.silence.replaced.isDialing() || now-s.silence.replacedAt <= reconnectAfter)
+	return !s.areAllSilent(now) || !isTesting
 }
 
 // noteReplyByTCP is for a connection that was dialed because a channel didn't open.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
@@ -262,7 +261,8 @@ func (c *Client) dialInstead(conn *Conn) {
 		return
 	}
 	c.closeChannel(conn)
-	conn.channel, conn.triedChannel, conn.Relay = nil, true, cmp.Or(conn.Relay, conn.node.takeRelay())
+	conn.channel, conn.triedChannel = nil, true
+	c.giveRelay(conn)
 	c.out.Dial = append(c.out.Dial, conn)
 }
 

@@ -62,6 +62,8 @@ type Stats struct {
 type Output struct {
 	// Dial lists new connections. The shell reports each to Connected or Disconnected.
 	Dial []*Conn
+	// Relay lists connections that the shell is still dialing, and that have now been given a Relay.
+	Relay []*Conn
 	// Send lists connections that have bytes for Client.TakeFrames.
 	Send []*Conn
 	// Close lists connections that the client has dropped. It ignores all further input from them.
@@ -110,6 +112,7 @@ type Client struct {
 	abandoned atomic.Uint64
 
 	retries  retryState
+	cutOff   cutOffQueues
 	dials    dialState
 	gatherer gatherer
 	channels channels
@@ -124,6 +127,9 @@ type Client struct {
 	deferredDue flow.Instant
 	limits      checkLimits
 	detector    detector
+	pathsDue    flow.Instant
+	// phase keeps the reviews of many clients apart.
+	phase time.Duration
 	// maintainAt is when idle connections are next looked for, and predialedVersion is the map that was then current.
 	maintainAt       flow.Instant
 	predialedVersion uint64
@@ -136,12 +142,13 @@ type Client struct {
 func New(config Config, view *View, now flow.Instant) *Client {
 	c := &Client{
 		config: config, view: view, now: now, byID: map[shardmap.NodeID]*node{}, shards: make([]shardState, len(view.Shards)),
-		maintainAt: flow.Never, deferredDue: flow.Never, predialedVersion: view.Version,
+		maintainAt: flow.Never, deferredDue: flow.Never, pathsDue: flow.Never, predialedVersion: view.Version,
 	}
 	c.retries.due, c.gatherer.due = flow.Never, flow.Never
 	c.detector.readsDue, c.detector.writesDue = flow.Never, flow.Never
 	c.gatherer.salts = config.Rand.Uint32()
 	c.sender.sendsChecks, c.sender.marking = config.SendsChecks, make([]atomic.Int32, len(view.Shards))
+	c.phase = time.Duration(c.gatherer.salts)
 	c.limits.draw = float64(c.gatherer.salts) / (1 << 32)
 	return c
 }
@@ -160,7 +167,9 @@ func (c *Client) Tick() {
 	c.expireCalls()
 	c.detectSilence()
 	c.tickElections()
+	c.reviewPaths()
 	c.resendDue()
+	c.reviewCutOffQueues()
 	c.retryDue()
 	c.sendGatheredIfDue()
 	c.sendDeferredIfDue()
@@ -180,7 +189,7 @@ func (c *Client) Flush() *Output {
 	rollCallsDue := c.answerRollCalls()
 	channelsDue := c.runChannels()
 	c.out.TickAt = min(channelsDue, c.calls.nextDeadline(), c.detector.due(), c.retries.due, c.gatherer.due, c.maintainAt, eventsDue)
-	c.out.TickAt = min(c.out.TickAt, rollCallsDue, c.electionsDue(), resumeDue, c.deferredDue, c.limitHandshakes())
+	c.out.TickAt = min(c.out.TickAt, rollCallsDue, c.electionsDue(), resumeDue, c.deferredDue, c.pathsDue, c.cutOff.due(), c.limitHandshakes())
 	c.out, c.flushed = c.flushed, c.out
 	clear(c.out.Dial)
 	clear(c.out.Send)
@@ -220,7 +229,7 @@ func (c *Client) Close() {
 	for _, n := range c.nodes {
 		c.dropAll(n, ErrClosed)
 	}
-	c.electing = nil
+	c.electing, c.cutOff.queues, c.pathsDue = nil, nil, flow.Never
 	c.retries.due, c.gatherer.due, c.maintainAt, c.deferredDue = flow.Never, flow.Never, flow.Never, flow.Never
 }
 

@@ -17,8 +17,9 @@ import (
 // one for reads and the small writes that share their packets, and one for other writes.
 type Conn struct {
 	Node shardmap.NodeID
-	// Relay, if not zero, is the node that the shell dials through if it can't reach Node.
-	Relay shardmap.NodeID
+	// Relay, if not zero, is the node that the shell dials through, unless a direct dial has carried packets of full size within RelayAfter.
+	Relay      shardmap.NodeID
+	RelayAfter time.Duration
 	// Shell is for the shell's own state of the connection.
 	Shell any
 	// Addr is where the shell sends the connection's datagrams, once it has looked that up.
@@ -63,7 +64,14 @@ type Conn struct {
 	unproven, suspected bool
 	// connectedAt keeps the wait for the connection out of the round trips.
 	connectedAt flow.Instant
+	// heardOnlyNews says that the last bytes were no reply. repliedAt is then what heardAt would be without any news.
+	heardOnlyNews bool
+	repliedAt     flow.Instant
+	// askedWhoLeadsAt is when the oldest unanswered question of askWhoLeads left, or zero.
+	askedWhoLeadsAt flow.Instant
 }
+
+func (conn *Conn) kind() opKind { return opKind(slices.Index(conn.node.conns[:], conn)) }
 
 type slot struct {
 	read       *read
@@ -182,8 +190,8 @@ func (c *Client) Connected(conn *Conn) {
 	if conn.dropped {
 		return
 	}
-	conn.connected, conn.connectedAt = true, c.now
-	conn.node.redialGap, conn.node.predial, conn.node.relays.triedWhileIdle = 0, false, false
+	conn.connected, conn.connectedAt, conn.repliedAt = true, c.now, c.now
+	conn.node.redialGap, conn.node.predial, conn.node.path.failingSince[conn.kind()] = 0, false, 0
 	c.stats.Connections++
 	c.Heard(conn)
 	c.settleDial(conn)
@@ -208,12 +216,14 @@ func (c *Client) Disconnected(conn *Conn, reason *api.Error, gone bool) {
 		}
 	default:
 		n.down, n.gone, n.predial = reason, gone, true
+		c.noteFailure(conn)
 		if conn.channel == nil { // TCP has done no better than datagrams
 			n.missedSince, n.tcpUntil = c.now, 0
 		}
 		n.redialGap = min(max(2*n.redialGap, minRedialGap), maxRedialGap)
 		n.redialAt = c.now + n.redialGap
-		c.out.Refresh.Suggested = c.out.Refresh.Suggested || len(conn.slots) > 0 && !c.isMerelyDead(n)
+		leftToNeedsMap := c.channels.worked && c.now-conn.heardAt > electionTime // it has timed out, as in a stall
+		c.out.Refresh.Suggested = c.out.Refresh.Suggested || len(conn.slots) > 0 && !c.isMerelyDead(n) && !leftToNeedsMap
 	}
 	// A node whose connection broke is dialed again at once, which shows whether its process is gone.
 	c.drop(conn, reason, conn.connected && !gone)
@@ -232,7 +242,7 @@ func (c *Client) drop(conn *Conn, reason *api.Error, askAgain bool) {
 	c.wake(conn)
 	conn.dropped, conn.frames = true, wire.Requests{}
 	c.settleDial(conn)
-	n.conns[slices.Index(n.conns[:], conn)] = nil
+	n.conns[conn.kind()] = nil
 	c.out.Close = append(c.out.Close, conn)
 	if conn.connected {
 		c.stats.Connections--
@@ -289,6 +299,9 @@ var errStrayReply = errors.New("a reply to no request")
 func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 	index, isAck := wire.SlotOf(reply.Tag)
 	conn.hasReplied = conn.hasReplied || index < uint64(len(conn.slots))
+	if conn.heardOnlyNews = index > pingSlot; !conn.heardOnlyNews {
+		conn.repliedAt = c.now
+	}
 	switch {
 	case conn.dropped:
 	case reply.Tag == wire.TagNodesChanged:
@@ -297,6 +310,8 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 	case index == inquirySlot:
 	case index == mapVersionSlot:
 		c.receiveMapVersion(conn, reply)
+	case index >= firstPathSlot && index-firstPathSlot < uint64(len(c.shards)):
+		c.receiveWhoLeads(conn, shardmap.ShardID(index-firstPathSlot), reply)
 	case reply.Tag == wire.TagRollCall:
 		return c.receiveRollCall(conn, reply)
 	case reply.Tag == wire.TagPrimaries:
@@ -343,7 +358,7 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 	} else {
 		c.noteCuts(n, r, reply)
 	}
-	c.learnFrom(n, r.shard, reply)
+	c.learnFrom(conn, r.shard, reply, s.sentAt)
 	switch {
 	case r.done:
 	case present:
@@ -379,7 +394,7 @@ func (c *Client) receiveAck(conn *Conn, index uint32, reply *wire.Reply) {
 	if conn.doubled == 0 {
 		conn.doublings = 0
 	}
-	c.learnFrom(n, w.shard, reply)
+	c.learnFrom(conn, w.shard, reply, s.sentAt)
 	switch {
 	case w.done:
 	case present:

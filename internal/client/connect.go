@@ -156,7 +156,7 @@ var errBackToDatagrams = api.Errorf(api.CodeUnavailable, "the connection gives w
 // that once they work.
 func (c *Client) returnToChannel(n *node) {
 	conn := n.conns[readOp]
-	usesTCP := conn != nil && conn.channel == nil && conn.connected
+	usesTCP := conn != nil && conn.channel == nil && (conn.connected || conn.triedChannel && n.hadChannel && !c.channels.areAllSilent(c.now))
 	switch {
 	case !c.hasTicket() || c.now < n.trialAt:
 	case usesTCP && n.passedTrial:
@@ -171,6 +171,12 @@ func (c *Client) returnToChannel(n *node) {
 func (c *Client) giveWayToTrial(conn *Conn) {
 	n := conn.node
 	switch other := n.conns[writeOp]; {
+	case !conn.connected && conn.triedChannel: // the node had only stalled, and is spared a handshake
+		c.closeTrial(n)
+		n.path.vouchedAt = 0
+		c.drop(conn, errBackToDatagrams, true)
+		c.connTo(n, readOp)
+		return
 	case !conn.connected || conn.owed > 0:
 		return
 	case conn.unacknowledged == 0:

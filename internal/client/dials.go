@@ -29,6 +29,7 @@ type dialState struct {
 	fetchWanted, fetchPaid bool
 	// These are for needsMap.
 	doubtedAt, fetchAt flow.Instant
+	fetchGap           time.Duration
 }
 
 // dialPayment says how a connection's dial stands with the budget.
@@ -90,7 +91,7 @@ func (c *Client) settleDial(conn *Conn) {
 func (c *Client) payForReplacement(conn *Conn) bool {
 	paid := (conn.channel == nil || c.channels.mayReplace(c.now)) && c.dials.budget.Spend(c.now, leftByReplacement)
 	if paid && conn.channel != nil {
-		c.channels.silence.replacedAt = c.now
+		c.channels.silence.replaced, c.channels.silence.replacedAt = conn.node, c.now
 	}
 	return paid
 }
@@ -154,8 +155,9 @@ func (c *Client) isMerelyDead(n *node) bool { return n != nil && n.gone && c.hea
 
 // A client with channels is one of a fleet's many, whose fetches would cost the nodes seconds of TLS handshakes. Stalls and
 // elections change no map, and nodes announce new addresses. So it fetches only once failures have suggested that for one to two times
-// fleetFetchesAfter, without a break of doubtEndsAfter, or if a node has said that it has no copy of the shard.
-const fleetFetchesAfter, doubtEndsAfter = 2 * time.Second, 10 * time.Second
+// fleetFetchesAfter, without a break of doubtEndsAfter, or if a node has said that it has no copy of the shard. While it hears any node, or
+// no dial has failed, it only asks for the map's version. Otherwise the gaps between its fetches double, up to maxFleetFetchGap.
+const fleetFetchesAfter, doubtEndsAfter, maxFleetFetchGap = 2 * time.Second, 10 * time.Second, 8 * time.Second
 
 // needsMap is suggestsMap with the patience of a fleet's client.
 func (c *Client) needsMap(o *op, since flow.Instant) bool {
@@ -164,10 +166,20 @@ func (c *Client) needsMap(o *op, since flow.Instant) bool {
 	}
 	d := &c.dials
 	if d.fetchAt == 0 || c.now-d.doubtedAt > doubtEndsAfter {
-		d.fetchAt = c.now + fleetFetchesAfter + time.Duration(c.config.Rand.Int64N(int64(fleetFetchesAfter)))
+		d.fetchGap = fleetFetchesAfter + time.Duration(c.config.Rand.Int64N(int64(fleetFetchesAfter)))
+		d.fetchAt = c.now + d.fetchGap
 	}
-	d.doubtedAt = c.now
-	return c.now >= d.fetchAt
+	if d.doubtedAt = c.now; c.now < d.fetchAt {
+		return false
+	}
+	if c.now-c.detector.heardAt < fleetFetchesAfter || c.DialFailure() == nil {
+		d.fetchAt = c.now + suggestMapAfter
+		c.AskMapVersion()
+		return false
+	}
+	d.fetchGap = min(2*d.fetchGap, maxFleetFetchGap)
+	d.fetchAt = c.now + d.fetchGap
+	return true
 }
 
 // suggestsMap reports whether a newer map may help an operation whose shard has been unserved since some time.

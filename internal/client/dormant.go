@@ -9,7 +9,7 @@ import (
 
 // A node that answers no datagram is far more often dead than behind a firewall of its own. If every client replaced its channel, or
 // dialed, a zone that returns would meet tens of thousands of handshakes. So while other nodes answer datagrams, a client leaves a channel only
-// on evidence that its node lives: bytes by TCP, or a copy that still names it as primary when an election would have ended.
+// on evidence that its node lives: bytes by TCP, or a copy that vouches for it (path.go).
 //
 // Until then the channel is dormant. No operation waits on it, the failure detector ignores it, and it sends one datagram in each
 // maxResendGap unless a witness is to tell of the node's return. It works again, without a handshake, as soon as its node answers.
@@ -19,7 +19,7 @@ func (c *Client) presumesDead(n *node, since flow.Instant) bool {
 	s := &c.channels
 	n.missedSince = cmp.Or(n.missedSince, since)
 	othersAnswer := s.worked && (s.silence.since > n.missedSince || !s.areAllSilent(c.now))
-	return othersAnswer && n.aliveAt <= n.missedSince && (n.hadChannel || n.down != nil || n.isReported())
+	return othersAnswer && n.aliveAt <= n.missedSince && !n.path.isAtFault(c.now) && (n.hadChannel || n.down != nil || n.isReported())
 }
 
 func (conn *Conn) isDormant() bool { return conn != nil && conn.channel != nil && conn.channel.dormant }
@@ -54,17 +54,6 @@ func (c *Client) probeChannel(conn *Conn) {
 	if conn != nil && conn.channel != nil && conn.channel.resendAt != 0 && (conn.connected || conn.isDormant()) {
 		conn.channel.probeDue, conn.node.redialAt = true, c.now+resendAfter
 		conn.channel.await(0)
-	}
-}
-
-// noteFollowed takes a reply in which one node has named another as its primary. A copy stops doing that well within electionTime of
-// the primary's death.
-func (c *Client) noteFollowed(n *node) {
-	if n == nil {
-		return
-	}
-	if n.aliveAt = max(n.aliveAt, c.now-electionTime); n.aliveAt > n.missedSince {
-		c.wake(n.conns[readOp])
 	}
 }
 

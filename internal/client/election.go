@@ -62,6 +62,7 @@ func (c *Client) parkForElection(o *op) bool {
 	}
 	c.markRerouted(o)
 	c.noteRefusal(o, c.whyUnusable(n))
+	c.noteNeed(n, o.shard)
 	c.probeNode(n, o.kind)
 	o.tries, o.parkedAt, s.parked = 0, c.now, append(s.parked, o)
 	return true

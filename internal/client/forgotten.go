@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -33,7 +32,7 @@ func (c *Client) Forgotten(dead *Conn, reason *api.Error) {
 	if dead.dropped {
 		return
 	}
-	kind := opKind(slices.Index(dead.node.conns[:], dead))
+	kind := dead.kind()
 	for _, n := range c.nodes {
 		for _, conn := range n.conns {
 			switch {

@@ -28,6 +28,7 @@ func (c *Client) discountOwnPause(now flow.Instant) {
 				continue
 			}
 			conn.heardAt += pause
+			conn.repliedAt += pause
 			conn.postponePing(pause)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 const mapVersionSlot = pingSlot - 2
 
 // AskMapVersion pings a node at random, whose reply has the version of its map. If that is the client's, a later output has
-// Refresh.Needless. It uses only an open connection, and the failure detector expects no reply.
+// Refresh.Needless, and if it is newer, Refresh.Announced. It uses only an open connection, and the failure detector expects no reply.
 func (c *Client) AskMapVersion() {
 	first := c.config.Rand.IntN(len(c.nodes) + 1)
 	for i := range c.nodes {
@@ -27,6 +27,9 @@ func (c *Client) AskMapVersion() {
 func (c *Client) receiveMapVersion(conn *Conn, reply *wire.Reply) {
 	version, archived := reply.MapOfPong()
 	c.out.Refresh.Needless = version == c.view.Version
+	if version > c.view.Version {
+		c.out.Refresh.Announced = max(c.out.Refresh.Announced, version)
+	}
 	c.out.Refresh.Archived = archived
 	if c.now-conn.usedAt > reconnectAfter { // the client is idle, so its next call tests each connection, this one too
 		conn.unproven, conn.suspected = true, false

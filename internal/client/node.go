@@ -32,7 +32,7 @@ type node struct {
 	redialGap time.Duration
 	// predial says that the node is to be dialed before any operation needs it.
 	predial bool
-	relays  relays
+	path    path
 
 	channelHistory
 	liveness
@@ -83,7 +83,8 @@ func (c *Client) cacheSlot(id shardmap.NodeID) **node {
 // connTo returns a node's connection for reads or for writes, and dials it if need be.
 func (c *Client) connTo(n *node, kind opKind) *Conn {
 	if n.conns[kind] == nil {
-		n.conns[kind] = &Conn{Node: n.id, Relay: n.takeRelay(), node: n, usedAt: c.now, heardAt: c.now}
+		n.conns[kind] = &Conn{Node: n.id, node: n, usedAt: c.now, heardAt: c.now}
+		c.giveRelay(n.conns[kind])
 		c.out.Dial = append(c.out.Dial, n.conns[kind])
 		c.scheduleMaintenance()
 	}
@@ -109,7 +110,7 @@ func (c *Client) probeNode(n *node, kind opKind) {
 	if n.conns == [2]*Conn{} {
 		c.connTo(n, kind)
 	}
-	if conn := n.conns[readOp]; conn.isDormant() {
+	if conn := n.conns[readOp]; conn.isDormant() && !c.channels.areAllSilent(c.now) {
 		c.probeChannel(conn)
 	}
 	c.pingConnections(n)
@@ -197,17 +198,15 @@ func (c *Client) maintain() {
 }
 
 // reviewFailure keeps the client from acting on an old failure of a node that no operation has needed since. A client
-// in use looks at the node again. An idle one does so once, and then forgets the failure.
+// in use looks at the node again. An idle one forgets the failure.
 func (c *Client) reviewFailure(n *node, inUse bool) {
 	switch owed, _ := n.count(); {
 	case !n.isAvoided() || n.conns[readOp].isDormant():
 	case inUse || len(n.election.shards) > 0: // forgetting would start the wait of its parked operations again, each second
 		c.probeNode(n, readOp)
 	case owed == 0 && !n.isDialing():
-		if !c.seekWayRound(n) {
-			n.forgetFailure()
-			n.election.noteReturn()
-		}
+		n.forgetFailure()
+		n.election.noteReturn()
 	}
 }
 

@@ -39,7 +39,8 @@ type retryState struct {
 // costs the cluster the same at any load. The first that is served releases the rest, as does news of a new primary.
 type outageQueue struct {
 	waiting []*op
-	listed  bool // it is among the outages
+	// listed says that it is among the outages, or with isSetAside among the cutOffQueues.
+	listed, isSetAside bool
 	// since is when the shard stopped being served, or zero.
 	since, probeAt flow.Instant
 	// sweepAt is when the queue is next searched for operations that have ended, or that another copy may now serve.
@@ -69,13 +70,16 @@ func (c *Client) enqueue(q *outageQueue, o *op) {
 	if c.needsMap(o, q.since) {
 		c.out.Refresh.Suggested = true
 	}
-	if !q.listed {
-		q.listed = true
-		c.retries.outages = append(c.retries.outages, q)
+	switch q.waiting = append(q.waiting, o); {
+	case q.listed:
+	case c.isCutOff(q):
+		c.setAside(q)
+	default:
+		q.listed, c.retries.outages = true, append(c.retries.outages, q)
 	}
-	q.waiting = append(q.waiting, o)
-	c.scheduleSweep(q, o)
-	c.retries.due = min(c.retries.due, q.probeAt, q.sweepAt)
+	if c.scheduleSweep(q, o); !q.isSetAside {
+		c.retries.due = min(c.retries.due, q.probeAt, q.sweepAt)
+	}
 }
 
 // scheduleSweep makes sure that a check which saves after leaves the queue once another copy may answer it.
@@ -88,6 +92,9 @@ func (c *Client) scheduleSweep(q *outageQueue, o *op) {
 
 // release sends all the operations in a queue.
 func (c *Client) release(q *outageQueue) {
+	if q.isSetAside {
+		c.resumeProbes()
+	}
 	waiting := q.waiting
 	q.waiting, q.since = nil, 0
 	for _, o := range waiting {
@@ -108,6 +115,7 @@ func (c *Client) releaseAll(shard shardmap.ShardID) {
 // probeShardsOf is for a primary that has spoken again. The probes of its outage may have used up the retry budget, so
 // each queue gets one more for free. The node may have been deposed meanwhile, so the rest still wait.
 func (c *Client) probeShardsOf(primary *node) {
+	c.resumeProbes()
 	for _, q := range c.retries.outages {
 		for len(q.waiting) > 0 && c.discard(q.waiting[0]) {
 			q.takeOldest()
@@ -141,6 +149,10 @@ func (c *Client) retryDue() {
 	roomAt, restUntil := r.budget.ProbeAt(c.now), c.now+restPerOutage*time.Duration(len(outages))
 	for _, q := range outages {
 		c.sweep(q)
+		if c.isCutOff(q) {
+			c.setAside(q)
+			continue
+		}
 		if roomAt <= c.now && q.probeAt <= c.now {
 			c.probe(q)
 			roomAt = r.budget.ProbeAt(c.now)
@@ -171,7 +183,7 @@ func (c *Client) sweep(q *outageQueue) {
 	}
 	q.sweepAt, q.restUntil = c.now+maxProbeGap, c.now+pauseAfterSearch(len(q.waiting))
 	if len(q.waiting) > 0 && q.waiting[0].kind == writeOp {
-		q.sweepAt = c.now + sweepWritesEvery
+		q.sweepAt = c.nextReview(sweepWritesEvery)
 	}
 	var moved []*op
 	q.waiting = slices.DeleteFunc(q.waiting, func(o *op) bool {

@@ -52,10 +52,16 @@ func (n *node) isReported() bool { return n.report.by != nil }
 // awaitsWitness reports whether the node's process is gone, and a witness will tell when it is of use again.
 func (n *node) awaitsWitness() bool { return n.gone && n.isReported() && !n.report.by.isAvoided() }
 
+// mayWitness reports whether the node is worth asking about others. If it has only just returned from a stall, they are likely
+// about to return too, and every client's questions would meet its backlog.
+func (n *node) mayWitness(now flow.Instant) bool {
+	return !n.isAvoided() && (n.path.returnedAt == 0 || now-n.path.returnedAt >= electionTime)
+}
+
 // witnessFor returns the node of a shard's copy that can be asked about a suspect, or nil.
 func (c *Client) witnessFor(shard shardmap.ShardID, suspect *node) *node {
 	for id := range c.secondaries(shard, 0) {
-		if n := c.node(id); n != nil && n != suspect && !n.removed && !n.isAvoided() {
+		if n := c.node(id); n != nil && n != suspect && !n.removed && n.mayWitness(c.now) {
 			return n
 		}
 	}

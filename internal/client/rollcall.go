@@ -14,7 +14,8 @@ import (
 // A new primary flags its answers until each sender has brought again the events that the old one may have counted. So a client names
 // itself on each connection, and answers a node's roll call once those events are settled. Package replicaset has the other half.
 
-// rollCallPause is how long the client waits before it looks again at the events that keep it from answering.
+// rollCallPause is how long the client waits before it looks again at the events that keep it from answering. After
+// electionTime they are part of a backlog, and it looks only once in each pathReviewGap.
 const rollCallPause = 50 * time.Millisecond
 
 type senderState struct {
@@ -29,8 +30,8 @@ type senderState struct {
 
 type rollCall struct {
 	wire.RollCall
-	conn   *Conn
-	cameAt flow.Instant
+	conn           *Conn
+	cameAt, lookAt flow.Instant
 }
 
 // introduce names the client on a connection, once, if it sends checks.
@@ -54,7 +55,7 @@ func (c *Client) receiveRollCall(conn *Conn, reply *wire.Reply) error {
 	}
 	s := &c.sender
 	s.rollCalls = slices.DeleteFunc(s.rollCalls, func(earlier rollCall) bool { return earlier.conn == conn && earlier.Number < call.Number })
-	s.rollCalls, s.due = append(s.rollCalls, rollCall{call, conn, c.now}), c.now
+	s.rollCalls, s.due = append(s.rollCalls, rollCall{call, conn, c.now, c.now}), c.now
 	return nil
 }
 
@@ -62,20 +63,38 @@ func (c *Client) receiveRollCall(conn *Conn, reply *wire.Reply) error {
 func (c *Client) answerRollCalls() flow.Instant {
 	s := &c.sender
 	if len(s.rollCalls) > 0 && c.now >= s.due {
-		s.due = c.now + rollCallPause
-		s.rollCalls = slices.DeleteFunc(s.rollCalls, func(call rollCall) bool {
-			if call.conn.dropped || slices.ContainsFunc(call.Shards, c.IsMarking) || c.holdsEventFor(&call) {
-				return call.conn.dropped
+		s.due = flow.Never
+		for i := range s.rollCalls {
+			call := &s.rollCalls[i]
+			if c.now >= call.lookAt {
+				call.lookAt = c.answerRollCall(call)
 			}
-			call.conn.frames.AddPresence(wire.Presence{Sender: s.id, RollCall: call.Number})
-			c.listToSend(call.conn)
-			return true
-		})
+			s.due = min(s.due, call.lookAt)
+		}
+		s.rollCalls = slices.DeleteFunc(s.rollCalls, func(call rollCall) bool { return call.lookAt == flow.Never })
 	}
 	if len(s.rollCalls) == 0 {
 		return flow.Never
 	}
 	return s.due
+}
+
+// answerRollCall returns when to try again, or flow.Never.
+func (c *Client) answerRollCall(call *rollCall) flow.Instant {
+	switch {
+	case call.conn.dropped:
+	case c.holdsEventFor(call):
+		if c.now-call.cameAt >= electionTime {
+			return c.nextReview(pathReviewGap)
+		}
+		return c.nextReview(rollCallPause)
+	case slices.ContainsFunc(call.Shards, c.IsMarking):
+		return c.nextReview(rollCallPause)
+	default:
+		call.conn.frames.AddPresence(wire.Presence{Sender: c.sender.id, RollCall: call.Number})
+		c.listToSend(call.conn)
+	}
+	return flow.Never
 }
 
 // holdsEventFor reports whether the event of a check from before a roll call is unsettled, and concerns one of the call's shards.

@@ -31,6 +31,9 @@ type shardState struct {
 	// scout is the one operation that may ask the other copies until scoutUntil.
 	scout      *op
 	scoutUntil flow.Instant
+	// askedWhoLeads counts the questions of askWhoLeads, so that the copies take turns. The next may leave at askWhoLeadsAt.
+	askedWhoLeads int
+	askWhoLeadsAt flow.Instant
 
 	// pending is the memory of its unfinished operations, by opKind, and backingOff is the part that a busy node refused.
 	pending    [2]int
@@ -56,13 +59,13 @@ func (c *Client) Primary(shard shardmap.ShardID) shardmap.NodeID {
 }
 
 // learnFrom takes what a reply says of its shard.
-func (c *Client) learnFrom(from *node, shard shardmap.ShardID, reply *wire.Reply) {
+func (c *Client) learnFrom(conn *Conn, shard shardmap.ShardID, reply *wire.Reply, askedAt flow.Instant) {
 	if reply.Status == wire.OK && reply.Position != 0 {
 		c.shards[shard].position = reply.Position
 	}
 	c.learn(wire.Leadership{Shard: shard, Primary: reply.Primary, Epoch: reply.Epoch})
-	if reply.Primary != 0 && reply.Primary != from.id {
-		c.noteFollowed(c.byID[reply.Primary])
+	if reply.Primary != 0 && reply.Primary != conn.Node {
+		c.noteFollowed(c.byID[reply.Primary], conn.node, c.now-max(askedAt, conn.connectedAt))
 	}
 }
 
@@ -129,7 +132,7 @@ func (c *Client) tryNextCopy(o *op) {
 		c.enqueue(q, o)
 		return
 	}
-	c.out.Refresh.Suggested = c.out.Refresh.Suggested || !o.isDeposit()
+	c.out.Refresh.Suggested = c.out.Refresh.Suggested || !o.isDeposit() && !o.isHandedEvent()
 	c.fail(o, c.explain(o, errNoCopy))
 }
 
@@ -137,7 +140,7 @@ func (c *Client) tryNextCopy(o *op) {
 //
 // A primary that is backed up is alive, and its peers are likely as busy. And to an operation that needs the primary, another
 // copy can mostly just name it. So one such operation at a time asks, and the shard's others wait in its queue. While the
-// primary is merely silent, that one pays as a probe does.
+// primary is merely silent, that one pays as a probe does. Once it is unreachable, askWhoLeads asks in place of the writes.
 func (c *Client) mayLeavePrimary(o *op) bool {
 	s, primary, copies := &c.shards[o.shard], c.byID[c.Primary(o.shard)], o.self.copies(c)
 	switch {
@@ -147,6 +150,8 @@ func (c *Client) mayLeavePrimary(o *op) bool {
 		return false
 	case copies == anyFreshCopy:
 		return true
+	case copies == primaryToWrite && primary.isUnreachable(c.now):
+		return false
 	case c.now < s.scoutUntil:
 		return s.scout == o
 	case primary != nil && primary.silent != nil && !o.paid && (c.now < c.retries.budget.ProbeAt(c.now) || !c.payForRetry(o)):
@@ -218,6 +223,9 @@ func (c *Client) usable(o *op, id shardmap.NodeID, lenient bool) *node {
 	n := c.node(id)
 	if n == nil || n.removed || o.hasTried(id) {
 		return nil
+	}
+	if id == c.Primary(o.shard) {
+		c.noteNeed(n, o.shard)
 	}
 	silence := n.silence(c.now)
 	if n.down == nil && (silence == 0 || silence < c.patience(o, n) || lenient && silence < maxSilence) {
@@ -294,9 +302,6 @@ func (c *Client) handle(o *op, reply *wire.Reply, from *node, sentAt flow.Instan
 		}
 		if reply.Status == wire.NotPrimary && reply.Epoch == 0 {
 			c.shards[o.shard].lostCopy = true
-		}
-		if reply.Primary == c.Primary(o.shard) {
-			c.noteNamedPrimary(from, reply.Primary)
 		}
 		c.retry(o, from.refusal(reply))
 	default:

@@ -174,14 +174,14 @@ func (conn *Conn) beginWait(now flow.Instant) {
 		if conn.connected && (!conn.hasReplied || now-conn.heardAt > reconnectAfter) {
 			conn.unproven, conn.suspected = true, false
 		}
-		conn.heardAt = now
+		conn.heardAt, conn.repliedAt = now, now
 	}
 }
 
 // isOverdue reports whether the connection should have brought a reply by now. One connection can die while the node's
 // other one is busy, as when a firewall forgets it, and the node is then never silent.
 func (conn *Conn) isOverdue(now flow.Instant) bool {
-	return conn.owed+conn.unacknowledged > 0 && now-conn.heardAt > conn.node.ackWithin+maxSilence
+	return conn.owed+conn.unacknowledged > 0 && now-conn.progressAt() > conn.node.ackWithin+maxSilence
 }
 
 // isBackedUp reports whether the node is still replying to requests that are older than a ping which left long ago. A new
@@ -200,7 +200,11 @@ var errBackedUp = api.Errorf(api.CodeOverloaded, "a node is far behind with this
 // isDead reports whether the connection is to be replaced.
 func (conn *Conn) isDead(now flow.Instant) bool {
 	pingIsLate := conn.pingedAt != 0 && now-conn.pingLeftAt > maxSilence
-	return conn.connected && pingIsLate && now-conn.heardAt > reconnectAfter+conn.sendTime()
+	since := conn.heardAt
+	if conn.node.path.isAtFault(now) {
+		since = conn.progressAt()
+	}
+	return conn.connected && pingIsLate && now-since > reconnectAfter+conn.sendTime()
 }
 
 func (c *Client) gotAnswer(conn *Conn) {
@@ -234,6 +238,9 @@ func (c *Client) Heard(conn *Conn) {
 		return
 	}
 	n := conn.node
+	if n.isUnreachable(c.now) {
+		n.path.returnedAt = c.now
+	}
 	c.settleReplacement(conn)
 	if conn.channel == nil {
 		n.aliveAt = c.now
@@ -244,7 +251,7 @@ func (c *Client) Heard(conn *Conn) {
 	c.detector.alarms.note(n.owedSince != 0 && n.inquiredAt > n.owedSince && c.now-n.owedSince < reconnectAfter)
 	wasAvoided := n.isAvoided()
 	n.forgetFailure()
-	c.detector.heardAt, conn.unproven = c.now, false
+	c.detector.heardAt, conn.unproven, conn.heardOnlyNews = c.now, false, false
 	conn.heardAt, n.pingAt = c.now, c.now+n.ackWithin+maxSilence/2
 	if owed, _ := n.count(); owed > 0 {
 		n.owedSince = c.now
@@ -338,6 +345,7 @@ func (c *Client) detectSilence() {
 			}
 			c.suspectIfForgotten(conn)
 		}
+		c.watchPath(n)
 		if readsLate {
 			c.inquireAboutLateReads(n)
 		}
@@ -390,6 +398,7 @@ func (c *Client) leaveIfSilent(n *node) {
 			c.makeDormant(conn)
 		case conn.isDead(c.now) && c.payForReplacement(conn):
 			n.predial = true
+			c.noteFailure(conn)
 			c.drop(conn, c.whyUnusable(n), false)
 			c.dialReplacement(n, opKind(kind))
 		case (silence >= n.leastPatience || n.isReported()) && c.now >= conn.searchAt:

@@ -95,8 +95,14 @@ func TestWritesAskNoOtherCopyUntilAnElectionIsOverdue(t *testing.T) {
 	if sent := toOthers(electionTime); len(sent) == 0 || len(sent) > 4 || slices.ContainsFunc(sent, writes) {
 		t.Errorf("during the election, the secondaries got %+v", sent)
 	}
-	if !slices.ContainsFunc(toOthers(electionTime), writes) {
-		t.Error("the write never looked for its primary")
+	sent := toOthers(electionTime)
+	i := slices.IndexFunc(sent, func(op sentOp) bool { return op.Asks })
+	if i < 0 {
+		t.Fatal("the client never looked for the write's primary")
+	}
+	h.reply(sent[i].conn, wire.Reply{Tag: sent[i].AnswerTag, Primary: sent[i].conn.Node, Epoch: 2})
+	if !slices.ContainsFunc(toOthers(flow.MinSilence), writes) {
+		t.Error("the write didn't go to the new primary")
 	}
 }
 

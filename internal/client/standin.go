@@ -12,6 +12,11 @@ import (
 // handedEvent is a read that shows one secondary an event, once. If it comes to nothing, no call is affected.
 type handedEvent struct{ read }
 
+func (o *op) isHandedEvent() bool {
+	r, isRead := o.self.(*read)
+	return isRead && r.policy == askOnce
+}
+
 func (*handedEvent) refused(*Client, *read, *api.Error) {}
 
 func (*handedEvent) answered(c *Client, r *read, _ *wire.Reply, _ *node) { c.retire(&r.op) }

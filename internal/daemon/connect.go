@@ -59,6 +59,7 @@ func (m *member) serveClient(w http.ResponseWriter, r *http.Request) error {
 	if m.auth.isNode(r) { // its rights never change, so a loop needn't follow three cold pointers to them for each request
 		rights = func() wire.Rights { return wire.AllRights }
 	}
+	wire.PadReply(w, r)
 	if conn, err := wire.Accept(w); err == nil {
 		m.node.ServeClient(ctx, conn, rights, m.commandAuditor(r.RemoteAddr, name))
 	}

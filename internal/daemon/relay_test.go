@@ -127,3 +127,75 @@ func TestAFarClientReconnectsThoughNoNodeRelays(t *testing.T) {
 	c.save(client)
 	c.verify(client)
 }
+
+// narrowPath delivers nothing more in one direction once a packet has been too large for it, as TCP does behind a wrong MTU.
+type narrowPath struct {
+	net.Conn
+	stuck atomic.Bool
+	mtu   int
+}
+
+func (c *narrowPath) Write(p []byte) (int, error) {
+	if len(p) > c.mtu || c.stuck.Load() {
+		c.stuck.Store(true)
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func TestAClientWhoseLargePacketsAreLostGoesThroughAPeer(t *testing.T) {
+	for name, mtu := range map[string]int{"handshakes pass": 400, "handshakes hang": 100} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, dev.Options{Nodes: 3})
+			c.awaitSettled(3)
+			client, err := transport.Dial(c.ctx(), transport.Config{
+				Addrs: c.Addrs()[1:], Timeout: testTimeout,
+				DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+					conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+					if err != nil || addr != c.Addrs()[0] {
+						return conn, err
+					}
+					return &narrowPath{Conn: conn, mtu: mtu}, nil
+				},
+			})
+			c.must(err)
+			defer client.Close()
+			var events []api.Event
+			for range 20 {
+				events = append(events, c.nextRound()...)
+			}
+			_, err = client.Record(c.ctx(), events...)
+			c.must(err)
+			c.verify(client)
+		})
+	}
+}
+
+// countedReads adds up the bytes that a connection has brought.
+type countedReads struct {
+	net.Conn
+	bytes *int
+}
+
+func (c countedReads) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	*c.bytes += n
+	return n, err
+}
+
+func TestANodePadsItsReplyToAPaddedHandshake(t *testing.T) {
+	c, _, tokens := startSecure(t)
+	c.awaitSettled(3)
+	shards, received := c.currentMap(), 0
+	dialer := wire.Dialer{Cluster: shards.Cluster, TLS: c.options.TLS, Token: tokens["read"]}
+	dialer.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		return countedReads{conn, &received}, err
+	}
+	conn, err := dialer.Padded().Dial(c.ctx(), shards.Nodes[0].Addr, shards.Nodes[0].ID, wire.Client)
+	c.must(err)
+	defer conn.Close()
+	if received < wire.PaddingBytes {
+		t.Errorf("the node sent only %d bytes", received)
+	}
+}

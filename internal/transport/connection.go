@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
@@ -28,6 +29,11 @@ const (
 // connection is the socket of a client.Conn. One goroutine dials it and then reads it. Any goroutine may write to it.
 type connection struct {
 	core *client.Conn
+	// cancel ends its dial.
+	cancel context.CancelFunc
+	// relay brings the dial its relay, at most once.
+	relay      chan shardmap.NodeID
+	relayAfter time.Duration
 	// These belong to the client's lock. socket is nil until the connection is open, and doesn't change after that.
 	socket  socket.Duplex
 	dropped bool
@@ -77,17 +83,19 @@ func (conn *connection) writePiece(piece []byte) {
 // drop runs under the client's lock.
 func (conn *connection) drop() {
 	conn.dropped = true
+	conn.cancel()
 	if conn.socket != nil {
 		conn.socket.Shutdown()
 	}
 }
 
 // runConnection dials a connection, and acts on its replies until it ends.
-func (c *Client) runConnection(conn *connection) {
+func (c *Client) runConnection(ctx context.Context, conn *connection) {
+	defer conn.cancel()
 	view, name := c.directory.view(), "a node"
 	err := errors.New("it has left the cluster")
 	if node, ok := view.Node(conn.core.Node); ok && !node.IsGivenUp() {
-		name, err = node.Name, c.dialAndReceive(conn, node.Addr)
+		name, err = node.Name, c.dialAndReceive(ctx, conn, node.Addr)
 		if refused, ok := errors.AsType[*wire.RefusedError](err); ok && refused.StatusCode == http.StatusServiceUnavailable {
 			c.directory.noteRefusal(node.Addr)
 		}
@@ -96,9 +104,7 @@ func (c *Client) runConnection(conn *connection) {
 	c.unlock(thisGoroutine)
 }
 
-func (c *Client) dialAndReceive(conn *connection, addr string) error {
-	ctx, cancel := context.WithCancel(c.lifetime)
-	defer cancel()
+func (c *Client) dialAndReceive(ctx context.Context, conn *connection, addr string) error {
 	dialed, err := c.dial(ctx, conn, addr)
 	if err != nil {
 		return err

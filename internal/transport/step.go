@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 )
 
@@ -42,8 +44,15 @@ func (c *Client) unlock(by sender) {
 	c.core.EndStep(now())
 	out := c.core.Flush()
 	for _, conn := range out.Dial {
-		conn.Shell = &connection{core: conn}
-		go c.runConnection(conn.Shell.(*connection))
+		ctx, cancel := context.WithCancel(c.lifetime)
+		shell := &connection{core: conn, cancel: cancel, relay: make(chan shardmap.NodeID, 1), relayAfter: conn.RelayAfter}
+		if conn.Shell = shell; conn.Relay != 0 {
+			shell.relay <- conn.Relay
+		}
+		go c.runConnection(ctx, shell)
+	}
+	for _, conn := range out.Relay {
+		conn.Shell.(*connection).relay <- conn.Relay
 	}
 	for _, conn := range out.Close {
 		conn.Shell.(*connection).drop()

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -30,6 +31,7 @@ const (
 	headerPurpose = "Lately-Purpose"
 	headerRelayTo = "Lately-Relay-To"
 	headerRules   = "Lately-Rules"
+	headerPadding = "Lately-Padding"
 
 	// HeaderCluster names the cluster that a request is meant for, in hexadecimal. A node of any other refuses it.
 	HeaderCluster = "Lately-Cluster"
@@ -40,7 +42,9 @@ const (
 	// HeaderNewestRules names the newest rules that the sender's release knows.
 	HeaderNewestRules = "Lately-Newest-Rules"
 
-	maxResponseBytes = 8 << 10
+	// PaddingBytes is more than the largest packet holds, even with jumbo frames.
+	PaddingBytes     = 9 << 10
+	maxResponseBytes = 8<<10 + PaddingBytes
 )
 
 // ErrOldRelease completes a sentence about a node or a client that doesn't know codec.OldestServedRules.
@@ -88,6 +92,24 @@ type Dialer struct {
 	FromAddr string
 	// DialContext replaces socket.Dial, if set.
 	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
+
+	padded bool
+}
+
+// Padded returns a dialer whose handshake has a packet of full size each way, and so fails on a path that loses only those.
+func (d *Dialer) Padded() *Dialer {
+	other := *d
+	other.padded = true
+	return &other
+}
+
+func pad(header http.Header) { header.Set(headerPadding, strings.Repeat("0", PaddingBytes)) }
+
+// PadReply has Accept pad its reply if the request is from a Padded dialer.
+func PadReply(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get(headerPadding) != "" {
+		pad(w.Header())
+	}
 }
 
 // In returns a dialer for the nodes of a lineage.
@@ -128,6 +150,7 @@ func (d *Dialer) open(ctx context.Context, addr string, request *http.Request) (
 	if d.TLS != nil {
 		config := d.TLS.Clone()
 		config.NextProtos = []string{"http/1.1"}
+		config.DynamicRecordSizingDisabled = config.DynamicRecordSizingDisabled || d.padded // or the padding would leave in small packets
 		if config.ServerName == "" {
 			config.ServerName = request.URL.Hostname()
 		}
@@ -163,6 +186,9 @@ func (d *Dialer) request(ctx context.Context, addr string, to shardmap.NodeID, p
 	if d.FromAddr != "" {
 		header.Set(HeaderFromAddr, d.FromAddr)
 	}
+	if d.padded {
+		pad(header)
+	}
 	if d.Token != "" {
 		header.Set("Authorization", "Bearer "+d.Token)
 	}
@@ -170,7 +196,11 @@ func (d *Dialer) request(ctx context.Context, addr string, to shardmap.NodeID, p
 }
 
 func upgrade(conn net.Conn, request *http.Request) (codec.Rules, error) {
-	if err := request.Write(conn); err != nil {
+	var whole bytes.Buffer // Request.Write would split the padding
+	if err := request.Write(&whole); err != nil {
+		return 0, err
+	}
+	if _, err := whole.WriteTo(conn); err != nil {
 		return 0, err
 	}
 	// A byte at a time, so that no buffer swallows the start of the stream.
@@ -268,8 +298,12 @@ func AcceptRequiring(w http.ResponseWriter, ours codec.Rules) (net.Conn, error) 
 		err = conn.SetDeadline(time.Time{})
 	}
 	if err == nil {
-		_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n%s: %d\r\n\r\n",
-			Protocol, headerRules, ours, HeaderNewestRules, codec.NewestRules)
+		padding := w.Header().Get(headerPadding)
+		if padding != "" {
+			padding = headerPadding + ": " + padding + "\r\n"
+		}
+		_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n%s: %d\r\n%s\r\n",
+			Protocol, headerRules, ours, HeaderNewestRules, codec.NewestRules, padding)
 	}
 	if err != nil {
 		_ = conn.Close()

@@ -23,6 +23,8 @@ A first fix had the client remember that much of a forgotten failure (`TestAQuie
 So an idle client needs no further call. Before it forgets a failure, it dials the node once more, with a random node as its relay (`Client.seekWayRound`). That replaces the first fix.
 On real processes, 5 or 10 s apart and with 200 ms to 2 s, only the first call then failed, in one run of 70 s. `TestOneShortCallIsEnoughToFindAWayPastACut` failed before.
 
+[One rule](../one-question-about-a-path.md) has since replaced `noteNamedPrimary` and `seekWayRound`.
+
 **The limit.** A client learns of a cut only by a call, so its calls fail for about 4 s from the first, even if that comes long after the cut. Only pings on idle connections could tell it sooner, and that was not tried.
 
 **Rejected.** Letting a client force a handover would let any token move primaries. Relaying after every failed dial would make a dead zone cost the other nodes a handshake for each client and dead node, every few seconds.

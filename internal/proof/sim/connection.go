@@ -52,10 +52,19 @@ type pipe struct {
 	// lastAt is when its newest packet arrives, unless the link is cut.
 	lastAt time.Duration
 	// stuck wait for a retransmission to get through.
-	stuck []func()
+	stuck []segment
 }
 
-func (p *pipe) send(wait time.Duration, arrive func()) {
+// segment is a packet of a pipe.
+type segment struct {
+	size   int
+	arrive func()
+}
+
+// send is for a packet without data.
+func (p *pipe) send(wait time.Duration, arrive func()) { p.sendData(wait, 0, arrive) }
+
+func (p *pipe) sendData(wait time.Duration, size int, arrive func()) {
 	c, n := p.c, &p.c.network
 	wait += c.about(c.latency) + n.delays[p.link]
 	if n.loss > 0 && c.chance(n.loss) {
@@ -67,26 +76,34 @@ func (p *pipe) send(wait time.Duration, arrive func()) {
 	}
 	p.lastAt = max(p.lastAt, c.now+wait)
 	c.after(p.lastAt-c.now, func() {
-		if p.stuck = append(p.stuck, arrive); len(p.stuck) == 1 {
+		if p.stuck = append(p.stuck, segment{size, arrive}); len(p.stuck) == 1 {
 			p.deliver(retransmitAfter)
 		}
 	})
 }
 
-func (p *pipe) isCut() bool {
-	isCut := func(l link) bool { return p.c.network.cuts[l] > 0 }
-	return p.detour == nil && isCut(p.link) || slices.ContainsFunc(p.detour, isCut)
+func (p *pipe) drops(size int) bool {
+	n := &p.c.network
+	drops := func(l link) bool { return n.cuts[l] > 0 || n.dropsSegment != nil && n.dropsSegment(l, size) }
+	return p.detour == nil && drops(p.link) || slices.ContainsFunc(p.detour, drops)
+}
+
+func (k *connection) drops(size int) bool { return k.toNode.drops(size) || k.toCaller.drops(size) }
+
+func (k *connection) meetsFirewall() bool {
+	refuses := k.caller.c.network.refusesDial
+	return refuses != nil && k.toNode.detour == nil && refuses(k.toNode.link)
 }
 
 func (p *pipe) deliver(backoff time.Duration) {
-	if p.isCut() {
+	if slices.ContainsFunc(p.stuck, func(s segment) bool { return p.drops(s.size) }) {
 		p.c.after(backoff, func() { p.deliver(2 * backoff) })
 		return
 	}
 	stuck := p.stuck
 	p.stuck = nil
-	for _, arrive := range stuck {
-		arrive()
+	for _, s := range stuck {
+		s.arrive()
 	}
 }
 
@@ -97,10 +114,12 @@ func (l *caller) dial(core *client.Conn) {
 	l.dials++
 	c.logf("%v dials n%d", l, core.Node)
 	// A relay is only a path here, and its process's later faults don't affect the connection.
-	if via := core.Relay; via != 0 && (k.toNode.isCut() || k.toCaller.isCut()) && c.network.route(via) != nil {
+	var directFor time.Duration
+	if via := core.Relay; via != 0 && (k.drops(wire.PaddingBytes) || k.meetsFirewall()) && c.network.route(via) != nil {
+		directFor = core.RelayAfter
 		k.toNode.detour, k.toCaller.detour = []link{{l.id, via}, {via, core.Node}}, []link{{core.Node, via}, {via, l.id}}
 	}
-	c.after(c.about(2*c.latency), k.knock)
+	c.after(directFor+c.about(2*c.latency), k.knock)
 	c.after(retransmitSYNAfter, k.knock)
 	c.after(wire.ConnectTimeout, func() {
 		if k.node == nil {
@@ -122,8 +141,8 @@ func (k *connection) knock() {
 	}
 	p := c.network.route(k.core.Node)
 	switch {
-	case k.toNode.isCut() || k.toCaller.isCut() || p == nil && c.node(k.core.Node).off:
-	case p == nil:
+	case k.drops(0) || p == nil && c.node(k.core.Node).off:
+	case p == nil || k.meetsFirewall():
 		k.answered = true
 		k.toCaller.send(0, func() { k.disconnect("connection refused", true) })
 	default:
@@ -155,7 +174,7 @@ func (k *connection) write(frames []byte) {
 	if c := k.caller.c; c.trace != nil {
 		c.logf("%v -> n%d%s", k.caller, k.core.Node, describeRequests(messages(frames)))
 	}
-	k.toNode.send(0, func() {
+	k.toNode.sendData(0, len(frames), func() {
 		if k.broken {
 			k.sendReset()
 			return
@@ -208,7 +227,7 @@ func (k *connection) Send(frames []byte) {
 	l, frames := k.caller, bytes.Clone(frames)
 	l.packets++
 	k.node.packets++
-	k.toCaller.send(k.node.spent, func() { l.step(func() { k.receive(frames) }) })
+	k.toCaller.sendData(k.node.spent, len(frames), func() { l.step(func() { k.receive(frames) }) })
 }
 
 func (k *connection) receive(frames []byte) {

@@ -30,8 +30,12 @@ type network struct {
 	filter func(*replicaset.Frame) bool
 	// dropsDatagram, if set, says which datagrams between clients and nodes are lost.
 	dropsDatagram func(link, []byte) bool
-	lastPort      uint16
-	buffer        []byte
+	// dropsSegment, if set, says which TCP packets between clients and nodes are lost, by their size.
+	dropsSegment func(link, int) bool
+	// refusesDial, if set, says where a firewall answers a client's SYN with a reset.
+	refusesDial func(link) bool
+	lastPort    uint16
+	buffer      []byte
 	// lateUntil is when the last late packet arrives.
 	lateUntil time.Duration
 }

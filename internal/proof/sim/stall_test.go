@@ -93,3 +93,27 @@ func TestAQueueOfChecksEndsOnceItsPrimaryAnswersAgain(t *testing.T) {
 		})
 	}
 }
+
+// If waiting cost a fleet's clients more than answers do, they would have no CPU left to notice the end of a stall.
+func TestAStallOfAFleetCostsItsClientsLittleWork(t *testing.T) {
+	const clients, stall = 20, 10 * time.Second
+	tellOfFleetWithDatagrams(t, func(s *story) {
+		w := s.newCrowd(clients).checkers(s.crowdCards(), true)
+		w.connect()
+		w.timeout = 50 * time.Millisecond
+		w.start(float64(clients * s.nodes))
+		s.run(2 * time.Second)
+		healthy := w.workOfASecond()
+		for _, m := range s.machines {
+			m.process.pause()
+			s.after(stall+s.between(0, 300*time.Millisecond), m.process.resume)
+		}
+		s.run(stall - time.Second)
+		stalled := w.workOfASecond()
+		s.run(3 * time.Second)
+		dials, _ := w.handshakes()
+		t.Logf("a second took %d packets and timers, and %d in the stall, which cost %d dials", healthy, stalled, dials)
+		s.expect(stalled < healthy && dials <= 3*clients, "the stall cost too much")
+		w.expectPrompt(promised)
+	})
+}

@@ -6,12 +6,17 @@ import (
 	"time"
 )
 
-// hedgeAfter is how long a node may be silent before the next is asked too.
-const hedgeAfter = 100 * time.Millisecond
+// HedgeAfter is how long a node may be silent before the next is asked too.
+const HedgeAfter = 100 * time.Millisecond
 
 // AnyOf asks the nodes in turn until one answers, without waiting long for a silent one. So ask may run for several
 // at once, and must be safe to repeat. If all fail, a final refusal is preferred to other errors.
 func AnyOf[Reply any](ctx context.Context, addrs []string, ask func(ctx context.Context, addr string) (Reply, error)) (Reply, error) {
+	return AnyOfEvery(ctx, HedgeAfter, addrs, ask)
+}
+
+// AnyOfEvery is AnyOf with another patience for a silent node.
+func AnyOfEvery[Reply any](ctx context.Context, patience time.Duration, addrs []string, ask func(ctx context.Context, addr string) (Reply, error)) (Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -29,7 +34,7 @@ func AnyOf[Reply any](ctx context.Context, addrs []string, ask func(ctx context.
 				results <- result{reply, err}
 			}()
 			started++
-			hedge = time.After(hedgeAfter)
+			hedge = time.After(patience)
 		}
 		select {
 		case <-hedge:

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// badPath is a fault between the clients and one node. The node's peers still reach it.
+type badPath struct {
+	// Packets of at least these sizes are lost. A negative size loses none.
+	segmentsFrom, datagramsFrom int
+	refusesDials                bool
+}
+
+var badPaths = map[string]badPath{
+	"all is lost":             {},
+	"TCP is lost":             {datagramsFrom: -1},
+	"UDP is lost":             {segmentsFrom: -1},
+	"large segments are lost": {segmentsFrom: 1400, datagramsFrom: -1},
+	"large packets are lost":  {segmentsFrom: 1000, datagramsFrom: 1000},
+	"a firewall resets TCP":   {segmentsFrom: -1, datagramsFrom: -1, refusesDials: true},
+	"a firewall rejects all":  {segmentsFrom: -1, refusesDials: true},
+}
+
+func (b badPath) spoil(s *story, m *machine) {
+	drops := func(l link, size, from int) bool {
+		return (l.to == m.id || l.from == m.id) && max(l.from, l.to) > nodeID(s.nodes) && from >= 0 && size >= from
+	}
+	s.network.dropsSegment = func(l link, size int) bool { return drops(l, size, b.segmentsFrom) }
+	s.network.dropsDatagram = func(l link, packet []byte) bool { return drops(l, len(packet), b.datagramsFrom) }
+	if b.refusesDials {
+		s.network.refusesDial = func(l link) bool { return l.to == m.id }
+		for _, k := range slices.Clone(m.process.connections) {
+			k.reset()
+		}
+	}
+}
+
+func (s *story) mendPaths() {
+	s.network.dropsSegment, s.network.dropsDatagram, s.network.refusesDial = nil, nil, nil
+}
+
+func (s *story) payments(count int) (payments []*payment) {
+	for range count {
+		payments = append(payments, s.pay())
+	}
+	return payments
+}
+
+// Each call ends long before a connection counts as dead, so the client has to find its way between calls.
+func TestACallerGetsRoundEveryBadPathWithinFourSeconds(t *testing.T) {
+	const timeout, limit = 100 * time.Millisecond, 4 * time.Second
+	calls := map[string]func(*story, *caller) *call{
+		"one event":     func(s *story, l *caller) *call { return l.record(timeout, s.pay()) },
+		"a small batch": func(s *story, l *caller) *call { return l.record(timeout, s.payments(30)...) },
+		"a large batch": func(s *story, l *caller) *call { return l.record(timeout, s.payments(1500)...) },
+		"a read that needs the primary": func(s *story, l *caller) *call {
+			return l.ask(timeout, api.Check{Read: api.ReadPrimaryOnly}, s.oracle.anyKey(0))
+		},
+	}
+	for fault, path := range badPaths {
+		for kind, call := range calls {
+			for transport, shape := range map[string]shape{"TCP": datacentre, "datagrams": withDatagrams} {
+				for _, gap := range []time.Duration{300 * time.Millisecond, limit} {
+					t.Run(fmt.Sprintf("%s/%s/%s/every %v", fault, kind, transport, gap), func(t *testing.T) {
+						t.Parallel()
+						tellOnce(t, shape, func(s *story) {
+							l := s.newClient()
+							s.awaitResults(call(s, l))
+							path.spoil(s, s.n1)
+							for began := s.now; s.now < began+limit+time.Second; {
+								l.troubledUntil = s.now + timeout
+								since, k := s.now-began, call(s, l)
+								s.run(gap)
+								s.expect(since < limit || s.awaitEnd(k).err == nil, "%v after the first call, one got: %v", since, k.err)
+							}
+							s.mendPaths()
+						})
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestAQuietCallerFindsTheOneRelayThatReachesThePrimary(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.partition(s.n1, pick(s.rand, s.n2, s.n3))
+		s.callers.cut(s.callers.linksWith(s.n1)...)
+		l.record(100*time.Millisecond, s.pay())
+		s.run(4 * time.Second)
+		s.expectSaved(l.record(100*time.Millisecond, s.pay()))
+	})
+}
