@@ -179,6 +179,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Judging a node by its work](judging-a-node-by-its-work.md) | Why this design? |
 | [Swapping a voter](swapping-a-voter.md) | Why this design? |
 | [Shards track unfinished imports](unfinished-imports.md) | Why this design? |
+| [One question about a client's path](one-question-about-a-path.md) | Why this design? |
 
 ## Bugs
 
@@ -197,6 +198,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Partly fixed
 
 - [A burst passes a limit on a value with `over`](bugs/burst-passes-a-limit-over-members.md)
+- [A fleet stays overloaded after a stall](bugs/an-overload-outlasts-a-stall.md)
 - [A promotion without the archive may have only a part of an erasure](bugs/a-promotion-without-the-archive-has-part-of-an-erasure.md)
 - [A standby that a passing burst has filled stays full](bugs/a-filled-standby-stays-full.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
@@ -232,6 +234,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A burst that is stamped just too early passes its limit, with no flag](bugs/a-burst-that-is-just-too-early-passes.md)
 - [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
+- [A caller never gets round a bad path to one node](bugs/a-caller-never-gets-round-a-bad-path.md)
 - [A caller with a slow clock passes every short limit](bugs/a-slow-caller-passes-every-limit.md)
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire"
 )
@@ -115,5 +116,27 @@ func TestAStallOfAFleetCostsItsClientsLittleWork(t *testing.T) {
 		t.Logf("a second took %d packets and timers, and %d in the stall, which cost %d dials", healthy, stalled, dials)
 		s.expect(stalled < healthy && dials <= 3*clients, "the stall cost too much")
 		w.expectPrompt(promised)
+	})
+}
+
+func TestKnownALateCheckCostsNoMorePacketsThanAnAnsweredOne(t *testing.T) {
+	skipIfShort(t)
+	bug := knownbug.Open(t, "an-overload-outlasts-a-stall")
+	tellOfFleetWithDatagrams(t, func(s *story) {
+		w, l := s.busyFleetClient()
+		w.timeout, w.perSecond = 10*time.Millisecond, 50
+		packetsPerCheck := func(delay time.Duration) float64 {
+			for _, m := range s.machines {
+				s.network.delays[link{m.id, l.id}] = delay
+			}
+			s.run(time.Second)
+			packets, checks := l.packets, w.sent
+			s.run(2 * time.Second)
+			return float64(l.packets-packets) / float64(w.sent-checks)
+		}
+		if answered, late := packetsPerCheck(0), packetsPerCheck(25*time.Millisecond); late > 1.2*answered {
+			bug.Errorf("an answered check took %.1f packets, and a late one %.1f", answered, late)
+		}
+		w.perSecond = 0
 	})
 }
