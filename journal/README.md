@@ -372,6 +372,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A replaced node serves again after a restart](bugs/a-replaced-node-serves-after-a-restart.md)
 - [A replay lists a reduction that has all its rows as incomplete](bugs/replay-lists-a-settled-reduction.md)
 - [A request's body with a null `timeout_ms` can't be imported](bugs/a-request-with-a-null-timeout-is-no-file.md)
+- [A required key is renamed, and every card answers 0](bugs/a-run-of-records-with-null-keys-is-unflagged.md)
 - [A resend counts twice if the time is `kafka:timestamp`](bugs/a-records-timestamp-doubles-a-resend.md)
 - [A resent check that also has `exclude_event` counts too few](bugs/a-resent-check-with-exclude-event-counts-too-few.md)
 - [A reset in the middle of a body crashes a gateway](bugs/a-reset-in-a-body-crashes-a-gateway.md)
@@ -498,6 +499,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An unclean election loses records that no consumer had seen](bugs/an-unwatched-unclean-election-loses-records.md)
 - [An update counts if its `__op` header comes with a schema](bugs/a-header-with-its-schema-hides-an-update.md)
 - [An update of a row counts again, or its change is dropped](bugs/an-update-counts-again-or-is-dropped.md)
+- [An update that clears a row's key stops its stream](bugs/an-update-that-clears-a-key-stops-a-stream.md)
 - [An update that lacks a part of its ID is skipped with no flag](bugs/an-update-that-lacks-a-part-of-its-id-is-skipped.md)
 - [Another cluster at one address fails calls with 401](bugs/another-cluster-answers-401.md)
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)

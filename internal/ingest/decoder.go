@@ -59,7 +59,7 @@ func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []
 	var event api.Event
 	err := d.json.build(&event, fields, d.values)
 	d.wasBuilt = d.json.doubt == nil
-	if err == nil && d.json.idChange == idSeemsToStay {
+	if d.json.skipsBuilt(err) {
 		err = NoEventError{Change: Update, keepsID: true, InDoubt: true}
 	}
 	return event, cmp.Or(d.json.findDoubt(), err)

@@ -44,9 +44,11 @@ func (d *Decoder) Missed() (targets []Target, lacks []Lack) {
 	return targets, lacks
 }
 
-// HasReadableKeys follows a Decode that found its record invalid, and reports whether every key in it could be read.
+// HasReadableKeys follows a Decode that found its record invalid, and reports whether every key in it could be read. A key that is
+// null or excused counts as unread, since the change that made the record invalid may have renamed it.
 func (d *Decoder) HasReadableKeys() bool {
-	return d.wasBuilt && !slices.ContainsFunc(d.json.objects, func(o fedObject) bool { return slices.ContainsFunc(d.json.keySlots(&o), d.isUnreadable) })
+	isUnread := func(slot int) bool { return d.isUnreadable(slot) || d.values[d.json.slots[slot].field.ID].IsAbsent() }
+	return d.wasBuilt && !slices.ContainsFunc(d.json.objects, func(o fedObject) bool { return slices.ContainsFunc(d.json.keySlots(&o), isUnread) })
 }
 
 func (d *Decoder) isUnreadable(slot int) bool {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"slices"
 	"strings"
 )
@@ -101,6 +102,12 @@ const (
 	// changes a value which objects use. Such a record is built like an event, to find its lacks, and is then skipped.
 	idSeemsToStay
 )
+
+// skipsBuilt reports whether the current record, whose build gave this error, is an update to skip. It is no event, so it needs no key.
+func (b *builder) skipsBuilt(err error) bool {
+	_, isKeyless := errors.AsType[KeylessError](err)
+	return b.idChange == idSeemsToStay && (err == nil || isKeyless)
+}
 
 // compareIDs judges the current record, which is an update. columnOf names the column that has filled a slot.
 func (b *builder) compareIDs(e envelope, headers Headers, columnOf func(slot int) string) idChange {

@@ -84,11 +84,11 @@ func (w *worker) addRecord(line int, text string) *Row {
 	w.survey.records++
 	w.notePlace(line)
 	// If a table has its key under another name, one refusal says more than all its bad rows.
-	if _, isKeyless := errors.AsType[KeylessError](row.Err); row.Err == nil || isKeyless && w.json == nil {
+	if _, isKeyless := errors.AsType[KeylessError](row.Err); row.Err == nil || isKeyless && w.json == nil || w.skipsBuilt(row.Err) {
 		w.findRowLacks(row.Values)
 		w.survey.noteLacks(w.builder, w.uses, row.Values, line)
 	}
-	if row.Err == nil && w.idChange == idSeemsToStay {
+	if w.skipsBuilt(row.Err) {
 		w.rows = w.rows[:len(w.rows)-1]
 		w.survey.skipped++
 	} else if row.Err == nil {

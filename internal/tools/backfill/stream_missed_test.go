@@ -61,3 +61,29 @@ func TestARecordWithNoReadableKeyAlertsUntilItIsCalledJunk(t *testing.T) {
 	s.catchUp()
 	s.want("c1", "n", day, 0)
 }
+
+func TestARunOfInvalidRecordsWhoseKeysAreNullIsFlagged(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	for i := range 10 {
+		s.appendRecord(0, fmt.Sprintf(`{"uid":"q%d","time":%d,"card":null,"token":"c1","amount":1}`, i, s.now), s.now)
+	}
+	s.catchUp()
+	s.want("c1", "n", day, "0?")
+}
+
+func TestAnUpdateThatKeepsItsIDAndClearsItsKeyStopsNoStream(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.mapping.Flatten, s.mapping.Changes = []string{"after"}, []string{"insert", "update"}
+	row := func(card string) string { return fmt.Sprintf(`{"id":"p","time":%d,"card":%s,"amount":1}`, s.now, card) }
+	s.appendRecord(0, `{"op":"c","after":`+row(`"c1"`)+"}", s.now)
+	s.appendRecord(0, `{"op":"u","before":`+row(`"c1"`)+`,"after":`+row("null")+"}", s.now)
+	c := s.start()
+	c.DeadLetter = nil
+	s.must(s.read(c, 0, 2))
+	s.flushAll(c)
+	s.catchUp()
+	s.want("c1", "n", day, "1?")
+	s.mapping.Ignore = []string{"before.card"}
+	s.catchUp()
+	s.want("c1", "n", day, 1)
+}
