@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -155,6 +156,9 @@ func TestASenderStaysListedThroughTwoElections(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		paused, other := s.newClient(), s.newClient()
 		calls := s.hideEvents(paused)
+		for _, k := range slices.Concat(s.n2.process.connections, s.n3.process.connections) {
+			k.reset() // its deposits have connected it to a secondary
+		}
 		allow := s.keepFromStanding(s.n3)
 		s.n1.kill()
 		s.untilLeads(s.n2)

@@ -227,7 +227,7 @@ var replicationGuards = []guard{
 	{"a suspect hears from a third voter that is being removed", simulator, "replica/twovoters.go",
 		"; shrinking {", "; shrinking && false {"},
 	{"an election with a suspect needs that voter too", simulator, "replica/election.go",
-		"t.hasAll(c.membershipToHear().Voters)", "t.hasAll(membership.Voters)"},
+		"t.hasAll(c.membershipToHear().Voters)", "t.hasAll(c.log.membership().Voters)"},
 	{"a vote respects the map's committed position", "replica", "replica/election.go",
 		" && !m.End.Before(c.reported())", ""},
 	{"a candidate respects it too", "replica", "replica/election.go",
