@@ -85,9 +85,10 @@ type target struct {
 // run is one call of Erase.
 type run struct {
 	*Eraser
-	request    Request
-	targets    []*target
-	references []Reference // to the request's type, for the slice under way
+	request     Request
+	targets     []*target
+	firstStates []codec.ErasureState // of the shards, from the start of the call
+	references  []Reference          // to the request's type, for the slice under way
 
 	mu         sync.Mutex // guards what follows, and the targets during a search
 	entities   map[string]bool
@@ -277,7 +278,22 @@ func (r *run) eraseSlice(ctx context.Context, targets []*target) error {
 	if err := r.sendCutoffs(ctx, codec.EndSearch, targets, states); !isExactly(err, errOvertaken) {
 		return err
 	}
-	return api.Errorf(api.CodeUnavailable, "a shard was recovered during the erasure, which may have undone its part")
+	return errRecovered
+}
+
+var errRecovered = api.Errorf(api.CodeUnavailable, "a shard was recovered during the erasure, which may have undone its part")
+
+// shardStates fails if a shard has been recovered since the call began. That may also have undone the slices that are finished.
+func (r *run) shardStates(ctx context.Context) ([]codec.ErasureState, error) {
+	states, err := r.Eraser.shardStates(ctx)
+	switch {
+	case err != nil:
+	case r.firstStates == nil:
+		r.firstStates = states
+	case !slices.EqualFunc(states, r.firstStates, func(a, b codec.ErasureState) bool { return a.RecoveredAt == b.RecoveredAt }):
+		err = errRecovered
+	}
+	return states, err
 }
 
 // plan decides whether a key is erased now, is erased as of a given time, or only has its last erasure finished.

@@ -80,6 +80,7 @@ func TestHistoryKeepsTheOtherFieldOfALongerKeyThatWentWithAnErasedOne(t *testing
 	file := []payment{{id: "p", time: noon, amount: 1, card: "gone", shop: "s", device: "d"}}
 	c := newCluster(t, 1, codec.NewestRules, mentions+"  device: {key: device, objects: {used: {sequence: {fields: [amount, card, shop], limit: 9}, keep: 24h}}}\n")
 	c.live(file...)
+	c.eraseBy(requestOf("visit", "another card", "s")) // so that the shards look for visits first
 	c.eraseEverywhere("card", "gone")
 	c.chunk(api.Import{Job: "j"}, payment{id: "q", time: noon - hour, amount: 2, card: "gone", shop: "s", device: "d"})
 	c.pass(hour)
