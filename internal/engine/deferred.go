@@ -220,7 +220,8 @@ func (st *recordState) appendDeferred(record *block.Editor, key, deferred []byte
 		if !home.mayHave(hash) || !fits && d.spilledBytes > maxSpilledBytes {
 			return false
 		}
-		if x, page := home.file.index, home.file.index.Seek(hash); isFirstSpill || 8*int64(size) > x.Offset(page+1)-x.Offset(page) {
+		// An import makes all of a shard's entities look busy at once, and adopting them would bring its files into memory.
+		if x, page := home.file.index, home.file.index.Seek(hash); isFirstSpill || d.importedAt < st.stamp && 8*int64(size) > x.Offset(page+1)-x.Offset(page) {
 			d.crowded[string(key)] = true
 		}
 	}

@@ -81,6 +81,18 @@ func (s *Shard) Files() []File {
 	return s.store.disk.list()
 }
 
+// FileBytes is the size of the shard's Files.
+func (s *Shard) FileBytes() (bytes int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for f := range s.store.disk.files {
+		if !f.awaited {
+			bytes += f.Size
+		}
+	}
+	return bytes
+}
+
 // Files lists the files that the snapshot needs.
 func (sn *Snapshot) Files() []File { return sn.files }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/hashing"
 	"github.com/latelydb/lately/internal/engine/pagefile"
+	"github.com/latelydb/lately/internal/engine/tree"
 )
 
 // A range is split before its file would pass maxFileBytes. A file that turns out a third larger ends there.
@@ -39,6 +40,7 @@ type Merge struct {
 	keys     []fileEntry // that memory has something of, and that Next has yet to reach
 	entries  []fileEntry // the same, of the pages of the old file that were read
 	page     int         // the next one to read
+	tree     uint32      // the next one that Evict looks at
 	// trimsAll says that entries without changes are rebuilt too, which drops what has expired.
 	trimsAll        bool
 	postponesReturn bool
@@ -307,8 +309,9 @@ func (m *Merge) Evict() (more bool) {
 		for _, key := range m.written[left:] {
 			m.evict(key)
 		}
+		m.written = m.written[:left]
 		// In a later era evict leaves entities in memory, erased ones too, so the range stays due.
-		if m.written = m.written[:left]; left == 0 && m.store.Era == m.era {
+		if more = left > 0 || m.freeDeadTrees(); !more && m.store.Era == m.era {
 			d := m.store.disk
 			d.ranges[m.number].evicted = m.generation
 			for key, updates := range d.spilled {
@@ -320,7 +323,20 @@ func (m *Merge) Evict() (more bool) {
 			d.eras = slices.DeleteFunc(d.eras, func(e era) bool { return e.end <= oldest })
 		}
 	})
-	return len(m.written) > 0
+	return more
+}
+
+// freeDeadTrees frees a slice of the trees that evictions and edits have left, and reports whether there are more.
+// By the sweep's next pass, a repair or an erasure could have filled the memory with them.
+func (m *Merge) freeDeadTrees() (more bool) {
+	const stepsAtOnce = 1024
+	st := m.store
+	for step := 0; step < stepsAtOnce && m.tree < st.trees.Len(); step++ {
+		if t := st.trees.InUse(m.tree); t == nil || t.State != tree.Dead || !st.freeDeadLeaf(t) {
+			m.tree++
+		}
+	}
+	return m.tree < st.trees.Len()
 }
 
 func (m *Merge) evict(key []byte) {

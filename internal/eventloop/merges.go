@@ -3,6 +3,7 @@ package eventloop
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/engine"
@@ -14,8 +15,8 @@ import (
 const (
 	// A merge rests for up to maxMergeRest after each pacerSlice, which makes about 30 MB/s. The rest shrinks while merges stay due.
 	maxMergeRest = 8 * time.Millisecond
-	// mergePoll is how often a node with objects on disk looks for a merge.
-	mergePoll = 500 * time.Millisecond
+	// mergePoll is how often a node looks for a merge, and pressedMergePoll how often if its memory is nearly short.
+	mergePoll, pressedMergePoll = 500 * time.Millisecond, 10 * time.Millisecond
 	// verifyEvery is how often each data file is read whole, so that damage is found while the other copies are good.
 	verifyEvery = 24 * time.Hour
 )
@@ -36,17 +37,33 @@ func (n *Node) pressedAbove() int64 { return pressure.ReserveStart(n.config.Memo
 func (n *Node) runMerges() {
 	for rest := maxMergeRest; n.ctx.Err() == nil; {
 		machines := n.machines()
-		isLate := n.purge(machines)
+		isLate, pressed := n.purge(machines), n.isPressed()
+		n.mergesCannotHelp.Store(pressed && !slices.ContainsFunc(machines, (*store.Machine).MergesAreBehind))
 		rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
-		if merge := n.store.NextMerge(machines, now().WallMs, n.isPressed()); merge != nil {
+		if merge := n.store.NextMerge(machines, now().WallMs, pressed); merge != nil {
 			n.runMerge(merge, rest, isLate)
 			rest = rest * 7 / 8
 		} else {
 			rest = min(2*rest+pacerSlice, maxMergeRest)
-			retry.Sleep(n.ctx, mergePoll)
+			n.awaitMergeWork(pressed)
 		}
 	}
 }
+
+func (n *Node) awaitMergeWork(pressed bool) {
+	poll := mergePoll
+	if pressed {
+		poll = pressedMergePoll
+	}
+	select {
+	case <-n.ctx.Done():
+	case <-n.mergesDue:
+	case <-time.After(poll):
+	}
+}
+
+// awaitsMerges is as in replicaset.Room.
+func (n *Node) awaitsMerges() bool { return n.isPressed() && !n.mergesCannotHelp.Load() }
 
 // runMerge rests between the steps, unless memory is short or a purge is late.
 func (n *Node) runMerge(merge *store.Merge, rest time.Duration, isLate bool) {

@@ -31,7 +31,6 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/requests"
@@ -94,7 +93,7 @@ type Node struct {
 	closed    bool
 	links     map[linkKey]*link
 	inputs    inputs
-	pressure  pressure.Level
+	room      replicaset.Room
 	spareTime flow.SpareTime
 
 	// stepping says that a step of the host is under way, and tickAt is when the last one asked for the next.
@@ -104,6 +103,8 @@ type Node struct {
 	checkpointSteps, checkpointFailures atomic.Uint64
 
 	syncDue, maintenanceDue signal
+	mergesDue               signal
+	mergesCannotHelp        atomic.Bool // memory is nearly short, and no shard has much to merge
 	neighbours              neighbourWatch
 	snapshots               chan *store.Snapshot
 	loops                   loopGroup
@@ -137,7 +138,7 @@ func Open(config Config) (*Node, error) {
 	config.EraseWithin = cmp.Or(config.EraseWithin, DefaultEraseWithin)
 	n := &Node{
 		config: config, log: config.Logger, pool: engine.NewPool(), links: map[linkKey]*link{},
-		syncDue: newSignal(), maintenanceDue: newSignal(), snapshots: make(chan *store.Snapshot, 1),
+		syncDue: newSignal(), maintenanceDue: newSignal(), mergesDue: newSignal(), snapshots: make(chan *store.Snapshot, 1),
 		largeRequests: semaphore.NewWeighted(largeRequestBytes),
 	}
 	n.neighbours.due = newSignal()

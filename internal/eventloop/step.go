@@ -94,6 +94,8 @@ func (n *Node) stepAndUnlock(input func(*replicaset.Host)) bool {
 	}
 	if at.Mono >= flow.Instant(n.tickAt.Load()) {
 		n.tick(h)
+	} else if !n.room.AwaitsMerges && n.awaitsMerges() { // by the next tick, bulk commands could have used up a small reserve
+		n.reportRoom(h)
 	}
 	n.server.Step(h, at.Mono, n.tasks.backlog(at.Mono))
 	out, links := h.Flush(), make([]*link, 0, 16)
@@ -123,9 +125,15 @@ func (n *Node) feed(h *replicaset.Host) {
 	n.inputs = inputs{recycled(n.inputs.frames), slices.Delete(applied, 0, len(applied))}
 }
 
+func (n *Node) reportRoom(h *replicaset.Host) {
+	n.room = replicaset.Room{Memory: n.room.Memory.Next(n.pool.Used(), n.config.MemoryBudget), DiskFull: n.store.Space().Full, AwaitsMerges: n.awaitsMerges()}
+	if h.SetRoom(n.room); n.room.AwaitsMerges {
+		n.mergesDue.raise()
+	}
+}
+
 func (n *Node) tick(h *replicaset.Host) {
-	n.pressure = n.pressure.Next(n.pool.Used(), n.config.MemoryBudget)
-	h.SetRoom(replicaset.Room{Memory: n.pressure, DiskFull: n.store.Space().Full})
+	n.reportRoom(h)
 	n.scheduleCPUUse(h)
 	h.SetPaced(n.loops.paced.Load())
 	slowdown := n.spareTime.Slowdown(now().Mono, time.Duration(n.loops.busy.Load()), int(n.loops.limit.Load()))

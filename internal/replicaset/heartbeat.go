@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const beatInterval = 100 * time.Millisecond
@@ -92,6 +93,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 		Slow: h.slow(), FindsYouSlow: h.findsSlow(p), OwnsCPUs: h.crowding.ownsCPUs, Behind: h.now.Mono < h.behindUntil,
 		CommitsLate: h.now.Mono < h.work.lateUntil, CannotDialYou: p.port.failures >= failedDials, PortInDoubt: h.work.portInDoubt,
 	}
+	b.Room.AwaitsMerges = h.room.AwaitsMerges && h.shards.Rules >= codec.RulesV6
 	for _, g := range h.groups {
 		if claim, ok := g.copy.Claim(p.id); ok {
 			claim.RefusingWrites = h.readPath.refusedLately(g.id, h.now.Mono) || h.readPath.refusedKeys.anyIn(g.id, h.now.Mono)

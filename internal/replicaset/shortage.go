@@ -13,6 +13,8 @@ import (
 type Room struct {
 	Memory   pressure.Level
 	DiskFull bool
+	// AwaitsMerges says that memory is nearly short, and that merges will free some. Commands that fill it in bulk wait meanwhile.
+	AwaitsMerges bool
 }
 
 // isFull reports whether a node has only its reserves left.
@@ -54,6 +56,7 @@ func (h *Host) roomOf(g *group) (shard Room) {
 			room = h.peers[i].last.Room
 		}
 		shard.Memory = max(shard.Memory, room.Memory)
+		shard.AwaitsMerges = shard.AwaitsMerges || room.AwaitsMerges
 		heard++
 		if room.DiskFull {
 			fullDisks++
@@ -94,6 +97,6 @@ func (rp *ReadPath) refusedLately(id shardmap.ShardID, now replica.Instant) bool
 // refusesWrites reports whether a shard is turning events away. Only its primary knows whether
 // a shortage of memory has led to that, so another copy assumes that it has. So does a primary that is handing over.
 func (rp *ReadPath) refusesWrites(id shardmap.ShardID, v *View, now replica.Instant) bool {
-	assumesRefusals := v.Writes == NotPrimary && v.Room != Room{}
+	assumesRefusals := v.Writes == NotPrimary && (v.Memory > pressure.None || v.DiskFull)
 	return v.Writes.Lasting() || rp.refusedLately(id, now) || assumesRefusals
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
@@ -152,10 +151,11 @@ func refusalOf(view *replicaset.View, command []byte) replicaset.Refusal {
 	return replicaset.Accepted
 }
 
-// awaitsMerges reports whether a repair or an erasure must pause. They bring each entity that they edit from disk into memory, faster
-// than merges take it back. They go on if memory is short for another reason, since they may be the cure.
+// awaitsMerges reports whether an import, a repair or an erasure must pause. They fill memory faster than merges empty it, and would
+// take a node to the use at which it refuses live events. Memory that is short for another reason holds up no repair or erasure, since
+// those may be the cure.
 func awaitsMerges(view *replicaset.View, kind codec.Kind) bool {
-	return (kind == codec.KindRepair || kind == codec.KindRedact) && view.Memory > pressure.None && view.Machine.Shard.MergesAreBehind()
+	return view.AwaitsMerges && (kind == codec.KindImport || kind == codec.KindRepair || kind == codec.KindRedact)
 }
 
 // gather offers a write to the gatherer, without the updates of hot entities if the node is behind.

@@ -9,14 +9,11 @@ import (
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/engine"
-	"github.com/latelydb/lately/internal/engine/disktest"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -108,41 +105,13 @@ func TestAHeldAnswerIsDroppedIfWhatItCountedMayBeLost(t *testing.T) {
 }
 
 func TestRepairsAndErasuresWaitOnlyForMemoryThatMergesWillFree(t *testing.T) {
-	s, err := schema.Parse([]byte("{fields: {card: string}, entities: {card: {key: card, seen: {keep: 1d, store: disk}}}}"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	shard := engine.NewShard(engine.NewPool(), [16]byte{1}, 0, 1)
-	defer shard.Close()
-	shard.UseDisk(new(disktest.Disk))
-	apply := func(index uint64, command []byte) {
-		new(engine.Applier).Apply([]engine.Job{{Shard: shard, Index: index, Stamp: 1e12, Data: codec.AppendCommand(nil, command)}})
-	}
-	expect := func(memory pressure.Level, waits bool) {
-		t.Helper()
-		view := &replicaset.View{Machine: &store.Machine{Shard: shard}, Room: replicaset.Room{Memory: memory}}
-		if awaitsMerges(view, codec.KindRepair) != waits || awaitsMerges(view, codec.KindRedact) != waits || awaitsMerges(view, codec.KindLive) {
-			t.Errorf("the wrong commands wait, with %d unmerged bytes", shard.Stats().UnmergedBytes)
+	for _, room := range []replicaset.Room{{}, {Memory: pressure.Full}, {AwaitsMerges: true}} {
+		for kind, isBulk := range map[codec.Kind]bool{codec.KindImport: true, codec.KindRepair: true, codec.KindRedact: true, codec.KindLive: false} {
+			if waits := awaitsMerges(&replicaset.View{Room: room}, kind); waits != (isBulk && room.AwaitsMerges) {
+				t.Errorf("with %+v, a command of the kind %v waits: %v", room, kind, waits)
+			}
 		}
 	}
-	apply(1, codec.SetRules(codec.NewestRules))
-	apply(2, codec.SetSchema(s))
-	expect(pressure.Full, false)
-
-	var batch codec.Builder
-	c := codec.New(s, [16]byte{1}, 1)
-	batch.ResetLive(c)
-	for i := range 500 {
-		e := api.Event{ID: "e", Time: time.UnixMilli(1e12), Fields: []api.Field{api.String("card", fmt.Sprint(i))}}
-		for id := range 10 {
-			e.ID = fmt.Sprint(id)
-			updates, _, _, _ := c.NewEncoder().Append(nil, nil, &e)
-			batch.Add(updates[0].Data)
-		}
-	}
-	apply(3, batch.AppendTo(nil))
-	expect(pressure.None, false)
-	expect(pressure.Moderate, true)
 }
 
 func TestClientsAreToldOfNewRules(t *testing.T) {

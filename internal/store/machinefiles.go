@@ -195,11 +195,11 @@ func (m *Machine) Files() []engine.File {
 }
 
 // DataBytes is the size of the machine's data files.
-func (m *Machine) DataBytes() (bytes int64) {
-	for _, file := range m.Files() {
-		bytes += file.Size
+func (m *Machine) DataBytes() int64 {
+	if m.Shard == nil || !m.Shard.HasFiles() {
+		return 0
 	}
-	return bytes
+	return m.Shard.FileBytes()
 }
 
 // Verify reads the machine's data files whole, and notes any damage. It calls pause after each page, and ends if that fails.

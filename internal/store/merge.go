@@ -45,6 +45,11 @@ func (s *Store) NextMerge(machines []*Machine, wallMs int64, pressed bool) *Merg
 	return nil
 }
 
+// MergesAreBehind reports whether merges will free more of the machine's memory than it ordinarily gathers.
+func (m *Machine) MergesAreBehind() bool {
+	return m.Shard != nil && m.Damage() == nil && m.Shard.MergesAreBehind()
+}
+
 // newFileID draws at random, because a transfer takes the file to other nodes.
 func (s *Store) newFileID() (id uint64) {
 	_ = binary.Read(cmp.Or(s.config.Rand, rand.Reader), binary.LittleEndian, &id) // neither source fails

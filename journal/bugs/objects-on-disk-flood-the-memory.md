@@ -24,6 +24,18 @@ A merge that begins while memory is nearly short keeps returning objects in its 
 - Waiting for merges before each adoption. That would hold up the shard's live events too.
 - Stopping all merges of a shard whose objects can't return. Only merges free its deferred updates and purge its files, so it would never recover.
 
-**What remains.** Steps are admitted until the primary sees the shortage, which is why the peaks above pass so small a budget. An import's peak was 84 to 98 MiB in the same runs.
+**A second round.** A review found that those peaks still passed the budget, and that live events were refused for seconds. On three nodes of 64 MiB, with one run or two of each:
+
+| Most memory seen in use, MiB | Import | Repair | Erasure |
+| --- | --- | --- | --- |
+| With the first fix | 71 | 91 | 106 |
+| Commands wait from seven eighths of the reserve's start, for any of the shard's nodes, and edit 32 entities at most | 61 to 91 | 62 to 66 | 63 to 64 |
+| Also, a merge frees dead trees, and an import makes no entity busy | 43 | 47 | 46 to 48 |
+
+We had guessed that only the signal was late: it came at the reserve, with a heartbeat up to 100 ms later, and knew only the primary's merges. A node now tells its peers in the step in which it passes the threshold.
+That was not enough, and a trace showed why. Memory stayed full with nothing left to merge, since evicted trees waited for the sweep. And an import's third day made every card of a shard look busy, so that all were adopted within 100 ms.
+
+No live event was refused in the last two runs. The cost is time: at this small a budget, the repair and the erasure take roughly twice as long.
 
 **Tests.** `TestObjectsReturnToMemoryOnlyWhileItHasRoom` (`internal/engine`), and the property test, some of whose merges postpone returns. `TestRepairsAndErasuresWaitOnlyForMemoryThatMergesWillFree` (`internal/requests`).
+`TestAnImportBringsNoFiledEntityIntoMemory` and `TestAMergeFreesItsEntitiesMemoryWithoutASweep` (`internal/engine`).

@@ -29,9 +29,13 @@ func (q Inspection) EachPart(ask func(Inspection) ([]byte, error), visit func(Pa
 	}
 }
 
+// maxAdoptedEntities bounds the entities with objects on disk that one command edits. Each comes into memory whole, with up to 64 KiB.
+const maxAdoptedEntities = 32
+
 // PartBatch groups parts into commands that stay within MaxRemovedParts and MaxRemovedItems.
 type PartBatch struct {
 	limits map[schema.ObjectID]int // of sequences, and of sets' lists, whose ID is their set's plus one
+	onDisk map[schema.EntityID]bool
 	send   func([]Part) error
 	parts  []Part
 	items  int
@@ -39,7 +43,10 @@ type PartBatch struct {
 
 // NewPartBatch returns a batch that calls send for each command's parts.
 func (c *Codec) NewPartBatch(send func([]Part) error) *PartBatch {
-	b := &PartBatch{limits: map[schema.ObjectID]int{}, send: send}
+	b := &PartBatch{limits: map[schema.ObjectID]int{}, onDisk: map[schema.EntityID]bool{}, send: send}
+	for _, entity := range c.layout.Entities {
+		b.onDisk[entity.ID] = slices.ContainsFunc(entity.Slots, func(slot Slot) bool { return slot.OnDisk })
+	}
 	for _, entity := range c.schema.Entities {
 		for _, object := range entity.Objects {
 			b.limits[object.ID] = object.Limit
@@ -53,12 +60,16 @@ func (c *Codec) NewPartBatch(send func([]Part) error) *PartBatch {
 
 // Add adds a part, after sending the earlier ones if it doesn't fit beside them.
 func (b *PartBatch) Add(part Part) error {
-	if len(b.parts) == MaxRemovedParts || b.items+b.limits[part.Object] > MaxRemovedItems {
+	items := b.limits[part.Object]
+	if b.onDisk[EntityOf(part.Key)] && (len(b.parts) == 0 || !slices.Equal(part.Key, b.parts[len(b.parts)-1].Key)) {
+		items = max(items, MaxRemovedItems/maxAdoptedEntities)
+	}
+	if len(b.parts) == MaxRemovedParts || b.items+items > MaxRemovedItems {
 		if err := b.Flush(); err != nil {
 			return err
 		}
 	}
-	b.parts, b.items = append(b.parts, part), b.items+b.limits[part.Object]
+	b.parts, b.items = append(b.parts, part), b.items+items
 	return nil
 }
 
