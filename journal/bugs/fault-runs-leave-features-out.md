@@ -25,9 +25,12 @@ All others must be exact, and no flag may outlast its repair.
 **A recovery that loses writes.** In `TestAJudgedLoadThroughARecoveryThatLosesWrites`, the survivor has missed the end of the load. It must have all that came before, nothing later, and a flag on every window.
 Neither test found a bug.
 
-**What remains.** The judge knows no erasure, so the erased cards are outside the load, and the test checks them itself. No judged repair reaches live events, and no load runs during the recovery that loses writes. The consumer has met only an imitation of Kafka, as
+**Erasures.** `TestAJudgedLoadThroughErasuresOfItsBusiestCards` erases three of the load's own cards beside faults, and then imports more of their past. The judge reads the record twice: as it is, for the answers that no erasure concerns,
+and with the erased events taken from those cards, for their later answers. Only the answers about a card during its own command go unjudged. It found no bug.
+
+**What remains.** No judged repair reaches live events, and no load runs during the recovery that loses writes. The consumer has met only an imitation of Kafka, as
 [its page](../../docs/kafka.md) says, and CI skips the long test of a restore's gap.
 
-No expected-to-fail test holds this. What remains is runs that are missing, and no wrong answer is known that such a test could assert. One that erased a judged card would fail because the judge is wrong, not the product.
+No expected-to-fail test holds this. What remains is runs that are missing, and no wrong answer is known that such a test could assert.
 
 **Cost.** Each test takes about 20 s.
