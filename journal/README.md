@@ -476,6 +476,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An erasure leaves the key behind](bugs/an-erasure-leaves-the-key-behind.md)
 - [An erasure lowered a large set's count twice](bugs/an-erasure-lowers-a-sets-count-twice.md)
 - [An erasure that began by a wrong clock never ends](bugs/an-erasure-that-began-by-a-wrong-clock-never-ends.md)
+- [An erasure that waited for its cutoff missed a recovery](bugs/an-erasure-misses-a-recovery.md)
 - [An erasure through the API has no time to repeat, and the manual's stand-in loses events](bugs/an-api-erasure-has-no-time-to-repeat.md)
 - [An erasure's search takes later events from other entities, unflagged](bugs/an-erasures-search-takes-later-events.md)
 - [An event given up after a new require is never marked](bugs/give-up-after-new-require.md)

@@ -309,9 +309,12 @@ func (m *Merge) Evict() (more bool) {
 		for _, key := range m.written[left:] {
 			m.evict(key)
 		}
-		m.written = m.written[:left]
+		if m.written, more = m.written[:left], left > 0; left == 0 && m.freeDeadTrees() {
+			more = true
+			return
+		}
 		// In a later era evict leaves entities in memory, erased ones too, so the range stays due.
-		if more = left > 0 || m.freeDeadTrees(); !more && m.store.Era == m.era {
+		if left == 0 && m.store.Era == m.era {
 			d := m.store.disk
 			d.ranges[m.number].evicted = m.generation
 			for key, updates := range d.spilled {

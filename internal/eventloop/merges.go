@@ -19,6 +19,8 @@ const (
 	mergePoll, pressedMergePoll = 500 * time.Millisecond, 10 * time.Millisecond
 	// verifyEvery is how often each data file is read whole, so that damage is found while the other copies are good.
 	verifyEvery = 24 * time.Hour
+	// recheckEvery is how often a copy reads its data files again after a read has failed.
+	recheckEvery = 5 * time.Second
 )
 
 func (n *Node) dataBytes() (bytes int64) {
@@ -88,6 +90,7 @@ func (n *Node) runMerge(merge *store.Merge, rest time.Duration, isLate bool) {
 
 // verifyDataFiles spreads each pass over verifyEvery. It takes the shards in any order, so that restarts favour none.
 func (n *Node) verifyDataFiles() {
+	n.goroutines.Go(n.recheckDamage)
 	for retry.Sleep(n.ctx, time.Second) {
 		machines, perPage := n.machines(), verifyEvery/time.Duration(n.dataBytes()/engine.MaxPageBytes+1)
 		for _, i := range rand.Perm(len(machines)) {
@@ -96,5 +99,18 @@ func (n *Node) verifyDataFiles() {
 				return n.ctx.Err()
 			})
 		}
+	}
+}
+
+// recheckDamage rests four times as long as it reads, since each try at a bad sector may read most of a shard.
+func (n *Node) recheckDamage() {
+	for took := time.Duration(0); retry.Sleep(n.ctx, recheckEvery+4*took); {
+		began := time.Now()
+		for _, m := range n.machines() {
+			if m.Recheck(n.ctx.Err) {
+				n.log.Info("a copy's data files can be read again")
+			}
+		}
+		took = time.Since(began)
 	}
 }

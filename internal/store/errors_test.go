@@ -102,3 +102,22 @@ func TestScrubDeletesTheFilesThatOneErrorHasLeft(t *testing.T) {
 		b.mustRestartWhole()
 	}
 }
+
+func TestMergesGoOnOnceADataFileCanBeReadAgain(t *testing.T) {
+	b := newShardOnDisk(t, 1)
+	b.files.FailReads(true)
+	for range 40 {
+		if b.merge() == nil || b.machine.Recheck(t.Context().Err) || b.machine.MergesAreBehind() {
+			t.Fatal("a file that can't be read passes for good, or commands wait for its merge")
+		}
+	}
+	b.files.FailReads(false)
+	if !b.machine.Recheck(t.Context().Err) || !b.machine.MergesAreBehind() {
+		t.Fatalf("the machine has no merge to catch up with, or keeps %v", b.machine.Damage())
+	}
+	if b.mustMerge(); b.machine.MergesAreBehind() {
+		t.Fatal("the merge has freed too little")
+	}
+	b.rounds(1)
+	b.mustRestartWhole()
+}

@@ -214,3 +214,20 @@ func (m *Machine) Verify(pause func() error) {
 		}
 	}
 }
+
+// Recheck clears damage that was only a failed call, if every data file can be read whole again and the shard has missed no entry.
+// A copy with no good peer would otherwise merge nothing until a restart. pause is as in Verify.
+func (m *Machine) Recheck(pause func() error) (cleared bool) {
+	damage := m.files.damage.Load()
+	if damage == nil || isLoss(*damage) {
+		return false
+	}
+	for _, file := range m.Files() {
+		if m.files.store.scanData(m.files.group, file, func([]byte) error { return pause() }) != nil {
+			return false
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.closed && m.Shard.Err() == nil && m.files.damage.CompareAndSwap(damage, nil)
+}

@@ -14,7 +14,9 @@ It reads the entries again after 0.1 s, and then at up to 3 s apart. From the fi
 
 At start-up, only a missing file or wrong bytes count as damage. A call that fails ends the start, with nothing deleted.
 
-**Test.** `TestReadErrorsInAReplayCostNoCopy` and `TestCopyThatCannotReplayItsOwnLogKeepsItUntilAPeerHasReplacedIt` (`internal/proof/sim`). The second replaces a test that demanded the deletion.
+A failed read of a data file deleted nothing, but stopped the copy's merges until a peer had replaced it, which a single node never has. The node now reads such a copy's files again, and goes on if they are whole.
+
+**Test.** `TestMergesGoOnOnceADataFileCanBeReadAgain` (`internal/store`). `TestReadErrorsInAReplayCostNoCopy` and `TestCopyThatCannotReplayItsOwnLogKeepsItUntilAPeerHasReplacedIt` (`internal/proof/sim`). The second replaces a test that demanded the deletion.
 `TestOneErrorAtAStartCostsNoCopy` (`internal/store`) fails each call of a start in turn.
 
 **Cost.** A node with a bad sector under a data file's index no longer starts until its disk is replaced, as was already so for checkpoints and the log.
