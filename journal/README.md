@@ -188,6 +188,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
+- [A bot whose checks are held back fails other checks through its events](bugs/a-held-back-bots-events-fail-other-checks.md)
 - [A full secondary and a dead primary stop a shard](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md)
 - [A new pod and a dead peer stop a shard](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md)
 - [A row with a corrected time counts twice, once its ID is forgotten](bugs/a-row-with-a-corrected-time-counts-twice.md)
@@ -229,6 +230,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A backup to a URL stays on the machine](bugs/a-backup-to-a-url-stays-on-the-machine.md)
 - [A backup with another backup's files passes the check](bugs/a-backup-of-mixed-files-passes.md)
 - [A bare `NaN` in JSON becomes an absent value](bugs/a-bare-nan-becomes-absent.md)
+- [A batch of checks with `over` fails the small checks beside it](bugs/a-batch-with-over-fails-other-checks.md)
 - [A boolean with no value in a mapping file is false](bugs/an-empty-switch-in-a-mapping-file-is-false.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
 - [A burst that is stamped just too early passes its limit, with no flag](bugs/a-burst-that-is-just-too-early-passes.md)
@@ -291,9 +293,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A hop's item has two values](bugs/a-hops-item-has-two-values.md)
 - [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
 - [A join or a removal can flag a shard's answers for 40 s](bugs/a-planned-move-flags-a-shard-for-40-s.md)
+- [A key with a JSON escape is never hot at a gateway](bugs/an-escaped-key-is-never-hot-at-a-gateway.md)
 - [A lack of descriptors counted as damage](bugs/a-lack-of-descriptors-counts-as-damage.md)
 - [A large Avro double is rejected by a float field](bugs/a-large-avro-double-is-rejected.md)
 - [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
+- [A large reduction in a check that saves first stalls its shard's other checks](bugs/a-large-reduction-stalls-other-checks.md)
 - [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A late resend hides a rename from a stream without dead letters](bugs/a-late-resend-hides-a-rename.md)
@@ -545,6 +549,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
 - [Large posts that compete took a node past its memory](bugs/large-posts-take-a-node-past-its-memory.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
+- [Large reads ignore their timeouts, and a bot's or a batch's fail other checks](bugs/large-reads-ignore-timeouts.md)
 - [Legal batches of small records take a consumer past 1 GiB](bugs/large-batches-take-a-consumer-past-its-memory.md)
 - [Listing a shard's keys is not audited](bugs/listing-keys-is-not-audited.md)
 - [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)

@@ -50,7 +50,9 @@ func (c *Client) noteCuts(n *node, r *read, reply *wire.Reply) {
 		return
 	}
 	limits, told := &c.limits, &n.cuts[r.class]
-	if told.cuts, told.until = reply.Cuts, c.now+flow.DecayTime; reply.Cuts != (wire.Cuts{}) {
+	told.cuts, told.until = reply.Cuts, c.now+flow.DecayTime
+	// A node that has only too many large reads cuts nothing, and refuses those of hot keys.
+	if reply.Cuts != (wire.Cuts{}) || reply.Status == wire.Overloaded && reply.HotKey {
 		limits.until = told.until
 	}
 	if !reply.HotKey || !r.wanted() { // an ended check's query is gone

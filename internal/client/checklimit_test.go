@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -173,5 +174,31 @@ func TestANodeThatMayNotKnowCutsIsToldOfNone(t *testing.T) {
 	l.pay("bot", 10)
 	if slices.ContainsFunc(l.asked, func(op wire.Op) bool { return op.TakesCuts || op.HotKeys > 0 || op.Cut > 0 }) {
 		t.Error("a read has fields that version 4 calls malformed")
+	}
+}
+
+func TestAHotKeysRefusalIsHotKeyThoughNothingIsCut(t *testing.T) {
+	l := newLimited(t, wire.Cuts{})
+	for card, want := range map[string]api.Code{"bot": api.CodeHotKey, "c1": api.CodeOverloaded} {
+		if l.pay(card, 1); l.lastErr.Code != want {
+			t.Errorf("%s got %v", card, l.lastErr)
+		}
+	}
+}
+
+func TestKnownABotsEventsWaitWhileOrdinaryChecksAreCut(t *testing.T) {
+	bug := knownbug.Open(t, "a-held-back-bots-events-fail-other-checks")
+	l := newLimited(t, wire.Cuts{wire.CutOf(0.5), wire.CutOf(1)})
+	l.client.config.MaxPendingBytes = 4 << 20
+	for range 50 {
+		l.pay("bot", 5)
+		l.pass(flow.Gather)
+		l.serveAll()
+	}
+	if held := l.client.Stats().HeldBackChecks; held < 200 {
+		t.Fatalf("only %d checks were held back", held)
+	}
+	if l.apart > 0 {
+		bug.Errorf("%d of the bot's events were sent to a node that is cutting ordinary checks", l.apart)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/latelydb/lately/internal/heaplimit"
 	"github.com/latelydb/lately/internal/requests"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
@@ -23,6 +22,9 @@ const (
 	maxUnsentBytes = 2 * api.MaxRequestBytes
 	// Building an answer is followed by largeReadPauseFactor times as long a pause, which also pays for sending it.
 	largeReadPauseFactor = 3
+	// A read with less than largeReadCredit of time left is urgent, unless it is hot. It goes first, and puts off that much of the pauses.
+	largeReadCredit = 100 * time.Millisecond
+	shortestPause   = time.Millisecond
 )
 
 // largeRead is a read whose answer passes replicaset.SmallAnswerBytes, whose reductions are long, or whose client is slow to take its replies.
@@ -31,6 +33,7 @@ type largeRead struct {
 	entity uint64 // a hash of its key
 	round  uint64
 	until  time.Time
+	urgent bool
 	// needs is the size of its answer, if that has been built and found no room.
 	needs int
 }
@@ -62,6 +65,8 @@ func (q *largeReadQueue) add(r largeRead) (displaced largeRead, isFull bool) {
 			break
 		}
 	}
+	// An entity has one urgent read at a time.
+	r.urgent = r.urgent && !slices.ContainsFunc(reads, func(other largeRead) bool { return other.urgent && other.entity == r.entity })
 	reads = slices.Insert(reads, sort.Search(len(reads), func(i int) bool { return reads[i].round > r.round }), r)
 	if isFull = len(reads) > maxLargeReads; isFull {
 		displaced = reads[maxLargeReads]
@@ -71,11 +76,33 @@ func (q *largeReadQueue) add(r largeRead) (displaced largeRead, isFull bool) {
 	return displaced, isFull
 }
 
+// choose returns the place of the read to answer while the reader owes such a pause, or -1.
+func (q *largeReadQueue) choose(owed time.Duration, isReady func(largeRead) bool) int {
+	if owed >= largeReadCredit {
+		return -1
+	}
+	urgent := slices.IndexFunc(*q, func(r largeRead) bool { return r.urgent && isReady(r) })
+	if urgent >= 0 || owed >= shortestPause {
+		return urgent
+	}
+	return slices.IndexFunc(*q, isReady)
+}
+
 func (l *largeReader) init(n *Node) { l.node, l.due = n, newSignal() }
 
 // add never blocks.
 func (l *largeReader) add(r requests.DeferredRead) {
-	l.enqueue(largeRead{DeferredRead: r, entity: xxh3.Hash(r.Key()), until: time.Now().Add(largeReadMaxWait)})
+	read := largeRead{DeferredRead: r, entity: xxh3.Hash(r.Key())}
+	read.setDeadline(time.Now(), r.TimeLeft(), r.IsHot())
+	l.enqueue(read)
+}
+
+// setDeadline has a hot read refused early, so that its client hears in time that its key is the cause.
+func (r *largeRead) setDeadline(now time.Time, timeLeft time.Duration, isHot bool) {
+	if isHot {
+		timeLeft /= 2
+	}
+	r.until, r.urgent = now.Add(min(timeLeft, largeReadMaxWait)), !isHot && timeLeft < largeReadCredit
 }
 
 func (l *largeReader) enqueue(r largeRead) {
@@ -94,11 +121,10 @@ func (l *largeReader) refuse(r requests.DeferredRead) {
 }
 
 func (l *largeReader) run() {
-	const shortestPause = time.Millisecond
-	var owed time.Duration
+	var pauseUntil time.Time
 	for l.node.ctx.Err() == nil {
 		room := l.room()
-		r, found, othersWait := l.next(room)
+		r, found, othersWait := l.next(room, time.Until(pauseUntil))
 		switch {
 		case found:
 			heaplimit.AwaitRoom()
@@ -109,18 +135,18 @@ func (l *largeReader) run() {
 				l.sending = append(l.sending, r.Session)
 				l.node.wakeLoop()
 			}
-			owed += largeReadPauseFactor * time.Since(started)
+			owed := max(pauseUntil.Sub(started), 0) + largeReadPauseFactor*time.Since(started)
+			pauseUntil = time.Now().Add(min(owed, largeReadMaxWait))
 		case othersWait:
-			owed = shortestPause
+			select {
+			case <-l.due:
+			case <-time.After(shortestPause):
+			}
 		default:
 			select {
 			case <-l.due:
 			case <-l.node.ctx.Done():
 			}
-		}
-		if owed >= shortestPause {
-			retry.Sleep(l.node.ctx, min(owed, largeReadMaxWait))
-			owed = 0
 		}
 	}
 }
@@ -136,8 +162,8 @@ func (l *largeReader) room() int {
 	return (maxUnsentBytes - unsent) * 2 / 3
 }
 
-// next refuses the reads that have waited too long, and takes the first that may fit and whose client is taking its replies.
-func (l *largeReader) next(room int) (r largeRead, found, othersWait bool) {
+// next refuses the reads that have waited too long, and takes one that may fit and whose client is taking its replies.
+func (l *largeReader) next(room int, owed time.Duration) (r largeRead, found, othersWait bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
@@ -148,7 +174,7 @@ func (l *largeReader) next(room int) (r largeRead, found, othersWait bool) {
 		}
 		return expired
 	})
-	i := slices.IndexFunc(l.waiting, func(r largeRead) bool { return r.needs < room && r.Session.Unsent() == 0 })
+	i := l.waiting.choose(owed, func(r largeRead) bool { return r.needs < room && r.Session.Unsent() == 0 })
 	if i < 0 {
 		return r, false, len(l.waiting) > 0
 	}

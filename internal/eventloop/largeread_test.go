@@ -3,6 +3,9 @@ package eventloop
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
 )
 
 func TestAHotEntityNeitherDelaysNorDisplacesAnothersLargeRead(t *testing.T) {
@@ -24,5 +27,29 @@ func TestAHotEntityNeitherDelaysNorDisplacesAnothersLargeRead(t *testing.T) {
 	}
 	if !slices.IsSortedFunc(slices.Delete(queue, place, place+1), func(a, b largeRead) int { return a.needs - b.needs }) {
 		t.Error("the hot entity's reads have changed their order")
+	}
+}
+
+func TestALargeReadWithAShortTimeoutWaitsForNeitherABotNorABatch(t *testing.T) {
+	const timeout = 8 * time.Millisecond
+	now, ready := time.Now(), func(largeRead) bool { return true }
+	var queue largeReadQueue
+	add := func(entity uint64, timeLeft time.Duration, isHot bool) time.Duration {
+		r := largeRead{entity: entity}
+		r.setDeadline(now, timeLeft, isHot)
+		queue.add(r)
+		return r.until.Sub(now)
+	}
+	if bot, batch := add(1, timeout, true), add(2, flow.Never, false); bot >= timeout || batch != largeReadMaxWait {
+		t.Errorf("a bot's read may wait for %v, and one without a timeout for %v", bot, batch)
+	}
+	if queue.choose(timeout, ready) >= 0 || queue.choose(0, ready) != 0 {
+		t.Error("those reads don't wait for just the pause")
+	}
+	if wait := add(2, timeout, false); wait != timeout || queue.choose(timeout, ready) != 2 {
+		t.Errorf("a check of the batch's entity may wait for %v, or doesn't go first", wait)
+	}
+	if queue.choose(largeReadCredit, ready) >= 0 {
+		t.Error("urgent reads never pause")
 	}
 }

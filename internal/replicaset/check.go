@@ -53,7 +53,8 @@ type Check struct {
 
 // Admitter admits the event of a check.
 type Admitter interface {
-	// Admit reports whether the event is in the shard's next entry. It gets the check's reply, and must not wait for a read.
+	// Admit reports whether the event is in the shard's next entry. It must not wait for a read. It gets the check's reply, which
+	// lacks the long reductions if the check has a Room.
 	// onTime is false if the shard may reject, as late or early, an update that the reply counts.
 	Admit(reply wire.Reply, onTime bool) bool
 }
@@ -88,9 +89,6 @@ func (rp *ReadPath) answerAndAdmit(dst []byte, c *Check, as *reading, clock Cloc
 	defer p.unlock()
 	o := p.open(Time{now, as.wallMs}, v, c.Query.Key, !c.SavesFirst)
 	reply, next := rp.readState(dst, c, as, o.Overlay, clock)
-	if c.SavesFirst { // its event takes the whole answer along
-		as.reduce(dst, &reply)
-	}
 	answered := reply.Status == wire.OK
 	reply.MayMissConcurrent = answered && (rp.logMayLackCounted(c.Shard, as, now) || cutOff || unlisted || p.mayMiss(Time{now, as.wallMs}, o))
 

@@ -2,6 +2,7 @@ package requests
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
@@ -37,6 +38,8 @@ type operation struct {
 	refusal  *wire.Reply
 	// failedEntries is what ReadPath.FailedEntries gave before the present try.
 	failedEntries uint64
+	// unreduced is the answer that the present try has admitted with the event, and has yet to complete.
+	unreduced *heldAnswer
 }
 
 // parse reads the query. A check that saves first and excludes its event must be answered before that event is admitted, from
@@ -76,6 +79,10 @@ func (op *operation) try(dst []byte, ticket replica.Ticket, room int, mayWait bo
 		check.Event, op.refusal, op.failedEntries = op, nil, readPath.FailedEntries(op.Shard)
 	}
 	reply, next = readPath.Answer(dst, check, op.server.config.Clock)
+	if op.unreduced != nil {
+		op.unreduced.complete(&reply)
+		op.unreduced = nil
+	}
 	if next == replicaset.NeedsPages && !op.park() {
 		return op.try(dst, ticket, room, mayWait)
 	}
@@ -92,7 +99,10 @@ func (op *operation) Admit(reply wire.Reply, onTime bool) bool {
 	if op.savesFirst() && onTime {
 		reply.Body = bytes.Clone(reply.Body)
 		op.flagIfHeldBack(&reply)
-		answer = &heldAnswer{reply, op.failedEntries}
+		answer = &heldAnswer{Reply: reply, failedEntries: op.failedEntries, charged: int64(len(reply.Body))}
+		if op.check.Room > 0 {
+			answer.unreduced, op.unreduced = true, answer
+		}
 	}
 	op.write(answer)
 	return op.admitted
@@ -168,6 +178,17 @@ type DeferredRead struct {
 
 // Key returns the encoded key of the read's entity.
 func (r DeferredRead) Key() []byte { return r.op.check.Query.Key }
+
+// TimeLeft returns how much longer the read's caller would wait when it was deferred, or flow.Never.
+func (r DeferredRead) TimeLeft() time.Duration {
+	if r.op.TimeLeft == 0 {
+		return flow.Never
+	}
+	return r.op.arrival + r.op.TimeLeft - r.op.now
+}
+
+// IsHot reports whether the read's entity, or another of its check's, has far more than its share of reads.
+func (r DeferredRead) IsHot() bool { return r.op.hotKey || r.op.HotKeys > 0 }
 
 // AnswerDeferred builds an answer of any legal size, and ends the operation if that fits the room. Otherwise it returns the room that
 // it needs. It passes a refusal on even where a worker would have held the read, and the client then asks again.

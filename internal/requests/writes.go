@@ -58,15 +58,6 @@ type pendingWrite struct {
 	shortOfMemory bool
 }
 
-// heldAnswer counts updates that were ahead of its check's event in the log. They are durable once that event is, unless the count of
-// the shard's failed entries has changed.
-type heldAnswer struct {
-	wire.Reply
-	failedEntries uint64
-}
-
-func (a *heldAnswer) bytes() int64 { return int64(len(a.Body)) }
-
 // HeldAnswerBytes returns the size of the answers that wait for their checks' events to commit.
 func (s *Server) HeldAnswerBytes() int { return int(s.writes.heldAnswerBytes.Load()) }
 
@@ -198,7 +189,7 @@ func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedB
 	}
 	w.Reply.session.out.unacknowledged.Add(1)
 	if w.Reply.answer != nil {
-		q.heldAnswerBytes.Add(w.Reply.answer.bytes())
+		q.heldAnswerBytes.Add(w.Reply.answer.charged)
 	}
 	if q.reported.Bytes == 0 || (w.Urgent || w.Lone && flow.IsFleet(q.gatherer.Nodes)) && !q.reported.Urgent {
 		q.roundMoved.Store(true)
@@ -272,7 +263,7 @@ func (s *Server) refuseAdmitted(now flow.Instant, w *pendingWrite, reply wire.Re
 
 func (s *Server) acknowledge(now flow.Instant, w *pendingWrite, reply wire.Reply) {
 	if w.answer != nil {
-		s.writes.heldAnswerBytes.Add(-w.answer.bytes())
+		s.writes.heldAnswerBytes.Add(-w.answer.charged)
 	}
 	s.acks.acknowledge(now, w, reply)
 }
@@ -320,9 +311,8 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 		} else if write.query != nil {
 			reply = w.answerAfterSaving(p.Shard, write, reply)
 		} else if a := write.answer; a != nil && a.Epoch == reply.Epoch && a.failedEntries == s.readPath.FailedEntries(p.Shard) {
-			body := slices.Concat(reply.Body, a.Body)
-			reply = a.Reply
-			reply.Tag, reply.Body = write.tag, body
+			s.acknowledgeWithAnswer(now, write, reply)
+			continue
 		}
 		s.acknowledge(now, write, reply)
 	}

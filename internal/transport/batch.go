@@ -1,16 +1,33 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // batchWindow is how many checks of a batch are unanswered at once. They are enough to share their frames, and so few that another
 // caller's check never queues behind a whole batch at a node.
 const batchWindow = 64
+
+// batchMembers bounds the window of a check with `over`, by the members that its unanswered checks may ask about.
+const batchMembers = 256
+
+// windowFor returns how many checks of this name may be unanswered at once.
+func windowFor(current *codec.Codec, name string) int {
+	members := 0
+	if named, err := current.Check(name); err == nil { // or else the first check gets the error, or a newer schema
+		for _, hop := range named.Hops {
+			members += cmp.Or(named.Values[hop.List].Last, schema.MaxMembers)
+		}
+	}
+	return min(max(batchMembers/max(members, 1), 1), batchWindow)
+}
 
 // batchCheck is the Receiver of one check of a batch.
 type batchCheck struct {
@@ -43,7 +60,7 @@ func (c *Client) CheckBatch(ctx context.Context, batch api.Batch, holdAnswer fun
 		failure *api.Error
 	)
 	for next, open := 0, 0; open > 0 || next < len(results) && failure == nil; open-- {
-		for ; open < batchWindow && next < len(results) && failure == nil; open, next = open+1, next+1 {
+		for window := windowFor(c.directory.view().Codec, batch.Name); open < window && next < len(results) && failure == nil; open, next = open+1, next+1 {
 			check := api.Check{Name: batch.Name, Event: &batch.Events[next], Save: api.SaveNo, Read: batch.Read, Partial: batch.Partial}
 			c.startCheckWithin(ctx, check, holdAnswer, &batchCheck{index: next, result: &results[next], ended: ended})
 		}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"slices"
 	"strings"
 	"sync"
@@ -106,7 +107,7 @@ func namesKey(body []byte, key client.HotKey) bool {
 	return true
 }
 
-// hasMember reports whether JSON has a member of this name, whose value is this string or number without escapes.
+// hasMember reports whether JSON has a member of this name, whose value is this string or number.
 func hasMember(body []byte, name, value string) bool {
 	const space = " \t\r\n"
 	for {
@@ -119,13 +120,30 @@ func hasMember(body []byte, name, value string) bool {
 		if !isName || !isClosed || !bytes.HasSuffix(before, []byte(`"`)) {
 			continue
 		}
-		ends := ",}" + space
-		rest, isString := bytes.CutPrefix(bytes.TrimLeft(rest, space), []byte(`"`))
-		if isString {
-			ends = `"`
-		}
-		if end := bytes.IndexAny(rest, ends); end >= 0 && string(rest[:end]) == value {
+		if rest = bytes.TrimLeft(rest, space); bytes.HasPrefix(rest, []byte(`"`)) {
+			if startsWithString(rest, value) {
+				return true
+			}
+		} else if end := bytes.IndexAny(rest, ",}"+space); end >= 0 && string(rest[:end]) == value {
 			return true
 		}
 	}
+}
+
+// startsWithString reports whether the JSON string at the start of text has this value.
+func startsWithString(text []byte, value string) bool {
+	const longestEscape = len(`\u0000`)
+	escaped := false
+	for i := 1; i < min(len(text), 2+longestEscape*len(value)); i++ {
+		switch {
+		case text[i] == '\\':
+			escaped, i = true, i+1
+		case text[i] == '"' && escaped:
+			var unescaped string
+			return json.Unmarshal(text[:i+1], &unescaped) == nil && unescaped == value
+		case text[i] == '"':
+			return string(text[1:i]) == value
+		}
+	}
+	return false
 }

@@ -76,6 +76,7 @@ func TestAKeyIsFoundOnlyAsTheWholeValueOfItsField(t *testing.T) {
 	for body, want := range map[string]bool{
 		`{"card":"12"}`: true, `{"card": 12 }`: true, `{"entity":"card","event":{"card" :12,"a":1}}`: true,
 		`{"card":"123"}`: false, `{"card":312}`: false, `{"amount":12,"giftcard":12,"cards":12}`: false,
+		`{"card":"\u00312"}`: true, `{"card":"\u0031\u0032"}`: true, `{"card":"12\""}`: false, `{"card":"\u00313"}`: false,
 		`{"card":12.5}`: false, `{"card":"12`: false, ``: false,
 	} {
 		if hasMember([]byte(body), "card", "12") != want {
