@@ -583,6 +583,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [Questions about a redefined object are invalid for up to half a minute](bugs/a-redefined-object-is-invalid-for-half-a-minute.md)
 - [Records that never reached a mirror are missing, unflagged](bugs/a-mirror-lacks-its-tail-unflagged.md)
+- [Reductions take an abbreviation for its string](bugs/an-abbreviation-passes-for-its-string.md)
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
 - [Refused events stop counting once they are too late, with no flag](bugs/refused-events-that-become-late-stop-counting.md)
 - [Removed nodes came back as a second cluster](bugs/removed-nodes-return.md)

@@ -41,8 +41,9 @@ func (p *Program) Compile(source string, scope Scope) (Operand, error) {
 	case result.Type.Kind == Duration:
 		c.failf("gives a duration; choose its unit with seconds(), minutes(), hours() or days()")
 	case result.Type.Kind == String && c.hasEmptyLiteral:
-		before := p.Operations()
-		result = c.emit(result.Type, emptyToNull, result, result)
+		before, orEmpty := p.Operations(), p.inRegister(result)
+		result = c.emit(result.Type, emptyToNull, orEmpty, orEmpty)
+		result.orEmpty = &orEmpty
 		p.uncounted += p.Operations() - before
 	case result.Type.isExact() && !result.fitsInt64:
 		result = c.emit(result.Type, narrow, result, result)
@@ -159,7 +160,20 @@ func (c *compiler) resolve(name, field string) Operand {
 	if err != nil {
 		return c.failf("%w", err)
 	}
-	return operand
+	if operand.orEmpty == nil {
+		return operand
+	}
+	orEmpty := *operand.orEmpty
+	orEmpty.orNull, c.hasEmptyLiteral = &operand, true
+	return orEmpty
+}
+
+// nullIfEmpty returns the form of an operand that is tested for null.
+func (o Operand) nullIfEmpty() Operand {
+	if o.orNull != nil {
+		return *o.orNull
+	}
+	return o
 }
 
 // unify converts operands, in place, to the narrowest type that holds them all, and returns that type.

@@ -72,6 +72,9 @@ func (c *compiler) fold(op operation, args []Operand) Operand {
 
 func (c *compiler) coalesce(name string, args []Operand) Operand {
 	c.unify(name, args)
+	for i := range len(args) - 1 {
+		args[i] = args[i].nullIfEmpty()
+	}
 	return c.fold(replacing(null), args)
 }
 

@@ -39,8 +39,7 @@ func (c *compiler) binary(operator string, a, b Operand) Operand {
 		return c.emit(Type{Kind: Float}, power, c.float(operator, a), c.float(operator, b))
 	case "contains", "startsWith", "endsWith":
 		c.need(operator, String, a, b)
-		test := stringTests[operator]
-		return c.emit(Type{Kind: Bool}, operation{extraCost: searchCost, apply: func(out, a, b *Value) { out.SetBool(test(a.text, b.text)) }}, a, b)
+		return c.emit(Type{Kind: Bool}, stringTest(operator, a.perRow), a, b)
 	case "??": // the parser reads `a / b ?? 0` as `a / (b ?? 0)`
 		return c.failf("the operator ?? is not supported; use coalesce()")
 	}
@@ -48,6 +47,23 @@ func (c *compiler) binary(operator string, a, b Operand) Operand {
 }
 
 var stringTests = map[string]func(text, part string) bool{"contains": strings.Contains, "startsWith": strings.HasPrefix, "endsWith": strings.HasSuffix}
+
+func stringTest(operator string, isStored bool) operation {
+	test, searches := stringTests[operator], operator == "contains"
+	return operation{extraCost: searchCost, apply: func(out, a, b *Value) {
+		if !isStored || !IsAbbreviation(a.text) {
+			out.SetBool(test(a.text, b.text))
+			return
+		}
+		holds := test(a.text, b.text)
+		if searches {
+			holds = test(a.text[:surelyKept], b.text) || test(a.text[len(a.text)-surelyKept:], b.text)
+		}
+		if out.SetBool(holds); searches && !holds || len(b.text) > surelyKept {
+			out.state = unknown
+		}
+	}}
+}
 
 // logic is SQL's OR if true is decisive, and otherwise its AND. A decisive argument settles the result, whatever the other is.
 func logic(decisive bool) operation {
@@ -75,6 +91,7 @@ func (c *compiler) comparison(operator string, a, b Operand) Operand {
 	case orders && (b.Type.Kind == nullLiteral || b.Type.Kind == Bool):
 		return c.failf("%s can't order %v", operator, b.Type)
 	case b.Type.Kind == nullLiteral:
+		a = a.nullIfEmpty()
 		return c.emit(Type{Kind: Bool}, operation{takesNull: true, apply: func(out, a, _ *Value) {
 			if !a.IsUnknown() {
 				out.SetBool(a.IsPresent() == (operator == "!="))

@@ -41,6 +41,9 @@ type Operand struct {
 	fitsInt64 bool // it needs no test of that
 	// constant is set for a value that is known at compile time. It has no Register until a step reads it.
 	constant *Value
+	// A string that may be '' has two forms. A result is null in that case, and orEmpty is the form that later expressions compare.
+	// That one's orNull leads back, for the tests for null.
+	orEmpty, orNull *Operand
 }
 
 // operation computes out from a and b. One with a single argument ignores b.

@@ -19,7 +19,12 @@ type longText struct {
 
 func (c *compiler) lower(name string, args []Operand) Operand {
 	c.need(name, String, args...)
+	isStored := args[0].perRow
 	return c.emit(args[0].Type, operation{extraCost: libraryCost, apply: func(out, a, _ *Value) {
+		if isStored && IsAbbreviation(a.text) {
+			out.state = unknown
+			return
+		}
 		if *out = *a; a.source == nil || len(a.text) <= api.MaxStringBytes {
 			if out.SetText(lowerASCII(a.text)); a.text == "" {
 				out.state = null
@@ -57,6 +62,9 @@ func (c *compiler) substring(name string, text Operand, bounds func(string) (sta
 		start, end := bounds(a.text)
 		if out.text, out.source, out.offset = a.text[start:end], a.source, a.offset+uint32(start); start == end {
 			out.state = null
+		}
+		if text.perRow && end > surelyKept && start < len(a.text)-surelyKept && IsAbbreviation(a.text) {
+			out.state = unknown
 		}
 	}}, text, text)
 }

@@ -209,3 +209,21 @@ func TestAnEmptyDerivedStringIsAbsentForTheFieldsBelowIt(t *testing.T) {
 		t.Errorf("got %q, %v", derivedValues(s, row), err)
 	}
 }
+
+// Stored schemas have such fields, and their objects must go on counting the same events.
+func TestTheFieldsBelowAnEmptyDerivedStringCanCompareIt(t *testing.T) {
+	for derive, want := range map[string]string{
+		"domain != 'large'":                      "true",
+		"domain not in ['large']":                "true",
+		"domain startsWith 'l'":                  "false",
+		"(amount < 9 ? domain : 'x') != 'large'": "true",
+		"coalesce(domain, 'none') == 'none'":     "true",
+		"null == domain":                         "true",
+	} {
+		s := parseDeriving(t, "lower(substring_index(email, '@', -1))", "amount > 9 ? 'large' : ''", "domain in ['mail.test']", derive)
+		row := make(Row, s.RowLen())
+		if _, err := s.Bind(row, eventAtDawn(api.Int("amount", 1))); err != nil || derivedValues(s, row) != " "+want+" 20270704 2" {
+			t.Errorf("%s: got %q, %v", derive, derivedValues(s, row), err)
+		}
+	}
+}

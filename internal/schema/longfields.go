@@ -2,12 +2,11 @@ package schema
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/latelydb/lately/internal/expr"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -65,20 +64,11 @@ func (s *Schema) AppendStored(dst, row Row) Row {
 		if s.isUnknown(row, FieldID(id)) {
 			value = api.Value{}
 		} else if IsTooLong(value) {
-			value = api.StringValue(abbreviate(value.Text()))
+			value = api.StringValue(expr.Abbreviate(value.Text()))
 		}
 		dst = append(dst, value)
 	}
 	return dst
-}
-
-// abbreviate replaces the middle of a long string with a hash of the whole, so that equal strings stay equal and others stay apart.
-// Stored data depends on the exact result.
-func abbreviate(text string) string {
-	const keptAtEachEnd = 490
-	hash := sha256.Sum256([]byte(text))
-	start, end := strings.ToValidUTF8(text[:keptAtEachEnd], ""), strings.ToValidUTF8(text[len(text)-keptAtEachEnd:], "")
-	return fmt.Sprintf("%s...%x...%s", start, hash[:16], end)
 }
 
 // BindCheckEvent is Bind for the event of a check. Strings that are too long stay in the row, and it lists their fields.

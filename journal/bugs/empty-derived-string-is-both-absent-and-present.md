@@ -18,11 +18,14 @@ An expression that has an empty literal and gives a string ends with a step that
 
 Compiling the literal itself as null was the obvious fix. But `coalesce(country, '') != 'US'` would then have changed from true to null for an event without a country, in rules that are right today.
 
+The first fix made that mistake across two fields. An independent tester upgraded a cluster with `small: reason != 'large'`, and its counter of small payments then took 0 of 5, trusted.
+So later fields see null only in a test for null and in `coalesce`, and compare `''` as before.
+
 Senders derive fields and the log holds the results, so copies of two releases still apply an entry alike. Until a sender is upgraded, it derives the old value.
 
 ## Test
 
-`TestAnEmptyDerivedStringIsAbsentForTheFieldsBelowIt`, and two cases of `TestResults`.
+`TestAnEmptyDerivedStringIsAbsentForTheFieldsBelowIt`, `TestTheFieldsBelowAnEmptyDerivedStringCanCompareIt`, and two cases of `TestResults`.
 
 ## Cost
 

@@ -97,3 +97,33 @@ func TestAValueThatGoesWithoutItsChecksEventIsNotTrusted(t *testing.T) {
 		})
 	}
 }
+
+const abbreviatingSchema = `
+fields: {card: string, device: string}
+entities:
+  card: {key: card, objects: {latest: {sequence: {fields: [device], limit: 5}, keep: 1h}}}
+  device: {key: device, objects: {tries: {counter: {}, keep: 1h, bucket: 1s}}}
+checks:
+  pay:
+    middle:  {ask: card.latest, reduce: count, if: "device contains 'Robot'"}
+    lowered: {ask: card.latest, reduce: count, if: "lower(device) contains 'robot'"}
+    part:    {ask: card.latest, reduce: count, if: "substring_index(device, '/', 2) endsWith 'Robot'"}
+    ends:    {ask: card.latest, reduce: count, if: "device startsWith 'a/' && device contains '/z' && substring_index(device, '/', -1) == 'z'"}
+    others:  {ask: card.latest, reduce: count, if: "device endsWith '/y' || device == 'a' || left(device, 1) == 'b'"}
+    kinds:   {ask: card.latest, reduce: distinct, of: device}
+    rows:    {ask: card.latest, last: 5}
+    tries:   {ask: device.tries, window: 1h, over: rows, reduce: sum}
+`
+
+func TestOnlyWhatNeedsTheMiddleOfAnAbbreviationIsIncomplete(t *testing.T) {
+	_, node := start(t, abbreviatingSchema)
+	pay := func(padding string) reply {
+		return node.post("/v1/checks/pay", object{"save": "first", "event": event("card", fresh(), "device", "a/"+padding+"Robot/"+padding+"/z")}).
+			is(200, "values.ends", "1", "values.others", "0", "values.kinds", "1", "incomplete.ends", "-", "incomplete.others", "-", "incomplete.kinds", "-")
+	}
+	pay(fresh()).is(200, "values.middle", "1", "values.lowered", "1", "values.part", "1", "values.tries", "1", "incomplete.tries", "-")
+	long := pay(strings.Repeat("€", 200))
+	for _, value := range []string{"middle", "lowered", "part", "tries"} {
+		long.says("incomplete."+value, "too long")
+	}
+}

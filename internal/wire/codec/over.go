@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/latelydb/lately/internal/expr"
 	"github.com/latelydb/lately/internal/reduce"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -65,7 +66,10 @@ type hopMembers struct {
 // noAnswer is the index of an answer that isn't asked for. An item has none if it lacks a key, or has that of an earlier item.
 const noAnswer = -1
 
-const reasonListFull = "the list that it goes over is full, so it may lack some members"
+const (
+	reasonListFull   = "the list that it goes over is full, so it may lack some members"
+	reasonLongMember = "the list that it goes over has a member whose key is too long, so its events were not saved"
+)
 
 // MemberQueries returns the queries of PlanMembers or PlanLateMembers.
 func (p *Plan) MemberQueries() []Query { return p.members.Queries }
@@ -277,6 +281,9 @@ func (h *hop) reduceMembers(p *Plan, members *hopMembers, row schema.Row, eventT
 	if answer.Complete && (members.isCut || h.Cap > 0 && list.Items.Len() == h.Cap) {
 		answer.Complete, answer.Reason = false, reasonListFull
 	}
+	if answer.Complete && list.Kind == api.AnswerItems && h.listsLongKey(list) {
+		answer.Complete, answer.Reason = false, reasonLongMember
+	}
 	for _, member := range members.answers {
 		if member != noAnswer {
 			answer.Took = max(answer.Took, answers[member].Took)
@@ -284,6 +291,17 @@ func (h *hop) reduceMembers(p *Plan, members *hopMembers, row schema.Row, eventT
 		}
 	}
 	answers[h.Value] = *answer
+}
+
+func (h *hop) listsLongKey(list *api.Answer) bool {
+	for item := range list.Items.Scan {
+		for _, name := range h.Key {
+			if expr.IsAbbreviation(item.Get(name).Text()) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (h *hop) addMembers(reducer *Reducer, members *hopMembers, answers []api.Answer) {
