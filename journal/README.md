@@ -324,6 +324,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A node that is cut off answers HTTP checks with no flag](bugs/a-cut-off-node-answers-unflagged.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A node without new connections keeps its primaries](bugs/a-node-without-new-connections-keeps-its-primaries.md)
+- [A null parent flags all entities after a rename](bugs/a-null-parent-after-a-rename-flags-all-entities.md)
 - [A partial check stops at a node that is cut off](bugs/a-partial-check-stops-at-a-cut-off-node.md)
 - [A partial check that times out between two schemas says pending](bugs/a-check-between-schemas-says-pending.md)
 - [A passing read error made a node delete its copies](bugs/a-read-error-deletes-a-copy.md)
@@ -471,6 +472,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An empty batch kept a Python or Java client from ever following a restore](bugs/an-empty-batch-bars-a-restore.md)
 - [An empty member gets the size of the whole set](bugs/an-empty-member-counts-the-set.md)
 - [An empty node follows one that was given up](bugs/an-empty-node-follows-one-that-was-given-up.md)
+- [An empty value or the key `null` stops a stream after an upgrade](bugs/an-empty-value-or-a-null-key-stops-a-stream.md)
 - [An entity's repair clears a given-up event's mark from a file that lacks a column](bugs/an-entitys-repair-takes-a-file-without-a-column.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
 - [An erased key of two fields stayed in other entities' sequences](bugs/a-key-of-two-fields-stays-in-items.md)
@@ -574,6 +576,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One partition loses pending events](bugs/one-cut-loses-pending-events.md)
 - [One shard's refused events keep a client from writing to a healthy shard](bugs/refused-events-keep-a-client-from-a-healthy-shard.md)
 - [One silence lengthens a connection's patience for good](bugs/one-silence-lengthens-patience-for-good.md)
+- [One update of a primary key flags all entities](bugs/a-new-primary-key-flags-all-entities.md)
 - [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
 - [Ordinary events with `op`, `source` and `before` were refused as change records](bugs/audit-events-are-taken-for-change-records.md)

@@ -106,6 +106,9 @@ func (b *builder) raiseCutFractions() {
 // explain names both readings, and the setting for each.
 func (p *plan) explain(a raisedAmbiguity) string {
 	switch {
+	case a.kind == unknownEarlierID && a.column == KeyColumn:
+		return "an update changes a row's primary key, and its header __debezium.oldkey shows no change in a column of the ID, so the event may count twice. " +
+			"Have the connector write headers as JSON, and put the primary key into --id-from. If each such update changes the ID already, give --absent " + earlierRow
 	case a.kind == unknownEarlierID && a.column != "":
 		return fmt.Sprintf("an update changes no part of its ID in the row, and the record doesn't say what %s was before, so the event may count twice. "+
 			"If that column is the same in all of a row's changes, as a tenant is, give --uncompared %[1]s. If every update is an event, give --absent %s", argument(a.column), earlierRow)
@@ -116,7 +119,7 @@ func (p *plan) explain(a raisedAmbiguity) string {
 		return fmt.Sprintf("an update keeps its ID, so it is no event, but it may change %s, which objects use. If each new value is an event, add %s to --id-from. "+
 			"If only the first value counts, give --ignore %s", p.slots[a.slot].name, argument(a.column), argument(earlierColumn(a.column)))
 	case a.kind == unreadableKey:
-		return "a dead letter has no readable key, so any entity may lack its event. Look at it in the dead-letter topic. If such records are no events, give --unreadable-is-junk"
+		return "a record or its key can't be read, or it lacks a key that the schema requires, so any entity may lack its event. Look for it in the dead-letter topic, or else in this log. If such records are no events, give --unreadable-is-junk"
 	case a.kind == cutFraction:
 		return fmt.Sprintf("%s is a time that is read only to the millisecond, so values that differ in their microseconds would count as one. "+
 			"Have it written as text or as a plain number. If milliseconds tell its values apart, give --verbatim %[1]s", argument(p.slots[a.slot].verbatimName()))
@@ -128,10 +131,15 @@ func (p *plan) explain(a raisedAmbiguity) string {
 		"If a resend keeps its timestamp, or the record has no other time, --verbatim time accepts this one"
 }
 
+// clearsKey reports whether an update has set a key or a member to null. Objects that need one take nothing in either reading.
+func (p *plan) clearsKey(a ambiguity, row schema.Row) bool {
+	return a.kind == changedValue && p.slots[a.slot].isCompared && row[p.slots[a.slot].field.ID].IsAbsent()
+}
+
 // appendAmbiguous appends a Lack for each object whose state depends on how the current record is read.
 func (b *builder) appendAmbiguous(lacks []Lack, row schema.Row) []Lack {
 	isInDoubt := func(slot int) bool {
-		return slices.ContainsFunc(b.raised, func(a raisedAmbiguity) bool { return a.slot == slot })
+		return b.unreadable.has(slot) || slices.ContainsFunc(b.raised, func(a raisedAmbiguity) bool { return a.slot == slot && !b.clearsKey(a.ambiguity, row) })
 	}
 	for _, a := range b.raised {
 		lack := Lack{Value: b.valueOf(a.ambiguity), Ambiguity: b.explain(a)}

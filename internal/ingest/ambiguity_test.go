@@ -86,6 +86,19 @@ func TestAnAmbiguousRecordIsRefusedOrFlaggedUntilTheMappingSettlesIt(t *testing.
 	}
 }
 
+func TestANewPrimaryKeyIsAmbiguousOnlyIfTheIDMayStay(t *testing.T) {
+	const args = "--changes insert,update --flatten after --id-from after.id,after.status"
+	for oldKey, isAmbiguous := range map[string]bool{`{"id":"d"}`: false, `{"row":1,"id":2}`: false, `{"id":"e","row":1}`: true, `{"row":1}`: true, "\x00": true} {
+		record := Record{JSON: []byte(expand(`{"op":"c","before":null,"after":{PAYMENT,"row":2,"amount":2}}`)), Headers: Headers{NewKey: true, OldKey: oldKey}}
+		if v := judgeRecord(t, record, args); v.event == "" || (v.flagged != "") != isAmbiguous || strings.Contains(fmt.Sprint(v.refusal), "primary key") != isAmbiguous {
+			t.Errorf("%q: got %+v", oldKey, v)
+		}
+		if v := judgeRecord(t, record, args+" --absent __before"); v.event == "" || v.flagged != "" || v.refusal != nil {
+			t.Errorf("%q, once it is settled: got %+v", oldKey, v)
+		}
+	}
+}
+
 func TestNothingElseStandsInForARenamedColumn(t *testing.T) {
 	const oneof, lacked = "--rename payment.amount=amount,topup.amount=amount", "amount:spend, amount:actions"
 	for _, c := range []struct{ record, args, flagged string }{
@@ -93,6 +106,10 @@ func TestNothingElseStandsInForARenamedColumn(t *testing.T) {
 		{`{PAYMENT,"topup":null,"charge":{"amount":1}}`, oneof, lacked},
 		{`{PAYMENT,"payment":{"amount":null},"topup":null}`, oneof, ""},
 		{`{PAYMENT,"payment":null,"topup":null}`, oneof, ""},
+		{`{PAYMENT,"payment":null,"topup":null,"meta":{"v":1}}`, oneof, ""},
+		{`{PAYMENT,"topup":null,"trace":"t"}`, oneof, ""},
+		{`{PAYMENT,"topup":null,"meta":{"v":1}}`, oneof + " --ignore meta", ""},
+		{`{PAYMENT,"topup":null,"payment":1}`, oneof, lacked},
 		{`{PAYMENT,"amt":1}`, "--absent amount:type=topup", lacked},
 		{`{ROW,"type":"view","__deleted":false}`, "--changes insert", "__op:actions"},
 		{`{PAYMENT,"amt":1}`, "--absent amount:type=topup,amount:type=payment", ""},

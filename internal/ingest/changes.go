@@ -312,6 +312,7 @@ type Headers struct {
 	Snapshot string // its source.snapshot
 	// NewKey says that the row's primary key was updated, which Debezium sends as a delete and an insert.
 	NewKey bool
+	OldKey string // the primary key before that update, which may be a JSON object
 }
 
 func (h Headers) showChange() bool { return h.Op != "" || h.NewKey }

@@ -14,9 +14,10 @@ import (
 
 // Decoder maps JSON records that come one at a time, as from a stream. It is for one goroutine.
 type Decoder struct {
-	json     *jsonWalker
-	values   schema.Row
-	wasBuilt bool // values has what could be read of the last record
+	json      *jsonWalker
+	values    schema.Row
+	wasBuilt  bool // values has what could be read of the last record
+	isKeyless bool // the last record gave a KeylessError
 }
 
 // NewDecoder checks the mapping against the schema.
@@ -42,7 +43,7 @@ func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
 }
 
 func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []api.Field) (api.Event, error) {
-	d.wasBuilt = false
+	d.wasBuilt, d.isKeyless = false, false
 	if err := d.json.read(record); err != nil {
 		return api.Event{}, err
 	}
@@ -59,10 +60,11 @@ func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []
 	var event api.Event
 	err := d.json.build(&event, fields, d.values)
 	d.wasBuilt = d.json.doubt == nil
-	if d.json.skipsBuilt(err) {
+	if err = cmp.Or(d.json.findDoubt(), err); d.json.skipsBuilt(err) {
 		err = NoEventError{Change: Update, keepsID: true, InDoubt: true}
 	}
-	return event, cmp.Or(d.json.findDoubt(), err)
+	_, d.isKeyless = errors.AsType[KeylessError](err)
+	return event, err
 }
 
 // DecodeRecord is Decode for a record that may have come from Avro.
@@ -153,3 +155,14 @@ func (d *Decoder) Columns() []string {
 	}
 	return columns
 }
+
+// NeedsValue reports whether the mapping finds the ID or the time only in a record's value, so that an empty one is no event.
+func (d *Decoder) NeedsValue() bool {
+	isOutside := func(slot int) bool {
+		return slices.ContainsFunc(slices.Concat(d.json.slots[slot].columns, d.json.Flatten), isOutsideValue)
+	}
+	return !slices.ContainsFunc(d.json.idSlots, isOutside) || !slices.ContainsFunc(d.json.timeSlots, isOutside)
+}
+
+// isOutsideValue reports whether a column is in a record's key, headers or timestamp.
+func isOutsideValue(column string) bool { return strings.HasPrefix(column, "kafka:") }

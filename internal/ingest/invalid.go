@@ -52,7 +52,26 @@ func (d *Decoder) HasReadableKeys() bool {
 }
 
 func (d *Decoder) isUnreadable(slot int) bool {
-	return d.json.unreadable.has(slot) || d.json.sources[slot].conflict != nil
+	return d.json.unreadable.has(slot) || d.json.sources[slot].conflict != nil || d.missesRequired(slot)
+}
+
+// missesRequired reports whether the schema requires a field that is null or excused. The producer may have renamed it, so its
+// value is unknown. An unexplained lack is reported under the field's own name instead.
+func (d *Decoder) missesRequired(slot int) bool {
+	s, field := d.json.schema, d.json.slots[slot].field.ID
+	isMissed := func(id schema.FieldID) bool { return d.values[id].IsAbsent() && slices.Contains(s.Sources(id), field) }
+	return d.values[field].IsAbsent() && !d.json.unexplained.has(slot) && slices.ContainsFunc(s.Require, func(r schema.Requirement) bool {
+		return r.Where.Matches(d.values) && slices.ContainsFunc(r.Fields, isMissed)
+	})
+}
+
+// requiredKeyLacks returns the objects that might have taken a keyless record under a key that the schema requires.
+func (d *Decoder) requiredKeyLacks() []Lack {
+	if !d.isKeyless {
+		return nil
+	}
+	_, lacks := d.Missed()
+	return slices.DeleteFunc(lacks, func(l Lack) bool { return l.Ambiguity == "" })
 }
 
 func (p *plan) keySlots(o *fedObject) []int {

@@ -24,6 +24,7 @@ type jsonWalker struct {
 	// Of the current record:
 	sources []jsonSource // by slot
 	ignored []*jsonNode  // its undeclared members that aren't null
+	nulls   []*jsonNode  // its null members that have nullSlots
 	doubt   error        // it was read, but may not mean what the slots say
 }
 
@@ -37,7 +38,8 @@ type jsonNode struct {
 	depth     int
 	readInto  bool // the mapping names something inside it
 	flattened bool
-	nullSlots []int  // the slot of each named column that lies inside it, and so is null if it is
+	nullSlots []int  // those that have a named column inside nullPath
+	nullPath  string // what is null if it is: itself, or the parent of a dynamoNull
 	holder    string // its laterHolder
 
 	isConnectors bool // in the current record it is the connector's own, and so stands in for no column of the row
@@ -51,9 +53,6 @@ type jsonSource struct {
 	match    match
 	conflict *jsonNode // fits as well, and has another value
 	null     *jsonNode // fits too, is null, and is not beside the row
-	// underNull counts the slot's columns whose parent is null. The value is null only if all are: one unset member of a oneof says
-	// nothing about the member that is set.
-	underNull int
 }
 
 const (
@@ -81,6 +80,7 @@ func (j *jsonWalker) read(record string) error {
 	clear(j.inputs)
 	clear(j.sources)
 	j.clues, j.ignored, j.earlierHolders, j.doubt = j.clues[:0], j.ignored[:0], j.earlierHolders[:0], nil
+	j.nulls = j.nulls[:0]
 	j.cursor.Reset(record)
 	if j.cursor.Peek() != '{' {
 		return errors.New("an event must be a JSON object")
@@ -89,6 +89,7 @@ func (j *jsonWalker) read(record string) error {
 	if invalid := j.cursor.Finish(); invalid != nil {
 		return errors.New(invalid.Message)
 	}
+	j.fillFromNullParents()
 	return nil
 }
 
@@ -146,15 +147,13 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 	node := &jsonNode{column: j.resolve(path), key: key, depth: parent.depth + 1, readInto: j.readsInside(path) || j.holdsEarlierRow(path)}
 	node.flattened, node.holder = slices.Contains(j.Flatten, path), j.laterHolder(path)
 	node.clues = j.cluesIn(path, len(path)-len(key))
-	holder := path
+	node.nullPath = path
 	if key == dynamoNull && parent != j.root {
-		holder = parent.name
+		node.nullPath = parent.name
 	}
 	for i, s := range j.slots {
-		for _, column := range s.columns {
-			if column != holder && IsWithin(column, holder) {
-				node.nullSlots = append(node.nullSlots, i)
-			}
+		if slices.ContainsFunc(s.columns, node.isParentOf) {
+			node.nullSlots = append(node.nullSlots, i)
 		}
 	}
 	if parent.members == nil {
@@ -220,12 +219,8 @@ func (j *jsonWalker) readScalar(node *jsonNode, value api.Value) {
 	if node.key == dynamoNull && node.depth > 1 && value == api.BoolValue(true) {
 		value = api.Value{}
 	}
-	for _, i := range node.nullSlots {
-		if source := &j.sources[i]; value.IsAbsent() && source.node == nil {
-			if source.underNull++; source.underNull == len(j.slots[i].columns) {
-				source.node = node
-			}
-		}
+	if len(node.nullSlots) > 0 && value.IsAbsent() && !slices.Contains(j.nulls, node) {
+		j.nulls = append(j.nulls, node)
 	}
 	j.noteClues(node.clues, value)
 	switch {

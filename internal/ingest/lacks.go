@@ -236,6 +236,7 @@ func (b *builder) appendLacks(lacks []Lack, o *fedObject, row schema.Row) []Lack
 
 // Lacks follows a Decode that gave a valid event or a KeylessError. The list is good until the next call.
 func (d *Decoder) Lacks() []Lack {
+	ofRequiredKeys := d.requiredKeyLacks()
 	d.json.findLacks(d.values, d.json.hasColumn)
 	lacks := slices.DeleteFunc(d.json.lacks, func(l Lack) bool { return l.isFurther })
 	if len(lacks) > 0 {
@@ -246,7 +247,7 @@ func (d *Decoder) Lacks() []Lack {
 			}
 		}
 	}
-	return append(lacks, d.json.ambiguous...)
+	return append(append(lacks, d.json.ambiguous...), ofRequiredKeys...)
 }
 
 // Explained lists the values whose lack the mapping explains, and the ambiguities that it settles.

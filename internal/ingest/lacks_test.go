@@ -186,7 +186,8 @@ func TestAnUpdateIsAnEventOnlyIfItChangesTheID(t *testing.T) {
 		record, args string
 		want         idChange
 	}{
-		{ofDebezium(`{"id":1,"status":"ok","note":"x"}`), debezium, idStays},
+		{ofDebezium(`{` + row + `,"status":"ok","note":"x"}`), debezium, idStays},
+		{ofDebezium(`{"id":1,"status":"ok","note":"x"}`), debezium, idStaysInDoubt},
 		{ofDebezium(`{"id":1,"status":"new"}`), debezium, idDiffers},
 		{ofDebezium(`{"id":1,"status":null}`), debezium, idDiffers},
 		{ofDebezium(`null`), debezium, idMayStay},
@@ -199,10 +200,12 @@ func TestAnUpdateIsAnEventOnlyIfItChangesTheID(t *testing.T) {
 		{ofMaxwell(`{"note":"x"}`), nested("data"), idStays},
 		{ofCanal(`{"review":"{}"}`), nested("data.0"), idDiffers},
 		{ofCanal(`{"note":"x"}`), nested("data.0"), idStays},
-		{`{"kafka:key":1,"op":"u","before":{"note":null},"after":{"note":null,` + row + "}}", "--flatten after --id-from kafka:key,after.note", idStays},
-		{ofDebezium(`{"id":1,"status":"new"}`), "--flatten after", idStays},
+		{`{"kafka:key":1,"op":"u","before":{"note":null},"after":{"note":null,` + row + "}}", "--flatten after --id-from kafka:key,after.note", idStaysInDoubt},
+		{`{"kafka:key":1,"op":"u","before":{"note":null,` + row + `},"after":{"note":null,` + row + "}}", "--flatten after --id-from kafka:key,after.note", idStays},
+		{ofDebezium(`{"id":1,"status":"new"}`), "--flatten after", idStaysInDoubt},
 		{ofDebezium(`{"id":1,"status":"ok"}`), debezium + ",source.lsn", idDiffers},
-		{`{"payload":` + ofDebezium(`{"id":1}`) + "}", "--flatten payload.after", idStays},
+		{`{"payload":` + ofDebezium(`{"id":1}`) + "}", "--flatten payload.after", idStaysInDoubt},
+		{`{"payload":` + ofDebezium(`{`+row+`,"status":"ok"}`) + "}", "--flatten payload.after", idStays},
 		{ofMaxwell(`{"note":"x"}`), maxwell, idStays},
 		{ofMaxwell(`{"status":"new"}`), maxwell, idDiffers},
 		{ofMaxwell(`{"status":null}`), maxwell, idDiffers},
@@ -221,14 +224,16 @@ func TestAnUpdateIsAnEventOnlyIfItChangesTheID(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, err = decoder.Decode(c.record, nil)
-		if _, isSkipped := errors.AsType[NoEventError](err); isSkipped != (c.want == idStays) || !isSkipped && (err != nil || decoder.MayRepeatID() != (c.want == idMayStay)) {
+		stays := c.want == idStays || c.want == idStaysInDoubt
+		if skip, isSkipped := errors.AsType[NoEventError](err); isSkipped != stays || skip.InDoubt != (c.want == idStaysInDoubt) ||
+			!isSkipped && (err != nil || decoder.MayRepeatID() != (c.want == idMayStay)) {
 			t.Errorf("%s with %q: got %v, and MayRepeatID is %t", c.record, c.args, err, decoder.MayRepeatID())
 		}
 		isAmbiguous := slices.ContainsFunc(decoder.Lacks(), func(l Lack) bool { return l.Ambiguity != "" })
-		if c.want != idStays && isAmbiguous != (c.want == idMayStay) {
+		if isAmbiguous != (c.want == idMayStay || c.want == idStaysInDoubt) {
 			t.Errorf("%s with %q: ambiguous is %t", c.record, c.args, isAmbiguous)
 		}
-		if o := loadFor(t, s, c.record, m); (o.err != nil) != isAmbiguous || len(o.bad) > 0 || (len(o.events) == 0) != (c.want == idStays) {
+		if o := loadFor(t, s, c.record, m); (o.err != nil) != isAmbiguous || len(o.bad) > 0 || (len(o.events) == 0) != stays {
 			t.Errorf("%s with %q, as a file: got %+v", c.record, c.args, o)
 		}
 	}

@@ -37,7 +37,7 @@ func (s *Sample) Add(record Record) bool {
 	walker.schemaDoubts = record.doubts
 	s.decoder.raiseMarked(record.marks)
 	err := walker.build(new(api.Event), nil, values)
-	if _, isKeyless := errors.AsType[KeylessError](err); err == nil || isKeyless {
+	if _, isKeyless := errors.AsType[KeylessError](err); err == nil || isKeyless || walker.skipsBuilt(err) {
 		walker.findLacks(values, walker.hasColumn)
 		s.survey.noteLacks(walker.builder, walker.appendUses(nil), values, 0)
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"strings"
+
+	"github.com/latelydb/lately/internal/wire/apijson"
 )
 
 // The update of a table's row is an event only if it gives the row another ID. So where updates count, each part of the ID
@@ -98,15 +100,18 @@ const (
 	idDiffers idChange = iota
 	idStays
 	idMayStay // the record doesn't have the row before, or not all of its ID
-	// idSeemsToStay is idStays for a row that lacks a part of its ID, which may have changed under another name, or that
-	// changes a value which objects use. Such a record is built like an event, to find its lacks, and is then skipped.
+	// idSeemsToStay is idStays for a row that lacks a part of its ID, which may have changed under another name. Such a
+	// record is built like an event, to find its lacks, and is then skipped.
 	idSeemsToStay
+	// idStaysInDoubt is idStays for an ambiguous update, such as one of a value that objects use. It is built and skipped too.
+	idStaysInDoubt
 )
 
-// skipsBuilt reports whether the current record, whose build gave this error, is an update to skip. It is no event, so it needs no key.
+// skipsBuilt reports whether the current record, whose build gave this error, is an update to skip. It needs no key,
+// and if its ID surely stays, no valid values.
 func (b *builder) skipsBuilt(err error) bool {
 	_, isKeyless := errors.AsType[KeylessError](err)
-	return b.idChange == idSeemsToStay && (err == nil || isKeyless)
+	return b.idChange == idStaysInDoubt || b.idChange == idSeemsToStay && (err == nil || isKeyless)
 }
 
 // compareIDs judges the current record, which is an update. columnOf names the column that has filled a slot.
@@ -134,6 +139,8 @@ func (b *builder) compareIDs(e envelope, headers Headers, columnOf func(slot int
 			return idDiffers
 		case isOutside(column):
 			unknownPart = column
+		case headers.NewKey && b.differsFromOldKey(e, i, column, headers.OldKey):
+			return idDiffers
 		case !isListed:
 			lacksEarlier = lacksEarlier || !listsChanges && column != ""
 		default: // a table has nulls for a row that its record doesn't have
@@ -143,6 +150,9 @@ func (b *builder) compareIDs(e envelope, headers Headers, columnOf func(slot int
 	switch {
 	case hasEarlier && differs, (!hasEarlier || lacksEarlier) && slices.Contains(b.Absent, earlierRow):
 		return idDiffers
+	case (!hasEarlier || lacksEarlier) && headers.NewKey:
+		b.raise(unknownEarlierID, noSlot, KeyColumn)
+		return idMayStay
 	case !hasEarlier || lacksEarlier:
 		b.raise(unknownEarlierID, noSlot, "")
 		return idMayStay
@@ -156,10 +166,30 @@ func (b *builder) compareIDs(e envelope, headers Headers, columnOf func(slot int
 			b.raise(changedValue, b.laterSlots[n], column)
 		}
 	}
-	if lacksPart || len(b.raised) > 0 {
+	switch {
+	case lacksPart:
 		return idSeemsToStay
+	case len(b.raised) > 0:
+		return idStaysInDoubt
 	}
 	return idStays
+}
+
+// differsFromOldKey reports whether a part of the ID is a column of the row's primary key, and had another value in oldKey.
+func (b *builder) differsFromOldKey(e envelope, slot int, column, oldKey string) (differs bool) {
+	var cursor apijson.Cursor
+	if cursor.Reset(oldKey); cursor.Peek() != '{' {
+		return false
+	}
+	for name := range cursor.Members {
+		old := input{Value: cursor.Value()}
+		if column == e.prefix+name || strings.HasSuffix("."+column, ".after."+name) {
+			before, beforeErr := b.value(&b.slots[slot], &old)
+			after, afterErr := b.value(&b.slots[slot], &b.inputs[slot])
+			differs = beforeErr == nil && afterErr == nil && before != after
+		}
+	}
+	return cursor.Finish() == nil && differs
 }
 
 // compareWithEarlier reports whether the current update gives the earlier value of laterSlots[n], and whether that differs.

@@ -8,8 +8,9 @@ Found by an independent tester, before any release had it.
 
 **Cause.** An invalid record that marks its own entities takes no part in a run. A null key, or one that `--absent` excuses, passed for readable, though it names no entity to mark.
 
-**Fix.** A record that lacks any key counts towards a run.
+**Fix.** A record that lacks any key counts towards a run. That alone left fewer than ten such records unmarked. So a required value that is null or excused is now
+unknown, like an unreadable one: a key flags all entities as `ambiguous key`, and an amount marks the sums of the record's own entities.
 
-**Test.** `TestARunOfInvalidRecordsWhoseKeysAreNullIsFlagged`.
+**Test.** `TestARunOfInvalidRecordsWhoseKeysAreNullIsFlagged`, `TestOneDeadLetterWhoseRequiredValueIsRenamedIsFlagged`.
 
-**Cost.** A run of invalid logins, which have no card, flags all entities. Fewer such records than a run mark only the entities that they name.
+**Cost.** A run of invalid logins, which have no card, flags all entities. So does one record without a required key, until a repair or `--unreadable-is-junk`.

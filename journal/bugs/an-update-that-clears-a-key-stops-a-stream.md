@@ -8,8 +8,9 @@ Found by an independent tester, before any release had it.
 
 **Cause.** An update of a used value is built like an event, to find the objects in doubt. It was then skipped only if that event was valid.
 
-**Fix.** It is skipped without a key too, and its objects are flagged as for any changed value.
+**Fix.** An update whose ID surely stays is skipped whatever its values are. The first fix skipped only a keyless one, so an invalid new amount still stopped the stream.
+It also flagged every card, though an event without a card reaches none in either reading. So a key or a member that becomes null is no longer in doubt.
 
-**Test.** `TestAnUpdateThatKeepsItsIDAndClearsItsKeyStopsNoStream`.
+**Test.** `TestAnUpdateThatKeepsItsIDAndClearsItsKeyStopsNoStream`, `TestAnInvalidUpdateThatKeepsItsIDStopsNoStream`.
 
-**Cost.** None. An update whose new value is invalid in another way is still rejected.
+**Cost.** None.

@@ -209,6 +209,9 @@ func TestADeadLetterTopicWithTooFewReplicasIsLoggedAndOutlasted(t *testing.T) {
 	fault.Remove()
 	s.wantAll(false) // the dead letter has no readable key
 	s.deadLetters(1)
+	s.interrupt(consumer)
+	s.waitForLog(s.consume("--dead-letter", "rejected", "--unreadable-is-junk"), "consuming")
+	s.wantAll(true)
 }
 
 func wantExit(t *testing.T, p *kafkatest.Process) {

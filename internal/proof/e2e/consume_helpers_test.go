@@ -94,6 +94,11 @@ func (s *streamed) spendOf(card int) lately.Answer {
 // wantAll waits only for the lag to say that all is in, and then wants exact answers.
 func (s *streamed) wantAll(complete bool) {
 	s.t.Helper()
+	s.wantEach(func(int) bool { return complete })
+}
+
+func (s *streamed) wantEach(isComplete func(card int) bool) {
+	s.t.Helper()
 	produced := time.Now()
 	for card, want := range s.spent {
 		var got lately.Answer
@@ -102,7 +107,7 @@ func (s *streamed) wantAll(complete bool) {
 			got = s.spendOf(card)
 			return got.Served.StreamLag > 0 && asked.Add(-got.Served.StreamLag).After(produced)
 		})
-		if got.Value != want || got.Complete != complete {
+		if complete := isComplete(card); got.Value != want || got.Complete != complete {
 			s.t.Fatalf("card %d has spent %d (complete: %v %s), want %d (complete: %v)", card, got.Value, got.Complete, got.Reason, want, complete)
 		}
 	}

@@ -129,9 +129,13 @@ func TestAMappingReachesARecordsKeyHeadersAndTimestamp(t *testing.T) {
 	send("e1", "c0")
 	send("e2", `"c0"`)
 	send("e3", "\x00\x00\x00\x00\x00\x00\x0f\xb5")
-	s.consume(append(mapping, "--rename", "kafka:key=card_id", "--dead-letter", "rejected")...)
+	mapping = append(mapping, "--rename", "kafka:key=card_id", "--dead-letter", "rejected")
+	consumer = s.consume(mapping...)
 	s.spent[0] = 10
-	s.wantAll(false)
+	s.wantAll(false) // for the binary key
+	s.interrupt(consumer)
+	s.waitForLog(s.consume(append(mapping, "--unreadable-is-junk")...), "consuming")
+	s.wantAll(true)
 	if reason := headerOf(s.deadLetters(1)[0], "lately-reason"); !strings.Contains(reason, "kafka:key: is binary") {
 		t.Errorf("a binary key is rejected with %q", reason)
 	}

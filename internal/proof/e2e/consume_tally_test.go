@@ -8,6 +8,15 @@ import (
 	"github.com/latelydb/lately"
 )
 
+func invalidPayment(i int) string {
+	return fmt.Sprintf(`{"id":"e%d","time":NOW,"type":"payment","outcome":"ok","card_id":"c0","amount":"$1"}`, i)
+}
+
+func (s *streamed) wantOnlyFirstCardFlagged() {
+	s.t.Helper()
+	s.wantEach(func(card int) bool { return card != 0 })
+}
+
 func keylessPayment(i int) string {
 	return fmt.Sprintf(`{"id":"e%d","time":NOW,"type":"payment","outcome":"ok","card_id":[],"amount":1}`, i)
 }
@@ -27,8 +36,32 @@ func (s *streamed) splitRun(record func(i int) string, more ...string) lately.An
 }
 
 func TestARunOfDeadLettersIsFlaggedAcrossARestart(t *testing.T) {
-	if startStreamed(t).splitRun(keylessPayment).Complete {
-		t.Error("18 records in a row are dead letters, and the answer is complete")
+	t.Parallel()
+	t.Run("junk", func(t *testing.T) {
+		if startStreamed(t).splitRun(keylessPayment).Complete {
+			t.Error("18 records in a row are dead letters, and the answer is complete")
+		}
+	})
+	for name, c := range map[string]struct {
+		record   func(int) string
+		flagsAll bool
+	}{
+		"invalid":    {invalidPayment, true}, // it lacks the keys of other entities
+		"reused IDs": {func(i int) string { return paymentJSON("first", "c0", int64(2+i), time.Now()) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startStreamed(t)
+			s.sendValues(paymentJSON("first", "c0", 1, time.Now()))
+			s.spent[0] = 1
+			s.sendMany(9, c.record)
+			consumer := s.consume("--dead-letter", "rejected")
+			s.wantOnlyFirstCardFlagged()
+			s.interrupt(consumer)
+			s.sendMany(9, func(i int) string { return c.record(9 + i) })
+			s.consume("--dead-letter", "rejected")
+			s.wantEach(func(card int) bool { return card != 0 && !c.flagsAll })
+			s.deadLetters(18)
+		})
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 )
 
 // completeAfter inserts 20 rows and changes them all. It checks that each counts once, and reports whether the count and the sum are complete.
-func completeAfter(t *testing.T, second rowChange, between interlude) bool {
+func completeAfter(t *testing.T, second rowChange, between interlude) (count, sum bool) {
 	const schema = "fields: {card_id: string, outcome: string, note: string, amount: int}\n" +
 		"entities: {card: {key: card_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}, spend: {counter: {sum: amount}, keep: 1h, bucket: 1s}}}}\n"
 	s := streamTo(start(t, dev.Options{Nodes: 1, Schema: []byte(schema)}))
@@ -65,27 +65,27 @@ func completeAfter(t *testing.T, second rowChange, between interlude) bool {
 	if got.Value != rows {
 		t.Fatalf("%d of %d rows count", got.Value, rows)
 	}
-	return got.Complete && ask(t, s.client, spend).Complete
+	return got.Complete, ask(t, s.client, spend).Complete
 }
 
 func TestABulkUpdateThatKeepsItsIDsIsFlaggedOnlyIfItMayChangeAUsedValue(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		rowChange
-		between  interlude
-		complete bool
+		between    interlude
+		count, sum bool
 	}{
-		"an unused column":                 {rowChange{"u", "reviewed", 1, true}, catchesUp, true},
-		"an unused column at once":         {rowChange{"u", "reviewed", 1, true}, goesOn, true},
-		"an unused column after a restart": {rowChange{"u", "reviewed", 1, true}, restarts, true},
-		"a used column after a restart":    {rowChange{"u", "reviewed", 2, true}, restarts, false},
-		"a used column":                    {rowChange{"u", "reviewed", 2, true}, catchesUp, false},
-		"without the row before":           {rowChange{"u", "reviewed", 1, false}, restarts, false},
-		"inserts that reuse an ID":         {rowChange{"c", "another", 1, false}, catchesUp, false},
+		"an unused column":                 {rowChange{"u", "reviewed", 1, true}, catchesUp, true, true},
+		"an unused column at once":         {rowChange{"u", "reviewed", 1, true}, goesOn, true, true},
+		"an unused column after a restart": {rowChange{"u", "reviewed", 1, true}, restarts, true, true},
+		"a used column after a restart":    {rowChange{"u", "reviewed", 2, true}, restarts, true, false},
+		"a used column":                    {rowChange{"u", "reviewed", 2, true}, catchesUp, true, false},
+		"without the row before":           {rowChange{"u", "reviewed", 1, false}, restarts, false, false},
+		"inserts that reuse an ID":         {rowChange{"c", "another", 1, false}, catchesUp, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if got := completeAfter(t, c.rowChange, c.between); got != c.complete {
-				t.Errorf("complete is %v", got)
+			if count, sum := completeAfter(t, c.rowChange, c.between); count != c.count || sum != c.sum {
+				t.Errorf("complete is %v for the count, and %v for the sum", count, sum)
 			}
 		})
 	}

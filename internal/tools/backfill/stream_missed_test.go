@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -77,13 +79,91 @@ func TestAnUpdateThatKeepsItsIDAndClearsItsKeyStopsNoStream(t *testing.T) {
 	row := func(card string) string { return fmt.Sprintf(`{"id":"p","time":%d,"card":%s,"amount":1}`, s.now, card) }
 	s.appendRecord(0, `{"op":"c","after":`+row(`"c1"`)+"}", s.now)
 	s.appendRecord(0, `{"op":"u","before":`+row(`"c1"`)+`,"after":`+row("null")+"}", s.now)
+	s.readWithoutDeadLetters()
+	s.want("c1", "n", day, 1)
+	s.want("c2", "n", day, 0)
+}
+
+// readWithoutDeadLetters fails if a record of the first partition stops a consumer that has no dead-letter topic.
+func (s *stream) readWithoutDeadLetters() {
+	s.t.Helper()
 	c := s.start()
 	c.DeadLetter = nil
-	s.must(s.read(c, 0, 2))
+	s.must(s.read(c, 0, len(s.logs[0].records)))
 	s.flushAll(c)
 	s.catchUp()
-	s.want("c1", "n", day, "1?")
-	s.mapping.Ignore = []string{"before.card"}
-	s.catchUp()
-	s.want("c1", "n", day, 1)
+}
+
+func TestAnInvalidUpdateThatKeepsItsIDStopsNoStream(t *testing.T) {
+	for name, members := range map[string]string{
+		"an invalid amount": `"time":NOW,"amount":"$2"`,
+		"two amounts":       `"time":NOW,"amount":2,"amount":3`,
+		"an invalid time":   `"time":"soon","amount":2`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := streamOfCards(t, codec.NewestRules)
+			s.mapping.Flatten, s.mapping.Changes = []string{"after"}, []string{"insert", "update"}
+			expand := strings.NewReplacer("NOW", fmt.Sprint(s.now)).Replace
+			const row = `{"id":"p","card":"c1","time":NOW,"amount":1}`
+			s.appendRecord(0, expand(`{"op":"c","after":`+row+"}"), s.now)
+			s.appendRecord(0, expand(`{"op":"u","before":`+row+`,"after":{"id":"p","card":"c1",`+members+"}}"), s.now)
+			s.readWithoutDeadLetters()
+			s.want("c1", "n", day, 1)
+			s.want("c1", "spend", day, "1?")
+			s.mapping.Ignore = []string{"before.amount"}
+			s.catchUp()
+			s.want("c1", "spend", day, 1)
+		})
+	}
+}
+
+func TestAnEmptyValueOrANullKeyStopsNoStream(t *testing.T) {
+	const id, at = "kafka:headers.id", "kafka:headers.at"
+	for name, c := range map[string]struct {
+		rename           map[string]string
+		key, value, want string
+		hasHeaders       bool
+	}{
+		"the time is in the value": {map[string]string{id: "id"}, "c1", "", "0", true},
+		"no headers":               {map[string]string{id: "id", at: "time", "kafka:key": "card"}, "c1", "", "0", false},
+		"an event without data":    {map[string]string{id: "id", at: "time", "kafka:key": "card"}, "c1", "", "1", true},
+		"the card is lacking":      {map[string]string{id: "id", at: "time"}, "c1", "", "0?", true},
+		"other headers":            {map[string]string{id + "2": "id", at + "2": "time", "kafka:key": "card"}, "c1", "", "0?", true},
+		"the key null":             {map[string]string{"kafka:key": "card"}, "null", `{"id":"p","time":NOW,"amount":1}`, "0", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := streamOfCards(t, codec.NewestRules)
+			s.mapping.Rename = c.rename
+			s.appendRecord(0, strings.ReplaceAll(c.value, "NOW", fmt.Sprint(s.now)), s.now)
+			record := s.logs[0].records[0]
+			record.Key = []byte(c.key)
+			if c.hasHeaders {
+				record.Headers = []kgo.RecordHeader{{Key: "id", Value: []byte("p")}, {Key: "at", Value: fmt.Append(nil, s.now)}}
+			}
+			s.readWithoutDeadLetters()
+			s.want("c1", "n", day, c.want)
+			s.mapping.Absent, s.mapping.UnreadableIsJunk = []string{"card"}, true
+			s.catchUp()
+			s.want("null", "n", day, 0)
+		})
+	}
+}
+
+func TestOneDeadLetterWhoseRequiredValueIsRenamedIsFlagged(t *testing.T) {
+	for name, c := range map[string]struct{ members, otherCard string }{
+		"its only key is null": {`"card":null,"token":"c1","device":null,"amount":1`, "0?"},
+		"one key is null":      {`"card":null,"token":"c1","device":"d1","amount":1`, "0?"},
+		"one key is excused":   {`"token":"c1","device":"d1","amount":1`, "0?"},
+		"its amount is null":   {`"card":"c1","device":"d1","amount":null,"amt":1`, "0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStream(&world{cluster: newCluster(t, 1, codec.NewestRules, cards(devices, "require: [{fields: [card, amount]}]"))}, false, false)
+			s.mayLose, s.mapping.Absent = true, []string{"card"}
+			s.appendRecord(0, fmt.Sprintf(`{"id":"p","time":%d,%s}`, s.now, c.members), s.now)
+			s.catchUp()
+			s.catchUp() // a restart with --absent ends nothing
+			s.want("c1", "spend", day, "0?")
+			s.want("c2", "spend", day, c.otherCard)
+		})
+	}
 }

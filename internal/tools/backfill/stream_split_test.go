@@ -26,11 +26,16 @@ func TestAnySplitOfATopicGivesTheSameCountsAndFlags(t *testing.T) {
 		s.mayLose = true
 		s.mapping = ingest.Mapping{Flatten: []string{"after"}, IDFrom: []string{"after.order", "after.step"}, Changes: []string{"insert", "update"}}
 		s.mapping.UnreadableIsJunk = true
+		firstAmountCounts := []string{"before.amount"}
+		if !s.chance(4) {
+			s.mapping.Ignore = firstAmountCounts
+		}
 		topic := drawTopic(s)
 		s.consumeInPieces()
 		topic.check(s)
 
 		s.mapping.Absent = []string{"amount", "after.step", ingest.ChangeMark}
+		s.mapping.Ignore = firstAmountCounts
 		s.catchUp()
 		clear(topic.lacking)
 		topic.check(s)
@@ -97,18 +102,19 @@ func drawTopic(s *stream) *topicModel {
 		for number := range records {
 			order, card := fmt.Sprint(partition, "-", number), modelCards[number%len(modelCards)]
 			for s.chance(3) { // an update that keeps its row's ID
-				s.appendRecord(partition, `{"op":"u","before":`+row("old", 1, card, s.now, 1)+`,"after":`+row("old", 1, card, s.now, 1)+"}", s.now)
+				s.appendRecord(partition, `{"op":"u","before":`+row("old", 1, card, s.now, 1)+`,"after":`+row("old", 1, card, s.now, 2)+"}", s.now)
+				m.lacking["spend"] = m.lacking["spend"] || s.mapping.Ignore == nil
 			}
 			record := insert(row(order, 1, card, s.now, number))
 			switch kind := pick(kinds...); {
 			case isLetter[number] && kind == "garbage":
 				record, rejected = "garbage", append(rejected, modelLetter{number, modelCards})
 			case isLetter[number] && kind == "invalid":
-				record, m.marked["c0"] = insert(row(order, 1, "c0", s.now, `"$1"`)), true
+				record, m.marked[card] = insert(row(order, 1, card, s.now, `"$1"`)), true
 			case isLetter[number] && kind == "late":
 				record, rejected = insert(row(order, 1, card, s.now-6*minute, 1)), append(rejected, modelLetter{number, []string{card}})
 			case isLetter[number]:
-				record, m.marked["c1"] = insert(row(fmt.Sprint(partition, "-", 1), 1, "c1", s.now, -1)), true
+				record, m.marked[card] = insert(row(fmt.Sprint(partition, "-", number%len(modelCards)), 1, card, s.now, -1)), true
 			case number == renamedAt && renamed != "":
 				record = strings.Replace(record, `"`+renamed+`"`, `"`+newName+`"`, 1)
 				m.counts[card]++

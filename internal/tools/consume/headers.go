@@ -25,7 +25,8 @@ func header(record *kgo.Record, name string) (value []byte) {
 // readChangeHeaders returns what a connector's headers say of a record's change.
 func readChangeHeaders(record *kgo.Record, ignore []string) (ingest.Headers, error) {
 	headers, err := ingest.ReadHeaders(func(name string) string { return string(unwrapHeader(header(record, name))) }, ignore)
-	headers.NewKey = header(record, "__debezium.oldkey") != nil
+	oldKey := header(record, "__debezium.oldkey")
+	headers.NewKey, headers.OldKey = oldKey != nil, string(unwrapHeader(oldKey))
 	return headers, err
 }
 

@@ -37,6 +37,9 @@ type foundLacks struct {
 // addLacks follows encode.
 func (r *Reader) addLacks(record *kgo.Record, rejections int) {
 	at := min(r.time, record.Timestamp.UnixMilli()+maxEarliness)
+	if !isTime(r.time) { // of an update that is skipped
+		at = record.Timestamp.UnixMilli()
+	}
 	r.addLacksIn(codec.Period{From: at, To: at + 1}, r.decoder.Lacks(), record, rejections)
 }
 

@@ -99,7 +99,7 @@ func (r *Reader) event(ctx context.Context, record *kgo.Record) (api.Event, erro
 	if noEvent, isNoEvent := errors.AsType[ingest.NoEventError](err); isNoEvent {
 		return event, skipped{noEvent.Error(), noEvent.InDoubt}
 	}
-	return event, err
+	return event, r.skipIfBlank(record, err)
 }
 
 // timeliness returns nil if an event's time is near enough to its record's timestamp, and to its partition's clock.
@@ -260,6 +260,12 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			continue
 		case halts(record, err) != nil:
 			return read, nil, halts(record, err)
+		case f.DeadLetter == nil && r.isBlank(record): // it has other headers, which may be an event's under new names
+			f.skip(record, skipped{reason: "its value is empty, and the mapping reads none of its headers"})
+			sent := record.Timestamp.UnixMilli()
+			r.addLacksIn(codec.Period{From: max(sent-maxLateness, 0), To: sent + maxEarliness}, r.decoder.MissedUnread(), record, len(rejections))
+			p.counting.events++ // as countAgain does
+			continue
 		default:
 			rejected = api.Errorf(api.CodeInvalid, "%v", err)
 			if _, isKeyless := errors.AsType[ingest.KeylessError](err); isKeyless && f.DeadLetter != nil && timeliness(&api.Event{Time: time.UnixMilli(r.time)}, record, 0, 0) == nil {
