@@ -1,6 +1,6 @@
 # A machine that is frozen with its clock answers stale
 
-State: [a limit](../inherent-limits.md)
+State: open
 
 Found by a code review.
 
@@ -10,7 +10,7 @@ Found by a code review.
 
 **Why no local check can fix it.** Take a node that is frozen just after a renewal, and wakes to an HTTP request before any peer's packet. Its memory, its clocks and its input are the same as if it had not been frozen. So either every read waits for a round trip to a peer, or this one is stale. The clock in a Go client's requests would reveal only long freezes, on connections that were open before.
 
-**Tried, and not kept.** A prototype held each read until a heartbeat that left after its arrival had renewed the lease, and sent that heartbeat at once. It passed the test below. In one run of each, with three nodes on three cores of a busy machine and 2,000 checks a second:
+**Tried, and not kept.** A prototype held each read until a heartbeat that left after its arrival had renewed the lease, and sent that heartbeat at once. It gave no stale answer. In one run of each, with three nodes on three cores of a busy machine and 2,000 checks a second:
 
 | | with leases | with a round trip |
 | --- | --- | --- |
@@ -24,4 +24,5 @@ It also failed 27 of the simulator's 211 other tests, among them those of racing
 
 If requests carried their sender's wall time, a node could also refuse one that is over 2 s ahead of its own clock. That would leave only short freezes, and callers without such a clock.
 
-**Test.** `TestAMachineThatWasFrozenWithItsClockIsStaleForHalfASecondAtMost` in `internal/proof/sim` checks the bound, and that such a node acknowledges nothing.
+**Tests.** `TestKnownAMachineThatIsFrozenWithItsClockAnswersStale` shows the stale answer.
+`TestAMachineThatWasFrozenWithItsClockIsStaleForHalfASecondAtMost` in `internal/proof/sim` checks the bound, and that such a node acknowledges nothing.

@@ -1,6 +1,6 @@
 # A slow reader makes other clients' checks fail
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester.
 
@@ -12,4 +12,7 @@ Found by an independent tester.
 
 **Tests.** `TestRefusalsOfLargeAnswersFailNoSmallCheck` in `internal/client`, and `TestSlowReadersLeaveRoomForShorterAnswers` in `internal/proof/verify/stress`.
 
-**Cost.** An answer that finds no room is built twice. Slow readers still keep out answers as long as their own.
+**Cost.** An answer that finds no room is built twice.
+
+**Still open.** Slow readers keep out answers as long as their own, since all callers share the 32 MiB. The best fix seems to be closing the connection that has held unsent bytes for longest, when another needs the room. That was not tried yet.
+`TestKnownSlowReadersKeepOutAnswersAsLongAsTheirOwn` showed it in 7 of 20 runs, with up to 60 stalled readers of 10 MB. Six were too few.

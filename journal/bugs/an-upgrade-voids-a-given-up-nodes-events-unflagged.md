@@ -1,6 +1,6 @@
 # After an upgrade, a node that was given up loses its events with no flag
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester, before the release.
 
@@ -22,3 +22,6 @@ It also needs the recovery to have reached the catalog before the recovered node
 
 **A second cause.** On a busy machine that test failed about one run in ten. The upgraded primary copied the list of recoveries from its own map, which after a crash could be older than the catalog's, and its report then cleared the list.
 We first blamed the test's set-up. The primary now takes the list from the shard's state.
+
+**Still open.** A tester killed both nodes 0.2 s after their start, and a card with 20 acknowledged events then had 0, complete, in 2 of 2 runs. A log goes at the survivor's first message, and reports run every 250 ms.
+The best fix seems to be a note on disk that is written before the log is deleted, and kept until the report is acknowledged. That was not tried yet. `TestKnownGivenUpNodesThatDieBeforeTheirReportLoseEventsUnflagged` in `internal/proof/e2e` runs that race.

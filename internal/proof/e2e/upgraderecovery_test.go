@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"context"
+	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,11 +12,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/health"
+	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // outlastARecovery has n3 give up n1 and n2, which then save an event while n3 is down. The event is stamped ahead, past the end of
@@ -57,18 +65,24 @@ func (c *cluster) awaitVoters(want int) {
 	})
 }
 
-func (c *cluster) awaitLossOf(lost time.Time) {
+// hasLossOf asks n3 whether the shard has marked a time as lost.
+func (c *cluster) hasLossOf(lost time.Time) (bool, error) {
 	client, err := transport.Dial(c.t.Context(), transport.Config{Addrs: c.Addrs()[2:]})
 	must(c.t, err)
 	defer client.Close()
+	answer, err := client.Query(c.t.Context(), 0, new(codec.Inspection{Kind: codec.InspectLedger}).Query())
+	if err != nil {
+		return false, err
+	}
+	ledger, err := codec.ParseLedger(answer)
+	must(c.t, err)
+	return slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return l.Gap == codec.GapLoss && l.Contains(lost.UnixMilli()) }), nil
+}
+
+func (c *cluster) awaitLossOf(lost time.Time) {
 	eventually(c.t, "the shard to mark the event's time as lost", waitTimeout, func() bool {
-		answer, err := client.Query(c.t.Context(), 0, new(codec.Inspection{Kind: codec.InspectLedger}).Query())
-		if err != nil {
-			return false
-		}
-		ledger, err := codec.ParseLedger(answer)
-		must(c.t, err)
-		return slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return l.Gap == codec.GapLoss && l.Contains(lost.UnixMilli()) })
+		isMarked, err := c.hasLossOf(lost)
+		return err == nil && isMarked
 	})
 }
 
@@ -106,5 +120,42 @@ func TestANodeOfTheFourthReleaseThatWasGivenUpStopsOnceItIsUpgraded(t *testing.T
 	c.run(0, devtest.Binary(t))
 	eventually(t, "n1 to stop, and report its events", waitTimeout, func() bool {
 		return strings.Contains(c.Processes()[0].LogTail(), "went on after a recovery or a promotion gave it up, and has stopped")
+	})
+}
+
+// awaitVoidedLog polls quickly, since the node reports such a log within 250 ms.
+func (c *cluster) awaitVoidedLog(node int) {
+	must(c.t, retry.Every(time.Millisecond, retry.NeverFinal).Within(c.t.Context(), waitTimeout, func(ctx context.Context) error {
+		var answer health.Answer
+		err := c.Admin().At(c.Addrs()[node]).Call(ctx, http.MethodGet, "/v1/peer/report", nil, &answer)
+		if answer.Starting || slices.ContainsFunc(answer.Copies, func(r admin.CopyReport) bool { return r.Shard == 0 && replica.Epoch(r.Epoch).Branch() == 0 }) {
+			return errors.New("the node still has its log from before the recovery")
+		}
+		return err
+	}))
+}
+
+func TestKnownGivenUpNodesThatDieBeforeTheirReportLoseEventsUnflagged(t *testing.T) {
+	old := released(t, devtest.FourthRelease)
+	bug := knownbug.Racy(t, "an-upgrade-voids-a-given-up-nodes-events-unflagged")
+	c, lost := outlastARecovery(t, old, old)
+	c.awaitVoters(1)
+	for node := range 2 {
+		c.run(node, devtest.Binary(t))
+		c.awaitVoidedLog(node)
+		time.Sleep(50 * time.Millisecond) // for the deletion to reach the disk
+		must(t, c.Kill(node))
+	}
+	for node := range 2 {
+		c.run(node, devtest.Binary(t))
+	}
+	c.awaitVoters(3)
+	time.Sleep(time.Second) // for several rounds of reports
+	eventually(t, "the shard's losses", waitTimeout, func() bool {
+		isMarked, err := c.hasLossOf(lost)
+		if err == nil && !isMarked {
+			bug.Error("an acknowledged event was voided, and its time is not marked as lost")
+		}
+		return err == nil
 	})
 }

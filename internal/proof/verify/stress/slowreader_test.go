@@ -12,6 +12,7 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
 // dialStalling returns a dialer whose connections bring the first megabyte from a node, then call stalled, and stay open
@@ -35,7 +36,15 @@ func (s *subject) dialStalling(stalled func()) func(ctx context.Context, network
 }
 
 func TestSlowReadersLeaveRoomForShorterAnswers(t *testing.T) {
-	const slowReaders = 6
+	readBesideSlowReaders(t, t, 6, 100, timeLimit)
+}
+
+func TestKnownSlowReadersKeepOutAnswersAsLongAsTheirOwn(t *testing.T) {
+	readBesideSlowReaders(t, knownbug.Racy(t, "a-slow-reader-fails-other-checks"), 60, diaryPages, time.Second)
+}
+
+// readBesideSlowReaders fails verdict if an answer of so many pages, of 1 KB each, is still refused after patience.
+func readBesideSlowReaders(t *testing.T, verdict testing.TB, slowReaders, pages int, patience time.Duration) {
 	budget := 256 * mib
 	options := withBudget(&budget)
 	options.Schema = append(slices.Clone(examples.Tallowmere), diaryEntity...)
@@ -53,16 +62,20 @@ func TestSlowReadersLeaveRoomForShorterAnswers(t *testing.T) {
 		if _, err := slow.Check(ctx, lastPages(diaryPages)); ctx.Err() == nil && !isOverloaded(err) {
 			t.Fatalf("a slow reader neither stalled nor was refused: %v", err)
 		}
+		wasRefused := ctx.Err() == nil
 		stalled()
 		_ = slow.Close()
+		if wasRefused {
+			break // as the rest would be
+		}
 	}
 
-	_, err := client.Check(s.Context(), lastPages(100))
-	for until := time.Now().Add(timeLimit); isOverloaded(err) && time.Now().Before(until); {
-		_, err = client.Check(s.Context(), lastPages(100))
+	_, err := client.Check(s.Context(), lastPages(pages))
+	for until := time.Now().Add(patience); isOverloaded(err) && time.Now().Before(until); {
+		_, err = client.Check(s.Context(), lastPages(pages))
 	}
 	if err != nil {
-		t.Errorf("beside %d slow readers, an answer of 100 KB: %v", slowReaders, err)
+		verdict.Errorf("beside up to %d slow readers, an answer of %d KB: %v", slowReaders, pages, err)
 	}
 	s.finish()
 }
