@@ -189,11 +189,28 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Open
 
 - [A bot whose checks are held back fails other checks through its events](bugs/a-held-back-bots-events-fail-other-checks.md)
+- [A caller that reaches both sides stays with nodes that were given up](bugs/a-caller-stays-with-given-up-nodes.md)
+- [A channel's reset is not authenticated](bugs/a-channels-reset-is-not-authenticated.md)
+- [A file's row that lacks a needed value is saved with no flag](bugs/a-files-row-lacks-a-value-unflagged.md)
 - [A full secondary and a dead primary stop a shard](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md)
+- [A gateway ignores `timeout_ms` until it has connected](bugs/a-gateway-ignores-a-timeout-until-it-connects.md)
+- [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
+- [A minority of wrong clocks is trusted while other nodes are down](bugs/a-minority-of-wrong-clocks-is-trusted.md)
 - [A new pod and a dead peer stop a shard](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md)
+- [A node whose log is not read keeps a restarted peer out](bugs/a-stalled-log-keeps-a-restarted-peer-out.md)
+- [A rename is unnoticed if the old column stays as a null](bugs/a-rename-that-leaves-a-null-is-unnoticed.md)
+- [A revoked token can flag answers for two minutes](bugs/a-revoked-token-can-flag-answers.md)
+- [A rollback creates an empty cluster on lost volumes](bugs/a-rollback-creates-an-empty-cluster.md)
 - [A row with a corrected time counts twice, once its ID is forgotten](bugs/a-row-with-a-corrected-time-counts-twice.md)
+- [A running mirror's own lag is not flagged](bugs/a-running-mirrors-lag-is-unflagged.md)
+- [A set still finds an erased member](bugs/a-set-still-finds-an-erased-member.md)
+- [A standby's status stays green after `lately standby` has stopped](bugs/a-standbys-status-misses-a-stopped-follower.md)
 - [An established Avro stream gives a date a second key](bugs/an-established-stream-splits-a-date.md)
+- [An outcome that returns is dropped with no flag](bugs/an-outcome-that-returns-is-dropped.md)
+- [Nodes that were given up acknowledge events after a vouch](bugs/given-up-nodes-acknowledge-after-a-vouch.md)
+- [The only disks left refuse to start after a recovery](bugs/the-only-disks-left-refuse-to-start.md)
 - [Two damaged copies outrun the good one](bugs/two-damaged-copies-outrun-the-good-one.md)
+- [Volumes go back unnoticed, though the archive or a client has seen more](bugs/volumes-go-back-unnoticed-beside-a-witness.md)
 - [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
 
 ### Partly fixed
@@ -201,13 +218,15 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A burst passes a limit on a value with `over`](bugs/burst-passes-a-limit-over-members.md)
 - [A fleet stays overloaded after a stall](bugs/an-overload-outlasts-a-stall.md)
 - [A promotion without the archive may have only a part of an erasure](bugs/a-promotion-without-the-archive-has-part-of-an-erasure.md)
+- [A renewal used the authority that had been replaced](bugs/a-renewal-uses-the-replaced-authority.md)
+- [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
 - [A standby that a passing burst has filled stays full](bugs/a-filled-standby-stays-full.md)
+- [After an upgrade, a node that was given up loses its events with no flag](bugs/an-upgrade-voids-a-given-up-nodes-events-unflagged.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 - [Pending events are lost with the zone of their sender and their primary](bugs/pending-events-die-with-their-zone.md)
 
 ### Stated limits
 
-- [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
 - [A node of the last release doesn't learn that it was given up](bugs/an-old-node-does-not-learn-that-it-was-given-up.md)
 - [A value that moves from a `--rename`d column to the field's own name is lost](bugs/a-renamed-null-hides-a-move-to-the-fields-name.md)
 - [Two copies stand in for one primary at once](bugs/two-copies-stand-in-at-once.md)
@@ -354,7 +373,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A rename goes unnoticed for a mapped column or a name of two letters](bugs/some-renames-look-like-nothing.md)
 - [A renamed field is missed for a multiple of 10,000 records](bugs/a-rename-is-missed-past-its-bound.md)
 - [A renamed key, or a renamed field of a sequence, leaves answers complete](bugs/a-rename-leaves-some-objects-complete.md)
-- [A renewal used the authority that had been replaced](bugs/a-renewal-uses-the-replaced-authority.md)
 - [A repair crashes on rows of erased entities](bugs/a-repair-crashes-on-erased-rows.md)
 - [A repair drops a later event from an erased entity's longer keys](bugs/a-repair-drops-a-later-event-from-longer-keys.md)
 - [A repair keeps the first sighting of an event that it removes](bugs/a-repair-keeps-a-removed-first-sighting.md)
@@ -416,7 +434,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A shard forgets to wait for vouch](bugs/a-shard-forgets-to-wait-for-vouch.md)
 - [A shard that is recovered empty forgets every erasure, and its repair brings the entities back](bugs/an-empty-shard-forgets-old-erasures.md)
 - [A slow checkpoint keeps erased data for a day](bugs/a-slow-checkpoint-keeps-erased-data.md)
-- [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
 - [A snapshot from the time of a failed fsync is trusted](bugs/a-snapshot-from-a-failed-fsync-is-trusted.md)
 - [A snapshot's rows count as new events if their op is c](bugs/a-snapshot-with-the-op-of-an-insert-counts.md)
 - [A snapshot's rows count if their mark is in a header](bugs/a-snapshots-mark-in-a-header-is-missed.md)
@@ -458,7 +475,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
 - [After an interrupted promotion, the standby takes nothing more, and reports no lag](bugs/an-interrupted-promotion-freezes-the-standby.md)
 - [After an outage, a busy shard's checks wait half of their timeout for good](bugs/a-shards-queue-outlasts-its-outage.md)
-- [After an upgrade, a node that was given up loses its events with no flag](bugs/an-upgrade-voids-a-given-up-nodes-events-unflagged.md)
 - [After an upgrade, no mapping counts the unwrapped changes that have only their record's time](bugs/unwrapped-changes-in-a-topic-are-left-without-a-time.md)
 - [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
 - [After two recoveries in a row, a client is answered from the wrong object](bugs/two-recoveries-in-a-row-reuse-an-objects-id.md)

@@ -13,7 +13,6 @@ program can act differently in them. Those that hold only in part say what is a 
 | After two failures a shard may wait although two nodes are up. | A rebooted disk can't be told from a snapshot of itself, and serving from a snapshot loses writes. | Yes: [one of the two cases must wait](a-clean-stop-without-a-mark.md). |
 | `pending` doesn't survive two failures, and a stand-in lets another limit's worth through. | An answer that waits for no disk rests on processes, and a stand-in can't know what a silent primary counted. | Yes. Three holders would move it to three failures, at the price of a further hop. The stand-in's answers are flagged. |
 | [Both secondaries can stand in](bugs/two-copies-stand-in-at-once.md) for one primary, and each lets a limit's worth through. | A client that the first refuses can't tell whether that one answers other clients. To agree on one stand-in is the election that they are all waiting for. | Yes, given that a check is answered while any copy can. Every such answer is flagged, and `read: primary_only` waits instead. |
-| A machine that is [frozen with its clock](bugs/a-frozen-clock-answers-stale.md) answers stale for half a second. | On waking, its memory, clocks and input are the same as if it had not been frozen. That holds for any lease. | Yes, unless every read waits for a peer. That took 80% more CPU and 2.4 times the packets for each check. Writes are safe, since they need a majority. |
 | If [only one client can't reach a primary](bugs/a-primary-cut-off-from-its-callers.md), its writes there fail for about 4 seconds. | The nodes see no fault, and an idle client learns of a cut only by sending. Until a dial has timed out, the cut looks like a slow network. | In part. Pings on idle connections would find it sooner, at the price of steady traffic between every client and node. It is within the 10 seconds that are promised, and no answer is wrong. |
 | A copy whose [disk another program fills](bugs/a-full-node-never-catches-up.md) may count as failed until it has room. | It can't acknowledge what it can't write, and a burst can exceed any reserve. With one more failure, the shard has no majority. | Yes. The reserve's size is a choice. Telling the primary of each node's room changed nothing. |
 | With a `keep` under 5 minutes, [one late event flags a set's first sightings](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md). | The event has expired when it comes, and so may the rows that it would join. Its own member's first sighting is then unknown for as long as that run lasts. | In part. That the entity's other members are flagged too is a choice, which keeps the mark to one time for each set. No value is wrong, and a `keep` of 5 minutes avoids it. |
@@ -24,7 +23,7 @@ program can act differently in them. Those that hold only in part say what is a 
 | A few corrected times, imported by themselves, can count twice. | Each is [an ID that returns with a new time](bugs/rows-at-other-times-count-twice.md), and matches nothing that the cluster keeps, so there is no sign on which to refuse. | In part. Refusing every import into a cluster that has forgotten any ID would end the silence, and would make `--disjoint` a routine word that guards nothing. |
 | A stream that is behind saves backdated events that came late. | Without `LogAppendTime` and a running consumer, nobody notes when a record arrives. | Yes. The records before it are the only evidence, so on a quiet partition it may be any time late. That it may be 10 minutes behind those, and not 5, is a choice that allows for producers' clocks. A current stream [applies the 5 minutes](bugs/a-stream-saves-late-events.md). No count is wrong for it. |
 | In a file of change records that don't name their place in the log, a changed primary key is a new event. | Without Kafka's headers and that place, it is the same bytes as a delete and an unrelated insert. | Yes. With its `source` it [is refused](bugs/changes-count-as-events.md). An unwrapped record can name its place too, and is then [refused as well](bugs/an-unwrapped-change-of-a-key-counts-twice.md). |
-| A rename goes unnoticed if the field is `--absent`, stays as a null, or isn't needed from those records. | Such a record is the same bytes as one that rightly has no value, and has a harmless new column. | Yes, unless the schema has `require`. Similar names caught some, and [flagged healthy streams](bugs/an-optional-field-flags-a-healthy-stream.md). Every other rename [is flagged at its first record](needed-values.md). |
+| A rename goes unnoticed if the field is `--absent`, or isn't needed from those records. | Such a record is the same bytes as one that rightly has no value, and has a harmless new column. | Yes, unless the schema has `require`. Similar names caught some, and [flagged healthy streams](bugs/an-optional-field-flags-a-healthy-stream.md). One that [leaves a null](bugs/a-rename-that-leaves-a-null-is-unnoticed.md) is an open bug. Every other rename [is flagged at its first record](needed-values.md). |
 | A registry can give another context's schema. | A record has only a number, and its topic only suggests a subject. | Yes, unless the URL names the context or the record has a GUID. |
 | A file in which some rows have both names isn't refused. | It is the same bytes as a file with an optional field beside a column that every row has. | Yes, unless the schema has `require`. To compare their values [was tried](bugs/a-column-that-mostly-agrees-flags-a-healthy-stream.md). A note counts the rows. |
 | An update without the row before it counts again once its ID is forgotten. | It is the same bytes whether or not it changed its ID, and only a copy of the table could tell. | Yes. To flag it [would flag every such stream](bugs/a-bulk-update-flags-a-change-stream.md) at its first update, and to skip it would lose real changes. |
@@ -33,7 +32,6 @@ program can act differently in them. Those that hold only in part say what is a 
 | A repair's added rows can hide missing ones. | A repair exists to replace the cluster's events, so a file that lacks one and adds one is the same as a correction. | Yes. A file with fewer rows [is refused](bugs/a-repair-takes-a-short-file.md). |
 | A repair of lost events can't tell an export that lacks some of them. | Their count was lost with them. An export that breaks off inside the gap is the same bytes as the whole export of a history in which traffic stopped there, and the cluster's state is the same in both. | Yes, without `--events`. An export that ends before the loss [is refused](bugs/a-gaps-repair-takes-an-export-that-ends-before-it.md). That `--events` isn't always required is a choice, which keeps the released runbook working. |
 | Records that an unclean election cut, before any consumer saw them, are lost with no flag. | The brokers keep [no trace of them](bugs/an-unclean-election-cuts-unread-records.md). | Yes. |
-| Records that haven't reached a mirror are missing with no flag. | A mirror that lags holds the same records as the mirror of a topic that has fallen quiet, and the first topic is gone. | Yes. A mirror that ends before what the stream has read is refused. |
 | A region that is cut off goes on after a promotion. | It sees what it would if the standby and the archive had died, and then it must go on. | Yes, unless every region's lease depends on the archive, whose outage would then stop all checks. |
 | A single dead letter leaves answers complete. | It is a rejected event, which counts nowhere. | In part. [Marking each](bugs/answers-lack-dead-letters.md) is possible, and a steady trickle would then flag every entity. |
 | One invalid record in a restore's gap keeps it flagged until a repair. | A schema that was lost with the cluster [may have accepted it](bugs/a-restores-gap-closes-without-invalid-records.md). | In part. The operator could state that the schema hadn't changed, which would be a feature. |
