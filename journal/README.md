@@ -552,6 +552,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Events that were rejected as too early count a few seconds later](bugs/rejected-early-events-count-later.md)
 - [Far fewer than 2,048 given-up events go to the filter](bugs/few-given-up-events-go-to-the-filter.md)
 - [Feast's history gives incomplete values as plain numbers](bugs/feast-history-has-untrusted-values.md)
+- [Fetches of the map delay a client's first new connection](bugs/fetches-of-the-map-delay-the-first-new-connection.md)
 - [Files lose rows above a header, and fields](bugs/files-lose-rows-and-fields.md)
 - [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Finishing or repeating an erasure misjudges the events within its reach](bugs/a-rerun-of-an-erasure-misjudges-its-reach.md)

@@ -89,7 +89,12 @@ func (c *Client) settleDial(conn *Conn) {
 // payForReplacement reports whether a silent connection may be replaced. Until then it stays open, and is of use again as
 // soon as its node speaks.
 func (c *Client) payForReplacement(conn *Conn) bool {
-	paid := (conn.channel == nil || c.channels.mayReplace(c.now)) && c.dials.budget.Spend(c.now, leftByReplacement)
+	leave := leftByReplacement
+	// A client that hears no node fetches the map from this part of the budget, and would leave nothing for its first new connection.
+	if conn.channel == nil && c.needsPath(conn.node) && !c.hearsSomeNode() && !slices.ContainsFunc(c.nodes, (*node).isDialing) {
+		leave = leftByTest
+	}
+	paid := (conn.channel == nil || c.channels.mayReplace(c.now)) && c.dials.budget.Spend(c.now, leave)
 	if paid && conn.channel != nil {
 		c.channels.silence.replaced, c.channels.silence.replacedAt = conn.node, c.now
 	}
