@@ -147,7 +147,7 @@ var replicationGuards = []guard{
 	{"only a call whose operations went straight is reused", simulator, "client/reuse.go",
 		" && o.attempts == 1 && o.replies == 1 && !o.rerouted && o.backoff == 0", ""},
 	{"a sender answers a roll call only once its events are settled", simulator, "client/rollcall.go",
-		" || c.holdsEventFor(&call)", ""},
+		"case c.holdsEventFor(call):", "case false:"},
 	{"a node whose fsync has failed must prove its disk", simulator, "store/store.go",
 		"length |= setAside", ""},
 	{"a successor inherits its primary's doubt", simulator, "replicaset/succession.go",
