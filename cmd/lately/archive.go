@@ -118,7 +118,7 @@ func finishTakeover(cmd *cobra.Command, cluster *follow.Cluster, erasures follow
 	if err := cluster.RepeatRevocations(cmd.Context()); err != nil {
 		return fmt.Errorf("repeating the archive's revocations: %w; then run the same command again", err)
 	}
-	if err := repeatErasures(cmd, cluster.Client, erasures); err != nil {
+	if err := repeatErasures(cmd, cluster, erasures); err != nil {
 		return fmt.Errorf("repeating the archive's erasures: %w; run the same command again", err)
 	}
 	if err := cluster.Finish(cmd.Context()); err != nil {
@@ -128,13 +128,18 @@ func finishTakeover(cmd *cobra.Command, cluster *follow.Cluster, erasures follow
 }
 
 // repeatErasures goes on past those that the restored schema can't take. It lists those, and then fails.
-func repeatErasures(cmd *cobra.Command, client *transport.Client, later follow.LaterErasures) error {
-	out := cmd.OutOrStdout()
+func repeatErasures(cmd *cobra.Command, cluster *follow.Cluster, later follow.LaterErasures) error {
+	out, client := cmd.OutOrStdout(), cluster.Client
 	var left error
 	for _, request := range later.Requests {
 		_, err := (&erasure.Eraser{Cluster: client, WaitsForRoom: true, WaitsForAsOf: true}).Erase(cmd.Context(), request.Within(client.Schema()))
 		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeInvalid {
-			left = errors.New("some need a later schema, so apply that")
+			if request.SchemaVersion < client.Map().Takeover.RepeatedBefore {
+				continue
+			}
+			if left == nil {
+				left = errors.Join(cluster.NoteRepeatedBefore(cmd.Context(), request.SchemaVersion), errNeedsSchema(request, client.Schema().Version))
+			}
 			fmt.Fprintf(out, "The schema can't take these erasures of %s (%s):\n", request.Entity, refusal.Message)
 			for _, key := range request.Keys {
 				fmt.Fprintln(out, erasure.Line(request.Entity, erasure.Result{Parts: key.Parts, Time: key.AsOf, In: key.In}))
@@ -149,6 +154,11 @@ func repeatErasures(cmd *cobra.Command, client *transport.Client, later follow.L
 		fmt.Fprintln(out, "The archive has a gap after the restored time, so it may lack erasures. Repeat all since then from your own records.")
 	}
 	return left
+}
+
+func errNeedsSchema(request follow.Repeat, present uint32) error {
+	return fmt.Errorf("those of %[1]s were made under schema %[2]d, and this cluster has %[3]d; apply a schema that has %[1]s with the key %[4]s, which you can drop afterwards",
+		request.Entity, request.SchemaVersion, present, request.Keys[0].In[:min(1, len(request.Keys[0].In))])
 }
 
 func printStepsAfterArchive(cmd *cobra.Command, client *transport.Client) error {

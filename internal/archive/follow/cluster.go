@@ -63,7 +63,7 @@ func (s *Source) Attach(ctx context.Context, config transport.Config, asStandby 
 		return nil, explainToken(err)
 	}
 	c.admin, c.Follower = c.admin.Of(m.Cluster).In(m.Lineage), s.Follower(c.Client)
-	c.beforeAdvance = c.mirrorCatalog
+	c.beforeAdvance, c.erasuresFrom = c.mirrorCatalog, m.Takeover.ErasuresFrom
 	return c, nil
 }
 

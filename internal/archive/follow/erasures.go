@@ -10,16 +10,21 @@ import (
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/erasure"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // LaterErasures are the erasures that a restore may have undone, as far as the archive has them.
 type LaterErasures struct {
 	// Requests has one for each entity type and version of the schema.
-	Requests []erasure.Request
+	Requests []Repeat
 	// MayLackSome says that the log has a gap, or that the archive lacks the schema of some erasure.
 	MayLackSome bool
+}
+
+// Repeat is a request for erasures that were made under one version of the schema.
+type Repeat struct {
+	erasure.Request
+	SchemaVersion uint32
 }
 
 // loggedErasure is the command that made an erasure's cutoff final.
@@ -58,7 +63,11 @@ func (f *Follower) LaterErasures(ctx context.Context) (later LaterErasures, _ er
 			later.MayLackSome = true
 			s.onUnreadable(err)
 		})
-		logged, hasGap, err := scanForErasures(ctx, log, from, ends)
+		held := newHeldSearches(f.erasuresFrom, len(f.shards))
+		if i > 0 { // the shards have nothing of a later timeline
+			held = newHeldSearches(0, len(f.shards))
+		}
+		logged, hasGap, err := scanForErasures(ctx, log, from, ends, held)
 		if err != nil {
 			return later, err
 		}
@@ -70,7 +79,7 @@ func (f *Follower) LaterErasures(ctx context.Context) (later LaterErasures, _ er
 			hasGap = hasGap || len(all) == 0 || all[len(all)-1].At.Compare(ends[shard]) > 0
 		}
 		later.MayLackSome = later.MayLackSome || hasGap
-		later.add(logged, schemas)
+		later.add(logged, schemas, held)
 		clear(ends)
 	}
 	return later, nil
@@ -90,12 +99,13 @@ func (c *Cluster) PartialErasures(ctx context.Context) (partial LaterErasures, _
 	}
 	replaced := timelines[len(timelines)-1]
 	log := replaced.ReadLog(c.erasuresFrom, c.source.onUnreadable)
-	logged, _, err := scanForErasures(ctx, log, c.erasuresFrom, map[int]codec.LogPosition{})
+	held := newHeldSearches(c.erasuresFrom, len(c.shards))
+	logged, _, err := scanForErasures(ctx, log, c.erasuresFrom, map[int]codec.LogPosition{}, held)
 	if len(logged) == 0 {
 		return partial, err
 	}
 	schemas, err := schemasOf(ctx, replaced, log.Catalog, logged)
-	partial.add(logged, schemas)
+	partial.add(logged, schemas, held)
 	return partial, err
 }
 
@@ -121,7 +131,7 @@ func (f *Follower) findErasuresFrom(ctx context.Context) error {
 }
 
 // scanForErasures keeps in ends how far it has seen each shard's log.
-func scanForErasures(ctx context.Context, log *archive.LogReader, from int64, ends map[int]codec.LogPosition) (_ []loggedErasure, hasGap bool, err error) {
+func scanForErasures(ctx context.Context, log *archive.LogReader, from int64, ends map[int]codec.LogPosition, held heldSearches) (_ []loggedErasure, hasGap bool, err error) {
 	found := map[loggedErasure]bool{}
 	var runs []archive.Run
 	for err = log.Refresh(ctx); err == nil; runs, err = log.Next(ctx) {
@@ -130,6 +140,7 @@ func scanForErasures(ctx context.Context, log *archive.LogReader, from int64, en
 			at, joins := run.After, run.After.Compare(end) <= 0
 			for stamp, entry := range codec.StampedEntries(run.Entries) {
 				joins = joins || bytes.Equal(entry, archive.OpeningEntry)
+				held.note(run.Shard, stamp, entry)
 				if at.Index++; stamp >= from {
 					noteErasures(found, entry)
 				}
@@ -160,12 +171,12 @@ func noteErasures(found map[loggedErasure]bool, entry []byte) {
 }
 
 // schemasOf reads catalogs, newest first, until it has the schema of the oldest erasure. It fails if the one that the log names is gone.
-func schemasOf(ctx context.Context, t archive.Timeline, named archive.CatalogName, logged []loggedErasure) (map[uint32]*schema.Schema, error) {
+func schemasOf(ctx context.Context, t archive.Timeline, named archive.CatalogName, logged []loggedErasure) (map[uint32]*codec.Codec, error) {
 	names, err := t.Catalogs(ctx, named)
 	if err != nil {
 		return nil, err
 	}
-	schemas := map[uint32]*schema.Schema{}
+	schemas := map[uint32]*codec.Codec{}
 	for i, name := range slices.Backward(names) {
 		c, err := t.Catalog(ctx, name)
 		if errors.Is(err, archive.ErrUnreadable) && i < len(names)-1 {
@@ -174,25 +185,28 @@ func schemasOf(ctx context.Context, t archive.Timeline, named archive.CatalogNam
 			return nil, err
 		}
 		version := c.Map.Schema.Version
-		if schemas[version] = c.Map.Schema; len(logged) == 0 || version <= logged[0].schemaVersion {
+		if schemas[version] = codec.New(c.Map.Schema, c.Map.Secret, len(c.Map.Shards)); len(logged) == 0 || version <= logged[0].schemaVersion {
 			break
 		}
 	}
 	return schemas, nil
 }
 
-// add takes erasures in the order of their schemas and keys.
-func (l *LaterErasures) add(logged []loggedErasure, schemas map[uint32]*schema.Schema) {
+// add takes erasures in the order of their schemas and keys. It leaves out those that every shard has whole.
+func (l *LaterErasures) add(logged []loggedErasure, schemas map[uint32]*codec.Codec, held heldSearches) {
 	var places erasure.Places
-	for i, e := range logged {
+	for _, e := range logged {
 		then := schemas[e.schemaVersion]
 		if then == nil {
 			l.MayLackSome = true
 			continue
 		}
-		entity, parts := codec.DescribeKey(then, []byte(e.key))
-		if i == 0 || logged[i-1].schemaVersion != e.schemaVersion || l.Requests[len(l.Requests)-1].Entity != entity {
-			l.Requests, places = append(l.Requests, erasure.Request{Entity: entity}), erasure.PlacesOf(then, entity)
+		if held.hasWhole(e, then) {
+			continue
+		}
+		entity, parts := codec.DescribeKey(then.Schema(), []byte(e.key))
+		if last := len(l.Requests) - 1; last < 0 || l.Requests[last].SchemaVersion != e.schemaVersion || l.Requests[last].Entity != entity {
+			l.Requests, places = append(l.Requests, Repeat{erasure.Request{Entity: entity}, e.schemaVersion}), erasure.PlacesOf(then.Schema(), entity)
 		}
 		request := &l.Requests[len(l.Requests)-1]
 		request.Keys = append(request.Keys, erasure.Key{Parts: parts, AsOf: e.cutoff, In: places})

@@ -52,6 +52,11 @@ func (c *Cluster) beginTakeover(ctx context.Context, withoutArchive bool) error 
 	return c.noteTakeover(ctx, t)
 }
 
+// NoteRepeatedBefore records that the erasures of all schemas before a version have been repeated.
+func (c *Cluster) NoteRepeatedBefore(ctx context.Context, schemaVersion uint32) error {
+	return c.noteTakeover(ctx, shardmap.Takeover{Unfinished: true, RepeatedBefore: schemaVersion})
+}
+
 // Finish records that the archive's erasures have been repeated.
 func (c *Cluster) Finish(ctx context.Context) error { return c.noteTakeover(ctx, shardmap.Takeover{}) }
 

@@ -114,7 +114,7 @@ func (m *model) judge(until int64, isExcused bool) {
 		}
 	}
 	for card, at := range m.erasedAt {
-		isRepeated := slices.ContainsFunc(later.Requests, func(r erasure.Request) bool {
+		isRepeated := slices.ContainsFunc(later.Requests, func(r follow.Repeat) bool {
 			return slices.ContainsFunc(r.Keys, func(k erasure.Key) bool { return k.Parts[0] == card })
 		})
 		if at > until && at <= claimed && !isRepeated && (!isExcused || !later.MayLackSome) {

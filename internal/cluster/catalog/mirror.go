@@ -49,6 +49,8 @@ func (e *edit) noteTakeover(t shardmap.Takeover) {
 	if !t.Unfinished && !e.Restoring || t.Unfinished && e.FollowsArchive() {
 		t.ErasuresFrom = cmp.Or(e.Takeover.ErasuresFrom, t.ErasuresFrom)
 		e.changed, e.Takeover = e.Takeover != t, t
+	} else if e.Takeover.Unfinished && t.RepeatedBefore > e.Takeover.RepeatedBefore {
+		e.changed, e.Takeover.RepeatedBefore = true, t.RepeatedBefore
 	}
 }
 

@@ -12,6 +12,8 @@ type Takeover struct {
 	// ErasuresFrom is the stamp from which the archived log has every erasure that some shard lacked. It outlasts the takeover,
 	// since an archive may return only after the vouch and the gap's repair.
 	ErasuresFrom int64 `json:"erasures_from,omitempty"`
+	// RepeatedBefore is a version of the schema. The erasures of all earlier ones have been repeated, so their types may be dropped.
+	RepeatedBefore uint32 `json:"repeated_before,omitempty"`
 }
 
 // WasPromoted reports whether the cluster's present nodes began as a standby.
