@@ -20,6 +20,7 @@
 - **Only the standby's catalog primary grants.** Another of its nodes may be on the first region's side of the cut.
 - **A standby is added only once it has answered.** With a firewall between the regions, an outage of the archive alone would otherwise stop the cluster. Such a standby needs the operator's word.
 - **A promotion relies on a lease only once it is in force:** most voters of every shard have saved it, and the archived catalog says so. A shard that was cut off from its catalog could otherwise serve with no lease at all.
+- **A region gives back a lease that its archive can't renew,** as [after a move](bugs/a-moved-archive-renews-no-lease.md), once the standby has recorded that.
 - **Peers pass on nine tenths of what they have left.** A zone that loses its routes out of the region would otherwise keep its primaries, and refuse their calls.
 - **A node starts with no lease,** so old disks that are started behind a cut serve nothing.
 - **The check is on the paths of reads and writes, and not in elections.** The catalog must keep a primary, or `lately release` couldn't work.

@@ -20,7 +20,11 @@ import (
 
 // This file renews the leases of package lease, and grants them in a standby.
 
-const grantLeasePath, remainingLeasePath = "/v1/peer/grant-lease", "/v1/peer/remaining-lease"
+const (
+	grantLeasePath     = "/v1/peer/grant-lease"
+	remainingLeasePath = "/v1/peer/remaining-lease"
+	returnLeasePath    = "/v1/peer/return-lease"
+)
 
 // renewLeases gives each source a goroutine, so that one which hangs delays no other.
 func (m *member) renewLeases(ctx context.Context) {
@@ -62,12 +66,16 @@ func (m *member) renewFromStandbys(ctx context.Context, nodes *admin.Client) {
 }
 
 func askStandby(ctx context.Context, nodes *admin.Client, standby shardmap.Standby) (granted bool, _ error) {
+	return callStandby[bool](ctx, nodes, standby, grantLeasePath, leaseRequest{})
+}
+
+func callStandby[Reply any](ctx context.Context, nodes *admin.Client, standby shardmap.Standby, path string, request any) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	nodes = nodes.In(func() shardmap.Lineage { return standby.Lineage })
-	return retry.AnyOf(ctx, standby.Addrs, func(ctx context.Context, addr string) (granted bool, err error) {
-		err = nodes.At(addr).Call(ctx, http.MethodPost, grantLeasePath, leaseRequest{}, &granted)
-		return granted, err
+	return retry.AnyOf(ctx, standby.Addrs, func(ctx context.Context, addr string) (reply Reply, err error) {
+		err = nodes.At(addr).Call(ctx, http.MethodPost, path, request, &reply)
+		return reply, err
 	})
 }
 
@@ -122,7 +130,7 @@ func (m *member) grantLeaseHere() (bool, error) {
 	}
 	_, applied := m.node.CatalogAfter(0)
 	current := cmp.Or(applied.Map, m.latest.Load()) // a new catalog has no map until its first change
-	return current.IsStandby() && current.EndedLease == 0 && !current.Takeover.Unfinished, nil
+	return current.AwaitsPromotion(), nil
 }
 
 // leaseReporter returns a step that keeps the metrics current, and logs each change.

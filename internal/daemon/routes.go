@@ -108,6 +108,7 @@ func (s *server) routes() http.Handler {
 	peerRoute("POST "+trustClockPath, memberPost(s, (*member).trustClock))
 	peerRoute("POST "+archiveProgressPath, memberPost(s, (*member).archiveProgress))
 	peerRoute("POST "+grantLeasePath, memberPost(s, (*member).grantLease))
+	peerRoute("POST "+returnLeasePath, memberPost(s, (*member).takeLeaseBack))
 	peerRoute("GET "+remainingLeasePath, memberGet(s, (*member).remainingLeases))
 	peerRoute("GET /v1/peer/schema", memberGet(s, (*member).shardSchema))
 	peerRoute("GET /v1/peer/report", get(s.report))

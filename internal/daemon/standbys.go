@@ -30,8 +30,17 @@ func (m *member) enlistStandbys(ctx context.Context) {
 		if current.Restoring || current.Rules < codec.RulesV6 || !m.node.Leads(shardmap.Catalog) {
 			return
 		}
-		claimed, _ := m.config.Archive.TimelineOf(current).Standbys(ctx) // the shipper reports failures
+		claimed, err := m.config.Archive.TimelineOf(current).Standbys(ctx) // the shipper reports failures
 		var calls sync.WaitGroup
+		for _, standby := range current.Standbys {
+			if _, isAnnounced := claimed[standby.Lineage.ID]; err == nil && !isAnnounced {
+				calls.Go(func() {
+					if err := m.returnLease(ctx, standby); err != nil {
+						m.log.Debug("a lease that the archive can't renew was not given back", "error", err) // the status reports a silent standby
+					}
+				})
+			}
+		}
 		for id, isClaimed := range claimed {
 			if !isClaimed && time.Since(triedAt[id]) > announcementInterval {
 				triedAt[id] = time.Now()
@@ -74,6 +83,24 @@ func (m *member) enlistStandby(ctx context.Context, id uint64, claimed map[uint6
 		err = errors.Join(err, timeline.Forget(ctx, old.Lineage.ID))
 	}
 	return err
+}
+
+// returnLease releases a standby whose announcement the archive lacks, as after a move, or else the loss of that standby alone would
+// stop the cluster. The standby must first record that, so that its promotion asks for the operator's word.
+func (m *member) returnLease(ctx context.Context, standby shardmap.Standby) error {
+	if begun, _, err := m.config.Archive.TimelineOf(m.latest.Load()).Survey(ctx); !begun { // only this node's mount may be missing
+		return err
+	}
+	if _, err := callStandby[changed](ctx, m.peers, standby, returnLeasePath, standby.Added); err != nil {
+		return err
+	}
+	m.log.Warn(`the archive lacks a standby's announcement, so this region gives its lease back; point "lately standby" at this archive`, "addrs", standby.Addrs)
+	_, err := m.proposeHere(ctx, catalog.Command{ReleaseStandby: standby.Lineage.ID}) // a later primary may have a new lease
+	return err
+}
+
+func (m *member) takeLeaseBack(r *http.Request, added uint64) (changed, error) {
+	return m.change(r, catalog.Command{ReturnLease: added})
 }
 
 // isKnownToEveryShard reports whether most voters of each shard have the standby in their maps. No shard can then go on behind a cut

@@ -9,6 +9,7 @@ import (
 
 	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
@@ -43,7 +44,8 @@ func (c *Cluster) announcement(length time.Duration) shardmap.Standby {
 // leaseInForce returns the length of the first region's lease from this standby as of the last Sync, or 0 if it has none.
 func (c *Cluster) leaseInForce() time.Duration {
 	if c.settings != nil {
-		if s, _ := c.settings.Map.Standby(c.Client.Map().Lineage().ID); s.InForce {
+		own := c.Client.Map()
+		if s, _ := c.settings.Map.Standby(own.Lineage().ID); s.InForce && s.Added > own.Grants.Returned {
 			return s.Lease
 		}
 	}
@@ -118,7 +120,13 @@ func (c *Cluster) endLease(ctx context.Context, length time.Duration) error {
 			return errors.Join(c.timeline.WithdrawClaim(ctx, id), fmt.Errorf("the standby at %s is being promoted too, so %w", other.Addrs[0], ErrMayStillServe))
 		}
 	}
-	return retry.Within(ctx, requestTimeout, func(ctx context.Context) error { return c.admin.EndLease(ctx, length) })
+	return retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
+		// A map that has EndedLease also says whether the lease was given back before that.
+		if err := errors.Join(c.admin.EndLease(ctx, length), c.Client.Refresh(ctx)); err != nil || !c.Client.Map().AwaitsPromotion() {
+			return err
+		}
+		return api.Errorf(api.CodeUnavailable, "some nodes have yet to hear that the lease has ended")
+	})
 }
 
 // leaseOffer is what a Standby remembers of its lease.

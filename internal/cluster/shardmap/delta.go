@@ -29,6 +29,7 @@ type Delta struct {
 
 	Standbys   []Standby     `json:"standbys,omitempty"`
 	EndedLease time.Duration `json:"ended_lease,omitempty"`
+	Grants     LeaseGrants   `json:"grants,omitzero"`
 
 	Schema        *schema.Schema `json:"schema,omitempty"`
 	SchemaChanged uint64         `json:"schema_changed"`
@@ -61,7 +62,7 @@ func (m *Map) Since(version uint64) *Delta {
 	d := &Delta{
 		Cluster: m.Cluster, Secret: m.Secret, From: version, Version: m.Version, Base: m.Base, Forks: m.Forks,
 		Restoring: m.Restoring, Takeover: m.Takeover, ReplacedAt: m.ReplacedAt, Rules: m.Rules, ShardCount: len(m.Shards),
-		Standbys: m.Standbys, EndedLease: m.EndedLease,
+		Standbys: m.Standbys, EndedLease: m.EndedLease, Grants: m.Grants,
 		SchemaChanged: m.SchemaChanged, SchemaInForce: m.SchemaInForce, TokensChanged: m.TokensChanged,
 	}
 	isNew := func(changed uint64) bool { return version == 0 || changed > version }
@@ -116,7 +117,7 @@ func (m *Map) Merge(d *Delta) (*Map, error) {
 	next := m.Clone()
 	next.Version, next.Base, next.Restoring, next.Rules = d.Version, d.Base, d.Restoring, d.Rules
 	next.SchemaInForce, next.Forks, next.Takeover = d.SchemaInForce, d.Forks, d.Takeover
-	next.ReplacedAt, next.Standbys, next.EndedLease = d.ReplacedAt, d.Standbys, d.EndedLease
+	next.ReplacedAt, next.Standbys, next.EndedLease, next.Grants = d.ReplacedAt, d.Standbys, d.EndedLease, d.Grants
 	// An unchanged schema keeps its pointer, so that what was compiled from it stays valid.
 	if d.Schema != nil && (next.Schema == nil || d.SchemaChanged != m.SchemaChanged) {
 		next.Schema, next.SchemaChanged = d.Schema, d.SchemaChanged

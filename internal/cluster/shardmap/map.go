@@ -34,6 +34,8 @@ type Map struct {
 	// EndedLease is set in a standby whose promotion has stopped the renewals of the first region's lease, and is that lease's
 	// length. It needs RulesV6.
 	EndedLease time.Duration `json:"ended_lease,omitempty"`
+	// Grants is set in a standby. It needs RulesV6.
+	Grants LeaseGrants `json:"grants,omitzero"`
 	// Rules is the version of the rules by which every shard applies its log, or is about to. It rises once every
 	// node knows a later one, and is zero in a cluster that began with RulesV1 and still has it.
 	Rules codec.Rules `json:"rules,omitempty"`

@@ -13,6 +13,14 @@ type Standby struct {
 	Lease time.Duration `json:"lease"`
 	// InForce says that most voters of every shard have saved this record. Only then may a promotion rely on the lease.
 	InForce bool `json:"in_force,omitempty"`
+	// Added is the version of the map that added the standby. It tells this lease from an earlier one that was released.
+	Added uint64 `json:"added,omitempty"`
+}
+
+// LeaseGrants is a standby's record of the leases that it has granted.
+type LeaseGrants struct {
+	// Returned is Standby.Added of the last lease that the first region has given back. No promotion may rely on that one.
+	Returned uint64 `json:"returned,omitempty"`
 }
 
 // Standby finds a standby by the ID of its lineage.

@@ -25,3 +25,8 @@ func (m *Map) WasPromoted() bool {
 // MayHoldErased reports whether a restore has brought back entities that it has yet to erase again. Such a cluster answers only
 // inspections. A promoted one answers at once: it lacks only the erasures of its last seconds, and payments wait for it.
 func (m *Map) MayHoldErased() bool { return m.Takeover.Unfinished && !m.WasPromoted() }
+
+// AwaitsPromotion reports whether the cluster is a standby whose promotion has not begun.
+func (m *Map) AwaitsPromotion() bool {
+	return m.IsStandby() && m.EndedLease == 0 && !m.Takeover.Unfinished
+}

@@ -149,6 +149,29 @@ func TestARegionStopsOnlyWithoutBothItsArchiveAndItsStandby(t *testing.T) {
 	r.want("c", "spend", 8, true)
 }
 
+func TestARegionWhoseArchiveHasMovedOutlivesItsStandby(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	west, oldDir := r.addStandby(), r.dir
+	must(t, r.Kill(0))
+	r.dir = t.TempDir()
+	t.Cleanup(func() { must(t, r.Destroy()) }) // before that directory is removed
+	r.setRoutes(0, routes{archive: true, standbys: true})
+	must(t, r.Restart(0))
+	eventually(t, "the lease to be given back", waitTimeout, func() bool {
+		m, err := r.Admin().Map(t.Context())
+		return err == nil && len(m.Standbys) == 0
+	})
+	r.setRoutes(0, routes{archive: true})
+	leaseEnd := time.After(lease.Outlast(lease.Min))
+	west.refused("holds no lease from this standby", "promote", oldDir, "--archive-key", r.key)
+	<-leaseEnd
+	r.record(payment("q", "c", 1, time.Now()))
+	r.want("c", "spend", 6, true)
+
+	follower := kafkatest.Spawn(t, west.command("standby", r.dir, "--archive-key", r.key))
+	eventually(t, "a new lease", stepTimeout, func() bool { return strings.Contains(follower.Log(), "holds a lease") })
+}
+
 func TestANodeWithNoRouteOutOfItsRegionGetsItsLeaseFromPeers(t *testing.T) {
 	r := startLeasedRegions(t, 3)
 	r.addStandby()
