@@ -19,6 +19,8 @@ import (
 const (
 	// enlistTime is how long a healthy region may take to put a new standby's lease in force, and to archive that.
 	enlistTime = 10 * time.Second
+	// askTime is how long another standby may take to answer.
+	askTime = 5 * time.Second
 	// shipTime lets a region whose lease has just ended archive its last entries, so that a planned move loses none.
 	shipTime = 1500 * time.Millisecond
 )
@@ -116,8 +118,15 @@ func (c *Cluster) endLease(ctx context.Context, length time.Duration) error {
 		return err
 	}
 	for _, other := range archived.Map.Standbys {
-		if other.Lineage.ID != id && claimed[other.Lineage.ID] {
-			return errors.Join(c.timeline.WithdrawClaim(ctx, id), fmt.Errorf("the standby at %s is being promoted too, so %w", other.Addrs[0], ErrMayStillServe))
+		if other.Lineage.ID == id {
+			continue
+		}
+		doubt := errPromotedToo
+		if !claimed[other.Lineage.ID] {
+			doubt = c.confirmUnpromoted(ctx, other)
+		}
+		if doubt != nil {
+			return errors.Join(c.timeline.WithdrawClaim(ctx, id), fmt.Errorf("the standby at %s %w, so %w", other.Addrs[0], doubt, ErrMayStillServe))
 		}
 	}
 	return retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
@@ -127,6 +136,44 @@ func (c *Cluster) endLease(ctx context.Context, length time.Duration) error {
 		}
 		return api.Errorf(api.CodeUnavailable, "some nodes have yet to hear that the lease has ended")
 	})
+}
+
+var (
+	errPromotedToo   = errors.New("is being promoted too, or has been")
+	errMayBePromoted = errors.New("doesn't answer, and may have been promoted without the archive")
+)
+
+// confirmUnpromoted asks another standby, since a promotion without the archive leaves no claim. Most of its catalog's voters must
+// answer, since a node that is cut off from them has an old map.
+func (c *Cluster) confirmUnpromoted(ctx context.Context, other shardmap.Standby) error {
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	nodes := c.admin.In(func() shardmap.Lineage { return other.Lineage })
+	first, err := retry.AnyOf(ctx, other.Addrs, func(ctx context.Context, addr string) (*shardmap.Map, error) { return nodes.At(addr).Map(ctx) })
+	if err != nil {
+		return errMayBePromoted
+	}
+	voters := first.Group(shardmap.Catalog).Have
+	answers := make(chan *shardmap.Map, len(voters))
+	for _, id := range voters {
+		go func() {
+			node, _ := first.Node(id)
+			m, _ := nodes.At(node.Addr).Map(ctx)
+			answers <- m
+		}()
+	}
+	unpromoted := 0
+	for range voters {
+		if m := <-answers; m == nil || m.Lineage() != other.Lineage {
+			continue
+		} else if !m.AwaitsPromotion() {
+			return errPromotedToo
+		}
+		if unpromoted++; 2*unpromoted > len(voters) {
+			return nil
+		}
+	}
+	return errMayBePromoted
 }
 
 // leaseOffer is what a Standby remembers of its lease.

@@ -202,6 +202,19 @@ func TestOnlyOneOfTwoStandbysIsPromotedThoughItsCommandIsInterrupted(t *testing.
 	}
 }
 
+func TestAPromotionAsksWhetherAnotherStandbyWasPromotedWithoutTheArchive(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	first, second := r.addStandby(), r.addStandby()
+	must(t, r.Destroy())
+	first.lately("promote", "--old-region-is-off", "--without-archive")
+	second.refused("is being promoted too, or has been", "promote", r.dir, "--archive-key", r.key)
+	must(t, first.Destroy())
+	second.refused("may have been promoted without the archive", "promote", r.dir, "--archive-key", r.key)
+	second.lately("promote", "--old-region-is-off", r.dir, "--archive-key", r.key)
+	second.client = dial(t, second.Addrs())
+	second.want("c", "spend", 5, false)
+}
+
 func TestASecondPromotedStandbyStopsOnceItReachesTheArchive(t *testing.T) {
 	r := startLeasedRegions(t, 1)
 	link := r.link(1)
