@@ -13,6 +13,7 @@ import (
 
 	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/eventloop"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -113,23 +114,28 @@ type leaseRequest struct {
 // grantLease is answered by the standby's catalog primary, since any other node may have missed the start of a promotion.
 func (m *member) grantLease(r *http.Request, request leaseRequest) (bool, error) {
 	if request.Forwarded {
-		return m.grantLeaseHere()
+		return m.grantLeaseHere(r.Context())
 	}
 	return atCatalogPrimary(r.Context(), m, func(ctx context.Context, addr string) (granted bool, err error) {
 		if addr == "" {
-			return m.grantLeaseHere()
+			return m.grantLeaseHere(ctx)
 		}
 		err = m.peers.At(addr).Call(ctx, http.MethodPost, grantLeasePath, leaseRequest{Forwarded: true}, &granted)
 		return granted, err
 	})
 }
 
-func (m *member) grantLeaseHere() (bool, error) {
+func (m *member) grantLeaseHere(ctx context.Context) (bool, error) {
 	if !m.node.Serves(shardmap.Catalog) {
 		return false, errNotCatalogPrimary
 	}
 	_, applied := m.node.CatalogAfter(0)
 	current := cmp.Or(applied.Map, m.latest.Load()) // a new catalog has no map until its first change
+	if current.AwaitsPromotion() && !current.Grants.Begun {
+		if _, err := m.proposeHere(ctx, catalog.Command{BeginGrants: true}); err != nil {
+			return false, err
+		}
+	}
 	return current.AwaitsPromotion(), nil
 }
 

@@ -82,8 +82,13 @@ func (s *Server) vet(rights wire.Rights, shard shardmap.ShardID, command []byte)
 			return wire.Invalid, codec.LegacyErasureRefusal
 		}
 	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd, codec.KindFollow:
-		if !s.shards.Load().Restoring {
+		m := s.shards.Load()
+		if !m.Restoring {
 			return wire.Invalid, "a backup can only be restored into a cluster that was created for it"
+		}
+		// A command that knows of leases records its takeover first. It tries again if this node's map is behind.
+		if codec.StopsFollowing(command) && m.Grants.Begun && !m.Takeover.Unfinished {
+			return wire.Unavailable, "the first region may hold a lease, for which an earlier release's lately promote doesn't wait; use the nodes' release"
 		}
 	default:
 		return wire.Invalid, "only the cluster itself sends this command"

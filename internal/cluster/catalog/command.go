@@ -35,6 +35,8 @@ type Command struct {
 	ReleaseStandby uint64            `json:"release_standby,omitempty"`
 	// EndLease sets a standby's EndedLease. It needs RulesV6.
 	EndLease time.Duration `json:"end_lease,omitempty"`
+	// BeginGrants sets a standby's Grants.Begun. It needs RulesV6.
+	BeginGrants bool `json:"begin_grants,omitempty"`
 	// ReturnLease raises a standby's Grants.Returned, unless its promotion has begun. It needs RulesV6.
 	ReturnLease uint64 `json:"return_lease,omitempty"`
 	// Expel removes the nodes that a recovery of shards gives up. It needs RulesV5.
@@ -77,7 +79,7 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	if c.Takeover != nil || c.Revocations != nil {
 		return codec.RulesV6, "the record of a promotion's steps"
 	}
-	if c.Standby != nil || c.StandbyInForce != 0 || c.ReleaseStandby != 0 || c.EndLease != 0 || c.ReturnLease != 0 {
+	if c.Standby != nil || c.StandbyInForce != 0 || c.ReleaseStandby != 0 || c.EndLease != 0 || c.BeginGrants || c.ReturnLease != 0 {
 		return codec.RulesV6, "a standby's lease"
 	}
 	if c.Replace {

@@ -63,6 +63,8 @@ func (e *edit) apply(c Command) *api.Error {
 		e.releaseStandby(c.ReleaseStandby)
 	case c.EndLease > e.EndedLease && e.IsStandby():
 		e.changed, e.EndedLease = true, c.EndLease
+	case c.BeginGrants && !e.Grants.Begun:
+		e.changed, e.Grants.Begun = true, true
 	case c.ReturnLease != 0:
 		return e.returnLease(c.ReturnLease)
 	case c.Mirror != nil:

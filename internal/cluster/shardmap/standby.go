@@ -19,6 +19,8 @@ type Standby struct {
 
 // LeaseGrants is a standby's record of the leases that it has granted.
 type LeaseGrants struct {
+	// Begun is saved before the first grant.
+	Begun bool `json:"begun,omitempty"`
 	// Returned is Standby.Added of the last lease that the first region has given back. No promotion may rely on that one.
 	Returned uint64 `json:"returned,omitempty"`
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 )
@@ -213,6 +214,22 @@ func TestAPromotionAsksWhetherAnotherStandbyWasPromotedWithoutTheArchive(t *test
 	second.lately("promote", "--old-region-is-off", r.dir, "--archive-key", r.key)
 	second.client = dial(t, second.Addrs())
 	second.want("c", "spend", 5, false)
+}
+
+func TestTheLastReleaseCannotPromoteAStandbyThatGrantsALease(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	west := r.addStandby()
+	old := west.command("promote", r.dir, "--archive-key", r.key)
+	old.Path = devtest.LastRelease.Binary(t)
+	if out, err := old.CombinedOutput(); err == nil || !strings.Contains(string(out), "use the nodes' release") {
+		t.Fatalf("the last release's promotion gave %v:\n%s", err, out)
+	}
+	r.record(payment("q", "c", 1, time.Now()))
+	r.awaitArchive()
+	west.lately("promote", r.dir, "--archive-key", r.key)
+	r.awaitExits()
+	west.client = dial(t, west.Addrs())
+	west.want("c", "spend", 6, false)
 }
 
 func TestASecondPromotedStandbyStopsOnceItReachesTheArchive(t *testing.T) {

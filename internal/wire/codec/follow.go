@@ -103,6 +103,11 @@ func (k Kind) Restores() bool {
 	return k == KindRestoreBegin || k == KindRestorePage || k == KindRestoreEnd || k == KindFollow
 }
 
+// StopsFollowing reports whether a command is a StopFollowing.
+func StopsFollowing(command []byte) bool {
+	return KindOf(command) == KindFollow && len(command) > 1 && FollowAction(command[1]) == StopFollowing
+}
+
 // RestoresData reports whether a command adds part of a backup or an archive to a shard, and so needs memory.
 func RestoresData(command []byte) bool {
 	if KindOf(command) == KindFollow && len(command) > 1 {
