@@ -39,6 +39,11 @@ func openSource(cmd *cobra.Command, a *archive.Archive, asOf time.Time) (_ *foll
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := source.CheckLineages(cmd.Context()); errors.Is(err, follow.ErrRivals) { // not refused, since it may be all that is left
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %v\n", err)
+	} else if err != nil {
+		return nil, nil, err
+	}
 	line := display.ShowProgress(cmd.ErrOrStderr(), func() string { return "read " + humanize.IBytes(uint64(source.Bytes.Load())) })
 	return source, sync.OnceFunc(line.Stop), nil
 }
@@ -67,9 +72,9 @@ func checkArchive(cmd *cobra.Command, a *archive.Archive, asOf time.Time) error 
 	printShardAges(cmd, status)
 	fmt.Fprintln(cmd.OutOrStdout(), onlyChecked)
 	if len(status.Gaps) > 0 {
-		return fmt.Errorf("a restore would lack the rest of %s", words.Count(len(status.Gaps), "shard"))
+		err = fmt.Errorf("a restore would lack the rest of %s", words.Count(len(status.Gaps), "shard"))
 	}
-	return nil
+	return errors.Join(err, source.CheckLineages(cmd.Context()))
 }
 
 func restoreArchive(cmd *cobra.Command, conn *connection, config transport.Config, a *archive.Archive, asOf time.Time, replace bool) error {

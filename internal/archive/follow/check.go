@@ -2,6 +2,8 @@ package follow
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -18,6 +20,23 @@ func (s *Source) Check(ctx context.Context) (Status, error) {
 		_, err = s.settings(ctx, 0, f.catalog)
 	}
 	return f.Status(), err
+}
+
+// ErrRivals means that two recoveries of one cluster have written the archive, and neither descends from the other.
+var ErrRivals = errors.New("two rival recoveries have written this archive")
+
+// CheckLineages fails with ErrRivals if a restore may give the data of a recovery that the operator has abandoned.
+func (s *Source) CheckLineages(ctx context.Context) error {
+	newest, err := s.timelines[0].NewestCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	rival, found, err := s.timelines[0].RivalLineage(ctx, newest.Map, map[string]bool{})
+	if !found {
+		return err
+	}
+	return fmt.Errorf("%w, of lineages %v and %v, and a shard may come back as the abandoned one had it; if the cluster that you kept still runs, "+
+		"give it a new --archive and restore that, or else repair all since the first recovery", ErrRivals, newest.Map.Lineage(), rival)
 }
 
 // drySink stands in for a cluster. It keeps only each shard's place.

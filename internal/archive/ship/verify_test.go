@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -101,6 +102,9 @@ func TestAnArchiveThatAnotherRecoveryHasWrittenCountsAsBehind(t *testing.T) {
 			w.startAll()
 			if w.work(45 * time.Second); (w.age() > 30*time.Second) != isRival || (w.nodes[0].Fault() != nil) != isRival {
 				t.Errorf("with a rival %v, the archive is said to be %v behind: %v", isRival, w.age(), w.nodes[0].Fault())
+			}
+			if err := w.source(follow.Newest).CheckLineages(t.Context()); errors.Is(err, follow.ErrRivals) != isRival {
+				t.Errorf("with a rival %v, a reader is told: %v", isRival, err)
 			}
 			w.bucket = newMemoryBucket()
 			w.startAll()
