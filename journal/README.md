@@ -427,6 +427,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A search for deleted records holds a small stream up for 30 s](bugs/a-search-waits-for-deleted-records.md)
 - [A second request for erasure exits with 0, and misses events that are on their way](bugs/a-second-erasure-misses-events-on-their-way.md)
 - [A second search misjudges a longer key's bucket](bugs/a-second-search-misjudges-a-longer-keys-bucket.md)
+- [A second standby is promoted beside one that was promoted without the archive](bugs/a-promotion-misses-one-without-the-archive.md)
 - [A second unclean election goes unnoticed, if no record was read since the first](bugs/a-second-unclean-election-goes-unnoticed.md)
 - [A secondary answers by the old rule after `schema apply` has returned](bugs/secondary-uses-the-old-definition.md)
 - [A sender answers the roll call before it has marked what it gave up](bugs/a-roll-call-is-answered-before-the-marks.md)
@@ -476,6 +477,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After an interrupted promotion, the standby takes nothing more, and reports no lag](bugs/an-interrupted-promotion-freezes-the-standby.md)
 - [After an outage, a busy shard's checks wait half of their timeout for good](bugs/a-shards-queue-outlasts-its-outage.md)
 - [After an upgrade, no mapping counts the unwrapped changes that have only their record's time](bugs/unwrapped-changes-in-a-topic-are-left-without-a-time.md)
+- [After the archive has moved, the loss of the standby alone stops the region](bugs/a-moved-archive-renews-no-lease.md)
 - [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
 - [After two recoveries in a row, a client is answered from the wrong object](bugs/two-recoveries-in-a-row-reuse-an-objects-id.md)
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
@@ -635,11 +637,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The advised repair of a broken run advises itself](bugs/an-advised-repair-of-a-broken-run-advises-itself.md)
 - [The advised repairs of first sightings go in circles](bugs/advised-repairs-of-first-sightings-go-in-circles.md)
 - [The archive's timeouts ignore progress, and an outage rewrites checkpoints](bugs/archive-timeouts-ignore-progress.md)
+- [The erasure of a type that was then dropped keeps a promotion or a restore from finishing](bugs/a-dropped-type-blocks-a-takeover.md)
 - [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
 - [The import of late records doesn't always end their flag](bugs/an-import-leaves-late-records-flagged.md)
 - [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
 - [The key of an entity that has only `seen` counts as unused](bugs/a-sightings-key-counts-as-unused.md)
 - [The last release prints another check](bugs/the-last-release-prints-another-check.md)
+- [The last release's `lately promote` skips the lease of upgraded regions](bugs/an-old-promote-skips-the-lease.md)
 - [The last release's program loads a newer program's `--disjoint` import again](bugs/the-last-release-repeats-a-newer-import.md)
 - [The repair of a displaced member takes a file that lacks its column](bugs/a-displaced-member-is-repaired-without-its-column.md)
 - [The repair of a merged loss takes a file that lacks a column](bugs/a-merged-loss-is-repaired-without-a-column.md)

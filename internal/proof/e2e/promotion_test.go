@@ -12,6 +12,7 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/archive/bucket/s3test"
+	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/proof/verify"
 	"github.com/latelydb/lately/internal/proof/verify/history"
 	judged "github.com/latelydb/lately/internal/proof/verify/load"
@@ -31,15 +32,17 @@ type regions struct {
 	archiveArgs []string
 	roamers     []*roamer
 	stopRoamers func()
+	// leaseArgs, if set, give the standby a short lease, which the promotion then waits out.
+	leaseArgs []string
 	// archived is a time before which every acknowledged write is in the archive.
 	archived history.Instant
 }
 
 // startRegions also fails a node over, and restarts the follower. eastsLocation is the first region's way to the archive.
 // With loadFollows, the load's Go client is given both regions.
-func startRegions(t *testing.T, eastsLocation, location string, loadFollows bool) *regions {
+func startRegions(t *testing.T, eastsLocation, location string, loadFollows bool, leaseArgs ...string) *regions {
 	key := archiveKeyFile(t, "a")
-	r := &regions{archiveArgs: []string{location, "--archive-key", key}}
+	r := &regions{archiveArgs: []string{location, "--archive-key", key}, leaseArgs: leaseArgs}
 	r.judgedRun = &judgedRun{cluster: start(t, dev.Options{Schema: judged.Schema, Shards: 6, NodeArgs: archivingTo(eastsLocation, key)})}
 	r.west = start(t, dev.Options{NoInit: true, NodeArgs: archivingTo(location, key)})
 	r.follow()
@@ -72,14 +75,21 @@ func startRegions(t *testing.T, eastsLocation, location string, loadFollows bool
 }
 
 func (r *regions) follow() {
-	r.follower = kafkatest.Spawn(r.t, r.west.command(append([]string{"standby"}, r.archiveArgs...)...))
+	r.follower = kafkatest.Spawn(r.t, r.west.command(slices.Concat([]string{"standby"}, r.archiveArgs, r.leaseArgs)...))
 	eventually(r.t, "the standby to catch up", stepTimeout, func() bool { return strings.Contains(r.follower.Log(), "has caught up") })
 }
 
 // promote returns the span within which each of the promoted shards stopped.
 func (r *regions) promote() history.Span {
 	r.t.Helper()
-	out := r.west.lately(append([]string{"promote", "--old-region-is-off"}, r.archiveArgs...)...)
+	args := append([]string{"promote"}, r.archiveArgs...)
+	if r.leaseArgs == nil {
+		args = append(args, "--old-region-is-off")
+	}
+	for _, roamer := range r.roamers {
+		roamer.awaitsLease.Store(r.leaseArgs != nil)
+	}
+	out := r.west.lately(args...)
 	if !strings.Contains(out, "Promoted.") || strings.Contains(out, "has a gap") {
 		r.t.Errorf("the promotion printed:\n%s", out)
 	}
@@ -155,6 +165,25 @@ func TestAJudgedPromotionAfterTheRegionIsKilled(t *testing.T) {
 	third.want(r.roamers[0].card, "attempts", r.roamers[0].paid.Load(), false)
 }
 
+func TestAJudgedPromotionWaitsOutTheLeaseOfACutOffRegion(t *testing.T) {
+	t.Parallel()
+	server := s3test.Start(t)
+	route := server.NewRoute(t)
+	r := startRegions(t, route.Location("archive"), server.Location("archive"), false, "--lease", lease.Min.String())
+	route.IsCut.Store(true)
+	r.awaitPayments()
+	stopped := r.promote()
+	r.wantNoService()
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	r.traffic.Finish(ended)
+	stopped.End = r.traffic.Now()
+	r.judgeWest(stopped)
+	route.IsCut.Store(false)
+	r.awaitExits()
+}
+
+// The operator wrongly says that the first region is off.
 func TestAJudgedPromotionWhileTheRegionIsCutOffAndServing(t *testing.T) {
 	t.Parallel()
 	server := s3test.Start(t)
@@ -194,6 +223,8 @@ type roamer struct {
 	archived int64 // how many payments the archive is known to have
 	times    []time.Time
 	readings []reading
+	// awaitsLease lets calls fail until the roamer has moved, since no region serves just after a lease has ended.
+	awaitsLease atomic.Bool
 }
 
 type reading struct {
@@ -263,10 +294,9 @@ func (r *regions) awaitPayments() {
 func (r *roamer) run(ctx context.Context, t *testing.T) {
 	for k := int64(1); retry.Sleep(ctx, 20*time.Millisecond); k++ {
 		r.times = append(r.times, time.Now())
-		var got reading
-		err := r.pay(k, r.times[k-1])
-		if err == nil {
-			got, err = r.read()
+		got, err := r.payAndRead(k)
+		for err != nil && r.awaitsLease.Load() && !r.hasMoved.Load() && retry.Sleep(ctx, 20*time.Millisecond) {
+			got, err = r.payAndRead(k)
 		}
 		if err != nil {
 			t.Errorf("payment %d by %s: %v", k, r.card, err)
@@ -276,6 +306,13 @@ func (r *roamer) run(ctx context.Context, t *testing.T) {
 		r.hasMoved.Store(!got.complete)
 		r.paid.Store(k)
 	}
+}
+
+func (r *roamer) payAndRead(k int64) (reading, error) {
+	if err := r.pay(k, r.times[k-1]); err != nil {
+		return reading{}, err
+	}
+	return r.read()
 }
 
 func sumUpTo(k int64) int64 { return k * (k + 1) / 2 }

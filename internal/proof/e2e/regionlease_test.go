@@ -92,16 +92,16 @@ func (r *leasedRegions) setRoutes(node int, works routes) {
 }
 
 // wantNoService asks until the node refuses for want of its lease, and not for a passing reason such as an election.
-func (r *leasedRegions) wantNoService() {
-	r.t.Helper()
+func (c *cluster) wantNoService() {
+	c.t.Helper()
 	for path, request := range map[string]object{
 		"/v1/check":  {"timeout_ms": 300, "questions": []object{{"entity": "card", "key": "c", "object": "spend", "window": "1h"}}},
 		"/v1/events": {"timeout_ms": 300, "events": []object{{"id": "late", "time": time.Now().UnixMilli(), "type": "payment", "outcome": "ok", "amount": 1, "card_id": "c"}}},
 	} {
-		eventually(r.t, "a refusal of "+path, waitTimeout, func() bool {
-			status, text, _ := postOnce(r.t.Context(), "http://"+r.Addrs()[0]+path, valueOf(json.Marshal(request)))
+		eventually(c.t, "a refusal of "+path, waitTimeout, func() bool {
+			status, text, _ := postOnce(c.t.Context(), "http://"+c.Addrs()[0]+path, valueOf(json.Marshal(request)))
 			if status == http.StatusOK {
-				r.t.Fatalf("a region without its lease answers %s with %s", path, text)
+				c.t.Fatalf("a region without its lease answers %s with %s", path, text)
 			}
 			return strings.Contains(string(text), "region's lease has run out")
 		})
