@@ -1,6 +1,10 @@
 package engine
 
-import "github.com/latelydb/lately/internal/wire/codec"
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
 
 // This file keeps a chunk of history from bringing back a key whose erasure has left the blocklist.
 //
@@ -40,9 +44,20 @@ func (st *erasureState) blockForChunk(erased *codec.ErasedKeys, oldest int64) co
 		}
 	}
 	if before := st.cutoffs.unblockedBefore; max(oldest, 0) < before && erased.LookedAt <= st.impositions.latestEvicted(before) {
-		return codec.ErasedMeanwhile
+		// A sender of version 5 gives no LookedAt, so it can't say NamesNoKey itself.
+		if erased.LookedAt != 0 || slices.ContainsFunc(st.blocked.references, st.canHold) {
+			return codec.ErasedMeanwhile
+		}
 	}
 	return codec.Saved
+}
+
+// canHold reports whether any entity's key or items can hold the reference's key.
+func (p *parsedSchema) canHold(r codec.Reference) bool {
+	return slices.ContainsFunc(p.objects, func(o *object) bool {
+		e := p.entity(o.entity)
+		return r.InKeyOf(e.id, e.Key) || e.mayHoldIn(o, r.Fields)
+	})
 }
 
 func oldestTimeIn(batch codec.Batch) int64 {

@@ -15,4 +15,4 @@ And a job looked for erased keys only at its start, and trusted the blocklists f
 **Test.** `TestChunksBringNoErasedKeyBackThroughFullBlocklists`, `TestAKilledImportLeavesNoErasedKeyInEitherOfTwoFields` and `TestHistoryThatWasLookedUpBeforeAnEvictedErasureIsRefusedUntilItIsSentAgain` (`internal/tools/backfill`).
 `TestAnImportGoesOnBesideOrdinaryErasuresThoughTheBlocklistsAreFull` shows that healthy use isn't refused.
 
-**Cost.** One more entry on each shard for each field of an erasure. Once a blocklist has evicted an erasure, its shard refuses earlier history from the programs of version 5, which can't say what they have looked up.
+**Cost.** One more entry on each shard for each field of an erasure. Once a blocklist has evicted an erasure, its shard refuses earlier history from the programs of version 5, which can't say what they have looked up, [if an entity can hold such a key](an-upgrade-refuses-harmless-imports.md).

@@ -121,3 +121,22 @@ func TestAnImportGoesOnBesideOrdinaryErasuresThoughTheBlocklistsAreFull(t *testi
 	c.wantNowhere("gone")
 	c.wantOf(usesOfD0, "2 1other")
 }
+
+func TestAChunkOfVersion5IsRefusedOnlyIfAnEntityCanHoldAnEvictedKey(t *testing.T) {
+	const cards = "fields: {card: string, device: string, shop: string, amount: int}\nentities:\n  card: {key: card, seen: {keep: 24h}}\n  other: "
+	for other, want := range map[string]codec.Outcome{
+		"{key: device, objects: {used: {sequence: {fields: [amount], limit: 9}, keep: 24h}}}": codec.Saved,
+		"{key: device, objects: {used: {sequence: {fields: [card], limit: 9}, keep: 24h}}}":   codec.ErasedMeanwhile,
+		"{key: [device, card], seen: {keep: 24h}}":                                            codec.ErasedMeanwhile,
+	} {
+		c := newCluster(t, 1, codec.RulesV5, cards+other)
+		c.eraseEverywhere("card", "gone")
+		c.evictErasures()
+		file := paymentsOf("kept")
+		encoder := c.chunkEncoder(api.Import{Job: "j"}, file...)
+		c.upgrade()
+		if outcomes := slices.Compact(c.send(encoder, file...)); !slices.Equal(outcomes, []codec.Outcome{want}) {
+			t.Errorf("beside %s, the chunk got %v, want %v", other, outcomes, want)
+		}
+	}
+}
