@@ -526,6 +526,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An update of a row counts again, or its change is dropped](bugs/an-update-counts-again-or-is-dropped.md)
 - [An update that clears a row's key stops its stream](bugs/an-update-that-clears-a-key-stops-a-stream.md)
 - [An update that lacks a part of its ID is skipped with no flag](bugs/an-update-that-lacks-a-part-of-its-id-is-skipped.md)
+- [An upgrade refused imports that could bring no key back](bugs/an-upgrade-refuses-harmless-imports.md)
 - [Another cluster at one address fails calls with 401](bugs/another-cluster-answers-401.md)
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
 - [Answers stayed unsent when two clients' datagrams were mixed](bugs/interleaved-datagrams-strand-answers.md)

@@ -3,8 +3,10 @@ package store
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/latelydb/lately/internal/replica"
@@ -120,4 +122,35 @@ func TestMergesGoOnOnceADataFileCanBeReadAgain(t *testing.T) {
 	}
 	b.rounds(1)
 	b.mustRestartWhole()
+}
+
+// badSector fails every attempt to open one file, for as long as that exists.
+type badSector struct {
+	*disk.Mem
+	path string
+}
+
+func (b badSector) OpenDirect(path string) (disk.DirectFile, error) {
+	if path == b.path && b.Contents(path) != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.EIO}
+	}
+	return b.Mem.OpenDirect(path)
+}
+
+func TestANodeStartsOnceTheUnreadableFileThatItNamesIsDeleted(t *testing.T) {
+	b := newShardOnDisk(t, 1)
+	b.rounds(2)
+	files := badSector{b.files.Clone(), dataRef(0, b.machine.Files()[0].ID).Path(b.store.dataDir())}
+	b.config.FS, b.config.Mark = files, new(mark.Mem)
+	if _, _, err := Open(b.config); err == nil || !strings.Contains(err.Error(), files.path) || !strings.Contains(err.Error(), "delete that file") {
+		t.Fatalf("Open gave %v", err)
+	}
+	removeErr := files.Remove(files.path)
+	_, state, err := Open(b.config)
+	if err := errors.Join(removeErr, err); err != nil || state.Copies[0].Saved.Ballot.Trust != replica.WentBack {
+		t.Fatalf("without the file, Open gave %v, with the doubts %q", err, state.Doubts)
+	}
+	for _, c := range state.Copies {
+		c.Machine.Close()
+	}
 }

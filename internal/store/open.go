@@ -152,7 +152,8 @@ func (s *Store) loadCopies(p *replay, files []checkpoint.Ref, incarnation uint64
 			continue
 		}
 		if !isLoss(err) {
-			return fmt.Errorf("loading %v: %w; nothing was deleted, so start the node again, and replace its disk if the error lasts", ids[i], err)
+			return fmt.Errorf("loading %v: %w; nothing was deleted, so start the node again. "+
+				"If one file stays unreadable, and the other nodes are healthy, delete that file: they then refill this copy", ids[i], err)
 		}
 		state.Doubts = append(state.Doubts, fmt.Sprintf("%v: %v", ids[i], err))
 		p.incarnations[s.config.Self] = incarnation
