@@ -31,3 +31,16 @@ None was timed. They were judged by the cases that they leave.
 | Flag each entity, however many | memory without a bound; so a shard lists 4,096, and past that flags all |
 
 The verdicts don't go in the catalog, whose notes have a few kilobytes for all shards. A recovery would also take a shard back and leave them.
+
+## The entry that begins an import made a shard forget IDs
+
+The test of the second release's sample then failed in 20 of 20 runs. A stream's command had moved the clock by which IDs age, but a shard expired them only at its next entry. The import compared its
+files with those IDs, the entry that began it expired them, and the second comparison refused the rest.
+
+| try | result |
+| --- | --- |
+| The import logs an empty step before it compares | It worked, but a refused import then no longer left the shards untouched, and many tests said so. |
+| Expire IDs at the switch of the rules | A wrong guess at the cause, which also broke the restore of a first release's backup. |
+| **Under rules 6, a shard expires IDs after each control command** | Chosen. |
+
+IDs can still expire between the two comparisons, as they always could. The refusal then names a repair.

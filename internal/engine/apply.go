@@ -274,6 +274,9 @@ func (a *Applier) applyControl(job *Job, command []byte, last bool) {
 	a.begin(job)
 	if job.replayed || !shard.store.follows {
 		job.Outcomes = append(job.Outcomes, shard.control(command, job.stamp()))
+		if shard.serving() && shard.store.rules >= codec.RulesV6 {
+			shard.store.expireIDs() // a stream's command may have aged them, and an import must not rely on IDs that its own first entry ends
+		}
 	} else {
 		job.Outcomes = append(job.Outcomes, shard.controlWhileFollowing(command))
 	}
