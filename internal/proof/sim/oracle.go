@@ -341,8 +341,9 @@ func (l *oracle) judgeCountAlone(a *answer, count *api.Answer, since time.Durati
 }
 
 // wasCountedAndCameTooLate reports whether a check has counted an event that the log then rejected. Its shard rightly marks it as missing.
+// The oracle doesn't hear of every rejection, so this goes by the event's age, and by no sign that it was saved.
 func (l *oracle) wasCountedAndCameTooLate(e *event) bool {
-	return e.countedByItsCheck && e.logged > 0 && e.ackedAt == never && l.nowMs()-e.timeMs > lateness.Milliseconds()
+	return e.countedByItsCheck && e.logged > 0 && e.ackedAt == never && !e.seen && l.nowMs()-e.timeMs > lateness.Milliseconds()
 }
 
 func (l *oracle) decode(a *answer, count, sum *api.Answer) {
