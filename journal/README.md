@@ -293,6 +293,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A first sighting is late and complete once the mark of a given-up event has expired](bugs/a-first-sighting-outlives-a-given-up-events-mark.md)
 - [A first sighting rests on an event that a repair has removed](bugs/a-first-sighting-rests-on-a-removed-event.md)
 - [A fleet's client fails for half a minute once its datagrams are dropped](bugs/blocked-datagrams-stop-a-fleets-client.md)
+- [A fleet's client fetches the map from stale addresses](bugs/a-fleets-client-fetches-the-map-from-stale-addresses.md)
 - [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
 - [A flooded gateway drops attempts, and marks none](bugs/a-busy-gateway-drops-attempts.md)
 - [A fork under gevent gives the parent another card's answer](bugs/a-fork-under-gevent-swaps-answers.md)

@@ -88,6 +88,8 @@ type Refresh struct {
 	Announced uint64
 	// Needless says that a node has the same map, and Archived that it has an archive. They answer AskMapVersion.
 	Needless, Archived bool
+	// Source, if not zero, is a node that has answered AskMapVersion with a newer version. It was picked at random, so clients that fetch from it spread out.
+	Source shardmap.NodeID
 }
 
 // Client is the state of one client. It is not safe for concurrent use.

@@ -48,8 +48,8 @@ type directory struct {
 	archived chan struct{}
 	// aliases has the seeds that have answered as nodes of the cluster, and until when that is believed.
 	aliases sync.Map
-	// refusedAt is the address of the last node that refused a connection, until a refresh has asked it.
-	refusedAt atomic.Pointer[string]
+	// askFirst is the address of the last node that refused a connection or had a newer map, until a refresh has asked it.
+	askFirst atomic.Pointer[string]
 	// firstSource is the address that brought the first map.
 	firstSource atomic.Pointer[string]
 	// matchedAt is the flow.Instant at which a node last said that it has the same map.
@@ -94,6 +94,9 @@ func (d *directory) request(why client.Refresh) {
 	}
 	if why.Archived {
 		signal(d.archived)
+	}
+	if source, ok := d.view().Node(why.Source); ok {
+		d.askFirst.Store(&source.Addr)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -149,6 +152,9 @@ func (c *Client) runRefresher() {
 			core.FailRefresh(err)
 		} else {
 			core.EndRefresh(confirmed)
+			if err != nil { // most addresses may be stale, so the next refresh starts with a node that answers
+				core.AskMapVersion()
+			}
 		}
 		c.unlock(thisGoroutine)
 	}
@@ -254,8 +260,8 @@ func (d *directory) sources(newest bool) []string {
 			sources = append(sources, addr)
 		}
 	}
-	if refused := d.refusedAt.Swap(nil); refused != nil {
-		add(*refused)
+	if addr := d.askFirst.Swap(nil); addr != nil {
+		add(*addr)
 	}
 	if newest {
 		for _, id := range slices.Concat(v.Catalog.Want[:1], v.Shards[rand.IntN(len(v.Shards))].Have) {

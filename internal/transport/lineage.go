@@ -33,6 +33,6 @@ func (c *Client) SuggestRefresh() { c.directory.request(client.Refresh{Suggested
 
 // noteRefusal has the next refresh start with a node that refused a connection, since that node may be of a later lineage.
 func (d *directory) noteRefusal(addr string) {
-	d.refusedAt.Store(&addr)
+	d.askFirst.Store(&addr)
 	d.request(client.Refresh{Suggested: true})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 )
@@ -82,6 +83,29 @@ func TestAConnectedClientFetchesOnlyAMapThatHasChanged(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		if n := fetchesIn(transport.RoutineRefreshGap); n == 0 || client.Stats().Connections != 0 {
 			t.Errorf("an idle client has %d connections, and made %d fetches", client.Stats().Connections, n)
+		}
+	})
+}
+
+func TestAFleetsClientFetchesTheMapFromTheNodeThatHasIt(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f := startFake(t, fakeOptions{nodes: 300, shards: 300})
+		client := f.dial(t, transport.Config{Addrs: []string{f.nodes[0].addr()}, IdleTimeout: 10 * time.Minute})
+		card := f.cardWhere(func(shard shardmap.ShardID) bool { return client.GuessPrimary(shard) != f.nodes[0].id })
+		ask(t, client, card)
+		_, survivor := f.cardShard(card)
+		for _, n := range f.nodes {
+			if n != survivor {
+				n.kill()
+			}
+		}
+		newer := *client.Map()
+		newer.Version++
+		f.locked(func() { f.shardMap = &newer })
+		time.Sleep(time.Second) // in which the client notices the closed connections
+		client.SuggestRefresh()
+		if time.Sleep(2 * time.Second); client.Map().Version != newer.Version {
+			t.Errorf("%s has version %d, and the client still has %d", survivor.name(), newer.Version, client.Map().Version)
 		}
 	})
 }
