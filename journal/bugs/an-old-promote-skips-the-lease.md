@@ -10,6 +10,6 @@ Found by an independent tester, in the change that added the lease between regio
 
 **Fix.** A standby's catalog records that it grants leases, before the first grant. From then on its nodes open no shard until the map has a takeover, which only a command that knows of leases records. Refusing under rules 6 alone was rejected: a standby is upgraded first, and the old command is right for as long as the first region has no lease.
 
-**Test.** `TestTheLastReleaseCannotPromoteAStandbyThatGrantsALease` in `internal/proof/e2e`.
+**Test.** `TestAStandbyThatGrantsALeaseOpensOnlyForARecordedTakeover` in `internal/proof/e2e`.
 
-**Cost.** The old command fails only after its 30 seconds of retries. The refusal can't be final, since a node whose map is a moment behind gives it to the new command too.
+**Cost.** The old command fails only after about a minute of retries. The refusal can't be final, since a node whose map is a moment behind gives it to the new command too.

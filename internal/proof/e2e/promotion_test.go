@@ -66,6 +66,9 @@ func startRegions(t *testing.T, eastsLocation, location string, loadFollows bool
 	r.faults = append(r.faults, fault)
 
 	r.awaitPayments()
+	if loadFollows {
+		r.traffic.StopAltering()
+	}
 	r.archived = r.traffic.Now()
 	for _, roamer := range r.roamers {
 		roamer.archived = roamer.paid.Load()
@@ -169,18 +172,18 @@ func TestAJudgedPromotionWaitsOutTheLeaseOfACutOffRegion(t *testing.T) {
 	t.Parallel()
 	server := s3test.Start(t)
 	route := server.NewRoute(t)
-	r := startRegions(t, route.Location("archive"), server.Location("archive"), false, "--lease", lease.Min.String())
+	r := startRegions(t, route.Location("archive"), server.Location("archive"), true, "--lease", lease.Min.String())
 	route.IsCut.Store(true)
 	r.awaitPayments()
 	stopped := r.promote()
 	r.wantNoService()
+	route.IsCut.Store(false)
+	r.awaitExits()
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	r.traffic.Finish(ended)
 	stopped.End = r.traffic.Now()
 	r.judgeWest(stopped)
-	route.IsCut.Store(false)
-	r.awaitExits()
 }
 
 // The operator wrongly says that the first region is off.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -20,7 +21,6 @@ import (
 	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
-	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 )
@@ -216,14 +216,20 @@ func TestAPromotionAsksWhetherAnotherStandbyWasPromotedWithoutTheArchive(t *test
 	second.want("c", "spend", 5, false)
 }
 
-func TestTheLastReleaseCannotPromoteAStandbyThatGrantsALease(t *testing.T) {
+// The command of a release without leases begins by opening the shards.
+func TestAStandbyThatGrantsALeaseOpensOnlyForARecordedTakeover(t *testing.T) {
 	r := startLeasedRegions(t, 1)
 	west := r.addStandby()
-	old := west.command("promote", r.dir, "--archive-key", r.key)
-	old.Path = devtest.LastRelease.Binary(t)
-	if out, err := old.CombinedOutput(); err == nil || !strings.Contains(string(out), "use the nodes' release") {
-		t.Fatalf("the last release's promotion gave %v:\n%s", err, out)
-	}
+	standby := west.loadArchive(transport.Config{}, r.dir, r.key, follow.Newest, true)
+	eventually(t, "the refusal", waitTimeout, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := standby.Stop(ctx)
+		if err == nil {
+			t.Fatal("the shards have opened")
+		}
+		return strings.Contains(err.Error(), "use the nodes' release")
+	})
 	r.record(payment("q", "c", 1, time.Now()))
 	r.awaitArchive()
 	west.lately("promote", r.dir, "--archive-key", r.key)

@@ -59,15 +59,16 @@ type Load struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	mu         sync.Mutex
-	rand       *rand.Rand
-	population population
-	events     []history.Event
-	calls      []history.Call
-	retries    []retry
-	produced   []history.Call  // in the topic, and not yet known to be saved; oldest first
-	inFlight   map[string]int  // by route and node
-	lastFull   history.Instant // when the latest probe that every shard took left
+	mu           sync.Mutex
+	rand         *rand.Rand
+	population   population
+	events       []history.Event
+	calls        []history.Call
+	retries      []retry
+	altersNoMore bool
+	produced     []history.Call  // in the topic, and not yet known to be saved; oldest first
+	inFlight     map[string]int  // by route and node
+	lastFull     history.Instant // when the latest probe that every shard took left
 }
 
 // Start connects, and sends until Finish.

@@ -187,7 +187,7 @@ func (l *Load) planRetry(w history.Write) {
 		next.due += time.Duration(l.rand.Int64N(int64(time.Second)))
 	case w.Status != history.Unknown && n < 10:
 		next.due += time.Duration(l.rand.Int64N(int64(maxRetryDelay)))
-		if w.Acknowledged() && n < 4 {
+		if w.Acknowledged() && n < 4 && !l.altersNoMore {
 			next.Variant = []history.Variant{history.OtherTime, history.OtherAmount}[n%2]
 		}
 		next.byCheck = w.Acknowledged() && n >= 8 && l.events[w.Event].Card != ""
@@ -195,6 +195,14 @@ func (l *Load) planRetry(w history.Write) {
 		return
 	}
 	l.retries = append(l.retries, next)
+}
+
+// StopAltering keeps the writes that are acknowledged from now on from being repeated with another time or amount. A promoted
+// standby may lack the original, and would then be right to save the altered one.
+func (l *Load) StopAltering() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.altersNoMore = true
 }
 
 func (l *Load) sendRetries(nodes []Node) {
