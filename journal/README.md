@@ -516,6 +516,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
 - [An import that was resumed after a fill doubled a new object, or left out a new type](bugs/an-import-that-is-resumed-after-a-fill-miscounts.md)
 - [An import went on through a recovery, and called the lost rows saved](bugs/an-import-goes-on-through-a-recovery.md)
+- [An import's flag named a rerun that could not end it](bugs/a-rerun-after-a-dropped-type-leaves-its-flag.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 - [An interrupted repair can be finished with a file that lacks a column](bugs/an-interrupted-repair-ends-without-a-column.md)
 - [An invalid card number is written to the log](bugs/an-invalid-value-reaches-the-log.md)

@@ -64,6 +64,19 @@ func TestAHalfDoneImportOfMoreEntitiesThanAShardListsFlagsThemAll(t *testing.T) 
 	c.want(file[len(file)-1].card, "n", day, 1)
 }
 
+func TestARerunAfterATypeWasDroppedNamesTheRepairThatEndsItsFlag(t *testing.T) {
+	c := start(t, devices)
+	file := changed(series("p", manyRows, 100, noon-hour), func(p *payment) { p.device = "d1" })
+	c.killImport(1, csvOf(file), Import{})
+	c.evolve(cards())
+	report, err := c.job(file).Import(t.Context(), Import{})
+	if advice := strings.Join(report.Advice, "\n"); err != nil || !strings.Contains(advice, "an entity type was dropped, run a repair") {
+		t.Fatalf("got %q, %v", advice, err)
+	}
+	c.repairCounted(codec.Period{From: noon - 2*hour, To: noon - 50*minute}, file)
+	c.want("c1", "n", day, manyRows)
+}
+
 // besideLiveEvents returns a cluster that has some events of a file, on all its shards, from over five minutes ago.
 func besideLiveEvents(t *testing.T) (*cluster, []payment) {
 	c, file := start(t), series("p", 60, 100, noon)
