@@ -50,3 +50,8 @@ These are from `lately bench --callers service --history 1 --duration 8s`, with 
 | their packets a check | 3.9 | 4.2 |
 | the median check, in ms | 1.44, 1.06 | 2.30, 1.47 |
 | 15 nodes, 1,000 checks a second, one run: the servers' packets a check | 12.3 | 13.9 |
+
+## A save that ends before its check
+
+A check now waits for its deposits, so its event's save often ends first. The race detector then caught the check writing a field of the save while another goroutine was finishing that.
+The check now leaves an ended save alone. The transport's tests under the detector showed it.

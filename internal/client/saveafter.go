@@ -221,7 +221,7 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 		r.Status = api.Unknown
 	}
 	var rejection *api.Error
-	mayCount := false
+	mayCount, counted := false, false
 	for i := range plan.Queries {
 		q := &plan.Queries[i]
 		switch outcome := q.Verdict.Outcome(); {
@@ -229,7 +229,7 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 		case isExcusedAtNewType(outcome) && foreseesDuplicateAtOlderType(c.view.Schema, plan, q):
 		case outcome.OK() || outcome.Retryable():
 			mayCount = true // for this entity
-			s.counted = s.counted || outcome == codec.Saved
+			counted = counted || outcome == codec.Saved
 			if !q.Verdict.Taken() {
 				r.Status = api.Unknown
 			}
@@ -242,10 +242,12 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 			}
 		}
 	}
+	if s.waiting() { // once it has ended, another goroutine may be finishing it
+		s.counted = counted && rejection == nil
+	}
 	switch {
 	case rejection != nil:
 		r.Status, r.Err, r.MayCount, err = api.Rejected, rejection, mayCount, rejection
-		s.counted = false
 		if s.waiting() {
 			s.rejected = new(*r)
 		}
