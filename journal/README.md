@@ -207,7 +207,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A standby's status stays green after `lately standby` has stopped](bugs/a-standbys-status-misses-a-stopped-follower.md)
 - [An established Avro stream gives a date a second key](bugs/an-established-stream-splits-a-date.md)
 - [An outcome that returns is dropped with no flag](bugs/an-outcome-that-returns-is-dropped.md)
+- [Beside a null parent, a column that moves to a shallower place is not noticed](bugs/a-column-moves-beside-a-null-parent.md)
 - [Nodes that were given up acknowledge events after a vouch](bugs/given-up-nodes-acknowledge-after-a-vouch.md)
+- [One hot shard on saturated links moves healthy primaries](bugs/a-hot-shard-moves-healthy-primaries.md)
+- [One unreadable data file keeps a whole node from starting](bugs/an-unreadable-index-keeps-a-node-down.md)
+- [The last release's erasure leaves a key of two fields in an upgraded cluster](bugs/an-old-erasure-leaves-a-longer-key.md)
 - [The only disks left refuse to start after a recovery](bugs/the-only-disks-left-refuse-to-start.md)
 - [Two damaged copies outrun the good one](bugs/two-damaged-copies-outrun-the-good-one.md)
 - [Volumes go back unnoticed, though the archive or a client has seen more](bugs/volumes-go-back-unnoticed-beside-a-witness.md)
