@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/store/mark"
@@ -135,6 +136,24 @@ func (b badSector) OpenDirect(path string) (disk.DirectFile, error) {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.EIO}
 	}
 	return b.Mem.OpenDirect(path)
+}
+
+func TestKnownAnUnreadableDataFileKeepsANodeDown(t *testing.T) {
+	bug := knownbug.Open(t, "an-unreadable-index-keeps-a-node-down")
+	b := newShardOnDisk(t, 1)
+	b.rounds(2)
+	b.config.FS = badSector{b.files.Clone(), dataRef(0, b.machine.Files()[0].ID).Path(b.store.dataDir())}
+	b.config.Mark = new(mark.Mem)
+	switch _, state, err := Open(b.config); {
+	case errors.Is(err, syscall.EIO):
+		bug.Errorf("one copy's file ends the start: %v", err)
+	case err != nil:
+		t.Fatal(err)
+	default:
+		for _, c := range state.Copies {
+			c.Machine.Close()
+		}
+	}
 }
 
 func TestANodeStartsOnceTheUnreadableFileThatItNamesIsDeleted(t *testing.T) {

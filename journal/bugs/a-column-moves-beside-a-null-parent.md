@@ -11,3 +11,5 @@ Found by an independent tester.
 **Fix.** None was tried yet. Count every undeclared value that `--ignore` doesn't name. That alone would flag a healthy record with a null parent and, say, a trace ID, so a stream's trial should first ask for such columns to be ignored.
 
 **Workaround.** Add the column's new place to `--rename` before the producer moves it. If it has moved already, also repair the period since then.
+
+**Test.** `TestKnownAColumnMovesUpUnnoticedBesideANullParent` in `internal/ingest`.

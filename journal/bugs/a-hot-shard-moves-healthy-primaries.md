@@ -11,3 +11,5 @@ Found by an independent tester.
 **Fix.** None was tried yet. Keep a shard where it is once the slowness has followed it to a second node, and don't take that slowness for a fault of the node.
 
 **Workaround.** Give the links room for the hottest shard's writes to all its copies, or limit that key's events at their source.
+
+**Test.** `TestKnownAHotShardMovesHealthyPrimaries` in `internal/proof/sim`. It models the likely cause, by delaying the links of whichever node leads the hot shard. It fills no link, and doesn't compare releases.

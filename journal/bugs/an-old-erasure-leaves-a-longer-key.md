@@ -11,3 +11,5 @@ Found by an independent tester.
 **Fix.** None was tried yet. Add a flag to `BeginErasure` by which the caller says that it searches for longer keys, and refuse such a key's erasure without it.
 
 **Workaround.** Upgrade gateways and operators' commands before erasing. For an erasure that an old one made, run the present `lately erase` again, or `lately erase --repeat FILE`.
+
+**Test.** `TestKnownTheLastReleasesErasureLeavesAKeyOfTwoFields` in `internal/proof/e2e`.

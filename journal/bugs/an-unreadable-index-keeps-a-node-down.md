@@ -11,3 +11,5 @@ Found by an independent tester.
 **Fix.** None was tried yet. Start with that copy stopped, and keep its files and its vote until they can be read or a peer has replaced them, as a running node does.
 
 **Workaround.** If the other nodes are healthy, delete the file that the error names, and start the node. The error says so.
+
+**Test.** `TestKnownAnUnreadableDataFileKeepsANodeDown` in `internal/store`.

@@ -5,14 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
+
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
 // rowChange is a change record for each of a table's rows.
 type rowChange struct {
-	op, note  string
-	amount    int
-	hasBefore bool
+	op, outcome, note string
+	amount            int
+	hasBefore         bool
 }
 
 // interlude is what the consumer does between the inserts and the changes.
@@ -24,20 +26,22 @@ const (
 	restarts
 )
 
-// completeAfter inserts 20 rows and changes them all. It checks that each counts once, and reports whether the count and the sum are complete.
-func completeAfter(t *testing.T, second rowChange, between interlude) (count, sum bool) {
+const changedRows = 20
+
+// completeAfter inserts rows and changes them all. It checks that each outcome counts once, and reports whether the count and the sum are complete.
+func completeAfter(t *testing.T, second rowChange, between interlude, more ...string) (s *streamed, count, sum bool) {
 	const schema = "fields: {card_id: string, outcome: string, note: string, amount: int}\n" +
 		"entities: {card: {key: card_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}, spend: {counter: {sum: amount}, keep: 1h, bucket: 1s}}}}\n"
-	s := streamTo(start(t, dev.Options{Nodes: 1, Schema: []byte(schema)}))
+	s = streamTo(start(t, dev.Options{Nodes: 1, Schema: []byte(schema)}))
 	args := []string{"--dead-letter", "rejected", "--flatten", "after", "--rename", "source.ts_ms=time", "--changes", "insert,update", "--id-from", "after.id,after.outcome"}
-	const rows = 20
+	args = append(args, more...)
 	send := func(c rowChange) {
-		for row := range rows {
+		for row := range changedRows {
 			before := "null"
 			if c.hasBefore {
 				before = fmt.Sprintf(`{"id":%d,"card_id":"c1","outcome":"ok","note":"new","amount":1}`, row)
 			}
-			s.sendValues(fmt.Sprintf(`{"op":%q,"before":%s,"source":{"ts_ms":NOW},"after":{"id":%d,"card_id":"c1","outcome":"ok","note":%q,"amount":%d}}`, c.op, before, row, c.note, c.amount))
+			s.sendValues(fmt.Sprintf(`{"op":%q,"before":%s,"source":{"ts_ms":NOW},"after":{"id":%d,"card_id":"c1","outcome":%q,"note":%q,"amount":%d}}`, c.op, before, row, c.outcome, c.note, c.amount))
 		}
 	}
 	catchUp := func() {
@@ -49,7 +53,7 @@ func completeAfter(t *testing.T, second rowChange, between interlude) (count, su
 		})
 	}
 	consumer := s.consume(args...)
-	send(rowChange{"c", "new", 1, false})
+	send(rowChange{"c", "ok", "new", 1, false})
 	if between != goesOn {
 		catchUp()
 	}
@@ -62,10 +66,14 @@ func completeAfter(t *testing.T, second rowChange, between interlude) (count, su
 	spend := attemptsOfC1()
 	spend.Object = "spend"
 	got := ask(t, s.client, attemptsOfC1())
-	if got.Value != rows {
-		t.Fatalf("%d of %d rows count", got.Value, rows)
+	want := int64(changedRows)
+	if second.outcome != "ok" {
+		want *= 2
 	}
-	return got.Complete, ask(t, s.client, spend).Complete
+	if got.Value != want {
+		t.Fatalf("%d of %d outcomes count", got.Value, want)
+	}
+	return s, got.Complete, ask(t, s.client, spend).Complete
 }
 
 func TestABulkUpdateThatKeepsItsIDsIsFlaggedOnlyIfItMayChangeAUsedValue(t *testing.T) {
@@ -75,17 +83,38 @@ func TestABulkUpdateThatKeepsItsIDsIsFlaggedOnlyIfItMayChangeAUsedValue(t *testi
 		between    interlude
 		count, sum bool
 	}{
-		"an unused column":                 {rowChange{"u", "reviewed", 1, true}, catchesUp, true, true},
-		"an unused column at once":         {rowChange{"u", "reviewed", 1, true}, goesOn, true, true},
-		"an unused column after a restart": {rowChange{"u", "reviewed", 1, true}, restarts, true, true},
-		"a used column after a restart":    {rowChange{"u", "reviewed", 2, true}, restarts, true, false},
-		"a used column":                    {rowChange{"u", "reviewed", 2, true}, catchesUp, true, false},
-		"without the row before":           {rowChange{"u", "reviewed", 1, false}, restarts, false, false},
-		"inserts that reuse an ID":         {rowChange{"c", "another", 1, false}, catchesUp, false, false},
+		"an unused column":                 {rowChange{"u", "ok", "reviewed", 1, true}, catchesUp, true, true},
+		"an unused column at once":         {rowChange{"u", "ok", "reviewed", 1, true}, goesOn, true, true},
+		"an unused column after a restart": {rowChange{"u", "ok", "reviewed", 1, true}, restarts, true, true},
+		"a used column after a restart":    {rowChange{"u", "ok", "reviewed", 2, true}, restarts, true, false},
+		"a used column":                    {rowChange{"u", "ok", "reviewed", 2, true}, catchesUp, true, false},
+		"without the row before":           {rowChange{"u", "ok", "reviewed", 1, false}, restarts, false, false},
+		"inserts that reuse an ID":         {rowChange{"c", "ok", "another", 1, false}, catchesUp, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if count, sum := completeAfter(t, c.rowChange, c.between); count != c.count || sum != c.sum {
+			if _, count, sum := completeAfter(t, c.rowChange, c.between); count != c.count || sum != c.sum {
 				t.Errorf("complete is %v for the count, and %v for the sum", count, sum)
+			}
+		})
+	}
+}
+
+// With --absent __before, the operator says that every update changes the ID. One that keeps it then reuses an ID.
+func TestABulkUpdateThatNeedsNoRowBeforeIsFlaggedOnlyIfItKeepsItsIDs(t *testing.T) {
+	t.Parallel()
+	for outcome, wantLetters := range map[string]int64{"declined": 0, "ok": changedRows} {
+		t.Run(outcome, func(t *testing.T) {
+			s, count, sum := completeAfter(t, rowChange{"u", outcome, "reviewed", 1, false}, restarts, "--absent", "__before")
+			if want := wantLetters == 0; count != want || sum != want {
+				t.Errorf("complete is %v for the count, and %v for the sum", count, sum)
+			}
+			ends, err := kadm.NewClient(s.brokers.Client()).ListEndOffsets(t.Context(), "rejected")
+			must(t, err)
+			must(t, ends.Error())
+			var letters int64
+			ends.Each(func(end kadm.ListedOffset) { letters += end.Offset })
+			if letters != wantLetters {
+				t.Errorf("there are %d dead letters, want %d", letters, wantLetters)
 			}
 		})
 	}

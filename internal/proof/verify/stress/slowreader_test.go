@@ -65,7 +65,7 @@ func readBesideSlowReaders(t *testing.T, verdict testing.TB, slowReaders, pages 
 		wasRefused := ctx.Err() == nil
 		stalled()
 		_ = slow.Close()
-		if wasRefused {
+		if isKnownBug := verdict != t; isKnownBug && wasRefused {
 			break // as the rest would be
 		}
 	}
