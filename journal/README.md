@@ -25,6 +25,8 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [A lost disk beside a reboot](a-lost-disk-beside-a-reboot.md) | Why does a power cut that costs a disk wait for an operator? |
 | [Never merge two histories](never-merge-two-histories.md) | What keeps a recovered cluster apart from the nodes that it gave up? |
 | [The long tail](long-tail.md) | What happens when a node dies with gigabytes of log to replay? |
+| [Judging a node by its work](judging-a-node-by-its-work.md) | When does a node that answers pings lose its primaries? |
+| [Swapping a voter](swapping-a-voter.md) | How does a move survive the loss of a zone? |
 
 ## Running a cluster
 
@@ -44,6 +46,8 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [One archive](one-archive.md) | How does a cluster survive its region, and how does a standby take over? |
 | [After a promotion](after-a-promotion.md) | Who finishes an erasure that only some shards have, and when may the gap end with no operator? |
 | [Moving to a mirror](moving-to-a-mirror.md) | How does a stream go on from a copy of its topic, with no repair? |
+| [Where an unfinished promotion or restore is recorded](unfinished-takeovers.md) | What is left after an interrupted promotion or restore, and who finishes it? |
+| [A lease between regions](a-lease-between-regions.md) | What stops a replaced region that is cut off? |
 
 ## The engine and its files
 
@@ -99,6 +103,9 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Fresh memory and bursts](fresh-memory.md) | Why did new entities, new segments and checkpoints stall a fleet? |
 | [The hot card](hot-card.md) | How is one flooded entity kept from hurting its neighbours? |
 | [The list of hot entities](hot-list.md) | How does a node find its busiest entities, and their true rates? |
+| [One mark for every missing event](marks-of-missing-events.md) | How does a shard say which entities and minutes lack an event? |
+| [Counting a burst over a list's members](bursts-over-members.md) | How do racing checks with `over` count each other? |
+| [A secondary keeps each pending event](deposits.md) | How does a pending event outlive a zone, and what does that cost? |
 
 ## Limits and attacks
 
@@ -129,6 +136,9 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [One cutoff for an erasure](one-cutoff-for-an-erasure.md) | Which events does an erasure take, when clocks differ? |
 | [Repairing an open bucket](repairing-an-open-bucket.md) | How is today's total corrected while events keep coming, and how is a wrong file noticed? |
 | [Replay](replay.md) | How does training data get the values that live checks gave? |
+| [A record with two readings is reported like one that lacks a value](ambiguous-records.md) | What happens to a record that can be read in two ways? |
+| [A chunk of history carries its erased keys](erased-keys-in-chunks.md) | How does an import leave erased keys out once a blocklist is full? |
+| [Shards track unfinished imports](unfinished-imports.md) | Which answers does a half-done import flag, and how does it resume? |
 
 ## Clients and interfaces
 
@@ -152,6 +162,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [One budget for dials](dial-budget.md) | Why did one stall make a fleet dial for ever? |
 | [The claims of recent batches](claims.md) | What did telling a resent batch's saves from duplicates cost? |
 | [Dead connections](dead-connections.md) | How does a dead connection or address cost a caller only one try? |
+| [One question about a client's path](one-question-about-a-path.md) | When does a client leave a bad path to one node? |
 
 ## Proof and measurement
 
@@ -169,17 +180,6 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [The baseline](baseline.md) | Which version are later ones measured against? |
 | [What the contracts deleted](what-the-contracts-deleted.md) | Why did simpler contracts leave the source larger? |
 | [Cases that the contracts changed](cases-that-the-contracts-changed.md) | Did a fixed bug come back, and which test stands for each changed case? |
-| [A record with two readings is reported like one that lacks a value](ambiguous-records.md) | Why this design? |
-| [One mark for every missing event](marks-of-missing-events.md) | Why this design? |
-| [Counting a burst over a list's members](bursts-over-members.md) | Why this design? |
-| [A chunk of history carries its erased keys](erased-keys-in-chunks.md) | Why this design? |
-| [Where an unfinished promotion or restore is recorded](unfinished-takeovers.md) | Why this design? |
-| [A secondary keeps each pending event](deposits.md) | Why this design? |
-| [A lease between regions](a-lease-between-regions.md) | Why this design? |
-| [Judging a node by its work](judging-a-node-by-its-work.md) | Why this design? |
-| [Swapping a voter](swapping-a-voter.md) | Why this design? |
-| [Shards track unfinished imports](unfinished-imports.md) | Why this design? |
-| [One question about a client's path](one-question-about-a-path.md) | Why this design? |
 
 ## Bugs
 

@@ -55,3 +55,19 @@ These are from `lately bench --callers service --history 1 --duration 8s`, with 
 
 A check now waits for its deposits, so its event's save often ends first. The race detector then caught the check writing a field of the save while another goroutine was finishing that.
 The check now leaves an ended save alone. The transport's tests under the detector showed it.
+
+## What the fixes cost together
+
+The fifth release and f2cccd0e, which has deposits and the other fixes up to then, ran in turn on a quiet machine with 32 cores of a Zen 3:
+
+    lately bench --callers service --nodes 3 --history 10 --checks-per-s 20000 --duration 20s --server-cpus 0-5 --count-system-calls=false
+
+| three runs each | de77b3aa | f2cccd0e |
+| --- | --- | --- |
+| p50, ms | 0.82, 0.62, 0.66 | 0.72, 0.77, 0.70 |
+| p99, ms | 10.50, 1.86, 1.92 | 2.88, 3.71, 2.82 |
+| servers' CPU for a check, µs | 238, 212, 217 | 228, 233, 224 |
+| servers' packets for a check | 2.8 | 3.1 |
+| servers' allocations for a check | 1.5 to 1.8 | 4.1 |
+
+No answer was wrong or incomplete. The host took more CPU from the old release's first run than from any other. Neither the capacity nor a fleet was measured.

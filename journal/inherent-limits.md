@@ -11,31 +11,23 @@ program can act differently in them. Those that hold only in part say what is a 
 | A restore brings back what was erased since the backup. | Nothing but the backup outlasts a lost cluster. | Yes. Those answers are [flagged until `vouch`](what-a-restore-undoes.md). |
 | Writes are lost with no sign if every copy that had them is set back. | The state then equals one in which they never happened. A disk that lies about a sync is the same case. | Yes. It takes fewer faults than was thought: see [one snapshot beside an empty disk](bugs/old-snapshot-beside-empty-disk.md). |
 | After two failures a shard may wait although two nodes are up. | A rebooted disk can't be told from a snapshot of itself, and serving from a snapshot loses writes. | Yes: [one of the two cases must wait](a-clean-stop-without-a-mark.md). |
-| `pending` doesn't survive two failures, and a stand-in lets another limit's worth through. | An answer that waits for no disk rests on processes, and a stand-in can't know what a silent primary counted. | Yes. Three holders would move it to three failures, at the price of a further hop. The stand-in's answers are flagged. |
+| `pending` doesn't survive the loss of all its holders, and a stand-in lets another limit's worth through. That the loss has no flag is [a bug](bugs/pending-events-die-with-their-zone.md). | An answer that waits for no disk rests on processes, and a stand-in can't know what a silent primary counted. | Yes. Three holders would move it to three failures, at the price of a further hop. The stand-in's answers are flagged. |
 | [Both secondaries can stand in](bugs/two-copies-stand-in-at-once.md) for one primary, and each lets a limit's worth through. | A client that the first refuses can't tell whether that one answers other clients. To agree on one stand-in is the election that they are all waiting for. | Yes, given that a check is answered while any copy can. Every such answer is flagged, and `read: primary_only` waits instead. |
 | If [only one client can't reach a primary](bugs/a-primary-cut-off-from-its-callers.md), its writes there fail for about 4 seconds. | The nodes see no fault, and an idle client learns of a cut only by sending. Until a dial has timed out, the cut looks like a slow network. | In part. Pings on idle connections would find it sooner, at the price of steady traffic between every client and node. It is within the 10 seconds that are promised, and no answer is wrong. |
-| A copy whose [disk another program fills](bugs/a-full-node-never-catches-up.md) may count as failed until it has room. | It can't acknowledge what it can't write, and a burst can exceed any reserve. With one more failure, the shard has no majority. | Yes. The reserve's size is a choice. Telling the primary of each node's room changed nothing. |
 | With a `keep` under 5 minutes, [one late event flags a set's first sightings](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md). | The event has expired when it comes, and so may the rows that it would join. Its own member's first sighting is then unknown for as long as that run lasts. | In part. That the entity's other members are flagged too is a choice, which keeps the mark to one time for each set. No value is wrong, and a `keep` of 5 minutes avoids it. |
 | An event is saved entity by entity, and `saved` can go to two racing calls or to none. | No server knows that its reply arrived, so "to none" is inherent. | In part. A transaction across shards would end the rest, and would make every write wait for its slowest shard twice. Each entity still counts the event once. |
 | While memory is full, events are refused, and a bot's new cards shut out honest new ones. | Acknowledged data may not be evicted, and an unknown card says nothing of its sender's intent. | In part. Senders with different tokens could have quotas, which would be a feature. |
 | A false `--force`, `--disjoint`, `--since`, `--carries-all-events` or `vouch` gives wrong counts. | Each states something that the cluster has no record of. | Yes, for as long as each is asked only for what the cluster can't check. Some of the [bugs](README.md#bugs) were cases in which it could. |
 | With `--make-ids`, equal rows that go to two commands count once. | The second command's input is the same as that of an overlapping export. | No. That shows only that the count can't be found. The notes tell a rerun from a partial overlap, which [is refused](bugs/made-ids-double-overlapping-files.md). Only a file that has all the rows of an earlier one is taken to repeat it. |
-| A few corrected times, imported by themselves, can count twice. | Each is [an ID that returns with a new time](bugs/rows-at-other-times-count-twice.md), and matches nothing that the cluster keeps, so there is no sign on which to refuse. | In part. Refusing every import into a cluster that has forgotten any ID would end the silence, and would make `--disjoint` a routine word that guards nothing. |
 | A stream that is behind saves backdated events that came late. | Without `LogAppendTime` and a running consumer, nobody notes when a record arrives. | Yes. The records before it are the only evidence, so on a quiet partition it may be any time late. That it may be 10 minutes behind those, and not 5, is a choice that allows for producers' clocks. A current stream [applies the 5 minutes](bugs/a-stream-saves-late-events.md). No count is wrong for it. |
 | In a file of change records that don't name their place in the log, a changed primary key is a new event. | Without Kafka's headers and that place, it is the same bytes as a delete and an unrelated insert. | Yes. With its `source` it [is refused](bugs/changes-count-as-events.md). An unwrapped record can name its place too, and is then [refused as well](bugs/an-unwrapped-change-of-a-key-counts-twice.md). |
 | A rename goes unnoticed if the field is `--absent`, or isn't needed from those records. | Such a record is the same bytes as one that rightly has no value, and has a harmless new column. | Yes, unless the schema has `require`. Similar names caught some, and [flagged healthy streams](bugs/an-optional-field-flags-a-healthy-stream.md). One that [leaves a null](bugs/a-rename-that-leaves-a-null-is-unnoticed.md) is an open bug. Every other rename [is flagged at its first record](needed-values.md). |
 | A registry can give another context's schema. | A record has only a number, and its topic only suggests a subject. | Yes, unless the URL names the context or the record has a GUID. |
-| A file in which some rows have both names isn't refused. | It is the same bytes as a file with an optional field beside a column that every row has. | Yes, unless the schema has `require`. To compare their values [was tried](bugs/a-column-that-mostly-agrees-flags-a-healthy-stream.md). A note counts the rows. |
-| An update without the row before it counts again once its ID is forgotten. | It is the same bytes whether or not it changed its ID, and only a copy of the table could tell. | Yes. To flag it [would flag every such stream](bugs/a-bulk-update-flags-a-change-stream.md) at its first update, and to skip it would lose real changes. |
-| Nodes that `lately recover` gave up go on as a second cluster, if they reach nobody who knows. | A majority that is cut off from the survivor and the operator sees what it would if the survivor had died, and then it must go on. | Yes. That its events are lost afterwards is a choice: they could be merged by their IDs, which would be a feature. Their period is marked once one of those nodes hears of the recovery. |
 | [Nodes of 0da54a9e that a recovery gave up](bugs/an-old-node-does-not-learn-that-it-was-given-up.md) go on even if they reach the survivor. | Their program is released, and the only message that stops it is a map that removes the node. They pass such a map on, to survivors too. | Yes, for that release. It needs a recovery in mid-upgrade, and an operator's false word that the nodes are off. |
 | A repair's added rows can hide missing ones. | A repair exists to replace the cluster's events, so a file that lacks one and adds one is the same as a correction. | Yes. A file with fewer rows [is refused](bugs/a-repair-takes-a-short-file.md). |
 | A repair of lost events can't tell an export that lacks some of them. | Their count was lost with them. An export that breaks off inside the gap is the same bytes as the whole export of a history in which traffic stopped there, and the cluster's state is the same in both. | Yes, without `--events`. An export that ends before the loss [is refused](bugs/a-gaps-repair-takes-an-export-that-ends-before-it.md). That `--events` isn't always required is a choice, which keeps the released runbook working. |
 | Records that an unclean election cut, before any consumer saw them, are lost with no flag. | The brokers keep [no trace of them](bugs/an-unclean-election-cuts-unread-records.md). | Yes. |
-| A region that is cut off goes on after a promotion. | It sees what it would if the standby and the archive had died, and then it must go on. | Yes, unless every region's lease depends on the archive, whose outage would then stop all checks. |
-| A single dead letter leaves answers complete. | It is a rejected event, which counts nowhere. | In part. [Marking each](bugs/answers-lack-dead-letters.md) is possible, and a steady trickle would then flag every entity. |
 | One invalid record in a restore's gap keeps it flagged until a repair. | A schema that was lost with the cluster [may have accepted it](bugs/a-restores-gap-closes-without-invalid-records.md). | In part. The operator could state that the schema hadn't changed, which would be a feature. |
-| A Python or Java client may follow a test of a backup. | Its cluster is silent and a restore has most of its addresses, [as after a real loss](bugs/python-client-uses-a-test-of-a-backup.md). | In part. These clients have no map, which would show the addresses that the cluster has left. |
 | An empty node accepts the first admin token. | It knows [only its certificates](bugs/revoked-tokens-return.md). | Yes. New certificates avoid it. |
 | Most wall clocks must agree. | Windows are defined by time, and clocks that are all wrong together look right. | Yes. A minority of wrong clocks is no such case, and [was a bug](bugs/two-wrong-clocks.md). |
 | Hashes collide. | An ID or a member of up to 1,024 bytes has a fixed number of bits. | In part. Keeping members whole would be exact, and would multiply a set's memory. The odds are in [the guarantees](../docs/guarantees.md). |

@@ -1,6 +1,6 @@
 # Pending events are lost with the zone of their sender and their primary
 
-State: partly fixed. The loss of one machine or zone loses nothing, and that of more still has no flag
+State: partly fixed. The loss of one machine or zone loses no `pending` event, and that of more still has no flag
 
 Found by three independent testers.
 
