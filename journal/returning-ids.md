@@ -24,7 +24,7 @@ A shard keeps IDs in the order in which it saved them. A resend leads from an ea
 The consumer asks and marks before it sends, so a crash can't leave the event dropped and unmarked.
 
 After failed, pending, failed, another step to pending looks just like a resend. A mark that reaches `remember_ids` ahead would cover it, but shards take no marks of the future.
-So a duplicate update is also marked if its entity has a recent mark.
+So a duplicate update is also marked if its entity has a recent mark. [That spreads](bugs/one-return-flags-the-cards-of-resent-rows.md) only to the event's entities that have one too, or whose key has changed.
 
 ## Needless marks
 

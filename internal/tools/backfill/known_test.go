@@ -94,24 +94,3 @@ func TestKnownAFillForgetsADeadLetterWithoutAKey(t *testing.T) {
 		})
 	}
 }
-
-func TestKnownAShopsMarkSpreadsToTheCardOfAResentRow(t *testing.T) {
-	const cardsAndShops = "fields: {card: string, shop: string}\nentities:\n" +
-		"  card: {key: card, objects: {n: {counter: {}, keep: 24h, bucket: 1s}}}\n  shop: {key: shop, objects: {all: {counter: {}, keep: 24h, bucket: 1s}}}\n"
-	bug := knownbug.Open(t, "one-return-flags-the-cards-of-resent-rows")
-	s := newStream(&world{cluster: newCluster(t, 1, codec.NewestRules, cardsAndShops)}, false, false)
-	s.mayLose, s.mapping = true, outcomeMapping()
-	at := s.now
-	for _, change := range []string{
-		outcomeChange("c2", at, 0), outcomeChange("c2", at, 0, 1),
-		outcomeChange("c1", at, 0), outcomeChange("c1", at, 0, 1), outcomeChange("c1", at, 0, 1, 0),
-		outcomeChange("c2", at, 0, 1),
-	} {
-		s.appendRecord(0, strings.ReplaceAll(change, `"amount":1`, `"shop":"s1"`), s.now)
-		s.passAndCatchUp(second)
-	}
-	s.want("c1", "n", hour, "2?")
-	if got := s.ask(api.Question{Entity: "card", Key: "c2", Object: "n", Window: time.Hour}); !got.Complete {
-		bug.Errorf("a card with %d of its 2 events is flagged", got.Value)
-	}
-}

@@ -3,6 +3,7 @@ package backfill
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/latelydb/lately/internal/ingest"
@@ -113,4 +114,53 @@ func TestAReturnIsFlaggedThoughItsEntityNeverHadTheEarlierID(t *testing.T) {
 			s.want("c1", "n", hour, c.want)
 		})
 	}
+}
+
+// The rows of one shop take random outcomes. Their connector sends some changes again, and their times may stand still.
+func TestAShopsMarkSpreadsOnlyToTheCardsWhoseOutcomesReturn(t *testing.T) {
+	const cardsAndShops = "fields: {card: string, shop: string}\nentities:\n" +
+		"  card: {key: card, objects: {n: {counter: {}, keep: 24h, bucket: 1s}}}\n  shop: {key: shop, objects: {all: {counter: {}, keep: 24h, bucket: 1s}}}\n"
+	eachWorld(t, func(w *world, seed uint64) {
+		w.cluster, w.unsteady = newCluster(w.t, seed, codec.NewestRules, cardsAndShops), true
+		s := newStream(w, false, false)
+		s.mayLose, s.mapping = true, outcomeMapping()
+		want, at := map[string]string{}, s.now
+		for i, card := range modelCards {
+			outcomes := []int{0}
+			for range s.random.IntN(4) {
+				outcomes = append(outcomes, (outcomes[len(outcomes)-1]+1+s.random.IntN(2))%3)
+			}
+			for _, first := range []int{0, s.random.IntN(len(outcomes))} {
+				for n := first; n < len(outcomes); n++ {
+					s.appendRecord(i%len(s.logs), strings.ReplaceAll(outcomeChange(card, at, outcomes[:n+1]...), `"amount":1`, `"shop":"s1"`), s.now)
+				}
+				if seed%2 == 0 {
+					s.passAndCatchUp(second)
+				}
+			}
+			want[card] = fmt.Sprint(len(outcomes))
+			if different := len(slices.Compact(slices.Sorted(slices.Values(outcomes)))); different < len(outcomes) {
+				want[card] = fmt.Sprint(different, "?")
+			}
+		}
+		s.consumeInPieces()
+		for _, card := range modelCards {
+			s.want(card, "n", hour, want[card])
+		}
+	})
+}
+
+func TestADeposedConsumerMarksNothingThatItsSuccessorHasSaved(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.mapping = outcomeMapping()
+	s.mapping.Absent = []string{"__before"}
+	for outcome, op := range []string{"c", "u"} {
+		s.appendRecord(0, fmt.Sprintf(`{"op":%q,"source":{},"before":null,"after":{"card":"c1","outcome":%d,"amount":1,"time":%d}}`, op, outcome, s.now), s.now)
+	}
+	paused := s.start()
+	s.must(s.read(paused, 0, 2))
+	s.passAndCatchUp(second)
+	s.want("c1", "n", hour, "2")
+	s.flushAll(paused)
+	s.want("c1", "n", hour, "2")
 }

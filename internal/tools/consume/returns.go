@@ -2,6 +2,7 @@ package consume
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -20,6 +21,7 @@ import (
 type idStep struct {
 	earlierID string // "" if no entity can be asked about it
 	updates   []codec.Update
+	keepsKey  []bool // for each update, whether the row's earlier event had its entity too
 }
 
 // lastStep returns nil unless the event that has just been encoded is such an update.
@@ -28,45 +30,53 @@ func (r *Reader) lastStep() *idStep {
 		return nil
 	}
 	step := &idStep{updates: slices.Clone(r.updates)}
-	if slices.ContainsFunc(r.updates, func(u codec.Update) bool { return r.decoder.KeepsKey(u.Entity) }) {
+	for _, u := range r.updates {
+		step.keepsKey = append(step.keepsKey, r.decoder.KeepsKey(u.Entity))
+	}
+	if slices.Contains(step.keepsKey, true) {
 		step.earlierID = r.decoder.EarlierID()
 	}
 	return step
 }
 
+// repeatedStep is an idStep whose ID a shard has already.
+type repeatedStep struct {
+	update
+	partition *partition
+	isMarked  bool // its entity
+	leadsBack bool // as far as anyone can tell
+}
+
 // markReturns goes before a sender's command, and marks the entities whose events the shard is about to drop as duplicates.
 func (f *Feed) markReturns(ctx context.Context, out *sender, shard int) error {
-	mayReturn := func(sent sentStretch) bool {
-		return slices.ContainsFunc(sent.updates, func(u update) bool { return u.step != nil })
-	}
-	if !slices.ContainsFunc(out.sent, mayReturn) || f.Rules() < codec.RulesV6 {
+	if f.Rules() < codec.RulesV6 {
 		return nil
 	}
-	var updates []update
-	for _, sent := range out.sent {
-		updates = append(updates, sent.updates...)
+	steps, err := f.repeatedSteps(ctx, out, shard)
+	if err != nil || !slices.ContainsFunc(steps, func(s repeatedStep) bool { return s.leadsBack || s.isMarked }) {
+		return err
 	}
-	orders, err := f.inspectOrders(ctx, shard, updates)
+	if steps, err = f.withoutPassed(ctx, shard, steps); err != nil {
+		return err
+	}
+	marked, err := f.markedEntities(ctx, steps)
 	if err != nil {
 		return err
 	}
 	missing := make([]codec.Missing, f.codec.Shards())
-	marked := map[string]bool{}
-	for i, u := range updates {
-		name := nameOf(u.data)
-		switch own := orders[name]; {
-		case own.Position == 0:
-			own.Position = inCommand + uint64(i)
-			orders[name] = own
-		case u.step == nil:
-		case u.step.earlierID == "" || own.IsMarked || marked[name.key] || mayFollow(orders[nameOf(f.codec.WithID(u.data, u.step.earlierID))], own):
-			for _, dropped := range u.step.updates {
+	for _, s := range steps {
+		if !s.leadsBack && !marked[nameOf(s.data).key] {
+			continue
+		}
+		for i, dropped := range s.step.updates {
+			// If this step follows a return, then so did the row's earlier event, which has left a mark on each of its entities.
+			if key := nameOf(dropped.Data).key; s.leadsBack || marked[key] || !s.step.keepsKey[i] {
 				_, _, time := codec.SplitUpdate(dropped.Data)
 				missing[dropped.Shard].AddSpan(f.spanOf(dropped.Data, codec.AllObjects, codec.Period{From: time, To: time + 1}))
+				marked[key] = true
 			}
-			marked[name.key] = true
-			f.logReturn(u)
 		}
+		f.logReturn(s.update)
 	}
 	for other := range missing {
 		if err := f.markMissing(ctx, other, &missing[other]); err != nil {
@@ -74,6 +84,78 @@ func (f *Feed) markReturns(ctx context.Context, out *sender, shard int) error {
 		}
 	}
 	return nil
+}
+
+// repeatedSteps returns those of a sender's command, in its order.
+func (f *Feed) repeatedSteps(ctx context.Context, out *sender, shard int) (steps []repeatedStep, err error) {
+	var probes [][]byte
+	for _, sent := range out.sent {
+		for _, u := range sent.updates {
+			if u.step == nil {
+				continue
+			}
+			if probes = append(probes, u.data); u.step.earlierID != "" {
+				probes = append(probes, f.codec.WithID(u.data, u.step.earlierID))
+			}
+		}
+	}
+	orders, err := f.inspectOrders(ctx, shard, probes)
+	if err != nil || len(orders) == 0 {
+		return nil, err
+	}
+	next := uint64(inCommand)
+	for _, sent := range out.sent {
+		for _, u := range sent.updates {
+			name := nameOf(u.data)
+			if own := orders[name]; own.Position == 0 {
+				own.Position, next = next, next+1
+				orders[name] = own
+			} else if u.step != nil {
+				leadsBack := u.step.earlierID == "" || mayFollow(orders[nameOf(f.codec.WithID(u.data, u.step.earlierID))], own)
+				steps = append(steps, repeatedStep{u, sent.partition, own.IsMarked, leadsBack})
+			}
+		}
+	}
+	return steps, nil
+}
+
+// withoutPassed drops the records that the shard has taken from another consumer, which has judged them before it added their IDs.
+// It must follow the inspection of those IDs.
+func (f *Feed) withoutPassed(ctx context.Context, shard int, steps []repeatedStep) ([]repeatedStep, error) {
+	held, err := inspect(ctx, f.shards, shard)
+	if err != nil {
+		return nil, err
+	}
+	stream := held.Named(f.settings.Name)
+	if stream == nil || stream.ID != f.stream {
+		return nil, ErrMoved
+	}
+	return slices.DeleteFunc(steps, func(s repeatedStep) bool {
+		return s.partition.number < len(stream.Partitions) && s.partition.generation+s.Offset < stream.Partitions[s.partition.number].Offset
+	}), nil
+}
+
+// markedEntities returns the keys that have a recent mark, among all the entities of each step that meets one.
+func (f *Feed) markedEntities(ctx context.Context, steps []repeatedStep) (map[string]bool, error) {
+	probes := map[int][][]byte{}
+	for _, s := range steps {
+		if s.isMarked && !s.leadsBack {
+			for _, u := range s.step.updates {
+				probes[u.Shard] = append(probes[u.Shard], u.Data)
+			}
+		}
+	}
+	marked := map[string]bool{}
+	for _, shard := range slices.Sorted(maps.Keys(probes)) {
+		orders, err := f.inspectOrders(ctx, shard, probes[shard])
+		if err != nil {
+			return nil, err
+		}
+		for name, order := range orders {
+			marked[name.key] = marked[name.key] || order.IsMarked
+		}
+	}
+	return marked, nil
 }
 
 // inCommand is the position of the first ID that a command is about to add, which is past all that a shard has.
@@ -91,17 +173,8 @@ func nameOf(data []byte) updateIdentity {
 	return name
 }
 
-// inspectOrders asks a shard about the IDs of each update that is an idStep.
-func (f *Feed) inspectOrders(ctx context.Context, shard int, updates []update) (map[updateIdentity]codec.IDOrder, error) {
-	var probes [][]byte
-	for _, u := range updates {
-		if u.step == nil {
-			continue
-		}
-		if probes = append(probes, u.data); u.step.earlierID != "" {
-			probes = append(probes, f.codec.WithID(u.data, u.step.earlierID))
-		}
-	}
+// inspectOrders asks a shard about the IDs of some updates.
+func (f *Feed) inspectOrders(ctx context.Context, shard int, probes [][]byte) (map[updateIdentity]codec.IDOrder, error) {
 	orders := map[updateIdentity]codec.IDOrder{}
 	for some := range slices.Chunk(probes, codec.MaxInspectedUpdates) {
 		var b codec.Builder
