@@ -206,7 +206,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A row with a corrected time counts twice, once its ID is forgotten](bugs/a-row-with-a-corrected-time-counts-twice.md)
 - [An interrupted import's flag stays after a larger export](bugs/an-interrupted-imports-flag-stays.md)
 - [Answers about a hot check's other keys lack its held-back attempts](bugs/a-hot-checks-other-keys-are-unflagged.md)
-- [One returning outcome flags the cards of resent rows](bugs/one-return-flags-the-cards-of-resent-rows.md)
 - [Two damaged copies outrun the good one](bugs/two-damaged-copies-outrun-the-good-one.md)
 - [`exclude_event` counts the first try that a dead primary has saved](bugs/exclude-event-counts-a-dead-primarys-try.md)
 
@@ -646,6 +645,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Events that are shaped like change records, and have only `ts_ms`, are refused with no cure](bugs/events-shaped-like-changes-have-no-time.md)
 - [Events that were rejected as too early count a few seconds later](bugs/rejected-early-events-count-later.md)
 - [Explaining a lack ends the flag of a dead letter with a derived key](bugs/explaining-a-lack-ends-a-dead-letters-flag.md)
+- [Explaining a missing row before hides a dropped return](bugs/explaining-the-row-before-hides-a-return.md)
 - [Far fewer than 2,048 given-up events go to the filter](bugs/few-given-up-events-go-to-the-filter.md)
 - [Feast's history gives incomplete values as plain numbers](bugs/feast-history-has-untrusted-values.md)
 - [Fetches of the map delay a client's first new connection](bugs/fetches-of-the-map-delay-the-first-new-connection.md)
@@ -694,6 +694,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One old imported event makes a replay call short windows complete](bugs/one-import-clears-a-replays-flags.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
 - [One partition loses pending events](bugs/one-cut-loses-pending-events.md)
+- [One returning outcome flags the cards of resent rows](bugs/one-return-flags-the-cards-of-resent-rows.md)
 - [One shard's refused events keep a client from writing to a healthy shard](bugs/refused-events-keep-a-client-from-a-healthy-shard.md)
 - [One silence lengthens a connection's patience for good](bugs/one-silence-lengthens-patience-for-good.md)
 - [One token can take all of a socket's channels](bugs/one-token-takes-all-of-a-sockets-channels.md)

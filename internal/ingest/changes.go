@@ -89,8 +89,10 @@ type clue struct {
 
 // isOfUnwrapped reports whether ExtractNewRecordState has added the member.
 func (c clue) isOfUnwrapped() bool {
-	return c.key == "__deleted" && c.value != api.CompositeValue() || strings.HasPrefix(clueKey(c.name), "__source_") ||
-		c.key == placeKey && strings.HasPrefix(c.name, "__")
+	name := clueKey(c.name)
+	isCommon := slices.Contains([]string{"__name", "__schema", "__file", "__row"}, name) // loaders and serializers add these too
+	return c.key == "__deleted" && c.value != api.CompositeValue() || strings.HasPrefix(name, "__source_") ||
+		(c.key == placeKey || c.key == placeDetailKey) && strings.HasPrefix(name, "__") && !isCommon
 }
 
 // isTelltale reports whether a key marks some kind of change record. The other clues are common in ordinary events.

@@ -46,7 +46,10 @@ func TestAChangedKeyInAFileOfUnwrappedRecordsIsRefused(t *testing.T) {
 }
 
 func TestAnUnwrappedRecordWithoutItsOpIsRefusedOrFlaggedByDefault(t *testing.T) {
-	for members, isUnwrapped := range map[string]bool{`"__deleted":"false"`: true, `"__source_ts_ms":1799100000000`: true, `"__typename":"P"`: false} {
+	for members, isUnwrapped := range map[string]bool{
+		`"__deleted":"false"`: true, `"__source_ts_ms":1799100000000`: true, `"__commit_lsn":"27:1"`: true, `"__gtid":"a:1"`: true, `"__txId":5`: true,
+		`"__table":"payments"`: true, `"__typename":"P"`: false, `"__file":"a.json"`: false,
+	} {
 		text := `{"id":"e","time":1799100000000,"card":"c","type":"payment","status":"ok","amount":2,` + members + "}"
 		for args, isDoubted := range map[string]bool{"": isUnwrapped, "--absent __op": false} {
 			v := judgeRecord(t, Record{JSON: []byte(text)}, args)

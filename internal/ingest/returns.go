@@ -74,6 +74,9 @@ type idStep struct {
 
 // noteStep follows the build of a valid event.
 func (w *worker) noteStep(id string, line int) {
+	if w.idChange == idMayStay { // that ambiguity refuses the file, and names its own cures
+		return
+	}
 	earlier := w.earlierID()
 	if earlier == "" && !w.mayReturnUnseen() && (w.change != Insert || !w.counts(Update) || w.MakeIDs) {
 		return

@@ -159,11 +159,13 @@ func (b *builder) compareIDs(e envelope, headers Headers, columnOf func(slot int
 		b.changedParts, b.hidesEarlierID = changedParts, !hasEarlier || !differs
 		b.noteKeptValues(listsChanges, columnOf)
 		return idDiffers
-	case (!hasEarlier || lacksEarlier) && headers.NewKey:
-		b.raise(unknownEarlierID, noSlot, KeyColumn)
-		return idMayStay
 	case !hasEarlier || lacksEarlier:
-		b.raise(unknownEarlierID, noSlot, "")
+		b.hidesEarlierID = true // Absent may end this ambiguity's flag later, so a return needs a mark of its own
+		column := ""
+		if headers.NewKey {
+			column = KeyColumn
+		}
+		b.raise(unknownEarlierID, noSlot, column)
 		return idMayStay
 	case unknownPart != "":
 		b.raise(unknownEarlierID, noSlot, unknownPart)

@@ -164,3 +164,20 @@ func TestADeposedConsumerMarksNothingThatItsSuccessorHasSaved(t *testing.T) {
 	s.flushAll(paused)
 	s.want("c1", "n", hour, "2")
 }
+
+func TestAReturnStaysFlaggedOnceTheLackOfTheRowBeforeIsExplained(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.mapping = outcomeMapping()
+	for card, outcomes := range [][]int{{0, 1, 0}, {0, 1}} {
+		for n, outcome := range outcomes {
+			s.appendRecord(0, fmt.Sprintf(`{"op":%q,"source":{},"before":null,"after":{"card":"c%d","outcome":%d,"amount":1,"time":%d}}`,
+				[]string{"c", "u"}[min(n, 1)], card, outcome, s.now), s.now)
+		}
+	}
+	s.passAndCatchUp(second)
+	s.want("c1", "n", hour, "2?")
+	s.mapping.Absent = []string{"__before"}
+	s.passAndCatchUp(second)
+	s.want("c0", "n", hour, "2?")
+	s.want("c1", "n", hour, "2")
+}
