@@ -35,5 +35,5 @@ A power cut that coincides with an outage of the archive must not stop payments.
 Without an archive, only running clients know better. Each keeps the furthest epoch and position that a shard's primaries have given it. A later request that gets an earlier one proves the rollback, and the client refuses that shard from then on, since the new log soon passes the old position.
 It can't have the cluster mark the loss: it knows no time for it, and a reader's token must not flag others' answers.
 
-This witness is weaker than the archive. Our first test lost one entry, and passed unnoticed, because the election had reused the epoch and logged as many entries before the client asked. So it catches only a rollback that is longer than what the shard logs before the client's next call.
+Our first test lost one entry, and passed unnoticed, because the election had reused the epoch and logged as many entries before the client asked. So replies also [name where their run of primaries began](bugs/a-caller-misses-a-short-rollback.md).
 A standby has nothing that didn't come through the archive, so it is no further witness.

@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -13,6 +14,35 @@ func TestAShardThatIsOneEntryBehindStaysRefused(t *testing.T) {
 			reply := wire.Reply{Status: wire.OK, Role: wire.RolePrimary, Epoch: epoch, Position: position}
 			if w.check(&reply, 2, 3); reply.Status != wire.Unknown {
 				t.Errorf("the client took position %d of epoch %d", position, epoch)
+			}
+		}
+	}
+}
+
+func TestAShardIsRefusedIfTwoOriginsClaimOnePosition(t *testing.T) {
+	const recovered = shardmap.BranchSpan
+	first := wire.Origin{Start: 50, ID: 1}
+	at := func(epoch, position uint64, origin wire.Origin) wire.Reply {
+		return wire.Reply{Epoch: epoch, Position: position, Origin: origin}
+	}
+	for name, c := range map[string]struct {
+		replies   []wire.Reply
+		isRefused bool
+	}{
+		"a failover":                        {[]wire.Reply{at(6, 200, first)}, false},
+		"a restart":                         {[]wire.Reply{at(6, 200, wire.Origin{Start: 101, ID: 2})}, false},
+		"a late reply from before that":     {[]wire.Reply{at(6, 200, wire.Origin{Start: 101, ID: 2}), at(5, 100, first)}, false},
+		"a reply that names no origin":      {[]wire.Reply{at(6, 150, wire.Origin{}), at(6, 200, wire.Origin{Start: 101, ID: 2})}, false},
+		"a recovery":                        {[]wire.Reply{at(recovered, 200, wire.Origin{Start: 80, ID: 2})}, false},
+		"a rollback by one entry":           {[]wire.Reply{at(6, 200, wire.Origin{Start: 100, ID: 2})}, true},
+		"a rollback before the origin":      {[]wire.Reply{at(5, 200, wire.Origin{Start: 20, ID: 2})}, true},
+		"a second return to one snapshot":   {[]wire.Reply{at(5, 200, wire.Origin{Start: 50, ID: 2})}, true},
+		"a restart after a rollback showed": {[]wire.Reply{at(5, 200, wire.Origin{Start: 90, ID: 2}), at(6, 300, wire.Origin{Start: 201, ID: 3})}, true},
+	} {
+		var w witness
+		for i, reply := range append([]wire.Reply{at(5, 100, first)}, c.replies...) {
+			if w.check(&reply, 0, 1); (reply.Status != wire.OK) != (c.isRefused && i > 0) {
+				t.Errorf("%s: reply %d is %v", name, i, reply.Status)
 			}
 		}
 	}

@@ -38,6 +38,7 @@ type Copy struct {
 	// over to this copy. Unlike promisedUntil, a Release doesn't clear it.
 	holdUntil Instant
 	fresh     freshness
+	origin    epochOrigin
 	// pagesFrom is a node that has offered a checkpoint which this copy needs.
 	pagesFrom NodeID
 	outgoing  outgoingHandover

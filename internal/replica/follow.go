@@ -12,6 +12,7 @@ func (c *Copy) onAppend(m *Message) {
 		return
 	}
 	c.pagesFrom = 0
+	c.learnOrigin(m)
 	c.learnCommit(m.Commit)
 	c.acknowledge(m.From, end)
 }

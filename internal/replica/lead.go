@@ -78,7 +78,7 @@ func (l *leadership) follower(id NodeID) *follower {
 
 // promote makes the copy primary. It logs the voters, and committing that entry also commits those of earlier epochs.
 func (c *Copy) promote(membership Membership, first []byte) {
-	now, earlierEnd := c.env.Now(), c.log.last()
+	now, earlierEnd := c.env.Now(), c.log.end()
 	c.lead = &leadership{electedAt: now, movedAt: now}
 	c.primary, c.election.polls, c.election.votes = c.self, nil, nil
 	c.becomeTrusted()
@@ -86,10 +86,11 @@ func (c *Copy) promote(membership Membership, first []byte) {
 		c.extend(Entry{Data: first}, false)
 	}
 	c.logVoters(membership)
+	c.continueOrigin(earlierEnd)
 	c.lead.servesAt = c.log.last()
 	c.updateFollowers()
 	for _, f := range c.lead.followers {
-		f.sent = earlierEnd
+		f.sent = earlierEnd.Index
 	}
 	c.countHandoverPromise()
 }
@@ -153,7 +154,10 @@ func (c *Copy) replicate() {
 func (c *Copy) sendEntries(f *follower, limit uint64) Index {
 	entries := c.log.appendEntries(c.lead.sending, f.sent, c.log.last(), limit)
 	// Commit is the applied index, so that no secondary shows a write before the primary does.
-	c.send(f.id, &Message{Kind: Append, Prev: c.log.position(f.sent), Entries: entries, Commit: c.applied})
+	c.send(f.id, &Message{
+		Kind: Append, Prev: c.log.position(f.sent), Entries: entries, Commit: c.applied,
+		End: Position{Index: c.origin.Start}, Nonce: uint64(c.origin.ID),
+	})
 	c.lead.sending = slices.Delete(entries, 0, len(entries))
 	return f.sent + Index(len(entries))
 }

@@ -7,7 +7,7 @@ type Kind uint8
 
 // Kinds of message.
 const (
-	// Append carries Entries that follow Prev, and the primary's Commit.
+	// Append carries Entries that follow Prev, and the primary's Commit. End.Index and Nonce are the Start and ID of its Origin.
 	Append Kind = iota + 1
 	// Ack says that the sender's log is fsynced up to End. If Refused, the log
 	// doesn't hold Prev, and End.Index is where to try next.

@@ -12,6 +12,8 @@ type View struct {
 	HandedOver bool
 	// LeaseUntil is set on a primary that has replayed all earlier epochs.
 	LeaseUntil Instant
+	// Origin is set on a primary.
+	Origin Origin
 	// InterimUntil is set on either side of a handover and on a stand-in, while it has every acknowledged write.
 	// That rests on a promise which this node asked for at InterimFrom.
 	InterimFrom, InterimUntil Instant
@@ -31,6 +33,9 @@ func (c *Copy) View() View {
 	v.HandedOver = c.outgoing.successor != 0 && c.outgoing.epoch == c.ballot.Epoch
 	if v.Primary == 0 {
 		v.Primary = c.election.expected
+	}
+	if v.Leads {
+		v.Origin = c.origin.Origin
 	}
 	if c.serving() {
 		v.LeaseUntil = c.lead.leaseUntil

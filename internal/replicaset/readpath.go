@@ -96,6 +96,18 @@ func (rp *ReadPath) View(id shardmap.ShardID) *View {
 	return nil
 }
 
+// OriginOf returns the origin of an epoch's entries, if the node leads that epoch.
+func (rp *ReadPath) OriginOf(id shardmap.ShardID, epoch replica.Epoch) wire.Origin {
+	if v := rp.View(id); v != nil && v.Epoch == epoch {
+		return v.wireOrigin()
+	}
+	return wire.Origin{}
+}
+
+func (v *View) wireOrigin() wire.Origin {
+	return wire.Origin{Start: uint64(v.Origin.Start), ID: v.Origin.ID}
+}
+
 // ConfirmsSchema reports whether the node holds the lease of a shard that has no schema after a version. A schema is in force only
 // once every shard has it, so no later one is.
 func (rp *ReadPath) ConfirmsSchema(version uint32, now replica.Instant) bool {
@@ -209,7 +221,7 @@ func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next)
 	case r.Mode == wire.Secondary && v.Leads:
 		return refuse(wire.TooStale, "this copy is the primary", Reply)
 	case v.LeaseUntil != 0:
-		reply.Role = wire.RolePrimary
+		reply.Role, reply.Origin = wire.RolePrimary, v.wireOrigin()
 	case r.Mode == wire.Secondary && v.FreshAsOf != 0:
 		reply.Role = wire.RoleSecondary
 	case r.Mode == wire.Secondary:

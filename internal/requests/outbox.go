@@ -21,6 +21,8 @@ type outbox struct {
 	unacknowledged atomic.Int64
 	// hurriedAt is when the client last said that a caller waits for the writes so far.
 	hurriedAt atomic.Int64
+	// takesOrigin says that the client reads wire.Reply.Origin. One that names its boot does.
+	takesOrigin atomic.Bool
 
 	mu sync.Mutex
 	// waiting is nil, or lies in few, or in a borrowed buffer.
@@ -72,7 +74,10 @@ func (o *outbox) add(r wire.Reply) int {
 }
 
 func (o *outbox) append(r wire.Reply) {
-	const usualHeadBytes = 32
+	if !o.takesOrigin.Load() {
+		r.Origin = wire.Origin{}
+	}
+	const usualHeadBytes = 40
 	switch needs := len(o.waiting) + usualHeadBytes + len(r.Body); {
 	case needs <= cap(o.waiting):
 	case o.waiting == nil && needs <= len(o.few):

@@ -61,6 +61,9 @@ func (w *Worker) Receive(s *Session, message []byte, notBefore flow.Instant) err
 		w.server.news.tell(s, w.now)
 		w.server.tellRollCall(s)
 	}
+	if request.Boot != 0 && !s.out.takesOrigin.Load() {
+		s.out.takesOrigin.Store(true)
+	}
 	arrival, op := s.arrival(&request, notBefore, w.now), &w.received
 	sent := w.server.sending(s, &request)
 	pastRegionLease := w.server.readPath.RefutesRegionLease(&s.LeaseWitness, request.SentAt, sent.ReceivedAt)

@@ -309,9 +309,10 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 	s.config.Metrics.Acknowledged(p.Shard, p.outcomesOfUpdates(outcomes), now-p.ProposedAt)
 	// A shard that has no schema yet, or another, logs updates and doesn't apply them. Checks must go on counting those.
 	applied := !slices.ContainsFunc(outcomes, func(outcome byte) bool { return codec.Outcome(outcome).Retryable() })
+	origin := s.readPath.OriginOf(p.Shard, position.Epoch)
 	for i := range p.Replies {
 		write := &p.Replies[i]
-		reply := wire.Reply{Tag: write.tag, Primary: s.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index)}
+		reply := wire.Reply{Tag: write.tag, Primary: s.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index), Origin: origin}
 		reply.RefusingWrites, reply.Congested = write.shortOfMemory, write.apart && s.isBehind(now)
 		reply.Body = write.expandOutcomes(outcomes[:write.outcomes])
 		inDoubt := slices.Contains(reply.Body, byte(codec.Unattributed))

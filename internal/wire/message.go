@@ -49,6 +49,8 @@ const (
 	cutsBit           = 0x04
 
 	roleBits = cutsBit - 1
+	// primaryWithOrigin stands for RolePrimary in a reply that has an Origin.
+	primaryWithOrigin = 3
 )
 
 var roleNames = [...]string{"primary", "quorum", "secondary"}
@@ -102,6 +104,12 @@ const (
 // Has reports whether r includes all of want.
 func (r Rights) Has(want Rights) bool { return r&want == want }
 
+// Origin is as in replica.Origin. It is zero if the node doesn't say.
+type Origin struct {
+	Start uint64
+	ID    uint32
+}
+
 // Reply answers the request with the same tag.
 type Reply struct {
 	Tag         uint64
@@ -111,6 +119,8 @@ type Reply struct {
 	Epoch       uint64
 	Position    uint64
 	StalenessMs uint32
+	// Origin, of a primary's reply, is that of the entries from its Start to Position.
+	Origin Origin
 	// Congested, with Overloaded, says that the node has too many writes in hand, so that sending fewer would help. With the
 	// outcome of a check's event that came apart from its query, it says that the node has no time to spare.
 	Congested bool
@@ -136,7 +146,10 @@ type Reply struct {
 // AppendReply appends a whole frame.
 func AppendReply(dst []byte, r Reply) []byte {
 	dst, start := BeginFrame(dst)
-	role := byte(r.Role)
+	role, hasOrigin := byte(r.Role), r.Role == RolePrimary && r.Origin.Start != 0
+	if hasOrigin {
+		role = primaryWithOrigin
+	}
 	if r.RefusingWrites {
 		role |= refusingWritesBit
 	}
@@ -170,12 +183,15 @@ func AppendReply(dst []byte, r Reply) []byte {
 			dst = binary.AppendUvarint(dst, uint64(cut))
 		}
 	}
+	if hasOrigin {
+		dst = varint.Append(dst, r.Origin.Start, uint64(r.Origin.ID))
+	}
 	return EndFrame(append(dst, r.Body...), start)
 }
 
 // ParseReply decodes a message from Reader.Next. Body is a view of it.
 func ParseReply(message []byte) (Reply, error) {
-	if len(message) < 2 || Status(message[0]) > Forbidden || Role(message[1]&roleBits) > RoleSecondary {
+	if len(message) < 2 || Status(message[0]) > Forbidden {
 		return Reply{}, ErrMalformed
 	}
 	d := varint.NewReader(message[2:])
@@ -200,6 +216,12 @@ func ParseReply(message []byte) (Reply, error) {
 	if message[1]&cutsBit != 0 {
 		for i := range r.Cuts {
 			r.Cuts[i] = Cut(d.AtMost(maxCut))
+		}
+	}
+	if r.Role == primaryWithOrigin {
+		r.Role, r.Origin = RolePrimary, Origin{Start: d.Uvarint(), ID: uint32(d.AtMost(math.MaxUint32))}
+		if r.Origin.Start == 0 {
+			d.Fail()
 		}
 	}
 	if d.Failed() {

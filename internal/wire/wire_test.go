@@ -138,6 +138,7 @@ func TestWhatRepliesSayOfLoadSurvivesTheWire(t *testing.T) {
 	for _, sent := range []Reply{
 		{Status: Overloaded, Congested: true}, {Congested: true}, {Role: RoleSecondary, StalenessMs: 1},
 		{Status: Overloaded, Cuts: Cuts{1, 2, 3, CutOf(1)}}, {Role: RoleQuorum, HotKey: true},
+		{Position: 9, Origin: Origin{Start: 7, ID: 1 << 31}, Congested: true, Cuts: Cuts{1}},
 	} {
 		got, err := ParseReply(AppendReply(nil, sent)[PrefixBytes:])
 		if got.Body = nil; err != nil || !reflect.DeepEqual(got, sent) {
@@ -148,7 +149,7 @@ func TestWhatRepliesSayOfLoadSurvivesTheWire(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	f.Add(request(read, write, saveFirst, saveAfter, Op{}))
-	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, Cuts{7}, true, true, 6, true, 1 << 40, []byte("body")}))
+	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, Origin{}, false, Cuts{7}, true, true, 6, true, 1 << 40, []byte("body")}))
 	f.Add(AppendReply(nil, Reply{Status: Overloaded, Congested: true}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		r := NewReader(bytes.NewReader(stream), 1<<16)

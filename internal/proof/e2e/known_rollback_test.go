@@ -10,7 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
-func TestKnownACallerRefusesARolledBackShardWhoseLogHasGrownAgain(t *testing.T) {
+func TestKnownACallerMissesARollbackIfAllNodesRestartAgain(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Open(t, "a-caller-misses-a-short-rollback")
 	c := startRolledBack(t, 1, nil)
@@ -19,6 +19,8 @@ func TestKnownACallerRefusesARolledBackShardWhoseLogHasGrownAgain(t *testing.T) 
 	for range 5 { // the log passes the position that the first caller saw
 		c.logTwentyEntries(other)
 	}
+	must(t, c.Kill(0))
+	must(t, c.Restart(0))
 	eventually(t, "an answer or the refusal", stepTimeout, func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		defer cancel()

@@ -69,7 +69,7 @@ func startRolledBack(t *testing.T, nodes int, archiving func(int) []string, befo
 		c.awaitArchive()
 		c.client = dial(t, c.Addrs()) // one that has seen nothing
 	} else {
-		c.logTwentyEntries(c.client) // a caller sees only positions, and an election adds a few
+		c.logTwentyEntries(c.client)
 	}
 	for _, step := range beforeRollback {
 		step()
@@ -138,20 +138,35 @@ func TestACallerRefusesAShardThatHasGoneBackBehindWhatItSaw(t *testing.T) {
 	c.awaitReady()
 	restarted := dial(t, c.Addrs())
 	for range 3 { // the log passes the position that the caller saw
-		eventually(t, "the refusal", stepTimeout, func() bool {
-			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-			defer cancel()
-			result, err := c.client.Check(ctx, lately.Check{Questions: []lately.Question{attemptsOfC1()}})
-			if err == nil {
-				t.Fatalf("the card has 2 events, and the answer is %+v", result.Answers[0])
-			}
-			return strings.Contains(err.Error(), "have gone back to snapshots")
-		})
+		c.awaitCallersRefusal()
 		c.logTwentyEntries(restarted)
 	}
 	c.client = restarted
 	c.record(attemptOfC1("e2"))
 	c.want("c1", "attempts", 2, true)
+}
+
+func TestACallerRefusesARolledBackShardWhoseLogHasGrownAgain(t *testing.T) {
+	t.Parallel()
+	c := startRolledBack(t, 1, nil)
+	c.awaitReady()
+	other := dial(t, c.Addrs())
+	for range 5 { // the log passes the position that the first caller saw
+		c.logTwentyEntries(other)
+	}
+	c.awaitCallersRefusal()
+}
+
+func (c *cluster) awaitCallersRefusal() {
+	eventually(c.t, "the refusal", stepTimeout, func() bool {
+		ctx, cancel := context.WithTimeout(c.t.Context(), 500*time.Millisecond)
+		defer cancel()
+		result, err := c.client.Check(ctx, lately.Check{Questions: []lately.Question{attemptsOfC1()}})
+		if err == nil {
+			c.t.Fatalf("the card has 2 events, and the answer is %+v", result.Answers[0])
+		}
+		return strings.Contains(err.Error(), "have gone back to snapshots")
+	})
 }
 
 func (c *cluster) logTwentyEntries(client *lately.Client) {

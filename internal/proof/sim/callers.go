@@ -38,7 +38,7 @@ func (s *callers) add(config client.Config) *caller {
 func (s *callers) newCaller(config client.Config) *caller {
 	c := s.c
 	config.MaxPendingBytes, config.IdleTimeout = cmp.Or(config.MaxPendingBytes, 256<<20), cmp.Or(config.IdleTimeout, 2*time.Minute)
-	config.Rand, config.Boot = c.rand, cmp.Or(config.Boot, wire.Boot(config.InNode))
+	config.Rand, config.Boot = c.rand, cmp.Or(config.Boot, wire.Boot(config.InNode), firstCallerID)
 	config.OnGiveUp = func(g client.GivenUp) {
 		if p := s.payments[g.Event.ID]; p != nil && !g.LogOnly {
 			p.givenUp(c, g.SettledFor)

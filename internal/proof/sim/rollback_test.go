@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -64,5 +65,32 @@ func TestAMachineThatGoesBackIsToldThoughItsLogIsLongEnough(t *testing.T) {
 		reconnect()
 		s.until("n1 learns of its rollback", func() bool { return s.n1.process.host.Counters().Rollbacks == 1 })
 		s.expectSettled()
+	})
+}
+
+// A caller finds a rollback by the origin that began with it, so that must outlast the failovers before the caller's next call.
+func TestAnOriginOutlastsFailoversAndEndsWhenAllNodesRestart(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		saveAndSettle := func() *machine {
+			s.expectSettled()
+			s.save()
+			s.run(time.Second)
+			return s.machines[slices.IndexFunc(s.machines, s.leads)]
+		}
+		primary := saveAndSettle()
+		first := primary.view(0).Origin
+		for range 3 {
+			primary.kill()
+			s.save()
+			primary.start()
+			primary = saveAndSettle()
+			s.expect(first.Start != 0 && primary.view(0).Origin == first, "the origin %v became %v", first, primary.view(0).Origin)
+		}
+		committed := s.state(primary).Commit
+		for _, m := range s.machines {
+			s.restart(m)
+		}
+		next := saveAndSettle().view(0).Origin
+		s.expect(next.Start > committed && next.ID != first.ID, "the origin %v follows %v, which reached %d", next, first, committed)
 	})
 }
