@@ -55,7 +55,7 @@ type Config struct {
 	// Events of checks that the cluster has refused may take half of it, and
 	// those of one shard a quarter.
 	MaxPendingBytes int
-	// IdleTimeout closes a connection that has been unused for this long. The
+	// IdleTimeout closes a connection that has been unused for this long, unless a node is lost. The
 	// default is 2 minutes.
 	IdleTimeout time.Duration
 	// DialContext, if set, opens the connections. As with net.Dialer, it must give up when ctx ends, and a

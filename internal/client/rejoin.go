@@ -60,7 +60,12 @@ func (n *node) openConn() *Conn {
 
 // rejoin runs at each maintenance. A client in use leaves the nodes that it avoids to its failure detector.
 func (c *Client) rejoin(inUse bool) {
+	// When a lost node returns after long, the primaries mark the last events that it has counted for senders that aren't connected.
+	stays := slices.ContainsFunc(c.nodes, func(n *node) bool { return n.rejoin.wasLost })
 	for _, n := range c.nodes {
+		if stays {
+			n.rejoin.stayUntil = c.now + rollCallTime
+		}
 		if conn := n.openConn(); conn != nil && conn.named && conn.owed+conn.unacknowledged == 0 && c.now-conn.heardAt >= pingIdleAfter {
 			c.ping(conn)
 		}

@@ -272,7 +272,7 @@ func (s *Shard) HasSaved(key, body []byte) bool {
 	return s.serving() && s.store.holdsID(dedup.NewID(body, s.store.boundHash(key)))
 }
 
-// RemoveSaved takes a run of live commands with one update each, and removes in place those whose IDs the shard remembers. It reports
+// RemoveSaved takes a run of codec.Deposits, and removes in place the updates whose IDs the shard remembers. It reports
 // false if it would have to wait for the shard.
 func (s *Shard) RemoveSaved(commands []byte) (unsaved []byte, done bool) {
 	if !s.mu.TryRLock() {
@@ -283,9 +283,9 @@ func (s *Shard) RemoveSaved(commands []byte) (unsaved []byte, done bool) {
 		return commands, true
 	}
 	unsaved = commands[:0]
-	for command := range codec.Commands(commands) {
+	for sender, command := range codec.Deposits(commands) {
 		if u, ok := codec.FirstUpdate(command); !ok || !s.store.holdsID(dedup.NewID(u.ID, s.store.boundHash(u.Key))) {
-			unsaved = codec.AppendCommand(unsaved, command)
+			unsaved = codec.AppendDeposit(unsaved, sender, command)
 		}
 	}
 	return unsaved, true

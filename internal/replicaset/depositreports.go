@@ -28,7 +28,8 @@ type DepositReport struct {
 	Group   shardmap.ShardID
 	Epoch   replica.Epoch
 	IsReply bool
-	// Number is 0 unless the report has Overdue, which is a depositBatch's commands.
+	// Number is 0 unless the report has Overdue, which is a run of codec.Deposits. One that names its sender is so old
+	// that the shard may have saved it and forgotten its ID.
 	Number  uint64
 	Overdue []byte
 	// IsEarly says that a departing copy reports deposits which their senders may still save. The primary marks none of those.
@@ -112,7 +113,7 @@ func (h *Host) nextDepositReport(g *group, p *pendingList) *DepositReport {
 			b.report = report.Number
 		}
 		if b.report != 0 {
-			report.Overdue, report.IsEarly = append(report.Overdue, b.commands...), report.IsEarly || !b.isOverdue(now)
+			report.Overdue, report.IsEarly = b.appendReported(report.Overdue, now), report.IsEarly || !b.isOverdue(now)
 		}
 		report.Drained = report.Drained && b.epoch >= holder.epoch
 	}
@@ -202,11 +203,11 @@ func (h *Host) takeDepositReport(g *group, from shardmap.NodeID, report *Deposit
 	}
 	heard := &s.reports[i]
 	if report.Number != heard.number && len(report.Overdue) > 0 {
-		if !h.mayLogNotes(g.view) || report.IsEarly && (report.Epoch != 0 && !g.owesMark() || !h.wouldSaveAll(g.view, report.Overdue)) {
+		if !h.mayLogNotes(g.view) || h.shards.Rules < codec.RulesV6 || report.IsEarly && (report.Epoch != 0 && !g.owesMark() || !h.wouldSaveAll(g.view, report.Overdue)) {
 			return
 		}
 		h.logRules(g)
-		at, ok := g.copy.Propose(entryForDeposits(g.view, report.Overdue), nil, false)
+		at, ok := g.copy.Propose(h.entryForDeposits(g.view, report.Overdue), nil, false)
 		if !ok {
 			return
 		}
@@ -225,7 +226,7 @@ func (v *View) admitsDeposit(command []byte) bool {
 }
 
 func (h *Host) wouldSaveAll(v *View, commands []byte) bool {
-	for command := range codec.Commands(commands) {
+	for _, command := range codec.Deposits(commands) {
 		if u, isUpdate := codec.FirstUpdate(command); isUpdate && (!v.admitsDeposit(command) || engine.MayBeOutOfTime(u.Time, h.now.WallMs)) {
 			return false
 		}
@@ -234,10 +235,20 @@ func (h *Host) wouldSaveAll(v *View, commands []byte) bool {
 }
 
 // entryForDeposits saves the updates that the primary would admit, and then marks them all. A shard marks none that it has saved.
-func entryForDeposits(v *View, commands []byte) (entry []byte) {
+//
+// An old deposit is too late to be saved, and its mark may be false. So it is left to its sender, who saves or marks each of its events,
+// unless that has vanished.
+func (h *Host) entryForDeposits(v *View, commands []byte) (entry []byte) {
 	var missing codec.Missing
-	for command := range codec.Commands(commands) {
+	for sender, command := range codec.Deposits(commands) {
 		u, isUpdate := codec.FirstUpdate(command)
+		if isOld := sender != codec.Anyone; isOld {
+			if isUpdate && h.readPath.Senders.hasVanished(sender) && !v.Machine.Shard.HasSaved(u.Key, u.ID) {
+				entity := h.readPath.hasher.Load().Sum64(u.Key) // the key may have been erased since, and must not return to the log
+				missing.AddSpan(codec.MissingSpan{Entity: entity, Period: codec.Period{From: u.Time, To: u.Time + 1}})
+			}
+			continue
+		}
 		if isUpdate && v.admitsDeposit(command) || codec.KindOf(command) == codec.KindMarkMissing {
 			entry = codec.AppendCommand(entry, command)
 		}

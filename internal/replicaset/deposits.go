@@ -23,8 +23,8 @@ import (
 const (
 	// DepositsOverdueAfter leaves a sender all its time, and the primary a few seconds before the event's hint expires.
 	DepositsOverdueAfter = flow.SaveAfterTimeout + flow.MarkingTime/2
-	// depositsLast is less than a shard remembers an ID. A holder that was away for longer would have saved events marked.
-	depositsLast = 9 * time.Minute
+	// depositsOldAfter is less than a shard remembers an ID.
+	depositsOldAfter = 9 * time.Minute
 	// depositsMissedAfter is when no shard would save a deposit any more.
 	depositsMissedAfter = flow.PendingTimeout + time.Minute
 	// firstDepositReview is when a batch is first compared with the shard. The gaps then double.
@@ -46,29 +46,47 @@ type deposits struct {
 
 // depositBatch has the deposits of about one heartbeat.
 type depositBatch struct {
-	// commands is a run of commands: live ones with one update each, or those that mark missing events.
+	// commands is a run of codec.Deposits: live commands with one update each, or those that mark missing events.
 	commands []byte
 	// epoch is the newest that the holder knew of when it took them.
 	epoch           replica.Epoch
 	since, reviewAt replica.Instant
 	// report is the number of the DepositReport that has the batch, or 0. leftReport is the same once the copy has gone.
 	report, leftReport uint64
-	// isMissed says that the shard is known to lack the updates for good, so the batch stays until it is marked.
+	// isMissed says that the shard is known to lack the updates for good.
 	isMissed bool
+	// ofHints says that this copy has counted the updates, and may be the only one that knows them. Only such a batch names senders.
+	ofHints bool
 }
 
 func (b *depositBatch) isOverdue(now replica.Instant) bool {
 	return now-b.since >= DepositsOverdueAfter
 }
 
+// isOld reports whether no copy can tell any more if the shard has saved the updates.
+func (b *depositBatch) isOld(now replica.Instant) bool {
+	return now-b.since > depositsOldAfter && !b.isMissed
+}
+
+// appendReported adds the batch to a DepositReport's Overdue, where only old deposits name their senders.
+func (b *depositBatch) appendReported(dst []byte, now replica.Instant) []byte {
+	if b.isOld(now) {
+		return append(dst, b.commands...)
+	}
+	for _, command := range codec.Deposits(b.commands) {
+		dst = codec.AppendDeposit(dst, codec.Anyone, command)
+	}
+	return dst
+}
+
 // add is called under mu. since is when a check brought the update.
-func (d *deposits) add(command []byte, epoch replica.Epoch, since replica.Instant) {
+func (d *deposits) add(sender uint64, command []byte, epoch replica.Epoch, since replica.Instant, ofHints bool) {
 	n := len(d.batches)
-	if n == 0 || !d.batches[n-1].takes(epoch, since) {
-		d.batches = append(d.batches, depositBatch{epoch: epoch, since: since, reviewAt: since + firstDepositReview})
+	if n == 0 || d.batches[n-1].ofHints != ofHints || !d.batches[n-1].takes(epoch, since) {
+		d.batches = append(d.batches, depositBatch{epoch: epoch, since: since, reviewAt: since + firstDepositReview, ofHints: ofHints})
 	}
 	b := &d.batches[len(d.batches)-1]
-	d.set(b, codec.AppendCommand(b.commands, command))
+	d.set(b, codec.AppendDeposit(b.commands, sender, command))
 }
 
 func (b *depositBatch) takes(epoch replica.Epoch, since replica.Instant) bool {
@@ -91,18 +109,20 @@ func (d *deposits) dropIf(isDone func(*depositBatch) bool) {
 }
 
 // addOverdue takes a command for the hints that are about to expire. It ignores the budget, since their own has bounded them.
-func (d *deposits) addOverdue(command []byte, epoch replica.Epoch, since replica.Instant) {
+func (d *deposits) addOverdue(sender uint64, command []byte, epoch replica.Epoch, since replica.Instant) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.add(command, epoch, since)
+	d.add(sender, command, epoch, since, true)
 }
 
-// review drops the deposits that a shard, which may be nil, has saved. It reports whether it has also dropped any as too old.
-// The shard has every write that was acknowledged before freshAsOf.
-func (d *deposits) review(now, freshAsOf replica.Instant, shard *engine.Shard) (forgot bool) {
+// review drops the deposits that a shard, which may be nil, has saved. The shard has every write that was acknowledged before freshAsOf.
+//
+// It reports whether any are old. It drops those that a sender has left, since the copy that counted them has had them saved or marked.
+// If that copy has failed too, this one counts as crashed, and so a silent sender gets the shard marked.
+func (d *deposits) review(now, freshAsOf replica.Instant, shard *engine.Shard) (hasOld bool) {
 	for i := 0; i < len(d.batches) && shard != nil; i++ {
 		b := &d.batches[i]
-		isFinal := freshAsOf > 0 && freshAsOf-b.since > depositsMissedAfter && now-b.since <= depositsLast
+		isFinal := freshAsOf > 0 && freshAsOf-b.since > depositsMissedAfter && now-b.since <= depositsOldAfter
 		if b.isMissed || now < b.reviewAt && !isFinal {
 			continue
 		}
@@ -114,11 +134,10 @@ func (d *deposits) review(now, freshAsOf replica.Instant, shard *engine.Shard) (
 		b.reviewAt, b.isMissed = now+(now-b.since), isFinal
 	}
 	d.dropIf(func(b *depositBatch) bool {
-		isTooOld := now-b.since > depositsLast && len(b.commands) > 0 && !b.isMissed
-		forgot = forgot || isTooOld
-		return isTooOld
+		hasOld = hasOld || b.isOld(now) && len(b.commands) > 0
+		return b.isOld(now) && !b.ofHints
 	})
-	return forgot
+	return hasOld
 }
 
 // Deposit has a secondary keep the command of a query's event. newestSchema is the version in the node's map.
@@ -144,7 +163,7 @@ func (rp *ReadPath) Deposit(id shardmap.ShardID, command []byte, query *codec.Pa
 		return refusal(reply, nil, wire.TooStale, "too many deposits are unsaved")
 	}
 	if !isSaved {
-		d.add(command, v.Epoch, now.Mono)
+		d.add(codec.Anyone, command, v.Epoch, now.Mono, false)
 	}
 	reply.Epoch = uint64(v.Epoch)
 	return reply

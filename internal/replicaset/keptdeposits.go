@@ -33,12 +33,15 @@ func (h *Host) appendDeposits(dst []byte, g *group) []byte {
 	p.depositHints(flow.Never, g.view.Epoch)
 	p.deposits.mu.Lock() // the status may still read them
 	defer p.deposits.mu.Unlock()
+	for i := range p.deposits.batches {
+		p.deposits.batches[i].reviewAt = h.now.Mono // at the next start, the shard may have forgotten their IDs
+	}
 	h.reviewDeposits(g, p)
 	flags := varint.Flags(g.holder.intact, g.holder.lostEntries || p.inbox.hasEntryFromBefore(flow.Never))
 	dst = varint.Append(dst, uint64(g.id), flags, uint64(len(p.deposits.batches)))
 	for _, b := range p.deposits.batches {
 		sinceMs := h.now.WallMs - (h.now.Mono - b.since).Milliseconds()
-		dst = codec.AppendBytes(varint.Append(dst, uint64(b.epoch), uint64(sinceMs)), b.commands)
+		dst = codec.AppendBytes(varint.Append(dst, uint64(b.epoch), uint64(sinceMs), varint.Flags(b.isMissed, b.ofHints)), b.commands)
 	}
 	return dst
 }
@@ -52,7 +55,9 @@ func (h *Host) loadDeposits(kept []byte) {
 		d := &h.readPath.pending[id].deposits
 		for range r.Count() {
 			epoch, age := replica.Epoch(r.Uvarint()), time.Duration(h.now.WallMs-int64(r.Uvarint()))*time.Millisecond
-			d.batches = append(d.batches, depositBatch{epoch: epoch, since: h.now.Mono - max(age, 0)})
+			b := depositBatch{epoch: epoch, since: h.now.Mono - max(age, 0)}
+			r.Flags(&b.isMissed, &b.ofHints)
+			d.batches = append(d.batches, b)
 			d.set(&d.batches[len(d.batches)-1], bytes.Clone(r.Bytes()))
 		}
 		if g := h.group(id); g != nil {

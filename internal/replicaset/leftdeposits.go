@@ -46,7 +46,7 @@ func (d *deposits) nextLeftReport(now replica.Instant, newNumber uint64) *Deposi
 			b.leftReport = left.number
 		}
 		if b.leftReport == left.number {
-			commands = append(commands, b.commands...)
+			commands = b.appendReported(commands, now)
 		}
 	}
 	if commands == nil {

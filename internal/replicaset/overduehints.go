@@ -44,7 +44,7 @@ func (p *pendingList) depositOverdueHints(now replica.Instant, epoch replica.Epo
 		p.depositHints(now+HintLasts, epoch)
 	}
 	if oldest := &k.unlisted[1]; len(oldest.senders) > 0 && now >= k.rotateAt-aheadOfExpiry && p.readPath.Senders.lacksAny(oldest.senders) {
-		p.deposits.addOverdue(oldest.missing.Command(codec.RulesV6), epoch, now-DepositsOverdueAfter)
+		p.deposits.addOverdue(codec.Anyone, oldest.missing.Command(codec.RulesV6), epoch, now-DepositsOverdueAfter)
 		*oldest = droppedHints{}
 	}
 }
@@ -56,7 +56,7 @@ func (p *pendingList) depositHints(by replica.Instant, epoch replica.Epoch) {
 		if u.isOwed && !u.isGone() && u.expiresAt <= by {
 			query := codec.ParsedQuery{Version: u.version, Key: u.key, Event: codec.OwnEvent{Time: u.time, Body: u.body}}
 			command, u.isOwed = query.AppendCommand(command[:0], u.salt), false
-			p.deposits.addOverdue(command, epoch, u.expiresAt-HintLasts)
+			p.deposits.addOverdue(u.sender, command, epoch, u.expiresAt-HintLasts)
 		}
 	}
 }

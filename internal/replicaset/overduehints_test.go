@@ -29,7 +29,7 @@ func TestDroppedHintsAreMarkedOnceTheirSenderIsGone(t *testing.T) {
 		}
 		var marked codec.MissingSpans
 		for _, batch := range p.deposits.batches {
-			for command := range codec.Commands(batch.commands) {
+			for _, command := range codec.Deposits(batch.commands) {
 				control, err := codec.ParseControl(command)
 				if err != nil {
 					t.Fatal(err)

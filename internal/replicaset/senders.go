@@ -149,6 +149,16 @@ func (s *Senders) finish(id uint64) {
 	s.answers.Add(1)
 }
 
+// hasFinished is called under mu.
+func (s *Senders) hasFinished(id uint64) bool { return s.finished[0].Has(id) || s.finished[1].Has(id) }
+
+// hasVanished reports whether a sender is not connected, and has not said that it has settled all its events.
+func (s *Senders) hasVanished(id uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byID[id] == nil && !s.hasFinished(id)
+}
+
 // RollCallFor returns the roll call that is under way, unless the connection has had it.
 func (s *Senders) RollCallFor(c *SenderConn) *wire.Reply {
 	if call := s.rollCall.Load(); call != nil && c.told.Swap(call) != call {
@@ -249,7 +259,7 @@ func (s *Senders) unanswered(asked codec.Roster, number uint64) (absent codec.Ro
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, id := range asked {
-		if s.finished[0].Has(id) || s.finished[1].Has(id) {
+		if s.hasFinished(id) {
 			continue
 		}
 		if one := s.byID[id]; one == nil || one.answered.Load() < number {
