@@ -411,9 +411,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
 - [A quiet sender misses the switch to rules 6](bugs/a-quiet-sender-misses-the-switch-of-rules.md)
 - [A quiet socket keeps dead senders on the rosters](bugs/a-quiet-socket-keeps-dead-senders.md)
+- [A quote in a database's tab-separated text swallows rows](bugs/a-quote-between-tabs-swallows-rows.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
 - [A record is read as another message, or with another context's schema](bugs/a-record-is-read-with-another-schema.md)
 - [A record is read with an older version of an imported schema](bugs/an-older-import-hides-a-field.md)
+- [A record's old timestamp hides its dead letter](bugs/an-old-timestamp-hides-dead-letters.md)
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A recovery from a paused primary understates its loss](bugs/a-recovery-after-a-pause-understates-its-loss.md)
 - [A recovery waits for the lost nodes' clocks](bugs/a-recovery-waits-for-the-lost-nodes-clocks.md)
@@ -485,6 +487,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A row that an import left out is later called already saved](bugs/a-row-left-out-is-already-saved.md)
 - [A run of dead letters from a fast producer leaves answers complete](bugs/a-fast-producers-dead-letters-are-unflagged.md)
 - [A run of events without an optional field flags a healthy stream for its whole past](bugs/an-optional-field-flags-a-healthy-stream.md)
+- [A run of records with a placeholder for their time flags nothing](bugs/a-run-with-a-placeholder-time-flags-nothing.md)
 - [A running consumer leaves a live cluster for another at one of its addresses](bugs/a-consumer-leaves-its-cluster-for-another.md)
 - [A running consumer never fed a new entity type](bugs/consumer-passes-records-under-an-old-schema.md)
 - [A running mirror's own lag is not flagged](bugs/a-running-mirrors-lag-is-unflagged.md)

@@ -26,6 +26,8 @@ const maxQuotedBytes = 64 << 10
 var (
 	errOpenQuote  = errors.New("has a quote that is never closed")
 	errAfterQuote = errors.New(`has a stray quote: a quoted cell ends at its closing quote, and a quote inside it is written ""`)
+	// PostgreSQL and MySQL quote nothing between tabs.
+	errQuoteOrText = errors.New("has a quote that would join whole rows into one cell. If quotes are plain text in this file, export it as CSV or JSON")
 )
 
 // split appends the cells of text's first row, and returns that row's size. A bad row's size is that of one line.
@@ -58,8 +60,18 @@ func (d dialect) split(text string, cells []cell) (row []cell, size int, err err
 			// The quote that seemed to close it belongs to another row.
 			return cells, lineSize, errors.New("has a quote that is not closed on this line")
 		}
+		if size > lineSize && d.separator == '\t' && d.mayBeRows(text[:size]) {
+			return cells, lineSize, errQuoteOrText
+		}
 		return cells, size, nil
 	}
+}
+
+// mayBeRows reports whether the first and the last of some lines would each be a whole row if quotes were text.
+func (d dialect) mayBeRows(lines string) bool {
+	first, rest, _ := strings.Cut(strings.TrimSuffix(lines, d.newline), d.newline)
+	last := rest[strings.LastIndex(rest, d.newline)+1:]
+	return strings.Count(first, string(d.separator)) == d.width-1 && strings.Count(last, string(d.separator)) == d.width-1
 }
 
 // cell reads the cell at text[at:], and returns where the separator or line break after it is.

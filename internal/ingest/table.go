@@ -15,6 +15,8 @@ type table struct {
 	dialect
 	*columns
 	origin origin
+	// mayNotQuote says that the file may be a database's text, in which a quote is a character like any other.
+	mayNotQuote bool
 }
 
 // separators are those that CSV files use.
@@ -34,6 +36,7 @@ func readHeader(line, newline string, p *plan) *table {
 			names = append(names, strings.TrimSpace(c.text))
 		}
 		t.columns, t.width = resolveColumns(p, names), len(names)
+		t.mayNotQuote = t.backslashes && separator == '\t' && !strings.Contains(line, `"`)
 		if separator == ';' {
 			t.origin = semicolonCell
 		}
@@ -130,6 +133,8 @@ func (t *table) read(c cell, s *slot, p *plan) (api.Value, error) {
 	switch {
 	case value.IsAbsent() && s.verbatim && c.text != "" && c.text != `\N` && !slices.Contains(p.Null, c.text):
 		return value, fmt.Errorf("%s may stand for a missing value, though the field is --verbatim: if so, give --null-values %[1]s; if it is a value, put it in quotes", c.text)
+	case t.mayNotQuote && c.quoted && s.kind == schema.String && !needsQuotes(c.text):
+		return value, fmt.Errorf("%s is in quotes that it doesn't need: if they are part of the value, export the table as CSV or JSON; if not, put the header's names in quotes too", api.Quote(c.text))
 	case value.IsAbsent() || s.kind != schema.String || strings.IndexByte(c.text, '\\') < 0 || marksMissing(c.text):
 	case isEscaped && !s.verbatim && strings.Contains(strings.ReplaceAll(c.text, `\\`, ""), `\`):
 		return value, fmt.Errorf("%s has a backslash that may start an escape: if so, export the table as JSON; if not, give --verbatim %s", api.Quote(c.text), s.name)
@@ -143,6 +148,11 @@ func (t *table) read(c cell, s *slot, p *plan) (api.Value, error) {
 		return value, fmt.Errorf("%s has two backslashes, which may stand for one: if so, give --backslash-escapes; if not, --verbatim %s", api.Quote(c.text), s.name)
 	}
 	return value, nil
+}
+
+// needsQuotes reports whether a writer that quotes only when it must would quote some text between tabs.
+func needsQuotes(text string) bool {
+	return text == "" || text != trimPadding(text) || marksMissing(text) || strings.ContainsAny(text, "\t\r\n\"\\")
 }
 
 // checkTitles refuses a row among the lines above the header, as sorting a file leaves there. A title has no time in that column.

@@ -191,3 +191,23 @@ func TestAnRFileHasNamibiaAndAMissingValue(t *testing.T) {
 	loadFor(t, s, file, flags(t, "--null-values", "NA", "--quoted-text")).lacking("amount").
 		want(t, eventOf("c1", "NA"), `{"id":"e","time":"2027-01-04T22:00:00Z","card_id":"c2"}`)
 }
+
+// PostgreSQL and MySQL write text between tabs as it is, quotes included.
+func TestAQuoteThatMayBeTextBetweenTabsIsRefused(t *testing.T) {
+	s := parseSchema(t, []byte(shopSchema))
+	const header, row = "id\ttime\tcard_id\tcountry\n", "e\t1799100000000\tc\t"
+	read := func(text string, args ...string) outcome {
+		return loadFor(t, s, text, flags(t, append(args, "--absent", "amount")...))
+	}
+	for _, args := range [][]string{nil, {"--backslash-escapes"}} {
+		o := read(header+row+"\"cut off\n"+row+"TR\n"+row+"27\"\n", args...)
+		if len(o.events) != 2 || len(o.bad) != 1 || !strings.Contains(fmt.Sprint(o.bad), "JSON") {
+			t.Errorf("with %q, three rows gave %+v, want two events and a bad row that names its cure", args, o)
+		}
+		read(header+row+"\"two\nlines\"\n", args...).want(t, `{"id":"e","time":"2027-01-04T22:00:00Z","card_id":"c","country":"two\nlines"}`)
+		read(`"id"`+header[2:]+row+`"TR"`, args...).want(t, eventOf("c", "TR"))
+	}
+	read(header+row+`"TR"`).want(t, eventOf("c", "TR"))
+	read(header+row+`"TR"`, "--backslash-escapes").wantRefusal(t, "part of the value", "header")
+	read(header+row+`"T\"R"`, "--backslash-escapes").want(t, eventOf("c", `T"R`))
+}

@@ -257,3 +257,62 @@ func TestARecordThatHasOnlyItsPlaceInTheLogLacksItsKindOfChange(t *testing.T) {
 	s.catchUp()
 	s.want("c1", "n", day, 1)
 }
+
+// Either of a record's two times may be the wrong one.
+func TestADeadLetterIsFlaggedThoughItsRecordsTimestampIsOld(t *testing.T) {
+	for stamped, timestamp := range map[string]func(now int64) int64{
+		"in seconds": func(now int64) int64 { return now / second },
+		"not at all": func(int64) int64 { return -1 },
+		"earlier":    func(now int64) int64 { return now - 20*minute },
+	} {
+		for kind, record := range map[string]string{
+			"sound":   `{"id":"q","time":NOW,"card":"c1","amount":1}`,
+			"invalid": `{"id":"q","time":NOW,"card":"c1","amount":1.5}`,
+			"undated": `{"id":"q","card":"c1","amount":1}`,
+		} {
+			t.Run(kind+" and stamped "+stamped, func(t *testing.T) {
+				s, window := streamOfCards(t, codec.NewestRules), int64(5*minute)
+				if kind == "undated" {
+					window = hour
+				}
+				s.passAndCatchUp(second)
+				p := payment{id: "q", time: s.now, card: "c1"}
+				s.appendRecord(0, strings.ReplaceAll(record, "NOW", fmt.Sprint(s.now)), timestamp(s.now))
+				s.passAndCatchUp(second)
+				s.want("c1", "n", window, "0?")
+				s.want("c2", "n", window, 0)
+
+				s.passAndCatchUp(20 * minute)
+				repair := repairOf(codec.Period{From: p.time - 30*minute, To: p.time + 2*minute})
+				repair.Events = 1
+				_, err := s.job([]payment{p}).Repair(t.Context(), repair)
+				s.must(err)
+				s.want("c1", "n", hour, 1)
+			})
+		}
+	}
+}
+
+func TestARunOfRecordsWithAPlaceholderForTheirTimeIsFlaggedWhenItCame(t *testing.T) {
+	for _, perConsumer := range []int{10, 1} {
+		s := streamOfCards(t, codec.NewestRules)
+		var payments []payment
+		for i := range 10 {
+			p := payment{id: fmt.Sprint("p", i), time: s.now, card: fmt.Sprint("c", min(i, 1))}
+			payments, p.time = append(payments, p), time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+			if s.appendRecord(0, jsonOf(p), s.now); (i+1)%perConsumer == 0 {
+				s.passAndCatchUp(second)
+			}
+		}
+		s.want("c0", "n", hour, "0?")
+		s.want("c1", "n", hour, "0?")
+		s.want("c2", "n", hour, 0)
+
+		s.passAndCatchUp(20 * minute)
+		repair := repairOf(codec.Period{From: payments[0].time - minute, To: payments[0].time + minute})
+		repair.Events = 10
+		_, err := s.job(payments).Repair(t.Context(), repair)
+		s.must(err)
+		s.want("c1", "n", hour, 9)
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -17,8 +19,7 @@ import (
 // lack the event and when, so that the record needs no place in a run. rejections is how many came before it.
 func (f *Feed) addMissed(r *Reader, rejection *Rejection, cause error, rejections int) (isExact bool) {
 	record, now := rejection.Record, f.now.Load()
-	sent := min(record.Timestamp.UnixMilli(), now+heartbeatInterval.Milliseconds())
-	period := codec.Period{From: max(sent-maxLateness, 0), To: sent + maxEarliness}
+	period := f.periodOf(rejection.event, r.time)
 	if _, isKeyless := errors.AsType[ingest.KeylessError](cause); isKeyless || rejection.Err.Code == api.CodeTooLate || rejection.doubtful {
 		return false
 	}
@@ -28,7 +29,7 @@ func (f *Feed) addMissed(r *Reader, rejection *Rejection, cause error, rejection
 		}
 		return true
 	}
-	if isExact = isTime(r.time) && r.time >= now-f.codec.Schema().LongestWindow() && r.time < period.To; isExact {
+	if isExact = isTime(r.time) && r.time >= now-f.codec.Schema().LongestWindow() && r.time < f.sentAt(record)+maxEarliness; isExact {
 		period = codec.Period{From: r.time, To: r.time + 1}
 	} else {
 		period.From = min(period.From, rejection.tallied.period.From)
@@ -47,6 +48,24 @@ func (f *Feed) addMissed(r *Reader, rejection *Rejection, cause error, rejection
 		}
 	}
 	return isExact && r.decoder.HasReadableKeys()
+}
+
+// sentAt returns a record's timestamp, or about the present if that is in the future.
+func (f *Feed) sentAt(record *kgo.Record) int64 {
+	return min(record.Timestamp.UnixMilli(), f.now.Load()+heartbeatInterval.Milliseconds())
+}
+
+// periodOf returns when a record's event may have happened, if its own time is wrong, or if its timestamp is too old.
+func (f *Feed) periodOf(e *event, ownTime int64) codec.Period {
+	now, sent := f.now.Load(), f.sentAt(e.Record)
+	period := codec.Period{From: max(sent-maxLateness, 0), To: sent + maxEarliness}
+	if !isTime(sent) || sent < min(now-f.codec.Schema().LongestWindow(), lostSince(e.before.Clock).From) { // a placeholder
+		period = codec.Period{From: lostSince(e.before.Clock).From, To: now + maxEarliness}
+	}
+	if ownTime >= max(sent+maxEarliness, now-f.codec.Schema().LongestWindow()) && ownTime < now+maxEarliness {
+		period = period.Hull(codec.Period{From: ownTime, To: ownTime + 1})
+	}
+	return period
 }
 
 // addMissedByLaterObjects leaves the marks that an object inherits when it is filled. That inherits the ambiguities among lacks too.

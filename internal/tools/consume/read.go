@@ -268,8 +268,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			return read, nil, halts(record, err)
 		case f.DeadLetter == nil && r.isBlank(record): // it has other headers, which may be an event's under new names
 			f.skip(record, skipped{reason: "its value is empty, and the mapping reads none of its headers"})
-			sent := record.Timestamp.UnixMilli()
-			r.addLacksIn(codec.Period{From: max(sent-maxLateness, 0), To: sent + maxEarliness}, r.decoder.MissedUnread(), record, len(rejections))
+			r.addLacksIn(f.periodOf(e, 0), r.decoder.MissedUnread(), record, len(rejections))
 			p.counting.events++ // as countAgain does
 			continue
 		default:

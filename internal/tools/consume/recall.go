@@ -72,7 +72,8 @@ func (f *Feed) recallUpdates(ctx context.Context, r *Reader, p *partition, late 
 	from, to := slices.MinFunc(late, byLetterOffset).offset, slices.MaxFunc(late, byLetterOffset).offset+1
 	_, err := f.search(ctx, r, p, from, to, func(r *Reader, record *kgo.Record, event *api.Event) bool {
 		if i := slices.IndexFunc(late, func(l *letter) bool { return l.offset == record.Offset }); i >= 0 {
-			late[i].late, _, _, _ = r.encoder.AppendCheckEvent(nil, nil, event) // there are none after an error
+			updates, _, _, _ := r.encoder.AppendCheckEvent(nil, nil, event) // there are none after an error
+			late[i].late = f.redate(updates, record)
 		}
 		return true
 	})

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -91,9 +93,20 @@ func (f *Feed) letterOf(p *partition, e *event, code api.Code, ownTime int64) *l
 		since = min(since, p.lastEvent)
 	}
 	if l.period = lostSince(since); l.isLate {
-		l.late = e.untimely
+		l.late = f.redate(e.untimely, e.Record)
 	}
 	return l
+}
+
+// redate gives a late event's updates their record's timestamp, if their own time is before all windows, and so may be a placeholder.
+func (f *Feed) redate(updates []codec.Update, record *kgo.Record) []codec.Update {
+	updates = slices.Clone(updates)
+	for i, u := range updates {
+		if _, _, time := codec.SplitUpdate(u.Data); time < f.sentAt(record)-f.codec.Schema().LongestWindow()-maxLateness {
+			updates[i].Data = append(codec.AppendTime(nil, f.sentAt(record)), u.Data[codec.TimeBytes:]...)
+		}
+	}
+	return updates
 }
 
 // isTime reports whether an invalid record's time could be read.
