@@ -196,7 +196,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [A bot that starts slowly is never hot](bugs/a-bot-that-starts-slowly-is-never-hot.md)
 - [A bot with many connections fails a gateway's other checks](bugs/a-bot-with-many-connections-fills-a-gateway.md)
-- [A caller misses a rollback once the log has grown again](bugs/a-caller-misses-a-short-rollback.md)
 - [A caller that is frozen together with its primary gets a stale answer](bugs/two-frozen-machines-agree-on-a-stale-answer.md)
 - [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
 - [A fill forgets dead letters without a key](bugs/a-fill-forgets-dead-letters-without-a-key.md)
@@ -212,11 +211,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Partly fixed
 
 - [A bot whose checks are held back fails other checks through its events](bugs/a-held-back-bots-events-fail-other-checks.md)
+- [A caller missed a rollback once the log had grown again](bugs/a-caller-misses-a-short-rollback.md)
 - [A fill is refused after an import of erased rows](bugs/a-fill-is-refused-after-an-import-of-erased-rows.md)
 - [A merchant's sale loses its events](bugs/a-merchants-sale-loses-its-events.md)
 - [A node that was frozen with its clocks revived a replaced region](bugs/a-frozen-node-revives-a-replaced-region.md)
 - [A promotion without the archive had only a part of an erasure](bugs/a-promotion-without-the-archive-has-part-of-an-erasure.md)
-- [Deposits that wait for 9 minutes are dropped unmarked](bugs/old-deposits-are-dropped-unmarked.md)
 - [In a general overload, answers lack the held-back attempts of keys that aren't hot](bugs/held-back-attempts-of-other-keys-are-unflagged.md)
 - [Made-up tokens crowd a gateway that can't connect](bugs/made-up-tokens-crowd-an-unconnected-gateway.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
@@ -365,6 +364,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A mistaken recovery stops the healthy majority](bugs/a-mistaken-recovery-stops-the-healthy-majority.md)
 - [A move to a mirror reads from before the stream's start](bugs/a-mirror-is-read-from-before-the-start.md)
 - [A name's dead address fails every call](bugs/a-names-dead-address-fails-every-call.md)
+- [A negative key that a spreadsheet has rounded is accepted](bugs/a-rounded-negative-key-is-accepted.md)
 - [A nested name rejects an event that doesn't need that field](bugs/a-namesake-rejects-an-event-that-needs-no-such-field.md)
 - [A new Avro stream passes the check of spellings if its first record has no date](bugs/a-first-null-date-passes-the-spelling-check.md)
 - [A new `require` makes a repair drop events that were saved before it](bugs/a-new-require-drops-saved-events-from-a-repair.md)
@@ -449,6 +449,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repeated erasure ignores its reach if its time was repeated already](bugs/a-second-repeat-ignores-its-reach.md)
 - [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
+- [A replaced Protobuf enum, or a field that the schema lacks, goes unnoticed](bugs/a-replaced-protobuf-enum-is-unnoticed.md)
 - [A replaced node serves again after a restart](bugs/a-replaced-node-serves-after-a-restart.md)
 - [A replay lists a reduction that has all its rows as incomplete](bugs/replay-lists-a-settled-reduction.md)
 - [A request's body with a null `timeout_ms` can't be imported](bugs/a-request-with-a-null-timeout-is-no-file.md)
@@ -639,6 +640,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Copies differed after `max_members` was lowered](bugs/copies-differ-after-max-members-is-lowered.md)
 - [Counted attempts vanish if the copies that know them move](bugs/counted-attempts-vanish-when-copies-move.md)
 - [Debezium's CloudEvents ID merges the rows of one MySQL statement](bugs/a-cloudevents-id-merges-the-rows-of-one-statement.md)
+- [Deposits that wait for 9 minutes are dropped unmarked](bugs/old-deposits-are-dropped-unmarked.md)
 - [Each derived field copies a long string, four times for each check](bugs/long-string-multiplies-in-derived-fields.md)
 - [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
 - [Escapes stay in keys](bugs/escapes-stay-in-keys.md)
@@ -708,6 +710,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Only a counter beside a marked object inherits a dead letter](bugs/a-fill-inherits-only-a-counters-siblings.md)
 - [Ordinary events with `op`, `source` and `before` were refused as change records](bugs/audit-events-are-taken-for-change-records.md)
 - [Overlapping erasures of one key drop later events from other entities](bugs/overlapping-erasures-drop-later-events.md)
+- [Parquet files that are joined lose rows](bugs/joined-parquet-files-lose-rows.md)
 - [Parquet text of fixed length is refused as bytes](bugs/parquet-text-of-fixed-length-is-refused.md)
 - [Pending events are lost with the zone of their sender and their primary](bugs/pending-events-die-with-their-zone.md)
 - [Protobuf records without a numeric key count for the key 0](bugs/unset-protobuf-keys-count-for-zero.md)

@@ -119,7 +119,7 @@ func (d *Decoder) raiseMarked(marks []mark) {
 		for i := range d.json.markValue() {
 			switch s := &d.json.slots[i]; {
 			case d.json.columnOf(i) != m.path:
-			case !s.isCompared && m.kind == unsetOrZero:
+			case !s.isCompared && m.kind == unsetOrZero, m.kind == unsetChoice:
 				d.json.unset.add(i)
 			case !s.isCompared:
 			case (m.kind == unlikeParquet || m.kind == trimmedDecimal) && s.field != nil && s.needsOneSpelling() && !d.json.inputs[i].IsAbsent():

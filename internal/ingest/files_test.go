@@ -103,21 +103,22 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 
 func TestABadRowNamesItsCauseAndSparesTheOthers(t *testing.T) {
 	for row, cause := range map[string]string{
-		"x,1799100000000,payment,1,299,c1":      "row has 6",
-		"x,1799100000000,payment":               "row has 3",
-		`x,1799100000000,"payment,5,c1`:         "quote",
-		`x,1799100000000,"pay"ment,5,c1`:        "stray quote",
-		"x,1799100000000,payment,12.5,c1":       "amount",
-		"x,1799100000000,payment,12.000,c1":     "thousands",
-		"x,1799100000000,payment,5,4.11111E+15": "spreadsheet",
-		"x,1.7991E+12,payment,5,c1":             "spreadsheet",
-		"x,1799100000,payment,5,c1":             "Unix seconds",
-		"x,01/02/2027 10:00,payment,5,c1":       "--time-format '%m/%d/%Y %H:%M' or --time-format '%d/%m/%Y %H:%M'",
-		"x,2026-10-25 02:30:00,payment,5,c1":    "clocks changed",
-		"x,2026-03-29 02:30:00,payment,5,c1":    "clocks changed",
-		",1799100000000,payment,5,c1":           "id: is missing",
-		"x,1799100000000,payment,5,":            "no entity's key",
-		"x,1799100000000,payment,5,caf\xe9":     "--encoding",
+		"x,1799100000000,payment,1,299,c1":       "row has 6",
+		"x,1799100000000,payment":                "row has 3",
+		`x,1799100000000,"payment,5,c1`:          "quote",
+		`x,1799100000000,"pay"ment,5,c1`:         "stray quote",
+		"x,1799100000000,payment,12.5,c1":        "amount",
+		"x,1799100000000,payment,12.000,c1":      "thousands",
+		"x,1799100000000,payment,5,4.11111E+15":  "spreadsheet",
+		"x,1.7991E+12,payment,5,c1":              "spreadsheet",
+		"x,1799100000000,payment,5,-1.00123E+12": "spreadsheet",
+		"x,1799100000,payment,5,c1":              "Unix seconds",
+		"x,01/02/2027 10:00,payment,5,c1":        "--time-format '%m/%d/%Y %H:%M' or --time-format '%d/%m/%Y %H:%M'",
+		"x,2026-10-25 02:30:00,payment,5,c1":     "clocks changed",
+		"x,2026-03-29 02:30:00,payment,5,c1":     "clocks changed",
+		",1799100000000,payment,5,c1":            "id: is missing",
+		"x,1799100000000,payment,5,":             "no entity's key",
+		"x,1799100000000,payment,5,caf\xe9":      "--encoding",
 	} {
 		o := load(t, csvFile(payments(0, 2), []string{row + "\n", `e2,2027-01-04 23:00:00,"payment",2,"c2"` + "\n"}, payments(3, 5)), Mapping{TimeZone: "Europe/Paris"}).lacking(paymentDetails)
 		if o.err != nil || len(o.events) != 5 || len(o.bad) != 1 || !strings.HasPrefix(o.bad[0], "line 4: ") || !strings.Contains(o.bad[0], cause) {

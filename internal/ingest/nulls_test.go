@@ -108,3 +108,31 @@ func TestAnEnvelopesOwnMembersMakeNoNullAmbiguous(t *testing.T) {
 		}
 	}
 }
+
+func TestAProtobufValueThatMayHaveMovedIsAmbiguous(t *testing.T) {
+	const message = proto3 + `enum Plain { ok = 0; } enum Styled { STYLED_UNSPECIFIED = 0; }
+		message M { string id = 1; string time = 2; string card = 3; string type = 4; string device = 5; int64 amount = 6; %s string result = 8; }`
+	payment := "\x00" + nested(1, "e") + nested(2, "2027-01-05T09:00:00Z") + nested(3, "c") + nested(4, "payment") + nested(5, "d")
+	const amount, unknownField = "\x30\x02", "\x48\x02"
+	result := nested(8, "declined")
+	for _, c := range []struct{ status, rest, doubted string }{
+		{"Plain status = 7 [deprecated = true];", amount + result, "status"},
+		{"bool status = 7 [deprecated = true];", amount + result, "status"},
+		{"Styled status = 7;", amount + result, "status"},
+		{"Plain status = 7;", unknownField, "amount"},
+		{"Plain status = 7;", amount + result, ""},
+		{"bool status = 7;", amount + result, ""},
+		{"Styled status = 7;", amount, ""},
+		{"Plain status = 7;", amount + unknownField, ""},
+	} {
+		r := newFakeRegistry(t)
+		r.addProtobuf("a-value", 1, fmt.Sprintf(message, c.status))
+		record := r.read(r.connect("", ""), payment+c.rest)
+		if v := judgeRecord(t, record, ""); (v.flagged == "") != (c.doubted == "") || !strings.Contains(v.flagged, c.doubted) {
+			t.Errorf("%s with %q: got %+v", c.status, c.rest, v)
+		}
+		if v := judgeRecord(t, record, "--nullable status,amount"); v.flagged != "" {
+			t.Errorf("%s with %q, explained: got %+v", c.status, c.rest, v)
+		}
+	}
+}

@@ -54,6 +54,9 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 		return nil, errDamaged(err)
 	}
 	r := &parquetReader{file: opened, data: source.Data, extents: takeExtents(opened), read: read}
+	if err := refuseJoined(source, r.extents); err != nil {
+		return nil, err
+	}
 	var names []string
 	for _, path := range opened.Schema().Columns() {
 		leaf, _ := opened.Schema().Lookup(path...)

@@ -233,3 +233,26 @@ func TestAHugeParquetValueIsNeverUnpacked(t *testing.T) {
 	o.wantRefusal(t, "country: text far over the limit")
 	loadFor(t, s, o.rejects, Mapping{}).wantRefusal(t, "country")
 }
+
+func TestParquetFilesThatAreJoinedAreRefused(t *testing.T) {
+	part, _ := parquetPayments(t, 300)
+	empty, _ := parquetPayments(t, 0)
+	for _, last := range []string{part, empty} {
+		load(t, part+last, flags(t, "--rename", "amt=amount")).wantRefusal(t, "several Parquet files")
+	}
+}
+
+func TestParquetsMagicInAValueIsText(t *testing.T) {
+	type row struct {
+		ID   string `parquet:"id"`
+		Time int64  `parquet:"time"`
+		Card string `parquet:"card_id"`
+	}
+	var out strings.Builder
+	if err := parquet.Write(&out, []row{{"e", 1799100000000, "PAR1PAR1"}}); err != nil {
+		t.Fatal(err)
+	}
+	if o := loadFor(t, parseSchema(t, []byte(shopSchema)), out.String(), flags(t, "--absent", "amount,country")); len(o.events) != 1 || o.err != nil {
+		t.Errorf("got %+v", o)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/sr"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/descriptorpb"
 	"google.golang.org/protobuf/types/dynamicpb"
 )
 
@@ -88,23 +90,38 @@ func (w *protobufWriter) message(m protoreflect.Message) {
 		for i := range fields.Len() {
 			w.member(columnName(fields.Get(i)), func() {
 				w.field(m, fields.Get(i))
-				if isUnsetOrZero(m, fields.Get(i)) {
-					w.mark(unsetOrZero)
-				}
+				w.markUnset(m, fields.Get(i))
 			})
+		}
+		if len(m.GetUnknown()) > 0 {
+			w.member(unknownFields, func() { w.out.Bool(true) })
 		}
 		w.out.ObjEnd()
 	}
 }
 
-// isUnsetOrZero reports whether a field is a plain proto3 number that has no bytes in the record.
-func isUnsetOrZero(m protoreflect.Message, field protoreflect.FieldDescriptor) bool {
-	switch field.Kind() {
-	case protoreflect.BoolKind, protoreflect.EnumKind, protoreflect.StringKind, protoreflect.BytesKind, protoreflect.MessageKind:
-		return false
-	default:
-		return !field.HasPresence() && !field.IsList() && !m.Has(field)
+// unknownFields is the column that stands for the fields which a record has and its schema lacks. One may be a needed value under a new number.
+const unknownFields = "unknown-fields"
+
+// markUnset marks a plain proto3 field that has no bytes in the record. False, or an enum's first value, is too common to doubt,
+// unless the field is deprecated or the value is named as Protobuf's style guide names "none".
+func (w *protobufWriter) markUnset(m protoreflect.Message, field protoreflect.FieldDescriptor) {
+	if field.HasPresence() || field.IsList() || m.Has(field) {
+		return
 	}
+	switch field.Kind() {
+	case protoreflect.StringKind, protoreflect.BytesKind, protoreflect.MessageKind:
+	case protoreflect.BoolKind, protoreflect.EnumKind:
+		if options, _ := field.Options().(*descriptorpb.FieldOptions); options.GetDeprecated() || field.Enum() != nil && meansNone(field.Enum().Values().Get(0)) {
+			w.mark(unsetChoice)
+		}
+	default:
+		w.mark(unsetOrZero)
+	}
+}
+
+func meansNone(value protoreflect.EnumValueDescriptor) bool {
+	return strings.HasSuffix(string(value.Name()), "UNSPECIFIED") || strings.HasSuffix(string(value.Name()), "UNKNOWN")
 }
 
 // hasFields reports whether a message's fields, numbered from 1, are single values of these kinds. A schema may declare

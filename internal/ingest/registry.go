@@ -60,6 +60,7 @@ const (
 	trimmedDecimal                 // a decimal whose last zeros are left out, which Parquet keeps
 	cutToMillis                    // a local timestamp or a time of day that had further digits
 	unsetOrZero                    // a number of Protobuf's that is 0, in a field that doesn't record whether it was set
+	unsetChoice                    // a bool or an enum of Protobuf's that has no bytes, and whose schema suggests that this means none
 	meaningless                    // text that describes a value which nothing can take: an infinity, or an enum's number that its schema lacks
 )
 

@@ -235,6 +235,7 @@ func cutZeroDecimals(text string) (whole string, ok bool) {
 var scientific = regexp.MustCompile(`^\d([.,]\d+[eE]\+?|[eE]\+)\d{1,3}$`)
 
 func looksRounded(text string) bool {
+	text = strings.TrimPrefix(text, "-")
 	return len(text) > 4 && (text[1] == '.' || text[1] == ',' || text[2] == '+') && scientific.MatchString(text)
 }
 

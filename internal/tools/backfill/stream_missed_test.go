@@ -271,7 +271,7 @@ func TestADeadLetterIsFlaggedThoughItsRecordsTimestampIsOld(t *testing.T) {
 			"undated": `{"id":"q","card":"c1","amount":1}`,
 		} {
 			t.Run(kind+" and stamped "+stamped, func(t *testing.T) {
-				s, window := streamOfCards(t, codec.NewestRules), int64(5*minute)
+				s, window := streamOfCards(t, codec.NewestRules), 5*minute
 				if kind == "undated" {
 					window = hour
 				}
