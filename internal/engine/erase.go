@@ -166,6 +166,7 @@ func (st *erasureState) dropFlags(e *entity, key []byte, cutoff int64) {
 	erased := codec.Period{To: cutoff + 1}
 	st.dropDoubts(e, key, erased)
 	st.clearMissing(erased, st.lossKey(key))
+	st.expiredMarks.clear(erased, st.lossKey(key))
 }
 
 // noteErasedAsOf keeps an entity's events out from now on.

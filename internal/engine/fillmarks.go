@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -19,27 +20,70 @@ func (st *store) inheritMarks(o *object) {
 	}
 	filled, beforeType := codec.Period{To: st.history(o).completeFrom}, st.periodBeforeType(st.entity(o.entity))
 	var inherited []codec.MissingSpan
-	for _, span := range st.missing.spans.MissingSpans {
-		if span.Object != codec.LaterObjects(o.entity) || !span.Overlaps(filled) {
-			continue
-		}
+	inherit := func(span codec.MissingSpan) {
 		if span.Object, span.Period = codec.OnlyObject(o.ID), span.Intersect(filled); span.Entity == codec.AllEntities {
 			span.Object = codec.ObjectOfAll(o.ref())
 		}
-		inherited = append(inherited, span)
+		if !span.Empty() && (span.To > o.horizon(st.stamp) || o.FirstSeen) {
+			inherited = append(inherited, span)
+		}
+	}
+	for _, span := range st.missing.spans.MissingSpans {
+		if span.Object == codec.LaterObjects(o.entity) {
+			inherit(span)
+		}
+	}
+	for _, span := range st.expiredMarks.MissingSpans {
+		if span.Object == codec.LaterObjects(o.entity) || span.Object == codec.AllObjects {
+			inherit(span)
+		}
 	}
 	st.addMissingSpans(inherited...)
-	for _, l := range slices.Clone(st.lacks) {
-		period := filled
-		if l.Object.Entity != o.entity {
-			period = beforeType
+	for _, l := range slices.Concat(st.lacks, st.expiredLacks) {
+		switch isOfType := l.Object.Entity == o.entity; {
+		case l.isOfTime():
+			l.Period = l.Intersect(filled)
+		case !isOfType && len(l.Entities) > 0:
+			continue // see unsavedPeriods
+		case st.needsLackedField(o, &l), isOfType && st.mayMiscount(&l):
+			l.Object, l.Period = o.ref(), l.Intersect(filled)
+		case st.mayMiscount(&l):
+			l.Object, l.Period = o.ref(), l.Intersect(beforeType)
+		default:
+			continue
 		}
-		// The fill's files are judged for the values that this object needs, but can't show which records a stream dropped or doubled.
-		if (l.Object.Entity == o.entity || len(l.Entities) == 0) && l.Overlaps(period) && strings.HasPrefix(l.Value.Name, codec.AmbiguousPrefix) {
-			l.Object, l.Period = o.ref(), l.Intersect(period)
+		if !l.Empty() && st.lackMatters(&l) {
 			st.addLack(l)
 		}
 	}
+}
+
+// lackedField returns the field that a lack names, as in amount, amount:type=login or ambiguous null in amount.
+func (st *gapState) lackedField(l *lack) (_ schema.FieldID, found bool) {
+	name, _, _ := strings.Cut(l.Value.Name, ":")
+	name = name[strings.LastIndexByte(name, ' ')+1:]
+	for _, field := range st.schema.Fields {
+		if field.Name == name {
+			return field.ID, true
+		}
+	}
+	return 0, false
+}
+
+// needsLackedField reports whether an object depends on a field that some records lacked. Files that agree with the ledger lack it too.
+func (st *gapState) needsLackedField(o *object, l *lack) bool {
+	needed := slices.Concat(st.entity(o.entity).Key, o.Fields, []schema.FieldID{o.Input})
+	for _, test := range o.Where {
+		needed = append(needed, test.Field)
+	}
+	field, found := st.lackedField(l)
+	return found && slices.Contains(st.schema.Sources(needed...), field)
+}
+
+// mayMiscount reports whether the stream may have dropped or doubled the records: they are ambiguous, or lack a part of the ID or a change's mark.
+func (st *gapState) mayMiscount(l *lack) bool {
+	_, isOfField := st.lackedField(l)
+	return !isOfField || strings.HasPrefix(l.Value.Name, codec.AmbiguousPrefix)
 }
 
 // periodBeforeType returns the times for which no object of an added entity type is complete.
@@ -53,25 +97,24 @@ func (st *store) periodBeforeType(e *entity) (before codec.Period) {
 	return before
 }
 
-// unsavedPeriods answers codec.InspectUnsaved.
+// unsavedPeriods answers codec.InspectUnsaved. Only this shard knows of a lack that lists its entities, and an entity of another type may be anywhere.
 func (st *gapState) unsavedPeriods() (periods codec.MissingSpans) {
-	m := &st.missing
 	add := func(p codec.Period) { periods.Add(codec.MissingSpan{Period: p}) }
-	add(m.unlistedIn)
-	for _, mark := range m.marks {
-		add(codec.Period{From: mark.time, To: mark.time + 1})
-	}
-	for _, mark := range m.silent {
-		add(mark.Period)
-	}
-	for _, span := range m.spans.MissingSpans {
-		if span.Object == codec.AllObjects || span.Object.IsLater() {
+	for _, span := range append(st.missing.spansIn(codec.Period{To: math.MaxInt64}), st.expiredMarks.MissingSpans...) {
+		if concernsLaterObjects(span) {
 			add(span.Period)
 		}
 	}
 	for _, l := range st.losses {
 		if l.Gap == codec.GapStream {
 			add(l.Period)
+		}
+	}
+	for _, l := range slices.Concat(st.lacks, st.expiredLacks) {
+		for _, o := range st.objects {
+			if len(l.Entities) > 0 && l.Object.Entity != o.entity && st.needsLackedField(o, &l) {
+				periods.Add(codec.MissingSpan{Object: codec.ObjectOfAll(o.ref()), Period: l.Intersect(codec.Period{To: st.history(o).completeFrom})})
+			}
 		}
 	}
 	return periods

@@ -65,6 +65,7 @@ func (st *gapState) closeRepairedGaps() {
 	r := &st.repair
 	st.recoverLosses(r.period, r.entity)
 	st.clearMissingEvents(r.period, r.entity)
+	st.expiredMarks.clear(r.period, r.entity)
 	if r.entity == 0 {
 		st.repairLacks(r.period)
 		st.repairImports(r.period)

@@ -38,9 +38,14 @@ func (st *onceState) noteLacks(c *codec.StreamLacks) codec.Outcome {
 	if !slices.ContainsFunc(st.streams.list, func(s codec.Stream) bool { return s.Name == c.Stream }) {
 		return codec.Overtaken
 	}
-	st.lacks = slices.DeleteFunc(st.lacks, func(l lack) bool {
-		return !st.lackMatters(&l) || l.stream == c.Stream && !l.isOfTime() && st.explains(c, l.Value)
-	})
+	for _, l := range st.lacks {
+		if !st.lackMatters(&l) {
+			st.rememberExpiredLack(l)
+		}
+	}
+	isExplained := func(l lack) bool { return l.stream == c.Stream && !l.isOfTime() && st.explains(c, l.Value) }
+	st.lacks = slices.DeleteFunc(st.lacks, func(l lack) bool { return !st.lackMatters(&l) || isExplained(l) })
+	st.expiredLacks = slices.DeleteFunc(st.expiredLacks, isExplained)
 	for _, noted := range c.Noted {
 		if noted.To = min(noted.To, st.stamp+maxLateness); !noted.Empty() {
 			st.addLack(lack{Lack: noted, stream: c.Stream})
@@ -117,15 +122,19 @@ func (st *gapState) lacksValueIn(key []byte, o *object, p codec.Period) bool {
 
 // repairLacks removes from the notes a period that has been repaired for all entities.
 func (st *gapState) repairLacks(repaired codec.Period) {
-	var left []lack
-	for _, l := range st.lacks {
+	st.lacks, st.expiredLacks = st.lacks.without(repaired), st.expiredLacks.without(repaired)
+	st.boundLacks()
+	st.boundExpiredLacks()
+}
+
+func (all lacks) without(repaired codec.Period) (left lacks) {
+	for _, l := range all {
 		before, after := l, l
 		before.To, before.isClosed = min(l.To, repaired.From), true
 		after.From = max(l.From, repaired.To)
 		left = append(left, before, after)
 	}
-	st.lacks = slices.DeleteFunc(left, func(l lack) bool { return l.Empty() })
-	st.boundLacks()
+	return slices.DeleteFunc(left, func(l lack) bool { return l.Empty() })
 }
 
 // LackedValue names a value that a stream's records have lacked.

@@ -94,6 +94,9 @@ type gapState struct {
 	roster    roster
 	settledAt settledAt
 
+	expiredMarks expiredMarks
+	expiredLacks lacks
+
 	doubtsBefore  int64 // no doubt ends later
 	repairs       []repairRecord
 	split         bucketSplit

@@ -35,6 +35,10 @@ type missingEvent struct {
 	time          int64
 }
 
+func (e missingEvent) span() codec.MissingSpan {
+	return codec.MissingSpan{Entity: e.entity, Period: codec.Period{From: e.time, To: e.time + 1}}
+}
+
 const maxMissingEvents = codec.MaxMissingEvents
 
 func compareMissing(a, b missingEvent) int {
@@ -53,22 +57,33 @@ func (st *store) markMissing(reported *codec.Missing) codec.Outcome {
 	if st.rules >= codec.RulesV4 {
 		possible.To += 2 * stampDoubt // a read counts an event that is so early, by a clock that may be so far ahead of the stamp
 	}
+	past := codec.Period{To: possible.From}
+	expired := []codec.MissingSpan{{Period: reported.UnlistedIn.Intersect(past)}}
 	for u := range reported.Listed() {
 		if st.rules >= codec.RulesV5 && st.isErasedAt(u.Key, u.Time) {
 			continue
 		}
-		if possible.Contains(u.Time) && !st.holdsID(dedup.NewID(u.ID, st.boundHash(u.Key))) {
-			event, _ := codec.IdentityOf(u.ID)
-			m.add(missingEvent{st.hasher.Sum64(u.Key), event, u.Time})
+		if st.holdsID(dedup.NewID(u.ID, st.boundHash(u.Key))) {
+			continue
+		}
+		event, _ := codec.IdentityOf(u.ID)
+		if mark := (missingEvent{st.hasher.Sum64(u.Key), event, u.Time}); possible.Contains(u.Time) {
+			m.add(mark)
+		} else if past.Contains(u.Time) {
+			expired = append(expired, mark.span())
 		}
 	}
 	if period := reported.UnlistedIn.Intersect(possible); !period.Empty() {
 		m.unlisted.Merge(reported.Unlisted)
 		m.unlistedIn = m.unlistedIn.Hull(period)
 	}
-	for i := range reported.Spans {
-		reported.Spans[i].Period = reported.Spans[i].Intersect(possible)
+	for i, span := range reported.Spans {
+		reported.Spans[i].Period = span.Intersect(possible)
+		if span.Period = span.Intersect(past); !span.Empty() {
+			expired = append(expired, span)
+		}
 	}
+	st.rememberExpired(expired)
 	st.addMissingSpans(reported.Spans...)
 	if st.rules >= codec.RulesV6 {
 		st.foldMarksIntoSpans()
@@ -147,6 +162,7 @@ func (st *gapState) expireMissing(before int64) {
 	if st.marksOutlastWindows() {
 		st.doubtFirstSightings(expired)
 	}
+	st.rememberExpired(st.missing.spansIn(expired))
 	st.clearMissing(expired, 0)
 }
 

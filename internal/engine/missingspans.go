@@ -75,7 +75,7 @@ func (st *gapState) foldMarksIntoSpans() {
 	})
 	var spans []codec.MissingSpan
 	for _, mark := range m.marks[maxMissingEvents/2:] {
-		spans = append(spans, codec.MissingSpan{Entity: mark.entity, Period: codec.Period{From: mark.time, To: mark.time + 1}})
+		spans = append(spans, mark.span())
 	}
 	st.addMissingSpans(spans...)
 	m.marks = slices.Clone(m.marks[:maxMissingEvents/2])

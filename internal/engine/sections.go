@@ -37,6 +37,8 @@ func (st *store) byTag() []section {
 		12: &st.imports,
 		13: &st.settledAt,
 		14: &st.missing.silent,
+		15: &st.expiredMarks,
+		16: &st.expiredLacks,
 	}
 }
 

@@ -42,14 +42,24 @@ func (d *Decoder) Missed() (targets []Target, lacks []Lack) {
 	return targets, lacks
 }
 
-// UnreadableKeys follows Missed. It returns the entity types of which any entity may lack the record's event.
-func (d *Decoder) UnreadableKeys() (entities []schema.EntityID) {
+// UnknownKeys follows Missed or Lacks. It returns the entity types of which any entity may lack a rejected record's event: their key
+// can't be read, or may be in an undeclared column.
+func (d *Decoder) UnknownKeys() (entities []schema.EntityID) {
+	isUnknown := func(slot int) bool {
+		return d.isUnreadable(slot) && !d.json.UnreadableIsJunk || d.json.unexplained.has(slot) && d.json.hasUndeclared()
+	}
 	for _, o := range d.json.objects {
-		if d.wasBuilt && !d.json.UnreadableIsJunk && slices.ContainsFunc(o.key, d.isUnreadable) {
+		if d.wasBuilt && slices.ContainsFunc(o.key, isUnknown) {
 			entities = append(entities, o.entity)
 		}
 	}
 	return slices.Compact(entities)
+}
+
+// IsJunk reports whether the mapping says that a rejected record holds no event, since it has an unreadable key.
+func (d *Decoder) IsJunk() bool {
+	isUnreadable := func(o fedObject) bool { return slices.ContainsFunc(o.key, d.isUnreadable) }
+	return d.json.UnreadableIsJunk && (!d.wasBuilt || slices.ContainsFunc(d.json.objects, isUnreadable))
 }
 
 // judgeable returns an object without its tests of derived fields, if the current record lacks the ID or the time that those may read.

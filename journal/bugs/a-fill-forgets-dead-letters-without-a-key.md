@@ -1,19 +1,20 @@
 # A fill forgets dead letters without a key
 
-State: open
+State: fixed
 
 Found by an independent tester, who tried [the fix for filled objects](a-fill-inherits-only-a-counters-siblings.md).
 
-**How it shows.** A stream has six events of one entity, and five are dead letters. A new object is filled from the topic's dump, with `--skip-bad-rows`. It counts 1, complete, in these cases:
+**How it showed.** A stream has six events of one entity, and five are dead letters. A new object was filled from the topic's dump, with `--skip-bad-rows`. It counted 1, complete, in these cases:
 
-| The dead letters | Cause, from reading |
-| --- | --- |
-| lack the key's column | They leave a lack and no span, and a filled object inherits only ambiguous lacks. |
-| have a null key, and the object's entity type is new | They leave no span from which the new type could inherit. |
-| are unreadable, their marked object is dropped, and another record then lacks a value | The mark relies on the dropped object's lack, which is pruned. |
+| The dead letters | Cause | Fix |
+| --- | --- | --- |
+| lack the key's column | They left a lack and no span, and a filled object inherited only ambiguous lacks. | It inherits [the lacks of all that it needs](a-fill-forgets-a-lacked-value.md). If no object needed the key, a record with an undeclared value leaves a span for all entities. |
+| have a null key, and the object's entity type is new | They left no span from which the new type could inherit. | They leave a span of `codec.LaterTypes` on the first shard. |
+| are unreadable, their marked object is dropped, and another record then lacks a value | The mark relied on the dropped object's lack, which was pruned. | A shard [remembers pruned lacks](a-fill-forgets-expired-marks.md). |
 
-Before a cluster's switch to version 6, a fill also can't mark the rows whose values are unknown, though it says that it does.
+Before a cluster's switch to version 6, a fill also couldn't mark the rows whose values are unknown, though it said that it did. Nor could an import or a repair.
+All three are now refused until the switch if they have such a row. So is a fill that would have to inherit a lack, or another type's mark.
 
-**Fix.** None yet. A dead letter that gives no key for a type should leave a span for all entities of later objects. A fill that needs a mark should be refused before the switch. Meanwhile, repair the filled object's period.
+**Test.** `TestAFillIsFlaggedForADeadLetterUntilItsRepair`, `TestRowsWithUnknownValuesWaitForTheSwitch` and `TestAFillThatMustInheritWaitsForTheSwitch` in `internal/tools/backfill`.
 
-**Test.** `TestKnownAFillForgetsADeadLetterWithoutAKey` in `internal/tools/backfill` has the first two cases.
+**Cost.** One dead letter without a key flags its time for all entities of a filled object, until a repair or an `--absent` that explains it. Every fill asks each shard once more.

@@ -69,28 +69,3 @@ func TestKnownADeadLettersFlagOutlastsItsCorrection(t *testing.T) {
 	s.passAndCatchUp(hour)
 	s.wantCompleteCount(bug, 1)
 }
-
-func TestKnownAFillForgetsADeadLetterWithoutAKey(t *testing.T) {
-	const old = "fields: {card: string, device: string, shop: string, amount: int}\nentities:\n  card:\n    key: card\n    objects:\n" +
-		"      n: {counter: {}, keep: 24h, bucket: 1s}\n"
-	for entity, c := range map[string]struct{ added, key string }{
-		"card":   {"      fresh: {counter: {}, keep: 24h, bucket: 1s}", `"pan":"k"`},
-		"device": {"  device: {key: device, objects: {fresh: {counter: {}, keep: 24h, bucket: 1s}}}", `"card":null`},
-	} {
-		t.Run(entity, func(t *testing.T) {
-			bug := knownbug.Open(t, "a-fill-forgets-dead-letters-without-a-key")
-			s := newStream(&world{cluster: newCluster(t, 1, codec.NewestRules, old)}, false, false)
-			s.mayLose = true
-			file := []payment{{id: "p", time: s.now, card: "k", device: "k", shop: "s0"}}
-			s.appendRecord(0, jsonOf(file[0]), s.now)
-			s.appendRecord(0, fmt.Sprintf(`{"id":"q","time":%d,"device":"k","amount":1.5,%s}`, s.now, c.key), s.now)
-			s.passAndCatchUp(hour)
-			s.evolve(old + c.added)
-			s.passAndCatchUp(hour)
-			s.must(s.cluster.fill(file, Fill{Objects: []string{entity + ".fresh"}}))
-			if got := s.ask(api.Question{Entity: entity, Key: "k", Object: "fresh", Window: 3 * time.Hour}); got.Complete && got.Value != 2 {
-				bug.Errorf("the filled counter has %d of 2, and is complete", got.Value)
-			}
-		})
-	}
-}

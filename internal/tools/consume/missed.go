@@ -37,9 +37,7 @@ func (f *Feed) addMissed(r *Reader, rejection *Rejection, cause error, rejection
 	targets, lacks := r.missedObjects()
 	r.addLacksIn(period, lacks, record, rejections)
 	lookups := r.encoder.AppendLookups(nil, &r.last)
-	if r.wasDecoded && f.Rules() >= codec.RulesV6 {
-		f.addMissedByLaterObjects(r, lookups, lacks, period)
-	}
+	f.addMissedByLaterObjects(r, lookups, lacks, period)
 	for _, u := range lookups {
 		for _, target := range targets {
 			if target.Entity == u.Entity {
@@ -68,12 +66,18 @@ func (f *Feed) periodOf(e *event, ownTime int64) codec.Period {
 	return period
 }
 
-// addMissedByLaterObjects leaves the marks that an object inherits when it is filled. That inherits the ambiguities among lacks too.
+// addMissedByLaterObjects leaves the marks that an object inherits when it is filled. That inherits lacks too.
 func (f *Feed) addMissedByLaterObjects(r *Reader, lookups []codec.Update, lacks []ingest.Lack, period codec.Period) {
+	if !r.wasDecoded || f.Rules() < codec.RulesV6 {
+		return
+	}
+	if len(lookups) == 0 && !r.decoder.IsJunk() { // a fill asks every shard, so one is enough
+		r.missed[0].AddSpan(codec.MissingSpan{Entity: codec.AllEntities, Object: codec.LaterTypes, Period: period})
+	}
 	for _, u := range lookups {
 		r.missed[u.Shard].AddSpan(f.spanOf(u.Data, codec.LaterObjects(u.Entity), period))
 	}
-	for _, entity := range r.decoder.UnreadableKeys() {
+	for _, entity := range r.decoder.UnknownKeys() {
 		if !slices.ContainsFunc(lacks, func(l ingest.Lack) bool { return l.Entity == entity }) {
 			for shard := range r.missed {
 				r.missed[shard].AddSpan(codec.MissingSpan{Entity: codec.AllEntities, Object: codec.LaterObjects(entity), Period: period})

@@ -275,6 +275,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			rejected = api.Errorf(api.CodeInvalid, "%v", err)
 			if _, isKeyless := errors.AsType[ingest.KeylessError](err); isKeyless && f.DeadLetter != nil && timeliness(&api.Event{Time: time.UnixMilli(r.time)}, record, 0, 0) == nil {
 				r.addLacks(record, len(rejections))
+				f.addMissedByLaterObjects(r, nil, r.decoder.Lacks(), codec.Period{From: r.time, To: r.time + 1})
 			}
 		}
 		e.number = p.counting.events

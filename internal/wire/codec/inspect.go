@@ -40,7 +40,7 @@ const (
 	InspectIDOrder      // gets an IDOrder for each update of Batch; needs RulesV6
 	InspectKeptErasures // gets a run of the erasure commands that a following shard keeps, each as an entry of its own; needs RulesV6
 	InspectByID         // is InspectUpdates, but calls no update erased; needs RulesV6
-	InspectUnsaved      // gets a zero, and then MissingSpans of AllEntities that cover the events which the shard is known to lack; needs RulesV6
+	InspectUnsaved      // gets a zero, and then MissingSpans of AllEntities that cover the events which the shard is known to lack, and the values that an unfilled object may lack; needs RulesV6
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates or InspectIDs holds a shard's lock.

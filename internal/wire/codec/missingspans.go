@@ -20,7 +20,7 @@ type MissingSpan struct {
 // AllEntities is the MissingSpan.Entity of events whose keys are unknown.
 const AllEntities = 0
 
-// MissingObject is AllObjects, or a result of OnlyObject, LaterObjects or ObjectOfAll.
+// MissingObject is AllObjects, LaterTypes, or a result of OnlyObject, LaterObjects or ObjectOfAll.
 type MissingObject uint64
 
 // missingObjectBits is how many bits OnlyObject takes. An entity type follows them.
@@ -37,7 +37,10 @@ func LaterObjects(entity schema.EntityID) MissingObject {
 	return (MissingObject(entity) + 1) << missingObjectBits
 }
 
-// IsLater reports whether the value is a result of LaterObjects.
+// LaterTypes is the MissingSpan.Object of events that name no present entity. Only the fill of an entity type that is added later reads it.
+const LaterTypes MissingObject = 1 << 62
+
+// IsLater reports whether the value is LaterTypes or a result of LaterObjects.
 func (o MissingObject) IsLater() bool { return o != AllObjects && o%(1<<missingObjectBits) == 0 }
 
 // ObjectOfAll is OnlyObject for a span of AllEntities. It names the type too, since types share the IDs of objects.

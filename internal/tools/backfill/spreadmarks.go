@@ -7,11 +7,11 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// markNewTypes goes before a fill. Nobody knows which entity of an added type had a part in an earlier event that was never saved.
+// spreadMarks goes before a fill. Nobody knows which entity of an added type had a part in an earlier event that was never saved.
 // So the type's filled objects are incomplete, for all entities, in each period before it in which some shard lacks an event.
-func (j *Job) markNewTypes(ctx context.Context, targets []*target) error {
-	added := slices.DeleteFunc(slices.Clone(targets), func(t *target) bool { return t.entity.AddedIn <= 1 })
-	if len(added) == 0 || j.cluster.Map().Rules < codec.RulesV6 {
+// Likewise for an object that needs a field which was ambiguous for an entity of another type.
+func (j *Job) spreadMarks(ctx context.Context, targets []*target) error {
+	if j.cluster.Map().Rules < codec.RulesV6 {
 		return nil
 	}
 	byShard := make([]codec.MissingSpans, j.codec.Shards())
@@ -31,8 +31,14 @@ func (j *Job) markNewTypes(ctx context.Context, targets []*target) error {
 	unsaved.AddAll(slices.Concat(byShard...))
 	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
 		var missing codec.Missing
-		for _, t := range added {
+		for _, t := range targets {
 			for _, span := range unsaved {
+				if span.Object == codec.ObjectOfAll(t.ref()) {
+					missing.Spans.Add(span)
+				}
+				if span.Object != codec.AllObjects || t.entity.AddedIn <= 1 {
+					continue
+				}
 				for _, slot := range t.entity.Slots {
 					span.To = min(span.To, j.ledgers[s.number].Lacking[codec.ObjectRef{Entity: t.entity.ID, Object: slot.ID}])
 				}
