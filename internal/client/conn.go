@@ -37,6 +37,8 @@ type Conn struct {
 	frames wire.Requests
 	// named says that the client has sent its ID here.
 	named bool
+	// heldKeys is where nameHeldKeys gathers them.
+	heldKeys wire.HeldKeys
 	// listed says that the shell has been told of the frames.
 	listed bool
 

@@ -14,7 +14,7 @@ import (
 // would cost the overloaded node most of what its check would have. So they leave together, if possible with a read.
 //
 // The node's answers lack them meanwhile. So an update waits for the node's spare time, at the pace of a flow.DeferredPace, only if its check has a
-// hot key, or in a flood. The node flags its answers about hot keys, and all of them while it is told of a flood's backlog.
+// hot key, or in a flood. The node flags its answers about the keys that the client names (heldkeys.go), and all of them while it is told of a flood's backlog.
 type deferredEvents struct {
 	writes []*write // oldest first
 	pace   flow.DeferredPace
@@ -25,6 +25,9 @@ type deferredEvents struct {
 	pacedUntil flow.Instant
 	// tellAt is when the node must next be told of a backlog, so that it goes on flagging its answers.
 	tellAt flow.Instant
+	// unnamed counts the last writes, which nameHeldKeys has yet to see. It looks at all of them again at reviewNamesAt.
+	unnamed       int
+	reviewNamesAt flow.Instant
 }
 
 // pacedPerFlood bounds the wait of a flood's updates, as a multiple of the flood's length so far. So a short flood flags answers only briefly.
@@ -143,6 +146,7 @@ func (c *Client) queueDeferred(w *write) {
 			c.deferring = append(c.deferring, n)
 		}
 	}
+	d.unnamed++
 	if d.writes = append(d.writes, w); d.isFlooded(c.now) {
 		d.ofFlood, d.pacedUntil = len(d.writes), max(d.pacedUntil, c.now+pacedPerFlood*(d.floodTo-d.floodFrom))
 	}
@@ -157,6 +161,9 @@ func (c *Client) moveDeferred(shard shardmap.ShardID) {
 	for _, n := range c.deferring {
 		if n == c.nodeFor(int(shard)) {
 			continue
+		}
+		for i := range n.deferred {
+			n.deferred[i].reviewNamesAt = 0
 		}
 		d, kept := &n.deferred[ofOrdinaryChecks], 0
 		d.writes = slices.DeleteFunc(d.writes, func(w *write) bool {
@@ -176,8 +183,12 @@ func (c *Client) moveDeferred(shard shardmap.ShardID) {
 // sendDeferredAlong lets a node's next flight share the packet of a read.
 func (c *Client) sendDeferredAlong(n *node) {
 	for i := range n.deferred {
-		if d := &n.deferred[i]; len(d.writes) > 0 && (!d.isPaced(c.now) || d.pace.Waited(c.now) >= flow.Gather || d.fillsAPacket(c.now)) {
+		switch d := &n.deferred[i]; {
+		case len(d.writes) == 0:
+		case !d.isPaced(c.now) || d.pace.Waited(c.now) >= flow.Gather || d.fillsAPacket(c.now):
 			c.sendDeferredFlight(n, d)
+		default:
+			c.nameHeldKeys(d)
 		}
 	}
 }
@@ -250,6 +261,7 @@ func (c *Client) sendDeferredFlight(n *node, d *deferredEvents) {
 		}
 	}
 	d.pace.Sent(c.now, sent, len(d.writes) > 0 && !n.cutsOrdinaryChecks(c.now))
+	c.nameHeldKeys(d)
 }
 
 func (n *node) cutsOrdinaryChecks(now flow.Instant) bool {

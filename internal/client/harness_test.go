@@ -24,8 +24,16 @@ type harness struct {
 	tickAt flow.Instant
 	// sent holds the operations that takeSent has yet to return.
 	sent []sentOp
+	// named holds all that the client has sent in wire.HeldKeys.
+	named []namedKey
 	// shell, if set, sees each output, and takes over the dials.
 	shell func(*Output)
+}
+
+type namedKey struct {
+	conn  *Conn
+	key   wire.KeyHash
+	until flow.Instant
 }
 
 type sentOp struct {
@@ -103,6 +111,14 @@ func (h *harness) decode(conn *Conn, frames []byte) {
 	in := wire.NewReader(bytes.NewReader(frames), wire.MaxMessageBytes)
 	for message, err := in.Next(); err == nil; message, err = in.Next() {
 		if wire.IsPresence(message) {
+			continue
+		}
+		if wire.IsHeldKeys(message) {
+			keys, err := wire.ParseHeldKeys(message)
+			h.must(err)
+			for key, lasts := range keys.All() {
+				h.named = append(h.named, namedKey{conn, key, h.client.now + lasts})
+			}
 			continue
 		}
 		var request wire.Request

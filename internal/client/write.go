@@ -58,6 +58,7 @@ type write struct {
 	// deferred says that the client has held its check back, so it waits among its node's deferredEvents.
 	deferred bool
 	queue    deferredQueue
+	named    naming
 	// inEventWindow says that its present attempt counts in an eventThrottle.
 	inEventWindow bool
 	// saveBytes is the part of its charge that is for the eventSave.

@@ -51,6 +51,9 @@ func (w *Worker) Receive(s *Session, message []byte, notBefore flow.Instant) err
 	if wire.IsPresence(message) {
 		return w.receivePresence(s, message)
 	}
+	if wire.IsHeldKeys(message) {
+		return w.receiveHeldKeys(s, message)
+	}
 	var request wire.Request
 	if err := request.Open(message); err != nil {
 		return w.malformed(err)

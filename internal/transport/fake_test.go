@@ -376,6 +376,9 @@ func (n *fakeNode) serve(conn net.Conn) {
 }
 
 func (n *fakeNode) exchangesOf(message []byte) (exchanges []exchange) {
+	if wire.IsHeldKeys(message) {
+		return nil
+	}
 	if wire.IsPresence(message) {
 		if presence, _ := wire.ParsePresence(message); presence.RollCall == wire.EveryRollCall {
 			n.cluster.farewells.Add(1)

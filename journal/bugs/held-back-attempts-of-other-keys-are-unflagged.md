@@ -34,18 +34,21 @@ The threshold costs less, but leaves answers short and trusted. Neither was kept
 
 **Fix.** Such an update now leaves with the client's next read to its node, or after 40 ms, which is 80 in a fleet. So the answers are right, and need no flag.
 The client keeps it only in a flood, and then says so on its other events. The node flags all answers to checks that save, until a second after the last such word. A client says the same if its updates are 250 ms late for want of room in its window.
+Until then it [names the keys](a-hot-checks-other-keys-are-unflagged.md) of those that are 40 ms late. That needs no counts, since a name lapses by itself, and it flags far less than the first try, since most updates leave in time.
 
 | tried on the way | result |
 | --- | --- |
 | Never keep them | At four times the checks, the simulated nodes answered 89% of their capacity in place of 120%. Larger floods leave less still. |
 | Keep them, and flag, from the first deep cut | A moment's cut flagged everything at twice the capacity, and for 4 s afterwards. A flood must now last 250 ms. |
-| Treat the other keys of a hot check alike | It failed and flagged a sale's neighbours, so [that stays open](a-hot-checks-other-keys-are-unflagged.md). |
+| Treat the other keys of a hot check alike | It failed and flagged a sale's neighbours, so the client names those. |
+| Name every update that the window holds up | In one of eight seeds, a wait of a moment flagged a card for seconds. |
 
 **What no flag can cover.** A client fails such a check without a packet, so until its next packet the node can't tell that attempt from none. A client that is then paused or cut off sends no next packet, and its failed checks' events are `unknown` like those of any such client.
 Only flagging every answer at all times would cover that. The five promises concern acknowledged events, and a failed check passes no limit.
 
 **Tests.** `TestAnswersCountTheHeldBackAttemptsOfACardThatIsNotHot` and `TestAFloodFlagsAnswersUntilClientsHaveSentItsEvents` in the simulator. Before the fix, their 94th and 95th attempts counted 47 and 25, trusted.
-The first asks 250 ms after the last attempt, since no flag is raised sooner. After 100 ms one attempt can still be missing, which depends on the seed. `TestKnownAnAnswerLacksAnAttemptThatWasJustHeldBack` asks then, as the open bug's test always did.
+The first asks 100 ms after the last attempt. For a while it waited 250 ms, which was longer than the manual's 80, because an update that the window held up had no flag sooner.
+`TestKnownAnAnswerLacksAnAttemptThatWasJustHeldBack` asks at once, and shows what no flag can cover.
 
 **Cost.** In the simulator, four times the checks get 97 to 122% of the capacity answered in place of 120 to 125%, and doubled traffic as much as before. All answers of a flooded node are flagged, and stay so for up to three times the flood's length.
 Three real nodes that shared one CPU of a busy machine were offered 16,000 checks a second. They answered 22,074 in 8 s, all flagged, where they had answered 30,754 with 3% flagged. That is one run each.

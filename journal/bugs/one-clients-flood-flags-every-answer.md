@@ -13,10 +13,9 @@ A client that flooded with checks that save nothing, and made 50 payments a seco
 
 **Not chosen.** The node could ignore a hot client's word. But a backlog outlasts the second for which its client stays hot, and may come on another connection.
 
-**Test.** `TestAHotClientsBacklogFlagsOnlyItsOwnAnswers` in the simulator.
+**Test.** `TestAHotClientsBacklogFlagsOnlyItsOwnAnswersAndKeys` in the simulator.
 
-**Cost.** Other clients' answers lack a hot client's held-back attempts with no flag, as they did before that fix. [That stays open](a-hot-checks-other-keys-are-unflagged.md).
-We judged it the lesser bug: those attempts have failed, so they pass no limit, while the flag let one caller send all payments to the fallback.
+**Cost.** Other clients' answers lacked a hot client's held-back attempts with no flag, until it [named their keys](a-hot-checks-other-keys-are-unflagged.md).
 
 **What is left.** A hot client whose events alone fill the nodes still overloads them for everybody, and that can raise the flag.
 Three real nodes on one CPU of a busy machine gave 4, 31 and 36% of other clients' answers this flag, and 54 to 70% had some doubt. Before both fixes, one run at a higher rate had 41% with a doubt.

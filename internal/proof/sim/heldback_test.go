@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -40,7 +41,6 @@ func TestAnswersCountTheHeldBackAttemptsOfACardThatIsNotHot(t *testing.T) {
 			v, other := s.startService(50), s.newCrowd(1).callers[0]
 			v.offer(checks, float64(batches))
 			bot := v.tryCardSlowly()
-			s.run(flow.MaxHold - afterLastAttempt) // TestKnownAnAnswerLacksAnAttemptThatWasJustHeldBack asks without this wait
 			a := bot.expectAllAttemptsOrAFlag(other)
 			s.expect(batches > 0 || a.Doubt() == "", "an overload that is no flood has flagged the card: %s", a.Doubt())
 			v.expectRecovery()
@@ -72,7 +72,7 @@ func (s *story) startHotClient() *crowd {
 	return hot
 }
 
-func TestAHotClientsBacklogFlagsOnlyItsOwnAnswers(t *testing.T) {
+func TestAHotClientsBacklogFlagsOnlyItsOwnAnswersAndKeys(t *testing.T) {
 	skipIfShort(t)
 	tellOnce(t, oneCore, func(s *story) {
 		v, hot := s.startService(50), s.startHotClient()
@@ -85,14 +85,60 @@ func TestAHotClientsBacklogFlagsOnlyItsOwnAnswers(t *testing.T) {
 			}
 		}
 		expectTrust()
+		bot.expectAllAttemptsOrAFlag(v.payments.callers[0])
 		hot.perSecond = 0
 		s.run(3 * flow.DecayTime / 2)
 		s.expect(hot.unsaved() > 1000, "the backlog has not outlasted the cuts")
 		expectTrust()
+		bot.expectAllAttemptsOrAFlag(v.payments.callers[0])
 		bot.expectAllAttemptsOrAFlag(hot.callers[0])
 		v.offer(0, 0)
 		s.until("the hot client's events", func() bool { return hot.unsaved() == 0 })
 		s.run(flow.BacklogShows)
-		s.expect(!bot.expectAllAttemptsOrAFlag(hot.callers[0]).Served.MayMissConcurrent, "the hot client's flag goes on")
+		for _, card := range s.crowdCards()[:s.shards] {
+			s.expect(s.checkUnjudged(hot.callers[0], card, 0, 0).Answers[0].Doubt() == "", "the hot client's flag goes on")
+		}
+		s.run(longestNaming)
+		s.expect(!bot.expectAllAttemptsOrAFlag(hot.callers[0]).Served.MayMissConcurrent, "the card's flag goes on")
+	})
+}
+
+// longestNaming is how long a key can stay flagged after a client has sent the last update that it held for flow.MaxDeferred.
+const longestNaming = 10 * time.Second
+
+// startHotDevice floods the nodes from one device. Every 200th check has the card "bot", and is counted by the second result.
+func (s *story) startHotDevice() (device, card *crowd) {
+	device, card = s.newCrowd(2).newBot(), &crowd{story: s}
+	device.send = func(l *caller, done func(*api.Error)) {
+		key := fmt.Sprint("stolen", device.sent)
+		if device.sent%200 == 0 {
+			key, card.sent = "bot", card.sent+1
+		}
+		event := device.newEvent(l, key, 0, "")
+		event.Fields = append(event.Fields, api.String("device", "bot"))
+		check := api.Check{Questions: countOf(key), Event: &event, Save: api.SaveAfter}
+		l.start(client.NewCheck(l.view, l.options(paymentTimeout), check, nil, receiver[api.CheckResult](func(_ api.CheckResult, err *api.Error) { done(err) })), 4)
+	}
+	device.start(10_000)
+	return device, card
+}
+
+func TestAnswersAboutAHotChecksOtherKeysAreFlaggedUntilItIsSaved(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v, other := s.startService(50), s.newCrowd(1).callers[0]
+		device, card := s.startHotDevice()
+		s.run(time.Second)
+		device.perSecond = 0
+		s.run(time.Second / 2)
+		s.expect(card.expectAllAttemptsOrAFlag(other).Value < int64(card.sent), "no attempt is held back")
+		for _, unused := range s.crowdCards()[:s.shards] {
+			s.expect(!s.checkUnjudged(other, unused, 0, 0).Answers[0].Served.MayMissConcurrent, "%s is flagged, though the bot never used it", unused)
+		}
+		v.offer(0, 0)
+		for ended := s.now; card.expectAllAttemptsOrAFlag(other).Served.MayMissConcurrent; s.run(time.Second / 4) {
+			s.expect(s.now-ended < longestNaming, "the flag goes on, with %d events unsaved", device.unsaved())
+		}
+		s.until("the bot's events", func() bool { return device.unsaved() == 0 })
 	})
 }
