@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"net/http"
 	"net/netip"
+	"strconv"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -17,6 +18,11 @@ func (m *member) issueTicket(r *http.Request) (ticket datagram.Ticket, err error
 	current := m.installed.Load()
 	if err := m.checkLineage(r, current); err != nil {
 		return ticket, err
+	}
+	// Datagrams are dated by the ticket, so one from a region that was frozen whole would hide that freeze. TCP bears the caller's own time.
+	callerMs, _ := strconv.ParseInt(r.URL.Query().Get("wall_ms"), 10, 64) // earlier releases don't say
+	if len(current.Standbys) > 0 && time.Until(time.UnixMilli(callerMs)) > datagram.MaxAhead {
+		return ticket, api.Errorf(api.CodeUnavailable, "the caller's clock is ahead of this node's, so it must use TCP")
 	}
 	var holder datagram.Holder
 	if !m.auth.isNode(r) {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strconv"
 	"sync"
 	"time"
 
@@ -50,7 +51,8 @@ func (c *Client) renewTicketIfDue(timeout time.Duration, sources []string) {
 	ctx, cancel := context.WithTimeout(c.lifetime, timeout)
 	defer cancel()
 	ticket, err := retry.AnyOfSparingly(ctx, sources, func(ctx context.Context, addr string) (ticket datagram.Ticket, err error) {
-		err = callNode(ctx, c.directory.boundClient(), addr, http.MethodPost, datagram.TicketPath, nil, &ticket)
+		path := datagram.TicketPath + "?wall_ms=" + strconv.FormatInt(time.Now().UnixMilli(), 10)
+		err = callNode(ctx, c.directory.boundClient(), addr, http.MethodPost, path, nil, &ticket)
 		return ticket, err
 	})
 	if err != nil || !ticket.IsWhole() {

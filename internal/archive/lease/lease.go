@@ -63,6 +63,8 @@ type held struct {
 	length time.Duration
 	// until is the end of the last renewal. graceUntil is never passed on to a peer.
 	until, graceUntil replicaset.Time
+	// renewedAt is when the node last asked for a renewal of its own that it got, or else when it learned of the standby.
+	renewedAt replicaset.Time
 	// heardAt is when the standby last answered, and refused says that its promotion has begun.
 	heardAt replicaset.Time
 	refused bool
@@ -87,7 +89,7 @@ func (h *Holder) setStandbys(standbys []shardmap.Standby, graceUntil replicaset.
 	for _, s := range standbys {
 		id := s.Lineage.ID
 		if leases[id] = h.leases[id]; leases[id] == nil || leases[id].length != s.Lease {
-			leases[id] = &held{length: s.Lease, graceUntil: graceUntil, heardAt: h.now()}
+			leases[id] = &held{length: s.Lease, graceUntil: graceUntil, renewedAt: h.now(), heardAt: h.now()}
 		}
 	}
 	h.leases = leases
@@ -117,7 +119,7 @@ func (h *Holder) update(id uint64, change func(*held)) {
 
 func (l *held) renew(now, asked replicaset.Time) {
 	if !l.refused {
-		l.until = later(now, l.until, after(asked, l.length))
+		l.until, l.renewedAt = later(now, l.until, after(asked, l.length)), asked
 	}
 }
 
@@ -145,10 +147,15 @@ type Rest struct {
 }
 
 // NotePeer takes a peer's Remaining, less a tenth for the difference between their clocks.
+// The peer may have been frozen, so the wall time of the end counts too, as if this node's wall clock had not been set back since its
+// own last renewal.
 func (h *Holder) NotePeer(asked replicaset.Time, remaining map[uint64]Rest) {
 	for id, rest := range remaining {
-		until := replicaset.Time{Mono: asked.Mono + rest.Left - rest.Left/10, WallMs: rest.EndsMs}
-		h.update(id, func(l *held) { l.until = later(h.now(), l.until, until) })
+		h.update(id, func(l *held) {
+			byWallClock := l.renewedAt.Mono + time.UnixMilli(rest.EndsMs).Sub(time.UnixMilli(l.renewedAt.WallMs))
+			until := replicaset.Time{Mono: min(asked.Mono+rest.Left-rest.Left/10, byWallClock), WallMs: rest.EndsMs}
+			l.until = later(h.now(), l.until, until)
+		})
 	}
 }
 

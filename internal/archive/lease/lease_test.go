@@ -109,6 +109,25 @@ func TestAFreezeOfAMachineAndItsClocksExtendsNoLease(t *testing.T) {
 	frozen.wantLease(t, true)
 }
 
+func TestAWallClockThatFallsBehindRevivesNoLeaseFromAFrozenPeer(t *testing.T) {
+	const id = 7
+	frozen, n := newTestNode(id), newTestNode(id)
+	n.NoteAnswer(n.clocks, id, true)
+	frozen.clocks = after(frozen.clocks, RenewInterval)
+	frozen.NoteAnswer(frozen.clocks, id, true)
+
+	n.clocks.Mono += Outlast(Default) // its wall clock stays with the frozen node's
+	n.NotePeer(n.clocks, frozen.Remaining())
+	n.wantLease(t, false)
+
+	// After a renewal of its own, it takes its peers' leases by the new setting of its wall clock.
+	n.NoteAnswer(n.clocks, id, true)
+	n.clocks, frozen.clocks = after(n.clocks, 2*Default), after(frozen.clocks, 2*Default)
+	frozen.NoteAnswer(frozen.clocks, id, true)
+	n.NotePeer(n.clocks, frozen.Remaining())
+	n.wantLease(t, true)
+}
+
 func TestAClientsClockEndsTheLeaseOfARegionThatWasFrozenWhole(t *testing.T) {
 	const id = 7
 	n := newTestNode(id)

@@ -24,6 +24,7 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/datagram"
 )
 
 // leasedRegions is a cluster whose nodes can each be cut off from its archive and from its standbys.
@@ -206,6 +207,19 @@ func TestANodeWithNoRouteOutOfItsRegionGetsItsLeaseFromPeers(t *testing.T) {
 		card := fmt.Sprint("c", i)
 		r.record(payment(card, card, 1, time.Now()))
 		r.want(card, "spend", 1, true)
+	}
+}
+
+func TestARegionWithALeaseGivesNoTicketToACallerWhoseClockIsAhead(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	askAt := func(wall time.Time) error {
+		return r.Admin().Call(t.Context(), http.MethodPost, fmt.Sprint(datagram.TicketPath, "?wall_ms=", wall.UnixMilli()), nil, nil)
+	}
+	must(t, askAt(time.Now().Add(time.Hour)))
+	r.addStandby()
+	must(t, askAt(time.Now()))
+	if err := askAt(time.Now().Add(time.Hour)); err == nil || !strings.Contains(err.Error(), "must use TCP") {
+		t.Errorf("got %v", err)
 	}
 }
 
