@@ -104,9 +104,10 @@ func (m *member) recoverGroups(r *http.Request, approved admin.RecoveryPlan) (ad
 	if err != nil {
 		return admin.RecoveryPlan{}, err
 	}
-	// Callers that reach both sides leave the lost nodes meanwhile, before a recovered shard can have an event that those lack.
-	if len(lost) > 0 && slices.ContainsFunc(shards, admin.Recovery.AcceptsLoss) {
-		retry.Sleep(ctx, 2*transport.RecoveryPoll)
+	if slices.ContainsFunc(shards, admin.Recovery.AcceptsLoss) {
+		if err := m.announceGivenUp(ctx); err != nil {
+			return admin.RecoveryPlan{}, err
+		}
 	}
 	var group errgroup.Group
 	group.SetLimit(fanOut)
@@ -114,6 +115,29 @@ func (m *member) recoverGroups(r *http.Request, approved admin.RecoveryPlan) (ad
 		group.Go(func() error { return m.recoverShard(ctx, survey, recovery) })
 	}
 	return admin.RecoveryPlan{Recoveries: due}, group.Wait()
+}
+
+// announceGivenUp lets callers that reach both sides leave the given-up nodes, before a recovered shard can have an event that those
+// lack. Such a caller may ask any one survivor, so all that answer must have the map before its turn to ask begins.
+// Nothing shows when every caller has asked: see journal/bugs/a-recovery-outruns-its-news.md.
+func (m *member) announceGivenUp(ctx context.Context) error {
+	current := m.latest.Load()
+	if !slices.ContainsFunc(slices.Concat(current.Nodes, current.Removed), shardmap.Node.IsGivenUp) {
+		return nil
+	}
+	var lagging atomic.Pointer[shardmap.Node]
+	eachNode(current.Nodes, func(_ int, n shardmap.Node) {
+		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+		defer cancel()
+		if n.ID != m.id && !n.IsGivenUp() && !m.awaitMapAt(ctx, n, current, nil) && ctx.Err() != nil {
+			lagging.Store(&n)
+		}
+	})
+	if n := lagging.Load(); n != nil {
+		return fmt.Errorf("no shard was recovered, since %s runs and hasn't fetched the map from %s; mend that route, or stop it", n.Name, m.self.Name)
+	}
+	retry.Sleep(ctx, 2*transport.RecoveryPoll)
+	return ctx.Err()
 }
 
 // recoverCatalog begins a new lineage without the lost nodes, and moves this node into it.
@@ -154,8 +178,16 @@ func (m *member) expel(ctx context.Context, lost []shardmap.NodeID) error {
 	if _, err := m.propose(ctx, catalog.Command{Rules: codec.RulesV5}); err != nil {
 		return err
 	}
-	_, err := m.propose(ctx, catalog.Command{Expel: lost})
-	return err
+	reply, err := m.propose(ctx, catalog.Command{Expel: lost})
+	if err != nil {
+		return err
+	}
+	return proposalRetry.Within(ctx, proposalTimeout, func(context.Context) error {
+		if m.latest.Load().Version < reply.Version {
+			return fmt.Errorf("the lost nodes were removed, and that map hasn't reached %s", m.self.Name)
+		}
+		return nil
+	})
 }
 
 func (m *member) trustClock(*http.Request, struct{}) (struct{}, error) {

@@ -20,7 +20,7 @@ func (m *member) spreadTokens(ctx context.Context) (unconfirmed []string) {
 	current := m.latest.Load()
 	confirmed := make([]bool, len(current.Nodes))
 	eachNode(current.Nodes, func(i int, n shardmap.Node) {
-		confirmed[i] = n.ID == m.id || m.awaitMapAt(ctx, n, current)
+		confirmed[i] = n.ID == m.id || m.awaitMapAt(ctx, n, current, current.Lineage)
 	})
 	for i, n := range current.Nodes {
 		if !confirmed[i] {
@@ -31,12 +31,16 @@ func (m *member) spreadTokens(ctx context.Context) (unconfirmed []string) {
 }
 
 // awaitMapAt reports whether a node has got the map. Asking for the changes since a version that it lacks makes it fetch that.
-func (m *member) awaitMapAt(ctx context.Context, n shardmap.Node, current *shardmap.Map) bool {
-	peer := m.peers.At(m.addresses.of(n)).In(current.Lineage).Of(current.Cluster)
+// It gives up only if ctx ends, or the node fails a call. With a nil lineage, the node may still be of an earlier one.
+func (m *member) awaitMapAt(ctx context.Context, n shardmap.Node, current *shardmap.Map, lineage func() shardmap.Lineage) bool {
+	peer := m.peers.At(m.addresses.of(n)).In(lineage).Of(current.Cluster)
 	request := mapRequest{Cluster: current.Cluster, From: m.id, Addr: m.self.Addr, Since: current.Version}
 	for {
 		var reply mapReply
-		if peer.Call(ctx, http.MethodPost, peerMapPath, request, &reply) != nil {
+		limited, cancel := context.WithTimeout(ctx, peerTimeout)
+		err := peer.Call(limited, http.MethodPost, peerMapPath, request, &reply)
+		cancel()
+		if err != nil {
 			return false
 		}
 		if reply.Version >= current.Version {

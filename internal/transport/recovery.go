@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
@@ -18,7 +17,6 @@ const RecoveryPoll = time.Second
 
 func (c *Client) watchForRecovery() {
 	d := c.directory
-	var servingAt sync.Map // when an address last answered as a node that serves, and so is not lost
 	for retry.Sleep(c.lifetime, RecoveryPoll) {
 		lost := c.lock(now()).LostMembers()
 		c.unlock(thisGoroutine)
@@ -26,16 +24,10 @@ func (c *Client) watchForRecovery() {
 			lost = lost[rand.IntN(len(lost)):][:1]
 		}
 		for _, member := range lost {
-			if at, found := servingAt.Load(member.Addr); found && now()-at.(flow.Instant) < RoutineRefreshGap {
-				continue
-			}
 			go func() {
 				ctx, cancel := context.WithTimeout(c.lifetime, refreshTimeout)
 				defer cancel()
-				if delta, err := d.fetchFrom(ctx, member.Addr); err == nil {
-					if delta.SchemaIsNewest {
-						servingAt.Store(member.Addr, now())
-					}
+				if _, err := d.fetchFrom(ctx, member.Addr); err == nil {
 					c.lock(now()) // the step takes the new view
 					c.unlock(thisGoroutine)
 				}

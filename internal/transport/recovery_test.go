@@ -9,10 +9,17 @@ import (
 )
 
 func TestAClientHearsOfARecoveryOnAPrimaryThatItsPeersHaveLost(t *testing.T) {
+	t.Run("it serves nothing", func(t *testing.T) { hearOfRecovery(t, false) })
+	t.Run("it serves another shard", func(t *testing.T) { hearOfRecovery(t, true) })
+}
+
+func hearOfRecovery(t *testing.T, survivorHoldsLease bool) {
 	onFakeTime(t, func(t *testing.T) {
 		f, client := startThree(t)
 		_, survivor := f.cardShard("c1")
-		f.locked(func() { survivor.cutOffAt = f.shardMap.Clone() })
+		if !survivorHoldsLease {
+			f.locked(func() { survivor.cutOffAt = f.shardMap.Clone() })
+		}
 		f.depose(survivor)
 		ask(t, client, "c1")
 		time.Sleep(5 * time.Second)

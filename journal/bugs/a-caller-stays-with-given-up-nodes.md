@@ -8,7 +8,7 @@ Found by an independent tester.
 
 **Cause.** The two nodes answer as usual, so a client learns of the recovery only when it next calls a survivor. By reading, a client that has no reason to call one waits for a routine refresh of its map to pick one.
 
-**Fix.** Each second, a client fetches the map from every member that its cluster seems to have lost: a dead one, or a preferred primary whose shards others lead. A recovery waits two such rounds between removing the lost nodes and recovering the shards, so those callers have moved before the two sides can differ. With an archive, the given-up nodes also [stop by themselves](given-up-nodes-acknowledge-after-a-vouch.md).
+**Fix.** Each second, a client fetches the map from every member that its cluster seems to have lost: a dead one, or a preferred primary whose shards others lead. A recovery waits two such rounds between removing the lost nodes and recovering the shards, so those callers have moved before the two sides can differ. [Three ways round that wait](a-recovery-outruns-its-news.md) were closed later. With an archive, the given-up nodes also [stop by themselves](given-up-nodes-acknowledge-after-a-vouch.md).
 
 Asking every member would cost each healthy client a handshake a second. Having clients pass the new map to the given-up nodes would let a reader's token stop a cluster.
 A caller that can't reach a survivor is beyond help: to it, the recovered side is a dead minority, and flagging answers beside every dead node would defeat having three copies. It moves within about a second of regaining the route: in one run with no archive, a gateway gave 4 more short answers, all within half a second.
