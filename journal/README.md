@@ -418,6 +418,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A record's old timestamp hides its dead letter](bugs/an-old-timestamp-hides-dead-letters.md)
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A recovery from a paused primary understates its loss](bugs/a-recovery-after-a-pause-understates-its-loss.md)
+- [A recovery revives a token whose revocation the archive has](bugs/a-recovery-revives-an-archived-revocation.md)
 - [A recovery waits for the lost nodes' clocks](bugs/a-recovery-waits-for-the-lost-nodes-clocks.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
 - [A region renews its lease only through one node's path to the archive](bugs/one-nodes-path-renews-the-lease.md)
@@ -477,6 +478,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A retry with a later time counted twice beside a repair or a new type's fill](bugs/a-retry-after-a-repair-or-a-fill-counts-twice.md)
 - [A retry with a later time is its own previous login](bugs/retry-is-its-own-previous-login.md)
 - [A returning outcome is dropped if its entity never had the earlier ID](bugs/a-return-without-an-earlier-id-is-dropped.md)
+- [A revocation hides that the archive lacks it](bugs/a-revocation-hides-that-the-archive-lacks-it.md)
 - [A revoked token can flag answers for two minutes](bugs/a-revoked-token-can-flag-answers.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
 - [A revoked token works after a promotion, can be added again, or still locates](bugs/a-promotion-revives-a-revoked-token.md)

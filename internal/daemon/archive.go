@@ -2,7 +2,10 @@ package daemon
 
 import (
 	"context"
+	"maps"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/archive"
@@ -96,7 +99,25 @@ func (m *member) noteArchived(report *admin.Report) {
 	}
 }
 
-// archiveLacks reports whether the cluster has an archive, and a version of the map hasn't reached that within revocationWait.
+// hasArchive reports whether any node has one, leaving out those that are known not to answer.
+func (m *member) hasArchive(ctx context.Context, silent []string) bool {
+	if m.shipper != nil {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	var found atomic.Bool
+	eachNode(m.latest.Load().Nodes, func(_ int, n shardmap.Node) {
+		var theirs ship.Progress
+		if n.ID != m.id && !slices.Contains(silent, n.Name) &&
+			m.peers.At(m.addresses.of(n)).Call(ctx, http.MethodPost, archiveProgressPath, 0, &theirs) == nil && theirs.Timeline != "" {
+			found.Store(true)
+		}
+	})
+	return found.Load()
+}
+
+// archiveLacks reports whether a version of the map hasn't reached the archive within revocationWait.
 func (m *member) archiveLacks(ctx context.Context, version uint64) bool {
 	hasVersion := func(ctx context.Context, addr string) (progress *ship.Progress, err error) {
 		if addr == "" {
@@ -109,7 +130,7 @@ func (m *member) archiveLacks(ctx context.Context, version uint64) bool {
 		}
 		return progress, err
 	}
-	return m.shipper != nil && retry.Every(100*time.Millisecond, retry.NeverFinal).Within(ctx, revocationWait, func(ctx context.Context) error {
+	return retry.Every(100*time.Millisecond, retry.NeverFinal).Within(ctx, revocationWait, func(ctx context.Context) error {
 		_, err := atCatalogPrimary(ctx, m, hasVersion)
 		return err
 	}) != nil
@@ -138,9 +159,23 @@ func (s *server) readArchivedCatalog(ctx context.Context, timeline archive.Timel
 		return nil, seen
 	}
 	if !name.IsFence() {
-		s.auth.setRevokedInArchive(newest.Revoked)
+		s.auth.addRevokedInArchive(newest.Revoked)
 	}
 	return newest.Map, name
+}
+
+// archivedRevocations returns the fingerprints of all revoked tokens that the node has found in the archive. An archive that doesn't
+// answer must not prevent a recovery.
+func (m *member) archivedRevocations(ctx context.Context) []string {
+	if m.config.Archive != nil {
+		ctx, cancel := context.WithTimeout(ctx, 2*peerTimeout)
+		defer cancel()
+		m.readArchivedCatalog(ctx, m.config.Archive.TimelineOf(m.opened), "")
+	}
+	if revoked := m.auth.revokedInArchive.Load(); revoked != nil {
+		return slices.Sorted(maps.Keys(*revoked))
+	}
+	return nil
 }
 
 // watchArchiveForRecovery stops a node that a recovery has given up, even if it can reach none of the survivors.

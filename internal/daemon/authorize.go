@@ -2,8 +2,10 @@ package daemon
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +48,7 @@ type authorizer struct {
 	tokens      atomic.Pointer[knownTokens]
 	// revokedInArchive holds the fingerprints of tokens that are refused even if the map has them.
 	revokedInArchive atomic.Pointer[map[string]bool]
+	addingRevoked    sync.Mutex
 	// lookUp is nil until the node has a map, before which its first tokens are all that there are.
 	lookUp   atomic.Pointer[tokenLookUp]
 	refusals *prometheus.CounterVec
@@ -105,8 +108,14 @@ func (a *authorizer) setTokens(tokens []shardmap.Token, revoked []shardmap.Revoc
 	a.tokens.Store(known)
 }
 
-func (a *authorizer) setRevokedInArchive(fingerprints []string) {
+// addRevokedInArchive forgets none, since a revocation is final, and a later catalog may come from a recovery that lacked it.
+func (a *authorizer) addRevokedInArchive(fingerprints []string) {
+	a.addingRevoked.Lock()
+	defer a.addingRevoked.Unlock()
 	revoked := make(map[string]bool, len(fingerprints))
+	if earlier := a.revokedInArchive.Load(); earlier != nil {
+		maps.Copy(revoked, *earlier)
+	}
 	for _, fingerprint := range fingerprints {
 		revoked[fingerprint] = true
 	}

@@ -247,6 +247,9 @@ func (m *member) recoverHere(r *http.Request, order recoveryOrder) (struct{}, er
 	if err := m.fence.raise(codec.RulesV5); err != nil {
 		return struct{}{}, err
 	}
+	if order.Fork != nil {
+		order.Fork.Revoked = m.archivedRevocations(ctx)
+	}
 	if err := m.node.Recover(ctx, order.Shard, order.AboveEpoch, catalog.Command{Fork: order.Fork}.Encode()); err != nil {
 		return struct{}{}, err
 	}

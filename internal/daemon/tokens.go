@@ -116,5 +116,7 @@ func (m *member) revokeToken(r *http.Request) (admin.Revoked, error) {
 	}
 	// Only now is it known to be a name, and not a token pasted in its place.
 	auditTarget(r, r.PathValue("name"))
-	return admin.Revoked{MapVersion: reply.MapVersion, Unconfirmed: m.spreadTokens(r.Context()), NotArchived: m.archiveLacks(r.Context(), reply.MapVersion)}, nil
+	revoked := admin.Revoked{MapVersion: reply.MapVersion, Unconfirmed: m.spreadTokens(r.Context())}
+	revoked.NotArchived = m.hasArchive(r.Context(), revoked.Unconfirmed) && m.archiveLacks(r.Context(), reply.MapVersion)
+	return revoked, nil
 }

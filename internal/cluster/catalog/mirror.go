@@ -63,13 +63,17 @@ func (e *edit) repeatRevocations(fingerprints []string) *api.Error {
 			}
 		}
 	}
+	e.rememberAllRevoked(fingerprints)
+	return nil
+}
+
+func (e *edit) rememberAllRevoked(fingerprints []string) {
 	known := slices.Sorted(slices.Values(e.revoked))
 	for _, fingerprint := range fingerprints {
 		if _, isKnown := slices.BinarySearch(known, fingerprint); !isKnown {
 			e.rememberRevoked(fingerprint)
 		}
 	}
-	return nil
 }
 
 // finishRestore opens the cluster. A promoted standby's versions pass all that the cluster which it replaces may have published.

@@ -20,6 +20,8 @@ type Fork struct {
 	Lost []shardmap.NodeID `json:"lost,omitempty"`
 	// Holder is the node whose copy becomes the catalog.
 	Holder shardmap.NodeID `json:"holder"`
+	// Revoked has the fingerprints of the tokens that the archive knows to be revoked. It counts from RulesV6 on.
+	Revoked []string `json:"revoked,omitempty"`
 }
 
 func (s *State) fork(f *Fork, stamp int64) *api.Error {
@@ -40,7 +42,15 @@ func (s *State) fork(f *Fork, stamp int64) *api.Error {
 		e.setGroup(shardmap.Catalog, placed)
 	}
 	e.expel(f.Lost)
-	s.current = e.Map
+	if e.revoked = s.revoked; e.Rules >= codec.RulesV6 {
+		// Even the last admin token goes, since a recovery can't be refused for that.
+		isRevoked := func(t shardmap.Token) bool { return slices.Contains(f.Revoked, t.Fingerprint()) }
+		if slices.ContainsFunc(e.Tokens, isRevoked) {
+			e.setTokens(slices.DeleteFunc(slices.Clone(e.Tokens), isRevoked))
+		}
+		e.rememberAllRevoked(f.Revoked)
+	}
+	s.current, s.revoked = e.Map, e.revoked
 	return nil
 }
 

@@ -172,3 +172,18 @@ func TestANodeThatWasGivenUpReturnsOnlyAsANewOne(t *testing.T) {
 		t.Errorf("the nodes are %v", h.Map().Nodes)
 	}
 }
+
+func TestARecoveredCatalogDropsEvenItsLastAdminIfTheArchiveHasItsRevocation(t *testing.T) {
+	for rules, want := range map[codec.Rules]int{codec.RulesV5: 1, codec.RulesV6: 0} {
+		h := start(t)
+		h.accept(Command{Rules: rules})
+		admin := h.Map().Tokens[0]
+		h.run(Command{Fork: &Fork{LineageID: 7, Map: h.Map(), Holder: 1, Revoked: []string{admin.Fingerprint()}}})
+		if got := h.Map().Tokens; len(got) != want {
+			t.Errorf("under rules %d, the tokens are %v", rules, got)
+		}
+		if want == 0 {
+			h.refuse(Command{AddToken: &admin}, "has been revoked")
+		}
+	}
+}

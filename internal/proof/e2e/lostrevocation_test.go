@@ -46,3 +46,54 @@ func TestATokenStaysRevokedWhenAVolumeLosesOnlyItsRevocation(t *testing.T) {
 	})
 	c.lately(as("token", "revoke", "leaked")...)
 }
+
+func TestARecoveryKeepsARevocationThatOnlyTheArchiveHas(t *testing.T) {
+	t.Parallel()
+	certs, location := t.TempDir(), t.TempDir()
+	valueOf(security.Issue(certs, nil, time.Hour))
+	options, asAdmin := securedBy(t, certs, "--archive", location, "--archive-key", archiveKeyFile(t, "a"))
+	options.Shards = 1
+	as := func(args ...string) []string { return slices.Concat(args[:1], asAdmin, args[1:]) }
+	c := &cluster{Cluster: devtest.Start(t, options), t: t}
+	kept, leaked := c.lately(as("token", "create", "kept", "--rights", "read")...), c.lately(as("token", "create", "leaked", "--rights", "read")...)
+	c.awaitArchive()
+
+	must(t, c.Kill(0))
+	eventually(t, "the revocation", stepTimeout, func() bool {
+		out, err := c.command(as("token", "revoke", "leaked")...).CombinedOutput()
+		return err == nil || strings.Contains(string(out), "no token is named")
+	})
+	c.awaitArchive()
+	must(t, c.Kill(1))
+	must(t, c.Kill(2))
+	must(t, c.Restart(0))
+	c.recoverFrom(c.Processes()[0].Name, asAdmin...)
+
+	if list := c.lately(as("token", "list")...); strings.Contains(list, "leaked") {
+		t.Errorf("the recovered catalog has the revoked token:\n%s", list)
+	}
+	c.lately(as("schema", "--token", kept)...)
+	c.refused("token", as("schema", "--token", leaked)...)
+}
+
+func TestARevocationSaysThatTheArchiveLacksItOnANodeWithoutOne(t *testing.T) {
+	t.Parallel()
+	certs, location, key := t.TempDir(), t.TempDir(), archiveKeyFile(t, "a")
+	valueOf(security.Issue(certs, nil, time.Hour))
+	options, asAdmin := securedBy(t, certs)
+	options.Shards, options.NodeArgs = 1, func(node int) []string {
+		if node == 0 {
+			return []string{"--certs", certs}
+		}
+		return []string{"--certs", certs, "--archive", filepath.Join(location, "archive"), "--archive-key", key}
+	}
+	as := func(args ...string) []string { return slices.Concat(args[:1], asAdmin, args[1:]) }
+	c := &cluster{Cluster: devtest.Start(t, options), t: t}
+	c.lately(as("token", "create", "leaked", "--rights", "read")...)
+	eventually(t, "a file to take the archive's place", stepTimeout, func() bool {
+		return os.RemoveAll(location) == nil && os.WriteFile(location, nil, 0o600) == nil
+	})
+	if out := c.lately(as("token", "revoke", "leaked", "--addr", c.Addrs()[0])...); !strings.Contains(out, "The archive doesn't have this yet") {
+		t.Errorf("the revocation printed %q", out)
+	}
+}
