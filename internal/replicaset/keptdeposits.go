@@ -18,9 +18,9 @@ const maxKeptBytes = 2 * maxDepositBytes
 // stopping node calls it once nothing can bring a deposit any more, just before it closes its store.
 func (h *Host) KeepDeposits() {
 	var kept []byte
-	for _, g := range h.groups {
-		if g.id != shardmap.Catalog && g.view != nil && h.shards.Rules >= codec.RulesV6 {
-			kept = h.appendDeposits(kept, g)
+	for id := range shardmap.ShardID(len(h.readPath.pending)) {
+		if h.shards.Rules >= codec.RulesV6 {
+			kept = h.appendDeposits(kept, id)
 		}
 	}
 	if len(kept) > 0 && len(kept) <= maxKeptBytes && h.store.Fits(replica.Entry{Data: kept}) {
@@ -28,17 +28,28 @@ func (h *Host) KeepDeposits() {
 	}
 }
 
-func (h *Host) appendDeposits(dst []byte, g *group) []byte {
-	p := &h.readPath.pending[g.id]
-	p.depositHints(flow.Never, g.view.Epoch)
+// appendDeposits also keeps what a copy that has moved away has left.
+func (h *Host) appendDeposits(dst []byte, id shardmap.ShardID) []byte {
+	g, p := h.group(id), &h.readPath.pending[id]
+	hasCopy := g != nil && g.view != nil
+	var epoch replica.Epoch
+	if hasCopy {
+		epoch = g.view.Epoch
+	}
+	p.depositHints(flow.Never, epoch)
 	p.deposits.mu.Lock() // the status may still read them
 	defer p.deposits.mu.Unlock()
 	for i := range p.deposits.batches {
 		p.deposits.batches[i].reviewAt = h.now.Mono // at the next start, the shard may have forgotten their IDs
 	}
-	h.reviewDeposits(g, p)
-	flags := varint.Flags(g.holder.intact, g.holder.lostEntries || p.inbox.hasEntryFromBefore(flow.Never))
-	dst = varint.Append(dst, uint64(g.id), flags, uint64(len(p.deposits.batches)))
+	var flags uint64
+	if hasCopy {
+		h.reviewDeposits(g, p)
+		flags = varint.Flags(g.holder.intact, g.holder.lostEntries || p.inbox.hasEntryFromBefore(flow.Never))
+	} else if len(p.deposits.batches) == 0 {
+		return dst
+	}
+	dst = varint.Append(dst, uint64(id), flags, uint64(len(p.deposits.batches)))
 	for _, b := range p.deposits.batches {
 		sinceMs := h.now.WallMs - (h.now.Mono - b.since).Milliseconds()
 		dst = codec.AppendBytes(varint.Append(dst, uint64(b.epoch), uint64(sinceMs), varint.Flags(b.isMissed, b.ofHints)), b.commands)

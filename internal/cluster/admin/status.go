@@ -69,7 +69,7 @@ type NodeStatus struct {
 	Copies    int    `json:"copies"`
 	Primaries int    `json:"primaries"`
 	Peers     int    `json:"peers"`
-	// SafeToStop says that every group would keep a majority without this node. If not, Why says why.
+	// SafeToStop says that every group would keep a majority without this node, and that a drained one holds no unsaved events. If not, Why says why.
 	SafeToStop bool   `json:"safe_to_stop"`
 	Why        string `json:"why,omitempty"`
 	Vitals

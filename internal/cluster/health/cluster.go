@@ -72,6 +72,8 @@ func (s *Survey) Status() *admin.Status {
 			node.SafeToStop, node.Why = false, Groups(groups)+" would have no majority without it, as the link between "+words.List(links[n.ID])+" is broken"
 		} else if groups := onlyClock[n.ID]; groups != nil {
 			node.SafeToStop, node.Why = false, Groups(groups)+" would have no copy with a trusted clock without it"
+		} else if n.State == shardmap.Draining && node.Copies == 0 && node.HoldsUnsavedEvents { // others keep theirs through a restart
+			node.SafeToStop, node.Why = false, "it holds events that are neither saved nor marked yet"
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
