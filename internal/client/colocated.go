@@ -78,17 +78,20 @@ func (k *Check) awaitSecondHolder(c *Client, query *codec.Query, reply *wire.Rep
 	if (w.commit.isTooEarly || !w.commit.ended && w.conn != nil || w.awaitsSecondary(c)) && w.commit.check == nil {
 		w.commit.check = k
 		k.unanswered++
-		if !w.urgent && w.conn != nil && (!c.takesDeposits(w.shard) || c.hasMovedTo(w.shard, from.id)) { // no deposit will end the wait
-			c.hurryAcks(w.conn)
+		if !c.takesDeposits(w.shard) || c.hasMovedTo(w.shard, from.id) || c.secondariesAreDown(w.shard) { // no deposit will end the wait
+			w.hurryAcks(c)
 		}
 	}
 }
 
-// hurryAcks asks a node not to put off the acknowledgements of the writes that it has. Its reply has the version of its map.
-func (c *Client) hurryAcks(conn *Conn) {
+// hurryAcks asks the write's node not to put off the acknowledgements of the writes that it has. Its reply has the version of its map.
+func (w *write) hurryAcks(c *Client) {
+	if w.urgent || w.conn == nil {
+		return
+	}
 	ping := wire.Op{Urgent: true}
 	ping.SetSlot(mapVersionSlot)
-	c.appendOp(conn, &ping)
+	c.appendOp(w.conn, &ping)
 }
 
 // isConfined reports whether a primary on the client's own machine has counted the update, and no other copy is known to have heard of it.

@@ -21,6 +21,8 @@ type deposit struct {
 	check *Check
 	write *write
 	query codec.Query
+	// metNoCopy says that a node which the map takes for a secondary has no copy.
+	metNoCopy bool
 }
 
 // depositState is a write's part in that.
@@ -61,6 +63,16 @@ func (c *Client) hasMovedTo(shard shardmap.ShardID, id shardmap.NodeID) bool {
 	return !slices.Contains(group.Want, id) && !slices.Contains(group.Have, id)
 }
 
+// secondariesAreDown reports whether the client can dial none of those in its map. They may have been replaced since.
+func (c *Client) secondariesAreDown(shard shardmap.ShardID) bool {
+	for id := range c.secondaries(shard, 0) {
+		if n := c.node(id); n != nil && n.down == nil {
+			return false
+		}
+	}
+	return true
+}
+
 // sendDeposits follows the check's queries, whose packets the deposits may share. A check for one node makes its deposits only once
 // that node has answered as the primary.
 func (k *Check) sendDeposits(c *Client) {
@@ -85,7 +97,7 @@ func (k *Check) sendDeposit(c *Client, w *write) {
 	k.deposits++
 	d.check, d.write, d.query = k, w, codec.Query{Shard: int(w.shard), Data: w.eventQuery}
 	d.init(d, &k.call, &d.query, depositing)
-	d.only, w.deposit = 0, depositState{underWay: d}
+	d.only, d.metNoCopy, w.deposit = 0, false, depositState{underWay: d}
 	c.tryNextCopy(&d.op)
 }
 
@@ -117,6 +129,8 @@ func (d *deposit) end(c *Client, result depositState) {
 		w.releaseCheck(c)
 	case w.commit.check != nil && result.holder == c.Primary(w.shard): // the holder has been elected meanwhile
 		d.check.sendDeposit(c, w)
+	case w.commit.check != nil && (d.metNoCopy || c.secondariesAreDown(w.shard)): // not after every refusal, which would feed an overload
+		w.hurryAcks(c)
 	}
 }
 
@@ -141,6 +155,7 @@ func (d *deposit) noteReply(c *Client, reply *wire.Reply, from *node, took time.
 	}
 	if d.write.commit.reachedSecondary = true; reply.Status != wire.OK {
 		d.write.possibleDeposits--
+		d.metNoCopy = d.metNoCopy || reply.Status == wire.TooStale && reply.Role != wire.RoleSecondary
 	}
 }
 

@@ -141,7 +141,7 @@ func (d *deposits) review(now, freshAsOf replica.Instant, shard *engine.Shard) (
 }
 
 // Deposit has a secondary keep the command of a query's event. newestSchema is the version in the node's map.
-// It refuses with wire.TooStale if another copy may do, since that status says nothing about the primary.
+// It refuses with wire.TooStale if another copy may do, since that status says nothing about the primary. A node without a copy leaves out wire.RoleSecondary.
 func (rp *ReadPath) Deposit(id shardmap.ShardID, command []byte, query *codec.ParsedQuery, newestSchema uint32, clock Clock) wire.Reply {
 	d, reply, now := &rp.pending[id].deposits, wire.Reply{Role: wire.RoleSecondary}, Time{clock.Mono(), clock.WallMs()}
 	before := rp.View(id)
@@ -155,7 +155,9 @@ func (rp *ReadPath) Deposit(id shardmap.ShardID, command []byte, query *codec.Pa
 	// The view is loaded under the lock, so that no deposit of an earlier epoch can follow a report that there is none.
 	v := rp.View(id)
 	switch {
-	case v == nil || v.Leads || !v.CanExchange || rp.restoring.Load() || !rp.clockAgrees(now):
+	case v == nil:
+		return refusal(wire.Reply{}, nil, wire.TooStale, "this node has no copy of the shard")
+	case v.Leads || !v.CanExchange || rp.restoring.Load() || !rp.clockAgrees(now):
 		return refusal(reply, nil, wire.TooStale, "this node has no secondary that can take a deposit")
 	case engine.MayBeOutOfTime(query.Event.Time, now.WallMs): // the primary may reject it, and it must then never count
 		return refusal(reply, nil, wire.Invalid, "the event is nearly too late or too early")

@@ -12,8 +12,8 @@ Found by CI's search of the simulator, in 2 of 10,000 seeds with roll calls.
 
 We first made the write itself urgent. The next search found a third seed: under the fifth release's rules, a client learned of a newer map only after its check had left, and so had to wait too. A ping after every failed deposit would be simpler, but would add work in an overload.
 
-By reading, the wait remains if both secondaries move and the primary stays, until the client has the new map. No seed has shown that. A busy client is spared, since acknowledgements ride on its other replies.
+A review found that the wait remained if both secondaries moved and the primary stayed. In the simulator, each check of a quiet client then took 40 ms in place of 1, and it never fetched the new map. So the ping also follows a deposit that has met a node without a copy, or whose secondaries can't be dialed.
 
-**Test.** `TestOnlyAPrimaryThatTheMapLacksIsAskedForAPromptCommit` in `internal/client`, and the simulator's seeds 2000000003279, 2000000004577 and 2000000005884.
+**Test.** `TestOnlyAPrimaryThatTheMapLacksIsAskedForAPromptCommit` in `internal/client`, `TestACheckIsPromptlyPendingAfterBothSecondariesHaveMoved`, and the simulator's seeds 2000000003279, 2000000004577 and 2000000005884.
 
 **Cost.** Such a check costs up to three more packets, until the client has the new map.

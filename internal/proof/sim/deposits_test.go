@@ -251,3 +251,42 @@ func TestDrainedNodesMayBeSwitchedOffOnceTheyHoldNoUnsavedEvents(t *testing.T) {
 		s.expect(!s.answerAbout(other, k).complete, "the card is complete without an event that a check has counted")
 	})
 }
+
+func TestACheckIsPromptlyPendingAfterBothSecondariesHaveMoved(t *testing.T) {
+	for _, areOff := range []bool{false, true} {
+		tell(t, datacentre.with(func(s *shape) { s.nodes = 5 }), func(s *story) {
+			stale := s.newClient()
+			s.planner.want(0, 1, 4, 5)
+			s.expect(s.runUntil(time.Minute, func() bool { return s.n2.view(0) == nil && s.n3.view(0) == nil }), "the copies have stayed")
+			if areOff {
+				s.n2.kill()
+				s.n3.kill()
+				s.run(100 * time.Millisecond)
+			}
+			s.expect(slices.Contains(stale.view.Shards[0].Want, 2), "the client has the new map")
+			k := s.awaitEnd(stale.check(20*time.Millisecond, savingAfter, s.pay()))
+			s.expect(k.pending && !k.answers[0].served.MayMissConcurrent, "pending is %t, beside %+v: %v", k.pending, k.answers, k.err)
+		})
+	}
+}
+
+// No node has the memory for the event until both that know it have lost their copies and restarted.
+func TestANodeKeepsTheUnsavedEventsOfAMovedCopyThroughACleanStop(t *testing.T) {
+	tell(t, datacentre.with(func(s *shape) { s.nodes = 5 }), func(s *story) {
+		sender, other := s.newClient(), s.newClient()
+		s.callers.cut(link{sender.id, 3})
+		s.n3.memoryFull = true
+		s.until("a refusal", func() bool { return s.n1.view(0).Writes == replicaset.MemoryFull })
+		k := s.awaitEnd(sender.check(looseTimeout, savingAfter, s.pay()))
+		s.killSender(sender, other)
+		s.planner.want(0, 4, 5, 3)
+		s.expect(s.runUntil(30*time.Second, func() bool { return s.n1.view(0) == nil && s.n2.view(0) == nil }), "the copies have stayed")
+		for _, m := range []*machine{s.n1, s.n2} {
+			s.stopCleanly(m)
+			m.start()
+		}
+		s.n3.memoryFull = false
+		s.run(replicaset.HintLasts)
+		s.expect(k.payments[0].logged(), "the event is lost")
+	})
+}
