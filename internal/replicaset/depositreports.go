@@ -21,6 +21,9 @@ const (
 	fullDepositReport  = 32 << 10
 	// A copy that is stopping or moving away reports an earlier epoch's deposits so early. Their checks have usually ended by then.
 	departingReportsAfter = 2 * time.Second
+	// A primary that has been in doubt for so long asks all copies to do the same, since another crash would get its shard marked.
+	// Senders that are well have answered its roll call by then.
+	askForDepositsAfter = 6 * time.Second
 )
 
 // DepositReport goes from a copy to its primary. The reply has the same Group and Number. Epoch is 0 if the copy has gone.
@@ -32,7 +35,7 @@ type DepositReport struct {
 	// that the shard may have saved it and forgotten its ID.
 	Number  uint64
 	Overdue []byte
-	// IsEarly says that a departing copy reports deposits which their senders may still save. The primary marks none of those.
+	// IsEarly says that a copy reports deposits which their senders may still save. The primary marks none of those. A reply with it asks for them.
 	IsEarly bool
 	// Drained says that the copy holds no deposit, and no unfinished entry, from an earlier epoch.
 	Drained bool
@@ -55,6 +58,8 @@ type depositHolder struct {
 	// settledIn is the last epoch whose primary has called the shard settled, and failures the last count of the copy's failed entries.
 	settledIn replica.Epoch
 	failures  uint64
+	// askedIn is the last epoch whose primary has asked for the deposits of earlier ones.
+	askedIn replica.Epoch
 	// number is that of the report whose deposits the primary has yet to confirm, or 0.
 	number   uint64
 	reportAt replica.Instant
@@ -103,11 +108,11 @@ func (h *Host) nextDepositReport(g *group, p *pendingList) *DepositReport {
 	if now < holder.reportAt || holder.primary == 0 || v.Primary == 0 && !g.copy.Unwanted() {
 		return nil
 	}
-	departs := h.leaving || !slices.Contains(h.shards.Group(g.id).Want, h.self)
+	hurries := holder.askedIn == holder.epoch || h.leaving || !slices.Contains(h.shards.Group(g.id).Want, h.self)
 	report := DepositReport{Group: g.id, Epoch: holder.epoch, Number: holder.number, Drained: true, Intact: holder.intact, LostEntries: holder.lostEntries}
 	for i := range d.batches {
 		b := &d.batches[i]
-		isDue := b.isOverdue(now) || departs && b.epoch < holder.epoch && now-b.since >= departingReportsAfter
+		isDue := b.isOverdue(now) || hurries && b.epoch < holder.epoch && now-b.since >= departingReportsAfter
 		if holder.number == 0 && isDue && len(report.Overdue) < fullDepositReport {
 			report.Number = (h.nonce + uint64(now)) | 1
 			b.report = report.Number
@@ -184,6 +189,9 @@ func (h *Host) receiveDepositReport(from shardmap.NodeID, report *DepositReport)
 
 func (h *Host) takeDepositReply(g *group, reply *DepositReport) {
 	holder, d := &g.holder, &h.readPath.pending[g.id].deposits
+	if reply.IsEarly {
+		holder.askedIn = reply.Epoch
+	}
 	if reply.Settled {
 		holder.intact, holder.lostEntries, holder.settledIn = true, false, reply.Epoch
 	}
@@ -267,7 +275,10 @@ func (h *Host) replyToDepositReports(g *group) {
 	for i := range g.succession.reports {
 		if r := &g.succession.reports[i]; r.isOwed && applied >= r.loggedAt {
 			r.isOwed = false
-			h.sendDepositReport(r.from, &DepositReport{Group: g.id, Epoch: g.view.Epoch, IsReply: true, Number: r.number, Settled: r.drained && !g.owesMark()})
+			asks := g.owesMark() && h.now.Mono-g.succession.servedAt >= askForDepositsAfter
+			h.sendDepositReport(r.from, &DepositReport{
+				Group: g.id, Epoch: g.view.Epoch, IsReply: true, Number: r.number, Settled: r.drained && !g.owesMark(), IsEarly: asks,
+			})
 		}
 	}
 	for _, id := range g.succession.voters {

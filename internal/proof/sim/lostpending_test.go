@@ -148,3 +148,22 @@ func TestACrashAfterACleanStopDoesNotPassForOne(t *testing.T) {
 		s.expect(!s.answerAbout(far, calls[0]).complete, "the card is complete without its pending events")
 	})
 }
+
+func TestASecondCrashSoonAfterTheFirstLosesNothingAndMarksNoShard(t *testing.T) {
+	for _, second := range []nodeID{2, 3} {
+		tell(t, datacentre, func(s *story) {
+			near, far := s.newClient(), s.newClient()
+			s.callers.cut(link{near.id, 2})
+			calls := s.hideEvents(near)
+			s.killSender(near, far)
+			s.n1.kill()
+			s.until("an election", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
+			s.heal()
+			s.run(12 * time.Second)
+			s.restart(s.node(second))
+			s.run(2 * replicaset.MayMissFor)
+			s.expect(s.stats[shardsMarked] == 0, "the shard was marked after a crash of n%d", second)
+			s.expectCounted(far, calls)
+		})
+	}
+}
