@@ -26,6 +26,7 @@ Only the last was built.
 - A holder drops a deposit once its own copy has the event's ID. In a healthy cluster that is all that ever happens, so no message ends a deposit.
 - The primary logs overdue updates, if it would admit them, and then a mark for all of them. A shard marks none that it has saved, so one entry covers a full memory, a newer schema and an event that has become too late.
 - Two voters knew each pending event. So once all voters but one report that they have nothing left from earlier epochs, and have lost nothing since the shard was last settled, the log has them all. A lost zone then flags for 40 s, where it took over 6 minutes.
+- A primary that is still in doubt after 6 s asks for the deposits of earlier epochs, and [saves them early](bugs/a-second-crash-marks-shards.md).
 - A holder that was away for 9 minutes drops the deposits of senders. The shard has forgotten those IDs, and would mark events that it has saved. [What it has counted itself](bugs/old-deposits-are-dropped-unmarked.md) is marked if the sender has vanished.
 
 This is not the transfer that [was removed](one-operation.md). No handover waits for it, no answer counts a deposit, and a live sender is always first.

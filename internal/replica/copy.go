@@ -50,6 +50,9 @@ type Copy struct {
 
 	lead     *leadership // nil unless primary
 	recovery *recovery   // nil once trusted
+	// probedCommit is the highest commit index that trusted copies have reported while this one could not vote.
+	probedCommit Index
+
 	deposit  deposit
 	held     heldReceipt
 	removal  removal

@@ -23,6 +23,10 @@ func (c *Copy) newRecovery() *recovery {
 
 func (c *Copy) mayVote() bool { return c.recovery == nil || c.recovery.heard }
 
+// MayHaveMissed reports whether the copy had to prove its disk, and has yet to hear from the others, or has heard that a trusted one had
+// committed the entry at an index. A disk that lacked that entry may be a snapshot of a node which has run since.
+func (c *Copy) MayHaveMissed(index Index) bool { return !c.mayVote() || c.probedCommit >= index }
+
 func (c *Copy) tickRecovery() {
 	r, now := c.recovery, c.env.Now()
 	if r == nil || now < r.probeAt || c.deposit.made { // a probe would invalidate the receipt
@@ -66,6 +70,9 @@ func (c *Copy) onProbeReply(m *Message) {
 	}
 	if r.replies == nil {
 		r.replies = map[NodeID]*Message{}
+	}
+	if !r.heard && m.Trust == Trusted { // after a reboot of all nodes, the first that stopped is always behind
+		c.probedCommit = max(c.probedCommit, m.Commit)
 	}
 	reply := *m
 	r.replies[m.From], r.epoch = &reply, max(r.epoch, m.Epoch)

@@ -49,6 +49,8 @@ type DepositReport struct {
 // depositHolder is a copy's state as the sender of reports.
 type depositHolder struct {
 	intact, lostEntries bool
+	// stoppedBefore is the first index that the log lacked, while intact is the word of the node's last stop. It is otherwise 0.
+	stoppedBefore replica.Index
 	// undrained says that its last report had deposits of an earlier epoch.
 	undrained bool
 	// The copy has known of epoch since epochSeenAt. primary is that epoch's, which a dismissed copy's view no longer names.
@@ -69,6 +71,7 @@ type depositHolder struct {
 type heardReport struct {
 	from                         shardmap.NodeID
 	number                       uint64
+	at                           replica.Instant
 	drained, intact, lostEntries bool
 	// loggedAt is the entry that has its deposits, and isOwed says that it has had no reply.
 	loggedAt replica.Index
@@ -109,7 +112,7 @@ func (h *Host) nextDepositReport(g *group, p *pendingList) *DepositReport {
 		return nil
 	}
 	hurries := holder.askedIn == holder.epoch || h.leaving || !slices.Contains(h.shards.Group(g.id).Want, h.self)
-	report := DepositReport{Group: g.id, Epoch: holder.epoch, Number: holder.number, Drained: true, Intact: holder.intact, LostEntries: holder.lostEntries}
+	report := DepositReport{Group: g.id, Epoch: holder.epoch, Number: holder.number, Drained: true, Intact: g.isIntact(), LostEntries: holder.lostEntries}
 	for i := range d.batches {
 		b := &d.batches[i]
 		isDue := b.isOverdue(now) || hurries && b.epoch < holder.epoch && now-b.since >= departingReportsAfter
@@ -124,7 +127,7 @@ func (h *Host) nextDepositReport(g *group, p *pendingList) *DepositReport {
 	}
 	report.Drained = report.Drained && !p.inbox.hasEntryFromBefore(holder.epochSeenAt)
 	holder.undrained = !report.Drained
-	if report.Number == 0 && holder.intact && !holder.lostEntries && holder.settledIn == holder.epoch {
+	if report.Number == 0 && report.Intact && !holder.lostEntries && holder.settledIn == holder.epoch {
 		return nil
 	}
 	holder.number, holder.reportAt = report.Number, now+depositReportEvery
@@ -193,7 +196,7 @@ func (h *Host) takeDepositReply(g *group, reply *DepositReport) {
 		holder.askedIn = reply.Epoch
 	}
 	if reply.Settled {
-		holder.intact, holder.lostEntries, holder.settledIn = true, false, reply.Epoch
+		holder.intact, holder.stoppedBefore, holder.lostEntries, holder.settledIn = true, 0, false, reply.Epoch
 	}
 	if reply.Number != 0 && reply.Number == holder.number {
 		d.mu.Lock()
@@ -221,7 +224,7 @@ func (h *Host) takeDepositReport(g *group, from shardmap.NodeID, report *Deposit
 		}
 		heard.loggedAt = at.Index
 	}
-	heard.number, heard.isOwed = report.Number, true
+	heard.number, heard.at, heard.isOwed = report.Number, h.now.Mono, true
 	heard.drained, heard.intact, heard.lostEntries = report.Drained, report.Intact, report.LostEntries
 	if heard.drained && heard.intact && !heard.lostEntries && !slices.Contains(s.cleared, from) {
 		s.cleared = append(s.cleared, from)
@@ -273,7 +276,8 @@ func (h *Host) entryForDeposits(v *View, commands []byte) (entry []byte) {
 func (h *Host) replyToDepositReports(g *group) {
 	_, applied, _, _ := g.copy.Indexes()
 	for i := range g.succession.reports {
-		if r := &g.succession.reports[i]; r.isOwed && applied >= r.loggedAt {
+		// A copy that has lost deposits isn't settled while their events may be in entries that only this node has.
+		if r := &g.succession.reports[i]; r.isOwed && applied >= r.loggedAt && (r.intact || !h.readPath.pending[g.id].inbox.hasEntryFromBefore(r.at)) {
 			r.isOwed = false
 			asks := g.owesMark() && h.now.Mono-g.succession.servedAt >= askForDepositsAfter
 			h.sendDepositReport(r.from, &DepositReport{

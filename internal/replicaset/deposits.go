@@ -159,6 +159,8 @@ func (rp *ReadPath) Deposit(id shardmap.ShardID, command []byte, query *codec.Pa
 		return refusal(wire.Reply{}, nil, wire.TooStale, "this node has no copy of the shard")
 	case v.Leads || !v.CanExchange || rp.restoring.Load() || !rp.clockAgrees(now):
 		return refusal(reply, nil, wire.TooStale, "this node has no secondary that can take a deposit")
+	case now.Mono-v.FreshAsOf > replica.MaxStaleness || v.FreshAsOf == 0: // it may have been replaced, and no primary would then wait for its report
+		return refusal(reply, nil, wire.TooStale, "this copy has not lately caught up with a primary")
 	case engine.MayBeOutOfTime(query.Event.Time, now.WallMs): // the primary may reject it, and it must then never count
 		return refusal(reply, nil, wire.Invalid, "the event is nearly too late or too early")
 	case d.budget.isExceeded(d.bytes, maxDepositBytes):

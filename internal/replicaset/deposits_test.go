@@ -12,7 +12,7 @@ func TestASecondaryKeepsNoDepositOfADuplicate(t *testing.T) {
 	p := newPrimary(t)
 	saved, unsaved := p.newEvent("c", ""), p.newEvent("c", "")
 	p.commit(p.take(saved))
-	p.view.Leads, p.view.CanExchange = false, true
+	p.view.Leads, p.view.CanExchange, p.view.FreshAsOf = false, true, p.now
 	for kept, event := range [][]codec.Update{saved, unsaved} {
 		key, body, at := codec.SplitUpdate(event[0].Data)
 		query := codec.ParsedQuery{Version: 1, Key: key, Event: codec.OwnEvent{Time: at, Body: body}}

@@ -45,7 +45,7 @@ func (h *Host) appendDeposits(dst []byte, id shardmap.ShardID) []byte {
 	var flags uint64
 	if hasCopy {
 		h.reviewDeposits(g, p)
-		flags = varint.Flags(g.holder.intact, g.holder.lostEntries || p.inbox.hasEntryFromBefore(flow.Never))
+		flags = varint.Flags(g.isIntact(), g.holder.lostEntries || p.inbox.hasEntryFromBefore(flow.Never))
 	} else if len(p.deposits.batches) == 0 {
 		return dst
 	}
@@ -72,7 +72,15 @@ func (h *Host) loadDeposits(kept []byte) {
 			d.set(&d.batches[len(d.batches)-1], bytes.Clone(r.Bytes()))
 		}
 		if g := h.group(id); g != nil {
-			g.holder = holder
+			_, _, _, end := g.copy.Indexes()
+			g.holder, g.holder.stoppedBefore = holder, end.Index+1
 		}
 	}
+}
+
+// isIntact reports whether the copy has lost no deposit since the shard was last settled. What a stop has kept shows that only if the
+// node can't have run again, and then gone back to a snapshot of that stop.
+func (g *group) isIntact() bool {
+	d := &g.holder
+	return d.intact && (d.stoppedBefore == 0 || !g.copy.MayHaveMissed(d.stoppedBefore))
 }
