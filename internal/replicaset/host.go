@@ -94,8 +94,9 @@ type Host struct {
 	now      Time
 	// nonce tells this process's heartbeats from those of an earlier one.
 	nonce uint64
-	// framesSent is for the node's Watermark.
-	framesSent uint64
+	// framesSent and roundsEchoed are for the node's Watermark. The latter outlasts a node's time as a peer.
+	roundsEchoed map[shardmap.NodeID]uint64
+	framesSent   uint64
 
 	// groups is sorted, and byID is indexed by ReadPath.slot.
 	groups, byID, dirty []*group
@@ -144,7 +145,7 @@ func New(config Config, now Time) *Host {
 	h := &Host{
 		config: config, self: config.Self, shards: config.Map, store: config.Store, now: now,
 		readPath: NewReadPath(len(config.Map.Shards)), byID: make([]*group, len(config.Map.Shards)+1),
-		nonce: config.Rand.Uint64(), incarnations: config.State.Incarnations, tickAt: now.Mono,
+		nonce: config.Rand.Uint64(), incarnations: config.State.Incarnations, tickAt: now.Mono, roundsEchoed: map[shardmap.NodeID]uint64{},
 	}
 	h.disk.synced, h.disk.asked, h.checkpointer.floor = h.store.End(), h.store.End(), config.State.Floor
 	h.round.Period = config.Round

@@ -357,6 +357,7 @@ func TestACheckWaitsIfAHandoverBeginsBetweenItsAnswerAndItsEvent(t *testing.T) {
 // handOver returns how long the primary tells its successor to flag answers.
 func (p *primary) handOver() time.Duration {
 	h := &Host{self: 1, readPath: p.readPath, shards: &shardmap.Map{Rules: codec.NewestRules}, now: Time{Mono: p.now, WallMs: p.WallMs()}}
+	h.peer(2).watermarkIncarnation = 1 // it has been heard, so the host needs no disk mark
 	after := &View{Roster: p.view.Roster, Machine: p.view.Machine}
 	after.Epoch, after.Primary = p.view.Epoch, 2
 	h.sendHandover(&group{succession: succession{servedEpoch: p.view.Epoch}}, p.view, after)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/mark"
 	"github.com/latelydb/lately/internal/store/wal"
@@ -62,6 +63,20 @@ func (s *Store) setMarkAside(p *replay, found wal.Recovery, trust replica.Trust)
 		s.config.Mark.Set(last)
 		s.keepsMark.Store(true)
 	}
+}
+
+// HeardOf returns what NoteHeard was last given of a node, by any process of this boot that had this node's ID.
+func (s *Store) HeardOf(id shardmap.NodeID) mark.Peer {
+	if p := s.config.Mark.Peer(uint32(id)); p.HeardBy == uint32(s.config.Self) {
+		return p
+	}
+	return mark.Peer{}
+}
+
+// NoteHeard puts a peer into the mark at once.
+func (s *Store) NoteHeard(p mark.Peer) {
+	p.HeardBy = uint32(s.config.Self)
+	s.config.Mark.SetPeer(p)
 }
 
 // TrustedSkew is as in mark.Value. It may be from an earlier process of this boot.

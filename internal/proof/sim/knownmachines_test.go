@@ -38,19 +38,16 @@ func TestKnownACallerThatIsFrozenWithItsPrimaryGetsAStaleAnswer(t *testing.T) {
 	})
 }
 
-func TestKnownAMachineGoesBackWithItsMarkBesideAPeerThatRestarted(t *testing.T) {
-	tellKnown(t, "a-machine-goes-back-with-its-memory", "fresh", func(s *story) {
-		s.save()
+func TestKnownAMachineGoesBackAndItsLogGrowsAgainBeforeItsNodeHearsAPeer(t *testing.T) {
+	tellKnown(t, "a-machine-goes-back-with-its-memory", "durable", func(s *story) {
+		goBack := s.loseAWriteOfN2()
+		reconnect, lostEnd := s.isolate(s.n2), s.n2.process.store.End()
+		goBack() // which also restarts the process
+		for s.n2.process.store.End() <= lostEnd {
+			s.checkpoint(s.n2)
+		}
 		s.run(time.Second)
-		goBack := s.snapshotWithMark(s.n2)
-		s.partition(s.n1, s.n3)
-		s.save()
-		s.run(time.Second)
-		s.n1.kill()
-		s.n3.kill()
-		goBack()
-		s.run(time.Second)
-		s.n3.start()
+		reconnect()
 		s.readEverywhere(10 * time.Second)
 	})
 }

@@ -47,6 +47,52 @@ func TestAMachineThatGoesBackWithItsMarkIsToldByAPeerThatHeardItSince(t *testing
 	}
 }
 
+// loseAWriteOfN2 has n1 and n2 save a write that n3 lacks, and ends n1. It returns the function that takes n2 back to before that.
+func (s *story) loseAWriteOfN2() (goBack func()) {
+	s.save()
+	s.run(time.Second)
+	goBack = s.snapshotWithMark(s.n2)
+	s.partition(s.n1, s.n3)
+	s.save()
+	s.run(time.Second)
+	s.n1.kill()
+	return goBack
+}
+
+func TestAMachineThatGoesBackWithItsMarkIsToldByAPeerThatHasRestarted(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		goBack := s.loseAWriteOfN2()
+		s.n3.kill()
+		goBack()
+		s.run(time.Second)
+		s.n3.start()
+		s.readEverywhere(5 * time.Second) // the oracle refuses an answer that lacks the write
+		s.expect(s.n2.process.host.Counters().Rollbacks == 1, "n2 didn't learn of its rollback once")
+	})
+}
+
+// As below, n1's frames bear the counts of a future, in which it has had a few more round trips.
+func TestAMachineThatGoesBackIsToldHoweverLongItIsCutOff(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		s.n1.rolledBack = true
+		reconnect := s.network.cut(s.network.around(s.n1.id, false, true)...)
+		s.network.filter = func(f *replicaset.Frame) bool {
+			if f.From == s.n1.id {
+				f.Watermarks.Sender.Frames += 3
+				f.Watermarks.Sender.Rounds += 3
+			}
+			return true
+		}
+		s.run(200 * time.Millisecond)
+		s.network.filter = func(f *replicaset.Frame) bool { return f.From != s.n1.id }
+		s.run(3 * time.Second)
+		s.network.filter = nil
+		reconnect()
+		s.until("n1 learns of its rollback", func() bool { return s.n1.process.host.Counters().Rollbacks == 1 })
+		s.expectSettled()
+	})
+}
+
 // The simulator can't copy a process. So the primary's frames bear, for a while, the counts of a future that it then has no memory of.
 func TestAMachineThatGoesBackIsToldThoughItsLogIsLongEnough(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {

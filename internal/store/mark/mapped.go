@@ -19,7 +19,7 @@ import (
 // A mark file has two slots, written in turn, so that a process killed in the
 // middle of Set leaves the previous value whole.
 //
-//	| preamble 32 | SHA-256 of the boot ID 32 | slot | slot | extension | extension | trusted skew 8 |
+//	| preamble 32 | SHA-256 of the boot ID 32 | slot | slot | extension | extension | trusted skew 8 | peers |
 //	slot:  | sequence 8 | log ID 16 | synced 8 | checksum 4 |
 //	extension: | incarnation 8 | checksum 4 |
 //
@@ -31,7 +31,8 @@ const (
 	extensionBytes = 12
 	extensionsAt   = headerBytes + 2*slotBytes
 	skewAt         = extensionsAt + 2*extensionBytes
-	fileBytes      = skewAt + 8
+	peersAt        = skewAt + 8
+	fileBytes      = peersAt + peerRecords*peerBytes
 )
 
 const lockTimeout = 3 * time.Second

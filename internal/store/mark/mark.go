@@ -17,12 +17,15 @@ type Value struct {
 	TrustedSkew int64
 }
 
-// Mark holds a Value. One goroutine at a time may use it.
+// Mark holds a Value, and a Peer for each other node. One goroutine at a time may use the former, and one the latter.
 type Mark interface {
 	// Get returns what was last set during this boot, if anything.
 	Get() (Value, bool)
 	// Set is a few stores to memory. Once it returns, the value survives the process.
 	Set(Value)
+	// Peer returns what was last set of a node during this boot, or zero.
+	Peer(id uint32) Peer
+	SetPeer(Peer)
 	Close() error
 }
 
@@ -30,13 +33,14 @@ type Mark interface {
 type Mem struct {
 	value Value
 	ok    bool
+	peers [32]Peer
 }
 
 // Get implements [Mark].
 func (m *Mem) Get() (Value, bool) { return m.value, m.ok }
 
 // Set implements [Mark].
-func (m *Mem) Set(v Value) { *m = Mem{v, true} }
+func (m *Mem) Set(v Value) { m.value, m.ok = v, true }
 
 // Close implements [Mark]. The value stays.
 func (m *Mem) Close() error { return nil }

@@ -44,6 +44,30 @@ func TestMarkOutlivesTheProcessButNotTheBoot(t *testing.T) {
 	expect(t, mustOpen(t, dir, "n1", "b"), 0)
 }
 
+func TestAPeerOutlivesTheProcessUnlessItsRecordIsTornOrTaken(t *testing.T) {
+	dir, heard := t.TempDir(), Peer{ID: 3, HeardBy: 2, Process: 4, Incarnation: 5, Synced: 6, Frames: 7, Rounds: 8}
+	for name, c := range map[string]struct {
+		then func(*mapped)
+		boot string
+		want Peer
+	}{
+		"a restart":      {func(*mapped) {}, "a", heard},
+		"a reboot":       {func(*mapped) {}, "b", Peer{}},
+		"a torn record":  {func(m *mapped) { m.peerRecord(heard.ID)[8]++ }, "a", Peer{}},
+		"a taken record": {func(m *mapped) { m.SetPeer(Peer{ID: heard.ID + peerRecords}) }, "a", Peer{}},
+	} {
+		m := mustOpen(t, dir, "n1", "a")
+		m.SetPeer(heard)
+		c.then(m.(*mapped))
+		expect(t, m, 0)
+		m = mustOpen(t, dir, "n1", c.boot)
+		if got := m.Peer(heard.ID); got != c.want {
+			t.Errorf("after %s, the peer is %+v", name, got)
+		}
+		expect(t, m, 0)
+	}
+}
+
 func TestKillDuringSetKeepsThePreviousValue(t *testing.T) {
 	dir := t.TempDir()
 	m := mustOpen(t, dir, "n1", "a").(*mapped)
@@ -98,7 +122,7 @@ func FuzzOpen(f *testing.F) {
 		defer func() { _ = os.Remove(path) }()
 		m := mustOpen(t, dir, "n1", "a")
 		m.Set(Value{logID, 10, 7, 9})
-		copy(m.(*mapped).memory[int(offset)%fileBytes:], garbage)
+		copy(m.(*mapped).memory[int(offset)%peersAt:], garbage)
 		skew := int64(binary.LittleEndian.Uint64(m.(*mapped).memory[skewAt:])) // it has no checksum, since a torn one matches no clock
 		if err := m.Close(); err != nil {
 			t.Fatal(err)
