@@ -142,7 +142,7 @@ type verdict uint8
 
 const (
 	isNew     verdict = iota
-	isHeld            // it is not sent: the shard has it, or may have had it before an erasure, or its row is bad
+	isHeld            // it is not sent: the shard has it, or its row is bad
 	isUnknown         // its span doesn't match the files, and the shard has forgotten that span's IDs
 	isChanged         // its span has the same IDs and times as the files, but other values
 	isRounded         // it lies just outside a span, and may be one of that span's events with its time rounded
@@ -268,42 +268,50 @@ func (s *shard) askIDs(ctx context.Context, kind codec.InspectionKind, sorted []
 	if err != nil {
 		return err
 	}
-	idDecides := func(i int) bool {
-		return verdicts[i] != isHeld && verdicts[i] != isRounded && s.job.goesByIDs(codec.Period{From: sorted[i].time, To: sorted[i].time + 1})
-	}
 	var erasedAt []int
 	for n, i := range indexes {
-		switch outcome := outcomes[n]; {
-		case outcome == codec.Erased:
+		switch outcome := outcomes[n]; outcome {
+		case codec.Erased:
 			s.job.rows.mark(sorted[i].row, erased)
-			if idDecides(i) {
-				erasedAt = append(erasedAt, i)
+			erasedAt = append(erasedAt, i)
+		case codec.IDConflict:
+			if verdicts[i] != isHeld {
+				s.job.rows.mark(sorted[i].row, differs)
 			}
-			verdicts[i] = isHeld
-		case verdicts[i] == isHeld, outcome == codec.Forgotten:
-		case outcome == codec.IDConflict:
-			s.job.rows.mark(sorted[i].row, differs)
-			verdicts[i] = isHeld
-		case outcome == codec.Duplicate:
-			verdicts[i] = isHeld
-		case idDecides(i):
-			verdicts[i] = isNew
+			fallthrough
+		default:
+			verdicts[i] = s.job.verdictAfter(outcome, verdicts[i], sorted[i].time)
 		}
 	}
-	return s.findNewAmongErased(ctx, sorted, erasedAt, verdicts)
+	return s.judgeErased(ctx, sorted, erasedAt, verdicts)
 }
 
-// findNewAmongErased has those erased updates sent that the shard has never taken. It enters them only in its ledger, which must
-// agree with the files for a later fill.
-func (s *shard) findNewAmongErased(ctx context.Context, sorted []update, indexes []int, verdicts []verdict) error {
-	if len(indexes) == 0 || s.job.cluster.Map().Rules < codec.RulesV6 {
+// verdictAfter returns an update's verdict once the shard has been asked for its ID.
+func (j *Job) verdictAfter(outcome codec.Outcome, v verdict, time int64) verdict {
+	switch {
+	case outcome == codec.IDConflict, outcome == codec.Duplicate:
+		return isHeld
+	case outcome != codec.Forgotten && v != isHeld && v != isRounded && j.goesByIDs(codec.Period{From: time, To: time + 1}):
+		return isNew
+	}
+	return v
+}
+
+// judgeErased decides whether the shard has taken some erased updates, as for any others. It enters them only in its ledger, which
+// must agree with the files for a later fill. Their values don't matter.
+func (s *shard) judgeErased(ctx context.Context, sorted []update, indexes []int, verdicts []verdict) error {
+	for _, i := range indexes {
+		if verdicts[i] == isChanged || s.job.cluster.Map().Rules < codec.RulesV6 {
+			verdicts[i] = isHeld
+		}
+	}
+	if indexes = slices.DeleteFunc(indexes, func(i int) bool { return verdicts[i] == isHeld }); len(indexes) == 0 {
 		return nil
 	}
 	outcomes, err := s.tryBy(ctx, codec.InspectByID, updatesAt(sorted, indexes))
 	for n, outcome := range outcomes {
-		if outcome == codec.Saved {
-			verdicts[indexes[n]] = isNew
-		}
+		i := indexes[n]
+		verdicts[i] = s.job.verdictAfter(outcome, verdicts[i], sorted[i].time)
 	}
 	return err
 }

@@ -333,6 +333,24 @@ entities:
 	}
 }
 
+func TestAnErasedRowAmongForgottenEventsIsNotSkipped(t *testing.T) {
+	c, first := start(t), series("a", 10, 2, noon-hour)
+	first[0].card = "c2"
+	second := []payment{{id: "b", time: noon - hour - 3, card: "c1"}}
+	c.load(first, Import{})
+	c.eraseEverywhere("card", "c1")
+	c.pass(20 * minute)
+	c.importRefused("give --disjoint", second, Import{})
+	for range 2 {
+		c.load(second, Import{Disjoint: true})
+	}
+	c.evolve(cards("      added: {counter: {}, keep: 24h, bucket: 1m}\n"))
+	c.pass(20 * minute)
+	c.must(c.fill(slices.Concat(second, first), Fill{Objects: []string{"card.added"}}))
+	c.want("c1", "added", day, 0)
+	c.want("c2", "added", day, 1)
+}
+
 func TestAFillAcceptsErasedRowsThatWereImportedAmongOtherEvents(t *testing.T) {
 	c := start(t)
 	var first, second []payment
