@@ -17,7 +17,7 @@ type unfinishedImport struct {
 	objects  []codec.ObjectRef
 	entities codec.EntitySet
 	progress codec.ImportProgress
-	awaited  []codec.AwaitedUpdates
+	awaited  codec.Awaited
 }
 
 // unfinishedImports has two entries for an import of which a repair has covered the middle.
@@ -44,7 +44,8 @@ func (st *onceState) applyImportStep(step *codec.ImportStep) codec.Outcome {
 			held = st.imports.find(step.Events)
 		}
 		held.period, held.progress.Settled = held.period.Hull(step.Period), max(held.progress.Settled, st.settled(st.stamp))
-		held.entities, held.awaited = held.entities.Union(step.Entities), slices.Clone(step.Awaited)
+		held.entities = held.entities.Union(step.Entities)
+		held.awaited = codec.Awaited{ByType: slices.Clone(step.Awaited.ByType), Names: step.Awaited.Names}
 		for _, o := range step.Objects {
 			if st.entity(o.Entity).object(o.Object) != nil && !slices.Contains(held.objects, o) {
 				held.objects = append(held.objects, o)
@@ -109,11 +110,11 @@ func (st *onceState) countImported(u *update) {
 	entity := codec.EntityOf(u.key)
 	for i := range st.imports {
 		held := &st.imports[i]
-		n := slices.IndexFunc(held.awaited, func(a codec.AwaitedUpdates) bool { return a.Entity == entity })
-		if n < 0 || !held.period.Contains(u.time) || !held.entities.Has(st.hasher.Sum64(u.key)) {
+		n := slices.IndexFunc(held.awaited.ByType, func(a codec.AwaitedUpdates) bool { return a.Entity == entity })
+		if n < 0 || !held.period.Contains(u.time) || !held.awaits(u.event, st.hasher.Sum64(u.key)) {
 			continue
 		}
-		a := &held.awaited[n]
+		a := &held.awaited.ByType[n]
 		if a.Saved.Add(u.event, 0, u.time); a.Saved == a.Due {
 			held.objects = slices.DeleteFunc(held.objects, func(ref codec.ObjectRef) bool {
 				o := st.entity(ref.Entity).object(ref.Object)
@@ -121,6 +122,11 @@ func (st *onceState) countImported(u *update) {
 			})
 		}
 	}
+}
+
+// awaits is true of each of the import's own updates, and of few others.
+func (u *unfinishedImport) awaits(event, entity uint64) bool {
+	return u.entities.Has(entity) && u.awaited.Names.MayHave(codec.AwaitedName(event, entity))
 }
 
 // flagsAnswers reports whether an unfinished import still concerns some object.
@@ -131,7 +137,7 @@ func (st *gapState) flagsAnswers(u *unfinishedImport) bool {
 // dropPlans forgets the progress of the imports whose updates the shard may have lost, or removed.
 func (all unfinishedImports) dropPlans() {
 	for i := range all {
-		all[i].progress, all[i].awaited = codec.ImportProgress{}, nil
+		all[i].progress, all[i].awaited = codec.ImportProgress{}, codec.Awaited{}
 	}
 }
 
@@ -150,7 +156,7 @@ func (st *gapState) awaitsImport(key []byte, o *object, p codec.Period) bool {
 func (st *gapState) repairImports(repaired codec.Period) {
 	var left unfinishedImports
 	for _, u := range st.imports {
-		u.awaited = nil // it is of the whole period
+		u.awaited = codec.Awaited{} // it is of the whole period
 		before, after := u, u
 		before.period.To = min(u.period.To, repaired.From)
 		after.period.From, after.objects = max(u.period.From, repaired.To), slices.Clone(u.objects)
@@ -172,7 +178,7 @@ func (st *gapState) describeImport(dst, name []byte) []byte {
 func (all *unfinishedImports) appendTo(dst []byte) []byte {
 	for _, u := range *all {
 		dst = codec.AppendObjects(u.period.AppendTo(binary.AppendUvarint(dst, u.events)), u.objects)
-		dst = codec.AppendAwaited(u.progress.AppendTo(u.entities.AppendTo(dst)), u.awaited)
+		dst = u.awaited.AppendTo(u.progress.AppendTo(u.entities.AppendTo(dst)))
 	}
 	return dst
 }

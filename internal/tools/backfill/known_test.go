@@ -49,13 +49,13 @@ func (c *cluster) wantCompleteCount(bug testing.TB, want int64) {
 	}
 }
 
-func TestKnownAnInterruptedImportsFlagOutlastsALargerExport(t *testing.T) {
+func TestKnownALargeInterruptedImportsFlagOutlastsALargerExport(t *testing.T) {
 	bug := knownbug.Open(t, "an-interrupted-imports-flag-stays")
-	c, file := start(t), series("p", manyRows, 100, noon-hour)
+	c, file, more := start(t), series("p", 60_000, 100, noon-hour), series("more", 100, 100, noon-hour-50)
 	c.killImport(1, csvOf(file), Import{})
-	c.load(append([]payment{{id: "more", time: noon - hour - 1050, card: "c1"}}, file[:manyRows-10]...), Import{})
-	c.load(file[manyRows-10:], Import{})
-	c.wantCompleteCount(bug, manyRows+1)
+	c.load(append(more, file[:len(file)-200]...), Import{})
+	c.load(file[len(file)-200:], Import{})
+	c.wantCompleteCount(bug, int64(len(file)+len(more)))
 }
 
 func TestKnownADeadLettersFlagOutlastsItsCorrection(t *testing.T) {

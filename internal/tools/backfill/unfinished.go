@@ -21,7 +21,7 @@ type unsent struct {
 	period   codec.Period
 	objects  []codec.ObjectRef
 	entities codec.EntitySet
-	awaited  []codec.AwaitedUpdates
+	awaited  codec.Awaited
 	askedIDs bool // as in shard
 }
 
@@ -35,14 +35,18 @@ func (s *shard) findUnsent(sorted []update, mayLack func(i int) bool) unsent {
 		}
 		key, body, time := codec.SplitUpdate(sorted[i].data)
 		found.period = found.period.Hull(codec.Period{From: time, To: time + 1})
+		entity := s.job.codec.EntityHash(key)
 		if len(entities) <= codec.MaxListedEntities {
-			entities[s.job.codec.EntityHash(key)] = true
+			entities[entity] = true
 		}
-		n := slices.IndexFunc(found.awaited, func(a codec.AwaitedUpdates) bool { return a.Entity == codec.EntityOf(key) })
+		byType := &found.awaited.ByType
+		n := slices.IndexFunc(*byType, func(a codec.AwaitedUpdates) bool { return a.Entity == codec.EntityOf(key) })
 		if n < 0 {
-			n, found.awaited = len(found.awaited), append(found.awaited, codec.AwaitedUpdates{Entity: codec.EntityOf(key)})
+			n, *byType = len(*byType), append(*byType, codec.AwaitedUpdates{Entity: codec.EntityOf(key)})
 		}
-		sorted[i].addTo(&found.awaited[n].Due)
+		sorted[i].addTo(&(*byType)[n].Due)
+		event, _ := codec.IdentityOf(body)
+		found.awaited.Names.Add(codec.AwaitedName(event, entity))
 		reader.Affected(key, body, func(object *codec.Slot) {
 			if ref := (codec.ObjectRef{Entity: codec.EntityOf(key), Object: object.ID}); !slices.Contains(found.objects, ref) {
 				found.objects = append(found.objects, ref)

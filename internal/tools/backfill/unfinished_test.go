@@ -138,3 +138,15 @@ func TestALateLiveEventDoesNotSpoilAKilledImport(t *testing.T) {
 	c.load(file, options)
 	c.want("c1", "n", day, 3)
 }
+
+func TestALargerExportEndsAnInterruptedImportsFlag(t *testing.T) {
+	c, file := start(t), series("p", manyRows, 100, noon-hour)
+	c.killImport(1, csvOf(file), Import{})
+	c.load(append([]payment{{id: "more", time: noon - hour - 1050, card: "c1"}}, file[:manyRows-10]...), Import{})
+	c.want("c1", "n", day, fmt.Sprint(manyRows-9, "?"))
+	for shard := range c.copies {
+		c.failOver(shard)
+	}
+	c.load(file[manyRows-10:], Import{})
+	c.want("c1", "n", day, manyRows+1)
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/bloom"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
@@ -27,7 +28,7 @@ type ImportStep struct {
 	Period   Period
 	Objects  []ObjectRef
 	Entities EntitySet
-	Awaited  []AwaitedUpdates
+	Awaited  Awaited
 
 	Plan                SendingPlan
 	Revision, Revisions uint64 // of that ledger
@@ -59,7 +60,7 @@ type ImportProgress struct {
 // Command encodes the step.
 func (s *ImportStep) Command() []byte {
 	dst := varint.Append([]byte{byte(KindImportStep), byte(s.Action)}, s.Events, s.Revision, s.Revisions)
-	return AppendAwaited(s.Plan.appendTo(s.Entities.AppendTo(AppendObjects(s.Period.AppendTo(dst), s.Objects))), s.Awaited)
+	return s.Awaited.AppendTo(s.Plan.appendTo(s.Entities.AppendTo(AppendObjects(s.Period.AppendTo(dst), s.Objects))))
 }
 
 func (s *ImportStep) read(r *Reader) {
@@ -73,20 +74,33 @@ type AwaitedUpdates struct {
 	Due, Saved Tally
 }
 
-// AppendAwaited appends a list of AwaitedUpdates.
-func AppendAwaited(dst []byte, awaited []AwaitedUpdates) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(awaited)))
-	for _, a := range awaited {
-		dst = varint.Append(dst, uint64(a.Entity), a.Due.Count, a.Due.Identity, a.Saved.Count, a.Saved.Identity)
-	}
-	return dst
+// Awaited describes the updates that an import has for a shard. The zero value awaits none.
+type Awaited struct {
+	ByType []AwaitedUpdates
+	// Names has the AwaitedName of each. It keeps nearly all other updates out of the sums, which alone show that all have come.
+	Names bloom.Filter
 }
 
-// Awaited reads what AppendAwaited wrote. The tallies have no Content, which a change of the schema's fields would alter.
-func (r *Reader) Awaited() (awaited []AwaitedUpdates) {
+// AwaitedName takes the hashes of an update's event ID and key.
+func AwaitedName(event, entity uint64) uint64 { return event ^ entity }
+
+// AppendTo appends what Reader.Awaited reads.
+func (all *Awaited) AppendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(all.ByType)))
+	for _, a := range all.ByType {
+		dst = varint.Append(dst, uint64(a.Entity), a.Due.Count, a.Due.Identity, a.Saved.Count, a.Saved.Identity)
+	}
+	return AppendBytes(dst, all.Names)
+}
+
+// Awaited reads tallies that have no Content, which a change of the schema's fields would alter. The result shares no memory with r.
+func (r *Reader) Awaited() (awaited Awaited) {
 	tally := func() Tally { return Tally{Count: r.Uvarint(), Identity: r.Uvarint()} }
 	for range r.Int(len(r.Rest())) {
-		awaited = append(awaited, AwaitedUpdates{schema.EntityID(r.Int(math.MaxUint16)), tally(), tally()})
+		awaited.ByType = append(awaited.ByType, AwaitedUpdates{schema.EntityID(r.Int(math.MaxUint16)), tally(), tally()})
+	}
+	if awaited.Names = append(awaited.Names, r.Bytes()...); !awaited.Names.Valid() {
+		r.Fail()
 	}
 	return awaited
 }
