@@ -8,9 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/tools/backfill"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -27,7 +30,8 @@ command. If one is still missing, answers will be wrong and say that they are co
 
 After "lately recover", it also states that the nodes which were given up are off.
 Until then they may be saving events, so no answer of a recovered shard is complete.
-The command refuses while it can reach one.
+The command refuses while it can reach one. After a promotion, it refuses while only
+some shards have an erasure.
 
 The live events that the cluster has missed still need a repair. If every event is
 in some stream, start all their consumers and name them with --streams instead. Take
@@ -49,8 +53,17 @@ the backup.`,
 		}); err != nil {
 			return err
 		}
-		if err := endTakeover(cmd, conn, client.Map(), *withoutArchive); err != nil {
-			return err
+		if !*withoutArchive {
+			if err := refuseOwedErasures(cmd.Context(), conn, client); err != nil {
+				return err
+			}
+		}
+		if client.Map().Takeover.Unfinished {
+			if err := conn.withAdmin(cmd.Context(), func(ctx context.Context, cluster *admin.Client) error {
+				return cluster.NoteTakeover(ctx, shardmap.Takeover{})
+			}); err != nil {
+				return err
+			}
 		}
 		shards, err := backfill.Vouch(cmd.Context(), client, *streams...)
 		switch _, isRefused := errors.AsType[*backfill.Refusal](err); {
@@ -71,17 +84,30 @@ the backup.`,
 	return cmd
 }
 
-// endTakeover refuses a vouch while a restore or a promotion owes erasures, unless the operator has taken those on.
-func endTakeover(cmd *cobra.Command, conn *connection, m *shardmap.Map, withoutArchive bool) error {
-	if !m.Takeover.Unfinished {
-		return nil
-	}
-	return conn.withAdmin(cmd.Context(), func(ctx context.Context, cluster *admin.Client) error {
-		takeover := cluster.NewestMap(ctx, m, m.Nodes, time.Second).Takeover // the command may have ended a moment ago
-		if takeover.Unfinished && !takeover.WithoutArchive && !withoutArchive {
-			return errors.New("the restore or promotion of this cluster has yet to repeat the archive's erasures, so run that command again; " +
-				"if you can't, repeat them from your own records, and vouch with --without-archive")
+// refuseOwedErasures keeps the past flagged while a restore or a promotion has yet to repeat erasures, or some shard lacks its part of one.
+func refuseOwedErasures(ctx context.Context, conn *connection, client *transport.Client) error {
+	if m := client.Map(); m.Takeover.Unfinished {
+		if err := conn.withAdmin(ctx, func(ctx context.Context, cluster *admin.Client) error {
+			takeover := cluster.NewestMap(ctx, m, m.Nodes, time.Second).Takeover // the command may have ended a moment ago
+			if takeover.Unfinished && !takeover.WithoutArchive {
+				return errors.New("the restore or promotion of this cluster has yet to repeat the archive's erasures, so run that command again; " +
+					"if you can't, repeat them from your own records, and vouch with --without-archive")
+			}
+			return nil
+		}); err != nil {
+			return err
 		}
-		return cluster.NoteTakeover(ctx, shardmap.Takeover{})
-	})
+	}
+	cutoffs, err := follow.PartialCutoffs(ctx, client)
+	if err != nil || len(cutoffs) == 0 {
+		return err
+	}
+	var times []string
+	for _, cutoff := range cutoffs {
+		times = append(times, erasure.FormatTime(cutoff))
+	}
+	return fmt.Errorf("some shards may lack their part of %s, as of %s, so the erased keys may still be there. "+
+		`Unless they are still running, run "lately promote" again with the archive, or repeat them from your own records, with "lately erase --repeat" or "--as-of". `+
+		`For one that failed and printed no time, give "--now". If you have done all that you can, vouch with --without-archive`,
+		words.Count(len(cutoffs), "erasure"), firstKeys(times))
 }

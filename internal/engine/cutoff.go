@@ -64,7 +64,7 @@ func (st *erasureState) endSearch(c *codec.Cutoff) codec.Outcome {
 	}
 	st.disk.noteErasure()
 	s, ended := &st.cutoffs, st.blocked.entriesOf(&c.Blocking, math.MaxInt64)
-	s.searched = slices.DeleteFunc(s.searched, func(v blockedValue) bool { return v.upTo < st.stamp-maxLateness && !st.mayHaveUndone(v.upTo) })
+	s.searched = slices.DeleteFunc(s.searched, func(v blockedValue) bool { return !st.keepsSearched(v.upTo) })
 	s.searched, _, _ = dropOldest(mergeBlocked(s.searched, ended), ended, math.MaxInt64)
 	s.pending = slices.DeleteFunc(s.pending, func(v blockedValue) bool { return v.upTo <= timeIn(ended, v.hash) })
 	s.pending = append([]blockedValue(nil), s.pending...) // to free the room of a large erasure

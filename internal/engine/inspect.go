@@ -35,6 +35,12 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 		return codec.AppendTime(dst, st.stamp), nil
 	case q.Kind == codec.InspectPending:
 		return st.listPending(dst, q.Batch)
+	case q.Kind == codec.InspectSearches:
+		others, err := codec.ParseSearches(q.Batch)
+		if err != nil {
+			return nil, ErrInvalid
+		}
+		return st.countSearches(q.Period, others).AppendTo(dst), nil
 	case q.Kind == codec.InspectStreams:
 		streams := st.describeStreams(now)
 		if len(q.Batch) > 0 {

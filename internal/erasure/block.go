@@ -200,7 +200,7 @@ func (r *run) awaitCutoffs(ctx context.Context) ([]codec.ErasureState, error) {
 		}
 		if r.wait(ctx, WaitingForCutoff, time.Duration(latest+1-slowest.Now)*time.Millisecond) != nil {
 			return nil, api.Errorf(api.CodeUnavailable, "the erasure is done, as of %s, but the call ended before that time. "+
-				"It lies past every saved event, so a sender's clock may be fast", formatTime(latest))
+				"It lies past every saved event, so a sender's clock may be fast", FormatTime(latest))
 		}
 	}
 }

@@ -15,5 +15,5 @@ func DoubtDerivedKeys(s *schema.Schema, entity string, report Report) *api.Error
 		return nil
 	}
 	return api.Errorf(api.CodeNotFound, "a key matched nothing, and the key of %s is derived: check that you gave the value of %q, and not what the events had. "+
-		"If you did, nothing more is needed: that value is erased as of %s", entity, derived.Derive, formatTime(report.Results[missing].Time))
+		"If you did, nothing more is needed: that value is erased as of %s", entity, derived.Derive, FormatTime(report.Results[missing].Time))
 }

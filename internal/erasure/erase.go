@@ -164,7 +164,7 @@ func (r *run) attempt(ctx context.Context) error {
 			}
 			return r.attempt(ctx)
 		case ahead > 0:
-			return api.Errorf(api.CodeInvalid, "%s is in the future, so no erasure has that time", formatTime(t.asOf))
+			return api.Errorf(api.CodeInvalid, "%s is in the future, so no erasure has that time", FormatTime(t.asOf))
 		}
 	}
 	byPlaces := map[string][]*target{}

@@ -12,9 +12,9 @@ var plainKeyPart = regexp.MustCompile(`^[\w.:@/+=-]+$`)
 
 // Line describes an erasure in the form that lately erase prints, and that its --repeat reads.
 func Line(entity string, r Result) string {
-	line := fmt.Sprintf("erased %s %s as of %s", entity, formatKey(r.Parts), formatTime(r.Time))
+	line := fmt.Sprintf("erased %s %s as of %s", entity, formatKey(r.Parts), FormatTime(r.Time))
 	if r.Reach > r.Time {
-		line += ", reaching " + formatTime(r.Reach)
+		line += ", reaching " + FormatTime(r.Reach)
 	}
 	if r.In != nil {
 		line += ", in " + r.In.String()
@@ -34,4 +34,5 @@ func formatKey(parts []string) string {
 	return strings.Join(shown, " ")
 }
 
-func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }
+// FormatTime writes a cutoff as Line does.
+func FormatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }

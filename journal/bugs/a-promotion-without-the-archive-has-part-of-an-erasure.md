@@ -1,6 +1,6 @@
 # A promotion without the archive had only a part of an erasure
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester, in release de77b3aa.
 
@@ -12,8 +12,15 @@ Found by an independent tester, in release de77b3aa.
 
 The first fix kept the keys only in the memory of `lately standby`, so as to store nothing that was to be erased. They were lost with that process, and a slower shard stores the key anyway. That memory still serves if the promotion's command dies just after the shards have opened.
 
-An erasure that hadn't reached its key's shard is lost, like any of the last writes. The command and the status say to run the promotion again with the archive, or to repeat the last erasures. That also covers keys past 2 MiB for a shard, a type that was dropped meanwhile, and the death of both processes.
+In four cases nobody has the key: the erasure hadn't reached its key's shard, so that even the archive may lack it; its type was dropped; the shard had over 2 MiB of keys; or both processes died. A vouch then ended the flags.
+Now `lately vouch` has every shard count its blocklist's values by cutoff, and by whether their search has ended. That needs no key. It refuses, and prints the cutoffs, until the shards agree, as they do after a repeat.
+If a blocklist has evicted values of that time, nothing can show that, and the vouch needs `--without-archive`.
 
-**Test.** `TestAPromotionWithoutTheArchiveOrAFollowerFinishesAnErasure` in `internal/proof/e2e`, and `TestAFollowerKeepsAnErasedKeyOnlyUntilEveryShardIsPastItsErasure` in `internal/engine`. `TestKnownAnInterruptedPromotionWithoutTheArchiveForgetsAnErasure` and `TestKnownAFollowerForgetsErasedKeysPastItsLimit` show two of the open cases. The first needs an open shard that keeps the keys until they are erased again, which has not been tried.
+An erasure that reached no shard is lost, like any of the last writes.
 
-**Cost.** A standby stores an erased key until its slowest shard has the erasure.
+**Not chosen.** `lately erase` could wait for the standby, but would then fail whenever the standby or the archive is down. A search by hash alone can't write the note that keeps the key out of later imports.
+
+**Test.** `TestAPromotionWithoutTheArchiveOrAFollowerFinishesAnErasure` and `TestAVouchWaitsFor...` in `internal/proof/e2e`. `TestAPartialErasureShowsWhereverTheShardsLogsEnd` in `internal/tools/backfill` cuts three shards' logs in every combination.
+`TestAFollowerKeepsAnErasedKeyOnlyUntilEveryShardIsPastItsErasure` and `TestAPromotedShardCountsTheErasuresWhoseKeysItCouldNotKeep` in `internal/engine`.
+
+**Cost.** A standby stores an erased key until its slowest shard has the erasure. The vouch also waits for an erasure that had failed in the first region, and for one that runs in the first two minutes after the promotion.

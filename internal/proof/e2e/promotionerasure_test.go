@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +13,6 @@ import (
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/follow"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/transport"
@@ -90,28 +90,65 @@ func TestAPromotionWithoutTheArchiveOrAFollowerFinishesAnErasure(t *testing.T) {
 	}
 }
 
-func TestKnownAnInterruptedPromotionWithoutTheArchiveForgetsAnErasure(t *testing.T) {
-	bug := knownbug.Open(t, "a-promotion-without-the-archive-has-part-of-an-erasure")
+// vouchOnceRepeated expects a refusal that names the merchant's erasure, and then follows its advice.
+func (r *regions) vouchOnceRepeated(isMentioned func() bool, repeat func(asOf string)) {
+	if !isMentioned() {
+		r.t.Fatal("no shard lacks its part of the erasure")
+	}
+	refusal := r.west.refused("may lack their part of 1 erasure", "vouch")
+	repeat(regexp.MustCompile(`as of ([^,]+),`).FindStringSubmatch(refusal)[1])
+	if isMentioned() {
+		r.t.Error("an account names the erased merchant")
+	}
+}
+
+func TestAVouchWaitsForAnErasureThatAnInterruptedPromotionForgot(t *testing.T) {
 	promoteAmidAnErasure(t, false, func(r *regions, isMentioned func() bool) {
 		r.follow()
 		r.follower.Kill()
 		valueOf(follow.OpenAsItIs(t.Context(), transport.Config{Addrs: r.west.Addrs()})) // the command dies here
-		if out, err := r.west.command("promote", "--old-region-is-off", "--without-archive").CombinedOutput(); isMentioned() {
-			bug.Errorf("an account names the erased merchant, after a second run that ended with %v:\n%s", err, out)
-		}
+		r.vouchOnceRepeated(isMentioned, func(string) { r.west.lately(append([]string{"promote", "--old-region-is-off"}, r.archiveArgs...)...) })
+		r.west.lately("vouch")
 	})
 }
 
-// promoteAmidAnErasure ends with a promotion that has the archive. inCheckpoint puts the erasure into a checkpoint of its key's shard.
+func TestAVouchWaitsForAnErasureThatNeverReachedItsKeysShard(t *testing.T) {
+	r, isMentioned := loseRegionAmidAnErasure(t, erasureCut{sparesAnother: true})
+	r.west.lately(append([]string{"promote", "--old-region-is-off"}, r.archiveArgs...)...) // not even the archive has the key
+	r.vouchOnceRepeated(isMentioned, func(asOf string) {
+		eventually(t, "the cutoff to pass", waitTimeout, func() bool { return time.Now().After(valueOf(time.Parse(time.RFC3339, asOf))) })
+		r.west.lately("erase", "merchant", erasedMerchant, "--as-of", asOf)
+	})
+	r.west.lately("vouch")
+}
+
+// promoteAmidAnErasure ends with a promotion that has the archive.
 func promoteAmidAnErasure(t *testing.T, inCheckpoint bool, first func(r *regions, isMentioned func() bool)) {
+	r, isMentioned := loseRegionAmidAnErasure(t, erasureCut{inCheckpoint: inCheckpoint})
+	first(r, isMentioned)
+	out := r.west.lately(append([]string{"promote", "--old-region-is-off"}, r.archiveArgs...)...)
+	if !strings.Contains(out, "Repeated 1 later erasure of merchant") || isMentioned() {
+		t.Errorf("an account names the merchant: %v. The promotion printed:\n%s", isMentioned(), out)
+	}
+}
+
+const erasedMerchant = "merchant-to-be-erased"
+
+// erasureCut says what the archive has of an erasure: by default, only the log of its key's shard.
+type erasureCut struct {
+	inCheckpoint  bool // a checkpoint of that shard has it too
+	sparesAnother bool // another shard's log has it instead
+}
+
+// loseRegionAmidAnErasure returns a region with empty nodes, and a test of whether any of its accounts names the merchant.
+func loseRegionAmidAnErasure(t *testing.T, cut erasureCut) (*regions, func() bool) {
 	t.Parallel()
-	const merchant = "merchant-to-be-erased"
 	dir, key := t.TempDir(), archiveKeyFile(t, "a")
 	east := start(t, dev.Options{Nodes: 1, Shards: 3, NodeArgs: archivingTo(dir, key)})
 	accounts := strings.Split("abcdefghijklmnopqrstuvwxyz", "")
 	for _, account := range accounts {
 		event := payment(account, "c", 1, time.Now())
-		event.Fields = append(event.Fields, lately.String("account_id", account), lately.String("merchant_id", merchant))
+		event.Fields = append(event.Fields, lately.String("account_id", account), lately.String("merchant_id", erasedMerchant))
 		east.record(event)
 	}
 	east.awaitArchive()
@@ -121,21 +158,21 @@ func promoteAmidAnErasure(t *testing.T, inCheckpoint bool, first func(r *regions
 		}
 		return slices.ContainsFunc(accounts, func(account string) bool {
 			actions := ask(t, c.client, lately.Question{Entity: "account", Key: account, Object: "actions", Last: 1})
-			return slices.Collect(actions.Items.All())[0].Get("merchant_id").String() == merchant
+			return slices.Collect(actions.Items.All())[0].Get("merchant_id").String() == erasedMerchant
 		})
 	}
 	east.record(payment("ahead", "c", 1, time.Now().Add(4*time.Second))) // so the first promotion usually precedes the cutoff
-	kafkatest.Spawn(t, east.command("erase", "merchant", merchant))
+	kafkatest.Spawn(t, east.command("erase", "merchant", erasedMerchant))
 	eventually(t, "the erasure's search to end", waitTimeout, func() bool { return !isMentioned(east) })
 	east.awaitArchive()
-	home := valueOf(east.client.Locate(t.Context(), "merchant", merchant)).Shard
+	home := valueOf(east.client.Locate(t.Context(), "merchant", erasedMerchant)).Shard
 	checkpoints := func() []string { return valueOf(filepath.Glob(dir + "/*/checkpoints/*/[0-9]*")) }
 	earlier := checkpoints()
 	isLater := func(checkpoint string) bool { return !slices.Contains(earlier, checkpoint) }
 	isOfHome := func(checkpoint string) bool {
 		return strings.Contains(checkpoint, fmt.Sprintf("/checkpoints/%05d/", home))
 	}
-	if inCheckpoint {
+	if cut.inCheckpoint {
 		timeline := valueOf(archive.Open(t.Context(), dir, key)).TimelineOf(valueOf(east.Admin().Map(t.Context())))
 		must(t, timeline.RequestCheckpoints(t.Context(), time.Now().UnixMilli()))
 		eventually(t, "a new checkpoint", stepTimeout, func() bool {
@@ -148,11 +185,12 @@ func promoteAmidAnErasure(t *testing.T, inCheckpoint bool, first func(r *regions
 			must(t, os.Remove(checkpoint))
 		}
 	}
-	cutLogs(t, dir, key, home)
+	spared := home
+	if cut.sparesAnother {
+		spared = (home + 1) % 3
+	}
+	cutLogs(t, dir, key, spared)
 
 	r := &regions{judgedRun: &judgedRun{cluster: east}, west: start(t, dev.Options{Nodes: 1, NoInit: true}), archiveArgs: []string{dir, "--archive-key", key}}
-	first(r, func() bool { return isMentioned(r.west) })
-	if out := r.west.lately("promote", "--old-region-is-off", dir, "--archive-key", key); !strings.Contains(out, "Repeated 1 later erasure of merchant") || isMentioned(r.west) {
-		t.Errorf("an account names the merchant: %v. The promotion printed:\n%s", isMentioned(r.west), out)
-	}
+	return r, func() bool { return isMentioned(r.west) }
 }

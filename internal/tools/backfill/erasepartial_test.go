@@ -1,0 +1,124 @@
+package backfill
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/latelydb/lately/internal/erasure"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// logEnd is a shard as it was at some entry of its log.
+type logEnd struct {
+	pages     [][]byte
+	hasCutoff bool
+}
+
+// eraseAndKeepLogEnds returns each shard as it was before each of its commands, and after the last.
+func (c *cluster) eraseAndKeepLogEnds(request erasure.Request) (ends [3][]logEnd, cutoff int64) {
+	var kind codec.Kind
+	var hasCutoff [3]bool
+	keep := func(shard int) {
+		ends[shard] = append(ends[shard], logEnd{pagesOf(c.copies[shard][0]), hasCutoff[shard]})
+	}
+	c.onCommand = func(command []byte) { kind = codec.KindOf(command) }
+	c.onSubmit = func() {
+		keep(c.submitting)
+		hasCutoff[c.submitting] = hasCutoff[c.submitting] || kind == codec.KindCutoff
+	}
+	cutoff = c.eraseBy(request).Results[0].Time
+	c.onCommand, c.onSubmit = nil, nil
+	for shard := range ends {
+		keep(shard)
+	}
+	return ends, cutoff
+}
+
+func (c *cluster) wantPartial(from int64, want ...int64) {
+	c.t.Helper()
+	got, err := c.eraser().PartialCutoffs(c.t.Context(), codec.Period{From: from, To: c.now + minute})
+	if c.must(err); !slices.Equal(got, want) {
+		c.t.Fatalf("the partial erasures are %v, want %v", got, want)
+	}
+}
+
+func TestAPartialErasureShowsWhereverTheShardsLogsEnd(t *testing.T) {
+	for name, asOf := range map[string]int64{"a new erasure": 0, "a repeat": noon + second} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, codec.NewestRules, mentions)
+			c.live(payment{id: "1", time: noon, card: "c0", shop: "gone", amount: 1})
+			c.eraseEverywhere("shop", "long-ago")
+			c.pass(hour)
+			from := c.now
+			ends, cutoff := c.eraseAndKeepLogEnds(requestFor("shop", asOf, "gone"))
+			for cut := range len(ends[0]) * len(ends[1]) * len(ends[2]) {
+				isKnown, isWhole := false, true
+				for shard, all := range ends {
+					at := cut % len(all)
+					cut /= len(all)
+					c.recoverFrom(shard, all[at].pages)
+					isLast := at == len(all)-1
+					isKnown, isWhole = isKnown || isLast || asOf == 0 && all[at].hasCutoff, isWhole && isLast // only its end shows that a repeat returned
+				}
+				if isWhole {
+					c.wantPartial(from)
+				} else if isKnown {
+					c.wantPartial(from, cutoff)
+					c.eraseBy(requestFor("shop", cutoff, "gone"))
+					c.wantPartial(from)
+					c.wantNowhere("gone")
+				}
+			}
+		})
+	}
+}
+
+func TestAnErasureIsPartialUntilEveryKeyOfItHasBeenRepeated(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.live(payment{id: "1", time: noon, card: "c0", shop: "gone", amount: 1})
+	ends, cutoff := c.eraseAndKeepLogEnds(requestFor("shop", 0, "gone", "another"))
+	c.pass(hour)
+	later := c.eraseEverywhere("shop", "later").Results[0].Time // so that the other shards no longer list the first as searched
+	c.recoverFrom(0, ends[0][0].pages)
+	c.wantPartial(noon, cutoff, later)
+	c.eraseBy(requestFor("shop", later, "later"))
+	c.eraseBy(requestFor("shop", cutoff, "another"))
+	c.wantPartial(noon, cutoff)
+
+	c.live(elsewhere(c.now)...)
+	c.lives = 4 // the repeat dies once every shard has blocked the key
+	if _, err := c.eraser().Erase(t.Context(), requestFor("shop", cutoff, "gone")); err == nil {
+		t.Fatal("the repeat wasn't interrupted")
+	}
+	c.lives = 0
+	c.wantPartial(noon, cutoff)
+
+	c.eraseBy(requestNow("shop", "gone"))
+	c.wantPartial(noon)
+	c.wantNowhere("gone")
+}
+
+func TestAnErasureThatHasLeftTheBlocklistsMayBePartial(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.eraseLongAgo("shop", "gone")
+	got, err := c.eraser().PartialCutoffs(t.Context(), codec.Period{From: noon, To: noon + minute})
+	if c.must(err); len(got) != 1 {
+		t.Errorf("the partial erasures are %v", got)
+	}
+}
+
+func TestAPartialErasureShowsAfterItsTypeWasDropped(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.live(payment{id: "1", time: noon, card: "c0", shop: "gone", amount: 1})
+	ends, cutoff := c.eraseAndKeepLogEnds(requestFor("shop", 0, "gone"))
+	card, _ := c.codec.Key("card", []string{"c0"})
+	behind := c.codec.ShardOfKey(card)
+	c.recoverFrom(behind, ends[behind][0].pages)
+	c.evolve(withoutShops)
+	c.wantPartial(noon, cutoff)
+
+	c.evolve(mentions)
+	c.eraseBy(requestFor("shop", cutoff, "gone"))
+	c.wantNowhere("gone")
+	c.wantPartial(noon)
+}
