@@ -44,7 +44,7 @@ A transfer that breaks begins its shard again. We didn't build resuming, since a
 A scripted test with two damaged copies found a mistake of ours. A failed transfer made its sender write a new checkpoint and drop the log before it, which is right for a damaged checkpoint. Here both copies dropped the entries that
 the third, good one lacked, and the shard never served again. A copy with a damaged data file now keeps its log, and takes any checkpoint that this log continues.
 
-That cure has limits. The log is still trimmed in time. And a copy that can't apply an entry holds its node's log back until it is repaired.
+That cure has limits. The log is still [trimmed in time](bugs/two-damaged-copies-outrun-the-good-one.md). And a copy that can't apply an entry holds its node's log back until it is repaired.
 
 ## Erasure
 

@@ -48,9 +48,10 @@ func (c *Copy) stream(f *follower) {
 // switchToCheckpoint offers a checkpoint in place of the log to a follower that lacks many applied entries, and requests a new
 // checkpoint if the last is too old. Loading state is much faster than replaying it.
 //
-// A voter on a full node is sent the log for as long as there is one, also if it had been offered a checkpoint.
+// A voter on a full node, and any follower of a damaged primary, is sent the log for as long as there is one, also if it had been
+// offered a checkpoint.
 func (c *Copy) switchToCheckpoint(f *follower) {
-	if c.env.Health(f.id).Full && c.log.membership().has(f.id) {
+	if c.env.Health(f.id).Full && c.log.membership().has(f.id) || !c.env.CanSendPages() {
 		if f.pace == loading && f.sent >= c.log.base {
 			f.pace, f.resendAt = searching, 0
 		}

@@ -55,11 +55,13 @@ func (c *Copy) Checkpointed(i Index) { c.checkpoint = max(c.checkpoint, i) }
 
 // Pin returns the address and stamp of the first entry after the checkpoint. The
 // write-ahead log must be kept from there.
-func (c *Copy) Pin() (at Address, stamp int64, ok bool) {
-	if c.checkpoint == c.log.last() {
+func (c *Copy) Pin() (at Address, stamp int64, ok bool) { return c.entryAfter(c.checkpoint) }
+
+func (c *Copy) entryAfter(i Index) (at Address, stamp int64, ok bool) {
+	if i == c.log.last() {
 		return 0, 0, false
 	}
-	s := c.log.slot(c.checkpoint + 1)
+	s := c.log.slot(i + 1)
 	return s.at, s.stamp, true
 }
 
@@ -101,6 +103,9 @@ func (c *Copy) Owed() (at Address, ok bool) {
 	}
 	return c.log.slot(after + 1).at, true
 }
+
+// Oldest returns the address and stamp of the log's first entry.
+func (c *Copy) Oldest() (at Address, stamp int64, ok bool) { return c.entryAfter(c.log.base) }
 
 // Trim forgets the checkpointed entries whose records lie before the address.
 func (c *Copy) Trim(before Address) { c.log.compact(min(c.checkpoint, c.log.lastBelow(before))) }

@@ -187,6 +187,8 @@ type Env interface {
 	// CaughtUpBy with how much it has read, how long that had taken to write, and whether the backlog is gone.
 	MayCatchUp() bool
 	CaughtUpBy(entries int, bytes uint64, span time.Duration, done bool)
+	// CanSendPages is false while a data file of the copy is damaged, so that nobody can fetch its checkpoints.
+	CanSendPages() bool
 	// PrefersPages reports whether sending a checkpoint is cheaper than sending a backlog of so many bytes.
 	PrefersPages(backlog uint64) bool
 	// RequestCheckpoint asks for a new checkpoint. The node later calls Checkpointed or CheckpointFailed.

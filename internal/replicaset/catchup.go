@@ -74,6 +74,8 @@ func (e *env) CaughtUpBy(entries int, bytes uint64, span time.Duration, done boo
 // minCheckpointBacklogBytes is a backlog that costs about as much as a checkpoint's fsyncs.
 const minCheckpointBacklogBytes = 512 << 10
 
+func (e *env) CanSendPages() bool { return e.machine.Damage() == nil }
+
 func (e *env) PrefersPages(backlog uint64) bool {
 	h := e.host
 	if backlog < min(minCheckpointBacklogBytes, cmp.Or(h.config.LogTail, minLogTail)/2) {

@@ -224,8 +224,11 @@ func (h *Host) trim() {
 				h.unpin(g)
 			}
 		}
-		// Entries that a live follower still needs are kept, up to three times the tail.
+		// Entries that a live follower still needs, or that a damaged copy has, are kept, up to three times the tail.
 		if at, ok := g.copy.Owed(); ok && end-at < 3*tail {
+			floor = min(floor, at)
+		}
+		if at, ok := h.logForGoodCopy(g); ok && end-at < 3*tail {
 			floor = min(floor, at)
 		}
 	}

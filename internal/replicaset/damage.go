@@ -43,6 +43,18 @@ func (g *group) needsReplacing() bool {
 	return g.machine.Damage() != nil || g.damage.failedReads >= readsBeforeFetch
 }
 
+// logForGoodCopy returns where a damaged copy's log begins. Nobody can fetch that copy's checkpoints, so only its log can bring a good
+// copy up to date. An erasure's purge takes those entries no later than any others.
+func (h *Host) logForGoodCopy(g *group) (at replica.Address, ok bool) {
+	if g.machine.Damage() == nil {
+		return 0, false
+	}
+	at, stamp, ok := g.copy.Oldest()
+	age := time.Duration(h.now.WallMs-stamp) * time.Millisecond
+	isRecent := -time.Second < age && age <= h.config.CheckpointAge // after a rewind, an old entry's stamp is far ahead
+	return at, ok && (isRecent || !h.isPurging())
+}
+
 // sourceFor returns the node whose checkpoint a copy needs, if any, and the Fetch's AtLeast.
 func (h *Host) sourceFor(g *group) (shardmap.NodeID, replica.Index) {
 	if from := g.copy.PagesFrom(); from != 0 || !g.needsReplacing() {

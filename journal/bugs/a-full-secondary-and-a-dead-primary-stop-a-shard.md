@@ -22,4 +22,7 @@ Two ways to keep reads going were then built, and not kept. These are the simula
 
 The first fails because the healthy copy is seldom elected at all. The second needs no election, but helps only an idle shard, and clients would still ask the planned stand-in first.
 
+Two more were only reasoned about. The primary could tell its secondaries how far it has synced, so that the healthy one knows more to be committed. But it may always have acknowledged an entry after its last message.
+Or the full copy could promise to vote for no log that lacks the healthy one's, in place of storing the entries. That promise must outlast a restart, so it needs a write to the full disk, and it changes the rule of elections.
+
 **Test.** `TestKnownAFailoverBesideAFullSecondaryAnswersNothing` in the simulator.

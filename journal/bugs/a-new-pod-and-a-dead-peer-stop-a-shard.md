@@ -15,5 +15,6 @@ By reasoning, a receipt with each peer doesn't help, since only one would be spe
 No other rule among the three nodes can do it. It would have to let the pod resume with either peer alone. So the pod may resume with the first while the second is cut off, and acknowledge a write. Then its volume goes back, and the first peer dies.
 The pod and the second peer now hold exactly what they would if the pod had never resumed, so they go on, without that write. Receipts that expire, or take turns by time, leave this history as it is.
 Only a witness outside the shard, or a mark that outlives the pod, tells the two apart.
+By reasoning, a receipt in the archive has the fault of one with a single peer. A node must spend it before it resumes in any way, so every restart would wait while the archive is down.
 
 **Test.** `TestKnownANewPodBesideAPeerThatDiedMeanwhileWaits` in the simulator.

@@ -1,6 +1,6 @@
 # Two damaged copies outrun the good one
 
-State: open
+State: partly fixed
 
 Found by a review of the code.
 
@@ -8,6 +8,22 @@ Found by a review of the code.
 
 **Cause.** A node's shards share one log, which is trimmed whatever a silent copy lacks. A checkpoint travels only with all of its data files.
 
-**Fix.** None yet. Keeping the log for a silent copy would fill the disk, and stop the node's other shards. The cure is to repair a copy file by file, and to rebuild a range from the good copy's older file where the updates since are still in memory. That is not built.
+The simulator then showed a worse case. A primary offers a checkpoint to a copy that is far behind, since that is quicker than the log. A damaged primary did so too, and went on offering it although its log still had every entry.
+No run had met this, because the simulator's digests stop a damaged copy within 16 entries.
 
-**Test.** `TestKnownTwoDamagedCopiesLeaveTheGoodOneBehind` in the simulator.
+**Fix.** A damaged primary sends the log for as long as it has it. A copy that knows of its damage keeps its log, up to three tails, as for a live follower. An erasure's purge still takes those entries on time, and a restart forgets them.
+
+**What is left.** The log may be gone before the damage is found. If both copies have then lost the same page, its updates since the good copy stopped are nowhere, and only accepting their loss is right.
+If they have lost different pages, the two together have everything. But copies merge at different times and split their ranges differently, so a repair would have to convert a range at one index of both logs. That is not built.
+
+**Tried, and not kept.** Each was run on the open case, in which 30 events are saved past a tail of 1 KiB before the damage.
+
+| the log is kept for a silent copy | the shard answers again |
+| --- | --- |
+| by the primary, up to three tails, or with no bound | no |
+| by every copy, up to three tails | no |
+| by every copy, with no bound | yes, but one dead node would then fill the disks of the others |
+
+**Test.** In the simulator, `TestADamagedPrimarySendsItsLogInPlaceOfACheckpointThatItCannotRead`, `TestDamagedCopiesKeepTheirLogsForTheGoodOne` and `TestAnErasureTakesTheLogThatADamagedCopyKeeps`. `TestKnownTwoDamagedCopiesLeaveTheGoodOneBehind` shows the open case.
+
+**Cost.** A node with a damaged copy may hold three tails of log in place of one and a half.

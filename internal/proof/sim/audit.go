@@ -141,7 +141,7 @@ func (a *audit) applied(p *process, t *store.Task, branch uint64) {
 		}
 		a.entries[at], compare = got, compare || e.Index%digestEvery == 0
 	}
-	if compare {
+	if compare && (!a.c.sparesDamaged || t.Machine.Damage() == nil) {
 		a.digest(p.machine, t.Group, branch, t.Machine)
 	}
 }

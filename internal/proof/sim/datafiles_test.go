@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 var threeNodesOnDisk = threeNodes.with(func(s *shape) { s.onDisk = true })
@@ -84,6 +86,76 @@ func TestTwoDamagedCopiesWaitForTheThirdAndTakeNothingFromEachOther(t *testing.T
 		}
 		s.expectWait()
 	})
+}
+
+func (s *story) damageTwoWithoutTheThird() {
+	s.moveToDisk()
+	s.n3.kill()
+	for _, m := range s.machines[:2] {
+		m.damageData()
+		m.process.verifyData()
+	}
+}
+
+// saveOfNewKey needs no page of a data file.
+func (s *story) saveOfNewKey() {
+	s.resend(s.probes.newWrite(0, eventsPerKey, 0), codec.Saved, codec.Duplicate)
+}
+
+// outrunThird damages two copies while the third is down, and saves about so many bytes without it. All three must then be whole again.
+// bulky is the share of writes that add much to the log, and little to the state.
+func (s *story) outrunThird(bytes replica.Address, bulky float64) {
+	s.damageTwoWithoutTheThird()
+	s.probes.bulky = bulky
+	for end := s.n1.process.store.End() + bytes; s.n1.process.store.End() < end; {
+		s.saveOfNewKey()
+	}
+	s.probes.bulky = 0
+	s.run(2 * time.Second)
+	s.n3.start()
+	s.until("the repair of both copies", func() bool {
+		return !slices.ContainsFunc(s.machines[:2], func(m *machine) bool { return m.view(0).Machine.Damage() != nil })
+	})
+}
+
+func TestADamagedPrimarySendsItsLogInPlaceOfACheckpointThatItCannotRead(t *testing.T) {
+	const tail = 4 << 20
+	tellOnce(t, threeNodesOnDisk.with(func(s *shape) { s.logTail, s.segmentBytes, s.sparesDamaged = tail, 256<<10, true }), func(s *story) {
+		s.outrunThird(tail/2, 1)
+	})
+}
+
+func TestDamagedCopiesKeepTheirLogsForTheGoodOne(t *testing.T) {
+	const tail = 8 << 10
+	tell(t, threeNodesOnDisk.with(func(s *shape) { s.logTail, s.sparesDamaged = tail, true }), func(s *story) { s.outrunThird(2*tail, 0) })
+}
+
+func TestAnErasureTakesTheLogThatADamagedCopyKeeps(t *testing.T) {
+	const age = time.Second
+	s := newStory(1, threeNodesOnDisk.with(func(s *shape) { s.checkpointAge, s.sparesDamaged = age, true }))
+	if err := s.catch(func() {
+		s.expectSettled()
+		s.run(3 * age) // a start begins a purge
+		s.damageTwoWithoutTheThird()
+		p := s.n1.process
+		s.saveOfNewKey()
+		savedAt := p.store.End()
+		isTrimmed := func() bool {
+			s.saveOfNewKey()
+			s.run(age / 2)
+			return replica.Address(p.store.Log().Start()) >= savedAt
+		}
+		for range 6 {
+			s.expect(!isTrimmed(), "the log was trimmed with nothing erased")
+		}
+		key, _ := s.codec.Key("card", []string{s.oracle.nameIn(0, card, "erased")})
+		drop := codec.Erasure{Version: s.codec.Schema().Version, Action: codec.DropEntity, Key: key, Time: s.trueMs()}
+		p.step(func() { p.host.Propose(0, codec.AppendCommand(nil, drop.Command()), nil, nil) })
+		s.run(age / 2)
+		s.expect(isTrimmed(), "the log has outlasted an erasure")
+	}); err != nil {
+		t.Fatalf("%v\n%s", err, s.describe())
+	}
 }
 
 func TestADiskThatFallsBehindGetsNoReadWhoseCheckIsOver(t *testing.T) {
