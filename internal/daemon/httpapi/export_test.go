@@ -21,3 +21,14 @@ func (g *Gateway) SaveUnsent(r *http.Request, body []byte, cameAt time.Time) {
 func (g *Gateway) KeepUntilConnected(r *http.Request, body []byte) bool {
 	return g.keepUntilConnected(r, body)
 }
+
+// UseAllDials has the gateway act as if it were trying as many tokens as it may.
+func (g *Gateway) UseAllDials() (end func()) {
+	add := func(dials int) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.dials += dials
+	}
+	add(maxDials)
+	return func() { add(-maxDials) }
+}

@@ -59,6 +59,16 @@ func (g *Gateway) bodyDuringDial(c *tokenClient, x *exchange) []byte {
 	return x.early.start.Bytes()
 }
 
+// unjudgedBody is for a call that gets no dial.
+func (g *Gateway) unjudgedBody(x *exchange) []byte {
+	if call, isRead := x.w.(*front.Call); isRead {
+		return call.Body
+	}
+	x.early = readEarly(x.r.Body, &g.unjudged)
+	<-x.early.done
+	return x.early.start.Bytes()
+}
+
 // earlyBody is a request's body that a goroutine reads ahead, as far as a budget allows. A bad token is refused meanwhile.
 type earlyBody struct {
 	rest   io.Reader

@@ -39,8 +39,8 @@ type Gateway struct {
 	refusedBytes atomic.Int64
 	// clientMemory keeps the clients of all tokens within the memory of one.
 	clientMemory transport.SharedMemory
-	// unjudged is the budget for the bodies of calls whose token is being dialled, and unsentBudget that for unsent.
-	unjudged, unsentBudget budget
+	// unjudged is the budget for the bodies of calls whose token is being dialled.
+	unjudged budget
 	// redialling has an element for each token of unsent whose turn it is.
 	redialling chan struct{}
 
@@ -49,6 +49,7 @@ type Gateway struct {
 	byToken       map[string]*tokenClient
 	retired       map[*tokenClient]bool    // those that their last user will close
 	unsent        map[string][]unsentCheck // by token, while a goroutine dials for them
+	unsentRoom    unsentRoom
 	dials         int
 	lastMap       *shardmap.Map // of the last client to be retired
 	retiredCounts clientCounts
@@ -86,7 +87,7 @@ func NewGateway(config transport.Config, options Options, connections *Connectio
 	g := &Gateway{
 		config: config, nodes: admin.NewClient(config.Addrs, "", config.TLS), connections: connections, log: log,
 		byToken: map[string]*tokenClient{}, retired: map[*tokenClient]bool{}, unjudged: budget{limit: unjudgedBytes},
-		unsent: map[string][]unsentCheck{}, unsentBudget: budget{limit: maxRefusedBytes}, redialling: make(chan struct{}, maxRedialledTokens),
+		unsent: map[string][]unsentCheck{}, unsentRoom: unsentRoom{byHost: map[string]int64{}}, redialling: make(chan struct{}, maxRedialledTokens),
 	}
 	options.Log = log
 	g.Handler = newHandler(g, options)
@@ -165,6 +166,9 @@ func (g *Gateway) connectedClient(token string) *tokenClient {
 
 func (g *Gateway) borrow(x *exchange) (*transport.Client, wire.Rights, func(), *api.Error) {
 	c, err := g.useClient(security.BearerToken(x.r))
+	if err == errTooManyDials && isCheck(x.r) {
+		g.keepUntilConnected(x.r, g.unjudgedBody(x)) // the reply asks for the event in any case
+	}
 	if err != nil {
 		return nil, 0, nil, err
 	}
@@ -176,7 +180,10 @@ func (g *Gateway) borrow(x *exchange) (*transport.Client, wire.Rights, func(), *
 	return c.client, c.rights, c.giveBack, nil
 }
 
-var errGatewayStopping = api.Errorf(api.CodeUnavailable, "this gateway is stopping")
+var (
+	errGatewayStopping = api.Errorf(api.CodeUnavailable, "this gateway is stopping")
+	errTooManyDials    = api.Errorf(api.CodeOverloaded, "this gateway is trying %d other tokens"+sendEventAgain, maxDials)
+)
 
 // useClient counts one more user of a token's client. If there is no such client, it begins to dial one.
 func (g *Gateway) useClient(token string) (*tokenClient, *api.Error) {
@@ -192,7 +199,7 @@ func (g *Gateway) useClient(token string) (*tokenClient, *api.Error) {
 			return nil, errGatewayStopping
 		}
 		if g.dials == maxDials {
-			return nil, api.Errorf(api.CodeOverloaded, "this gateway is trying %d other tokens", maxDials)
+			return nil, errTooManyDials
 		}
 		g.dials++
 		c = &tokenClient{token: token, dialled: make(chan struct{})}

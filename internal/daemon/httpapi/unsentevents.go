@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"net"
 	"net/http"
 	"time"
 
@@ -20,6 +21,36 @@ const (
 	// A token is charged for its goroutine, and a header for its place in a map.
 	bytesPerUnsentToken, bytesPerHeader = 8 << 10, 128
 )
+
+// unsentRoom is the memory for such checks. Only the nodes can tell a made-up token, so it is shared by the callers' addresses: one that
+// is alone gets maxRefusedBytes, and each gets at most three times what it leaves to the others.
+type unsentRoom struct {
+	used   int64
+	byHost map[string]int64
+}
+
+const maxUnsentBytes = maxRefusedBytes + maxRefusedBytes/3
+
+func hostOf(r *http.Request) string {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr) // callers without an address share one part
+	return host
+}
+
+func (u *unsentRoom) take(host string, bytes int64) bool {
+	if u.byHost[host]+bytes > 3*(maxUnsentBytes-u.used-bytes) {
+		return false
+	}
+	u.used += bytes
+	u.byHost[host] += bytes
+	return true
+}
+
+func (u *unsentRoom) release(host string, bytes int64) {
+	u.used -= bytes
+	if u.byHost[host] -= bytes; u.byHost[host] == 0 {
+		delete(u.byHost, host)
+	}
+}
 
 type unsentCheck struct {
 	head   *http.Request
@@ -59,7 +90,7 @@ func (g *Gateway) keepUntilConnected(r *http.Request, body []byte) bool {
 	defer g.mu.Unlock()
 	isFirst := g.unsent[token] == nil
 	charge := unsentCharge(r, body, isFirst)
-	if g.closed || !g.unsentBudget.take(charge, true) {
+	if g.closed || !g.unsentRoom.take(hostOf(r), charge) {
 		g.metrics.events(api.Result{Err: errOverloaded})
 		return false
 	}
@@ -80,7 +111,9 @@ func (g *Gateway) saveUnsent(token string) {
 		if err == nil {
 			g.saveOrMark(c, k)
 		}
-		g.unsentBudget.release(k.charge)
+		g.mu.Lock()
+		g.unsentRoom.release(hostOf(k.head), k.charge)
+		g.mu.Unlock()
 	}
 	if err == nil {
 		c.giveBack()

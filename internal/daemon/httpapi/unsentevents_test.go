@@ -60,14 +60,15 @@ func TestAGatewayMarksTheEventsThatBecameTooLateBeforeItConnected(t *testing.T) 
 }
 
 // unconnectedGateway returns a function that reports whether such a gateway keeps a further check.
-func unconnectedGateway(t *testing.T) (keep func(token string) bool) {
+func unconnectedGateway(t *testing.T) (keep func(host, token string) bool) {
 	down := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	t.Cleanup(down.Close)
 	log := slog.New(slog.DiscardHandler)
 	gateway := httpapi.NewGateway(transport.Config{Addrs: []string{down.Listener.Addr().String()}}, httpapi.Options{}, httpapi.NewConnections(1, log, nil), log)
 	t.Cleanup(gateway.Close)
-	return func(token string) bool {
+	return func(host, token string) bool {
 		r, body := checkRequest(t, fresh(), "after")
+		r.RemoteAddr = host + ":1234"
 		r.Header.Set("Authorization", "Bearer "+token)
 		return gateway.KeepUntilConnected(r, body)
 	}
@@ -76,29 +77,56 @@ func unconnectedGateway(t *testing.T) (keep func(token string) bool) {
 func TestOnlyMemoryLimitsTheChecksThatAnUnconnectedGatewayKeeps(t *testing.T) {
 	keep := unconnectedGateway(t)
 	for i := range 100 {
-		if !keep(strconv.Itoa(i)) {
+		if !keep("192.0.2.1", strconv.Itoa(i)) {
 			t.Fatalf("%d made-up tokens have left no room", i)
 		}
 	}
 	long := strings.Repeat("x", 32<<10)
-	for kept := 0; keep(long); kept += len(long) {
+	for kept := 0; keep("192.0.2.1", long); kept += len(long) {
 		if kept > 48<<20 {
 			t.Fatal("the headers of kept checks take more than the room for them")
 		}
 	}
 }
 
+func TestMadeUpTokensLeaveRoomForCallersAtOtherAddresses(t *testing.T) {
+	keep := unconnectedGateway(t)
+	for madeUp := 0; keep("192.0.2.1", strconv.Itoa(madeUp)); madeUp++ {
+	}
+	for i := range 1000 {
+		if !keep("192.0.2.2", "the token of a later caller") {
+			t.Fatalf("only %d of another caller's events are kept", i)
+		}
+	}
+}
+
+func TestAGatewayWithNoDialToSpareKeepsTheEventsOfChecks(t *testing.T) {
+	cluster, node := start(t, string(examples.Tallowmere))
+	log := slog.New(slog.DiscardHandler)
+	gateway := httpapi.NewGateway(transport.Config{Addrs: cluster.Addrs()}, httpapi.Options{}, httpapi.NewConnections(1, log, nil), log)
+	t.Cleanup(gateway.Close)
+	endDials, card, refusal := gateway.UseAllDials(), fresh(), httptest.NewRecorder()
+	r, _ := checkRequest(t, card, "after")
+	r.Host = "localhost"
+	r.Header.Set("Content-Type", "application/json")
+	if gateway.ServeHTTP(refusal, r); refusal.Code != http.StatusTooManyRequests {
+		t.Errorf("the check got %d: %s", refusal.Code, refusal.Body)
+	}
+	endDials()
+	node.eventually(func() reply { return node.ask(attempts(card)) }, "answers.0.value", "1")
+}
+
 func TestKnownMadeUpTokensLeaveAnUnconnectedGatewayNoRoom(t *testing.T) {
 	bug := knownbug.Open(t, "made-up-tokens-crowd-an-unconnected-gateway")
 	keep := unconnectedGateway(t)
-	if !keep("the token of an early caller") {
+	if !keep("192.0.2.1", "the token of an early caller") {
 		t.Fatal("an empty gateway has no room")
 	}
 	madeUp := 0
-	for madeUp < 10_000 && keep(strconv.Itoa(madeUp)) {
+	for madeUp < 10_000 && keep("192.0.2.1", strconv.Itoa(madeUp)) {
 		madeUp++
 	}
-	if !keep("the token of a later caller") {
+	if !keep("192.0.2.1", "the token of a later caller") {
 		bug.Errorf("after %d made-up tokens, a caller's first event is not kept", madeUp)
 	}
 }
