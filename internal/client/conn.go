@@ -38,7 +38,7 @@ type Conn struct {
 	// named says that the client has sent its ID here.
 	named bool
 	// heldKeys is where nameHeldKeys gathers them.
-	heldKeys wire.HeldKeys
+	heldKeys []wire.HeldKey
 	// listed says that the shell has been told of the frames.
 	listed bool
 

@@ -24,7 +24,7 @@ type harness struct {
 	tickAt flow.Instant
 	// sent holds the operations that takeSent has yet to return.
 	sent []sentOp
-	// named holds all that the client has sent in wire.HeldKeys.
+	// named holds each wire.HeldKey that the client has sent.
 	named []namedKey
 	// shell, if set, sees each output, and takes over the dials.
 	shell func(*Output)
@@ -114,11 +114,7 @@ func (h *harness) decode(conn *Conn, frames []byte) {
 			continue
 		}
 		if wire.IsHeldKeys(message) {
-			keys, err := wire.ParseHeldKeys(message)
-			h.must(err)
-			for key, lasts := range keys.All() {
-				h.named = append(h.named, namedKey{conn, key, h.client.now + lasts})
-			}
+			h.must(wire.VisitHeldKeys(message, func(k wire.HeldKey) { h.named = append(h.named, namedKey{conn, k.Hash, h.client.now + k.Lasts}) }))
 			continue
 		}
 		var request wire.Request

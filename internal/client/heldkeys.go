@@ -61,7 +61,7 @@ func (c *Client) nameHeldKeys(d *deferredEvents) {
 		}
 		lasts := leastNaming + (c.now-w.save.Began)/2
 		w.named = naming{conn, c.now + lasts}
-		conn.heldKeys = conn.heldKeys.With(wire.HashKey(codec.ParseQuery(w.eventQuery).Key), lasts)
+		conn.heldKeys = append(conn.heldKeys, wire.HeldKey{Shard: w.shard, Hash: wire.HashKey(codec.ParseQuery(w.eventQuery).Key), Lasts: lasts})
 	}
 	for _, conn := range told {
 		conn.borrowFrames()

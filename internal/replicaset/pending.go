@@ -33,6 +33,8 @@ type pendingList struct {
 	// failures counts the admitted entries that have failed, and they flag the shard's answers until the replica.Instant failuresFlagUntil.
 	failures          atomic.Uint64
 	failuresFlagUntil atomic.Int64
+	// heldBackUntil is as in NoteHeldBack.
+	heldBackUntil flow.Deadline
 
 	mu adaptive.Mutex
 	// entries are the unfinished ones, as of the last refresh. The first was opened at oldestOpenedAt.
@@ -164,14 +166,20 @@ func (p *pendingList) unlock() {
 
 func (p *pendingList) isWatching() bool { return len(p.busy) > 0 || !p.hints.isEmpty() }
 
-// flagsUntil returns until when a successor must flag its answers, for the events that this primary has refused or failed to log.
+// flagsUntil returns until when a successor must flag its answers, for the events that this primary has refused or failed to log, or that clients hold back.
 // It waits for no check. If one holds the lock, the result may still cover an event that has been saved since the last refresh.
 func (p *pendingList) flagsUntil(now Time, v *View) replica.Instant {
 	if p.mu.TryLock() {
 		p.refresh(now, v)
 		p.unlock()
 	}
-	return replica.Instant(max(p.refusalsFlagUntil.Load(), p.failuresFlagUntil.Load()))
+	return replica.Instant(max(p.refusalsFlagUntil.Load(), p.failuresFlagUntil.Load(), p.heldBackUntil.Load()))
+}
+
+// NoteHeldBack records that the node flags its answers about some key of a shard, since clients hold that key's updates back. A successor
+// doesn't learn the keys, and so flags the whole shard for that time.
+func (rp *ReadPath) NoteHeldBack(id shardmap.ShardID, until replica.Instant) {
+	rp.pending[id].heldBackUntil.Extend(until)
 }
 
 // newOverlay collects an entity's admitted updates in the order of the log, and then its hints. It goes through the tags of all

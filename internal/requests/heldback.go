@@ -13,8 +13,8 @@ import (
 // heldBackKeys remembers the keys whose checks clients have held back: the hot ones, and those that clients have named. Those clients
 // keep the checks' events, so the node's answers may lack them until each has been saved or marked.
 type heldBackKeys struct {
-	// anyUntil is the latest time in any part, as a flow.Instant. It is zero once they have been emptied.
-	anyUntil atomic.Int64
+	// anyUntil is the latest time in any part. It is zero once they have been emptied.
+	anyUntil flow.Deadline
 	// parts divide the keys by their hashes, so that no sweep takes long.
 	parts [256]heldBackPart
 	// allUntil is for a flood, in which clients keep the updates of any key.
@@ -44,9 +44,7 @@ func (h *heldBackKeys) partOf(key wire.KeyHash) *heldBackPart {
 // add never shortens a key's time.
 func (h *heldBackKeys) add(now flow.Instant, key wire.KeyHash, until flow.Instant) {
 	h.partOf(key).add(now, key, until)
-	for latest := h.anyUntil.Load(); latest < int64(until) && !h.anyUntil.CompareAndSwap(latest, int64(until)); {
-		latest = h.anyUntil.Load()
-	}
+	h.anyUntil.Extend(until)
 }
 
 func (h *heldBackKeys) has(key []byte, at flow.Instant) bool {
@@ -98,16 +96,21 @@ func (p *heldBackPart) release(now flow.Instant) {
 
 // receiveHeldKeys takes the keys whose updates a client is keeping.
 func (w *Worker) receiveHeldKeys(s *Session, message []byte) error {
-	keys, err := wire.ParseHeldKeys(message)
-	if err != nil {
+	if !s.currentRights().Has(rightsOfSender) {
+		return nil
+	}
+	if err := wire.VisitHeldKeys(message, func(key wire.HeldKey) { w.server.noteHeldKey(w.now, key) }); err != nil {
 		return w.malformed(err)
 	}
-	if s.currentRights().Has(rightsOfSender) {
-		for key, lasts := range keys.All() {
-			w.server.heldBack.add(w.now, key, w.now+min(lasts, longestHeldBack))
-		}
-	}
 	return nil
+}
+
+func (s *Server) noteHeldKey(now flow.Instant, key wire.HeldKey) {
+	if int(key.Shard) < len(s.config.Map.Shards) {
+		until := now + min(key.Lasts, longestHeldBack)
+		s.heldBack.add(now, key.Hash, until)
+		s.readPath.NoteHeldBack(key.Shard, until)
+	}
 }
 
 // longestHeldBack is the time in which a client saves or marks an event that it holds back by a cut of this moment.
@@ -117,7 +120,7 @@ const longestHeldBack = flow.DecayTime + replicaset.HintLasts
 func (op *operation) flagIfHeldBack(reply *wire.Reply) {
 	h, query := &op.server.heldBack, &op.check.Query
 	if op.hotKey && (op.Cut != 0 || reply.Cuts[max(op.HotKeys, 1)] != 0) {
-		h.add(op.now, wire.HashKey(query.Key), op.now+longestHeldBack)
+		op.server.noteHeldKey(op.now, wire.HeldKey{Shard: op.Shard, Hash: wire.HashKey(query.Key), Lasts: longestHeldBack})
 	}
 	if query.Event.Use.CountsPending() || query.Event.IsSavedFirst() {
 		h.flag(reply, query.Key, op.arrival)

@@ -2,32 +2,28 @@ package wire
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 )
 
 func TestHeldKeysSurviveTheirFrames(t *testing.T) {
-	const count = fullRequestBytes // which takes several frames
-	var keys HeldKeys
-	for i := range KeyHash(count) {
-		keys = keys.With(i<<16|i, 1001*time.Millisecond)
+	var sent, want, got []HeldKey
+	for i := range KeyHash(heldKeysPerFrame + 1) {
+		sent, want = append(sent, HeldKey{300, i << 21, 1001 * time.Millisecond}), append(want, HeldKey{300, i << 21, 2 * time.Second})
 	}
 	var requests Requests
-	requests.AddHeldKeys(keys)
-	in, next := NewReader(bytes.NewReader(requests.Bytes()), MaxMessageBytes), KeyHash(0)
+	requests.AddHeldKeys(sent)
+	in := NewReader(bytes.NewReader(requests.Bytes()), MaxMessageBytes)
 	for message, err := in.Next(); err == nil; message, err = in.Next() {
-		got, err := ParseHeldKeys(message)
-		if _, cut := ParseHeldKeys(message[:len(message)-1]); !IsHeldKeys(message) || err != nil || cut == nil {
-			t.Fatalf("the message got %v, and without its last byte %v", err, cut)
+		if err := VisitHeldKeys(message, func(k HeldKey) { got = append(got, k) }); err != nil || !IsHeldKeys(message) {
+			t.Fatalf("the message was refused: %v", err)
 		}
-		for key, lasts := range got.All() {
-			if key != next<<16|next || lasts != 2*time.Second {
-				t.Fatalf("key %d is %x, for %v", next, key, lasts)
-			}
-			next++
+		if VisitHeldKeys(message[:len(message)-1], func(HeldKey) {}) == nil {
+			t.Error("the message was taken without its last byte")
 		}
 	}
-	if next != count {
-		t.Errorf("%d keys have arrived", next)
+	if !slices.Equal(got, want) {
+		t.Errorf("%d keys were sent, and %d arrived or some have changed", len(sent), len(got))
 	}
 }

@@ -106,6 +106,33 @@ func TestAHotClientsBacklogFlagsOnlyItsOwnAnswersAndKeys(t *testing.T) {
 // longestNaming is how long a key can stay flagged after a client has sent the last update that it held for flow.MaxDeferred.
 const longestNaming = 10 * time.Second
 
+func TestASuccessorFlagsWhatClientsHoldBackFromItsPredecessor(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		bot, other := s.newCrowd(2).newBot(), s.newCrowd(1).callers[0]
+		bot.start(20_000)
+		s.run(time.Second)
+		bot.perSecond = 0
+		s.run(time.Second / 10)
+		before := bot.expectAllAttemptsOrAFlag(other).Served
+		shard := shardID(before.Shard)
+		copies := s.planner.latest.Shards[shard].Want
+		s.planner.want(shard, copies[1], copies[2], copies[0])
+		for _, m := range s.machines {
+			s.tellOnly(m)
+		}
+		for asked := 0; ; asked++ {
+			s.expect(asked < 1000, "the shard has not moved")
+			if a := bot.expectAllAttemptsOrAFlag(other); a.Served.Epoch > before.Epoch {
+				s.expect(a.Value < int64(bot.sent), "no attempt is held back")
+				break
+			}
+			s.run(time.Millisecond)
+		}
+		s.until("the bot's events", func() bool { return bot.unsaved() == 0 })
+	})
+}
+
 // startHotDevice floods the nodes from one device. Every 200th check has the card "bot", and is counted by the second result.
 func (s *story) startHotDevice() (device, card *crowd) {
 	device, card = s.newCrowd(2).newBot(), &crowd{story: s}
