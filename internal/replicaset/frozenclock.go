@@ -20,6 +20,7 @@ const (
 	callerDrift = 1000
 	// maxCallerSlip is how much longer than the one before it a request may seem to have travelled. Beyond that, the caller may have been
 	// frozen, and the time that its clock has lost would hide a freeze of the node. So the earlier comparisons are dropped.
+	// They also are if the node's wall clock has stepped ahead by as much, as it does after a freeze that the caller may have shared.
 	maxCallerSlip = 100 * time.Millisecond
 )
 
@@ -27,8 +28,9 @@ const (
 type CallerClock struct {
 	readings  [callerPeriods]clockReading // the newest first
 	periodEnd replica.Instant
-	// lastOffset is that of the latest request.
+	// lastOffset and lastSkewMs are as of the latest request.
 	lastOffset time.Duration
+	lastSkewMs int64
 }
 
 // clockReading says that a request had arrived by the node's time at, which was offset more than the caller's time of sending.
@@ -45,13 +47,14 @@ type Sending struct {
 	bounds [callerPeriods]struct{ since, by replica.Instant }
 }
 
-// Note takes a request that has arrived by now.
-func (c *CallerClock) Note(sentAt time.Duration, now replica.Instant) Sending {
+// Note takes a request that has arrived by some time.
+func (c *CallerClock) Note(sentAt time.Duration, at Time) Sending {
+	now := at.Mono
 	reading := clockReading{now, now - sentAt}
-	if reading.offset > c.lastOffset+maxCallerSlip {
+	if reading.offset > c.lastOffset+maxCallerSlip || at.skew() > c.lastSkewMs+maxCallerSlip.Milliseconds() {
 		*c = CallerClock{}
 	}
-	c.lastOffset = reading.offset
+	c.lastOffset, c.lastSkewMs = reading.offset, at.skew()
 	if now >= c.periodEnd {
 		copy(c.readings[1:], c.readings[:])
 		c.readings[0], c.periodEnd = reading, now+callerPeriod

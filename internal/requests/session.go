@@ -105,7 +105,7 @@ func (s *Server) sending(session *Session, r *wire.Request) replicaset.Sending {
 	if s.readPath.FreezesWith(r.Boot) {
 		return replicaset.Sending{ReceivedAt: now}
 	}
-	return session.Clock.Note(r.SentAt, now)
+	return session.Clock.Note(r.SentAt, replicaset.Time{Mono: now, WallMs: s.config.Clock.WallMs()})
 }
 
 // rightToAsk returns the rights that a query needs.

@@ -1,6 +1,6 @@
 # A caller that is frozen together with its primary gets a stale answer
 
-State: open
+State: partly fixed
 
 Found by a review of [the limits](../inherent-limits.md).
 
@@ -26,7 +26,8 @@ Until a peer's next packet, both machines have the same memory, clocks and input
 | The wall clock is set before the read | 17 | 0 |
 | The wall clock is set 20 ms later | 20 | 20 |
 
-A node already refuses reads when its wall clock steps by over 1 s. Holding them after smaller steps could narrow the second row, and is not built. It can't help in the third.
+A node refused reads only when its wall clock stepped by over 1 s. It now also drops a connection's comparisons after a step ahead of over 100 ms, which cured the second row (in its test, 15 of 20 seeds were wrong before, and none after). That costs a reading of the wall clock for each request.
+In the third row the read comes before all evidence, so only a rule that waits in healthy use too can help.
 
 **Why it is no limit.** A peer that wasn't frozen knows better, so holding every read for a renewal would prevent it.
 
@@ -45,4 +46,4 @@ It was not kept. These are 300 calls each, with a timeout of 10 ms, from callers
 
 **What to do.** Restart a node instead of pausing its machine, or use a hypervisor that advances the clock.
 
-**Tests.** `TestKnownACallerThatIsFrozenWithItsPrimaryGetsAStaleAnswer`, and `TestACallerThatWasFrozenBeforeItsPrimaryGetsNoStaleAnswer` for the part that is fixed.
+**Tests.** `TestKnownACallerThatIsFrozenWithItsPrimaryGetsAStaleAnswer`, and for the parts that are fixed `TestACallerThatWasFrozenBeforeItsPrimaryGetsNoStaleAnswer` and `TestAWallClockThatIsSetOnWakingTellsAPrimaryThatWasFrozenWithItsCaller`.

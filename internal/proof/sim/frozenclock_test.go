@@ -91,6 +91,27 @@ func TestACallerThatWasFrozenBeforeItsPrimaryGetsNoStaleAnswer(t *testing.T) {
 	}
 }
 
+func TestAWallClockThatIsSetOnWakingTellsAPrimaryThatWasFrozenWithItsCaller(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		l, w := s.freezeWithCaller()
+		s.n1.jumpMs = 0
+		k := s.awaitEnd(l.ask(5*time.Second, api.Check{}, w.key)) // the oracle refuses an answer that lacks w
+		s.expect(k.err == nil, "%v failed: %v", k, k.err)
+	})
+}
+
+// freezeWithCaller stops n1 and a caller of its own with their clocks, until a successor has saved a write.
+func (s *story) freezeWithCaller() (*caller, *write) {
+	l, earlier := s.callers.add(client.Config{}), s.save()
+	for range 5 {
+		s.awaitEnd(l.ask(looseTimeout, api.Check{}, earlier.key))
+		s.run(200 * time.Millisecond)
+	}
+	w, lost := s.saveWhileFrozen(s.n1, 0)
+	l.bornAt += lost
+	return l, w
+}
+
 // freezeCaller stops a caller with its monotonic clock.
 func (s *story) freezeCaller(l *caller, lost time.Duration) {
 	l.pause()

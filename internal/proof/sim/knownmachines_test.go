@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -27,13 +26,7 @@ func tellKnown(t *testing.T, name, rule string, script func(s *story)) {
 
 func TestKnownACallerThatIsFrozenWithItsPrimaryGetsAStaleAnswer(t *testing.T) {
 	tellKnown(t, "two-frozen-machines-agree-on-a-stale-answer", "fenced", func(s *story) {
-		l, earlier := s.callers.add(client.Config{}), s.save()
-		for range 5 {
-			s.awaitEnd(l.ask(looseTimeout, api.Check{}, earlier.key))
-			s.run(200 * time.Millisecond)
-		}
-		w, lost := s.saveWhileFrozen(s.n1, 0)
-		l.bornAt += lost
+		l, w := s.freezeWithCaller()
 		s.awaitEnd(l.ask(5*time.Second, api.Check{}, w.key))
 	})
 }

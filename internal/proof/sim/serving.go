@@ -91,7 +91,7 @@ func (p *process) endHotPeriod() {
 }
 
 func (p *process) readProbersClock() {
-	p.probersClock.Note(p.probersTime(), p.Mono())
+	p.probersClock.Note(p.probersTime(), p.time())
 	p.later(time.Second, p.readProbersClock)
 }
 
