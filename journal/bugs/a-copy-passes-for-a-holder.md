@@ -14,9 +14,9 @@ A new primary [rules out a loss](../beyond-one-failure.md) if all voters but one
 
 **Tried.** To count every rebooted disk as crashed would mark all shards after a clean stop of a whole site. To believe rebooted peers too would count the node that stopped first, and one more that stopped under load would then be enough for the mark. Both are from reading.
 
-**What remains, by reading.** A snapshot still passes if the shard has committed nothing since it was taken, or if both peers have rebooted too. Nothing records that the node ran in between.
-A copy that is cut off just as a planned move removes it takes deposits for up to 1.8 s more. If the primary and the sender die then, those events are saved or marked only if the copy returns within 9 minutes.
+**What remains.** A snapshot still passes if the shard has committed nothing since it was taken, or if both peers have rebooted too. Nothing records that the node ran in between.
+By reading, a copy that is cut off just as a planned move removes it takes deposits for up to 1.8 s more. If the primary and the sender die then, those events are saved or marked only if the copy returns within 9 minutes.
 
-**Tests.** The three of `holders_test.go` in `internal/proof/sim`. Each fails without its fix.
+**Tests.** `holders_test.go` in `internal/proof/sim` has one for each case, which fails without its fix. `TestKnownASnapshotPassesForAStopBesideTwoRebootedPeers` shows a part of what remains.
 
 **Cost.** A secondary that is over 1.8 s behind refuses deposits, so the other takes them, or the check waits for the commit. A reboot beside another node's crash and a dead sender now marks their shards.

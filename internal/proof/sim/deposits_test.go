@@ -230,17 +230,23 @@ func TestCountedEventsOutliveTheMovesOfAllCopiesThatKnowThem(t *testing.T) {
 	}
 }
 
+// moveAwayFromARefusedEvent begins to move a shard off n1 and n2, which alone know the event of a dead sender. n3 is short of memory.
+func (s *story) moveAwayFromARefusedEvent() (*call, *caller) {
+	sender, other := s.newClient(), s.newClient()
+	s.callers.cut(link{sender.id, 3})
+	s.n3.memoryFull = true
+	s.until("a refusal", func() bool { return s.n1.view(0).Writes == replicaset.MemoryFull })
+	k := s.awaitEnd(sender.check(looseTimeout, savingAfter, s.pay()))
+	s.killSender(sender, other)
+	s.planner.want(0, 4, 5, 3)
+	return k, other
+}
+
 // The shard stays short of memory, so the event can only be marked, and not before its sender has had its time.
 func TestDrainedNodesMayBeSwitchedOffOnceTheyHoldNoUnsavedEvents(t *testing.T) {
 	tell(t, datacentre.with(func(s *shape) { s.nodes = 5 }), func(s *story) {
-		sender, other := s.newClient(), s.newClient()
-		s.callers.cut(link{sender.id, 3})
-		s.n3.memoryFull = true
-		s.until("a refusal", func() bool { return s.n1.view(0).Writes == replicaset.MemoryFull })
-		k := s.awaitEnd(sender.check(looseTimeout, savingAfter, s.pay()))
+		k, other := s.moveAwayFromARefusedEvent()
 		k.payments[0].parts[0].key.hasMarkedEvent = true
-		s.killSender(sender, other)
-		s.planner.want(0, 4, 5, 3)
 		for _, m := range []*machine{s.n1, s.n2} {
 			isDrained := func() bool { return m.view(0) == nil && !m.process.host.ReadPath().HoldsUnsavedEvents() }
 			s.expect(s.runUntil(time.Minute, isDrained), "the drain of %v never ends", m)
@@ -273,13 +279,7 @@ func TestACheckIsPromptlyPendingAfterBothSecondariesHaveMoved(t *testing.T) {
 // No node has the memory for the event until both that know it have lost their copies and restarted.
 func TestANodeKeepsTheUnsavedEventsOfAMovedCopyThroughACleanStop(t *testing.T) {
 	tell(t, datacentre.with(func(s *shape) { s.nodes = 5 }), func(s *story) {
-		sender, other := s.newClient(), s.newClient()
-		s.callers.cut(link{sender.id, 3})
-		s.n3.memoryFull = true
-		s.until("a refusal", func() bool { return s.n1.view(0).Writes == replicaset.MemoryFull })
-		k := s.awaitEnd(sender.check(looseTimeout, savingAfter, s.pay()))
-		s.killSender(sender, other)
-		s.planner.want(0, 4, 5, 3)
+		k, _ := s.moveAwayFromARefusedEvent()
 		s.expect(s.runUntil(30*time.Second, func() bool { return s.n1.view(0) == nil && s.n2.view(0) == nil }), "the copies have stayed")
 		for _, m := range []*machine{s.n1, s.n2} {
 			s.stopCleanly(m)
