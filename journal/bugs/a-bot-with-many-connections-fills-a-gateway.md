@@ -14,9 +14,11 @@ Found by a developer, with an independent tester's load.
 | --- | --- | --- |
 | Hold each `hot_key` reply for three quarters of its timeout, so that the bot's connections rest | 96% | They still offer more than the gateway can refuse. Holding past the timeout would hide `hot_key` from the caller. |
 | The same, only while the queue is long | 97% | |
+| Hold it until 30 or 60 ms after the check came | 81% and 32% | A caller that keeps to its timeout has left by then, and never sees `hot_key`. |
 | Refuse no ordinary check while a key is hot | 48% | The queue grows, since the gateway handles half as many checks. Answers then come after their timeouts, and a general overload with one hot key would have no limit. |
 
 **Left to try.** Read the sockets in one loop, ahead of all other work, and serve ordinary checks before any refusal is written. That replaces [the front's](../gateway-front.md) goroutine for each connection.
+It needs cheaper refusals too. By Little's law the 600 checks wait 18 ms on average in any order, so if the honest tenth waits for none, the bot's wait for their whole timeout.
 
 Until then, give the gateway more cores, or limit each source's connections in front of it.
 

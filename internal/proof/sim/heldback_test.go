@@ -133,19 +133,28 @@ func TestASuccessorFlagsWhatClientsHoldBackFromItsPredecessor(t *testing.T) {
 	})
 }
 
+// payAtDevice makes each call a check of a card and of this one device, which saves its event for both.
+func (w *crowd) payAtDevice(device string, nextCard func() string) {
+	w.send = func(l *caller, done func(*api.Error)) {
+		card := nextCard()
+		event := w.newEvent(l, card, 0, "")
+		event.Fields = append(event.Fields, api.String("device", device))
+		questions := append(countOf(card), api.Question{Entity: "device", Key: device, Object: "count", Window: window})
+		check := api.Check{Questions: questions, Event: &event, Save: api.SaveAfter}
+		l.start(client.NewCheck(l.view, l.options(paymentTimeout), check, nil, receiver[api.CheckResult](func(_ api.CheckResult, err *api.Error) { done(err) })), 4)
+	}
+}
+
 // startHotDevice floods the nodes from one device. Every 200th check has the card "bot", and is counted by the second result.
 func (s *story) startHotDevice() (device, card *crowd) {
 	device, card = s.newCrowd(2).newBot(), &crowd{story: s}
-	device.send = func(l *caller, done func(*api.Error)) {
-		key := fmt.Sprint("stolen", device.sent)
-		if device.sent%200 == 0 {
-			key, card.sent = "bot", card.sent+1
+	device.payAtDevice("bot", func() string {
+		if device.sent%200 != 0 {
+			return fmt.Sprint("stolen", device.sent)
 		}
-		event := device.newEvent(l, key, 0, "")
-		event.Fields = append(event.Fields, api.String("device", "bot"))
-		check := api.Check{Questions: countOf(key), Event: &event, Save: api.SaveAfter}
-		l.start(client.NewCheck(l.view, l.options(paymentTimeout), check, nil, receiver[api.CheckResult](func(_ api.CheckResult, err *api.Error) { done(err) })), 4)
-	}
+		card.sent++
+		return "bot"
+	})
 	device.start(10_000)
 	return device, card
 }
