@@ -70,6 +70,8 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 		return st.tryUpdates(dst, q.Batch, st.tryByID)
 	case q.Kind == codec.InspectUnsaved:
 		return st.unsavedPeriods().AppendTo(append(dst, 0)), nil
+	case q.Kind == codec.InspectSparseEvents:
+		return st.sparseEvents.AppendTo(append(dst, 0)), nil
 	case q.Kind == codec.InspectIDOrder:
 		return st.describeIDOrder(dst, q.Batch)
 	case q.Kind == codec.InspectIDs:

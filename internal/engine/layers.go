@@ -133,6 +133,8 @@ type onceState struct {
 	// See legacy_ahead.go.
 	ahead       aheadTable
 	aheadEvents aheadEvents
+
+	sparseEvents sparseEvents
 }
 
 // erasureState removes erased keys, and keeps their events out.

@@ -20,6 +20,9 @@ func (st *onceState) addToLedger(u *update, writer uint32, remembered bool) {
 	if writer != 0 && len(st.imports) > 0 {
 		st.countImported(u)
 	}
+	if s.Count <= sparseSpanEvents && writer == 0 {
+		st.noteSparse(u)
+	}
 	if !remembered {
 		s.FirstID, st.streams.unremembered = 0, max(st.streams.unremembered, u.time)
 	} else if s.FirstID > st.ids.Tail {

@@ -115,6 +115,7 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 	}
 	st.addLoss(loss{codec.Loss{Gap: codec.GapRepairing, Period: p}, st.repair.entity})
 	st.clearObjectSpans(p, st.repair.entity)
+	st.sparseEvents.forget(p)
 	if e != nil {
 		st.ledgers[e.ordinal].BeginRepair(p, false)
 		st.dropDoubts(e, step.Key, p)

@@ -39,6 +39,7 @@ func (st *store) byTag() []section {
 		14: &st.missing.silent,
 		15: &st.expiredMarks,
 		16: &st.expiredLacks,
+		17: &st.sparseEvents,
 	}
 }
 

@@ -176,6 +176,8 @@ func (st *onceState) admitStreamed(u *update, line *dedup.Line) bool {
 	st.reviseForBacklog()
 	span := st.spanFor(u, 0)
 	span.Add(u.event, u.id.Fingerprint, u.time)
-	span.FirstID = 0
+	if span.FirstID = 0; span.Count <= sparseSpanEvents {
+		st.noteSparse(u)
+	}
 	return true
 }

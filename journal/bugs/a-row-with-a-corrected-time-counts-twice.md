@@ -1,6 +1,6 @@
 # A row with a corrected time counts twice, once its ID is forgotten
 
-State: open
+State: partly fixed
 
 **Found by** a review of the code.
 
@@ -8,7 +8,13 @@ State: open
 
 **Cause.** The row lies outside every span, just as a new one does. A span's checksums are sums, so they can't show whether one ID is among several.
 
-**Fix.** None yet. The file and the ledger are the same as for a new event, apart from sums that can't be taken apart, so no comparison can tell. Two ways are left:
+**Fix.** A corrected time that falls into a span is refused anyway, and spans leave wide gaps only where traffic is sparse. There, IDs are cheap to keep.
+So a shard names the first 64 live or streamed updates of each span, by a hash of their ID and fields, and keeps about the last 4,000 (`internal/engine/sparseevents.go`).
+An import that has such an event at another time is refused, with the repair that covers both. A row with another ID or other values is never refused for this.
+
+**What is left.** The row still counts twice if its new time lies in no span, and its event came after the 64th of its minute, or before those 4,000, on each of its shards.
+So it does if its values or the schema's fields have changed too, if a repair has covered its period, or if it was imported and its note's sample lacks it.
+The file and the ledger are then the same as for a new event, apart from sums that can't be taken apart. Two ways remain:
 
 - Keep a hash of every ID for the longest `keep`. At 400,000 events a second, 8 bytes each are 276 GB a day for each copy and entity type.
 - Require `--disjoint` for every import whose files don't account for all spans. That is nearly every import into a cluster in use, so the flag would be given by habit, and would then also pass over the checks that do work.
@@ -22,4 +28,6 @@ No better test of the ledger exists. For a given time, `Tally.Add` maps IDs one 
 
 Correct times with a repair that covers both.
 
-**Test.** `TestKnownARowWithACorrectedTimeCountsOnce` (`internal/tools/backfill`).
+**Test.** `TestARowWithACorrectedTimeIsRefusedUntilItsRepair` and `TestAStreamedRowWithACorrectedTimeIsRefused` in `internal/tools/backfill`. `TestKnownARowOfDenseTrafficWithACorrectedTimeCountsOnce` shows what is left.
+
+**Cost.** Up to about 80 KiB of memory for each copy of a shard and 56 KiB in its snapshot, one comparison for each saved update, and one more query for each shard of an import. None of that was timed.

@@ -166,6 +166,9 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 		return err
 	}
 	s.job.findMoved(book, ledger, sorted)
+	if err := s.findMovedAmongSparse(ctx, book, sorted); err != nil {
+		return err
+	}
 	var own undecided
 	loadedRows, prefixRows := book.loadedRows(), book.prefixRows()
 	s.job.unsent[s.number] = s.findUnsent(sorted, func(i int) bool {

@@ -38,6 +38,37 @@ func (j *Job) findMoved(book *notebook, ledger *codec.Ledger, sorted []update) {
 	}
 }
 
+// findMovedAmongSparse extends book.moved by the unexpired events that the shard still names, and that the files have at other times.
+func (s *shard) findMovedAmongSparse(ctx context.Context, book *notebook, sorted []update) error {
+	if s.job.cluster.Map().Rules < codec.RulesV6 {
+		return nil
+	}
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectSparseEvents})
+	if err != nil {
+		return err
+	}
+	r, times := codec.NewReader(answer), map[uint64][]int64{}
+	r.Byte()
+	for _, named := range r.NamedEvents() {
+		times[named.Name] = append(times[named.Name], named.Time)
+	}
+	if !r.Done() {
+		return codec.ErrMalformed
+	}
+	horizons := s.job.horizons()
+	for i := 0; i < len(sorted) && len(times) > 0; i++ {
+		key, body, time := codec.SplitUpdate(sorted[i].data)
+		saved := times[codec.EventName(codec.IdentityOf(body))]
+		if len(saved) == 0 || slices.Contains(saved, time) {
+			continue
+		}
+		if earlier := slices.Max(saved); earlier >= horizons[codec.EntityOf(key)] {
+			book.noteMoved(codec.Period{From: earlier, To: earlier + 1}, earlier, time)
+		}
+	}
+	return nil
+}
+
 // findMovedEvents finds the spans of one event, wherever the files have that.
 func findMovedEvents(book *notebook, entity schema.EntityID, spans []codec.Span, sorted []update) {
 	single := map[uint32]codec.Span{}

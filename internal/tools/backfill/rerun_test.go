@@ -356,14 +356,51 @@ func TestAnImportAmongSparseEventsCanBeRunAgain(t *testing.T) {
 	c.want("c1", "n", day, len(few)+len(many))
 }
 
-func TestKnownARowWithACorrectedTimeCountsOnce(t *testing.T) {
-	bug := knownbug.Open(t, "a-row-with-a-corrected-time-counts-twice")
+func TestARowWithACorrectedTimeIsRefusedUntilItsRepair(t *testing.T) {
 	c, saved := start(t), series("p", 3, second, noon+2*second)
 	c.live(saved...)
 	c.pass(hour)
+	for shard := range c.copies {
+		c.failOver(shard)
+	}
 	truth := slices.Clone(saved)
 	truth[1].time -= 7 * minute
-	if _, err := c.job(truth[1:2]).Import(t.Context(), Import{}); err == nil {
-		c.wantOrFlag(bug, "card", "c1", "n", 3)
+	period := c.importRefused("with other times", truth[1:2], Import{})
+
+	truth = append(truth, payment{id: "late", time: noon - 8*minute, card: "c1"})
+	c.load(truth[3:], Import{})
+
+	c.repair(period, truth)
+	c.pass(hour)
+	c.load(truth[1:2], Import{})
+	c.want("c1", "n", day, 4)
+}
+
+func TestAStreamedRowWithACorrectedTimeIsRefused(t *testing.T) {
+	for _, lag := range []int64{0, hour} {
+		s := streamOfCards(t, codec.NewestRules)
+		saved := series("p", 3, 1, s.now)
+		for _, p := range saved {
+			s.appendRecord(0, jsonOf(p), s.now)
+		}
+		s.passAndCatchUp(lag)
+		s.passAndCatchUp(hour)
+		saved[1].time -= 7 * minute
+		s.importRefused("with other times", saved[1:2], Import{})
+
+		saved[1].amount++ // another event, under the same ID
+		s.cluster.load(saved[1:2], Import{})
+		s.want("c1", "n", day, 4)
+	}
+}
+
+func TestKnownARowOfDenseTrafficWithACorrectedTimeCountsOnce(t *testing.T) {
+	bug := knownbug.Open(t, "a-row-with-a-corrected-time-counts-twice")
+	c, saved := start(t), series("p", 100, 1, noon+second)
+	c.live(saved...)
+	c.pass(hour)
+	saved[80].time -= 7 * minute
+	if _, err := c.job(saved[80:81]).Import(t.Context(), Import{}); err == nil {
+		c.wantOrFlag(bug, "card", "c1", "n", 100)
 	}
 }

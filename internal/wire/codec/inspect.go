@@ -42,6 +42,7 @@ const (
 	InspectByID         // is InspectUpdates, but calls no update erased; needs RulesV6
 	InspectUnsaved      // gets a zero, and then MissingSpans of AllEntities that cover the events which the shard is known to lack, and the values that an unfilled object may lack; needs RulesV6
 	InspectSearches     // gets the Searches of Period, and of the earlier cutoffs that are pending, were lately searched or are among the Searches in Batch; needs RulesV6
+	InspectSparseEvents // gets a zero, and then the NamedEvents of times with little traffic; needs RulesV6
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates or InspectIDs holds a shard's lock.

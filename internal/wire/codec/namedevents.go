@@ -1,0 +1,37 @@
+package codec
+
+import "encoding/binary"
+
+// NamedEvent is the time at which a shard has saved an event.
+type NamedEvent struct {
+	Name uint64 // see EventName
+	Time int64
+}
+
+// EventName combines the results of IdentityOf. It stays the same if only the event's time is corrected.
+func EventName(id uint64, fingerprint uint32) uint64 { return id ^ uint64(fingerprint) }
+
+// NamedEvents is the answer to InspectSparseEvents.
+type NamedEvents []NamedEvent
+
+// MaxNamedEvents take 64 KiB.
+const MaxNamedEvents = 1 << 12
+
+// AppendTo appends nothing if there is no event.
+func (all NamedEvents) AppendTo(dst []byte) []byte {
+	for _, e := range all {
+		dst = AppendTime(binary.LittleEndian.AppendUint64(dst, e.Name), e.Time)
+	}
+	return dst
+}
+
+// NamedEvents reads all that is left.
+func (r *Reader) NamedEvents() (all NamedEvents) {
+	for r.More() {
+		all = append(all, NamedEvent{r.Uint64(), r.Time()})
+	}
+	if len(all) > MaxNamedEvents {
+		r.Fail()
+	}
+	return all
+}
