@@ -30,6 +30,17 @@ func (d *deferredEvents) flagsAllAnswers(c *Client) bool {
 	return c.now < d.tellAt && !c.limits.wasCutAsHot()
 }
 
+// withKey merges a key with a recent equal one, since most of a bot's updates are of its few hot keys.
+func withKey(keys []wire.HeldKey, key wire.HeldKey) []wire.HeldKey {
+	for i := max(len(keys)-wire.MaxHotKeys, 0); i < len(keys); i++ {
+		if earlier := &keys[i]; earlier.Hash == key.Hash && earlier.Shard == key.Shard {
+			earlier.Lasts = max(earlier.Lasts, key.Lasts)
+			return keys
+		}
+	}
+	return append(keys, key)
+}
+
 // nameHeldKeys names the keys of the updates that are left in a queue. It is called when a packet leaves for the queue's node, or a flight is due.
 func (c *Client) nameHeldKeys(d *deferredEvents) {
 	if c.view.Rules < codec.RulesV6 || c.closing || d.flagsAllAnswers(c) {
@@ -61,7 +72,7 @@ func (c *Client) nameHeldKeys(d *deferredEvents) {
 		}
 		lasts := leastNaming + (c.now-w.save.Began)/2
 		w.named = naming{conn, c.now + lasts}
-		conn.heldKeys = append(conn.heldKeys, wire.HeldKey{Shard: w.shard, Hash: wire.HashKey(codec.ParseQuery(w.eventQuery).Key), Lasts: lasts})
+		conn.heldKeys = withKey(conn.heldKeys, wire.HeldKey{Shard: w.shard, Hash: wire.HashKey(codec.ParseQuery(w.eventQuery).Key), Lasts: lasts})
 	}
 	for _, conn := range told {
 		conn.borrowFrames()

@@ -81,6 +81,14 @@ func TestAHeldKeyIsNamedWithTheNextRead(t *testing.T) {
 	}
 }
 
+func TestAHotKeyIsNamedOnceForManyUpdates(t *testing.T) {
+	l := newHolding(t, codec.RulesV6)
+	l.pay("bot", 200)
+	if l.idle(firstNaming); len(l.named) == 0 || len(l.named) > 3 {
+		t.Errorf("it was named %d times", len(l.named))
+	}
+}
+
 func TestAHeldKeyIsNamedAgainToWhoeverMayNotKnowIt(t *testing.T) {
 	for primary, change := range map[shardmap.NodeID]func(*Client){
 		1: func(c *Client) { c.Disconnected(c.node(1).conns[readOp], errNoCopy, false) },
