@@ -230,5 +230,5 @@ func (c *Client) farthestHolder(shard shardmap.ShardID) (farthest distance) {
 	return farthest
 }
 
-// mayBeSaved reports whether an earlier try, or a deposit, may have saved the write's updates.
-func (w *write) mayBeSaved() bool { return w.inDoubt || w.possibleDeposits > 0 }
+// mayBeSaved reports whether an earlier try, a deposit or a hint may have saved the write's updates.
+func (w *write) mayBeSaved() bool { return w.inDoubt || w.possibleDeposits > 0 || w.wasAsked }

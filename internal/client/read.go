@@ -116,6 +116,9 @@ func (r *read) sendTo(c *Client, n *node) {
 			encoded.Salt |= codec.ResentSalt
 		}
 	}
+	if r.event != nil {
+		r.event.wasAsked = true
+	}
 	c.send(conn, r, event, &encoded)
 	c.sendGatheredAlong(n)
 	c.sendDeferredAlong(n)

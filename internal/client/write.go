@@ -49,6 +49,8 @@ type write struct {
 	deposit    depositState
 	// possibleDeposits counts the attempts at a deposit that no copy has refused.
 	possibleDeposits int
+	// wasAsked says that a query has brought its update to a copy, which may keep that as a hint and have it saved.
+	wasAsked bool
 	// carrier, until the check ends, is the read of that query. parked says that the write waits for that read's next attempt, or for
 	// the check's next plan.
 	carrier *read

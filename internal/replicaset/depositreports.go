@@ -236,9 +236,12 @@ func (v *View) admitsDeposit(command []byte) bool {
 	return v.Memory == pressure.None && v.RefusalOf(command) == Accepted
 }
 
+// wouldSaveAll judges an early report. A hint has no salt if its query came without the write, and its sender would then be told
+// of a duplicate. So that waits until it is overdue.
 func (h *Host) wouldSaveAll(v *View, commands []byte) bool {
 	for _, command := range codec.Deposits(commands) {
-		if u, isUpdate := codec.FirstUpdate(command); isUpdate && (!v.admitsDeposit(command) || engine.MayBeOutOfTime(u.Time, h.now.WallMs)) {
+		salt, _, _ := codec.Unsalt(command)
+		if u, isUpdate := codec.FirstUpdate(command); isUpdate && (salt == 0 || !v.admitsDeposit(command) || engine.MayBeOutOfTime(u.Time, h.now.WallMs)) {
 			return false
 		}
 	}

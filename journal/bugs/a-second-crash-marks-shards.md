@@ -11,7 +11,7 @@ Found by a review of the limits, and reproduced in the simulator.
 **Fix.** A primary that has been in doubt for 6 s asks for the deposits of earlier epochs, and saves them. A handover begins those seconds again. It doesn't ask at once, or deposits would overtake checks that have waited for the election.
 
 **What is a limit.** If the second node crashes before that, or before the first is back, two voters have lost their memory and a sender is silent. One that had left an event with those two leaves the same traces as one that had not, so the shard must be [marked](../beyond-one-failure.md).
-That window is about a second after the first node's return if the sender left no unsaved deposit, and up to about 12 s if it did. It stays 35 s while the shard refuses the events.
+That window is about a second after the first node's return if the sender left no unsaved deposit, and up to about 12 s if it did. It stays 35 s while the shard refuses the events, or if [only a query has brought one](a-hint-that-is-saved-early-makes-a-duplicate.md).
 Before the fix, on three nodes under HTTP checks, one run each, crashes 1 s apart marked 2 of 12 shards, and 8 or 20 s apart none.
 
 **Test.** `TestASecondCrashSoonAfterTheFirstLosesNothingAndMarksNoShard` in `internal/proof/sim`.
