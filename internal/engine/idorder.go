@@ -6,7 +6,8 @@ import "github.com/latelydb/lately/internal/wire/codec"
 func (st *store) describeIDOrder(dst, batch []byte) ([]byte, error) {
 	err := st.eachInspected(batch, func(u *update) {
 		recent := codec.Period{From: u.time - st.rememberIDs, To: u.time + 1}
-		order := codec.IDOrder{IsMarked: st.missing.spans.Has(st.hasher.Sum64(u.key), codec.AllObjects, recent)}
+		_, isMissing := st.findMarkOf(u)
+		order := codec.IDOrder{IsMarked: isMissing || st.missing.spans.Has(st.hasher.Sum64(u.key), codec.AllObjects, recent)}
 		if at, found := st.ids.Find(u.id); found {
 			order.Position = at + 1
 		} else if st.backlogged {

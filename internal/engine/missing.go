@@ -143,10 +143,14 @@ func (m *missingEvents) isEmpty() bool {
 	return len(m.marks)+len(m.spans.MissingSpans) == 0 && m.unlistedIn.Empty() && len(m.silent) == 0
 }
 
+func (st *gapState) findMarkOf(u *update) (i int, found bool) {
+	return slices.BinarySearchFunc(st.missing.marks, missingEvent{entity: st.hasher.Sum64(u.key), event: u.event}, compareMissing)
+}
+
 // clearMarkOf clears the mark of an update that is being saved, if it has one.
 func (st *gapState) clearMarkOf(u *update) {
 	m := &st.missing
-	if i, found := slices.BinarySearchFunc(m.marks, missingEvent{entity: st.hasher.Sum64(u.key), event: u.event}, compareMissing); found {
+	if i, found := st.findMarkOf(u); found {
 		m.marks = slices.Delete(m.marks, i, i+1)
 		st.hasMissing = !m.isEmpty()
 	}

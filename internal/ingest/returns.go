@@ -97,7 +97,7 @@ func (l *changeLog) addSteps(steps []idStep) {
 	}
 }
 
-// checkReturns refuses the files if a row reaches one ID from two others, which a resend never does.
+// checkReturns refuses the files if a row reaches one ID from two others, or comes back to one that it left. A resend does neither.
 func (l *changeLog) checkReturns() error {
 	firsts := make(map[uint64]idStep, len(l.steps))
 	for _, step := range l.steps {
@@ -106,6 +106,18 @@ func (l *changeLog) checkReturns() error {
 		} else if first.from != step.from || step.isUnknown {
 			return fmt.Errorf("the change at %s:%d gives its row the same ID as another change, at %s:%d, so the two would count as one. %s",
 				l.files[step.file], step.line, l.files[first.file], first.line, AdviceOnReturns)
+		}
+	}
+	// Each ID now has one earlier ID, so a walk back ends, joins an earlier walk, or is a cycle.
+	walkOf := make(map[uint64]int, len(firsts))
+	for i, step := range l.steps {
+		for isKnown := true; isKnown && walkOf[step.to] == 0; {
+			later := step
+			walkOf[later.to] = i + 1
+			if step, isKnown = firsts[later.from]; isKnown && walkOf[step.to] == i+1 {
+				return fmt.Errorf("the changes at %s:%d and %s:%d bring their row back to an ID that it had, so two events would count as one. %s",
+					l.files[step.file], step.line, l.files[later.file], later.line, AdviceOnReturns)
+			}
 		}
 	}
 	return nil

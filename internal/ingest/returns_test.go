@@ -17,6 +17,8 @@ func TestAFileInWhichAnIDReturnsIsRefused(t *testing.T) {
 		return loadFor(t, parseSchema(t, []byte(lacksSchema)), file, flags(t, strings.Fields(args)...))
 	}
 	load(returning, args).wantRefusal(t, "file:3", "file:1", "--uncompared source.lsn")
+	midway := change("u", 2, `{ROW,"type":"view","status":"pending"}`, "failed") + change("u", 3, `{ROW,"type":"view","status":"failed"}`, "pending")
+	load(midway+change("u", 4, `{ROW,"type":"view","status":"pending"}`, "failed"), args).wantRefusal(t, "file:2", "file:1", "--uncompared source.lsn")
 	if o := load(returning, args+",source.lsn --uncompared source.lsn"); o.err != nil || len(o.events) != 3 {
 		t.Errorf("with its place in the ID, got %+v", o)
 	}

@@ -181,3 +181,30 @@ func TestAReturnStaysFlaggedOnceTheLackOfTheRowBeforeIsExplained(t *testing.T) {
 	s.want("c0", "n", hour, "2?")
 	s.want("c1", "n", hour, "2")
 }
+
+// The connector is down for the last step but one, which is therefore late.
+func TestALateStepHidesNoReturn(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps [][]int
+		want  string
+	}{
+		"it is new":      {[][]int{{0}, {0, 1}, {0, 1, 0}}, "0?"},
+		"it is a return": {[][]int{{0}, {0, 1}, {0, 1, 0}, {0, 1, 0, 1}}, "0?"},
+		"it is a resend": {[][]int{{0}, {0, 1}, {0, 1}, {0, 1, 2}}, "1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, late := streamOfCards(t, codec.NewestRules), len(c.steps)-2
+			s.mapping = outcomeMapping()
+			began := s.now
+			for _, step := range c.steps[:late] {
+				s.appendRecord(0, outcomeChange("c1", began, step...), s.now)
+			}
+			s.passAndCatchUp(second)
+			s.passAndCatchUp(5*minute + 10*second)
+			s.appendRecord(0, outcomeChange("c1", began, c.steps[late]...), s.now)
+			s.appendRecord(0, outcomeChange("c1", s.now, c.steps[late+1]...), s.now)
+			s.passAndCatchUp(second)
+			s.want("c1", "n", minute, c.want)
+		})
+	}
+}

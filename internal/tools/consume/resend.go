@@ -3,7 +3,9 @@ package consume
 import (
 	"context"
 	"slices"
+	"sort"
 
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -42,15 +44,27 @@ func (f *Feed) dropResends(ctx context.Context, r *Reader, p *partition, rejecti
 	for _, rejection := range rejections {
 		t := tallies[rejection.event]
 		if t.updates > 0 && t.duplicates == t.updates {
-			f.Counts.Updates.Add(int64(t.updates))
-			f.Counts.Duplicates.Add(int64(t.updates))
+			if step := rejection.event.step; step != nil { // it may be a return, which markReturns finds
+				for _, u := range step.updates {
+					r.insert(u.Shard, update{rejection.event, u.Data})
+				}
+			} else {
+				f.Counts.Updates.Add(int64(t.updates))
+				f.Counts.Duplicates.Add(int64(t.updates))
+			}
 			continue
 		}
 		rejection.MayCount = rejection.MayCount || t.mayCount
-		rejection.doubtful = rejection.doubtful || t.doubtful
+		rejection.doubtful = rejection.doubtful || t.doubtful || rejection.Err.Code == api.CodeTooLate && rejection.event.step != nil // its mark shows that the next step is no resend
 		kept = append(kept, rejection)
 	}
 	return kept, nil
+}
+
+// insert adds an update to those that are to be queued, after all with the same or an earlier offset.
+func (r *Reader) insert(shard int, added update) {
+	i := sort.Search(len(r.byShard[shard]), func(i int) bool { return r.byShard[shard][i].Offset > added.Offset })
+	r.byShard[shard] = slices.Insert(r.byShard[shard], i, added)
 }
 
 // updateIdentity is equal for two updates of one entity, from events with the same ID and values.

@@ -161,9 +161,9 @@ func (f *Feed) markedEntities(ctx context.Context, steps []repeatedStep) (map[st
 // inCommand is the position of the first ID that a command is about to add, which is past all that a shard has.
 const inCommand = math.MaxUint64 / 2
 
-// mayFollow reports whether one ID may have been saved after another. The order of a shard's two tables is unknown.
+// mayFollow reports whether one ID may have come after another. The order of a shard's two tables is unknown, as is that of a missing event.
 func mayFollow(id, other codec.IDOrder) bool {
-	return id.Position > other.Position || id.Position > 0 && other.Position < inCommand && id.InBacklog != other.InBacklog
+	return id.Position > other.Position || id.Position == 0 && id.IsMarked || id.Position > 0 && other.Position < inCommand && id.InBacklog != other.InBacklog
 }
 
 // nameOf is equal for two updates of one entity, from events with the same ID.

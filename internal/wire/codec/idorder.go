@@ -11,7 +11,7 @@ type IDOrder struct {
 	// Position is higher for a later ID of the same table, and 0 for an ID that the shard doesn't have.
 	Position  uint64
 	InBacklog bool // the ID is in the table of the streams that are behind
-	// IsMarked says that the entity is marked as lacking an event, at most remember_ids before the update's time.
+	// IsMarked says that the entity is marked as lacking an event, at most remember_ids before the update's time, or as lacking this one.
 	IsMarked bool
 }
 
