@@ -196,29 +196,27 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [A bot that starts slowly is never hot](bugs/a-bot-that-starts-slowly-is-never-hot.md)
 - [A bot with many connections fails a gateway's other checks](bugs/a-bot-with-many-connections-fills-a-gateway.md)
-- [A caller that is frozen together with its primary gets a stale answer](bugs/two-frozen-machines-agree-on-a-stale-answer.md)
 - [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
-- [A fill forgets dead letters without a key](bugs/a-fill-forgets-dead-letters-without-a-key.md)
 - [A full secondary and a dead primary stop a shard](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md)
-- [A machine that goes back with its memory is trusted, though a peer has heard it since](bugs/a-machine-goes-back-with-its-memory.md)
 - [A new pod and a dead peer stop a shard](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md)
-- [A row with a corrected time counts twice, once its ID is forgotten](bugs/a-row-with-a-corrected-time-counts-twice.md)
-- [An interrupted import's flag stays after a larger export](bugs/an-interrupted-imports-flag-stays.md)
-- [Answers about a hot check's other keys lack its held-back attempts](bugs/a-hot-checks-other-keys-are-unflagged.md)
-- [Two damaged copies outrun the good one](bugs/two-damaged-copies-outrun-the-good-one.md)
 - [`exclude_event` counts the first try that a dead primary has saved](bugs/exclude-event-counts-a-dead-primarys-try.md)
 
 ### Partly fixed
 
 - [A bot whose checks are held back fails other checks through its events](bugs/a-held-back-bots-events-fail-other-checks.md)
 - [A caller missed a rollback once the log had grown again](bugs/a-caller-misses-a-short-rollback.md)
-- [A fill is refused after an import of erased rows](bugs/a-fill-is-refused-after-an-import-of-erased-rows.md)
+- [A caller that is frozen together with its primary gets a stale answer](bugs/two-frozen-machines-agree-on-a-stale-answer.md)
+- [A copy passes for the holder of deposits that it doesn't have](bugs/a-copy-passes-for-a-holder.md)
+- [A machine that goes back with its memory is trusted, though a peer has heard it since](bugs/a-machine-goes-back-with-its-memory.md)
 - [A merchant's sale loses its events](bugs/a-merchants-sale-loses-its-events.md)
 - [A node that was frozen with its clocks revived a replaced region](bugs/a-frozen-node-revives-a-replaced-region.md)
-- [A promotion without the archive had only a part of an erasure](bugs/a-promotion-without-the-archive-has-part-of-an-erasure.md)
+- [A row with a corrected time counts twice, once its ID is forgotten](bugs/a-row-with-a-corrected-time-counts-twice.md)
+- [An interrupted import's flag stays after a larger export](bugs/an-interrupted-imports-flag-stays.md)
+- [An outcome that returns in a later import is dropped](bugs/a-return-in-a-later-import-is-dropped.md)
 - [In a general overload, answers lack the held-back attempts of keys that aren't hot](bugs/held-back-attempts-of-other-keys-are-unflagged.md)
 - [Made-up tokens crowd a gateway that can't connect](bugs/made-up-tokens-crowd-an-unconnected-gateway.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
+- [Two damaged copies outrun the good one](bugs/two-damaged-copies-outrun-the-good-one.md)
 
 ### Not reproduced
 
@@ -277,6 +275,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A check's event that ends rejected can flag its entity, and no log names it](bugs/an-entity-stays-flagged-with-all-its-events.md)
 - [A checkpoint that can't be read is never replaced](bugs/an-unreadable-checkpoint-stays.md)
 - [A clean stop dropped the queued log lines](bugs/a-clean-stop-dropped-queued-log-lines.md)
+- [A clean stop drops the unsaved events of a copy that has moved](bugs/a-clean-stop-drops-a-moved-copys-events.md)
 - [A column that mostly agrees with an optional field flags a healthy stream](bugs/a-column-that-mostly-agrees-flags-a-healthy-stream.md)
 - [A confirmation ends the flag that another mapping raised](bugs/a-confirmation-ends-another-mappings-flag.md)
 - [A connection is replaced before its path is judged](bugs/a-connection-is-replaced-before-its-path-is-judged.md)
@@ -309,7 +308,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A fill after a raised `keep` is refused under live traffic](bugs/a-fill-after-a-raised-keep-is-refused.md)
 - [A fill calls an object complete though its rows had unknown values](bugs/a-fill-drops-unknown-values.md)
 - [A fill clears the marks of given-up events](bugs/fill-clears-given-up-marks.md)
+- [A fill forgets dead letters without a key](bugs/a-fill-forgets-dead-letters-without-a-key.md)
+- [A fill forgets that a stream lacked a value](bugs/a-fill-forgets-a-lacked-value.md)
+- [A fill is refused after an import of erased rows](bugs/a-fill-is-refused-after-an-import-of-erased-rows.md)
 - [A fill or a `--disjoint` import goes on after a repair](bugs/a-job-goes-on-after-a-repair.md)
+- [A fill that reaches further back forgets expired marks](bugs/a-fill-forgets-expired-marks.md)
 - [A filled object is complete though it lacks dead letters](bugs/a-fill-forgets-dead-letters.md)
 - [A first sighting after `max_members` is late and complete](bugs/first-sighting-past-max-members.md)
 - [A first sighting is late and complete once the mark of a given-up event has expired](bugs/a-first-sighting-outlives-a-given-up-events-mark.md)
@@ -340,6 +343,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A handover makes cards incomplete for the events of failed checks](bugs/a-handover-marks-the-events-of-failed-checks.md)
 - [A held check asked for its renewal too late](bugs/a-held-check-asks-for-its-renewal-too-late.md)
 - [A hop's item has two values](bugs/a-hops-item-has-two-values.md)
+- [A hot key's flag stays with the old primary](bugs/a-hot-keys-flag-stays-with-the-old-primary.md)
 - [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
 - [A join or a removal can flag a shard's answers for 40 s](bugs/a-planned-move-flags-a-shard-for-40-s.md)
 - [A key is called hot for its reads of hours ago](bugs/an-idle-loop-remembers-a-hot-key.md)
@@ -351,6 +355,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A late resend hides a rename from a stream without dead letters](bugs/a-late-resend-hides-a-rename.md)
+- [A late step hides the return that follows it](bugs/a-late-step-hides-a-return.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
 - [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
@@ -407,6 +412,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A promotion from a copy of the archive left two regions serving](bugs/a-promotion-from-a-copy-leaves-two-regions.md)
 - [A promotion or a backup forgets an open roll call](bugs/a-promotion-or-a-backup-forgets-an-open-roll-call.md)
 - [A promotion that failed early left its claim, unseen](bugs/a-failed-promotion-leaves-its-claim.md)
+- [A promotion without the archive had only a part of an erasure](bugs/a-promotion-without-the-archive-has-part-of-an-erasure.md)
 - [A quick restart fails more checks than a kill](bugs/a-quick-restart-fails-checks.md)
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
 - [A quiet sender misses the switch to rules 6](bugs/a-quiet-sender-misses-the-switch-of-rules.md)
@@ -420,6 +426,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A recovery from a paused primary understates its loss](bugs/a-recovery-after-a-pause-understates-its-loss.md)
 - [A recovery revives a token whose revocation the archive has](bugs/a-recovery-revives-an-archived-revocation.md)
 - [A recovery waits for the lost nodes' clocks](bugs/a-recovery-waits-for-the-lost-nodes-clocks.md)
+- [A recovery went on before callers could have heard of it](bugs/a-recovery-outruns-its-news.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
 - [A region renews its lease only through one node's path to the archive](bugs/one-nodes-path-renews-the-lease.md)
 - [A region without its lease still gave backups](bugs/a-replaced-region-still-gives-backups.md)
@@ -498,6 +505,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A schema change left an erased key in checkpoints](bugs/a-schema-change-leaves-an-erased-key.md)
 - [A schema comes from the wrong context, or its deleted reference stalls a stream](bugs/a-schema-comes-from-the-wrong-context.md)
 - [A search for deleted records holds a small stream up for 30 s](bugs/a-search-waits-for-deleted-records.md)
+- [A second crash within 41 seconds marks shards](bugs/a-second-crash-marks-shards.md)
 - [A second request for erasure exits with 0, and misses events that are on their way](bugs/a-second-erasure-misses-events-on-their-way.md)
 - [A second search misjudges a longer key's bucket](bugs/a-second-search-misjudges-a-longer-keys-bucket.md)
 - [A second standby is promoted beside one that was promoted without the archive](bugs/a-promotion-misses-one-without-the-archive.md)
@@ -621,6 +629,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An update that lacks a part of its ID is skipped with no flag](bugs/an-update-that-lacks-a-part-of-its-id-is-skipped.md)
 - [An upgrade refused imports that could bring no key back](bugs/an-upgrade-refuses-harmless-imports.md)
 - [Another cluster at one address fails calls with 401](bugs/another-cluster-answers-401.md)
+- [Answers about a hot check's other keys lack its held-back attempts](bugs/a-hot-checks-other-keys-are-unflagged.md)
 - [Answers counted events that checks had rejected as too early](bugs/answers-counted-events-that-were-too-early.md)
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
 - [Answers stayed unsent when two clients' datagrams were mixed](bugs/interleaved-datagrams-strand-answers.md)
