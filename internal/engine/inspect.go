@@ -195,6 +195,7 @@ func (st *store) eachInspected(command []byte, visit func(*update), visitUnknown
 			continue
 		}
 		*u = update{key: key, time: time, entity: e.ordinal, id: dedup.NewID(body, st.boundHash(key))}
+		u.event, _ = codec.IdentityOf(body)
 		_, u.earlier = codec.CutEarlier(body)
 		visit(u)
 	}

@@ -40,6 +40,7 @@ checks:
 `
 
 func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
+	t.Parallel()
 	slowtest.SkipUnlessRace(t)
 	const gone, alsoGone, stays = "shop-that-left", "another-that-left", "shop-that-stays"
 	c := newCluster(t, 1, codec.NewestRules, mentions)
@@ -94,6 +95,7 @@ func TestAnErasureReachesTheFieldsThatAChecksKeyNames(t *testing.T) {
 }
 
 func TestARepairBringsNoErasedKeyIntoTheFieldOfARemovedCheck(t *testing.T) {
+	t.Parallel()
 	withoutCheck, _, _ := strings.Cut(payees, "checks:")
 	c := newCluster(t, 1, codec.NewestRules, payees)
 	export := []payment{{id: "1", time: c.now, card: "c0", device: "d", shop: "gone", amount: 1}}
@@ -202,6 +204,7 @@ func TestAnEarlierEventCannotBringAnErasedKeyBack(t *testing.T) {
 
 // These keys have left the blocklists, so the jobs alone must keep them out.
 func TestAJobForOtherEntitiesCannotBringAnErasedKeyBack(t *testing.T) {
+	t.Parallel()
 	const gone = "key-that-left"
 	file := []payment{{id: "e", time: noon - hour, card: "c0", shop: gone, amount: 1}}
 	t.Run("repair of an entity", func(t *testing.T) {

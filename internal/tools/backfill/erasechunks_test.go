@@ -54,6 +54,7 @@ func TestChunksBringNoErasedKeyBackThroughFullBlocklists(t *testing.T) {
 }
 
 func TestAKilledImportLeavesNoErasedKeyInEitherOfTwoFields(t *testing.T) {
+	t.Parallel()
 	for lives, isFinished := 2, false; !isFinished; lives++ {
 		c := newCluster(t, 1, codec.NewestRules, payersAndPayees)
 		c.eraseEverywhere("card", "gone")
@@ -66,6 +67,7 @@ func TestAKilledImportLeavesNoErasedKeyInEitherOfTwoFields(t *testing.T) {
 }
 
 func TestHistoryThatWasLookedUpBeforeAnEvictedErasureIsRefusedUntilItIsSentAgain(t *testing.T) {
+	t.Parallel()
 	file := paymentsOf("gone")
 	for name, erase := range map[string]func(*cluster){
 		"new": func(c *cluster) {
@@ -125,6 +127,7 @@ func TestAnImportGoesOnBesideOrdinaryErasuresThoughTheBlocklistsAreFull(t *testi
 }
 
 func TestAChunkOfVersion5IsRefusedOnlyIfAnEntityCanHoldAnEvictedKey(t *testing.T) {
+	t.Parallel()
 	const cards = "fields: {card: string, device: string, shop: string, amount: int}\nentities:\n  card: {key: card, seen: {keep: 24h}}\n  other: "
 	for other, want := range map[string]codec.Outcome{
 		"{key: device, objects: {used: {sequence: {fields: [amount], limit: 9}, keep: 24h}}}": codec.Saved,

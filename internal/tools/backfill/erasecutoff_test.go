@@ -39,6 +39,7 @@ func withPaymentAhead(t *testing.T) *cluster {
 }
 
 func TestARerunFinishesAnErasureAndKeepsLaterEvents(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(*cluster){
 		"at once":            func(c *cluster) { c.pass(minute) },
 		"off the blocklists": func(c *cluster) { c.pass(hour); c.fillBlocklists(); c.pass(hour) },
@@ -168,6 +169,7 @@ func TestAnErasureThatCannotWaitForRoomChangesNothing(t *testing.T) {
 }
 
 func TestAbandonedErasuresHoldUpNoOther(t *testing.T) {
+	t.Parallel()
 	slowtest.SkipUnlessRace(t)
 	c := withPaymentAhead(t)
 	shop := c.codec.Schema().Entity("shop")
@@ -224,6 +226,7 @@ func TestARepeatKeepsTheLaterEventsOfAnErasureThatTheBackupHas(t *testing.T) {
 }
 
 func TestErasingAgainCompletesALongerKeyThatARepeatHadFlagged(t *testing.T) {
+	t.Parallel()
 	prepare := func(t *testing.T) *cluster {
 		c := newCluster(t, 1, codec.NewestRules, mentions)
 		first := c.payAtGone(1)
@@ -288,6 +291,7 @@ func TestAJobDividesEventsExactlyAtTheCutoff(t *testing.T) {
 }
 
 func TestARemovedChecksFieldKeepsAKeyThatWasErasedAfterwards(t *testing.T) {
+	t.Parallel()
 	withoutCheck, _, _ := strings.Cut(payees, "checks:")
 	c := newCluster(t, 1, codec.NewestRules, payees)
 	export := []payment{{id: "1", time: noon, card: "c0", device: "d", shop: "gone", amount: 1}, {id: "2", time: noon + second, card: "c0", device: "d", shop: "gone", amount: 2}}

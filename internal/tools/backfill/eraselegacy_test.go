@@ -110,6 +110,7 @@ func TestAnErasureThatRulesV4BeganIsFinished(t *testing.T) {
 }
 
 func TestARepairWithinAnOldReachRevivesNothingAndFlagsWhatItKeepsOut(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, codec.RulesV4, mentions)
 	c.live(erasedAhead)
 	c.eraseUnderV4("shop", allSteps)
@@ -300,6 +301,7 @@ func lastSentBy(card string) api.Question {
 
 // The later payments come before the time of the erased one, or at that very time.
 func TestAJobWithinAnOldReachRevivesNoPayeeAndFlagsWhatItKeepsOut(t *testing.T) {
+	t.Parallel()
 	for _, after := range []int64{10 * second, 40 * second} {
 		for steps, isFinished := 2, false; !isFinished && !t.Failed(); steps++ {
 			t.Run(fmt.Sprint(after, " ", steps), func(t *testing.T) {
@@ -365,6 +367,7 @@ func TestAJobKeepsOrFlagsALaterItemsPayeeAfterAnErasureUnderRulesV3(t *testing.T
 
 // Before each command of the rerun in turn, a new longer key gets an event and the schema changes.
 func TestFinishingAnOlderErasureTakesNoLaterEvent(t *testing.T) {
+	t.Parallel()
 	for steps, isFinished := 2, false; !isFinished && !t.Failed(); steps++ {
 		for before, hasChanged := 0, true; hasChanged; before++ {
 			t.Run(fmt.Sprint(steps, " ", before), func(t *testing.T) {

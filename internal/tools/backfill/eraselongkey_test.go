@@ -40,6 +40,7 @@ func (c *cluster) wantItems(object string, key []string, want string) {
 }
 
 func TestAKeyOfTwoFieldsLeavesOtherEntitiesItemsHoweverTheyCome(t *testing.T) {
+	t.Parallel()
 	file := []payment{
 		{id: "from", time: noon - 3, amount: 7, card: "gone", shop: "friend", device: "d"},
 		{id: "to", time: noon - 2, amount: 7, card: "friend", shop: "gone", device: "d"},

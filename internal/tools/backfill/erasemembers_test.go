@@ -139,6 +139,7 @@ func TestNoQuestionFindsAnErasedMemberOnceTheBlocklistHasEvictedIt(t *testing.T)
 }
 
 func TestHistoryBringsNoErasedMemberBack(t *testing.T) {
+	t.Parallel()
 	for name, bring := range map[string]func(*setWorld, payment){
 		"import": func(w *setWorld, p payment) { w.load([]payment{p}, Import{}) },
 		"chunk":  func(w *setWorld, p payment) { w.chunk(api.Import{Job: "j"}, p) },

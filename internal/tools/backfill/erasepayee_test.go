@@ -75,6 +75,7 @@ func TestARepairKeepsAPayeesLaterEventsWhoseItemsWerePushedOut(t *testing.T) {
 }
 
 func TestARerunOfAKilledRepairKeepsOnlyAPayeesLaterEvents(t *testing.T) {
+	t.Parallel()
 	period := codec.Period{From: noon, To: noon + minute}
 	for seed := range uint64(4) {
 		for lives, isFinished := 1, false; !isFinished; lives++ {

@@ -21,6 +21,7 @@ func (c *cluster) wantSavedEverywhere(shop string, time int64) {
 
 // The second call starts before each command of the first in turn, and is killed after each of its own.
 func TestTheNextErasureFinishesOneThatFailedBesideAnother(t *testing.T) {
+	t.Parallel()
 	shop := "gone"
 	for c := withPaymentAhead(t); ; shop += "0" { // its own shard is the last to get a proposal
 		if key, _ := c.codec.Key("shop", []string{shop}); c.codec.ShardOfKey(key) == len(c.copies)-1 {

@@ -162,6 +162,7 @@ func TestABucketThatSpansAnErasuresTimeIsIncompleteUntilARepair(t *testing.T) {
 }
 
 func TestAnErasureAsOfATimeDividesSetsAndSequences(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, codec.NewestRules, mentions)
 	var file []payment
 	for i := range 3000 { // so many that the objects are trees
@@ -178,6 +179,7 @@ func TestAnErasureAsOfATimeDividesSetsAndSequences(t *testing.T) {
 }
 
 func TestALargeErasureKeepsTheEventsThatComeWhileItWaits(t *testing.T) {
+	t.Parallel()
 	slowtest.SkipUnlessRace(t)
 	c := newCluster(t, 1, codec.NewestRules, mentions)
 	c.payAtGone(1)
@@ -199,6 +201,7 @@ func TestALargeErasureKeepsTheEventsThatComeWhileItWaits(t *testing.T) {
 }
 
 func TestAnErasureThatFillsTheBlocklistsEndsThoughAnEventIsStampedAhead(t *testing.T) {
+	t.Parallel()
 	slowtest.SkipUnlessRace(t)
 	c := newCluster(t, 1, codec.NewestRules, onlyShops)
 	keys := []string{"gone"}
