@@ -342,6 +342,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A handover drops admitted events](bugs/handover-drops-admitted-events.md)
 - [A handover makes cards incomplete for the events of failed checks](bugs/a-handover-marks-the-events-of-failed-checks.md)
 - [A held check asked for its renewal too late](bugs/a-held-check-asks-for-its-renewal-too-late.md)
+- [A hint that is saved early makes its own sender a duplicate](bugs/a-hint-that-is-saved-early-makes-a-duplicate.md)
 - [A hop's item has two values](bugs/a-hops-item-has-two-values.md)
 - [A hot key's flag stays with the old primary](bugs/a-hot-keys-flag-stays-with-the-old-primary.md)
 - [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
