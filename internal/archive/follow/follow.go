@@ -77,6 +77,8 @@ type shard struct {
 	checkpointed codec.LogPosition
 	// rereadAt is where the shard was when a gap last made the follower read the log again. A listing can miss a new segment.
 	rereadAt codec.LogPosition
+	// archived is the furthest entry up to the shard's position that the follower has seen in the archive.
+	archived archive.LogEnd
 	// needsLog says that the reader may have passed the shard's next entries, and isDone that an entry after the wanted time has come.
 	needsLog, isDone bool
 	unreadable       []uint64 // checkpoints
@@ -112,7 +114,13 @@ func (f *Follower) CatchUp(ctx context.Context) (err error) {
 		if !f.rewind() && !first {
 			return nil
 		}
+		if err := f.each(ctx, loadsAtOnce, f.noteCheckpoints); err != nil {
+			return err
+		}
 		if err := f.replayLog(ctx); err != nil {
+			return err
+		}
+		if err := f.checkHistories(); err != nil {
 			return err
 		}
 	}
@@ -336,6 +344,7 @@ func (f *Follower) replay(ctx context.Context, s *shard, runs []archive.Run, slo
 			return err
 		}
 		s.FollowState, command.At, command.Data = next, next.At, command.Data[:0]
+		s.noteArchived(next.At, next.Stamp)
 		return nil
 	}
 	slices.SortStableFunc(runs, func(a, b archive.Run) int { return a.After.Compare(b.After) })
@@ -349,7 +358,11 @@ func (f *Follower) replay(ctx context.Context, s *shard, runs []archive.Run, slo
 		for stamp, entry := range codec.StampedEntries(run.Entries) {
 			index++
 			s.isDone = s.isDone || stamp > f.source.until && index > next.At.Index // stamps before a rewind may be later
-			if stamp > f.source.until || !joins || index != next.At.Index+1 {
+			if stamp > f.source.until {
+				continue
+			}
+			s.noteArchived(codec.LogPosition{Branch: run.After.Branch, Index: index}, stamp)
+			if !joins || index != next.At.Index+1 || s.isContradicted() {
 				continue
 			}
 			if len(entry) > archive.MaxEntryBytes { // the shard must wait for a checkpoint that has it
