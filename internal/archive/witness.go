@@ -118,15 +118,6 @@ func gather[T any](names []string, request func(name string) ([]T, error)) ([]T,
 	return slices.Concat(results...), err
 }
 
-// IsAheadOf reports whether the newest catalog after a name has a change that own lacks.
-func (t Timeline) IsAheadOf(ctx context.Context, own *Catalog, seen CatalogName) (bool, error) {
-	newest, name, err := t.CatalogAfter(ctx, seen)
-	if errors.Is(err, ErrUnreadable) {
-		return false, nil
-	}
-	return newest != nil && !name.IsFence() && own.Lacks(newest), err
-}
-
 // CatalogAfter returns the newest catalog and its name, or nil and the given name if there is no later one.
 func (t Timeline) CatalogAfter(ctx context.Context, seen CatalogName) (*Catalog, CatalogName, error) {
 	names, err := t.archive.namesAfter(ctx, t.catalogFolder(), t.catalogFolder()+string(seen))

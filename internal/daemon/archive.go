@@ -66,6 +66,11 @@ type shippingNode struct {
 func (n shippingNode) Map() *shardmap.Map              { return n.member.installed.Load() }
 func (n shippingNode) Replace(successor *shardmap.Map) { n.member.takeSuccessor(successor) }
 
+func (n shippingNode) RepeatRevocations(ctx context.Context, fingerprints []string) error {
+	_, err := n.member.propose(ctx, catalog.Command{Revocations: fingerprints})
+	return err
+}
+
 func (n shippingNode) AskPeers(ctx context.Context, use func(*ship.Progress)) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()

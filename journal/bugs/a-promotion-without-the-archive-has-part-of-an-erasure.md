@@ -24,3 +24,5 @@ An erasure that reached no shard is lost, like any of the last writes.
 `TestAFollowerKeepsAnErasedKeyOnlyUntilEveryShardIsPastItsErasure` and `TestAPromotedShardCountsTheErasuresWhoseKeysItCouldNotKeep` in `internal/engine`.
 
 **Cost.** A standby stores an erased key until its slowest shard has the erasure. The vouch also waits for an erasure that had failed in the first region, and for one that runs in the first two minutes after the promotion.
+It also waits for the first region's last erasure, however old, if the schema has since gained a place for that key, and an import has blocked it there on only some shards. A repeat ends that.
+We tried letting a shard have more values of an old cutoff than the others. But counts then can't tell that import from a second key's repeat which has reached only some shards, so the refusal stays.

@@ -14,4 +14,5 @@ Found by an independent tester.
 
 **Test.** `TestARecoveryKeepsARevocationThatOnlyTheArchiveHas` in `internal/proof/e2e`, and `TestARecoveredCatalogDropsEvenItsLastAdminIfTheArchiveHasItsRevocation` in `internal/cluster/catalog`.
 
-**What is left.** The entry's list counts only after the switch to version 6. Before that, or if the archive doesn't answer, the runbook's check of `lately token list` is still needed.
+**What is left.** The entry's list counts only after the switch to version 6. Before that, or [until an archive that was away answers](a-recovery-beside-a-silent-archive-revives-a-token.md), the runbook's check of `lately token list` is still needed.
+A survivor whose only admin token the archive has revoked refuses every token, and so `lately recover` too. Restore the archive then, or start that node without `--archive` for the recovery.

@@ -3,6 +3,8 @@ package ship
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // catalogState is the catalog as the node last read it, and as the node last archived it.
@@ -58,16 +61,34 @@ func (s *Shipper) shipCatalog(ctx context.Context) error {
 	return nil
 }
 
-// refuseOlderCatalog keeps a catalog that has gone back to a snapshot from becoming the archive's newest.
-func (s *Shipper) refuseOlderCatalog(ctx context.Context, newest archive.CatalogName) (err error) {
-	var wentBack bool
-	if c := &s.catalog; newest == "" || newest != c.name {
-		wentBack, err = s.timeline.IsAheadOf(ctx, &c.latest, c.name)
-	}
+// refuseOlderCatalog keeps a catalog that has gone back to a snapshot from becoming the archive's newest. A recovered one must first
+// repeat the archive's revocations, which the recovery may have been unable to read.
+func (s *Shipper) refuseOlderCatalog(ctx context.Context, newest archive.CatalogName) error {
+	archived, err := s.unseenCatalog(ctx, newest)
+	own := &s.catalog.latest
+	wentBack := archived != nil && own.Lacks(archived)
 	if s.catalogWentBack.Store(wentBack); wentBack {
 		return s.Fault()
 	}
-	return err
+	if archived == nil || own.Map.Rules < codec.RulesV6 || !own.LacksRevocations(archived) {
+		return err
+	}
+	if err := s.node.RepeatRevocations(ctx, archived.Revoked); err != nil {
+		return fmt.Errorf("repeating the archive's revocations, which a recovery has undone: %w", err)
+	}
+	return errors.New("the catalog has just repeated the archive's revocations, which a recovery had undone")
+}
+
+// unseenCatalog returns the archive's newest catalog, or nil if that is the node's own, a fence or unreadable.
+func (s *Shipper) unseenCatalog(ctx context.Context, newest archive.CatalogName) (*archive.Catalog, error) {
+	if newest != "" && newest == s.catalog.name {
+		return nil, nil
+	}
+	archived, name, err := s.timeline.CatalogAfter(ctx, s.catalog.name)
+	if errors.Is(err, archive.ErrUnreadable) || err == nil && name.IsFence() {
+		return nil, nil
+	}
+	return archived, err
 }
 
 // restoreAlike ignores where the copies are, which changes often.

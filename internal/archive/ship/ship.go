@@ -73,6 +73,8 @@ type Node interface {
 	SendCheckpoint(ctx context.Context, shard shardmap.ShardID, suffices func(replica.Base) bool, out io.Writer, wants func(file uint64) bool) error
 	// CatalogAfter is as in store.Machine.
 	CatalogAfter(replica.Index) (replica.Index, catalog.Contents)
+	// RepeatRevocations has the catalog revoke the tokens with these fingerprints for good.
+	RepeatRevocations(ctx context.Context, fingerprints []string) error
 	// AskPeers gives use the Progress of each peer that answers.
 	AskPeers(ctx context.Context, use func(*Progress))
 	// Replace tells the node of a standby that was promoted in its cluster's place.

@@ -264,3 +264,33 @@ func TestACatalogThatWentBackDoesNotBecomeTheArchivesNewest(t *testing.T) {
 		})
 	}
 }
+
+func TestARecoveredCatalogIsArchivedOnlyWithTheArchivesRevocations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 1, time.Hour, 1<<20)
+		for _, forks := range [][]shardmap.Fork{nil, {{ID: 7, After: 1}}} {
+			for _, n := range w.nodes {
+				n.stop()
+			}
+			if w.m.Rules, w.m.Forks, w.revoked = codec.RulesV6, forks, nil; forks == nil {
+				w.revoked = []string{"stolen"}
+			}
+			clear(w.nodes)
+			for node := range w.nodes {
+				w.restart(node)
+			}
+			w.work(3 * time.Second)
+		}
+		timeline, recovered := w.nodes[0].timeline, 0
+		for _, name := range must(timeline.Catalogs(t.Context(), "")) {
+			if c := must(timeline.Catalog(t.Context(), name)); len(c.Map.Forks) > 0 {
+				if recovered++; !slices.Contains(c.Revoked, "stolen") {
+					t.Errorf("the catalog %s lacks the revocation", name)
+				}
+			}
+		}
+		if recovered == 0 {
+			t.Error("the recovered catalog was never archived")
+		}
+	})
+}

@@ -320,6 +320,11 @@ func (n *fakeNode) CatalogAfter(replica.Index) (replica.Index, catalog.Contents)
 	return replica.Index(time.Now().Unix()), catalog.Contents{Map: n.world.m, Revoked: n.world.revoked}
 }
 
+func (n *fakeNode) RepeatRevocations(_ context.Context, fingerprints []string) error {
+	n.world.revoked = slices.Concat(n.world.revoked, fingerprints)
+	return nil
+}
+
 func (n *fakeNode) AskPeers(_ context.Context, use func(*Progress)) {
 	var peers []*fakeNode
 	n.world.locked(func() { peers = slices.Clone(n.world.nodes) })

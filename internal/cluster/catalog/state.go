@@ -51,11 +51,14 @@ func (s *State) Contents() Contents { return Contents{s.current, s.Jobs(), slice
 func (c *Contents) Lacks(earlier *Contents) bool {
 	own, old := c.Map, earlier.Map
 	diverges := func(ownChange, oldChange uint64) bool { return ownChange != oldChange && ownChange <= old.Version }
-	isForgotten := func(fingerprint string) bool {
-		return len(c.Revoked) < maxRevoked && !slices.Contains(c.Revoked, fingerprint)
-	}
-	return own.Lineage() == old.Lineage() && (own.Version < old.Version || slices.ContainsFunc(earlier.Revoked, isForgotten) ||
+	return own.Lineage() == old.Lineage() && (own.Version < old.Version || c.LacksRevocations(earlier) ||
 		diverges(own.TokensChanged, old.TokensChanged) || diverges(own.SchemaChanged, old.SchemaChanged))
+}
+
+// LacksRevocations reports whether other contents have a revocation that c lacks, though it has room for more.
+func (c *Contents) LacksRevocations(other *Contents) bool {
+	return len(c.Revoked) < maxRevoked &&
+		slices.ContainsFunc(other.Revoked, func(fingerprint string) bool { return !slices.Contains(c.Revoked, fingerprint) })
 }
 
 // Apply runs one encoded Command, stamped in Unix milliseconds, and gives an
