@@ -29,6 +29,16 @@ func (erasures judgedErasures) cover(e *history.Event) bool {
 
 // judgeWrites wants just the erased events rejected. Those may count for their other entities, so it makes their outcomes unknown.
 func (erasures judgedErasures) judgeWrites(t *testing.T, record *history.History) {
+	const clockTolerance = 3 * time.Second // the judge's
+	isLateAt := func(e *history.Event, at history.Instant) bool {
+		return record.WallMs(at)-e.TimeMs > api.MaxLateness.Milliseconds()
+	}
+	wasOnTime := map[int]bool{} // at some try, so that its card may have saved it
+	for _, call := range record.Calls {
+		for _, w := range call.Writes {
+			wasOnTime[w.Event] = wasOnTime[w.Event] || !isLateAt(&record.Events[w.Event], call.Start-clockTolerance)
+		}
+	}
 	for c := range record.Calls {
 		call := &record.Calls[c]
 		for i := range call.Writes {
@@ -39,8 +49,8 @@ func (erasures judgedErasures) judgeWrites(t *testing.T, record *history.History
 				t.Errorf("%+v got %+v, beside the erasure %+v", *e, *w, erasures[e.Card])
 			}
 			// A result has one code. If the event was too late for another entity, that may hide its card's "erased".
-			mayBeLate := record.WallMs(call.End+3*time.Second)-e.TimeMs > api.MaxLateness.Milliseconds() // with the judge's tolerance for clocks
-			mayHideErased := w.Code == "too_late" && mayBeLate && erasures.cover(e) && call.End >= erasures[e.Card].Start && !slices.Contains(w.SavedFor, history.Card)
+			becameLate := wasOnTime[w.Event] && isLateAt(e, call.End+clockTolerance)
+			mayHideErased := w.Code == "too_late" && becameLate && erasures.cover(e) && call.End >= erasures[e.Card].Start && !slices.Contains(w.SavedFor, history.Card)
 			if _, isErased := erasures[e.Card]; isErased && (w.Code == "erased" || mayHideErased) {
 				w.Status, w.Code, w.SavedFor = history.Unknown, "overloaded", nil
 			}
