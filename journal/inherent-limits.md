@@ -15,7 +15,8 @@ To refuse it is then to refuse healthy use. Someone who wrote none of the argume
 | Writes are lost with no sign if every copy and witness that had them is set back, or a disk lies about a sync. | They never happened. It takes fewer faults than was thought: see [one snapshot beside an empty disk](bugs/old-snapshot-beside-empty-disk.md). |
 | Most wall clocks must agree. | Clocks that are wrong together look right. A minority is no such case, and [was a bug](bugs/two-wrong-clocks.md). |
 | A repair's added rows can hide missing ones. | A correction, which is what a repair is for. A file with fewer rows [is refused](bugs/a-repair-takes-a-short-file.md). |
-| A rename goes unnoticed if the field is `--absent`, is `--nullable` and stays as a null, or isn't needed from those records. | A record that rightly has no value, and has a harmless new column. Similar names caught some, and [flagged healthy streams](bugs/an-optional-field-flags-a-healthy-stream.md). `require` catches all. |
+| A rename goes unnoticed if the field is `--absent`, is `--nullable` and stays as a null, or isn't needed from those records. | A record that rightly has no value, and has a harmless new column. Similar names caught some, and [flagged healthy streams](bugs/an-optional-field-flags-a-healthy-stream.md). `require` catches these. |
+| So does one that leaves a plain Protobuf bool or enum unset, and [doesn't deprecate it](bugs/a-replaced-protobuf-enum-is-unnoticed.md). | A record that means false, or the first value. It meets `require` too, so the producer must make the field `optional`, or remove it. |
 | An update counts as a new event if its connector unwraps it and adds no column or header. A changed primary key does if the export leaves out deletes. | An ordinary event, or an insert. |
 | A registry that silently leaves contexts out of its list can give another context's schema. | A registry with no other context. |
 | Records that an operator's forced unclean election cut, before any consumer saw them, are lost. | A clean change of leader: the brokers keep [no trace of them](bugs/an-unclean-election-cuts-unread-records.md). |
@@ -28,6 +29,8 @@ In these cases Lately does refuse or flag, and can do no better:
 | --- | --- |
 | After two failures a shard may wait although two nodes are up. | A rebooted disk can't be told from a snapshot of itself, so [one of the two cases must wait](a-clean-stop-without-a-mark.md). |
 | A region that has lost both its standby and its archive stops until `lately release`. | It can't tell that from a cut behind which the standby is promoted. |
+| A shard is [flagged until a repair](bugs/a-second-crash-marks-shards.md) if a sender vanishes with every copy that could hold its pending events, even if none was pending. | A sender that had left an event with those copies leaves the same traces as one that had not. How long a second crash still counts is a choice. |
+| A promotion [can't finish an erasure](bugs/a-promotion-without-the-archive-has-part-of-an-erasure.md) whose key it has nowhere, and `vouch` is refused until that is repeated. | Shards keep only hashes. If no shard has any part, nothing is refused: the erasure is lost like any of the last writes, which the vouch is about. |
 | A restore brings back what was erased since the backup, [flagged until `vouch`](what-a-restore-undoes.md). | Nothing but the backup outlasts a lost cluster. |
 | [Each secondary that stands in](bugs/two-copies-stand-in-at-once.md) lets a limit's worth of a burst through, flagged. | It can't know what a silent primary counted, and to agree on one stand-in is the election that all are waiting for. `read: primary_only` waits instead. |
 
