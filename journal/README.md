@@ -199,6 +199,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
 - [A full secondary and a dead primary stop a shard](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md)
 - [A new pod and a dead peer stop a shard](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md)
+- [No token can run a recovery](bugs/no-token-can-run-a-recovery.md)
 - [`exclude_event` counts the first try that a dead primary has saved](bugs/exclude-event-counts-a-dead-primarys-try.md)
 
 ### Partly fixed
@@ -424,6 +425,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A record is read with an older version of an imported schema](bugs/an-older-import-hides-a-field.md)
 - [A record's old timestamp hides its dead letter](bugs/an-old-timestamp-hides-dead-letters.md)
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
+- [A recovery beside a silent archive revives a token](bugs/a-recovery-beside-a-silent-archive-revives-a-token.md)
 - [A recovery from a paused primary understates its loss](bugs/a-recovery-after-a-pause-understates-its-loss.md)
 - [A recovery revives a token whose revocation the archive has](bugs/a-recovery-revives-an-archived-revocation.md)
 - [A recovery waits for the lost nodes' clocks](bugs/a-recovery-waits-for-the-lost-nodes-clocks.md)
@@ -530,6 +532,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A stall sheds events whose callers would have waited](bugs/a-stall-sheds-events-that-could-wait.md)
 - [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)
 - [A standby can't be promoted while it reloads a shard](bugs/a-reloading-standby-cannot-be-promoted.md)
+- [A standby joins two histories](bugs/a-standby-joins-two-histories.md)
 - [A standby marks nothing when a new require refuses its events](bugs/a-standby-marks-nothing-after-a-new-require.md)
 - [A standby on its node's machine dies with it](bugs/a-standby-shares-its-nodes-machine.md)
 - [A standby that a passing burst had filled stayed full](bugs/a-filled-standby-stays-full.md)

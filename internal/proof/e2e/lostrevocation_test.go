@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/daemon/security"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
@@ -95,5 +98,50 @@ func TestARevocationSaysThatTheArchiveLacksItOnANodeWithoutOne(t *testing.T) {
 	})
 	if out := c.lately(as("token", "revoke", "leaked", "--addr", c.Addrs()[0])...); !strings.Contains(out, "The archive doesn't have this yet") {
 		t.Errorf("the revocation printed %q", out)
+	}
+}
+
+func TestKnownASurvivorKnowsNoAdminTokenThatItWouldHonour(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "no-token-can-run-a-recovery")
+	certs := t.TempDir()
+	valueOf(security.Issue(certs, nil, time.Hour))
+	options, asAdmin := securedBy(t, certs, "--archive", t.TempDir(), "--archive-key", archiveKeyFile(t, "a"))
+	options.Shards = 1
+	c := &cluster{Cluster: devtest.Start(t, options), t: t}
+	c.awaitArchive()
+	run := func(args ...string) (string, error) {
+		out, err := c.command(slices.Concat(args[:1], asAdmin, args[1:])...).Output()
+		return strings.TrimSpace(string(out)), err
+	}
+
+	must(t, c.Kill(0))
+	var second string
+	tries := 0
+	eventually(t, "a second admin token", stepTimeout, func() bool {
+		var err error
+		tries++
+		second, err = run("token", "create", fmt.Sprint("second", tries), "--rights", "admin")
+		return err == nil
+	})
+	eventually(t, "the revocation", stepTimeout, func() bool {
+		_, _ = run("token", "revoke", "admin", "--token", second) // the list shows whether it has worked
+		list, err := run("token", "list", "--token", second)
+		return err == nil && !strings.Contains(list, "\nadmin ")
+	})
+	began := time.Now().UnixMilli()
+	eventually(t, "the archive to catch up", stepTimeout, func() bool {
+		status, err := c.Admin().As(second).Status(t.Context())
+		return err == nil && status.ArchivedUpTo > began
+	})
+	must(t, c.Kill(1))
+	must(t, c.Kill(2))
+	must(t, c.Restart(0))
+	refusal := func(token string) string {
+		return fmt.Sprint(c.Admin().At(c.Addrs()[0]).As(token).Call(t.Context(), http.MethodGet, "/v1/admin/recovery", nil, nil))
+	}
+	eventually(t, "the survivor to refuse the old token", stepTimeout, func() bool { return strings.Contains(refusal(options.Token), "token") })
+	if why := refusal(second); strings.Contains(why, "token") {
+		bug.Errorf("the new admin token can't plan a recovery: %s", why)
 	}
 }
