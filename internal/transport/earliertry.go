@@ -15,7 +15,7 @@ import (
 // Only the shards that took a part of a chunk remember it. After a schema change, the same chunk can reach further shards: those
 // of a new entity type, or with UniqueIDs those that had no use for its events. A fill may have given them the events since.
 
-// queriesAtOnce bounds the shards that FollowEarlierTry asks together.
+// queriesAtOnce bounds the shards that one call asks together.
 const queriesAtOnce = 64
 
 // FollowEarlierTry changes a Disjoint chunk that some shard took under an earlier schema, so that it can't count twice. If every shard

@@ -96,10 +96,15 @@ var errSchemaDiffers = codec.WrongSchema.Err()
 
 func (c *Client) tryMarkFilled(ctx context.Context, objects []string, since time.Time) *api.Error {
 	var command []byte
+	var encodedBy *codec.Codec
 	err := c.withFreshSchema(ctx, func(current *codec.Codec) (err *api.Error) {
 		command, err = current.MarkFilled(objects, since)
+		encodedBy = current
 		return err
 	})
+	if err == nil {
+		err = typedError(c.spreadMarks(ctx, encodedBy, objects))
+	}
 	if err != nil {
 		return err
 	}
