@@ -73,6 +73,26 @@ func (st *gapState) closeRepairedGaps() {
 	}
 }
 
+// markedIn covers the marks that a repair would end, including those that only a later fill would inherit. entity is as in a loss.
+func (st *gapState) markedIn(p codec.Period, entity uint64) (marked codec.Period) {
+	add := func(missed codec.Period) {
+		if missed.Overlaps(p) {
+			marked = marked.Hull(missed.Intersect(p))
+		}
+	}
+	for _, span := range append(st.missing.spansIn(p), st.expiredMarks.MissingSpans...) {
+		if entity == 0 || span.Entity|1 == entity {
+			add(span.Period)
+		}
+	}
+	for _, l := range st.expiredLacks {
+		if entity == 0 {
+			add(l.Period)
+		}
+	}
+	return marked
+}
+
 // rewindGaps follows a stamp that is set back. No event has happened from present on.
 func (st *gapState) rewindGaps(stamp, present int64) {
 	rewound := func(p codec.Period) codec.Period {

@@ -70,6 +70,8 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 		return st.tryUpdates(dst, q.Batch, st.tryByID)
 	case q.Kind == codec.InspectUnsaved:
 		return st.unsavedPeriods().AppendTo(append(dst, 0)), nil
+	case q.Kind == codec.InspectMarked:
+		return st.markedIn(q.Period, st.lossKey(q.Key)).AppendTo(dst), nil
 	case q.Kind == codec.InspectSparseEvents:
 		return st.sparseEvents.AppendTo(append(dst, 0)), nil
 	case q.Kind == codec.InspectIDOrder:

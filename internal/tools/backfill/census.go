@@ -157,16 +157,54 @@ func (r *repair) countWitnesses(ctx context.Context) error {
 // missedIn covers the parts of a period in which some shard has missed events, and doesn't know how many.
 func (j *Job) missedIn(p codec.Period) (missed codec.Period) {
 	for _, ledger := range j.ledgers {
-		for _, l := range ledger.Losses {
-			if slices.Contains(uncountedGaps, l.Gap) && l.Overlaps(p) {
-				missed = missed.Hull(l.Intersect(p))
-			}
-		}
+		missed = missed.Hull(lostIn(ledger, p, uncountedGaps...))
 	}
 	return missed
 }
 
+// lostIn covers the parts of a period in which a shard has gaps of some kinds.
+func lostIn(ledger *codec.Ledger, p codec.Period, gaps ...codec.Gap) (lost codec.Period) {
+	for _, l := range ledger.Losses {
+		if slices.Contains(gaps, l.Gap) && l.Overlaps(p) {
+			lost = lost.Hull(l.Intersect(p))
+		}
+	}
+	return lost
+}
+
 var uncountedGaps = []codec.Gap{codec.GapRestore, codec.GapLoss, codec.GapStream, codec.GapPending, codec.GapImporting}
+
+// findMarked adds to the preview the marks of missed events that the repair would end on a shard. No count has those events.
+func (r *repair) findMarked(ctx context.Context, s *shard) error {
+	keys := [][]byte{nil}
+	if r.keys != nil {
+		keys = r.keys[s.number]
+	}
+	for _, key := range keys {
+		marked, err := s.markedIn(ctx, r.period, key)
+		if err != nil {
+			return err
+		}
+		r.preview.mu.Lock()
+		r.preview.marked = r.preview.marked.Hull(marked)
+		r.preview.mu.Unlock()
+	}
+	return nil
+}
+
+// markedIn asks codec.InspectMarked. Before RulesV6, the marks of all the shard's entities stand in.
+func (s *shard) markedIn(ctx context.Context, p codec.Period, key []byte) (codec.Period, error) {
+	if s.job.cluster.Map().Rules < codec.RulesV6 {
+		return lostIn(s.job.ledgers[s.number], p, codec.GapPending), nil
+	}
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectMarked, Period: p, Key: key})
+	r := codec.NewReader(answer)
+	marked := r.Period()
+	if err == nil && !r.Done() {
+		err = codec.ErrMalformed
+	}
+	return marked, err
+}
 
 // refuseUncounted refuses files that may lack events for all that the cluster can tell, unless the operator has counted them.
 func (r *repair) refuseUncounted(book *notebook) error {
@@ -177,7 +215,10 @@ func (r *repair) refuseUncounted(book *notebook) error {
 	const cannot = "the cluster can't confirm that the files are whole, and a repair removes whatever they lack: "
 	state := "count " + what + " in your own database, and give that number as --events."
 	repeats := book.repeatsRepair(r.noteKind(), r.period)
-	gap := r.missedIn(r.period)
+	gap := p.marked
+	if r.keys == nil { // a repair of entities ends no gap of a whole shard
+		gap = gap.Hull(r.missedIn(r.period))
+	}
 	switch {
 	case r.events > 0:
 		return nil
@@ -186,7 +227,7 @@ func (r *repair) refuseUncounted(book *notebook) error {
 	case !p.unknown.Empty() && (!repeats || r.keys == nil):
 		return refuse("%sit has no count from %s to %s, because of an upgrade or an earlier repair. To go on, %s",
 			cannot, formatTime(p.unknown.From), formatTime(p.unknown.To), state)
-	case !gap.Empty() && r.keys == nil:
+	case !gap.Empty():
 		return refuse("the cluster has no count of the events that it has missed from %s to %s, so it can't confirm that the files have them all, "+
 			"and the repair would make their answers complete. To go on, %s", formatTime(gap.From), formatTime(gap.To), state)
 	case p.wider.Empty():

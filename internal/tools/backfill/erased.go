@@ -302,5 +302,6 @@ func (j *Job) finish(ctx context.Context) (losses, backup []string, _ error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	j.ledgers = ledgers // the job may have added a gap, whose repair needs --events
 	return j.describeLosses(ledgers), adviseBackup(ledgers...), nil
 }

@@ -141,6 +141,61 @@ func TestAFillIsFlaggedForAValueThatAStreamHasLacked(t *testing.T) {
 	}
 }
 
+func TestARepairEndsNoMarkWithoutACount(t *testing.T) {
+	const invalid = `"card":"k","amount":1.5`
+	ofPeriod, ofCard := repairOf(codec.Period{From: noon - hour, To: noon + hour}), repairOfCard("k", noon+hour)
+	for name, c := range map[string]struct {
+		old, letter string
+		repairs     []Repair
+	}{
+		"it flags an object":   {oldCounter, invalid, []Repair{ofCard}},
+		"no object takes it":   {pickyCounter, invalid, []Repair{ofCard, ofPeriod}},
+		"it has expired":       {briefCounter, invalid, []Repair{ofCard, ofPeriod}},
+		"its lack has expired": {briefCounter, `"pan":"k"`, []Repair{ofPeriod}},
+	} {
+		for _, repair := range c.repairs {
+			t.Run(name+", "+repair.Entity, func(t *testing.T) {
+				s, file := streamWithLetter(t, codec.NewestRules, c.old, c.letter)
+				s.passAndCatchUp(2 * hour)
+				s.pruneLacks()
+				s.wantRepairRefused(s.job(file), repair, "events that it has missed")
+
+				file = append(file, payment{id: "q", time: file[0].time, card: "k", device: "k", shop: "s0"})
+				s.mustRepair(file, counted(repair, file))
+				s.evolve(cardsHead + c.old + freshCounter)
+				s.passAndCatchUp(hour)
+				_, err := s.cluster.job(file).Fill(t.Context(), Fill{Objects: []string{"card.fresh"}, Since: time.UnixMilli(noon - 5*hour)})
+				s.must(err)
+				s.wantFresh("card", "k", 4*time.Hour, 2)
+			})
+		}
+	}
+}
+
+func TestAnEntitysRepairNeedsNoCountForAnothersMark(t *testing.T) {
+	s, file := streamWithLetter(t, codec.NewestRules, oldCounter, `"card":"other","amount":1.5`)
+	s.passAndCatchUp(2 * hour)
+	s.mustRepair(file, repairOfCard("k", noon+hour))
+	s.want("k", "n", day, 1)
+	s.want("other", "n", day, "0?")
+}
+
+func TestAnEntitysRepairNeedsACountForAMarkBeforeTheSwitch(t *testing.T) {
+	s, file := streamWithLetter(t, codec.RulesV5, oldCounter, `"card":"k","amount":1.5`)
+	s.passAndCatchUp(2 * hour)
+	s.wantRepairRefused(s.job(file), repairOfCard("k", noon+hour), "events that it has missed")
+}
+
+func TestAFillPrintsARepairWithTheCountThatItsFlagNeeds(t *testing.T) {
+	s, file := streamWithLetter(t, codec.NewestRules, pickyCounter, `"card":"k","amount":1.5`)
+	s.evolve(cardsHead + pickyCounter + freshCounter)
+	s.passAndCatchUp(hour)
+	report, err := s.cluster.job(file).Fill(t.Context(), Fill{Objects: []string{"card.fresh"}})
+	if advice := strings.Join(report.Advice, "\n"); err != nil || !strings.Contains(advice, "--events NUMBER") {
+		t.Fatalf("got %q, %v", advice, err)
+	}
+}
+
 func TestExplainingALackedKeyEndsAFilledObjectsFlag(t *testing.T) {
 	s, file := streamWithLetter(t, codec.NewestRules, oldCounter, `"pan":"k"`)
 	s.evolve(cardsHead + oldCounter + freshCounter)

@@ -89,6 +89,7 @@ func TestAnEntitysRepairNeedsEachColumnOfAGivenUpEvent(t *testing.T) {
 	c.evolve(cards(devices)) // whose column a card's repair doesn't need
 	c.giveUp(payment{id: "e1", time: noon, card: "c1", amount: 700})
 	ofCard := repairOfCard("c1", noon+minute)
+	ofCard.Events = 1
 	c.wantRepairRefused(c.jobOn(fmt.Sprintf("id,time,card,shop\ne1,%d,c1,\n", noon), Options{}), ofCard, "has no column for amount")
 	c.wantOrFlag(t, "card", "c1", "spend", 700)
 	_, err := c.jobOn(fmt.Sprintf("id,time,card,shop,amount\ne1,%d,c1,,700\n", noon), Options{}).Repair(t.Context(), ofCard)
@@ -187,6 +188,7 @@ func TestTheRepairOfADisplacedMemberNeedsItsColumn(t *testing.T) {
 
 func TestTheRepairOfAnExpiredGivenUpEventNeedsItsSetsColumn(t *testing.T) {
 	for _, repair := range []Repair{repairOf(codec.Period{From: noon, To: noon + minute}), repairOfCard("c1", noon+minute)} {
+		repair.Events = 1
 		c := start(t, shops)
 		lost := series("lost", 1, 0, noon)
 		c.giveUp(lost[0])

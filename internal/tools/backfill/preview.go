@@ -39,6 +39,7 @@ type preview struct {
 	unknown     codec.Period // covers the spans that have no count
 	short       []census     // those that need witnesses
 	wider       codec.Period // covers those for which the witnesses weren't enough
+	marked      codec.Period // covers the marks of missed events that the repair would end
 }
 
 func newPreview() *preview {

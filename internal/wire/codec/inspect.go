@@ -43,6 +43,7 @@ const (
 	InspectUnsaved      // gets a zero, and then MissingSpans of AllEntities that cover the events which the shard is known to lack, and the values that an unfilled object may lack; needs RulesV6
 	InspectSearches     // gets the Searches of Period, and of the earlier cutoffs that are pending, were lately searched or are among the Searches in Batch; needs RulesV6
 	InspectSparseEvents // gets a zero, and then the NamedEvents of times with little traffic; needs RulesV6
+	InspectMarked       // gets a Period that covers the marks of missed events which a repair of Period would end, for Key or for all; needs RulesV6
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates or InspectIDs holds a shard's lock.
