@@ -26,7 +26,7 @@ const maxQuotedBytes = 64 << 10
 var (
 	errOpenQuote  = errors.New("has a quote that is never closed")
 	errAfterQuote = errors.New(`has a stray quote: a quoted cell ends at its closing quote, and a quote inside it is written ""`)
-	// PostgreSQL and MySQL quote nothing between tabs.
+	// PostgreSQL and MySQL quote nothing between tabs, nor Redshift and SQLite between bars.
 	errQuoteOrText = errors.New("has a quote that would join whole rows into one cell. If quotes are plain text in this file, export it as CSV or JSON")
 )
 
@@ -60,7 +60,7 @@ func (d dialect) split(text string, cells []cell) (row []cell, size int, err err
 			// The quote that seemed to close it belongs to another row.
 			return cells, lineSize, errors.New("has a quote that is not closed on this line")
 		}
-		if size > lineSize && d.separator == '\t' && d.mayBeRows(text[:size]) {
+		if size > lineSize && (d.separator == '\t' || d.separator == '|') && d.mayBeRows(text[:size]) {
 			return cells, lineSize, errQuoteOrText
 		}
 		return cells, size, nil

@@ -242,6 +242,23 @@ func TestParquetFilesThatAreJoinedAreRefused(t *testing.T) {
 	}
 }
 
+func TestAJoinedParquetFileIsRefusedThoughItsLastPartIsLonger(t *testing.T) {
+	type row struct {
+		ID   string `parquet:"id"`
+		Time int64  `parquet:"time"`
+		Card string `parquet:"card_id"`
+		Memo string `parquet:"memo"`
+	}
+	var joined strings.Builder
+	for i, memo := range []string{"short", strings.Repeat("long", 2000)} {
+		rows := []row{{fmt.Sprint("e", i), 1799100000000, "c", memo}}
+		if err := parquet.Write(&joined, rows, parquet.SkipPageBounds("memo")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	loadFor(t, parseSchema(t, []byte(shopSchema)), joined.String(), flags(t, "--absent", "amount,country")).wantRefusal(t, "several Parquet files")
+}
+
 func TestParquetsMagicInAValueIsText(t *testing.T) {
 	type row struct {
 		ID   string `parquet:"id"`

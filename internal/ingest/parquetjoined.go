@@ -13,14 +13,14 @@ import (
 const parquetSeam = "PAR1PAR1"
 
 // refuseJoined finds Parquet files that were concatenated. Only the last footer is read, and its offsets count from the first file's
-// start, so they may fit that file's pages. The seam then lies past all of those.
+// start, so they may fit that file's pages. The last file is longer than its chunks, which bounds how far in its seam can be.
 func refuseJoined(source Source, extents [][]chunkExtent) error {
-	var at int64
+	var chunksEnd int64
 	for _, extent := range slices.Concat(extents...) {
-		at = max(at, extent.start+extent.size)
+		chunksEnd = max(chunksEnd, extent.start+extent.size)
 	}
 	block := make([]byte, blockBytes)
-	for at < source.Size {
+	for at := int64(0); at < source.Size-chunksEnd; {
 		n, err := source.Data.ReadAt(block, at)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err

@@ -211,3 +211,13 @@ func TestAQuoteThatMayBeTextBetweenTabsIsRefused(t *testing.T) {
 	read(header+row+`"TR"`, "--backslash-escapes").wantRefusal(t, "part of the value", "header")
 	read(header+row+`"T\"R"`, "--backslash-escapes").want(t, eventOf("c", `T"R`))
 }
+
+// So do Redshift's UNLOAD and SQLite between bars.
+func TestAQuoteThatMayBeTextBetweenBarsIsRefused(t *testing.T) {
+	const header, row = "id|time|card_id|country\n", "e|1799100000000|c|"
+	s, mapping := parseSchema(t, []byte(shopSchema)), flags(t, "--absent", "amount")
+	if o := loadFor(t, s, header+row+"\"cut off\n"+row+"TR\n"+row+"27\"\n", mapping); len(o.events) != 2 || len(o.bad) != 1 {
+		t.Errorf("three rows gave %+v, want two events and a bad row", o)
+	}
+	loadFor(t, s, header+row+"\"two|\nlines\"\n", mapping).want(t, `{"id":"e","time":"2027-01-04T22:00:00Z","card_id":"c","country":"two|\nlines"}`)
+}

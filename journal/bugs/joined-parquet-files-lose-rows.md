@@ -8,8 +8,11 @@ Found by an independent tester.
 
 **Cause.** Only the last footer is read, and its offsets count from the start of the data. If the parts have one layout, those fit the first part's pages.
 
-**Fix.** The reader looks past the last column chunk for a place where one file's magic meets the next one's. If the bytes before it open as a Parquet file, the whole is refused. The magic alone isn't enough, since statistics can hold it as a value.
+**Fix.** The reader looks for a place where one file's magic meets the next one's. If the bytes before it open as a Parquet file, the whole is refused. The magic alone isn't enough, since statistics can hold it as a value.
 
-**Test.** `TestParquetFilesThatAreJoinedAreRefused` and `TestParquetsMagicInAValueIsText` in `internal/ingest`.
+**A failed try.** It first looked only past the last column chunk. Another tester's last part was longer in an ignored column, so its chunks reached past the seam, and 1,000 of 2,000 rows were loaded.
+The earlier parts can't be longer than the whole less the last part's chunks, so the reader now searches that many bytes from the start.
 
-**Cost.** A file's page indexes and Bloom filters at its end are now read once.
+**Test.** `TestParquetFilesThatAreJoinedAreRefused`, `TestAJoinedParquetFileIsRefusedThoughItsLastPartIsLonger` and `TestParquetsMagicInAValueIsText` in `internal/ingest`.
+
+**Cost.** As many bytes are read again as a file has in its footer, page indexes and trailing Bloom filters.
