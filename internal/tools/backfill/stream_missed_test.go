@@ -316,3 +316,28 @@ func TestARunOfRecordsWithAPlaceholderForTheirTimeIsFlaggedWhenItCame(t *testing
 		s.want("c1", "n", hour, 9)
 	}
 }
+
+// A producer stamps its records by the same clock as its events.
+func TestARunFromAClockThatWasResetIsFlaggedWhenItCame(t *testing.T) {
+	for _, perConsumer := range []int{10, 1} {
+		s := streamOfCards(t, codec.NewestRules)
+		healthy := payment{id: "h", time: s.now, card: "c2"}
+		s.appendRecord(0, jsonOf(healthy), s.now)
+		s.passAndCatchUp(second)
+		payments := []payment{healthy}
+		for i := range 10 {
+			p := payment{id: fmt.Sprint("p", i), time: s.now, card: fmt.Sprint("c", min(i, 1))}
+			payments, p.time = append(payments, p), time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+			if s.appendRecord(0, jsonOf(p), p.time); (i+1)%perConsumer == 0 {
+				s.passAndCatchUp(second)
+			}
+		}
+		s.want("c0", "n", hour, "0?")
+		s.want("c1", "n", hour, "0?")
+		s.want("c2", "n", hour, 1)
+
+		s.passAndCatchUp(20 * minute)
+		s.repairCounted(codec.Period{From: healthy.time - minute, To: healthy.time + minute}, payments)
+		s.want("c1", "n", hour, 9)
+	}
+}

@@ -73,7 +73,7 @@ func (f *Feed) recallUpdates(ctx context.Context, r *Reader, p *partition, late 
 	_, err := f.search(ctx, r, p, from, to, func(r *Reader, record *kgo.Record, event *api.Event) bool {
 		if i := slices.IndexFunc(late, func(l *letter) bool { return l.offset == record.Offset }); i >= 0 {
 			updates, _, _, _ := r.encoder.AppendCheckEvent(nil, nil, event) // there are none after an error
-			late[i].late = f.redate(updates, record)
+			late[i].late = f.redate(updates, record, late[i].period)
 		}
 		return true
 	})

@@ -93,17 +93,22 @@ func (f *Feed) letterOf(p *partition, e *event, code api.Code, ownTime int64) *l
 		since = min(since, p.lastEvent)
 	}
 	if l.period = lostSince(since); l.isLate {
-		l.late = f.redate(e.untimely, e.Record)
+		l.late = f.redate(e.untimely, e.Record, l.period)
 	}
 	return l
 }
 
 // redate gives a late event's updates their record's timestamp, if their own time is before all windows, and so may be a placeholder.
-func (f *Feed) redate(updates []codec.Update, record *kgo.Record) []codec.Update {
+// If the timestamp is as far before its letter's period, the present stands in, since every window that has the event has that too.
+func (f *Feed) redate(updates []codec.Update, record *kgo.Record, period codec.Period) []codec.Update {
+	sent, reach := f.sentAt(record), f.codec.Schema().LongestWindow()+maxLateness
+	if sent < period.From-reach {
+		sent = f.now.Load()
+	}
 	updates = slices.Clone(updates)
 	for i, u := range updates {
-		if _, _, time := codec.SplitUpdate(u.Data); time < f.sentAt(record)-f.codec.Schema().LongestWindow()-maxLateness {
-			updates[i].Data = append(codec.AppendTime(nil, f.sentAt(record)), u.Data[codec.TimeBytes:]...)
+		if _, _, time := codec.SplitUpdate(u.Data); time < sent-reach {
+			updates[i].Data = append(codec.AppendTime(nil, sent), u.Data[codec.TimeBytes:]...)
 		}
 	}
 	return updates
