@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -25,5 +26,18 @@ func TestEventsFollowARecoveryOnlyIfItHasTheirSchema(t *testing.T) {
 		if follows := h.client.Unsaved() == 1; follows != follow {
 			t.Errorf("with %s under the same version, the event is still being sent: %t", keep, follows)
 		}
+	}
+}
+
+// A recovery gives the nodes up in one map, and names the new holder of a shard that has no copy left in a later one.
+func TestACallSuggestsTheMapIfAllOfItsShardsNodesWereGivenUp(t *testing.T) {
+	h := newHarness(t, 0)
+	recovering := h.client.view.Clone()
+	recovering.Nodes[0].GivenUpAt, recovering.Version = 1, 2
+	h.client.SetView(&View{Map: recovering, Codec: h.client.view.Codec})
+	suggested := false
+	h.shell = func(out *Output) { suggested = suggested || out.Refresh.Suggested }
+	if h.check(time.Second); !suggested {
+		t.Error("the call would wait for a routine refresh of the map")
 	}
 }

@@ -109,7 +109,10 @@ func (c *Client) route(o *op) {
 	c.tryNextCopy(o)
 }
 
-var errNoCopy = api.Errorf(api.CodeUnavailable, "no copy could serve it")
+var (
+	errNoCopy  = api.Errorf(api.CodeUnavailable, "no copy could serve it")
+	errGivenUp = api.Errorf(api.CodeUnavailable, "its primary was removed, and the client knows of no successor")
+)
 
 // tryNextCopy sends an operation to the best copy that it hasn't asked. If none is left, it queues the operation.
 func (c *Client) tryNextCopy(o *op) {
@@ -133,6 +136,9 @@ func (c *Client) tryNextCopy(o *op) {
 		return
 	}
 	o.tries = 0
+	if o.refusal == nil && c.view.WasRemoved(c.Primary(o.shard)) { // no copy may be left to refuse, and only a refusal suggests the map
+		c.noteRefusal(o, errGivenUp)
+	}
 	if q := c.queueOf(o); q != nil {
 		c.enqueue(q, o)
 		return
