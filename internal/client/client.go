@@ -90,7 +90,7 @@ type Refresh struct {
 	Announced uint64
 	// Needless says that a node has the same map, and Archived that it has an archive. They answer AskMapVersion.
 	Needless, Archived bool
-	// Source, if not zero, is a node that has answered AskMapVersion with a newer version, or its relay, since a fetch takes no relay.
+	// Source, if not zero, is a node that has named a newer version, or its relay, since a fetch takes no relay.
 	// It was picked at random, so clients that fetch from it spread out.
 	Source shardmap.NodeID
 }

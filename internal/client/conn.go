@@ -323,8 +323,7 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 	switch {
 	case conn.dropped:
 	case reply.Tag == wire.TagNodesChanged:
-		c.out.Refresh.Announced = max(c.out.Refresh.Announced, reply.Position)
-		c.sender.announcedMap = max(c.sender.announcedMap, reply.Position)
+		c.noteMapVersion(conn, reply.Position)
 		c.takeReports(conn.node, reply.Body)
 	case index == inquirySlot:
 	case index == mapVersionSlot:

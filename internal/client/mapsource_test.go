@@ -19,3 +19,14 @@ func TestANewerMapIsFetchedFromTheRelayThatBroughtItsNews(t *testing.T) {
 		t.Errorf("the client would fetch the map from node %d, which it can't dial", source)
 	}
 }
+
+// Any other node may be one that the newer map gives up.
+func TestAnAnnouncedMapIsFetchedFromTheNodeThatAnnouncedIt(t *testing.T) {
+	h := newHarnessOf(t, 0, 1, 2, 3)
+	h.check(time.Second)
+	conn := h.takeSent()[0].conn
+	h.must(h.client.Receive(conn, &wire.Reply{Tag: wire.TagNodesChanged, Position: h.client.view.Version + 1}))
+	if source := h.client.out.Refresh.Source; source != conn.Node {
+		t.Errorf("the client would ask node %d first, and node %d has the map", source, conn.Node)
+	}
+}

@@ -27,12 +27,17 @@ func (c *Client) AskMapVersion() {
 func (c *Client) receiveMapVersion(conn *Conn, reply *wire.Reply) {
 	version, archived := reply.MapOfPong()
 	c.out.Refresh.Needless = version == c.view.Version
-	if version > c.view.Version {
-		c.out.Refresh.Announced, c.out.Refresh.Source = max(c.out.Refresh.Announced, version), cmp.Or(conn.Relay, conn.Node)
-		c.sender.announcedMap = max(c.sender.announcedMap, version)
-	}
+	c.noteMapVersion(conn, version)
 	c.out.Refresh.Archived = archived
 	if c.now-conn.usedAt > reconnectAfter { // the client is idle, so its next call tests each connection, this one too
 		conn.unproven, conn.suspected = true, false
+	}
+}
+
+// noteMapVersion has a newer map fetched from the node that has it. Any other may be behind a cut, and answer with an old one.
+func (c *Client) noteMapVersion(conn *Conn, version uint64) {
+	if version > c.view.Version {
+		c.out.Refresh.Announced, c.out.Refresh.Source = max(c.out.Refresh.Announced, version), cmp.Or(conn.Relay, conn.Node)
+		c.sender.announcedMap = max(c.sender.announcedMap, version)
 	}
 }

@@ -71,7 +71,10 @@ func (n *Node) ServeDatagrams(addr netip.AddrPort, access DatagramAccess) error 
 			Self: n.config.Self, Issuer: func() datagram.Issuer { return access.Issuer(s.lineage) }, Emit: s.send,
 			Accept: func(holder datagram.Holder, channel *datagram.Channel) (*requests.Session, bool) {
 				rights, audit := access.Grant(holder, channel.From)
-				return n.server.NewSession(channel, rights, audit), rights() != 0
+				if rights() == 0 {
+					return nil, false
+				}
+				return n.server.NewSession(channel, rights, audit), true
 			},
 			Ended: s.endSession,
 		})

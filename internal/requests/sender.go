@@ -29,7 +29,7 @@ func (w *Worker) receivePresence(s *Session, message []byte) error {
 }
 
 func (s *Server) enlist(session *Session, sender wire.Presence) {
-	s.EndSession(session)
+	s.delist(session)
 	session.senderConn = s.readPath.Senders.Connect(sender, func(rollCall wire.Reply) {
 		session.out.add(rollCall)
 		session.out.flush()
@@ -58,8 +58,7 @@ func (s *Server) tellRollCall(session *Session) bool {
 	return call != nil
 }
 
-// EndSession must be called once a session's connection has ended, and no worker has the session.
-func (s *Server) EndSession(session *Session) {
+func (s *Server) delist(session *Session) {
 	if session.senderConn != nil {
 		s.readPath.Senders.Disconnect(session.senderConn, s.config.Clock.Mono())
 		session.senderConn, session.listedIn = nil, nil

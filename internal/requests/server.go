@@ -12,6 +12,7 @@
 package requests
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,7 @@ type Server struct {
 	readPath *replicaset.ReadPath
 	shards   atomic.Pointer[shardmap.Map]
 	sessions atomic.Uint64 // how many there have been
+	open     sync.Map      // has each *Session that hasn't ended, by its number
 
 	limits [flow.TimeoutClasses]checkLimit
 	usual  usualShares
@@ -97,10 +99,14 @@ func New(config Config) *Server {
 // SetMap takes a newer map.
 func (s *Server) SetMap(m *shardmap.Map) {
 	// A map doesn't say which version changed its rules, so the first one that this process has stands for that.
-	if old := s.shards.Swap(m); old == nil || old.Rules != m.Rules {
+	old := s.shards.Swap(m)
+	if old == nil || old.Rules != m.Rules {
 		s.news.rulesChanged = m.Version
 	}
 	s.news.nodesChanged.Store(max(m.NodesChanged(), s.news.rulesChanged))
+	if old != nil && givesUpNodes(old, m) {
+		s.tellEveryClient()
+	}
 }
 
 // Step proposes the round that is due, and starts the tail exchanges that reads wait for. The shell calls it under the

@@ -62,7 +62,14 @@ func (s *Server) NewSession(conn Conn, rights func() wire.Rights, audit func(act
 	session := &Session{out: outbox{conn: conn}, currentRights: rights, audit: audit, number: s.sessions.Add(1), clockOffset: aboveAnyOffset}
 	session.Clock = &session.ownClock
 	session.told.nodes.Store(s.news.nodesChanged.Load())
+	s.open.Store(session.number, session)
 	return session
+}
+
+// EndSession must be called once a session's connection has ended, and no worker has the session.
+func (s *Server) EndSession(session *Session) {
+	s.open.Delete(session.number)
+	s.delist(session)
 }
 
 // Prefetch starts to load the session into the processor's cache.

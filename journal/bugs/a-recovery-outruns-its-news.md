@@ -15,7 +15,8 @@ Found by a review of the code. No run of real processes has shown it.
 **Fix.** A recovery has every survivor fetch the map, and waits until each that answers has confirmed it. If one still lacks it after 30 s, no shard is recovered, and the error names it. Only then do the callers' two rounds begin, whenever the map has a given-up node. A client asks every lost member in each round.
 
 **Why a wait stays.** The missing fact is that every caller has asked, and no survivor can know that. A caller that is paused, or has yet to miss a survivor, sends it nothing, just as no caller does.
-Waiting for those that have asked before was considered, and not built: any of them may have died since, so that wait would have to end by a timer too. The recovered shards' answers are flagged until `lately vouch` whatever the wait, and nodes that were given up [may serve until they hear of it](../inherent-limits.md).
+Waiting for those that have asked before was considered, and not built: any of them may have died since, so that wait would have to end by a timer too. So a caller that is paused through the wait, or has no connection to a survivor and misses none, can still get unflagged answers from nodes that were given up, which [may serve until they hear of it](../inherent-limits.md).
+A second reader agreed with this, and found that callers with [an idle connection to a survivor](a-caller-that-calls-no-survivor-is-not-told.md) needn't have been among them.
 
 **Tests.** `TestARecoveryWaitsForASurvivorThatLacksItsMap` in `internal/daemon`, and `TestAClientHearsOfARecoveryOnAPrimaryThatItsPeersHaveLost` in `internal/transport`.
 
