@@ -24,7 +24,7 @@ Instead a primary with no flags repeats the note once a minute, and all shards s
 - A timer may raise the mark, and never ends the doubt. Answers keep `may_miss_concurrent` until the mark is applied.
 - A handover passes the doubt on as a bit of its own. With only the remaining time, a successor that inherited a few milliseconds would have ended the doubt, or marked before anybody could answer.
 - A successor inherits no extra time for deposits that are known to be held. At first it did, and if their holder then crashed, the mark came six minutes late.
-- A copy reports failed entries apart from lost deposits. Otherwise two elections in a network's storm, beside one dead sender, would mark a shard although no node had crashed.
+- A copy reports failed entries apart from lost deposits, and [only while the shard lacks their events](bugs/failed-entries-mark-a-shard-that-has-saved-them.md). Otherwise two elections in a network's storm, beside one dead sender, would mark a shard although no node had crashed.
 - The reports are compared with the voters of the election. A copy that has since been replaced may have been the holder.
 - A client of the fifth release makes no deposits, and a shard with one copy takes none. There, a sender that dies with only the primary is enough for the mark.
 

@@ -40,7 +40,7 @@ type DepositReport struct {
 	// Drained says that the copy holds no deposit, and no unfinished entry, from an earlier epoch.
 	Drained bool
 	// Intact says that the copy has lost no deposit since a primary last called the shard settled. LostEntries says that an entry which
-	// it had admitted has failed since then.
+	// it had admitted has failed since then, and that the shard may still lack one of its updates.
 	Intact, LostEntries bool
 	// Settled, in a reply, says that the log has every pending event of earlier epochs, or a mark for it.
 	Settled bool
@@ -48,7 +48,8 @@ type DepositReport struct {
 
 // depositHolder is a copy's state as the sender of reports.
 type depositHolder struct {
-	intact, lostEntries bool
+	intact bool
+	failed failedUpdates
 	// stoppedBefore is the first index that the log lacked, while intact is the word of the node's last stop. It is otherwise 0.
 	stoppedBefore replica.Index
 	// undrained says that its last report had deposits of an earlier epoch.
@@ -57,9 +58,8 @@ type depositHolder struct {
 	primary     shardmap.NodeID
 	epoch       replica.Epoch
 	epochSeenAt replica.Instant
-	// settledIn is the last epoch whose primary has called the shard settled, and failures the last count of the copy's failed entries.
+	// settledIn is the last epoch whose primary has called the shard settled.
 	settledIn replica.Epoch
-	failures  uint64
 	// askedIn is the last epoch whose primary has asked for the deposits of earlier ones.
 	askedIn replica.Epoch
 	// number is that of the report whose deposits the primary has yet to confirm, or 0.
@@ -80,11 +80,14 @@ type heardReport struct {
 
 // reportDeposits runs at each heartbeat.
 func (h *Host) reportDeposits() {
-	if h.shards.Rules < codec.RulesV6 {
-		return
-	}
 	for id := range shardmap.ShardID(len(h.readPath.pending)) {
 		g := h.group(id)
+		if failed := h.readPath.pending[id].inbox.takeFailed(); g != nil && failed != nil {
+			g.holder.failed.add(failed)
+		}
+		if h.shards.Rules < codec.RulesV6 {
+			continue
+		}
 		if report := h.nextDepositReport(g, &h.readPath.pending[id]); report != nil {
 			h.sendDepositReport(g.holder.primary, report)
 		}
@@ -112,7 +115,7 @@ func (h *Host) nextDepositReport(g *group, p *pendingList) *DepositReport {
 		return nil
 	}
 	hurries := holder.askedIn == holder.epoch || h.leaving || !slices.Contains(h.shards.Group(g.id).Want, h.self)
-	report := DepositReport{Group: g.id, Epoch: holder.epoch, Number: holder.number, Drained: true, Intact: g.isIntact(), LostEntries: holder.lostEntries}
+	report := DepositReport{Group: g.id, Epoch: holder.epoch, Number: holder.number, Drained: true, Intact: g.isIntact(), LostEntries: holder.failed.mayBeLost(g.machine.Shard)}
 	for i := range d.batches {
 		b := &d.batches[i]
 		isDue := b.isOverdue(now) || hurries && b.epoch < holder.epoch && now-b.since >= departingReportsAfter
@@ -127,7 +130,7 @@ func (h *Host) nextDepositReport(g *group, p *pendingList) *DepositReport {
 	}
 	report.Drained = report.Drained && !p.inbox.hasEntryFromBefore(holder.epochSeenAt)
 	holder.undrained = !report.Drained
-	if report.Number == 0 && report.Intact && !holder.lostEntries && holder.settledIn == holder.epoch {
+	if report.Number == 0 && report.Intact && !report.LostEntries && holder.settledIn == holder.epoch {
 		return nil
 	}
 	holder.number, holder.reportAt = report.Number, now+depositReportEvery
@@ -155,9 +158,6 @@ func (h *Host) reviewDeposits(g *group, p *pendingList) {
 	freshAsOf := max(g.view.FreshAsOf, min(g.view.LeaseUntil, h.now.Mono))
 	if p.deposits.review(h.now.Mono, freshAsOf, g.machine.Shard) {
 		g.holder.intact = false
-	}
-	if failures := p.failures.Load(); failures != g.holder.failures {
-		g.holder.lostEntries, g.holder.failures = true, failures
 	}
 }
 
@@ -196,7 +196,7 @@ func (h *Host) takeDepositReply(g *group, reply *DepositReport) {
 		holder.askedIn = reply.Epoch
 	}
 	if reply.Settled {
-		holder.intact, holder.stoppedBefore, holder.lostEntries, holder.settledIn = true, 0, false, reply.Epoch
+		holder.intact, holder.stoppedBefore, holder.failed, holder.settledIn = true, 0, failedUpdates{}, reply.Epoch
 	}
 	if reply.Number != 0 && reply.Number == holder.number {
 		d.mu.Lock()

@@ -11,8 +11,12 @@ import (
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// maxKeptBytes is a node's bound on deposits.
-const maxKeptBytes = 2 * maxDepositBytes
+const (
+	// maxKeptBytes is a node's bound on deposits.
+	maxKeptBytes = 2 * maxDepositBytes
+	// maxKeptFailedBytes is the size of a stop's record from which it keeps no more failedUpdates, to leave room for deposits.
+	maxKeptFailedBytes = 2 * maxFailedBytes
+)
 
 // KeepDeposits ends the node's log with its unsaved deposits and hints, so that its copies are still intact when it starts again. A
 // stopping node calls it once nothing can bring a deposit any more, just before it closes its store.
@@ -42,14 +46,16 @@ func (h *Host) appendDeposits(dst []byte, id shardmap.ShardID) []byte {
 	for i := range p.deposits.batches {
 		p.deposits.batches[i].reviewAt = h.now.Mono // at the next start, the shard may have forgotten their IDs
 	}
-	var flags uint64
+	var isIntact bool
+	var failed failedUpdates
 	if hasCopy {
 		h.reviewDeposits(g, p)
-		flags = varint.Flags(g.isIntact(), g.holder.lostEntries || p.inbox.hasEntryFromBefore(flow.Never))
+		isIntact, failed = g.isIntact(), g.failedAtStop(&p.inbox, maxKeptFailedBytes-len(dst))
 	} else if len(p.deposits.batches) == 0 {
 		return dst
 	}
-	dst = varint.Append(dst, uint64(id), flags, uint64(len(p.deposits.batches)))
+	dst = codec.AppendBytes(varint.Append(dst, uint64(id), varint.Flags(isIntact, failed.isPartial)), failed.unsaved)
+	dst = varint.Append(dst, uint64(len(p.deposits.batches)))
 	for _, b := range p.deposits.batches {
 		sinceMs := h.now.WallMs - (h.now.Mono - b.since).Milliseconds()
 		dst = codec.AppendBytes(varint.Append(dst, uint64(b.epoch), uint64(sinceMs), varint.Flags(b.isMissed, b.ofHints)), b.commands)
@@ -57,12 +63,28 @@ func (h *Host) appendDeposits(dst []byte, id shardmap.ShardID) []byte {
 	return dst
 }
 
+// failedAtStop counts the unfinished entries as failed too.
+func (g *group) failedAtStop(inbox *pendingInbox, room int) failedUpdates {
+	failed := &g.holder.failed
+	for _, entry := range inbox.peek(nil) {
+		if !entry.finished {
+			failed.add(entry.commands)
+		}
+	}
+	failed.add(inbox.takeFailed())
+	if failed.mayBeLost(g.machine.Shard) && len(failed.unsaved) > room {
+		return failedUpdates{isPartial: true}
+	}
+	return *failed
+}
+
 // loadDeposits takes what KeepDeposits has saved.
 func (h *Host) loadDeposits(kept []byte) {
 	for r := varint.NewReader(kept); r.More(); {
 		var holder depositHolder
 		id := replica.ReadGroup(&r)
-		r.Flags(&holder.intact, &holder.lostEntries)
+		r.Flags(&holder.intact, &holder.failed.isPartial)
+		holder.failed.unsaved = bytes.Clone(r.Bytes())
 		d := &h.readPath.pending[id].deposits
 		for range r.Count() {
 			epoch, age := replica.Epoch(r.Uvarint()), time.Duration(h.now.WallMs-int64(r.Uvarint()))*time.Millisecond

@@ -54,8 +54,7 @@ func (p *pendingList) depositHints(by replica.Instant, epoch replica.Epoch) {
 	var command []byte
 	for _, u := range p.hints.queue {
 		if u.isOwed && !u.isGone() && u.expiresAt <= by {
-			query := codec.ParsedQuery{Version: u.version, Key: u.key, Event: codec.OwnEvent{Time: u.time, Body: u.body}}
-			command, u.isOwed = query.AppendCommand(command[:0], u.salt), false
+			command, u.isOwed = u.appendCommand(command[:0]), false
 			p.deposits.addOverdue(u.sender, command, epoch, u.expiresAt-HintLasts)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // pendingList holds the live updates of one shard that this node has not applied, so that checks can count them.
@@ -66,6 +67,12 @@ type pendingUpdate struct {
 	// salt is that of its sender's command, by which the shard tells the sender that its own call has saved the event.
 	salt   uint16
 	sender uint64
+}
+
+// appendCommand appends a live command that has only this update.
+func (u *pendingUpdate) appendCommand(dst []byte) []byte {
+	query := codec.ParsedQuery{Version: u.version, Key: u.key, Event: codec.OwnEvent{Time: u.time, Body: u.body}}
+	return query.AppendCommand(dst, u.salt)
 }
 
 func hashKey(key []byte) uint64 { return xxh3.Hash(key) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -164,6 +165,56 @@ func TestASecondCrashSoonAfterTheFirstLosesNothingAndMarksNoShard(t *testing.T) 
 			s.run(2 * replicaset.MayMissFor)
 			s.expect(s.stats[shardsMarked] == 0, "the shard was marked after a crash of n%d", second)
 			s.expectCounted(far, calls)
+		})
+	}
+}
+
+// n1 comes back as a crashed node. The entries of n3 fail meanwhile, but their sender lives.
+func TestFailedEntriesWhoseEventsAreSavedSinceMarkNoShard(t *testing.T) {
+	for name, fail := range map[string]func(*story){
+		"it loses its majority": func(s *story) { s.stopCleanly(s.n2); s.run(3 * time.Second) },
+		"it is restarted too":   func(s *story) { s.stopCleanly(s.n2); s.run(3 * time.Second); s.stopCleanly(s.n3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, datacentre, func(s *story) {
+				doomed, living := s.newClient(), s.newClient()
+				s.keepFromStanding(s.n2)
+				s.expectSaved(s.pendingChecks(doomed, 1)...)
+				s.killSender(doomed, living)
+				s.n1.kill()
+				s.untilLeads(s.n3)
+				s.run(3 * time.Second)
+				s.intercept(3, 0, replica.Append)
+				calls := s.pendingChecks(living, 3)
+				fail(s)
+				s.heal()
+				s.run(2 * replicaset.MayMissFor)
+				s.expect(s.stats[shardsMarked] == 0, "the shard was marked")
+				s.expectCounted(living, calls)
+			})
+		})
+	}
+}
+
+// Only n1's hints are left of the events. If the shard were settled meanwhile, n1's crash would count as the first.
+func TestFailedEntriesKeepAShardInDoubtWhileItLacksTheirEvents(t *testing.T) {
+	for _, stopsFirst := range []bool{false, true} {
+		tell(t, datacentre, func(s *story) {
+			near, far := s.newClient(), s.newClient()
+			s.callers.cut(link{near.id, 3})
+			calls := s.hideEvents(near)
+			s.killSender(near, far)
+			s.isolate(s.n1)
+			s.restart(s.n2)
+			s.until("an election", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
+			if stopsFirst {
+				s.stopCleanly(s.n1)
+			}
+			s.heal()
+			s.run(3 * time.Second)
+			s.restart(s.n1)
+			s.untilUnflagged(far)
+			s.expect(!s.answerAbout(far, calls[0]).complete, "the card is complete without its pending events")
 		})
 	}
 }
