@@ -27,9 +27,29 @@ type LogEnd struct {
 	Stamp int64
 }
 
-// LogEnds finds the last entries that some nodes had archived of some shards before a time. It leaves out a shard that is in none of
-// their last segments.
+// LogEnds finds the last entries of some shards that were archived before a time. It looks in some nodes' last segments, and at the
+// checkpoints, since a shard may have moved to other nodes. It leaves out a shard that is in neither.
 func (t Timeline) LogEnds(ctx context.Context, nodes []shardmap.NodeID, shards []shardmap.ShardID, before int64) (map[shardmap.ShardID]LogEnd, error) {
+	var ends map[shardmap.ShardID]LogEnd
+	var segments errgroup.Group
+	segments.Go(func() (err error) {
+		ends, err = t.endsOfSegments(ctx, nodes, shards, before)
+		return err
+	})
+	checkpoints, err := gather(shards, func(shard shardmap.ShardID) ([]Checkpoint, error) { return t.Checkpoints(ctx, int(shard)) })
+	if err := cmp.Or(segments.Wait(), err); err != nil {
+		return nil, err
+	}
+	for _, c := range slices.Backward(checkpoints) {
+		// Another branch may be a rival recovery's, which says nothing of these nodes' log.
+		if end, found := ends[shardmap.ShardID(c.Shard)]; c.Stamp < before && (!found || c.At.Branch == end.At.Branch && c.At.Index > end.At.Index) {
+			ends[shardmap.ShardID(c.Shard)] = LogEnd{c.At, c.Stamp}
+		}
+	}
+	return ends, nil
+}
+
+func (t Timeline) endsOfSegments(ctx context.Context, nodes []shardmap.NodeID, shards []shardmap.ShardID, before int64) (map[shardmap.ShardID]LogEnd, error) {
 	names, err := t.lastSegments(ctx, nodes, before)
 	if err != nil {
 		return nil, err
@@ -104,7 +124,7 @@ func (t Timeline) lastSegments(ctx context.Context, nodes []shardmap.NodeID, bef
 }
 
 // gather makes a request for each name, several at once, and joins the results in the order of the names.
-func gather[T any](names []string, request func(name string) ([]T, error)) ([]T, error) {
+func gather[Name, T any](names []Name, request func(Name) ([]T, error)) ([]T, error) {
 	results := make([][]T, len(names))
 	var requests errgroup.Group
 	requests.SetLimit(requestsAtOnce)
