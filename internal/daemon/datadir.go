@@ -51,6 +51,8 @@ type unreported struct {
 	Voided []replicaset.VoidedLog `json:"voided,omitempty"`
 	// Uncompared may prove to be a loss, once the archive answers.
 	Uncompared map[shardmap.ShardID]resumption `json:"uncompared,omitempty"`
+	// Unwitnessed was compared only with a location that had nothing of the shard. That may be a new archive, or an empty mount point.
+	Unwitnessed map[shardmap.ShardID][]resumption `json:"unwitnessed,omitempty"`
 }
 
 // dataDir is a node's directory, locked against other processes until it is closed.

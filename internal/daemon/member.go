@@ -37,6 +37,7 @@ type member struct {
 	// rolledBack gets the verdict of the rollback check.
 	rollback   *rollbackCheck
 	rolledBack chan int64
+	compared   comparedMount
 	// cannotSave gets the error with which saveMaps has given up.
 	cannotSave chan error
 	follower   followerWatch
@@ -80,7 +81,7 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 		newerAt: make(chan string, 1), fence: newRulesFence(s.dir, s.log),
 	}
 	m.rollback, m.rolledBack = newRollbackCheck(heldShards(saved.Map, m.id), time.Now().UnixMilli()), make(chan int64, 1)
-	m.rollback.resume(saved.Uncompared)
+	m.rollback.resume(saved.unreported, s.config.Archive != nil && !fresh && !saved.Map.Restoring)
 	m.peers = s.peers.Of(m.cluster).In(m.lineage)
 	m.latest.Store(saved.Map)
 	m.installed.Store(saved.Map)

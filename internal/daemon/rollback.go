@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/archive/bucket"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -24,9 +26,14 @@ import (
 var errRolledBack = errors.New(`lacks writes that the archive has, so its cluster's volumes have gone back to snapshots; ` +
 	`run "lately restore" from the archive on empty directories, or see "lately reinstate" to go on without those writes`)
 
+// maxUnwitnessed bounds the resumptions that a directory keeps for one shard. The first and the last ones stay.
+const maxUnwitnessed = 6
+
 // rollbackCheck compares the entries that a node applies with the archive's. It is safe for concurrent use.
 type rollbackCheck struct {
 	startedAt int64
+	// expectsPast says that the archive should have the shards' earlier entries.
+	expectsPast bool
 	// compared is closed once the archive has been read. failed gets a signal when a request to it fails.
 	compared, failed chan struct{}
 
@@ -40,13 +47,16 @@ type rollbackCheck struct {
 // checkedLog describes the last stretch of a shard's applied entries in which no index was skipped, and the time was never set back.
 type checkedLog struct {
 	// agrees is set once the log has passed the archive's end with no contradiction.
-	agrees      atomic.Bool
-	contradicts bool
+	agrees, contradicts bool
+	// settledAt, unless it is 0, is a stamp from which on entries can change nothing.
+	settledAt atomic.Int64
 	// firstNew is the first entry that was stamped after the node's start, and oldStamp the stamp of the last that wasn't.
 	firstNew, last archive.LogEnd
 	oldStamp       int64
-	// earlier is what an earlier process never got to compare.
-	earlier resumption
+	// unwitnessed is as in unreported.
+	unwitnessed []resumption
+	// earlier is what an earlier process never got to compare, and agreed this process's first that an archive has agreed with.
+	earlier, agreed resumption
 }
 
 // resumption is a checkedLog's firstNew and oldStamp. The directory keeps it until the archive has answered, since the log may have
@@ -60,6 +70,41 @@ func (l *checkedLog) earliest() resumption {
 	return cmp.Or(l.earlier, resumption{l.firstNew, l.oldStamp})
 }
 
+// kept gives the resumptions that outlast the stretch. Some may be zero.
+func (l *checkedLog) kept() []resumption {
+	return append([]resumption{l.earlier, l.agreed}, l.unwitnessed...)
+}
+
+// forgetSetBack drops the resumptions after which an entry shows that the time was set back.
+func (l *checkedLog) forgetSetBack(entry archive.LogEnd) {
+	isVoid := func(r resumption) bool { return entry.Stamp < r.First.Stamp && entry.At.Compare(r.First.At) > 0 }
+	l.unwitnessed = slices.DeleteFunc(l.unwitnessed, isVoid)
+	for _, r := range []*resumption{&l.earlier, &l.agreed} {
+		if isVoid(*r) {
+			*r = resumption{}
+		}
+	}
+}
+
+func (l *checkedLog) keepUnwitnessed(r resumption) {
+	if r.First.Stamp != 0 && !slices.Contains(l.unwitnessed, r) {
+		if l.unwitnessed = append(l.unwitnessed, r); len(l.unwitnessed) > maxUnwitnessed {
+			l.unwitnessed = slices.Delete(l.unwitnessed, maxUnwitnessed/2, maxUnwitnessed/2+1)
+		}
+	}
+}
+
+// intactUntil gives the last stamp before any resumption that came after a time. Without one, it gives the end of time.
+func (l *checkedLog) intactUntil(after int64) int64 {
+	until := int64(api.MaxTimeMillis)
+	for _, r := range append(l.kept(), resumption{l.firstNew, l.oldStamp}) {
+		if r.First.Stamp > after {
+			until = min(until, r.OldStamp)
+		}
+	}
+	return until
+}
+
 func newRollbackCheck(shards []shardmap.ShardID, startedAt int64) *rollbackCheck {
 	c := &rollbackCheck{startedAt: startedAt, compared: make(chan struct{}), failed: make(chan struct{}, 1), shards: map[shardmap.ShardID]*checkedLog{}}
 	for _, shard := range shards {
@@ -69,28 +114,35 @@ func newRollbackCheck(shards []shardmap.ShardID, startedAt int64) *rollbackCheck
 }
 
 // resume takes what uncompared gave an earlier process. Call it before any concurrent use.
-func (c *rollbackCheck) resume(earlier map[shardmap.ShardID]resumption) {
+func (c *rollbackCheck) resume(saved unreported, expectsPast bool) {
+	c.expectsPast = expectsPast
 	for shard, log := range c.shards {
-		log.earlier = earlier[shard]
+		log.earlier, log.unwitnessed = saved.Uncompared[shard], slices.Clone(saved.Unwitnessed[shard])
 	}
 }
 
-// uncompared gives the earliest resumption of each log that the archive has yet to agree with.
-func (c *rollbackCheck) uncompared() map[shardmap.ShardID]resumption {
+// uncompared gives the earliest resumption of each log that the archive has yet to agree with, and those that met an empty archive.
+func (c *rollbackCheck) uncompared() (map[shardmap.ShardID]resumption, map[shardmap.ShardID][]resumption) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	all := map[shardmap.ShardID]resumption{}
+	all, unwitnessed := map[shardmap.ShardID]resumption{}, map[shardmap.ShardID][]resumption{}
 	for shard, log := range c.shards {
 		if first := log.earliest(); first.First.Stamp != 0 && (c.hold == nil || log.contradicts) {
 			all[shard] = first
 		}
+		if len(log.unwitnessed) > 0 {
+			unwitnessed[shard] = slices.Clone(log.unwitnessed)
+		}
 	}
-	return all
+	return all, unwitnessed
 }
 
 func (c *rollbackCheck) applied(shard shardmap.ShardID, entries []replica.Entry) {
 	log := c.shards[shard]
-	if log == nil || log.agrees.Load() {
+	if log == nil || len(entries) == 0 {
+		return
+	}
+	if settledAt := log.settledAt.Load(); settledAt != 0 && entries[len(entries)-1].Stamp >= settledAt {
 		return
 	}
 	c.mu.Lock()
@@ -100,9 +152,7 @@ func (c *rollbackCheck) applied(shard shardmap.ShardID, entries []replica.Entry)
 		if entry.Stamp < log.last.Stamp || entry.At.Index != log.last.At.Index+1 {
 			log.firstNew = archive.LogEnd{}
 		}
-		if entry.At.Compare(log.earlier.First.At) > 0 && entry.Stamp < log.earlier.First.Stamp { // the time was set back
-			log.earlier = resumption{}
-		}
+		log.forgetSetBack(entry)
 		if log.last = entry; entry.Stamp < c.startedAt {
 			log.oldStamp = entry.Stamp
 		} else if log.firstNew.Stamp == 0 {
@@ -112,14 +162,17 @@ func (c *rollbackCheck) applied(shard shardmap.ShardID, entries []replica.Entry)
 	c.compare(shard)
 }
 
+// setArchived may be called again, with the ends of an archive that has taken the last one's place.
 func (c *rollbackCheck) setArchived(ends map[shardmap.ShardID]archive.LogEnd, hold func(bool)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.hold == nil {
+		defer close(c.compared)
+	}
 	c.archived, c.hold = ends, hold
 	for shard := range c.shards {
 		c.compare(shard)
 	}
-	close(c.compared)
 }
 
 // compare needs c.mu.
@@ -129,14 +182,24 @@ func (c *rollbackCheck) compare(shard shardmap.ShardID) {
 	}
 	log, end := c.shards[shard], c.archived[shard]
 	contradicts := log.last.At.Branch == end.At.Branch && log.firstNew.At.Index <= end.At.Index && log.firstNew.Stamp > end.Stamp
-	if first := log.earlier.First; first.At.Branch == end.At.Branch && first.At.Index <= end.At.Index && first.Stamp > end.Stamp {
-		contradicts = true
+	var latest int64
+	for _, r := range log.kept() {
+		contradicts = contradicts || r.First.At.Branch == end.At.Branch && r.First.At.Index <= end.At.Index && r.First.Stamp > end.Stamp
+		latest = max(latest, r.First.Stamp)
 	}
 	if contradicts != log.contradicts {
 		log.contradicts = contradicts
 		c.hold(contradicts)
 	}
-	log.agrees.Store(!contradicts && log.last.At.Compare(end.At) >= 0)
+	log.settledAt.Store(0)
+	if log.agrees = !contradicts && log.last.At.Compare(end.At) >= 0; log.agrees && log.firstNew.Stamp != 0 {
+		log.agreed = cmp.Or(log.agreed, resumption{log.firstNew, log.oldStamp})
+		log.settledAt.Store(max(latest, log.firstNew.Stamp))
+	}
+	if c.expectsPast && end == (archive.LogEnd{}) {
+		log.keepUnwitnessed(log.earlier)
+		log.keepUnwitnessed(log.agreed)
+	}
 }
 
 // verdict reports whether a contradiction is certain, and a stamp up to which no shard has lost anything. A copy that is still catching
@@ -146,7 +209,7 @@ func (c *rollbackCheck) verdict(leads func(shardmap.ShardID) bool) (intactUntil 
 	defer c.mu.Unlock()
 	intactUntil = c.startedAt
 	for shard, log := range c.shards {
-		intactUntil = min(intactUntil, log.earliest().OldStamp)
+		intactUntil = min(intactUntil, log.earliest().OldStamp, log.intactUntil(c.archived[shard].Stamp))
 		rolledBack = rolledBack || log.contradicts && (log.last.At.Index >= c.archived[shard].At.Index || leads(shard))
 	}
 	return intactUntil, rolledBack
@@ -158,7 +221,7 @@ func (c *rollbackCheck) isUndecided(held []shardmap.ShardID) (undecided bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for shard := range c.archived {
-		if log := c.shards[shard]; log.agrees.Load() || log.firstNew.Stamp != 0 && !log.contradicts {
+		if log := c.shards[shard]; log.agrees || log.firstNew.Stamp != 0 && !log.contradicts {
 			return false
 		}
 		undecided = undecided || slices.Contains(held, shard)
@@ -177,20 +240,40 @@ func heldShards(m *shardmap.Map, id shardmap.NodeID) (held []shardmap.ShardID) {
 
 // compareWithArchive tries until the archive answers, or the context ends.
 func (m *member) compareWithArchive(ctx context.Context) {
-	if m.config.Archive == nil || m.opened.Restoring {
+	if m.config.Archive == nil || m.opened.Restoring && !m.opened.FollowsArchive() {
 		m.rollback.setArchived(nil, m.node.HoldForHistory)
 		return
 	}
-	timeline, writers := m.config.Archive.TimelineOf(m.opened), append(m.opened.Peers(m.id), m.id)
 	_ = retry.Every(readinessInterval, retry.NeverFinal).Until(ctx, func(ctx context.Context) error { // the shipper reports failures
-		ends, err := timeline.LogEnds(ctx, writers, heldShards(m.opened, m.id), m.rollback.startedAt)
-		if err == nil {
-			m.rollback.setArchived(ends, m.node.HoldForHistory)
-		} else {
+		err := m.compareWithMount(ctx)
+		if err != nil {
 			trySend(m.rollback.failed, struct{}{})
 		}
 		return err
 	})
+}
+
+// comparedMount is where the archive was when the node last read it.
+type comparedMount struct {
+	mu    sync.Mutex
+	mount *bucket.Mount
+}
+
+// compareWithMount reads the archive, unless it has read the one that is mounted now.
+func (m *member) compareWithMount(ctx context.Context) error {
+	m.compared.mu.Lock()
+	defer m.compared.mu.Unlock()
+	mount, err := m.config.Archive.Mount(ctx)
+	if err != nil || m.compared.mount != nil && *m.compared.mount == mount {
+		return err
+	}
+	writers := append(m.opened.Peers(m.id), m.id)
+	ends, err := m.config.Archive.TimelineOf(m.opened).LogEnds(ctx, writers, heldShards(m.opened, m.id), m.rollback.startedAt)
+	if err == nil {
+		m.compared.mount = &mount
+		m.rollback.setArchived(ends, m.node.HoldForHistory)
+	}
+	return err
 }
 
 // awaitArchive holds a starting node back until the archive has answered, however slowly, or a request to it has failed. An outage must
@@ -215,11 +298,11 @@ type archiveWait struct {
 	stopped <-chan struct{}
 }
 
-// mayArchive keeps a shard that was rolled back from writing a second history over the archived one.
-func (m *member) mayArchive() bool {
+// mayArchive keeps a shard that was rolled back from writing a second history over the archived one, even if that has only just been mounted.
+func (m *member) mayArchive(ctx context.Context) bool {
 	select {
 	case <-m.rollback.compared:
-		return !m.node.IsHeldForHistory()
+		return m.compareWithMount(ctx) == nil && !m.node.IsHeldForHistory() // the survey reports failures
 	default:
 		return false
 	}
@@ -227,8 +310,9 @@ func (m *member) mayArchive() bool {
 
 func (m *member) watchForRollback(ctx context.Context) {
 	every(ctx, readinessInterval, func() {
-		if uncompared := m.rollback.uncompared(); !maps.Equal(uncompared, m.dir.unreported().Uncompared) {
-			_ = m.dir.changeUnreported(func(u *unreported) { u.Uncompared = uncompared }) // the next call tries again
+		uncompared, unwitnessed := m.rollback.uncompared()
+		if saved := m.dir.unreported(); !maps.Equal(uncompared, saved.Uncompared) || !maps.EqualFunc(unwitnessed, saved.Unwitnessed, slices.Equal) {
+			_ = m.dir.changeUnreported(func(u *unreported) { u.Uncompared, u.Unwitnessed = uncompared, unwitnessed }) // the next call tries again
 		}
 		if intactUntil, rolledBack := m.rollback.verdict(m.node.Leads); rolledBack {
 			trySend(m.rolledBack, intactUntil)

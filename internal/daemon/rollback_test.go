@@ -58,3 +58,81 @@ func TestTheCatalogWaitsUntilAShardAgreesWithTheArchive(t *testing.T) {
 		}
 	}
 }
+
+// rollbackProcess is one run of a node with shard 0.
+type rollbackProcess struct {
+	*rollbackCheck
+	held bool
+}
+
+func startRollbackProcess(at int64, last *rollbackProcess) *rollbackProcess {
+	var saved unreported
+	if last != nil {
+		saved.Uncompared, saved.Unwitnessed = last.uncompared()
+	}
+	p := &rollbackProcess{rollbackCheck: newRollbackCheck([]shardmap.ShardID{0}, at)}
+	p.resume(saved, true)
+	return p
+}
+
+// meet takes index 0 for an empty location.
+func (p *rollbackProcess) meet(index uint64, stamp int64) {
+	p.setArchived(map[shardmap.ShardID]archive.LogEnd{0: {At: codec.LogPosition{Index: index}, Stamp: stamp}}, func(holds bool) { p.held = holds })
+}
+
+func (p *rollbackProcess) apply(first replica.Index, stamps ...int64) {
+	for i, stamp := range stamps {
+		p.applied(0, []replica.Entry{{Position: replica.Position{Index: first + replica.Index(i)}, Stamp: stamp}})
+	}
+}
+
+// The snapshot ends with index 8, stamped 80. The true archive ends with index 10, stamped 90.
+func TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt(t *testing.T) {
+	for name, restart := range map[string]func(p *rollbackProcess, index uint64, stamp int64){
+		"an empty location":     func(p *rollbackProcess, _ uint64, _ int64) { p.meet(0, 0) },
+		"what the node wrote":   (*rollbackProcess).meet,
+		"a location that fails": func(*rollbackProcess, uint64, int64) {},
+	} {
+		for restarts := range int64(2 * maxUnwitnessed) {
+			p := startRollbackProcess(100, nil)
+			p.meet(0, 0)
+			p.apply(8, 80, 101, 102, 103)
+			for i := range restarts {
+				p = startRollbackProcess(110+i, p)
+				restart(p, uint64(11+i), 103)
+				p.apply(replica.Index(12+i), 110+i)
+			}
+			if p.held {
+				t.Fatalf("%d restarts on %s hold the node", restarts, name)
+			}
+			p.meet(10, 90)
+			p.apply(replica.Index(12+restarts), 200)
+			intactUntil, rolledBack := p.verdict(func(shardmap.ShardID) bool { return true })
+			if _, kept := p.uncompared(); !p.held || !rolledBack || intactUntil > 80 || len(kept[0]) > maxUnwitnessed {
+				t.Errorf("after %d restarts on %s: held %v, rolled back %v, intact until %d, kept %v", restarts, name, p.held, rolledBack, intactUntil, kept)
+			}
+		}
+	}
+}
+
+func TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater(t *testing.T) {
+	moved := func(stamps ...int64) *rollbackProcess {
+		p := startRollbackProcess(100, nil)
+		p.meet(0, 0)
+		p.apply(8, stamps...)
+		return p
+	}
+	for name, stamps := range map[string][]int64{"a healthy log": {80, 101, 102, 103}, "a time that was set back": {80, 500, 501, 103}} {
+		p := startRollbackProcess(200, moved(stamps...))
+		if p.meet(11, 103); p.held {
+			t.Errorf("%s holds the node", name)
+		}
+	}
+	p := startRollbackProcess(200, moved(80, 101))
+	p.apply(10, 102, 201, 202, 203)
+	p = startRollbackProcess(300, p)
+	p.apply(13, 203)
+	if p.meet(12, 150); !p.held {
+		t.Error("a later rollback, in an outage of the archive, went unnoticed")
+	}
+}

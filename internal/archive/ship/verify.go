@@ -52,10 +52,12 @@ func (s *Shipper) sight() sight {
 func (s sight) findsCatalog() bool { return s.catalog != "" && !s.lacksCatalog }
 
 // mayWrite reports whether the node's location is known to be the archive that has the cluster's catalog.
-func (s *Shipper) mayWrite() bool { return s.mayWriteCatalog() && s.sight().findsCatalog() }
+func (s *Shipper) mayWrite(ctx context.Context) bool {
+	return s.mayWriteCatalog(ctx) && s.sight().findsCatalog()
+}
 
-func (s *Shipper) mayWriteCatalog() bool {
-	return s.mayBegin.Load() && (s.config.MayWrite == nil || s.config.MayWrite())
+func (s *Shipper) mayWriteCatalog(ctx context.Context) bool {
+	return s.mayBegin.Load() && (s.config.MayWrite == nil || s.config.MayWrite(ctx))
 }
 
 func (s *Shipper) noteCatalog(name archive.CatalogName, isThere bool, losses int) {
@@ -99,7 +101,7 @@ func (s *Shipper) startAgain(known Progress, cause error) {
 // audit looks for one shard's newest checkpoint, and for one page of the node's recent segments. Its calls take those in turn.
 func (s *Shipper) audit(ctx context.Context) error {
 	known := s.summary()
-	if !s.mayWrite() {
+	if !s.mayWrite(ctx) {
 		return nil
 	}
 	err := errors.Join(s.auditLineage(ctx), s.auditCheckpoint(ctx), s.auditSegments(ctx))

@@ -11,8 +11,10 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/archive/bucket/s3test"
+	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/transport"
 )
 
 const attemptsOnly = "{fields: {card_id: string}, entities: {card: {key: card_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}}}}}"
@@ -51,7 +53,7 @@ func TestInitWithAnEmptySchemaFindsAClusterAndCreatesNone(t *testing.T) {
 }
 
 // startRolledBack gives a cluster that has saved two events, and whose volumes have just gone back to snapshots with one. archiving may be nil.
-func startRolledBack(t *testing.T, nodes int, archiving func(int) []string, beforeRollback ...func()) *cluster {
+func startRolledBack(t *testing.T, nodes int, archiving func(int) []string, beforeRollback ...func(*cluster)) *cluster {
 	c := start(t, dev.Options{Nodes: nodes, Shards: 1, Schema: []byte(attemptsOnly), NodeArgs: archiving})
 	c.record(attemptOfC1("e1"))
 	var snapshots []string
@@ -72,7 +74,7 @@ func startRolledBack(t *testing.T, nodes int, archiving func(int) []string, befo
 		c.logTwentyEntries(c.client)
 	}
 	for _, step := range beforeRollback {
-		step()
+		step(c)
 	}
 	c.replaceVolumes(snapshots...)
 	return c
@@ -107,8 +109,61 @@ func (c *cluster) wantNoAnswerUntilRollbackIsFound() {
 func TestVolumesThatGoBackServeNothingBesideASlowArchive(t *testing.T) {
 	t.Parallel()
 	route := s3test.Start(t).NewRoute(t)
-	slowDown := func() { route.Delay.Store(int64(2500 * time.Millisecond)) }
+	slowDown := func(*cluster) { route.Delay.Store(int64(2500 * time.Millisecond)) }
 	startRolledBack(t, 3, archivingTo(route.Location("archive"), archiveKeyFile(t, "a")), slowDown).wantNoAnswerUntilRollbackIsFound()
+}
+
+func TestAnArchiveThatIsMountedLateStopsVolumesThatWentBackAndKeepsItsHistory(t *testing.T) {
+	t.Parallel()
+	volume, location, key := t.TempDir(), filepath.Join(t.TempDir(), "archive"), archiveKeyFile(t, "a")
+	mount := func(dir string) {
+		must(t, os.Symlink(dir, location+".new"))
+		must(t, os.Rename(location+".new", location))
+	}
+	mount(volume)
+	c := startRolledBack(t, 1, archivingTo(location, key), func(c *cluster) {
+		must(t, c.Kill(0))
+		mount(t.TempDir())
+	})
+	c.awaitReady()
+	for range 5 { // the log passes the archive's end
+		c.logTwentyEntries(c.client)
+	}
+	c.awaitArchive()
+	mount(volume)
+	c.wantExitForRollback()
+
+	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
+	restored.lately("restore", location, "--archive-key", key)
+	restored.client = dial(t, restored.Addrs())
+	restored.want("c1", "attempts", 2, false)
+}
+
+func TestAPromotedVolumeThatGoesBackToItsTimeAsAStandbyStops(t *testing.T) {
+	t.Parallel()
+	dir, key, snapshot := t.TempDir(), archiveKeyFile(t, "a"), t.TempDir()
+	east := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte(attemptsOnly), NodeArgs: archivingTo(dir, key)})
+	east.awaitArchive()
+	must(t, east.Kill(0))
+	west := start(t, dev.Options{Nodes: 1, NoInit: true, NodeArgs: archivingTo(dir, key)})
+	west.loadArchive(transport.Config{}, dir, key, follow.Newest, true)
+	must(t, west.Kill(0))
+	must(t, os.CopyFS(snapshot, os.DirFS(west.Processes()[0].Data)))
+	must(t, west.Restart(0))
+	promote := []string{"promote", "--old-region-is-off", "--without-archive"}
+	eventually(t, "the promotion", stepTimeout, func() bool { return west.command(promote...).Run() == nil })
+	west.logTwentyEntries(dial(t, west.Addrs()))
+	west.awaitArchive()
+
+	west.replaceVolumes(snapshot)
+	kafkatest.Spawn(t, west.command(promote...))
+	west.wantExitForRollback()
+}
+
+func (c *cluster) wantExitForRollback() {
+	if c.awaitExits(); !strings.Contains(c.Processes()[0].LogTail(), "have gone back to snapshots") {
+		c.t.Fatalf("the node logged:\n%s", c.Processes()[0].LogTail())
+	}
 }
 
 func TestAVolumeThatWentBackCanBeReinstatedWithANewArchive(t *testing.T) {
@@ -205,7 +260,5 @@ func TestARestartDoesNotHideARollbackFromAnArchiveThatWasAway(t *testing.T) {
 	must(t, os.Remove(mount))
 	must(t, os.Rename(mount+".away", mount))
 	must(t, c.Restart(0))
-	if c.awaitExits(); !strings.Contains(c.Processes()[0].LogTail(), "have gone back to snapshots") {
-		t.Fatalf("the node logged:\n%s", c.Processes()[0].LogTail())
-	}
+	c.wantExitForRollback()
 }
