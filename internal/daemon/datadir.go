@@ -47,8 +47,10 @@ type identity struct {
 // unreported holds the losses of which a member has yet to tell every shard.
 type unreported struct {
 	// Missed runs from when a reinstated directory left its cluster's history until it was reinstated.
-	Missed codec.Period           `json:"missed,omitzero"`
-	Voided []replicaset.VoidedLog `json:"voided,omitempty"`
+	Missed codec.Period `json:"missed,omitzero"`
+	// MissedByRollback says that other nodes' snapshots may be older than this one's, so that they have missed more.
+	MissedByRollback bool                   `json:"missed_by_rollback,omitempty"`
+	Voided           []replicaset.VoidedLog `json:"voided,omitempty"`
 	// Uncompared may prove to be a loss, once the archive answers.
 	Uncompared map[shardmap.ShardID]resumption `json:"uncompared,omitempty"`
 	// Unwitnessed was compared only with a location that had nothing of the shard. That may be a new archive, or an empty mount point.

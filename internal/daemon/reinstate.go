@@ -51,6 +51,7 @@ func Reinstate(path string, agrees func(node string, lostSince time.Time) error)
 	if err := agrees(self.Name, time.UnixMilli(missed.From)); err != nil {
 		return err
 	}
+	saved.MissedByRollback = saved.MissedByRollback || saved.RolledBack
 	saved.Map, saved.Successor, saved.RolledBack, saved.Missed = barring(saved.Map, saved.Self, 0), nil, false, missed
 	// An older release would serve without the report.
 	return dir.write(*saved, max(dir.rules, codec.RulesV6))
@@ -127,8 +128,14 @@ func (m *member) reportMissedPeriods(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, proposalTimeout) // a recovery may change the map meanwhile
 		defer cancel()
 		err := m.tellEveryShard(ctx, m.latest.Load(), codec.ExtendLoss(lost))
+		if saved := m.dir.unreported(); err == nil && saved.MissedByRollback {
+			var intactUntil int64
+			if intactUntil, err = m.askOldestSnapshot(ctx, saved.Missed.From); err == nil {
+				err = m.tellEveryShard(ctx, m.latest.Load(), codec.ExtendLoss(eventTimes(intactUntil, saved.Missed.To)))
+			}
+		}
 		if err == nil && m.missed.own.Load() != nil {
-			err = m.dir.changeUnreported(func(u *unreported) { u.Missed = codec.Period{} })
+			err = m.dir.changeUnreported(func(u *unreported) { u.Missed, u.MissedByRollback = codec.Period{}, false })
 		}
 		if err == nil {
 			m.missed.own.Store(nil)

@@ -108,6 +108,7 @@ func (s *server) routes() http.Handler {
 	peerRoute("POST /v1/peer/recover", memberPost(s, (*member).recoverHere))
 	peerRoute("POST "+trustClockPath, memberPost(s, (*member).trustClock))
 	peerRoute("POST "+missedPeriodPath, memberPost(s, (*member).takeMissedPeriod))
+	peerRoute("POST "+snapshotAgesPath, memberPost(s, (*member).snapshotAges))
 	peerRoute("POST "+archiveProgressPath, memberPost(s, (*member).archiveProgress))
 	peerRoute("POST "+grantLeasePath, memberPost(s, (*member).grantLease))
 	peerRoute("POST "+returnLeasePath, memberPost(s, (*member).takeLeaseBack))

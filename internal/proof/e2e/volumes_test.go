@@ -15,6 +15,8 @@ import (
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const attemptsOnly = "{fields: {card_id: string}, entities: {card: {key: card_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}}}}}"
@@ -185,6 +187,47 @@ func TestAVolumeThatWentBackCanBeReinstatedWithANewArchive(t *testing.T) {
 		}
 		return err == nil
 	})
+}
+
+// One node stands for two: its bar is that of a later snapshot than its shard's.
+func TestAReinstatementMarksFromAnOlderSnapshotThatWasNeverBarred(t *testing.T) {
+	t.Parallel()
+	location, key, older := t.TempDir(), archiveKeyFile(t, "a"), t.TempDir()
+	c := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte(attemptsOnly), NodeArgs: func(node int) []string { return archivingTo(location, key)(node) }})
+	data := c.Processes()[0].Data
+	saveAndSnapshot := func(id, snapshot string) (stopped time.Time) {
+		c.awaitArchive()
+		c.record(attemptOfC1(id)) // after the archive's checkpoint, so that the next start replays it
+		must(t, c.Kill(0))
+		stopped = time.Now()
+		must(t, os.CopyFS(snapshot, os.DirFS(data)))
+		must(t, c.Restart(0))
+		c.awaitReady()
+		return stopped
+	}
+	earliestLost, newer := saveAndSnapshot("e1", older).Add(-api.MaxLateness), t.TempDir()
+	saveAndSnapshot("e2", newer)
+	c.record(attemptOfC1("e3"))
+	c.awaitArchive()
+	c.replaceVolumes(newer)
+	c.wantExitForRollback()
+	c.lately("reinstate", "--accept-loss", data)
+	must(t, os.WriteFile(filepath.Join(older, "map"), valueOf(os.ReadFile(filepath.Join(data, "map"))), 0o600))
+	location = t.TempDir()
+	c.replaceVolumes(older)
+	c.awaitReady()
+
+	c.client = dial(t, c.Addrs())
+	eventually(t, "an answer", stepTimeout, func() bool {
+		_, err := c.client.Check(t.Context(), lately.Check{Questions: []lately.Question{attemptsOfC1()}})
+		return err == nil
+	})
+	inspector := valueOf(transport.Dial(t.Context(), transport.Config{Addrs: c.Addrs()}))
+	defer inspector.Close()
+	ledger := valueOf(codec.ParseLedger(valueOf(inspector.Query(t.Context(), 0, new(codec.Inspection{Kind: codec.InspectLedger}).Query()))))
+	if !slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return l.Gap == codec.GapLoss && l.Contains(earliestLost.UnixMilli()) }) {
+		t.Errorf("the shard may lack an event of %d, and its losses are %v", earliestLost.UnixMilli(), ledger.Losses)
+	}
 }
 
 func TestACallerRefusesAShardThatHasGoneBackBehindWhatItSaw(t *testing.T) {
