@@ -257,8 +257,10 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)
 - [A busy merchant stays hot while nodes stall](bugs/a-busy-merchant-stays-hot-while-nodes-stall.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
+- [A caller kept the map of half a recovery](bugs/a-caller-keeps-the-map-of-half-a-recovery.md)
 - [A caller moved back to an older restore](bugs/a-caller-moves-back-to-an-older-restore.md)
 - [A caller never gets round a bad path to one node](bugs/a-caller-never-gets-round-a-bad-path.md)
+- [A caller that called no survivor wasn't told of a recovery](bugs/a-caller-that-calls-no-survivor-is-not-told.md)
 - [A caller that reaches both sides stays with nodes that were given up](bugs/a-caller-stays-with-given-up-nodes.md)
 - [A caller with a slow clock passes every short limit](bugs/a-slow-caller-passes-every-limit.md)
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
@@ -443,6 +445,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A renewal used the authority that had been replaced](bugs/a-renewal-uses-the-replaced-authority.md)
 - [A repair crashes on rows of erased entities](bugs/a-repair-crashes-on-erased-rows.md)
 - [A repair drops a later event from an erased entity's longer keys](bugs/a-repair-drops-a-later-event-from-longer-keys.md)
+- [A repair ends the marks of dead letters without a count](bugs/a-repair-ends-marks-without-a-count.md)
 - [A repair keeps the first sighting of an event that it removes](bugs/a-repair-keeps-a-removed-first-sighting.md)
 - [A repair of one entity doesn't end the doubt of an expired given-up event](bugs/an-entitys-repair-leaves-an-expired-marks-doubt.md)
 - [A repair or a fill takes a payee's later events for erased ones](bugs/a-job-takes-a-payees-later-events.md)
@@ -655,6 +658,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Copies differed after `max_members` was lowered](bugs/copies-differ-after-max-members-is-lowered.md)
 - [Counted attempts vanish if the copies that know them move](bugs/counted-attempts-vanish-when-copies-move.md)
 - [Debezium's CloudEvents ID merges the rows of one MySQL statement](bugs/a-cloudevents-id-merges-the-rows-of-one-statement.md)
+- [Declaring an object filled skips the marks of other shards](bugs/declaring-an-object-filled-skips-other-shards-marks.md)
 - [Deposits that wait for 9 minutes are dropped unmarked](bugs/old-deposits-are-dropped-unmarked.md)
 - [Each derived field copies a long string, four times for each check](bugs/long-string-multiplies-in-derived-fields.md)
 - [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
@@ -666,6 +670,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Events that were rejected as too early count a few seconds later](bugs/rejected-early-events-count-later.md)
 - [Explaining a lack ends the flag of a dead letter with a derived key](bugs/explaining-a-lack-ends-a-dead-letters-flag.md)
 - [Explaining a missing row before hides a dropped return](bugs/explaining-the-row-before-hides-a-return.md)
+- [Failed entries mark a shard that has saved their events](bugs/failed-entries-mark-a-shard-that-has-saved-them.md)
 - [Far fewer than 2,048 given-up events go to the filter](bugs/few-given-up-events-go-to-the-filter.md)
 - [Feast's history gives incomplete values as plain numbers](bugs/feast-history-has-untrusted-values.md)
 - [Fetches of the map delay a client's first new connection](bugs/fetches-of-the-map-delay-the-first-new-connection.md)

@@ -9,8 +9,8 @@ So was a new maximum of the device, after `amount` had been ambiguous for the ca
 
 **Cause.** Only that command gave each shard [the marks that an object inherits from other shards](a-fill-forgets-dead-letters-without-a-key.md).
 
-**Fix.** The client's `MarkFilled`, which the route calls, does so too, by the same rule (`internal/wire/codec/unsaved.go`). Before the switch to version 6 no shard takes such marks. The command then refuses the fill, but this call remains the caller's word.
+**Fix.** The client's `MarkFilled`, which the route calls, does so too, by the same rule (`internal/wire/codec/unsaved.go`). Before the switch to version 6 no shard takes such marks. The command then refuses the fill, and this call refuses any object of an added type.
 
-**Test.** `TestAnAddedTypeThatIsDeclaredFilledIsFlaggedForAnUnsavedEvent` in `internal/daemon/httpapi`.
+**Test.** `TestAnAddedTypeThatIsDeclaredFilledIsFlaggedForAnUnsavedEvent` in `internal/daemon/httpapi`, and `TestAnAddedTypeIsDeclaredFilledOnlyAfterTheSwitch` in `internal/transport`.
 
 **Cost.** Two queries for each shard, and one more command where there is a mark. None of that was timed.
