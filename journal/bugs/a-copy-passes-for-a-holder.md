@@ -16,6 +16,7 @@ A new primary [rules out a loss](../beyond-one-failure.md) if all voters but one
 
 **What remains.** A snapshot still passes if the shard has committed nothing since it was taken, or if both peers have rebooted too. Nothing records that the node ran in between.
 By reading, a copy that is cut off just as a planned move removes it takes deposits for up to 1.8 s more. If the primary and the sender die then, those events are saved or marked only if the copy returns within 9 minutes.
+Also by reading, entries that fail without an election are forgotten once the shard is settled. If the sender, the holder and that node then all die within 35 s, nothing marks the loss.
 
 **Tests.** `holders_test.go` in `internal/proof/sim` has one for each case, which fails without its fix. `TestKnownASnapshotPassesForAStopBesideTwoRebootedPeers` shows a part of what remains.
 
