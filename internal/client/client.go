@@ -130,6 +130,7 @@ type Client struct {
 	// deferring are the nodes that may have deferredEvents, which are next looked at by deferredDue.
 	deferring   []*node
 	deferredDue flow.Instant
+	heldKeys    heldKeysState
 	limits      checkLimits
 	detector    detector
 	pathsDue    flow.Instant
@@ -148,6 +149,7 @@ func New(config Config, view *View, now flow.Instant) *Client {
 	c := &Client{
 		config: config, view: view, now: now, byID: map[shardmap.NodeID]*node{}, shards: make([]shardState, len(view.Shards)),
 		maintainAt: flow.Never, deferredDue: flow.Never, pathsDue: flow.Never, predialedVersion: view.Version,
+		heldKeys: heldKeysState{reviewAt: flow.Never},
 	}
 	c.retries.due, c.gatherer.due = flow.Never, flow.Never
 	c.detector.readsDue, c.detector.writesDue = flow.Never, flow.Never
@@ -178,6 +180,7 @@ func (c *Client) Tick() {
 	c.retryDue()
 	c.sendGatheredIfDue()
 	c.sendDeferredIfDue()
+	c.reviewHeldKeysIfDue()
 	if c.now >= c.maintainAt {
 		c.maintain()
 	}
@@ -193,7 +196,7 @@ func (c *Client) Flush() *Output {
 	c.scheduleThrottled()
 	rollCallsDue := c.answerRollCalls()
 	channelsDue := c.runChannels()
-	c.out.TickAt = min(channelsDue, c.calls.nextDeadline(), c.detector.due(), c.retries.due, c.gatherer.due, c.maintainAt, eventsDue)
+	c.out.TickAt = min(channelsDue, c.calls.nextDeadline(), c.detector.due(), c.retries.due, c.gatherer.due, c.maintainAt, eventsDue, c.heldKeys.reviewAt)
 	c.out.TickAt = min(c.out.TickAt, rollCallsDue, c.electionsDue(), resumeDue, c.deferredDue, c.pathsDue, c.cutOff.due(), c.limitHandshakes())
 	c.out, c.flushed = c.flushed, c.out
 	clear(c.out.Dial)
@@ -234,7 +237,7 @@ func (c *Client) Close() {
 	for _, n := range c.nodes {
 		c.dropAll(n, ErrClosed)
 	}
-	c.electing, c.cutOff.queues, c.pathsDue = nil, nil, flow.Never
+	c.electing, c.cutOff.queues, c.pathsDue, c.heldKeys.reviewAt = nil, nil, flow.Never, flow.Never
 	c.retries.due, c.gatherer.due, c.maintainAt, c.deferredDue = flow.Never, flow.Never, flow.Never, flow.Never
 }
 

@@ -37,7 +37,7 @@ type Conn struct {
 	frames wire.Requests
 	// named says that the client has sent its ID here.
 	named bool
-	// heldKeys is where nameHeldKeys gathers them.
+	// heldKeys is where nameKey gathers them.
 	heldKeys []wire.HeldKey
 	// listed says that the shell has been told of the frames.
 	listed bool

@@ -25,9 +25,8 @@ type deferredEvents struct {
 	pacedUntil flow.Instant
 	// tellAt is when the node must next be told of a backlog, so that it goes on flagging its answers.
 	tellAt flow.Instant
-	// unnamed counts the last writes, which nameHeldKeys has yet to see. It looks at all of them again at reviewNamesAt.
-	unnamed       int
-	reviewNamesAt flow.Instant
+	// unnamed counts the last writes, which nameHeldKeys has yet to see.
+	unnamed int
 }
 
 // pacedPerFlood bounds the wait of a flood's updates, as a multiple of the flood's length so far. So a short flood flags answers only briefly.
@@ -147,6 +146,7 @@ func (c *Client) queueDeferred(w *write) {
 		}
 	}
 	d.unnamed++
+	c.watchHeldKeys(w.save)
 	if d.writes = append(d.writes, w); d.isFlooded(c.now) {
 		d.ofFlood, d.pacedUntil = len(d.writes), max(d.pacedUntil, c.now+pacedPerFlood*(d.floodTo-d.floodFrom))
 	}
@@ -161,9 +161,6 @@ func (c *Client) moveDeferred(shard shardmap.ShardID) {
 	for _, n := range c.deferring {
 		if n == c.nodeFor(int(shard)) {
 			continue
-		}
-		for i := range n.deferred {
-			n.deferred[i].reviewNamesAt = 0
 		}
 		d, kept := &n.deferred[ofOrdinaryChecks], 0
 		d.writes = slices.DeleteFunc(d.writes, func(w *write) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -70,6 +71,63 @@ func TestAHeldKeyStaysNamedUntilItsUpdateIsSent(t *testing.T) {
 	}
 	if l.idle(10 * time.Second); l.isFlaggedAt(1, key) {
 		t.Error("the flag goes on")
+	}
+}
+
+// answerOnlyPings lets time pass in which the node is alive, and acknowledges no update.
+func (l *limited) answerOnlyPings(d time.Duration) (unanswered []sentOp) {
+	for range d / flow.Gather {
+		l.pass(flow.Gather)
+		for _, op := range l.takeSent() {
+			if op.Asks || op.Writes() {
+				unanswered = append(unanswered, op)
+			} else {
+				l.serve(op)
+			}
+		}
+	}
+	return unanswered
+}
+
+func TestAHeldKeyStaysNamedUntilItsUpdateIsAcknowledged(t *testing.T) {
+	for name, hasten := range map[string]func(*Client){"at its pace": func(*Client) {}, "at a close": (*Client).BeginClose} {
+		l := newHolding(t, codec.RulesV6)
+		key := l.holdDeviceUpdate()
+		hasten(l.client)
+		unanswered := l.answerOnlyPings(firstNaming)
+		for l.client.now < flow.MaxDeferred {
+			if !l.isFlaggedAt(1, key) {
+				t.Fatalf("%s: at %v the update is unsaved, and its key is not flagged", name, l.client.now)
+			}
+			unanswered = append(unanswered, l.answerOnlyPings(flow.Gather)...)
+		}
+		if l.client.nodeFor(0).hasDeferred() {
+			t.Fatalf("%s: the update has never left", name)
+		}
+		for _, op := range unanswered {
+			l.serve(op)
+		}
+		if l.idle(10 * time.Second); l.isFlaggedAt(1, key) {
+			t.Errorf("%s: the flag goes on", name)
+		}
+	}
+}
+
+func TestTheKeyOfACheckThatFailsInAnOverloadIsNamedWhileItsUpdateWaits(t *testing.T) {
+	for _, cuts := range []wire.Cuts{{}, {1}} {
+		l := &limited{harness: newHarnessOf(t, 0, 1, 2)}
+		l.client.view.Rules = codec.RulesV6
+		event := api.Event{ID: "e", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c2")}}
+		check := api.Check{Event: &event, Save: api.SaveAfter, Questions: []api.Question{{Entity: "card", Key: "c2", Object: "attempts", Window: time.Hour}}}
+		l.start(NewCheck(l.client.view, Options{Began: l.client.now, Wall: event.Time}, check, nil, l))
+		sent := l.takeSent()
+		op := sent[slices.IndexFunc(sent, func(op sentOp) bool { return op.SavesEvent })]
+		key := wire.HashKey(codec.ParseQuery(op.Query).Key)
+		l.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Overloaded, Cuts: cuts})
+		l.reply(op.conn, wire.Reply{Tag: op.AckTag, Status: wire.Overloaded})
+		if l.answerOnlyPings(firstNaming); l.isFlaggedAt(1, key) != (cuts != wire.Cuts{}) {
+			t.Errorf("with the cuts %v, the client has named %v", cuts, l.named)
+		}
 	}
 }
 

@@ -30,6 +30,8 @@ type eventSave struct {
 	outlivesCheck bool
 	// delaysRollCalls says that it has ended unsettled, and has called BeginMarking for its shards.
 	delaysRollCalls bool
+	// isWatched is set by watchHeldKeys.
+	isWatched bool
 	// queries holds the eventQuery of each write.
 	queries []byte
 
@@ -268,6 +270,9 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 		for i := range s.writes {
 			s.writes[i].only = 0
 		}
+	}
+	if err != nil && rejection == nil && s.waiting() && c.now < c.limits.until {
+		c.watchHeldKeys(s)
 	}
 	for i := range s.writes {
 		s.writes[i].travelAlone(c)
