@@ -208,6 +208,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A caller missed a rollback once the log had grown again](bugs/a-caller-misses-a-short-rollback.md)
 - [A caller that is frozen together with its primary gets a stale answer](bugs/two-frozen-machines-agree-on-a-stale-answer.md)
 - [A copy passes for the holder of deposits that it doesn't have](bugs/a-copy-passes-for-a-holder.md)
+- [A late mount hides a rollback from the archive](bugs/a-late-mount-hides-a-rollback.md)
 - [A machine that goes back with its memory is trusted, though a peer has heard it since](bugs/a-machine-goes-back-with-its-memory.md)
 - [A merchant's sale loses its events](bugs/a-merchants-sale-loses-its-events.md)
 - [A node that was frozen with its clocks revived a replaced region](bugs/a-frozen-node-revives-a-replaced-region.md)
@@ -345,6 +346,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A handover drops admitted events](bugs/handover-drops-admitted-events.md)
 - [A handover makes cards incomplete for the events of failed checks](bugs/a-handover-marks-the-events-of-failed-checks.md)
 - [A held check asked for its renewal too late](bugs/a-held-check-asks-for-its-renewal-too-late.md)
+- [A held-back update's flag ends before it is saved](bugs/a-held-keys-name-lapses-before-it-is-saved.md)
 - [A hint that is saved early makes its own sender a duplicate](bugs/a-hint-that-is-saved-early-makes-a-duplicate.md)
 - [A hop's item has two values](bugs/a-hops-item-has-two-values.md)
 - [A hot key's flag stays with the old primary](bugs/a-hot-keys-flag-stays-with-the-old-primary.md)
@@ -436,6 +438,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A region renews its lease only through one node's path to the archive](bugs/one-nodes-path-renews-the-lease.md)
 - [A region without its lease still gave backups](bugs/a-replaced-region-still-gives-backups.md)
 - [A reinstated node elects an unbarred peer, which answers short](bugs/a-reinstated-node-elects-an-unbarred-peer.md)
+- [A reinstatement misses older snapshots](bugs/a-reinstatement-misses-older-snapshots.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
 - [A rename goes unnoticed beside a `oneof`, an envelope, a mark or its old name](bugs/another-column-stands-in-for-a-renamed-one.md)
 - [A rename goes unnoticed for a mapped column or a name of two letters](bugs/some-renames-look-like-nothing.md)
@@ -512,6 +515,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A schema comes from the wrong context, or its deleted reference stalls a stream](bugs/a-schema-comes-from-the-wrong-context.md)
 - [A search for deleted records holds a small stream up for 30 s](bugs/a-search-waits-for-deleted-records.md)
 - [A second crash within 41 seconds marks shards](bugs/a-second-crash-marks-shards.md)
+- [A second promotion of one standby mixes two histories](bugs/a-second-promotion-mixes-two-histories.md)
 - [A second request for erasure exits with 0, and misses events that are on their way](bugs/a-second-erasure-misses-events-on-their-way.md)
 - [A second search misjudges a longer key's bucket](bugs/a-second-search-misjudges-a-longer-keys-bucket.md)
 - [A second standby is promoted beside one that was promoted without the archive](bugs/a-promotion-misses-one-without-the-archive.md)
@@ -761,6 +765,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Skipped records hide a run of dead letters](bugs/skipped-records-hide-a-run.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
 - [Small faults of the status page](bugs/faults-of-the-status-page.md)
+- [Snapshots of replaced nodes serve beside their archive](bugs/snapshots-of-replaced-nodes-serve.md)
 - [Some pages contradicted each other or the product](bugs/the-manual-contradicts-itself.md)
 - [Standby and join calls named no cluster](bugs/calls-without-a-cluster.md)
 - [Streams closed a restore's gap without proof](bugs/a-restores-gap-closes-without-proof.md)

@@ -1,6 +1,6 @@
 # A late mount hides a rollback from the archive
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester, before any release had it.
 
