@@ -258,6 +258,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)
 - [A busy merchant stays hot while nodes stall](bugs/a-busy-merchant-stays-hot-while-nodes-stall.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
+- [A call fails just as its client moves to a promoted region](bugs/a-call-fails-just-as-its-client-moves.md)
 - [A caller kept the map of half a recovery](bugs/a-caller-keeps-the-map-of-half-a-recovery.md)
 - [A caller moved back to an older restore](bugs/a-caller-moves-back-to-an-older-restore.md)
 - [A caller never gets round a bad path to one node](bugs/a-caller-never-gets-round-a-bad-path.md)
@@ -797,6 +798,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The rerun of a `--disjoint` import loses or doubles rows](bugs/a-disjoint-rerun-loses-rows.md)
 - [The resend of a check's event is rejected, and counts](bugs/resend-of-checks-event-is-rejected.md)
 - [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
+- [The simulator's reads stalled too early](bugs/the-simulators-reads-stalled-too-early.md)
 - [The status blamed the network for an unreadable file](bugs/the-status-blamed-the-network-for-an-unreadable-file.md)
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
 - [The status page ignores an input, and hides or misfits four other things](bugs/five-faults-of-the-status-page.md)

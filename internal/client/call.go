@@ -129,7 +129,7 @@ func (c *Client) Start(call Call, release func() bool) {
 	switch savesAfter := isCheck && check.savesAfter(); {
 	case c.closed || c.closing && savesAfter:
 		failure = ErrClosed
-	case k.Lineage != c.view.Lineage():
+	case k.Lineage != c.view.Lineage() && !c.continues(k.Lineage):
 		failure = cmp.Or(failure, errRecovered)
 	case savesAfter && k.ContextEnded:
 		failure = nil

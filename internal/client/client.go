@@ -131,6 +131,7 @@ type Client struct {
 	deferring   []*node
 	deferredDue flow.Instant
 	heldKeys    heldKeysState
+	continued   *View // the last of the previous lineage, if its calls went on
 	limits      checkLimits
 	detector    detector
 	pathsDue    flow.Instant

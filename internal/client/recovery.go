@@ -18,7 +18,8 @@ var errRecovered = api.Errorf(api.CodeUnavailable, "the cluster was recovered du
 func (c *Client) followRecoveries(old *View) {
 	forked := c.view.Lineage() != old.Lineage()
 	if forked {
-		if !c.view.Includes(old.Lineage(), old.SchemaChanged) || areRivals(old.Schema, c.view.Schema) {
+		if c.continued = old; !c.view.Includes(old.Lineage(), old.SchemaChanged) || areRivals(old.Schema, c.view.Schema) {
+			c.continued = nil
 			c.abortAll(errRecovered)
 		}
 		for i := range c.shards {
@@ -37,6 +38,11 @@ func (c *Client) followRecoveries(old *View) {
 			c.dropAll(n, api.Errorf(api.CodeUnavailable, "%s was removed, or the cluster was recovered", n.name))
 		}
 	}
+}
+
+// continues reports whether calls of an earlier lineage go on in the present one. A caller may have encoded one just before the change.
+func (c *Client) continues(lineage shardmap.Lineage) bool {
+	return c.continued != nil && c.continued.Lineage() == lineage
 }
 
 // areRivals reports whether two schemas have one version and differ. A recovery commits what its catalog had logged behind a cut,

@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -15,6 +16,9 @@ func TestEventsFollowARecoveryOnlyIfItHasTheirSchema(t *testing.T) {
 	for keep, follow := range map[string]bool{"keep: 24h": true, "keep: 25h": false} {
 		h := newHarness(t, 0)
 		h.checkNewCards(0, 1)
+		var outcome checkOutcome
+		question := api.Question{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}
+		encoded := NewCheck(h.client.view, Options{Timeout: time.Second, Began: h.client.now}, api.Check{Questions: []api.Question{question}}, nil, &outcome)
 
 		recovered := *h.client.view.Map
 		recovered.Forks, recovered.Version = shardmap.Forks{{ID: 7, After: 1}}, 2
@@ -25,6 +29,9 @@ func TestEventsFollowARecoveryOnlyIfItHasTheirSchema(t *testing.T) {
 		h.flush()
 		if follows := h.client.Unsaved() == 1; follows != follow {
 			t.Errorf("with %s under the same version, the event is still being sent: %t", keep, follows)
+		}
+		if h.start(encoded); (outcome.err == nil) != follow {
+			t.Errorf("with %s, a check that was encoded just before the recovery got %v", keep, outcome.err)
 		}
 	}
 }

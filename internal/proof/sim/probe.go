@@ -210,7 +210,7 @@ func (p *process) serveRequest(worker *requests.Worker, conn requests.Conn, ops 
 	}
 	worker.Begin(p.Mono())
 	session := p.newSession(conn)
-	session.Clock = &p.probersClock
+	session.Clock, p.datesRequest = &p.probersClock, true
 	p.receiveRequest(worker, session, wire.EndFrame(frame, start)[wire.PrefixBytes:], p.Mono())
 	worker.End()
 	p.scheduleWake()

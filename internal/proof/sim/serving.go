@@ -50,6 +50,8 @@ type serving struct {
 	wakeAt time.Duration
 	// stall is how long the next read is put to sleep halfway.
 	stall time.Duration
+	// datesRequest says that the next look at the wall clock only dates a request's arrival, and belongs to no read.
+	datesRequest bool
 
 	// answered and applied wait to be judged. retrying says that those reads were held.
 	answered []*probeConn
@@ -250,7 +252,9 @@ func (k loopClock) Mono() time.Duration { return k.p.Mono() + k.p.spent }
 // WallMs is read between a reader's look at the view and its read of the state, so this is where a read stalls.
 func (k loopClock) WallMs() int64 {
 	c, wallMs := k.p.c, k.p.WallMs()
-	if stall := k.p.stall; stall > 0 {
+	if stall := k.p.stall; k.p.datesRequest {
+		k.p.datesRequest = false
+	} else if stall > 0 {
 		readStalls := c.probes.readStalls
 		k.p.stall, c.probes.readStalls = 0, 0
 		c.stats["reads put to sleep halfway"]++

@@ -1,6 +1,6 @@
 package main
 
-// longTestOf names a test for each guard that no short test notices. A quick run tries it first, since all the long tests take minutes.
+// longTestOf names a test for each guard that no short test notices, or only one of the last. A quick run tries it first, since all the long tests take minutes.
 var longTestOf = map[string]string{
 	"a failed successor isn't tried again at once":      "TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost",
 	"a heartbeat leaves a connection that has lost one": "TestALeaseOutlastsAStallOfTheConnectionsThatItsHeartbeatsShared",
@@ -19,4 +19,10 @@ var longTestOf = map[string]string{
 	"retries come out of a budget":                      "TestEventsThatAreRefusedForMemoryDoNotMultiply",
 	"the checks of hot keys are cut first":              "TestABotThatSavesAfterSparesItsNeighbours",
 	"the log is trimmed behind a durable record":        "TestPowerCuts",
+
+	"a connection's operations keep their order":                           "TestAWriteDoesNotOvertakeAReadOfItsConnection",
+	"a shard refuses a chunk that an erasure has overtaken":                "TestHistoryThatWasLookedUpBeforeAnEvictedErasureIsRefusedUntilItIsSentAgain",
+	"a stream brings no event from before an evicted erasure":              "TestANewStreamCannotBringBackAKeyThatLeftTheBlocklists",
+	"an erasure passes the cutoff that a failed call left on some shards":  "TestTheNextErasureFinishesOneThatFailedBesideAnother",
+	"finishing an older erasure keeps a bucket that may have later events": "TestFinishingAnErasureThatBlockedNothingKeepsAndFlagsTheBucket",
 }
