@@ -280,7 +280,10 @@ func (l *link) send(conn *socket.Stream, mayWait bool) {
 		if _, err := conn.Write(l.out); err != nil {
 			l.forget(conn)
 		}
-		l.out = l.out[:0]
+		// The next write may wait until the socket has sent its own copy of this one.
+		if l.out = l.out[:0]; max(cap(l.out), cap(l.scratch)) > maxKeptLinkBytes {
+			l.out, l.scratch = nil, nil
+		}
 	}
 	for _, f := range l.frames {
 		for rest, first := f.Messages, true; first || len(rest) > 0; first = false {
@@ -292,9 +295,6 @@ func (l *link) send(conn *socket.Stream, mayWait bool) {
 	}
 	if len(l.out) > 0 {
 		write()
-	}
-	if max(cap(l.out), cap(l.scratch)) > maxKeptLinkBytes {
-		l.out, l.scratch = nil, nil
 	}
 }
 

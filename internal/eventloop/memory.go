@@ -19,9 +19,8 @@ const (
 // LimitHeap makes the collector keep garbage within the working memory. By default it lets the heap double, and
 // so doubles whatever large requests hold. It is for a process that runs one node. A lower GOMEMLIMIT stands.
 func LimitHeap(budget int64) {
-	// Garbage gets far less than all, since what is live can pass the limit, and the pool takes some too.
-	const programBytes = 32 << 20
-	const heapBytes = (leastWorkingMemory - programBytes) / 2
+	// Garbage gets far less than all, since what is live can pass the limit, and the program and the pool take some too.
+	const heapBytes = leastWorkingMemory / 3
 	heaplimit.Set(heapBytes + budget/workingShare)
 }
 

@@ -33,3 +33,18 @@ With long strings the peak was 250 to 281 MiB in three runs before, and 248 to 2
 
 The likely cause is in Go's runtime: while the collector takes half of the CPU, an allocation no longer returns free pages to keep the memory limit. So the collection before each oversized request now returns them too.
 In the same crowding, 15 runs then peaked at 251 to 276 MiB. That is too few to prove it. Most runs of both sets also passed the test's minute, which so little CPU doesn't allow.
+
+## On the primary of the large command
+
+It failed again on a crowded machine, at 372 MiB. The peaks fell into two groups, near 240 and near 290. Profiles showed why: all of a post's updates for one merchant form one command of 10 MB, and a node that is also that shard's primary held about ten copies of it.
+
+Three copies now go sooner: the request's body once it is decoded, a link's buffer once the socket has it, and the log's second copy when its batch grew. That wasn't enough, since the collector began with 55 MB of the encoder's garbage in the heap. So the heap's limit is 48 MiB lower.
+
+| long strings, nine copies of the test at once on a busy machine | runs | peaks of the upper group, MiB |
+| --- | --- | --- |
+| without the body | 9 | 284 to 310 |
+| and without the link's buffer | 18 | 269 to 299 |
+| and without the log's copy | 18 | 270 to 313 |
+| and with the lower limit, given as `GOMEMLIMIT` | 18 | 264 to 274 |
+
+A healthy node's heap is far below either limit. Under large requests it now collects more often, which wasn't timed.

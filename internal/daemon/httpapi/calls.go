@@ -14,7 +14,7 @@ import (
 )
 
 func (x *exchange) events() *api.Error {
-	request, err := x.buffers.DecodeEvents(x.body)
+	request, err := x.buffers.DecodeEvents(x.takeBody())
 	if err != nil {
 		return err
 	}
@@ -26,7 +26,7 @@ func (x *exchange) events() *api.Error {
 }
 
 func (x *exchange) importChunk() *api.Error {
-	request, err := x.buffers.DecodeImport(x.body)
+	request, err := x.buffers.DecodeImport(x.takeBody())
 	if err != nil {
 		return err
 	}

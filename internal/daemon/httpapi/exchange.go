@@ -63,6 +63,8 @@ type exchange struct {
 	answers []api.Answer
 	out     apijson.Encoder
 	holder  func(bytes int) *api.Error // holdAnswer, whose method value would be allocated for each check
+
+	wasLarge bool // see takeBody
 }
 
 // Small requests are many and large ones few. In one pool, every exchange would come to hold a large one's buffers.
@@ -86,8 +88,17 @@ func newExchange(h *Handler, w http.ResponseWriter, r *http.Request) *exchange {
 	return x
 }
 
+// takeBody returns the body for decoding, which copies it. A large one is then garbage while its events are on their way.
+func (x *exchange) takeBody() []byte {
+	body := x.body
+	if len(body) > pooledBytes {
+		x.body, x.wasLarge = nil, true
+	}
+	return body
+}
+
 func (x *exchange) release() {
-	if len(x.body) > pooledBytes {
+	if x.wasLarge || len(x.body) > pooledBytes {
 		x.body, x.buffers = nil, apijson.Buffers{}
 	}
 	if x.early != nil {

@@ -28,6 +28,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/latelydb/lately/internal/store/disk"
@@ -138,6 +139,9 @@ func (l *Log) startBatch(opens bool) {
 
 func (l *Log) extend(data []byte) {
 	last := &l.pending[len(l.pending)-1]
+	if len(data) > cap(last.data)-len(last.data) { // with no room to spare, the next small record would copy a large one again
+		last.data = slices.Grow(last.data, len(data)+len(data)/4)
+	}
 	last.data = append(last.data, data...)
 	l.end += LSN(len(data))
 	l.room -= int64(len(data))
