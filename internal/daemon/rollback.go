@@ -202,6 +202,19 @@ func (c *rollbackCheck) compare(shard shardmap.ShardID) {
 	}
 }
 
+// forgetMoved ends the contradiction of a shard that left the node while its stamps were in the future. The copy will never meet the
+// entry that has set the time back, so it would hold the node's calls for good.
+func (c *rollbackCheck) forgetMoved(held []shardmap.ShardID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for shard, log := range c.shards {
+		if log.contradicts && !slices.Contains(held, shard) && archive.IsInTheFuture(log.last.Stamp) {
+			log.firstNew, log.earlier, log.agreed, log.unwitnessed = archive.LogEnd{}, resumption{}, resumption{}, nil
+			c.compare(shard)
+		}
+	}
+}
+
 // verdict reports whether a contradiction is certain, and a stamp up to which no shard has lost anything. A copy that is still catching
 // up may yet meet an entry that sets the time back, which would explain the contradiction.
 func (c *rollbackCheck) verdict(leads func(shardmap.ShardID) bool) (intactUntil int64, rolledBack bool) {
@@ -310,6 +323,7 @@ func (m *member) mayArchive(ctx context.Context) bool {
 
 func (m *member) watchForRollback(ctx context.Context) {
 	every(ctx, readinessInterval, func() {
+		m.rollback.forgetMoved(heldShards(m.latest.Load(), m.id))
 		uncompared, unwitnessed := m.rollback.uncompared()
 		if saved := m.dir.unreported(); !maps.Equal(uncompared, saved.Uncompared) || !maps.EqualFunc(unwitnessed, saved.Unwitnessed, slices.Equal) {
 			_ = m.dir.changeUnreported(func(u *unreported) { u.Uncompared, u.Unwitnessed = uncompared, unwitnessed }) // the next call tries again
