@@ -196,6 +196,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [A bot that starts slowly is never hot](bugs/a-bot-that-starts-slowly-is-never-hot.md)
 - [A bot with many connections fails a gateway's other checks](bugs/a-bot-with-many-connections-fills-a-gateway.md)
+- [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
 - [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
 - [A full secondary and a dead primary stop a shard](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md)
 - [A new pod and a dead peer stop a shard](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md)
@@ -375,6 +376,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A mirror counts a duplicate again if its time is later than the first try's](bugs/a-mirror-counts-a-duplicate-again.md)
 - [A mistaken recovery stops the healthy majority](bugs/a-mistaken-recovery-stops-the-healthy-majority.md)
 - [A move to a mirror reads from before the stream's start](bugs/a-mirror-is-read-from-before-the-start.md)
+- [A moved shard holds a node after its time was set back](bugs/a-moved-shard-holds-a-node-after-a-set-back.md)
 - [A name's dead address fails every call](bugs/a-names-dead-address-fails-every-call.md)
 - [A negative key that a spreadsheet has rounded is accepted](bugs/a-rounded-negative-key-is-accepted.md)
 - [A nested name rejects an event that doesn't need that field](bugs/a-namesake-rejects-an-event-that-needs-no-such-field.md)

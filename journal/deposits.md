@@ -103,3 +103,15 @@ The run without a kill was repeated on a quieter host, after [the fix for false 
 | callers' CPU for a check, µs | 232, 225, 227 | 267, 271, 271 |
 | servers' packets for a check | 7.9 to 8.0 | 10.9 |
 | thousands of events imported a second | 675, 828, 677 | 550, 550, 599 |
+
+On three nodes, with the first command above, 5fba76a1 has all of the fixes but one that concerns only a recovery. No check failed, and no answer was wrong or incomplete.
+
+| three runs each | de77b3aa | 5fba76a1 |
+| --- | --- | --- |
+| p50, ms | 0.66, 0.54, 0.51 | 0.75, 0.69, 0.61 |
+| p99, ms | 7.04, 1.66, 1.44 | 3.46, 2.50, 2.18 |
+| servers' CPU for a check, µs | 221, 196, 188 | 235, 226, 214 |
+| imported events a second, in millions | 1.26, 1.44, 1.35 | 1.11, 1.11, 1.26 |
+
+The kill on 96 nodes ran again at 98cb0899, where 30,000 checks a second with 10 ms left the machine no room. Four of the six runs failed over 80% of their checks before the kill, two of each commit.
+Three of those four lost about four cores to the host. The fourth, at 98cb0899, lost 0.2, so the fixes' cost may be enough to tip that load over. In the other two runs, writes resumed after 1.8 s, and 1,211 checks failed at de77b3aa, against 14,881.

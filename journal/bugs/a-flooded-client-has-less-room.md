@@ -1,0 +1,14 @@
+# A client that a bot floods with refused events has less room
+
+State: open
+
+Found by an independent tester, who reran the scripts of earlier bugs.
+
+**How it shows.** The nodes are short of memory, and refuse a bot's 12,000 new cards a second. Where the host took up to half of the CPU, the bot's Go client answered no check for 6 to 20 s, in 8 of 9 runs, and grew to between 1.2 and 1.8 GB. The fifth release did so in 3 of 6, with 0.6 to 1.3 GB.
+Other clients were served, and no answer was wrong. At half the rate nothing failed. On quiet cores both versions passed twice, with peaks of about 500 MiB against 380.
+
+**Cause.** Not traced. The client is short of CPU. One profile has 16% in the collector, and 12% in giving events up and marking them.
+
+**Fix.** None yet. Give a caller that bots can reach a client of its own.
+
+**Test.** None, since it shows only on a machine that is short of CPU.
