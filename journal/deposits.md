@@ -115,3 +115,13 @@ On three nodes, with the first command above, 5fba76a1 has all of the fixes but 
 
 The kill on 96 nodes ran again at 98cb0899, where 30,000 checks a second with 10 ms left the machine no room. Four of the six runs failed over 80% of their checks before the kill, two of each commit.
 Three of those four lost about four cores to the host. The fourth, at 98cb0899, lost 0.2, so the fixes' cost may be enough to tip that load over. In the other two runs, writes resumed after 1.8 s, and 1,211 checks failed at de77b3aa, against 14,881.
+
+With `--checks-per-s 20000` and the default timeout, the fleet came through the kill in every run. No call failed, and no answer was wrong or incomplete. The slowest checks are slower than in the fifth release, which wasn't traced.
+
+| three runs each | de77b3aa | d9378ee3 |
+| --- | --- | --- |
+| cores that the host stole | 3.1, 1.5, 0.1 | 1.8, 0.1, 0.1 |
+| p99, ms | 8.2, 6.0, 4.4 | 8.2, 6.0, 6.1 |
+| p99.9, ms | 22, 15, 15 | 66, 66, 63 |
+| writes resumed after, s | 1.77, 1.73, 1.76 | 1.75, 1.74, 1.75 |
+| servers' CPU for a check, µs | 562, 512, 483 | 596, 556, 560 |
