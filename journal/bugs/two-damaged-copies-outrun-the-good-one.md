@@ -25,5 +25,6 @@ If they have lost different pages, the two together have everything. But copies 
 | by every copy, with no bound | yes, but one dead node would then fill the disks of the others |
 
 **Test.** In the simulator, `TestADamagedPrimarySendsItsLogInPlaceOfACheckpointThatItCannotRead`, `TestDamagedCopiesKeepTheirLogsForTheGoodOne` and `TestAnErasureTakesTheLogThatADamagedCopyKeeps`. `TestKnownTwoDamagedCopiesLeaveTheGoodOneBehind` shows the open case.
+The first of these passes even without the check of `CanSendPages`: its primary then asks for a new checkpoint, fails, and falls back on the log. A script with a recent checkpoint didn't need the check either, so no test shows that it is needed.
 
 **Cost.** A node with a damaged copy may hold three tails of log in place of one and a half.

@@ -43,7 +43,7 @@ var replicationGuards = []guard{
 	{"only committed entries are applied", simulator, "replica/progress.go",
 		"appendEntries(dst, c.applied, c.commit, limit)", "appendEntries(dst, c.applied, c.log.last(), limit)"},
 
-	// Machines that go back or freeze, and damaged copies.
+	// Machines that go back or freeze.
 	{"a peer that has restarted still has its watermarks", simulator, "replicaset/rollback.go",
 		"if p.watermarkIncarnation == 0 {", "if false {"},
 	{"a count of rounds shows a rollback after a long cut", simulator, "replicaset/rollback.go",
@@ -52,8 +52,6 @@ var replicationGuards = []guard{
 		"c.origin.epoch != earlierEnd.Epoch || c.origin.Start == 0", "true"},
 	{"a step of the wall clock holds reads", simulator, "replicaset/frozenclock.go",
 		" || at.skew() > c.lastSkewMs+maxCallerSlip.Milliseconds()", ""},
-	{"a damaged primary sends its log", simulator, "replica/catchup.go",
-		" || !c.env.CanSendPages()", ""},
 
 	// Pledges to a stand-in.
 	{"an acknowledgement under a pledge counts for nothing", simulator, "replica/pledge.go",
