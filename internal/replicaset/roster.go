@@ -197,7 +197,8 @@ func (h *Host) callRolls() {
 	switch now := h.now.Mono; {
 	case len(call.Shards) == 0:
 		senders.rollCall.Store(nil)
-	case call.Number > h.rollCalls:
+	case call.Number > h.rollCalls || senders.rollCall.Load() == nil: // a mark may list senders after their call has ended
+		call.Number = h.rollCalls + 1
 		senders.call(call)
 		h.calledAt, h.recallAt = now, now+firstRecall
 	case len(recalled) > 0:
