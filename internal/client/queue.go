@@ -90,16 +90,22 @@ func (c *Client) scheduleSweep(q *outageQueue, o *op) {
 	}
 }
 
-// release sends all the operations in a queue.
+// release sends the operations in a queue. It stops at the first one that no copy takes, since the others would return to the queue too.
+// Otherwise each reply of a node that is backed up would cost a pass over all the operations that wait for that node.
 func (c *Client) release(q *outageQueue) {
 	if q.isSetAside {
 		c.resumeProbes()
 	}
-	waiting := q.waiting
+	waiting, sweepAt := q.waiting, q.sweepAt
 	q.waiting, q.since = nil, 0
-	for _, o := range waiting {
+	for i, o := range waiting {
 		if !c.discard(o) {
 			c.tryNextCopy(o)
+		}
+		if len(q.waiting) == 1 && q.waiting[0] == o {
+			q.waiting, q.sweepAt = waiting[i:], min(q.sweepAt, sweepAt)
+			clear(waiting[:i])
+			return
 		}
 	}
 }
