@@ -15,7 +15,7 @@ func (c *cluster) answersWithoutLag(questions []object) []object {
 	if !slices.ContainsFunc(answers, func(answer object) bool { return answer["reason"] == codec.GapStream.Reason() }) {
 		return answers
 	}
-	client := valueOf(transport.Dial(c.t.Context(), transport.Config{Addrs: c.Addrs()}))
+	client := valueOf(transport.Dial(c.t.Context(), transport.Config{Addrs: c.Addrs(), DialContext: dialAsIfCurrent}))
 	defer client.Close()
 	for shard := range client.Codec().Shards() {
 		held := valueOf(codec.ParseStreams(valueOf(client.Query(c.t.Context(), shard, codec.Inspection{Kind: codec.InspectStreams}.Query()))))

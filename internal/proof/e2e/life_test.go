@@ -61,7 +61,7 @@ func everyKind(t *testing.T, release devtest.Release) string {
 	text, err := os.ReadFile("testdata/every-kind.yaml")
 	must(t, err)
 	lines := slices.Collect(strings.Lines(string(text)))
-	for mark, first := range map[string]devtest.Release{"# second release\n": devtest.SecondRelease, "# fifth release\n": devtest.LastRelease} {
+	for mark, first := range map[string]devtest.Release{"# second release\n": devtest.SecondRelease, "# fifth release\n": devtest.FifthRelease} {
 		if !release.AtLeast(first) {
 			lines = slices.DeleteFunc(lines, func(line string) bool { return strings.HasSuffix(line, mark) })
 		}
@@ -287,7 +287,7 @@ func (l *life) transcript() (t transcript) {
 	if l.release != devtest.FirstRelease {
 		objects = append(objects, "paid", "average", "spread")
 	}
-	if l.release.AtLeast(devtest.LastRelease) {
+	if l.release.AtLeast(devtest.FifthRelease) {
 		objects = append(objects, "on_disk", "prefixes")
 	}
 	for _, user := range l.users {

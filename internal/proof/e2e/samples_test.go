@@ -90,13 +90,21 @@ func TestEveryReleasesSampleOpensWhole(t *testing.T) {
 	}
 }
 
-func TestTheLastReleasesSampleOfAnArchiveRestoresWhole(t *testing.T) {
+func TestEveryReleasesSampleOfAnArchiveRestoresWhole(t *testing.T) {
 	t.Parallel()
-	dir, answers := unpackSample(t, devtest.LastRelease)
-	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
-	restored.lately("restore", filepath.Join(dir, "archive"), "--archive-key", archiveKeyFile(t, "a"))
-	restored.wantAnswers("in the archive", answers.Node, "complete", "reason")
-	restored.wantHistoryKnown(devtest.LastRelease, 2)
+	for _, release := range devtest.Releases {
+		if !release.AtLeast(devtest.FifthRelease) {
+			continue // it had no archives
+		}
+		t.Run(string(release), func(t *testing.T) {
+			t.Parallel()
+			dir, answers := unpackSample(t, release)
+			restored := start(t, dev.Options{Nodes: 1, NoInit: true})
+			restored.lately("restore", filepath.Join(dir, "archive"), "--archive-key", archiveKeyFile(t, "a"))
+			restored.wantAnswers("in the archive", answers.Node, "complete", "reason")
+			restored.wantHistoryKnown(release, 2)
+		})
+	}
 }
 
 func unpackSample(t *testing.T, release devtest.Release) (dir string, answers sampleAnswers) {

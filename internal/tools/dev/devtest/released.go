@@ -18,11 +18,12 @@ const (
 	SecondRelease Release = "063c2de"
 	ThirdRelease  Release = "18b4357"
 	FourthRelease Release = "0da54a9e"
-	LastRelease   Release = "de77b3aa"
+	FifthRelease  Release = "de77b3aa"
+	LastRelease   Release = "a680ff8b"
 )
 
 // Releases lists them, the oldest first.
-var Releases = []Release{FirstRelease, SecondRelease, ThirdRelease, FourthRelease, LastRelease}
+var Releases = []Release{FirstRelease, SecondRelease, ThirdRelease, FourthRelease, FifthRelease, LastRelease}
 
 // AtLeast reports whether r is the other release or a later one.
 func (r Release) AtLeast(other Release) bool {
