@@ -86,6 +86,10 @@ func buildShared(name string, build func(root, path string) error) (string, erro
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(goMod)))
+	// GOFLAGS=-race builds the programs with the race detector, and they must not replace those of a run without it.
+	if slices.Contains(strings.Fields(os.Getenv("GOFLAGS")), "-race") {
+		name += "-race"
+	}
 	path := filepath.Join(root, "bin", "test", name)
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return "", err

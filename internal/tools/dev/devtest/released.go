@@ -63,7 +63,8 @@ func (r Release) build() (string, error) {
 		if err := run(source, "tar", "-xf", archive); err != nil {
 			return err
 		}
-		if err := compile(source, mainPackage, path+".draft"); err != nil {
+		// A race in an earlier release can't be mended, so it must not fail a test.
+		if err := compile(source, mainPackage, path+".draft", "-race=false"); err != nil {
 			return err
 		}
 		return os.Rename(path+".draft", path)
