@@ -133,7 +133,8 @@ func (g guard) build(prefix string) (binary string, err error) {
 		return "", err
 	}
 	binary = prefix + ".test"
-	compile := exec.Command("go", "test", "-c", "-vet=off", "-o", binary, "-overlay", prefix+".json", "./internal/"+g.tests)
+	compile := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s", "-o", binary, "-overlay", prefix+".json", "./internal/"+g.tests)
+	compile.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400") // every core has a guard, so the compiler's threads would only cost CPU
 	if out, err := compile.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("the edit doesn't compile:\n%s", out)
 	}
