@@ -10,7 +10,6 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/datagram"
 )
 
@@ -131,7 +130,6 @@ func (c *Client) startChannel(conn *Conn) {
 	id := datagram.ID(c.config.Rand.Uint64()/slots*slots + uint64(n.id)%slots)
 	conn.channel = &channel{id: id, client: c, conn: conn}
 	conn.channel.Caller = datagram.NewCaller(c.channels.ticket, n.id, id, conn.channel)
-	conn.channel.NodeSealsResets = c.view.Rules >= codec.RulesV6
 	c.channels.byID[id] = conn
 	if c.now < n.frozenUntil { // it sends nothing, and gives way to TCP when the time is up
 		conn.channel.staysAwake, conn.channel.resends = true, maxHellos

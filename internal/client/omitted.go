@@ -2,14 +2,13 @@ package client
 
 import (
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const reasonOmitted = "it lacks the check's event, since a field that it needs is too long or can't be derived"
 
 // flagOmissions makes an answer incomplete if its object goes without the event that the check saves. A shard says so too,
-// less exactly, and only from RulesV6 on.
+// less exactly.
 func (k *Check) flagOmissions() {
 	result := k.result.Result
 	if result == nil || len(result.NotSavedFor) == 0 {
@@ -26,14 +25,4 @@ func (k *Check) flagOmissions() {
 	for i := range k.result.Names {
 		flagIf(i, k.named.Values[i].LacksEvent(result))
 	}
-}
-
-// mayLackRulesForMark reports whether the check must fetch the map first. Its event would leave no mark under the rules that the client knows.
-func (k *Check) mayLackRulesForMark(view *View) bool {
-	if view.Rules >= codec.RulesV6 || k.confirmed || !k.hasUnsentEvent() {
-		return false
-	}
-	var result api.Result
-	view.Schema.ExplainLongFields(k.check.Event, &result)
-	return len(result.NotSavedFor) > 0
 }

@@ -21,9 +21,6 @@ func (k *Check) encode(view *View) {
 	if unplanned == nil {
 		k.plan.Join()
 	}
-	if k.needsMap = unplanned == nil && k.mayLackRulesForMark(view); k.needsMap {
-		return
-	}
 	if unplanned == nil && k.check.Saves() {
 		k.planNotes(view)
 		unplanned = k.planEvent(view)
@@ -53,9 +50,6 @@ func (k *Check) encode(view *View) {
 
 // planNotes has the nodes remember what the check may need later, if it excludes its event.
 func (k *Check) planNotes(view *View) {
-	if view.Rules < codec.RulesV6 {
-		return
-	}
 	k.plan.KeepExcludingAnswers(uint64(k.Began) ^ uint64(k.Wall.UnixNano())<<20)
 	if k.check.Name != "" {
 		k.named.PlanVisits(k.plan, k.check.Event)

@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -17,7 +15,6 @@ import (
 	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // access says who may make a call.
@@ -45,7 +42,7 @@ type tokenLookUp func(found func() bool) (upToDate bool)
 type authorizer struct {
 	credentials *security.Credentials
 	firstTokens []shardmap.Token
-	tokens      atomic.Pointer[knownTokens]
+	tokens      atomic.Pointer[security.Grants]
 	// revokedInArchive holds the fingerprints of tokens that are refused even if the map has them.
 	revokedInArchive atomic.Pointer[map[string]bool]
 	addingRevoked    sync.Mutex
@@ -73,7 +70,7 @@ func newAuthorizer(certsDir string, metrics prometheus.Registerer) (*authorizer,
 	if err != nil {
 		return nil, fmt.Errorf("--certs: %w", err)
 	}
-	a.setTokens(a.firstTokens, nil)
+	a.setTokens(a.firstTokens)
 	a.refusals = promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "lately_access_refusals_total", Help: "Calls refused for their credentials.",
 	}, []string{"code"})
@@ -83,29 +80,9 @@ func newAuthorizer(certsDir string, metrics prometheus.Registerer) (*authorizer,
 	return a, nil
 }
 
-// knownTokens holds the valid tokens, and the revocations of those that could write, by their hashes.
-type knownTokens struct {
-	grants         security.Grants
-	revokedWriters map[string]shardmap.Revocation
-}
-
-// revocationsWithMarks returns the revocations whose tokens may still mark events. From RulesV6 on there are none, since secondaries then
-// hold the pending events.
-func revocationsWithMarks(m *shardmap.Map) []shardmap.Revocation {
-	if m.Rules >= codec.RulesV6 {
-		return nil
-	}
-	return m.Revoked
-}
-
-func (a *authorizer) setTokens(tokens []shardmap.Token, revoked []shardmap.Revocation) {
-	known := &knownTokens{grants: security.NewGrants(tokens), revokedWriters: map[string]shardmap.Revocation{}}
-	for _, r := range revoked {
-		if security.RightsOf(r.Token).Has(wire.RightWrite) {
-			known.revokedWriters[strings.ToLower(r.Hash)] = r
-		}
-	}
-	a.tokens.Store(known)
+func (a *authorizer) setTokens(tokens []shardmap.Token) {
+	grants := security.NewGrants(tokens)
+	a.tokens.Store(&grants)
 }
 
 // addRevokedInArchive forgets none, since a revocation is final, and a later catalog may come from a recovery that lacked it.
@@ -148,7 +125,7 @@ func (a *authorizer) tokenGrant(hash string) func() security.Grant {
 		if revoked := a.revokedInArchive.Load(); revoked != nil && (*revoked)[fingerprint] {
 			return security.Grant{}
 		}
-		return a.tokens.Load().grants[hash]
+		return (*a.tokens.Load())[hash]
 	}
 }
 
@@ -157,25 +134,6 @@ func tokenHash(r *http.Request) string {
 		return security.HashToken(token)
 	}
 	return ""
-}
-
-// clientGrant is grant for a connection of the binary protocol. There a token of revocationsWithMarks may still mark its
-// pending events as missing. If their primary has failed, its holder is the only process that knows them.
-func (a *authorizer) clientGrant(r *http.Request, now func() time.Time) func() security.Grant {
-	return a.orRightToMark(a.grant(r), tokenHash(r), now)
-}
-
-func (a *authorizer) orRightToMark(grant func() security.Grant, hash string, now func() time.Time) func() security.Grant {
-	return func() security.Grant {
-		valid := grant()
-		if valid.Rights != 0 {
-			return valid
-		}
-		if revoked, found := a.tokens.Load().revokedWriters[hash]; found && revoked.IsRecent(now().UnixMilli()) {
-			return security.Grant{Name: revoked.Name, Rights: wire.RightMark}
-		}
-		return security.Grant{}
-	}
 }
 
 func (a *authorizer) rights(r *http.Request) func() wire.Rights {

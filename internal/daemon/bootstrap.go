@@ -46,7 +46,7 @@ func newBootstrap(s *server, saved *identity) *bootstrap {
 		founded: make(chan *shardmap.Map, 1), callers: make(chan wire.Hello, 1), joined: make(chan struct{}),
 	}
 	if saved != nil {
-		s.auth.setTokens(saved.Map.Tokens, revocationsWithMarks(saved.Map))
+		s.auth.setTokens(saved.Map.Tokens)
 		s.auth.lookUp.Store(new(tokenLookUp(func(func() bool) bool { return false })))
 	} else if !s.dir.used() {
 		b.nonce = rand.Text()

@@ -3,7 +3,6 @@ package daemon
 import (
 	"net"
 	"net/http"
-	"time"
 
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -18,8 +17,6 @@ func (s *server) acceptConnection(w http.ResponseWriter, r *http.Request) error 
 	need, fromNode := anyToken, hello.Purpose != wire.Client && hello.Purpose != wire.Relay
 	if fromNode {
 		need = nodesOnly
-	} else if hello.Purpose == wire.Client && s.auth.clientGrant(r, time.Now)().Rights == wire.RightMark {
-		need = anyCaller
 	}
 	if err := s.admit(r, need); err != nil {
 		return err
@@ -47,7 +44,7 @@ func (m *member) serveClient(w http.ResponseWriter, r *http.Request) error {
 	if err := m.checkSwitched(); err != nil {
 		return err
 	}
-	grant := m.auth.clientGrant(r, time.Now)
+	grant := m.auth.grant(r)
 	name := grant().Name
 	ctx, leave := m.clients.enter(name, m.maxConnections)
 	defer leave()

@@ -140,7 +140,7 @@ func (m *member) updateMap(next *shardmap.Map) {
 		return
 	}
 	if next.TokensChanged != old.TokensChanged || next.Base != old.Base {
-		m.auth.setTokens(next.Tokens, revocationsWithMarks(next))
+		m.auth.setTokens(next.Tokens)
 	}
 	m.arrivals.note(old, next)
 	m.latest.Store(next)

@@ -85,7 +85,7 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 	m.peers = s.peers.Of(m.cluster).In(m.lineage)
 	m.latest.Store(saved.Map)
 	m.installed.Store(saved.Map)
-	s.auth.setTokens(saved.Map.Tokens, revocationsWithMarks(saved.Map))
+	s.auth.setTokens(saved.Map.Tokens)
 	dialer := &wire.Dialer{TLS: s.peerTLS, Cluster: m.cluster, From: m.id, FromAddr: s.self.Addr}
 	mayDial := make(chan struct{})
 	var err error

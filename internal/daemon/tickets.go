@@ -47,7 +47,7 @@ func (m *member) Grant(holder datagram.Holder, from netip.AddrPort) (rights func
 	grant := m.auth.nodeGrant
 	if holder != (datagram.Holder{}) {
 		hash := hex.EncodeToString(holder[:])
-		grant = m.auth.orRightToMark(m.auth.tokenGrant(hash), hash, time.Now)
+		grant = m.auth.tokenGrant(hash)
 	}
 	// A holder's channels share one function, which then stays in the processor's cache.
 	shared, _ := m.holderRights.LoadOrStore(holder, func() wire.Rights { return grant().Rights })

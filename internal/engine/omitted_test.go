@@ -106,10 +106,8 @@ func TestAValueThatCannotBeComputedFlagsOnlyTheObjectsThatNeedIt(t *testing.T) {
 func TestRules5RejectAnUpdateThatNamesOmittedObjects(t *testing.T) {
 	r, event := newOrdersRig(t, codec.RulesV5), order("e1", "c1", "d1", 1<<62)
 	if outcome := r.apply(r.ofCheck(event, codec.ChunkHeader{}))[0]; outcome != codec.Invalid {
-		t.Errorf("the update got %v, and the last release calls it invalid", outcome)
+		t.Errorf("the update got %v, and the fifth release calls it invalid", outcome)
 	}
-	r.codec.SetRules(codec.RulesV5)
-	r.must(r.ofCheck(event, codec.ChunkHeader{}))
 }
 
 func TestASequencesLastItemsAreCompleteOnceAllAreNewerThanItsMissingValue(t *testing.T) {

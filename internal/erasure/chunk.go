@@ -16,9 +16,6 @@ import (
 func (e *Eraser) FindKeysIn(ctx context.Context, events []api.Event) (erased codec.ErasedKeys, version uint32, _ error) {
 	err := e.withShardsSchema(ctx, func() (err error) {
 		erased, err = e.findKeys(ctx, e.earliestMentions(events))
-		if err == nil && !e.hasRules(ctx, codec.RulesV6) { // such a shard takes the entries only as commands of their own
-			erased, err = codec.ErasedKeys{}, e.block(ctx, erased.Blockings)
-		}
 		return err
 	})
 	return erased, e.codec.Schema().Version, err

@@ -173,10 +173,6 @@ func (r *run) attempt(ctx context.Context) error {
 	}
 	for _, places := range slices.Sorted(maps.Keys(byPlaces)) {
 		r.references = ParsePlaces(places).references(r.codec.Schema(), r.codec.Schema().Entity(r.request.Entity))
-		if slices.ContainsFunc(r.references, func(in Reference) bool { return in.isLongKeyInItems(r.codec) }) && !r.hasRules(ctx, codec.RulesV6) {
-			return api.Errorf(api.CodeUnavailable, "nothing is erased: sequences or lists hold keys of %s, and only version 6 can take a key of several fields "+
-				"out of those. Finish upgrading every node first", r.request.Entity)
-		}
 		for targets := range slices.Chunk(byPlaces[places], codec.MaxBlocked/r.entriesPerKey()) {
 			if err := r.eraseOrHalve(ctx, targets); err != nil {
 				return err

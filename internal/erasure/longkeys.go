@@ -7,9 +7,6 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// isLongKeyInItems reports whether sequences or lists hold a key of several fields.
-func (r Reference) isLongKeyInItems(c *codec.Codec) bool { return len(r.Fields) > 1 && r.inItems(c) }
-
 // LeavesLongKey reports whether a valid command of codec.KindErasure is from a program that would leave its key in other entities' items or sets.
 func LeavesLongKey(m *shardmap.Map, command []byte) bool {
 	control, _ := codec.ParseControl(command)

@@ -24,7 +24,7 @@ type visitor func(context.Context, mention) (Extent, error)
 // search scans every shard for the mentions of encoded keys.
 func (e *Eraser) search(ctx context.Context, r Reference, keys []string, visit visitor) error {
 	var longKey codec.Reference
-	if len(r.Fields) > 1 && e.Cluster.Map().Rules >= codec.RulesV6 {
+	if len(r.Fields) > 1 {
 		longKey = r.Reference
 	}
 	for keys := range slices.Chunk(keys, codec.MaxMentions/(1+r.HashesPerKey())) {

@@ -226,10 +226,3 @@ func (e *Eraser) sendAndRead(ctx context.Context, command codec.Erasure) (codec.
 	}
 	return e.stateOf(ctx, command.Key)
 }
-
-func (e *Eraser) hasRules(ctx context.Context, rules codec.Rules) bool {
-	if e.Cluster.Map().Rules < rules {
-		_ = e.Cluster.Refresh(ctx) // the caller's refusal says more
-	}
-	return e.Cluster.Map().Rules >= rules
-}

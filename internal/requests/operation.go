@@ -145,7 +145,7 @@ func (op *operation) write(answer *heldAnswer) {
 		return
 	}
 	op.admitted = true
-	if kind := codec.KindOf(command); kind != codec.KindLive && kind != codec.KindMarkMissing && !kind.FromConsumer() && !kind.IsConsumersNote() || op.rights == wire.RightMark {
+	if kind := codec.KindOf(command); kind != codec.KindLive && kind != codec.KindMarkMissing && !kind.FromConsumer() && !kind.IsConsumersNote() {
 		op.session.audit(kind.String())
 	}
 }

@@ -137,7 +137,7 @@ func mayWrite(rights wire.Rights, kind codec.Kind) bool {
 	case kind == codec.KindLive:
 		return rights.Has(wire.RightWrite)
 	case kind == codec.KindMarkMissing:
-		return rights&(wire.RightWrite|wire.RightStream|wire.RightMark) != 0
+		return rights&(wire.RightWrite|wire.RightStream) != 0
 	case kind.FromConsumer(), kind == codec.KindOpenStream, kind == codec.KindMoveStream, kind.IsConsumersNote():
 		return rights.Has(wire.RightStream)
 	}

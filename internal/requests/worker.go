@@ -235,7 +235,7 @@ func (w *Worker) read(op *operation) (_ wire.Reply, ended bool) {
 	switch {
 	case int(op.Shard) >= len(server.config.Map.Shards):
 		return server.refusal(wire.Invalid, noSuchShard), true
-	case !op.rights.Has(right), op.rights&^wire.RightMark == 0: // a revoked token may not even find the primary
+	case !op.rights.Has(right), op.rights == 0: // a revoked token may not even find the primary
 		return server.refusal(wire.Forbidden, lacksRight), true
 	case op.outOfTime:
 		server.config.Metrics.Refused("deadline", 1)

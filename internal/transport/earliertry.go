@@ -24,7 +24,7 @@ func FollowEarlierTry(ctx context.Context, cluster erasure.Cluster, chunk *clien
 	c := cluster.Codec()
 	present := c.Schema().Version
 	mayReachOthers := chunk.UniqueIDs && present > 1 || hasTypesSince(c, 1)
-	if !chunk.Disjoint || len(chunk.Only) > 0 || !mayReachOthers || cluster.Map().Rules < codec.RulesV6 {
+	if !chunk.Disjoint || len(chunk.Only) > 0 || !mayReachOthers {
 		return nil
 	}
 	encoded, refusal := c.NewChunk(&chunk.Import)

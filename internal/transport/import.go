@@ -100,7 +100,7 @@ func (c *Client) tryMarkFilled(ctx context.Context, objects []string, since time
 	err := c.withFreshSchema(ctx, func(current *codec.Codec) (err *api.Error) {
 		command, err = current.MarkFilled(objects, since)
 		encodedBy = current
-		return cmp.Or(err, refuseUnmarkable(current, c.Map().Rules, objects))
+		return err
 	})
 	if err == nil {
 		err = typedError(c.spreadMarks(ctx, encodedBy, objects))

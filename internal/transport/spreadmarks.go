@@ -5,15 +5,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // spreadMarks goes before objects are declared filled, and gives each shard the marks that they inherit from other shards. See codec.Unsaved.
 func (c *Client) spreadMarks(ctx context.Context, current *codec.Codec, objects []string) error {
-	if c.Map().Rules < codec.RulesV6 {
-		return nil
-	}
 	answers, lacking := make([][]byte, current.Shards()), make([]map[codec.ObjectRef]int64, current.Shards())
 	err := eachShard(ctx, len(answers), func(ctx context.Context, shard int) (err error) {
 		if lacking[shard], err = c.lackingOn(ctx, shard, current.Schema().Version); err != nil {
@@ -47,17 +43,6 @@ func (c *Client) spreadMarks(ctx context.Context, current *codec.Codec, objects 
 		}
 		return err
 	})
-}
-
-// refuseUnmarkable refuses the objects of added types while the shards take no marks for those.
-func refuseUnmarkable(current *codec.Codec, rules codec.Rules, objects []string) *api.Error {
-	for _, name := range objects {
-		if entity, _, err := current.FindObject(name); err == nil && entity.AddedIn > 1 && rules < codec.RulesV6 {
-			return api.Errorf(api.CodeInvalid, "objects: until its upgrade has ended, the cluster can't flag %s for earlier events that were never saved. "+
-				"Finish the upgrade, and call this again", name)
-		}
-	}
-	return nil
 }
 
 // lackingOn returns a shard's Ledger.Lacking. It fails if the shard has another version of the schema, which may lack the objects.

@@ -25,13 +25,11 @@ func viewOf(m *shardmap.Map, old client.View) *client.View {
 	views.held = slices.DeleteFunc(views.held, func(p weak.Pointer[client.View]) bool { return p.Value() == nil })
 	next := &client.View{Map: m}
 	if old.Map != nil && m.Schema == old.Schema {
-		if next.Codec = old.Codec; m.Rules > old.Rules {
-			next.Codec.SetRules(m.Rules)
-		}
+		next.Codec = old.Codec
 	}
 	for _, p := range views.held {
 		other := p.Value()
-		if other == nil || other.Cluster != m.Cluster || other.Rules != m.Rules || other.Secret != m.Secret || len(other.Shards) != len(m.Shards) {
+		if other == nil || other.Cluster != m.Cluster || other.Secret != m.Secret || len(other.Shards) != len(m.Shards) {
 			continue
 		}
 		if next.Codec == nil && reflect.DeepEqual(other.Schema, m.Schema) {
@@ -43,7 +41,6 @@ func viewOf(m *shardmap.Map, old client.View) *client.View {
 	}
 	if next.Codec == nil {
 		next.Codec = codec.New(m.Schema, m.Secret, len(m.Shards))
-		next.Codec.SetRules(m.Rules)
 	}
 	views.held = append(views.held, weak.Make(next))
 	return next

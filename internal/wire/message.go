@@ -95,8 +95,6 @@ const (
 	RightWrite
 	RightAdmin
 	RightStream
-	// RightMark allows only marking given-up events as missing. A token that could write has it for a while after its revocation.
-	RightMark
 
 	AllRights = RightRead | RightWrite | RightAdmin | RightStream
 )

@@ -17,7 +17,6 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -181,10 +180,7 @@ func (c *Cluster) mirrorAsOf(ctx context.Context, oldestStamp int64) error {
 		return fmt.Errorf("the archived cluster or this one has been recovered or replaced: %w", ErrObsolete)
 	}
 	if c.settings == nil || c.settings.Map.Version != m.Version {
-		mirror := catalog.Mirror{Version: m.Version, SchemaChanged: m.SchemaChanged, Nodes: m.NodesEver(), Schema: m.Schema, Tokens: m.Tokens}
-		if own.Rules >= codec.RulesV6 {
-			mirror.Revoked = m.Revoked
-		}
+		mirror := catalog.Mirror{Version: m.Version, SchemaChanged: m.SchemaChanged, Nodes: m.NodesEver(), Schema: m.Schema, Tokens: m.Tokens, Revoked: m.Revoked}
 		if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) error { return c.admin.Mirror(ctx, mirror) }); err != nil {
 			return err
 		}
@@ -202,7 +198,7 @@ func (c *Cluster) syncRevocations(ctx context.Context, archived *archive.Catalog
 			revoked = append(revoked, r.Fingerprint())
 		}
 	}
-	if slices.Equal(revoked, c.revoked) || c.Client.Map().Rules < codec.RulesV6 {
+	if slices.Equal(revoked, c.revoked) {
 		return nil
 	}
 	err := retry.Within(ctx, requestTimeout, func(ctx context.Context) error { return c.admin.RepeatRevocations(ctx, revoked) })

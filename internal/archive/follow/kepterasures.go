@@ -44,9 +44,6 @@ func (f *Follower) resendErasures(ctx context.Context, s *shard, runs []archive.
 
 // keptErasures must precede Stop, at which the shards forget them. It reads their keys by the map's schema, the only one at hand.
 func (f *Follower) keptErasures(ctx context.Context, m *shardmap.Map) (kept LaterErasures, _ error) {
-	if m.Rules < codec.RulesV6 {
-		return kept, nil
-	}
 	runs := make([][]byte, len(f.shards))
 	err := f.each(ctx, loadsAtOnce, func(ctx context.Context, s *shard) (err error) {
 		runs[s.number], err = f.cluster.Query(ctx, s.number, codec.Inspection{Kind: codec.InspectKeptErasures}.Query())

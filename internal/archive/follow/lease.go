@@ -221,10 +221,10 @@ func (s *Standby) offerLease(ctx context.Context) {
 	}
 	if o.inForce = length != 0; o.inForce || o.warnAt.IsZero() {
 		o.warnAt = time.Now().Add(enlistTime)
-	} else if time.Now().After(o.warnAt) || !o.isReported && s.cluster.settings.Map.Rules < codec.RulesV6 {
+	} else if time.Now().After(o.warnAt) {
 		o.warnAt, o.isReported = time.Now().Add(10*time.Minute), true
 		s.Logger.Warn("the first region holds no lease from this standby, so a promotion needs --old-region-is-off; "+
-			"upgrade that region, and let its nodes reach these", "addrs", announcement.Addrs, "error", err)
+			"let that region's nodes reach these", "addrs", announcement.Addrs, "error", err)
 	}
 }
 

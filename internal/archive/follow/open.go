@@ -11,7 +11,6 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -61,9 +60,6 @@ func (c *Cluster) NoteRepeatedBefore(ctx context.Context, schemaVersion uint32) 
 func (c *Cluster) Finish(ctx context.Context) error { return c.noteTakeover(ctx, shardmap.Takeover{}) }
 
 func (c *Cluster) noteTakeover(ctx context.Context, t shardmap.Takeover) error {
-	if c.Client.Map().Rules < codec.RulesV6 {
-		return nil
-	}
 	return retry.Within(ctx, requestTimeout, func(ctx context.Context) error { return c.admin.NoteTakeover(ctx, t) })
 }
 
@@ -119,7 +115,7 @@ func openedAt(m *shardmap.Map) int64 {
 // RepeatRevocations follows Open. It revokes for good all that the archive's other clusters have revoked.
 func (c *Cluster) RepeatRevocations(ctx context.Context) error {
 	timelines, err := c.source.archive.Timelines(ctx)
-	if err != nil || c.Client.Map().Rules < codec.RulesV6 {
+	if err != nil {
 		return err
 	}
 	own := c.source.archive.TimelineOf(c.Client.Map())

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -27,7 +26,7 @@ type Follower struct {
 }
 
 func (s *Survey) noteFollower(status *admin.Status) {
-	if !s.m.AwaitsPromotion() || s.m.Rules < codec.RulesV6 {
+	if !s.m.AwaitsPromotion() {
 		return
 	}
 	var seen Follower

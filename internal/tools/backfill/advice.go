@@ -246,11 +246,6 @@ func (j *Job) refuseUnproven(targets []*target, options Fill) error {
 	return refuse("%s", strings.Join(problems, "\n"))
 }
 
-// refuseBeforeSwitch is for a job that would leave answers short, which only shards under RulesV6 can flag.
-func refuseBeforeSwitch(cause string) error {
-	return refuse("%s, and until its upgrade has ended the cluster can't flag the answers that would lack them. Finish the upgrade, and run this again.", cause)
-}
-
 func refuseUncovered(file, field, object string) error {
 	return refuse("%s has no column for %s, so the repair would leave %s without that field of its events. %s", file, field, object, adviseColumn(field))
 }

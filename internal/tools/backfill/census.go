@@ -192,11 +192,8 @@ func (r *repair) findMarked(ctx context.Context, s *shard) error {
 	return nil
 }
 
-// markedIn asks codec.InspectMarked. Before RulesV6, the marks of all the shard's entities stand in.
+// markedIn asks codec.InspectMarked.
 func (s *shard) markedIn(ctx context.Context, p codec.Period, key []byte) (codec.Period, error) {
-	if s.job.cluster.Map().Rules < codec.RulesV6 {
-		return lostIn(s.job.ledgers[s.number], p, codec.GapPending), nil
-	}
 	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectMarked, Period: p, Key: key})
 	r := codec.NewReader(answer)
 	marked := r.Period()

@@ -385,12 +385,17 @@ func (c *cluster) chunkEncoder(imported api.Import, payments ...payment) *codec.
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	if c.Map().Rules >= codec.RulesV5 {
+	if c.Map().Rules >= codec.RulesV6 {
 		erased, _, err := c.eraser().FindKeysIn(c.t.Context(), imported.Events)
 		c.must(err)
 		chunk.SetErasedKeys(erased)
 	}
 	return chunk.NewEncoder()
+}
+
+// loadChunk imports payments as one chunk, which shards of any rules take.
+func (c *cluster) loadChunk(payments []payment) {
+	c.send(c.chunkEncoder(api.Import{Job: "chunk"}, payments...), payments...)
 }
 
 // erase erases a key up to the present. Under earlier rules it does so as the first releases' API did, with no search.

@@ -301,7 +301,7 @@ func (j *Job) verdictAfter(outcome codec.Outcome, v verdict, time int64) verdict
 // must agree with the files for a later fill. Their values don't matter.
 func (s *shard) judgeErased(ctx context.Context, sorted []update, indexes []int, verdicts []verdict) error {
 	for _, i := range indexes {
-		if verdicts[i] == isChanged || s.job.cluster.Map().Rules < codec.RulesV6 {
+		if verdicts[i] == isChanged {
 			verdicts[i] = isHeld
 		}
 	}

@@ -245,7 +245,7 @@ func TestAJobForOtherEntitiesCannotBringAnErasedKeyBack(t *testing.T) {
 	})
 }
 
-func TestEventsThatAreStampedAheadBlockNoLaterOnes(t *testing.T) {
+func TestUnderRulesV3EventsThatAreStampedAheadBlockNoLaterOnes(t *testing.T) {
 	c := newCluster(t, 1, codec.RulesV3, cards())
 	var others, ahead, next []payment
 	for i := range 6000 {
@@ -263,13 +263,11 @@ func TestEventsThatAreStampedAheadBlockNoLaterOnes(t *testing.T) {
 	}
 	c.pass(second)
 	c.wantOutcomes(c.live(next[:99]...), slices.Repeat([]codec.Outcome{codec.Saved}, 99)...)
-	c.wantSummary(c.load(next[99:], Import{}), Summary{Saved: 1})
+	c.loadChunk(next[99:])
 	c.wantOutcomes(c.live(next...), slices.Repeat([]codec.Outcome{codec.Duplicate}, 100)...)
 	c.wantOutcomes(c.live(ahead...), slices.Repeat([]codec.Outcome{codec.Erased}, 50)...)
 	c.erase("card", "c1") // again, which takes its new event too
-
-	c.pass(hour) // the IDs are forgotten
-	c.repair(codec.Period{From: noon - hour, To: noon + 5*minute}, slices.Concat(others, ahead, next))
+	c.pass(hour)
 	for card, want := range map[string]int{"c0": 1, "c1": 0, "c98": 1, "c99": 1} {
 		c.want(card, "n", day, want)
 	}

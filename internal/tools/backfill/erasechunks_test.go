@@ -1,14 +1,12 @@
 package backfill
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -144,36 +142,4 @@ func TestAChunkOfVersion5IsRefusedOnlyIfAnEntityCanHoldAnEvictedKey(t *testing.T
 			t.Errorf("beside %s, the chunk got %v, want %v", other, outcomes, want)
 		}
 	}
-}
-
-// staleMap is a client that learns of the switch of the rules only when it asks.
-type staleMap struct {
-	*cluster
-	known *shardmap.Map
-}
-
-func (s *staleMap) Map() *shardmap.Map { return s.known }
-
-func (s *staleMap) Refresh(context.Context) error {
-	s.known = s.cluster.Map()
-	return nil
-}
-
-func TestAGatewayThatRanThroughTheSwitchImportsAtOnce(t *testing.T) {
-	c := newCluster(t, 1, codec.RulesV5, "fields: {card: string, device: string, shop: string, amount: int}\n"+
-		"entities: {card: {key: card, seen: {keep: 24h}}, pair: {key: [device, card], seen: {keep: 24h}}}")
-	c.eraseEverywhere("card", "gone")
-	c.evictErasures()
-	gateway, file := c.eraser(), paymentsOf("kept")
-	gateway.Cluster = &staleMap{c, c.Map()}
-	c.upgrade()
-	c.pass(minute)
-	erased, _, err := gateway.FindKeysIn(t.Context(), []api.Event{file[0].event()})
-	c.must(err)
-	chunk, invalid := c.codec.NewChunk(&api.Import{Job: "j"})
-	if invalid != nil {
-		t.Fatal(invalid)
-	}
-	chunk.SetErasedKeys(erased)
-	c.wantOutcomes(slices.Compact(c.send(chunk.NewEncoder(), file[0])), codec.Saved)
 }

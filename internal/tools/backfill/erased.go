@@ -26,7 +26,7 @@ import (
 // erasures are the erased entities that a job's files have events of.
 type erasures struct {
 	references []erasure.Reference
-	lookedAt   []int64 // by shard, as in codec.ErasedKeys; all zero before RulesV6
+	lookedAt   []int64 // by shard, as in codec.ErasedKeys
 
 	mu   sync.Mutex                // guards keys until the comparison begins, from when they are only read
 	keys map[string]erasure.Extent // by encoded key
@@ -178,9 +178,6 @@ func (j *Job) readStamps(ctx context.Context) error {
 		return nil
 	}
 	j.erasures.lookedAt = make([]int64, j.codec.Shards())
-	if j.cluster.Map().Rules < codec.RulesV6 {
-		return nil
-	}
 	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
 		if len(j.erasures.references) == 0 {
 			j.erasures.lookedAt[s.number] = codec.NamesNoKey
@@ -255,13 +252,8 @@ const (
 	roomTries = int(2 * api.MaxLateness / roomPause)
 )
 
-// submitChunk sends a chunk with its erased keys. Before RulesV6, those go first, as commands of their own.
+// submitChunk sends a chunk with its erased keys.
 func (s *shard) submitChunk(ctx context.Context, c chunk) ([]codec.Outcome, error) {
-	for i := 0; c.erased.LookedAt == 0 && i < len(c.erased.Blockings); i++ {
-		if outcomes, err := s.submit(ctx, c.erased.Blockings[i].Command()); err != nil || !outcomes[0].OK() {
-			return outcomes, err
-		}
-	}
 	defer s.job.window.leave(s.job.window.enter())
 	return s.submit(ctx, c.command)
 }

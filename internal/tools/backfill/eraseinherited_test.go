@@ -22,7 +22,7 @@ func keyedType(name, key string) string {
 // returnWithKey erases the user with device 17, drops the type and adds it with a key, under the given rules. It ends under the newest.
 func returnWithKey(t *testing.T, key string, atDrop, atReturn codec.Rules) *cluster {
 	c := newCluster(t, 1, atDrop, keyedType("user", "device"))
-	c.load(usersFile, Import{})
+	c.loadChunk(usersFile)
 	c.erase("user", "17")
 	c.evolve(cards())
 	c.everywhere(codec.SetRules(atReturn))
@@ -83,7 +83,7 @@ func TestOneRefusalHasAllThatConfirmsInheritedErasures(t *testing.T) {
 			file = append(file, payment{id: strconv.Itoa(n), time: noon - hour, card: "c1", device: strconv.Itoa(n), shop: "5"})
 		}
 		c := newCluster(t, 1, codec.RulesV3, keyedType("user", "device"))
-		c.load(file, Import{})
+		c.loadChunk(file)
 		for _, p := range file {
 			c.erase("user", p.device)
 		}
@@ -136,7 +136,7 @@ func TestAnInheritedErasureIsStillRefusedAfterAFillOfLaterEvents(t *testing.T) {
 
 func TestAnEarlierReleasesErasureOfAnAddedTypeIsNotRefused(t *testing.T) {
 	c := newCluster(t, 1, codec.RulesV3, cards())
-	c.load(usersFile, Import{})
+	c.loadChunk(usersFile)
 	c.evolve(keyedType("user", "device"))
 	c.pass(second)
 	c.erase("user", "17")

@@ -88,14 +88,3 @@ func TestHistoryKeepsTheOtherFieldOfALongerKeyThatWentWithAnErasedOne(t *testing
 	c.repair(codec.Period{From: noon, To: noon + minute}, file)
 	c.wantItems("device.used", []string{"d"}, "1//s 2//s")
 }
-
-func TestAKeyOfTwoFieldsInItemsIsErasedOnlyOnceEveryNodeCanRemoveIt(t *testing.T) {
-	c := newCluster(t, 1, codec.RulesV5, tenants)
-	c.live(payment{id: "p", time: noon, amount: 7, card: "gone", device: "d"})
-	if _, err := c.eraser().Erase(t.Context(), requestOf("card", "7", "gone")); err == nil || !strings.Contains(err.Error(), "Finish upgrading") {
-		t.Fatalf("the erasure gave %v", err)
-	}
-	c.everywhere(codec.SetRules(codec.NewestRules))
-	c.eraseBy(requestOf("card", "7", "gone"))
-	c.wantNowhere("gone")
-}

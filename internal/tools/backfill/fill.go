@@ -61,7 +61,7 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	if err != nil {
 		return report, err
 	}
-	if err := cmp.Or(j.refuseAbsent(targets), j.lack, j.refuseUninherited(targets, options)); err != nil {
+	if err := cmp.Or(j.refuseAbsent(targets), j.lack); err != nil {
 		return report, err
 	}
 	reset := func() {
@@ -144,24 +144,6 @@ func (j *Job) findTargets(names []string, report *Report) (targets []*target, _ 
 		report.Advice = append(report.Advice, j.describeLosses(j.ledgers)...)
 	}
 	return targets, nil
-}
-
-// refuseUninherited refuses a fill before RulesV6, if an object would have to inherit a stream's lacks, or an added type other types' marks.
-func (j *Job) refuseUninherited(targets []*target, options Fill) error {
-	if j.cluster.Map().Rules >= codec.RulesV6 {
-		return nil
-	}
-	losses := j.lossPeriods(j.ledgers)
-	for _, t := range targets {
-		filled := codec.Period{From: millisOf(options.Since), To: t.lacksBefore}
-		if !t.FirstSeen {
-			filled.From = max(filled.From, j.neededFrom(t))
-		}
-		if losses[codec.GapStream].Overlaps(filled) || t.entity.AddedIn > 1 && losses[codec.GapPending].Overlaps(filled) {
-			return refuseBeforeSwitch("some events that " + t.name + " may need were never saved")
-		}
-	}
-	return nil
 }
 
 // neededFrom returns the start of the target's longest window.

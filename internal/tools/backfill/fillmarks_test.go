@@ -1,7 +1,6 @@
 package backfill
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -180,12 +179,6 @@ func TestAnEntitysRepairNeedsNoCountForAnothersMark(t *testing.T) {
 	s.want("other", "n", day, "0?")
 }
 
-func TestAnEntitysRepairNeedsACountForAMarkBeforeTheSwitch(t *testing.T) {
-	s, file := streamWithLetter(t, codec.RulesV5, oldCounter, `"card":"k","amount":1.5`)
-	s.passAndCatchUp(2 * hour)
-	s.wantRepairRefused(s.job(file), repairOfCard("k", noon+hour), "events that it has missed")
-}
-
 func TestAFillPrintsARepairWithTheCountThatItsFlagNeeds(t *testing.T) {
 	s, file := streamWithLetter(t, codec.NewestRules, pickyCounter, `"card":"k","amount":1.5`)
 	s.evolve(cardsHead + pickyCounter + freshCounter)
@@ -215,44 +208,4 @@ func TestAFillIsNotFlaggedForADeadLetterThatCanHaveNoSuchKey(t *testing.T) {
 		s.must(s.cluster.fill(file, Fill{Objects: []string{"card.fresh"}}))
 		s.want("k", "fresh", day, 1)
 	}
-}
-
-func (c *cluster) wantRefusedBeforeSwitch(err error) {
-	c.t.Helper()
-	if refusal, ok := errors.AsType[*Refusal](err); !ok || !strings.Contains(refusal.Message, "Finish the upgrade") {
-		c.t.Fatalf("got %v, want a refusal until the switch", err)
-	}
-}
-
-func TestAFillThatMustInheritWaitsForTheSwitch(t *testing.T) {
-	for entity, c := range map[string]struct{ added, letter string }{
-		"card":   {freshCounter, `"pan":"k"`},
-		"device": {freshDevices, `"card":"k","amount":1.5`},
-	} {
-		s, file := streamWithLetter(t, codec.RulesV5, oldCounter, c.letter)
-		s.evolve(cardsHead + oldCounter + c.added)
-		s.passAndCatchUp(hour)
-		fill := Fill{Objects: []string{entity + ".fresh"}}
-		s.wantRefusedBeforeSwitch(s.cluster.fill(file, fill))
-		s.everywhere(codec.SetRules(codec.NewestRules))
-		s.must(s.cluster.fill(file, fill))
-		s.wantFresh(entity, "k", 4*time.Hour, "1?")
-	}
-}
-
-func TestRowsWithUnknownValuesWaitForTheSwitch(t *testing.T) {
-	c, file := newCluster(t, 1, codec.RulesV5, datedCards()), withUnknownAge(noon-3*day, noon-2*day)
-	c.load(file, Import{}) // no object needs the value yet
-	c.evolve(datedCards(recentShops))
-	c.pass(hour)
-	fill := Fill{Objects: []string{"card.shops"}}
-	c.wantRefusedBeforeSwitch(c.fill(file, fill))
-	_, err := c.job(changed(file, func(p *payment) { p.id, p.time = "older "+p.id, p.time-5*day })).Import(t.Context(), Import{})
-	c.wantRefusedBeforeSwitch(err)
-	_, err = c.job(file).Repair(t.Context(), repairOf(codec.Period{From: noon - 4*day, To: noon - day}))
-	c.wantRefusedBeforeSwitch(err)
-
-	c.everywhere(codec.SetRules(codec.NewestRules))
-	c.must(c.fill(file, fill))
-	c.want("c1", "shops", 4*day, "1?")
 }

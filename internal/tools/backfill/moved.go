@@ -40,9 +40,6 @@ func (j *Job) findMoved(book *notebook, ledger *codec.Ledger, sorted []update) {
 
 // findMovedAmongSparse extends book.moved by the unexpired events that the shard still names, and that the files have at other times.
 func (s *shard) findMovedAmongSparse(ctx context.Context, book *notebook, sorted []update) error {
-	if s.job.cluster.Map().Rules < codec.RulesV6 {
-		return nil
-	}
 	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectSparseEvents})
 	if err != nil {
 		return err

@@ -35,7 +35,6 @@ type encoded struct {
 	extent        codec.Period
 	precision     precision
 	largestUpdate int
-	omitsObjects  bool // as in codec.Encoder, of a selected row
 	bad           []BadRow
 	shown         []string
 
@@ -101,9 +100,6 @@ func (j *Job) readFile(ctx context.Context, files *ingest.Files, source ingest.S
 			shown++
 		}
 		hasSelected = hasSelected || !batch.period.Empty()
-		if batch.omitsObjects && j.lack == nil && j.cluster.Map().Rules < codec.RulesV6 {
-			j.lack = refuseBeforeSwitch(source.Name + " has rows with a value that is too long or can't be derived")
-		}
 		return j.keep(batch, probes)
 	})
 	for _, note := range reader.Notes() {
@@ -161,7 +157,6 @@ func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 		if f == 0 {
 			time := row.Event.Time.UnixMilli()
 			b.period = b.period.Hull(codec.Period{From: time, To: time + 1})
-			b.omitsObjects = b.omitsObjects || encoder.OmitsObjects()
 			for _, u := range b.updates {
 				b.runs[u.Shard].add(i, u.Data)
 				b.largestUpdate = max(b.largestUpdate, len(u.Data))

@@ -8,9 +8,6 @@ import (
 
 // spreadMarks goes before a fill, and gives each shard the marks that the targets inherit from other shards. See codec.Unsaved.
 func (j *Job) spreadMarks(ctx context.Context, targets []*target) error {
-	if j.cluster.Map().Rules < codec.RulesV6 {
-		return nil
-	}
 	answers := make([][]byte, j.codec.Shards())
 	err := j.eachShard(ctx, func(ctx context.Context, s *shard) (err error) {
 		answers[s.number], err = s.inspect(ctx, codec.Inspection{Kind: codec.InspectUnsaved})

@@ -31,14 +31,13 @@ func TestAnAmbiguousNullFlagsOnlyTheEntitiesThatItsRecordMayUpdate(t *testing.T)
 		rules         codec.Rules
 		columns, want string
 	}{
-		{codec.RulesV6, `"card":"c1","device":"d1","amount":null,"x":7`, "c1"},
-		{codec.RulesV5, `"card":"c1","device":"d1","amount":null,"x":7`, "c1 c2"},
-		{codec.RulesV6, `"card":"c1","device":null,"amount":5,"x":"EUR"`, ""},
-		{codec.RulesV6, `"card":"c1","device":null,"amount":5,"x":{"id":"d1"},"y":7`, "d1 7"},
-		{codec.RulesV6, `"card":"c1","device":null,"amount":5,"x":["d1"]`, "d1 d2 7"},
-		{codec.RulesV6, `"card":"c1","device":null,"amount":5,"x":"{\"id\":7}"`, "d1 d2 7"},
-		{codec.RulesV6, `"card":null,"device":null,"amount":null,"x":"c2"`, "c2"},
-		{codec.RulesV6, `"card":null,"device":null,"amount":"much","x":"c2"`, "c2"},
+		{codec.NewestRules, `"card":"c1","device":"d1","amount":null,"x":7`, "c1"},
+		{codec.NewestRules, `"card":"c1","device":null,"amount":5,"x":"EUR"`, ""},
+		{codec.NewestRules, `"card":"c1","device":null,"amount":5,"x":{"id":"d1"},"y":7`, "d1 7"},
+		{codec.NewestRules, `"card":"c1","device":null,"amount":5,"x":["d1"]`, "d1 d2 7"},
+		{codec.NewestRules, `"card":"c1","device":null,"amount":5,"x":"{\"id\":7}"`, "d1 d2 7"},
+		{codec.NewestRules, `"card":null,"device":null,"amount":null,"x":"c2"`, "c2"},
+		{codec.NewestRules, `"card":null,"device":null,"amount":"much","x":"c2"`, "c2"},
 	} {
 		for _, cure := range []string{"--nullable", "a repair"} {
 			s := newStream(&world{cluster: newCluster(t, 1, c.rules, cards(devices))}, false, false)

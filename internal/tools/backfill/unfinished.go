@@ -57,13 +57,11 @@ func (s *shard) findUnsent(sorted []update, mayLack func(i int) bool) unsent {
 	return found
 }
 
-func (j *Job) tracksImports() bool { return j.cluster.Map().Rules >= codec.RulesV6 }
-
 // beginImport marks incomplete the answers that an import will change.
 func (j *Job) beginImport(ctx context.Context, n *note) error {
 	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
 		due := j.unsent[s.number]
-		if due.period.Empty() || !j.tracksImports() {
+		if due.period.Empty() {
 			return nil
 		}
 		step := codec.ImportStep{Action: codec.ImportBegin, Events: n.content.Identity, Period: due.period, Objects: due.objects, Entities: due.entities, Awaited: due.awaited}
@@ -74,7 +72,7 @@ func (j *Job) beginImport(ctx context.Context, n *note) error {
 // planAhead saves the plans that depend on IDs before any shard is sent a chunk, since a rerun may come after those are forgotten.
 func (j *Job) planAhead(ctx context.Context, n *note, loadedRows uint32) error {
 	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
-		if due := j.unsent[s.number]; !due.askedIDs || due.period.Empty() || n.sendsByNumber() || !j.tracksImports() {
+		if due := j.unsent[s.number]; !due.askedIDs || due.period.Empty() || n.sendsByNumber() {
 			return nil
 		}
 		sorted, err := s.load(ctx)
@@ -89,9 +87,6 @@ func (j *Job) planAhead(ctx context.Context, n *note, loadedRows uint32) error {
 
 // endImport undoes beginImport, also that of an earlier run.
 func (j *Job) endImport(ctx context.Context, n *note) error {
-	if !j.tracksImports() {
-		return nil
-	}
 	step := codec.ImportStep{Action: codec.ImportEnd, Events: n.content.Identity}
 	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
 		if j.unsent[s.number].period.Empty() && lossOf(j.ledgers[s.number], codec.GapImporting).Empty() {
@@ -103,9 +98,6 @@ func (j *Job) endImport(ctx context.Context, n *note) error {
 
 // progress returns what the shard knows of the import of some events.
 func (s *shard) progress(ctx context.Context, events codec.Tally) (codec.ImportProgress, error) {
-	if !s.job.tracksImports() {
-		return codec.ImportProgress{}, nil
-	}
 	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectImport, Key: binary.AppendUvarint(nil, events.Identity)})
 	r := codec.NewReader(answer)
 	progress := r.ImportProgress()

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"sync"
-	"sync/atomic"
 
 	"github.com/dchest/siphash"
 
@@ -26,8 +25,6 @@ type Codec struct {
 
 	fieldLives   []fieldLife
 	fieldChanges []fieldChange
-	// rules can change, since a stream's consumer keeps one codec through an upgrade.
-	rules atomic.Uint32
 }
 
 // New returns the codec of a cluster with this secret and number of shards.
@@ -36,15 +33,8 @@ func New(s *schema.Schema, secret [16]byte, shards int) *Codec {
 	c.fieldLives = fieldLives(s)
 	c.fieldChanges = fieldChanges(c.fieldLives)
 	c.checks = sync.OnceValue(c.encodeChecks)
-	c.SetRules(NewestRules)
 	return c
 }
-
-// SetRules has c encode events for a cluster with these rules. A new codec assumes NewestRules.
-func (c *Codec) SetRules(rules Rules) { c.rules.Store(uint32(rules)) }
-
-// Rules returns those that c encodes for.
-func (c *Codec) Rules() Rules { return Rules(c.rules.Load()) }
 
 // Schema returns the schema that c encodes for.
 func (c *Codec) Schema() *schema.Schema { return c.schema }

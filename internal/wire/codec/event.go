@@ -55,7 +55,6 @@ type Encoder struct {
 	scratch []byte
 	// stored is the row as objects store it, if it has long fields.
 	stored schema.Row
-	omits  bool // see OmitsObjects
 
 	earlier     EarlierFingerprints // of the row
 	earlierFrom uint32              // the earliest version that those cover, or 0 if updates go without them
@@ -95,9 +94,6 @@ func (e *Encoder) AppendCheckEvent(updates []Update, buf []byte, event *api.Even
 // DescribeLongField is the schema's, for the event that was last appended.
 func (e *Encoder) DescribeLongField() string { return e.codec.schema.DescribeLongField(e.row) }
 
-// OmitsObjects reports whether some object can't get all of the event that was last appended. Its updates say so only from RulesV6 on.
-func (e *Encoder) OmitsObjects() bool { return e.omits }
-
 // AppendBound is AppendCheckEvent for an event that the schema has bound already. Values past the schema's own are ignored.
 func (e *Encoder) AppendBound(updates []Update, buf []byte, row schema.Row, time int64) ([]Update, []byte) {
 	copy(e.row, row)
@@ -127,7 +123,6 @@ func (e *Encoder) AppendLookups(updates []Update, event *api.Event) []Update {
 func (e *Encoder) appendUpdates(updates []Update, buf []byte, time int64) ([]Update, []byte) {
 	id := e.identify(e.row[schema.EventID].Text())
 	var skipped uint64
-	e.omits = false
 	if len(e.long) > 0 {
 		e.stored = e.codec.schema.AppendStored(e.stored[:0], e.row)
 	} else {
@@ -178,7 +173,6 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 			var lacks bool
 			if takes, lacks = e.codec.schema.TakesLongRow(&slot.Object, e.row); lacks {
 				omitted[i/8] |= 1 << (i % 8)
-				e.omits = true
 			}
 		}
 		if !takes {
@@ -205,7 +199,7 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 			dst = binary.AppendVarint(dst, input.Int())
 		}
 	}
-	if slices.ContainsFunc(omitted, func(bits byte) bool { return bits != 0 }) && e.codec.Rules() >= RulesV6 {
+	if slices.ContainsFunc(omitted, func(bits byte) bool { return bits != 0 }) {
 		dst = appendOmitted(dst, dst[mask-IDBytes:], omitted)
 	}
 	return dst

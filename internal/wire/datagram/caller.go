@@ -41,8 +41,6 @@ type Caller struct {
 	nodeShare share
 	open      bool
 	isProbing bool
-	// NodeSealsResets says that the node is of version 6 or later.
-	NodeSealsResets bool
 }
 
 // NewCaller returns a channel that Resend begins to open.
@@ -116,7 +114,7 @@ func (c *Caller) receiveReset(packet []byte, why Event) Event {
 	const clearBytes = prefixBytes + 1
 	isBelieved := false
 	if len(packet) == clearBytes {
-		isBelieved = !c.NodeSealsResets || why == Forgotten || why == Declined && !c.open
+		isBelieved = why == Forgotten || why == Declined && !c.open
 	} else if c.cookie != (cookie{}) {
 		_, isBelieved = c.keys.open(packet, clearBytes, nil)
 	}

@@ -56,7 +56,6 @@ func (p *pair) dial(ticket Ticket) {
 	p.caller = NewCaller(ticket.Adopt(), 1, 99, emitFunc(func(packet []byte) {
 		p.toNode, p.recorded = append(p.toNode, bytes.Clone(packet)), append(p.recorded, bytes.Clone(packet))
 	}))
-	p.caller.NodeSealsResets = true
 	p.caller.Resend(p.wallMs)
 }
 

@@ -351,12 +351,13 @@ func (l *Listener[S]) reset(to netip.AddrPort, id ID, why Event) {
 	l.config.Emit(to, appendReset(l.scratch[:0], id, why))
 }
 
-// resetEnded sends the unsealed reset too, which is all that a client of version 5 reads.
+// resetEnded seals the reset if the node has the channel's keys.
 func (l *Listener[S]) resetEnded(to netip.AddrPort, id ID, c *accepted[S]) {
 	if c.sealedReset != nil && to == c.From {
 		l.config.Emit(to, c.sealedReset)
+	} else {
+		l.reset(to, id, c.ended)
 	}
-	l.reset(to, id, c.ended)
 }
 
 func appendReset(dst []byte, id ID, why Event) []byte {

@@ -15,18 +15,6 @@ func TestAResetThatTheNodeCanSealIsIgnoredWithoutItsSeal(t *testing.T) {
 	p.settle().expect(t, 0, Opened)
 }
 
-func TestDuringAnUpgradeTheUnsealedResetIsEnough(t *testing.T) {
-	p := openPair()
-	p.caller.NodeSealsResets, p.wallMs = false, MaxAhead.Milliseconds()+1
-	drain(&p.ask(nil).toNode, p.atNode)
-	drain(&p.toClient, func(packet []byte) {
-		if len(packet) == prefixBytes+1 {
-			p.atClient(packet)
-		}
-	})
-	p.expect(t, 0, Opened, Ahead)
-}
-
 func TestResetsWithoutAKeyCostOneProbeAndEndNoChannel(t *testing.T) {
 	p := openPair()
 	for range 3 {
