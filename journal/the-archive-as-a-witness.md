@@ -17,6 +17,8 @@ These were reasoned about, and only the last was built.
 | The primary's commit index with the archive's end | New writes soon pass that end, so a late look at the archive would find nothing. |
 | **An entry with a later stamp than the archive's last, at no higher index** | Chosen. Stamps never fall along one log, so this proves two histories, with no trust in any clock. |
 
+The same holds for a later stamp on a branch that [an archived recovery has left](bugs/a-rollback-past-a-recovery-is-trusted.md), whatever its index.
+
 Stamps do fall where `recover` has set a shard's time back. A copy that replays the entries before that point seems to contradict the archive. So a contradiction only holds the node's calls, and becomes a verdict once the copy leads or has reached the archive's end.
 
 ## What to do then

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +30,8 @@ what recovering them may lose. Nothing changes until you confirm it.
 If only one machine is lost, "lately give-up" loses nothing: try that first.
 It refuses while a node that it would give up answers, or writes to the archive. It
 removes those nodes, which can then join again only on empty directories.
+If the archive has more than a surviving copy, it refuses, and prints the command
+that keeps that. Only --accept-loss then goes ahead.
 
 A shard that has lost its majority goes on from its best surviving copy. All its
 answers say "complete": false until "lately vouch", and those of earlier windows
@@ -40,7 +43,7 @@ are incomplete where events expired early, or where a retry may count twice.`,
 	}
 	conn := addConnectionFlags(cmd)
 	cmd.Flags().StringSliceVar(&only, "shard", nil, "recover only these `SHARDS`: numbers, or \"catalog\"")
-	cmd.Flags().BoolVar(&accept, "accept-loss", false, "don't ask before acting")
+	cmd.Flags().BoolVar(&accept, "accept-loss", false, "don't ask before acting, even if the archive has more")
 	cmd.Flags().BoolVar(&stopServing, "stop-serving-nodes", false, "give up nodes that still write to the archive; they stop when they read it")
 	cmd.RunE = conn.runAdmin(func(cmd *cobra.Command, cluster *admin.Client, _ []string) error {
 		out := cmd.OutOrStdout()
@@ -79,6 +82,13 @@ are incomplete where events expired early, or where a retry may count twice.`,
 		if len(avoidable) > 0 {
 			fmt.Fprintf(out, "Unless a disk was restored from a snapshot, %s need lose nothing: run \"lately give-up\" first.\n", display.RecoveryGroups(avoidable))
 		}
+		if advice := adviseOnArchive(plan, time.Now()); advice != "" {
+			if fmt.Fprint(out, advice); !accept {
+				return errors.New("nothing was changed, since the archive has more; --accept-loss goes on without that")
+			}
+		} else if plan.ArchiveError != "" {
+			fmt.Fprintf(out, "The archive may have more, which \"lately restore\" would keep. %s can't be compared: %s\n", plan.Archive, plan.ArchiveError)
+		}
 		if !accept && !agreesToRisk(cmd, "Accept this loss?") {
 			return errors.New("nothing was changed; --accept-loss goes ahead")
 		}
@@ -104,6 +114,22 @@ are incomplete where events expired early, or where a retry may count twice.`,
 		return nil
 	})
 	return cmd
+}
+
+// adviseOnArchive names the commands that keep what the archive has and a plan would discard, if there is any.
+func adviseOnArchive(plan admin.RecoveryPlan, now time.Time) string {
+	behind := slices.DeleteFunc(slices.Clone(plan.Recoveries), func(r admin.Recovery) bool { return r.Archived.IsZero() })
+	if len(behind) == 0 {
+		return ""
+	}
+	newest := slices.MaxFunc(behind, func(a, b admin.Recovery) int { return a.Archived.Compare(b.Archived) }).Archived
+	source := "--archive-key KEY_FILE '" + plan.Archive + "'"
+	advice := fmt.Sprintf("The archive has entries of %s up to %s, which a recovery would discard.\n", display.RecoveryGroups(behind), newest.Format(time.RFC3339))
+	for _, addrs := range plan.Standbys {
+		advice += fmt.Sprintf("To keep them, promote the standby:\n  lately promote --addr %s %s\n", strings.Join(addrs, ","), source)
+	}
+	return advice + fmt.Sprintf("To keep them on nodes with empty directories and a new --archive, stop this cluster, and run:\n  lately restore --replace --addr NEW_NODES %s\n"+
+		"After a recovery, only a restore with --as-of %s has them.\n", source, now.UTC().Format(time.RFC3339Nano))
 }
 
 // adviseOnUndone says what the operator must repeat after some recoveries, if anything.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
@@ -21,10 +22,19 @@ import (
 // tailSegments is how many of a node's last segments LogEnds may read. They span more than the time between an idle shard's entries.
 const tailSegments = 32
 
+// EndOfTime is the latest time that a name can hold.
+const EndOfTime = 1e13 - 1
+
 // LogEnd is a shard's last archived entry.
 type LogEnd struct {
 	At    codec.LogPosition
 	Stamp int64
+}
+
+// Covers reports whether a log that ends here has an entry at a position's index, or has left that position's branch in a recovery.
+// A rival recovery's branch says nothing of the position.
+func (e LogEnd) Covers(at codec.LogPosition) bool {
+	return e.At.Reaches(at) || replica.RecoveriesBefore(e.At.Branch) > replica.RecoveriesBefore(at.Branch)
 }
 
 // LogEnds finds the last entries of some shards that were archived before a time. It looks in some nodes' last segments, and at the
@@ -41,9 +51,9 @@ func (t Timeline) LogEnds(ctx context.Context, nodes []shardmap.NodeID, shards [
 		return nil, err
 	}
 	for _, c := range slices.Backward(checkpoints) {
-		// Another branch may be a rival recovery's, which says nothing of these nodes' log.
-		if end, found := ends[shardmap.ShardID(c.Shard)]; c.Stamp < before && (!found || c.At.Branch == end.At.Branch && c.At.Index > end.At.Index) {
-			ends[shardmap.ShardID(c.Shard)] = LogEnd{c.At, c.Stamp}
+		checkpoint := LogEnd{c.At, c.Stamp}
+		if end, found := ends[shardmap.ShardID(c.Shard)]; c.Stamp < before && (!found || checkpoint.Covers(end.At)) {
+			ends[shardmap.ShardID(c.Shard)] = checkpoint
 		}
 	}
 	return ends, nil
@@ -85,14 +95,13 @@ func (t Timeline) endsOfSegments(ctx context.Context, nodes []shardmap.NodeID, s
 
 // GainsSegments reports whether any of some nodes archives another segment. It waits until their last is as old as gap.
 func (t Timeline) GainsSegments(ctx context.Context, nodes []shardmap.NodeID, gap time.Duration) (bool, error) {
-	const endOfNames = 1e13 - 1
-	before, err := t.lastSegments(ctx, nodes, endOfNames)
+	before, err := t.lastSegments(ctx, nodes, EndOfTime)
 	isRecent := func(name string) bool {
 		return path.Base(name) > path.Base(segmentName("", time.Now().Add(-gap).UnixMilli()))
 	}
 	for err == nil && slices.ContainsFunc(before, isRecent) && retry.Sleep(ctx, time.Second) {
 		var after []string
-		if after, err = t.lastSegments(ctx, nodes, endOfNames); err == nil && !slices.Equal(before, after) {
+		if after, err = t.lastSegments(ctx, nodes, EndOfTime); err == nil && !slices.Equal(before, after) {
 			return true, nil
 		}
 	}

@@ -189,13 +189,16 @@ func (m *member) watchArchiveForRecovery(ctx context.Context) {
 		return
 	}
 	var seen archive.CatalogName
-	every(ctx, recoveryPoll, func() {
-		var archived *shardmap.Map
-		archived, seen = m.readArchivedCatalog(ctx, m.config.Archive.TimelineOf(m.opened), seen)
-		if excludes(archived, m.latest.Load(), m.id) {
-			m.updateMap(archived)
-		}
-	})
+	every(ctx, recoveryPoll, func() { seen = m.stopIfGivenUp(ctx, seen) })
+}
+
+// stopIfGivenUp reads the archive's newest catalog, unless that is the one seen, and returns its name.
+func (m *member) stopIfGivenUp(ctx context.Context, seen archive.CatalogName) archive.CatalogName {
+	archived, name := m.readArchivedCatalog(ctx, m.config.Archive.TimelineOf(m.opened), seen)
+	if excludes(archived, m.latest.Load(), m.id) {
+		m.updateMap(archived)
+	}
+	return name
 }
 
 // excludes reports whether a map, which may be nil, takes the place of a node's own and gives the node up.

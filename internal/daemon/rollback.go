@@ -16,12 +16,14 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // If every volume that has a write goes back to a snapshot, the copies agree with each other, and only the archive knows better. So a
-// starting node reads where its shards' archived logs end. A shard that then logs a new entry at one of those indexes has been rolled
-// back. The node refuses calls before that entry takes effect, stops, and bars its directory. journal/the-archive-as-a-witness.md has the reasons.
+// starting node reads where its shards' archived logs end. A shard that then logs a new entry at one of those indexes, or on a branch that
+// an archived recovery has left, has been rolled back.
+// The node refuses calls before that entry takes effect, stops, and bars its directory. journal/the-archive-as-a-witness.md has the reasons.
 
 var errRolledBack = errors.New(`lacks writes that the archive has, so its cluster's volumes have gone back to snapshots; ` +
 	`run "lately restore" from the archive on empty directories, or see "lately reinstate" to go on without those writes`)
@@ -181,10 +183,11 @@ func (c *rollbackCheck) compare(shard shardmap.ShardID) {
 		return
 	}
 	log, end := c.shards[shard], c.archived[shard]
-	contradicts := log.last.At.Branch == end.At.Branch && log.firstNew.At.Index <= end.At.Index && log.firstNew.Stamp > end.Stamp
+	resumed := codec.LogPosition{Branch: log.last.At.Branch, Index: log.firstNew.At.Index}
+	contradicts := end.Covers(resumed) && log.firstNew.Stamp > end.Stamp
 	var latest int64
 	for _, r := range log.kept() {
-		contradicts = contradicts || r.First.At.Branch == end.At.Branch && r.First.At.Index <= end.At.Index && r.First.Stamp > end.Stamp
+		contradicts = contradicts || end.Covers(r.First.At) && r.First.Stamp > end.Stamp
 		latest = max(latest, r.First.Stamp)
 	}
 	if contradicts != log.contradicts {
@@ -283,6 +286,7 @@ func (m *member) compareWithMount(ctx context.Context) error {
 	writers := append(m.opened.Peers(m.id), m.id)
 	ends, err := m.config.Archive.TimelineOf(m.opened).LogEnds(ctx, writers, heldShards(m.opened, m.id), m.rollback.startedAt)
 	if err == nil {
+		m.stopIfGivenUp(ctx, "") // such a node contradicts the archive too, and must report its last events to the recovered cluster
 		m.compared.mount = &mount
 		m.rollback.setArchived(ends, m.node.HoldForHistory)
 	}

@@ -43,6 +43,30 @@ func TestOnlyALogThatContradictsTheArchiveCountsAsRolledBack(t *testing.T) {
 	}
 }
 
+// The archive ends with index 10, stamped 90, on the branch of a recovery through node 2.
+func TestALogThatGoesOnFromBeforeAnArchivedRecoveryCountsAsRolledBack(t *testing.T) {
+	recovered := func(from replica.Epoch, by replica.NodeID) replica.Epoch { return from.BeforeRecoveryBy(by) + 1 }
+	for name, c := range map[string]struct {
+		epoch      replica.Epoch
+		stamp      int64
+		rolledBack bool
+	}{
+		"a snapshot from before it":  {1, 101, true},
+		"a copy that is catching up": {1, 50, false},
+		"the recovered log":          {recovered(1, 2), 101, false},
+		"a rival":                    {recovered(1, 1), 101, false},
+		"a later recovery":           {recovered(recovered(1, 2), 1), 101, false},
+	} {
+		check, held := newRollbackCheck([]shardmap.ShardID{0}, 100), false
+		end := archive.LogEnd{At: codec.LogPosition{Branch: recovered(1, 2).Branch(), Index: 10}, Stamp: 90}
+		check.setArchived(map[shardmap.ShardID]archive.LogEnd{0: end}, func(holds bool) { held = holds })
+		check.applied(0, []replica.Entry{{Position: replica.Position{Epoch: c.epoch, Index: 11}, Stamp: c.stamp}})
+		if _, rolledBack := check.verdict(func(shardmap.ShardID) bool { return true }); rolledBack != c.rolledBack || held != c.rolledBack {
+			t.Errorf("%s: held %v, rolled back %v", name, held, rolledBack)
+		}
+	}
+}
+
 // Shard 1 is in none of the archive's last segments, so it shows nothing.
 func TestTheCatalogWaitsUntilAShardAgreesWithTheArchive(t *testing.T) {
 	held := []shardmap.ShardID{0, 1}

@@ -47,6 +47,9 @@ func (e Epoch) Branch() uint64 { return uint64(e / branchSpan) }
 // branchesPerRecovery is more than a cluster has nodes.
 const branchesPerRecovery = 1024
 
+// RecoveriesBefore counts the recoveries that led to a branch. Rival recoveries of one log have different branches and the same count.
+func RecoveriesBefore(branch uint64) uint64 { return branch / branchesPerRecovery }
+
 // BeforeRecoveryBy gives the last epoch below the branch that a recovery through the node begins. The branch depends on the node,
 // since two recoveries may run at once, through different nodes. With one branch for both, each copy would stay a primary for good.
 func (e Epoch) BeforeRecoveryBy(node NodeID) Epoch {

@@ -38,7 +38,7 @@ func (s *Shipper) Fault() error {
 		return errors.New("a peer writes another archive, so neither has every shard; give all nodes the same --archive and --archive-key")
 	case seen.hasRival:
 		return errors.New("another recovery of this cluster has written to the archive too, and a restore may give that one's data; " +
-			"give the nodes a new --archive, and then delete the old one")
+			"give the nodes a new --archive, and keep the old one while you may need that data")
 	}
 	return nil
 }

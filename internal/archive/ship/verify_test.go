@@ -265,6 +265,24 @@ func TestACatalogThatWentBackDoesNotBecomeTheArchivesNewest(t *testing.T) {
 	}
 }
 
+func TestACatalogFromBeforeAnArchivedRecoveryIsToldToRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 3, time.Hour, 1<<20)
+		w.work(3 * time.Second)
+		w.stopAll()
+		recovered := w.m.Clone()
+		recovered.Forks = shardmap.Forks{{ID: 1, After: w.m.Version}}
+		must(w.nodes[0].timeline.PutCatalog(t.Context(), &archive.Catalog{Map: recovered}, 1, time.Now().UnixMilli()))
+		before := w.bucket.names("")
+		clear(w.nodes)
+		w.startAll()
+		w.work(10 * time.Second)
+		if fault := w.nodes[0].Fault(); !strings.Contains(fmt.Sprint(fault), "lately restore") || !slices.Equal(w.bucket.names(""), before) {
+			t.Errorf("the archive had %d objects and has %d, with the fault %v", len(before), len(w.bucket.names("")), fault)
+		}
+	})
+}
+
 func TestARecoveredCatalogIsArchivedOnlyWithTheArchivesRevocations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, 1, time.Hour, 1<<20)

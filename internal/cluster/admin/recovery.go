@@ -39,6 +39,11 @@ type Recovery struct {
 	Avoidable bool `json:"avoidable,omitempty"`
 	// Stamp is the time of the last entry that is kept.
 	Stamp time.Time `json:"stamp,omitzero"`
+	// EndEpoch and EndIndex are that entry's position.
+	EndEpoch uint64 `json:"end_epoch,omitempty"`
+	EndIndex uint64 `json:"end_index,omitempty"`
+	// Archived is the time of the shard's last archived entry, if the recovery would discard that.
+	Archived time.Time `json:"archived,omitzero"`
 	// Loss says, in plain words, what may be lost.
 	Loss string `json:"loss"`
 }
@@ -51,6 +56,11 @@ type RecoveryPlan struct {
 	Recoveries []Recovery `json:"recoveries"`
 	// LostNodesArchive says that a node which the recoveries give up is still writing to the archive.
 	LostNodesArchive bool `json:"lost_nodes_archive,omitempty"`
+	// Archive is the location with which the shards were compared. ArchiveError says why they could not be.
+	Archive      string `json:"archive,omitempty"`
+	ArchiveError string `json:"archive_error,omitempty"`
+	// Standbys has the addresses of each standby.
+	Standbys [][]string `json:"standbys,omitempty"`
 }
 
 // PlanRecovery lists what Recover would do for each group that needs it, and changes nothing.

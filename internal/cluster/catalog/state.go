@@ -47,9 +47,12 @@ type Contents struct {
 // Contents gives a copy of the state.
 func (s *State) Contents() Contents { return Contents{s.current, s.Jobs(), slices.Clone(s.revoked)} }
 
-// Lacks reports whether c is shown not to descend from earlier contents of its lineage.
+// Lacks reports whether c is shown not to descend from earlier contents, which are of its lineage or of a recovery from that.
 func (c *Contents) Lacks(earlier *Contents) bool {
 	own, old := c.Map, earlier.Map
+	if _, wasRecovered := old.ForkFrom(own.Lineage()); wasRecovered {
+		return true
+	}
 	diverges := func(ownChange, oldChange uint64) bool { return ownChange != oldChange && ownChange <= old.Version }
 	return own.Lineage() == old.Lineage() && (own.Version < old.Version || c.LacksRevocations(earlier) ||
 		diverges(own.TokensChanged, old.TokensChanged) || diverges(own.SchemaChanged, old.SchemaChanged))

@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -13,13 +14,17 @@ import (
 // archiveIsBehind is the age at which the alert LatelyArchiveBehind begins to count. It outlasts any failover.
 const archiveIsBehind = 30 * time.Second
 
+func (s *Survey) hasArchive() bool {
+	return slices.ContainsFunc(s.m.Nodes, func(n shardmap.Node) bool { return s.answers[n.ID] != nil && s.answers[n.ID].HasArchive })
+}
+
 func (s *Survey) noteArchive(status *admin.Status) {
 	var without []string
 	var fault string
-	hasArchive, upTo := false, map[shardmap.ShardID]int64{}
+	upTo := map[shardmap.ShardID]int64{}
 	for _, n := range s.m.Nodes {
 		if a := s.answers[n.ID]; a != nil && !a.Starting {
-			if hasArchive = hasArchive || a.HasArchive; !a.HasArchive {
+			if !a.HasArchive {
 				without = append(without, n.Name)
 			}
 			if a.ArchiveFault != "" {
@@ -30,7 +35,7 @@ func (s *Survey) noteArchive(status *admin.Status) {
 			}
 		}
 	}
-	if !hasArchive || s.m.Restoring {
+	if !s.hasArchive() || s.m.Restoring {
 		return
 	}
 	status.ArchivedUpTo = math.MaxInt64

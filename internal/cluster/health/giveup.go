@@ -103,6 +103,9 @@ func (s *Survey) recoveryAdvice() string {
 		}
 	}
 	acceptLoss := fmt.Sprintf(`"lately recover" goes on without what %s may have lost, and makes answers incomplete.`, Groups(damaged))
+	if s.hasArchive() {
+		acceptLoss += ` The archive may have more: "lately recover" first looks, and then prints the "lately restore" or "lately promote" that keeps it.`
+	}
 	switch {
 	case whole == nil && damaged == nil:
 		return ""

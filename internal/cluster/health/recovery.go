@@ -52,6 +52,7 @@ func (g *group) recovery(badDisks []shardmap.NodeID) (admin.Recovery, bool) {
 	r.Node = g.m.Name(best.node)
 	if found && best.EndIndex > 0 {
 		r.Remedy, r.Stamp = admin.Promote, time.UnixMilli(best.Stamp).UTC()
+		r.EndEpoch, r.EndIndex = best.EndEpoch, best.EndIndex
 		r.Loss = "Saved events and erasures that never reached the surviving copy are lost."
 	} else {
 		r.Remedy, r.Loss = admin.Restart, "No copy survives, so everything in it is lost."

@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/archive/bucket/s3test"
 	"github.com/latelydb/lately/internal/archive/follow"
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/transport"
@@ -92,6 +93,21 @@ func TestVolumesThatGoBackBehindTheArchiveServeNothingAndARestoreHasAll(t *testi
 	restored.lately("restore", location, "--archive-key", key)
 	restored.client = dial(t, restored.Addrs())
 	restored.want("c1", "attempts", 2, false)
+}
+
+// The two nodes that lose their disks stay members, so the archived recovery gives up no node.
+func TestVolumesThatGoBackPastARecoveryServeNothing(t *testing.T) {
+	t.Parallel()
+	startRolledBack(t, 3, archivingTo(t.TempDir(), archiveKeyFile(t, "a")), func(c *cluster) {
+		c.replaceVolumes(t.TempDir(), t.TempDir())
+		eventually(t, "the two nodes to return", stepTimeout, func() bool {
+			status, err := c.Admin().Status(t.Context())
+			return err == nil && !slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return !n.Up })
+		})
+		c.recoverFrom("n3")
+		c.awaitReady()
+		c.awaitArchive()
+	}).wantNoAnswerUntilRollbackIsFound()
 }
 
 func (c *cluster) wantNoAnswerUntilRollbackIsFound() {
