@@ -31,7 +31,7 @@ Stamps do fall where `recover` has set a shard's time back. A copy that replays 
 ## An archive that doesn't answer
 
 A power cut that coincides with an outage of the archive must not stop payments. So a node [waits until a request fails](bugs/rolled-back-nodes-serve-beside-a-slow-archive.md), then serves, and goes on asking. It archives nothing until it has compared, and stops if the late answer contradicts it. Its directory keeps the entries to compare, [in case it restarts first](bugs/a-restart-hides-a-rollback-from-the-archive.md).
-An empty location proves nothing, so a node [compares again](bugs/a-late-mount-hides-a-rollback.md) with whatever takes its place.
+An empty location proves nothing, so a node [waits for an archive that it has known there](bugs/a-late-mount-hides-a-rollback.md), and compares again with whatever appears.
 
 ## Callers as witnesses
 

@@ -109,13 +109,6 @@ func Open(ctx context.Context, location, keyFile string) (*Archive, error) {
 
 func (a *Archive) String() string { return a.location }
 
-// Mount is as in bucket.MountOf.
-func (a *Archive) Mount(ctx context.Context) (bucket.Mount, error) {
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
-	defer cancel()
-	return bucket.MountOf(ctx, a.bucket)
-}
-
 var sealedBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (a *Archive) put(ctx context.Context, name string, plain []byte) error {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/latelydb/lately/internal/archive/bucket"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -159,4 +160,10 @@ func (t Timeline) CatalogAfter(ctx context.Context, seen CatalogName) (*Catalog,
 		return nil, seen, err
 	}
 	return c, newest, nil
+}
+
+// HasCatalogBefore reports whether the timeline had begun by a time.
+func (t Timeline) HasCatalogBefore(ctx context.Context, before int64) (bool, error) {
+	objects, _, err := t.archive.list(ctx, t.catalogFolder(), "")
+	return slices.ContainsFunc(objects, func(o bucket.Object) bool { return CatalogName(path.Base(o.Name)).Time() < before }), err
 }

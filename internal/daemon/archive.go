@@ -39,7 +39,7 @@ func (m *member) openShipper() func(shardmap.ShardID, []replica.Entry) {
 	}
 	m.shipper = ship.New(ship.Config{
 		Archive: m.config.Archive, Retention: m.config.ArchiveRetention, Self: m.id, Map: m.opened,
-		TailBytes: 64<<20 + m.config.MemoryBudget/32, Logger: m.log, Metrics: m.metrics, MayWrite: m.mayArchive,
+		TailBytes: 64<<20 + m.config.MemoryBudget/32, Logger: m.log, Metrics: m.metrics, MayWrite: m.mayArchive, Compare: m.compareAgain,
 		AwaitsShards: func() bool { return m.rollback.isUndecided(heldShards(m.latest.Load(), m.id)) },
 	})
 	return func(shard shardmap.ShardID, entries []replica.Entry) {
@@ -99,7 +99,9 @@ func (m *member) noteArchived(report *admin.Report) {
 	if m.shipper == nil {
 		return
 	}
-	if fault := m.shipper.Fault(); fault != nil {
+	if m.witness.isMissing.Load() {
+		report.ArchiveFault = errArchiveMissing.Error()
+	} else if fault := m.shipper.Fault(); fault != nil {
 		report.ArchiveFault = fault.Error()
 	}
 }

@@ -44,7 +44,7 @@ type identity struct {
 	unreported
 }
 
-// unreported holds the losses of which a member has yet to tell every shard.
+// unreported holds the losses of which a member has yet to tell every shard, and what it needs to find more.
 type unreported struct {
 	// Missed runs from when a reinstated directory left its cluster's history until it was reinstated.
 	Missed codec.Period `json:"missed,omitzero"`
@@ -53,8 +53,10 @@ type unreported struct {
 	Voided           []replicaset.VoidedLog `json:"voided,omitempty"`
 	// Uncompared may prove to be a loss, once the archive answers.
 	Uncompared map[shardmap.ShardID]resumption `json:"uncompared,omitempty"`
-	// Unwitnessed was compared only with a location that had nothing of the shard. That may be a new archive, or an empty mount point.
-	Unwitnessed map[shardmap.ShardID][]resumption `json:"unwitnessed,omitempty"`
+	// BeforeNewArchive could not be compared, since the node began a new archive. The location may have been the wrong one.
+	BeforeNewArchive map[shardmap.ShardID]resumption `json:"before_new_archive,omitempty"`
+	// ArchivedAt is where the node has last found its cluster's archive.
+	ArchivedAt shardmap.ArchivePlace `json:"archived_at,omitzero"`
 }
 
 // dataDir is a node's directory, locked against other processes until it is closed.

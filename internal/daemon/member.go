@@ -37,7 +37,7 @@ type member struct {
 	// rolledBack gets the verdict of the rollback check.
 	rollback   *rollbackCheck
 	rolledBack chan int64
-	compared   comparedMount
+	witness    archiveWitness
 	// cannotSave gets the error with which saveMaps has given up.
 	cannotSave chan error
 	follower   followerWatch
@@ -81,7 +81,7 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 		newerAt: make(chan string, 1), fence: newRulesFence(s.dir, s.log),
 	}
 	m.rollback, m.rolledBack = newRollbackCheck(heldShards(saved.Map, m.id), time.Now().UnixMilli()), make(chan int64, 1)
-	m.rollback.resume(saved.unreported, s.config.Archive != nil && !fresh && !saved.Map.Restoring)
+	m.rollback.resume(saved.unreported)
 	m.peers = s.peers.Of(m.cluster).In(m.lineage)
 	m.latest.Store(saved.Map)
 	m.installed.Store(saved.Map)
@@ -121,7 +121,7 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 			return nil, errors.Join(fmt.Errorf("save the map: %w", err), m.node.Close())
 		}
 	}
-	go m.compareWithArchive(ctx)
+	go m.compareWithArchive(ctx, fresh)
 	first := m.awaitArchive(wait)
 	m.holdIfReinstated(saved.Missed)
 	m.leases = lease.NewHolder(slices.Concat(saved.Map.Standbys, first.Standbys), eventloop.Now, m.node.SetRegionLease)

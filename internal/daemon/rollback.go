@@ -9,15 +9,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/latelydb/lately/internal/archive"
-	"github.com/latelydb/lately/internal/archive/bucket"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
-	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // If every volume that has a write goes back to a snapshot, the copies agree with each other, and only the archive knows better. So a
@@ -28,20 +25,17 @@ import (
 var errRolledBack = errors.New(`lacks writes that the archive has, so its cluster's volumes have gone back to snapshots; ` +
 	`run "lately restore" from the archive on empty directories, or see "lately reinstate" to go on without those writes`)
 
-// maxUnwitnessed bounds the resumptions that a directory keeps for one shard. The first and the last ones stay.
-const maxUnwitnessed = 6
-
 // rollbackCheck compares the entries that a node applies with the archive's. It is safe for concurrent use.
 type rollbackCheck struct {
 	startedAt int64
-	// expectsPast says that the archive should have the shards' earlier entries.
-	expectsPast bool
 	// compared is closed once the archive has been read. failed gets a signal when a request to it fails.
 	compared, failed chan struct{}
 
 	mu       sync.Mutex
 	shards   map[shardmap.ShardID]*checkedLog // its keys never change
 	archived map[shardmap.ShardID]archive.LogEnd
+	// mayHaveGoneBack says that no disk mark rules out a snapshot.
+	mayHaveGoneBack bool
 	// hold is told when a shard begins or ceases to contradict the archive.
 	hold func(bool)
 }
@@ -55,8 +49,8 @@ type checkedLog struct {
 	// firstNew is the first entry that was stamped after the node's start, and oldStamp the stamp of the last that wasn't.
 	firstNew, last archive.LogEnd
 	oldStamp       int64
-	// unwitnessed is as in unreported.
-	unwitnessed []resumption
+	// beforeNewArchive is as in unreported.
+	beforeNewArchive resumption
 	// earlier is what an earlier process never got to compare, and agreed this process's first that an archive has agreed with.
 	earlier, agreed resumption
 }
@@ -74,24 +68,14 @@ func (l *checkedLog) earliest() resumption {
 
 // kept gives the resumptions that outlast the stretch. Some may be zero.
 func (l *checkedLog) kept() []resumption {
-	return append([]resumption{l.earlier, l.agreed}, l.unwitnessed...)
+	return []resumption{l.earlier, l.agreed, l.beforeNewArchive}
 }
 
 // forgetSetBack drops the resumptions after which an entry shows that the time was set back.
 func (l *checkedLog) forgetSetBack(entry archive.LogEnd) {
-	isVoid := func(r resumption) bool { return entry.Stamp < r.First.Stamp && entry.At.Compare(r.First.At) > 0 }
-	l.unwitnessed = slices.DeleteFunc(l.unwitnessed, isVoid)
-	for _, r := range []*resumption{&l.earlier, &l.agreed} {
-		if isVoid(*r) {
+	for _, r := range []*resumption{&l.earlier, &l.agreed, &l.beforeNewArchive} {
+		if entry.Stamp < r.First.Stamp && entry.At.Compare(r.First.At) > 0 {
 			*r = resumption{}
-		}
-	}
-}
-
-func (l *checkedLog) keepUnwitnessed(r resumption) {
-	if r.First.Stamp != 0 && !slices.Contains(l.unwitnessed, r) {
-		if l.unwitnessed = append(l.unwitnessed, r); len(l.unwitnessed) > maxUnwitnessed {
-			l.unwitnessed = slices.Delete(l.unwitnessed, maxUnwitnessed/2, maxUnwitnessed/2+1)
 		}
 	}
 }
@@ -116,27 +100,26 @@ func newRollbackCheck(shards []shardmap.ShardID, startedAt int64) *rollbackCheck
 }
 
 // resume takes what uncompared gave an earlier process. Call it before any concurrent use.
-func (c *rollbackCheck) resume(saved unreported, expectsPast bool) {
-	c.expectsPast = expectsPast
+func (c *rollbackCheck) resume(saved unreported) {
 	for shard, log := range c.shards {
-		log.earlier, log.unwitnessed = saved.Uncompared[shard], slices.Clone(saved.Unwitnessed[shard])
+		log.earlier, log.beforeNewArchive = saved.Uncompared[shard], saved.BeforeNewArchive[shard]
 	}
 }
 
 // uncompared gives the earliest resumption of each log that the archive has yet to agree with, and those that met an empty archive.
-func (c *rollbackCheck) uncompared() (map[shardmap.ShardID]resumption, map[shardmap.ShardID][]resumption) {
+func (c *rollbackCheck) uncompared() (all, beforeNewArchive map[shardmap.ShardID]resumption) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	all, unwitnessed := map[shardmap.ShardID]resumption{}, map[shardmap.ShardID][]resumption{}
+	all, beforeNewArchive = map[shardmap.ShardID]resumption{}, map[shardmap.ShardID]resumption{}
 	for shard, log := range c.shards {
 		if first := log.earliest(); first.First.Stamp != 0 && (c.hold == nil || log.contradicts) {
 			all[shard] = first
 		}
-		if len(log.unwitnessed) > 0 {
-			unwitnessed[shard] = slices.Clone(log.unwitnessed)
+		if log.beforeNewArchive.First.Stamp != 0 {
+			beforeNewArchive[shard] = log.beforeNewArchive
 		}
 	}
-	return all, unwitnessed
+	return all, beforeNewArchive
 }
 
 func (c *rollbackCheck) applied(shard shardmap.ShardID, entries []replica.Entry) {
@@ -199,10 +182,16 @@ func (c *rollbackCheck) compare(shard shardmap.ShardID) {
 		log.agreed = cmp.Or(log.agreed, resumption{log.firstNew, log.oldStamp})
 		log.settledAt.Store(max(latest, log.firstNew.Stamp))
 	}
-	if c.expectsPast && end == (archive.LogEnd{}) {
-		log.keepUnwitnessed(log.earlier)
-		log.keepUnwitnessed(log.agreed)
+	if end == (archive.LogEnd{}) && (c.mayHaveGoneBack || log.earlier.First.Stamp != 0) {
+		log.beforeNewArchive = cmp.Or(log.earlier, log.agreed, log.beforeNewArchive)
 	}
+}
+
+// suspectSnapshot makes an empty location keep the resumptions of this process too.
+func (c *rollbackCheck) suspectSnapshot() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.mayHaveGoneBack = true
 }
 
 // forgetMoved ends the contradiction of a shard that left the node while its stamps were in the future. The copy will never meet the
@@ -212,7 +201,7 @@ func (c *rollbackCheck) forgetMoved(held []shardmap.ShardID) {
 	defer c.mu.Unlock()
 	for shard, log := range c.shards {
 		if log.contradicts && !slices.Contains(held, shard) && archive.IsInTheFuture(log.last.Stamp) {
-			log.firstNew, log.earlier, log.agreed, log.unwitnessed = archive.LogEnd{}, resumption{}, resumption{}, nil
+			log.firstNew, log.earlier, log.agreed, log.beforeNewArchive = archive.LogEnd{}, resumption{}, resumption{}, resumption{}
 			c.compare(shard)
 		}
 	}
@@ -254,83 +243,15 @@ func heldShards(m *shardmap.Map, id shardmap.NodeID) (held []shardmap.ShardID) {
 	return held
 }
 
-// compareWithArchive tries until the archive answers, or the context ends.
-func (m *member) compareWithArchive(ctx context.Context) {
-	if m.config.Archive == nil || m.opened.Restoring && !m.opened.FollowsArchive() {
-		m.rollback.setArchived(nil, m.node.HoldForHistory)
-		return
-	}
-	_ = retry.Every(readinessInterval, retry.NeverFinal).Until(ctx, func(ctx context.Context) error { // the shipper reports failures
-		err := m.compareWithMount(ctx)
-		if err != nil {
-			trySend(m.rollback.failed, struct{}{})
-		}
-		return err
-	})
-}
-
-// comparedMount is where the archive was when the node last read it.
-type comparedMount struct {
-	mu    sync.Mutex
-	mount *bucket.Mount
-}
-
-// compareWithMount reads the archive, unless it has read the one that is mounted now.
-func (m *member) compareWithMount(ctx context.Context) error {
-	m.compared.mu.Lock()
-	defer m.compared.mu.Unlock()
-	mount, err := m.config.Archive.Mount(ctx)
-	if err != nil || m.compared.mount != nil && *m.compared.mount == mount {
-		return err
-	}
-	writers := append(m.opened.Peers(m.id), m.id)
-	ends, err := m.config.Archive.TimelineOf(m.opened).LogEnds(ctx, writers, heldShards(m.opened, m.id), m.rollback.startedAt)
-	if err == nil {
-		m.stopIfGivenUp(ctx, "") // such a node contradicts the archive too, and must report its last events to the recovered cluster
-		m.compared.mount = &mount
-		m.rollback.setArchived(ends, m.node.HoldForHistory)
-	}
-	return err
-}
-
-// awaitArchive holds a starting node back until the archive has answered, however slowly, or a request to it has failed. An outage must
-// not stop the cluster, so the comparison then goes on while the node serves. A node whose disk mark rules out a snapshot waits only briefly.
-func (m *member) awaitArchive(wait archiveWait) *shardmap.Map {
-	if !m.node.BeganSuspect() {
-		defer time.AfterFunc(peerTimeout, wait.stop).Stop()
-	}
-	select {
-	case <-m.rollback.compared:
-	case <-m.rollback.failed:
-	case <-wait.stopped:
-	}
-	return wait.newest()
-}
-
-// archiveWait is a starting node's search for a newer map.
-type archiveWait struct {
-	newest func() *shardmap.Map
-	// stop ends the search's requests to the archive, and closes stopped.
-	stop    func()
-	stopped <-chan struct{}
-}
-
-// mayArchive keeps a shard that was rolled back from writing a second history over the archived one, even if that has only just been mounted.
-func (m *member) mayArchive(ctx context.Context) bool {
-	select {
-	case <-m.rollback.compared:
-		return m.compareWithMount(ctx) == nil && !m.node.IsHeldForHistory() // the survey reports failures
-	default:
-		return false
-	}
-}
-
 func (m *member) watchForRollback(ctx context.Context) {
 	every(ctx, readinessInterval, func() {
 		m.rollback.forgetMoved(heldShards(m.latest.Load(), m.id))
-		uncompared, unwitnessed := m.rollback.uncompared()
-		if saved := m.dir.unreported(); !maps.Equal(uncompared, saved.Uncompared) || !maps.EqualFunc(unwitnessed, saved.Unwitnessed, slices.Equal) {
-			_ = m.dir.changeUnreported(func(u *unreported) { u.Uncompared, u.Unwitnessed = uncompared, unwitnessed }) // the next call tries again
+		saved := m.dir.unreported()
+		uncompared, beforeNewArchive := m.rollback.uncompared()
+		if place := m.archivedAt(saved.ArchivedAt); place != saved.ArchivedAt || !maps.Equal(uncompared, saved.Uncompared) || !maps.Equal(beforeNewArchive, saved.BeforeNewArchive) {
+			_ = m.dir.changeUnreported(func(u *unreported) {
+				u.Uncompared, u.BeforeNewArchive, u.ArchivedAt = uncompared, beforeNewArchive, place
+			}) // the next call tries again
 		}
 		if intactUntil, rolledBack := m.rollback.verdict(m.node.Leads); rolledBack {
 			trySend(m.rolledBack, intactUntil)

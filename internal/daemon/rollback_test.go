@@ -92,10 +92,12 @@ type rollbackProcess struct {
 func startRollbackProcess(at int64, last *rollbackProcess) *rollbackProcess {
 	var saved unreported
 	if last != nil {
-		saved.Uncompared, saved.Unwitnessed = last.uncompared()
+		saved.Uncompared, saved.BeforeNewArchive = last.uncompared()
 	}
 	p := &rollbackProcess{rollbackCheck: newRollbackCheck([]shardmap.ShardID{0}, at)}
-	p.resume(saved, true)
+	if p.resume(saved); last == nil { // only the first start follows a reboot
+		p.suspectSnapshot()
+	}
 	return p
 }
 
@@ -117,7 +119,7 @@ func TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt(t *testing.T)
 		"what the node wrote":   (*rollbackProcess).meet,
 		"a location that fails": func(*rollbackProcess, uint64, int64) {},
 	} {
-		for restarts := range int64(2 * maxUnwitnessed) {
+		for restarts := range int64(12) {
 			p := startRollbackProcess(100, nil)
 			p.meet(0, 0)
 			p.apply(8, 80, 101, 102, 103)
@@ -132,7 +134,7 @@ func TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt(t *testing.T)
 			p.meet(10, 90)
 			p.apply(replica.Index(12+restarts), 200)
 			intactUntil, rolledBack := p.verdict(func(shardmap.ShardID) bool { return true })
-			if _, kept := p.uncompared(); !p.held || !rolledBack || intactUntil > 80 || len(kept[0]) > maxUnwitnessed {
+			if _, kept := p.uncompared(); !p.held || !rolledBack || intactUntil > 80 || len(kept) != 1 {
 				t.Errorf("after %d restarts on %s: held %v, rolled back %v, intact until %d, kept %v", restarts, name, p.held, rolledBack, intactUntil, kept)
 			}
 		}

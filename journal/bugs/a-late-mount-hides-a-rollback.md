@@ -1,21 +1,27 @@
-# A late mount hides a rollback from the archive
+# An archive that appears late hides a rollback
 
-State: partly fixed
+State: fixed
 
-Found by an independent tester, before any release had it.
+Found by an independent tester.
 
 **How it showed.** All volumes go back to snapshots, and the nodes boot before their archive's directory is mounted. After the mount they went on with a clean status, and answered with 1,040 of 1,440 events, complete. Their checkpoints superseded the archived ones, so a restore lacked those events too.
 
-**Cause.** A node [compared](../the-archive-as-a-witness.md) its logs with the archive once. The empty mount point contradicted nothing, and that answer was final, also for later processes.
+**Cause.** A node [compared](../the-archive-as-a-witness.md) its logs with the archive once. The empty mount point contradicted nothing, and the node began a new archive in it.
 
-**Fix.** A comparison holds only for the directory that was read. Before each write, the node looks at the directory's device and inode, and compares again if they have changed.
-If a location has nothing of a shard, the map file keeps that shard's first new entry for good, and every later process compares it too. So it doesn't matter whether the operator restarts the nodes, or has given them a wrong bucket.
-The file keeps the first and the last three such entries of a shard. Keeping only the earliest would let one move to a new archive hide all later ones.
+**The first fix,** in release a680ff8b, compared again whenever the directory's device or inode changed, and kept up to six uncompared starts of each shard. It missed an archive that was copied into place, and every object store.
 
-An empty location can't be refused, since that is how a new archive begins. Listing the catalog before each write would also notice files that are copied into place, but doubles a node's requests.
+**Fix.** A node's directory remembers where it last found the archive. If that place is empty at a start, the node treats it as an archive that doesn't answer: it serves, writes nothing there, and compares once two readings of what has appeared agree.
+A place that is new to the node may be a move, a typing error, or newer than the snapshot. The node begins an archive there. It keeps one uncompared start of each shard for later processes, looks every 2 seconds for a catalog that is older than itself, and compares again before it replaces lost objects.
+Nothing shows when a copy is complete, so a node under which an archive has appeared goes on comparing, with pauses that double.
 
-**What remains.** A write that is under way at the instant of the mount may reach the true archive. An archive that is copied into the empty location under running nodes is not compared until they restart, and by then they have written to it.
+| Option | Verdict |
+| --- | --- |
+| Only a command begins an archive, with an ID there and in the catalog | It would need no watch. But every deployment turns an archive on, or moves it, by restarting nodes with flags, and those would silently archive nothing. |
+| Compare with the remembered place too, after a move | It would bar the nodes of a reinstated cluster, which moves precisely to leave that history. |
+| Keep the place in the catalog | Nodes may spell one location differently, and a starting node must decide before the catalog serves. |
 
-**Test.** `TestAnArchiveThatIsMountedLateStopsVolumesThatWentBackAndKeepsItsHistory` in `internal/proof/e2e`. `TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt` and `TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater` in `internal/daemon`.
+**Limits.** A copy into a new place mixes with what the nodes have begun there, so restore the original. A copy that stalls for seconds is written to before its rest arrives; the nodes still stop. Two wrong locations in a row, each after a reboot, forget the first start.
 
-**Cost.** A few `stat` calls a second on a directory, and no request to an object store. A few synced writes of the map file when a node starts on a new archive.
+**Test.** `TestAnArchiveThatAppearsLateStopsVolumesThatWentBackAndKeepsItsHistory` and `TestANodeArchivesAgainOnceItsMissingArchiveIsBack` in `internal/proof/e2e`. `TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt` and `TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater` in `internal/daemon`.
+
+**Cost.** An archive that is emptied while all nodes are off needs a new location. A process that has begun an archive for an existing cluster makes one more listing every 2 seconds.

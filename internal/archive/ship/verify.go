@@ -51,13 +51,16 @@ func (s *Shipper) sight() sight {
 
 func (s sight) findsCatalog() bool { return s.catalog != "" && !s.lacksCatalog }
 
+// FindsCatalog reports whether the node's location is known to have the cluster's catalog.
+func (s *Shipper) FindsCatalog() bool { return s.sight().findsCatalog() }
+
 // mayWrite reports whether the node's location is known to be the archive that has the cluster's catalog.
-func (s *Shipper) mayWrite(ctx context.Context) bool {
-	return s.mayWriteCatalog(ctx) && s.sight().findsCatalog()
+func (s *Shipper) mayWrite() bool {
+	return s.mayWriteCatalog() && s.FindsCatalog()
 }
 
-func (s *Shipper) mayWriteCatalog(ctx context.Context) bool {
-	return s.mayBegin.Load() && (s.config.MayWrite == nil || s.config.MayWrite(ctx))
+func (s *Shipper) mayWriteCatalog() bool {
+	return s.mayBegin.Load() && (s.config.MayWrite == nil || s.config.MayWrite())
 }
 
 func (s *Shipper) noteCatalog(name archive.CatalogName, isThere bool, losses int) {
@@ -87,13 +90,16 @@ func (s *Shipper) verifyCatalog(ctx context.Context) error {
 	}
 	err = s.Fault()
 	if !s.sight().peerFindsCatalog && s.owes(shardmap.Catalog) {
-		s.startAgain(known, err)
+		s.startAgain(ctx, known, err)
 	}
 	return err
 }
 
 // startAgain voids all that the nodes know of the archive, so that they write the catalog and a checkpoint of every shard.
-func (s *Shipper) startAgain(known Progress, cause error) {
+func (s *Shipper) startAgain(ctx context.Context, known Progress, cause error) {
+	if !s.mayWriteCatalog() || s.config.Compare != nil && s.config.Compare(ctx) != nil || !s.mayWriteCatalog() {
+		return // the step that has found the loss reports it, and comes back
+	}
 	s.config.Logger.Error("the archive has lost objects, so the nodes archive every shard again; a restore to an earlier time may fail", "error", cause)
 	s.merge(&Progress{Timeline: known.Timeline, Losses: known.Losses + 1})
 }
@@ -101,14 +107,14 @@ func (s *Shipper) startAgain(known Progress, cause error) {
 // audit looks for one shard's newest checkpoint, and for one page of the node's recent segments. Its calls take those in turn.
 func (s *Shipper) audit(ctx context.Context) error {
 	known := s.summary()
-	if !s.mayWrite(ctx) {
+	if !s.mayWrite() {
 		return nil
 	}
 	err := errors.Join(s.auditLineage(ctx), s.auditCheckpoint(ctx), s.auditSegments(ctx))
 	if errors.Is(err, archive.ErrUnreadable) {
 		// A node that has just lost its mount lacks the catalog too, and verifyCatalog deals with that.
 		if isThere, _ := s.timeline.HasCatalog(ctx, known.Catalog); isThere {
-			s.startAgain(known, err)
+			s.startAgain(ctx, known, err)
 		}
 	}
 	return err

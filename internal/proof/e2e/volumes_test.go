@@ -58,7 +58,9 @@ func TestInitWithAnEmptySchemaFindsAClusterAndCreatesNone(t *testing.T) {
 // startRolledBack gives a cluster that has saved two events, and whose volumes have just gone back to snapshots with one. archiving may be nil.
 func startRolledBack(t *testing.T, nodes int, archiving func(int) []string, beforeRollback ...func(*cluster)) *cluster {
 	c := start(t, dev.Options{Nodes: nodes, Shards: 1, Schema: []byte(attemptsOnly), NodeArgs: archiving})
-	c.record(attemptOfC1("e1"))
+	if c.record(attemptOfC1("e1")); archiving != nil {
+		c.awaitArchivesPlace()
+	}
 	var snapshots []string
 	for node := range nodes {
 		must(t, c.Kill(node))
@@ -131,30 +133,80 @@ func TestVolumesThatGoBackServeNothingBesideASlowArchive(t *testing.T) {
 	startRolledBack(t, 3, archivingTo(route.Location("archive"), archiveKeyFile(t, "a")), slowDown).wantNoAnswerUntilRollbackIsFound()
 }
 
-func TestAnArchiveThatIsMountedLateStopsVolumesThatWentBackAndKeepsItsHistory(t *testing.T) {
+// The snapshot either knows that its location has held the archive, and the node then writes nothing there, or it is given another one.
+func TestAnArchiveThatAppearsLateStopsVolumesThatWentBackAndKeepsItsHistory(t *testing.T) {
 	t.Parallel()
-	volume, location, key := t.TempDir(), filepath.Join(t.TempDir(), "archive"), archiveKeyFile(t, "a")
-	mount := func(dir string) {
-		must(t, os.Symlink(dir, location+".new"))
-		must(t, os.Rename(location+".new", location))
-	}
-	mount(volume)
-	c := startRolledBack(t, 1, archivingTo(location, key), func(c *cluster) {
-		must(t, c.Kill(0))
-		mount(t.TempDir())
-	})
-	c.awaitReady()
-	for range 5 { // the log passes the archive's end
-		c.logTwentyEntries(c.client)
-	}
-	c.awaitArchive()
-	mount(volume)
-	c.wantExitForRollback()
+	for name, test := range map[string]struct{ isNewLocation, isCopied bool }{
+		"mounted": {}, "copied": {isCopied: true}, "mounted elsewhere": {isNewLocation: true}, "copied elsewhere": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			volume, bare, location, key := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "archive"), archiveKeyFile(t, "a")
+			mount := func(dir string) {
+				must(t, os.Symlink(dir, location+".new"))
+				must(t, os.Rename(location+".new", location))
+			}
+			mount(volume)
+			c := startRolledBack(t, 1, func(node int) []string { return archivingTo(location, key)(node) }, func(c *cluster) {
+				if must(t, c.Kill(0)); test.isNewLocation {
+					location += "-2"
+				}
+				mount(bare)
+			})
+			c.awaitReady()
+			for range 5 { // the log passes the archive's end
+				c.logTwentyEntries(c.client)
+			}
+			if test.isNewLocation {
+				c.awaitArchive()
+			} else {
+				eventually(t, "the status to name the cure", stepTimeout, func() bool {
+					out, _ := c.command("status").CombinedOutput() // its exit code is not at issue
+					return strings.Contains(string(out), "mount that or copy it back")
+				})
+				if written := valueOf(os.ReadDir(bare)); len(written) > 0 {
+					t.Errorf("the node has begun %v in its archive's place", written)
+				}
+			}
+			if test.isCopied {
+				must(t, os.CopyFS(bare, os.DirFS(volume)))
+			} else {
+				mount(volume)
+			}
+			if c.wantExitForRollback(); test.isNewLocation && test.isCopied {
+				location = volume // the copy was mixed with the archive that the node had begun
+			}
 
-	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
-	restored.lately("restore", location, "--archive-key", key)
-	restored.client = dial(t, restored.Addrs())
-	restored.want("c1", "attempts", 2, false)
+			restored := start(t, dev.Options{Nodes: 1, NoInit: true})
+			restored.lately("restore", location, "--archive-key", key)
+			restored.client = dial(t, restored.Addrs())
+			restored.want("c1", "attempts", 2, false)
+		})
+	}
+}
+
+func TestANodeArchivesAgainOnceItsMissingArchiveIsBack(t *testing.T) {
+	t.Parallel()
+	location := filepath.Join(t.TempDir(), "archive")
+	c := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte(attemptsOnly), NodeArgs: archivingTo(location, archiveKeyFile(t, "a"))})
+	c.awaitArchivesPlace()
+	must(t, c.Kill(0))
+	must(t, os.Rename(location, location+".away"))
+	must(t, c.Restart(0))
+	c.awaitReady()
+	c.record(attemptOfC1("e1"))
+	must(t, os.Rename(location+".away", location))
+	c.awaitArchive()
+	c.want("c1", "attempts", 1, true)
+}
+
+// awaitArchivesPlace returns once every node's directory says where the archive is.
+func (c *cluster) awaitArchivesPlace() {
+	for _, node := range c.Processes() {
+		eventually(c.t, "the directory to name its archive", stepTimeout, func() bool {
+			return strings.Contains(string(valueOf(os.ReadFile(filepath.Join(node.Data, "map")))), "archived_at")
+		})
+	}
 }
 
 func TestAPromotedVolumeThatGoesBackToItsTimeAsAStandbyStops(t *testing.T) {

@@ -1,0 +1,158 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+// This file reads the archive for the rollback check. An empty location proves nothing, since the archive may yet be mounted or copied
+// there. So a node that has found its archive in a location before writes nothing until it is back. A node that is new to an empty
+// location begins an archive there, and goes on looking for an older one.
+
+var errArchiveMissing = errors.New("the node's --archive is empty, though it has held the cluster's archive; " +
+	"mount that or copy it back, or if it is lost for good, give the nodes a new location")
+
+// recompare paces the comparisons with an archive that has appeared under the node. Nothing shows when a copy is complete, so they never end.
+var recompare = retry.Policy{MinPause: recoveryPoll, MaxPause: 24 * time.Hour, Share: 1}
+
+// archiveWitness is safe for concurrent use.
+type archiveWitness struct {
+	// reading keeps the ends from an earlier reading from replacing those of a later one.
+	reading   sync.Mutex
+	isMissing atomic.Bool
+}
+
+// compareWithArchive tries until the archive answers, or the context ends.
+func (m *member) compareWithArchive(ctx context.Context, isFounder bool) {
+	if m.config.Archive == nil || m.opened.Restoring && !m.opened.FollowsArchive() {
+		m.rollback.setArchived(nil, m.node.HoldForHistory)
+		return
+	}
+	hasPast := !isFounder && !m.opened.Restoring && len(m.rollback.shards) > 0
+	if hasPast && m.node.BeganSuspect() {
+		m.rollback.suspectSnapshot()
+	}
+	ends, wasMissing := m.firstArchivedEnds(ctx)
+	if ctx.Err() != nil {
+		return
+	}
+	if m.compareWith(ctx, ends); hasPast && (wasMissing || len(ends) == 0) {
+		m.watchForOlderArchive(ctx)
+	}
+}
+
+// firstArchivedEnds takes an archive that was missing only once two readings agree, since it may still be being copied.
+func (m *member) firstArchivedEnds(ctx context.Context) (_ map[shardmap.ShardID]archive.LogEnd, wasMissing bool) {
+	timeline := m.config.Archive.TimelineOf(m.opened)
+	wasHere := m.dir.unreported().ArchivedAt == timeline.Place()
+	var last map[shardmap.ShardID]archive.LogEnd
+	for pause := readinessInterval; ; {
+		ends, err := m.readArchivedEnds(ctx)
+		isThere := !wasHere || len(ends) > 0
+		if err == nil && !isThere {
+			isThere, err = timeline.HasCatalogBefore(ctx, archive.EndOfTime)
+			m.witness.isMissing.Store(err == nil && !isThere)
+		}
+		switch {
+		case err != nil: // the shipper reports failures
+		case !isThere:
+			if !wasMissing {
+				m.log.Warn("archiving nothing", "error", errArchiveMissing)
+			}
+			wasMissing, last, pause = true, nil, recoveryPoll
+		case !wasMissing || last != nil && maps.Equal(ends, last):
+			m.witness.isMissing.Store(false)
+			return ends, wasMissing
+		default:
+			last = ends
+		}
+		if trySend(m.rollback.failed, struct{}{}); !retry.Sleep(ctx, pause) {
+			return nil, wasMissing
+		}
+	}
+}
+
+// watchForOlderArchive runs until the context ends.
+func (m *member) watchForOlderArchive(ctx context.Context) {
+	timeline := m.config.Archive.TimelineOf(m.opened)
+	for appeared := false; !appeared && retry.Sleep(ctx, recoveryPoll); {
+		appeared, _ = timeline.HasCatalogBefore(ctx, m.rollback.startedAt) // the shipper reports failures
+	}
+	for began := time.Now(); ctx.Err() == nil; retry.Sleep(ctx, recompare.Pause(time.Since(began))) {
+		_ = retry.Every(recoveryPoll, retry.NeverFinal).Until(ctx, m.compareAgain) // the shipper reports failures
+	}
+}
+
+func (m *member) readArchivedEnds(ctx context.Context) (map[shardmap.ShardID]archive.LogEnd, error) {
+	writers := append(m.opened.Peers(m.id), m.id)
+	return m.config.Archive.TimelineOf(m.opened).LogEnds(ctx, writers, heldShards(m.opened, m.id), m.rollback.startedAt)
+}
+
+// compareWith first looks whether a recovery has given the node up. Such a node contradicts the archive too, and must report its last
+// events to the recovered cluster.
+func (m *member) compareWith(ctx context.Context, ends map[shardmap.ShardID]archive.LogEnd) {
+	m.stopIfGivenUp(ctx, "")
+	m.rollback.setArchived(ends, m.node.HoldForHistory)
+}
+
+// compareAgain is for a location that may now hold another archive than the one that the node has compared.
+func (m *member) compareAgain(ctx context.Context) error {
+	m.witness.reading.Lock()
+	defer m.witness.reading.Unlock()
+	ends, err := m.readArchivedEnds(ctx)
+	if err == nil {
+		m.compareWith(ctx, ends)
+	}
+	return err
+}
+
+// archivedAt gives the place that the directory is to remember, given the one that it does.
+func (m *member) archivedAt(saved shardmap.ArchivePlace) shardmap.ArchivePlace {
+	switch {
+	case m.shipper == nil:
+		return shardmap.ArchivePlace{}
+	case m.shipper.FindsCatalog():
+		return m.config.Archive.TimelineOf(m.opened).Place()
+	}
+	return saved
+}
+
+// awaitArchive holds a starting node back until the archive has answered, however slowly, or a request to it has failed. An outage must
+// not stop the cluster, so the comparison then goes on while the node serves. A node whose disk mark rules out a snapshot waits only briefly.
+func (m *member) awaitArchive(wait archiveWait) *shardmap.Map {
+	if !m.node.BeganSuspect() {
+		defer time.AfterFunc(peerTimeout, wait.stop).Stop()
+	}
+	select {
+	case <-m.rollback.compared:
+	case <-m.rollback.failed:
+	case <-wait.stopped:
+	}
+	return wait.newest()
+}
+
+// archiveWait is a starting node's search for a newer map.
+type archiveWait struct {
+	newest func() *shardmap.Map
+	// stop ends the search's requests to the archive, and closes stopped.
+	stop    func()
+	stopped <-chan struct{}
+}
+
+// mayArchive keeps a shard that was rolled back from writing a second history over the archived one.
+func (m *member) mayArchive() bool {
+	select {
+	case <-m.rollback.compared:
+		return !m.node.IsHeldForHistory()
+	default:
+		return false
+	}
+}
