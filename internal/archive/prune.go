@@ -7,12 +7,21 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/latelydb/lately/internal/archive/bucket"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Prune deletes all that no restore to the horizon, or to a later time, needs. It may be interrupted, or run twice at once.
 func (t Timeline) Prune(ctx context.Context, shards int, horizon int64) error {
+	err := t.pruneTimelines(ctx, shards, horizon)
+	ownFolder := fmt.Sprintf("-%x-", t.Cluster)
+	owns := func(name string) bool { return strings.Index(name, ownFolder) == len("0000") }
+	return errors.Join(err, bucket.Purge(ctx, t.archive.bucket, owns, time.UnixMilli(horizon), t.archive.timeout))
+}
+
+func (t Timeline) pruneTimelines(ctx context.Context, shards int, horizon int64) error {
 	reachesHorizon, err := t.prune(ctx, shards, horizon)
 	if err != nil {
 		return err

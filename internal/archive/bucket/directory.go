@@ -88,7 +88,9 @@ func (d directory) list(folder, after string) (objects []Object, _ error) {
 		case entry.IsDir() && name == "lost+found", // which only root may read
 			entry.IsDir() && name != "." && name+"/" < after && !strings.HasPrefix(after, name+"/"):
 			return fs.SkipDir
-		case entry.IsDir() || name <= after || strings.HasPrefix(entry.Name(), "."):
+		case entry.IsDir(): // WalkDir reads it next
+			return unlessMissing(revalidate(d.path(name)))
+		case name <= after || strings.HasPrefix(entry.Name(), "."):
 			return nil
 		case len(objects) == PageSize:
 			return fs.SkipAll
@@ -103,7 +105,12 @@ func (d directory) list(folder, after string) (objects []Object, _ error) {
 }
 
 func (d directory) Folders(ctx context.Context, folder string) (folders []string, _ error) {
-	entries, err := await(ctx, func() ([]fs.DirEntry, error) { return os.ReadDir(d.path(folder)) })
+	entries, err := await(ctx, func() ([]fs.DirEntry, error) {
+		if err := revalidate(d.path(folder)); err != nil {
+			return nil, err
+		}
+		return os.ReadDir(d.path(folder))
+	})
 	for _, entry := range entries {
 		if entry.IsDir() {
 			folders = append(folders, folder+entry.Name()+"/")

@@ -15,11 +15,14 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 type s3Bucket struct {
 	client       *s3.Client
 	name, prefix string
+	hidden       hiddenObjects
 }
 
 func openS3(ctx context.Context, location string) (Bucket, error) {
@@ -47,8 +50,18 @@ func openS3(ctx context.Context, location string) (Bucket, error) {
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		o.ContinueHeaderThresholdBytes = -1 // "Expect: 100-continue" would add a round trip between regions to each large segment
+		o.APIOptions = append(o.APIOptions, leaveEncodingUnsigned)
 	})
 	return b, nil
+}
+
+// leaveEncodingUnsigned sets Accept-Encoding only after the request has been signed, since proxies and Google's front end change that header.
+func leaveEncodingUnsigned(stack *middleware.Stack) error {
+	setEncoding, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	if err != nil {
+		return err
+	}
+	return stack.Finalize.Add(setEncoding, middleware.After)
 }
 
 func (b *s3Bucket) key(name string) *string { return new(b.prefix + name) }
@@ -117,16 +130,27 @@ func (b *s3Bucket) Folders(ctx context.Context, folder string) (folders []string
 }
 
 func (b *s3Bucket) Delete(ctx context.Context, names []string) error {
-	if len(names) == 0 {
-		return nil
-	}
-	list := &types.Delete{Quiet: new(true)}
+	var objects []types.ObjectIdentifier
 	for _, name := range names {
-		list.Objects = append(list.Objects, types.ObjectIdentifier{Key: b.key(name)})
+		objects = append(objects, types.ObjectIdentifier{Key: b.key(name)})
 	}
-	reply, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: list})
-	if err == nil && len(reply.Errors) > 0 {
-		return fmt.Errorf("deleting %s: %s", aws.ToString(reply.Errors[0].Key), aws.ToString(reply.Errors[0].Message))
-	}
+	deleted, err := b.deleteObjects(ctx, objects)
+	b.hidden.note(deleted)
 	return err
+}
+
+func (b *s3Bucket) deleteObjects(ctx context.Context, objects []types.ObjectIdentifier) ([]types.DeletedObject, error) {
+	if len(objects) == 0 {
+		return nil, nil
+	}
+	// Many servers need Content-MD5 for this request, which the SDK has replaced with a newer checksum.
+	reply, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: &types.Delete{Objects: objects}},
+		s3.WithAPIOptions(smithyhttp.AddContentChecksumMiddleware))
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.Errors) > 0 {
+		err = fmt.Errorf("deleting %s: %s", aws.ToString(reply.Errors[0].Key), aws.ToString(reply.Errors[0].Message))
+	}
+	return reply.Deleted, err
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/subprocess"
@@ -83,11 +84,34 @@ func Start(t testing.TB) *Server {
 	return s
 }
 
-func (s *Server) awaitBucket(ctx context.Context) error {
-	client := s3.New(s3.Options{
+func (s *Server) client() *s3.Client {
+	return s3.New(s3.Options{
 		BaseEndpoint: new(s.endpoint.String()), UsePathStyle: true, Region: "us-east-1", RetryMaxAttempts: 1,
 		Credentials: credentials.NewStaticCredentialsProvider(keyID, secret, ""),
 	})
+}
+
+// KeepVersions turns the bucket's versioning on.
+func (s *Server) KeepVersions(ctx context.Context) error {
+	enabled := &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}
+	_, err := s.client().PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{Bucket: new(bucketName), VersioningConfiguration: enabled})
+	return err
+}
+
+// Versions gives the key of each version under a prefix, of the first 1,000, and leaves out the markers of deletions.
+func (s *Server) Versions(ctx context.Context, prefix string) (keys []string, _ error) {
+	page, err := s.client().ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: new(bucketName), Prefix: &prefix})
+	if err != nil {
+		return nil, err
+	}
+	for _, version := range page.Versions {
+		keys = append(keys, *version.Key)
+	}
+	return keys, nil
+}
+
+func (s *Server) awaitBucket(ctx context.Context) error {
+	client := s.client()
 	return retry.Every(100*time.Millisecond, retry.NeverFinal).Within(ctx, 2*time.Minute, func(ctx context.Context) error {
 		_, _ = client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(bucketName)}) // the write shows whether it exists
 		_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(bucketName), Key: new("ready"), Body: strings.NewReader("ready")})

@@ -1,0 +1,16 @@
+package bucket
+
+import (
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// revalidate makes a network file system ask its server whether a directory has changed, and if so drop the listing that it has cached.
+// By default NFS keeps one for up to a minute, which would renew a region's lease after a promotion has ended it.
+func revalidate(dir string) error {
+	if err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_FORCE_SYNC, unix.STATX_MTIME|unix.STATX_CTIME, new(unix.Statx_t)); err != nil {
+		return &fs.PathError{Op: "statx", Path: dir, Err: err}
+	}
+	return nil
+}
