@@ -33,7 +33,7 @@ const callTimeout = 15 * time.Second
 // connection holds the flags that say how to reach a cluster. A flag wins over
 // its environment variable, which is read late so that help never shows a token.
 type connection struct {
-	addrFlag, tokenFlag, caFlag string
+	addrFlag, tokenFlag, caFlag, certsFlag string
 }
 
 // addConnectionFlags gives cmd and its subcommands --addr, --token and --ca.
@@ -45,6 +45,11 @@ func addConnectionFlags(cmd *cobra.Command) *connection {
 		flags.StringVar(&c.caFlag, "ca", "", "the cluster's CA certificate `FILE`; turns TLS on (default $LATELY_CA)")
 	})
 	return &c
+}
+
+// addNodeCertsFlag is for the commands that must work when no admin token does.
+func (c *connection) addNodeCertsFlag(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&c.certsFlag, "certs", "", "show the nodes' certificate from this `DIR`, in place of --token and --ca")
 }
 
 // addrs returns at least one HOST:PORT. An address may be typed as a URL, or without its port.
@@ -90,6 +95,13 @@ func (c *connection) token() string {
 
 // tlsConfig returns nil for a cluster without TLS.
 func (c *connection) tlsConfig() (*tls.Config, error) {
+	if c.certsFlag != "" {
+		credentials, err := security.Load(c.certsFlag)
+		if err != nil {
+			return nil, fmt.Errorf("--certs: %w", err)
+		}
+		return credentials.PeerTLS(), nil
+	}
 	path := c.caFile()
 	if path == "" {
 		if strings.Contains(c.addrList(), "https://") {

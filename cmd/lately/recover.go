@@ -42,6 +42,7 @@ are incomplete where events expired early, or where a retry may count twice.`,
 		Args: cobra.NoArgs,
 	}
 	conn := addConnectionFlags(cmd)
+	conn.addNodeCertsFlag(cmd)
 	cmd.Flags().StringSliceVar(&only, "shard", nil, "recover only these `SHARDS`: numbers, or \"catalog\"")
 	cmd.Flags().BoolVar(&accept, "accept-loss", false, "don't ask before acting, even if the archive has more")
 	cmd.Flags().BoolVar(&stopServing, "stop-serving-nodes", false, "give up nodes that still write to the archive; they stop when they read it")

@@ -41,6 +41,7 @@ func newTokenCommand() *cobra.Command {
 			return err
 		}),
 	}
+	conn.addNodeCertsFlag(create)
 	create.Flags().StringSliceVar(&rights, "rights", nil, "the token's `RIGHTS`: any of read, write, stream and admin; admin includes the others")
 
 	list := &cobra.Command{

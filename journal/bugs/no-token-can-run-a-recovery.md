@@ -1,6 +1,6 @@
 # No token can run a recovery
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,7 @@ Found by an independent tester.
 
 **Cause.** A node takes only revocations from the archive's catalog, not tokens, and a new token needs a working catalog.
 
-**Fix.** None yet. Honouring the old token would [revive it](a-recovery-revives-an-archived-revocation.md). Restore the archive, or start the survivor without `--archive` for the recovery, and replace the admin token afterwards.
+**Fix.** `lately recover` and `lately token create` take `--certs`, and then show the nodes' certificate. Nodes have always given that every right, so its holder gains nothing new.
+Honouring the old token would [revive it](a-recovery-revives-an-archived-revocation.md). Taking new tokens from the archive would not help a cluster whose only admin token is lost.
 
-**Test.** `TestKnownASurvivorKnowsNoAdminTokenThatItWouldHonour` in `internal/proof/e2e`.
+**Test.** `TestTheNodesCertificateRecoversASurvivorThatKnowsNoValidAdminToken` in `internal/proof/e2e`.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/daemon/security"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
@@ -101,9 +100,8 @@ func TestARevocationSaysThatTheArchiveLacksItOnANodeWithoutOne(t *testing.T) {
 	}
 }
 
-func TestKnownASurvivorKnowsNoAdminTokenThatItWouldHonour(t *testing.T) {
+func TestTheNodesCertificateRecoversASurvivorThatKnowsNoValidAdminToken(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "no-token-can-run-a-recovery")
 	certs := t.TempDir()
 	valueOf(security.Issue(certs, nil, time.Hour))
 	options, asAdmin := securedBy(t, certs, "--archive", t.TempDir(), "--archive-key", archiveKeyFile(t, "a"))
@@ -141,7 +139,10 @@ func TestKnownASurvivorKnowsNoAdminTokenThatItWouldHonour(t *testing.T) {
 		return fmt.Sprint(c.Admin().At(c.Addrs()[0]).As(token).Call(t.Context(), http.MethodGet, "/v1/admin/recovery", nil, nil))
 	}
 	eventually(t, "the survivor to refuse the old token", stepTimeout, func() bool { return strings.Contains(refusal(options.Token), "token") })
-	if why := refusal(second); strings.Contains(why, "token") {
-		bug.Errorf("the new admin token can't plan a recovery: %s", why)
+	c.recoverFrom(c.Processes()[0].Name, "--certs", certs)
+	third := c.lately("token", "create", "third", "--rights", "admin", "--certs", certs)
+	if list, err := run("token", "list", "--token", third); err != nil || strings.Contains(list, "\nadmin ") {
+		t.Errorf("the new admin token lists %q, with error %v", list, err)
 	}
+	c.refused("token", slices.Concat([]string{"schema"}, asAdmin)...)
 }
