@@ -55,6 +55,8 @@ type unreported struct {
 	Uncompared map[shardmap.ShardID]resumption `json:"uncompared,omitempty"`
 	// BeforeNewArchive could not be compared, since the node began a new archive. The location may have been the wrong one.
 	BeforeNewArchive map[shardmap.ShardID]resumption `json:"before_new_archive,omitempty"`
+	// NewArchiveSince is the time of that start. An archive that is older is not the one that the node began.
+	NewArchiveSince int64 `json:"new_archive_since,omitempty"`
 	// ArchivedAt is where the node has last found its cluster's archive.
 	ArchivedAt shardmap.ArchivePlace `json:"archived_at,omitzero"`
 }

@@ -34,7 +34,7 @@ type rollbackCheck struct {
 	mu       sync.Mutex
 	shards   map[shardmap.ShardID]*checkedLog // its keys never change
 	archived map[shardmap.ShardID]archive.LogEnd
-	// mayHaveGoneBack says that no disk mark rules out a snapshot.
+	// mayHaveGoneBack says that neither a disk mark nor an archive has ruled out a snapshot.
 	mayHaveGoneBack bool
 	// hold is told when a shard begins or ceases to contradict the archive.
 	hold func(bool)
@@ -182,7 +182,7 @@ func (c *rollbackCheck) compare(shard shardmap.ShardID) {
 		log.agreed = cmp.Or(log.agreed, resumption{log.firstNew, log.oldStamp})
 		log.settledAt.Store(max(latest, log.firstNew.Stamp))
 	}
-	if end == (archive.LogEnd{}) && (c.mayHaveGoneBack || log.earlier.First.Stamp != 0) {
+	if end == (archive.LogEnd{}) && c.mayHaveGoneBack {
 		log.beforeNewArchive = cmp.Or(log.earlier, log.agreed, log.beforeNewArchive)
 	}
 }
@@ -248,10 +248,11 @@ func (m *member) watchForRollback(ctx context.Context) {
 		m.rollback.forgetMoved(heldShards(m.latest.Load(), m.id))
 		saved := m.dir.unreported()
 		uncompared, beforeNewArchive := m.rollback.uncompared()
-		if place := m.archivedAt(saved.ArchivedAt); place != saved.ArchivedAt || !maps.Equal(uncompared, saved.Uncompared) || !maps.Equal(beforeNewArchive, saved.BeforeNewArchive) {
-			_ = m.dir.changeUnreported(func(u *unreported) {
-				u.Uncompared, u.BeforeNewArchive, u.ArchivedAt = uncompared, beforeNewArchive, place
-			}) // the next call tries again
+		place, newSince := m.archivedAt(saved.ArchivedAt), m.witness.newSince.Load()
+		if place != saved.ArchivedAt || newSince != saved.NewArchiveSince || !maps.Equal(uncompared, saved.Uncompared) || !maps.Equal(beforeNewArchive, saved.BeforeNewArchive) {
+			_ = m.dir.changeUnreported(func(u *unreported) { // the next call tries again
+				u.Uncompared, u.BeforeNewArchive, u.NewArchiveSince, u.ArchivedAt = uncompared, beforeNewArchive, newSince, place
+			})
 		}
 		if intactUntil, rolledBack := m.rollback.verdict(m.node.Leads); rolledBack {
 			trySend(m.rolledBack, intactUntil)

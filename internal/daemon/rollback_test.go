@@ -95,7 +95,7 @@ func startRollbackProcess(at int64, last *rollbackProcess) *rollbackProcess {
 		saved.Uncompared, saved.BeforeNewArchive = last.uncompared()
 	}
 	p := &rollbackProcess{rollbackCheck: newRollbackCheck([]shardmap.ShardID{0}, at)}
-	if p.resume(saved); last == nil { // only the first start follows a reboot
+	if p.resume(saved); last == nil || len(saved.Uncompared) > 0 { // only the first start follows a reboot
 		p.suspectSnapshot()
 	}
 	return p

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/archive/bucket"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
@@ -28,6 +29,9 @@ type archiveWitness struct {
 	// reading keeps the ends from an earlier reading from replacing those of a later one.
 	reading   sync.Mutex
 	isMissing atomic.Bool
+	// newSince is as unreported.NewArchiveSince. olderAppeared is set once an older archive has been compared.
+	newSince      atomic.Int64
+	olderAppeared atomic.Bool
 }
 
 // compareWithArchive tries until the archive answers, or the context ends.
@@ -36,16 +40,26 @@ func (m *member) compareWithArchive(ctx context.Context, isFounder bool) {
 		m.rollback.setArchived(nil, m.node.HoldForHistory)
 		return
 	}
-	hasPast := !isFounder && !m.opened.Restoring && len(m.rollback.shards) > 0
-	if hasPast && m.node.BeganSuspect() {
+	mayHaveGoneBack := !isFounder && !m.opened.Restoring && (m.node.BeganSuspect() || len(m.dir.unreported().Uncompared) > 0)
+	if mayHaveGoneBack {
 		m.rollback.suspectSnapshot()
 	}
 	ends, wasMissing := m.firstArchivedEnds(ctx)
 	if ctx.Err() != nil {
 		return
 	}
-	if m.compareWith(ctx, ends); hasPast && (wasMissing || len(ends) == 0) {
-		m.watchForOlderArchive(ctx)
+	if mayHaveGoneBack && len(ends) == 0 {
+		m.witness.newSince.Store(m.rollback.startedAt)
+	}
+	m.compareWith(ctx, ends)
+	for !wasMissing && !m.witness.olderAppeared.Load() {
+		if m.witness.newSince.Load() == 0 || !retry.Sleep(ctx, recoveryPoll) {
+			return
+		}
+		_ = m.lookForOlderArchive(ctx) // the shipper reports failures
+	}
+	for began := time.Now(); retry.Sleep(ctx, recompare.Pause(time.Since(began))); {
+		_ = retry.Every(recoveryPoll, retry.NeverFinal).Until(ctx, m.compareAgain)
 	}
 }
 
@@ -80,15 +94,19 @@ func (m *member) firstArchivedEnds(ctx context.Context) (_ map[shardmap.ShardID]
 	}
 }
 
-// watchForOlderArchive runs until the context ends.
-func (m *member) watchForOlderArchive(ctx context.Context) {
-	timeline := m.config.Archive.TimelineOf(m.opened)
-	for appeared := false; !appeared && retry.Sleep(ctx, recoveryPoll); {
-		appeared, _ = timeline.HasCatalogBefore(ctx, m.rollback.startedAt) // the shipper reports failures
+// lookForOlderArchive compares with an archive that has appeared where the node had begun a new one.
+func (m *member) lookForOlderArchive(ctx context.Context) error {
+	since := m.witness.newSince.Load()
+	if since == 0 || m.witness.olderAppeared.Load() {
+		return nil
 	}
-	for began := time.Now(); ctx.Err() == nil; retry.Sleep(ctx, recompare.Pause(time.Since(began))) {
-		_ = retry.Every(recoveryPoll, retry.NeverFinal).Until(ctx, m.compareAgain) // the shipper reports failures
+	appeared, err := m.config.Archive.TimelineOf(m.opened).HasCatalogBefore(ctx, since)
+	if appeared {
+		if err = m.compareAgain(ctx); err == nil {
+			m.witness.olderAppeared.Store(true)
+		}
 	}
+	return err
 }
 
 func (m *member) readArchivedEnds(ctx context.Context) (map[shardmap.ShardID]archive.LogEnd, error) {
@@ -147,11 +165,12 @@ type archiveWait struct {
 	stopped <-chan struct{}
 }
 
-// mayArchive keeps a shard that was rolled back from writing a second history over the archived one.
-func (m *member) mayArchive() bool {
+// mayArchive keeps a shard that was rolled back from writing a second history over the archived one. A volume can be mounted
+// between any two writes, so a directory is looked at before each.
+func (m *member) mayArchive(ctx context.Context) bool {
 	select {
 	case <-m.rollback.compared:
-		return !m.node.IsHeldForHistory()
+		return (bucket.IsURL(m.config.Archive.String()) || m.lookForOlderArchive(ctx) == nil) && !m.node.IsHeldForHistory()
 	default:
 		return false
 	}

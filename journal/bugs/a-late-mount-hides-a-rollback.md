@@ -11,7 +11,7 @@ Found by an independent tester.
 **The first fix,** in release a680ff8b, compared again whenever the directory's device or inode changed, and kept up to six uncompared starts of each shard. It missed an archive that was copied into place, and every object store.
 
 **Fix.** A node's directory remembers where it last found the archive. If that place is empty at a start, the node treats it as an archive that doesn't answer: it serves, writes nothing there, and compares once two readings of what has appeared agree.
-A place that is new to the node may be a move, a typing error, or newer than the snapshot. The node begins an archive there. It keeps one uncompared start of each shard for later processes, looks every 2 seconds for a catalog that is older than itself, and compares again before it replaces lost objects.
+A place that is new to the node may be a move, a typing error, or newer than the snapshot. The node begins an archive there. Unless its disk mark rules out a snapshot, it keeps that start of each shard for later processes, and looks for a catalog that is older: every 2 seconds, and in a directory before each write. Every node compares again before it replaces lost objects.
 Nothing shows when a copy is complete, so a node under which an archive has appeared goes on comparing, with pauses that double.
 
 | Option | Verdict |
@@ -24,4 +24,4 @@ Nothing shows when a copy is complete, so a node under which an archive has appe
 
 **Test.** `TestAnArchiveThatAppearsLateStopsVolumesThatWentBackAndKeepsItsHistory` and `TestANodeArchivesAgainOnceItsMissingArchiveIsBack` in `internal/proof/e2e`. `TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt` and `TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater` in `internal/daemon`.
 
-**Cost.** An archive that is emptied while all nodes are off needs a new location. A process that has begun an archive for an existing cluster makes one more listing every 2 seconds.
+**Cost.** An archive that is emptied while all nodes are off needs a new location. A node that has begun an archive just after a reboot makes those listings from then on.

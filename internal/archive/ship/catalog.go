@@ -29,7 +29,7 @@ type catalogState struct {
 func (s *Shipper) shipCatalog(ctx context.Context) error {
 	now, c := time.Now().UnixMilli(), &s.catalog
 	s.leadsCatalog.Store(s.owes(shardmap.Catalog))
-	if !s.leadsCatalog.Load() || s.config.AwaitsShards != nil && s.config.AwaitsShards() || !s.mayWriteCatalog() {
+	if !s.leadsCatalog.Load() || s.config.AwaitsShards != nil && s.config.AwaitsShards() || !s.mayWriteCatalog(ctx) {
 		return nil
 	}
 	if index, contents := s.node.CatalogAfter(c.index); contents.Map != nil || c.latest.Map == nil {

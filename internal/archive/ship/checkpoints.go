@@ -24,7 +24,7 @@ func (s *Shipper) shipCheckpoints(ctx context.Context) error {
 		return max(age, -age) < ms && stamp >= requestedAt
 	}
 	for shard, sent := range s.dueForCheckpoint(func(stamp int64) bool { return !isWithin(stamp, interval) }) {
-		if !s.mayWrite() || !s.owes(shard) {
+		if !s.mayWrite(ctx) || !s.owes(shard) {
 			continue
 		}
 		suffices := func(b replica.Base) bool {
@@ -47,7 +47,7 @@ func (s *Shipper) shipCheckpoints(ctx context.Context) error {
 
 // readCheckpointRequest waits for a request's time to come, since no checkpoint could meet it before.
 func (s *Shipper) readCheckpointRequest(ctx context.Context) error {
-	if !s.mayWrite() {
+	if !s.mayWrite(ctx) {
 		return nil
 	}
 	at, err := s.timeline.CheckpointsRequested(ctx)

@@ -22,7 +22,7 @@ func (s *Shipper) shipLog(ctx context.Context) error {
 	for {
 		asOf, losses := time.Now().UnixMilli(), s.summary().Losses
 		stretches := s.collect(asOf)
-		if !s.mayWrite() {
+		if !s.mayWrite(ctx) {
 			return nil
 		}
 		if err := s.putSegment(ctx, stretches, asOf, losses); err != nil {

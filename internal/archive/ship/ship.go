@@ -53,7 +53,7 @@ type Config struct {
 	// TailBytes bounds the entries that wait in memory.
 	TailBytes int64
 	// MayWrite, if set, is false while the node's history may not be the archived one. Each step asks before it writes.
-	MayWrite func() bool
+	MayWrite func(context.Context) bool
 	// Compare, if set, brings MayWrite up to date. It is called when the location seems to have lost objects, as it does when another
 	// archive has taken its place.
 	Compare func(context.Context) error
@@ -231,7 +231,7 @@ func (s *Shipper) survey(ctx context.Context) error {
 
 func (s *Shipper) prune(ctx context.Context) error {
 	horizon := time.Now().Add(-s.config.Retention) // before owes vouches for the clock
-	if !s.mayWrite() || !s.owes(shardmap.Catalog) {
+	if !s.mayWrite(ctx) || !s.owes(shardmap.Catalog) {
 		return nil
 	}
 	// Pruning might keep a rival's checkpoints in place of this cluster's, or take the catalogs that show the rival.

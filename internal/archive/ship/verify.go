@@ -55,12 +55,12 @@ func (s sight) findsCatalog() bool { return s.catalog != "" && !s.lacksCatalog }
 func (s *Shipper) FindsCatalog() bool { return s.sight().findsCatalog() }
 
 // mayWrite reports whether the node's location is known to be the archive that has the cluster's catalog.
-func (s *Shipper) mayWrite() bool {
-	return s.mayWriteCatalog() && s.FindsCatalog()
+func (s *Shipper) mayWrite(ctx context.Context) bool {
+	return s.mayWriteCatalog(ctx) && s.FindsCatalog()
 }
 
-func (s *Shipper) mayWriteCatalog() bool {
-	return s.mayBegin.Load() && (s.config.MayWrite == nil || s.config.MayWrite())
+func (s *Shipper) mayWriteCatalog(ctx context.Context) bool {
+	return s.mayBegin.Load() && (s.config.MayWrite == nil || s.config.MayWrite(ctx))
 }
 
 func (s *Shipper) noteCatalog(name archive.CatalogName, isThere bool, losses int) {
@@ -97,7 +97,7 @@ func (s *Shipper) verifyCatalog(ctx context.Context) error {
 
 // startAgain voids all that the nodes know of the archive, so that they write the catalog and a checkpoint of every shard.
 func (s *Shipper) startAgain(ctx context.Context, known Progress, cause error) {
-	if !s.mayWriteCatalog() || s.config.Compare != nil && s.config.Compare(ctx) != nil || !s.mayWriteCatalog() {
+	if s.config.Compare != nil && (s.config.Compare(ctx) != nil || !s.config.MayWrite(ctx)) {
 		return // the step that has found the loss reports it, and comes back
 	}
 	s.config.Logger.Error("the archive has lost objects, so the nodes archive every shard again; a restore to an earlier time may fail", "error", cause)
@@ -107,7 +107,7 @@ func (s *Shipper) startAgain(ctx context.Context, known Progress, cause error) {
 // audit looks for one shard's newest checkpoint, and for one page of the node's recent segments. Its calls take those in turn.
 func (s *Shipper) audit(ctx context.Context) error {
 	known := s.summary()
-	if !s.mayWrite() {
+	if !s.mayWrite(ctx) {
 		return nil
 	}
 	err := errors.Join(s.auditLineage(ctx), s.auditCheckpoint(ctx), s.auditSegments(ctx))
