@@ -12,7 +12,7 @@ import (
 )
 
 // mountCachingFolder mounts a FUSE directory of as many empty files as the counter says. The kernel caches its attributes for an hour, and
-// its listing until it sees them change, as it does for NFS.
+// its listing until it sees them change, as it does for NFS. The mount is read-only, or each reading would void the time of access.
 func mountCachingFolder(t *testing.T, files *atomic.Uint64) string {
 	const lookUp, forget, getAttributes, initialise, openDir, readDir, releaseDir, batchForget = 1, 2, 3, 26, 27, 28, 29, 42
 	const hour, invalidatesByTime, keepsListing = 3600, 1 << 12, 1<<1 | 1<<3
@@ -21,7 +21,7 @@ func mountCachingFolder(t *testing.T, files *atomic.Uint64) string {
 	if err != nil {
 		t.Skip("this test needs FUSE:", err)
 	}
-	if err := unix.Mount("lately-test", dir, "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", device)); err != nil {
+	if err := unix.Mount("lately-test", dir, "fuse", unix.MS_RDONLY, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", device)); err != nil {
 		must(t, unix.Close(device))
 		t.Skip("this test needs the right to mount:", err)
 	}
@@ -36,9 +36,9 @@ func mountCachingFolder(t *testing.T, files *atomic.Uint64) string {
 		return encode([6]uint64{0: node, 4: files.Load()}, [10]uint32{3: mode | 0o700, 4: 1}) // the count is the time of the last change
 	}
 	go func() {
-		defer unix.Close(device)
+		defer func() { _ = unix.Close(device) }() // nothing is buffered
 		for request := make([]byte, 1<<17); ; {
-			if _, err := unix.Read(device, request); err == unix.EINTR { //nolint:errorlint // a system call wraps nothing
+			if _, err := unix.Read(device, request); err == unix.EINTR {
 				continue
 			} else if err != nil {
 				return

@@ -139,7 +139,7 @@ func TestTheNodesCertificateRecoversASurvivorThatKnowsNoValidAdminToken(t *testi
 		return fmt.Sprint(c.Admin().At(c.Addrs()[0]).As(token).Call(t.Context(), http.MethodGet, "/v1/admin/recovery", nil, nil))
 	}
 	eventually(t, "the survivor to refuse the old token", stepTimeout, func() bool { return strings.Contains(refusal(options.Token), "token") })
-	c.recoverFrom(c.Processes()[0].Name, "--certs", certs)
+	c.recoverFrom(c.Processes()[0].Name, "--certs", certs, "--stop-serving-nodes")
 	third := c.lately("token", "create", "third", "--rights", "admin", "--certs", certs)
 	if list, err := run("token", "list", "--token", third); err != nil || strings.Contains(list, "\nadmin ") {
 		t.Errorf("the new admin token lists %q, with error %v", list, err)
