@@ -83,7 +83,7 @@ node with a new disk. It logs JSON lines to standard error.`,
 	flags.DurationVar(&config.EraseWithin, "erase-within", eventloop.DefaultEraseWithin, "how long erased data may stay in the node's files")
 	flags.StringVar(&archiveAt, "archive", "", "keep the cluster's history at this `LOCATION`: s3://BUCKET/PREFIX, or a directory that all nodes share")
 	addArchiveKeyFlag(cmd, &archiveKey)
-	flags.DurationVar(&config.ArchiveRetention, "archive-retention", ship.DefaultRetention, "how far back a restore from the archive can go")
+	flags.DurationVar(&config.ArchiveRetention, "archive-retention", ship.DefaultRetention, "how far back a restore from the archive can go, once all nodes have this value")
 	flags.DurationVar(&config.SafeStopWait, "safe-stop-wait", 0, "when told to stop, go on serving for up to this long while a shard needs the node")
 	flags.BoolVar(&config.IdleIfRemoved, "idle-if-removed", false, "don't exit once removed from the cluster, for a supervisor that always restarts")
 	flags.StringVar(&levelName, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")

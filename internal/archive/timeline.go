@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
@@ -77,4 +78,22 @@ func (t Timeline) Survey(ctx context.Context) (begun bool, successor *shardmap.M
 		return false, catalog.Map, nil
 	}
 	return slices.Contains(timelines, t), nil, nil
+}
+
+// InheritedRetention returns the retention of the cluster whose place the timeline's nodes have taken, or 0 if the archive names none.
+func (t Timeline) InheritedRetention(ctx context.Context) (time.Duration, error) {
+	timelines, err := t.archive.Timelines(ctx)
+	for _, earlier := range slices.Backward(timelines) {
+		if earlier.Lineage.Generation >= t.Lineage.Generation {
+			continue
+		}
+		if last, err := earlier.NewestCatalog(ctx); errors.Is(err, ErrUnreadable) {
+			continue
+		} else if err != nil {
+			return 0, err
+		} else if retention := last.Map.ArchiveRetention.InForce; retention != 0 {
+			return retention, nil
+		}
+	}
+	return 0, err
 }

@@ -69,7 +69,7 @@ type Config struct {
 	LogTail     int64
 	EraseWithin time.Duration
 
-	// Archive, if set, gets the cluster's history, and keeps it for ArchiveRetention.
+	// Archive, if set, gets the cluster's history, and keeps it for ArchiveRetention once all nodes agree on that.
 	Archive          *archive.Archive
 	ArchiveRetention time.Duration
 

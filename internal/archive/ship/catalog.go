@@ -40,7 +40,7 @@ func (s *Shipper) shipCatalog(ctx context.Context) error {
 	if known.Catalog != "" && !known.FindsCatalog { // the node's location may not be the cluster's archive
 		return nil
 	}
-	if known.Catalog == "" || known.Losses != c.losses || !restoreAlike(c.latest, c.archived) || archive.IsInTheFuture(c.name.Time()) || now-c.name.Time() > s.config.checkpointInterval().Milliseconds() {
+	if known.Catalog == "" || known.Losses != c.losses || !restoreAlike(c.latest, c.archived) || archive.IsInTheFuture(c.name.Time()) || now-c.name.Time() > s.checkpointInterval().Milliseconds() {
 		if err := s.refuseOlderCatalog(ctx, known.Catalog); err != nil {
 			return err
 		}
@@ -99,5 +99,5 @@ func restoreAlike(a, b archive.Catalog) bool {
 		a.Map.TokensChanged == b.Map.TokensChanged && a.Map.NodesEver() == b.Map.NodesEver() &&
 		a.Map.Fences() == b.Map.Fences() && slices.EqualFunc(a.Map.Shards, b.Map.Shards, sameBranch) &&
 		a.Map.ReplacedAt == b.Map.ReplacedAt && a.Map.Takeover == b.Map.Takeover && reflect.DeepEqual(a.Map.Standbys, b.Map.Standbys) &&
-		a.Map.Rules == b.Map.Rules && slices.Equal(a.Revoked, b.Revoked) && slices.EqualFunc(a.Jobs, b.Jobs, sameJob)
+		a.Map.Rules == b.Map.Rules && a.Map.ArchiveRetention == b.Map.ArchiveRetention && slices.Equal(a.Revoked, b.Revoked) && slices.EqualFunc(a.Jobs, b.Jobs, sameJob)
 }

@@ -17,7 +17,7 @@ func (s *Shipper) shipCheckpoints(ctx context.Context) error {
 	if s.failedSegments.Load() > 0 || time.Now().Before(s.nextCheckpointAt) {
 		return nil
 	}
-	interval, losses := s.config.checkpointInterval().Milliseconds(), s.summary().Losses
+	interval, losses := s.checkpointInterval().Milliseconds(), s.summary().Losses
 	requestedAt := s.requestedAt.Load()
 	isWithin := func(stamp, ms int64) bool { // a stamp is in the future after a clock was set back
 		age := time.Now().UnixMilli() - stamp

@@ -52,7 +52,7 @@ func TestAnErasedKeyLeavesTheArchiveInTime(t *testing.T) {
 		w.heal()
 		w.work(time.Duration(w.random.Int64N(int64(retention / 4))))
 		w.dropLeavingCard()
-		deadline := time.Now().Add(retention + 2*w.nodes[0].config.checkpointInterval())
+		deadline := time.Now().Add(retention + 2*w.nodes[0].checkpointInterval())
 		if w.work(time.Second); len(w.objectsWith(leavingCard)) < 2 {
 			t.Fatal("the key should be in a segment and in a checkpoint")
 		}

@@ -66,7 +66,7 @@ func (s *Shipper) collect(now int64) map[shardmap.ShardID]stretch {
 		t, after := &s.tails[led[i]], s.archivedUpTo(led[i])
 		if after == (codec.LogPosition{}) {
 			// A new segment would keep the keys of old entries for a whole retention, though they may have been erased long ago.
-			after = t.endOfOldReplay(time.Unix(0, s.progress.Started).UnixMilli(), s.config.checkpointInterval().Milliseconds()/2)
+			after = t.endOfOldReplay(time.Unix(0, s.progress.Started).UnixMilli(), s.checkpointInterval().Milliseconds()/2)
 		}
 		st := t.read(after, room)
 		stretches[led[i]], room = st, room-st.bytes

@@ -9,6 +9,7 @@
 package ship
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ const (
 // Config sets up a Shipper.
 type Config struct {
 	Archive *archive.Archive
-	// Retention is how far back a restore can go.
+	// Retention is how far back a restore can go, until the map says so.
 	Retention time.Duration
 	Self      shardmap.NodeID
 	Map       *shardmap.Map
@@ -63,9 +64,6 @@ type Config struct {
 	Logger       *slog.Logger
 	Metrics      prometheus.Registerer
 }
-
-// checkpointInterval bounds the log that a restore replays, and how long erased data outlasts the retention.
-func (c *Config) checkpointInterval() time.Duration { return min(time.Hour, c.Retention/4) }
 
 // Node is what a Shipper needs of its node.
 type Node interface {
@@ -106,15 +104,15 @@ type Shipper struct {
 	confirmedPeers sync.Map
 
 	// Each of these belongs to one step.
-	segment                               archive.Segment
-	namedCatalog                          archive.CatalogName // by the last segment
-	lastUpload                            time.Duration       // of a segment
-	catalog                               catalogState
-	failedCheckpoints                     int // in a row
-	nextCheckpointAt, askedAt, verifiedAt time.Time
-	ownCatalogs                           map[string]bool // as in Timeline.RivalLineage
-	audits                                int
-	auditedSegment                        int64
+	segment                                         archive.Segment
+	namedCatalog                                    archive.CatalogName // by the last segment
+	lastUpload                                      time.Duration       // of a segment
+	catalog                                         catalogState
+	failedCheckpoints                               int // in a row
+	nextCheckpointAt, askedAt, verifiedAt, prunedAt time.Time
+	ownCatalogs                                     map[string]bool // as in Timeline.RivalLineage
+	audits                                          int
+	auditedSegment                                  int64
 
 	mu       sync.Mutex
 	tails    []tail
@@ -186,7 +184,7 @@ func (s *Shipper) Run(ctx context.Context, node Node) {
 	steps.Go(func() { s.repeat(ctx, "checkpoint", archive.CheckpointRequestPoll, nil, s.readCheckpointRequest) })
 	steps.Go(func() { s.repeat(ctx, "verify", segmentInterval, nil, s.verifyCatalog) })
 	steps.Go(func() { s.repeat(ctx, "audit", auditInterval, nil, s.audit) })
-	steps.Go(func() { s.repeat(ctx, "prune", s.config.checkpointInterval()/4, nil, s.prune) })
+	steps.Go(func() { s.repeat(ctx, "prune", segmentInterval/2, nil, s.prune) })
 	steps.Wait()
 }
 
@@ -205,6 +203,13 @@ func (s *Shipper) repeat(ctx context.Context, name string, interval time.Duratio
 		}
 	}
 }
+
+func (s *Shipper) retention() time.Duration {
+	return cmp.Or(s.node.Map().ArchiveRetention.InForce, s.config.Retention)
+}
+
+// checkpointInterval bounds the log that a restore replays, and how long erased data outlasts the retention.
+func (s *Shipper) checkpointInterval() time.Duration { return min(time.Hour, s.retention()/4) }
 
 // owes reports whether the node is to archive a group now.
 func (s *Shipper) owes(group shardmap.ShardID) bool {
@@ -230,10 +235,12 @@ func (s *Shipper) survey(ctx context.Context) error {
 }
 
 func (s *Shipper) prune(ctx context.Context) error {
-	horizon := time.Now().Add(-s.config.Retention) // before owes vouches for the clock
-	if !s.mayWrite(ctx) || !s.owes(shardmap.Catalog) {
+	now, m := time.Now(), s.node.Map() // before owes vouches for the clock
+	horizon, isAgreed := now.Add(-cmp.Or(m.ArchiveRetention.InForce, s.config.Retention)), m.ArchiveRetention.InForce != 0 || m.Rules < codec.RulesV7
+	if !isAgreed || now.Sub(s.prunedAt) < s.checkpointInterval()/4 || !s.mayWrite(ctx) || !s.owes(shardmap.Catalog) {
 		return nil
 	}
+	s.prunedAt = now
 	// Pruning might keep a rival's checkpoints in place of this cluster's, or take the catalogs that show the rival.
 	if rival, found, err := s.timeline.RivalLineage(ctx, s.node.Map(), map[string]bool{}); err != nil {
 		return err

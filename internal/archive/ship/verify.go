@@ -148,7 +148,7 @@ func (s *Shipper) auditCheckpoint(ctx context.Context) error {
 func (s *Shipper) auditSegments(ctx context.Context) error {
 	s.mu.Lock()
 	// Checkpoints have superseded the older segments, and pruning may take them.
-	old, _ := slices.BinarySearch(s.written, time.Now().Add(-2*s.config.checkpointInterval()).UnixMilli())
+	old, _ := slices.BinarySearch(s.written, time.Now().Add(-2*s.checkpointInterval()).UnixMilli())
 	s.written = s.written[old:]
 	times, writer := s.written, s.writer
 	s.mu.Unlock()

@@ -38,6 +38,8 @@ type Command struct {
 	BeginGrants bool `json:"begin_grants,omitempty"`
 	// ReturnLease raises a standby's Grants.Returned, unless its promotion has begun. It needs RulesV6.
 	ReturnLease uint64 `json:"return_lease,omitempty"`
+	// ArchiveRetention sets the map's. It needs RulesV7.
+	ArchiveRetention *shardmap.Retention `json:"archive_retention,omitempty"`
 	// Expel removes the nodes that a recovery of shards gives up. It needs RulesV5.
 	Expel []shardmap.NodeID `json:"expel,omitempty"`
 	// ShardSchema is the newest schema that a shard has after a Fork.
@@ -77,6 +79,9 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	}
 	if c.Standby != nil || c.StandbyInForce != 0 || c.ReleaseStandby != 0 || c.EndLease != 0 || c.BeginGrants || c.ReturnLease != 0 {
 		return codec.RulesV6, "a standby's lease"
+	}
+	if c.ArchiveRetention != nil {
+		return codec.RulesV7, "the archive's retention"
 	}
 	if c.Replace {
 		return codec.RulesV6, "restore --replace"

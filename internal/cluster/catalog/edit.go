@@ -67,6 +67,8 @@ func (e *edit) apply(c Command) *api.Error {
 		e.changed, e.Grants.Begun = true, true
 	case c.ReturnLease != 0:
 		return e.returnLease(c.ReturnLease)
+	case c.ArchiveRetention != nil && e.Rules >= codec.RulesV7:
+		e.changed, e.ArchiveRetention = e.ArchiveRetention != *c.ArchiveRetention, *c.ArchiveRetention
 	case c.Mirror != nil:
 		return e.mirror(c.Mirror)
 	case c.Takeover != nil:

@@ -38,6 +38,7 @@ func (s *Survey) noteArchive(status *admin.Status) {
 	if !s.hasArchive() || s.m.Restoring {
 		return
 	}
+	s.noteRetention(status)
 	status.ArchivedUpTo = math.MaxInt64
 	for id := range s.m.Groups() {
 		status.ArchivedUpTo = min(status.ArchivedUpTo, upTo[id])

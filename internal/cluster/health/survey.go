@@ -36,6 +36,8 @@ type Answer struct {
 	RegionLease lease.Status       `json:"region_lease,omitzero"`
 	// ArchiveLocation is how the node spells its archive. Nodes of the release with rules 5 leave it out.
 	ArchiveLocation string `json:"archive_location,omitempty"`
+	// ArchiveRetention is the node's flag, or 0 if it has no archive or its release doesn't say.
+	ArchiveRetention time.Duration `json:"archive_retention,omitempty"`
 	// CertificateError says why the node could not start on its certificate files as they are now.
 	CertificateError string   `json:"certificate_error,omitempty"`
 	Follower         Follower `json:"follower,omitzero"`

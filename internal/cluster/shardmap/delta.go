@@ -32,6 +32,8 @@ type Delta struct {
 	EndedLease time.Duration `json:"ended_lease,omitempty"`
 	Grants     LeaseGrants   `json:"grants,omitzero"`
 
+	ArchiveRetention Retention `json:"archive_retention,omitzero"`
+
 	Schema        *schema.Schema `json:"schema,omitempty"`
 	SchemaChanged uint64         `json:"schema_changed"`
 	SchemaInForce uint32         `json:"schema_in_force,omitempty"`
@@ -63,7 +65,7 @@ func (m *Map) Since(version uint64) *Delta {
 	d := &Delta{
 		Cluster: m.Cluster, Secret: m.Secret, From: version, Version: m.Version, Base: m.Base, Forks: m.Forks,
 		Restoring: m.Restoring, Takeover: m.Takeover, ReplacedAt: m.ReplacedAt, RestoredAt: m.RestoredAt, Rules: m.Rules, ShardCount: len(m.Shards),
-		Standbys: m.Standbys, EndedLease: m.EndedLease, Grants: m.Grants,
+		Standbys: m.Standbys, EndedLease: m.EndedLease, Grants: m.Grants, ArchiveRetention: m.ArchiveRetention,
 		SchemaChanged: m.SchemaChanged, SchemaInForce: m.SchemaInForce, TokensChanged: m.TokensChanged,
 	}
 	isNew := func(changed uint64) bool { return version == 0 || changed > version }
@@ -118,7 +120,7 @@ func (m *Map) Merge(d *Delta) (*Map, error) {
 	next := m.Clone()
 	next.Version, next.Base, next.Restoring, next.Rules = d.Version, d.Base, d.Restoring, d.Rules
 	next.SchemaInForce, next.Forks, next.Takeover = d.SchemaInForce, d.Forks, d.Takeover
-	next.ReplacedAt, next.RestoredAt = d.ReplacedAt, d.RestoredAt
+	next.ReplacedAt, next.RestoredAt, next.ArchiveRetention = d.ReplacedAt, d.RestoredAt, d.ArchiveRetention
 	next.Standbys, next.EndedLease, next.Grants = d.Standbys, d.EndedLease, d.Grants
 	// An unchanged schema keeps its pointer, so that what was compiled from it stays valid.
 	if d.Schema != nil && (next.Schema == nil || d.SchemaChanged != m.SchemaChanged) {

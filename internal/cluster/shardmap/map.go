@@ -38,6 +38,8 @@ type Map struct {
 	EndedLease time.Duration `json:"ended_lease,omitempty"`
 	// Grants is set in a standby. It needs RulesV6.
 	Grants LeaseGrants `json:"grants,omitzero"`
+	// ArchiveRetention needs RulesV7.
+	ArchiveRetention Retention `json:"archive_retention,omitzero"`
 	// Rules is the version of the rules by which every shard applies its log, or is about to. It rises once every
 	// node knows a later one, and is zero in a cluster that began with RulesV1 and still has it.
 	Rules codec.Rules `json:"rules,omitempty"`
