@@ -24,6 +24,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/archive/bucket"
@@ -84,6 +85,7 @@ type Archive struct {
 	kept     *keptLineage  // nil unless Timeline.Keep was called
 	// elsewhere has the archives that Timeline.At has opened, by their places.
 	elsewhere *sync.Map
+	lastJobs  atomic.Pointer[cachedJobList]
 }
 
 // New returns the archive in a bucket. location names it in messages.

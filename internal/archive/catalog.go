@@ -39,7 +39,11 @@ func (t Timeline) catalogFolder() string { return t.folder() + "catalog/" }
 
 // PutCatalog writes the catalog as it was at an index of its log, and at a time. It writes two objects, since no restore can do
 // without the newest version.
-func (t Timeline) PutCatalog(ctx context.Context, c *Catalog, index uint64, at int64) (name CatalogName, _ error) {
+func (t Timeline) PutCatalog(ctx context.Context, c *Catalog, index uint64, at int64) (CatalogName, error) {
+	return t.putCatalog(ctx, &storedCatalog{Catalog: *c}, index, at)
+}
+
+func (t Timeline) putCatalog(ctx context.Context, c *storedCatalog, index uint64, at int64) (name CatalogName, _ error) {
 	for _, at := range []int64{at - 1, at} {
 		name = CatalogName(fmt.Sprintf("%04d-%016x-%013d", c.Map.Lineage().Generation, index, at))
 		if err := t.archive.putJSON(ctx, t.catalogFolder()+string(name), c); err != nil {
@@ -70,7 +74,15 @@ func (t Timeline) HasCatalog(ctx context.Context, name CatalogName) (bool, error
 
 // Catalog reads one version, from any of its objects.
 func (t Timeline) Catalog(ctx context.Context, name CatalogName) (*Catalog, error) {
-	c := new(Catalog)
+	stored, err := t.storedCatalog(ctx, name)
+	if err != nil {
+		return new(Catalog), err
+	}
+	return t.withAllJobs(ctx, stored)
+}
+
+func (t Timeline) storedCatalog(ctx context.Context, name CatalogName) (*storedCatalog, error) {
+	c := new(storedCatalog)
 	err := t.archive.getJSON(ctx, t.catalogFolder()+string(name), c)
 	if !errors.Is(err, ErrUnreadable) {
 		return c, err

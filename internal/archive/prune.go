@@ -86,7 +86,10 @@ func (t Timeline) prune(ctx context.Context, shards int, horizon int64) (reaches
 		return false, err
 	}
 	kept := CatalogAt(catalogs, CatalogAt(catalogs, neededFrom).Time()-1) // the first of that version's two objects
-	return reachesHorizon, t.archive.deleteBefore(ctx, t.catalogFolder(), t.catalogFolder()+string(kept), nil)
+	if err := t.archive.deleteBefore(ctx, t.catalogFolder(), t.catalogFolder()+string(kept), nil); err != nil {
+		return false, err
+	}
+	return reachesHorizon, t.pruneJobLists(ctx, slices.DeleteFunc(catalogs, func(name CatalogName) bool { return name < kept }))
 }
 
 // deleteCheckpointsBefore also deletes the files of uploads that were never finished.

@@ -148,18 +148,18 @@ func gather[Name, T any](names []Name, request func(Name) ([]T, error)) ([]T, er
 	return slices.Concat(results...), err
 }
 
-// CatalogAfter returns the newest catalog and its name, or nil and the given name if there is no later one.
+// CatalogAfter returns the newest catalog, without its jobs, and its name, or nil and the given name if there is no later one.
 func (t Timeline) CatalogAfter(ctx context.Context, seen CatalogName) (*Catalog, CatalogName, error) {
 	names, err := t.archive.namesAfter(ctx, t.catalogFolder(), t.catalogFolder()+string(seen))
 	if err != nil || len(names) == 0 {
 		return nil, seen, err
 	}
 	newest := CatalogName(path.Base(names[len(names)-1]))
-	c, err := t.Catalog(ctx, newest)
+	c, err := t.storedCatalog(ctx, newest)
 	if err != nil {
 		return nil, seen, err
 	}
-	return c, newest, nil
+	return &Catalog{Map: c.Map, Revoked: c.Revoked}, newest, nil
 }
 
 // HasCatalogBefore reports whether the timeline had begun by a time.

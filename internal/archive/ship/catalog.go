@@ -21,6 +21,7 @@ type catalogState struct {
 	index            replica.Index
 	latest, archived archive.Catalog
 	name             archive.CatalogName
+	jobs             archive.JobList
 	losses           int // Progress.Losses at that time
 }
 
@@ -29,6 +30,9 @@ type catalogState struct {
 func (s *Shipper) shipCatalog(ctx context.Context) error {
 	now, c := time.Now().UnixMilli(), &s.catalog
 	s.leadsCatalog.Store(s.owes(shardmap.Catalog))
+	if !s.leadsCatalog.Load() {
+		s.jobListAt.Store(0) // a later primary may prune the list
+	}
 	if !s.leadsCatalog.Load() || s.config.AwaitsShards != nil && s.config.AwaitsShards() || !s.mayWriteCatalog(ctx) {
 		return nil
 	}
@@ -44,7 +48,7 @@ func (s *Shipper) shipCatalog(ctx context.Context) error {
 		if err := s.refuseOlderCatalog(ctx, known.Catalog); err != nil {
 			return err
 		}
-		name, err := s.timeline.PutCatalog(ctx, &c.latest, uint64(c.index), time.Now().UnixMilli())
+		name, err := s.putCatalog(ctx, known.Losses)
 		if err != nil {
 			return err
 		}
@@ -59,6 +63,19 @@ func (s *Shipper) shipCatalog(ctx context.Context) error {
 		Shards: map[shardmap.ShardID]ShardProgress{shardmap.Catalog: {AsOf: now}},
 	})
 	return nil
+}
+
+func (s *Shipper) putCatalog(ctx context.Context, losses int) (archive.CatalogName, error) {
+	c, now := &s.catalog, time.Now().UnixMilli()
+	if c.latest.Map.Rules < codec.RulesV7 {
+		return s.timeline.PutCatalog(ctx, &c.latest, uint64(c.index), now)
+	}
+	if losses != c.losses {
+		c.jobs = archive.JobList{}
+	}
+	name, err := s.timeline.PutCatalogChanges(ctx, &c.latest, uint64(c.index), now, &c.jobs)
+	s.jobListAt.Store(c.jobs.At)
+	return name, err
 }
 
 // refuseOlderCatalog keeps a catalog that has gone back to a snapshot from becoming the archive's newest. A recovered one must first

@@ -93,6 +93,8 @@ type Shipper struct {
 	failedSegments atomic.Int64 // in a row
 	// requestedAt is the time of a standby's last request for checkpoints.
 	requestedAt atomic.Int64
+	// jobListAt is the time of the list of jobs on which the node's last catalog relies, or 0.
+	jobListAt atomic.Int64
 	// backlog wakes the log's step before its next turn.
 	backlog      chan struct{}
 	leadsCatalog atomic.Bool

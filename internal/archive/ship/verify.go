@@ -110,7 +110,7 @@ func (s *Shipper) audit(ctx context.Context) error {
 	if !s.mayWrite(ctx) {
 		return nil
 	}
-	err := errors.Join(s.auditLineage(ctx), s.auditCheckpoint(ctx), s.auditSegments(ctx))
+	err := errors.Join(s.auditLineage(ctx), s.auditJobs(ctx), s.auditCheckpoint(ctx), s.auditSegments(ctx))
 	if errors.Is(err, archive.ErrUnreadable) {
 		// A node that has just lost its mount lacks the catalog too, and verifyCatalog deals with that.
 		if isThere, _ := s.timeline.HasCatalog(ctx, known.Catalog); isThere {
@@ -132,6 +132,13 @@ func (s *Shipper) auditLineage(ctx context.Context) (err error) {
 	s.seen.hasRival = hasRival
 	s.mu.Unlock()
 	return s.Fault()
+}
+
+func (s *Shipper) auditJobs(ctx context.Context) error {
+	if at := s.jobListAt.Load(); at != 0 {
+		return s.timeline.FindJobList(ctx, at)
+	}
+	return nil
 }
 
 func (s *Shipper) auditCheckpoint(ctx context.Context) error {

@@ -119,6 +119,7 @@ type world struct {
 	bucket    *memoryBucket
 	m         *shardmap.Map
 	revoked   []string
+	jobs      []catalog.Job
 	codec     *codec.Codec
 	retention time.Duration
 	tailBytes int64
@@ -317,7 +318,9 @@ func (n *fakeNode) Serves(group shardmap.ShardID) (serves bool) {
 }
 
 func (n *fakeNode) CatalogAfter(replica.Index) (replica.Index, catalog.Contents) {
-	return replica.Index(time.Now().Unix()), catalog.Contents{Map: n.world.m, Revoked: n.world.revoked}
+	n.world.mu.Lock()
+	defer n.world.mu.Unlock()
+	return replica.Index(time.Now().Unix()), catalog.Contents{Map: n.world.m, Jobs: slices.Clone(n.world.jobs), Revoked: n.world.revoked}
 }
 
 func (n *fakeNode) RepeatRevocations(_ context.Context, fingerprints []string) error {
