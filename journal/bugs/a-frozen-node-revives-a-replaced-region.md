@@ -26,7 +26,7 @@ These are 12 runs each of a build that logs such leaps:
 | judging a peer's lease by the present wall clock | 8 | 7 | 0 of 4 |
 | also by that clock's setting at the node's own last renewal | 10 | 0 | 0 of 2 |
 
-**What remains.** If most of a region is frozen, only the caller's clock can tell. It can't help [a caller that was frozen too](two-frozen-machines-agree-on-a-stale-answer.md), such as a node's own HTTP interface, or a new connection or ticket of an earlier release's client.
+**What remains.** If most of a region is frozen, only the caller's clock can tell. It can't help [a caller that was frozen too](two-frozen-machines-agree-on-a-stale-answer.md), such as a node's own HTTP interface. Every client that nodes still serve names its clock.
 Until its next renewal, such a region has the memory, clocks and input of a healthy one. So only a round trip to the archive or the standby for each call would do, and an outage of both would stop payments at once.
 
 **Tests.** `TestARegionWithALeaseGivesNoTicketToACallerWhoseClockIsAhead` in `internal/proof/e2e`, `TestAFreezeOfAMachineAndItsClocksExtendsNoLease`, `TestAWallClockThatFallsBehindRevivesNoLeaseFromAFrozenPeer` and `TestAClientsClockEndsTheLeaseOfARegionThatWasFrozenWhole` in `internal/archive/lease`, and `TestARequestThatWasSentAfterTheRegionsLeaseIsRefused` in `internal/requests`.

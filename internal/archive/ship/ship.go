@@ -164,7 +164,7 @@ func (s *Shipper) fillTails() {
 
 // Run archives until the context ends.
 func (s *Shipper) Run(ctx context.Context, node Node) {
-	s.node = node
+	s.node, s.prunedAt = node, time.Now()
 	var steps sync.WaitGroup
 	steps.Go(func() {
 		for retry.Sleep(ctx, inboxInterval) {
@@ -238,11 +238,16 @@ func (s *Shipper) survey(ctx context.Context) error {
 
 func (s *Shipper) prune(ctx context.Context) error {
 	now, m := time.Now(), s.node.Map() // before owes vouches for the clock
-	horizon, isAgreed := now.Add(-cmp.Or(m.ArchiveRetention.InForce, s.config.Retention)), m.ArchiveRetention.InForce != 0 || m.Rules < codec.RulesV7
-	if !isAgreed || now.Sub(s.prunedAt) < s.checkpointInterval()/4 || !s.mayWrite(ctx) || !s.owes(shardmap.Catalog) {
+	if now.Sub(s.prunedAt) < s.checkpointInterval()/4 {
 		return nil
 	}
-	s.prunedAt = now
+	if s.prunedAt = now; !s.mayWrite(ctx) || !s.owes(shardmap.Catalog) {
+		return nil
+	}
+	if m.Rules >= codec.RulesV7 && m.ArchiveRetention.InForce == 0 {
+		return errors.New("the catalog has no retention yet, which needs --archive on every node")
+	}
+	horizon := now.Add(-s.retention())
 	// Pruning might keep a rival's checkpoints in place of this cluster's, or take the catalogs that show the rival.
 	if rival, found, err := s.timeline.RivalLineage(ctx, s.node.Map(), map[string]bool{}); err != nil {
 		return err
