@@ -14,6 +14,7 @@ import (
 )
 
 const readThroughFeast = `
+import sys
 import pandas
 from feast import FeatureStore
 from feast.protos.feast.serving.ServingService_pb2 import FieldStatus
@@ -25,10 +26,14 @@ response = store.get_online_features(names, {"card": [str(n) for n in range(1500
 online = response.to_df()
 statuses = response.proto.results[online.columns.get_loc("median")].statuses
 print(*online[["card", "attempts_1h", "median", "is_busy"]].values[-3:].tolist(), *map(FieldStatus.Name, statuses[-3:]))
-now = pandas.DataFrame({"card": ["regular"], "event_timestamp": [pandas.Timestamp.now("UTC")]})
-past = store.get_historical_features(now, names).to_df()
-print(past[online.columns].values.tolist() == online.values[-1:].tolist())
-print(store.get_historical_features(now.assign(card="bot"), names).to_df()[["attempts_1h", "median"]].values.tolist())
+
+def past(card, seconds):
+    moment = pandas.DataFrame({"card": [card], "event_timestamp": [pandas.Timestamp(int(sys.argv[1]) + seconds, unit="s", tz="UTC")]})
+    return store.get_historical_features(moment, names).to_df()
+
+print(past("regular", 2)[online.columns].values.tolist() == online.values[-1:].tolist())
+for card, seconds in ("bot", 103), ("burst", 0), ("regular", 7200):
+    print(past(card, seconds)[["attempts_1h", "median"]].astype(float).values.tolist())
 `
 
 // It follows examples/feast/README.md, with the Feast that ".ci/run clients" installs.
@@ -48,12 +53,15 @@ func TestFeastServesWhatItWasTrainedOn(t *testing.T) {
 	for n := range int64(104) {                                                           // the bot has more payments than its sequence keeps
 		events += fmt.Sprintf("e%d,%d000,%s,%[1]d.25\n", n, start+n, map[bool]string{true: "regular", false: "bot"}[n < 3])
 	}
+	for n := range 40 {
+		events += fmt.Sprintf("b%d,%d000,burst,1\n", n, start)
+	}
 	b.must(os.WriteFile(filepath.Join(b.dir, "events.csv"), []byte(events), 0o600))
 	b.run(devtest.Binary(t), "import", "--addr", addr, "events.csv")
 	b.run(devtest.Binary(t), "replay", "--schema", "schema.yaml", "--check", "card_activity", "--label", "card", "-o", "card_activity.parquet", "events.csv")
 	b.run(filepath.Join(root, "bin/feast/bin/feast"), "apply")
-	got, err := b.command(filepath.Join(root, "bin/feast/bin/python"), "-c", readThroughFeast).Output()
-	const want = "['1499', 0, nan, False] ['bot', 101, nan, True] ['regular', 3, 1.25, True] PRESENT NOT_FOUND PRESENT\nTrue\n[[101.0, None]]\n"
+	got, err := b.command(filepath.Join(root, "bin/feast/bin/python"), "-c", readThroughFeast, fmt.Sprint(start)).Output()
+	const want = "['1499', 0, nan, False] ['bot', 101, nan, True] ['regular', 3, 1.25, True] PRESENT NOT_FOUND PRESENT\nTrue\n[[101.0, nan]]\n[[40.0, 1.0]]\n[[nan, nan]]\n"
 	if err != nil || string(got) != want {
 		t.Errorf("got %s, %v", got, err)
 	}

@@ -1,26 +1,50 @@
 """A feature view that Lately serves online, and whose history `lately replay` writes."""
 
+from datetime import timedelta
+
 import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
 from feast import Entity, FeatureView, Field, FileSource, ValueType
 from feast.types import Bool, Float64, Int64, UnixTimestamp
 
+MICROSECONDS = pyarrow.timestamp("us", "UTC")
 
-def without_incomplete_values(replay: str) -> str:
-    """Copy a replay with null for each incomplete value, as the online store gives None, and return the copy's path."""
+
+def trusted_rows(batch: pyarrow.RecordBatch, first_row: int) -> pyarrow.Table:
+    """Keep the saved events, with null for each incomplete value, as the online store gives None."""
+    incomplete = batch["lately_incomplete"].fill_null("")
+    columns = {
+        name: pyarrow.compute.if_else(
+            pyarrow.compute.match_substring_regex(incomplete, f"(^| ){name}( |$)"), None, batch[name]
+        )
+        for name in batch.schema.names
+    }
+    columns["time"] = batch["time"].cast(MICROSECONDS)
+    # Among a card's rows of one time, Feast takes the one that was "created" last, which has counted them all.
+    columns["lately_row"] = pyarrow.array(range(first_row, first_row + len(batch)), MICROSECONDS)
+    return pyarrow.table(columns).filter(pyarrow.compute.equal(batch["lately_status"], "saved"))
+
+
+def expiries_of(rows: pyarrow.Table, key: str) -> pyarrow.Table:
+    """Follow each row with a null one, or Feast would use its values long after their windows have moved on."""
+    columns = {field.name: pyarrow.nulls(len(rows), field.type) for field in rows.schema}
+    later = pyarrow.compute.add(rows["time"], timedelta(microseconds=1))
+    return pyarrow.table(columns | {key: rows[key], "time": later, "lately_row": rows["lately_row"]})
+
+
+def history_of(replay: str, key: str) -> FileSource:
+    """Copy a replay, so that Feast gets a value only for the moment at which it is known to be right."""
     copy = replay.removesuffix(".parquet") + ".trusted.parquet"
-    with pyarrow.parquet.ParquetFile(replay) as rows, pyarrow.parquet.ParquetWriter(copy, rows.schema_arrow) as out:
-        for batch in rows.iter_batches():
-            incomplete = batch["lately_incomplete"].fill_null("")
-            columns = [
-                pyarrow.compute.if_else(
-                    pyarrow.compute.match_substring_regex(incomplete, f"(^| ){name}( |$)"), None, batch[name]
-                )
-                for name in batch.schema.names
-            ]
-            out.write_batch(pyarrow.record_batch(columns, schema=batch.schema))
-    return copy
+    with pyarrow.parquet.ParquetFile(replay) as source:
+        schema = trusted_rows(pyarrow.RecordBatch.from_pylist([], source.schema_arrow), 0).schema
+        with pyarrow.parquet.ParquetWriter(copy, schema) as out:
+            first_row = 0
+            for batch in source.iter_batches():
+                rows = trusted_rows(batch, first_row)
+                out.write_table(pyarrow.concat_tables([rows, expiries_of(rows, key)]))
+                first_row += len(batch)
+    return FileSource(path=copy, timestamp_field="time", created_timestamp_column="lately_row")
 
 
 card = Entity(name="card", join_keys=["card"], value_type=ValueType.STRING)
@@ -34,5 +58,5 @@ card_activity = FeatureView(
         Field(name="first_seen", dtype=UnixTimestamp),
         Field(name="is_busy", dtype=Bool),
     ],
-    source=FileSource(path=without_incomplete_values("card_activity.parquet"), timestamp_field="time"),
+    source=history_of("card_activity.parquet", key="card"),
 )

@@ -18,10 +18,17 @@ The feature view's source is a copy with null for each such value, which `feast 
 
 The test's own history began ten minutes before its rows, so it had compared incomplete values. It now begins 100 days before.
 
+## Expired and arbitrary rows
+
+A second tester asked the history about a moment a day after a card's last payment. It said 3 attempts in the last hour, and the online store 0. Feast takes a card's latest row of any age, and any one of several rows with one time.
+
+The copy now follows each row with a null row one microsecond later, so a value stands only for the moment at which it was computed. It numbers the rows in Feast's `created_timestamp_column`, so the last of one time wins, and it keeps only saved events.
+A `ttl` was the obvious fix. But Feast's SQL stores round it down to whole seconds, where 0 means for ever; a window can move within one second; and its file store drops a training row that has no match, where the user should see null.
+
 ## Test
 
 `TestFeastServesWhatItWasTrainedOn`.
 
 ## Cost
 
-A second file, and `feast apply` after each replay.
+A second file with twice the rows, and `feast apply` after each replay.
