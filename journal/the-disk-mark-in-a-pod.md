@@ -1,6 +1,6 @@
 # The disk mark in a pod
 
-**Decision.** The chart keeps the mark in an `emptyDir` in memory. A crashed container keeps its mark, and a new pod counts as a rebooted machine.
+**Decision.** The chart keeps the mark in an `emptyDir` in memory. A crashed container keeps its mark, and a new pod counts as a rebooted machine. `node.markHostPath` puts it in a `hostPath` instead, for clusters that allow one; only its rendering is tested.
 
 ## The problem
 

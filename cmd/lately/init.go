@@ -29,7 +29,8 @@ func newInitCommand() *cobra.Command {
 directories, and waits until every shard takes writes. List each node by its own address.
 
 If the nodes already form a cluster, it changes nothing, and succeeds.
-With an empty schema file it only checks that they do, and never creates one.`,
+With an empty schema file, or with $LATELY_NO_NEW_CLUSTER set, it only checks
+that they do, and never creates one.`,
 		Example: `  lately init --addr n1:7400,n2:7400,n3:7400 --schema tallowmere.yaml --ca certs/ca.crt`,
 		Args:    cobra.NoArgs,
 	}
@@ -49,9 +50,10 @@ With an empty schema file it only checks that they do, and never creates one.`,
 		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 		defer cancel()
 		out, start := cmd.OutOrStdout(), time.Now()
-		if info, err := os.Stat(schemaPath); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
-			fmt.Fprintf(out, "%s is empty, so this only waits for the nodes to form a cluster. If their volumes were lost, run \"lately restore\". "+
-				"For a new cluster, run \"lately init\" with a schema.\n", schemaPath)
+		info, err := os.Stat(schemaPath)
+		if err == nil && info.Mode().IsRegular() && info.Size() == 0 || os.Getenv("LATELY_NO_NEW_CLUSTER") != "" {
+			fmt.Fprintln(out, `The schema file is empty or $LATELY_NO_NEW_CLUSTER is set, so this only waits for the nodes to form a cluster. `+
+				`If their volumes were lost, run "lately restore". For a new cluster, run "lately init" with a schema.`)
 			return reportExisting(ctx, out, cluster)
 		}
 		first, _, err := loadSchema(schemaPath)

@@ -37,6 +37,10 @@ node:
   # Three times the budget, and 4 GiB more.
   storage: 24Gi
   storageClassName: ""
+  # A directory in each machine's memory that the pods' user may write, such as /dev/shm. The disk mark then outlives the pod, so a
+  # new pod on the same machine serves even if a peer has just died. It is off because Pod Security "baseline" forbids a hostPath;
+  # turn it on where that is allowed. See journal/the-disk-mark-in-a-pod.md.
+  markHostPath: ""
   # How long a pod that is deleted goes on serving while a shard needs it.
   safeStopWaitSeconds: 600
   # The pause between two pods of a rolling restart. A new release that fails within it reaches no second node.

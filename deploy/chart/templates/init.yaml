@@ -8,45 +8,62 @@ container:
     - --shards={{ int $all.shards }}
     - --timeout=10m
   env: [{{ include "lately.token" (list $all.tokensSecret "admin.token") }}]
+  envFrom: [{configMapRef: {name: {{ .rolledBack }}, optional: true}}]
   volumeMounts: [{name: schema, mountPath: /etc/lately/schema, readOnly: true}]
 spec:
   restartPolicy: Never
-  volumes: [{name: schema, configMap: {name: {{ .root.Release.Name }}-init}}]
+  volumes: [{name: schema, configMap: {name: {{ .root.Release.Name }}-first-schema}}]
 {{- end }}
 
 {{- /*
 Only "helm install" may create a cluster: once every volume is lost, this Job would create an empty one whose answers look complete.
 The Job is no hook, since "helm install --wait" runs those only once the nodes are ready. So a rollback to the first revision runs it
-again, and so does each sync of a tool that renders every change as an install.
+again, and must find that it may create nothing:
 
-Its schema therefore comes from a hook that only an install runs. Everything else gets the second ConfigMap, which has the same name
-and must stay last. With its empty schema, "lately init" creates nothing, and only checks that the cluster exists.
+- Its schema comes from a hook that only an install runs. Every upgrade adopts that ConfigMap and empties it, with or without hooks.
+- A rollback with no upgrade before it creates a second ConfigMap. Its name is random, so that a later install doesn't find it.
+- "helm template" and Argo CD render every change as an install. They can look nothing up, and get no Job.
 */}}
-{{- if and .Release.IsInstall .Values.schema }}
-{{- $labels := include "lately.labels" (list . "init") -}}
+{{- $labels := include "lately.labels" (list . "init") }}
+{{- if not .Release.IsInstall }}
 apiVersion: v1
 kind: ConfigMap
 metadata:
-  name: {{ .Release.Name }}-init
+  name: {{ .Release.Name }}-first-schema
   labels: {{ $labels }}
-  annotations: {helm.sh/hook: pre-install, argocd.argoproj.io/hook: Skip}
+  annotations: {helm.sh/resource-policy: keep}
+data:
+  schema.yaml: ""
+{{- else if and .Values.schema (lookup "v1" "ConfigMap" .Release.Namespace "") }}
+{{- $rolledBack := print .Release.Name "-rolled-back-" (randAlphaNum 5 | lower) }}
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}-first-schema
+  labels: {{ merge (fromJson $labels) (dict "app.kubernetes.io/managed-by" .Release.Service) | toJson }}
+  annotations:
+    helm.sh/hook: pre-install
+    meta.helm.sh/release-name: {{ quote .Release.Name }}
+    meta.helm.sh/release-namespace: {{ quote .Release.Namespace }}
 data:
   schema.yaml: {{ quote .Values.schema }}
 ---
 apiVersion: v1
 kind: ConfigMap
 metadata:
-  name: {{ .Release.Name }}-init
+  name: {{ $rolledBack }}
   labels: {{ $labels }}
-  annotations: {helm.sh/hook: "pre-upgrade,pre-rollback", argocd.argoproj.io/hook: PreSync}
+  annotations: {helm.sh/hook: pre-rollback}
 data:
-  schema.yaml: ""
+  LATELY_NO_NEW_CLUSTER: "true"
 ---
 apiVersion: batch/v1
 kind: Job
 metadata:
   name: {{ .Release.Name }}-init
   labels: {{ $labels }}
+  # Flux would otherwise run the Job again once someone has deleted it.
+  annotations: {helm.toolkit.fluxcd.io/driftDetection: disabled}
 spec:
-  template: {{- include "lately.pod" (dict "root" . "component" "init" "template" "lately.init" "values" .Values.jobs) | nindent 4 }}
+  template: {{- include "lately.pod" (dict "root" . "component" "init" "template" "lately.init" "values" .Values.jobs "rolledBack" $rolledBack) | nindent 4 }}
 {{- end }}

@@ -49,7 +49,11 @@ spec:
   volumes:
     # The disk mark outlives a crash of the container here. On a persistent volume, a restored snapshot would bring back
     # its own mark, and the node would trust an old disk.
-    - {name: mark, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
+    {{- with .values.markHostPath }}
+    - {name: mark, hostPath: {path: {{ quote . }}, type: Directory}}
+    {{- else }}
+    - {name: mark, emptyDir: {medium: Memory}}
+    {{- end }}
     - name: certs
       projected:
         sources:

@@ -5,6 +5,7 @@ package kube
 import (
 	"fmt"
 	"net/http"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -37,7 +38,7 @@ func (r *release) values(more ...string) []string {
 func (r *release) install() {
 	values := r.values("--set-file", "schema="+root+"/examples/tallowmere.yaml")
 	r.run(append([]string{"helm", "lint", "--strict", root + "/deploy/chart"}, values...)...)
-	r.helm("install", append(values, "--wait-for-jobs")...)
+	r.helm("install", append(values, "--wait-for-jobs", "--post-renderer", r.installKustomizePlugin())...)
 	r.pod("lately-init").awaitLog("12 shards, 3 copies of each")
 	zones := map[string]bool{}
 	for _, n := range r.awaitNodes(3).Nodes {
@@ -51,17 +52,46 @@ func (r *release) install() {
 	}
 }
 
-// rollBack checks that the Job gets no schema unless Helm installs the chart, since the volumes may have been lost.
-func (r *release) rollBack() {
-	first := r.pod("lately-init")
-	r.helm("upgrade", "--reuse-values")
-	r.run("helm", "rollback", "lately", "1", "--wait", "--wait-for-jobs")
-	await(r.t, "the rollback's Job", func() bool { return r.pod("lately-init") != first })
-	r.pod("lately-init").awaitLog("only waits for the nodes to form a cluster")
+// installKustomizePlugin returns the name of a post-renderer like the one that Flux runs for every release.
+func (r *release) installKustomizePlugin() string {
+	writeFile(r.path("plugin/plugin.yaml"), `{apiVersion: v1, type: postrenderer/v1, name: kustomize, version: 1.0.0, runtime: subprocess,
+		runtimeConfig: {platformCommand: [{command: sh, args: [-c, "cd $HELM_PLUGIN_DIR && cat > chart.yaml && kubectl kustomize"]}]}}`)
+	writeFile(r.path("plugin/kustomization.yaml"), "resources: [chart.yaml]")
+	r.run("helm", "plugin", "install", r.path("plugin"))
+	return "kustomize"
+}
 
-	rendered := r.run(append([]string{"helm", "template", "lately", root + "/deploy/chart"}, r.values("--set", "schema=text")...)...)
-	if last := rendered[strings.LastIndex(rendered, "schema.yaml: "):]; !strings.HasPrefix(last, `schema.yaml: ""`) {
-		r.t.Errorf("applying the rendered chart leaves the Job with %s", last)
+// rollBack checks that the Job may create nothing unless Helm installs the chart, since the volumes may have been lost.
+func (r *release) rollBack() {
+	rollBack := func(flags ...string) {
+		earlier := r.pod("lately-init")
+		r.run(append([]string{"helm", "rollback", "lately", "1", "--wait", "--wait-for-jobs"}, flags...)...)
+		await(r.t, "the rollback's Job", func() bool { return r.pod("lately-init") != earlier })
+		r.pod("lately-init").awaitLog("only waits for the nodes to form a cluster")
+	}
+	r.run("kubectl", "delete", "job", "lately-init")
+	rollBack()
+
+	// Without what that rollback's hook has left, only the upgrade can stop the Job.
+	for name := range strings.Lines(r.run("kubectl", "get", "configmaps", "--output=name")) {
+		if strings.Contains(name, "rolled-back") {
+			r.run("kubectl", "delete", strings.TrimSpace(name))
+		}
+	}
+	r.helm("upgrade", "--reuse-values", "--no-hooks")
+	rollBack("--no-hooks")
+
+	if rendered := r.run(append([]string{"helm", "template", "lately", root + "/deploy/chart"}, r.values("--set", "schema=text")...)...); strings.Contains(rendered, "kind: Job") {
+		r.t.Error("applying the rendered chart would run a Job")
+	}
+}
+
+func TestTheDiskMarkCanOutliveThePod(t *testing.T) {
+	for setting, want := range map[string]bool{"node.markHostPath=": false, "node.markHostPath=/dev/shm": true} {
+		rendered := must(exec.Command("helm", "template", "lately", root+"/deploy/chart", "--set", "image=i,"+setting).Output())
+		if strings.Contains(string(rendered), "path: /dev/shm") != want {
+			t.Errorf("%s gives:\n%s", setting, rendered)
+		}
 	}
 }
 

@@ -39,6 +39,7 @@ type container struct {
 			SecretKeyRef *struct{ Name, Key string }
 		}
 	}
+	EnvFrom        []struct{ ConfigMapRef struct{ Name string } } // all optional
 	Resources      struct{ Limits struct{ Memory string } }
 	VolumeMounts   []struct{ Name, MountPath string }
 	ReadinessProbe *struct {
@@ -81,6 +82,12 @@ func (s *sandbox) prepare() error {
 		fields["metadata.labels['"+name+"']"] = value
 	}
 	s.env = nil
+	for _, source := range c.EnvFrom {
+		data, _ := s.configMap(source.ConfigMapRef.Name)
+		for name, value := range data {
+			s.env = append(s.env, name+"="+value)
+		}
+	}
 	for _, e := range c.Env {
 		value := cmp.Or(e.Value, fields[e.ValueFrom.FieldRef.FieldPath])
 		if ref := e.ValueFrom.SecretKeyRef; ref != nil {
@@ -120,6 +127,12 @@ func (s *sandbox) secret(name string) (map[string][]byte, error) {
 	return secret.Data, err
 }
 
+func (s *sandbox) configMap(name string) (map[string]string, error) {
+	var config struct{ Data map[string]string }
+	err := s.api(http.MethodGet, namespace+"/configmaps/"+name, "", &config)
+	return config.Data, err
+}
+
 func (s *sandbox) mount(v volume, dir string) (err error) {
 	switch {
 	case v.Secret != nil:
@@ -134,9 +147,9 @@ func (s *sandbox) mount(v volume, dir string) (err error) {
 			}
 		}
 	case v.ConfigMap != nil:
-		var config struct{ Data map[string]string }
-		err = s.api(http.MethodGet, namespace+"/configmaps/"+v.ConfigMap.Name, "", &config)
-		for name, text := range config.Data {
+		var data map[string]string
+		data, err = s.configMap(v.ConfigMap.Name)
+		for name, text := range data {
 			writeFile(filepath.Join(dir, name), text)
 		}
 	case v.EmptyDir != nil:

@@ -157,7 +157,8 @@ func (c *controlPlane) path(names ...string) string {
 func (c *controlPlane) command(argv ...string) *exec.Cmd {
 	cmd := exec.CommandContext(c.t.Context(), argv[0], argv[1:]...)
 	cmd.Dir, cmd.SysProcAttr = c.dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	cmd.Env = append(os.Environ(), "KUBECONFIG="+c.path("kubeconfig"), "KUBECACHEDIR="+c.path("cache"), "DOCKER_CONFIG="+c.path("docker"))
+	cmd.Env = append(os.Environ(), "KUBECONFIG="+c.path("kubeconfig"), "KUBECACHEDIR="+c.path("cache"), "DOCKER_CONFIG="+c.path("docker"),
+		"HELM_DATA_HOME="+c.path("helm"))
 	return cmd
 }
 
