@@ -193,7 +193,7 @@ func (p *process) share(scenario scenario) (config load.Config, clients int, del
 		Workload: p.workload(), Worker: p.worker, ClockSlack: p.ClockSlack, Shape: p.shape(), Warmup: p.Warmup, CheckTimeout: p.CheckTimeout,
 		Plan: workload.Plan{Seed: p.Seed, Length: p.Warmup + p.Duration, ChecksPerSec: p.ChecksPerSec, Workers: p.workers, Peak: p.peak()},
 	}
-	config.Fleet = flow.IsFleet(p.Nodes)
+	config.Fleet, config.Faults = flow.IsFleet(p.Nodes), scenario.faults
 	config.Plan.ConsumerWorkers = p.consumerWorkers
 	if checking := p.workers - p.consumerWorkers; p.worker < checking {
 		clients = shareOf(p.clients(checking), p.worker, checking)

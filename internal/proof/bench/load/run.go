@@ -46,6 +46,7 @@ type Config struct {
 	CheckTimeout time.Duration
 	Shape        Shape
 	Fleet        bool // the cluster is a fleet
+	Faults       bool // nodes fail during the run, so a check with may_miss_concurrent doesn't count as failed
 	Traces       bool // measure how soon events are durable
 	StartsLate   bool // the plan's start may be long past, and all that was due since is then sent at once
 	Neighbours   bool // keep a series of the checks that the store marks as Neighbour
@@ -238,6 +239,9 @@ func (r *run) endCheck(c *Check) {
 	}
 	if c.Incomplete && c.Failure == "" && !r.Workload.Attack {
 		c.Failure = "incomplete"
+	}
+	if c.MayMissConcurrent && c.Failure == "" && !r.Workload.Attack && !r.Faults {
+		c.Failure = "may_miss_concurrent"
 	}
 	if r.CheckTimeout > 0 && wait > r.CheckTimeout && c.Failure == "" {
 		c.Failure = "answered too late"

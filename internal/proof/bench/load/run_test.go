@@ -295,3 +295,26 @@ func TestAnEventIsDurableOnlyOnceEveryEntityCountsIt(t *testing.T) {
 		t.Errorf("an event that the twelfth read counted was durable after %v ms, and held is %v", took, s.Held)
 	}
 }
+
+// doubtful flags every answer.
+type doubtful struct{ *listStore }
+
+func (s doubtful) Check(c *Check) {
+	c.MayMissConcurrent = true
+	s.listStore.Check(c)
+}
+
+func TestAnAnswerThatMayMissConcurrentFailsUnlessNodesDo(t *testing.T) {
+	for _, faults := range []bool{false, true} {
+		w := workload.Tallowmere(300, 1)
+		plan := workload.Plan{Seed: 7, Start: time.Now().Add(-time.Second), Length: time.Second, ChecksPerSec: 100, Workers: 1}
+		part, err := Run(t.Context(), doubtful{newListStore(w)}, Config{Workload: w, Plan: plan, Shape: Shapes[0], Faults: faults, StartsLate: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		checks := part.Checks.Total()
+		if (checks.Succeeded() > 0) != faults || (part.Failures["check: may_miss_concurrent"] > 0) == faults {
+			t.Errorf("with faults %v, %d checks succeeded, and the failures are %v", faults, checks.Succeeded(), part.Failures)
+		}
+	}
+}

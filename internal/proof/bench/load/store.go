@@ -45,6 +45,8 @@ type Check struct {
 	Incomplete bool   // some answer is flagged as a lower bound
 	Neighbour  bool   // the check touched the shard that is being watched
 	Scratch    any    // the store's own; kept when the Check is reused
+	// Some answer has the flag of that name.
+	MayMissConcurrent, RefusingWrites bool
 
 	due     time.Duration
 	judged  *oracle.Check

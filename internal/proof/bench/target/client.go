@@ -226,6 +226,8 @@ func (c *Client) readAnswers(check *load.Check, answers []lately.Answer) {
 		a, o := &answers[i], &w.Objects[w.Questions[i].Object]
 		lowerBound := !a.Complete && isLowerBound(w, check, a.Reason)
 		check.Incomplete = check.Incomplete || lowerBound
+		check.MayMissConcurrent = check.MayMissConcurrent || a.Served.MayMissConcurrent
+		check.RefusingWrites = check.RefusingWrites || a.Served.RefusingWrites
 		check.Neighbour = check.Neighbour || slices.Contains(c.watched, a.Served.Shard)
 		if check.Answers == nil || !check.Event.Followed.Has(o.Key) {
 			continue

@@ -27,6 +27,8 @@ func isLowerBound(w *workload.Workload, c *load.Check, reason string) bool {
 // noteFlags is for a JSON reply that has so many incomplete answers.
 func noteFlags(w *workload.Workload, c *load.Check, text []byte, incomplete int) {
 	c.Incomplete = incomplete > 0 && (!mayPrecedeAWindow(w, c) || incomplete > bytes.Count(text, []byte(api.ReasonEventBeforeWindow)))
+	c.MayMissConcurrent = bytes.Contains(text, []byte(`"may_miss_concurrent":true`))
+	c.RefusingWrites = bytes.Contains(text, []byte(`"refusing_writes":true`))
 	for i := range c.Answers {
 		a := &c.Answers[i]
 		a.LowerBound = a.LowerBound && isLowerBound(w, c, a.Reason)
