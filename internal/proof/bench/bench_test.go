@@ -190,6 +190,9 @@ func TestBadOptionsAreRefusedBeforeAnythingStarts(t *testing.T) {
 		"--server-cpus 0 --client-cpus 0":        "overlap",
 		"--scenario hot-card --workload game":    "needs --workload tallowmere",
 		"--scenario failover --addr 127.0.0.1:0": "doesn't go with --addr",
+		"--scenario bad-day --trouble rain":      "not one of none, kill,",
+		"--scenario bad-day --nodes 4":           "multiples of 3",
+		"--scenario bad-day --addr 127.0.0.1:0":  "doesn't go with --addr",
 		"load --addr 127.0.0.1:0 --worker 1/2":   "--seed and --start-at",
 		"merge bench_test.go":                    "not a load process's result",
 	} {

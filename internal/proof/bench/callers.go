@@ -98,6 +98,8 @@ type worker struct {
 	isBot   bool
 	cpus    probe.CPUs
 	threads int
+	args    []string     // more flags
+	prepare func() error // for subprocess.StartWith
 }
 
 func (c *runner) planWorkers() []worker {

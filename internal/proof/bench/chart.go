@@ -22,7 +22,8 @@ func plotCommand() *cobra.Command {
 		Short: "Draw the saved output of runs with --json as SVG",
 		Long: `Draw the saved output of runs with --json as SVG, on standard output.
 
-Capacity searches are drawn as p99 against load, and other runs as p99 over time.`,
+Capacity searches are drawn as p99 against load, a bad day as the share of checks
+that were not good, and other runs as p99 over time.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			runs, err := readSummaries(paths)
@@ -33,7 +34,11 @@ Capacity searches are drawn as p99 against load, and other runs as p99 over time
 			if len(runs[0].Steps) > 0 {
 				chart = againstLoad(runs)
 			}
-			chart.Title, chart.Limit = cmp.Or(title, chart.Title), float64(report.CheckLimit)
+			chart.Scale, chart.Limit = plot.Milliseconds, float64(report.CheckLimit)
+			if len(runs[0].Troubles) > 0 {
+				chart = ofBadDay(runs[0])
+			}
+			chart.Title = cmp.Or(title, chart.Title)
 			_, err = fmt.Fprint(cmd.OutOrStdout(), chart.SVG())
 			return err
 		},
@@ -82,6 +87,24 @@ func overTime(runs []*report.Summary) *plot.Chart {
 	}
 	for _, mark := range runs[0].Marks {
 		chart.Marks = append(chart.Marks, plot.Mark{X: mark.At, Text: mark.What})
+	}
+	return chart
+}
+
+// ofBadDay draws one run, since each has its troubles in another order.
+func ofBadDay(run *report.Summary) *plot.Chart {
+	chart := &plot.Chart{Title: "a bad day: the share of each second's checks that were not good", XLabel: "seconds", Scale: plot.Percent, Limit: 0.1}
+	add := func(name string, good []float64) {
+		line := plot.Line{Name: name}
+		for second, percent := range good {
+			line.X, line.Y = append(line.X, float64(second)+0.5), append(line.Y, 100-percent)
+		}
+		chart.Lines = append(chart.Lines, line)
+	}
+	add("checks", run.Series.GoodPercent)
+	add("bare packets", run.Series.BareGoodPercent)
+	for _, trouble := range run.Troubles {
+		chart.Marks = append(chart.Marks, plot.Mark{X: float64(trouble.From), Text: trouble.Name})
 	}
 	return chart
 }

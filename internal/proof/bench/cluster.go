@@ -35,8 +35,9 @@ type Setup struct {
 	TLS              bool
 	Bind             bool // each node has one of CPUs
 	CountSystemCalls bool
-	Proxied          bool // nodes are reached through proxies, so that they can be cut off
-	Zoned            bool // nodes are spread over three zones
+	Proxied          bool  // nodes are reached through proxies, so that they can be cut off
+	Zoned            bool  // nodes are spread over three zones
+	site             *site // if set, each node runs on its own host there
 }
 
 // Cluster is a running Target.

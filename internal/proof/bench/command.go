@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/proof/bench/report"
+	"github.com/latelydb/lately/internal/proof/bench/testnet"
 )
 
 // program is what all the subcommands share.
@@ -43,7 +44,8 @@ It starts a cluster of its own unless it is given --addr. There it saves made-up
 entities, which stay until they expire.`,
 		Example: `  lately bench
   lately bench --nodes 3 --size small --checks-per-s 5000 --duration 30s --server-cpus 0-5
-  lately bench --scenario capacity --callers pods --checks-per-s 10000 --server-cpus 0-5`,
+  lately bench --scenario capacity --callers pods --checks-per-s 10000 --server-cpus 0-5
+  lately bench --scenario bad-day --check-capacity 40000 --trouble kill`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return p.runRounds(cmd, o) },
 	}
@@ -59,7 +61,7 @@ Scenarios:
 	o.addFlags(cmd.Flags())
 	cmd.Flags().SortFlags = false
 	cmd.PersistentFlags().BoolVar(&p.json, "json", false, "end each run's report with one line of JSON")
-	cmd.AddCommand(p.loadCommand(), p.driveCommand(), p.mergeCommand(), plotCommand())
+	cmd.AddCommand(p.loadCommand(), p.driveCommand(), p.mergeCommand(), plotCommand(), routeCommand(), echoCommand())
 	return cmd
 }
 
@@ -87,8 +89,17 @@ func (p *program) runRounds(cmd *cobra.Command, o options) error {
 	if o.Rounds < 1 {
 		return errors.New("--rounds must be at least 1")
 	}
-	if scenario, known := findScenario(o.Scenario); known && scenario.defaults != nil {
+	scenario, _ := findScenario(o.Scenario)
+	if scenario.defaults != nil {
 		scenario.defaults(&o, cmd.Flags().Changed)
+	}
+	if scenario.conducted {
+		if err := o.checkBadDay(cmd.Flags().Changed); err != nil {
+			return err
+		}
+		if err := testnet.Isolate(); err != nil {
+			return err
+		}
 	}
 	if (o.Scenario == "check-overload" || o.Scenario == "gateway-overload" || o.Scenario == "surge") && !(o.CheckCapacity > 0 && o.CheckCapacity >= o.ChecksPerSec) {
 		return fmt.Errorf("--scenario %s needs a --check-capacity that is at least --checks-per-s", o.Scenario)
@@ -137,7 +148,7 @@ func (p *program) target(name string) (Target, error) {
 	return nil, fmt.Errorf("--target is %q, not one of %s", name, strings.Join(names, ", "))
 }
 
-// print reports a run, and fails if an answer was wrong.
+// print reports a run, and fails if an answer was wrong or a rule was broken.
 func (p *program) print(out io.Writer, s *report.Summary) error {
 	if err := s.WriteText(out); err != nil {
 		return err
@@ -149,6 +160,9 @@ func (p *program) print(out io.Writer, s *report.Summary) error {
 	}
 	if s.Wrong > 0 {
 		return fmt.Errorf("%d of %d judged answers were wrong (seed %d)", s.Wrong, s.Judged, s.Seed)
+	}
+	if len(s.Violations) > 0 {
+		return fmt.Errorf("%s (seed %d)", strings.Join(s.Violations, "; "), s.Seed)
 	}
 	return nil
 }

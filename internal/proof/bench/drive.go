@@ -24,7 +24,6 @@ import (
 )
 
 func (p *program) driveCommand() *cobra.Command {
-	var out string
 	var watch bool
 	pr := &process{traffic: defaultTraffic()}
 	cmd := p.processCommand(pr, &cobra.Command{
@@ -42,7 +41,7 @@ It causes no faults itself.`,
 		if err != nil {
 			return err
 		}
-		if err := part.Write(out); err != nil {
+		if err := part.Write(p.out); err != nil {
 			return err
 		}
 		if p.startFlag == "-" {
@@ -56,9 +55,11 @@ It causes no faults itself.`,
 		}
 		return nil
 	})
-	cmd.Flags().StringVar(&out, "out", "", "the `FILE` for this process's result")
+	cmd.Flags().StringVar(&pr.out, "out", "", "the `FILE` for this process's result")
 	cmd.Flags().IntVar(&pr.consumerWorkers, "consumer-workers", 0, "service: so many workers, the last ones, are one consumer each and send no checks; the others but worker 0 send only checks")
 	cmd.Flags().BoolVar(&watch, "watch", true, "the last worker reads the nodes' metrics, and times round trips before the start")
+	cmd.Flags().BoolVar(&pr.replaces, "replaces", false, "dial once the start time is known, and send the rest of the run from then on")
+	cmd.Flag("replaces").Hidden = true
 	_ = cmd.MarkFlagRequired("out") // fails only for a flag that doesn't exist
 	return cmd
 }
@@ -66,6 +67,13 @@ It causes no faults itself.`,
 func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	ctx := cmd.Context()
 	scenario, _ := findScenario(p.Scenario)
+	if (scenario.conducted || p.workerFlag == bareWorker) && p.startFlag != "-" {
+		return nil, errors.New(`only "lately bench" itself can run --scenario bad-day`)
+	}
+	if p.workerFlag == bareWorker {
+		return p.driveBare(cmd)
+	}
+	scenario.dialsAtStart = scenario.dialsAtStart || p.replaces
 	config, clientCount, delay, err := p.share(scenario)
 	if err != nil {
 		return nil, err
@@ -82,7 +90,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	}
 
 	checksPerSec := config.Plan.ChecksPerSec * p.PeakFactor
-	if scenario.botSharesClients {
+	if scenario.botSharesClients || scenario.conducted {
 		checksPerSec += p.BotRate
 	}
 	defer runtime.KeepAlive(steadyHeap(checksPerSec / float64(p.workers)))
@@ -135,7 +143,8 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	}
 	var bot *load.Config
 	if scenario.botSharesClients {
-		bot = p.sharedBot(scenario, config)
+		plan := workload.Plan{Seed: ^p.Seed, Length: p.botLength(), ChecksPerSec: p.BotRate, Workers: p.workers}
+		bot = p.sharedBot(scenario.bot(&p.traffic), plan)
 	}
 	botStore := store
 	if bot != nil && p.Gateway != "" { // it shares the gateway, and an HTTP store takes one caller
@@ -159,7 +168,11 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	var part, botPart *report.Part
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		part, err = p.runWatched(ctx, store, senders, config, servers)
+		if scenario.conducted {
+			part, err = p.obey(cmd, store, config, clientCount)
+		} else {
+			part, err = p.runWatched(ctx, store, senders, config, servers)
+		}
 		return err
 	})
 	if bot != nil {
@@ -179,12 +192,17 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 		}
 		part.Bot = botPart
 	}
-	part.Target, part.Scenario, part.Warmup = p.Target, p.Scenario, config.Warmup
-	part.Callers, part.Clients = config.Shape.Name, clientCount
+	p.label(part, config, clientCount)
 	if keepsLedger {
 		err = config.Model.Save(p.Ledger)
 	}
 	return part, err
+}
+
+// label says in a part how it was taken.
+func (p *process) label(part *report.Part, config load.Config, clients int) {
+	part.Target, part.Scenario, part.Warmup = p.Target, p.Scenario, config.Warmup
+	part.Callers, part.Clients = config.Shape.Name, clients
 }
 
 // share returns what this process is to send, through how many clients, and how long after the run's start.
@@ -201,6 +219,9 @@ func (p *process) share(scenario scenario) (config load.Config, clients int, del
 	if !p.isBot {
 		config.Plan.Ramp = p.Ramp
 		config.Traces = config.Fleet && config.Shape.SaveAfter && p.worker == 0 // only that worker is sure to have both kinds of client
+		if scenario.conducted {
+			config.Plan, config.Traces = p.dayPlan(p.workers), false
+		}
 		return config, clients, 0, nil
 	}
 	if scenario.bot == nil || scenario.botSharesClients {
@@ -216,14 +237,9 @@ func (p *process) share(scenario scenario) (config load.Config, clients int, del
 }
 
 // sharedBot returns this process's share of a bot that sends through the ordinary clients. The caller sets its start.
-func (p *process) sharedBot(scenario scenario, ordinary load.Config) *load.Config {
-	bot := &load.Config{
-		Workload: scenario.bot(&p.traffic), Worker: p.worker, CheckTimeout: p.CheckTimeout,
-		Shape: load.Shape{Pods: ordinary.Shape.Pods, SaveAfter: true},
-		Plan:  workload.Plan{Seed: ^p.Seed, Length: p.botLength(), ChecksPerSec: p.BotRate, Workers: p.workers},
-	}
-	bot.Workload.FollowedShare() // the first call is slow
-	return bot
+func (p *process) sharedBot(w *workload.Workload, plan workload.Plan) *load.Config {
+	w.FollowedShare() // the first call is slow
+	return &load.Config{Workload: w, Plan: plan, Worker: p.worker, CheckTimeout: p.CheckTimeout, Shape: load.Shape{Pods: p.shape().Pods, SaveAfter: true}}
 }
 
 // runWatched sends the load, and measures this process after the warm-up. It measures the servers too, unless they are nil.

@@ -114,18 +114,25 @@ func (c *runner) timeReturn(ctx context.Context, p *phase, node int, bringBack f
 	if err := bringBack(cluster); err != nil {
 		return err
 	}
-	process := cluster.Processes()[node]
-	for !cluster.processes.Ready(ctx, process.HTTP) {
-		if !cluster.Running(node) || time.Since(start) > 5*time.Minute {
+	if err := cluster.waitUntilCaughtUp(ctx, node); err != nil {
+		return err
+	}
+	p.mark(cluster.Processes()[node].Name + " caught up")
+	c.figures["caught_up_s"] = max(c.figures["caught_up_s"], report.Ratio(time.Since(start).Seconds(), 1))
+	return nil
+}
+
+func (c *localCluster) waitUntilCaughtUp(ctx context.Context, node int) error {
+	process := c.Processes()[node]
+	for start := time.Now(); !c.processes.Ready(ctx, process.HTTP); {
+		if !c.Running(node) || time.Since(start) > 5*time.Minute {
 			return fmt.Errorf("%s didn't come back:\n%s", process.Name, process.LogTail())
 		}
 		probe.SleepUntil(ctx, time.Now().Add(20*time.Millisecond))
 		if ctx.Err() != nil {
-			return ctx.Err()
+			return fmt.Errorf("waiting for %s to catch up: %w", process.Name, ctx.Err())
 		}
 	}
-	p.mark(process.Name + " caught up")
-	c.figures["caught_up_s"] = max(c.figures["caught_up_s"], report.Ratio(time.Since(start).Seconds(), 1))
 	return nil
 }
 

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,12 +24,8 @@ func importBeside(ctx context.Context, c *runner) (*report.Summary, error) {
 	history := other.history(time.Now())
 	history.Events = c.ImportEvents
 	path := filepath.Join(c.dir, "history")
-	if err := writeHistory(path, other.workload(), history, c.ImportCSV); err != nil {
+	if err := writeEvents(path, other.workload(), other.workload().Events(history), c.ImportCSV, true); err != nil {
 		return nil, err
-	}
-	var fields []string // an event carries only those of its kind
-	for _, field := range other.workload().Fields {
-		fields = append(fields, field.Name)
 	}
 
 	start := min(c.Duration/5, 5*time.Second).Truncate(time.Second)
@@ -35,15 +33,8 @@ func importBeside(ctx context.Context, c *runner) (*report.Summary, error) {
 	run, summary, err := c.measure(ctx, func(ctx context.Context, p *phase) error {
 		return p.at(ctx, start, "import starts", func() error {
 			// The file has other entities than the history that was loaded, but the same period.
-			importer := c.cluster.Endpoint().command(ctx, c.Binary, append([]string{"import", "--disjoint", "--absent", strings.Join(fields, ","), path}, c.ImportArgs...)...)
-			var log strings.Builder
-			importer.Stderr = &log
-			ended, err := subprocess.Start(importer, c.ClientCPUs)
-			if err == nil {
-				err = <-ended
-			}
-			if err != nil {
-				return fmt.Errorf("lately import: %w\n%s", err, log.String())
+			if err := c.runTool(ctx, nil, slices.Concat(importArgs(other.workload(), path), []string{"--disjoint"}, c.ImportArgs)...); err != nil {
+				return err
 			}
 			p.mark("import ends")
 			took = time.Since(p.from) - start
@@ -65,8 +56,32 @@ func importBeside(ctx context.Context, c *runner) (*report.Summary, error) {
 	return summary, nil
 }
 
-// writeHistory writes h as JSON Lines or CSV, and syncs it so that its writeback delays no node.
-func writeHistory(path string, w *workload.Workload, h workload.History, csv bool) error {
+// importArgs returns the arguments of "lately import" for files of a workload's events, each of which carries only some fields.
+func importArgs(w *workload.Workload, paths ...string) []string {
+	var fields []string
+	for _, field := range w.Fields {
+		fields = append(fields, field.Name)
+	}
+	return append([]string{"import", "--absent", strings.Join(fields, ",")}, paths...)
+}
+
+// runTool runs a command of the nodes' program on the load's CPUs. prepare is for subprocess.StartWith.
+func (c *runner) runTool(ctx context.Context, prepare func() error, args ...string) error {
+	tool := c.cluster.Endpoint().command(ctx, c.Binary, args...)
+	var log strings.Builder
+	tool.Stderr = &log
+	ended, err := subprocess.StartWith(tool, c.ClientCPUs, prepare)
+	if err == nil {
+		err = <-ended
+	}
+	if err != nil {
+		return fmt.Errorf("lately %s: %w\n%s", args[0], err, log.String())
+	}
+	return nil
+}
+
+// writeEvents writes events as JSON Lines or CSV. A file that isn't deleted within seconds needs sync, so that its writeback delays no node.
+func writeEvents(path string, w *workload.Workload, events iter.Seq[*workload.Event], csv, sync bool) error {
 	f, err := os.Create(path)
 	if err != nil {
 		return err
@@ -77,12 +92,11 @@ func writeHistory(path string, w *workload.Workload, h workload.History, csv boo
 		appendRow = w.AppendCSV
 		fmt.Fprintln(out, w.CSVHeader())
 	}
-	var events []workload.Event
-	for chunk := range h.Chunks() {
-		events = w.AppendChunk(events[:0], h, chunk)
-		for i := range events {
-			_, _ = out.Write(append(appendRow(out.AvailableBuffer(), &events[i]), '\n')) // Flush reports a failure
-		}
+	for e := range events {
+		_, _ = out.Write(append(appendRow(out.AvailableBuffer(), e), '\n')) // Flush reports a failure
 	}
-	return errors.Join(out.Flush(), f.Sync(), f.Close())
+	if err = out.Flush(); err == nil && sync {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
 }

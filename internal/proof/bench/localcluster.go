@@ -69,6 +69,10 @@ func (t latelyTarget) Start(ctx context.Context, setup Setup) (_ Cluster, err er
 	if setup.Zoned {
 		options.NodeArgs = func(node int) []string { return append([]string{fmt.Sprint("--zone=z", node%zones)}, args...) }
 	}
+	if site := setup.site; site != nil {
+		options.Host = site.nodeHost
+		options.NodeArgs = func(node int) []string { return append(site.nodeArgs(node), args...) }
+	}
 	if setup.Proxied {
 		c.network = faults.NewNetwork()
 		options.Advertise = c.network.Add

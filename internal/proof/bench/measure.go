@@ -1,14 +1,10 @@
 package bench
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +12,6 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
-	"github.com/latelydb/lately/internal/tools/subprocess"
 )
 
 // Reading a fleet's metrics and kernel counts takes one of the load's cores for up to fleetScrapeTime. So the runner reads them only
@@ -59,14 +54,12 @@ func (c *runner) measure(ctx context.Context, act func(context.Context, *phase) 
 		}
 		children = append(children, child)
 	}
-	for _, child := range children {
-		if line, _ := child.out.ReadString('\n'); line != readyLine {
-			return nil, nil, errors.Join(group.Wait(), errors.New("a load process didn't start"))
-		}
+	if err := awaitChildren(children); err != nil {
+		return nil, nil, errors.Join(group.Wait(), err)
 	}
-	start := time.Now().Add(300 * time.Millisecond)
+	start := time.Now().Add(startLead)
 	for _, child := range children {
-		fmt.Fprintln(child.in, start.Format(time.RFC3339Nano))
+		child.startAt(start)
 	}
 
 	p := &phase{from: start.Add(c.Warmup), children: children}
@@ -110,42 +103,4 @@ func (c *runner) measure(ctx context.Context, act func(context.Context, *phase) 
 	summary.Marks = append(summary.Marks, p.marks...)
 	c.verdict.Add(summary.Verdict)
 	return run, summary, nil
-}
-
-// child is a load process that waits for its start time.
-type child struct {
-	process *os.Process
-	in      io.Writer
-	out     *bufio.Reader
-}
-
-func (c *runner) spawn(ctx context.Context, group *errgroup.Group, worker worker, result string) (*child, error) {
-	t := c.traffic
-	if worker.isBot {
-		t.Ledger = c.botLedger
-	}
-	args := append(c.self[1:len(c.self):len(c.self)], "drive", "--worker", worker.name, "--start-at", "-", "--watch=false", "--out", result)
-	cmd := c.cluster.Endpoint().command(ctx, c.self[0], append(args, t.args()...)...)
-	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", worker.threads))
-	var log strings.Builder
-	cmd.Stderr = &log
-	in, err := cmd.StdinPipe()
-	if err != nil {
-		return nil, err
-	}
-	out, err := cmd.StdoutPipe()
-	if err != nil {
-		return nil, err
-	}
-	ended, err := subprocess.Start(cmd, worker.cpus)
-	if err != nil {
-		return nil, err
-	}
-	group.Go(func() error {
-		if err := <-ended; err != nil {
-			return fmt.Errorf("load process %s: %w\n%s", worker.name, err, log.String())
-		}
-		return nil
-	})
-	return &child{cmd.Process, in, bufio.NewReader(out)}, nil
 }

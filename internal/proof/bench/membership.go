@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -47,31 +48,44 @@ func addNode(ctx context.Context, c *localCluster) error {
 }
 
 func replaceDisk(ctx context.Context, c *localCluster) error {
-	process := c.Processes()[victim]
-	if err := c.Kill(victim); err != nil {
+	if err := c.restartOnEmptyDisk(victim); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(process.Data); err != nil {
-		return err
-	}
-	if err := c.Restart(victim); err != nil {
-		return err
-	}
-	return c.waitUntilLeading(ctx, process.Name)
+	return c.waitUntilLeading(ctx, c.Processes()[victim].Name)
 }
 
-// waitUntilLeading returns once a node leads some shard, and no copy is left to move. A fresh status costs the nodes some
-// milliseconds, so it asks only as often as an operator would.
+func (c *localCluster) restartOnEmptyDisk(node int) error {
+	if err := c.Kill(node); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(c.Processes()[node].Data); err != nil {
+		return err
+	}
+	return c.Restart(node)
+}
+
+// waitUntilLeading returns once a node leads some shard, and no copy is left to move.
 func (c *localCluster) waitUntilLeading(ctx context.Context, name string) error {
-	leads := func(s admin.ShardStatus) bool { return s.Primary == name }
-	for {
+	return waitUntilBalanced(ctx, c.Admin(), func(status *admin.Status) bool {
+		return slices.ContainsFunc(status.Shards, func(s admin.ShardStatus) bool { return s.Primary == name })
+	})
+}
+
+// waitUntilBalanced returns once the cluster is healthy, has no copy left to move, and has a status that passes a further test.
+// A fresh status costs the nodes some milliseconds, so it asks only as often as an operator would.
+func waitUntilBalanced(ctx context.Context, cluster *admin.Client, passes func(*admin.Status) bool) error {
+	for last := "none came"; ; {
 		probe.SleepUntil(ctx, time.Now().Add(time.Second))
-		status, err := c.Admin().FreshStatus(ctx)
+		status, err := cluster.FreshStatus(ctx)
 		switch {
 		case ctx.Err() != nil:
-			return fmt.Errorf("waiting for %s to take its shards: %w", name, ctx.Err())
-		case err == nil && slices.ContainsFunc(status.Shards, leads) && status.Balanced && status.Condition == admin.Healthy:
+			return fmt.Errorf("waiting for the cluster to be whole: %w; the last status: %s", ctx.Err(), last)
+		case err != nil:
+			last = err.Error()
+		case status.Balanced && status.Condition == admin.Healthy && passes(status):
 			return nil
+		default:
+			last = strings.Join(append([]string{status.Summary}, status.Notes...), " ")
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -65,6 +66,7 @@ type traffic struct {
 	Gateway         string
 	ClientProfile   string
 	OnDisk          bool
+	Shorten         int
 
 	CountSystemCalls bool
 }
@@ -75,7 +77,7 @@ func defaultTraffic() traffic {
 		Callers: load.Shapes[0].Name, CheckTimeout: load.DefaultCalls.CheckTimeout, EventTimeout: load.DefaultCalls.RecordTimeout,
 		Scenario: "steady", ChecksPerSec: 5000, Duration: 30 * time.Second, Warmup: 3 * time.Second,
 		ClockSlack: time.Second, BotRate: 20_000, BotAfter: 30 * time.Second,
-		PeakFactor: 1, PeakAfter: 5 * time.Second, PeakFor: 5 * time.Second, CountSystemCalls: true,
+		PeakFactor: 1, PeakAfter: 5 * time.Second, PeakFor: 5 * time.Second, CountSystemCalls: true, Shorten: 1,
 	}
 }
 
@@ -84,7 +86,7 @@ func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&t.Target, "target", t.Target, `"lately" for the Go client, "http" for a gateway, "named" for a gateway and a named check, or "features" for the Go client and a check of 40 values; several, with commas, run in turn`)
 	flags.StringVar(&t.Workload, "workload", t.Workload, "tallowmere, api, game or year")
 	flags.BoolVar(&t.OnDisk, "on-disk", t.OnDisk, "objects with a keep of over a day have store: disk")
-	flags.StringVar(&t.Size, "size", t.Size, "the population: small (200,000 accounts), node-share (625,000 for each node) or full (60 million)")
+	flags.StringVar(&t.Size, "size", t.Size, "the population: small (200,000 accounts), node-share (625,000 for each node) or full (60 million); bad-day has small and slice")
 	flags.Uint64Var(&t.Accounts, "accounts", t.Accounts, "the population, instead of --size")
 	flags.IntVar(&t.Nodes, "nodes", t.Nodes, "data nodes")
 	flags.Uint64Var(&t.Keyspace, "keyspace", t.Keyspace, "populations with different numbers here share no keys")
@@ -101,7 +103,7 @@ func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&t.AnyFresh, "any-fresh", t.AnyFresh, "checks say read: any_fresh, so that those which save afterwards leave a silent primary as soon as others do")
 	flags.StringVar(&t.Scenario, "scenario", t.Scenario, "what happens during the run; see below")
 	flags.Float64Var(&t.ChecksPerSec, "checks-per-s", t.ChecksPerSec, "of all load processes together; 20 events go with every 3 checks")
-	flags.DurationVar(&t.Duration, "duration", t.Duration, "measured time, in whole seconds")
+	flags.DurationVar(&t.Duration, "duration", t.Duration, "measured time, in whole seconds; with bad-day, that before the first trouble")
 	flags.DurationVar(&t.Warmup, "warmup", t.Warmup, "load before the measured time; its answers are judged, and its failures count")
 	flags.DurationVar(&t.Ramp, "ramp", t.Ramp, "the first part of --warmup, in which the load rises evenly from nothing")
 	flags.DurationVar(&t.ClockSlack, "clock-slack", t.ClockSlack, "how far the nodes' clocks may be from this one, when judging where a window starts")
@@ -112,6 +114,7 @@ func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&t.PeakEventFactor, "peak-event-factor", t.PeakEventFactor, "a lower factor for the events that have no check (default --peak-factor)")
 	flags.DurationVar(&t.PeakAfter, "peak-after", t.PeakAfter, "measured time before the peak")
 	flags.DurationVar(&t.PeakFor, "peak-for", t.PeakFor, "how long the peak lasts")
+	flags.IntVar(&t.Shorten, "shorten", t.Shorten, "bad-day: divide the length of each trouble by this, to try the scenario out")
 	flags.StringVar(&t.Gateway, "gateway", t.Gateway, "with --addr and --target http, the gateway's `HOST:PORT`")
 	flags.StringVar(&t.ClientProfile, "client-profile", t.ClientProfile, "the last load process writes a CPU profile of its measured time to `FILE`")
 	flags.BoolVar(&t.CountSystemCalls, "count-system-calls", t.CountSystemCalls, "as root, count system calls, which makes each of them slower")
@@ -259,6 +262,8 @@ type options struct {
 	ImportEvents   uint64
 	ImportCSV      bool
 	ImportArgs     []string
+	Troubles       []string
+	LossPercent    float64
 }
 
 func (o *options) addFlags(flags *pflag.FlagSet) {
@@ -277,7 +282,9 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.TLS, "tls", false, "give the cluster certificates and tokens")
 	flags.Float64SliceVar(&o.Rates, "rates", nil, "capacity: try just these checks/s, in turn, instead of searching")
 	flags.IntVar(&o.LoopCallers, "loop-callers", 16, "blocking: goroutines that share one client")
-	flags.Float64Var(&o.CheckCapacity, "check-capacity", 0, "check-overload, gateway-overload, surge: the checks/s that can be answered, as --scenario capacity finds")
+	flags.Float64Var(&o.CheckCapacity, "check-capacity", 0, "bad-day, check-overload, gateway-overload, surge: the checks/s that can be answered, as --scenario capacity finds")
+	flags.StringSliceVar(&o.Troubles, "trouble", nil, "bad-day: only the troubles with these `NAMES`, of "+strings.Join(troubleNames(), ", "))
+	flags.Float64Var(&o.LossPercent, "loss-percent", 0.1, "bad-day: the share of packets that are lost each way, throughout")
 	flags.Float64Var(&o.WriteCapacity, "write-capacity", 0, "overload: the capacity in events/s (default: search for it, from --bot-rate)")
 	flags.Float64Var(&o.OverloadFactor, "overload-factor", 10, "overload: the multiple of that capacity to send; 2 with check-overload or surge")
 	flags.DurationVar(&o.NodeDelay, "node-delay", 8*time.Millisecond, "slow-node: the delay")

@@ -13,6 +13,8 @@ import (
 
 const (
 	botWorker = "bot"
+	// bareWorker sends bare packets, and no traffic of the workload.
+	bareWorker = "bare"
 	// readyLine tells the runner that this process now waits for its start time.
 	readyLine = "ready\n"
 )
@@ -26,6 +28,9 @@ type process struct {
 	worker, workers int
 	consumerWorkers int
 	isBot           bool
+	replaces        bool           // it takes the place of a process that was killed
+	out             string         // the file for its result
+	input           *bufio.Scanner // the runner's lines
 	target          Target
 	endpoint        Endpoint
 }
@@ -58,6 +63,9 @@ func (p *program) processCommand(pr *process, cmd *cobra.Command, run func(*proc
 }
 
 func (p *process) settle() error {
+	if p.workerFlag == bareWorker {
+		return p.traffic.settle()
+	}
 	share := p.workerFlag
 	if share == botWorker {
 		share += ":0/1"
@@ -93,9 +101,9 @@ func (p *process) startTime(cmd *cobra.Command) (time.Time, error) {
 		return time.Now(), nil
 	case "-":
 		fmt.Fprint(cmd.OutOrStdout(), readyLine)
-		lines := bufio.NewScanner(cmd.InOrStdin())
-		lines.Scan()
-		text = lines.Text()
+		p.input = bufio.NewScanner(cmd.InOrStdin())
+		p.input.Scan()
+		text = p.input.Text()
 	}
 	start, err := time.Parse(time.RFC3339, text)
 	if seconds, notNumber := strconv.ParseInt(text, 10, 64); notNumber == nil {

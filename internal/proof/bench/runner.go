@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -31,6 +32,10 @@ type runner struct {
 	target   Target
 	cluster  Cluster
 	floors   probe.Floors
+	site     *site // of a conducted scenario
+
+	began      time.Time
+	historyEnd time.Time
 
 	botLedger string
 	verdict   oracle.Verdict // of every phase so far
@@ -68,7 +73,7 @@ func (p *program) runScenario(cmd *cobra.Command, o options) (_ *report.Summary,
 		o.Binary = self
 	}
 	c := &runner{
-		options: o, out: cmd.OutOrStdout(), target: p.targets[o.Target], figures: map[string]float64{},
+		options: o, out: cmd.OutOrStdout(), target: p.targets[o.Target], figures: map[string]float64{}, began: time.Now(),
 		self: append([]string{self}, strings.Fields(cmd.CommandPath())[1:]...),
 	}
 	c.scenario, _ = findScenario(o.Scenario)
@@ -93,6 +98,12 @@ func (p *program) runScenario(cmd *cobra.Command, o options) (_ *report.Summary,
 	defer func() { err = errors.Join(err, os.RemoveAll(c.dir)) }()
 	fmt.Fprintf(c.out, "%s, %s, %s: %s with %d accounts, seed %d\n", o.Target, o.Callers, o.Scenario, o.Workload, o.Accounts, o.Seed)
 
+	if c.scenario.conducted {
+		if c.site, err = c.buildSite(ctx); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, c.site.Close()) }()
+	}
 	if remote {
 		if o.Ledger == "" && !cmd.Flags().Changed("keyspace") {
 			c.Keyspace = uint64(time.Now().UnixNano()) // nothing is known of what the cluster holds
@@ -118,6 +129,9 @@ func (p *program) runScenario(cmd *cobra.Command, o options) (_ *report.Summary,
 	return summary, nil
 }
 
+// subcommand returns the arguments with which this program runs a subcommand of "lately bench".
+func (c *runner) subcommand(args ...string) []string { return slices.Concat(c.self[1:], args) }
+
 func (c *runner) join(ctx context.Context, endpoint func() (Endpoint, error)) error {
 	at, err := endpoint()
 	if err != nil {
@@ -139,7 +153,7 @@ func (c *runner) start(ctx context.Context) (err error) {
 	c.cluster, err = c.target.Start(ctx, Setup{
 		Dir: c.dir, Nodes: c.Nodes, Joining: c.scenario.joining, CPUs: c.ServerCPUs, Workload: c.workload(),
 		Binary: c.Binary, GatewayCPUs: c.GatewayCPUs, Keep: c.Keep, Shards: c.Shards, NodeArgs: c.NodeArgs, TLS: c.TLS, Proxied: c.scenario.proxied,
-		Bind: c.Bind, Zoned: c.scenario.zoned, CountSystemCalls: c.CountSystemCalls,
+		Bind: c.Bind, Zoned: c.scenario.zoned, CountSystemCalls: c.CountSystemCalls, site: c.site,
 	})
 	if err == nil {
 		c.Gateway, c.ClockSlack = c.cluster.Endpoint().Gateway, min(c.ClockSlack, 20*time.Millisecond) // one machine, one clock
@@ -158,7 +172,8 @@ func (c *runner) loadHistory(ctx context.Context) error {
 	}
 	// The ledger takes its name only once all that it holds is in the cluster.
 	draft := c.Ledger + ".loading"
-	rate, err := loadHistory(ctx, c.out, c.target, c.cluster.Endpoint(), c.workload(), c.history(time.Now()), 0, 1, draft)
+	c.historyEnd = time.Now()
+	rate, err := loadHistory(ctx, c.out, c.target, c.cluster.Endpoint(), c.workload(), c.history(c.historyEnd), 0, 1, draft)
 	if err != nil {
 		return err
 	}

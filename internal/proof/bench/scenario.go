@@ -23,6 +23,7 @@ type scenario struct {
 	botSharesClients bool                              // the bot has no process of its own, and sends checks through the ordinary clients
 	faults           bool                              // it stops or slows nodes
 	dialsAtStart     bool                              // clients dial only when the load is already due
+	conducted        bool                              // nodes and load run on a site, and the load obeys orders until it is told to stop
 	proxied, zoned   bool
 	joining          int // nodes that it adds
 	anyTarget        bool
@@ -38,6 +39,8 @@ func scenarios() []scenario {
 	return []scenario{
 		{name: "steady", about: "nothing else", run: steady, anyTarget: true},
 		{name: "capacity", about: "searches from --checks-per-s for the highest load that is held", run: capacity, anyTarget: true},
+		{name: "bad-day", about: "twelve troubles in turn, in three zones with delay and loss; it needs root", run: badDay,
+			defaults: badDayDefaults, conducted: true, faults: true, joining: 1},
 		{name: "idle", about: "no load at all, and then 200 checks a second", run: idle, defaults: idleDefaults, anyTarget: true},
 		{name: "blocking", about: "one caller, and then --loop-callers, wait for each event before they send the next", run: blocking},
 		{name: "peak", about: "all traffic is multiplied by --peak-factor for --peak-for", run: peak, defaults: peakDefaults, anyTarget: true},

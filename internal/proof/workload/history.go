@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"iter"
 	"math/rand/v2"
 	"time"
 )
@@ -37,4 +38,19 @@ func (w *Workload) AppendChunk(dst []Event, h History, chunk uint64) []Event {
 		}
 	}
 	return dst
+}
+
+// Events yields all of h, oldest first. Each event is valid until the next.
+func (w *Workload) Events(h History) iter.Seq[*Event] {
+	return func(yield func(*Event) bool) {
+		var events []Event
+		for chunk := range h.Chunks() {
+			events = w.AppendChunk(events[:0], h, chunk)
+			for i := range events {
+				if !yield(&events[i]) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -38,6 +38,8 @@ type Peak struct {
 	Factor   float64
 	// EventFactor, unless it is zero, is a lower factor for the events that have no check.
 	EventFactor float64
+	// Merchant, unless it is zero, gets all of Tallowmere's payments that the peak adds. The model must not follow it.
+	Merchant uint64
 }
 
 // Stream is one worker's part of the traffic, as a Poisson process.
@@ -103,6 +105,21 @@ func (w *Workload) Stream(plan Plan, worker int) *Stream {
 	return s
 }
 
+// SkipTo makes a new stream begin at the given time. Its events are others than those of a stream that began earlier.
+func (s *Stream) SkipTo(at time.Duration) {
+	if at > 0 {
+		s.at, s.rand = float64(at), rand.New(rand.NewPCG(s.rand.Uint64(), uint64(at)))
+	}
+}
+
+// SetPeak replaces the plan's peak, and returns it without any part that the stream has passed. A new stream that is given
+// the result yields the same arrivals as this one.
+func (s *Stream) SetPeak(peak Peak) Peak {
+	peak.From = max(peak.From, time.Duration(s.at)+1)
+	s.peak = peak
+	return peak
+}
+
 // FollowedShare estimates how much of the work touches followed entities,
 // counting checks and events as half of it each. It is the same in every process.
 // The first call takes tens of milliseconds, so make it before a plan's start is near.
@@ -147,6 +164,10 @@ func (s *Stream) Next(a *Arrival) bool {
 		s.workload.Draw(s.rand, &a.Event)
 		if inPeak && s.peak.EventFactor != 0 && !a.Event.Checked && s.rand.Float64()*s.peak.Factor >= s.peak.EventFactor {
 			continue
+		}
+		if inPeak && s.peak.Merchant != 0 && a.Event.Checked && s.rand.Float64()*s.peak.Factor >= 1 {
+			a.Event.Set(FieldMerchant, s.peak.Merchant)
+			a.Event.Followed &^= Fields(FieldMerchant)
 		}
 		if a.Event.Checked && !s.sendsChecks || !a.Event.Checked && !s.sendsOthers {
 			continue

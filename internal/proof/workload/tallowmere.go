@@ -129,6 +129,16 @@ func Tallowmere(accounts, space uint64) *Workload {
 	return newMarketplace(accounts, space, usualBehaviour).workload()
 }
 
+// UnfollowedMerchant draws one of Tallowmere's merchants that the model doesn't follow, so that all workers share its traffic.
+func UnfollowedMerchant(accounts, space uint64, r *rand.Rand) uint64 {
+	m := newMarketplace(accounts, space, usualBehaviour)
+	rank := r.Uint64N(max(accounts/m.accountsPerMerchant, 1))
+	if m.shops.has(rank) {
+		rank++
+	}
+	return m.keys.key(FieldMerchant, rank)
+}
+
 // Contended is Tallowmere for finding races: the hottest entity of each type gets about
 // an eighth of the events or more, many others get hardly any, and every kind of set grows large.
 func Contended(space uint64) *Workload {

@@ -214,3 +214,43 @@ func BenchmarkDraw(b *testing.B) {
 		w.Draw(r, &e)
 	}
 }
+
+func TestASaleAddsHalfForOneMerchantAndCanBeDrawnAgain(t *testing.T) {
+	const workers, perSecond = 3, 2000
+	w, plan := Tallowmere(3000, 1), Plan{Seed: 3, Start: time.Unix(1_800_000_000, 0), Length: 3 * time.Second, ChecksPerSec: perSecond, Workers: workers}
+	sale := Peak{From: time.Second, To: 3 * time.Second, Factor: 1.5, Merchant: UnfollowedMerchant(3000, 1, rand.New(rand.NewPCG(1, 1)))}
+	var events, checks, atSale float64
+	for worker := range workers {
+		live, again := w.Stream(plan, worker), w.Stream(plan, worker)
+		live.SkipTo(time.Second / 2)
+		again.SkipTo(time.Second / 2)
+		var sent []Arrival
+		var a Arrival
+		for live.Next(&a) && a.Due < 3*time.Second/2 { // the order comes late
+			sent = append(sent, a)
+		}
+		again.SetPeak(live.SetPeak(sale))
+		for sent = append(sent, a); live.Next(&a); {
+			sent = append(sent, a)
+		}
+		for _, want := range sent {
+			if !again.Next(&a) || a != want || a.Due < time.Second/2 {
+				t.Fatalf("worker %d sent %+v, and then drew %+v", worker, want, a)
+			}
+			if a.Due < 2*time.Second {
+				continue
+			}
+			events++
+			if a.Event.Checked {
+				checks++
+			}
+			if a.Event.Values[FieldMerchant] == sale.Merchant && !a.Event.Followed.Has(FieldMerchant) {
+				atSale++
+			}
+		}
+	}
+	near := func(got, want float64) bool { return math.Abs(got/want-1) < 0.1 }
+	if !near(checks, 1.5*perSecond) || !near(events, 1.5*perSecond*w.EventsPerCheck) || !near(atSale, 0.5*perSecond) {
+		t.Errorf("a second of the sale had %v events and %v checks, %v of them at its merchant", events, checks, atSale)
+	}
+}

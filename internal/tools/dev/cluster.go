@@ -41,6 +41,9 @@ type Options struct {
 	Env       []string                   // added to each node's environment
 	OnExit    func(p Process, err error) // a node has exited, other than through Kill, Stop or Destroy
 
+	// Host, if set, gives a node's IP address in place of 127.0.0.1, and how to prepare the thread that starts it; see subprocess.StartWith.
+	Host func(node int) (ip string, prepare func() error)
+
 	Token string      // an admin token and
 	TLS   *tls.Config // a client's TLS settings, if NodeArgs gives the nodes certificates
 
@@ -65,6 +68,7 @@ type member struct {
 	binary     string
 	port       int
 	advertised string
+	prepare    func() error
 	child      *child
 }
 
@@ -162,9 +166,14 @@ func (c *Cluster) addMember(port int) (err error) {
 		return err
 	}
 	name := fmt.Sprint("n", len(c.nodes)+1)
-	m := &member{binary: c.options.Binary, port: port, advertised: loopback(port), Process: Process{
+	m := &member{binary: c.options.Binary, port: port, Process: Process{
 		Name: name, Role: "node", HTTP: loopback(port), Data: c.dir.file(name), Log: c.dir.file(name + ".log"),
 	}}
+	if c.options.Host != nil {
+		ip, prepare := c.options.Host(len(c.nodes))
+		m.HTTP, m.prepare = fmt.Sprint(ip, ":", port), prepare
+	}
+	m.advertised = m.HTTP
 	if c.options.Advertise != nil {
 		m.advertised = c.options.Advertise(m.HTTP)
 	}
@@ -205,7 +214,7 @@ func (c *Cluster) launch(i int) error {
 	if c.options.CPUs != nil {
 		cpus = c.options.CPUs(i)
 	}
-	started, err := spawn(m.Process, c.options.Env, cpus)
+	started, err := spawn(m.Process, c.options.Env, cpus, m.prepare)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ type child struct {
 }
 
 // spawn starts p's argv, confined to cpus if there are any, with its output appended to p's log.
-func spawn(p Process, env []string, cpus []int) (*child, error) {
+func spawn(p Process, env []string, cpus []int, prepare func() error) (*child, error) {
 	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func spawn(p Process, env []string, cpus []int) (*child, error) {
 	cmd := Child(context.Background(), p.Argv[0], p.Argv[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), env...)
-	ended, err := subprocess.Start(cmd, cpus)
+	ended, err := subprocess.StartWith(cmd, cpus, prepare)
 	if err != nil {
 		return nil, fmt.Errorf("starting %s: %w", p.Name, err)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestANodeHasStoppedWhenItsPauseReturns(t *testing.T) {
-	sleeper, err := spawn(Process{Argv: []string{"sleep", "600"}, Log: filepath.Join(t.TempDir(), "log")}, nil, nil)
+	sleeper, err := spawn(Process{Argv: []string{"sleep", "600"}, Log: filepath.Join(t.TempDir(), "log")}, nil, nil, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -28,7 +28,7 @@ const (
 	resendAfter   = 200 * time.Millisecond
 	// maxInFlight bounds memory when the store falls behind. What is due beyond it fails unsent.
 	maxInFlight = 1 << 18
-	unsent      = "too many requests in flight"
+	Unsent      = "too many requests in flight"
 	// floodLag is how far a flood may fall behind its schedule. Later events are skipped,
 	// so that it ends on time even if this process can't send it all.
 	floodLag = 100 * time.Millisecond
@@ -50,6 +50,13 @@ type Config struct {
 	Traces       bool // measure how soon events are durable
 	StartsLate   bool // the plan's start may be long past, and all that was due since is then sent at once
 	Neighbours   bool // keep a series of the checks that the store marks as Neighbour
+
+	// From is the time into the plan at which this process begins to send.
+	From time.Duration
+	// Steer brings changes to the traffic, which the generator makes between two arrivals.
+	Steer <-chan func(*workload.Stream)
+	// Part, unless it is nil, is the new part to fill in. The caller can then read it during the run.
+	Part *report.Part
 }
 
 type run struct {
@@ -64,7 +71,6 @@ type run struct {
 	checksInFlight  atomic.Int64
 	batchesInFlight atomic.Int64
 	skipped         atomic.Uint64
-	failuresMu      sync.Mutex
 
 	tracers  tracers
 	gathered []*Batch
@@ -80,7 +86,11 @@ func Run(ctx context.Context, store Store, config Config) (*report.Part, error) 
 	}
 	defer sleeper.Close()
 	stream := config.Workload.Stream(config.Plan, config.Worker)
-	r := &run{Config: config, store: store, part: report.NewPart(config.Workload, config.Plan, config.Worker)}
+	stream.SkipTo(config.From)
+	r := &run{Config: config, store: store, part: config.Part}
+	if r.part == nil {
+		r.part = report.NewPart(config.Workload, config.Plan, config.Worker)
+	}
 	r.tracers.random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) // a second run with the same seed needs new entities too
 	r.checks.New = func() any { return &Check{ended: r.endCheck, saved: r.endSave} }
 	r.batches.New = func() any { return &Batch{ended: r.endBatch} }
@@ -130,6 +140,11 @@ func (r *run) pace(ctx context.Context, stream *workload.Stream, sleeper *sleepe
 	var next workload.Arrival
 	var handOverAt time.Duration
 	for more := stream.Next(&next); (more || len(ahead)+len(r.tracers.open) > 0) && ctx.Err() == nil; {
+		select {
+		case change := <-r.Steer:
+			change(stream)
+		default:
+		}
 		now := time.Since(r.start)
 		due := 0
 		for ; due < len(ahead) && ahead[due].Due <= now; due++ {
@@ -172,8 +187,8 @@ func (r *run) send(a *workload.Arrival, now time.Duration) {
 		r.skipped.Add(1)
 		return
 	}
-	if a.Due >= r.Warmup && (a.Event.Checked || r.Workload.Flood) {
-		r.part.SendLag.Record(now - a.Due)
+	if a.Event.Checked || r.Workload.Flood {
+		r.part.SendLag.At(a.Due).Record(now - a.Due)
 	}
 	if r.Workload.OnlyAsks {
 		r.ask(a)
@@ -210,9 +225,9 @@ func (r *run) ask(a *workload.Arrival) {
 	}
 	r.pending.Add(1)
 	if r.checksInFlight.Add(1) > maxInFlight {
-		c.Failure = unsent
+		c.Failure = Unsent
 		if c.SaveAfter {
-			c.Saved(unsent)
+			c.Saved(Unsent)
 		}
 		c.Done()
 		return
@@ -237,6 +252,7 @@ func (r *run) endCheck(c *Check) {
 	if c.SaveFirst {
 		r.count(r.part.Acks.At(c.due), wait, "event", c.Failure)
 	}
+	r.part.Score(c.due, grade(c, wait))
 	if c.Incomplete && c.Failure == "" && !r.Workload.Attack {
 		c.Failure = "incomplete"
 	}
@@ -256,6 +272,19 @@ func (r *run) endCheck(c *Check) {
 		r.part.Neighbours.At(c.due).Record(wait)
 	}
 	r.releaseCheck(c)
+}
+
+// grade takes a check as its store has left it.
+func grade(c *Check, wait time.Duration) report.Grade {
+	switch {
+	case c.Failure != "":
+		return report.Unanswered
+	case c.Incomplete || c.MayMissConcurrent || c.RefusingWrites:
+		return report.Flagged
+	case report.MillisOf(wait) > report.CheckLimit:
+		return report.Late
+	}
+	return report.Good
 }
 
 func (r *run) endSave(c *Check, failure string, told bool) {
@@ -307,7 +336,7 @@ func (r *run) gather(a *workload.Arrival, resent bool) {
 func (r *run) admit(b *Batch) bool {
 	r.pending.Add(1)
 	if r.batchesInFlight.Add(1) > maxInFlight {
-		b.Fail(unsent)
+		b.Fail(Unsent)
 		return false
 	}
 	return true
@@ -351,7 +380,5 @@ func (r *run) count(h *report.Histogram, wait time.Duration, request, failure st
 		return
 	}
 	h.Fail()
-	r.failuresMu.Lock()
-	r.part.Failures[request+": "+failure]++
-	r.failuresMu.Unlock()
+	r.part.CountFailure(request + ": " + failure)
 }

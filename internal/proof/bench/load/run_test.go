@@ -318,3 +318,23 @@ func TestAnAnswerThatMayMissConcurrentFailsUnlessNodesDo(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATrustedAnswerInTimeIsGood(t *testing.T) {
+	const limit = 8 * time.Millisecond
+	for _, c := range []struct {
+		check Check
+		wait  time.Duration
+		want  report.Grade
+	}{
+		{Check{}, limit, report.Good},
+		{Check{}, limit + time.Microsecond, report.Late},
+		{Check{Incomplete: true}, 0, report.Flagged},
+		{Check{MayMissConcurrent: true}, 0, report.Flagged},
+		{Check{RefusingWrites: true}, 0, report.Flagged},
+		{Check{Failure: "unavailable"}, 0, report.Unanswered},
+	} {
+		if got := grade(&c.check, c.wait); got != c.want {
+			t.Errorf("%+v after %v got the grade %d, want %d", c.check, c.wait, got, c.want)
+		}
+	}
+}

@@ -1,4 +1,4 @@
-// Package plot draws waits as SVG line charts, on a logarithmic scale.
+// Package plot draws waits and shares as SVG line charts, on a logarithmic scale.
 package plot
 
 import (
@@ -8,16 +8,29 @@ import (
 	"strings"
 )
 
-// Chart is some lines of milliseconds.
+// Scale describes the y axis. It reaches from Low to at least High, and further up to Most if the lines do.
+type Scale struct {
+	Unit            string
+	Low, High, Most float64
+}
+
+// The scales of waits and of shares.
+var (
+	Milliseconds = Scale{Unit: " ms", Low: 0.1, High: 20, Most: 10_000}
+	Percent      = Scale{Unit: "%", Low: 0.01, High: 100, Most: 100}
+)
+
+// Chart is some lines on one scale.
 type Chart struct {
 	Title, XLabel string
+	Scale         Scale
 	LogX          bool
 	Limit         float64 // drawn as a dashed line
 	Lines         []Line
 	Marks         []Mark
 }
 
-// Line is one series. A point above the chart is drawn at its top edge.
+// Line is one series. A point above or below the chart is drawn at its edge.
 type Line struct {
 	Name string
 	X, Y []float64
@@ -33,7 +46,6 @@ type Mark struct {
 const (
 	width, height            = 760, 320
 	left, right, top, bottom = 64, width - 20, 56, height - 44
-	lowestMs, highestMs      = 0.1, 10_000
 )
 
 // palette can be told apart with any common colour blindness.
@@ -83,11 +95,11 @@ func roundValues(low, high float64, digits ...float64) (values []float64) {
 
 func (c *Chart) axes() (x, y axis) {
 	x = axis{low: math.Inf(1), high: 1, from: left, to: right, log: c.LogX}
-	y = axis{low: lowestMs, high: 20, from: bottom, to: top, log: true}
+	y = axis{low: c.Scale.Low, high: c.Scale.High, from: bottom, to: top, log: true}
 	for _, line := range c.Lines {
 		for i := range line.X {
 			x.low, x.high = min(x.low, line.X[i]), max(x.high, line.X[i])
-			y.high = min(max(y.high, line.Y[i]*1.2), highestMs)
+			y.high = min(max(y.high, line.Y[i]*1.2), c.Scale.Most)
 		}
 	}
 	if c.LogX {
@@ -115,17 +127,17 @@ func (c *Chart) SVG() string {
 	x, y := c.axes()
 	for _, v := range y.ticks() {
 		rule(left, y.pixel(v), right, y.pixel(v), `stroke="#e4e4e4"`)
-		text(left-6, y.pixel(v)+4, `text-anchor="end"`, fmt.Sprintf("%.5g ms", v))
+		text(left-6, y.pixel(v)+4, `text-anchor="end"`, fmt.Sprintf("%.5g%s", v, c.Scale.Unit))
 	}
 	for _, v := range x.ticks() {
 		rule(x.pixel(v), bottom, x.pixel(v), bottom+4, `stroke="#888"`)
 		text(x.pixel(v), bottom+17, `text-anchor="middle"`, fmt.Sprintf("%.8g", v))
 	}
 	rule(left, y.pixel(c.Limit), right, y.pixel(c.Limit), `stroke="#333" stroke-dasharray="6 4"`)
-	text(right, y.pixel(c.Limit)-4, `text-anchor="end"`, fmt.Sprintf("%g ms", c.Limit))
+	text(right, y.pixel(c.Limit)-4, `text-anchor="end"`, fmt.Sprintf("%g%s", c.Limit, c.Scale.Unit))
 	for i, mark := range c.Marks {
 		rule(x.pixel(mark.X), top, x.pixel(mark.X), bottom, `stroke="#888" stroke-dasharray="2 3"`)
-		text(x.pixel(mark.X)+3, float64(top+10+i%2*13), `font-size="11"`, mark.Text)
+		text(x.pixel(mark.X)+3, float64(top+10+i%3*13), `font-size="11"`, mark.Text)
 	}
 
 	legend, colors := float64(left), map[string]string{}

@@ -19,7 +19,7 @@ type Machine struct {
 // WatchMachine measures the machine from one time to another. It returns nil on a system without /proc.
 func WatchMachine(ctx context.Context, from, to time.Time) *Machine {
 	SleepUntil(ctx, from)
-	usedBefore, stolenBefore := cpuByProcess(), stolenSeconds()
+	usedBefore, stolenBefore := cpuByProcess(), StolenSeconds()
 	SleepUntil(ctx, to)
 	var used time.Duration
 	for pid, cpu := range cpuByProcess() {
@@ -29,7 +29,7 @@ func WatchMachine(ctx context.Context, from, to time.Time) *Machine {
 		return nil
 	}
 	seconds := to.Sub(from).Seconds()
-	return &Machine{Processor: ProcessorName(), CoresUsed: used.Seconds() / seconds, CoresStolen: (stolenSeconds() - stolenBefore) / seconds}
+	return &Machine{Processor: ProcessorName(), CoresUsed: used.Seconds() / seconds, CoresStolen: (StolenSeconds() - stolenBefore) / seconds}
 }
 
 // ProcessCPU returns the CPU time that a process has used, or 0 if it has ended.
@@ -51,7 +51,8 @@ func cpuByProcess() map[int]time.Duration {
 	return used
 }
 
-func stolenSeconds() float64 {
+// StolenSeconds returns the time for which a hypervisor has kept the CPUs waiting, since the machine started.
+func StolenSeconds() float64 {
 	fs, _ := procfs.NewDefaultFS()
 	stat, _ := fs.Stat() // zero without /proc
 	return stat.CPUTotal.Steal

@@ -47,6 +47,18 @@ func (rs Readings) Levels() (sum Levels) {
 	return sum
 }
 
+// Since returns how much the counters of all processes have risen. One that has started meanwhile counts from zero.
+func (rs Readings) Since(earlier Readings) (rise Counters) {
+	for name, r := range rs {
+		var from Counters
+		if earlier[name].Started == r.Started {
+			from = earlier[name].Counters
+		}
+		rise.addRise(from, r.Counters)
+	}
+	return rise
+}
+
 // Usage is what all servers together used in one run.
 type Usage struct {
 	Nodes, Cores, Copies int

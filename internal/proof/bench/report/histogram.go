@@ -165,8 +165,11 @@ type Series []Histogram
 
 // NewSeries returns a series that covers length.
 func NewSeries(length time.Duration) Series {
-	return make(Series, (length+time.Second-1)/time.Second)
+	return make(Series, wholeSeconds(length))
 }
+
+// wholeSeconds rounds up.
+func wholeSeconds(length time.Duration) int { return int((length + time.Second - 1) / time.Second) }
 
 // At returns the histogram for a request that was due at the given offset.
 func (s Series) At(due time.Duration) *Histogram { return &s[min(int(due/time.Second), len(s)-1)] }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/latelydb/lately/internal/proof/bench/probe"
@@ -15,7 +16,7 @@ import (
 )
 
 // partFormat changes whenever older files can no longer be merged.
-const partFormat = 4
+const partFormat = 5
 
 // Part is what one load process measured, or the sum of several. Seconds are
 // counted from the plan's start on each process's own clock, so a difference
@@ -34,14 +35,17 @@ type Part struct {
 	Warmup   time.Duration // left out of the waits; failures and wrong answers in it count
 
 	Checks, Acks Series
-	LaterAcks    Series     // the part of Acks that is for the events of checks that save after
-	Refusals     Series     // how long the checks that failed took to do so
-	Neighbours   Series     `json:",omitempty"` // the checks that touched an attacked shard
-	AcksByEnd    Series     `json:",omitempty"` // of a flood, by when they came instead of when they were due
-	Skipped      uint64     // events of a flood that couldn't be sent on time
-	SendLag      *Histogram // how late the generator woke up
-	Failures     map[string]uint64
+	LaterAcks    Series // the part of Acks that is for the events of checks that save after
+	Refusals     Series // how long the checks that failed took to do so
+	Neighbours   Series `json:",omitempty"` // the checks that touched an attacked shard
+	AcksByEnd    Series `json:",omitempty"` // of a flood, by when they came instead of when they were due
+	Skipped      uint64 // events of a flood that couldn't be sent on time
+	SendLag      Series // how late the generator woke up
 	Verdict      oracle.Verdict
+
+	mu       sync.Mutex // guards these two during the run
+	Failures map[string]uint64
+	Scores   Scores
 
 	// These are the times until plain reads counted a sample of events. Only worker 0 has them.
 	CheckEventsCounted, OtherEventsCounted Histogram
@@ -64,18 +68,33 @@ func NewPart(w *workload.Workload, plan workload.Plan, worker int) *Part {
 	return &Part{
 		Format: partFormat, Workload: w.Name, Attack: w.Attack, Accounts: w.Accounts, Plan: plan, Worker: worker,
 		Checks: NewSeries(plan.Length), Acks: NewSeries(plan.Length), LaterAcks: NewSeries(plan.Length), Refusals: NewSeries(plan.Length),
-		SendLag: new(Histogram), Failures: map[string]uint64{},
+		SendLag: NewSeries(plan.Length), Failures: map[string]uint64{}, Scores: make(Scores, wholeSeconds(plan.Length)),
 	}
 }
 
+// CountFailure counts one request's cause of failure. It may be called from any goroutine.
+func (p *Part) CountFailure(cause string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.Failures[cause]++
+}
+
 // Write saves the part as compressed JSON, which takes about 300 bytes for each second.
+// A part without Attempts may be written during its run.
 func (p *Part) Write(path string) error {
+	p.mu.Lock()
+	text, err := json.Marshal(p)
+	p.mu.Unlock()
+	if err != nil {
+		return err
+	}
 	f, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	packed := gzip.NewWriter(f)
-	return errors.Join(json.NewEncoder(packed).Encode(p), packed.Close(), f.Close())
+	_, err = packed.Write(text)
+	return errors.Join(err, packed.Close(), f.Close())
 }
 
 // ReadPart reads a file that Write saved.
@@ -90,7 +109,7 @@ func ReadPart(path string) (*Part, error) {
 	if err == nil {
 		err = json.NewDecoder(packed).Decode(&p)
 	}
-	if err == nil && (p.Format != partFormat || p.SendLag == nil || p.Failures == nil) {
+	if err == nil && (p.Format != partFormat || p.Failures == nil) {
 		err = fmt.Errorf("its format is %d, not %d", p.Format, partFormat)
 	}
 	if err != nil {
@@ -176,7 +195,7 @@ func (p *Part) add(other *Part) {
 	p.Refusals = p.Refusals.add(other.Refusals)
 	p.Attempts = append(p.Attempts, other.Attempts...)
 	p.Skipped += other.Skipped
-	p.SendLag.Add(other.SendLag)
+	p.SendLag, p.Scores = p.SendLag.add(other.SendLag), p.Scores.add(other.Scores)
 	for cause, n := range other.Failures {
 		p.Failures[cause] += n
 	}
@@ -191,6 +210,12 @@ func (p *Part) add(other *Part) {
 	if other.Floors != nil {
 		p.Floors = other.Floors
 	}
+}
+
+// Continue adds the part of the process that took this one's place, with as many clients.
+func (p *Part) Continue(successor *Part) {
+	successor.Clients = 0
+	p.add(successor)
 }
 
 // Measured returns s without the warm-up.

@@ -40,6 +40,10 @@ type Summary struct {
 	Marks   []Mark             `json:"marks,omitempty"`
 	Steps   []Step             `json:"steps,omitempty"`
 	Series  Timeline           `json:"series"`
+
+	// Troubles are the rows of a bad day, and Violations are the rules that it broke, other than by a wrong answer.
+	Troubles   []Trouble `json:"troubles,omitempty"`
+	Violations []string  `json:"violations,omitempty"`
 }
 
 // Traffic is what callers saw.
@@ -121,6 +125,9 @@ type Timeline struct {
 	BotSaved     []uint64  `json:"bot_saved,omitempty"` // from the start of a flood
 	ServerCores  []float64 `json:"server_cores_used,omitempty"`
 	ResidentMiB  []float64 `json:"resident_mib,omitempty"`
+	// These are of a bad day.
+	GoodPercent     []float64 `json:"good_percent,omitempty"`
+	BareGoodPercent []float64 `json:"bare_good_percent,omitempty"`
 }
 
 // idMemory is how long a store must remember an event's ID.
@@ -239,7 +246,7 @@ func (p *Part) traffic() Traffic {
 		AckP50:           acks.Quantile(0.5),
 		AckP99:           acks.Quantile(0.99),
 		AckMax:           acks.Quantile(1),
-		SendLagP99:       p.SendLag.Quantile(0.99),
+		SendLagP99:       p.Measured(p.SendLag).Total().Quantile(0.99),
 		FailedChecks:     p.Checks.Total().Failed(),
 		FailedEvents:     p.Acks.Total().Failed(),
 		Failures:         p.Failures,

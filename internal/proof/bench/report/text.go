@@ -20,7 +20,7 @@ func (s *Summary) WriteText(out io.Writer) error {
 	if scheduled {
 		s.writeText(w, "")
 	}
-	if slices.ContainsFunc(s.Series.Failed, func(failed uint64) bool { return failed > 0 }) {
+	if s.Troubles == nil && slices.ContainsFunc(s.Series.Failed, func(failed uint64) bool { return failed > 0 }) {
 		fmt.Fprintf(w, "failed checks by second\t%s\n", strings.Trim(fmt.Sprint(s.Series.Failed), "[]"))
 	}
 	if s.Attack != nil {
@@ -56,9 +56,16 @@ func (s *Summary) WriteText(out io.Writer) error {
 	for _, example := range s.Examples {
 		fmt.Fprintf(w, "WRONG\t%s\n", example)
 	}
+	for _, violation := range s.Violations {
+		fmt.Fprintf(w, "VIOLATED\t%s\n", violation)
+	}
 	verdict := "held"
 	if !s.Held {
 		verdict = "not held"
+	}
+	if s.Troubles != nil {
+		s.writeTroubles(w, verdict)
+		return w.Flush()
 	}
 	ackLimit := AckLimit.String()
 	if flow.IsFleet(s.Nodes) {

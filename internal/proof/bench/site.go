@@ -1,0 +1,91 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/latelydb/lately/internal/proof/bench/testnet"
+)
+
+// These hold throughout a bad day.
+const (
+	zoneRoundTrip = time.Millisecond
+	fsyncDelay    = 2 * time.Millisecond
+)
+
+// The router has a thread for every cpusPerRouterThread of the load's CPUs, which it shares, and at most maxRouterThreads.
+const (
+	cpusPerRouterThread = 2
+	maxRouterThreads    = 6
+)
+
+// site is the machines of a bad day. Host 0 is the runner's, as the operator. Then comes one for each node, one for the node that
+// will join, and one for each load process.
+type site struct {
+	*testnet.Network
+	disk     testnet.SlowDisk
+	schedule schedule
+	zones    []int // by host
+	nodes    int   // with the one that will join
+}
+
+// zonesOfHosts spreads nodes and load processes over the zones in turn. The node that joins is in the zone of the one that is drained.
+// The runner and load process 0 are not in the zone that is lost, since that process holds the model which judges the answers.
+func zonesOfHosts(s schedule, nodes, workers int) []int {
+	safeZone := s.victimOf(lostZone) + 1
+	all := []int{safeZone % zones}
+	for node := range nodes {
+		all = append(all, node%zones)
+	}
+	all = append(all, s.victimOf(growth)%zones)
+	for worker := range workers {
+		all = append(all, (safeZone+worker)%zones)
+	}
+	return all
+}
+
+func (c *runner) buildSite(ctx context.Context) (_ *site, err error) {
+	s := &site{disk: testnet.SlowDisk{Delay: fsyncDelay}, schedule: drawSchedule(c.Seed, c.Nodes), nodes: c.Nodes + 1}
+	s.zones = zonesOfHosts(s.schedule, c.Nodes, c.processes())
+	layout := testnet.Layout{Zones: s.zones, RoundTrip: zoneRoundTrip, Threads: min(max(len(c.ClientCPUs)/cpusPerRouterThread, 1), maxRouterThreads)}
+	s.Network, err = testnet.Start(ctx, layout, exec.Command(c.self[0], c.subcommand("route")...), c.ClientCPUs)
+	return s, err
+}
+
+func (s *site) hostOfNode(node int) int { return 1 + node }
+
+func (s *site) hostOfWorker(worker int) int { return 1 + s.nodes + worker }
+
+// nodeHost is for dev.Options.
+func (s *site) nodeHost(node int) (ip string, prepare func() error) {
+	host := s.hostOfNode(node)
+	return testnet.IP(host), func() error { return errors.Join(s.Enter(host), s.disk.Apply()) }
+}
+
+func (s *site) nodeArgs(node int) []string {
+	host := s.hostOfNode(node)
+	return []string{"--zone", zoneName(s.zones[host]), "--machine", testnet.IP(host)}
+}
+
+func zoneName(zone int) string { return fmt.Sprint("z", zone) }
+
+func routeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "route", Short: "Carry the packets of a bad day", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return testnet.Route(cmd.InOrStdin(), cmd.OutOrStdout()) },
+	}
+}
+
+func echoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "echo", Short: "Answer the bare packets of a bad day", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return testnet.Echo(cmd.Context(), func() { fmt.Fprint(cmd.OutOrStdout(), readyLine) })
+		},
+	}
+}
