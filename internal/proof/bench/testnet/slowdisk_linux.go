@@ -47,7 +47,7 @@ func (d *SlowDisk) Apply() error {
 
 // holdCalls returns when the last thread with the filter has ended.
 func (d *SlowDisk) holdCalls(listener uintptr) {
-	defer unix.Close(int(listener))
+	defer func() { _ = unix.Close(int(listener)) }()
 	var held sync.WaitGroup
 	defer held.Wait()
 	for {
