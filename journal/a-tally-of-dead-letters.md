@@ -1,4 +1,6 @@
-# A shard keeps the tally of dead letters
+# A shard kept the tally of dead letters
+
+Rules 7 [deleted it](#why-the-tally-was-deleted). The first sections describe it as it was.
 
 ## The problem
 
@@ -49,3 +51,24 @@ Windows that end now were flagged anyway, so only those that end earlier pay. Th
 A backlog with aborted transactions, read while consumers were killed, counted too much in 2 of 7 runs of one seed, and 0da54a9e in none of 6. That looked like a fault of reading again from a tally's offset.
 But the one extra dead letter that was traced belonged to an aborted transaction. When a fetch reaches its request's `MaxBytes`, `kfake` leaves out the last partition's list of aborted transactions.
 A plain client with no consumer showed it: of 10 aborted records it got none with a limit of 1 MiB, and 2 with one of 3,000 bytes. No consumer can tell such records from committed ones.
+
+## Why the tally was deleted
+
+The first row of the options was the right one. A threshold leaves every loss below it unflagged: [one slow producer among twelve](bugs/scattered-late-records-leave-a-card-complete.md) cost a card all its payments.
+A merchant that is flagged for one late event does lack that event. Runs had come to serve four purposes, and each needed its own answer:
+
+| A run of | Now |
+| --- | --- |
+| late records | Each marks its own entities. |
+| invalid records with no readable time, which flagged all earlier windows | Each notes that for the objects and entities that it concerns. |
+| invalid records with a null for one of several keys, as logins have | They flag only the entities that they name. The run flagged all, needlessly. |
+| records that name no entity, though the mapping excuses them | Ten within 100 offsets still flag all entities. |
+
+The note of all earlier windows could not be the old one, which only a repair ends: one test message would then cost a repair, where `--unreadable-is-junk` is enough today.
+So it has the name of the record's lack behind a prefix, and whatever explains that lack ends it too.
+
+The last row was first meant to go as well, since the operator has said that such records are junk. But that flag is given once, for one test message, and stays. A producer that changed its format a year later would have
+left every card at 0, trusted. No single record can show that, so a count remains (`consume/junk.go`). It decides nothing for a mapping that excuses nothing. It counts offsets, so a new consumer reads the 100 before its first junk again,
+and no shard keeps anything. The price of offsets is that skipped records dilute a flood. That was a bug when runs were the only flag, and here needs inserts that are junk among updates that are not.
+
+Shards still apply the old entries under the old rules, and drop their tallies at the switch to rules 7.

@@ -12,6 +12,7 @@ import (
 // its entities, until a repair covers the period or the stream's consumer explains the lack.
 //
 // A lack of codec.UnreadableTime makes every window incomplete that starts before its end, until a repair covers its period.
+// One with codec.UndatedPrefix does so for its own object and entities.
 type lack struct {
 	codec.Lack
 	stream string
@@ -32,6 +33,8 @@ func (all lacks) listed() (entities int) {
 }
 
 func (l *lack) isOfTime() bool { return l.Value == codec.UnreadableTime }
+
+func (l *lack) isUndated() bool { return strings.HasPrefix(l.Value.Name, codec.UndatedPrefix) }
 
 // noteLacks applies a command of KindNoteLacks.
 func (st *onceState) noteLacks(c *codec.StreamLacks) codec.Outcome {
@@ -57,6 +60,7 @@ func (st *onceState) noteLacks(c *codec.StreamLacks) codec.Outcome {
 // explains reports whether a command ends the notes of a value. From RulesV6 on, a field's name also ends those of each kind
 // of record, as card_id does card_id:type=login.
 func (st *onceState) explains(c *codec.StreamLacks, value codec.NeededValue) bool {
+	value.Name = strings.TrimPrefix(value.Name, codec.UndatedPrefix)
 	field, _, _ := strings.Cut(value.Name, ":")
 	return slices.Contains(c.Explained, value) || st.rules >= codec.RulesV6 && slices.Contains(c.Explained, codec.NeededValue{Name: field, Source: value.Source})
 }
@@ -95,7 +99,7 @@ func (st *gapState) boundLacks() {
 
 // flagged returns the times whose windows the note makes incomplete.
 func (l *lack) flagged() codec.Period {
-	if l.isOfTime() {
+	if l.isOfTime() || l.isUndated() {
 		return codec.Period{To: l.To}
 	}
 	return l.Period
@@ -148,7 +152,7 @@ func (s *Shard) LackedValues() (values []LackedValue) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, l := range s.store.lacks {
-		if s.serving() && !l.isOfTime() && s.store.lackMatters(&l) {
+		if s.serving() && !l.isOfTime() && !l.isUndated() && s.store.lackMatters(&l) {
 			values = append(values, LackedValue{l.stream, l.Value.Name, l.From})
 		}
 	}

@@ -49,4 +49,7 @@ func (st *store) upgradeFrom(earlier codec.Rules) {
 	if crosses(codec.RulesV6) && st.hasBlocked {
 		st.impositions.note(0, st.stamp) // earlier rules didn't note when
 	}
+	if crosses(codec.RulesV7) {
+		st.tallies = nil
+	}
 }

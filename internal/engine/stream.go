@@ -339,3 +339,7 @@ func (st *onceState) readStreams(r *codec.Reader, format codec.Rules) streams {
 	}
 	return s
 }
+
+func (st *onceState) hasPartition(p codec.PartitionRef) bool {
+	return slices.ContainsFunc(st.streams.list, func(s codec.Stream) bool { return s.ID == p.Stream && p.Partition < len(s.Partitions) })
+}

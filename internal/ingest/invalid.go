@@ -76,13 +76,6 @@ func (b *builder) judgeable(o *fedObject) *fedObject {
 	return plain
 }
 
-// HasReadableKeys follows a Decode that found its record invalid, and reports whether every key in it could be read. A key that is
-// null or excused counts as unread, since the change that made the record invalid may have renamed it.
-func (d *Decoder) HasReadableKeys() bool {
-	isUnread := func(slot int) bool { return d.isUnreadable(slot) || d.values[d.json.slots[slot].field.ID].IsAbsent() }
-	return d.wasBuilt && !slices.ContainsFunc(d.json.objects, func(o fedObject) bool { return slices.ContainsFunc(o.key, isUnread) })
-}
-
 func (d *Decoder) isUnreadable(slot int) bool {
 	return d.json.unreadable.has(slot) || d.json.sources[slot].conflict != nil || d.missesRequired(slot)
 }

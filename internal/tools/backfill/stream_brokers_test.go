@@ -191,7 +191,7 @@ func TestALateRecordSaysWhetherItMayCount(t *testing.T) {
 	if got := fmt.Sprint(mayCount); got != "[true false]" {
 		t.Errorf("may-count is %s", got)
 	}
-	s.want("c1", "count", 5*hour, 1)
+	s.want("c1", "count", 5*hour, "1?")
 }
 
 func TestATopicThatGoesWholeToTheDeadLettersIsFlagged(t *testing.T) {

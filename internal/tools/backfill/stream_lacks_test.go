@@ -97,21 +97,36 @@ func TestAStreamThatIsOverAMinuteBehindFlagsTheWindowsThatItHasNotReached(t *tes
 	s.want("c1", "spend", day, 5)
 }
 
-func TestARunWithNoReadableTimeFlagsAllEarlierWindowsUntilItIsRepaired(t *testing.T) {
-	s := streamOfCards(t, codec.NewestRules)
-	p := payment{id: "p", time: s.now, card: "c1", amount: 5}
-	s.appendRecord(0, jsonOf(p), s.now)
-	for n := range 10 {
-		s.wantOf(spendAgo(5*hour), 0)
-		s.appendRecord(0, fmt.Sprint("garbage ", n), s.now)
-		s.catchUp()
+func TestARecordWithNoReadableTimeFlagsAllEarlierWindowsUntilItIsRepaired(t *testing.T) {
+	for name, c := range map[string]struct {
+		record, otherCard string
+		count             int
+		isJunk            bool
+	}{
+		"its key can be read":  {`{"id":"q","card":"c1","amount":1}`, "0", 1, false},
+		"garbage":              {"garbage", "0?", 1, false},
+		"a flood, though junk": {"garbage", "0?", 10, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := streamOfCards(t, codec.NewestRules)
+			s.mapping.UnreadableIsJunk = c.isJunk
+			p := payment{id: "p", time: s.now, card: "c1", amount: 5}
+			s.appendRecord(0, jsonOf(p), s.now)
+			for range c.count {
+				s.wantOf(spendAgo(5*hour), 0)
+				s.appendRecord(0, c.record, s.now)
+				s.catchUp()
+			}
+			s.passAndCatchUp(hour)
+			s.wantOf(spendAgo(5*hour), "0?")
+			ofOther := spendAgo(5 * hour)
+			ofOther.Key = "c2"
+			s.wantOf(ofOther, c.otherCard)
+			s.want("c1", "spend", 30*minute, 0)
+			s.repairCounted(codec.Period{From: p.time - 10*minute, To: p.time + 3*minute}, []payment{p})
+			s.want("c1", "spend", day, 5)
+		})
 	}
-	s.passAndCatchUp(hour)
-	s.wantOf(spendAgo(5*hour), "0?")
-	s.want("c1", "spend", 30*minute, 0)
-	_, err := s.job([]payment{p}).Repair(t.Context(), counted(repairOf(codec.Period{From: p.time - 10*minute, To: p.time + 3*minute}), []payment{p}))
-	s.must(err)
-	s.want("c1", "spend", day, 5)
 }
 
 func TestASkippedUpdateThatLacksAPartOfItsIDFlagsItsObjects(t *testing.T) {

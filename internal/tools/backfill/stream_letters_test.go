@@ -38,7 +38,7 @@ func (s *stream) mayCountOf(partition int) string {
 	return fmt.Sprint(mayCount)
 }
 
-func TestARunOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported(t *testing.T) {
+func TestABacklogOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported(t *testing.T) {
 	s := steadyStream(t, 1000)
 	var late []payment
 	for range 20 {
@@ -53,11 +53,35 @@ func TestARunOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported(t *testing.T)
 	s.want("c1", "count", 5*hour, 60)
 }
 
-func TestATrickleOfLateRecordsAndDeclaredJunkFlagsNothing(t *testing.T) {
+func TestOneLateRecordIsFlaggedForItsEntitiesUntilItIsImported(t *testing.T) {
+	s := steadyStream(t, 1000)
+	s.appendPayments(0, 200)
+	late := s.appendLate(0, 1)
+	s.appendPayments(0, 200)
+	s.catchUp()
+	s.want("c1", "count", 5*hour, "400?")
+	s.want("c1", "count", 5*minute, 400)
+	s.want("c2", "count", 5*hour, 0)
+	s.chunk(api.Import{Job: "letters", Before: time.UnixMilli(s.now - 5*minute), Disjoint: true}, late...)
+	s.want("c1", "count", 5*hour, 401)
+}
+
+func TestOneLateRecordWhoseKeyIsRenamedIsFlagged(t *testing.T) {
+	for name, keys := range map[string]string{"its only key": `"token":"c1"`, "one of two": `"token":"c1","device":"d1"`} {
+		t.Run(name, func(t *testing.T) {
+			s := newStream(&world{cluster: newCluster(t, 1, codec.NewestRules, cards(devices))}, false, false)
+			s.mayLose = true
+			s.appendRecord(0, fmt.Sprintf(`{"id":"p","time":%d,"amount":1,%s}`, s.now-6*minute, keys), s.now)
+			s.catchUp()
+			s.want("c1", "n", hour, "0?")
+		})
+	}
+}
+
+func TestATrickleOfDeclaredJunkFlagsNothing(t *testing.T) {
 	s := steadyStream(t, 10_000)
 	s.mapping.UnreadableIsJunk = true
 	for i := range 50 {
-		s.appendLate(0, 1)
 		s.appendRecord(0, fmt.Sprint("garbage ", i), s.now)
 		s.due[fmt.Sprint("garbage ", i)] = true
 		s.appendPayments(0, 30)
@@ -382,7 +406,7 @@ func TestABackdatedRecordIsLateIfItProvablyArrivedLate(t *testing.T) {
 		if got := s.mayCountOf(0); got != []string{"[true]", "[]"}[want] {
 			t.Errorf("at an age of %d ms, may-count is %s", age, got)
 		}
-		s.want("c1", "count", hour, want)
+		s.want("c1", "count", hour, []string{"0?", "1"}[want])
 	}
 }
 

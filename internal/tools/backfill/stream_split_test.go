@@ -16,7 +16,7 @@ import (
 )
 
 // TestAnySplitOfATopicGivesTheSameCountsAndFlags draws a topic of change records. It has new columns, nulls, updates, a value
-// that is renamed, and about as many dead letters as make a run. Consumers read it in random pieces, are killed between any two
+// that is renamed, and about as many dead letters as make a flood of junk. Consumers read it in random pieces, are killed between any two
 // commands, and go on as zombies, while shards fail over. Every count and flag must equal what the list of records gives.
 func TestAnySplitOfATopicGivesTheSameCountsAndFlags(t *testing.T) {
 	eachWorld(t, func(w *world, seed uint64) {
@@ -67,19 +67,11 @@ func (m *topicModel) check(s *stream) {
 	}
 }
 
-// modelLetter is a dead letter, and the cards that it flags if it is in a run.
-type modelLetter struct {
-	number int
-	cards  []string
-}
-
-func (m *topicModel) markRuns(letters []modelLetter) {
-	for _, first := range letters {
-		near := slices.DeleteFunc(slices.Clone(letters), func(l modelLetter) bool { return l.number < first.number || l.number >= first.number+100 })
-		for _, l := range near {
-			for _, card := range l.cards {
-				m.marked[card] = m.marked[card] || len(near) >= 10
-			}
+// markFloods is given the offsets of a partition's junk.
+func (m *topicModel) markFloods(junk []int64) {
+	for i := 9; i < len(junk); i++ {
+		for _, card := range modelCards {
+			m.marked[card] = m.marked[card] || junk[i]-junk[i-9] < 100
 		}
 	}
 }
@@ -95,10 +87,10 @@ func drawTopic(s *stream) *topicModel {
 	renamed, newName := pick("", "", "amount", "amount", "step", "op"), pick("amt", "step_id", "x")
 	for partition := range s.logs {
 		const records = 150
-		var rejected []modelLetter
+		var junk []int64
 		kinds := []string{pick("garbage", "invalid", "late", "reuse"), pick("late", "reuse")}[:1+s.random.IntN(8)/7]
 		isLetter := map[int]bool{}
-		for _, n := range s.random.Perm(115)[:s.between(9, 11)] {
+		for _, n := range s.random.Perm(80)[:s.between(9, 11)] {
 			isLetter[len(modelCards)+n] = true
 		}
 		renamedAt := len(modelCards) + s.random.IntN(records)
@@ -111,14 +103,14 @@ func drawTopic(s *stream) *topicModel {
 			record := insert(row(order, 1, card, s.now, number))
 			switch kind := pick(kinds...); {
 			case isLetter[number] && kind == "garbage":
-				record, rejected = "garbage", append(rejected, modelLetter{number, modelCards})
+				record, junk = "garbage", append(junk, s.logs[partition].end)
 				if !s.mapping.UnreadableIsJunk {
 					m.lacking["n"], m.lacking["spend"] = true, true
 				}
 			case isLetter[number] && kind == "invalid":
 				record, m.marked[card] = insert(row(order, 1, card, s.now, `"$1"`)), true
 			case isLetter[number] && kind == "late":
-				record, rejected = insert(row(order, 1, card, s.now-6*minute, 1)), append(rejected, modelLetter{number, []string{card}})
+				record, m.marked[card] = insert(row(order, 1, card, s.now-6*minute, 1)), true
 			case isLetter[number]:
 				record, m.marked[card] = insert(row(fmt.Sprint(partition, "-", number%len(modelCards)), 1, card, s.now, -1)), true
 			case number == renamedAt && renamed != "":
@@ -144,7 +136,7 @@ func drawTopic(s *stream) *topicModel {
 			}
 			s.appendRecord(partition, record, s.now)
 		}
-		m.markRuns(rejected)
+		m.markFloods(junk)
 	}
 	return m
 }
@@ -161,11 +153,9 @@ func (s *stream) consumeInPieces() {
 		}
 		i := max(len(s.consumers)-1-s.random.IntN(6)/5, 0)
 		var err error
-		switch c := s.consumers[i]; s.random.IntN(6) {
+		switch c := s.consumers[i]; s.random.IntN(5) {
 		case 0, 1:
 			err = s.read(c, s.random.IntN(len(s.logs)), 1+s.random.IntN(40))
-		case 2:
-			err = c.SaveTallies(s.t.Context())
 		default:
 			_, err = c.Flush(s.t.Context(), s.random.IntN(len(s.copies)))
 		}

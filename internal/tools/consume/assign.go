@@ -71,11 +71,8 @@ func (f *Feed) Assign(ctx context.Context, numbers []int, describe func(context.
 		if !f.mayStillBeMirrored() {
 			p.mirroredTo = math.MaxInt64
 		}
-		if err := f.loadTally(ctx, p, topic.Partitions[number].First); err != nil {
-			return nil, err
-		}
 		added = append(added, p)
-		assignments[number] = Assignment{Position: codec.Position{Offset: p.counting.offset, Epoch: p.counting.epoch, Clock: p.read.Clock}}
+		assignments[number] = Assignment{Position: p.read}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -238,6 +235,5 @@ func (f *Feed) resumePartition(number int, places shardPlaces, topic *Topic, now
 		p.read.Offset = first
 		p.read.Epoch = -1
 	}
-	p.countFrom(count{offset: p.read.Offset, epoch: p.read.Epoch})
 	return p
 }

@@ -62,18 +62,16 @@ type partition struct {
 	generation int64 // what the shards add to Kafka's offsets; see offsetsPerGeneration
 	furthest   int64 // the highest offset of any shard, when the partition was assigned
 	clock      recordClock
-	counting   count // how far Add has come
-	tally      tally
+	start      int64 // the offset at which the stream began
 
-	// See recall.go.
-	start              int64 // the offset at which the stream began
-	lastEvent          int64 // the time of the last event since the assignment that came on time, or 0
-	earlierEvent       int64 // the same, before the assignment
-	earlierEventSought bool
+	lastEvent       int64 // the time of the last event that came on time, or 0
+	lastEventSought bool  // among the records from before the assignment
+	junk            recentJunk
+	junkRecalled    bool
+	logged          codec.Period // the loss that the log has last named, up to its last record
 
 	mu         sync.Mutex
 	read       codec.Position // the queues have all that comes before it
-	counted    count          // counting, as of read
 	queues     []queue        // by shard
 	watermarks []watermark    // not yet reached, oldest first
 	passed     int64          // the time of the last one that was reached
@@ -84,7 +82,6 @@ type partition struct {
 // queue is what one shard has yet to take of a partition.
 type queue struct {
 	taken   int64 // the shard has all before this offset
-	counted count // the shard has passed it
 	updates []update
 	// The shard has yet to pass events of the period lost that are missing, the last of them before lostBefore.
 	lost       codec.Period
@@ -106,12 +103,6 @@ func NewFeed(shards Shards, topic *Topic, settings *Settings) *Feed {
 
 // Revoke drops partitions, with what is queued of them. Their next consumer goes by the shards' offsets.
 func (f *Feed) Revoke(numbers []int) {
-	for _, p := range f.assigned() {
-		if slices.Contains(numbers, p.number) { // a tally that is saved later would make the next consumer start again
-			p.tally.mu.Lock()
-			defer p.tally.mu.Unlock()
-		}
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.partitions = slices.DeleteFunc(slices.Clone(f.partitions), func(p *partition) bool {

@@ -26,7 +26,6 @@ type sentStretch struct {
 	partition *partition
 	updates   []update // the head of its queue
 	end       int64    // as an offset of Kafka's
-	counted   count
 	lost      codec.Period
 }
 
@@ -91,7 +90,6 @@ func (f *Feed) fill(out *sender, shard int, heartbeat bool) (full bool) {
 		p.mu.Lock()
 		q := &p.queues[shard]
 		waiting, stretch := q.updates, codec.Stretch{Partition: p.number, From: q.taken, To: p.read, Lost: q.lost}
-		counted := p.counted
 		skip := p.revoked || stretch.To.Offset < q.taken || (len(waiting) == 0 && !heartbeat)
 		p.mu.Unlock()
 		if skip {
@@ -100,7 +98,7 @@ func (f *Feed) fill(out *sender, shard int, heartbeat bool) (full bool) {
 		for n, u := range waiting {
 			// An event's updates stay together, since they share an offset.
 			if n > 0 && out.builder.Size() >= flow.FullBytes && u.event != waiting[n-1].event {
-				stretch.To, counted = u.before, u.countBefore()
+				stretch.To = u.before
 				break
 			}
 			out.builder.Add(u.data)
@@ -109,7 +107,7 @@ func (f *Feed) fill(out *sender, shard int, heartbeat bool) (full bool) {
 		}
 		full = out.builder.Size() >= flow.FullBytes
 		out.progress.Behind = out.progress.Behind || (stretch.Updates > 0 && stretch.To.Clock < f.now.Load()-currentWithin)
-		out.sent = append(out.sent, sentStretch{p, waiting[:stretch.Updates], stretch.To.Offset, counted, stretch.Lost})
+		out.sent = append(out.sent, sentStretch{p, waiting[:stretch.Updates], stretch.To.Offset, stretch.Lost})
 		stretch.From += p.generation
 		stretch.To.Offset += p.generation
 		out.progress.Stretches = append(out.progress.Stretches, stretch)
@@ -154,8 +152,8 @@ func (f *Feed) settle(sent sentStretch, shard int, outcomes []codec.Outcome) {
 	}
 	q := &p.queues[shard]
 	if halt := slices.IndexFunc(outcomes, isRejection); halt >= 0 {
-		q.taken, q.counted = sent.updates[halt].Offset, sent.updates[halt].countBefore()
-	} else if q.taken, q.counted = sent.end, sent.counted; q.taken >= q.lostBefore && q.lost == sent.lost {
+		q.taken = sent.updates[halt].Offset
+	} else if q.taken = sent.end; q.taken >= q.lostBefore && q.lost == sent.lost {
 		q.lost = codec.Period{}
 	}
 	var kept []update

@@ -52,7 +52,6 @@ func (r *Reader) addLacks(record *kgo.Record, rejections int) {
 
 // addLacksIn ends the period at a whole minute, so that a stream whose every record lacks a value needs one note a minute.
 func (r *Reader) addLacksIn(period codec.Period, lacks []ingest.Lack, record *kgo.Record, rejections int) {
-	period.To = (period.To + minuteMillis - 1) / minuteMillis * minuteMillis
 	for _, lack := range lacks {
 		if len(r.lacks) == 0 || r.lacks[len(r.lacks)-1].rejections != rejections {
 			r.lacks = append(r.lacks, foundLacks{rejections, record.Offset, map[foundLack]codec.Period{}})
@@ -60,22 +59,47 @@ func (r *Reader) addLacksIn(period codec.Period, lacks []ingest.Lack, record *kg
 		periods := r.lacks[len(r.lacks)-1].periods
 		for _, entity := range r.entitiesOf(lack) {
 			found := foundLack{lack, entity}
-			periods[found] = periods[found].Hull(period)
+			periods[found] = periods[found].Hull(toWholeMinute(period))
 		}
 	}
 }
 
+func toWholeMinute(p codec.Period) codec.Period {
+	return codec.Period{From: p.From, To: (p.To + minuteMillis - 1) / minuteMillis * minuteMillis}
+}
+
+// addUndated is for an object that lacks the event of a record with no readable time. That event may be of any age.
+func (r *Reader) addUndated(period codec.Period, lack ingest.Lack, entities ...lackingEntity) {
+	if r.undated == nil {
+		r.undated = map[foundLack]codec.Period{}
+	}
+	for _, entity := range entities {
+		if !r.listsEntities {
+			entity = lackingEntity{}
+		}
+		found := foundLack{lack, entity}
+		r.undated[found] = r.undated[found].Hull(toWholeMinute(period))
+	}
+}
+
 // noteFoundLacks names each lack after its kind of record, where it can, and reports it to the shards.
-func (f *Feed) noteFoundLacks(ctx context.Context, found []foundLacks) error {
+func (f *Feed) noteFoundLacks(ctx context.Context, found []foundLacks, undated map[foundLack]codec.Period) error {
 	periods := lackPeriods{}
+	add := func(prefix string, lack *foundLack, period codec.Period) {
+		if f.Rules() >= codec.RulesV6 && f.lacks.admitsKind(lack.Kind) { // earlier shards end a note only by its very name
+			lack.Name += lack.Kind
+		}
+		value := codec.NeededValue{Name: prefix + lack.Name, Source: lack.Source}
+		periods.add(lackKey{value, codec.ObjectRef{Entity: lack.Entity, Object: lack.Object}, lack.entity}, period)
+	}
 	for _, some := range found {
 		for lack, period := range some.periods {
-			if f.Rules() >= codec.RulesV6 && f.lacks.admitsKind(lack.Kind) { // earlier shards end a note only by its very name
-				lack.Name += lack.Kind
-			}
+			add("", &lack, period)
 			f.logLack(lack.Lack, period.From/minuteMillis*minuteMillis)
-			periods.add(lackKey{codec.NeededValue(lack.Value), codec.ObjectRef{Entity: lack.Entity, Object: lack.Object}, lack.entity}, period)
 		}
+	}
+	for lack, period := range undated {
+		add(codec.UndatedPrefix, &lack, period)
 	}
 	return f.noteLacks(ctx, periods)
 }

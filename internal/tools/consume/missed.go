@@ -12,40 +12,57 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// A producer never hears that its record was rejected. So before a shard passes one that is invalid, too early or reuses an ID,
-// the consumer marks the entities that lack its event. Late records are marked only in a run; see runs.go.
+// A producer never hears that its record was rejected. So before a shard passes one, the consumer marks the entities that lack its event.
 
-// addMissed adds the marks of the record that r has just rejected to r.missed. It reports whether they say exactly which entities
-// lack the event and when, so that the record needs no place in a run. rejections is how many came before it.
-func (f *Feed) addMissed(r *Reader, rejection *Rejection, cause error, rejections int) (isExact bool) {
-	record, now := rejection.Record, f.now.Load()
-	period := f.periodOf(rejection.event, r.time)
-	if _, isKeyless := errors.AsType[ingest.KeylessError](cause); isKeyless || rejection.Err.Code == api.CodeTooLate || rejection.doubtful {
-		return false
-	}
+// addMissed finds the marks of the record that r has just rejected, and leaves them in r. rejections is how many came before it.
+// A late record may yet prove to be a resend, so markRejections marks its own entities.
+func (f *Feed) addMissed(ctx context.Context, r *Reader, p *partition, rejection *Rejection, cause error, rejections int) (err error) {
+	e := rejection.event
+	period := f.periodOf(e, r.time)
 	if rejection.Err.Code == api.CodeTooEarly {
-		for _, u := range rejection.event.untimely {
+		for _, u := range e.untimely {
 			r.missed[u.Shard].AddSpan(f.spanOf(u.Data, codec.AllObjects, period))
 		}
-		return true
 	}
-	if isExact = isTime(r.time) && r.time >= now-f.codec.Schema().LongestWindow() && r.time < f.sentAt(record)+maxEarliness; isExact {
+	if rejection.Err.Code == api.CodeInvalid {
+		if rejection.lost, err = f.lostPeriod(ctx, r, p, e, r.time); err != nil || rejection.doubtful {
+			return err
+		}
+		period.From = min(period.From, rejection.lost.From)
+	}
+	if f.isInWindows(r.time) && r.time < f.sentAt(e.Record)+maxEarliness && rejection.Err.Code != api.CodeTooEarly {
 		period = codec.Period{From: r.time, To: r.time + 1}
-	} else {
-		period.From = min(period.From, rejection.tallied.period.From)
 	}
-	targets, lacks := r.missedObjects()
-	r.addLacksIn(period, lacks, record, rejections)
+	if rejection.Err.Code != api.CodeInvalid { // it may be for further entities, under a name that the mapping lacks
+		r.addLacksIn(period, r.decoder.Lacks(), e.Record, rejections)
+		return nil
+	}
+	_, isKeyless := errors.AsType[ingest.KeylessError](cause)
+	targets, lacks := r.missedObjects(isKeyless)
+	r.addLacksIn(period, lacks, e.Record, rejections)
 	lookups := r.encoder.AppendLookups(nil, &r.last)
 	f.addMissedByLaterObjects(r, lookups, lacks, period)
+	undated := !isTime(r.time) && f.Rules() >= codec.RulesV7
 	for _, u := range lookups {
 		for _, target := range targets {
-			if target.Entity == u.Entity {
-				r.missed[u.Shard].AddSpan(f.spanOf(u.Data, codec.OnlyObject(target.Object), period))
+			if target.Entity != u.Entity {
+				continue
+			}
+			span := f.spanOf(u.Data, codec.OnlyObject(target.Object), period)
+			r.missed[u.Shard].AddSpan(span)
+			if undated {
+				rejection.isUndated = true
+				r.addUndated(period, ingest.Lack{Entity: target.Entity, Object: target.Object}, lackingEntity{true, u.Shard, span.Entity})
 			}
 		}
 	}
-	return isExact && r.decoder.HasReadableKeys()
+	for i := 0; undated && i < len(lacks); i++ {
+		r.addUndated(period, lacks[i], r.entitiesOf(lacks[i])...)
+	}
+	if r.isJunk() {
+		return f.doubtFlood(ctx, r, p, rejection)
+	}
+	return nil
 }
 
 // sentAt returns a record's timestamp, or about the present if that is in the future.
@@ -87,9 +104,12 @@ func (f *Feed) addMissedByLaterObjects(r *Reader, lookups []codec.Update, lacks 
 }
 
 // missedObjects is ingest.Decoder.Missed for the last record, which may not have reached the decoder.
-func (r *Reader) missedObjects() ([]ingest.Target, []ingest.Lack) {
-	if !r.wasDecoded {
+func (r *Reader) missedObjects(isKeyless bool) ([]ingest.Target, []ingest.Lack) {
+	switch {
+	case !r.wasDecoded:
 		return nil, r.decoder.MissedUnread()
+	case isKeyless:
+		return nil, r.decoder.Lacks()
 	}
 	return r.decoder.Missed()
 }

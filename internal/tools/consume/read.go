@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -19,7 +18,6 @@ type event struct {
 	*kgo.Record
 	batch        *batch
 	before       codec.Position // how far its partition had been read
-	number       int64          // among its partition's records that are events or rejected; see count
 	entities     int            // that it has an update for
 	untimely     []codec.Update // its updates, if it is too late or too early
 	deadLettered bool           // it is in the dead-letter topic; under Feed.rejecting
@@ -73,8 +71,9 @@ type Reader struct {
 	bytes   []byte
 	// The updates of the records that are being added, by shard: those to queue, and those of untimely events.
 	byShard, untimely [][]update
-	lacks             []foundLacks    // of those records, in their order
-	missed            []codec.Missing // by shard: the marks of those that are rejected
+	lacks             []foundLacks               // of those records, in their order
+	undated           map[foundLack]codec.Period // of those that are rejected and have no readable time
+	missed            []codec.Missing            // by shard: the marks of those that are rejected
 }
 
 // NewReader checks the mapping against the schema.
@@ -154,7 +153,7 @@ func (r *Reader) encode(ctx context.Context, e *event, arrivedAfter int64) (unti
 
 // reset lets go of the records that were last added.
 func (r *Reader) reset() {
-	r.lacks = nil
+	r.lacks, r.undated = nil, nil
 	clear(r.missed)
 	for shard := range r.byShard {
 		r.byShard[shard] = slices.Delete(r.byShard[shard], 0, len(r.byShard[shard]))
@@ -197,24 +196,24 @@ func (f *Feed) add(ctx context.Context, r *Reader, p *partition, records []*kgo.
 	if stops {
 		r.lacks = slices.DeleteFunc(r.lacks, func(l foundLacks) bool { return l.offset >= rejections[0].Record.Offset })
 	}
-	if err == nil && len(r.lacks) > 0 {
-		err = f.noteFoundLacks(ctx, r.lacks)
+	if err == nil && len(r.lacks)+len(r.undated) > 0 {
+		err = f.noteFoundLacks(ctx, r.lacks, r.undated)
 	}
 	if err != nil {
 		return err
 	}
 	if stops {
-		f.enqueue(p, rejections[0].event.before, rejections[0].event.countBefore(), r.byShard)
+		f.enqueue(p, rejections[0].event.before, r.byShard)
 		return rejections[0].stop()
 	}
 	if err := f.reject(ctx, rejections); err != nil {
 		return err
 	}
-	if err := f.countRejections(ctx, r, p, rejections); err != nil {
+	if err := f.markRejections(ctx, r, p, rejections); err != nil {
 		return err
 	}
 	f.Counts.Records.Add(int64(len(records)))
-	f.enqueue(p, read, p.counting, r.byShard)
+	f.enqueue(p, read, r.byShard)
 	p.noteMirrored(records, f.now.Load())
 	return nil
 }
@@ -228,26 +227,18 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		for _, h := range record.Headers {
 			shared.bytes += int64(len(h.Key) + len(h.Value) + updateOverhead)
 		}
-		if record.Offset < p.counting.offset {
-			continue
-		}
-		p.counting.offset, p.counting.epoch = record.Offset+1, max(record.LeaderEpoch, -1)
 		if record.Offset < read.Offset {
-			if err := p.countAgain(ctx, r, record); err != nil {
-				return read, nil, err
-			}
 			continue
 		}
 		e := &events[i]
 		*e = event{Record: record, batch: shared, before: read}
-		read.Offset, read.Epoch = p.counting.offset, p.counting.epoch
+		read.Offset, read.Epoch = record.Offset+1, max(record.LeaderEpoch, -1)
 		if record.Attrs.IsControl() { // it ends a transaction
 			continue
 		}
-		// Only timestamps move the clock of a partition that is this far behind, and another producer's may be wrong.
-		clockIsUnproved := read.Clock <= now-maxLateness
+		// Only timestamps move the clock of a partition that is further behind, and another producer's may be wrong.
 		var arrivedAfter int64
-		if !clockIsUnproved && !f.stampedByBrokers { // the brokers' own timestamp is better evidence
+		if read.Clock > now-maxLateness && !f.stampedByBrokers { // the brokers' own timestamp is better evidence
 			arrivedAfter = read.Clock
 		}
 		rejected, err := r.encode(ctx, e, arrivedAfter)
@@ -269,17 +260,10 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		case f.DeadLetter == nil && r.isBlank(record): // it has other headers, which may be an event's under new names
 			f.skip(record, skipped{reason: "its value is empty, and the mapping reads none of its headers"})
 			r.addLacksIn(f.periodOf(e, 0), r.decoder.MissedUnread(), record, len(rejections))
-			p.counting.events++ // as countAgain does
 			continue
 		default:
 			rejected = api.Errorf(api.CodeInvalid, "%v", err)
-			if _, isKeyless := errors.AsType[ingest.KeylessError](err); isKeyless && f.DeadLetter != nil && timeliness(&api.Event{Time: time.UnixMilli(r.time)}, record, 0, 0) == nil {
-				r.addLacks(record, len(rejections))
-				f.addMissedByLaterObjects(r, nil, r.decoder.Lacks(), codec.Period{From: r.time, To: r.time + 1})
-			}
 		}
-		e.number = p.counting.events
-		p.counting.events++
 		if rejected == nil {
 			f.logLongField(r, record)
 			r.addLacks(record, len(rejections))
@@ -292,31 +276,20 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			continue
 		}
 		rejection := Rejection{
-			Record: record, Err: rejected, event: e, tallied: f.letterOf(p, e, rejected.Code, r.time), ownTime: r.time,
+			Record: record, Err: rejected, event: e, ownTime: r.time,
 			// An invalid record can't be looked up. A shard that is past a record may have taken it, by an earlier schema or mapping.
 			// A consumer that reads a record again, after a crash or a restore, may lack the proof of when it arrived, and save it.
 			MayCount: err != nil || record.Offset < p.furthest || rejected == errArrivedLate,
-			doubtful: rejected == errBehindPartition && clockIsUnproved || errors.Is(err, ingest.ErrUnknownSchema) || errors.Is(err, ingest.ErrUnreadRows),
+			doubtful: errors.Is(err, ingest.ErrUnknownSchema) || errors.Is(err, ingest.ErrUnreadRows),
 		}
-		rejection.isMarked = f.DeadLetter != nil && f.addMissed(r, &rejection, err, len(rejections))
+		if f.DeadLetter != nil {
+			if err := f.addMissed(ctx, r, p, &rejection, err, len(rejections)); err != nil {
+				return read, nil, err
+			}
+		}
 		rejections = append(rejections, rejection)
 	}
 	return read, rejections, nil
-}
-
-// countAgain numbers a record that every shard has passed, between a tally's count and the shards' offsets.
-func (p *partition) countAgain(ctx context.Context, r *Reader, record *kgo.Record) error {
-	if record.Attrs.IsControl() {
-		return nil
-	}
-	_, err := r.event(ctx, record)
-	if errors.Is(err, ingest.ErrRegistry) {
-		return err
-	}
-	if _, isSkipped := errors.AsType[skipped](err); !isSkipped {
-		p.counting.events++
-	}
-	return nil
 }
 
 func (f *Feed) logLongField(r *Reader, record *kgo.Record) {
@@ -335,7 +308,7 @@ func (f *Feed) skip(record *kgo.Record, why skipped) {
 }
 
 // enqueue queues those of the updates that come before a position, and moves the partition there.
-func (f *Feed) enqueue(p *partition, read codec.Position, counted count, byShard [][]update) {
+func (f *Feed) enqueue(p *partition, read codec.Position, byShard [][]update) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.revoked {
@@ -357,6 +330,6 @@ func (f *Feed) enqueue(p *partition, read codec.Position, counted count, byShard
 		}
 	}
 	read.Clock = max(read.Clock, p.read.Clock)
-	p.read, p.counted = read, counted
+	p.read = read
 	p.passWatermarks()
 }

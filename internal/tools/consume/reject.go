@@ -19,11 +19,11 @@ type Rejection struct {
 	MayCount bool // it may have been saved earlier, by another record or another path
 
 	event *event
-	// doubtful says that its event may be sound, so that answers which lack it are incomplete.
-	doubtful bool
-	isMarked bool    // for exactly the entities and the time of its event
-	tallied  *letter // of a rejection by the consumer
-	ownTime  int64   // as far as it could be read; see isTime
+	// Of an invalid record:
+	ownTime   int64        // as far as it could be read; see isTime
+	lost      codec.Period // when its event may have happened
+	doubtful  bool         // any entity may lack a sound event of that period
+	isUndated bool         // it has no readable time, and has flagged some entity
 }
 
 var errBehindPartition = api.Errorf(api.CodeTooLate, "time: is too far behind the records that came before it in its partition; load history with an import")
@@ -97,23 +97,19 @@ func (f *Feed) reject(ctx context.Context, rejections []Rejection) error {
 // fetches no more of that partition.
 func (f *Feed) rejectBatch(ctx context.Context, r *Reader, p *partition, tooLarge *kgo.ErrDecompressTooLarge) error {
 	read := p.position()
-	if tooLarge.NextOffset > read.Offset { // or else it was only to be counted again
-		e := &event{Record: &kgo.Record{Topic: tooLarge.Topic, Partition: tooLarge.Partition, Offset: tooLarge.Offset, Timestamp: time.UnixMilli(read.Clock)}, before: read}
-		cause := api.Errorf(api.CodeInvalid, "the batch from here to offset %d decompresses to over %d MiB or %d records", tooLarge.NextOffset-1, maxBatchBytes>>20, maxBatchRecords)
-		due := []*letter{f.letterOf(p, e, cause.Code, 0)}
-		err := f.reject(ctx, []Rejection{{Record: e.Record, Err: cause, MayCount: true, event: e}})
-		if err == nil {
-			err = f.recall(ctx, r, p, due)
-		}
-		if err == nil {
-			err = f.mark(ctx, p, due)
-		}
-		if err != nil {
-			return err
-		}
-		f.logRun(p, new(letters), due, "a batch was too large to read", "offset", tooLarge.Offset)
-		read = codec.Position{Offset: tooLarge.NextOffset, Epoch: max(tooLarge.Epoch, -1)}
+	e := &event{Record: &kgo.Record{Topic: tooLarge.Topic, Partition: tooLarge.Partition, Offset: tooLarge.Offset, Timestamp: time.UnixMilli(read.Clock)}, before: read}
+	cause := api.Errorf(api.CodeInvalid, "a batch was too large to read: from here to offset %d it decompresses to over %d MiB or %d records", tooLarge.NextOffset-1, maxBatchBytes>>20, maxBatchRecords)
+	lost, err := f.lostPeriod(ctx, r, p, e, 0)
+	rejections := []Rejection{{Record: e.Record, Err: cause, MayCount: true, event: e, lost: lost, doubtful: true}}
+	if err == nil {
+		err = f.reject(ctx, rejections)
 	}
-	f.enqueue(p, read, count{tooLarge.NextOffset, max(tooLarge.Epoch, -1), p.counting.events}, nil)
+	if err == nil {
+		err = f.markRejections(ctx, r, p, rejections)
+	}
+	if err != nil {
+		return err
+	}
+	f.enqueue(p, codec.Position{Offset: tooLarge.NextOffset, Epoch: max(tooLarge.Epoch, -1)}, nil)
 	return errors.New("a batch was skipped")
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -23,26 +22,25 @@ func (f *Feed) dropResends(ctx context.Context, r *Reader, p *partition, rejecti
 	if err != nil {
 		return nil, err
 	}
-	type tally struct {
+	type lookups struct {
 		updates, duplicates int
-		mayCount, doubtful  bool
+		mayCount            bool
 	}
-	tallies := map[*event]tally{}
+	byEvent := map[*event]lookups{}
 	for shard, updates := range r.untimely {
 		for i, u := range updates {
-			t, outcome := tallies[u.event], outcomes[shard][i]
+			t, outcome := byEvent[u.event], outcomes[shard][i]
 			t.updates++
 			if u.isDuplicate(outcome) {
 				t.duplicates++
 			}
 			t.mayCount = t.mayCount || outcome != codec.TooLate
-			t.doubtful = t.doubtful || outcome == codec.Forgotten
-			tallies[u.event] = t
+			byEvent[u.event] = t
 		}
 	}
 	kept := rejections[:0]
 	for _, rejection := range rejections {
-		t := tallies[rejection.event]
+		t := byEvent[rejection.event]
 		if t.updates > 0 && t.duplicates == t.updates {
 			if step := rejection.event.step; step != nil { // it may be a return, which markReturns finds
 				for _, u := range step.updates {
@@ -55,7 +53,6 @@ func (f *Feed) dropResends(ctx context.Context, r *Reader, p *partition, rejecti
 			continue
 		}
 		rejection.MayCount = rejection.MayCount || t.mayCount
-		rejection.doubtful = rejection.doubtful || t.doubtful || rejection.Err.Code == api.CodeTooLate && rejection.event.step != nil // its mark shows that the next step is no resend
 		kept = append(kept, rejection)
 	}
 	return kept, nil

@@ -3,7 +3,6 @@ package consume
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -77,19 +76,10 @@ func (s *session) run(ctx context.Context, seenEnds map[int]seenEnd) (err error)
 			s.commit(ctx)
 		}
 	})
-	workers.Go(func() { s.fail(s.saveNotes(ctx)) })
 	s.fail(s.poll(ctx))
 	workers.Wait()
 	s.drain(context.WithoutCancel(ctx))
 	return context.Cause(ctx)
-}
-
-// saveNotes keeps the tallies current, and sends the lacks that have waited for an upgrade's switch.
-func (s *session) saveNotes(ctx context.Context) (err error) {
-	for err == nil && retry.Sleep(ctx, heartbeatInterval) {
-		err = errors.Join(s.feed.noteLacks(ctx, nil), s.feed.SaveTallies(ctx))
-	}
-	return err
 }
 
 // send starts the senders that have something to send, all at once, so that their commands share packets.
@@ -145,6 +135,5 @@ func (s *session) drain(ctx context.Context) {
 		sending.Go(func() { _ = s.flush(ctx, shard) })
 	}
 	sending.Wait()
-	_ = s.feed.SaveTallies(ctx) // the next consumer only reads more again
 	s.commit(ctx)
 }

@@ -107,3 +107,7 @@ func (r *Reader) StreamLacks() StreamLacks {
 
 // AmbiguousPrefix begins the name of a NeededValue that stands for a record with two readings. The alerts tell those from lacked values by it.
 const AmbiguousPrefix = "ambiguous "
+
+// UndatedPrefix begins the name of a NeededValue whose record has no readable time, from RulesV7 on. Its event may be of any age, so the
+// lack also flags its object's earlier windows. Whatever explains the rest of the name ends it, and only a repair ends the bare prefix.
+const UndatedPrefix = "undated "

@@ -47,6 +47,20 @@ type Partition struct {
 	Position
 }
 
+// PartitionRef names a partition by its stream's ID.
+type PartitionRef struct {
+	Stream    uint64
+	Partition int
+}
+
+// AppendTo appends what Reader.PartitionRef reads.
+func (p PartitionRef) AppendTo(dst []byte) []byte {
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, p.Stream), uint64(p.Partition))
+}
+
+// PartitionRef reads what PartitionRef.AppendTo wrote.
+func (r *Reader) PartitionRef() PartitionRef { return PartitionRef{r.Uint64(), r.Int(MaxPartitions)} }
+
 // Position is a place in a partition.
 type Position struct {
 	Offset int64 // everything before it has been taken

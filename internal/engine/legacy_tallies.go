@@ -9,12 +9,14 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// tallies are the counts of dead letters that the shard keeps for consumers. None is empty.
+// tallies are the counts of dead letters that a shard kept for consumers before RulesV7. None is empty.
 type tallies map[codec.PartitionRef][]byte
 
 // saveTally applies a command of KindSaveTally.
 func (st *onceState) saveTally(p codec.PartitionRef, replaces uint64, tally []byte) codec.Outcome {
 	switch held := st.tallies[p]; {
+	case st.rules >= codec.RulesV7: // the consumer is yet to be upgraded
+		return codec.Saved
 	case !st.hasPartition(p):
 		return codec.Overtaken
 	case bytes.Equal(held, tally):
@@ -35,10 +37,6 @@ func (t *tallies) set(p codec.PartitionRef, tally []byte) {
 		*t = tallies{}
 	}
 	(*t)[p] = bytes.Clone(tally)
-}
-
-func (st *onceState) hasPartition(p codec.PartitionRef) bool {
-	return slices.ContainsFunc(st.streams.list, func(s codec.Stream) bool { return s.ID == p.Stream && p.Partition < len(s.Partitions) })
 }
 
 // dropRetiredTallies follows the retirement or the replacement of a stream.

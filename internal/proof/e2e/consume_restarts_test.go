@@ -21,8 +21,8 @@ func keylessPayment(i int) string {
 	return fmt.Sprintf(`{"id":"e%d","time":NOW,"type":"payment","outcome":"ok","card_id":[],"amount":1}`, i)
 }
 
-// splitRun has one consumer reject nine records, and the next, with more arguments, nine more.
-func (s *streamed) splitRun(record func(i int) string, more ...string) lately.Answer {
+// splitFlood has one consumer reject nine records, and the next, with more arguments, nine more.
+func (s *streamed) splitFlood(record func(i int) string, more ...string) lately.Answer {
 	s.t.Helper()
 	s.sendValues(paymentJSON("first", "c0", 1, time.Now()))
 	s.sendMany(9, record)
@@ -35,31 +35,28 @@ func (s *streamed) splitRun(record func(i int) string, more ...string) lately.An
 	return got
 }
 
-func TestARunOfDeadLettersIsFlaggedAcrossARestart(t *testing.T) {
+func TestDeadLettersAreFlaggedAcrossARestart(t *testing.T) {
 	t.Parallel()
 	t.Run("junk", func(t *testing.T) {
-		if startStreamed(t).splitRun(keylessPayment).Complete {
+		if startStreamed(t).splitFlood(keylessPayment).Complete {
 			t.Error("18 records in a row are dead letters, and the answer is complete")
 		}
 	})
-	for name, c := range map[string]struct {
-		record   func(int) string
-		flagsAll bool
-	}{
-		"invalid":    {invalidPayment, true}, // it lacks the keys of other entities
-		"reused IDs": {func(i int) string { return paymentJSON("first", "c0", int64(2+i), time.Now()) }, false},
+	for name, record := range map[string]func(int) string{
+		"invalid":    invalidPayment,
+		"reused IDs": func(i int) string { return paymentJSON("first", "c0", int64(2+i), time.Now()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startStreamed(t)
 			s.sendValues(paymentJSON("first", "c0", 1, time.Now()))
 			s.spent[0] = 1
-			s.sendMany(9, c.record)
+			s.sendMany(9, record)
 			consumer := s.consume("--dead-letter", "rejected")
 			s.wantOnlyFirstCardFlagged()
 			s.interrupt(consumer)
-			s.sendMany(9, func(i int) string { return c.record(9 + i) })
+			s.sendMany(9, func(i int) string { return record(9 + i) })
 			s.consume("--dead-letter", "rejected")
-			s.wantEach(func(card int) bool { return card != 0 && !c.flagsAll })
+			s.wantOnlyFirstCardFlagged()
 			s.deadLetters(18)
 		})
 	}
@@ -67,9 +64,13 @@ func TestARunOfDeadLettersIsFlaggedAcrossARestart(t *testing.T) {
 
 func TestLateRecordsFromBeforeARestartAreFlaggedForTheirOwnEntities(t *testing.T) {
 	s := startStreamed(t)
-	s.splitRun(func(i int) string {
-		return paymentJSON(fmt.Sprint("e", i), fmt.Sprint("c", 1+i), 1, time.Now().Add(-20*time.Minute))
-	})
+	s.sendValues(paymentJSON("first", "c0", 1, time.Now()))
+	for _, first := range []int{1, 10} {
+		s.sendMany(9, func(i int) string {
+			return paymentJSON(fmt.Sprint("e", first+i), fmt.Sprint("c", first+i), 1, time.Now().Add(-20*time.Minute))
+		})
+		s.consumeOnce("--dead-letter", "rejected")
+	}
 	for card := range streamCards {
 		if got, want := s.spendOf(card).Complete, card < 1 || card > 18; got != want {
 			t.Errorf("card %d: complete is %v, want %v", card, got, want)
@@ -77,7 +78,7 @@ func TestLateRecordsFromBeforeARestartAreFlaggedForTheirOwnEntities(t *testing.T
 	}
 }
 
-func TestRecordsThatAnEarlierMappingAcceptedAreNoRun(t *testing.T) {
+func TestRecordsThatAnEarlierMappingAcceptedAreNoJunk(t *testing.T) {
 	s := startStreamed(t)
 	s.sendMany(9, func(i int) string {
 		return fmt.Sprintf(`{"id":"old%d","at":NOW,"type":"payment","outcome":"ok","card_id":"c0","amount":1}`, i)
@@ -91,8 +92,8 @@ func TestRecordsThatAnEarlierMappingAcceptedAreNoRun(t *testing.T) {
 }
 
 // A new group lacks the last commit, as the group of a consumer that was killed just before it does.
-func TestARunOfDeadLettersIsFlaggedWithoutTheLastCommit(t *testing.T) {
-	if startStreamed(t).splitRun(keylessPayment, "--group", "another").Complete {
+func TestAFloodOfJunkIsFlaggedWithoutTheLastCommit(t *testing.T) {
+	if startStreamed(t).splitFlood(keylessPayment, "--group", "another").Complete {
 		t.Error("18 records in a row are dead letters, and the answer is complete")
 	}
 }
