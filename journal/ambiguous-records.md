@@ -41,6 +41,19 @@ A consumer names at most 16 kinds, so a field with many values can't fill the sh
 | Ambiguous, until `--absent` | Rejected on paper: Avro topics would all need it, and it would hide the ordinary renames that they notice today. |
 | Ambiguous, until `--nullable` | Chosen. A dry run prints it for every needed null, so that a later column flags nothing. |
 
+That rule [refused ordinary exports](bugs/an-export-with-an-optional-field-is-refused.md), and the same rule for Protobuf's bools would have flagged most healthy streams. So the third option was built after all: a column that has come beside the field is no new name of it.
+
+| Detail | Why |
+| --- | --- |
+| The two values must differ by more than case, punctuation, zeros at either end or a prefix | A producer writes both names for a while, perhaps one in cents. |
+| A file is judged after the last file of its command | A small part of an export may have the field only as nulls. |
+| A consumer reads the rest of its batch, and once the 10,000 records before, ahead of a flag | The verdict does depend on what it has seen, but a restart should flag no healthy stream. |
+| An unset Protobuf column is told from the same column when set | An old producer leaves the new name unset beside the old one. |
+| A deprecated field is doubted beside any column | Its producer has said that it is replaced. |
+
+What it gives up: a producer that writes both names with unlike values, as an ID and its token, and then leaves the old one as a null. Suspecting a column whose name resembles the field's was rejected on paper, since `merchant_name` and `card_brand` are in every wide export.
+Suspecting a column that maps one to one onto the field was too: in a small file, every unique column does.
+
 Under `--absent`, an undeclared value stays unsuspected. A flag there would leave no setting under which a producer can add a column.
 
 ## Which entities are flagged

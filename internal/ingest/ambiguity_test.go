@@ -108,15 +108,17 @@ func TestANewPrimaryKeyIsAmbiguousOnlyIfTheIDMayStay(t *testing.T) {
 
 func TestNothingElseStandsInForARenamedColumn(t *testing.T) {
 	const oneof, lacked = "--rename payment.amount=amount,topup.amount=amount", "amount:spend, amount:actions"
+	const moved = "ambiguous null in amount:spend, ambiguous null in amount:actions"
 	for _, c := range []struct{ record, args, flagged string }{
-		{`{PAYMENT,"payment":{"amt":1},"topup":null}`, oneof, lacked},
-		{`{PAYMENT,"topup":null,"charge":{"amount":1}}`, oneof, lacked},
+		{`{PAYMENT,"payment":{"amt":1},"topup":null}`, oneof, moved},
+		{`{PAYMENT,"payment":{"amt":1},"topup":null}`, oneof + " --nullable amount", moved},
+		{`{PAYMENT,"topup":null,"charge":{"amount":1}}`, oneof, moved},
 		{`{PAYMENT,"payment":{"amount":null},"topup":null}`, oneof, ""},
 		{`{PAYMENT,"payment":null,"topup":null}`, oneof, ""},
 		{`{PAYMENT,"payment":null,"topup":null,"meta":{"v":1}}`, oneof + " --nullable amount", ""},
-		{`{PAYMENT,"topup":null,"trace":"t"}`, oneof + " --nullable amount", ""},
+		{`{PAYMENT,"topup":null,"trace":"t"}`, oneof + " --nullable amount", moved},
 		{`{PAYMENT,"topup":null,"meta":{"v":1}}`, oneof + " --ignore meta", ""},
-		{`{PAYMENT,"topup":null,"payment":1}`, oneof, lacked},
+		{`{PAYMENT,"topup":null,"payment":1}`, oneof, moved},
 		{`{PAYMENT,"amt":1}`, "--absent amount:type=topup", lacked},
 		{`{ROW,"type":"view","__deleted":false}`, "--changes insert", "__op:actions"},
 		{`{PAYMENT,"amt":1}`, "--absent amount:type=topup,amount:type=payment", ""},

@@ -132,11 +132,13 @@ func (c *columns) describe(s *survey, p *plan) {
 
 // watch notes which of the watched columns have a value in the current row.
 func (w *worker) watch(c *columns, valueOf func(column int) api.Value) {
-	w.uses, w.hasUndeclared = w.uses[:0], false
+	w.uses, w.undeclared = w.uses[:0], w.undeclared[:0]
 	for n, column := range c.watched {
-		if !valueOf(column).IsAbsent() && (w.change == NoChange || !w.isConnectors(&c.all[column], c.clues[column])) {
+		if value := valueOf(column); !value.IsAbsent() && (w.change == NoChange || !w.isConnectors(&c.all[column], c.clues[column])) {
 			w.uses = append(w.uses, w.watched[n])
-			w.hasUndeclared = w.hasUndeclared || w.mayHoldNeeded(&c.all[column])
+			if w.mayHoldNeeded(&c.all[column]) {
+				w.undeclared = append(w.undeclared, undeclaredValue{column: c.all[column].name, value: value, beside: w.beside[n]})
+			}
 		}
 	}
 }

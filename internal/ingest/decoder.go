@@ -33,6 +33,7 @@ func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
 	case p.Encoding != "":
 		return nil, errors.New("--encoding is for files: JSON in a stream is UTF-8")
 	}
+	p.companions = new(Companions)
 	return &Decoder{json: newJSONWalker(newBuilder(p)), values: make(schema.Row, s.RowLen())}, nil
 }
 
@@ -114,11 +115,18 @@ func (d *Decoder) restoreFloats(marks []mark) {
 // events apart either way, if another part is set.
 func (d *Decoder) raiseMarked(marks []mark) {
 	clear(d.json.unset)
+	clear(d.json.deprecated)
+	clear(d.json.unsetColumns)
 	var unsetParts []int
 	for _, m := range marks {
+		if m.kind == unsetOrZero || m.kind == unsetChoice {
+			d.json.unsetColumns[m.path] = true
+		}
 		for i := range d.json.markValue() {
 			switch s := &d.json.slots[i]; {
 			case d.json.columnOf(i) != m.path:
+			case m.kind == unsetDeprecated:
+				d.json.deprecated.add(i)
 			case !s.isCompared && m.kind == unsetOrZero, m.kind == unsetChoice:
 				d.json.unset.add(i)
 			case !s.isCompared:

@@ -50,6 +50,10 @@ type builder struct {
 	unset          valueSet          // likewise: the fields whose 0 may be Protobuf's unset number
 	unreadable     valueSet          // likewise, after build: the fields that have an error
 	lacksIDOrTime  bool              // likewise: one of those has an error
+	deprecated     valueSet          // likewise: the unset fields that Protobuf's schema calls so
+	partlyNull     valueSet          // likewise; see nullparents.go
+	undeclared     []undeclaredValue // likewise
+	present        valueSet          // scratch for learnCompanions
 	unexplained    valueSet          // likewise, after findLacks: the values that are expected and not present, and ambiguousNulls
 	ambiguousNulls valueSet          // likewise
 	lacks          []Lack            // likewise
@@ -67,6 +71,7 @@ func newBuilder(p *plan) *builder {
 	return &builder{
 		plan: p, inputs: make([]input, len(p.slots)), times: timeParser{timeRules: p.times},
 		unset: p.newValueSet(), unreadable: p.newValueSet(), unexplained: p.newValueSet(), ambiguousNulls: p.newValueSet(),
+		deprecated: p.newValueSet(), partlyNull: p.newValueSet(), present: p.newValueSet(),
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // A row that would flag a stream refuses its file: it lacks a needed value, or has an ambiguous null. What other rows have
-// excuses nothing, since a producer may write both names for a while.
+// excuses no lack, since a producer may write both names for a while. A null is judged by the rows of all the files (companions.go).
 //
 // A file may be about only some types of entity, whereas a stream's later records can't be seen. So a file passes if its rows lack
 // only keys that it has no column for, and have no undeclared values.
@@ -25,7 +25,7 @@ type columnUse struct {
 
 // findRowLacks is findLacks for a file. A replay makes a row of every event, so the ID and the mark are needed even if no object is fed.
 func (w *worker) findRowLacks(row schema.Row) {
-	w.findLacks(row, w.hasColumn, w.hasUndeclared)
+	w.findLacks(row, w.hasColumn, w.mayHaveMoved)
 	need := func(value int) {
 		if w.unexplained.has(value) {
 			w.lacks = append(w.lacks, Lack{Value: w.plan.values[value], index: value, isNull: w.ambiguousNulls.has(value)})
@@ -60,10 +60,6 @@ func (s *survey) standInsOf(c *lackCounts) []string {
 	})
 }
 
-func (s *survey) hasStandIns() bool {
-	return len(s.standInsOf(&s.lacking))+len(s.standInsOf(&s.nulls)) > 0
-}
-
 // lacksOnlyOtherEntities reports whether all that the rows lack is keys which the file can't have under any name.
 func (s *survey) lacksOnlyOtherEntities() bool {
 	for i, rows := range s.lacking.records {
@@ -74,27 +70,30 @@ func (s *survey) lacksOnlyOtherEntities() bool {
 	return len(s.standInsOf(&s.lacking)) == 0
 }
 
-// checkLacks refuses a file whose rows lack needed values or have ambiguous nulls, and names every setting that it needs.
+// checkLacks refuses a file whose rows lack needed values, and names every setting that it needs.
 func (s *survey) checkLacks(p *plan) error {
-	var causes []string
-	if names := s.allSettings(p, &s.lacking); len(names) > 0 && !s.lacksOnlyOtherEntities() {
-		cause := "found no column for " + strings.Join(names, ", ") + " in rows that need one"
-		if columns := s.standInsOf(&s.lacking); len(columns) > 0 {
-			cause += ", but would ignore " + quoteAll(columns) + ", which such rows have" + s.adviseRenames(p, &s.lacking)
-		} else {
-			cause += ". If the events have such values, export them too"
-		}
-		causes = append(causes, cause+". If not, give "+absentFlag(names))
-	}
-	if names := s.allSettings(p, &s.nulls); len(names) > 0 {
-		causes = append(causes, "found a null or an empty cell for "+strings.Join(names, ", ")+" in rows that need a value, but would ignore "+quoteAll(s.standInsOf(&s.nulls))+
-			", which such rows have. If a field is there under another name, export both as one column, or in JSON give both, as --rename OLD=FIELD,NEW=FIELD"+
-			s.adviseOnID(p, &s.nulls)+". If not, give "+nullableFlag(names))
-	}
-	if len(causes) == 0 {
+	names := s.allSettings(p, &s.lacking)
+	if len(names) == 0 || s.lacksOnlyOtherEntities() {
 		return nil
 	}
-	return errors.New(strings.Join(causes, "\nAlso "))
+	cause := "found no column for " + strings.Join(names, ", ") + " in rows that need one"
+	if columns := s.standInsOf(&s.lacking); len(columns) > 0 {
+		cause += ", but would ignore " + quoteAll(columns) + ", which such rows have" + s.adviseRenames(p, &s.lacking)
+	} else {
+		cause += ". If the events have such values, export them too"
+	}
+	return errors.New(cause + ". If not, give " + absentFlag(names))
+}
+
+// checkNulls refuses a file whose rows have nulls that are ambiguous by all that has been read.
+func (s *survey) checkNulls(p *plan) error {
+	names, columns := s.ambiguousNulls(p)
+	if len(names) == 0 {
+		return nil
+	}
+	return errors.New("found a null or an empty cell for " + strings.Join(names, ", ") + " in rows that need a value, but would ignore " + quoteAll(columns) +
+		", which such rows have, and no row has beside another value for it. If a field is there under another name, export both as one column, or in JSON give both, as --rename OLD=FIELD,NEW=FIELD" +
+		s.adviseOnID(p, &s.nulls, func(value int) []string { return s.suspectsOf(p, value) }) + ". If not, give " + p.flagsForNulls(names))
 }
 
 // adviseRenames says how to read the lacked values from the undeclared columns of their rows.
@@ -109,7 +108,7 @@ func (s *survey) adviseRenames(p *plan, c *lackCounts) string {
 	if first := s.standInsOf(c)[0]; len(renames) == 0 {
 		renames = []string{fmt.Sprintf("--rename %s, or --flatten %s if it is inside that column", argument(first+"=FIELD"), argument(first))}
 	}
-	advice := ". If a field is there under another name, say which, as " + strings.Join(slices.Compact(renames), " ") + s.adviseOnID(p, c)
+	advice := ". If a field is there under another name, say which, as " + strings.Join(slices.Compact(renames), " ") + s.adviseOnID(p, c, s.standIns)
 	if len(s.standIns(p.markValue())) > 0 {
 		advice += ". If one marks the kind of a change, name it " + ChangeMark + ", with the values c, u, d and r"
 	}
@@ -117,9 +116,9 @@ func (s *survey) adviseRenames(p *plan, c *lackCounts) string {
 }
 
 // adviseOnID says how to read the counted parts of the ID from the undeclared columns of their rows.
-func (s *survey) adviseOnID(p *plan, c *lackCounts) (advice string) {
+func (s *survey) adviseOnID(p *plan, c *lackCounts, standInsOf func(value int) []string) (advice string) {
 	for i := len(p.schema.Fields); i < p.markValue(); i++ {
-		if standIns := s.standIns(i); len(standIns) > 0 && c.records[i] > 0 {
+		if standIns := standInsOf(i); len(standIns) > 0 && c.records[i] > 0 {
 			likeliest := slices.IndexFunc(standIns, func(column string) bool { return resembles(column, p.values[i].Name) })
 			advice += fmt.Sprintf(". If a part of the ID has two names, give both, as --id-from %s. That changes every ID, so rows that were loaded before need a repair: "+
 				"an import with --disjoint would count them twice", argument(strings.Join(p.IDFrom, ",")+","+standIns[max(likeliest, 0)]))

@@ -22,7 +22,7 @@ func (d *Decoder) Missed() (targets []Target, lacks []Lack) {
 		return nil, d.MissedUnread()
 	}
 	b := d.json.builder
-	b.findLacks(d.values, d.json.hasColumn, d.json.hasUndeclared())
+	d.findLacks()
 	isUnknown := func(slot int) bool { return d.isUnreadable(slot) || b.unexplained.has(slot) }
 	for i := range b.objects {
 		o := &b.objects[i]
@@ -46,7 +46,7 @@ func (d *Decoder) Missed() (targets []Target, lacks []Lack) {
 // can't be read, or may be in an undeclared column.
 func (d *Decoder) UnknownKeys() (entities []schema.EntityID) {
 	isUnknown := func(slot int) bool {
-		return d.isUnreadable(slot) && !d.json.UnreadableIsJunk || d.json.unexplained.has(slot) && d.json.hasUndeclared()
+		return d.isUnreadable(slot) && !d.json.UnreadableIsJunk || d.json.unexplained.has(slot) && len(d.json.undeclared) > 0
 	}
 	for _, o := range d.json.objects {
 		if d.wasBuilt && slices.ContainsFunc(o.key, isUnknown) {

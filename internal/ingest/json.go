@@ -22,11 +22,12 @@ type jsonWalker struct {
 	survey *survey // may be nil
 
 	// Of the current record:
-	sources       []jsonSource // by slot
-	ignored       []*jsonNode  // its undeclared members that aren't null
-	ignoredValues []api.Value  // of those members
-	nulls         []*jsonNode  // its null members that have nullSlots
-	doubt         error        // it was read, but may not mean what the slots say
+	sources       []jsonSource    // by slot
+	ignored       []*jsonNode     // its undeclared members that aren't null
+	ignoredValues []api.Value     // of those members
+	nulls         []*jsonNode     // its null members that have nullSlots
+	unsetColumns  map[string]bool // those that Protobuf has left unset
+	doubt         error           // it was read, but may not mean what the slots say
 }
 
 type jsonNode struct {
@@ -42,6 +43,8 @@ type jsonNode struct {
 	nullSlots []int  // those that have a named column inside nullPath
 	nullPath  string // what is null if it is: itself, or the parent of a dynamoNull
 	holder    string // its laterHolder
+
+	beside, besideUnset valueSet // see undeclaredValue
 
 	isConnectors bool // in the current record it is the connector's own, and so stands in for no column of the row
 	surveyedBy   *survey
@@ -67,7 +70,7 @@ const (
 
 func newJSONWalker(b *builder) *jsonWalker {
 	b.namesOwnColumns = true
-	return &jsonWalker{builder: b, root: new(jsonNode), sources: make([]jsonSource, len(b.slots))}
+	return &jsonWalker{builder: b, root: new(jsonNode), sources: make([]jsonSource, len(b.slots)), unsetColumns: map[string]bool{}}
 }
 
 // read fills the slots from a record.

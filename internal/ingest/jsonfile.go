@@ -102,7 +102,8 @@ func (w *worker) addJSON(line int, text, record string) {
 		w.passOver(line, text, err)
 		return
 	}
-	w.uses, w.hasUndeclared = w.json.appendUses(w.uses[:0]), w.json.hasUndeclared()
+	w.uses = w.json.appendUses(w.uses[:0])
+	w.json.listUndeclared()
 	row := w.addRecord(line, text)
 	row.Err = firstFault(w.json.findDoubt(), row.Err)
 }

@@ -44,6 +44,8 @@ type Lack struct {
 	isKey     bool   // the value is in the key of the object's entity
 	isNull    bool   // the record has the column, and the value may be in another
 	index     int    // in plan.values
+	// isDespiteNullable says that the null comes from only some of the value's parents; see nullparents.go.
+	isDespiteNullable bool
 	// isFurther says that the object needs the value only if another value that the record lacks has been renamed.
 	isFurther bool
 }
@@ -51,10 +53,17 @@ type Lack struct {
 // Ambiguity names the record's two readings and their cures. It is empty if the record just lacks a value.
 func (l Lack) Ambiguity() string {
 	if l.isNull {
-		return explainNulls([]string{strings.TrimPrefix(l.Name, nullPrefix)}, "an undeclared column")
+		names := []string{strings.TrimPrefix(l.Name, nullPrefix)}
+		if l.isDespiteNullable {
+			return explainNulls(names, "an undeclared column", absentFlag(names))
+		}
+		return explainNulls(names, "an undeclared column", nullableFlag(names))
 	}
 	return l.ambiguity
 }
+
+// IsNull reports whether the record has a null for the value, which other records may yet show to be sound; see Companions.
+func (l Lack) IsNull() bool { return l.isNull }
 
 // valueSet holds indexes of plan.values.
 type valueSet []uint64
@@ -69,6 +78,15 @@ func (s valueSet) addAll(other valueSet) {
 	for i, word := range other {
 		s[i] |= word
 	}
+}
+
+func (s valueSet) covers(other valueSet) bool {
+	for i, word := range other {
+		if word&^s[i] != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (s valueSet) overlaps(other valueSet) bool {
@@ -165,11 +183,12 @@ func (p *plan) slotOf(field schema.FieldID) int {
 }
 
 // findLacks follows a build that gave a valid or keyless row, and sets b.unexplained and b.lacks. hasColumn reports whether the record has a
-// column for a slot, and hasUndeclared whether it has a value in an undeclared column.
-func (b *builder) findLacks(row schema.Row, hasColumn func(slot int) bool, hasUndeclared bool) {
+// column for a slot, and mayHaveMoved whether an undeclared column may hold the value of a null one.
+func (b *builder) findLacks(row schema.Row, hasColumn, mayHaveMoved func(slot int) bool) {
+	b.learnCompanions(row)
 	clear(b.unexplained)
 	clear(b.ambiguousNulls)
-	doubtsNulls := hasUndeclared && b.idChange != idStays && b.idChange != idStaysInDoubt // such an update is no event, wherever its values are
+	doubtsNulls := b.idChange != idStays && b.idChange != idStaysInDoubt // such an update is no event, wherever its values are
 	lacksMark := b.lacksMark()
 	for i := range b.values {
 		isPresent := !lacksMark
@@ -179,7 +198,7 @@ func (b *builder) findLacks(row schema.Row, hasColumn func(slot int) bool, hasUn
 		switch {
 		case !isPresent && b.expected.has(i) && !b.excuses(i, row, false):
 			b.unexplained.add(i)
-		case isPresent && doubtsNulls && b.nonNull.has(i) && b.isNull(i, row) && !b.excuses(i, row, true):
+		case isPresent && doubtsNulls && b.isUnexplainedNull(i, row) && mayHaveMoved(i):
 			b.unexplained.add(i)
 			b.ambiguousNulls.add(i)
 		}
@@ -245,6 +264,9 @@ func (b *builder) named(l Lack, row schema.Row) Lack {
 	if l.isNull {
 		l.Name = nullPrefix + l.Name
 	}
+	if l.isDespiteNullable = l.isNull && !b.isNonNull(l.index, row); l.isDespiteNullable {
+		l.Source = partlyNullSource(l.Source)
+	}
 	if l.index < len(b.schema.Fields) {
 		l.Kind = b.kindSuffix(b.kindOf(row))
 	}
@@ -279,10 +301,15 @@ func (b *builder) appendLacks(lacks []Lack, o *fedObject, row schema.Row) []Lack
 	return lacks
 }
 
+func (d *Decoder) findLacks() {
+	d.json.listUndeclared()
+	d.json.findLacks(d.values, d.json.hasColumn, d.json.mayHaveMoved)
+}
+
 // Lacks follows a Decode that gave a valid event or a KeylessError. The list is good until the next call.
 func (d *Decoder) Lacks() []Lack {
 	ofRequiredKeys := d.requiredKeyLacks()
-	d.json.findLacks(d.values, d.json.hasColumn, d.json.hasUndeclared())
+	d.findLacks()
 	lacks := slices.DeleteFunc(d.json.lacks, func(l Lack) bool { return l.isFurther })
 	for i, lack := range lacks {
 		lacks[i] = d.json.named(lack, d.values)
@@ -298,11 +325,14 @@ func (d *Decoder) Explained() []Value {
 		if p.allowsNull(v.Name) {
 			explained = append(explained, Value{nullPrefix + v.Name, v.Source})
 		}
+		if slices.Contains(p.Absent, v.Name) {
+			explained = append(explained, Value{nullPrefix + v.Name, partlyNullSource(v.Source)})
+		}
 	}
 	for _, a := range p.absences {
 		explained = append(explained, Value{nullPrefix + a.setting, p.values[a.slot].Source})
 		if !a.onlyNull {
-			explained = append(explained, Value{a.setting, p.values[a.slot].Source})
+			explained = append(explained, Value{a.setting, p.values[a.slot].Source}, Value{nullPrefix + a.setting, partlyNullSource(p.values[a.slot].Source)})
 		}
 	}
 	return append(explained, p.confirmed()...)

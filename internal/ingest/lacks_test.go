@@ -130,7 +130,8 @@ func TestTheHashOfAValuesSourceIsFixed(t *testing.T) {
 		t.Fatal(err)
 	}
 	if got, want := fmt.Sprint(decoder.Explained()), "[{amount 13573764000362993046} {step 7998423654165581662} {__op 6194281722975380812} "+
-		"{ambiguous null in amount 13573764000362993046} {ambiguous null in step 7998423654165581662}]"; got != want {
+		"{ambiguous null in amount 13573764000362993046} {ambiguous null in amount 13573764000362993047} "+
+		"{ambiguous null in step 7998423654165581662} {ambiguous null in step 7998423654165581663}]"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // A producer that moves a value to a new column may go on writing the old one as a null, and an export that spans a rename has
-// both. So a null is ambiguous if an object needs the value, and the record has a value in an undeclared column.
+// both. So a null is ambiguous if an object needs the value, and the record has a value in an undeclared column that
+// is no companion of it (companions.go).
 //
 // Mapping.Nullable says that a null means none. Unlike Mapping.Absent, it leaves a record without the column flagged.
 
@@ -29,9 +30,38 @@ func (b *builder) isNull(slot int, row schema.Row) bool {
 	return err == nil && value.IsAbsent()
 }
 
-// hasUndeclared reports whether the current record has a value that may be a needed one under another name.
-func (j *jsonWalker) hasUndeclared() bool {
-	return slices.ContainsFunc(j.ignored, func(n *jsonNode) bool { return !n.isConnectors && j.mayHoldNeeded(&n.column) })
+// isNonNull reports whether the mapping expects a value in records like the current one.
+func (b *builder) isNonNull(slot int, row schema.Row) bool {
+	return b.nonNull.has(slot) && !b.excuses(slot, row, true)
+}
+
+// isUnexplainedNull reports whether the current record has a null that the mapping doesn't allow.
+func (b *builder) isUnexplainedNull(slot int, row schema.Row) bool {
+	if b.partlyNull.has(slot) {
+		return b.expected.has(slot) && !b.excuses(slot, row, false)
+	}
+	return b.isNonNull(slot, row) && b.isNull(slot, row)
+}
+
+// partlyNullSource is the Value.Source of a null that only --absent explains. It must never change.
+func partlyNullSource(source uint64) uint64 { return source + 1 }
+
+// listUndeclared finds the current record's values that may be needed ones under other names.
+func (j *jsonWalker) listUndeclared() {
+	j.undeclared = j.undeclared[:0]
+	for i, node := range j.ignored {
+		if node.isConnectors || !j.mayHoldNeeded(&node.column) {
+			continue
+		}
+		if node.beside == nil {
+			node.beside, node.besideUnset = j.newValueSet(), j.newValueSet()
+		}
+		u := undeclaredValue{node.name, j.ignoredValues[i], j.unsetColumns[node.name], node.beside}
+		if u.isUnset {
+			u.beside = node.besideUnset
+		}
+		j.undeclared = append(j.undeclared, u)
+	}
 }
 
 // connectSchema has the columns by which Kafka Connect's JsonConverter describes its payload.
@@ -43,9 +73,28 @@ func (p *plan) mayHoldNeeded(c *column) bool {
 }
 
 // explainNulls names both readings of some nulls, and the setting for each. columns says where their values may be.
-func explainNulls(names []string, columns string) string {
+func explainNulls(names []string, columns, flag string) string {
 	return "records have a null for " + strings.Join(names, ", ") + " and a value in " + columns + ", as after a rename that left the old column. " +
-		"If a value is there under another name, give both, as --rename OLD=FIELD,NEW=FIELD. If a null means that there is none, give " + nullableFlag(names)
+		"If a value is there under another name, give both, as --rename OLD=FIELD,NEW=FIELD. If a null means that there is none, give " + flag
 }
 
 func nullableFlag(names []string) string { return "--nullable " + argument(strings.Join(names, ",")) }
+
+// flagsForNulls explains the nulls of some settings. One that Nullable has already comes from a null parent, and needs --absent.
+func (p *plan) flagsForNulls(settings []string) string {
+	var nullable, absent, flags []string
+	for _, setting := range settings {
+		if name, _, _, _ := cutKind(setting); p.allowsNull(setting) || p.allowsNull(name) {
+			absent = append(absent, setting)
+		} else {
+			nullable = append(nullable, setting)
+		}
+	}
+	if len(nullable) > 0 {
+		flags = append(flags, nullableFlag(nullable))
+	}
+	if len(absent) > 0 {
+		flags = append(flags, absentFlag(absent))
+	}
+	return strings.Join(flags, " ")
+}

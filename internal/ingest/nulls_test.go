@@ -43,9 +43,11 @@ func TestANeededNullBesideAnUndeclaredValueIsAmbiguous(t *testing.T) {
 		record        Record
 		args, flagged string
 	}{
-		"a column moves up beside a null parent": {Record{JSON: []byte(expand(`{PAYMENT,"topup":null,"amt":1}`))}, oneof, amount},
-		"Protobuf leaves the old number unset":   {Record{JSON: []byte(expand(`{PAYMENT,"amount":0,"x":7}`)), marks: []mark{{"amount", unsetOrZero}}}, "", amount},
-		"a nullable column goes":                 {Record{JSON: []byte(expand(`{PAYMENT,"x":7}`))}, "--nullable amount", "amount:spend, amount:actions"},
+		"a column moves up beside a null parent":   {Record{JSON: []byte(expand(`{PAYMENT,"topup":null,"amt":1}`))}, oneof, amount},
+		"Protobuf leaves the old number unset":     {Record{JSON: []byte(expand(`{PAYMENT,"amount":0,"x":7}`)), marks: []mark{{"amount", unsetOrZero}}}, "", amount},
+		"so it does, though the field is nullable": {Record{JSON: []byte(expand(`{PAYMENT,"topup":null,"amt":1}`))}, oneof + " --nullable amount", amount},
+		"every parent of a nullable field is null": {Record{JSON: []byte(expand(`{PAYMENT,"topup":null,"payment":null,"amt":1}`))}, oneof + " --nullable amount", ""},
+		"a nullable column goes":                   {Record{JSON: []byte(expand(`{PAYMENT,"x":7}`))}, "--nullable amount", "amount:spend, amount:actions"},
 	} {
 		if v := judgeRecord(t, c.record, c.args); v.flagged != c.flagged {
 			t.Errorf("%s: got %+v", name, v)
@@ -120,10 +122,11 @@ func TestAProtobufValueThatMayHaveMovedIsAmbiguous(t *testing.T) {
 		{"bool status = 7 [deprecated = true];", amount + result, "status"},
 		{"Styled status = 7;", amount + result, "status"},
 		{"Plain status = 7;", unknownField, "amount"},
-		{"Plain status = 7;", amount + result, ""},
-		{"bool status = 7;", amount + result, ""},
+		{"Plain status = 7;", amount + result, "status"},
+		{"bool status = 7;", amount + result, "status"},
+		{"bool status = 7;", amount + "\x38\x01" + result, ""},
 		{"Styled status = 7;", amount, ""},
-		{"Plain status = 7;", amount + unknownField, ""},
+		{"Plain status = 7;", amount + unknownField, "status"},
 	} {
 		r := newFakeRegistry(t)
 		r.addProtobuf("a-value", 1, fmt.Sprintf(message, c.status))

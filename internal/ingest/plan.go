@@ -35,7 +35,9 @@ type plan struct {
 	values   []Value
 	expected valueSet // those whose lack the mapping doesn't explain
 	nonNull  valueSet // those whose null it doesn't explain
-	objects  []fedObject
+
+	companions *Companions
+	objects    []fedObject
 
 	// See kinds.go.
 	absences  []absence

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/sr"
@@ -103,25 +102,21 @@ func (w *protobufWriter) message(m protoreflect.Message) {
 // unknownFields is the column that stands for the fields which a record has and its schema lacks. One may be a needed value under a new number.
 const unknownFields = "unknown-fields"
 
-// markUnset marks a plain proto3 field that has no bytes in the record. False, or an enum's first value, is too common to doubt,
-// unless the field is deprecated or the value is named as Protobuf's style guide names "none".
+// markUnset marks a field that has no bytes in the record, if it is deprecated, or if it reads as a value all the same.
 func (w *protobufWriter) markUnset(m protoreflect.Message, field protoreflect.FieldDescriptor) {
-	if field.HasPresence() || field.IsList() || m.Has(field) {
+	if field.IsList() || m.Has(field) {
 		return
 	}
-	switch field.Kind() {
-	case protoreflect.StringKind, protoreflect.BytesKind, protoreflect.MessageKind:
-	case protoreflect.BoolKind, protoreflect.EnumKind:
-		if options, _ := field.Options().(*descriptorpb.FieldOptions); options.GetDeprecated() || field.Enum() != nil && meansNone(field.Enum().Values().Get(0)) {
-			w.mark(unsetChoice)
-		}
-	default:
+	if options, _ := field.Options().(*descriptorpb.FieldOptions); options.GetDeprecated() {
+		w.mark(unsetDeprecated)
+	}
+	switch kind := field.Kind(); {
+	case field.HasPresence() && (!field.HasDefault() || field.ContainingOneof() != nil), kind == protoreflect.MessageKind: // it is a null
+	case kind == protoreflect.BoolKind, kind == protoreflect.EnumKind, field.HasDefault():
+		w.mark(unsetChoice)
+	case kind != protoreflect.StringKind && kind != protoreflect.BytesKind:
 		w.mark(unsetOrZero)
 	}
-}
-
-func meansNone(value protoreflect.EnumValueDescriptor) bool {
-	return strings.HasSuffix(string(value.Name()), "UNSPECIFIED") || strings.HasSuffix(string(value.Name()), "UNKNOWN")
 }
 
 // hasFields reports whether a message's fields, numbered from 1, are single values of these kinds. A schema may declare

@@ -42,6 +42,16 @@ type Files struct {
 	ids     *idMaker // nil unless the mapping asks for it
 	changes changeLog
 	lack    error // of the first file whose rows lack a value that no other column can hold
+
+	companions Companions
+	inDoubt    []fileInDoubt
+}
+
+// fileInDoubt has ambiguous nulls, which a later file may settle.
+type fileInDoubt struct {
+	name   string
+	plan   *plan
+	survey *survey
 }
 
 // NewFiles prepares to read files with a mapping.
@@ -61,6 +71,11 @@ func (f *Files) Check() (notes []string, _ error) {
 	if f.ids != nil && f.ids.inEarlierFiles > 0 && !f.mapping.Parts {
 		return notes, fmt.Errorf("--make-ids: some rows (%d) have the time and key of a row in an earlier file, so they may be the same events or further ones. "+
 			"If the files overlap, cut them so that they don't. If they are parts of one export, give --parts", f.ids.inEarlierFiles)
+	}
+	for _, file := range f.inDoubt {
+		if err := file.survey.checkNulls(file.plan); err != nil {
+			return notes, fmt.Errorf("%s: %w", file.name, err)
+		}
 	}
 	return notes, cmp.Or(f.effects.check(f.mapping), f.changes.check(), f.changes.checkReturns(), f.lack)
 }
@@ -96,6 +111,7 @@ func (f *Files) Open(source Source) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.companions = &f.companions
 	folderNotes, err := p.readFolders(source.Name)
 	if err != nil {
 		return nil, err
@@ -208,8 +224,13 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 	} else if err != nil {
 		return err
 	}
-	lack := r.survey.checkLacks(r.plan)
-	if lack != nil && !r.survey.hasStandIns() { // a setting that had no effect on any file is the likelier cause, so Files.Check reports that first
+	lack, nulls := r.survey.checkLacks(r.plan), r.survey.checkNulls(r.plan)
+	switch {
+	case lack != nil && nulls != nil:
+		lack = fmt.Errorf("%w\nAlso %w", lack, nulls)
+	case nulls != nil:
+		r.files.inDoubt = append(r.files.inDoubt, fileInDoubt{r.name, r.plan, r.survey})
+	case lack != nil && len(r.survey.standInsOf(&r.survey.lacking)) == 0: // a setting that had no effect on any file is the likelier cause, so Files.Check reports that first
 		r.lack, lack = LackError{fmt.Errorf("%s: %w", r.name, lack)}, nil
 		r.files.lack = cmp.Or(r.files.lack, r.lack)
 	}

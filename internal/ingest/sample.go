@@ -39,9 +39,10 @@ func (s *Sample) Add(record Record) bool {
 	s.decoder.raiseMarked(record.marks)
 	err := walker.build(new(api.Event), nil, values)
 	if _, isKeyless := errors.AsType[KeylessError](err); err == nil || isKeyless || walker.skipsBuilt(err) {
-		walker.findLacks(values, walker.hasColumn, true)
+		walker.listUndeclared()
+		walker.findLacks(values, walker.hasColumn, func(int) bool { return true })
 		s.allNulls.note(walker.builder, values, true)
-		walker.findLacks(values, walker.hasColumn, walker.hasUndeclared())
+		walker.findLacks(values, walker.hasColumn, walker.mayHaveMoved)
 		s.survey.noteLacks(walker.builder, walker.appendUses(nil), values, 0)
 	}
 	if err != nil {
@@ -71,11 +72,14 @@ func (s *Sample) Check() error {
 				p.flagFor(slot), quoteAll(slot.columns), argument(value.Name))
 		}
 	}
-	if names := s.survey.allSettings(p, &s.survey.nulls); len(names) > 0 {
-		return errors.New(explainNulls(names, quoteAll(s.survey.standInsOf(&s.survey.nulls))))
+	if names, columns := s.survey.ambiguousNulls(p); len(names) > 0 {
+		return errors.New(explainNulls(names, quoteAll(columns), p.flagsForNulls(names)))
 	}
 	return nil
 }
+
+// Companions returns what the records have shown, for Decoder.Share.
+func (s *Sample) Companions() *Companions { return s.decoder.Companions() }
 
 // CheckSpelling returns an error if a key, a member or an ID is a value that Parquet spells differently.
 func (s *Sample) CheckSpelling() error {
@@ -95,7 +99,7 @@ func (s *Sample) Notes() []string {
 	p := s.decoder.json.plan
 	notes := append(s.survey.notes(p, "these records have"), p.effects.notes(p.Mapping)...)
 	if names := s.survey.allSettings(p, &s.allNulls); len(names) > 0 {
-		notes = append(notes, "some needed values are null, so a new column would look like their rename and make answers incomplete. If a null means that there is none, give "+nullableFlag(names))
+		notes = append(notes, "some needed values are null, so a new column would look like their rename and make answers incomplete. If a null means that there is none, give "+p.flagsForNulls(names))
 	}
 	return notes
 }

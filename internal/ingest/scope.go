@@ -56,9 +56,9 @@ func (d *Decoder) Readings(event api.Event, l Lack) (readings []api.Event) {
 		event.Fields = append(others, api.Field{Name: s.name, Value: value})
 		readings = append(readings, event)
 	}
-	for i, node := range j.ignored {
-		value := j.ignoredValues[i]
-		if node.isConnectors || !j.mayHoldNeeded(&node.column) {
+	for _, u := range j.undeclared {
+		value := u.value
+		if !j.mayHold(&u, l.index) {
 			continue
 		}
 		if value == api.CompositeValue() || startsWithJSON(value.Text()) { // the key may be inside it

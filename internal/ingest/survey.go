@@ -29,6 +29,7 @@ type survey struct {
 	castText  string // describes a value that looksCast or isPadded
 
 	lacking, nulls lackCounts
+	suspects       map[suspect]bool
 	ambiguity      error // of the first record that has two readings for another cause than a null
 }
 
@@ -42,7 +43,7 @@ const (
 func newSurvey(p *plan) *survey {
 	return &survey{
 		named: make([]bool, len(p.slots)), arrived: make([]bool, len(p.schema.Fields)), uses: map[string]*columnUse{},
-		lacking: newLackCounts(p), nulls: newLackCounts(p),
+		lacking: newLackCounts(p), nulls: newLackCounts(p), suspects: map[suspect]bool{},
 	}
 }
 
@@ -66,8 +67,8 @@ func (s *survey) noteLacks(b *builder, uses []*columnUse, row schema.Row, line i
 	s.nulls.note(b, row, true)
 	for _, use := range uses {
 		use.instead.addAll(s.lacking.last)
-		use.instead.addAll(s.nulls.last)
 	}
+	s.noteSuspects(b)
 }
 
 // noteValid enters a valid record that b has just built. line is 0 in a stream.
@@ -147,6 +148,9 @@ func (s *survey) add(p *plan, batch *survey) {
 	}
 	s.lacking.add(&batch.lacking)
 	s.nulls.add(&batch.nulls)
+	for one := range batch.suspects {
+		s.suspect(one)
+	}
 	for _, name := range batch.ignored {
 		s.ignore(p, name).instead.addAll(batch.uses[name].instead)
 	}

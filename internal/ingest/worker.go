@@ -20,15 +20,15 @@ type worker struct {
 	survey *survey
 	fatal  error // the file can't be read on
 
-	fields        []api.Field
-	values        []api.Value
-	fingerprints  []xxh3.Uint128 // of the rows, if their IDs are to be made
-	numbers       []uint32
-	uses          []*columnUse // of the undeclared columns that have a value in the current record
-	hasUndeclared bool         // one of those may hold a needed value
+	fields       []api.Field
+	values       []api.Value
+	fingerprints []xxh3.Uint128 // of the rows, if their IDs are to be made
+	numbers      []uint32
+	uses         []*columnUse // of the undeclared columns that have a value in the current record
 
 	cells   []cell
 	watched []*columnUse // of a table's watched columns
+	beside  []valueSet   // of the same; see undeclaredValue
 	json    *jsonWalker
 }
 
@@ -36,6 +36,10 @@ func newWorker(r *Reader) *worker {
 	w := &worker{builder: newBuilder(r.plan), reader: r}
 	if r.file.columns == nil {
 		w.json = newJSONWalker(w.builder)
+		return w
+	}
+	for range r.file.columns.watched {
+		w.beside = append(w.beside, w.newValueSet())
 	}
 	return w
 }

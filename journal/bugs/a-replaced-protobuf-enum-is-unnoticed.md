@@ -8,10 +8,11 @@ Found by an independent tester.
 
 **Cause.** [The rule for nulls](a-rename-that-leaves-a-null-is-unnoticed.md) took only unset numbers for nulls. And the bytes of unknown fields were dropped before that rule looked for an undeclared value.
 
-**Fix.** An unset bool or enum counts as a null if it is deprecated, or if the enum's first value ends in `UNSPECIFIED` or `UNKNOWN`. Unknown fields appear as the undeclared column `unknown-fields`.
+**Fix.** Every unset bool or enum, and a declared default of proto2, counts as a null. Unknown fields appear as the undeclared column `unknown-fields`.
 
-**Not built.** Doubting every unset bool or enum would flag most healthy streams, since false is their commonest value. A producer that abandons one without deprecating it writes the same bytes as one that means false.
+The first fix doubted only deprecated fields, and enums whose first value ends in `UNSPECIFIED` or `UNKNOWN`, since false is the commonest value of healthy streams. So an abandoned plain bool still read as false.
+Doubting all became bearable once [a column that has come beside the field](../ambiguous-records.md#a-null-beside-an-undeclared-value) made no null ambiguous.
 
-**Test.** `TestAProtobufValueThatMayHaveMovedIsAmbiguous` in `internal/ingest`.
+**Test.** `TestAProtobufValueThatMayHaveMovedIsAmbiguous` and `TestAnUnsetProtobufBoolIsAmbiguousOnlyBesideWhatMayHaveReplacedIt` in `internal/ingest`.
 
-**Cost.** A stream whose needed enum is rightly unspecified, beside undeclared columns, needs `--nullable` once.
+**Cost.** A stream whose needed bool is almost never true, beside undeclared columns, needs `--nullable` once.

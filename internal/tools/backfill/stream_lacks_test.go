@@ -261,3 +261,36 @@ func TestANullBesideANewColumnIsFlaggedUntilNullableExplainsIt(t *testing.T) {
 	s.passAndCatchUp(second)
 	s.want("c1", "spend", day, "5?")
 }
+
+func TestANullBesideAColumnThatHasComeWithTheFieldFlagsNothing(t *testing.T) {
+	for _, order := range []string{"the null comes first", "the null comes after a restart"} {
+		s := streamOfCards(t, codec.NewestRules)
+		send := func(id, members string) {
+			s.appendRecord(0, fmt.Sprintf(`{"id":%q,"time":%d,"card":"c1",%s}`, id, s.now, members), s.now)
+		}
+		if order == "the null comes first" {
+			send("first", `"amount":null,"currency":"EUR"`)
+		}
+		send("whole", `"amount":5,"currency":"EUR"`)
+		s.catchUp()
+		send("null", `"amount":null,"currency":"EUR"`)
+		s.catchUp()
+		s.want("c1", "spend", day, 5)
+		send("renamed", `"amount":null,"currency":"EUR","total":7`)
+		s.catchUp()
+		s.want("c1", "spend", day, "5?")
+	}
+}
+
+func TestAColumnThatMovesBesideANullParentIsFlaggedThoughTheFieldIsNullable(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.mapping.Rename, s.mapping.Nullable = map[string]string{"payment.amount": "amount", "topup.amount": "amount"}, []string{"amount"}
+	s.appendRecord(0, fmt.Sprintf(`{"id":"p","time":%d,"card":"c1","topup":null,"amt":5}`, s.now), s.now)
+	s.catchUp()
+	s.catchUp() // a restart with --nullable ends nothing
+	s.want("c1", "spend", day, "0?")
+	s.want("c2", "spend", day, 0)
+	s.mapping.Absent = []string{"amount"}
+	s.catchUp()
+	s.want("c1", "spend", day, 0)
+}

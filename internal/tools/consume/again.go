@@ -92,7 +92,11 @@ func (s *session) lastTimestamps(ctx context.Context, topic *Topic, records int6
 
 // forSearch returns another Reader of the same mapping, since this one may be in the middle of a batch.
 func (r *Reader) forSearch() (*Reader, error) {
-	return NewReader(r.encoder.Codec(), r.mapping, r.format.forSearch())
+	searcher, err := NewReader(r.encoder.Codec(), r.mapping, r.format.forSearch())
+	if err == nil {
+		searcher.decoder.Share(r.decoder.Companions())
+	}
+	return searcher, err
 }
 
 // search shows the valid events among the records that read gives, with the Reader that has read them. It fails if the registry

@@ -64,11 +64,12 @@ type partition struct {
 	clock      recordClock
 	start      int64 // the offset at which the stream began
 
-	lastEvent       int64 // the time of the last event that came on time, or 0
-	lastEventSought bool  // among the records from before the assignment
-	junk            recentJunk
-	junkRecalled    bool
-	logged          codec.Period // the loss that the log has last named, up to its last record
+	lastEvent        int64 // the time of the last event that came on time, or 0
+	lastEventSought  bool  // among the records from before the assignment
+	companionsSought bool  // likewise
+	junk             recentJunk
+	junkRecalled     bool
+	logged           codec.Period // the loss that the log has last named, up to its last record
 
 	mu         sync.Mutex
 	read       codec.Position // the queues have all that comes before it

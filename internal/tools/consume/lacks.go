@@ -42,12 +42,12 @@ type foundLack struct {
 }
 
 // addLacks follows encode.
-func (r *Reader) addLacks(record *kgo.Record, rejections int) {
+func (r *Reader) addLacks(lacks []ingest.Lack, record *kgo.Record, rejections int) {
 	at := min(r.time, record.Timestamp.UnixMilli()+maxEarliness)
 	if !isTime(r.time) { // of an update that is skipped
 		at = record.Timestamp.UnixMilli()
 	}
-	r.addLacksIn(codec.Period{From: at, To: at + 1}, r.decoder.Lacks(), record, rejections)
+	r.addLacksIn(codec.Period{From: at, To: at + 1}, lacks, record, rejections)
 }
 
 // addLacksIn ends the period at a whole minute, so that a stream whose every record lacks a value needs one note a minute.

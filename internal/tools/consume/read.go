@@ -222,6 +222,7 @@ func (f *Feed) add(ctx context.Context, r *Reader, p *partition, records []*kgo.
 func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records []*kgo.Record) (read codec.Position, rejections []Rejection, err error) {
 	read = p.position()
 	now, events, shared := f.now.Load(), make([]event, len(records)), new(batch)
+	hasLookedAround := false
 	for i, record := range records {
 		shared.bytes += int64(len(record.Key) + len(record.Value) + recordOverhead)
 		for _, h := range record.Headers {
@@ -252,7 +253,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		case isSkipped:
 			f.skip(record, skip)
 			if skip.inDoubt {
-				r.addLacks(record, len(rejections))
+				r.addLacks(r.decoder.Lacks(), record, len(rejections))
 			}
 			continue
 		case halts(record, err) != nil:
@@ -266,7 +267,14 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		}
 		if rejected == nil {
 			f.logLongField(r, record)
-			r.addLacks(record, len(rejections))
+			lacks := r.decoder.Lacks()
+			if !hasLookedAround && slices.ContainsFunc(lacks, ingest.Lack.IsNull) {
+				if err := f.seekCompanions(ctx, r, p, records[i:]); err != nil {
+					return read, nil, err
+				}
+				hasLookedAround, lacks = true, r.decoder.Lacks()
+			}
+			r.addLacks(lacks, record, len(rejections))
 			p.lastEvent = r.time
 			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
 			continue

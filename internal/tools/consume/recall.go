@@ -37,3 +37,25 @@ func (f *Feed) recallLastEvent(ctx context.Context, r *Reader, p *partition, end
 	}
 	return nil
 }
+
+// seekCompanions goes before the flag of an ambiguous null in the first of some records. The others, or those from before the
+// partition's assignment, may show that its undeclared columns are no new name.
+func (f *Feed) seekCompanions(ctx context.Context, r *Reader, p *partition, records []*kgo.Record) error {
+	read := func(show func(*kgo.Record) bool) error {
+		for _, record := range records[1:] {
+			if !show(record) {
+				return nil
+			}
+		}
+		if p.companionsSought {
+			return nil
+		}
+		p.companionsSought = true
+		return f.ReadAgain(ctx, p.number, max(p.start, records[0].Offset-trialRecords), records[0].Offset, show)
+	}
+	_, err := r.search(ctx, read, func(searcher *Reader, _ *kgo.Record, _ *api.Event) (more bool) {
+		searcher.decoder.Lacks() // which enters the record's companions
+		return true
+	})
+	return err
+}

@@ -126,6 +126,9 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, reader := range s.readers {
+		reader.decoder.Share(sample.Companions())
+	}
 	s.trial = trial{Sample: sample, reader: s.readers[0]}
 	s.topic, err = s.brokers.identify(ctx)
 	return s, err
