@@ -173,7 +173,7 @@ func TestTheRunbookForAProducersOutage(t *testing.T) {
 	p.sendValues(late, "not JSON", late, paymentJSON("second", "c1", 20, now.Add(-330*time.Second)), paymentJSON("third", "c1", 30, now.Add(-time.Minute)))
 	p.deadLetters(4)
 	p.waitForAllShards()
-	p.want("c1", "spend", 30, true)
+	p.want("c1", "spend", 30, false)
 	if !strings.Contains(p.get(metrics, "/metrics"), "\nlately_consumer_late_records_total 3\n") {
 		t.Error("the alert's metric doesn't count the late records")
 	}

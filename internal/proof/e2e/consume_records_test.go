@@ -45,7 +45,7 @@ func TestAStreamRejectsABackdatedEventThatIsEightMinutesLate(t *testing.T) {
 	at := time.Now().Add(-8 * time.Minute)
 	s.send(s.producer, &kgo.Record{Value: []byte(paymentJSON("late", "late", 1, at)), Timestamp: at})
 	s.wantAll(true)
-	s.want("late", "attempts", 0, true)
+	s.want("late", "attempts", 0, false)
 	if code := headerOf(s.deadLetters(1)[0], "lately-code"); code != "too_late" {
 		t.Errorf("its letter says %q", code)
 	}

@@ -198,7 +198,7 @@ func TestRejectedRecordsStopTheConsumerOrGoToTheDeadLetters(t *testing.T) {
 	s.refused("UNKNOWN_TOPIC", s.consumeArgs("--dead-letter", "missing")...)
 
 	s.consume("--dead-letter", "rejected", "--unreadable-is-junk")
-	s.wantAll(true)
+	s.wantEach(func(card int) bool { return card != 1 }) // its record was late
 	s.want("other", "spend", 1, false)
 	s.want("hasty", "spend", 0, false)
 	letters := s.brokers.Client(kgo.ConsumeTopics("rejected"))
