@@ -103,7 +103,7 @@ func compareContexts(ctx context.Context, client *sr.Client, contexts []string, 
 
 // askIfOffered leaves the reply empty if the registry has no such call.
 func askIfOffered(ctx context.Context, client *sr.Client, path string, reply any) error {
-	if err := client.Do(ctx, http.MethodGet, path, nil, reply); err != nil && !isNotOffered(err) {
+	if err := get(ctx, client, path, reply); err != nil && !isNotOffered(err) {
 		return fmt.Errorf("%w: %w", ErrRegistry, err)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,10 +10,12 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const maxReferences = 256
@@ -84,12 +87,13 @@ func fetchSchema(ctx context.Context, client *sr.Client, id schemaID) (parsed wr
 	return parsed, nil
 }
 
-// fetchByID sends the subject with a schema's number, since each of a registry's contexts numbers its own schemas.
+// fetchByID sends the subject with a schema's number, since each of a registry's contexts numbers its own schemas. If the URL names
+// the context, it sends only that: the registry would look under no other subject there, and for the default context, in others too.
 func fetchByID(ctx context.Context, client *sr.Client, id schemaID) (found registeredSchema, err error) {
 	if id.guid != "" {
-		err = client.Do(ctx, http.MethodGet, "/schemas/guids/"+id.guid, nil, &found)
+		err = get(ctx, client, "/schemas/guids/"+id.guid, &found)
 	} else {
-		err = client.Do(sr.WithParams(ctx, sr.Subject(id.subject)), http.MethodGet, "/schemas/ids/"+id.String(), nil, &found)
+		err = get(sr.WithParams(ctx, sr.Subject(cmp.Or(namedContext(client), id.subject))), client, "/schemas/ids/"+id.String(), &found)
 	}
 	switch {
 	case isRefusal(err, sr.ErrSchemaNotFound):
@@ -98,6 +102,17 @@ func fetchByID(ctx context.Context, client *sr.Client, id schemaID) (found regis
 		return found, fmt.Errorf("%w: %w", ErrRegistry, err)
 	}
 	return found, nil
+}
+
+// rateLimitPatience outlasts a quota that is renewed each minute.
+const rateLimitPatience = 90 * time.Second
+
+// get repeats a request that the registry's rate limit has refused. One schema may take more requests than the limit allows at
+// once, so to begin again would never end.
+func get(ctx context.Context, client *sr.Client, path string, reply any) error {
+	isFinal := func(err error) bool { return !hasStatus(err, http.StatusTooManyRequests) }
+	policy := retry.Policy{MinPause: 250 * time.Millisecond, MaxPause: 10 * time.Second, Share: 1, IsFinal: isFinal}
+	return policy.Within(ctx, rateLimitPatience, func(ctx context.Context) error { return client.Do(ctx, http.MethodGet, path, nil, reply) })
 }
 
 func isRefusal(err error, kinds ...*sr.Error) bool {
@@ -126,7 +141,7 @@ func withReferences(ctx context.Context, client *sr.Client, schema registeredSch
 		}
 		found := registeredSchema{Subject: reference.Subject, reference: reference}
 		path := fmt.Sprintf("/subjects/%s/versions/%d", url.PathEscape(reference.Subject), reference.Version)
-		switch err := client.Do(sr.WithParams(ctx, sr.ShowDeleted), http.MethodGet, path, nil, &found); {
+		switch err := get(sr.WithParams(ctx, sr.ShowDeleted), client, path, &found); {
 		case isRefusal(err, sr.ErrSubjectNotFound, sr.ErrVersionNotFound):
 			return nil, unusable("it refers to version %d of %s, which the registry lacks", reference.Version, api.Quote(reference.Subject))
 		case err != nil:

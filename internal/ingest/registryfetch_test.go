@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/sr"
 	"github.com/twmb/franz-go/pkg/sr/srfake"
@@ -155,13 +157,56 @@ func TestTheSubjectOrTheURLChoosesAContext(t *testing.T) {
 	}
 }
 
+func TestAContextInTheURLIsSearchedUnderEverySubjectAndNoOtherIs(t *testing.T) {
+	server := srfake.New()
+	defer server.Close()
+	for subject, field := range map[string]string{"com.example.P": "default", ":.eu:com.example.P": "eu", ":.us:payments-value": "us"} {
+		server.SeedSchema(subject, 1, 1, sr.Schema{Schema: `{"type":"record","name":"P","fields":[{"name":"` + field + `","type":"long"}]}`})
+	}
+	for path, want := range map[string]string{"/contexts/.eu": `{"eu":1}`, "/contexts/:.:": `{"default":1}`} {
+		client, err := sr.NewClient(sr.URLs(server.URL() + path))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := NewRegistry(client, "").Read(t.Context(), "payments-value", []byte(firstSchema+"\x02"), nil); err != nil || string(got.JSON) != want {
+			t.Errorf("at %q: got %s and %v, want %s", path, got.JSON, err, want)
+		}
+	}
+}
+
+// limitedRegistry takes 10 requests in each minute.
+type limitedRegistry struct {
+	scriptedRegistry
+	taken map[time.Time]int
+}
+
+func (l limitedRegistry) RoundTrip(request *http.Request) (*http.Response, error) {
+	minute := time.Now().Truncate(time.Minute)
+	if l.taken[minute]++; l.taken[minute] > 10 {
+		return &http.Response{StatusCode: http.StatusTooManyRequests, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+	}
+	return l.scriptedRegistry.RoundTrip(request)
+}
+
+func TestASearchOfContextsOutlastsARateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replies := scriptedRegistry{
+			"/contexts?":                     `["."` + strings.Repeat(`,".team"`, 20) + "]",
+			"/schemas/ids/1?subject=a-value": `{"schemaType":"JSON","schema":"{}"}`,
+		}
+		if _, err := registryAt(t, limitedRegistry{replies, map[time.Time]int{}}).Read(t.Context(), "a-value", []byte(firstSchema+"{}"), nil); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestANumberIsAmbiguousIfTheRegistryHidesItsContexts(t *testing.T) {
 	const event, found = firstSchema + `{"id":"e","time":1799100000000,"card":"c","type":"view"}`, `{"schemaType":"JSON","schema":"{}"}`
 	for name, registry := range map[string]scriptedRegistry{
 		"the list":    {"/contexts?": forbidden},
 		"one context": {"/contexts?": `[".",".eu"]`, "/schemas/ids/1?subject=%3A.eu%3Aa-value": forbidden},
 	} {
-		registry["/schemas/ids/1?subject=a-value"], registry["/contexts/:.:/schemas/ids/1?subject=a-value"] = found, found
+		registry["/schemas/ids/1?subject=a-value"], registry["/contexts/:.:/schemas/ids/1?subject=%3A.%3A"] = found, found
 		record, err := registry.connect(t).Read(t.Context(), "a-value", []byte(event), nil)
 		if err != nil {
 			t.Fatal(err)
