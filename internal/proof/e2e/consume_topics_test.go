@@ -34,6 +34,29 @@ func (s *streamed) configureTopic(name, value string) {
 	must(s.t, altered[0].Err)
 }
 
+func TestAConsumerFollowsTheSettingForUncleanElections(t *testing.T) {
+	const setting = "unclean.leader.election.enable"
+	s := startStreamed(t)
+	s.configureTopic(setting, "true")
+	consumer := s.consume()
+	awaitHeartbeats := func() { // the first may have asked the brokers before this call
+		for range 3 {
+			s.produce(streamCards)
+			s.wantAll(true)
+		}
+	}
+	awaitHeartbeats()
+	s.configureTopic(setting, "false")
+	awaitHeartbeats()
+	s.brokers.ShufflePartitionLeaders()
+	awaitHeartbeats()
+
+	s.configureTopic(setting, "true")
+	s.brokers.ShufflePartitionLeaders()
+	s.waitForLog(consumer, "the partition has a new leader")
+	s.wantAll(false)
+}
+
 func TestACompactedTopicIsRefusedUnlessItsKeysAreUnique(t *testing.T) {
 	s := startStreamed(t)
 	s.configureTopic("cleanup.policy", "compact,delete")

@@ -338,3 +338,45 @@ func TestAnElectionThatMayHaveBeenUncleanIsFlaggedOnce(t *testing.T) {
 		s.want("c1", "count", 30*minute, 0)
 	}
 }
+
+func TestAnElectionIsJudgedByTheReplicasInSyncAndByTheSettingOfItsTime(t *testing.T) {
+	type state struct {
+		epoch            int32
+		replicas, inSync []int32
+		allowsUnclean    bool
+	}
+	all := []int32{1, 2, 3}
+	for name, c := range map[string]struct {
+		states []state
+		want   string
+	}{
+		"a replica in sync":        {[]state{{0, all, all, false}, {2, all, []int32{2, 3}, false}}, "10"},
+		"one that was out of sync": {[]state{{0, all, []int32{1}, false}, {2, all, []int32{2}, false}}, "10?"},
+		"the last known leader":    {[]state{{0, all, []int32{1}, false}, {1, all, nil, false}, {2, all, []int32{1}, false}}, "10?"},
+		"the last in sync returns": {[]state{{0, all, []int32{1}, false}, {1, all, []int32{1}, false}, {2, all, []int32{1}, false}}, "10"},
+		"a reassignment":           {[]state{{0, all, all, false}, {2, []int32{4, 5, 6}, []int32{4, 5, 6}, false}}, "10"},
+		"the setting is turned on": {[]state{{0, all, all, false}, {2, all, all, true}}, "10?"},
+		"it is turned off earlier": {[]state{{0, all, all, true}, {0, all, all, false}, {2, all, all, false}}, "10"},
+		"it is turned off with it": {[]state{{0, all, all, true}, {2, all, all, false}}, "10?"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := steadyStream(t, 1000)
+			s.appendPayments(0, 10)
+			s.catchUp()
+			consumer := s.start()
+			for _, now := range c.states {
+				for s.logs[0].epoch() < now.epoch {
+					s.logs[0].epochStarts = append(s.logs[0].epochStarts, s.logs[0].end)
+				}
+				topic, _ := s.describe(t.Context())
+				topic.Partitions[0].Replicas, topic.Partitions[0].InSync, topic.ElectsUncleanly = now.replicas, now.inSync, now.allowsUnclean
+				ends := map[int]int64{0: s.logs[0].end}
+				if now.epoch == 1 { // it has no leader
+					clear(ends)
+				}
+				consumer.NoteEnds(t.Context(), topic, ends)
+			}
+			s.want("c1", "count", 5*hour, c.want)
+		})
+	}
+}

@@ -142,7 +142,7 @@ func (f *Feed) followTruncations(ctx context.Context, numbers []int, places map[
 			continue
 		}
 		clock := slices.MinFunc(places[number], func(a, b codec.Position) int { return cmp.Compare(a.Clock, b.Clock) }).Clock
-		f.logLoss("the brokers have lost records, as in an unclean election", number, lostSince(clock), "offset", cut)
+		f.logLoss(lostInElection, number, lostSince(clock), "offset", cut)
 		next := generationStart(places[number].furthest().Offset) + offsetsPerGeneration
 		limit := codec.Position{Offset: next + cut, Epoch: -1}
 		if isKnown && cut == epochEnd {

@@ -65,7 +65,7 @@ func (b brokers) identify(ctx context.Context) (*Topic, error) {
 		if p.Partition < 0 || int(p.Partition) >= len(topic.Partitions) {
 			return nil, errMalformedMetadata
 		}
-		topic.Partitions[p.Partition] = Extent{leader: p.Leader, Epoch: p.LeaderEpoch}
+		topic.Partitions[p.Partition] = Extent{leader: p.Leader, Epoch: p.LeaderEpoch, Replicas: p.Replicas, InSync: p.ISR}
 	}
 	return topic, nil
 }

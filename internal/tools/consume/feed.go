@@ -24,8 +24,7 @@ type Feed struct {
 	stream   uint64
 	senders  []sender
 
-	stampedByBrokers, electsUncleanly bool         // see Topic
-	movedAt                           atomic.Int64 // of a mirror: the time up to which every shard had taken the first topic
+	movedAt atomic.Int64 // of a mirror: the time up to which every shard had taken the first topic
 
 	// DeadLetter must have kept the rejections for good when it returns nil. If it is nil, a rejection stops the feed.
 	DeadLetter func(context.Context, []Rejection) error
@@ -92,7 +91,6 @@ type queue struct {
 // NewFeed returns a feed of a stream that is registered.
 func NewFeed(shards Shards, topic *Topic, settings *Settings) *Feed {
 	f := &Feed{shards: shards, codec: shards.Codec(), settings: settings, stream: streamID(settings.Name, topic), Counts: new(Counts)}
-	f.stampedByBrokers, f.electsUncleanly = topic.StampedByBrokers, topic.ElectsUncleanly
 	f.Log = slog.New(slog.DiscardHandler)
 	f.Rules = func() codec.Rules { return codec.NewestRules }
 	f.ReadAgain = func(context.Context, int, int64, int64, func(*kgo.Record) bool) error { return nil }

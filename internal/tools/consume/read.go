@@ -105,6 +105,9 @@ func (r *Reader) event(ctx context.Context, record *kgo.Record) (api.Event, erro
 	return event, r.skipIfBlank(record, err)
 }
 
+// logAppendTime is the type of a timestamp that a broker has given its record.
+const logAppendTime = 1
+
 // timeliness returns nil if an event's time is near enough to its record's timestamp, and to its partition's clock.
 // The shards apply the second rule too, but each by the clock that it last heard, so they could disagree about one event.
 // arrivedAfter is a time before which the record had not reached its partition, or 0.
@@ -239,7 +242,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		}
 		// Only timestamps move the clock of a partition that is further behind, and another producer's may be wrong.
 		var arrivedAfter int64
-		if read.Clock > now-maxLateness && !f.stampedByBrokers { // the brokers' own timestamp is better evidence
+		if read.Clock > now-maxLateness && record.Attrs.TimestampType() != logAppendTime { // the brokers' own timestamp is better evidence
 			arrivedAfter = read.Clock
 		}
 		rejected, err := r.encode(ctx, e, arrivedAfter)

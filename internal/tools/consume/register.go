@@ -51,6 +51,9 @@ type Extent struct {
 	Epoch      int32 // of the partition's leader, or -1
 	Err        error // why the offsets are unknown, if they are
 
+	// Replicas are the brokers that hold the partition, and InSync those of them that have every acknowledged record.
+	Replicas, InSync []int32
+
 	leader int32 // the broker's ID, or -1
 }
 

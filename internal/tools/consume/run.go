@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -176,7 +175,8 @@ func (s *session) findStart(ctx context.Context) (_ *Topic, err error) {
 func (s *session) describe(ctx context.Context) (*Topic, error) {
 	topic, err := s.brokers.describe(ctx)
 	if err == nil {
-		topic.StampedByBrokers, topic.ElectsUncleanly = s.stampedByBrokers, s.electsUncleanly
+		s.refreshConfigs(ctx)
+		s.configs.Load().apply(topic)
 		topic.LastTimestamps = func(ctx context.Context, records int64) ([]int64, error) {
 			return s.lastTimestamps(ctx, topic, records)
 		}
@@ -185,35 +185,6 @@ func (s *session) describe(ctx context.Context) (*Topic, error) {
 		}
 	}
 	return topic, err
-}
-
-// checkConfigs refuses to start a new stream on a topic that may be compacted, and says whose clock lateness is judged by.
-func (s *session) checkConfigs(ctx context.Context) error {
-	configs, err := s.brokers.configs(ctx)
-	switch {
-	case errors.Is(err, kerr.TopicAuthorizationFailed) && s.UniqueKeys:
-		return nil
-	case errors.Is(err, kerr.TopicAuthorizationFailed):
-		return s.refuseIfNew(ctx, 0, stop("the brokers won't say whether %s is compacted. Grant DescribeConfigs on the topic, or give --unique-keys if compaction removes no event.", s.Topic))
-	case err != nil:
-		return fmt.Errorf("asking for the settings of %s: %w", s.Topic, err)
-	case strings.Contains(configs["cleanup.policy"], "compact") && !s.UniqueKeys:
-		refusal := stop("the topic %s is compacted, so a later record with the same key can remove an event unread, and answers are then incomplete. "+
-			"Set its cleanup.policy to delete, or give --unique-keys if no two events share a key.", s.Topic)
-		if err := s.refuseIfNew(ctx, 0, refusal); err != nil {
-			return err
-		}
-	}
-	if s.electsUncleanly = configs["unclean.leader.election.enable"] == "true"; s.electsUncleanly {
-		s.Log.Warn("the topic allows unclean elections, so every change of a partition's leader makes answers incomplete until a repair; set its unclean.leader.election.enable to false", "topic", s.Topic)
-	}
-	s.stampedByBrokers = configs["message.timestamp.type"] == "LogAppendTime"
-	clock := "the producers'"
-	if s.stampedByBrokers {
-		clock = "the brokers'"
-	}
-	s.Log.Info("lateness is judged by "+clock+" timestamps", "topic", s.Topic)
-	return nil
 }
 
 // refuseIfNew returns the refusal if no shard has taken more than so many of the stream's records. It only warns

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -19,15 +20,14 @@ import (
 // session is one membership of the consumer group, with one version of the schema.
 type session struct {
 	*Config
-	cluster          *transport.Client
-	shards           Shards
-	brokers          brokers
-	topic            *Topic // as the stream was registered
-	stampedByBrokers bool
-	electsUncleanly  bool
-	readers          []*Reader
-	trial            trial
-	judgingSpelling  sync.Mutex
+	cluster         *transport.Client
+	shards          Shards
+	brokers         brokers
+	topic           *Topic                       // as the stream was registered
+	configs         atomic.Pointer[topicConfigs] // as the brokers last gave them
+	readers         []*Reader
+	trial           trial
+	judgingSpelling sync.Mutex
 
 	feed         *Feed
 	group        *kgo.Client

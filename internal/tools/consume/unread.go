@@ -1,6 +1,7 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -12,6 +13,39 @@ type seenEnd struct {
 	topic      [16]byte
 	end, clock int64
 	epoch      int32
+
+	latest          Extent // the partition's brokers, as they were last described
+	electsUncleanly bool   // the topic's setting at that time
+	doubt           string // why an election since then may have cut off records that nobody saw, or ""
+}
+
+// The causes of a loss in an election.
+const (
+	lostInElection = "the brokers have lost records, as in an unclean election"
+	allowsUnclean  = "the partition has a new leader, and the topic allows an unclean election, so the brokers may have lost records"
+	electedUnclean = "the partition's new leader was not in sync, so the brokers may have lost records"
+)
+
+// follow takes a later description of the partition. It looks for an unclean election whatever the topic's setting is: an operator
+// can force one, and from Kafka 4.1 on the brokers hold one by themselves once no replica is in sync.
+//
+// Such an election leaves none of the replicas in sync that were so before. A reassignment may too, but it changes the replicas.
+func (s *seenEnd) follow(now Extent, electsUncleanly bool) {
+	before := s.latest
+	if now.Epoch < before.Epoch { // it is from a broker that is behind
+		return
+	}
+	s.latest = now
+	wasInSync := func(broker int32) bool { return slices.Contains(before.InSync, broker) }
+	isNew := func(broker int32) bool { return !slices.Contains(before.Replicas, broker) }
+	switch {
+	case now.Epoch == before.Epoch:
+	case len(now.InSync) > 0 && !slices.ContainsFunc(now.InSync, wasInSync) && len(now.Replicas) == len(before.Replicas) && !slices.ContainsFunc(now.Replicas, isNew):
+		s.doubt = electedUnclean
+	case electsUncleanly || s.electsUncleanly:
+		s.doubt = allowsUnclean
+	}
+	s.electsUncleanly = electsUncleanly
 }
 
 // NoteEnds is given the ends that a topic's leaders have listed. If a new leader's log parts from the old one below an
@@ -20,6 +54,12 @@ type seenEnd struct {
 //
 // An election often moves a partition to a consumer that has seen nothing, so the one that saw the end goes on checking it.
 func (f *Feed) NoteEnds(ctx context.Context, leaders *Topic, ends map[int]int64) {
+	for number, seen := range f.seenEnds { // a partition that has no leader lists no end
+		if seen.topic == leaders.ID && number < len(leaders.Partitions) {
+			seen.follow(leaders.Partitions[number], leaders.ElectsUncleanly)
+			f.seenEnds[number] = seen
+		}
+	}
 	for number, end := range ends {
 		epoch := leaders.Partitions[number].Epoch
 		switch last := f.seenEnds[number]; {
@@ -34,7 +74,7 @@ func (f *Feed) NoteEnds(ctx context.Context, leaders *Topic, ends map[int]int64)
 			delete(f.seenEnds, number)
 		}
 		if p := f.partition(number); p != nil {
-			f.seenEnds[number] = seenEnd{leaders.ID, end, p.position().Clock, epoch}
+			f.seenEnds[number] = seenEnd{leaders.ID, end, p.position().Clock, epoch, leaders.Partitions[number], leaders.ElectsUncleanly, ""}
 		}
 	}
 }
@@ -46,7 +86,7 @@ func (f *Feed) checkSeenEnd(ctx context.Context, number int, last seenEnd, end i
 	if !isKnown {
 		cut = end
 	}
-	if err != nil || cut >= last.end && !f.electsUncleanly {
+	if err != nil || cut >= last.end && last.doubt == "" {
 		return err
 	}
 	lost := lostSince(last.clock)
@@ -54,22 +94,15 @@ func (f *Feed) checkSeenEnd(ctx context.Context, number int, last seenEnd, end i
 		return f.shards.advance(ctx, shard, f.stream, codec.OnlyLoss(number, lost))
 	})
 	if err == nil {
-		f.logLoss(f.electionsLoss(), number, lost, "offset", cut)
+		f.logLoss(cmp.Or(last.doubt, lostInElection), number, lost, "offset", cut)
 	}
 	return err
-}
-
-func (f *Feed) electionsLoss() string {
-	if f.electsUncleanly {
-		return "the partition has a new leader, and the topic allows an unclean election, so the brokers may have lost records"
-	}
-	return "the brokers have lost records, as in an unclean election"
 }
 
 // markElections marks each partition whose leader has changed since a shard last took from it, if that election may have been
 // unclean: the records that it cut leave no trace. The shard then keeps the new epoch, so that the next consumer marks nothing.
 func (f *Feed) markElections(ctx context.Context, numbers []int, places map[int]shardPlaces, topic *Topic) error {
-	if !f.electsUncleanly {
+	if !topic.ElectsUncleanly {
 		return nil
 	}
 	stretches := make([][]codec.Stretch, len(f.senders))
@@ -89,7 +122,7 @@ func (f *Feed) markElections(ctx context.Context, numbers []int, places map[int]
 			}
 		}
 		if !lost.Empty() {
-			f.logLoss(f.electionsLoss(), number, lost)
+			f.logLoss(allowsUnclean, number, lost)
 		}
 	}
 	return f.shards.each(ctx, func(ctx context.Context, shard int) error {

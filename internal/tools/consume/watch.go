@@ -77,6 +77,8 @@ func (w *watcher) heartbeat(ctx context.Context) error {
 	if topic.ID != w.topic.ID || len(topic.Partitions) > len(w.topic.Partitions) {
 		return errRecreated
 	}
+	w.refreshConfigs(asking)
+	w.configs.Load().apply(topic)
 	w.feed.NoteEnds(asking, w.leaders, listed)
 	w.leaders = topic
 	now, ends = held.Now, listed
