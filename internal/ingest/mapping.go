@@ -62,6 +62,8 @@ type Mapping struct {
 	UnreadableIsJunk bool `yaml:"-"`
 	// BesideStreams says that the events go to a cluster which consumes a stream, or may have done so.
 	BesideStreams bool `yaml:"-"`
+	// BesideOtherImports says that other commands may save the same rows' earlier or later changes.
+	BesideOtherImports bool `yaml:"-"`
 
 	file *Mapping // what --mapping read
 }

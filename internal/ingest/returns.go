@@ -70,6 +70,8 @@ type idStep struct {
 	from, to   uint64
 	line, file uint32
 	isUnknown  bool // from says nothing
+	// needsEarlier says that the ID may be one which the row had before these files, unless they have the change that it comes from.
+	needsEarlier bool
 }
 
 // noteStep follows the build of a valid event.
@@ -86,7 +88,22 @@ func (w *worker) noteStep(id string, line int) {
 		place, isNamed := w.place()
 		step.from, step.isUnknown = place, !isNamed
 	}
+	step.needsEarlier = w.BesideOtherImports && w.change == Update && !w.changesForGood()
 	w.survey.steps = append(w.survey.steps, step)
+}
+
+// changesForGood reports whether the current update changes a part of its ID that never has the same value again: a version, or a time.
+func (b *builder) changesForGood() bool {
+	isCounter := func(word string) bool {
+		return slices.Contains([]string{"version", "revision", "sequence", "seq", "lsn", "scn", "updated", "modified", "timestamp", "time", "ts"}, word)
+	}
+	for n, slot := range b.idSlots {
+		s := &b.slots[slot]
+		if (b.hidesEarlierID || slices.Contains(b.changedParts, n)) && (s.partConfirmed || slices.ContainsFunc(words(s.part), isCounter)) {
+			return true
+		}
+	}
+	return false
 }
 
 // addSteps takes steps of the last file.
@@ -98,6 +115,7 @@ func (l *changeLog) addSteps(steps []idStep) {
 }
 
 // checkReturns refuses the files if a row reaches one ID from two others, or comes back to one that it left. A resend does neither.
+// An import would take a return to an ID of another import for a resend, so it must have each row's changes from its insert on.
 func (l *changeLog) checkReturns() error {
 	firsts := make(map[uint64]idStep, len(l.steps))
 	for _, step := range l.steps {
@@ -118,6 +136,12 @@ func (l *changeLog) checkReturns() error {
 				return fmt.Errorf("the changes at %s:%d and %s:%d bring their row back to an ID that it had, so two events would count as one. %s",
 					l.files[step.file], step.line, l.files[later.file], later.line, AdviceOnReturns)
 			}
+		}
+	}
+	for _, step := range l.steps {
+		if _, hasEarlier := firsts[step.from]; step.needsEarlier && !hasEarlier {
+			return fmt.Errorf("the files don't show which IDs the row of the update at %s:%d had before. If it returns to one that another import has saved, the two would count as one. "+
+				"%s. Or import the row's changes together, from its insert on. If a column of the ID never returns to an earlier value, give --verbatim COLUMN", l.files[step.file], step.line, AdviceOnReturns)
 		}
 	}
 	return nil

@@ -42,3 +42,27 @@ func TestWithoutTheRowBeforeOnlyItsPlaceShowsThatAnUpdateIsAResend(t *testing.T)
 		t.Errorf("a resend gave %v", o.err)
 	}
 }
+
+func TestAnImportNeedsAllEarlierChangesOfARowWhoseIDCanReturn(t *testing.T) {
+	const row = `{ROW,"type":"view","status":%q,"version":%d}`
+	insert := fmt.Sprintf(`{"op":"c","source":{"lsn":1},"before":null,"after":`+row+"}\n", "pending", 1)
+	update := fmt.Sprintf(`{"op":"u","source":{"lsn":2},"before":`+row+`,"after":`+row+"}\n", "pending", 1, "failed", 2)
+	for _, c := range []struct {
+		file, id  string
+		isRefused bool
+	}{
+		{update, "after.status", true},
+		{update, "after.status --verbatim after.id", true},
+		{update + insert, "after.status", false},
+		{update, "after.status --verbatim after.status", false},
+		{update, "after.version", false},
+		{update, "source.lsn", false},
+		{update, "after.status,source.lsn --uncompared source.lsn", false},
+	} {
+		m := flags(t, strings.Fields("--absent note --changes insert,update --flatten after --id-from after.id,"+c.id)...)
+		m.BesideOtherImports = true
+		if o := loadFor(t, parseSchema(t, []byte(lacksSchema)), expand(c.file), m); (o.err != nil) != c.isRefused {
+			t.Errorf("%s with %s: got %v", c.file, c.id, o.err)
+		}
+	}
+}

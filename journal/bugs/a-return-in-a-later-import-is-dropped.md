@@ -1,6 +1,6 @@
 # An outcome that returns in a later import is dropped
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester.
 
@@ -9,14 +9,17 @@ A single file that began after the row's insert, with pending, failed, pending, 
 
 **Cause.** Files were refused only if they reached one ID from two others. A file that begins midway can repeat a whole step, and two imports don't see each other's steps.
 
-**Fix.** Files are also refused if their steps form a cycle. That ends the second case.
+**Fix.** Files are also refused if their steps form a cycle. That ends the second case. For the first, an import is refused unless each update that can return has its row's earlier changes in the same files, back to the insert.
+Every accepted import then sees any return, in whichever order the imports come. An ID with the change's place in the log, a version or a time can't return, and the manual's recipe now has that place.
 
-**What was considered for the first.** None of these was built.
+**What else was considered.** None of these was built.
 
+- Refusing every ID without a place in the log, in streams too, would have let [the order of IDs](../returning-ids.md) be deleted. But running streams have such IDs, and a stream that shares its IDs with checks can have no other. It flags its returns, so it would lose a right reading.
+  A repair and a replay see all the events of their period, and need no refusal either.
 - [The order of a shard's IDs](../returning-ids.md) serves a stream, but an import saves its rows in any order, so an honest rerun would look like a return.
 - With the earlier ID in an event's fingerprint, a return would be a conflict. So would every row that a check has saved, since a check knows no earlier ID.
 - Refusing any update that is already saved would refuse every rerun and every overlap of two exports.
 
-Until then, put the change's place in the log into the ID, or import a row's changes together.
+**Test.** `TestAFileInWhichAnIDReturnsIsRefused` and `TestAnImportNeedsAllEarlierChangesOfARowWhoseIDCanReturn` in `internal/ingest`. `TestAnOutcomeThatReturnsInALaterImportIsRefusedOrCounts` in `internal/tools/backfill`.
 
-**Test.** `TestAFileInWhichAnIDReturnsIsRefused` in `internal/ingest`. `TestKnownAnOutcomeThatReturnsInALaterImportIsDropped` in `internal/tools/backfill` has what is left.
+**Cost.** An import of one day's changes under the old recipe is refused, until its ID has the place or `--verbatim` says that the outcome never returns.

@@ -45,6 +45,7 @@ type undecided struct {
 // Import saves those events of the files that the cluster doesn't have. If it can't tell, it changes nothing.
 func (j *Job) Import(ctx context.Context, options Import) (report Report, err error) {
 	defer func() { report.Summary = j.end() }()
+	j.options.Mapping.BesideOtherImports = true
 	selected := selection{period: periodBefore(options.Before)}
 	book, err := j.prepare(ctx, selected)
 	if err := cmp.Or(err, j.lack); err != nil {

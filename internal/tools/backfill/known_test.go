@@ -69,14 +69,3 @@ func TestKnownADeadLettersFlagOutlastsItsCorrection(t *testing.T) {
 	s.passAndCatchUp(hour)
 	s.wantCompleteCount(bug, 1)
 }
-
-func TestKnownAnOutcomeThatReturnsInALaterImportIsDropped(t *testing.T) {
-	bug := knownbug.Open(t, "a-return-in-a-later-import-is-dropped")
-	c, at := start(t), noon-hour
-	for _, file := range []string{outcomeChange("c1", at, 0) + "\n" + outcomeChange("c1", at, 0, 1), outcomeChange("c1", at, 0, 1, 0)} {
-		if _, err := c.jobOn(file, Options{Mapping: outcomeMapping()}).Import(t.Context(), Import{}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	c.wantOrFlag(bug, "card", "c1", "n", 3)
-}

@@ -208,3 +208,27 @@ func TestALateStepHidesNoReturn(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutcomeThatReturnsInALaterImportIsRefusedOrCounts(t *testing.T) {
+	at := noon - hour
+	files := []string{outcomeChange("c1", at, 0) + "\n" + outcomeChange("c1", at, 0, 1), outcomeChange("c1", at, 0, 1, 0)}
+	importOf := func(c *cluster, file string, mapping ingest.Mapping) func() (Report, error) {
+		return func() (Report, error) { return c.jobOn(file, Options{Mapping: mapping}).Import(t.Context(), Import{}) }
+	}
+	c := start(t)
+	_, err := importOf(c, files[0], outcomeMapping())()
+	c.must(err)
+	before := c.digests()
+	if _, err := importOf(c, files[1], outcomeMapping())(); !strings.Contains(fmt.Sprint(err), "--uncompared source.lsn") || !slices.Equal(before, c.digests()) {
+		t.Errorf("the return gave %v", err)
+	}
+
+	c = start(t)
+	withPlace := outcomeMapping()
+	withPlace.IDFrom, withPlace.Uncompared = append(withPlace.IDFrom, "source.lsn"), []string{"source.lsn"}
+	for _, file := range files {
+		_, err := c.jobOn(file, Options{Mapping: withPlace}).Import(t.Context(), Import{Disjoint: true})
+		c.must(err)
+	}
+	c.want("c1", "n", day, 3)
+}
