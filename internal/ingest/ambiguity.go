@@ -32,6 +32,7 @@ const (
 	sendTimeInID                          // the ID has the time at which the record was sent, so it may be a resend; it is read as a new event
 	avroSpelling                          // a key or a member may be in the cluster as Parquet spells it; it is read as Avro does
 	unreadableKey                         // it may be junk, or any entity's event; it is a dead letter
+	unavailableValue                      // the record has Debezium's placeholder for it; it is read as a null
 )
 
 // valueOf returns the name and the source under which shards keep an ambiguity. They must never change.
@@ -49,6 +50,8 @@ func (p *plan) valueOf(a ambiguity) Value {
 		return Value{ambiguousPrefix + "spelling of " + p.slots[a.slot].name, p.sourceOf(a.slot)}
 	case sendTimeInID:
 		return Value{ambiguousPrefix + "time in " + p.slots[a.slot].verbatimName(), p.sourceOf(a.slot)}
+	case unavailableValue:
+		return Value{ambiguousPrefix + "placeholder in " + p.slots[a.slot].name, p.sourceOf(a.slot)}
 	case unreadableKey:
 		return Value{Name: ambiguousPrefix + "key"}
 	default:
@@ -80,6 +83,8 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 		return p.slots[a.slot].verbatim || p.slots[a.slot].partConfirmed
 	case unreadableKey:
 		return p.UnreadableIsJunk
+	case unavailableValue:
+		return slices.Contains(p.Null, unavailable)
 	default:
 		return slices.Contains(p.Verbatim, "time")
 	}
@@ -89,7 +94,7 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 func (p *plan) confirmed() (values []Value) {
 	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}, {unreadableKey, noSlot}}
 	for slot := range p.markValue() {
-		for _, kind := range []ambiguityKind{changedValue, implicitZero, cutFraction, sendTimeInID, avroSpelling} {
+		for _, kind := range []ambiguityKind{changedValue, implicitZero, cutFraction, sendTimeInID, avroSpelling, unavailableValue} {
 			all = append(all, ambiguity{kind, slot})
 		}
 	}
@@ -156,6 +161,8 @@ func (p *plan) explain(a raisedAmbiguity) string {
 			"If only the first value counts, give --ignore %s", p.slots[a.slot].name, argument(a.column), argument(earlierColumn(a.column)))
 	case a.kind == unreadableKey:
 		return "a record or its key can't be read, or it lacks a key that the schema requires, so any entity may lack its event. Look for it in the dead-letter topic, or else in this log. If such records are no events, give --unreadable-is-junk"
+	case a.kind == unavailableValue:
+		return fmt.Sprintf("%s %v, so that the record has that value. If such an event may count without it, give --null-values %s", p.slots[a.slot].name, errUnavailable, unavailable)
 	case a.kind == cutFraction:
 		return fmt.Sprintf("%s is a time that is read only to the millisecond, so values that differ in their microseconds would count as one. "+
 			"Have it written as text or as a plain number. If milliseconds tell its values apart, give --verbatim %[1]s", argument(p.slots[a.slot].verbatimName()))

@@ -358,6 +358,7 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 	b.envelope, b.change, b.idChange = e, change, idDiffers
 	b.raised, b.changedParts, b.hidesEarlierID = b.raised[:0], b.changedParts[:0], false
 	b.raiseSendTimes(headers, columnOf)
+	b.findUnavailable()
 	// An insert that has only __deleted passes for an ordinary event. So does an update, so that is a mark only if both count alike.
 	b.isMarked = change != NoChange || b.counts(Insert) == b.counts(Update) &&
 		slices.ContainsFunc(b.clues, func(c clue) bool { return c.key == "__deleted" && c.value != api.CompositeValue() })

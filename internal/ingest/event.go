@@ -51,6 +51,7 @@ type builder struct {
 	unreadable     valueSet          // likewise, after build: the fields that have an error
 	lacksIDOrTime  bool              // likewise: one of those has an error
 	deprecated     valueSet          // likewise: the unset fields that Protobuf's schema calls so
+	unavailable    valueSet          // likewise; see unavailable.go
 	partlyNull     valueSet          // likewise; see nullparents.go
 	undeclared     []undeclaredValue // likewise
 	present        valueSet          // scratch for learnCompanions
@@ -71,7 +72,7 @@ func newBuilder(p *plan) *builder {
 	return &builder{
 		plan: p, inputs: make([]input, len(p.slots)), times: timeParser{timeRules: p.times},
 		unset: p.newValueSet(), unreadable: p.newValueSet(), unexplained: p.newValueSet(), ambiguousNulls: p.newValueSet(),
-		deprecated: p.newValueSet(), partlyNull: p.newValueSet(), present: p.newValueSet(),
+		deprecated: p.newValueSet(), unavailable: p.newValueSet(), partlyNull: p.newValueSet(), present: p.newValueSet(),
 	}
 }
 
@@ -94,6 +95,9 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 	}
 	b.effects.anyRecord.mark()
 	b.raiseCutFractions()
+	if b.idChange != idStaysInDoubt && b.idChange != idSeemsToStay {
+		b.raiseUnavailable()
+	}
 	var err error
 	event.ID, err = b.id()
 	note("id", false, err)
@@ -145,11 +149,11 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 	case invalid == nil:
 		return nil
 	case !slices.ContainsFunc(b.schema.Entities, func(e schema.Entity) bool { return e.HasKey(values) }):
-		return KeylessError(invalid.Message)
+		return KeylessError(b.explainUnavailable(invalid.Message))
 	case b.schema.Version > 1 && !b.schema.MeetsRequirements(values):
-		return NewRuleError{errors.New(invalid.Message)}
+		return NewRuleError{errors.New(b.explainUnavailable(invalid.Message))}
 	}
-	return errors.New(invalid.Message)
+	return errors.New(b.explainUnavailable(invalid.Message))
 }
 
 // KeylessError is the error of a record that can be read, and has no entity's key.
@@ -192,6 +196,9 @@ var (
 func (b *builder) id() (string, error) {
 	if b.MakeIDs {
 		return placeholderID, nil
+	}
+	if slices.ContainsFunc(b.idSlots, b.unavailable.has) {
+		return "", errUnavailable
 	}
 	if i := b.idSlots[0]; len(b.idSlots) == 1 && b.slots[i].takesAsIs(&b.inputs[i]) {
 		return b.inputs[i].Text(), nil

@@ -77,7 +77,7 @@ func (b *builder) judgeable(o *fedObject) *fedObject {
 }
 
 func (d *Decoder) isUnreadable(slot int) bool {
-	return d.json.unreadable.has(slot) || d.json.sources[slot].conflict != nil || d.missesRequired(slot)
+	return d.json.unreadable.has(slot) || d.json.unavailable.has(slot) || d.json.sources[slot].conflict != nil || d.missesRequired(slot)
 }
 
 // missesRequired reports whether the schema requires a field that is null or excused. The producer may have renamed it, so its

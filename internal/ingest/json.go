@@ -22,12 +22,13 @@ type jsonWalker struct {
 	survey *survey // may be nil
 
 	// Of the current record:
-	sources       []jsonSource    // by slot
-	ignored       []*jsonNode     // its undeclared members that aren't null
-	ignoredValues []api.Value     // of those members
-	nulls         []*jsonNode     // its null members that have nullSlots
-	unsetColumns  map[string]bool // those that Protobuf has left unset
-	doubt         error           // it was read, but may not mean what the slots say
+	sources            []jsonSource    // by slot
+	ignored            []*jsonNode     // its undeclared members that aren't null
+	ignoredValues      []api.Value     // of those members
+	nulls              []*jsonNode     // its null members that have nullSlots
+	unavailableParents []*jsonNode     // those that have nullSlots, and stand for a value that the record leaves out
+	unsetColumns       map[string]bool // those that Protobuf has left unset
+	doubt              error           // it was read, but may not mean what the slots say
 }
 
 type jsonNode struct {
@@ -85,6 +86,7 @@ func (j *jsonWalker) read(record string) error {
 	clear(j.sources)
 	j.clues, j.ignored, j.earlierHolders, j.doubt = j.clues[:0], j.ignored[:0], j.earlierHolders[:0], nil
 	j.nulls, j.ignoredValues = j.nulls[:0], j.ignoredValues[:0]
+	j.unavailableParents = j.unavailableParents[:0]
 	j.cursor.Reset(record)
 	if j.cursor.Peek() != '{' {
 		return errors.New("an event must be a JSON object")
@@ -93,6 +95,7 @@ func (j *jsonWalker) read(record string) error {
 	if invalid := j.cursor.Finish(); invalid != nil {
 		return errors.New(invalid.Message)
 	}
+	j.fillFromUnavailableParents()
 	j.fillFromNullParents()
 	return nil
 }
@@ -133,6 +136,9 @@ func (j *jsonWalker) readObject(object *jsonNode) {
 		if node == nil || node.key != key {
 			node = j.member(object, key)
 			*expected = node
+		}
+		if key == unavailable { // an hstore
+			j.unavailableParents = append(j.unavailableParents, object)
 		}
 		j.readValue(node)
 		expected = &node.next
@@ -189,6 +195,9 @@ func (j *jsonWalker) readValue(node *jsonNode) {
 	case first == '{' && (node.readInto || node.flattened || (node.depth < maxDepth && (!node.excluded || node.holdsClues()))):
 		j.put(node, api.CompositeValue())
 		j.readObject(node)
+	case first == '[' && node.readInto && isUnavailableArray(j.cursor):
+		j.cursor.Value()
+		j.readScalar(node, api.StringValue(unavailable))
 	case first == '[' && node.readInto:
 		j.put(node, api.CompositeValue())
 		elements, flattensOne := 0, false
@@ -216,7 +225,9 @@ func (j *jsonWalker) readValue(node *jsonNode) {
 
 // readScalar takes a value that the cursor doesn't enter.
 func (j *jsonWalker) readScalar(node *jsonNode, value api.Value) {
-	if (node.readInto || node.flattened) && startsWithJSON(value.Text()) {
+	if len(node.nullSlots) > 0 && isUnavailable(value) {
+		j.unavailableParents = append(j.unavailableParents, node)
+	} else if (node.readInto || node.flattened) && startsWithJSON(value.Text()) {
 		j.readEmbedded(node, value.Text())
 		return
 	}
@@ -282,7 +293,7 @@ func (j *jsonWalker) put(node *jsonNode, value api.Value) {
 
 // skip notes a value that feeds no slot.
 func (j *jsonWalker) skip(node *jsonNode, value api.Value) {
-	if !node.excluded && !value.IsAbsent() {
+	if !node.excluded && !value.IsAbsent() && !slices.Contains(j.unavailableParents, node) {
 		node.isConnectors = false
 		j.ignored, j.ignoredValues = append(j.ignored, node), append(j.ignoredValues, value)
 	}

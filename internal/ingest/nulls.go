@@ -23,6 +23,9 @@ func (p *plan) allowsNull(name string) bool {
 
 // isNull reports whether the current record has no value for a field or a part of the ID. Protobuf writes an unset number as 0.
 func (b *builder) isNull(slot int, row schema.Row) bool {
+	if b.unavailable.has(slot) {
+		return false
+	}
 	if s := &b.slots[slot]; s.field != nil {
 		return b.unset.has(slot) || row[s.field.ID].IsAbsent() && !b.unreadable.has(slot)
 	}

@@ -221,6 +221,9 @@ func (b *builder) differsFromOldKey(e envelope, slot int, column, oldKey string)
 // compareWithEarlier reports whether the current update gives the earlier value of laterSlots[n], and whether that differs.
 func (b *builder) compareWithEarlier(n int, columnOf func(slot int) string) (isListed, isChanged bool) {
 	later, earlier := b.laterSlots[n], b.earlierSlots[n]
+	if b.unavailable.has(later) {
+		return true, false
+	}
 	if columnOf(earlier) == "" && !slices.ContainsFunc(b.earlierHolders, func(holder string) bool { return IsWithin(columnOf(later), holder) }) {
 		return false, false
 	}
