@@ -207,6 +207,11 @@ func (r *avroReader) bytes(t *avroType, v []byte) {
 	switch {
 	case t.logical == "decimal":
 		r.decimal(v, int64(t.scale))
+	case t.logical == "big-decimal" && t.kind == "bytes": // it holds the unscaled value and then the scale, each as Avro writes it
+		rest := r.in
+		r.in = v
+		r.decimal(r.take(r.long()), r.long())
+		r.in = rest
 	case t.logical == "uuid" && t.size == 16 && len(v) == 16:
 		r.out.Str(fmt.Sprintf("%x-%x-%x-%x-%x", v[:4], v[4:6], v[6:8], v[8:10], v[10:]))
 	default:

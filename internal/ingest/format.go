@@ -52,7 +52,9 @@ func openFile(source Source, p *plan, read *atomic.Int64) (*file, error) {
 var (
 	startOfArray   = regexp.MustCompile(`^\s*\[\s*[{\]]`)
 	startOfRequest = regexp.MustCompile(`^\s*\{\s*(` + timeoutPattern + `\s*,\s*)?"events"\s*:\s*\[`)
-	startOfPretty  = regexp.MustCompile(`^\s*\{[ \t]*[\r\n]`)
+	// pandas writes this with orient="table".
+	startOfPandasTable = regexp.MustCompile(`(?s)^\s*\{\s*"schema"\s*:\s*\{.*?"pandas_version"\s*:\s*"[^"]*"\s*\}\s*,\s*"data"\s*:\s*\[`)
+	startOfPretty      = regexp.MustCompile(`^\s*\{[ \t]*[\r\n]`)
 	// A CSV header can begin with ORC too, but has no control characters.
 	startOfORC    = regexp.MustCompile(`^ORC(?s:.{0,32})[\x00-\x08\x0e-\x1f]`)
 	startOfMarkup = regexp.MustCompile(`(?i)^\s*<(\?xml|!doctype|html|table)`)
@@ -129,6 +131,10 @@ func detectFormat(head string, p *plan, f *file, blocks *blockReader) error {
 	case startOfRequest.MatchString(head):
 		blocks.format, blocks.ending = jsonSequence{}, "]}"
 		blocks.skip(len(startOfRequest.FindString(head)))
+		return nil
+	case startOfPandasTable.MatchString(head):
+		blocks.format, blocks.ending = jsonSequence{}, "]}"
+		blocks.skip(len(startOfPandasTable.FindString(head)))
 		return nil
 	case startOfPretty.MatchString(head), hasJoinedObjects(head):
 		blocks.format = jsonSequence{}

@@ -2,8 +2,11 @@ package ingest
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // jsonLines has one object a line, so a damaged one spoils no other.
@@ -90,6 +93,9 @@ func nextInSequence(text string) (size int, whole bool) {
 	return len(text), false
 }
 
+// adviceOnPandas is for a file that is one object, whose members may be the columns of a table.
+const adviceOnPandas = `If pandas has written it, give to_json orient="records"`
+
 func (w *worker) addJSON(line int, text, record string) {
 	w.json.survey = w.survey
 	if err := w.json.read(record); err != nil {
@@ -106,4 +112,7 @@ func (w *worker) addJSON(line int, text, record string) {
 	w.json.listUndeclared()
 	row := w.addRecord(line, text)
 	row.Err = firstFault(w.json.findDoubt(), row.Err)
+	if row.Err != nil && w.inputs[w.timeSlots[0]].Value == api.CompositeValue() && line == 1 {
+		row.Err = fmt.Errorf("%w. %s", row.Err, adviceOnPandas)
+	}
 }

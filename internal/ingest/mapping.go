@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -119,6 +121,9 @@ func addPairs(pairs *map[string]string) func(string) error {
 	}
 }
 
+// noBreakSpaceAtKey matches one in a line's indentation, or at the colon of its first key. YAML takes it for a letter.
+var noBreakSpaceAtKey = regexp.MustCompile(`(?m)^( *\x{a0}|[\w .-]*(\x{a0}:|:\x{a0}))`)
+
 func (m *Mapping) readFile(path string) error {
 	if m.file != nil {
 		return errors.New("only one mapping file can be given")
@@ -128,6 +133,9 @@ func (m *Mapping) readFile(path string) error {
 		return err
 	}
 	m.file = new(Mapping)
+	if at := noBreakSpaceAtKey.FindIndex(text); at != nil {
+		return fmt.Errorf("line %d: not valid YAML: found a no-break space; retype the line's spaces", 1+bytes.Count(text[:at[0]], []byte("\n")))
+	}
 	root, err := schema.ParseYAML(text, "mapping")
 	if err != nil || root == nil {
 		return err

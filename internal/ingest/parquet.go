@@ -73,11 +73,18 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 			r.converters[column] = convert
 		}
 	}
+	wide := wideTimestampColumns(opened)
+	for _, column := range wide {
+		r.converters[column] = nil
+	}
 	r.columns = resolveColumns(p, names)
 	r.excess = make([]int64, len(names))
 	for slot, column := range r.source {
 		if column == noColumn || r.converters[column] != nil {
 			continue
+		}
+		if !p.isDropped(slot) && slices.Contains(wide, column) {
+			return nil, fmt.Errorf("the column %s is a timestamp of 12 bytes, which isn't read: export it as one of 64 bits, or as text", api.Quote(names[column]))
 		}
 		if !p.isDropped(slot) {
 			return nil, fmt.Errorf("the column %s is a list or a map, and a field takes one value: export it on its own", api.Quote(names[column]))

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
@@ -11,11 +12,8 @@ import (
 // fixedTextColumns returns a converter for each column of fixed length that the file marks as text or JSON, as fastparquet's
 // fixed_text does. parquet-go drops that mark, so it is read from the file's footer.
 func fixedTextColumns(file *parquet.File) map[int]converter {
-	converters, column := map[int]converter{}, 0
-	for _, element := range file.Metadata().Schema[1:] {
-		if element.NumChildren.V > 0 || !element.Type.Valid {
-			continue
-		}
+	converters := map[int]converter{}
+	for column, element := range leafElements(file) {
 		if element.Type.V == format.FixedLenByteArray && element.ConvertedType.Valid {
 			switch element.ConvertedType.V {
 			case deprecated.UTF8:
@@ -25,9 +23,24 @@ func fixedTextColumns(file *parquet.File) map[int]converter {
 			default:
 			}
 		}
-		column++
 	}
 	return converters
+}
+
+// wideTimestampColumns lists the timestamps that are stored in an array of 12 bytes. parquet-go drops that mark too.
+func wideTimestampColumns(file *parquet.File) (wide []int) {
+	for column, element := range leafElements(file) {
+		if _, isTimestamp := element.LogicalType.Value.(*format.TimestampType); isTimestamp && element.Type.V == format.FixedLenByteArray {
+			wide = append(wide, column)
+		}
+	}
+	return wide
+}
+
+// leafElements returns the footer's description of each column.
+func leafElements(file *parquet.File) []format.SchemaElement {
+	isGroup := func(element format.SchemaElement) bool { return element.NumChildren.V > 0 || !element.Type.Valid }
+	return slices.DeleteFunc(slices.Clone(file.Metadata().Schema[1:]), isGroup)
 }
 
 // trimZeroBytes takes off the zero bytes with which a writer fills a short value, or one key would differ by its column's width.

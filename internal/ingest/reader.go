@@ -220,7 +220,7 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 		return err
 	}
 	if err := r.survey.checkNamed(r.plan); err != nil && r.survey.records == 1 {
-		return fmt.Errorf("%w. The file is one JSON object: if the events are in an array inside it, take them out, as with jq -c '.NAME[]'", err)
+		return fmt.Errorf("%w. The file is one JSON object: if the events are in an array inside it, take them out, as with jq -c '.NAME[]'. %s", err, adviceOnPandas)
 	} else if err != nil {
 		return err
 	}

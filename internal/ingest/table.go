@@ -19,8 +19,8 @@ type table struct {
 	mayNotQuote bool
 }
 
-// separators are those that CSV files use.
-const separators = ",;\t|"
+// separators are those that CSV files use. The last is Hive's.
+const separators = ",;\t|\x01"
 
 // readHeader reads a line as a header, with the separator that makes the most of it. It returns nil if none does.
 func readHeader(line, newline string, p *plan) *table {
