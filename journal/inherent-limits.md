@@ -16,10 +16,10 @@ To refuse it is then to refuse healthy use. Someone who wrote none of the argume
 | Most wall clocks must agree. | Clocks that are wrong together look right. A minority is no such case, and [was a bug](bugs/two-wrong-clocks.md). |
 | A repair's added rows can hide missing ones. | A correction, which is what a repair is for. A file with fewer rows [is refused](bugs/a-repair-takes-a-short-file.md). |
 | A rename goes unnoticed if the field is `--absent`, is `--nullable` and stays as a null, or isn't needed from those records. | A record that rightly has no value, and has a harmless new column. Similar names caught some, and [flagged healthy streams](bugs/an-optional-field-flags-a-healthy-stream.md). `require` catches these. |
-| So does one that leaves a plain Protobuf bool or enum unset, and [doesn't deprecate it](bugs/a-replaced-protobuf-enum-is-unnoticed.md). | A record that means false, or the first value. It meets `require` too, so the producer must make the field `optional`, or remove it. |
+| So does one that first writes both columns with unlike values, and then leaves the old one as a null, or unset in Protobuf without deprecating it. | An optional field beside [an unused column](bugs/an-export-with-an-optional-field-is-refused.md). |
 | An update counts as a new event if its connector unwraps it and adds no column or header. A changed primary key does if the export leaves out deletes. | An ordinary event, or an insert. |
 | A registry that silently leaves contexts out of its list can give another context's schema. | A registry with no other context. |
-| Records that an operator's forced unclean election cut, before any consumer saw them, are lost. | A clean change of leader: the brokers keep [no trace of them](bugs/an-unclean-election-cuts-unread-records.md). |
+| Unread records that an unclean election cuts, while no consumer runs and the topic's setting is off, are lost. | A clean change of leader: the brokers keep [no trace of them](bugs/an-unclean-election-cuts-unread-records.md). |
 | Nodes that are cut off honour a revoked token, and an empty node that has reached no member honours the first admin token. | A cut with no revocation, through which reads must go on, and [a new cluster](bugs/revoked-tokens-return.md). The revocation names the nodes that it has missed. |
 | A writer can test a guess of an erased key. | An honest late event, which must be rejected. |
 

@@ -86,7 +86,7 @@ func (r *Reader) addUndated(period codec.Period, lack ingest.Lack, entities ...l
 func (f *Feed) noteFoundLacks(ctx context.Context, found []foundLacks, undated map[foundLack]codec.Period) error {
 	periods := lackPeriods{}
 	add := func(prefix string, lack *foundLack, period codec.Period) {
-		if f.Rules() >= codec.RulesV6 && f.lacks.admitsKind(lack.Kind) { // earlier shards end a note only by its very name
+		if f.lacks.admitsKind(lack.Kind) {
 			lack.Name += lack.Kind
 		}
 		value := codec.NeededValue{Name: prefix + lack.Name, Source: lack.Source}

@@ -85,7 +85,7 @@ func (f *Feed) periodOf(e *event, ownTime int64) codec.Period {
 
 // addMissedByLaterObjects leaves the marks that an object inherits when it is filled. That inherits lacks too.
 func (f *Feed) addMissedByLaterObjects(r *Reader, lookups []codec.Update, lacks []ingest.Lack, period codec.Period) {
-	if !r.wasDecoded || f.Rules() < codec.RulesV6 {
+	if !r.wasDecoded {
 		return
 	}
 	if len(lookups) == 0 && !r.decoder.IsJunk() { // a fill asks every shard, so one is enough

@@ -184,7 +184,7 @@ func (f *Feed) Add(ctx context.Context, r *Reader, number int, records []*kgo.Re
 
 func (f *Feed) add(ctx context.Context, r *Reader, p *partition, records []*kgo.Record) error {
 	defer r.reset()
-	r.listsEntities = f.Rules() >= codec.RulesV6 && !f.lacks.isFull.Load()
+	r.listsEntities = !f.lacks.isFull.Load()
 	read, rejections, err := f.encodeAll(ctx, r, p, records)
 	if err == nil {
 		err = f.confirmSchema(ctx, rejections)

@@ -49,9 +49,6 @@ type repeatedStep struct {
 
 // markReturns goes before a sender's command, and marks the entities whose events the shard is about to drop as duplicates.
 func (f *Feed) markReturns(ctx context.Context, out *sender, shard int) error {
-	if f.Rules() < codec.RulesV6 {
-		return nil
-	}
 	steps, err := f.repeatedSteps(ctx, out, shard)
 	if err != nil || !slices.ContainsFunc(steps, func(s repeatedStep) bool { return s.leadsBack || s.isMarked }) {
 		return err
