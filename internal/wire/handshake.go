@@ -210,17 +210,9 @@ func upgrade(conn net.Conn, request *http.Request) (codec.Rules, error) {
 	if _, err := whole.WriteTo(conn); err != nil {
 		return 0, err
 	}
-	// A byte at a time, so that no buffer swallows the start of the stream.
-	var head []byte
-	next := make([]byte, 1)
-	for !bytes.HasSuffix(head, []byte("\r\n\r\n")) {
-		if len(head) == maxResponseBytes {
-			return 0, errors.New("the reply is not HTTP")
-		}
-		if _, err := io.ReadFull(conn, next); err != nil {
-			return 0, err
-		}
-		head = append(head, next[0])
+	head, err := readHead(conn)
+	if err != nil {
+		return 0, err
 	}
 	rest := io.LimitReader(conn, maxResponseBytes)
 	response, err := http.ReadResponse(bufio.NewReader(io.MultiReader(bytes.NewReader(head), rest)), request)
@@ -239,6 +231,23 @@ func upgrade(conn net.Conn, request *http.Request) (codec.Rules, error) {
 		return 0, fmt.Errorf("the node %w", ErrOldRelease)
 	}
 	return rules, nil
+}
+
+// readHead reads a reply's status and headers. It takes a byte at a time, so that no buffer swallows the start of the stream, except for the
+// padding, whose size is known.
+func readHead(conn io.Reader) (head []byte, err error) {
+	for err == nil && !bytes.HasSuffix(head, []byte("\r\n\r\n")) {
+		if len(head) >= maxResponseBytes {
+			return nil, errors.New("the reply is not HTTP")
+		}
+		more := 1
+		if bytes.HasSuffix(head, []byte("\r\n"+headerPadding+": ")) {
+			more = PaddingBytes
+		}
+		head = append(head, make([]byte, more)...)
+		_, err = io.ReadFull(conn, head[len(head)-more:])
+	}
+	return head, err
 }
 
 // RulesIn reads a header that names rules. It returns zero if the header is missing.
