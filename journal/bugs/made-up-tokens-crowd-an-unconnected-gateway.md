@@ -1,22 +1,18 @@
 # Made-up tokens crowd a gateway that can't connect
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester.
 
 **How it showed.** A gateway couldn't reach its cluster. After 16 tiny checks with made-up tokens, it [kept the events](a-gateway-whose-dial-fails-drops-events.md) of no other caller. The card later had 0 of 10 attempts, trusted.
 And 1,500 checks with long headers, and no token, made it hold 460 MiB.
 
-**Cause.** The limit on the tokens that it dials at once was also a limit on those that it keeps. A kept check was charged only for its body.
+**Cause.** The gateway kept events for tokens that no node had judged. Only the nodes can tell a made-up token, so anybody could fill that room.
 
-**Fix.** Further tokens wait for their turn to be dialed. Headers and each token's goroutine are charged to the same room.
+**Tried first.** Headers and goroutines were charged to the room, and callers shared it by their addresses. Some thousands of made-up checks still left no room for callers behind the same load balancer. So a caller had to handle "nothing was done" in any case, on a path that it met only under attack.
 
-A check that finds 32 dials under way is kept too. And callers share the room by their addresses: of 64 MiB, the first can take 48, the next 12, and a third 3.
+**Fix.** The gateway keeps nothing for such a token. Each of its failed calls says that nothing was done, and asks for the event again, which the manual already asks after every failed HTTP check. This deleted the room, its shares and the redialling.
 
-**Not covered.** Only the nodes can judge a token, so some thousands of made-up checks still leave no room for callers at the same address, as behind a load balancer. So do checks from about eight addresses for all.
-Such a check is refused, nothing has counted its event, and its reply says to send that again. To mark all entities for the dropped events would let a caller with no token make a whole cluster incomplete.
+**Tests.** `TestAGatewayWhoseDialFailsAsksForTheEventAndKeepsNone` and `TestMadeUpTokensChangeNothingForOtherCallersOfAnUnconnectedGateway`.
 
-**Tests.** `TestOnlyMemoryLimitsTheChecksThatAnUnconnectedGatewayKeeps`, `TestMadeUpTokensLeaveRoomForCallersAtOtherAddresses` and `TestAGatewayWithNoDialToSpareKeepsTheEventsOfChecks`.
-`TestKnownMadeUpTokensLeaveAnUnconnectedGatewayNoRoom` shows the full room.
-
-**Cost.** The room holds somewhat fewer ordinary checks, and can take 16 MiB more.
+**Cost.** A caller that ignores that advice loses the attempts which it made before its gateway had connected, with no mark. A mark for all entities would let a caller with no token make a whole cluster incomplete.

@@ -13,7 +13,10 @@ import (
 // has judged the token yet. So such bodies have a budget of their own, of unjudgedBytes, and take nothing from other callers.
 const unjudgedBytes = api.MaxRequestBytes
 
-var errNotConnected = api.Errorf(api.CodeUnavailable, "this gateway has not connected to its cluster with this token within the call's timeout"+sendEventAgain)
+// Only the nodes can tell a made-up token, so the gateway keeps no event for one that they haven't judged.
+const nothingWasDone = "; nothing of this call was done, so send any event of it to /v1/events with the same ID"
+
+var errNotConnected = api.Errorf(api.CodeUnavailable, "this gateway has not connected to its cluster with this token within the call's timeout"+nothingWasDone)
 
 // awaitDial returns why a call gets no client: the dial has failed, or has outlasted the call's timeout.
 func (g *Gateway) awaitDial(c *tokenClient, x *exchange) *api.Error {
@@ -25,24 +28,24 @@ func (g *Gateway) awaitDial(c *tokenClient, x *exchange) *api.Error {
 	default:
 	}
 	defer func() { x.dialWait = time.Since(x.start) }()
-	body := g.bodyDuringDial(c, x)
 	var expired <-chan time.Time // without a stated timeout, the caller gets the dial's own error
-	if timeout := statedTimeout(body); timeout > 0 {
+	if timeout := statedTimeout(g.bodyDuringDial(c, x)); timeout > 0 {
 		expired = time.After(timeout - time.Since(x.start))
 	}
-	err := errNotConnected
 	select {
 	case <-c.dialled:
-		err = c.err
 	case <-expired:
+		return errNotConnected
 	}
-	if err != nil && !err.DeniesToken() && !g.keepUntilConnected(x.r, body) {
-		return errNoRoomForUnsent
+	if c.err == nil || c.err.DeniesToken() {
+		return c.err
 	}
-	return err
+	failed := *c.err
+	failed.Message += nothingWasDone
+	return &failed
 }
 
-// bodyDuringDial returns nil as soon as the dial's end shows that the body isn't needed.
+// bodyDuringDial returns nil as soon as the dial has ended.
 func (g *Gateway) bodyDuringDial(c *tokenClient, x *exchange) []byte {
 	if call, isRead := x.w.(*front.Call); isRead {
 		return call.Body
@@ -50,23 +53,10 @@ func (g *Gateway) bodyDuringDial(c *tokenClient, x *exchange) []byte {
 	x.early = readEarly(x.r.Body, &g.unjudged)
 	select {
 	case <-c.dialled:
-		if c.err == nil || c.err.DeniesToken() || !isCheck(x.r) {
-			return nil
-		}
-		<-x.early.done
+		return nil
 	case <-x.early.done:
+		return x.early.start.Bytes()
 	}
-	return x.early.start.Bytes()
-}
-
-// unjudgedBody is for a call that gets no dial.
-func (g *Gateway) unjudgedBody(x *exchange) []byte {
-	if call, isRead := x.w.(*front.Call); isRead {
-		return call.Body
-	}
-	x.early = readEarly(x.r.Body, &g.unjudged)
-	<-x.early.done
-	return x.early.start.Bytes()
 }
 
 // earlyBody is a request's body that a goroutine reads ahead, as far as a budget allows. A bad token is refused meanwhile.

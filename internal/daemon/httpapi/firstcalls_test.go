@@ -34,7 +34,7 @@ func silentUntil(t *testing.T, node string) (addr string, open func()) {
 	}
 }
 
-func TestAGatewayThatHasYetToConnectKeepsTimeoutsAndEvents(t *testing.T) {
+func TestAGatewayThatHasYetToConnectKeepsTimeouts(t *testing.T) {
 	cluster := devtest.Start(t, dev.Options{Nodes: 1, Shards: 1})
 	const timedOut = "within the call's timeout" // a call that waits for the dial gets that dial's error
 
@@ -49,7 +49,7 @@ func TestAGatewayThatHasYetToConnectKeepsTimeoutsAndEvents(t *testing.T) {
 
 	late, open := silentUntil(t, cluster.Addrs()[0])
 	c, card := startGateway(t, "--addr", late), fresh()
-	c.post("/v1/check", object{"event": payment(card), "save": "after", "questions": []object{attempts(card)}, "timeout_ms": 8}).is(503).says("error.message", timedOut)
+	c.post("/v1/check", object{"event": payment(card), "save": "after", "questions": []object{attempts(card)}, "timeout_ms": 8}).is(503).says("error.message", timedOut+"; "+nothingWasDone)
 	open()
-	c.eventually(func() reply { return c.ask(attempts(card)) }, "answers.0.value", "1")
+	c.eventually(func() reply { return c.ask(attempts(card)) }, "answers.0.value", "0")
 }

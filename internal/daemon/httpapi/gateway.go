@@ -41,20 +41,16 @@ type Gateway struct {
 	clientMemory transport.SharedMemory
 	// unjudged is the budget for the bodies of calls whose token is being dialled.
 	unjudged budget
-	// redialling has an element for each token of unsent whose turn it is.
-	redialling chan struct{}
 
 	mu            sync.Mutex
 	home          home.Home
 	byToken       map[string]*tokenClient
-	retired       map[*tokenClient]bool    // those that their last user will close
-	unsent        map[string][]unsentCheck // by token, while a goroutine dials for them
-	unsentRoom    unsentRoom
+	retired       map[*tokenClient]bool // those that their last user will close
 	dials         int
 	lastMap       *shardmap.Map // of the last client to be retired
 	retiredCounts clientCounts
 	closed        bool
-	dialling      sync.WaitGroup // of dials, and of the events that wait for them
+	dialling      sync.WaitGroup // of dials
 	closing       sync.WaitGroup // of retired clients
 	saving        sync.WaitGroup // of goWith
 
@@ -87,7 +83,6 @@ func NewGateway(config transport.Config, options Options, connections *Connectio
 	g := &Gateway{
 		config: config, nodes: admin.NewClient(config.Addrs, "", config.TLS), connections: connections, log: log,
 		byToken: map[string]*tokenClient{}, retired: map[*tokenClient]bool{}, unjudged: budget{limit: unjudgedBytes},
-		unsent: map[string][]unsentCheck{}, unsentRoom: unsentRoom{byHost: map[string]int64{}}, redialling: make(chan struct{}, maxRedialledTokens),
 	}
 	options.Log = log
 	g.Handler = newHandler(g, options)
@@ -166,9 +161,6 @@ func (g *Gateway) connectedClient(token string) *tokenClient {
 
 func (g *Gateway) borrow(x *exchange) (*transport.Client, wire.Rights, func(), *api.Error) {
 	c, err := g.useClient(security.BearerToken(x.r))
-	if err == errTooManyDials && isCheck(x.r) {
-		g.keepUntilConnected(x.r, g.unjudgedBody(x)) // the reply asks for the event in any case
-	}
 	if err != nil {
 		return nil, 0, nil, err
 	}
@@ -182,7 +174,7 @@ func (g *Gateway) borrow(x *exchange) (*transport.Client, wire.Rights, func(), *
 
 var (
 	errGatewayStopping = api.Errorf(api.CodeUnavailable, "this gateway is stopping")
-	errTooManyDials    = api.Errorf(api.CodeOverloaded, "this gateway is trying %d other tokens"+sendEventAgain, maxDials)
+	errTooManyDials    = api.Errorf(api.CodeOverloaded, "this gateway is trying %d other tokens"+nothingWasDone, maxDials)
 )
 
 // useClient counts one more user of a token's client. If there is no such client, it begins to dial one.

@@ -173,8 +173,7 @@ func (g *Gateway) serveCall(call *front.Call) {
 	g.metrics.byPath[path].refused.Inc()
 	c := g.connectedClient(security.BearerToken(call.Request))
 	if c == nil {
-		g.keepUntilConnected(call.Request, call.Body) // the reply has asked for the event in any case
-		return
+		return // the reply has asked for the event
 	}
 	if !refusal.isHot {
 		c.client.NoteOverload()
