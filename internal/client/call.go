@@ -166,6 +166,7 @@ func (c *Client) end(k *call) {
 	k.unregister()
 	k.state = callEnded
 	if save, ok := k.self.(*eventSave); ok {
+		save.unwatch(c)
 		c.noteEndOfSave(save)
 	}
 	c.out.Finished.add(k)

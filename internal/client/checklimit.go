@@ -28,14 +28,18 @@ type checkLimits struct {
 	// hotKeys holds the keys that their nodes have called hot.
 	hotKeys map[string]*hotKeyState
 	draw    float64
-	// cutAt is when a node last cut the client's checks without hot keys. Cuts before hotUntil count as those of a hot client.
-	cutAt, hotUntil flow.Instant
+	// hotUntil is when the last cut for a hot client lapses.
+	hotUntil flow.Instant
+	// Replies have shown a flood from floodFrom to floodTo, with no long gap.
+	floodFrom, floodTo flow.Instant
 	// hotError is the last that was made, since a bot's refusals come in runs.
 	hotError *api.Error
 }
 
-// wasCutAsHot reports whether the client last had checks held back for offering more than its share. That lasts for as long as their events wait.
-func (l *checkLimits) wasCutAsHot() bool { return l.cutAt < l.hotUntil }
+// isFlooded reports false for the deep cuts that follow a stall for a moment.
+func (l *checkLimits) isFlooded(now flow.Instant) bool {
+	return l.floodTo-l.floodFrom >= flow.MaxHold && now-l.floodTo < flow.DecayTime
+}
 
 type hotKeyState struct {
 	// until is when the key stops being hot.
@@ -63,33 +67,47 @@ func (c *Client) noteCuts(n *node, r *read, reply *wire.Reply) {
 	}
 	limits, told := &c.limits, &n.cuts[r.class]
 	told.cuts, told.until = reply.Cuts, c.now+flow.DecayTime
-	if r.event != nil {
-		n.deferred[ofOrdinaryChecks].noteCuts(c.now, reply.Cuts)
-	}
-	if reply.Cuts[0] > 0 {
-		limits.cutAt = c.now
-	}
 	if reply.Cuts.IsForHotClient() {
 		limits.hotUntil = told.until
+	} else if reply.Cuts[0].IsFlood() {
+		if c.now-limits.floodTo > flow.MaxHold {
+			limits.floodFrom = c.now
+		}
+		limits.floodTo = c.now
 	}
 	// A node that has only too many large reads cuts nothing, and refuses those of hot keys.
 	if reply.Cuts != (wire.Cuts{}) || reply.Status == wire.Overloaded && reply.HotKey {
 		limits.until = told.until
 	}
-	if !reply.HotKey && len(limits.hotKeys) == 0 || !r.wanted() { // an ended check's query is gone
+	if !reply.HotKey && len(limits.hotKeys) == 0 {
 		return
 	}
-	switch state := limits.hotKeys[string(r.query.Key())]; {
+	key := r.key()
+	switch state := limits.hotKeys[string(key)]; {
+	case key == nil:
 	case state != nil && reply.HotKey:
 		state.until, state.inLastReply = c.now+hotKeyLasts, true
 	case reply.HotKey:
 		if limits.hotKeys == nil {
 			limits.hotKeys = map[string]*hotKeyState{}
 		}
-		limits.hotKeys[string(r.query.Key())] = &hotKeyState{c.now + hotKeyLasts, true}
+		limits.hotKeys[string(key)] = &hotKeyState{c.now + hotKeyLasts, true}
 	case state != nil && !r.rerouted: // a node doesn't judge the key of a rerouted read
 		state.inLastReply = false
 	}
+}
+
+// key is nil if the read's check has ended and brought no update for it, since the query is then gone.
+func (r *read) key() []byte {
+	if r.wanted() {
+		return r.query.Key()
+	}
+	if r.event == nil {
+		return nil
+	}
+	var query codec.ParsedQuery
+	query.Parse(r.event.eventQuery)
+	return query.Key
 }
 
 // keepKeyHot is called when an operation can't be sent because n is backed up. If it reads a hot key of n, no reply can renew that
@@ -153,6 +171,15 @@ func (n *node) cutFor(now flow.Instant, class int, hotKeys uint8) wire.Cut {
 	return 0
 }
 
+func (n *node) cutsOrdinaryChecks(now flow.Instant) bool {
+	for class := range n.cuts {
+		if n.cutFor(now, class, 0) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // patienceBeforePing gives more time to a node that has said that it is overloaded. Its reads are slow, and pings would slow them further.
 func (c *Client) patienceBeforePing(r *read, n *node) time.Duration {
 	if told := &n.cuts[r.class]; c.now < told.until && told.cuts != (wire.Cuts{}) {
@@ -178,12 +205,17 @@ func (k *Check) isOverLimit(c *Client) bool {
 			}
 		}
 	}
+	judgedByRead := k.check.Partial || k.Only != 0 || k.check.Read == api.ReadSecondary
+	if k.draw.hotKeys > 0 && !judgedByRead && k.meetsDeepQueue(c) {
+		c.limits.until = c.now + flow.DecayTime
+		return true
+	}
 	if c.now >= c.limits.until {
 		return false
 	}
 	// Multiples of the golden ratio spread evenly over the range, without the runs that random numbers have.
 	_, c.limits.draw = math.Modf(c.limits.draw + math.Phi)
-	if k.draw.rank = c.limits.draw; k.check.Partial || k.Only != 0 || k.check.Read == api.ReadSecondary {
+	if k.draw.rank = c.limits.draw; judgedByRead {
 		return false
 	}
 	class := flow.ClassOf(k.timeLeft(c.now))
@@ -191,6 +223,18 @@ func (k *Check) isOverLimit(c *Client) bool {
 		k.draw.cut = max(k.draw.cut, c.nodeFor(k.plan.Queries[i].Shard).cutFor(c.now, class, k.draw.hotKeys))
 	}
 	return k.draw.rank < k.draw.cut.Share()
+}
+
+// meetsDeepQueue reports whether the client's own reads for one of the check's primaries wait for half of its timeout. That node may not know,
+// since a channel that is full keeps its queue in the client.
+func (k *Check) meetsDeepQueue(c *Client) bool {
+	for i := range k.plan.Queries {
+		conn := c.nodeFor(k.plan.Queries[i].Shard).conns[readOp]
+		if conn != nil && conn.owed > flow.DeepQueue && conn.answerTook > min(k.halfTimeout(), flow.MaxHold) {
+			return true
+		}
+	}
+	return false
 }
 
 // passesLimit reports whether a read may be sent to a node, and tells the node how many others it stands for. If not, it fails the read.
@@ -207,8 +251,8 @@ func (c *Client) passesLimit(r *read, n *node, encoded *wire.Op) bool {
 	if k.draw.rank >= encoded.Cut.Share() {
 		return true
 	}
-	if w := r.event; w != nil && w.isUnsent() {
-		w.deferred, w.queue = true, k.queueFor(c, r.query)
+	if w := r.event; w != nil && w.parked && w.tries == 0 && !w.rerouted { // no node has been sent it
+		w.wasHeldBack = true
 	}
 	c.fail(&r.op, k.overLimitError(c))
 	return false

@@ -10,6 +10,7 @@
 // A [Call] becomes operations, each a read or a write for one shard (op.go). An operation is queued, sent or done, and
 // every failure passes it to one function, which picks the next copy or queues it (route.go). Each node has one failure
 // detector (silence.go) and one window for writes (window.go). Writes gather into batches (gather.go), and reads never wait.
+// The events of checks that travel without their queries wait in one outbox for each node (outbox.go).
 package client
 
 import (
@@ -122,19 +123,15 @@ type Client struct {
 	gatherer gatherer
 	channels channels
 	sender   senderState
-	// holdingEvents are the nodes for whose windows the events of checks may wait.
-	holdingEvents []*node
+	outboxes outboxes
 	// electing are the nodes that operations are parked for.
-	electing []*node
-	resuming resumption
-	// deferring are the nodes that may have deferredEvents, which are next looked at by deferredDue.
-	deferring   []*node
-	deferredDue flow.Instant
-	heldKeys    heldKeysState
-	continued   *View // the last of the previous lineage, if its calls went on
-	limits      checkLimits
-	detector    detector
-	pathsDue    flow.Instant
+	electing  []*node
+	resuming  resumption
+	heldKeys  heldKeys
+	continued *View // the last of the previous lineage, if its calls went on
+	limits    checkLimits
+	detector  detector
+	pathsDue  flow.Instant
 	// phase keeps the reviews of many clients apart.
 	phase time.Duration
 	// maintainAt is when idle connections are next looked for, and predialedVersion is the map that was then current.
@@ -149,13 +146,14 @@ type Client struct {
 func New(config Config, view *View, now flow.Instant) *Client {
 	c := &Client{
 		config: config, view: view, now: now, byID: map[shardmap.NodeID]*node{}, shards: make([]shardState, len(view.Shards)),
-		maintainAt: flow.Never, deferredDue: flow.Never, pathsDue: flow.Never, predialedVersion: view.Version,
-		heldKeys: heldKeysState{reviewAt: flow.Never},
+		maintainAt: flow.Never, pathsDue: flow.Never, predialedVersion: view.Version,
+		heldKeys: heldKeys{names: map[nameID]*keyName{}, renameAt: flow.Never, sendAt: flow.Never},
 	}
 	c.retries.due, c.gatherer.due = flow.Never, flow.Never
 	c.detector.readsDue, c.detector.writesDue = flow.Never, flow.Never
 	c.gatherer.salts = config.Rand.Uint32()
 	c.sender.sendsChecks, c.sender.marking = config.SendsChecks, make([]atomic.Int32, len(view.Shards))
+	c.heldKeys.serial = c.gatherer.salts
 	c.phase = time.Duration(c.gatherer.salts)
 	c.limits.draw = float64(c.gatherer.salts) / (1 << 32)
 	return c
@@ -180,8 +178,6 @@ func (c *Client) Tick() {
 	c.reviewCutOffQueues()
 	c.retryDue()
 	c.sendGatheredIfDue()
-	c.sendDeferredIfDue()
-	c.reviewHeldKeysIfDue()
 	if c.now >= c.maintainAt {
 		c.maintain()
 	}
@@ -191,14 +187,14 @@ func (c *Client) Tick() {
 func (c *Client) Flush() *Output {
 	c.resumeOutdated()
 	resumeDue := c.resumeWrites()
-	eventsDue := c.sendHeldEvents()
+	eventsDue := min(c.sendOutboxes(), c.reviewHeldKeys())
 	c.sendThrottled()
 	c.sendGatheredIfIdle()
 	c.scheduleThrottled()
 	rollCallsDue := c.answerRollCalls()
 	channelsDue := c.runChannels()
-	c.out.TickAt = min(channelsDue, c.calls.nextDeadline(), c.detector.due(), c.retries.due, c.gatherer.due, c.maintainAt, eventsDue, c.heldKeys.reviewAt)
-	c.out.TickAt = min(c.out.TickAt, rollCallsDue, c.electionsDue(), resumeDue, c.deferredDue, c.pathsDue, c.cutOff.due(), c.limitHandshakes())
+	c.out.TickAt = min(channelsDue, c.calls.nextDeadline(), c.detector.due(), c.retries.due, c.gatherer.due, c.maintainAt, eventsDue)
+	c.out.TickAt = min(c.out.TickAt, rollCallsDue, c.electionsDue(), resumeDue, c.pathsDue, c.cutOff.due(), c.limitHandshakes())
 	c.out, c.flushed = c.flushed, c.out
 	clear(c.out.Dial)
 	clear(c.out.Send)
@@ -212,6 +208,7 @@ func (c *Client) SetView(view *View) {
 	if old := c.view; view != old && view.Supersedes(old.Map) {
 		c.view, c.calls.someOutdated = view, true
 		c.followRecoveries(old)
+		c.renameSoon()
 		for i := range c.shards {
 			c.shards[i].lostCopy = false
 		}
@@ -223,9 +220,8 @@ var ErrClosed = &api.Error{Code: api.CodeUnavailable, Message: "the client is cl
 
 // BeginClose refuses further checks with SaveAfter, so that the shell can wait until none is Unsaved.
 func (c *Client) BeginClose() {
-	if c.closing = true; len(c.deferring) > 0 {
-		c.deferredDue = c.now
-	}
+	c.closing = true
+	c.hurryOutboxes()
 }
 
 // AbortCalls ends all calls, and so gives up the events of checks. The shell can then still have their windows marked.
@@ -238,8 +234,8 @@ func (c *Client) Close() {
 	for _, n := range c.nodes {
 		c.dropAll(n, ErrClosed)
 	}
-	c.electing, c.cutOff.queues, c.pathsDue, c.heldKeys.reviewAt = nil, nil, flow.Never, flow.Never
-	c.retries.due, c.gatherer.due, c.maintainAt, c.deferredDue = flow.Never, flow.Never, flow.Never, flow.Never
+	c.electing, c.cutOff.queues, c.pathsDue = nil, nil, flow.Never
+	c.retries.due, c.gatherer.due, c.maintainAt = flow.Never, flow.Never, flow.Never
 }
 
 // Unsaved returns how many events of checks with SaveAfter have no result yet. Any goroutine may call it.

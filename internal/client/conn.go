@@ -37,8 +37,10 @@ type Conn struct {
 	frames wire.Requests
 	// named says that the client has sent its ID here.
 	named bool
-	// heldKeys is where nameKey gathers them.
-	heldKeys []wire.HeldKey
+	// heldKeys wait for its next request, until heldKeysDue. listsHeldKeys says that it is among heldKeys.conns.
+	heldKeys                      []wire.HeldKey
+	heldKeysDue                   flow.Instant
+	listsHeldKeys, announcedNames bool
 	// listed says that the shell has been told of the frames.
 	listed bool
 
@@ -66,6 +68,8 @@ type Conn struct {
 	// unproven says that no bytes have come since it was last idle, or since another connection proved dead. suspected says
 	// that it has been in Output.Suspect since it was last idle.
 	unproven, suspected bool
+	// answerTook is how long its last answer came after the request.
+	answerTook time.Duration
 	// connectedAt keeps the wait for the connection out of the round trips.
 	connectedAt flow.Instant
 	// heardOnlyNews says that the last bytes were no reply. repliedAt is then what heardAt would be without any news.
@@ -150,6 +154,9 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 
 func (c *Client) appendOp(conn *Conn, encoded *wire.Op) {
 	c.introduce(conn)
+	if len(conn.heldKeys) > 0 {
+		c.frameHeldKeys(conn)
+	}
 	conn.borrowFrames()
 	conn.frames.Boot = c.boot()
 	conn.frames.Add(c.now, encoded)
@@ -179,16 +186,15 @@ func (c *Client) leaveAttempt(o *op) {
 	if o.conn == nil {
 		return
 	}
-	n := o.conn.node
 	o.conn = nil
 	switch w, isWrite := o.self.(*write); {
 	case !isWrite:
 		o.unlist()
 	case !w.fromCheck:
 		c.gatherer.inFlight--
-	case w.inEventWindow:
-		w.inEventWindow = false
-		n.events.window.Ended(len(n.events.shards) > 0)
+	case w.eventWindow != nil:
+		w.eventWindow.Ended(max(len(w.parts), 1))
+		w.eventWindow = nil
 	}
 }
 
@@ -259,6 +265,7 @@ func (c *Client) drop(conn *Conn, reason *api.Error, askAgain bool) {
 	c.settleDial(conn)
 	n.conns[conn.kind()] = nil
 	c.out.Close = append(c.out.Close, conn)
+	c.renameSoon()
 	if conn.connected {
 		c.stats.Connections--
 	}
@@ -364,6 +371,7 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 		conn.free = append(conn.free, index)
 	}
 	c.gotAnswer(conn)
+	conn.answerTook = c.now - s.sentAt
 	if conn.pingedAt == 0 && conn.owed > 0 && c.now-s.sentAt > backedUpAfter {
 		c.ping(conn)
 	}

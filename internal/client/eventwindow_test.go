@@ -9,13 +9,13 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// serveFlights serves all that is sent, while no time passes. It returns the number of operations in each round trip.
+// serveFlights serves all that is sent, while no time passes. It returns the number of reads and writes in each round trip.
 func (h *harness) serveFlights() (sizes []int) {
 	for flight := h.takeSent(); len(flight) > 0; flight = h.takeSent() {
-		sizes = append(sizes, len(flight))
 		for _, op := range flight {
 			h.serve(op)
 		}
+		sizes = append(sizes, len(slices.DeleteFunc(flight, func(op sentOp) bool { return op.isPing() })))
 	}
 	return sizes
 }

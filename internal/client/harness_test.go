@@ -31,9 +31,9 @@ type harness struct {
 }
 
 type namedKey struct {
-	conn  *Conn
-	key   wire.KeyHash
-	until flow.Instant
+	wire.HeldKey
+	conn *Conn
+	at   flow.Instant
 }
 
 type sentOp struct {
@@ -114,7 +114,7 @@ func (h *harness) decode(conn *Conn, frames []byte) {
 			continue
 		}
 		if wire.IsHeldKeys(message) {
-			h.must(wire.VisitHeldKeys(message, func(k wire.HeldKey) { h.named = append(h.named, namedKey{conn, k.Hash, h.client.now + k.Lasts}) }))
+			h.must(wire.VisitHeldKeys(message, func(k wire.HeldKey) { h.named = append(h.named, namedKey{k, conn, h.client.now}) }))
 			continue
 		}
 		var request wire.Request

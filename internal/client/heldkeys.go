@@ -1,131 +1,316 @@
 package client
 
 import (
+	"cmp"
+	"maps"
 	"slices"
-	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// A primary can't know which updates a client is keeping from it. So the client names their keys, and the primary flags its answers
-// about those for a stated time. The client names a key again before that time ends, for longer the older its update is.
+// A primary can't know of the attempts that a client is keeping from it. So the client watches the event of each check that ends as unknown,
+// and names the key of any update that is late, wherever that waits. It tells all copies of the shard, so that a successor knows too. They flag
+// their answers about the key until the client withdraws the name. If that word never comes, the name outlasts the time in which the
+// client saves or marks the update.
 
-const (
-	// A key is named for leastNaming and half the age of its update, and again once under namingMargin of that is left.
-	leastNaming, namingMargin = 2 * time.Second, time.Second
-	// namingReviewGap spaces the passes over all events.
-	namingReviewGap = flow.MaxHold
-)
+// heldKeys is the client's part of that.
+type heldKeys struct {
+	// watched is in the order in which the checks ended, and has nil for an update that is settled or named. Its first has the number passed.
+	// Those before watched[reviewed] were on their way to the primary at their first review.
+	watched          []*write
+	passed, reviewed int
 
-// naming says on which connection a write's key was last named, and until when.
-type naming struct {
-	conn  *Conn
-	until flow.Instant
+	names  map[nameID]*keyName
+	serial uint32
+	// withdrawn are the names that the next review takes back. At renameAt, a review looks for those that some copy may not have.
+	withdrawn            []*keyName
+	reviewedAt, renameAt flow.Instant
+	// conns are those whose heldKeys wait for a request to leave with. None is to leave alone before sendAt.
+	conns  []*Conn
+	sendAt flow.Instant
 }
 
-// heldKeysState is the client's part of that.
-type heldKeysState struct {
-	// reviewAt is when reviewHeldKeysIfDue next goes through the events.
-	reviewAt flow.Instant
-	// conns are those whose heldKeys have yet to be framed.
+// nameID is a key of a shard, or with flooded set all keys of that node. In a flood, single names would take more packets than the checks do.
+type nameID struct {
+	shard   shardmap.ShardID
+	key     wire.KeyHash
+	flooded shardmap.NodeID
+}
+
+// keyName stands for the late updates that have one nameID.
+type keyName struct {
+	nameID
+	serial  uint32
+	updates int
+	// isKept says that the client has given one of them up. The name then stays until it lapses, since the mark is still to come.
+	isKept bool
+	// conns have carried the name, which lasts at least until the given time.
 	conns []*Conn
+	until flow.Instant
+	// nodes are the flooded one and the successors of its shards.
+	nodes []shardmap.NodeID
 }
 
-// flagsAllAnswers reports whether the node has been told of the queue as a backlog, and so needs no names.
-func (d *deferredEvents) flagsAllAnswers(c *Client) bool {
-	return c.now < d.tellAt && !c.limits.wasCutAsHot()
+// watch is one update's part: it is heldKeys.watched[number-passed] unless since is zero, or else it may have a name.
+type watch struct {
+	since  flow.Instant
+	number int
+	name   *keyName
 }
 
-// withKey merges a key with a recent equal one, since most of a bot's updates are of its few hot keys.
-func withKey(keys []wire.HeldKey, key wire.HeldKey) []wire.HeldKey {
-	for i := max(len(keys)-wire.MaxHotKeys, 0); i < len(keys); i++ {
-		if earlier := &keys[i]; earlier.Hash == key.Hash && earlier.Shard == key.Shard {
-			earlier.Lasts = max(earlier.Lasts, key.Lasts)
-			return keys
+func (c *Client) watchUpdate(w *write) {
+	h := &c.heldKeys
+	w.watch.since, w.watch.number, h.watched = c.now, h.passed+len(h.watched), append(h.watched, w)
+}
+
+// unwatchUpdate is for an update that is settled, or with givenUp for one that is about to be marked as missing.
+func (c *Client) unwatchUpdate(w *write, givenUp bool) {
+	h := &c.heldKeys
+	if w.watch.since != 0 {
+		h.watched[w.watch.number-h.passed] = nil
+	}
+	if givenUp && w.watch.name == nil {
+		c.nameKeyOf(w)
+	}
+	if name := w.watch.name; name != nil {
+		name.isKept = name.isKept || givenUp
+		if name.updates--; name.updates == 0 {
+			h.withdrawn = append(h.withdrawn, name)
 		}
 	}
-	return append(keys, key)
+	w.watch = watch{}
 }
 
-// nameHeldKeys names the keys of a queue's new updates. It is called when a packet leaves for the queue's node, or a flight is due.
-func (c *Client) nameHeldKeys(d *deferredEvents) {
-	if c.closing || d.flagsAllAnswers(c) {
-		return
+// reviewHeldKeys ends each step, and returns when it is next due.
+func (c *Client) reviewHeldKeys() flow.Instant {
+	h := &c.heldKeys
+	if c.closed {
+		return flow.Never
 	}
-	writes := d.writes[len(d.writes)-min(d.unnamed, len(d.writes)):]
-	d.unnamed = 0
-	for i, w := range writes {
-		if w.done {
-			continue
-		}
-		if c.now-w.save.Began < c.deferredGap() && !d.isPaced(c.now) { // it is about to leave, and its flag would last for seconds
-			d.unnamed = len(writes) - i
+	if c.now >= c.reviewDue() {
+		h.reviewedAt = c.now
+		c.nameLateUpdates()
+		c.withdrawNames()
+		c.renameIfDue()
+	}
+	if c.now >= h.sendAt || c.closing {
+		h.sendAt = flow.Never
+		h.conns = slices.DeleteFunc(h.conns, func(conn *Conn) bool {
+			if conn.heldKeysDue <= c.now+c.longestGather()/2 || c.closing {
+				c.sendHeldKeysAlone(conn)
+			}
+			if conn.listsHeldKeys = len(conn.heldKeys) > 0; conn.listsHeldKeys {
+				h.sendAt = min(h.sendAt, conn.heldKeysDue)
+			}
+			return !conn.listsHeldKeys
+		})
+	}
+	return min(c.reviewDue(), h.sendAt)
+}
+
+func (c *Client) reviewDue() flow.Instant {
+	h, due := &c.heldKeys, c.heldKeys.renameAt
+	for len(h.watched) > 0 && h.watched[0] == nil {
+		h.watched, h.passed, h.reviewed = h.watched[1:], h.passed+1, max(h.reviewed-1, 0)
+	}
+	for h.reviewed < len(h.watched) && h.watched[h.reviewed] == nil {
+		h.reviewed++
+	}
+	if h.reviewed > 0 {
+		due = min(due, h.watched[0].watch.since+flow.LateUpdate)
+	}
+	if h.reviewed < len(h.watched) {
+		due = min(due, h.watched[h.reviewed].watch.since+c.longestGather())
+	}
+	switch {
+	case len(h.withdrawn) > 0 && c.closing:
+		return c.now
+	case len(h.withdrawn) > 0:
+		due = c.now
+	case due == flow.Never:
+		return due
+	}
+	return max(due, h.reviewedAt+c.longestGather()/2)
+}
+
+// nameLateUpdates names an update that has missed its flight. One that has left gets longer, since its acknowledgement needs a commit.
+func (c *Client) nameLateUpdates() {
+	h := &c.heldKeys
+	for ; h.reviewed < len(h.watched); h.reviewed++ {
+		w := h.watched[h.reviewed]
+		if w != nil && c.now < w.watch.since+c.longestGather() {
 			break
 		}
-		c.nameKey(w)
+		if w != nil && w.conn == nil && !w.isMerged {
+			h.watched[h.reviewed] = nil
+			c.nameKeyOf(w)
+		}
 	}
-	c.sendHeldKeys()
-}
-
-// watchHeldKeys has the next review look at the event of a check that was held back, or has failed in an overload.
-func (c *Client) watchHeldKeys(s *eventSave) {
-	s.isWatched, c.heldKeys.reviewAt = true, min(c.heldKeys.reviewAt, c.now+namingReviewGap)
-}
-
-// reviewHeldKeysIfDue names the keys of those events' late updates. One that is in no deferredEvents may wait as long: in an
-// outageQueue, for room in an eventThrottle, or behind others on a slow connection.
-func (c *Client) reviewHeldKeysIfDue() {
-	if c.now < c.heldKeys.reviewAt {
-		return
-	}
-	c.heldKeys.reviewAt = flow.Never
-	for k := c.calls.saves.head; k != nil; k = k.next {
-		s := k.self.(*eventSave)
-		if !s.isWatched {
+	for i, w := range h.watched[:h.reviewed] {
+		if w == nil {
 			continue
 		}
-		for i := range s.writes {
-			w := &s.writes[i]
-			if w.done {
-				continue
-			}
-			c.watchHeldKeys(s)
-			// A node may take its time to acknowledge an update that came inside its query.
-			isLate := c.now-s.Began >= flow.MaxHold && (w.conn == nil || w.inEventWindow)
-			if isLate && !c.nodeFor(int(w.shard)).deferred[w.queue].flagsAllAnswers(c) {
-				c.nameKey(w)
-			}
+		if c.now < w.watch.since+flow.LateUpdate {
+			break
+		}
+		if h.watched[i] = nil; w.isAdmitted() {
+			c.watchUpdate(w) // its entry may yet fail
+		} else {
+			c.nameKeyOf(w)
 		}
 	}
-	c.sendHeldKeys()
 }
 
-// nameKey adds an update's key to those for its primary, unless that has a name for it which lasts. Call sendHeldKeys afterwards.
-func (c *Client) nameKey(w *write) {
-	primary := c.nodeFor(int(w.shard))
-	if c.view.Rules < codec.RulesV6 || primary.conns[readOp] == nil && primary.isAvoided() { // it is dialed by the rules for an outage
-		return
+// isAdmitted reports whether a node has replied to the query that brought the update, and has not refused the update. The node then counts
+// it, and may take its time to acknowledge it.
+func (w *write) isAdmitted() bool {
+	return w.conn != nil && len(w.command) == 0 && w.conn.slots[w.slot].read == nil
+}
+
+func (c *Client) nameKeyOf(w *write) {
+	h, id := &c.heldKeys, nameID{flooded: c.Primary(w.shard)}
+	if w.isOfFlood = w.isOfFlood && c.view.Rules >= codec.RulesV7; !w.isOfFlood {
+		var query codec.ParsedQuery
+		query.Parse(w.eventQuery)
+		id = nameID{shard: w.shard, key: wire.HashKey(query.Key)}
 	}
-	conn := c.connTo(primary, readOp)
-	if w.named.conn == conn && w.named.until-c.now >= namingMargin {
+	name := h.names[id]
+	if name == nil {
+		h.serial = max(h.serial+1, 1)
+		name = &keyName{nameID: id, serial: h.serial}
+		if h.names[id] = name; w.isOfFlood {
+			name.nodes = append(name.nodes, id.flooded)
+		}
+	}
+	name.updates++
+	if w.watch = (watch{name: name}); name.until < w.save.deadline()+flow.MarkingTime {
+		name.until = c.now + flow.NameLasts
+		for _, conn := range name.conns {
+			c.addHeldKey(conn, name, false, c.pace().AcknowledgeCheck)
+		}
+		c.sendName(name)
+	}
+}
+
+// sendName tells the nodes that lack a name. It leaves one that is away to the rules for dialing in an outage.
+func (c *Client) sendName(name *keyName) {
+	name.conns = slices.DeleteFunc(name.conns, func(conn *Conn) bool { return conn.dropped })
+	tell := func(id shardmap.NodeID) {
+		if slices.ContainsFunc(name.conns, func(conn *Conn) bool { return conn.Node == id }) {
+			return
+		}
+		if n := c.node(id); n != nil && !n.removed && (n.conns[readOp] != nil || !n.isAvoided()) {
+			conn := c.eventConn(n)
+			name.conns = append(name.conns, conn)
+			c.addHeldKey(conn, name, false, c.longestGather())
+		}
+	}
+	for _, id := range name.nodes {
+		tell(id)
+	}
+	if name.flooded == 0 {
+		tell(c.Primary(name.shard))
+		for id := range c.secondaries(name.shard, 0) {
+			tell(id)
+		}
+	}
+}
+
+// addHeldKey lets an entry wait for so long, unless a request leaves on its connection first.
+func (c *Client) addHeldKey(conn *Conn, name *keyName, withdrawn bool, wait flow.Instant) {
+	h := &c.heldKeys
+	if conn.dropped {
 		return
 	}
 	if len(conn.heldKeys) == 0 {
-		c.heldKeys.conns = append(c.heldKeys.conns, conn)
+		conn.heldKeysDue = flow.Never
 	}
-	lasts := leastNaming + (c.now-w.save.Began)/2
-	w.named = naming{conn, c.now + lasts}
-	conn.heldKeys = withKey(conn.heldKeys, wire.HeldKey{Shard: w.shard, Hash: wire.HashKey(codec.ParseQuery(w.eventQuery).Key), Lasts: lasts})
+	if !conn.listsHeldKeys {
+		conn.listsHeldKeys, h.conns = true, append(h.conns, conn)
+	}
+	entry := wire.HeldKey{Shard: name.shard, Hash: name.key, Serial: name.serial, Withdrawn: withdrawn, AllKeys: name.flooded != 0}
+	conn.heldKeys, conn.heldKeysDue = append(conn.heldKeys, entry), min(conn.heldKeysDue, c.now+wait)
+	h.sendAt = min(h.sendAt, conn.heldKeysDue)
 }
 
-func (c *Client) sendHeldKeys() {
-	for _, conn := range c.heldKeys.conns {
-		conn.borrowFrames()
-		conn.frames.AddHeldKeys(conn.heldKeys)
-		conn.heldKeys, conn.usedAt = conn.heldKeys[:0], c.now
-		c.listToSend(conn)
+func (c *Client) withdrawNames() {
+	h := &c.heldKeys
+	for _, name := range h.withdrawn {
+		if name.updates > 0 || h.names[name.nameID] != name {
+			continue
+		}
+		if delete(h.names, name.nameID); !name.isKept {
+			for _, conn := range name.conns {
+				c.addHeldKey(conn, name, true, c.pace().AcknowledgeCheck)
+			}
+		}
 	}
-	c.heldKeys.conns = slices.Delete(c.heldKeys.conns, 0, len(c.heldKeys.conns))
+	h.withdrawn = slices.Delete(h.withdrawn, 0, len(h.withdrawn))
+}
+
+// renameSoon is called when a node may lack names: a connection has ended, a node has returned, or a shard has moved.
+func (c *Client) renameSoon() {
+	if h := &c.heldKeys; len(h.names) > 0 {
+		h.renameAt = min(h.renameAt, c.now+pauseAfterSearch(len(h.names)))
+	}
+}
+
+// passFloodOn has a shard's new primary told of the flood's updates that were waiting for its former one.
+func (c *Client) passFloodOn(former *node, successor shardmap.NodeID) {
+	if former == nil || len(c.heldKeys.names) == 0 {
+		return
+	}
+	for _, n := range c.nodes {
+		if name := c.heldKeys.names[nameID{flooded: n.id}]; name != nil && slices.Contains(name.nodes, former.id) && !slices.Contains(name.nodes, successor) {
+			name.nodes = append(name.nodes, successor)
+		}
+	}
+	c.renameSoon()
+}
+
+func (c *Client) renameIfDue() {
+	h := &c.heldKeys
+	if c.now < h.renameAt {
+		return
+	}
+	h.renameAt = flow.Never
+	bySerial := func(a, b *keyName) int { return cmp.Compare(a.serial, b.serial) } // so that a simulation repeats exactly
+	for _, name := range slices.SortedFunc(maps.Values(h.names), bySerial) {
+		c.sendName(name)
+	}
+}
+
+// announceNames tells a node that this client names all that it keeps, so that the node needn't assume that it keeps a hot key's updates.
+func (c *Client) announceNames(conn *Conn) {
+	if !conn.announcedNames && c.view.Rules >= codec.RulesV7 {
+		conn.announcedNames = true
+		conn.borrowFrames()
+		conn.frames.AddHeldKeys(nil)
+	}
+}
+
+// frameHeldKeys puts a connection's waiting entries ahead of its next request.
+func (c *Client) frameHeldKeys(conn *Conn) {
+	if conn.borrowFrames(); c.view.Rules >= codec.RulesV7 {
+		conn.frames.AddHeldKeys(conn.heldKeys)
+	} else {
+		conn.frames.AddTimedKeys(conn.heldKeys, flow.NameLasts)
+	}
+	conn.heldKeys = nil
+}
+
+func (c *Client) sendHeldKeysAlone(conn *Conn) {
+	if conn.dropped || len(conn.heldKeys) == 0 {
+		conn.heldKeys = nil
+		return
+	}
+	c.frameHeldKeys(conn)
+	conn.usedAt = c.now
+	c.listToSend(conn)
+	if conn.channel != nil && conn.owed == 0 && !conn.isDormant() { // a channel repeats a lost datagram only while it expects a reply
+		c.ping(conn)
+	}
 }

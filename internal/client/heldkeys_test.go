@@ -1,7 +1,7 @@
 package client
 
 import (
-	"slices"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,64 +12,69 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
+// firstNaming is the longest that the manual gives a client to name a key.
+const firstNaming = 330 * time.Millisecond
+
+func (l *limited) hashOf(field, value string) wire.KeyHash {
+	event := api.Event{ID: "e", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String(field, value)}}
+	updates, _, _, _ := l.client.view.Codec.NewEncoder().Append(nil, nil, &event)
+	key, _, _ := codec.SplitUpdate(updates[0].Data)
+	return wire.HashKey(key)
+}
+
 // holdDeviceUpdate has a client keep one update of a device, behind a hot card. It returns the device's key.
 func (l *limited) holdDeviceUpdate() wire.KeyHash {
 	l.device = "d1"
 	l.pay("bot", 1)
-	for _, w := range l.client.nodeFor(0).deferred[ofHotChecks].writes {
-		key := codec.ParseQuery(w.eventQuery).Key
-		if _, parts := codec.DescribeKey(l.client.view.Schema, key); parts[0] == l.device {
-			l.device = ""
-			return wire.HashKey(key)
-		}
+	if l.device = ""; l.client.Unsaved() != 1 {
+		l.t.Fatal("the client keeps no update of the device")
 	}
-	l.t.Fatal("the client keeps no update of the device")
-	return 0
+	return l.hashOf("device_id", "d1")
 }
 
-// newHolding returns a client whose primary has no time for held updates, as long as it is asked in each flow.DecayTime.
+// newHolding returns a client whose primary has no time for the updates of hot checks.
 func newHolding(t *testing.T, rules codec.Rules) *limited {
 	l := &limited{harness: newHarnessOf(t, 0, 1, 2), cuts: wire.Cuts{1, wire.CutOf(1)}}
-	l.client.view.Rules = codec.RulesV5
-	l.pay("bot", 1)
 	l.client.view.Rules = rules
+	l.pay("bot", 1)
 	return l
 }
 
-// idle lets time pass without a check, and keeps the cuts from lapsing.
+// idle lets time pass without a check.
 func (l *limited) idle(d time.Duration) {
 	for range d / flow.Gather {
-		for _, n := range l.client.nodes {
-			for class := range n.cuts {
-				n.cuts[class].cuts, n.cuts[class].until = l.cuts, flow.Never
-			}
-		}
 		l.pass(flow.Gather)
 		l.serveAll()
 	}
 }
 
+// isFlaggedAt acts as a node that has lost the names of a connection which has ended.
 func (l *limited) isFlaggedAt(id shardmap.NodeID, key wire.KeyHash) bool {
-	return slices.ContainsFunc(l.named, func(n namedKey) bool {
-		return n.conn.Node == id && !n.conn.dropped && n.key == key && l.client.now < n.until
-	})
+	standing := map[uint32]bool{}
+	for _, n := range l.named {
+		switch {
+		case n.conn.Node != id || n.conn.dropped || n.Hash != key && !n.AllKeys:
+		case n.Withdrawn:
+			delete(standing, n.Serial)
+		case l.client.now < n.at+flow.NameLasts:
+			standing[n.Serial] = true
+		}
+	}
+	return len(standing) > 0
 }
 
-// firstNaming is the longest that an idle client takes to name a hot check's key.
-const firstNaming = 330 * time.Millisecond
-
-func TestAHeldKeyStaysNamedUntilItsUpdateIsSent(t *testing.T) {
-	l := newHolding(t, codec.RulesV6)
+func TestAHeldKeyStaysNamedUntilItsUpdateIsSaved(t *testing.T) {
+	l := newHolding(t, codec.RulesV7)
 	key := l.holdDeviceUpdate()
-	for l.idle(firstNaming); l.apart == 0; l.idle(flow.Gather) {
+	for l.idle(firstNaming); l.client.Unsaved() > 0; l.idle(flow.Gather) {
 		if !l.isFlaggedAt(1, key) {
 			t.Fatalf("at %v the update waits, and its key is not flagged", l.client.now)
 		}
 	}
-	if l.client.now < flow.MaxDeferred || len(l.named) > 2*7 {
-		t.Errorf("in %v, two keys were named %d times", l.client.now, len(l.named))
+	if l.client.now < flow.MaxYield || len(l.named) > 2*2*2 {
+		t.Errorf("in %v, two keys were named to two copies %d times", l.client.now, len(l.named))
 	}
-	if l.idle(10 * time.Second); l.isFlaggedAt(1, key) {
+	if l.idle(firstNaming); l.isFlaggedAt(1, key) {
 		t.Error("the flag goes on")
 	}
 }
@@ -91,81 +96,149 @@ func (l *limited) answerOnlyPings(d time.Duration) (unanswered []sentOp) {
 
 func TestAHeldKeyStaysNamedUntilItsUpdateIsAcknowledged(t *testing.T) {
 	for name, hasten := range map[string]func(*Client){"at its pace": func(*Client) {}, "at a close": (*Client).BeginClose} {
-		l := newHolding(t, codec.RulesV6)
+		l := newHolding(t, codec.RulesV7)
 		key := l.holdDeviceUpdate()
 		hasten(l.client)
+		l.flush()
 		unanswered := l.answerOnlyPings(firstNaming)
-		for l.client.now < flow.MaxDeferred {
+		for l.client.now < flow.MaxYield {
 			if !l.isFlaggedAt(1, key) {
 				t.Fatalf("%s: at %v the update is unsaved, and its key is not flagged", name, l.client.now)
 			}
 			unanswered = append(unanswered, l.answerOnlyPings(flow.Gather)...)
 		}
-		if l.client.nodeFor(0).hasDeferred() {
-			t.Fatalf("%s: the update has never left", name)
-		}
 		for _, op := range unanswered {
 			l.serve(op)
 		}
-		if l.idle(10 * time.Second); l.isFlaggedAt(1, key) {
-			t.Errorf("%s: the flag goes on", name)
+		if l.idle(firstNaming); l.client.Unsaved() > 0 || l.isFlaggedAt(1, key) {
+			t.Errorf("%s: the update has never left, or the flag goes on", name)
 		}
 	}
 }
 
-func TestTheKeyOfACheckThatFailsInAnOverloadIsNamedWhileItsUpdateWaits(t *testing.T) {
-	for _, cuts := range []wire.Cuts{{}, {1}} {
+// The client may be cut off from the moment at which it has named the key.
+func TestAKeysNameOutlastsTheTriesAndTheMarkOfEachUpdate(t *testing.T) {
+	l := newHolding(t, codec.RulesV7)
+	key, givenUp := l.hashOf("card_id", "bot"), 0
+	l.client.config.OnGiveUp = func(GivenUp) { givenUp++ }
+	for range 20 {
+		l.pay("bot", 2) // the first may be sent, and renew the cuts
+		began := l.client.now
+		l.idle(firstNaming)
+		if last := l.named[len(l.named)-1]; last.Hash != key || last.at+flow.NameLasts < began+flow.SaveAfterTimeout+flow.MarkingTime {
+			t.Fatalf("the name for the update of %v is from %v", began, last.at)
+		}
+	}
+	if l.idle(flow.SaveAfterTimeout + flow.MarkingTime - time.Second); givenUp == 0 || !l.isFlaggedAt(1, key) {
+		t.Errorf("%d events were given up, and their key is no longer flagged", givenUp)
+	}
+}
+
+func TestTheKeyOfAnUpdateThatHasNoRoomIsNamed(t *testing.T) {
+	l := newHolding(t, codec.RulesV7)
+	l.client.config.MaxPendingBytes = 1
+	l.pay("bot", 1)
+	if l.idle(firstNaming); l.client.Stats().AbandonedEvents != 1 || !l.isFlaggedAt(1, l.hashOf("card_id", "bot")) {
+		t.Errorf("the client has named %v", l.named)
+	}
+}
+
+func TestTheKeyOfAnyFailedCheckIsNamedWhileItsPrimaryLacksTheUpdate(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer, ack *wire.Reply
+		isNamed     bool
+	}{
+		"no reply": {isNamed: true},
+		"refused":  {&wire.Reply{Status: wire.Overloaded}, &wire.Reply{Status: wire.Overloaded}, true},
+		"admitted": {answer: &wire.Reply{Status: wire.Overloaded}},
+	} {
 		l := &limited{harness: newHarnessOf(t, 0, 1, 2)}
-		l.client.view.Rules = codec.RulesV6
-		event := api.Event{ID: "e", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c2")}}
-		check := api.Check{Event: &event, Save: api.SaveAfter, Questions: []api.Question{{Entity: "card", Key: "c2", Object: "attempts", Window: time.Hour}}}
-		l.start(NewCheck(l.client.view, Options{Began: l.client.now, Wall: event.Time}, check, nil, l))
-		sent := l.takeSent()
-		op := sent[slices.IndexFunc(sent, func(op sentOp) bool { return op.SavesEvent })]
-		key := wire.HashKey(codec.ParseQuery(op.Query).Key)
-		l.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Overloaded, Cuts: cuts})
-		l.reply(op.conn, wire.Reply{Tag: op.AckTag, Status: wire.Overloaded})
-		if l.answerOnlyPings(firstNaming); l.isFlaggedAt(1, key) != (cuts != wire.Cuts{}) {
-			t.Errorf("with the cuts %v, the client has named %v", cuts, l.named)
+		l.client.view.Rules = codec.RulesV7
+		op := l.startPayment("c2", 10*time.Millisecond)
+		for _, reply := range [...]struct {
+			*wire.Reply
+			tag uint64
+		}{{c.answer, op.AnswerTag}, {c.ack, op.AckTag}} {
+			if reply.Reply != nil {
+				reply.Tag = reply.tag
+				l.reply(op.conn, *reply.Reply)
+			}
+		}
+		if l.answerOnlyPings(firstNaming); l.isFlaggedAt(1, l.hashOf("card_id", "c2")) != c.isNamed {
+			t.Errorf("%s: the client has named %v", name, l.named)
 		}
 	}
 }
 
-func TestAHeldKeyIsNamedWithTheNextRead(t *testing.T) {
-	l := newHolding(t, codec.RulesV6)
-	key := l.holdDeviceUpdate()
-	if l.ask("c1"); !l.isFlaggedAt(1, key) {
-		t.Error("the read has left without the key")
+func TestNamesDoNotWaitBehindADeepQueueOfReads(t *testing.T) {
+	l := &limited{harness: newHarness(t, 0)}
+	l.client.view.Rules = codec.RulesV7
+	var op sentOp
+	for range 2 * flow.DeepQueue {
+		op = l.startPayment("c1", 10*time.Millisecond)
+	}
+	if l.answerOnlyPings(firstNaming); len(l.named) != 1 || l.named[0].conn == op.conn {
+		t.Errorf("the client has named %v", l.named)
+	}
+}
+
+func TestUpdatesThatLeaveInTimeAreNotNamed(t *testing.T) {
+	l := newLimited(t, wire.Cuts{0, wire.CutOf(1)})
+	if l.botPays(time.Second); l.apart == 0 || len(l.named) > 0 {
+		t.Errorf("%d updates were sent, and the client has named %v", l.apart, l.named)
 	}
 }
 
 func TestAHotKeyIsNamedOnceForManyUpdates(t *testing.T) {
-	l := newHolding(t, codec.RulesV6)
+	l := newHolding(t, codec.RulesV7)
 	l.pay("bot", 200)
-	if l.idle(firstNaming); len(l.named) == 0 || len(l.named) > 3 {
-		t.Errorf("it was named %d times", len(l.named))
+	if l.idle(firstNaming); len(l.named) != 2 {
+		t.Errorf("it was named to two copies %d times", len(l.named))
 	}
 }
 
-func TestAHeldKeyIsNamedAgainToWhoeverMayNotKnowIt(t *testing.T) {
-	for primary, change := range map[shardmap.NodeID]func(*Client){
-		1: func(c *Client) { c.Disconnected(c.node(1).conns[readOp], errNoCopy, false) },
-		2: func(c *Client) { c.learn(wire.Leadership{Primary: 2, Epoch: 9}) },
-	} {
-		l := newHolding(t, codec.RulesV6)
-		key := l.holdDeviceUpdate()
-		l.idle(9 * time.Second)
-		change(l.client)
-		if l.idle(firstNaming); !l.isFlaggedAt(primary, key) {
-			t.Errorf("n%d has not been told", primary)
+func TestAHeldKeyIsNamedToEveryCopyAndAgainOnANewConnection(t *testing.T) {
+	l := newHolding(t, codec.RulesV7)
+	key := l.holdDeviceUpdate()
+	l.idle(9 * time.Second)
+	l.client.Disconnected(l.client.node(1).conns[readOp], errNoCopy, false)
+	l.flush()
+	if l.idle(firstNaming); !l.isFlaggedAt(1, key) || !l.isFlaggedAt(2, key) {
+		t.Errorf("the client has named %v", l.named)
+	}
+}
+
+func TestAFloodTakesOneNameForAllKeysOfItsNodeAndOfASuccessor(t *testing.T) {
+	l := newHolding(t, codec.RulesV7)
+	l.cuts = wire.Cuts{wire.CutOf(0.8)}
+	l.payFor(time.Second)
+	for i := range 1000 {
+		l.pay(fmt.Sprint("card", i), 1)
+	}
+	if l.idle(firstNaming); len(l.named) > 3 || !l.isFlaggedAt(1, 7) || l.isFlaggedAt(2, 7) {
+		t.Errorf("the client has named %v", l.named)
+	}
+	l.client.learn(wire.Leadership{Primary: 2, Epoch: 9})
+	l.flush()
+	if l.idle(firstNaming); !l.isFlaggedAt(2, 7) {
+		t.Error("the successor has not been told")
+	}
+	l.cuts = wire.Cuts{}
+	if l.idle(5 * time.Second); l.client.Unsaved() > 0 || l.isFlaggedAt(1, 7) || l.isFlaggedAt(2, 7) {
+		t.Errorf("%d events wait, or the flag goes on", l.client.Unsaved())
+	}
+}
+
+func TestNodesOfVersion6AreSentOnlyTimedNames(t *testing.T) {
+	l := newHolding(t, codec.RulesV6)
+	l.holdDeviceUpdate()
+	l.idle(flow.MaxYield + time.Second)
+	for _, n := range l.named {
+		if n.Lasts != flow.NameLasts {
+			t.Errorf("such a node would end the connection for %+v", n)
 		}
 	}
-}
-
-func TestNodesOfVersion5AreSentNoHeldKeys(t *testing.T) {
-	l := newHolding(t, codec.RulesV5)
-	l.holdDeviceUpdate()
-	if l.idle(time.Second); len(l.named) > 0 {
-		t.Error("such a node would end the connection")
+	if len(l.named) != 2*2 {
+		t.Errorf("two keys were named to two copies %d times", len(l.named))
 	}
 }

@@ -39,9 +39,8 @@ type node struct {
 	liveness
 	sendQueue
 	throttle
-	events   eventThrottle
+	outbox   outbox
 	election electionWait
-	deferred [deferredQueues]deferredEvents
 
 	// Refusals come in runs, so the last one's error is kept.
 	lastRefusal struct {
@@ -238,6 +237,10 @@ var refusalCodes = map[wire.Status]api.Code{
 	wire.WrongSchema: api.CodeUnavailable,
 	wire.Invalid:     api.CodeInvalid,
 	wire.Forbidden:   api.CodeForbidden,
+}
+
+func (n *node) malformedReply() *api.Error {
+	return api.Errorf(api.CodeUnavailable, "%s sent a malformed reply", n.name)
 }
 
 // refusal turns a reply into an error.

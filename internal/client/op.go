@@ -29,7 +29,7 @@ type op struct {
 	rerouted bool
 	// paid says that the retry budget has paid for an attempt of it.
 	paid bool
-	// refusedEvent marks the event of a check that a shard has had no memory or disk space for.
+	// refusedEvent marks the event of a check that a shard has had no memory or disk space for, or whose check was held back.
 	refusedEvent bool
 
 	// conn and slot name its present attempt, if it is sent. Earlier attempts may still get a reply.

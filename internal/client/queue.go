@@ -256,12 +256,16 @@ func (c *Client) backOff(o *op, reason *api.Error) {
 // writes, by the rule of hasRoom, so that a flood of them leaves room for the events that the shards do accept.
 func (c *Client) keepRefusedEvent(o *op) bool {
 	if !o.refusedEvent && c.shards[o.shard].refusedEvents < c.config.MaxPendingBytes/2-c.retries.refusedEvents {
-		bytes := o.bytes
-		c.charge(o, -bytes)
-		o.refusedEvent = true
-		c.charge(o, bytes)
+		c.chargeAsRefused(o)
 	}
 	return o.refusedEvent
+}
+
+func (c *Client) chargeAsRefused(o *op) {
+	bytes := o.bytes
+	c.charge(o, -bytes)
+	o.refusedEvent = true
+	c.charge(o, bytes)
 }
 
 // resendRefusedEvents sends a shard's new primary the events of checks that the old one counted but had no room to save.

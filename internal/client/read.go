@@ -110,7 +110,7 @@ func (r *read) sendTo(c *Client, n *node) {
 	if w := r.event; w != nil && w.parked && !w.done {
 		event, w.parked, w.commit.ended = w, false, false
 		w.tried[0], w.tries = n.id, 1
-		w.describe(c, n, &encoded)
+		w.describe(&encoded)
 		encoded.SavesEvent, encoded.Salt = true, w.salt
 		if w.mayBeSaved() {
 			encoded.Salt |= codec.ResentSalt
@@ -119,9 +119,10 @@ func (r *read) sendTo(c *Client, n *node) {
 	if r.event != nil {
 		r.event.wasAsked = true
 	}
+	c.announceNames(conn)
 	c.send(conn, r, event, &encoded)
 	c.sendGatheredAlong(n)
-	c.sendDeferredAlong(n)
+	c.sendOutboxAlong(n)
 }
 
 func (r *read) served(c *Client, reply *wire.Reply, from *node) {

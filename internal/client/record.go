@@ -53,6 +53,8 @@ type Write struct {
 	rejected  *api.Result
 	// calledPending says that the check's caller was told pending, and so won't send the event again.
 	calledPending bool
+	// wasMerged says that a try which got no reply was in a command with another salt than the event's.
+	wasMerged bool
 
 	// Space for a call of one event, which then needs no other allocation.
 	inlineResults [1]api.Result

@@ -26,7 +26,6 @@ type shardState struct {
 	standIns []shardmap.NodeID
 	// checkEvents lists those events' writes.
 	checkEvents opList
-	held        heldEvents
 	// parked are the operations that wait for the successor of a primary that is away.
 	parked []*op
 	// scout is the one operation that may ask the other copies until scoutUntil.
@@ -86,13 +85,13 @@ func (c *Client) learn(l wire.Leadership) {
 	s.primary, s.epoch = l.Primary, l.Epoch
 	s.refusingSince, s.refusedAt = 0, 0
 	c.noteSuccessor(l.Shard, former)
+	c.passFloodOn(former, l.Primary)
 	// Within an epoch, copies may name the old primary and its successor in turn. Only probes follow those.
 	if newEpoch {
 		if n := c.byID[l.Primary]; n != nil && n.isAvoided() {
 			c.noteElected(n)
 		}
-		c.rerouteHeldEvents(l.Shard)
-		c.moveDeferred(l.Shard)
+		c.moveOutboxes(l.Shard)
 		c.releaseAll(l.Shard)
 		c.resendRefusedEvents(l.Shard)
 	}
@@ -275,7 +274,13 @@ func (c *Client) noteRefusal(o *op, refusal *api.Error) {
 
 // retry is where every failed attempt ends: it moves the operation on to the next copy.
 func (c *Client) retry(o *op, refusal *api.Error) {
+	if w, ok := o.self.(*write); ok && w.eventWindow != nil && isSilence(refusal) {
+		w.eventWindow.TimedOut(c.now)
+	}
 	c.leaveAttempt(o)
+	if w, ok := o.self.(*write); ok && w.parts != nil {
+		w.split(c, func(_ int, part *write) { c.retry(&part.op, refusal) })
+	}
 	if c.discard(o) {
 		return
 	}

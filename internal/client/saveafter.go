@@ -30,8 +30,6 @@ type eventSave struct {
 	outlivesCheck bool
 	// delaysRollCalls says that it has ended unsettled, and has called BeginMarking for its shards.
 	delaysRollCalls bool
-	// isWatched is set by watchHeldKeys.
-	isWatched bool
 	// queries holds the eventQuery of each write.
 	queries []byte
 
@@ -41,7 +39,7 @@ type eventSave struct {
 }
 
 // bytesPerSave is the size of an eventSave, and bytesPerSpilledWrite what each entity adds if its inline arrays are too small.
-const bytesPerSave, bytesPerSpilledWrite = 2688, 448
+const bytesPerSave, bytesPerSpilledWrite = 3072, 576
 
 func newEventSave(k *Check, current *codec.Codec, updates []codec.Update, undeclared int) *eventSave {
 	s := saves.Get().(*eventSave)
@@ -177,26 +175,11 @@ func (w *write) travelAlone(c *Client) {
 	w.carrier, w.parked = nil, false
 	switch {
 	case !parked || c.discard(&w.op):
-	case w.deferred && w.save.mayWait():
-		c.deferEvent(w)
+	case w.wasHeldBack && w.only == 0:
+		c.postUnsent(w)
 	default:
 		w.tries = 0
 		c.route(&w.op)
-	}
-}
-
-// deferAll is for a check that is held back. s may be nil.
-func (s *eventSave) deferAll(c *Client, k *Check) {
-	if s == nil {
-		return
-	}
-	for i := range s.writes {
-		s.writes[i].deferred = true
-	}
-	for i := range k.plan.Queries {
-		if w := s.writeOf(&k.plan.Queries[i]); w != nil {
-			w.queue = k.queueFor(c, &k.plan.Queries[i])
-		}
 	}
 }
 
@@ -271,13 +254,21 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 			s.writes[i].only = 0
 		}
 	}
-	if err != nil && rejection == nil && s.waiting() && c.now < c.limits.until {
-		c.watchHeldKeys(s)
-	}
 	for i := range s.writes {
+		if w := &s.writes[i]; r.Status == api.Unknown && s.waiting() && !w.isSettled {
+			c.watchUpdate(w)
+		}
 		s.writes[i].travelAlone(c)
 	}
 	return err
+}
+
+// unwatch runs as the save ends.
+func (s *eventSave) unwatch(c *Client) {
+	givenUp := s.rejected == nil && !s.isSettledEverywhere()
+	for i := range s.writes {
+		c.unwatchUpdate(&s.writes[i], givenUp && !s.writes[i].isSettled)
+	}
 }
 
 func (s *eventSave) finish() {
@@ -323,7 +314,7 @@ func (s *eventSave) giveUp(reason *api.Error) {
 	}
 	var hotFor []schema.EntityID
 	for i := range s.writes {
-		if s.writes[i].queue == ofBots {
+		if s.writes[i].lane.yielding == alwaysYields {
 			hotFor = append(hotFor, s.writes[i].entity)
 		}
 	}

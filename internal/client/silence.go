@@ -84,7 +84,6 @@ func (c *Client) whyUnusable(n *node) *api.Error {
 	if n.silent == nil {
 		n.silent = c.whySilent(n)
 		c.stats.Silences++
-		n.events.window.TimedOut(c.now)
 	}
 	return n.silent
 }
@@ -272,6 +271,7 @@ func (c *Client) Heard(conn *Conn) {
 
 // returnTo sends a node that is no longer avoided the operations that have been waiting elsewhere.
 func (c *Client) returnTo(n *node) {
+	c.renameSoon()
 	c.returnReads(n)
 	c.probeShardsOf(n)
 	n.election.noteReturn()

@@ -57,12 +57,21 @@ type write struct {
 	parked  bool
 	// verdict is that of the last copy which answered the query.
 	verdict codec.Verdict
-	// deferred says that the client has held its check back, so it waits among its node's deferredEvents.
-	deferred bool
-	queue    deferredQueue
-	named    naming
-	// inEventWindow says that its present attempt counts in an eventThrottle.
-	inEventWindow bool
+	// wasHeldBack says that the client has held its check back, so it starts in an outbox. It waits there in a lane, as postedBytes.
+	wasHeldBack bool
+	lane        laneID
+	postedBytes int
+	// isOfFlood says that the client has held its check back in a flood.
+	isOfFlood bool
+	// eventWindow, if set, counts its present attempt. yields is as in wire.Op.
+	eventWindow *flow.EventWindow
+	yields      bool
+	// parts are the updates that it has merged, each of which has isMerged set meanwhile. See merge.go.
+	parts    []*write
+	isMerged bool
+	// watch lasts until isSettled, which says that its shard has given a final outcome. See heldkeys.go.
+	watch     watch
+	isSettled bool
 	// saveBytes is the part of its charge that is for the eventSave.
 	saveBytes int
 	// along is the query of a check that saves first. Its answer follows the outcomes.
@@ -100,27 +109,32 @@ func (w *write) wanted() bool {
 	for w.endedMembers < len(w.members) && !w.members[w.endedMembers].waiting() {
 		w.endedMembers++
 	}
-	return w.endedMembers < len(w.members)
+	return w.endedMembers < len(w.members) || w.parts != nil
 }
 
 func (w *write) copies(*Client) copies        { return primaryToWrite }
 func (w *write) patience(*node) time.Duration { return maxSilence }
 
 // describe sets the fields of an operation that concern the write, apart from its command.
-func (w *write) describe(c *Client, n *node, encoded *wire.Op) {
+func (w *write) describe(encoded *wire.Op) {
 	encoded.Urgent = w.urgent
 	encoded.Lone = w.lone
 	encoded.AckWithin = w.ackWithin
 	encoded.FromCheck = w.fromCheck
-	// A hot client flags only its own answers, or one caller could send everybody's payments to the fallback.
-	encoded.HasBacklog = w.fromCheck && n.deferred[ofOrdinaryChecks].tellBacklog(c.now) && c.view.Rules >= codec.RulesV6 && !c.limits.wasCutAsHot()
 	encoded.Retry = w.backoff > 0
 }
 
 func (w *write) sendTo(c *Client, n *node) {
-	if w.fromCheck && (!w.maySendAlone(c) || !c.admitEvent(n, w)) {
-		return
+	switch {
+	case !w.fromCheck:
+		w.transmit(c, n)
+	case w.maySendAlone(c):
+		c.sendEvent(n, w)
 	}
+}
+
+// transmit adds the write to a request.
+func (w *write) transmit(c *Client, n *node) {
 	if len(w.command) == 0 {
 		w.command = codec.ParseQuery(w.eventQuery).AppendCommand(nil, w.salt)
 	}
@@ -128,12 +142,17 @@ func (w *write) sendTo(c *Client, n *node) {
 		codec.MarkResent(w.command)
 	}
 	encoded := wire.Op{Shard: w.shard, Command: w.command}
-	w.describe(c, n, &encoded)
+	if w.describe(&encoded); w.fromCheck {
+		w.yields = w.eventWindow == &n.outbox.spare
+		encoded.Yields, encoded.AckWithin = w.yields, min(w.ackWithin, flow.NodeDeadline) // others may wait for its room
+		c.send(c.eventConn(n), nil, w, &encoded)
+		return
+	}
 	if w.along != nil && w.check.waiting() {
 		encoded.Asks, encoded.Query = true, w.along.Data
 	}
 	lane := writeOp
-	if w.fromCheck && !w.deferred || w.along != nil || (w.small || w.sparesDial(n)) && c.takesSmallWrite(n) {
+	if w.along != nil || (w.small || w.sparesDial(n)) && c.takesSmallWrite(n) {
 		lane = readOp
 	}
 	c.send(c.connTo(n, lane), nil, w, &encoded)
@@ -143,7 +162,7 @@ func (w *write) sendTo(c *Client, n *node) {
 // large for a moment, and it would otherwise dial every node just when all are busiest.
 func (w *write) sparesDial(n *node) bool {
 	conn := n.conns[readOp]
-	return (w.gathered || w.fromCheck || w.ofStream) && len(w.command) <= flow.FullBytes/2 && n.conns[writeOp] == nil && conn != nil && conn.channel != nil
+	return (w.gathered || w.ofStream) && len(w.command) <= flow.FullBytes/2 && n.conns[writeOp] == nil && conn != nil && conn.channel != nil
 }
 
 // takesSmallWrite reports whether a node's connection for reads takes another small write. Those add up while a node is stalled,
@@ -178,6 +197,7 @@ func mustResend(outcome byte) bool {
 }
 
 func (w *write) failed(c *Client, reason *api.Error) {
+	w.failParts(c, reason)
 	for _, m := range w.members {
 		w.settle(c, m, codec.Unavailable, reason)
 	}
@@ -190,17 +210,24 @@ func (w *write) settle(c *Client, m member, outcome codec.Outcome, reason *api.E
 	}
 	m.call.reusable = m.call.reusable && outcome.OK() && w.wentStraight()
 	u := &m.call.updates[m.index]
-	if outcome == codec.Duplicate && u.inDoubt && !m.call.ofCheck {
+	if outcome == codec.Duplicate && u.inDoubt && (!m.call.ofCheck || m.call.wasMerged) {
 		outcome = codec.Unattributed // a try under an earlier schema may have saved it, and the shard knows a retry only by its batch
 	}
 	u.write, u.outcome, u.err = nil, outcome, reason
 	u.inDoubt = u.inDoubt || w.inDoubt
 	m.call.stale = m.call.stale || outcome == codec.WrongSchema
+	if w.isSettled = !outcome.Retryable(); w.isSettled {
+		c.unwatchUpdate(w, false)
+	}
 	m.call.unsettled--
 	m.call.endIfSettled(c)
 }
 
 func (w *write) served(c *Client, reply *wire.Reply, from *node) {
+	if w.parts != nil {
+		w.serveParts(c, reply, from)
+		return
+	}
 	if w.fromCheck {
 		defer w.endCommitWait(c, reply)
 	}
@@ -212,16 +239,10 @@ func (w *write) served(c *Client, reply *wire.Reply, from *node) {
 		}
 		c.abort(&w.check.call, w.refusal)
 	}
-	if reply.Congested {
-		for i := range from.deferred {
-			from.deferred[i].pace.NodeIsBehind(c.now)
-		}
-	}
 	switch congested := reply.Congested && reply.Status == wire.Overloaded; {
 	case congested && w.fromCheck:
 		c.stats.PushedBack += uint64(len(w.members))
-		from.deferred[ofBots].pace.NodeIsOverloaded(c.now)
-		c.throttleEvent(from, w, from.refusal(reply))
+		c.noteEventRefused(from, w, from.refusal(reply))
 	case congested:
 		c.stats.PushedBack += uint64(len(w.members))
 		c.throttle(from, w, from.refusal(reply))
@@ -238,10 +259,10 @@ func (w *write) served(c *Client, reply *wire.Reply, from *node) {
 		c.fail(&w.op, from.refusal(reply))
 	case len(reply.Body) < len(w.members), len(reply.Body) > len(w.members) && w.along == nil:
 		w.inDoubt = true
-		c.fail(&w.op, api.Errorf(api.CodeUnavailable, "%s sent a malformed reply", from.name))
+		c.fail(&w.op, from.malformedReply())
 	default:
-		if w.fromCheck {
-			from.events.window.Served(c.now, len(from.events.shards) > 0)
+		if w.fromCheck && (len(w.command) > 0 || w.wasHeldBack) { // it has not come inside its query
+			c.noteEventSaved(from, w, reply.Congested)
 		}
 		w.takeAnswer(c, reply, from)
 		w.applied(c, w.attribute(c, reply))

@@ -177,7 +177,7 @@ func (l *CheckLimit) measure(i *interval, worked Worked) {
 	for rank, offered := range r.offered {
 		l.offered[rank] = (1-weight)*l.offered[rank] + offered
 	}
-	for _, arrived := range r.arrived[l.firstRank()+1:] {
+	for _, arrived := range r.arrived[l.FirstRank()+1:] {
 		i.hot += float64(arrived) / float64(r.count)
 	}
 	if l.served == 0 {
@@ -191,8 +191,8 @@ func (l *CheckLimit) measure(i *interval, worked Worked) {
 	}
 }
 
-// firstRank returns the lowest rank that offers more than a few stray reads.
-func (l *CheckLimit) firstRank() Rank {
+// FirstRank returns the lowest rank that offers more than a few stray reads.
+func (l *CheckLimit) FirstRank() Rank {
 	return Rank(max(slices.IndexFunc(l.offered[:], func(offered float64) bool { return offered > leastRankShare/4*l.served*l.offeredIn }), 0))
 }
 
@@ -236,7 +236,7 @@ func (l *CheckLimit) rateAt(busy float64) float64 {
 }
 
 func (l *CheckLimit) limitHot(i *interval, stands bool) {
-	if l.busy <= busyShare {
+	if l.busy <= limitBackoff {
 		l.busySince = i.end
 	}
 	// Among an interval's few reads, a busy merchant can have a much larger share than usual by chance.
@@ -256,7 +256,7 @@ func (l *CheckLimit) share(i *interval) {
 	if l.allowed > 0 { // less, so that the queue is gone in twice the reads' timeout
 		all = l.allowed * l.offeredIn * max(1-float64(max(i.wait-slowWait(i.patience), 0))/float64(2*i.patience), 0.5)
 	}
-	given, first := 0.0, l.firstRank()
+	given, first := 0.0, l.FirstRank()
 	for _, offered := range l.offered {
 		given += min(offered, least)
 	}

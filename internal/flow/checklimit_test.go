@@ -162,7 +162,7 @@ func TestOnlyABusySourceWithAGoodShareIsHot(t *testing.T) {
 		{every: 20, offered: 10, gap: 50 * time.Microsecond, becomesHot: true}, // its client holds most of them back
 		{every: 1, offered: 1, gap: 20 * ms},
 	} {
-		h := HotReads{Window: KeyReads}
+		h := HotReads{Share: HotKeyShare}
 		random, hot := rand.New(rand.NewPCG(1, 2)), false
 		for i := range 10_000 {
 			if now := Instant(i) * c.gap; i%c.every == 0 {
@@ -174,28 +174,5 @@ func TestOnlyABusySourceWithAGoodShareIsHot(t *testing.T) {
 		if hot != c.becomesHot {
 			t.Errorf("%+v: hot is %t", c, hot)
 		}
-	}
-}
-
-func TestASourceIsHotOnlyWellAboveItsUsualShare(t *testing.T) {
-	h, random, now := HotReads{Window: KeyReads}, rand.New(rand.NewPCG(1, 2)), start
-	offer := func(share float64) (hot bool) {
-		for end := now + UsualSampleInterval; now < end; now += 50 * time.Microsecond {
-			if random.Float64() < share {
-				hot = h.Add(now, 7, 1) || hot
-			} else {
-				h.Add(now, random.Uint64(), 1)
-			}
-		}
-		return hot
-	}
-	for i := range 50 {
-		if hot := offer(0.4); i < 5 && !hot || i >= 10 && hot {
-			t.Fatalf("after %d samples of a steady share, hot is %t", i, hot)
-		}
-		h.Usual.Learn(&h)
-	}
-	if !offer(0.65) {
-		t.Error("a source that has grown is not hot")
 	}
 }

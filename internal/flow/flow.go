@@ -41,8 +41,8 @@
 // A node that has more checks than it can answer in time tells its clients which
 // share to hold back ([CheckLimit]). Those of hot keys and hot clients go first
 // ([HotReads]). It refuses a read only once that is late ([IsLate]), and the client
-// doesn't ask again. The events of a flood's or a hot key's held-back checks get the
-// node's spare time ([DeferredPace]), and a bot's never more than ordinary checks leave.
+// doesn't ask again. The event of a held-back check is sent without its query, through an
+// [EventWindow]. If that check was hot, the node pushes the event back while it is short of time.
 // Whatever is sent again comes out of a budget ([RetryBudget]).
 //
 // The package has no sockets, goroutines, locks or clocks. Real nodes and

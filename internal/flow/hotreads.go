@@ -1,110 +1,88 @@
 package flow
 
-// HotReads finds the sources that offer far more than their usual share of a loop's recent reads. A source is an entity or a client, named by a hash.
-//
-// Sources share counters, and each counter follows its majority (Boyer and Moore, 1991). The counts are halved after Window
-// reads or after hotReadsHalfLife, whichever is first. So a bot shows within milliseconds, and nothing is hot on a quiet node.
-type HotReads struct {
-	Window int
-	// Usual is a recent copy of the node's.
-	Usual UsualShares
+import "maps"
 
+// HotReads finds the sources that offer a large share of a loop's recent reads. A source is an entity or a client, named by a hash.
+//
+// It counts the busiest sources by the Space-Saving algorithm (Metwally, Agrawal and El Abbadi, 2005). A source with over 1/hotCounters of the
+// reads always has a counter, whatever the others do. The counts are halved after hotReadsWindow reads or after hotReadsHalfLife, whichever
+// is first. So a bot shows within milliseconds, and nothing is hot on a quiet node.
+type HotReads struct {
+	// Share is what a hot source has more than.
+	Share float64
+
+	sources  [hotCounters]uint64
 	counters [hotCounters]hotCounter
 	reads    int
 	total    float64
 	halveAt  Instant
 }
 
-const hotCounters = 64
+const hotCounters = 16
 
 type hotCounter struct {
-	source uint64
-	// lead is by how many offered reads the source is ahead of the others, and reads is how many of its own have arrived.
-	lead  float64
-	reads int
+	// offered includes what the source has inherited with the counter. reads is how many of its own have arrived.
+	offered, inherited float32
+	reads              int32
 }
 
 // Add counts a read that stands for so many offered ones, and reports whether its source is hot.
 func (h *HotReads) Add(now Instant, source uint64, offered float64) (hot bool) {
 	if now >= h.halveAt+DecayTime { // the loop was idle, so nothing has halved its counts
-		h.counters, h.reads, h.total = [hotCounters]hotCounter{}, 0, 0
+		*h = HotReads{Share: h.Share}
 	}
-	if h.reads >= h.Window || now >= h.halveAt {
+	if h.reads >= hotReadsWindow || now >= h.halveAt {
 		h.halve(now)
 	}
 	h.reads++
 	h.total += offered
-	c := &h.counters[source%hotCounters]
-	c.add(source, offered)
-	return c.source == source && c.reads >= fewestHotSamples && c.lead >= fewestHotReads && c.lead > (hotReadShare+h.Usual.of(source))*h.total
+	c := h.counterOf(source)
+	c.offered, c.reads = c.offered+float32(offered), c.reads+1
+	own := float64(c.offered - c.inherited)
+	return c.reads >= fewestHotSamples && own >= fewestHotReads && own > h.Share*h.total
 }
 
-func (c *hotCounter) add(source uint64, amount float64) {
-	if c.source == source {
-		c.lead, c.reads = c.lead+amount, c.reads+1
-	} else if c.lead -= amount; c.lead < 0 {
-		*c = hotCounter{source: source, lead: -c.lead, reads: 1}
+// counterOf gives the lowest counter to a source that has none.
+func (h *HotReads) counterOf(source uint64) *hotCounter {
+	lowest, least := 0, h.counters[0].offered
+	for i := range h.sources {
+		if h.sources[i] == source {
+			return &h.counters[i]
+		}
+		if offered := h.counters[i].offered; offered < least {
+			lowest, least = i, offered
+		}
 	}
+	h.sources[lowest], h.counters[lowest] = source, hotCounter{offered: least, inherited: least}
+	return &h.counters[lowest]
 }
 
 func (h *HotReads) halve(now Instant) {
 	h.reads, h.total, h.halveAt = h.reads/2, h.total/2, now+hotReadsHalfLife
 	for i := range h.counters {
-		h.counters[i].lead /= 2
-		h.counters[i].reads /= 2
+		c := &h.counters[i]
+		c.offered, c.inherited, c.reads = c.offered/2, c.inherited/2, c.reads/2
 	}
 }
 
-// UsualShares remembers which share of a node's reads its busiest sources have while it keeps up. A big merchant or a gateway has a
-// large share at all times, so it is not what has changed when the node is overloaded.
-type UsualShares struct {
-	// former is from before the last Restart. It counts until present has enough samples.
-	present, former averageShares
+// KeyRates measures the reads a second of a few keys. The zero value is ready for use.
+type KeyRates struct {
+	sums    map[uint64]*decayingSum
+	sweepAt Instant
 }
 
-type averageShares struct {
-	// Each counter's lead is a fading sum of its source's shares, and samples is the like count.
-	counters [hotCounters]hotCounter
-	samples  float64
-}
-
-// UsualSampleInterval is how often a loop passes its HotReads to Learn.
-const UsualSampleInterval = hotReadsHalfLife
-
-// fewestUsualSamples is the least that an average is divided by. Otherwise a bot that is already running would seem usual at once.
-const fewestUsualSamples = float64(DecayTime / UsualSampleInterval)
-
-// Learn adds the present shares of one loop.
-func (u *UsualShares) Learn(h *HotReads) { u.present.add(h) }
-
-// Restart is for a node that has gained or lost a shard, which changes every key's share of its reads. It learns them as fast as a new node.
-func (u *UsualShares) Restart() {
-	if u.present.samples >= fewestUsualSamples {
-		u.former, u.present = u.present, averageShares{}
+// Add counts a read that stands for so many offered ones, and returns its key's rate over about the last DecayTime.
+func (r *KeyRates) Add(now Instant, key uint64, offered float64) (perSecond float64) {
+	if r.sums == nil {
+		r.sums = map[uint64]*decayingSum{}
 	}
-}
-
-func (u *UsualShares) of(source uint64) float64 {
-	if u.present.samples < fewestUsualSamples {
-		return max(u.present.of(source), u.former.of(source))
+	if now >= r.sweepAt {
+		maps.DeleteFunc(r.sums, func(_ uint64, sum *decayingSum) bool { return sum.value(now) < 1 })
+		r.sweepAt = now + DecayTime
 	}
-	return u.present.of(source)
-}
-
-func (u *averageShares) add(h *HotReads) {
-	const kept = 1 - float64(UsualSampleInterval)/float64(usualMemory)
-	u.samples = kept*u.samples + 1
-	for i := range u.counters {
-		u.counters[i].lead *= kept
-		if present := &h.counters[i]; present.reads >= fewestHotSamples {
-			u.counters[i].add(present.source, present.lead/h.total)
-		}
+	if r.sums[key] == nil {
+		r.sums[key] = new(decayingSum)
 	}
-}
-
-func (u *averageShares) of(source uint64) float64 {
-	if c := &u.counters[source%hotCounters]; c.source == source {
-		return c.lead / max(u.samples, fewestUsualSamples)
-	}
-	return 0
+	r.sums[key].add(now, offered)
+	return r.sums[key].value(now) / DecayTime.Seconds()
 }

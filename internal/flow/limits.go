@@ -82,7 +82,9 @@ const (
 	maxBackoff = 500 * time.Millisecond
 
 	// An EventWindow starts at firstEvents, and refusals narrow it to no less than fewestEvents.
-	firstEvents, fewestEvents = 64, 8
+	firstEvents, fewestEvents = 64, 1
+	// If one that was forced has overloaded its node, it tries the same size again only after retryOverloadAfter.
+	retryOverloadAfter = 20 * time.Second
 
 	// A client may send again retryShare of the requests that were served, and retryReserve more in each DecayTime.
 	retryShare, retryReserve = 0.2, 100
@@ -109,24 +111,23 @@ const (
 	// The hot ranks may be the cause of a queue if they send goodShare of the reads. Each rank may take leastRankShare of the node's time.
 	goodShare, leastRankShare = 0.25, 1.0 / 16
 
-	// An entity or a client is hot if its share of a loop's reads is more than hotReadShare above its average of the last usualMemory.
-	hotReadShare, usualMemory = 0.15, 5 * time.Minute
-	// Hot keys are found among KeyReads reads. Hot clients need ClientReads, since a loop takes each client's reads in runs.
-	KeyReads, ClientReads = 384, 4096
+	// A key is hot with over HotKeyShare of a loop's reads, unless its type allows its rate. A client needs over HotClientShare of those without hot keys.
+	HotKeyShare, HotClientShare = 0.15, 0.5
+	// Both are found among the last hotReadsWindow reads or so.
+	hotReadsWindow = 384
 	// HotReads halves its counts at least every hotReadsHalfLife.
 	hotReadsHalfLife = 100 * time.Millisecond
 	// A hot source has offered at least fewestHotReads of those, and sent at least fewestHotSamples.
 	fewestHotReads, fewestHotSamples = 32, 4
 
-	// MaxDeferred is how long a client may keep the event of a check that it has held back. The rest of its time is for a failover.
-	MaxDeferred = SaveAfterTimeout / 2
-	// BacklogShows is how long a node flags its answers after a client has said that it keeps such events of ordinary checks.
-	BacklogShows = DecayTime
-	// A DeferredPace starts at leastDeferredRate updates a second, and grows by deferredGrowth times itself in a second.
-	leastDeferredRate, deferredGrowth = 25, 2
-	// A hot key's updates that can wait no longer are sent within urgedWithin. If that overloads the node, the same rate is tried again
-	// only after retryOverloadAfter.
-	urgedWithin, retryOverloadAfter = MaxDeferred / 4, 20 * time.Second
+	// MaxYield is how long the event of a held-back check may give way to other work. The rest of its time is for a failover.
+	MaxYield = SaveAfterTimeout / 2
+	// NameLasts is how long a node flags a key that a client has named, unless the client withdraws the name. It outlasts the client's tries and its mark.
+	NameLasts = SaveAfterTimeout + MarkingTime + DecayTime
+	// LateUpdate is how long a client waits for the acknowledgement of a failed check's update, before it names the key.
+	LateUpdate = 2 * MaxBacklog
+	// A connection with over DeepQueue unanswered reads takes a busy node several turns.
+	DeepQueue = 64
 )
 
 // Silence and waiting.

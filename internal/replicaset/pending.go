@@ -180,7 +180,7 @@ func (p *pendingList) flagsUntil(now Time, v *View) replica.Instant {
 		p.refresh(now, v)
 		p.unlock()
 	}
-	return replica.Instant(max(p.refusalsFlagUntil.Load(), p.failuresFlagUntil.Load(), p.heldBackUntil.Load()))
+	return replica.Instant(max(p.refusalsFlagUntil.Load(), p.failuresFlagUntil.Load(), p.heldBackUntil.Load(), p.readPath.allHeldBackUntil.Load()))
 }
 
 // NoteHeldBack records that the node flags its answers about some key of a shard, since clients hold that key's updates back. A successor
@@ -188,6 +188,9 @@ func (p *pendingList) flagsUntil(now Time, v *View) replica.Instant {
 func (rp *ReadPath) NoteHeldBack(id shardmap.ShardID, until replica.Instant) {
 	rp.pending[id].heldBackUntil.Extend(until)
 }
+
+// NoteAllHeldBack is NoteHeldBack for every shard, and may also shorten the time.
+func (rp *ReadPath) NoteAllHeldBack(until replica.Instant) { rp.allHeldBackUntil.Store(int64(until)) }
 
 // newOverlay collects an entity's admitted updates in the order of the log, and then its hints. It goes through the tags of all
 // admitted updates, which takes less time than keeping an index of them would.

@@ -44,16 +44,17 @@ type View struct {
 type ReadPath struct {
 	Senders Senders
 
-	views         []atomic.Pointer[View]
-	refusingUntil []atomic.Int64 // a replica.Instant for each view
-	refusedKeys   refusedKeys
-	pending       []pendingList // by shard
-	skew          atomic.Int64
-	restoring     atomic.Bool
-	mayHoldErased atomic.Bool
-	historyHolds  atomic.Int32
-	regionLease   atomic.Pointer[RegionLease]
-	separateBoot  atomic.Uint32 // the node's wire.Boot, once a peer has shown another
+	views            []atomic.Pointer[View]
+	refusingUntil    []atomic.Int64 // a replica.Instant for each view
+	allHeldBackUntil atomic.Int64
+	refusedKeys      refusedKeys
+	pending          []pendingList // by shard
+	skew             atomic.Int64
+	restoring        atomic.Bool
+	mayHoldErased    atomic.Bool
+	historyHolds     atomic.Int32
+	regionLease      atomic.Pointer[RegionLease]
+	separateBoot     atomic.Uint32 // the node's wire.Boot, once a peer has shown another
 
 	wantedAnswers             wantedAnswers
 	hintBudget, depositBudget memoryBudget

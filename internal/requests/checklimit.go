@@ -7,16 +7,15 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // checkLimit shares the flow.CheckLimit of one class of timeouts between the workers.
 type checkLimit struct {
 	// cuts is nil while nothing is cut.
-	cuts atomic.Pointer[[flow.Ranks]float64]
+	cuts atomic.Pointer[publishedCuts]
 	// cutsUntil is when clients would forget them, as a flow.Instant.
 	cutsUntil atomic.Int64
 
@@ -24,20 +23,26 @@ type checkLimit struct {
 	limit flow.CheckLimit
 }
 
-// add reports whether the reads have shown the node to have no time to spare.
-func (l *checkLimit) add(now flow.Instant, reads *flow.Reads, worked flow.Worked) bool {
+type publishedCuts struct {
+	byRank [flow.Ranks]float64
+	// sparesOthers says that some clients aren't hot. Otherwise the hot ones' checks are the ordinary ones.
+	sparesOthers bool
+}
+
+// add reports whether the reads have shown the node to have no time to spare, and whether it has too little even for ordinary checks.
+func (l *checkLimit) add(now flow.Instant, reads *flow.Reads, worked flow.Worked) (isFull, isShort bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case !l.limit.Add(now, reads, worked):
-		return false
+		return false, false
 	case l.limit.Cuts == [flow.Ranks]float64{}:
 		l.cuts.Store(nil)
 	default:
-		l.cuts.Store(new(l.limit.Cuts))
+		l.cuts.Store(&publishedCuts{l.limit.Cuts, l.limit.FirstRank() == 0})
 		l.cutsUntil.Store(int64(now + flow.DecayTime))
 	}
-	return l.limit.Full
+	return l.limit.Full, l.limit.Cuts[min(l.limit.FirstRank(), flow.RankOf(0, true))] > 0
 }
 
 // cutsChecks reports whether the node has lately had clients hold checks back.
@@ -60,25 +65,21 @@ func (s *Server) workedSoFar() flow.Worked {
 	return flow.Worked{All: time.Duration(s.worked.Load()), Answering: time.Duration(s.answering.Load())}
 }
 
-// usualShares is shared by the workers, since some run only while the node is busy.
-type usualShares struct {
-	mu            sync.Mutex
-	keys, clients flow.UsualShares
-	// leads says, by shard, whether the node is the primary.
-	leads []bool
+// keyRates is shared by the workers, since each sees only a part of a key's reads.
+type keyRates struct {
+	mu    sync.Mutex
+	rates flow.KeyRates
 }
 
-// noteViews takes the shards whose views have changed.
-func (u *usualShares) noteViews(readPath *replicaset.ReadPath, changed []shardmap.ShardID) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for _, shard := range changed {
-		view := readPath.View(shard)
-		if leads := view != nil && view.Leads; shard != shardmap.Catalog && leads != u.leads[shard] {
-			u.leads[shard] = leads
-			u.keys.Restart()
-		}
+// exceedsItsRate counts a read of a key that has a large share. It reports false while the key's type allows it so many.
+func (s *Server) exceedsItsRate(now flow.Instant, key []byte, hash uint64, offered float64) bool {
+	entity := s.shards.Load().Schema.EntityByID(codec.EntityOf(key))
+	if entity == nil || entity.ChecksPerKey == 0 {
+		return true
 	}
+	s.keyRates.mu.Lock()
+	defer s.keyRates.mu.Unlock()
+	return s.keyRates.rates.Add(now, hash, offered) > float64(entity.ChecksPerKey)
 }
 
 // readCounts is what one worker has counted for the limits.
@@ -86,34 +87,19 @@ type readCounts struct {
 	// unreported holds, by class, the reads that the limits have yet to get.
 	unreported       [flow.TimeoutClasses]flow.Reads
 	hotKeys, clients flow.HotReads
-	sampleAt         flow.Instant
 }
 
 func newReadCounts() readCounts {
-	return readCounts{hotKeys: flow.HotReads{Window: flow.KeyReads}, clients: flow.HotReads{Window: flow.ClientReads}}
-}
-
-// sample renews the worker's copy of the usual shares. It first adds its own counts, unless the node is overloaded.
-func (c *readCounts) sample(s *Server, now flow.Instant) {
-	u := &s.usual
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if now-c.sampleAt < flow.DecayTime && !s.cutsChecks(now) {
-		u.keys.Learn(&c.hotKeys)
-		u.clients.Learn(&c.clients)
-	}
-	c.hotKeys.Usual, c.clients.Usual, c.sampleAt = u.keys, u.clients, now+flow.UsualSampleInterval
+	return readCounts{hotKeys: flow.HotReads{Share: flow.HotKeyShare}, clients: flow.HotReads{Share: flow.HotClientShare}}
 }
 
 // count notes a read, and finds out whether its entity or its client is hot, and whether there is time for it.
 func (c *readCounts) count(op *operation) {
 	s, offered := op.session, 1/(1-op.Cut.Share())
-	if op.now >= c.sampleAt {
-		c.sample(op.server, op.now)
-	}
 	// An outage's backlog comes all at once, and would make any busy key seem to have a bot's rate.
 	if key := op.check.Query.Key; len(key) > 0 && !op.Rerouted {
-		op.hotKey = c.hotKeys.Add(op.now, xxh3.Hash(key), offered)
+		hash := xxh3.Hash(key)
+		op.hotKey = c.hotKeys.Add(op.now, hash, offered) && op.server.exceedsItsRate(op.now, key, hash, offered)
 	}
 	// A client answers only for the checks that no key answers for, or a gateway's other callers would pay for one bot.
 	if op.HotKeys == 0 && c.clients.Add(op.now, s.number, offered) {
@@ -129,7 +115,7 @@ func (c *readCounts) count(op *operation) {
 	// A bot's reads that left before their client heard of the cut are ahead of ordinary ones in the queue.
 	if hotKeys > 0 && op.Cut == 0 && flow.IsSlow(waited, op.TimeLeft) {
 		cuts := op.server.limits[class].cuts.Load()
-		op.outOfTime = op.outOfTime || cuts != nil && cuts[rank] > 0.5
+		op.outOfTime = op.outOfTime || cuts != nil && cuts.byRank[rank] > 0.5
 	}
 	c.unreported[class].Add(waited, op.TimeLeft, rank, offered)
 }
@@ -137,8 +123,12 @@ func (c *readCounts) count(op *operation) {
 func (w *Worker) reportReads() {
 	for class := range w.counts.unreported {
 		if reads := &w.counts.unreported[class]; !reads.Empty() {
-			if w.server.limits[class].add(w.now, reads, w.server.workedSoFar()) {
+			isFull, isShort := w.server.limits[class].add(w.now, reads, w.server.workedSoFar())
+			if isFull {
 				w.server.noteBehind(w.now)
+			}
+			if isShort {
+				w.server.writes.shortUntil.Extend(w.now + flow.MaxBacklog)
 			}
 			*reads = flow.Reads{}
 		}
@@ -153,8 +143,8 @@ func (op *operation) addLimit(reply *wire.Reply) {
 	reply.HotKey = op.hotKey
 	if cuts := op.server.limits[flow.ClassOf(op.TimeLeft)].cuts.Load(); cuts != nil {
 		for hotKeys := range reply.Cuts {
-			reply.Cuts[hotKeys] = wire.CutOf(cuts[flow.RankOf(uint8(hotKeys), op.hotClient)])
+			reply.Cuts[hotKeys] = wire.CutOf(cuts.byRank[flow.RankOf(uint8(hotKeys), op.hotClient)])
 		}
-		reply.Cuts = reply.Cuts.ForClient(op.hotClient)
+		reply.Cuts = reply.Cuts.ForClient(op.hotClient && cuts.sparesOthers)
 	}
 }

@@ -1,97 +1,135 @@
 package requests
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 )
 
-// heldBackKeys remembers the keys whose checks clients have held back: the hot ones, and those that clients have named. Those clients
-// keep the checks' events, so the node's answers may lack them until each has been saved or marked.
+// heldBackKeys remembers the keys whose updates clients are keeping, and have named. The node's answers may lack those updates.
 type heldBackKeys struct {
-	// anyUntil is the latest time in any part. It is zero once they have been emptied.
-	anyUntil flow.Deadline
-	// parts divide the keys by their hashes, so that no sweep takes long.
-	parts [256]heldBackPart
-	// allUntil is for a flood, in which clients keep the updates of any key.
-	allUntil atomic.Int64
+	// shards has one more than the cluster, whose only key stands for all of the node's.
+	shards []heldBackShard
+	// names counts those of all shards.
+	names atomic.Int64
+	// passOn has a shard's successor flag all of its answers until a time, and passAllOn those of every shard. A client tells
+	// only the primary of a timed name, or of one for all keys.
+	passOn    func(shardmap.ShardID, flow.Instant)
+	passAllOn func(flow.Instant)
 }
 
-type heldBackPart struct {
+type heldBackShard struct {
+	// latest is the last time of any name. It is zero once they are all gone.
+	latest atomic.Int64
+
 	mu    sync.Mutex
-	until map[wire.KeyHash]flow.Instant
-	// allUntil stands for the keys that had no room, and latest is the last time of any key.
-	allUntil, latest flow.Instant
-	sweepAt          flow.Instant
+	names map[wire.KeyHash][]keyName
+	// allUntil stands for the names that had no room.
+	allUntil, sweepAt flow.Instant
 }
 
-// maxKeysOfPart bounds all parts together at 448,000 keys, in about 9 MiB.
-const maxKeysOfPart = 1750
-
-// noteBacklog takes an operation with wire.Op.HasBacklog. Its client repeats that for as long as it is true.
-func (h *heldBackKeys) noteBacklog(now flow.Instant) {
-	h.allUntil.Store(int64(now + flow.BacklogShows))
+type keyName struct {
+	serial uint32
+	until  flow.Instant
 }
 
-func (h *heldBackKeys) partOf(key wire.KeyHash) *heldBackPart {
-	return &h.parts[int(key)%len(h.parts)]
-}
+// maxKeyNames take about 20 MiB.
+const maxKeyNames = 300_000
 
-// add never shortens a key's time.
-func (h *heldBackKeys) add(now flow.Instant, key wire.KeyHash, until flow.Instant) {
-	h.partOf(key).add(now, key, until)
-	h.anyUntil.Extend(until)
-}
-
-func (h *heldBackKeys) has(key []byte, at flow.Instant) bool {
-	latest := h.anyUntil.Load()
-	if int64(at) < latest {
-		hash := wire.HashKey(key)
-		return h.partOf(hash).has(hash, at)
+// take adds, renews or withdraws a name. It never shortens the time of one that stays.
+func (h *heldBackKeys) take(now flow.Instant, key wire.HeldKey, lasts flow.Instant) {
+	s := &h.shards[len(h.shards)-1]
+	switch {
+	case key.AllKeys:
+		key.Hash = 0
+	case int(key.Shard) < len(h.shards)-1:
+		s = &h.shards[key.Shard]
+	default:
+		return
 	}
-	if latest != 0 && int64(at) >= latest+int64(flow.DecayTime) && h.anyUntil.CompareAndSwap(latest, 0) {
-		for i := range h.parts {
-			h.parts[i].release(at)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h.sweepIfDue(s, now)
+	names, latest := s.names[key.Hash], flow.Instant(s.latest.Load())
+	switch i := slices.IndexFunc(names, func(n keyName) bool { return n.serial == key.Serial }); {
+	case key.Withdrawn && i < 0:
+	case key.Withdrawn && len(names) == 1:
+		h.names.Add(-1)
+		delete(s.names, key.Hash)
+	case key.Withdrawn:
+		h.names.Add(-1)
+		s.names[key.Hash] = slices.Delete(names, i, i+1)
+	case i >= 0:
+		names[i].until = max(names[i].until, now+lasts)
+	case h.names.Load() >= maxKeyNames:
+		s.allUntil = max(s.allUntil, now+lasts)
+	default:
+		if h.names.Add(1); s.names == nil {
+			s.names = map[wire.KeyHash][]keyName{}
+		}
+		s.names[key.Hash] = append(names, keyName{key.Serial, now + lasts})
+	}
+	switch {
+	case !key.Withdrawn:
+		latest = max(latest, now+lasts)
+	case len(s.names) == 0:
+		s.names, latest = nil, s.allUntil
+	case key.AllKeys:
+		latest = max(slices.MaxFunc(s.names[0], func(a, b keyName) int { return cmp.Compare(a.until, b.until) }).until, s.allUntil)
+	}
+	s.latest.Store(int64(latest))
+	if key.AllKeys {
+		h.passAllOn(latest)
+	} else if key.Serial == 0 {
+		h.passOn(key.Shard, now+lasts)
+	}
+}
+
+// sweepIfDue forgets the names that have lapsed.
+func (h *heldBackKeys) sweepIfDue(s *heldBackShard, now flow.Instant) {
+	if now < s.sweepAt {
+		return
+	}
+	s.sweepAt = now + flow.NameLasts/8
+	for hash, names := range s.names {
+		s.names[hash] = slices.DeleteFunc(names, func(n keyName) bool { return n.until <= now })
+		h.names.Add(int64(len(s.names[hash]) - len(names)))
+	}
+	maps.DeleteFunc(s.names, func(_ wire.KeyHash, names []keyName) bool { return len(names) == 0 })
+}
+
+// freeLapsed frees the memory of the shards whose names have all lapsed.
+func (h *heldBackKeys) freeLapsed(now flow.Instant) {
+	for i := range h.shards {
+		if s := &h.shards[i]; s.latest.Load() != 0 {
+			s.mu.Lock()
+			if h.sweepIfDue(s, now); len(s.names) == 0 && s.allUntil <= now {
+				s.names = nil
+				s.latest.Store(0)
+			}
+			s.mu.Unlock()
 		}
 	}
-	return false
 }
 
-func (p *heldBackPart) add(now flow.Instant, key wire.KeyHash, until flow.Instant) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if now >= p.sweepAt {
-		maps.DeleteFunc(p.until, func(_ wire.KeyHash, until flow.Instant) bool { return until <= now })
-		p.sweepAt = now + flow.DecayTime
+func (h *heldBackKeys) has(shard shardmap.ShardID, key []byte, at flow.Instant) bool {
+	if int64(at) < h.shards[len(h.shards)-1].latest.Load() {
+		return true
 	}
-	p.latest = max(p.latest, until)
-	switch earlier, isKnown := p.until[key]; {
-	case p.until == nil:
-		p.until = map[wire.KeyHash]flow.Instant{key: until}
-	case isKnown || len(p.until) < maxKeysOfPart:
-		p.until[key] = max(earlier, until)
-	default:
-		p.allUntil = max(p.allUntil, until)
+	if int(shard) >= len(h.shards) || int64(at) >= h.shards[shard].latest.Load() {
+		return false
 	}
-}
-
-func (p *heldBackPart) has(key wire.KeyHash, at flow.Instant) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return at < max(p.until[key], p.allUntil)
-}
-
-// release frees the memory of a part whose keys have all lapsed.
-func (p *heldBackPart) release(now flow.Instant) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.latest <= now {
-		p.until = nil
-	}
+	s := &h.shards[shard]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return at < s.allUntil || slices.ContainsFunc(s.names[wire.HashKey(key)], func(n keyName) bool { return at < n.until })
 }
 
 // receiveHeldKeys takes the keys whose updates a client is keeping.
@@ -99,36 +137,31 @@ func (w *Worker) receiveHeldKeys(s *Session, message []byte) error {
 	if !s.currentRights().Has(rightsOfSender) {
 		return nil
 	}
-	if err := wire.VisitHeldKeys(message, func(key wire.HeldKey) { w.server.noteHeldKey(w.now, key) }); err != nil {
+	isTimed := wire.AreKeysTimed(message)
+	s.namesKeys.CompareAndSwap(false, !isTimed)
+	err := wire.VisitHeldKeys(message, func(key wire.HeldKey) {
+		lasts := flow.NameLasts
+		if isTimed {
+			lasts = min(key.Lasts, lasts)
+		}
+		w.server.heldBack.take(w.now, key, lasts)
+	})
+	if err != nil {
 		return w.malformed(err)
 	}
 	return nil
 }
 
-func (s *Server) noteHeldKey(now flow.Instant, key wire.HeldKey) {
-	if int(key.Shard) < len(s.config.Map.Shards) {
-		until := now + min(key.Lasts, longestHeldBack)
-		s.heldBack.add(now, key.Hash, until)
-		s.readPath.NoteHeldBack(key.Shard, until)
+// noteHeldByOlderClient follows addLimit. A version 6 client expects the node to flag a hot key by itself.
+func (op *operation) noteHeldByOlderClient(reply *wire.Reply) {
+	if op.hotKey && (op.Cut != 0 || reply.Cuts[max(op.HotKeys, 1)] != 0) && !op.session.namesKeys.Load() {
+		op.server.heldBack.take(op.now, wire.HeldKey{Shard: op.Shard, Hash: wire.HashKey(op.check.Query.Key)}, flow.NameLasts)
 	}
 }
 
-// longestHeldBack is the time in which a client saves or marks an event that it holds back by a cut of this moment.
-const longestHeldBack = flow.DecayTime + replicaset.HintLasts
-
-// flagIfHeldBack follows addLimit. As with other races, only the answer to a check that saves an event gets the flag.
-func (op *operation) flagIfHeldBack(reply *wire.Reply) {
-	h, query := &op.server.heldBack, &op.check.Query
-	if op.hotKey && (op.Cut != 0 || reply.Cuts[max(op.HotKeys, 1)] != 0) {
-		op.server.noteHeldKey(op.now, wire.HeldKey{Shard: op.Shard, Hash: wire.HashKey(query.Key), Lasts: longestHeldBack})
-	}
-	if query.Event.Use.CountsPending() || query.Event.IsSavedFirst() {
-		h.flag(reply, query.Key, op.arrival)
-	}
-}
-
-func (h *heldBackKeys) flag(answer *wire.Reply, key []byte, askedAt flow.Instant) {
-	if answer.Status == wire.OK && (int64(askedAt) < h.allUntil.Load() || h.has(key, askedAt)) {
-		answer.MayMissConcurrent = true
-	}
+// mayLackHeldBack is asked before an answer is made, since a name may be withdrawn as soon as its update is saved. As with other races,
+// only the answer to a check that saves an event gets the flag.
+func (h *heldBackKeys) mayLackHeldBack(check *replicaset.Check, askedAt flow.Instant) bool {
+	event := &check.Query.Event
+	return (event.Use.CountsPending() || event.IsSavedFirst() || check.SavesFirst) && h.has(check.Shard, check.Query.Key, askedAt)
 }

@@ -5,37 +5,62 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 )
 
+// newHeldBackKeys also returns until when a successor would flag the one shard.
+func newHeldBackKeys() (*heldBackKeys, *flow.Instant) {
+	passed := new(flow.Instant)
+	passAllOn := func(until flow.Instant) { *passed = until }
+	return &heldBackKeys{shards: make([]heldBackShard, 2), passAllOn: passAllOn, passOn: func(_ shardmap.ShardID, until flow.Instant) { passAllOn(until) }}, passed
+}
+
 func TestAHeldKeyIsFlaggedForTheLongestTimeThatWasNamed(t *testing.T) {
-	h, key := new(heldBackKeys), []byte("c1")
-	h.add(0, wire.HashKey(key), 5*time.Second)
-	h.add(2*time.Second, wire.HashKey(key), 3*time.Second)
-	if !h.has(key, 4*time.Second) || h.has([]byte("c2"), 4*time.Second) || h.has(key, 5*time.Second) {
+	h, _ := newHeldBackKeys()
+	key := []byte("c1")
+	h.take(0, wire.HeldKey{Hash: wire.HashKey(key)}, 5*time.Second)
+	h.take(2*time.Second, wire.HeldKey{Hash: wire.HashKey(key)}, time.Second)
+	if !h.has(0, key, 4*time.Second) || h.has(0, []byte("c2"), 4*time.Second) || h.has(0, key, 5*time.Second) {
 		t.Error("only that key should be flagged, and for 5 s")
 	}
 }
 
-func TestHeldKeysThatHaveNoRoomAreStillFlagged(t *testing.T) {
-	h := new(heldBackKeys)
-	part := h.partOf(0)
-	var keys [][]byte
-	for i := 0; len(keys) < maxKeysOfPart+10; i++ {
-		if key := fmt.Append(nil, i); h.partOf(wire.HashKey(key)) == part {
-			keys = append(keys, key)
-			h.add(0, wire.HashKey(key), time.Second)
+func TestAHeldKeyIsFlaggedUntilEachOfItsNamesIsWithdrawn(t *testing.T) {
+	for _, allKeys := range []bool{false, true} {
+		h, passed := newHeldBackKeys()
+		key := []byte("c1")
+		for step, c := range []struct {
+			serial             uint32
+			withdrawn, flagged bool
+		}{{1, false, true}, {2, false, true}, {1, false, true}, {1, true, true}, {1, true, true}, {3, true, true}, {2, true, false}} {
+			h.take(0, wire.HeldKey{Hash: wire.HashKey(key), Serial: c.serial, Withdrawn: c.withdrawn, AllKeys: allKeys}, flow.NameLasts)
+			flagsAll := c.flagged && allKeys
+			if h.has(0, key, time.Second) != c.flagged || h.has(0, []byte("c2"), time.Second) != flagsAll || *passed > time.Second != flagsAll {
+				t.Fatalf("for all keys: %t; after step %d the flag should be %t, and a successor would flag until %v", allKeys, step, c.flagged, *passed)
+			}
 		}
 	}
+}
+
+func TestHeldKeysThatHaveNoRoomAreStillFlagged(t *testing.T) {
+	h, _ := newHeldBackKeys()
+	h.names.Store(maxKeyNames - 10)
+	var keys [][]byte
+	for i := range 20 {
+		keys = append(keys, fmt.Append(nil, i))
+		h.take(0, wire.HeldKey{Hash: wire.HashKey(keys[i])}, time.Second)
+	}
 	for _, key := range keys {
-		if !h.has(key, 0) {
+		if !h.has(0, key, 0) {
 			t.Fatalf("%s is not flagged", key)
 		}
 	}
-	if len(part.until) > maxKeysOfPart {
-		t.Errorf("the part holds %d keys", len(part.until))
+	if held := len(h.shards[0].names); held != 10 {
+		t.Errorf("the shard holds %d keys", held)
 	}
-	if h.has(keys[0], time.Minute) || part.until != nil {
+	if h.freeLapsed(time.Minute); h.has(0, keys[0], time.Minute) || h.shards[0].names != nil || h.names.Load() != maxKeyNames-10 {
 		t.Error("the keys have outlasted their time")
 	}
 }

@@ -41,6 +41,7 @@ func (h *hotEntities) isHot(shard shardmap.ShardID, key []byte) bool {
 func (s *Server) EndHotPeriod(now time.Time) {
 	s.hot.rotateAt(now)
 	s.renewHeavyKeys()
+	s.heldBack.freeLapsed(s.config.Clock.Mono())
 }
 
 // Hottest returns that list, the highest rate first.

@@ -29,6 +29,8 @@ type operation struct {
 	hotKey, hotClient bool
 	// mayMissRacer is what package visits has found for its query.
 	mayMissRacer bool
+	// mayLackHeldBack says that a client had named its key when the present try began.
+	mayLackHeldBack bool
 	// pastRegionLease says that, by its client's clock, it was sent after the end of the region's lease.
 	pastRegionLease bool
 	// outOfTime says that the node is to refuse its questions for lack of time.
@@ -86,6 +88,7 @@ func (op *operation) try(dst []byte, ticket replica.Ticket, room int, mayWait bo
 	if op.pastRegionLease {
 		return wire.Reply{Tag: check.Tag, Status: wire.Unavailable, Body: append(dst, replicaset.NoRegionLease.String()...)}, replicaset.Reply, 0
 	}
+	op.mayLackHeldBack = op.server.heldBack.mayLackHeldBack(check, op.arrival)
 	reply, next = readPath.Answer(dst, check, op.server.config.Clock)
 	if check.AwaitsRenewal {
 		op.server.renewals.add(check)
@@ -109,7 +112,7 @@ func (op *operation) Admit(reply wire.Reply, onTime bool) bool {
 	var answer *heldAnswer
 	if op.savesFirst() && onTime {
 		reply.Body = bytes.Clone(reply.Body)
-		op.flagIfHeldBack(&reply)
+		reply.MayMissConcurrent = reply.MayMissConcurrent || op.mayLackHeldBack
 		answer = &heldAnswer{Reply: reply, failedEntries: op.failedEntries, charged: int64(len(reply.Body))}
 		if op.check.Room > 0 {
 			answer.unreduced, op.unreduced = true, answer
@@ -138,7 +141,7 @@ func (op *operation) write(answer *heldAnswer) {
 		return
 	}
 	if op.HasBacklog {
-		s.heldBack.noteBacklog(op.now)
+		s.heldBack.take(op.now, wire.HeldKey{AllKeys: true}, flow.DecayTime) // its client repeats that for as long as it is true
 	}
 	if refusal, admitted := s.admit(op, command, answer); !admitted {
 		op.refusal = new(refusal)
@@ -178,9 +181,9 @@ func (op *operation) end(reply wire.Reply) {
 	if op.settleWrite(); op.admitted && op.hasPassingRejection(&reply) { // it was admitted ahead of a large answer
 		reply.Body[0] |= byte(codec.VerdictTentative)
 	}
-	reply.MayMissConcurrent = reply.MayMissConcurrent || op.mayMissRacer && reply.Status == wire.OK
+	reply.MayMissConcurrent = reply.MayMissConcurrent || (op.mayMissRacer || op.mayLackHeldBack) && reply.Status == wire.OK
 	op.addLimit(&reply)
-	op.flagIfHeldBack(&reply)
+	op.noteHeldByOlderClient(&reply)
 	if reply.Tag = op.AnswerTag; !op.savesFirst() && op.session.out.add(reply) > flow.FullBytes {
 		op.session.out.flush()
 	}

@@ -62,7 +62,6 @@ type Server struct {
 	open     sync.Map      // has each *Session that hasn't ended, by its number
 
 	limits [flow.TimeoutClasses]checkLimit
-	usual  usualShares
 	writes writeQueue
 	memory memoryPressure
 	hot    hotEntities
@@ -76,6 +75,7 @@ type Server struct {
 	delayedReads atomic.Uint64
 	// These are the sums of what Worked was given.
 	worked, answering atomic.Int64
+	keyRates          keyRates
 	heldBack          heldBackKeys
 	visits            visits.Log
 }
@@ -91,7 +91,8 @@ func New(config Config) *Server {
 	s.acks.due.Store(int64(flow.Never))
 	s.inquiries.due.Store(int64(flow.Never))
 	s.news.primaries = make([]announcedPrimary, len(config.Map.Shards))
-	s.usual.leads = make([]bool, len(config.Map.Shards))
+	s.heldBack.shards = make([]heldBackShard, len(config.Map.Shards)+1)
+	s.heldBack.passOn, s.heldBack.passAllOn = s.readPath.NoteHeldBack, s.readPath.NoteAllHeldBack
 	s.SetMap(config.Map)
 	return s
 }
@@ -134,7 +135,6 @@ func (s *Server) Stepped(now flow.Instant, out *replicaset.Output) {
 			s.inquiries.tellBy(now + successorNewsWait)
 		}
 		s.held.viewsChanged()
-		s.usual.noteViews(s.readPath, out.Changed)
 	}
 }
 

@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
@@ -39,6 +40,8 @@ type Session struct {
 	hotUntil flow.Instant
 
 	asks bool
+	// namesKeys says that the client names the key of every update that it keeps, and withdraws the name afterwards.
+	namesKeys atomic.Bool
 	// clockOffset is the node's clock less the client's, plus the fastest delivery of a request, as of offsetAt.
 	clockOffset time.Duration
 	offsetAt    flow.Instant

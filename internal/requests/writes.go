@@ -26,6 +26,10 @@ type writeQueue struct {
 	delaysLive atomic.Bool
 	// behindUntil is a round after the last noteBehind, as a flow.Instant.
 	behindUntil atomic.Int64
+	// lagsUntil is a round after applying was last behind.
+	lagsUntil atomic.Int64
+	// shortUntil is when the node next takes the writes that yield.
+	shortUntil flow.Deadline
 	// heldAnswerBytes is the size of the answers that wait for their writes.
 	heldAnswerBytes atomic.Int64
 
@@ -46,6 +50,8 @@ type pendingWrite struct {
 	hasUpdates bool // or else its one outcome is of a command such as a stream's heartbeat
 	// apart marks the event of a check that has come without its query.
 	apart bool
+	// yields is as in wire.Op.
+	yields bool
 	// unawaited marks the event of a check, if no caller is blocked on it.
 	unawaited bool
 	// deadline is how long the acknowledgement may wait to share a packet, and sessionAsks says that answers go its way.
@@ -114,12 +120,17 @@ func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) (reply
 	if awaitsMerges(view, kind) {
 		return s.RefusalReply(op.Shard, replicaset.MemoryShort), false
 	}
+	if op.Yields && int64(now) < s.writes.shortUntil.Load() { // the client has named the keys, so the shard's other answers need no flag
+		s.config.Metrics.Refused("hot_entity", codec.Count(command))
+		return wire.Reply{Status: wire.Overloaded, Congested: true, Primary: s.config.Self, Body: checksGoFirst}, false
+	}
 	w := flow.Write[pendingWrite]{
 		Shard: op.Shard, Command: command, Urgent: op.Urgent, Lone: op.Lone, From: &from.sender,
 		Counted: op.FromCheck, Apart: op.FromCheck && !op.SavesEvent,
 		Reply: pendingWrite{session: from, tag: op.AckTag, deadline: now + op.AckWithin, sessionAsks: op.sessionAsks, hasUpdates: kind.HasUpdates(), answer: answer},
 	}
 	w.Reply.admittedAt, w.Reply.apart, w.Reply.unawaited = now, w.Apart, op.FromCheck && op.AckWithin > 0
+	w.Reply.yields = op.Yields
 	// If the client may not ask this query, it gets no answer here, and a refusal when it asks again as a read.
 	if !op.readsNow() && len(op.Query) > 0 && op.rights.Has(rightToAsk(&op.check.Query)) {
 		w.Reply.query = bytes.Clone(op.Query)
@@ -207,7 +218,7 @@ func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedB
 	return reply, true
 }
 
-var tooManyWrites = []byte("too many writes are waiting")
+var tooManyWrites, checksGoFirst = []byte("too many writes are waiting"), []byte("the node is busy; other checks go first")
 
 func (s *Server) importRefusal() wire.Reply {
 	s.config.Metrics.Refused("import_backlog", 1)
@@ -231,7 +242,10 @@ func (s *Server) proposeRound(h *replicaset.Host, now flow.Instant, applying flo
 	delaysLive := q.gatherer.DelaysLive(now, applying)
 	q.mu.Unlock()
 	if applying.Behind() {
-		s.noteBehind(now)
+		q.lagsUntil.Store(int64(now + flow.RoundInterval))
+	}
+	if delaysLive {
+		q.shortUntil.Extend(now + flow.RoundInterval)
 	}
 	if q.delaysLive.Store(delaysLive); delaysLive || cutsChecks {
 		h.NoteBehind()
@@ -313,7 +327,7 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 	for i := range p.Replies {
 		write := &p.Replies[i]
 		reply := wire.Reply{Tag: write.tag, Primary: s.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index), Origin: origin}
-		reply.RefusingWrites, reply.Congested = write.shortOfMemory, write.apart && s.isBehind(now)
+		reply.RefusingWrites, reply.Congested = write.shortOfMemory, write.apart && s.isBehind(now, write.yields)
 		reply.Body = write.expandOutcomes(outcomes[:write.outcomes])
 		inDoubt := slices.Contains(reply.Body, byte(codec.Unattributed))
 		outcomes = outcomes[write.outcomes:]
@@ -338,12 +352,13 @@ func (w *Worker) answerAfterSaving(shard shardmap.ShardID, write *pendingWrite, 
 	s, check := w.server, replicaset.Check{Tag: write.tag, Shard: shard, SavesFirst: true, Pages: &w.unreadPages}
 	w.unreadPages.Reset()
 	check.Query.Parse(write.query)
+	mayLackHeldBack := s.heldBack.mayLackHeldBack(&check, s.config.Clock.Mono())
 	reply, _ := s.readPath.Answer(append(w.answerBuffer[:0], saved.Body...), &check, s.config.Clock)
 	if reply.Status != wire.OK || len(reply.Body) > flow.FullBytes {
 		return saved
 	}
 	s.config.Metrics.Answered(shard)
-	s.heldBack.flag(&reply, check.Query.Key, s.config.Clock.Mono())
+	reply.MayMissConcurrent = reply.MayMissConcurrent || mayLackHeldBack
 	w.answerBuffer = reply.Body
 	return reply
 }
@@ -369,12 +384,16 @@ func (s *Server) InFlight() int {
 	return s.writes.gatherer.InFlight()
 }
 
-// noteBehind is called while entries or reads wait, so that the node has no time to spare.
+// noteBehind is called while reads leave the node no time to spare.
 func (s *Server) noteBehind(now flow.Instant) {
 	s.writes.behindUntil.Store(int64(now + flow.RoundInterval))
 }
 
-func (s *Server) isBehind(now flow.Instant) bool { return int64(now) < s.writes.behindUntil.Load() }
+// isBehind tells a client to send fewer events without their queries. Those that yield may fill the loops, since reads go ahead of applying,
+// and the node can push them back. Those of a version 6 client must leave it time to spare.
+func (s *Server) isBehind(now flow.Instant, yields bool) bool {
+	return int64(now) < s.writes.lagsUntil.Load() || !yields && int64(now) < s.writes.behindUntil.Load()
+}
 
 // CheckEvents returns the share of the backlog's limit that the events of checks filled at the host's last step.
 func (s *Server) CheckEvents() float64 { return math.Float64frombits(s.writes.checkEvents.Load()) }

@@ -195,6 +195,9 @@ func (e *evolution) evolveEntity(entity Entity) Entity {
 		e.refuseUnlessEqual(what, "key "+e.old.formatKey(was), key)
 	}
 	entity.ID, entity.AddedIn, entity.SeenAddedIn = was.ID, was.AddedIn, was.SeenAddedIn
+	if was.ChecksPerKey != entity.ChecksPerKey {
+		e.note(Change{Action: Alter, What: what, Detail: "checks_per_key " + formatRate(was.ChecksPerKey) + " -> " + formatRate(entity.ChecksPerKey)})
+	}
 
 	switch seen := "seen of " + entity.Name; {
 	case was.SeenKeep == 0 && entity.SeenKeep != 0:

@@ -28,6 +28,9 @@ func (s *Schema) YAML() []byte {
 	out = append(out, "\nentities:\n"...)
 	for _, entity := range s.Entities {
 		out = fmt.Appendf(out, "  %s:\n    key: %s\n", entity.Name, s.formatKey(&entity))
+		if entity.ChecksPerKey != 0 {
+			out = fmt.Appendf(out, "    checks_per_key: %d\n", entity.ChecksPerKey)
+		}
 		if entity.SeenKeep != 0 {
 			out = fmt.Appendf(out, "    seen: %s\n", s.formatSeen(&entity))
 		}
@@ -66,6 +69,13 @@ func (s *Schema) formatKey(e *Entity) string {
 
 func (s *Schema) formatSeen(e *Entity) string {
 	return "{keep: " + formatMillis(e.SeenKeep) + s.formatWhere(e.SeenWhere) + formatStore(e.SeenOnDisk) + "}"
+}
+
+func formatRate(checksPerKey int) string {
+	if checksPerKey == 0 {
+		return "default"
+	}
+	return strconv.Itoa(checksPerKey)
 }
 
 func formatStore(onDisk bool) string {

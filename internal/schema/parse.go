@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"go.yaml.in/yaml/v4"
@@ -185,9 +186,12 @@ func (s *Schema) parseRequire(require setting) {
 }
 
 func (s *Schema) parseEntity(entry setting) {
-	options := entry.options("key", "seen", "objects")
+	options := entry.options("key", "seen", "objects", "checks_per_key")
 	s.LastEntity++
 	entity := Entity{ID: s.LastEntity, Name: entry.name, Key: s.fieldList(options["key"], MaxKeyFields, false), AddedIn: 1}
+	if rate := options["checks_per_key"]; rate.given() {
+		entity.ChecksPerKey = rate.count(math.MaxInt32)
+	}
 	if seen := options["seen"]; seen.given() {
 		if !seen.is(yaml.MappingNode) {
 			seen.failf("must say how long to remember an idle entity, as in `seen: {keep: 90d}`")

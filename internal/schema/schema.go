@@ -113,6 +113,8 @@ type Entity struct {
 	Key     []FieldID `json:"key"`
 	Objects []Object  `json:"objects"`
 	AddedIn uint32    `json:"added_in"`
+	// ChecksPerKey, if not zero, is how many checks a second one key may get without being hot. It needs rules of version 7.
+	ChecksPerKey int `json:"checks_per_key,omitempty"`
 
 	// SeenKeep, if not zero, makes the entity note the earliest and latest time of any event that carries its key
 	// and matches SeenWhere, and remember both for this long after the latest.

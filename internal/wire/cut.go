@@ -12,14 +12,14 @@ func CutOf(share float64) Cut { return Cut(min(share*cutParts, maxCut)) }
 // Share undoes CutOf.
 func (c Cut) Share() float64 { return float64(c) / cutParts }
 
+// IsFlood reports whether two thirds of the checks or more are held back. Their events alone would then take much of the node's time.
+func (c Cut) IsFlood() bool { return c >= cutParts*2/3 }
+
 // MaxHotKeys is the most hot keys that are counted for one check.
 const MaxHotKeys = 3
 
 // Cuts has a Cut for the checks with each number of hot keys.
 type Cuts [MaxHotKeys + 1]Cut
-
-// IsFlood reports whether ordinary checks are cut by two thirds or more. Their events alone would then take much of the node's time.
-func (c Cuts) IsFlood() bool { return c[0] >= cutParts*2/3 }
 
 // IsForHotClient reports whether checks without hot keys are cut for a client that offers more than its share. A reply has no flag to
 // spare, so this is the lowest bit of the last cut. It means nothing from a node before version 6.

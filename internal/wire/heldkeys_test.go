@@ -8,12 +8,17 @@ import (
 )
 
 func TestHeldKeysSurviveTheirFrames(t *testing.T) {
-	var sent, want, got []HeldKey
-	for i := range KeyHash(heldKeysPerFrame + 1) {
-		sent, want = append(sent, HeldKey{300, i << 21, 1001 * time.Millisecond}), append(want, HeldKey{300, i << 21, 2 * time.Second})
+	var sent, timed []HeldKey
+	for i := range KeyHash(2*heldKeysPerFrame + 2) {
+		sent = append(sent, HeldKey{Shard: 300, Hash: i << 20, Serial: ^uint32(i), Withdrawn: i%2 == 0, AllKeys: i%4 == 0})
+		if i%2 != 0 {
+			timed = append(timed, HeldKey{Shard: 300, Hash: i << 20, Lasts: 41 * time.Second})
+		}
 	}
 	var requests Requests
 	requests.AddHeldKeys(sent)
+	requests.AddTimedKeys(slices.Clone(sent), 41*time.Second)
+	var got []HeldKey
 	in := NewReader(bytes.NewReader(requests.Bytes()), MaxMessageBytes)
 	for message, err := in.Next(); err == nil; message, err = in.Next() {
 		if err := VisitHeldKeys(message, func(k HeldKey) { got = append(got, k) }); err != nil || !IsHeldKeys(message) {
@@ -23,7 +28,7 @@ func TestHeldKeysSurviveTheirFrames(t *testing.T) {
 			t.Error("the message was taken without its last byte")
 		}
 	}
-	if !slices.Equal(got, want) {
-		t.Errorf("%d keys were sent, and %d arrived or some have changed", len(sent), len(got))
+	if want := slices.Concat(sent, timed); !slices.Equal(got, want) {
+		t.Errorf("%d keys were sent, and %d arrived or some have changed", len(want), len(got))
 	}
 }

@@ -71,8 +71,9 @@ type Op struct {
 	Retry bool
 	// FromCheck marks the event of a check that saves after. A node refuses those last.
 	FromCheck bool
-	// HasBacklog, with FromCheck, says that the client is keeping updates for this node, of ordinary checks that it has held back.
-	// It travels in the place of Lone, and needs rules of version 6.
+	// Yields, with FromCheck and a Command, lets a node that is short of time push the write back. It travels in the place of TakesStandIn.
+	Yields bool
+	// HasBacklog, with FromCheck, says that a version 6 client is keeping updates of any key for this node. It travels in the place of Lone.
 	HasBacklog bool
 }
 
@@ -92,7 +93,7 @@ const (
 	opSavesEvent
 	opUrgent
 	opRetry
-	opAway // TakesStandIn of a read, and otherwise the mark of an inquiry
+	opAway // TakesStandIn of a read, Yields of a write, and otherwise the mark of an inquiry
 	opFromCheck
 	opLone
 )
@@ -134,7 +135,7 @@ func AppendOp(dst []byte, o *Op) []byte { return append(appendOpBeforeCommand(ds
 func appendOpBeforeCommand(dst []byte, o *Op) []byte {
 	flags := flagIf(o.Asks, opAsks) | flagIf(len(o.Command) > 0, opCommand) | flagIf(o.SavesEvent, opSavesEvent) |
 		flagIf(o.Urgent, opUrgent) | flagIf(o.Retry, opRetry) | flagIf(o.FromCheck, opFromCheck) | flagIf(o.Lone || o.HasBacklog, opLone) |
-		flagIf(o.TakesStandIn || o.Suspect != 0, opAway)
+		flagIf(o.TakesStandIn || o.Yields || o.Suspect != 0, opAway)
 	dst = binary.AppendUvarint(append(dst, flags), o.AnswerTag>>1)
 	dst = binary.AppendUvarint(dst, cmp.Or(uint64(o.Suspect), uint64(o.Shard)))
 	if o.Asks {
@@ -200,6 +201,7 @@ func (r *Request) Next(o *Op) error {
 	o.FromCheck = flags&opFromCheck != 0
 	o.Lone, o.HasBacklog = flags&opLone != 0 && !o.FromCheck, flags&opLone != 0 && o.FromCheck
 	o.TakesStandIn = o.Asks && flags&opAway != 0
+	o.Yields = !o.Asks && o.FromCheck && flags&opAway != 0
 	if flags == opAway {
 		o.Suspect, o.Shard = shardmap.NodeID(o.Shard), 0
 	}

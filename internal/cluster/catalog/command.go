@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -73,6 +74,9 @@ type Command struct {
 func (c Command) Needs() (rules codec.Rules, feature string) {
 	if c.Expel != nil {
 		return codec.RulesV5, "a recovery"
+	}
+	if c.Schema != nil && slices.ContainsFunc(c.Schema.Entities, func(e schema.Entity) bool { return e.ChecksPerKey != 0 }) {
+		return codec.RulesV7, "checks_per_key"
 	}
 	if c.Takeover != nil || c.Revocations != nil {
 		return codec.RulesV6, "the record of a promotion's steps"

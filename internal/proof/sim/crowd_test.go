@@ -44,6 +44,8 @@ type crowd struct {
 	isBot bool
 
 	sent, served, shed, shedAsHot, timedOut int
+	// doubted counts the checks that were served with a flag.
+	doubted int
 	// shedWait is how long the shed calls have waited in all.
 	shedWait time.Duration
 }

@@ -49,6 +49,29 @@ func TestAnswersCountTheHeldBackAttemptsOfACardThatIsNotHot(t *testing.T) {
 	}
 }
 
+// A client that holds a check back sends no packet, so the primary hears of the attempt only with a later one.
+func TestAnAnswerLacksAHeldBackAttemptOnlyForAMoment(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v, other := s.startService(50), s.newCrowd(1).callers[0]
+		v.offer(2.5, 0)
+		bot := v.payments.newBot()
+		for range 10 {
+			held := bot.shed
+			bot.start(100)
+			s.until("an attempt that is held back", func() bool { return bot.shed > held })
+			bot.perSecond = 0
+			s.run(afterLastAttempt)
+			bot.sent++
+			for _, got := range s.checkUnjudged(other, "bot", 0, 0).Answers {
+				s.expect(got.Doubt() != "" || got.Value == int64(bot.sent), "attempt %d counts %d, trusted", bot.sent, got.Value)
+			}
+		}
+		v.offer(0, 0)
+		s.until("the events of refused checks", func() bool { return v.payments.unsaved() == 0 })
+	})
+}
+
 func TestAFloodFlagsAnswersUntilClientsHaveSentItsEvents(t *testing.T) {
 	skipIfShort(t)
 	tellOnce(t, oneCore, func(s *story) {
@@ -94,7 +117,7 @@ func TestAHotClientsBacklogFlagsOnlyItsOwnAnswersAndKeys(t *testing.T) {
 		bot.expectAllAttemptsOrAFlag(hot.callers[0])
 		v.offer(0, 0)
 		s.until("the hot client's events", func() bool { return hot.unsaved() == 0 })
-		s.run(flow.BacklogShows)
+		s.run(flow.DecayTime)
 		for _, card := range s.crowdCards()[:s.shards] {
 			s.expect(s.checkUnjudged(hot.callers[0], card, 0, 0).Answers[0].Doubt() == "", "the hot client's flag goes on")
 		}
@@ -103,8 +126,16 @@ func TestAHotClientsBacklogFlagsOnlyItsOwnAnswersAndKeys(t *testing.T) {
 	})
 }
 
-// longestNaming is how long a key can stay flagged after a client has sent the last update that it held for flow.MaxDeferred.
+// longestNaming is how long a key may stay flagged after its attempts have ended.
 const longestNaming = 10 * time.Second
+
+func (s *story) handOver(shard shardID) {
+	copies := s.planner.latest.Shards[shard].Want
+	s.planner.want(shard, copies[1], copies[2], copies[0])
+	for _, m := range s.machines {
+		s.tellOnly(m)
+	}
+}
 
 func TestASuccessorFlagsWhatClientsHoldBackFromItsPredecessor(t *testing.T) {
 	skipIfShort(t)
@@ -115,12 +146,7 @@ func TestASuccessorFlagsWhatClientsHoldBackFromItsPredecessor(t *testing.T) {
 		bot.perSecond = 0
 		s.run(time.Second / 10)
 		before := bot.expectAllAttemptsOrAFlag(other).Served
-		shard := shardID(before.Shard)
-		copies := s.planner.latest.Shards[shard].Want
-		s.planner.want(shard, copies[1], copies[2], copies[0])
-		for _, m := range s.machines {
-			s.tellOnly(m)
-		}
+		s.handOver(shardID(before.Shard))
 		for asked := 0; ; asked++ {
 			s.expect(asked < 1000, "the shard has not moved")
 			if a := bot.expectAllAttemptsOrAFlag(other); a.Served.Epoch > before.Epoch {
@@ -155,10 +181,11 @@ func (s *story) startHotDevice() (device, card *crowd) {
 		card.sent++
 		return "bot"
 	})
-	device.start(10_000)
+	device.start(40_000)
 	return device, card
 }
 
+// The bot is faster than the nodes can save its events.
 func TestAnswersAboutAHotChecksOtherKeysAreFlaggedUntilItIsSaved(t *testing.T) {
 	skipIfShort(t)
 	tellOnce(t, oneCore, func(s *story) {

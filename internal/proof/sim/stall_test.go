@@ -82,7 +82,7 @@ func TestAQueueOfChecksEndsOnceItsPrimaryAnswersAgain(t *testing.T) {
 	for _, delay := range []time.Duration{3 * timeout / 8, 5 * timeout / 8, 3 * timeout / 4} {
 		tellOnce(t, crowded.with(func(s *shape) { s.latency = 5 * time.Millisecond }), func(s *story) {
 			w := s.newCrowd(1).checkers(s.crowdCards()[:1], true)
-			w.timeout = timeout
+			w.timeout, w.isBot = timeout, true // its one card is hot
 			w.start(1000)
 			s.run(time.Second / 2)
 			s.network.delays[link{w.callers[0].id, s.n1.id}] = delay

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,7 +56,12 @@ func (w *crowd) payWith(nextCard func() string) {
 		check := api.Check{Questions: questions, Event: &event, Save: api.SaveAfter, OnResult: func(r api.Result) {
 			w.expect(r.Status == api.Saved, "the event of a check ended as %v: %v", r.Status, r.Err)
 		}}
-		l.start(client.NewCheck(l.view, l.options(w.timeout), check, nil, receiver[api.CheckResult](func(_ api.CheckResult, err *api.Error) { done(err) })), 6)
+		l.start(client.NewCheck(l.view, l.options(w.timeout), check, nil, receiver[api.CheckResult](func(r api.CheckResult, err *api.Error) {
+			if slices.ContainsFunc(r.Answers, func(a api.Answer) bool { return a.Doubt() != "" }) {
+				w.doubted++
+			}
+			done(err)
+		})), 6)
 	}
 }
 
@@ -235,8 +241,7 @@ func (s *story) startBigMerchant(load float64) (v service, merchant *crowd) {
 	v = s.newService(50)
 	merchant = v.payments.newBot()
 	merchant.isBot = false
-	// A new node needs a second to learn the share, and its clients two to forget that the key was hot.
-	for _, load := range []float64{0.2, 0.2, 0.2, load} {
+	for _, load := range []float64{0.2, load} {
 		v.offer(load*2/3, load)
 		merchant.setRate(load / 3 * oneCoreCapacity)
 		s.run(3 * time.Second / 4)
@@ -244,9 +249,34 @@ func (s *story) startBigMerchant(load float64) (v service, merchant *crowd) {
 	return v, merchant
 }
 
+// declareRate tells the nodes how many checks a second a card may get.
+func (s *story) declareRate(checksPerKey int) {
+	m, declared := s.planner.latest.Clone(), *s.planner.latest.Schema
+	m.Schema, declared.Entities = &declared, slices.Clone(declared.Entities)
+	declared.Entities[0].ChecksPerKey = checksPerKey
+	for _, node := range s.machines {
+		node.process.server.SetMap(m)
+	}
+}
+
+func TestAKeyIsHotOnlyAboveTheRateOfItsType(t *testing.T) {
+	tellOnce(t, oneCore, func(s *story) {
+		s.declareRate(1000)
+		merchant := s.newCrowd(1).newBot()
+		for _, rate := range []float64{700, 1400} {
+			merchant.setRate(rate)
+			s.run(2 * time.Second)
+			hot := merchant.callers[0].core.HotKeys()
+			s.expect(len(hot) > 0 == (rate > 1000), "at %v checks a second, the hot keys are %v", rate, hot)
+		}
+		merchant.perSecond = 0
+	})
+}
+
 func TestABigMerchantLosesNoMoreThanOthersInASurge(t *testing.T) {
 	skipIfShort(t)
 	tellOnce(t, oneCore, func(s *story) {
+		s.declareRate(2 * oneCoreCapacity)
 		v, merchant := s.startBigMerchant(usualLoad)
 		v.offer(2, usualLoad)
 		merchant.setRate(oneCoreCapacity)
@@ -262,26 +292,6 @@ func TestABigMerchantLosesNoMoreThanOthersInASurge(t *testing.T) {
 		merchant.perSecond = 0
 		v.offer(0, 0)
 		s.until("the events of refused checks", func() bool { return merchant.unsaved() == 0 })
-	})
-}
-
-func TestABigMerchantIsSoonUsualAtItsNewPrimary(t *testing.T) {
-	skipIfShort(t)
-	tellOnce(t, oneCore, func(s *story) {
-		others := s.newCrowd(5)
-		merchant, key := others.newBot(), s.oracle.nameIn(0, card, "merchant")
-		others.payWith(s.anyKey)
-		merchant.payWith(func() string { return key })
-		others.timeout, merchant.timeout = 0, 0
-		others.start(50)
-		merchant.start(600)
-		isHot := func() bool { return len(others.callers[0].core.HotKeys()) > 0 }
-		s.run(10 * time.Second)
-		s.expect(!isHot() && s.leads(s.n1), "the merchant is not usual at n1")
-		s.n1.kill()
-		s.run(6 * time.Second)
-		s.expect(!isHot(), "the merchant is still hot")
-		others.perSecond, merchant.perSecond = 0, 0
 	})
 }
 

@@ -49,7 +49,7 @@ func TestAnswersAboutACardAreFlaggedWhileClientsMayHoldItsEvents(t *testing.T) {
 	tellOnce(t, oneCore, func(s *story) {
 		v, bot, other := s.startService(50), s.newCrowd(2).newBot(), s.newCrowd(1).callers[0]
 		isFlagged := func(card string) bool { return s.checkUnjudged(other, card, 0, 0).Answers[0].Served.MayMissConcurrent }
-		bot.start(8000)
+		bot.start(40_000) // which is faster than the nodes can save its events
 		s.run(time.Second)
 		s.expect(bot.unsaved() > 1000, "the bot's clients hold only %d events", bot.unsaved())
 		s.expect(isFlagged("bot") && !isFlagged("honest"), "the flags are not on the bot's card alone")

@@ -58,7 +58,21 @@ func (b *Builder) Grow(bytes int) { b.updates = slices.Grow(b.updates, bytes) }
 
 // Add appends an Update's Data.
 func (b *Builder) Add(data []byte) {
-	key, body, time := SplitUpdate(data)
+	b.add(SplitUpdate(data))
+}
+
+// AddOwnEvent appends the update inside a query to a live batch, unless that has updates of another schema version. It needs no Reset.
+func (b *Builder) AddOwnEvent(q *ParsedQuery) (added bool) {
+	if b.header.Count == 0 {
+		b.header.Kind, b.header.Version = KindLive, q.Version
+	}
+	if added = b.header.Version == q.Version; added {
+		b.add(q.Key, q.Event.Body, q.Event.Time)
+	}
+	return added
+}
+
+func (b *Builder) add(key, body []byte, time int64) {
 	h, keyBytes := &b.header, len(key)
 	if h.Count == 0 {
 		h.baseTime, h.keyBytes = time, keyBytes

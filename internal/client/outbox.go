@@ -1,0 +1,333 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// outbox holds the updates of checks' events that go to one node without their queries: the client has held the check back, the node has
+// refused the update, or an outage has stranded it. New calls never wait behind them.
+//
+// They leave in flights, with a read if there is one, and merged by shard (merge.go). Its lanes take turns, so a bot's backlog delays no
+// other key. The node's answers lack an update while it is here, so the client names the key of one that is late (heldkeys.go).
+type outbox struct {
+	// lanes are in the order of their turns. None is empty after a flight.
+	lanes []*lane
+	// prompt bounds the updates in flight that the node must take, and spare those that yield.
+	prompt, spare flow.EventWindow
+	// bytes is the size of the waiting updates. They have waited for a flight since flightAt.
+	bytes    int
+	flightAt flow.Instant
+	// isStalled says that updates wait only for room in the prompt window, and so leave as soon as it has some.
+	isStalled bool
+}
+
+// outboxes is what a client's outboxes share.
+type outboxes struct {
+	// nodes are those whose outboxes have lanes.
+	nodes []*node
+	// turn is the update that a flight is routing, and flight lists those that it is about to merge.
+	turn   *write
+	flight []*write
+}
+
+// yielding says when an update gives way to its node's other work. The node pushes such an update back while it is short of time.
+type yielding uint8
+
+const (
+	neverYields yielding = iota
+	// yieldsUntilOverdue is for the updates of a flood, of a hot client, or of a check with a hot key. That includes an event's only hot entity
+	// among several, such as a merchant in its sale. Giving it up would flag all of the merchant's payments until a repair.
+	yieldsUntilOverdue
+	// alwaysYields is for a bot's hot keys. If that loses their updates, the marks concern only those keys.
+	alwaysYields
+)
+
+// laneID names an update's lane. Each of a bot's hot keys has a lane to itself.
+type laneID struct {
+	yielding yielding
+	key      wire.KeyHash
+}
+
+// lane is a queue of updates. Those that the node has refused are older, and go first.
+type lane struct {
+	id               laneID
+	refused, waiting []*write
+}
+
+func (l *lane) front() *[]*write {
+	if len(l.refused) > 0 {
+		return &l.refused
+	}
+	return &l.waiting
+}
+
+func (l *lane) isEmpty() bool { return len(*l.front()) == 0 }
+
+// assignLanes runs when a check starts to save its event.
+func (k *Check) assignLanes(c *Client) {
+	s := k.saveAfter
+	isHot := k.draw.hotKeys > 0 || c.now < c.limits.hotUntil
+	isOfFlood := !isHot && k.draw.cut.IsFlood() && c.limits.isFlooded(c.now)
+	if !isHot && !isOfFlood || s.Wall.Sub(s.event[0].Time) >= api.MaxLateness-flow.SaveAfterTimeout {
+		return // an old event that waited could become too late
+	}
+	for i := range k.plan.Queries {
+		query := &k.plan.Queries[i]
+		switch w := s.writeOf(query); {
+		case w == nil:
+		case c.isHot(query) && (k.draw.hotKeys > 1 || len(s.writes) == 1):
+			w.lane = laneID{alwaysYields, wire.HashKey(query.Key())}
+		default:
+			w.lane.yielding, w.isOfFlood = yieldsUntilOverdue, isOfFlood
+		}
+	}
+}
+
+// laneID returns the first lane for an event whose caller was told that it is pending.
+func (w *write) laneID() laneID {
+	if w.isOfPendingEvent() {
+		return laneID{}
+	}
+	return w.lane
+}
+
+// isOverdue reports whether the client would risk giving an update up by keeping it: it has used half of its time, or waiting events
+// have taken a quarter of the client's memory.
+func (c *Client) isOverdue(w *write) bool {
+	return c.now-w.members[0].call.Began >= flow.MaxYield || c.retries.refusedEvents > c.config.MaxPendingBytes/4
+}
+
+// windowFor returns the spare window for an update that yields now.
+func (c *Client) windowFor(n *node, w *write) *flow.EventWindow {
+	if y := w.laneID().yielding; !c.closing && (y == alwaysYields || y == yieldsUntilOverdue && !c.isOverdue(w)) {
+		return &n.outbox.spare
+	}
+	return &n.outbox.prompt
+}
+
+var errOutboxFull = api.Errorf(api.CodeOverloaded, "the client has more unsaved events of checks than its nodes have time for, or it has memory for")
+
+// postUnsent takes an update that no node has been sent, since its check was held back. Such updates share the memory of refused events, which
+// leaves room for the events of the checks that are sent. A bot's stop short of that limit, which leaves room for other keys.
+func (c *Client) postUnsent(w *write) {
+	limit := c.config.MaxPendingBytes / 16 * 7
+	if w.lane.yielding == alwaysYields {
+		limit = c.config.MaxPendingBytes / 8 * 3
+	}
+	if c.retries.refusedEvents >= limit {
+		c.fail(&w.op, errOutboxFull)
+		return
+	}
+	c.chargeAsRefused(&w.op)
+	l := c.laneFor(c.nodeFor(int(w.shard)), w)
+	l.waiting = append(l.waiting, w)
+}
+
+// postAgain takes an update that the node has refused, or that has found no room in its window.
+func (c *Client) postAgain(n *node, w *write) {
+	l := c.laneFor(n, w)
+	w.tries, l.refused = 0, append(l.refused, w)
+	n.outbox.isStalled = n.outbox.isStalled || l.id.yielding == neverYields
+}
+
+// laneFor counts an update as waiting in an outbox, and returns the lane that is to take it.
+func (c *Client) laneFor(n *node, w *write) *lane {
+	o, id := &n.outbox, w.laneID()
+	if len(o.lanes) == 0 {
+		if o.flightAt = c.now; !slices.Contains(c.outboxes.nodes, n) {
+			c.outboxes.nodes = append(c.outboxes.nodes, n)
+		}
+	}
+	w.postedBytes = max(len(w.eventQuery), len(w.command))
+	o.bytes += w.postedBytes
+	for _, l := range o.lanes {
+		if l.id == id {
+			return l
+		}
+	}
+	o.lanes = append(o.lanes, &lane{id: id})
+	return o.lanes[len(o.lanes)-1]
+}
+
+// sendEvent sends the update of a check's event to the node that routing has chosen, or has it wait for room there.
+func (c *Client) sendEvent(n *node, w *write) {
+	switch window := c.windowFor(n, w); {
+	case n.id != c.Primary(w.shard): // it is the shard's scout
+		w.transmit(c, n)
+	case c.now < window.RoomAt():
+		window.NoteFull(c.now)
+		c.postAgain(n, w)
+	default:
+		window.Sent(c.now)
+		w.eventWindow = window
+		if w == c.outboxes.turn && w.mayMerge() {
+			c.outboxes.flight = append(c.outboxes.flight, w)
+		} else {
+			w.transmit(c, n)
+		}
+	}
+}
+
+// eventConn returns the connection for an outbox's flights and for the names of keys. They share the packets of reads unless those are
+// queued deeply. A node reads its connections in turn, so they would then arrive long after other clients' checks.
+func (c *Client) eventConn(n *node) *Conn {
+	if conn := n.conns[readOp]; conn != nil && (conn.owed > flow.DeepQueue || conn.unacknowledgedBytes >= flow.FullBytes) {
+		return c.connTo(n, writeOp)
+	}
+	return c.connTo(n, readOp)
+}
+
+// noteEventSaved widens the window that an update has left, unless it yields and the node has no time to spare.
+func (c *Client) noteEventSaved(n *node, w *write, nodeIsBehind bool) {
+	switch window := c.windowFor(n, w); {
+	case !nodeIsBehind || window == &n.outbox.prompt:
+		window.Served(c.now)
+	case c.isOverdue(w):
+		window.Force(c.now)
+	default:
+		window.Slow(c.now)
+	}
+}
+
+// noteEventRefused narrows a window, and keeps the update that the node has refused because it is behind.
+func (c *Client) noteEventRefused(n *node, w *write, reason *api.Error) {
+	c.stats.Retries++
+	if w.refusal = reason; !w.mayMerge() {
+		w.backoff = flow.Backoff(w.backoff)
+	}
+	if w.yields {
+		n.outbox.spare.Refused(c.now)
+	} else {
+		n.outbox.prompt.Refused(c.now)
+	}
+	c.postAgain(n, w)
+}
+
+// longestGather is how long a few updates may wait for a read to leave with. A packet and its reply cost a node as much as twenty updates.
+func (c *Client) longestGather() flow.Instant { return flow.PaceFor(len(c.view.Nodes), 0).Acknowledge }
+
+// flightDue returns when an outbox's next flight leaves without a read.
+func (c *Client) flightDue(n *node) flow.Instant {
+	o := &n.outbox
+	due := o.flightAt + c.longestGather()
+	if o.bytes >= flow.SmallQueueBytes && slices.ContainsFunc(o.lanes, func(l *lane) bool { return c.fillsAPacket(n, l) }) {
+		due = o.flightAt + flow.Gather
+	}
+	if o.isStalled {
+		due = min(due, o.prompt.RoomAt())
+	}
+	return due
+}
+
+// fillsAPacket reports whether a lane's window is large enough for a flight to be worth a packet of its own.
+func (c *Client) fillsAPacket(n *node, l *lane) bool {
+	window := &n.outbox.spare
+	if !l.isEmpty() && !(*l.front())[0].done {
+		window = c.windowFor(n, (*l.front())[0])
+	}
+	return window.IsWide(c.now)
+}
+
+// sendOutboxAlong lets a flight share the packet of a read.
+func (c *Client) sendOutboxAlong(n *node) {
+	if o := &n.outbox; len(o.lanes) > 0 && c.now-o.flightAt >= flow.Gather/4 && c.outboxes.turn == nil {
+		c.sendFlight(n)
+	}
+}
+
+// sendOutboxes sends the flights that are due, and returns when the next is.
+func (c *Client) sendOutboxes() flow.Instant {
+	s, due := &c.outboxes, flow.Never
+	if c.closed {
+		return due
+	}
+	for i := 0; i < len(s.nodes); i++ { // the list may grow meanwhile
+		if n := s.nodes[i]; len(n.outbox.lanes) > 0 && c.now >= c.flightDue(n) {
+			c.sendFlight(n)
+		}
+	}
+	s.nodes = slices.DeleteFunc(s.nodes, func(n *node) bool { return len(n.outbox.lanes) == 0 })
+	for _, n := range s.nodes {
+		due = min(due, c.flightDue(n))
+	}
+	return due
+}
+
+// sendFlight takes one update from each lane in turn, for as long as their windows have room.
+func (c *Client) sendFlight(n *node) {
+	o := &n.outbox
+	if o.flightAt, o.isStalled = c.now, false; n.cutsOrdinaryChecks(c.now) { // the node would push back all that yields
+		o.spare.Overloaded(c.now)
+	}
+	for passed := 0; passed < len(o.lanes); {
+		l := o.lanes[0]
+		copy(o.lanes, o.lanes[1:])
+		o.lanes[len(o.lanes)-1] = l
+		if passed++; c.sendFront(n, l) {
+			passed = 0
+		}
+	}
+	o.lanes = slices.DeleteFunc(o.lanes, (*lane).isEmpty)
+	c.sendMerged(n)
+}
+
+// sendFront reports whether it has taken an update from a lane.
+func (c *Client) sendFront(n *node, l *lane) bool {
+	if l.isEmpty() {
+		return false
+	}
+	o, queue := &n.outbox, l.front()
+	w := (*queue)[0]
+	if !c.discard(&w.op) {
+		if window := c.windowFor(n, w); c.now < window.RoomAt() {
+			window.NoteFull(c.now)
+			o.isStalled = o.isStalled || window == &o.prompt
+			return false
+		}
+	}
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	o.bytes -= w.postedBytes
+	switch c.outboxes.turn = w; {
+	case w.done:
+	case n.isBackedUp(c.now) && !n.isAvoided() && w.only == 0 && n.id == c.Primary(w.shard): // the windows keep its queue from growing
+		w.sendTo(c, n)
+	default:
+		c.route(&w.op)
+	}
+	c.outboxes.turn = nil
+	return true
+}
+
+// moveOutboxes is for a shard that has a new primary.
+func (c *Client) moveOutboxes(shard shardmap.ShardID) {
+	to := c.nodeFor(int(shard))
+	for _, n := range c.outboxes.nodes {
+		if n == to {
+			continue
+		}
+		moves := func(w *write) bool {
+			if w.shard != shard {
+				return false
+			}
+			if n.outbox.bytes -= w.postedBytes; !c.discard(&w.op) {
+				c.postAgain(to, w)
+			}
+			return true
+		}
+		for _, l := range n.outbox.lanes {
+			l.refused, l.waiting = slices.DeleteFunc(l.refused, moves), slices.DeleteFunc(l.waiting, moves)
+		}
+	}
+}
+
+// hurryOutboxes is for a client that is closing, whose updates no longer yield.
+func (c *Client) hurryOutboxes() {
+	for _, n := range c.outboxes.nodes {
+		n.outbox.isStalled = true
+	}
+}

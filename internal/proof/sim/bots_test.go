@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/client"
+)
+
+func (w *crowd) givenUp() (n int) {
+	for _, l := range w.callers {
+		n += int(l.core.Stats().AbandonedEvents)
+	}
+	return n
+}
+
+// The bot's clients have memory for a third of its events. A handover of its card's shard must not flag that shard's other cards.
+func TestABotOf20000ChecksLosesNoEventAndHarmsNoOtherCheck(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v, bot := s.startService(50), &crowd{story: s, isBot: true}
+		v.offer(0.4, 0.4)
+		for range 2 {
+			bot.callers = append(bot.callers, s.callers.add(client.Config{MaxPendingBytes: 96 << 20}))
+		}
+		bot.payAtDevice("bot", func() string { return "bot" })
+		bot.start(20_000)
+		s.run(time.Second / 4)
+		onset := *v.payments
+		s.run(time.Second)
+		s.handOver(shardID(bot.expectAllAttemptsOrAFlag(v.payments.callers[0]).Served.Shard))
+		s.run(2 * time.Second)
+		bot.perSecond = 0
+		harmed, sent := v.payments.failed()+v.payments.doubted-onset.failed()-onset.doubted, v.payments.sent-onset.sent
+		t.Logf("%d of %d other checks failed or were flagged, and %d events wait", harmed, sent, bot.unsaved())
+		s.expect(harmed <= sent/1000, "%d of %d other checks failed or were flagged", harmed, sent)
+		s.run(2 * time.Second)
+		s.expect(bot.unsaved()+bot.givenUp() == 0, "%d of the bot's events are unsaved, and %d were given up", bot.unsaved(), bot.givenUp())
+		last := bot.expectAllAttemptsOrAFlag(v.payments.callers[0])
+		s.expect(last.Doubt() == "", "the flag outlasts the bot's events")
+		v.offer(0, 0)
+	})
+}
+
+// A device stands for the merchant. Updates cost so much that the sale's events alone fill the nodes.
+func TestASaleWhoseEventsFillTheNodesSparesOtherChecks(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore.with(func(s *shape) { s.applyPerUpdate *= 3 }), func(s *story) {
+		v, sale := s.newService(20), &crowd{story: s, isBot: true}
+		v.offer(0.1, 0)
+		s.run(time.Second / 2)
+		v.offer(0.7, 0)
+		for range 4 {
+			sale.callers = append(sale.callers, s.callers.add(client.Config{MaxPendingBytes: 128 << 20}))
+		}
+		sale.payAtDevice("sale", func() string { return fmt.Sprint("buyer", sale.sent) })
+		sale.start(16_000)
+		s.run(time.Second)
+		sent, failed := v.payments.sent, v.payments.failed()
+		s.run(3 * time.Second / 2)
+		sale.perSecond = 0
+		sent, failed = v.payments.sent-sent, v.payments.failed()-failed
+		s.expect(failed <= sent/1000, "%d of %d ordinary checks failed", failed, sent)
+		v.offer(0, 0)
+		s.until("the sale's events", func() bool { return sale.unsaved() == 0 })
+		s.expect(sale.givenUp() == 0, "%d of the sale's events were given up", sale.givenUp())
+	})
+}
+
+func TestABotThatGrowsSlowlyIsHot(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v := s.newService(50)
+		bot := v.payments.newBot()
+		for _, load := range []float64{0.2, 0.2, 0.2, 0.2, 0.4, 0.8, 1.4} {
+			v.offer(min(load/2, 0.2), 0.2)
+			bot.setRate(load * oneCoreCapacity)
+			s.run(3 * time.Second / 4)
+		}
+		bot.perSecond = 0
+		v.offer(0, 0)
+		failed := v.payments.failed()
+		t.Logf("%d of %d payments failed, and %d of the bot's %d failures were hot_key", failed, v.payments.sent, bot.shedAsHot, bot.failed())
+		s.expect(failed <= v.payments.sent/100 && bot.shedAsHot >= bot.failed()/2, "payments failed, or the bot wasn't hot")
+		s.until("the events of refused checks", func() bool { return bot.unsaved() == 0 })
+	})
+}
+
+// Its type declares no rate, so the merchant is hot all the time.
+func TestABigMerchantIsNotHeldBackWhileItsNodeKeepsUp(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v, merchant := s.startBigMerchant(0.8)
+		merchant.isBot = true // a check that a stall makes late may fail as hot_key
+		s.stallNodes(10, 100*time.Millisecond, 5*time.Millisecond)
+		merchant.perSecond = 0
+		v.offer(0, 0)
+		for _, l := range merchant.callers {
+			s.expect(l.core.Stats().HeldBackChecks == 0, "%v held checks back", l)
+		}
+	})
+}
