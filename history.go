@@ -39,7 +39,8 @@ func (c *Client) MarkFilled(ctx context.Context, objects []string, since time.Ti
 // Erase erases one entity up to the present, as durably as any write, and removes
 // its key from other entities' keys, sequences and lists. The key has one part for
 // each of the entity's key fields. Each call is a new request, and erases once.
-// Give a derived key as it is derived. If that matches nothing, the error has CodeNotFound.
+// Keys are compared byte for byte, and a derived key must be given as it is derived.
+// If the key matches nothing, the error has CodeNotFound. It is recorded as erased even so.
 //
 // It needs every shard, and may search them all. It then waits until the erasure's
 // time has passed, which takes up to 70 seconds if some sender's clock is fast.
@@ -53,7 +54,7 @@ func (c *Client) Erase(ctx context.Context, entity string, key ...string) error 
 // EraseWithTime is Erase, and returns the erasure's time: the key's events up to it
 // are erased, and later ones count. Keep it for as long as exports have the entity's
 // events, since lately erase --as-of needs it after a restore or a recovery.
-// reach is always the same time.
+// reach is always the same time. An error with CodeNotFound comes with both.
 func (c *Client) EraseWithTime(ctx context.Context, entity string, key ...string) (asOf, reach time.Time, err error) {
 	asOf, err = c.transport.Erase(ctx, entity, key...)
 	return asOf, asOf, publicError(err)

@@ -351,7 +351,8 @@ components:
             additionalProperties: false
             required: [status]
             properties:
-              status: {type: string, enum: [erased, filled]}
+              status: {type: string, enum: [erased, not_found, filled]}
+              found: {type: boolean, description: "Whether this erasure or an earlier one has found the key. If not, the status is not_found: check its spelling. It is recorded as erased even so."}
               as_of: {type: string, description: "An erasure's time, in RFC 3339. The key's events up to it are erased, and later ones count. Repeating the erasure after a restore needs it."}
               reach: {type: string, deprecated: true, description: "The same as as_of."}
     Failure:

@@ -10,7 +10,7 @@ Testers interrupted it, and got a [standby that took nothing more](bugs/an-inter
 | Erase before the cluster opens | An erasure needs every shard at one schema, and a closed cluster logs no schema. Nearly every rule of a closed cluster would need an exception. |
 | **A field of the map** | The status, the read path, `lately vouch` and `lately standby` all have the map already. |
 
-`shardmap.Takeover` is set before the first shard opens, and cleared after the erasures. It needs rules 6, so nodes of the last release are promoted as before.
+`shardmap.Takeover` is set before the first shard opens, and cleared after the erasures. A cluster that is created for a backup has it in its first map, and [only the operator clears it](bugs/a-restored-backup-serves-erased-keys.md).
 
 A restore answers no check meanwhile, since it may have undone days of erasures, and nobody waits for it by the second. A promotion answers at once.
 It lacks only parts of the erasures of its last seconds, their search may take minutes, and payments wait.

@@ -94,7 +94,7 @@ func checkArchive(cmd *cobra.Command, a *archive.Archive, point restorePoint) er
 	return err
 }
 
-func restoreArchive(cmd *cobra.Command, conn *connection, config transport.Config, a *archive.Archive, point restorePoint, replace, erasuresRepeated bool) error {
+func restoreArchive(cmd *cobra.Command, conn *connection, config transport.Config, a *archive.Archive, point restorePoint, options restoreOptions) error {
 	ctx := cmd.Context()
 	source, stopProgress, err := openSource(cmd, a, point)
 	if err != nil {
@@ -118,7 +118,7 @@ func restoreArchive(cmd *cobra.Command, conn *connection, config transport.Confi
 		return err
 	}
 	if wasOpen {
-		fmt.Fprintln(cmd.OutOrStdout(), "These nodes were restored already, so only the erasures are left to do.")
+		fmt.Fprintln(cmd.OutOrStdout(), restoredAlready)
 	} else {
 		printShardAges(cmd, status)
 		if err := cluster.Open(ctx); err != nil {
@@ -127,7 +127,8 @@ func restoreArchive(cmd *cobra.Command, conn *connection, config transport.Confi
 		fmt.Fprintf(cmd.OutOrStdout(), "Restored to %s.\n", words.Count(len(cluster.Client.Map().Nodes), "node"))
 	}
 	// The operator can have repeated erasures only on a cluster that an earlier run has opened.
-	isSettled := wasOpen && (erasuresRepeated || !cluster.Client.Map().Takeover.Unfinished)
+	options.erasuresRepeated = options.erasuresRepeated && wasOpen
+	isSettled := options.erasuresRepeated || wasOpen && !cluster.Client.Map().Takeover.Unfinished
 	if err := repeatArchived(cmd, cluster, erasures); err != nil {
 		return err
 	}
@@ -135,10 +136,10 @@ func restoreArchive(cmd *cobra.Command, conn *connection, config transport.Confi
 		return fmt.Errorf(`%s, and the cluster answers no check yet; repeat those from your own records, with "lately erase --repeat" or "--as-of" `+
 			`and "lately token revoke", and then run this command again with --erasures-repeated`, describeLack(erasures))
 	}
-	if err := finishTakeover(cmd, cluster); err != nil {
+	if err := finishRestore(cmd, cluster.Target, options); err != nil {
 		return err
 	}
-	if err := settleCallers(cmd, conn, replace); err != nil {
+	if err := settleCallers(cmd, conn, options.replace); err != nil {
 		return err
 	}
 	return printStepsAfterArchive(cmd, cluster.Client)
@@ -159,7 +160,7 @@ func repeatArchived(cmd *cobra.Command, cluster *follow.Cluster, erasures follow
 	return nil
 }
 
-func finishTakeover(cmd *cobra.Command, cluster *follow.Cluster) error {
+func finishTakeover(cmd *cobra.Command, cluster *follow.Target) error {
 	if err := cluster.Finish(cmd.Context()); err != nil {
 		return fmt.Errorf("%w; run the same command again", err)
 	}

@@ -21,14 +21,14 @@ import (
 
 func newEraseCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "erase ENTITY [KEY...]",
+		Use:   "erase [ENTITY [KEY...]]",
 		Short: "Erase entities, and their keys wherever others hold them",
 		Long: `Erases an entity, as durably as any write. The erasure's time is just past every
 saved event. The key's events up to that time stay out, whenever they come, and
 later ones start it afresh. The command returns once the time has passed, which
 takes up to 70 seconds if some sender's clock is fast. It prints each erasure's
 time. Keep that output: after a restore, --repeat reads it. The command fails if
-no erasure has found any of the keys.
+any key matches nothing, since that may be mistyped.
 
 It also searches the cluster for the key. Entities whose keys hold it are erased
 too, and sequences and lists lose that value. An erased card still counts among a
@@ -37,8 +37,7 @@ hold it. One search serves thousands of keys, so give many at once, with --file.
 
 If a key was erased before and has had events since, the command only finishes
 that erasure, keeps those events and fails. --now erases them too.`,
-		Example: "  lately erase account a1\n  lately erase card --file cards.txt >> erasures.log\n  lately erase card --repeat erasures.log",
-		Args:    cobra.MinimumNArgs(1),
+		Example: "  lately erase account a1\n  lately erase card --file cards.txt >> erasures.log\n  lately erase --repeat erasures.log",
 	}
 	conn := addConnectionFlags(cmd)
 	path := cmd.Flags().String("file", "", "erase the keys in this `FILE`: one to a line, or a CSV column that has the key field's name; \"-\" is standard input")
@@ -51,7 +50,7 @@ that erasure, keeps those events and fails. --now erases them too.`,
 	cmd.Flags().Var(timeFlag{&asOf}, "as-of", "repeat the erasure of this time, and keep later events")
 	cmd.Flags().Var(timeFlag{&reach}, "reach", "with --as-of: the reach that an erasure from before version 5 had")
 	cmd.Flags().Lookup("reach").Hidden = true
-	log := cmd.Flags().String("repeat", "", "repeat each erasure of this type in `FILE`, the saved output of this command, as of its time")
+	log := cmd.Flags().String("repeat", "", "repeat each erasure in `FILE`, the saved output of this command, as of its time; with ENTITY, only those of that type")
 	in := cmd.Flags().String("in", "", "with --as-of or --repeat: the `FIELDS` that held the key at the time, as account,payee; the type's own key comes first. A line that names its fields keeps them")
 	cmd.MarkFlagsMutuallyExclusive("now", "as-of", "repeat")
 	cmd.MarkFlagsMutuallyExclusive("file", "repeat")
@@ -62,24 +61,19 @@ that erasure, keeps those events and fails. --now erases them too.`,
 		if *in != "" && asOf.IsZero() && *log == "" {
 			return errors.New("--in needs --as-of or --repeat")
 		}
+		if len(args) == 0 && (*log == "" || *in != "") {
+			return errors.New("give an entity type, and its key or --file; only --repeat needs none, unless it has --in")
+		}
 		client, err := conn.dial(cmd.Context())
 		if err != nil {
 			return err
 		}
 		defer client.Close()
-		request.Entity = args[0]
 		places := erasure.ParsePlaces(*in)
 		if *log != "" {
-			if request.Keys, err = erasuresToRepeat(args, *log, list.Encoding); err != nil {
-				return err
-			}
-			for i := range request.Keys {
-				if request.Keys[i].In == nil {
-					request.Keys[i].In = places
-				}
-			}
-			return erase(cmd, client, request)
+			return repeatSaved(cmd, client, args, *log, list.Encoding, places)
 		}
+		request.Entity = args[0]
 		keys := [][]string{args[1:]}
 		if asOf.IsZero() || client.Schema().Entity(request.Entity) != nil { // or the erasure says what to do about a dropped type
 			if keys, err = keysToErase(cmd.Context(), client, args, *path, list); err != nil {
@@ -162,15 +156,12 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 	if len(request.Keys) > 0 && request.Keys[0].AsOf != 0 {
 		return nil // a repeat's keys may be newer than the backup, and their later events are meant to stay
 	}
-	switch underived := erasure.DoubtDerivedKeys(client.Schema(), request.Entity, report); {
-	case len(later) > 0:
+	if len(later) > 0 {
 		return fmt.Errorf(keptEventsOpening+"%s had since an earlier erasure: %s. That erasure is finished. To erase those events too, give --now",
 			words.Count(len(later), "key"), firstKeys(later))
-	case underived != nil:
-		return errors.New(underived.Message)
-	case found == 0:
-		return fmt.Errorf("nothing matched: check that these are keys of %s, written exactly as their events had them. "+
-			"If they are, nothing more is needed, since their earlier events are now rejected", request.Entity)
+	}
+	if missed := erasure.NotFound(client.Schema(), request.Entity, report); missed != nil {
+		return errors.New(missed.Message)
 	}
 	return nil
 }
@@ -183,22 +174,6 @@ func firstKeys(keys []string) string {
 		return strings.Join(keys[:shownKeys], ", ") + ", ..."
 	}
 	return strings.Join(keys, ", ")
-}
-
-func erasuresToRepeat(args []string, path, encoding string) ([]erasure.Key, error) {
-	if len(args) > 1 {
-		return nil, errors.New("give a key or --repeat, and not both")
-	}
-	sources, _, release, err := openSources([]string{path})
-	defer release()
-	if err != nil {
-		return nil, err
-	}
-	keys, err := readErasures(sources[0], encoding, args[0])
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return keys, nil
 }
 
 func keysToErase(ctx context.Context, client *transport.Client, args []string, path string, list ingest.KeyList) ([][]string, error) {

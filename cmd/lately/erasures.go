@@ -3,34 +3,86 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/spf13/cobra"
+
 	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
+	"github.com/latelydb/lately/internal/words"
 )
 
 // lately erase prints one line for each erasure, and --repeat reads those lines back.
 
-// These open the other messages that name keys.
+// These open the other messages that name keys or times.
 const (
 	notFoundOpening     = "not found: "
 	onlyFinishedOpening = "only finished the earlier erasure of " // version 5 printed it
 	keptEventsOpening   = "kept the events that "
+	noMatchOpening      = "a key matched nothing"
 )
 
 var (
 	keyPart     = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^ ]+`)
 	erasureLine = regexp.MustCompile(`^erased ([^ ]+) (.+) as of ([^ ,]+)(?:, reaching ([^ ,]+))?(?:, in ([^ ]+))?$`)
 	// keyListLine matches those messages, whose keys may have any words in them.
-	keyListLine = regexp.MustCompile(`^(\d+ |lately: )?(` + notFoundOpening + "|" + onlyFinishedOpening + "|" + keptEventsOpening + ")")
+	keyListLine = regexp.MustCompile(`^(\d+ |lately: )?(` + notFoundOpening + "|" + onlyFinishedOpening + "|" + keptEventsOpening + "|" + noMatchOpening + ")")
 )
 
-// readErasures returns the erasures of one entity type in the saved output of lately erase, which has other lines too.
-func readErasures(source ingest.Source, encoding, entity string) (keys []erasure.Key, _ error) {
+// repeatSaved repeats the erasures in a file, or only those of the type that args names. places serve for the lines that name none.
+// A type that is refused doesn't keep the others from being erased.
+func repeatSaved(cmd *cobra.Command, client *transport.Client, args []string, path, encoding string, places erasure.Places) error {
+	if len(args) > 1 {
+		return errors.New("give a key or --repeat, and not both")
+	}
+	sources, _, release, err := openSources([]string{path})
+	defer release()
+	if err != nil {
+		return err
+	}
+	byType, err := readErasures(sources[0], encoding)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if len(byType) == 0 || len(args) == 1 && byType[args[0]] == nil {
+		return fmt.Errorf(`%s: no line reads "erased %s KEY as of TIME"; give the output of lately erase`, path, append(args, "TYPE")[0])
+	}
+	var leftOut []string
+	var refusals error
+	for _, entity := range slices.Sorted(maps.Keys(byType)) {
+		keys := byType[entity]
+		if len(args) == 1 && entity != args[0] {
+			leftOut = append(leftOut, words.Count(len(keys), "erasure")+" of "+entity)
+			continue
+		}
+		for i := range keys {
+			if keys[i].In == nil {
+				keys[i].In = places
+			}
+		}
+		if err := erase(cmd, client, erasure.Request{Entity: entity, Keys: keys}); retry.IsFinalRefusal(err) {
+			refusals = errors.Join(refusals, fmt.Errorf("the erasures of %s are not repeated: %w", entity, err))
+		} else if err != nil {
+			return errors.Join(refusals, err)
+		}
+	}
+	if leftOut != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Not repeated: the file also has %s. To repeat all types, name none:\n  lately erase --repeat %s\n", words.List(leftOut), path)
+	}
+	return refusals
+}
+
+// readErasures returns, by entity type, the erasures in the saved output of lately erase, which has other lines too.
+func readErasures(source ingest.Source, encoding string) (map[string][]erasure.Key, error) {
+	byType := map[string][]erasure.Key{}
 	text, err := source.ReadText(encoding)
 	if err != nil {
 		return nil, err
@@ -48,14 +100,9 @@ func readErasures(source ingest.Source, encoding, entity string) (keys []erasure
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
-		if of == entity {
-			keys = append(keys, key)
-		}
+		byType[of] = append(byType[of], key)
 	}
-	if len(keys) == 0 {
-		return nil, fmt.Errorf(`no line reads "erased %s KEY as of TIME"; give the output of lately erase`, entity)
-	}
-	return keys, nil
+	return byType, nil
 }
 
 func parseErasure(line string) (entity string, key erasure.Key, _ error) {

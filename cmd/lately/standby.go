@@ -150,7 +150,7 @@ func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive, ol
 	if erasures.MayLackSome {
 		fmt.Fprintf(cmd.OutOrStdout(), "Warning: %s. Repeat those from your own records before you vouch.\n", describeLack(erasures))
 	}
-	if err := finishTakeover(cmd, cluster); err != nil {
+	if err := finishTakeover(cmd, cluster.Target); err != nil {
 		return err
 	}
 	return printStepsAfterArchive(cmd, cluster.Client)

@@ -8,12 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -30,8 +31,9 @@ command. If one is still missing, answers will be wrong and say that they are co
 
 After "lately recover", it also states that the nodes which were given up are off.
 Until then they may be saving events, so no answer of a recovered shard is complete.
-The command refuses while it can reach one. After a promotion, it refuses while only
-some shards have an erasure.
+The command refuses while it can reach one.
+
+It also refuses while only some shards have an erasure. If it refuses, it changes nothing.
 
 The live events that the cluster has missed still need a repair. If every event is
 in some stream, start all their consumers and name them with --streams instead. Take
@@ -41,7 +43,9 @@ the backup.`,
 	}
 	conn := addConnectionFlags(cmd)
 	streams := cmd.Flags().StringSlice("streams", nil, "state that these `NAMES` are all your streams, so that they close the gap")
-	withoutArchive := cmd.Flags().Bool("without-archive", false, "state that you have yourself repeated the erasures that an unfinished restore or promotion has left")
+	withoutArchive := cmd.Flags().Bool("without-archive", false, "state that you have yourself repeated the erasures that an unfinished restore or promotion has left; implies --accept-partial-erasures")
+	var acceptPartial bool
+	addAcceptPartialFlag(cmd, &acceptPartial)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		client, err := conn.dial(cmd.Context())
 		if err != nil {
@@ -54,18 +58,21 @@ the backup.`,
 			return err
 		}
 		if !*withoutArchive {
-			if err := refuseOwedErasures(cmd.Context(), conn, client); err != nil {
+			if err := refuseOwedErasures(cmd.Context(), conn, client.Map()); err != nil {
 				return err
 			}
 		}
-		if client.Map().Takeover.Unfinished {
-			if err := conn.withAdmin(cmd.Context(), func(ctx context.Context, cluster *admin.Client) error {
-				return cluster.NoteTakeover(ctx, shardmap.Takeover{})
-			}); err != nil {
+		if !*withoutArchive && !acceptPartial {
+			if err := refusePartialErasures(cmd.Context(), client, false); err != nil {
 				return err
 			}
 		}
 		shards, err := backfill.Vouch(cmd.Context(), client, *streams...)
+		if err == nil && client.Map().Takeover.Unfinished {
+			err = conn.withAdmin(cmd.Context(), func(ctx context.Context, cluster *admin.Client) error {
+				return retry.Until(ctx, func(ctx context.Context) error { return cluster.NoteTakeover(ctx, shardmap.Takeover{}) })
+			})
+		}
 		switch _, isRefused := errors.AsType[*backfill.Refusal](err); {
 		case isRefused:
 			return err
@@ -84,30 +91,47 @@ the backup.`,
 	return cmd
 }
 
-// refuseOwedErasures keeps the past flagged while a restore or a promotion has yet to repeat erasures, or some shard lacks its part of one.
-func refuseOwedErasures(ctx context.Context, conn *connection, client *transport.Client) error {
-	if m := client.Map(); m.Takeover.Unfinished {
-		if err := conn.withAdmin(ctx, func(ctx context.Context, cluster *admin.Client) error {
-			takeover := cluster.NewestMap(ctx, m, m.Nodes, time.Second).Takeover // the command may have ended a moment ago
-			if takeover.Unfinished && !takeover.WithoutArchive {
-				return errors.New("the restore or promotion of this cluster has yet to repeat the archive's erasures, so run that command again; " +
-					"if you can't, repeat them from your own records, and vouch with --without-archive")
-			}
-			return nil
-		}); err != nil {
-			return err
-		}
+// refuseOwedErasures fails while a restore or a promotion has yet to repeat an archive's erasures.
+func refuseOwedErasures(ctx context.Context, conn *connection, m *shardmap.Map) error {
+	if !m.Takeover.Unfinished {
+		return nil
 	}
-	cutoffs, err := follow.PartialCutoffs(ctx, client)
-	if err != nil || len(cutoffs) == 0 {
-		return err
+	return conn.withAdmin(ctx, func(ctx context.Context, cluster *admin.Client) error {
+		takeover := cluster.NewestMap(ctx, m, m.Nodes, time.Second).Takeover // the command may have ended a moment ago
+		if takeover.Unfinished && !takeover.WithoutArchive {
+			return errors.New("the restore or promotion of this cluster has yet to repeat the archive's erasures, so run that command again; " +
+				"if you can't, repeat them from your own records, and vouch with --without-archive")
+		}
+		return nil
+	})
+}
+
+func addAcceptPartialFlag(cmd *cobra.Command, accept *bool) {
+	cmd.Flags().BoolVar(accept, "accept-partial-erasures", false, "go on although some shards may lack their part of an erasure, since you have repeated all that you can")
+}
+
+// refusePartialErasures fails while a restore, a promotion or a recovery has left an erasure on only some shards.
+// With onlyEnded it passes those that no shard saw end.
+func refusePartialErasures(ctx context.Context, client *transport.Client, onlyEnded bool) error {
+	partial, err := (&erasure.Eraser{Cluster: client}).FindPartial(ctx)
+	if retry.IsFinalRefusal(err) && client.Map().Rules < codec.RulesV7 {
+		return fmt.Errorf("comparing the shards' erasures needs nodes of this release; upgrade them, or use their release's command: %w", err)
 	}
 	var times []string
-	for _, cutoff := range cutoffs {
-		times = append(times, erasure.FormatTime(cutoff))
+	for _, p := range partial {
+		if p.HadEnded || !onlyEnded {
+			times = append(times, erasure.FormatTime(p.Cutoff))
+		}
+	}
+	if err != nil || times == nil {
+		return err
+	}
+	byPromotion := ""
+	if client.Map().WasPromoted() {
+		byPromotion = `run "lately promote" again with the archive, or `
 	}
 	return fmt.Errorf("some shards may lack their part of %s, as of %s, so the erased keys may still be there. "+
-		`Unless they are still running, run "lately promote" again with the archive, or repeat them from your own records, with "lately erase --repeat" or "--as-of". `+
-		`For one that failed and printed no time, give "--now". If you have done all that you can, vouch with --without-archive`,
-		words.Count(len(cutoffs), "erasure"), firstKeys(times))
+		`Unless they are still running, %srepeat them from your own records, with "lately erase --repeat" or "--as-of". `+
+		`For one that failed and printed no time, give "--now". Then run this command again. If you have done all that you can, add --accept-partial-erasures`,
+		words.Count(len(times), "erasure"), firstKeys(times), byPromotion)
 }

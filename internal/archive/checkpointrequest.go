@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// CheckpointRequestPoll is how often a node calls CheckpointsRequested.
+// CheckpointRequestPoll is how often a node calls CheckpointsRequested and SizesRequested.
 const CheckpointRequestPoll = 5 * time.Second
 
 func (t Timeline) checkpointRequestName() string { return t.folder() + "requests/c" }
@@ -17,8 +17,12 @@ func (t Timeline) RequestCheckpoints(ctx context.Context, at int64) error {
 }
 
 // CheckpointsRequested returns the time of the last RequestCheckpoints, or 0.
-func (t Timeline) CheckpointsRequested(ctx context.Context) (at int64, _ error) {
-	if err := t.archive.getJSON(ctx, t.checkpointRequestName(), &at); !errors.Is(err, ErrUnreadable) {
+func (t Timeline) CheckpointsRequested(ctx context.Context) (int64, error) {
+	return t.readRequest(ctx, t.checkpointRequestName())
+}
+
+func (t Timeline) readRequest(ctx context.Context, name string) (at int64, _ error) {
+	if err := t.archive.getJSON(ctx, name, &at); !errors.Is(err, ErrUnreadable) {
 		return at, err
 	}
 	return 0, nil

@@ -102,7 +102,7 @@ func TestARestoreThatCannotPrintTheNextAdminTokenKeepsTheFirst(t *testing.T) {
 	if err := restore.Run(); err == nil || !strings.Contains(complaint.String(), "printing the new admin token") {
 		t.Fatalf("the restore gave %v: %s", err, &complaint)
 	}
-	c.fails("if an interrupted restore printed an admin token", "restore", backup, "--token", "lately_unknown")
+	c.fails("if an earlier run printed an admin token", "restore", backup, "--token", "lately_unknown")
 
 	newAdmin := printedToken.FindString(c.succeeds("restore", backup, "--token", first["admin"]))
 	if list := c.succeeds("token", "list", "--token", newAdmin); strings.Count(list, "restored-") != 1 {

@@ -86,7 +86,7 @@ func (st *erasureState) block(c *codec.Blocking) codec.Outcome {
 		return codec.WrongSchema
 	}
 	latest := st.stamp + maxEarliness
-	_, outcome := st.addBlocked([]codec.Blocking{*c}, latest)
+	_, outcome := st.addBlocked([]codec.Blocking{*c}, latest, false)
 	if outcome == codec.Saved {
 		st.erasedUpTo = max(st.erasedUpTo, min(c.UpTo, latest))
 	}
@@ -94,7 +94,8 @@ func (st *erasureState) block(c *codec.Blocking) codec.Outcome {
 }
 
 // addBlocked adds all of the commands' entries or none, with no time after latest. It returns them in order.
-func (st *erasureState) addBlocked(blockings []codec.Blocking, latest int64) (added []blockedValue, _ codec.Outcome) {
+// byErasure says that a search for them will follow.
+func (st *erasureState) addBlocked(blockings []codec.Blocking, latest int64, byErasure bool) (added []blockedValue, _ codec.Outcome) {
 	next := blocklist{references: slices.Clip(st.blocked.references)}
 	for i := range blockings {
 		if next.indexOf(blockings[i].Reference) == len(next.references) {
@@ -121,6 +122,9 @@ func (st *erasureState) addBlocked(blockings []codec.Blocking, latest int64) (ad
 	}
 	if st.rules >= codec.RulesV6 {
 		st.noteLateCutoffs(added)
+	}
+	if st.rules >= codec.RulesV7 {
+		st.unsearched.note(added, st.blocked.entries, entries, byErasure)
 	}
 	st.disk.noteErasure()
 	st.blocked, st.hasBlocked = blocklist{next.references, entries}, len(entries) > 0

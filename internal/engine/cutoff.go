@@ -44,7 +44,7 @@ func (st *erasureState) applyCutoff(c *codec.Cutoff) codec.Outcome {
 	case c.Action == codec.ProposeCutoff && st.newest > slices.Min(c.Times):
 		return codec.Overtaken
 	}
-	added, outcome := st.addBlocked([]codec.Blocking{c.Blocking}, math.MaxInt64)
+	added, outcome := st.addBlocked([]codec.Blocking{c.Blocking}, math.MaxInt64, true)
 	if outcome != codec.Saved {
 		return outcome
 	}
@@ -66,8 +66,7 @@ func (st *erasureState) endSearch(c *codec.Cutoff) codec.Outcome {
 	s, ended := &st.cutoffs, st.blocked.entriesOf(&c.Blocking, math.MaxInt64)
 	s.searched = slices.DeleteFunc(s.searched, func(v blockedValue) bool { return !st.keepsSearched(v.upTo) })
 	s.searched, _, _ = dropOldest(mergeBlocked(s.searched, ended), ended, math.MaxInt64)
-	s.pending = slices.DeleteFunc(s.pending, func(v blockedValue) bool { return v.upTo <= timeIn(ended, v.hash) })
-	s.pending = append([]blockedValue(nil), s.pending...) // to free the room of a large erasure
+	s.pending, st.unsearched.imposed = withoutBlocked(s.pending, ended), withoutBlocked(st.unsearched.imposed, ended)
 	for _, v := range ended {
 		_, hasDoubts := st.readNote(holdersNote(v.hash), erasureStamp)
 		if hasDoubts || timeIn(st.blocked.entries, codec.DoubtfulEvents.Of(v.hash)) > 0 {
@@ -75,6 +74,11 @@ func (st *erasureState) endSearch(c *codec.Cutoff) codec.Outcome {
 		}
 	}
 	return codec.Saved
+}
+
+// keepsSearched reports whether cutoffs.searched must hold on to a cutoff.
+func (st *erasureState) keepsSearched(cutoff int64) bool {
+	return cutoff >= st.stamp-maxLateness || st.mayHaveUndone(cutoff)
 }
 
 // listPending answers codec.InspectPending.

@@ -39,7 +39,7 @@ func (st *erasureState) blockForChunk(erased *codec.ErasedKeys, oldest int64) co
 		return codec.Saved
 	}
 	if len(erased.Blockings) > 0 {
-		if _, outcome := st.addBlocked(erased.Blockings, st.stamp+maxCutoffLead); outcome != codec.Saved {
+		if _, outcome := st.addBlocked(erased.Blockings, st.stamp+maxCutoffLead, false); outcome != codec.Saved {
 			return outcome
 		}
 	}

@@ -41,6 +41,8 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 			return nil, ErrInvalid
 		}
 		return st.countSearches(q.Period, others).AppendTo(dst), nil
+	case q.Kind == codec.InspectUnvouched:
+		return st.unvouchedPeriod().AppendTo(dst), nil
 	case q.Kind == codec.InspectStreams:
 		streams := st.describeStreams(now)
 		if len(q.Batch) > 0 {

@@ -94,6 +94,8 @@ type gapState struct {
 	roster    roster
 	settledAt settledAt
 
+	repairedUndone repairedUndone
+
 	expiredMarks expiredMarks
 	expiredLacks lacks
 
@@ -144,6 +146,7 @@ type erasureState struct {
 	*onceState
 	blocked     blocklist
 	cutoffs     cutoffs
+	unsearched  unsearched
 	impositions impositions
 	erasures    bool // some note is of an erasure
 }

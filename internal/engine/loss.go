@@ -58,6 +58,17 @@ func (s *Shard) LossIsOpen() bool {
 	return s.store.openLoss != 0
 }
 
+// Undone describes what restores, promotions and recoveries have left to do: a vouch, and the repair of a period that some object still keeps.
+func (s *Shard) Undone() (awaitsVouch bool, toRepair codec.Period) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	st := s.store
+	if toRepair = st.undonePeriod(); st.parsedSchema != nil && !st.keepsFirstSightings() {
+		toRepair.From = max(toRepair.From, st.longestHorizon())
+	}
+	return slices.ContainsFunc(st.losses, isUndone), toRepair
+}
+
 func (st *store) acceptLoss() {
 	st.loseWithPending(codec.GapLoss, st.wroteAt)
 	if st.rules >= codec.RulesV5 {
@@ -122,6 +133,9 @@ func (st *gapState) boundLosses() {
 
 // recoverLosses removes a repaired period from the losses. entity is as in a loss.
 func (st *gapState) recoverLosses(repaired codec.Period, entity uint64) {
+	if st.rules >= codec.RulesV7 && slices.ContainsFunc(st.losses, isUndone) {
+		st.repairedUndone.Period = st.repairedUndone.Hull(st.undonePeriod())
+	}
 	var left []loss
 	for _, l := range st.losses {
 		// Files can't show an erasure, so only the operator can say that none is still undone.

@@ -54,6 +54,9 @@ func (s *Shard) BackedUpAt() int64 {
 // vouch clears the mark for undone revisions, and ends an open loss. upTo keeps a delayed command from doing so for a later loss.
 func (st *onceState) vouch(upTo int64, allStreams bool) {
 	st.losses = slices.DeleteFunc(st.losses, func(l loss) bool { return isUndone(l) && l.To <= upTo })
+	if !slices.ContainsFunc(st.losses, isUndone) {
+		st.repairedUndone = repairedUndone{}
+	}
 	if st.openLoss != 0 && !slices.ContainsFunc(st.losses, isUndone) {
 		st.openLoss, upTo = 0, st.stamp+maxEarliness+1 // the loss has grown since the operator read it
 	}

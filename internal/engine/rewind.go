@@ -39,6 +39,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	rewindBlocked(st.blocked.entries, stamp)
 	st.impositions.rewind(stamp)
 	st.cutoffs.rewind(stamp)
+	st.unsearched.rewind(stamp)
 	st.ahead.assume(min(st.newest, present))
 	st.aheadEvents = aheadEvents{}
 	st.lastChange.recent = nil

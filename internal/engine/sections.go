@@ -40,6 +40,8 @@ func (st *store) byTag() []section {
 		15: &st.expiredMarks,
 		16: &st.expiredLacks,
 		17: &st.sparseEvents,
+		18: &st.unsearched,
+		19: &st.repairedUndone,
 	}
 }
 

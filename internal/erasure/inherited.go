@@ -33,6 +33,6 @@ func RefuseInherited(s *schema.Schema, erased map[string]Extent) *api.Error {
 		return nil
 	}
 	return api.Errorf(api.CodeInvalid, "an earlier release erased these keys before their type was dropped and added again, and didn't record the type's key fields:%s\n"+
-		"If the type has the same key fields as then, confirm the erasures: save this message in a file, and run lately erase TYPE --repeat FILE for each type above.\n"+
+		"If the type has the same key fields as then, confirm the erasures: save this message in a file, and run lately erase --repeat FILE.\n"+
 		"If not, these are other people: drop the type, and add it under a new name.", strings.Join(lines, ""))
 }

@@ -19,6 +19,14 @@ func (n *Node) Serves(group shardmap.ShardID) bool {
 		(group == shardmap.Catalog || v.Rules >= n.shards.Load().Rules && v.SchemaVersion != 0)
 }
 
+// ShardBytes returns the memory of the node's copy of a shard, or 0.
+func (n *Node) ShardBytes(shard shardmap.ShardID) int64 {
+	if v := n.readPath.View(shard); v != nil && v.Machine.Shard != nil {
+		return v.Machine.Shard.Bytes()
+	}
+	return 0
+}
+
 // CatalogAfter is as in store.Machine. It returns nothing if the node has no copy of the catalog.
 func (n *Node) CatalogAfter(index replica.Index) (replica.Index, catalog.Contents) {
 	if v := n.readPath.View(shardmap.Catalog); v != nil {

@@ -47,6 +47,10 @@ func (n *Node) Status() admin.Report {
 			report.Bytes, report.ReadsPerSecond, report.UpdatesPerSecond = c.Machine.Shard.Bytes(), rate.reads, rate.updates
 			report.Schema = c.Machine.Shard.SchemaVersion()
 			report.LossIsOpen = c.Machine.Shard.LossIsOpen()
+			awaitsVouch, gap := c.Machine.Shard.Undone()
+			if report.AwaitsVouch = awaitsVouch; !gap.Empty() {
+				report.GapFrom, report.GapTo = gap.From, gap.To
+			}
 			report.Marks = describeMarks(c.Machine.Shard.Marks())
 			report.SchemaInForce = c.Machine.Shard.SchemaInForce()
 			r.ReadsPerSecond, r.UpdatesPerSecond = r.ReadsPerSecond+rate.reads, r.UpdatesPerSecond+rate.updates

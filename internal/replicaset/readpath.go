@@ -313,7 +313,7 @@ func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine
 	case rp.IsHeldForHistory() && !codec.IsInspection(r.Query.Data):
 		return refuse(wire.Unavailable, HistoryInDoubt.String(), Reply)
 	case rp.mayHoldErased.Load() && !codec.IsInspection(r.Query.Data):
-		return refuse(wire.Unavailable, "the restore has yet to repeat later erasures; see `lately status`", Reply)
+		return refuse(wire.Unavailable, "the erasures that the restore undid have yet to be repeated; see `lately status`", Reply)
 	case !as.wasSentInTime(r):
 		r.AwaitsRenewal = true
 		return refuse(wire.Unavailable, "no other copy has confirmed that this one is up to date", Hold)

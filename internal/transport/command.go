@@ -14,6 +14,7 @@ import (
 
 // Erase erases one entity up to the present, and removes its key from all others. The key has one part for each of
 // the entity's key fields. Config.Timeout bounds each of its requests, since the search and the wait for the cutoff take longer.
+// If nothing held the key, it returns the erasure's time together with an error that has api.CodeNotFound.
 func (c *Client) Erase(ctx context.Context, entity string, key ...string) (asOf time.Time, _ error) {
 	ctx = c.pinLineage(ctx)
 	err := c.withFreshSchema(ctx, func(current *codec.Codec) *api.Error {
@@ -28,10 +29,7 @@ func (c *Client) Erase(ctx context.Context, entity string, key ...string) (asOf 
 	if failure != nil {
 		return asOf, failure
 	}
-	if doubt := erasure.DoubtDerivedKeys(c.Schema(), entity, report); doubt != nil {
-		return asOf, doubt
-	}
-	return time.UnixMilli(report.Results[0].Time).UTC(), nil
+	return time.UnixMilli(report.Results[0].Time).UTC(), asError(erasure.NotFound(c.Schema(), entity, report))
 }
 
 // Submit logs an encoded command in a shard and returns its outcomes. It serves

@@ -50,6 +50,8 @@ func connectionError(node string, err error) *api.Error {
 			return api.Errorf(api.CodeUnauthenticated, "%s: %s", node, refused.Message)
 		case http.StatusForbidden:
 			return api.Errorf(api.CodeForbidden, "%s: %s", node, refused.Message)
+		case http.StatusRequestEntityTooLarge:
+			return api.Errorf(api.CodeTooLarge, "%s", refused.Message)
 		case http.StatusBadRequest:
 			return &api.Error{Code: api.CodeUnavailable, Message: fmt.Sprintf("%s: %v", node, err)}
 		}

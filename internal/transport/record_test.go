@@ -370,7 +370,11 @@ func TestEraseAndSubmit(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantAttempts(t, client, "c1", 0)
-	_, refusal := client.Erase(t.Context(), "cart", "c1")
+	asOf, refusal := client.Erase(t.Context(), "card", "C2")
+	if wantCode(t, refusal, api.CodeNotFound); asOf.IsZero() {
+		t.Error("the erasure of a key that matches nothing has no time")
+	}
+	_, refusal = client.Erase(t.Context(), "cart", "c1")
 	wantCode(t, refusal, api.CodeInvalid)
 
 	shard, _ := f.cardShard("c2")

@@ -12,6 +12,13 @@ Found by an independent tester, in release de77b3aa.
 
 Admitting replays past the budget would have a small standby killed for its memory. Expiring by the standby's own clock would make it differ from its source. The first fix stopped once there was room, and in 13 of 20 runs the other shards replayed the burst and filled the node again. The margin is wide because a shard whose checkpoint didn't fit would stay empty.
 
-**Test.** `TestAStandbyThatABurstHasFilledGoesOnOnceThatHasExpired`, `TestAPromotionOfAFilledStandbyAsksForCheckpoints` and `TestAStandbyThatIsTooSmallGoesOnWithMoreMemory` in `internal/proof/e2e`.
+**The second fix.** In release a680ff8b the standby needed about 93 seconds after a burst, and `promote` failed meanwhile in 5 of 9 runs. The client retried each refusal for 30 seconds, and checkpoints were asked for once a minute at most.
+When both commands waited for the same checkpoints, the one that came second found nothing left to skip to, and returned its old refusal.
 
-**Cost.** While a standby stays full, its source uploads checkpoints after one minute, after two more, and in the end every 10. If the source is lost before the burst has expired, the standby needs more memory.
+Now a watcher ends the replay once a node is full, and a command fails only if a node is still full after a round in which it could do nothing. The back-off is gone. After its first request, the standby has the nodes report
+their shards' memory through the archive, and asks again when that fits. It can't ask the first region's status instead, since only that region must be able to reach the other. Checkpoints are smaller than their shards by an unknown factor, so between
+all and half of the budget it asks each time that the memory has fallen by an eighth. Asking only at a half would have left a standby that is usually 60% full waiting for the hourly checkpoints.
+
+**Test.** `TestAPromotionGoesOnIfTheStandbyHasMadeRoomMeanwhile`, `TestAStandbyThatABurstHasFilledGoesOnOnceThatHasExpired`, `TestAPromotionOfAFilledStandbyAsksForCheckpoints` and `TestAStandbyThatIsTooSmallGoesOnWithMoreMemory` in `internal/proof/e2e`.
+
+**Cost.** Each node reads one more small object every 5 seconds. While a standby stays full, each also writes one, and a standby that is too small gets no further checkpoints. If the source is lost before the burst has expired, the standby needs more memory.

@@ -14,7 +14,7 @@ The first fix kept the keys only in the memory of `lately standby`, so as to sto
 
 In four cases nobody has the key: the erasure hadn't reached its key's shard, so that even the archive may lack it; its type was dropped; the shard had over 2 MiB of keys; or both processes died. A vouch then ended the flags.
 Now `lately vouch` has every shard count its blocklist's values by cutoff, and by whether their search has ended. That needs no key. It refuses, and prints the cutoffs, until the shards agree, as they do after a repeat.
-If a blocklist has evicted values of that time, nothing can show that, and the vouch needs `--without-archive`.
+If a blocklist has evicted values of that time, nothing can show that, and the vouch needs `--accept-partial-erasures`.
 
 An erasure that reached no shard is lost, like any of the last writes.
 
@@ -24,5 +24,4 @@ An erasure that reached no shard is lost, like any of the last writes.
 `TestAFollowerKeepsAnErasedKeyOnlyUntilEveryShardIsPastItsErasure` and `TestAPromotedShardCountsTheErasuresWhoseKeysItCouldNotKeep` in `internal/engine`.
 
 **Cost.** A standby stores an erased key until its slowest shard has the erasure. The vouch also waits for an erasure that had failed in the first region, and for one that runs in the first two minutes after the promotion.
-It also waits for the first region's last erasure, however old, if the schema has since gained a place for that key, and an import has blocked it there on only some shards. A repeat ends that.
-We tried letting a shard have more values of an old cutoff than the others. But counts then can't tell that import from a second key's repeat which has reached only some shards, so the refusal stays.
+[Later changes](../finding-partial-erasures.md) have left imports out of the counts, and extended the test to restores and recoveries.

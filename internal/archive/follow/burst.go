@@ -3,7 +3,9 @@ package follow
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,49 +17,113 @@ import (
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
+var errFull = api.Errorf(api.CodeOverloaded, "a node's memory is full, and the archive has no later checkpoints that fit; restart the nodes with more --memory")
+
+// fullness is what a follower remembers from when it finds its standby full until it has caught up.
+type fullness struct {
+	// askedAt is the time of the last request for checkpoints, in Unix milliseconds. It is 0 before the first.
+	askedAt int64
+	// askBelow is the share of a node's budget to which the first region's reported memory must fall before the next request.
+	askBelow float64
+	// listedAt is when the follower last looked for checkpoints in vain, which takes two requests to the archive for each shard.
+	listedAt time.Time
+}
+
 // catchUpPastBursts is CatchUp, but frees a standby that a passing burst has filled. A full node replays nothing, and only a replay
 // makes data expire. So once the newest checkpoints fit with room to spare, the shards skip to those.
+//
+// A promotion and the standby's own process may do this at once. So it fails only if a node is still full after a round in which it found nothing to do.
 func (c *Cluster) catchUpPastBursts(ctx context.Context) error {
+	if !c.isStandby {
+		return c.CatchUp(ctx)
+	}
 	for {
-		err := c.CatchUp(ctx)
-		if err == nil {
-			c.requests = checkpointRequests{}
-		}
-		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeOverloaded || !c.isStandby {
+		if err := c.catchUpUntilFull(ctx); err != errFull { //nolint:errorlint // errors.Is matches every error with the same code
+			if err == nil {
+				c.full = fullness{}
+			}
 			return err
 		}
-		nodes := c.nodes(ctx)
-		if !slices.ContainsFunc(nodes, func(n admin.NodeStatus) bool { return n.MemoryFull }) {
-			return err
+		if hasActed, err := c.makeRoom(ctx); err != nil || !hasActed && c.isFull(ctx) {
+			return errors.Join(errFull, err)
 		}
-		later, listErr := c.laterCheckpointsThatFit(ctx, nodes)
-		if len(later) == 0 && listErr == nil && c.requests.takeTurn() {
-			if listErr = c.requestCheckpoints(ctx); listErr == nil {
-				later, listErr = c.laterCheckpointsThatFit(ctx, nodes)
+	}
+}
+
+// catchUpUntilFull ends with errFull as soon as a node is full. The client would otherwise retry that node's refusals until its timeout.
+func (c *Cluster) catchUpUntilFull(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watcher.Go(func() {
+		for retry.Sleep(ctx, reportInterval) {
+			if c.isFull(ctx) {
+				cancel(errFull)
 			}
 		}
-		if len(later) == 0 {
-			return errors.Join(err, listErr)
-		}
-		if err := c.skipTo(ctx, later); err != nil {
-			return err
-		}
+	})
+	err := c.CatchUp(ctx)
+	if err != nil && context.Cause(ctx) == errFull { //nolint:errorlint // as above
+		return errFull
 	}
+	return err
 }
 
-// checkpointRequests backs off, since a standby that is too small for its data stays full.
-type checkpointRequests struct {
-	next  time.Time
-	pause time.Duration
+func isFull(n admin.NodeStatus) bool { return n.MemoryFull }
+
+func (c *Cluster) isFull(ctx context.Context) bool { return slices.ContainsFunc(c.nodes(ctx), isFull) }
+
+// makeRoom skips to later checkpoints that fit, or else asks for new ones if those might. It reports whether it has done either.
+func (c *Cluster) makeRoom(ctx context.Context) (hasActed bool, _ error) {
+	nodes := c.nodes(ctx)
+	if !slices.ContainsFunc(nodes, isFull) {
+		return false, nil
+	}
+	if time.Since(c.full.listedAt) > requestTimeout {
+		later, err := c.laterCheckpointsThatFit(ctx, nodes)
+		if err != nil {
+			return false, err
+		} else if len(later) > 0 {
+			return true, c.skipTo(ctx, later)
+		}
+		c.full.listedAt = time.Now()
+	}
+	askBelow := 1.0
+	if c.full.askedAt != 0 {
+		share, err := c.reportedShare(ctx, nodes)
+		if err != nil || share > c.full.askBelow {
+			return false, err
+		}
+		// Checkpoints are smaller than their shards, by a factor that only a request shows. This takes six requests at most to reach a share that is sure to fit.
+		askBelow = max(share*7/8, maxCheckpointShare)
+	}
+	c.full = fullness{askedAt: time.Now().UnixMilli(), askBelow: askBelow}
+	return true, c.requestCheckpoints(ctx)
 }
 
-func (r *checkpointRequests) takeTurn() bool {
-	if time.Now().Before(r.next) {
-		return false
+// reportedShare returns largestShare for the memory that the first region's shards take, or infinity unless it has reported them all
+// since the last request for checkpoints. It asks for new reports.
+func (c *Cluster) reportedShare(ctx context.Context, nodes []admin.NodeStatus) (float64, error) {
+	reported, err := c.timeline.ReportedSizes(ctx, c.full.askedAt)
+	if err = errors.Join(err, c.timeline.RequestSizes(ctx, time.Now().UnixMilli())); err != nil || len(reported) < len(c.shards) {
+		return math.Inf(1), err
 	}
-	r.pause = min(r.pause+time.Minute, 10*time.Minute)
-	r.next = time.Now().Add(r.pause)
-	return true
+	return c.largestShare(nodes, func(shard int) int64 { return reported[shard] }), nil
+}
+
+// largestShare returns the most of its budget that any node would need for shards of these sizes.
+func (c *Cluster) largestShare(nodes []admin.NodeStatus, size func(shard int) int64) (largest float64) {
+	for _, n := range nodes {
+		var needed int64
+		for number, group := range c.Client.Map().Shards {
+			if group.Holds(n.ID) {
+				needed += size(number)
+			}
+		}
+		largest = max(largest, float64(needed)/float64(n.MemoryBudget))
+	}
+	return largest
 }
 
 // requestCheckpoints asks the first region for new ones, and waits while they keep coming. That region may be gone.
@@ -124,8 +190,10 @@ func (c *Cluster) nodes(ctx context.Context) []admin.NodeStatus {
 	return slices.DeleteFunc(status.Nodes, func(n admin.NodeStatus) bool { return !n.Up || n.Starting })
 }
 
-// laterCheckpointsThatFit returns none unless the newest checkpoints take at most half of each node's budget. A shard needs more
-// memory than its checkpoint's size, and one that didn't fit would stay empty.
+// maxCheckpointShare of a node's budget leaves a wide margin. A shard needs more memory than its checkpoint's size, and one that didn't fit would stay empty.
+const maxCheckpointShare = 0.5
+
+// laterCheckpointsThatFit returns none unless the newest checkpoints take at most maxCheckpointShare of each node's budget.
 func (c *Cluster) laterCheckpointsThatFit(ctx context.Context, nodes []admin.NodeStatus) (map[*shard]archive.Checkpoint, error) {
 	newest, sizes := make([]archive.Checkpoint, len(c.shards)), make([]int64, len(c.shards))
 	if err := c.each(ctx, loadsAtOnce, func(ctx context.Context, s *shard) (err error) {
@@ -136,16 +204,8 @@ func (c *Cluster) laterCheckpointsThatFit(ctx context.Context, nodes []admin.Nod
 	}); err != nil {
 		return nil, err
 	}
-	for _, n := range nodes {
-		var needed int64
-		for number, group := range c.Client.Map().Shards {
-			if group.Holds(n.ID) {
-				needed += sizes[number]
-			}
-		}
-		if 2*needed > n.MemoryBudget {
-			return nil, nil
-		}
+	if c.largestShare(nodes, func(shard int) int64 { return sizes[shard] }) > maxCheckpointShare {
+		return nil, nil
 	}
 	later := map[*shard]archive.Checkpoint{}
 	for _, s := range c.shards {

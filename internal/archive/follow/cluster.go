@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -29,17 +28,15 @@ var ErrObsolete = errors.New("build the standby again, on nodes with empty direc
 // Cluster is a cluster that is being built from a Source, or was.
 type Cluster struct {
 	*Follower
-	Client *transport.Client
+	*Target
 
 	source    *Source
-	admin     *admin.Client
 	addrs     []string // as configured
 	isStandby bool
-	// settings and revoked are the last that the cluster was given, and doneJobs has each job that it is known to have.
+	// settings and revoked are the last that the cluster was given.
 	settings *archive.Catalog
 	revoked  []string
-	doneJobs map[string]bool
-	requests checkpointRequests
+	full     fullness
 	// mirroring orders the calls of mirrorCatalog, which shards make as they load.
 	mirroring sync.Mutex
 }
@@ -52,18 +49,13 @@ func (s *Source) Attach(ctx context.Context, config transport.Config, asStandby 
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{source: s, admin: admin.NewClient(config.Addrs, config.Token, config.TLS), addrs: config.Addrs, isStandby: asStandby}
-	m, err := c.findOrCreate(ctx, settings.Map)
-	if err == nil {
-		config.Timeout = requestTimeout
-		c.Client, err = transport.DialCluster(ctx, config, transport.Binding{Cluster: m.Cluster, Lineage: m.Lineage(), OneJob: true})
-	}
+	request := s.initRequest(settings.Map, asStandby)
+	target, err := CreateTarget(ctx, config, request, func() ([]int64, error) { return s.shardBytes(ctx, request.Shards) })
 	if err != nil {
-		c.admin.Close()
 		return nil, explainToken(err)
 	}
-	c.admin, c.Follower = c.admin.Of(m.Cluster).In(m.Lineage), s.Follower(c.Client)
-	c.beforeAdvance, c.erasuresFrom, c.mayLoseArchive = c.mirrorCatalog, m.Takeover.ErasuresFrom, asStandby
+	c := &Cluster{Follower: s.Follower(target.Client), Target: target, source: s, addrs: config.Addrs, isStandby: asStandby}
+	c.beforeAdvance, c.erasuresFrom, c.mayLoseArchive = c.mirrorCatalog, c.Client.Map().Takeover.ErasuresFrom, asStandby
 	return c, nil
 }
 
@@ -74,48 +66,20 @@ func explainToken(err error) error {
 	return err
 }
 
-// Close closes the connections.
-func (c *Cluster) Close() {
-	_ = c.Client.Close() // it has no events to lose
-	c.admin.Close()
-}
-
-func (c *Cluster) findOrCreate(ctx context.Context, archived *shardmap.Map) (*shardmap.Map, error) {
+func (s *Source) initRequest(archived *shardmap.Map, asStandby bool) admin.InitRequest {
 	request := admin.InitRequest{
-		Schema: archived.Schema, Shards: len(archived.Shards), Secret: archived.Secret, Restoring: true, Needs: archived.Rules,
-		Forks: append(slices.Clip(archived.Forks), shardmap.Fork{ID: rand.Uint64(), Replaced: archived.NodesEver(), Standby: c.isStandby}),
+		Schema: archived.Schema, Shards: len(archived.Shards), Secret: archived.Secret, Needs: archived.Rules,
+		Forks: append(slices.Clip(archived.Forks), shardmap.Fork{ID: rand.Uint64(), Replaced: archived.NodesEver(), Standby: asStandby}),
 	}
-	if c.isStandby {
+	if asStandby {
 		request.Cluster, request.BackupID = archived.Cluster, archived.Cluster[:]
 		request.ReplacedAt, request.RestoredAt = archived.ReplacedAt, archived.RestoredAt
 	} else {
-		sum := sha256.Sum256(fmt.Append(nil, archived.Cluster, c.source.lineage, c.source.until))
+		sum := sha256.Sum256(fmt.Append(nil, archived.Cluster, s.lineage, s.until))
 		request.BackupID = sum[:6]
 	}
-	call, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	existing, mapErr := c.admin.Map(call)
-	if mapErr == nil {
-		if bytes.HasSuffix(existing.Cluster[:], request.BackupID) && (existing.FollowsArchive() || existing.FoundingLineage() != shardmap.Lineage{}) {
-			return existing, nil
-		}
-		return nil, api.Errorf(api.CodeInvalid, "the nodes at --addr already belong to a cluster; give only new nodes, with empty directories and no lately init")
-	}
-	var err error
-	if request.ShardBytes, err = c.source.shardBytes(ctx, request.Shards); err != nil {
-		return nil, err
-	}
-	call, cancel = context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	created, err := c.admin.Init(call, request)
-	if errors.Is(err, admin.ErrInitialised) {
-		return nil, mapErr
-	}
-	return created, err
+	return request
 }
-
-// IsOpen reports whether the cluster serves.
-func (c *Cluster) IsOpen() bool { return !c.Client.Map().Restoring }
 
 // Sync brings the shards, the schema, the tokens and the records of imports up to date.
 func (c *Cluster) Sync(ctx context.Context) error { return c.unlessOpen(ctx, c.sync(ctx)) }
@@ -160,7 +124,7 @@ func (c *Cluster) syncCatalog(ctx context.Context) error {
 	if err := c.mirrorAsOf(ctx, status.Oldest); err != nil {
 		return err
 	}
-	return c.syncJobs(ctx, c.settings.Jobs)
+	return c.CopyJobs(ctx, c.settings.Jobs)
 }
 
 // mirrorCatalog runs before any shard advances, so the cluster has every revocation that was archived before the shards' stamps.
@@ -206,34 +170,4 @@ func (c *Cluster) syncRevocations(ctx context.Context, archived *archive.Catalog
 		c.revoked = revoked
 	}
 	return err
-}
-
-func (c *Cluster) syncJobs(ctx context.Context, jobs []admin.Job) error {
-	if c.doneJobs == nil {
-		var held []admin.Job
-		if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
-			held, err = c.admin.Jobs(ctx)
-			return err
-		}); err != nil {
-			return err
-		}
-		c.doneJobs = map[string]bool{}
-		for _, job := range held {
-			c.doneJobs[job.Name] = job.Done
-		}
-	}
-	for _, job := range jobs {
-		if done, held := c.doneJobs[job.Name]; held && (done || !job.Done) {
-			continue
-		}
-		job.Repair = true // the archived catalog may have used that room too
-		if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
-			_, err := c.admin.Job(ctx, job)
-			return err
-		}); err != nil {
-			return fmt.Errorf("restoring the record of the import %s: %w", job.Name, err)
-		}
-		c.doneJobs[job.Name] = job.Done
-	}
-	return nil
 }

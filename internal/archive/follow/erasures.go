@@ -159,12 +159,9 @@ func (f *Follower) addErasuresOfLast(ctx context.Context, to *LaterErasures, tim
 	return f.addErasuresIn(ctx, to, logScan{last, checkpoints, from, idleLookbackMs, ends, newHeldSearches(from, len(f.shards))})
 }
 
-// addOwedErasures adds those that the cluster of the last timeline had yet to repeat at a stamp, since its own promotion was unfinished.
+// addOwedErasures adds those that the cluster of the last timeline had yet to repeat at a stamp, since its own promotion or restore was unfinished.
 func (f *Follower) addOwedErasures(ctx context.Context, to *LaterErasures, timelines []archive.Timeline, at int64) error {
 	earlier, last := timelines[:len(timelines)-1], timelines[len(timelines)-1]
-	if last.Lineage.Generation == 0 {
-		return nil
-	}
 	names, err := last.Catalogs(ctx, "")
 	if err != nil {
 		return err

@@ -10,11 +10,9 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/transport"
-	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-// This file ends a restore or a promotion. Opening the first shard can't be undone, so the catalog first records a
+// This file ends an archive's restore or a promotion. Opening the first shard can't be undone, so the catalog first records a
 // shardmap.Takeover. That stays, and shows in the status, until the caller has repeated the erasures and has called Finish.
 
 // Open follows Sync, and opens the cluster.
@@ -33,7 +31,7 @@ func (c *Cluster) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.openCatalog(ctx)
+	return c.OpenCatalog(ctx)
 }
 
 // beginTakeover keeps the stamps that an earlier run has recorded, since an open shard no longer knows its own.
@@ -56,13 +54,6 @@ func (c *Cluster) NoteRepeatedBefore(ctx context.Context, schemaVersion uint32) 
 	return c.noteTakeover(ctx, shardmap.Takeover{Unfinished: true, RepeatedBefore: schemaVersion})
 }
 
-// Finish records that the archive's erasures have been repeated.
-func (c *Cluster) Finish(ctx context.Context) error { return c.noteTakeover(ctx, shardmap.Takeover{}) }
-
-func (c *Cluster) noteTakeover(ctx context.Context, t shardmap.Takeover) error {
-	return retry.Within(ctx, requestTimeout, func(ctx context.Context) error { return c.admin.NoteTakeover(ctx, t) })
-}
-
 // Status also covers the shards that an unfinished promotion or restore has opened.
 func (c *Cluster) Status() Status {
 	status := c.Follower.Status()
@@ -72,17 +63,6 @@ func (c *Cluster) Status() Status {
 		status.Oldest = 0
 	}
 	return status
-}
-
-// openCatalog returns once the client has the open cluster's map.
-func (c *Cluster) openCatalog(ctx context.Context) error {
-	return retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
-		version, err := c.admin.FinishRestore(ctx)
-		if err := errors.Join(err, c.Client.Refresh(ctx)); err != nil || c.Client.Map().Version >= version {
-			return err
-		}
-		return api.Errorf(api.CodeUnavailable, "some nodes have yet to hear that the cluster is open")
-	})
 }
 
 // Fence follows a standby's Open. It begins the cluster's timeline, which stops each replaced node that can reach the archive.
@@ -159,15 +139,12 @@ func OpenAsItIs(ctx context.Context, config transport.Config) (opened Opened, _ 
 	case !m.IsStandby():
 		return opened, errors.New("the cluster at --addr is no standby, or has been promoted already")
 	}
-	client, err := transport.DialCluster(ctx, config, transport.Binding{Cluster: m.Cluster, Lineage: m.Lineage(), OneJob: true})
+	target, err := dialTarget(ctx, config, m)
 	if err != nil {
 		return opened, err
 	}
-	defer client.Close()
-	c := &Cluster{
-		Follower: &Follower{source: new(Source), cluster: client, shards: newShards(client.Shards())},
-		Client:   client, admin: cluster.Of(m.Cluster).In(m.Lineage),
-	}
+	defer target.Close()
+	c := &Cluster{Follower: &Follower{source: new(Source), cluster: target.Client, shards: newShards(len(m.Shards))}, Target: target}
 	if opened.Emptied, err = c.emptyUnloadedShards(ctx, m); err != nil {
 		return opened, err
 	}
@@ -181,5 +158,5 @@ func OpenAsItIs(ctx context.Context, config transport.Config) (opened Opened, _ 
 	if err := c.unlessOpen(ctx, err); err != nil {
 		return opened, fmt.Errorf("%w; run the same command again", err)
 	}
-	return opened, c.openCatalog(ctx)
+	return opened, c.OpenCatalog(ctx)
 }

@@ -72,6 +72,8 @@ type Node interface {
 	Serves(shardmap.ShardID) bool
 	// SendCheckpoint streams a shard's checkpoint: the one on disk if that suffices, or else a new one. It leaves out the data files that aren't wanted.
 	SendCheckpoint(ctx context.Context, shard shardmap.ShardID, suffices func(replica.Base) bool, out io.Writer, wants func(file uint64) bool) error
+	// ShardBytes returns the memory of the node's copy of a shard, or 0.
+	ShardBytes(shardmap.ShardID) int64
 	// CatalogAfter is as in store.Machine.
 	CatalogAfter(replica.Index) (replica.Index, catalog.Contents)
 	// RepeatRevocations has the catalog revoke the tokens with these fingerprints for good.
@@ -115,6 +117,7 @@ type Shipper struct {
 	ownCatalogs                                     map[string]bool // as in Timeline.RivalLineage
 	audits                                          int
 	auditedSegment                                  int64
+	answeredSizeRequest                             int64
 
 	mu       sync.Mutex
 	tails    []tail
@@ -184,6 +187,7 @@ func (s *Shipper) Run(ctx context.Context, node Node) {
 	steps.Go(func() { s.repeat(ctx, "log", segmentInterval, s.backlog, s.shipLog) })
 	steps.Go(func() { s.repeat(ctx, "checkpoint", segmentInterval, nil, s.shipCheckpoints) })
 	steps.Go(func() { s.repeat(ctx, "checkpoint", archive.CheckpointRequestPoll, nil, s.readCheckpointRequest) })
+	steps.Go(func() { s.repeat(ctx, "checkpoint", archive.CheckpointRequestPoll, nil, s.reportSizes) })
 	steps.Go(func() { s.repeat(ctx, "verify", segmentInterval, nil, s.verifyCatalog) })
 	steps.Go(func() { s.repeat(ctx, "audit", auditInterval, nil, s.audit) })
 	steps.Go(func() { s.repeat(ctx, "prune", segmentInterval/2, nil, s.prune) })

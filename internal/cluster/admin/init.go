@@ -74,6 +74,8 @@ type InitRequest struct {
 	Secret [16]byte
 	// Restoring keeps the cluster closed to users until FinishRestore.
 	Restoring bool
+	// Takeover is what the cluster will have left to do once it is open. A cluster that follows an archive records that later.
+	Takeover shardmap.Takeover
 	// BackupID ends the cluster's ID, which is otherwise random, so that a restore can go on only from the same backup.
 	BackupID []byte
 	// Forks, of a cluster that is built from an archive, end with one whose ID was drawn a moment ago. Only a standby gives Cluster.
@@ -215,7 +217,7 @@ func (c *Client) each(ctx context.Context, addrs []string, visit func(context.Co
 func firstMap(r InitRequest, founders []Identity) (*shardmap.Map, error) {
 	m := &shardmap.Map{
 		Secret: r.Secret, Version: 1, Restoring: r.Restoring, Schema: r.Schema, SchemaChanged: 1, Rules: codec.NewestRules,
-		Tokens: founders[0].FirstTokens, TokensChanged: 1, ReplacedAt: r.ReplacedAt, RestoredAt: r.RestoredAt,
+		Tokens: founders[0].FirstTokens, TokensChanged: 1, ReplacedAt: r.ReplacedAt, RestoredAt: r.RestoredAt, Takeover: r.Takeover,
 	}
 	_, _ = rand.Read(m.Cluster[:]) // never fails
 	copy(m.Cluster[len(m.Cluster)-len(r.BackupID):], r.BackupID)

@@ -80,6 +80,11 @@ type CopyReport struct {
 	// LossIsOpen says that the gap of a recovery or a promotion is still growing.
 	LossIsOpen bool        `json:"loss_is_open,omitempty"`
 	Marks      []ShardMark `json:"marks,omitempty"`
+	// AwaitsVouch says that a restore, a promotion or a recovery may have undone imports, repairs or erasures.
+	AwaitsVouch bool `json:"awaits_vouch,omitempty"`
+	// GapFrom and GapTo bound the events that those have lost and that no repair has loaded yet, in Unix milliseconds.
+	GapFrom int64 `json:"gap_from,omitempty"`
+	GapTo   int64 `json:"gap_to,omitempty"`
 
 	// Wait is a replica.Wait: why the copy doesn't do its part, or empty if it does.
 	Wait     string            `json:"wait,omitempty"`

@@ -47,7 +47,10 @@ func (s *State) recordJob(job Job, stamp int64) (*Job, *api.Error) {
 		limit += repairJobBytes
 	}
 	job.Repair = false
-	if size > limit {
+	// A closed cluster copies the records that another catalog has held. With a backup's mark of a recovery, or by the measure
+	// of later rules, those can pass the limit.
+	copies := s.current.Restoring && s.current.Rules >= codec.RulesV7
+	if size > limit && !copies {
 		return nil, api.Errorf(api.CodeTooLarge, "job: the catalog is full, with %d import jobs, until the oldest has passed every object's keep; "+
 			"send more files or chunks in one job", len(s.jobs))
 	}

@@ -77,3 +77,18 @@ func TestWhatIsTrimmedFromOldJobs(t *testing.T) {
 		}
 	}
 }
+
+// A backup's records can pass the limit even for repairs, since the backup adds its mark of a recovery.
+func TestAClosedCatalogTakesAllRecordsOfAFullOne(t *testing.T) {
+	for _, restoring := range []bool{true, false} {
+		s, note := &State{current: firstMap(t)}, make([]byte, MaxNoteBytes)
+		s.current.Rules, s.current.Restoring = codec.RulesV7, restoring
+		var err *api.Error
+		for n := range (maxJobBytes+repairJobBytes)/MaxNoteBytes + 2 {
+			_, err = s.recordJob(Job{Name: fmt.Sprint(n), Note: note, Repair: true}, stamp)
+		}
+		if (err == nil) != restoring {
+			t.Errorf("with Restoring %v, the last record got %v", restoring, err)
+		}
+	}
+}

@@ -55,17 +55,20 @@ func (s *Survey) noteArchive(status *admin.Status) {
 	}
 }
 
-// takeoverNote says what a standby, a promotion or a restore from an archive waits for.
+// takeoverNote says what a standby, a promotion or a restore waits for.
 func (s *Survey) takeoverNote() string {
 	switch t := s.m.Takeover; {
 	case s.m.IsStandby() && !t.Unfinished && s.m.EndedLease != 0:
 		return `A promotion has ended the first region's lease, so that region stops serving. Unless "lately promote" is still running, run it again.`
 	case s.m.IsStandby() && !t.Unfinished:
 		return `This standby refuses every call until "lately promote". The metrics of "lately standby" say how far behind it is.`
-	case !t.Unfinished:
+	case !t.Unfinished, s.m.Restoring && !s.m.FollowsArchive():
 		return ""
 	case s.m.IsStandby():
 		return `A promotion has begun, so this standby takes nothing more from the archive. Unless "lately promote" is still running, run it again.`
+	case t.WithoutArchive && !s.m.WasPromoted():
+		return fmt.Sprintf(`The restored backup has the entities that were erased since %s. Repeat those erasures, with "lately erase --repeat". `+
+			`Then, or if there were none, run "lately restore" again with --erasures-repeated.`, time.UnixMilli(t.ErasuresFrom).UTC().Format(time.RFC3339))
 	case t.WithoutArchive:
 		return `This cluster was promoted without its archive, and may lack the last revocations and parts of the last erasures. ` +
 			`Run "lately promote" again with the archive. If that is lost, repeat them yourself, and run "lately vouch".`

@@ -84,9 +84,7 @@ func (s *Survey) Status() *admin.Status {
 	noteOutdatedBackup(status)
 	s.noteArchive(status)
 	s.noteFollower(status)
-	if shards := s.AwaitingVouch(); shards != nil {
-		status.Notes = append(status.Notes, fmt.Sprintf(`Every answer of %s is incomplete since a recovery, a promotion or a restore, until you run "lately vouch".`, Groups(shards)))
-	}
+	status.Notes = append(status.Notes, s.gapNotes()...)
 	return status
 }
 
@@ -112,7 +110,7 @@ func (s *Survey) summarize(status *admin.Status) {
 	case s.m.Restoring && !s.m.IsStandby():
 		status.Condition, status.Summary = admin.Waiting, "No shard serves until a restore has finished."
 	case s.m.MayHoldErased():
-		status.Condition, status.Summary = admin.Waiting, "No shard answers until the restore has repeated later erasures."
+		status.Condition, status.Summary = admin.Waiting, "No shard answers until the erasures that the restore undid are repeated."
 	case s.nodesWithoutLease() > 0:
 		status.Condition, status.Summary = admin.Waiting, fmt.Sprintf("Waiting: the region's lease has run out on %s.", words.Count(s.nodesWithoutLease(), "node"))
 	case counts[admin.Waiting] > 0:

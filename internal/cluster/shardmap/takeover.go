@@ -1,10 +1,11 @@
 package shardmap
 
-// Takeover is what a promotion, or a restore from an archive, has yet to do. It is zero before the command opens the first shard.
+// Takeover is what a promotion or a restore has yet to do. A cluster that follows an archive has none before the command opens
+// its first shard. One that is created for a backup has it from the start.
 type Takeover struct {
-	// Unfinished says that the command has begun to open the shards, and has yet to repeat the archive's erasures.
+	// Unfinished says that erasures which the shards lack have yet to be repeated.
 	Unfinished bool `json:"unfinished,omitempty"`
-	// WithoutArchive says that the operator has promoted the cluster while its archive was out of reach.
+	// WithoutArchive says that only the operator knows those: the cluster comes from a backup, or its archive was out of reach.
 	WithoutArchive bool `json:"without_archive,omitempty"`
 	// Oldest and Latest bound the stamps at which the shards have stopped following.
 	Oldest int64 `json:"oldest,omitempty"`

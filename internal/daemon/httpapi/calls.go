@@ -183,7 +183,12 @@ func (x *exchange) erase() *api.Error {
 	ctx, cancel := context.WithTimeout(x.ctx, x.timeLeft(request.Timeout))
 	defer cancel()
 	asOf, failure := x.client.Erase(ctx, request.Entity, request.Key...)
-	return x.replyValue(map[string]any{"status": "erased", "as_of": asOf, "reach": asOf}, failure)
+	status, found := "erased", failure == nil
+	// Most people who ask to be forgotten have no recent events, so the call succeeds. A derived key is too easily given wrong for that.
+	if !found && !asOf.IsZero() && x.client.Schema().DerivedKeyField(request.Entity) == nil {
+		status, failure = "not_found", nil
+	}
+	return x.replyValue(map[string]any{"status": status, "found": found, "as_of": asOf, "reach": asOf}, failure)
 }
 
 func (x *exchange) filled() *api.Error {

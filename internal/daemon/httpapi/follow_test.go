@@ -59,6 +59,13 @@ func (o operator) backUp() string {
 	return backup
 }
 
+// restore loads a backup, and confirms that no erasure is left to repeat.
+func (o operator) restore(backup string, flags ...string) {
+	o.t.Helper()
+	o.run(append([]string{"restore", backup}, flags...)...)
+	o.run("restore", backup, "--erasures-repeated")
+}
+
 func (o operator) restartOnEmptyDisks() {
 	for i, p := range o.Processes() {
 		o.must(o.Kill(i))
@@ -96,7 +103,7 @@ func TestAGatewayFollowsAClusterThatIsRestoredAtItsAddresses(t *testing.T) {
 	backup := cluster.backUp()
 	cluster.restartOnEmptyDisks()
 	watched.get("/readyz").is(503)
-	cluster.run("restore", "--replace", backup)
+	cluster.restore(backup, "--replace")
 
 	for deadline := time.Now().Add(time.Minute); watched.get("/readyz").status != 200; time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -132,7 +139,7 @@ func TestAllOfAGatewaysTokensFollowARestore(t *testing.T) {
 	busy.ask(attempts(card)).values("1")
 	backup := cluster.backUp()
 	cluster.restartOnEmptyDisks()
-	cluster.run("restore", "--replace", backup, "--keep-tokens", "admin,write")
+	cluster.restore(backup, "--replace", "--keep-tokens", "admin,write")
 
 	busy.eventually(func() reply { return busy.askBriefly(card, false) }, "error.code", "unauthenticated")
 	busy = newService()
@@ -169,7 +176,7 @@ func TestAGatewayWaitsForItsStalledClusterBesideATestOfItsBackup(t *testing.T) {
 	cluster, other, card := operate(t, dev.Options{}), operate(t, dev.Options{Nodes: 1, NoInit: true}), fresh()
 	gateway := startGateway(t, "--addr", cluster.addrs()+","+other.addrs())
 	gateway.record(payment(card)).is(200)
-	other.run("restore", cluster.backUp())
+	other.restore(cluster.backUp())
 	gateway.record(payment(card)).is(200)
 	cluster.stallBeside(gateway, card, 3)
 }
@@ -204,8 +211,10 @@ func TestAGatewayIgnoresATestOfItsBackupAtAddressesThatItsClusterHasLeft(t *test
 	drill := cluster.Command(t.Context(), "node", "--name", "drill", "--data", t.TempDir(), "--mark-dir", t.TempDir(), "--listen", left)
 	cluster.must(drill.Start())
 	t.Cleanup(func() { _ = drill.Wait() }) // it is killed
-	if out, err := cluster.Command(t.Context(), "restore", backup, "--addr", left).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
+	for _, confirms := range []string{"false", "true"} {
+		if out, err := cluster.Command(t.Context(), "restore", backup, "--addr", left, "--erasures-repeated="+confirms).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
 	}
 	cluster.stallBeside(gateway, card, 3)
 }
@@ -223,7 +232,7 @@ func TestACallThatNamesAnotherStoreIsRefused(t *testing.T) {
 	cluster, other, restored := operate(t, dev.Options{Nodes: 1}), operate(t, dev.Options{Nodes: 1}), operate(t, dev.Options{Nodes: 1, NoInit: true})
 	card := fresh()
 	store := callerAt(t, cluster.addrs()).record(payment(card)).is(200).header.Get("Lately-Store")
-	restored.run("restore", cluster.backUp())
+	restored.restore(cluster.backUp())
 	successor := callerAt(t, restored.addrs()).with("Lately-Store", store).record(payment(card)).is(503).header.Get("Lately-Store")
 	callerAt(t, restored.addrs()).with("Lately-Store", successor).ask(attempts(card)).values("1")
 	family, _, _ := strings.Cut(store, ".")
@@ -246,7 +255,7 @@ func TestAGatewayIgnoresAnUndeclaredRestoreAtAllOfItsAddresses(t *testing.T) {
 	gateway.record(payment(card)).is(200)
 	backup := cluster.backUp()
 	cluster.restartOnEmptyDisks()
-	cluster.run("restore", backup)
+	cluster.restore(backup)
 	gateway.answersNothing(card)
 }
 
@@ -254,8 +263,8 @@ func TestACallerOfARestoreIgnoresAnEarlierReplacement(t *testing.T) {
 	t.Parallel()
 	backup := operate(t, dev.Options{Nodes: 1}).backUp()
 	earlier, used := operate(t, dev.Options{Nodes: 1, NoInit: true}), operate(t, dev.Options{Nodes: 1, NoInit: true})
-	earlier.run("restore", "--replace", backup)
-	used.run("restore", backup)
+	earlier.restore(backup, "--replace")
+	used.restore(backup)
 	m, err := used.Admin().Map(t.Context())
 	used.must(err)
 	var own home.Home
@@ -270,7 +279,7 @@ func TestACallerOfARestoreIgnoresAnEarlierReplacement(t *testing.T) {
 		t.Errorf("the name %s doesn't tell clients when the cluster was restored", name)
 	}
 	earlier.restartOnEmptyDisks()
-	earlier.run("restore", "--replace", backup)
+	earlier.restore(backup, "--replace")
 	used.must(retry.Within(t.Context(), time.Minute, func(context.Context) error {
 		if moved, _ := own.SeekRestore(search); moved == nil {
 			return errors.New("a later replacement isn't followed")

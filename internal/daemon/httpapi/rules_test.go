@@ -149,7 +149,7 @@ func TestErase(t *testing.T) {
 	}
 	expect("12 1 1 3")
 
-	c.post("/v1/erase", object{"entity": "card", "key": card}).is(200, "status", "erased")
+	c.post("/v1/erase", object{"entity": "card", "key": card}).is(200, "status", "erased", "found", "true")
 	expect("0 0 0 3") // a longer key that holds it goes too
 	c.ask(object{"entity": "card", "key": card, "seen": "first"}, inHour("card", card, "latest")).is(200, "answers.0.time", "<nil>", "answers.1.items", "[]")
 	c.post("/v1/erase", object{"entity": "pair", "key": []string{card, "s1"}}).is(200)
@@ -174,7 +174,7 @@ func TestErase(t *testing.T) {
 
 	c.record(event("card", card, "amount", 2)).is(200, "results.0.status", "saved")
 	expect("2 0 0 3") // a new event starts it afresh
-	c.post("/v1/erase", object{"entity": "card", "key": fresh()}).is(200)
+	c.post("/v1/erase", object{"entity": "card", "key": fresh()}).is(200, "status", "not_found", "found", "false")
 	c.post("/v1/erase", object{"entity": "crad", "key": card}).invalid("entity")
 	c.post("/v1/erase", object{"entity": "card"}).invalid("key")
 }

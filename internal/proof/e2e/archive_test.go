@@ -122,7 +122,7 @@ func TestAnEncryptedBackupGoesToS3AndBack(t *testing.T) {
 
 	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
 	restored.refused("only one moment", "restore", location, "--archive-key", key, "--as-of", time.Now().Format(time.RFC3339))
-	restored.lately("restore", location, "--archive-key", key)
+	restored.restore(location, "--archive-key", key)
 	restored.client = dial(t, restored.Addrs())
 	restored.want("c", "spend", 5, false)
 }

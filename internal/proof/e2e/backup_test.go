@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/tools/backup"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/transport"
@@ -78,7 +80,7 @@ func TestBackupUnderLoadAndRestoreIntoMoreNodes(t *testing.T) {
 	must(t, os.WriteFile(shard, whole[:len(whole)-1], 0o600))
 	restored.refused(filepath.Base(shard), "restore", dir)
 	must(t, os.WriteFile(shard, whole, 0o600))
-	restored.lately("restore", dir)
+	restored.restore(dir)
 	restored.client = dial(t, restored.Addrs())
 	restored.restart(0, 1, 2, 3, 4)
 
@@ -140,15 +142,18 @@ func TestAnOutdatedBackupIsReportedAndItsRestoreWaitsForTheOperatorsWord(t *test
 	if out := restored.lately("restore", dir); !strings.Contains(out, "lately repair --from") || !strings.Contains(out, "lately vouch") {
 		t.Errorf("the restore printed %q", out)
 	}
-	if out := restored.lately("vouch"); !strings.Contains(out, "12 shards") || !strings.Contains(out, "lately repair --from") || strings.Contains(out, "lately vouch") {
+	restored.awaitNote(`run "lately vouch"`, true)
+	out := restored.lately("vouch")
+	repair := regexp.MustCompile(`lately repair --from .* FILE`).FindString(out)
+	if !strings.Contains(out, "12 shards") || repair == "" || strings.Contains(out, "lately vouch") {
 		t.Errorf("vouching printed %q", out)
 	}
+	restored.awaitNote(`run "lately vouch"`, false)
+	restored.awaitNote(repair, true)
 }
 
-// takeShards gives one backup the shards of another.
-func takeShards(t *testing.T, dir, from string) {
-	timeline := valueOf(filepath.Glob(filepath.Join(dir, "0*")))[0]
-	must(t, errors.Join(os.RemoveAll(timeline), os.Rename(filepath.Join(from, filepath.Base(timeline)), timeline)))
+// takeShards gives a backup some shards of another, as if it had copied those at that time.
+func takeShards(t *testing.T, dir, from string, shards ...int) {
 	var manifests [2]struct {
 		SHA256   string                     `json:"sha256"`
 		Manifest map[string]json.RawMessage `json:"manifest"`
@@ -159,8 +164,16 @@ func takeShards(t *testing.T, dir, from string) {
 		must(t, json.Unmarshal(text, &manifests[i]))
 	}
 	changed := &manifests[0]
-	for _, field := range []string{"shard_sha256", "checkpoints"} {
-		changed.Manifest[field] = manifests[1].Manifest[field]
+	for _, shard := range shards {
+		for _, folder := range valueOf(filepath.Glob(fmt.Sprintf("%s/0*/*/%05d", dir, shard))) {
+			must(t, errors.Join(os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(from+strings.TrimPrefix(folder, dir)))))
+		}
+		for _, field := range []string{"shard_sha256", "checkpoints"} {
+			var own, other []json.RawMessage
+			must(t, errors.Join(json.Unmarshal(changed.Manifest[field], &own), json.Unmarshal(manifests[1].Manifest[field], &other)))
+			own[shard] = other[shard]
+			changed.Manifest[field] = valueOf(json.Marshal(own))
+		}
 	}
 	text, err := json.Marshal(changed.Manifest)
 	must(t, err)
@@ -180,7 +193,7 @@ func TestARestoredShardTakesTheBackupsNewestSchema(t *testing.T) {
 	old.lately("schema", "apply", withNewObject(t))
 	old.lately("backup", dir)
 	must(t, old.Destroy())
-	takeShards(t, dir, early)
+	takeShards(t, dir, early, 0)
 
 	// The restore goes on where one was interrupted, so the shard has served for a while before its pages come.
 	restored := start(t, dev.Options{NoInit: true})
@@ -189,7 +202,7 @@ func TestARestoredShardTakesTheBackupsNewestSchema(t *testing.T) {
 	_, err = restored.Admin().Init(t.Context(), admin.InitRequest{Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true, BackupID: m.ID()})
 	must(t, err)
 	time.Sleep(time.Second)
-	restored.lately("restore", dir)
+	restored.restore(dir)
 	restored.client = dial(t, restored.Addrs())
 	restored.record(payment("after", "c1", 1, time.Now()))
 	restored.want("c1", "attempts", 2, false)
@@ -209,7 +222,7 @@ func TestAnInterruptedRestoreServesNothingAndCanBeRunAgain(t *testing.T) {
 	must(t, err)
 	shard := lastFileOfShard(dir, 11)
 	must(t, os.Rename(shard, shard+".away"))
-	if err := backup.Restore(t.Context(), transport.Config{Addrs: restored.Addrs()}, backup.Dir(dir), manifest, new(backup.Progress), backup.FirstTokens{}); !errors.Is(err, archive.ErrUnreadable) {
+	if _, err := backup.Restore(t.Context(), transport.Config{Addrs: restored.Addrs()}, backup.Dir(dir), manifest, new(backup.Progress), backup.FirstTokens{}); !errors.Is(err, archive.ErrUnreadable) {
 		t.Fatalf("got error %v, want that of the missing file", err)
 	}
 	restored.client = dial(t, restored.Addrs())
@@ -227,8 +240,32 @@ func TestAnInterruptedRestoreServesNothingAndCanBeRunAgain(t *testing.T) {
 	}
 
 	must(t, os.Rename(shard+".away", shard))
-	restored.lately("restore", dir)
+	restored.restore(dir)
 	for _, q := range check.Questions {
 		restored.want(q.Key, "attempts", 10, false)
+	}
+}
+
+func TestABackupOfAFullCatalogRestores(t *testing.T) {
+	t.Parallel()
+	old, dir := start(t, dev.Options{Nodes: 1, Shards: 1}), filepath.Join(t.TempDir(), "backup")
+	record := func(name string, repair bool) error {
+		_, err := old.Admin().Job(t.Context(), admin.Job{Name: name, Note: make([]byte, catalog.MaxNoteBytes), Repair: repair})
+		return err
+	}
+	jobs := 0
+	for record(fmt.Sprint(jobs), false) == nil {
+		jobs++
+	}
+	must(t, record("a repair", true))
+	_, err := old.client.Import(t.Context(), lately.Import{Job: "one more", Events: []lately.Event{payment("e1", "c1", 1, time.Now().Add(-time.Hour))}})
+	if refusal, ok := errors.AsType[*lately.Error](err); !ok || refusal.Code != lately.CodeTooLarge {
+		t.Errorf("an import into the full catalog gave %v", err)
+	}
+	old.lately("backup", dir)
+	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
+	restored.lately("restore", dir)
+	if got := len(valueOf(restored.Admin().Jobs(t.Context()))); got != jobs+1 {
+		t.Errorf("the restored catalog has %d of %d jobs", got, jobs+1)
 	}
 }

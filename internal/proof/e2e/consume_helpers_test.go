@@ -146,6 +146,6 @@ func (s *streamed) get(addr, path string) string {
 func (s *streamed) replaceFromBackup(dir string) {
 	must(s.t, s.Destroy())
 	s.cluster = start(s.t, dev.Options{NoInit: true})
-	s.lately("restore", dir)
+	s.restore(dir)
 	s.client = dial(s.t, s.Addrs())
 }

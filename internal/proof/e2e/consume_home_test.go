@@ -23,7 +23,7 @@ func TestARunningConsumerKeepsToItsClusterBesideATestRestore(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "backup")
 	s.lately("backup", dir)
 	must(t, tested.Restart(0))
-	tested.lately("restore", dir)
+	tested.restore(dir)
 
 	s.lately("schema", "apply", withNewObject(t))
 	s.waitForLog(consumer, "starting again")

@@ -171,7 +171,7 @@ func TestARunningConsumerFollowsARestoreAtTheSameAddresses(t *testing.T) {
 		must(t, s.Restart(i))
 	}
 	s.waitForLog(consumer, "starting again")
-	s.lately("restore", "--replace", dir)
+	s.restore(dir, "--replace")
 	s.client = dial(t, s.Addrs())
 	s.wantAll(false)
 }
@@ -248,7 +248,7 @@ func TestAStreamsBacklogCannotBringAnErasedKeyBack(t *testing.T) {
 	s.wantAll(true)
 	s.interrupt(consumer)
 	s.brokers.Kcat("payments", strings.Replace(paymentJSON("e", "other", 7777, time.Now()), "}", `,"merchant_id":"m-gone"}`, 1))
-	s.refused("nothing matched", "erase", "merchant", "m-gone")
+	s.refused("matched nothing", "erase", "merchant", "m-gone")
 
 	s.consume()
 	var out string

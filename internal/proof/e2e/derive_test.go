@@ -70,7 +70,7 @@ func TestEveryPathDerivesTheSameFieldsAndAnErasureRemovesADerivedKey(t *testing.
 	backup := filepath.Join(t.TempDir(), "backup")
 	c.lately("backup", backup)
 	restored := startEmpty(t, devtest.Binary(t), dev.Options{Nodes: 1})
-	restored.lately("restore", backup)
+	restored.restore(backup)
 	if got := restored.lately("check", "pay", "--json", "--save", "first", "card=c", "email=Bob", "amount=0.5"); !strings.Contains(got, `{"tries":4,"endings":3,"same":1,"round":0}`) {
 		t.Errorf("after a restore it gave %s", got)
 	}

@@ -99,12 +99,12 @@ func TestEraseTakesAFileAndReachesSequences(t *testing.T) {
 	c := start(t, dev.Options{})
 	c.lately("record", "type=payment", "outcome=ok", "amount=5", "card_id=c1", "account_id=a1", "merchant_id=m1")
 	c.refused("one key of merchant", "erase", "merchant", "--file", writeFile(t, "table.csv", "m1,2027-01-05\n"))
-	if out := c.lately("erase", "merchant", "--file", writeFile(t, "keys.csv", "\ufeffmerchant_id\r\nm0\r\n\r\n\"m1\"\r\n")); !strings.Contains(out, "1 of 2 keys") || !strings.Contains(out, `not found: "m0"`) {
+	if out := c.refused("matched nothing", "erase", "merchant", "--file", writeFile(t, "keys.csv", "\ufeffmerchant_id\r\nm0\r\n\r\n\"m1\"\r\n")); !strings.Contains(out, "1 of 2 keys") || !strings.Contains(out, `not found: "m0"`) {
 		t.Errorf("it printed %q", out)
 	}
 	wrong := writeFile(t, "list.txt", "- c1\nC1\na1\n")
-	c.refused("nothing matched: check", "erase", "card", "--file", wrong)
-	c.refused("nothing matched: check", "erase", "card", "--file", wrong)
+	c.refused("matched nothing: check", "erase", "card", "--file", wrong)
+	c.refused("matched nothing: check", "erase", "card", "--file", wrong)
 	c.want("c1", "attempts", 1, true)
 	c.lately("erase", "merchant", "m1")
 
@@ -168,8 +168,8 @@ func TestARepeatedErasureKeepsLaterEvents(t *testing.T) {
 	}
 	c.client = dial(t, c.Addrs())
 	c.refused("--as-of", "erase", "card", card)
-	c.want(card, "attempts", 1, false)
 	c.lately("erase", "card", "--repeat", writeFile(t, "erasures.log", strings.ReplaceAll(printed, "\n", "\r\n")))
+	c.lately("restore", dir, "--erasures-repeated")
 	c.want(card, "attempts", 0, false)
 	c.record(later)
 	c.want(card, "attempts", 1, false)

@@ -118,7 +118,7 @@ func TestAnErasedPersonIsInNoAnswerNodeLaterBackupOrRestore(t *testing.T) {
 			c.wantOnlyStayer(4)
 
 			restored := start(t, dev.Options{Nodes: 1, NoInit: true}) // which has an hour to purge, so it keeps whatever the backup has
-			restored.lately("restore", backup)
+			restored.restore(backup)
 			restored.client = dial(t, restored.Addrs())
 			restored.wantOnlyStayer(1)
 		})

@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -36,24 +40,51 @@ func (r *regions) standbyIsFull() bool {
 	return valueOf(r.west.Admin().FreshStatus(r.t.Context())).Nodes[0].MemoryFull
 }
 
-func fillStandbyWithAPassingBurst(t *testing.T) *regions {
-	r := fillStandby(t, "5s", new("4MiB"))
-	eventually(t, "the burst to expire", stepTimeout, func() bool {
+func (r *regions) awaitEndOfBurst() {
+	eventually(r.t, "the burst to expire", stepTimeout, func() bool {
 		r.record(lately.Event{ID: time.Now().String(), Time: time.Now(), Fields: []lately.Field{lately.String("card", "last"), lately.String("note", "x")}})
-		return valueOf(r.Admin().FreshStatus(t.Context())).Nodes[0].MemoryUsed < 2<<20
+		return valueOf(r.Admin().FreshStatus(r.t.Context())).Nodes[0].MemoryUsed < 2<<20
 	})
-	return r
+}
+
+func (r *regions) timeline() archive.Timeline {
+	return valueOf(archive.Open(r.t.Context(), r.archiveArgs[0], r.archiveArgs[2])).TimelineOf(valueOf(r.Admin().Map(r.t.Context())))
 }
 
 func TestAPromotionOfAFilledStandbyAsksForCheckpoints(t *testing.T) {
-	r := fillStandbyWithAPassingBurst(t)
+	r := fillStandby(t, "5s", new("4MiB"))
 	r.follower.Kill()
+	r.awaitEndOfBurst()
 	r.awaitArchive()
 	r.wantWholePromotion()
 }
 
+// The promotion is paused once it has asked for checkpoints, and the standby's own process loads them.
+func TestAPromotionGoesOnIfTheStandbyHasMadeRoomMeanwhile(t *testing.T) {
+	r := fillStandby(t, "5s", new("4MiB"))
+	r.follower.Kill()
+	r.awaitEndOfBurst()
+	r.awaitArchive()
+	var out bytes.Buffer
+	promotion, began, timeline := r.west.command(append([]string{"promote", "--old-region-is-off"}, r.archiveArgs...)...), time.Now().UnixMilli(), r.timeline()
+	promotion.Stdout, promotion.Stderr = &out, &out
+	must(t, promotion.Start())
+	eventually(t, "the promotion's request", stepTimeout, func() bool { // it needs none if the standby's own has brought checkpoints that fit
+		return valueOf(timeline.CheckpointsRequested(t.Context())) >= began || !r.standbyIsFull()
+	})
+	must(t, promotion.Process.Signal(syscall.SIGSTOP))
+	kafkatest.Spawn(t, r.west.command(append([]string{"standby"}, r.archiveArgs...)...))
+	eventually(t, "the standby to have room", stepTimeout, func() bool { return !r.standbyIsFull() })
+	must(t, promotion.Process.Signal(syscall.SIGCONT))
+	if err := promotion.Wait(); err != nil {
+		t.Errorf("the promotion ended with %v:\n%s", err, &out)
+	}
+}
+
+// The burst outlasts the standby's first request, so only the first region's report of its sizes brings a second.
 func TestAStandbyThatABurstHasFilledGoesOnOnceThatHasExpired(t *testing.T) {
-	r := fillStandbyWithAPassingBurst(t)
+	r := fillStandby(t, "15s", new("4MiB"))
+	r.awaitEndOfBurst()
 	eventually(t, "the standby to have room", stepTimeout, func() bool { return !r.standbyIsFull() })
 	r.wantWholePromotion()
 }

@@ -87,6 +87,15 @@ func (c *cluster) lately(args ...string) string {
 	return strings.TrimSpace(string(out))
 }
 
+// restore loads a backup, and confirms that no erasure is left to repeat. It returns what the first run has printed.
+func (c *cluster) restore(backup string, flags ...string) string {
+	c.t.Helper()
+	args := append([]string{"restore", backup}, flags...)
+	steps := c.lately(args...)
+	c.lately(append(args, "--erasures-repeated")...)
+	return steps
+}
+
 // refused runs a command that must fail and say why, and returns all its output.
 func (c *cluster) refused(why string, args ...string) string {
 	c.t.Helper()

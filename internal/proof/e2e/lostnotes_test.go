@@ -27,13 +27,13 @@ func TestABackupKeepsTheSignOfARecoveryThatNoJobHasFollowed(t *testing.T) {
 	must(t, old.Destroy())
 
 	restored := start(t, dev.Options{NoInit: true})
-	restored.lately("restore", after)
+	restored.restore(after)
 	restored.refused("the catalog was recovered", "import", onlyCards, "--disjoint", notices)
 	restored.lately("import", onlyCards, "--disjoint", "--force", notices)
 	must(t, restored.Destroy())
 
 	neverRecovered := start(t, dev.Options{NoInit: true})
-	neverRecovered.lately("restore", before)
+	neverRecovered.restore(before)
 	neverRecovered.lately("import", onlyCards, "--disjoint", notices)
 }
 
@@ -54,7 +54,7 @@ func TestABackupThatCannotShowARecoveryCountsAsRecovered(t *testing.T) {
 	for release, isRefused := range map[devtest.Release]bool{devtest.FirstRelease: true, devtest.ThirdRelease: true, devtest.FourthRelease: false} {
 		dir, _ := unpackSample(t, release)
 		restored := start(t, dev.Options{Nodes: 1, NoInit: true})
-		restored.lately("restore", filepath.Join(dir, "backup"))
+		restored.restore(filepath.Join(dir, "backup"))
 		args := []string{"import", "--disjoint", historyFile(t, "newcomer", firstRowOf(1), firstRowOf(1)+5, 1)}
 		if isRefused {
 			restored.refused("a backup before format 4", args...)

@@ -135,7 +135,7 @@ func TestObjectsOnDiskReachABackupAndAStandby(t *testing.T) {
 	c.lately("erase", "card", cardOnDisk(0))
 	c.lately("backup", backup)
 	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
-	restored.lately("restore", backup)
+	restored.restore(backup)
 	if restored.holds(cardOnDisk(0)) || len(restored.dataFiles(0)) == 0 {
 		t.Errorf("the restored node has the erased key, or no data file: %v", restored.dataFiles(0))
 	}

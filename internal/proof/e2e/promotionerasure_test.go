@@ -90,13 +90,15 @@ func TestAPromotionWithoutTheArchiveOrAFollowerFinishesAnErasure(t *testing.T) {
 	}
 }
 
+var partialCutoff = regexp.MustCompile(`as of ([^,]+),`)
+
 // vouchOnceRepeated expects a refusal that names the merchant's erasure, and then follows its advice.
 func (r *regions) vouchOnceRepeated(isMentioned func() bool, repeat func(asOf string)) {
 	if !isMentioned() {
 		r.t.Fatal("no shard lacks its part of the erasure")
 	}
 	refusal := r.west.refused("may lack their part of 1 erasure", "vouch")
-	repeat(regexp.MustCompile(`as of ([^,]+),`).FindStringSubmatch(refusal)[1])
+	repeat(partialCutoff.FindStringSubmatch(refusal)[1])
 	if isMentioned() {
 		r.t.Error("an account names the erased merchant")
 	}
@@ -122,6 +124,19 @@ func TestAVouchWaitsForAnErasureThatNeverReachedItsKeysShard(t *testing.T) {
 	r.west.lately("vouch")
 }
 
+// The key's shard has the erasure from a checkpoint, which has closed a hole in its log. The other shards' logs end before the erasure.
+func TestARestoreFindsAnErasureThatAHoleInOneShardsLogHides(t *testing.T) {
+	r, isMentioned := loseRegionAmidAnErasure(t, erasureCut{inCheckpoint: true, sparesNone: true})
+	restore := append([]string{"restore"}, r.archiveArgs...)
+	asOf := partialCutoff.FindStringSubmatch(r.west.refused("may lack their part of 1 erasure", restore...))[1]
+	r.west.wantNoAnswer("c")
+	eventually(t, "the cutoff to pass", waitTimeout, func() bool { return time.Now().After(valueOf(time.Parse(time.RFC3339, asOf))) })
+	r.west.lately("erase", "merchant", erasedMerchant, "--as-of", asOf)
+	if r.west.lately(append(restore, "--erasures-repeated")...); isMentioned() {
+		t.Error("an account names the erased merchant")
+	}
+}
+
 // promoteAmidAnErasure ends with a promotion that has the archive.
 func promoteAmidAnErasure(t *testing.T, inCheckpoint bool, first func(r *regions, isMentioned func() bool)) {
 	r, isMentioned := loseRegionAmidAnErasure(t, erasureCut{inCheckpoint: inCheckpoint})
@@ -137,6 +152,7 @@ const erasedMerchant = "merchant-to-be-erased"
 // erasureCut says what the archive has of an erasure: by default, only the log of its key's shard.
 type erasureCut struct {
 	inCheckpoint  bool // a checkpoint of that shard has it too
+	sparesNone    bool // no shard's log has it
 	sparesAnother bool // another shard's log has it instead
 }
 
@@ -188,6 +204,8 @@ func loseRegionAmidAnErasure(t *testing.T, cut erasureCut) (*regions, func() boo
 	spared := home
 	if cut.sparesAnother {
 		spared = (home + 1) % 3
+	} else if cut.sparesNone {
+		spared = -1
 	}
 	cutLogs(t, dir, key, spared)
 

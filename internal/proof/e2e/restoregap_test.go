@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"encoding/json"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -40,10 +38,7 @@ func TestARestoreAcrossAGapServesOnlyOnceItsErasuresAreRepeated(t *testing.T) {
 	restored.refused("may lack erasures", append(restore, "--erasures-repeated")...) // nobody can have repeated any yet
 	restored.refused("again with --erasures-repeated", restore...)
 	restored.awaitNote("has yet to repeat", true)
-	check := object{"timeout_ms": 500, "questions": []object{{"entity": "card", "key": "erased", "object": "spend", "window": "1h"}}}
-	if status, text, _ := postOnce(t.Context(), "http://"+restored.Addrs()[0]+"/v1/check", valueOf(json.Marshal(check))); status == http.StatusOK {
-		t.Errorf("the erased card is served: %s", text)
-	}
+	restored.wantNoAnswer("erased")
 	restored.refused("run that command again", "vouch")
 
 	restored.lately("erase", "card", "erased", "--as-of", erasedAt)

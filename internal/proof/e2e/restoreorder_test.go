@@ -34,9 +34,9 @@ checks:
 	if steps := restored.lately("restore", backup); !strings.Contains(steps, "erasures that preceded it") {
 		t.Errorf("the steps don't put erasures before a drop:\n%s", steps)
 	}
-	restored.lately("erase", "account", "--repeat", log)
-	restored.lately("erase", "card", "--repeat", log)
+	restored.lately("erase", "--repeat", log)
 	restored.applyDropping(after)
+	restored.lately("restore", backup, "--erasures-repeated")
 	var items []string
 	for item := range ask(t, dial(t, restored.Addrs()), lately.Question{Entity: "account", Key: "a2", Object: "recent", Last: 5}).Items.All() {
 		items = append(items, item.Get("payee").Text()+item.Get("card").Text())
@@ -75,6 +75,7 @@ entities:
 	restored.lately("restore", backup)
 	restored.applyDropping(withoutCheck)
 	restored.lately("erase", "account", "--repeat", writeFile(t, "erasures.log", string(erasure)))
+	restored.lately("restore", backup, "--erasures-repeated")
 	restored.client = dial(t, restored.Addrs())
 	if holdsPayee(restored) {
 		t.Error("after the erasure was repeated, another account's sequence has the erased key")
@@ -116,6 +117,7 @@ entities:
 	restored.applyDropping(after + card)
 	restored.lately("erase", "card", "--repeat", log, "--in", "card")
 	restored.applyDropping(after)
+	restored.lately("restore", backup, "--erasures-repeated")
 	var items []string
 	for item := range ask(t, dial(t, restored.Addrs()), lately.Question{Entity: "account", Key: "a2", Object: "recent", Last: 5}).Items.All() {
 		items = append(items, item.Get("payee").Text()+item.Get("card").Text())

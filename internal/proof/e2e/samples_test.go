@@ -76,7 +76,7 @@ func TestEveryReleasesSampleOpensWhole(t *testing.T) {
 			opened.wantHistoryKnown(release, 2)
 
 			restored := start(t, dev.Options{Nodes: 1, NoInit: true})
-			restored.lately("restore", filepath.Join(dir, "backup"))
+			restored.restore(filepath.Join(dir, "backup"))
 			restored.wantAnswers("in the backup", answers.Backup, "complete", "reason")
 			if first := restored.answers(answers.Backup.Questions[:1])[0]; first["complete"] != false {
 				t.Errorf("the restored cluster has missed events since the backup, and answers %v", first)

@@ -50,6 +50,7 @@ func TestCommandsOnSecuredClusters(t *testing.T) {
 	if out := restored.lately(as("admin", "restore", dir, "--keep-tokens", "admin,read")...); !strings.Contains(out, "lately token create checkout --rights read,write") {
 		t.Errorf("the restore printed %q", out)
 	}
+	restored.lately(as("admin", "restore", dir, "--erasures-repeated")...)
 	for card, want := range map[string]string{"c0": "5", "c1": "0"} {
 		if got := restored.lately(as("read", "ask", "card", card, "attempts")...); got != want {
 			t.Errorf("%s has %s attempts, want %s", card, got, want)

@@ -45,6 +45,7 @@ func TestASlowRestoreFlagsAllShardsUntilItsEnd(t *testing.T) {
 	}
 	beforeEnd := time.Now().Add(-time.Second)
 	must(t, restore.Wait())
+	c.lately("restore", backup, "--erasures-repeated")
 	client := dial(t, c.Addrs())
 	for card := range 100 {
 		if got := ask(t, client, lately.Question{Entity: "card", Key: fmt.Sprint("c", card), Object: "attempts", Since: beforeEnd}); got.Complete {

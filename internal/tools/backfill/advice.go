@@ -33,40 +33,9 @@ func (j *Job) refuseForRepair(p codec.Period, format string, args ...any) *Refus
 	return &Refusal{Message: fmt.Sprintf(format, args...) + "\n  " + j.repairCommand(p), Repair: j.aligned(p)}
 }
 
-// aligned widens a period to whole buckets of every object. If the last is still open, it ends on a whole minute.
+// aligned widens a period to one that a repair can replace.
 func (j *Job) aligned(p codec.Period) codec.Period {
-	whole := j.wholeBuckets(p)
-	if j.staysOpen(whole.To) {
-		whole.To = codec.NextSplitPoint(p.To)
-	}
-	return whole
-}
-
-// staysOpen reports whether a bucket's end is too far ahead for an operator to wait for.
-func (j *Job) staysOpen(end int64) bool { return end > j.ledgers[0].Now+api.MaxLateness.Milliseconds() }
-
-// wholeBuckets widens a period until it cuts no bucket that an object still keeps, or until its end is in an open one.
-func (j *Job) wholeBuckets(p codec.Period) codec.Period {
-	for narrower := (codec.Period{}); narrower != p; {
-		narrower = p
-		for _, entity := range j.codec.Layout().Entities {
-			for _, slot := range entity.Slots {
-				whole, kept := widen(p, max(slot.Bucket, 1)), horizon(&slot.Object, j.ledgers[0].Now)
-				if kept < p.From {
-					p.From = whole.From
-				}
-				if kept < p.To && !j.staysOpen(p.To) {
-					p.To = whole.To
-				}
-			}
-		}
-	}
-	return p
-}
-
-// widen moves a period's ends outwards, to multiples of step.
-func widen(p codec.Period, step int64) codec.Period {
-	return codec.Period{From: p.From - p.From%step, To: p.To + (step-p.To%step)%step}
+	return j.codec.Layout().RepairPeriod(p, j.ledgers[0].Now)
 }
 
 func (j *Job) repairCommand(p codec.Period) string {

@@ -115,7 +115,7 @@ func (r *repair) countedByObjects(c *census) bool {
 				return false
 			}
 			completeFrom := max(horizon(&count.Object, now), ledger.Lacking[codec.ObjectRef{Entity: c.entity.ID, Object: count.ID}])
-			buckets := widen(r.period, count.Bucket)
+			buckets := r.period.Widen(count.Bucket)
 			isCut := hasEventsIn(codec.Period{From: buckets.From, To: r.period.From}) || hasEventsIn(codec.Period{From: r.period.To, To: buckets.To})
 			return !isCut && !hasEventsIn(codec.Period{From: kept.From, To: min(completeFrom, kept.To)})
 		})
@@ -230,7 +230,7 @@ func (r *repair) refuseUncounted(book *notebook) error {
 	case p.wider.Empty():
 		return nil
 	}
-	wider := widen(p.wider, codec.SplitUnit)
+	wider := p.wider.Widen(codec.SplitUnit)
 	return &Refusal{Export: wider, Message: fmt.Sprintf("%sit has counted those events together with others. Give the same command an export "+
 		"of all events from %s to %s, whose other rows are only counted. Or %s", cannot, formatTime(wider.From), formatTime(wider.To), state)}
 }

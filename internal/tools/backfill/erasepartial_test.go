@@ -2,9 +2,11 @@ package backfill
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/latelydb/lately/internal/erasure"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -34,10 +36,18 @@ func (c *cluster) eraseAndKeepLogEnds(request erasure.Request) (ends [3][]logEnd
 	return ends, cutoff
 }
 
-func (c *cluster) wantPartial(from int64, want ...int64) {
+func (c *cluster) partialCutoffs() (cutoffs []int64) {
+	partial, err := c.eraser().FindPartial(c.t.Context())
+	c.must(err)
+	for _, p := range partial {
+		cutoffs = append(cutoffs, p.Cutoff)
+	}
+	return cutoffs
+}
+
+func (c *cluster) wantPartial(want ...int64) {
 	c.t.Helper()
-	got, err := c.eraser().PartialCutoffs(c.t.Context(), codec.Period{From: from, To: c.now + minute})
-	if c.must(err); !slices.Equal(got, want) {
+	if got := c.partialCutoffs(); !slices.Equal(got, want) {
 		c.t.Fatalf("the partial erasures are %v, want %v", got, want)
 	}
 }
@@ -49,7 +59,6 @@ func TestAPartialErasureShowsWhereverTheShardsLogsEnd(t *testing.T) {
 			c.live(payment{id: "1", time: noon, card: "c0", shop: "gone", amount: 1})
 			c.eraseEverywhere("shop", "long-ago")
 			c.pass(hour)
-			from := c.now
 			ends, cutoff := c.eraseAndKeepLogEnds(requestFor("shop", asOf, "gone"))
 			for cut := range len(ends[0]) * len(ends[1]) * len(ends[2]) {
 				isKnown, isWhole := false, true
@@ -61,11 +70,11 @@ func TestAPartialErasureShowsWhereverTheShardsLogsEnd(t *testing.T) {
 					isKnown, isWhole = isKnown || isLast || asOf == 0 && all[at].hasCutoff, isWhole && isLast // only its end shows that a repeat returned
 				}
 				if isWhole {
-					c.wantPartial(from)
+					c.wantPartial()
 				} else if isKnown {
-					c.wantPartial(from, cutoff)
+					c.wantPartial(cutoff)
 					c.eraseBy(requestFor("shop", cutoff, "gone"))
-					c.wantPartial(from)
+					c.wantPartial()
 					c.wantNowhere("gone")
 				}
 			}
@@ -80,10 +89,10 @@ func TestAnErasureIsPartialUntilEveryKeyOfItHasBeenRepeated(t *testing.T) {
 	c.pass(hour)
 	later := c.eraseEverywhere("shop", "later").Results[0].Time // so that the other shards no longer list the first as searched
 	c.recoverFrom(0, ends[0][0].pages)
-	c.wantPartial(noon, cutoff, later)
+	c.wantPartial(cutoff, later)
 	c.eraseBy(requestFor("shop", later, "later"))
 	c.eraseBy(requestFor("shop", cutoff, "another"))
-	c.wantPartial(noon, cutoff)
+	c.wantPartial(cutoff)
 
 	c.live(elsewhere(c.now)...)
 	c.lives = 4 // the repeat dies once every shard has blocked the key
@@ -91,18 +100,20 @@ func TestAnErasureIsPartialUntilEveryKeyOfItHasBeenRepeated(t *testing.T) {
 		t.Fatal("the repeat wasn't interrupted")
 	}
 	c.lives = 0
-	c.wantPartial(noon, cutoff)
+	c.wantPartial(cutoff)
 
 	c.eraseBy(requestNow("shop", "gone"))
-	c.wantPartial(noon)
+	c.wantPartial()
 	c.wantNowhere("gone")
 }
 
 func TestAnErasureThatHasLeftTheBlocklistsMayBePartial(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, mentions)
-	c.eraseLongAgo("shop", "gone")
-	got, err := c.eraser().PartialCutoffs(t.Context(), codec.Period{From: noon, To: noon + minute})
-	if c.must(err); len(got) != 1 {
+	c.apply(0, codec.AcceptLoss())
+	c.eraseBy(requestNow("shop", "gone"))
+	c.pass(6 * minute)
+	c.fillBlocklists()
+	if got := c.partialCutoffs(); len(got) != 1 {
 		t.Errorf("the partial erasures are %v", got)
 	}
 }
@@ -115,10 +126,59 @@ func TestAPartialErasureShowsAfterItsTypeWasDropped(t *testing.T) {
 	behind := c.codec.ShardOfKey(card)
 	c.recoverFrom(behind, ends[behind][0].pages)
 	c.evolve(withoutShops)
-	c.wantPartial(noon, cutoff)
+	c.wantPartial(cutoff)
 
 	c.evolve(mentions)
 	c.eraseBy(requestFor("shop", cutoff, "gone"))
 	c.wantNowhere("gone")
-	c.wantPartial(noon)
+	c.wantPartial()
+}
+
+// The import blocks the key as a payee, where the erasure didn't search, on the one shard that its event reaches.
+func TestAnImportLeavesAWholeErasureWhole(t *testing.T) {
+	withoutCheck, _, _ := strings.Cut(payees, "checks:")
+	c := newCluster(t, 1, codec.NewestRules, withoutCheck)
+	c.live(payment{id: "1", time: noon, card: "gone", shop: "other", amount: 1})
+	c.eraseEverywhere("card", "gone")
+	c.evolve(payees)
+	c.chunk(api.Import{Job: "j"}, payment{id: "2", time: noon - hour, card: "c0", shop: "gone", amount: 1})
+	c.restore(c.backUp())
+	c.wantPartial()
+}
+
+func TestAnImportDoesNotStandInForAShardsPartOfAnErasure(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.live(payment{id: "1", time: noon, card: "c0", shop: "gone", amount: 1})
+	ends, cutoff := c.eraseAndKeepLogEnds(requestFor("shop", 0, "gone"))
+	c.recoverFrom(c.shardOf("c0"), ends[c.shardOf("c0")][0].pages)
+	c.chunk(api.Import{Job: "j", Disjoint: true}, payment{id: "2", time: noon - hour, card: "c0", shop: "gone", amount: 1})
+	c.wantPartial(cutoff)
+	c.eraseBy(requestFor("shop", cutoff, "gone"))
+	c.wantPartial()
+}
+
+// The loss of a shard begins at its last event, so it covers erasures that the shard no longer lists as searched.
+func TestTheRecoveryOfAQuietShardLeavesWholeErasuresWhole(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.eraseEverywhere("shop", "first")
+	c.pass(hour)
+	c.eraseEverywhere("shop", "second")
+	c.recoverFrom(0, pagesOf(c.copies[0][0]))
+	c.wantPartial()
+}
+
+func TestAPartialErasureShowsAfterARepairOfItsTime(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	kept := payment{id: "1", time: noon, card: "c0", shop: "stays", amount: 1}
+	c.live(kept)
+	ends, cutoff := c.eraseAndKeepLogEnds(requestFor("shop", 0, "gone"))
+	c.recoverFrom(0, ends[0][0].pages)
+	c.pass(hour)
+	c.eraseBy(requestNow("shop", "later")) // so that the other shards no longer list the first as searched
+	_, err := c.jobOn(csvOf([]payment{kept}), Options{Force: true}).Repair(t.Context(), repairOf(codec.Period{From: noon - hour, To: noon + 30*minute}))
+	c.must(err)
+	c.failOver(0)
+	c.wantPartial(cutoff)
+	c.vouch()
+	c.wantPartial()
 }

@@ -240,7 +240,4 @@ func (j *Job) horizons() []int64 {
 }
 
 // horizon returns the start of an object's longest window.
-func horizon(o *schema.Object, now int64) int64 {
-	start := max(now-o.Keep, 0)
-	return start - start%max(o.Bucket, 1)
-}
+func horizon(o *schema.Object, now int64) int64 { return codec.Horizon(o, now) }

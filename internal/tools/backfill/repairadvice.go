@@ -94,8 +94,8 @@ func (r *repair) unfinished(ctx context.Context, inexact codec.Inexact) error {
 	if problem == "" {
 		return nil
 	}
-	whole, deadline := r.wholeBuckets(needed), ""
-	open := r.staysOpen(whole.To)
+	whole, deadline := r.codec.Layout().WholeBuckets(needed, r.ledgers[0].Now), ""
+	open := codec.StaysOpen(whole.To, r.ledgers[0].Now)
 	switch {
 	case r.options.DryRun && open:
 		return &Unfinished{Message: problem +

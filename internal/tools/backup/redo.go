@@ -9,9 +9,9 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 )
 
-// StepsAfterRestore lists what an operator must redo, in order. present are the restored cluster's tokens, and gapRepair
-// is the command that loads the events since the backup.
-func StepsAfterRestore(m *Manifest, present []admin.TokenName, gapRepair string) []string {
+// StepsAfterRestore lists what an operator must redo, in order. present are the restored cluster's tokens. confirm is the
+// command that says that the erasures are repeated, and gapRepair the one that loads the events since the backup.
+func StepsAfterRestore(m *Manifest, present []admin.TokenName, confirm, gapRepair string) []string {
 	steps := []string{fmt.Sprintf("Apply any schema change made since %s. The backup has version %d.\n"+
 		"Keep their order. Before one that drops an entity type, repeat the\n"+
 		"erasures that preceded it, as below: an erasure needs its type.\n  lately schema apply FILE",
@@ -20,8 +20,9 @@ func StepsAfterRestore(m *Manifest, present []admin.TokenName, gapRepair string)
 		steps = append(steps, tokenStep(m.Tokens, present))
 	}
 	return append(steps,
-		"Repeat the erasures that ended after the backup began, each as of its own time. Until then, those entities are back.\n"+
-			"  lately erase ENTITY KEY --as-of TIME\n  lately erase ENTITY --repeat FILE   # the saved output of lately erase",
+		"Repeat the erasures that ended after the backup began, each as of its own time. Then confirm that, also if there\n"+
+			"were none. Until then the cluster saves events, and answers no check.\n"+
+			"  lately erase --repeat FILE   # the saved output of lately erase\n  lately erase ENTITY KEY --as-of TIME\n  "+confirm,
 		"Repeat the imports and repairs made since the backup, and fill the objects that step 1 has added.",
 		"Start every stream's consumers. Then confirm that nothing is left to repeat. Until then, older windows answer\n"+
 			"complete: false. If streams carry all events, name every one of them with --streams.\n  lately vouch",

@@ -28,7 +28,8 @@ type FirstTokens struct {
 	OnNewAdmin func(name, token string) error
 }
 
-func listTokens(ctx context.Context, cluster *admin.Client) ([]admin.TokenName, error) {
+// ListTokens lists a cluster's valid tokens, and outlasts a failover.
+func ListTokens(ctx context.Context, cluster *admin.Client) ([]admin.TokenName, error) {
 	var list admin.TokenList
 	err := retry.Within(ctx, retryTimeout, func(ctx context.Context) (err error) {
 		list, err = cluster.Tokens(ctx)
@@ -39,7 +40,7 @@ func listTokens(ctx context.Context, cluster *admin.Client) ([]admin.TokenName, 
 
 // check refuses to keep a token that the cluster lacks, or that the backup shows to have been revoked.
 func (f FirstTokens) check(ctx context.Context, cluster *admin.Client, m *Manifest) error {
-	present, err := listTokens(ctx, cluster)
+	present, err := ListTokens(ctx, cluster)
 	if err != nil {
 		return err
 	}
@@ -55,32 +56,32 @@ func (f FirstTokens) check(ctx context.Context, cluster *admin.Client, m *Manife
 	return nil
 }
 
-// revoke revokes every token that isn't kept. It returns a client that still has the admin right.
-func (f FirstTokens) revoke(ctx context.Context, cluster *admin.Client) (*admin.Client, error) {
-	present, err := listTokens(ctx, cluster)
+// revoke revokes every token that isn't kept. It returns the new admin token, if it has made one.
+func (f FirstTokens) revoke(ctx context.Context, cluster *admin.Client) (newAdmin string, _ error) {
+	present, err := ListTokens(ctx, cluster)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	revoked := slices.DeleteFunc(present, func(t admin.TokenName) bool { return slices.Contains(f.Keep, t.Name) })
 	if slices.ContainsFunc(revoked, func(t admin.TokenName) bool { return slices.Contains(t.Rights, "admin") }) {
 		token, record, err := security.NewToken("admin", "admin")
 		if err != nil {
-			return nil, err
+			return "", err
 		}
 		record.Name = "restored-" + record.Fingerprint() // an interrupted restore may have made one too
 		if err := retry.Within(ctx, retryTimeout, func(ctx context.Context) error { return cluster.AddToken(ctx, record) }); err != nil {
-			return nil, err
+			return "", err
 		}
 		if err := f.OnNewAdmin(record.Name, token); err != nil {
-			return nil, fmt.Errorf("%w; nothing was revoked, so run the restore again", err)
+			return "", fmt.Errorf("%w; nothing was revoked, so run the restore again", err)
 		}
-		cluster = cluster.As(token)
+		cluster, newAdmin = cluster.As(token), token
 	}
 	for _, t := range revoked {
 		err := retry.Within(ctx, retryTimeout, func(ctx context.Context) error { return cluster.RevokeToken(ctx, t.Name) })
 		if refusal, ok := errors.AsType[*api.Error](err); err != nil && (!ok || refusal.Code != api.CodeNotFound) {
-			return nil, err
+			return "", err
 		}
 	}
-	return cluster, nil
+	return newAdmin, nil
 }
