@@ -91,6 +91,7 @@ func (r *avroReader) decode(t *avroType) {
 		r.out.Bool(r.word(1) == 1)
 	case "int", "long":
 		r.integer(t.logical, r.long())
+		r.markTimestamp(t)
 		if t.isUnlikeParquet() {
 			r.mark(unlikeParquet)
 		}
@@ -111,6 +112,9 @@ func (r *avroReader) decode(t *avroType) {
 	case "union":
 		if index, ok := r.choice(len(t.branches)); ok {
 			r.value(t.branches[index])
+			if t.branches[index].kind == "null" {
+				r.markTimestamp(t.branches...)
+			}
 			if t.branches[index].kind == "null" && slices.ContainsFunc(t.branches, (*avroType).isUnlikeParquet) {
 				r.mark(unlikeParquet)
 			}
@@ -195,7 +199,7 @@ func (r *avroReader) integer(logical string, n int64) {
 	case kind == "timestamp":
 		r.out.Str(at.UTC().Format(time.RFC3339Nano))
 	case kind == "local-timestamp": // written without a zone, so that the mapping must give one
-		r.out.Str(at.UTC().Format("2006-01-02T15:04:05.999"))
+		r.out.Str(at.UTC().Format(localLayout))
 	case kind == "time":
 		r.out.Str(at.UTC().Format("15:04:05.999"))
 	default:

@@ -16,14 +16,15 @@ import (
 // Registries hold schemas that a strict parser refuses: hyphens in names, defaults of the wrong type, impossible
 // precisions. None of those affects the bytes of a record, so avroNames.parse doesn't look at them.
 type avroType struct {
-	kind     string // a primitive's name, or record, enum, array, map, fixed or union
-	logical  string
-	scale    int // of a decimal
-	size     int // of a fixed
-	symbols  []string
-	fields   []avroField
-	element  *avroType // of an array or a map
-	branches []*avroType
+	kind      string // a primitive's name, or record, enum, array, map, fixed or union
+	logical   string
+	timestamp markKind
+	scale     int // of a decimal
+	size      int // of a fixed
+	symbols   []string
+	fields    []avroField
+	element   *avroType // of an array or a map
+	branches  []*avroType
 }
 
 type avroField struct {
@@ -74,7 +75,9 @@ func (names avroNames) parseObject(node map[string]any, namespace string) (_ *av
 	}
 	t := &avroType{kind: kind, logical: textOf(node["logicalType"])}
 	switch kind {
-	case "null", "boolean", "int", "long", "float", "double", "string":
+	case "null", "boolean", "int", "float", "double", "string":
+	case "long":
+		t.timestamp = timestampMarks[cmp.Or(t.logical, textOf(node["connect.name"]))]
 	case "bytes":
 		t.parseDecimal(node)
 	case "array":

@@ -53,6 +53,7 @@ func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []
 		return api.Event{}, err
 	}
 	d.restoreFloats(marks)
+	d.restoreTimestamps(marks)
 	d.raiseMarked(marks)
 	var event api.Event
 	err := d.json.build(&event, fields, d.values)

@@ -252,7 +252,7 @@ func (in *input) text() string {
 	case utcTimestamp:
 		return time.UnixMilli(in.Int()).UTC().Format(time.RFC3339Nano)
 	case localTimestamp:
-		return time.UnixMilli(in.Int()).UTC().Format("2006-01-02T15:04:05.999")
+		return time.UnixMilli(in.Int()).UTC().Format(localLayout)
 	default:
 		return in.String()
 	}

@@ -42,6 +42,8 @@ type Mapping struct {
 	TimeFrom   []string `yaml:"time-from"`
 	TimeFormat string   `yaml:"time-format"`
 	TimeZone   string   `yaml:"time-zone"`
+	// TimeFields are int fields that are written as the event's time is. Their values are Unix milliseconds.
+	TimeFields []string `yaml:"time-fields"`
 
 	Null         []string `yaml:"null-values"`
 	ZeroIsNull   []string `yaml:"zero-is-null"`
@@ -58,8 +60,6 @@ type Mapping struct {
 	Objects []schema.ObjectID `yaml:"-"`
 	// AlsoNeeded, if not nil, lists the fields that the command itself reads from a file's row.
 	AlsoNeeded func(schema.Row) []schema.FieldID `yaml:"-"`
-	// TimeFields are int fields that are written as the event's time is. Their values are Unix milliseconds.
-	TimeFields []string `yaml:"-"`
 	// UnreadableIsJunk says that a stream's occasional record with no readable key is no event.
 	UnreadableIsJunk bool `yaml:"-"`
 	// BesideStreams says that the events go to a cluster which consumes a stream, or may have done so.
@@ -86,6 +86,7 @@ func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&m.Parts, "parts", false, "with --make-ids: the files are parts of one export, so equal rows in two of them are two events")
 	flags.StringSliceVar(&m.TimeFrom, "time-from", nil, "join these `COLUMNS` to make the time, as date,time,zone")
 	flags.StringVar(&m.TimeFormat, "time-format", "", "the `FORMAT` of times: seconds, milliseconds, microseconds, nanoseconds, one of those after local-, or as '%d/%m/%Y %H:%M'")
+	flags.StringSliceVar(&m.TimeFields, "time-fields", nil, "read these int `FIELDS` as the time is read, into Unix milliseconds")
 	flags.StringVar(&m.TimeZone, "time-zone", "", "the `ZONE` of times without an offset (UTC, Europe/Paris)")
 	flags.StringSliceVar(&m.Null, "null-values", nil, "this `TEXT`, such as NA, means that a value is missing")
 	flags.StringSliceVar(&m.ZeroIsNull, "zero-is-null", nil, "a 0 in this `FIELD` means that it is missing, as Protobuf writes an unset number")
@@ -198,6 +199,7 @@ func (m Mapping) Merged() *Mapping {
 	if !m.DecimalComma && !m.DecimalPoint {
 		m.DecimalComma, m.DecimalPoint = f.DecimalComma, f.DecimalPoint
 	}
+	m.TimeFields = slices.Concat(f.TimeFields, m.TimeFields)
 	m.TimeFormat = cmp.Or(m.TimeFormat, f.TimeFormat)
 	m.TimeZone = cmp.Or(m.TimeZone, f.TimeZone)
 	m.Encoding = cmp.Or(m.Encoding, f.Encoding)

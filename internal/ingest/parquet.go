@@ -57,9 +57,13 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 	if err := refuseJoined(source, r.extents); err != nil {
 		return nil, err
 	}
-	var names []string
+	var (
+		names []string
+		types []parquet.Type
+	)
 	for _, path := range opened.Schema().Columns() {
 		leaf, _ := opened.Schema().Lookup(path...)
+		types = append(types, leaf.Node.Type())
 		if leaf.MaxRepetitionLevel > 0 {
 			names = append(names, collectionName(opened.Root(), path))
 			r.converters = append(r.converters, nil)
@@ -80,7 +84,11 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 	r.columns = resolveColumns(p, names)
 	r.excess = make([]int64, len(names))
 	for slot, column := range r.source {
-		if column == noColumn || r.converters[column] != nil {
+		if column == noColumn {
+			continue
+		}
+		if r.converters[column] != nil {
+			p.noteLocalColumn(&p.slots[slot], types[column])
 			continue
 		}
 		if !p.isDropped(slot) && slices.Contains(wide, column) {

@@ -53,18 +53,19 @@ type slot struct {
 	field   *schema.Field
 	kind    schema.Type
 
-	constant   api.Value // from Set, or from a folder
-	inFolder   bool      // a folder of the file's path names it; a column's value comes first
-	plain      bool      // it takes strings, and the mapping gives none a special meaning
-	verbatim   bool
-	numeric    bool
-	identifier bool // its name says that it is an ID
-	isCompared bool // it is an event's ID, a key or a set's member, so that another spelling changes a count
-	mayBeCast  bool // its typed text may be what a data frame made of numbers and nulls; see looksCast
-	isTime     bool
-	retyped    bool // a dropped field had its name and another type
-	isUsed     bool // by some object
-	isTested   bool // by some fedObject
+	constant      api.Value // from Set, or from a folder
+	inFolder      bool      // a folder of the file's path names it; a column's value comes first
+	plain         bool      // it takes strings, and the mapping gives none a special meaning
+	verbatim      bool
+	numeric       bool
+	identifier    bool // its name says that it is an ID
+	isCompared    bool // it is an event's ID, a key or a set's member, so that another spelling changes a count
+	mayBeCast     bool // its typed text may be what a data frame made of numbers and nulls; see looksCast
+	isTime        bool
+	hasLocalClock bool // it is a number field, and its Parquet column has timestamps without a zone
+	retyped       bool // a dropped field had its name and another type
+	isUsed        bool // by some object
+	isTested      bool // by some fedObject
 
 	zeroIsNull     bool
 	ignoresUpdates bool // Ignore names its column in the row before an update
@@ -94,7 +95,9 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 		slot := &p.slots[p.addSlot(field.Name, field.Type, p.renamedTo(field.Name))]
 		slot.field = field
 		slot.isCompared = isKeyOrMember(s, field.ID)
-		slot.isTime = slices.Contains(p.TimeFields, field.Name)
+		if slot.isTime = slices.Contains(p.TimeFields, field.Name); slot.isTime && field.Type != schema.Int {
+			return nil, fmt.Errorf("--time-fields: %s is a %s, and only an int holds Unix milliseconds", field.Name, field.Type)
+		}
 		if text, isSet := p.Set[field.Name]; isSet {
 			slot.constant, err = field.Type.Convert(api.StringValue(text))
 			if err != nil {
@@ -147,6 +150,7 @@ func (p *plan) check() error {
 		{"--absent", slices.DeleteFunc(slices.Clone(p.Absent), p.namesKind), append([]string{ChangeMark, earlierRow, placeInLog}, idParts...)},
 		{"--nullable", slices.DeleteFunc(slices.Clone(p.Nullable), p.namesKind), idParts},
 		{"--verbatim", p.Verbatim, append([]string{"id", "time"}, idParts...)},
+		{"--time-fields", p.TimeFields, nil},
 		{"--numeric", p.Numeric, []string{"id"}},
 		{"--zero-is-null", p.ZeroIsNull, []string{"id"}},
 	} {

@@ -146,6 +146,7 @@ func (w *protobufWriter) checkUnknown(m protoreflect.Message) {
 func (w *protobufWriter) field(m protoreflect.Message, field protoreflect.FieldDescriptor) {
 	if kind := field.Message(); kind != nil && kind.FullName() == "google.protobuf.Timestamp" {
 		w.mark(unlikeParquet)
+		w.mark(utcText)
 	}
 	switch {
 	case field.HasPresence() && !m.Has(field) && (!field.HasDefault() || field.ContainingOneof() != nil):

@@ -54,15 +54,24 @@ type mark struct {
 type markKind uint8
 
 const (
-	hexadecimal     markKind = iota // bytes, which a number field could mistake for decimal digits
-	roundedFloat                    // a float too large to tell neighbouring whole numbers apart, as a key must
-	unlikeParquet                   // see spelling.go
-	trimmedDecimal                  // a decimal whose last zeros are left out, which Parquet keeps
-	cutToMillis                     // a local timestamp or a time of day that had further digits
-	unsetOrZero                     // a number of Protobuf's that is 0, in a field that doesn't record whether it was set
-	unsetChoice                     // a bool or an enum that has no bytes in such a field, or a declared default
-	unsetDeprecated                 // an unset field of Protobuf's that its schema calls deprecated
-	meaningless                     // text that describes a value which nothing can take: an infinity, or an enum's number that its schema lacks
+	noMark markKind = iota
+
+	hexadecimal     // bytes, which a number field could mistake for decimal digits
+	roundedFloat    // a float too large to tell neighbouring whole numbers apart, as a key must
+	unlikeParquet   // see spelling.go
+	trimmedDecimal  // a decimal whose last zeros are left out, which Parquet keeps
+	cutToMillis     // a local timestamp or a time of day that had further digits
+	unsetOrZero     // a number of Protobuf's that is 0, in a field that doesn't record whether it was set
+	unsetChoice     // a bool or an enum that has no bytes in such a field, or a declared default
+	unsetDeprecated // an unset field of Protobuf's that its schema calls deprecated
+	meaningless     // text that describes a value which nothing can take: an infinity, or an enum's number that its schema lacks
+
+	// Timestamps; see timefields.go.
+	utcText
+	localText      // it has no zone
+	debeziumMillis // a count of a database's clock, whose zone Debezium doesn't know
+	debeziumMicros
+	debeziumNanos
 )
 
 // With returns a record, which must be an object, with one more member.

@@ -73,6 +73,9 @@ func (b *builder) meaning(s *slot, in *input) (api.Value, error) {
 	case s.isTime:
 		at, _, err := b.times.parse(in)
 		return api.IntValue(at), err
+	case s.hasLocalClock, in.origin == localTimestamp && kind.IsNumber():
+		at, _, err := b.times.placeLocal(in.Int())
+		return api.IntValue(at), err
 	case in.unlikeAvro && b.BesideStreams && s.needsOneSpelling():
 		return api.Value{}, errUnlikeAvro(s, in)
 	case in.Kind() != api.KindString:

@@ -1,0 +1,83 @@
+package ingest
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// A number field takes a timestamp as Unix milliseconds. If the timestamp has no zone, builder.meaning places it in the mapping's zone,
+// as it does the event's time. This file finds the columns that hold such timestamps.
+
+// localLayout writes a timestamp that has no zone.
+const localLayout = "2006-01-02T15:04:05.999"
+
+// noteLocalColumn is for a Parquet column that feeds a slot. The column's type shows that the zone is needed, even if all its values are null.
+func (p *plan) noteLocalColumn(s *slot, t parquet.Type) {
+	timestamp, _ := logicalTypeOf(t).(*format.TimestampType)
+	s.hasLocalClock = s.kind.IsNumber() && (timestamp != nil && !timestamp.IsAdjustedToUTC || t.Kind() == parquet.Int96 && p.times.isLocal)
+	if s.hasLocalClock {
+		p.effects.timeZone.mark()
+	}
+}
+
+// timestampMarks has the mark of each logical type that is a timestamp. Debezium names its own types in connect.name.
+var timestampMarks = map[string]markKind{
+	"timestamp-millis": utcText, "timestamp-micros": utcText, "timestamp-nanos": utcText,
+	"local-timestamp-millis": localText, "local-timestamp-micros": localText, "local-timestamp-nanos": localText,
+	"io.debezium.time.Timestamp": debeziumMillis, "io.debezium.time.MicroTimestamp": debeziumMicros, "io.debezium.time.NanoTimestamp": debeziumNanos,
+}
+
+// markTimestamp marks the current value, which may be null, if one of its types is a timestamp.
+func (r *avroReader) markTimestamp(types ...*avroType) {
+	for _, t := range types {
+		if t.timestamp != noMark {
+			r.mark(t.timestamp)
+		}
+	}
+}
+
+// restoreTimestamps gives each number field its timestamp as Parquet would. Debezium's are plain numbers, unless the mapping says that
+// the database's clock is a local one.
+func (d *Decoder) restoreTimestamps(marks []mark) {
+	j := d.json
+	for _, m := range marks {
+		if m.kind < utcText || m.kind > debeziumNanos || m.kind >= debeziumMillis && !j.times.isLocal {
+			continue
+		}
+		for i := range j.slots {
+			if !j.slots[i].kind.IsNumber() || j.columnOf(i) != m.path || slices.Contains(j.timeSlots, i) {
+				continue
+			}
+			from := utcTimestamp
+			if m.kind != utcText {
+				from = localTimestamp
+				j.effects.timeZone.mark()
+			}
+			if at, ok := readTimestamp(m.kind, j.inputs[i].Value); ok {
+				j.inputs[i].Value, j.inputs[i].origin = api.IntValue(at.UnixMilli()), from
+			}
+		}
+	}
+}
+
+func readTimestamp(kind markKind, v api.Value) (at time.Time, ok bool) {
+	layout := localLayout
+	count, _, isCount := api.ParseDecimal(v.String())
+	switch kind {
+	case debeziumMillis:
+		return time.UnixMilli(count), isCount
+	case debeziumMicros:
+		return time.UnixMicro(count), isCount
+	case debeziumNanos:
+		return time.Unix(0, count), isCount
+	case utcText:
+		layout = time.RFC3339
+	}
+	at, err := time.Parse(layout, v.Text())
+	return at, err == nil
+}
