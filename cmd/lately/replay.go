@@ -40,6 +40,7 @@ given it. The files need not be sorted, nor fit in memory.`,
 	flags.StringSliceVar(&c.options.Labels, "label", nil, "copy this `COLUMN[:TYPE]` into the rows")
 	flags.StringVar(&c.options.Arrival, "arrival", "", "replay in the order, and at the times, of this `COLUMN`; late events are then rejected as they were live")
 	flags.StringVar(&c.options.Sent, "sent", "", "with --arrival: judge lateness by this `COLUMN`, the time at which an event reached its stream; give time for imported events")
+	flags.Var(timeFlag{&c.options.Since}, "since", "state that the files have every event that arrived from this `TIME` on (default: each kind's first event)")
 	flags.StringVar(&c.save, "save", "first", "the live check's `MODE`: with first or after an event counts in its own values, and with no it doesn't")
 	flags.BoolVar(&c.options.SkipBad, "skip-bad-rows", false, "leave out the rows that can't be read, instead of failing")
 	flags.StringVar(&c.options.TempDir, "temp-dir", "", "sort in this `DIR` (default: that of the output)")

@@ -80,6 +80,9 @@ func printReplaySummary(out io.Writer, path string, s replay.Summary, took time.
 	if len(dropped) > 0 {
 		fmt.Fprintf(out, "Of the events without a row, these did not count: %s.\n", strings.Join(dropped, ", "))
 	}
+	if s.Incomplete > 0 && s.LateStart != "" {
+		fmt.Fprintf(out, "%s. If none is missing, give --since with the time at which the export begins.\n", s.LateStart)
+	}
 	if tooLate := string(api.CodeTooLate); s.Dropped[tooLate]+s.Statuses[tooLate] > 0 {
 		fmt.Fprintln(out, "A stream or an import saves events that are too late for a live call. To replay those rules, give --sent.")
 	}

@@ -82,7 +82,7 @@ func (s *Shard) readLocked(dst []byte, query *codec.ParsedQuery, pending *Overla
 	v.key = query.Key
 	v.now = min(max(now, s.store.stamp), api.MaxTimeMillis)
 	v.maxLength = len(dst) + room
-	v.mayDefer, v.historyFrom = deferred != nil, s.historyFrom
+	v.mayDefer, v.historyStarts = deferred != nil, s.historyStarts
 	switch {
 	case codec.IsInspection(query.Data):
 		answer, err = s.store.inspect(dst, query.Data, pages, now)

@@ -31,7 +31,7 @@ type reductionWork struct {
 	copiedBytes   int
 	searchCost    int // of the searches for a retry's first try
 	laterAsks     codec.Reader
-	historyFrom   int64 // the shard's
+	historyStarts map[codec.ObjectRef]int64 // the shard's
 }
 
 // findReduction sets v.reduction, and reports whether there is one. A question names it by its place in one version of the schema.
@@ -104,14 +104,14 @@ func (st *recordState) appendReduction(dst []byte, v *view, gap codec.Gap, from 
 	v.isLong = v.isLong || !inPlace
 	switch {
 	case inPlace:
-		dst = reducer.AppendAnswer(dst, isCut || needsEarlierHistory(from, v.historyFrom, &w, reducer), from)
+		dst = reducer.AppendAnswer(dst, isCut || needsEarlierHistory(from, v.historyFrom(), &w, reducer), from)
 		if len(dst) > v.maxLength {
 			v.unwritten++
 		}
 	case v.mayDefer:
 		v.deferred = append(v.deferred, deferredReduction{
 			Reduction: v.reduction, arguments: v.ask.Reduction, rows: st.copyRows(v), offset: len(dst), gap: gap, from: from, now: v.now,
-			walk: st.newItemWalk(v), isCutAtLimit: st.cutOff(w.limit, w.limit, v.start), hasEarlierTry: hasEarlierTry, historyFrom: v.historyFrom,
+			walk: st.newItemWalk(v), isCutAtLimit: st.cutOff(w.limit, w.limit, v.start), hasEarlierTry: hasEarlierTry, historyFrom: v.historyFrom(),
 		})
 	default:
 		v.unwritten++ // so the read ends with NeedsRoom
@@ -140,11 +140,15 @@ func (st *recordState) mayHaveEarlierTry(v *view, reducer *codec.Reducer) bool {
 	return hasRowBetween(at-longestRetry, at) || v.searchCost > maxReductionCost
 }
 
-// SetHistoryStart tells the shard of a replay that it has only the events from a time on. A reduction that earlier events
+// SetHistoryStarts tells the shard of a replay that each object has only the events from some time on. A reduction that earlier events
 // could change is then incomplete. Call it before the shard is read.
-func (s *Shard) SetHistoryStart(time int64) { s.historyFrom = time }
+func (s *Shard) SetHistoryStarts(starts map[codec.ObjectRef]int64) { s.historyStarts = starts }
 
-// needsEarlierHistory reports whether events from before a replay's start could change a finished reduction. See SetHistoryStart.
+func (v *view) historyFrom() int64 {
+	return v.historyStarts[codec.ObjectRef{Entity: v.entity, Object: v.ID}]
+}
+
+// needsEarlierHistory reports whether events from before a replay's start could change a finished reduction. See SetHistoryStarts.
 func needsEarlierHistory(from, historyFrom int64, w *itemWalk, reducer *codec.Reducer) bool {
 	return historyFrom > 0 && from < historyFrom && (!w.isSettled() || reducer.Oldest() < historyFrom)
 }

@@ -52,7 +52,7 @@ type Shard struct {
 
 	device device
 
-	historyFrom int64 // see SetHistoryStart
+	historyStarts map[codec.ObjectRef]int64 // see SetHistoryStarts
 }
 
 // shardHotBytes, at the start of a Shard, hold all that a read or an update usually needs of it. A test checks that.

@@ -107,7 +107,7 @@ func (p *player) play(ctx context.Context, shard int, setSchema []byte) error {
 	if !slices.Equal(start[0].Outcomes, []codec.Outcome{codec.Saved, codec.Saved}) {
 		return fmt.Errorf("the engine refused the schema: %v", start[0].Outcomes)
 	}
-	p.shard.SetHistoryStart(p.start)
+	p.shard.SetHistoryStarts(p.objectStarts)
 
 	read := 0
 	err := p.in.read(shard, func(key sortKey, payload []byte) error {

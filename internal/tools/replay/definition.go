@@ -31,6 +31,9 @@ type definition struct {
 	arrival    schema.FieldID // 0 if there is none
 	sent       schema.FieldID // 0 if there is none, or if it is the event's own time
 
+	kinds   kinds
+	objects []askedObject
+
 	columns []column
 }
 
@@ -44,7 +47,7 @@ func define(o *Options) (*definition, error) {
 	served := withOnlyAskedObjects(o.Schema, o.Check)
 	input := *served
 	input.Fields = slices.Clone(input.Fields)
-	d := &definition{codec: codec.New(served, [16]byte{}, shards), input: &input, mapping: o.Mapping}
+	d := &definition{codec: codec.New(served, [16]byte{}, shards), input: &input, mapping: o.Mapping, kinds: kindsOf(o.Schema)}
 	var unknown *api.Error
 	d.check, unknown = d.codec.Check(o.Check)
 	if unknown != nil {
@@ -70,6 +73,7 @@ func define(o *Options) (*definition, error) {
 			return nil, fmt.Errorf("--on: %w", err)
 		}
 	}
+	d.listObjects()
 	d.listLaterFields()
 	d.mapping.AlsoNeeded = d.neededFields()
 	return d, d.listColumns()
@@ -158,7 +162,7 @@ func (d *definition) addTimeColumn(name string) (schema.FieldID, error) {
 	if field.Type != schema.Int {
 		return 0, fmt.Errorf("the schema declares %s as a %s, and only an int or an undeclared column can hold the time", name, field.Type)
 	}
-	d.mapping.TimeFields = append(d.mapping.TimeFields, name)
+	d.mapping.TimeFields = append(slices.Clip(d.mapping.TimeFields), name)
 	return field.ID, nil
 }
 

@@ -214,7 +214,7 @@ func (j *joiner) writeRow() error {
 	for i := range j.answers {
 		answer := &j.answers[i]
 		missesOwnEvent := !j.AskFirst && j.cells[1].value.Int() < answer.From.UnixMilli() // a live check flags that too
-		answer.Complete = answer.Complete && !missesOwnEvent && !j.reachesBeforeStart(&j.check.Values[j.check.ValueOfAnswer(&j.plan, i)], answer)
+		answer.Complete = answer.Complete && !missesOwnEvent && !j.reachesBeforeStart(j.check.ValueOfAnswer(&j.plan, i), answer)
 	}
 	j.check.ComputeRow(&j.plan, j.event, time.UnixMilli(j.cells[1].value.Int()), j.answers)
 	var incomplete []string
@@ -242,17 +242,18 @@ func (j *joiner) writeRow() error {
 }
 
 // reachesBeforeStart reports whether events from before the input could have changed an answer, be it null.
-func (j *joiner) reachesBeforeStart(value *schema.CheckValue, answer *api.Answer) bool {
+func (j *joiner) reachesBeforeStart(index int, answer *api.Answer) bool {
+	value, start := &j.check.Values[index], j.valueStarts[index]
 	if value.Reduce != nil {
 		return false // its shard has judged that
 	}
 	// A question about the newest events looks back only as far as those that it has found.
 	if value.Seen == api.SeenLast && answer.Kind == api.AnswerTime {
-		return answer.Time.UnixMilli() < j.start
+		return answer.Time.UnixMilli() < start
 	}
 	if value.Last > 0 && answer.Kind == api.AnswerItems && answer.Items.Len() == value.Last {
 		for item := range answer.Items.Scan {
-			if item.Time.UnixMilli() < j.start {
+			if item.Time.UnixMilli() < start {
 				return true
 			}
 		}
@@ -262,9 +263,9 @@ func (j *joiner) reachesBeforeStart(value *schema.CheckValue, answer *api.Answer
 		// A sighting within keep before this one would have led to it.
 		_, slot, _ := j.codec.FindObject(value.Entity + "." + value.AskedObject()) // the schema has checked it
 		from := answer.Time.UnixMilli() - slot.Keep
-		return from-from%max(slot.Bucket, 1) < j.start || answer.From.UnixMilli() < j.start
+		return from-from%max(slot.Bucket, 1) < start || answer.From.UnixMilli() < start
 	}
-	return !answer.From.IsZero() && answer.From.UnixMilli() < j.start
+	return !answer.From.IsZero() && answer.From.UnixMilli() < start
 }
 
 // status returns what the live check would have said of the event, or the code of the error that would have failed it.

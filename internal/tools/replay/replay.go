@@ -15,16 +15,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Options say what to replay.
@@ -40,6 +41,8 @@ type Options struct {
 	// AskFirst leaves each event out of its own answers, as if the check was made with "save: no" and the event was
 	// saved just after.
 	AskFirst bool
+	// Since, unless zero, is the user's statement that the files have every event that arrived from then on.
+	Since time.Time
 
 	Sources []ingest.Source
 	Mapping ingest.Mapping
@@ -66,6 +69,8 @@ type Summary struct {
 	// Dropped counts, by status, the events that get no row and were not saved.
 	Dropped    map[string]int
 	Incomplete int // rows with a value that is not complete
+	// LateStart describes the object whose history starts last, unless all start with the files.
+	LateStart string
 }
 
 // Progress is how far a replay has come within one stage.
@@ -84,9 +89,13 @@ type Replay struct {
 	stage atomic.Pointer[func() Progress]
 
 	summary Summary
-	start   int64 // the time from which the input can have every event
 	shapes  shapes
 	groupOf []int // by batch of the input: the group of output rows that its events belong to
+
+	// See history.go.
+	first        firstArrivals
+	objectStarts map[codec.ObjectRef]int64
+	valueStarts  []int64
 }
 
 // New checks the options against the schema.
@@ -104,7 +113,7 @@ func New(options Options) (*Replay, error) {
 	if options.BufferBytes == 0 {
 		options.BufferBytes = DefaultBufferBytes
 	}
-	r := &Replay{Options: options, definition: d, workers: runtime.GOMAXPROCS(0), groupRows: groupRows, start: math.MaxInt64}
+	r := &Replay{Options: options, definition: d, workers: runtime.GOMAXPROCS(0), groupRows: groupRows, first: d.newFirstArrivals()}
 	r.track("reading", 1)
 	return r, nil
 }
@@ -137,6 +146,7 @@ func (r *Replay) run(ctx context.Context, output *renameio.PendingFile) error {
 	if err := r.split(ctx, byShard, byRow); err != nil {
 		return err
 	}
+	r.findHistoryStarts()
 	if err := r.apply(ctx, byShard, byRow, false); err != nil {
 		return err
 	}

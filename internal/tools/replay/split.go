@@ -27,7 +27,7 @@ type splitter struct {
 	out         *shuffleWriter
 	encoder     *codec.Encoder
 	knownShapes []codec.Query
-	start       int64 // of this batch
+	first       firstArrivals // of this batch
 
 	builder                codec.Builder
 	plan                   codec.Plan
@@ -39,7 +39,7 @@ type splitter struct {
 // splitBatch is what is left to do for a batch, in the input's order.
 type splitBatch struct {
 	events int
-	start  int64 // as in Replay
+	first  firstArrivals
 	bad    []badRow
 	rows   []byte // the index and the partEvent of each event that gets a row
 	err    error
@@ -95,7 +95,7 @@ func (r *Replay) readSources(ctx context.Context, idle chan *shuffleWriter, rows
 		progress := func() Progress { return Progress{"reading", start + reader.BytesRead(), total} }
 		r.stage.Store(&progress)
 		err = ingest.Read(ctx, reader, func(batch []ingest.Row) splitBatch {
-			s := &splitter{Replay: r, start: math.MaxInt64, out: <-idle, encoder: r.codec.NewEncoder(), answers: make([]api.Answer, len(r.check.Names))}
+			s := &splitter{Replay: r, first: r.newFirstArrivals(), out: <-idle, encoder: r.codec.NewEncoder(), answers: make([]api.Answer, len(r.check.Names))}
 			defer func() { idle <- s.out }()
 			return s.splitRows(batch, firstBatch)
 		}, func(batch splitBatch) error { return r.take(source.Name, batch, rows) })
@@ -127,7 +127,7 @@ func (r *Replay) take(source string, batch splitBatch, rows *shuffleWriter) erro
 	number, group := len(r.groupOf), r.summary.Rows/r.groupRows
 	r.groupOf = append(r.groupOf, group)
 	r.summary.Events += batch.events
-	r.start = min(r.start, batch.start)
+	r.first.merge(batch.first)
 	r.summary.Bad += len(batch.bad)
 	for _, bad := range batch.bad {
 		if r.OnBadRow != nil {
@@ -157,7 +157,7 @@ func (s *splitter) splitRows(rows []ingest.Row, firstBatch int) (batch splitBatc
 			batch.rows = codec.AppendBytes(binary.AppendUvarint(batch.rows, uint64(i)), s.describe(row))
 		}
 	}
-	batch.start, batch.err = s.start, s.out.err
+	batch.first, batch.err = s.first, s.out.err
 	return batch
 }
 
@@ -184,7 +184,7 @@ func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error 
 		update = stepUpdateOfRow
 	}
 	imported := s.countsDespiteDelay(row, arrival)
-	s.start = min(s.start, arrival) // an old event that arrived late doesn't show that the files have the others of its time
+	s.first.add(s.definition, row.Values, arrival)
 	for i, u := range s.updates {
 		header := updateHeader{index: byte(i), imported: imported}
 		if s.Sent != "" {
