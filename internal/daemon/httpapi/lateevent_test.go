@@ -44,3 +44,18 @@ func TestARetryIsADuplicateAfterATypeIsAdded(t *testing.T) {
 	c.record(event("card", "c1", "time", old["time"])).is(422, "results.0.error.code", "too_late", "results.0.may_count", "-")
 	c.record(event("card", "c1")).is(200, "results.0.status", "saved")
 }
+
+func TestACheckOfAPastEventIsNotTrusted(t *testing.T) {
+	_, c := start(t, triesSchema+`checks:
+  review:
+    minute:  {ask: card.tries, window: 1m}
+    hour:    {ask: card.tries, window: 1h}
+    decline: {expr: "minute > 10"}
+`)
+	check := func(unsaved object) reply { return c.post("/v1/checks/review", object{"event": unsaved, "save": "no"}) }
+	past, late := object{"card": "c1", "time": ago(10 * time.Minute)}, object{"card": "c1", "time": ago(10 * time.Second)}
+	check(past).is(200, "trusted", "false", "incomplete.hour", "-").says("incomplete.decline", "replay")
+	check(late).is(200, "trusted", "true")
+	check(object{"card": "c1"}).is(200, "trusted", "true")
+	c.post("/v1/batch", object{"check": "review", "events": []object{past, late}}).is(200, "trusted", "false", "results.*.trusted", "false true")
+}

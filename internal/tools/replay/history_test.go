@@ -54,3 +54,14 @@ func TestTheUserCanStateWhereTheFilesBegin(t *testing.T) {
 		t.Errorf("with --since, incomplete are %q", got)
 	}
 }
+
+func TestAnUnsavedEventBeforeItsWindowIsListed(t *testing.T) {
+	options := Options{Check: "week", Arrival: "arrived", AskFirst: true, Since: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)}
+	got := incompleteOf(t, run(t, recentPayments, options, `id,time,arrived,card,amount
+late,2020-03-08T10:00:00Z,2020-03-09T10:00:00Z,c1,1
+past,2020-03-01T10:00:00Z,2020-03-09T10:00:00Z,c1,1
+`))
+	if !slices.Equal(got, []string{"", "total"}) {
+		t.Errorf("incomplete are %q", got)
+	}
+}

@@ -213,7 +213,7 @@ func (j *joiner) writeRow() error {
 	}
 	for i := range j.answers {
 		answer := &j.answers[i]
-		missesOwnEvent := !j.AskFirst && j.cells[1].value.Int() < answer.From.UnixMilli() // a live check flags that too
+		missesOwnEvent := j.cells[1].value.Int() < answer.From.UnixMilli() // a live check flags that too
 		answer.Complete = answer.Complete && !missesOwnEvent && !j.reachesBeforeStart(j.check.ValueOfAnswer(&j.plan, i), answer)
 	}
 	j.check.ComputeRow(&j.plan, j.event, time.UnixMilli(j.cells[1].value.Int()), j.answers)

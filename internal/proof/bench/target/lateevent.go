@@ -13,10 +13,10 @@ import (
 // A workload sends some events late on purpose, and Lately flags the answers whose windows begin after such an event. That is no
 // failure, and the benchmark still judges those values as exact.
 
-// mayPrecedeAWindow reports whether a check saves an event that is older than one of its windows.
+// mayPrecedeAWindow reports whether a check's event is older than one of its windows.
 func mayPrecedeAWindow(w *workload.Workload, c *load.Check) bool {
 	age := time.Since(time.UnixMilli(c.Event.Time))
-	return (c.SaveFirst || c.SaveAfter) && slices.ContainsFunc(w.Questions, func(q workload.Question) bool { return q.Window > 0 && age > q.Window })
+	return slices.ContainsFunc(w.Questions, func(q workload.Question) bool { return q.Window > 0 && age > q.Window })
 }
 
 // isLowerBound reports whether an incomplete answer's reason is any other.
