@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +83,7 @@ add one under a new name.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx, out := cmd.Context(), cmd.OutOrStdout()
-			wanted, _, err := loadSchema(args[0])
+			wanted, text, err := loadSchema(args[0])
 			if err != nil {
 				return err
 			}
@@ -98,7 +99,7 @@ add one under a new name.`,
 			for _, change := range changes {
 				fmt.Fprintln(out, change)
 			}
-			switch {
+			switch err = cmp.Or(schema.RefuseStale(text, running.Version, changes), err); {
 			case err != nil:
 				return err
 			case dryRun:
@@ -126,7 +127,7 @@ add one under a new name.`,
 			return err
 		},
 	}
-	cmd.Flags().BoolVar(&allowDrop, "allow-drop", false, "allow changes that discard saved data")
+	cmd.Flags().BoolVar(&allowDrop, "allow-drop", false, "allow changes that discard saved data, or remove a check or one of its values")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show the difference")
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask")
 	return cmd

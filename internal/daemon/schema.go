@@ -39,6 +39,9 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 	}
 	next, changes, err := schema.Evolve(catalog.SchemaToEvolve(current), wanted, request.AllowDrop)
 	result = admin.SchemaResult{Version: current.Schema.Version, Changes: changes}
+	if request.IfVersion == 0 { // else the caller has named the version that it compared
+		err = cmp.Or(schema.RefuseStale([]byte(request.YAML), result.Version, changes), err)
+	}
 	if refusal := checkRules(current, catalog.Command{Schema: cmp.Or(next, wanted)}); refusal != nil {
 		return result, refusal
 	}

@@ -1,6 +1,7 @@
 package daemon_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -31,4 +32,30 @@ func TestTheCatalogConfirmsANewType(t *testing.T) {
 	c.awaitSettled(5)
 	_, err := c.Admin().ApplySchema(c.ctx(), change) // it waits until every shard has logged that
 	c.must(err)
+}
+
+func TestAStaleFileUndoesNoOtherChange(t *testing.T) {
+	c := start(t, dev.Options{Nodes: 1, Schema: []byte(`
+fields: {card: string}
+entities: {card: {key: card, objects: {tries: {counter: {}, keep: 1h, bucket: 1m}}}}
+checks: {checkout: {n: {ask: card.tries, window: 1h}}}`)})
+	check := func(name string) string { return "  " + name + ":\n    n: {ask: card.tries, window: 1m}\n" }
+	apply := func(request admin.SchemaRequest, refusal string) {
+		t.Helper()
+		if _, err := c.Admin().ApplySchema(c.ctx(), request); (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
+			t.Fatalf("got %v, want %q, for\n%s", err, refusal, request.YAML)
+		}
+	}
+	printed := string(c.currentMap().Schema.YAML())
+	apply(admin.SchemaRequest{YAML: printed + check("payout")}, "")
+
+	stale, unnumbered := printed+check("login"), strings.TrimPrefix(printed, "# version 1\n")
+	apply(admin.SchemaRequest{YAML: stale, AllowDrop: true}, "based on version 1")
+	apply(admin.SchemaRequest{YAML: "\uFEFF" + strings.ReplaceAll(stale, "\n", "\r\n"), AllowDrop: true}, "based on version 1")
+	apply(admin.SchemaRequest{YAML: printed + strings.Replace(check("payout"), "1m", "5m", 1)}, "based on version 1")
+	apply(admin.SchemaRequest{YAML: unnumbered + check("login")}, "--allow-drop")
+	apply(admin.SchemaRequest{YAML: unnumbered + strings.Replace(check("payout"), "n:", "m:", 1)}, "--allow-drop")
+
+	apply(admin.SchemaRequest{YAML: stale + check("payout")}, "") // it only adds
+	apply(admin.SchemaRequest{YAML: printed, AllowDrop: true, IfVersion: 3}, "")
 }

@@ -25,7 +25,8 @@ type Change struct {
 	Action Action `json:"action"`
 	What   string `json:"what"` // as in "object card.spend"
 	Detail string `json:"detail,omitempty"`
-	Drops  bool   `json:"drops,omitempty"` // it discards saved data
+	Drops  bool   `json:"drops,omitempty"`  // it discards saved data
+	Breaks bool   `json:"breaks,omitempty"` // it removes a check or a value, which callers may still use
 }
 
 // String returns the change as a line of a diff.
@@ -37,6 +38,9 @@ func (c Change) String() string {
 	if c.Drops {
 		line += " (drops data)"
 	}
+	if c.Breaks {
+		line += " (breaks its callers)"
+	}
 	return line
 }
 
@@ -44,11 +48,12 @@ func (c Change) String() string {
 var (
 	ErrChangesMeaning = errors.New("saved data can't change its meaning: add the new definition under a new name, and drop the old one once the new one is filled")
 	ErrDropsData      = errors.New("the change drops saved data, which needs --allow-drop")
+	ErrBreaksCallers  = errors.New("the change removes what callers may still use, which needs --allow-drop. If someone else has added that, start from the output of lately schema")
 )
 
 // Evolve returns the version after old that means what wanted does, and the differences. Things are matched by name
 // and keep their IDs. If nothing differs, it returns old itself and no changes. It returns the differences also with
-// ErrChangesMeaning or ErrDropsData, so that they can be shown.
+// one of the errors above, so that they can be shown.
 func Evolve(old, wanted *Schema, allowDrop bool) (*Schema, []Change, error) {
 	if int(max(old.LastField, FieldID(old.LastEntity), FieldID(old.LastObject)))+MaxEntities*MaxObjects > math.MaxUint16 {
 		return nil, nil, errors.New("the cluster has used up its field or object IDs")
@@ -64,11 +69,14 @@ func Evolve(old, wanted *Schema, allowDrop bool) (*Schema, []Change, error) {
 	e.evolveEntities()
 	e.evolveChecks()
 
-	if refused := e.lines(func(c Change) bool { return c.Action == Refuse }); refused != "" {
+	if refused := listChanges(e.changes, func(c Change) bool { return c.Action == Refuse }); refused != "" {
 		return nil, e.changes, fmt.Errorf("%w%s", ErrChangesMeaning, refused)
 	}
-	if dropped := e.lines(func(c Change) bool { return c.Drops }); dropped != "" && !allowDrop {
+	if dropped := listChanges(e.changes, func(c Change) bool { return c.Drops }); dropped != "" && !allowDrop {
 		return nil, e.changes, fmt.Errorf("%w%s", ErrDropsData, dropped)
+	}
+	if removed := listChanges(e.changes, func(c Change) bool { return c.Breaks }); removed != "" && !allowDrop {
+		return nil, e.changes, fmt.Errorf("%w%s", ErrBreaksCallers, removed)
 	}
 	if len(e.changes) == 0 {
 		return old, nil, nil
@@ -86,9 +94,10 @@ type evolution struct {
 
 func (e *evolution) note(c Change) { e.changes = append(e.changes, c) }
 
-func (e *evolution) lines(keep func(Change) bool) string {
+// listChanges writes each change that keep accepts on a new line.
+func listChanges(changes []Change, keep func(Change) bool) string {
 	var text strings.Builder
-	for _, c := range e.changes {
+	for _, c := range changes {
 		if keep(c) {
 			text.WriteString("\n" + c.String())
 		}

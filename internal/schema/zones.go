@@ -32,7 +32,7 @@ func (e *evolution) evolveZones() {
 	e.next.Zones = e.wanted.Zones
 	for _, name := range slices.Sorted(maps.Keys(e.wanted.Zones)) {
 		if was := e.old.Zones[name]; was != nil && !haveSameOffsets(was, e.wanted.Zones[name]) {
-			e.note(Change{Action: Alter, What: "time zone " + name, Detail: "this release's rules"})
+			e.note(Change{Action: Alter, What: zoneChange + name, Detail: "this release's rules"})
 		}
 	}
 }
@@ -72,3 +72,6 @@ func agreesAtTransitions(zone, other *time.Location) bool {
 	}
 	return true
 }
+
+// zoneChange begins the What of a change to a zone's rules, which comes of the program and not of the file.
+const zoneChange = "time zone "

@@ -60,7 +60,7 @@ type SchemaRequest struct {
 	AllowDrop bool   `json:"allow_drop,omitempty"`
 	// DryRun only reports the difference.
 	DryRun bool `json:"dry_run,omitempty"`
-	// IfVersion, unless 0, refuses the change if the schema has another version.
+	// IfVersion, unless 0, refuses the change if the schema has another version. With 0, the file's own comment counts; see schema.RefuseStale.
 	IfVersion uint32 `json:"if_version,omitempty"`
 }
 

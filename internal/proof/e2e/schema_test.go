@@ -29,7 +29,7 @@ func TestSchemaChangeWithAnOldClientAndAReturningCopy(t *testing.T) {
 	must(t, c.Kill(away))
 	c.want("c0", "attempts", 1, true)
 
-	path := withNewObject(t)
+	first, path := writeFile(t, "first.yaml", c.lately("schema")), withNewObject(t)
 	if out := c.lately("schema", "apply", "--dry-run", path); !strings.Contains(out, "+ object card.large") || strings.Contains(c.lately("schema"), "large") {
 		t.Fatalf("a dry run printed %q, or changed the schema", out)
 	}
@@ -48,6 +48,7 @@ func TestSchemaChangeWithAnOldClientAndAReturningCopy(t *testing.T) {
 	c.want("c0", "attempts", 3, true)
 
 	c.refused("--allow-drop", "schema", "apply", edited(t))
+	c.refused("based on version 1", "schema", "apply", "--allow-drop", first)
 	c.refused("card.spend", "schema", "apply", "--allow-drop", edited(t, "{type: payment, outcome: ok}", "{type: payment}"))
 	if out := c.lately("schema", "apply", writeFile(t, "shown.yaml", c.lately("schema", "show"))); !strings.Contains(out, "No difference") {
 		t.Errorf("applying what schema show prints gave %q", out)
