@@ -98,7 +98,7 @@ func TestSeeingIntoACheck(t *testing.T) {
 			}
 		}
 
-		if _, err := cluster.Admin().ApplySchema(c.t.Context(), admin.SchemaRequest{YAML: strings.Replace(explainedSchema, "  pay:", "  renamed:", 1)}); err != nil {
+		if _, err := cluster.Admin().ApplySchema(c.t.Context(), admin.SchemaRequest{YAML: strings.Replace(explainedSchema, "  pay:", "  renamed:", 1), AllowDrop: true}); err != nil {
 			c.t.Fatal(err)
 		}
 		c.post("/v1/checks/renamed", object{"event": event("card", card)}).is(200)

@@ -34,7 +34,7 @@ func TestReplayedExpressionsAndReductionsAgreeWithTheOracle(t *testing.T) {
 			line, _ := json.Marshal(fields) // strings can't fail it
 			file += string(line) + "\n"
 		}
-		rows := run(t, drawn.Schema(), Options{Check: "drawn", Arrival: "received", Mapping: mayLack("shop", "amount", "price", "fee", "rate", "gift")}, file).rows(t)[1:]
+		rows := run(t, drawn.Schema(), Options{Check: "drawn", Since: longAgo, Arrival: "received", Mapping: mayLack("shop", "amount", "price", "fee", "rate", "gift")}, file).rows(t)[1:]
 		for n, values := range want {
 			incomplete := strings.Fields(rows[n][len(rows[n])-1])
 			for i, value := range values {
@@ -84,7 +84,7 @@ func TestReplayedHopsAndPeriodsAgreeWithTheOracle(t *testing.T) {
 			file += fmt.Sprintf("e%d,%d,%s,%s,%s,%d\n", n, now, all[n].Card, all[n].Account, all[n].Payee, all[n].Amount)
 		}
 		names := []string{"risky", "before", "know", "headroom", "today", "month", "earlier"}
-		for n, row := range run(t, features.HopsSchema, Options{Check: "hops"}, file).rows(t)[1:] {
+		for n, row := range run(t, features.HopsSchema, Options{Check: "hops", Since: longAgo}, file).rows(t)[1:] {
 			got := row[firstValueColumn:][:len(names)]
 			for _, name := range strings.Fields(row[len(row)-1]) {
 				got[slices.Index(names, name)] = features.AnyIncomplete

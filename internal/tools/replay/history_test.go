@@ -56,7 +56,7 @@ func TestTheUserCanStateWhereTheFilesBegin(t *testing.T) {
 }
 
 func TestAnUnsavedEventBeforeItsWindowIsListed(t *testing.T) {
-	options := Options{Check: "week", Arrival: "arrived", AskFirst: true, Since: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)}
+	options := Options{Check: "week", Arrival: "arrived", AskFirst: true, Since: longAgo}
 	got := incompleteOf(t, run(t, recentPayments, options, `id,time,arrived,card,amount
 late,2020-03-08T10:00:00Z,2020-03-09T10:00:00Z,c1,1
 past,2020-03-01T10:00:00Z,2020-03-09T10:00:00Z,c1,1

@@ -129,9 +129,6 @@ func TestNoRowDiffersFromALiveCluster(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for i, answer := range result.Answers { // only a check that saves its event flags a window that begins after it
-				result.Answers[i].Complete = answer.Complete && !s.event.Time.Before(answer.From)
-			}
 		}
 		if err == nil {
 			arrival = result.At
@@ -152,8 +149,9 @@ func TestNoRowDiffersFromALiveCluster(t *testing.T) {
 		time.Sleep(time.Duration(random.IntN(4)) * time.Millisecond)
 	}
 
+	start := history[0].arrival
 	file, want := exportShuffled(random, history)
-	o := run(t, liveSchema, Options{Check: "checkout", On: []string{"type=payment"}, Arrival: "received", Mapping: mayLack("card")}, file)
+	o := run(t, liveSchema, Options{Check: "checkout", On: []string{"type=payment"}, Arrival: "received", Since: start, Mapping: mayLack("card")}, file)
 	got := o.rows(t)
 	if len(got) != len(want) {
 		t.Fatalf("got %d rows, want %d", len(got), len(want))

@@ -29,11 +29,14 @@ e3,2020-01-01T10:10:59Z,payment,c1,s2,200,-25,,,
 e5,2020-01-01T10:11:00Z,payment,,s1,7,,,,
 `
 
-// longBefore is an event that puts the start of the data before every window.
+// longAgo puts the start of the data before every window.
+var longAgo = time.Date(2018, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// longBefore is an event of that time.
 const longBefore = "e0,2018-01-01T00:00:00Z,login,c0,,,,,,\n"
 
 func TestARowHasTheValuesOfItsMoment(t *testing.T) {
-	o := run(t, shopSchema, Options{Check: "wide", On: []string{"type=payment"}, Labels: []string{"fraud:bool", "price"}}, unsorted+longBefore)
+	o := run(t, shopSchema, Options{Check: "wide", Since: longAgo, On: []string{"type=payment"}, Labels: []string{"fraud:bool", "price"}}, unsorted+longBefore)
 	const (
 		e1 = `{""time"":""2020-01-01T10:00:00Z"",""shop"":""s1"",""price"":19.99,""gift"":true}`
 		e3 = `{""time"":""2020-01-01T10:10:59Z"",""shop"":""s2"",""price"":-25}`
@@ -59,7 +62,7 @@ func TestObjectsOnDiskReplayAsThoseInMemory(t *testing.T) {
 }
 
 func TestParquetHasTypedColumnsInOrder(t *testing.T) {
-	file := run(t, shopSchema, Options{Check: "wide", Labels: []string{"fraud:bool"}, AskFirst: true, Output: "out.parquet"}, unsorted+longBefore).text(t)
+	file := run(t, shopSchema, Options{Check: "wide", Since: longAgo, Labels: []string{"fraud:bool"}, AskFirst: true, Output: "out.parquet"}, unsorted+longBefore).text(t)
 	reader := parquet.NewGenericReader[any](strings.NewReader(file))
 	var got []string
 	for _, field := range reader.Schema().Fields() {
@@ -283,8 +286,8 @@ func TestAnInterruptedReplayKeepsTheEarlierOutput(t *testing.T) {
 }
 
 func TestAWindowThatStartsBeforeTheDataIsIncomplete(t *testing.T) {
-	const events = "id,time,type,card,shop,amount\ne1,2020-01-01T10:00:00Z,payment,c1,s1,100\ne2,2021-01-01T10:00:00Z,payment,c1,s1,100\n"
-	rows := run(t, shopSchema, Options{Check: "wide", Mapping: mayLack("price", "rate", "gift")}, events).rows(t)
+	const events = "id,time,type,card,shop,amount,price,rate\ne1,2020-01-01T10:00:00Z,payment,c1,s1,100,1,1\ne2,2021-01-01T10:00:00Z,payment,c1,s1,100,1,1\n"
+	rows := run(t, shopSchema, Options{Check: "wide", Mapping: mayLack("gift")}, events).rows(t)
 	if first, later := rows[0][len(rows[0])-1], rows[1][len(rows[1])-1]; first == "" || later != "" {
 		t.Errorf("incomplete are %q in the first row, and %q a year later", first, later)
 	}
@@ -301,6 +304,7 @@ checks: {pay: {most: {ask: card.most, window: 1h}, first: {ask: card, seen: firs
 	const events = `id,time,card,shop,amount
 e1,2020-01-01T10:00:00Z,c1,,
 e2,2020-01-01T10:01:00Z,,s1,
+other,2020-01-01T10:00:00Z,c3,,5
 e3,2020-01-01T10:50:00Z,c1,,
 e4,2020-01-01T11:40:00Z,c1,,
 e5,2020-01-01T11:41:00Z,c2,,
@@ -309,7 +313,7 @@ e5,2020-01-01T11:41:00Z,c2,,
 	for _, row := range run(t, schema, Options{Check: "pay"}, events).rows(t) {
 		got = append(got, row[len(row)-1])
 	}
-	if want := []string{"most first last", "", "most first", "first", ""}; !slices.Equal(got, want) {
+	if want := []string{"most first last", "", "most first last", "most first", "first", ""}; !slices.Equal(got, want) {
 		t.Errorf("incomplete are %q, want %q", got, want)
 	}
 }
