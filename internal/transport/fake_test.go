@@ -225,7 +225,7 @@ func (f *fakeCluster) evolve(t *testing.T, yaml string) (logIt func()) {
 	defer f.mu.Unlock()
 	next, err := schema.Parse([]byte(yaml))
 	if err == nil {
-		next, _, err = schema.Evolve(f.shardMap.Schema, next, false)
+		next, _, err = schema.Evolve(f.shardMap.Schema, next, true)
 	}
 	if err != nil {
 		t.Fatal(err)
