@@ -20,7 +20,7 @@ func (st *onceState) addToLedger(u *update, writer uint32, remembered bool) {
 	if writer != 0 && len(st.imports) > 0 {
 		st.countImported(u)
 	}
-	if s.Count <= sparseSpanEvents && writer == 0 {
+	if s.Count <= codec.SparseSpanEvents && writer == 0 {
 		st.noteSparse(u)
 	}
 	if !remembered {

@@ -12,14 +12,11 @@ import (
 // traffic has few events, so the shard can afford to name them for long after their IDs are forgotten.
 type sparseEvents struct{ codec.NamedEvents }
 
-// sparseSpanEvents is how many of a span's updates are named. With more than that in a minute, the span covers about 97% of it.
-const sparseSpanEvents = 64
-
 func (e *sparseEvents) appendTo(dst []byte) []byte { return e.AppendTo(dst) }
 
 func (e *sparseEvents) read(r *codec.Reader) { e.NamedEvents = r.NamedEvents() }
 
-// noteSparse follows the addition of a live or streamed update to a span that has at most sparseSpanEvents.
+// noteSparse follows the addition of a live or streamed update to a span that has at most codec.SparseSpanEvents.
 func (st *onceState) noteSparse(u *update) {
 	if st.rules < codec.RulesV6 {
 		return

@@ -176,7 +176,7 @@ func (st *onceState) admitStreamed(u *update, line *dedup.Line) bool {
 	st.reviseForBacklog()
 	span := st.spanFor(u, 0)
 	span.Add(u.event, u.id.Fingerprint, u.time)
-	if span.FirstID = 0; span.Count <= sparseSpanEvents {
+	if span.FirstID = 0; span.Count <= codec.SparseSpanEvents {
 		st.noteSparse(u)
 	}
 	return true

@@ -16,7 +16,7 @@ func TestThePageAsksANamedCheck(t *testing.T) {
 		t.Errorf("with no checks in the schema, the page shows %q", shown)
 	}
 	apply := func(yaml string) {
-		_, err := cluster.Admin().ApplySchema(t.Context(), admin.SchemaRequest{YAML: yaml})
+		_, err := cluster.Admin().ApplySchema(t.Context(), admin.SchemaRequest{YAML: yaml, AllowDrop: true})
 		must(t, err)
 	}
 	withCheckout := string(examples.Tallowmere) + string(examples.Checkout)

@@ -209,6 +209,12 @@ type roundedProbe struct {
 	time  int64
 }
 
+// probeAt returns an update with the same key and ID at another time, for an inspection.
+func (u *update) probeAt(time int64) update {
+	key, body, _ := codec.SplitUpdate(u.data)
+	return update{data: codec.AppendProbe(nil, time, key, [codec.IDBytes]byte(body))}
+}
+
 // probeRounded asks the shard about each update as if it lay in the span beside it. If the shard has forgotten that span's IDs,
 // the verdict is isRounded.
 func (s *shard) probeRounded(ctx context.Context, sorted []update, probes []roundedProbe, verdicts []verdict) error {
@@ -216,8 +222,7 @@ func (s *shard) probeRounded(ctx context.Context, sorted []update, probes []roun
 	for probes := range slices.Chunk(probes, codec.MaxInspectedUpdates) {
 		asked := make([]update, len(probes))
 		for n, p := range probes {
-			key, body, _ := codec.SplitUpdate(sorted[p.index].data)
-			asked[n].data = codec.AppendProbe(nil, p.time, key, [codec.IDBytes]byte(body))
+			asked[n] = sorted[p.index].probeAt(p.time)
 		}
 		outcomes, err := s.tryBy(ctx, codec.InspectUnmatched, asked)
 		if err != nil {

@@ -38,21 +38,25 @@ func (j *Job) findMoved(book *notebook, ledger *codec.Ledger, sorted []update) {
 	}
 }
 
-// findMovedAmongSparse extends book.moved by the unexpired events that the shard still names, and that the files have at other times.
-func (s *shard) findMovedAmongSparse(ctx context.Context, book *notebook, sorted []update) error {
+// sparseEvents returns the live and streamed events that the shard still names.
+func (s *shard) sparseEvents(ctx context.Context) (codec.NamedEvents, error) {
 	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectSparseEvents})
-	if err != nil {
-		return err
-	}
-	r, times := codec.NewReader(answer), map[uint64][]int64{}
+	r := codec.NewReader(answer)
 	r.Byte()
-	for _, named := range r.NamedEvents() {
+	events := r.NamedEvents()
+	if err == nil && !r.Done() {
+		err = codec.ErrMalformed
+	}
+	return events, err
+}
+
+// findMovedAmongSparse extends book.moved by the unexpired events that a shard still names, and that the files have at other times.
+func (j *Job) findMovedAmongSparse(book *notebook, sparse codec.NamedEvents, sorted []update) {
+	times := map[uint64][]int64{}
+	for _, named := range sparse {
 		times[named.Name] = append(times[named.Name], named.Time)
 	}
-	if !r.Done() {
-		return codec.ErrMalformed
-	}
-	horizons := s.job.horizons()
+	horizons := j.horizons()
 	for i := 0; i < len(sorted) && len(times) > 0; i++ {
 		key, body, time := codec.SplitUpdate(sorted[i].data)
 		saved := times[codec.EventName(codec.IdentityOf(body))]
@@ -63,7 +67,6 @@ func (s *shard) findMovedAmongSparse(ctx context.Context, book *notebook, sorted
 			book.noteMoved(codec.Period{From: earlier, To: earlier + 1}, earlier, time)
 		}
 	}
-	return nil
 }
 
 // findMovedEvents finds the spans of one event, wherever the files have that.

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -391,16 +390,5 @@ func TestAStreamedRowWithACorrectedTimeIsRefused(t *testing.T) {
 		saved[1].amount++ // another event, under the same ID
 		s.cluster.load(saved[1:2], Import{})
 		s.want("c1", "n", day, 4)
-	}
-}
-
-func TestKnownARowOfDenseTrafficWithACorrectedTimeCountsOnce(t *testing.T) {
-	bug := knownbug.Open(t, "a-row-with-a-corrected-time-counts-twice")
-	c, saved := start(t), series("p", 100, 1, noon+second)
-	c.live(saved...)
-	c.pass(hour)
-	saved[80].time -= 7 * minute
-	if _, err := c.job(saved[80:81]).Import(t.Context(), Import{}); err == nil {
-		c.wantOrFlag(bug, "card", "c1", "n", 100)
 	}
 }

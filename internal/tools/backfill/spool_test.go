@@ -61,7 +61,7 @@ func TestAnImportThatIsOvertakenLoadsItsShardAgain(t *testing.T) {
 	c.onSubmit = func() {
 		commands++
 		if commands == 2 {
-			c.load(series("other", 10, 1, noon-3*hour), Import{UniqueIDs: true})
+			c.load(series("other", 10, 1, noon-3*hour), Import{UniqueIDs: true, Disjoint: true})
 		}
 	}
 	c.load(series("e", 20_000, 1, noon-hour), Import{UniqueIDs: true})

@@ -180,7 +180,7 @@ func TestADisjointImportIsNotRepeatedAfterTheCatalogHasLostItsNote(t *testing.T)
 	}
 	c.want("c1", "n", day, 14)
 
-	c.load(series("payment since", 10, second, noon+30*minute), Import{UniqueIDs: true})
+	c.load(series("payment since", 10, second, noon+30*minute), Import{UniqueIDs: true, Disjoint: true})
 	c.load(series("notice since", 1, 0, noon+30*minute), Import{Disjoint: true})
 	c.want("c1", "n", day, 25)
 

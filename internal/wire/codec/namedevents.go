@@ -35,3 +35,6 @@ func (r *Reader) NamedEvents() (all NamedEvents) {
 	}
 	return all
 }
+
+// SparseSpanEvents is how many of a span's updates a shard names. With more than that in a minute, the span covers about 97% of it.
+const SparseSpanEvents = 64
