@@ -76,16 +76,16 @@ func sortByTime(updates []update) {
 type overlap struct {
 	codec.Span
 	// indexes locate those updates in the shard's sorted list. The ones that the span most likely holds come first: the
-	// oldest, which an interrupted import has sent, or with inFileOrder the first rows of a file that has since grown.
+	// oldest, which an interrupted import has sent, or if isReordered those of a file that has since grown.
 	indexes     []int
-	inFileOrder bool
+	isReordered bool
 	first       codec.Tally // of the first Count of those updates
 	// sameEarlierValues says that those have the span's values under fields that the schema had before. Only a fill sets it.
 	sameEarlierValues bool
 }
 
-// tallyFirst sets first. It switches the indexes to the files' order if only that order matches the span's checksum.
-func (o *overlap) tallyFirst(sorted []update) {
+// tallyFirst sets first. It reorders the indexes if only another order matches the span's checksum.
+func (o *overlap) tallyFirst(sorted []update, interrupted []*note) {
 	tally := func(indexes []int) (t codec.Tally) {
 		for _, i := range indexes[:min(o.Count, uint64(len(indexes)))] {
 			sorted[i].addTo(&t)
@@ -96,11 +96,22 @@ func (o *overlap) tallyFirst(sorted []update) {
 	if o.sameEvents() || uint64(len(o.indexes)) <= o.Count {
 		return
 	}
-	byRow := slices.SortedStableFunc(slices.Values(o.indexes), func(a, b int) int { return cmp.Compare(sorted[a].row, sorted[b].row) })
-	if first := tally(byRow); first.Identity == o.Identity {
-		o.indexes, o.first = byRow, first
-		o.inFileOrder = true
+	matchesBy := func(rank func(row uint32) int) bool {
+		indexes := slices.SortedStableFunc(slices.Values(o.indexes), func(a, b int) int { return cmp.Compare(rank(sorted[a].row), rank(sorted[b].row)) })
+		if first := tally(indexes); first.Identity == o.Identity {
+			o.indexes, o.first, o.isReordered = indexes, first, true
+		}
+		return o.isReordered
 	}
+	// An import of the files' first rows has sent its own in order of time, and may have stopped between two of one time.
+	for ; len(interrupted) > 0; interrupted = interrupted[1:] {
+		if matchesBy(func(row uint32) int {
+			return sort.Search(len(interrupted), func(i int) bool { return row < interrupted[i].rows })
+		}) {
+			return
+		}
+	}
+	matchesBy(func(row uint32) int { return int(row) })
 }
 
 // sameEvents reports whether the span holds exactly the first Count of the updates, going by their IDs and times.
@@ -112,7 +123,7 @@ func (o *overlap) sameEvents() bool {
 func (o *overlap) sameValues() bool { return o.sameEvents() && o.first.Content == o.Content }
 
 // findOverlaps returns an overlap for every span of a ledger, by entity type.
-func findOverlaps(ledger *codec.Ledger, sorted []update) map[schema.EntityID][]overlap {
+func (j *Job) findOverlaps(ledger *codec.Ledger, sorted []update) map[schema.EntityID][]overlap {
 	overlaps := map[schema.EntityID][]overlap{}
 	for entity, spans := range ledger.Spans {
 		list := make([]overlap, len(spans))
@@ -131,7 +142,7 @@ func findOverlaps(ledger *codec.Ledger, sorted []update) map[schema.EntityID][]o
 			list[0].indexes = append(list[0].indexes, i)
 		}
 		for n := range overlaps[entity] {
-			overlaps[entity][n].tallyFirst(sorted)
+			overlaps[entity][n].tallyFirst(sorted, j.interrupted)
 		}
 	}
 	return overlaps
@@ -152,7 +163,7 @@ const (
 func (s *shard) classify(ctx context.Context, ledger *codec.Ledger, sorted []update) ([]verdict, error) {
 	verdicts, toAsk := make([]verdict, len(sorted)), make([]bool, len(sorted))
 	var probes []roundedProbe
-	for entity, overlaps := range findOverlaps(ledger, sorted) {
+	for entity, overlaps := range s.job.findOverlaps(ledger, sorted) {
 		for _, o := range overlaps {
 			if !o.sameEvents() {
 				probes = append(probes, s.job.markRounded(entity, o.Span, sorted, verdicts, toAsk)...)

@@ -24,7 +24,7 @@ func (u *update) fingerprintUnder(version uint32) uint32 {
 // findFillOverlaps is findOverlaps, and also sets sameEarlierValues. A span's checksum covers the fields that were declared
 // when each of its events was saved.
 func (j *Job) findFillOverlaps(ledger *codec.Ledger, sorted []update) map[schema.EntityID][]overlap {
-	overlaps, versions := findOverlaps(ledger, sorted), j.codec.FieldVersions()
+	overlaps, versions := j.findOverlaps(ledger, sorted), j.codec.FieldVersions()
 	for _, list := range overlaps {
 		for i := range list {
 			o := &list[i]

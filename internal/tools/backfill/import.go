@@ -384,7 +384,7 @@ func (s *shard) planImport(ctx context.Context, sorted []update, n *note, loaded
 	if err != nil {
 		return p, err
 	}
-	p.unsent, p.positions = findNew(p.ledger, sorted, verdicts)
+	p.unsent, p.positions = s.job.findNew(p.ledger, sorted, verdicts)
 	if len(p.unsent) > 0 && progress.Settled > 0 && slices.IsSorted(p.positions) {
 		p.order, err = s.savePlan(ctx, n, p.ledger, progress.Settled, sorted, verdicts)
 	}
@@ -398,7 +398,7 @@ func (s *shard) compareAgain(ctx context.Context, ledger *codec.Ledger, n *note,
 	if err != nil {
 		return nil, err
 	}
-	if err := s.followPlans(ctx, []*note{n}, sorted, verdicts); err != nil {
+	if err := s.followPlans(ctx, append([]*note{n}, s.job.interrupted...), sorted, verdicts); err != nil {
 		return nil, err
 	}
 	for i, v := range verdicts {
@@ -410,24 +410,24 @@ func (s *shard) compareAgain(ctx context.Context, ledger *codec.Ledger, n *note,
 }
 
 // findNew returns the updates to send, and their positions in sorted.
-func findNew(ledger *codec.Ledger, sorted []update, verdicts []verdict) (unsent []update, positions []int) {
-	positions = slices.DeleteFunc(sendingOrder(ledger, sorted), func(i int) bool { return verdicts[i] != isNew })
+func (j *Job) findNew(ledger *codec.Ledger, sorted []update, verdicts []verdict) (unsent []update, positions []int) {
+	positions = slices.DeleteFunc(j.sendingOrder(ledger, sorted), func(i int) bool { return verdicts[i] != isNew })
 	if len(positions) == len(sorted) && slices.IsSorted(positions) {
 		return sorted, positions // the usual case, which needs no copy
 	}
 	return updatesAt(sorted, positions), positions
 }
 
-// sendingOrder orders the updates by time, except in a span that matched the files' first rows. That span's updates stay in
-// the files' order, so that it still matches a prefix of the files if the import is killed.
-func sendingOrder(ledger *codec.Ledger, sorted []update) (indexes []int) {
+// sendingOrder orders the updates by time, except in a span that matched another order. That span's updates stay in
+// that order, so that it still matches if the import is killed.
+func (j *Job) sendingOrder(ledger *codec.Ledger, sorted []update) (indexes []int) {
 	indexes = make([]int, len(sorted))
 	for i := range indexes {
 		indexes[i] = i
 	}
-	for _, overlaps := range findOverlaps(ledger, sorted) {
+	for _, overlaps := range j.findOverlaps(ledger, sorted) {
 		for _, o := range overlaps {
-			if !o.inFileOrder {
+			if !o.isReordered {
 				continue
 			}
 			for n, place := range slices.Sorted(slices.Values(o.indexes)) {

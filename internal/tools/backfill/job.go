@@ -94,6 +94,7 @@ type Job struct {
 	recoveredAt []int64         // by shard; see readRecoveries
 	revised     codec.Period    // covers the periods of all earlier fills and repairs
 	derivedIDs  codec.Period    // covers those of the earlier jobs that made their IDs from other columns
+	interrupted []*note         // the unfinished imports among notebook.prefixes
 	unsent      []unsent        // of an import, by shard
 	spool       *spool
 	witnesses   *spool              // see census

@@ -24,7 +24,7 @@ const (
 // findMoved extends book.moved by the unexpired spans that the files don't match, and whose events they have at other times.
 func (j *Job) findMoved(book *notebook, ledger *codec.Ledger, sorted []update) {
 	horizons := j.horizons()
-	for entity, overlaps := range findOverlaps(ledger, sorted) {
+	for entity, overlaps := range j.findOverlaps(ledger, sorted) {
 		var unmatched []codec.Span
 		for _, o := range overlaps {
 			if !o.Unverifiable && o.Last >= horizons[entity] && uint64(len(o.indexes)) < o.Count {
@@ -138,7 +138,7 @@ func (b *notebook) compareTimes(n *note, rows codec.Tally) {
 func (r *repair) findLaterRetries(ctx context.Context, s *shard, book *notebook, sorted []update) error {
 	ledger := r.ledgers[s.number]
 	room, matched := map[schema.EntityID]int{}, make([]bool, len(sorted))
-	for entity, overlaps := range findOverlaps(ledger, sorted) {
+	for entity, overlaps := range r.findOverlaps(ledger, sorted) {
 		for _, o := range overlaps {
 			switch {
 			case o.Unverifiable || o.sameEvents() && uint64(len(o.indexes)) == o.Count:

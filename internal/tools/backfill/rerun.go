@@ -59,6 +59,7 @@ func (j *Job) findEarlierRuns(ctx context.Context, book *notebook, selected sele
 		}
 		book.compareTimes(shorter[i], tally)
 	}
+	j.interrupted = slices.DeleteFunc(slices.Clone(book.prefixes), func(n *note) bool { return n.Done })
 	return err
 }
 

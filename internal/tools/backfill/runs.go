@@ -42,7 +42,7 @@ func (r *run) findChanged(sorted []update) map[schema.EntityID]codec.Period {
 			changed[entity] = changed[entity].Hull(p)
 		}
 	}
-	for entity, overlaps := range findOverlaps(ledger, sorted) {
+	for entity, overlaps := range r.repair.findOverlaps(ledger, sorted) {
 		for _, o := range overlaps {
 			if !o.sameValues() {
 				add(entity, o.Period())

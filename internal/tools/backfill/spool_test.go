@@ -24,7 +24,7 @@ func TestALoadedShardTakesNoMoreThanItsEstimate(t *testing.T) {
 	updates = job.rows.dropRepeats(updates)
 	verdicts, err := s.compareAgain(t.Context(), job.ledgers[s.number], new(note), updates, 0)
 	c.must(err)
-	unsent, _ := findNew(job.ledgers[s.number], updates, verdicts)
+	unsent, _ := job.findNew(job.ledgers[s.number], updates, verdicts)
 	runtime.ReadMemStats(&after)
 	if took, estimate := int64(after.TotalAlloc-before.TotalAlloc), job.spool.loadedSize(s.number); len(unsent) != 20_000 || took > estimate {
 		t.Errorf("%d updates took %d bytes, and the estimate is %d", len(unsent), took, estimate)

@@ -117,7 +117,7 @@ func orderOf(sorted []update) uint32 {
 	return uint32(digest) | 1
 }
 
-// followPlans decides, by the plans of the unfinished imports of just these updates, those that the ledger has left undecided.
+// followPlans decides, by the plans of the unfinished imports of just these updates or of the files' first rows, those that the ledger has left undecided.
 func (s *shard) followPlans(ctx context.Context, notes []*note, sorted []update, verdicts []verdict) error {
 	for _, n := range notes {
 		if !slices.ContainsFunc(verdicts, verdict.isUndecided) {
@@ -127,8 +127,17 @@ func (s *shard) followPlans(ctx context.Context, notes []*note, sorted []update,
 		if err != nil {
 			return err
 		}
-		if progress.Order != 0 && progress.Order == orderOf(sorted) {
-			followPlan(&progress, verdicts)
+		if progress.Order == 0 {
+			continue
+		}
+		own, isShorter := make([]int, 0, len(sorted)), slices.Contains(s.job.interrupted, n)
+		for i := range sorted {
+			if !isShorter || sorted[i].row < n.rows {
+				own = append(own, i)
+			}
+		}
+		if progress.Order == orderOf(updatesAt(sorted, own)) {
+			followPlan(&progress, own, verdicts)
 		}
 	}
 	return nil
@@ -136,24 +145,25 @@ func (s *shard) followPlans(ctx context.Context, notes []*note, sorted []update,
 
 func (v verdict) isUndecided() bool { return v != isNew && v != isHeld }
 
-func followPlan(progress *codec.ImportProgress, verdicts []verdict) {
-	decide := func(some []verdict, as verdict) {
-		for i, v := range some {
-			if v.isUndecided() {
-				some[i] = as
+// followPlan takes the indexes of the plan's updates among the verdicts.
+func followPlan(progress *codec.ImportProgress, planned []int, verdicts []verdict) {
+	decide := func(indexes []int, as verdict) {
+		for _, i := range indexes {
+			if verdicts[i].isUndecided() {
+				verdicts[i] = as
 			}
 		}
 	}
-	decide(verdicts[:min(int(progress.Sent), len(verdicts))], isHeld)
+	decide(planned[:min(int(progress.Sent), len(planned))], isHeld)
 	runs := codec.NewReader(progress.Runs)
 	for held := false; runs.More(); held = !held {
-		length := runs.Int(len(verdicts))
+		length := runs.Int(len(planned))
 		if held {
-			decide(verdicts[:length], isHeld)
+			decide(planned[:length], isHeld)
 		} else if !progress.Outdated {
-			decide(verdicts[:length], isNew)
+			decide(planned[:length], isNew)
 		}
-		verdicts = verdicts[length:]
+		planned = planned[length:]
 	}
 }
 

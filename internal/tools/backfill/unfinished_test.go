@@ -150,3 +150,33 @@ func TestALargerExportEndsAnInterruptedImportsFlag(t *testing.T) {
 	c.load(file[manyRows-10:], Import{})
 	c.want("c1", "n", day, manyRows+1)
 }
+
+func TestALongerFileFinishesAKilledImportWhoseRowsHaveEqualTimes(t *testing.T) {
+	const rows, tied = 120, 7
+	var file []payment
+	for _, part := range []struct{ step, offset int }{{1, 0}, {9, 5}, {13, 3}} { // the later parts lie among the first
+		for i := 0; i < rows; i += part.step {
+			file = append(file, payment{id: fmt.Sprint(part.step, "-", i), time: noon - hour + int64(i/tied*10+part.offset), card: "c1"})
+		}
+	}
+	for first := 1; first <= 4; first++ {
+		for second := 1; second <= 5; second++ {
+			c, options := start(t), Import{UniqueIDs: true}
+			c.batchBytes = 300
+			c.killImport(first, csvOf(file[:rows]), options)
+			c.killImport(second, csvOf(file[:rows+14]), options)
+			c.load(file, options)
+			c.want("c1", "n", day, len(file))
+		}
+	}
+}
+
+func TestALongerFileFinishesAKilledImportBesideLiveEvents(t *testing.T) {
+	c, file := besideLiveEvents(t)
+	c.killImport(1, csvOf(file), Import{})
+	c.pass(hour)
+	c.load(append(file, payment{id: "more", time: noon + 20*minute, card: "c1"}), Import{})
+	for card, want := range []int{10, 11, 10, 10, 10, 10} {
+		c.want(fmt.Sprint("c", card), "n", day, want)
+	}
+}
