@@ -92,6 +92,9 @@ func (st *store) answer(dst []byte, v *view) []byte {
 		gap = cmp.Or(gap, st.gap(st.selectObject(v, &o.parts[0], from), from))
 		return st.appendItems(dst, v, gap, from)
 	case ask.Op == codec.OpItems:
+		if gap != codec.GapNone {
+			gap = st.gap(v, st.oldestNeeded(v, from))
+		}
 		return st.appendItems(dst, v, gap, from)
 	case ask.Op == codec.OpReduce:
 		return st.appendReduction(dst, v, gap, from)
@@ -119,6 +122,7 @@ func (st *recordState) storedMembers(v *view) int64 {
 	return table.MembersSince(v.data, v.from/v.unit)
 }
 
+// gap says why an object may have the wrong events from some time on: the window's start, or the oldest item that an answer needs.
 func (st *store) gap(v *view, from int64) codec.Gap {
 	if v.lacksDisk && v.OnDisk {
 		return codec.GapDisk

@@ -90,6 +90,25 @@ func (w *itemWalk) visitLoose(item pendingItem, visit func(block codec.Block, it
 // isSettled reports whether the walk has ended before the window did, so that no older item could change its answer.
 func (w *itemWalk) isSettled() bool { return w.stopped || w.wanted <= 0 }
 
+// oldestNeeded returns the time of the oldest item if a question finds all the last items that it asks for, and otherwise from.
+// No earlier event could change its answer.
+func (st *recordState) oldestNeeded(v *view, from int64) int64 {
+	w, oldest := st.newItemWalk(v), int64(math.MaxInt64)
+	st.eachRange(v, func(r run.Run, low, high int) bool {
+		first, end, more := w.pick(r, low, high)
+		if first < end {
+			oldest = min(oldest, r.Slice(first, first+1).Newest)
+		}
+		return more
+	}, func(item pendingItem) bool {
+		return w.visitLoose(item, func(codec.Block, int) bool { oldest = min(oldest, item.time); return true })
+	})
+	if !w.isSettled() || w.picked == 0 {
+		return from
+	}
+	return oldest
+}
+
 // appendItems answers a question to a sequence.
 func (st *recordState) appendItems(dst []byte, v *view, gap codec.Gap, from int64) []byte {
 	w, head := st.newItemWalk(v), len(dst)

@@ -237,7 +237,11 @@ func (m *model) answer(q *api.Question, now int64) (string, int64) {
 	if text == string(api.CodeOverflow) {
 		return text, 0
 	}
-	if from < m.completeFrom[key.objectKey] || m.overflow[key] >= from || cutOff {
+	needed := from
+	if o.Kind == schema.Sequence && q.Last > 0 && len(window) >= q.Last {
+		needed = window[len(window)-q.Last].time
+	}
+	if needed < m.completeFrom[key.objectKey] || m.overflow[key] >= from || cutOff {
 		text += "+"
 	}
 	return text, from

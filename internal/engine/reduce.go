@@ -86,12 +86,16 @@ func (st *recordState) storedItems(v *view, byWindow bool) int {
 }
 
 // appendReduction answers a question with codec.OpReduce, or defers it.
-func (st *recordState) appendReduction(dst []byte, v *view, gap codec.Gap, from int64) []byte {
-	reducer := v.reduction.Begin(v.ask.Reduction, v.now, gap)
+func (st *store) appendReduction(dst []byte, v *view, gap codec.Gap, from int64) []byte {
+	presentGap := gap // what is left of it if the reduction needs no old row
+	if gap != codec.GapNone {
+		presentGap = st.gap(v, math.MaxInt64)
+	}
+	reducer := v.reduction.Begin(v.ask.Reduction, v.now, presentGap)
 	defer reducer.Release()
 	hasEarlierTry := reducer.IsRetry() && st.mayHaveEarlierTry(v, reducer)
 	if hasEarlierTry {
-		reducer.NoteEarlierTry()
+		reducer.SetGap(codec.GapOwnEvent)
 	}
 	v.until = min(v.until, reducer.Before)
 	// Even in a long query, one that stops early takes less time than copying its rows would.
@@ -104,6 +108,12 @@ func (st *recordState) appendReduction(dst []byte, v *view, gap codec.Gap, from 
 	v.isLong = v.isLong || !inPlace
 	switch {
 	case inPlace:
+		if gap != presentGap && w.isSettled() && w.picked > 0 {
+			gap = st.periodGap(v, codec.Period{From: reducer.Oldest(), To: math.MaxInt64}, false)
+		}
+		if gap != presentGap && gap != codec.GapNone {
+			reducer.SetGap(gap)
+		}
 		dst = reducer.AppendAnswer(dst, isCut || needsEarlierHistory(from, v.historyFrom(), &w, reducer), from)
 		if len(dst) > v.maxLength {
 			v.unwritten++
@@ -197,7 +207,7 @@ func (r *deferredReduction) answer() []byte {
 	reducer, w := r.Begin(r.arguments, r.now, r.gap), &r.walk
 	defer reducer.Release()
 	if r.hasEarlierTry {
-		reducer.NoteEarlierTry()
+		reducer.SetGap(codec.GapOwnEvent)
 	}
 	lacksRows := r.rows.eachBlock(w, r.from, func(block codec.Block, _ int) bool { return reducer.Add(&block) })
 	isCut := !w.isSettled() && (lacksRows || w.passed > w.limit || w.passed == w.limit && r.isCutAtLimit)

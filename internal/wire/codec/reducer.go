@@ -208,8 +208,8 @@ func (r *Reducer) MayHaveEventsRow(block *Block) bool {
 	return r.findEventsRow(cells, width) < len(r.places)
 }
 
-// NoteEarlierTry makes a retry's answer incomplete, since its first try may have had an earlier time.
-func (r *Reducer) NoteEarlierTry() { r.gap = GapOwnEvent }
+// SetGap makes the answer incomplete, for a reason that its rows don't show.
+func (r *Reducer) SetGap(gap Gap) { r.gap = gap }
 
 // AppendAnswer appends the answer for the blocks that were added. isCut says that it needed items that the limit has cut off.
 func (r *Reducer) AppendAnswer(dst []byte, isCut bool, from int64) []byte {
