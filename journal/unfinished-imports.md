@@ -38,7 +38,7 @@ The record's name covers all the files' updates. So a tester's rerun after an en
 A name for each type would have mended only the first.
 
 Now the record has, for each type, the count and the checksum of the updates that the shard lacked. The shard adds up what any import brings to those entities and that period, and stops flagging a type once the two are equal.
-A set with `first_seen` stays flagged until the end, since its backdating comes after the rows. A Bloom filter of the awaited updates keeps further rows out of the sums, [unless the import is large](bugs/an-interrupted-imports-flag-stays.md). That flag is needless, and takes the printed repair.
+A set with `first_seen` stays flagged until the end if it needs backdating, which comes after the rows. [A list of the awaited updates](bugs/an-interrupted-imports-flag-stays.md) keeps further rows out of the sums.
 `TestARerunAfterATypeWasDroppedEndsItsFlag` and `TestAHalfDoneImportFlagsJustTheObjectsAndThePeriodThatItLoads` show both cases. Each imported update costs one more hash, which was not timed.
 
 ## The entry that begins an import made a shard forget IDs

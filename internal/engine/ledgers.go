@@ -18,7 +18,7 @@ func (st *onceState) addToLedger(u *update, writer uint32, remembered bool) {
 	s := st.spanFor(u, writer)
 	s.Add(u.event, u.id.Fingerprint, u.time)
 	if writer != 0 && len(st.imports) > 0 {
-		st.countImported(u)
+		st.countImported(u, writer)
 	}
 	if s.Count <= codec.SparseSpanEvents && writer == 0 {
 		st.noteSparse(u)

@@ -57,6 +57,16 @@ func (st *onceState) applyImportStep(step *codec.ImportStep) codec.Outcome {
 		if held != nil && step.Revisions == st.revisions.count && st.isAtRevision(step.Revision, true) {
 			held.progress = codec.ImportProgress{SendingPlan: step.Plan, Settled: held.progress.Settled, Sent: sentOf(&held.progress, step.Plan.Order)}
 		}
+	case codec.ImportName:
+		if st.rules < codec.RulesV7 {
+			return codec.Invalid
+		}
+		if held != nil && len(held.awaited.Names) == step.Offset {
+			held.awaited.Names = append(held.awaited.Names, step.Awaited.Names...)
+			if held.progress.Order == 0 {
+				held.progress.Job = step.Plan.Job
+			}
+		}
 	case codec.ImportEnd:
 		st.imports = slices.DeleteFunc(st.imports, func(u unfinishedImport) bool { return u.events == step.Events })
 	}
@@ -105,20 +115,21 @@ func (all unfinishedImports) followUpdate(time int64, writer uint32) {
 }
 
 // countImported counts an imported update towards the unfinished imports that may await it, whichever import has brought it.
-// One that has all its updates of an entity type stops flagging that type's objects, except those that it may yet backdate.
-func (st *onceState) countImported(u *update) {
+// One that has all its updates of an entity type stops flagging that type's objects, except those that it may yet backdate by expired updates.
+func (st *onceState) countImported(u *update, writer uint32) {
 	entity := codec.EntityOf(u.key)
 	for i := range st.imports {
 		held := &st.imports[i]
 		n := slices.IndexFunc(held.awaited.ByType, func(a codec.AwaitedUpdates) bool { return a.Entity == entity })
-		if n < 0 || !held.period.Contains(u.time) || !held.awaits(u.event, st.hasher.Sum64(u.key)) {
+		isOwn := st.rules >= codec.RulesV7 && writer == uint32(held.progress.Job)|1 // which spares a healthy import the search
+		if n < 0 || !held.period.Contains(u.time) || !isOwn && !held.awaits(u.event, st.hasher.Sum64(u.key)) {
 			continue
 		}
 		a := &held.awaited.ByType[n]
 		if a.Saved.Add(u.event, 0, u.time); a.Saved == a.Due {
 			held.objects = slices.DeleteFunc(held.objects, func(ref codec.ObjectRef) bool {
 				o := st.entity(ref.Entity).object(ref.Object)
-				return ref.Entity == entity && (o == nil || !o.FirstSeen)
+				return ref.Entity == entity && (o == nil || !o.FirstSeen || st.rules >= codec.RulesV7 && held.period.From >= st.stamp-o.Keep)
 			})
 		}
 	}

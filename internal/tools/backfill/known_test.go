@@ -49,15 +49,6 @@ func (c *cluster) wantCompleteCount(bug testing.TB, want int64) {
 	}
 }
 
-func TestKnownALargeInterruptedImportsFlagOutlastsALargerExport(t *testing.T) {
-	bug := knownbug.Open(t, "an-interrupted-imports-flag-stays")
-	c, file, more := start(t), series("p", 60_000, 100, noon-hour), series("more", 100, 100, noon-hour-50)
-	c.killImport(1, csvOf(file), Import{})
-	c.load(append(more, file[:len(file)-200]...), Import{})
-	c.load(file[len(file)-200:], Import{})
-	c.wantCompleteCount(bug, int64(len(file)+len(more)))
-}
-
 func TestKnownADeadLettersFlagOutlastsItsCorrection(t *testing.T) {
 	bug := knownbug.Open(t, "a-dead-letter-flags-whole-windows")
 	s := streamOfCards(t, codec.NewestRules)

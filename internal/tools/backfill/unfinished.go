@@ -21,14 +21,15 @@ type unsent struct {
 	period   codec.Period
 	objects  []codec.ObjectRef
 	entities codec.EntitySet
-	awaited  codec.Awaited
+	awaited  []codec.AwaitedUpdates
+	names    codec.AwaitedNames
 	askedIDs bool // as in shard
 }
 
 // findUnsent sums up the updates that a shard is not known to have.
 func (s *shard) findUnsent(sorted []update, mayLack func(i int) bool) unsent {
 	found, reader := unsent{askedIDs: s.askedIDs}, engine.NewUpdateReader(s.job.codec.Schema())
-	entities := map[uint64]bool{}
+	entities, names := map[uint64]bool{}, make([]uint64, 0, len(sorted))
 	for i := range sorted {
 		if !mayLack(i) {
 			continue
@@ -39,20 +40,21 @@ func (s *shard) findUnsent(sorted []update, mayLack func(i int) bool) unsent {
 		if len(entities) <= codec.MaxListedEntities {
 			entities[entity] = true
 		}
-		byType := &found.awaited.ByType
+		byType := &found.awaited
 		n := slices.IndexFunc(*byType, func(a codec.AwaitedUpdates) bool { return a.Entity == codec.EntityOf(key) })
 		if n < 0 {
 			n, *byType = len(*byType), append(*byType, codec.AwaitedUpdates{Entity: codec.EntityOf(key)})
 		}
 		sorted[i].addTo(&(*byType)[n].Due)
 		event, _ := codec.IdentityOf(body)
-		found.awaited.Names.Add(codec.AwaitedName(event, entity))
+		names = append(names, codec.AwaitedName(event, entity))
 		reader.Affected(key, body, func(object *codec.Slot) {
 			if ref := (codec.ObjectRef{Entity: codec.EntityOf(key), Object: object.ID}); !slices.Contains(found.objects, ref) {
 				found.objects = append(found.objects, ref)
 			}
 		})
 	}
+	found.names = codec.NewAwaitedNames(names)
 	found.entities = codec.NewEntitySet(slices.Collect(maps.Keys(entities)))
 	return found
 }
@@ -64,9 +66,24 @@ func (j *Job) beginImport(ctx context.Context, n *note) error {
 		if due.period.Empty() {
 			return nil
 		}
-		step := codec.ImportStep{Action: codec.ImportBegin, Events: n.content.Identity, Period: due.period, Objects: due.objects, Entities: due.entities, Awaited: due.awaited}
-		return s.command(ctx, step.Command())
+		step := codec.ImportStep{Action: codec.ImportBegin, Events: n.content.Identity, Period: due.period, Objects: due.objects, Entities: due.entities, Awaited: codec.Awaited{ByType: due.awaited}}
+		if err := s.command(ctx, step.Command()); err != nil || j.cluster.Map().Rules < codec.RulesV7 {
+			return err
+		}
+		return s.sendNames(ctx, n, due.names)
 	})
+}
+
+// sendNames tells the shard which updates an import has for it, so that it can end the flag once other imports have brought them all.
+func (s *shard) sendNames(ctx context.Context, n *note, names codec.AwaitedNames) error {
+	step := codec.ImportStep{Action: codec.ImportName, Events: n.content.Identity, Plan: codec.SendingPlan{Job: n.job()}}
+	for step.Awaited.Names = range slices.Chunk(names, codec.AwaitedPieceBytes) {
+		if err := s.command(ctx, step.Command()); err != nil {
+			return err
+		}
+		step.Offset += len(step.Awaited.Names)
+	}
+	return nil
 }
 
 // planAhead saves the plans that depend on IDs before any shard is sent a chunk, since a rerun may come after those are forgotten.

@@ -180,3 +180,24 @@ func TestALongerFileFinishesAKilledImportBesideLiveEvents(t *testing.T) {
 		c.want(fmt.Sprint("c", card), "n", day, want)
 	}
 }
+
+func TestALargerExportEndsALargeInterruptedImportsFlag(t *testing.T) {
+	c, file, more := start(t), series("p", 60_000, 100, noon-hour), series("more", 100, 100, noon-hour-50)
+	c.killImport(1, csvOf(file), Import{})
+	c.failOverAll()
+	c.load(append(more, file[:len(file)-200]...), Import{})
+	c.want("c1", "n", day, fmt.Sprint(len(file)+len(more)-200, "?"))
+	c.load(file[len(file)-200:], Import{})
+	c.want("c1", "n", day, len(file)+len(more))
+}
+
+func TestOtherFilesEndTheFlagOfFirstSightingsThatNeedNoBackdating(t *testing.T) {
+	const sets = `      day: {distinct: {of: shop, first_seen: true}, keep: 24h, bucket: 1s}
+      hour: {distinct: {of: shop, first_seen: true}, keep: 1h, bucket: 1s}`
+	c, file := start(t, sets), series("p", manyRows, 10, noon-hour+5*second)
+	c.killImport(1, csvOf(file), Import{})
+	c.load(file[:manyRows-10], Import{})
+	c.load(file[manyRows-10:], Import{})
+	c.want("c1", "day", day, 1)
+	c.want("c1", "hour", hour, "1?")
+}

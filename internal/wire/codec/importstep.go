@@ -6,18 +6,18 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/wire/bloom"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // ImportAction says what an ImportStep does.
 type ImportAction byte
 
-// The steps of an import, in order.
+// The steps of an import.
 const (
 	ImportBegin ImportAction = iota // makes answers about the Entities' Objects and the Period incomplete
 	ImportPlan                      // stores the Plan, unless the shard has changed since the ledger that it was made from
 	ImportEnd                       // makes the answers complete again, and drops the plan
+	ImportName                      // follows ImportBegin, and adds Awaited.Names to the shard's, if those have the length Offset; needs RulesV7
 )
 
 // ImportStep is a command of KindImportStep, by which lately import tells a shard how far it has come. Sending it again does no harm.
@@ -29,6 +29,7 @@ type ImportStep struct {
 	Objects  []ObjectRef
 	Entities EntitySet
 	Awaited  Awaited
+	Offset   int
 
 	Plan                SendingPlan
 	Revision, Revisions uint64 // of that ledger
@@ -60,12 +61,22 @@ type ImportProgress struct {
 // Command encodes the step.
 func (s *ImportStep) Command() []byte {
 	dst := varint.Append([]byte{byte(KindImportStep), byte(s.Action)}, s.Events, s.Revision, s.Revisions)
-	return s.Awaited.AppendTo(s.Plan.appendTo(s.Entities.AppendTo(AppendObjects(s.Period.AppendTo(dst), s.Objects))))
+	dst = s.Awaited.AppendTo(s.Plan.appendTo(s.Entities.AppendTo(AppendObjects(s.Period.AppendTo(dst), s.Objects))))
+	if s.Action == ImportName {
+		dst = binary.AppendUvarint(dst, uint64(s.Offset))
+	}
+	return dst
 }
 
 func (s *ImportStep) read(r *Reader) {
-	s.Action, s.Events, s.Revision, s.Revisions = ImportAction(r.Int(int(ImportEnd))), r.Uvarint(), r.Uvarint(), r.Uvarint()
+	s.Action, s.Events, s.Revision, s.Revisions = ImportAction(r.Int(int(ImportName))), r.Uvarint(), r.Uvarint(), r.Uvarint()
 	s.Period, s.Objects, s.Entities, s.Plan, s.Awaited = r.Period(), r.Objects(), r.EntitySet(), r.sendingPlan(), r.Awaited()
+	if s.Action == ImportName {
+		s.Offset = r.Int(MaxAwaitedBytes)
+	}
+	if names := s.Awaited.Names; len(names) > 0 && names.isFilter() == (s.Action == ImportName) {
+		r.Fail()
+	}
 }
 
 // AwaitedUpdates sums up the updates of one entity type that an import has for a shard, and those that imports have brought since it began.
@@ -77,12 +88,9 @@ type AwaitedUpdates struct {
 // Awaited describes the updates that an import has for a shard. The zero value awaits none.
 type Awaited struct {
 	ByType []AwaitedUpdates
-	// Names has the AwaitedName of each. It keeps nearly all other updates out of the sums, which alone show that all have come.
-	Names bloom.Filter
+	// Names keeps other updates out of the sums, which alone show that all have come.
+	Names AwaitedNames
 }
-
-// AwaitedName takes the hashes of an update's event ID and key.
-func AwaitedName(event, entity uint64) uint64 { return event ^ entity }
 
 // AppendTo appends what Reader.Awaited reads.
 func (all *Awaited) AppendTo(dst []byte) []byte {
@@ -99,7 +107,7 @@ func (r *Reader) Awaited() (awaited Awaited) {
 	for range r.Int(len(r.Rest())) {
 		awaited.ByType = append(awaited.ByType, AwaitedUpdates{schema.EntityID(r.Int(math.MaxUint16)), tally(), tally()})
 	}
-	if awaited.Names = append(awaited.Names, r.Bytes()...); !awaited.Names.Valid() {
+	if awaited.Names = append(awaited.Names, r.Bytes()...); len(awaited.Names)%awaitedNameBytes != 0 && !awaited.Names.isFilter() {
 		r.Fail()
 	}
 	return awaited

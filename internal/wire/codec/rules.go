@@ -42,6 +42,9 @@ func RulesOfCommand(command []byte) Rules {
 	if kind == KindRepair && len(command) > 1 && RepairAction(command[1]) == RepairRemoveRuns {
 		return RulesV4
 	}
+	if kind == KindImportStep && len(command) > 1 && ImportAction(command[1]) == ImportName {
+		return RulesV7
+	}
 	if kind == KindRedact {
 		r := NewReader(command[1:])
 		r.Uvarint() // the schema's version
