@@ -15,8 +15,8 @@ import (
 )
 
 // This file reads the archive for the rollback check. An empty location proves nothing, since the archive may yet be mounted or copied
-// there. So a node that has found its archive in a location before writes nothing until it is back. A node that is new to an empty
-// location begins an archive there, and goes on looking for an older one.
+// there. So a node that may be on a snapshot, and has found its archive in that location before, writes nothing until it is back. If it is
+// new to the location, it begins an archive there, and goes on looking for an older one.
 
 var errArchiveMissing = errors.New("the node's --archive is empty, though it has held the cluster's archive; " +
 	"mount that or copy it back, or if it is lost for good, give the nodes a new location")
@@ -44,7 +44,7 @@ func (m *member) compareWithArchive(ctx context.Context, isFounder bool) {
 	if mayHaveGoneBack {
 		m.rollback.suspectSnapshot()
 	}
-	ends, wasMissing := m.firstArchivedEnds(ctx)
+	ends, wasMissing := m.firstArchivedEnds(ctx, mayHaveGoneBack)
 	if ctx.Err() != nil {
 		return
 	}
@@ -64,13 +64,13 @@ func (m *member) compareWithArchive(ctx context.Context, isFounder bool) {
 }
 
 // firstArchivedEnds takes an archive that was missing only once two readings agree, since it may still be being copied.
-func (m *member) firstArchivedEnds(ctx context.Context) (_ map[shardmap.ShardID]archive.LogEnd, wasMissing bool) {
+func (m *member) firstArchivedEnds(ctx context.Context, mayHaveGoneBack bool) (_ map[shardmap.ShardID]archive.LogEnd, wasMissing bool) {
 	timeline := m.config.Archive.TimelineOf(m.opened)
-	wasHere := m.dir.unreported().ArchivedAt == timeline.Place()
+	mustBeThere := mayHaveGoneBack && m.dir.unreported().ArchivedAt == timeline.Place()
 	var last map[shardmap.ShardID]archive.LogEnd
 	for pause := readinessInterval; ; {
 		ends, err := m.readArchivedEnds(ctx)
-		isThere := !wasHere || len(ends) > 0
+		isThere := !mustBeThere || len(ends) > 0
 		if err == nil && !isThere {
 			isThere, err = timeline.HasCatalogBefore(ctx, archive.EndOfTime)
 			m.witness.isMissing.Store(err == nil && !isThere)

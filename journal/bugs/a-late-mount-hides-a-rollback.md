@@ -10,7 +10,7 @@ Found by an independent tester.
 
 **The first fix,** in release a680ff8b, compared again whenever the directory's device or inode changed, and kept up to six uncompared starts of each shard. It missed an archive that was copied into place, and every object store.
 
-**Fix.** A node's directory remembers where it last found the archive. If that place is empty at a start, the node treats it as an archive that doesn't answer: it serves, writes nothing there, and compares once two readings of what has appeared agree.
+**Fix.** A node's directory remembers where it last found the archive. If that place is empty at a start, and no disk mark rules out a snapshot, the node treats it as an archive that doesn't answer: it serves, writes nothing there, and compares once two readings of what has appeared agree.
 A place that is new to the node may be a move, a typing error, or newer than the snapshot. The node begins an archive there. Unless its disk mark rules out a snapshot, it keeps that start of each shard for later processes, and looks for a catalog that is older: every 2 seconds, and in a directory before each write. Every node compares again before it replaces lost objects.
 Nothing shows when a copy is complete, so a node under which an archive has appeared goes on comparing, with pauses that double.
 
@@ -18,10 +18,11 @@ Nothing shows when a copy is complete, so a node under which an archive has appe
 | --- | --- |
 | Only a command begins an archive, with an ID there and in the catalog | It would need no watch. But every deployment turns an archive on, or moves it, by restarting nodes with flags, and those would silently archive nothing. |
 | Compare with the remembered place too, after a move | It would bar the nodes of a reinstated cluster, which moves precisely to leave that history. |
+| Wait after any restart, with a disk mark too | Built first. It stopped a move to a new volume at the old path, and such a node has nothing to hide. |
 | Keep the place in the catalog | Nodes may spell one location differently, and a starting node must decide before the catalog serves. |
 
 **Limits.** A copy into a new place mixes with what the nodes have begun there, so restore the original. A copy that stalls for seconds is written to before its rest arrives; the nodes still stop. Two wrong locations in a row, each after a reboot, forget the first start.
 
 **Test.** `TestAnArchiveThatAppearsLateStopsVolumesThatWentBackAndKeepsItsHistory` and `TestANodeArchivesAgainOnceItsMissingArchiveIsBack` in `internal/proof/e2e`. `TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt` and `TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater` in `internal/daemon`.
 
-**Cost.** An archive that is emptied while all nodes are off needs a new location. A node that has begun an archive just after a reboot makes those listings from then on.
+**Cost.** An archive that is emptied while all nodes reboot needs a new location. A node that has begun an archive just after a reboot makes those listings from then on.

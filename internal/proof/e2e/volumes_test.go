@@ -192,7 +192,9 @@ func TestANodeArchivesAgainOnceItsMissingArchiveIsBack(t *testing.T) {
 	c.awaitArchivesPlace()
 	must(t, c.Kill(0))
 	must(t, os.Rename(location, location+".away"))
-	must(t, c.Restart(0))
+	volume := t.TempDir()
+	must(t, os.CopyFS(volume, os.DirFS(c.Processes()[0].Data)))
+	c.replaceVolumes(volume) // a reboot
 	c.awaitReady()
 	c.record(attemptOfC1("e1"))
 	must(t, os.Rename(location+".away", location))
