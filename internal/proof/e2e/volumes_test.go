@@ -244,7 +244,9 @@ func TestAVolumeThatWentBackCanBeReinstatedWithANewArchive(t *testing.T) {
 	c := startRolledBack(t, 1, archivingTo(t.TempDir(), key))
 	c.awaitExits()
 	node := c.Processes()[0]
-	c.lately("reinstate", "--accept-loss", node.Data)
+	if steps := c.lately("reinstate", "--accept-loss", node.Data); !strings.Contains(steps, "lately release") {
+		t.Errorf("the steps leave a region that had a standby without its lease:\n%s", steps)
+	}
 	must(t, c.Restart(0))
 	if c.awaitExits(); !strings.Contains(c.Processes()[0].LogTail(), "give the nodes a new --archive") {
 		t.Fatalf("with its old archive, the node logged:\n%s", c.Processes()[0].LogTail())
