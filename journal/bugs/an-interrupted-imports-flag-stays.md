@@ -22,3 +22,6 @@ A set with `first_seen` is released too, unless some of the import's rows are ol
 **Test.** `TestALargerExportEndsAnInterruptedImportsFlag`, `TestALargerExportEndsALargeInterruptedImportsFlag` and `TestOtherFilesEndTheFlagOfFirstSightingsThatNeedNoBackdating` in `internal/tools/backfill`.
 
 **Cost.** 6 bytes for each update in the importer, in the log, and in each copy until the import ends. That is less than the filter took up to 5,400 updates on a shard. Past 2 million there is no list, which is twice the size at which the manual advises splitting an import.
+
+Five alternating imports of 3 million rows into one node with 12 shards, on three cores of a busy machine, took 4.8 to 5.8 s (median 5.2), against 4.5 to 6.1 s (median 4.8) with `a680ff8b`.
+The builds differ in other ways too, and the ranges overlap, so that shows only that the list costs no more than about a tenth.
