@@ -141,7 +141,7 @@ func (l *changeLog) checkReturns() error {
 	for _, step := range l.steps {
 		if _, hasEarlier := firsts[step.from]; step.needsEarlier && !hasEarlier {
 			return fmt.Errorf("the files don't show which IDs the row of the update at %s:%d had before. If it returns to one that another import has saved, the two would count as one. "+
-				"%s. Or import the row's changes together, from its insert on. If a column of the ID never returns to an earlier value, give --verbatim COLUMN", l.files[step.file], step.line, AdviceOnReturns)
+				"%s. Or import the row's changes together, from its insert on, or repair their period. If a column of the ID never returns to an earlier value, give --verbatim COLUMN", l.files[step.file], step.line, AdviceOnReturns)
 		}
 	}
 	return nil
