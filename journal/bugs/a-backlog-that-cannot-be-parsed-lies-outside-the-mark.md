@@ -4,7 +4,7 @@ State: fixed
 
 **The last fix** is [one rule for all records](../needed-values.md). A marked record with no readable time now flags every earlier window too, until its period is repaired. The log tells the operator
 to begin that repair earlier if the events may be older, since only their producer knows. The cost below remains: a further record that joins a repaired run flags it again. Tests:
-`TestABacklogWithNoReadableTimeIsMarkedBehindNewerEvents` and `TestARunWithNoReadableTimeFlagsAllEarlierWindowsUntilItIsRepaired`.
+`TestABacklogWithNoReadableTimeIsMarkedBehindNewerEvents` and `TestARecordWithNoReadableTimeFlagsAllEarlierWindowsUntilItIsRepaired`.
 
 The rest of this file is from before that fix, and names code and tests that it has deleted.
 
@@ -34,7 +34,7 @@ From the code, broken JSON and Avro of an unknown schema go the same way.
   assignment (`TestUpdatesAmongARunDoNotHideTheEventBeforeARestart`).
 - A time just older than every `keep` was taken for a placeholder, though a window's first bucket may reach it. The bound is now `keep` plus `bucket` (`TestATimeInAWindowsFirstBucketIsNoPlaceholder`).
 - The consumer decided whether to log before the search had moved the mark back, so no line named the longer period. It now decides afterwards, for each record that it marks. That also names the period when a run
-  takes in an older single record, or when an invalid record joins a run of late ones (`TestTheLogNamesAllThatARunMarks`).
+  takes in an older single record, or when an invalid record joins a run of late ones (`TestTheLogNamesAllThatUnreadRecordsMark`).
 
 **Still open.** A record with no readable time may be older than the last event, if another producer went on through the outage. And a partition may have no last event: it is new, the brokers have deleted it, or
 only skipped records came lately. Nothing in the topic then bounds the records' age. The only sound mark is all of history, for any ten broken records, and that was not built.

@@ -3,7 +3,7 @@
 State: fixed
 
 **The last fix** is [one rule for all records](../needed-values.md). A shard keeps each partition's tally of dead letters, and a consumer saves it before any shard passes the record. Kafka's group
-holds nothing that a flag depends on. Test: `TestARunOfDeadLettersIsFlaggedWithoutTheLastCommit`.
+holds nothing that a flag depends on. Test: `TestAFloodOfJunkIsFlaggedWithoutTheLastCommit`.
 
 The rest of this file is from before that fix, and names code and tests that it has deleted.
 
@@ -31,10 +31,10 @@ Judging the earlier records again was considered and not built. It can't tell a 
 **Reused IDs.** The first version missed these, since the shards reject them, each at its own pace. `conflicts.go` keeps their offsets until every shard has passed them, and counts a run
 across all shards. Their times are marked on their own shards. A mark for one entity would not do, because a shard drops the mark of an ID that it holds.
 
-**Tests** (`internal/tools/backfill`): `TestARunOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported`, `TestATrickleOfDeadLettersFlagsNothing`, `TestARunOfReusedIDsIsFlagged` and
+**Tests** (`internal/tools/backfill`): `TestABacklogOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported`, `TestATrickleOfDeadLettersFlagsNothing`, `TestARunOfReusedIDsIsFlagged` and
 `TestATopicThatGoesWholeToTheDeadLettersIsFlagged`, whose edge moved from 100 to 10. `TestDeadLettersFitWhateverTheirTopicsLimit` has 3,001 letters, and now expects the flag.
-Across assignments: `TestAHandoverContinuesTheCountOfARun` in `internal/tools/consume`, and in `internal/proof/e2e` `TestARunOfDeadLettersIsFlaggedAcrossARestart`,
-`TestLateRecordsFromBeforeARestartAreFlaggedForTheirOwnEntities` and `TestRecordsThatAnEarlierMappingAcceptedAreNoRun`.
+Across assignments: `TestAHandoverContinuesTheCountOfARun` in `internal/tools/consume`, and in `internal/proof/e2e` `TestDeadLettersAreFlaggedAcrossARestart`,
+`TestLateRecordsFromBeforeARestartAreFlaggedForTheirOwnEntities` and `TestRecordsThatAnEarlierMappingAcceptedAreNoJunk`.
 
 **Cost.** A producer that sends an old day again flags its entities, though they count, since the IDs are forgotten. The `stream` right now allows marks.
 A restart no longer ends a run, so a dead letter within 100 records of one is marked too. If it has no readable time, its mark [can cover the repaired period again](a-backlog-that-cannot-be-parsed-lies-outside-the-mark.md). Unmarked letters that were repaired are marked if later ones make them a run, as without a restart.

@@ -16,4 +16,4 @@ Found by an independent tester. Release 18b4357 passes, since it counted invalid
 
 **Cost.** A record that can't be parsed counts as rejected even if it was an update, so a stream that is mostly updates reaches a run with a smaller share of those.
 
-**Test.** `TestSkippedRecordsDoNotBreakUpARun` in `internal/proof/e2e`.
+**Test.** `TestDeadLettersAmongSkippedRecordsAreFlagged` in `internal/proof/e2e`.
