@@ -13,6 +13,8 @@ To refuse it is then to refuse healthy use. Someone who wrote none of the argume
 | After a false `--old-region-is-off` or `--standby-is-off`, two regions serve. | A region that is off. |
 | Nodes that `recover` gave up serve while they reach neither a survivor nor the archive. | A majority whose other nodes have died, which must serve. To [their caller](bugs/a-caller-stays-with-given-up-nodes.md), a survivor is just as dead until its first reply, and to wait for that would make every check wait for each dead node. |
 | Writes are lost with no sign if every copy and witness that had them is set back, or a disk lies about a sync. | They never happened. It takes fewer faults than was thought: see [one snapshot beside an empty disk](bugs/old-snapshot-beside-empty-disk.md). |
+| A write can be lost if a node's [machine is restored with its memory](bugs/a-machine-goes-back-with-its-memory.md), and goes on before a peer tells it. A running caller can [miss that all volumes went back](bugs/a-caller-misses-a-short-rollback.md). | A node, or a shard, that has simply gone on. Witnesses catch the usual cases, and more of them would only shift the odds. |
+| A cut-off region that is [frozen together with its caller](bugs/a-frozen-node-revives-a-replaced-region.md) serves after a promotion. | A region in which no time has passed: it has the same memory, clocks and input. Only a call to another region for each check could tell. |
 | Most wall clocks must agree. | Clocks that are wrong together look right. A minority is no such case, and [was a bug](bugs/two-wrong-clocks.md). |
 | A repair's added rows can hide missing ones. | A correction, which is what a repair is for. A file with fewer rows [is refused](bugs/a-repair-takes-a-short-file.md). |
 | A rename goes unnoticed if the field is `--absent`, is `--nullable` and stays as a null, or isn't needed from those records. | A record that rightly has no value, and has a harmless new column. Similar names caught some, and [flagged healthy streams](bugs/an-optional-field-flags-a-healthy-stream.md). `require` catches these. |
@@ -28,6 +30,7 @@ In these cases Lately does refuse or flag, and can do no better:
 | limit | why |
 | --- | --- |
 | After two failures a shard may wait although two nodes are up. | A rebooted disk can't be told from a snapshot of itself, so [one of the two cases must wait](a-clean-stop-without-a-mark.md). |
+| So it does beside a dead node if [another's disk stays full](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md) or [its pod is new](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md), and if [two copies are damaged](bugs/two-damaged-copies-outrun-the-good-one.md) beside one that is far behind. | One good copy of three is no majority. |
 | A region that has lost both its standby and its archive stops until `lately release`. | It can't tell that from a cut behind which the standby is promoted. |
 | A shard is [flagged until a repair](bugs/a-second-crash-marks-shards.md) if a sender vanishes with every copy that could hold its pending events, even if none was pending. | A sender that had left an event with those copies leaves the same traces as one that had not. How long a second crash still counts is a choice. |
 | A promotion [can't finish an erasure](bugs/a-promotion-without-the-archive-has-part-of-an-erasure.md) whose key it has nowhere, and `vouch` is refused until that is repeated. | Shards keep only hashes. If no shard has any part, nothing is refused: the erasure is lost like any of the last writes, which the vouch is about. |
@@ -41,6 +44,7 @@ A program could do otherwise here, so the manual states each beside its feature.
 | choice | why |
 | --- | --- |
 | [A new cluster answers 0, complete,](../docs/import.md#going-live-with-history) until its import begins. | It has every event that it has acknowledged. `init` could ask whether history is to come, and flag until it has. |
+| After a primary's death, [`exclude_event` may count its own event](bugs/exclude-event-counts-a-dead-primarys-try.md), flagged. | Only the primary keeps the earlier answer. A value that is one too high, with its reason, says more than none. |
 | [Two racing calls can both get `saved`.](../docs/guarantees.md#2-once) | A transaction across shards would make every write wait for its slowest shard twice. Each entity counts the event once. |
 | If [only one client can't reach a primary](bugs/a-primary-cut-off-from-its-callers.md), its writes there fail for about 4 seconds. | Pings on idle connections would find it sooner, for steady traffic between every client and node. It is within the 10 seconds. |
 | With a `keep` under 5 minutes, [one late event flags a set's first sightings](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md). | That keeps the mark to one time for each set. No value is wrong. |

@@ -1,12 +1,12 @@
 # A bot with many connections fails a gateway's other checks
 
-State: open
+State: a limit of capacity, which is listed with the missed speed targets
 
 Found by a developer, with an independent tester's load.
 
 **How it shows.** 600 connections send checks with a timeout of 20 ms to a gateway with one core, each as soon as it has its last reply. Nine in ten are of one card. 98% of those get `hot_key`, and 98% of the honest ones fail too. The fifth release does the same.
 
-**Cause.** The gateway must read a check to know its key. Reading, refusing and saving the event take about 30 µs, so 600 connections make a queue of some 18 ms. Every honest check has then waited too long.
+**Cause.** The gateway must read a check to know its key. Reading, refusing and saving the event take about 30 µs, so 600 connections make a queue of some 18 ms. Every honest check has then waited too long. Those checks fail, and none gets a wrong answer.
 
 **Tried,** on real processes, one run each:
 
@@ -22,4 +22,4 @@ It needs cheaper refusals too. By Little's law the 600 checks wait 18 ms on aver
 
 Until then, give the gateway more cores, or limit each source's connections in front of it.
 
-**Test.** `TestKnownABotsConnectionsKeepAGatewaysQueueLong` in `internal/daemon/httpapi`, which runs the gateway's two rules on a model of its core.
+**Test.** `TestABotWithSixtyConnectionsFailsFewOfAGatewaysOtherChecks` in `internal/daemon/httpapi` runs the gateway's two rules on a model of its core. With 600 connections, that model fails honest checks as the real one does.

@@ -1,6 +1,6 @@
 # A caller missed a rollback once the log had grown again
 
-State: partly fixed
+State: fixed, and what remains is [a limit](../inherent-limits.md)
 
 Found by the first test of [callers as witnesses](../the-archive-as-a-witness.md#callers-as-witnesses).
 
@@ -22,7 +22,7 @@ A reply so claims the positions from its origin's start to its own. In one histo
 | Give each epoch a random ID, and keep each ID's last position in the shard's state | It changes the log and checkpoints, and costs every client a question for each shard at each failover. |
 | **An origin that outlasts elections** | Nothing on disk changes, and nobody asks. |
 
-**What remains.** A caller misses the rollback if it hears from no primary of the shard until the log has grown again and a further origin has begun, as when all nodes restart once more. That needs the fourth option. `TestKnownACallerMissesARollbackIfAllNodesRestartAgain` shows it.
+**What remains.** A caller misses the rollback if it hears from no primary of the shard until the log has grown again and a further origin has begun, as when all nodes restart once more. A test on real processes showed it. The fourth option would catch that caller, but no caller that began later, so it only shifts the odds, and was not built.
 A caller that only reads from secondaries keeps no position, and one that began after the rollback [can't know](../inherent-limits.md). So give the nodes an archive, and take a cluster back with `lately restore`.
 
 **Tests.** `TestACallerRefusesARolledBackShardWhoseLogHasGrownAgain` in `internal/proof/e2e`, `TestAShardIsRefusedIfTwoOriginsClaimOnePosition` in `internal/client`, and `TestAnOriginOutlastsFailoversAndEndsWhenAllNodesRestart` in the simulator.

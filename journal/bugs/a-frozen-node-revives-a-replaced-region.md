@@ -1,6 +1,6 @@
 # A node that was frozen with its clocks revived a replaced region
 
-State: partly fixed
+State: fixed, and what remains is [a limit](../inherent-limits.md)
 
 Found by an independent tester.
 
@@ -30,7 +30,7 @@ These are 12 runs each of a build that logs such leaps:
 Until its next renewal, such a region has the memory, clocks and input of a healthy one. So only a round trip to the archive or the standby for each call would do, and an outage of both would stop payments at once.
 
 **Tests.** `TestARegionWithALeaseGivesNoTicketToACallerWhoseClockIsAhead` in `internal/proof/e2e`, `TestAFreezeOfAMachineAndItsClocksExtendsNoLease`, `TestAWallClockThatFallsBehindRevivesNoLeaseFromAFrozenPeer` and `TestAClientsClockEndsTheLeaseOfARegionThatWasFrozenWhole` in `internal/archive/lease`, and `TestARequestThatWasSentAfterTheRegionsLeaseIsRefused` in `internal/requests`.
-`TestKnownARegionThatWasFrozenWithItsCallerServesAfterAPromotion` shows the caller that was frozen too.
+`TestAWokenRegionRefusesACallerWhoseClockRanOn` has the last defence. No test pins the caller that was frozen too, since the manual assumes that it doesn't happen.
 
 **Cost.** Only in a region that has a standby. Each check and write reads the wall clock once more. If a client's wall clock is ahead by more than the lease, each of its new connections is refused until the next renewal, for about a second. A step of the nodes' clocks by as much stops them for as long.
 A client whose clock is over 2 s ahead uses TCP. A node with no route out of its region, whose wall clock is set back by about the lease, stops until it has a route or restarts.

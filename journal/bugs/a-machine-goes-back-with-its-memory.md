@@ -1,6 +1,6 @@
 # A machine that goes back with its memory is trusted, though a peer has heard it since
 
-State: partly fixed
+State: fixed, and what remains is [a limit](../inherent-limits.md)
 
 Found by a review of [the limits](../inherent-limits.md). Only the simulator has shown it, where the disk and its mark go back and the process restarts. Two narrow cases remain.
 
@@ -33,7 +33,9 @@ Two holes in the first version were closed later.
 - By reasoning, a restored primary can send a peer new entries before that peer's first reply tells it. If the peer lacked the entries that were lost, two different entries then have one position.
   The peer could drop entries with an old watermark. But heartbeats overtake entries in healthy use too, so a slow link would never deliver any.
 
+**Why that is a limit.** Such a restore destroys synced writes together with the node's own evidence of them. Each further counter only narrows the race between the node and its last witness, and with no witness nothing can tell. So the manual assumes that it isn't done, and the watermarks stay as a partial defence.
+
 **What to do.** Never restore a node's machine with its memory. Restore only its disk, and boot it.
 
 **Tests.** `TestAMachineThatGoesBackWithItsMarkIsToldByAPeerThatHeardItSince` and its three neighbours in the simulator, and `TestANodeThatJoinsAgainEchoesNothingThatItHeardUnderItsOldID` in `internal/store`.
-The simulator can't copy a process, so two of them forge the counters of a future. `TestKnownAMachineGoesBackAndItsLogGrowsAgainBeforeItsNodeHearsAPeer` shows the first remaining case.
+The simulator can't copy a process, so two of them forge the counters of a future. A further script showed the first remaining case, and went when that became an assumption.

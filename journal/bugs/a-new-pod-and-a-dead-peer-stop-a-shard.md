@@ -1,6 +1,6 @@
 # A new pod and a dead peer stop a shard
 
-State: open
+State: [a limit](../inherent-limits.md)
 
 Found by a review of the code.
 
@@ -8,7 +8,9 @@ Found by a review of the code.
 
 **Cause.** A new pod has [no disk mark](../the-disk-mark-in-a-pod.md), and a node leaves a receipt only beside a peer that is down already.
 
-**Fix.** None yet. The two that run can't tell this from another history: the pod came back, committed with the third node while the second was cut off, and then got an old snapshot of its volume. Going on would lose those writes.
+**What avoids it.** The chart's `node.markHostPath` keeps the mark on the machine, so a new pod there serves at once.
+
+**Why it is otherwise a limit.** The two that run can't tell this from another history: the pod came back, committed with the third node while the second was cut off, and then got an old snapshot of its volume. Going on would lose those writes.
 
 By reasoning, a receipt with each peer doesn't help, since only one would be spent in that history. A receipt with one peer covers the death of the other, but makes every restart wait for its holder, also on machines that keep their marks.
 
@@ -17,4 +19,4 @@ The pod and the second peer now hold exactly what they would if the pod had neve
 Only a witness outside the shard, or a mark that outlives the pod, tells the two apart.
 By reasoning, a receipt in the archive has the fault of one with a single peer. A node must spend it before it resumes in any way, so every restart would wait while the archive is down.
 
-**Test.** `TestKnownANewPodBesideAPeerThatDiedMeanwhileWaits` in the simulator.
+**Test.** `TestANewPodBesideAPeerThatDiedMeanwhileWaitsForThatPeer` and `TestANewPodThatKeepsItsMarkServesBesideADeadPeer` in the simulator.

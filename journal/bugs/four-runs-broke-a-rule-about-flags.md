@@ -1,6 +1,6 @@
 # Four runs of a record check broke a rule about flags
 
-State: not reproduced
+State: closed, not reproduced
 
 Found by an independent tester's record check, before the fifth release.
 
@@ -11,5 +11,7 @@ Found by an independent tester's record check, before the fifth release.
 
 **Tried again.** Six runs of 60 to 120 s, three at a time on four cores, had kills, pauses, cuts, rolling restarts, dying senders and changes of the schema.
 None broke a rule about that flag: racing checks without it counted each other, checks that save nothing never had it, and it ended in time.
+
+**Why it is closed.** Four further runs of the same checker, at a680ff8b, had 474,000 calls and 213 faults. Every rule about flags held.
 
 **Test.** None, since there is no case to run. `TestSeedsWithRollCalls` in the simulator judges racing checks under random faults.

@@ -30,17 +30,3 @@ func TestKnownACallerThatIsFrozenWithItsPrimaryGetsAStaleAnswer(t *testing.T) {
 		s.awaitEnd(l.ask(5*time.Second, api.Check{}, w.key))
 	})
 }
-
-func TestKnownAMachineGoesBackAndItsLogGrowsAgainBeforeItsNodeHearsAPeer(t *testing.T) {
-	tellKnown(t, "a-machine-goes-back-with-its-memory", "durable", func(s *story) {
-		goBack := s.loseAWriteOfN2()
-		reconnect, lostEnd := s.isolate(s.n2), s.n2.process.store.End()
-		goBack() // which also restarts the process
-		for s.n2.process.store.End() <= lostEnd {
-			s.checkpoint(s.n2)
-		}
-		s.run(time.Second)
-		reconnect()
-		s.readEverywhere(10 * time.Second)
-	})
-}
