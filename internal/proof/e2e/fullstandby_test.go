@@ -73,8 +73,10 @@ func TestAPromotionGoesOnIfTheStandbyHasMadeRoomMeanwhile(t *testing.T) {
 		return valueOf(timeline.CheckpointsRequested(t.Context())) >= began || !r.standbyIsFull()
 	})
 	must(t, promotion.Process.Signal(syscall.SIGSTOP))
-	kafkatest.Spawn(t, r.west.command(append([]string{"standby"}, r.archiveArgs...)...))
-	eventually(t, "the standby to have room", stepTimeout, func() bool { return !r.standbyIsFull() })
+	standby := kafkatest.Spawn(t, r.west.command(append([]string{"standby"}, r.archiveArgs...)...))
+	eventually(t, "the standby to catch up", stepTimeout, func() bool {
+		return strings.Contains(standby.Log(), "has caught up") || strings.Contains(standby.Log(), "has been promoted")
+	})
 	must(t, promotion.Process.Signal(syscall.SIGCONT))
 	if err := promotion.Wait(); err != nil {
 		t.Errorf("the promotion ended with %v:\n%s", err, &out)
