@@ -15,7 +15,7 @@ Admitting replays past the budget would have a small standby killed for its memo
 **The second fix.** In release a680ff8b the standby needed about 93 seconds after a burst, and `promote` failed meanwhile in 5 of 9 runs. The client retried each refusal for 30 seconds, and checkpoints were asked for once a minute at most.
 When both commands waited for the same checkpoints, the one that came second found nothing left to skip to, and returned its old refusal.
 
-Now a watcher ends the replay once a node is full, and a command fails only if a node is still full after a round in which it could do nothing. The back-off is gone. After its first request, the standby has the nodes report
+Now a watcher ends the replay once a node is full, and a command fails only if a node is still full after a round in which it could do nothing. At first an error in that round still ended it, and 1 of 20 runs of the test failed so, on a request that had timed out after room was made. The back-off is gone. After its first request, the standby has the nodes report
 their shards' memory through the archive, and asks again when that fits. It can't ask the first region's status instead, since only that region must be able to reach the other. Checkpoints are smaller than their shards by an unknown factor, so between
 all and half of the budget it asks each time that the memory has fallen by an eighth. Asking only at a half would have left a standby that is usually 60% full waiting for the hourly checkpoints.
 

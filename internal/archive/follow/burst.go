@@ -32,7 +32,7 @@ type fullness struct {
 // catchUpPastBursts is CatchUp, but frees a standby that a passing burst has filled. A full node replays nothing, and only a replay
 // makes data expire. So once the newest checkpoints fit with room to spare, the shards skip to those.
 //
-// A promotion and the standby's own process may do this at once. So it fails only if a node is still full after a round in which it found nothing to do.
+// A promotion and the standby's own process may do this at once. So it fails only if a node is still full after a round that failed, or found nothing to do.
 func (c *Cluster) catchUpPastBursts(ctx context.Context) error {
 	if !c.isStandby {
 		return c.CatchUp(ctx)
@@ -44,7 +44,7 @@ func (c *Cluster) catchUpPastBursts(ctx context.Context) error {
 			}
 			return err
 		}
-		if hasActed, err := c.makeRoom(ctx); err != nil || !hasActed && c.isFull(ctx) {
+		if hasActed, err := c.makeRoom(ctx); (err != nil || !hasActed) && c.isFull(ctx) {
 			return errors.Join(errFull, err)
 		}
 	}
