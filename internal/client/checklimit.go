@@ -220,7 +220,11 @@ func (k *Check) isOverLimit(c *Client) bool {
 	}
 	class := flow.ClassOf(k.timeLeft(c.now))
 	for i := range k.plan.Queries {
-		k.draw.cut = max(k.draw.cut, c.nodeFor(k.plan.Queries[i].Shard).cutFor(c.now, class, k.draw.hotKeys))
+		n := c.nodeFor(k.plan.Queries[i].Shard)
+		k.draw.cut = max(k.draw.cut, n.cutFor(c.now, class, k.draw.hotKeys))
+		if k.draw.hotKeys > 0 && n.outbox.hasBacklog && k.savesAfter() { // its answer would be flagged, and take the time in which the backlog could be saved
+			k.draw.cut = max(k.draw.cut, wire.CutOf(flow.CutBesideBacklog))
+		}
 	}
 	return k.draw.rank < k.draw.cut.Share()
 }

@@ -12,7 +12,7 @@ import (
 // outbox holds the updates of checks' events that go to one node without their queries: the client has held the check back, the node has
 // refused the update, or an outage has stranded it. New calls never wait behind them.
 //
-// They leave in flights, with a read if there is one, and merged by shard (merge.go). Its lanes take turns, so a bot's backlog delays no
+// They leave in flights, with a read if there is one, and merged by shard (merge.go). Each hot key of a bot has a lane of its own, so its backlog delays no
 // other key. The node's answers lack an update while it is here, so the client names the key of one that is late (heldkeys.go).
 type outbox struct {
 	// lanes are in the order of their turns. None is empty after a flight.
@@ -24,6 +24,8 @@ type outbox struct {
 	flightAt flow.Instant
 	// isStalled says that updates wait only for room in the prompt window, and so leave as soon as it has some.
 	isStalled bool
+	// hasBacklog says that the last flight has left updates behind that yield, and are old.
+	hasBacklog bool
 }
 
 // outboxes is what a client's outboxes share.
@@ -258,11 +260,16 @@ func (c *Client) sendOutboxes() flow.Instant {
 	return due
 }
 
-// sendFlight takes one update from each lane in turn, for as long as their windows have room.
+// sendFlight sends as much as the windows have room for. The shared lanes go first, since each of their updates is about to flag another key.
+// The hot keys then take turns.
 func (c *Client) sendFlight(n *node) {
 	o := &n.outbox
 	if o.flightAt, o.isStalled = c.now, false; n.cutsOrdinaryChecks(c.now) { // the node would push back all that yields
 		o.spare.Overloaded(c.now)
+	}
+	for i := 0; i < len(o.lanes); i++ { // routing may add a lane
+		for l := o.lanes[i]; l.id.yielding != alwaysYields && c.sendFront(n, l); {
+		}
 	}
 	for passed := 0; passed < len(o.lanes); {
 		l := o.lanes[0]
@@ -273,6 +280,10 @@ func (c *Client) sendFlight(n *node) {
 		}
 	}
 	o.lanes = slices.DeleteFunc(o.lanes, (*lane).isEmpty)
+	o.hasBacklog = slices.ContainsFunc(o.lanes, func(l *lane) bool {
+		oldest := (*l.front())[0]
+		return l.id.yielding != neverYields && !oldest.done && c.now-oldest.members[0].call.Began > flow.MaxBacklog
+	})
 	c.sendMerged(n)
 }
 

@@ -265,7 +265,7 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 
 // unwatch runs as the save ends.
 func (s *eventSave) unwatch(c *Client) {
-	givenUp := s.rejected == nil && !s.isSettledEverywhere()
+	givenUp := s.rejected == nil && s.Only == 0 && !c.closed && !s.isSettledEverywhere()
 	for i := range s.writes {
 		c.unwatchUpdate(&s.writes[i], givenUp && !s.writes[i].isSettled)
 	}

@@ -197,7 +197,9 @@ func mustResend(outcome byte) bool {
 }
 
 func (w *write) failed(c *Client, reason *api.Error) {
-	w.failParts(c, reason)
+	if w.parts != nil {
+		w.failParts(c, reason)
+	}
 	for _, m := range w.members {
 		w.settle(c, m, codec.Unavailable, reason)
 	}

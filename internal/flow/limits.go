@@ -126,6 +126,8 @@ const (
 	NameLasts = SaveAfterTimeout + MarkingTime + DecayTime
 	// LateUpdate is how long a client waits for the acknowledgement of a failed check's update, before it names the key.
 	LateUpdate = 2 * MaxBacklog
+	// CutBesideBacklog is the share of hot checks that a client holds back while it has a backlog of such checks' events.
+	CutBesideBacklog = 63.0 / 64
 	// A connection with over DeepQueue unanswered reads takes a busy node several turns.
 	DeepQueue = 64
 )
