@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -62,5 +63,25 @@ func TestHeldKeysThatHaveNoRoomAreStillFlagged(t *testing.T) {
 	}
 	if h.freeLapsed(time.Minute); h.has(0, keys[0], time.Minute) || h.shards[0].names != nil || h.names.Load() != maxKeyNames-10 {
 		t.Error("the keys have outlasted their time")
+	}
+}
+
+func TestANodeNamesACutHotKeyByItselfOnlyForAVersion6Client(t *testing.T) {
+	for _, namesKeys := range []bool{false, true} {
+		a := newAdmitting(t)
+		if namesKeys {
+			var requests wire.Requests
+			requests.AddHeldKeys(nil)
+			message, _ := wire.NewReader(bytes.NewReader(requests.Bytes()), wire.MaxMessageBytes).Next()
+			if err := a.server.NewWorker().Receive(a.session, message, 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+		op := operation{server: a.server, session: a.session, hotKey: true}
+		op.check.Query.Key = []byte("bot")
+		op.noteHeldByOlderClient(&wire.Reply{Cuts: wire.Cuts{0, 1}})
+		if a.server.heldBack.has(0, op.check.Query.Key, flow.SaveAfterTimeout+flow.MarkingTime) == namesKeys {
+			t.Errorf("the client names its keys: %t, and so does the node", namesKeys)
+		}
 	}
 }

@@ -101,3 +101,22 @@ func TestABigMerchantIsNotHeldBackWhileItsNodeKeepsUp(t *testing.T) {
 		}
 	})
 }
+
+// Its events are more than the nodes can save, and its clients soon have no memory to keep them in.
+func TestNodesPushBackTheWritesOfABotThatWouldFillThem(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v, bot := s.startService(50), &crowd{story: s, isBot: true}
+		bot.callers = append(bot.callers, s.callers.add(client.Config{MaxPendingBytes: 64 << 20}))
+		bot.payAtDevice("bot", func() string { return "bot" })
+		bot.start(45_000)
+		s.run(time.Second / 4)
+		onset := *v.payments
+		s.run(3 * time.Second / 2)
+		bot.perSecond = 0
+		v.offer(0, 0)
+		harmed, sent := v.payments.failed()+v.payments.doubted-onset.failed()-onset.doubted, v.payments.sent-onset.sent
+		s.expect(harmed <= sent/1000 && bot.givenUp() > 0, "%d of %d other checks failed or were flagged, and %d events were given up", harmed, sent, bot.givenUp())
+		s.until("the bot's events", func() bool { return bot.unsaved() == 0 })
+	})
+}
