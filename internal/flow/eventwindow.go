@@ -17,9 +17,10 @@ type EventWindow struct {
 	extra float64
 	// fullAt is when it last held an update back.
 	narrowedAt, fullAt, sentAt Instant
-	// forcedAt is when it last grew although the node was behind. harmless, unless it is zero, is what an overload left of that at overloadedAt.
+	// forcedAt is when it last grew although the node was behind, from forcedLimit. harmless, unless it is zero, is half of the
+	// forcedLimit that overloaded the node at overloadedAt.
 	forcedAt, overloadedAt Instant
-	harmless               float64
+	forcedLimit, harmless  float64
 	// Nothing leaves before resumeAt. The pause grows while the node saves nothing.
 	pause    time.Duration
 	resumeAt Instant
@@ -73,7 +74,7 @@ func (w *EventWindow) Slow(now Instant) {
 // is back at the size of that overload after retryOverloadAfter, and then grows ever faster.
 func (w *EventWindow) Force(now Instant) {
 	periods := float64(now-w.overloadedAt) / float64(retryOverloadAfter)
-	if w.pause, w.forcedAt = 0, now; w.harmless == 0 || w.limit() < w.harmless*math.Exp2(periods*periods) {
+	if w.pause, w.forcedAt, w.forcedLimit = 0, now, w.limit(); w.harmless == 0 || w.limit() < w.harmless*math.Exp2(periods*periods) {
 		w.Served(now)
 	}
 }
@@ -81,8 +82,8 @@ func (w *EventWindow) Force(now Instant) {
 // Overloaded pauses the window, since the node is failing ordinary checks. If it was forced, it takes the blame and halves.
 func (w *EventWindow) Overloaded(now Instant) {
 	if w.forcedAt > w.overloadedAt && now-w.forcedAt < DecayTime && now-w.overloadedAt > MaxHold {
-		w.narrow(now, 0.5)
-		w.harmless, w.overloadedAt = w.limit(), now
+		w.harmless, w.overloadedAt = max(w.forcedLimit/2, fewestEvents), now
+		w.narrow(now, min(w.harmless/w.limit(), 1)) // refusals may have narrowed it already
 	}
 	w.resumeAt = max(w.resumeAt, now+RoundInterval)
 }

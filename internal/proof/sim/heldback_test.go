@@ -171,17 +171,23 @@ func (w *crowd) payAtDevice(device string, nextCard func() string) {
 	}
 }
 
+// deviceBeside returns a device of the same shard as a card, so that the updates of both wait for the same node.
+func (s *story) deviceBeside(name string) string {
+	shard, _ := s.codec.ShardOf("card", name)
+	return s.oracle.nameIn(shardID(shard), device, name)
+}
+
 // startHotDevice floods the nodes from one device. Every 200th check has the card "bot", and is counted by the second result.
 func (s *story) startHotDevice() (device, card *crowd) {
 	device, card = s.newCrowd(2).newBot(), &crowd{story: s}
-	device.payAtDevice("bot", func() string {
+	device.payAtDevice(s.deviceBeside("bot"), func() string {
 		if device.sent%200 != 0 {
 			return fmt.Sprint("stolen", device.sent)
 		}
 		card.sent++
 		return "bot"
 	})
-	device.start(40_000)
+	device.start(30_000)
 	return device, card
 }
 
