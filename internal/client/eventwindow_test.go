@@ -169,3 +169,27 @@ func TestANodeThatIsFarBehindIsSentNothingUntilItHasCaughtUp(t *testing.T) {
 		t.Errorf("of 2000 checks, up to %d waited in the primary's socket, and %d went to other copies", longest, elsewhere)
 	}
 }
+
+func TestABacklogOfAnOldSchemaWidensItsWindow(t *testing.T) {
+	const events = 1000
+	h := newHarness(t, time.Millisecond)
+	h.checkNewCards(0, events)
+	sent := h.takeSent()
+	for _, op := range sent {
+		h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Invalid})
+	}
+	h.client.Disconnected(sent[0].conn, api.Errorf(api.CodeUnavailable, "reset"), false)
+	h.flush()
+	flights := 0
+	for flight := h.takeSent(); len(flight) > 0; flight = h.takeSent() {
+		flights++
+		for _, op := range flight {
+			if op.Writes() {
+				h.reply(op.conn, wire.Reply{Tag: op.AckTag, Status: wire.WrongSchema})
+			}
+		}
+	}
+	if flights > 5 || h.client.Pending() > 0 {
+		t.Errorf("the backlog took %d round trips, and %d bytes of it are left", flights, h.client.Pending())
+	}
+}

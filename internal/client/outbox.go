@@ -184,8 +184,8 @@ func (c *Client) eventConn(n *node) *Conn {
 	return c.connTo(n, readOp)
 }
 
-// noteEventSaved widens the window that an update has left, unless it yields and the node has no time to spare.
-func (c *Client) noteEventSaved(n *node, w *write, nodeIsBehind bool) {
+// noteEventServed widens the window that an update has left, unless it yields and the node has no time to spare.
+func (c *Client) noteEventServed(n *node, w *write, nodeIsBehind bool) {
 	switch window := c.windowFor(n, w); {
 	case !nodeIsBehind || window == &n.outbox.prompt:
 		window.Served(c.now)

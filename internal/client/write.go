@@ -241,6 +241,10 @@ func (w *write) served(c *Client, reply *wire.Reply, from *node) {
 		}
 		c.abort(&w.check.call, w.refusal)
 	}
+	// An outage's whole backlog may have an old schema, and must not pass the window a few at a time.
+	if cameAlone := len(w.command) > 0 || w.wasHeldBack; w.fromCheck && cameAlone && (reply.Status == wire.OK || reply.Status == wire.WrongSchema) {
+		c.noteEventServed(from, w, reply.Congested)
+	}
 	switch congested := reply.Congested && reply.Status == wire.Overloaded; {
 	case congested && w.fromCheck:
 		c.stats.PushedBack += uint64(len(w.members))
@@ -263,9 +267,6 @@ func (w *write) served(c *Client, reply *wire.Reply, from *node) {
 		w.inDoubt = true
 		c.fail(&w.op, from.malformedReply())
 	default:
-		if w.fromCheck && (len(w.command) > 0 || w.wasHeldBack) { // it has not come inside its query
-			c.noteEventSaved(from, w, reply.Congested)
-		}
 		w.takeAnswer(c, reply, from)
 		w.applied(c, w.attribute(c, reply))
 	}

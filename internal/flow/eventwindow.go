@@ -54,9 +54,9 @@ func (w *EventWindow) Sent(now Instant) {
 func (w *EventWindow) Ended(updates int) { w.inFlight -= updates }
 
 // TimedOut narrows the window to its least, since the node has fallen silent and may yet read all that was in flight.
-func (w *EventWindow) TimedOut(now Instant) { w.extra, w.narrowedAt = fewestEvents-firstEvents, now }
+func (w *EventWindow) TimedOut(now Instant) { w.narrow(now, min(w.limit(), fewestEvents)) }
 
-// Served notes that the node has saved an update. The window grows only while it holds others back.
+// Served notes that the node has dealt with an update. The window grows only while it holds others back.
 func (w *EventWindow) Served(now Instant) {
 	if w.pause = 0; now-w.fullAt < MaxBacklog {
 		w.extra += min(float64(now-w.narrowedAt)/float64(DecayTime), 1)
@@ -66,7 +66,7 @@ func (w *EventWindow) Served(now Instant) {
 // Slow notes that the node has saved an update, but has no time to spare. The acknowledgements of one round trip count once.
 func (w *EventWindow) Slow(now Instant) {
 	if w.pause = 0; now-w.narrowedAt >= MaxBacklog/2 {
-		w.narrow(now, 0.75)
+		w.narrow(now, w.limit()*3/4)
 	}
 }
 
@@ -82,8 +82,8 @@ func (w *EventWindow) Force(now Instant) {
 // Overloaded pauses the window, since the node is failing ordinary checks. If it was forced, it takes the blame and halves.
 func (w *EventWindow) Overloaded(now Instant) {
 	if w.forcedAt > w.overloadedAt && now-w.forcedAt < DecayTime && now-w.overloadedAt > MaxHold {
-		w.harmless, w.overloadedAt = max(w.forcedLimit/2, fewestEvents), now
-		w.narrow(now, min(w.harmless/w.limit(), 1)) // refusals may have narrowed it already
+		w.harmless, w.overloadedAt = max(w.forcedLimit/2, 1), now
+		w.narrow(now, min(w.harmless, w.limit())) // refusals may have narrowed it already
 	}
 	w.resumeAt = max(w.resumeAt, now+RoundInterval)
 }
@@ -91,12 +91,12 @@ func (w *EventWindow) Overloaded(now Instant) {
 // Refused notes that the node has refused an update because it is behind. The refusals of one pause count once.
 func (w *EventWindow) Refused(now Instant) {
 	if w.narrowedAt = now; now >= w.resumeAt {
-		w.narrow(now, 0.5)
+		w.narrow(now, max(w.limit()/2, min(w.limit(), fewestEvents)))
 		w.pause = Backoff(w.pause)
 		w.resumeAt = now + w.pause
 	}
 }
 
-func (w *EventWindow) narrow(now Instant, to float64) {
-	w.extra, w.narrowedAt = max(w.limit()*to, fewestEvents)-firstEvents, now
+func (w *EventWindow) narrow(now Instant, limit float64) {
+	w.extra, w.narrowedAt = max(limit, 1)-firstEvents, now
 }

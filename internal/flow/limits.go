@@ -82,7 +82,7 @@ const (
 	maxBackoff = 500 * time.Millisecond
 
 	// An EventWindow starts at firstEvents, and refusals narrow it to no less than fewestEvents.
-	firstEvents, fewestEvents = 64, 1
+	firstEvents, fewestEvents = 64, 8
 	// If one that was forced has overloaded its node, it tries the same size again only after retryOverloadAfter.
 	retryOverloadAfter = 20 * time.Second
 
