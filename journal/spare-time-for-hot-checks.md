@@ -3,6 +3,8 @@
 **Decision.** A node measures how busy its loops are. Hot checks and held events get what keeps that within three quarters. Ordinary checks are cut only once their queue stands.
 A key is hot only well above its usual share. This replaces the rules of [the first limit](one-order-of-work.md), and keeps its protocol.
 
+[A later page](one-outbox.md) replaces the usual shares, and the pace of held events.
+
 ## The problem
 
 Beside a bot of 20,000 checks a second, 0.46 to 1.4% of other checks failed, and the aim was 0.1%. The limit had 15 tuned numbers, and modes that no one could predict. Honest keys failed as `hot_key`:

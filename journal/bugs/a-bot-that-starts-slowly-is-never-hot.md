@@ -1,6 +1,6 @@
 # A bot that starts slowly is never hot
 
-State: open
+State: fixed
 
 Found by a review of the code.
 
@@ -21,8 +21,11 @@ In the simulator, 4% of the honest checks failed, and none of the bot's 1,910 fa
 
 Both catch the bot, and both take an honest merchant for one, whose payments a checkout then declines. Neither was kept.
 
-**Left to try.** The schema could say which types of entity may have a large usual share, so that a card never has one. That is a new setting, and needs a safe default.
+**Fix.** Nothing is learnt. A key is hot by its share, unless its type's `checks_per_key` allows its rate ([the options](../one-outbox.md#who-is-hot)). The same bot now fails 10 of 5,174 honest checks, and 99% of its failures are `hot_key`.
+A key can also no longer hide behind a busier one that shares its counter, which one bot in 64 could.
 
-Until then, a rule on the card's count declines the bot's checks that are answered, and a cap on what [the fallback](../../docs/checkout.md) approves bounds the others.
+A bot that spreads over many cards and many clients is the same as a surge, and no node can tell them apart. A cap on what [the fallback](../../docs/checkout.md) approves bounds it.
 
-**Test.** `TestKnownABotThatGrowsSlowlyFailsOtherChecks` in the simulator.
+**Tests.** `TestABotThatGrowsSlowlyIsHot`, `TestAKeyIsHotOnlyAboveTheRateOfItsType` and `TestABigMerchantIsNotHeldBackWhileItsNodeKeepsUp` in the simulator, and `TestABotDoesNotHideBehindABusierKey` in `internal/flow`.
+
+**Cost.** In an overload, a big merchant whose type declares no rate loses its checks first.

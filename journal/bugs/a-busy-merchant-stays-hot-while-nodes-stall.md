@@ -16,6 +16,6 @@ A node that gains or loses a shard learns the usual shares anew, in a second in 
 
 **Not chosen.** Taking the first sample after a move as usual would do so for a bot that moves with its shard, before any cut has begun.
 
-**Tests.** `TestABackedUpNodeKeepsNoOtherKeyHot` and `TestAKeyThatHasCooledIsNotKeptHotByItsBackedUpNode` in `internal/client`, and `TestABigMerchantIsSoonUsualAtItsNewPrimary` in the simulator.
+**Tests.** `TestABackedUpNodeKeepsNoOtherKeyHot` and `TestAKeyThatHasCooledIsNotKeptHotByItsBackedUpNode` in `internal/client`. Nodes [no longer learn shares](../one-outbox.md#who-is-hot).
 
 **Cost.** A bot that a node carries without cuts becomes usual sooner after a change of primaries, as it does after a restart. A new primary that cuts checks from its first second still takes the merchant for hot, until it keeps up.

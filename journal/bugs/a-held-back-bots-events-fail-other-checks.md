@@ -1,6 +1,6 @@
 # A bot whose checks are held back fails other checks through its events
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester.
 
@@ -16,7 +16,9 @@ The tester's case now fails 0 to 0.9%. With a faster bot, 1.5 to 4.4% of honest 
 These runs also showed the bot getting `overloaded`, on which a checkout approves small payments. Its node was backed up and got no reads, so the client forgot that the key was hot. It now keeps its hot keys meanwhile.
 
 **Tests.** `TestABotGetsHotKeyWhileItsNodeIsBackedUp`, `TestAHotKeysEventsWaitWhileOrdinaryChecksAreCut` and `TestAHotKeysEventsGetAllThatOrdinaryChecksLeave` in `internal/client`.
-`TestKnownAHotKeysUpdatesAreGivenUpWhileOrdinaryChecksAreCut` shows what is still open.
+`TestABotOf20000ChecksLosesNoEventAndHarmsNoOtherCheck` and `TestNodesPushBackTheWritesOfABotThatWouldFillThem` in the simulator.
 
 **Cost.** Under such an attack, more of a hot key's events are given up, which makes that key's windows incomplete until a repair.
-In one later run each, the bot offered 20,000 checks a second for 35 s. The fifth release gave up none and failed 56% of the honest checks. This code gave up 268,016 and failed 6%.
+In one later run each, the bot offered 20,000 checks a second for 35 s. The fifth release gave up none and failed 56% of the honest checks. That fix gave up 268,016 and failed 6%.
+
+**Second fix.** [The outbox](../one-outbox.md) replaced that queue, and gave up none of such a bot's events. Updates that are more than the nodes can save beside ordinary checks are still given up and marked, since no client can keep them for ever.

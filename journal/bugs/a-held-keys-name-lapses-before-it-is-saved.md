@@ -14,9 +14,11 @@ A client that was closing named none. Nor did any client name the keys of the ch
 
 **Tried.** Watching every event that isn't pending flagged cards for seconds after an ordinary failover, which two tests of the roll call showed.
 
-**Tests.** `TestAHeldKeyStaysNamedUntilItsUpdateIsAcknowledged` and `TestTheKeyOfACheckThatFailsInAnOverloadIsNamedWhileItsUpdateWaits` in `internal/client`.
+**Tests.** `TestAHeldKeyStaysNamedUntilItsUpdateIsAcknowledged` and `TestTheKeyOfAnyFailedCheckIsNamedWhileItsPrimaryLacksTheUpdate` in `internal/client`.
 
 **Cost.** With 16,000 unsaved events, a pass took up to 12 ms on a busy machine. A client with no such event makes none.
+
+A name now [lasts until it is withdrawn](../one-outbox.md), and any `unknown` event is watched.
 
 **What remains.** Names share their connection with updates, so a link that can't carry them in time acts like one that is [cut](held-back-attempts-of-other-keys-are-unflagged.md).
 The slow link still had 0, 5, 3 and 0 short answers. With the lost datagrams, when the client saved under 100 events a second, it had 139.

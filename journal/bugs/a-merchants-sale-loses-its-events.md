@@ -1,6 +1,6 @@
 # A merchant's sale loses its events
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester, in the fix for [a bot's events](a-held-back-bots-events-fail-other-checks.md). No release had it.
 
@@ -11,7 +11,7 @@ The fifth release saved them all. Beside 2,000 ordinary checks, two of four runs
 
 **Fix.** Updates yield only if their check has several hot keys, or their event has a single entity. Otherwise giving them up spares the nodes little. The same sale then lost none of 592,468 events.
 
-**Tests.** `TestOneHotEntityOfSeveralLosesNoUpdate` in `internal/client`. `TestKnownASaleWhoseEventsFillTheNodesFailsOtherChecks` in the simulator shows the failed checks, but not how many more they are than the fifth release's.
+**Tests.** `TestOneHotEntityOfSeveralLosesNoUpdate` in `internal/client`. `TestASaleWhoseEventsFillTheNodesSparesOtherChecks` in the simulator.
 
 **Cost.** 18% of the ordinary checks failed in that overload in place of 10%, in one run each. A bot that keeps one key and varies its others is treated like a merchant.
 Later runs on a busy machine also failed more ordinary checks than the fifth release: 22% against 10% beside 7,000 a second, and 41% against 30% beside 4,000. Both releases force a sale's events through by the same rule. But a check now has twice the operations, for its [deposits](../deposits.md), which we take for the cause without having isolated it.
@@ -31,4 +31,5 @@ Three nodes on one CPU had 4,000 ordinary checks a second and a sale's 12,000. T
 We also guessed that the forced events leave in bursts, and paced them at nine eighths of the rate at which they had come. That was not kept.
 On real nodes beside 2,500 ordinary checks, 3.2 and 70% failed, against 2.4 and 70%. In the simulator, with updates three times as dear, it failed 316 and 503 of 24,000 beside two sales, against 165 and 890. The fifth release failed 92 and 784 there.
 
-**Left to try.** Merge a client's held updates into one command for each shard, so that they cost the nodes less.
+**Fix for the failed checks.** [The outbox](../one-outbox.md) merges the updates, and holds the sale's checks back while its events wait. Beside a sale of 12,000 a second, 0.01% of ordinary checks failed in place of 33%, in one run each.
+A sale whose events are more than the nodes can save for 15 s is still forced through, since the other choice is to lose them.

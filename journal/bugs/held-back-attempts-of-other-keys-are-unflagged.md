@@ -1,6 +1,6 @@
 # In a general overload, answers lack the held-back attempts of keys that aren't hot
 
-State: partly fixed
+State: fixed
 
 Found by a review of the fix for hot keys.
 
@@ -43,12 +43,14 @@ Until then it [names the keys](a-hot-checks-other-keys-are-unflagged.md) of thos
 | Treat the other keys of a hot check alike | It failed and flagged a sale's neighbours, so the client names those. |
 | Name every update that the window holds up | In one of eight seeds, a wait of a moment flagged a card for seconds. |
 
+[The outbox](../one-outbox.md) has since replaced these timed flags by names that the client withdraws.
+
 **What no flag can cover.** A client fails such a check without a packet, so until its next packet the node can't tell that attempt from none. A client that is then paused or cut off sends no next packet, and its failed checks' events are `unknown` like those of any such client.
 Only flagging every answer at all times would cover that. The five promises concern acknowledged events, and a failed check passes no limit.
 
 **Tests.** `TestAnswersCountTheHeldBackAttemptsOfACardThatIsNotHot` and `TestAFloodFlagsAnswersUntilClientsHaveSentItsEvents` in the simulator. Before the fix, their 94th and 95th attempts counted 47 and 25, trusted.
 The first asks 100 ms after the last attempt. For a while it waited 250 ms, which was longer than the manual's 80, because an update that the window held up had no flag sooner.
-`TestKnownAnAnswerLacksAnAttemptThatWasJustHeldBack` asks at once, and shows what no flag can cover.
+`TestAnAnswerLacksAHeldBackAttemptOnlyForAMoment` asks 100 ms after each of ten attempts.
 
 **Cost.** In the simulator, four times the checks get 97 to 122% of the capacity answered in place of 120 to 125%, and doubled traffic as much as before. All answers of a flooded node are flagged, and stay so for up to three times the flood's length.
 Three real nodes that shared one CPU of a busy machine were offered 16,000 checks a second. They answered 22,074 in 8 s, all flagged, where they had answered 30,754 with 3% flagged. That is one run each.
