@@ -80,15 +80,16 @@ func TestAnyChangeToACheckMakesAVersion(t *testing.T) {
 	for file, want := range map[string][]string{
 		withValues(a, b): nil,
 		withValues(b, a): {"~ check pay: the order of its values"},
-		withValues(a):    {"- value pay.b"},
-		beforeChecks:     {"- check pay"},
+		withValues(a):    {"- value pay.b (breaks its callers)"},
+		beforeChecks:     {"- check pay (breaks its callers)"},
 		withValues("a: {ask: card.tries, window: 5m}", b): {
 			"~ value pay.a: {ask: card.tries, window: 1m} -> {ask: card.tries, window: 5m}",
 		},
 		withValues(a, b) + "  login: {c: {ask: card, seen: last}}": {"+ check login", "+ value login.c: {ask: card, seen: last}"},
 	} {
 		wanted := mustParse(t, file)
-		next, changes, err := schema.Evolve(old, wanted, false)
+		removes := len(want) > 0 && strings.HasPrefix(want[0], "- ")
+		next, changes, err := schema.Evolve(old, wanted, removes)
 		var got []string
 		for _, change := range changes {
 			got = append(got, fmt.Sprint(change))

@@ -142,7 +142,7 @@ func TestAStreamCatchesUpAfterARestore(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "backup")
 	s.produce(5000)
 	s.lately("backup", dir)
-	s.lately("schema", "apply", withNewObject(t))
+	s.lately("schema", "apply", "--allow-drop", withNewObject(t)) // which lacks the checkout's check
 	s.produce(500)
 	s.wantAll(true)
 	s.interrupt(consumer)
