@@ -45,6 +45,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [What a restore undoes](what-a-restore-undoes.md) | What becomes of the imports, repairs and erasures that followed the backup? |
 | [One archive](one-archive.md) | How does a cluster survive its region, and how does a standby take over? |
 | [After a promotion](after-a-promotion.md) | Who finishes an erasure that only some shards have, and when may the gap end with no operator? |
+| [Finding a partial erasure](finding-partial-erasures.md) | How do shards show an erasure that a restore, a promotion or a recovery has cut? |
 | [Moving to a mirror](moving-to-a-mirror.md) | How does a stream go on from a copy of its topic, with no repair? |
 | [Where an unfinished promotion or restore is recorded](unfinished-takeovers.md) | What is left after an interrupted promotion or restore, and who finishes it? |
 | [A lease between regions](a-lease-between-regions.md) | What stops a replaced region that is cut off? |
@@ -80,6 +81,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [One order of work](one-order-of-work.md) | Which checks are refused in a flood or beside a bot, and by whom? |
 | [Failed work costs no more than answered work](failed-work.md) | Why did an overload outlast its cause? |
 | [Spare time for hot checks](spare-time-for-hot-checks.md) | Why did payments still fail beside a bot, and what is the simplest limit that spares them? |
+| [One outbox for an overload](one-outbox.md) | Where do the events of held-back checks wait, and which key is hot? |
 | [What a check waits behind](what-a-check-waits-behind.md) | Why did a node of two cores fall behind while a sixth of its CPU was idle? |
 | [Gathering in the client](client-gathering.md) | How long does a client hold a write back? |
 | [The capacity of three nodes](three-nodes.md) | What does a check cost three busy nodes, and what do its longest waits wait for? |
@@ -138,6 +140,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Repair](repair.md) | How are wrong events taken out of a running cluster? |
 | [Erasing mentions](erasing-mentions.md) | How is a key erased where other entities hold it? |
 | [One cutoff for an erasure](one-cutoff-for-an-erasure.md) | Which events does an erasure take, when clocks differ? |
+| [Erasure in the Go client](erasure-in-the-go-client.md) | Why does every Go client still link the steps of an erasure? |
 | [Erased members of sets](erased-members-of-sets.md) | How does a set forget an erased key and keep its count? |
 | [Repairing an open bucket](repairing-an-open-bucket.md) | How is today's total corrected while events keep coming, and how is a wrong file noticed? |
 | [Replay](replay.md) | How does training data get the values that live checks gave? |
@@ -179,6 +182,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Simulating the client](simulating-the-client.md) | How are the real client and a node's serving run under those faults, and what did that find? |
 | [Judging the promises](judging-the-promises.md) | How does `lately verify` find one short answer among millions? |
 | [Judging a benchmark](judging-a-benchmark.md) | How are answers checked at full load, from many machines? |
+| [The bad day](the-bad-day.md) | How are checks measured through loss, delay and failures, and which trouble costs most? |
 | [Measuring on one machine](one-machine-runs.md) | Which figure is the headline, and which runs are behind the manual's figures? |
 | [One set of figures](one-set-of-figures.md) | How are all of the manual's figures taken at one commit, beside an earlier build? |
 | [Figures from before the set](earlier-figures.md) | What did the manual report until then? |
@@ -194,32 +198,14 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [A bot that starts slowly is never hot](bugs/a-bot-that-starts-slowly-is-never-hot.md)
-- [A bot with many connections fails a gateway's other checks](bugs/a-bot-with-many-connections-fills-a-gateway.md)
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
 - [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
-- [A full secondary and a dead primary stop a shard](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md)
-- [A new pod and a dead peer stop a shard](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md)
-- [No token can run a recovery](bugs/no-token-can-run-a-recovery.md)
-- [`exclude_event` counts the first try that a dead primary has saved](bugs/exclude-event-counts-a-dead-primarys-try.md)
 
 ### Partly fixed
 
-- [A bot whose checks are held back fails other checks through its events](bugs/a-held-back-bots-events-fail-other-checks.md)
-- [A caller missed a rollback once the log had grown again](bugs/a-caller-misses-a-short-rollback.md)
 - [A caller that is frozen together with its primary gets a stale answer](bugs/two-frozen-machines-agree-on-a-stale-answer.md)
 - [A copy passes for the holder of deposits that it doesn't have](bugs/a-copy-passes-for-a-holder.md)
-- [A late mount hides a rollback from the archive](bugs/a-late-mount-hides-a-rollback.md)
-- [A machine that goes back with its memory is trusted, though a peer has heard it since](bugs/a-machine-goes-back-with-its-memory.md)
-- [A merchant's sale loses its events](bugs/a-merchants-sale-loses-its-events.md)
-- [A node that was frozen with its clocks revived a replaced region](bugs/a-frozen-node-revives-a-replaced-region.md)
-- [A row with a corrected time counts twice, once its ID is forgotten](bugs/a-row-with-a-corrected-time-counts-twice.md)
-- [An interrupted import's flag stays after a larger export](bugs/an-interrupted-imports-flag-stays.md)
-- [An outcome that returns in a later import is dropped](bugs/a-return-in-a-later-import-is-dropped.md)
-- [In a general overload, answers lack the held-back attempts of keys that aren't hot](bugs/held-back-attempts-of-other-keys-are-unflagged.md)
-- [Made-up tokens crowd a gateway that can't connect](bugs/made-up-tokens-crowd-an-unconnected-gateway.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
-- [Two damaged copies outrun the good one](bugs/two-damaged-copies-outrun-the-good-one.md)
 
 ### Not reproduced
 
@@ -227,7 +213,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Stated limits
 
+- [A bot with many connections fails a gateway's other checks](bugs/a-bot-with-many-connections-fills-a-gateway.md)
+- [A full secondary and a dead primary stop a shard](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md)
+- [A new pod and a dead peer stop a shard](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md)
 - [Two copies stand in for one primary at once](bugs/two-copies-stand-in-at-once.md)
+- [`exclude_event` counts the first try that a dead primary has saved](bugs/exclude-event-counts-a-dead-primarys-try.md)
 
 ### Fixed
 
@@ -247,12 +237,16 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A `--start` in the future reads from the present](bugs/a-start-in-the-future-reads-at-once.md)
 - [A backup after a drop holds an erased key](bugs/a-backup-after-a-drop-holds-an-erased-key.md)
 - [A backup fails on a slow store, and a restore's second run on starting nodes](bugs/a-backup-or-its-restore-gives-up-early.md)
+- [A backup of a full catalog passed its check and never restored](bugs/a-backup-of-a-full-catalog-never-restores.md)
 - [A backup through a node with other first tokens forgets a revocation](bugs/a-backup-through-a-newer-node-forgets-a-revocation.md)
 - [A backup to a URL stays on the machine](bugs/a-backup-to-a-url-stays-on-the-machine.md)
 - [A backup with another backup's files passes the check](bugs/a-backup-of-mixed-files-passes.md)
 - [A bare `NaN` in JSON becomes an absent value](bugs/a-bare-nan-becomes-absent.md)
 - [A batch of checks with `over` fails the small checks beside it](bugs/a-batch-with-over-fails-other-checks.md)
 - [A boolean with no value in a mapping file is false](bugs/an-empty-switch-in-a-mapping-file-is-false.md)
+- [A bot hangs the Go client that carries it](bugs/a-bot-hangs-its-client.md)
+- [A bot that starts slowly is never hot](bugs/a-bot-that-starts-slowly-is-never-hot.md)
+- [A bot whose checks are held back fails other checks through its events](bugs/a-held-back-bots-events-fail-other-checks.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
 - [A burst passes a limit on a value with `over`](bugs/burst-passes-a-limit-over-members.md)
 - [A burst that is stamped just too early passes its limit, with no flag](bugs/a-burst-that-is-just-too-early-passes.md)
@@ -261,6 +255,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
 - [A call fails just as its client moves to a promoted region](bugs/a-call-fails-just-as-its-client-moves.md)
 - [A caller kept the map of half a recovery](bugs/a-caller-keeps-the-map-of-half-a-recovery.md)
+- [A caller missed a rollback once the log had grown again](bugs/a-caller-misses-a-short-rollback.md)
 - [A caller moved back to an older restore](bugs/a-caller-moves-back-to-an-older-restore.md)
 - [A caller never gets round a bad path to one node](bugs/a-caller-never-gets-round-a-bad-path.md)
 - [A caller that called no survivor wasn't told of a recovery](bugs/a-caller-that-calls-no-survivor-is-not-told.md)
@@ -274,6 +269,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A changed primary key counts twice in a file, with transaction metadata or a `source` that is text](bugs/a-change-of-a-key-hides-its-place.md)
 - [A channel whose cookie has gone stale never opens](bugs/a-channel-with-a-stale-cookie-never-opens.md)
 - [A channel's reset is not authenticated](bugs/a-channels-reset-is-not-authenticated.md)
+- [A check of a past event gives today's values, trusted](bugs/a-past-event-gets-todays-values.md)
 - [A check that saves first can have answers beside `unknown`](bugs/answers-come-beside-an-unknown-event.md)
 - [A check that saves first fails when one node freezes during a change of the schema](bugs/a-check-fails-for-a-freeze-at-a-schema-change.md)
 - [A check waits for a second after its shard has moved](bugs/a-check-waits-a-second-after-its-shard-has-moved.md)
@@ -282,6 +278,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A checkpoint that can't be read is never replaced](bugs/an-unreadable-checkpoint-stays.md)
 - [A clean stop dropped the queued log lines](bugs/a-clean-stop-dropped-queued-log-lines.md)
 - [A clean stop drops the unsaved events of a copy that has moved](bugs/a-clean-stop-drops-a-moved-copys-events.md)
+- [A client reads a padded handshake one byte at a time](bugs/a-handshake-is-read-bytewise.md)
 - [A column that mostly agrees with an optional field flags a healthy stream](bugs/a-column-that-mostly-agrees-flags-a-healthy-stream.md)
 - [A confirmation ends the flag that another mapping raised](bugs/a-confirmation-ends-another-mappings-flag.md)
 - [A connection is replaced before its path is judged](bugs/a-connection-is-replaced-before-its-path-is-judged.md)
@@ -289,8 +286,10 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A connector's envelope made every null ambiguous](bugs/an-envelope-makes-every-null-ambiguous.md)
 - [A connector's own time in the ID doubles a resend](bugs/a-send-time-in-the-id-doubles-a-resend.md)
 - [A consumer accepts a `--rename` that finds nothing](bugs/consume-accepts-a-rename-that-finds-nothing.md)
+- [A consumer reads its topic's settings only when it starts](bugs/a-topics-settings-are-read-only-once.md)
 - [A consumer stops while nothing reads its log](bugs/a-stalled-log-stops-a-consumer.md)
 - [A consumer whose coordinator is silent idles, and outlives SIGTERM](bugs/a-consumer-outlives-sigterm.md)
+- [A context in the registry's URL finds no schema, and a rate limit stops a stream](bugs/a-named-context-finds-no-schema.md)
 - [A cut in `init` leaves a dead cluster](bugs/a-cut-in-init-leaves-a-dead-cluster.md)
 - [A cut-off node refuses new tokens, and misleads `drain`](bugs/a-cut-off-node-misleads.md)
 - [A dead letter said that it didn't count, and did](bugs/a-dead-letter-that-counts.md)
@@ -350,6 +349,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A held check asked for its renewal too late](bugs/a-held-check-asks-for-its-renewal-too-late.md)
 - [A held-back update's flag ends before it is saved](bugs/a-held-keys-name-lapses-before-it-is-saved.md)
 - [A hint that is saved early makes its own sender a duplicate](bugs/a-hint-that-is-saved-early-makes-a-duplicate.md)
+- [A hole in one shard's archived log hid an erasure](bugs/a-hole-in-one-shards-log-hides-an-erasure.md)
 - [A hop's item has two values](bugs/a-hops-item-has-two-values.md)
 - [A hot key's flag stays with the old primary](bugs/a-hot-keys-flag-stays-with-the-old-primary.md)
 - [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
@@ -367,11 +367,16 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
 - [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
+- [A local timestamp in a field ignores `--time-zone`](bugs/a-fields-local-timestamp-ignores-the-zone.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
 - [A long string in a float field panics](bugs/a-long-string-in-a-float-field-panics.md)
+- [A longer file can't finish a killed import whose rows have equal times](bugs/a-longer-file-cannot-finish-a-killed-import.md)
+- [A machine that goes back with its memory is trusted, though a peer has heard it since](bugs/a-machine-goes-back-with-its-memory.md)
 - [A machine that was frozen with its clock answered stale](bugs/a-frozen-clock-answers-stale.md)
 - [A map in a Protobuf schema stops the stream, or selects the wrong message](bugs/a-protobuf-map-hides-its-message.md)
+- [A mark that is applied after its roll call has ended makes the node panic](bugs/a-late-mark-panics-a-roll-call.md)
+- [A merchant's sale loses its events](bugs/a-merchants-sale-loses-its-events.md)
 - [A minority of wrong clocks was trusted while other nodes were down](bugs/a-minority-of-wrong-clocks-is-trusted.md)
 - [A mirror counts a duplicate again if its time is later than the first try's](bugs/a-mirror-counts-a-duplicate-again.md)
 - [A mistaken recovery stops the healthy majority](bugs/a-mistaken-recovery-stops-the-healthy-majority.md)
@@ -395,6 +400,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A node that can send no large packets keeps getting its shards back](bugs/a-node-that-sends-no-large-packets-keeps-returning.md)
 - [A node that dies takes the attempts that only it had counted along](bugs/a-node-takes-its-unknown-attempts-along.md)
 - [A node that is cut off answers HTTP checks with no flag](bugs/a-cut-off-node-answers-unflagged.md)
+- [A node that was frozen with its clocks revived a replaced region](bugs/a-frozen-node-revives-a-replaced-region.md)
 - [A node whose log was not read kept a restarted peer out](bugs/a-stalled-log-keeps-a-restarted-peer-out.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A node without new connections keeps its primaries](bugs/a-node-without-new-connections-keeps-its-primaries.md)
@@ -433,6 +439,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A record's old timestamp hides its dead letter](bugs/an-old-timestamp-hides-dead-letters.md)
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A recovery beside a silent archive revives a token](bugs/a-recovery-beside-a-silent-archive-revives-a-token.md)
+- [A recovery discards what the archive has](bugs/a-recovery-discards-what-the-archive-has.md)
 - [A recovery from a paused primary understates its loss](bugs/a-recovery-after-a-pause-understates-its-loss.md)
 - [A recovery revives a token whose revocation the archive has](bugs/a-recovery-revives-an-archived-revocation.md)
 - [A recovery waits for the lost nodes' clocks](bugs/a-recovery-waits-for-the-lost-nodes-clocks.md)
@@ -492,6 +499,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A restore skipped the erasure of a later type, and said that it had repeated it](bugs/a-restore-skips-the-erasure-of-a-later-type.md)
 - [A restore to a moment after a promotion reads the replaced region](bugs/a-restore-reads-the-replaced-region.md)
 - [A restore's gap closes without the events whose records have become invalid](bugs/a-restores-gap-closes-without-invalid-records.md)
+- [A restored backup served erased keys, and a vouch passed a part of an erasure](bugs/a-restored-backup-serves-erased-keys.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
 - [A retry gets `id_conflict` after its schema was overruled](bugs/a-retry-conflicts-after-its-schema-was-overruled.md)
 - [A retry with a later time counted twice beside a repair or a new type's fill](bugs/a-retry-after-a-repair-or-a-fill-counts-twice.md)
@@ -504,9 +512,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A roll call whose datagram is lost is never repeated](bugs/a-lost-roll-call-is-never-repeated.md)
 - [A rollback creates an empty cluster on lost volumes](bugs/a-rollback-creates-an-empty-cluster.md)
 - [A rollback of the catalog alone revives a token](bugs/a-rollback-of-the-catalog-alone-revives-a-token.md)
+- [A rollback past a recovery is trusted](bugs/a-rollback-past-a-recovery-is-trusted.md)
 - [A rolling restart in an outage reset the archive's age](bugs/restarts-in-an-outage-reset-the-archives-age.md)
 - [A rolling upgrade makes cards incomplete for the events of failed checks](bugs/an-upgrade-marks-the-events-of-failed-checks.md)
 - [A row that an import left out is later called already saved](bugs/a-row-left-out-is-already-saved.md)
+- [A row with a corrected time counts twice, once its ID is forgotten](bugs/a-row-with-a-corrected-time-counts-twice.md)
 - [A run of dead letters from a fast producer leaves answers complete](bugs/a-fast-producers-dead-letters-are-unflagged.md)
 - [A run of events without an optional field flags a healthy stream for its whole past](bugs/an-optional-field-flags-a-healthy-stream.md)
 - [A run of records with a placeholder for their time flags nothing](bugs/a-run-with-a-placeholder-time-flags-nothing.md)
@@ -539,6 +549,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
 - [A sound stream stops at a new column, after a move, or when its token expires](bugs/a-sound-stream-stops.md)
 - [A spin lock froze a whole node](bugs/spin-lock-freezes-a-node.md)
+- [A stale schema file removes another team's check](bugs/a-stale-schema-file-removes-a-check.md)
 - [A stall sheds events whose callers would have waited](bugs/a-stall-sheds-events-that-could-wait.md)
 - [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)
 - [A standby can't be promoted while it reloads a shard](bugs/a-reloading-standby-cannot-be-promoted.md)
@@ -550,6 +561,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A standby's status stayed green after `lately standby` had stopped](bugs/a-standbys-status-misses-a-stopped-follower.md)
 - [A stop beside a broken link is called safe](bugs/safe-to-stop-beside-a-broken-link.md)
 - [A stopping node races with its own status](bugs/a-stopping-node-races-with-its-status.md)
+- [A store's caches and versions break two promises](bugs/a-stores-caches-and-versions-break-promises.md)
 - [A stream drops different events as duplicates if they lack a column of `--id-from`](bugs/a-stream-accepts-an-id-that-lacks-a-part.md)
 - [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
 - [A stream's IDs fill the nodes, and end all writes](bugs/a-streams-ids-fill-the-nodes.md)
@@ -592,10 +604,12 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
 - [After wrong clocks are set right, the archive stays in the future](bugs/an-archive-stays-in-the-future.md)
 - [All of a card's payments are dead letters, and it answers 0](bugs/scattered-dead-letters-leave-a-card-complete.md)
+- [All of a card's payments are late records, and it answers 0](bugs/scattered-late-records-leave-a-card-complete.md)
 - [All streams shared one "forgotten" time](bugs/streams-share-one-forgotten-time.md)
 - [An `until` past `keep` gives no items, or saves a refused check's event](bugs/until-past-keep.md)
 - [An archive can't be restored or followed across a change of the rules](bugs/an-archive-does-not-survive-a-change-of-rules.md)
 - [An archive can't be restored, while the status calls it current](bugs/an-unrestorable-archive-looks-current.md)
+- [An archive that appears late hides a rollback](bugs/a-late-mount-hides-a-rollback.md)
 - [An empty batch kept a Python or Java client from ever following a restore](bugs/an-empty-batch-bars-a-restore.md)
 - [An empty member gets the size of the whole set](bugs/an-empty-member-counts-the-set.md)
 - [An empty node follows one that was given up](bugs/an-empty-node-follows-one-that-was-given-up.md)
@@ -627,12 +641,15 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An import went on through a recovery, and called the lost rows saved](bugs/an-import-goes-on-through-a-recovery.md)
 - [An import's flag named a rerun that could not end it](bugs/a-rerun-after-a-dropped-type-leaves-its-flag.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
+- [An interrupted import's flag stays after a larger export](bugs/an-interrupted-imports-flag-stays.md)
 - [An interrupted repair can be finished with a file that lacks a column](bugs/an-interrupted-repair-ends-without-a-column.md)
 - [An invalid card number is written to the log](bugs/an-invalid-value-reaches-the-log.md)
 - [An object that is added to a young type misses events that were stamped ahead](bugs/an-object-on-a-young-type-misses-events-stamped-ahead.md)
 - [An old mark flags a sequence's last items](bugs/an-old-mark-flags-a-sequences-last-items.md)
 - [An ordinary event with `"op": "m"` is skipped as a marker, and answers are complete](bugs/an-ordinary-op-m-is-skipped-as-a-marker.md)
+- [An ordinary export is refused for its nulls and an unused column](bugs/an-export-with-an-optional-field-is-refused.md)
 - [An outage of the archive hid an erasure's schema](bugs/an-outage-hides-an-erasures-schema.md)
+- [An outcome that returns in a later import is dropped](bugs/a-return-in-a-later-import-is-dropped.md)
 - [An outcome that returns is dropped with no flag](bugs/an-outcome-that-returns-is-dropped.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
 - [An unclean election loses records that no consumer had seen](bugs/an-unwatched-unclean-election-loses-records.md)
@@ -665,9 +682,12 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Copies differed after `max_members` was lowered](bugs/copies-differ-after-max-members-is-lowered.md)
 - [Counted attempts vanish if the copies that know them move](bugs/counted-attempts-vanish-when-copies-move.md)
 - [Debezium's CloudEvents ID merges the rows of one MySQL statement](bugs/a-cloudevents-id-merges-the-rows-of-one-statement.md)
+- [Debezium's placeholder for an unchanged value is saved as a value](bugs/debeziums-placeholder-is-saved-as-a-value.md)
 - [Declaring an object filled skips the marks of other shards](bugs/declaring-an-object-filled-skips-other-shards-marks.md)
 - [Deposits that wait for 9 minutes are dropped unmarked](bugs/old-deposits-are-dropped-unmarked.md)
 - [Each derived field copies a long string, four times for each check](bugs/long-string-multiplies-in-derived-fields.md)
+- [Each import archives the whole catalog](bugs/each-import-archives-the-whole-catalog.md)
+- [Erasing a mistyped key said "erased"](bugs/erasing-a-mistyped-key-says-erased.md)
 - [Erasing with --now leaves a longer key flagged after a repeat](bugs/erasing-again-leaves-a-longer-key-flagged.md)
 - [Escapes stay in keys](bugs/escapes-stay-in-keys.md)
 - [Events merge because microseconds are cut from their IDs](bugs/microseconds-are-cut-from-an-id.md)
@@ -693,15 +713,18 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
 - [In a burst of large answers, `exclude_event` fails on a healthy cluster](bugs/large-answers-lose-exclude-event.md)
 - [In a file of unwrapped change records, a changed key counts twice although the records show it](bugs/an-unwrapped-change-of-a-key-counts-twice.md)
+- [In a general overload, answers lack the held-back attempts of keys that aren't hot](bugs/held-back-attempts-of-other-keys-are-unflagged.md)
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
 - [Large posts that compete took a node past its memory](bugs/large-posts-take-a-node-past-its-memory.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
 - [Large reads ignore their timeouts, and a bot's or a batch's fail other checks](bugs/large-reads-ignore-timeouts.md)
 - [Legal batches of small records take a consumer past 1 GiB](bugs/large-batches-take-a-consumer-past-its-memory.md)
 - [Listing a shard's keys is not audited](bugs/listing-keys-is-not-audited.md)
+- [Made-up tokens crowd a gateway that can't connect](bugs/made-up-tokens-crowd-an-unconnected-gateway.md)
 - [Merges that fail held up erasures for good](bugs/stuck-merges-hold-up-erasures.md)
 - [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)
 - [No flags read R's CSV rightly if it has both Namibia and a missing value](bugs/no-flags-read-an-r-file-rightly.md)
+- [No token can run a recovery](bugs/no-token-can-run-a-recovery.md)
 - [Nodes that wait to stop go together, or outlast their removal](bugs/nodes-that-wait-to-stop-go-together.md)
 - [Nodes that were given up acknowledge events after a vouch](bugs/given-up-nodes-acknowledge-after-a-vouch.md)
 - [Nulls become keys, and `NA` becomes a null](bugs/nulls-and-keys-are-confused.md)
@@ -723,7 +746,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One long or underivable field hides saved events for good](bugs/a-long-string-hides-saved-events.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
+- [One node's retention prunes the archive for all](bugs/one-nodes-retention-prunes-for-all.md)
 - [One old imported event makes a replay call short windows complete](bugs/one-import-clears-a-replays-flags.md)
+- [One old row of another kind makes a replay call short windows complete](bugs/an-old-profile-clears-a-replays-flags.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
 - [One partition loses pending events](bugs/one-cut-loses-pending-events.md)
 - [One returning outcome flags the cards of resent rows](bugs/one-return-flags-the-cards-of-resent-rows.md)
@@ -802,6 +827,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
 - [The simulator's reads stalled too early](bugs/the-simulators-reads-stalled-too-early.md)
 - [The status blamed the network for an unreadable file](bugs/the-status-blamed-the-network-for-an-unreadable-file.md)
+- [The status hid that a vouch and a repair were due](bugs/the-status-hides-a-due-vouch-and-repair.md)
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
 - [The status page ignores an input, and hides or misfits four other things](bugs/five-faults-of-the-status-page.md)
 - [The tests' S3 server fails concurrent uploads now and then](bugs/the-s3-server-of-the-tests-fails-uploads.md)
@@ -810,8 +836,10 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Three results that didn't say what became of their events](bugs/a-result-misstates-its-event.md)
 - [Three tests of real processes fail now and then](bugs/three-tests-fail-now-and-then.md)
 - [Trusted answers about a bot's card lack the attempts that clients hold back](bugs/trusted-answers-lack-held-back-attempts.md)
+- [Two S3 servers refuse the SDK's defaults](bugs/two-s3-servers-refuse-the-sdks-defaults.md)
 - [Two checks that save in different ways get the same count](bugs/two-checks-get-one-count.md)
 - [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
+- [Two damaged copies outrun the good one](bugs/two-damaged-copies-outrun-the-good-one.md)
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)
 - [Two judged runs fail now and then on crowded CPUs](bugs/two-judged-runs-fail-on-crowded-cpus.md)
 - [Two refusals contradict each other for a Parquet ID with a binary part](bugs/two-refusals-contradict-for-a-parquet-id.md)
@@ -843,6 +871,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`lately verify` fails a sound cluster for a `hot_key` refusal](bugs/verify-fails-on-hot-key.md)
 - [`over` gives 0 for a missing member, and counts an excluded event](bugs/over-differs-from-a-plain-question.md)
 - [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)
+- [`reduce: latest` is flagged although no missed event could be newer](bugs/a-found-latest-row-is-flagged.md)
 - [`remove` misses a node that has just joined](bugs/remove-misses-a-node-that-has-just-joined.md)
 - [`remove` takes out a dead newcomer that some shards need](bugs/remove-strands-the-shards-of-a-dead-newcomer.md)
 - [`round` of a float gives up at a tenth of its range](bugs/round-overflows-a-digit-early.md)

@@ -4,7 +4,8 @@ package main
 var longTestOf = map[string]string{
 	"a failed successor isn't tried again at once":      "TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost",
 	"a heartbeat leaves a connection that has lost one": "TestALeaseOutlastsAStallOfTheConnectionsThatItsHeartbeatsShared",
-	"a key with its usual share is not hot":             "TestABigMerchantLosesNoMoreThanOthersInASurge",
+	"a named key's answers are flagged":                 "TestAnswersAboutACardAreFlaggedWhileClientsMayHoldItsEvents",
+	"a node pushes back the writes that yield":          "TestNodesPushBackTheWritesOfABotThatWouldFillThem",
 	"a node that is avoided is pinged":                  "TestNoCheckOfACrowdNoticesAFailedNode",
 	"a primary outlasts a stall for want of disk":       "TestABurstOnFullDisksDeposesNoPrimary",
 	"a primary that awaits room lets go of its writes":  "TestABurstOnFullDisksDeposesNoPrimary",
