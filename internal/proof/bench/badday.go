@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	// dayLimit bounds a whole run, with its setup. The troubles must leave windUpTime of it.
 	dayLimit   = 12 * time.Minute
 	windUpTime = time.Minute
+	// lastRepliesWait is the part of that for which the load waits for its last replies. Events that are still open then have failed.
+	lastRepliesWait = 40 * time.Second
 
 	// A trouble starts a little into its row's first second, so that the checks which it catches on their way count in that row.
 	troubleLead = 100 * time.Millisecond
@@ -97,6 +100,8 @@ func badDay(ctx context.Context, c *runner) (*report.Summary, error) {
 
 // prepare ends the calm in which the history was loaded.
 func (d *day) prepare() error {
+	// Each node's slow disk has goroutines that sleep in system calls. They would otherwise wait for each other's processors.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 3*d.site.nodes))
 	if d.has(newFeature) {
 		if err := d.exportHistory(); err != nil {
 			return err
@@ -224,7 +229,7 @@ func (d *day) tally(ctx context.Context) (row report.Trouble, _ error) {
 		return row, err
 	}
 	at, last := d.cluster.Endpoint(), d.last
-	now := dayTally{at: time.Now(), loadCPU: d.loadCPU(), routerCPU: probe.ProcessCPU(d.site.RouterPID()), stolen: probe.StolenSeconds()}
+	now := dayTally{at: time.Now(), loadCPU: d.loadCPU(), routerCPU: d.site.RouterCPU(), stolen: probe.StolenSeconds()}
 	now.nodes = maps.Clone(last.nodes) // for those that don't answer
 	maps.Copy(now.nodes, target.NewNodes(d.memberAddrs(), at.Token, at.TLS, 2*time.Second).Read(ctx))
 	if d.last = now; last.at.IsZero() {
@@ -296,7 +301,7 @@ func (d *day) audit(ctx context.Context, s *report.Summary) error {
 		name := [...]string{"sudden_bot", "rising_bot"}[i]
 		sent, saved := int64(len(part.Attempts))-int64(part.Failures["event: "+load.Unsent]), &result.Answers[0]
 		s.Figures[name+"_saved_percent"] = report.Ratio(100*float64(saved.Value), float64(sent))
-		s.Figures[name+"_answered_percent"] = 100 - part.Scores.Total().Percent(report.Unanswered)
+		s.Figures[name+"_answered_percent"] = report.Ratio(100-part.Scores.Total().Percent(report.Unanswered), 1)
 		if saved.Value > sent || saved.Value < sent && saved.Complete {
 			s.Violate("the %s sent %d events, but its card has %d, and complete is %v", name, sent, saved.Value, saved.Complete)
 		}

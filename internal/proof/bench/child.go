@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,6 +65,13 @@ func startChild(group *errgroup.Group, cmd *exec.Cmd, worker worker) (*child, er
 		return nil
 	})
 	return c, nil
+}
+
+// runnersPipe returns a child's standard input, which it then reads through Go's poller. In a blocking read, a goroutine keeps
+// its processor for up to 20 ms, and so would stall a child that has only one.
+func runnersPipe() (*os.File, error) {
+	err := syscall.SetNonblock(syscall.Stdin, true)
+	return os.NewFile(uintptr(syscall.Stdin), "stdin"), err
 }
 
 // awaitChildren returns once all are ready. If one has ended instead, its group has the reason.

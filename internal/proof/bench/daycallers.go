@@ -40,6 +40,9 @@ func (d *day) startCallers(ctx context.Context) error {
 	}
 	for i, w := range d.planWorkers() {
 		host := d.site.hostOfWorker(i)
+		if w.cpus = d.site.cpus[host]; len(w.cpus) > 0 {
+			w.threads = len(w.cpus)
+		}
 		w.prepare = func() error { return d.site.Enter(host) }
 		c, err := spawn(i, w)
 		if err == nil && d.has(lostZone) && d.site.zones[host] == d.site.schedule.victimOf(lostZone)%zones {
@@ -59,8 +62,8 @@ func (d *day) startCallers(ctx context.Context) error {
 		return err
 	}
 	for node := range d.Nodes {
-		prepare := func() error { return errors.Join(d.site.Enter(d.site.hostOfNode(node)), testnet.RealTime()) }
-		w := worker{name: "echo", cpus: d.ServerCPUs.Share(node, d.site.nodes), threads: 1, prepare: prepare}
+		host := d.site.hostOfNode(node)
+		w := worker{name: "echo", cpus: d.site.cpus[host], threads: 1, prepare: func() error { return errors.Join(d.site.Enter(host), testnet.RealTime()) }}
 		echo, err := startChild(d.group, exec.CommandContext(ctx, d.self[0], d.subcommand("echo")...), w)
 		if err != nil {
 			return err

@@ -100,7 +100,8 @@ func (d *day) addFeature(ctx context.Context, _ troubleDraw) (string, error) {
 		return "", err
 	}
 	today := filepath.Join(d.dir, "today.csv")
-	if err := writeEvents(today, w, ofCards(d.sentEvents(time.Since(d.start))), true, false); err != nil {
+	sent := ofCards(d.sentEvents(time.Since(d.start)))
+	if err := testnet.OnOwnThread(func() error { return errors.Join(testnet.Background(), writeEvents(today, w, sent, true, false)) }); err != nil {
 		return "", err
 	}
 	// Without --since, the fill would refuse files that have events which the cluster never got.

@@ -73,11 +73,15 @@ func (p *process) obey(cmd *cobra.Command, store load.Store, config load.Config,
 	defer stop()
 	group, sending := errgroup.WithContext(sending)
 	run := func(config load.Config) error {
-		config.StartsLate = true
+		config.StartsLate, config.LastRepliesWait = true, lastRepliesWait
 		if _, err := load.Run(sending, store, config); !errors.Is(err, context.Canceled) {
 			return err
 		}
 		return nil
+	}
+	var bots []*load.Config
+	for _, bot := range p.dayBots(config.Plan.Start, p.workers) {
+		bots = append(bots, p.sharedBot(bot.workload, bot.plan)) // that is slow, so it doesn't wait for the order
 	}
 	if p.replaces {
 		config.From = time.Since(config.Plan.Start)
@@ -87,11 +91,12 @@ func (p *process) obey(cmd *cobra.Command, store load.Store, config load.Config,
 	p.label(config.Part, config, clients)
 	group.Go(func() error { return run(config) })
 
-	var bots []*report.Part
 	var botsOpen atomic.Int64
 	writeBots := func() (err error) {
 		for i, bot := range bots {
-			err = errors.Join(err, bot.Write(botResult(p.out, i)))
+			if bot.Part != nil {
+				err = errors.Join(err, bot.Part.Write(botResult(p.out, i)))
+			}
 		}
 		return err
 	}
@@ -117,10 +122,9 @@ func (p *process) obey(cmd *cobra.Command, store load.Store, config load.Config,
 				return nil, errors.Join(group.Wait(), sending.Err())
 			}
 		case o.BotsAt != 0:
-			for _, b := range p.dayBots(config.Plan.Start.Add(o.BotsAt), p.workers) {
-				bot := p.sharedBot(b.workload, b.plan)
-				bot.Part = report.NewPart(b.workload, b.plan, p.worker)
-				bots = append(bots, bot.Part)
+			for _, bot := range bots {
+				bot.Plan.Start = bot.Plan.Start.Add(o.BotsAt)
+				bot.Part = report.NewPart(bot.Workload, bot.Plan, p.worker)
 				botsOpen.Add(1)
 				group.Go(func() error {
 					defer botsOpen.Add(-1)

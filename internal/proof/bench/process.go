@@ -100,8 +100,12 @@ func (p *process) startTime(cmd *cobra.Command) (time.Time, error) {
 	case "":
 		return time.Now(), nil
 	case "-":
+		in, err := runnersPipe()
+		if err != nil {
+			return time.Time{}, err
+		}
 		fmt.Fprint(cmd.OutOrStdout(), readyLine)
-		p.input = bufio.NewScanner(cmd.InOrStdin())
+		p.input = bufio.NewScanner(in)
 		p.input.Scan()
 		text = p.input.Text()
 	}

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/testnet"
 )
 
@@ -18,20 +19,15 @@ const (
 	fsyncDelay    = 2 * time.Millisecond
 )
 
-// The router has a thread for every cpusPerRouterThread of the load's CPUs, which it shares, and at most maxRouterThreads.
-const (
-	cpusPerRouterThread = 2
-	maxRouterThreads    = 6
-)
-
 // site is the machines of a bad day. Host 0 is the runner's, as the operator. Then comes one for each node, one for the node that
 // will join, and one for each load process.
 type site struct {
 	*testnet.Network
 	disk     testnet.SlowDisk
 	schedule schedule
-	zones    []int // by host
-	nodes    int   // with the one that will join
+	zones    []int        // by host
+	cpus     []probe.CPUs // likewise
+	nodes    int          // with the one that will join
 }
 
 // zonesOfHosts spreads nodes and load processes over the zones in turn. The node that joins is in the zone of the one that is drained.
@@ -52,9 +48,25 @@ func zonesOfHosts(s schedule, nodes, workers int) []int {
 func (c *runner) buildSite(ctx context.Context) (_ *site, err error) {
 	s := &site{disk: testnet.SlowDisk{Delay: fsyncDelay}, schedule: drawSchedule(c.Seed, c.Nodes), nodes: c.Nodes + 1}
 	s.zones = zonesOfHosts(s.schedule, c.Nodes, c.processes())
-	layout := testnet.Layout{Zones: s.zones, RoundTrip: zoneRoundTrip, Threads: min(max(len(c.ClientCPUs)/cpusPerRouterThread, 1), maxRouterThreads)}
-	s.Network, err = testnet.Start(ctx, layout, exec.Command(c.self[0], c.subcommand("route")...), c.ClientCPUs)
+	s.cpus = []probe.CPUs{c.ClientCPUs}
+	for node := range s.nodes {
+		s.cpus = append(s.cpus, c.ServerCPUs.Share(node, s.nodes))
+	}
+	s.cpus = append(s.cpus, divideCPUs(c.ClientCPUs, c.processes())...)
+	argv := append([]string{c.self[0]}, c.subcommand("route")...)
+	s.Network, err = testnet.Start(ctx, testnet.Layout{Zones: s.zones, RoundTrip: zoneRoundTrip}, argv, func(host int) []int { return s.cpus[host] })
 	return s, err
+}
+
+// divideCPUs gives each load process as many CPUs of its own, and the first also those that are left over, since it judges.
+// If there are too few, all share them.
+func divideCPUs(cpus probe.CPUs, workers int) []probe.CPUs {
+	each := len(cpus) / workers
+	if each == 0 {
+		return slices.Repeat([]probe.CPUs{cpus}, workers)
+	}
+	first := len(cpus) - each*(workers-1)
+	return slices.AppendSeq([]probe.CPUs{cpus[:first]}, slices.Chunk(cpus[first:], each))
 }
 
 func (s *site) hostOfNode(node int) int { return 1 + node }
@@ -76,8 +88,14 @@ func zoneName(zone int) string { return fmt.Sprint("z", zone) }
 
 func routeCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "route", Short: "Carry the packets of a bad day", Hidden: true, Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return testnet.Route(cmd.InOrStdin(), cmd.OutOrStdout()) },
+		Use: "route", Short: "Deliver one host's packets on a bad day", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			in, err := runnersPipe()
+			if err != nil {
+				return err
+			}
+			return testnet.Route(in, cmd.OutOrStdout())
+		},
 	}
 }
 

@@ -55,6 +55,8 @@ type Config struct {
 	From time.Duration
 	// Steer brings changes to the traffic, which the generator makes between two arrivals.
 	Steer <-chan func(*workload.Stream)
+	// LastRepliesWait, unless it is zero, bounds the wait for replies at the end. The events of the calls that are still open have failed.
+	LastRepliesWait time.Duration
 	// Part, unless it is nil, is the new part to fill in. The caller can then read it during the run.
 	Part *report.Part
 }
@@ -124,12 +126,31 @@ func Run(ctx context.Context, store Store, config Config) (*report.Part, error) 
 	err = r.pace(ctx, stream, sleeper, toRecord)
 	r.handOver(toRecord)
 	close(toRecord)
-	r.pending.Wait()
+	r.awaitReplies()
 	r.part.Skipped = r.skipped.Load()
 	if r.judge != nil {
 		r.part.Verdict = r.judge.Finish()
 	}
 	return r.part, err
+}
+
+func (r *run) awaitReplies() {
+	replied := make(chan struct{})
+	go func() {
+		r.pending.Wait()
+		close(replied)
+	}()
+	var timeout <-chan time.Time
+	if r.LastRepliesWait > 0 {
+		timeout = time.After(r.LastRepliesWait)
+	}
+	select {
+	case <-replied:
+	case <-timeout:
+		for range r.checksInFlight.Load() + r.batchesInFlight.Load() {
+			r.count(r.part.Acks.At(time.Since(r.start)), 0, "event", "still open at the end")
+		}
+	}
 }
 
 // pace wakes for each check and each hand-over. The events in between need no

@@ -1,5 +1,5 @@
-// Package testnet makes one Linux machine look like hosts in several zones. Each host is a network namespace. A router process
-// carries every packet between them, delays those that cross zones, and drops some. SlowDisk lengthens a program's fsyncs.
+// Package testnet makes one Linux machine look like hosts in several zones. Each host is a network namespace. Each has a router
+// process, which brings it its packets, delays those from other zones, and drops some. SlowDisk lengthens a program's fsyncs.
 // All of it needs root and iproute2, and none of it needs a change to the programs that it runs.
 package testnet
 
@@ -13,8 +13,10 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
 	"github.com/latelydb/lately/internal/tools/subprocess"
 )
@@ -34,14 +36,12 @@ type Layout struct {
 	Zones []int
 	// RoundTrip is added between zones, half in each direction.
 	RoundTrip time.Duration
-	// Threads is how many the router forwards with.
-	Threads int
 }
 
-// Loss is the share of packets that the router drops on their way to a host, and on their way from it.
+// Loss is the share of packets that routers drop on their way to a host, and on their way from it.
 type Loss struct{ Received, Sent float64 }
 
-// Counts say what the router has done in some stretch of time.
+// Counts say what routers have done in some stretch of time.
 type Counts struct {
 	Dropped    uint64 // on purpose
 	Overflowed uint64 // dropped because the router was too slow
@@ -56,21 +56,31 @@ func (c *Counts) Add(other *Counts) {
 	c.Late.Add(&other.Late)
 }
 
-// request is one line of JSON to the router, which answers each with Counts.
+// assignment is the first line of JSON to a router.
+type assignment struct {
+	Layout
+	Host int
+}
+
+// request is any later line. A router answers each line with Counts.
 type request struct {
 	Host int
 	Loss *Loss // if nil, the router answers with its counts and starts them anew
 }
 
-// Network is a set of hosts and their router. Only Enter and IP are safe for concurrent use.
+// Network is a set of hosts and their routers. Only Enter is safe for concurrent use.
 type Network struct {
-	hosts []*os.File // namespaces
-	hub   *os.File   // the router's namespace, which has the other end of each host's link
+	hosts   []*os.File // namespaces
+	hub     *os.File   // the routers' namespace, which has the other end of each host's link
+	routers []*router
+}
 
-	router   *os.Process
+// router is the process that delivers one host's packets.
+type router struct {
+	process  *os.Process
 	log      strings.Builder
 	ended    <-chan error
-	requests io.WriteCloser
+	requests io.Writer
 	replies  *json.Decoder
 }
 
@@ -79,8 +89,9 @@ func IP(host int) string { return fmt.Sprint("10.77.0.", host+1) }
 
 func hubLink(host int) string { return fmt.Sprint("host", host) }
 
-// Start builds the network. It runs router, which must call Route, on the given CPUs at a real-time priority. No packet is dropped yet.
-func Start(ctx context.Context, layout Layout, router *exec.Cmd, cpus []int) (_ *Network, err error) {
+// Start builds the network. No packet is dropped yet. argv is a command that calls Route. It runs once for each host, on that host's
+// CPUs and at a real-time priority. So the kernel receives a host's packets there, as it would in a network card's interrupts.
+func Start(ctx context.Context, layout Layout, argv []string, cpusOf func(host int) []int) (_ *Network, err error) {
 	if len(layout.Zones) > MaxHosts {
 		return nil, fmt.Errorf("a test network has at most %d hosts", MaxHosts)
 	}
@@ -103,7 +114,12 @@ func Start(ctx context.Context, layout Layout, router *exec.Cmd, cpus []int) (_ 
 			return nil, err
 		}
 	}
-	return n, n.startRouter(layout, router, cpus)
+	for host := range layout.Zones { // in turn, since the kernel numbers their rings in the order of their opening
+		if err := n.startRouter(assignment{layout, host}, argv, cpusOf(host)); err != nil {
+			return nil, err
+		}
+	}
+	return n, nil
 }
 
 // connect links a host to the hub. The host sends no segment over the MTU, so that the router drops single packets, as a network does.
@@ -131,31 +147,46 @@ func configure(ctx context.Context, namespace *os.File, commands ...string) erro
 	})
 }
 
-func (n *Network) startRouter(layout Layout, router *exec.Cmd, cpus []int) (err error) {
-	router.Stderr = &n.log
-	if n.requests, err = router.StdinPipe(); err != nil {
+func (n *Network) startRouter(a assignment, argv []string, cpus []int) (err error) {
+	r, cmd := new(router), exec.Command(argv[0], argv[1:]...)
+	cmd.Stderr, cmd.Env = &r.log, append(os.Environ(), "GOMAXPROCS=1")
+	if r.requests, err = cmd.StdinPipe(); err != nil {
 		return err
 	}
-	replies, err := router.StdoutPipe()
+	replies, err := cmd.StdoutPipe()
 	if err != nil {
 		return err
 	}
-	ended, err := subprocess.StartWith(router, cpus, func() error { return errors.Join(enter(n.hub), RealTime()) })
-	if err != nil {
+	if r.ended, err = subprocess.StartWith(cmd, cpus, func() error { return errors.Join(enter(n.hub), RealTime()) }); err != nil {
 		return err
 	}
-	n.router, n.ended, n.replies = router.Process, ended, json.NewDecoder(replies)
-	_, err = n.ask(layout)
+	r.process, r.replies, n.routers = cmd.Process, json.NewDecoder(replies), append(n.routers, r)
+	_, err = ask(a, r)
 	return err
 }
 
-func (n *Network) ask(request any) (*Counts, error) {
-	counts := new(Counts)
-	if err := errors.Join(json.NewEncoder(n.requests).Encode(request), n.replies.Decode(counts)); err != nil {
-		n.stopRouter()
-		return nil, fmt.Errorf("the test network's router: %w\n%s", err, n.log.String())
+// ask gives routers one request at once, and adds up their answers.
+func ask(request any, routers ...*router) (*Counts, error) {
+	for _, r := range routers {
+		_ = json.NewEncoder(r.requests).Encode(request) // a router that has ended gives no answer either
 	}
-	return counts, nil
+	total := new(Counts)
+	for _, r := range routers {
+		var counts Counts
+		if err := r.replies.Decode(&counts); err != nil {
+			r.stop()
+			return nil, fmt.Errorf("a router of the test network: %w\n%s", err, r.log.String())
+		}
+		total.Add(&counts)
+	}
+	return total, nil
+}
+
+func (r *router) stop() {
+	if r.ended != nil {
+		_, _ = r.process.Kill(), <-r.ended // it may be gone already
+		r.ended = nil
+	}
 }
 
 // Enter moves the calling thread to a host. The programs that it starts then run there.
@@ -163,32 +194,34 @@ func (n *Network) Enter(host int) error { return enter(n.hosts[host]) }
 
 // SetLoss replaces a host's loss.
 func (n *Network) SetLoss(host int, loss Loss) error {
-	_, err := n.ask(request{Host: host, Loss: &loss})
+	_, err := ask(request{Host: host, Loss: &loss}, n.routers...)
 	return err
 }
 
-// TakeCounts returns the router's counts since the last call.
-func (n *Network) TakeCounts() (*Counts, error) { return n.ask(request{}) }
+// TakeCounts returns the routers' counts since the last call.
+func (n *Network) TakeCounts() (*Counts, error) { return ask(request{}, n.routers...) }
 
-// RouterPID returns the ID of the router's process.
-func (n *Network) RouterPID() int { return n.router.Pid }
-
-func (n *Network) stopRouter() {
-	if n.ended != nil {
-		_, _ = n.router.Kill(), <-n.ended // it may be gone already
-		n.ended = nil
+// RouterCPU returns the CPU time that all routers have used.
+func (n *Network) RouterCPU() (total time.Duration) {
+	for _, r := range n.routers {
+		total += probe.ProcessCPU(r.process.Pid)
 	}
+	return total
 }
 
-// Close ends the router. The kernel deletes each host when its last program has ended.
+// Close ends the routers. The kernel deletes each host when its last program has ended.
 func (n *Network) Close() (err error) {
 	if n.hub == nil {
 		return nil
 	}
+	var stops sync.WaitGroup // the kernel takes a while to close a ring
+	for _, r := range n.routers {
+		stops.Go(r.stop)
+	}
+	stops.Wait()
 	if len(n.hosts) > 0 { // host 0 stays, and may get another network at once
 		err = configure(context.Background(), n.hub, "link delete "+hubLink(0))
 	}
-	n.stopRouter()
 	for _, namespace := range append(n.hosts, n.hub) {
 		err = errors.Join(err, namespace.Close())
 	}

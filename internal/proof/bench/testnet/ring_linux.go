@@ -13,51 +13,47 @@ import (
 
 const (
 	frameBytes = 2048
-	ringFrames = 4096
+	ringFrames = 8192
 	blockBytes = 64 * frameBytes
 	// offloadBytes is the size of the virtio_net_hdr before each frame. It says that the sender has left the checksum to the hardware.
 	offloadBytes = 10
 )
 
-// ring is a packet socket on the hub's end of one host's link. The kernel copies each packet that the host sends into the ring's
+// ring is a packet socket on all the hub's links. The kernel copies each packet for one host into the ring's
 // next frame, with the time. So the router needs no system call to receive, and a packet waits out its delay where it lies.
 type ring struct {
 	socket int
-	link   int32 // the interface's index
 	memory []byte
 }
 
 // ipProtocol is ETH_P_IP as a packet socket takes it, in network byte order.
 var ipProtocol = binary.NativeEndian.Uint16([]byte{0x08, 0x00})
 
-// openSocket returns a packet socket that receives nothing until it is bound.
-func openSocket() (int, error) {
-	socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0)
-	if err != nil {
-		return 0, fmt.Errorf("opening a packet socket: %w", err)
+// openRing opens the ring of the next host. All rings form one fanout group, in which the last byte of a packet's destination picks one.
+func openRing() (_ *ring, err error) {
+	r := new(ring)
+	if r.socket, err = unix.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0); err != nil {
+		return nil, fmt.Errorf("opening a packet socket: %w", err)
 	}
-	return socket, unix.SetsockoptInt(socket, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1)
-}
-
-func openRing(host int) (*ring, error) {
-	link, err := net.InterfaceByName(hubLink(host))
-	if err != nil {
-		return nil, err
-	}
-	r := &ring{link: int32(link.Index)}
-	if r.socket, err = openSocket(); err != nil {
-		return nil, err
+	const networkHeader = 1<<32 - 0x100000 // SKF_NET_OFF
+	pick := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: networkHeader + destinationAt - ipAt},
+		{Code: unix.BPF_ALU | unix.BPF_SUB | unix.BPF_K, K: 1},
+		{Code: unix.BPF_RET | unix.BPF_A},
 	}
 	size := unix.TpacketReq{Block_size: blockBytes, Block_nr: ringFrames * frameBytes / blockBytes, Frame_size: frameBytes, Frame_nr: ringFrames}
 	err = errors.Join(
+		unix.SetsockoptInt(r.socket, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
 		unix.SetsockoptInt(r.socket, unix.SOL_PACKET, unix.PACKET_VERSION, unix.TPACKET_V2),
 		unix.SetsockoptTpacketReq(r.socket, unix.SOL_PACKET, unix.PACKET_RX_RING, &size),
-		unix.Bind(r.socket, &unix.SockaddrLinklayer{Protocol: ipProtocol, Ifindex: link.Index}))
+		unix.Bind(r.socket, &unix.SockaddrLinklayer{Protocol: ipProtocol}),
+		unix.SetsockoptInt(r.socket, unix.SOL_PACKET, unix.PACKET_FANOUT, unix.PACKET_FANOUT_CBPF<<16),
+		unix.SetsockoptSockFprog(r.socket, unix.SOL_PACKET, unix.PACKET_FANOUT_DATA, &unix.SockFprog{Len: uint16(len(pick)), Filter: &pick[0]}))
 	if err == nil {
 		r.memory, err = unix.Mmap(r.socket, 0, ringFrames*frameBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("mapping the packets of %s: %w", link.Name, err)
+		return nil, fmt.Errorf("mapping a ring of packets: %w", err)
 	}
 	return r, nil
 }
@@ -99,7 +95,7 @@ func (r *ring) takeOverflows() (uint64, error) {
 // batchPackets is the most that one system call sends.
 const batchPackets = 32
 
-// batch gathers frames for sendmmsg.
+// batch gathers frames for one link, for sendmmsg.
 type batch struct {
 	socket   int
 	count    int
@@ -108,20 +104,33 @@ type batch struct {
 		_ uint32
 	}
 	frames [batchPackets]unix.Iovec
-	links  [batchPackets]unix.RawSockaddrLinklayer
+}
+
+// openBatch returns a batch whose socket receives nothing.
+func openBatch(host int) (*batch, error) {
+	link, err := net.InterfaceByName(hubLink(host))
+	if err != nil {
+		return nil, err
+	}
+	b := new(batch)
+	if b.socket, err = unix.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0); err != nil {
+		return nil, fmt.Errorf("opening a packet socket: %w", err)
+	}
+	to := &unix.RawSockaddrLinklayer{Family: unix.AF_PACKET, Protocol: ipProtocol, Ifindex: int32(link.Index)}
+	for i := range b.messages {
+		b.messages[i].Msghdr = unix.Msghdr{Name: (*byte)(unsafe.Pointer(to)), Namelen: unix.SizeofSockaddrLinklayer, Iov: &b.frames[i], Iovlen: 1}
+	}
+	return b, unix.SetsockoptInt(b.socket, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1)
 }
 
 // add keeps frame, which must stay unchanged until send.
-func (b *batch) add(frame []byte, link int32) {
-	m, i := &b.messages[b.count], b.count
-	b.frames[i].Base = &frame[0]
-	b.frames[i].SetLen(len(frame))
-	b.links[i] = unix.RawSockaddrLinklayer{Family: unix.AF_PACKET, Protocol: ipProtocol, Ifindex: link}
-	m.Name, m.Namelen, m.Iov, m.Iovlen = (*byte)(unsafe.Pointer(&b.links[i])), unix.SizeofSockaddrLinklayer, &b.frames[i], 1
+func (b *batch) add(frame []byte) {
+	b.frames[b.count].Base = &frame[0]
+	b.frames[b.count].SetLen(len(frame))
 	b.count++
 }
 
-// send returns how many frames the kernel refused. It has run the receivers' network stacks by then.
+// send returns how many frames the kernel refused. It has run the receiver's network stack by then.
 func (b *batch) send() (refused uint64) {
 	for next := 0; next < b.count; {
 		sent, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(b.socket), uintptr(unsafe.Pointer(&b.messages[next])), uintptr(b.count-next), unix.MSG_DONTWAIT, 0, 0)
