@@ -3,7 +3,7 @@
 State: fixed
 
 **The last fix** is [one rule for all records](../needed-values.md). A marked record with no readable time now flags every earlier window too, until its period is repaired. The log tells the operator
-to begin that repair earlier if the events may be older, since only their producer knows. The cost below remains: a further record that joins a repaired run flags it again. Tests:
+to begin that repair earlier if the events may be older, since only their producer knows. A further record of that kind flags the repaired windows again, rightly, since it too may be of any age. Tests:
 `TestABacklogWithNoReadableTimeIsMarkedBehindNewerEvents` and `TestARecordWithNoReadableTimeFlagsAllEarlierWindowsUntilItIsRepaired`.
 
 The rest of this file is from before that fix, and names code and tests that it has deleted.
@@ -36,14 +36,15 @@ From the code, broken JSON and Avro of an unknown schema go the same way.
 - The consumer decided whether to log before the search had moved the mark back, so no line named the longer period. It now decides afterwards, for each record that it marks. That also names the period when a run
   takes in an older single record, or when an invalid record joins a run of late ones (`TestTheLogNamesAllThatUnreadRecordsMark`).
 
-**Still open.** A record with no readable time may be older than the last event, if another producer went on through the outage. And a partition may have no last event: it is new, the brokers have deleted it, or
-only skipped records came lately. Nothing in the topic then bounds the records' age. The only sound mark is all of history, for any ten broken records, and that was not built.
+**What that fix left.** A record with no readable time may be older than the last event, if another producer went on through the outage. And a partition may have no last event: it is new, the brokers have deleted it, or
+only skipped records came lately. Nothing in the topic then bounds the records' age. The only sound mark is all of history, for any ten broken records, and that was not built then.
+
+**What ended it.** That mark was built, and is narrowed to the objects and entities that the record may concern.
 
 **Cost.** On a quiet partition, a run of broken records flags all the time since its last event. A run of invalid records with old times inside `keep` flags all the time since those.
 
 That can undo a repair's effect on the flag, as an independent tester found. A backlog of an hour ago ends in 12 invalid records, and is repaired. One unparsable record then joins that run, and is dated by the partition's last valid event,
 which is older than the run. So the repaired window is incomplete again for all entities, with the right value, until another repair. A valid event in between, or a readable time, leaves it complete.
-A restart used to prevent it, and no longer does, since [a run outlasts one](answers-lack-dead-letters.md). This is open, and no test has it.
+A restart used to prevent it, and no longer does, since [a run outlasts one](answers-lack-dead-letters.md).
 
-**Tests.** `TestTheUnparsedRecordsOfABacklogAreInsideTheMark`, `TestAnOrdinaryProducersInvalidBacklogIsInsideTheMark` and `TestABacklogWithNoReadableTimeIsMarkedFromThePartitionsLastEvent`, and for the rest
-`TestKnownABacklogWithNoReadableTimeIsMarkedBehindNewerEvents`, in `internal/proof/e2e`. No test has an old batch that is too large.
+**Tests.** `TestTheUnparsedRecordsOfABacklogAreInsideTheMark`, `TestAnOrdinaryProducersInvalidBacklogIsInsideTheMark` and `TestABacklogWithNoReadableTimeIsMarkedFromThePartitionsLastEvent` in `internal/proof/e2e`. No test has an old batch that is too large.

@@ -27,12 +27,14 @@ Leaving out every update was weighed and not built: under a mapping whose ID lac
 
 That table was empty after a restart, a rebalance or a change of schema. So before a consumer reads a partition that is new to it, it reads that partition's share of the last 100,000 records again.
 
-**Still open.** Past 100,000 other IDs, or if the brokers have deleted the earlier record, the run is flagged. No answer is wrong, and `--ignore` for the unused column prevents it.
+**What that fix left.** Past 100,000 other IDs, or if the brokers have deleted the earlier record, the run is flagged. No answer is wrong, and `--ignore` for the unused column prevents it.
 A table without a bound would break the consumer's bound on memory. Leaving unused fields out of the event would make it conflict with the same event from a check or a file.
 Unlike the false flags of renames, this one is a choice: the earlier record is usually still in the topic. But finding it means a search of up to 10 minutes of the partition, 36 million records at 60,000 a second,
 while the shard that reported the conflict waits. That was not built. To excuse an update whose earlier record is unknown would hide a lost change of a used value.
 
+**What ended it.** An update is compared with the row before it in its own record, or with what a shard has, so no consumer needs an earlier record.
+
 **Cost.** For such a mapping only: a hash and a lock for each record, a table of up to 200,000 IDs, and up to 100,000 records read again after each assignment, for at most 30 s at a time. None was measured.
 
 **Test.** `TestABulkUpdateIsFlaggedOnlyIfItChangesAUsedColumn` in `internal/proof/e2e`;
-`TestARowRepeatsOnlyAnEarlierRecordThatIsRemembered`, and for the rest `TestKnownARowRepeatsARecordFromLongBefore`, in `internal/tools/consume`.
+`TestARowRepeatsOnlyAnEarlierRecordThatIsRemembered` in `internal/tools/consume`.

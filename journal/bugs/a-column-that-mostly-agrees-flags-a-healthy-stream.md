@@ -26,11 +26,13 @@ Otherwise it takes 1,000. A column that agrees in 99 of 100 passes that at about
 Two simpler ways were weighed and not built. Without [the rule for copies](an-optional-field-flags-a-healthy-stream.md), every gradual rename is short and complete until its last producer has changed over.
 With only the falling share, so is one during which the consumer restarts.
 
-**Still open.** A column that agrees in the first 1,000 events with both flags the stream, as an undeclared `amount` does beside an optional `refund_amount` that equals it. A consumer that starts in the middle of a rename
+**What that fix left.** A column that agrees in the first 1,000 events with both flags the stream, as an undeclared `amount` does beside an optional `refund_amount` that equals it. A consumer that starts in the middle of a rename
 reads the same records, and there the answers are short, so the flag stays. `--ignore` prevents it.
 Reading [earlier records again](a-rename-is-missed-past-its-bound.md) doesn't settle it. If one producer of ten has written both names, and nine only the new one, for longer than the brokers keep records, the whole topic equals the healthy one.
 So any rule that spares the healthy stream leaves that sum short by nine tenths, and complete.
 
+**What ended it.** The operator's `--absent` now tells the two apart, whatever the other column holds.
+
 **Cost.** If events lack the field from a consumer's start on, a gradual rename is flagged only after 1,000 events with both names, or at a run without the field. Answers are short and complete until then. The mark still goes back to the first event that lacked it.
 
-**Test.** `TestAColumnThatMostlyAgreesWithAnOptionalFieldIsNoRename` and `TestARenameIsNoticedWhileAProducerWritesBothNames`, and for the rest `TestKnownAnOptionalFieldThatAlwaysEqualsAColumnIsNoRename`, in `internal/ingest`.
+**Test.** `TestAColumnThatMostlyAgreesWithAnOptionalFieldIsNoRename` and `TestARenameIsNoticedWhileAProducerWritesBothNames` in `internal/ingest`.

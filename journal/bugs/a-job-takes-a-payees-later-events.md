@@ -53,11 +53,10 @@ If it is an erased item that the job doesn't write, and the key's shard lacks it
 **Cost.** One more search of every shard, in a job whose files have such an event. A later event that no item shows, as when it first comes by a job, flags the sequence or the list that gets it.
 That lasts until newer items replace it, or until `erase --now` and a repair.
 
-**Open.** A list is flagged even if that member comes again later, so that it lacks nothing. The second tester found this, and it is a regression. The shard may not have the later event yet when it must decide,
+**What version 4 left,** and [version 5 ended](#fixed-in-version-5). A list was flagged even if that member came again later, so that it lacked nothing. The second tester found this regression. The shard may not have the later event yet when it must decide,
 and not flagging lists would hide the cases in which one does lose the key. No fix was tried: the job would have to tell the shard which items a later one replaces, and a blocklist entry is for all objects of an event.
-Test: `TestKnownAListThatLacksNoPayeeIsComplete`.
 
-A sequence that lacks only an erased payee is flagged too, if a later item has the key at that item's very time, even in the card's own field. Test: `TestKnownASequenceThatLacksOnlyAnErasedPayeeIsComplete`.
+A sequence that lacks only an erased payee was flagged too, if a later item had the key at that item's very time, even in the card's own field. With one cutoff, no later item has the time of an erased one.
 Leaving the card's own field out of `findLaterEvents` was tried. It ended that flag, but a later payment of the same time that first came by the job then lost its payee with no flag, so it was undone.
 `TestAnItemIsFlaggedIfItLosesItsPayeeAtTheTimeOfAnErasedPaymentAndOfTheCardsOwnEvent` shows that, and that `erase --now` and a repair end both flags.
 

@@ -10,6 +10,6 @@ Found by an independent tester, in release de77b3aa.
 
 **Fix.** The map's takeover keeps that time for good.
 
-**Test.** `TestKnownAPromotionWithoutTheArchiveHasPartOfAnErasure` in `internal/proof/e2e` checks that the time outlasts the vouch, and that the second run finds the erasure. It leaves the repair out, which needs a wait of 6 minutes.
+**Test.** `TestAnErasureThatNoFollowerRemembersIsFinishedOnceTheArchiveIsBack` in `internal/proof/e2e` checks that the time outlasts the vouch, and that the second run finds the erasure. It leaves the repair out, which needs a wait of 6 minutes.
 
 **Cost.** None.

@@ -29,12 +29,14 @@ once more. If the field was common there, and never came beside that member, abo
 **Failed try.** At first the earlier records were counted too, so that the count and the mark went back past the restart. An independent tester showed two false flags. A rename that had been rolled back and repaired was flagged again
 at each restart. And the partitions are read again one after another, which made a run of an optional field's events that had never happened.
 
-**Still open.** Each consumer counts by itself and from its start: about 30 events each for a common field, and up to 10,000 each for a rare one, or after a time with both names. The mark begins with that session's first such event.
+**What that fix left.** Each consumer counts by itself and from its start: about 30 events each for a common field, and up to 10,000 each for a rare one, or after a time with both names. The mark begins with that session's first such event.
 An exact count would have to be stored with the stream. Dividing the bound among the consumers would flag healthy streams that have a rare field.
+
+**What ended it.** One record is enough now, so there is no count to share or to store.
 
 **Cost.** A stream with such events pauses for that reading once after each assignment, for at most 30 s. An independent tester measured 25 s with 96 partitions, since the client waited up to 5 s in each
 fetch that found nothing. With a wait of 100 ms, the same script took 2.9 s, in one run. `TestASearchDoesNotLetABrokerWaitForNewRecords` checks the wait that a fetch asks for.
 
-**Tests.** `TestDecodersCountTowardARenameTogether`, `TestRecalledEventsFromBeforeAFieldDoNotMakeItLookRare`, and for the rest `TestKnownConsumersCountTowardARenameTogether`, in `internal/ingest`.
-`TestARenamedFieldIsNoticedThroughRestarts`, `TestARestartDoesNotFlagARunAmongEarlierRecords`, `TestARestartDoesNotFlagTheTimeBeforeAFieldCame`, `TestARestartDoesNotFlagAFieldThatTheMappingHasFollowed`,
-and for the rest `TestKnownARenamedFieldIsNoticedThroughShortSessions`, in `internal/proof/e2e`. No test has a shard that is ahead.
+**Tests.** `TestDecodersCountTowardARenameTogether` and `TestRecalledEventsFromBeforeAFieldDoNotMakeItLookRare` in `internal/ingest`.
+`TestARenamedFieldIsNoticedThroughRestarts`, `TestARestartDoesNotFlagARunAmongEarlierRecords`, `TestARestartDoesNotFlagTheTimeBeforeAFieldCame`
+and `TestARestartDoesNotFlagAFieldThatTheMappingHasFollowed` in `internal/proof/e2e`. No test has a shard that is ahead.

@@ -38,11 +38,10 @@ That first fix left three ways back, which are closed too.
 - If the backup had the event, a repeat kept it in any bucket that began after the erasure's time. It removes events up to the reach, from longer keys too. Test: `TestARepeatErasesTheBackupsEventsThatWereStampedAhead`.
 - `--as-of` took no reach, and the API gave none. The reply has `reach`, Go's `EraseWithTime` returns it, and the command has `--reach`. Test: `TestAnErasureThroughTheAPICanBeRepeatedWithItsReach`, on real processes.
 
-## Still open
+## What version 4 left
 
-Another entity's item of a later event within the reach loses the key, and nothing flags it. A restored shard can't tell that event from an erased one, but could say so. That was not tried.
-`TestKnownALaterItemWithinARepeatsReachKeepsTheKeyOrIsFlagged` in `internal/tools/backfill` shows it.
-By the code, a later item with the very time of an erased one that was stamped ahead [loses the key too](an-erasures-search-takes-later-events.md), with no restore.
+Another entity's item of a later event within the reach lost the key, and nothing flagged it. A restored shard couldn't tell that event from an erased one, and didn't say so.
+By the code, a later item with the very time of an erased one that was stamped ahead [lost the key too](an-erasures-search-takes-later-events.md), with no restore.
 
 ## Fixed in version 5
 

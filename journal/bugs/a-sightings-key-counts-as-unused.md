@@ -14,7 +14,7 @@ With a counter on the entity, the file was refused and the stream flagged.
 **A regression.** The first fix also brought such keys under the rule that rejects a record which has the field's name only in a nested object. An independent tester's stream with an optional `device_id` beside `referrer.device_id` then lost 20 of a card's 400 events
 to the dead letters, unflagged. That rule is again only for fields that objects need.
 
-**Cost.** Such files are refused until `--rename` or `--absent` is given. A stream that never has the key, but has a column such as `device_type`, is flagged after 10,000 events unless it is given `--absent` or `--ignore`.
-So is one whose key is optional, with `referrer.device_id` in its place, as an independent tester showed, and a young one can be refused. That is [the open bug of optional fields](an-optional-field-flags-a-healthy-stream.md).
+**Cost.** Such files are refused until `--rename` or `--absent` is given. At the time, a stream that never had the key, but had a column such as `device_type`, was flagged after 10,000 events unless it was given `--absent` or `--ignore`.
+So was one whose key was optional, with `referrer.device_id` in its place, as an independent tester showed. [The rule that ended such guesses](an-optional-field-flags-a-healthy-stream.md) asks for `--absent` at the first record, whatever its other columns.
 
 **Tests.** `TestARenameIsNoticedWhateverTheFieldIsCalledOrUsedFor` and `TestAFileIsRefusedWhateverItsMisnamedFieldIsCalledOrUsedFor` in `internal/ingest`.

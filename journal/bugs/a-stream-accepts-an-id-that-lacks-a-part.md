@@ -20,8 +20,10 @@ Found by an independent tester. Release 18b4357 has it too.
 - A new stream is refused if none of its first records has the column. `--absent COLUMN` says that only some records have it. An established stream gets a warning.
 - Two events that lack the column, share their ID, and differ in an ignored column of a similar name make their period incomplete. That needs no count, so one pair is enough.
 
-**Still open.** A rename to an unrelated name isn't noticed, as with a field. Nor is a pair that lies across a restart or two consumers, or over 50,000 such events apart, or whose column is null in a change record, or one of which is an update.
+**What that fix left.** A rename to an unrelated name isn't noticed, as with a field. Nor is a pair that lies across a restart or two consumers, or over 50,000 such events apart, or whose column is null in a change record, or one of which is an update.
 An ID that lacks a part also differs from the one that a check sent, so that event counts twice until a pair shows the rename. To reject every record that lacks a part would stop streams with an optional one, which earlier releases accept.
+
+**What ended it.** No pair and no similar name is needed any more. The first record that lacks a part is saved and flagged, so a stream with an optional part goes on, and `--absent` ends its flag.
 
 **Cost.** A new stream whose first records all lack an optional part needs `--absent`, which `TestAStreamConfirmsAnAvroDateThatComesAfterItsFirstEvent` now gives. A resend that lacks an optional part, and has changed
 a column of a similar name, flags a healthy stream until that column is given to `--ignore`.
@@ -38,7 +40,7 @@ a column of a similar name, flags a healthy stream until that column is given to
 - The advised `--id-from` has one more part, so an old row's ID changes from `s/1` to `s/1/`. A growing file that was imported with `--disjoint` then counted its old rows twice: 100 for 50, complete.
   The refusal now says that such rows need a repair. Nothing stops an operator who imports them with `--disjoint` anyway, since that flag is trusted.
 
-**Tests.** `TestEventsThatShareAnIDForLackOfAPartAreNoticed`, `TestAFieldThatIsAnOptionalPartOfTheIDIsWatchedOnceItHasCome`, `TestARenamedPartIsNoticedInParquetTimestampsAndBytes` and `TestAnExportThatSpansTheRenameOfAPartNeedsBothNames`, and for the rest `TestKnownAPartOfTheIDUnderAnUnrelatedNameIsNoticed`, in `internal/ingest`.
+**Tests.** `TestEventsThatShareAnIDForLackOfAPartAreNoticed`, `TestAFieldThatIsAnOptionalPartOfTheIDIsWatchedOnceItHasCome`, `TestARenamedPartIsNoticedInParquetTimestampsAndBytes` and `TestAnExportThatSpansTheRenameOfAPartNeedsBothNames` in `internal/ingest`.
 `TestANewStreamIsRefusedIfItsRecordsLackAPartOfTheID` and `TestARenamedPartOfTheIDMakesAnswersIncomplete` in `internal/proof/e2e`.
 
 **A regression.** An independent tester found that a small, established stream was refused as new if its backlog had more tombstones than it had ever taken records, with this check or that of `--changes`.

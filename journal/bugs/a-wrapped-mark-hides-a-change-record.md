@@ -21,8 +21,10 @@ A folder gives a mark to the records that lack it. Ordinary events may have a wr
 Files in which `--changes` finds no change record are refused, unless it lists every kind. That also covers marks under other names.
 An `__op` whose value is none of Debezium's codes, as `UPDATE` or `1`, is rejected like an object there, also in a folder's name. A new stream is refused for a `--changes` without effect, as files are.
 
-**Still open.** A mark under an unknown name, as `__operation`, is the same bytes as an ordinary column. `--changes` notices it only if no record has a known mark, and a stream that has
+**What that fix left.** A mark under an unknown name, as `__operation`, is the same bytes as an ordinary column. `--changes` notices it only if no record has a known mark, and a stream that has
 taken events then gets only a warning. Such an update counts as an event, and answers are complete.
+
+**What ended it.** Under `--changes`, one record without a known mark now flags a stream's objects. Without that flag, such an update still looks like an ordinary event, which is [a limit](../inherent-limits.md).
 
 **Considered, and not built.** Refusing each unmarked record under `--changes` would refuse a repair whose files have both change records and ordinary events, and a topic that has both. One command has one mapping, so
 no flag would cure that. Stopping a running stream would stop those that release 18b4357 reads correctly, such as unwrapped inserts with `--changes insert`.
@@ -32,4 +34,3 @@ without it they are dead letters, and their period is incomplete. A new stream w
 
 **Tests.** `TestAWrappedMarkHidesNoChangeRecord`, `TestAFolderMayGiveTheKindOfAChange`, `TestFilesWithoutAChangeRecordAreRefusedWithChanges`, `TestAnUnknownMarkIsRefusedUntilItIsIgnored`,
 `TestAStreamWithChangesCountsNoUpdateWhoseMarkIsUnknown` and `TestAFileWithChangesCountsNoUpdateWhoseMarkIsUnknown` in `internal/ingest`; `TestOnlyANewStreamIsRefusedIfChangesFindsNoChangeRecord` in `internal/proof/e2e`.
-For the rest, `TestKnownAMarkOfAnUnknownNameIsNoticedBesideAKnownOne`.

@@ -31,7 +31,7 @@ The other entities' shards know of the erasure only by their blocklists.
   Tests: `TestARepairBringsNoErasedKeyIntoTheFieldOfADroppedType`, `TestADroppedTypesErasureKeepsOutOnlyItsKeysEarlierEvents` and `TestAFillOfARenamedTypeRevivesNoErasedKey`, which all fail without the fix.
   That costs a job a probe for each such type and each row from before its shard's last erasure, and a chunk of the API the round trip that it had before the drop.
 
-**Open.** Running `lately erase` on the key again removes it in the first case. The next two need `--now`.
+**What version 4 left,** and [version 5 ended](#fixed-in-version-5). Running `lately erase` on the key again removed it in the first case. The next two needed `--now`.
 
 - A new stream brings an earlier event of a key that is off the blocklists. Two designs were weighed, and neither was built. The consumer could ask and block as an import does, but the right to block would let a stream's token
   drop other senders' events. A shard could refuse a stream's events from before the last entry that it dropped, but every new stream's backlog would then need a repair, and an earlier release's erasures would still be missed.
@@ -39,9 +39,9 @@ The other entities' shards know of the erasure only by their blocklists.
 - The retried event isn't on its shard's list, since 1,024 others were stamped ahead when it came, or the shard had the earlier rules.
   Test: `TestTheRetryOfAnEventBehindManyThatWereStampedAheadCannotBringAKeyBack`.
   Such an event also stays in a longer key if the erasure is interrupted, and by the code on a shard that lost the erasure while the key's own kept it.
-  [Clearing the whole reach](a-rerun-of-an-erasure-misjudges-its-reach.md) was worse. Test: `TestKnownARerunErasesAnEventBehindManyThatWereStampedAhead`.
+  [Clearing the whole reach](a-rerun-of-an-erasure-misjudges-its-reach.md) was worse. Test: `TestARerunFinishesAnErasureAndKeepsLaterEvents`.
 - An event that is stamped ahead first comes between the erasure's start and the entity's drop. The entity loses it, and the others take it for a later one, since items and buckets have no IDs.
-  Clearing them up to the erasure's reach would take the key from real later events, with no flag. Test: `TestKnownAnEventThatIsStampedAheadAndComesDuringAnErasureGoesEverywhereOrNowhere`.
+  Clearing them up to the erasure's reach would take the key from real later events, with no flag. Test: `TestAnEventThatIsStampedAheadAndComesDuringAnErasureGoesEverywhereOrNowhere`.
 - An import or a repair brings a key that is off the blocklists into a field that only a removed check gave as its `key`. Jobs ask about the present schema's fields, and an erasure's note doesn't say where it searched.
   `--as-of` with `--in` removes it again. Test: the end of `TestARepairBringsNoErasedKeyIntoTheFieldOfARemovedCheck`.
   Asking about the removed checks' fields too was tried, and undone. It kept that key out. But an erasure that came after the check's removal never searched the field, and a repair then took the events of
@@ -49,13 +49,13 @@ The other entities' shards know of the erasure only by their blocklists.
 - The same holds for the key field of a dropped type, if an earlier release erased the key or dropped the type. Adding the type again and erasing the key removes it.
   Answering probes from an earlier release's erasures too was tried, and undone. Such an erasure may be [inherited](a-type-with-a-new-key-inherits-erasures.md), so a fill left another person at 0, complete,
   and `TestAFillRefusesTheErasuresOfATypeDroppedBeforeVersion4` failed. An earlier release's drop recorded no key fields to ask about.
-  Test: `TestKnownARepairBringsNoKeyThatAnEarlierReleaseErasedIntoTheFieldOfADroppedType`, which also follows that way out.
+  Test: `TestARepairBringsNoKeyThatAnEarlierReleaseErasedIntoTheFieldOfADroppedType`.
   By the code, so does a job bring back a dropped type's key from an event that was stamped ahead, once it is off the blocklists, since the probe covers only the events up to the erasure's time.
 - An event that was stamped ahead named the key only in another field, such as a payee. The erasure's printed reach doesn't cover it, so a repeat misses it if the key's own shard has lost the erasure.
-  Printing a longer reach was weighed, but a repeat of the whole log would then flag keys whose erasures were never undone. Test: `TestKnownARepeatErasesAPayeeThatWasStampedAhead`.
+  Printing a longer reach was weighed, but a repeat of the whole log would then flag keys whose erasures were never undone. Test: `TestARepeatErasesAPayeeThatWasStampedAhead`.
   By the code, a chunk of `POST /v1/import` brings such an event's key back too, and so does a job if no item had the event at the erasure. `--now` removes the key again.
 - An event was stamped ahead, and saved before the key's type was added. The key was erased before that event's time. The key's shard never got the event, so the erasure has no reach, and `redactItemsAhead` gives it only the times of items in other fields.
-  A fill then takes the event for a later one. An independent tester found this. Test: `TestKnownAFillRevivesNoKeyOfAnEventThatWasStampedAheadBeforeItsTypeWasAdded`. Two fixes were tried, and undone.
+  A fill then takes the event for a later one. An independent tester found this. Test: `TestAFillRevivesNoKeyOfAnEventThatWasStampedAheadBeforeItsTypeWasAdded`. Two fixes were tried, and undone.
   Extending the erasure's reach to such items changed nothing, since the shard takes an event that it never saw for a new one. Recording their times, and rejecting every event of the key at a recorded time, kept the key out.
   But jobs then took the key's own later events of those times from its items and longer keys, and four tests failed.
 
@@ -70,5 +70,5 @@ An erasure now has [one cutoff](../one-cutoff-for-an-erasure.md), past every sav
 - An erasure's note lists the places that it searched, so a job keeps the key out of a removed check's field for just those erasures. `TestARemovedChecksFieldKeepsAKeyThatWasErasedAfterwards` covers the case that undid the first try.
 - A shard notes, when a type is dropped, which of its older erasures may be inherited. It answers probes for all the others.
 
-Every test named under "Open" is an ordinary one, without `Known`, but for the rerun behind many events, for which `TestARerunFinishesAnErasureAndKeepsLaterEvents` stands.
+The tests of the cases that version 4 left now demand the right result.
 What was evicted, searched or dropped before rules 5 has no record, which is [a limit](../one-cutoff-for-an-erasure.md#older-erasures).

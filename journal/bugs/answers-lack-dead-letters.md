@@ -2,10 +2,11 @@
 
 State: fixed
 
-**The last fix** is [one rule for all records](../needed-values.md). A shard keeps each partition's tally of dead letters, and a consumer saves it before any shard passes the record. Kafka's group
-holds nothing that a flag depends on. Test: `TestAFloodOfJunkIsFlaggedWithoutTheLastCommit`.
+**What stands.** Every dead letter flags what it would have updated, whether it is [late](scattered-late-records-leave-a-card-complete.md) or invalid, so no run has to be counted. Only records that the operator has
+called junk need ten within 100 offsets, and a new consumer counts those from the topic. Kafka's group holds nothing that a flag depends on. In between, shards kept [a tally](../a-tally-of-dead-letters.md) of each partition's dead letters.
+Tests: `TestOneDeadLetterFlagsOnlyWhatItWouldHaveUpdated` and `TestAFloodOfJunkIsFlaggedWithoutTheLastCommit`.
 
-The rest of this file is from before that fix, and names code and tests that it has deleted.
+The rest of this file is from before those fixes, and names code and tests that they have deleted.
 
 **Found by** a code review, and by an independent tester who restarted a consumer in the midst of invalid records.
 
@@ -25,8 +26,10 @@ become part of a run, to learn their entities, and marks their period if they ar
 
 Judging the earlier records again was considered and not built. It can't tell a dead letter from a record that an earlier schema or mapping accepted.
 
-**Still open.** The count lacks what the group's last commit lacks: the last second of a killed consumer, or everything if the group is changed, reset or expired, or the earlier consumer was of an earlier release.
-`TestKnownARunOfDeadLettersIsFlaggedWithoutTheLastCommit` in `internal/proof/e2e` shows it. Waiting for a commit after each rejection would close the first case, but the group's coordinator could then hold up the stream.
+**What that fix left.** The count lacked what the group's last commit lacked: the last second of a killed consumer, or everything if the group was changed, reset or expired, or the earlier consumer was of an earlier release.
+Waiting for a commit after each rejection would close the first case, but the group's coordinator could then hold up the stream.
+
+**What ended it.** The count moved to the shards, and then went, since one dead letter is enough.
 
 **Reused IDs.** The first version missed these, since the shards reject them, each at its own pace. `conflicts.go` keeps their offsets until every shard has passed them, and counts a run
 across all shards. Their times are marked on their own shards. A mark for one entity would not do, because a shard drops the mark of an ID that it holds.

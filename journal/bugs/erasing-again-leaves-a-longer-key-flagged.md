@@ -20,12 +20,12 @@ A doubt's note has only the hash of its key, so no search can tell which notes b
 **Fix.** After its search, a second erasure of a key puts one more entry on the blocklists, with its time. A question has the longer key itself, and ignores a doubt that ends by then.
 The entry that blocks the key couldn't serve: it is there before the search, when a longer key may still have a short count.
 
-**Still open.** The flag is back once 65,536 later erasures have pushed that entry out, and stays if the blocklist had no room for it. No value is wrong, and a repair of that minute clears the flag for good.
-A note that lasts would take memory on every shard for each such erasure.
+**What version 4 left,** and [version 5 ended](#fixed-in-version-5). The flag was back once 65,536 later erasures had pushed that entry out, and stayed if the blocklist had no room for it. No value was wrong, and a repair of that minute cleared the flag for good.
+We thought that a lasting note would take memory on every shard for each such erasure.
 
 **Cost.** A second erasure of a key that longer keys can hold takes one more place on each blocklist.
 
-**Tests.** In `internal/tools/backfill`, `TestErasingAgainCompletesALongerKeyThatARepeatHadFlagged` failed before. It ends with the open part, and shows that the repair works.
+**Tests.** In `internal/tools/backfill`, `TestErasingAgainCompletesALongerKeyThatARepeatHadFlagged` failed before.
 `TestAnInterruptedSecondErasureLeavesALongerKeyFlaggedOrErased` guards the order.
 
 ## Fixed in version 5

@@ -32,11 +32,11 @@ Where a bucket is dropped, the command says how many keys may have lost later ev
 
 **Cost.** Once a shard has a blocklist, each update of an entity type that can hold an erased key looks it up there. A longer key that holds one takes a note.
 
-## Open
+## What version 4 left
 
-The bucket is still dropped if the longer key had events that nothing watched: before the upgrade, or while the key was off the blocklist, as after an earlier release's `POST /v1/erase`. It is also dropped if an interrupted erasure has left earlier events in it.
-The shard holds one total, which is the same whether an event came just before the erasure or just after, and keeping it could leave erased events for good.
-So it goes, flagged, and a repair brings the later events back. `TestFinishingAnErasureKeepsALongerKeyThatHasOnlyLaterEvents` shows the loss, the flag and the repair.
+The bucket was still dropped if the longer key had events that nothing watched: before the upgrade, or while the key was off the blocklist, as after an earlier release's `POST /v1/erase`. It was also dropped if an interrupted erasure had left earlier events in it.
+The shard held one total, which is the same whether an event came just before the erasure or just after, and keeping it could leave erased events for good.
+So it went, flagged, and a repair brought the later events back.
 
 ## Fixed in version 5
 
