@@ -96,6 +96,7 @@ type server struct {
 	audit     *auditLog
 
 	clients        clientConnections
+	earlierClients earlierClients
 	maxConnections int
 
 	bootstrap *bootstrap

@@ -4,7 +4,7 @@
 // SQL and decimals must stay exact, which no operator of that library does (journal/expressions.md).
 //
 // Expressions compile into one Program: a list of steps without jumps, each of which reads two registers and writes a
-// third. So a run's cost is known beforehand, and a run never fails. Only lower allocates. To use a Program:
+// third. So a run's cost is known beforehand, and a run never fails. Only lower and ip_prefix allocate. To use a Program:
 //
 //  1. Call Compile for each expression. Its Scope gives each name an Operand, from Input, RowInput or another Compile.
 //  2. For each event, get a Frame from Load, set the inputs' registers, and call Run.

@@ -10,6 +10,8 @@ import (
 
 // The functions that give strings use no Unicode table, since those change between releases of Go, and a derived field must not.
 
+const spaces = " \t\r\n"
+
 // longText is an input of over api.MaxStringBytes. All the values that are cut from it share one lowercase copy, so a run's
 // memory doesn't grow with the number of calls of lower.
 type longText struct {
@@ -70,7 +72,6 @@ func (c *compiler) substring(name string, text Operand, bounds func(string) (sta
 }
 
 func (c *compiler) trim(name string, args []Operand) Operand {
-	const spaces = " \t\r\n"
 	return c.substring(name, args[0], func(text string) (start, end int) {
 		end = len(strings.TrimRight(text, spaces))
 		return end - len(strings.TrimLeft(text[:end], spaces)), end

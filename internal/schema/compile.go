@@ -34,6 +34,26 @@ func (t Type) inExpressions() expr.Type {
 	return expr.Type{Kind: expr.Kind(max(slices.Index(typesOfKinds, t), 0))}
 }
 
+// Calls reports whether any of the schema's expressions calls a function.
+func (s *Schema) Calls(function string) bool {
+	var sources []string
+	for _, field := range s.DerivedFields() {
+		sources = append(sources, field.Derive)
+	}
+	for _, check := range s.Checks {
+		for _, value := range check.Values {
+			reduction := value.Reduce
+			if value.Over != nil {
+				reduction = &value.Over.Reduce
+			}
+			if sources = append(sources, value.Expr); reduction != nil {
+				sources = append(sources, reduction.Of, reduction.If, reduction.Until)
+			}
+		}
+	}
+	return slices.ContainsFunc(sources, func(source string) bool { return expr.Calls(source, function) })
+}
+
 // CompiledCheck is a check whose types have been checked. It is immutable and safe for concurrent use.
 type CompiledCheck struct {
 	Results    []reduce.Result // of each value

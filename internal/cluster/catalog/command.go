@@ -90,7 +90,7 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	if c.Replace {
 		return codec.RulesV6, "restore --replace"
 	}
-	return codec.RulesV1, ""
+	return codec.RulesToEvaluate(c.Schema)
 }
 
 // StateChange moves a node from one state to another. If From is set and the

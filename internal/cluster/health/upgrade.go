@@ -46,3 +46,12 @@ func (s *Survey) noteUpgrade(status *admin.Status) {
 			"The upgrade is waiting: "+strings.Join(reasons, "; ")+". Until it ends, new features are off and a node can be rolled back.")
 	}
 }
+
+// EarlierClients names hosts from which clients of an earlier release are connected to any node, or returns nil.
+func (s *Survey) EarlierClients() (hosts []string) {
+	for _, a := range s.answers {
+		hosts = append(hosts, a.EarlierClients...)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}

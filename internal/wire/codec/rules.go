@@ -1,5 +1,10 @@
 package codec
 
+import (
+	"github.com/latelydb/lately/internal/expr"
+	"github.com/latelydb/lately/internal/schema"
+)
+
 // Rules is a version of the way in which a shard applies its log.
 //
 // Two copies must never apply one entry differently, whichever release each runs. So a release keeps every earlier
@@ -78,4 +83,13 @@ func (k Kind) Rules() Rules {
 		return RulesV2
 	}
 	return RulesV1
+}
+
+// RulesToEvaluate returns the rules that a node, a client or a tool must know to evaluate a schema's expressions, and names
+// the function that needs them.
+func RulesToEvaluate(s *schema.Schema) (rules Rules, function string) {
+	if s != nil && s.Calls(expr.IPPrefix) {
+		return RulesV7, expr.IPPrefix
+	}
+	return RulesV1, ""
 }

@@ -1,0 +1,46 @@
+package expr
+
+import (
+	"net/netip"
+	"strings"
+)
+
+// IPPrefix is the name of the function that gives an address's network. Releases before rules 7 don't know it.
+const IPPrefix = "ip_prefix"
+
+// ipPrefix gives the network of an IP address in CIDR notation, or null for text that is no address.
+// Stored keys depend on the exact result.
+func (c *compiler) ipPrefix(name string, args []Operand) Operand {
+	c.need(name, String, args[0])
+	bits4, isLiteral4 := args[1].literalInt(0, 32)
+	bits6, isLiteral6 := args[2].literalInt(0, 128)
+	if !isLiteral4 || !isLiteral6 {
+		return c.failf("%s needs a literal length for IPv4, up to 32, and one for IPv6, up to 128, as in %[1]s(ip, 24, 64)", name)
+	}
+	return c.emit(Type{Kind: String}, operation{extraCost: 4 * libraryCost, apply: func(out, a, _ *Value) {
+		address, bits := parseAddress(a.text), bits6
+		if address.Is4() {
+			bits = bits4
+		}
+		if out.SetText(""); address.IsValid() {
+			out.SetText(netip.PrefixFrom(address, bits).Masked().String())
+		} else {
+			out.state = null
+		}
+	}}, args[0], args[0])
+}
+
+// parseAddress also takes the spaces, brackets and port with which servers log an address. A server that listens on both
+// protocols writes an IPv4 caller as ::ffff:a.b.c.d, so that counts as IPv4. Other text gives the zero Addr.
+func parseAddress(text string) netip.Addr {
+	text = strings.Trim(text, spaces)
+	if strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") {
+		text = text[1 : len(text)-1]
+	}
+	address, err := netip.ParseAddr(text)
+	if err != nil {
+		withPort, _ := netip.ParseAddrPort(text)
+		address = withPort.Addr()
+	}
+	return address.Unmap()
+}
