@@ -22,7 +22,10 @@ func (w *followerWatch) status() health.Follower {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	status := w.last
-	status.Runs = time.Since(w.reportedAt) < health.FollowerSilence
+	silence := time.Since(w.reportedAt)
+	if status.Runs = silence < health.FollowerSilence; !status.Runs && !w.reportedAt.IsZero() {
+		status.LagSinceStop = status.Lag + silence
+	}
 	return status
 }
 

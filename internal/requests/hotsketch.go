@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -21,7 +22,8 @@ const (
 	hotHeld       = 256
 	// hotPeriods is how many periods a rate is the mean of.
 	hotPeriods = 5
-	hotListed  = 10
+	// The list has the hotListed busiest entities, and the hotListedOfType busiest of each type, so that merchants hide no card.
+	hotListed, hotListedOfType = 10, 5
 	// hotCounted bounds the updates that are counted in a period, and so the sketch's cost on an overloaded node.
 	hotCounted = 1 << 16
 )
@@ -131,8 +133,10 @@ func (h *hotEntities) rotateAt(now time.Time) {
 	}
 	slices.SortFunc(h.ranked, func(a, b *heldEntity) int { return cmp.Compare(b.perSecond, a.perSecond) })
 	var top []hotEntity
+	listedOfType := map[schema.EntityID]int{}
 	for rank, e := range h.ranked {
-		if rank < hotListed || e.isHot() {
+		if entity := codec.EntityOf(h.keys[e.keyAt:e.keyEnd]); rank < hotListed || listedOfType[entity] < hotListedOfType || e.isHot() {
+			listedOfType[entity]++
 			line := e.hotEntity
 			line.key = string(h.keys[e.keyAt:e.keyEnd])
 			top = append(top, line)
@@ -187,7 +191,7 @@ func (e *heldEntity) endPeriod(counted *hotCounter, lengths *[hotPeriods]time.Du
 	return updates
 }
 
-// hottest lists the entities with the highest rates, the highest first, and any other with more than its share of bytes.
+// hottest lists the entities with the highest rates, overall and of each type, the highest first, and any other with more than its share of bytes.
 func (h *hotEntities) hottest() []hotEntity {
 	if top := h.top.Load(); top != nil {
 		return *top

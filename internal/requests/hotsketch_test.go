@@ -153,3 +153,20 @@ func BenchmarkHotSketch(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*updates), "ns/update")
 }
+
+func TestBusierMerchantsHideNoCard(t *testing.T) {
+	const merchant, card = "\x01", "\x02" // a key begins with its type's ID
+	traffic := newHotTraffic()
+	for i := range 120 {
+		for m := range 12 {
+			traffic.count(0, fmt.Append(nil, merchant, m), 40)
+		}
+		if i < 100 {
+			traffic.count(0, []byte(card+"c1"), 40)
+		}
+	}
+	traffic.rotateAt(traffic.now.Add(time.Second))
+	if top := traffic.hottest(); len(top) != hotListed+1 || top[hotListed].key != card+"c1" {
+		t.Errorf("the list is %+v", top)
+	}
+}

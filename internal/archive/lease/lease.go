@@ -68,6 +68,8 @@ type held struct {
 	// heardAt is when the standby last answered, and refused says that its promotion has begun.
 	heardAt replicaset.Time
 	refused bool
+	// claimed says that the archive's last listing had a promotion's claim.
+	claimed bool
 }
 
 // NewHolder returns the holder of a node that is starting, and so has no lease. It tells serveUntil of each change to the earliest end.
@@ -126,9 +128,11 @@ func (l *held) renew(now, asked replicaset.Time) {
 // NoteListing takes the result of archive.Timeline.Standbys.
 func (h *Holder) NoteListing(asked replicaset.Time, claimed map[uint64]bool) {
 	for id, isClaimed := range claimed {
-		if !isClaimed {
-			h.update(id, func(l *held) { l.renew(h.now(), asked) })
-		}
+		h.update(id, func(l *held) {
+			if l.claimed = isClaimed; !isClaimed {
+				l.renew(h.now(), asked)
+			}
+		})
 	}
 }
 
@@ -175,6 +179,8 @@ type Status struct {
 	// Overdue says that some lease has missed its renewals, and Expired that the node no longer serves.
 	Overdue bool `json:"overdue,omitempty"`
 	Expired bool `json:"expired,omitempty"`
+	// Replaced says that a standby's promotion has begun, as that standby or the archive has told the node.
+	Replaced bool `json:"replaced,omitempty"`
 	// SilentStandbys counts those that have stopped answering.
 	SilentStandbys int `json:"silent_standbys,omitempty"`
 }
@@ -190,6 +196,7 @@ func (h *Holder) Status() Status {
 			status.Expired = status.Expired || left <= 0
 			status.Overdue = status.Overdue || left <= l.length-overdueAfter
 		}
+		status.Replaced = status.Replaced || l.refused || l.claimed
 		if now.Mono >= l.heardAt.Mono+overdueAfter {
 			status.SilentStandbys++
 		}

@@ -50,6 +50,8 @@ type Status struct {
 	CopiesToMake int `json:"copies_to_make"`
 	// ArchivedUpTo, unless it is 0, is a time in Unix milliseconds before which every acknowledged change is in the archive.
 	ArchivedUpTo int64 `json:"archived_up_to,omitempty"`
+	// StandbyLagMs is how far a standby's slowest shard is behind, or nil if "lately standby" hasn't said.
+	StandbyLagMs *int64 `json:"standby_lag_ms,omitempty"`
 
 	Nodes   []NodeStatus   `json:"nodes"`
 	Shards  []ShardStatus  `json:"shards"`

@@ -61,7 +61,7 @@ func (s *Survey) takeoverNote() string {
 	case s.m.IsStandby() && !t.Unfinished && s.m.EndedLease != 0:
 		return `A promotion has ended the first region's lease, so that region stops serving. Unless "lately promote" is still running, run it again.`
 	case s.m.IsStandby() && !t.Unfinished:
-		return `This standby refuses every call until "lately promote". The metrics of "lately standby" say how far behind it is.`
+		return `This standby refuses every call until "lately promote".`
 	case !t.Unfinished, s.m.Restoring && !s.m.FollowsArchive():
 		return ""
 	case s.m.IsStandby():

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -19,6 +20,8 @@ const (
 type Follower struct {
 	Runs bool          `json:"runs,omitempty"`
 	Lag  time.Duration `json:"lag,omitempty"`
+	// LagSinceStop, once the command has stopped, is its last Lag plus the time since. It is 0 if the node has had no report.
+	LagSinceStop time.Duration `json:"lag_since_stop,omitempty"`
 	// HasOtherArchive says that the node's own archive is not the one that the command reads.
 	HasOtherArchive bool `json:"has_other_archive,omitempty"`
 	// CannotEndLease is as in admin.Following.
@@ -31,7 +34,11 @@ func (s *Survey) noteFollower(status *admin.Status) {
 	}
 	var seen Follower
 	var haveOtherArchive []string
+	var lagsSinceStop []time.Duration
 	for _, n := range s.m.Nodes {
+		if a := s.answers[n.ID]; a != nil && a.Follower.LagSinceStop != 0 {
+			lagsSinceStop = append(lagsSinceStop, a.Follower.LagSinceStop)
+		}
 		if a := s.answers[n.ID]; a != nil && a.Follower.Runs {
 			if seen = a.Follower; seen.HasOtherArchive {
 				haveOtherArchive = append(haveOtherArchive, n.Name)
@@ -43,8 +50,16 @@ func (s *Survey) noteFollower(status *admin.Status) {
 			status.Condition, status.Summary = admin.Degraded, "Every shard stands by, but "+summary+"."
 		}
 	}
+	if seen.Runs {
+		status.StandbyLagMs = new(seen.Lag.Milliseconds())
+	}
 	if !seen.Runs {
-		report("nothing follows the archive", `No "lately standby" reports to these nodes, so they fall behind. Start it, with the nodes' release, or see its log.`)
+		behind := "so they fall behind"
+		if lagsSinceStop != nil {
+			lag := slices.Min(lagsSinceStop) // that of the node which had the last report
+			status.StandbyLagMs, behind = new(lag.Milliseconds()), fmt.Sprintf("and the slowest shard is now %v behind", lag.Round(time.Second))
+		}
+		report("nothing follows the archive", `No "lately standby" reports to these nodes, `+behind+`. Start it, with the nodes' release, or see its log.`)
 	} else if seen.Lag > standbyIsBehind {
 		report("some are behind", fmt.Sprintf(`The slowest shard is %v behind. See the log of "lately standby".`, seen.Lag.Round(time.Second)))
 	}

@@ -22,7 +22,14 @@ func (s *Survey) nodesWithoutLease() int {
 	return s.countLeases(func(l lease.Status) bool { return l.Expired })
 }
 
+func (s *Survey) isBeingReplaced() bool {
+	return s.countLeases(func(l lease.Status) bool { return l.Replaced }) > 0
+}
+
 func (s *Survey) regionLeaseNotes() []string {
+	if s.isBeingReplaced() {
+		return []string{`The standby's promotion has ended this region's lease. Once "lately promote" has finished, send all callers to the promoted cluster, and stop these nodes.`}
+	}
 	const release = `run "lately release --standby-is-off".`
 	if nodes := s.countLeases(func(l lease.Status) bool { return l.Overdue }); nodes > 0 {
 		return []string{fmt.Sprintf("Neither the standby nor the archive renews the region's lease on %s, and a node serves only until that runs out. "+
@@ -38,6 +45,9 @@ func (s *Survey) regionLeaseNotes() []string {
 
 // leaseLocationNotes names the nodes whose own archive doesn't renew a lease, and the locations that a promotion may not reach.
 func (s *Survey) leaseLocationNotes() (notes []string) {
+	if s.isBeingReplaced() {
+		return nil
+	}
 	for _, standby := range s.m.Standbys {
 		locations := leaseLocations(standby)
 		var differing []string

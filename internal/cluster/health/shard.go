@@ -34,6 +34,8 @@ func (g *group) judge() (admin.Condition, string) {
 		return admin.Moving, whySettling
 	case g.primary == nil:
 		return admin.Waiting, g.whyNoPrimary()
+	case g.answers[g.primary.node].RegionLease.Expired && g.id != shardmap.Catalog:
+		return admin.Waiting, "the region's lease has run out"
 	case g.primary.StampAhead:
 		return admin.Waiting, `the log's time is in the future, since all clocks were wrong together. Once they are right, run "lately recover"`
 	}

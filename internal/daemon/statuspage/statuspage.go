@@ -16,6 +16,7 @@ var files = map[string]string{
 	"/page.js":    "assets/page.js",
 	"/common.js":  "assets/common.js",
 	"/cluster.js": "assets/cluster.js",
+	"/hottest.js": "assets/hottest.js",
 	"/ask.js":     "assets/ask.js",
 	"/check.js":   "assets/check.js",
 }

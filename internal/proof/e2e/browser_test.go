@@ -24,10 +24,15 @@ type browser struct {
 type params = map[string]any
 
 func openBrowser(t *testing.T) *browser {
+	t.Parallel()
+	return startBrowser(t)
+}
+
+// startBrowser is openBrowser for a test that is parallel already.
+func startBrowser(t *testing.T) *browser {
 	if testing.Short() {
 		t.Skip("it waits for the page to refresh")
 	}
-	t.Parallel()
 	program, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("this test needs chromium on the PATH")

@@ -1,6 +1,10 @@
 package e2e
 
 import (
+	"bytes"
+	"fmt"
+	"image/png"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -53,8 +57,14 @@ func TestThePagesWindowFollowsALowerKeep(t *testing.T) {
 	b, cluster := visit(t)
 	b.applySchema(cluster, weekdaySchema)
 	b.awaitTrue(`$('#window').value === '30d'`)
+	b.fill("#keys input", "u")
+	b.click("#ask button")
+	b.await("#answer .value", "0")
 	b.applySchema(cluster, strings.Replace(weekdaySchema, "30d", "2d", 1))
 	b.awaitTrue(`$('#window').value === '2d'`)
+	if answer := b.text("#answer"); answer != "" {
+		t.Errorf("under the new window stands %q", answer)
+	}
 }
 
 func TestAHotKeysAnswerComesIntoView(t *testing.T) {
@@ -66,16 +76,34 @@ func TestAHotKeysAnswerComesIntoView(t *testing.T) {
 	b.awaitTrue(`$('#answer .value').getBoundingClientRect().bottom <= innerHeight`)
 }
 
+// alterStatus runs a script on each status, on its way to the page.
+func (b *browser) alterStatus(script string) {
+	b.eval(`window.plainFetch ??= fetch; window.fetch = async (path, options) => {
+		const reply = await plainFetch(path, options);
+		if (!String(path).includes('status')) return reply;
+		const status = await reply.json();
+		%s;
+		return Response.json(status);
+	}; 0`, script)
+}
+
+// hueOf returns the hue, in degrees, that is drawn near an element's left edge.
+func (b *browser) hueOf(selector string) float64 {
+	var x, y int
+	_, err := fmt.Sscan(b.eval(`const r = $(%q).getBoundingClientRect(); Math.round(r.x + scrollX + 8) + ' ' + Math.round(r.y + scrollY + r.height / 2)`, selector), &x, &y)
+	must(b.t, err)
+	red, green, blue, _ := valueOf(png.Decode(bytes.NewReader(b.screenshot()))).At(x, y).RGBA()
+	return math.Atan2(math.Sqrt(3)*(float64(green)-float64(blue)), 2*float64(red)-float64(green)-float64(blue)) * 180 / math.Pi
+}
+
 // A node refuses new entities before its data alone has filled its budget.
 func TestAMemoryBarWarnsOnceItsNodeIsShort(t *testing.T) {
 	b, _ := visit(t)
-	b.eval(`const plain = fetch; window.fetch = async (path, options) => {
-		const reply = await plain(path, options);
-		if (!String(path).includes('status')) return reply;
-		const status = await reply.json();
-		Object.assign(status.nodes[0], {memory_short: true, memory_used: status.nodes[0].memory_budget / 2});
-		return Response.json(status);
-	}; 0`)
+	b.alterStatus(`status.nodes.forEach(n => n.memory_used = n.memory_budget / 2); status.nodes[0].memory_full = status.nodes[1].memory_short = true`)
 	b.await("#nodes", "memory short")
-	b.awaitTrue(`$('#nodes meter').value > $('#nodes meter').high`)
+	for row, want := range []float64{0, 45, 120} { // red, amber and green, since the most urgent node comes first
+		if hue := b.hueOf(fmt.Sprintf("#nodes tr:nth-child(%d) meter", row+1)); math.Abs(hue-want) > 20 {
+			t.Errorf("the bar of row %d has the hue %.0f, want %.0f", row, hue, want)
+		}
+	}
 }

@@ -61,7 +61,7 @@ var gapReasons = [Gaps]string{
 	GapMaxMembers: "the set passed its max_members inside the window",
 	GapLoss:       "an operator accepted a loss of writes inside the window",
 	GapRewind:     "a clock that ran ahead may have lost or doubled events inside the window",
-	GapRestore:    "the cluster was restored from a backup, and missed part of the window",
+	GapRestore:    "the cluster was restored or promoted, and missed part of the window",
 	GapOwnEvent:   "the check's event was already saved, so it can't be left out, and the value may include it",
 	GapPending:    "some of the entity's events are not saved and could not be counted: they were refused or given up, a value that the object needs could not be computed, or too many are waiting",
 	GapLimit:      "the window may hold more events than the sequence's limit, and these are only the newest",

@@ -1,9 +1,10 @@
-// The box that asks one question. Its choices come from the schema.
+// The box that asks one question, or about all of an entity's objects. Its choices come from the schema.
 
 import {forgetValues, showChecks} from './check.js';
 import {asTyped, byId, call, el, fieldsOf, setChoices, pasteExactly, tableOf, unquote, update, warningsOf} from './common.js';
 
 const unitsMs = {d: 864e5, h: 36e5, m: 6e4, s: 1e3, ms: 1};
+const allObjects = 'all objects'; // no object's name has a space
 
 let schema;
 let schemaOf; // the cluster and version that it came from
@@ -12,15 +13,17 @@ let offeredWindow; // what the page last put in the window's field
 
 const entity = () => schema.entities.find(e => e.name === byId('entity').value);
 const object = () => entity().objects?.find(o => o.name === byId('object').value);
+const asksAll = () => byId('object').value === allObjects;
 const keyInputs = () => [...byId('keys').querySelectorAll('input')];
 
 // followSchema keeps as much of the question being typed as the new schema allows.
 export async function followSchema(cluster, version) {
   if (schemaOf?.cluster === cluster && schemaOf.version >= version) return;
   schema = await call('v1/schema');
-  if (schemaOf?.cluster !== cluster) forgetAnswer();
+  forgetAnswer(); // the question may change below
   schemaOf = {cluster, version: schema.version};
   showChecks(schema);
+  setChoices('hot-type', [new Option('(all)', ''), ...schema.entities.map(e => new Option(e.name, e.name))]);
   if (setChoices('entity', schema.entities.map(e => new Option(e.name, e.name)))) {
     showKeys();
     if (showObjectChoices()) showOptionalFields();
@@ -31,18 +34,27 @@ export async function followSchema(cluster, version) {
   }
 }
 
-// askAbout asks about an entity from the list of the hottest. A member or an end left by the last question would give 0.
-export function askAbout(name, key) {
+// askAbout asks about an entity from the list of the hottest. Any one object might give 0, so it asks about all.
+export async function askAbout(name, key) {
   if (!schema.entities.some(e => e.name === name)) return; // it has just been dropped
+  byId('answer').style.minHeight = `${byId('answer').offsetHeight}px`; // a shorter page would move the list
   if (byId('entity').value !== name) {
     byId('entity').value = name;
     showEntity();
   }
   keyInputs().forEach((input, i) => input.value = asTyped(key[i]));
-  byId('member').value = byId('ago').value = '';
-  followAgo();
-  byId('ask').requestSubmit();
-  byId('ask').scrollIntoView({block: 'center'});
+  byId('object').value = allObjects;
+  showObject();
+  const answered = ask();
+  bringIntoView();
+  await answered;
+  bringIntoView(); // the answer has made the page longer
+}
+
+// Beside the list, the question is in view already, and a scroll would take the list from under the pointer.
+function bringIntoView() {
+  const isBelowList = byId('ask').closest('section').offsetTop > byId('hottest').closest('section').offsetTop;
+  if (isBelowList) byId('ask').scrollIntoView({block: 'start'});
 }
 
 function showEntity() {
@@ -63,6 +75,7 @@ function showObjectChoices() {
   return setChoices('object', [
     ...(objects ?? []).map(o => new Option(o.name, o.name)),
     ...(seen ? ['first', 'last'].map(moment => new Option(`(${moment} seen)`, `seen ${moment}`)) : []),
+    new Option(`(${allObjects})`, allObjects),
   ]);
 }
 
@@ -77,7 +90,10 @@ function showObject() {
 function longestWindow() {
   const parts = [...byId('ago').value.matchAll(/([\d.]+)(ms|[smhd])/g)];
   const ago = parts.reduce((total, [, count, unit]) => total + (Math.ceil(count * unitsMs[unit]) || 0), 0);
-  const length = Math.max((object()?.keep_ms ?? entity().seen_keep_ms) - ago, object()?.bucket_ms ?? 1);
+  return duration(Math.max((object()?.keep_ms ?? entity().seen_keep_ms ?? 0) - ago, object()?.bucket_ms ?? 1));
+}
+
+function duration(length) {
   const [unit, size] = Object.entries(unitsMs).find(([, size]) => length % size === 0);
   return length / size + unit;
 }
@@ -88,6 +104,7 @@ function followAgo() {
 }
 
 function showOptionalFields() {
+  byId('window-label').hidden = asksAll();
   byId('member-label').hidden = object()?.kind !== 'distinct';
   if (byId('member-label').hidden) byId('member').value = '';
   byId('ago-label').hidden = !object() || object().kind === 'distinct';
@@ -107,19 +124,45 @@ export function forgetAnswers() {
 }
 
 async function ask(event) {
-  event.preventDefault();
+  event?.preventDefault();
   const turn = ++asked;
   byId('answer').replaceChildren(el('p', {className: 'quiet'}, 'Asking…'));
   let shown;
   try {
-    const question = typedQuestion();
-    const listing = object()?.list && !question.member ? [{...question, last: object().list}] : [];
-    const [answer, members] = (await call('v1/check', {questions: [question, ...listing]})).answers;
-    shown = [...describe(answer), members?.items.length ? tableOf(members.items) : ''];
+    shown = await (asksAll() ? askAll() : askOne());
   } catch (error) {
     shown = [el('p', {className: 'bad'}, `${error.message.replace(/^questions\[0\][.:] ?/, '')}.`)];
   }
   if (turn === asked) byId('answer').replaceChildren(...shown);
+}
+
+async function askOne() {
+  const question = typedQuestion();
+  const listing = object()?.list && !question.member ? [{...question, last: object().list}] : [];
+  const [answer, members] = (await call('v1/check', {questions: [question, ...listing]})).answers;
+  if (!members?.items.length) return describe(answer);
+  const table = tableOf(members.items);
+  if (members.items.length < answer.value) table.createCaption().append(`The newest ${members.items.length} of ${answer.value} members`);
+  return [...describe(answer), table];
+}
+
+// askAll asks about each object over all that it keeps, as "lately ask" does without an object.
+async function askAll() {
+  const {name, objects, seen_keep_ms: seenKeep} = entity(), {key} = typedQuestion();
+  const questions = [
+    ...(objects ?? []).map(o => ({object: o.name, window: duration(o.keep_ms)})),
+    ...(seenKeep ? ['first', 'last'].map(seen => ({seen, window: duration(seenKeep)})) : []),
+  ].map(question => ({entity: name, key, ...question}));
+  const {answers} = await call('v1/check', {questions, partial: true});
+  const describeValue = answer => answer.error ? [el('span', {className: 'bad'}, `${answer.error.message}.`)] : valueOf(answer);
+  const rows = questions.map(({object, seen, window}, i) => el('tr', {},
+    el('td', {}, object ?? `(${seen} seen)`), el('td', {className: 'quiet'}, window), el('td', {}, ...describeValue(answers[i]))));
+  const served = answers.filter(answer => !answer.error).map(answer => answer.served);
+  return [
+    el('table', {}, el('tr', {}, ...['Object', 'Window', 'Value'].map(heading => el('th', {}, heading))), ...rows),
+    ...warningsOf(Object.fromEntries(served.flatMap(Object.entries).filter(([, flag]) => flag))),
+    served.length ? el('p', {className: 'quiet'}, describeServer(served[0])) : '',
+  ];
 }
 
 function typedQuestion() {
@@ -133,12 +176,21 @@ function typedQuestion() {
   };
 }
 
-function describe({value, time, items, from, until, complete, reason, served}) {
+function valueOf({value, time, items, complete, reason}) {
   return [
     el('span', {className: 'value'}, items ? `${items.length} ${items.length === 1 ? 'item' : 'items'}` : value ?? time ?? 'none'),
     complete ? '' : el('p', {className: 'warn'}, `Incomplete: ${reason}.`),
+  ];
+}
+
+const describeServer = ({node, role, shard}) => `Answered at ${new Date().toISOString()} by ${node}, as ${role} of shard ${shard}.`;
+
+function describe(answer) {
+  const {items, from, until, served} = answer;
+  return [
+    ...valueOf(answer),
     ...warningsOf(served),
-    el('p', {className: 'quiet'}, `From ${from}${until ? ` until ${until}` : ''}. Answered at ${new Date().toISOString()} by ${served.node}, as ${served.role} of shard ${served.shard}.`),
+    el('p', {className: 'quiet'}, `From ${from}${until ? ` until ${until}` : ''}. ${describeServer(served)}`),
     items?.length ? tableOf(items) : '',
   ];
 }

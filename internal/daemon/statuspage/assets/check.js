@@ -56,11 +56,22 @@ async function run(event) {
   try {
     const labels = [...byId('check-fields').children];
     const fields = Object.fromEntries(labels.map(label => [label.firstChild.data, unquote(label.control.value)]));
+    if (fields.time) checkTime(fields.time);
     shown = describe(await call(`v1/checks/${encodeURIComponent(check().name)}`, {event: fields, save: 'no', partial: true}));
   } catch (error) {
     shown = [el('p', {className: 'bad'}, `${error.message}.`)];
   }
   if (turn === asked) byId('check-values').replaceChildren(...shown);
+}
+
+// checkTime refuses a mistyped time. A node would run the check, since an event that isn't saved needs no valid time.
+function checkTime(typed) {
+  const [, day] = /^(\d{4}-\d\d-\d\d)[T ]\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d(:?\d\d)?)$/i.exec(typed) ?? [];
+  const isDay = day && new Date(day).toJSON()?.startsWith(day); // a Date moves February 30 into March
+  const ms = isDay ? Date.parse(day) : Number(/^\d+$/.exec(typed));
+  if (!(ms >= 1e11 && ms < 1e14)) {
+    throw new Error(`time: ${JSON.stringify(typed)} is neither RFC 3339 with an offset, as in 2027-01-05T10:00:00Z, nor Unix milliseconds`);
+  }
 }
 
 function describe({values, incomplete, errors = {}, schema_version: version, at, ...flags}) {

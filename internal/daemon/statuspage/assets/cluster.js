@@ -1,26 +1,21 @@
 // Draws a cluster's status.
 
-import {askAbout} from './ask.js';
-import {byId, el, withId, quoteIfNeeded, update} from './common.js';
+import {byId, el, number, whole, withId, update} from './common.js';
+import {showHottest} from './hottest.js';
 
 const tones = {healthy: 'good', moving: 'accent', degraded: 'warn', waiting: 'bad'};
 const catalogName = 'catalog';
 const historyLength = 90;
-const hottestShown = 10;
-const aimingMs = 3000;
 
 let shownCluster;
 let groups = []; // the shards, and then the catalog
 let pointedAt; // the index of the group that the detail line describes
-let aimedAt = 0; // when the pointer last moved over the list of the hottest
 
-const whole = n => Math.round(n).toLocaleString('en-US');
 const sum = (list, of) => list.reduce((total, x) => total + of(x), 0);
 const worst = (list, of) => Math.max(0, ...list.map(of));
 const millis = ms => ms ? `${Number(ms.toPrecision(2))} ms` : '–';
 const lag = ms => ms < 120_000 ? `${(ms / 1000).toFixed(1)} s` : `${whole(ms / 60_000)} min`;
 const streamsOf = nodes => nodes.flatMap(n => n.streams ?? []);
-const number = text => el('td', {className: 'number'}, text);
 const byName = new Intl.Collator('en', {numeric: true}).compare;
 
 function bytes(n) {
@@ -35,7 +30,7 @@ export function showCluster(status) {
   shownCluster = status.cluster;
   groups = [...status.shards, {...status.catalog, id: catalogName}];
   update(byId('about'), `cluster ${status.cluster.slice(0, 8)} · schema version ${status.schema_version} · seen from ${status.seen_from}`);
-  showFigures(status.nodes);
+  showFigures(status);
   showNotes(status.notes ?? []);
   showShards();
   showShardDetail();
@@ -51,11 +46,12 @@ const figures = [
   {name: 'Write p99, worst node', format: millis, of: nodes => worst(nodes, n => n.write_p99_ms)},
   {name: 'Memory, all copies', format: bytes, of: nodes => sum(nodes, n => n.memory_used)},
   {name: 'Stream lag, slowest', format: lag, of: nodes => worst(streamsOf(nodes), s => s.lag_ms), applies: nodes => streamsOf(nodes).length},
+  {name: 'Standby lag, slowest', format: lag, of: (_, status) => status.standby_lag_ms, applies: (_, status) => 'standby_lag_ms' in status},
 ].map(figure => ({...figure, history: []}));
 
-function showFigures(nodes) {
-  update(byId('figures'), ...figures.filter(({applies}) => !applies || applies(nodes)).map(({name, format, of, history}) => {
-    history.push(of(nodes));
+function showFigures(status) {
+  update(byId('figures'), ...figures.filter(({applies}) => !applies || applies(status.nodes, status)).map(({name, format, of, history}) => {
+    history.push(of(status.nodes, status));
     history.splice(0, history.length - historyLength);
     return el('div', {className: 'figure'}, el('span', {className: 'quiet'}, name), el('strong', {}, format(history.at(-1))), sparkline(history));
   }));
@@ -87,8 +83,16 @@ function showShards() {
     el('span', {className: `shard ${tone}`}), ` ${whole(groups.filter(g => g.condition === condition && g.id !== catalogName).length)} ${condition}`)));
 }
 
+function pointAt(index) {
+  const cells = byId('shards').children;
+  cells[pointedAt]?.removeAttribute('aria-current');
+  pointedAt = Math.min(Math.max(index, 0), cells.length - 1);
+  cells[pointedAt].setAttribute('aria-current', 'true');
+  showShardDetail();
+}
+
 function showShardDetail() {
-  const hint = 'Point at a shard for its copies. Busier ones have a stronger colour, and the last cell is the catalog.';
+  const hint = 'Point at a shard, or choose one with the arrow keys, for its copies. Busier ones have a stronger colour, and the last cell is the catalog.';
   update(byId('shard-detail'), groups[pointedAt] ? describeShard(groups[pointedAt]) : hint);
 }
 
@@ -101,16 +105,25 @@ function describeShard(s) {
 function showNodes(nodes) {
   const urgency = n => ['bad', 'warn', 'good'].indexOf(stateOf(n).tone);
   const sorted = nodes.toSorted((a, b) => urgency(a) - urgency(b) || byName(a.zone ?? '', b.zone ?? '') || byName(a.name, b.name));
+  update(byId('node-count'), `${whole(nodes.filter(n => n.up).length)} of ${whole(nodes.length)} up`);
   update(byId('nodes'), ...sorted.map(n => withId(n.name, nodeRow(
-    el('td', {className: 'quiet detail'}, n.zone ?? '–'),
+    el('td', {className: n.zone ? 'quiet' : 'quiet no-zone'}, n.zone ?? '–'),
     el('td', {}, el('span', {className: 'name'}, n.name)),
     el('td', {className: 'quiet detail'}, n.addr),
     el('td', {className: stateOf(n).tone}, stateOf(n).words),
     number(n.primaries),
     number(n.copies),
     ...[whole(n.reads_per_s), whole(n.updates_per_s), millis(n.read_p99_ms), millis(n.write_p99_ms)].map(text => number(n.up ? text : '–')),
-    el('td', {}, ...n.up ? [el('meter', {value: n.memory_used / n.memory_budget || 0, high: n.memory_short || n.memory_full ? 0 : 0.8}), `${bytes(n.memory_used)} of ${bytes(n.memory_budget)}`] : ['–']),
+    el('td', {}, ...n.up ? [memoryBar(n), `${bytes(n.memory_used)} of ${bytes(n.memory_budget)}`] : ['–']),
   ))));
+}
+
+// A meter whose optimum lies below low is green up to low, amber up to high, and red beyond. A node is short of memory before
+// its data alone fills its budget, so the node's own word moves those limits down, to just above the optimum.
+function memoryBar(n) {
+  const atOnce = 1e-9;
+  const low = n.memory_short || n.memory_full ? atOnce : 0.8, high = n.memory_full ? atOnce : 1;
+  return el('meter', {value: n.memory_used / n.memory_budget || 0, optimum: 0, low, high});
 }
 
 // nodeRow gives each cell its column's heading, which a narrow screen shows beside it.
@@ -138,43 +151,15 @@ function stateOf(n) {
   return {tone, words};
 }
 
-// While the user aims at the list, rows keep their places, or a click could land on another key.
-function showHottest(nodes) {
-  const hottest = nodes.flatMap(n => n.hottest ?? []).sort((a, b) => b.updates_per_s - a.updates_per_s).slice(0, hottestShown);
-  const list = byId('hottest');
-  let rows = hottest.map(hotRow);
-  const paused = (list.matches(':active') || Date.now() - aimedAt < aimingMs) && list.querySelector('button');
-  byId('paused').style.visibility = paused ? 'visible' : 'hidden'; // it keeps its room, so the list doesn't move
-  if (paused) {
-    rows = [...list.rows].map(old => rows.find(row => row.dataset.id === old.dataset.id) ?? withoutRate(old));
-  }
-  update(list, ...rows.length ? rows : [el('tr', {}, el('td', {className: 'quiet', colSpan: 4}, 'None stands out.'))]);
-}
-
-function hotRow(e) {
-  const key = e.key.map(quoteIfNeeded).join(' · ');
-  // The Go client can send bytes that JSON can't carry. Asking about what is left of them would give 0.
-  const disabled = key.includes('\ufffd');
-  const title = disabled ? 'This key is not valid UTF-8. Ask about it through the Go client.' : `Ask about ${key}`;
-  return withId([e.entity, e.key], el('tr', {},
-    el('td', {}, e.entity),
-    el('td', {className: 'fill'}, el('button', {className: 'key', title, disabled, onclick: () => askAbout(e.entity, e.key)}, key),
-      el('span', {className: 'warn'}, e.pushed_back ? ' pushed back' : '')),
-    el('td', {className: 'number detail'}, e.shard),
-    number(whole(e.updates_per_s)),
-  ));
-}
-
-// withoutRate keeps the row of an entity that has left the list.
-function withoutRate(row) {
-  const copy = row.cloneNode(true);
-  copy.lastChild.textContent = '–';
-  return copy;
-}
-
-byId('hottest').onpointermove = () => aimedAt = Date.now();
 byId('shards').onpointerover = event => {
   if (event.target.parentNode !== byId('shards')) return;
-  pointedAt = [...byId('shards').children].indexOf(event.target);
-  showShardDetail();
+  pointAt([...byId('shards').children].indexOf(event.target));
+};
+byId('shards').onfocus = () => pointAt(pointedAt ?? 0);
+byId('shards').onkeydown = event => {
+  const cells = [...byId('shards').children], row = cells.filter(cell => cell.offsetTop === cells[0].offsetTop).length;
+  const step = {ArrowLeft: -1, ArrowRight: 1, ArrowUp: -row, ArrowDown: row, Home: -Infinity, End: Infinity}[event.key];
+  if (!step || event.altKey || event.metaKey) return;
+  event.preventDefault();
+  pointAt(pointedAt + step);
 };

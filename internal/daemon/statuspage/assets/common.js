@@ -9,6 +9,9 @@ export function el(tag, properties, ...children) {
   return element;
 }
 
+export const whole = n => Math.round(n).toLocaleString('en-US');
+export const number = text => el('td', {className: 'number'}, text);
+
 // update makes an element's children like the given ones, and touches only what differs. So a refresh keeps the focus,
 // a selection and a click in progress. Children with a data-id are matched by it, and others by their position.
 export function update(parent, ...wanted) {
