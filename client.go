@@ -84,7 +84,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	addrs := slices.Clone(config.Addrs)
 	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
 	config.Addrs = addrs
-	connected, err := transport.DialCluster(ctx, transport.Config(config), transport.Binding{SendsChecks: true})
+	connected, err := transport.Dial(ctx, transport.Config(config))
 	if err != nil {
 		return nil, publicError(err)
 	}

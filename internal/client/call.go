@@ -167,7 +167,6 @@ func (c *Client) end(k *call) {
 	k.state = callEnded
 	if save, ok := k.self.(*eventSave); ok {
 		save.unwatch(c)
-		c.noteEndOfSave(save)
 	}
 	c.out.Finished.add(k)
 }

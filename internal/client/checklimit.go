@@ -230,11 +230,11 @@ func (k *Check) isOverLimit(c *Client) bool {
 }
 
 // meetsDeepQueue reports whether the client's own reads for one of the check's primaries wait for half of its timeout. That node may not know,
-// since a channel that is full keeps its queue in the client.
+// since a channel that is full keeps its queue in the client. An answer that took only as long as a node may hold it proves no queue.
 func (k *Check) meetsDeepQueue(c *Client) bool {
 	for i := range k.plan.Queries {
 		conn := c.nodeFor(k.plan.Queries[i].Shard).conns[readOp]
-		if conn != nil && conn.owed > flow.DeepQueue && conn.answerTook > min(k.halfTimeout(), flow.MaxHold) {
+		if conn != nil && conn.owed > flow.DeepQueue && conn.answerTook > min(k.halfTimeout(), 2*flow.MaxHold) {
 			return true
 		}
 	}

@@ -33,12 +33,8 @@ type Config struct {
 	MaxPendingBytes int
 	IdleTimeout     time.Duration
 
-	// InNode is the node whose HTTP calls the client serves, or 0. See colocated.go.
-	InNode shardmap.NodeID
-	Boot   wire.Boot
-	// SendsChecks has the client name itself to nodes as it connects, so that its first check with SaveAfter needn't wait for that.
-	SendsChecks bool
-	Rand        *rand.Rand
+	Boot wire.Boot
+	Rand *rand.Rand
 	// OnGiveUp gets each event of a check with SaveAfter that the client has stopped trying to save. It runs in
 	// Finished.Finish.
 	OnGiveUp func(GivenUp)
@@ -122,7 +118,6 @@ type Client struct {
 	dials    dialState
 	gatherer gatherer
 	channels channels
-	sender   senderState
 	outboxes outboxes
 	// electing are the nodes that operations are parked for.
 	electing  []*node
@@ -152,7 +147,6 @@ func New(config Config, view *View, now flow.Instant) *Client {
 	c.retries.due, c.gatherer.due = flow.Never, flow.Never
 	c.detector.readsDue, c.detector.writesDue = flow.Never, flow.Never
 	c.gatherer.salts = config.Rand.Uint32()
-	c.sender.sendsChecks, c.sender.marking = config.SendsChecks, make([]atomic.Int32, len(view.Shards))
 	c.heldKeys.serial = c.gatherer.salts
 	c.phase = time.Duration(c.gatherer.salts)
 	c.limits.draw = float64(c.gatherer.salts) / (1 << 32)
@@ -191,10 +185,9 @@ func (c *Client) Flush() *Output {
 	c.sendThrottled()
 	c.sendGatheredIfIdle()
 	c.scheduleThrottled()
-	rollCallsDue := c.answerRollCalls()
 	channelsDue := c.runChannels()
 	c.out.TickAt = min(channelsDue, c.calls.nextDeadline(), c.detector.due(), c.retries.due, c.gatherer.due, c.maintainAt, eventsDue)
-	c.out.TickAt = min(c.out.TickAt, rollCallsDue, c.electionsDue(), resumeDue, c.pathsDue, c.cutOff.due(), c.limitHandshakes())
+	c.out.TickAt = min(c.out.TickAt, c.electionsDue(), resumeDue, c.pathsDue, c.cutOff.due(), c.limitHandshakes())
 	c.out, c.flushed = c.flushed, c.out
 	clear(c.out.Dial)
 	clear(c.out.Send)

@@ -119,7 +119,6 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 		r.conn, r.slot = conn, index
 		r.attempts++
 		switch {
-		case r.isHandedEvent():
 		case r.only != 0:
 			conn.tiedReads.add(&r.op)
 		case r.mode == wire.Quorum:
@@ -153,12 +152,14 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 }
 
 func (c *Client) appendOp(conn *Conn, encoded *wire.Op) {
-	c.introduce(conn)
+	if encoded.Asks {
+		c.introduce(conn)
+	}
 	if len(conn.heldKeys) > 0 {
 		c.frameHeldKeys(conn)
 	}
 	conn.borrowFrames()
-	conn.frames.Boot = c.boot()
+	conn.frames.Boot = c.config.Boot
 	conn.frames.Add(c.now, encoded)
 	c.listToSend(conn)
 }
@@ -203,17 +204,15 @@ func (c *Client) Connected(conn *Conn) {
 	if conn.dropped {
 		return
 	}
-	isAhead := conn.kind() == readOp && (conn.node.predial || conn.node.rejoin.isOwed)
+	isAhead := conn.kind() == readOp && conn.node.predial
 	conn.connected, conn.connectedAt, conn.repliedAt = true, c.now, c.now
 	conn.node.redialGap, conn.node.predial, conn.node.path.failingSince[conn.kind()] = 0, false, 0
 	c.stats.Connections++
 	c.Heard(conn)
 	c.settleDial(conn)
-	c.introduce(conn)
 	if isAhead && len(conn.slots) == 0 && conn.owed == 0 {
 		c.ping(conn) // a successor answers during its handover only if it has compared clocks with the client before
 	}
-	c.sendFarewell(conn)
 	c.listToSend(conn)
 }
 
@@ -226,7 +225,7 @@ func (c *Client) Disconnected(conn *Conn, reason *api.Error, gone bool) {
 	n := conn.node
 	switch {
 	case deniesToken(reason):
-		n.down, n.owedSince, n.predial, n.rejoin = nil, 0, false, rejoinState{}
+		n.down, n.owedSince, n.predial = nil, 0, false
 	case conn.connected && !gone:
 		n.predial = true
 		if owed, _ := n.count(); owed == conn.owed && n.silent == nil {
@@ -257,9 +256,6 @@ func deniesToken(reason *api.Error) bool {
 // drop closes a connection and sends its operations elsewhere, or with askAgain first to the same node.
 func (c *Client) drop(conn *Conn, reason *api.Error, askAgain bool) {
 	n := conn.node
-	if reason != errIdle && reason != errBackToDatagrams {
-		c.noteLost(conn)
-	}
 	c.wake(conn)
 	conn.dropped, conn.frames = true, wire.Requests{}
 	c.settleDial(conn)
@@ -337,8 +333,6 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 		c.receiveMapVersion(conn, reply)
 	case index >= firstPathSlot && index-firstPathSlot < uint64(len(c.shards)):
 		c.receiveWhoLeads(conn, shardmap.ShardID(index-firstPathSlot), reply)
-	case reply.Tag == wire.TagRollCall:
-		return c.receiveRollCall(conn, reply)
 	case reply.Tag == wire.TagPrimaries:
 		for leadership := range wire.Leaderships(reply.Body) {
 			c.learn(leadership)
@@ -379,11 +373,7 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 		reply.Primary = n.id
 		c.notePrimaryAnswered(r, n, c.now-max(s.sentAt, conn.connectedAt))
 	}
-	if d, ok := r.owner.(*deposit); ok {
-		d.noteReply(c, reply, n, c.now-max(s.sentAt, conn.connectedAt))
-	} else {
-		c.noteCuts(n, r, reply)
-	}
+	c.noteCuts(n, r, reply)
 	c.learnFrom(conn, r.shard, reply, s.sentAt)
 	switch {
 	case r.done:
@@ -397,7 +387,6 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 func (c *Client) notePrimaryAnswered(r *read, n *node, roundTrip time.Duration) {
 	s := &c.shards[r.shard]
 	s.refusingSince, s.refusedAt = 0, 0
-	s.standIns = nil
 	// Reads that have left the node must count too, or a quiet client would take a far node for silent every time. But a
 	// pause makes many of them late at once, so only one counts in each round trip.
 	if !r.rerouted || c.now-roundTrip >= n.measuredAt {

@@ -56,7 +56,7 @@ func newHarnessOf(t *testing.T, gather time.Duration, copies ...shardmap.NodeID)
 		nodes = append(nodes, shardmap.Node{ID: id, Name: fmt.Sprintf("n%d", id)})
 	}
 	view := &View{
-		Map:   &shardmap.Map{Version: 1, Schema: s, Nodes: nodes, Shards: []shardmap.Shard{{Want: copies, Have: copies}}},
+		Map:   &shardmap.Map{Version: 1, Rules: codec.NewestRules, Schema: s, Nodes: nodes, Shards: []shardmap.Shard{{Want: copies, Have: copies}}},
 		Codec: codec.New(s, [16]byte{1}, 1),
 	}
 	config := Config{Gather: gather, MaxPendingBytes: 256 << 20, IdleTimeout: time.Minute, Rand: rand.New(rand.NewPCG(1, 2))}

@@ -38,6 +38,5 @@ func (c *Client) receiveMapVersion(conn *Conn, reply *wire.Reply) {
 func (c *Client) noteMapVersion(conn *Conn, version uint64) {
 	if version > c.view.Version {
 		c.out.Refresh.Announced, c.out.Refresh.Source = max(c.out.Refresh.Announced, version), cmp.Or(conn.Relay, conn.Node)
-		c.sender.announcedMap = max(c.sender.announcedMap, version)
 	}
 }

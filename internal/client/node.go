@@ -33,7 +33,6 @@ type node struct {
 	// predial says that the node is to be dialed before any operation needs it.
 	predial bool
 	path    path
-	rejoin  rejoinState
 
 	channelHistory
 	liveness
@@ -192,8 +191,7 @@ func (c *Client) maintain() {
 		}
 		c.reviewFailure(n, inUse != [2]bool{})
 	}
-	c.rejoin(inUse != [2]bool{})
-	if slices.ContainsFunc(c.nodes, func(n *node) bool { return n.conns != [2]*Conn{} || n.rejoin.isOwed }) {
+	if slices.ContainsFunc(c.nodes, func(n *node) bool { return n.conns != [2]*Conn{} }) {
 		c.maintainAt = c.now + c.maintenanceInterval()
 	}
 }
@@ -218,7 +216,7 @@ func (c *Client) reviewConnection(conn *Conn) {
 		c.reviewDormant(conn)
 		return
 	}
-	idle := conn.owed+conn.unacknowledged == 0 && c.now-conn.usedAt >= c.config.IdleTimeout && !conn.node.rejoin.isOwed && c.now >= conn.node.rejoin.stayUntil
+	idle := conn.owed+conn.unacknowledged == 0 && c.now-conn.usedAt >= c.config.IdleTimeout
 	limit := maxReplyWait + conn.sendTime()
 	stuck := slices.ContainsFunc(conn.slots, func(s slot) bool { return (s.read != nil || s.write != nil) && c.now-s.sentAt > limit })
 	if idle {

@@ -27,8 +27,6 @@ func (k *Check) planMembers(c *Client) bool {
 	}
 	k.result.Answers = k.named.PlanMembers(k.plan, &k.check, k.Wall, slices.Clip(k.result.Answers))
 	k.planUnsavedEvent(k.named.Codec(), k.plan.Members())
-	// A primary flags an answer that counts pending events, unless it knows the client as a sender.
-	c.sender.sendsChecks = c.sender.sendsChecks || len(k.queries()) > 0 && k.queries()[0].Use.CountsPending()
 	return true
 }
 

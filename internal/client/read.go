@@ -41,10 +41,6 @@ const (
 	leaveAtHalfTimeout
 	primaryOnly
 	secondaryOnly
-	// askOnce goes to one secondary, in quorum mode, and any reply settles it.
-	askOnce
-	// depositing is that of a deposit.
-	depositing
 )
 
 func (r *read) init(owner reader, k *call, query *codec.Query, policy readPolicy) {
@@ -56,7 +52,7 @@ func (r *read) wanted() bool { return r.call.waiting() }
 
 func (r *read) copies(c *Client) copies {
 	switch {
-	case r.policy == secondaryOnly || r.policy == depositing:
+	case r.policy == secondaryOnly:
 		return anySecondary
 	case r.policy == primaryOnly || r.only != 0:
 		return primaryToRead
@@ -71,7 +67,7 @@ func (r *read) patience(n *node) time.Duration {
 	switch r.policy {
 	case leaveWhenSilent, secondaryOnly:
 		return min(n.readPatience(), r.call.halfTimeout())
-	case leaveAtHalfTimeout, depositing:
+	case leaveAtHalfTimeout:
 		return min(maxSilence, r.call.halfTimeout())
 	}
 	return maxSilence
@@ -79,8 +75,6 @@ func (r *read) patience(n *node) time.Duration {
 
 func (r *read) chooseMode(c *Client) wire.Mode {
 	switch {
-	case r.policy == askOnce:
-		return wire.Quorum
 	case r.policy == secondaryOnly:
 		return wire.Secondary
 	case r.policy == leaveWhenSilent && (!r.rerouted || r.only != 0):
@@ -92,15 +86,8 @@ func (r *read) chooseMode(c *Client) wire.Mode {
 }
 
 func (r *read) sendTo(c *Client, n *node) {
-	if d, ok := r.owner.(*deposit); ok {
-		d.send(c, n)
-		return
-	}
 	conn := c.connTo(n, readOp)
 	r.mode = r.chooseMode(c)
-	if r.mode == wire.Quorum && r.policy != askOnce && r.query.Use.CountsPending() && n.id != c.Primary(r.shard) {
-		c.handEventsTo(n, r.shard)
-	}
 	encoded := wire.Op{Shard: r.shard, Asks: true, Mode: r.mode, Query: r.query.Data}
 	encoded.TakesStandIn = r.mode == wire.PrimaryOnly && r.policy == leaveAtHalfTimeout && r.only == 0
 	if encoded.TimeLeft = r.call.timeLeft(c.now); !c.passesLimit(r, n, &encoded) {

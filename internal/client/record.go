@@ -175,6 +175,7 @@ func (w *Write) submitOwnWrites(c *Client) {
 		w.expect(own)
 		codec.SetSalt(own.command, w.saltOfNextWrite(c))
 		own.inDoubt = w.ofCheck && slices.ContainsFunc(own.members, func(m member) bool { return w.updates[m.index].inDoubt })
+		own.wasAsked = w.ofCheck && w.check == nil // a copy may have had it saved under the earlier schema
 		if codec.KindOf(own.command).FromConsumer() {
 			own.ackWithin = min(c.pace().Acknowledge-c.pace().Gather, flow.NodeDeadline) // the shard's next command waits for it
 			own.ofStream, own.small = true, len(own.command) <= flow.SmallQueueBytes && c.hasTicket()

@@ -40,12 +40,12 @@ func TestANodesHalfAnsweredCheckFailsIfTheNextSchemaRefusesIt(t *testing.T) {
 		api.CodeInvalid:  strings.Replace(twoEntityCheck, "shop: string", "shop: string, note: int", 1),
 	} {
 		h, got := newHarnessOf(t, 0, 1, 2, 3), new(checkOutcome)
-		h.client.config.InNode = 1
+		h.client.view.Rules = codec.RulesV6
 		h.refreshTo(twoEntityCheck)
 		event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("card", "c"), api.String("shop", "s"), api.String("note", "text")}}
 		options := Options{Began: h.client.now, Wall: event.Time, Timeout: time.Second, Expires: true}
 		h.start(NewCheck(h.client.view, options, api.Check{Name: "pay", Event: &event, Save: api.SaveAfter}, nil, got))
-		sent := h.takeSent()
+		sent := slices.DeleteFunc(h.takeSent(), func(op sentOp) bool { return !op.Asks })
 		answer := answerBody(codec.Verdict(codec.Saved)|codec.VerdictTaken, 1)
 		answer = slices.Insert(answer, 1, codec.AppendTime(nil, 1)...) // a named check also gets the shard's time
 		h.reply(sent[0].conn, wire.Reply{Tag: sent[0].AnswerTag, Role: wire.RolePrimary, Epoch: 1, Body: answer})

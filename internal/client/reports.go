@@ -122,7 +122,7 @@ func (c *Client) takeReport(witness, n *node, silence time.Duration) {
 	}
 	n.report = report{witness, c.now - max(silence, reportedSilence)}
 	c.pingConnections(n)
-	// A report may come with the reply to a deposit, just ahead of the answer to the same check.
+	// A report may come with one answer of a check, just ahead of another.
 	if n.owedSince != 0 && c.now-n.owedSince >= 2*n.roundTrip {
 		c.leaveIfSilent(n)
 	}

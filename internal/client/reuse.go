@@ -33,9 +33,6 @@ func (k *Check) decideReuse() {
 	for i := range k.reads {
 		k.reusable = k.reusable && k.reads[i].wentStraight()
 	}
-	for i := range k.deposits {
-		k.reusable = k.reusable && i < len(k.inlineDeposits) && k.inlineDeposits[i].wentStraight()
-	}
 	if s := k.saveAfter; s != nil && s.waiting() {
 		s.reusable, s.outlivesCheck = s.reusable && k.reusable, true
 	}

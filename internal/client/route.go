@@ -22,10 +22,6 @@ type shardState struct {
 	witness  witness
 	// The primary has refused reads from refusingSince to refusedAt, as it does without a lease. Both are zero if it hasn't.
 	refusingSince, refusedAt flow.Instant
-	// standIns are the secondaries that have been handed the client's unacknowledged events, while the primary is away.
-	standIns []shardmap.NodeID
-	// checkEvents lists those events' writes.
-	checkEvents opList
 	// parked are the operations that wait for the successor of a primary that is away.
 	parked []*op
 	// scout is the one operation that may ask the other copies until scoutUntil.
@@ -122,7 +118,7 @@ func (c *Client) tryNextCopy(o *op) {
 	if n == nil {
 		n = c.choose(o, true)
 	}
-	if n != nil && n.id != c.Primary(o.shard) && o.only == 0 && !o.isDeposit() {
+	if n != nil && n.id != c.Primary(o.shard) && o.only == 0 {
 		c.markRerouted(o)
 		if !c.mayLeavePrimary(o) {
 			n = c.usable(o, c.Primary(o.shard), true)
@@ -142,7 +138,7 @@ func (c *Client) tryNextCopy(o *op) {
 		c.enqueue(q, o)
 		return
 	}
-	c.out.Refresh.Suggested = c.out.Refresh.Suggested || !o.isDeposit() && !o.isHandedEvent()
+	c.out.Refresh.Suggested = true
 	c.fail(o, c.explain(o, errNoCopy))
 }
 
@@ -181,9 +177,6 @@ func (c *Client) choose(o *op, lenient bool) *node {
 			return nil
 		}
 		return c.node(o.only)
-	}
-	if o.isDeposit() {
-		return c.chooseHolder(o, lenient)
 	}
 	primary, copies := c.Primary(o.shard), o.self.copies(c)
 	s := &c.shards[o.shard]
@@ -301,10 +294,6 @@ func (c *Client) retry(o *op, refusal *api.Error) {
 // handle acts on the reply to an operation's present attempt.
 func (c *Client) handle(o *op, reply *wire.Reply, from *node, sentAt flow.Instant) {
 	r, isRead := o.self.(*read)
-	if isRead && r.policy == askOnce {
-		c.deliver(o, reply, from)
-		return
-	}
 	// A stand-in may reveal that the node which is away was no longer the primary. Racing attempts must meet at the real one.
 	if isRead && r.mode == wire.Quorum && reply.Role == wire.RoleQuorum && r.copies(c) == primaryToRead && !o.hasTried(c.Primary(o.shard)) {
 		c.retry(o, from.whyHolding())
@@ -329,7 +318,7 @@ func (c *Client) handle(o *op, reply *wire.Reply, from *node, sentAt flow.Instan
 // deliver passes a reply to its operation. It shows that the shard is being served, so the operations that wait follow.
 func (c *Client) deliver(o *op, reply *wire.Reply, from *node) {
 	c.leaveAttempt(o)
-	if reply.Status == wire.OK && (o.paid || !o.isDeposit()) { // or deposits would double the budget
+	if reply.Status == wire.OK {
 		c.retries.budget.Served(c.now, o.paid)
 		o.paid = false
 	}

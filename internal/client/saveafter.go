@@ -28,8 +28,6 @@ type eventSave struct {
 	firstCodec *codec.Codec
 	// outlivesCheck says that the check has ended first, and so no longer reads the save.
 	outlivesCheck bool
-	// delaysRollCalls says that it has ended unsettled, and has called BeginMarking for its shards.
-	delaysRollCalls bool
 	// queries holds the eventQuery of each write.
 	queries []byte
 
@@ -102,7 +100,7 @@ func copyEvent(event *api.Event, room []api.Field) (_ api.Event, bytes int) {
 
 // start registers the save and its writes. The check then sends those along with its reads.
 func (s *eventSave) start(c *Client) {
-	s.client, c.sender.sendsChecks = c, true
+	s.client = c
 	c.unsaved.Add(1)
 	c.stats.UndeclaredFields += uint64(s.undeclared)
 	s.undeclared = 0
@@ -112,9 +110,8 @@ func (s *eventSave) start(c *Client) {
 		w := &s.writes[i]
 		s.expect(w)
 		w.save, w.parked = s, true
-		c.shards[w.shard].checkEvents.add(&w.op)
 		w.salt = s.saltOfNextWrite(c)
-		w.urgent = c.isColocated(c.Primary(w.shard))
+		w.urgent, w.commit.isNeeded = c.hasRules6(), c.hasRules6()
 		if !w.urgent {
 			w.ackWithin = c.pace().AcknowledgeCheck
 		}
@@ -166,7 +163,7 @@ func (w *write) travelWith(r *read) {
 	if isFirst || !w.parked || w.done || bytes.Equal(r.query.EventOnly(), w.eventQuery) {
 		return
 	}
-	w.eventQuery, w.command, w.deposit = bytes.Clone(r.query.EventOnly()), nil, depositState{}
+	w.eventQuery, w.command = bytes.Clone(r.query.EventOnly()), nil
 }
 
 // travelAlone parts a write from its read, and routes it if it is parked.
@@ -225,7 +222,7 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 			}
 		default:
 			// A try that got no reply may yet arrive, and be on time by then.
-			unanswered := s.askedAgain || q.Update < len(s.writes) && (s.writes[q.Update].inDoubt || s.writes[q.Update].possibleDeposits > 0)
+			unanswered := s.askedAgain || q.Update < len(s.writes) && s.writes[q.Update].inDoubt
 			mayCount = mayCount || q.Verdict.MayCount() || outcome == codec.TooEarly && unanswered
 			if rejection == nil || rejection.Code == api.CodeErased {
 				rejection = outcome.Err()
@@ -281,9 +278,6 @@ func (s *eventSave) finish() {
 	// A node that was asked alone and is not the primary has promised nothing, and its caller is told so.
 	if result.Status == api.Unknown && (s.Only == 0 || result.Err.Code != api.CodeNotPrimary) || result.Status == api.Rejected && s.counted {
 		s.giveUp(result.Err)
-	}
-	if s.delaysRollCalls {
-		s.eachShard(s.client.EndMarking)
 	}
 	if s.onResult != nil {
 		s.onResult(result)

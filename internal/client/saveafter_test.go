@@ -59,7 +59,6 @@ func TestACheckGivesNoAnswerThatLacksItsEvent(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, got := newHarness(t, 0), new(checkOutcome)
-			h.client.view.Rules = codec.OldestServedRules
 			with := api.Question{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}
 			without := with
 			without.ExcludeEvent = true

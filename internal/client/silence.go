@@ -65,7 +65,6 @@ type liveness struct {
 	// roundTrip is smoothed, and had its last sample at measuredAt.
 	roundTrip  time.Duration
 	measuredAt flow.Instant
-	deposits   depositTrip
 	// inquiredAt is when the client last asked a witness about it.
 	inquiredAt flow.Instant
 	report     report
@@ -391,7 +390,7 @@ func (n *node) writesDue(earliest flow.Instant) flow.Instant {
 	return max(n.pingAt, earliest)
 }
 
-// discardEndedReads takes the oldest reads off the list while no call waits for them, as for the deposits of a check that has timed out.
+// discardEndedReads takes the oldest reads off the list while no call waits for them.
 func (c *Client) discardEndedReads(conn *Conn) {
 	for conn != nil && conn.otherReads.head != nil {
 		if !c.discard(conn.otherReads.head) {

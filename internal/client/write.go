@@ -46,9 +46,6 @@ type write struct {
 	save       *eventSave
 	entity     schema.EntityID
 	commit     commitWait
-	deposit    depositState
-	// possibleDeposits counts the attempts at a deposit that no copy has refused.
-	possibleDeposits int
 	// wasAsked says that a query has brought its update to a copy, which may keep that as a hint and have it saved.
 	wasAsked bool
 	// carrier, until the check ends, is the read of that query. parked says that the write waits for that read's next attempt, or for
@@ -103,6 +100,9 @@ func (c *Client) newSalt() uint16 {
 	c.gatherer.salts++
 	return uint16(1 + c.gatherer.salts%codec.MaxSalt)
 }
+
+// mayBeSaved reports whether an earlier try, a tail or a hint may have saved the write's updates.
+func (w *write) mayBeSaved() bool { return w.inDoubt || w.wasAsked }
 
 // wanted skips the members that it has passed before, since a write in an outage is asked at every probe.
 func (w *write) wanted() bool {

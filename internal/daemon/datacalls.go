@@ -58,7 +58,7 @@ func (m *member) openData(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	client, err := transport.DialCluster(ctx, transport.Config{
+	client, err := transport.Dial(ctx, transport.Config{
 		Addrs: []string{m.self.Addr}, TLS: m.peerTLS, Logger: m.log,
 		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			if addr == m.self.Addr {
@@ -66,7 +66,7 @@ func (m *member) openData(ctx context.Context) error {
 			}
 			return socket.Dial(ctx, network, addr)
 		},
-	}, transport.Binding{InNode: m.id})
+	})
 	if err != nil {
 		return err
 	}

@@ -87,16 +87,11 @@ func (s *settledAt) appendTo(dst []byte) []byte {
 
 func (s *settledAt) read(r *codec.Reader) { *s = settledAt(r.Time()) }
 
-// PendingNotes returns when the shard was last noted as settled, or zero, and the senders whose answers could end one of its marks.
-func (s *Shard) PendingNotes() (settledAt int64, silent codec.Roster) {
+// SettledAt returns when the shard was last noted as settled, or zero.
+func (s *Shard) SettledAt() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, mark := range s.store.missing.silent {
-		if !mark.Silent.IsOpen() { // nobody answers for codec.Anyone
-			silent = silent.With(mark.Silent)
-		}
-	}
-	return int64(s.store.settledAt), silent
+	return int64(s.store.settledAt)
 }
 
 // Marks returns the periods in which the shard may have lost pending events of any entity.

@@ -301,7 +301,7 @@ func (l *link) send(conn *socket.Stream, mayWait bool) {
 // encode appends one wire frame with as many of the messages as fit, and returns the rest.
 func (l *link) encode(f *replicaset.Frame, messages []replica.Message) []replica.Message {
 	out, start := wire.BeginFrame(l.out)
-	out = f.AppendHead(out)
+	out, f.Tails.Reports = f.AppendHead(out), nil // they may fill a wire frame, so the next one doesn't repeat them
 	for ; len(messages) > 0 && len(out)-start < linkWriteBytes; messages = messages[1:] {
 		m := &messages[0]
 		var err error

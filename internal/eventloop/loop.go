@@ -17,7 +17,7 @@ import (
 //  1. Poll the sockets. If there is nothing to do, sleep there until a packet comes or something is due.
 //     A node that is paced takes one turn in each flow.PollInterval instead (pace.go).
 //  2. Answer the checks that have arrived, taking a few connections at a time, for up to flow.AnswerBudget.
-//  3. Step the host with the peers' frames, and with the round or tick that is due.
+//  3. Step the host with the peers' frames, and with the round or tick that is due. Send the answers that peers have confirmed.
 //  4. For one slice of time, admit batches of writes and apply committed entries.
 //  5. Send the acknowledgements that are due.
 //
@@ -160,12 +160,17 @@ func (l *loop) workForSlice(began, answered flow.Instant, backlog flow.ApplyBack
 		l.readPeers()
 		n.stepIfDue()
 	}
+	datagrams := n.datagrams.Load()
+	if n.server.HasConfirmed() {
+		datagrams.each((*datagramSocket).cork)
+		l.worker.SendConfirmed(now().Mono)
+		datagrams.each((*datagramSocket).uncork)
+	}
 	l.admitWrites(slice / 2)
 	l.apply(answered + slice)
 	n.stepIfDue()
 
 	at := now().Mono
-	datagrams := n.datagrams.Load()
 	datagrams.each((*datagramSocket).cork)
 	l.worker.RunDue(at, !n.tasks.backlog(at).Awaited)
 	datagrams.each((*datagramSocket).uncork)

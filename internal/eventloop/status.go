@@ -37,7 +37,7 @@ func (n *Node) Status() admin.Report {
 		DiskStalled: from.DiskStalled, ClockInDoubt: !from.ClockAgrees, Slow: from.Slow, Leaving: from.Leaving, Streams: n.streams(),
 		SlowBecause:        string(from.SlowBecause),
 		RevisedSinceBackup: n.revisedSinceBackup(),
-		HoldsUnsavedEvents: n.readPath.HoldsUnsavedEvents(),
+		HoldsUnsavedEvents: from.HoldsUnsavedEvents,
 	}}
 	r.Copies = slices.Grow(r.Copies, len(from.Copies))
 	for _, c := range from.Copies {
@@ -112,11 +112,7 @@ func (n *Node) describe(c replicaset.CopyStatus) admin.CopyReport {
 // describeMarks widens their periods to whole seconds.
 func describeMarks(marks []engine.ShardMark) (described []admin.ShardMark) {
 	for _, mark := range marks {
-		one := admin.ShardMark{From: time.Unix(mark.From/1000, 0).UTC(), To: time.Unix((mark.To+999)/1000, 0).UTC()}
-		if !mark.Silent.IsOpen() {
-			one.SilentSenders = len(mark.Silent)
-		}
-		described = append(described, one)
+		described = append(described, admin.ShardMark{From: time.Unix(mark.From/1000, 0).UTC(), To: time.Unix((mark.To+999)/1000, 0).UTC()})
 	}
 	return described
 }

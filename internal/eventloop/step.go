@@ -164,7 +164,7 @@ func (n *Node) carryOut(at time.Duration, out *replicaset.Output) {
 		n.maintenanceDue.raise()
 	}
 	for _, m := range out.Marked {
-		n.log.Error("a shard may have lost pending events with their senders; its answers are incomplete until a repair of this period",
+		n.log.Error("a shard may have lost pending events with the memory of two machines; its answers are incomplete until a repair of this period",
 			"shard", m.Shard, "since", time.UnixMilli(m.From).UTC(), "until", time.UnixMilli(m.To).UTC())
 	}
 	if out.NewerMap != 0 {

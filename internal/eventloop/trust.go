@@ -39,6 +39,7 @@ const (
 // LeaveReceipts is called between HandOver and Close. With them, the node can serve again without its mark while a peer
 // is down.
 func (n *Node) LeaveReceipts(ctx context.Context) {
+	n.leaveRosters(ctx)
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
 	for {
@@ -52,6 +53,15 @@ func (n *Node) LeaveReceipts(ctx context.Context) {
 			return
 		}
 		retry.Sleep(n.ctx, receiptRetry)
+	}
+}
+
+// leaveRosters waits until no shard relies on this node's memory, so that a reboot of its machine loses nothing.
+func (n *Node) leaveRosters(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	defer cancel()
+	for isReliedOn := true; n.step(func(h *replicaset.Host) { isReliedOn = h.IsReliedOn() }) && isReliedOn && ctx.Err() == nil; {
+		retry.Sleep(ctx, receiptRetry)
 	}
 }
 

@@ -12,7 +12,9 @@ type leadership struct {
 	// sending is scratch space for a message's entries.
 	sending []Entry
 	// servesAt is the index that the primary must have applied before it answers reads.
-	servesAt   Index
+	servesAt Index
+	// inherited is where the log ended at the election.
+	inherited  Index
 	leaseUntil Instant
 	// movedAt is when the commit index last rose, or the log last had no uncommitted entry.
 	electedAt, movedAt Instant
@@ -79,11 +81,14 @@ func (l *leadership) follower(id NodeID) *follower {
 // promote makes the copy primary. It logs the voters, and committing that entry also commits those of earlier epochs.
 func (c *Copy) promote(membership Membership, first []byte) {
 	now, earlierEnd := c.env.Now(), c.log.end()
-	c.lead = &leadership{electedAt: now, movedAt: now}
+	c.lead = &leadership{electedAt: now, movedAt: now, inherited: earlierEnd.Index}
 	c.primary, c.election.polls, c.election.votes = c.self, nil, nil
 	c.becomeTrusted()
 	if first != nil {
 		c.extend(Entry{Data: first}, false)
+	} else if left := c.env.FirstEntry(); left != nil {
+		// With the last entry's stamp, the shard applies these as the old primary would have, however long the election took.
+		c.save(Entry{Position: Position{c.ballot.Epoch, c.log.last() + 1}, Stamp: c.LastStamp(), Data: left})
 	}
 	c.logVoters(membership)
 	c.continueOrigin(earlierEnd)
@@ -248,7 +253,7 @@ func (c *Copy) tickPrimary() (needsFastTick bool) {
 		l.successor, l.nextHandoverFrom = 0, now+stallLimit
 	}
 	c.updateFollowers()
-	c.changeVoters()
+	c.ChangeVoters()
 	return l.successor != 0 || now > l.leaseUntil || now < c.incoming.commitsFrom
 }
 

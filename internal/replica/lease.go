@@ -12,6 +12,21 @@ func (c *Copy) hasPromised() bool {
 // serving reports whether the copy is a primary that has replayed all earlier epochs.
 func (c *Copy) serving() bool { return c.lead != nil && c.applied >= c.lead.servesAt }
 
+// Serves reports whether the copy is a primary that has applied all earlier epochs. It may lack a lease.
+func (c *Copy) Serves() bool { return c.serving() }
+
+// Confirms reports whether the copy has helped no primary after an epoch to commit anything, and tells that epoch's primary if it has.
+// A read at that primary has every acknowledged write if a majority says so afterwards, whatever any clock shows.
+func (c *Copy) Confirms(primary NodeID, epoch Epoch) bool {
+	i := &c.incoming
+	succeeds := c.ballot.Epoch == epoch+1 && i.epoch == epoch+1 && i.from == primary && c.commit <= i.index
+	if c.ballot.Epoch > epoch && !succeeds {
+		c.fence(primary)
+		return false
+	}
+	return c.trusted()
+}
+
 // Claim returns this group's part of a heartbeat to the node, if this copy is the primary and that node has a follower.
 func (c *Copy) Claim(to NodeID) (Claim, bool) {
 	if c.lead.follower(to) == nil {

@@ -19,11 +19,11 @@ func (c *Copy) updateFollowers() {
 	c.renewLease()
 }
 
-// changeVoters adds or removes one voter, toward the catalog's placement. Each change must commit in this epoch before the next
+// ChangeVoters adds or removes one voter, toward the catalog's placement. Each change must commit in this epoch before the next
 // begins, so any two majorities that can be in use overlap.
-func (c *Copy) changeVoters() {
+func (c *Copy) ChangeVoters() {
 	membership := c.log.membership()
-	if membership.Since.Index > c.commit || c.lead.successor != 0 || len(c.place.Want) == 0 {
+	if c.lead == nil || membership.Since.Index > c.commit || c.lead.successor != 0 || len(c.place.Want) == 0 {
 		return
 	}
 	next := c.nextVoters(membership)
@@ -35,7 +35,7 @@ func (c *Copy) changeVoters() {
 	if swap := membership.Swap; next.has(swap.Out) && next.has(swap.In) {
 		next = Membership{Voters: membership.Voters}
 	}
-	if c.couldCommit(next) {
+	if c.couldCommit(next) && c.env.MayChangeVoters() {
 		c.logVoters(next)
 		c.updateFollowers()
 	}

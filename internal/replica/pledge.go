@@ -61,12 +61,13 @@ func (c *Copy) tickStandIn() {
 	}
 }
 
-// RenewPledge has a stand-in ask for its next pledge at once.
-func (c *Copy) RenewPledge() {
+// RenewPledge has a stand-in ask for its next pledge at once. It reports whether the copy holds one, and so needs no other promise.
+func (c *Copy) RenewPledge() bool {
 	if c.standIn.away != 0 {
 		c.standIn.askAt = 0
 		c.tickStandIn()
 	}
+	return c.standIn.away != 0 && c.standsInUntil() != 0
 }
 
 // onAskPledge pledges unless this copy hears another primary, which may be unable to reach the stand-in.
@@ -103,7 +104,7 @@ func (c *Copy) standsInUntil() Instant {
 	}
 	fromOthers := c.log.last()
 	if c.lead != nil {
-		fromOthers = c.lead.servesAt - 1
+		fromOthers = c.lead.inherited
 	}
 	if c.applied < fromOthers || c.applied < c.pledged.index || !c.isMajorityWith(c.pledged.from) {
 		return 0

@@ -122,6 +122,9 @@ func (c *Copy) Ballot() Ballot { return c.ballot }
 // Membership returns the newest membership that the copy knows of.
 func (c *Copy) Membership() Membership { return c.newestMembership() }
 
+// MembershipsInForce returns all that the next commit or election may go by. The slice is valid until the log changes.
+func (c *Copy) MembershipsInForce() []Membership { return c.log.membershipsFrom(c.commit) }
+
 // Voters returns the voters of that membership.
 func (c *Copy) Voters() []NodeID { return c.newestMembership().Voters }
 

@@ -44,6 +44,9 @@ const branchSpan Epoch = shardmap.BranchSpan
 // branches may disagree even about committed entries.
 func (e Epoch) Branch() uint64 { return uint64(e / branchSpan) }
 
+// IsRecovery reports whether an operator's recovery has begun the epoch.
+func (e Epoch) IsRecovery() bool { return e != 0 && e%branchSpan == 0 }
+
 // branchesPerRecovery is more than a cluster has nodes.
 const branchesPerRecovery = 1024
 
@@ -66,8 +69,11 @@ type Position struct {
 }
 
 // Before orders log ends: the epoch decides first.
-func (p Position) Before(q Position) bool {
-	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.Index, q.Index)) < 0
+func (p Position) Before(q Position) bool { return p.Compare(q) < 0 }
+
+// Compare is Before for sorting.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.Index, q.Index))
 }
 
 // Instant is a reading of a clock that never steps and runs through suspend.
@@ -174,6 +180,11 @@ type Env interface {
 	DisksFull() bool
 	// MaySwap reports whether every node of the cluster can read a membership that has a Swap.
 	MaySwap() bool
+
+	// MayChangeVoters reports whether a primary may log other voters now. If not, the node later calls ChangeVoters.
+	MayChangeVoters() bool
+	// FirstEntry returns the commands that a copy which has just been elected must log before any other, or nil.
+	FirstEntry() []byte
 
 	// Send must copy the message's list of entries if it keeps it.
 	Send(Message)

@@ -129,8 +129,8 @@ func (h *Host) dueForCheckpoint() (due *group, within replica.Address) {
 	if lag > overdueAt || h.overAge(oldest, oldestStamp) {
 		return oldest, 0
 	}
-	// Spacing the snapshots evenly along the log keeps them from all falling due together.
-	spacing := min(tail/replica.Address(len(h.groups)), spacingWithin(overdueAt, u.lags))
+	// Spacing the snapshots evenly along the log keeps them from all falling due together. The log grows by rounds, so the last needs a margin.
+	spacing := min(tail/replica.Address(len(h.groups)), spacingWithin(overdueAt, u.lags)*3/4)
 	if lag > tail && end-u.snapshotAt >= spacing {
 		due = oldest
 	}

@@ -29,6 +29,10 @@ func (e *env) DisksFull() bool { return e.host.roomOf((*group)(e)).DiskFull }
 
 func (e *env) MaySwap() bool { return e.host.shards.Rules >= codec.RulesV6 }
 
+func (e *env) MayChangeVoters() bool { return e.host.mayChangeVoters((*group)(e)) }
+
+func (e *env) FirstEntry() []byte { return e.host.firstEntry((*group)(e)) }
+
 func (e *env) Grace() time.Duration { return e.host.grace() }
 
 func (e *env) Send(m replica.Message) { e.host.send(m) }
@@ -44,6 +48,7 @@ func (e *env) SendDurable(m replica.Message) {
 func (e *env) SaveBallot(b replica.Ballot) {
 	e.host.requestSync()
 	e.host.store.SaveBallot(e.id, b)
+	e.tail.ballotAt = e.host.store.End()
 	e.host.noteErasure(e.host.now.WallMs) // a new epoch may discard entries that hold erased keys, without applying them
 }
 

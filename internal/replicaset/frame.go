@@ -4,14 +4,17 @@ import (
 	"sync"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/refcount"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/rules6"
+	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// Frame is what one step sends to one node: a heartbeat, a ping, a Handover, a DepositReport, a KeptAnswer, or messages of any groups.
+// Frame is what one step sends to one node: a heartbeat, a ping, tails, a KeptAnswer, a message of rules 6, or messages of any groups.
 type Frame struct {
 	From, To    shardmap.NodeID
 	Incarnation uint64
@@ -23,8 +26,9 @@ type Frame struct {
 	Messages     []replica.Message
 	// DeferSync lets the receiver put off the fsync for these entries until its own next round.
 	DeferSync  bool
-	Handover   *Handover
-	Deposits   *DepositReport
+	Tails      tail.Messages
+	Handover   *rules6.Handover
+	Deposits   *rules6.DepositReport
 	KeptAnswer *KeptAnswer
 	// Ping, unless it is zero, is the sender's time. The receiver sends that back at once, as Pong.
 	Ping, Pong replica.Instant
@@ -32,6 +36,8 @@ type Frame struct {
 	// entries backs the messages' lists of entries. input is what a received frame was decoded from.
 	entries []replica.Entry
 	input   *refcount.Buffer
+	// tailBytes backs the batches of the Forwards.
+	tailBytes []byte
 }
 
 var spareFrames = sync.Pool{New: func() any { return new(Frame) }}
@@ -39,8 +45,10 @@ var spareFrames = sync.Pool{New: func() any { return new(Frame) }}
 // NewFrame returns an empty frame.
 func NewFrame() *Frame { return spareFrames.Get().(*Frame) }
 
-// ShowsLife reports whether the frame is a heartbeat, a ping or the reply to one. Those never wait for a round, or behind entries.
-func (f *Frame) ShowsLife() bool { return f.Heartbeat != nil || f.Ping != 0 || f.Pong != 0 }
+// ShowsLife reports whether the frame is a heartbeat, a ping, a tail.Forward or the reply to one. Those never wait for a round, or behind entries.
+func (f *Frame) ShowsLife() bool {
+	return f.Heartbeat != nil || f.Ping != 0 || f.Pong != 0 || len(f.Tails.Forwards)+len(f.Tails.Confirms) > 0
+}
 
 // add appends a message, with a copy of its list of entries.
 func (f *Frame) add(m replica.Message) {
@@ -55,7 +63,7 @@ func (f *Frame) add(m replica.Message) {
 func (f *Frame) AppendHead(dst []byte) []byte {
 	hasPing, inDoubt := f.Ping != 0 || f.Pong != 0, f.Handover != nil && f.Handover.InDoubt
 	hasWatermarks := f.Watermarks != Watermarks{}
-	flags := varint.Flags(f.Heartbeat != nil, f.DeferSync, f.Handover != nil, false, hasPing, f.Deposits != nil, inDoubt, f.KeptAnswer != nil, hasWatermarks)
+	flags := varint.Flags(f.Heartbeat != nil, f.DeferSync, f.Handover != nil, !f.Tails.IsEmpty(), hasPing, f.Deposits != nil, inDoubt, f.KeptAnswer != nil, hasWatermarks)
 	dst = varint.Append(dst, f.Incarnation, flags, uint64(len(f.Known)))
 	for _, k := range f.Known {
 		dst = varint.Append(dst, uint64(k.Node), k.Incarnation)
@@ -67,16 +75,16 @@ func (f *Frame) AppendHead(dst []byte) []byte {
 		dst = f.Heartbeat.append(dst)
 	}
 	if f.Handover != nil {
-		dst = f.Handover.append(dst)
+		dst = f.Handover.Append(dst)
 	}
-	if inDoubt {
-		dst = f.Handover.appendDoubt(dst)
+	if !f.Tails.IsEmpty() {
+		dst = f.Tails.Append(dst)
 	}
 	if hasPing {
 		dst = varint.Append(dst, uint64(f.Ping), uint64(f.Pong))
 	}
 	if f.Deposits != nil {
-		dst = f.Deposits.append(dst)
+		dst = f.Deposits.Append(dst)
 	}
 	if f.KeptAnswer != nil {
 		dst = f.KeptAnswer.append(dst)
@@ -93,17 +101,21 @@ func (f *Frame) Recycle() {
 			replica.ReleaseEntries(f.Messages[i].Entries)
 		}
 	}
-	*f = Frame{Known: f.Known[:0], Messages: emptied(f.Messages), entries: emptied(f.entries)}
+	if cap(f.tailBytes) > flow.FullBytes {
+		f.tailBytes = nil
+	}
+	tails := tail.Messages{Forwards: emptied(f.Tails.Forwards), Confirms: f.Tails.Confirms[:0]}
+	*f = Frame{Known: f.Known[:0], Messages: emptied(f.Messages), Tails: tails, entries: emptied(f.entries), tailBytes: f.tailBytes[:0]}
 	spareFrames.Put(f)
 }
 
 // Decode fills in an empty frame, but for From and To. It copies the data.
 func (f *Frame) Decode(data []byte) error {
 	f.input = refcount.Clone(data)
-	var hasHeartbeat, hasHandover, unused, hasPing, hasDeposits, inDoubt, hasKeptAnswer, hasWatermarks bool
+	var hasHeartbeat, hasHandover, hasTails, hasPing, hasDeposits, inDoubt, hasKeptAnswer, hasWatermarks bool
 	r := varint.NewReader(f.input.Bytes)
 	f.Incarnation = r.Uvarint()
-	r.Flags(&hasHeartbeat, &f.DeferSync, &hasHandover, &unused, &hasPing, &hasDeposits, &inDoubt, &hasKeptAnswer, &hasWatermarks)
+	r.Flags(&hasHeartbeat, &f.DeferSync, &hasHandover, &hasTails, &hasPing, &hasDeposits, &inDoubt, &hasKeptAnswer, &hasWatermarks)
 	for range r.Count() {
 		f.Known = append(f.Known, Known{replica.ReadNodeID(&r), r.Uvarint()})
 	}
@@ -114,16 +126,16 @@ func (f *Frame) Decode(data []byte) error {
 		f.Heartbeat = readHeartbeat(&r)
 	}
 	if hasHandover {
-		f.Handover = readHandover(&r)
-		if inDoubt {
-			f.Handover.readDoubt(&r)
-		}
+		f.Handover = rules6.ReadHandover(&r, inDoubt)
+	}
+	if hasTails {
+		f.Tails.Read(&r)
 	}
 	if hasPing {
 		f.Ping, f.Pong = replica.Instant(r.Uvarint()), replica.Instant(r.Uvarint())
 	}
 	if hasDeposits {
-		f.Deposits = readDepositReport(&r)
+		f.Deposits = rules6.ReadDepositReport(&r)
 	}
 	if hasKeptAnswer {
 		f.KeptAnswer = readKeptAnswer(&r)
@@ -144,7 +156,7 @@ func (b *Heartbeat) append(dst []byte) []byte {
 	memory := b.Room.Memory
 	flags := varint.Flags(b.Needed, b.Urgent, b.Fit, b.CaughtUp, memory == pressure.Full, b.Room.DiskFull,
 		memory == pressure.Moderate, memory == pressure.Severe, b.Slow, b.FindsYouSlow, b.Behind, b.OwnsCPUs,
-		b.CommitsLate, b.CannotDialYou, b.PortInDoubt, b.Room.AwaitsMerges, b.Boot != 0) // a node ignores the flags that it doesn't know
+		b.CommitsLate, b.CannotDialYou, b.PortInDoubt, b.Room.AwaitsMerges, b.Boot != 0, b.Holder != 0) // a node ignores the flags that it doesn't know
 	dst = varint.Append(dst, flags, b.Nonce, uint64(b.SentAt), uint64(b.WallMs),
 		b.EchoNonce, uint64(b.EchoAt), uint64(b.Held), b.MapVersion, b.Yours, uint64(len(b.Supports)))
 	for _, s := range b.Supports {
@@ -157,14 +169,17 @@ func (b *Heartbeat) append(dst []byte) []byte {
 	if b.Boot != 0 {
 		dst = varint.Append(dst, uint64(b.Boot))
 	}
+	if b.Holder != 0 {
+		dst = varint.Append(dst, uint64(b.Holder))
+	}
 	return dst
 }
 
 func readHeartbeat(r *varint.Reader) *Heartbeat {
 	b := &Heartbeat{}
-	var moderate, severe, full, hasBoot bool
+	var moderate, severe, full, hasBoot, hasHolder bool
 	r.Flags(&b.Needed, &b.Urgent, &b.Fit, &b.CaughtUp, &full, &b.Room.DiskFull, &moderate, &severe, &b.Slow, &b.FindsYouSlow, &b.Behind, &b.OwnsCPUs,
-		&b.CommitsLate, &b.CannotDialYou, &b.PortInDoubt, &b.Room.AwaitsMerges, &hasBoot)
+		&b.CommitsLate, &b.CannotDialYou, &b.PortInDoubt, &b.Room.AwaitsMerges, &hasBoot, &hasHolder)
 	switch {
 	case full:
 		b.Room.Memory = pressure.Full
@@ -189,6 +204,9 @@ func readHeartbeat(r *varint.Reader) *Heartbeat {
 	}
 	if hasBoot {
 		b.Boot = wire.Boot(r.Uvarint())
+	}
+	if hasHolder {
+		b.Holder = tail.Holder(r.Uvarint())
 	}
 	return b
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/rules6"
+	"github.com/latelydb/lately/internal/tail"
 )
 
 func encode(f *Frame) []byte {
@@ -25,9 +27,15 @@ func fullFrame() *Frame {
 		Heartbeat: &Heartbeat{
 			Nonce: 4, SentAt: 5, WallMs: 6, EchoNonce: 7, EchoAt: 8, Held: 9, Supports: []Support{{10, 11}},
 			Claims:     []replica.Claim{{Group: shardmap.Catalog, Epoch: 12, Applied: 13, Commit: 14, Leased: true}},
-			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true}, Needed: true, Fit: true, FindsYouSlow: true,
+			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true}, Needed: true, Fit: true, FindsYouSlow: true, Holder: 39,
 		},
-		Handover:   &Handover{Group: 33, Epoch: 34, MayMissFor: 35, InDoubt: true, Voters: []shardmap.NodeID{1, 2, 3}, Cleared: []shardmap.NodeID{2}},
+		Handover: &rules6.Handover{Group: 33, Epoch: 34, MayMissFor: 35, InDoubt: true, Voters: []shardmap.NodeID{1, 2, 3}, Cleared: []shardmap.NodeID{2}},
+		Tails: tail.Messages{
+			Holder:   40,
+			Forwards: []tail.Forward{{Group: 41, Epoch: 42, After: 43, Through: 44, Batches: []byte{45}, Covered: tail.Place{Epoch: 46, Index: 47}, FlagFor: 48, WantsReport: true}},
+			Confirms: []tail.Confirm{{Group: 49, Epoch: 50, Through: 51, Held: 52, Covered: tail.Place{Epoch: 53, Index: 54}, Refused: true}},
+			Reports:  []tail.Report{{Group: 55, Epoch: 56, Holder: 57, Batches: []byte{58}, Covered: tail.Place{Epoch: 59, Index: 60}, FlagFor: 61, Hints: []byte{62}}},
+		},
 		KeptAnswer: &KeptAnswer{Group: 36, Query: 37, IsReply: true, Answer: []byte{38}},
 		Messages: []replica.Message{{
 			Group: 17, Kind: replica.Append, Trust: replica.Unproven, Refused: true, Leads: true, Successor: 18, Epoch: 30,

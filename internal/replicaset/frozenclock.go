@@ -7,11 +7,14 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// A virtual machine can be frozen together with its clock. When it wakes, that clock shows a lease which has long run out. So a copy
-// also asks the caller's clock whether a read was sent in time. The two clocks must have been compared before the lease began, or the
-// freeze could lie between the two. A read that has no such comparison waits for a lease that begins after its arrival.
+// A virtual machine can be frozen together with its clock. When it wakes, that clock shows a promise which has long run out. So a fresh
+// read relies on no clock: a primary has it confirmed, and a stand-in waits for a promise that begins after the read's arrival.
+//
+// A secondary's bound is a time, so it also asks the caller's clock whether the read was sent in time. The two clocks must have been
+// compared before the promise began, or the freeze could lie between the two. A read with no such comparison waits for a renewal.
 // journal/bugs/a-frozen-clock-answers-stale.md has the argument and the costs.
 const (
 	// A CallerClock keeps the promptest request of each of its last periods.
@@ -82,12 +85,21 @@ func (s *Sending) latest(from replica.Instant) replica.Instant {
 	return latest
 }
 
+// needsMajority reports whether an answer is a primary's, or that of one which has just handed over, and is shown to be fresh by no commit.
+// Before RulesV7 its peers may be unable to confirm it.
+func (as *reading) needsMajority(r *Check) bool {
+	isOfEpoch := as.reply.Role == wire.RolePrimary || as.interim && as.view.HandedOver
+	return isOfEpoch && !r.SavesFirst && len(r.Query.Data) > 0 && as.view.Rules >= codec.RulesV7
+}
+
 // wasSentInTime reports whether a read was sent before the true end of the promise by which the copy answers it. A commit or a tail
 // exchange shows as much without a clock.
 func (as *reading) wasSentInTime(r *Check) bool {
 	switch v := as.view; {
-	case r.SavesFirst || len(r.Query.Data) == 0 && r.Mode != wire.Secondary:
+	case r.SavesFirst || len(r.Query.Data) == 0 && r.Mode != wire.Secondary || as.needsMajority(r):
 		return true
+	case as.interim && v.Rules >= codec.RulesV7:
+		return r.Sent.ReceivedAt <= v.InterimFrom
 	case as.interim:
 		return r.Sent.latest(v.InterimFrom) < v.InterimUntil
 	case as.reply.Role == wire.RolePrimary:
@@ -116,8 +128,9 @@ func (h *Host) RenewAfter(id shardmap.ShardID, after replica.Instant) {
 		return
 	}
 	g.renewAfter = max(g.renewAfter, after)
-	g.copy.RenewPledge()
-	h.touch(g)
+	if h.touch(g); g.copy.RenewPledge() {
+		return
+	}
 	for _, voter := range g.copy.Voters() {
 		if voter != h.self {
 			p := h.peer(voter)

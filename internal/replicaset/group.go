@@ -45,12 +45,10 @@ type group struct {
 	// renewAfter is when the last read arrived that had to wait for a renewal.
 	renewAfter replica.Instant
 	// proposals are in log order.
-	proposals  []proposal
-	schema     shardSchema
-	rules      shardRules
-	succession succession
-	roster     shardRoster
-	holder     depositHolder
+	proposals []proposal
+	schema    shardSchema
+	rules     shardRules
+	tail      copyTail
 
 	checkpoint store.Checkpoint
 	pin        pin
@@ -124,6 +122,9 @@ func (g *group) setMachine(m *store.Machine) {
 func (h *Host) drop(g *group) {
 	g.copy.Resign()
 	g.abandon(0)
+	if g.id != shardmap.Catalog {
+		h.endTail(g)
+	}
 	g.setMachine(nil)
 	h.store.SaveDrop(g.id)
 	h.removeOnceDurable(g.checkpoint)
@@ -136,7 +137,7 @@ func (h *Host) drop(g *group) {
 
 func (h *Host) dropUnwanted() {
 	for i := len(h.groups) - 1; i >= 0; i-- {
-		if h.groups[i].copy.Unwanted() && !h.hasDepositsToReport(h.groups[i]) {
+		if h.groups[i].copy.Unwanted() && !h.rules6.HasDepositsToReport(h.groups[i].id) {
 			h.voided = h.appendIfVoided(h.voided, h.groups[i], 0)
 			h.drop(h.groups[i])
 		}
@@ -156,6 +157,10 @@ func (h *Host) inBranch(g *group, epoch replica.Epoch) *group {
 }
 
 func (h *Host) flushGroup(g *group) {
+	if g.id != shardmap.Catalog {
+		h.leadTail(g)
+		h.lendTail(g)
+	}
 	g.copy.Flush()
 	if !g.applying && h.wantsTask(g) {
 		h.startTask(g)

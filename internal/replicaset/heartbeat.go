@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -21,6 +22,8 @@ type Heartbeat struct {
 	WallMs int64
 	// Boot is zero before RulesV6.
 	Boot wire.Boot
+	// Holder is zero before RulesV7, and while the sender is stopping.
+	Holder tail.Holder
 
 	// EchoNonce and EchoAt identify the heartbeat that this one replies to. Held is the time since that one arrived.
 	EchoNonce    uint64
@@ -76,15 +79,18 @@ func (h *Host) beat() {
 	}
 	h.seekClockWitnesses()
 	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool {
-		unused := now-max(p.neededAt, p.askedAt) > peerLinger && p.outbox == nil
+		unused := now-max(p.neededAt, p.askedAt) > peerLinger && p.outbox == nil && p.tails == nil
 		if unused {
 			h.endSuspicion(p)
 		}
 		return unused
 	})
+	var slowest time.Duration
 	for _, p := range h.peers {
-		p.beatDue = true
+		p.beatDue, p.usualTrip = true, p.roundTrips.median()
+		slowest = max(slowest, p.usualTrip)
 	}
+	h.readPath.slowestTrip.Store(int64(slowest))
 }
 
 func (h *Host) heartbeatTo(p *peer) *Heartbeat {
@@ -99,6 +105,9 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 	b.Room.AwaitsMerges = h.room.AwaitsMerges && h.shards.Rules >= codec.RulesV6
 	if h.shards.Rules >= codec.RulesV6 {
 		b.Boot = h.config.Boot
+	}
+	if h.shards.Rules >= codec.RulesV7 {
+		b.Holder = h.offeredHolder()
 	}
 	for _, g := range h.groups {
 		if claim, ok := g.copy.Claim(p.id); ok {
@@ -122,6 +131,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 	if b.Nonce != p.last.Nonce || !b.CaughtUp {
 		p.behindAt = h.now.Mono
 	}
+	h.rostersDue = h.rostersDue || b.Holder != p.last.Holder
 	p.last, p.lastAt, p.supports = *b, h.now.Mono, make([]Support, 0, len(b.Claims))
 	if b.Needed {
 		p.askedAt = h.now.Mono

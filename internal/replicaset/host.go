@@ -22,9 +22,10 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/rules6"
 	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Time is one reading of both clocks.
@@ -71,6 +72,8 @@ type Output struct {
 	TestDials []shardmap.NodeID
 	// Changed are the groups whose views have changed.
 	Changed []shardmap.ShardID
+	// Confirmed are the shards whose ReadPath.TailProgress has changed.
+	Confirmed []shardmap.ShardID
 	// Marked shards are for the operator to hear of.
 	Marked []MarkedShard
 	// Retired machines are to be closed, and Obsolete checkpoints removed.
@@ -106,12 +109,15 @@ type Host struct {
 	falseVerdicts       falseVerdicts
 	incarnations        map[shardmap.NodeID]uint64
 
-	// rollCalls is the number of the last one. rostersDue asks UpdateRosters to look at every shard.
-	rollCalls                uint64
+	tails  *tail.Store
+	rules6 *rules6.Node
+	// awaitedGroups may have answers that wait for their peers. The first is to be asked about again at tailsDue.
+	awaitedGroups []*group
+	tailsDue      replica.Instant
+	spareShards   []shardmap.ShardID
+	spareCommands []byte
+	// rostersDue asks planRosters to look at every shard.
 	rostersDue, wasRestoring bool
-	lastRoster               *codec.Roster
-	// The last roll call began at calledAt, and is repeated at recallAt.
-	calledAt, recallAt replica.Instant
 
 	disk         diskState
 	round        roundState
@@ -150,10 +156,14 @@ func New(config Config, now Time) *Host {
 	h.disk.synced, h.disk.asked, h.checkpointer.floor = h.store.End(), h.store.End(), config.State.Floor
 	h.round.Period = config.Round
 	h.clock.startedAt = now.Mono
+	h.tails = tail.Open(h.store.Tails(), len(config.Map.Shards), tail.NewHolder(h.self, config.Rand.Uint64()))
+	h.rules6 = rules6.New((*rules6Host)(h), h.self, len(config.Map.Shards), h.nonce)
+	h.readPath.rules6 = h.rules6
 	for _, c := range config.State.Copies {
 		h.addGroup(c)
 	}
-	h.loadDeposits(config.State.KeptAtStop)
+	h.rules6.Start(config.State.KeptAtStop, h.logEnd)
+	h.trimTailsWithoutCopies()
 	h.config.State = store.State{}
 	h.SetMap(config.Map)
 	return h
@@ -176,7 +186,6 @@ func (h *Host) SetMap(m *shardmap.Map) {
 	h.chooseClockWitnesses()
 	h.readPath.mayHoldErased.Store(m.MayHoldErased())
 	h.readPath.restoring.Store(m.Restoring)
-	h.readPath.setMap(m)
 	for id, place := range m.Groups() {
 		if g := h.group(id); g != nil {
 			g.copy.Place(place)
@@ -216,8 +225,8 @@ func (h *Host) Tick() {
 		h.dropUnwanted()
 		h.logHousekeeping()
 		h.sweepPending()
-		h.callRolls()
-		h.reportDeposits()
+		h.beatRules6()
+		h.beatTails()
 		h.beat()
 	}
 	h.startFetches()
@@ -235,12 +244,14 @@ func (h *Host) tickSoon() { h.tickAt = min(h.tickAt, h.now.Mono+fastTick) }
 // stopped answering before any message says that it has.
 func (h *Host) Flush() *Output {
 	h.askForKeptAnswers()
+	h.forwardTails()
 	for _, g := range h.dirty {
 		h.proposeDueSchema(g)
-		h.proposeRosterChange(g)
+		h.proposeAfterRound(g)
 	}
 	for h.releaseDurable(); len(h.dirty) > 0; h.releaseDurable() {
-		for _, g := range h.dirty {
+		for i := 0; i < len(h.dirty); i++ { // flushing a group may touch it again
+			g := h.dirty[i]
 			g.dirty = false
 			if h.group(g.id) == g {
 				h.flushGroup(g)
@@ -251,13 +262,13 @@ func (h *Host) Flush() *Output {
 	h.flushDisk()
 	h.flushPeers()
 
-	h.out.TickAt = min(h.tickAt, h.nextVerdict(), h.flushRound())
+	h.out.TickAt = min(h.tickAt, h.tailsDue, h.nextVerdict(), h.flushRound())
 	h.disk.syncNow, h.disk.deferSync = false, false
 	h.out, h.flushed = h.flushed, h.out
 	o := &h.out
 	*o = Output{
 		Frames: emptied(o.Frames), Tasks: emptied(o.Tasks), Abandoned: emptied(o.Abandoned), Fetches: o.Fetches[:0],
-		Changed: o.Changed[:0], Retired: emptied(o.Retired), Obsolete: o.Obsolete[:0], TestDials: o.TestDials[:0],
+		Changed: o.Changed[:0], Confirmed: o.Confirmed[:0], Retired: emptied(o.Retired), Obsolete: o.Obsolete[:0], TestDials: o.TestDials[:0],
 	}
 	return &h.flushed
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/tail"
 )
 
 // Known is the highest incarnation that a frame's sender knows of some node.
@@ -41,10 +42,12 @@ func (h *Host) supersede(incarnation uint64) {
 	h.store.SaveDoubt(replica.WentBack, incarnation)
 	h.disk.held = nil
 	for _, p := range h.peers {
-		p.outbox, p.supports = nil, nil
+		p.outbox, p.tails, p.supports = nil, nil, nil
 	}
+	h.tails.Forget(tail.NewHolder(h.self, h.config.Rand.Uint64())) // a machine that goes back takes this memory with it
 	for _, g := range h.groups {
 		g.copy.Distrust()
+		g.tail.held, g.tail.reports = tail.Place{}, tailReports{}
 		h.touch(g)
 	}
 }

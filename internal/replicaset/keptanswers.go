@@ -139,8 +139,10 @@ func (w *wantedAnswers) take() (list []KeptAnswer) {
 	return list
 }
 
-// WantsStep reports whether the host should be stepped, to log a new sender or to fetch a kept answer.
-func (rp *ReadPath) WantsStep() bool { return rp.Senders.Joined() || rp.wantedAnswers.hasAny.Load() }
+// WantsStep reports whether the host should be stepped, to forward a batch, fill the rosters or fetch a kept answer.
+func (rp *ReadPath) WantsStep() bool {
+	return rp.awaitedTails.hasAny.Load() || rp.rostersWanted.Load() || rp.wantedAnswers.hasAny.Load()
+}
 
 func (h *Host) askForKeptAnswers() {
 	for _, request := range h.readPath.wantedAnswers.take() {

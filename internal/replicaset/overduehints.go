@@ -1,89 +1,83 @@
 package replicaset
 
 import (
-	"slices"
-
-	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// Checks have counted a hint, and its sender may have died. So a hint that is about to expire becomes an overdue deposit.
+// A check has counted each hint, and its sender may have died. So a primary saves or marks its hints before they expire, and a vote
+// takes a copy's hints to the next primary. The hints of a copy that neither leads nor votes just expire.
 
-// droppedHints is what is left of the hints that there was no memory for. Nobody can tell any more whether the shard has saved them, and
-// a sender that lives will save or mark each. So they are marked only if one of their senders is gone.
-type droppedHints struct {
-	missing codec.Missing
-	senders codec.Roster
+const (
+	// hintsOverdueAfter leaves a sender all its time, and the primary a few seconds before the hint expires.
+	hintsOverdueAfter = flow.SaveAfterTimeout + flow.MarkingTime/2
+	// maxReportedHints bounds the hints in a vote, and maxOverdueBytes those that wait while the primary can log nothing.
+	maxReportedHints, maxOverdueBytes = 256 << 10, maxHintBytes
+)
+
+// admitsUnsaved reports whether a primary would save an event that it didn't admit.
+func (v *View) admitsUnsaved(command []byte) bool {
+	return v.Memory == pressure.None && v.RefusalOf(command) == Accepted
 }
 
-func (d *droppedHints) add(u *hint, hasher *codec.Hasher) {
-	if !u.isOwed || hasher == nil {
-		return
-	}
-	d.missing.AddSpan(codec.MissingSpan{Entity: hasher.Sum64(u.key), Period: codec.Period{From: u.time, To: u.time + 1}})
-	if !d.senders.Has(u.sender) {
-		d.senders = d.senders.With(codec.Roster{u.sender})
-	}
+// addLentHints takes what the host has left.
+func (p *pendingList) addLentHints(now Time) {
+	lent, owed := p.tail.takeLent()
+	p.addHints(now, lent, false)
+	p.addHints(now, owed, true)
 }
 
-func (rp *ReadPath) setMap(m *shardmap.Map) {
-	if m.Rules >= codec.RulesV6 {
-		rp.hasher.Store(new(codec.NewHasher(m.Secret)))
-	}
-}
-
-// depositOverdueHints runs before each sweep of the hints.
-func (p *pendingList) depositOverdueHints(now replica.Instant, epoch replica.Epoch) {
-	const aheadOfExpiry = HintLasts - DepositsOverdueAfter
-	k := &p.hints
-	if k.hasher.Load() == nil {
-		return
-	}
-	if p.depositHints(now+aheadOfExpiry, epoch); epoch == 0 { // the copy has gone
-		p.depositHints(now+HintLasts, epoch)
-	}
-	if oldest := &k.unlisted[1]; len(oldest.senders) > 0 && now >= k.rotateAt-aheadOfExpiry && p.readPath.Senders.lacksAny(oldest.senders) {
-		p.deposits.addOverdue(codec.Anyone, oldest.missing.Command(codec.RulesV6), epoch, now-DepositsOverdueAfter)
-		*oldest = droppedHints{}
-	}
-}
-
-// depositHints makes deposits of the hints that expire by some time.
-func (p *pendingList) depositHints(by replica.Instant, epoch replica.Epoch) {
-	var command []byte
-	for _, u := range p.hints.queue {
-		if u.isOwed && !u.isGone() && u.expiresAt <= by {
-			command, u.isOwed = u.appendCommand(command[:0]), false
-			p.deposits.addOverdue(u.sender, command, epoch, u.expiresAt-HintLasts)
+func (p *pendingList) addHints(now Time, commands []byte, isOwed bool) {
+	for command := range codec.Commands(commands) {
+		var batch codec.Batch
+		if codec.KindOf(command) != codec.KindLive || !batch.Open(command) {
+			continue
+		}
+		u := pendingUpdate{version: batch.Version, isOwed: isOwed, salt: batch.Salt &^ codec.ResentSalt}
+		if u.key, u.body, u.time = batch.Next(); len(u.body) >= codec.IDBytes && !engine.MayBeOutOfTime(u.time, now.WallMs) {
+			p.hints.add(now.Mono, hashKey(u.key), u, false)
+			delete(p.busy, string(u.key))
 		}
 	}
 }
 
-// lacksAny reports whether one of some senders is not connected, or has no ID by which to tell.
-func (s *Senders) lacksAny(senders codec.Roster) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return senders.IsOpen() || len(senders.Without(s.all)) > 0
-}
-
-// admittedEvent is the event of a check that saves after. If its entry fails, its hint is owed like that of a refused event.
-type admittedEvent struct {
-	id     hintID
-	sender uint64
-	salt   uint16
-	at     replica.Instant
-}
-
-// forgetFinishedEvents follows refresh. An entry may have been opened by another worker, a little after the check began.
-func (p *pendingList) forgetFinishedEvents() {
-	p.admitted = slices.DeleteFunc(p.admitted, func(e admittedEvent) bool { return e.at < p.oldestOpenedAt-sweepInterval })
-}
-
-func (p *pendingList) admittedByID() map[hintID]admittedEvent {
-	events := make(map[hintID]admittedEvent, len(p.admitted))
-	for _, e := range p.admitted {
-		events[e.id] = e
+// collectOverdueHints runs before each sweep of a serving primary's hints. It needn't wait with those that it didn't refuse itself,
+// if it would admit them, and their salt lets it tell a living sender that its own call has saved the event.
+func (p *pendingList) collectOverdueHints(now Time, v *View) {
+	var commands, command []byte
+	for _, u := range p.hints.queue {
+		if !u.isOwed || u.isGone() {
+			continue
+		}
+		command = u.appendCommand(command[:0])
+		if now.Mono >= u.expiresAt-HintLasts+hintsOverdueAfter || !u.refused && u.salt != 0 && v.admitsUnsaved(command) {
+			if u.isOwed = false; !v.Machine.Shard.HasSaved(u.key, u.body) {
+				commands = codec.AppendCommand(commands, command)
+			}
+		}
 	}
-	return events
+	p.tail.mu.Lock()
+	defer p.tail.mu.Unlock()
+	if len(p.tail.overdue) < maxOverdueBytes {
+		p.tail.overdue = append(p.tail.overdue, commands...)
+	}
+}
+
+// owedHints returns the commands of the hints that a next primary should take over. It waits for no check.
+func (p *pendingList) owedHints(now Time, v *View) (commands []byte) {
+	if !p.mu.TryLock() {
+		return nil
+	}
+	defer p.unlock()
+	p.refresh(now, v)
+	var command []byte
+	for _, u := range p.hints.queue {
+		if u.isOwed && !u.isGone() && len(commands) < maxReportedHints {
+			command = u.appendCommand(command[:0])
+			commands = codec.AppendCommand(commands, command)
+		}
+	}
+	return commands
 }

@@ -52,7 +52,10 @@ type peer struct {
 	pongDue   replica.Instant
 	suspicion suspicion
 	port      portTest
-	outbox    *Frame
+	// outbox has this step's messages, and tails its tail.Forwards and tail.Confirms.
+	outbox, tails *Frame
+	// usualTrip is the median of roundTrips. Until lateUntil, other peers are asked first to confirm a batch.
+	usualTrip, lateUntil replica.Instant
 	// watermark is the highest that it has sent in watermarkIncarnation.
 	watermark            Watermark
 	watermarkIncarnation uint64
@@ -74,17 +77,11 @@ func (h *Host) alive(p *peer) bool {
 	return p.heardAt != 0 && h.now.Mono-p.heardAt < silence+h.grace()
 }
 
-// majorityHeardAt returns the last moment since which this node has heard from a majority of some voters, counting itself.
-func (h *Host) majorityHeardAt(membership replica.Membership) replica.Instant {
-	return replica.MajorityValue(membership, func(id shardmap.NodeID) replica.Instant {
-		if id == h.self {
-			return flow.Never
-		}
-		if i, known := h.findPeer(id); known {
-			return h.peers[i].heardAt
-		}
-		return 0
-	})
+// NoteGone records that a node's machine has refused a connection. The node's process is dead, and the network to it is whole.
+func (h *Host) NoteGone(id shardmap.NodeID) {
+	if i, known := h.findPeer(id); known {
+		h.peers[i].gone = true
+	}
 }
 
 func (h *Host) health(id shardmap.NodeID) replica.Health {
@@ -105,15 +102,25 @@ func (p *peer) hasSettled(now replica.Instant) bool {
 func (h *Host) fit() bool { return !h.leaving && !h.diskStalled() && h.readPath.clockAgrees(h.now) }
 
 func (h *Host) send(m replica.Message) {
-	p := h.peer(m.To)
+	if m.Kind == replica.VoteReply || m.Kind == replica.LevelReply && !m.Refused {
+		h.carryTail(&m)
+	}
+	h.outboxTo(h.peer(m.To)).add(m)
+}
+
+func (h *Host) outboxTo(p *peer) *Frame {
 	if p.outbox == nil {
 		p.outbox = NewFrame()
 	}
-	p.outbox.add(m)
+	return p.outbox
 }
 
 func (h *Host) flushPeers() {
 	for _, p := range h.peers {
+		if f := p.tails; f != nil {
+			p.tails = nil
+			h.output(p, f)
+		}
 		if f := p.outbox; f != nil {
 			f.Known, p.outbox = h.incarnationsBehind(f.Messages), nil
 			h.output(p, f)
@@ -185,12 +192,8 @@ func (h *Host) Receive(f *Frame) {
 	if f.Heartbeat != nil {
 		h.onHeartbeat(p, f.Heartbeat)
 	}
-	if f.Handover != nil {
-		h.receiveHandover(f.Handover)
-	}
-	if f.Deposits != nil {
-		h.receiveDepositReport(f.From, f.Deposits)
-	}
+	h.receiveTails(p, &f.Tails)
+	h.receiveRules6(f)
 	if f.KeptAnswer != nil {
 		h.receiveKeptAnswer(f.From, *f.KeptAnswer)
 	}

@@ -25,15 +25,13 @@ import (
 // Only checks wait for mu, which is held while one is answered. Writes go through the inbox, and the host uses only TryLock.
 type pendingList struct {
 	inbox    pendingInbox
-	deposits deposits
+	tail     openTail
 	kept     keptAnswers
 	readPath *ReadPath
-	// majorityHeardAt, of a primary, is when it had last heard from a majority. refusalsFlagUntil copies that of the hints for the host.
-	// Each is a replica.Instant.
-	majorityHeardAt, refusalsFlagUntil atomic.Int64
-	// failures counts the admitted entries that have failed, and they flag the shard's answers until the replica.Instant failuresFlagUntil.
-	failures          atomic.Uint64
-	failuresFlagUntil atomic.Int64
+	// refusalsFlagUntil copies that of the hints for the host, as a replica.Instant.
+	refusalsFlagUntil atomic.Int64
+	// failures counts the admitted entries that have failed.
+	failures atomic.Uint64
 	// heldBackUntil is as in NoteHeldBack.
 	heldBackUntil flow.Deadline
 
@@ -41,9 +39,7 @@ type pendingList struct {
 	// entries are the unfinished ones, as of the last refresh. The first was opened at oldestOpenedAt.
 	entries        []*admittedEntry
 	oldestOpenedAt replica.Instant
-	// admitted has at least the checks' events in those entries.
-	admitted []admittedEvent
-	hints    hints
+	hints          hints
 	// busy has the overlays of entities with many updates. They last until the next sweep.
 	busy map[string]*engine.Overlay
 	// cleared has the memory of those that the last sweep dropped. A bot's would otherwise grow to megabytes twice a second, while checks wait.
@@ -62,11 +58,10 @@ type pendingUpdate struct {
 	key, body []byte
 	time      int64
 	version   uint32
-	// ofCheck says that a check of this sender has brought it, and that no shard would have rejected it as late or early.
-	ofCheck bool
+	// isOwed says that a check has brought it, and that no primary has yet been made to save or mark it.
+	isOwed bool
 	// salt is that of its sender's command, by which the shard tells the sender that its own call has saved the event.
-	salt   uint16
-	sender uint64
+	salt uint16
 }
 
 // appendCommand appends a live command that has only this update.
@@ -173,14 +168,18 @@ func (p *pendingList) unlock() {
 
 func (p *pendingList) isWatching() bool { return len(p.busy) > 0 || !p.hints.isEmpty() }
 
-// flagsUntil returns until when a successor must flag its answers, for the events that this primary has refused or failed to log, or that clients hold back.
-// It waits for no check. If one holds the lock, the result may still cover an event that has been saved since the last refresh.
-func (p *pendingList) flagsUntil(now Time, v *View) replica.Instant {
+// flagsUntil returns until when a successor must flag its answers, for the events that this primary has refused, or that clients hold back.
+// It may still cover an event that has been saved since the last refresh.
+func (p *pendingList) flagsUntil() replica.Instant {
+	return replica.Instant(max(p.refusalsFlagUntil.Load(), p.heldBackUntil.Load(), p.readPath.allHeldBackUntil.Load()))
+}
+
+// refreshIfIdle waits for no check.
+func (p *pendingList) refreshIfIdle(now Time, v *View) {
 	if p.mu.TryLock() {
 		p.refresh(now, v)
 		p.unlock()
 	}
-	return replica.Instant(max(p.refusalsFlagUntil.Load(), p.failuresFlagUntil.Load(), p.heldBackUntil.Load(), p.readPath.allHeldBackUntil.Load()))
 }
 
 // NoteHeldBack records that the node flags its answers about some key of a shard, since clients hold that key's updates back. A successor
@@ -236,24 +235,23 @@ func (p *pendingList) refresh(now Time, v *View) {
 		p.busyEpoch = epoch
 	}
 	var room [manyEntries]entryState
-	var ofChecks map[hintID]admittedEvent
 	p.entries, p.oldestOpenedAt = emptied(p.entries), now.Mono
 	for _, state := range p.inbox.drain(room[:0]) {
 		if state.finished {
-			if !state.applied && ofChecks == nil {
-				ofChecks = p.admittedByID()
-			}
-			p.finish(now, state, ofChecks)
+			p.finish(now, state)
 		} else {
 			p.list(state)
 			p.entries, p.oldestOpenedAt = append(p.entries, state.entry), min(p.oldestOpenedAt, state.openedAt)
 		}
 	}
+	if p.tail.hasHints.Load() {
+		p.addLentHints(now)
+	}
 	if now.Mono >= p.sweepAt {
-		p.sweepAt = now.Mono + sweepInterval
-		p.depositOverdueHints(now.Mono, v.Epoch)
+		if p.sweepAt = now.Mono + sweepInterval; epoch != 0 && !p.hints.isEmpty() {
+			p.collectOverdueHints(now, v)
+		}
 		p.hints.sweep(now.Mono)
-		p.forgetFinishedEvents()
 	}
 }
 
@@ -296,7 +294,7 @@ func (p *pendingList) list(state entryState) {
 
 // finish removes the hints of an entry that has been applied. The updates of one that has failed become hints, since checks may
 // have counted them and their senders will try again.
-func (p *pendingList) finish(now Time, state entryState, ofChecks map[hintID]admittedEvent) {
+func (p *pendingList) finish(now Time, state entryState) {
 	e := state.entry
 	if p.isWatching() || !state.applied {
 		p.list(state)
@@ -305,8 +303,6 @@ func (p *pendingList) finish(now Time, state entryState, ofChecks map[hintID]adm
 		if u := e.update(i); state.applied {
 			p.hints.remove(hashKey(u.key), u.body)
 		} else if !engine.MayBeOutOfTime(u.time, now.WallMs) { // an early one would count once it is on time
-			event, ofCheck := ofChecks[hintIDOf(hashKey(u.key), u.body)]
-			u.ofCheck, u.sender, u.salt = ofCheck, event.sender, event.salt
 			p.hints.add(now.Mono, hashKey(u.key), u, false)
 		}
 	}
@@ -323,7 +319,7 @@ func (h *Host) sweepPending() {
 		h.readPath.pending[id].kept.expire(h.now.Mono)
 		// A check that holds the lock sweeps by itself.
 		if p := &h.readPath.pending[id]; p.mu.TryLock() {
-			if h.now.Mono >= p.sweepAt {
+			if h.now.Mono >= p.sweepAt || p.flagsUntil() > h.now.Mono {
 				p.refresh(h.now, cmp.Or(h.readPath.View(shardmap.ShardID(id)), &noCopy))
 			}
 			p.unlock()

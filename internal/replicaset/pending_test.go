@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
@@ -47,7 +46,7 @@ type primary struct {
 func newPrimary(t *testing.T) *primary {
 	p := &primary{T: t, readPath: NewReadPath(1), now: time.Second}
 	p.gatherer = flow.NewGatherer[int](1, p.readPath)
-	p.view = &View{Roster: &codec.Roster{codec.Anyone}, Machine: &store.Machine{Shard: engine.NewShard(engine.NewPool(), [16]byte{}, 0, 1)}}
+	p.view = &View{Machine: &store.Machine{Shard: engine.NewShard(engine.NewPool(), [16]byte{}, 0, 1)}}
 	t.Cleanup(p.view.Machine.Shard.Close)
 	p.view.Leads, p.view.Epoch, p.view.LeaseUntil = true, 1, flow.Never
 	p.view.Rules = codec.NewestRules
@@ -55,7 +54,6 @@ func newPrimary(t *testing.T) *primary {
 	p.setSchema(1)
 	p.readPath.views[0].Store(p.view)
 	p.readPath.skew.Store(Time{WallMs: p.WallMs(), Mono: p.now}.skew())
-	p.readPath.pending[0].majorityHeardAt.Store(int64(flow.Never))
 	return p
 }
 
@@ -330,13 +328,10 @@ func TestACheckThatIsHeldUpDelaysNoWrite(t *testing.T) {
 	p.expect("c", nil, "1!")
 }
 
-func TestACheckWaitsWhileItsPrimaryCannotCallAnEventPending(t *testing.T) {
+func TestACheckWaitsWhileItsPrimaryAdmitsNothing(t *testing.T) {
 	for name, begin := range map[string]func(*primary){
 		"a handover":      func(p *primary) { p.view.Successor = 2 },
 		"a schema change": func(p *primary) { p.view.LoggedSchema++ },
-		"silent secondaries": func(p *primary) {
-			p.readPath.pending[0].majorityHeardAt.Store(int64(p.now - secondariesSilentAfter - 1))
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPrimary(t)
@@ -356,12 +351,9 @@ func TestACheckWaitsIfAHandoverBeginsBetweenItsAnswerAndItsEvent(t *testing.T) {
 
 // handOver returns how long the primary tells its successor to flag answers.
 func (p *primary) handOver() time.Duration {
-	h := &Host{self: 1, readPath: p.readPath, shards: &shardmap.Map{Rules: codec.NewestRules}, now: Time{Mono: p.now, WallMs: p.WallMs()}}
-	h.peer(2).watermarkIncarnation = 1 // it has been heard, so the host needs no disk mark
-	after := &View{Roster: p.view.Roster, Machine: p.view.Machine}
-	after.Epoch, after.Primary = p.view.Epoch, 2
-	h.sendHandover(&group{succession: succession{servedEpoch: p.view.Epoch}}, p.view, after)
-	return h.out.Frames[0].Handover.MayMissFor
+	list := &p.readPath.pending[0]
+	list.refreshIfIdle(Time{Mono: p.now, WallMs: p.WallMs()}, p.view)
+	return max(list.flagsUntil()-p.now, 0)
 }
 
 func TestAHandoverWaitsForNoCheckAndPassesOnItsFlags(t *testing.T) {
@@ -383,9 +375,6 @@ func TestAHandoverWaitsForNoCheckAndPassesOnItsFlags(t *testing.T) {
 	if got := p.handOver(); got != 0 {
 		t.Errorf("once the event is saved, the successor is to flag for %v", got)
 	}
-	p.readPath.NoteFailedEntry(0, p.now)
-	p.expect("other", nil, "0?!")
-	besideACheck(HintLasts)
 }
 
 func TestAnImportIsNotPendingThoughItSharesAnEntry(t *testing.T) {

@@ -1,6 +1,7 @@
 package replicaset
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -8,12 +9,11 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/bloom"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
 	// HintLasts is how long an event that was not admitted flags its entity's answers. By then its sender or its
-	// holder has had it saved or marked.
+	// primary has had it saved or marked.
 	HintLasts = flow.SaveAfterTimeout + flow.MarkingTime
 
 	// maxHintBytes is a node's budget for hints. A shard may always use its equal share, so twice this is the bound.
@@ -49,10 +49,6 @@ type hints struct {
 	// discarded.
 	dropped  [2]bloom.Filter
 	rotateAt replica.Instant
-	// unlisted rotates with dropped.
-	unlisted [2]droppedHints
-	hasher   *atomic.Pointer[codec.Hasher]
-
 	// refused counts the hints of that kind, of which the last expires at refusedUntil. The last that was dropped would have
 	// expired at droppedUntil.
 	refused                    int
@@ -65,8 +61,6 @@ type hint struct {
 	expiresAt     replica.Instant
 	// refused says that this copy left the update out while it was the serving primary.
 	refused bool
-	// isOwed says that a check has brought the update, and that this copy has yet to make a deposit of it.
-	isOwed bool
 }
 
 type hintID struct{ entity, event uint64 }
@@ -93,7 +87,8 @@ func (k *hints) add(now replica.Instant, entity uint64, update pendingUpdate, re
 		k.queue = append(k.queue, u)
 	}
 	u.expiresAt = now + HintLasts
-	u.isOwed = u.isOwed || update.ofCheck
+	update.isOwed, update.salt = update.isOwed || u.isOwed, cmp.Or(update.salt, u.salt)
+	u.isOwed, u.salt = update.isOwed, update.salt
 	if refused {
 		k.refusedUntil = u.expiresAt
 	}
@@ -169,7 +164,6 @@ func (k *hints) dropOldest(bytes int64) {
 	for ; k.bytes > bytes; k.queue = k.queue[1:] {
 		if u := k.queue[0]; !u.isGone() {
 			k.dropped[0].Add(u.id.entity)
-			k.unlisted[0].add(u, k.hasher.Load())
 			if u.refused {
 				k.droppedUntil = max(k.droppedUntil, u.expiresAt)
 			}
@@ -204,7 +198,6 @@ func (k *hints) sweep(now replica.Instant) {
 	}
 	if now >= k.rotateAt {
 		k.dropped = [2]bloom.Filter{nil, k.dropped[0]}
-		k.unlisted = [2]droppedHints{1: k.unlisted[0]}
 		k.rotateAt = now + HintLasts
 	}
 }

@@ -20,8 +20,6 @@ type pendingInbox struct {
 	// entries are oldest first. They lie in few whenever a check has found them to fit, so that loading the inbox loads them too.
 	entries []entryState
 	few     [fewEntries]entryState
-	// failed has the commands of the entries that have failed, until the host takes them at its next heartbeat.
-	failed []byte
 }
 
 // fewEntries is how many entries a shard has under way on a node that keeps up.
@@ -64,9 +62,6 @@ func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flo
 	}
 	s := &in.entries[i]
 	s.finished, s.applied = true, applied
-	if !applied {
-		in.failed = append(in.failed, s.commands...)
-	}
 	if applied && !s.seen && !in.watched.Load() {
 		s.recycle()
 		in.entries = slices.Delete(in.entries, i, i+1)
@@ -101,16 +96,24 @@ func (in *pendingInbox) appendEntries(news []entryState) []entryState {
 	return append(news, in.entries...)
 }
 
-func (in *pendingInbox) takeFailed() (commands []byte) {
+// newestEntry returns the number of the last entry that may be unfinished, or 0.
+func (in *pendingInbox) newestEntry() flow.EntryNumber {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	commands, in.failed = in.failed, nil
-	return commands
+	if len(in.entries) == 0 {
+		return 0
+	}
+	return in.entries[len(in.entries)-1].number
 }
 
-// hasEntryFromBefore reports whether an entry that was opened before a moment has yet to be applied, or to be taken as failed.
-func (in *pendingInbox) hasEntryFromBefore(moment flow.Instant) bool {
+// oldestUnfinished returns a number below which all entries are finished.
+func (in *pendingInbox) oldestUnfinished() flow.EntryNumber {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return len(in.failed) > 0 || slices.ContainsFunc(in.entries, func(s entryState) bool { return !s.finished && s.openedAt < moment })
+	for i := range in.entries {
+		if !in.entries[i].finished {
+			return in.entries[i].number
+		}
+	}
+	return ^flow.EntryNumber(0)
 }

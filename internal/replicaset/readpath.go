@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/rules6"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -34,16 +35,14 @@ type View struct {
 	LoggedSchema uint32
 	// MayMissUntil, of a serving primary, is when it can rely on knowing every event that an earlier primary has counted.
 	MayMissUntil replica.Instant
-	// Roster, of a serving primary, has the senders that a later primary will wait for.
-	Roster *codec.Roster
-	// AwaitsPendingNote says that its log has yet to tell later primaries that the shard takes pending events.
-	AwaitsPendingNote bool
+	// AwaitsCommit, of a serving primary, says that only the log can make an event pending, so that its round should be urgent.
+	AwaitsCommit bool
+	// Depositors, of a serving primary, has the senders of rules 6 whose deposits a later primary will ask for.
+	Depositors *codec.Roster
 }
 
 // ReadPath decides whether a copy may answer. It is safe for concurrent use, and has a lock of its own only for pending updates.
 type ReadPath struct {
-	Senders Senders
-
 	views            []atomic.Pointer[View]
 	refusingUntil    []atomic.Int64 // a replica.Instant for each view
 	allHeldBackUntil atomic.Int64
@@ -56,10 +55,14 @@ type ReadPath struct {
 	regionLease      atomic.Pointer[RegionLease]
 	separateBoot     atomic.Uint32 // the node's wire.Boot, once a peer has shown another
 
-	wantedAnswers             wantedAnswers
-	hintBudget, depositBudget memoryBudget
-	// hasher is nil before RulesV6. It names entities in the marks for dropped hints.
-	hasher atomic.Pointer[codec.Hasher]
+	wantedAnswers wantedAnswers
+	hintBudget    memoryBudget
+	awaitedTails  awaitedTails
+	// confirmedAt is as in ConfirmedAt, slowestTrip is the longest of the peers' usual round trips, and savedAfterAt is about when the last
+	// check came that saves after. Each is a replica.Instant.
+	confirmedAt, slowestTrip, savedAfterAt atomic.Int64
+	rostersWanted                          atomic.Bool
+	rules6                                 *rules6.Node
 }
 
 // NewReadPath returns the read path of a node that has no copies yet.
@@ -68,16 +71,13 @@ func NewReadPath(shards int) *ReadPath {
 	rp.refusedKeys.byShard = make([]atomic.Int64, shards)
 	rp.pending = make([]pendingList, shards)
 	rp.hintBudget.share = int64(maxHintBytes / max(shards, 1))
-	rp.depositBudget.share = int64(maxDepositBytes / max(shards, 1))
 	for i := range rp.pending {
 		p := &rp.pending[i]
-		p.readPath, p.deposits.budget = rp, &rp.depositBudget
-		p.hints.hasher = &rp.hasher
+		p.readPath = rp
 		p.hints.budget, p.entries, p.inbox.entries = &rp.hintBudget, p.few[:0], p.inbox.few[:0]
 	}
 	rp.skew.Store(inDoubt)
 	rp.SetRegionLease(NoStandby)
-	rp.Senders.byID = map[uint64]*sender{}
 	return rp
 }
 
@@ -121,6 +121,9 @@ func (rp *ReadPath) ConfirmsSchema(version uint32, now replica.Instant) bool {
 }
 
 func (h *Host) publish(g *group) {
+	if g.id != shardmap.Catalog && g.copy.Serves() && g.ledTail() == nil {
+		h.beginTail(g)
+	}
 	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor(), Rules: h.appliedRules(g)}
 	v.StampAhead = g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs
 	v.Room = h.roomOf(g)
@@ -129,13 +132,10 @@ func (h *Host) publish(g *group) {
 	if v.Leads && g.schema.epoch == v.Epoch {
 		v.LoggedSchema = max(v.LoggedSchema, g.schema.version)
 	}
-	v.Roster = h.listedSenders(g, &v)
-	v.AwaitsPendingNote = v.Roster != nil && v.Rules >= codec.RulesV6 && g.roster.settledAt == 0
-	v.MayMissUntil = h.mayMissUntil(g, &v)
-	v.Writes = h.refusal(g, &v)
-	if v.Leads && g.id != shardmap.Catalog {
-		h.readPath.pending[g.id].majorityHeardAt.Store(int64(h.majorityHeardAt(g.copy.Membership())))
+	if l := g.ledTail(); l != nil {
+		v.MayMissUntil, v.AwaitsCommit, v.Depositors = h.mayMissUntil(g, l), h.awaitsCommit(l), l.roster.depositors
 	}
+	v.Writes = h.refusal(g, &v)
 	if g.view != nil && v == *g.view {
 		return
 	}
@@ -194,6 +194,8 @@ type reading struct {
 	// precedesEvent says that the check's event was admitted right after the answer, when so many of the shard's entries had failed.
 	precedesEvent bool
 	failures      uint64
+	// joinsTail says that the event is admitted and will count. With needsHolders, the answer must wait for other copies to hold it.
+	joinsTail, needsHolders bool
 	// deferred are the reductions of a large answer, which can run once the locks are released.
 	deferred engine.DeferredReductions
 }
@@ -204,12 +206,13 @@ func refusal(reply wire.Reply, dst []byte, status wire.Status, why string) wire.
 }
 
 // Answer answers a query, if the copy may, and then admits the check's event. The reply's body is appended to dst. An
-// empty query only asks whether the copy is the serving primary.
+// empty query only asks whether the copy is the serving primary. An answer must not leave before Check.Awaits is confirmed.
 func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next) {
 	reply, ticket, asks := wire.Reply{Tag: r.Tag, Status: wire.NotPrimary}, r.Ticket, len(r.Query.Data) > 0
 	refuse := func(status wire.Status, why string, next Next) (wire.Reply, Next) {
 		return refusal(reply, dst, status, why), next
 	}
+	r.Awaits = Confirmation{}
 	// FreshAsOf and Confirmed describe what was applied when the view was published, so the view must be loaded before the state
 	// is read.
 	v := rp.View(r.Shard)
@@ -235,7 +238,7 @@ func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next)
 		return reply, Hold
 	case v.Leads || v.Standing && r.Mode != wire.Quorum:
 		if v.InterimUntil != 0 && r.TakesStandIn { // its last try will have no time to wait for a renewal
-			r.AwaitsRenewal = !(&reading{view: v, interim: true}).wasSentInTime(r)
+			r.AwaitsRenewal = !(&reading{view: v, reply: wire.Reply{Role: wire.RoleQuorum}, interim: true}).wasSentInTime(r)
 		}
 		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", Hold)
 	case r.Mode != wire.Quorum || !v.CanExchange || !asks:
@@ -254,10 +257,12 @@ func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next)
 	} else {
 		reply, next = rp.readState(dst, r, &as, nil, clock)
 		if reply.Status == wire.OK && (r.SavesFirst || r.Query.Event.IsSavedFirst()) {
-			reply.MayMissConcurrent = rp.logMayLackCounted(r.Shard, &as, clock.Mono())
+			reply.MayMissConcurrent = as.logMayLackCounted(clock.Mono())
 		}
 	}
-	as.reduce(dst, &reply)
+	if as.reduce(dst, &reply); next == Reply && reply.Status == wire.OK {
+		rp.awaitConfirmation(r, &as)
+	}
 	if next == Reply && reply.Status == wire.OK && r.Query.Event.Use != codec.NoEvent && r.Query.Notes.Has(codec.NoteKeepAnswer) {
 		return rp.keepOrRecall(r, &as, reply, len(dst))
 	}

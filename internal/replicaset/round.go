@@ -30,6 +30,7 @@ type roundState struct {
 // BeginRound must be called in every step, after its inputs. It reports whether a round is due, and the shell then proposes that
 // round's entries.
 func (h *Host) BeginRound(w flow.Waiting) flow.RoundKind {
+	h.planRosters()
 	r := &h.round
 	r.kind, r.waiting = r.Begin(h.now.Mono, w, h.awaitsRound()), flow.Waiting{}
 	if r.forced {

@@ -25,6 +25,7 @@ type Status struct {
 	// LogTail is how much log a restart would read.
 	LogTail                  uint64
 	ClockAgrees, DiskStalled bool
+	HoldsUnsavedEvents       bool
 	Leaving, Slow            bool
 	SlowBecause              replica.Slowness
 	Room                     Room
@@ -74,6 +75,7 @@ func (h *Host) Status() Status {
 		Counters: h.counters, LogTail: uint64(h.store.End() - h.checkpointer.floor), Room: h.room, Leaving: h.leaving, Slow: h.slow(),
 		SlowBecause: h.slowness(), ClockAgrees: h.readPath.clockAgrees(h.now), DiskStalled: h.diskStalled(), Copies: make([]CopyStatus, 0, len(h.groups)),
 	}
+	s.HoldsUnsavedEvents = h.HoldsUnsavedEvents()
 	for _, g := range h.groups {
 		if g.view != nil {
 			s.Copies = append(s.Copies, g.status())

@@ -9,7 +9,6 @@ import (
 
 func TestAnIdleClientIsToldAtOnceThatANodeWasGivenUp(t *testing.T) {
 	a := newAdmitting(t)
-	a.server.enlist(a.session, wire.Presence{Sender: 7})
 	var ended recordingConn
 	a.server.EndSession(a.server.NewSession(&ended, nil, nil))
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
@@ -16,8 +15,6 @@ const (
 	maxHeldBytes = 16 << 20
 	// heldOverhead stands for a held read's own size.
 	heldOverhead = 384
-	// maxRosterWait is how long a new sender's check may wait for a commit.
-	maxRosterWait = 2 * time.Second
 )
 
 // heldRead waits for an election, a handover or a change of the schema to end, a lease to be renewed, or a tail exchange.
@@ -54,8 +51,6 @@ type heldReads struct {
 func holdLimit(op *operation) flow.Instant {
 	limit, share := flow.MaxHold, flow.Instant(1)
 	switch {
-	case op.check.AwaitsRoster:
-		limit, share = maxRosterWait, 2
 	case op.check.AwaitsKeptAnswer:
 		limit, share = 5*flow.MinSilence, 2
 	case op.check.AwaitsRenewal:
@@ -175,8 +170,9 @@ func (w *Worker) retry(now flow.Instant, r *heldRead) (ended bool) {
 	case next == replicaset.Large, next == replicaset.NeedsPages:
 	case next == replicaset.Reply || expired:
 		server.countRead(r.Shard, &reply)
-		r.end(reply)
-		w.retried = append(w.retried, &r.session.out)
+		if r.end(reply) {
+			w.retried = append(w.retried, &r.session.out)
+		}
 	case next == replicaset.AskTicket && !asked:
 		server.held.mu.Lock()
 		server.held.askTicket(r)

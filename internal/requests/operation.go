@@ -53,7 +53,7 @@ type operation struct {
 func (op *operation) parse() {
 	op.check.Tag, op.check.Shard, op.check.Mode, op.check.SavesFirst = op.AnswerTag, op.Shard, op.Mode, op.savesFirst()
 	op.check.TakesStandIn = op.TakesStandIn && !op.savesFirst()
-	op.check.Salt = op.Salt &^ codec.ResentSalt
+	op.check.Salt, op.check.HasSalt = op.Salt&^codec.ResentSalt, op.SavesEvent
 	op.check.Query.Parse(op.Query)
 	if event := &op.check.Query.Event; op.savesFirst() && event.Use == codec.UnsentEvent && len(event.Body) > 0 {
 		event.Use, op.check.Mode = codec.LeaveOutEvent, wire.PrimaryOnly
@@ -80,7 +80,7 @@ func (op *operation) detach() *operation {
 // If it returns replicaset.NeedsPages, it has parked a copy of the operation.
 func (op *operation) try(dst []byte, ticket replica.Ticket, room int, mayWait bool) (reply wire.Reply, next replicaset.Next, needs int) {
 	readPath, check := op.server.readPath, &op.check
-	check.Ticket, check.Room, check.Needs, check.MayWait, check.AwaitsRoster, check.Event = ticket, room, 0, mayWait, false, nil
+	check.Ticket, check.Room, check.Needs, check.MayWait, check.Event = ticket, room, 0, mayWait, nil
 	check.Pages, check.AwaitsRenewal = &op.pages, false
 	if op.Writes() && !op.admitted {
 		check.Event, op.refusal, op.failedEntries = op, nil, readPath.FailedEntries(op.Shard)
@@ -169,24 +169,35 @@ func (op *operation) settleWrite() (replied bool) {
 	return op.refusal != nil
 }
 
-// end adds the answer or the refusal of the questions to the outbox, which the caller flushes unless it is full.
+// end adds the answer or the refusal of the questions to the outbox, which the caller flushes unless it is full. A primary's answer
+// first waits for its confirmation.
 //
 // The event of a check that saves after is admitted even if its questions are refused. A check that saves first has one reply. If
 // another try may answer its questions, the node refuses its event too, since no later answer could leave a saved event out.
-func (op *operation) end(reply wire.Reply) {
+//
+// It reports whether it has added anything. A flush would otherwise give the waiting acknowledgements a packet of their own.
+func (op *operation) end(reply wire.Reply) (replied bool) {
 	hopeless := reply.Status == wire.Invalid || reply.Status == wire.Forbidden
 	if op.savesFirst() && reply.Status != wire.OK && !hopeless && !op.admitted {
 		op.refusal = new(reply)
 	}
-	if op.settleWrite(); op.admitted && op.hasPassingRejection(&reply) { // it was admitted ahead of a large answer
+	if replied = op.settleWrite(); op.admitted && op.hasPassingRejection(&reply) { // it was admitted ahead of a large answer
 		reply.Body[0] |= byte(codec.VerdictTentative)
 	}
 	reply.MayMissConcurrent = reply.MayMissConcurrent || (op.mayMissRacer || op.mayLackHeldBack) && reply.Status == wire.OK
 	op.addLimit(&reply)
 	op.noteHeldByOlderClient(&reply)
-	if reply.Tag = op.AnswerTag; !op.savesFirst() && op.session.out.add(reply) > flow.FullBytes {
+	if see := op.server.config.OnAnswer; see != nil {
+		see(op.session.out.conn, reply)
+	}
+	switch reply.Tag = op.AnswerTag; {
+	case op.savesFirst():
+	case reply.Status == wire.OK && op.check.Awaits.IsAwaited():
+		return op.server.awaitConfirmation(op, &reply) || replied
+	case op.session.out.add(reply) > flow.FullBytes:
 		op.session.out.flush()
 	}
+	return true
 }
 
 // DeferredRead is an operation that a worker has passed to Config.Defer.

@@ -41,6 +41,8 @@ type Config struct {
 	Archived bool
 	// ReadPages starts reads of data files, and must not block or keep the slice. The shell later passes each to Worker.Resume.
 	ReadPages func([]*disk.Read)
+	// OnAnswer, if set, sees each answer or refusal before it waits for other copies. A simulation judges it as of that moment.
+	OnAnswer func(Conn, wire.Reply)
 	// NeverQuiet lets a simulation with few clients gather writes and hold acknowledgements, as a busy node does.
 	NeverQuiet bool
 }
@@ -61,14 +63,15 @@ type Server struct {
 	sessions atomic.Uint64 // how many there have been
 	open     sync.Map      // has each *Session that hasn't ended, by its number
 
-	limits [flow.TimeoutClasses]checkLimit
-	writes writeQueue
-	memory memoryPressure
-	hot    hotEntities
-	held   heldReads
-	parked parkedReads
-	acks   ackSchedule
-	news   news
+	limits      [flow.TimeoutClasses]checkLimit
+	writes      writeQueue
+	memory      memoryPressure
+	hot         hotEntities
+	held        heldReads
+	parked      parkedReads
+	unconfirmed unconfirmedAnswers
+	acks        ackSchedule
+	news        news
 
 	inquiries    inquiries
 	renewals     renewals
@@ -87,6 +90,7 @@ func New(config Config) *Server {
 	s.memory.demand = pressure.NewDemand(config.MemoryBudget)
 	s.memory.withRetries = pressure.NewDemand(config.MemoryBudget)
 	s.held.due.Store(int64(flow.Never))
+	s.unconfirmed.init(len(config.Map.Shards))
 	s.parked.due.Store(int64(flow.Never))
 	s.acks.due.Store(int64(flow.Never))
 	s.inquiries.due.Store(int64(flow.Never))
@@ -115,7 +119,6 @@ func (s *Server) SetMap(m *shardmap.Map) {
 func (s *Server) Step(h *replicaset.Host, now flow.Instant, applying flow.ApplyBacklog) {
 	s.held.takeTickets(h)
 	s.renewals.step(h)
-	h.UpdateRosters()
 	s.inquiries.step(h, now)
 	if s.news.noteSilent(h.SilentPeers()) {
 		s.inquiries.tellBy(now)
@@ -130,6 +133,7 @@ func (s *Server) Stepped(now flow.Instant, out *replicaset.Output) {
 			s.fail(now, p, wire.Reply{Status: wire.Unknown, Body: []byte(Abandoned)})
 		}
 	}
+	s.unconfirmed.noteProgress(out.Confirmed)
 	if len(out.Changed) > 0 {
 		if s.news.notePrimaries(s.readPath, out.Changed) {
 			s.inquiries.tellBy(now + successorNewsWait)
@@ -141,15 +145,15 @@ func (s *Server) Stepped(now flow.Instant, out *replicaset.Output) {
 // Abandoned explains why a proposal has no outcome.
 const Abandoned = "the primary changed, or ran out of disk, before the write was known to be saved"
 
-// WantsStep reports whether the host should be stepped now: a round has come forward, a read needs a ticket or a renewal, or a sender or
-// an inquiry is new.
+// WantsStep reports whether the host should be stepped now: a round has come forward, a read needs a ticket, a renewal or a
+// confirmation, or an inquiry is new.
 func (s *Server) WantsStep() bool {
 	return s.writes.roundMoved.Load() || s.held.needTickets.Load() || s.renewals.wanted.Load() || s.readPath.WantsStep() || s.inquiries.anyArrived.Load()
 }
 
 // Due returns when Worker.RunDue next has something to do.
 func (s *Server) Due() flow.Instant {
-	return flow.Instant(min(s.held.due.Load(), s.parked.due.Load(), s.acks.due.Load(), s.inquiries.due.Load()))
+	return flow.Instant(min(s.held.due.Load(), s.parked.due.Load(), int64(s.unconfirmed.nextDue()), s.acks.due.Load(), s.inquiries.due.Load()))
 }
 
 // DelayedReads counts the reads that have waited in the node's sockets for long enough to make a client inquire.

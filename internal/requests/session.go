@@ -27,14 +27,8 @@ type Session struct {
 	// sender is the client's share of the backlog of writes. It belongs to the writeQueue's lock.
 	sender flow.Sender
 
-	// senderConn is set once the client has named itself, or has sent a check that saves after.
-	senderConn *replicaset.SenderConn
-	senderID   uint64
-	named      bool
-	// inNode is as in wire.Presence.
-	inNode bool
-	// listedIn is the replicaset.Check.ListedIn of its last check under that name.
-	listedIn *codec.Roster
+	// depositor is as in replicaset.Check.
+	depositor uint64
 	// number tells it from the node's other sessions. Until hotUntil, its client counts as offering more than its share of reads.
 	number   uint64
 	hotUntil flow.Instant
@@ -72,7 +66,6 @@ func (s *Server) NewSession(conn Conn, rights func() wire.Rights, audit func(act
 // EndSession must be called once a session's connection has ended, and no worker has the session.
 func (s *Server) EndSession(session *Session) {
 	s.open.Delete(session.number)
-	s.delist(session)
 }
 
 // Prefetch starts to load the session into the processor's cache.
@@ -117,6 +110,9 @@ func (s *Server) sending(session *Session, r *wire.Request) replicaset.Sending {
 	}
 	return session.Clock.Note(r.SentAt, replicaset.Time{Mono: now, WallMs: s.config.Clock.WallMs()})
 }
+
+// rightsOfSender are those that a check with an event needs.
+const rightsOfSender = wire.RightRead | wire.RightWrite
 
 // rightToAsk returns the rights that a query needs.
 func rightToAsk(query *codec.ParsedQuery) wire.Rights {

@@ -3,6 +3,7 @@ package requests
 import (
 	"slices"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
@@ -35,8 +36,10 @@ type Worker struct {
 	unreadPages engine.Pages
 
 	answerBuffer, commandBuffer []byte
-	// retried are the outboxes that held or parked reads have added to.
+	// retried are the outboxes that held, parked or confirmed reads have added to.
 	retried []*outbox
+	// confirmedShards is scratch space.
+	confirmedShards []shardmap.ShardID
 }
 
 // NewWorker returns a worker for one goroutine.
@@ -62,7 +65,6 @@ func (w *Worker) Receive(s *Session, message []byte, notBefore flow.Instant) err
 		s.inTurn, s.rights = true, s.currentRights()
 		w.sessions = append(w.sessions, s)
 		w.server.news.tell(s, w.now)
-		w.server.tellRollCall(s)
 	}
 	if request.Boot != 0 && !s.out.takesOrigin.Load() {
 		s.out.takesOrigin.Store(true)
@@ -148,12 +150,7 @@ func (w *Worker) runQueued() {
 func (w *Worker) run(op *operation) {
 	s := op.session
 	s.asks = s.asks || len(op.Query) > 0
-	op.now, op.sessionAsks = w.now, s.asks
-	if op.check.Query.Event.Use.CountsPending() && !op.savesFirst() && op.rights.Has(rightsOfSender) {
-		op.check.Sender = w.server.senderOf(s)
-		op.check.ListedIn, op.check.SenderInNode = s.listedIn, s.inNode
-		defer func() { s.listedIn = op.check.ListedIn }()
-	}
+	op.now, op.sessionAsks, op.check.Depositor = w.now, s.asks, s.depositor
 	if len(op.check.Query.Notes) > 0 && op.rights.Has(rightsOfSender) {
 		if view := w.server.readPath.View(op.Shard); view != nil {
 			op.mayMissRacer = w.server.visits.Take(w.now, uint64(view.Epoch), &op.check.Query)
@@ -168,8 +165,7 @@ func (w *Worker) run(op *operation) {
 			w.counts.count(op)
 		}
 		if reply, ended := w.read(op); ended {
-			op.end(reply)
-			s.replied = true
+			s.replied = op.end(reply) || s.replied
 		}
 	case op.Writes():
 		s.replied = op.settleWrite() || s.replied
@@ -216,10 +212,11 @@ func (w *Worker) End() {
 	w.reportReads()
 }
 
-// RunDue retries held reads and sends the acknowledgements that are due. Unless the shell is about to apply more
+// RunDue retries held reads, and sends the answers and acknowledgements that are due. Unless the shell is about to apply more
 // entries that clients wait for, it sets idle, and those that are nearly due leave too.
 func (w *Worker) RunDue(now flow.Instant, idle bool) {
 	w.server.inquiries.tell(&w.server.news, now)
+	w.SendConfirmed(now)
 	w.retryHeld(now)
 	w.expireParked(now)
 	w.server.startPageReads()

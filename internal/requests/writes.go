@@ -125,7 +125,7 @@ func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) (reply
 		return wire.Reply{Status: wire.Overloaded, Congested: true, Primary: s.config.Self, Body: checksGoFirst}, false
 	}
 	w := flow.Write[pendingWrite]{
-		Shard: op.Shard, Command: command, Urgent: op.Urgent, Lone: op.Lone, From: &from.sender,
+		Shard: op.Shard, Command: command, Urgent: op.Urgent || op.SavesEvent && view.HurriesEventOf(from.depositor), Lone: op.Lone, From: &from.sender,
 		Counted: op.FromCheck, Apart: op.FromCheck && !op.SavesEvent,
 		Reply: pendingWrite{session: from, tag: op.AckTag, deadline: now + op.AckWithin, sessionAsks: op.sessionAsks, hasUpdates: kind.HasUpdates(), answer: answer},
 	}
@@ -277,7 +277,7 @@ func (s *Server) fail(now flow.Instant, p *Proposal, reply wire.Reply) {
 	}
 	shard := p.Shard // finish recycles the entry
 	s.writes.finish(now, p, false)
-	s.readPath.NoteFailedEntry(shard, now)
+	s.readPath.NoteFailedEntry(shard)
 }
 
 func (s *Server) refuseAdmitted(now flow.Instant, w *pendingWrite, reply wire.Reply) {

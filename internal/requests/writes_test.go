@@ -93,7 +93,7 @@ func TestAHeldAnswerIsDroppedIfWhatItCountedMayBeLost(t *testing.T) {
 		s, answer := a.server, &heldAnswer{Reply: wire.Reply{Epoch: 1, Body: []byte("answer")}}
 		s.gather(time.Second, &flow.Write[pendingWrite]{Command: codec.Rewind(), Reply: pendingWrite{session: a.session, answer: answer}}, nil, false)
 		for range c.failures {
-			s.readPath.NoteFailedEntry(0, time.Second)
+			s.readPath.NoteFailedEntry(0)
 		}
 		entry := s.writes.gatherer.Seal(time.Second, flow.FullRound, nil)[0]
 		s.NewWorker().Applied((*Proposal)(entry), replica.Position{Epoch: c.epoch}, []byte{byte(codec.Saved)}, codec.KnownClaims{})

@@ -79,6 +79,9 @@ func (s *Store) NoteHeard(p mark.Peer) {
 	s.config.Mark.SetPeer(p)
 }
 
+// Tails is as in mark.Mark.
+func (s *Store) Tails() []byte { return s.config.Mark.Tails() }
+
 // TrustedSkew is as in mark.Value. It may be from an earlier process of this boot.
 func (s *Store) TrustedSkew() int64 { return s.trustedSkew.Load() }
 

@@ -87,10 +87,6 @@ type Binding struct {
 	OneJob bool
 	// OnRefreshFailure, if set, is told when no node has given the client the map. It must not block.
 	OnRefreshFailure func(*api.Error)
-	// InNode is the node whose HTTP calls the client serves, or 0.
-	InNode shardmap.NodeID
-	// SendsChecks says that the client is a service's or a gateway's, and so is likely to make checks that save after.
-	SendsChecks bool
 }
 
 // DialCluster is Dial with a Binding.
@@ -124,9 +120,9 @@ func DialCluster(ctx context.Context, config Config, binding Binding) (*Client, 
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	c.core = client.New(client.Config{
 		Gather: config.Gather, MaxPendingBytes: config.MaxPendingBytes, IdleTimeout: config.IdleTimeout,
-		Rand: rand.New(runtimeSource{}), OnGiveUp: c.giveUp, InNode: binding.InNode, SendDatagram: c.sendDatagram,
-		Boot:        wire.OwnBoot(),
-		SendsChecks: binding.SendsChecks, OnConflict: c.markConflict,
+		Rand: rand.New(runtimeSource{}), OnGiveUp: c.giveUp, SendDatagram: c.sendDatagram,
+		Boot:       wire.OwnBoot(),
+		OnConflict: c.markConflict,
 	}, dir.view(), now())
 	c.timer = time.AfterFunc(flow.Never, c.onTimer)
 	go c.runFlusher()
@@ -160,9 +156,6 @@ func (c *Client) Close() error {
 	c.unlock(thisGoroutine)
 	waitUntil(closeMarkTimeout, func() bool { return allSettled() && c.givenUp.isWritten() })
 	marked := c.missing.isEmpty() || c.lifetime.Err() != nil // an earlier Close has reported those
-	if allSettled() {
-		c.sayFarewell()
-	}
 	c.lock(now()).Close()
 	c.unlock(thisGoroutine)
 	c.stop()
@@ -175,18 +168,6 @@ func (c *Client) Close() error {
 		return api.Errorf(api.CodeUnavailable, "some shards could not be told of events that were given up, and may be lost; the log names them")
 	}
 	return nil
-}
-
-// farewellTimeout is spent only on a node that neither replies nor refuses.
-const farewellTimeout = 500 * time.Millisecond
-
-func (c *Client) sayFarewell() {
-	c.lock(now()).SayFarewell()
-	c.unlock(thisGoroutine)
-	waitUntil(farewellTimeout, func() bool {
-		defer c.unlock(thisGoroutine)
-		return !c.lock(now()).IsSayingFarewell()
-	})
 }
 
 func waitUntil(limit time.Duration, done func() bool) {

@@ -24,6 +24,3 @@ func (c *Client) GuessPrimary(shard shardmap.ShardID) shardmap.NodeID {
 	defer c.unlock(flusher)
 	return c.core.Primary(shard)
 }
-
-// IsMarking reports whether undelivered marks keep the client from answering a shard's roll call.
-func (c *Client) IsMarking(shard shardmap.ShardID) bool { return c.core.IsMarking(shard) }

@@ -16,7 +16,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,9 +33,8 @@ import (
 // fakeCluster is a set of scriptable nodes that speak the real protocol. They
 // share one real engine for each shard, as if replication were perfect.
 type fakeCluster struct {
-	nodes     []*fakeNode // node n has ID n+1
-	token     string      // required, if set
-	farewells atomic.Int32
+	nodes []*fakeNode // node n has ID n+1
+	token string      // required, if set
 
 	mu       sync.Mutex
 	shardMap *shardmap.Map
@@ -380,9 +378,6 @@ func (n *fakeNode) exchangesOf(message []byte) (exchanges []exchange) {
 		return nil
 	}
 	if wire.IsPresence(message) {
-		if presence, _ := wire.ParsePresence(message); presence.RollCall == wire.EveryRollCall {
-			n.cluster.farewells.Add(1)
-		}
 		return nil
 	}
 	var request wire.Request
@@ -464,10 +459,7 @@ func (x *exchange) serve() {
 	case x.Kind == kindWrite || !holds || leads == (x.Mode == wire.Secondary) && x.Mode != wire.Quorum:
 		x.reply.Status = wire.NotPrimary
 		return
-	case x.Deposits && engine.MayBeOutOfTime(codec.ParseQuery(x.Body).Event.Time, f.now()):
-		x.reply.Status = wire.Invalid
-		return
-	case len(x.Body) == 0 || x.Deposits:
+	case len(x.Body) == 0:
 		return
 	case x.Mode == wire.Secondary:
 		x.reply.Role, x.reply.StalenessMs = wire.RoleSecondary, 7

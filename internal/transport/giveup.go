@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
-	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -93,7 +92,6 @@ func (c *Client) queueMark(shard int, add func(*codec.Missing)) {
 	defer m.mu.Unlock()
 	if m.byShard[shard] == nil {
 		m.byShard[shard] = new(shardMarks)
-		c.core.BeginMarking(shardmap.ShardID(shard))
 		go c.markMissing(shard)
 	}
 	add(m.byShard[shard].next())
@@ -138,5 +136,4 @@ func (c *Client) markMissing(shard int) {
 		}
 		retry.Sleep(background, markInterval)
 	}
-	c.core.EndMarking(shardmap.ShardID(shard))
 }

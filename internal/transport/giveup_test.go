@@ -38,35 +38,14 @@ func TestAStalledLogHoldsNoMarkBack(t *testing.T) {
 	})
 }
 
-func TestRollCallsWaitForAsLongAsMarksDo(t *testing.T) {
+func TestAMarkIsSentUntilItsShardTakesIt(t *testing.T) {
 	onFakeTime(t, func(t *testing.T) {
 		f, client := startRefusingEvents(t, transport.Config{})
 		f.setScript(func(x *exchange) bool { return x.Kind == kindWrite && x.refuse(wire.Overloaded) })
 		checkRefused(t, client, attempt("e1", "c1"), "c1")
-		if time.Sleep(flow.SaveAfterTimeout + time.Minute); !client.IsMarking(0) {
-			t.Error("the client would answer a roll call, though the shard has refused its mark")
-		}
+		time.Sleep(flow.SaveAfterTimeout + time.Minute)
 		f.setScript(refuseEvents)
-		if time.Sleep(5 * time.Second); client.IsMarking(0) {
-			t.Error("the client would answer no roll call, though the shard has its mark")
-		}
+		time.Sleep(5 * time.Second)
 		wantComplete(t, f, "c1", false)
-	})
-}
-
-func TestOnlyAClientWithNothingUnsettledSaysFarewell(t *testing.T) {
-	onFakeTime(t, func(t *testing.T) {
-		for refuses, want := range map[bool]int32{false: 1, true: 0} {
-			f := startFake(t, fakeOptions{nodes: 1, shards: 1})
-			f.setScript(func(x *exchange) bool {
-				return refuses && x.Kind == kindWrite && x.refuse(wire.Overloaded) || refuseEvents(x)
-			})
-			client := f.dial(t, transport.Config{Logger: slog.New(slog.DiscardHandler)})
-			checkRefused(t, client, attempt("e1", "c1"), "c1")
-			_ = client.Close() // it gives the event up
-			if got := f.farewells.Load(); got != want {
-				t.Errorf("where the mark is refused (%v), the node got %d farewells", refuses, got)
-			}
-		}
 	})
 }

@@ -16,8 +16,6 @@ const (
 	TagNodesChanged = 1 << 33
 	// TagPrimaries lists in its body the shards that have a new primary.
 	TagPrimaries = 1 << 34
-	// TagRollCall is that of a RollCall, whose shards are in ascending order.
-	TagRollCall = 1 << 36
 )
 
 // Leadership names the primary that a shard has in an epoch.

@@ -99,8 +99,6 @@ type ShardStatus struct {
 type ShardMark struct {
 	From time.Time `json:"from"`
 	To   time.Time `json:"to"`
-	// SilentSenders counts the clients whose answers would end the mark. It is zero if only a repair can.
-	SilentSenders int `json:"silent_senders"`
 }
 
 // FreshStatus is a Status for which every node was asked after the call began.

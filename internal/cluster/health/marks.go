@@ -13,7 +13,6 @@ import (
 func noteMarks(status *admin.Status) {
 	var shards []shardmap.ShardID
 	var from, to time.Time
-	silent, mayEnd := 0, true
 	for _, shard := range status.Shards {
 		for _, mark := range shard.Marks {
 			if from.IsZero() || mark.From.Before(from) {
@@ -22,7 +21,6 @@ func noteMarks(status *admin.Status) {
 			if mark.To.After(to) {
 				to = mark.To
 			}
-			silent, mayEnd = max(silent, mark.SilentSenders), mayEnd && mark.SilentSenders > 0
 		}
 		if len(shard.Marks) > 0 {
 			shards = append(shards, shard.ID)
@@ -33,8 +31,5 @@ func noteMarks(status *admin.Status) {
 	}
 	note := fmt.Sprintf(`%s may have lost pending events in a crash, so windows that reach the period from %s to %s are incomplete. `+
 		`Run "lately repair" for all entities, with whole buckets that cover it.`, Groups(shards), from.Format(time.RFC3339), to.Format(time.RFC3339))
-	if mayEnd {
-		note += fmt.Sprintf(" No repair is needed if the silent senders return: up to %s for each shard.", words.Count(silent, "client"))
-	}
 	status.Notes = append(status.Notes, words.Capitalize(note))
 }

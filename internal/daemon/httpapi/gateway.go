@@ -269,8 +269,7 @@ func (g *Gateway) dial(c *tokenClient) (*transport.Client, error) {
 	config.Token, config.Addrs = c.token, g.someAddrs()
 	bound := g.currentHome()
 	client, err := transport.DialCluster(ctx, config, transport.Binding{
-		SendsChecks: true,
-		Cluster:     bound.Cluster(), Lineage: bound.Lineage(), OnRefreshFailure: func(err *api.Error) { g.noteFailure(c, err) },
+		Cluster: bound.Cluster(), Lineage: bound.Lineage(), OnRefreshFailure: func(err *api.Error) { g.noteFailure(c, err) },
 	})
 	if err != nil {
 		return nil, err

@@ -3,10 +3,8 @@ package e2e
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -17,7 +15,6 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -137,78 +134,4 @@ func TestAnEventThatIsGivenUpIsLoggedAndFlaggedUntilItIsSaved(t *testing.T) {
 	c.want("another", "attempts", 0, true)
 	c.record(lost)
 	c.want("c", "attempts", 2, true)
-}
-
-// The first attempts of a burst are known only to a primary that is killed, and to a sender that is then cut off for 10 s.
-func TestABurstIsFlaggedWhileTheSenderOfItsFirstAttemptsIsCutOff(t *testing.T) {
-	t.Parallel()
-	c := start(t, dev.Options{})
-	var cutOff atomic.Bool
-	near, err := lately.Dial(t.Context(), lately.Config{Addrs: c.Addrs(), DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
-		if cutOff.Load() {
-			return nil, errors.New("cut off")
-		}
-		return new(net.Dialer).DialContext(ctx, network, addr)
-	}})
-	must(t, err)
-	defer near.Close()
-	sent := 0
-	attempt := func(via *lately.Client, card string) (_ lately.Answer, pending bool) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		sent++
-		event := payment(fmt.Sprint("e", sent), card, 1, time.Now())
-		checked, err := via.Check(ctx, lately.Check{Event: &event, Save: lately.SaveAfter, Questions: []lately.Question{attemptsOn(card)}})
-		if err != nil {
-			return lately.Answer{}, false
-		}
-		return checked.Answers[0], checked.Result.Status == lately.Pending
-	}
-
-	// The primary answers for as long as its lease outlasts the two others.
-	var card string
-	var counted int64
-	for try := 0; counted == 0; try++ {
-		if try == 10 {
-			t.Fatal("the primary answered no check")
-		}
-		must(t, c.WaitAtRest(t.Context()))
-		cutOff.Store(false)
-		card = fmt.Sprint("c", try)
-		ask(t, near, attemptsOn(card))
-		primary := c.primaryOf(card)
-		must(t, c.Kill((primary+1)%3))
-		must(t, c.Kill((primary+2)%3))
-		for ; counted < 10; counted++ {
-			if answer, _ := attempt(near, card); answer.Served.Role != lately.RolePrimary {
-				break
-			}
-		}
-		cutOff.Store(true)
-		must(t, c.Kill(primary))
-		must(t, c.Restart((primary+1)%3))
-		must(t, c.Restart((primary+2)%3))
-		if counted == 0 {
-			must(t, c.Restart(primary))
-		}
-	}
-
-	// With a clean answer, the k-th attempt counts at least k.
-	isClean := func() bool {
-		answer, pending := attempt(c.client, card)
-		if !pending {
-			return false
-		}
-		counted++
-		clean := answer.Complete && !answer.Served.MayMissConcurrent
-		if clean && answer.Value < counted {
-			t.Fatalf("attempt %d counts %d, with no flag", counted, answer.Value)
-		}
-		return clean
-	}
-	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		isClean()
-	}
-	cutOff.Store(false)
-	eventually(t, "an answer with no flag", replicaset.MayMissFor+waitTimeout, isClean)
 }

@@ -15,6 +15,8 @@ const (
 	digestEvery = 8
 	// maxFramesPerSecond is many times what the clients' load explains.
 	maxFramesPerSecond = 20_000
+	// framesPerAnswer more are explained by each answer: a forward to both secondaries, and their confirmations.
+	framesPerAnswer = 4
 )
 
 // audit watches the nodes from inside, so that a broken invariant fails the run
@@ -32,6 +34,8 @@ type audit struct {
 	// frames were sent during this second.
 	second time.Duration
 	frames int
+	// confirmingFrames is how many frames the recent answers still explain.
+	confirmingFrames int
 }
 
 type term struct {
@@ -81,9 +85,13 @@ func (a *audit) view(p *process, id shardID) {
 // sent notes what a node promises, and checks that messages don't breed.
 func (a *audit) sent(from *machine, f *replicaset.Frame) {
 	if second := a.c.now / time.Second; second != a.second {
-		a.second, a.frames = second, 0
+		a.second, a.frames, a.confirmingFrames = second, 0, 0
 	}
-	a.frames++
+	if a.confirmingFrames > 0 && len(f.Tails.Forwards)+len(f.Tails.Confirms) > 0 {
+		a.confirmingFrames--
+	} else {
+		a.frames++
+	}
 	if a.frames > maxFramesPerSecond {
 		a.c.fail("flood", "more than %d frames in one second", maxFramesPerSecond)
 	}
@@ -105,6 +113,9 @@ func (a *audit) sent(from *machine, f *replicaset.Frame) {
 
 // rollbacks checks that no node takes reordered frames, a restart or a power cut for a rollback of its machine.
 func (a *audit) rollbacks(p *process) {
+	if p.host.Counters().Superseded > 0 { // it then forgets its tails
+		a.c.oracle.lostMemory[p.id] = true
+	}
 	if !p.rolledBack && p.host.Counters().Rollbacks > 0 {
 		a.c.fail("crash", "%v wrongly believes that it was rolled back", p)
 	}

@@ -28,8 +28,13 @@ func TestABotOf20000ChecksLosesNoEventAndHarmsNoOtherCheck(t *testing.T) {
 		bot.start(20_000)
 		s.run(time.Second / 4)
 		onset := *v.payments
-		s.run(time.Second)
-		s.handOver(shardID(bot.expectAllAttemptsOrAFlag(v.payments.callers[0]).Served.Shard))
+		s.run(time.Second - afterLastAttempt)
+		early := bot.sent // the later attempts race with the next, or are too young to be named
+		s.run(afterLastAttempt)
+		bot.sent++
+		a := bot.checkUnjudged(v.payments.callers[0], "bot", 0, 0).Answers[0]
+		s.expect(a.Value > int64(early) || a.Served.MayMissConcurrent, "an answer counts %d of %d old attempts, with no flag", a.Value, early)
+		s.handOver(shardID(a.Served.Shard))
 		s.run(2 * time.Second)
 		bot.perSecond = 0
 		harmed, sent := v.payments.failed()+v.payments.doubted-onset.failed()-onset.doubted, v.payments.sent-onset.sent

@@ -8,7 +8,6 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -38,7 +37,7 @@ func (s *callers) add(config client.Config) *caller {
 func (s *callers) newCaller(config client.Config) *caller {
 	c := s.c
 	config.MaxPendingBytes, config.IdleTimeout = cmp.Or(config.MaxPendingBytes, 256<<20), cmp.Or(config.IdleTimeout, 2*time.Minute)
-	config.Rand, config.Boot = c.rand, cmp.Or(config.Boot, wire.Boot(config.InNode), firstCallerID)
+	config.Rand, config.Boot = c.rand, cmp.Or(config.Boot, firstCallerID)
 	config.OnGiveUp = func(g client.GivenUp) {
 		if p := s.payments[g.Event.ID]; p != nil && !g.LogOnly {
 			p.givenUp(c, g.SettledFor)
@@ -235,6 +234,21 @@ func (s *callers) expectNormal(at time.Duration) {
 		}
 		if k.err != nil || took > limit+acknowledge || k.results[0].Status != api.Saved {
 			c.fail("progress", "without any fault, %v took %v: %v, %v", k, took, k.results[0].Status, k.err)
+		}
+	}
+}
+
+// expectPendingSavedOrMarked follows any faults, once the cluster is at rest.
+func (s *callers) expectPendingSavedOrMarked() {
+	calls := s.calls
+	s.c.await(time.Second, func() bool {
+		return !slices.ContainsFunc(calls, func(k *call) bool { return k.pending && !k.payments[0].logged() })
+	})
+	for _, k := range calls {
+		for i := 0; k.pending && i < len(k.payments[0].parts); i++ {
+			if e, oracle := k.payments[0].parts[i], &s.c.oracle; e.logged == 0 && !oracle.marked[e.key.shard] && !oracle.recovered[e.key.shard] {
+				s.c.fail("durable", "%v was pending in %v, and is neither saved nor marked", e, k)
+			}
 		}
 	}
 }

@@ -50,7 +50,7 @@ func TestRacingChecksSeeEachOtherWhileNothingCommits(t *testing.T) {
 		s.intercept(1, 0, replica.Append)
 		other := s.offer(s.n1)
 		s.expectAtMostWithin(10, s.race(s.n1, wire.PrimaryOnly, 50))
-		plain := s.ask(s.n1, wire.Primary)
+		plain := s.awaitReply(s.ask(s.n1, wire.Primary))
 		s.expect(plain.answered() && plain.shown < other.events[0].bit, "a plain check showed %b", plain.shown)
 	})
 }
@@ -91,8 +91,9 @@ func TestRacingChecksSeeEachOtherOnACopyThatStandsIn(t *testing.T) {
 func TestEventsOfChecksOutlastTheirAbandonedWrites(t *testing.T) {
 	tell(t, withRounds, func(s *story) {
 		s.notePendingEvents()
-		reconnect := s.isolate(s.n1)
+		s.intercept(1, 0, replica.Append)
 		before := s.race(s.n1, wire.PrimaryOnly, 5)
+		reconnect := s.isolate(s.n1)
 		s.until("an election", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
 		reconnect()
 		s.until("the end of the epoch", func() bool { return !s.leads(s.n1) })
@@ -131,7 +132,7 @@ func (s *story) countRefused(checks int) {
 		r := s.probes.newCheck(0, wire.PrimaryOnly, 0)
 		r.arrivedAt, r.withholdsWrite = s.now, true
 		s.n1.process.readStalling(r, 0)
-		s.expect(r.answered() && r.reply.MayMissConcurrent, "a check whose event was not admitted got %+v", r.reply)
+		s.expect(s.awaitReply(r).answered() && r.reply.MayMissConcurrent, "a check whose event was not admitted got %+v", r.reply)
 	}
 }
 
@@ -219,7 +220,7 @@ func TestEventsThatCameBeforeTheSchemaGoOnCounting(t *testing.T) {
 	}
 }
 
-func TestANewPrimarySaysForAWhileThatItMayMissAttempts(t *testing.T) {
+func TestANewPrimarySaysForAWhileThatItMayMissRefusedAttempts(t *testing.T) {
 	tell(t, withRounds, func(s *story) {
 		s.countRefused(5)
 		s.keepFromStanding(s.n3)

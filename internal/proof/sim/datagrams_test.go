@@ -223,13 +223,12 @@ func TestConnectingCostsFourDatagramsForEachNodeAndNoDial(t *testing.T) {
 	})
 }
 
-func TestAMessageWithoutAReplyCostsOneDatagram(t *testing.T) {
+func TestAnIdleChannelCostsOnlyItsTwoHellos(t *testing.T) {
 	tell(t, withDatagrams, func(s *story) {
-		l := s.callers.add(client.Config{SendsChecks: true})
+		l := s.callers.add(client.Config{})
 		l.step(l.core.Connect)
 		s.run(20 * time.Second)
-		// Two hellos and the client's name.
-		s.expect(int(l.core.Stats().Datagrams) == 3*s.nodes, "the client has %+v", l.core.Stats())
+		s.expect(int(l.core.Stats().Datagrams) == 2*s.nodes, "the client has %+v", l.core.Stats())
 	})
 }
 

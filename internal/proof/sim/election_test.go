@@ -282,7 +282,9 @@ func TestDeadOrSlowSecondaryAddsNoLatency(t *testing.T) {
 			for range 100 {
 				w := s.offer(s.n1)
 				s.run(30 * time.Millisecond)
-				s.expect(w.outcomes != nil && s.ask(s.n1, wire.Primary).answered(), "the primary waited for n3")
+				s.expect(w.outcomes != nil, "the write waited for n3")
+				read := s.awaitReply(s.ask(s.n1, wire.Primary))
+				s.expect(read.answered() && s.now-read.arrivedAt < 30*time.Millisecond, "the read waited for n3")
 			}
 		})
 	}

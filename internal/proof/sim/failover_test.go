@@ -89,7 +89,7 @@ func TestABurstStopsAtItsLimitThoughThePrimaryFails(t *testing.T) {
 				fail(s)
 				for i := range 40 {
 					if i == 30 {
-						s.run(map[bool]time.Duration{true: replicaset.MayMissFor, false: replicaset.MayMissInPartitionFor}[name == "killed"] + 5*time.Second)
+						s.run(map[bool]time.Duration{true: replicaset.MayMissFor, false: (flow.PendingTimeout + flow.MarkingTime)}[name == "killed"] + 5*time.Second)
 					}
 					calls = append(calls, clients[i%len(clients)].check(100*time.Millisecond, savingAfter, s.pay()))
 					s.run(120 * time.Millisecond)

@@ -100,6 +100,39 @@ func TestAWallClockThatIsSetOnWakingTellsAPrimaryThatWasFrozenWithItsCaller(t *t
 	})
 }
 
+// Nothing on the two machines tells them that they have lost time. The oracle refuses an answer that lacks w, flagged or not.
+func TestACallerThatIsFrozenWithItsPrimaryGetsNoStaleAnswer(t *testing.T) {
+	for name, check := range map[string]func(*story, *caller, *write) *call{
+		"a check without an event": func(_ *story, l *caller, w *write) *call { return l.ask(5*time.Second, api.Check{}, w.key) },
+		"a check that saves after": func(s *story, l *caller, _ *write) *call { return l.check(5*time.Second, savingAfter, s.pay()) },
+		"a short one":              func(s *story, l *caller, _ *write) *call { return l.check(20*time.Millisecond, savingAfter, s.pay()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, threeNodes, func(s *story) {
+				l, w := s.freezeWithCaller()
+				s.awaitEnd(check(s, l, w))
+				s.run(3 * time.Second)
+			})
+		})
+	}
+}
+
+func TestACallerThatIsFrozenWithAStandInGetsNoStaleAnswer(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		for range 3 {
+			s.awaitReply(s.ask(s.n2, wire.Secondary))
+			s.run(time.Second)
+		}
+		s.untilN2HoldsAPledge()
+		w, lost := s.saveWhileFrozen(s.n2, 0)
+		s.n2.process.probersLost = lost
+		r := &read{key: w.key, mode: wire.Quorum, arrivedAt: s.now}
+		s.n2.process.serveRead(r)
+		s.awaitReply(r)
+		s.run(3 * time.Second)
+	})
+}
+
 // freezeWithCaller stops n1 and a caller of its own with their clocks, until a successor has saved a write.
 func (s *story) freezeWithCaller() (*caller, *write) {
 	l, earlier := s.callers.add(client.Config{}), s.save()

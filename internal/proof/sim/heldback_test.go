@@ -194,7 +194,7 @@ func (s *story) startHotDevice() (device, card *crowd) {
 // The bot is faster than the nodes can save its events.
 func TestAnswersAboutAHotChecksOtherKeysAreFlaggedUntilItIsSaved(t *testing.T) {
 	skipIfShort(t)
-	tellOnce(t, oneCore, func(s *story) {
+	tellOnce(t, oneCore.with(func(s *shape) { s.applyPerUpdate *= 2 }), func(s *story) {
 		v, other := s.startService(50), s.newCrowd(1).callers[0]
 		device, card := s.startHotDevice()
 		s.run(time.Second)

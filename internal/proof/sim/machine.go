@@ -83,6 +83,9 @@ func (m *machine) String() string {
 }
 
 func (m *machine) boot() {
+	if m.mark != nil {
+		m.c.oracle.lostMemory[m.id] = true
+	}
 	m.mark, m.bootedAt = &mark.Mem{}, m.c.now-m.c.between(time.Second, time.Minute)
 	m.rate = 1
 	m.setRate(1 + m.c.drift*pick(m.c.rand, -1.0, 0, 1))
@@ -150,7 +153,6 @@ func (m *machine) crashed() {
 func (m *machine) kill() {
 	m.c.logf("%v is killed", m)
 	if m.process != nil {
-		m.c.oracle.failedNodes[m.id] = true
 		m.process.end()
 	}
 	m.process, m.onCrash, m.retired = nil, nil, m.clone

@@ -203,6 +203,15 @@ func describeFrame(f *replicaset.Frame) (text string) {
 	if b := f.Heartbeat; b != nil {
 		text = fmt.Sprintf(" heartbeat claims %v supports %v fit %v", b.Claims, b.Supports, b.Fit)
 	}
+	for _, m := range f.Tails.Forwards {
+		text += fmt.Sprintf(" [%v: Forward epoch %d, batches %d to %d, covered %v]", m.Group, m.Epoch, m.After, m.Through, m.Covered)
+	}
+	for _, m := range f.Tails.Confirms {
+		text += fmt.Sprintf(" [Confirm %+v]", m)
+	}
+	for _, m := range f.Tails.Reports {
+		text += fmt.Sprintf(" [%v: Report for epoch %d, %d bytes, covered %v]", m.Group, m.Epoch, len(m.Batches), m.Covered)
+	}
 	for _, m := range f.Messages {
 		text += fmt.Sprintf(" [%v: %v epoch %d, %v, refused %v, prev %v +%d, end %v, commit %d",
 			m.Group, m.Kind, m.Epoch, m.Trust, m.Refused, m.Prev, len(m.Entries), m.End, m.Commit)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -33,9 +34,9 @@ type oracle struct {
 	byUpdate      map[updateID]*event
 	// recovered shards were recovered by an operator, and may answer that they are incomplete.
 	recovered map[shardID]bool
-	// marked shards may have lost pending events. failedNodes have been killed, or have failed to commit an entry.
-	marked      map[shardID]bool
-	failedNodes map[nodeID]bool
+	// marked shards may have lost pending events. The machines of lostMemory have booted again.
+	marked     map[shardID]bool
+	lostMemory map[nodeID]bool
 	// shiftMs is how far all clocks are wrong together.
 	shiftMs int64
 }
@@ -101,7 +102,7 @@ func (e *event) fields() []api.Field {
 
 func (l *oracle) init(c *cluster) {
 	l.c, l.keys, l.recovered = c, make([][]*key, c.shards), map[shardID]bool{}
-	l.marked, l.failedNodes = map[shardID]bool{}, map[nodeID]bool{}
+	l.marked, l.lostMemory = map[shardID]bool{}, map[nodeID]bool{}
 	l.devices, l.byUpdate = make([][]*key, c.shards), map[updateID]*event{}
 }
 
@@ -208,19 +209,21 @@ func (l *oracle) committed(shard shardID, entry []byte, stampMs int64) {
 	}
 }
 
-const shardsMarked = "shards marked for silent senders"
+const shardsMarked = "shards marked for lost tails"
 
-// judgeShardsMark allows a mark of all entities only after two nodes have failed, or one where a shard has too few copies for deposits.
+// judgeShardsMark allows a mark of all entities only if a majority of its copies has lost its memory or is away, and one has lost it.
 func (l *oracle) judgeShardsMark(shard shardID) {
 	c := l.c
 	c.stats[shardsMarked]++
+	l.marked[shard] = true
+	failed := maps.Clone(l.lostMemory)
 	for _, m := range c.machines {
-		if m.process != nil && m.process.host.ReadPath().FailedEntries(shard) > 0 {
-			l.failedNodes[m.id] = true
+		if m.process == nil && len(l.lostMemory) > 0 || m.clone || m.rolledBack {
+			failed[m.id] = true
 		}
 	}
-	if l.marked[shard] = true; len(l.failedNodes) < 2 && c.copies > 2 {
-		c.fail("durable", "%v was marked as a whole, though only these nodes have failed: %v", shard, l.failedNodes)
+	if len(failed) < min(2, c.copies) && !l.recovered[shard] {
+		c.fail("durable", "%v was marked as a whole, though only these nodes have failed: %v", shard, failed)
 	}
 }
 

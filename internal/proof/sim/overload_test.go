@@ -79,7 +79,7 @@ func TestABotsChecksOnOneCardSpareTheirNeighbours(t *testing.T) {
 		t.Logf("%d requests for %d checks; the bot had %d refused, and its neighbours %d", requests, calls, bot.shed, neighbours.shed)
 		s.expect(saved == bot.sent, "%d of the bot's %d attempts count", saved, bot.sent)
 		s.expect(bot.served == bot.sent && neighbours.served == neighbours.sent, "%d checks were not answered", calls-bot.served-neighbours.served)
-		s.expect(requests-bot.sent < calls*3/2, "%d checks took %d requests, with one deposit for each of the bot's", calls, requests)
+		s.expect(requests < calls*3/2, "%d checks took %d requests", calls, requests)
 	})
 }
 

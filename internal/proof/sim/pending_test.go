@@ -47,37 +47,22 @@ func TestAPrimarySavesWhatItHasAdmittedBeforeItChangesTheSchema(t *testing.T) {
 	})
 }
 
-func TestAPrimaryCallsNoEventPendingOnceItsSecondariesAreSilent(t *testing.T) {
+func TestAPrimaryAnswersNothingOnceItsSecondariesAreSilent(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		l := s.newClient()
 		s.isolate(s.n1)
-		s.run(210 * time.Millisecond)
 		how := savingAfter
 		how.read = api.ReadPrimaryOnly
 		k := s.awaitEnd(l.check(10*time.Millisecond, how, s.pay()))
-		served := k.answers[0].served
-		s.expect(served.Role == api.RolePrimary && served.MayMissConcurrent && !k.pending, "pending is %t, beside %+v: %v", k.pending, served, k.err)
-	})
-}
-
-func TestANewPrimaryFlagsItsAnswersUntilAPartitionHasEnded(t *testing.T) {
-	tell(t, besideUnnamedSenders, func(s *story) {
-		s.keepFromStanding(s.n3)
-		reconnect := s.isolate(s.n1)
-		s.run(2 * replicaset.MayMissFor)
-		_, mayMiss := s.checkAt(s.n2)
-		s.expect(mayMiss, "while senders may be cut off, the new primary claimed to miss nothing")
-		reconnect()
-		s.run(replicaset.MayMissFor * 5 / 4)
-		_, mayMiss = s.checkAt(s.primary(0))
-		s.expect(!mayMiss, "the flag outlasts the senders' return")
+		s.expect(k.err != nil && !k.pending, "pending is %t, beside %+v: %v", k.pending, k.answers, k.err)
 	})
 }
 
 // Its answer comes with its acknowledgement, or else from a read that follows.
-func TestANewPrimaryFlagsACheckThatSavesFirst(t *testing.T) {
+func TestANewPrimaryThatMayMissAttemptsFlagsACheckThatSavesFirst(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		l := s.newClient()
+		s.countRefused(1)
 		s.n1.kill()
 		k := s.awaitEnd(l.check(looseTimeout, checkOptions{save: api.SaveFirst}, s.pay()))
 		s.expect(k.err == nil && k.answers[0].served.MayMissConcurrent, "the check got %+v: %v", k.answers[0], k.err)
@@ -154,25 +139,6 @@ func TestAPrimaryRepeatsTheAnswerThatABrokenConnectionHasLost(t *testing.T) {
 	}
 }
 
-// The first attempts are known only to the dead primary and to a sender that is paused.
-func TestABurstIsFlaggedUntilAPausedSenderHasBroughtItsEvents(t *testing.T) {
-	tell(t, datacentre, func(s *story) {
-		paused, other := s.newClient(), s.newClient()
-		s.oracle.keyWithRoom(0, eventsPerKey)
-		s.intercept(1, 0, replica.Append)
-		calls := s.pendingChecks(paused, 10)
-		paused.pause()
-		s.n1.kill()
-		for range 25 {
-			s.run(time.Second)
-			k := s.awaitEnd(other.check(looseTimeout, savingAfter, s.pay()))
-			s.expect(k.err == nil && k.answers[0].served.MayMissConcurrent, "%v got %+v: %v", k, k.answers[0], k.err)
-		}
-		paused.resume()
-		s.expectSaved(calls...)
-	})
-}
-
 // A new primary that is still replaying holds the question, and must not log the event meanwhile.
 func TestANodeHoldsAnEventWithTheQuestionThatExcludesIt(t *testing.T) {
 	for _, save := range []api.SaveMode{api.SaveAfter, api.SaveFirst} {
@@ -199,25 +165,6 @@ func TestAPrimarySavesWhatItHasAdmittedBeforeItHandsOver(t *testing.T) {
 			s.tellOnly(s.n1)
 		}, func() bool { return s.leads(s.n2) })
 	})
-}
-
-func TestANewPrimaryFlagsAnswersForAsLongAsEarlierSendersTry(t *testing.T) {
-	for triesFor, fail := range map[time.Duration]func(*story){
-		flow.SaveAfterTimeout: func(s *story) { s.n1.kill() },
-		flow.PendingTimeout:   func(s *story) { s.isolate(s.n1) },
-	} {
-		tellOnce(t, besideUnnamedSenders, func(s *story) {
-			s.keepFromStanding(s.n3)
-			fail(s)
-			s.untilLeads(s.n2)
-			elected := s.now
-			for _, after := range []time.Duration{time.Second, 5 * time.Second, triesFor + 5*time.Second, triesFor + 30*time.Second} {
-				s.run(elected + after - s.now)
-				_, mayMiss := s.checkAt(s.n2)
-				s.expect(mayMiss == (after < triesFor+30*time.Second), "%v after the election, the flag is %t", after, mayMiss)
-			}
-		})
-	}
 }
 
 func TestARefusedEventLeavesNoLastingFlagAfterAHandover(t *testing.T) {

@@ -32,13 +32,19 @@ type bursts struct {
 	clients []*caller
 }
 
-// run has some clients race on the newest card, and returns their checks once those have ended.
-func (b *bursts) run(clients []*caller, saves ...api.SaveMode) (calls []*call) {
+// start has some clients race on the newest card.
+func (b *bursts) start(clients []*caller, saves ...api.SaveMode) (calls []*call) {
 	for range 4 + b.rand.IntN(12) {
 		how := checkOptions{save: pick(b.rand, saves...), excludes: b.chance(0.6)}
 		calls = append(calls, pick(b.rand, clients...).check(looseTimeout, how, b.pay()))
 		b.story.run(b.between(0, pick(b.rand, time.Microsecond, 10*time.Millisecond)))
 	}
+	return calls
+}
+
+// run returns the checks of start once those have succeeded.
+func (b *bursts) run(clients []*caller, saves ...api.SaveMode) []*call {
+	calls := b.start(clients, saves...)
 	for _, k := range calls {
 		b.expect(b.awaitEnd(k).err == nil, "%v failed: %v", k, k.err)
 	}
@@ -115,14 +121,15 @@ func (b *bursts) acrossAPartition() {
 		}
 	}
 	reconnect := b.callers.cut(links...)
-	cutOff := b.run(near, api.SaveAfter)
+	cutOff := b.start(near, api.SaveAfter)
+	for _, k := range cutOff {
+		b.expect(b.awaitEnd(k).err != nil && !k.pending, "a primary that is cut off has answered %v", k)
+	}
 	b.story.run(b.between(time.Second, 50*time.Second))
 	b.expectSaved(b.run(far, api.SaveAfter, api.SaveFirst)...)
 	reconnect()
 	for _, k := range cutOff {
-		if b.awaitResults(k).pending {
-			b.expect(k.payments[0].logged(), "the event of %v was pending, and is lost", k)
-		}
+		b.awaitResults(k)
 	}
 	for i, r := range card.racers {
 		for _, other := range card.racers[:i] {

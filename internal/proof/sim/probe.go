@@ -194,13 +194,16 @@ func (p *process) serveWrite(w *write) {
 
 // probeConn is the connection of one probe. It judges the replies as they leave the node.
 type probeConn struct {
-	p       *process
-	attempt *attempt
-	read    *read
+	p        *process
+	attempt  *attempt
+	read     *read
+	isJudged bool
 }
 
-// probersTime is the clock of the one caller that all probes come from. It has the node's rate, and is never frozen.
-func (p *process) probersTime() time.Duration { return time.Duration(float64(p.c.now) * p.rate) }
+// probersTime is the clock of the one caller that all probes come from. It has the node's rate, and loses only probersLost.
+func (p *process) probersTime() time.Duration {
+	return time.Duration(float64(p.c.now-p.probersLost) * p.rate)
+}
 
 // serveRequest gives a worker a turn with one request, on a new connection. It works on a paused process too.
 func (p *process) serveRequest(worker *requests.Worker, conn requests.Conn, ops []wire.Op) {

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/requests"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -26,6 +28,8 @@ type read struct {
 	done        bool
 	shown       uint64
 	lacksDisk   bool
+	// violation is what is wrong with its answer, if that leaves the node.
+	violation error
 }
 
 func (r *read) answered() bool { return r.done && r.reply.Status == wire.OK }
@@ -77,23 +81,47 @@ func (p *process) readStalling(r *read, stall time.Duration) {
 	p.stall = 0
 }
 
+// noteAnswer has a probe's answer judged by the state that it was read from, although it leaves later or never.
+func (p *process) noteAnswer(conn requests.Conn, reply wire.Reply) {
+	p.c.audit.confirmingFrames += framesPerAnswer
+	if k, isProbe := conn.(*probeConn); isProbe && !p.dead {
+		reply.Body = bytes.Clone(reply.Body)
+		k.read.reply = reply
+		p.answered = append(p.answered, k)
+	}
+}
+
 // judgeAnswers runs after a worker has returned, so that the refusals of writes which left with an answer are known.
 func (p *process) judgeAnswers() {
 	c, answered := p.c, p.answered
 	p.answered = nil
 	for _, conn := range answered {
 		r := conn.read
-		if r.saves != nil {
-			conn.noteAdmitted()
+		if !conn.isJudged {
+			conn.isJudged = true
+			p.judgeRead(conn)
 		}
 		if c.trace != nil {
-			c.logf("%v reads %s in mode %v: %v, role %v, epoch %d, position %d", p, r.key.name, r.mode, r.reply.Status, r.reply.Role, r.reply.Epoch, r.reply.Position)
+			c.logf("%v reads %s in mode %v: %v, role %v, epoch %d, position %d, done %t", p, r.key.name, r.mode, r.reply.Status, r.reply.Role, r.reply.Epoch, r.reply.Position, r.done)
 		}
-		if p.retrying { // the read was held, and has only now looked at the state
-			r.newestEpoch = c.audit.newestEpoch[r.key.shard]
+		if r.answered() && r.violation != nil {
+			panic(r.violation)
 		}
-		if r.answered() {
-			c.oracle.shown(p, r)
+		if r.answered() && r.saves != nil {
+			c.oracle.promised(r)
 		}
+	}
+}
+
+func (p *process) judgeRead(conn *probeConn) {
+	c, r := p.c, conn.read
+	if r.saves != nil {
+		conn.noteAdmitted()
+	}
+	if p.retrying { // the read was held, and has only now looked at the state
+		r.newestEpoch = c.audit.newestEpoch[r.key.shard]
+	}
+	if r.reply.Status == wire.OK {
+		r.violation = c.catch(func() { c.oracle.shown(p, r) })
 	}
 }

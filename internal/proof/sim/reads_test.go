@@ -41,7 +41,7 @@ func TestPrimaryPausedPastItsLease(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.n1.process.pause()
 		s.save()
-		s.expect(!s.ask(s.n1, wire.Primary).answered(), "n1 answered")
+		s.expect(!s.awaitReply(s.ask(s.n1, wire.Primary)).answered(), "n1 answered")
 	})
 }
 

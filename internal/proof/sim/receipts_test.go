@@ -12,16 +12,14 @@ func (s *story) stopCleanly(m *machine) {
 	p := m.process
 	p.step(p.host.Leave)
 	s.run(300 * time.Millisecond)
+	s.runUntil(time.Second, func() bool { return !p.host.IsReliedOn() })
 	for tries, waiting := 0, true; waiting && tries < 50; tries++ {
 		p.step(func() { waiting = p.host.LeaveReceipts() })
 		s.run(20 * time.Millisecond)
 	}
 	p.host.KeepDeposits()
 	s.expect(p.store.Close() == nil, "%v couldn't close its store", m)
-	hadFailed := s.oracle.failedNodes[m.id]
-	if m.kill(); !hadFailed {
-		delete(s.oracle.failedNodes, m.id) // a clean stop excuses no mark
-	}
+	m.kill()
 }
 
 // leaveAReceiptWithN1 stops n2 while n3 is down, and returns n2's disk.

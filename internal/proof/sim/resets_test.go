@@ -15,15 +15,19 @@ func TestAForgedResetDisturbsNoCheck(t *testing.T) {
 		s.checksInDatagrams(l)
 		retries := l.core.Stats().Retries
 		var lastSeen []byte
+		var hasAnswered bool
 		s.network.dropsDatagram = func(on link, packet []byte) bool {
 			if on == (link{l.id, s.n1.id}) && packet[0] == kindData {
 				lastSeen = packet
 			}
+			hasAnswered = hasAnswered || on == link{s.n1.id, l.id}
 			return false
 		}
 		s.checksInDatagrams(l)
 		for range 10 {
 			k := l.check(looseTimeout, savingAfter, s.pay())
+			hasAnswered = false
+			s.until("the answer", func() bool { return hasAnswered }) // which then races with the trial, as the probe does
 			reset := slices.Concat([]byte{kindReset}, lastSeen[1:9], []byte{byte(datagram.Forgotten)})
 			l.step(func() { l.core.ReceiveDatagram(reset) })
 			s.expectSaved(k)

@@ -39,10 +39,10 @@ func TestReadsAndFailoversGoOnWhenEveryDiskFillsAtOnce(t *testing.T) {
 			}
 			s.run(21 * time.Second)
 		}
-		s.expect(s.leads(s.n1) && s.ask(s.n1, wire.Primary).answered(), "the primary stopped answering")
+		s.expect(s.leads(s.n1) && s.awaitReply(s.ask(s.n1, wire.Primary)).answered(), "the primary stopped answering")
 		s.n1.kill()
 		s.until("a new primary's answer", func() bool {
-			return s.ask(s.n2, wire.Primary).answered() || s.ask(s.n3, wire.Primary).answered()
+			return s.awaitReply(s.ask(s.n2, wire.Primary)).answered() || s.awaitReply(s.ask(s.n3, wire.Primary)).answered()
 		})
 	})
 }
@@ -54,7 +54,7 @@ func TestFullDisksWithWholeReservesRefuseOnlyEvents(t *testing.T) {
 		s.run(5 * time.Second)
 		writes := s.n1.view(0).Writes
 		s.expect(writes == replicaset.DiskFull && writes.OnlyEvents(), "the primary says %q, which would keep erasures out too", writes)
-		s.expect(s.ask(s.n1, wire.Primary).reply.RefusingWrites, "an answer doesn't say that events are refused")
+		s.expect(s.awaitReply(s.ask(s.n1, wire.Primary)).reply.RefusingWrites, "an answer doesn't say that events are refused")
 	})
 }
 
@@ -77,10 +77,10 @@ func TestReadsAndFailoversGoOnWhenEveryDiskFillsAfterAScrub(t *testing.T) {
 		}
 		s.run(21 * time.Second)
 		s.expect(s.stats["syncs on a full disk"] == 0, "a log found no room, with its reserves whole")
-		s.expect(s.leads(s.n1) && s.ask(s.n1, wire.Primary).answered(), "the primary stopped answering")
+		s.expect(s.leads(s.n1) && s.awaitReply(s.ask(s.n1, wire.Primary)).answered(), "the primary stopped answering")
 		s.n1.kill()
 		s.until("a new primary's answer", func() bool {
-			return s.ask(s.n2, wire.Primary).answered() || s.ask(s.n3, wire.Primary).answered()
+			return s.awaitReply(s.ask(s.n2, wire.Primary)).answered() || s.awaitReply(s.ask(s.n3, wire.Primary)).answered()
 		})
 	})
 }
@@ -170,7 +170,7 @@ func TestABurstOnFullDisksDeposesNoPrimary(t *testing.T) {
 				}
 				s.run(5 * time.Second)
 				for range 200 {
-					read := s.ask(s.n1, wire.Primary)
+					read := s.awaitReply(s.ask(s.n1, wire.Primary))
 					s.expect(read.answered() && read.reply.RefusingWrites, "the primary stopped answering, or doesn't say that it refuses writes")
 					s.run(100 * time.Millisecond)
 				}
@@ -192,10 +192,10 @@ func TestAPrimaryThatHandsOverSaysThatItRefusesWrites(t *testing.T) {
 		s.run(10 * time.Millisecond)
 		s.n3.memoryFull = true
 		s.until("a refusal", func() bool { return s.n1.view(0).Writes == replicaset.MemoryFull })
-		s.expect(s.ask(s.n1, wire.Primary).reply.RefusingWrites, "an answer doesn't say that events are refused")
+		s.expect(s.awaitReply(s.ask(s.n1, wire.Primary)).reply.RefusingWrites, "an answer doesn't say that events are refused")
 		s.planner.want(0, 2, 1, 3)
 		s.until("a handover", func() bool { return s.n1.view(0).Successor != 0 })
-		read := s.ask(s.n1, wire.Primary)
+		read := s.awaitReply(s.ask(s.n1, wire.Primary))
 		s.expect(read.answered(), "the primary didn't answer")
 		s.expect(read.reply.RefusingWrites, "the answer of a primary that hands over doesn't say that events are refused")
 		s.n3.memoryFull = false

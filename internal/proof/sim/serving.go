@@ -29,6 +29,7 @@ type serving struct {
 	worker *requests.Worker
 	// probersClock is read every second, as that of a caller in steady use is.
 	probersClock replicaset.CallerClock
+	probersLost  time.Duration
 
 	// connections are the clients' open ones, and ready are those with requests that the loop has yet to read.
 	connections []*connection
@@ -68,14 +69,11 @@ func (p *process) startServing() {
 		Defer: func(r requests.DeferredRead) {
 			p.later(time.Millisecond, func() { p.server.AnswerDeferred(r, wire.MaxMessageBytes) })
 		},
-		ReadPages: p.readPages, NeverQuiet: p.c.round > 0 && !p.c.crowded,
+		OnAnswer: p.noteAnswer, ReadPages: p.readPages, NeverQuiet: p.c.round > 0 && !p.c.crowded,
 	})
 	p.worker, p.wakeAt = p.server.NewWorker(), flow.Never
 	p.endHotPeriod()
 	p.readProbersClock()
-	if !p.c.onlyNamedSenders {
-		p.host.ReadPath().Senders.Connect(wire.Presence{Sender: codec.Anyone}, func(wire.Reply) {})
-	}
 }
 
 func (p *process) memoryUsed() (bytes int64) {

@@ -16,7 +16,7 @@ func TestAWriteDoesNotOvertakeAReadOfItsConnection(t *testing.T) {
 		r := &read{key: w.key, arrivedAt: s.now}
 		p.stall = 200 * time.Millisecond
 		p.serveProbe(p.server.NewWorker(), &probeConn{p: p, read: r, attempt: w.newAttempt()}, r.op(), w.op(0))
-		s.expect(r.answered() && r.shown&w.events[0].bit == 0, "the read got %v, and counted %b", r.reply.Status, r.shown)
+		s.expect(s.awaitReply(r).answered() && r.shown&w.events[0].bit == 0, "the read got %v, and counted %b", r.reply.Status, r.shown)
 	})
 }
 
@@ -56,7 +56,6 @@ var fleet = datacentre.with(func(s *shape) { s.nodes = 13 })
 
 func TestTheAcknowledgementOfACheckWaitsForAnAnswerUntilItsDeadline(t *testing.T) {
 	tell(t, fleet, func(s *story) {
-		const deposits = 4 // the packets of two
 		l, hold := s.newClient(), flow.PaceFor(s.nodes, 0).AcknowledgeCheck
 		before, packets := l.core.Stats(), l.packets
 		first := s.pendingChecks(l, 1)[0]
@@ -64,12 +63,12 @@ func TestTheAcknowledgementOfACheckWaitsForAnAnswerUntilItsDeadline(t *testing.T
 		s.expect(first.payments[0].logged() && first.unfinished(), "the acknowledgement didn't wait")
 
 		second := s.pendingChecks(l, 1)[0]
-		s.expect(!first.unfinished() && l.packets-packets == 4+deposits, "two checks took %d packets, and the first has the results %v", l.packets-packets, first.results)
+		s.expect(!first.unfinished() && l.packets-packets == 4, "two checks took %d packets, and the first has the results %v", l.packets-packets, first.results)
 		s.expectSaved(first, second)
 		took := second.settledAt - second.beganAt
 		s.expect(took > hold/2 && took < hold+10*time.Millisecond, "the last acknowledgement took %v", took)
 		after := l.core.Stats()
-		s.expect(after.Retries == before.Retries && after.Silences == 0 && l.packets-packets == 5+deposits, "the client took the wait for a failure: %+v", after)
+		s.expect(after.Retries == before.Retries && after.Silences == 0 && l.packets-packets == 5, "the client took the wait for a failure: %+v", after)
 	})
 }
 

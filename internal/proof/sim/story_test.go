@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
@@ -178,6 +179,12 @@ func (s *story) ask(m *machine, mode wire.Mode) *read {
 	return r
 }
 
+// awaitReply runs until the node has replied to a read, as it does once another copy has confirmed its answer.
+func (s *story) awaitReply(r *read) *read {
+	s.runUntil(2*flow.MaxHold, func() bool { return r.done })
+	return r
+}
+
 // readEverywhere reads from every node in every mode, every few milliseconds, and counts the answers by role.
 func (s *story) readEverywhere(span time.Duration) map[wire.Role]int {
 	var reads []*read
@@ -282,7 +289,7 @@ func (s *story) filter(f *replicaset.Frame) bool {
 			r.held = append(r.held, s.network.seal(&taken))
 		}
 	}
-	return f.ShowsLife() || f.Handover != nil || f.Deposits != nil || f.KeptAnswer != nil || len(f.Messages) > 0
+	return f.ShowsLife() || f.Handover != nil || f.Deposits != nil || f.KeptAnswer != nil || !f.Tails.IsEmpty() || len(f.Messages) > 0
 }
 
 // watch calls see with every frame before the rules get it.

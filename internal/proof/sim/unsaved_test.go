@@ -69,7 +69,7 @@ func TestThePendingEventOfACheckForOneNodeIsSavedAtAnother(t *testing.T) {
 		result := s.checkUnjudged(l, "pinned", 0, s.n1.id).Result
 		s.expect(result.Status == api.Pending, "the event is %+v", result)
 		s.n1.kill()
-		s.run(rollCallLimit)
+		s.run(electionLimit)
 		count := s.checkUnjudged(l, "pinned", 0, 0).Answers[0].Value
 		s.expect(count == 2, "the card's second attempt counts %d", count)
 	})

@@ -19,7 +19,7 @@ import (
 // A mark file has two slots, written in turn, so that a process killed in the
 // middle of Set leaves the previous value whole.
 //
-//	| preamble 32 | SHA-256 of the boot ID 32 | slot | slot | extension | extension | trusted skew 8 | peers |
+//	| preamble 32 | SHA-256 of the boot ID 32 | slot | slot | extension | extension | trusted skew 8 | peers | tails |
 //	slot:  | sequence 8 | log ID 16 | synced 8 | checksum 4 |
 //	extension: | incarnation 8 | checksum 4 |
 //
@@ -32,7 +32,9 @@ const (
 	extensionsAt   = headerBytes + 2*slotBytes
 	skewAt         = extensionsAt + 2*extensionBytes
 	peersAt        = skewAt + 8
-	fileBytes      = peersAt + peerRecords*peerBytes
+	tailsAt        = peersAt + peerRecords*peerBytes
+	// fileBytes leaves the tails 3 MiB of updates, which is 200 ms of a node that is saturated with checks.
+	fileBytes = 8 << 20
 )
 
 const lockTimeout = 3 * time.Second
@@ -160,5 +162,7 @@ func (m *mapped) Set(v Value) {
 	binary.LittleEndian.PutUint32(extension[8:], disk.Checksum(checksum, extension[:8]))
 	binary.LittleEndian.PutUint32(slot[32:], checksum) // last, as it makes the value count
 }
+
+func (m *mapped) Tails() []byte { return m.memory[tailsAt:] }
 
 func (m *mapped) Close() error { return errors.Join(unix.Munmap(m.memory), m.file.Close()) }

@@ -7,6 +7,8 @@
 // little. A node without a mark must prove its disk to its peers instead.
 package mark
 
+import "cmp"
+
 // Value is the last state of its log that a node relied on.
 type Value struct {
 	Log    [16]byte
@@ -26,6 +28,8 @@ type Mark interface {
 	// Peer returns what was last set of a node during this boot, or zero.
 	Peer(id uint32) Peer
 	SetPeer(Peer)
+	// Tails returns memory that lasts as long as the mark, for package tail. It is zeros after a boot.
+	Tails() []byte
 	Close() error
 }
 
@@ -34,6 +38,9 @@ type Mem struct {
 	value Value
 	ok    bool
 	peers [32]Peer
+	tails []byte
+	// TailBytes, if set, is the size of Tails.
+	TailBytes int
 }
 
 // Get implements [Mark].
@@ -41,6 +48,14 @@ func (m *Mem) Get() (Value, bool) { return m.value, m.ok }
 
 // Set implements [Mark].
 func (m *Mem) Set(v Value) { m.value, m.ok = v, true }
+
+// Tails implements [Mark].
+func (m *Mem) Tails() []byte {
+	if m.tails == nil {
+		m.tails = make([]byte, cmp.Or(m.TailBytes, 64<<10))
+	}
+	return m.tails
+}
 
 // Close implements [Mark]. The value stays.
 func (m *Mem) Close() error { return nil }

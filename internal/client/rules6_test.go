@@ -4,48 +4,42 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-func TestANodesCheckWaitsForThePrimariesOnItsMachine(t *testing.T) {
-	testCommitWait(t, wire.RolePrimary)
-}
+func TestACheckWaitsForItsCommitBeforeRules7(t *testing.T) { testCommitWait(t, wire.RolePrimary) }
 
 // A successor that has yet to commit its first entry admits events, and answers as one of a quorum.
-func TestANodesCheckWaitsForASuccessorOnItsMachine(t *testing.T) { testCommitWait(t, wire.RoleQuorum) }
+func TestACheckWaitsForASuccessorsCommitBeforeRules7(t *testing.T) {
+	testCommitWait(t, wire.RoleQuorum)
+}
 
-// n1 is the primary, and shares its machine with n2.
 func testCommitWait(t *testing.T, role wire.Role) {
 	const epoch, timeout = 7, 100 * time.Millisecond
 	savedIn := func(epoch uint64) *wire.Reply { return &wire.Reply{Epoch: epoch, Body: []byte{byte(codec.Saved)}} }
 	for name, c := range map[string]struct {
-		inNode  shardmap.NodeID
+		rules   codec.Rules
 		ack     *wire.Reply
 		endsAt  string
 		status  api.Status
 		flagged bool
 	}{
-		"a gateway":                  {0, nil, "answer", api.Pending, false},
-		"another machine":            {3, nil, "answer", api.Pending, false},
-		"the primary itself":         {1, savedIn(epoch), "ack", api.Pending, false},
-		"the primary's machine":      {2, savedIn(epoch), "ack", api.Pending, false},
-		"a later primary commits it": {1, savedIn(epoch + 1), "ack", api.Pending, true},
-		"the write is refused":       {1, &wire.Reply{Status: wire.Overloaded}, "ack", api.Unknown, true},
-		"nothing commits":            {2, nil, "timeout", api.Unknown, true},
+		"under rules 7":              {codec.RulesV7, nil, "answer", api.Pending, false},
+		"the primary commits it":     {codec.RulesV6, savedIn(epoch), "ack", api.Pending, false},
+		"a later primary commits it": {codec.RulesV6, savedIn(epoch + 1), "ack", api.Pending, true},
+		"the write is refused":       {codec.RulesV6, &wire.Reply{Status: wire.Overloaded}, "ack", api.Unknown, true},
+		"nothing commits":            {codec.RulesV6, nil, "timeout", api.Unknown, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, got := newHarnessOf(t, 0, 1, 2, 3), new(checkOutcome)
-			h.client.config.InNode = c.inNode
-			for i, machine := range []string{"a", "a", "b"} {
-				h.client.view.Nodes[i].Machine = machine
-			}
+			h.client.view.Rules = c.rules
 			event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
 			check := api.Check{Event: &event, Save: api.SaveAfter, Questions: []api.Question{{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}}}
 			h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: timeout, Expires: true}, check, nil, got))
-			op := h.takeSent()[0]
+			sent := h.takeSent()
+			op := sent[len(sent)-1]
 			if waits := c.endsAt != "answer"; op.Urgent != waits {
 				t.Errorf("the write is urgent: %v, and the check waits for it: %v", op.Urgent, waits)
 			}

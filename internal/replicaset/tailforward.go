@@ -1,0 +1,432 @@
+package replicaset
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/tail"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+const (
+	// A primary asks all other voters once a batch has waited for confirmMargin more than two usual round trips. The waits then double.
+	confirmMargin = 2 * time.Millisecond
+	// lateFor is how long a peer that has caused such a wait is asked last.
+	lateFor = time.Second
+	// MaxConfirmWait is the longest that an answer waits.
+	MaxConfirmWait = 2 * time.Second
+)
+
+// tailLead is a serving primary's state of its tail. It outlasts a handover, since answers may still wait for it.
+type tailLead struct {
+	TailProgress
+	servedAt replica.Instant
+	// memberships were in force when the copy last led, and peers are their other voters, in the map's order of preference.
+	memberships []replica.Membership
+	peers       []tailPeer
+
+	// last is the newest batch, which was taken at lastAt. lastUpdate is the newest with updates, and unstored the newest of those
+	// that this node doesn't hold. Only its commit confirms that one.
+	last, lastUpdate, unstored tail.Number
+	lastAt                     replica.Instant
+	// The log has committed every batch up to covered, of which coveredUpdate is the newest with updates.
+	covered, coveredUpdate tail.Number
+	uncovered              []uncoveredBatch
+
+	// While answers wait, all peers are asked at retryAt.
+	retryAt, patience, firstPatience replica.Instant
+
+	rescue rescue
+	roster shardRoster
+}
+
+// uncoveredBatch is committed once the shard's admitted entries up to entry are applied.
+type uncoveredBatch struct {
+	number tail.Number
+	entry  flow.EntryNumber
+}
+
+// tailPeer is what a primary knows of another voter's tail.
+type tailPeer struct {
+	id     shardmap.NodeID
+	holder tail.Holder
+	// It has been asked to confirm the batches up to asked, and been sent those up to sent. The rest is as in its last tail.Confirm.
+	asked, sent, confirmed, held tail.Number
+	covered                      tail.Place
+	// isFlagged says that its last Forward had a FlagFor.
+	isFlagged bool
+	// isChosen is scratch space.
+	isChosen bool
+}
+
+func (l *tailLead) peer(id shardmap.NodeID) *tailPeer {
+	for i := range l.peers {
+		if l.peers[i].id == id {
+			return &l.peers[i]
+		}
+	}
+	return nil
+}
+
+// ledTail returns the tail of a copy that is its shard's serving primary, or nil.
+func (g *group) ledTail() *tailLead {
+	if l := g.tail.lead; l != nil && l.epoch == g.copy.Ballot().Epoch && g.copy.Serves() {
+		return l
+	}
+	return nil
+}
+
+// hasTails reports whether every node knows the messages of package tail.
+func (h *Host) hasTails(g *group) bool { return max(h.shards.Rules, g.rules.applied) >= codec.RulesV7 }
+
+// leadTail runs whenever a shard's group is flushed, before its copy sends anything.
+func (h *Host) leadTail(g *group) {
+	if g.copy.Serves() && g.ledTail() == nil {
+		h.beginTail(g)
+	}
+	l := g.tail.lead
+	if l == nil || l.isOver {
+		return
+	}
+	if g.ledTail() != nil {
+		h.followVoters(g, l)
+		h.readRoster(g, l)
+		h.rescueTails(g, l)
+	} else if !g.copy.View().HandedOver { // the successor of a handover confirms for a moment longer
+		l.isOver = g.copy.Ballot().Epoch == l.epoch || !h.awaitsPeers(g, l)
+	}
+	h.trimCovered(g, l)
+	h.advanceTail(g, l)
+}
+
+func (h *Host) beginTail(g *group) {
+	l := &tailLead{TailProgress: TailProgress{epoch: g.copy.Ballot().Epoch}, servedAt: h.now.Mono}
+	g.tail.lead = l
+	t := &h.readPath.pending[g.id].tail
+	t.mu.Lock()
+	t.TailProgress, t.number, t.commands, t.hasFailed = l.TailProgress, 1, t.commands[:0], false
+	t.mu.Unlock()
+	h.out.Confirmed = append(h.out.Confirmed, g.id)
+	h.followVoters(g, l)
+	l.roster.read(g)
+	h.takeOverRules6(g, l)
+	h.rescueTails(g, l)
+	h.notifyPeers(g, l)
+	h.rostersDue = true
+}
+
+// endTail is for a copy that is deleted.
+func (h *Host) endTail(g *group) {
+	if l := g.tail.lead; l != nil {
+		l.isOver = true
+		h.advanceTail(g, l)
+	}
+	h.trimTail(g, tail.Place{Epoch: ^replica.Epoch(0)})
+}
+
+func (h *Host) followVoters(g *group, l *tailLead) {
+	inForce := g.copy.MembershipsInForce()
+	if slices.EqualFunc(inForce, l.memberships, func(a, b replica.Membership) bool { return a.Since == b.Since }) {
+		return
+	}
+	l.memberships = slices.Clone(inForce)
+	isVoter := func(id shardmap.NodeID) bool {
+		return slices.ContainsFunc(inForce, func(m replica.Membership) bool { return slices.Contains(m.Voters, id) })
+	}
+	l.peers = slices.DeleteFunc(l.peers, func(p tailPeer) bool { return !isVoter(p.id) })
+	for _, m := range inForce {
+		for _, id := range m.Voters {
+			if id != h.self && l.peer(id) == nil {
+				l.peers = append(l.peers, tailPeer{id: id})
+			}
+		}
+	}
+	h.sortPeers(g, l)
+}
+
+// sortPeers puts the planned successor first. It is the stand-in, and so should know the attempts that are pending.
+func (h *Host) sortPeers(g *group, l *tailLead) {
+	want := h.shards.Group(g.id).Want
+	rank := func(p tailPeer) uint { return uint(slices.Index(want, p.id)) }
+	slices.SortStableFunc(l.peers, func(a, b tailPeer) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
+// majority returns the highest number that a majority of every membership in force has reached.
+func (l *tailLead) majority(own tail.Number, of func(*tailPeer) tail.Number) tail.Number {
+	least := l.last + 1
+	for _, m := range l.memberships {
+		least = min(least, replica.MajorityValue(m, func(id shardmap.NodeID) tail.Number {
+			if p := l.peer(id); p != nil {
+				return of(p)
+			}
+			return own
+		}))
+	}
+	return least
+}
+
+func (l *tailLead) isMajority(self bool, test func(*tailPeer) bool) bool {
+	return l.majority(numberIf(self, 1), func(p *tailPeer) tail.Number { return numberIf(test(p), 1) }) == 1
+}
+
+func numberIf(counts bool, n tail.Number) tail.Number {
+	if counts {
+		return n
+	}
+	return 0
+}
+
+// forwardTails takes the batches that answers wait for, and asks again about those that are overdue.
+func (h *Host) forwardTails() {
+	h.spareShards = h.readPath.awaitedTails.exchange(h.spareShards)
+	for _, id := range h.spareShards {
+		h.takeBatch(id)
+	}
+	h.tailsDue = flow.Never
+	h.awaitedGroups = slices.DeleteFunc(h.awaitedGroups, func(g *group) bool {
+		l := g.tail.lead
+		if g.tail.isListed = h.group(g.id) == g && h.awaitsPeers(g, l); !g.tail.isListed {
+			l.retryAt = 0
+			return true
+		}
+		if h.now.Mono >= l.retryAt {
+			h.askAllPeers(g, l)
+		}
+		h.tailsDue = min(h.tailsDue, l.retryAt)
+		return false
+	})
+}
+
+// takeBatch closes a shard's open batch, stores it and forwards it.
+func (h *Host) takeBatch(id shardmap.ShardID) {
+	p, g := &h.readPath.pending[id], h.group(id)
+	t := &p.tail
+	t.mu.Lock()
+	batch := tail.Batch{Place: tail.Place{Epoch: t.epoch, Index: t.number}, Commands: t.commands}
+	isPartial, hasFailed, failed := t.isPartial, t.hasFailed, t.failed
+	t.number, t.commands, h.spareCommands = t.number+1, h.spareCommands[:0], t.commands
+	t.isAwaited, t.isPartial, t.hasFailed = false, false, false
+	t.mu.Unlock()
+	if g == nil || g.tail.lead == nil {
+		return
+	}
+	l := g.tail.lead
+	l.last, l.lastAt, l.failed = batch.Index, h.now.Mono, failed
+	if len(batch.Commands) > 0 || isPartial {
+		l.lastUpdate, l.uncovered = l.last, append(l.uncovered, uncoveredBatch{l.last, p.inbox.newestEntry()})
+		if g.ledTail() == nil || !l.rescue.isSettled || !h.tails.Add(id, batch) || isPartial {
+			l.unstored = l.last
+		}
+	}
+	if hasFailed {
+		h.noteFailedBatches(g, l)
+	}
+	if h.advanceTail(g, l); h.awaitsPeers(g, l) {
+		h.askFewestPeers(g, l)
+	}
+}
+
+// mayHold reports whether holders can confirm the newest batches. Otherwise only the log can.
+func (h *Host) mayHold(g *group, l *tailLead) bool {
+	isListed := func(p *tailPeer) bool { return tail.Lists(l.roster.listed, p.id) }
+	return l.rescue.isSettled && l.covered >= l.unstored && g.ledTail() != nil && l.isMajority(h.tails.Holder().IsIn(l.roster.listed), isListed)
+}
+
+// awaitsCommit returns the View's AwaitsCommit. A full tail.Store doesn't count, since urgent rounds would add to that overload.
+func (h *Host) awaitsCommit(l *tailLead) bool {
+	holds := func(p *tailPeer) bool { return tail.Lists(l.roster.listed, p.id) && h.alive(h.peer(p.id)) }
+	return !l.rescue.isSettled || !l.isMajority(h.tails.Holder().IsIn(l.roster.listed), holds)
+}
+
+func (h *Host) awaitsPeers(g *group, l *tailLead) bool {
+	if l.isOver || !h.hasTails(g) || h.now.Mono-l.lastAt > MaxConfirmWait {
+		return false
+	}
+	return l.confirmed < l.last || l.held < l.lastUpdate && h.mayHold(g, l)
+}
+
+// askFewestPeers forwards to the promptest peers that make a majority. Among three copies that is one.
+func (h *Host) askFewestPeers(g *group, l *tailLead) {
+	needsHolders, selfHolds := l.held < l.lastUpdate && h.mayHold(g, l), h.tails.Holder().IsIn(l.roster.listed)
+	isChosen := func(p *tailPeer) bool { return p.isChosen }
+	holds := func(p *tailPeer) bool { return p.isChosen && tail.Lists(l.roster.listed, p.id) }
+	for i := range l.peers {
+		l.peers[i].isChosen = false
+	}
+	var usual time.Duration
+	for range l.peers {
+		lacksMajority := !l.isMajority(true, isChosen)
+		if !lacksMajority && (!needsHolders || l.isMajority(selfHolds, holds)) {
+			break
+		}
+		var best *tailPeer
+		least := flow.Never
+		for i := range l.peers {
+			p := &l.peers[i]
+			isListed := tail.Lists(l.roster.listed, p.id)
+			if cost := h.costOfAsking(p.id, needsHolders && !isListed); !p.isChosen && (lacksMajority || isListed) && cost < least {
+				best, least = p, cost
+			}
+		}
+		if best == nil {
+			break
+		}
+		best.isChosen, usual = true, max(usual, h.peer(best.id).usualTrip)
+		h.forward(g, l, best, needsHolders)
+	}
+	if l.firstPatience = confirmMargin + 2*usual; l.retryAt == 0 {
+		l.retryAt, l.patience = h.now.Mono+l.firstPatience, l.firstPatience
+	}
+	if !g.tail.isListed {
+		g.tail.isListed, h.awaitedGroups = true, append(h.awaitedGroups, g)
+	}
+}
+
+// costOfAsking ranks a peer, or is flow.Never for a dead one. Round trips that differ by less than confirmMargin mostly rank alike.
+func (h *Host) costOfAsking(id shardmap.NodeID, cannotHold bool) time.Duration {
+	switch p := h.peer(id); {
+	case !h.alive(p) || p.gone:
+		return flow.Never
+	case h.now.Mono < p.lateUntil:
+		return time.Hour + p.lateUntil - h.now.Mono
+	case cannotHold:
+		return time.Minute
+	default:
+		return p.usualTrip / confirmMargin
+	}
+}
+
+// askAllPeers follows a loss or a stall. It sends batches again only to a peer that has shown a gap, so a slow one gets no more to do.
+func (h *Host) askAllPeers(g *group, l *tailLead) {
+	needsHolders := l.held < l.lastUpdate && h.mayHold(g, l)
+	for i := range l.peers {
+		p := &l.peers[i]
+		lacksBatches := p.held < min(p.confirmed, p.sent)
+		if p.isChosen && (p.confirmed < p.asked || lacksBatches) {
+			h.peer(p.id).lateUntil = h.now.Mono + lateFor
+		}
+		if lacksBatches {
+			p.sent = p.held
+		}
+		if h.alive(h.peer(p.id)) {
+			h.forward(g, l, p, needsHolders)
+		}
+	}
+	l.patience = min(2*l.patience, beatInterval)
+	l.retryAt = h.now.Mono + l.patience
+}
+
+// forward asks a peer to confirm the newest batch. With needsHolders, it adds the batches that a listed peer lacks.
+func (h *Host) forward(g *group, l *tailLead, p *tailPeer, needsHolders bool) {
+	f := h.tailFrameTo(h.peer(p.id))
+	m := tail.Forward{Group: g.id, Epoch: l.epoch, After: l.last, Through: l.last, WantsReport: g.ledTail() != nil && !g.tail.reports.has(p.id)}
+	if l.rescue.isSettled {
+		m.Covered = tail.Place{Epoch: l.epoch, Index: l.covered}
+	}
+	m.FlagFor = max(h.flagsUntil(g, l)-h.now.Mono, 0)
+	if needsHolders && tail.Lists(l.roster.listed, p.id) {
+		start := len(f.tailBytes)
+		m.After, p.sent = max(p.sent, l.covered), l.last
+		h.tails.After(g.id, tail.Place{Epoch: l.epoch, Index: m.After}, func(b tail.Batch) { f.tailBytes = b.AppendTo(f.tailBytes) })
+		m.Batches = f.tailBytes[start:]
+	}
+	p.asked, p.isFlagged = l.last, m.FlagFor > 0
+	f.Tails.Forwards = append(f.Tails.Forwards, m)
+}
+
+// notifyPeers runs at each heartbeat. It tells the peers what no batch has: how far to trim, and that flags have ended.
+func (h *Host) notifyPeers(g *group, l *tailLead) {
+	for i := range l.peers {
+		p := &l.peers[i]
+		isBehind := p.covered.Before(tail.Place{Epoch: l.epoch, Index: l.coveredUpdate})
+		isDue := isBehind || !g.tail.reports.has(p.id) || p.isFlagged || h.now.Mono < h.flagsUntil(g, l)
+		if isDue && h.hasTails(g) && h.alive(h.peer(p.id)) {
+			h.forward(g, l, p, false)
+		}
+	}
+}
+
+func (h *Host) onConfirm(from *peer, holder tail.Holder, m *tail.Confirm) {
+	g := h.group(m.Group)
+	if g == nil || g.tail.lead == nil || g.tail.lead.epoch != m.Epoch || g.tail.lead.peer(from.id) == nil {
+		return
+	}
+	l := g.tail.lead
+	switch p := l.peer(from.id); {
+	case m.Refused && g.ledTail() == nil:
+		l.isOver = l.isOver || m.Through > l.confirmed
+	case m.Refused:
+		if p.isChosen && l.retryAt != 0 && h.now.Mono >= from.lateUntil {
+			l.retryAt = h.now.Mono
+		}
+	case m.Through >= p.confirmed:
+		h.readPath.confirmedAt.Store(int64(h.now.Mono))
+		h.rostersDue = h.rostersDue || p.covered.Epoch != m.Covered.Epoch
+		p.holder, p.confirmed, p.held, p.covered = holder, m.Through, m.Held, m.Covered
+	}
+	h.advanceTail(g, l)
+}
+
+// trimCovered drops the batches whose entries have all been applied.
+func (h *Host) trimCovered(g *group, l *tailLead) {
+	p := &h.readPath.pending[g.id]
+	if len(l.uncovered) == 0 || l.rescue.hasFailed || p.tail.awaitsHost() {
+		return
+	}
+	oldest := p.inbox.oldestUnfinished()
+	n := 0
+	for n < len(l.uncovered) && l.uncovered[n].entry < oldest {
+		n++
+	}
+	h.cover(g, l, n)
+}
+
+// cover takes the first so many of the uncovered batches as committed.
+func (h *Host) cover(g *group, l *tailLead, n int) {
+	if n == 0 {
+		return
+	}
+	l.coveredUpdate = l.uncovered[n-1].number
+	l.uncovered = slices.Delete(l.uncovered, 0, n)
+	if l.rescue.isSettled {
+		h.trimTail(g, tail.Place{Epoch: l.epoch, Index: l.coveredUpdate})
+	}
+}
+
+// advanceTail works out which answers may leave, and tells the workers.
+func (h *Host) advanceTail(g *group, l *tailLead) {
+	if l.covered = l.last; len(l.uncovered) > 0 {
+		l.covered = l.uncovered[0].number - 1
+	}
+	before := l.TailProgress
+	l.confirmed, l.held = max(l.confirmed, l.majority(l.last, func(p *tailPeer) tail.Number { return p.confirmed })), max(l.held, l.covered)
+	if listed := l.roster.listed; l.held < l.last && h.mayHold(g, l) {
+		own := numberIf(h.tails.Holder().IsIn(listed), l.last)
+		l.held = max(l.held, l.majority(own, func(p *tailPeer) tail.Number { return numberIf(p.holder.IsIn(listed), p.held) }))
+	}
+	// Commits raise held whatever the peers do, so they must not put off the next try for a confirmation.
+	isStuck := l.confirmed == before.confirmed && l.confirmed < l.last || l.held == before.held && l.held < min(l.confirmed, l.lastUpdate)
+	if l.retryAt != 0 && !isStuck && l.TailProgress != before {
+		l.retryAt, l.patience = h.now.Mono+l.firstPatience, l.firstPatience
+	}
+	t := &h.readPath.pending[g.id].tail
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if l.failed = max(l.failed, t.failed); t.TailProgress != l.TailProgress {
+		t.TailProgress = l.TailProgress
+		h.out.Confirmed = append(h.out.Confirmed, g.id)
+	}
+}
+
+// tailFrameTo returns this step's one frame of tails to a peer.
+func (h *Host) tailFrameTo(p *peer) *Frame {
+	if p.tails == nil {
+		p.tails = NewFrame()
+		p.tails.Tails.Holder = h.tails.Holder()
+	}
+	return p.tails
+}

@@ -1,0 +1,138 @@
+package replicaset
+
+import (
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/tail"
+)
+
+// copyTail is a copy's state of its shard's tail. The batches themselves are in the host's tail.Store.
+type copyTail struct {
+	// The copy has every batch of held's epoch up to there, but for those up to covered, which are committed.
+	held, covered tail.Place
+	// flagsUntil is as its primary has last said, in tail.Forward.FlagFor.
+	flagsUntil replica.Instant
+	// ballotAt is where the node's log ended after the copy's last ballot.
+	ballotAt replica.Address
+	// The batches up to lent have become hints, and those up to shown have gone to a stand-in.
+	lent, shown tail.Place
+	reports     tailReports
+
+	// lead is of the last epoch that the copy has served, or nil. isListed says that Host.awaitedGroups has the group.
+	lead     *tailLead
+	isListed bool
+	// votersDue says that the copy has asked to change its voters in this step, and mayChangeVoters that it now may.
+	votersDue, mayChangeVoters bool
+}
+
+func (h *Host) receiveTails(from *peer, m *tail.Messages) {
+	for i := range m.Forwards {
+		h.onForward(from, &m.Forwards[i])
+	}
+	for i := range m.Confirms {
+		h.onConfirm(from, m.Holder, &m.Confirms[i])
+	}
+	for i := range m.Reports {
+		h.onReport(from.id, &m.Reports[i])
+	}
+}
+
+// onForward confirms a primary's epoch, and holds its batches. A copy that has entered a later epoch holds no more, since it may
+// have reported its tail.
+func (h *Host) onForward(from *peer, m *tail.Forward) {
+	g, reply := h.group(m.Group), tail.Confirm{Group: m.Group, Epoch: m.Epoch, Through: m.Through, Refused: true}
+	if g != nil && g.id != shardmap.Catalog {
+		isOfEpoch := g.copy.Ballot().Epoch == m.Epoch
+		if reply.Refused = !g.copy.Confirms(from.id, m.Epoch); isOfEpoch && !reply.Refused {
+			h.hold(g, m)
+			reply.Held, reply.Covered = g.tail.held.Index, g.tail.covered
+		}
+		if isOfEpoch && m.WantsReport && h.disk.synced >= g.tail.ballotAt {
+			h.report(g, from, m.Epoch)
+		}
+	}
+	f := h.tailFrameTo(from)
+	f.Tails.Confirms = append(f.Tails.Confirms, reply)
+}
+
+func (h *Host) hold(g *group, m *tail.Forward) {
+	t := &g.tail
+	if t.held.Epoch != m.Epoch {
+		t.held = tail.Place{Epoch: m.Epoch}
+	}
+	if m.Through >= t.held.Index {
+		t.flagsUntil = h.now.Mono + m.FlagFor
+	}
+	if m.Covered.Epoch != m.Epoch {
+		return
+	}
+	h.trimTail(g, m.Covered)
+	if t.held.Index = max(t.held.Index, m.Covered.Index); m.After > t.held.Index {
+		return // the reply shows the gap
+	}
+	for b := range tail.Batches(m.Batches) {
+		if t.held.Before(b.Place) && !h.tails.Add(g.id, b) {
+			return
+		}
+		t.held.Index = max(t.held.Index, b.Index)
+	}
+	t.held.Index = max(t.held.Index, m.Through)
+}
+
+// trimTail drops the batches that the log has committed.
+func (h *Host) trimTail(g *group, covered tail.Place) {
+	if g.tail.covered.Before(covered) {
+		h.leaveTailToRules6(g)
+		g.tail.covered = covered
+		h.tails.Trim(g.id, covered)
+	}
+}
+
+// trimTailsWithoutCopies drops what an earlier process held of the shards that have moved away since.
+func (h *Host) trimTailsWithoutCopies() {
+	for id := range shardmap.ShardID(len(h.shards.Shards)) {
+		if h.group(id) == nil && !h.shards.Group(id).Holds(h.self) {
+			h.tails.Trim(id, tail.Place{Epoch: ^replica.Epoch(0)})
+		}
+	}
+}
+
+// reportOf describes a copy's tail after a place.
+func (h *Host) reportOf(g *group, epoch replica.Epoch, after tail.Place) tail.Report {
+	r := tail.Report{Group: g.id, Epoch: epoch, Holder: h.tails.Holder(), Covered: g.tail.covered}
+	h.tails.After(g.id, after, func(b tail.Batch) { r.Batches = b.AppendTo(r.Batches) })
+	return r
+}
+
+// report sends a copy's tail, with the attempts that it has counted outside any, to the candidate or the primary of an epoch.
+func (h *Host) report(g *group, to *peer, epoch replica.Epoch) {
+	r := h.reportOf(g, epoch, tail.Place{})
+	if g.view != nil {
+		r.Hints = h.readPath.pending[g.id].owedHints(h.now, g.view)
+	}
+	r.FlagFor = max(h.knownFlagsUntil(g)-h.now.Mono, 0)
+	f := h.outboxTo(to)
+	f.Tails.Reports = append(f.Tails.Reports, r)
+}
+
+// carryTail sends a copy's tail in the frame of a vote, so that an election ends all doubt, or of a tail exchange.
+func (h *Host) carryTail(m *replica.Message) {
+	g := h.group(m.Group)
+	if g == nil || g.id == shardmap.Catalog || !h.hasTails(g) {
+		return
+	}
+	if m.Kind == replica.VoteReply {
+		h.report(g, h.peer(m.To), m.Epoch)
+	} else if last := h.tails.Last(g.id); g.tail.shown.Before(last) {
+		f := h.outboxTo(h.peer(m.To))
+		f.Tails.Reports, g.tail.shown = append(f.Tails.Reports, h.reportOf(g, 0, g.tail.shown)), last
+	}
+}
+
+// lendTail has a copy that answers in its primary's place count the updates that it holds, so that a burst's counts go on rising.
+func (h *Host) lendTail(g *group) {
+	if last := h.tails.Last(g.id); g.tail.lent.Before(last) && g.ledTail() == nil && (g.copy.Awaited() || g.copy.View().InterimUntil != 0) {
+		h.tails.After(g.id, g.tail.lent, func(b tail.Batch) { h.readPath.pending[g.id].tail.lend(b.Commands, false) })
+		g.tail.lent = last
+	}
+}

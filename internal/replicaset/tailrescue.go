@@ -1,0 +1,272 @@
+package replicaset
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/tail"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A new primary's first entry saves the batches that its voters hold. Its shard is settled once it has applied those of enough holders
+// to rule out a loss, which after any one failure is when it begins to serve. Until then its answers are flagged, and only a commit
+// makes an event pending. If too many holders have lost their memory or stay silent, it marks the whole shard.
+
+// MayMissFor is how long a new primary waits for silent holders before it marks its shard.
+const MayMissFor = HintLasts
+
+// tailReports are those that a candidate or a primary has for its epoch.
+type tailReports struct {
+	epoch replica.Epoch
+	all   []tailReport
+	// The batches up to covered are committed, and the primary has logged those in saved.
+	covered tail.Place
+	saved   map[tail.Place]bool
+	// flagsUntil is the latest time that an earlier primary has asked for.
+	flagsUntil replica.Instant
+}
+
+type tailReport struct {
+	from   shardmap.NodeID
+	holder tail.Holder
+	// batches is nil once they are logged.
+	batches []byte
+}
+
+func (r *tailReports) has(id shardmap.NodeID) bool {
+	return slices.ContainsFunc(r.all, func(one tailReport) bool { return one.from == id })
+}
+
+func (r *tailReports) hasHolder(holder tail.Holder) bool {
+	return slices.ContainsFunc(r.all, func(one tailReport) bool { return one.holder == holder })
+}
+
+// rescue is a serving primary's part in that.
+type rescue struct {
+	isSettled, hasMarked bool
+	// hasFailed says that an entry with updates of its own tail may have failed, so that the tail must be logged again.
+	hasFailed bool
+	// loggedAt, unless it is zero, is the entry that it waits for. That has its own batches up to through.
+	loggedAt replica.Index
+	through  tail.Number
+}
+
+// MarkedShard is one whose primary has found that it may have lost pending events, with times in a period.
+type MarkedShard struct {
+	Shard shardmap.ShardID
+	codec.Period
+}
+
+func (h *Host) onReport(from shardmap.NodeID, m *tail.Report) {
+	g := h.group(m.Group)
+	if g == nil || g.id == shardmap.Catalog {
+		return
+	}
+	open := &h.readPath.pending[g.id].tail
+	if m.Epoch == 0 {
+		for b := range tail.Batches(m.Batches) {
+			open.lend(b.Commands, false)
+		}
+	} else if m.Epoch == g.copy.Ballot().Epoch && h.addReport(g, from, m) {
+		open.lend(m.Hints, true)
+		h.touch(g)
+	}
+}
+
+// addReport reports whether the holder is new.
+func (h *Host) addReport(g *group, from shardmap.NodeID, m *tail.Report) bool {
+	r := &g.tail.reports
+	if r.epoch != m.Epoch {
+		*r = tailReports{epoch: m.Epoch}
+	}
+	if r.hasHolder(m.Holder) {
+		return false
+	}
+	report := tailReport{from: from, holder: m.Holder}
+	if l := g.ledTail(); l == nil || !l.rescue.isSettled {
+		report.batches = bytes.Clone(m.Batches)
+	}
+	if r.all = append(r.all, report); r.covered.Before(m.Covered) {
+		r.covered = m.Covered
+	}
+	r.flagsUntil = max(r.flagsUntil, h.now.Mono+m.FlagFor)
+	return true
+}
+
+// unsavedBatches returns the commands that the listed holders have reported, and that the copy has yet to log. It then takes them
+// for logged. A holder that the roster has dropped may have batches that were committed long ago.
+func (h *Host) unsavedBatches(g *group, roster codec.Roster) (commands []byte) {
+	r := &g.tail.reports
+	var batches []tail.Batch
+	for i := range r.all {
+		if report := &r.all[i]; report.holder.IsIn(roster) {
+			batches, report.batches = slices.AppendSeq(batches, tail.Batches(report.batches)), nil
+		}
+	}
+	slices.SortStableFunc(batches, func(a, b tail.Batch) int { return a.Compare(b.Place) })
+	for _, b := range batches {
+		if r.covered.Before(b.Place) && !r.saved[b.Place] {
+			if r.saved == nil {
+				r.saved = map[tail.Place]bool{}
+			}
+			r.saved[b.Place], commands = true, append(commands, b.Commands...)
+		}
+	}
+	return commands
+}
+
+func (h *Host) addOwnReport(g *group) {
+	own := h.reportOf(g, g.copy.Ballot().Epoch, tail.Place{})
+	own.FlagFor = max(h.knownFlagsUntil(g)-h.now.Mono, 0)
+	h.addReport(g, h.self, &own)
+}
+
+// firstEntry implements replica.Env.FirstEntry. The copy may have applied an old roster, so rescueTails looks again.
+func (h *Host) firstEntry(g *group) []byte {
+	if g.id == shardmap.Catalog {
+		return nil
+	}
+	h.addOwnReport(g)
+	if !slices.ContainsFunc(g.tail.reports.all, func(r tailReport) bool { return len(r.batches) > 0 }) {
+		return nil
+	}
+	return tail.Rescue(h.unsavedBatches(g, g.machine.Shard.Roster()), nil)
+}
+
+// rescueTails takes a serving primary's next step toward a log that lacks no pending event.
+func (h *Host) rescueTails(g *group, l *tailLead) {
+	r := &l.rescue
+	if _, applied, _, _ := g.copy.Indexes(); applied < r.loggedAt {
+		return
+	}
+	if r.loggedAt != 0 && r.through != 0 {
+		h.coverRescued(g, l)
+	}
+	switch r.loggedAt = 0; {
+	case !r.isSettled:
+		h.settle(g, l)
+	case r.hasFailed && h.mayRescue(g):
+		var commands []byte
+		h.tails.After(g.id, tail.Place{}, func(b tail.Batch) { commands = append(commands, b.Commands...) })
+		r.through = min(l.failed, l.last)
+		h.logRescue(g, l, tail.Rescue(commands, nil))
+	}
+}
+
+func (h *Host) coverRescued(g *group, l *tailLead) {
+	r := &l.rescue
+	n := slices.IndexFunc(l.uncovered, func(b uncoveredBatch) bool { return b.number > r.through })
+	if n < 0 {
+		n = len(l.uncovered)
+	}
+	h.cover(g, l, n)
+	r.hasFailed, r.through = l.failed > r.through, 0
+}
+
+// mayRescue reports whether a primary can log an entry for events that are pending already. Short memory doesn't keep those out.
+func (h *Host) mayRescue(g *group) bool {
+	return h.readPath.clockAgrees(h.now) && !h.store.Space().Exhausted && !g.copy.AwaitsRoom() && g.copy.Successor() == 0
+}
+
+func (h *Host) logRescue(g *group, l *tailLead, entry []byte) {
+	at, _ := g.copy.Propose(entry, nil, false) // mayRescue has ruled out a refusal
+	l.rescue.loggedAt = at.Index
+	h.touch(g)
+}
+
+func (h *Host) settle(g *group, l *tailLead) {
+	h.addOwnReport(g)
+	reports, roster, voters := &g.tail.reports, l.roster.applied, g.copy.Membership()
+	isUnsaved := func(r tailReport) bool { return len(r.batches) > 0 && r.holder.IsIn(roster) }
+	if slices.ContainsFunc(reports.all, isUnsaved) {
+		if !h.mayRescue(g) {
+			return
+		}
+		if entry := tail.Rescue(h.unsavedBatches(g, roster), nil); entry != nil {
+			h.logRescue(g, l, entry)
+			return
+		}
+	}
+	// A restore brings another cluster's roster, and a recovery has marked its own loss.
+	isExempt := h.shards.Restoring || l.epoch.IsRecovery()
+	isAwaited := func(id shardmap.NodeID) bool { return tail.Lists(roster, id) && !reports.has(id) }
+	switch {
+	case isExempt || l.rescue.hasMarked || tail.RulesOutLoss(voters, roster, reports.hasHolder):
+		l.rescue.isSettled, h.rostersDue = true, true
+		for i := range reports.all {
+			reports.all[i].batches, reports.saved = nil, nil
+		}
+		h.trimTail(g, tail.Place{Epoch: l.epoch})
+	case slices.ContainsFunc(voters.Voters, isAwaited) && h.now.Mono < l.servedAt+MayMissFor:
+	case h.mayRescue(g):
+		l.rescue.hasMarked = true
+		h.logRescue(g, l, codec.AppendCommand(h.markEntry(g, l), codec.ChangeRoster(nil, roster)))
+		l.roster.listed, l.roster.changeAt = nil, l.rescue.loggedAt
+	}
+}
+
+// markEntry makes every window incomplete that could hold an event which was pending since the shard was last noted as settled.
+func (h *Host) markEntry(g *group, l *tailLead) []byte {
+	servedMs := h.now.WallMs - (h.now.Mono - l.servedAt).Milliseconds()
+	lostIn := codec.Period{From: min(l.roster.settledAt, servedMs) - api.MaxLateness.Milliseconds(), To: servedMs + api.MaxEarliness.Milliseconds() + 1}
+	h.out.Marked = append(h.out.Marked, MarkedShard{g.id, lostIn})
+	return codec.AppendCommand(nil, codec.PendingNote{Silent: codec.Roster{codec.Anyone}, LostIn: lostIn}.Command())
+}
+
+// noteFailedBatches follows a failed entry. If the primary stays, it logs its tail again. If it is deposed, a successor may settle
+// the shard without it, and then gets those updates as hints.
+func (h *Host) noteFailedBatches(g *group, l *tailLead) {
+	l.rescue.hasFailed = l.rescue.loggedAt != 0 && l.rescue.hasFailed
+	h.tails.After(g.id, tail.Place{Epoch: l.epoch}, func(b tail.Batch) {
+		l.rescue.hasFailed = true
+		h.readPath.pending[g.id].tail.lend(b.Commands, true)
+	})
+	h.touch(g)
+}
+
+// logOverdueHints has a primary save the events that it has counted and not admitted, since their senders may have died.
+func (h *Host) logOverdueHints(g *group) {
+	t, mayLog := &h.readPath.pending[g.id].tail, g.ledTail() != nil && h.mayRescue(g) && !h.shards.Restoring
+	t.mu.Lock()
+	commands := t.overdue
+	if mayLog || g.ledTail() == nil {
+		t.overdue = nil
+	}
+	t.mu.Unlock()
+	if mayLog && len(commands) > 0 {
+		g.copy.Propose(tail.Rescue(commands, g.view.admitsUnsaved), nil, false)
+		h.touch(g)
+	}
+}
+
+// flagsUntil returns until when a successor must flag its answers, for attempts that are in no batch.
+func (h *Host) flagsUntil(g *group, l *tailLead) replica.Instant {
+	return max(h.readPath.pending[g.id].flagsUntil(), h.inheritedFlagsUntil(g, l))
+}
+
+func (h *Host) inheritedFlagsUntil(g *group, l *tailLead) replica.Instant {
+	return max(g.tail.reports.flagsUntil, h.rules6.FlagsUntil(g.id, l.epoch))
+}
+
+// knownFlagsUntil is flagsUntil as far as any copy knows it.
+func (h *Host) knownFlagsUntil(g *group) replica.Instant {
+	if l := g.tail.lead; l != nil && l.epoch >= g.tail.held.Epoch {
+		return h.flagsUntil(g, l)
+	}
+	return g.tail.flagsUntil
+}
+
+// mayMissUntil returns a serving primary's View.MayMissUntil.
+func (h *Host) mayMissUntil(g *group, l *tailLead) replica.Instant {
+	if !l.rescue.isSettled || l.rescue.hasFailed || h.rules6.IsInDoubt(g.id) {
+		return flow.Never
+	}
+	if until := h.inheritedFlagsUntil(g, l); until > h.now.Mono {
+		return until
+	}
+	return 0
+}

@@ -1,0 +1,215 @@
+package requests
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/latelydb/lately/internal/adaptive"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+const (
+	// maxUnconfirmedBytes bounds the answers that wait, and unconfirmedOverhead stands for the size of each one's record.
+	maxUnconfirmedBytes, unconfirmedOverhead = 64 << 20, 256
+	// maxKeptBody is the largest buffer that is used again for the next answer.
+	maxKeptBody = 2 << 10
+)
+
+// unconfirmedAnswer is a primary's answer that waits for other copies, as in replicaset.Confirmation.
+type unconfirmedAnswer struct {
+	wire.Reply
+	session *Session
+	awaits  replicaset.Confirmation
+	// If it is unconfirmed, it is refused at endAt, or sooner if no peer has confirmed anything within patience before reviewAt. A refusal
+	// at its caller's deadline would only send later checks to other copies. If only its holders are missing, it leaves with a flag at flagAt.
+	reviewAt, patience, flagAt, endAt flow.Instant
+}
+
+// unconfirmedAnswers are those of all shards.
+type unconfirmedAnswers struct {
+	byShard []shardAnswers
+	bytes   atomic.Int64
+	// due is no later than the first of their times, or flow.Never.
+	due atomic.Int64
+
+	// progressed are the shards whose answers may now leave.
+	hasProgress atomic.Bool
+	mu          sync.Mutex
+	progressed  []shardmap.ShardID
+}
+
+type shardAnswers struct {
+	count atomic.Int32
+	mu    adaptive.Mutex
+	// Beyond its length, list has buffers to use again.
+	list []unconfirmedAnswer
+}
+
+func (u *unconfirmedAnswers) init(shards int) {
+	u.byShard = make([]shardAnswers, shards)
+	u.due.Store(int64(flow.Never))
+}
+
+func (u *unconfirmedAnswers) nextDue() flow.Instant {
+	if u.hasProgress.Load() {
+		return 0
+	}
+	return flow.Instant(u.due.Load())
+}
+
+func (u *unconfirmedAnswers) lookBy(at flow.Instant) {
+	for due := u.due.Load(); int64(at) < due && !u.due.CompareAndSwap(due, int64(at)); {
+		due = u.due.Load()
+	}
+}
+
+func (u *unconfirmedAnswers) noteProgress(shards []shardmap.ShardID) {
+	for _, id := range shards {
+		if u.byShard[id].count.Load() > 0 {
+			u.mu.Lock()
+			u.progressed = append(u.progressed, id)
+			u.hasProgress.Store(true)
+			u.mu.Unlock()
+		}
+	}
+}
+
+// takeProgressed leaves an empty list in the place of the one that it returns.
+func (u *unconfirmedAnswers) takeProgressed(spare []shardmap.ShardID) []shardmap.ShardID {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	shards := u.progressed
+	u.progressed = spare[:0]
+	u.hasProgress.Store(false)
+	return shards
+}
+
+func (op *operation) unconfirmed(reply *wire.Reply) unconfirmedAnswer {
+	left := 2 * replicaset.MaxConfirmWait
+	if op.TimeLeft != 0 {
+		left = max(op.arrival+op.TimeLeft-op.now, 0)
+	}
+	a := unconfirmedAnswer{Reply: *reply, session: op.session, awaits: op.check.Awaits, patience: min(left/2, flow.MaxHold)}
+	a.flagAt, a.endAt = op.now+min(left/4*3, replicaset.MaxConfirmWait), op.now+replicaset.MaxConfirmWait
+	switch {
+	case op.Mode != wire.PrimaryOnly:
+		a.patience = min(a.patience, 5*flow.MinSilence)
+	case !op.TakesStandIn:
+		a.patience = min(left, flow.MaxHold)
+	}
+	a.patience = max(a.patience, op.server.readPath.UsualConfirmTime())
+	a.reviewAt = op.now + a.patience
+	return a
+}
+
+var notConfirmed = []byte("no other copy has confirmed that this one is still the primary")
+
+// mayLeave makes the answer the reply that is to leave now. Otherwise it returns when to look again.
+func (s *Server) mayLeave(a *unconfirmedAnswer, progress *replicaset.TailProgress, now flow.Instant) (_ bool, lookAt flow.Instant) {
+	switch progress.Of(a.awaits) {
+	case replicaset.Confirmed:
+		return true, 0
+	case replicaset.Unheld:
+		if now < a.flagAt {
+			return false, a.flagAt
+		}
+		fallthrough
+	case replicaset.NeverHeld:
+		a.MayMissConcurrent = true
+		a.Body[0] &^= byte(codec.VerdictTaken)
+		return true, 0
+	case replicaset.Unconfirmed:
+		// If this node is late itself, it may have yet to ask, or to read the reply.
+		if now-a.reviewAt > a.patience/2 {
+			a.reviewAt = now + a.patience
+		} else if now >= a.reviewAt {
+			a.reviewAt = s.readPath.ConfirmedAt() + a.patience
+		}
+		if lookAt = min(a.reviewAt, a.endAt); now < lookAt {
+			return false, lookAt
+		}
+	case replicaset.Deposed:
+	}
+	s.config.Metrics.Refused("unconfirmed", 1)
+	a.Reply = wire.Reply{Tag: a.Tag, Status: wire.Unavailable, Primary: a.Primary, Epoch: a.Epoch, Body: append(a.Body[:0], notConfirmed...)}
+	return true, 0
+}
+
+// awaitConfirmation keeps a copy of an answer until it may leave. If that is at once, it adds it to the outbox and reports true.
+func (s *Server) awaitConfirmation(op *operation, reply *wire.Reply) bool {
+	u, a := &s.unconfirmed, op.unconfirmed(reply)
+	shard := &u.byShard[op.Shard]
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	shard.count.Add(1) // before the progress is read, so that the host tells of any further
+	progress := s.readPath.TailProgress(op.Shard)
+	if u.bytes.Load() > maxUnconfirmedBytes {
+		a.flagAt, a.endAt = 0, 0
+	}
+	leaves, lookAt := s.mayLeave(&a, &progress, op.now)
+	if leaves {
+		shard.count.Add(-1)
+		op.session.out.add(a.Reply)
+		return true
+	}
+	var buffer []byte
+	if n := len(shard.list); n < cap(shard.list) {
+		buffer = shard.list[:n+1][n].Body
+	}
+	a.Body = append(buffer[:0], a.Body...)
+	shard.list = append(shard.list, a)
+	u.bytes.Add(int64(len(a.Body) + unconfirmedOverhead))
+	u.lookBy(lookAt)
+	return false
+}
+
+// HasConfirmed reports whether Worker.SendConfirmed has answers to send.
+func (s *Server) HasConfirmed() bool { return s.unconfirmed.hasProgress.Load() }
+
+// SendConfirmed sends the answers that have been confirmed, or can wait no longer. RunDue does so too.
+func (w *Worker) SendConfirmed(now flow.Instant) {
+	u := &w.server.unconfirmed
+	if u.hasProgress.Load() {
+		w.confirmedShards = u.takeProgressed(w.confirmedShards)
+		for _, id := range w.confirmedShards {
+			w.sendConfirmedOf(id, now)
+		}
+	}
+	if due := u.due.Load(); int64(now) >= due && u.due.CompareAndSwap(due, int64(flow.Never)) {
+		for id := range u.byShard {
+			if u.byShard[id].count.Load() > 0 {
+				w.sendConfirmedOf(shardmap.ShardID(id), now)
+			}
+		}
+	}
+	w.flushRetried()
+}
+
+func (w *Worker) sendConfirmedOf(id shardmap.ShardID, now flow.Instant) {
+	s, u := w.server, &w.server.unconfirmed
+	shard := &u.byShard[id]
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	progress, list, kept, freed, due := s.readPath.TailProgress(id), shard.list, 0, 0, flow.Never
+	for i := range list {
+		a, size := &list[i], len(list[i].Body)+unconfirmedOverhead
+		if leaves, lookAt := s.mayLeave(a, &progress, now); !leaves {
+			list[kept], list[i] = list[i], list[kept]
+			kept, due = kept+1, min(due, lookAt)
+			continue
+		}
+		a.session.out.add(a.Reply)
+		w.retried, freed, a.session = append(w.retried, &a.session.out), freed+size, nil
+		if cap(a.Body) > maxKeptBody {
+			a.Body = nil
+		}
+	}
+	shard.list = list[:kept]
+	shard.count.Store(int32(kept))
+	u.bytes.Add(int64(-freed))
+	u.lookBy(due)
+}
