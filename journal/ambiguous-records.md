@@ -52,7 +52,8 @@ That rule [refused ordinary exports](bugs/an-export-with-an-optional-field-is-re
 | A deprecated field is doubted beside any column | Its producer has said that it is replaced. |
 
 What it gives up: a producer that writes both names with unlike values, as an ID and its token, and then leaves the old one as a null. Suspecting a column whose name resembles the field's was rejected on paper, since `merchant_name` and `card_brand` are in every wide export.
-Suspecting a column that maps one to one onto the field was too: in a small file, every unique column does.
+Suspecting a column that maps one to one onto the field was too: in a small file, every unique column does. So were both tests together: a guest's payment has no `customer_id` and has a `customer_email`, and its rows are those of a migration to a token.
+Only their order differs, and a rollout over many producers mixes that too.
 
 Under `--absent`, an undeclared value stays unsuspected. A flag there would leave no setting under which a producer can add a column.
 

@@ -15,8 +15,25 @@ import (
 // companion names an undeclared column and a needed value.
 type companion struct {
 	column, value string
-	// isUnset stands for the column when Protobuf has left it unset, which an old producer does with a new name too.
-	isUnset bool
+	holding       holding
+}
+
+// holding is what a column has had beside a value. A new name has its default in the records of an old producer, so a column that
+// has had only what may be a default is a companion only while it has that.
+type holding uint8
+
+const (
+	anyValue  holding = iota
+	unsetOnly         // Protobuf has left it unset
+	zeroOrOne         // beside a number; a column of flags has both, and either may be a table's default
+	holdings
+)
+
+// knownCompanions caches, for one column and each holding, the values that it is a companion of.
+type knownCompanions [holdings]valueSet
+
+func (b *builder) newKnownCompanions() *knownCompanions {
+	return &knownCompanions{b.newValueSet(), b.newValueSet(), b.newValueSet()}
 }
 
 // maxCompanions bounds the memory that JSON objects with ever new names can take. Further columns stay suspect.
@@ -31,7 +48,7 @@ type Companions struct {
 func (c *Companions) has(pair companion) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.seen[pair]
+	return c.seen[pair] || c.seen[companion{pair.column, pair.value, anyValue}]
 }
 
 func (c *Companions) add(pair companion) {
@@ -56,11 +73,22 @@ type undeclaredValue struct {
 	column  string
 	value   api.Value
 	isUnset bool
-	beside  valueSet // a cache of the column's companions, which outlasts the record
+	beside  *knownCompanions // it outlasts the record
 }
 
-func (b *builder) pairOf(u *undeclaredValue, value int) companion {
-	return companion{u.column, b.values[value].Name, u.isUnset}
+func (b *builder) pairOf(u *undeclaredValue, slot int) companion {
+	pair := companion{u.column, b.values[slot].Name, anyValue}
+	if u.isUnset {
+		pair.holding = unsetOnly
+	} else if b.slots[slot].kind.IsNumber() && isZeroOrOne(u.value) {
+		pair.holding = zeroOrOne
+	}
+	return pair
+}
+
+func isZeroOrOne(v api.Value) bool {
+	whole, fraction, _ := strings.Cut(v.String(), ".")
+	return (whole == "0" || whole == "1") && strings.TrimRight(fraction, "0") == ""
 }
 
 // learnCompanions enters the current record's.
@@ -76,13 +104,16 @@ func (b *builder) learnCompanions(row schema.Row) {
 	}
 	for i := range b.undeclared {
 		u := &b.undeclared[i]
-		if u.beside.covers(b.present) {
+		if u.beside[anyValue].covers(b.present) {
 			continue
 		}
 		for slot := range b.markValue() {
-			if b.present.has(slot) && !u.beside.has(slot) && !mayBeCopy(b.inputs[slot].Value, u.value) {
-				b.companions.add(b.pairOf(u, slot))
-				u.beside.add(slot)
+			if !b.present.has(slot) || u.beside[anyValue].has(slot) {
+				continue
+			}
+			if pair := b.pairOf(u, slot); !u.beside[pair.holding].has(slot) && !mayBeCopy(b.inputs[slot].Value, u.value) {
+				b.companions.add(pair)
+				u.beside[pair.holding].add(slot)
 			}
 		}
 	}
@@ -104,10 +135,12 @@ func mayBeCopy(a, b api.Value) bool {
 // mayHold reports whether an undeclared value may be that of a slot, which the current record has as a null.
 // A deprecated field has been replaced, whatever once came beside it.
 func (b *builder) mayHold(u *undeclaredValue, slot int) bool {
-	if !u.beside.has(slot) && b.companions.has(b.pairOf(u, slot)) {
-		u.beside.add(slot)
+	pair := b.pairOf(u, slot)
+	known := u.beside[pair.holding]
+	if !known.has(slot) && b.companions.has(pair) {
+		known.add(slot)
 	}
-	return !u.beside.has(slot) || b.deprecated.has(slot)
+	return !known.has(slot) || b.deprecated.has(slot)
 }
 
 func (b *builder) mayHaveMoved(slot int) bool {

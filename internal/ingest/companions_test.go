@@ -15,6 +15,8 @@ func TestAColumnThatComesBesideAFieldIsNoNewNameOfIt(t *testing.T) {
 	}{
 		"another value":      {[2]string{"5", "EUR"}, false},
 		"never beside it":    {[2]string{"5", ""}, true},
+		"a default of 0":     {[2]string{"5", "0.00"}, true},
+		"a default of 1":     {[2]string{"5", "1"}, true},
 		"a copy":             {[2]string{"5", "5"}, true},
 		"a copy in cents":    {[2]string{"12", "1200"}, true},
 		"a copy with a sign": {[2]string{"1299", "USD 12.99"}, true},
@@ -50,6 +52,14 @@ func TestAColumnThatComesBesideAFieldIsNoNewNameOfIt(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAColumnOfZerosAndOnesIsNoNewNameOfANumber(t *testing.T) {
+	const start = "e,1799100000000,c,payment,ok,"
+	file := "id,time,card,type,status,amount,is_fraud,fee\n" + start + "5,0,30\n" + start + ",1,0\n"
+	if err := loadFor(t, parseSchema(t, []byte(lacksSchema)), file, flags(t, "--absent", "note")).err; err != nil {
+		t.Error(err)
 	}
 }
 

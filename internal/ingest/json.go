@@ -45,7 +45,7 @@ type jsonNode struct {
 	nullPath  string // what is null if it is: itself, or the parent of a dynamoNull
 	holder    string // its laterHolder
 
-	beside, besideUnset valueSet // see undeclaredValue
+	beside *knownCompanions
 
 	isConnectors bool // in the current record it is the connector's own, and so stands in for no column of the row
 	surveyedBy   *survey

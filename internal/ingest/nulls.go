@@ -57,13 +57,9 @@ func (j *jsonWalker) listUndeclared() {
 			continue
 		}
 		if node.beside == nil {
-			node.beside, node.besideUnset = j.newValueSet(), j.newValueSet()
+			node.beside = j.newKnownCompanions()
 		}
-		u := undeclaredValue{node.name, j.ignoredValues[i], j.unsetColumns[node.name], node.beside}
-		if u.isUnset {
-			u.beside = node.besideUnset
-		}
-		j.undeclared = append(j.undeclared, u)
+		j.undeclared = append(j.undeclared, undeclaredValue{node.name, j.ignoredValues[i], j.unsetColumns[node.name], node.beside})
 	}
 }
 

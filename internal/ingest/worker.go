@@ -27,8 +27,8 @@ type worker struct {
 	uses         []*columnUse // of the undeclared columns that have a value in the current record
 
 	cells   []cell
-	watched []*columnUse // of a table's watched columns
-	beside  []valueSet   // of the same; see undeclaredValue
+	watched []*columnUse       // of a table's watched columns
+	beside  []*knownCompanions // of the same
 	json    *jsonWalker
 }
 
@@ -39,7 +39,7 @@ func newWorker(r *Reader) *worker {
 		return w
 	}
 	for range r.file.columns.watched {
-		w.beside = append(w.beside, w.newValueSet())
+		w.beside = append(w.beside, w.newKnownCompanions())
 	}
 	return w
 }
