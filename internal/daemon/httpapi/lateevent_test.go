@@ -54,8 +54,28 @@ func TestACheckOfAPastEventIsNotTrusted(t *testing.T) {
 `)
 	check := func(unsaved object) reply { return c.post("/v1/checks/review", object{"event": unsaved, "save": "no"}) }
 	past, late := object{"card": "c1", "time": ago(10 * time.Minute)}, object{"card": "c1", "time": ago(10 * time.Second)}
-	check(past).is(200, "trusted", "false", "incomplete.hour", "-").says("incomplete.decline", "replay")
+	check(past).is(200, "trusted", "false").says("incomplete.decline", "replay")
+	check(past).says("incomplete.hour", "replay")
+	check(object{"card": "c1", "time": ago(2 * time.Minute)}).is(200, "trusted", "false", "incomplete.hour", "-")
 	check(late).is(200, "trusted", "true")
 	check(object{"card": "c1"}).is(200, "trusted", "true")
 	c.post("/v1/batch", object{"check": "review", "events": []object{past, late}}).is(200, "trusted", "false", "results.*.trusted", "false true")
+}
+
+func TestAValueThatEndsAtAPastEventIsTrusted(t *testing.T) {
+	_, c := start(t, `fields: {card: string}
+entities:
+  card: {key: card, objects: {rows: {sequence: {fields: [card], limit: 9}, keep: 1d}}}
+checks:
+  review:
+    previous: {ask: card.rows, reduce: latest, before_event: true}
+    latest:   {ask: card.rows, reduce: latest}
+    hour:     {ask: card.rows, reduce: count, before_event: true, window: 1h}
+`)
+	past := object{"card": "c1", "time": ago(10 * time.Minute)}
+	reviewed := c.post("/v1/checks/review", object{"event": past, "save": "no"}).is(200, "incomplete.previous", "-")
+	reviewed.says("incomplete.latest", "replay")
+	reviewed.says("incomplete.hour", "replay")
+	questions := []object{question("card", "c1", "rows", "last", 1), question("card", "c1", "rows", "last", 1, "until", past["time"])}
+	c.post("/v1/check", object{"event": past, "save": "no", "questions": questions}).is(200, "answers.*.complete", "false true")
 }

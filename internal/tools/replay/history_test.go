@@ -55,13 +55,14 @@ func TestTheUserCanStateWhereTheFilesBegin(t *testing.T) {
 	}
 }
 
-func TestAnUnsavedEventBeforeItsWindowIsListed(t *testing.T) {
+func TestAnUnsavedEventOfThePastIsListed(t *testing.T) {
 	options := Options{Check: "week", Arrival: "arrived", AskFirst: true, Since: longAgo}
 	got := incompleteOf(t, run(t, recentPayments, options, `id,time,arrived,card,amount
-late,2020-03-08T10:00:00Z,2020-03-09T10:00:00Z,c1,1
+late,2020-03-09T09:56:00Z,2020-03-09T10:00:00Z,c1,1
+yesterday,2020-03-08T10:00:00Z,2020-03-09T10:00:00Z,c1,1
 past,2020-03-01T10:00:00Z,2020-03-09T10:00:00Z,c1,1
 `))
-	if !slices.Equal(got, []string{"", "total"}) {
+	if !slices.Equal(got, []string{"", "total", "total"}) {
 		t.Errorf("incomplete are %q", got)
 	}
 }

@@ -211,12 +211,14 @@ func (j *joiner) writeRow() error {
 	for _, value := range j.doubted {
 		j.answers[value].Complete = false
 	}
+	eventTime := j.cells[1].value.Int()
+	isPast := j.AskFirst && j.arrival-eventTime > api.MaxLateness.Milliseconds()
 	for i := range j.answers {
-		answer := &j.answers[i]
-		missesOwnEvent := j.cells[1].value.Int() < answer.From.UnixMilli() // a live check flags that too
-		answer.Complete = answer.Complete && !missesOwnEvent && !j.reachesBeforeStart(j.check.ValueOfAnswer(&j.plan, i), answer)
+		answer, value := &j.answers[i], j.check.ValueOfAnswer(&j.plan, i)
+		isOfAnotherTime := eventTime < answer.From.UnixMilli() || isPast && !answer.From.IsZero() && !j.check.Values[value].EndsAtEvent() // as a live check says
+		answer.Complete = answer.Complete && !isOfAnotherTime && !j.reachesBeforeStart(value, answer)
 	}
-	j.check.ComputeRow(&j.plan, j.event, time.UnixMilli(j.cells[1].value.Int()), j.answers)
+	j.check.ComputeRow(&j.plan, j.event, time.UnixMilli(eventTime), j.answers)
 	var incomplete []string
 	for i := range j.check.Names {
 		answer, c := &j.answers[i], &j.cells[firstValueColumn+i]
