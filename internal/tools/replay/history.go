@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -53,12 +54,26 @@ func (k *kinds) of(row schema.Row) int {
 // never is the first arrival of events that the files lack.
 const never = math.MaxInt64
 
-// firstArrivals has the earliest arrivals in a part of the input. It goes by arrivals, since an old event that arrived late
+// series sums up the arrivals of one kind of event, or of the events that one object takes.
+type series struct {
+	first, last int64
+	count       int
+	host        int // the commonest kind in the file of its first arrival
+}
+
+func (s *series) merge(other series) {
+	if other.first < s.first {
+		s.first, s.host = other.first, other.host
+	}
+	s.last, s.count = max(s.last, other.last), s.count+other.count
+}
+
+// firstArrivals describes a part of the input. It goes by arrivals, since an old event that arrived late
 // doesn't show that the files have the others of its time.
 type firstArrivals struct {
-	ofKind   []int64
-	ofObject []int64 // as in definition.objects
-	takes    []bool  // by object and then by kind: whether the object has had an event of that kind
+	ofKind   []series
+	ofObject []series // as in definition.objects
+	takes    []bool   // by object and then by kind: whether the object has had an event of that kind
 }
 
 // askedObject is an object that the check asks about.
@@ -78,39 +93,62 @@ func (d *definition) listObjects() {
 }
 
 func (d *definition) newFirstArrivals() firstArrivals {
-	kinds := len(d.kinds.names) + 1
-	return firstArrivals{slices.Repeat([]int64{never}, kinds), slices.Repeat([]int64{never}, len(d.objects)), make([]bool, kinds*len(d.objects))}
+	kinds, none := len(d.kinds.names)+1, []series{{first: never}}
+	return firstArrivals{slices.Repeat(none, kinds), slices.Repeat(none, len(d.objects)), make([]bool, kinds*len(d.objects))}
 }
 
 func (f *firstArrivals) add(d *definition, row schema.Row, arrival int64) {
-	kind := d.kinds.of(row)
-	f.ofKind[kind] = min(f.ofKind[kind], arrival)
+	kind, one := d.kinds.of(row), series{first: arrival, last: arrival, count: 1}
+	f.ofKind[kind].merge(one)
 	for i := range d.objects {
-		o, takes := &d.objects[i], &f.takes[i*len(f.ofKind)+kind]
-		if (!*takes || arrival < f.ofObject[i]) && o.entity.HasKey(row) && o.Takes(row) {
-			*takes, f.ofObject[i] = true, min(f.ofObject[i], arrival)
+		if o := &d.objects[i]; o.entity.HasKey(row) && o.Takes(row) {
+			f.takes[i*len(f.ofKind)+kind] = true
+			f.ofObject[i].merge(one)
 		}
 	}
 }
 
 func (f *firstArrivals) merge(other firstArrivals) {
-	for i, first := range other.ofKind {
-		f.ofKind[i] = min(f.ofKind[i], first)
+	for i := range other.ofKind {
+		f.ofKind[i].merge(other.ofKind[i])
 	}
-	for i, first := range other.ofObject {
-		f.ofObject[i] = min(f.ofObject[i], first)
+	for i := range other.ofObject {
+		f.ofObject[i].merge(other.ofObject[i])
 	}
 	for i, takes := range other.takes {
 		f.takes[i] = f.takes[i] || takes
 	}
 }
 
+// mergeFile takes all of one file.
+func (f *firstArrivals) mergeFile(file firstArrivals) {
+	host := slices.Index(file.ofKind, slices.MaxFunc(file.ofKind, func(a, b series) int { return cmp.Compare(a.count, b.count) }))
+	for _, all := range [][]series{file.ofKind, file.ofObject} {
+		for i := range all {
+			all[i].host = host
+		}
+	}
+	f.merge(file)
+}
+
+// leastChance is how likely a late first arrival must be, for events that are spread evenly over their host's period.
+const leastChance = 0.01
+
+// beginning returns a series' first arrival. If it is so rare that chance explains the wait for that, it returns its host's.
+func (f *firstArrivals) beginning(s series) int64 {
+	host := f.ofKind[s.host]
+	if s.first > host.first && s.first < host.last && math.Pow(float64(host.last-s.first)/float64(host.last-host.first), float64(s.count)) >= leastChance {
+		return host.first
+	}
+	return s.first
+}
+
 // startOf returns the time from which the files have all of an object's events.
 func (f *firstArrivals) startOf(object int) int64 {
-	start := f.ofObject[object]
-	for kind, first := range f.ofKind {
+	start := f.beginning(f.ofObject[object])
+	for kind, events := range f.ofKind {
 		if f.takes[object*len(f.ofKind)+kind] {
-			start = max(start, first)
+			start = max(start, f.beginning(events))
 		}
 	}
 	return start
@@ -119,7 +157,7 @@ func (f *firstArrivals) startOf(object int) int64 {
 // findHistoryStarts follows the reading of the files. It sets the start of each object and each value, and the summary's LateStart.
 func (r *Replay) findHistoryStarts() {
 	r.objectStarts, r.valueStarts = map[codec.ObjectRef]int64{}, make([]int64, len(r.check.Values))
-	latest := slices.Min(r.first.ofKind)
+	latest := slices.MinFunc(r.first.ofKind, func(a, b series) int { return cmp.Compare(a.first, b.first) }).first
 	for i, o := range r.objects {
 		start := r.first.startOf(i)
 		if !r.Since.IsZero() {

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -39,6 +40,36 @@ func TestAnOldEventOfAnotherKindMakesNoWindowComplete(t *testing.T) {
 		got := incompleteOf(t, run(t, accountSchema, Options{Check: "score", On: []string{"type=payment"}}, files...))
 		if want := []string{"payments recent actions", "payments recent actions", ""}; !slices.Equal(got, want) {
 			t.Errorf("%d files: incomplete are %q, want %q", len(files), got, want)
+		}
+	}
+}
+
+func TestARareKindAmongAnExportsOtherRowsBeginsWithThem(t *testing.T) {
+	rows := func(kind string, days ...int) (text string) {
+		for n, day := range days {
+			text += fmt.Sprintf("%s%d-%d,2020-03-%02dT10:00:00Z,%[1]s,a,\n", kind, day, n, day)
+		}
+		return text
+	}
+	early, late := rows("payment", 1, 3, 5, 7, 9, 11, 13, 15), rows("payment", 17, 19, 21, 23, 25, 27, 29, 31)
+	for name, c := range map[string]struct {
+		files  []string
+		listed int // of the payments
+	}{
+		"in one file":              {[]string{early + late + rows("dispute", 20)}, 4},
+		"in a later part":          {[]string{early, late + rows("dispute", 20)}, 4},
+		"beside an old profile":    {[]string{oldProfile + early + late + rows("dispute", 20)}, 4},
+		"in a file of its own":     {[]string{early + late, rows("dispute", 20)}, 14},
+		"too many to be by chance": {[]string{early + late + rows("dispute", 20, 22, 24, 26, 28, 30)}, 14},
+	} {
+		for i := range c.files {
+			c.files[i] = accountHeader + c.files[i]
+		}
+		for _, v := range []struct{ check, value string }{{"risk", "disputes"}, {"score", "actions"}} {
+			got := incompleteOf(t, run(t, accountSchema, Options{Check: v.check, On: []string{"type=payment"}}, c.files...))
+			if listed := strings.Count(strings.Join(got, " "), v.value); listed != c.listed {
+				t.Errorf("%s: %d rows list %s, want %d", name, listed, v.value, c.listed)
+			}
 		}
 	}
 }

@@ -91,18 +91,22 @@ func (r *Replay) readSources(ctx context.Context, idle chan *shuffleWriter, rows
 		if err != nil {
 			return fmt.Errorf("%s: %w", source.Name, err)
 		}
-		start, firstBatch := before, len(r.groupOf)
+		start, firstBatch, ofFile := before, len(r.groupOf), r.newFirstArrivals()
 		progress := func() Progress { return Progress{"reading", start + reader.BytesRead(), total} }
 		r.stage.Store(&progress)
 		err = ingest.Read(ctx, reader, func(batch []ingest.Row) splitBatch {
 			s := &splitter{Replay: r, first: r.newFirstArrivals(), out: <-idle, encoder: r.codec.NewEncoder(), answers: make([]api.Answer, len(r.check.Names))}
 			defer func() { idle <- s.out }()
 			return s.splitRows(batch, firstBatch)
-		}, func(batch splitBatch) error { return r.take(source.Name, batch, rows) })
+		}, func(batch splitBatch) error {
+			ofFile.merge(batch.first)
+			return r.take(source.Name, batch, rows)
+		})
 		if err != nil {
 			return fmt.Errorf("%s: %w", source.Name, err)
 		}
 		before += source.Size
+		r.first.mergeFile(ofFile)
 		for _, note := range reader.Notes() {
 			if r.OnNote != nil {
 				r.OnNote(source.Name, note)
@@ -127,7 +131,6 @@ func (r *Replay) take(source string, batch splitBatch, rows *shuffleWriter) erro
 	number, group := len(r.groupOf), r.summary.Rows/r.groupRows
 	r.groupOf = append(r.groupOf, group)
 	r.summary.Events += batch.events
-	r.first.merge(batch.first)
 	r.summary.Bad += len(batch.bad)
 	for _, bad := range batch.bad {
 		if r.OnBadRow != nil {
