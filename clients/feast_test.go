@@ -27,13 +27,14 @@ online = response.to_df()
 statuses = response.proto.results[online.columns.get_loc("median")].statuses
 print(*online[["card", "attempts_1h", "median", "is_busy"]].values[-3:].tolist(), *map(FieldStatus.Name, statuses[-3:]))
 
-def past(card, seconds):
-    moment = pandas.DataFrame({"card": [card], "event_timestamp": [pandas.Timestamp(int(sys.argv[1]) + seconds, unit="s", tz="UTC")]})
+def past(card, seconds, microseconds=0):
+    at = pandas.Timestamp((int(sys.argv[1]) + seconds) * 10**6 + microseconds, unit="us", tz="UTC")
+    moment = pandas.DataFrame({"card": [card], "event_timestamp": [at]})
     return store.get_historical_features(moment, names).to_df()
 
 print(past("regular", 2)[online.columns].values.tolist() == online.values[-1:].tolist())
-for card, seconds in ("bot", 103), ("burst", 0), ("regular", 7200):
-    print(past(card, seconds)[["attempts_1h", "median"]].astype(float).values.tolist())
+for moment in ("bot", 103), ("burst", 0), ("regular", 7200), ("regular", -5), ("fine", 0, 456), ("fine", 0, 1456):
+    print(past(*moment)[["attempts_1h", "median"]].astype(float).values.tolist())
 `
 
 // It follows examples/feast/README.md, with the Feast that ".ci/run clients" installs.
@@ -56,12 +57,15 @@ func TestFeastServesWhatItWasTrainedOn(t *testing.T) {
 	for n := range 40 {
 		events += fmt.Sprintf("b%d,%d000,burst,1\n", n, start)
 	}
+	for _, fraction := range []time.Duration{1456 * time.Microsecond, 456 * time.Microsecond} { // as a database writes times, and out of order
+		events += fmt.Sprintf("f%d,%s,fine,1\n", fraction, time.Unix(start, 0).Add(fraction).UTC().Format(time.RFC3339Nano))
+	}
 	b.must(os.WriteFile(filepath.Join(b.dir, "events.csv"), []byte(events), 0o600))
 	b.run(devtest.Binary(t), "import", "--addr", addr, "events.csv")
 	b.run(devtest.Binary(t), "replay", "--schema", "schema.yaml", "--check", "card_activity", "--label", "card", "-o", "card_activity.parquet", "events.csv")
 	b.run(filepath.Join(root, "bin/feast/bin/feast"), "apply")
 	got, err := b.command(filepath.Join(root, "bin/feast/bin/python"), "-c", readThroughFeast, fmt.Sprint(start)).Output()
-	const want = "['1499', 0, nan, False] ['bot', 101, nan, True] ['regular', 3, 1.25, True] PRESENT NOT_FOUND PRESENT\nTrue\n[[101.0, nan]]\n[[40.0, 1.0]]\n[[nan, nan]]\n"
+	const want = "['1499', 0, nan, False] ['bot', 101, nan, True] ['regular', 3, 1.25, True] PRESENT NOT_FOUND PRESENT\nTrue\n[[101.0, nan]]\n[[40.0, 1.0]]\n[[nan, nan]]\n[[nan, nan]]\n[[1.0, 1.0]]\n[[2.0, 1.0]]\n"
 	if err != nil || string(got) != want {
 		t.Errorf("got %s, %v", got, err)
 	}

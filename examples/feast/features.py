@@ -22,15 +22,24 @@ def trusted_rows(batch: pyarrow.RecordBatch, first_row: int) -> pyarrow.Table:
     }
     columns["time"] = batch["time"].cast(MICROSECONDS)
     # Among a card's rows of one time, Feast takes the one that was "created" last, which has counted them all.
-    columns["lately_row"] = pyarrow.array(range(first_row, first_row + len(batch)), MICROSECONDS)
+    columns["lately_row"] = pyarrow.array(range(first_row + 1, first_row + 1 + len(batch)), MICROSECONDS)
     return pyarrow.table(columns).filter(pyarrow.compute.equal(batch["lately_status"], "saved"))
 
 
-def expiries_of(rows: pyarrow.Table, key: str) -> pyarrow.Table:
-    """Follow each row with a null one, or Feast would use its values long after their windows have moved on."""
-    columns = {field.name: pyarrow.nulls(len(rows), field.type) for field in rows.schema}
-    later = pyarrow.compute.add(rows["time"], timedelta(microseconds=1))
-    return pyarrow.table(columns | {key: rows[key], "time": later, "lately_row": rows["lately_row"]})
+def nulls_around(rows: pyarrow.Table, key: str) -> pyarrow.Table:
+    """Follow each row with a null one, or Feast would use its values long after their windows have moved on.
+
+    A replay cuts times to the millisecond, so a row stands for all of one. Each key also gets a null row in 1970,
+    since Feast drops a training row that precedes all those of its key.
+    """
+    keys = rows[key].unique()
+    expiries = pyarrow.compute.add(rows["time"], timedelta(milliseconds=1))
+    count, zero = len(rows) + len(keys), pyarrow.scalar(0, MICROSECONDS)
+    columns = {field.name: pyarrow.nulls(count, field.type) for field in rows.schema}
+    columns[key] = pyarrow.chunked_array([*rows[key].chunks, keys])
+    columns["time"] = pyarrow.chunked_array([*expiries.chunks, pyarrow.repeat(zero, len(keys))])
+    columns["lately_row"] = pyarrow.repeat(zero, count)  # so an event of the next millisecond wins
+    return pyarrow.table(columns)
 
 
 def history_of(replay: str, key: str) -> FileSource:
@@ -42,7 +51,7 @@ def history_of(replay: str, key: str) -> FileSource:
             first_row = 0
             for batch in source.iter_batches():
                 rows = trusted_rows(batch, first_row)
-                out.write_table(pyarrow.concat_tables([rows, expiries_of(rows, key)]))
+                out.write_table(pyarrow.concat_tables([rows, nulls_around(rows, key)]))
                 first_row += len(batch)
     return FileSource(path=copy, timestamp_field="time", created_timestamp_column="lately_row")
 

@@ -22,8 +22,11 @@ The test's own history began ten minutes before its rows, so it had compared inc
 
 A second tester asked the history about a moment a day after a card's last payment. It said 3 attempts in the last hour, and the online store 0. Feast takes a card's latest row of any age, and any one of several rows with one time.
 
-The copy now follows each row with a null row one microsecond later, so a value stands only for the moment at which it was computed. It numbers the rows in Feast's `created_timestamp_column`, so the last of one time wins, and it keeps only saved events.
+The copy now follows each row with a null row one millisecond later, so a value stands only for the moment at which it was computed. It numbers the rows in Feast's `created_timestamp_column`, so the last of one time wins, and it keeps only saved events.
 A `ttl` was the obvious fix. But Feast's SQL stores round it down to whole seconds, where 0 means for ever; a window can move within one second; and its file store drops a training row that has no match, where the user should see null.
+
+A third tester found two faults in that fix. The null row first came a microsecond later, and a replay cuts times to the millisecond, so training on a database's own times got only nulls.
+And the file store still dropped a training row from before its card's first event. Each card now has a null row in 1970, and a null row loses to an event of the same time.
 
 ## Test
 
