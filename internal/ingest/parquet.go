@@ -83,12 +83,9 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 	}
 	r.columns = resolveColumns(p, names)
 	r.excess = make([]int64, len(names))
+	p.noteLocalColumns(r.source, types)
 	for slot, column := range r.source {
-		if column == noColumn {
-			continue
-		}
-		if r.converters[column] != nil {
-			p.noteLocalColumn(&p.slots[slot], types[column])
+		if column == noColumn || r.converters[column] != nil {
 			continue
 		}
 		if !p.isDropped(slot) && slices.Contains(wide, column) {

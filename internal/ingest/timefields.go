@@ -16,12 +16,28 @@ import (
 // localLayout writes a timestamp that has no zone.
 const localLayout = "2006-01-02T15:04:05.999"
 
-// noteLocalColumn is for a Parquet column that feeds a slot. The column's type shows that the zone is needed, even if all its values are null.
-func (p *plan) noteLocalColumn(s *slot, t parquet.Type) {
-	timestamp, _ := logicalTypeOf(t).(*format.TimestampType)
-	s.hasLocalClock = s.kind.IsNumber() && (timestamp != nil && !timestamp.IsAdjustedToUTC || t.Kind() == parquet.Int96 && p.times.isLocal)
-	if s.hasLocalClock {
-		p.effects.timeZone.mark()
+// noteLocalColumns finds the number fields whose Parquet columns count a local clock's time. A column's type shows that the zone is
+// needed, even if all its values are null. If the mapping says that the event's timestamp is wrongly labelled as UTC, so are the others.
+func (p *plan) noteLocalColumns(columnOfSlot []int, types []parquet.Type) {
+	timestampOf := func(slot int) (timestamp *format.TimestampType, isInt96 bool) {
+		if columnOfSlot[slot] == noColumn {
+			return nil, false
+		}
+		t := types[columnOfSlot[slot]]
+		timestamp, _ = logicalTypeOf(t).(*format.TimestampType)
+		return timestamp, t.Kind() == parquet.Int96
+	}
+	isMislabelled := p.times.isLocal && slices.ContainsFunc(p.timeSlots, func(slot int) bool {
+		timestamp, _ := timestampOf(slot)
+		return timestamp != nil && timestamp.IsAdjustedToUTC
+	})
+	for i := range columnOfSlot {
+		s := &p.slots[i]
+		timestamp, isInt96 := timestampOf(i)
+		s.hasLocalClock = s.kind.IsNumber() && (timestamp != nil && (!timestamp.IsAdjustedToUTC || isMislabelled) || isInt96 && p.times.isLocal)
+		if s.hasLocalClock {
+			p.effects.timeZone.mark()
+		}
 	}
 }
 
@@ -51,6 +67,9 @@ func (d *Decoder) restoreTimestamps(marks []mark) {
 		}
 		for i := range j.slots {
 			if !j.slots[i].kind.IsNumber() || j.columnOf(i) != m.path || slices.Contains(j.timeSlots, i) {
+				continue
+			}
+			if j.slots[i].isTime && m.kind == utcText { // its text is read as the time's is, which no setting moves
 				continue
 			}
 			from := utcTimestamp

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
@@ -50,6 +51,20 @@ func TestFieldsFollowTheTimeWhereTheFormatNamesNoZone(t *testing.T) {
 		PaidAt deprecated.Int96 `parquet:"paid_at"`
 	}{"n", impala, "c", impala}), flags(t, local...)).want(t, tokyoNotice)
 
+	type labelled struct {
+		ID     string `parquet:"id"`
+		Time   int64  `parquet:"time,timestamp(millisecond)"`
+		Card   string `parquet:"card"`
+		PaidAt int64  `parquet:"paid_at,timestamp(millisecond)"`
+	}
+	loadFor(t, s, parquetFile(t, labelled{"n", elevenOClock, "c", elevenOClock}), flags(t, local...)).want(t, tokyoNotice)
+	loadFor(t, s, parquetFile(t, struct {
+		ID     string `parquet:"id"`
+		Time   int64  `parquet:"time"`
+		Card   string `parquet:"card"`
+		PaidAt int64  `parquet:"paid_at,timestamp(millisecond)"`
+	}{"n", elevenOClock, "c", 1799114400000}), flags(t, local...)).want(t, tokyoNotice)
+
 	numbers := fmt.Sprintf(`{"id":"n","time":%d,"card":"c","paid_at":%[1]d}`, elevenOClock)
 	loadFor(t, s, numbers, flags(t, append(local, "--time-fields", "paid_at")...)).want(t, tokyoNotice)
 	loadFor(t, s, numbers, flags(t, append(local, "--time-fields", "card")...)).wantRefusal(t, "only an int")
@@ -89,6 +104,27 @@ func TestAvrosTimestampsInANumberField(t *testing.T) {
 		event, err := decoder.DecodeRecord(record, nil)
 		if got := fmt.Sprint(Show(s, event), err); !strings.Contains(got, c.want) {
 			t.Errorf("%s with %q: got %s, want %s", c.annotation, c.mapping.TimeFormat, got, c.want)
+		}
+	}
+}
+
+func TestProtobufsTimestampInANumberField(t *testing.T) {
+	r := newFakeRegistry(t)
+	r.addProtobuf("a-value", 1, proto3+`import "google/protobuf/timestamp.proto";
+		message M { string id = 1; google.protobuf.Timestamp time = 2; string card = 3; google.protobuf.Timestamp paid_at = 4; }`)
+	eleven := string(binary.AppendUvarint([]byte{8}, elevenOClock/1000))
+	notice := "\x00" + nested(1, "n") + nested(2, eleven) + nested(3, "c")
+	for _, m := range []Mapping{{}, {TimeZone: "Asia/Tokyo"}, {TimeFields: []string{"paid_at"}}, {TimeFields: []string{"paid_at"}, TimeZone: "Asia/Tokyo", TimeFormat: "local-seconds"}} {
+		s := parseSchema(t, []byte(noticeSchema))
+		decoder, err := NewDecoder(s, &m)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for paidAt, want := range map[string]string{"": `"card":"c"}`, nested(4, eleven): paidInUTC, nested(4, eleven+"\x10\x07"): paidInUTC} {
+			event, err := decoder.DecodeRecord(r.read(r.connect("", ""), notice+paidAt), nil)
+			if got := Show(s, event); err != nil || !strings.Contains(got, want) {
+				t.Errorf("%+v: got %s, %v, want %s", m, got, err, want)
+			}
 		}
 	}
 }

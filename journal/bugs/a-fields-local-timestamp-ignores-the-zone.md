@@ -17,7 +17,9 @@ whose values are all null needs the same flags as the others. The same fault had
 | Avro's and Protobuf's own timestamps | refused as text, so a stream couldn't bring what an import could | read as Parquet's are |
 | A bare number or text, as in Debezium's JSON | no way to place it | `--time-fields`. Nothing in such a record says that the value is a time |
 
+An independent tester found two more, both under `local-`. A Parquet file whose local clocks are labelled as UTC had its time placed and its field not. And `--time-fields` moved a true instant of Avro or Protobuf, though the time stayed.
+
 Taking any text that looks like a time was rejected: an Avro date would have become midnight in UTC, which ignores the zone again.
 String fields are unchanged, since clusters hold keys and IDs in that spelling.
 
-**Test.** `TestALocalTimestampInAFieldIsPlacedInTheZone`, `TestFieldsFollowTheTimeWhereTheFormatNamesNoZone` and `TestAvrosTimestampsInANumberField` in `internal/ingest`.
+**Test.** `TestALocalTimestampInAFieldIsPlacedInTheZone`, `TestFieldsFollowTheTimeWhereTheFormatNamesNoZone`, `TestAvrosTimestampsInANumberField` and `TestProtobufsTimestampInANumberField` in `internal/ingest`.
