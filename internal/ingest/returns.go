@@ -93,13 +93,18 @@ func (w *worker) noteStep(id string, line int) {
 }
 
 // changesForGood reports whether the current update changes a part of its ID that never has the same value again: a version, or a time.
+// A time in the row may be that of its insert, so it counts only if the update shows its change.
 func (b *builder) changesForGood() bool {
-	isCounter := func(word string) bool {
-		return slices.Contains([]string{"version", "revision", "sequence", "seq", "lsn", "scn", "updated", "modified", "timestamp", "time", "ts"}, word)
-	}
 	for n, slot := range b.idSlots {
-		s := &b.slots[slot]
-		if (b.hidesEarlierID || slices.Contains(b.changedParts, n)) && (s.partConfirmed || slices.ContainsFunc(words(s.part), isCounter)) {
+		s, isChanged := &b.slots[slot], slices.Contains(b.changedParts, n)
+		if !isChanged && !b.hidesEarlierID || b.inputs[slot].IsAbsent() {
+			continue
+		}
+		hasWord := func(some ...string) bool {
+			return slices.ContainsFunc(words(s.part), func(word string) bool { return slices.Contains(some, word) })
+		}
+		if s.partConfirmed || hasWord("version", "revision", "sequence", "seq", "lsn", "scn", "updated", "modified") ||
+			hasWord("timestamp", "time", "ts") && (isChanged || !b.envelope.isInRow(s.part)) {
 			return true
 		}
 	}

@@ -47,6 +47,10 @@ func TestAnImportNeedsAllEarlierChangesOfARowWhoseIDCanReturn(t *testing.T) {
 	const row = `{ROW,"type":"view","status":%q,"version":%d}`
 	insert := fmt.Sprintf(`{"op":"c","source":{"lsn":1},"before":null,"after":`+row+"}\n", "pending", 1)
 	update := fmt.Sprintf(`{"op":"u","source":{"lsn":2},"before":`+row+`,"after":`+row+"}\n", "pending", 1, "failed", 2)
+	const (
+		withoutBefore = `{"op":"u","source":{"lsn":2,"ts_ms":7},"before":null,"after":{ROW,"type":"view","status":"failed","order_time":5,"updated_at":6}}`
+		reopened      = `{"op":"u","source":{"lsn":2},"before":{ROW,"type":"view","status":"ok","settled_time":5},"after":{ROW,"type":"view","status":"pending","settled_time":null}}`
+	)
 	for _, c := range []struct {
 		file, id  string
 		isRefused bool
@@ -57,6 +61,10 @@ func TestAnImportNeedsAllEarlierChangesOfARowWhoseIDCanReturn(t *testing.T) {
 		{update, "after.status --verbatim after.status", false},
 		{update, "after.version", false},
 		{update, "source.lsn", false},
+		{withoutBefore, "after.status,after.order_time --absent __before", true},
+		{withoutBefore, "after.status,after.updated_at --absent __before", false},
+		{withoutBefore, "after.status,source.ts_ms --absent __before", false},
+		{reopened, "after.status,after.settled_time --nullable after.settled_time", true},
 		{update, "after.status,source.lsn --uncompared source.lsn", false},
 	} {
 		m := flags(t, strings.Fields("--absent note --changes insert,update --flatten after --id-from after.id,"+c.id)...)

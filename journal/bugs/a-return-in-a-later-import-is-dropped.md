@@ -12,6 +12,8 @@ A single file that began after the row's insert, with pending, failed, pending, 
 **Fix.** Files are also refused if their steps form a cycle. That ends the second case. For the first, an import is refused unless each update that can return has its row's earlier changes in the same files, back to the insert.
 Every accepted import then sees any return, in whichever order the imports come. An ID with the change's place in the log, a version or a time can't return, and the manual's recipe now has that place.
 
+An independent tester found two times that do return: a row's `order_time` without the row before, which no update changes, and a `settled_time` that goes back to null. Neither passes now.
+
 **What else was considered.** None of these was built.
 
 - Refusing every ID without a place in the log, in streams too, would have let [the order of IDs](../returning-ids.md) be deleted. But running streams have such IDs, and a stream that shares its IDs with checks can have no other. It flags its returns, so it would lose a right reading.
