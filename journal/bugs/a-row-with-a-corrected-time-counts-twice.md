@@ -30,12 +30,16 @@ So the second fix is a refusal, narrowed by four tests (`internal/tools/backfill
 | The import is refused only if | That lets this pass |
 | --- | --- |
 | the cluster recognises none of its rows | going live, whose export overlaps; a rerun; a file that has grown |
-| it has at most 256 updates, as many as a note names | a history that is imported one period at a time |
+| it has at most 256 updates, as many as a note names, or no row is shown to be new | a history that is imported one period at a time |
 | some span has forgotten IDs, and events that neither the shard nor a complete note names | small imports after small imports, and beside sparse traffic |
 | some row's own entity has data in such a span | files of new entities |
 
 It takes *some* row, where the dropped try took *every* row, so a new card no longer lets a corrected row through. Two of the package's tests, with ten true rows for a known card, now give `--disjoint`. So must a small daily file
 after a large import. That is the price.
+
+**Larger files.** The size was first the whole test, and an independent tester's 800 corrected rows of 2,000 counted twice. Refusing every import of which no row is recognised would stop the manual's advice to load one period at a time.
+So a larger file passes only on evidence: one of its entities has no unnamed past, it has more updates than that past has events, or it is so large that an earlier import's sample would have about ten of its rows.
+A real day's export has a new card, and a month is as large as the last. One of a closed set of entities, beside live traffic, needs `--disjoint`. An import asks each shard about up to 256 entities, and stops at the first new one. That was not timed.
 
 **The limit.** Only the IDs could find a corrected time in a larger file of other events, beside rows that the cluster has, or in a named event whose values have changed too. The manual says so.
 

@@ -36,11 +36,11 @@ type undecided struct {
 	mu         sync.Mutex
 	period     codec.Period
 	changed    codec.Period // the part of period in which the shards have the same events with other values
-	unnamed    codec.Period // see findUnnamedPast
-	held       bool         // the shards certainly have some of the files' other updates
-	repeats    codec.Tally  // with made IDs, those of them that no import of the files' first rows accounts for
-	recognised bool         // an earlier job's note has one of the undecided updates
-	repaired   bool         // so has the note of a job whose period was repaired since
+	unnamed    unnamedPast
+	held       bool        // the shards certainly have some of the files' other updates
+	repeats    codec.Tally // with made IDs, those of them that no import of the files' first rows accounts for
+	recognised bool        // an earlier job's note has one of the undecided updates
+	repaired   bool        // so has the note of a job whose period was repaired since
 }
 
 // Import saves those events of the files that the cluster doesn't have. If it can't tell, it changes nothing.
@@ -174,7 +174,7 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 	}
 	s.job.findMovedAmongSparse(book, sparse, sorted)
 	var own undecided
-	if s.job.isSmall() && len(book.prefixes) == 0 {
+	if len(book.prefixes) == 0 {
 		if own.unnamed, err = s.findUnnamedPast(ctx, book, ledger, sparse, sorted, verdicts); err != nil {
 			return err
 		}
@@ -218,7 +218,7 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 	defer found.mu.Unlock()
 	found.period = found.period.Hull(own.period)
 	found.changed = found.changed.Hull(own.changed)
-	found.unnamed = found.unnamed.Hull(own.unnamed)
+	found.unnamed.merge(own.unnamed)
 	found.held = found.held || own.held
 	found.repeats.Merge(own.repeats)
 	found.recognised = found.recognised || own.recognised
@@ -261,8 +261,8 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 		return nil, j.refuseMoved(book, j.rows.period)
 	case found.period.Empty() && found.repeats.Count > 0 && !book.hasImportOf(found.repeats) && !options.Overlap && !j.options.Force:
 		return nil, refusePartialOverlap()
-	case found.period.Empty() && !found.unnamed.Empty() && !found.held && book.same() == nil && !options.Disjoint && !j.options.Force:
-		return nil, j.refuseLoneRows(found.unnamed)
+	case found.period.Empty() && j.mayBeCorrections(found.unnamed) && !found.held && book.same() == nil && !options.Disjoint && !j.options.Force:
+		return nil, j.refuseLoneRows(found.unnamed.period)
 	case found.period.Empty():
 		return book.finish(noteImport), nil
 	case mayBeLost:

@@ -31,6 +31,29 @@ func TestALoneRowWithACorrectedTimeIsRefused(t *testing.T) {
 	}
 }
 
+func TestALargerFileOfCorrectedTimesIsRefused(t *testing.T) {
+	c, saved := start(t), series("p", 2000, 1, noon+second)
+	c.live(saved...)
+	c.pass(hour)
+	corrected := slices.Clone(saved[100:900])
+	for i := range corrected {
+		corrected[i].time -= 7 * minute
+	}
+	c.importRefused("corrected", corrected, Import{})
+
+	c.load(append(series("with a new card", 1000, 1, noon-hour), payment{id: "new", time: noon - hour, card: "c2"}), Import{})
+	c.want("c1", "n", day, len(saved)+1000)
+}
+
+func TestLargeImportsOfTheSameCardsDoNotRefuseOneAnother(t *testing.T) {
+	c := start(t)
+	for period, rows := range []int{5000, 4000, 1000} {
+		c.load(series(fmt.Sprint("period ", period), rows, 10, noon-int64(5-period)*hour), Import{UniqueIDs: true})
+		c.pass(hour)
+	}
+	c.want("c1", "n", day, 10_000)
+}
+
 func TestNewRowsBesideForgottenEventsAreImported(t *testing.T) {
 	c, live := start(t), series("live", 100, 1, noon+second)
 	c.live(live...)
