@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
 func TestAColumnThatComesBesideAFieldIsNoNewNameOfIt(t *testing.T) {
@@ -60,6 +62,15 @@ func TestAColumnOfZerosAndOnesIsNoNewNameOfANumber(t *testing.T) {
 	file := "id,time,card,type,status,amount,is_fraud,fee\n" + start + "5,0,30\n" + start + ",1,0\n"
 	if err := loadFor(t, parseSchema(t, []byte(lacksSchema)), file, flags(t, "--absent", "note")).err; err != nil {
 		t.Error(err)
+	}
+}
+
+func TestKnownAValueMovesToAColumnThatCameBesideIt(t *testing.T) {
+	const start = "e,1799100000000,"
+	file := "id,time,card,card_token,type,status,amount\n" + start + "c1,tok_a,payment,ok,5\n" + start + ",tok_a,payment,ok,5\n"
+	o := loadFor(t, parseSchema(t, []byte(lacksSchema+"  all: {key: type, objects: {n: {counter: {}, keep: 1d, bucket: 1h}}}\n")), file, flags(t, "--absent", "note"))
+	if bug := knownbug.Open(t, "a-value-moves-to-a-column-that-came-beside-it"); o.err == nil {
+		bug.Errorf("the second payment is read as having no card")
 	}
 }
 

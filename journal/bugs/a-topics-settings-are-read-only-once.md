@@ -18,4 +18,4 @@ which includes one after a time with none. A reassignment can look like that wit
 
 **Cost.** One more request to the brokers each second. From Kafka 4.1 on, a partition whose replicas were all down is flagged even if they had stopped cleanly.
 
-**What remains.** With the setting off and no consumer running, an unclean election that cuts off only unread records leaves no trace but a new epoch.
+**What remains.** With the setting off and no consumer running, an unclean election that cuts off only unread records [leaves no trace but a new epoch](an-unwatched-election-cuts-unread-records.md).

@@ -60,3 +60,16 @@ func TestKnownADeadLettersFlagOutlastsItsCorrection(t *testing.T) {
 	s.passAndCatchUp(hour)
 	s.wantCompleteCount(bug, 1)
 }
+
+func TestKnownAnUnwatchedElectionCutsUnreadRecords(t *testing.T) {
+	s := steadyStream(t, 1000)
+	s.appendPayments(0, 10)
+	s.catchUp()
+	s.appendPayments(0, 20)
+	s.truncateAt(&s.logs[0], 10)
+	s.catchUp()
+	bug := knownbug.Open(t, "an-unwatched-election-cuts-unread-records")
+	if got := s.ask(api.Question{Entity: "card", Key: "c1", Object: "count", Window: 5 * time.Hour}); got.Complete && got.Value != 30 {
+		bug.Errorf("the count is %d of 30, and complete", got.Value)
+	}
+}
