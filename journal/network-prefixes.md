@@ -26,7 +26,7 @@ Its clients compile a schema's derived fields together, and if one fails they ta
 | option | verdict |
 | --- | --- |
 | Wait only for rules 7 | Those say that all nodes are upgraded. Clients come afterwards. |
-| Also refuse such a client the map | Safe, since it can't work with its older schema either. But applying the schema would stop every old gateway at once. |
+| Also refuse such a client the map | Safe, since it can't work with its older schema either: in one run, a running gateway of a680ff8b refused every event and check, and named the cause. But applying the schema would so stop every old gateway at once. |
 | **Also refuse the change while such a client is connected** | Chosen. The operator learns of it beforehand, with its host. Only a client that was off, or cut off, meets the refusal of the map. |
 
 `lately init` refuses the schema if a founding node is old.
