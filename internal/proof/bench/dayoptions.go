@@ -16,14 +16,16 @@ import (
 const (
 	smallNodes, smallCoresPerNode = 6, 2
 	// smallCapacity is that of the manual's machine, for runs that aren't given their own.
-	smallCapacity = 40_000
+	smallCapacity = 42_400
 
 	sliceSize                     = "slice"
 	sliceNodes, sliceCoresPerNode = 24, 1
 	sliceClients, sliceConsumers  = 960, 32
 
-	// leastLoadCPUs is what the load and the router need beside the nodes.
-	leastLoadCPUs = 6
+	// The load needs leastLoadCPUs beside the nodes. If it keeps ampleLoadCPUs, the nodes' routers get one CPU for every
+	// nodesPerRouterCPU. On a node's own CPUs, its router interrupts it 5,000 times a second.
+	leastLoadCPUs, ampleLoadCPUs = 6, 12
+	nodesPerRouterCPU            = 2
 )
 
 // badDayDefaults gives each zone as many load processes as the others. The node that joins has CPUs of its own.
@@ -56,6 +58,9 @@ func badDayDefaults(o *options, given func(string) bool) {
 	cpus, needed := probe.AllowedCPUs(), (o.Nodes+1)*coresPerNode
 	if !given("server-cpus") && !given("client-cpus") && needed > 0 && len(cpus) >= needed+leastLoadCPUs {
 		o.ServerCPUs = cpus[len(cpus)-needed:]
+		if routers := o.Nodes / nodesPerRouterCPU; !given("router-cpus") && len(cpus) >= needed+routers+ampleLoadCPUs {
+			o.RouterCPUs = cpus[:routers]
+		}
 	}
 }
 

@@ -246,6 +246,7 @@ type options struct {
 	ServerCPUs     probe.CPUs
 	GatewayCPUs    probe.CPUs
 	ClientCPUs     probe.CPUs
+	RouterCPUs     probe.CPUs
 	Processes      int
 	Rounds         int
 	Rates          []float64
@@ -272,6 +273,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.Var(&o.ServerCPUs, "server-cpus", "the nodes' CPUs, such as 0-5; each gets its own if they divide evenly")
 	flags.Var(&o.GatewayCPUs, "gateway-cpus", "with --target http, those of --server-cpus that only the gateway uses (default: it shares them all)")
 	flags.Var(&o.ClientCPUs, "client-cpus", "the load's CPUs (default all others)")
+	flags.Var(&o.RouterCPUs, "router-cpus", "bad-day: where packets are delivered to the nodes (default CPUs of their own if there are enough, else each node's)")
 	flags.IntVar(&o.Processes, "processes", 0, "load processes (default one for every 20,000 checks/s or 4 nodes, and at least 2; for pods, one for every two CPUs; with --bind, one for each CPU)")
 	flags.IntVar(&o.Rounds, "rounds", 1, "times to repeat the whole run, each on a new cluster with a new seed")
 	flags.StringVar(&o.Binary, "binary", "", "the lately `PROGRAM` that runs the nodes (default this one)")

@@ -45,9 +45,9 @@ type runner struct {
 // chooseCPUs keeps the load, and this process, off the servers' CPUs.
 func (o *options) chooseCPUs() error {
 	if len(o.ClientCPUs) == 0 && len(o.ServerCPUs) > 0 {
-		o.ClientCPUs = probe.AllowedCPUs().Without(o.ServerCPUs)
+		o.ClientCPUs = probe.AllowedCPUs().Without(o.ServerCPUs).Without(o.RouterCPUs)
 	} else if len(o.ServerCPUs) == 0 && len(o.ClientCPUs) > 0 {
-		o.ServerCPUs = probe.AllowedCPUs().Without(o.ClientCPUs)
+		o.ServerCPUs = probe.AllowedCPUs().Without(o.ClientCPUs).Without(o.RouterCPUs)
 	}
 	if len(o.ClientCPUs.Without(o.ServerCPUs)) < len(o.ClientCPUs) {
 		return errors.New("--server-cpus and --client-cpus overlap")

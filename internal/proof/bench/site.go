@@ -54,7 +54,12 @@ func (c *runner) buildSite(ctx context.Context) (_ *site, err error) {
 	}
 	s.cpus = append(s.cpus, divideCPUs(c.ClientCPUs, c.processes())...)
 	argv := append([]string{c.self[0]}, c.subcommand("route")...)
-	s.Network, err = testnet.Start(ctx, testnet.Layout{Zones: s.zones, RoundTrip: zoneRoundTrip}, argv, func(host int) []int { return s.cpus[host] })
+	s.Network, err = testnet.Start(ctx, testnet.Layout{Zones: s.zones, RoundTrip: zoneRoundTrip}, argv, func(host int) []int {
+		if isNode := host >= s.hostOfNode(0) && host < s.hostOfWorker(0); isNode && len(c.RouterCPUs) > 0 {
+			return c.RouterCPUs
+		}
+		return s.cpus[host]
+	})
 	return s, err
 }
 

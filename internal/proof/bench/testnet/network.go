@@ -89,8 +89,8 @@ func IP(host int) string { return fmt.Sprint("10.77.0.", host+1) }
 
 func hubLink(host int) string { return fmt.Sprint("host", host) }
 
-// Start builds the network. No packet is dropped yet. argv is a command that calls Route. It runs once for each host, on that host's
-// CPUs and at a real-time priority. So the kernel receives a host's packets there, as it would in a network card's interrupts.
+// Start builds the network. No packet is dropped yet. argv is a command that calls Route. It runs once for each host, at a real-time
+// priority. The kernel receives a host's packets on its router's CPUs, as it would in a network card's interrupts.
 func Start(ctx context.Context, layout Layout, argv []string, cpusOf func(host int) []int) (_ *Network, err error) {
 	if len(layout.Zones) > MaxHosts {
 		return nil, fmt.Errorf("a test network has at most %d hosts", MaxHosts)
