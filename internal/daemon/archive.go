@@ -32,10 +32,13 @@ const (
 
 var errStandby = api.Errorf(api.CodeUnavailable, "this cluster is a standby, or is being restored from an archive")
 
-// openShipper returns the node's OnApplied, which is nil without an archive.
+// openShipper returns the node's OnApplied. That is nil without an archive, unless the node has had one and may be given it again.
 func (m *member) openShipper() func(shardmap.ShardID, []replica.Entry) {
 	if m.config.Archive == nil {
-		return nil
+		if m.dir.unreported().ArchivedAt == m.archivePlace() {
+			return nil
+		}
+		return m.rollback.applied
 	}
 	m.shipper = ship.New(ship.Config{
 		Archive: m.config.Archive, Retention: m.config.ArchiveRetention, Self: m.id, Map: m.opened,

@@ -39,6 +39,8 @@ type identity struct {
 	Founding bool `json:"founding,omitempty"`
 	// RolledBack says that the Map bars the node because its archive had more, and not because it was given up.
 	RolledBack bool `json:"rolled_back,omitempty"`
+	// MixedSince is when such a node began to archive its own history, to a location that may since have been given a copy of the true one.
+	MixedSince int64 `json:"mixed_since,omitempty"`
 	// FormerArchive is the location of a barred node's archive, which holds a history that the directory lacks.
 	FormerArchive string `json:"former_archive,omitempty"`
 	unreported
@@ -53,9 +55,9 @@ type unreported struct {
 	Voided           []replicaset.VoidedLog `json:"voided,omitempty"`
 	// Uncompared may prove to be a loss, once the archive answers.
 	Uncompared map[shardmap.ShardID]resumption `json:"uncompared,omitempty"`
-	// BeforeNewArchive could not be compared, since the node began a new archive. The location may have been the wrong one.
-	BeforeNewArchive map[shardmap.ShardID]resumption `json:"before_new_archive,omitempty"`
-	// NewArchiveSince is the time of that start. An archive that is older is not the one that the node began.
+	// Unwitnessed has each start after a reboot at which the node had a new location, or none. That may have been a mistake.
+	Unwitnessed map[shardmap.ShardID][]resumption `json:"unwitnessed,omitempty"`
+	// NewArchiveSince is the last such start that began an archive. What is older there has been mounted or copied since.
 	NewArchiveSince int64 `json:"new_archive_since,omitempty"`
 	// ArchivedAt is where the node has last found its cluster's archive.
 	ArchivedAt shardmap.ArchivePlace `json:"archived_at,omitzero"`

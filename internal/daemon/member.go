@@ -111,7 +111,7 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 				trySend(m.newerAt, m.addresses.of(peer))
 			}
 		},
-		OnCatalog: m.updateMap, OnApplied: m.openShipper(),
+		OnCatalog: m.updateMap, OnApplied: m.openShipper(), Archived: s.config.Archive != nil,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", s.config.Dir, err)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -35,7 +36,8 @@ type rollbackCheck struct {
 	shards   map[shardmap.ShardID]*checkedLog // its keys never change
 	archived map[shardmap.ShardID]archive.LogEnd
 	// mayHaveGoneBack says that neither a disk mark nor an archive has ruled out a snapshot.
-	mayHaveGoneBack bool
+	// isElsewhere says that the node's location is not the one in which it has last found its archive.
+	mayHaveGoneBack, isElsewhere bool
 	// hold is told when a shard begins or ceases to contradict the archive.
 	hold func(bool)
 }
@@ -49,8 +51,8 @@ type checkedLog struct {
 	// firstNew is the first entry that was stamped after the node's start, and oldStamp the stamp of the last that wasn't.
 	firstNew, last archive.LogEnd
 	oldStamp       int64
-	// beforeNewArchive is as in unreported.
-	beforeNewArchive resumption
+	// unwitnessed is as in unreported.
+	unwitnessed []resumption
 	// earlier is what an earlier process never got to compare, and agreed this process's first that an archive has agreed with.
 	earlier, agreed resumption
 }
@@ -68,13 +70,20 @@ func (l *checkedLog) earliest() resumption {
 
 // kept gives the resumptions that outlast the stretch. Some may be zero.
 func (l *checkedLog) kept() []resumption {
-	return []resumption{l.earlier, l.agreed, l.beforeNewArchive}
+	return append([]resumption{l.earlier, l.agreed}, l.unwitnessed...)
+}
+
+// contradicts reports whether an archive that ends there has entries that the log had lost by this resumption.
+func (r resumption) contradicts(end archive.LogEnd) bool {
+	return end.Covers(r.First.At) && r.First.Stamp > end.Stamp
 }
 
 // forgetSetBack drops the resumptions after which an entry shows that the time was set back.
 func (l *checkedLog) forgetSetBack(entry archive.LogEnd) {
-	for _, r := range []*resumption{&l.earlier, &l.agreed, &l.beforeNewArchive} {
-		if entry.Stamp < r.First.Stamp && entry.At.Compare(r.First.At) > 0 {
+	isVoid := func(r resumption) bool { return entry.Stamp < r.First.Stamp && entry.At.Compare(r.First.At) > 0 }
+	l.unwitnessed = slices.DeleteFunc(l.unwitnessed, isVoid)
+	for _, r := range []*resumption{&l.earlier, &l.agreed} {
+		if isVoid(*r) {
 			*r = resumption{}
 		}
 	}
@@ -102,24 +111,24 @@ func newRollbackCheck(shards []shardmap.ShardID, startedAt int64) *rollbackCheck
 // resume takes what uncompared gave an earlier process. Call it before any concurrent use.
 func (c *rollbackCheck) resume(saved unreported) {
 	for shard, log := range c.shards {
-		log.earlier, log.beforeNewArchive = saved.Uncompared[shard], saved.BeforeNewArchive[shard]
+		log.earlier, log.unwitnessed = saved.Uncompared[shard], slices.Clone(saved.Unwitnessed[shard])
 	}
 }
 
-// uncompared gives the earliest resumption of each log that the archive has yet to agree with, and those that met an empty archive.
-func (c *rollbackCheck) uncompared() (all, beforeNewArchive map[shardmap.ShardID]resumption) {
+// uncompared gives the earliest resumption of each log that the archive has yet to agree with, and the unwitnessed ones.
+func (c *rollbackCheck) uncompared() (map[shardmap.ShardID]resumption, map[shardmap.ShardID][]resumption) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	all, beforeNewArchive = map[shardmap.ShardID]resumption{}, map[shardmap.ShardID]resumption{}
+	all, unwitnessed := map[shardmap.ShardID]resumption{}, map[shardmap.ShardID][]resumption{}
 	for shard, log := range c.shards {
 		if first := log.earliest(); first.First.Stamp != 0 && (c.hold == nil || log.contradicts) {
 			all[shard] = first
 		}
-		if log.beforeNewArchive.First.Stamp != 0 {
-			beforeNewArchive[shard] = log.beforeNewArchive
+		if len(log.unwitnessed) > 0 {
+			unwitnessed[shard] = slices.Clone(log.unwitnessed)
 		}
 	}
-	return all, beforeNewArchive
+	return all, unwitnessed
 }
 
 func (c *rollbackCheck) applied(shard shardmap.ShardID, entries []replica.Entry) {
@@ -170,7 +179,7 @@ func (c *rollbackCheck) compare(shard shardmap.ShardID) {
 	contradicts := end.Covers(resumed) && log.firstNew.Stamp > end.Stamp
 	var latest int64
 	for _, r := range log.kept() {
-		contradicts = contradicts || end.Covers(r.First.At) && r.First.Stamp > end.Stamp
+		contradicts = contradicts || r.contradicts(end)
 		latest = max(latest, r.First.Stamp)
 	}
 	if contradicts != log.contradicts {
@@ -182,16 +191,30 @@ func (c *rollbackCheck) compare(shard shardmap.ShardID) {
 		log.agreed = cmp.Or(log.agreed, resumption{log.firstNew, log.oldStamp})
 		log.settledAt.Store(max(latest, log.firstNew.Stamp))
 	}
-	if end == (archive.LogEnd{}) && c.mayHaveGoneBack {
-		log.beforeNewArchive = cmp.Or(log.earlier, log.agreed, log.beforeNewArchive)
+	if c.mayHaveGoneBack && (c.isElsewhere || end == archive.LogEnd{}) {
+		for _, r := range []resumption{log.earlier, log.agreed} {
+			if r.First.Stamp != 0 && !slices.Contains(log.unwitnessed, r) {
+				log.unwitnessed = append(log.unwitnessed, r)
+			}
+		}
 	}
 }
 
-// suspectSnapshot makes an empty location keep the resumptions of this process too.
-func (c *rollbackCheck) suspectSnapshot() {
+// suspectSnapshot has the directory keep this process's resumptions, unless the archive that the node knows has agreed with them.
+func (c *rollbackCheck) suspectSnapshot(isElsewhere bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.mayHaveGoneBack = true
+	c.mayHaveGoneBack, c.isElsewhere = true, isElsewhere
+}
+
+// contradicted leaves out of some ends those that no kept resumption contradicts.
+func (c *rollbackCheck) contradicted(ends map[shardmap.ShardID]archive.LogEnd) map[shardmap.ShardID]archive.LogEnd {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(ends, func(shard shardmap.ShardID, end archive.LogEnd) bool {
+		return !slices.ContainsFunc(c.shards[shard].kept(), func(r resumption) bool { return r.contradicts(end) })
+	})
+	return ends
 }
 
 // forgetMoved ends the contradiction of a shard that left the node while its stamps were in the future. The copy will never meet the
@@ -201,7 +224,7 @@ func (c *rollbackCheck) forgetMoved(held []shardmap.ShardID) {
 	defer c.mu.Unlock()
 	for shard, log := range c.shards {
 		if log.contradicts && !slices.Contains(held, shard) && archive.IsInTheFuture(log.last.Stamp) {
-			log.firstNew, log.earlier, log.agreed, log.beforeNewArchive = archive.LogEnd{}, resumption{}, resumption{}, resumption{}
+			log.firstNew, log.earlier, log.agreed, log.unwitnessed = archive.LogEnd{}, resumption{}, resumption{}, nil
 			c.compare(shard)
 		}
 	}
@@ -218,6 +241,18 @@ func (c *rollbackCheck) verdict(leads func(shardmap.ShardID) bool) (intactUntil 
 		rolledBack = rolledBack || log.contradicts && (log.last.At.Index >= c.archived[shard].At.Index || leads(shard))
 	}
 	return intactUntil, rolledBack
+}
+
+// contradictsEndBefore reports whether some shard contradicts an archived log that ends before a time.
+func (c *rollbackCheck) contradictsEndBefore(stamp int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for shard, end := range c.archived {
+		if c.shards[shard].contradicts && end.Stamp < stamp {
+			return true
+		}
+	}
+	return false
 }
 
 // isUndecided reports whether some of the node's present shards have archived logs, and none has yet agreed with its own.
@@ -247,11 +282,11 @@ func (m *member) watchForRollback(ctx context.Context) {
 	every(ctx, readinessInterval, func() {
 		m.rollback.forgetMoved(heldShards(m.latest.Load(), m.id))
 		saved := m.dir.unreported()
-		uncompared, beforeNewArchive := m.rollback.uncompared()
-		place, newSince := m.archivedAt(saved.ArchivedAt), m.witness.newSince.Load()
-		if place != saved.ArchivedAt || newSince != saved.NewArchiveSince || !maps.Equal(uncompared, saved.Uncompared) || !maps.Equal(beforeNewArchive, saved.BeforeNewArchive) {
+		uncompared, unwitnessed := m.rollback.uncompared()
+		place, newSince := m.archivedAt(saved.ArchivedAt, len(unwitnessed) > 0), m.witness.newSince.Load()
+		if place != saved.ArchivedAt || newSince != saved.NewArchiveSince || !maps.Equal(uncompared, saved.Uncompared) || !maps.EqualFunc(unwitnessed, saved.Unwitnessed, slices.Equal) {
 			_ = m.dir.changeUnreported(func(u *unreported) { // the next call tries again
-				u.Uncompared, u.BeforeNewArchive, u.NewArchiveSince, u.ArchivedAt = uncompared, beforeNewArchive, newSince, place
+				u.Uncompared, u.Unwitnessed, u.NewArchiveSince, u.ArchivedAt = uncompared, unwitnessed, newSince, place
 			})
 		}
 		if intactUntil, rolledBack := m.rollback.verdict(m.node.Leads); rolledBack {
@@ -263,12 +298,18 @@ func (m *member) watchForRollback(ctx context.Context) {
 // barAfterRollback runs after the data plane has stopped, and returns the error that ends the process.
 func (m *member) barAfterRollback(intactUntil int64) error {
 	barred := identity{Self: m.id, Map: barring(m.latest.Load(), m.id, max(intactUntil, 1)), RolledBack: true}
+	if since := m.witness.newSince.Load(); m.rollback.contradictsEndBefore(since) {
+		barred.MixedSince = since
+	}
 	return errors.Join(m.errBarred(&barred), m.saveBarred(barred))
 }
 
 // errBarred says why a node may not run on its directory, and what the operator can do.
 func (s *server) errBarred(saved *identity) error {
 	switch self, _ := saved.Map.Node(saved.Self); {
+	case saved.MixedSince != 0:
+		return fmt.Errorf("%s %w; the node has archived another history since, so restore with --as-of %s, or with an earlier time if another node names one",
+			s.self.Name, errRolledBack, time.UnixMilli(saved.MixedSince).UTC().Format(time.RFC3339Nano))
 	case saved.RolledBack:
 		return fmt.Errorf("%s %w", s.self.Name, errRolledBack)
 	case self.IsGivenUp():

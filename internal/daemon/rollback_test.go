@@ -92,11 +92,11 @@ type rollbackProcess struct {
 func startRollbackProcess(at int64, last *rollbackProcess) *rollbackProcess {
 	var saved unreported
 	if last != nil {
-		saved.Uncompared, saved.BeforeNewArchive = last.uncompared()
+		saved.Uncompared, saved.Unwitnessed = last.uncompared()
 	}
 	p := &rollbackProcess{rollbackCheck: newRollbackCheck([]shardmap.ShardID{0}, at)}
 	if p.resume(saved); last == nil || len(saved.Uncompared) > 0 { // only the first start follows a reboot
-		p.suspectSnapshot()
+		p.suspectSnapshot(false)
 	}
 	return p
 }
@@ -116,6 +116,7 @@ func (p *rollbackProcess) apply(first replica.Index, stamps ...int64) {
 func TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt(t *testing.T) {
 	for name, restart := range map[string]func(p *rollbackProcess, index uint64, stamp int64){
 		"an empty location":     func(p *rollbackProcess, _ uint64, _ int64) { p.meet(0, 0) },
+		"a new one, rebooted":   func(p *rollbackProcess, _ uint64, _ int64) { p.suspectSnapshot(true); p.meet(0, 0) },
 		"what the node wrote":   (*rollbackProcess).meet,
 		"a location that fails": func(*rollbackProcess, uint64, int64) {},
 	} {
@@ -134,7 +135,7 @@ func TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt(t *testing.T)
 			p.meet(10, 90)
 			p.apply(replica.Index(12+restarts), 200)
 			intactUntil, rolledBack := p.verdict(func(shardmap.ShardID) bool { return true })
-			if _, kept := p.uncompared(); !p.held || !rolledBack || intactUntil > 80 || len(kept) != 1 {
+			if _, kept := p.uncompared(); !p.held || !rolledBack || intactUntil > 80 || len(kept[0]) != 1 && !p.isElsewhere {
 				t.Errorf("after %d restarts on %s: held %v, rolled back %v, intact until %d, kept %v", restarts, name, p.held, rolledBack, intactUntil, kept)
 			}
 		}

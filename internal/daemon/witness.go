@@ -36,15 +36,17 @@ type archiveWitness struct {
 
 // compareWithArchive tries until the archive answers, or the context ends.
 func (m *member) compareWithArchive(ctx context.Context, isFounder bool) {
+	saved := m.dir.unreported()
+	isElsewhere := saved.ArchivedAt != m.archivePlace()
+	mayHaveGoneBack := !isFounder && !m.opened.Restoring && (m.node.BeganSuspect() || len(saved.Uncompared) > 0)
+	if mayHaveGoneBack && (m.config.Archive != nil || isElsewhere) {
+		m.rollback.suspectSnapshot(isElsewhere)
+	}
 	if m.config.Archive == nil || m.opened.Restoring && !m.opened.FollowsArchive() {
 		m.rollback.setArchived(nil, m.node.HoldForHistory)
 		return
 	}
-	mayHaveGoneBack := !isFounder && !m.opened.Restoring && (m.node.BeganSuspect() || len(m.dir.unreported().Uncompared) > 0)
-	if mayHaveGoneBack {
-		m.rollback.suspectSnapshot()
-	}
-	ends, wasMissing := m.firstArchivedEnds(ctx, mayHaveGoneBack)
+	ends, wasMissing := m.firstArchivedEnds(ctx, mayHaveGoneBack && !isElsewhere)
 	if ctx.Err() != nil {
 		return
 	}
@@ -64,9 +66,8 @@ func (m *member) compareWithArchive(ctx context.Context, isFounder bool) {
 }
 
 // firstArchivedEnds takes an archive that was missing only once two readings agree, since it may still be being copied.
-func (m *member) firstArchivedEnds(ctx context.Context, mayHaveGoneBack bool) (_ map[shardmap.ShardID]archive.LogEnd, wasMissing bool) {
+func (m *member) firstArchivedEnds(ctx context.Context, mustBeThere bool) (_ map[shardmap.ShardID]archive.LogEnd, wasMissing bool) {
 	timeline := m.config.Archive.TimelineOf(m.opened)
-	mustBeThere := mayHaveGoneBack && m.dir.unreported().ArchivedAt == timeline.Place()
 	var last map[shardmap.ShardID]archive.LogEnd
 	for pause := readinessInterval; ; {
 		ends, err := m.readArchivedEnds(ctx)
@@ -109,9 +110,20 @@ func (m *member) lookForOlderArchive(ctx context.Context) error {
 	return err
 }
 
+// readArchivedEnds also looks behind the archive that an earlier process has begun, whose entries would hide those of an older one.
 func (m *member) readArchivedEnds(ctx context.Context) (map[shardmap.ShardID]archive.LogEnd, error) {
-	writers := append(m.opened.Peers(m.id), m.id)
-	return m.config.Archive.TimelineOf(m.opened).LogEnds(ctx, writers, heldShards(m.opened, m.id), m.rollback.startedAt)
+	timeline, writers, shards := m.config.Archive.TimelineOf(m.opened), append(m.opened.Peers(m.id), m.id), heldShards(m.opened, m.id)
+	ends, err := timeline.LogEnds(ctx, writers, shards, m.rollback.startedAt)
+	since := m.witness.newSince.Load()
+	if err != nil || since == 0 || since == m.rollback.startedAt {
+		return ends, err
+	}
+	if hasOlder, err := timeline.HasCatalogBefore(ctx, since); !hasOlder {
+		return ends, err
+	}
+	older, err := timeline.LogEnds(ctx, writers, shards, since)
+	maps.Copy(ends, m.rollback.contradicted(older))
+	return ends, err
 }
 
 // compareWith first looks whether a recovery has given the node up. Such a node contradicts the archive too, and must report its last
@@ -132,13 +144,19 @@ func (m *member) compareAgain(ctx context.Context) error {
 	return err
 }
 
-// archivedAt gives the place that the directory is to remember, given the one that it does.
-func (m *member) archivedAt(saved shardmap.ArchivePlace) shardmap.ArchivePlace {
-	switch {
-	case m.shipper == nil:
+// archivePlace is zero if the node has no archive.
+func (m *member) archivePlace() shardmap.ArchivePlace {
+	if m.config.Archive == nil {
 		return shardmap.ArchivePlace{}
-	case m.shipper.FindsCatalog():
-		return m.config.Archive.TimelineOf(m.opened).Place()
+	}
+	return m.config.Archive.TimelineOf(m.opened).Place()
+}
+
+// archivedAt gives the place that the directory is to remember, given the one that it does. A node without an archive forgets the place
+// only once it has kept a start, since it keeps none after that.
+func (m *member) archivedAt(saved shardmap.ArchivePlace, hasUnwitnessed bool) shardmap.ArchivePlace {
+	if m.shipper == nil && hasUnwitnessed || m.shipper != nil && m.shipper.FindsCatalog() {
+		return m.archivePlace()
 	}
 	return saved
 }

@@ -62,8 +62,9 @@ type Config struct {
 	// of the local catalog copy after a change. Neither may block.
 	OnNewerMap func(from shardmap.NodeID)
 	OnCatalog  func(*shardmap.Map)
-	// OnApplied is as in store.Config. It is set if the node has an archive.
+	// OnApplied is as in store.Config, and Archived as in requests.Config.
 	OnApplied func(shardmap.ShardID, []replica.Entry)
+	Archived  bool
 }
 
 // DefaultEraseWithin is the default of Config.EraseWithin.
@@ -173,7 +174,7 @@ func Open(config Config) (*Node, error) {
 	n.pageReads = disk.NewReadQueue(n.loops.poller.WakeFD(), n.loops.poller.Wake)
 	n.server = requests.New(requests.Config{
 		Self: config.Self, Map: config.Map, ReadPath: n.readPath, Clock: systemClock{}, MemoryBudget: config.MemoryBudget,
-		MemoryUsed: n.pool.Used, Metrics: n.metrics, Defer: n.largeReader.add, Archived: config.OnApplied != nil,
+		MemoryUsed: n.pool.Used, Metrics: n.metrics, Defer: n.largeReader.add, Archived: config.Archived,
 		ReadPages: n.readPages,
 	})
 	n.step(n.tick)

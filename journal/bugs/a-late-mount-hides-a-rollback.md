@@ -11,8 +11,16 @@ Found by an independent tester.
 **The first fix,** in release a680ff8b, compared again whenever the directory's device or inode changed, and kept up to six uncompared starts of each shard. It missed an archive that was copied into place, and every object store.
 
 **Fix.** A node's directory remembers where it last found the archive. If that place is empty at a start, and no disk mark rules out a snapshot, the node treats it as an archive that doesn't answer: it serves, writes nothing there, and compares once two readings of what has appeared agree.
-A place that is new to the node may be a move, a typing error, or newer than the snapshot. The node begins an archive there. Unless its disk mark rules out a snapshot, it keeps that start of each shard for later processes, and looks for a catalog that is older: every 2 seconds, and in a directory before each write. Every node compares again before it replaces lost objects.
+A place that is new to the node may be a move, a typing error, or newer than the snapshot. The node begins an archive there. Unless its disk mark rules out a snapshot, it keeps that start of each shard for all later processes, as it does if the place has an early copy of the archive, or if it has no archive any more. In a place that was empty, it looks for a catalog that is older: every 2 seconds, and in a directory before each write. Every node compares again before it replaces lost objects.
 Nothing shows when a copy is complete, so a node under which an archive has appeared goes on comparing, with pauses that double.
+
+**What a second tester found in that.** In each case the node served the snapshot's answers as complete, beside its true archive.
+
+- It kept only the last such start, so a second wrong location hid the first, which a680ff8b had caught. It now keeps all: each needs a reboot and a change of location, so they stay few.
+- A start with no `--archive`, or with an early copy of it, was not kept.
+- If the archive was copied in while the node was stopped, the node read its own last segments as the archive's end. It now also reads where the logs ended before it began to write there.
+
+A plain restore of such a mixed location gave the snapshot's history. The node's last message now names the `--as-of` that gives the true one.
 
 | Option | Verdict |
 | --- | --- |
@@ -21,8 +29,8 @@ Nothing shows when a copy is complete, so a node under which an archive has appe
 | Wait after any restart, with a disk mark too | Built first. It stopped a move to a new volume at the old path, and such a node has nothing to hide. |
 | Keep the place in the catalog | Nodes may spell one location differently, and a starting node must decide before the catalog serves. |
 
-**Limits.** A copy into a new place mixes with what the nodes have begun there, so restore the original. A copy that stalls for seconds is written to before its rest arrives; the nodes still stop. Two wrong locations in a row, each after a reboot, forget the first start.
+**Limits.** A restore can't tell that a location is mixed, so it needs that `--as-of`. A copy that stalls for seconds is written to before its rest arrives; the nodes still stop. A snapshot from before a move, started with the location of that time, is confirmed by it, and that start is not kept.
 
-**Test.** `TestAnArchiveThatAppearsLateStopsVolumesThatWentBackAndKeepsItsHistory` and `TestANodeArchivesAgainOnceItsMissingArchiveIsBack` in `internal/proof/e2e`. `TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt` and `TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater` in `internal/daemon`.
+**Test.** `TestAnArchiveThatAppearsLateStopsVolumesThatWentBackAndKeepsItsHistory`, `TestWrongLocationsHideNoRollbackFromTheTrueArchive` and `TestANodeArchivesAgainOnceItsMissingArchiveIsBack` in `internal/proof/e2e`. `TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt` and `TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater` in `internal/daemon`.
 
 **Cost.** An archive that is emptied while all nodes reboot needs a new location. A node that has begun an archive just after a reboot makes those listings from then on.

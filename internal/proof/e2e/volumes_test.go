@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -173,16 +174,86 @@ func TestAnArchiveThatAppearsLateStopsVolumesThatWentBackAndKeepsItsHistory(t *t
 			} else {
 				mount(volume)
 			}
-			if c.wantExitForRollback(); test.isNewLocation && test.isCopied {
-				location = volume // the copy was mixed with the archive that the node had begun
-			}
-
-			restored := start(t, dev.Options{Nodes: 1, NoInit: true})
-			restored.lately("restore", location, "--archive-key", key)
-			restored.client = dial(t, restored.Addrs())
-			restored.want("c1", "attempts", 2, false)
+			c.wantExitForRollback()
+			c.wantAdvisedRestoreToHaveBoth(location, key)
 		})
 	}
+}
+
+// wantAdvisedRestoreToHaveBoth restores as the node's last message says.
+func (c *cluster) wantAdvisedRestoreToHaveBoth(location, key string) {
+	restored := start(c.t, dev.Options{Nodes: 1, NoInit: true})
+	asOf := strings.Fields(regexp.MustCompile(`--as-of \S+Z`).FindString(c.Processes()[0].LogTail()))
+	restored.lately(append([]string{"restore", location, "--archive-key", key}, asOf...)...)
+	restored.client = dial(c.t, restored.Addrs())
+	restored.want("c1", "attempts", 2, false)
+}
+
+// The node reboots on its snapshot with each of some locations in turn. It is then stopped, and given its true archive.
+func TestWrongLocationsHideNoRollbackFromTheTrueArchive(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		wrong    []string
+		isCopied bool
+	}{
+		"two empty ones":         {wrong: []string{"a", "b"}},
+		"none":                   {wrong: []string{""}},
+		"an early copy":          {wrong: []string{"early"}},
+		"one that gets the copy": {wrong: []string{"a"}, isCopied: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir, key, location := t.TempDir(), archiveKeyFile(t, "a"), "true"
+			c := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte(attemptsOnly), NodeArgs: func(node int) []string {
+				if location == "" {
+					return nil
+				}
+				return archivingTo(filepath.Join(dir, location), key)(node)
+			}})
+			copyArchive := func(to string) { must(t, os.CopyFS(filepath.Join(dir, to), os.DirFS(filepath.Join(dir, "true")))) }
+			stopAndCopyVolume := func() string {
+				volume := t.TempDir()
+				must(t, c.Kill(0))
+				must(t, os.CopyFS(volume, os.DirFS(c.Processes()[0].Data)))
+				return volume
+			}
+			c.record(attemptOfC1("e1"))
+			c.awaitArchive()
+			c.awaitArchivesPlace()
+			volume := stopAndCopyVolume()
+			copyArchive("early")
+			must(t, c.Restart(0))
+			c.awaitReady()
+			c.record(attemptOfC1("e2"))
+			c.awaitArchive()
+
+			for _, location = range test.wrong {
+				earlier := countKeptStarts(volume)
+				c.replaceVolumes(volume)
+				c.awaitReady()
+				for range 3 { // the log passes the archive's end
+					c.logTwentyEntries(dial(t, c.Addrs()))
+				}
+				if location != "" {
+					c.awaitArchive()
+				}
+				eventually(t, "the directory to keep the start", stepTimeout, func() bool { return countKeptStarts(c.Processes()[0].Data) > earlier })
+				volume = stopAndCopyVolume()
+			}
+			if test.isCopied {
+				copyArchive(location)
+			} else {
+				location = "true"
+			}
+			must(t, c.Restart(0))
+			c.wantExitForRollback()
+			c.wantAdvisedRestoreToHaveBoth(filepath.Join(dir, location), key)
+		})
+	}
+}
+
+func countKeptStarts(volume string) int {
+	return strings.Count(string(valueOf(os.ReadFile(filepath.Join(volume, "map")))), "old_stamp")
 }
 
 func TestANodeArchivesAgainOnceItsMissingArchiveIsBack(t *testing.T) {
