@@ -83,12 +83,15 @@ are incomplete where events expired early, or where a retry may count twice.`,
 		if len(avoidable) > 0 {
 			fmt.Fprintf(out, "Unless a disk was restored from a snapshot, %s need lose nothing: run \"lately give-up\" first.\n", display.RecoveryGroups(avoidable))
 		}
-		if advice := adviseOnArchive(plan, time.Now()); advice != "" {
+		if advice := adviseOnArchive(plan); advice != "" {
 			if fmt.Fprint(out, advice); !accept {
 				return errors.New("nothing was changed, since the archive has more; --accept-loss goes on without that")
 			}
 		} else if plan.ArchiveError != "" {
-			fmt.Fprintf(out, "The archive may have more, which \"lately restore\" would keep. %s can't be compared: %s\n", plan.Archive, plan.ArchiveError)
+			fmt.Fprintf(out, "The archive may have more, which \"lately restore\" would keep. It can't be compared: %s\n", plan.ArchiveError)
+			for _, addrs := range plan.Standbys {
+				fmt.Fprintf(out, "So may the standby, which this would keep:\n  lately promote --without-archive --addr %s\n", strings.Join(addrs, ","))
+			}
 		}
 		if !accept && !agreesToRisk(cmd, "Accept this loss?") {
 			return errors.New("nothing was changed; --accept-loss goes ahead")
@@ -118,19 +121,19 @@ are incomplete where events expired early, or where a retry may count twice.`,
 }
 
 // adviseOnArchive names the commands that keep what the archive has and a plan would discard, if there is any.
-func adviseOnArchive(plan admin.RecoveryPlan, now time.Time) string {
+func adviseOnArchive(plan admin.RecoveryPlan) string {
 	behind := slices.DeleteFunc(slices.Clone(plan.Recoveries), func(r admin.Recovery) bool { return r.Archived.IsZero() })
 	if len(behind) == 0 {
 		return ""
 	}
 	newest := slices.MaxFunc(behind, func(a, b admin.Recovery) int { return a.Archived.Compare(b.Archived) }).Archived
 	source := "--archive-key KEY_FILE '" + plan.Archive + "'"
-	advice := fmt.Sprintf("The archive has entries of %s up to %s, which a recovery would discard.\n", display.RecoveryGroups(behind), newest.Format(time.RFC3339))
+	advice := fmt.Sprintf("The archive has entries of %s up to %s or later, which a recovery would discard.\n", display.RecoveryGroups(behind), newest.Format(time.RFC3339))
 	for _, addrs := range plan.Standbys {
 		advice += fmt.Sprintf("To keep them, promote the standby:\n  lately promote --addr %s %s\n", strings.Join(addrs, ","), source)
 	}
 	return advice + fmt.Sprintf("To keep them on nodes with empty directories and a new --archive, stop this cluster, and run:\n  lately restore --replace --addr NEW_NODES %s\n"+
-		"After a recovery, only a restore with --as-of %s has them.\n", source, now.UTC().Format(time.RFC3339Nano))
+		"After a recovery, only a restore with --as-of %s has them, and only until the archive's retention has passed.\n", source, plan.At.Format(time.RFC3339Nano))
 }
 
 // adviseOnUndone says what the operator must repeat after some recoveries, if anything.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/archive/bucket"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
 const (
@@ -26,6 +27,7 @@ type LogReader struct {
 	from         int64
 	nodes        map[string]*nodeLog // by folder
 	onUnreadable func(error)         // is told of each segment that is skipped
+	skips        func(shardmap.NodeID) bool
 
 	// Catalog is the newest version that a segment has named.
 	Catalog CatalogName
@@ -46,6 +48,9 @@ func (t Timeline) ReadLog(from int64, onUnreadable func(error)) *LogReader {
 func (r *LogReader) Refresh(ctx context.Context) error {
 	folders, err := r.timeline.archive.folders(ctx, r.timeline.logFolder())
 	for _, folder := range folders {
+		if r.skips != nil && r.skips(writerOf(folder)) {
+			continue
+		}
 		if r.nodes[folder] == nil {
 			from := r.from
 			if hasEra(folder) && IsInTheFuture(from) { // that stamp is from before the clocks were set back

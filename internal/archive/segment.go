@@ -79,6 +79,12 @@ func (t Timeline) nodeFolder(w LogWriter) string {
 	return fmt.Sprintf("%s%05d/", t.logFolder(), w.Node)
 }
 
+// writerOf gives 0 for a folder whose name is malformed.
+func writerOf(folder string) (node shardmap.NodeID) {
+	_, _ = fmt.Sscanf(path.Base(folder), "%d", &node)
+	return node
+}
+
 func hasEra(folder string) bool { return strings.Contains(path.Base(folder), "-") }
 
 // IsInTheFuture reports whether a time is further ahead than the skew between right clocks explains.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"time"
@@ -81,17 +81,60 @@ func (t Timeline) endsOfSegments(ctx context.Context, nodes []shardmap.NodeID, s
 			return nil, err
 		}
 		for _, run := range runs {
-			shard, end := shardmap.ShardID(run.Shard), LogEnd{At: run.After}
-			if _, found := ends[shard]; found || !slices.Contains(shards, shard) {
-				continue
-			}
-			for end.Stamp = range codec.StampedEntries(run.Entries) {
-				end.At.Index++
-				ends[shard] = end
+			shard := shardmap.ShardID(run.Shard)
+			if _, found := ends[shard]; !found && len(run.Entries) > 0 && slices.Contains(shards, shard) {
+				ends[shard] = run.end()
 			}
 		}
 	}
 	return ends, nil
+}
+
+func (r Run) end() LogEnd {
+	end := LogEnd{At: r.After}
+	for end.Stamp = range codec.StampedEntries(r.Entries) {
+		end.At.Index++
+	}
+	return end
+}
+
+// Exceeds reports whether a log that ends here has entries that another lacks. A deposed primary's log may be the longer one, with
+// entries that were never committed, so the stamps count too.
+func (e LogEnd) Exceeds(other LogEnd) bool {
+	return e.At.Compare(other.At) > 0 || e.Stamp > other.Stamp
+}
+
+// FindBeyond looks for an entry beyond each of some shards' ends, and returns those that it has found, with an error too. It reads on
+// from those ends, since a node that went on leading other shards has none of these in its last segments.
+func (t Timeline) FindBeyond(ctx context.Context, ends map[shardmap.ShardID]LogEnd, skips func(shardmap.NodeID) bool) (map[shardmap.ShardID]LogEnd, error) {
+	open, found := maps.Clone(ends), map[shardmap.ShardID]LogEnd{}
+	for log := (*LogReader)(nil); len(open) > 0; {
+		from := int64(EndOfTime)
+		for _, end := range open {
+			from = min(from, end.Stamp)
+		}
+		if log == nil || from > log.from {
+			log = t.ReadLog(from, func(error) {})
+			log.skips = skips
+			if err := log.Refresh(ctx); err != nil {
+				return found, err
+			}
+		}
+		runs, err := log.Next(ctx)
+		if errors.Is(err, ErrEnd) {
+			break
+		} else if err != nil {
+			return found, err
+		}
+		for _, run := range runs {
+			shard := shardmap.ShardID(run.Shard)
+			if end, isOpen := open[shard]; isOpen && len(run.Entries) > 0 && run.end().Exceeds(end) {
+				found[shard] = run.end()
+				delete(open, shard)
+			}
+		}
+	}
+	return found, nil
 }
 
 // GainsSegments reports whether any of some nodes archives another segment. It waits until their last is as old as gap.
@@ -116,11 +159,11 @@ func (t Timeline) lastSegments(ctx context.Context, nodes []shardmap.NodeID, bef
 		return nil, err
 	}
 	names, err := gather(folders, func(folder string) (tail []string, _ error) {
-		var node shardmap.NodeID
-		if _, _ = fmt.Sscanf(path.Base(folder), "%d", &node); !slices.Contains(nodes, node) { // a malformed name has no node's ID
+		if !slices.Contains(nodes, writerOf(folder)) {
 			return nil, nil
 		}
 		periods, err := t.archive.folders(ctx, folder)
+		periods = slices.DeleteFunc(periods, func(period string) bool { return period > segmentName(folder, before) })
 		for ; err == nil && len(periods) > 0 && len(tail) < tailSegments; periods = periods[:len(periods)-1] {
 			var names []string
 			names, err = t.archive.names(ctx, periods[len(periods)-1])

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/health"
@@ -56,51 +55,12 @@ func (m *member) surveyForRecovery(ctx context.Context) *health.Survey {
 func (m *member) planRecovery(r *http.Request) (admin.RecoveryPlan, error) {
 	// A primary that has only just lost its majority looks well until its lease ends.
 	retry.Sleep(r.Context(), replica.LeaseTime)
-	plan := admin.RecoveryPlan{Recoveries: m.surveyForRecovery(r.Context()).Recoveries()}
+	plan := admin.RecoveryPlan{Recoveries: m.surveyForRecovery(r.Context()).Recoveries(), At: time.Now().UTC()}
 	plan.LostNodesArchive = r.URL.Query().Has("watch_archive") && m.lostNodesArchive(r.Context(), plan.Recoveries)
 	if err := m.noteArchivedLoss(r.Context(), &plan); err != nil {
 		plan.ArchiveError = err.Error() // an archive that doesn't answer must not prevent a recovery
 	}
 	return plan, nil
-}
-
-// noteArchivedLoss marks the recoveries of shards whose surviving copies lack entries that the archive has.
-func (m *member) noteArchivedLoss(ctx context.Context, plan *admin.RecoveryPlan) error {
-	var shards []shardmap.ShardID
-	for _, r := range plan.Recoveries {
-		if r.Shard != shardmap.Catalog && r.AcceptsLoss() {
-			shards = append(shards, r.Shard)
-		}
-	}
-	if m.config.Archive == nil || len(shards) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	current := m.latest.Load()
-	var writers []shardmap.NodeID
-	for _, shard := range shards {
-		writers = append(writers, current.Group(shard).Holders()...)
-	}
-	slices.Sort(writers)
-	timeline := m.config.Archive.TimelineOf(current)
-	plan.Archive = timeline.Place().Location
-	for _, standby := range current.Standbys {
-		plan.Standbys = append(plan.Standbys, standby.Addrs)
-	}
-	ends, err := timeline.LogEnds(ctx, slices.Compact(writers), shards, archive.EndOfTime)
-	if err == nil && len(ends) == 0 {
-		return errors.New("it has nothing of these shards, so it may not be mounted")
-	}
-	for i := range plan.Recoveries {
-		r := &plan.Recoveries[i]
-		kept := archive.PositionOf(replica.Position{Epoch: replica.Epoch(r.EndEpoch), Index: replica.Index(r.EndIndex)})
-		// A deposed primary's log may be the longer one, with entries that were never committed, so the stamps count too.
-		if end, found := ends[r.Shard]; found && (end.At.Compare(kept) > 0 || end.Stamp > r.Stamp.UnixMilli()) {
-			r.Archived = time.UnixMilli(end.Stamp).UTC()
-		}
-	}
-	return err
 }
 
 // lostNodesArchive finds nodes that serve behind a cut. An archive that doesn't answer must not prevent a recovery.

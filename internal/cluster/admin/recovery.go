@@ -42,7 +42,7 @@ type Recovery struct {
 	// EndEpoch and EndIndex are that entry's position.
 	EndEpoch uint64 `json:"end_epoch,omitempty"`
 	EndIndex uint64 `json:"end_index,omitempty"`
-	// Archived is the time of the shard's last archived entry, if the recovery would discard that.
+	// Archived is the time of an archived entry that the recovery would discard, if there is any.
 	Archived time.Time `json:"archived,omitzero"`
 	// Loss says, in plain words, what may be lost.
 	Loss string `json:"loss"`
@@ -54,6 +54,8 @@ func (r Recovery) AcceptsLoss() bool { return r.Remedy != Rewind }
 // RecoveryPlan lists recoveries, the catalog's first.
 type RecoveryPlan struct {
 	Recoveries []Recovery `json:"recoveries"`
+	// At is the planning node's time, before any of the recoveries.
+	At time.Time `json:"at,omitzero"`
 	// LostNodesArchive says that a node which the recoveries give up is still writing to the archive.
 	LostNodesArchive bool `json:"lost_nodes_archive,omitempty"`
 	// Archive is the location with which the shards were compared. ArchiveError says why they could not be.

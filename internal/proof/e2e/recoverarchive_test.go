@@ -4,7 +4,10 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -17,8 +20,14 @@ func TestARecoveryRefusesToDiscardWhatTheArchiveHas(t *testing.T) {
 	must(t, c.Kill(2))
 	c.record(attemptOfC1("e2"))
 	c.awaitArchive()
+	timeline := valueOf(archive.Open(t.Context(), location, key)).TimelineOf(valueOf(c.Admin().Map(t.Context())))
 	must(t, c.Kill(0))
 	must(t, c.Kill(1))
+	var ofOtherShards archive.Segment // which a node goes on writing after this shard has lost its majority
+	ofOtherShards.Reset("")
+	for i, now := int64(0), time.Now().UnixMilli(); i < 120; i++ {
+		must(t, timeline.PutSegment(t.Context(), archive.LogWriter{Node: shardmap.NodeID(1 + i%3)}, now+1+i, ofOtherShards))
+	}
 	must(t, c.Restart(2))
 	eventually(t, "the status to offer the archive", stepTimeout, func() bool {
 		out, _ := c.command("status").CombinedOutput() // it exits with 1
