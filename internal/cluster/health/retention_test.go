@@ -8,7 +8,7 @@ import (
 )
 
 func TestTheRetentionChangesOnlyIfEveryNodeSaysSo(t *testing.T) {
-	const silent = -1
+	const silent, givenUp = -1, -2
 	for name, c := range map[string]struct {
 		inForce time.Duration
 		flags   [3]time.Duration
@@ -20,11 +20,14 @@ func TestTheRetentionChangesOnlyIfEveryNodeSaysSo(t *testing.T) {
 		"one shorter":                  {5, [3]time.Duration{1, 5, 5}, 0},
 		"one longer":                   {5, [3]time.Duration{5, 5, 9}, 0},
 		"all that answer":              {5, [3]time.Duration{1, silent, 1}, 0},
+		"a survivor":                   {5, [3]time.Duration{1, givenUp, givenUp}, 0},
 		"all":                          {5, [3]time.Duration{1, 1, 1}, 1},
 	} {
 		m, answers := &shardmap.Map{ArchiveRetention: shardmap.Retention{InForce: c.inForce}}, make([]*Answer, len(c.flags))
 		for i, flag := range c.flags {
-			if m.SetNode(shardmap.Node{ID: shardmap.NodeID(i + 1)}); flag != silent {
+			if flag == givenUp {
+				m.Removed = append(m.Removed, shardmap.Node{ID: shardmap.NodeID(i + 1), GivenUpAt: 1})
+			} else if m.SetNode(shardmap.Node{ID: shardmap.NodeID(i + 1)}); flag != silent {
 				answers[i] = &Answer{Node: shardmap.NodeID(i + 1), ArchiveRetention: flag}
 			}
 		}

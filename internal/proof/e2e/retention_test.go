@@ -34,7 +34,7 @@ func TestAPromotedStandbyKeepsTheRetentionUntilItsFlagChanges(t *testing.T) {
 	west.awaitRetention(time.Hour)
 	eventually(t, "the status to name the difference", stepTimeout, func() bool {
 		out, _ := west.command("status").CombinedOutput() // its exit code is not at issue
-		return strings.Contains(string(out), "the --archive-retention of n1 differs")
+		return strings.Contains(string(out), "the --archive-retention of n1 differs. It was inherited")
 	})
 
 	flag = "2s"
