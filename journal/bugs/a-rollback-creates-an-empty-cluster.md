@@ -12,6 +12,8 @@ Found by an independent tester.
 
 **Fix.** The schema still comes from a hook that only an install runs. Every upgrade now has that ConfigMap as an ordinary, empty object, which Helm adopts, and keeps through a rollback. Helm applies it before it deletes the first Job, so a Job that Helm creates again finds no schema, whatever the flags. That leaves a Job that someone deleted, followed by a rollback from revision 1 to itself: a hook under another name covers it, by setting `$LATELY_NO_NEW_CLUSTER`. A render that can't reach the cluster has no Job. In each case `lately init` only waits for a cluster, and names the restore.
 
+An independent tester upgraded from the sixth release's chart, whose ConfigMap still had its schema, and a rollback without hooks created an empty cluster again. An upgrade now empties that one too, with a hook, since Helm can't adopt it.
+
 | Option | Why not |
 | --- | --- |
 | Render the install's time into the Job | Argo CD renders anew each time, and a rollback soon after the install would still pass. |
@@ -24,4 +26,4 @@ Found by an independent tester.
 
 **Tests.** `TestInitWithAnEmptySchemaFindsAClusterAndCreatesNone` in `internal/proof/e2e`, and the chart's test in `internal/proof/kube`, which installs through Kustomize and makes both rollbacks. Argo CD and Flux themselves were not run.
 
-**Cost.** Users of Argo CD or `helm template` run `lately init` by hand. The ConfigMaps outlast an uninstall. A Job that was deleted by hand, in a release that was never upgraded, still gets its schema from `helm rollback lately 1 --no-hooks`: that command applies exactly what an install does. A first revision that an older chart has stored still has the old Job.
+**Cost.** Users of Argo CD or `helm template` run `lately init` by hand. The ConfigMaps outlast an uninstall. A Job that was deleted by hand, in a release that was never upgraded, still gets its schema from `helm rollback lately 1 --no-hooks`: that command applies exactly what an install does. So does the sixth release's first revision, if every upgrade since has had `--no-hooks` too. A first revision from an earlier chart still has the old Job.

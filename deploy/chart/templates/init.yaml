@@ -34,6 +34,18 @@ metadata:
   annotations: {helm.sh/resource-policy: keep}
 data:
   schema.yaml: ""
+{{- /* The sixth release's chart left its schema here. Helm can't adopt that ConfigMap, so only a hook can empty it. */}}
+{{- if lookup "v1" "ConfigMap" .Release.Namespace (print .Release.Name "-init") | dig "data" "schema.yaml" "" }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}-init
+  labels: {{ $labels }}
+  annotations: {helm.sh/hook: pre-upgrade}
+data:
+  schema.yaml: ""
+{{- end }}
 {{- else if and .Values.schema (lookup "v1" "ConfigMap" .Release.Namespace "") }}
 {{- $rolledBack := print .Release.Name "-rolled-back-" (randAlphaNum 5 | lower) }}
 apiVersion: v1

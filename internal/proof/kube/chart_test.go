@@ -81,6 +81,12 @@ func (r *release) rollBack() {
 	r.helm("upgrade", "--reuse-values", "--no-hooks")
 	rollBack("--no-hooks")
 
+	r.run("kubectl", "create", "configmap", "lately-init", "--from-literal=schema.yaml=text") // as the sixth release's chart has left it
+	r.helm("upgrade", "--reuse-values")
+	if left := r.run("kubectl", "get", "configmap", "lately-init", "--output=jsonpath={.data}"); strings.Contains(left, "text") {
+		r.t.Errorf("a rollback to a revision of that chart would give its Job %s", left)
+	}
+
 	if rendered := r.run(append([]string{"helm", "template", "lately", root + "/deploy/chart"}, r.values("--set", "schema=text")...)...); strings.Contains(rendered, "kind: Job") {
 		r.t.Error("applying the rendered chart would run a Job")
 	}
