@@ -8,7 +8,6 @@ import (
 
 	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
@@ -82,13 +81,9 @@ func (s *Server) vet(rights wire.Rights, shard shardmap.ShardID, command []byte)
 		return wire.Invalid, err.Error()
 	}
 	switch kind {
-	case codec.KindLive, codec.KindImport, codec.KindImportStep, codec.KindCutoff, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact:
+	case codec.KindLive, codec.KindImport, codec.KindImportStep, codec.KindCutoff, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact, codec.KindErasure:
 	case codec.KindBlock, codec.KindVouch, codec.KindBackedUp, codec.KindMarkMissing, codec.KindExtendLoss, codec.KindSourceStopped:
 	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindMoveStream, codec.KindRetireStream, codec.KindNoteLacks, codec.KindSaveTally:
-	case codec.KindErasure:
-		if erasure.LeavesLongKey(s.shards.Load(), command) {
-			return wire.Invalid, "this program would leave a key of several fields in sequences, lists or sets; upgrade it and every node, and erase again"
-		}
 	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd, codec.KindFollow:
 		m := s.shards.Load()
 		if !m.Restoring {

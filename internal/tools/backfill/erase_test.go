@@ -267,8 +267,15 @@ func TestUnderRulesV3EventsThatAreStampedAheadBlockNoLaterOnes(t *testing.T) {
 	c.wantOutcomes(c.live(next...), slices.Repeat([]codec.Outcome{codec.Duplicate}, 100)...)
 	c.wantOutcomes(c.live(ahead...), slices.Repeat([]codec.Outcome{codec.Erased}, 50)...)
 	c.erase("card", "c1") // again, which takes its new event too
-	c.pass(hour)
+
+	c.pass(hour) // the IDs are forgotten
 	for card, want := range map[string]int{"c0": 1, "c1": 0, "c98": 1, "c99": 1} {
+		c.want(card, "n", day, want)
+	}
+
+	c.upgrade() // such erasures have no exact cutoff, so the repair flags their cards
+	c.repair(codec.Period{From: noon - hour, To: noon + 5*minute}, slices.Concat(others, ahead, next))
+	for card, want := range map[string]any{"c0": "1?", "c1": "0?", "c98": 1, "c99": 1} {
 		c.want(card, "n", day, want)
 	}
 }

@@ -76,7 +76,7 @@ type Erasure struct {
 	Finished bool
 	// Unsure, beside Finished, says that the erasure noted no places, so it may not have searched this one. Such a bucket stays, in doubt.
 	Unsure bool
-	// SearchesLongKeys says that the sender also takes keys of several fields out of items. Only the node that admits the command reads it.
+	// SearchesLongKeys says that the sender also takes keys of several fields out of items. Only a node of version 6 reads it.
 	SearchesLongKeys bool
 	// Places, of DropEntity and EndErasure, has a hash for each place other than the type's own key in which the erasure searches.
 	Places []uint64
