@@ -131,9 +131,7 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 	if w != nil {
 		w.conn, w.slot = conn, index
 		w.attempts++
-		if !w.inDoubt {
-			w.sentAfter = c.shards[w.shard].position
-		}
+		w.noteTry(c)
 		if w.doublings > 0 {
 			conn.slots[index].doubled = true
 			conn.doubled++

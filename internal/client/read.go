@@ -104,6 +104,7 @@ func (r *read) sendTo(c *Client, n *node) {
 		}
 	}
 	if r.event != nil {
+		r.event.noteTry(c)
 		r.event.wasAsked = true
 	}
 	c.announceNames(conn)

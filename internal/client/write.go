@@ -104,6 +104,13 @@ func (c *Client) newSalt() uint16 {
 // mayBeSaved reports whether an earlier try, a tail or a hint may have saved the write's updates.
 func (w *write) mayBeSaved() bool { return w.inDoubt || w.wasAsked }
 
+// noteTry keeps sentAfter ahead of the first try that may take effect.
+func (w *write) noteTry(c *Client) {
+	if !w.mayBeSaved() {
+		w.sentAfter = c.shards[w.shard].position
+	}
+}
+
 // wanted skips the members that it has passed before, since a write in an outage is asked at every probe.
 func (w *write) wanted() bool {
 	for w.endedMembers < len(w.members) && !w.members[w.endedMembers].waiting() {

@@ -247,6 +247,9 @@ func (s *injector) oldDisk(m *machine) {
 		m.lose(subtleLoss)
 		m.restore(old)
 		m.marksLeft = nil // one of them may be as old, and a mark that comes back with its disk can't be detected
+		if m.hasOldMark {
+			m.boot()
+		}
 		s.rebootOrNot("old disk", m)
 	}
 }

@@ -32,6 +32,8 @@ type machine struct {
 	mark   *mark.Mem
 	// marksLeft are on the other hosts that the node has run on, as a container may.
 	marksLeft []*mark.Mem
+	// hasOldMark says that it has returned to such a host, and not started since.
+	hasOldMark bool
 	// diskStalled holds up all disk work.
 	diskStalled bool
 	// failedReads says that reads have failed at some time, though nothing is damaged.
@@ -87,7 +89,7 @@ func (m *machine) boot() {
 		m.c.oracle.lostMemory[m.id] = true
 	}
 	m.mark, m.bootedAt = &mark.Mem{}, m.c.now-m.c.between(time.Second, time.Minute)
-	m.rate = 1
+	m.rate, m.hasOldMark = 1, false
 	m.setRate(1 + m.c.drift*pick(m.c.rand, -1.0, 0, 1))
 }
 
@@ -106,7 +108,7 @@ func (m *machine) start() {
 
 func (m *machine) open(bootstrap bool) {
 	c := m.c
-	m.off = false
+	m.off, m.hasOldMark = false, false
 	s, state, err := store.Open(store.Config{
 		MinIDFileBytes: 100, // so that a few events are enough to take both forms of checkpoint
 		FS:             m.disk, Dir: "/data", Mark: mark.UnlessCrashed{Mark: m.mark, Crashed: m.disk.Crashed}, Pool: c.pool, Self: m.id, Map: m.shards, Bootstrap: bootstrap,
@@ -180,7 +182,7 @@ func (m *machine) changeHost(back bool) {
 	m.boot()
 	if back {
 		i := m.c.rand.IntN(len(m.marksLeft))
-		m.mark = m.marksLeft[i]
+		m.mark, m.hasOldMark = m.marksLeft[i], true
 		m.marksLeft = slices.Delete(m.marksLeft, i, i+1)
 	}
 	m.marksLeft = append(m.marksLeft, left)
