@@ -255,14 +255,11 @@ func (st *onceState) recoverByStreams() {
 		}
 		brought = min(st.provedReached()-maxStreamLateness, st.streams.namedUpTo)
 	}
-	var covered int64 // the streams have every event from this time on
-	for i := range st.streams.list {
-		s := &st.streams.list[i]
-		if !s.CarriesAll {
-			return
-		}
-		covered = max(covered, s.Since+maxEarliness)
+	covered, carryAll := st.streamsCarryAllSince()
+	if !carryAll {
+		return
 	}
+	st.endMarksByStreams(covered)
 	for i := range st.losses {
 		if l := &st.losses[i]; l.streamsMayEnd() && l.To <= brought {
 			if st.rules >= codec.RulesV4 {
@@ -272,6 +269,33 @@ func (st *onceState) recoverByStreams() {
 		}
 	}
 	st.losses = slices.DeleteFunc(st.losses, func(l loss) bool { return l.Empty() })
+}
+
+// streamsCarryAllSince returns the time from which the streams have every event.
+func (st *onceState) streamsCarryAllSince() (since int64, carryAll bool) {
+	for i := range st.streams.list {
+		s := &st.streams.list[i]
+		if !s.CarriesAll {
+			return 0, false
+		}
+		since = max(since, s.Since+maxEarliness)
+	}
+	return since, true
+}
+
+// endMarksByStreams ends the marks of pending events that the streams have passed. The log is whole, so it knows all streams.
+func (st *onceState) endMarksByStreams(since int64) {
+	marks := &st.missing.silent
+	if len(*marks) == 0 || st.rules < codec.RulesV7 {
+		return
+	}
+	for i := range *marks {
+		if mark := &(*marks)[i]; mark.To <= st.provedReached()-maxStreamLateness {
+			mark.To = min(mark.To, since)
+		}
+	}
+	marks.dropEnded()
+	st.reviewMissing()
 }
 
 // vouchForStreams notes that the shard's streams are all that there are. upTo is as in vouch.
