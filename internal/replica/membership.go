@@ -61,7 +61,7 @@ func (c *Copy) nextVoters(membership Membership) Membership {
 			continue
 		}
 		more := Membership{Voters: append(slices.Clone(membership.Voters), f.id)}
-		if count >= max(3, len(c.place.Want)) && count%2 == 1 && len(unwanted) > 0 && c.env.MaySwap() {
+		if count >= max(3, len(c.place.Want)) && count%2 == 1 && len(unwanted) > 0 {
 			more.Swap = Swap{Out: unwanted[0], In: f.id}
 		}
 		if c.couldCommit(more) {

@@ -178,8 +178,6 @@ type Env interface {
 	Grace() time.Duration
 	// DisksFull reports whether every majority of the group includes a node whose disk is full.
 	DisksFull() bool
-	// MaySwap reports whether every node of the cluster can read a membership that has a Swap.
-	MaySwap() bool
 
 	// MayChangeVoters reports whether a primary may log other voters now. If not, the node later calls ChangeVoters.
 	MayChangeVoters() bool

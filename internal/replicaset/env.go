@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // env implements replica.Env for one group.
@@ -26,8 +25,6 @@ func (e *env) Health(id replica.NodeID) replica.Health {
 func (e *env) SilentFor(id replica.NodeID) time.Duration { return e.host.silentFor(id) }
 
 func (e *env) DisksFull() bool { return e.host.roomOf((*group)(e)).DiskFull }
-
-func (e *env) MaySwap() bool { return e.host.shards.Rules >= codec.RulesV6 }
 
 func (e *env) MayChangeVoters() bool { return e.host.mayChangeVoters((*group)(e)) }
 

@@ -20,8 +20,7 @@ type Heartbeat struct {
 	Nonce  uint64
 	SentAt replica.Instant
 	WallMs int64
-	// Boot is zero before RulesV6.
-	Boot wire.Boot
+	Boot   wire.Boot
 	// Holder is zero before RulesV7, and while the sender is stopping.
 	Holder tail.Holder
 
@@ -102,10 +101,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 		Slow: h.slow(), FindsYouSlow: h.findsSlow(p), OwnsCPUs: h.crowding.ownsCPUs, Behind: h.now.Mono < h.behindUntil,
 		CommitsLate: h.now.Mono < h.work.lateUntil, CannotDialYou: p.port.failures >= failedDials, PortInDoubt: h.work.portInDoubt,
 	}
-	b.Room.AwaitsMerges = h.room.AwaitsMerges && h.shards.Rules >= codec.RulesV6
-	if h.shards.Rules >= codec.RulesV6 {
-		b.Boot = h.config.Boot
-	}
+	b.Room.AwaitsMerges, b.Boot = h.room.AwaitsMerges, h.config.Boot
 	if h.shards.Rules >= codec.RulesV7 {
 		b.Holder = h.offeredHolder()
 	}

@@ -107,7 +107,7 @@ func (p *pendingList) recall(c *Check, reply *wire.Reply, start int) (isMissing 
 	return !found
 }
 
-// KeptAnswer asks a primary for the answer to a query with some hash, or is its reply. It needs RulesV6.
+// KeptAnswer asks a primary for the answer to a query with some hash, or is its reply.
 type KeptAnswer struct {
 	Group   shardmap.ShardID
 	Query   uint64

@@ -3,7 +3,6 @@ package replicaset
 import (
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/mark"
-	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
@@ -37,7 +36,7 @@ func (w *Watermark) raise(to Watermark) {
 	}
 }
 
-// Watermarks is a frame's part in detecting a rollback. It is zero before RulesV6.
+// Watermarks is a frame's part in detecting a rollback.
 type Watermarks struct {
 	Sender, Receiver Watermark
 	// ReceiverIncarnation is the one that Receiver belongs to.
@@ -63,11 +62,9 @@ func (h *Host) watermarkFor(p *peer) Watermark {
 }
 
 func (h *Host) addWatermarks(p *peer, f *Frame) {
-	if h.shards.Rules >= codec.RulesV6 {
-		h.framesSent++
-		h.recallWatermark(p)
-		f.Watermarks = Watermarks{Sender: h.watermarkFor(p), Receiver: p.watermark, ReceiverIncarnation: p.watermarkIncarnation}
-	}
+	h.framesSent++
+	h.recallWatermark(p)
+	f.Watermarks = Watermarks{Sender: h.watermarkFor(p), Receiver: p.watermark, ReceiverIncarnation: p.watermarkIncarnation}
 }
 
 // recallWatermark takes what an earlier process has heard from a peer. The disk mark lasts just as long as this node's vote can

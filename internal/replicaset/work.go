@@ -6,7 +6,6 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Heartbeats can flow while a node's real work doesn't. This file judges that work: applying entries, committing them, getting the
@@ -76,8 +75,7 @@ func (h *Host) judgeApplying(g *group) {
 	}
 }
 
-// judgeCommits blames this node for a shard's late commits only if the other voters' own commits and disks are prompt. Nodes before
-// RulesV6 don't say whether they are.
+// judgeCommits blames this node for a shard's late commits only if the other voters' own commits and disks are prompt.
 func (h *Host) judgeCommits(g *group) {
 	lag, now, w := g.copy.CommitLag(), h.now.Mono, &g.work
 	if lag > replica.LateCommit {
@@ -85,7 +83,7 @@ func (h *Host) judgeCommits(g *group) {
 	}
 	isPrompt := func(id shardmap.NodeID) bool { return !h.peer(id).last.CommitsLate }
 	switch {
-	case lag <= overdueLag+h.grace() || h.shards.Rules < codec.RulesV6 || !g.copy.OthersSuffice(isPrompt):
+	case lag <= overdueLag+h.grace() || !g.copy.OthersSuffice(isPrompt):
 		w.laggingSince = 0
 	case w.laggingSince == 0:
 		w.laggingSince = now
