@@ -359,8 +359,7 @@ func (c *Client) connOf(packet []byte) *Conn {
 	return nil
 }
 
-// expectsDatagram ignores the messages that have no reply. The next request repeats them, and so do the node's roll calls and the
-// client's inquiries.
+// expectsDatagram ignores the messages that have no reply. The next request repeats them, and so do the client's inquiries.
 func (ch *channel) expectsDatagram() bool {
 	return ch.conn.owed > 0 || ch.conn.unacknowledged > 0 && ch.Unconfirmed() || ch.IsProbing()
 }

@@ -55,7 +55,7 @@ func TestDoubtAboutPendingEventsOutlastsTheLossOfTheLogsEnd(t *testing.T) {
 		"a promotion": func(_ *testing.T, source *rig) *rig { return promote(source) },
 		"a recovery":  func(_ *testing.T, r *rig) *rig { r.must(codec.AcceptLoss()); return r },
 	} {
-		for state, isMarked := range map[string]bool{"in a roll call": false, "after its mark": true} {
+		for state, isMarked := range map[string]bool{"before its mark": false, "after its mark": true} {
 			t.Run(name+" "+state, func(t *testing.T) {
 				r := newestTallowmere(t)
 				r.must(codec.PendingNote{Settled: true}.Command())

@@ -124,7 +124,7 @@ func (s *datagramSocket) flush() {
 func (s *datagramSocket) joinQueue(l *loop) { l.askers = append(l.askers, s) }
 
 // giveTurn has a loop serve the socket although no datagram may have come. Only in a turn does the listener end the channels of
-// clients that have gone, which would otherwise stay on the rosters and hold up the next roll call.
+// clients that have gone.
 func (s *datagramSocket) giveTurn() {
 	loops := &s.node.loops
 	if s.hasChannels.Load() && s.claim(flow.Instant(loops.emptiedAt.Load())) {

@@ -14,4 +14,4 @@ None broke a rule about that flag: racing checks without it counted each other, 
 
 **Why it is closed.** Four further runs of the same checker, at a680ff8b, had 474,000 calls and 213 faults. Every rule about flags held.
 
-**Test.** None, since there is no case to run. `TestSeedsWithRollCalls` in the simulator judges racing checks under random faults.
+**Test.** None, since there is no case to run. `TestSeedsWithRealClients` in the simulator judges racing checks under random faults.

@@ -64,7 +64,7 @@ We recorded three clusters side by side on three cores, for 200 s each, and judg
 | Up to 2.5 s, every 15 s | 3,924 | 93% |
 
 A crash of several nodes also excused any incomplete answer, as a mark of its whole shard. That no longer holds if the shard, at the same position, called as long a window of that object complete.
-The new cases are in `TestMayMissNeedsARecentCause` and `TestAShardsMarkNeedsACrashOfSeveralNodesAndAWindowThatReachesIt`.
+The new cases are in `TestMayMissNeedsARecentCause` and `TestAShardsMarkNeedsTheLossOfTwoMemoriesAndAWindowThatReachesIt`.
 
 ## A third reading
 

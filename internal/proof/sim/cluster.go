@@ -49,8 +49,8 @@ type shape struct {
 	perPacket time.Duration
 	// perAnswer is how long a node's event loop takes to answer one query.
 	perAnswer time.Duration
-	// onlyNamedSenders says that no probe races with checks. Otherwise every node has a sender that answers no roll call.
-	onlyNamedSenders bool
+	// onlyRealClients says that no probe races with checks.
+	onlyRealClients bool
 	// memoryBudget, if set, is each node's. It limits only heavy keys.
 	memoryBudget int64
 	// oneCore has that loop also apply entries and pay for packets, as on a node with one core.

@@ -18,7 +18,7 @@ func (s *story) checksInDatagrams(l *caller) bool {
 	return s.stats["requests in datagrams"] > before
 }
 
-func TestACheckAndItsDepositCostTwoDatagramsEachAndNoDial(t *testing.T) {
+func TestACheckCostsTwoDatagramsAndNoDial(t *testing.T) {
 	tell(t, withDatagrams, func(s *story) {
 		const checks = 20
 		l := s.callers.add(client.Config{})
@@ -26,7 +26,7 @@ func TestACheckAndItsDepositCostTwoDatagramsEachAndNoDial(t *testing.T) {
 		before := l.packets
 		s.expectSaved(s.pendingChecks(l, checks)...)
 		// The last acknowledgements have no answer to ride on.
-		s.expect(l.dials == 0 && l.packets-before <= 4*checks+2, "%d checks took %d packets and %d dials", checks, l.packets-before, l.dials)
+		s.expect(l.dials == 0 && l.packets-before <= 2*checks+2, "%d checks took %d packets and %d dials", checks, l.packets-before, l.dials)
 	})
 }
 

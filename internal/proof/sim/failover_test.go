@@ -21,7 +21,7 @@ var (
 	savingAfter = checkOptions{save: api.SaveAfter}
 	// datacentre is fast enough for a timeout of 10 ms.
 	datacentre = withRounds.with(func(s *shape) {
-		s.latency, s.syncTime, s.onlyNamedSenders = 100*time.Microsecond, 300*time.Microsecond, true
+		s.latency, s.syncTime, s.onlyRealClients = 100*time.Microsecond, 300*time.Microsecond, true
 	})
 )
 

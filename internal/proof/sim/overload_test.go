@@ -133,7 +133,7 @@ func TestEventsThatAreRefusedForMemoryDoNotMultiply(t *testing.T) {
 		before := clients.requests()
 		neighbours.deadline = promisedAnswer
 		s.run(time.Second)
-		requests := clients.requests() - before - perSecond // without one deposit each
+		requests := clients.requests() - before
 		t.Logf("%d payments took %d requests", perSecond, requests)
 		s.expect(requests < perSecond*3/2 && s.stats["refused: memory_full"] > 2*perSecond, "a second's %d payments took %d requests", perSecond, requests)
 

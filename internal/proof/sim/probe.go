@@ -49,7 +49,7 @@ func (l *probes) request() {
 	shard := shardID(c.rand.IntN(c.shards))
 	if n := c.rand.IntN(10); n < 4 {
 		age := pick(c.rand, 0, 0, 0, 0, 0, time.Minute, lateness-time.Second, lateness+10*time.Second)
-		if n == 0 && !c.onlyNamedSenders {
+		if n == 0 && !c.onlyRealClients {
 			l.sendBurst(shard, age)
 			return
 		}

@@ -16,8 +16,8 @@ import (
 const (
 	// From FirstDatagramSeed on, all seeds have clients, which use datagrams.
 	FirstDatagramSeed = 1_000_000_000_000
-	// From FirstRollCallSeed on, only every second seed has datagrams, and only clients send checks that save after.
-	FirstRollCallSeed = 2 * FirstDatagramSeed
+	// From FirstRealClientsSeed on, only every second seed has datagrams, and only clients send checks that save after.
+	FirstRealClientsSeed = 2 * FirstDatagramSeed
 	// FirstDiskSeed, added to any of those seeds, keeps most objects on disk.
 	FirstDiskSeed = 10 * FirstDatagramSeed
 
@@ -38,8 +38,8 @@ func Run(seed uint64, trace io.Writer) (stats Stats, err error) {
 		s = s.withRulesOf(seed)
 	}
 	c := newCluster(source, s, trace)
-	c.onlyNamedSenders = seed >= FirstRollCallSeed
-	c.datagrams = seed >= FirstDatagramSeed && (!c.onlyNamedSenders || seed%2 == 1)
+	c.onlyRealClients = seed >= FirstRealClientsSeed
+	c.datagrams = seed >= FirstDatagramSeed && (!c.onlyRealClients || seed%2 == 1)
 	return c.stats, c.catch(func() {
 		c.runRandomFaults()
 		switch c.rand.IntN(10) {
@@ -90,7 +90,7 @@ func (c *cluster) catch(run func()) (err error) {
 }
 
 func (c *cluster) runRandomFaults() {
-	if c.datagrams || c.onlyNamedSenders || c.chance(0.4) {
+	if c.datagrams || c.onlyRealClients || c.chance(0.4) {
 		c.callers.addRandom()
 	}
 	s := newInjector(c)

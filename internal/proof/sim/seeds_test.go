@@ -30,10 +30,10 @@ func TestSeeds(t *testing.T) { runSeeds(t, *firstSeed, *seeds) }
 
 func TestSeedsWithDatagrams(t *testing.T) { runSeeds(t, FirstDatagramSeed+*firstSeed, *seeds/2) }
 
-func TestSeedsWithRollCalls(t *testing.T) { runSeeds(t, FirstRollCallSeed+*firstSeed, *seeds/2) }
+func TestSeedsWithRealClients(t *testing.T) { runSeeds(t, FirstRealClientsSeed+*firstSeed, *seeds/2) }
 
 func TestSeedsOnDisk(t *testing.T) {
-	for _, kind := range []uint64{0, FirstDatagramSeed, FirstRollCallSeed} {
+	for _, kind := range []uint64{0, FirstDatagramSeed, FirstRealClientsSeed} {
 		runSeeds(t, FirstDiskSeed+kind+*firstSeed, *seeds/6)
 	}
 }

@@ -61,7 +61,7 @@ func TestAnswersAboutACardAreFlaggedWhileClientsMayHoldItsEvents(t *testing.T) {
 	})
 }
 
-// Its sender saves it, long before its deposit is due.
+// Its sender saves it, long before its hint is overdue.
 func TestThePendingEventOfACheckForOneNodeIsSavedAtAnother(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		l := s.newClient()

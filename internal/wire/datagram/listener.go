@@ -24,7 +24,7 @@ const (
 	// A listener remembers a channel for longer than its cookie lasts, so a recorded hello can't open the channel again.
 	cookieLifetime, idleLifetime = 10 * time.Second, 5 * time.Minute
 
-	// A client may end without closing its channels, and would hold up each roll call while they last. So each sweep asks the channels
+	// A client may end without closing its channels, whose sessions would then take memory for minutes. So each sweep asks the channels
 	// that were idle since the last for a sign of life, and ends those that have left maxKeepalives unanswered.
 	maxKeepalives, keepalivesAtOnce = 2, 4
 	// A socket with few turns sends more at once, so that a sweep's keepalives leave within keepaliveSpread.

@@ -95,7 +95,7 @@ func (in *Injector) Inject(ctx context.Context, traffic Traffic) history.Fault {
 	in.remaining = in.remaining[1:]
 	in.ctx, in.traffic, in.details, in.err = ctx, traffic, nil, nil
 
-	fault := history.Fault{Kind: k.name, Majority: k.majority, KillsSeveral: k.killsSeveral, IDFiles: in.anyIDFiles(), Start: traffic.Now()}
+	fault := history.Fault{Kind: k.name, Majority: k.majority, LosesMemories: k.losesMemories, IDFiles: in.anyIDFiles(), Start: traffic.Now()}
 	k.inject(in, shuffled(in.rand, in.members))
 	fault.End = traffic.Now()
 	in.awaitWhole()

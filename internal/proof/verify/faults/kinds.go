@@ -15,9 +15,9 @@ type kind struct {
 	inject func(in *Injector, nodes []int)
 	// majority is set if a shard may lose more than one copy.
 	majority bool
-	// killsSeveral is as in history.Fault.
-	killsSeveral bool
-	moves        bool
+	// losesMemories is as in history.Fault.
+	losesMemories bool
+	moves         bool
 }
 
 // failures are the kinds that strike one node or one link.
@@ -41,14 +41,14 @@ var failures = []kind{
 }
 
 var kinds = slices.Concat(failures, []kind{
-	{name: "kill-two", inject: (*Injector).killTwo, majority: true, killsSeveral: true},
-	{name: "kill-all", inject: (*Injector).killAll, majority: true, killsSeveral: true},
-	{name: "kill-all-lost-marks", inject: (*Injector).killAllLosingMarks, majority: true, killsSeveral: true},
+	{name: "kill-two", inject: (*Injector).killTwo, majority: true},
+	{name: "kill-all", inject: (*Injector).killAll, majority: true},
+	{name: "kill-all-lost-marks", inject: (*Injector).killAllLosingMarks, majority: true, losesMemories: true},
 	{name: "split-all", inject: (*Injector).splitAll, majority: true},
 	{name: "churn", inject: (*Injector).churn, majority: true},
 	{name: "kill-lagging-peer", inject: (*Injector).killBesideLaggingPeer, majority: true},
 	{name: "slow-lagging-peer", inject: (*Injector).slowBesideLaggingPeer, majority: true},
-	{name: "lost-disk-lagging-peer", inject: (*Injector).lostDiskBesideLaggingPeer, majority: true, killsSeveral: true},
+	{name: "lost-disk-lagging-peer", inject: (*Injector).lostDiskBesideLaggingPeer, majority: true, losesMemories: true},
 	{name: "drain", inject: (*Injector).drain, moves: true},
 	{name: "replace", inject: (*Injector).replace, moves: true},
 })

@@ -254,8 +254,8 @@ type Fault struct {
 	// Majority is set when a shard may have lost more than one copy, and so may
 	// refuse writes for as long as the fault lasts.
 	Majority bool `json:"majority,omitempty"`
-	// KillsSeveral is set when two or more nodes were dead at once. Each may have been a sender of checks, as well as a copy.
-	KillsSeveral bool `json:"kills_several,omitempty"`
+	// LosesMemories is set when two or more nodes may have lost their marks at once, and with them pending events.
+	LosesMemories bool `json:"loses_memories,omitempty"`
 
 	// IDFiles is set when some node had remembered IDs in files apart from its checkpoints.
 	IDFiles bool `json:"id_files,omitempty"`

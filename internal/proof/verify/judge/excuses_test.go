@@ -47,10 +47,10 @@ func TestAFlagForTheChecksOwnEventNeedsOneBeforeTheWindow(t *testing.T) {
 	})
 }
 
-func TestAShardsMarkNeedsACrashOfSeveralNodesAndAWindowThatReachesIt(t *testing.T) {
+func TestAShardsMarkNeedsTheLossOfTwoMemoriesAndAWindowThatReachesIt(t *testing.T) {
 	ago := func(s *story, age time.Duration, several bool) {
 		at := s.at("flagged").Start - age
-		s.Faults = append(s.Faults, history.Fault{Kind: "kill", Majority: true, KillsSeveral: several, Start: at, End: at, Whole: at})
+		s.Faults = append(s.Faults, history.Fault{Kind: "kill", Majority: true, LosesMemories: several, Start: at, End: at, Whole: at})
 	}
 	crash := func(age time.Duration) func(*story) { return func(s *story) { ago(s, age, true) } }
 	flagged := func() *story {
@@ -74,8 +74,8 @@ func TestAShardsMarkNeedsACrashOfSeveralNodesAndAWindowThatReachesIt(t *testing.
 		{"only later in the log", besideComplete(time.Hour, 31), true},
 		{"no fault", func(*story) {}, false},
 		{"another fault of a majority", func(s *story) { ago(s, time.Minute, false) }, false},
-		{"after the roll call", crash(time.Minute), true},
-		{"during it", crash(20 * time.Second), false},
+		{"after the crash", crash(time.Minute), true},
+		{"soon after it", crash(time.Second), true},
 		{"before the crash", crash(-time.Minute), false},
 		{"the window begins after the period", crash(3 * time.Minute), false},
 		{"elections prolong the period", func(s *story) {

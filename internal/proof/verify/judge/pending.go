@@ -20,8 +20,6 @@ const (
 	triesFor = 25 * time.Second
 	// settleTime is how long a pending event may take to be saved or flagged, once its sender and its shards are well.
 	settleTime = 2 * time.Second
-	// rollCallTime is a little less than the time for which a new primary waits for silent senders before it marks its shard.
-	rollCallTime = 39 * time.Second
 )
 
 // provisional reports whether the answer may count events that are never saved, so that no other answer is bound by it.
@@ -138,7 +136,7 @@ func (l *entityHistory) mayLackAnEvent(r reading) bool {
 }
 
 // mayReachAShardsMark reports whether a reading's shard may have marked all its entities, for a period that the window reaches.
-// That takes a crash of a sender and two copies, and then a whole roll call.
+// That takes two copies that have lost their memory.
 func (j *judge) mayReachAShardsMark(r reading) bool {
 	from := r.FromMs
 	if !r.labelled() && r.Window > 0 { // a named check doesn't say from when
@@ -151,11 +149,10 @@ func (j *judge) mayReachAShardsMark(r reading) bool {
 	}
 	faults := j.History.Faults
 	for i, f := range faults {
-		// The roll call may have begun in the fault before.
-		if !f.KillsSeveral || r.call.End < max(f.Start, faults[max(i-1, 0)].Start+rollCallTime) {
+		if !f.LosesMemories || r.call.End < f.Start {
 			continue
 		}
-		// The period ends a minute after the last election, and each fault during a roll call can cause another.
+		// The period ends a minute after the last election, and each fault before the mark can cause another.
 		elected := max(f.End, f.Whole) + primariesReturn
 		for _, next := range faults[i+1:] {
 			if next.Start <= min(elected+mayMissAfterFault, r.call.End) {

@@ -167,7 +167,7 @@ func TestFullDisk(t *testing.T) {
 	}
 	s.awaitWrites("once there was room")
 	// What was acknowledged must really be on the disks.
-	crash := history.Fault{Kind: "kill-all", KillsSeveral: true, Start: s.traffic.Now()}
+	crash := history.Fault{Kind: "kill-all", Start: s.traffic.Now()}
 	for node := range ballast {
 		s.must(s.cluster.Kill(node))
 	}
