@@ -1,5 +1,7 @@
 # A shard that can't rule out a loss of pending events marks itself
 
+[The tail](the-tail.md) has since replaced this design.
+
 **Decision.** After an election without a handover, a primary needs evidence: an answer from every listed sender, or reports from enough copies that have kept their deposits.
 If it has neither when its time is up, it logs one mark for all of the shard's entities. The senders' late answers end that mark, and so does a repair.
 

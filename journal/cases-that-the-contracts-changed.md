@@ -32,6 +32,6 @@ The other two were not tried against a broken program.
 | An erasure is repeated after a restore, without its time (two cases) | It is refused. One case ignores that, and vouches falsely. | `TestARestoresStepsKeepThePaymentsThatFollowedAnErasure`, whose repair needs `-patient` |
 | A restore revives a replaced token | The leaked token is refused, and so is the case's own first token. | `TestARestoreKeepsRevokedTokensRevoked` |
 | A gateway strands an idle token after a restore | The restore has revoked the first tokens. | `TestAllOfAGatewaysTokensFollowARestore` |
-| A burst's flag ends while a sender still retries | The case expects an unflagged answer, and all are flagged. | `TestABurstIsFlaggedWhileTheSenderOfItsFirstAttemptsIsCutOff` |
+| A burst's flag ends while a sender still retries | The case expects an unflagged answer, and all are flagged. | None since [the tail](the-tail.md), which saves those attempts at the election. |
 | A `--disjoint` import goes on after a repair | The import stops with an error, and the case wants the rows that it didn't load. | `TestARepairBesideADisjointImport` |
 | Debezium's `ts_ms` is taken for the event's time | The mapping is refused. | `TestAChangedKeyIsNoNewEventAndTheConnectorsTimeIsRefused` |

@@ -1,5 +1,7 @@
 # A secondary keeps each pending event
 
+[The tail](the-tail.md) has since replaced this design.
+
 **Decision.** Beside each query that brings an update, a client sends the update to one of the shard's secondaries, and waits for both replies. A copy has the primary save or mark any such *deposit*, and any hint, that is unsaved after 35 s.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A roll call ends the flags after an election
 
+[The tail](the-tail.md) has since replaced this design.
+
 **Decision.** Each shard's log keeps a roster of the clients that send it checks. A new primary asks each of them whether it has brought its events, and stops flagging
 its answers once all have said so. The old timers remain, for a sender that never answers.
 

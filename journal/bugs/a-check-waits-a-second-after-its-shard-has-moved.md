@@ -17,3 +17,5 @@ A review found that the wait remained if both secondaries moved and the primary 
 **Test.** `TestOnlyAPrimaryThatTheMapLacksIsAskedForAPromptCommit` in `internal/client`, `TestACheckIsPromptlyPendingAfterBothSecondariesHaveMoved`, and the simulator's seeds 2000000003279, 2000000004577 and 2000000005884.
 
 **Cost.** Such a check costs up to three more packets, until the client has the new map.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

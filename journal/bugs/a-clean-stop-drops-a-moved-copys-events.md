@@ -14,3 +14,5 @@ Other nodes still are: under load each always holds some, and a restart, which m
 **Tests.** `TestANodeKeepsTheUnsavedEventsOfAMovedCopyThroughACleanStop` in the simulator, and `TestADrainedNodeIsNotSafeToStopWhileItHoldsUnsavedEvents`.
 
 **Cost.** A drained node becomes safe to stop a few seconds later, or about 35 if a shard refuses the events.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

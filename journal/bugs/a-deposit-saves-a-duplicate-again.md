@@ -15,3 +15,5 @@ But a conflict could count in that way although it was called rejected. So a pri
 **Test.** `TestASecondaryKeepsNoDepositOfADuplicate` in `internal/replicaset`.
 
 **Cost.** One more lookup for each deposit, under the shard's read lock. Its time was not measured.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -14,3 +14,5 @@ Waiting for each commit instead would have flagged checks with short timeouts fo
 **Test.** `TestADepositLeavesItsPrimarysZone` in the simulator.
 
 **Cost.** With two zones, such a shard's checks wait for a round trip to the other zone.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -14,3 +14,5 @@ Whoever uses `--no-wait` has to watch that member too.
 **Tests.** `TestADrainWaitsForTheUnsavedEventsOfItsNodes`, and `TestDrainedNodesMayBeSwitchedOffOnceTheyHoldNoUnsavedEvents` in the simulator.
 
 **Cost.** A drain under load takes a few seconds longer, and about 35 if a shard refuses the events.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

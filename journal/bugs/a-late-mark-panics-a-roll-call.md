@@ -9,3 +9,5 @@ Found by reading the code.
 **Fix.** A shard that needs a roll call starts a new one if none is under way.
 
 **Test.** `TestAMarkThatIsAppliedAfterItsRollCallHasEndedStartsAnother`, which panics without the fix.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -14,3 +14,5 @@ Found by an independent tester before the release.
 A shard that drops out of a roll call, as while it has no lease, now also needs a new one. Answers to calls that had left it out would have counted for it. That was found by reading, and never seen.
 
 **Test.** `TestAnIdleSenderIsCalledAgainIfItsDatagramIsLost`.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -15,3 +15,5 @@ A successor [made the same mistake](a-successor-calls-an-unlisted-senders-event-
 **Test.** `TestASenderThatTheLogLacksGetsNoUnflaggedAnswer` in the simulator.
 
 **Cost.** A new sender's first check during a roll call waits for a commit, for up to half of its timeout.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

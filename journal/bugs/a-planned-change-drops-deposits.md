@@ -16,3 +16,5 @@ A live sender was once told `duplicate` for the work of its own deposit. A write
 **Test.** `TestAHolderThatMovesAwayAfterACrashHandsItsDepositsOver` and `TestPendingEventsOutliveACleanStopOfAllTheirHolders` in the simulator.
 
 **Cost.** A copy that moves just after an election is deleted up to 6 s later.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

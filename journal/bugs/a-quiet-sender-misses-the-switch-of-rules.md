@@ -14,3 +14,5 @@ Announcing the version on every new connection would have had a whole fleet's cl
 **Test.** `TestAClientThatHasYetToLearnOfDepositsWaitsForTheCommit` in the simulator, and `TestAClientWithOldRulesFetchesTheMapBeforeItSendsAnUnknownValue` in `internal/client`.
 
 **Cost.** Under rules 5 only: a few checks wait for a commit whenever the map changes.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

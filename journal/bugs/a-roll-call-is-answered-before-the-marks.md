@@ -15,3 +15,5 @@ The log lines go through a bounded queue and a goroutine of their own. Queuing e
 **Test.** `TestRollCallsWaitForAsLongAsMarksDo` and `TestAStalledLogHoldsNoMarkBack` in `transport`, and `TestAnEventThatWasGivenUpDelaysOnlyItsShardsRollCall` in `client`.
 
 **Cost.** A stalled log keeps up to 131,072 lines in memory, and only counts further events.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -17,3 +17,5 @@ Before the fix, on three nodes under HTTP checks, one run each, crashes 1 s apar
 **Test.** `TestASecondCrashSoonAfterTheFirstLosesNothingAndMarksNoShard` in `internal/proof/sim`.
 
 **Cost.** A check with `exclude_event` whose sender reaches the new primary only after those 6 s finds its event saved, and its answer is incomplete.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

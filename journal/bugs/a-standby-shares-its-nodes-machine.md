@@ -11,3 +11,5 @@ Found by an independent tester.
 **Fix.** There is no standby. The node [waits until the primaries on its machine have committed](../a-node-waits-for-its-own-commit.md).
 
 **Tests.** `TestANodesCheckWaitsForThePrimariesOnItsMachine` in `internal/client`, and `TestPendingEventsOutliveTheNodeThatTookTheirCalls` in `internal/proof/e2e`.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -14,3 +14,5 @@ Calling every event `unknown` meanwhile would be simpler, but each planned hando
 **Test.** `TestOnlyAListedSendersEventIsPendingDuringAHandover` in the simulator.
 
 **Cost.** A new sender gets `unknown` during a handover's first commit. Those answers were flagged already.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -13,3 +13,5 @@ Found by an independent tester.
 **Test.** `TestANodesCheckWaitsForASuccessorOnItsMachine` in `client`.
 
 **Cost.** Those few checks wait for a commit, as the node's others do.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -15,3 +15,5 @@ Found by a review of the manual, and shown by an independent tester.
 **Cost.** After a crash, or a restart of the whole cluster, a shard's checks that save after or exclude their event are flagged for 40 s. A planned stop flags nothing.
 
 **A second check.** An independent review ran the tester's script. None of its second ten attempts has an unflagged answer, and the card ends with all 20. The test on real processes is as strict.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -15,3 +15,5 @@ Found by an independent tester.
 **Test.** `TestCountedEventsOutliveTheMovesOfAllCopiesThatKnowThem` in the simulator.
 
 **Cost.** About one more entry for each copy that moves under load.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -22,3 +22,5 @@ Found by an independent tester, and a review of the manual.
 
 **It came back, and was fixed again.** An independent tester had ten refused attempts counted, and killed their gateway. 55 s later the card had 0, trusted. A copy now makes a [deposit](../deposits.md) of each hint before it expires, so the primary saves or marks the event.
 Hints that were dropped for want of memory are marked by their entities and periods, if one of their senders is gone by then. `TestRefusedEventsOfADeadSenderAreSavedOrMarked` in the simulator and `TestDroppedHintsAreMarkedOnceTheirSenderIsGone` in `replicaset` show both.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -18,3 +18,5 @@ Once [a rebooted disk counted as crashed](a-copy-passes-for-a-holder.md), a clea
 **Tests.** `TestFailedEntriesWhoseEventsAreSavedSinceMarkNoShard` and `TestFailedEntriesKeepAShardInDoubtWhileItLacksTheirEvents` in `internal/proof/sim`, and `TestFailedUpdatesMayBeLostUntilAllAreSaved`.
 
 **Cost.** Up to 1 MiB for each copy, from an entry's failure until its shard is settled.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

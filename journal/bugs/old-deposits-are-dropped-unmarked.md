@@ -23,3 +23,5 @@ The mark is a span, which has no key, because the key may have been erased meanw
 
 **Cost.** A deposit takes 8 bytes more, and a missed one keeps its part of a node's 32 MiB for as long as the refusal lasts.
 The last events that a node counted before 9 minutes away can be marked although they were saved: if their sender has crashed since, was cut off with the node and returns after it, is idle and had never lost the node, or has closed and the primary has restarted since.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -36,3 +36,5 @@ We expected the redial to cure two nodes. It cured half of the shards: on the ot
 `TestAClientOfALoneNodeNeedsASecondHolderOnceAnotherMayHaveJoined`, `TestOnlyAnIdleSenderWithoutDepositsLeavesTheRosters`, `TestSilentSendersFlagAllEntitiesUntilTheirAnswersOrARepair`, `TestTheStatusNamesAShardsMarkAndItsCure` and `TestAMarkInTheStatusExcusesItsShardsFlags`.
 
 **Cost.** An idle connection carries a ping every 25 s. `Close` takes a round trip, and up to half a second beside a silent node. An old client's first check after a pause waits for a commit.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -14,3 +14,5 @@ Found by an independent tester at 0da54a9e.
 [The decision](../one-operation.md#a-partition-that-takes-a-primary-and-its-sender) has the options, and the limits that remain.
 
 **Tests.** `TestTheLogOwnsPendingEvents` and `TestAPrimaryCallsNoEventPendingOnceItsSecondariesAreSilent` in `internal/proof/sim`.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -20,3 +20,5 @@ The shard now [marks that period for all its entities](../beyond-one-failure.md)
 **Test.** `TestPendingEventsOutliveTheirSenderAndTheirPrimary`, `TestAnEventIsNotPendingUntilASecondCopyHasIt`, `TestFlagsLastWhileACopyIsKnownToHoldDeposits` and `TestASlowOrFrozenSecondaryDelaysFewChecks` in the simulator.
 
 **Cost.** Twice the operations for a check that saves after. It needs rules 6 and a new client or gateway.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

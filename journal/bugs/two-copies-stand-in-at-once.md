@@ -17,3 +17,5 @@ That is within the manual's bound, of another limit's worth for each further cop
 **Not tried.** A client could wait for the first secondary, but its checks would then fail while another copy can answer them. Clients can't agree on a stand-in without something like the election that they are waiting for.
 
 **Tests.** `TestClientsShareAStandInUntilItRefusesAndFlagEveryStandIn` in `internal/client`.
+
+[The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

@@ -1,6 +1,6 @@
 # A caller that is frozen together with its primary gets a stale answer
 
-State: partly fixed
+State: fixed
 
 Found by a review of [the limits](../inherent-limits.md).
 
@@ -11,7 +11,7 @@ Found by a review of [the limits](../inherent-limits.md).
 **The freezes needn't overlap.** An independent tester showed this with real processes. A quiet gateway lost 4 s, and 3 s later a node lost 4 s. The gateway got 31 and 41 stale answers in two runs, and none without its own freeze.
 The node still had its comparisons from before both freezes, and the two losses cancelled out.
 
-**Fixed in part.** A node drops a connection's comparisons when a request seems to have travelled over 100 ms longer than the one before it. Reads then wait for a renewal, as on a new connection.
+**A first fix, in part.** A node drops a connection's comparisons when a request seems to have travelled over 100 ms longer than the one before it. Reads then wait for a renewal, as on a new connection.
 That covers a caller that calls the node between the freezes, and one whose next request shows the greater loss. It misses losses that cancel out between two requests, and a caller's losses of under 100 ms each.
 
 Quiet callers' latencies, flags and failures didn't change in the simulator, in healthy use, a handover or one node's failure. After a node's pause of 150 ms, a connection's next read took 0.58 ms in place of 0.20.
@@ -44,6 +44,7 @@ It was not kept. These are 300 calls each, with a timeout of 10 ms, from callers
 | `primary_only` reads that failed then | 0 | 300 |
 | checks that save after and were flagged then | 130 | 300 |
 
-**What to do.** Restart a node instead of pausing its machine, or use a hypervisor that advances the clock.
+**Fix.** [A secondary now confirms each answer of a primary](../the-tail.md), in the frame that carries pending events anyway. A stand-in answers only under a promise that began after the read arrived.
+What is left is a secondary's `staleness_ms`, which is a time, and the guarantees list that among their assumptions.
 
-**Tests.** `TestKnownACallerThatIsFrozenWithItsPrimaryGetsAStaleAnswer`, and for the parts that are fixed `TestACallerThatWasFrozenBeforeItsPrimaryGetsNoStaleAnswer` and `TestAWallClockThatIsSetOnWakingTellsAPrimaryThatWasFrozenWithItsCaller`.
+**Tests.** `TestACallerThatIsFrozenWithItsPrimaryGetsNoStaleAnswer`, and one like it for a stand-in.

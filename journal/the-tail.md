@@ -1,0 +1,77 @@
+# The primary replicates a pending event
+
+**Decision.** A primary forwards the updates of checks to a secondary in another zone, and answers once that has confirmed them and its
+epoch. Votes carry those *tails*. Clients keep no protocol of their own. [The manual](../docs/internals/pending.md) has the rules.
+
+This replaces [deposits](deposits.md), [roll calls](roll-call.md) and [their marks](beyond-one-failure.md), which can be read at `a680ff8b`.
+
+## The problem
+
+The client made a pending event's second copy. So no election, move or stop knew of it, and each needed rules of its own. Over 25 of
+this journal's bugs came from those rules, `may_miss_concurrent` had 12 causes, and three bugs were still open:
+
+- [A moved or restored copy passed for a holder](bugs/a-copy-passes-for-a-holder.md), so events were lost with no mark.
+- [One crash during a move marked whole shards](bugs/one-crash-during-a-move-marks-shards.md).
+- [A caller that was frozen with its primary got stale answers](bugs/two-frozen-machines-agree-on-a-stale-answer.md), which only a third machine can prevent.
+
+## The options
+
+These figures are from throwaway prototypes on `a680ff8b`, with 32 virtual cores. They only appended to a ring and never sent anything again, which flatters them.
+A cell has a check's p50/p99 in ms. *Far* adds 1 ms to a round trip between zones.
+
+| Who makes the second copy | 3 nodes, 24,000/s | the same, far | 24 nodes, 30,000/s | 96 paced nodes, 30,000/s | Why not |
+| --- | --- | --- | --- | --- | --- |
+| The client, as before | 0.4/2.7 | 1.6/3.0 | 1.1/2.6 | 3.0/5.2 | The bugs above. |
+| The client, inside queries that it sends anyway | 0.3/1.2 | 1.6/2.4 | 1.0/2.1 | 2.6/4.2 | It is the fastest, and has the most rules. |
+| The primary, only for senders in its zone | 0.4/1.6 | 1.5/2.7 | 1.0/2.4 | 4.6/7.7 | It keeps rosters of senders, and a wrong zone voids the promise. |
+| **The primary, to one secondary** | 0.7/3.1 | 2.8/4.6 | 1.1/2.7 | 5.8/8.0 | |
+| The primary, to both | 0.6/2.4 | 2.8/4.5 | 1.0/2.5 | 5.2/7.9 | A third more packets. |
+| The primary, and the secondary passes the answer on | 0.4/2.0 | 1.5/3.3 | 1.1/2.6 | 4.3/6.3 | Not built yet. |
+
+An entry for each check was never an option: it once cut 53,600 checks a second to 8,600.
+
+The last row saves the second trip between zones, and needs the chosen one as its fallback. It would add the answer to a `Forward`, and
+take it out of `requests/unconfirmed.go`. Nothing about holders or elections would change.
+
+## What it costs
+
+Two machines that lose their memory together now mark a shard even if every sender lives. A roll call used to spare that. Streams that carry all events end such a mark.
+
+A primary that is cut off from both secondaries answers nothing, where its lease used to cover some hundred milliseconds. In the simulator's zone that is cut off
+machine by machine, 3 of 12 seeds lose 5 to 19 of 20,000 checks, and before none lost over 4.
+
+The client lost 680 lines. Outside what serves the upgrade, the whole is only 260 lines shorter, and the aim was 1,500. The estimate of 900 new lines
+left out most of what follows, and the answers that wait.
+
+## Decisions on the way
+
+- **A roster of memories, not of nodes.** "Was this copy down, new or rebooted?" had three answers in the old code, and a bug in each. A random
+  name for each boot's memory, listed in the log, answers all of them with one comparison. It reuses the log's roster of senders, so no format changed.
+- **Every answer of a primary is confirmed.** Confirming only those with an update would have left retries and plain reads to the caller's clock.
+  An earlier try at that used a lease renewal for each read, and nearly doubled the CPU. A turn's answers now share one small frame with the updates.
+  The caller's clock remains for a secondary's staleness, which is a time, and for rules 6.
+- **A primary whose entry fails logs its tail again.** The plan had it resign, which would turn a full disk into elections.
+- **The rescue is the new primary's first entry, with the old primary's last stamp.** As a second entry it cost a commit, during which answers
+  were flagged. With a new stamp, a long outage made the events too late.
+- **A full tail falls back on the commit, and makes no round urgent.** More rounds would add to the overload that filled it.
+- **A batch is sent again only to a peer that has shown a gap.** A slow peer that is sent everything again only gets slower.
+- **An answer isn't refused at its caller's deadline.** Under load that sent the next checks to stand-ins, and flagged them. It is refused once no peer has confirmed anything for a while,
+  and a node that is late itself waits again.
+
+## What the simulator found
+
+- Commits raised the mark of what is held, and that put off the next try for a confirmation. A primary whose first choice was cut off then
+  answered nothing for 65 ms, beside a healthy secondary.
+- A flush after an answer that had only been put aside gave the waiting acknowledgements a packet of their own.
+- A copy may save an event that it has only counted. The client dated its write from a later try, and so said `duplicate` of its own event.
+  The same happened after a change of the schema, where the write lost its flag as a retry.
+- Frames now grow with the checks, so the audit against breeding messages allows four for each answer.
+
+The model found nothing new, since it was written after the simulator's stories. It shows for each of ten rules a story that breaks a promise without it.
+
+## The upgrade
+
+Old nodes can't hold tails, and old clients need deposits. So until rules 7 new nodes serve deposits and reports, from package `rules6`, and a
+node's own HTTP client waits for commits. They call no roll. So a crash in the midst of an upgrade can flag its shards for 40 s, as a dead sender did before.
+
+`TestPendingEventsOutliveTheirSenderAndANodeThroughoutAnUpgrade` kills an old or a new node with its sender, beside the real `a680ff8b`.
