@@ -117,7 +117,7 @@ func TestNodesPushBackTheWritesOfABotThatWouldFillThem(t *testing.T) {
 		bot.start(45_000)
 		s.run(time.Second / 4)
 		onset := *v.payments
-		s.run(3 * time.Second / 2)
+		s.run(3 * time.Second)
 		bot.perSecond = 0
 		v.offer(0, 0)
 		harmed, sent := v.payments.failed()+v.payments.doubted-onset.failed()-onset.doubted, v.payments.sent-onset.sent
