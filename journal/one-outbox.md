@@ -22,7 +22,7 @@ So plain writes were better, and needed a push-back.
 ## The design
 
 - **Merging.** A flight sends one command for each shard. A shard knows a retry by its command's salt and first time, so only updates that were never sent are merged. After a try without a reply, each part gets a command with the merged header.
-- **Two windows.** One is for updates that the node must take, and one for those that yield. The second narrows when the node's applying is 8 ms behind, and the node refuses at 30 ms or while it cuts ordinary checks.
+- **Two windows.** One is for updates that the node must take, and one for those that yield. The second narrows when the node's applying is 8 ms behind, or an ordinary answer takes a third of its timeout. The node refuses at 30 ms, while such answers keep coming, or while it cuts ordinary checks.
 - **Lanes.** Ordinary updates share one, those of hot checks another, and each hot key of a bot has its own. Shared lanes go first.
 - **Names.** A name lasts 41 s, which outlasts the client's tries and its mark, and is withdrawn explicitly. So no flag lapses while an update is kept, and none outlasts it by more than a packet.
 
@@ -46,6 +46,18 @@ Ordinary checks and the bot draw their other keys from the same 200,000, so some
 
 The aim was under 0.1% failed or flagged. With two CPUs that held in one run, and was missed narrowly in the other. On one CPU the bot's events alone nearly fill the core, and we did not trace the bad run.
 A flood of 24,000 ordinary checks a second got 8,400 answered against the old 7,400. In an earlier pair, whose load fell behind, it was 2,700 against 3,700. Both versions flag all of a flood's answers.
+
+Those runs were before a primary's answers waited for a secondary. Where nodes share cores, that wait grows with the events that they apply, and no queue of reads shows it. So we added the sign of tardy answers, with a timeout of 20 ms and up to 72 runnable threads:
+
+| a tardy answer | ordinary checks that failed beside a bot of 20,000, on two CPUs | events given up | failed beside a bot that offered 45,000, on one CPU |
+| --- | --- | --- | --- |
+| changes nothing | 4.6% | 0 | 15%; 22%; 35% |
+| counts only by the mean wait of reads | not run | | 10%; 13% |
+| has the node refuse what yields | 0.5% | 36,000 | 5.8%; 8.5% |
+| **narrows the window, and brings refusals if it keeps happening** | 0.9%, and 2% flagged | 0 | 3.4%; 15% |
+| the old version | 1.3%, and 47% flagged | 0 | 0.4%; 3.4%; 4.4%, and 5 to 34% flagged |
+
+So a bot that is more than three nodes on one core can save now fails more ordinary checks than it did. Its keys that aren't hot are a quarter of its updates, and are never pushed back once its client is short of memory.
 
 In the simulator, with 50 clients, three nodes of one core ran at 60% of their capacity. Its costs are about four times the real ones.
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/wire"
@@ -29,6 +30,23 @@ func slowWait(patience time.Duration) time.Duration { return max(patience/slowPa
 
 // IsSlow reports whether a read has waited in a node's socket for a good part of its timeout.
 func IsSlow(waited, timeLeft time.Duration) bool { return waited > slowWait(patienceOf(timeLeft)) }
+
+// TardyAfter is how long a read may take on its node before the writes that yield are slowed down.
+func TardyAfter(timeLeft time.Duration) time.Duration { return patienceOf(timeLeft) / 3 }
+
+// TardyAnswers tells a node whose answers are often tardy from one that has stalled. The zero value is ready for use.
+type TardyAnswers struct{ share, seenAt atomic.Int64 }
+
+// Note takes an answer that was tardy, and reports whether such answers have come in over a quarter of the recent rounds.
+func (t *TardyAnswers) Note(now Instant) (lasting bool) {
+	const whole, memory = 1 << 16, 2 * MaxHold
+	seenAt, share := Instant(t.seenAt.Load()), float64(t.share.Load())
+	if now-seenAt >= RoundInterval && t.seenAt.CompareAndSwap(int64(seenAt), int64(now)) {
+		share = share*math.Exp(-float64(now-seenAt)/float64(memory)) + whole*float64(RoundInterval)/float64(memory)
+		t.share.Store(int64(share))
+	}
+	return share > whole/4
+}
 
 // IsLate reports whether a read's caller has stopped waiting.
 func IsLate(waited, timeLeft time.Duration) bool { return timeLeft > 0 && waited >= timeLeft }

@@ -176,3 +176,18 @@ func TestOnlyABusySourceWithAGoodShareIsHot(t *testing.T) {
 		}
 	}
 }
+
+func TestTardyAnswersLastOnlyIfTheyComeInManyRounds(t *testing.T) {
+	for gap, want := range map[time.Duration]bool{2 * RoundInterval: true, 8 * RoundInterval: false} {
+		var tardy TardyAnswers
+		lasting := false
+		for now := time.Minute; now < time.Minute+2*time.Second; now += gap {
+			for range 100 { // as after a stall
+				lasting = tardy.Note(now) || lasting
+			}
+		}
+		if lasting != want {
+			t.Errorf("with %v between them, they last: %t", gap, lasting)
+		}
+	}
+}

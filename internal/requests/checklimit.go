@@ -135,6 +135,26 @@ func (w *Worker) reportReads() {
 	}
 }
 
+// tardyAt returns flow.Never for a read that may itself be a bot's.
+func (op *operation) tardyAt() flow.Instant {
+	if op.hotKey || op.HotKeys > 0 || op.savesFirst() {
+		return flow.Never
+	}
+	return op.arrival + flow.TardyAfter(op.TimeLeft)
+}
+
+// noteAnswer has the node slow the writes that yield, and then push them back, before ordinary checks fail. Where nodes share cores, those writes delay
+// the node itself and the peers that confirm its answers, which no queue of reads shows.
+func (s *Server) noteAnswer(now, tardyAt flow.Instant) {
+	if now <= tardyAt {
+		return
+	}
+	q := &s.writes
+	if q.lagsUntil.Store(int64(now + flow.RoundInterval)); q.tardy.Note(now) {
+		q.shortUntil.Extend(now + flow.RoundInterval)
+	}
+}
+
 // addLimit tells a read's client, in the reply, which checks to hold back.
 func (op *operation) addLimit(reply *wire.Reply) {
 	if !op.TakesCuts {

@@ -27,6 +27,7 @@ type unconfirmedAnswer struct {
 	// If it is unconfirmed, it is refused at endAt, or sooner if no peer has confirmed anything within patience before reviewAt. A refusal
 	// at its caller's deadline would only send later checks to other copies. If only its holders are missing, it leaves with a flag at flagAt.
 	reviewAt, patience, flagAt, endAt flow.Instant
+	tardyAt                           flow.Instant
 }
 
 // unconfirmedAnswers are those of all shards.
@@ -102,7 +103,7 @@ func (op *operation) unconfirmed(reply *wire.Reply) unconfirmedAnswer {
 		a.patience = min(left, flow.MaxHold)
 	}
 	a.patience = max(a.patience, op.server.readPath.UsualConfirmTime())
-	a.reviewAt = op.now + a.patience
+	a.reviewAt, a.tardyAt = op.now+a.patience, op.tardyAt()
 	return a
 }
 
@@ -202,6 +203,7 @@ func (w *Worker) sendConfirmedOf(id shardmap.ShardID, now flow.Instant) {
 			kept, due = kept+1, min(due, lookAt)
 			continue
 		}
+		s.noteAnswer(now, a.tardyAt)
 		a.session.out.add(a.Reply)
 		w.retried, freed, a.session = append(w.retried, &a.session.out), freed+size, nil
 		if cap(a.Body) > maxKeptBody {

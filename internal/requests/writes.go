@@ -25,7 +25,8 @@ type writeQueue struct {
 	delaysLive atomic.Bool
 	// behindUntil is a round after the last noteBehind, as a flow.Instant.
 	behindUntil atomic.Int64
-	// lagsUntil is a round after applying was last behind.
+	tardy       flow.TardyAnswers
+	// lagsUntil is a round after applying was last behind, or an answer tardy.
 	lagsUntil atomic.Int64
 	// shortUntil is when the node next takes the writes that yield.
 	shortUntil flow.Deadline
