@@ -112,6 +112,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Counting a burst over a list's members](bursts-over-members.md) | How do racing checks with `over` count each other? |
 | [A secondary keeps each pending event](deposits.md) | How does a pending event outlive a zone, and what does that cost? |
 | [A shard that can't rule out a loss of pending events marks itself](beyond-one-failure.md) | What becomes of pending events whose sender and holders all die? |
+| [The primary replicates a pending event](the-tail.md) | Who makes a pending event's second copy, and what replaced deposits, rosters of senders and roll calls? |
 
 ## Limits and attacks
 
@@ -155,6 +156,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | --- | --- |
 | [Named checks](named-checks.md) | Who plans a named check, and when does a change to one take effect? |
 | [Expressions](expressions.md) | Which library parses an expression, and who runs it? |
+| [An address's network as a key](network-prefixes.md) | How does `ip_prefix` read addresses, and how is the last release kept from it? |
 | [Reductions](reductions.md) | Where are a sequence's rows reduced, without delaying other checks? |
 | [Derived fields and time zones](derived-fields.md) | How does a computed field get the same value everywhere, and what may it store? |
 | [A second hop, and windows of the calendar](second-hop.md) | Who asks a list's members, and by whose clock does a day begin? |
@@ -183,6 +185,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Judging the promises](judging-the-promises.md) | How does `lately verify` find one short answer among millions? |
 | [Judging a benchmark](judging-a-benchmark.md) | How are answers checked at full load, from many machines? |
 | [The bad day](the-bad-day.md) | How are checks measured through loss, delay and failures, and which trouble costs most? |
+| [A shorter gate](a-shorter-gate.md) | Where did CI's 42 minutes go, and how do its stages run side by side without failing timed tests? |
 | [Measuring on one machine](one-machine-runs.md) | Which figure is the headline, and which runs are behind the manual's figures? |
 | [One set of figures](one-set-of-figures.md) | How are all of the manual's figures taken at one commit, beside an earlier build? |
 | [Figures from before the set](earlier-figures.md) | What did the manual report until then? |
@@ -200,11 +203,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
 - [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
+- [A value moves to a column that came beside it](bugs/a-value-moves-to-a-column-that-came-beside-it.md)
+- [An election that no consumer watches cuts unread records](bugs/an-unwatched-election-cuts-unread-records.md)
 
 ### Partly fixed
 
-- [A caller that is frozen together with its primary gets a stale answer](bugs/two-frozen-machines-agree-on-a-stale-answer.md)
-- [A copy passes for the holder of deposits that it doesn't have](bugs/a-copy-passes-for-a-holder.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 
 ### Not reproduced
@@ -259,6 +262,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A caller moved back to an older restore](bugs/a-caller-moves-back-to-an-older-restore.md)
 - [A caller never gets round a bad path to one node](bugs/a-caller-never-gets-round-a-bad-path.md)
 - [A caller that called no survivor wasn't told of a recovery](bugs/a-caller-that-calls-no-survivor-is-not-told.md)
+- [A caller that is frozen together with its primary gets a stale answer](bugs/two-frozen-machines-agree-on-a-stale-answer.md)
 - [A caller that reaches both sides stays with nodes that were given up](bugs/a-caller-stays-with-given-up-nodes.md)
 - [A caller with a slow clock passes every short limit](bugs/a-slow-caller-passes-every-limit.md)
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
@@ -290,6 +294,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A consumer stops while nothing reads its log](bugs/a-stalled-log-stops-a-consumer.md)
 - [A consumer whose coordinator is silent idles, and outlives SIGTERM](bugs/a-consumer-outlives-sigterm.md)
 - [A context in the registry's URL finds no schema, and a rate limit stops a stream](bugs/a-named-context-finds-no-schema.md)
+- [A copy passes for the holder of deposits that it doesn't have](bugs/a-copy-passes-for-a-holder.md)
 - [A cut in `init` leaves a dead cluster](bugs/a-cut-in-init-leaves-a-dead-cluster.md)
 - [A cut-off node refuses new tokens, and misleads `drain`](bugs/a-cut-off-node-misleads.md)
 - [A dead letter said that it didn't count, and did](bugs/a-dead-letter-that-counts.md)
@@ -739,6 +744,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
 - [One client's flood flags every answer](bugs/one-clients-flood-flags-every-answer.md)
 - [One crash can flag a whole shard that has lost nothing](bugs/one-crash-marks-a-whole-shard.md)
+- [One crash during a move makes whole shards incomplete](bugs/one-crash-during-a-move-marks-shards.md)
 - [One crash loses a pending event just after a handover](bugs/a-successor-loses-its-own-pending-event.md)
 - [One failed trim made a node throw its whole log away](bugs/a-failed-trim-voids-the-log.md)
 - [One hanging read of a data file stops writes](bugs/a-hanging-read-stops-a-shard.md)
@@ -830,6 +836,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The status hid that a vouch and a repair were due](bugs/the-status-hides-a-due-vouch-and-repair.md)
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
 - [The status page ignores an input, and hides or misfits four other things](bugs/five-faults-of-the-status-page.md)
+- [The status page misleads whoever is on call](bugs/the-status-page-misleads-whoever-is-on-call.md)
 - [The tests' S3 server fails concurrent uploads now and then](bugs/the-s3-server-of-the-tests-fails-uploads.md)
 - [The unread rows of a connector's backlog lie outside the marked period](bugs/a-backlogs-unread-rows-lie-outside-the-mark.md)
 - [Three kinds of ambiguous record are read with no flag](bugs/three-ambiguous-records-pass-as-limits.md)

@@ -12,7 +12,7 @@ type guard struct {
 
 const simulator = "proof/sim"
 
-var guards = slices.Concat(replicationGuards, requestPathGuards, erasureGuards, featureGuards, recoveryGuards, archiveGuards, dataFileGuards, onDiskGuards, clockGuards)
+var guards = slices.Concat(replicationGuards, requestPathGuards, tailGuards, erasureGuards, featureGuards, recoveryGuards, archiveGuards, dataFileGuards, onDiskGuards, clockGuards)
 
 var replicationGuards = []guard{
 	// Commit and fence.
@@ -128,18 +128,12 @@ var replicationGuards = []guard{
 		" || o.HasUnadmitted", ""},
 	{"no check's event is admitted inside another check", "replicaset", "replicaset/check.go",
 		"if int(id) < len(rp.pending) {", "if false {"},
-	{"a failed entry flags its shard", "replicaset", "replicaset/check.go",
-		"p.failuresFlagUntil.Store(int64(now + MayMissFor))", ""},
 	{"a check waits for a handover or a new schema", "replicaset", "replicaset/check.go",
 		"return v.Successor != 0 || v.LoggedSchema > v.SchemaVersion", "return false"},
 	{"an entity whose hints were dropped stays flagged", "replicaset", "replicaset/pendinghints.go",
 		"k.dropped[0].Add(u.id.entity)", ""},
 	{"admitted writes are logged before a new schema or a handover", simulator, "replicaset/propose.go",
 		"\th.round.forced = true\n", ""},
-	{"a primary with silent secondaries calls no event pending", simulator, "replicaset/check.go",
-		"v.Leads && rp.secondariesAreSilent(c.Shard, now)", "false"},
-	{"a new primary flags for as long as a partition may hide senders", simulator, "replicaset/succession.go",
-		"now+MayMissInPartitionFor", "now+MayMissFor"},
 	{"only a write counts as taken", simulator, "replicaset/pending.go",
 		"u.body, false)", "u.body, true)"},
 	{"a check that saves first counts no hint", simulator, "replicaset/check.go",
@@ -148,20 +142,10 @@ var replicationGuards = []guard{
 		"r.SavesFirst || ", ""},
 	{"a new primary says that it may miss attempts", simulator, "replicaset/check.go",
 		" || now < as.view.MayMissUntil", ""},
-	{"a sender that the log lacks gets flagged answers", simulator, "replicaset/check.go",
-		"isPrimary && !c.SavesFirst && !v.lists(c)", "false"},
-	{"flags last until every listed sender has answered", simulator, "replicaset/senders.go",
-		"one == nil || one.answered.Load() < number", "one != nil && one.answered.Load() < number"},
-	{"no sender leaves the roster while answers are flagged", simulator, "replicaset/roster.go",
-		"max(g.view.MayMissUntil, ", "max(0, "},
 	{"only a call whose operations went straight is reused", simulator, "client/reuse.go",
 		" && o.attempts == 1 && o.replies == 1 && !o.rerouted && o.backoff == 0", ""},
-	{"a sender answers a roll call only once its events are settled", simulator, "client/rollcall.go",
-		"case c.holdsEventFor(call):", "case false:"},
 	{"a node whose fsync has failed must prove its disk", simulator, "store/store.go",
 		"length |= setAside", ""},
-	{"a successor inherits its primary's doubt", simulator, "replicaset/succession.go",
-		"h.now.Mono+from.MayMissFor", "h.now.Mono"},
 	{"a copy that stands in says that it may miss attempts", simulator, "replicaset/check.go",
 		"as.reply.Role != wire.RolePrimary || now", "now"},
 	{"a pending update that is applied counts once", simulator, "engine/overlay.go",
@@ -292,8 +276,6 @@ var replicationGuards = []guard{
 		" && (mustGo || !c.failedHandover(id))", ""},
 	{"a change of voters keeps an unfinished swap", simulator, "replica/membership.go",
 		"next.has(swap.Out) &&", "false &&"},
-	{"copies swap only under rules that know it", simulator, "replicaset/env.go",
-		">= codec.RulesV6", ">= codec.RulesV5"},
 	{"a primary that hands over backs only its successor", simulator, "replica/succession.go",
 		"c.promisedUntil = now + LeaseTime\n\tif !", "if true || !"},
 	{"it keeps the promise that it renews", simulator, "replica/succession.go",
