@@ -39,7 +39,7 @@ type identity struct {
 	Founding bool `json:"founding,omitempty"`
 	// RolledBack says that the Map bars the node because its archive had more, and not because it was given up.
 	RolledBack bool `json:"rolled_back,omitempty"`
-	// MixedSince is when such a node began to archive its own history, to a location that may since have been given a copy of the true one.
+	// MixedSince is when such a node began a history of its own, if it has archived that to a location that may since have been given a copy of the true one.
 	MixedSince int64 `json:"mixed_since,omitempty"`
 	// FormerArchive is the location of a barred node's archive, which holds a history that the directory lacks.
 	FormerArchive string `json:"former_archive,omitempty"`

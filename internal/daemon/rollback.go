@@ -243,16 +243,22 @@ func (c *rollbackCheck) verdict(leads func(shardmap.ShardID) bool) (intactUntil 
 	return intactUntil, rolledBack
 }
 
-// contradictsEndBefore reports whether some shard contradicts an archived log that ends before a time.
-func (c *rollbackCheck) contradictsEndBefore(stamp int64) bool {
+// beforeOwnHistory gives a time before the node's first entry that contradicts the archive, or 0 if the contradicted logs end after the
+// node has begun an archive. That archive may have checkpoints from earlier starts.
+func (c *rollbackCheck) beforeOwnHistory(began int64) (before int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for shard, end := range c.archived {
-		if c.shards[shard].contradicts && end.Stamp < stamp {
-			return true
+		if log := c.shards[shard]; log.contradicts && end.Stamp < began {
+			before = cmp.Or(before, began)
+			for _, r := range log.kept() {
+				if r.contradicts(end) {
+					before = min(before, r.First.Stamp-1)
+				}
+			}
 		}
 	}
-	return false
+	return before
 }
 
 // isUndecided reports whether some of the node's present shards have archived logs, and none has yet agreed with its own.
@@ -298,9 +304,7 @@ func (m *member) watchForRollback(ctx context.Context) {
 // barAfterRollback runs after the data plane has stopped, and returns the error that ends the process.
 func (m *member) barAfterRollback(intactUntil int64) error {
 	barred := identity{Self: m.id, Map: barring(m.latest.Load(), m.id, max(intactUntil, 1)), RolledBack: true}
-	if since := m.witness.newSince.Load(); m.rollback.contradictsEndBefore(since) {
-		barred.MixedSince = since
-	}
+	barred.MixedSince = m.rollback.beforeOwnHistory(m.witness.newSince.Load())
 	return errors.Join(m.errBarred(&barred), m.saveBarred(barred))
 }
 

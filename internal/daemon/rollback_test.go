@@ -138,6 +138,9 @@ func TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt(t *testing.T)
 			if _, kept := p.uncompared(); !p.held || !rolledBack || intactUntil > 80 || len(kept[0]) != 1 && !p.isElsewhere {
 				t.Errorf("after %d restarts on %s: held %v, rolled back %v, intact until %d, kept %v", restarts, name, p.held, rolledBack, intactUntil, kept)
 			}
+			if asOf, unmixed := p.beforeOwnHistory(p.startedAt), p.beforeOwnHistory(85); asOf != 100 || unmixed != 0 {
+				t.Errorf("after %d restarts on %s: the times to restore are %d, and %d for an archive that the node had begun earlier", restarts, name, asOf, unmixed)
+			}
 		}
 	}
 }

@@ -20,7 +20,7 @@ Nothing shows when a copy is complete, so a node under which an archive has appe
 - A start with no `--archive`, or with an early copy of it, was not kept.
 - If the archive was copied in while the node was stopped, the node read its own last segments as the archive's end. It now also reads where the logs ended before it began to write there.
 
-A plain restore of such a mixed location gave the snapshot's history. The node's last message now names the `--as-of` that gives the true one.
+A plain restore of such a mixed location gave the snapshot's history. The node's last message now names the `--as-of` that gives the true one. The time at which it began to write there was a wrong guess: after two wrong locations, that restored 68 of 80 events, from checkpoints of the first. It names the moment before its first contradicting entry.
 
 | Option | Verdict |
 | --- | --- |
