@@ -5,6 +5,7 @@ import (
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -164,5 +165,18 @@ func TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater(t *testing.T) {
 	p.apply(13, 203)
 	if p.meet(12, 150); !p.held {
 		t.Error("a later rollback, in an outage of the archive, went unnoticed")
+	}
+}
+
+// The snapshot, and the location that it knows, both end with index 8. The cluster had then moved to an archive that ends with index 10.
+func TestKnownAFormerArchiveConfirmsASnapshotFromTheMove(t *testing.T) {
+	p := startRollbackProcess(100, nil)
+	p.meet(8, 80)
+	p.apply(8, 80, 101, 102, 103)
+	p = startRollbackProcess(200, p)
+	p.meet(10, 90)
+	p.apply(12, 201)
+	if bug := knownbug.Open(t, "a-former-archive-confirms-a-snapshot"); !p.held {
+		bug.Errorf("the node serves beside the archive that has what it lost")
 	}
 }
