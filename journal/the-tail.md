@@ -35,6 +35,17 @@ take it out of `requests/unconfirmed.go`. Nothing about holders or elections wou
 
 ## What it costs
 
+These are runs of `lately bench --callers service` on three nodes with one core each, alternating with the commit before. The machine was shared, so only
+the CPU and the packets mean much: the same program's p99 ran from 6 to 17 ms at the lower rate. No answer was wrong.
+
+| checks/s | nodes' µs a check, before | after | nodes' packets a check, before | after |
+| --- | --- | --- | --- | --- |
+| 5,000, three runs | 322 to 335 | 365 to 400 | 4.2 | 5.9 to 8.2 |
+| 12,000, two runs | 179 to 188 | 204 to 209 | 3.2 | 3.7 to 3.8 |
+
+So nodes pay about an eighth more, and callers the same. Every answer of a primary takes one more round trip between zones, also that of a check with no event,
+which used to need none. The aim of at most 0.5 ms more with far zones is missed by design, until the secondary passes the answer on.
+
 Two machines that lose their memory together now mark a shard even if every sender lives. A roll call used to spare that. Streams that carry all events end such a mark.
 
 A primary that is cut off from both secondaries answers nothing, where its lease used to cover some hundred milliseconds. In the simulator's zone that is cut off
@@ -66,6 +77,9 @@ left out most of what follows, and the answers that wait.
 - A copy may save an event that it has only counted. The client dated its write from a later try, and so said `duplicate` of its own event.
   The same happened after a change of the schema, where the write lost its flag as a retry.
 - Frames now grow with the checks, so the audit against breeding messages allows four for each answer.
+
+An independent check of a record then found whole shards flagged for 37 s after one fault. A primary had refused an event just before it handed over, and its
+successor kept the flag although the vote had named the event. The old primary's own report now overrules what it had told the others.
 
 The model found nothing new, since it was written after the simulator's stories. It shows for each of ten rules a story that breaks a promise without it.
 

@@ -4,6 +4,7 @@ import (
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -65,19 +66,22 @@ func (p *pendingList) collectOverdueHints(now Time, v *View) {
 	}
 }
 
-// owedHints returns the commands of the hints that a next primary should take over. It waits for no check.
-func (p *pendingList) owedHints(now Time, v *View) (commands []byte) {
+// owedHints returns the commands of the hints that a next primary should take over, and flagsUntil without those. It waits for no check.
+func (p *pendingList) owedHints(now Time, v *View) (commands []byte, othersFlagUntil replica.Instant) {
 	if !p.mu.TryLock() {
-		return nil
+		return nil, p.flagsUntil()
 	}
 	defer p.unlock()
 	p.refresh(now, v)
 	var command []byte
 	for _, u := range p.hints.queue {
-		if u.isOwed && !u.isGone() && len(commands) < maxReportedHints {
+		if len(commands) >= maxReportedHints {
+			return commands, p.flagsUntil()
+		}
+		if u.isOwed && !u.isGone() {
 			command = u.appendCommand(command[:0])
 			commands = codec.AppendCommand(commands, command)
 		}
 	}
-	return commands
+	return commands, max(p.hints.droppedUntil, p.heldBackFlagsUntil())
 }

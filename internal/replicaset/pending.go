@@ -171,7 +171,11 @@ func (p *pendingList) isWatching() bool { return len(p.busy) > 0 || !p.hints.isE
 // flagsUntil returns until when a successor must flag its answers, for the events that this primary has refused, or that clients hold back.
 // It may still cover an event that has been saved since the last refresh.
 func (p *pendingList) flagsUntil() replica.Instant {
-	return replica.Instant(max(p.refusalsFlagUntil.Load(), p.heldBackUntil.Load(), p.readPath.allHeldBackUntil.Load()))
+	return max(replica.Instant(p.refusalsFlagUntil.Load()), p.heldBackFlagsUntil())
+}
+
+func (p *pendingList) heldBackFlagsUntil() replica.Instant {
+	return replica.Instant(max(p.heldBackUntil.Load(), p.readPath.allHeldBackUntil.Load()))
 }
 
 // refreshIfIdle waits for no check.

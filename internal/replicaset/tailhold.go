@@ -107,10 +107,7 @@ func (h *Host) reportOf(g *group, epoch replica.Epoch, after tail.Place) tail.Re
 // report sends a copy's tail, with the attempts that it has counted outside any, to the candidate or the primary of an epoch.
 func (h *Host) report(g *group, to *peer, epoch replica.Epoch) {
 	r := h.reportOf(g, epoch, tail.Place{})
-	if g.view != nil {
-		r.Hints = h.readPath.pending[g.id].owedHints(h.now, g.view)
-	}
-	r.FlagFor = max(h.knownFlagsUntil(g)-h.now.Mono, 0)
+	h.addFlags(g, &r)
 	f := h.outboxTo(to)
 	f.Tails.Reports = append(f.Tails.Reports, r)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // A new primary's first entry saves the batches that its voters hold. Its shard is settled once it has applied those of enough holders
@@ -26,8 +27,9 @@ type tailReports struct {
 	// The batches up to covered are committed, and the primary has logged those in saved.
 	covered tail.Place
 	saved   map[tail.Place]bool
-	// flagsUntil is the latest time that an earlier primary has asked for.
+	// flagsUntil is what the last earlier primary has asked for, and flagsRank says how directly that is known.
 	flagsUntil replica.Instant
+	flagsRank  uint64
 }
 
 type tailReport struct {
@@ -93,7 +95,13 @@ func (h *Host) addReport(g *group, from shardmap.NodeID, m *tail.Report) bool {
 	if r.all = append(r.all, report); r.covered.Before(m.Covered) {
 		r.covered = m.Covered
 	}
-	r.flagsUntil = max(r.flagsUntil, h.now.Mono+m.FlagFor)
+	rank := 2*uint64(m.FlagEpoch) + varint.Flags(m.IsOwnFlag)
+	if rank > r.flagsRank {
+		r.flagsUntil, r.flagsRank = 0, rank
+	}
+	if rank == r.flagsRank {
+		r.flagsUntil = max(r.flagsUntil, h.now.Mono+m.FlagFor)
+	}
 	return true
 }
 
@@ -121,8 +129,10 @@ func (h *Host) unsavedBatches(g *group, roster codec.Roster) (commands []byte) {
 
 func (h *Host) addOwnReport(g *group) {
 	own := h.reportOf(g, g.copy.Ballot().Epoch, tail.Place{})
-	own.FlagFor = max(h.knownFlagsUntil(g)-h.now.Mono, 0)
-	h.addReport(g, h.self, &own)
+	if r := &g.tail.reports; r.epoch != own.Epoch || !r.hasHolder(own.Holder) {
+		h.addFlags(g, &own)
+		h.addReport(g, h.self, &own)
+	}
 }
 
 // firstEntry implements replica.Env.FirstEntry. The copy may have applied an old roster, so rescueTails looks again.
@@ -252,12 +262,17 @@ func (h *Host) inheritedFlagsUntil(g *group, l *tailLead) replica.Instant {
 	return max(g.tail.reports.flagsUntil, h.rules6.FlagsUntil(g.id, l.epoch))
 }
 
-// knownFlagsUntil is flagsUntil as far as any copy knows it.
-func (h *Host) knownFlagsUntil(g *group) replica.Instant {
-	if l := g.tail.lead; l != nil && l.epoch >= g.tail.held.Epoch {
-		return h.flagsUntil(g, l)
+// addFlags completes a report with the attempts that are in no batch. An old primary that can name them all spares the shard its flag.
+func (h *Host) addFlags(g *group, r *tail.Report) {
+	p, until := &h.readPath.pending[g.id], g.tail.flagsUntil
+	unnamedUntil := p.flagsUntil()
+	if r.FlagEpoch = g.tail.held.Epoch; g.view != nil {
+		r.Hints, unnamedUntil = p.owedHints(h.now, g.view)
 	}
-	return g.tail.flagsUntil
+	if l := g.tail.lead; l != nil && l.epoch >= r.FlagEpoch && l.epoch < r.Epoch {
+		r.FlagEpoch, r.IsOwnFlag, until = l.epoch, true, max(unnamedUntil, h.inheritedFlagsUntil(g, l))
+	}
+	r.FlagFor = max(until-h.now.Mono, 0)
 }
 
 // mayMissUntil returns a serving primary's View.MayMissUntil.

@@ -44,9 +44,12 @@ type Report struct {
 	Epoch   replica.Epoch
 	Holder  Holder
 	Batches []byte
-	// Covered and FlagFor are as in the sender's last Forward.
+	// Covered is as in the sender's last Forward.
 	Covered Place
-	FlagFor time.Duration
+	// FlagFor is what the primary of FlagEpoch has asked for. If IsOwnFlag, that is the sender, and it leaves out the Hints.
+	FlagFor   time.Duration
+	FlagEpoch replica.Epoch
+	IsOwnFlag bool
 	// Hints is a run of commands. Their updates were counted by the sender, and never called pending.
 	Hints []byte
 }
@@ -80,7 +83,7 @@ func (m *Messages) Append(dst []byte) []byte {
 	dst = varint.Append(dst, uint64(len(m.Reports)))
 	for i := range m.Reports {
 		r := &m.Reports[i]
-		dst = varint.Append(dst, uint64(r.Group), uint64(r.Epoch), uint64(r.Holder), uint64(r.FlagFor))
+		dst = varint.Append(dst, uint64(r.Group), uint64(r.Epoch), uint64(r.Holder), uint64(r.FlagFor), uint64(r.FlagEpoch), varint.Flags(r.IsOwnFlag))
 		dst = codec.AppendBytes(codec.AppendBytes(r.Covered.Append(dst), r.Batches), r.Hints)
 	}
 	return dst
@@ -106,6 +109,8 @@ func (m *Messages) Read(r *varint.Reader) {
 	}
 	for range r.Count() {
 		report := Report{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), Holder: Holder(r.Uvarint()), FlagFor: readFlagFor(r)}
+		report.FlagEpoch = replica.Epoch(r.Uvarint())
+		r.Flags(&report.IsOwnFlag)
 		report.Covered, report.Batches, report.Hints = replica.ReadPosition(r), r.Bytes(), r.Bytes()
 		m.Reports = append(m.Reports, report)
 	}

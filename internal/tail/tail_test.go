@@ -156,7 +156,7 @@ func TestMessagesSurviveTheirEncoding(t *testing.T) {
 		Holder:   first,
 		Forwards: []Forward{{Group: 2, Epoch: 1, After: 6, Through: 9, Batches: batches, Covered: covered, FlagFor: time.Second, WantsReport: true}},
 		Confirms: []Confirm{{Group: 1, Epoch: 3, Through: 4, Held: 2, Covered: covered, Refused: true}},
-		Reports:  []Report{{Group: 2, Epoch: 2, Holder: second, Batches: batches, Covered: covered, FlagFor: time.Second, Hints: []byte("hints")}},
+		Reports:  []Report{{Group: 2, Epoch: 2, Holder: second, Batches: batches, Covered: covered, FlagFor: time.Second, FlagEpoch: 1, IsOwnFlag: true, Hints: []byte("hints")}},
 	}
 	var got Messages
 	if got.Read(new(varint.NewReader(want.Append(nil)))); !reflect.DeepEqual(got, want) {

@@ -10,6 +10,6 @@ Found by an independent tester.
 
 **Fix.** An answer from the node's own machine is [unflagged only if that primary has committed its event](../a-node-waits-for-its-own-commit.md).
 
-**Tests.** `TestACutOffNodeFlagsTheAttemptsThatItCannotCommit` in `internal/proof/e2e`, and `TestANodesCheckWaitsForThePrimariesOnItsMachine` in `internal/client`.
+**Tests.** `TestACutOffNodeGivesNoAnswerOfItsOwn` in `internal/proof/e2e`, and `TestANodesCheckWaitsForThePrimariesOnItsMachine` in `internal/client`.
 
 [The tail](../the-tail.md) has since replaced this mechanism, and tests that are named here.

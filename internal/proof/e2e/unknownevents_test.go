@@ -108,32 +108,24 @@ func TestANodeFlagsTheAttemptsThatOnlyItKnows(t *testing.T) {
 }
 
 // The primary's lease outlasts the cut for a moment, in which it admits events that it can never commit.
-func TestACutOffNodeFlagsTheAttemptsThatItCannotCommit(t *testing.T) {
+func TestACutOffNodeGivesNoAnswerOfItsOwn(t *testing.T) {
 	t.Parallel()
 	network := faults.NewNetwork()
 	t.Cleanup(network.Close)
 	c := start(t, dev.Options{Advertise: network.Add, NodeArgs: onItsOwnMachine})
 	must(t, network.Err())
-	eventually(t, "an answer within the lease", waitTimeout, func() bool {
-		must(t, c.WaitAtRest(t.Context()))
-		primary := c.primaryOf("c")
-		_, err := c.attemptAt(t, primary, "opens the connections", "c", 0)
-		must(t, err)
-		for _, other := range []int{(primary + 1) % 3, (primary + 2) % 3} {
-			network.Cut(primary, other)
-			network.Cut(other, primary)
-		}
-		defer network.Heal(true)
-		reply, err := c.attemptAt(t, primary, fmt.Sprint(time.Now().UnixNano()), "c", 0)
-		must(t, err)
-		if len(reply.Answers) == 0 || reply.Answers[0].Served.Node != c.Processes()[primary].Name {
-			return strings.Contains(reply.Error.Message, "one crash could lose it")
-		}
-		if !reply.Answers[0].Served.MayMissConcurrent {
-			t.Errorf("the answer has no flag: %+v", reply)
-		}
-		return true
-	})
+	must(t, c.WaitAtRest(t.Context()))
+	primary := c.primaryOf("c")
+	_, err := c.attemptAt(t, primary, "opens the connections", "c", 0)
+	must(t, err)
+	for _, other := range []int{(primary + 1) % 3, (primary + 2) % 3} {
+		network.Cut(primary, other)
+		network.Cut(other, primary)
+	}
+	reply, err := c.attemptAt(t, primary, "cut off", "c", 0)
+	if must(t, err); len(reply.Answers) > 0 && reply.Answers[0].Served.Node == c.Processes()[primary].Name {
+		t.Errorf("the node has answered: %+v", reply)
+	}
 }
 
 func onItsOwnMachine(node int) []string { return []string{"--machine", fmt.Sprint("m", node)} }

@@ -392,6 +392,20 @@ func TestASuccessorFlagsItsAnswersIfTheDeadPrimaryWasRefusingEvents(t *testing.T
 	})
 }
 
+func TestAHandoverPassesARefusedEventOnAndFlagsOnlyItsCard(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		sender, other := s.newClient(), s.newClient()
+		s.untilHoldersAre(s.machines...)
+		s.refuseEvent(sender)
+		s.run(time.Second / 2)
+		s.handTo(s.n2, 1, 3)
+		s.setMemoryFull(false)
+		s.until("room", func() bool { return s.n2.view(0).Writes == replicaset.Accepted })
+		s.oracle.keyWithRoom(0, eventsPerKey)
+		s.expectFlag(other, false, "on another card")
+	})
+}
+
 func TestAPrimaryThatWasCutOffHasTheEventsOfItsDeadSenderSaved(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		near, far := s.newClient(), s.newClient()
