@@ -26,7 +26,7 @@ type jsonWalker struct {
 	ignored            []*jsonNode     // its undeclared members that aren't null
 	ignoredValues      []api.Value     // of those members
 	nulls              []*jsonNode     // its null members that have nullSlots
-	unavailableParents []*jsonNode     // those that have nullSlots, and stand for a value that the record leaves out
+	unavailableParents []*jsonNode     // those that are flattened or have nullSlots, and stand for a value that the record leaves out
 	unsetColumns       map[string]bool // those that Protobuf has left unset
 	doubt              error           // it was read, but may not mean what the slots say
 }
@@ -225,6 +225,10 @@ func (j *jsonWalker) readValue(node *jsonNode) {
 
 // readScalar takes a value that the cursor doesn't enter.
 func (j *jsonWalker) readScalar(node *jsonNode, value api.Value) {
+	if node.flattened && isUnavailable(value) {
+		j.readEmbedded(node, unavailableObject)
+		return
+	}
 	if len(node.nullSlots) > 0 && isUnavailable(value) {
 		j.unavailableParents = append(j.unavailableParents, node)
 	} else if (node.readInto || node.flattened) && startsWithJSON(value.Text()) {

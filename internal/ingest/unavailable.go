@@ -18,6 +18,9 @@ import (
 // unavailable is Debezium's default placeholder.
 const unavailable = "__debezium_unavailable_value"
 
+// unavailableObject is the placeholder of an hstore.
+const unavailableObject = `{"` + unavailable + `":"` + unavailable + `"}`
+
 // unavailableTexts are the placeholder as it stands in each type of column.
 var unavailableTexts = func() []string {
 	asHex := hex.EncodeToString([]byte(unavailable))
@@ -25,8 +28,8 @@ var unavailableTexts = func() []string {
 		unavailable,
 		base64.StdEncoding.EncodeToString([]byte(unavailable)), base64.RawURLEncoding.EncodeToString([]byte(unavailable)), // bytea
 		asHex, strings.ToUpper(asHex), `\x` + asHex,
-		"b68a35a7-17ad-35b3-af2a-ae46edb4545a",             // an element of uuid[]: the placeholder's UUID of version 3
-		`{"` + unavailable + `":"` + unavailable + `"}`,    // hstore
+		"b68a35a7-17ad-35b3-af2a-ae46edb4545a", // an element of uuid[]: the placeholder's UUID of version 3
+		unavailableObject,
 		`["` + unavailable + `"]`, "{" + unavailable + "}", // text[], once it is exported as text
 	}
 }()
@@ -57,9 +60,16 @@ func isUnavailableArray(cursor apijson.Cursor) bool {
 }
 
 // fillFromUnavailableParents follows the reading of a record, and gives the placeholder to the slots whose columns would be inside one.
+// A flattened one may have held any field that the record lacks.
 func (j *jsonWalker) fillFromUnavailableParents() {
 	for _, node := range j.unavailableParents {
-		for _, i := range node.nullSlots {
+		inside := slices.Clone(node.nullSlots)
+		for i := range j.schema.Fields {
+			if node.flattened && !j.hasColumn(i) && j.slots[i].constant.IsAbsent() {
+				inside = append(inside, i)
+			}
+		}
+		for _, i := range inside {
 			if j.inputs[i].IsAbsent() || node.isParentOf(j.columnOf(i)) {
 				j.sources[i], j.inputs[i] = jsonSource{node: node}, input{Value: api.StringValue(unavailable)}
 			}

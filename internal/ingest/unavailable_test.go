@@ -22,6 +22,8 @@ func TestDebeziumsPlaceholderIsNoValue(t *testing.T) {
 		{`"d":["b68a35a7-17ad-35b3-af2a-ae46edb4545a"]`, "--rename after.d.0=device"},
 		{`"d":` + bytes, "--rename after.d.0=device"},
 		{`"d":{` + text + ":" + text + "}", "--rename after.d.id=device --absent device"},
+		{`"status":"ok","note":"n","d":{` + text + ":" + text + "}", "--flatten after.d --absent device"},
+		{`"status":"ok","note":"n","d":` + text, "--flatten after.d --absent device"},
 		{fmt.Sprintf(`"d":%q`, "{"+text+":"+text+"}"), "--rename after.d.id=device --absent device"},
 	} {
 		line := expand(`{"op":"u","source":{"lsn":1},"before":null,"after":{ROW,"type":"topup","amount":1,` + c.member + "}}")

@@ -15,4 +15,4 @@ Doubting all became bearable once [a column that has come beside the field](../a
 
 **Test.** `TestAProtobufValueThatMayHaveMovedIsAmbiguous` and `TestAnUnsetProtobufBoolIsAmbiguousOnlyBesideWhatMayHaveReplacedIt` in `internal/ingest`.
 
-**Cost.** A stream whose needed bool is almost never true, beside undeclared columns, needs `--nullable` once.
+**Cost.** A stream whose needed bool is almost never true, beside undeclared columns, needs `--nullable` once. So does one with an undeclared bool, since two bools that are set always look like copies.
