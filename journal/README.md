@@ -203,6 +203,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
 - [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
+- [A former archive confirms a snapshot](bugs/a-former-archive-confirms-a-snapshot.md)
 - [A value moves to a column that came beside it](bugs/a-value-moves-to-a-column-that-came-beside-it.md)
 - [An election that no consumer watches cuts unread records](bugs/an-unwatched-election-cuts-unread-records.md)
 
