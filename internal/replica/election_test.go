@@ -14,13 +14,13 @@ type unsyncedEnv struct {
 	sent []Message
 }
 
-func (*unsyncedEnv) Now() Instant          { return time.Second }
-func (*unsyncedEnv) FirstEntry() []byte    { return nil }
-func (*unsyncedEnv) MayChangeVoters() bool { return true }
-func (*unsyncedEnv) Random() uint64        { return 1 }
-func (*unsyncedEnv) SaveBallot(Ballot)     {}
-func (*unsyncedEnv) SendDurable(Message)   {}
-func (e *unsyncedEnv) Send(m Message)      { e.sent = append(e.sent, m) }
+func (*unsyncedEnv) Now() Instant                { return time.Second }
+func (*unsyncedEnv) FirstEntry() ([]byte, int64) { return nil, 0 }
+func (*unsyncedEnv) MayChangeVoters() bool       { return true }
+func (*unsyncedEnv) Random() uint64              { return 1 }
+func (*unsyncedEnv) SaveBallot(Ballot)           {}
+func (*unsyncedEnv) SendDurable(Message)         {}
+func (e *unsyncedEnv) Send(m Message)            { e.sent = append(e.sent, m) }
 
 func (*unsyncedEnv) Health(NodeID) Health { return Health{Alive: true, Fit: true} }
 

@@ -86,9 +86,9 @@ func (c *Copy) promote(membership Membership, first []byte) {
 	c.becomeTrusted()
 	if first != nil {
 		c.extend(Entry{Data: first}, false)
-	} else if left := c.env.FirstEntry(); left != nil {
+	} else if left, earliest := c.env.FirstEntry(); left != nil {
 		// With the last entry's stamp, the shard applies these as the old primary would have, however long the election took.
-		c.save(Entry{Position: Position{c.ballot.Epoch, c.log.last() + 1}, Stamp: c.LastStamp(), Data: left})
+		c.save(Entry{Position: Position{c.ballot.Epoch, c.log.last() + 1}, Stamp: max(c.LastStamp(), earliest), Data: left})
 	}
 	c.logVoters(membership)
 	c.continueOrigin(earlierEnd)

@@ -181,8 +181,9 @@ type Env interface {
 
 	// MayChangeVoters reports whether a primary may log other voters now. If not, the node later calls ChangeVoters.
 	MayChangeVoters() bool
-	// FirstEntry returns the commands that a copy which has just been elected must log before any other, or nil.
-	FirstEntry() []byte
+	// FirstEntry returns the commands that a copy which has just been elected must log before any other, or nil. Under a stamp
+	// before earliestMs, the shard would reject some as too early.
+	FirstEntry() (commands []byte, earliestMs int64)
 
 	// Send must copy the message's list of entries if it keeps it.
 	Send(Message)

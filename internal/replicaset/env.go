@@ -28,7 +28,7 @@ func (e *env) DisksFull() bool { return e.host.roomOf((*group)(e)).DiskFull }
 
 func (e *env) MayChangeVoters() bool { return e.host.mayChangeVoters((*group)(e)) }
 
-func (e *env) FirstEntry() []byte { return e.host.firstEntry((*group)(e)) }
+func (e *env) FirstEntry() ([]byte, int64) { return e.host.firstEntry((*group)(e)) }
 
 func (e *env) Grace() time.Duration { return e.host.grace() }
 

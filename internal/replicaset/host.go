@@ -163,7 +163,7 @@ func New(config Config, now Time) *Host {
 		h.addGroup(c)
 	}
 	h.rules6.Start(config.State.KeptAtStop, h.logEnd)
-	h.trimTailsWithoutCopies()
+	h.forgetTailsWithoutCopies()
 	h.config.State = store.State{}
 	h.SetMap(config.Map)
 	return h

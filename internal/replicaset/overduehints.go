@@ -14,8 +14,9 @@ import (
 const (
 	// hintsOverdueAfter leaves a sender all its time, and the primary a few seconds before the hint expires.
 	hintsOverdueAfter = flow.SaveAfterTimeout + flow.MarkingTime/2
-	// maxReportedHints bounds the hints in a vote, and maxOverdueBytes those that wait while the primary can log nothing.
-	maxReportedHints, maxOverdueBytes = 256 << 10, maxHintBytes
+	// maxReportedHints bounds the hints in a vote, and maxOverdueBytes those of one shard that wait while its primary can log nothing.
+	// Those become one entry, which their marks may make twice as large.
+	maxReportedHints, maxOverdueBytes = 256 << 10, 1 << 20
 )
 
 // admitsUnsaved reports whether a primary would save an event that it didn't admit.
@@ -47,20 +48,25 @@ func (p *pendingList) addHints(now Time, commands []byte, isOwed bool) {
 // collectOverdueHints runs before each sweep of a serving primary's hints. It needn't wait with those that it didn't refuse itself,
 // if it would admit them, and their salt lets it tell a living sender that its own call has saved the event.
 func (p *pendingList) collectOverdueHints(now Time, v *View) {
-	var commands, command []byte
+	var commands, early, command []byte
 	for _, u := range p.hints.queue {
 		if !u.isOwed || u.isGone() {
 			continue
 		}
 		command = u.appendCommand(command[:0])
-		if now.Mono >= u.expiresAt-HintLasts+hintsOverdueAfter || !u.refused && u.salt != 0 && v.admitsUnsaved(command) {
-			if u.isOwed = false; !v.Machine.Shard.HasSaved(u.key, u.body) {
-				commands = codec.AppendCommand(commands, command)
-			}
+		isOverdue := now.Mono >= u.expiresAt-HintLasts+hintsOverdueAfter
+		u.isOwed = !isOverdue && (u.refused || u.salt == 0 || !v.admitsUnsaved(command))
+		switch {
+		case u.isOwed || v.Machine.Shard.HasSaved(u.key, u.body):
+		case isOverdue:
+			commands = codec.AppendCommand(commands, command)
+		default:
+			early = codec.AppendCommand(early, command)
 		}
 	}
 	p.tail.mu.Lock()
 	defer p.tail.mu.Unlock()
+	p.tail.early = append(p.tail.early, early...)
 	if len(p.tail.overdue) < maxOverdueBytes {
 		p.tail.overdue = append(p.tail.overdue, commands...)
 	}

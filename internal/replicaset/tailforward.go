@@ -57,8 +57,8 @@ type tailPeer struct {
 	// It has been asked to confirm the batches up to asked, and been sent those up to sent. The rest is as in its last tail.Confirm.
 	asked, sent, confirmed, held tail.Number
 	covered                      tail.Place
-	// isFlagged says that its last Forward had a FlagFor.
-	isFlagged bool
+	// isFlagged says that its last Forward had a FlagFor, and hasReplied that it has confirmed or refused any.
+	isFlagged, hasReplied bool
 	// isChosen is scratch space.
 	isChosen bool
 }
@@ -356,12 +356,13 @@ func (h *Host) onConfirm(from *peer, holder tail.Holder, m *tail.Confirm) {
 		return
 	}
 	l := g.tail.lead
-	switch p := l.peer(from.id); {
+	p := l.peer(from.id)
+	switch p.hasReplied = true; {
 	case m.Refused && g.ledTail() == nil:
 		l.isOver = l.isOver || m.Through > l.confirmed
 	case m.Refused:
 		if p.isChosen && l.retryAt != 0 && h.now.Mono >= from.lateUntil {
-			l.retryAt = h.now.Mono
+			l.retryAt, from.lateUntil = h.now.Mono, h.now.Mono+lateFor
 		}
 	case m.Through >= p.confirmed:
 		h.readPath.confirmedAt.Store(int64(h.now.Mono))

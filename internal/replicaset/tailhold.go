@@ -88,11 +88,12 @@ func (h *Host) trimTail(g *group, covered tail.Place) {
 	}
 }
 
-// trimTailsWithoutCopies drops what an earlier process held of the shards that have moved away since.
-func (h *Host) trimTailsWithoutCopies() {
+// forgetTailsWithoutCopies drops what an earlier process held of a shard that the disk knows nothing of, since no commit might ever trim
+// it. If the disk is an old one, the node is still that shard's holder, and so must take a new name.
+func (h *Host) forgetTailsWithoutCopies() {
 	for id := range shardmap.ShardID(len(h.shards.Shards)) {
-		if h.group(id) == nil && !h.shards.Group(id).Holds(h.self) {
-			h.tails.Trim(id, tail.Place{Epoch: ^replica.Epoch(0)})
+		if h.group(id) == nil && !h.shards.Group(id).Holds(h.self) && h.tails.Last(id) != (tail.Place{}) {
+			h.tails.Forget(tail.NewHolder(h.self, h.config.Rand.Uint64()))
 		}
 	}
 }

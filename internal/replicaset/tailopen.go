@@ -87,9 +87,10 @@ type openTail struct {
 	isPartial bool
 	// hasFailed tells the host of a failed entry.
 	hasFailed bool
-	// lent and owed are runs of commands that the host has left for the shard's hints. overdue are hints that it is to log.
-	lent, owed, overdue []byte
-	hasHints            atomic.Bool
+	// lent and owed are runs of commands that the host has left for the shard's hints. It is to save or mark the hints in overdue,
+	// and to save those in early if it can.
+	lent, owed, overdue, early []byte
+	hasHints                   atomic.Bool
 }
 
 // awaitedTails lists the shards whose open batches are awaited, until the host's next step.

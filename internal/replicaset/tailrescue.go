@@ -136,15 +136,20 @@ func (h *Host) addOwnReport(g *group) {
 }
 
 // firstEntry implements replica.Env.FirstEntry. The copy may have applied an old roster, so rescueTails looks again.
-func (h *Host) firstEntry(g *group) []byte {
+func (h *Host) firstEntry(g *group) (entry []byte, earliestMs int64) {
 	if g.id == shardmap.Catalog {
-		return nil
+		return nil, 0
 	}
 	h.addOwnReport(g)
 	if !slices.ContainsFunc(g.tail.reports.all, func(r tailReport) bool { return len(r.batches) > 0 }) {
-		return nil
+		return nil, 0
 	}
-	return tail.Rescue(h.unsavedBatches(g, g.machine.Shard.Roster()), nil)
+	commands := h.unsavedBatches(g, g.machine.Shard.Roster())
+	for command := range codec.Commands(commands) {
+		u, _ := codec.FirstUpdate(command)
+		earliestMs = max(earliestMs, u.Time-api.MaxEarliness.Milliseconds())
+	}
+	return tail.Rescue(commands, nil), earliestMs
 }
 
 // rescueTails takes a serving primary's next step toward a log that lacks no pending event.
@@ -242,11 +247,18 @@ func (h *Host) noteFailedBatches(g *group, l *tailLead) {
 func (h *Host) logOverdueHints(g *group) {
 	t, mayLog := &h.readPath.pending[g.id].tail, g.ledTail() != nil && h.mayRescue(g) && !h.shards.Restoring
 	t.mu.Lock()
-	commands := t.overdue
-	if mayLog || g.ledTail() == nil {
+	commands, early := t.overdue, t.early
+	if t.early = nil; mayLog || g.ledTail() == nil {
 		t.overdue = nil
 	}
 	t.mu.Unlock()
+	for command := range codec.Commands(early) {
+		if mayLog && g.view.admitsUnsaved(command) {
+			commands = codec.AppendCommand(commands, command)
+		} else { // its sender may still save it, so a mark must wait
+			t.lend(codec.AppendCommand(nil, command), true)
+		}
+	}
 	if mayLog && len(commands) > 0 {
 		g.copy.Propose(tail.Rescue(commands, g.view.admitsUnsaved), nil, false)
 		h.touch(g)

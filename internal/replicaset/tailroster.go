@@ -139,6 +139,8 @@ func (h *Host) chooseHolders(g *group, l *tailLead) codec.Roster {
 			p.covered = tail.Place{}
 		case holder.IsIn(l.roster.applied) || holder == p.holder && p.covered.Epoch == l.epoch:
 			add(holder)
+		case !p.hasReplied && h.alive(node): // without this new voter, the others might all be in one zone
+			return l.roster.applied
 		case holder != p.holder:
 			p.covered = tail.Place{}
 		}

@@ -194,6 +194,11 @@ func (m *machine) snapshot() snapshot { return snapshot{m.disk.Clone(), m.shards
 func (m *machine) restore(s snapshot) {
 	m.kill()
 	m.c.logf("%v gets an old disk", m)
+	for id, place := range m.shards.Groups() {
+		if place.Holds(m.id) && !s.shards.Group(id).Holds(m.id) { // it can't keep that shard's tail
+			m.c.oracle.lostMemory[m.id] = true
+		}
+	}
 	m.disk, m.shards = s.disk.Clone(), s.shards
 }
 
