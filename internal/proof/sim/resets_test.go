@@ -24,16 +24,21 @@ func TestAForgedResetDisturbsNoCheck(t *testing.T) {
 			return false
 		}
 		s.checksInDatagrams(l)
-		for range 10 {
-			k := l.check(looseTimeout, savingAfter, s.pay())
-			hasAnswered = false
-			s.until("the answer", func() bool { return hasAnswered }) // which then races with the trial, as the probe does
-			reset := slices.Concat([]byte{kindReset}, lastSeen[1:9], []byte{byte(datagram.Forgotten)})
-			l.step(func() { l.core.ReceiveDatagram(reset) })
-			s.expectSaved(k)
-			s.run(time.Second / 2)
+		forge := func(awaitsAnswer bool) {
+			for range 10 {
+				k := l.check(looseTimeout, savingAfter, s.pay())
+				hasAnswered = !awaitsAnswer
+				s.until("the answer", func() bool { return hasAnswered }) // which then races with the trial, as the probe does
+				reset := slices.Concat([]byte{kindReset}, lastSeen[1:9], []byte{byte(datagram.Forgotten)})
+				l.step(func() { l.core.ReceiveDatagram(reset) })
+				s.expectSaved(k)
+				s.expect(k.pending && !k.answers[0].served.MayMissConcurrent, "pending is %t, beside %+v: %v", k.pending, k.answers, k.err)
+				s.run(time.Second / 2)
+			}
 		}
+		forge(true)
 		retries = l.core.Stats().Retries - retries
+		forge(false) // the trial may overtake the probe while the answer waits for its confirmation, which costs a retry
 		s.expect(retries == 0 && l.dials == 0 && !l.core.Connecting(), "the resets cost %d retries and %d dials", retries, l.dials)
 	})
 }

@@ -180,3 +180,97 @@ func (s *story) runFaultsBesideMayflies() {
 		}
 	}
 }
+
+func TestADeadSendersEventIsMarkedAfterALongRefusalOfAllWrites(t *testing.T) {
+	tellOnce(t, datacentre.with(func(s *shape) { s.segmentBytes = roomySegments.segmentBytes }), func(s *story) {
+		sender, other := s.newClient(), s.newClient()
+		s.keepFull(s.machines...)
+		for range 3 {
+			for _, m := range s.machines {
+				m.process.store.Log().Rotate()
+			}
+			s.run(21 * time.Second)
+		}
+		s.until("a refusal", func() bool { return s.n1.view(0).Writes == replicaset.DiskExhausted })
+		k := s.awaitEnd(sender.check(looseTimeout, savingAfter, s.pay()))
+		s.expect(k.err == nil, "%v failed: %v", k, k.err)
+		s.killSender(sender)
+		k.payments[0].parts[0].key.hasMarkedEvent = true
+		s.run(11 * time.Minute) // longer than a shard remembers an ID
+		for _, m := range s.machines {
+			m.setFull(false)
+		}
+		s.run(20 * time.Second)
+		got := s.answerAbout(other, k)
+		s.expect(!got.complete, "the card is complete without an event that a check has counted: %+v", got)
+	})
+}
+
+// The shard stays short of memory, so the event can only be marked, and not before its sender has had its time.
+func TestDrainedNodesMayBeSwitchedOffOnceTheyHoldNoUnsavedEvents(t *testing.T) {
+	tell(t, datacentre.with(func(s *shape) { s.nodes = 5 }), func(s *story) {
+		sender, other := s.newClient(), s.newClient()
+		s.n3.memoryFull = true
+		s.until("a refusal", func() bool { return s.n1.view(0).Writes == replicaset.MemoryFull })
+		k := s.awaitEnd(sender.check(looseTimeout, savingAfter, s.pay()))
+		s.killSender(sender)
+		s.planner.want(0, 4, 5, 3)
+		k.payments[0].parts[0].key.hasMarkedEvent = true
+		for _, m := range []*machine{s.n1, s.n2} {
+			isDrained := func() bool { return m.view(0) == nil && !m.process.host.HoldsUnsavedEvents() }
+			s.expect(s.runUntil(time.Minute, isDrained), "the drain of %v never ends", m)
+			m.cutPower()
+		}
+		s.run(replicaset.HintLasts)
+		s.n3.memoryFull = false
+		s.expect(!s.answerAbout(other, k).complete, "the card is complete without an event that a check has counted")
+	})
+}
+
+func TestACheckIsPromptlyPendingAfterBothSecondariesHaveMoved(t *testing.T) {
+	tell(t, slowRounds.with(func(s *shape) { s.nodes = 5 }), func(s *story) {
+		stale := s.newClient()
+		s.planner.want(0, 1, 4, 5)
+		s.expect(s.runUntil(time.Minute, func() bool { return s.n2.view(0) == nil && s.n3.view(0) == nil }), "the copies have stayed")
+		s.n2.kill()
+		s.n3.kill()
+		s.intercept(1, 0, replica.Append)
+		k := s.awaitEnd(stale.check(20*time.Millisecond, savingAfter, s.pay()))
+		s.expect(k.pending && !k.answers[0].served.MayMissConcurrent, "pending is %t, beside %+v: %v", k.pending, k.answers, k.err)
+	})
+}
+
+// Each node stops as a daemon does, some milliseconds after the last, so that a primary may hand over to one that is about to stop.
+func TestOverlappingCleanStopsAndRebootsMarkNothing(t *testing.T) {
+	tellTimes(t, datacentre, 5**stories, func(s *story) {
+		l := s.newClient()
+		s.untilHoldersAre(s.machines...)
+		spread := pick(s.rand, 2*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond)
+		for _, m := range s.machines {
+			s.after(s.between(0, spread), func() { s.beginCleanStop(m) })
+		}
+		s.until("the end of the stops", func() bool { return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process != nil }) })
+		s.blackout()
+		s.untilUnflagged(l)
+		s.expect(s.stats[shardsMarked] == 0, "the shard was marked")
+	})
+}
+
+func (s *story) beginCleanStop(m *machine) {
+	const handOverSettle, rosterTimeout = 150 * time.Millisecond, time.Second
+	p, quietSince := m.process, s.now
+	p.step(p.host.Leave)
+	var look func()
+	look = func() {
+		if p.host.Counters().HandingOver > 0 {
+			quietSince = s.now
+		}
+		if quiet := s.now - quietSince; quiet < handOverSettle || quiet < handOverSettle+rosterTimeout && p.host.IsReliedOn() {
+			s.after(time.Millisecond, look)
+			return
+		}
+		s.expect(p.store.Close() == nil, "%v couldn't close its store", m)
+		m.kill()
+	}
+	look()
+}
