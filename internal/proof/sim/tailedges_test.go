@@ -249,7 +249,9 @@ func TestOverlappingCleanStopsAndRebootsMarkNothing(t *testing.T) {
 		for _, m := range s.machines {
 			s.after(s.between(0, spread), func() { s.beginCleanStop(m) })
 		}
-		s.until("the end of the stops", func() bool { return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process != nil }) })
+		s.until("the end of the stops", func() bool {
+			return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process != nil })
+		})
 		s.blackout()
 		s.untilUnflagged(l)
 		s.expect(s.stats[shardsMarked] == 0, "the shard was marked")
