@@ -2,7 +2,8 @@
 //
 // An erasure is a key and a cutoff in event time. A call takes the keys in slices that fit a blocklist, and for each slice:
 //
-//  1. It notes on each key's shard that an erasure has begun, so that a rerun doesn't take an earlier one for the last.
+//  1. It notes on each key's shard that an erasure has begun, so that a rerun doesn't take an earlier one for the last,
+//     and whether the cluster holds the key.
 //  2. It proposes a cutoff just past every shard's newest event. Each shard puts the keys on its blocklist, or refuses
 //     because a later event has come. After a refusal it proposes a later cutoff.
 //  3. It drops the entities, which makes the cutoff final, and then imposes that on every shard.
@@ -244,6 +245,9 @@ func (r *run) eraseSlice(ctx context.Context, targets []*target) error {
 	if err := r.eachTarget(ctx, Finding, targets, r.plan); err != nil {
 		return err
 	}
+	if err := r.findInOthers(ctx, targets); err != nil {
+		return err
+	}
 	needsCutoff := func(t *target) bool { return t.isNew && t.Time == 0 }
 	if err := r.imposeCutoffs(ctx, slices.DeleteFunc(slices.Clone(targets), needsCutoff), states); err != nil {
 		return err
@@ -312,12 +316,17 @@ func (r *run) plan(ctx context.Context, t *target) error {
 		t.cutoff, t.Reach = max(t.asOf, last.Time), reach
 	case t.asOf == 0 && (last.Time == 0 || isBegun || r.request.Now):
 		t.isNew, t.wasBegun, t.earliest = true, isBegun, max(last.Reach+1, last.Now)
-		return r.send(ctx, codec.Erasure{Action: codec.BeginErasure, Key: t.key, Time: t.earliest, Matched: t.Matched})
+		return r.begin(ctx, t)
 	default:
 		t.cutoff, t.Reach = last.Time, last.Reach
 		t.resume(last, places)
 	}
 	return nil
+}
+
+// begin notes on the key's shard that a new erasure has begun, and whether the key was found.
+func (r *run) begin(ctx context.Context, t *target) error {
+	return r.send(ctx, codec.Erasure{Action: codec.BeginErasure, Key: t.key, Time: t.earliest, Matched: t.Matched})
 }
 
 // resume notes how far earlier calls have got with the target's cutoff. last is its key's state, for those places.

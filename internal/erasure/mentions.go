@@ -7,8 +7,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// removeMentions takes the keys out of all other entities.
-func (r *run) removeMentions(ctx context.Context, targets []*target, states []codec.ErasureState) error {
+// eachMention searches all other entities for the targets' keys. visit is as a visitor.
+func (r *run) eachMention(ctx context.Context, targets []*target, visit func(context.Context, *target, Reference, mention) (Extent, error)) error {
 	keys, byKey := make([]string, len(targets)), map[string]*target{}
 	for i, t := range targets {
 		keys[i] = string(t.key)
@@ -19,16 +19,39 @@ func (r *run) removeMentions(ctx context.Context, targets []*target, states []co
 			continue
 		}
 		err := r.search(ctx, reference, keys, func(ctx context.Context, m mention) (Extent, error) {
-			if m.Object == 0 {
-				return Extent{}, r.eraseHolder(ctx, byKey[m.erased], reference, m)
-			}
-			return r.judgeItems(byKey[m.erased], m, states[m.shard]), nil
+			return visit(ctx, byKey[m.erased], reference, m)
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// findInOthers looks for the new erasures' keys that have no record of their own, and notes on their shards which it has found.
+// It must run before anything is erased: the holder may be in the same request, and a rerun can't see what a killed call has removed.
+func (r *run) findInOthers(ctx context.Context, targets []*target) error {
+	sought := slices.DeleteFunc(slices.Clone(targets), func(t *target) bool { return t.Matched || !t.isNew || t.Time != 0 })
+	err := r.eachMention(ctx, sought, func(_ context.Context, t *target, _ Reference, _ mention) (Extent, error) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		t.Matched = true
+		return Extent{}, nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.eachTarget(ctx, Finding, slices.DeleteFunc(sought, func(t *target) bool { return !t.Matched }), r.begin)
+}
+
+// removeMentions takes the keys out of all other entities.
+func (r *run) removeMentions(ctx context.Context, targets []*target, states []codec.ErasureState) error {
+	return r.eachMention(ctx, targets, func(ctx context.Context, t *target, reference Reference, m mention) (Extent, error) {
+		if m.Object == 0 {
+			return Extent{}, r.eraseHolder(ctx, t, reference, m)
+		}
+		return r.judgeItems(t, m, states[m.shard]), nil
+	})
 }
 
 // mayBeUndoneOn reports whether a shard may lack its part of the erasure.

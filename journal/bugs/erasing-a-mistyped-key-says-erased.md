@@ -17,4 +17,9 @@ Found by an independent tester, in release a680ff8b.
 | Repeat all types though one is named | An erasure can't be undone, and the operator may be keeping the order of schema changes. |
 | Exit with 1 if types were left out | The last release's manual has one command for each type, and the first would fail. |
 
-**Test.** `TestEraseTakesAFileAndReachesSequences` and `TestARestoredBackupAnswersNoCheckUntilItsErasuresAreRepeated` in `internal/proof/e2e`, `TestEraseAndSubmit` in `internal/transport`, and the erasure's test in `internal/daemon/httpapi/rules_test.go`.
+**Found in the fix, by an independent tester.** A key that only other entities hold, such as a payee, was found by the search that removed it, and that was noted only at the erasure's end.
+So a rerun of a killed call reported it as matching nothing. So did a file that had its holder too, since that is dropped before the search.
+Now a new erasure first searches for its keys that have no record, changes nothing, and notes the result with its beginning. That costs such keys a second search.
+Noting each match just before its removal needs none, but can't help the file. A key whose only holder was erased by an earlier call, or by an earlier slice of a file that overflows the blocklist, still matches nothing, since nothing holds it.
+
+**Test.** `TestAKeyThatOnlyAnotherEntityHoldsIsFoundWhereverItsErasureIsKilled` in `internal/tools/backfill`, `TestEraseTakesAFileAndReachesSequences` and `TestARestoredBackupAnswersNoCheckUntilItsErasuresAreRepeated` in `internal/proof/e2e`, `TestEraseAndSubmit` in `internal/transport`, and the erasure's test in `internal/daemon/httpapi/rules_test.go`.
