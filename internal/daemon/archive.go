@@ -249,7 +249,11 @@ func (m *member) mirror(r *http.Request, mirror catalog.Mirror) (changed, error)
 }
 
 func (m *member) noteTakeover(r *http.Request, takeover shardmap.Takeover) (changed, error) {
-	return m.change(r, catalog.Command{Takeover: &takeover})
+	result, err := m.change(r, catalog.Command{Takeover: &takeover})
+	if err == nil && !takeover.Unfinished {
+		m.spreadMap(r.Context())
+	}
+	return result, err
 }
 
 func (m *member) repeatRevocations(r *http.Request, fingerprints []string) (changed, error) {

@@ -16,13 +16,14 @@ func (m *member) backup(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if !m.node.Leads(shard) {
-		return api.Errorf(api.CodeNotPrimary, "%s doesn't lead %v", m.self.Name, shard)
-	}
+	// Secondaries give this refusal too, since the command asks them last, and would otherwise retry.
 	if current := m.latest.Load(); current.Takeover.Unfinished {
 		if current, _ = m.confirmedMap(r.Context()); current.Takeover.Unfinished { // without the catalog, the node's own map decides
 			return errOwesErasures
 		}
+	}
+	if !m.node.Leads(shard) {
+		return api.Errorf(api.CodeNotPrimary, "%s doesn't lead %v", m.self.Name, shard)
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	stream := &deadlineWriter{ResponseWriter: w}
@@ -53,6 +54,9 @@ func (m *member) finishRestore(r *http.Request) (changed, error) {
 	_, err := m.change(r, catalog.Command{FinishRestore: true})
 	if err == nil {
 		_, err = m.mapWithNewestSchema(r.Context())
+	}
+	if err == nil {
+		m.spreadMap(r.Context())
 	}
 	return changed{m.latest.Load().Version}, err
 }

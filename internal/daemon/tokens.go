@@ -94,7 +94,7 @@ func (m *member) addToken(r *http.Request, token shardmap.Token) (changed, error
 	auditTarget(r, fmt.Sprintf("%s (%s)", token.Name, strings.Join(token.Rights, ", ")))
 	reply, err := m.change(r, catalog.Command{AddToken: &token})
 	if err == nil {
-		m.spreadTokens(r.Context()) // a node that it misses looks the token up
+		m.spreadMap(r.Context()) // a node that it misses looks the token up
 	}
 	return reply, err
 }
@@ -116,7 +116,7 @@ func (m *member) revokeToken(r *http.Request) (admin.Revoked, error) {
 	}
 	// Only now is it known to be a name, and not a token pasted in its place.
 	auditTarget(r, r.PathValue("name"))
-	revoked := admin.Revoked{MapVersion: reply.MapVersion, Unconfirmed: m.spreadTokens(r.Context())}
+	revoked := admin.Revoked{MapVersion: reply.MapVersion, Unconfirmed: m.spreadMap(r.Context())}
 	revoked.NotArchived = m.hasArchive(r.Context(), revoked.Unconfirmed) && m.archiveLacks(r.Context(), reply.MapVersion)
 	return revoked, nil
 }

@@ -18,6 +18,14 @@ Both commands [compare the shards](../finding-partial-erasures.md), after every 
 | Take `--erasures-repeated` on the first run | It would go into scripts, and be false on the day that matters. The second run reads only the manifest. |
 | Exit with 1 from the first run, as after a gap in an archive | This is the usual case. With 0, the last release's steps still run unchanged, since they end with a vouch. |
 
-**Test.** `TestARestoredBackupAnswersNoCheckUntilItsErasuresAreRepeated` and `TestARestoreAndAVouchWaitForAnErasureThatTheBackupHasInPart` in `internal/proof/e2e`, and `erasepartial_test.go` in `internal/tools/backfill`.
+**Found in the fix, by an independent tester,** on three nodes, where the first tests had one.
+
+- Each run returned before the other nodes had its map. In 4 of 4 runs a secondary read failed just after "The cluster answers checks". The node now spreads the map first, as it does a token's.
+  A node applies it once it has saved it, so a check may still be refused for the time of one sync.
+- Only primaries gave the reason for refusing a backup. The command asks them first and reports the last reply, so it retried for 30 seconds, and then said that a node doesn't lead the shard.
+
+The restore command of release a680ff8b records no takeover, so its cluster answers at once, flagged, also on new nodes. We keep no code in the nodes for that.
+
+**Test.** `TestARestoredBackupAnswersNoCheckUntilItsErasuresAreRepeated`, `TestEveryNodeOfARestoreKnowsWhetherErasuresAreOwed` and `TestARestoreAndAVouchWaitForAnErasureThatTheBackupHasInPart` in `internal/proof/e2e`, and `erasepartial_test.go` in `internal/tools/backfill`.
 
 **Cost.** One more command before a restored backup answers.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -10,7 +11,9 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // wantNoAnswer expects a restored cluster to refuse a check, since it may hold erased entities.
@@ -98,4 +101,30 @@ func TestARestoreAndAVouchWaitForAnErasureThatTheBackupHasInPart(t *testing.T) {
 	accepting.lately("restore", backup, "--erasures-repeated", "--accept-partial-erasures")
 	accepting.refused("may lack their part of 1 erasure", "vouch")
 	accepting.lately("vouch", "--accept-partial-erasures")
+}
+
+func TestEveryNodeOfARestoreKnowsWhetherErasuresAreOwed(t *testing.T) {
+	t.Parallel()
+	old, backup := start(t, dev.Options{Nodes: 1}), filepath.Join(t.TempDir(), "backup")
+	old.lately("backup", backup)
+	c := start(t, dev.Options{NoInit: true})
+	c.lately("restore", backup)
+	for _, addr := range c.Addrs() {
+		if valueOf(c.Admin().At(addr).Map(t.Context())).Restoring {
+			t.Errorf("%s would tell a second run that the backup isn't loaded", addr)
+		}
+	}
+	for _, addr := range c.Addrs() { // a backup reports the refusal of the last node that it asks, which is a secondary
+		for shard := range shardmap.ShardID(12) {
+			if _, err := c.Admin().At(addr).Backup(t.Context(), shard); err == nil || !strings.Contains(err.Error(), "has yet to repeat erasures") {
+				t.Fatalf("%s answered a backup of %v with %v", addr, shard, err)
+			}
+		}
+	}
+	must(t, retry.Within(t.Context(), waitTimeout, func(ctx context.Context) error { return c.Admin().NoteTakeover(ctx, shardmap.Takeover{}) }))
+	for _, addr := range c.Addrs() {
+		if valueOf(c.Admin().At(addr).Map(t.Context())).MayHoldErased() {
+			t.Errorf("%s refuses checks after the confirmation has returned", addr)
+		}
+	}
 }

@@ -9,12 +9,13 @@ import (
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-// spreadPoll is how often a node that lacks a change of the tokens is asked again.
+// spreadPoll is how often a node that lacks a change of the map is asked again.
 const spreadPoll = 25 * time.Millisecond
 
-// spreadTokens has every node fetch this node's map, and returns the names of those that don't confirm it in time. Without
-// that, a node could refuse a token that its creator has already handed out, or honour one that was reported as revoked.
-func (m *member) spreadTokens(ctx context.Context) (unconfirmed []string) {
+// spreadMap has every node fetch this node's map, and returns the names of those that don't confirm it in time. Without
+// that, a node could refuse a token that its creator has already handed out, honour one that was reported as revoked,
+// or refuse the calls that follow a restore.
+func (m *member) spreadMap(ctx context.Context) (unconfirmed []string) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	current := m.latest.Load()
