@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -105,7 +106,8 @@ answer "complete: false" until you have.`,
 		switch {
 		case err != nil:
 		case restored == nil && options.erasuresRepeated:
-			err = errors.New("no cluster at --addr has finished loading this backup, so no erasure can have been repeated there; run the restore without --erasures-repeated first")
+			err = fmt.Errorf("no node at %s shows a cluster that has finished loading this backup; check that they are up, and give the first run's --addr and --ca. "+
+				"If there was none, run the restore without --erasures-repeated first", strings.Join(config.Addrs, ","))
 		case restored == nil:
 			restored, m, err = loadBackup(cmd, conn, config, from, args[0], tokens)
 		case !options.erasuresRepeated && !restored.Client.Map().Takeover.Unfinished:

@@ -23,6 +23,7 @@ Both commands [compare the shards](../finding-partial-erasures.md), after every 
 - Each run returned before the other nodes had its map. In 4 of 4 runs a secondary read failed just after "The cluster answers checks". The node now spreads the map first, as it does a token's.
   A node applies it once it has saved it, so a check may still be refused for the time of one sync.
 - Only primaries gave the reason for refusing a backup. The command asks them first and reports the last reply, so it retried for 30 seconds, and then said that a node doesn't lead the shard.
+- The printed second run has no `--addr`. If it reached no node, it advised a first run. It now names the addresses that it has tried.
 
 The restore command of release a680ff8b records no takeover, so its cluster answers at once, flagged, also on new nodes. We keep no code in the nodes for that.
 

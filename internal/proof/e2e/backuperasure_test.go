@@ -42,6 +42,7 @@ func TestARestoredBackupAnswersNoCheckUntilItsErasuresAreRepeated(t *testing.T) 
 		}
 	}
 	c.awaitNote("with --erasures-repeated", true)
+	c.refused("no node at "+old.Addrs()[0], "restore", backup, "--erasures-repeated", "--addr", old.Addrs()[0])
 	c.client = dial(t, c.Addrs())
 	c.record(payment("meanwhile", "kept", 1, time.Now()))
 	c.refused("Nothing was changed", "vouch", "--streams", "payments")
