@@ -326,7 +326,7 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 	case reply.Tag == wire.TagNodesChanged:
 		c.noteMapVersion(conn, reply.Position)
 		c.takeReports(conn.node, reply.Body)
-	case index == inquirySlot:
+	case index == inquirySlot, reply.Tag == wire.TagRollCall:
 	case index == mapVersionSlot:
 		c.receiveMapVersion(conn, reply)
 	case index >= firstPathSlot && index-firstPathSlot < uint64(len(c.shards)):

@@ -59,3 +59,15 @@ func testCommitWait(t *testing.T, role wire.Role) {
 		})
 	}
 }
+
+// A primary of the last release calls the roll on every connection after an election. The client once closed each for that.
+func TestARollCallOfTheLastReleaseIsPassedOver(t *testing.T) {
+	h, got := newHarnessOf(t, 0, 1, 2, 3), new(checkOutcome)
+	h.client.view.Rules = codec.RulesV6
+	check := api.Check{Questions: []api.Question{{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}}}
+	h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: time.Second, Expires: true}, check, nil, got))
+	sent := h.takeSent()
+	if err := h.client.Receive(sent[len(sent)-1].conn, &wire.Reply{Tag: 1 << 36, Position: 1, Body: []byte{0}}); err != nil {
+		t.Errorf("the roll call ends the connection: %v", err)
+	}
+}

@@ -5,6 +5,9 @@ import "github.com/latelydb/lately/internal/wire/varint"
 // kindPresence is the first byte of a Presence.
 const kindPresence = 5
 
+// TagRollCall marks the news by which a new primary of the last release asks for senders. It waits for none that AwaitsCommits.
+const TagRollCall = 1 << 36
+
 // Presence is the message by which a client names itself to a node of rules 6. It goes with package rules6.
 type Presence struct {
 	// Sender is random, and lasts as long as the client.
