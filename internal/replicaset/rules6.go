@@ -51,7 +51,10 @@ func (e *rules6Host) Send(to shardmap.NodeID, report *rules6.DepositReport) {
 
 func (h *Host) beatRules6() {
 	for _, g := range h.groups {
-		if g.id != shardmap.Catalog && g.view != nil {
+		if g.view == nil { // as at a node's start; rules6 would take the copy for gone, and forget that its stop has lost nothing
+			return
+		}
+		if g.id != shardmap.Catalog {
 			h.leaveTailToRules6(g)
 		}
 	}

@@ -61,6 +61,8 @@ type shape struct {
 	onDisk bool
 	// sparesDamaged takes no digest of a copy that is known to be damaged, since that would stop it within a few entries.
 	sparesDamaged bool
+	// ticksAtStart has a node tick before any of its copies has a view, as a real one does.
+	ticksAtStart bool
 	// drift is how far a clock's rate may be from true.
 	drift float64
 	// oldRules, unless it is zero, starts the cluster with an earlier release's rules. If upgradeAt isn't zero, it takes the newest then.

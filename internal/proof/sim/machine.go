@@ -127,7 +127,11 @@ func (m *machine) open(bootstrap bool) {
 	c.logf("%v starts with map %d, doubts %q", m, m.shards.Version, state.Doubts)
 	m.loss.noticed, m.loss.trustedAt = true, 0 // a crash may have cut the log short of that address
 	m.process = newProcess(m, s, state)
-	m.process.step(func() {})
+	m.process.step(func() {
+		if c.ticksAtStart {
+			m.process.host.Tick()
+		}
+	})
 	if m.loss.kind != nothingLost { // a start doesn't read all of the data files
 		m.process.verifyData()
 	}

@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// An upgrade restarts every node. Only n1 has lost anything here, and one crash marks no shard.
+func TestCleanStopsBesideOneCrashMarkNothingUnderRules6(t *testing.T) {
+	tellTimes(t, datacentre.with(func(s *shape) { s.oldRules, s.ticksAtStart = codec.RulesV6, true }), 3, func(s *story) {
+		l := s.newClient()
+		s.awaitEnd(l.check(looseTimeout, savingAfter, s.pay()))
+		s.run(2 * time.Second)
+		s.n1.kill()
+		for _, m := range []*machine{s.n2, s.n3} {
+			m.process.host.KeepDeposits()
+			s.expect(m.process.store.Close() == nil, "%v can't close its store", m)
+			m.kill()
+		}
+		s.heal()
+		s.run(replicaset.MayMissFor + 10*time.Second)
+		s.expect(s.stats[shardsMarked] == 0, "the shard was marked")
+	})
+}
