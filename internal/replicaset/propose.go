@@ -190,8 +190,9 @@ type shardSchema struct {
 	// version is the newest that the primary of epoch has found in its shard, has logged, or is about to log.
 	epoch   replica.Epoch
 	version uint32
-	// due is the schema that Flush is to log.
-	due *schema.Schema
+	// due is the schema that Flush is to log, and before was the version until then.
+	due    *schema.Schema
+	before uint32
 	// inForce is the newest version that the primary of epoch has logged, or found, to be on all shards.
 	inForce uint32
 }
@@ -207,8 +208,8 @@ func (h *Host) logSchema(g *group) {
 		s.epoch, s.version = g.view.Epoch, g.machine.Shard.SchemaVersion()
 		s.inForce = g.machine.Shard.SchemaInForce()
 	}
-	if s.version < h.shards.Schema.Version && g.copy.Successor() == 0 {
-		s.version, s.due = h.shards.Schema.Version, h.shards.Schema
+	if s.version < h.shards.Schema.Version && g.copy.Successor() == 0 && !g.mustLogTailAgain() {
+		s.before, s.version, s.due = s.version, h.shards.Schema.Version, h.shards.Schema
 		h.closeAdmission(g)
 	}
 }
@@ -227,8 +228,12 @@ func (h *Host) logSchemaInForce(g *group) {
 
 // proposeDueSchema runs in the step of logSchema, after its round. A copy that fails to propose has lost its epoch.
 func (h *Host) proposeDueSchema(g *group) {
-	if due := g.schema.due; due != nil {
-		g.schema.due = nil
+	due := g.schema.due
+	switch g.schema.due = nil; {
+	case due == nil:
+	case g.mustLogTailAgain(): // the log has refused that round
+		g.schema.version = g.schema.before
+	default:
 		h.propose(g, replica.Entry{Data: codec.AppendCommand(nil, codec.SetSchema(due))}, nil, false)
 	}
 }

@@ -182,6 +182,12 @@ func (h *Host) coverRescued(g *group, l *tailLead) {
 	r.hasFailed, r.through = l.failed > r.through, 0
 }
 
+// mustLogTailAgain reports whether a primary's log may lack its own pending events. Its shard would refuse them behind a new schema.
+func (g *group) mustLogTailAgain() bool {
+	l := g.ledTail()
+	return l != nil && l.rescue.hasFailed
+}
+
 // mayRescue reports whether a primary can log an entry for events that are pending already. Short memory doesn't keep those out.
 func (h *Host) mayRescue(g *group) bool {
 	return h.readPath.clockAgrees(h.now) && !h.store.Space().Exhausted && !g.copy.AwaitsRoom() && g.copy.Successor() == 0

@@ -115,7 +115,7 @@ func TestRefusalsOfABatchDoNotBreed(t *testing.T) {
 }
 
 // startMayflies has one client after another make a few checks, and die with its first answer. Only the tails then keep its events.
-func (s *story) startMayflies(calls *[]*call, isOver *bool) {
+func (s *story) startMayflies(calls *[]*call, isOver *bool, mayBeMarked bool) {
 	if *isOver {
 		return
 	}
@@ -123,6 +123,7 @@ func (s *story) startMayflies(calls *[]*call, isOver *bool) {
 	var own []*call
 	for range 1 + s.rand.IntN(3) {
 		p := s.callers.newPayment(shardID(s.rand.IntN(s.shards)), 0, false)
+		p.parts[0].key.hasMarkedEvent = mayBeMarked
 		own = append(own, l.check(pick(s.rand, 100*time.Millisecond, time.Second), savingAfter, p))
 	}
 	*calls = append(*calls, own...)
@@ -135,7 +136,7 @@ func (s *story) startMayflies(calls *[]*call, isOver *bool) {
 		}
 	}
 	dieIfAnswered()
-	s.after(s.between(0, 40*time.Millisecond), func() { s.startMayflies(calls, isOver) })
+	s.after(s.between(0, 40*time.Millisecond), func() { s.startMayflies(calls, isOver, mayBeMarked) })
 }
 
 // In TestSeeds most senders live, and send again what a tail has lost. The oracle refuses a mark that too few failures explain.
@@ -164,8 +165,12 @@ func (s *story) runFaultsBesideMayflies() {
 	faults := newInjector(s.cluster)
 	faults.manyDiskLosses = false
 	faults.faults = slices.DeleteFunc(faults.faults, func(f fault) bool { return f.name == "power cut on all" }) // its mark would excuse any loss
-	faults.faults = append(faults.faults, fault{"kill", (*injector).kill}, fault{"schema change", func(*injector, *machine) { s.planner.changeSchema() }})
-	s.startMayflies(&calls, &faults.over)
+	faults.faults = append(faults.faults, fault{"kill", (*injector).kill})
+	changesSchema := s.chance(0.3) // the events of a holder that reports behind a new schema can only be marked
+	if changesSchema {
+		faults.faults = append(faults.faults, fault{"schema change", func(*injector, *machine) { s.planner.changeSchema() }})
+	}
+	s.startMayflies(&calls, &faults.over, changesSchema)
 	s.run(300 * time.Millisecond)
 	faults.injectAtRandom()
 	s.run(s.between(2*time.Second, 6*time.Second))
@@ -174,10 +179,10 @@ func (s *story) runFaultsBesideMayflies() {
 	s.expectService()
 	s.expectSettled()
 	s.run(max(s.network.lateUntil-s.now, 0) + time.Second)
-	for _, k := range calls {
-		if e := k.payments[0].parts[0]; k.pending && !s.oracle.marked[e.key.shard] {
-			s.expect(s.counts(&write{key: e.key, events: []*event{e}}), "%v was pending, and its event is lost with no mark", k)
-		}
+	l := s.callers.add(client.Config{})
+	for _, k := range slices.DeleteFunc(calls, func(k *call) bool { return !k.pending }) {
+		got := s.answerAbout(l, k)
+		s.expect(!got.complete || got.shown&k.payments[0].parts[0].bit != 0, "%v was pending, and its event is lost with no mark", k)
 	}
 }
 
@@ -275,4 +280,30 @@ func (s *story) beginCleanStop(m *machine) {
 		m.kill()
 	}
 	look()
+}
+
+// The disks fill between the answers and their round. Behind a new schema, only the dead sender could encode those events again.
+func TestAPrimaryLogsItsTailAgainBeforeANewSchema(t *testing.T) {
+	tell(t, slowRounds.with(func(s *shape) { s.segmentBytes = roomySegments.segmentBytes }), func(s *story) {
+		near, far := s.newClient(), s.newClient()
+		s.untilHoldersAre(s.machines...)
+		s.run(time.Second)
+		calls := s.pendingChecks(near, 5)
+		s.killSender(near)
+		s.keepFull(s.machines...)
+		for store, tries := s.n1.process.store, 0; !store.Space().Exhausted; tries++ {
+			s.expect(tries < 10, "the reserves never run out")
+			store.Log().Rotate()
+			store.SaveIncarnation(9, 1)
+			_, _ = store.Sync() // which may find no room
+			_ = store.ManageSpace(nil)
+		}
+		s.planner.changeSchema()
+		s.tellOnly(s.n1)
+		s.run(time.Second)
+		s.expect(s.n1.process.host.ReadPath().FailedEntries(0) > 0, "no entry was refused")
+		s.heal()
+		s.run(electionLimit)
+		s.expectCounted(far, calls)
+	})
 }
