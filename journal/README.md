@@ -652,6 +652,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An invalid card number is written to the log](bugs/an-invalid-value-reaches-the-log.md)
 - [An object that is added to a young type misses events that were stamped ahead](bugs/an-object-on-a-young-type-misses-events-stamped-ahead.md)
 - [An old mark flags a sequence's last items](bugs/an-old-mark-flags-a-sequences-last-items.md)
+- [An old primary's roll call closes a new node's connections](bugs/an-old-primarys-roll-call-closes-a-new-nodes-connections.md)
 - [An ordinary event with `"op": "m"` is skipped as a marker, and answers are complete](bugs/an-ordinary-op-m-is-skipped-as-a-marker.md)
 - [An ordinary export is refused for its nulls and an unused column](bugs/an-export-with-an-optional-field-is-refused.md)
 - [An outage of the archive hid an erasure's schema](bugs/an-outage-hides-an-erasures-schema.md)
@@ -665,6 +666,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An update that clears a row's key stops its stream](bugs/an-update-that-clears-a-key-stops-a-stream.md)
 - [An update that lacks a part of its ID is skipped with no flag](bugs/an-update-that-lacks-a-part-of-its-id-is-skipped.md)
 - [An upgrade refused imports that could bring no key back](bugs/an-upgrade-refuses-harmless-imports.md)
+- [An upgrade that goes on after one crash marks whole shards](bugs/an-upgrade-after-one-crash-marks-shards.md)
 - [Another cluster at one address fails calls with 401](bugs/another-cluster-answers-401.md)
 - [Answers about a hot check's other keys lack its held-back attempts](bugs/a-hot-checks-other-keys-are-unflagged.md)
 - [Answers counted events that checks had rejected as too early](bugs/answers-counted-events-that-were-too-early.md)
@@ -797,6 +799,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Short IDs of two partitions share a remembered row, so a bulk update flags a change stream](bugs/short-ids-of-two-partitions-share-a-remembered-row.md)
 - [Shrinking under Helm deletes members that joined late](bugs/shrinking-deletes-a-late-joiner.md)
 - [Six counts over a long sequence fail as `invalid`](bugs/reductions-fail-as-too-large.md)
+- [Six edges of the tail](bugs/six-edges-of-the-tail.md)
 - [Skipped records hide a run of dead letters](bugs/skipped-records-hide-a-run.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
 - [Small faults of the status page](bugs/faults-of-the-status-page.md)
