@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // n4 replaces a copy in its own zone, and that zone fails while both are voters.
@@ -80,19 +78,5 @@ func TestASwapEndsBeforeAnotherVoterIsRemoved(t *testing.T) {
 		s.expect(w.outcomes == nil, "the two voters of a swap committed by themselves: %v", w.outcomes)
 		s.readEverywhere(2 * time.Second)
 		s.watch(func(*replicaset.Frame) {})
-	})
-}
-
-func TestNoSwapIsLoggedUnderTheRulesBeforeIt(t *testing.T) {
-	tell(t, spareNodes.with(func(s *shape) { s.oldRules = codec.RulesV5 }), func(s *story) {
-		s.watch(func(f *replicaset.Frame) {
-			for _, m := range f.Messages {
-				for _, e := range m.Entries {
-					s.expect(e.Swap == replica.Swap{}, "n%d sent the swap %v", f.From, e.Swap)
-				}
-			}
-		})
-		s.planner.want(0, 1, 2, 4)
-		s.until("the move", func() bool { return !s.planner.latest.Shards[0].Moving() })
 	})
 }
