@@ -9,6 +9,7 @@ import (
 const IPPrefix = "ip_prefix"
 
 // ipPrefix gives the network of an IP address in CIDR notation, or null for text that is no address.
+// A network that lies within one result gives that result, so calls can be nested.
 // Stored keys depend on the exact result.
 func (c *compiler) ipPrefix(name string, args []Operand) Operand {
 	c.need(name, String, args[0])
@@ -18,11 +19,12 @@ func (c *compiler) ipPrefix(name string, args []Operand) Operand {
 		return c.failf("%s needs a literal length for IPv4, up to 32, and one for IPv6, up to 128, as in %[1]s(ip, 24, 64)", name)
 	}
 	return c.emit(Type{Kind: String}, operation{extraCost: 4 * libraryCost, apply: func(out, a, _ *Value) {
-		address, bits := parseAddress(a.text), bits6
+		address, hostBits := parseAddress(a.text)
+		bits := bits6
 		if address.Is4() {
 			bits = bits4
 		}
-		if out.SetText(""); address.IsValid() {
+		if out.SetText(""); address.IsValid() && bits <= address.BitLen()-hostBits {
 			out.SetText(netip.PrefixFrom(address, bits).Masked().String())
 		} else {
 			out.state = null
@@ -32,8 +34,13 @@ func (c *compiler) ipPrefix(name string, args []Operand) Operand {
 
 // parseAddress also takes the spaces, brackets and port with which servers log an address. A server that listens on both
 // protocols writes an IPv4 caller as ::ffff:a.b.c.d, so that counts as IPv4. Other text gives the zero Addr.
-func parseAddress(text string) netip.Addr {
+// In CIDR notation, so many of the address's last bits are open.
+func parseAddress(text string) (_ netip.Addr, hostBits int) {
 	text = strings.Trim(text, spaces)
+	if strings.Contains(text, "/") {
+		network, _ := netip.ParsePrefix(text)
+		return network.Addr().Unmap(), network.Addr().BitLen() - network.Bits()
+	}
 	if strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") {
 		text = text[1 : len(text)-1]
 	}
@@ -42,5 +49,5 @@ func parseAddress(text string) netip.Addr {
 		withPort, _ := netip.ParseAddrPort(text)
 		address = withPort.Addr()
 	}
-	return address.Unmap()
+	return address.Unmap(), 0
 }
