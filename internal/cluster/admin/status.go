@@ -41,7 +41,9 @@ type Status struct {
 	UpgradeWaitsFor []string    `json:"upgrade_waits_for,omitempty"`
 
 	Condition Condition `json:"condition"`
-	// Summary is one sentence, and Notes are what an operator should know, the most urgent first.
+	// LacksEvents says that a gap, a mark or a stream's lag affects answers, which Condition leaves out. A note names the cure.
+	LacksEvents bool `json:"lacks_events,omitempty"`
+	// Summary is a sentence or two, and Notes are what an operator should know, the most urgent first.
 	Summary string   `json:"summary"`
 	Notes   []string `json:"notes"`
 	// Balanced says that the planner has a plan for the present nodes, and that all of it is done.

@@ -84,7 +84,12 @@ func (s *Survey) Status() *admin.Status {
 	noteOutdatedBackup(status)
 	s.noteArchive(status)
 	s.noteFollower(status)
-	status.Notes = append(status.Notes, s.gapNotes()...)
+	if notes := s.gapNotes(); notes != nil {
+		status.Notes, status.LacksEvents = append(status.Notes, notes...), true
+	}
+	if status.LacksEvents && status.Condition != admin.Waiting && !s.m.IsStandby() {
+		status.Summary += " Some answers may lack events."
+	}
 	return status
 }
 

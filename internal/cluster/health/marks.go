@@ -31,5 +31,5 @@ func noteMarks(status *admin.Status) {
 	}
 	note := fmt.Sprintf(`%s may have lost pending events in a crash, so windows that reach the period from %s to %s are incomplete. `+
 		`Run "lately repair" for all entities, with whole buckets that cover it.`, Groups(shards), from.Format(time.RFC3339), to.Format(time.RFC3339))
-	status.Notes = append(status.Notes, words.Capitalize(note))
+	status.Notes, status.LacksEvents = append(status.Notes, words.Capitalize(note)), true
 }

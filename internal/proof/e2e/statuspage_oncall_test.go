@@ -131,6 +131,7 @@ func TestThePagesOfBothRegionsTellOfAPromotion(t *testing.T) {
 	eventually(t, "the promotion", stepTimeout, func() bool { return strings.Contains(promotion.Log(), "Now, in this order") })
 	show(west)
 	b.await("#notes", "lately vouch")
+	b.await("#verdict.warn", "Some answers may lack events.")
 	askOnPage(b, "c", "spend", "")
 	b.await("#answer", "Incomplete: the cluster was restored or promoted")
 	b.keep("promoted.png")

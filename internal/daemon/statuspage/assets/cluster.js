@@ -36,7 +36,7 @@ export function showCluster(status) {
   showShardDetail();
   showNodes(status.nodes);
   showHottest(status.nodes);
-  return [tones[status.condition], status.summary];
+  return [status.lacks_events && status.condition !== 'waiting' ? 'warn' : tones[status.condition], status.summary];
 }
 
 const figures = [
