@@ -2,8 +2,8 @@ package engine
 
 import "github.com/latelydb/lately/internal/wire/codec"
 
-// roster lists the senders that may hold an event which a primary has counted and the log lacks. The engine only keeps it for
-// package replicaset. Until its first change it has codec.Anyone.
+// roster lists the holders, or under RulesV6 the senders, that may have an event which a primary has counted and the log lacks.
+// The engine only keeps it for package replicaset. Until its first change it has codec.Anyone.
 type roster struct {
 	changed bool
 	senders codec.Roster
@@ -30,7 +30,7 @@ func (r *roster) appendTo(dst []byte) []byte {
 
 func (r *roster) read(from *codec.Reader) { *r = roster{true, from.Roster()} }
 
-// Roster returns the senders that the shard's log has listed.
+// Roster returns the IDs that the shard's log has listed.
 func (s *Shard) Roster() codec.Roster {
 	s.mu.RLock()
 	defer s.mu.RUnlock()

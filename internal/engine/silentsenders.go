@@ -6,8 +6,9 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// A ShardMark stands for senders that may have died together with every copy that knew their pending events. Nobody knows the entities
-// of those events, so the period is incomplete for all of them. A repair of all entities ends that, and so does an answer from each sender.
+// A ShardMark stands for pending events that may have been lost with every copy that knew them. Nobody knows their entities, so the
+// period is incomplete for all entities. A repair of all entities ends that, and so do streams that carry all events. Under RulesV6 a
+// mark names the senders that were Silent, and an answer from each ends it too.
 type ShardMark struct {
 	Silent codec.Roster
 	codec.Period

@@ -34,7 +34,7 @@ type Answer struct {
 	Unproven    []shardmap.ShardID `json:"unproven,omitempty"`
 	HasArchive  bool               `json:"has_archive,omitempty"`
 	RegionLease lease.Status       `json:"region_lease,omitzero"`
-	// ArchiveLocation is how the node spells its archive. Nodes of the release with rules 5 leave it out.
+	// ArchiveLocation is how the node spells its archive. It is empty if the node has none.
 	ArchiveLocation string `json:"archive_location,omitempty"`
 	// ArchiveRetention is the node's flag, or 0 if it has no archive or its release doesn't say.
 	ArchiveRetention time.Duration `json:"archive_retention,omitempty"`

@@ -19,10 +19,10 @@ func (r Roster) AllDeposit() bool {
 	return !slices.ContainsFunc(r, func(sender uint64) bool { return uint16(sender) != depositorMark })
 }
 
-// Roster is a set of senders' IDs, in ascending order. Nothing changes it in place.
+// Roster is a set of holders' IDs, or before RulesV7 of senders', in ascending order. Nothing changes it in place.
 type Roster []uint64
 
-// Has reports whether the roster names a sender.
+// Has reports whether the roster has an ID.
 func (r Roster) Has(sender uint64) bool {
 	_, found := slices.BinarySearch(r, sender)
 	return found
@@ -31,7 +31,7 @@ func (r Roster) Has(sender uint64) bool {
 // IsOpen reports whether the roster has Anyone.
 func (r Roster) IsOpen() bool { return len(r) > 0 && r[0] == Anyone }
 
-// Without returns the senders that are not in other.
+// Without returns the IDs that are not in other.
 func (r Roster) Without(other Roster) (rest Roster) {
 	for _, sender := range r {
 		for len(other) > 0 && other[0] < sender {
@@ -44,7 +44,7 @@ func (r Roster) Without(other Roster) (rest Roster) {
 	return rest
 }
 
-// With returns the senders that are in either roster.
+// With returns the IDs that are in either roster.
 func (r Roster) With(other Roster) Roster {
 	all := make(Roster, 0, len(r)+len(other))
 	for _, sender := range other.Without(r) {
@@ -73,7 +73,7 @@ func (r *Reader) Roster() (roster Roster) {
 	return roster
 }
 
-// ChangeRoster returns the command that adds senders to a shard's roster, and removes others.
+// ChangeRoster returns the command that adds IDs to a shard's roster, and removes others.
 func ChangeRoster(joining, leaving Roster) []byte {
 	return leaving.AppendTo(joining.AppendTo([]byte{byte(KindChangeRoster)}))
 }
