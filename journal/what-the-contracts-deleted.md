@@ -78,4 +78,4 @@ and for series would stay.
 **twmb/avro** 1.9.1, with lax names, refuses four schemas of `TestAvroAsRegistriesReallyHoldIt`: a precision below the scale, a mistyped default, and two scales in
 quotes. It also leaves Kafka Connect's decimal as bytes. It now bounds an endless array of nulls, which was one
 [reason to drop it](streams-that-go-wrong.md#avro). Cleaning each schema first would keep a walk over the schema, and the marks on values would need another over the
-decoded tree. Its speed was not measured.
+decoded tree. Its speed was not measured. Both libraries were [later built in and measured](libraries-for-avro-and-histograms.md).
