@@ -115,7 +115,8 @@ type Worked struct{ All, Answering time.Duration }
 //
 //   - Ordinary checks, which are those of the first [Rank], get all that the node can answer. They are cut only once their queue stands
 //     at half of their timeout, since the node soon works off the queue that a stall leaves.
-//   - Hot checks, which are the others, cost nothing until they fill the node. From then on they get only its spare time.
+//   - Hot checks, which are the others, get what the ordinary ones leave of that. Once they fill the node and are most of its reads,
+//     they get only its spare time.
 //
 // The zero value cuts nothing.
 type CheckLimit struct {
@@ -237,7 +238,7 @@ func (l *CheckLimit) limitAll(i *interval, stands bool) {
 	// A node that shares its core may delay all reads, however few they are.
 	queued := i.isSlow() && (l.busy > busyShare || l.reads.late > 0)
 	switch {
-	case stands && i.hot < goodShare:
+	case stands && (i.hot < goodShare || !l.hotPrevails()):
 		l.allowed, l.cutAt = limitBackoff*l.served, i.end
 	case l.allowed == 0 || i.end-l.cutAt > limitMemory:
 		l.allowed = 0
@@ -264,7 +265,19 @@ func (l *CheckLimit) limitHot(i *interval, stands bool) {
 	if i.hot > 0 && (stands || fills && i.patience <= MaxHold) {
 		l.limitsHot, l.cutHotAt = true, i.end
 	}
-	l.limitsHot = l.limitsHot && i.end-l.cutHotAt <= DecayTime
+	l.limitsHot = l.limitsHot && i.end-l.cutHotAt <= DecayTime && l.hotPrevails()
+}
+
+// hotPrevails reports whether the hot ranks offer most of the reads, of which those with several hot keys count several times. If not, they
+// may well be a big merchant's or a gateway's, so the node cuts no more of them than it can't answer.
+func (l *CheckLimit) hotPrevails() bool {
+	first, all, hot := l.FirstRank(), 0.0, 0.0
+	for rank, offered := range l.offered {
+		if all += offered; Rank(rank) > first {
+			hot += offered * float64(max(Rank(rank).hotKeys()-first.hotKeys(), 1))
+		}
+	}
+	return hot > prevailingShare*all
 }
 
 // share turns the limits into Cuts. The lowest rank is served first.

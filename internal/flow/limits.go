@@ -110,6 +110,8 @@ const (
 	busyShare = 0.75
 	// The hot ranks may be the cause of a queue if they send goodShare of the reads. Each rank may take leastRankShare of the node's time.
 	goodShare, leastRankShare = 0.25, 1.0 / 16
+	// Hot ranks that offer over prevailingShare of the reads get only the node's spare time.
+	prevailingShare = 0.6
 
 	// A key is hot with over HotKeyShare of a loop's reads, unless its type allows its rate. A client needs over HotClientShare of those without hot keys.
 	HotKeyShare, HotClientShare = 0.15, 0.5
