@@ -47,7 +47,7 @@ type keyName struct {
 	updates int
 	// isKept says that the client has given one of them up. The name then stays until it lapses, since the mark is still to come.
 	isKept bool
-	// conns have carried the name, which lasts at least until the given time.
+	// conns has the last connection that has carried the name to each node. The name lasts at least until the given time.
 	conns []*Conn
 	until flow.Instant
 	// nodes are the flooded one and the successors of its shards.
@@ -195,16 +195,23 @@ func (c *Client) nameKeyOf(w *write) {
 	}
 }
 
-// sendName tells the nodes that lack a name. It leaves one that is away to the rules for dialing in an outage.
+// connForNames returns nil for a node that is away, which it leaves to the rules for dialing in an outage.
+func (c *Client) connForNames(id shardmap.NodeID) *Conn {
+	if n := c.node(id); n != nil && !n.removed && (n.conns[readOp] != nil || !n.isAvoided()) {
+		return c.eventConn(n)
+	}
+	return nil
+}
+
+// sendName tells the nodes that may lack a name.
 func (c *Client) sendName(name *keyName) {
-	name.conns = slices.DeleteFunc(name.conns, func(conn *Conn) bool { return conn.dropped })
 	tell := func(id shardmap.NodeID) {
-		if slices.ContainsFunc(name.conns, func(conn *Conn) bool { return conn.Node == id }) {
+		isToNode := func(conn *Conn) bool { return conn.Node == id }
+		if i := slices.IndexFunc(name.conns, isToNode); i >= 0 && !name.conns[i].dropped {
 			return
 		}
-		if n := c.node(id); n != nil && !n.removed && (n.conns[readOp] != nil || !n.isAvoided()) {
-			conn := c.eventConn(n)
-			name.conns = append(name.conns, conn)
+		if conn := c.connForNames(id); conn != nil {
+			name.conns = append(slices.DeleteFunc(name.conns, isToNode), conn)
 			c.addHeldKey(conn, name, false, c.longestGather())
 		}
 	}
@@ -244,7 +251,12 @@ func (c *Client) withdrawNames() {
 		}
 		if delete(h.names, name.nameID); !name.isKept {
 			for _, conn := range name.conns {
-				c.addHeldKey(conn, name, true, c.pace().AcknowledgeCheck)
+				if conn.dropped { // its node has kept the name
+					conn = c.connForNames(conn.Node)
+				}
+				if conn != nil {
+					c.addHeldKey(conn, name, true, c.pace().AcknowledgeCheck)
+				}
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -240,5 +241,24 @@ func TestNodesOfVersion6AreSentOnlyTimedNames(t *testing.T) {
 	}
 	if len(l.named) != 2*2 {
 		t.Errorf("two keys were named to two copies %d times", len(l.named))
+	}
+}
+
+// A node keeps the names of a connection that has ended.
+func TestANameIsWithdrawnOnANewConnection(t *testing.T) {
+	l := newHolding(t, codec.RulesV7)
+	key := l.holdDeviceUpdate()
+	l.idle(firstNaming)
+	l.cuts = wire.Cuts{}
+	unanswered := l.answerOnlyPings(2 * time.Second)
+	for _, op := range unanswered {
+		l.client.Heard(op.conn)
+		l.must(l.client.Receive(op.conn, &wire.Reply{Tag: op.AckTag, Body: slices.Repeat([]byte{byte(codec.Saved)}, codec.Count(op.Command))}))
+	}
+	l.client.Disconnected(l.client.node(2).conns[readOp], errNoCopy, false)
+	l.flush()
+	l.idle(2 * time.Second)
+	if !slices.ContainsFunc(l.named, func(n namedKey) bool { return n.conn.Node == 2 && n.Hash == key && n.Withdrawn }) || l.client.Unsaved() > 0 {
+		t.Errorf("%d events wait, and the client has named %v", l.client.Unsaved(), l.named)
 	}
 }

@@ -21,18 +21,19 @@ func (w *write) mayMerge() bool {
 }
 
 // sendMerged sends the updates that a flight has gathered.
-func (c *Client) sendMerged(n *node) {
+func (c *Client) sendMerged() {
 	flight := c.outboxes.flight
 	slices.SortStableFunc(flight, func(a, b *write) int { return cmp.Compare(a.shard, b.shard) })
 	for rest := flight; len(rest) > 0; {
 		var builder codec.Builder
 		first, count := rest[0], 0
+		n := c.nodeFor(int(first.shard)) // which may have taken over since the update was posted
 		for _, w := range rest[:min(len(rest), maxParts)] {
 			var query codec.ParsedQuery
 			if query.Parse(w.eventQuery); w.shard != first.shard || w.eventWindow != first.eventWindow || !builder.AddOwnEvent(&query) {
 				break
 			}
-			w.isMerged, w.yields = true, w.eventWindow == &n.outbox.spare
+			w.isMerged, w.wasMerged, w.yields = true, true, w.eventWindow == &n.outbox.spare
 			count++
 		}
 		builder.SetSalt(c.newSalt())

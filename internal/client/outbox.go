@@ -90,6 +90,21 @@ func (k *Check) assignLanes(c *Client) {
 	}
 }
 
+// passLaneOn gives a write for a newer schema the place of those that it replaces. If it has several updates, the most urgent counts.
+func (s *eventSave) passLaneOn(next *write) {
+	for i, m := range next.members {
+		var lane laneID
+		for j := range s.writes {
+			if former := &s.writes[j]; former.entity == s.updates[m.index].entity {
+				lane, next.refusedEvent = former.lane, next.refusedEvent || former.refusedEvent
+			}
+		}
+		if i == 0 || lane.yielding < next.lane.yielding {
+			next.lane = lane
+		}
+	}
+}
+
 // laneID returns the first lane for an event whose caller was told that it is pending.
 func (w *write) laneID() laneID {
 	if w.isOfPendingEvent() {
@@ -284,7 +299,7 @@ func (c *Client) sendFlight(n *node) {
 		oldest := (*l.front())[0]
 		return l.id.yielding != neverYields && !oldest.done && c.now-oldest.members[0].call.Began > flow.MaxBacklog
 	})
-	c.sendMerged(n)
+	c.sendMerged()
 }
 
 // sendFront reports whether it has taken an update from a lane.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -246,5 +247,65 @@ func TestEachPartOfAMergedWriteGetsItsOwnOutcome(t *testing.T) {
 	l.pass(flow.MaxHold)
 	if l.serveAll(); waiting != 1 || l.apart != 1 || l.client.Unsaved() > 0 {
 		t.Errorf("%d events waited, and %d were sent again", waiting, l.apart)
+	}
+}
+
+// The checks end before their node can be dialed, so no query has brought their updates, and those are merged.
+func TestABacklogThatWasNeverSentWidensItsWindow(t *testing.T) {
+	const events = 5000
+	h := newHarness(t, time.Millisecond)
+	h.client.view.Rules = codec.RulesV7
+	h.shell = func(out *Output) {
+		for _, conn := range out.Dial {
+			h.client.Disconnected(conn, errNoCopy, true)
+		}
+	}
+	h.check(time.Second)
+	for i := range events {
+		event := api.Event{ID: fmt.Sprint(i), Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", fmt.Sprint(i))}}
+		h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: time.Millisecond, Expires: true}, api.Check{Event: &event, Save: api.SaveAfter}, nil, ignored[api.CheckResult]{}))
+	}
+	h.pass(3 * time.Second)
+	h.shell = nil
+	trips := 0
+	for ; h.client.Unsaved() > 0; h.pass(flow.Gather) {
+		sent := h.takeSent()
+		if slices.ContainsFunc(sent, func(op sentOp) bool { return op.Writes() }) {
+			trips++
+		}
+		for _, op := range sent {
+			h.serve(op)
+		}
+	}
+	if trips > 20 || h.client.Stats().AbandonedEvents > 0 {
+		t.Errorf("%d events took %d round trips: %+v", events, trips, h.client.Stats())
+	}
+}
+
+func TestABotsBacklogStillYieldsAfterAChangeOfTheSchema(t *testing.T) {
+	l := newLimited(t, wire.Cuts{0, wire.CutOf(1)})
+	l.pay("bot", 50)
+	refused := l.client.retries.refusedEvents
+	l.pass(l.client.longestGather())
+	for _, op := range l.takeSent() {
+		l.reply(op.conn, wire.Reply{Tag: op.AckTag, Status: wire.WrongSchema})
+	}
+	l.refreshTo(string(examples.Tallowmere))
+	sent := slices.DeleteFunc(l.takeSent(), func(op sentOp) bool { return op.isPing() })
+	if len(sent) != 50 || slices.ContainsFunc(sent, func(op sentOp) bool { return !op.Yields }) || l.client.retries.refusedEvents < refused {
+		t.Errorf("of %d updates, some no longer yield, or %d bytes of held-back events count as %d", len(sent), refused, l.client.retries.refusedEvents)
+	}
+}
+
+// Copies may name another primary without a new epoch.
+func TestAMergedWriteGoesToTheNodeWhoseWindowCountsIt(t *testing.T) {
+	l := &limited{harness: newHarnessOf(t, 0, 1, 2), cuts: wire.Cuts{0, wire.CutOf(1)}}
+	l.client.view.Rules = codec.RulesV7
+	l.pay("bot", 10)
+	l.client.learn(wire.Leadership{Primary: 2, Epoch: l.client.shards[0].epoch})
+	l.pass(l.client.longestGather())
+	sent := slices.DeleteFunc(l.takeSent(), func(op sentOp) bool { return op.isPing() })
+	if len(sent) != 1 || sent[0].conn.Node != 2 || !sent[0].Yields {
+		t.Errorf("of %d writes, the first went to node %d", len(sent), sent[0].conn.Node)
 	}
 }

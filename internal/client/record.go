@@ -185,6 +185,9 @@ func (w *Write) submitOwnWrites(c *Client) {
 			own.check, own.along = w.check, w.check.queryToSendAlong(own.command)
 		}
 		own.fromCheck = w.ofCheck && w.check == nil
+		if save, ok := w.self.(*eventSave); ok {
+			save.passLaneOn(own)
+		}
 		own.saveBytes = w.heldBytes / len(writes)
 		c.submit(&own.op, len(own.command)+len(own.members)*bytesPerUpdate+own.saveBytes)
 	}

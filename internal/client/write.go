@@ -63,9 +63,9 @@ type write struct {
 	// eventWindow, if set, counts its present attempt. yields is as in wire.Op.
 	eventWindow *flow.EventWindow
 	yields      bool
-	// parts are the updates that it has merged, each of which has isMerged set meanwhile. See merge.go.
-	parts    []*write
-	isMerged bool
+	// parts are the updates that it has merged, each of which has isMerged set meanwhile, and wasMerged from then on. See merge.go.
+	parts               []*write
+	isMerged, wasMerged bool
 	// watch lasts until isSettled, which says that its shard has given a final outcome. See heldkeys.go.
 	watch     watch
 	isSettled bool
@@ -249,7 +249,7 @@ func (w *write) served(c *Client, reply *wire.Reply, from *node) {
 		c.abort(&w.check.call, w.refusal)
 	}
 	// An outage's whole backlog may have an old schema, and must not pass the window a few at a time.
-	if cameAlone := len(w.command) > 0 || w.wasHeldBack; w.fromCheck && cameAlone && (reply.Status == wire.OK || reply.Status == wire.WrongSchema) {
+	if cameAlone := len(w.command) > 0 || w.wasMerged; w.fromCheck && cameAlone && (reply.Status == wire.OK || reply.Status == wire.WrongSchema) {
 		c.noteEventServed(from, w, reply.Congested)
 	}
 	switch congested := reply.Congested && reply.Status == wire.Overloaded; {
