@@ -59,6 +59,11 @@ Those runs were before a primary's answers waited for a secondary. Where nodes s
 
 So a bot that is more than three nodes on one core can save now fails more ordinary checks than it did. Its keys that aren't hot are a quarter of its updates, and are never pushed back once its client is short of memory.
 
+An independent tester saw the same: 5 to 22% in five runs, against 0.2 to 4.4% in five of the old version, whose bot managed only half as many checks. The bot's hot updates are not the cause: with their window kept from growing once the outbox overflows, 6 and 14% failed.
+The old version's clients beside a bot of 20,000 failed 12 to 25% with new nodes, and 0.3 to 2.2% with old ones, at about the same use of the core. By reasoning, a confirmed answer needs three turns on a full core where it needed one. We did not trace that.
+
+The tester also found that [far zones made answers tardy for good](bugs/far-zones-starve-an-outbox.md).
+
 In the simulator, with 50 clients, three nodes of one core ran at 60% of their capacity. Its costs are about four times the real ones.
 
 | ordinary checks, one seed each | failed, old | new | flagged, old | new |
@@ -102,6 +107,18 @@ A learnt share can't tell a slow bot from a big merchant, since their reads are 
 
 With the old rule, hot checks were cut once a node was three quarters busy, which held a merchant back at 80% of the capacity. They are now cut from nine tenths. A slow bot then fails 10 of 5,174 ordinary checks in place of none.
 
+That was not enough, as an independent tester found. The cut went down to three quarters of the node's time, and renewed itself for as long as it cut anything. So a merchant with a third of the checks lost most of them on nodes that could answer all.
+Now only hot checks that are over three fifths of a node's reads are kept to its spare time. Others lose what the node can't answer. That needs no history, since a bot that harms a node is soon most of its reads. A read counts once for each hot key of its check.
+
+| simulated, one seed each: the merchant's checks that failed, and the others' | the old version | cut from nine tenths | **cut so only above three fifths** |
+| --- | --- | --- | --- |
+| at 0.9 of the capacity | 0; 0 | 62%; 0 | 0; 0 |
+| at 1.15 | 3%; 2.5% | 78%; 0 | 35%; 0.4% |
+| at 1.5 | 35%; 27% | 95%; 0.9% | 85%; 1.6% |
+| a sale that begins at 0.9 | 65%; 0 | 47%; 0 | 0.05%; 0 (with a half in place of three fifths) |
+
+A half and three fifths did alike, and that merchant has about 43% of its node's reads. The slow bot now fails 21 of 5,198 ordinary checks. In a true overload the merchant still pays first, since nothing but a declared rate can tell it from a bot.
+
 Hot keys are counted by Space-Saving, in 16 counters. The majority counters that it replaces let a key hide behind a busier one with the same counter.
 
 A client is hot with over half of the reads. With the old window of 4,096 reads, or with 1,024, a flood through one client was found too late: about 350 ordinary checks failed at its start. With 384 it is 7 to 107.
@@ -112,6 +129,7 @@ A threshold of 15% was as fast, but would have made each of six equal clients ho
 - In an overload, a big merchant whose type declares no rate loses its checks first.
 - A client with over half of a node's reads is cut before the others, even if it always had that share.
 - A name goes to three nodes. It waits for a request to share a packet with, for up to 80 ms. No fleet was measured.
-- If a client dies, or a connection breaks before a name is withdrawn, that key stays flagged for up to 41 s.
+- If a client dies, or can't reach a copy when it withdraws a name, that key stays flagged for up to 41 s.
+- [A shard that changes its primary in a flood](bugs/a-floods-flag-outlasts-a-failover.md) stays flagged for as long.
 - A copy that is added while a client is cut off has none of its names.
 - The logic is no shorter: merging and the withdrawal of names took what the queues and the learning gave back.

@@ -135,12 +135,12 @@ func (w *Worker) reportReads() {
 	}
 }
 
-// tardyAt returns flow.Never for a read that may itself be a bot's.
-func (op *operation) tardyAt() flow.Instant {
+// tardyAt returns flow.Never for a read that may itself be a bot's. The usual wait for other nodes doesn't count, since fewer writes would not shorten it.
+func (op *operation) tardyAt(usualWait time.Duration) flow.Instant {
 	if op.hotKey || op.HotKeys > 0 || op.savesFirst() {
 		return flow.Never
 	}
-	return op.arrival + flow.TardyAfter(op.TimeLeft)
+	return op.arrival + usualWait + flow.TardyAfter(op.TimeLeft)
 }
 
 // noteAnswer has the node slow the writes that yield, and then push them back, before ordinary checks fail. Where nodes share cores, those writes delay

@@ -85,3 +85,24 @@ func TestANodeNamesACutHotKeyByItselfOnlyForAVersion6Client(t *testing.T) {
 		}
 	}
 }
+
+// No write yields to a bot's own reads, nor to a wait that a far secondary always takes.
+func TestOnlyTardyAnswersOfOrdinaryChecksPushWritesBack(t *testing.T) {
+	const timeout, took = 30 * time.Millisecond, 11 * time.Millisecond
+	for name, c := range map[string]struct {
+		hotKey     bool
+		usualWait  time.Duration
+		pushesBack bool
+	}{"ordinary": {pushesBack: true}, "hot": {hotKey: true}, "far": {usualWait: 2 * time.Millisecond}} {
+		s, now := newAdmitting(t).server, time.Second
+		for range time.Second / flow.RoundInterval {
+			now += flow.RoundInterval
+			op := operation{hotKey: c.hotKey}
+			op.arrival, op.TimeLeft = now-took, timeout
+			s.noteAnswer(now, op.tardyAt(c.usualWait))
+		}
+		if slows, refuses := s.isBehind(now, true), int64(now) < s.writes.shortUntil.Load(); slows != c.pushesBack || refuses != c.pushesBack {
+			t.Errorf("%s: the node slows writes: %t, and refuses them: %t", name, slows, refuses)
+		}
+	}
+}

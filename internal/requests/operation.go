@@ -185,7 +185,7 @@ func (op *operation) end(reply wire.Reply) (replied bool) {
 		reply.Body[0] |= byte(codec.VerdictTentative)
 	}
 	reply.MayMissConcurrent = reply.MayMissConcurrent || (op.mayMissRacer || op.mayLackHeldBack) && reply.Status == wire.OK
-	op.server.noteAnswer(op.now, op.tardyAt())
+	op.server.noteAnswer(op.now, op.tardyAt(0))
 	op.addLimit(&reply)
 	op.noteHeldByOlderClient(&reply)
 	if see := op.server.config.OnAnswer; see != nil {

@@ -103,7 +103,7 @@ func (op *operation) unconfirmed(reply *wire.Reply) unconfirmedAnswer {
 		a.patience = min(left, flow.MaxHold)
 	}
 	a.patience = max(a.patience, op.server.readPath.UsualConfirmTime())
-	a.reviewAt, a.tardyAt = op.now+a.patience, op.tardyAt()
+	a.reviewAt, a.tardyAt = op.now+a.patience, op.tardyAt(op.server.readPath.UsualConfirmTime())
 	return a
 }
 

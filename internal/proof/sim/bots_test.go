@@ -125,3 +125,41 @@ func TestNodesPushBackTheWritesOfABotThatWouldFillThem(t *testing.T) {
 		s.until("the bot's events", func() bool { return bot.unsaved() == 0 })
 	})
 }
+
+// Its type declares no rate, and it is a third of the checks.
+func TestABigMerchantLosesOnlyTheChecksThatItsNodeCannotAnswer(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v, merchant := s.startBigMerchant(0.7)
+		merchant.isBot = true
+		for _, load := range []float64{1.5, 0.9} { // the cuts of a surge must end with it
+			v.offer(load*2/3, 0.9)
+			merchant.setRate(load / 3 * oneCoreCapacity)
+			s.run(time.Duration(float64(time.Second) / load / load))
+		}
+		before := *merchant
+		s.run(time.Second / 2)
+		failed, sent := merchant.failed()-before.failed(), merchant.sent-before.sent
+		s.expect(failed <= sent/100, "at nine tenths of the capacity, %d of the merchant's %d checks failed", failed, sent)
+		merchant.perSecond = 0
+		v.offer(0, 0)
+		s.until("the events of refused checks", func() bool { return merchant.unsaved() == 0 })
+	})
+}
+
+// A confirmation between these zones often takes a third of a check's timeout, however idle the nodes are.
+func TestABotsEventsAreSavedBetweenFarZones(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore.with(func(s *shape) { s.latency = 700 * time.Microsecond }), func(s *story) {
+		v, bot := s.newService(10), s.newCrowd(2).newBot()
+		v.offer(0.3, 0)
+		s.run(time.Second / 2)
+		bot.payAtDevice("bot", func() string { return "bot" })
+		bot.start(20_000)
+		s.run(time.Second / 2)
+		bot.perSecond = 0
+		s.run(time.Second)
+		s.expect(bot.shedAsHot > 1000 && bot.unsaved() == 0, "%d of the bot's checks were refused, and %d events still wait", bot.shedAsHot, bot.unsaved())
+		v.offer(0, 0)
+	})
+}

@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/knownbug"
+)
+
+func TestKnownAFloodsFlagOutlastsAFailover(t *testing.T) {
+	skipIfShort(t)
+	bug := knownbug.Open(t, "a-floods-flag-outlasts-a-failover")
+	tellOnce(t, oneCore.with(func(s *shape) { s.perAnswer, s.perPacket = 4*s.perAnswer, 4*s.perPacket }), func(s *story) {
+		v, card := s.newService(12), s.crowdCards()[0]
+		v.offer(0.05, 0)
+		s.run(time.Second / 2)
+		v.offer(2, 0)
+		s.run(time.Second)
+		s.handOver(0)
+		s.untilLeads(s.node(s.planner.latest.Shards[0].Want[0]))
+		v.offer(0, 0)
+		s.until("the flood's events", func() bool { return v.payments.unsaved() == 0 })
+		s.run(2 * time.Second)
+		if doubt := s.checkUnjudged(v.payments.callers[0], card, 0, 0).Answers[0].Doubt(); doubt != "" {
+			bug.Errorf("two seconds after the last event was saved: %s", doubt)
+		}
+	})
+}
