@@ -64,7 +64,7 @@ The generator knew only the faults that we had already met. Of nine further sche
 - an `order` in capitals;
 - a namespace with an empty part.
 
-We didn't check which of these each registry accepts. But a consumer stops at a schema that it can't use, and a registered schema can't be edited. Removing repeated definitions first
+We didn't check which of these each registry accepts. But a consumer stops at a schema that it can't use, until someone corrects the registry or retires the stream. Removing repeated definitions first
 needs Avro's rules for namespaces, which would bring back much of the 32 lines.
 
 `TestTwoAvroReferencesMayEmbedTheSameType` fails with this patch, and `TestManyShortAvroArraysTakeBoundedMemory` with the other. A later library must pass both.
