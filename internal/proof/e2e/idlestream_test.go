@@ -3,7 +3,6 @@ package e2e
 import (
 	"slices"
 
-	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -15,17 +14,15 @@ func (c *cluster) answersWithoutLag(questions []object) []object {
 	if !slices.ContainsFunc(answers, func(answer object) bool { return answer["reason"] == codec.GapStream.Reason() }) {
 		return answers
 	}
-	client := valueOf(transport.Dial(c.t.Context(), transport.Config{Addrs: c.Addrs(), DialContext: dialAsIfCurrent}))
-	defer client.Close()
-	for shard := range client.Codec().Shards() {
-		held := valueOf(codec.ParseStreams(valueOf(client.Query(c.t.Context(), shard, codec.Inspection{Kind: codec.InspectStreams}.Query()))))
+	for shard := range valueOf(c.Admin().Map(c.t.Context())).Shards {
+		held := valueOf(codec.ParseStreams(c.queryRaw(shard, codec.Inspection{Kind: codec.InspectStreams}.Query())))
 		for _, stream := range held.Streams {
 			progress := codec.Progress{Stream: stream.ID}
 			for number, p := range stream.Partitions {
 				p.Clock = held.Now
 				progress.Stretches = append(progress.Stretches, codec.Stretch{Partition: number, From: p.Offset, To: p.Position})
 			}
-			valueOf(client.Submit(c.t.Context(), shard, new(codec.Builder).AppendStream(nil, &progress)))
+			c.submitRaw(shard, new(codec.Builder).AppendStream(nil, &progress))
 		}
 	}
 	return c.answers(questions)

@@ -1,11 +1,7 @@
 package e2e
 
 import (
-	"bufio"
-	"context"
 	"fmt"
-	"io"
-	"net"
 	"os"
 	"reflect"
 	"slices"
@@ -19,8 +15,6 @@ import (
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
-	"github.com/latelydb/lately/internal/transport"
-	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -191,49 +185,22 @@ func (l *life) eraseStampedAhead(user string) {
 // release's own tools do so only for today's bucket, and after 30 s without a shard.
 func (l *life) splitAndMark(user string) {
 	l.t.Helper()
-	client := valueOf(transport.Dial(l.t.Context(), transport.Config{Addrs: l.Addrs(), Timeout: waitTimeout, DialContext: dialAsIfCurrent}))
-	defer client.Close()
+	m := valueOf(l.Admin().Map(l.t.Context()))
+	encoding := codec.New(m.Schema, m.Secret, len(m.Shards))
 	submit := func(shard int, command []byte) {
-		if outcome := valueOf(client.Submit(l.t.Context(), shard, command))[0]; outcome != codec.Saved && outcome != codec.Duplicate {
+		if outcome := codec.Outcome(l.submitRaw(shard, command)[0]); outcome != codec.Saved && outcome != codec.Duplicate {
 			l.t.Fatalf("a command of kind %d ended as %v", codec.KindOf(command), outcome)
 		}
 	}
-	for shard := range client.Shards() {
-		step := codec.RepairStep{Action: codec.RepairSplit, Version: client.Schema().Version, Run: 1}
+	for shard := range m.Shards {
+		step := codec.RepairStep{Action: codec.RepairSplit, Version: m.Schema.Version, Run: 1}
 		submit(shard, step.Command())
 	}
 	givenUp := api.Event{ID: user, Time: time.Now(), Fields: []api.Field{api.String("user", user)}}
-	updates, _, _, _ := client.Codec().NewEncoder().AppendCheckEvent(nil, nil, &givenUp)
+	updates, _, _, _ := encoding.NewEncoder().AppendCheckEvent(nil, nil, &givenUp)
 	var missing codec.Missing
-	client.Codec().AddMissing(&missing, updates[0])
+	encoding.AddMissing(&missing, updates[0])
 	submit(updates[0].Shard, missing.Command(codec.NewestRules))
-}
-
-// dialAsIfCurrent adds to a node's first reply the header by which this release's client accepts it. No command of an old
-// release logs a split or a mark on cue, so splitAndMark needs that client.
-func dialAsIfCurrent(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, addr)
-	if err != nil {
-		return nil, err
-	}
-	return &relabelledConn{Conn: conn}, nil
-}
-
-type relabelledConn struct {
-	net.Conn
-	replies io.Reader
-}
-
-func (c *relabelledConn) Read(p []byte) (int, error) {
-	if c.replies == nil {
-		rest := bufio.NewReader(c.Conn)
-		status, err := rest.ReadString('\n')
-		if err != nil {
-			return 0, err
-		}
-		c.replies = io.MultiReader(strings.NewReader(fmt.Sprintf("%s%s: %d\r\n", status, wire.HeaderNewestRules, codec.OldestServedRules)), rest)
-	}
-	return c.replies.Read(p)
 }
 
 // repair corrects the amounts of a period that cuts through buckets, and then those of one entity.
