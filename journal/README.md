@@ -203,6 +203,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
 - [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
+- [A flood's flag outlasts a failover](bugs/a-floods-flag-outlasts-a-failover.md)
 - [A former archive confirms a snapshot](bugs/a-former-archive-confirms-a-snapshot.md)
 - [A value moves to a column that came beside it](bugs/a-value-moves-to-a-column-that-came-beside-it.md)
 - [An election that no consumer watches cuts unread records](bugs/an-unwatched-election-cuts-unread-records.md)
@@ -707,6 +708,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Explaining a missing row before hides a dropped return](bugs/explaining-the-row-before-hides-a-return.md)
 - [Failed entries mark a shard that has saved their events](bugs/failed-entries-mark-a-shard-that-has-saved-them.md)
 - [Far fewer than 2,048 given-up events go to the filter](bugs/few-given-up-events-go-to-the-filter.md)
+- [Far zones starve an outbox, and four smaller faults of it](bugs/far-zones-starve-an-outbox.md)
 - [Feast's history gives incomplete values as plain numbers](bugs/feast-history-has-untrusted-values.md)
 - [Fetches of the map delay a client's first new connection](bugs/fetches-of-the-map-delay-the-first-new-connection.md)
 - [Files lose rows above a header, and fields](bugs/files-lose-rows-and-fields.md)
