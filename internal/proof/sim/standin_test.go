@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
@@ -137,5 +138,20 @@ func TestAWriteThatLeavesAFrozenPrimaryForItsSuccessorIsNoDuplicate(t *testing.T
 		}
 		s.expectSaved(k)
 		s.expect(s.now-k.beganAt < 700*time.Millisecond, "it took %v", s.now-k.beganAt)
+	})
+}
+
+func TestKnownAStandInWaitsForAPledgeThatIsNotRenewed(t *testing.T) {
+	bug := knownbug.Open(t, "a-stand-in-waits-for-a-pledge-in-vain")
+	tellOnce(t, datacentre, func(s *story) {
+		s.untilN2HoldsAPledge()
+		s.isolate(s.n1)
+		s.intercept(3, 2, replica.Pledge)
+		s.run(10 * time.Millisecond)
+		r := &read{key: s.oracle.keyWithRoom(0, 0), mode: wire.Quorum, arrivedAt: s.now}
+		s.n2.process.serveRead(r)
+		if !s.awaitReply(r).answered() || s.now-r.arrivedAt > 10*time.Millisecond {
+			bug.Errorf("after %v, the read got %v", s.now-r.arrivedAt, r.reply.Status)
+		}
 	})
 }
