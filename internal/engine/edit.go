@@ -59,10 +59,14 @@ func (st *recordState) editObject(key []byte, o *object, edit func(record *block
 	slot.Set(&record)
 }
 
-// replaceItems builds a sequence anew.
+// replaceItems builds a sequence anew. It frees the old tree at once, since an erasure of many keys rebuilds one sequence
+// for each of them, and would fill the memory before the sweep came by.
 func (st *recordState) replaceItems(key []byte, o *object, items []run.Item) {
 	st.editObject(key, o, func(record *block.Editor, s block.Section) {
 		st.releaseSection(o, record.Block, s)
+		if s.Form() == block.FormTree {
+			st.freeDeadTree(st.treeAt(record.Block[s.Start:], 0))
+		}
 		record.RemoveSection(s)
 	})
 	for _, it := range items {

@@ -140,6 +140,15 @@ func (st *recordState) markDead(t *tree.Tree, o *object) {
 	}
 }
 
+// freeDeadTree frees all of a tree that has just died. A running snapshot first gets the leaves that it lacks.
+func (st *recordState) freeDeadTree(t *tree.Tree) {
+	if t.Root != 0 {
+		st.trees.EachLeaf(t, func(leaf block.Block) { st.PreserveLeaf(t, leaf) })
+		st.trees.FreeSubtree(t.Root, t.Height)
+	}
+	st.trees.Release(t)
+}
+
 // trimFront drops what is before horizon, in ms, from at most limit leaves at the start of a tree of buckets or items.
 // It returns how many leaves it changed.
 func (st *recordState) trimFront(o *object, t *tree.Tree, horizon int64, limit int) (changed int) {
