@@ -20,9 +20,13 @@ import (
 func (c *cluster) wantNoAnswer(card string) {
 	c.t.Helper()
 	check := object{"timeout_ms": 500, "questions": []object{{"entity": "card", "key": card, "object": "spend", "window": "1h"}}}
-	if status, text, err := postOnce(c.t.Context(), "http://"+c.Addrs()[0]+"/v1/check", valueOf(json.Marshal(check))); status != http.StatusServiceUnavailable {
-		c.t.Errorf("a check of %s got %d and %v: %s", card, status, err, text)
-	}
+	eventually(c.t, "a refusal that names the erasures", waitTimeout, func() bool {
+		status, text, err := postOnce(c.t.Context(), "http://"+c.Addrs()[0]+"/v1/check", valueOf(json.Marshal(check)))
+		if status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests { // a node that reads the last try after its deadline gives 429
+			c.t.Fatalf("a check of %s got %d and %v: %s", card, status, err, text)
+		}
+		return status == http.StatusServiceUnavailable && strings.Contains(string(text), "have yet to be repeated")
+	})
 }
 
 func TestARestoredBackupAnswersNoCheckUntilItsErasuresAreRepeated(t *testing.T) {
