@@ -136,6 +136,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Streams that go wrong](streams-that-go-wrong.md) | What does a consumer do about a truncated log, compaction, a wrong clock or a huge backlog? |
 | [Needed values](needed-values.md) | How is a renamed field told from an optional one without guessing? |
 | [A tally of dead letters](a-tally-of-dead-letters.md) | How is a run of invalid records counted through restarts and rebalances? |
+| [Libraries for Avro and histograms](libraries-for-avro-and-histograms.md) | Why do the Avro reader and the benchmark's histogram use no library? |
 | [Unread metadata](unread-metadata.md) | What does a consumer do with a rule or a header that it can't apply? |
 | [Managed Kafka](managed-kafka.md) | Which libraries log in by OAuth and IAM, and read Protobuf? |
 | [Repair](repair.md) | How are wrong events taken out of a running cluster? |

@@ -25,4 +25,10 @@ var erasureGuards = []guard{
 		"slowest.Now > latest", "slowest.Now > 0"},
 	{"a stream brings no event from before an evicted erasure", historyTests, "engine/stretch.go",
 		"u.time < st.cutoffs.unblockedBefore", "false"},
+	{"a restore answers no check while it owes erasures", simulator, "replicaset/readpath.go",
+		"rp.mayHoldErased.Load() && ", "false && "},
+	{"an import's block doesn't count as a shard's part of an erasure", historyTests, "engine/searches.go",
+		" || timeIn(st.unsearched.imported, v.hash) >= v.upTo", ""},
+	{"a closed catalog takes all the records of a full one", "cluster/catalog", "cluster/catalog/jobs.go",
+		"size > limit && !copies", "size > limit && (copies || true)"},
 }
