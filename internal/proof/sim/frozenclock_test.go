@@ -37,17 +37,17 @@ func TestACopyThatWasFrozenWithItsClockAnswersNothingStale(t *testing.T) {
 			}
 		}
 		t.Run(name+" to a primary", func(t *testing.T) {
-			tell(t, threeNodes, func(s *story) { ask(s, s.n1, wire.Primary, 0) })
+			tellUnderBothRules(t, threeNodes, func(s *story) { ask(s, s.n1, wire.Primary, 0) })
 		})
 		t.Run(name+" to a secondary", func(t *testing.T) {
-			tell(t, threeNodes, func(s *story) { ask(s, s.n3, wire.Secondary, time.Second) })
-			tell(t, threeNodes, func(s *story) { ask(s, s.n3, wire.Secondary, 3*time.Second) })
+			tellUnderBothRules(t, threeNodes, func(s *story) { ask(s, s.n3, wire.Secondary, time.Second) })
+			tellUnderBothRules(t, threeNodes, func(s *story) { ask(s, s.n3, wire.Secondary, 3*time.Second) })
 		})
 	}
 }
 
 func TestAClientOnAFrozenPrimarysMachineGetsNoStaleAnswer(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
+	tellUnderBothRules(t, threeNodes, func(s *story) {
 		l, earlier := s.callers.add(client.Config{Boot: wire.Boot(s.n1.id)}), s.save()
 		for range 5 {
 			k := s.awaitEnd(l.ask(looseTimeout, api.Check{}, earlier.key))
@@ -73,7 +73,7 @@ func TestACallerThatWasFrozenBeforeItsPrimaryGetsNoStaleAnswer(t *testing.T) {
 		"briefly and often":               {10, 150 * time.Millisecond, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, threeNodes, func(s *story) {
+			tellUnderBothRules(t, threeNodes, func(s *story) {
 				l, earlier := s.callers.add(client.Config{}), s.save()
 				s.awaitEnd(l.ask(looseTimeout, api.Check{}, earlier.key))
 				for range c.freezes {
@@ -92,7 +92,7 @@ func TestACallerThatWasFrozenBeforeItsPrimaryGetsNoStaleAnswer(t *testing.T) {
 }
 
 func TestAWallClockThatIsSetOnWakingTellsAPrimaryThatWasFrozenWithItsCaller(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
+	tellUnderBothRules(t, threeNodes, func(s *story) {
 		l, w := s.freezeWithCaller()
 		s.n1.jumpMs = 0
 		k := s.awaitEnd(l.ask(5*time.Second, api.Check{}, w.key)) // the oracle refuses an answer that lacks w
@@ -155,7 +155,7 @@ func (s *story) freezeCaller(l *caller, lost time.Duration) {
 
 // Each freeze begins just after a handover or a primary's silence has, so that it meets successors and stand-ins too.
 func TestClocksFreezeInHandoversAndFailovers(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
+	tellUnderBothRules(t, threeNodes, func(s *story) {
 		s.probes.start(5 * time.Millisecond)
 		for range 6 {
 			s.expectService()

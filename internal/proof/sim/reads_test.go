@@ -38,7 +38,7 @@ func TestNoShortAnswerWhileStartingOrLoading(t *testing.T) {
 }
 
 func TestPrimaryPausedPastItsLease(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
+	tellUnderBothRules(t, threeNodes, func(s *story) {
 		s.n1.process.pause()
 		s.save()
 		s.expect(!s.awaitReply(s.ask(s.n1, wire.Primary)).answered(), "n1 answered")
@@ -46,7 +46,7 @@ func TestPrimaryPausedPastItsLease(t *testing.T) {
 }
 
 func TestReaderPausedBetweenTheCheckAndTheRead(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
+	tellUnderBothRules(t, threeNodes, func(s *story) {
 		s.isolate(s.n1)
 		r := &read{key: s.oracle.anyKey(0), arrivedAt: s.now}
 		s.n1.process.readStalling(r, 2*time.Second)
@@ -55,7 +55,7 @@ func TestReaderPausedBetweenTheCheckAndTheRead(t *testing.T) {
 }
 
 func TestLateAnswerRenewsNoLease(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
+	tellUnderBothRules(t, threeNodes, func(s *story) {
 		late := s.intercept(0, 1, heartbeats)
 		s.run(200 * time.Millisecond)
 		s.isolate(s.n1)
@@ -80,7 +80,7 @@ func TestSecondaryHonoursTheLease(t *testing.T) {
 }
 
 func TestRestartedSecondaryHonoursTheLease(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
+	tellUnderBothRules(t, threeNodes, func(s *story) {
 		s.partition(s.n1, s.n3)
 		s.run(time.Second)
 		s.partition(s.n1, s.n2)
@@ -90,7 +90,7 @@ func TestRestartedSecondaryHonoursTheLease(t *testing.T) {
 }
 
 func TestLeaseOutlastsDrift(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
+	tellUnderBothRules(t, threeNodes, func(s *story) {
 		s.n1.setRate(0.955)
 		s.n2.setRate(1.045)
 		s.n3.setRate(1.045)

@@ -25,3 +25,10 @@ func TestCleanStopsBesideOneCrashMarkNothingUnderRules6(t *testing.T) {
 		s.expect(s.stats[shardsMarked] == 0, "the shard was marked")
 	})
 }
+
+// tellUnderBothRules is for the stories of leases and clocks. Only under rules 6 does a primary's answer rest on those alone.
+func tellUnderBothRules(t *testing.T, usual shape, script func(s *story)) {
+	t.Helper()
+	tell(t, usual, script)
+	tell(t, usual.with(func(s *shape) { s.oldRules = codec.RulesV6 }), script)
+}

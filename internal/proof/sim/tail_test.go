@@ -255,6 +255,40 @@ func TestALostBatchIsSentAgain(t *testing.T) {
 	})
 }
 
+func TestAHolderConfirmsNothingBeyondABatchThatItLacks(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		near, far := s.newClient(), s.newClient()
+		s.untilHoldersAre(s.machines...)
+		s.intercept(1, 0, replica.Append)
+		resume := s.dropForwards(s.n2, s.n3)
+		calls := []*call{near.check(looseTimeout, savingAfter, s.pay())}
+		s.run(time.Millisecond)
+		resume()
+		calls = append(calls, s.pendingChecks(near, 1)...)
+		s.expect(s.awaitEnd(calls[0]).pending, "the first check got %+v: %v", calls[0].answers, calls[0].err)
+		s.killSender(near)
+		s.n1.cutPower()
+		s.expectNothingLost(far, calls)
+	})
+}
+
+// The old primary hears nothing from its peers but their replies to its tail.
+func TestACopyThatHasElectedASuccessorConfirmsNoAnswer(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		l, w := s.freezeWithCaller()
+		s.network.filter = func(f *replicaset.Frame) bool {
+			if f.From == 1 || f.To == 1 {
+				f.Heartbeat, f.Messages = nil, nil
+			}
+			return s.filter(f)
+		}
+		clear(s.network.cuts)
+		s.awaitEnd(l.ask(5*time.Second, api.Check{}, w.key)) // the oracle refuses an answer that lacks w
+		s.network.filter = s.filter
+		s.run(3 * time.Second)
+	})
+}
+
 func TestACheckTakesOneFrameToOnePeerAndOneBack(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		l := s.newClient()
