@@ -3,7 +3,7 @@
 Each page records one design decision. It begins with the decision as it stands today, and then gives the problem, the options
 that were tried with their numbers, and the wrong guesses. Read the page for a part before you redesign that part.
 
-Below its first paragraph a page is history: its figures, file names and constants are those of its time. The
+Below its first paragraph a page is history: its figures, file names, tests and constants are those of its time. The
 [manual](../docs/README.md) describes the product as it is, and has the current figures. To begin, read
 [prior art](prior-art.md), [the shape of the replication code](protocol-shape.md) and [the engine's layout](engine-layout.md).
 
@@ -206,6 +206,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
 - [A flood's flag outlasts a failover](bugs/a-floods-flag-outlasts-a-failover.md)
 - [A former archive confirms a snapshot](bugs/a-former-archive-confirms-a-snapshot.md)
+- [A stand-in waits for a pledge in vain](bugs/a-stand-in-waits-for-a-pledge-in-vain.md)
 - [A value moves to a column that came beside it](bugs/a-value-moves-to-a-column-that-came-beside-it.md)
 - [An election that no consumer watches cuts unread records](bugs/an-unwatched-election-cuts-unread-records.md)
 
@@ -254,6 +255,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A bot that starts slowly is never hot](bugs/a-bot-that-starts-slowly-is-never-hot.md)
 - [A bot whose checks are held back fails other checks through its events](bugs/a-held-back-bots-events-fail-other-checks.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
+- [A bulk erasure filled a node's memory, and then its disk](bugs/a-bulk-erasure-fills-a-nodes-memory.md)
 - [A burst passes a limit on a value with `over`](bugs/burst-passes-a-limit-over-members.md)
 - [A burst that is stamped just too early passes its limit, with no flag](bugs/a-burst-that-is-just-too-early-passes.md)
 - [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)

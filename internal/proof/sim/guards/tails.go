@@ -40,6 +40,10 @@ var tailGuards = []guard{
 		"if h.leaving {", "if false {"},
 	{"a stand-in counts the tail", simulator, "replicaset/tailrescue.go",
 		"open.lend(b.Commands, false)", "_ = b"},
+	{"a first entry's stamp is late enough for its events", simulator, "replica/lead.go",
+		"max(c.LastStamp(), earliest)", "max(c.LastStamp(), earliest*0)"},
+	{"a holder that drops a tail takes a new name", simulator, "replicaset/tailhold.go",
+		"h.tails.Forget(tail.NewHolder(h.self, h.config.Rand.Uint64()))", "h.tails.Forget(h.tails.Holder())"},
 	{"before rules 7 a client waits for the commit", "client", "client/rules6.go",
 		"w.commit.epoch == 0 && result.Status == api.Pending", "false"},
 }
