@@ -142,3 +142,18 @@ func FuzzRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestAStopsRecordCountsOnlyForTheNextStart(t *testing.T) {
+	s, config := bootstrap(t, disk.NewMem(1))
+	s.SaveStop([]byte("kept"))
+	for _, want := range []string{"kept", ""} {
+		if _, err := s.Sync(); err != nil {
+			t.Fatal(err)
+		}
+		config.FS.(*disk.Mem).PowerCut()
+		next, state, err := Open(config)
+		if s = next; err != nil || string(state.KeptAtStop) != want {
+			t.Fatalf("a start found %q, want %q: %v", state.KeptAtStop, want, err)
+		}
+	}
+}

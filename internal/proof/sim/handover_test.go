@@ -133,7 +133,7 @@ func TestSuccessorWithAStalledDiskIsReplaced(t *testing.T) {
 
 // n1 hears nothing after its release, so it answers for as long as it may.
 func TestSuccessorCommitsNothingWhileTheOldPrimaryAnswers(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
+	tellUnderBothRules(t, threeNodes, func(s *story) {
 		s.handOverToN2()
 		s.network.cut(s.network.around(1, false, true)...)
 		s.untilLeads(s.n2)
@@ -144,7 +144,7 @@ func TestSuccessorCommitsNothingWhileTheOldPrimaryAnswers(t *testing.T) {
 
 // n1 is paused in the midst of a handover, and finishes it when another primary has long been saving.
 func TestOldPrimaryAnswersOnlyWhileItsSuccessorSupportsIt(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
+	tellUnderBothRules(t, threeNodes, func(s *story) {
 		s.run(time.Second)
 		s.save()
 		s.run(50 * time.Millisecond)

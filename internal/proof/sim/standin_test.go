@@ -86,7 +86,7 @@ func TestNothingCommitsBehindAStandInsBack(t *testing.T) {
 		"its giver restarts": func(s *story) { s.restart(s.n3) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, datacentre, func(s *story) {
+			tellUnderBothRules(t, datacentre, func(s *story) {
 				s.untilN2HoldsAPledge()
 				s.isolate(s.n2)
 				then(s)
