@@ -141,7 +141,7 @@ func TestATokenThatWasJustRevokedFlagsNoAnswer(t *testing.T) {
 	for _, update := range updates {
 		var missing codec.Missing
 		sender.Codec().AddMissing(&missing, update)
-		if _, err := sender.Submit(c.ctx(), update.Shard, missing.Command(codec.NewestRules)); !isDenied(err) {
+		if _, err := sender.Submit(c.ctx(), update.Shard, missing.Command()); !isDenied(err) {
 			t.Errorf("a mark gave %v", err)
 		}
 	}

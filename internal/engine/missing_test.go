@@ -16,10 +16,10 @@ func (r *rig) giveUp(events ...api.Event) {
 		updates, _, _, _ := encoder.Append(nil, nil, &events[i])
 		r.codec.AddMissing(&missing, updates[0])
 	}
-	if err := codec.Validate(missing.Command(r.shard.Rules())); err != nil {
+	if err := codec.Validate(missing.Command()); err != nil {
 		r.t.Fatal(err)
 	}
-	r.must(missing.Command(r.shard.Rules()))
+	r.must(missing.Command())
 }
 
 // repairNothing runs a repair whose files agree with what the shard has.

@@ -20,7 +20,7 @@ func (r *rig) markSpans(spans ...codec.MissingSpan) {
 	for _, span := range spans {
 		missing.AddSpan(span)
 	}
-	r.must(missing.Command(r.shard.Rules()))
+	r.must(missing.Command())
 }
 
 func TestABotsMarksLeaveOthersExact(t *testing.T) {
@@ -99,12 +99,10 @@ func TestASpanFlagsOnlyItsObjectAndEndsWithItsCure(t *testing.T) {
 	}
 }
 
-func TestASpanOfAllEntitiesFlagsThemUnderAnyRules(t *testing.T) {
-	for _, rules := range []codec.Rules{codec.RulesV5, codec.RulesV6} {
-		r := tallowmere(t)
-		r.must(codec.SetRules(rules))
-		r.markSpans(codec.MissingSpan{Period: codec.Period{From: noon - 3*minute, To: noon - 2*minute}})
-		r.want(attemptsOf("c1", hour), "0+")
-		r.want(attemptsOf("c1", minute), "0")
-	}
+func TestASpanOfAllEntitiesFlagsThem(t *testing.T) {
+	r := tallowmere(t)
+	r.must(codec.SetRules(codec.RulesV6))
+	r.markSpans(codec.MissingSpan{Period: codec.Period{From: noon - 3*minute, To: noon - 2*minute}})
+	r.want(attemptsOf("c1", hour), "0+")
+	r.want(attemptsOf("c1", minute), "0")
 }

@@ -147,11 +147,11 @@ func Rescue(commands []byte, saves func(command []byte) bool) (entry []byte) {
 			missing.List(u)
 		}
 		if missing.IsFull() {
-			entry, missing = codec.AppendCommand(entry, missing.Command(codec.RulesV6)), codec.Missing{}
+			entry, missing = codec.AppendCommand(entry, missing.Command()), codec.Missing{}
 		}
 	}
 	if missing.IsEmpty() {
 		return entry
 	}
-	return codec.AppendCommand(entry, missing.Command(codec.RulesV6))
+	return codec.AppendCommand(entry, missing.Command())
 }

@@ -120,7 +120,7 @@ func (c *Client) markMissing(shard int) {
 	background := context.WithValue(c.lifetime, backgroundKey{}, true)
 	for commands := c.missing.take(shard); len(commands) > 0; commands = c.missing.take(shard) {
 		for _, missing := range commands {
-			command := missing.Command(c.Map().Rules)
+			command := missing.Command()
 			err := retry.Every(markInterval, retry.NeverFinal).Until(background, func(ctx context.Context) error {
 				ctx, cancel := context.WithTimeout(ctx, markTimeout)
 				defer cancel()

@@ -37,7 +37,7 @@ func (c *Client) spreadMarks(ctx context.Context, current *codec.Codec, objects 
 		if missing.IsEmpty() {
 			return nil
 		}
-		outcomes, err := c.Submit(ctx, shard, missing.Command(codec.RulesV6))
+		outcomes, err := c.Submit(ctx, shard, missing.Command())
 		if err == nil && !outcomes[0].OK() {
 			return outcomes[0].Err()
 		}

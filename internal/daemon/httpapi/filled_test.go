@@ -25,7 +25,7 @@ func TestAnAddedTypeThatIsDeclaredFilledIsFlaggedForAnUnsavedEvent(t *testing.T)
 	const anyCard = 42
 	at := time.Now().Add(-12 * time.Hour).UnixMilli()
 	missing.AddSpan(codec.MissingSpan{Entity: anyCard, Period: codec.Period{From: at, To: at + 1}})
-	if outcomes, err := client.Submit(t.Context(), 0, missing.Command(codec.RulesV6)); err != nil || !outcomes[0].OK() {
+	if outcomes, err := client.Submit(t.Context(), 0, missing.Command()); err != nil || !outcomes[0].OK() {
 		t.Fatalf("got %v, %v", outcomes, err)
 	}
 	if _, err := cluster.Admin().ApplySchema(t.Context(), admin.SchemaRequest{YAML: cards + ips}); err != nil {

@@ -200,7 +200,7 @@ func (l *life) splitAndMark(user string) {
 	updates, _, _, _ := encoding.NewEncoder().AppendCheckEvent(nil, nil, &givenUp)
 	var missing codec.Missing
 	encoding.AddMissing(&missing, updates[0])
-	submit(updates[0].Shard, missing.Command(codec.NewestRules))
+	submit(updates[0].Shard, missing.Command())
 }
 
 // repair corrects the amounts of a period that cuts through buckets, and then those of one entity.

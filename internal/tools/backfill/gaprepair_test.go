@@ -80,7 +80,7 @@ func (c *cluster) giveUp(p payment) {
 	updates, _, _, _ := c.codec.NewEncoder().Append(nil, nil, &event)
 	var missing codec.Missing
 	c.codec.AddMissing(&missing, updates[0])
-	c.apply(updates[0].Shard, missing.Command(codec.NewestRules))
+	c.apply(updates[0].Shard, missing.Command())
 	c.pass(10 * minute)
 }
 

@@ -291,7 +291,7 @@ func TestAFillLeavesTheMarkOfAGivenUpEvent(t *testing.T) {
 	updates, _, _, _ := c.codec.NewEncoder().Append(nil, nil, &event)
 	var missing codec.Missing
 	c.codec.AddMissing(&missing, updates[0])
-	c.apply(updates[0].Shard, missing.Command(codec.NewestRules))
+	c.apply(updates[0].Shard, missing.Command())
 	c.evolve(cards(extra))
 	c.must(c.fill(file, Fill{Objects: []string{"card.extra"}}))
 	c.want("c1", "n", day, "1?")

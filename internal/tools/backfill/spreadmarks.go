@@ -28,6 +28,6 @@ func (j *Job) spreadMarks(ctx context.Context, targets []*target) error {
 		if missing.IsEmpty() {
 			return nil
 		}
-		return s.command(ctx, missing.Command(codec.RulesV6))
+		return s.command(ctx, missing.Command())
 	})
 }

@@ -145,5 +145,5 @@ func (f *Feed) markMissing(ctx context.Context, shard int, missing *codec.Missin
 	if missing.IsEmpty() {
 		return nil
 	}
-	return submitOK(ctx, f.shards, shard, missing.Command(f.Rules()))
+	return submitOK(ctx, f.shards, shard, missing.Command())
 }

@@ -97,14 +97,8 @@ func (m *Missing) unlist(span MissingSpan) {
 	m.UnlistedIn = m.UnlistedIn.Hull(span.Period)
 }
 
-// Command returns the command of KindMarkMissing for a cluster that has some rules. Sending it again does no harm.
-func (m *Missing) Command(rules Rules) []byte {
-	if rules < RulesV6 {
-		for _, span := range m.Spans {
-			m.unlist(span)
-		}
-		m.Spans = nil
-	}
+// Command returns the command of KindMarkMissing. Sending it again does no harm.
+func (m *Missing) Command() []byte {
 	command := AppendBytes([]byte{byte(KindMarkMissing)}, m.listed)
 	return m.Spans.AppendTo(m.UnlistedIn.AppendTo(AppendBytes(command, m.Unlisted)))
 }
