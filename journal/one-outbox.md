@@ -60,6 +60,7 @@ Those runs were before a primary's answers waited for a secondary. Where nodes s
 So a bot that is more than three nodes on one core can save now fails more ordinary checks than it did. Its keys that aren't hot are a quarter of its updates, and are never pushed back once its client is short of memory.
 
 An independent tester saw the same: 5 to 22% in five runs, against 0.2 to 4.4% in five of the old version, whose bot managed only half as many checks. The bot's hot updates are not the cause: with their window kept from growing once the outbox overflows, 6 and 14% failed.
+At 12,000 a second, which both bots managed, 2.8 and 2.9% failed against 0.2 and 0.9%, and under 1% were flagged against 29 and 30%.
 The old version's clients beside a bot of 20,000 failed 12 to 25% with new nodes, and 0.3 to 2.2% with old ones, at about the same use of the core. By reasoning, a confirmed answer needs three turns on a full core where it needed one. We did not trace that.
 
 The tester also found that [far zones made answers tardy for good](bugs/far-zones-starve-an-outbox.md).
@@ -118,6 +119,7 @@ Now only hot checks that are over three fifths of a node's reads are kept to its
 | a sale that begins at 0.9 | 65%; 0 | 47%; 0 | 0.05%; 0 (with a half in place of three fifths) |
 
 A half and three fifths did alike, and that merchant has about 43% of its node's reads. The slow bot now fails 21 of 5,198 ordinary checks. In a true overload the merchant still pays first, since nothing but a declared rate can tell it from a bot.
+One with seven tenths of the checks still lost 35% of them at 0.8 of the capacity, where the old version lost none. Giving a single hot key nine tenths of the node's time made that 1%. We left it, since a bot on one card would then keep its node too full for any stall.
 
 Hot keys are counted by Space-Saving, in 16 counters. The majority counters that it replaces let a key hide behind a busier one with the same counter.
 

@@ -9,6 +9,9 @@ Other clients were served, and no answer was wrong. At half the rate nothing fai
 
 **Cause.** Not traced. The client is short of CPU. One profile has 16% in the collector, and 12% in giving events up and marking them.
 
-**Fix.** None yet. Give a caller that bots can reach a client of its own.
+**Since [the outbox](../one-outbox.md),** the client goes on answering. Beside a busy loop on its one CPU, it answered 200 to 9,000 checks in each second that we sampled, in three runs of 45 s, and grew to between 760 and 790 MiB.
+The sixth release answered none for 8 s or more at a time in both of its runs, with 820 and 1,060 MiB. The new client still failed most of the bot's checks in some seconds. We did not repeat the first tester's runs on a starved host.
+
+**Fix.** None that is known to be whole. Give a caller that bots can reach a client of its own.
 
 **Test.** None, since it shows only on a machine that is short of CPU.
