@@ -79,13 +79,15 @@ left out most of what follows, and the answers that wait.
 - Frames now grow with the checks, so the audit against breeding messages allows four for each answer.
 
 An independent check of a record then found whole shards flagged for 37 s after one fault. A primary had refused an event just before it handed over, and its
-successor kept the flag although the vote had named the event. The old primary's own report now overrules what it had told the others.
+successor kept the flag although the vote had named the event. The old primary's own report now overrules what it had told the others, also if it returns later.
+
+Taking guards out showed that a confirmation hides a broken lease from the stories that were to notice it. Those now run under rules 6 too.
 
 The model found nothing new, since it was written after the simulator's stories. It shows for each of ten rules a story that breaks a promise without it.
 
 ## The upgrade
 
 Old nodes can't hold tails, and old clients need deposits. So until rules 7 new nodes serve deposits and reports, from package `rules6`, and a
-node's own HTTP client waits for commits. They call no roll. So a crash in the midst of an upgrade can flag its shards for 40 s, as a dead sender did before.
+node's own HTTP client waits for commits. They call no roll. So a crash in the midst of an upgrade can flag its shards for 40 s, as a dead sender did before, and two crashes can mark them even if every sender lives.
 
 `TestPendingEventsOutliveTheirSenderAndANodeThroughoutAnUpgrade` kills an old or a new node with its sender, beside the real `a680ff8b`.

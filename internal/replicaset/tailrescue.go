@@ -287,6 +287,9 @@ func (h *Host) addFlags(g *group, r *tail.Report) {
 	if r.FlagEpoch = g.tail.held.Epoch; g.view != nil {
 		r.Hints, unnamedUntil = p.owedHints(h.now, g.view)
 	}
+	if r.FlagEpoch >= r.Epoch { // it would only echo the receiver
+		r.FlagEpoch, until = 0, 0
+	}
 	if l := g.tail.lead; l != nil && l.epoch >= r.FlagEpoch && l.epoch < r.Epoch {
 		r.FlagEpoch, r.IsOwnFlag, until = l.epoch, true, max(unnamedUntil, h.inheritedFlagsUntil(g, l))
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func TestNewPrimaryReplaysBeforeItAnswers(t *testing.T) {
@@ -89,8 +90,9 @@ func TestRestartedSecondaryHonoursTheLease(t *testing.T) {
 	})
 }
 
+// Under rules 7 a confirmation would hide a lease that is too long. Few seeds have a read in the moment between its end and the next tick.
 func TestLeaseOutlastsDrift(t *testing.T) {
-	tellUnderBothRules(t, threeNodes, func(s *story) {
+	tellTimes(t, threeNodes.with(func(s *shape) { s.oldRules = codec.RulesV6 }), 40, func(s *story) {
 		s.n1.setRate(0.955)
 		s.n2.setRate(1.045)
 		s.n3.setRate(1.045)

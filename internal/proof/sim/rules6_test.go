@@ -26,6 +26,15 @@ func TestCleanStopsBesideOneCrashMarkNothingUnderRules6(t *testing.T) {
 	})
 }
 
+// Under rules 7 an answer needs a peer in any case.
+func TestSuccessorAnswersBeforeItsHeartbeatsAreAnswered(t *testing.T) {
+	tell(t, threeNodes.with(func(s *shape) { s.oldRules = codec.RulesV6 }), func(s *story) {
+		s.handOverToN2()
+		s.intercept(0, 2, heartbeats)
+		s.expectAnswers(150 * time.Millisecond)
+	})
+}
+
 // tellUnderBothRules is for the stories of leases and clocks. Only under rules 6 does a primary's answer rest on those alone.
 func tellUnderBothRules(t *testing.T, usual shape, script func(s *story)) {
 	t.Helper()

@@ -440,6 +440,23 @@ func TestAHandoverPassesARefusedEventOnAndFlagsOnlyItsCard(t *testing.T) {
 	})
 }
 
+func TestAnOldPrimaryThatReturnsEndsItsSuccessorsFlag(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		sender, other := s.newClient(), s.newClient()
+		s.untilHoldersAre(s.machines...)
+		s.refuseEvent(sender)
+		s.run(time.Second / 2)
+		reconnect := s.isolate(s.n1)
+		s.setMemoryFull(false)
+		s.run(electionLimit)
+		s.oracle.keyWithRoom(0, eventsPerKey)
+		s.expectFlag(other, true, "while only n1 knows the card")
+		reconnect()
+		s.run(2 * time.Second)
+		s.expectFlag(other, false, "after its return")
+	})
+}
+
 func TestAPrimaryThatWasCutOffHasTheEventsOfItsDeadSenderSaved(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		near, far := s.newClient(), s.newClient()
