@@ -72,6 +72,9 @@ func badDay(ctx context.Context, c *runner) (*report.Summary, error) {
 	for node := range c.Nodes {
 		d.members = append(d.members, node)
 	}
+	if c.Size != sliceSize && c.CheckCapacity == 0 {
+		fmt.Fprintf(c.out, "the load is %.0f checks/s; for half of this machine's capacity, give --check-capacity\n", c.ChecksPerSec)
+	}
 	if err := d.prepare(); err != nil {
 		return nil, err
 	}
@@ -270,6 +273,12 @@ func (d *day) summarize(ctx context.Context) (*report.Summary, error) {
 	s.Figures["router_dropped_percent"] = report.Ratio(100*float64(d.router.Dropped), delivered+float64(d.router.Dropped))
 	s.Figures["router_late_p99_ms"], s.Figures["router_late_p999_ms"] = float64(d.router.Late.Quantile(0.99)), float64(d.router.Late.Quantile(0.999))
 	s.Figures["fsync_held_p50_ms"], s.Figures["fsync_held_p99_ms"] = float64(d.site.disk.Waits.Quantile(0.5)), float64(d.site.disk.Waits.Quantile(0.99))
+	s.Departures = d.departures()
+	for _, node := range d.members {
+		if !d.local.Running(node) {
+			s.Violate("%s isn't running; its log ends:\n%s", d.nameOf(node), d.local.Processes()[node].LogTail())
+		}
+	}
 	if err := d.audit(ctx, s); err != nil {
 		s.Violate("the last questions weren't answered: %v", err)
 	}
@@ -302,6 +311,10 @@ func (d *day) audit(ctx context.Context, s *report.Summary) error {
 		sent, saved := int64(len(part.Attempts))-int64(part.Failures["event: "+load.Unsent]), &result.Answers[0]
 		s.Figures[name+"_saved_percent"] = report.Ratio(100*float64(saved.Value), float64(sent))
 		s.Figures[name+"_answered_percent"] = report.Ratio(100-part.Scores.Total().Percent(report.Unanswered), 1)
+		s.Figures[name+"_checks"], s.Figures[name+"_send_lag_p99_ms"] = float64(sent), float64(part.SendLag.Total().Quantile(0.99))
+		if sent < int64(len(part.Attempts)) {
+			s.Violate("the load could send only %d of the %s's %d checks", sent, name, len(part.Attempts))
+		}
 		if saved.Value > sent || saved.Value < sent && saved.Complete {
 			s.Violate("the %s sent %d events, but its card has %d, and complete is %v", name, sent, saved.Value, saved.Complete)
 		}

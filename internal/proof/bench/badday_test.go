@@ -13,7 +13,7 @@ import (
 
 // A busy machine can only lengthen the waits that this test looks at, and no check or event is meant to time out.
 func TestABadDayRunsEveryTrouble(t *testing.T) {
-	if out, err := exec.CommandContext(t.Context(), "unshare", "--net", "chrt", "--fifo", "1", "ip", "link").CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(t.Context(), "unshare", "--net", "ip", "link").CombinedOutput(); err != nil {
 		t.Skipf("it needs Linux, root and iproute2: %v: %s", err, out)
 	}
 	t.Parallel()

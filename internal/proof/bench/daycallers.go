@@ -12,7 +12,6 @@ import (
 
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
-	"github.com/latelydb/lately/internal/proof/bench/testnet"
 )
 
 // caller is the runner's view of one load process of a bad day.
@@ -58,12 +57,12 @@ func (d *day) startCallers(ctx context.Context) error {
 
 	// The bare packets have a real-time priority at both ends. So they show the machine's stalls, and not the CPU time that Lately takes.
 	var err error
-	if d.bare, err = spawn(0, worker{name: bareWorker, cpus: d.ClientCPUs, threads: 1, prepare: testnet.RealTime}); err != nil {
+	if d.bare, err = spawn(0, worker{name: bareWorker, cpus: d.ClientCPUs, threads: 1, prepare: d.site.urgent}); err != nil {
 		return err
 	}
 	for node := range d.Nodes {
 		host := d.site.hostOfNode(node)
-		w := worker{name: "echo", cpus: d.site.cpus[host], threads: 1, prepare: func() error { return errors.Join(d.site.Enter(host), testnet.RealTime()) }}
+		w := worker{name: "echo", cpus: d.site.cpus[host], threads: 1, prepare: func() error { return errors.Join(d.site.Enter(host), d.site.urgent()) }}
 		echo, err := startChild(d.group, exec.CommandContext(ctx, d.self[0], d.subcommand("echo")...), w)
 		if err != nil {
 			return err

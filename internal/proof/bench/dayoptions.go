@@ -64,6 +64,20 @@ func badDayDefaults(o *options, given func(string) bool) {
 	}
 }
 
+// departures returns the flags that make this run another one than the bad day.
+func (o *options) departures() (flags []string) {
+	for flag, departs := range map[string]bool{
+		"--trouble": len(o.Troubles) > 0, "--shorten": o.Shorten != 1, "--loss-percent": o.LossPercent != usualLossPercent,
+		"--bot-rate": o.BotRate != defaultTraffic().BotRate, "--check-timeout": o.CheckTimeout != paymentTimeout,
+	} {
+		if departs {
+			flags = append(flags, flag)
+		}
+	}
+	slices.Sort(flags)
+	return flags
+}
+
 // checkBadDay refuses the options that the scenario can't follow.
 func (o *options) checkBadDay(given func(string) bool) error {
 	for _, flag := range []string{"addr", "keep", "fleet", "bind", "target", "workload", "callers", "peak-factor"} {

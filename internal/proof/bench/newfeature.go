@@ -93,7 +93,7 @@ func (d *day) addFeature(ctx context.Context, _ troubleDraw) (string, error) {
 		if err := os.WriteFile(path, schema, 0o600); err != nil {
 			return err
 		}
-		return d.runTool(ctx, testnet.Background, "schema", "apply", "--yes", path)
+		return d.runTool(ctx, d.site.patient, "schema", "apply", "--yes", path)
 	}
 	withObject := bytes.Replace(w.Schema, []byte(newObjectBefore), []byte(newObject+newObjectBefore), 1)
 	if err := apply(withObject); err != nil {
@@ -101,13 +101,13 @@ func (d *day) addFeature(ctx context.Context, _ troubleDraw) (string, error) {
 	}
 	today := filepath.Join(d.dir, "today.csv")
 	sent := ofCards(d.sentEvents(time.Since(d.start)))
-	if err := testnet.OnOwnThread(func() error { return errors.Join(testnet.Background(), writeEvents(today, w, sent, true, false)) }); err != nil {
+	if err := testnet.OnOwnThread(func() error { return errors.Join(d.site.patient(), writeEvents(today, w, sent, true, false)) }); err != nil {
 		return "", err
 	}
 	// Without --since, the fill would refuse files that have events which the cluster never got.
 	since := d.historyEnd.Add(-w.HistorySpan - time.Hour).UTC().Format(time.RFC3339)
 	fill := append(importArgs(w, d.historyExport(), today), "--only", newObjectName, "--since", since)
-	if err := errors.Join(d.runTool(ctx, testnet.Background, fill...), os.Remove(today)); err != nil {
+	if err := errors.Join(d.runTool(ctx, d.site.patient, fill...), os.Remove(today)); err != nil {
 		return "", err
 	}
 	if err := apply(slices.Concat(withObject, []byte(newValue))); err != nil {

@@ -286,7 +286,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.LoopCallers, "loop-callers", 16, "blocking: goroutines that share one client")
 	flags.Float64Var(&o.CheckCapacity, "check-capacity", 0, "bad-day, check-overload, gateway-overload, surge: the checks/s that can be answered, as --scenario capacity finds")
 	flags.StringSliceVar(&o.Troubles, "trouble", nil, "bad-day: only the troubles with these `NAMES`, of "+strings.Join(troubleNames(), ", "))
-	flags.Float64Var(&o.LossPercent, "loss-percent", 0.1, "bad-day: the share of packets that are lost each way, throughout")
+	flags.Float64Var(&o.LossPercent, "loss-percent", usualLossPercent, "bad-day: the share of packets that are lost each way, throughout")
 	flags.Float64Var(&o.WriteCapacity, "write-capacity", 0, "overload: the capacity in events/s (default: search for it, from --bot-rate)")
 	flags.Float64Var(&o.OverloadFactor, "overload-factor", 10, "overload: the multiple of that capacity to send; 2 with check-overload or surge")
 	flags.DurationVar(&o.NodeDelay, "node-delay", 8*time.Millisecond, "slow-node: the delay")

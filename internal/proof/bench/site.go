@@ -15,8 +15,9 @@ import (
 
 // These hold throughout a bad day.
 const (
-	zoneRoundTrip = time.Millisecond
-	fsyncDelay    = 2 * time.Millisecond
+	zoneRoundTrip    = time.Millisecond
+	fsyncDelay       = 2 * time.Millisecond
+	usualLossPercent = 0.1
 )
 
 // site is the machines of a bad day. Host 0 is the runner's, as the operator. Then comes one for each node, one for the node that
@@ -28,6 +29,9 @@ type site struct {
 	zones    []int        // by host
 	cpus     []probe.CPUs // likewise
 	nodes    int          // with the one that will join
+
+	// These set the calling thread's priority: for routers and bare packets, and for an operator's tools.
+	urgent, patient func() error
 }
 
 // zonesOfHosts spreads nodes and load processes over the zones in turn. The node that joins is in the zone of the one that is drained.
@@ -53,13 +57,20 @@ func (c *runner) buildSite(ctx context.Context) (_ *site, err error) {
 		s.cpus = append(s.cpus, c.ServerCPUs.Share(node, s.nodes))
 	}
 	s.cpus = append(s.cpus, divideCPUs(c.ClientCPUs, c.processes())...)
-	argv := append([]string{c.self[0]}, c.subcommand("route")...)
-	s.Network, err = testnet.Start(ctx, testnet.Layout{Zones: s.zones, RoundTrip: zoneRoundTrip}, argv, func(host int) []int {
+	s.urgent, s.patient = testnet.RealTime, testnet.Background
+	if c.Shorten > 1 {
+		// A trial may share few CPUs with other programs. Real-time routers can starve those, and a patient tool may never run.
+		ordinary := func() error { return nil }
+		s.urgent, s.patient = ordinary, ordinary
+	}
+	routers := testnet.Routers{Argv: append([]string{c.self[0]}, c.subcommand("route")...), Prioritize: s.urgent}
+	routers.CPUs = func(host int) []int {
 		if isNode := host >= s.hostOfNode(0) && host < s.hostOfWorker(0); isNode && len(c.RouterCPUs) > 0 {
 			return c.RouterCPUs
 		}
 		return s.cpus[host]
-	})
+	}
+	s.Network, err = testnet.Start(ctx, testnet.Layout{Zones: s.zones, RoundTrip: zoneRoundTrip}, routers)
 	return s, err
 }
 

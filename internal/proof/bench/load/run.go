@@ -160,7 +160,8 @@ func (r *run) pace(ctx context.Context, stream *workload.Stream, sleeper *sleepe
 	var ahead []workload.Arrival // drawn, and not yet sent
 	var next workload.Arrival
 	var handOverAt time.Duration
-	for more := stream.Next(&next); (more || len(ahead)+len(r.tracers.open) > 0) && ctx.Err() == nil; {
+	more := stream.Next(&next)
+	for (more || len(ahead)+len(r.tracers.open) > 0) && ctx.Err() == nil {
 		select {
 		case change := <-r.Steer:
 			change(stream)
@@ -198,6 +199,12 @@ func (r *run) pace(ctx context.Context, stream *workload.Stream, sleeper *sleepe
 			if err := sleeper.Sleep(min(wait, 100*time.Millisecond)); err != nil {
 				return err
 			}
+		}
+	}
+	// A generator that is stopped while it is behind must not hide the checks that it owes.
+	for now := time.Since(r.start); more && next.Due <= now; more = stream.Next(&next) {
+		if next.Event.Checked {
+			r.part.Score(next.Due, report.Unanswered)
 		}
 	}
 	return ctx.Err()

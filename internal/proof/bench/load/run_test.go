@@ -338,3 +338,14 @@ func TestOnlyATrustedAnswerInTimeIsGood(t *testing.T) {
 		}
 	}
 }
+
+func TestChecksThatAStoppedGeneratorOwesAreUnanswered(t *testing.T) {
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	w := workload.Tallowmere(300, 1)
+	plan := workload.Plan{Seed: 7, Start: time.Now().Add(-time.Second), Length: time.Second, ChecksPerSec: 1000, Workers: 1}
+	part, _ := Run(stopped, newListStore(w), Config{Workload: w, Plan: plan, Shape: Shapes[0], StartsLate: true})
+	if score := part.Scores.Total(); score[report.Unanswered] < 700 || score[report.Good] > 0 {
+		t.Errorf("a second of checks that never left scored %v", score)
+	}
+}

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/latelydb/lately/internal/proof/oracle"
@@ -124,4 +125,7 @@ func (s *Summary) writeTroubles(w io.Writer, verdict string) {
 		s.Figures["good_percent"], s.Figures["worst_10s_good_percent"], s.Figures["bare_good_percent"], s.Figures["bare_worst_10s_good_percent"])
 	fmt.Fprintf(w, "%s (%g%% good, or within %g points of bare packets; %d%% in the worst ten seconds; no event failed, no answer wrong)\n",
 		verdict, goodTarget, bareAllowance, worstTarget)
+	if len(s.Departures) > 0 {
+		fmt.Fprintf(w, "These are not the figures of the whole bad day, because of %s.\n", strings.Join(s.Departures, ", "))
+	}
 }

@@ -44,6 +44,8 @@ type Summary struct {
 	// Troubles are the rows of a bad day, and Violations are the rules that it broke, other than by a wrong answer.
 	Troubles   []Trouble `json:"troubles,omitempty"`
 	Violations []string  `json:"violations,omitempty"`
+	// Departures are the flags that made the run easier, shorter or otherwise unlike the bad day.
+	Departures []string `json:"departures,omitempty"`
 }
 
 // Traffic is what callers saw.

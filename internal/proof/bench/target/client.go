@@ -224,7 +224,7 @@ func (c *Client) readAnswers(check *load.Check, answers []lately.Answer) {
 	w := c.workload
 	for i := range answers {
 		a, o := &answers[i], &w.Objects[w.Questions[i].Object]
-		lowerBound := !a.Complete && isLowerBound(w, check, a.Reason)
+		lowerBound := !a.Complete && isLowerBound(w.Questions[i], check, a.Reason)
 		check.Incomplete = check.Incomplete || lowerBound
 		check.MayMissConcurrent = check.MayMissConcurrent || a.Served.MayMissConcurrent
 		check.RefusingWrites = check.RefusingWrites || a.Served.RefusingWrites

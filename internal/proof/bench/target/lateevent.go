@@ -19,9 +19,9 @@ func mayPrecedeAWindow(w *workload.Workload, c *load.Check) bool {
 	return slices.ContainsFunc(w.Questions, func(q workload.Question) bool { return q.Window > 0 && age > q.Window })
 }
 
-// isLowerBound reports whether an incomplete answer's reason is any other.
-func isLowerBound(w *workload.Workload, c *load.Check, reason string) bool {
-	return reason != api.ReasonEventBeforeWindow || !mayPrecedeAWindow(w, c)
+// isLowerBound reports whether an incomplete answer's reason is any other, or the event doesn't lie before that question's window.
+func isLowerBound(q workload.Question, c *load.Check, reason string) bool {
+	return reason != api.ReasonEventBeforeWindow || q.Window == 0 || time.Since(time.UnixMilli(c.Event.Time)) <= q.Window
 }
 
 // noteFlags is for a JSON reply that has so many incomplete answers.
@@ -31,6 +31,6 @@ func noteFlags(w *workload.Workload, c *load.Check, text []byte, incomplete int)
 	c.RefusingWrites = bytes.Contains(text, []byte(`"refusing_writes":true`))
 	for i := range c.Answers {
 		a := &c.Answers[i]
-		a.LowerBound = a.LowerBound && isLowerBound(w, c, a.Reason)
+		a.LowerBound = a.LowerBound && isLowerBound(w.Questions[i], c, a.Reason)
 	}
 }

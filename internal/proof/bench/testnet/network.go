@@ -89,9 +89,15 @@ func IP(host int) string { return fmt.Sprint("10.77.0.", host+1) }
 
 func hubLink(host int) string { return fmt.Sprint("host", host) }
 
-// Start builds the network. No packet is dropped yet. argv is a command that calls Route. It runs once for each host, at a real-time
-// priority. The kernel receives a host's packets on its router's CPUs, as it would in a network card's interrupts.
-func Start(ctx context.Context, layout Layout, argv []string, cpusOf func(host int) []int) (_ *Network, err error) {
+// Routers says how to run each host's router. The kernel receives the host's packets on its CPUs, as it would in a network card's interrupts.
+type Routers struct {
+	Argv       []string // of a command that calls Route
+	CPUs       func(host int) []int
+	Prioritize func() error // such as RealTime
+}
+
+// Start builds the network. No packet is dropped yet.
+func Start(ctx context.Context, layout Layout, routers Routers) (_ *Network, err error) {
 	if len(layout.Zones) > MaxHosts {
 		return nil, fmt.Errorf("a test network has at most %d hosts", MaxHosts)
 	}
@@ -115,7 +121,7 @@ func Start(ctx context.Context, layout Layout, argv []string, cpusOf func(host i
 		}
 	}
 	for host := range layout.Zones { // in turn, since the kernel numbers their rings in the order of their opening
-		if err := n.startRouter(assignment{layout, host}, argv, cpusOf(host)); err != nil {
+		if err := n.startRouter(assignment{layout, host}, routers); err != nil {
 			return nil, err
 		}
 	}
@@ -147,8 +153,8 @@ func configure(ctx context.Context, namespace *os.File, commands ...string) erro
 	})
 }
 
-func (n *Network) startRouter(a assignment, argv []string, cpus []int) (err error) {
-	r, cmd := new(router), exec.Command(argv[0], argv[1:]...)
+func (n *Network) startRouter(a assignment, how Routers) (err error) {
+	r, cmd := new(router), exec.Command(how.Argv[0], how.Argv[1:]...)
 	cmd.Stderr, cmd.Env = &r.log, append(os.Environ(), "GOMAXPROCS=1")
 	if r.requests, err = cmd.StdinPipe(); err != nil {
 		return err
@@ -157,7 +163,7 @@ func (n *Network) startRouter(a assignment, argv []string, cpus []int) (err erro
 	if err != nil {
 		return err
 	}
-	if r.ended, err = subprocess.StartWith(cmd, cpus, func() error { return errors.Join(enter(n.hub), RealTime()) }); err != nil {
+	if r.ended, err = subprocess.StartWith(cmd, how.CPUs(a.Host), func() error { return errors.Join(enter(n.hub), how.Prioritize()) }); err != nil {
 		return err
 	}
 	r.process, r.replies, n.routers = cmd.Process, json.NewDecoder(replies), append(n.routers, r)
