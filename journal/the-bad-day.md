@@ -16,3 +16,50 @@ Each earlier scenario had one fault, a quiet loopback, and figures of its own. N
 | a bot of 20,000 checks a second | up to 3% of other checks failed, and 22% were flagged |
 
 The benchmark couldn't have shown the last figure, since it never read `may_miss_concurrent`. One number was needed, which a fix for one trouble can't improve at the cost of another.
+
+## Delay and loss
+
+The kernel at hand has neither netem nor fq, so a program has to hold the packets. These were ruled out by reading:
+
+| option | why not |
+| --- | --- |
+| the TCP proxies of `lately verify` | They carry no datagrams, and can't lose a packet. |
+| a router between tun devices, as in the throwaway rig | It makes two system calls for each packet, and spins, since a tun device doesn't say when a packet came. |
+| a switch in the product | An earlier release couldn't be measured. |
+
+A packet socket's ring gets each packet without a system call, with the time at which it was sent. So the ring is the delay line: a router wakes on a tick, and sends what is due with one `sendmmsg`. It also knows how late each packet left.
+Hosts send no segment over 1,500 bytes, or one drop would lose 64 KB. They use no ARP, whose lost packets would stall a link for a second.
+
+**Where the routers run mattered more than how they work.** These are two rounds in turn on a Zen 3, with six nodes, 21,200 checks a second and no trouble, for 14 s. Each cell has both rounds.
+
+| layout | good, % | cores stolen | routers' cores | router late at p99, ms | load sent late at p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| one process with six threads on the load's CPUs, by sender, ticks of 100 µs | 98.35; 99.30 | 0.7; 1.5 | 3.4; 3.4 | 0.98; 1.44 | 1.12; 1.38 |
+| one for each receiver, on that host's own CPUs, ticks of 200 µs | 96.37; 86.50 | 0.2; 2.6 | 3.4; 3.4 | 0.41; 1.28 | 0.46; 1.44 |
+| the same, with the nodes' routers on six CPUs apart | 98.69; 99.60 | 2.2; 0.2 | 3.4; 3.4 | 1.76; 0.44 | 1.28; 0.66 |
+| **on three CPUs apart, which leaves the load 15** | 99.885; 99.995 | 0.9; 0.02 | 3.3; 3.1 | 0.75; 0.39 | 0.78; 0.37 |
+
+Stolen time differs between the cells, so only the second row's loss is sure: it was worst even with little stolen. The first layout is commit a2fd0161.
+
+- **Wrong guess: a packet costs 4 µs.** By a fit of two runs it costs about 8 µs on that machine, with the receiver's stack and its wake-up, and a tick about 20 µs.
+- **Wrong guess: a node should receive on its own cores,** as it does with a network card. That would have freed the load's CPUs. But 5,000 ticks a second take a tenth of a core, in the midst of checks. The slice still has this layout on 32 CPUs, for lack of others.
+- **A router stalled for 12 to 19 ms at each request.** Its goroutine for requests made a blocking read, and so kept the process's only Go processor until the runtime's monitor took it away. Reading through the poller took the p99.9 of its lateness to 0.3 ms. Load processes with one thread had the same flaw.
+- **Real-time routers can starve a crowded machine.** Five tiny runs at once, on six cores that other programs used too, left their nodes and loads seconds behind for twelve minutes. Why ordinary threads got so little wasn't traced. A run with `--shorten` now has ordinary priorities.
+
+## Slow fsyncs
+
+The throwaway rig used `strace`, which is one more program, and traces a node that the scenario also stops and kills. A FUSE mount would slow reads and writes too. A seccomp filter hands only `fsync` and `fdatasync` to the runner, which sleeps and lets them go on.
+It holds a call for 2.2 ms at the median.
+
+## Choices where the definition is silent
+
+| question | choice | why, and what it costs |
+| --- | --- | --- |
+| When do bare packets run? | All day, at a real-time priority | A sample beforehand would miss the day's own stalls. At an ordinary priority, a node that hogged its core would lower its own target. |
+| When is the cluster whole? | When the status is healthy and balanced, and under 1% of answers are flagged, for at most 45 s more | In a trial, the flags of a lost zone made 81% of the next trouble's checks bad. |
+| Who dies with a zone? | Its load processes, by SIGKILL, after they have written their results | Its consumers die too, and nobody sends their events later. So the survivors have two thirds of the writes and no backlog, which is easier than with a real stream. |
+| Who judges? | Load process 0, which is never in the lost zone | It alone sends the followed entities' events. So no killed caller's event is judged, nor the sale's merchant. |
+| How many consumers has the small size? | Three, where the workload says two | Each load process needs one, and each zone needs a load process. |
+| How much history has the slice? | Five events an account, as with `--fleet` | A hundred would take over half of the twelve minutes to load. |
+| Where does the fill's file come from? | The runner draws the day's events again from the seed | A fill refuses files that lack a saved event. The tools run at the lowest priority, so that they don't delay the load. |
+| Who reads the new value? | Only the runner, once, as a lower bound | The load keeps its twelve questions. |
