@@ -63,3 +63,25 @@ It holds a call for 2.2 ms at the median.
 | How much history has the slice? | Five events an account, as with `--fleet` | A hundred would take over half of the twelve minutes to load. |
 | Where does the fill's file come from? | The runner draws the day's events again from the seed | A fill refuses files that lack a saved event. The tools run at the lowest priority, so that they don't delay the load. |
 | Who reads the new value? | Only the runner, once, as a lower bound | The load keeps its twelve questions. |
+
+## A first reading of a680ff8b
+
+These are the three runs of [the manual](../docs/scenarios.md#the-bad-day). Nothing here was profiled, so each cause is a reading of the rows and of the guarantees. **Most bad checks were answered in time, but flagged.**
+
+| trouble | lasted, s | flagged, % | unanswered, % | late, % | reading |
+| --- | --- | --- | --- | --- | --- |
+| `lost-zone` | 43 to 65 | 49 to 85 | 0.5 to 1.7 | 0.1 | In the one run whose seconds were read, 79% of checks were bad for exactly 40 s. A third of the shards wait that long for the dead senders' roll call, and a check touches four shards: 1 - (2/3)⁴ is 80%. This row is over a third of the day's bad checks, and its worst ten seconds. |
+| `sale` | 24 to 26 | 32 to 39 | 0.5 to 7 | 0.2 | The sale is a third of all checks, so it seems that each of them is flagged, as if its merchant were a bot's key. The nodes used 8 of their 12 cores. |
+| `slow-machine` | 32 | 3 | 12 to 13 | 2.2 | It hardly improves in its 30 s, also in the run with 28 handovers. |
+| `new-disk` | 12 to 25 | 4 to 14 | 5 to 10 | 3 | It is bad until the copies have arrived. |
+| `kill`, `cut`, `freeze` | 19 to 22 | 3 | 0.7 to 3.4 | 0.4 to 1 | The worst second has about half of its checks bad, which is the share that touches one node of six. The return costs up to a third of another second. |
+| `bot` | 83 | 1.3 to 2.3 | 0.3 to 0.9 | 0.4 to 0.9 | It moved primaries 110 to 121 times. All the bots' events were saved. |
+| `none` | 20 | up to 0.2 | up to 0.6 | up to 0.2 | There were 3 to 5 handovers with no trouble. The worst run had 0.7 cores stolen in this row. |
+
+## What is wrong with the yardstick
+
+- **The fill is too slow for a late place in the day.** As the first trouble it took 35 s. As the last, with 1.8 GiB of files, it didn't end in 200 s. Whether the time goes to comparing or to sending wasn't traced.
+- **A long, mild trouble raises `good_percent`.** So a slower fill or rebuild can look like a gain. Compare the rows and their lengths too.
+- **The routers lag in bulk transfers.** Their p99.9 is 0.6 ms in most rows, and 2 to 14 ms in some in which a node catches up or gets copies. A router serves its node's packets in order, as a full link would. Bare packets fell to 99.4% in the worst such row, so their figure isn't wholly the machine's.
+- **The slice needs more than 32 Zen 3 cores.** Its load took 4.2 of its 7, beside its own routers, and fell behind. By the rule for separate routers it needs 49.
+- **A host that steals several cores voids a run.** With 3 to 5 stolen, two short runs of an earlier layout had half of their checks good.
