@@ -66,7 +66,7 @@ It holds a call for 2.2 ms at the median.
 
 ## A first reading of a680ff8b
 
-These are the three runs of [the manual](../docs/scenarios.md#the-bad-day). Nothing here was profiled, so each cause is a reading of the rows and of the guarantees. **Most bad checks were answered in time, but flagged.**
+These are the three runs of [the manual](../docs/scenarios.md#the-bad-day). They had the benchmark of commit ef96e2bd. The patch also has its later guards. Nothing here was profiled, so each cause is a reading of the rows and of the guarantees. **Most bad checks were answered in time, but flagged.**
 
 | trouble | lasted, s | flagged, % | unanswered, % | late, % | reading |
 | --- | --- | --- | --- | --- | --- |
