@@ -3,6 +3,8 @@ package main
 // longTestOf names a test for each guard that no short test notices, or only one of the last. A quick run tries it first, since all the long tests take minutes.
 var longTestOf = map[string]string{
 
+	"a step of the wall clock holds reads":                                 "TestAWallClockThatIsSetOnWakingTellsAPrimaryThatWasFrozenWithItsCaller",
+	"a caller on the node's own machine is no witness of its clock":        "TestAClientOnAFrozenPrimarysMachineGetsNoStaleAnswer",
 	"a connection's operations keep their order":                           "TestAWriteDoesNotOvertakeAReadOfItsConnection",
 	"a failed successor isn't tried again at once":                         "TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost",
 	"a heartbeat leaves a connection that has lost one":                    "TestALeaseOutlastsAStallOfTheConnectionsThatItsHeartbeatsShared",
@@ -27,6 +29,6 @@ var longTestOf = map[string]string{
 	"one peer's word makes no node slow":                                   "TestNoPrimaryMovesUnlessOneNodeIsSlow",
 	"retries come out of a budget":                                         "TestEventsThatAreRefusedForMemoryDoNotMultiply",
 	"the checks of hot keys are cut first":                                 "TestABotThatSavesAfterSparesItsNeighbours",
-	"the lease check":                                                      "TestTwoBadDisksLoseNothingUnseen",
+	"the lease check":                                                      "TestLeaseOutlastsDrift",
 	"the log is trimmed behind a durable record":                           "TestPowerCuts",
 }

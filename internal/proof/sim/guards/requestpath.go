@@ -99,7 +99,7 @@ var requestPathGuards = []guard{
 		"conn.node.notePong()", ""},
 	{"an idle client forgets an old failure", simulator, "client/node.go",
 		"case owed == 0 && !n.isDialing():", "case owed < 0:"},
-	{"a crash doesn't pass for an earlier clean stop", simulator, "store/open.go",
+	{"a crash doesn't pass for an earlier clean stop", "store", "store/open.go",
 		"s.SaveStop(nil)", "_ = s"},
 	{"a primary repeats an answer that left an event out", simulator, "replicaset/keptanswers.go",
 		"if len(kept) > 0", "if false"},
