@@ -209,6 +209,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A stand-in waits for a pledge in vain](bugs/a-stand-in-waits-for-a-pledge-in-vain.md)
 - [A value moves to a column that came beside it](bugs/a-value-moves-to-a-column-that-came-beside-it.md)
 - [An election that no consumer watches cuts unread records](bugs/an-unwatched-election-cuts-unread-records.md)
+- [Two clients draw one salt, and both are told "saved"](bugs/two-clients-draw-one-salt.md)
 
 ### Partly fixed
 

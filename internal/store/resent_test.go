@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -56,6 +57,16 @@ func (r *reviewer) want(got, want outcomes, commands ...[]byte) {
 	}
 	if r.Review(&job); !slices.Equal(job.Outcomes, want) {
 		r.t.Fatalf("entry %d gave %v, want %v", r.index, job.Outcomes, want)
+	}
+}
+
+func TestKnownAnotherClientsRetryWithTheSameSaltIsADuplicate(t *testing.T) {
+	bug, r := knownbug.Open(t, "two-clients-draw-one-salt"), newRecentBatches(t)
+	first := engine.Job{Index: 1, Stamp: 1, Data: codec.AppendCommand(nil, batchOf(6490, 1, "a")), Outcomes: outcomes{saved}}
+	others := engine.Job{Index: 2, Stamp: 1, Data: codec.AppendCommand(nil, resent(batchOf(6490, 1, "a"))), Outcomes: outcomes{duplicate}}
+	r.Review(&first)
+	if r.Review(&others); others.Outcomes[0] != duplicate {
+		bug.Errorf("the other client's retry got %v", others.Outcomes[0])
 	}
 }
 
