@@ -11,4 +11,4 @@ Found by the simulator, in one of about 60,000 seeds.
 **Fix.** None yet. The salt must get wider, in the log's batches and in the operation that saves a check's event, which needs new rules on both. The event's bytes are equal by definition, so nothing else in a batch can tell the two clients apart.
 A look at the claims for each duplicate of a first try would have caught this seed, but not one whose first try is lost.
 
-**Test.** `TestKnownAnotherClientsRetryWithTheSameSaltIsADuplicate` in `internal/store`. The simulator's oracle excuses a second `saved` only if both callers have used the salt under which the event was first logged, and counts those cases.
+**Test.** `TestKnownAnotherClientsRetryWithTheSameSaltIsADuplicate` in `internal/store`. The simulator's oracle excuses a second `saved` only if both callers have sent that event under the salt with which it was first logged, and counts those cases.

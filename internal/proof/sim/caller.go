@@ -29,8 +29,6 @@ type caller struct {
 	bornAt time.Duration
 	rate   float64
 
-	salts []uint16 // that its requests have had
-
 	dead, closed, paused bool
 	backlog              []func() // the inputs that came during a pause
 	// tickAt is when its timer fires, by its own clock, or flow.Never.

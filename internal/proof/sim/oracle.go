@@ -85,7 +85,9 @@ type event struct {
 	ackedAt, shownAt time.Duration
 	// unattributedAt is when a primary last couldn't tell which try had saved it, or zero.
 	unattributedAt time.Duration
-	firstSalt      uint16
+	// firstSalt is that of the first logged command with the event. tries are all that callers have sent.
+	firstSalt uint16
+	tries     []saltedTry
 	// seen is set once any copy has counted it.
 	seen, rejected   bool
 	lateFromTheStart bool

@@ -10,15 +10,27 @@ import (
 // Two clients draw one salt for one event by a chance of 1 in 32,767, which enough seeds meet. This file lets the oracle
 // tell that known bug from any other second "saved". See journal/bugs/two-clients-draw-one-salt.md.
 
-// noteSalts remembers the salts of a caller's requests.
+// saltedTry is one request that has carried an event.
+type saltedTry struct {
+	caller *caller
+	salt   uint16
+}
+
+// noteSalts remembers under which salt a caller has sent each event.
 func (l *caller) noteSalts(messages iter.Seq[[]byte]) {
 	for op := range operations(messages) {
-		salt, _, _ := codec.Unsalt(op.Command)
+		command := op.Command
 		if op.SavesEvent {
-			salt = op.Salt & codec.MaxSalt
+			command = codec.ParseQuery(op.Query).AppendCommand(nil, op.Salt)
 		}
-		if salt != 0 {
-			l.salts = append(l.salts, salt)
+		salt, _, _ := codec.Unsalt(command)
+		if salt == 0 {
+			continue
+		}
+		for e := range l.c.oracle.eventsIn(codec.AppendCommand(nil, command)) {
+			if e != nil {
+				e.tries = append(e.tries, saltedTry{l, salt})
+			}
 		}
 	}
 }
@@ -35,9 +47,10 @@ func (l *oracle) noteSalts(entry []byte) {
 	}
 }
 
-// sharesSalt reports whether another caller has been told that it saved the payment, with a salt that this call's has used too.
+// sharesSalt reports whether another caller has been told that it saved the payment, and both have sent one of its events
+// under the salt with which that was first logged.
 func (k *call) sharesSalt(p *payment) bool {
-	hasUsedSalt := func(l *caller, e *event) bool { return slices.Contains(l.salts, e.firstSalt) }
+	hasUsedSalt := func(l *caller, e *event) bool { return slices.Contains(e.tries, saltedTry{l, e.firstSalt}) }
 	return p.savedBy != nil && p.savedBy != k.caller &&
 		slices.ContainsFunc(p.parts, func(e *event) bool { return hasUsedSalt(p.savedBy, e) && hasUsedSalt(k.caller, e) })
 }
