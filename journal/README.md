@@ -113,6 +113,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [A secondary keeps each pending event](deposits.md) | How does a pending event outlive a zone, and what does that cost? |
 | [A shard that can't rule out a loss of pending events marks itself](beyond-one-failure.md) | What becomes of pending events whose sender and holders all die? |
 | [The primary replicates a pending event](the-tail.md) | Who makes a pending event's second copy, and what replaced deposits, rosters of senders and roll calls? |
+| [Checking the tail from outside](checking-the-tail-from-outside.md) | Do pending events, marks and flags keep their promises in a record of real clients' calls, and can that check fail? |
 
 ## Limits and attacks
 

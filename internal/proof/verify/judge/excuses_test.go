@@ -297,3 +297,16 @@ func TestAnAnswerThatLacksTheDiskMayOnlyBeLow(t *testing.T) {
 		{"high", func(s *story) { s.at("lacking").Reads[0].Value = 2 }, false},
 	})
 }
+
+func TestPendingEventsAreUntestedUnlessAPowerCutHasMarkedEveryAudit(t *testing.T) {
+	for losesMemories, want := range map[bool]string{false: "UNTESTED", true: "all marked"} {
+		s := newStory()
+		s.Faults[0].LosesMemories = losesMemories
+		for i := range s.at("audit").Reads {
+			s.at("audit").Reads[i].Incomplete = true
+		}
+		if got := Judge(&s.History).Verdicts[PendingCounts].word(); got != want {
+			t.Errorf("with lost memories: %v, the verdict is %q", losesMemories, got)
+		}
+	}
+}

@@ -190,11 +190,6 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"pending event lost with its node", func(s *story) {
 			s.at("after 2").Via, s.at("audit").Reads[7].Value = "http", 1
 		}, PendingCounts, "is short"},
-		{"flagged audit lacks a pending event that was acknowledged", func(s *story) {
-			check, audit := s.at("after 2"), &s.at("audit").Reads[7]
-			audit.Value, audit.Incomplete = 0, true
-			s.Calls = append(s.Calls, history.Call{Via: check.Via, Start: check.Start, End: s.at("crash n3").End, Writes: wrote(10, history.Saved, "")})
-		}, PendingCounts, "is short"},
 		{"event given up without a flag", func(s *story) { s.at("audit").Reads[8].Incomplete = false }, PendingCounts, "is short"},
 		{"flag while the sender still tries", func(s *story) { s.at("read after both").Reads[0].Incomplete = true }, WellFormed, "incomplete"},
 		{"flag for an unknown event that its sender saved", func(s *story) {

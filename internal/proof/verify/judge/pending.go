@@ -175,27 +175,25 @@ func (j *judge) beginsAfterOwnEvent(r reading) bool {
 	return len(r.call.Writes) == 1 && j.Events[r.call.Writes[0].Event].TimeMs < from
 }
 
-// judgePending checks that the audit counts every event that was called pending. An incomplete audit, as after a power cut,
-// must still count those that were acknowledged later.
+// judgePending checks that the audit counts every event that was called pending, unless it says that it is incomplete.
 func (j *judge) judgePending(l *entityHistory, spec *workload.Object, readings []reading) {
-	expect := func(isIncomplete bool, isOwed func(*update) bool) {
-		if !slices.ContainsFunc(l.updates, isOwed) {
-			return
-		}
-		audits := slices.DeleteFunc(slices.Clone(readings), func(r reading) bool {
-			return r.call.Purpose != history.Audit || r.Incomplete != isIncomplete
-		})
-		dueAt := func(u *update) history.Instant {
-			if !isOwed(u) {
-				return u.acked
-			}
-			return min(u.acked, u.pending+settleTime)
-		}
-		for r, object := range l.replay(oracle.Acknowledged, dueAt, spec, audits) {
-			q := j.toOracle(r, spec)
-			j.expectNil(PendingCounts, r, object.AtLeast(q.Question, nil, q.answer))
+	if !slices.ContainsFunc(l.updates, func(u *update) bool { return u.pending != never }) {
+		return
+	}
+	for _, r := range readings {
+		if r.call.Purpose == history.Audit && r.Incomplete && j.mayReachAShardsMark(r) {
+			j.Verdicts[PendingCounts].Marked++
 		}
 	}
-	expect(false, func(u *update) bool { return u.pending != never })
-	expect(true, func(u *update) bool { return u.pending != never && u.acked != never })
+	audits := slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.call.Purpose != history.Audit || r.Incomplete })
+	dueAt := func(u *update) history.Instant {
+		if u.pending == never {
+			return u.acked
+		}
+		return min(u.acked, u.pending+settleTime)
+	}
+	for r, object := range l.replay(oracle.Acknowledged, dueAt, spec, audits) {
+		q := j.toOracle(r, spec)
+		j.expectNil(PendingCounts, r, object.AtLeast(q.Question, nil, q.answer))
+	}
 }

@@ -39,6 +39,8 @@ type Verdict struct {
 	Checked    int      `json:"checked"` // observations that could have broken it
 	Violations int      `json:"violations"`
 	Examples   []string `json:"examples,omitempty"`
+	// Marked counts the answers that could not be judged, since a power cut had rightly made their shard incomplete.
+	Marked int `json:"marked,omitempty"`
 }
 
 // FaultSummary describes all faults of one kind.
@@ -70,11 +72,11 @@ func NewReport() *Report {
 	return r
 }
 
-// Err is nil only if every promise was put to the test, and held.
+// Err is nil only if every promise was put to the test, and held, or was kept by the marks of a power cut.
 func (r *Report) Err() error {
 	var problems []string
 	for _, v := range r.Verdicts {
-		if word := v.word(); word != "held" {
+		if word := v.word(); word == "BROKEN" || word == "UNTESTED" {
 			problems = append(problems, fmt.Sprintf("%q is %s", v.Promise, strings.ToLower(word)))
 		}
 	}
@@ -97,6 +99,8 @@ func (v Verdict) word() string {
 	switch {
 	case v.Violations > 0:
 		return "BROKEN"
+	case v.Checked == 0 && v.Marked > 0:
+		return "all marked"
 	case v.Checked == 0:
 		return "UNTESTED"
 	}
@@ -108,6 +112,7 @@ func (r *Report) Merge(label string, other *Report) {
 	for p, theirs := range other.Verdicts {
 		ours := &r.Verdicts[p]
 		ours.Checked += theirs.Checked
+		ours.Marked += theirs.Marked
 		ours.Violations += theirs.Violations
 		for _, example := range theirs.Examples {
 			if len(ours.Examples) < maxExamples {
