@@ -305,7 +305,11 @@ func TestATailExchangeAmongFourVotersCommitsOnlyWhatThreeHold(t *testing.T) {
 		late := s.intercept(3, 2, replica.LevelReply)
 		r := s.ask(s.n2, wire.Quorum)
 		s.run(50 * time.Millisecond)
+		longerTail := s.intercept(2, 4, replica.Level)
 		late.deliver()
+		s.run(20 * time.Millisecond)
+		s.expect(s.state(s.n2).Commit <= s.state(s.node(4)).End.Index, "n2 has committed an entry that only it and n3 hold")
+		longerTail.deliver()
 		s.until("the answer", r.answered)
 		commit := s.state(s.n2).Commit
 		s.expect(commit == s.state(s.n3).End.Index && commit == s.state(s.node(4)).End.Index, "n2 has committed up to %d", commit)
