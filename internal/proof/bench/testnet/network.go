@@ -85,7 +85,7 @@ type router struct {
 }
 
 // IP returns a host's address.
-func IP(host int) string { return fmt.Sprint("10.77.0.", host+1) }
+func IP(host int) string { return fmt.Sprint("10.200.0.", host+1) }
 
 func hubLink(host int) string { return fmt.Sprint("host", host) }
 
