@@ -35,7 +35,15 @@ in turn for about 25 minutes. About 14 of those were the simulator's tests under
 | `patient` begins with the gate | It no longer waits 8 minutes for `static`, `seeds` and `tests`. |
 | A guard is compiled with one thread, `GOGC=400` and no symbol table | 10.6 CPU seconds for one edit of `replica`, where the defaults took 14.7 and 24 in two tries. |
 
-By these figures the gate takes 13 to 14 minutes: `patient` needs 13, and `tests` with the longest stage after it 12. This is a sum of stages that ran apart.
+By these figures we expected 13 to 14 minutes. **The whole gate took 17 minutes 7 seconds,** in a fresh clone on 32 virtual Xeon cores, with most compiled files out of the cache. That is one run, and a short benchmark ran beside its last two minutes.
+
+| stage | began at second | took, s |
+| --- | --- | --- |
+| `static`; `tests`; `race`; `patient` | 12 | 95; 402; 567; 793 |
+| `kubernetes`; `seeds`; `clients`; `race_nodes`; `guards` | 414 | 88; 172; 174; 266; 613 |
+
+So `tests` and then `guards` are the longest path, and not `patient`: the guards get only idle cores, and a guard that no short test notices runs the long ones.
+On a machine that other work kept full, the guards' control starved until its timeout.
 
 Running side by side needed one fix. The race tests of nodes built their program to the same path as all other tests, and so could replace it under a test that was running.
 
