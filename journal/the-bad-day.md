@@ -78,6 +78,26 @@ These are the three runs of [the manual](../docs/scenarios.md#the-bad-day). They
 | `bot` | 83 | 1.3 to 2.3 | 0.3 to 0.9 | 0.4 to 0.9 | It moved primaries 110 to 121 times. All the bots' events were saved. |
 | `none` | 20 | up to 0.2 | up to 0.6 | up to 0.2 | There were 3 to 5 handovers with no trouble. The worst run had 0.7 cores stolen in this row. |
 
+## The next release
+
+Commit 552cce72 ran the same three seeds at the same load, two of them without `new-feature`. [The manual](../docs/scenarios.md#the-bad-day) has the rows. The whole day gained about three points, and all of that comes from two rows.
+**Most bad checks are now unanswered or late, and no longer flagged.** Between 5.5 and 6.5% of all checks failed. Nothing was profiled, and one run for each seed can't settle a difference of a point or two.
+
+| trouble | against a680ff8b | lasted, s | flagged, % | unanswered, % | late, % | reading |
+| --- | --- | --- | --- | --- | --- | --- |
+| `lost-zone` | far better | 27 to 29 | 2 to 5 | 3 to 10 | 2.5 to 2.8 | The 40 s of flags are gone with the roll call. One run still had a second with under 1% good. |
+| `sale` | far better | 22 | 0.2 to 0.9 | 2 to 6 | 4 to 11 | Its checks are no longer flagged. |
+| `growth` | 9 to 16 points worse | 28 to 39 | 0.4 to 1 | 6 to 9 | 5 to 8 | No machine fails in this row. |
+| `bad-link` | 8 to 13 points worse | 32 | 0.6 to 4 | 5 to 7 | 2.7 to 3.5 | Every answer now waits for a confirmation between nodes, which loss can delay. That cause is a guess. |
+| `new-feature` | 8 points worse, in one run | 38 | 0.9 | 5.5 | 5.3 | |
+| `slow-machine` | 2 to 12 points worse | 32 to 33 | 2 to 9 | 15 to 18 | 2.2 to 2.8 | It is the worst row in two of the runs. |
+| `kill`, `freeze` | 1 to 7 points worse | 20 to 45 | 1.4 to 8 | 1.4 to 5 | 1.2 to 3.4 | The worst second has 21 to 66% good. |
+| `bot` | about a point worse | 83 | 0.1 to 0.2 | 0.6 to 1.7 | 1.6 to 2.9 | Fewer checks are flagged, and more are slow. All the bots' events were saved. |
+| `none` | 0.7 to 2.6 points worse | 20 | up to 0.2 | 0.3 to 0.8 | 0.5 to 1.8 | It misses the day's target with no trouble. This row had 0.11, 0.96 and 0.18 cores stolen, the most in its worst run. |
+| `new-disk`, `cut`, `rolling-restart` | better in one run, worse in two | | | | | |
+
+The median check took 4.5 ms of the 8 allowed. [The tail](the-tail.md#what-it-costs) adds a trip between zones, and CPU, so the same load probably leaves less room for any trouble.
+
 ## What is wrong with the yardstick
 
 - **The fill is too slow for a late place in the day.** As the first trouble it took 35 s. As the last, with 1.8 GiB of files, it didn't end in 200 s. In one run of that trouble alone, after 150 s, the import of 916 MiB took 65 s: 16 to read, 32 to compare and 17 to send, with under two cores.

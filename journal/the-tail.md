@@ -35,7 +35,24 @@ take it out of `requests/unconfirmed.go`. Nothing about holders or elections wou
 
 ## What it costs
 
-These are runs of `lately bench --callers service` on three nodes with one core each, alternating with the commit before. The machine was shared, so only
+**A check's median wait rose from 0.7 to 1.9 ms, its p99 from 3.1 to 6.7 ms, and the nodes' CPU by a sixth.** Those are the medians of three runs each of `a680ff8b` and `552cce72`, in turn, on an otherwise idle Zen 3 with 32 virtual cores.
+The commits differ by the whole release, not only by the tail. No check or event failed, and none of 1.3 million judged answers for each was wrong.
+
+    lately bench --callers service --nodes 3 --checks-per-s 24000 --duration 30s --server-cpus 0-5 --count-system-calls=false
+
+| each cell has the three runs | `a680ff8b` | `552cce72` |
+| --- | --- | --- |
+| p50, ms | 0.98; 0.66; 0.70 | 1.86; 1.92; 1.89 |
+| p99, ms | 8.7; 2.8; 3.1 | 6.7; 6.4; 7.6 |
+| p99.9, ms | 51.2; 8.4; 7.8 | 10.5; 10.8; 16.9 |
+| nodes' µs a check | 214; 193; 198 | 230; 230; 230 |
+| callers' µs a check | 318; 286; 294 | 286; 287; 287 |
+| cores stolen | 0.083; 0.004; 0.007 | 0.017; 0.016; 0.020 |
+
+The old release's first run had the most stolen, and the worst p99 of all six. The prototype above had a p50 of 0.7 ms at this rate, so it promised too much. The new nodes use 5.5 of their 6 cores here, and their capacity wasn't searched for.
+[The bad day](the-bad-day.md#the-next-release) has the cost under loss and delay.
+
+The next table has earlier runs of `lately bench --callers service` on three nodes with one core each, alternating with the commit before. The machine was shared, so only
 the CPU and the packets mean much: the same program's p99 ran from 6 to 17 ms at the lower rate. No answer was wrong.
 
 | checks/s | nodes' µs a check, before | after | nodes' packets a check, before | after |
