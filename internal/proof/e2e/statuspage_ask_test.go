@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 )
 
@@ -14,6 +15,16 @@ func askOnPage(b *browser, key, object, ago string) string {
 	b.click("#ask button")
 	eventually(b.t, "an answer", waitTimeout, func() bool { return b.text("#answer .value")+b.text("#answer .bad") != "" })
 	return b.text("#answer .value") + b.text("#answer .bad")
+}
+
+// awaitFreshAnswer fails on an answer that may be stale. If the primary is briefly silent, its secondaries answer together,
+// with every acknowledged write.
+func awaitFreshAnswer(b *browser) {
+	b.t.Helper()
+	b.await("#answer", " of shard ")
+	if answer := b.text("#answer"); !strings.Contains(answer, "as primary of shard") && !strings.Contains(answer, "as quorum of shard") {
+		b.t.Errorf("the page shows an answer that may be stale:\n%s", answer)
+	}
 }
 
 func TestThePageFitsTheWindowToItsEnd(t *testing.T) {

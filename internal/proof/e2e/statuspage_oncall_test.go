@@ -41,9 +41,10 @@ func TestAHotDeviceIsFoundBehindBusierMerchantsAndExplained(t *testing.T) {
 	before := b.eval(`$(%q).getBoundingClientRect().top`, row)
 	b.mouse("mousePressed", row)
 	b.mouse("mouseReleased", row)
-	for _, want := range []string{"failed_logins\t30m\t\n0", "activity\t5m\t\n7", "cards\t1d\t\n7", "as primary of shard"} {
+	for _, want := range []string{"failed_logins\t30m\t\n0", "activity\t5m\t\n7", "cards\t1d\t\n7"} {
 		b.await("#answer", want)
 	}
+	awaitFreshAnswer(b)
 	if after := b.eval(`$(%q).getBoundingClientRect().top`, row); after != before {
 		t.Errorf("the click has moved its row from %s to %s", before, after)
 	}

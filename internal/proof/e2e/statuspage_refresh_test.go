@@ -106,7 +106,7 @@ func TestHotKeysAreListedAndAskedAsTheyAre(t *testing.T) {
 	b.awaitRefresh()
 	b.await("#paused", "paused")
 	b.mouse("mouseReleased", "#hottest button")
-	b.await("#answer", "as primary of shard")
+	awaitFreshAnswer(b)
 	if value := b.text("#answer .value"); value == "0" {
 		t.Errorf("the hot card was asked about as %s, and has no payments", b.eval(`$('#keys input').value`))
 	}
@@ -133,7 +133,7 @@ func TestAClickOnAHotKeyDropsTheLastQuestionsLimits(t *testing.T) {
 		b.fill("#object", object)
 		b.fill(limit, "1m")
 		b.click("#hottest button")
-		b.await("#answer", "as primary of shard")
+		awaitFreshAnswer(b)
 		if left := b.eval(`$(%q).value`, limit); left != "" {
 			t.Errorf("the hot card was asked about with %s %s", limit, left)
 		}

@@ -81,11 +81,7 @@ func TestStatusPage(t *testing.T) {
 
 	b.await("#hottest", "card\t"+markup) // the merchant has the same key, and may be listed first
 	b.eval(`[...document.querySelectorAll('#hottest tr')].find(row => row.cells[0].innerText === 'card').querySelector('button').click()`)
-	b.await("#answer", " of shard ")
-	// If the primary is slow, its secondaries answer together, with every acknowledged write.
-	if answer := b.text("#answer"); !strings.Contains(answer, "as primary of shard") && !strings.Contains(answer, "as quorum of shard") {
-		t.Errorf("the page shows an answer that may be stale:\n%s", answer)
-	}
+	awaitFreshAnswer(b)
 	if key, value := b.eval(`$('#keys input').value`), b.text("#answer .value"); key != markup || value == "0" {
 		t.Errorf("a click on the hot card asked about %q, and got %s", key, value)
 	}
