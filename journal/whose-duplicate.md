@@ -33,7 +33,7 @@ The common path costs one hash and an 8-byte append for each batch.
 
 The first version searched the list for every batch that met a duplicate, which we took to be rare. With 1% of events resent
 it is 10 to 20% of batches, and the search was 2% of a node's time. Now the client sets a bit in the salt when it has lost a
-try, and only such a batch is looked up. Two salts that are equal by chance (1 in 32,767) matter only then.
+try, and only such a batch is looked up. Two salts that are equal by chance matter only then. With 15 bits [the simulator met that](bugs/two-clients-draw-one-salt.md), so they now have 47.
 A client numbers its batches from a random start, so its own recent ones never share a salt.
 
 No option makes "one copy is `saved`, or all are `unknown`" hold when a reply is lost on its last hop. A copy that comes

@@ -146,10 +146,11 @@ func New(config Config, view *View, now flow.Instant) *Client {
 	}
 	c.retries.due, c.gatherer.due = flow.Never, flow.Never
 	c.detector.readsDue, c.detector.writesDue = flow.Never, flow.Never
-	c.gatherer.salts = config.Rand.Uint32()
-	c.heldKeys.serial = c.gatherer.salts
-	c.phase = time.Duration(c.gatherer.salts)
-	c.limits.draw = float64(c.gatherer.salts) / (1 << 32)
+	c.gatherer.salts = config.Rand.Uint64()
+	draw := uint32(c.gatherer.salts >> 32)
+	c.heldKeys.serial = draw
+	c.phase = time.Duration(draw)
+	c.limits.draw = float64(draw) / (1 << 32)
 	return c
 }
 

@@ -21,7 +21,7 @@ type gatherer struct {
 	inFlight int
 	// waitingBytes is the sum of the throttled nodes'.
 	waitingBytes int
-	salts        uint32
+	salts        uint64
 	spare        []*write
 }
 

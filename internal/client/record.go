@@ -21,7 +21,7 @@ type Write struct {
 	// ofCheck says that its event is a check's, and check is that check if it waits for the event to be saved.
 	ofCheck bool
 	check   *Check
-	salt    uint16 // of its last write
+	salt    uint64 // of its last write
 	// refusal, if set, rejects that event under any schema, and the call only looks its ID up.
 	refusal *api.Error
 
@@ -173,7 +173,7 @@ func (w *Write) submitOwnWrites(c *Client) {
 	w.unsettled++ // or a write that fails at once would end the call before the rest are sent
 	for _, own := range writes {
 		w.expect(own)
-		codec.SetSalt(own.command, w.saltOfNextWrite(c))
+		own.command = codec.WithSalt(own.command, w.saltOfNextWrite(c))
 		own.inDoubt = w.ofCheck && slices.ContainsFunc(own.members, func(m member) bool { return w.updates[m.index].inDoubt })
 		own.wasAsked = w.ofCheck && w.check == nil // a copy may have had it saved under the earlier schema
 		if codec.KindOf(own.command).FromConsumer() {
@@ -196,7 +196,7 @@ func (w *Write) submitOwnWrites(c *Client) {
 }
 
 // saltOfNextWrite gives all the writes of a check's event one salt, so that a shard knows a retry even under another schema.
-func (w *Write) saltOfNextWrite(c *Client) uint16 {
+func (w *Write) saltOfNextWrite(c *Client) uint64 {
 	if !w.ofCheck || w.salt == 0 {
 		w.salt = c.newSalt()
 	}

@@ -41,7 +41,7 @@ type write struct {
 	// fromCheck marks the event of a check that saves after. While the check lasts, it travels inside the check's query. A later
 	// attempt builds the same command from eventQuery and salt.
 	fromCheck  bool
-	salt       uint16
+	salt       uint64
 	eventQuery []byte
 	save       *eventSave
 	entity     schema.EntityID
@@ -94,11 +94,10 @@ func (w *write) init(shard int, only shardmap.NodeID) {
 	w.self, w.kind, w.shard, w.only = w, writeOp, shardOf(shard), only
 }
 
-// newSalt lets a shard tell a write's own retry from a caller's. A client counts on from a random start, so that only
-// writes far apart, or from different clients, can have the same.
-func (c *Client) newSalt() uint16 {
+// newSalt lets a shard tell a write's own retry from a caller's. A client counts on from a random start.
+func (c *Client) newSalt() uint64 {
 	c.gatherer.salts++
-	return uint16(1 + c.gatherer.salts%codec.MaxSalt)
+	return codec.SaltNumber(c.gatherer.salts, c.view.Rules)
 }
 
 // mayBeSaved reports whether an earlier try, a tail or a hint may have saved the write's updates.

@@ -61,7 +61,7 @@ type pendingUpdate struct {
 	// isOwed says that a check has brought it, and that no primary has yet been made to save or mark it.
 	isOwed bool
 	// salt is that of its sender's command, by which the shard tells the sender that its own call has saved the event.
-	salt uint16
+	salt uint64
 }
 
 // appendCommand appends a live command that has only this update.

@@ -14,7 +14,7 @@ func numberedBatches(r *RecentBatches, keys string, outcome codec.Outcome) func(
 	command := batchOf(1, 1, keys)
 	job := engine.Job{Index: 1, Stamp: 1, Outcomes: make(outcomes, len(keys))}
 	return func(number int) {
-		binary.LittleEndian.PutUint16(command[1:], uint16(1+number%codec.MaxSalt))
+		binary.LittleEndian.PutUint16(command[1:], uint16(1+number%codec.MaxNarrowSalt))
 		for i := range job.Outcomes {
 			binary.LittleEndian.PutUint32(command[len(command)-codec.IDBytes-i*(3+codec.IDBytes):], uint32(number))
 			job.Outcomes[i] = outcome

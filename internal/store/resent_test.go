@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/internal/engine"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -14,12 +13,12 @@ const saved, duplicate, repeated, unattributed = codec.Saved, codec.Duplicate, c
 type outcomes = []codec.Outcome
 
 // batchOf returns a live batch with an update for each letter of keys.
-func batchOf(salt uint16, time int64, keys string) []byte {
-	command := append(codec.AppendTime([]byte{byte(codec.KindLive), byte(salt), byte(salt >> 8), byte(len(keys)), 1}, time), 1)
+func batchOf(salt uint64, time int64, keys string) []byte {
+	command := append(codec.AppendTime([]byte{byte(codec.KindLive), 0, 0, byte(len(keys)), 1}, time), 1)
 	for i := range len(keys) {
 		command = append(append(command, 2*codec.IDBytes, keys[i], 0), make([]byte, codec.IDBytes)...)
 	}
-	return command
+	return codec.WithSalt(command, salt)
 }
 
 func resent(command []byte) []byte {
@@ -60,20 +59,21 @@ func (r *reviewer) want(got, want outcomes, commands ...[]byte) {
 	}
 }
 
-func TestKnownAnotherClientsRetryWithTheSameSaltIsADuplicate(t *testing.T) {
-	bug, r := knownbug.Open(t, "two-clients-draw-one-salt"), newRecentBatches(t)
-	first := engine.Job{Index: 1, Stamp: 1, Data: codec.AppendCommand(nil, batchOf(6490, 1, "a")), Outcomes: outcomes{saved}}
-	others := engine.Job{Index: 2, Stamp: 1, Data: codec.AppendCommand(nil, resent(batchOf(6490, 1, "a"))), Outcomes: outcomes{duplicate}}
-	r.Review(&first)
-	if r.Review(&others); others.Outcomes[0] != duplicate {
-		bug.Errorf("the other client's retry got %v", others.Outcomes[0])
+func TestAnotherClientsRetryIsADuplicateThoughTheirNarrowSaltsAreEqual(t *testing.T) {
+	r := &reviewer{RecentBatches: newRecentBatches(t), t: t, stamp: 1}
+	first, other := codec.SaltNumber(6489, codec.RulesV7), codec.SaltNumber(6489+5*codec.MaxNarrowSalt, codec.RulesV7)
+	if uint16(first) != uint16(other) {
+		t.Fatalf("the salts %x and %x differ in their narrow parts", first, other)
 	}
+	r.want(outcomes{saved}, outcomes{saved}, batchOf(first, 1, "a"))
+	r.want(outcomes{duplicate}, outcomes{duplicate}, resent(batchOf(other, 1, "a")))
+	r.want(outcomes{duplicate}, outcomes{repeated}, resent(batchOf(first, 1, "a")))
 }
 
 func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {
 	r := &reviewer{RecentBatches: newRecentBatches(t), t: t, stamp: 1}
 	fresh, known, own := outcomes{saved, saved}, outcomes{duplicate, duplicate}, outcomes{repeated, repeated}
-	batch := func(salt uint16) []byte { return batchOf(salt, 1, "ab") }
+	batch := func(salt uint64) []byte { return batchOf(salt, 1, "ab") }
 
 	first := outcomes{saved, saved, saved, duplicate, saved, saved}
 	r.want(first, first, batch(1), batch(2), batch(0))
@@ -89,11 +89,11 @@ func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {
 
 	// No length of time makes it forget.
 	for ; r.stamp < 600_000; r.stamp += 60_000 {
-		r.want(fresh, fresh, batch(uint16(100+r.stamp/1000)))
+		r.want(fresh, fresh, batch(uint64(100+r.stamp/1000)))
 	}
 	r.want(known, own, resent(batch(1)))
 
-	for salt := range uint16(2 * minClaims) {
+	for salt := range uint64(2 * minClaims) {
 		r.stamp += 10
 		r.want(fresh, fresh, batch(1000+salt))
 	}
@@ -145,7 +145,7 @@ func TestLargeBatchesDoNotLengthenSearchesWithoutBound(t *testing.T) {
 func TestEveryBatchAfterForgottenUpToIsRecognised(t *testing.T) {
 	r := &reviewer{RecentBatches: newRecentBatches(t), t: t, stamp: 1}
 	const last = 3*minClaims + 10
-	for salt := uint16(1); salt <= last; salt++ {
+	for salt := uint64(1); salt <= last; salt++ {
 		r.stamp += 10
 		r.want(outcomes{saved}, outcomes{saved}, batchOf(salt, 1, "k"))
 	}
@@ -157,6 +157,6 @@ func TestEveryBatchAfterForgottenUpToIsRecognised(t *testing.T) {
 		t.Fatalf("batches are forgotten up to %d of %d", forgotten, last)
 	}
 	for index := forgotten + 1; index <= last; index++ {
-		r.want(outcomes{duplicate}, outcomes{repeated}, resent(batchOf(uint16(index), 1, "k")))
+		r.want(outcomes{duplicate}, outcomes{repeated}, resent(batchOf(index, 1, "k")))
 	}
 }

@@ -102,7 +102,7 @@ func TestAClientDoesNotSoonUseASaltAgain(t *testing.T) {
 	onFakeTime(t, func(t *testing.T) {
 		const batches = 1000
 		f, client := startThree(t)
-		salts := map[uint16]bool{}
+		salts := map[uint64]bool{}
 		f.setScript(func(x *exchange) bool {
 			salt, _, _ := codec.Unsalt(x.Body)
 			salts[salt] = true

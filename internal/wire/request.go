@@ -58,7 +58,7 @@ type Op struct {
 	// Deposits needs rules of version 6.
 	Deposits bool
 	// Salt is that of the command which the node builds for SavesEvent or Deposits.
-	Salt uint16
+	Salt uint64
 	// Urgent says that a caller is blocked on the write, so the node starts a round for it at once.
 	// In a ping, it asks the node not to put off the acknowledgements of the connection's earlier writes.
 	Urgent bool
@@ -108,6 +108,11 @@ const (
 	depositsBit  = 0x80
 )
 
+// wideSaltMark is no salt, but says that the upper 32 bits of one follow, and then its lower 16.
+const wideSaltMark = 0x8000
+
+func read16(d *varint.Reader) uint64 { return uint64(d.Byte()) | uint64(d.Byte())<<8 }
+
 func flagIf(set bool, flag byte) byte {
 	if set {
 		return flag
@@ -151,7 +156,10 @@ func appendOpBeforeCommand(dst []byte, o *Op) []byte {
 		dst = binary.AppendUvarint(dst, uint64(min(o.AckWithin, MaxAckWithin).Milliseconds()))
 	}
 	if o.SavesEvent || o.Deposits {
-		dst = binary.LittleEndian.AppendUint16(dst, o.Salt)
+		if upper := uint32(o.Salt >> 16); upper != 0 {
+			dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(dst, wideSaltMark), upper)
+		}
+		dst = binary.LittleEndian.AppendUint16(dst, uint16(o.Salt))
 	}
 	if len(o.Command) > 0 {
 		dst = binary.AppendUvarint(dst, uint64(len(o.Command)))
@@ -220,7 +228,9 @@ func (r *Request) Next(o *Op) error {
 		o.AckWithin = time.Duration(d.AtMost(uint64(MaxAckWithin.Milliseconds()))) * time.Millisecond
 	}
 	if o.SavesEvent || o.Deposits {
-		o.Salt = uint16(d.Byte()) | uint16(d.Byte())<<8
+		if o.Salt = read16(d); o.Salt == wideSaltMark {
+			o.Salt = read16(d)<<16 | read16(d)<<32 | read16(d)
+		}
 	}
 	if hasCommand {
 		o.Command = d.Bytes()

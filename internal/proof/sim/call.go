@@ -22,7 +22,6 @@ type payment struct {
 	// confirmedAt is when a call was first told saved or duplicate.
 	confirmedAt time.Duration
 	giveUps     int
-	savedBy     *caller // the last to be told saved
 }
 
 // newPayment returns an event of the shard's newest card, and perhaps of a device in any shard.
@@ -298,16 +297,11 @@ func (k *call) judgeSaved(p *payment, status api.Status) {
 			c.fail("durable", "%v was told %v, but no primary has saved %v", k, status, e)
 		}
 	}
-	if status == api.Saved && p.confirmedAt < k.beganAt && k.sharesSalt(p) {
-		c.stats["second saves with another caller's salt"]++
-		return
-	}
 	mayBeUnattributed := status == api.Saved && k.mayBeUnattributed(p)
 	if mayBeUnattributed {
 		p.toldUnknown++
 	} else if status == api.Saved {
 		p.toldSaved++
-		p.savedBy = k.caller
 	}
 	switch {
 	case slices.ContainsFunc(p.parts, func(e *event) bool { return c.oracle.recovered[e.key.shard] }):

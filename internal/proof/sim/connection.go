@@ -199,7 +199,6 @@ func (k *connection) endIfForgotten() {
 // write sends the client's frames as one packet. What was written still arrives after the client has closed the connection.
 func (k *connection) write(frames []byte) {
 	k.caller.packets++
-	k.caller.noteSalts(messages(frames))
 	if c := k.caller.c; c.trace != nil {
 		c.logf("%v -> n%d%s", k.caller, k.core.Node, describeRequests(messages(frames)))
 	}

@@ -75,7 +75,6 @@ func (p *process) receiveDatagram(from *caller, port uint16, packet []byte) {
 		if p.c.trace != nil {
 			p.c.logf("%v <- %v%s", p, from, describeRequests(slices.Values([][]byte{message})))
 		}
-		from.noteSalts(slices.Values([][]byte{message}))
 		p.c.stats["requests in datagrams"]++
 		q.requests = append(q.requests, bytes.Clone(message))
 		p.requestsArrived(q)

@@ -85,9 +85,6 @@ type event struct {
 	ackedAt, shownAt time.Duration
 	// unattributedAt is when a primary last couldn't tell which try had saved it, or zero.
 	unattributedAt time.Duration
-	// firstSalt is that of the first logged command with the event. tries are all that callers have sent.
-	firstSalt uint16
-	tries     []saltedTry
 	// seen is set once any copy has counted it.
 	seen, rejected   bool
 	lateFromTheStart bool
@@ -198,7 +195,6 @@ func (l *oracle) offered(e *event) { e.firstOfferedMs = cmp.Or(e.firstOfferedMs,
 
 // committed takes each entry of a shard's log once, when the first copy applies it.
 func (l *oracle) committed(shard shardID, entry []byte, stampMs int64) {
-	l.noteSalts(entry)
 	for command := range codec.Commands(entry) {
 		if note, _ := codec.ParseControl(command); len(note.Pending.Silent) > 0 {
 			l.judgeShardsMark(shard)

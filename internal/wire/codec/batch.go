@@ -20,9 +20,8 @@ type BatchHeader struct {
 	Chunk   ChunkHeader // of an import
 	// Progress, of a stream, is for Progress.Parse.
 	Progress []byte
-	// Salt tells a live batch from another with the same updates, so that a shard can recognise one that is sent
-	// again. Zero asks for no such thing. Above MaxSalt is a bit that MarkResent sets.
-	Salt uint16
+	// Salt is that of a live batch, with ResentSalt.
+	Salt uint64
 	// The first update's time and key length. The others are sent as differences from them.
 	baseTime int64
 	keyBytes int
@@ -51,7 +50,7 @@ func (b *Builder) ResetImport(c *Codec, chunk ChunkHeader) {
 }
 
 // SetSalt gives a live batch its Salt.
-func (b *Builder) SetSalt(salt uint16) { b.header.Salt = salt }
+func (b *Builder) SetSalt(salt uint64) { b.header.Salt = salt }
 
 // Grow makes room for so many more bytes of updates.
 func (b *Builder) Grow(bytes int) { b.updates = slices.Grow(b.updates, bytes) }
@@ -98,7 +97,7 @@ func (b *Builder) AppendTo(dst []byte) []byte { return append(b.header.appendTo(
 func (h *BatchHeader) appendTo(dst []byte) []byte {
 	dst = append(dst, byte(h.Kind))
 	if h.Kind == KindLive {
-		dst = binary.LittleEndian.AppendUint16(dst, h.Salt)
+		dst = appendSalt(dst, h.Salt)
 	}
 	dst = binary.AppendUvarint(dst, uint64(h.Count))
 	dst = binary.AppendUvarint(dst, uint64(h.Version))
@@ -124,35 +123,6 @@ func SchemaOfLive(command []byte) uint32 {
 	return b.Version
 }
 
-// MaxSalt is the highest salt.
-const MaxSalt = 1<<15 - 1
-
-// ResentSalt is the bit of a salt that MarkResent sets.
-const ResentSalt = MaxSalt + 1
-
-// SetSalt gives a live batch its salt. It leaves other commands alone.
-func SetSalt(command []byte, salt uint16) {
-	if _, _, rest := Unsalt(command); rest != nil {
-		binary.LittleEndian.PutUint16(command[1:], salt)
-	}
-}
-
-// MarkResent notes, in a live batch, that an earlier try may have been applied. It leaves other commands alone.
-func MarkResent(command []byte) {
-	if salt, _, _ := Unsalt(command); salt != 0 {
-		command[2] |= ResentSalt >> 8
-	}
-}
-
-// Unsalt splits a live batch into its salt, its mark and the rest. The salt of any other command is zero.
-func Unsalt(command []byte) (salt uint16, resent bool, rest []byte) {
-	if len(command) < 3 || Kind(command[0]) != KindLive {
-		return 0, false, nil
-	}
-	salt = binary.LittleEndian.Uint16(command[1:])
-	return salt & MaxSalt, salt > MaxSalt, command[3:]
-}
-
 // Batch reads a command that has updates.
 type Batch struct {
 	BatchHeader
@@ -170,9 +140,12 @@ func (b *Batch) Open(command []byte) bool {
 	if !b.Kind.HasUpdates() {
 		return false
 	}
-	b.Salt = 0
-	if b.Kind == KindLive {
-		b.Salt = uint16(r.Byte()) | uint16(r.Byte())<<8
+	var saltEnd int
+	if b.Salt, saltEnd = saltOf(command); b.Kind == KindLive {
+		if saltEnd == 0 {
+			return false
+		}
+		r.SkipTo(saltEnd)
 	}
 	b.Count = r.Int(len(command) / minUpdateBytes)
 	b.Version, b.baseTime, b.keyBytes = uint32(r.Int(maxVersion)), r.Time(), r.Int(MaxKeyBytes)
@@ -187,18 +160,20 @@ func (b *Batch) Open(command []byte) bool {
 
 // openUsual is Open for a live batch whose numbers take a byte each, as those of small callers do.
 func (b *Batch) openUsual(command []byte) bool {
-	const countAt, versionAt, timeAt, keyBytesAt = 3, 4, 5, 5 + TimeBytes
-	if len(command) <= keyBytesAt || Kind(command[0]) != KindLive {
+	const countAt, versionAt, timeAt, keyBytesAt = 0, 1, 2, 2 + TimeBytes
+	salt, saltEnd := saltOf(command)
+	rest := command[saltEnd:]
+	if saltEnd == 0 || len(rest) <= keyBytesAt {
 		return false
 	}
-	count, version, keyBytes := command[countAt], command[versionAt], command[keyBytesAt]
+	count, version, keyBytes := rest[countAt], rest[versionAt], rest[keyBytesAt]
 	if count|version|keyBytes >= 0x80 || count == 0 || int(count)*minUpdateBytes > len(command) {
 		return false
 	}
-	b.Kind, b.Salt, b.Count = KindLive, binary.LittleEndian.Uint16(command[1:]), int(count)
-	b.Version, b.baseTime, b.keyBytes = uint32(version), LoadTime(command[timeAt:]), int(keyBytes)
+	b.Kind, b.Salt, b.Count = KindLive, salt, int(count)
+	b.Version, b.baseTime, b.keyBytes = uint32(version), LoadTime(rest[timeAt:]), int(keyBytes)
 	b.updates = NewReader(command)
-	b.updates.SkipTo(keyBytesAt + 1)
+	b.updates.SkipTo(saltEnd + keyBytesAt + 1)
 	return true
 }
 

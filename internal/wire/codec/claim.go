@@ -12,17 +12,14 @@ type Claim uint64
 
 const claimHashBits = 48
 
-// Salt returns that of the claim's batch.
-func (c Claim) Salt() uint16 { return uint16(c >> claimHashBits) }
-
 // NextClaim is Next, but returns the update's Claim, or 0 if it is malformed.
 func (b *Batch) NextClaim() (_ Claim, time int64) {
 	key, body, time := b.Next()
 	if key == nil {
 		return 0, 0
 	}
-	hash := xxh3.HashSeed(key, binary.LittleEndian.Uint64(body)^uint64(b.baseTime))
-	return Claim(uint64(b.Salt&MaxSalt)<<claimHashBits | hash>>(64-claimHashBits)), time
+	hash := xxh3.HashSeed(key, binary.LittleEndian.Uint64(body)^uint64(b.baseTime)^b.Salt>>wideSaltShift<<32)
+	return Claim(b.Salt&MaxNarrowSalt<<claimHashBits | hash>>(64-claimHashBits)), time
 }
 
 // KnownClaims says how far back a shard remembers every claim. A client whose first try is within that can take Unattributed

@@ -93,7 +93,7 @@ func (q *ParsedQuery) Parse(query []byte) {
 
 // AppendCommand appends the live command that saves the event inside the query. It appends nothing if the query
 // has no update. Equal queries and salts give equal bytes, by which a shard recognises a resent command.
-func (q *ParsedQuery) AppendCommand(dst []byte, salt uint16) []byte {
+func (q *ParsedQuery) AppendCommand(dst []byte, salt uint64) []byte {
 	if len(q.Event.Body) == 0 {
 		return dst
 	}

@@ -47,7 +47,7 @@ func RulesOfCommand(command []byte) Rules {
 	if kind == KindRepair && len(command) > 1 && RepairAction(command[1]) == RepairRemoveRuns {
 		return RulesV4
 	}
-	if kind == KindImportStep && len(command) > 1 && ImportAction(command[1]) == ImportName {
+	if kind == KindImportStep && len(command) > 1 && ImportAction(command[1]) == ImportName || hasWideSalt(command) {
 		return RulesV7
 	}
 	if kind == KindRedact {
