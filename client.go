@@ -142,6 +142,7 @@ type Stats struct {
 	Requests         uint64 // reads and batches of writes sent, with retries
 	Flushes          uint64 // socket writes that carried them, or pings
 	Datagrams        uint64 // datagrams sent
+	Repairs          uint64 // those of them that were sent because a reply was overdue
 	Connections      int    // open now
 	Channels         int    // those of them that use datagrams
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// A channel that waits sends one datagram after resendAfter, and doubles that wait each time. Pings and further requests
-	// repair most losses sooner, since they carry whatever is unconfirmed.
+	// A channel that waits sends one datagram after resendAfter, and doubles that wait each time. Most losses are mended long
+	// before, by repair.go.
 	resendAfter, maxResendGap = 200 * time.Millisecond, 1600 * time.Millisecond
 	// A channel that is opening does so after helloAfter, and gives way to TCP once it has sent firstHellos. If any channel
 	// has opened before, a stall is far more likely than a firewall, and it sends maxHellos.
@@ -36,6 +37,7 @@ type channel struct {
 	resendAt flow.Instant
 	place    int
 	resends  uint8
+	repairState
 	// bulky says that its messages are large, so the channel gives way to TCP once it is idle.
 	bulky bool
 	// dormant is described in dormant.go. staysAwake keeps a channel from that while it is opening.
@@ -159,7 +161,7 @@ func (ch *channel) await(wait time.Duration) {
 		ch.place, s.waiting = len(s.waiting), append(s.waiting, ch)
 	}
 	ch.resendAt = ch.client.now + wait
-	s.due = min(s.due, ch.resendAt)
+	s.due = min(s.due, ch.resendAt, cmp.Or(ch.repairAt, flow.Never))
 }
 
 func (ch *channel) stopWaiting() {
@@ -169,7 +171,7 @@ func (ch *channel) stopWaiting() {
 	s := &ch.client.channels
 	last := len(s.waiting) - 1
 	s.waiting[ch.place], s.waiting[last].place = s.waiting[last], ch.place
-	s.waiting, ch.resendAt = slices.Delete(s.waiting, last, last+1), 0
+	s.waiting, ch.resendAt, ch.repairAt = slices.Delete(s.waiting, last, last+1), 0, 0
 }
 
 // frameLenders spares each channel a buffer of its own, which would be out of the processor's cache at each use.
@@ -196,7 +198,7 @@ func (c *Client) writeToChannel(conn *Conn) bool {
 		frameLenders.Put(ch.lender)
 		ch.lender = nil
 	}
-	if ch.resendAt == 0 && ch.expectsDatagram() {
+	if ch.expectReplies(); ch.resendAt == 0 && ch.expectsDatagram() {
 		ch.awaitReply(resendAfter)
 	}
 	return true
@@ -219,7 +221,8 @@ func (c *Client) resendDue() {
 	}
 	s.due = flow.Never
 	for i := len(s.waiting) - 1; i >= 0; i-- {
-		switch ch := s.waiting[i]; {
+		ch := s.waiting[i]
+		switch ch.repairIfDue(); {
 		case ch.conn.dropped:
 		case c.now < ch.resendAt:
 			s.due = min(s.due, ch.resendAt)
@@ -286,8 +289,9 @@ func (c *Client) ReceiveDatagram(packet []byte) {
 		c.cancelReplacement(conn)
 	}
 	switch event {
-	case datagram.Nothing: // it may have confirmed a write
-		if conn.connected && !ch.expectsDatagram() {
+	case datagram.Nothing:
+	case datagram.Confirmed:
+		if ch.noteConfirmed(); conn.connected && !ch.expectsDatagram() {
 			ch.restartWait()
 		}
 	case datagram.Challenged:
@@ -309,6 +313,7 @@ func (c *Client) ReceiveDatagram(packet []byte) {
 		if !heard {
 			c.Heard(conn)
 		}
+		ch.replanRepair()
 		if ch.restartWait(); ch.bulky && conn.owed+conn.unacknowledged == 0 {
 			c.avoidChannels(n)
 			c.endChannel(conn, "sends large answers")
@@ -361,7 +366,7 @@ func (c *Client) connOf(packet []byte) *Conn {
 
 // expectsDatagram ignores the messages that have no reply. The next request repeats them, and so do the client's inquiries.
 func (ch *channel) expectsDatagram() bool {
-	return ch.conn.owed > 0 || ch.conn.unacknowledged > 0 && ch.Unconfirmed() || ch.IsProbing()
+	return ch.conn.owed > 0 || ch.repairAt != 0 || ch.conn.unacknowledged > 0 && ch.Unconfirmed() || ch.IsProbing()
 }
 
 // restartWait is called when the node has sent something new.

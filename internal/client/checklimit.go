@@ -185,7 +185,7 @@ func (c *Client) patienceBeforePing(r *read, n *node) time.Duration {
 	if told := &n.cuts[r.class]; c.now < told.until && told.cuts != (wire.Cuts{}) {
 		return min(busyFactor*r.patience(n), maxSilence)
 	}
-	return c.detector.alarms.stretchForPing(r.patience(n))
+	return max(c.detector.alarms.stretchForPing(r.patience(n)), min(2*n.repairsFailAfter(), maxSilence))
 }
 
 // isOverLimit draws a new check's place, and reports whether one of its primaries wants it held back. A partial check has use

@@ -52,7 +52,7 @@ type View struct {
 
 // Stats holds counts since New. The root package's Stats explains them.
 type Stats struct {
-	UndeclaredFields, Retries, QuorumReads, Silences, PushedBack, HeldBackChecks, AbandonedEvents, Requests, Flushes, Datagrams uint64
+	UndeclaredFields, Retries, QuorumReads, Silences, PushedBack, HeldBackChecks, AbandonedEvents, Requests, Flushes, Datagrams, Repairs uint64
 
 	Connections, Channels int
 }

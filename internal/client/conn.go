@@ -43,6 +43,7 @@ type Conn struct {
 	listsHeldKeys, announcedNames bool
 	// listed says that the shell has been told of the frames.
 	listed bool
+	unsent unsentRequests
 
 	// A slot holds operations until their replies come, and only then are its tags used again.
 	slots       []slot
@@ -57,6 +58,8 @@ type Conn struct {
 	searchAt flow.Instant
 	// owed counts the reads and pings that have no reply, and unacknowledged the writes, whose size is unacknowledgedBytes.
 	owed, unacknowledged, unacknowledgedBytes int
+	// loneWrites counts those of the writes that came without a read.
+	loneWrites int
 	// doubled counts the unacknowledged writes that have met silence before. doublings is the most that one has had, since there were none.
 	doubled   int
 	doublings uint8
@@ -86,8 +89,11 @@ type slot struct {
 	write      *write
 	writeBytes int
 	doubled    bool
-	sentAt     flow.Instant
-	serial     uint64
+	// isLone says that the write came without a read. The node may hold its acknowledgement for ackWithin.
+	isLone    bool
+	ackWithin time.Duration
+	sentAt    flow.Instant
+	serial    uint64
 }
 
 // pingSlot is no slot's index.
@@ -136,6 +142,11 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 			conn.slots[index].doubled = true
 			conn.doubled++
 			conn.doublings = max(conn.doublings, w.doublings)
+		}
+		if s := &conn.slots[index]; r == nil {
+			s.isLone, s.ackWithin = true, encoded.AckWithin
+			conn.loneWrites++
+			conn.unsent.add(writeOp, s.ackWithin)
 		}
 		conn.unacknowledged++
 		conn.unacknowledgedBytes += len(encoded.Command)
@@ -367,6 +378,9 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 	if conn.pingedAt == 0 && conn.owed > 0 && c.now-s.sentAt > backedUpAfter {
 		c.ping(conn)
 	}
+	if reply.Status == wire.OK {
+		n.replyTimes[readOp].Add(c.now - max(s.sentAt, conn.connectedAt))
+	}
 	if reply.Status == wire.OK && reply.Role == wire.RolePrimary {
 		reply.Primary = n.id
 		c.notePrimaryAnswered(r, n, c.now-max(s.sentAt, conn.connectedAt))
@@ -401,6 +415,10 @@ func (c *Client) receiveAck(conn *Conn, index uint32, reply *wire.Reply) {
 	}
 	conn.unacknowledged--
 	conn.unacknowledgedBytes -= s.writeBytes
+	if s.isLone {
+		conn.loneWrites--
+		n.replyTimes[writeOp].Add(max(c.now-max(s.sentAt, conn.connectedAt)-s.ackWithin, time.Microsecond))
+	}
 	if s.doubled {
 		conn.doubled--
 	}

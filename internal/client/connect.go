@@ -134,19 +134,6 @@ func (c *Client) avoidChannels(n *node) {
 	n.tcpUntil, n.trialAt, n.passedTrial = c.now+maxTrialGap, c.now+maxTrialGap, false
 }
 
-// LeaveChannels has each channel give way to TCP in its next idle moment, and opens no other for maxTrialGap.
-func (c *Client) LeaveChannels() {
-	if !c.hasTicket() {
-		return
-	}
-	for _, n := range c.nodes {
-		c.avoidChannels(n)
-	}
-	for _, conn := range c.channels.byID {
-		conn.channel.bulky = true
-	}
-}
-
 func (s *channels) seemBlocked() bool { return s.failed && !s.worked }
 
 func (c *Client) hasTicket() bool {

@@ -65,6 +65,8 @@ type liveness struct {
 	// roundTrip is smoothed, and had its last sample at measuredAt.
 	roundTrip  time.Duration
 	measuredAt flow.Instant
+	// replyTimes is indexed by opKind. A write's leaves out the time for which the node may hold its acknowledgement.
+	replyTimes [2]flow.ReplyTime
 	// inquiredAt is when the client last asked a witness about it.
 	inquiredAt flow.Instant
 	report     report
@@ -161,6 +163,7 @@ func (c *Client) expectAnswer(conn *Conn, patience time.Duration) {
 	}
 	conn.beginWait(c.now)
 	conn.owed++
+	conn.unsent.add(readOp, 0)
 	c.detector.owed++
 	n.leastPatience = min(n.leastPatience, patience)
 	c.detector.readsDue = min(c.detector.readsDue, max(n.owedSince+n.leastPatience/2, c.now+patience/4))
@@ -375,7 +378,7 @@ func (n *node) readsLateAt() flow.Instant {
 	if conn := n.conns[readOp]; conn != nil {
 		for _, oldest := range [...]*op{conn.quorumReads.head, conn.otherReads.head, conn.tiedReads.head} {
 			if oldest != nil {
-				lateAt = min(lateAt, max(n.owedSince, conn.slots[oldest.slot].sentAt)+n.leastPatience/2)
+				lateAt = min(lateAt, max(n.owedSince, conn.slots[oldest.slot].sentAt, conn.confirmedAt())+n.leastPatience/2)
 			}
 		}
 	}

@@ -158,13 +158,13 @@ func (w *write) transmit(c *Client, n *node) {
 		encoded.Asks, encoded.Query = true, w.along.Data
 	}
 	lane := writeOp
-	if w.along != nil || (w.small || w.sparesDial(n)) && c.takesSmallWrite(n) {
+	if w.along != nil || (w.small || w.sparesDial(n) && flow.IsFleet(len(c.view.Nodes))) && c.takesSmallWrite(n) {
 		lane = readOp
 	}
 	c.send(c.connTo(n, lane), nil, w, &encoded)
 }
 
-// sparesDial reports whether a batch that isn't small may use a channel all the same. After a stall, each of a consumer's queues is
+// sparesDial reports whether a batch that isn't small may use a channel all the same. After a stall, each of a fleet's consumer's queues is
 // large for a moment, and it would otherwise dial every node just when all are busiest.
 func (w *write) sparesDial(n *node) bool {
 	conn := n.conns[readOp]

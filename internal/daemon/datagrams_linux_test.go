@@ -17,29 +17,17 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-func TestAClientBeginsWithDatagramsOnlyInAFleet(t *testing.T) {
-	c := start(t, dev.Options{Nodes: 12})
-	expect := func(connections, channels int) {
-		client, err := lately.Dial(c.ctx(), lately.Config{Addrs: c.Addrs()[len(c.Addrs())-1:]})
-		c.must(err)
-		defer client.Close()
-		c.eventually(func(context.Context) error {
-			if stats := client.Stats(); stats.Connections != connections || stats.Channels != channels {
-				return fmt.Errorf("before any call, a client of %d nodes has %+v", connections, stats)
-			}
-			return nil
-		})
-	}
-	expect(12, 0)
-	c.add(1)
-	c.eventually(func(ctx context.Context) error {
-		m, err := c.Admin().At(c.Addrs()[12]).Map(ctx)
-		if err == nil && len(m.Nodes) != 13 {
-			return fmt.Errorf("the map has %d nodes", len(m.Nodes))
+func TestAClientBeginsWithAChannelToEachNode(t *testing.T) {
+	c := start(t, dev.Options{})
+	client, err := lately.Dial(c.ctx(), lately.Config{Addrs: c.Addrs()[:1]})
+	c.must(err)
+	defer client.Close()
+	c.eventually(func(context.Context) error {
+		if stats := client.Stats(); stats.Connections != 3 || stats.Channels != 3 {
+			return fmt.Errorf("before any call, a client of 3 nodes has %+v", stats)
 		}
-		return err
+		return nil
 	})
-	expect(13, 13)
 }
 
 func TestChannelsFindNodesByNameAndGiveWayToLargeMessages(t *testing.T) {

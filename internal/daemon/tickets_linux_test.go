@@ -6,15 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
 func (c *cluster) dialWithDatagrams(token string) *transport.Client {
 	client := c.dial(token)
-	client.ConnectBy(c.ctx(), func() bool { return true })
+	client.Connect(c.ctx())
 	c.awaitChannels(client, len(client.Addrs()))
 	return client
 }
@@ -57,27 +55,6 @@ func TestChecksInDatagramsStayExactThroughARestart(t *testing.T) {
 	c.awaitSettled(3)
 	c.checkEachCard(client)
 	c.verify(client)
-}
-
-func TestABusyClientOfASmallClusterMovesToDatagrams(t *testing.T) {
-	c, _, tokens := startSecure(t)
-	client := c.dial(tokens["write"])
-	ctx := c.ctx()
-	client.Connect(ctx)
-	if client.Stats().Channels > 0 {
-		t.Error("a client that has sent nothing uses datagrams")
-	}
-	var callers errgroup.Group
-	for range 8 { // so that the client is busy on a slow machine too
-		callers.Go(func() (err error) {
-			for card := 0; err == nil && client.Stats().Channels < len(client.Addrs()); card++ {
-				_, err = client.Check(ctx, checkOf(card, nil, api.SaveNo))
-			}
-			return err
-		})
-	}
-	c.must(callers.Wait())
-	c.checkEachCard(client)
 }
 
 func TestATicketHasOnlyThePresentRightsOfItsToken(t *testing.T) {

@@ -46,9 +46,6 @@ const (
 	quietWrites = 200
 	// A send queue of up to SmallQueueBytes costs less than its packet.
 	SmallQueueBytes = 2 << 10
-	// A client is busy from busyPacketRate packets a second on. They are small if they hold up to smallPacketOps operations on average.
-	// Over largePacketOps, they or their answers need more than one datagram.
-	busyPacketRate, smallPacketOps, largePacketOps = 100, 3, 6
 	// A round of up to smallRoundBytes costs less than its fsyncs.
 	smallRoundBytes = 32 << 10
 	// FullBytes is a batch, a flight, a turn, or a connection's input or output, that gains nothing by growing.

@@ -282,7 +282,7 @@ func (g *Gateway) dial(c *tokenClient) (*transport.Client, error) {
 	client.ShareMemory(&g.clientMemory)
 	connecting, stop := context.WithTimeout(ctx, connectTimeout)
 	defer stop()
-	client.ConnectBy(connecting, client.InFleet)
+	client.Connect(connecting)
 	return client, nil
 }
 

@@ -140,21 +140,6 @@ func TestAClientThatIsNeverIdleMovesToDatagramsWithoutARetry(t *testing.T) {
 	})
 }
 
-func TestAClientLeavesItsChannelsForAsLongAsItIsToldTo(t *testing.T) {
-	tellOnce(t, withDatagrams, func(s *story) {
-		l := s.newClient()
-		s.expect(s.checksInDatagrams(l), "the first check used TCP")
-		l.step(l.core.LeaveChannels)
-		s.checksInDatagrams(l) // whose acknowledgement ends the channel
-		for range 4 {
-			s.run(20 * time.Second)
-			l.step(l.core.LeaveChannels)
-			s.expect(!s.checksInDatagrams(l), "a check used datagrams")
-		}
-		s.expect(l.core.Stats().Retries == 0, "leaving cost retries")
-	})
-}
-
 func TestACheckGetsPastANewPortAtOnce(t *testing.T) {
 	tell(t, withDatagrams, func(s *story) {
 		l := s.newClient()

@@ -28,7 +28,7 @@ func (d *clusterDialer) dial(ctx context.Context) (client *transport.Client, err
 	if err == nil {
 		d.home.Adopt(client.Map())
 		d.last = client
-		client.ConnectBy(ctx, client.InFleet)
+		client.Connect(ctx)
 	}
 	return client, err
 }

@@ -29,6 +29,8 @@ const (
 	Malformed
 	// Probing replaces Forgotten on an open channel, since anyone can send that reset. A probe has left, which asks the node for a sign of life.
 	Probing
+	// Confirmed says that a datagram without new bytes has come. Caller.Unconfirmed may have changed.
+	Confirmed
 )
 
 // Caller is a client's end of a channel. It is not safe for concurrent use. Methods that may send take the wall time.
@@ -62,6 +64,17 @@ func (c *Caller) Resend(wallMs int64) {
 	default:
 		c.sendPadded(kindHello, slices.Concat(c.cookie[:], c.ticket.key.PublicKey().Bytes(), c.ticket.Sealed))
 	}
+}
+
+// Repeat sends an open channel's last datagram again, and asks the node for its own. Unlike Resend, it narrows neither window
+// unless bytes are really missing, so it costs little if the node was only slow.
+func (c *Caller) Repeat(wallMs int64) {
+	c.wallMs = wallMs
+	flags := flagConfirm
+	if c.droppedTo > c.received {
+		flags |= flagResend
+	}
+	c.flush(flags, true)
 }
 
 // Write sends frames on an open channel, and doesn't keep them.
@@ -148,6 +161,7 @@ func (c *Caller) receiveRecord(packet []byte, take func(message []byte) error) E
 			}
 			return Received
 		}
+		return Confirmed
 	}
 	return Nothing
 }

@@ -77,7 +77,7 @@ func (p *pair) atClient(packet []byte) {
 		p.replies = append(p.replies, bytes.Clone(message))
 		return nil
 	})
-	if event != Nothing && event != Received && event != Challenged {
+	if event != Nothing && event != Received && event != Confirmed && event != Challenged {
 		p.events = append(p.events, event)
 	}
 }

@@ -83,7 +83,9 @@ func (s *stream) take(r record) (fresh []byte) {
 	var flags byte
 	switch end := r.offset + uint64(len(r.data)); {
 	case r.offset > s.received:
-		if s.droppedTo = max(s.droppedTo, end); !s.reportedGap {
+		// Bytes that come again show that their sender may have missed the first request.
+		isRepeat := end <= s.droppedTo && r.flags&flagConfirm != 0
+		if s.droppedTo = max(s.droppedTo, end); !s.reportedGap || isRepeat {
 			flags, s.reportedGap = flagResend, true
 		}
 	case r.offset <= s.received && end > s.received:

@@ -1,0 +1,129 @@
+package client
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+)
+
+// Each datagram repeats what is unconfirmed, so a busy channel mends its own losses. One whose last request or reply was lost sends
+// a repair: its last datagram again, which asks the node for its own. Repairs follow the node's measured reply times, whatever the
+// caller's timeout, and the failure detector suspects a node only once they have gone unanswered.
+
+const (
+	// The first quickRepairs leave a margin apart, without waiting for each other's replies. The gaps then double.
+	quickRepairs = 3
+	// Each datagram that brings new bytes pays for 1/repairCost of a repair, and a channel saves for up to savedRepairs. So a
+	// node that is dead, or drops most of what it is sent, gets hardly any.
+	repairCost, savedRepairs = 2, 12
+)
+
+// repairState is a channel's.
+type repairState struct {
+	// repairAt is zero unless a repair is planned. repairs counts those since the last request or new bytes.
+	repairAt flow.Instant
+	repairs  uint8
+	// debt is what repairs have cost beyond what replies have paid.
+	debt uint8
+	// overdueAt is when the reply to the last request of each opKind is overdue.
+	overdueAt [2]flow.Instant
+	// confirmedAt is when the node last said that it has every request.
+	confirmedAt flow.Instant
+}
+
+// unsentRequests describes the requests that a connection has been given in the present step.
+type unsentRequests struct {
+	has [2]bool
+	// held is how long the node may hold the reply to the last of each opKind.
+	held [2]time.Duration
+}
+
+func (u *unsentRequests) add(kind opKind, held time.Duration) { u.has[kind], u.held[kind] = true, held }
+
+// expectReplies plans the repair of the requests that the channel has just sent.
+func (ch *channel) expectReplies() {
+	conn := ch.conn
+	for kind, has := range conn.unsent.has {
+		if has {
+			ch.overdueAt[kind], ch.repairs = ch.client.now+conn.unsent.held[kind]+conn.node.replyTimes[kind].Overdue(), 0
+			ch.planRepair(min(ch.overdueAt[kind], cmp.Or(ch.repairAt, flow.Never)))
+		}
+	}
+	conn.unsent = unsentRequests{}
+}
+
+func (ch *channel) planRepair(at flow.Instant) {
+	s := &ch.client.channels
+	ch.repairAt, s.due = at, min(s.due, at)
+}
+
+// replanRepair is called when a channel has brought new bytes.
+func (ch *channel) replanRepair() {
+	conn, at := ch.conn, flow.Never
+	ch.repairAt, ch.repairs, ch.debt = 0, 0, max(ch.debt, 1)-1
+	if conn.owed > 0 {
+		at = ch.overdueAt[readOp]
+	}
+	if conn.loneWrites > 0 {
+		at = min(at, ch.overdueAt[writeOp])
+	}
+	if at != flow.Never {
+		ch.planRepair(max(at, ch.client.now+ch.replyTime().Margin()))
+	}
+}
+
+// noteConfirmed takes a datagram without new bytes. If nothing is lost, the node is holding the replies.
+func (ch *channel) noteConfirmed() {
+	if ch.repairs > 0 && !ch.Unconfirmed() {
+		ch.confirmedAt, ch.repairs = ch.client.now, max(ch.repairs, quickRepairs)
+		ch.planNextRepair()
+	}
+}
+
+func (ch *channel) replyTime() *flow.ReplyTime {
+	if ch.conn.owed > 0 {
+		return &ch.conn.node.replyTimes[readOp]
+	}
+	return &ch.conn.node.replyTimes[writeOp]
+}
+
+func (ch *channel) repairIfDue() {
+	if ch.repairAt == 0 {
+		return
+	}
+	if ch.client.now < ch.repairAt {
+		ch.planRepair(ch.repairAt)
+		return
+	}
+	if ch.repairAt = 0; ch.conn.dropped || ch.dormant || ch.debt+repairCost > savedRepairs*repairCost {
+		return
+	}
+	ch.debt += repairCost
+	ch.repairs++
+	ch.client.stats.Repairs++
+	ch.Repeat(ch.client.wallMs())
+	ch.planNextRepair()
+}
+
+// planNextRepair leaves longer gaps to channel.resend.
+func (ch *channel) planNextRepair() {
+	gap := ch.replyTime().Margin()
+	if ch.repairs >= quickRepairs {
+		gap = ch.replyTime().Overdue() << (ch.repairs - quickRepairs)
+	}
+	if ch.repairAt = 0; gap < resendAfter/2 {
+		ch.planRepair(ch.client.now + gap)
+	}
+}
+
+// repairsFailAfter is how long a read takes to be overdue, and its first two repairs to go unanswered.
+func (n *node) repairsFailAfter() time.Duration { return 2 * n.replyTimes[readOp].Overdue() }
+
+// confirmedAt returns when the node last answered a repair by saying that nothing was lost, or zero.
+func (conn *Conn) confirmedAt() flow.Instant {
+	if conn.channel == nil {
+		return 0
+	}
+	return conn.channel.confirmedAt
+}
