@@ -34,7 +34,7 @@ New here? Run "lately demo".`,
 	addGroup(root, "Keep it safe", newBackupCommand(), newRestoreCommand(), newStandbyCommand(), newPromoteCommand(), newReleaseCommand(), newGiveUpCommand(), newRecoverCommand(), newReinstateCommand(), newVouchCommand())
 
 	addGroup(root, "Run a cluster", newCertsCommand(), newNodeCommand(), newInitCommand(),
-		newDrainCommand(), newRemoveCommand(), newTokenCommand(), newGatewayCommand())
+		newDrainCommand(), newRemoveCommand(), newMovesCommand(), newTokenCommand(), newGatewayCommand())
 
 	addGroup(root, "Look inside", newStatusCommand(), newTopCommand())
 

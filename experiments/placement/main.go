@@ -79,7 +79,7 @@ func search(m *shardmap.Map) {
 		placement.First(m, shards)
 		return
 	}
-	for i, set := range placement.Plan(m, func() {}).Shards {
+	for i, set := range placement.Plan(m).Shards {
 		m.Shards[i] = shardmap.Shard{Want: set}
 	}
 }

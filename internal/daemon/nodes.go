@@ -33,6 +33,10 @@ func (m *member) undrain(r *http.Request) (changed, error) {
 	return m.setState(r, shardmap.Draining, shardmap.Active)
 }
 
+func (m *member) pauseMoves(r *http.Request) (changed, error) {
+	return m.change(r, catalog.Command{PauseMoves: new(r.Method == http.MethodPost)})
+}
+
 func (m *member) remove(r *http.Request) (changed, error) {
 	n, err := m.nodeInPath(r)
 	if err != nil {

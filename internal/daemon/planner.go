@@ -138,12 +138,14 @@ func (m *member) plan(ctx context.Context) {
 			m.planner.progress.Store(&progress{current.Nodes, work})
 		}
 		awaited := planner.AwaitedSurveys()
-		for _, id := range awaited {
+		for i, id := range awaited {
 			if _, busy := surveying.LoadOrStore(id, true); !busy {
 				n, _ := current.Node(id)
 				surveyor.Go(func() {
 					defer surveying.Delete(id)
-					m.surveyLoad(ctx, n)
+					if retry.Sleep(ctx, time.Duration(i)*placement.SurveyGap) { // each may cost a handshake
+						m.surveyLoad(ctx, n)
+					}
 				})
 			}
 		}
@@ -203,10 +205,12 @@ func (m *member) surveyLoad(ctx context.Context, n shardmap.Node) *health.Answer
 func loadOf(a *health.Answer, asked time.Time) placement.Load {
 	load := placement.Load{
 		At: asked, MemoryUsed: a.MemoryUsed, MemoryBudget: a.MemoryBudget, DiskFull: a.DiskFull, MostlyIdle: a.Busy < 0.5,
-		CopyBytes: map[shardmap.ShardID]int64{},
+		CopyBytes: map[shardmap.ShardID]int64{}, Lasting: map[shardmap.ShardID]placement.Bytes{}, DiskFree: a.DiskFree,
 	}
 	for _, c := range a.Copies {
 		load.CopyBytes[c.Shard] = c.Bytes
+		memory := max(c.Bytes-c.UnmergedBytes, 0)
+		load.Lasting[c.Shard] = placement.Bytes{Memory: memory, Disk: memory + c.DataFileBytes} // its checkpoint is about as large
 		if c.Serving && c.Shard != shardmap.Catalog {
 			load.Primaries = append(load.Primaries, placement.ShardLoad{Shard: c.Shard, Rate: c.ReadsPerSecond + c.UpdatesPerSecond})
 		}

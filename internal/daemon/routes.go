@@ -92,6 +92,8 @@ func (s *server) routes() http.Handler {
 	route("POST /v1/admin/nodes/{name}/drain", admins, memberGet(s, (*member).drain))
 	route("DELETE /v1/admin/nodes/{name}/drain", admins, memberGet(s, (*member).undrain))
 	route("DELETE /v1/admin/nodes/{name}", admins, memberGet(s, (*member).remove))
+	route("POST /v1/admin/moves/pause", admins, memberGet(s, (*member).pauseMoves))
+	route("DELETE /v1/admin/moves/pause", admins, memberGet(s, (*member).pauseMoves))
 	route("POST /v1/admin/give-up", admins, memberPost(s, (*member).giveUp))
 	route("GET /v1/admin/recovery", admins, memberGet(s, (*member).planRecovery))
 	route("POST /v1/admin/recovery", admins, memberPost(s, (*member).recoverGroups))

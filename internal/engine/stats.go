@@ -37,6 +37,20 @@ func (s *Shard) Bytes() int64 {
 	return s.store.totalBytes()
 }
 
+// UnmergedBytes is the part of Bytes that merges into data files would free.
+func (s *Shard) UnmergedBytes() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.store.unmergedBytes()
+}
+
+func (st *store) unmergedBytes() (bytes int64) {
+	for _, r := range st.disk.ranges {
+		bytes += r.unmerged
+	}
+	return bytes
+}
+
 func (st *store) totalBytes() int64 { return st.Bytes + st.idHeap.Bytes }
 
 // Stats takes time in proportion to the schema only.
@@ -46,10 +60,9 @@ func (s *Shard) Stats() Stats {
 	st := s.store
 	stats := Stats{
 		Bytes: st.totalBytes(), IDBytes: st.idHeap.Bytes, IDs: int64(st.ids.Len() + st.streams.backlog.Len()),
-		Entities: st.index.Records - st.notes, Newest: st.newest,
+		Entities: st.index.Records - st.notes, Newest: st.newest, UnmergedBytes: st.unmergedBytes(),
 	}
 	for _, r := range st.disk.ranges {
-		stats.UnmergedBytes += r.unmerged
 		if f := r.file; f != nil && f.index != nil {
 			stats.FileBytes += f.Size
 			stats.FiledEntities += f.entries

@@ -32,7 +32,7 @@ func (n *Node) Status() admin.Report {
 	from, rates := n.hostStatus(), n.metrics.rates.Load()
 	r := admin.Report{Vitals: admin.Vitals{
 		ReadP99Ms: rates.readP99.Seconds() * 1000, WriteP99Ms: rates.writeP99.Seconds() * 1000, Busy: rates.busy,
-		MemoryUsed: n.pool.Used(), MemoryBudget: n.config.MemoryBudget, LogTail: int64(from.LogTail),
+		MemoryUsed: n.pool.Used(), MemoryBudget: n.config.MemoryBudget, LogTail: int64(from.LogTail), DiskFree: max(n.store.Space().Free, 1),
 		MemoryShort: from.Room.Memory > pressure.None, MemoryFull: from.Room.Memory == pressure.Full, DiskFull: from.Room.DiskFull,
 		DiskStalled: from.DiskStalled, ClockInDoubt: !from.ClockAgrees, Slow: from.Slow, Leaving: from.Leaving, Streams: n.streams(),
 		SlowBecause:        string(from.SlowBecause),
@@ -45,6 +45,7 @@ func (n *Node) Status() admin.Report {
 		if c.Machine.Shard != nil {
 			rate := rates.byShard[c.Group]
 			report.Bytes, report.ReadsPerSecond, report.UpdatesPerSecond = c.Machine.Shard.Bytes(), rate.reads, rate.updates
+			report.UnmergedBytes, report.DataFileBytes = c.Machine.Shard.UnmergedBytes(), c.Machine.DataBytes()
 			report.Schema = c.Machine.Shard.SchemaVersion()
 			report.LossIsOpen = c.Machine.Shard.LossIsOpen()
 			awaitsVouch, gap := c.Machine.Shard.Undone()

@@ -143,6 +143,15 @@ func (c *Client) Undrain(ctx context.Context, node string) error {
 	return c.Call(ctx, http.MethodDelete, nodePath(node)+"/drain", nil, nil)
 }
 
+// PauseMoves keeps copies from beginning to move, or lets them again.
+func (c *Client) PauseMoves(ctx context.Context, pauses bool) error {
+	method := http.MethodDelete
+	if pauses {
+		method = http.MethodPost
+	}
+	return c.Call(ctx, method, "/v1/admin/moves/pause", nil, nil)
+}
+
 // Remove takes a drained node out of the cluster for good.
 func (c *Client) Remove(ctx context.Context, node string) error {
 	return c.Call(ctx, http.MethodDelete, nodePath(node), nil, nil)

@@ -21,6 +21,8 @@ type Vitals struct {
 	MemoryUsed   int64 `json:"memory_used"`
 	MemoryBudget int64 `json:"memory_budget"`
 	LogTail      int64 `json:"log_tail"`
+	// DiskFree is at least 1.
+	DiskFree int64 `json:"disk_free,omitempty"`
 
 	MemoryShort  bool `json:"memory_short,omitempty"`
 	MemoryFull   bool `json:"memory_full,omitempty"`
@@ -93,6 +95,10 @@ type CopyReport struct {
 	Damaged bool `json:"damaged,omitempty"`
 	// Settling says that the copy has just got a new primary or new voters, after which a short wait is normal.
 	Settling bool `json:"settling,omitempty"`
+
+	// UnmergedBytes is the part of Bytes that a merge into data files would free.
+	UnmergedBytes int64 `json:"unmerged_bytes,omitempty"`
+	DataFileBytes int64 `json:"data_file_bytes,omitempty"`
 
 	Bytes            int64   `json:"bytes"`
 	ReadsPerSecond   float64 `json:"reads_per_s,omitempty"`

@@ -41,6 +41,8 @@ type Command struct {
 	ReturnLease uint64 `json:"return_lease,omitempty"`
 	// ArchiveRetention sets the map's. It needs RulesV7.
 	ArchiveRetention *shardmap.Retention `json:"archive_retention,omitempty"`
+	// PauseMoves sets the map's MovesPaused. It needs RulesV7.
+	PauseMoves *bool `json:"pause_moves,omitempty"`
 	// Expel removes the nodes that a recovery of shards gives up. It needs RulesV5.
 	Expel []shardmap.NodeID `json:"expel,omitempty"`
 	// ShardSchema is the newest schema that a shard has after a Fork.
@@ -86,6 +88,9 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	}
 	if c.ArchiveRetention != nil {
 		return codec.RulesV7, "the archive's retention"
+	}
+	if c.PauseMoves != nil {
+		return codec.RulesV7, "a pause of moves"
 	}
 	if c.Replace {
 		return codec.RulesV6, "restore --replace"

@@ -69,6 +69,8 @@ func (e *edit) apply(c Command) *api.Error {
 		return e.returnLease(c.ReturnLease)
 	case c.ArchiveRetention != nil && e.Rules >= codec.RulesV7:
 		e.changed, e.ArchiveRetention = e.ArchiveRetention != *c.ArchiveRetention, *c.ArchiveRetention
+	case c.PauseMoves != nil && e.Rules >= codec.RulesV7:
+		e.changed, e.MovesPaused = e.MovesPaused != *c.PauseMoves, *c.PauseMoves
 	case c.Mirror != nil:
 		return e.mirror(c.Mirror)
 	case c.Takeover != nil:

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/cluster/placement"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -63,7 +62,7 @@ func (s *Survey) Status() *admin.Status {
 				return int(e.Shard) >= len(status.Shards) || status.Shards[e.Shard].Primary != n.Name
 			})
 			if a.Remaining != nil {
-				status.CopiesToMake, status.Balanced = a.Remaining.Copies, *a.Remaining == placement.Work{}
+				status.CopiesToMake, status.Balanced = a.Remaining.Copies, a.Remaining.IsDone()
 			}
 		}
 		if groups := needed[n.ID]; groups != nil {
@@ -147,7 +146,7 @@ func (s *Survey) summarize(status *admin.Status) {
 	if status.Catalog.Condition == admin.Waiting && counts[admin.Waiting] < all {
 		status.Notes = append(status.Notes, "Reads, writes and failovers don't need the catalog. Moves, imports and changes to the cluster do.")
 	}
-	status.Notes = slices.Concat(status.Notes, s.nodeNotes(recoveryAdvice == ""), groupNotes(groups, admin.Degraded, "is degraded", "are degraded"), s.schemaNotes(), s.certificateNotes())
+	status.Notes = slices.Concat(status.Notes, s.nodeNotes(recoveryAdvice == ""), s.moveNotes(), groupNotes(groups, admin.Degraded, "is degraded", "are degraded"), s.schemaNotes(), s.certificateNotes())
 	if status.Condition != admin.Moving {
 		status.Notes = append(status.Notes, PlacementWarnings(s.m)...)
 	}

@@ -33,6 +33,9 @@ type fleet struct {
 	copied  int
 	// budgets has the memory of the nodes that don't have plenty. Each copy of a shard takes copyBytes.
 	budgets map[shardmap.NodeID]int64
+	// disks has the bytes of the disks that aren't endless, of which each copy takes copyBytes. sizes has the shards that are of another size.
+	disks map[shardmap.NodeID]int64
+	sizes map[shardmap.ShardID]int64
 	// overhead is the memory that each node uses beside its copies.
 	overhead int64
 }
@@ -139,10 +142,13 @@ func (f *fleet) survey(node shardmap.NodeID) {
 		return
 	}
 	load := Load{At: f.now, MemoryUsed: f.overhead, MemoryBudget: cmp.Or(f.budgets[node], 1<<40), CopyBytes: map[shardmap.ShardID]int64{}}
+	load.Lasting, load.DiskFree = map[shardmap.ShardID]Bytes{}, cmp.Or(f.disks[node], 1<<50)
 	for id, s := range f.state.Map().Shards {
 		if slices.Contains(s.Have, node) {
-			load.CopyBytes[shardmap.ShardID(id)] = copyBytes
-			load.MemoryUsed += copyBytes
+			size := cmp.Or(f.sizes[shardmap.ShardID(id)], copyBytes)
+			load.CopyBytes[shardmap.ShardID(id)], load.Lasting[shardmap.ShardID(id)] = size, Bytes{size, size}
+			load.MemoryUsed += size
+			load.DiskFree -= size
 		}
 	}
 	f.planner.ObserveLoad(node, load)

@@ -3,7 +3,7 @@
 // placements for the catalog come out.
 //
 // Four goals pull against each other: no two copies in one zone or on one
-// machine, equal load, at most about eight peers a node, and little copying. They are
+// machine, equally full nodes, at most about eight peers a node, and little copying. They are
 // terms of one cost, counted in copies moved, which a seeded search lowers.
 package placement
 
@@ -28,6 +28,8 @@ const (
 	sharedMachineCost = 1e7
 	// With balanceWeight w, a copy moves between nodes whose loads differ by 1/2w of the mean.
 	balanceWeight = 12.0
+	// crowdingWeight prices the square of the share by which a node is past crowdedShare, as a multiple of the mean load.
+	crowdingWeight = 1000.0
 	// peerWeight prices the square of a node's excess peers, as a share of its load.
 	peerWeight = 0.03
 	// minLinkWeight is how much of a whole peer a node counts as, once it shares a single shard.
@@ -53,8 +55,12 @@ type link struct{ peer, shards int }
 type nodeLayout struct {
 	shardmap.Node
 	closed bool // it takes no copy that it doesn't have
+	kept   bool // it isn't active, and yet its copies stay
 	shards []int
 	links  []link
+	// load is the weight of its copies, and capacity its memory as a multiple of the mean.
+	load, capacity float64
+	held, room     footprint
 	// peers is len(links), but counts a link that few shards use as less than
 	// one, so that the search gains from each step toward emptying it.
 	peers float64
@@ -69,18 +75,33 @@ type layout struct {
 	origin [][]int // where its copies are now; nil when nothing needs copying
 	cost   float64
 
+	copies  []footprint // by shard
+	weights []float64   // by shard, with a mean of 1
+
 	meanLoad   float64
 	peerLimit  int
 	linkWeight []float64 // by number of shards, up to that of a full link
 }
 
-func newLayout(nodes []shardmap.Node, shards, peerLimit int) *layout {
-	l := &layout{peerLimit: peerLimit, nodes: make([]nodeLayout, len(nodes)), sets: make([][]int, shards)}
+func newLayout(nodes []shardmap.Node, z sizes, peerLimit int) *layout {
+	shards := len(z.copies)
+	l := &layout{peerLimit: peerLimit, nodes: make([]nodeLayout, len(nodes)), sets: make([][]int, shards), copies: z.copies}
+	var memory, data float64
 	for i, n := range nodes {
-		l.nodes[i].Node = n
+		l.nodes[i] = nodeLayout{Node: n, room: z.rooms[i], capacity: 1}
 		if n.State == shardmap.Active {
-			l.active = append(l.active, i)
+			l.active, memory = append(l.active, i), memory+z.rooms[i].memory
 		}
+	}
+	for _, node := range l.active {
+		l.nodes[node].capacity = z.rooms[node].memory * float64(len(l.active)) / memory
+	}
+	for _, c := range z.copies {
+		data += c.memory
+	}
+	unnoticed := max(noticedShare*memory/float64(shards*Copies), 1)
+	for _, c := range z.copies {
+		l.weights = append(l.weights, (c.memory+unnoticed)/(data/float64(shards)+unnoticed))
 	}
 	l.meanLoad = float64(shards*Copies) / float64(max(len(l.active), Copies))
 	full := math.Ceil(l.meanLoad * (Copies - 1) / float64(peerLimit))
@@ -111,7 +132,10 @@ func (l *layout) move(shard, from, to int) {
 // account updates the cost for a copy that joins (+1) or leaves (-1) the shard's other copies.
 func (l *layout) account(shard, node, sign int) {
 	s := &l.nodes[node]
-	l.cost += balanceWeight * float64(2*len(s.shards)*sign+1) / l.meanLoad
+	l.cost -= l.loadCost(s)
+	s.load += float64(sign) * l.weights[shard]
+	s.held.add(l.copies[shard], float64(sign))
+	l.cost += l.loadCost(s)
 	if l.origin != nil && !slices.Contains(l.origin[shard], node) {
 		l.cost += float64(sign)
 	}
@@ -120,6 +144,12 @@ func (l *layout) account(shard, node, sign int) {
 		l.share(s, other, sign)
 		l.share(&l.nodes[other], node, sign)
 	}
+}
+
+// loadCost has its least sum where loads are in proportion to capacities, and no node is crowded.
+func (l *layout) loadCost(s *nodeLayout) float64 {
+	crowding := max(0, s.held.shareOf(s.room)-crowdedShare)
+	return balanceWeight*s.load*s.load/(s.capacity*l.meanLoad) + crowdingWeight*l.meanLoad*crowding*crowding
 }
 
 // share changes the number of shards that a node shares with a peer.

@@ -27,8 +27,14 @@ type Load struct {
 	MostlyIdle bool
 	// CopyBytes has the size of each copy on the node, also of those that are still being filled.
 	CopyBytes map[shardmap.ShardID]int64
+	// Lasting has what each copy needs once its objects on disk are merged. DiskFree is 0 if the node's release doesn't say.
+	Lasting   map[shardmap.ShardID]Bytes
+	DiskFree  int64
 	Primaries []ShardLoad
 }
+
+// Bytes is the size of a copy.
+type Bytes struct{ Memory, Disk int64 }
 
 // ShardLoad is what one shard costs its primary.
 type ShardLoad struct {

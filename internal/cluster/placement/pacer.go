@@ -91,6 +91,8 @@ func (p *pacer) next(id shardmap.ShardID, s shardmap.Shard) []shardmap.NodeID {
 	switch {
 	case !p.hasMajority(s):
 		return s.Want
+	case len(arriving) > 0 && p.m.MovesPaused:
+		return s.Want
 	case len(arriving) > 0:
 		return p.move(id, s, leaving, arriving)
 	case len(leaving) > 0:
@@ -114,17 +116,20 @@ func (p *pacer) move(id shardmap.ShardID, s shardmap.Shard, leaving, arriving []
 			options = append(options, missing(s.Want, []shardmap.NodeID{out}))
 		}
 	}
-	from := p.source(s)
-	for _, to := range arriving {
+	with := func(to shardmap.NodeID) []shardmap.NodeID {
 		staying := slices.MinFunc(options, func(a, b []shardmap.NodeID) int {
 			return cmp.Compare(Conflicts(p.m, append(slices.Clip(a), to)), Conflicts(p.m, append(slices.Clip(b), to)))
 		})
-		want := append(slices.Clip(staying), to)
-		hasChoice := len(arriving) > 1 && len(leaving) > 1
-		addsConflict := Conflicts(p.m, want) > max(Conflicts(p.m, s.Want), Conflicts(p.m, p.target.group(id)))
-		if hasChoice && addsConflict {
-			continue
-		}
+		return append(slices.Clip(staying), to)
+	}
+	addsConflict := func(to shardmap.NodeID) bool {
+		return Conflicts(p.m, with(to)) > max(Conflicts(p.m, s.Want), Conflicts(p.m, p.target.group(id)))
+	}
+	if harmless := slices.DeleteFunc(slices.Clone(arriving), addsConflict); len(harmless) > 0 {
+		arriving = harmless
+	}
+	from := p.source(s)
+	for _, to := range arriving {
 		withinLimits := p.receiving[to] < maxTransfers && p.sending[from] < maxTransfers
 		if p.silent[to] >= closeAfter {
 			p.closeNode(to, 0)
@@ -132,7 +137,7 @@ func (p *pacer) move(id shardmap.ShardID, s shardmap.Shard, leaving, arriving []
 		if p.isUp(to) && withinLimits && p.reserve(to, id, s) {
 			p.receiving[to]++
 			p.sending[from]++
-			return p.ordered(id, want)
+			return p.ordered(id, with(to))
 		}
 	}
 	return s.Want

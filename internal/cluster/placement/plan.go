@@ -43,7 +43,7 @@ func Conflicts(m *shardmap.Map, nodes []shardmap.NodeID) float64 {
 
 // First places the shards and the catalog of a new cluster, whose map so far has only its nodes.
 func First(m *shardmap.Map, shards int) {
-	s := &search{layout: newLayout(m.Nodes, shards, firstPeers(len(m.Nodes), shards)), rng: rand.New(rand.NewPCG(1, uint64(shards))), pause: func() {}}
+	s := &search{layout: newLayout(m.Nodes, equalSizes(len(m.Nodes), shards), firstPeers(len(m.Nodes), shards)), rng: rand.New(rand.NewPCG(1, uint64(shards))), pause: func() {}}
 	s.seed()
 	s.anneal(endTemperature) // with nothing to copy, a higher temperature would only scramble the copysets
 	s.connect()
@@ -88,13 +88,17 @@ func (l *layout) rotateCopysets() {
 	}
 }
 
-// Plan finds where the groups should be, starting from where they are wanted now.
-// It calls pause about twice a millisecond. The closed nodes may keep their copies, and get no others.
-func Plan(m *shardmap.Map, pause func(), closed ...shardmap.NodeID) Target {
-	s := &search{layout: newLayout(m.Nodes, len(m.Shards), targetPeers), rng: rand.New(rand.NewPCG(m.Version, 0)), pause: pause}
+// Plan finds where the groups should be on like nodes, starting from where they are wanted now.
+func Plan(m *shardmap.Map) Target {
+	return plan(m, equalSizes(len(m.Nodes), len(m.Shards)), func() {}, nil, nil)
+}
+
+// plan calls pause about twice a millisecond. The closed nodes may keep their copies, and get no others. The kept ones keep all of theirs.
+func plan(m *shardmap.Map, z sizes, pause func(), closed, kept []shardmap.NodeID) Target {
+	s := &search{layout: newLayout(m.Nodes, z, targetPeers), rng: rand.New(rand.NewPCG(m.Version, 0)), pause: pause}
 	index := make(map[shardmap.NodeID]int, len(m.Nodes))
 	for i, n := range m.Nodes {
-		index[n.ID], s.nodes[i].closed = i, slices.Contains(closed, n.ID)
+		index[n.ID], s.nodes[i].closed, s.nodes[i].kept = i, slices.Contains(closed, n.ID), slices.Contains(kept, n.ID)
 	}
 	indexes := func(ids []shardmap.NodeID) []int {
 		set := make([]int, len(ids))

@@ -13,6 +13,9 @@ import (
 // for them, so that nodes started together are planned for together.
 const joinWait = time.Second
 
+// SurveyGap is the time between two surveys that the planner has asked for at once.
+const SurveyGap = 5 * time.Millisecond
+
 // Planner runs beside the catalog's primary and steers the map toward a Target,
 // a few copies at a time. All that it remembers can be learnt again, so a new
 // primary starts a new Planner. Calls to it must not overlap.
@@ -33,6 +36,8 @@ type Planner struct {
 	members      []shardmap.Node // those of the target, or of the one to be made
 	membersSince time.Time
 	target       *Target
+	plannedOn    sizes
+	waiting      []WaitingRebuild
 	heats        []int
 	primaries    []shardmap.NodeID
 }
@@ -67,7 +72,7 @@ func (p *Planner) Step(m *shardmap.Map, now time.Time) []catalog.Command {
 	if deaths := p.declareDead(m, silent, now); deaths != nil {
 		return deaths
 	}
-	if !p.updateTarget(m, now) {
+	if !p.updateTarget(m, silent, now) {
 		return nil
 	}
 	pacer := newPacer(p, m, silent, now)
@@ -82,7 +87,12 @@ func (p *Planner) Step(m *shardmap.Map, now time.Time) []catalog.Command {
 type Work struct {
 	Copies    int `json:"copies"`
 	Handovers int `json:"handovers"`
+
+	Waiting []WaitingRebuild `json:"waiting,omitempty"`
 }
+
+// IsDone reports whether the cluster is as it should be.
+func (w Work) IsDone() bool { return w.Copies+w.Handovers+len(w.Waiting) == 0 }
 
 // Remaining gives the work that is left; known is false until there is a plan.
 func (p *Planner) Remaining(m *shardmap.Map) (work Work, known bool) {
@@ -95,6 +105,7 @@ func (p *Planner) Remaining(m *shardmap.Map) (work Work, known bool) {
 			work.Handovers++
 		}
 	}
+	work.Waiting = p.waiting
 	return work, true
 }
 
@@ -123,16 +134,18 @@ func (p *Planner) declareDead(m *shardmap.Map, silent map[shardmap.NodeID]time.D
 }
 
 // updateTarget brings the target and its primaries up to date, and reports whether there is one.
-func (p *Planner) updateTarget(m *shardmap.Map, now time.Time) bool {
+func (p *Planner) updateTarget(m *shardmap.Map, silent map[shardmap.NodeID]time.Duration, now time.Time) bool {
 	if !slices.Equal(p.members, m.Nodes) {
 		p.members, p.membersSince, p.target, p.heats = m.Nodes, now, nil, nil
 		clear(p.closed)
 	}
-	if p.target == nil || p.outdated {
-		if now.Sub(p.membersSince) < joinWait {
+	z := p.loads.sizes(m)
+	if p.target == nil || p.outdated || z.outdate(p.plannedOn, m, p.target) {
+		if now.Sub(p.membersSince) < joinWait || p.awaitsFirstSurveys(m, z, silent, now) {
 			return false
 		}
-		p.target, p.heats, p.outdated = new(Plan(m, p.pause, slices.Collect(maps.Keys(p.closed))...)), nil, false
+		target, waiting := planWithinRoom(m, z, p.pause, slices.Collect(maps.Keys(p.closed)))
+		p.target, p.waiting, p.plannedOn, p.heats, p.outdated = &target, waiting, z, nil, false
 	}
 	if heats := p.loads.heats(m); !slices.Equal(heats, p.heats) {
 		goal := m.Clone()
@@ -145,6 +158,20 @@ func (p *Planner) updateTarget(m *shardmap.Map, now time.Time) bool {
 		p.heats, p.primaries = heats, Primaries(goal)
 	}
 	return true
+}
+
+// awaitsFirstSurveys asks for the budgets that a plan would have to guess, but doesn't wait long for a node that won't tell.
+func (p *Planner) awaitsFirstSurveys(m *shardmap.Map, z sizes, silent map[shardmap.NodeID]time.Duration, now time.Time) bool {
+	if now.Sub(p.membersSince) > joinWait+surveyTTL+time.Duration(len(m.Nodes))*SurveyGap {
+		return false
+	}
+	for _, id := range z.guessed {
+		_, isSilent := silent[id]
+		if n, _ := m.Node(id); n.State == shardmap.Active && !isSilent {
+			p.awaited[id] = true
+		}
+	}
+	return len(p.awaited) > 0
 }
 
 // missing gives the nodes of a that are not in b.

@@ -8,11 +8,22 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
+// replaceNode1 asks for all of its copies to go to a fourth node. A plan would give a small node none by choice.
+func (f *fleet) replaceNode1() {
+	f.growTo(4)
+	f.setState(1, shardmap.Draining)
+}
+
+func (f *fleet) settledOn(node shardmap.NodeID) (shards int) {
+	f.settle()
+	return len(f.shardsOn(node))
+}
+
 func TestANodeIsGivenOnlyTheCopiesThatFit(t *testing.T) {
 	f := newFleet(t, 3, 24, inZones(3))
 	f.budgets = map[shardmap.NodeID]int64{4: 9 * copyBytes / 2}
-	f.growTo(4)
-	if copied := f.settle(); copied != 3 {
+	f.replaceNode1()
+	if copied := f.settledOn(4); copied != 3 {
 		t.Errorf("a node with room for 3 copies got %d", copied)
 	}
 	f.newPlanner()
@@ -29,8 +40,8 @@ func TestANodeIsGivenOnlyTheCopiesThatFit(t *testing.T) {
 func TestMemoryThatHoldsNoCopyCountsAgainstANodesRoom(t *testing.T) {
 	f := newFleet(t, 3, 24, inZones(3))
 	f.budgets, f.overhead = map[shardmap.NodeID]int64{4: 10 * copyBytes}, 4*copyBytes
-	f.growTo(4)
-	if copied := f.settle(); copied != 3 {
+	f.replaceNode1()
+	if copied := f.settledOn(4); copied != 3 {
 		t.Errorf("a node with room for 3 copies got %d", copied)
 	}
 }
@@ -38,8 +49,8 @@ func TestMemoryThatHoldsNoCopyCountsAgainstANodesRoom(t *testing.T) {
 func TestASmallNodeIsNotFilledIntoItsReserve(t *testing.T) {
 	f := newFleet(t, 3, 24, inZones(3))
 	f.budgets = map[shardmap.NodeID]int64{4: 4 * copyBytes} // of which a quarter is the reserve
-	f.growTo(4)
-	if copied := f.settle(); copied != 2 {
+	f.replaceNode1()
+	if copied := f.settledOn(4); copied != 2 {
 		t.Errorf("a node that refuses writes from its third copy on got %d", copied)
 	}
 }
@@ -47,7 +58,7 @@ func TestASmallNodeIsNotFilledIntoItsReserve(t *testing.T) {
 func TestMovesUnderWayCountAgainstANodesRoom(t *testing.T) {
 	f := newFleet(t, 3, 24, inZones(3))
 	f.budgets = map[shardmap.NodeID]int64{4: 3 * copyBytes}
-	f.growTo(4)
+	f.replaceNode1()
 	for range 10 { // no move finishes
 		f.now = f.now.Add(tick)
 		for _, n := range f.state.Map().Nodes {
@@ -57,7 +68,7 @@ func TestMovesUnderWayCountAgainstANodesRoom(t *testing.T) {
 			f.apply(c)
 		}
 	}
-	if ordered := f.state.Map().Held(4); ordered != 2 {
+	if ordered := f.state.Map().Held(4) - 1; ordered != 2 { // beside the catalog's
 		t.Errorf("%d copies were ordered for a node with room for 2", ordered)
 	}
 }

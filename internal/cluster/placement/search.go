@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -35,7 +36,7 @@ type search struct {
 func (s *search) fill() {
 	for _, shard := range s.rng.Perm(len(s.sets)) {
 		for _, node := range slices.Clone(s.sets[shard]) {
-			if !slices.Contains(s.active, node) {
+			if !slices.Contains(s.active, node) && !s.nodes[node].kept {
 				s.remove(shard, node)
 				if !s.addCheapest(shard) {
 					s.add(shard, node)
@@ -83,7 +84,9 @@ func (s *search) anneal(initialTemperature float64) {
 	for step, temperature := 0, initialTemperature; step < steps; step, temperature = step+1, temperature*cooling {
 		if step%stepsPerPause == 0 {
 			s.pause()
-			slices.SortFunc(s.byLoad, func(a, b int) int { return len(s.nodes[a].shards) - len(s.nodes[b].shards) })
+			slices.SortFunc(s.byLoad, func(a, b int) int {
+				return cmp.Compare(s.nodes[a].load/s.nodes[a].capacity, s.nodes[b].load/s.nodes[b].capacity)
+			})
 		}
 		// The cost restarts at 0, as conflicts that can't be avoided would swamp its precision.
 		s.cost, s.trial = 0, s.trial[:0]
@@ -156,7 +159,7 @@ func (s *search) destination(shard int) int {
 // try moves a copy, unless that is impossible or adds a conflict.
 func (s *search) try(shard, from, to int) bool {
 	set := s.sets[shard]
-	if !s.canTake(shard, to) {
+	if !s.canTake(shard, to) || s.nodes[from].kept {
 		return false
 	}
 	conflictsAfter := s.conflicts(to, set) - conflict(&s.nodes[to].Node, &s.nodes[from].Node)

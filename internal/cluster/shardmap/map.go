@@ -40,6 +40,8 @@ type Map struct {
 	Grants LeaseGrants `json:"grants,omitzero"`
 	// ArchiveRetention needs RulesV7.
 	ArchiveRetention Retention `json:"archive_retention,omitzero"`
+	// MovesPaused keeps the planner from beginning to move or rebuild a copy. It needs RulesV7.
+	MovesPaused bool `json:"moves_paused,omitempty"`
 	// Rules is the version of the rules by which every shard applies its log, or is about to. It rises once every
 	// node knows a later one, and is zero in a cluster that began with RulesV1 and still has it.
 	Rules codec.Rules `json:"rules,omitempty"`

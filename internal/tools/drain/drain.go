@@ -35,6 +35,10 @@ func Start(ctx context.Context, cluster *admin.Client, names []string) (_ *admin
 	if err != nil {
 		return nil, 0, err
 	}
+	holdsCopies := func(n shardmap.Node) bool { return slices.Contains(names, n.Name) && m.Held(n.ID) > 0 }
+	if m.MovesPaused && slices.ContainsFunc(m.Nodes, holdsCopies) {
+		return nil, 0, errors.New(`moves are paused; run "lately moves resume" first`)
+	}
 	staying, err := stayingAddrs(m, names)
 	if err != nil {
 		return nil, 0, err
