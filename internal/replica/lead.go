@@ -125,8 +125,9 @@ func (c *Copy) Propose(data []byte, buffer *refcount.Buffer, rewind bool) (Posit
 func (c *Copy) replicate() {
 	now := c.env.Now()
 	for _, f := range c.lead.followers {
+		awaitsAck := f.pace == streaming && f.sent == c.log.last() && now < f.resendAt
 		// A dead node is sent nothing, so that it costs no memory or disk reads.
-		if f.trustedMatch == c.log.last() && f.pace == streaming || !c.env.Health(f.id).Alive {
+		if f.trustedMatch == c.log.last() && f.pace == streaming || awaitsAck || !c.env.Health(f.id).Alive {
 			continue
 		}
 		if f.sent < c.log.base && f.pace != loading {

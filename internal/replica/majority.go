@@ -28,6 +28,10 @@ func (r Membership) meetsEveryMajority(test func(NodeID) bool) bool {
 
 // MajorityValue returns the highest value that a majority has reached, or zero if there are no voters.
 func MajorityValue[T Index | Instant](r Membership, of func(NodeID) T) T {
+	if v := r.Voters; len(v) == 3 && r.Swap == (Swap{}) {
+		a, b, c := of(v[0]), of(v[1]), of(v[2])
+		return max(min(a, b), min(max(a, b), c))
+	}
 	values := make([]T, 0, 8)
 	for _, id := range r.Voters {
 		switch id {

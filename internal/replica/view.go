@@ -43,7 +43,10 @@ func (c *Copy) View() View {
 	if v.Trusted {
 		v.FreshAsOf, v.Confirmed = c.fresh.asOf, c.quorum.confirmed
 		v.InterimFrom, v.InterimUntil = c.interim()
-		v.CanExchange = c.isMajorityWith(c.votersInForce()...)
+		v.CanExchange = true
+		for _, r := range c.MembershipsInForce() {
+			v.CanExchange = v.CanExchange && r.has(c.self)
+		}
 	}
 	return v
 }

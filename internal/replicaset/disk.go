@@ -62,8 +62,11 @@ func (h *Host) releaseDurable() {
 		if m.To != h.self {
 			h.send(m)
 		} else if g := h.group(m.Group); g != nil {
-			g.copy.Step(&m)
-			h.touch(g)
+			if g.copy.Step(&m); m.Kind != replica.Stored || !g.isSteady {
+				h.touch(g)
+			} else if g.view.Leads { // a secondary has only to acknowledge
+				h.moveOn(g)
+			}
 		}
 	}
 	if n > 0 {

@@ -32,11 +32,12 @@ const _ = uint64(replica.MaxStaleness - 2*flow.SecondaryLag - 3*beatInterval)
 
 // group is a copy, with its state machine and the node's tasks, proposals and checkpoint for it.
 type group struct {
-	host  *Host
-	id    shardmap.ShardID
-	copy  *replica.Copy
-	dirty bool
-	view  *View
+	host *Host
+	id   shardmap.ShardID
+	copy *replica.Copy
+	view *View
+	// dirty says that Host.dirty has it. isSteady is as in steady.go, and hasApplied lasts from a task's end until the next Flush.
+	dirty, isSteady, hasApplied bool
 
 	machine  *store.Machine
 	task     *store.Task
@@ -74,13 +75,6 @@ func (h *Host) group(id shardmap.ShardID) *group {
 	return nil
 }
 
-func (h *Host) touch(g *group) {
-	if !g.dirty {
-		g.dirty = true
-		h.dirty = append(h.dirty, g)
-	}
-}
-
 func (h *Host) findGroup(id shardmap.ShardID) int {
 	i, _ := slices.BinarySearchFunc(h.groups, id, func(g *group, id shardmap.ShardID) int { return cmp.Compare(g.id, id) })
 	return i
@@ -111,7 +105,7 @@ func (g *group) setMachine(m *store.Machine) {
 		g.host.out.Retired = append(g.host.out.Retired, g.machine)
 	}
 	g.machine, g.task, g.applying = m, &store.Task{Group: g.id, Machine: m}, false
-	g.rules, g.damage = shardRules{}, damage{}
+	g.rules, g.damage, g.isSteady = shardRules{}, damage{}, false
 	g.host.noteErasure(g.host.now.WallMs) // the node may never apply the erasures of this copy's earlier entries
 	if u := &g.host.checkpointer; u.next == g {
 		u.next = nil
@@ -157,23 +151,36 @@ func (h *Host) inBranch(g *group, epoch replica.Epoch) *group {
 }
 
 func (h *Host) flushGroup(g *group) {
-	if g.id != shardmap.Catalog {
+	isSteady := h.staysSteady(g)
+	if !isSteady && g.id != shardmap.Catalog {
 		h.leadTail(g)
 		h.lendTail(g)
+	} else if isSteady && g.hasApplied && g.view.Leads {
+		h.leadTail(g) // the entries may cover some of its batches
 	}
+	g.hasApplied = false
 	g.copy.Flush()
 	if !g.applying && h.wantsTask(g) {
 		h.startTask(g)
 	}
 	g.copy.Evict()
-	h.publish(g)
+	if !isSteady {
+		h.review(g)
+	}
 	h.askAgainForFreshness(g)
+}
+
+// review publishes a group's view, and gives up the proposals that it may never commit.
+func (h *Host) review(g *group) {
+	h.counters.Reviews++
+	h.publish(g)
 	if len(g.proposals) > 0 && (!g.view.Leads || g.view.Epoch != g.proposals[0].at.Epoch) {
 		g.abandon(g.view.Epoch)
 	}
 	if g.copy.AwaitsRoom() {
 		g.abandon(0) // or its proposals would use up the write budget that the node's other shards share
 	}
+	g.isSteady = !g.dirty && h.mayGoSteady(g)
 }
 
 // abandon reports the group's proposals as abandoned. It keeps those of the given epoch if the copy is still primary.
@@ -270,7 +277,7 @@ func (h *Host) Applied(t *store.Task) {
 		if t.ErasedAt != 0 {
 			h.noteErasure(t.ErasedAt)
 		}
-		g.applying = false
-		h.touch(g)
+		g.applying, g.hasApplied = false, true
+		h.moveOn(g)
 	}
 }

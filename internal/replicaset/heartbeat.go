@@ -128,6 +128,11 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 		p.behindAt = h.now.Mono
 	}
 	h.rostersDue = h.rostersDue || b.Holder != p.last.Holder
+	if b.Room != p.last.Room {
+		for _, g := range h.groups {
+			h.touch(g)
+		}
+	}
 	p.last, p.lastAt, p.supports = *b, h.now.Mono, make([]Support, 0, len(b.Claims))
 	if b.Needed {
 		p.askedAt = h.now.Mono
@@ -149,7 +154,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 		for _, s := range b.Supports {
 			if g := h.group(s.Group); g != nil {
 				g.copy.OnSupport(p.id, s.Epoch, askedAt)
-				h.touch(g)
+				h.moveOn(g)
 			}
 		}
 	}
@@ -162,7 +167,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 			if g.copy.OnClaim(p.id, claim, askedAt) {
 				p.supports = append(p.supports, Support{g.id, claim.Epoch})
 			}
-			h.touch(g)
+			h.moveOn(g)
 		}
 	}
 	for _, g := range h.groups {

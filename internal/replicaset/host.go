@@ -246,8 +246,10 @@ func (h *Host) Flush() *Output {
 	h.askForKeptAnswers()
 	h.forwardTails()
 	for _, g := range h.dirty {
-		h.proposeDueSchema(g)
-		h.proposeAfterRound(g)
+		if !g.isSteady {
+			h.proposeDueSchema(g)
+			h.proposeAfterRound(g)
+		}
 	}
 	for h.releaseDurable(); len(h.dirty) > 0; h.releaseDurable() {
 		for i := 0; i < len(h.dirty); i++ { // flushing a group may touch it again

@@ -61,8 +61,14 @@ type peer struct {
 	watermarkIncarnation uint64
 }
 
+// findPeer returns a peer's place in the sorted list, which is too short for a binary search to pay.
 func (h *Host) findPeer(id shardmap.NodeID) (int, bool) {
-	return slices.BinarySearchFunc(h.peers, id, func(p *peer, id shardmap.NodeID) int { return cmp.Compare(p.id, id) })
+	for i, p := range h.peers {
+		if p.id >= id {
+			return i, p.id == id
+		}
+	}
+	return len(h.peers), false
 }
 
 func (h *Host) peer(id shardmap.NodeID) *peer {
@@ -227,8 +233,9 @@ func (h *Host) deliver(m *replica.Message) {
 	if m.Kind == replica.AskPledge {
 		h.Suspect(g.copy.View().Primary)
 	}
-	h.touch(g)
+	h.moveOn(g)
 	if m.Kind != replica.Append && m.Kind != replica.Ack {
+		h.touch(g)
 		h.tickSoon()
 		h.requestSync()
 	}

@@ -119,11 +119,16 @@ func (h *Host) Propose(id shardmap.ShardID, data []byte, buffer *refcount.Buffer
 	if g == nil {
 		return NotPrimary
 	}
-	h.publish(g)
+	r := Accepted
+	if !h.staysSteady(g) || h.refusalAsPrimary(g, g.view) != Accepted {
+		h.touch(g)
+		h.publish(g)
+		r = h.refusalAsPrimary(g, g.view)
+	}
 	if !g.view.Leads {
 		return NotPrimary
 	}
-	if r := h.refusalAsPrimary(g, g.view); r.refusesEverything() && (r != DiskBehind || id == shardmap.Catalog) {
+	if r.refusesEverything() && (r != DiskBehind || id == shardmap.Catalog) {
 		return r
 	}
 	if id != shardmap.Catalog && !h.store.Fits(replica.Entry{Data: data}) {
@@ -141,7 +146,7 @@ func (h *Host) propose(g *group, e replica.Entry, token any, rewind bool) Refusa
 	if token != nil {
 		g.proposals = append(g.proposals, proposal{at, token})
 	}
-	h.touch(g)
+	h.moveOn(g)
 	return Accepted
 }
 

@@ -125,8 +125,7 @@ func (h *Host) publish(g *group) {
 		h.beginTail(g)
 	}
 	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor(), Rules: h.appliedRules(g)}
-	v.StampAhead = g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs
-	v.Room = h.roomOf(g)
+	v.StampAhead, v.Room = h.isStampAhead(g), h.roomOf(g)
 	v.SchemaVersion = h.appliedSchema(g, &v)
 	v.LoggedSchema = v.SchemaVersion
 	if v.Leads && g.schema.epoch == v.Epoch {
@@ -150,8 +149,15 @@ func (h *Host) publish(g *group) {
 		h.noteTakeover(g)
 	}
 	h.sendHandover(g, g.view, &v)
-	published := v
-	g.view = &published
+	h.setView(g, v)
+}
+
+func (h *Host) isStampAhead(g *group) bool {
+	return g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs
+}
+
+func (h *Host) setView(g *group, v View) {
+	g.view = &v
 	slot, _ := h.readPath.slot(g.id)
 	h.readPath.views[slot].Store(g.view)
 	h.out.Changed = append(h.out.Changed, g.id)

@@ -13,6 +13,8 @@ type Counters struct {
 	Elections, Handovers, Checkpoints, Fetches, Superseded uint64
 	// Rollbacks are those of Superseded that a Watermark has shown.
 	Rollbacks uint64
+	// Reviews counts how often a step has reviewed a copy that wasn't steady.
+	Reviews uint64
 	// HandingOver is how many handovers were under way at the last tick.
 	HandingOver int
 }

@@ -71,6 +71,20 @@ func TestDeferredEntriesDoNotWaitOnANodeThatHasHadNoRound(t *testing.T) {
 	})
 }
 
+func TestEntriesAndHeartbeatsCauseNoReviewOfACopy(t *testing.T) {
+	tellOnce(t, crowded.with(func(s *shape) { s.shards = 12 }), func(s *story) {
+		w := s.newWriters(4, 10)
+		w.start(3000)
+		s.run(time.Second)
+		reviews, entries := s.n1.process.host.Status().Reviews, s.state(s.n1).End.Index
+		s.run(time.Second)
+		w.perSecond = 0
+		reviews, entries = s.n1.process.host.Status().Reviews-reviews, s.state(s.n1).End.Index-entries
+		const ticks = 10
+		s.expect(entries > 4*ticks && int(reviews) <= 2*ticks*s.shards, "with %d entries of a shard, each copy was reviewed %d times", entries, int(reviews)/s.shards)
+	})
+}
+
 // fleetRound is the time between a fleet's rounds, and fleetPromised the wait for an acknowledgement that the docs give there.
 const fleetRound, fleetPromised = 24 * time.Millisecond, 100 * time.Millisecond
 
