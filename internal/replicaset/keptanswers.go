@@ -2,8 +2,6 @@ package replicaset
 
 import (
 	"encoding/binary"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -86,7 +84,7 @@ func (rp *ReadPath) keepOrRecall(c *Check, as *reading, reply wire.Reply, start 
 	}
 	if p.recall(c, &reply, start) && c.MayWait && !as.view.Leads {
 		if !c.AwaitsKeptAnswer {
-			rp.wantedAnswers.add(KeptAnswer{Group: c.Shard, Query: query})
+			rp.wantedAnswers.Add(KeptAnswer{Group: c.Shard, Query: query})
 		}
 		c.AwaitsKeptAnswer = true
 		return as.reply, Hold
@@ -115,37 +113,13 @@ type KeptAnswer struct {
 	Answer  []byte
 }
 
-// wantedAnswers passes those requests from the workers to the host.
-type wantedAnswers struct {
-	hasAny atomic.Bool
-	mu     sync.Mutex
-	list   []KeptAnswer
-}
-
-func (w *wantedAnswers) add(request KeptAnswer) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.list = append(w.list, request)
-	w.hasAny.Store(true)
-}
-
-func (w *wantedAnswers) take() (list []KeptAnswer) {
-	if w.hasAny.Load() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		list, w.list = w.list, nil
-		w.hasAny.Store(false)
-	}
-	return list
-}
-
 // WantsStep reports whether the host should be stepped, to forward a batch, fill the rosters or fetch a kept answer.
 func (rp *ReadPath) WantsStep() bool {
-	return rp.awaitedTails.hasAny.Load() || rp.rostersWanted.Load() || rp.wantedAnswers.hasAny.Load()
+	return rp.awaitedTails.HasAny() || rp.rostersWanted.Load() || rp.wantedAnswers.HasAny()
 }
 
 func (h *Host) askForKeptAnswers() {
-	for _, request := range h.readPath.wantedAnswers.take() {
+	for _, request := range h.readPath.wantedAnswers.Take(nil) {
 		v := h.readPath.View(request.Group)
 		if v != nil && v.Primary != h.self && h.health(v.Primary).Alive {
 			h.frameTo(h.peer(v.Primary)).KeptAnswer = new(request)

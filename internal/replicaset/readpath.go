@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/handoff"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/rules6"
 	"github.com/latelydb/lately/internal/store"
@@ -55,9 +56,10 @@ type ReadPath struct {
 	regionLease      atomic.Pointer[RegionLease]
 	separateBoot     atomic.Uint32 // the node's wire.Boot, once a peer has shown another
 
-	wantedAnswers wantedAnswers
+	// wantedAnswers, and the shards whose open batches are awaited, go from the workers to the host.
+	wantedAnswers handoff.List[KeptAnswer]
+	awaitedTails  handoff.List[shardmap.ShardID]
 	hintBudget    memoryBudget
-	awaitedTails  awaitedTails
 	// confirmedAt is as in ConfirmedAt, slowestTrip is the longest of the peers' usual round trips, and savedAfterAt is about when the last
 	// check came that saves after. Each is a replica.Instant.
 	confirmedAt, slowestTrip, savedAfterAt atomic.Int64

@@ -182,7 +182,7 @@ func numberIf(counts bool, n tail.Number) tail.Number {
 
 // forwardTails takes the batches that answers wait for, and asks again about those that are overdue.
 func (h *Host) forwardTails() {
-	h.spareShards = h.readPath.awaitedTails.exchange(h.spareShards)
+	h.spareShards = h.readPath.awaitedTails.Take(h.spareShards)
 	for _, id := range h.spareShards {
 		h.takeBatch(id)
 	}

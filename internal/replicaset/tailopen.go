@@ -1,7 +1,6 @@
 package replicaset
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/adaptive"
@@ -93,33 +92,6 @@ type openTail struct {
 	hasHints                   atomic.Bool
 }
 
-// awaitedTails lists the shards whose open batches are awaited, until the host's next step.
-type awaitedTails struct {
-	hasAny atomic.Bool
-	mu     sync.Mutex
-	shards []shardmap.ShardID
-}
-
-func (a *awaitedTails) add(id shardmap.ShardID) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.shards = append(a.shards, id)
-	a.hasAny.Store(true)
-}
-
-// exchange leaves an empty list in the place of the one that it returns.
-func (a *awaitedTails) exchange(spare []shardmap.ShardID) []shardmap.ShardID {
-	if !a.hasAny.Load() {
-		return spare[:0]
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	shards := a.shards
-	a.shards = spare[:0]
-	a.hasAny.Store(false)
-	return shards
-}
-
 // awaitConfirmation puts an answer, and if need be its check's admitted update, into the open batch.
 func (rp *ReadPath) awaitConfirmation(c *Check, as *reading) {
 	p := &rp.pending[c.Shard]
@@ -151,7 +123,7 @@ func (rp *ReadPath) awaitConfirmation(c *Check, as *reading) {
 	}
 	if !t.isAwaited {
 		t.isAwaited = true
-		rp.awaitedTails.add(c.Shard)
+		rp.awaitedTails.Add(c.Shard)
 	}
 }
 
@@ -179,7 +151,7 @@ func (rp *ReadPath) NoteFailedEntry(id shardmap.ShardID) {
 	defer p.tail.mu.Unlock()
 	if p.tail.failed, p.tail.hasFailed = p.tail.number, true; !p.tail.isAwaited {
 		p.tail.isAwaited = true
-		rp.awaitedTails.add(id)
+		rp.awaitedTails.Add(id)
 	}
 }
 

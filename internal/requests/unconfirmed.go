@@ -1,12 +1,12 @@
 package requests
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/handoff"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -38,9 +38,7 @@ type unconfirmedAnswers struct {
 	due atomic.Int64
 
 	// progressed are the shards whose answers may now leave.
-	hasProgress atomic.Bool
-	mu          sync.Mutex
-	progressed  []shardmap.ShardID
+	progressed handoff.List[shardmap.ShardID]
 }
 
 type shardAnswers struct {
@@ -56,7 +54,7 @@ func (u *unconfirmedAnswers) init(shards int) {
 }
 
 func (u *unconfirmedAnswers) nextDue() flow.Instant {
-	if u.hasProgress.Load() {
+	if u.progressed.HasAny() {
 		return 0
 	}
 	return flow.Instant(u.due.Load())
@@ -71,22 +69,9 @@ func (u *unconfirmedAnswers) lookBy(at flow.Instant) {
 func (u *unconfirmedAnswers) noteProgress(shards []shardmap.ShardID) {
 	for _, id := range shards {
 		if u.byShard[id].count.Load() > 0 {
-			u.mu.Lock()
-			u.progressed = append(u.progressed, id)
-			u.hasProgress.Store(true)
-			u.mu.Unlock()
+			u.progressed.Add(id)
 		}
 	}
-}
-
-// takeProgressed leaves an empty list in the place of the one that it returns.
-func (u *unconfirmedAnswers) takeProgressed(spare []shardmap.ShardID) []shardmap.ShardID {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	shards := u.progressed
-	u.progressed = spare[:0]
-	u.hasProgress.Store(false)
-	return shards
 }
 
 func (op *operation) unconfirmed(reply *wire.Reply) unconfirmedAnswer {
@@ -169,16 +154,14 @@ func (s *Server) awaitConfirmation(op *operation, reply *wire.Reply) bool {
 }
 
 // HasConfirmed reports whether Worker.SendConfirmed has answers to send.
-func (s *Server) HasConfirmed() bool { return s.unconfirmed.hasProgress.Load() }
+func (s *Server) HasConfirmed() bool { return s.unconfirmed.progressed.HasAny() }
 
 // SendConfirmed sends the answers that have been confirmed, or can wait no longer. RunDue does so too.
 func (w *Worker) SendConfirmed(now flow.Instant) {
 	u := &w.server.unconfirmed
-	if u.hasProgress.Load() {
-		w.confirmedShards = u.takeProgressed(w.confirmedShards)
-		for _, id := range w.confirmedShards {
-			w.sendConfirmedOf(id, now)
-		}
+	w.confirmedShards = u.progressed.Take(w.confirmedShards)
+	for _, id := range w.confirmedShards {
+		w.sendConfirmedOf(id, now)
 	}
 	if due := u.due.Load(); int64(now) >= due && u.due.CompareAndSwap(due, int64(flow.Never)) {
 		for id := range u.byShard {
