@@ -33,6 +33,8 @@ type channel struct {
 	client *Client
 	conn   *Conn
 	id     datagram.ID
+	// startedAt is when its first hello left.
+	startedAt flow.Instant
 	// resendAt is zero unless the channel is channels.waiting[place]. resends counts those since the node last sent bytes.
 	resendAt flow.Instant
 	place    int
@@ -130,7 +132,7 @@ func (c *Client) startChannel(conn *Conn) {
 	n.passedTrial = false
 	const slots = uint64(len(c.nodeCache))
 	id := datagram.ID(c.config.Rand.Uint64()/slots*slots + uint64(n.id)%slots)
-	conn.channel = &channel{id: id, client: c, conn: conn}
+	conn.channel = &channel{id: id, client: c, conn: conn, startedAt: c.now}
 	conn.channel.Caller = datagram.NewCaller(c.channels.ticket, n.id, id, conn.channel)
 	c.channels.byID[id] = conn
 	if c.now < n.frozenUntil { // it sends nothing, and gives way to TCP when the time is up
@@ -191,6 +193,7 @@ func (c *Client) writeToChannel(conn *Conn) bool {
 		return ch != nil
 	}
 	frames := c.TakeFrames(conn, wire.Requests{})
+	ch.SetNearest(c.nearestForNodes())
 	ch.Write(frames.Bytes(), c.wallMs())
 	if ch.lender != nil {
 		frames.Reset()
@@ -295,6 +298,7 @@ func (c *Client) ReceiveDatagram(packet []byte) {
 			ch.restartWait()
 		}
 	case datagram.Challenged:
+		c.timeNode(n.id, ch.startedAt)
 		c.detector.alarms.note(ch.resends > 0 && !ch.dormant)
 		ch.staysAwake = true // its cookie would expire
 		c.wake(conn)

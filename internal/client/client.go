@@ -126,6 +126,7 @@ type Client struct {
 	continued *View // the last of the previous lineage, if its calls went on
 	limits    checkLimits
 	detector  detector
+	nearest   nearestNode
 	pathsDue  flow.Instant
 	// phase keeps the reviews of many clients apart.
 	phase time.Duration

@@ -338,6 +338,8 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 		c.noteMapVersion(conn, reply.Position)
 		c.takeReports(conn.node, reply.Body)
 	case index == inquirySlot, reply.Tag == wire.TagRollCall:
+	case index == nearestSlot:
+		c.receiveNearestPong(conn)
 	case index == mapVersionSlot:
 		c.receiveMapVersion(conn, reply)
 	case index >= firstPathSlot && index-firstPathSlot < uint64(len(c.shards)):

@@ -180,6 +180,7 @@ func (c *Client) maintain() {
 		*c.cacheSlot(n.id) = nil
 		return true
 	})
+	c.seekNearest()
 	c.forgetCooledKeys()
 	c.detector.alarms.fade()
 	c.maintainAt = flow.Never

@@ -92,10 +92,14 @@ func (n *Node) ServeDatagrams(addr netip.AddrPort, access DatagramAccess) error 
 }
 
 func (s *datagramSocket) send(to netip.AddrPort, packet []byte) {
-	s.socket.Queue(to, packet)
-	if s.queued.Add(1); s.corks.Load() == 0 {
+	if s.queue(to, packet); s.corks.Load() == 0 {
 		s.flush()
 	}
+}
+
+func (s *datagramSocket) queue(to netip.AddrPort, packet []byte) {
+	s.socket.Queue(to, packet)
+	s.queued.Add(1)
 }
 
 // endSession first runs the operations that came ahead of the channel's end.

@@ -97,6 +97,17 @@ func (n *Node) enqueue(f *replicaset.Frame) (_ *link, mustFlush bool) {
 	return l, mustFlush
 }
 
+// flushLinks begins with the links that checks wait for.
+func flushLinks(links []*link) {
+	for _, purpose := range [...]wire.Purpose{wire.Heartbeat, wire.Log} {
+		for _, l := range links {
+			if l.purpose == purpose {
+				l.flush(false)
+			}
+		}
+	}
+}
+
 // flush sends frames until the queue is empty. Unless mayWait is set, it leaves what needs waiting to the link's goroutine.
 func (l *link) flush(mayWait bool) {
 	for {

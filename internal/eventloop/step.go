@@ -104,12 +104,14 @@ func (n *Node) stepAndUnlock(input func(*replicaset.Host)) bool {
 			links = append(links, l)
 		}
 	}
+	passes := n.queuePasses(out.Passes)
 	n.carryOut(at.Mono, out)
 	n.stepping.Store(false)
 	n.mu.Unlock()
-	for _, l := range links {
-		l.flush(false)
+	if passes != nil {
+		passes.flush()
 	}
+	flushLinks(links)
 	return true
 }
 

@@ -32,7 +32,7 @@ func fullFrame() *Frame {
 		Handover: &rules6.Handover{Group: 33, Epoch: 34, MayMissFor: 35, InDoubt: true, Voters: []shardmap.NodeID{1, 2, 3}, Cleared: []shardmap.NodeID{2}},
 		Tails: tail.Messages{
 			Holder:   40,
-			Forwards: []tail.Forward{{Group: 41, Epoch: 42, After: 43, Through: 44, Batches: []byte{45}, Covered: tail.Place{Epoch: 46, Index: 47}, FlagFor: 48, WantsReport: true}},
+			Forwards: []tail.Forward{{Group: 41, Epoch: 42, After: 43, Through: 44, Batches: []byte{45}, Covered: tail.Place{Epoch: 46, Index: 47}, FlagFor: 48, WantsReport: true, Passes: []byte{49}, PassAs: 50}},
 			Confirms: []tail.Confirm{{Group: 49, Epoch: 50, Through: 51, Held: 52, Covered: tail.Place{Epoch: 53, Index: 54}, Refused: true}},
 			Reports:  []tail.Report{{Group: 55, Epoch: 56, Holder: 57, Batches: []byte{58}, Covered: tail.Place{Epoch: 59, Index: 60}, FlagFor: 61, Hints: []byte{62}}},
 		},

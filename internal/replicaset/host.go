@@ -74,6 +74,8 @@ type Output struct {
 	Changed []shardmap.ShardID
 	// Confirmed are the shards whose ReadPath.TailProgress has changed.
 	Confirmed []shardmap.ShardID
+	// Passes is a run of tail.Pass, to be sent from the node's port for datagrams.
+	Passes []byte
 	// Marked shards are for the operator to hear of.
 	Marked []MarkedShard
 	// Retired machines are to be closed, and Obsolete checkpoints removed.
@@ -116,6 +118,7 @@ type Host struct {
 	tailsDue      replica.Instant
 	spareShards   []shardmap.ShardID
 	spareCommands []byte
+	sparePasses   []byte
 	// rostersDue asks planRosters to look at every shard.
 	rostersDue, wasRestoring bool
 
@@ -270,7 +273,7 @@ func (h *Host) Flush() *Output {
 	o := &h.out
 	*o = Output{
 		Frames: emptied(o.Frames), Tasks: emptied(o.Tasks), Abandoned: emptied(o.Abandoned), Fetches: o.Fetches[:0],
-		Changed: o.Changed[:0], Confirmed: o.Confirmed[:0], Retired: emptied(o.Retired), Obsolete: o.Obsolete[:0], TestDials: o.TestDials[:0],
+		Changed: o.Changed[:0], Confirmed: o.Confirmed[:0], Passes: o.Passes[:0], Retired: emptied(o.Retired), Obsolete: o.Obsolete[:0], TestDials: o.TestDials[:0],
 	}
 	return &h.flushed
 }

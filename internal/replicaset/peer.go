@@ -54,8 +54,9 @@ type peer struct {
 	port      portTest
 	// outbox has this step's messages, and tails its tail.Forwards and tail.Confirms.
 	outbox, tails *Frame
-	// usualTrip is the median of roundTrips. Until lateUntil, other peers are asked first to confirm a batch.
-	usualTrip, lateUntil replica.Instant
+	// usualTrip is the median of roundTrips.
+	usualTrip replica.Instant
+	lateness
 	// watermark is the highest that it has sent in watermarkIncarnation.
 	watermark            Watermark
 	watermarkIncarnation uint64
@@ -123,12 +124,12 @@ func (h *Host) outboxTo(p *peer) *Frame {
 
 func (h *Host) flushPeers() {
 	for _, p := range h.peers {
-		if f := p.tails; f != nil {
-			p.tails = nil
-			h.output(p, f)
-		}
 		if f := p.outbox; f != nil {
 			f.Known, p.outbox = h.incarnationsBehind(f.Messages), nil
+			h.output(p, f)
+		}
+		if f := p.tails; f != nil { // with the higher watermark, as passOn needs
+			p.tails = nil
 			h.output(p, f)
 		}
 		if h.beatForRenewal(p); p.beatDue {
@@ -198,7 +199,7 @@ func (h *Host) Receive(f *Frame) {
 	if f.Heartbeat != nil {
 		h.onHeartbeat(p, f.Heartbeat)
 	}
-	h.receiveTails(p, &f.Tails)
+	h.receiveTails(p, f)
 	h.receiveRules6(f)
 	if f.KeptAnswer != nil {
 		h.receiveKeptAnswer(f.From, *f.KeptAnswer)

@@ -12,14 +12,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-const (
-	// A primary asks all other voters once a batch has waited for confirmMargin more than two usual round trips. The waits then double.
-	confirmMargin = 2 * time.Millisecond
-	// lateFor is how long a peer that has caused such a wait is asked last.
-	lateFor = time.Second
-	// MaxConfirmWait is the longest that an answer waits.
-	MaxConfirmWait = 2 * time.Second
-)
+// MaxConfirmWait is the longest that an answer waits.
+const MaxConfirmWait = 2 * time.Second
 
 // tailLead is a serving primary's state of its tail. It outlasts a handover, since answers may still wait for it.
 type tailLead struct {
@@ -53,14 +47,16 @@ type uncoveredBatch struct {
 // tailPeer is what a primary knows of another voter's tail.
 type tailPeer struct {
 	id     shardmap.NodeID
+	zone   string
 	holder tail.Holder
 	// It has been asked to confirm the batches up to asked, and been sent those up to sent. The rest is as in its last tail.Confirm.
 	asked, sent, confirmed, held tail.Number
 	covered                      tail.Place
 	// isFlagged says that its last Forward had a FlagFor, and hasReplied that it has confirmed or refused any.
 	isFlagged, hasReplied bool
-	// isChosen is scratch space.
+	// isChosen says that it was asked first about the newest batch.
 	isChosen bool
+	passing
 }
 
 func (l *tailLead) peer(id shardmap.NodeID) *tailPeer {
@@ -108,7 +104,7 @@ func (h *Host) beginTail(g *group) {
 	g.tail.lead = l
 	t := &h.readPath.pending[g.id].tail
 	t.mu.Lock()
-	t.TailProgress, t.number, t.commands, t.hasFailed = l.TailProgress, 1, t.commands[:0], false
+	t.TailProgress, t.number, t.commands, t.passes, t.hasFailed = l.TailProgress, 1, t.commands[:0], t.passes[:0], false
 	t.mu.Unlock()
 	h.out.Confirmed = append(h.out.Confirmed, g.id)
 	h.followVoters(g, l)
@@ -145,6 +141,9 @@ func (h *Host) followVoters(g *group, l *tailLead) {
 			}
 		}
 	}
+	l.onePeerSuffices = slices.ContainsFunc(l.peers, func(one tailPeer) bool {
+		return l.isMajority(true, func(p *tailPeer) bool { return p.id == one.id })
+	})
 	h.sortPeers(g, l)
 }
 
@@ -153,6 +152,10 @@ func (h *Host) sortPeers(g *group, l *tailLead) {
 	want := h.shards.Group(g.id).Want
 	rank := func(p tailPeer) uint { return uint(slices.Index(want, p.id)) }
 	slices.SortStableFunc(l.peers, func(a, b tailPeer) int { return cmp.Compare(rank(a), rank(b)) })
+	for i := range l.peers {
+		node, _ := h.shards.Node(l.peers[i].id)
+		l.peers[i].zone = node.Zone
+	}
 }
 
 // majority returns the highest number that a majority of every membership in force has reached.
@@ -209,6 +212,7 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 	batch := tail.Batch{Place: tail.Place{Epoch: t.epoch, Index: t.number}, Commands: t.commands}
 	isPartial, hasFailed, failed := t.isPartial, t.hasFailed, t.failed
 	t.number, t.commands, h.spareCommands = t.number+1, h.spareCommands[:0], t.commands
+	t.passes, h.sparePasses = h.sparePasses[:0], t.passes
 	t.isAwaited, t.isPartial, t.hasFailed = false, false, false
 	t.mu.Unlock()
 	if g == nil || g.tail.lead == nil {
@@ -226,6 +230,7 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 		h.noteFailedBatches(g, l)
 	}
 	if h.advanceTail(g, l); h.awaitsPeers(g, l) {
+		h.assignPasses(g, l, h.sparePasses)
 		h.askFewestPeers(g, l)
 	}
 }
@@ -249,15 +254,14 @@ func (h *Host) awaitsPeers(g *group, l *tailLead) bool {
 	return l.confirmed < l.last || l.held < l.lastUpdate && h.mayHold(g, l)
 }
 
-// askFewestPeers forwards to the promptest peers that make a majority. Among three copies that is one.
+// askFewestPeers forwards to the peers that have answers to pass, and to the promptest ones until they make a majority.
 func (h *Host) askFewestPeers(g *group, l *tailLead) {
 	needsHolders, selfHolds := l.held < l.lastUpdate && h.mayHold(g, l), h.tails.Holder().IsIn(l.roster.listed)
 	isChosen := func(p *tailPeer) bool { return p.isChosen }
 	holds := func(p *tailPeer) bool { return p.isChosen && tail.Lists(l.roster.listed, p.id) }
 	for i := range l.peers {
-		l.peers[i].isChosen = false
+		l.peers[i].isChosen = len(l.peers[i].passes) > 0
 	}
-	var usual time.Duration
 	for range l.peers {
 		lacksMajority := !l.isMajority(true, isChosen)
 		if !lacksMajority && (!needsHolders || l.isMajority(selfHolds, holds)) {
@@ -275,28 +279,20 @@ func (h *Host) askFewestPeers(g *group, l *tailLead) {
 		if best == nil {
 			break
 		}
-		best.isChosen, usual = true, max(usual, h.peer(best.id).usualTrip)
-		h.forward(g, l, best, needsHolders)
+		best.isChosen = true
 	}
-	if l.firstPatience = confirmMargin + 2*usual; l.retryAt == 0 {
+	var usual time.Duration
+	for i := range l.peers {
+		if p := &l.peers[i]; p.isChosen {
+			usual = max(usual, h.peer(p.id).usualTrip)
+			h.forward(g, l, p, needsHolders)
+		}
+	}
+	if l.firstPatience = patienceFor(usual); l.retryAt == 0 {
 		l.retryAt, l.patience = h.now.Mono+l.firstPatience, l.firstPatience
 	}
 	if !g.tail.isListed {
 		g.tail.isListed, h.awaitedGroups = true, append(h.awaitedGroups, g)
-	}
-}
-
-// costOfAsking ranks a peer, or is flow.Never for a dead one. Round trips that differ by less than confirmMargin mostly rank alike.
-func (h *Host) costOfAsking(id shardmap.NodeID, cannotHold bool) time.Duration {
-	switch p := h.peer(id); {
-	case !h.alive(p) || p.gone:
-		return flow.Never
-	case h.now.Mono < p.lateUntil:
-		return time.Hour + p.lateUntil - h.now.Mono
-	case cannotHold:
-		return time.Minute
-	default:
-		return p.usualTrip / confirmMargin
 	}
 }
 
@@ -307,7 +303,7 @@ func (h *Host) askAllPeers(g *group, l *tailLead) {
 		p := &l.peers[i]
 		lacksBatches := p.held < min(p.confirmed, p.sent)
 		if p.isChosen && (p.confirmed < p.asked || lacksBatches) {
-			h.peer(p.id).lateUntil = h.now.Mono + lateFor
+			h.peer(p.id).noteLate(h.now.Mono, l.firstPatience)
 		}
 		if lacksBatches {
 			p.sent = p.held
@@ -334,6 +330,7 @@ func (h *Host) forward(g *group, l *tailLead, p *tailPeer, needsHolders bool) {
 		h.tails.After(g.id, tail.Place{Epoch: l.epoch, Index: m.After}, func(b tail.Batch) { f.tailBytes = b.AppendTo(f.tailBytes) })
 		m.Batches = f.tailBytes[start:]
 	}
+	l.addPasses(f, &m, p)
 	p.asked, p.isFlagged = l.last, m.FlagFor > 0
 	f.Tails.Forwards = append(f.Tails.Forwards, m)
 }
@@ -357,15 +354,18 @@ func (h *Host) onConfirm(from *peer, holder tail.Holder, m *tail.Confirm) {
 	}
 	l := g.tail.lead
 	p := l.peer(from.id)
+	l.notePassed(p, m)
 	switch p.hasReplied = true; {
 	case m.Refused && g.ledTail() == nil:
 		l.isOver = l.isOver || m.Through > l.confirmed
 	case m.Refused:
 		if p.isChosen && l.retryAt != 0 && h.now.Mono >= from.lateUntil {
-			l.retryAt, from.lateUntil = h.now.Mono, h.now.Mono+lateFor
+			l.retryAt = h.now.Mono
+			from.noteLate(h.now.Mono, lateAfterRefusal)
 		}
 	case m.Through >= p.confirmed:
 		h.readPath.confirmedAt.Store(int64(h.now.Mono))
+		from.notePrompt(h.now.Mono)
 		h.rostersDue = h.rostersDue || p.covered.Epoch != m.Covered.Epoch
 		p.holder, p.confirmed, p.held, p.covered = holder, m.Through, m.Held, m.Covered
 	}
@@ -409,6 +409,7 @@ func (h *Host) advanceTail(g *group, l *tailLead) {
 		own := numberIf(h.tails.Holder().IsIn(listed), l.last)
 		l.held = max(l.held, l.majority(own, func(p *tailPeer) tail.Number { return numberIf(p.holder.IsIn(listed), p.held) }))
 	}
+	l.giveUpPasses()
 	// Commits raise held whatever the peers do, so they must not put off the next try for a confirmation.
 	isStuck := l.confirmed == before.confirmed && l.confirmed < l.last || l.held == before.held && l.held < min(l.confirmed, l.lastUpdate)
 	if l.retryAt != 0 && !isStuck && l.TailProgress != before {

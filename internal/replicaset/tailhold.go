@@ -25,9 +25,10 @@ type copyTail struct {
 	votersDue, mayChangeVoters bool
 }
 
-func (h *Host) receiveTails(from *peer, m *tail.Messages) {
+func (h *Host) receiveTails(from *peer, f *Frame) {
+	m := &f.Tails
 	for i := range m.Forwards {
-		h.onForward(from, &m.Forwards[i])
+		h.onForward(from, &f.Watermarks, &m.Forwards[i])
 	}
 	for i := range m.Confirms {
 		h.onConfirm(from, m.Holder, &m.Confirms[i])
@@ -39,13 +40,13 @@ func (h *Host) receiveTails(from *peer, m *tail.Messages) {
 
 // onForward confirms a primary's epoch, and holds its batches. A copy that has entered a later epoch holds no more, since it may
 // have reported its tail.
-func (h *Host) onForward(from *peer, m *tail.Forward) {
+func (h *Host) onForward(from *peer, w *Watermarks, m *tail.Forward) {
 	g, reply := h.group(m.Group), tail.Confirm{Group: m.Group, Epoch: m.Epoch, Through: m.Through, Refused: true}
 	if g != nil && g.id != shardmap.Catalog {
 		isOfEpoch := g.copy.Ballot().Epoch == m.Epoch
 		if reply.Refused = !g.copy.Confirms(from.id, m.Epoch); isOfEpoch && !reply.Refused {
 			h.hold(g, m)
-			reply.Held, reply.Covered = g.tail.held.Index, g.tail.covered
+			reply.Held, reply.Covered, reply.HasPassed = g.tail.held.Index, g.tail.covered, h.passOn(g, from, w, m)
 		}
 		if isOfEpoch && m.WantsReport && h.disk.synced >= g.tail.ballotAt {
 			h.report(g, from, m.Epoch)

@@ -52,6 +52,10 @@ type TailProgress struct {
 	failed tail.Number
 	// isOver says that no further batch will be confirmed.
 	isOver bool
+	// onePeerSuffices says that some secondary makes a majority with this node. No peer is known to have passed on the answers of
+	// the batches up to unpassed.
+	onePeerSuffices bool
+	unpassed        tail.Number
 }
 
 // Of judges one answer.
@@ -82,6 +86,8 @@ type openTail struct {
 	number    tail.Number
 	isAwaited bool
 	commands  []byte
+	// passes is a run of its answers, for secondaries to send on.
+	passes []byte
 	// isPartial says that an answer counts an update which commands lacks, so that only the commit can confirm the batch.
 	isPartial bool
 	// hasFailed tells the host of a failed entry.

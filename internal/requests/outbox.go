@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/poison"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/datagram"
 )
 
 // IdleBufferBytes is the largest buffer that a connection keeps while it has no use for it.
@@ -17,6 +18,8 @@ const IdleBufferBytes = 16 << 10
 // At most one goroutine sends at a time, and takes all that has gathered.
 type outbox struct {
 	conn Conn
+	// channel is conn, if that is one.
+	channel *datagram.Channel
 	// unacknowledged counts the client's writes that are admitted and have no reply yet.
 	unacknowledged atomic.Int64
 	// hurriedAt is when the client last said that a caller waits for the writes so far.
@@ -73,10 +76,14 @@ func (o *outbox) add(r wire.Reply) int {
 	return len(o.waiting)
 }
 
-func (o *outbox) append(r wire.Reply) {
+func (o *outbox) appendReply(dst []byte, r wire.Reply) []byte {
 	if !o.takesOrigin.Load() {
 		r.Origin = wire.Origin{}
 	}
+	return wire.AppendReply(dst, r)
+}
+
+func (o *outbox) append(r wire.Reply) {
 	const usualHeadBytes = 40
 	switch needs := len(o.waiting) + usualHeadBytes + len(r.Body); {
 	case needs <= cap(o.waiting):
@@ -87,7 +94,7 @@ func (o *outbox) append(r wire.Reply) {
 	case cap(o.waiting) < len(largeBuffer{}):
 		o.moveTo(largeBuffers.Get().(*largeBuffer)[:])
 	}
-	o.waiting = wire.AppendReply(o.waiting, r)
+	o.waiting = o.appendReply(o.waiting, r)
 }
 
 func (o *outbox) flush() {

@@ -9,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/datagram"
 )
 
 // Conn is the sending half of a client's connection. Neither method may block.
@@ -57,6 +58,7 @@ type Session struct {
 func (s *Server) NewSession(conn Conn, rights func() wire.Rights, audit func(act string)) *Session {
 	const aboveAnyOffset = flow.Never / 2
 	session := &Session{out: outbox{conn: conn}, currentRights: rights, audit: audit, number: s.sessions.Add(1), clockOffset: aboveAnyOffset}
+	session.out.channel, _ = conn.(*datagram.Channel)
 	session.Clock = &session.ownClock
 	session.told.nodes.Store(s.news.nodesChanged.Load())
 	s.open.Store(session.number, session)

@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/datagram"
 )
 
 const (
@@ -28,6 +29,9 @@ type unconfirmedAnswer struct {
 	// at its caller's deadline would only send later checks to other copies. If only its holders are missing, it leaves with a flag at flagAt.
 	reviewAt, patience, flagAt, endAt flow.Instant
 	tardyAt                           flow.Instant
+	// sealedAs, unless it is zero, is its number in its client's channel. isForwarded says that it has gone with its batch.
+	sealedAs    datagram.MessageNumber
+	isForwarded bool
 }
 
 // unconfirmedAnswers are those of all shards.
@@ -142,6 +146,9 @@ func (s *Server) awaitConfirmation(op *operation, reply *wire.Reply) bool {
 		op.session.out.add(a.Reply)
 		return true
 	}
+	if progress.MayPass(a.awaits) {
+		s.pass(op.Shard, &a)
+	}
 	var buffer []byte
 	if n := len(shard.list); n < cap(shard.list) {
 		buffer = shard.list[:n+1][n].Body
@@ -187,8 +194,13 @@ func (w *Worker) sendConfirmedOf(id shardmap.ShardID, now flow.Instant) {
 			continue
 		}
 		s.noteAnswer(now, a.tardyAt)
-		a.session.out.add(a.Reply)
-		w.retried, freed, a.session = append(w.retried, &a.session.out), freed+size, nil
+		if a.sealedAs != 0 {
+			a.release(&progress)
+		} else {
+			a.session.out.add(a.Reply)
+			w.retried = append(w.retried, &a.session.out)
+		}
+		freed, a.session = freed+size, nil
 		if cap(a.Body) > maxKeptBody {
 			a.Body = nil
 		}

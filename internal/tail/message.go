@@ -23,6 +23,9 @@ type Forward struct {
 	// FlagFor is how long a successor must flag its answers, for attempts that are in no batch.
 	FlagFor     time.Duration
 	WantsReport bool
+	// Passes is a run for the receiver to send on once it has confirmed. Unless PassAs is zero, it must first hold all batches, as that holder.
+	Passes []byte
+	PassAs Holder
 }
 
 // Confirm is the reply to a Forward.
@@ -35,6 +38,8 @@ type Confirm struct {
 	Covered Place
 	// Refused says that the sender may have helped a later primary, or has no copy.
 	Refused bool
+	// HasPassed says that it has sent the Forward's passes on.
+	HasPassed bool
 }
 
 // Report gives a copy's tail to the candidate or the primary of Epoch. The sender holds no further batch of an earlier epoch.
@@ -72,13 +77,13 @@ func (m *Messages) Append(dst []byte) []byte {
 	for i := range m.Forwards {
 		f := &m.Forwards[i]
 		dst = varint.Append(dst, uint64(f.Group), uint64(f.Epoch), uint64(f.After), uint64(f.Through), uint64(f.FlagFor), varint.Flags(f.WantsReport))
-		dst = codec.AppendBytes(f.Covered.Append(dst), f.Batches)
+		dst = varint.Append(codec.AppendBytes(codec.AppendBytes(f.Covered.Append(dst), f.Batches), f.Passes), uint64(f.PassAs))
 	}
 	if dst = varint.Append(dst, uint64(len(m.Confirms))); len(m.Confirms) > 0 {
 		dst = varint.Append(dst, uint64(m.Holder))
 	}
 	for _, c := range m.Confirms {
-		dst = c.Covered.Append(varint.Append(dst, uint64(c.Group), uint64(c.Epoch), uint64(c.Through), uint64(c.Held), varint.Flags(c.Refused)))
+		dst = c.Covered.Append(varint.Append(dst, uint64(c.Group), uint64(c.Epoch), uint64(c.Through), uint64(c.Held), varint.Flags(c.Refused, c.HasPassed)))
 	}
 	dst = varint.Append(dst, uint64(len(m.Reports)))
 	for i := range m.Reports {
@@ -94,7 +99,7 @@ func (m *Messages) Read(r *varint.Reader) {
 	for range r.Count() {
 		f := Forward{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), After: Number(r.Uvarint()), Through: Number(r.Uvarint()), FlagFor: readFlagFor(r)}
 		r.Flags(&f.WantsReport)
-		f.Covered, f.Batches = replica.ReadPosition(r), r.Bytes()
+		f.Covered, f.Batches, f.Passes, f.PassAs = replica.ReadPosition(r), r.Bytes(), r.Bytes(), Holder(r.Uvarint())
 		m.Forwards = append(m.Forwards, f)
 	}
 	confirms := r.Count()
@@ -103,7 +108,7 @@ func (m *Messages) Read(r *varint.Reader) {
 	}
 	for range confirms {
 		c := Confirm{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), Through: Number(r.Uvarint()), Held: Number(r.Uvarint())}
-		r.Flags(&c.Refused)
+		r.Flags(&c.Refused, &c.HasPassed)
 		c.Covered = replica.ReadPosition(r)
 		m.Confirms = append(m.Confirms, c)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire/datagram"
 )
 
@@ -17,10 +18,7 @@ const ticketRenewal = 10 * time.Second
 var ticketIssuer = datagram.NewIssuer(make([]byte, 32), [16]byte{}, shardmap.Lineage{})
 
 // datagramSocket is a process's UDP socket. A client's address is only a port.
-type datagramSocket struct {
-	*datagram.Listener[*requestQueue]
-	callers map[uint16]*caller
-}
+type datagramSocket = *datagram.Listener[*requestQueue]
 
 // useDatagrams gives the client a ticket now, and new ones for as long as it lives.
 func (l *caller) useDatagrams() {
@@ -32,8 +30,9 @@ func (l *caller) useDatagrams() {
 
 // changePort is what a NAT does once it has forgotten the client.
 func (l *caller) changePort() {
-	l.c.network.lastPort++
-	l.port = l.c.network.lastPort
+	n := &l.c.network
+	n.ports = append(n.ports, l)
+	l.port = uint16(len(n.ports))
 }
 
 // carryDatagram loses, doubles and reorders as the network's conditions say.
@@ -58,18 +57,17 @@ func (l *caller) sendDatagram(on *client.Conn, packet []byte) {
 }
 
 func (p *process) receiveDatagram(from *caller, port uint16, packet []byte) {
-	if p.socket.Listener == nil {
-		p.socket = datagramSocket{datagram.NewListener(datagram.Config[*requestQueue]{
+	if p.socket == nil {
+		p.socket = datagram.NewListener(datagram.Config[*requestQueue]{
 			Self: p.id, Issuer: func() datagram.Issuer { return ticketIssuer }, Emit: p.sendDatagram,
 			Accept: func(_ datagram.Holder, channel *datagram.Channel) (*requestQueue, bool) {
 				p.c.stats["channels opened"]++
 				return &requestQueue{session: p.newSession(channel)}, true
 			},
 			Ended: p.endSession,
-		}), map[uint16]*caller{}}
+		})
 	}
 	p.packets++
-	p.socket.callers[port] = from
 	p.socket.Advance(p.Mono(), p.WallMs())
 	p.socket.Receive(netip.AddrPortFrom(netip.IPv6Loopback(), port), packet, func(q *requestQueue, message []byte) error {
 		if p.c.trace != nil {
@@ -82,8 +80,17 @@ func (p *process) receiveDatagram(from *caller, port uint16, packet []byte) {
 	})
 }
 
+func (p *process) sendPasses(passes []byte) {
+	for pass := range tail.Passes(passes) {
+		p.c.stats[answersPassed]++
+		p.sendDatagram(pass.To, pass.Packet)
+	}
+}
+
+const answersPassed = "answers passed on"
+
 func (p *process) sendDatagram(to netip.AddrPort, packet []byte) {
-	l, packet := p.socket.callers[to.Port()], bytes.Clone(packet)
+	l, packet := p.c.network.ports[to.Port()-1], bytes.Clone(packet)
 	l.packets++
 	p.packets++
 	p.c.network.carryDatagram(link{p.id, l.id}, p.spent, packet, func() {

@@ -34,8 +34,9 @@ type network struct {
 	dropsSegment func(link, int) bool
 	// refusesDial, if set, says where a firewall answers a client's SYN with a reset.
 	refusesDial func(link) bool
-	lastPort    uint16
-	buffer      []byte
+	// ports has the client that has had each port, from 1.
+	ports  []*caller
+	buffer []byte
 	// lateUntil is when the last late packet arrives.
 	lateUntil time.Duration
 }

@@ -137,6 +137,7 @@ func (p *process) step(input func()) {
 		p.send(f)
 		f.Recycle()
 	}
+	p.sendPasses(out.Passes)
 	if out.Sync {
 		p.sync()
 	}

@@ -141,9 +141,19 @@ func (s *story) startMayflies(calls *[]*call, isOver *bool, mayBeMarked bool) {
 
 // In TestSeeds most senders live, and send again what a tail has lost. The oracle refuses a mark that too few failures explain.
 func TestPendingEventsOfDeadSendersAreSavedOrMarkedUnderRandomFaults(t *testing.T) {
+	tellOfMayflies(t, false)
+}
+
+func TestPassedEventsOfDeadSendersAreSavedOrMarkedUnderRandomFaults(t *testing.T) {
+	tellOfMayflies(t, true)
+}
+
+func tellOfMayflies(t *testing.T, datagrams bool) {
+	t.Helper()
 	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
 		r := rand.New(newSource(seed + 777000))
 		shape := randomShape(r)
+		shape.datagrams = datagrams
 		shape.round = pick(r, 12*time.Millisecond, 100*time.Millisecond, 150*time.Millisecond)
 		s := newStory(seed, shape)
 		if err := s.catch(s.runFaultsBesideMayflies); err != nil {

@@ -13,7 +13,7 @@ import (
 // Channels therefore borrow their buffers, and hold none while they are idle.
 
 // workspace is the memory in which a datagram is built or opened.
-type workspace struct{ packet, plain [MaxBytes]byte }
+type workspace struct{ packet, plain, data [MaxBytes]byte }
 
 var (
 	workspaces = sync.Pool{New: func() any { return new(workspace) }}

@@ -155,8 +155,9 @@ func (c *Caller) receiveRecord(packet []byte, take func(message []byte) error) E
 		return Opened
 	case ok && packet[0] == kindData:
 		c.isProbing = false
-		if fresh := c.take(r); len(fresh) > 0 {
-			if c.in.split(fresh, take) != nil {
+		unordered := c.unorderedIn.strip(w.data[:0], &r)
+		if fresh := c.take(r); len(fresh)+len(unordered) > 0 {
+			if c.in.split(fresh, take) != nil || new(inbox).split(unordered, take) != nil {
 				return Malformed
 			}
 			return Received

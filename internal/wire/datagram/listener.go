@@ -130,7 +130,8 @@ func (c *Channel) take(r record) (fresh []byte, isShutDown bool) {
 	if c.isShutDown {
 		return nil, true
 	}
-	if c.stream.unconfirmed.len > 2*WindowBytes {
+	defer c.stream.sendDue()
+	if c.stream.unorderedOut.strip(&r); c.stream.unconfirmed.len > 2*WindowBytes {
 		r.offset, r.data = 0, nil
 	}
 	return c.stream.take(r), false

@@ -153,7 +153,9 @@ func (k *keys) open(packet []byte, start int, scratch []byte) (r record, ok bool
 	return record{plain[4], int64(le.Uint64(plain[5:])), le.Uint64(plain[13:]), le.Uint64(plain[21:]), plain[headBytes:]}, true
 }
 
-// replayWindow remembers which of the last 64 records have come, as in RFC 9147, section 4.5.1.
+const windowSize = 64
+
+// replayWindow remembers which of the last windowSize records have come, as in RFC 9147, section 4.5.1.
 type replayWindow struct {
 	newest uint32
 	seen   uint64 // bit i stands for newest-i

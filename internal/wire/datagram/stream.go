@@ -28,6 +28,10 @@ type stream struct {
 	reportedGap bool
 	// droppedTo is where the bytes end that came after that gap.
 	droppedTo uint64
+
+	// A client uses the first of these, and a node the second.
+	unorderedIn  unorderedIn
+	unorderedOut unorderedOut
 }
 
 func (s *stream) written() uint64 { return s.confirmed + uint64(s.unconfirmed.len) }
@@ -59,7 +63,9 @@ func (s *stream) send(kind byte, clearPart []byte, r record) {
 	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	r.wallMs, r.received = s.wallMs, s.received
+	if r.wallMs, r.received = s.wallMs, s.received; kind == kindData {
+		s.addPrefix(&r, w.data[:])
+	}
 	s.out.Emit(s.keys.seal(append(appendPrefix(w.packet[:0], kind, s.id), clearPart...), w.plain[:], r))
 }
 

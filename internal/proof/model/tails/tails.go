@@ -27,6 +27,8 @@ const (
 	ChangesFollowTheTail
 	ASuccessorAwaitsEnoughHolders
 	OnlyASettledPrimaryTrims
+	ALaterEpochPassesNothing
+	APasserHoldsTheBatches
 	RuleCount
 )
 
@@ -81,6 +83,7 @@ type state struct {
 	bornIn                   [maxEpochs]set
 	isMarked                 bool
 	events, reboots, changes uint8
+	pass                     pass
 }
 
 // step is a way from one state to another, with the promise that it breaks, if any.
@@ -141,6 +144,7 @@ func Check(b Bounds) (states int, story []string) {
 
 func (s *search) successors(from state) []step {
 	s.steps = s.steps[:0]
+	s.passAnswer(from)
 	for id := range s.Nodes {
 		s.reboot(from, id)
 		s.elect(from, id)
@@ -160,6 +164,9 @@ func (s *search) successors(from state) []step {
 		}
 		for event := range from.events {
 			s.answer(from, epoch, event)
+			for id := range s.Nodes {
+				s.sealAnswer(from, epoch, event, id)
+			}
 		}
 	}
 	return s.steps
@@ -238,15 +245,18 @@ func (s *search) forward(st state, epoch, id uint8) {
 	}
 }
 
-func (s *search) answer(st state, epoch, event uint8) {
-	p := &st.primaries[epoch]
-	holders := p.holders[event]
+func (s *search) withoutLeaving(p *primary, holders set) set {
 	for id := range s.Nodes {
 		if p.isChanging && p.next.roster[id] != p.config.roster[id] && s.keeps(ALeavingHolderCountsNoMore) {
 			holders &^= one(id)
 		}
 	}
-	if p.admitted.has(event) && (p.isMajority(holders) || !s.keeps(AMajorityHoldsAPendingEvent)) {
+	return holders
+}
+
+func (s *search) answer(st state, epoch, event uint8) {
+	p := &st.primaries[epoch]
+	if p.admitted.has(event) && (p.isMajority(s.withoutLeaving(p, p.holders[event])) || !s.keeps(AMajorityHoldsAPendingEvent)) {
 		st.pending |= one(event)
 		s.add(&st, "", "n%d calls event %d pending", p.node, event)
 	}

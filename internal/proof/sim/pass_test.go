@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/tail"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// In these stories each of three nodes is a zone, and a secondary passes the primary's answers on.
+
+const betweenZones = 500 * time.Microsecond
+
+// nearZones have so little delay of their own that it never adds up to a trip between zones.
+var nearZones = withDatagrams.with(func(s *shape) { s.latency = 20 * time.Microsecond })
+
+// clientBeside puts the zones apart, and returns a client in a node's zone that has channels to all.
+func (s *story) clientBeside(near *machine) *caller {
+	s.putInZones("a", "b", "c")
+	l := s.callers.add(client.Config{})
+	for _, m := range s.machines {
+		s.network.delay(betweenZones, s.network.around(m.id, true, false)...)
+		if m != near {
+			s.network.delay(betweenZones, link{l.id, m.id}, link{m.id, l.id})
+		}
+	}
+	l.step(l.core.Connect)
+	s.run(time.Second)
+	s.pendingChecks(l, 20)
+	s.untilHoldersAre(s.machines...)
+	s.pendingChecks(l, 20)
+	return l
+}
+
+// waitsOf makes checks one by one, none of which may be flagged. It returns their waits, shortest first.
+func (s *story) waitsOf(l *caller, checks int) (waits []time.Duration) {
+	for range checks {
+		k := s.awaitEnd(l.check(10*time.Millisecond, savingAfter, s.pay()))
+		s.expect(k.pending && !k.answers[0].served.MayMissConcurrent, "%v got %+v: %v", k, k.answers[0], k.err)
+		waits = append(waits, k.endedAt-k.beganAt)
+	}
+	slices.Sort(waits)
+	return waits
+}
+
+func TestACheckTakesOneRoundTripBetweenZones(t *testing.T) {
+	for near := range nodeID(3) {
+		t.Run(fmt.Sprint("beside n", near+1), func(t *testing.T) {
+			tell(t, nearZones, func(s *story) {
+				waits := s.waitsOf(s.clientBeside(s.node(near+1)), 100)
+				s.expect(waits[90] < 3*betweenZones, "the checks took %v", waits)
+			})
+		})
+	}
+}
+
+func TestAClientFindsItsZoneAfterAMisleadingStart(t *testing.T) {
+	tellOnce(t, nearZones, func(s *story) {
+		l := s.clientBeside(s.n2)
+		s.network.delay(betweenZones, link{l.id, 2}, link{2, l.id})
+		s.network.delay(-betweenZones+50*time.Microsecond, link{l.id, 3}, link{3, l.id})
+		s.expect(s.waitsOf(l, 20)[0] >= 3*betweenZones, "the answers take no detour")
+		for seconds := 0; s.waitsOf(l, 200)[180] >= 3*betweenZones; seconds++ {
+			s.expect(seconds < 40, "the answers still take a detour")
+			s.run(time.Second)
+		}
+	})
+}
+
+func TestATroubledSecondaryCostsNoCheck(t *testing.T) {
+	for name, trouble := range map[string]func(*story, *caller){
+		"dead": func(s *story, _ *caller) { s.n3.cutPower() },
+		"loses a tenth of its frames": func(s *story, _ *caller) {
+			s.network.filter = func(f *replicaset.Frame) bool { return f.To != 3 || !s.chance(0.1) }
+		},
+		"often stopped": func(s *story, _ *caller) {
+			for at := time.Duration(0); at < time.Second; at += 50 * time.Millisecond {
+				s.after(at, s.n3.process.pause)
+				s.after(at+s.between(5*time.Millisecond, 30*time.Millisecond), s.n3.process.resume)
+			}
+		},
+		"can't reach the client": func(s *story, l *caller) { s.network.cut(link{3, l.id}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, nearZones, func(s *story) {
+				l := s.clientBeside(s.n3)
+				trouble(s, l)
+				waits := s.waitsOf(l, 400)
+				s.expect(waits[399] < 6*time.Millisecond && waits[340] < 5*betweenZones, "the checks took %v", waits[340:])
+			})
+		})
+	}
+}
+
+// dropConfirms leaves passed answers as the only ones.
+func (s *story) dropConfirms(change func(*tail.Forward)) {
+	s.watch(func(f *replicaset.Frame) {
+		f.Tails.Confirms = nil
+		for i := range f.Tails.Forwards {
+			change(&f.Tails.Forwards[i])
+		}
+	})
+}
+
+func TestAPassedEventOutlivesItsSenderAndItsPrimary(t *testing.T) {
+	tell(t, nearZones, func(s *story) {
+		sender, other := s.clientBeside(s.n3), s.newClient()
+		s.dropConfirms(func(*tail.Forward) {})
+		calls := s.hideEvents(sender)
+		s.n1.cutPower()
+		s.watch(func(*replicaset.Frame) {})
+		s.expectNothingLost(other, calls)
+	})
+}
+
+func TestASecondaryPassesNothingThatItCouldNotConfirm(t *testing.T) {
+	for name, trouble := range map[string]func(*story){
+		"it has missed a batch": func(s *story) {
+			s.dropConfirms(func(m *tail.Forward) { m.After, m.Batches = m.Through, nil })
+		},
+		"it has lost its memory": func(s *story) {
+			s.dropConfirms(func(m *tail.Forward) { m.PassAs = tail.NewHolder(m.PassAs.Node(), 0) })
+		},
+		"it has heard more of the primary than that remembers": func(s *story) {
+			s.n1.rolledBack = true
+			s.network.cut(s.network.around(1, false, true)...)
+			s.watch(func(f *replicaset.Frame) {
+				if f.From == 1 {
+					f.Watermarks.Sender.Frames += 10_000
+				}
+			})
+			s.run(110 * time.Millisecond)
+			s.dropConfirms(func(*tail.Forward) {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, nearZones, func(s *story) {
+				l := s.clientBeside(s.n3)
+				s.intercept(1, 0, replica.Append)
+				trouble(s)
+				passed := s.stats[answersPassed]
+				k := s.awaitEnd(l.check(10*time.Millisecond, checkOptions{save: api.SaveAfter, read: api.ReadPrimaryOnly}, s.pay()))
+				s.expect(!k.pending && s.stats[answersPassed] == passed, "%v got %+v", k, k.answers[0])
+				s.watch(func(*replicaset.Frame) {})
+			})
+		})
+	}
+}
+
+// The old primary hears nothing, and its clock shows no delay. Only the secondaries can keep its answer from the client.
+func TestADeposedPrimarysAnswerIsNotPassedOn(t *testing.T) {
+	tell(t, nearZones, func(s *story) {
+		l, other := s.clientBeside(s.n3), s.newClient()
+		var late []func()
+		s.network.filter = func(f *replicaset.Frame) bool {
+			if f.From == 1 && len(f.Tails.Forwards) > 0 && len(f.Tails.Forwards[0].Passes) > 0 {
+				late = append(late, s.network.seal(f))
+			}
+			return f.From != 1 && f.To != 1
+		}
+		s.awaitEnd(l.check(10*time.Millisecond, checkOptions{save: api.SaveAfter, read: api.ReadPrimaryOnly}, s.pay()))
+		s.until("a new primary", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
+		s.expectSaved(other.record(electionLimit, s.pay()))
+		passed := s.stats[answersPassed]
+		for _, arrive := range late {
+			arrive()
+		}
+		s.run(10 * time.Millisecond)
+		s.expect(len(late) > 0 && s.stats[answersPassed] == passed, "of %d answers, %d were passed on", len(late), s.stats[answersPassed]-passed)
+		s.watch(func(*replicaset.Frame) {})
+	})
+}

@@ -1,0 +1,36 @@
+package tail
+
+import (
+	"iter"
+	"net/netip"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/varint"
+)
+
+// Pass is an answer that a primary has sealed for its client. The secondary that confirms it sends it on, which saves a trip between zones.
+type Pass struct {
+	// Nearest is a node in the client's zone.
+	Nearest shardmap.NodeID
+	To      netip.AddrPort
+	Packet  []byte
+}
+
+// AppendTo adds the pass to a run.
+func (p Pass) AppendTo(run []byte) []byte {
+	ip := p.To.Addr().As16()
+	return codec.AppendBytes(append(varint.Append(run, uint64(p.Nearest), uint64(p.To.Port())), ip[:]...), p.Packet)
+}
+
+// Passes yields those of a run, as views of it.
+func Passes(run []byte) iter.Seq[Pass] {
+	return func(yield func(Pass) bool) {
+		for r := varint.NewReader(run); r.More(); {
+			nearest, port, ip, packet := r.Uvarint(), r.Uvarint(), r.Take(16), r.Bytes()
+			if r.Failed() || !yield(Pass{shardmap.NodeID(nearest), netip.AddrPortFrom(netip.AddrFrom16([16]byte(ip)).Unmap(), uint16(port)), packet}) {
+				return
+			}
+		}
+	}
+}
