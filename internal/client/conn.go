@@ -89,6 +89,8 @@ type slot struct {
 	write      *write
 	writeBytes int
 	doubled    bool
+	// mended is what Conn.mended gave when it was sent.
+	mended uint8
 	// isLone says that the write came without a read. The node may hold its acknowledgement for ackWithin.
 	isLone    bool
 	ackWithin time.Duration
@@ -118,7 +120,7 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 		}
 	}
 	c.stats.Requests++
-	conn.slots[index] = slot{read: r, write: w, writeBytes: len(encoded.Command), sentAt: c.now, serial: c.stats.Requests}
+	conn.slots[index] = slot{read: r, write: w, writeBytes: len(encoded.Command), mended: conn.mended(), sentAt: c.now, serial: c.stats.Requests}
 	conn.usedAt = c.now
 	conn.beginWait(c.now)
 	if r != nil {
@@ -380,7 +382,7 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 	if conn.pingedAt == 0 && conn.owed > 0 && c.now-s.sentAt > backedUpAfter {
 		c.ping(conn)
 	}
-	if reply.Status == wire.OK {
+	if s.mended == conn.mended() && (reply.Status == wire.OK || reply.Status == wire.Overloaded) {
 		n.replyTimes[readOp].Add(c.now - max(s.sentAt, conn.connectedAt))
 	}
 	if reply.Status == wire.OK && reply.Role == wire.RolePrimary {
@@ -419,6 +421,8 @@ func (c *Client) receiveAck(conn *Conn, index uint32, reply *wire.Reply) {
 	conn.unacknowledgedBytes -= s.writeBytes
 	if s.isLone {
 		conn.loneWrites--
+	}
+	if s.isLone && s.mended == conn.mended() {
 		n.replyTimes[writeOp].Add(max(c.now-max(s.sentAt, conn.connectedAt)-s.ackWithin, time.Microsecond))
 	}
 	if s.doubled {

@@ -11,21 +11,24 @@ import (
 // a repair: its last datagram again, which asks the node for its own. Repairs follow the node's measured reply times, whatever the
 // caller's timeout, and the failure detector suspects a node only once they have gone unanswered.
 
+// A needless repair takes a busy node's time, and a node that stalls gets one from every client. So repairs are scarce unless they mend losses.
 const (
-	// The first quickRepairs leave a margin apart, without waiting for each other's replies. The gaps then double.
+	// Each datagram with new bytes pays for 1/repairCost of a repair, and a channel saves for up to savedRepairs.
+	repairCost, savedRepairs = 16, 8
+	// A repair that has mended a loss earns quickRepairs more, which may leave a margin apart, without waiting for each other's replies.
 	quickRepairs = 3
-	// Each datagram that brings new bytes pays for 1/repairCost of a repair, and a channel saves for up to savedRepairs. So a
-	// node that is dead, or drops most of what it is sent, gets hardly any.
-	repairCost, savedRepairs = 2, 12
 )
 
 // repairState is a channel's.
 type repairState struct {
-	// repairAt is zero unless a repair is planned. repairs counts those since the last request or new bytes.
-	repairAt flow.Instant
-	repairs  uint8
+	// repairAt is zero unless a repair is planned. repairs counts those since the last request or new bytes, and doublings those that
+	// were followed by a full wait.
+	repairAt           flow.Instant
+	repairs, doublings uint8
 	// debt is what repairs have cost beyond what replies have paid.
 	debt uint8
+	// earned is what is left of the repairs that losses had earned when Caller.Mended was creditedMended.
+	earned, creditedMended uint8
 	// overdueAt is when the reply to the last request of each opKind is overdue.
 	overdueAt [2]flow.Instant
 	// confirmedAt is when the node last said that it has every request.
@@ -46,7 +49,8 @@ func (ch *channel) expectReplies() {
 	conn := ch.conn
 	for kind, has := range conn.unsent.has {
 		if has {
-			ch.overdueAt[kind], ch.repairs = ch.client.now+conn.unsent.held[kind]+conn.node.replyTimes[kind].Overdue(), 0
+			ch.overdueAt[kind] = ch.client.now + conn.unsent.held[kind] + conn.node.replyTimes[kind].Overdue()
+			ch.repairs, ch.doublings = 0, 0
 			ch.planRepair(min(ch.overdueAt[kind], cmp.Or(ch.repairAt, flow.Never)))
 		}
 	}
@@ -61,7 +65,7 @@ func (ch *channel) planRepair(at flow.Instant) {
 // replanRepair is called when a channel has brought new bytes.
 func (ch *channel) replanRepair() {
 	conn, at := ch.conn, flow.Never
-	ch.repairAt, ch.repairs, ch.debt = 0, 0, max(ch.debt, 1)-1
+	ch.repairAt, ch.repairs, ch.doublings, ch.debt = 0, 0, 0, max(ch.debt, 1)-1
 	if conn.owed > 0 {
 		at = ch.overdueAt[readOp]
 	}
@@ -77,7 +81,7 @@ func (ch *channel) replanRepair() {
 func (ch *channel) noteConfirmed() {
 	if ch.repairs > 0 && !ch.Unconfirmed() {
 		ch.confirmedAt, ch.repairs = ch.client.now, max(ch.repairs, quickRepairs)
-		ch.planNextRepair()
+		ch.planRepairIn(ch.replyTime().Overdue() << (max(ch.doublings, 1) - 1))
 	}
 }
 
@@ -96,29 +100,51 @@ func (ch *channel) repairIfDue() {
 		ch.planRepair(ch.repairAt)
 		return
 	}
-	if ch.repairAt = 0; ch.conn.dropped || ch.dormant || ch.debt+repairCost > savedRepairs*repairCost {
+	if ch.repairAt = 0; ch.conn.dropped || ch.dormant || !ch.payForRepair() {
 		return
 	}
-	ch.debt += repairCost
 	ch.repairs++
 	ch.client.stats.Repairs++
-	ch.Repeat(ch.client.wallMs())
-	ch.planNextRepair()
+	ch.Repair(ch.client.wallMs(), ch.repairs > 1)
+	if ch.earned > 0 && ch.repairs < quickRepairs {
+		ch.planRepairIn(ch.replyTime().Margin())
+	} else {
+		ch.planRepairIn(ch.replyTime().Overdue() << ch.doublings)
+		ch.doublings++
+	}
 }
 
-// planNextRepair leaves longer gaps to channel.resend.
-func (ch *channel) planNextRepair() {
-	gap := ch.replyTime().Margin()
-	if ch.repairs >= quickRepairs {
-		gap = ch.replyTime().Overdue() << (ch.repairs - quickRepairs)
+func (ch *channel) payForRepair() bool {
+	ch.earned = uint8(min(int(ch.earned)+quickRepairs*int(ch.Mended()-ch.creditedMended), savedRepairs))
+	ch.creditedMended = ch.Mended()
+	switch {
+	case ch.debt < savedRepairs*repairCost && (ch.repairs == 0 || ch.earned == 0):
+		ch.debt += repairCost
+	case ch.earned > 0:
+		ch.earned--
+	default:
+		return false
 	}
+	return true
+}
+
+// mended changes whenever a repair makes up for a loss. A reply that needed one says nothing of the node's speed.
+func (conn *Conn) mended() uint8 {
+	if conn.channel == nil {
+		return 0
+	}
+	return conn.channel.Mended()
+}
+
+// planRepairIn leaves longer gaps to channel.resend.
+func (ch *channel) planRepairIn(gap time.Duration) {
 	if ch.repairAt = 0; gap < resendAfter/2 {
 		ch.planRepair(ch.client.now + gap)
 	}
 }
 
-// repairsFailAfter is how long a read takes to be overdue, and its first two repairs to go unanswered.
-func (n *node) repairsFailAfter() time.Duration { return 2 * n.replyTimes[readOp].Overdue() }
+// repairsFailAfter is how long a read takes to be overdue, and two repairs to go unanswered.
+func (n *node) repairsFailAfter() time.Duration { return 3 * n.replyTimes[readOp].Overdue() }
 
 // confirmedAt returns when the node last answered a repair by saying that nothing was lost, or zero.
 func (conn *Conn) confirmedAt() flow.Instant {

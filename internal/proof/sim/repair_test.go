@@ -52,22 +52,21 @@ func TestALossCostsAFewMillisecondsWhateverTheTimeout(t *testing.T) {
 	}
 }
 
-func TestThreeLossesInARowFitThePromisedWait(t *testing.T) {
+func TestAfterALossThreeMoreInARowFitThePromisedWait(t *testing.T) {
 	tellOnce(t, lossy, func(s *story) {
-		w := s.warmCheckers(looseTimeout)
-		w.perSecond = 0
-		s.run(time.Second)
-		for _, l := range w.callers {
-			lost, began, took := 0, s.now, time.Duration(0)
+		w := s.newCrowd(1).checkers(s.crowdCards()[:1], false)
+		l := w.callers[0]
+		for _, losses := range []int{0, 0, 0, 1, 3, 3} {
+			sent, began, took := 0, s.now, time.Duration(0)
 			s.network.dropsDatagram = func(k link, _ []byte) bool {
 				if k.from == l.id {
-					lost++
+					sent++
 				}
-				return k.from == l.id && lost <= 3
+				return k.from == l.id && sent <= losses
 			}
 			w.send(l, func(*api.Error) { took = s.now - began })
 			s.until("the answer", func() bool { return took > 0 })
-			s.expect(lost > 3 && took < promisedAnswer, "the check took %v and %d datagrams", took, lost)
+			s.expect(losses == 0 || took < promisedAnswer, "after %d losses, the check took %v", losses, took)
 		}
 	})
 }
@@ -111,5 +110,15 @@ func TestANodeThatIsAsSlowAsUsualIsNotSuspected(t *testing.T) {
 		packets, sent := w.packets(), w.sent
 		w.expectPrompt(w.timeout)
 		s.expect(w.packets()-packets <= (w.sent-sent)*21/10, "%d checks took %d packets", w.sent-sent, w.packets()-packets)
+	})
+}
+
+func TestANodeThatLosesATenthOfItsRequestsAnswersAllInTime(t *testing.T) {
+	tellOnce(t, lossy, func(s *story) {
+		w := s.warmCheckers(looseTimeout)
+		s.dropEvery(10, func(l link) bool { return l.to == s.n1.id })
+		w.deadline = promisedAnswer
+		s.run(6 * time.Second) // which uses up any savings
+		w.expectPrompt(promisedAnswer)
 	})
 }

@@ -43,6 +43,7 @@ type Caller struct {
 	nodeShare share
 	open      bool
 	isProbing bool
+	mended    uint8
 }
 
 // NewCaller returns a channel that Resend begins to open.
@@ -66,16 +67,22 @@ func (c *Caller) Resend(wallMs int64) {
 	}
 }
 
-// Repeat sends an open channel's last datagram again, and asks the node for its own. Unlike Resend, it narrows neither window
-// unless bytes are really missing, so it costs little if the node was only slow.
-func (c *Caller) Repeat(wallMs int64) {
+// Repair sends an open channel's last datagram again, and asks the node for its own. Unlike Resend, it narrows neither window
+// unless bytes are really missing. A node that was only slow replies to it only if confirm is set.
+func (c *Caller) Repair(wallMs int64, confirm bool) {
 	c.wallMs = wallMs
-	flags := flagConfirm
+	flags := flagRepair
+	if confirm || c.sent < c.written() {
+		flags |= flagConfirm
+	}
 	if c.droppedTo > c.received {
 		flags |= flagResend
 	}
 	c.flush(flags, true)
 }
+
+// Mended counts the repairs that have made up for a loss. It wraps around.
+func (c *Caller) Mended() uint8 { return c.mended }
 
 // Write sends frames on an open channel, and doesn't keep them.
 func (c *Caller) Write(frames []byte, wallMs int64) {
@@ -155,8 +162,14 @@ func (c *Caller) receiveRecord(packet []byte, take func(message []byte) error) E
 		return Opened
 	case ok && packet[0] == kindData:
 		c.isProbing = false
+		answersRepair := r.flags&flagRepair != 0
+		r.flags &^= flagRepair
 		unordered := c.unorderedIn.strip(w.data[:0], &r)
-		if fresh := c.take(r); len(fresh)+len(unordered) > 0 {
+		fresh := c.take(r)
+		if answersRepair && (r.flags&flagMended != 0 || len(fresh)+len(unordered) > 0) {
+			c.mended++
+		}
+		if len(fresh)+len(unordered) > 0 {
 			if c.in.split(fresh, take) != nil || new(inbox).split(unordered, take) != nil {
 				return Malformed
 			}

@@ -46,6 +46,10 @@ const (
 	flagConfirm byte = 1 << iota // asks for a datagram in return, at once
 	flagResend                   // asks for the unconfirmed bytes again
 	flagClose
+	// A client's flagRepair asks for a datagram in return if the node has unconfirmed bytes, or has got new ones. That
+	// datagram has the flag too, and in the second case also flagMended.
+	flagRepair
+	flagMended
 )
 
 // ID names a channel. The client draws it at random, so only someone who sees the channel's datagrams knows it.

@@ -90,7 +90,7 @@ func (s *stream) take(r record) (fresh []byte) {
 	switch end := r.offset + uint64(len(r.data)); {
 	case r.offset > s.received:
 		// Bytes that come again show that their sender may have missed the first request.
-		isRepeat := end <= s.droppedTo && r.flags&flagConfirm != 0
+		isRepeat := end <= s.droppedTo && r.flags&(flagConfirm|flagRepair) != 0
 		if s.droppedTo = max(s.droppedTo, end); !s.reportedGap || isRepeat {
 			flags, s.reportedGap = flagResend, true
 		}
@@ -101,6 +101,13 @@ func (s *stream) take(r record) (fresh []byte) {
 			flags = flagResend
 		}
 		s.received, s.reportedGap = end, false
+	}
+	switch {
+	case r.flags&flagRepair == 0:
+	case len(fresh) > 0:
+		flags |= flagRepair | flagMended
+	case s.unconfirmed.len > 0 || s.unorderedOut.hasDue():
+		flags |= flagRepair
 	}
 	s.flush(flags, flags != 0 || r.flags&flagConfirm != 0)
 	return fresh

@@ -125,7 +125,7 @@ func (out *unorderedOut) strip(r *record) {
 			m.frame.drop(m.frame.len)
 			continue
 		}
-		m.isDue = m.isDue || r.flags&(flagConfirm|flagResend) != 0
+		m.isDue = m.isDue || r.flags&(flagConfirm|flagResend|flagRepair) != 0
 		kept = append(kept, m)
 	}
 	out.unconfirmed = slices.Delete(out.unconfirmed, len(kept), len(out.unconfirmed))

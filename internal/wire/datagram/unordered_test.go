@@ -62,7 +62,7 @@ func TestANodeSendsItsOwnCopiesUntilPassedOnesArriveAgain(t *testing.T) {
 	p, node := passingPair()
 	lost, _ := node.Seal(nil, frameOf("lost"), nil)
 	node.Release(lost.Number, nil, true)
-	p.caller.Repeat(0)
+	p.caller.Repair(0, false)
 	p.settle().expectReplies(t, "lost")
 	copies := 0
 	for range 3 * provenAfter {
