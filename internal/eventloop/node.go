@@ -108,7 +108,6 @@ type Node struct {
 	mergesDue               signal
 	mergesCannotHelp        atomic.Bool // memory is nearly short, and no shard has much to merge
 	mergeProgress           mergeProgress
-	neighbours              neighbourWatch
 	snapshots               chan *store.Snapshot
 	loops                   loopGroup
 	datagrams               atomic.Pointer[datagramSockets]
@@ -144,7 +143,6 @@ func Open(config Config) (*Node, error) {
 		syncDue: newSignal(), maintenanceDue: newSignal(), mergesDue: newSignal(), snapshots: make(chan *store.Snapshot, 1),
 		largeRequests: semaphore.NewWeighted(largeRequestBytes),
 	}
-	n.neighbours.due = newSignal()
 	n.shards.Store(config.Map)
 	if err := n.loops.open(); err != nil {
 		return nil, err
@@ -181,7 +179,7 @@ func Open(config Config) (*Node, error) {
 	config.Metrics.MustRegister(collector{n})
 	n.loops.reserveThreads(threadsFor(cores()))
 	for _, run := range []func(){
-		func() { n.loops.run(n) }, func() { n.runSyncer(opened) }, n.runMaintenance, n.watchNeighbours, n.runCheckpoints, n.runSweeps,
+		func() { n.loops.run(n) }, func() { n.runSyncer(opened) }, n.runMaintenance, n.runCheckpoints, n.runSweeps,
 		n.largeReader.run, n.runMerges, n.verifyDataFiles,
 	} {
 		n.goroutines.Go(run)

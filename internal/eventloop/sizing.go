@@ -33,6 +33,9 @@ func (s *sizer) resize(n *Node) error {
 	return n.setPaced(paced)
 }
 
+// cpuSeconds are totals for the CPUs that the process may use. idle includes programs of low priority.
+type cpuSeconds struct{ all, idle float64 }
+
 // idleShare measures only where the answer matters: on a crowded node with several cores.
 func (s *sizer) idleShare() float64 {
 	if cores() == 1 || !s.share.Crowded() {
@@ -44,7 +47,7 @@ func (s *sizer) idleShare() float64 {
 		return 0
 	}
 	s.cpus = after
-	return after.since(before).Idle
+	return (after.idle - before.idle) / (after.all - before.all)
 }
 
 // threadsFor returns how many threads Go may run at once. A loop keeps its thread even while it sleeps. So beside one

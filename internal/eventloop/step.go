@@ -136,7 +136,6 @@ func (n *Node) reportRoom(h *replicaset.Host) {
 
 func (n *Node) tick(h *replicaset.Host) {
 	n.reportRoom(h)
-	n.scheduleCPUUse(h)
 	h.SetPaced(n.loops.paced.Load())
 	slowdown := n.spareTime.Slowdown(now().Mono, time.Duration(n.loops.busy.Load()), int(n.loops.limit.Load()))
 	n.bulk.setSlowdown(slowdown)

@@ -83,9 +83,6 @@ func (c *Copy) candidates() []NodeID {
 		return append(fast, slow...)
 	case self.Slow:
 		add(want)
-		if len(fast) > 0 && c.env.Random()%2 == 0 { // so that its shards spread over the others
-			slices.Reverse(fast)
-		}
 	case want[0] != c.self:
 		add(want[:1])
 	}

@@ -40,8 +40,8 @@ type Heartbeat struct {
 	Fit, CaughtUp  bool
 	// Slow is about the sender. FindsYouSlow says that the receiver is much slower than the sender's other peers.
 	Slow, FindsYouSlow bool
-	// OwnsCPUs says that other programs take little of the sender's CPUs.
-	OwnsCPUs bool
+	// WantsProbes asks the receiver to time its round trips to the sender, as in probes.go.
+	WantsProbes bool
 	// Behind says that the sender's live writes wait for what it has yet to apply.
 	Behind bool
 	// CommitsLate says that one of the sender's commits or fsyncs has lately taken over replica.LateCommit.
@@ -98,7 +98,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 		EchoNonce: p.last.Nonce, EchoAt: p.last.SentAt, Held: h.now.Mono - p.lastAt, Supports: p.supports,
 		MapVersion: h.shards.Version, Yours: h.incarnations[p.id], Room: h.room,
 		Needed: p.neededAt != 0 && h.now.Mono-p.neededAt < peerLinger, Urgent: p.urgent, Fit: h.fit(), CaughtUp: h.caughtUp,
-		Slow: h.slow(), FindsYouSlow: h.findsSlow(p), OwnsCPUs: h.crowding.ownsCPUs, Behind: h.now.Mono < h.behindUntil,
+		Slow: h.slow(), FindsYouSlow: p.probes.isSlow, WantsProbes: h.probesAll(), Behind: h.now.Mono < h.behindUntil,
 		CommitsLate: h.now.Mono < h.work.lateUntil, CannotDialYou: p.port.failures >= failedDials, PortInDoubt: h.work.portInDoubt,
 	}
 	b.Room.AwaitsMerges, b.Boot = h.room.AwaitsMerges, h.config.Boot
@@ -133,6 +133,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 			h.touch(g)
 		}
 	}
+	isNewFinding := b.FindsYouSlow && !p.last.FindsYouSlow
 	p.last, p.lastAt, p.supports = *b, h.now.Mono, make([]Support, 0, len(b.Claims))
 	if b.Needed {
 		p.askedAt = h.now.Mono
@@ -141,6 +142,9 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 		h.out.NewerMap = p.id
 	}
 
+	if b.FindsYouSlow {
+		h.judgeSpeed(isNewFinding)
+	}
 	if b.Behind {
 		h.peerBehindUntil = h.now.Mono + beatInterval
 	}

@@ -131,7 +131,7 @@ type Host struct {
 	clock        clockGuard
 	slowPeriod   slowPeriod
 	inherited    inheritedLoad
-	crowding     crowding
+	probing      probing
 	work         nodeWork
 	// behindUntil is shortly after the last call of NoteBehind, and peerBehindUntil after the last heartbeat that told of one.
 	behindUntil, peerBehindUntil replica.Instant
@@ -178,6 +178,7 @@ func (h *Host) ReadPath() *ReadPath { return h.readPath }
 // Advance sets the time for the calls that follow.
 func (h *Host) Advance(now Time) {
 	h.notePause(now.Mono)
+	h.noteOwnStall(now.Mono)
 	h.now = now
 }
 
@@ -216,9 +217,8 @@ func (h *Host) Tick() {
 	}
 	h.starvation.Woke(h.now.Mono - h.tickAt)
 	h.judgeClock()
-	h.judgeSpeed()
 	h.judgeWork()
-	needsFastTick := h.pingLatePeers(h.now.Mono - h.tickAt)
+	needsFastTick := false
 	for _, g := range h.groups {
 		needsFastTick = g.copy.Tick() || needsFastTick
 		h.touch(g)
@@ -267,7 +267,7 @@ func (h *Host) Flush() *Output {
 	h.flushDisk()
 	h.flushPeers()
 
-	h.out.TickAt = min(h.tickAt, h.tailsDue, h.nextVerdict(), h.flushRound())
+	h.out.TickAt = h.planStep(min(h.tickAt, h.tailsDue, h.nextVerdict(), h.flushRound()))
 	h.disk.syncNow, h.disk.deferSync = false, false
 	h.out, h.flushed = h.flushed, h.out
 	o := &h.out

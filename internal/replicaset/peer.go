@@ -41,6 +41,7 @@ type peer struct {
 	clock         clockSample
 	slew          slewWatch
 	roundTrips    roundTrips
+	probes        probeRecord
 	// ownLinkAt is when a heartbeat last left beside a round without sharing its packet.
 	ownLinkAt replica.Instant
 	// beatDue sends a heartbeat with this step; urgent asks for one back.
@@ -97,7 +98,7 @@ func (h *Host) health(id shardmap.NodeID) replica.Health {
 	}
 	if i, known := h.findPeer(id); known && h.alive(h.peers[i]) {
 		p := h.peers[i]
-		return replica.Health{Alive: true, Fit: p.last.Fit, Slow: p.last.Slow, CaughtUp: p.hasSettled(h.now.Mono), Full: p.last.Room.isFull()}
+		return replica.Health{Alive: true, Fit: p.last.Fit, Slow: p.isSlow(), CaughtUp: p.hasSettled(h.now.Mono), Full: p.last.Room.isFull()}
 	}
 	return replica.Health{}
 }
@@ -124,25 +125,31 @@ func (h *Host) outboxTo(p *peer) *Frame {
 
 func (h *Host) flushPeers() {
 	for _, p := range h.peers {
+		h.probe(p)
 		if f := p.outbox; f != nil {
 			f.Known, p.outbox = h.incarnationsBehind(f.Messages), nil
 			h.output(p, f)
 		}
 		if f := p.tails; f != nil { // with the higher watermark, as passOn needs
 			p.tails = nil
+			h.addPings(p, f)
 			h.output(p, f)
 		}
 		if h.beatForRenewal(p); p.beatDue {
 			h.frameTo(p).Heartbeat = h.heartbeatTo(p)
 			p.beatDue, p.urgent = false, false
 		}
-		if p.pingDue {
-			h.frameTo(p).Ping, p.pingDue = h.now.Mono, false
-		}
-		if p.pongDue != 0 {
-			h.frameTo(p).Pong, p.pongDue = p.pongDue, 0
+		if p.pingDue || p.pongDue != 0 {
+			h.addPings(p, h.frameTo(p))
 		}
 	}
+}
+
+func (h *Host) addPings(p *peer, f *Frame) {
+	if p.pingDue {
+		f.Ping = h.now.Mono
+	}
+	f.Pong, p.pingDue, p.pongDue = p.pongDue, false, 0
 }
 
 func (h *Host) frameTo(p *peer) *Frame {
@@ -193,9 +200,7 @@ func (h *Host) Receive(f *Frame) {
 	h.reviewSuspicion(p, f)
 	p.heardAt, p.gone = h.now.Mono, false
 	p.pongDue = cmp.Or(f.Ping, p.pongDue)
-	if f.Pong != 0 {
-		h.timePing(p, f.Pong)
-	}
+	h.timeProbe(p, f)
 	if f.Heartbeat != nil {
 		h.onHeartbeat(p, f.Heartbeat)
 	}

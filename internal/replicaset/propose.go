@@ -242,34 +242,3 @@ func (h *Host) proposeDueSchema(g *group) {
 		h.propose(g, replica.Entry{Data: codec.AppendCommand(nil, codec.SetSchema(due))}, nil, false)
 	}
 }
-
-const (
-	// handoversAtOnce limits concurrent handovers, so that they don't raise the tail latency of reads.
-	handoversAtOnce = 16
-	// routineHandoverGap spaces the handovers of a node that is well. A shard's checks wait during one, and then all move at once.
-	routineHandoverGap = fastTick
-	// clockGrace is how long the clock may disagree before primaries resign, so that none does when all clocks step together.
-	clockGrace = 300 * time.Millisecond
-)
-
-// handOver starts the handovers that are due, and reports whether any is under way. A primary whose clock is wrong resigns even
-// without a successor.
-func (h *Host) handOver() bool {
-	clockWrong := h.clock.doubtedSince != 0 && h.now.Mono-h.clock.doubtedSince > clockGrace
-	moving, isUrgent := 0, !h.fit() || h.slow()
-	for _, g := range h.groups {
-		begun := g.copy.Successor() != 0
-		mayBegin := isUrgent || h.now.Mono >= h.nextHandoverAt && !h.keepsInherited(g)
-		if moving < handoversAtOnce && (begun || mayBegin) && g.copy.HandOver() {
-			moving++
-			if !begun {
-				h.nextHandoverAt = h.now.Mono + routineHandoverGap
-				h.closeAdmission(g)
-			}
-		} else if clockWrong && moving < handoversAtOnce {
-			g.copy.Resign()
-		}
-	}
-	h.counters.HandingOver = moving
-	return moving > 0 || h.now.Mono < h.nextHandoverAt
-}

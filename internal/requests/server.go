@@ -73,9 +73,8 @@ type Server struct {
 	acks        ackSchedule
 	news        news
 
-	inquiries    inquiries
-	renewals     renewals
-	delayedReads atomic.Uint64
+	inquiries inquiries
+	renewals  renewals
 	// These are the sums of what Worked was given.
 	worked, answering atomic.Int64
 	keyRates          keyRates
@@ -155,9 +154,6 @@ func (s *Server) WantsStep() bool {
 func (s *Server) Due() flow.Instant {
 	return flow.Instant(min(s.held.due.Load(), s.parked.due.Load(), int64(s.unconfirmed.nextDue()), s.acks.due.Load(), s.inquiries.due.Load()))
 }
-
-// DelayedReads counts the reads that have waited in the node's sockets for long enough to make a client inquire.
-func (s *Server) DelayedReads() uint64 { return s.delayedReads.Load() }
 
 // refusal counts a refusal, and returns its reply without a tag.
 func (s *Server) refusal(status wire.Status, why string) wire.Reply {

@@ -158,9 +158,6 @@ func (w *Worker) run(op *operation) {
 	}
 	switch {
 	case op.readsNow():
-		if w.now-op.arrival > flow.MinSilence/4 {
-			w.server.delayedReads.Add(1)
-		}
 		if !op.savesFirst() { // the backlog of writes bounds those
 			w.counts.count(op)
 		}

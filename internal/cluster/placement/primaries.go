@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -10,6 +11,7 @@ import (
 // Primaries picks each shard's primary among its wanted nodes, so that active
 // nodes bear equal load, with few changes. A shard weighs 1 plus its heat.
 // Ordinary shards make way for a hot one, which moves only away from another.
+// No node collects over half as many again as its share, since its failure would strike them all.
 func Primaries(m *shardmap.Map) []shardmap.NodeID {
 	var nodes []shardmap.NodeID
 	active := map[shardmap.NodeID]bool{}
@@ -22,6 +24,7 @@ func Primaries(m *shardmap.Map) []shardmap.NodeID {
 	b := balancer{
 		shards: m.Shards, usable: usable, primary: make([]shardmap.NodeID, len(m.Shards)),
 		led: map[shardmap.NodeID][]int{}, load: map[shardmap.NodeID]int{},
+		most: int(math.Ceil(1.5 * float64(len(m.Shards)) / float64(max(len(nodes), 1)))),
 	}
 	for shard, s := range m.Shards {
 		b.assign(shard, s.Want[max(0, slices.IndexFunc(s.Want, usable))])
@@ -44,6 +47,8 @@ type balancer struct {
 	primary []shardmap.NodeID
 	led     map[shardmap.NodeID][]int
 	load    map[shardmap.NodeID]int
+	// A node that leads most shards is given no more.
+	most int
 }
 
 func (b *balancer) assign(shard int, to shardmap.NodeID) {
@@ -58,7 +63,7 @@ func (b *balancer) assign(shard int, to shardmap.NodeID) {
 }
 
 // shedOrdinary passes one shard's worth of load along the shortest chain of
-// peers that ends at a node with at least two less. If there is none, the nodes
+// peers that ends at a node with at least two less, and with room. If there is none, the nodes
 // that it reached are stuck too, being no more loaded, and need no search of their own.
 func (b *balancer) shedOrdinary(start shardmap.NodeID, stuck map[shardmap.NodeID]bool) bool {
 	if stuck[start] {
@@ -72,7 +77,7 @@ func (b *balancer) shedOrdinary(start shardmap.NodeID, stuck map[shardmap.NodeID
 					continue
 				}
 				through[node] = shard
-				if b.load[node]+2 > b.load[start] {
+				if b.load[node]+2 > b.load[start] || len(b.led[node]) >= b.most {
 					queue = append(queue, node)
 					continue
 				}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/proof/slowtest"
-	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -207,34 +206,6 @@ func TestNodesWithEqualCPUQuotasKeepTheirPrimaries(t *testing.T) {
 			t.Errorf("%d primaries were handed over", handovers)
 		}
 	})
-}
-
-func TestANodeYieldsToAnotherProgramOnlyIfItsPeersAreBetterOff(t *testing.T) {
-	crowded, full, alone := replicaset.CPUUse{Others: 0.5}, replicaset.CPUUse{}, replicaset.CPUUse{Idle: 0.3}
-	for name, c := range map[string]struct {
-		own, peers          replicaset.CPUUse
-		delaysReads, yields bool
-	}{
-		"its core is taken":     {crowded, alone, true, true},
-		"no read waits":         {crowded, alone, false, false},
-		"all cores are taken":   {crowded, crowded, true, false},
-		"it fills its own core": {full, alone, true, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			tellOnce(t, nearby, func(s *story) {
-				share, before := s.shardsLedBy(s.n1), s.epochs()
-				for range 60 { // which outlasts a probation
-					for _, m := range s.machines {
-						use := map[bool]replicaset.CPUUse{true: c.own, false: c.peers}[m == s.n1]
-						m.process.step(func() { m.process.host.NoteCPUUse(use, c.delaysReads && s.shardsLedBy(m) > 0) })
-					}
-					s.run(200 * time.Millisecond)
-				}
-				want := map[bool]int{true: share}[c.yields]
-				s.expect(s.epochs()-before == want && s.shardsLedBy(s.n1) == share-want, "n1 leads %d shards after %d handovers", s.shardsLedBy(s.n1), s.epochs()-before)
-			})
-		})
-	}
 }
 
 // A delay around the hot shard's primary stands for the link that its writes fill.

@@ -1,0 +1,28 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+// A bot's card and device are on two of three nodes.
+func TestNoNodeCollectsTheShardsThatMakeWayForHotOnes(t *testing.T) {
+	m := *newFleet(t, 3, 192, inZones(3)).state.Map()
+	m.Shards = append([]shardmap.Shard(nil), m.Shards...)
+	heated := map[shardmap.NodeID]bool{}
+	for i, s := range m.Shards {
+		if len(heated) < 2 && !heated[s.Want[0]] {
+			m.Shards[i].Heat, heated[s.Want[0]] = 150, true
+		}
+	}
+	led := map[shardmap.NodeID]int{}
+	for _, node := range Primaries(&m) {
+		led[node]++
+	}
+	for node, count := range led {
+		if count > 96 || heated[node] && count >= 64 {
+			t.Errorf("node %d leads %d shards; hot ones are on %v", node, count, heated)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
+)
+
+// stutter stops a node for a third of the time, in pieces of 5 to 30 ms.
+func (s *story) stutter(m *machine) (end func()) {
+	isOver := false
+	var stop func()
+	stop = func() {
+		if p, length := m.process, s.between(5*time.Millisecond, 30*time.Millisecond); !isOver {
+			p.pause()
+			s.after(length, p.resume)
+			s.after(3*length, stop)
+		}
+	}
+	stop()
+	return func() { isOver = true }
+}
+
+// spoilLink loses a tenth of the frames that a node is sent. Those with messages arrive late instead, as TCP would have it.
+func (s *story) spoilLink(m *machine) (end func()) {
+	s.network.filter = func(f *replicaset.Frame) bool {
+		isLost := f.To == m.id && s.chance(0.1)
+		if isLost && len(f.Messages) > 0 {
+			s.after(5*time.Millisecond, s.network.seal(f))
+		}
+		return !isLost && s.filter(f)
+	}
+	return func() { s.network.filter = s.filter }
+}
+
+// checking starts the checks of a few real clients, which save after.
+func (s *story) checking(perSecond float64) *crowd {
+	w := s.newCrowd(4).checkers(s.crowdCards(), true)
+	w.start(perSecond)
+	s.run(2 * time.Second)
+	return w
+}
+
+var sixBusyNodes = crowded.with(func(s *shape) { s.nodes, s.shards = 6, 24 })
+
+func TestANodeThatStuttersOrLosesPacketsIsLeftOutUntilItRecovers(t *testing.T) {
+	for name, trouble := range map[string]func(*story, *machine) func(){"stutters": (*story).stutter, "loses packets": (*story).spoilLink} {
+		for _, shape := range []shape{crowded, sixBusyNodes} {
+			t.Run(fmt.Sprint(name, " among ", shape.nodes), func(t *testing.T) {
+				t.Parallel()
+				tell(t, shape, func(s *story) {
+					w := s.checking(1000)
+					share, began, end := s.shardsLedBy(s.n1), s.now, trouble(s, s.n1)
+					s.until("n1's slowness", func() bool { return s.slowness(s.n1) != "" })
+					found := s.now - began
+					s.expectToLeadNothing(s.n1, time.Second-found)
+					t.Logf("n1 was slow after %v, and led nothing after %v", found, s.now-began)
+					w.perSecond = 0
+					s.expect(s.timeLeading(s.n1, 7*time.Second) == 0, "n1 was given shards back") // which outlasts a probation
+					s.expect(s.slowness(s.n1) == replica.AnswersLate, "n1 doesn't call itself slow")
+					end()
+					s.expect(s.runUntil(7*time.Second, func() bool { return s.shardsLedBy(s.n1) == share }), "n1 didn't get its shards back")
+				})
+			})
+		}
+	}
+}
+
+func TestNoNodeIsSlowWhereAllStutter(t *testing.T) {
+	for _, shape := range []shape{crowded, sixBusyNodes} {
+		tell(t, shape, func(s *story) {
+			w := s.checking(300)
+			var ends []func()
+			for _, m := range s.machines {
+				ends = append(ends, s.stutter(m))
+			}
+			for range 30 {
+				s.run(100 * time.Millisecond)
+				for _, m := range s.machines {
+					s.expect(s.slowness(m) == "", "%v counts as slow", m)
+				}
+			}
+			w.perSecond = 0
+			for _, end := range ends {
+				end()
+			}
+		})
+	}
+}
+
+func TestOneNodeCollectsTheShardsOfNoTwoLateOnes(t *testing.T) {
+	tellOnce(t, nearby, func(s *story) {
+		s.warmUp()
+		end := s.slowDown(s.n1)
+		s.expectToLeadNothing(s.n1, time.Second)
+		s.watch(func(f *replicaset.Frame) { // both of its peers find n2 slow, as they may in a larger cluster
+			if f.Heartbeat != nil && f.To == 2 {
+				f.Heartbeat.FindsYouSlow = true
+			}
+		})
+		led := s.shardsLedBy(s.n3)
+		s.expect(s.runUntil(2*time.Minute, func() bool { return s.slowness(s.n2) != "" }), "n2 never counted as slow")
+		s.run(time.Second)
+		s.expect(s.shardsLedBy(s.n3) == led, "n3 leads %d of %d shards", s.shardsLedBy(s.n3), s.shards)
+		end()
+		s.endProbation(s.n2)
+	})
+}

@@ -1,0 +1,179 @@
+package replicaset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+)
+
+// A node times one ping at a time to each peer, which is called a probe. Probes ride in the frames that checks wait for, so they meet the
+// same stalls, queues and losses. Without such frames, they are sent only after a sign of lateness.
+//
+// A round trip can't tell which of its two ends is slow. So a node only finds that one peer's probes are late far more often than its
+// other peers', and tells that peer (slow.go). journal/slow-nodes.md has the measurements behind the numbers.
+const (
+	probeGap = 3 * time.Millisecond
+	// A probe is late if it takes lateMargin more than twice the usual round trip to the other peers.
+	lateMargin = 2 * time.Millisecond
+	// maxDelay is the most that one probe counts for, and what a lost one does. So no single stall makes a node slow.
+	maxDelay = 10 * time.Millisecond
+	// Delays are averaged over about so many probes.
+	recentProbes, usualProbes = 64, 4096
+	// A peer is slow if its recent delay passes slowFactor times the other peers' by slowDelay, which takes three stalls or more.
+	slowFactor, slowDelay = 4, 2 * maxDelay / recentProbes
+	// probingLasts is how long a late round trip has all peers probed, or keeps a slow one so.
+	probingLasts = 200 * time.Millisecond
+)
+
+// probeRecord is what the probes to one peer have shown.
+type probeRecord struct {
+	// probedAt is when the last probe left, and isAwaited says that it has had no reply.
+	probedAt  replica.Instant
+	isAwaited bool
+	// recent and usual are the average delays of probes, of which there have been count. A prompt one has no delay.
+	recent, usual time.Duration
+	count         int
+	lateAt        replica.Instant
+	// isSlow is the finding that the peer has been told.
+	isSlow bool
+}
+
+func (r *probeRecord) add(delay time.Duration) {
+	r.count++
+	r.recent += (delay - r.recent) / recentProbes
+	r.usual += (delay - r.usual) / time.Duration(min(r.count+usualProbes/8, usualProbes))
+}
+
+// probing is the node's own part.
+type probing struct {
+	// Every peer is probed until then.
+	allUntil replica.Instant
+	// stepDue is when the shell was last asked to step the host.
+	stepDue replica.Instant
+}
+
+// ofOtherPeers returns the median of some measure of the live peers other than p.
+func (h *Host) ofOtherPeers(p *peer, measure func(*peer) time.Duration) (_ time.Duration, exists bool) {
+	values := make([]time.Duration, 0, 32)
+	for _, other := range h.peers {
+		if other != p && h.alive(other) && other.roundTrips.isKnown() {
+			values = append(values, measure(other))
+		}
+	}
+	if len(values) == 0 {
+		return 0, false
+	}
+	slices.Sort(values)
+	return values[len(values)/2], true
+}
+
+// delayOf returns what a round trip to a peer counts for.
+func (h *Host) delayOf(p *peer, roundTrip time.Duration) time.Duration {
+	if roundTrip <= lateMargin {
+		return 0
+	}
+	usual, hasOthers := h.ofOtherPeers(p, func(other *peer) time.Duration { return other.usualTrip })
+	if !hasOthers || roundTrip <= 2*usual+lateMargin {
+		return 0
+	}
+	return min(roundTrip-2*usual, maxDelay)
+}
+
+// timeProbe takes any frame from a peer. One that comes long after the probe's reply was due shows that one of the two was lost.
+func (h *Host) timeProbe(p *peer, f *Frame) {
+	r := &p.probes
+	if !r.isAwaited {
+		return
+	}
+	if delay := h.delayOf(p, h.now.Mono-r.probedAt); f.Pong >= r.probedAt || delay == maxDelay {
+		r.isAwaited = false
+		r.add(delay)
+		if delay > 0 {
+			r.lateAt = h.now.Mono
+			h.probeAllAfter(p, 0)
+		}
+		h.judgeLateness(p)
+	}
+}
+
+// probeAllAfter follows a late round trip to a peer, unless such delays are usual here. A heartbeat's is only a sign, since a clock that
+// is being slewed mismeasures how long it was held.
+func (h *Host) probeAllAfter(p *peer, heartbeatDelay time.Duration) {
+	usual, hasOthers := h.ofOtherPeers(p, func(other *peer) time.Duration { return other.probes.usual })
+	if r := &p.probes; hasOthers && !r.isSlow && r.recent+heartbeatDelay/recentProbes > slowFactor*usual {
+		h.probeAll()
+	}
+}
+
+// probeAll also asks all peers to probe this node, since it may be the one that is slow.
+func (h *Host) probeAll() {
+	for _, p := range h.peers {
+		p.beatDue = p.beatDue || !h.probesAll() && !h.slow()
+	}
+	h.probing.allUntil = h.now.Mono + probingLasts
+}
+
+func (h *Host) probesAll() bool { return h.now.Mono < h.probing.allUntil }
+
+// noteOwnStall is called before the host takes a new time. A stall of this node delays all that it exchanges with its peers, so it counts
+// against each of them alike. On crowded cores, a peer must then be all the later to stand out.
+func (h *Host) noteOwnStall(now replica.Instant) {
+	stall := now - max(h.now.Mono, h.probing.stepDue)
+	if stall <= 2*lateMargin {
+		return
+	}
+	for _, p := range h.peers {
+		p.probes.isAwaited = false
+		p.probes.add(min(stall, maxDelay))
+	}
+	for _, p := range h.peers {
+		h.probeAllAfter(p, 0)
+	}
+}
+
+func (h *Host) judgeLateness(p *peer) {
+	r := &p.probes
+	isSlow := r.recent > slowDelay && h.now.Mono-r.lateAt < probingLasts
+	if isSlow {
+		others, _ := h.ofOtherPeers(p, h.delayToCompare)
+		isSlow = r.recent > slowDelay+slowFactor*others
+	}
+	r.isSlow, p.beatDue = isSlow, p.beatDue || isSlow && !r.isSlow && !p.last.Slow
+}
+
+// delayToCompare includes a probe that is overdue. As all nodes become slow together, some peer's late replies must come first.
+func (h *Host) delayToCompare(p *peer) time.Duration {
+	r := p.probes
+	if r.isAwaited {
+		r.add(h.delayOf(p, h.now.Mono-r.probedAt))
+	}
+	return max(r.recent, r.usual)
+}
+
+// nextProbe returns when a peer is to get a probe in a frame of its own.
+func (h *Host) nextProbe(p *peer) replica.Instant {
+	r := &p.probes
+	if r.isAwaited || !r.isSlow && !h.probesAll() && !p.last.WantsProbes || !h.alive(p) {
+		return flow.Never
+	}
+	return r.probedAt + probeGap
+}
+
+// probe sends a probe with this step, if one is due or would cost no frame.
+func (h *Host) probe(p *peer) {
+	r, now := &p.probes, h.now.Mono
+	if hasFrame := p.tails != nil || p.pingDue; hasFrame && !r.isAwaited && now >= r.probedAt+probeGap || now >= h.nextProbe(p) {
+		r.probedAt, r.isAwaited, p.pingDue = now, true, true
+	}
+}
+
+// planStep returns when the shell is to step the host, given all else that is due.
+func (h *Host) planStep(due replica.Instant) replica.Instant {
+	for _, p := range h.peers {
+		due = min(due, h.nextProbe(p))
+	}
+	h.probing.stepDue = due
+	return due
+}
