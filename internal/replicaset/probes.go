@@ -23,7 +23,7 @@ const (
 	recentProbes, usualProbes = 64, 4096
 	// A peer is slow if its recent delay passes slowFactor times the other peers' by slowDelay, which takes three stalls or more.
 	slowFactor, slowDelay = 4, 2 * maxDelay / recentProbes
-	// probingLasts is how long a late round trip has all peers probed, or keeps a slow one so.
+	// probingLasts is how long probes go on after a sign of lateness.
 	probingLasts = 200 * time.Millisecond
 )
 
@@ -35,7 +35,8 @@ type probeRecord struct {
 	// recent and usual are the average delays of probes, of which there have been count. A prompt one has no delay.
 	recent, usual time.Duration
 	count         int
-	lateAt        replica.Instant
+	// lateAt is when one was last late. The peer is probed until watchedUntil.
+	lateAt, watchedUntil replica.Instant
 	// isSlow is the finding that the peer has been told.
 	isSlow bool
 }
@@ -92,22 +93,30 @@ func (h *Host) timeProbe(p *peer, f *Frame) {
 		r.add(delay)
 		if delay > 0 {
 			r.lateAt = h.now.Mono
-			h.probeAllAfter(p, 0)
+			h.watch(p, 0)
+		}
+		if delay > 0 && !r.isSlow && h.standsOut(p, maxDelay/recentProbes) {
+			h.probeAll()
 		}
 		h.judgeLateness(p)
 	}
 }
 
-// probeAllAfter follows a late round trip to a peer, unless such delays are usual here. A heartbeat's is only a sign, since a clock that
-// is being slewed mismeasures how long it was held.
-func (h *Host) probeAllAfter(p *peer, heartbeatDelay time.Duration) {
+// standsOut reports whether a peer's recent delay is beyond what is usual for the others, by some margin.
+func (h *Host) standsOut(p *peer, margin time.Duration) bool {
 	usual, hasOthers := h.ofOtherPeers(p, func(other *peer) time.Duration { return other.probes.usual })
-	if r := &p.probes; hasOthers && !r.isSlow && r.recent+heartbeatDelay/recentProbes > slowFactor*usual {
-		h.probeAll()
+	return hasOthers && p.probes.recent > slowFactor*usual+margin
+}
+
+// watch has a peer probed after a late round trip, unless such delays are usual here. A heartbeat's delay is only a sign, and isn't
+// recorded, since a clock that is being slewed mismeasures how long it was held.
+func (h *Host) watch(p *peer, heartbeatDelay time.Duration) {
+	if h.standsOut(p, -heartbeatDelay/recentProbes) {
+		p.probes.watchedUntil = h.now.Mono + probingLasts
 	}
 }
 
-// probeAll also asks all peers to probe this node, since it may be the one that is slow.
+// probeAll gives a peer that is late again a fair comparison. It also asks all peers to probe this node, which may be the slow one.
 func (h *Host) probeAll() {
 	for _, p := range h.peers {
 		p.beatDue = p.beatDue || !h.probesAll() && !h.slow()
@@ -128,8 +137,8 @@ func (h *Host) noteOwnStall(now replica.Instant) {
 		p.probes.isAwaited = false
 		p.probes.add(min(stall, maxDelay))
 	}
-	for _, p := range h.peers {
-		h.probeAllAfter(p, 0)
+	if slices.ContainsFunc(h.peers, func(p *peer) bool { return h.standsOut(p, 0) }) {
+		h.probeAll()
 	}
 }
 
@@ -155,7 +164,8 @@ func (h *Host) delayToCompare(p *peer) time.Duration {
 // nextProbe returns when a peer is to get a probe in a frame of its own.
 func (h *Host) nextProbe(p *peer) replica.Instant {
 	r := &p.probes
-	if r.isAwaited || !r.isSlow && !h.probesAll() && !p.last.WantsProbes || !h.alive(p) {
+	isWanted := r.isSlow || h.now.Mono < r.watchedUntil || h.probesAll() || p.last.WantsProbes
+	if !isWanted || r.isAwaited || !h.alive(p) {
 		return flow.Never
 	}
 	return r.probedAt + probeGap

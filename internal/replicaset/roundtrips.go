@@ -36,6 +36,6 @@ func (r *roundTrips) median() time.Duration {
 func (h *Host) timeRoundTrip(p *peer, sentAt replica.Instant, roundTrip time.Duration) {
 	p.roundTrips.add(sentAt, roundTrip)
 	if delay := h.delayOf(p, roundTrip); delay > 0 {
-		h.probeAllAfter(p, delay)
+		h.watch(p, delay)
 	}
 }
