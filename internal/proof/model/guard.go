@@ -48,6 +48,12 @@ const (
 	FreshFromLease
 	// FreshOnceApplied: and is so only once it has applied that primary's position.
 	FreshOnceApplied
+	// RevocableIsNoProof: a revocable lease alone lets a primary say nothing.
+	RevocableIsNoProof
+	// ConfirmationIsMajority: a read, or a secondary's freshness, that rests on no binding lease needs a majority in the primary's epoch.
+	ConfirmationIsMajority
+	// ConfirmationIsTrusted: a suspect confirms nothing, not even for itself.
+	ConfirmationIsTrusted
 
 	// MarkCatchesOldDisk: a copy that is behind its mark is suspect.
 	MarkCatchesOldDisk

@@ -44,8 +44,21 @@ func (r *run) sendHeartbeat(p, to node) bool {
 		return false
 	}
 	fresh := r.serving(p) && (r.leased(p) || r.without(FreshFromLease))
-	r.send(p, to, message{kind: heartbeat, commit: c.commit, flag: fresh, owed: r.shown})
+	m := message{kind: heartbeat, commit: c.commit, flag: fresh, owed: r.shown}
+	if r.Revocable {
+		m.flag = fresh || r.serving(p) && r.confirmsAlone(p, to)
+		if m.revocable = r.either(); m.revocable {
+			r.say("%s asks for a revocable lease", p)
+			m.reads = r.serving(p) || c.inherited
+		}
+	}
+	r.send(p, to, m)
 	return true
+}
+
+// confirmsAlone reports whether another copy that is still in a primary's epoch rules out a later one.
+func (r *run) confirmsAlone(p, other node) bool {
+	return r.copies[p].isMajority(only(p)|only(other)) || r.without(ConfirmationIsMajority)
 }
 
 func (r *run) onHeartbeat(m message) {
@@ -56,20 +69,33 @@ func (r *run) onHeartbeat(m message) {
 	if c.role == candidate {
 		c.term = term{}
 	}
-	c.promised = !r.without(HonourLease)
-	if c.trust != trusted {
+	if !m.revocable {
+		c.promised = !r.without(HonourLease)
+	}
+	if c.trust != trusted && !r.without(ConfirmationIsTrusted) {
 		return
 	}
 	applied := min(c.log.length, m.commit)
 	if m.flag && (applied == m.commit || r.without(FreshOnceApplied)) && applied < m.owed {
 		r.fail("a secondary is staler than it says")
 	}
-	r.reply(m, message{kind: support})
+	answer := message{kind: support, revocable: m.revocable}
+	if m.reads {
+		answer.reads, answer.commit, answer.owed = true, m.commit, m.owed
+	}
+	r.reply(m, answer)
 }
 
 func (r *run) onSupport(m message) {
-	if c := &r.copies[m.to]; c.role == primary {
+	c := &r.copies[m.to]
+	if c.role != primary {
+		return
+	}
+	if !m.revocable || r.without(RevocableIsNoProof) {
 		c.support |= only(m.from)
+	}
+	if m.reads && r.confirmsAlone(m.to, m.from) && m.commit < m.owed {
+		r.fail("a confirmed read lacks an acknowledged write")
 	}
 }
 

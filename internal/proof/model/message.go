@@ -40,8 +40,10 @@ type message struct {
 	commit       uint8
 	// flag is set on a release to the successor and on its requests for votes, on
 	// a primary's reply to a probe, and on a heartbeat that was sent under a lease.
-	flag  bool
-	token uint8 // a receipt
+	flag bool
+	// revocable is set on a heartbeat that asks for no promise, and on its answer. reads says that the primary had read its state up to commit.
+	revocable, reads bool
+	token            uint8 // a receipt
 	// owed is seen only by the checker: what had been shown when a read began.
 	owed uint8
 }

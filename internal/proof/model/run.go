@@ -28,6 +28,8 @@ type Bounds struct {
 	// Leases adds heartbeats, handovers, and primary and secondary reads.
 	Leases      bool
 	QuorumReads bool
+	// Revocable lets a primary ask, in any heartbeat, for a lease that binds nobody. The answer then only confirms its epoch.
+	Revocable bool
 	// OnlyStoppedDisk keeps the states few: a receipt is left before anything else happens, and its disk is the only old one.
 	OnlyStoppedDisk bool
 	// Vouching lets an operator speak for disks.
