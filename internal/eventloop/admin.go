@@ -78,6 +78,32 @@ func (n *Node) Leads(group shardmap.ShardID) bool {
 	return v != nil && systemClock{}.Mono() < v.LeaseUntil
 }
 
+// ConfirmedAgo returns how long ago a majority last confirmed that this node leads the group. Its copy has committed all that was
+// acknowledged before then.
+func (n *Node) ConfirmedAgo(group shardmap.ShardID) time.Duration {
+	var confirmedAt replica.Instant
+	if v := n.readPath.View(group); v != nil {
+		confirmedAt = replica.LeaseStart(v.LeaseUntil)
+	}
+	return max(systemClock{}.Mono()-confirmedAt, 0)
+}
+
+// confirmLeads fails unless a majority confirms, after the call, that this node leads the shard. A lease alone may have been revoked.
+func (n *Node) confirmLeads(ctx context.Context, shard shardmap.ShardID) error {
+	var isConfirmed bool
+	calledAt := systemClock{}.Mono()
+	err := n.await(ctx, func(h *replicaset.Host) bool {
+		h.RenewAfter(shard, calledAt)
+		v := n.readPath.View(shard)
+		isConfirmed = v != nil && replica.LeaseStart(v.LeaseUntil) > calledAt
+		return isConfirmed || !n.Leads(shard)
+	})
+	if err == nil && !isConfirmed {
+		return errNotPrimary
+	}
+	return err
+}
+
 // ConfirmsSchema reports whether this node can tell that no schema after a version is in force.
 func (n *Node) ConfirmsSchema(version uint32) bool {
 	return n.readPath.ConfirmsSchema(version, systemClock{}.Mono())
@@ -142,8 +168,11 @@ func (n *Node) Backup(ctx context.Context, shard shardmap.ShardID, out io.Writer
 // awaitCheckpoint also waits until the checkpoint's data files hold nothing that those writes have erased.
 func (n *Node) awaitCheckpoint(ctx context.Context, shard shardmap.ShardID, onProgress func()) error {
 	v := n.readPath.View(shard)
-	if v == nil || !n.Leads(shard) {
+	if v == nil {
 		return errNotPrimary
+	}
+	if err := n.confirmLeads(ctx, shard); err != nil {
+		return err
 	}
 	isPurged := v.Machine.Purge(now().WallMs)
 	var (

@@ -28,7 +28,7 @@ func (s *Shipper) shipLog(ctx context.Context) error {
 		if err := s.putSegment(ctx, stretches, asOf, losses); err != nil {
 			return err
 		}
-		if hasMore := s.noteSent(stretches, asOf, losses); !hasMore {
+		if hasMore := s.noteSent(stretches, losses); !hasMore {
 			return nil
 		}
 	}
@@ -43,10 +43,11 @@ func (s *Shipper) collect(now int64) map[shardmap.ShardID]stretch {
 		s.owedSince = now
 	}
 	var led []shardmap.ShardID
+	var asOf []int64
 	for shard := range shardmap.ShardID(len(s.tails)) {
 		t := &s.tails[shard]
 		if t.leads = s.owes(shard); t.leads {
-			led = append(led, shard)
+			led, asOf = append(led, shard), append(asOf, now-s.node.ConfirmedAgo(shard).Milliseconds())
 		} else {
 			delete(s.sent, shard)
 		}
@@ -69,6 +70,7 @@ func (s *Shipper) collect(now int64) map[shardmap.ShardID]stretch {
 			after = t.endOfOldReplay(time.Unix(0, s.progress.Started).UnixMilli(), s.checkpointInterval().Milliseconds()/2)
 		}
 		st := t.read(after, room)
+		st.asOf = asOf[i]
 		stretches[led[i]], room = st, room-st.bytes
 	}
 	return stretches
@@ -154,7 +156,7 @@ func (s *Shipper) patience() time.Duration {
 	return (segmentPatience + transfer) << min(s.failedSegments.Load(), 5)
 }
 
-func (s *Shipper) noteSent(stretches map[shardmap.ShardID]stretch, asOf int64, losses int) (hasMore bool) {
+func (s *Shipper) noteSent(stretches map[shardmap.ShardID]stretch, losses int) (hasMore bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if losses != s.progress.Losses {
@@ -168,7 +170,7 @@ func (s *Shipper) noteSent(stretches map[shardmap.ShardID]stretch, asOf int64, l
 		if sent.end = st.end; st.isCut {
 			hasMore = true
 		} else if !s.seen.peerWritesElsewhere {
-			sent.asOf = asOf
+			sent.asOf = st.asOf
 		}
 		s.sent[shard] = sent
 		s.advance(shard, ShardProgress{})

@@ -68,8 +68,10 @@ type Config struct {
 // Node is what a Shipper needs of its node.
 type Node interface {
 	Map() *shardmap.Map
-	// Serves reports whether the node is a group's primary, has applied all that was acknowledged before the call, and trusts its clock.
+	// Serves reports whether the node is a group's primary under a lease, and trusts its clock.
 	Serves(shardmap.ShardID) bool
+	// ConfirmedAgo is for a shard that the node serves. It has applied all that was acknowledged over so long before the call.
+	ConfirmedAgo(shardmap.ShardID) time.Duration
 	// SendCheckpoint streams a shard's checkpoint: the one on disk if that suffices, or else a new one. It leaves out the data files that aren't wanted.
 	SendCheckpoint(ctx context.Context, shard shardmap.ShardID, suffices func(replica.Base) bool, out io.Writer, wants func(file uint64) bool) error
 	// ShardBytes returns the memory of the node's copy of a shard, or 0.

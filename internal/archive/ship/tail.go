@@ -97,6 +97,8 @@ type stretch struct {
 	isCut bool
 	// followsGap says that the tail has dropped entries which were asked for.
 	followsGap bool
+	// asOf is the time before which the tail has every acknowledged entry.
+	asOf int64
 }
 
 // read returns about limit bytes of the entries after a position. If the tail has dropped some of those, it starts later.

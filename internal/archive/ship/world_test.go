@@ -317,6 +317,8 @@ func (n *fakeNode) Serves(group shardmap.ShardID) (serves bool) {
 	return serves
 }
 
+func (n *fakeNode) ConfirmedAgo(shardmap.ShardID) time.Duration { return 0 }
+
 func (n *fakeNode) ShardBytes(shardmap.ShardID) int64 { return 0 }
 
 func (n *fakeNode) CatalogAfter(replica.Index) (replica.Index, catalog.Contents) {
