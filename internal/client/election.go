@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
 )
 
 // While a node is away, the operations that need it as their primary are parked, and writes that it has been sent stay on
@@ -96,16 +97,45 @@ func (c *Client) staysWithPrimary(o *op, n *node) bool {
 	return true
 }
 
-// noteSuccessor moves on the operations that have waited for a shard's former primary.
+// noteSuccessor moves on the operations that have waited for a shard's former primary. One that is well redirects them by itself.
 func (c *Client) noteSuccessor(shard shardmap.ShardID, former *node) {
+	s := &c.shards[shard]
+	leftEventBehind := s.leftEventBehind
+	s.leftEventBehind = false
 	c.unpark(shard)
-	if former == nil || !former.isAvoided() {
-		return
+	if former != nil && (leftEventBehind || former.isAvoided() || former.owesLateAnswer(c.now)) {
+		c.followSuccessors(former)
 	}
-	for _, conn := range former.conns {
-		if conn != nil && conn.unacknowledged > 0 {
-			conn.searchAt, c.detector.readsDue = 0, c.now
+}
+
+// followSuccessors sends a failed node's operations to the primaries that have replaced it. A check goes together with its event.
+func (c *Client) followSuccessors(former *node) {
+	for kind := range former.conns {
+		conn := former.conns[kind]
+		if conn == nil {
+			continue
 		}
+		for _, o := range conn.waitingOps() {
+			if r, isRead := o.self.(*read); isRead && (r.mode == wire.Quorum || r.mode == wire.Secondary) {
+				continue
+			}
+			if o.conn == conn && o.only == 0 && c.Primary(o.shard) != former.id {
+				c.leave(o, former)
+			}
+		}
+	}
+}
+
+// takeEventAlong has a check that goes to a new primary bring its event, if that still waits at an earlier one. The answer would be
+// flagged otherwise, and so would all others about the entity until the event had followed.
+func (c *Client) takeEventAlong(r *read, to *node) {
+	switch w := r.event; {
+	case w == nil || w.carrier != r || w.conn == nil || w.conn.node == to:
+	case to.id == c.Primary(r.shard):
+		c.leaveAttempt(&w.op)
+		w.inDoubt, w.parked = true, true
+	default:
+		c.shards[r.shard].leftEventBehind = true
 	}
 }
 

@@ -94,6 +94,7 @@ func (r *read) sendTo(c *Client, n *node) {
 		return
 	}
 	var event *write
+	c.takeEventAlong(r, n)
 	if w := r.event; w != nil && w.parked && !w.done {
 		event, w.parked, w.commit.ended = w, false, false
 		w.tried[0], w.tries = n.id, 1

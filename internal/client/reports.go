@@ -122,8 +122,13 @@ func (c *Client) takeReport(witness, n *node, silence time.Duration) {
 	}
 	n.report = report{witness, c.now - max(silence, reportedSilence)}
 	c.pingConnections(n)
-	// A report may come with one answer of a check, just ahead of another.
-	if n.owedSince != 0 && c.now-n.owedSince >= 2*n.roundTrip {
+	if c.followSuccessors(n); n.owesLateAnswer(c.now) {
 		c.leaveIfSilent(n)
 	}
+}
+
+// owesLateAnswer tells a node that may be silent from one whose answer is about to come. News may travel with one answer of a check,
+// just ahead of another.
+func (n *node) owesLateAnswer(now flow.Instant) bool {
+	return n.owedSince != 0 && now-n.owedSince >= 2*n.roundTrip
 }

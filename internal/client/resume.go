@@ -8,9 +8,9 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 )
 
-// An election leaves half a second of writes in the clients, which all hear of its end at once. Sent together, those would keep
-// the survivors from their checks. So a client sends a large backlog in resumeSteps parts. Nobody waits for the events of checks,
-// and they have a window of their own, so it sends those together, at a random moment of that time.
+// An election leaves writes in the clients, which all hear of its end at once. After a long one, those would together keep the survivors
+// from their checks. So a client sends a large backlog in resumeSteps parts. The events of checks have a window of their own, so it sends
+// those together, at a random moment. Their entities may be flagged until then, so that moment is within as long again as they have waited.
 const (
 	resumeSteps, resumeStep = 32, 10 * time.Millisecond
 	leastResumed            = 64
@@ -30,7 +30,7 @@ func (c *Client) resumeSoon(w *write) {
 		return
 	}
 	if len(r.events) == 0 {
-		r.eventsDue = c.now + time.Duration(c.config.Rand.Int64N(int64(resumeSteps*resumeStep)))
+		r.eventsDue = c.now + time.Duration(c.config.Rand.Int64N(int64(min(c.now-w.parkedAt, resumeSteps*resumeStep))+1))
 	}
 	r.events = append(r.events, &w.op)
 }

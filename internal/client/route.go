@@ -22,6 +22,10 @@ type shardState struct {
 	witness  witness
 	// The primary has refused reads from refusingSince to refusedAt, as it does without a lease. Both are zero if it hasn't.
 	refusingSince, refusedAt flow.Instant
+	// leftEventBehind says that a check has asked another copy, while its event waited at the primary.
+	leftEventBehind bool
+	// replacedAt is when the client last learned of another primary.
+	replacedAt flow.Instant
 	// parked are the operations that wait for the successor of a primary that is away.
 	parked []*op
 	// scout is the one operation that may ask the other copies until scoutUntil.
@@ -78,6 +82,9 @@ func (c *Client) learn(l wire.Leadership) {
 		return
 	}
 	newEpoch, former := l.Epoch > s.epoch, c.byID[c.Primary(l.Shard)]
+	if s.primary != 0 {
+		s.replacedAt = c.now
+	}
 	s.primary, s.epoch = l.Primary, l.Epoch
 	s.refusingSince, s.refusedAt = 0, 0
 	c.noteSuccessor(l.Shard, former)
@@ -338,6 +345,9 @@ func (c *Client) deliver(o *op, reply *wire.Reply, from *node) {
 }
 
 func (s *shardState) notePrimaryRefused(askedAt, now flow.Instant) {
+	if s.replacedAt != 0 && now-s.replacedAt < avoidFor { // it is about to serve
+		return
+	}
 	if s.refusedAt == 0 || askedAt-s.refusedAt > maxProbeGap+avoidFor {
 		s.refusingSince = askedAt
 	}

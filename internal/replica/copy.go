@@ -32,8 +32,9 @@ type Copy struct {
 	primary NodeID
 	// matched is how far the log is known to equal that of this epoch's primary.
 	matched Index
-	// promisedUntil is when the lease that this copy has granted ends, so that it may vote in a new epoch.
+	// promisedUntil is when the binding lease that this copy has granted ends, so that it may vote in a new epoch.
 	promisedUntil Instant
+	revocable     revocableGrant
 	// holdUntil also delays voting. It covers any lease granted before a restart, and the last reads of a primary that has handed
 	// over to this copy. Unlike promisedUntil, a Release doesn't clear it.
 	holdUntil Instant
@@ -207,7 +208,7 @@ func (c *Copy) observe(e Epoch) {
 
 func (c *Copy) enter(b Ballot) {
 	c.resign(0)
-	c.primary, c.matched, c.pagesFrom = 0, 0, 0
+	c.primary, c.matched, c.pagesFrom, c.revocable = 0, 0, 0, revocableGrant{}
 	c.election.polls, c.election.votes, c.election.syncing = nil, nil, false
 	c.quorum.abandon()
 	b.Receipt = c.ballot.Receipt

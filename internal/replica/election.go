@@ -10,6 +10,12 @@ type election struct {
 	standAt Instant
 	// polls is nil unless the copy is polling, and votes is nil unless it is a candidate.
 	polls, votes tally
+	// isEarly says that the copy has lost its primary, and has brought standAt forward.
+	isEarly bool
+	// refused is the last poll that the copy has refused for a revocable lease. It replies again if it loses its primary too.
+	refused *Message
+	// backedEarly is the last epoch for which the copy has backed a poll within a revocable lease.
+	backedEarly Epoch
 	// failures counts elections since a primary was last heard. Each lengthens
 	// the wait, so that one can finish even on disks that take a second to sync.
 	failures uint
@@ -64,7 +70,7 @@ func (c *Copy) deferStanding(wait time.Duration) {
 		if id == c.self {
 			break
 		}
-		if id != c.primary {
+		if id != c.primary && !c.env.IsLost(id) {
 			rank++
 		}
 	}
@@ -84,16 +90,39 @@ func (c *Copy) awaitElection() {
 }
 
 func (c *Copy) mayStand() bool {
-	return c.Replayed() && c.mayVote() && !c.hasPromised() && c.log.membership().has(c.self) && !c.log.end().Before(c.reported()) && c.env.Health(c.self).Fit
+	return c.Replayed() && c.mayVote() && c.wantsElection() && c.log.membership().has(c.self) && !c.log.end().Before(c.reported()) && c.env.Health(c.self).Fit
 }
 
 func (c *Copy) tickElection() {
 	e, now := &c.election, c.env.Now()
+	if c.hasLostPrimary() {
+		c.electEarly()
+	}
 	if now < e.standAt+c.env.Grace()+c.waitForStandIn() || e.syncing {
 		return
 	}
-	c.primary, e.expected = 0, 0
-	e.standAt = now + pollRetry + c.jitter(pollRetry)
+	if !c.hasGrantedRevocably() {
+		c.primary, e.expected = 0, 0
+	}
+	c.poll()
+}
+
+// electEarly is for a copy that has lost its primary within a revocable lease.
+func (c *Copy) electEarly() {
+	e := &c.election
+	if !e.isEarly {
+		e.isEarly = true
+		c.deferStanding(0)
+	}
+	if poll := e.refused; poll != nil {
+		e.refused = nil
+		c.onPoll(poll)
+	}
+}
+
+func (c *Copy) poll() {
+	e := &c.election
+	e.standAt = c.env.Now() + pollRetry + c.jitter(pollRetry)
 	if !c.mayStand() {
 		return
 	}
@@ -114,21 +143,27 @@ func (c *Copy) onPoll(m *Message) {
 	if c.election.syncing {
 		return
 	}
-	yes := m.Epoch >= c.ballot.Epoch && !c.hasPromised() && c.wouldBack(m)
+	// A longer log blocks the poller, so the copy sends the entries that it lacks, unless it would rather be a candidate itself.
+	isAhead := m.Epoch == c.ballot.Epoch && m.End.Before(c.log.end())
+	sendsTail := isAhead && c.wantsElection() && (c.hasLostPrimary() || !c.mayStand())
+	if sendsTail {
+		c.sendTail(m.From, m.End.Index, 0)
+	}
+	yes := m.Epoch >= c.ballot.Epoch && c.wantsElection() && (c.wouldBack(m) || sendsTail && c.hasLostPrimary() && c.mayVote())
 	if yes && c.lead == nil && m.From < c.self {
 		// If two copies poll at once, the one with the higher ID abandons its poll.
 		c.election.polls = nil
 	}
-	c.send(m.From, &Message{Kind: PollReply, Refused: !yes, Nonce: uint64(m.Epoch)})
-	if !yes && !c.hasPromised() && !c.mayStand() && m.Epoch == c.ballot.Epoch && m.End.Before(c.log.end()) {
-		// This copy blocks the election with its longer log, and can't be a candidate itself. It sends the entries that the
-		// poller lacks.
-		c.sendTail(m.From, m.End.Index, 0)
+	if c.hasLostPrimary() {
+		c.election.backedEarly = m.Epoch + 1
+	} else if c.hasGrantedRevocably() {
+		c.election.refused = &Message{Kind: Poll, From: m.From, Epoch: m.Epoch, End: m.End}
 	}
+	c.send(m.From, &Message{Kind: PollReply, Refused: !yes, Nonce: uint64(m.Epoch), End: c.log.end()})
 }
 
 func (c *Copy) onPollReply(m *Message) {
-	if c.election.polls != nil && !m.Refused && Epoch(m.Nonce) == c.ballot.Epoch {
+	if c.election.polls != nil && !m.Refused && Epoch(m.Nonce) == c.ballot.Epoch && !c.log.end().Before(m.End) {
 		c.election.polls[m.From] = m.Trust
 		c.countPolls()
 	}
@@ -161,6 +196,10 @@ func (c *Copy) stand(released bool) {
 }
 
 func (c *Copy) onVote(m *Message) {
+	if m.Epoch == c.election.backedEarly && c.ballot.Vote == 0 && c.primary == 0 && m.End.Before(c.log.end()) {
+		// The old primary has sent more entries since the poll. The candidate has deposed it, and can't win.
+		c.poll()
+	}
 	if c.ballot.Vote != 0 && c.ballot.Vote != m.From || c.primary != 0 || !c.wouldBack(m) {
 		return
 	}

@@ -18,6 +18,7 @@ func (*unsyncedEnv) Now() Instant                { return time.Second }
 func (*unsyncedEnv) FirstEntry() ([]byte, int64) { return nil, 0 }
 func (*unsyncedEnv) MayChangeVoters() bool       { return true }
 func (*unsyncedEnv) Random() uint64              { return 1 }
+func (*unsyncedEnv) IsLost(NodeID) bool          { return false }
 func (*unsyncedEnv) SaveBallot(Ballot)           {}
 func (*unsyncedEnv) SendDurable(Message)         {}
 func (e *unsyncedEnv) Send(m Message)            { e.sent = append(e.sent, m) }

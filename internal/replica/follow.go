@@ -27,6 +27,7 @@ func (c *Copy) follow(primary NodeID) {
 	}
 	c.primary = primary
 	c.election.polls, c.election.votes, c.election.failures = nil, nil, 0
+	c.election.isEarly, c.election.refused = false, nil
 	c.deferStanding(LeaseTime)
 }
 

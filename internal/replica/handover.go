@@ -188,6 +188,6 @@ func (c *Copy) onRelease(m *Message) {
 // began.
 func (c *Copy) release(successor NodeID, trust Trust) {
 	c.election.released, c.election.expected = c.ballot.Epoch, successor
-	c.primary, c.promisedUntil = 0, 0
+	c.primary, c.promisedUntil, c.revocable = 0, 0, revocableGrant{}
 	c.handed.note(c.ballot.Epoch, successor, trust, c.env.Now())
 }

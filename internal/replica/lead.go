@@ -16,6 +16,8 @@ type leadership struct {
 	// inherited is where the log ended at the election.
 	inherited  Index
 	leaseUntil Instant
+	// revocableAt is when the primary last made a revocable claim. Only the grants for later heartbeats are binding.
+	revocableAt Instant
 	// movedAt is when the commit index last rose, or the log last had no uncommitted entry.
 	electedAt, movedAt Instant
 	// votersSince is when the primary last logged its voters. A new one may have yet to grant a lease, so the wait for one starts again.

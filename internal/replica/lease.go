@@ -1,9 +1,32 @@
 package replica
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
-// hasPromised reports whether the copy must refuse to vote in a new epoch, because it holds a lease or has granted one. The lease
-// that a successor inherits counts too, so that a slow fsync doesn't lose it the election.
+// A lease is binding or revocable, as the primary's claim says. A binding one keeps a copy from voting until it has run out, so the
+// primary may rely on it. A revocable one only protects a primary that is heard: a copy that has lost its primary votes at once.
+// That is safe where a majority confirms each of the primary's answers, and each secondary is a majority with the primary.
+
+// revocableGrant is the revocable lease that a copy has granted in its epoch.
+type revocableGrant struct {
+	to    NodeID
+	until Instant
+}
+
+func (c *Copy) hasGrantedRevocably() bool { return c.env.Now() < c.revocable.until }
+
+// hasLostPrimary reports whether the copy revokes its grant.
+func (c *Copy) hasLostPrimary() bool { return c.hasGrantedRevocably() && c.env.IsLost(c.revocable.to) }
+
+// wantsElection reports whether the copy may poll, or back another's poll.
+func (c *Copy) wantsElection() bool {
+	return !c.hasPromised() && (!c.hasGrantedRevocably() || c.hasLostPrimary())
+}
+
+// hasPromised reports whether the copy must refuse to vote in a new epoch, because it holds a lease or has granted a binding one. The
+// lease that a successor inherits counts too, so that a slow fsync doesn't lose it the election.
 func (c *Copy) hasPromised() bool {
 	now := c.env.Now()
 	return now < max(c.promisedUntil, c.holdUntil, c.incomingUntil()) || c.lead != nil && now < c.lead.leaseUntil
@@ -32,8 +55,15 @@ func (c *Copy) Claim(to NodeID) (Claim, bool) {
 	if c.lead.follower(to) == nil {
 		return Claim{}, false
 	}
-	leased := c.serving() && c.env.Now() < c.lead.leaseUntil
-	return Claim{Group: c.group, Epoch: c.ballot.Epoch, Applied: c.applied, Commit: c.commit, Leased: leased}, true
+	l, now := c.lead, c.env.Now()
+	claim := Claim{Group: c.group, Epoch: c.ballot.Epoch, Applied: c.applied, Commit: c.commit}
+	hasMoreThanThree := slices.ContainsFunc(c.MembershipsInForce(), func(m Membership) bool { return len(m.Voters) > 3 })
+	if claim.Revocable = c.env.ConfirmsAnswers() && !hasMoreThanThree; claim.Revocable {
+		l.revocableAt = now
+	}
+	// A receiver that is a majority with the primary confirms the epoch by itself. Any other relies on a binding lease.
+	claim.Leased = c.serving() && now < l.leaseUntil && (c.isMajorityWith(to) || LeaseStart(l.leaseUntil) > l.revocableAt)
+	return claim, true
 }
 
 // OnClaim handles this group's part of a primary's heartbeat, and reports whether the copy grants the lease. The primary sent the
@@ -47,10 +77,14 @@ func (c *Copy) OnClaim(from NodeID, claim Claim, askedAt Instant) bool {
 	if c.election.released == claim.Epoch {
 		return false
 	}
-	c.promisedUntil = c.env.Now() + LeaseTime
+	if claim.Revocable {
+		c.revocable = revocableGrant{from, c.env.Now() + LeaseTime}
+	} else {
+		c.promisedUntil = c.env.Now() + LeaseTime
+	}
 	c.follow(from)
 	c.learnCommit(claim.Applied)
-	if claim.Leased && askedAt != 0 {
+	if claim.Leased && askedAt != 0 && c.trusted() {
 		c.fresh.expect(askedAt, claim.Commit, c.applied)
 	}
 	return c.trusted()

@@ -14,7 +14,7 @@ const (
 	Ack
 	// Poll, a pre-vote, asks whether a candidate whose log ends at End could win the epoch after Epoch. It changes nothing.
 	Poll
-	// PollReply echoes the polled epoch in Nonce.
+	// PollReply echoes the polled epoch in Nonce. The poller's log must reach End before the reply counts.
 	PollReply
 	// Vote requests a vote in Epoch, for a candidate whose log ends at End and whose voters are Membership.
 	Vote
@@ -86,9 +86,11 @@ type Claim struct {
 	Epoch Epoch
 	// Applied is the index up to which secondaries may apply.
 	Applied Index
-	// Commit covers every acknowledged write, if Leased.
+	// With Leased, Commit covers every acknowledged write, if the receiver is trusted and still in Epoch.
 	Commit Index
 	Leased bool
+	// Revocable says that the receiver may elect another primary as soon as it has lost this one.
+	Revocable bool
 	// RefusingWrites says that the primary has lately refused events. The host sets and reads it.
 	RefusingWrites bool
 }

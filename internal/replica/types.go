@@ -9,9 +9,9 @@
 //  2. An entry is committed once it, or a later entry, is fsynced on a majority
 //     of trusted voters during the epoch that the later entry bears (lead.go,
 //     quorum.go). Only committed entries are applied.
-//  3. No epoch begins while an earlier primary's lease runs (lease.go), and
-//     nothing commits while either side of a handover answers (succession.go),
-//     or without a stand-in that holds a pledge (pledge.go).
+//  3. No epoch begins while an earlier primary's binding lease runs (lease.go),
+//     and nothing commits while either side of a handover answers
+//     (succession.go), or without a stand-in that holds a pledge (pledge.go).
 //  4. A copy that may have forgotten a vote or an acknowledgement counts toward
 //     no majority until it has learned both again (trust.go), or has shown that
 //     it forgot neither (receipt.go).
@@ -174,6 +174,11 @@ type Env interface {
 	Health(NodeID) Health
 	// SilentFor returns how long a node that this one finds silent has left a ping unanswered, or zero.
 	SilentFor(NodeID) time.Duration
+	// IsLost reports whether a node has been silent for so long that its shards should elect other primaries.
+	IsLost(NodeID) bool
+	// ConfirmsAnswers reports whether all that a primary's node says of the group waits for a majority's confirmation, so that
+	// none of it relies on the lease. Once it is true, it stays so.
+	ConfirmsAnswers() bool
 	// Grace is added to each timeout on another copy. It is zero unless the node is starved of CPU, or has just been paused.
 	Grace() time.Duration
 	// DisksFull reports whether every majority of the group includes a node whose disk is full.

@@ -3,7 +3,9 @@ package replicaset
 import (
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // env implements replica.Env for one group.
@@ -24,6 +26,12 @@ func (e *env) Health(id replica.NodeID) replica.Health {
 }
 
 func (e *env) SilentFor(id replica.NodeID) time.Duration { return e.host.silentFor(id) }
+
+func (e *env) IsLost(id replica.NodeID) bool { return e.host.isLost(id) }
+
+func (e *env) ConfirmsAnswers() bool {
+	return e.id != shardmap.Catalog && e.view != nil && e.view.Rules >= codec.RulesV7 && e.host.rules6.IsOver(e.id)
+}
 
 func (e *env) DisksFull() bool { return e.host.roomOf((*group)(e)).DiskFull }
 

@@ -153,9 +153,11 @@ func (h *Host) askAgainForFreshness(g *group) {
 	}
 }
 
-// beatForRenewal keeps one urgent heartbeat under way, until the peer has answered one that is late enough.
+// beatForRenewal keeps one urgent heartbeat under way, until the peer has answered one that is late enough. A read that arrives when the
+// reply is overdue sends another.
 func (h *Host) beatForRenewal(p *peer) {
-	if p.renewAfter != 0 && p.last.EchoAt <= p.renewAfter && p.last.EchoAt >= p.renewalSentAt {
+	isOverdue := p.renewAfter-p.renewalSentAt > pingMargin+2*p.usualTrip && !p.isSilent() && h.alive(p)
+	if p.renewAfter != 0 && p.last.EchoAt <= p.renewAfter && (p.last.EchoAt >= p.renewalSentAt || isOverdue) {
 		p.beatDue, p.urgent, p.renewalSentAt = true, true, h.now.Mono
 	}
 }

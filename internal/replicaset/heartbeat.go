@@ -51,7 +51,7 @@ type Heartbeat struct {
 	CannotDialYou, PortInDoubt bool
 }
 
-// Support is a lease grant: a trusted copy's promise to vote in no later epoch for replica.LeaseTime.
+// Support is a lease grant: a trusted copy's promise to vote in no later epoch for replica.LeaseTime, unless the claim was revocable.
 type Support struct {
 	Group shardmap.ShardID
 	Epoch replica.Epoch
@@ -62,7 +62,6 @@ func (h *Host) beat() {
 	now := h.now.Mono
 	h.beatAt, h.caughtUp = now+beatInterval, true
 	for _, g := range h.groups {
-		h.suspectIfHeartbeatsAreMissing(g)
 		voters := g.copy.Voters()
 		for _, ids := range [...][]shardmap.NodeID{voters, h.shards.Group(g.id).Want} {
 			for _, id := range ids {
@@ -154,6 +153,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 		askedAt = b.EchoAt
 		roundTrip := max(0, h.now.Mono-b.EchoAt-b.Held)
 		h.timeRoundTrip(p, b.EchoAt, roundTrip)
+		p.pauses.note(h.now.Mono, min(roundTrip, p.lastGap)-h.pause.lateBy) // a heartbeat that other frames have overtaken was merely dropped
 		h.sampleClock(p, b, roundTrip)
 		for _, s := range b.Supports {
 			if g := h.group(s.Group); g != nil {

@@ -108,7 +108,6 @@ type Host struct {
 	prefetching         []*group
 	peers               []*peer
 	silent              []Silence
-	falseVerdicts       falseVerdicts
 	incarnations        map[shardmap.NodeID]uint64
 
 	tails  *tail.Store

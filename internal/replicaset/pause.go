@@ -13,15 +13,23 @@ const pauseExcusedFor = 3 * beatInterval
 type ownPause struct {
 	length       time.Duration
 	excusedUntil replica.Instant
+	// lateBy is how much of the time before this step the node should have been running, beyond usualLateness.
+	lateBy time.Duration
 }
+
+// usualLateness is the turn of a node that shares its core.
+const usualLateness = 2 * time.Millisecond
 
 // notePause is called before the host takes a new time.
 func (h *Host) notePause(now replica.Instant) {
+	if h.pause.lateBy = max(now-max(h.now.Mono, h.flushed.TickAt)-usualLateness, 0); h.pause.lateBy > 0 {
+		h.excuseSuspects(now, h.pause.lateBy)
+	}
 	length := now - max(h.now.Mono, h.tickAt)
 	if length < beatInterval || now < h.pause.excusedUntil && length < h.pause.length {
 		return
 	}
-	h.pause = ownPause{length + beatInterval, now + pauseExcusedFor}
+	h.pause.length, h.pause.excusedUntil = length+beatInterval, now+pauseExcusedFor
 	for _, p := range h.peers {
 		p.urgent = true // its reply renews this node's leases
 	}

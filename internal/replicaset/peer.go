@@ -52,7 +52,10 @@ type peer struct {
 	pingDue   bool
 	pongDue   replica.Instant
 	suspicion suspicion
-	port      portTest
+	pauses    pausePeak
+	// lastGap is the time between its last two frames, and usualGap is that smoothed.
+	lastGap, usualGap time.Duration
+	port              portTest
 	// outbox has this step's messages, and tails its tail.Forwards and tail.Confirms.
 	outbox, tails *Frame
 	// usualTrip is the median of roundTrips.
@@ -98,7 +101,8 @@ func (h *Host) health(id shardmap.NodeID) replica.Health {
 	}
 	if i, known := h.findPeer(id); known && h.alive(h.peers[i]) {
 		p := h.peers[i]
-		return replica.Health{Alive: true, Fit: p.last.Fit, Slow: p.isSlow(), CaughtUp: p.hasSettled(h.now.Mono), Full: p.last.Room.isFull()}
+		mayBeFull := p.last.Room.isFull() || h.now.Mono-p.lastAt > silence+h.grace() // a peer that returns may not have said yet
+		return replica.Health{Alive: true, Fit: p.last.Fit, Slow: p.isSlow(), CaughtUp: p.hasSettled(h.now.Mono), Full: mayBeFull}
 	}
 	return replica.Health{}
 }
@@ -193,10 +197,11 @@ func (h *Host) Receive(f *Frame) {
 	}
 	if !h.alive(p) {
 		h.tickAt, p.behindAt = h.now.Mono, h.now.Mono
-		if p.heardAt != 0 {
-			p.reconnectedBy = h.now.Mono + reconnectTime + time.Duration(h.config.Rand.Int64N(int64(reconnectSpread)))
-		}
 	}
+	if p.heardAt != 0 && !h.alive(p) || p.suspicion.isLost && !p.suspicion.restarted {
+		p.reconnectedBy = h.now.Mono + reconnectTime + time.Duration(h.config.Rand.Int64N(int64(reconnectSpread)))
+	}
+	p.noteGap(h.now.Mono)
 	h.reviewSuspicion(p, f)
 	p.heardAt, p.gone = h.now.Mono, false
 	p.pongDue = cmp.Or(f.Ping, p.pongDue)
@@ -236,8 +241,12 @@ func (h *Host) deliver(m *replica.Message) {
 	}
 	g = h.inBranch(g, m.Epoch)
 	g.copy.Step(m)
-	if m.Kind == replica.AskPledge {
+	switch m.Kind {
+	case replica.AskPledge:
+		h.checkOn(g.copy.View().Primary)
+	case replica.Poll:
 		h.Suspect(g.copy.View().Primary)
+	default:
 	}
 	h.moveOn(g)
 	if m.Kind != replica.Append && m.Kind != replica.Ack {

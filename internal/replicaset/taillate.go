@@ -52,6 +52,8 @@ func (h *Host) costOfAsking(id shardmap.NodeID, cannotHold bool) time.Duration {
 	switch p := h.peer(id); {
 	case !h.alive(p) || p.gone:
 		return flow.Never
+	case p.isSilent():
+		return 2 * time.Hour
 	case h.now.Mono < p.lateUntil:
 		return time.Hour + p.lateFor
 	case cannotHold:

@@ -17,14 +17,17 @@ func givesUpNodes(old, m *shardmap.Map) bool {
 	})
 }
 
-// tellEveryClient goes in the order of the sessions, which keeps a simulation repeatable.
-func (s *Server) tellEveryClient() {
-	var sessions []*Session
+// sessionsInOrder keeps a simulation repeatable.
+func (s *Server) sessionsInOrder() (sessions []*Session) {
 	for _, session := range s.open.Range {
 		sessions = append(sessions, session.(*Session))
 	}
 	slices.SortFunc(sessions, func(a, b *Session) int { return cmp.Compare(a.number, b.number) })
-	for _, session := range sessions {
+	return sessions
+}
+
+func (s *Server) tellEveryClient() {
+	for _, session := range s.sessionsInOrder() {
 		if s.news.tell(session, s.config.Clock.Mono()) {
 			session.out.flush()
 		}

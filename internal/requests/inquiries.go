@@ -17,7 +17,7 @@ const (
 	// News of a successor waits for those of the node's other shards, so that they share a packet.
 	successorNewsWait = 10 * time.Millisecond
 	// A packet for each of a thousand clients would hold up checks, so a node sends only toldAtOnce in each tellGap.
-	toldAtOnce, tellGap = 24, time.Millisecond
+	toldAtOnce, tellGap = 64, time.Millisecond
 )
 
 // inquiry is a client's question whether another node is silent. It has no reply of its own. Until that node is heard, and for at
@@ -36,6 +36,8 @@ type inquiries struct {
 
 	mu            sync.Mutex
 	arrived, open []inquiry
+	// untold are the sessions that are to get the news after those, without having asked.
+	untold []*Session
 }
 
 func (q *inquiries) add(i inquiry) {
@@ -71,24 +73,45 @@ func (q *inquiries) tellBy(at flow.Instant) {
 	}
 }
 
-// tell sends the news to the clients whose inquiries are open, if that is due.
+// tellAll has the news sent to every client, so that none loses a check in finding out.
+func (q *inquiries) tellAll(sessions []*Session, now flow.Instant) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.untold = sessions
+	q.due.Store(min(q.due.Load(), int64(now)))
+}
+
+// tell sends the news that is due, first to the clients whose inquiries are open.
 func (q *inquiries) tell(n *news, now flow.Instant) {
 	if now < flow.Instant(q.due.Load()) {
 		return
 	}
-	q.mu.Lock()
-	open := slices.Clone(q.open)
-	q.due.Store(int64(flow.Never))
-	q.mu.Unlock()
-	told := 0
-	for _, i := range open {
-		if !n.tell(i.session, now) {
-			continue
-		}
-		i.session.out.flush()
-		if told++; told == toldAtOnce {
-			q.tellBy(now + tellGap)
-			return
+	for _, s := range q.nextToTell(n, now) {
+		if n.tell(s, now) {
+			s.out.flush()
 		}
 	}
+}
+
+func (q *inquiries) nextToTell(n *news, now flow.Instant) (sessions []*Session) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	add := func(s *Session) {
+		if len(sessions) < toldAtOnce && n.isNewTo(s) {
+			sessions = append(sessions, s)
+		}
+	}
+	for _, i := range q.open {
+		add(i.session)
+	}
+	for ; len(q.untold) > 0 && len(sessions) < toldAtOnce; q.untold = q.untold[1:] {
+		add(q.untold[0])
+	}
+	if len(sessions) == toldAtOnce {
+		q.due.Store(int64(now + tellGap))
+	} else {
+		q.untold = nil
+		q.due.Store(int64(flow.Never))
+	}
+	return sessions
 }

@@ -31,8 +31,9 @@ type announcedPrimary struct {
 	version uint64
 }
 
-// notePrimaries looks for new primaries among the groups whose views have changed.
-func (n *news) notePrimaries(readPath *replicaset.ReadPath, changed []shardmap.ShardID) (found bool) {
+// notePrimaries looks for new primaries among the groups whose views have changed. replaced says that this node has taken the place of a
+// silent one, which can redirect nobody.
+func (n *news) notePrimaries(readPath *replicaset.ReadPath, changed []shardmap.ShardID) (found, replaced bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, shard := range changed {
@@ -41,11 +42,12 @@ func (n *news) notePrimaries(readPath *replicaset.ReadPath, changed []shardmap.S
 			continue
 		}
 		if current := (wire.Leadership{Shard: shard, Primary: v.Primary, Epoch: uint64(v.Epoch)}); current != n.primaries[shard].Leadership {
-			n.primaries[shard] = announcedPrimary{current, n.version.Add(1)}
-			found = true
+			former := n.primaries[shard].Primary
+			replaced = replaced || v.Leads && slices.ContainsFunc(n.silent, func(s replicaset.Silence) bool { return s.Node == former })
+			n.primaries[shard], found = announcedPrimary{current, n.version.Add(1)}, true
 		}
 	}
-	return found
+	return found, replaced
 }
 
 // noteSilent takes the peers that the host finds silent, and reports whether they have changed.
@@ -63,10 +65,14 @@ func (n *news) noteSilent(silent []replicaset.Silence) bool {
 // told holds the versions of the news that a client has had. They change under news.mu.
 type told struct{ nodes, silent, primaries atomic.Uint64 }
 
+func (n *news) isNewTo(s *Session) bool {
+	t := &s.told
+	return n.nodesChanged.Load() > t.nodes.Load() || n.silentVersion.Load() != t.silent.Load() || n.version.Load() != t.primaries.Load()
+}
+
 // tell adds to a session's outbox the news that its client hasn't had, and reports whether there was any.
 func (n *news) tell(s *Session, now flow.Instant) bool {
-	t := &s.told
-	if n.nodesChanged.Load() <= t.nodes.Load() && n.silentVersion.Load() == t.silent.Load() && n.version.Load() == t.primaries.Load() {
+	if !n.isNewTo(s) {
 		return false
 	}
 	n.mu.Lock()

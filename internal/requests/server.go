@@ -134,7 +134,9 @@ func (s *Server) Stepped(now flow.Instant, out *replicaset.Output) {
 	}
 	s.unconfirmed.noteProgress(out.Confirmed)
 	if len(out.Changed) > 0 {
-		if s.news.notePrimaries(s.readPath, out.Changed) {
+		if found, replaced := s.news.notePrimaries(s.readPath, out.Changed); replaced {
+			s.inquiries.tellAll(s.sessionsInOrder(), now)
+		} else if found {
 			s.inquiries.tellBy(now + successorNewsWait)
 		}
 		s.held.viewsChanged()

@@ -31,7 +31,7 @@ func TestWriteWaitsForTwoFsyncs(t *testing.T) {
 
 func TestCopyThatLacksAWriteIsNotElected(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		s.intercept(2, 3, replica.Level) // or n2 would fetch the write, to stand in
+		s.intercept(0, 0, replica.Level) // or n2 would get the write from n3
 		reconnect := s.isolate(s.n2)
 		s.save()
 		s.n1.kill()

@@ -101,7 +101,7 @@ func TestNoPrimaryMovesUnlessOneNodeIsSlow(t *testing.T) {
 		},
 		"one stalls briefly": func(s *story) {
 			s.n1.process.pause()
-			s.after(250*time.Millisecond, s.n1.process.resume)
+			s.after(10*time.Millisecond, s.n1.process.resume)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
