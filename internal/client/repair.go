@@ -14,7 +14,7 @@ import (
 // A needless repair takes a busy node's time, and a node that stalls gets one from every client. So repairs are scarce unless they mend losses.
 const (
 	// Each datagram with new bytes pays for 1/repairCost of a repair, and a channel saves for up to savedRepairs.
-	repairCost, savedRepairs = 16, 8
+	repairCost, savedRepairs = 16, 4
 	// A repair that has mended a loss earns quickRepairs more, which may leave a margin apart, without waiting for each other's replies.
 	quickRepairs = 3
 )
@@ -115,7 +115,7 @@ func (ch *channel) repairIfDue() {
 }
 
 func (ch *channel) payForRepair() bool {
-	ch.earned = uint8(min(int(ch.earned)+quickRepairs*int(ch.Mended()-ch.creditedMended), savedRepairs))
+	ch.earned = uint8(min(int(ch.earned)+quickRepairs*int(ch.Mended()-ch.creditedMended), 2*quickRepairs))
 	ch.creditedMended = ch.Mended()
 	switch {
 	case ch.debt < savedRepairs*repairCost && (ch.repairs == 0 || ch.earned == 0):

@@ -146,7 +146,8 @@ func (s *Server) awaitConfirmation(op *operation, reply *wire.Reply) bool {
 		op.session.out.add(a.Reply)
 		return true
 	}
-	if progress.MayPass(a.awaits) {
+	// A passed answer takes a datagram to itself, which a node without spare time can't afford.
+	if progress.MayPass(a.awaits) && !s.isBehind(op.now, false) {
 		s.pass(op.Shard, &a)
 	}
 	var buffer []byte
