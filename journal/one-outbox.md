@@ -132,6 +132,6 @@ A threshold of 15% was as fast, but would have made each of six equal clients ho
 - A client with over half of a node's reads is cut before the others, even if it always had that share.
 - A name goes to three nodes. It waits for a request to share a packet with, for up to 80 ms. No fleet was measured.
 - If a client dies, or can't reach a copy when it withdraws a name, that key stays flagged for up to 41 s.
-- [A shard that changes its primary in a flood](bugs/a-floods-flag-outlasts-a-failover.md) stays flagged for as long.
+- [A shard that changed its primary in a flood](bugs/a-floods-flag-outlasts-a-failover.md) stayed flagged for as long, until names went to all copies.
 - A copy that is added while a client is cut off has none of its names.
 - The logic is no shorter: merging and the withdrawal of names took what the queues and the learning gave back.

@@ -33,11 +33,11 @@ type heldKeys struct {
 	sendAt flow.Instant
 }
 
-// nameID is a key of a shard, or with flooded set all keys of that node. In a flood, single names would take more packets than the checks do.
+// nameID is a key of a shard, or all of them. In a flood, single names would take more packets than the checks do.
 type nameID struct {
 	shard   shardmap.ShardID
 	key     wire.KeyHash
-	flooded shardmap.NodeID
+	allKeys bool
 }
 
 // keyName stands for the late updates that have one nameID.
@@ -50,9 +50,13 @@ type keyName struct {
 	// conns has the last connection that has carried the name to each node. The name lasts at least until the given time.
 	conns []*Conn
 	until flow.Instant
-	// nodes are the flooded one and the successors of its shards.
-	nodes []shardmap.NodeID
+	// It isn't withdrawn before keptUntil. isListed says that it is among heldKeys.withdrawn.
+	keptUntil flow.Instant
+	isListed  bool
 }
+
+// floodNameLingers keeps a shard's name from coming and going with each of a flood's updates.
+const floodNameLingers = flow.DecayTime / 2
 
 // watch is one update's part: it is heldKeys.watched[number-passed] unless since is zero, or else it may have a name.
 type watch struct {
@@ -77,8 +81,8 @@ func (c *Client) unwatchUpdate(w *write, givenUp bool) {
 	}
 	if name := w.watch.name; name != nil {
 		name.isKept = name.isKept || givenUp
-		if name.updates--; name.updates == 0 {
-			h.withdrawn = append(h.withdrawn, name)
+		if name.updates--; name.updates == 0 && !name.isListed {
+			name.isListed, h.withdrawn = true, append(h.withdrawn, name)
 		}
 	}
 	w.watch = watch{}
@@ -171,7 +175,7 @@ func (w *write) isAdmitted() bool {
 }
 
 func (c *Client) nameKeyOf(w *write) {
-	h, id := &c.heldKeys, nameID{flooded: c.Primary(w.shard)}
+	h, id := &c.heldKeys, nameID{shard: w.shard, allKeys: true}
 	if w.isOfFlood = w.isOfFlood && c.view.Rules >= codec.RulesV7; !w.isOfFlood {
 		var query codec.ParsedQuery
 		query.Parse(w.eventQuery)
@@ -181,11 +185,11 @@ func (c *Client) nameKeyOf(w *write) {
 	if name == nil {
 		h.serial = max(h.serial+1, 1)
 		name = &keyName{nameID: id, serial: h.serial}
-		if h.names[id] = name; w.isOfFlood {
-			name.nodes = append(name.nodes, id.flooded)
-		}
+		h.names[id] = name
 	}
-	name.updates++
+	if name.updates++; w.isOfFlood {
+		name.keptUntil = c.now + floodNameLingers
+	}
 	if w.watch = (watch{name: name}); name.until < w.save.deadline()+flow.MarkingTime {
 		name.until = c.now + flow.NameLasts
 		for _, conn := range name.conns {
@@ -215,14 +219,9 @@ func (c *Client) sendName(name *keyName) {
 			c.addHeldKey(conn, name, false, c.longestGather())
 		}
 	}
-	for _, id := range name.nodes {
+	tell(c.Primary(name.shard))
+	for id := range c.secondaries(name.shard, 0) {
 		tell(id)
-	}
-	if name.flooded == 0 {
-		tell(c.Primary(name.shard))
-		for id := range c.secondaries(name.shard, 0) {
-			tell(id)
-		}
 	}
 }
 
@@ -238,16 +237,16 @@ func (c *Client) addHeldKey(conn *Conn, name *keyName, withdrawn bool, wait flow
 	if !conn.listsHeldKeys {
 		conn.listsHeldKeys, h.conns = true, append(h.conns, conn)
 	}
-	entry := wire.HeldKey{Shard: name.shard, Hash: name.key, Serial: name.serial, Withdrawn: withdrawn, AllKeys: name.flooded != 0}
+	entry := wire.HeldKey{Shard: name.shard, Hash: name.key, Serial: name.serial, Withdrawn: withdrawn, AllKeys: name.allKeys}
 	conn.heldKeys, conn.heldKeysDue = append(conn.heldKeys, entry), min(conn.heldKeysDue, c.now+wait)
 	h.sendAt = min(h.sendAt, conn.heldKeysDue)
 }
 
 func (c *Client) withdrawNames() {
 	h := &c.heldKeys
-	for _, name := range h.withdrawn {
-		if name.updates > 0 || h.names[name.nameID] != name {
-			continue
+	h.withdrawn = slices.DeleteFunc(h.withdrawn, func(name *keyName) bool {
+		if name.isListed = name.updates == 0 && c.now < name.keptUntil && !c.closing; name.isListed || name.updates > 0 {
+			return !name.isListed
 		}
 		if delete(h.names, name.nameID); !name.isKept {
 			for _, conn := range name.conns {
@@ -259,8 +258,8 @@ func (c *Client) withdrawNames() {
 				}
 			}
 		}
-	}
-	h.withdrawn = slices.Delete(h.withdrawn, 0, len(h.withdrawn))
+		return true
+	})
 }
 
 // renameSoon is called when a node may lack names: a connection has ended, a node has returned, or a shard has moved.
@@ -268,19 +267,6 @@ func (c *Client) renameSoon() {
 	if h := &c.heldKeys; len(h.names) > 0 {
 		h.renameAt = min(h.renameAt, c.now+pauseAfterSearch(len(h.names)))
 	}
-}
-
-// passFloodOn has a shard's new primary told of the flood's updates that were waiting for its former one.
-func (c *Client) passFloodOn(former *node, successor shardmap.NodeID) {
-	if former == nil || len(c.heldKeys.names) == 0 {
-		return
-	}
-	for _, n := range c.nodes {
-		if name := c.heldKeys.names[nameID{flooded: n.id}]; name != nil && slices.Contains(name.nodes, former.id) && !slices.Contains(name.nodes, successor) {
-			name.nodes = append(name.nodes, successor)
-		}
-	}
-	c.renameSoon()
 }
 
 func (c *Client) renameIfDue() {

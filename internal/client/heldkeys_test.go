@@ -209,20 +209,15 @@ func TestAHeldKeyIsNamedToEveryCopyAndAgainOnANewConnection(t *testing.T) {
 	}
 }
 
-func TestAFloodTakesOneNameForAllKeysOfItsNodeAndOfASuccessor(t *testing.T) {
+func TestAFloodTakesOneNameForAllKeysOfAShardAtEachCopy(t *testing.T) {
 	l := newHolding(t, codec.RulesV7)
 	l.cuts = wire.Cuts{wire.CutOf(0.8)}
 	l.payFor(time.Second)
 	for i := range 1000 {
 		l.pay(fmt.Sprint("card", i), 1)
 	}
-	if l.idle(firstNaming); len(l.named) > 3 || !l.isFlaggedAt(1, 7) || l.isFlaggedAt(2, 7) {
+	if l.idle(firstNaming); len(l.named) > 3*2 || !l.isFlaggedAt(1, 7) || !l.isFlaggedAt(2, 7) {
 		t.Errorf("the client has named %v", l.named)
-	}
-	l.client.learn(wire.Leadership{Primary: 2, Epoch: 9})
-	l.flush()
-	if l.idle(firstNaming); !l.isFlaggedAt(2, 7) {
-		t.Error("the successor has not been told")
 	}
 	l.cuts = wire.Cuts{}
 	if l.idle(5 * time.Second); l.client.Unsaved() > 0 || l.isFlaggedAt(1, 7) || l.isFlaggedAt(2, 7) {

@@ -88,7 +88,7 @@ func (c *Client) learn(l wire.Leadership) {
 	s.primary, s.epoch = l.Primary, l.Epoch
 	s.refusingSince, s.refusedAt = 0, 0
 	c.noteSuccessor(l.Shard, former)
-	c.passFloodOn(former, l.Primary)
+	c.renameSoon()
 	// Within an epoch, copies may name the old primary and its successor in turn. Only probes follow those.
 	if newEpoch {
 		if n := c.byID[l.Primary]; n != nil && n.isAvoided() {

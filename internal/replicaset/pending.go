@@ -14,6 +14,7 @@ import (
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -28,8 +29,9 @@ type pendingList struct {
 	tail     openTail
 	kept     keptAnswers
 	readPath *ReadPath
-	// refusalsFlagUntil copies that of the hints for the host, as a replica.Instant.
+	// These copy those of the hints for the host. The first is a replica.Instant.
 	refusalsFlagUntil atomic.Int64
+	refusedKeys       atomic.Pointer[tail.Keys]
 	// failures counts the admitted entries that have failed.
 	failures atomic.Uint64
 	// heldBackUntil is as in NoteHeldBack.
@@ -162,6 +164,9 @@ func (p *pendingList) close(o openOverlay, listsOwn bool) {
 // before any read has seen them.
 func (p *pendingList) unlock() {
 	p.inbox.watched.Store(p.isWatching())
+	if p.refusedKeys.Load() != p.hints.refusedKeys {
+		p.refusedKeys.Store(p.hints.refusedKeys)
+	}
 	p.refusalsFlagUntil.Store(int64(p.hints.refusalsFlagUntil()))
 	p.mu.Unlock()
 }
@@ -186,14 +191,14 @@ func (p *pendingList) refreshIfIdle(now Time, v *View) {
 	}
 }
 
-// NoteHeldBack records that the node flags its answers about some key of a shard, since clients hold that key's updates back. A successor
+// NoteHeldBack records that the node flags its answers about some key of a shard, since version 6 clients hold that key's updates back. A successor
 // doesn't learn the keys, and so flags the whole shard for that time.
 func (rp *ReadPath) NoteHeldBack(id shardmap.ShardID, until replica.Instant) {
 	rp.pending[id].heldBackUntil.Extend(until)
 }
 
-// NoteAllHeldBack is NoteHeldBack for every shard, and may also shorten the time.
-func (rp *ReadPath) NoteAllHeldBack(until replica.Instant) { rp.allHeldBackUntil.Store(int64(until)) }
+// NoteAllHeldBack is NoteHeldBack for every shard.
+func (rp *ReadPath) NoteAllHeldBack(until replica.Instant) { rp.allHeldBackUntil.Extend(until) }
 
 // newOverlay collects an entity's admitted updates in the order of the log, and then its hints. It goes through the tags of all
 // admitted updates, which takes less time than keeping an index of them would.

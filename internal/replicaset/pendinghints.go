@@ -8,6 +8,7 @@ import (
 
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire/bloom"
 )
 
@@ -53,6 +54,8 @@ type hints struct {
 	// expired at droppedUntil.
 	refused                    int
 	refusedUntil, droppedUntil replica.Instant
+	// refusedKeys has the entities of both. It is nil until there is one.
+	refusedKeys *tail.Keys
 }
 
 type hint struct {
@@ -95,6 +98,7 @@ func (k *hints) add(now replica.Instant, entity uint64, update pendingUpdate, re
 	if refused && !u.refused {
 		u.refused = true
 		k.refused++
+		k.addRefusedKey(entity)
 	}
 	if u.isGone() || update.version > u.version {
 		data := slices.Concat(update.key, update.body)
@@ -103,6 +107,32 @@ func (k *hints) add(now replica.Instant, entity uint64, update pendingUpdate, re
 	}
 	if k.budget.isExceeded(k.bytes, maxHintBytes) {
 		k.dropOldest(k.bytes - k.bytes/16)
+	}
+}
+
+// addRefusedKey replaces the filter, which the host may be reading.
+func (k *hints) addRefusedKey(entity uint64) {
+	if k.refusedKeys != nil && k.refusedKeys.MayHave(entity) {
+		return
+	}
+	keys := new(tail.Keys)
+	if k.refusedKeys != nil {
+		*keys = *k.refusedKeys
+	}
+	keys.Add(entity)
+	k.refusedKeys = keys
+}
+
+// renewRefusedKeys leaves out the entities whose hints are gone. Those that were dropped can't be told from them.
+func (k *hints) renewRefusedKeys(now replica.Instant) {
+	if k.refusedKeys == nil || now < k.droppedUntil || *k.refusedKeys == (tail.Keys{}) {
+		return
+	}
+	k.refusedKeys = new(tail.Keys)
+	for _, u := range k.queue {
+		if u.refused {
+			k.refusedKeys.Add(u.id.entity)
+		}
 	}
 }
 
@@ -193,6 +223,7 @@ func (k *hints) sweep(now replica.Instant) {
 		}
 		return u.isGone()
 	})
+	k.renewRefusedKeys(now)
 	if len(k.queue) == 0 { // a map never shrinks
 		k.queue, k.byID, k.byEntity = nil, nil, nil
 	}

@@ -7,10 +7,12 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/handoff"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/rules6"
 	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -35,7 +37,9 @@ type View struct {
 	// LoggedSchema, of a serving primary, is the version that the shard will have when it applies the next write.
 	LoggedSchema uint32
 	// MayMissUntil, of a serving primary, is when it can rely on knowing every event that an earlier primary has counted.
+	// Until then it flags its answers about MayMissKeys.
 	MayMissUntil replica.Instant
+	MayMissKeys  *tail.Keys
 	// AwaitsCommit, of a serving primary, says that only the log can make an event pending, so that its round should be urgent.
 	AwaitsCommit bool
 	// Depositors, of a serving primary, has the senders of rules 6 whose deposits a later primary will ask for.
@@ -46,7 +50,7 @@ type View struct {
 type ReadPath struct {
 	views            []atomic.Pointer[View]
 	refusingUntil    []atomic.Int64 // a replica.Instant for each view
-	allHeldBackUntil atomic.Int64
+	allHeldBackUntil flow.Deadline
 	refusedKeys      refusedKeys
 	pending          []pendingList // by shard
 	skew             atomic.Int64
@@ -134,7 +138,8 @@ func (h *Host) publish(g *group) {
 		v.LoggedSchema = max(v.LoggedSchema, g.schema.version)
 	}
 	if l := g.ledTail(); l != nil {
-		v.MayMissUntil, v.AwaitsCommit, v.Depositors = h.mayMissUntil(g, l), h.awaitsCommit(l), l.roster.depositors
+		v.MayMissUntil, v.MayMissKeys = h.mayMiss(g, l)
+		v.AwaitsCommit, v.Depositors = h.awaitsCommit(l), l.roster.depositors
 	}
 	v.Writes = h.refusal(g, &v)
 	if g.view != nil && v == *g.view {
@@ -265,7 +270,7 @@ func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next)
 	} else {
 		reply, next = rp.readState(dst, r, &as, nil, clock)
 		if reply.Status == wire.OK && (r.SavesFirst || r.Query.Event.IsSavedFirst()) {
-			reply.MayMissConcurrent = as.logMayLackCounted(clock.Mono())
+			reply.MayMissConcurrent = as.logMayLackCounted(clock.Mono(), r.Query.Key)
 		}
 	}
 	if as.reduce(dst, &reply); next == Reply && reply.Status == wire.OK {

@@ -97,7 +97,7 @@ func (h *Host) sendHandover(g *group, before, after *View) {
 	handedOver := before != nil && before.Leads && !after.Leads && before.Epoch == after.Epoch && after.Primary != 0
 	if l := g.tail.lead; handedOver && l != nil && l.epoch == after.Epoch && !h.rules6.IsOver(g.id) {
 		h.readPath.pending[g.id].refreshIfIdle(h.now, after)
-		flagFor := max(h.flagsUntil(g, l)-h.now.Mono, 0)
+		flagFor := max(h.successorsFlags(g, l).until-h.now.Mono, 0)
 		h.frameTo(h.peer(after.Primary)).Handover = h.rules6.HandOver(g.id, after.Epoch, flagFor, l.rescue.hasFailed)
 	}
 }

@@ -323,7 +323,7 @@ func (h *Host) forward(g *group, l *tailLead, p *tailPeer, needsHolders bool) {
 	if l.rescue.isSettled {
 		m.Covered = tail.Place{Epoch: l.epoch, Index: l.covered}
 	}
-	m.FlagFor = max(h.flagsUntil(g, l)-h.now.Mono, 0)
+	m.FlagFor, m.FlagKeys = h.successorsFlags(g, l).encode(h.now.Mono)
 	if needsHolders && tail.Lists(l.roster.listed, p.id) {
 		start := len(f.tailBytes)
 		m.After, p.sent = max(p.sent, l.covered), l.last
@@ -340,7 +340,7 @@ func (h *Host) notifyPeers(g *group, l *tailLead) {
 	for i := range l.peers {
 		p := &l.peers[i]
 		isBehind := p.covered.Before(tail.Place{Epoch: l.epoch, Index: l.coveredUpdate})
-		isDue := isBehind || !g.tail.reports.has(p.id) || p.isFlagged || h.now.Mono < h.flagsUntil(g, l)
+		isDue := isBehind || !g.tail.reports.has(p.id) || p.isFlagged || h.now.Mono < h.successorsFlags(g, l).until
 		if isDue && h.hasTails(g) && h.alive(h.peer(p.id)) {
 			h.forward(g, l, p, false)
 		}

@@ -10,8 +10,8 @@ import (
 type copyTail struct {
 	// The copy has every batch of held's epoch up to there, but for those up to covered, which are committed.
 	held, covered tail.Place
-	// flagsUntil is as its primary has last said, in tail.Forward.FlagFor.
-	flagsUntil replica.Instant
+	// flags are as its primary has last asked.
+	flags flags
 	// ballotAt is where the node's log ended after the copy's last ballot.
 	ballotAt replica.Address
 	// The batches up to lent have become hints, and those up to shown have gone to a stand-in.
@@ -62,7 +62,7 @@ func (h *Host) hold(g *group, m *tail.Forward) {
 		t.held = tail.Place{Epoch: m.Epoch}
 	}
 	if m.Through >= t.held.Index {
-		t.flagsUntil = h.now.Mono + m.FlagFor
+		t.flags = flags{h.now.Mono + m.FlagFor, m.FlagKeys}
 	}
 	if m.Covered.Epoch != m.Epoch {
 		return

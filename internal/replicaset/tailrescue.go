@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -27,9 +26,9 @@ type tailReports struct {
 	// The batches up to covered are committed, and the primary has logged those in saved.
 	covered tail.Place
 	saved   map[tail.Place]bool
-	// flagsUntil is what the last earlier primary has asked for, and flagsRank says how directly that is known.
-	flagsUntil replica.Instant
-	flagsRank  uint64
+	// flags are what the last earlier primary has asked for, and flagsRank says how directly that is known.
+	flags     flags
+	flagsRank uint64
 }
 
 type tailReport struct {
@@ -97,10 +96,10 @@ func (h *Host) addReport(g *group, from shardmap.NodeID, m *tail.Report) bool {
 	}
 	rank := 2*uint64(m.FlagEpoch) + varint.Flags(m.IsOwnFlag)
 	if rank > r.flagsRank {
-		r.flagsUntil, r.flagsRank = 0, rank
+		r.flags, r.flagsRank = flags{}, rank
 	}
 	if rank == r.flagsRank {
-		r.flagsUntil = max(r.flagsUntil, h.now.Mono+m.FlagFor)
+		r.flags = r.flags.with(flags{h.now.Mono + m.FlagFor, m.FlagKeys}, h.now.Mono)
 	}
 	return true
 }
@@ -269,40 +268,4 @@ func (h *Host) logOverdueHints(g *group) {
 		g.copy.Propose(tail.Rescue(commands, g.view.admitsUnsaved), nil, false)
 		h.touch(g)
 	}
-}
-
-// flagsUntil returns until when a successor must flag its answers, for attempts that are in no batch.
-func (h *Host) flagsUntil(g *group, l *tailLead) replica.Instant {
-	return max(h.readPath.pending[g.id].flagsUntil(), h.inheritedFlagsUntil(g, l))
-}
-
-func (h *Host) inheritedFlagsUntil(g *group, l *tailLead) replica.Instant {
-	return max(g.tail.reports.flagsUntil, h.rules6.FlagsUntil(g.id, l.epoch))
-}
-
-// addFlags completes a report with the attempts that are in no batch. An old primary that can name them all spares the shard its flag.
-func (h *Host) addFlags(g *group, r *tail.Report) {
-	p, until := &h.readPath.pending[g.id], g.tail.flagsUntil
-	unnamedUntil := p.flagsUntil()
-	if r.FlagEpoch = g.tail.held.Epoch; g.view != nil {
-		r.Hints, unnamedUntil = p.owedHints(h.now, g.view)
-	}
-	if r.FlagEpoch >= r.Epoch { // it would only echo the receiver
-		r.FlagEpoch, until = 0, 0
-	}
-	if l := g.tail.lead; l != nil && l.epoch >= r.FlagEpoch && l.epoch < r.Epoch {
-		r.FlagEpoch, r.IsOwnFlag, until = l.epoch, true, max(unnamedUntil, h.inheritedFlagsUntil(g, l))
-	}
-	r.FlagFor = max(until-h.now.Mono, 0)
-}
-
-// mayMissUntil returns a serving primary's View.MayMissUntil.
-func (h *Host) mayMissUntil(g *group, l *tailLead) replica.Instant {
-	if !l.rescue.isSettled || l.rescue.hasFailed || h.rules6.IsInDoubt(g.id) {
-		return flow.Never
-	}
-	if until := h.inheritedFlagsUntil(g, l); until > h.now.Mono {
-		return until
-	}
-	return 0
 }

@@ -109,7 +109,7 @@ func (h *Host) planRosters() {
 			}
 		}
 		isNewMinute := r.settledAt/every != max(h.now.WallMs, g.copy.LastStamp())/every // all shards share that fsync
-		if r.settledAt == 0 || isNewMinute && h.now.Mono >= max(g.view.MayMissUntil, h.flagsUntil(g, l)) {
+		if r.settledAt == 0 || isNewMinute && h.now.Mono >= max(g.view.MayMissUntil, h.successorsFlags(g, l).until) {
 			r.due = codec.AppendCommand(r.due, codec.PendingNote{Settled: true}.Command())
 		}
 		if r.due != nil {

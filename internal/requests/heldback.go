@@ -1,7 +1,6 @@
 package requests
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -15,12 +14,13 @@ import (
 
 // heldBackKeys remembers the keys whose updates clients are keeping, and have named. The node's answers may lack those updates.
 type heldBackKeys struct {
-	// shards has one more than the cluster, whose only key stands for all of the node's.
 	shards []heldBackShard
+	// Until backlogUntil, a version 6 client may be keeping updates of any key.
+	backlogUntil flow.Deadline
 	// names counts those of all shards.
 	names atomic.Int64
-	// passOn has a shard's successor flag all of its answers until a time, and passAllOn those of every shard. A client tells
-	// only the primary of a timed name, or of one for all keys.
+	// passOn has a shard's successor flag all of its answers until a time, and passAllOn those of every shard. A version 6
+	// client tells only the primary.
 	passOn    func(shardmap.ShardID, flow.Instant)
 	passAllOn func(flow.Instant)
 }
@@ -30,10 +30,15 @@ type heldBackShard struct {
 	latest atomic.Int64
 
 	mu    sync.Mutex
-	names map[wire.KeyHash][]keyName
+	names map[namedKey][]keyName
 	// allUntil stands for the names that had no room.
 	allUntil, sweepAt flow.Instant
 }
+
+// namedKey is a wire.KeyHash, or allKeys.
+type namedKey int64
+
+const allKeys namedKey = -1
 
 type keyName struct {
 	serial uint32
@@ -45,51 +50,51 @@ const maxKeyNames = 300_000
 
 // take adds, renews or withdraws a name. It never shortens the time of one that stays.
 func (h *heldBackKeys) take(now flow.Instant, key wire.HeldKey, lasts flow.Instant) {
-	s := &h.shards[len(h.shards)-1]
-	switch {
-	case key.AllKeys:
-		key.Hash = 0
-	case int(key.Shard) < len(h.shards)-1:
-		s = &h.shards[key.Shard]
-	default:
+	if int(key.Shard) >= len(h.shards) {
 		return
+	}
+	s, named := &h.shards[key.Shard], namedKey(key.Hash)
+	if key.AllKeys {
+		named = allKeys
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h.sweepIfDue(s, now)
-	names, latest := s.names[key.Hash], flow.Instant(s.latest.Load())
+	names, latest := s.names[named], flow.Instant(s.latest.Load())
 	switch i := slices.IndexFunc(names, func(n keyName) bool { return n.serial == key.Serial }); {
 	case key.Withdrawn && i < 0:
 	case key.Withdrawn && len(names) == 1:
 		h.names.Add(-1)
-		delete(s.names, key.Hash)
+		delete(s.names, named)
 	case key.Withdrawn:
 		h.names.Add(-1)
-		s.names[key.Hash] = slices.Delete(names, i, i+1)
+		s.names[named] = slices.Delete(names, i, i+1)
 	case i >= 0:
 		names[i].until = max(names[i].until, now+lasts)
 	case h.names.Load() >= maxKeyNames:
 		s.allUntil = max(s.allUntil, now+lasts)
 	default:
 		if h.names.Add(1); s.names == nil {
-			s.names = map[wire.KeyHash][]keyName{}
+			s.names = map[namedKey][]keyName{}
 		}
-		s.names[key.Hash] = append(names, keyName{key.Serial, now + lasts})
+		s.names[named] = append(names, keyName{key.Serial, now + lasts})
 	}
 	switch {
 	case !key.Withdrawn:
 		latest = max(latest, now+lasts)
 	case len(s.names) == 0:
 		s.names, latest = nil, s.allUntil
-	case key.AllKeys:
-		latest = max(slices.MaxFunc(s.names[0], func(a, b keyName) int { return cmp.Compare(a.until, b.until) }).until, s.allUntil)
 	}
 	s.latest.Store(int64(latest))
-	if key.AllKeys {
-		h.passAllOn(latest)
-	} else if key.Serial == 0 {
+	if key.Serial == 0 {
 		h.passOn(key.Shard, now+lasts)
 	}
+}
+
+// noteBacklog takes wire.Op.HasBacklog, which its client repeats for as long as it is true.
+func (h *heldBackKeys) noteBacklog(now flow.Instant) {
+	h.backlogUntil.Extend(now + flow.DecayTime)
+	h.passAllOn(now + flow.DecayTime)
 }
 
 // sweepIfDue forgets the names that have lapsed.
@@ -102,7 +107,7 @@ func (h *heldBackKeys) sweepIfDue(s *heldBackShard, now flow.Instant) {
 		s.names[hash] = slices.DeleteFunc(names, func(n keyName) bool { return n.until <= now })
 		h.names.Add(int64(len(s.names[hash]) - len(names)))
 	}
-	maps.DeleteFunc(s.names, func(_ wire.KeyHash, names []keyName) bool { return len(names) == 0 })
+	maps.DeleteFunc(s.names, func(_ namedKey, names []keyName) bool { return len(names) == 0 })
 }
 
 // freeLapsed frees the memory of the shards whose names have all lapsed.
@@ -120,7 +125,7 @@ func (h *heldBackKeys) freeLapsed(now flow.Instant) {
 }
 
 func (h *heldBackKeys) has(shard shardmap.ShardID, key []byte, at flow.Instant) bool {
-	if int64(at) < h.shards[len(h.shards)-1].latest.Load() {
+	if int64(at) < h.backlogUntil.Load() {
 		return true
 	}
 	if int(shard) >= len(h.shards) || int64(at) >= h.shards[shard].latest.Load() {
@@ -129,7 +134,8 @@ func (h *heldBackKeys) has(shard shardmap.ShardID, key []byte, at flow.Instant) 
 	s := &h.shards[shard]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return at < s.allUntil || slices.ContainsFunc(s.names[wire.HashKey(key)], func(n keyName) bool { return at < n.until })
+	stands := func(n keyName) bool { return at < n.until }
+	return at < s.allUntil || slices.ContainsFunc(s.names[allKeys], stands) || slices.ContainsFunc(s.names[namedKey(wire.HashKey(key))], stands)
 }
 
 // receiveHeldKeys takes the keys whose updates a client is keeping.

@@ -38,10 +38,17 @@ func TestAHeldKeyIsFlaggedUntilEachOfItsNamesIsWithdrawn(t *testing.T) {
 		}{{1, false, true}, {2, false, true}, {1, false, true}, {1, true, true}, {1, true, true}, {3, true, true}, {2, true, false}} {
 			h.take(0, wire.HeldKey{Hash: wire.HashKey(key), Serial: c.serial, Withdrawn: c.withdrawn, AllKeys: allKeys}, flow.NameLasts)
 			flagsAll := c.flagged && allKeys
-			if h.has(0, key, time.Second) != c.flagged || h.has(0, []byte("c2"), time.Second) != flagsAll || *passed > time.Second != flagsAll {
+			if h.has(0, key, time.Second) != c.flagged || h.has(0, []byte("c2"), time.Second) != flagsAll || h.has(1, key, time.Second) || *passed != 0 {
 				t.Fatalf("for all keys: %t; after step %d the flag should be %t, and a successor would flag until %v", allKeys, step, c.flagged, *passed)
 			}
 		}
+	}
+}
+
+func TestAVersion6ClientsBacklogFlagsEveryShardHereAndAtItsSuccessor(t *testing.T) {
+	h, passed := newHeldBackKeys()
+	if h.noteBacklog(0); !h.has(1, []byte("c1"), flow.DecayTime-1) || h.has(1, []byte("c1"), flow.DecayTime) || *passed != flow.DecayTime {
+		t.Errorf("the flag doesn't last %v, or a successor would flag until %v", flow.DecayTime, *passed)
 	}
 }
 

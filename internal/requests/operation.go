@@ -141,7 +141,7 @@ func (op *operation) write(answer *heldAnswer) {
 		return
 	}
 	if op.HasBacklog {
-		s.heldBack.take(op.now, wire.HeldKey{AllKeys: true}, flow.DecayTime) // its client repeats that for as long as it is true
+		s.heldBack.noteBacklog(op.now)
 	}
 	if refusal, admitted := s.admit(op, command, answer); !admitted {
 		op.refusal = new(refusal)

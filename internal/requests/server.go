@@ -94,7 +94,7 @@ func New(config Config) *Server {
 	s.acks.due.Store(int64(flow.Never))
 	s.inquiries.due.Store(int64(flow.Never))
 	s.news.primaries = make([]announcedPrimary, len(config.Map.Shards))
-	s.heldBack.shards = make([]heldBackShard, len(config.Map.Shards)+1)
+	s.heldBack.shards = make([]heldBackShard, len(config.Map.Shards))
 	s.heldBack.passOn, s.heldBack.passAllOn = s.readPath.NoteHeldBack, s.readPath.NoteAllHeldBack
 	s.SetMap(config.Map)
 	return s

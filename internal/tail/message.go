@@ -20,8 +20,9 @@ type Forward struct {
 	Batches []byte
 	// Covered says that the log has committed every batch up to this place. It is zero until that holds for all earlier epochs.
 	Covered Place
-	// FlagFor is how long a successor must flag its answers, for attempts that are in no batch.
+	// FlagFor is how long a successor must flag its answers about FlagKeys, for attempts that are in no batch.
 	FlagFor     time.Duration
+	FlagKeys    *Keys
 	WantsReport bool
 	// Passes is a run for the receiver to send on once it has confirmed. Unless PassAs is zero, it must first hold all batches, as that holder.
 	Passes []byte
@@ -53,6 +54,7 @@ type Report struct {
 	Covered Place
 	// FlagFor is what the primary of FlagEpoch has asked for. If IsOwnFlag, that is the sender, and it leaves out the Hints.
 	FlagFor   time.Duration
+	FlagKeys  *Keys
 	FlagEpoch replica.Epoch
 	IsOwnFlag bool
 	// Hints is a run of commands. Their updates were counted by the sender, and never called pending.
@@ -77,7 +79,7 @@ func (m *Messages) Append(dst []byte) []byte {
 	for i := range m.Forwards {
 		f := &m.Forwards[i]
 		dst = varint.Append(dst, uint64(f.Group), uint64(f.Epoch), uint64(f.After), uint64(f.Through), uint64(f.FlagFor), varint.Flags(f.WantsReport))
-		dst = varint.Append(codec.AppendBytes(codec.AppendBytes(f.Covered.Append(dst), f.Batches), f.Passes), uint64(f.PassAs))
+		dst = varint.Append(codec.AppendBytes(codec.AppendBytes(f.Covered.Append(f.FlagKeys.append(dst)), f.Batches), f.Passes), uint64(f.PassAs))
 	}
 	if dst = varint.Append(dst, uint64(len(m.Confirms))); len(m.Confirms) > 0 {
 		dst = varint.Append(dst, uint64(m.Holder))
@@ -89,7 +91,7 @@ func (m *Messages) Append(dst []byte) []byte {
 	for i := range m.Reports {
 		r := &m.Reports[i]
 		dst = varint.Append(dst, uint64(r.Group), uint64(r.Epoch), uint64(r.Holder), uint64(r.FlagFor), uint64(r.FlagEpoch), varint.Flags(r.IsOwnFlag))
-		dst = codec.AppendBytes(codec.AppendBytes(r.Covered.Append(dst), r.Batches), r.Hints)
+		dst = codec.AppendBytes(codec.AppendBytes(r.Covered.Append(r.FlagKeys.append(dst)), r.Batches), r.Hints)
 	}
 	return dst
 }
@@ -99,6 +101,7 @@ func (m *Messages) Read(r *varint.Reader) {
 	for range r.Count() {
 		f := Forward{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), After: Number(r.Uvarint()), Through: Number(r.Uvarint()), FlagFor: readFlagFor(r)}
 		r.Flags(&f.WantsReport)
+		f.FlagKeys = readKeys(r)
 		f.Covered, f.Batches, f.Passes, f.PassAs = replica.ReadPosition(r), r.Bytes(), r.Bytes(), Holder(r.Uvarint())
 		m.Forwards = append(m.Forwards, f)
 	}
@@ -116,6 +119,7 @@ func (m *Messages) Read(r *varint.Reader) {
 		report := Report{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), Holder: Holder(r.Uvarint()), FlagFor: readFlagFor(r)}
 		report.FlagEpoch = replica.Epoch(r.Uvarint())
 		r.Flags(&report.IsOwnFlag)
+		report.FlagKeys = readKeys(r)
 		report.Covered, report.Batches, report.Hints = replica.ReadPosition(r), r.Bytes(), r.Bytes()
 		m.Reports = append(m.Reports, report)
 	}

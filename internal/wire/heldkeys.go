@@ -30,7 +30,7 @@ type HeldKey struct {
 	// Serial tells this name from other clients' names of the key, and from this client's earlier ones. It is zero in a timed name.
 	Serial    uint32
 	Withdrawn bool
-	// AllKeys has the name stand for every key of the node. A timed name can't.
+	// AllKeys has the name stand for every key of the shard. A timed name can't.
 	AllKeys bool
 	// Lasts is set only in a timed name.
 	Lasts time.Duration

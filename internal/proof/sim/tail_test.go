@@ -426,6 +426,20 @@ func TestASuccessorFlagsItsAnswersIfTheDeadPrimaryWasRefusingEvents(t *testing.T
 	})
 }
 
+func TestADeadPrimarysRefusedEventFlagsOnlyItsCard(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		sender, other := s.newClient(), s.newClient()
+		s.untilHoldersAre(s.machines...)
+		s.refuseEvent(sender)
+		s.n1.cutPower()
+		s.setMemoryFull(false)
+		s.run(electionLimit)
+		s.expectFlag(other, true, "on its card")
+		s.oracle.keyWithRoom(0, eventsPerKey)
+		s.expectFlag(other, false, "on another card")
+	})
+}
+
 func TestAHandoverPassesARefusedEventOnAndFlagsOnlyItsCard(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		sender, other := s.newClient(), s.newClient()
@@ -449,8 +463,7 @@ func TestAnOldPrimaryThatReturnsEndsItsSuccessorsFlag(t *testing.T) {
 		reconnect := s.isolate(s.n1)
 		s.setMemoryFull(false)
 		s.run(electionLimit)
-		s.oracle.keyWithRoom(0, eventsPerKey)
-		s.expectFlag(other, true, "while only n1 knows the card")
+		s.expectFlag(other, true, "while only n1 knows the event")
 		reconnect()
 		s.run(2 * time.Second)
 		s.expectFlag(other, false, "after its return")
