@@ -1,7 +1,5 @@
 package eventloop
 
-import "github.com/latelydb/lately/internal/flow"
-
 // growPool adds memory before applying needs it. A virtual machine holds a core for 5 to 8 ms to supply a fresh huge page
 // (journal/fresh-memory.md). So one loop at a time takes that fault, while it holds no connection, entry or lock, and after it has asked
 // another loop to watch the sockets. If checks are arriving and no core is free for another loop, it takes small pages instead.
@@ -12,7 +10,7 @@ func (l *loop) growPool() {
 	}
 	defer n.loops.growing.Store(false)
 	switch at := now().Mono; {
-	case !n.loops.hasFreeCore() && at-l.answeredAt < flow.DecayTime:
+	case !n.loops.hasFreeCore() && n.server.HasChecks(at):
 		n.pool.GrowInSmallPages()
 	case !l.hasConnections():
 		n.loops.invite(at)

@@ -45,8 +45,6 @@ type loop struct {
 	busySince flow.Instant
 	// polledAt is when this loop last looked at the sockets.
 	polledAt flow.Instant
-	// answeredAt is when it last had a check to answer.
-	answeredAt flow.Instant
 }
 
 // largePoll is the most connections that one poll claims.
@@ -54,7 +52,7 @@ const largePoll = 512
 
 func newLoop(n *Node, index int) *loop {
 	l := &loop{node: n, worker: n.server.NewWorker(), index: index, events: make(socket.Events, largePoll)}
-	l.applier = store.Applier{Store: n.store, Done: l.entryApplied}
+	l.applier = store.Applier{Store: n.store, Done: l.entryApplied, Prefetch: n.server.PrefetchProposal}
 	return l
 }
 
@@ -197,7 +195,6 @@ func (l *loop) answerChecks(began flow.Instant) {
 	l.askers = waiting.exchange(l.askers, 0)
 	l.worker.End()
 	if answered {
-		l.answeredAt = began
 		l.node.metrics.readSeconds.Observe((at - began).Seconds())
 	}
 }

@@ -73,8 +73,9 @@ type Server struct {
 	acks        ackSchedule
 	news        news
 
-	inquiries inquiries
-	renewals  renewals
+	inquiries   inquiries
+	renewals    renewals
+	checksUntil flow.Deadline
 	// These are the sums of what Worked was given.
 	worked, answering atomic.Int64
 	keyRates          keyRates
@@ -156,6 +157,9 @@ func (s *Server) WantsStep() bool {
 func (s *Server) Due() flow.Instant {
 	return flow.Instant(min(s.held.due.Load(), s.parked.due.Load(), int64(s.unconfirmed.nextDue()), s.acks.due.Load(), s.inquiries.due.Load()))
 }
+
+// HasChecks reports whether a check has come in the last second or two. An inspection, such as an import makes, is none.
+func (s *Server) HasChecks(now flow.Instant) bool { return int64(now) < s.checksUntil.Load() }
 
 // refusal counts a refusal, and returns its reply without a tag.
 func (s *Server) refusal(status wire.Status, why string) wire.Reply {

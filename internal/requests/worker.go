@@ -237,6 +237,8 @@ func (w *Worker) read(op *operation) (_ wire.Reply, ended bool) {
 	}
 	if right == wire.RightAdmin {
 		op.session.audit("inspect")
+	} else if right.Has(wire.RightRead) {
+		server.checksUntil.Extend(w.now.Truncate(flow.DecayTime) + 2*flow.DecayTime) // the loops then seldom write it
 	}
 	return w.answerOrHold(op, 0, true)
 }
