@@ -21,9 +21,8 @@ const (
 	// On a node that leads no shard, no client waits behind a task. Tasks are longer there, which makes better use of the CPU's
 	// cache.
 	tasksPerReplay, maxReplayBytes = 16, 2 << 20
-	// applyPause is the least time between a secondary's small tasks. Checks that
-	// save their events make an entry of nearly every update.
-	applyPause     = 10 * time.Millisecond
+	// A secondary has one small task in each applyPeriod, since turning to a shard costs as much as applying several updates.
+	applyPeriod    = 48 * time.Millisecond
 	smallTaskBytes = 4 << 10
 )
 
@@ -195,10 +194,9 @@ func (g *group) abandon(epoch replica.Epoch) {
 }
 
 func (h *Host) wantsTask(g *group) bool {
-	if g.isStopped() {
-		return h.now.Mono >= g.damage.rereadAt && !g.machine.AwaitsFiles()
-	}
-	return h.now.Mono >= g.applyAt || h.checkpointer.next == g || h.isAwaited(g) || !g.copy.Follows(smallTaskBytes)
+	_, applied, commit, _ := g.copy.Indexes()
+	isDue := h.checkpointer.next == g || applied < commit && (h.now.Mono >= g.applyAt || h.isAwaited(g) || !g.copy.Follows(smallTaskBytes))
+	return isDue && (!g.isStopped() || h.now.Mono >= g.damage.rereadAt && !g.machine.AwaitsFiles())
 }
 
 // isAwaited reports whether clients wait for what a copy applies.
@@ -238,9 +236,16 @@ func (h *Host) startTask(g *group) {
 		t.Tokens = append(t.Tokens, token)
 	}
 	g.proposals = slices.Delete(g.proposals, 0, matched)
-	g.applying, g.applyAt, t.Awaited = true, h.now.Mono+applyPause, h.isAwaited(g) || h.fallsBehind(g, t)
+	g.applying, g.applyAt, t.Awaited = true, g.nextApplyPeriod(), h.isAwaited(g) || h.fallsBehind(g, t)
 	g.work.taskAt = h.now.Mono
 	h.out.Tasks = append(h.out.Tasks, t)
+}
+
+// nextApplyPeriod begins at another moment for each shard, so that each round brings a node about as much to apply.
+func (g *group) nextApplyPeriod() replica.Instant {
+	const spread = applyPeriod * 382 / 1000 // by the golden ratio, which suits every choice of evenly spaced shards
+	now := g.host.now.Mono
+	return now + applyPeriod - (now+time.Duration(g.id)*spread)%applyPeriod
 }
 
 // fallsBehind reports whether a secondary that was up to date now has more to apply than fits in one task. Its tasks then get the
