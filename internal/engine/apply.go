@@ -70,6 +70,8 @@ const (
 	maxGroupInputs = 4 * groupSize // past this, the group takes no further update
 	updatesAhead   = 4             // time enough for a miss
 	jobsAhead      = 3
+	// Few entries have more updates than this size implies.
+	smallUpdateBytes = 44
 )
 
 // batchSlice is the part of a batch that is in the group, or a tick.
@@ -126,6 +128,10 @@ func (a *Applier) Apply(jobs []Job) {
 		prefetchJob(jobs, i+jobsAhead)
 		job := &jobs[i]
 		job.Outcomes = job.Outcomes[:0]
+		// An entry that straddles two groups must be applied in part, and the second group ends with it.
+		if updates := len(job.Data) / smallUpdateBytes; updates <= groupSize && a.updateCount+updates > groupSize {
+			a.flush()
+		}
 		if len(job.Data) == 0 {
 			p := a.addSlice(job)
 			p.header.kind = 0

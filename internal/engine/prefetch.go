@@ -9,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/prefetch"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -28,6 +29,9 @@ func prefetchJob(jobs []Job, i int) {
 		arena.PrefetchValue(&job.Data[0], min(len(job.Data), 1024))
 	}
 }
+
+// Prefetch starts to load what HasFiles reads.
+func (s *Shard) Prefetch() { prefetch.Value(&s.device) }
 
 // places has what the look-ahead finds for each update of a group. An update that lacks something has a zero there.
 type places struct {
@@ -116,6 +120,8 @@ func (a *Applier) hintLateSpans(p *batchSlice) {
 func (a *Applier) hintSlice(p *batchSlice, firstOfShard bool) {
 	st, hints := p.store, &a.hints
 	if firstOfShard {
+		arena.HintValue(hints, &st.openLoss)
+		arena.HintValue(hints, &st.blocked)
 		hintEnds(hints, st.usage)
 		for i := usagesPerLine; i < min(len(st.usage)-1, 4*usagesPerLine); i += usagesPerLine {
 			arena.HintValue(hints, &st.usage[i])

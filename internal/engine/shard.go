@@ -40,23 +40,23 @@ type Shard struct {
 	restore *restore // nil unless one is under way
 	loader  *loader  // nil unless Load has begun and FinishLoad hasn't succeeded
 	pool    *Pool
-	first   store        // what store points to until it is replaced, so that one prefetch covers both
-	stores  uint64       // how often it was
+	stores  uint64       // how often store was replaced
 	reached atomic.Int64 // a copy of the streams', for readers that hold no lock
-	closed  bool
+	device  device
+
+	historyStarts map[codec.ObjectRef]int64 // see SetHistoryStarts
+
+	first  store // what store points to until it is replaced, so that one prefetch covers both
+	closed bool
 
 	// wholeEntry is held while an entry is applied in part, and before mu.
 	wholeEntry adaptive.RWMutex
 	partial    *partialEntry // of that entry, while store.inEntry is set
 	following  following
-
-	device device
-
-	historyStarts map[codec.ObjectRef]int64 // see SetHistoryStarts
 }
 
 // shardHotBytes, at the start of a Shard, hold all that a read or an update usually needs of it. A test checks that.
-const shardHotBytes = 16*64 - allocationHeaderBytes
+const shardHotBytes = 17*64 - allocationHeaderBytes
 
 const allocationHeaderBytes = 8 // Go puts these before an object of this size
 

@@ -67,6 +67,12 @@ type Entry[R any] struct {
 	urgent bool
 }
 
+// Prefetch starts to load what replying to the entry's first writes will read.
+func (e *Entry[R]) Prefetch() {
+	prefetch.Start(e.Replies, min(len(e.Replies), 8))
+	prefetch.Start(e.shares, len(e.shares))
+}
+
 // Gatherer admits a node's writes, and merges those of each shard into an entry.
 type Gatherer[R any] struct {
 	// SlowsImports lets in only one chunk of history in each MaxBacklog, which keeps an import from stopping for good. The

@@ -36,3 +36,10 @@ func prefetchLast[T any](values []T, count int) {
 	last := values[max(len(values)-count, 0):]
 	prefetch.Start(last, len(last))
 }
+
+// PrefetchRole loads what Ballot, Serves and Confirms read of the copy itself.
+func (c *Copy) PrefetchRole() {
+	prefetch.Value(&c.ballot)
+	prefetch.Value(&c.applied)
+	prefetch.Value(&c.lead)
+}

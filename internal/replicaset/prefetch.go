@@ -66,3 +66,33 @@ func (h *Host) Prefetch(count int, groupOf func(i int) shardmap.ShardID) {
 	}
 	h.prefetching = emptied(groups)
 }
+
+// prefetchTails is Prefetch for groups that are about to forward or confirm a batch, which needs little of their logs.
+func (h *Host) prefetchTails(count int, groupOf func(i int) shardmap.ShardID) {
+	groups := h.prefetching[:0]
+	for i := range count {
+		if g := h.group(groupOf(i)); g != nil && g.id != shardmap.Catalog {
+			prefetch.Value(&g.rules)
+			prefetch.ToWrite(&g.tail)
+			g.copy.PrefetchRole()
+			h.tails.Prefetch(g.id)
+			groups = append(groups, g)
+		}
+	}
+	for _, g := range groups {
+		if g.tail.lead != nil {
+			prefetch.ToWrite(g.tail.lead)
+			prefetch.ToWrite(&h.readPath.pending[g.id].tail)
+			prefetch.Start(g.tail.reports.all, 3)
+		}
+	}
+	for _, g := range groups {
+		if l := g.tail.lead; l != nil {
+			prefetch.Start(l.peers, len(l.peers))
+			prefetch.Start(l.memberships, 1)
+			prefetch.Start(l.roster.listed, len(l.roster.listed))
+			prefetch.Room(l.uncovered, 1)
+		}
+	}
+	h.prefetching = emptied(groups)
+}

@@ -186,6 +186,7 @@ func numberIf(counts bool, n tail.Number) tail.Number {
 // forwardTails takes the batches that answers wait for, and asks again about those that are overdue.
 func (h *Host) forwardTails() {
 	h.spareShards = h.readPath.awaitedTails.Take(h.spareShards)
+	h.prefetchTails(len(h.spareShards), func(i int) shardmap.ShardID { return h.spareShards[i] })
 	for _, id := range h.spareShards {
 		h.takeBatch(id)
 	}

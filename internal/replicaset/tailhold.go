@@ -27,6 +27,7 @@ type copyTail struct {
 
 func (h *Host) receiveTails(from *peer, f *Frame) {
 	m := &f.Tails
+	h.prefetchTails(len(m.Forwards), func(i int) shardmap.ShardID { return m.Forwards[i].Group })
 	for i := range m.Forwards {
 		h.onForward(from, &f.Watermarks, &m.Forwards[i])
 	}

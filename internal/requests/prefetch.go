@@ -3,6 +3,7 @@ package requests
 import (
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/prefetch"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -17,7 +18,11 @@ func (w *Worker) prefetchEvents() {
 	const headBytes = 32
 	writes := make([]flow.Upcoming, 0, engine.LookaheadQueries)
 	for i := range w.queued {
-		if op := &w.queued[i]; op.SavesEvent {
+		op := &w.queued[i]
+		if answers := w.server.unconfirmed.byShard; int(op.Shard) < len(answers) {
+			prefetch.ToWrite(&answers[op.Shard])
+		}
+		if op.SavesEvent {
 			writes = append(writes, flow.Upcoming{Shard: op.Shard, Bytes: headBytes + len(op.check.Query.Key) + len(op.check.Query.Event.Body)})
 		}
 	}
@@ -33,6 +38,14 @@ func (w *Worker) prefetchCommands(request wire.Request) {
 		writes = append(writes, flow.Upcoming{Shard: op.Shard, Bytes: min(len(op.Command), flow.SmallQueueBytes/4)})
 	}
 	w.server.prefetchAdmission(writes, false)
+}
+
+// PrefetchProposal starts to load what Worker.Applied will change, if the token is a *Proposal.
+func (s *Server) PrefetchProposal(token any) {
+	if p, ok := token.(*Proposal); ok {
+		(*flow.Entry[pendingWrite])(p).Prefetch()
+		s.readPath.PrefetchForWrite(p.Shard)
+	}
 }
 
 func (s *Server) prefetchAdmission(writes []flow.Upcoming, forChecks bool) {

@@ -49,6 +49,8 @@ type Applier struct {
 	// of its commands or the catalog's reply. The result is valid during the call.
 	// known is that of the shard's RecentBatches.
 	Done func(token any, at replica.Position, result []byte, known codec.KnownClaims)
+	// Prefetch, if set, gets each of those tokens a little earlier.
+	Prefetch func(token any)
 
 	engine engine.Applier
 	jobs   []engine.Job
@@ -64,6 +66,11 @@ func (a *Applier) Run(tasks []*Task) {
 		prefetch.ToWrite(t.Machine)
 		prefetch.Start(t.Entries, 1)
 		prefetch.Start(t.Tokens, 1)
+	}
+	for _, t := range tasks {
+		if t.Machine.Shard != nil {
+			t.Machine.Shard.Prefetch()
+		}
 	}
 	for _, t := range tasks {
 		a.buffer, t.Err = a.Store.Fill(t.Group, t.Entries, a.buffer)
@@ -83,6 +90,11 @@ func (a *Applier) Run(tasks []*Task) {
 
 	for _, t := range tasks {
 		t.Machine.recent.newer.prefetchEnd()
+		for _, token := range t.Tokens {
+			if token != nil && a.Prefetch != nil {
+				a.Prefetch(token)
+			}
+		}
 	}
 	jobs := a.jobs
 	for _, t := range tasks {

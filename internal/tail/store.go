@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/prefetch"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/disk"
 )
@@ -195,6 +196,13 @@ func (s *Store) Trim(shard shardmap.ShardID, through Place) {
 		s.live -= len(record)
 	}
 	s.byShard[shard] = slices.Delete(batches, 0, n)
+}
+
+// Prefetch starts to load the ends of a shard's list of batches.
+func (s *Store) Prefetch(shard shardmap.ShardID) {
+	batches := s.byShard[shard]
+	prefetch.Start(batches, 1)
+	prefetch.Room(batches[:max(len(batches)-1, 0)], 2)
 }
 
 // Last returns the place of a shard's newest batch, or zero.

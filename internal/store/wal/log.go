@@ -30,6 +30,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/store/disk"
 )
@@ -84,6 +85,8 @@ type Log struct {
 	pending     []batch
 	buffers     [][]byte   // written batches' memory, for reuse
 	segments    []*segment // oldest first
+
+	shownEnd atomic.Uint64 // follows end, for those that don't hold mu
 }
 
 // batch is a run of frames for one segment, whose checksums are not yet filled in.
@@ -119,6 +122,7 @@ func (l *Log) Append(parts ...[]byte) LSN {
 	for _, part := range parts {
 		l.extend(part)
 	}
+	l.shownEnd.Store(uint64(l.end))
 	return at
 }
 
@@ -135,6 +139,7 @@ func (l *Log) startBatch(opens bool) {
 	} else {
 		l.extend(zeros[:barrierBytes])
 	}
+	l.shownEnd.Store(uint64(l.end))
 }
 
 func (l *Log) extend(data []byte) {
@@ -148,11 +153,7 @@ func (l *Log) extend(data []byte) {
 }
 
 // End returns the place after the last appended record.
-func (l *Log) End() LSN {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.end
-}
+func (l *Log) End() LSN { return LSN(l.shownEnd.Load()) }
 
 // Start returns the place from which records can be read.
 func (l *Log) Start() LSN {

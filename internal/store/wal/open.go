@@ -78,6 +78,7 @@ func (r *recoverer) run() error {
 		}
 	}
 	l := r.log
+	l.shownEnd.Store(uint64(l.end))
 	l.id, l.synced, l.repair = r.id, l.end, r.damage != ""
 	if len(l.segments) == 0 {
 		return r.files.random(l.id[:])
