@@ -42,7 +42,14 @@ func (m *member) assess() (admin.Report, bool) {
 
 // watchReadiness keeps the copies' history current while nobody asks whether the node is ready.
 func (m *member) watchReadiness(ctx context.Context) {
-	every(ctx, readinessInterval, func() { m.assess() })
+	var assessed uint64
+	every(ctx, readinessInterval, func() {
+		// A whole report takes each shard's lock, and was a quarter of a busy node's garbage.
+		if version, ok := m.node.AtRest(); !ok || version != assessed || !m.readiness.staysWell(time.Now()) {
+			assessed = version
+			m.assess()
+		}
+	})
 }
 
 // readiness tells a passing delay from trouble. On a busy node some copy or other is often a moment behind, as all
@@ -97,6 +104,20 @@ func (r *readiness) update(now time.Time, caughtUp bool, report *admin.Report) b
 	}
 	r.copies = copies
 	return ready
+}
+
+// staysWell takes the place of update if no copy waits or has changed. It reports false, and does nothing, until the node has been ready.
+func (r *readiness) staysWell(now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.wasReady {
+		r.clockAgreed = now
+		for id, history := range r.copies {
+			history.healthyAt = now
+			r.copies[id] = history
+		}
+	}
+	return r.wasReady
 }
 
 // cutOff reports whether a copy waits while half of its voters are silent, which won't pass by itself.

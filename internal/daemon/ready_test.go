@@ -35,6 +35,12 @@ func TestOnlyALastingWaitMakesANodeUnready(t *testing.T) {
 	watch("not yet caught up all at once", 1, well, lagging, false, false)
 	watch("caught up", 10, well, well, true, false)
 	for range 10 {
+		now = now.Add(time.Second)
+		r.staysWell(now)
+	}
+	watch("behind for a moment after a long rest", 1, lagging, well, true, false)
+	watch("caught up", 1, well, well, true, false)
+	for range 10 {
 		watch("busy", 2, lagging, well, true, false)
 		watch("busy", 2, well, lagging, true, false)
 	}

@@ -1,6 +1,9 @@
 package engine
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // Stats describes a shard's contents. Expired data counts until it is swept.
 type Stats struct {
@@ -68,6 +71,7 @@ func (s *Shard) Stats() Stats {
 			stats.FiledEntities += f.entries
 		}
 	}
+	stats.Objects = slices.Grow(stats.Objects, len(st.allObjects()))
 	for _, o := range st.allObjects() {
 		if !o.hidden {
 			stats.Objects = append(stats.Objects, ObjectStats{

@@ -126,6 +126,12 @@ func (n *Node) Ready() bool {
 	})
 }
 
+// AtRest is as in replicaset.Host.
+func (n *Node) AtRest() (version uint64, ok bool) {
+	n.step(func(h *replicaset.Host) { version, ok = h.AtRest() })
+	return version, ok
+}
+
 // Settled lists the groups led here whose committed voters the map doesn't show yet.
 func (n *Node) Settled() (placements []Placement) {
 	for _, c := range n.hostStatus().Copies {

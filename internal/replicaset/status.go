@@ -96,6 +96,18 @@ func (h *Host) Status() Status {
 	return s
 }
 
+// AtRest is a cheap stand-in for Status. It reports whether the node is fit and none of its copies waits for anything. If so, version
+// changes with any copy's epoch or voters.
+func (h *Host) AtRest() (version uint64, ok bool) {
+	for _, g := range h.groups {
+		if wait, _ := g.copy.Waiting(); wait != replica.NotWaiting {
+			return 0, false
+		}
+		version += uint64(g.copy.Ballot().Epoch) + uint64(g.copy.Membership().Since.Index)
+	}
+	return version, h.fit()
+}
+
 // CopyStatus describes one copy, if the node has it.
 func (h *Host) CopyStatus(id shardmap.ShardID) (CopyStatus, bool) {
 	if g := h.group(id); g != nil && g.view != nil {

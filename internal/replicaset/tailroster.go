@@ -124,7 +124,7 @@ func (h *Host) mayLogNotes(v *View) bool {
 
 // chooseHolders returns the roster of the voters that are up. A holder joins only once it has trimmed what earlier rosters left it.
 func (h *Host) chooseHolders(g *group, l *tailLead) codec.Roster {
-	var candidates []tail.Candidate
+	candidates := make([]tail.Candidate, 0, tail.UsualCandidates)
 	voters := g.copy.Membership()
 	add := func(holder tail.Holder) {
 		if node, _ := h.shards.Node(holder.Node()); slices.Contains(voters.Voters, holder.Node()) {

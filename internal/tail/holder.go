@@ -44,27 +44,31 @@ type Candidate struct {
 	Zone, Machine string
 }
 
+// UsualCandidates is how many fit on the stack. A primary chooses anew at each heartbeat, for each of its shards.
+const UsualCandidates = 6
+
 // Choose returns the roster for some candidates, which come in the order of preference. It leaves out those that would give one zone
 // a majority of holders, or else one machine, unless the rest could then confirm nothing. So every majority that confirms a batch
 // spans two zones, and a new primary knows that it did.
 func Choose(voters replica.Membership, candidates []Candidate) codec.Roster {
 	byZone := func(c Candidate) string { return c.Zone }
 	byMachine := func(c Candidate) string { return c.Machine }
-	chosen := candidates
+	chosen, room := candidates, make([]Candidate, 0, UsualCandidates)
 	for _, domainOf := range [...]func(Candidate) string{byZone, byMachine} {
-		if spread := spreadOver(voters, candidates, domainOf); isMajority(voters, spread, func(Candidate) bool { return true }) {
+		if spread := spreadOver(room, voters, candidates, domainOf); isMajority(voters, spread, func(Candidate) bool { return true }) {
 			chosen = spread
 			break
 		}
 	}
-	var roster codec.Roster
+	roster := slices.Grow(codec.Roster(nil), len(chosen))
 	for _, c := range chosen {
-		roster = roster.With(codec.Roster{uint64(c.Holder)})
+		roster = append(roster, uint64(c.Holder))
 	}
+	slices.Sort(roster)
 	return roster
 }
 
-func spreadOver(voters replica.Membership, candidates []Candidate, domainOf func(Candidate) string) (spread []Candidate) {
+func spreadOver(spread []Candidate, voters replica.Membership, candidates []Candidate, domainOf func(Candidate) string) []Candidate {
 	for _, next := range candidates {
 		spread = append(spread, next)
 		if isMajority(voters, spread, func(c Candidate) bool { return domainOf(c) == domainOf(next) }) {
