@@ -21,7 +21,7 @@ func readCPUSeconds() (t cpuSeconds, err error) {
 	uptime := now().Mono.Seconds()
 	for id, cpu := range stat.CPU {
 		if allowed.IsSet(int(id)) {
-			t.all, t.idle = t.all+uptime, t.idle+cpu.Idle+cpu.Iowait+cpu.Nice
+			t.all, t.idle = t.all+uptime, t.idle+cpu.Idle+cpu.Iowait+cpu.Nice+cpu.Steal
 		}
 	}
 	return t, nil

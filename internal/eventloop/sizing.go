@@ -33,7 +33,8 @@ func (s *sizer) resize(n *Node) error {
 	return n.setPaced(paced)
 }
 
-// cpuSeconds are totals for the CPUs that the process may use. idle includes programs of low priority.
+// cpuSeconds are totals for the CPUs that the process may use. idle includes programs of low priority, and the time that the
+// machine's host has stolen, of which pacing would win none back.
 type cpuSeconds struct{ all, idle float64 }
 
 // idleShare measures only where the answer matters: on a crowded node with several cores.
