@@ -63,6 +63,7 @@ type traffic struct {
 	PeakEventFactor float64
 	PeakAfter       time.Duration
 	PeakFor         time.Duration
+	PeakIsSale      bool
 	Gateway         string
 	ClientProfile   string
 	OnDisk          bool
@@ -114,6 +115,7 @@ func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&t.PeakEventFactor, "peak-event-factor", t.PeakEventFactor, "a lower factor for the events that have no check (default --peak-factor)")
 	flags.DurationVar(&t.PeakAfter, "peak-after", t.PeakAfter, "measured time before the peak")
 	flags.DurationVar(&t.PeakFor, "peak-for", t.PeakFor, "how long the peak lasts")
+	flags.BoolVar(&t.PeakIsSale, "peak-is-sale", t.PeakIsSale, "all the payments that the peak adds are at one merchant, which the seed picks")
 	flags.IntVar(&t.Shorten, "shorten", t.Shorten, "bad-day: divide the length of each trouble by this, to try the scenario out")
 	flags.StringVar(&t.Gateway, "gateway", t.Gateway, "with --addr and --target http, the gateway's `HOST:PORT`")
 	flags.StringVar(&t.ClientProfile, "client-profile", t.ClientProfile, "the last load process writes a CPU profile of its measured time to `FILE`")
@@ -199,6 +201,8 @@ func (t *traffic) settle() error {
 		return errors.New("--peak-factor must be from 1 to 1000")
 	case !(t.PeakEventFactor >= 0 && t.PeakEventFactor <= t.PeakFactor):
 		return errors.New("--peak-event-factor may be at most --peak-factor")
+	case t.PeakIsSale && (t.PeakFactor == 1 || t.Workload != "tallowmere"):
+		return errors.New("--peak-is-sale needs --workload tallowmere and a --peak-factor above 1")
 	case scenario.botSharesClients && t.Target != "lately" && t.Target != "http":
 		return fmt.Errorf("--scenario %s needs --target lately or http", t.Scenario)
 	case t.PeakFactor > 1 && (t.PeakFor == 0 || !t.fitsInRun(t.PeakAfter, t.PeakFor)):
@@ -210,7 +214,11 @@ func (t *traffic) settle() error {
 func (t *traffic) botLength() time.Duration { return cmp.Or(t.BotFor, t.Duration-t.BotAfter) }
 
 func (t *traffic) peak() workload.Peak {
-	return workload.Peak{From: t.Warmup + t.PeakAfter, To: t.Warmup + t.PeakAfter + t.PeakFor, Factor: t.PeakFactor, EventFactor: t.PeakEventFactor}
+	peak := workload.Peak{From: t.Warmup + t.PeakAfter, To: t.Warmup + t.PeakAfter + t.PeakFor, Factor: t.PeakFactor, EventFactor: t.PeakEventFactor}
+	if t.PeakIsSale {
+		peak.Merchant = workload.UnfollowedMerchant(t.Accounts, t.Keyspace, rand.New(rand.NewPCG(t.Seed, 0)))
+	}
+	return peak
 }
 
 func wholeSeconds(d time.Duration) bool { return d >= 0 && d%time.Second == 0 }
