@@ -1,8 +1,13 @@
 // Echo times bare UDP round trips between machines, to run beside a benchmark. Each process answers the others, and
-// asks four of them at once, as a check does. It prints a line for each such round: the Unix second, and the
-// microseconds until each of the four answers. An answer that takes over a second counts as a million.
+// asks four of them at once, as a check does. Rounds don't wait for each other, so a stall delays all that are sent during it.
 //
-//	echo -listen :7100 -rate 2 -for 3m HOST:PORT...
+// It prints a line for each round: the Unix second, the microseconds until the first and the last of the four answers, and
+// the position among the arguments of the peer that was last. A round that takes over a second counts as a million.
+//
+// With -route, each of the four packets visits more peers before it returns: "ab" is a triangle through a second peer, and
+// "aba" goes there and back, as an answer does that a secondary confirms. Peers need IPv4 addresses.
+//
+//	echo -listen :7100 -rate 100 -for 3m HOST:PORT...
 package main
 
 import (
@@ -12,6 +17,9 @@ import (
 	"log"
 	"math/rand/v2"
 	"net"
+	"net/netip"
+	"slices"
+	"sync"
 	"time"
 )
 
@@ -21,53 +29,126 @@ const (
 	patience    = time.Second
 )
 
+// header begins each packet. Route holds the stops that remain. The first peer fills in the last, which is the asker.
+type header struct {
+	Round      uint64
+	Peer       uint32
+	Next, Last uint8
+	Route      [3]stop
+}
+
+type stop struct {
+	IP   [4]byte
+	Port uint16
+}
+
+func stopAt(addr netip.AddrPort) stop { return stop{addr.Addr().Unmap().As4(), addr.Port()} }
+
+// send overwrites the start of packet with h.
+func send(socket *net.UDPConn, packet []byte, h header, to stop) {
+	must(binary.Encode(packet, binary.LittleEndian, h))
+	must(socket.WriteToUDPAddrPort(packet, netip.AddrPortFrom(netip.AddrFrom4(to.IP), to.Port)))
+}
+
+func receive(socket *net.UDPConn, packet []byte) (h header, from stop) {
+	_, addr, err := socket.ReadFromUDPAddrPort(packet)
+	must(0, err)
+	must(binary.Decode(packet, binary.LittleEndian, &h))
+	return h, stopAt(addr)
+}
+
+// asker holds the rounds that still await an answer, by the number that their packets carry.
+type asker struct {
+	socket *net.UDPConn
+	peers  []stop
+	route  string
+
+	mu   sync.Mutex
+	open map[uint64]*round
+}
+
+type round struct {
+	sent    time.Time
+	first   time.Duration
+	awaited []int // positions in peers
+}
+
 func main() {
 	listen := flag.String("listen", ":7100", "the address at which to answer")
 	rate := flag.Float64("rate", 2, "rounds a second; 0 only answers")
 	length := flag.Duration("for", time.Minute, "how long to run")
+	route := flag.String("route", "a", "the peers that each packet visits: a, ab or aba")
 	flag.Parse()
+	if !slices.Contains([]string{"a", "ab", "aba"}, *route) {
+		log.Fatal("-route must be a, ab or aba")
+	}
 
-	go answer(must(net.ListenPacket("udp", *listen)))
+	go answer(must(net.ListenUDP("udp4", must(net.ResolveUDPAddr("udp4", *listen)))))
 	if *rate == 0 {
 		time.Sleep(*length)
 		return
 	}
-	var peers []net.Addr
+	a := &asker{socket: must(net.ListenUDP("udp4", nil)), route: *route, open: map[uint64]*round{}}
 	for _, addr := range flag.Args() {
-		peers = append(peers, must(net.ResolveUDPAddr("udp", addr)))
+		a.peers = append(a.peers, stopAt(must(net.ResolveUDPAddr("udp4", addr)).AddrPort()))
 	}
-	socket := must(net.ListenPacket("udp", ":0"))
+	go a.readAnswers()
 	for start := time.Now(); time.Since(start) < *length; {
 		time.Sleep(time.Duration(rand.ExpFloat64() / *rate * float64(time.Second)))
-		waits := ask(socket, peers)
-		fmt.Println(time.Now().Unix(), waits[0], waits[1], waits[2], waits[3])
+		a.ask()
 	}
 }
 
-func answer(socket net.PacketConn) {
-	packet := make([]byte, packetBytes)
-	for {
-		n, from, err := socket.ReadFrom(packet)
-		must(socket.WriteTo(packet[:n], must(from, err)))
-	}
-}
-
-// ask returns the waits in microseconds, the shortest first.
-func ask(socket net.PacketConn, peers []net.Addr) (waits []int64) {
-	packet, round, sent := make([]byte, packetBytes), rand.Uint64(), time.Now()
-	binary.LittleEndian.PutUint64(packet, round)
-	for range fanOut {
-		must(socket.WriteTo(packet, peers[rand.IntN(len(peers))]))
-	}
-	must(0, socket.SetReadDeadline(sent.Add(patience)))
-	for len(waits) < fanOut {
-		if _, _, err := socket.ReadFrom(packet); err != nil {
-			waits = append(waits, patience.Microseconds())
-		} else if binary.LittleEndian.Uint64(packet) == round {
-			waits = append(waits, time.Since(sent).Microseconds())
+func answer(socket *net.UDPConn) {
+	for packet := make([]byte, packetBytes); ; {
+		h, from := receive(socket, packet)
+		if h.Next == 0 {
+			h.Route[h.Last] = from
 		}
+		h.Next++
+		send(socket, packet, h, h.Route[h.Next-1])
 	}
-	return waits
+}
+
+func (a *asker) ask() {
+	number, asked := rand.Uint64(), rand.Perm(len(a.peers))[:min(fanOut, len(a.peers))]
+	a.mu.Lock()
+	a.open[number] = &round{sent: time.Now(), first: patience, awaited: slices.Clone(asked)}
+	a.mu.Unlock()
+	packet := make([]byte, packetBytes)
+	for _, peer := range asked {
+		second := a.peers[(peer+1+rand.IntN(max(len(a.peers)-1, 1)))%len(a.peers)]
+		h := header{Round: number, Peer: uint32(peer), Last: uint8(len(a.route) - 1), Route: [3]stop{second, a.peers[peer]}}
+		send(a.socket, packet, h, a.peers[peer])
+	}
+	time.AfterFunc(patience, func() {
+		for _, peer := range asked {
+			a.stopAwaiting(number, peer)
+		}
+	})
+}
+
+func (a *asker) readAnswers() {
+	for packet := make([]byte, packetBytes); ; {
+		h, _ := receive(a.socket, packet)
+		a.stopAwaiting(h.Round, int(h.Peer))
+	}
+}
+
+// stopAwaiting prints the round if that peer was the last.
+func (a *asker) stopAwaiting(number uint64, peer int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r := a.open[number]
+	if r == nil {
+		return
+	}
+	wait := min(time.Since(r.sent), patience)
+	r.first = min(r.first, wait)
+	if r.awaited = slices.DeleteFunc(r.awaited, func(p int) bool { return p == peer }); len(r.awaited) == 0 {
+		delete(a.open, number)
+		fmt.Println(r.sent.Unix(), r.first.Microseconds(), wait.Microseconds(), peer)
+	}
 }
 
 func must[T any](value T, err error) T {
