@@ -78,28 +78,31 @@ func (n *Node) ServeDatagrams(addr netip.AddrPort, access DatagramAccess) error 
 			},
 			Ended: s.endSession,
 		})
-		n.goroutines.Go(func() {
-			<-n.loops.stopped
-			_ = stream.Close() // a UDP socket holds nothing unsent
-		})
+		n.closeAfterLoops(stream)
 		if err := s.setWatched(true); err != nil {
 			return err
 		}
 		all = append(all, s)
 	}
 	n.datagrams.Store(&all)
+	if err := n.listenForPeers(addr, len(all), sent); err != nil {
+		n.log.Warn("can't listen for other nodes' datagrams, so checks will take longer", "error", err)
+	}
 	return nil
 }
 
-func (s *datagramSocket) send(to netip.AddrPort, packet []byte) {
-	if s.queue(to, packet); s.corks.Load() == 0 {
-		s.flush()
-	}
+func (n *Node) closeAfterLoops(udp *socket.Stream) {
+	n.goroutines.Go(func() {
+		<-n.loops.stopped
+		_ = udp.Close() // a UDP socket holds nothing unsent
+	})
 }
 
-func (s *datagramSocket) queue(to netip.AddrPort, packet []byte) {
+func (s *datagramSocket) send(to netip.AddrPort, packet []byte) {
 	s.socket.Queue(to, packet)
-	s.queued.Add(1)
+	if s.queued.Add(1); s.corks.Load() == 0 {
+		s.flush()
+	}
 }
 
 // endSession first runs the operations that came ahead of the channel's end.

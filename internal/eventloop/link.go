@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -57,6 +58,8 @@ type link struct {
 	// conn is the connection to send on, if any, and dialedAt is zero if the peer made it.
 	conn     *socket.Stream
 	dialedAt time.Time
+	// channel is that of conn, or nil.
+	channel atomic.Pointer[peerChannel]
 
 	// The rest belongs to the goroutine that is flushing.
 	frames        []*replicaset.Frame
@@ -229,12 +232,14 @@ func (l *link) connect() *socket.Stream {
 	lineage := l.node.shards.Load().Lineage()
 	conn, err := l.node.dial(l.to, lineage, l.purpose)
 	var stream *socket.Stream
+	var channel *peerChannel
 	if err == nil {
+		channel = l.node.newPeerChannel(conn, l.purpose, true)
 		stream, err = detachPeer(conn)
 	}
 	if err == nil {
-		l.offer(stream, true)
-		go l.receive(stream, lineage)
+		l.offer(stream, channel, true)
+		go l.receive(stream, channel, lineage)
 	} else if !l.reportedError && l.purpose == wire.Heartbeat && l.node.ctx.Err() == nil {
 		l.node.log.Warn("can't reach a peer", "peer", l.node.shards.Load().Name(l.to), "error", err)
 	}
@@ -254,14 +259,14 @@ func (l *link) current() *socket.Stream {
 // offer takes a new connection. A peer only dials when it has none, so the new
 // one wins, unless both ends dialed at once: then that of the lower ID does. The
 // loser stays open for a while, for the frames that are on their way.
-func (l *link) offer(conn *socket.Stream, dialed bool) {
+func (l *link) offer(conn *socket.Stream, channel *peerChannel, dialed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	crossed := l.conn != nil && (dialed || time.Since(l.dialedAt) < 2*dialTimeout)
 	loser := conn
 	if !crossed || dialed == (l.node.config.Self < l.to) {
 		loser, l.conn, l.dialedAt = l.conn, conn, (time.Time{})
-		if dialed {
+		if l.channel.Store(channel); dialed {
 			l.dialedAt = time.Now()
 		}
 	}
@@ -278,6 +283,7 @@ func (l *link) forget(conn *socket.Stream) {
 	l.mu.Lock()
 	if l.conn == conn {
 		l.conn = nil
+		l.channel.Store(nil)
 	}
 	l.mu.Unlock()
 	conn.Shutdown()

@@ -41,11 +41,11 @@ func TestEndsThatDialAtOnceKeepTheSameConnection(t *testing.T) {
 		highDialed, lowAccepted := streamPair(t)
 		offerBoth := func(l *link, dialed, accepted *socket.Stream, dialedFirst bool) {
 			if dialedFirst {
-				l.offer(dialed, true)
+				l.offer(dialed, nil, true)
 			}
-			l.offer(accepted, false)
+			l.offer(accepted, nil, false)
 			if !dialedFirst {
-				l.offer(dialed, true)
+				l.offer(dialed, nil, true)
 			}
 		}
 		offerBoth(low, lowDialed, lowAccepted, order&1 == 0)
@@ -60,9 +60,9 @@ func TestEndsThatDialAtOnceKeepTheSameConnection(t *testing.T) {
 func TestAPeerThatDialsAgainReplacesAnOldConnection(t *testing.T) {
 	l := linkBetween(1, 2)
 	old, fresh := streamPair(t)
-	l.offer(old, true)
+	l.offer(old, nil, true)
 	l.dialedAt = l.dialedAt.Add(-time.Minute)
-	l.offer(fresh, false)
+	l.offer(fresh, nil, false)
 	l.forget(old)
 	if l.current() != fresh {
 		t.Error("the link doesn't send on the new connection")

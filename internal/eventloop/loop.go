@@ -35,7 +35,7 @@ type loop struct {
 	// asker through the rest of a turn.
 	askers  []asker
 	writers []*session
-	peers   []*peerConn
+	peers   []peerSource
 
 	applier store.Applier
 	batch   []*store.Task
@@ -218,7 +218,7 @@ func (l *loop) admitWrites(within time.Duration) {
 }
 
 func (l *loop) readPeers() {
-	l.peers = slices.DeleteFunc(l.peers, func(p *peerConn) bool {
+	l.peers = slices.DeleteFunc(l.peers, func(p peerSource) bool {
 		p.receive()
 		return p.leavesLoop()
 	})

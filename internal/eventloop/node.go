@@ -111,6 +111,8 @@ type Node struct {
 	snapshots               chan *store.Snapshot
 	loops                   loopGroup
 	datagrams               atomic.Pointer[datagramSockets]
+	peerSocket              atomic.Pointer[peerSocket]
+	peerConns               sync.Map // has each *peerConn with a channel, by its datagram.ID
 	inbox                   inbox
 	tasks                   taskQueue
 	bulk                    bulkLimiter

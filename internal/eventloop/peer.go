@@ -25,6 +25,7 @@ func (n *Node) ServePeer(conn net.Conn, from shardmap.NodeID, lineage shardmap.L
 		_ = conn.Close()
 		return
 	}
+	channel := n.newPeerChannel(conn, purpose, false)
 	stream, err := detachPeer(conn)
 	if err != nil {
 		return
@@ -33,14 +34,14 @@ func (n *Node) ServePeer(conn net.Conn, from shardmap.NodeID, lineage shardmap.L
 	n.mu.Lock()
 	if !n.closed {
 		l = n.link(linkKey{from, purpose})
-		l.offer(stream, false)
+		l.offer(stream, channel, false)
 	}
 	n.mu.Unlock()
 	if l == nil {
 		_ = stream.Close()
 		return
 	}
-	l.receive(stream, lineage)
+	l.receive(stream, channel, lineage)
 }
 
 // admits reports whether a connection may still be used. A recovery may have removed its peer, or ended the lineage of its handshake.
@@ -61,20 +62,31 @@ func detachPeer(conn net.Conn) (*socket.Stream, error) {
 	return stream, nil
 }
 
+// peerSource is a peerConn or the peerSocket.
+type peerSource interface {
+	receive()
+	leavesLoop() bool
+}
+
 // peerConn is the receiving half of a connection to another node.
 type peerConn struct {
 	readState
 	link    *link
 	lineage shardmap.Lineage // of its handshake
 	in      *wire.Reader
+	channel *peerChannel // or nil
 }
 
 // receive has the loops read a connection until it ends, and then closes it.
-func (l *link) receive(stream *socket.Stream, lineage shardmap.Lineage) {
+func (l *link) receive(stream *socket.Stream, channel *peerChannel, lineage shardmap.Lineage) {
 	loops := &l.node.loops
 	defer stream.Close()
 	defer l.forget(stream)
 	p := &peerConn{readState: readState{stream: stream, returned: newSignal()}, link: l, lineage: lineage, in: wire.NewReader(stream, maxPeerFrameBytes)}
+	if p.channel = channel; channel != nil {
+		l.node.peerConns.Store(channel.peer.ID(), p)
+		defer l.node.peerConns.CompareAndDelete(channel.peer.ID(), p)
+	}
 	if loops.poller.Add(stream, p) == nil {
 		loops.awaitReturn(&p.readState)
 		loops.poller.Remove(stream)
@@ -97,15 +109,22 @@ func (p *peerConn) receive() {
 			p.ended = !errors.Is(err, socket.ErrNotReady)
 			return
 		}
-		f := replicaset.NewFrame()
-		f.From, f.To = p.link.to, n.config.Self
-		if err := f.Decode(data); err != nil {
-			n.log.Warn("a peer sent a malformed frame", "peer", n.shards.Load().Name(p.link.to))
-			p.ended = true
+		if p.ended = !p.take(data); p.ended {
 			return
 		}
-		n.inbox.addFrame(f)
 	}
+}
+
+// take reports false for a malformed frame.
+func (p *peerConn) take(data []byte) bool {
+	n, f := p.link.node, replicaset.NewFrame()
+	f.From, f.To = p.link.to, n.config.Self
+	if err := f.Decode(data); err != nil {
+		n.log.Warn("a peer sent a malformed frame", "peer", n.shards.Load().Name(p.link.to))
+		return false
+	}
+	n.inbox.addFrame(f)
+	return true
 }
 
 // leavesLoop reports false if the loop is to read the connection again.

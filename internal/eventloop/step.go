@@ -99,17 +99,21 @@ func (n *Node) stepAndUnlock(input func(*replicaset.Host)) bool {
 	}
 	n.server.Step(h, at.Mono, n.tasks.backlog(at.Mono))
 	out, links := h.Flush(), make([]*link, 0, 16)
+	n.queuePasses(out.Passes)
 	for _, f := range out.Frames {
+		if n.sendAsDatagrams(f) {
+			continue
+		}
 		if l, mustFlush := n.enqueue(f); mustFlush {
 			links = append(links, l)
 		}
 	}
-	passes := n.queuePasses(out.Passes)
+	datagrams := n.takeUnsent()
 	n.carryOut(at.Mono, out)
 	n.stepping.Store(false)
 	n.mu.Unlock()
-	if passes != nil {
-		passes.flush()
+	if datagrams != nil {
+		datagrams.Flush()
 	}
 	flushLinks(links)
 	return true

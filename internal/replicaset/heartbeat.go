@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire"
@@ -84,9 +85,12 @@ func (h *Host) beat() {
 		return unused
 	})
 	var slowest time.Duration
+	h.fastestTrip = flow.Never
 	for _, p := range h.peers {
 		p.beatDue, p.usualTrip = true, p.roundTrips.median()
-		slowest = max(slowest, p.usualTrip)
+		if slowest = max(slowest, p.usualTrip); h.alive(p) && p.usualTrip != 0 {
+			h.fastestTrip = min(h.fastestTrip, p.usualTrip)
+		}
 	}
 	h.readPath.slowestTrip.Store(int64(slowest))
 }

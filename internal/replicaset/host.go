@@ -115,6 +115,8 @@ type Host struct {
 	// awaitedGroups may have answers that wait for their peers. The first is to be asked about again at tailsDue.
 	awaitedGroups []*group
 	tailsDue      replica.Instant
+	// fastestTrip is the least of the live peers' usual round trips.
+	fastestTrip   time.Duration
 	spareShards   []shardmap.ShardID
 	spareCommands []byte
 	sparePasses   []byte

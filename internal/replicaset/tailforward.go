@@ -52,6 +52,9 @@ type tailPeer struct {
 	// It has been asked to confirm the batches up to asked, and been sent those up to sent. The rest is as in its last tail.Confirm.
 	asked, sent, confirmed, held tail.Number
 	covered                      tail.Place
+	// The Forward through timed left at timedAt.
+	timed   tail.Number
+	timedAt replica.Instant
 	// isFlagged says that its last Forward had a FlagFor, and hasReplied that it has confirmed or refused any.
 	isFlagged, hasReplied bool
 	// isChosen says that it was asked first about the newest batch.
@@ -282,14 +285,14 @@ func (h *Host) askFewestPeers(g *group, l *tailLead) {
 		}
 		best.isChosen = true
 	}
-	var usual time.Duration
+	l.firstPatience = confirmMargin / 2
 	for i := range l.peers {
 		if p := &l.peers[i]; p.isChosen {
-			usual = max(usual, h.peer(p.id).usualTrip)
+			l.firstPatience = max(l.firstPatience, h.peer(p.id).patience())
 			h.forward(g, l, p, needsHolders)
 		}
 	}
-	if l.firstPatience = patienceFor(usual); l.retryAt == 0 {
+	if l.retryAt == 0 {
 		l.retryAt, l.patience = h.now.Mono+l.firstPatience, l.firstPatience
 	}
 	if !g.tail.isListed {
@@ -297,7 +300,8 @@ func (h *Host) askFewestPeers(g *group, l *tailLead) {
 	}
 }
 
-// askAllPeers follows a loss or a stall. It sends batches again only to a peer that has shown a gap, so a slow one gets no more to do.
+// askAllPeers follows a loss or a stall. After the first time, it sends batches again only to a peer that has shown a gap, so a slow one
+// gets no more to do.
 func (h *Host) askAllPeers(g *group, l *tailLead) {
 	needsHolders := l.held < l.lastUpdate && h.mayHold(g, l)
 	for i := range l.peers {
@@ -306,7 +310,7 @@ func (h *Host) askAllPeers(g *group, l *tailLead) {
 		if p.isChosen && (p.confirmed < p.asked || lacksBatches) {
 			h.peer(p.id).noteLate(h.now.Mono, l.firstPatience)
 		}
-		if lacksBatches {
+		if lacksBatches || l.patience <= l.firstPatience {
 			p.sent = p.held
 		}
 		if h.alive(h.peer(p.id)) {
@@ -332,6 +336,9 @@ func (h *Host) forward(g *group, l *tailLead, p *tailPeer, needsHolders bool) {
 		m.Batches = f.tailBytes[start:]
 	}
 	l.addPasses(f, &m, p)
+	if p.asked < l.last && p.timed <= p.confirmed {
+		p.timed, p.timedAt = l.last, h.now.Mono
+	}
 	p.asked, p.isFlagged = l.last, m.FlagFor > 0
 	f.Tails.Forwards = append(f.Tails.Forwards, m)
 }
@@ -355,7 +362,9 @@ func (h *Host) onConfirm(from *peer, holder tail.Holder, m *tail.Confirm) {
 	}
 	l := g.tail.lead
 	p := l.peer(from.id)
-	l.notePassed(p, m)
+	if m.HasPassed {
+		p.notePassed(m.Through)
+	}
 	switch p.hasReplied = true; {
 	case m.Refused && g.ledTail() == nil:
 		l.isOver = l.isOver || m.Through > l.confirmed
@@ -366,7 +375,9 @@ func (h *Host) onConfirm(from *peer, holder tail.Holder, m *tail.Confirm) {
 		}
 	case m.Through >= p.confirmed:
 		h.readPath.confirmedAt.Store(int64(h.now.Mono))
-		from.notePrompt(h.now.Mono)
+		if from.notePrompt(h.now.Mono); m.Through == p.timed && p.confirmed < p.timed {
+			from.confirmTime.Add(h.now.Mono - p.timedAt)
+		}
 		h.rostersDue = h.rostersDue || p.covered.Epoch != m.Covered.Epoch
 		p.holder, p.confirmed, p.held, p.covered = holder, m.Through, m.Held, m.Covered
 	}
@@ -413,8 +424,10 @@ func (h *Host) advanceTail(g *group, l *tailLead) {
 	l.giveUpPasses()
 	// Commits raise held whatever the peers do, so they must not put off the next try for a confirmation.
 	isStuck := l.confirmed == before.confirmed && l.confirmed < l.last || l.held == before.held && l.held < min(l.confirmed, l.lastUpdate)
-	if l.retryAt != 0 && !isStuck && l.TailProgress != before {
-		l.retryAt, l.patience = h.now.Mono+l.firstPatience, l.firstPatience
+	if l.retryAt != 0 && !h.awaitsPeers(g, l) {
+		l.retryAt = 0
+	} else if l.retryAt != 0 && !isStuck && l.TailProgress != before {
+		l.retryAt, l.patience = max(l.lastAt+l.firstPatience, h.now.Mono+l.firstPatience/2), l.firstPatience
 	}
 	t := &h.readPath.pending[g.id].tail
 	t.mu.Lock()

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Round trips that differ by less than confirmMargin mostly rank alike.
+	// Peers whose round trips take less than confirmMargin longer than the promptest one's rank alike.
 	confirmMargin = 2 * time.Millisecond
 	// A peer has recovered once it has confirmed recoveredAfter batches in time. It is asked last for at most maxLateFor.
 	recoveredAfter, maxLateFor = 64, time.Second
@@ -17,17 +17,22 @@ const (
 	lateAfterRefusal = maxLateFor
 )
 
-// patienceFor returns how long a batch waits for peers with such a round trip, before the primary asks all others. The waits then double.
-func patienceFor(usualTrip time.Duration) time.Duration {
-	return usualTrip + usualTrip/4 + 500*time.Microsecond
-}
-
 // lateness is a peer's record of letting batches wait. One lost packet diverts answers for a moment. A peer that is late again before
 // it has recovered is asked last for twice as long.
 type lateness struct {
-	lateUntil replica.Instant
-	lateFor   time.Duration
-	prompt    int
+	// confirmTime is that of its Forwards.
+	confirmTime flow.ReplyTime
+	lateUntil   replica.Instant
+	lateFor     time.Duration
+	prompt      int
+}
+
+// patience returns how long a batch waits for the peer, before the primary asks all others. The waits then double.
+func (p *peer) patience() time.Duration {
+	if p.confirmTime == (flow.ReplyTime{}) {
+		return confirmMargin + 2*p.usualTrip
+	}
+	return p.confirmTime.Overdue()
 }
 
 func (l *lateness) noteLate(now replica.Instant, waited time.Duration) {
@@ -58,9 +63,9 @@ func (h *Host) costOfAsking(id shardmap.NodeID, cannotHold bool) time.Duration {
 		return time.Hour + p.lateFor
 	case cannotHold:
 		return time.Minute
-	case p.last.Slow:
+	case p.isSlow() || !p.last.CaughtUp:
 		return time.Second
 	default:
-		return p.usualTrip / confirmMargin
+		return max(p.usualTrip-h.fastestTrip, 0) / confirmMargin
 	}
 }

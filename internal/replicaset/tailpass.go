@@ -4,6 +4,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/tail"
+	"slices"
 )
 
 // Where a primary and one secondary are a majority, the answer needn't return to the primary. It travels in the tail.Forward, and the
@@ -32,8 +33,8 @@ func (t *TailProgress) WasPassed(c Confirmation) bool { return c.batch.Index > t
 type passing struct {
 	// passes is a run for the next Forward.
 	passes []byte
-	// The peer has yet to confirm passes of the batches from firstPass to lastPass, unless firstPass is zero.
-	firstPass, lastPass tail.Number
+	// withPasses are the batches whose passes it has been sent, and has yet to confirm.
+	withPasses []tail.Number
 }
 
 // mayPassThrough reports whether the newest batch's answers could leave, if this peer confirmed it now as the holder that it was.
@@ -81,33 +82,19 @@ func (l *tailLead) addPasses(f *Frame, m *tail.Forward, p *tailPeer) {
 	}
 	start := len(f.tailBytes)
 	f.tailBytes = append(f.tailBytes, p.passes...)
-	m.Passes, p.passes = f.tailBytes[start:], p.passes[:0]
-	if p.lastPass = l.last; p.firstPass == 0 {
-		p.firstPass = l.last
-	}
+	m.Passes, p.passes, p.withPasses = f.tailBytes[start:], p.passes[:0], append(p.withPasses, l.last)
 }
 
-// notePassed takes a peer's Confirm or refusal.
-func (l *tailLead) notePassed(p *tailPeer, m *tail.Confirm) {
-	if p.firstPass == 0 || m.Through < p.firstPass {
-		return
-	}
-	if !m.HasPassed {
-		l.unpassed = max(l.unpassed, m.Through)
-	}
-	if p.firstPass = m.Through + 1; p.firstPass > p.lastPass {
-		p.firstPass = 0
-	}
+func (p *passing) notePassed(batch tail.Number) {
+	p.withPasses = slices.DeleteFunc(p.withPasses, func(n tail.Number) bool { return n == batch })
 }
 
-// giveUpPasses has the primary send the answers itself that another peer has confirmed first.
+// giveUpPasses has the primary send the confirmed answers itself whose peers haven't said that they have passed them.
 func (l *tailLead) giveUpPasses() {
 	for i := range l.peers {
-		if p := &l.peers[i]; p.firstPass != 0 && p.firstPass <= l.confirmed {
-			l.unpassed = max(l.unpassed, min(l.confirmed, p.lastPass))
-			if p.firstPass = l.confirmed + 1; p.firstPass > p.lastPass {
-				p.firstPass = 0
-			}
+		p := &l.peers[i]
+		if n, _ := slices.BinarySearch(p.withPasses, l.confirmed+1); n > 0 {
+			l.unpassed, p.withPasses = max(l.unpassed, p.withPasses[n-1]), slices.Delete(p.withPasses, 0, n)
 		}
 	}
 }

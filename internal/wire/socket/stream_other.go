@@ -17,3 +17,8 @@ func turnOffQuickAck(int)                 {}
 func ListenDatagrams(netip.AddrPort) (Datagrams, *Stream, error) {
 	return nil, nil, errors.ErrUnsupported
 }
+
+// ListenDatagramsOfKind fails here, so nodes use TCP.
+func ListenDatagramsOfKind(netip.AddrPort, byte, int) (Datagrams, *Stream, error) {
+	return nil, nil, errors.ErrUnsupported
+}

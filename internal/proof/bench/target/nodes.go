@@ -78,6 +78,7 @@ func parseMetrics(text io.Reader, r *probe.Reading) error {
 		"process_resident_memory_bytes":         &r.Resident,
 		"go_memstats_mallocs_total":             &r.Allocations,
 		"lately_datagrams_sent_total":           &r.Packets,
+		"lately_peer_datagrams_sent_total":      &r.Packets,
 		"lately_memory_used_bytes":              &r.StateBytes,
 		"lately_id_memory_bytes":                &r.IDBytes,
 		"lately_remembered_ids":                 &r.IDs,
