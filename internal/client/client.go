@@ -73,6 +73,8 @@ type Output struct {
 	Finished Finished
 	// Refresh says how soon the shell should fetch the map.
 	Refresh Refresh
+	// MapChanges is nil unless a node has replied to AskMapChanges.
+	MapChanges *MapChanges
 	// TickAt is when to call Tick, or flow.Never.
 	TickAt flow.Instant
 }
@@ -85,8 +87,6 @@ type Refresh struct {
 	Suggested bool
 	// Announced, if not zero, is a version of the map that a node has told of.
 	Announced uint64
-	// Needless says that a node has the same map, and Archived that it has an archive. They answer AskMapVersion.
-	Needless, Archived bool
 	// Source, if not zero, is a node that has named a newer version, or its relay, since a fetch takes no relay.
 	// It was picked at random, so clients that fetch from it spread out.
 	Source shardmap.NodeID
@@ -133,6 +133,8 @@ type Client struct {
 	// maintainAt is when idle connections are next looked for, and predialedVersion is the map that was then current.
 	maintainAt       flow.Instant
 	predialedVersion uint64
+	// changesAsked counts the calls of AskMapChanges.
+	changesAsked uint16
 
 	stats        Stats
 	out, flushed Output

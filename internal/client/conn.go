@@ -344,6 +344,8 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 		c.receiveNearestPong(conn)
 	case index == mapVersionSlot:
 		c.receiveMapVersion(conn, reply)
+	case index-firstChangesSlot < changesSlots:
+		c.receiveMapChanges(conn, uint16(index-firstChangesSlot), reply)
 	case index >= firstPathSlot && index-firstPathSlot < uint64(len(c.shards)):
 		c.receiveWhoLeads(conn, shardmap.ShardID(index-firstPathSlot), reply)
 	case reply.Tag == wire.TagPrimaries:

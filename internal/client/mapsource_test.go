@@ -30,3 +30,21 @@ func TestAnAnnouncedMapIsFetchedFromTheNodeThatAnnouncedIt(t *testing.T) {
 		t.Errorf("the client would ask node %d first, and node %d has the map", source, conn.Node)
 	}
 }
+
+// A reply that left before a call began can't show that the call's schema is the newest.
+func TestOnlyTheReplyToTheLastQuestionAboutTheMapCounts(t *testing.T) {
+	h := newHarnessOf(t, 0, 1, 2, 3)
+	h.check(time.Second)
+	conn := h.takeSent()[0].conn
+	if !h.client.AskMapChanges(conn.Node) || !h.client.AskMapChanges(conn.Node) {
+		t.Fatal("the client found no open connection")
+	}
+	for question, counts := range []bool{false, true} {
+		var ping wire.Op
+		ping.SetSlot(uint32(firstChangesSlot + 1 + question))
+		h.must(h.client.Receive(conn, &wire.Reply{Tag: ping.AnswerTag}))
+		if got := h.client.out.MapChanges != nil; got != counts {
+			t.Errorf("the reply to question %d counts: %t", question+1, got)
+		}
+	}
+}

@@ -32,7 +32,9 @@ type node struct {
 	redialGap time.Duration
 	// predial says that the node is to be dialed before any operation needs it.
 	predial bool
-	path    path
+	// gaveMapVersion says that it has replied since PingLostMembers.
+	gaveMapVersion bool
+	path           path
 
 	channelHistory
 	liveness

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
@@ -54,7 +55,27 @@ func areRivals(a, b *schema.Schema) bool {
 // LostMembers lists the members that their peers seem to have lost, and where an operator may therefore recover the cluster: those
 // that the map calls dead, and the preferred primaries whose shards others lead. A fleet's client lists only the first kind, since
 // primaries also move in an overload, when the nodes can't afford its questions.
-func (c *Client) LostMembers() (lost []shardmap.Node) {
+//
+// It leaves out those that have replied since PingLostMembers. A node ends its connections when it enters another lineage.
+func (c *Client) LostMembers() []shardmap.Node {
+	return slices.DeleteFunc(c.seemLost(), func(member shardmap.Node) bool {
+		n := c.byID[member.ID]
+		return n != nil && n.gaveMapVersion
+	})
+}
+
+// PingLostMembers asks those that have an open connection for the version of their map, which costs no handshake. It reports whether there are any.
+func (c *Client) PingLostMembers() (pinged bool) {
+	for _, member := range c.seemLost() {
+		if n := c.byID[member.ID]; n != nil {
+			n.gaveMapVersion = false
+			pinged = c.pingIfOpen(n, mapVersionSlot, 0) || pinged
+		}
+	}
+	return pinged
+}
+
+func (c *Client) seemLost() (lost []shardmap.Node) {
 	deposed := map[shardmap.NodeID]bool{}
 	if !flow.IsFleet(len(c.view.Nodes)) {
 		for shard := range c.shards {

@@ -104,7 +104,7 @@ func (m *member) peerMap(call *http.Request, r mapRequest) (*mapReply, error) {
 	return &mapReply{*current.Since(r.Since), m.addresses.movedAmong(current.Nodes)}, nil
 }
 
-// clientMap gives the changes without the hashes of tokens, which only nodes need.
+// clientMap gives a client the changes since its version.
 func (m *member) clientMap(r *http.Request) (*shardmap.Delta, error) {
 	if err := refuseOldCommand(r); err != nil {
 		return nil, err
@@ -124,10 +124,7 @@ func (m *member) clientMap(r *http.Request) (*shardmap.Delta, error) {
 	if !sharesLineage(r, current) {
 		since = 0
 	}
-	delta := current.Since(since)
-	delta.Tokens, delta.Revoked, delta.Archived = nil, nil, m.shipper != nil
-	delta.SchemaIsNewest = m.node.ConfirmsSchema(current.Schema.Version)
-	return delta, nil
+	return current.Since(since).ForClient(m.shipper != nil, m.node.ConfirmsSchema(current.Schema.Version)), nil
 }
 
 // updateMap makes a map the node's latest, unless it has a newer one. It doesn't block.

@@ -44,7 +44,7 @@ func (s *server) listen() (net.Listener, error) {
 		return listener, nil
 	}
 	s.peerTLS = credentials.PeerTLS()
-	return tls.NewListener(listener, credentials.ServerTLS()), nil
+	return tls.NewListener(socket.LiveListener{Listener: listener}, credentials.ServerTLS()), nil
 }
 
 // setUpGuards makes the audit log, the limit on connections and the guard against web pages. They need the node's names.

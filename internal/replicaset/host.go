@@ -185,6 +185,9 @@ func (h *Host) Advance(now Time) {
 
 // SetMap installs a newer map. A copy that it places here starts empty and suspect.
 func (h *Host) SetMap(m *shardmap.Map) {
+	if h.shards != nil && h.shards.Schema.Version != m.Schema.Version { // checks fail for as long as shards differ, so peers hear of it at once
+		h.beatAt = h.now.Mono
+	}
 	h.shards, h.round.Nodes = m, len(m.Nodes)
 	// Each peer of a fleet's node has few of its shards, and so needs few entries read back after an absence (journal/fresh-memory.md).
 	h.store.Log().SkipCache(flow.IsFleet(len(m.Nodes)))

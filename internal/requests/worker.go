@@ -173,7 +173,7 @@ func (w *Worker) run(op *operation) {
 		if op.Urgent {
 			s.out.hurriedAt.Store(int64(w.now))
 		}
-		s.out.add(wire.Pong(op.AnswerTag, w.server.shards.Load().Version, w.server.config.Archived))
+		s.out.add(w.server.pong(op))
 		s.replied = true
 	}
 }

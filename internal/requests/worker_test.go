@@ -63,7 +63,7 @@ func TestTheReplyToAPingDescribesTheMap(t *testing.T) {
 	w.Begin(time.Second)
 	receiveOps(t, w, a.session, opInSlot(1, false))
 	w.End()
-	if version, archived := a.conn.replies[len(a.conn.replies)-1].MapOfPong(); version != 7 || !archived {
+	if pong := a.conn.replies[len(a.conn.replies)-1]; pong.Position != 7 || pong.Epoch != 1 {
 		t.Errorf("the replies are %+v", a.conn.replies)
 	}
 }

@@ -31,8 +31,6 @@ const (
 	slowRefreshFactor = 3
 	// RoutineRefreshGap is the longest that a client goes without comparing its map with a node's.
 	RoutineRefreshGap = 30 * time.Second
-	// A fetch costs both ends a TLS handshake. So versionLead before a routine one, the client asks on an open connection whether it is needed.
-	versionLead    = 2 * time.Second
 	refreshTimeout = 2 * time.Second
 	// confirmationWait is how long a refresh that has an answer waits for silent nodes. Other calls may need the next refresh.
 	confirmationWait = 500 * time.Millisecond
@@ -52,8 +50,8 @@ type directory struct {
 	askFirst atomic.Pointer[string]
 	// firstSource is the address that brought the first map.
 	firstSource atomic.Pointer[string]
-	// matchedAt is the flow.Instant at which a node last said that it has the same map.
-	matchedAt atomic.Int64
+	// changes has a node's reply to the refresher's question on an open connection.
+	changes chan *client.MapChanges
 	// onRefreshFailure may be nil.
 	onRefreshFailure func(*api.Error)
 
@@ -64,7 +62,7 @@ type directory struct {
 func openDirectory(ctx context.Context, config Config, binding Binding) (*directory, *api.Error) {
 	d := &directory{
 		seeds: socket.WithSecondTry(slices.Clone(config.Addrs)), wake: make(chan struct{}, 1), archived: make(chan struct{}, 1),
-		httpClient: jsonhttp.New(config.Token, config.TLS, config.DialContext),
+		changes: make(chan *client.MapChanges, 1), httpClient: jsonhttp.New(config.Token, config.TLS, config.DialContext),
 	}
 	d.httpClient.Cluster, d.onRefreshFailure = binding.Cluster, binding.OnRefreshFailure
 	d.httpClient.Lineage = func() shardmap.Lineage { return binding.Lineage }
@@ -89,12 +87,6 @@ func (d *directory) boundClient() jsonhttp.Client {
 
 // request notes a reason to refresh the map. It doesn't block.
 func (d *directory) request(why client.Refresh) {
-	if why.Needless {
-		d.matchedAt.Store(int64(now()))
-	}
-	if why.Archived {
-		signal(d.archived)
-	}
 	if source, ok := d.view().Node(why.Source); ok {
 		d.askFirst.Store(&source.Addr)
 	}
@@ -109,11 +101,11 @@ func (d *directory) request(why client.Refresh) {
 
 // takeIfDue returns how long the next refresh must still wait. If it needn't, it takes the reasons for it. A node
 // announces a version only once, and a refresh may ask another that is behind, so refreshes go on until one brings it.
-func (d *directory) takeIfDue(sinceLast, lastTook, routine time.Duration) (wait time.Duration, awaited bool) {
+func (d *directory) takeIfDue(sinceLast, lastTook, routine time.Duration) (wait time.Duration, why client.Refresh) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	gap, awaited := routine, d.wanted.Awaited
-	if awaited {
+	gap, why := routine, d.wanted
+	if why.Awaited {
 		gap = awaitedRefreshGap
 	} else if d.wanted.Suggested || d.wanted.Announced > d.view().Version {
 		gap = max(suggestedRefreshGap, slowRefreshFactor*lastTook)
@@ -121,7 +113,7 @@ func (d *directory) takeIfDue(sinceLast, lastTook, routine time.Duration) (wait 
 	if sinceLast >= gap {
 		d.wanted.Awaited, d.wanted.Suggested = false, false
 	}
-	return gap - sinceLast, awaited
+	return gap - sinceLast, why
 }
 
 // runRefresher refreshes the map until the client is closed, one request at a time however many calls want it.
@@ -130,11 +122,15 @@ func (c *Client) runRefresher() {
 	defer d.httpClient.Close()
 	routine := RoutineRefreshGap - rand.N(RoutineRefreshGap/2) // so that clients which start together don't ask together
 	var took time.Duration
+	var wasFruitless bool
 	for last := now(); ctx.Err() == nil; {
-		routineAt := max(last, flow.Instant(d.matchedAt.Load())) + routine
-		wait, awaited := d.takeIfDue(now()-last, took, routineAt-last)
+		wait, why := d.takeIfDue(now()-last, took, routine)
 		if wait > 0 {
-			c.awaitRefresh(wait, routineAt-versionLead-now())
+			select {
+			case <-time.After(wait):
+			case <-d.wake:
+			case <-ctx.Done():
+			}
 			continue
 		}
 		last = now()
@@ -142,7 +138,7 @@ func (c *Client) runRefresher() {
 		c.unlock(thisGoroutine)
 		attempt, cancel := context.WithTimeout(ctx, refreshTimeout)
 		// An old map still works, and whoever needs a newer one asks again.
-		confirmed, err := d.refresh(attempt, awaited)
+		confirmed, err := c.refreshCheaply(attempt, why, &wasFruitless)
 		if err != nil && d.onRefreshFailure != nil {
 			d.onRefreshFailure(err)
 		}
@@ -157,22 +153,6 @@ func (c *Client) runRefresher() {
 			}
 		}
 		c.unlock(thisGoroutine)
-	}
-}
-
-// awaitRefresh waits for at most so long. If untilAsking passes meanwhile, it asks a node for the version of its map.
-func (c *Client) awaitRefresh(wait, untilAsking time.Duration) {
-	var ask <-chan time.Time
-	if untilAsking > 0 {
-		ask = time.After(untilAsking)
-	}
-	select {
-	case <-ask:
-		c.lock(now()).AskMapVersion()
-		c.unlock(thisGoroutine)
-	case <-time.After(wait):
-	case <-c.directory.wake:
-	case <-c.lifetime.Done():
 	}
 }
 
@@ -246,9 +226,6 @@ func (d *directory) fetchFrom(ctx context.Context, addr string) (*shardmap.Delta
 		return nil, api.Errorf(api.CodeUnavailable, "the map from %s: %v", addr, err)
 	}
 	d.firstSource.CompareAndSwap(nil, &addr)
-	if delta.Archived {
-		signal(d.archived)
-	}
 	return delta, nil
 }
 
@@ -318,6 +295,9 @@ func (d *directory) merge(delta *shardmap.Delta) error {
 		old = *v
 	}
 	merged, err := old.Merge(delta)
+	if err == nil && delta.Archived {
+		signal(d.archived)
+	}
 	switch {
 	case err != nil || merged == old.Map:
 		return err

@@ -42,8 +42,10 @@ type fakeCluster struct {
 	applier  engine.Applier
 	skew     time.Duration // of the cluster's clock
 	jobs     map[string]catalog.Job
-	// mapRequests counts the requests for the map.
-	mapRequests int
+	// mapRequests counts the requests for the map, and mapFetches those of them that came by HTTP.
+	mapRequests, mapFetches int
+	// pongsLackChanges makes the nodes reply to pings as the last release does.
+	pongsLackChanges bool
 	// laggingMap, if set, answers the next request for the map, as a node that is behind would.
 	laggingMap *shardmap.Map
 	// script sees each read and write first, under mu. It returns true if it has dealt with it.
@@ -300,14 +302,9 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, `{"error": {"message": "the token is unknown"}}`, http.StatusUnauthorized)
 	case r.URL.Path == "/v1/map":
 		f.mapRequests++
+		f.mapFetches++
 		since, _ := strconv.ParseUint(r.URL.Query().Get("since"), 10, 64)
-		served := cmp.Or(n.cutOffAt, f.shardMap)
-		if f.laggingMap != nil {
-			served, f.laggingMap = f.laggingMap, nil
-		}
-		delta := served.Since(since)
-		delta.SchemaIsNewest = served == f.shardMap // a node that is cut off holds no lease
-		_ = json.NewEncoder(w).Encode(delta)
+		_ = json.NewEncoder(w).Encode(n.changesSince(since))
 	case r.URL.Path == "/v1/jobs":
 		var job catalog.Job
 		_ = json.NewDecoder(r.Body).Decode(&job)
@@ -326,6 +323,15 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			go n.serve(conn)
 		}
 	}
+}
+
+func (n *fakeNode) changesSince(version uint64) *shardmap.Delta {
+	f := n.cluster
+	served := cmp.Or(n.cutOffAt, f.shardMap)
+	if f.laggingMap != nil {
+		served, f.laggingMap = f.laggingMap, nil
+	}
+	return served.Since(version).ForClient(false, served == f.shardMap) // a node that is cut off holds no lease
 }
 
 func (n *fakeNode) serve(conn net.Conn) {
@@ -348,7 +354,10 @@ func (n *fakeNode) serve(conn net.Conn) {
 			case n.dead:
 				x.hangUp = true
 			case x.Kind == kindPing:
-				x.reply = new(wire.Pong(x.Tag, cmp.Or(n.cutOffAt, f.shardMap).Version, false))
+				if x.reply = new(wire.Pong(x.Tag, cmp.Or(n.cutOffAt, f.shardMap).Version, false)); x.MapSince != 0 && !f.pongsLackChanges {
+					f.mapRequests++
+					x.reply.Body, _ = json.Marshal(n.changesSince(uint64(x.MapSince)))
+				}
 				n.pings++
 			case f.script == nil || !f.script(&x):
 				x.serve()
@@ -403,7 +412,7 @@ func (n *fakeNode) exchangesOf(message []byte) (exchanges []exchange) {
 		case op.Asks:
 			exchanges = append(exchanges, read)
 		default:
-			exchanges = append(exchanges, exchange{node: n, Tag: op.AnswerTag})
+			exchanges = append(exchanges, exchange{Op: op, node: n, Tag: op.AnswerTag})
 		}
 	}
 	return exchanges

@@ -60,15 +60,15 @@ func testRedirect(t *testing.T, late bool) {
 	}
 }
 
-func TestAConnectedClientFetchesOnlyAMapThatHasChanged(t *testing.T) {
+func TestAConnectedClientGetsTheMapWithoutAHandshake(t *testing.T) {
 	onFakeTime(t, func(t *testing.T) {
 		f := startFake(t, fakeOptions{nodes: 3, shards: 3})
 		client := f.dial(t, transport.Config{IdleTimeout: 10 * time.Minute})
 		ask(t, client, "c1")
 		fetchesIn := func(d time.Duration) (fetches int) {
-			f.locked(func() { f.mapRequests = 0 })
+			f.locked(func() { f.mapFetches = 0 })
 			time.Sleep(d)
-			f.locked(func() { fetches = f.mapRequests })
+			f.locked(func() { fetches = f.mapFetches })
 			return fetches
 		}
 		if n := fetchesIn(5 * time.Minute); n != 0 {
@@ -77,8 +77,14 @@ func TestAConnectedClientFetchesOnlyAMapThatHasChanged(t *testing.T) {
 		newer := *client.Map()
 		newer.Version++
 		f.locked(func() { f.shardMap = &newer })
-		if n := fetchesIn(transport.RoutineRefreshGap); n != 1 || client.Map().Version != newer.Version {
-			t.Errorf("after a change, %d fetches brought version %d", n, client.Map().Version)
+		if n := fetchesIn(transport.RoutineRefreshGap); n != 0 || client.Map().Version != newer.Version {
+			t.Errorf("after a change, the client made %d fetches, and has version %d", n, client.Map().Version)
+		}
+		newest := newer
+		newest.Version++
+		f.locked(func() { f.shardMap, f.pongsLackChanges = &newest, true })
+		if n := fetchesIn(transport.RoutineRefreshGap); n == 0 || client.Map().Version != newest.Version {
+			t.Errorf("from nodes of the last release, %d fetches brought version %d", n, client.Map().Version)
 		}
 		time.Sleep(5 * time.Minute)
 		if n := fetchesIn(transport.RoutineRefreshGap); n == 0 || client.Stats().Connections != 0 {

@@ -11,13 +11,19 @@ import (
 
 // Nodes that a recovery has given up may be cut off from the survivors, and go on serving. No call of their clients then fails, or
 // goes to a survivor. So a client asks the members that its nodes have lost for their maps.
+// A member that is merely slow, or waits for its primaries, replies to a ping instead. A fetch would cost it a TLS handshake with each client.
 
 // RecoveryPoll is how often a client asks them. A fleet's client asks only one each time.
 const RecoveryPoll = time.Second
 
 func (c *Client) watchForRecovery() {
 	d := c.directory
-	for retry.Sleep(c.lifetime, RecoveryPoll) {
+	for wait := RecoveryPoll; retry.Sleep(c.lifetime, wait); {
+		pinged := c.lock(now()).PingLostMembers()
+		c.unlock(thisGoroutine)
+		if wait = RecoveryPoll; pinged && retry.Sleep(c.lifetime, changesWait) {
+			wait -= changesWait
+		}
 		lost := c.lock(now()).LostMembers()
 		c.unlock(thisGoroutine)
 		if len(lost) > 0 && flow.IsFleet(len(d.view().Nodes)) {

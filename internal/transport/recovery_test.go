@@ -13,6 +13,22 @@ func TestAClientHearsOfARecoveryOnAPrimaryThatItsPeersHaveLost(t *testing.T) {
 	t.Run("it serves another shard", func(t *testing.T) { hearOfRecovery(t, true) })
 }
 
+func TestAClientMakesNoHandshakesWithALostPrimaryThatAnswers(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		_, deposed := f.cardShard("c1")
+		f.depose(deposed)
+		ask(t, client, "c1")
+		f.locked(func() { f.mapFetches = 0 })
+		time.Sleep(10 * transport.RecoveryPoll)
+		f.locked(func() {
+			if f.mapFetches > 0 {
+				t.Errorf("the client fetched the map %d times", f.mapFetches)
+			}
+		})
+	})
+}
+
 func hearOfRecovery(t *testing.T, survivorHoldsLease bool) {
 	onFakeTime(t, func(t *testing.T) {
 		f, client := startThree(t)

@@ -64,6 +64,9 @@ func (c *Client) unlock(by sender) {
 	if out.Refresh != (client.Refresh{}) {
 		c.directory.request(out.Refresh)
 	}
+	if out.MapChanges != nil {
+		c.directory.takeChanges(out.MapChanges)
+	}
 	c.setTimer(out.TickAt)
 	if c.onConnected != nil && !c.core.Connecting() {
 		c.onConnected()

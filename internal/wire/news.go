@@ -73,6 +73,3 @@ func Pong(tag, mapVersion uint64, archived bool) Reply {
 	}
 	return reply
 }
-
-// MapOfPong undoes Pong. Version 4 nodes send zero, which is no map's version.
-func (r *Reply) MapOfPong() (version uint64, archived bool) { return r.Position, r.Epoch == 1 }

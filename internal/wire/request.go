@@ -28,13 +28,15 @@ const MaxAckWithin = time.Second
 //   - A check that saves first has Asks and a Command. The node sends one reply, under AckTag. If it could answer
 //     the query right after applying the command, the answer follows the outcomes.
 //   - A deposit has Asks and Deposits set. A secondary keeps the event that is inside the query, and sends an empty answer.
-//   - A ping has neither. The node sends an empty reply under AnswerTag.
+//   - A ping has neither. The node replies under AnswerTag, with nothing but the changes of the map since MapSince.
 //   - An inquiry is a ping with a Suspect. The node sends no reply, but only news.
 type Op struct {
 	AnswerTag, AckTag uint64
 	Shard             shardmap.ShardID
 	// Suspect is a node that owes the client a reply. It travels in the place of Shard.
 	Suspect shardmap.NodeID
+	// MapSince, in a ping, is a version of the map, or zero. It travels there too.
+	MapSince uint32
 
 	Asks bool
 	Mode Mode
@@ -142,7 +144,7 @@ func appendOpBeforeCommand(dst []byte, o *Op) []byte {
 		flagIf(o.Urgent, opUrgent) | flagIf(o.Retry, opRetry) | flagIf(o.FromCheck, opFromCheck) | flagIf(o.Lone || o.HasBacklog, opLone) |
 		flagIf(o.TakesStandIn || o.Yields || o.Suspect != 0, opAway)
 	dst = binary.AppendUvarint(append(dst, flags), o.AnswerTag>>1)
-	dst = binary.AppendUvarint(dst, cmp.Or(uint64(o.Suspect), uint64(o.Shard)))
+	dst = binary.AppendUvarint(dst, cmp.Or(uint64(o.Suspect), uint64(o.MapSince), uint64(o.Shard)))
 	if o.Asks {
 		microseconds := (min(o.TimeLeft, MaxTimeLeft) + time.Microsecond - 1) / time.Microsecond // rounded up, since zero means no limit
 		mode := byte(o.Mode) | o.HotKeys<<hotKeysShift | flagIf(o.TakesCuts, takesCutsBit) | flagIf(o.Cut != 0, hasCutBit) | flagIf(o.Rerouted, reroutedBit)
@@ -212,6 +214,8 @@ func (r *Request) Next(o *Op) error {
 	o.Yields = !o.Asks && o.FromCheck && flags&opAway != 0
 	if flags == opAway {
 		o.Suspect, o.Shard = shardmap.NodeID(o.Shard), 0
+	} else if flags == 0 {
+		o.MapSince, o.Shard = uint32(o.Shard), 0
 	}
 	if o.Asks {
 		mode := d.Byte()

@@ -94,6 +94,12 @@ func (m *Map) Since(version uint64) *Delta {
 	return d
 }
 
+// ForClient takes out the hashes of tokens, which only nodes need, and adds what a node says of itself. It returns the same delta.
+func (d *Delta) ForClient(archived, schemaIsNewest bool) *Delta {
+	d.Tokens, d.Revoked, d.Archived, d.SchemaIsNewest = nil, nil, archived, schemaIsNewest
+	return d
+}
+
 // Header gives a map with only the delta's cluster, secret, lineage and version.
 func (d *Delta) Header() *Map {
 	return &Map{Cluster: d.Cluster, Secret: d.Secret, Version: d.Version, Forks: d.Forks}

@@ -14,6 +14,8 @@ func Direct(conn net.Conn) net.Conn { return conn }
 // LimitUnacknowledged does nothing here, so a healed link may take longer to resume.
 func LimitUnacknowledged(net.Conn, time.Duration) error { return nil }
 
+func hasHungUp(net.Conn) bool { return false }
+
 // DialDatagrams fails here, so clients use TCP.
 func DialDatagrams() (ClientDatagrams, error) { return nil, errors.ErrUnsupported }
 
