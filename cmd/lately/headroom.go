@@ -32,8 +32,10 @@ const worthReturning = 8 << 20
 // gateways keep a few megabytes on the Go heap and turn them over many times a second. Each collection holds a core for
 // some milliseconds, so at Go's default they set the p99.
 //
-// It lets up to limit bytes of garbage gather, and never collects sooner than GOGC says. While sharesCore reports true, it starts each
-// collection itself, since one of Go's would hold up the checks of several nodes. Only one may run in a process.
+// It lets up to limit bytes of garbage gather, and never collects sooner than GOGC says. Only one may run in a process.
+//
+// sharesCore is nil except on a node. There it starts each collection just before Go would, since one of Go's takes every core from the
+// event loops. While sharesCore reports true, Go starts none short of the memory limit.
 func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, sharesCore func() bool) {
 	least := debug.SetGCPercent(100)
 	debug.SetGCPercent(least)
@@ -48,6 +50,7 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, share
 	// The percentage is of the live heap, so it must follow each collection that finds that changed.
 	watch := func() { runtime.AddCleanup(new([64]byte), func(c chan struct{}) { c <- struct{}{} }, collected) }
 	watch()
+	isShared := func() bool { return sharesCore != nil && sharesCore() }
 	var room int64
 	for last, percent := readHeap(), least; ; {
 		var now heapState
@@ -61,7 +64,7 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, share
 			now = readHeap()
 			wanted := min(int64(float64(now.allocated-last.allocated)*spacing.Seconds()/now.at.Sub(last.at).Seconds()), limit)
 			room = max(wanted, room/4)
-			idle, usualGarbage := room < worthReturning && !sharesCore(), max(now.live*int64(least)/100, worthReturning)
+			idle, usualGarbage := room < worthReturning && !isShared(), max(now.live*int64(least)/100, worthReturning)
 			if idle && now.held-now.live > usualGarbage+worthReturning {
 				debug.FreeOSMemory()
 				now = readHeap()
@@ -70,11 +73,14 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, share
 		}
 		// Setting it stops the world, so small changes are skipped.
 		next := max(least, int(100*room/max(now.live, 4<<20)))
-		if sharesCore() {
-			next = -1                           // the memory limit still holds
-			if now.objects-now.live > limit/2 { // one busy second may add as much again
-				eventloop.CollectBesideOneLoop()
-			}
+		garbage, isDue := now.objects-now.live, false
+		if isShared() {
+			next, isDue = -1, garbage > limit/2 // one busy second may add as much again
+		} else if sharesCore != nil && next > least {
+			isDue = garbage > room*2/3 // Go begins at 70% of the room at the earliest
+		}
+		if isDue {
+			eventloop.CollectBesideLoops()
 		}
 		largeChange, backToLeast := next > percent*5/4 || next < percent*4/5, next == least && percent != least
 		if next != percent && (largeChange || backToLeast) {

@@ -26,7 +26,7 @@ func TestHeadroomFollowsTheLoadWithinItsLimit(t *testing.T) {
 	const limit = 64 << 20
 	ctx, cancel := context.WithCancel(t.Context())
 	var keeper sync.WaitGroup
-	keeper.Go(func() { keepHeadroom(ctx, 2*time.Second, limit, func() bool { return false }) })
+	keeper.Go(func() { keepHeadroom(ctx, 2*time.Second, limit, nil) })
 	defer keeper.Wait()
 	defer cancel()
 

@@ -60,6 +60,7 @@ node with a new disk. It logs JSON lines to standard error.`,
 				return fmt.Errorf("--memory: %w", err)
 			}
 			eventloop.LimitHeap(config.MemoryBudget)
+			eventloop.ShortenTimeSlices()
 			go keepHeadroom(cmd.Context(), nodeCollectionSpacing(), min(ampleHeadroom, config.MemoryBudget/16), eventloop.IsPaced)
 			return daemon.Run(cmd.Context(), config)
 		},

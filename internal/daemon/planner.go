@@ -25,10 +25,6 @@ const (
 	loadRound = 5 * time.Second
 	// After an idle node it asks less often: each call costs a TLS handshake, and an idle node has nothing to report.
 	idleLoadEvery = time.Second
-	// searchPause parks the planner's search between slices, so that reads get the core.
-	// On a machine so busy that the pauses add up to searchPauseLimit they end, since a lost copy may be waiting for the plan.
-	searchPause      = 200 * time.Microsecond
-	searchPauseLimit = 2 * time.Second
 )
 
 // plannerMailbox passes observations to the planner, which only its own goroutine touches, and its progress back.
@@ -116,15 +112,10 @@ func (m *member) plan(ctx context.Context) {
 	}()
 
 	var surveying sync.Map // the IDs of the nodes that are being asked out of turn
-	var now time.Time
-	planner := placement.NewPlanner(m.config.ReplaceAfter, time.Now(), func() {
-		if time.Since(now) < searchPauseLimit {
-			retry.Sleep(ctx, searchPause)
-		}
-	})
+	planner := placement.NewPlanner(m.config.ReplaceAfter, time.Now(), m.node.NewPause())
 	// A lease that lapses for a moment is no reason to forget the plan.
 	for m.node.Primary(shardmap.Catalog) == m.id && ctx.Err() == nil {
-		now = time.Now()
+		now := time.Now()
 		for _, observe := range m.planner.swapPending(map[observationKey]observation{}) {
 			observe(planner)
 		}

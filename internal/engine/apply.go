@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/hashing"
 	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -42,6 +43,9 @@ type Job struct {
 // the guesses are discarded when an index changes shape. A command that is no batch ends the group, so a shard's schema is
 // the same throughout one.
 type Applier struct {
+	// Pause is called after each full group.
+	Pause pause.Func
+
 	slices  []batchSlice
 	pool    *Pool // of the shards in the group
 	updates [groupSize]update
@@ -164,6 +168,7 @@ func (a *Applier) full() bool {
 func (a *Applier) addSlice(job *Job) *batchSlice {
 	if a.full() || len(a.slices) == groupSize || a.pool != job.Shard.pool {
 		a.flush()
+		a.pauseUnlessAwaited()
 		a.pool = job.Shard.pool
 	}
 	n := len(a.slices)

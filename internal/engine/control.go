@@ -34,7 +34,7 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Duplicate
 	case c.Kind == codec.KindRestoreBegin:
 		s.restore = &restore{loader: loader{thorough: true}, schemaVersion: s.schemaVersion()}
-		s.replaceStore().release()
+		s.replaceStore().release(nil)
 		return codec.Saved
 	case c.Kind == codec.KindRestorePage:
 		return s.restorePage(c.Number, c.Data)
@@ -145,7 +145,7 @@ func (s *Shard) endRestore() codec.Outcome {
 			st.extendRestoreGap()
 		}
 		return codec.Duplicate
-	case s.restore == nil || !s.restore.whole() || st.finishLoad() != nil:
+	case s.restore == nil || !s.restore.whole() || st.finishLoad(nil) != nil:
 		return codec.Invalid
 	}
 	now := st.stamp

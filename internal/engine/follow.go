@@ -143,7 +143,7 @@ func (s *Shard) follow(c *codec.Follow, now int64) codec.Outcome {
 	if s.restore.format < s.store.rules {
 		s.following.ownRules, s.store.rules = s.ownRules(), s.restore.format
 	}
-	if s.store.finishLoad() != nil {
+	if s.store.finishLoad(nil) != nil {
 		return codec.Invalid
 	}
 	s.store.stamp, s.restore = s.restore.stamp, nil
@@ -156,7 +156,7 @@ func (s *Shard) beginCheckpoint(phase codec.FollowPhase, c *codec.Follow) codec.
 		return codec.Overtaken
 	}
 	s.restore = &restore{loader: loader{thorough: true}}
-	s.replaceStore().release()
+	s.replaceStore().release(nil)
 	s.store.rules = s.ownRules()
 	s.store.stamp, s.store.follows, s.following = 0, true, following{checkpoint: c.Checkpoint, at: c.At}
 	return codec.Saved

@@ -11,6 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/run"
 	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -58,7 +59,10 @@ func (s *Shard) Load(page []byte) (err error) {
 }
 
 // FinishLoad checks that the snapshot was whole, and makes the shard ready.
-func (s *Shard) FinishLoad() (err error) {
+func (s *Shard) FinishLoad() error { return s.FinishLoadInPieces(nil) }
+
+// FinishLoadInPieces is FinishLoad with pauses. It holds the shard's lock through them, which no reader wants yet.
+func (s *Shard) FinishLoadInPieces(between pause.Func) (err error) {
 	s.change(func() {
 		l := s.loader
 		if l == nil || !l.whole() {
@@ -69,9 +73,9 @@ func (s *Shard) FinishLoad() (err error) {
 			return
 		}
 		if l.restore == nil {
-			err = s.store.finishLoad()
+			err = s.store.finishLoad(between)
 		} else {
-			s.store.buildIDIndexes()
+			s.store.buildIDIndexes(between)
 		}
 		if err == nil {
 			s.index = l.index
@@ -318,19 +322,20 @@ func (st *store) loadIDs(r *codec.Reader, strict bool) bool {
 }
 
 // finishLoad checks what spans items, and builds the ID indexes.
-func (st *store) finishLoad() error {
+func (st *store) finishLoad(between pause.Func) error {
 	if !st.hasAllFiles() {
 		return fmt.Errorf("%w: it lacks some of its files", ErrCorrupt)
 	}
+	afterTree := between.Every(treesInAPiece)
 	for t := range st.trees.All {
-		if !t.Referenced || !st.trees.InOrder(t) {
+		if afterTree(); !t.Referenced || !st.trees.InOrder(t) {
 			return fmt.Errorf("%w: tree %d has no owner, or its leaves overlap", ErrCorrupt, t.Number)
 		}
 	}
 	if err := errors.Join(st.ids.check(), st.streams.backlog.check()); err != nil {
 		return err
 	}
-	st.buildIDIndexes()
+	st.buildIDIndexes(between)
 	st.reviewStreams()
 	return nil
 }
@@ -351,10 +356,10 @@ func (m *recentIDs) check() error {
 }
 
 // buildIDIndexes indexes the IDs that were loaded in bulk.
-func (st *store) buildIDIndexes() {
+func (st *store) buildIDIndexes(between pause.Func) {
 	for _, table := range st.idTables() {
 		if table.Len() > 0 && (!table.Indexed() || st.rules < codec.RulesV2) {
-			table.BuildIndex()
+			table.BuildIndex(between)
 		}
 	}
 }

@@ -43,6 +43,7 @@ func (a *Applier) beginPartial(job *Job) {
 	if a.partialJob == nil {
 		a.partialJob, a.partial = job, partialEntry{}
 		job.Shard.wholeEntry.Lock()
+		job.Shard.entryIsAwaited.Store(false)
 	}
 }
 
@@ -52,6 +53,13 @@ func (a *Applier) endPartial() {
 		a.flush()
 		a.partialJob = nil
 		job.Shard.wholeEntry.Unlock()
+	}
+}
+
+// pauseUnlessAwaited is called between two groups, with no lock held but that of an entry under way.
+func (a *Applier) pauseUnlessAwaited() {
+	if a.Pause != nil && (a.partialJob == nil || !a.partialJob.Shard.entryIsAwaited.Load()) {
+		a.Pause()
 	}
 }
 
@@ -65,6 +73,7 @@ func (s *Shard) pauseEntry(partial *partialEntry) { s.partial, s.store.inEntry =
 func (s *Shard) lockFor(query *codec.ParsedQuery) {
 	s.mu.RLock()
 	if s.store.inEntry && s.partial.bearsOn(query) {
+		s.entryIsAwaited.Store(true)
 		s.mu.RUnlock()
 		s.wholeEntry.RLock()
 		s.mu.RLock()

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"fmt"
+	"runtime"
+	"sync"
 	"testing"
 
 	"github.com/latelydb/lately/internal/wire/api"
@@ -39,6 +41,45 @@ func TestOnePositionHasOneAnswer(t *testing.T) {
 		r.apply(r.live(attemptsOn("c1", i*batch, batch/2)...), r.live(attemptsOn("c1", i*batch+batch/2, batch/2)...))
 	}
 	<-done
+}
+
+func TestAnApplierPausesBetweenGroupsUntilAReadWaitsForItsEntry(t *testing.T) {
+	const groups = 10
+	r := newRig(t, attemptsSchema)
+	pauses := 0
+	r.applier.Pause = func() { pauses++ }
+	if r.apply(r.live(attemptsOn("c1", 0, groups*groupSize)...)); pauses < groups-1 {
+		t.Errorf("%d groups had %d pauses", groups, pauses)
+	}
+
+	var reader sync.WaitGroup
+	pauses = 0
+	r.applier.Pause = func() {
+		if pauses++; pauses > 1 {
+			return
+		}
+		reader.Go(func() { r.readAttempts("c1") })
+		for !r.shard.entryIsAwaited.Load() {
+			runtime.Gosched()
+		}
+	}
+	r.apply(r.live(attemptsOn("c1", groups*groupSize, groups*groupSize)...))
+	if reader.Wait(); pauses != 1 {
+		t.Errorf("a read waited through %d pauses", pauses)
+	}
+}
+
+func TestAClosedShardIsFreedInPieces(t *testing.T) {
+	r := newRig(t, attemptsSchema)
+	var events []api.Event
+	for i := range 4096 {
+		events = append(events, attemptsOn(fmt.Sprint("c", i), i, 1)...)
+	}
+	r.apply(r.live(events...))
+	pauses := 0
+	if r.shard.BeginClose()(func() { pauses++ }); pauses < 4 {
+		t.Errorf("freeing %d records took %d pauses", len(events), pauses)
+	}
 }
 
 func (r *rig) readAttempts(card string) (value int64, index uint64) {

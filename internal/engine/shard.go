@@ -16,6 +16,7 @@ import (
 
 	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -52,7 +53,9 @@ type Shard struct {
 	// wholeEntry is held while an entry is applied in part, and before mu.
 	wholeEntry adaptive.RWMutex
 	partial    *partialEntry // of that entry, while store.inEntry is set
-	following  following
+	// entryIsAwaited says that a read waits for the rest of that entry.
+	entryIsAwaited atomic.Bool
+	following      following
 }
 
 // shardHotBytes, at the start of a Shard, hold all that a read or an update usually needs of it. A test checks that.
@@ -109,31 +112,41 @@ func (s *Shard) replaceStore() *store {
 }
 
 // Close frees the shard's memory. A snapshot that is under way can still be finished, and frees it then.
-func (s *Shard) Close() {
+func (s *Shard) Close() { s.BeginClose()(nil) }
+
+// BeginClose closes the shard at once, and returns the function that frees its memory. That may run beside any call on the shard,
+// unless a snapshot is under way.
+func (s *Shard) BeginClose() (free func(between pause.Func)) {
 	s.mu.Lock()
 	old := s.replaceStore()
 	s.closed = true
 	s.restore = nil
 	s.loader = nil
 	s.mu.Unlock()
-	old.release()
-	s.pool.arena.DrainCaches()
-	for worked := true; worked; {
-		worked = s.pool.arena.Maintain()
+	return func(between pause.Func) {
+		old.release(between)
+		s.pool.arena.DrainCaches()
+		for s.pool.arena.Maintain() {
+			between.Now()
+		}
 	}
 }
 
-func (st *store) release() {
+// treesInAPiece is how many trees are checked or freed between two pauses.
+const treesInAPiece = 64
+
+func (st *store) release(between pause.Func) {
 	st.released = true
 	if st.snapshot != nil {
 		return
 	}
-	st.index.Free()
+	st.index.Free(between)
 	for f := range st.disk.files {
 		f.index.Free(&st.Heap)
 	}
+	afterTree := between.Every(treesInAPiece)
 	for t := range st.trees.All {
-		if t.Root != 0 {
+		if afterTree(); t.Root != 0 {
 			st.trees.FreeSubtree(t.Root, t.Height)
 		}
 	}

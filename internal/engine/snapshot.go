@@ -317,6 +317,6 @@ func (sn *Snapshot) Close() {
 	sn.queued.Free()
 	st.snapshot = nil
 	if st.released {
-		st.release()
+		st.release(nil)
 	}
 }

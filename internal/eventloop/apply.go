@@ -24,16 +24,29 @@ type taskQueue struct {
 
 func (q *taskQueue) empty() bool { return q.count.Load() == 0 }
 
-func (q *taskQueue) push(at flow.Instant, tasks []*store.Task) {
+// queueTasks divides tasks between the loops and the bulk appliers.
+func (n *Node) queueTasks(at flow.Instant, tasks []*store.Task) {
+	if n.tasks.push(at, tasks, false) < len(tasks) {
+		n.bulkTasks.push(at, tasks, true)
+		n.bulkTasksDue.raise()
+	}
+}
+
+// push adds those tasks that are bulk work, or else the others, and returns how many.
+func (q *taskQueue) push(at flow.Instant, tasks []*store.Task, bulk bool) (count int) {
 	if len(tasks) == 0 {
-		return
+		return 0
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, t := range tasks {
-		q.tasks.Push(at, t, t.Bytes(), t.Awaited)
+		if t.Bulk == bulk {
+			q.tasks.Push(at, t, t.Bytes(), t.Awaited)
+			count++
+		}
 	}
-	q.count.Add(int64(len(tasks)))
+	q.count.Add(int64(count))
+	return count
 }
 
 // take fills an empty batch with about as many tasks as take the time to apply.
@@ -59,17 +72,22 @@ func (l *loop) apply(until flow.Instant) {
 	n := l.node
 	for at := now().Mono; !n.tasks.empty(); {
 		l.batch = n.tasks.take(at, l.batch, max(until-at, flow.MinSlice))
-		l.applier.Run(l.batch)
-		l.batch = slices.DeleteFunc(l.batch, n.adoptFor)
-		for _, t := range l.batch {
-			n.finishTask(t)
-		}
-		n.inbox.addApplied(l.batch)
-		l.batch = slices.Delete(l.batch, 0, len(l.batch))
+		l.applyBatch()
 		if at = now().Mono; until-at < flow.MinSlice/2 {
 			return
 		}
 	}
+}
+
+func (l *loop) applyBatch() {
+	n := l.node
+	l.applier.Run(l.batch)
+	l.batch = slices.DeleteFunc(l.batch, n.adoptFor)
+	for _, t := range l.batch {
+		n.finishTask(t)
+	}
+	n.inbox.addApplied(l.batch)
+	l.batch = slices.Delete(l.batch, 0, len(l.batch))
 }
 
 // entryApplied passes an entry's result to whoever proposed it on this node.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 )
@@ -48,15 +49,5 @@ func (n *Node) SendCheckpoint(ctx context.Context, shard shardmap.ShardID, suffi
 			return err
 		}
 	}
-	return n.sendCheckpoint(shard, pacedWriter{out, n.bulk.newPacer(false)}, wants)
-}
-
-type pacedWriter struct {
-	io.Writer
-	pacer *pacer
-}
-
-func (w pacedWriter) Write(p []byte) (int, error) {
-	w.pacer.pause()
-	return w.Writer.Write(p)
+	return n.sendCheckpoint(shard, pacedWriter{out, n.newPacer(flow.UpkeepShare).pause}, wants)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
@@ -26,7 +27,7 @@ const (
 	fewestSweepPauses  = 200
 
 	// A checkpoint that is ahead of the log rests for up to maxCheckpointRest after each pacerSlice. At its full pace it would take
-	// half a core for some seconds, and checks would queue meanwhile (journal/fresh-memory.md).
+	// the disk, and the spare time of all nodes at once (journal/fresh-memory.md).
 	maxCheckpointRest = 64 * time.Millisecond
 
 	// A node whose log grows more slowly than this has time to pack its memory after a load.
@@ -58,24 +59,27 @@ func (n *Node) writeCheckpoint(snapshot *store.Snapshot, rest *time.Duration) {
 	var (
 		done bool
 		err  error
-		pace *pacer
+		pace = n.newPacer(flow.UpkeepShare)
 	)
+	if snapshot.ForPeer {
+		pace = n.newPacer(flow.MoveShare)
+	}
 	if !snapshot.Urgent {
-		pace = n.bulk.newPacer(snapshot.ForPeer)
+		snapshot.Pause = pace.pause
 	}
 	for !done && n.ctx.Err() == nil {
 		done, err = snapshot.Step()
 		n.checkpointSteps.Add(1)
 		switch {
-		case snapshot.DueWithin() == 0:
-			pace.pause()
+		case snapshot.Urgent || snapshot.DueWithin() == 0:
+			snapshot.Pause.Now()
 			continue
 		case snapshot.IsAhead():
 			*rest = min(*rest*5/4+pacerSlice, maxCheckpointRest)
 		default:
 			*rest = *rest * 3 / 4
 		}
-		pace.pauseAtLeast(*rest)
+		pace.rest(*rest)
 	}
 	if !done {
 		return
@@ -112,7 +116,7 @@ func (s *sweeper) isUrgent(at time.Time) bool {
 	if since := at.Sub(s.loggedAt); since >= time.Second {
 		end := n.store.End()
 		s.quiet, s.logEnd, s.loggedAt = float64(end-s.logEnd) < quietLogBytesPerSecond*since.Seconds(), end, at
-		s.quiet = s.quiet && !n.tasks.backlog(now().Mono).Behind() // a replay writes no log either
+		s.quiet = s.quiet && !n.unapplied(now().Mono).Behind() // a replay writes no log either
 	}
 	return pressure.Moderate.Next(n.pool.Used(), n.config.MemoryBudget) > pressure.None || s.quiet && n.pool.Resident() > s.packed+s.packed/64+pressure.PackingGain
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
-	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -52,8 +50,8 @@ func openShortOfMemory(t *testing.T, dir, schemaText string) (n *Node, resume fu
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.bulk.mu.Lock()
-	resume = sync.OnceFunc(n.bulk.mu.Unlock)
+	n.spare.mu.Lock()
+	resume = sync.OnceFunc(n.spare.mu.Unlock)
 	t.Cleanup(func() {
 		resume()
 		if err := n.Close(); err != nil {
@@ -120,20 +118,6 @@ func TestABackupShowsProgressWhileItsCheckpointIsWritten(t *testing.T) {
 	if err != nil || signs == 0 {
 		t.Errorf("the backup gave %v, after %d signs of progress", err, signs)
 	}
-}
-
-func TestANodeSlowsItsBulkWorkOnlyWhileItsLoopsAreBusy(t *testing.T) {
-	t.Parallel()
-	n, resume := openWithCards(t)
-	resume()
-	slowdowns := func(h *replicaset.Host) (moves, catchingUp float64) {
-		return math.Float64frombits(n.bulk.slowdown.Load()), reflect.ValueOf(h).Elem().FieldByName("catchUp").FieldByName("slowdown").Float()
-	}
-	waitFor(t, n, "the slowdown", func(h *replicaset.Host) bool {
-		n.loops.busy.Add(int64(time.Hour))
-		return min(slowdowns(h)) > 4
-	})
-	waitFor(t, n, "its end", func(h *replicaset.Host) bool { return max(slowdowns(h)) < 2 })
 }
 
 func TestAPacedNodeSweepsLessOftenAndSpreadsEachPass(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/store"
@@ -44,7 +45,7 @@ func (l *cleanupQueue) pin(c store.Checkpoint, readers int) {
 	}
 }
 
-func (l *cleanupQueue) run(s *store.Store) (err error) {
+func (l *cleanupQueue) run(s *store.Store, between pause.Func) (err error) {
 	var unread []store.Checkpoint
 	l.mu.Lock()
 	machines, trim := l.machines, l.trim
@@ -58,7 +59,7 @@ func (l *cleanupQueue) run(s *store.Store) (err error) {
 	l.mu.Unlock()
 
 	for _, m := range machines {
-		m.Close()
+		m.CloseInPieces(between)
 	}
 	for _, c := range unread {
 		err = errors.Join(err, s.Remove(c))

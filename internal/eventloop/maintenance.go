@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
 )
@@ -30,7 +31,7 @@ func (n *Node) runMaintenance() {
 		if time.Since(probedAt) >= probeEvery {
 			manage, probedAt = n.store.ManageSpace, time.Now()
 		}
-		err := errors.Join(n.cleanup.run(n.store), n.manageDiskSpace(manage))
+		err := errors.Join(n.cleanup.run(n.store, n.newPacer(flow.UpkeepShare).pause), n.manageDiskSpace(manage))
 		select {
 		case <-n.ctx.Done():
 			return

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -92,7 +93,7 @@ func (n *Node) awaitsMerges() bool {
 
 // runMerge rests between the steps, unless memory is short or a purge is late.
 func (n *Node) runMerge(merge *store.Merge, rest time.Duration, isLate bool) {
-	pace := n.bulk.newPacer(false)
+	pace := n.newPacer(flow.UpkeepShare)
 	done, err := merge.Step()
 	for ; !done; done, err = merge.Step() {
 		if n.ctx.Err() != nil {
@@ -104,7 +105,7 @@ func (n *Node) runMerge(merge *store.Merge, rest time.Duration, isLate bool) {
 			n.mergeProgress.note()
 		}
 		if !isLate && !n.isPressed() {
-			pace.pauseAtLeast(rest)
+			pace.rest(rest)
 		}
 	}
 	n.metrics.mergeBytes.Add(float64(merge.Written()))

@@ -8,6 +8,7 @@
 //	session        reads one client while its request is large, or it is slow to take its replies (session.go)
 //	link           dials one peer, and sends it what must be read back from the log (link.go)
 //	large reader   builds large answers, one at a time (largeread.go)
+//	bulk appliers  apply imports and backlogs, and give way to the loops (bulkapply.go, pacer.go)
 //	background     writes checkpoints and sweeps, in slices (background.go)
 //	merges         writes and verifies data files, if the schema has objects on disk (merges.go)
 //	maintenance    frees what the host has finished with, manages disk space, and sizes the loops (maintenance.go, cleanup.go, sizing.go)
@@ -30,7 +31,6 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
-	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/requests"
@@ -90,13 +90,12 @@ type Node struct {
 	goroutines sync.WaitGroup
 
 	// mu guards the host, and the fields down to the blank line.
-	mu        sync.Mutex
-	host      *replicaset.Host
-	closed    bool
-	links     map[linkKey]*link
-	inputs    inputs
-	room      replicaset.Room
-	spareTime flow.SpareTime
+	mu     sync.Mutex
+	host   *replicaset.Host
+	closed bool
+	links  map[linkKey]*link
+	inputs inputs
+	room   replicaset.Room
 
 	// stepping says that a step of the host is under way, and tickAt is when the last one asked for the next.
 	stepping atomic.Bool
@@ -114,8 +113,9 @@ type Node struct {
 	peerSocket              atomic.Pointer[peerSocket]
 	peerConns               sync.Map // has each *peerConn with a channel, by its datagram.ID
 	inbox                   inbox
-	tasks                   taskQueue
-	bulk                    bulkLimiter
+	tasks, bulkTasks        taskQueue
+	bulkTasksDue            signal
+	spare                   spareMeter
 	cleanup                 cleanupQueue
 	largeReader             largeReader
 	pageReads               *disk.ReadQueue
@@ -143,7 +143,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{
 		config: config, log: config.Logger, pool: engine.NewPool(), links: map[linkKey]*link{},
 		syncDue: newSignal(), maintenanceDue: newSignal(), mergesDue: newSignal(), snapshots: make(chan *store.Snapshot, 1),
-		largeRequests: semaphore.NewWeighted(largeRequestBytes),
+		bulkTasksDue: newSignal(), largeRequests: semaphore.NewWeighted(largeRequestBytes),
 	}
 	n.shards.Store(config.Map)
 	if err := n.loops.open(); err != nil {
@@ -185,6 +185,9 @@ func Open(config Config) (*Node, error) {
 		n.largeReader.run, n.runMerges, n.verifyDataFiles,
 	} {
 		n.goroutines.Go(run)
+	}
+	for range cores() {
+		n.goroutines.Go(n.runBulkApplier)
 	}
 	if v := n.readPath.View(shardmap.Catalog); v != nil {
 		n.announceCatalog(v.Machine)

@@ -1,62 +1,97 @@
 package eventloop
 
 import (
-	"math"
+	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/pause"
 )
 
 const (
+	// pacerSlice is how long bulk work runs before it lets other goroutines have its thread, or takes the rest that its caller asks for.
 	pacerSlice = 500 * time.Microsecond
-	// A step that has taken more than longestStep has waited for the disk or the network.
-	longestStep = 4 * pacerSlice
+	// A piece that has taken more than longestPiece has waited for the disk or the network.
+	longestPiece = time.Millisecond
 )
 
-// bulkLimiter gives all of a node's bulk work half a core between them: checkpoints, and pages sent and received.
-// Half a core for each would fill a small machine just when copies move. Moves get less while the loops are busy.
-type bulkLimiter struct {
-	// slowdown holds the bits of what flow.SpareTime last gave.
-	slowdown atomic.Uint64
-
-	mu   sync.Mutex
-	next time.Time
-	// No move takes a slice before nextMove.
-	nextMove time.Time
+// spareMeter tells whether the process has CPU time to spare.
+type spareMeter struct {
+	mu         sync.Mutex
+	measuredAt time.Time
+	spare      flow.SpareTime
 }
 
-// pacer makes one piece of bulk work park between its time slices. Parking, unlike
-// yielding, lets the scheduler poll the network. A nil pacer never pauses.
-type pacer struct {
-	limiter *bulkLimiter
-	since   time.Time
-	// isMove is false for work that must keep up with the log, however busy the node is.
-	isMove bool
+func (m *spareMeter) isShort(at time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.measure(at)
 }
 
-func (l *bulkLimiter) newPacer(isMove bool) *pacer { return &pacer{l, time.Now(), isMove} }
-
-func (l *bulkLimiter) setSlowdown(slowdown float64) { l.slowdown.Store(math.Float64bits(slowdown)) }
-
-// take returns how long a pacer is to wait for its next slice.
-func (l *bulkLimiter) take(now time.Time, p *pacer) time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	wait := max(pacerSlice, l.next.Sub(now))
-	l.next = now.Add(wait + 2*pacerSlice)
-	if slowdown := math.Float64frombits(l.slowdown.Load()); p.isMove && slowdown > 1 {
-		worked := min(now.Sub(p.since), longestStep)
-		wait = max(wait, l.nextMove.Sub(now))
-		l.nextMove = now.Add(wait + time.Duration(slowdown*float64(worked+pacerSlice)))
+// seemsShort is isShort for the host, which must not wait for a thread that has lost its core.
+func (m *spareMeter) seemsShort(at time.Time) bool {
+	if !m.mu.TryLock() {
+		return false
 	}
-	return wait
+	defer m.mu.Unlock()
+	return m.measure(at)
 }
 
-func (p *pacer) pause() { p.pauseAtLeast(0) }
+func (m *spareMeter) measure(at time.Time) (isShort bool) {
+	var used unix.Timespec
+	// Where the system has no such clock, only the yields protect checks.
+	if at.Sub(m.measuredAt) >= pacerSlice && unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) == nil {
+		m.measuredAt = at
+		m.spare.Measure(now().Mono, time.Duration(used.Nano()), cores())
+	}
+	return m.spare.IsShort()
+}
 
-func (p *pacer) pauseAtLeast(rest time.Duration) {
-	if p != nil && time.Since(p.since) > pacerSlice {
-		time.Sleep(max(p.limiter.take(time.Now(), p), rest))
-		p.since = time.Now()
+// pacer makes one goroutine's bulk work give way, by the rule in package flow (sparetime.go).
+type pacer struct {
+	meter *spareMeter
+	floor flow.BulkFloor
+	// since is when the present piece began. The work has run for unshared since it last let other goroutines in, and for unrested since its last rest.
+	since              time.Time
+	unshared, unrested time.Duration
+}
+
+// newPacer is for work that is owed a share of the time.
+func (n *Node) newPacer(share float64) *pacer {
+	return &pacer{meter: &n.spare, floor: flow.BulkFloor{Share: share}, since: time.Now()}
+}
+
+// NewPause is for one goroutine's bulk work outside this package.
+func (n *Node) NewPause() pause.Func { return n.newPacer(flow.MoveShare).pause }
+
+// pause is a pause.Func. A thread that wakes would otherwise wait for the end of the kernel's slice.
+func (p *pacer) pause() {
+	at := time.Now()
+	piece := min(at.Sub(p.since), longestPiece)
+	p.since, p.unshared, p.unrested = at, p.unshared+piece, p.unrested+piece
+	if !p.floor.Worked(piece) {
+		return
+	}
+	if p.unshared >= pacerSlice {
+		p.unshared = 0
+		if p.meter.isShort(at) {
+			time.Sleep(2 * pacerSlice)
+		} else {
+			runtime.Gosched()
+		}
+	}
+	yieldCore()
+	p.since = time.Now()
+	p.floor.GaveWay(p.since.Sub(at))
+}
+
+// rest is pause for work that isn't due soon. It also sleeps for so long after each pacerSlice.
+func (p *pacer) rest(length time.Duration) {
+	if p.pause(); p.unrested >= pacerSlice {
+		time.Sleep(length)
+		p.since, p.unshared, p.unrested = time.Now(), 0, 0
 	}
 }

@@ -41,7 +41,7 @@ func (n *Node) adoptFor(t *store.Task) (waits bool) {
 	if waits = errors.Is(t.Err, store.ErrAdoptFirst); waits {
 		n.goroutines.Go(func() {
 			t.Adopt()
-			n.tasks.push(now().Mono, []*store.Task{t})
+			n.queueTasks(now().Mono, []*store.Task{t})
 			n.wakeLoop()
 		})
 	}

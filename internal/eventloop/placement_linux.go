@@ -41,7 +41,7 @@ func setThreadPreempting(thread int, preempts bool) {
 	}
 	wanted := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: attributes.Nice}
 	if preempts {
-		wanted.Policy = unix.SCHED_NORMAL
+		wanted.Policy, wanted.Runtime = unix.SCHED_NORMAL, uint64(kernelSlice)
 	}
 	_ = unix.SchedSetAttr(thread, &wanted, 0)
 }

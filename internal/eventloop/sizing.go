@@ -74,11 +74,11 @@ func (g *loopGroup) reserveThreads(threads int) {
 	}
 }
 
-// CollectBesideOneLoop collects garbage on one thread. Go would mark on every spare one, and the nodes that share a core would
-// wait for a slice of the kernel's for each.
-func CollectBesideOneLoop() {
+// CollectBesideLoops collects garbage with one thread more than the loops have. Go would mark on every spare one, and leave a loop only
+// its equal share of a core.
+func CollectBesideLoops() {
 	reservedThreads.Lock()
 	defer reservedThreads.Unlock()
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0)/2, 2))) // see threadsFor
 	runtime.GC()
 }

@@ -97,7 +97,7 @@ func (n *Node) stepAndUnlock(input func(*replicaset.Host)) bool {
 	} else if !n.room.AwaitsMerges && n.awaitsMerges() { // by the next tick, bulk commands could have used up a small reserve
 		n.reportRoom(h)
 	}
-	n.server.Step(h, at.Mono, n.tasks.backlog(at.Mono))
+	n.server.Step(h, at.Mono, n.unapplied(at.Mono))
 	out, links := h.Flush(), make([]*link, 0, 16)
 	n.queuePasses(out.Passes)
 	for _, f := range out.Frames {
@@ -141,15 +141,13 @@ func (n *Node) reportRoom(h *replicaset.Host) {
 func (n *Node) tick(h *replicaset.Host) {
 	n.reportRoom(h)
 	h.SetPaced(n.loops.paced.Load())
-	slowdown := n.spareTime.Slowdown(now().Mono, time.Duration(n.loops.busy.Load()), int(n.loops.limit.Load()))
-	n.bulk.setSlowdown(slowdown)
-	h.SlowCatchUp(slowdown, n.loops.crowded.Load())
+	h.SlowCatchUp(n.spare.seemsShort(time.Now()), n.loops.crowded.Load())
 	h.Tick()
 }
 
 // carryOut queues what a step asks for, apart from its frames.
 func (n *Node) carryOut(at time.Duration, out *replicaset.Output) {
-	n.tasks.push(at, out.Tasks)
+	n.queueTasks(at, out.Tasks)
 	if out.Sync {
 		n.syncDue.raise()
 	}

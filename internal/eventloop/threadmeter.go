@@ -91,6 +91,20 @@ func (m *threadMeter) setPreempting(preempts bool) {
 	m.waitsItsTurn = !preempts
 }
 
+// kernelSlice is how long a thread may keep a core from one that has woken. The kernel's default is about 3 ms, which a check would wait
+// behind whatever can't pause: the collector, a TLS handshake, a status report. A much shorter one takes a loop's core too often.
+const kernelSlice = 500 * time.Microsecond
+
+// ShortenTimeSlices gives the process's threads kernelSlice, from Linux 6.12 on. It is for a process that runs one node.
+func ShortenTimeSlices() {
+	var m threadMeter
+	defer m.close()
+	m.openNewThreads()
+	for _, t := range m.threads { // new ones inherit it
+		setThreadPreempting(t.id, true)
+	}
+}
+
 func (m *threadMeter) close() {
 	for path := range m.threads {
 		m.forget(path)

@@ -8,6 +8,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func TestAThreadThatMayPreemptGetsTheShortSlice(t *testing.T) {
+	runtime.LockOSThread() // for good, so the thread ends with the test
+	if before, err := unix.SchedGetAttr(0, 0); err != nil || before.Runtime == 0 || before.Policy != unix.SCHED_NORMAL {
+		t.Skip("the kernel has no slice for each thread")
+	}
+	setThreadPreempting(unix.Gettid(), true)
+	if after, err := unix.SchedGetAttr(0, 0); err != nil || time.Duration(after.Runtime) != kernelSlice {
+		t.Errorf("the thread has %+v: %v", after, err)
+	}
+}
+
 func TestTheMeterCountsEachThreadsTimeOnce(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

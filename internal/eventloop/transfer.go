@@ -8,28 +8,27 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/socket"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 const (
-	transferBuffer  = 128 << 10
 	transferTimeout = 10 * time.Second
+	// transferWindow bounds what a paced transfer has on its way, and so the queue that it can form ahead of checks on any link.
+	// With a round trip of 1 ms it allows about 100 MB/s.
+	transferWindow = 128 << 10
 )
 
-// transfer is a connection that fails when it stalls, and that can leave the
-// cores to others as it goes.
-type transfer struct {
-	conn  net.Conn
-	pacer *pacer
-}
+// transfer is a connection that fails when it stalls.
+type transfer struct{ conn net.Conn }
 
 func (t transfer) Read(p []byte) (int, error) {
-	t.pacer.pause()
 	if err := t.conn.SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
 		return 0, err
 	}
@@ -37,18 +36,45 @@ func (t transfer) Read(p []byte) (int, error) {
 }
 
 func (t transfer) Write(p []byte) (int, error) {
-	t.pacer.pause()
 	if err := writeWithin(t.conn, p, transferTimeout); err != nil {
 		return 0, err
 	}
 	return len(p), nil
 }
 
-func (n *Node) newTransfer(conn net.Conn, urgent bool) transfer {
-	if urgent {
-		return transfer{conn: conn}
+// pacedReader and pacedWriter pause before each piece.
+type (
+	pacedReader struct {
+		io.Reader
+		pause pause.Func
 	}
-	return transfer{conn, n.bulk.newPacer(true)}
+	pacedWriter struct {
+		io.Writer
+		pause pause.Func
+	}
+)
+
+func (r pacedReader) Read(p []byte) (int, error) {
+	r.pause.Now()
+	return r.Reader.Read(p[:min(len(p), pause.PieceBytes)])
+}
+
+func (w pacedWriter) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		w.pause.Now()
+		var n int
+		n, err = w.Writer.Write(p[written:min(written+pause.PieceBytes, len(p))])
+		written += n
+	}
+	return written, err
+}
+
+// transferPause is nil for a transfer that commits wait for.
+func (n *Node) transferPause(urgent bool) pause.Func {
+	if urgent {
+		return nil
+	}
+	return n.NewPause()
 }
 
 // fetch loads a peer's checkpoint of one group. The request is the group and an urgent flag, and then AtLeast unless that is zero.
@@ -87,11 +113,12 @@ func (n *Node) receivePages(f replicaset.Fetch) (store.Checkpoint, *store.Machin
 	if err := writeWithin(conn, wire.AppendFrame(nil, request), transferTimeout); err != nil {
 		return store.Checkpoint{}, nil, err
 	}
-	return n.store.Receive(f.Group, bufio.NewReaderSize(n.newTransfer(conn, f.Urgent), transferBuffer))
+	between := n.transferPause(f.Urgent)
+	return n.store.Receive(f.Group, bufio.NewReader(pacedReader{transfer{conn}, between}), between)
 }
 
 func (n *Node) servePages(conn net.Conn) {
-	request, err := wire.NewReader(transfer{conn: conn}, 32).Next()
+	request, err := wire.NewReader(transfer{conn}, 32).Next()
 	if err != nil {
 		return
 	}
@@ -106,7 +133,10 @@ func (n *Node) servePages(conn net.Conn) {
 	if r.Err() != nil || !hasOne {
 		return
 	}
-	out := bufio.NewWriterSize(n.newTransfer(conn, urgent), transferBuffer)
+	if !urgent && socket.LimitUnconfirmedBytes(conn, transferWindow) != nil {
+		return
+	}
+	out := bufio.NewWriterSize(pacedWriter{transfer{conn}, n.transferPause(urgent)}, pause.PieceBytes)
 	if n.sendCheckpoint(group, out, nil) == nil {
 		_ = out.Flush() // the receiver notices a short stream, and asks again
 	}

@@ -86,9 +86,6 @@ const (
 	// A client may send again retryShare of the requests that were served, and retryReserve more in each DecayTime.
 	retryShare, retryReserve = 0.2, 100
 
-	// Bulk work takes about bulkCores at its full pace. A busy node slows it by at most maxBulkSlowdown times.
-	bulkCores, maxBulkSlowdown = 0.5, 5
-
 	// A starved node lengthens its timeouts by starvedWakeUps times the wait for a core, up to maxGrace.
 	starvedWakeUps, maxGrace = 16, 4 * time.Second
 )

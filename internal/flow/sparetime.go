@@ -2,21 +2,49 @@ package flow
 
 import "time"
 
-// SpareTime decides how much a node slows its bulk work: moving copies, and catching peers up. That work gets what the event loops
-// leave of busyShare of the cores, and needs bulkCores for its full pace. It is never more than maxBulkSlowdown times
-// slower, so that a lost copy is rebuilt and a new node ends an overload. The zero value is ready for use.
+// Bulk work is all that is long and that no check waits for: writing, sending, loading and freeing copies, replaying a backlog, applying
+// imports, and merging. It has one rule. It works in pieces of about 100 µs, and gives its core away after each.
+//
+// So it gets all the time that checks leave, and a check waits for one piece at most. [SpareTime] keeps it within a CPU quota, which the
+// kernel would enforce by stopping checks too. [BulkFloor] keeps it from starving. journal/bulk-work.md has the measurements.
+const (
+	// A process may use usableShare of its cores, and be off that by spareBurst on each. The kernel reports a running thread's time that late.
+	usableShare, spareBurst = 0.95, 5 * time.Millisecond
+
+	// MoveShare is the part of the time that a piece of bulk work gets, however busy its cores are. So a lost copy is rebuilt, and a
+	// new node ends an overload. UpkeepShare is that of the work which must keep up with the log.
+	MoveShare, UpkeepShare = 0.1, 0.5
+	// Bulk work insists on its share once it has lost bulkPatience beyond that. A burst of checks is shorter.
+	bulkPatience = 25 * time.Millisecond
+)
+
+// SpareTime is a token bucket of the CPU time that a process may use. The zero value is ready for use.
 type SpareTime struct {
-	since Instant
-	busy  time.Duration
-	// slowdown is zero until the first period has ended.
-	slowdown float64
+	at            Instant
+	used, balance time.Duration
 }
 
-// Slowdown takes the time for which the loops have worked so far, on so many cores. It returns how many times slower bulk work is to go.
-func (s *SpareTime) Slowdown(now Instant, busy time.Duration, cores int) float64 {
-	if period := now - s.since; period >= MaxBacklog {
-		spare := (busyShare*float64(cores) - float64(busy-s.busy)/float64(period)) / bulkCores
-		*s = SpareTime{since: now, busy: busy, slowdown: 1 / max(spare, 1.0/maxBulkSlowdown)}
-	}
-	return max(s.slowdown, 1)
+// Measure takes the CPU time that the process has used so far, on so many cores.
+func (s *SpareTime) Measure(now Instant, used time.Duration, cores int) {
+	earned, burst := time.Duration(usableShare*float64(cores)*float64(now-s.at)), spareBurst*time.Duration(cores)
+	*s = SpareTime{at: now, used: used, balance: min(max(s.balance+earned-(used-s.used), -burst), burst)}
 }
+
+// IsShort reports whether the process has lately used all that it may. Bulk work then sleeps in place of yielding.
+func (s *SpareTime) IsShort() bool { return s.balance < 0 }
+
+// BulkFloor decides when one piece of bulk work has given way for long enough.
+type BulkFloor struct {
+	// Share is the part of the time that the work is owed.
+	Share float64
+	lost  time.Duration
+}
+
+// Worked takes the length of a piece, and reports whether the work is to give way now.
+func (f *BulkFloor) Worked(piece time.Duration) (givesWay bool) {
+	f.lost = max(f.lost-time.Duration(float64(piece)*(1/f.Share-1)), 0)
+	return f.lost < bulkPatience
+}
+
+// GaveWay takes the time for which it did so. A stall of the whole process entitles it to little.
+func (f *BulkFloor) GaveWay(took time.Duration) { f.lost = min(f.lost+took, 2*bulkPatience) }

@@ -16,24 +16,28 @@ const (
 	// If the group that is catching up asks for nothing in this time, another may replace it.
 	catchUpTurnLapse = 25 * time.Millisecond
 
-	sharedCatchUpSpeed = 2
+	// A node sends its groups' logs at catchUpSpeed times the speed at which they were written, or at leastCatchUpRate bytes a second if that is more.
+	// All of a returning node's peers send at once, so a burst would fill its link, and it couldn't apply the entries any sooner.
+	catchUpSpeed, leastCatchUpRate = 3, 10 << 20
+	sharedCatchUpSpeed             = 2
+	// busyCatchUpSlowdown applies while the node has no CPU time to spare.
+	busyCatchUpSlowdown = 5
 )
 
 // catchUp rate-limits the backlogs that no commit waits for. One group at a time gets the whole rate, because a share of it might
 // be lower than that group's rate of new writes.
 type catchUp struct {
-	turn            *group
-	turnAt, readyAt replica.Instant
-	slowdown        float64
-	sharesCores     bool
+	turn                *group
+	turnAt, readyAt     replica.Instant
+	isBusy, sharesCores bool
 }
 
-// SlowCatchUp makes catching up so many times slower, as flow.SpareTime asks of a busy node.
+// SlowCatchUp takes what flow.SpareTime.IsShort says of the node.
 //
 // sharesCores says that the node waits for its cores. Other nodes likely run on them, and may all catch up at once, as when a zone
 // returns. So the node sends its groups' logs at only sharedCatchUpSpeed times the speed at which they were written.
-func (h *Host) SlowCatchUp(slowdown float64, sharesCores bool) {
-	h.catchUp.slowdown, h.catchUp.sharesCores = slowdown, sharesCores
+func (h *Host) SlowCatchUp(isBusy, sharesCores bool) {
+	h.catchUp.isBusy, h.catchUp.sharesCores = isBusy, sharesCores
 }
 
 func (h *Host) groupsLed() (count int) {
@@ -61,10 +65,14 @@ func (e *env) MayCatchUp() bool {
 func (e *env) CaughtUpBy(entries int, bytes uint64, span time.Duration, done bool) {
 	c := &e.host.catchUp
 	pause := time.Duration(entries)*catchUpPerEntry + time.Duration(bytes)*catchUpPerByte
-	pause = time.Duration(max(c.slowdown, 1) * float64(pause))
-	if c.sharesCores {
-		pause = max(pause, min(span/time.Duration(sharedCatchUpSpeed*max(e.host.groupsLed(), 1)), beatInterval))
+	if c.isBusy {
+		pause *= busyCatchUpSlowdown
 	}
+	speed, longest := catchUpSpeed, time.Duration(bytes)*time.Second/leastCatchUpRate
+	if c.sharesCores {
+		speed, longest = sharedCatchUpSpeed, beatInterval
+	}
+	pause = max(pause, min(span/time.Duration(speed*max(e.host.groupsLed(), 1)), longest))
 	c.readyAt = max(c.readyAt, e.host.now.Mono-catchUpBurst) + pause
 	if done {
 		c.turn = nil

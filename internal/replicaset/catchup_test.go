@@ -7,9 +7,9 @@ import (
 
 func TestABusyNodeCatchesAPeerUpMoreSlowlyButGoesOn(t *testing.T) {
 	const entriesAtOnce = 100
-	for slowdown, want := range map[float64]int{0: 100_000, 1: 100_000, 5: 20_000} {
+	for isBusy, want := range map[bool]int{false: 100_000, true: 20_000} {
 		h := new(Host)
-		h.SlowCatchUp(slowdown, false)
+		h.SlowCatchUp(isBusy, false)
 		e, entries := (*env)(&group{host: h}), 0
 		for h.now.Mono = time.Minute; h.now.Mono < time.Minute+time.Second; h.now.Mono += time.Millisecond {
 			for ; e.MayCatchUp(); entries += entriesAtOnce {
@@ -17,7 +17,23 @@ func TestABusyNodeCatchesAPeerUpMoreSlowlyButGoesOn(t *testing.T) {
 			}
 		}
 		if entries < want || entries > want+want/50 {
-			t.Errorf("a node that is slowed %v times read %d entries in a second, want %d", slowdown, entries, want)
+			t.Errorf("busy is %t, and the node read %d entries in a second, want %d", isBusy, entries, want)
+		}
+	}
+}
+
+func TestANodeSendsLogsAtThreeTimesTheirSpeedOrAtItsLeastRate(t *testing.T) {
+	const step = 16 << 10
+	for written, want := range map[int]int{1 << 20: leastCatchUpRate, 8 << 20: 24 << 20} {
+		h := new(Host)
+		e, sent := (*env)(&group{host: h}), 0
+		for h.now.Mono = time.Minute; h.now.Mono < time.Minute+time.Second; h.now.Mono += time.Millisecond {
+			for ; e.MayCatchUp(); sent += step {
+				e.CaughtUpBy(10, step, time.Second*step/time.Duration(written), false)
+			}
+		}
+		if sent < want || sent > want+want/50 {
+			t.Errorf("of a log that grew by %d bytes a second, the node sent %d in a second, want %d", written, sent, want)
 		}
 	}
 }
@@ -29,7 +45,7 @@ func TestANodeThatSharesItsCoresSendsLogsAtTwiceTheirSpeed(t *testing.T) {
 		g := &group{host: h, view: new(View)}
 		g.view.Leads, h.groups = i < led, append(h.groups, g)
 	}
-	h.SlowCatchUp(1, true)
+	h.SlowCatchUp(false, true)
 	e, sent := (*env)(h.groups[0]), time.Duration(0)
 	for h.now.Mono = time.Minute; h.now.Mono < time.Minute+time.Second; h.now.Mono += time.Millisecond {
 		for ; e.MayCatchUp(); sent += step {

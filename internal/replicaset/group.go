@@ -41,7 +41,9 @@ type group struct {
 	machine  *store.Machine
 	task     *store.Task
 	applying bool
-	applyAt  replica.Instant
+	// fellBehind is as in isBulk.
+	fellBehind bool
+	applyAt    replica.Instant
 	// renewAfter is when the last read arrived that had to wait for a renewal.
 	renewAfter replica.Instant
 	// proposals are in log order.
@@ -237,7 +239,7 @@ func (h *Host) startTask(g *group) {
 	}
 	g.proposals = slices.Delete(g.proposals, 0, matched)
 	g.applying, g.applyAt, t.Awaited = true, g.nextApplyPeriod(), h.isAwaited(g) || h.fallsBehind(g, t)
-	g.work.taskAt = h.now.Mono
+	g.work.taskAt, t.Bulk = h.now.Mono, h.isBulk(g, t)
 	h.out.Tasks = append(h.out.Tasks, t)
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/prefetch"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -18,6 +19,8 @@ type Task struct {
 	Tokens []any
 	// Awaited says that acknowledgements or answers wait for it.
 	Awaited bool
+	// Bulk says that it is long, and is to give way to checks: it has chunks of an import, or catches its copy up.
+	Bulk bool
 	// Snapshot, if set, asks for a checkpoint of the state after the last entry.
 	Snapshot *Snapshot
 
@@ -51,6 +54,8 @@ type Applier struct {
 	Done func(token any, at replica.Position, result []byte, known codec.KnownClaims)
 	// Prefetch, if set, gets each of those tokens a little earlier.
 	Prefetch func(token any)
+	// Pause is called between the pieces of a task.
+	Pause pause.Func
 
 	engine engine.Applier
 	jobs   []engine.Job
@@ -73,7 +78,7 @@ func (a *Applier) Run(tasks []*Task) {
 		}
 	}
 	for _, t := range tasks {
-		a.buffer, t.Err = a.Store.Fill(t.Group, t.Entries, a.buffer)
+		a.buffer, t.Err = a.fill(t)
 		t.Machine.mu.Lock()
 		// The log may be trimmed behind a retired machine before that is closed.
 		if t.Machine.closed || t.Err != nil && t.Machine.retired.Load() {
@@ -86,6 +91,7 @@ func (a *Applier) Run(tasks []*Task) {
 			a.addJobs(t)
 		}
 	}
+	a.engine.Pause = a.Pause
 	a.engine.Apply(a.jobs)
 
 	for _, t := range tasks {
@@ -103,6 +109,19 @@ func (a *Applier) Run(tasks []*Task) {
 		}
 		t.Machine.mu.Unlock()
 	}
+}
+
+// fill reads the task's evicted entries back from the log.
+func (a *Applier) fill(t *Task) (buffer []byte, err error) {
+	const entriesInAPiece = 32
+	buffer = a.buffer
+	for from := 0; from < len(t.Entries) && err == nil; from += entriesInAPiece {
+		if from > 0 {
+			a.Pause.Now()
+		}
+		buffer, err = a.Store.Fill(t.Group, t.Entries[from:min(from+entriesInAPiece, len(t.Entries))], buffer)
+	}
+	return buffer, err
 }
 
 func (a *Applier) addJobs(t *Task) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/checkpoint"
 )
@@ -32,6 +33,8 @@ type Snapshot struct {
 	ForPeer bool
 	// Written is Bytes, less the remembered IDs that were on disk already.
 	Written int64
+	// Pause is called between the pieces of a step.
+	Pause pause.Func
 
 	// It is due once the log has grown by dueWithin from beganAt.
 	beganAt   replica.Address
@@ -137,7 +140,7 @@ func (c *Snapshot) step() (done bool, err error) {
 		return false, err
 	}
 	w := cmp.Or(c.idWriter, c.writer)
-	if len(page) > 0 {
+	if w.Pause = c.Pause; len(page) > 0 {
 		err = w.Page(page)
 	}
 	switch {

@@ -151,13 +151,13 @@ func TestATransferBringsTheDataFilesWholeOrNotAtAll(t *testing.T) {
 	var withoutFile bytes.Buffer
 	_ = from.store.SendSome(from.last, &withoutFile, func(uint64) bool { return false })
 	for _, length := range []int{withoutFile.Len(), withoutFile.Len() + 1000, stream.Len() - 1} {
-		if _, _, err := to.store.Receive(0, bytes.NewReader(stream.Bytes()[:length])); !errors.Is(err, disk.ErrDamaged) {
+		if _, _, err := to.store.Receive(0, bytes.NewReader(stream.Bytes()[:length]), nil); !errors.Is(err, disk.ErrDamaged) {
 			t.Fatalf("%d of %d bytes gave %v", length, stream.Len(), err)
 		}
 	}
 	// The second transfer brings a file that the store has already.
 	for range 2 {
-		c, m, err := to.store.Receive(0, bytes.NewReader(stream.Bytes()))
+		c, m, err := to.store.Receive(0, bytes.NewReader(stream.Bytes()), nil)
 		if err != nil {
 			t.Fatal(err)
 		}

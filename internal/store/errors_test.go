@@ -84,7 +84,7 @@ func TestScrubDeletesTheFilesThatOneErrorHasLeft(t *testing.T) {
 			_ = b.merge()
 			_, _ = b.tryRound()
 		}
-		if c, m, err := b.store.Receive(0, bytes.NewReader(stream.Bytes())); err == nil {
+		if c, m, err := b.store.Receive(0, bytes.NewReader(stream.Bytes()), nil); err == nil {
 			m.Close()
 			_ = b.store.Remove(c)
 		}

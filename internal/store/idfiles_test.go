@@ -150,7 +150,7 @@ func TestEachIDIsWrittenOnceAndItsFileGoesWhenItExpires(t *testing.T) {
 		t.Fatal(err)
 	}
 	other, _ := bootstrap(t, disk.NewMem(2))
-	_, received, err := other.Receive(0, &stream)
+	_, received, err := other.Receive(0, &stream, nil)
 	if err != nil || received.Shard.Digest() != b.digest {
 		t.Fatalf("a peer got another shard: %v", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/replica"
 )
 
@@ -107,16 +108,26 @@ func (m *Machine) Digest() (index replica.Index, digest uint64, err error) {
 }
 
 // Close frees the memory. Work that is queued for the machine fails with ErrRetired.
-func (m *Machine) Close() {
+func (m *Machine) Close() { m.CloseInPieces(nil) }
+
+// CloseInPieces is Close with pauses, in which it holds no lock.
+func (m *Machine) CloseInPieces(between pause.Func) {
+	if free := m.beginClose(); free != nil {
+		free(between)
+	}
+}
+
+func (m *Machine) beginClose() (free func(pause.Func)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !m.closed && m.Shard != nil {
 		m.endSnapshot()
-		m.Shard.Close()
+		free = m.Shard.BeginClose()
 		m.recent.Close()
 		m.files.keepOnly(nil)
 	}
 	m.closed = true
+	return free
 }
 
 func (m *Machine) endSnapshot() {
@@ -126,8 +137,14 @@ func (m *Machine) endSnapshot() {
 	}
 }
 
-func (m *Machine) load(page []byte) (err error) {
+func (m *Machine) load(page []byte, between pause.Func) (err error) {
 	if m.Shard != nil {
+		for ; between != nil && len(page) > pause.PieceBytes; page = page[pause.PieceBytes:] {
+			if err := m.Shard.Load(page[:pause.PieceBytes]); err != nil {
+				return err
+			}
+			between()
+		}
 		return m.Shard.Load(page)
 	}
 	m.catalog, err = catalog.Unmarshal(page)

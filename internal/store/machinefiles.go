@@ -238,7 +238,7 @@ func (m *Machine) Recheck(pause func() error) (cleared bool) {
 		return false
 	}
 	if m.AwaitsFiles() {
-		if err := m.files.noteDamage(m.openFiles()); err != nil {
+		if err := m.files.noteDamage(m.openFiles(nil)); err != nil {
 			m.files.damage.Store(&err)
 			return false
 		}

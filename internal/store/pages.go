@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/store/disk"
@@ -98,19 +99,19 @@ func damaged(err error) error {
 
 // load builds a machine from the pages, handing each to also as it goes. A stream's attachments become its data files.
 // If the checkpoint is the node's own, and a call on one of its data files fails, the machine AwaitsFiles.
-func (s *Store) load(c *Checkpoint, from source, isOwn bool, also func(page []byte) error) (*Machine, error) {
+func (s *Store) load(c *Checkpoint, from source, isOwn bool, between pause.Func, also func(page []byte) error) (*Machine, error) {
 	m := s.NewMachine(c.Group)
 	m.index = c.Base.Index
 	var bytes int64
 	err := s.eachPageOf(from, func(page []byte) error {
 		if from.Attachment() != 0 {
-			return damaged(m.load(page))
+			return damaged(m.load(page, between))
 		}
 		bytes += int64(len(page))
-		return errors.Join(damaged(m.load(page)), also(page))
+		return errors.Join(damaged(m.load(page, between)), also(page))
 	})
 	if err == nil && m.Shard != nil {
-		err = m.finishLoad(c, isOwn)
+		err = m.finishLoad(c, isOwn, between)
 	}
 	if err != nil {
 		m.Close()
@@ -124,8 +125,8 @@ func (s *Store) load(c *Checkpoint, from source, isOwn bool, also func(page []by
 	return m, nil
 }
 
-func (m *Machine) finishLoad(c *Checkpoint, mayAwaitFiles bool) error {
-	if err := m.openFiles(); err != nil {
+func (m *Machine) finishLoad(c *Checkpoint, mayAwaitFiles bool, between pause.Func) error {
+	if err := m.openFiles(between); err != nil {
 		if !mayAwaitFiles || isLoss(err) {
 			return err
 		}
@@ -140,13 +141,13 @@ func (m *Machine) finishLoad(c *Checkpoint, mayAwaitFiles bool) error {
 }
 
 // openFiles reads the indexes of the data files, which completes a load. It may be tried again after a failed call.
-func (m *Machine) openFiles() error {
+func (m *Machine) openFiles(between pause.Func) error {
 	for _, file := range m.Shard.Files() {
 		if err := m.files.open(file); err != nil { // again, if a stream has brought it
 			return err
 		}
 	}
-	return damaged(m.Shard.FinishLoad())
+	return damaged(m.Shard.FinishLoadInPieces(between))
 }
 
 // loadFile loads the checkpoint with c's group and serial, and fills in the rest of c.
@@ -160,7 +161,7 @@ func (s *Store) loadFile(c *Checkpoint) (*Machine, error) {
 	}
 	defer r.Close()
 	c.Base = r.base
-	return s.load(c, r, true, func(page []byte) error {
+	return s.load(c, r, true, nil, func(page []byte) error {
 		c.Bytes += int64(len(page))
 		return nil
 	})
@@ -219,7 +220,7 @@ func (s *Store) send(c Checkpoint, files []engine.File, out io.Writer) error {
 
 // Receive takes what another node's Send wrote, into a durable file and a new
 // machine. Neither counts until the checkpoint is saved in the log.
-func (s *Store) Receive(group shardmap.ShardID, in io.Reader) (c Checkpoint, _ *Machine, err error) {
+func (s *Store) Receive(group shardmap.ShardID, in io.Reader, between pause.Func) (c Checkpoint, _ *Machine, err error) {
 	c = Checkpoint{Group: group, Serial: s.serial.Add(1)}
 	defer func() {
 		if err != nil {
@@ -246,7 +247,8 @@ func (s *Store) Receive(group shardmap.ShardID, in io.Reader) (c Checkpoint, _ *
 		return c, nil, err
 	}
 	defer w.Abort()
-	m, err := s.load(&c, from, false, func(page []byte) error {
+	w.Pause = between
+	m, err := s.load(&c, from, false, between, func(page []byte) error {
 		if err := s.MakeRoom(len(page)); err != nil {
 			return err
 		}

@@ -13,7 +13,8 @@ const (
 	stepsPerCopy     = 400
 	maxSteps         = 1_000_000
 	startTemperature = 0.5
-	stepsPerPause    = 500
+	stepsPerPause    = 50
+	stepsPerSort     = 500
 	// worthwhileGain is the least gain, as a share of a node's mean load, for which anything moves by choice.
 	// Without it every new planner would find some small move to make.
 	worthwhileGain = 0.5
@@ -84,6 +85,8 @@ func (s *search) anneal(initialTemperature float64) {
 	for step, temperature := 0, initialTemperature; step < steps; step, temperature = step+1, temperature*cooling {
 		if step%stepsPerPause == 0 {
 			s.pause()
+		}
+		if step%stepsPerSort == 0 {
 			slices.SortFunc(s.byLoad, func(a, b int) int {
 				return cmp.Compare(s.nodes[a].load/s.nodes[a].capacity, s.nodes[b].load/s.nodes[b].capacity)
 			})

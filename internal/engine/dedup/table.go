@@ -9,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/pause"
 )
 
 // ID identifies one event at one entity in 80 bits, and carries a fingerprint of the event's fields.
@@ -340,4 +341,8 @@ func (t *Table) Load(ids []byte, strict bool) bool {
 }
 
 // BuildIndex indexes the IDs that were loaded in bulk.
-func (t *Table) BuildIndex() { t.resize(math.MaxInt64) }
+func (t *Table) BuildIndex(between pause.Func) {
+	for !t.resize(buildSlice) {
+		between.Now()
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/pause"
 )
 
 // Index finds a record by its key. It is an extendible hash table: the hash's top bits choose a segment of up to 4 KiB,
@@ -34,8 +35,13 @@ func New(heap *block.Heap, secrets *hashing.Secrets, onRebuild func()) Index {
 }
 
 // Free frees the index and its records.
-func (x *Index) Free() {
-	x.EachRecord(func(ref arena.Ref) { x.heap.Free(ref, x.heap.Block(ref).Class()) })
+func (x *Index) Free(between pause.Func) {
+	const recordsInAPiece = 1024
+	afterRecord := between.Every(recordsInAPiece)
+	x.EachRecord(func(ref arena.Ref) {
+		x.heap.Free(ref, x.heap.Block(ref).Class())
+		afterRecord()
+	})
 	x.eachSegment(func(s *Segment) { x.heap.Free(s.ref, s.class()) })
 }
 

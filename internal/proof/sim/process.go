@@ -360,7 +360,7 @@ func (p *process) fetch(f replicaset.Fetch) {
 			stream.Truncate(stream.Len() / 2)
 		}
 		p.onDisk(func() {
-			checkpoint, machine, err := p.store.Receive(f.Group, &stream)
+			checkpoint, machine, err := p.store.Receive(f.Group, &stream, nil)
 			c.logf("%v fetched %v at %v from n%d: %v", p, f.Group, checkpoint.Base.Position, f.From, err)
 			if err == nil {
 				c.stats["checkpoints fetched"]++

@@ -21,6 +21,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/store/disk"
 )
 
@@ -49,6 +50,9 @@ type Ref struct {
 
 // Writer writes a checkpoint. After an error, every later call returns it.
 type Writer struct {
+	// Pause is called between the pieces of a large page.
+	Pause pause.Func
+
 	out      io.Writer
 	file     *Draft // nil for a stream
 	header   [frameHeaderBytes]byte
@@ -83,6 +87,10 @@ func (w *Writer) frame(length uint32, data []byte) {
 	w.checksum = disk.Checksum(disk.Checksum(w.checksum, w.header[:4]), data)
 	binary.LittleEndian.PutUint32(w.header[4:], w.checksum)
 	w.write(w.header[:])
+	for ; w.Pause != nil && len(data) > pause.PieceBytes; data = data[pause.PieceBytes:] {
+		w.write(data[:pause.PieceBytes])
+		w.Pause()
+	}
 	w.write(data)
 }
 

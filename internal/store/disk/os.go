@@ -31,7 +31,7 @@ func (osFS) Create(path string) (BulkFile, error) {
 	if err != nil {
 		return nil, noteFull(err)
 	}
-	return &pacedFile{file: osFile{file}, window: windows.Get().(*[writebackBytes]byte)[:0]}, nil
+	return &pacedFile{file: osFile{file}, buffer: buffers.Get().(*[bufferBytes]byte)[:0]}, nil
 }
 
 func (osFS) Allocate(path string, size int64) error {
@@ -143,52 +143,57 @@ func (f osFile) call(name string, systemCall func(fd int) error) error {
 // of the log waits behind at most two such windows for each bulk file.
 const writebackBytes = 512 << 10
 
-var windows = sync.Pool{New: func() any { return new([writebackBytes]byte) }}
+// bufferBytes is how much a bulk file hands to the kernel at a time, which holds a core for about 100 µs.
+const bufferBytes = writebackBytes / 8
+
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 
 // pacedFile starts writing each window as soon as it is full, and waits for
 // the one before. Left alone, the kernel would gather the whole file and send
-// it in one burst when it is synced. Writing whole windows also spares the
+// it in one burst when it is synced. Writing whole buffers also spares the
 // kernel from reading the old contents of blocks that are overwritten in part.
 type pacedFile struct {
 	file    osFile
 	written int64
-	window  []byte
+	buffer  []byte
 }
 
 func (p *pacedFile) Write(data []byte) (int, error) {
 	total := 0
 	for total < len(data) {
-		n := min(len(data)-total, writebackBytes-len(p.window))
-		p.window = append(p.window, data[total:total+n]...)
+		n := min(len(data)-total, bufferBytes-len(p.buffer))
+		p.buffer = append(p.buffer, data[total:total+n]...)
 		total += n
-		if len(p.window) < writebackBytes {
+		if len(p.buffer) < bufferBytes {
 			break
 		}
-		if _, err := p.file.WriteAt(p.window, p.written); err != nil {
+		if _, err := p.file.WriteAt(p.buffer, p.written); err != nil {
 			return total, err
 		}
-		if err := p.file.writeBack(p.written, writebackBytes); err != nil {
+		if p.written, p.buffer = p.written+bufferBytes, p.buffer[:0]; p.written%writebackBytes != 0 {
+			continue
+		}
+		if err := p.file.writeBack(p.written-writebackBytes, writebackBytes); err != nil {
 			return total, err
 		}
-		p.written, p.window = p.written+writebackBytes, p.window[:0]
 	}
 	return total, nil
 }
 
 func (p *pacedFile) Finish() error {
-	defer p.dropWindow()
-	if _, err := p.file.WriteAt(p.window, p.written); err != nil {
+	defer p.dropBuffer()
+	if _, err := p.file.WriteAt(p.buffer, p.written); err != nil {
 		return errors.Join(err, p.file.Close())
 	}
-	return errors.Join(p.file.Truncate(p.written+int64(len(p.window))), p.file.Sync(), p.file.Evict(), p.file.Close())
+	return errors.Join(p.file.Truncate(p.written+int64(len(p.buffer))), p.file.Sync(), p.file.Evict(), p.file.Close())
 }
 
-func (p *pacedFile) dropWindow() {
-	if cap(p.window) == writebackBytes {
-		poison.Bytes(p.window)
-		windows.Put((*[writebackBytes]byte)(p.window[:writebackBytes]))
+func (p *pacedFile) dropBuffer() {
+	if cap(p.buffer) == bufferBytes {
+		poison.Bytes(p.buffer)
+		buffers.Put((*[bufferBytes]byte)(p.buffer[:bufferBytes]))
 	}
-	p.window = nil
+	p.buffer = nil
 }
 
 func (p *pacedFile) Abandon() { _ = p.file.Close() }

@@ -1,0 +1,36 @@
+package eventloop
+
+import (
+	"github.com/latelydb/lately/internal/flow"
+)
+
+// runBulkApplier applies the tasks that would hold a loop for milliseconds. A node has one for each core, and each pauses as all
+// bulk work does. It borrows a loop's means of applying, and polls nothing.
+func (n *Node) runBulkApplier() {
+	var l *loop
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.bulkTasksDue:
+		}
+		if l == nil {
+			l = newLoop(n, -1)
+			l.applier.Pause = n.NewPause()
+		}
+		for !n.bulkTasks.empty() && n.ctx.Err() == nil {
+			if l.batch = n.bulkTasks.take(now().Mono, l.batch, 0); !n.bulkTasks.empty() {
+				n.bulkTasksDue.raise()
+			}
+			l.applyBatch()
+			n.wakeLoop()
+		}
+	}
+}
+
+// unapplied describes all the tasks that wait, for the admission of writes. It is Awaited only if a loop is to apply such a task.
+func (n *Node) unapplied(at flow.Instant) flow.ApplyBacklog {
+	backlog, bulk := n.tasks.backlog(at), n.bulkTasks.backlog(at)
+	backlog.Bytes, backlog.Lag = backlog.Bytes+bulk.Bytes, max(backlog.Lag, bulk.Lag)
+	return backlog
+}

@@ -1,0 +1,3 @@
+package eventloop
+
+func yieldCore() {}
