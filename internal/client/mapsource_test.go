@@ -36,8 +36,10 @@ func TestOnlyTheReplyToTheLastQuestionAboutTheMapCounts(t *testing.T) {
 	h := newHarnessOf(t, 0, 1, 2, 3)
 	h.check(time.Second)
 	conn := h.takeSent()[0].conn
-	if !h.client.AskMapChanges(conn.Node) || !h.client.AskMapChanges(conn.Node) {
-		t.Fatal("the client found no open connection")
+	for range 2 {
+		if !h.client.AskMapChanges(conn.Node) {
+			t.Fatal("the client found no open connection")
+		}
 	}
 	for question, counts := range []bool{false, true} {
 		var ping wire.Op

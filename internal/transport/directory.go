@@ -31,7 +31,7 @@ const (
 	slowRefreshFactor = 3
 	// RoutineRefreshGap is the longest that a client goes without comparing its map with a node's.
 	RoutineRefreshGap = 30 * time.Second
-	refreshTimeout = 2 * time.Second
+	refreshTimeout    = 2 * time.Second
 	// confirmationWait is how long a refresh that has an answer waits for silent nodes. Other calls may need the next refresh.
 	confirmationWait = 500 * time.Millisecond
 )

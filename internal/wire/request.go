@@ -212,9 +212,10 @@ func (r *Request) Next(o *Op) error {
 	o.Lone, o.HasBacklog = flags&opLone != 0 && !o.FromCheck, flags&opLone != 0 && o.FromCheck
 	o.TakesStandIn = o.Asks && flags&opAway != 0
 	o.Yields = !o.Asks && o.FromCheck && flags&opAway != 0
-	if flags == opAway {
+	switch flags {
+	case opAway:
 		o.Suspect, o.Shard = shardmap.NodeID(o.Shard), 0
-	} else if flags == 0 {
+	case 0:
 		o.MapSince, o.Shard = uint32(o.Shard), 0
 	}
 	if o.Asks {
