@@ -24,6 +24,8 @@ type Answer struct {
 	// the wait for an event that is saved first. It is zero if no node was asked.
 	Took time.Duration
 	Err  *Error // only in a Partial check; the rest of the Answer is then meaningless
+
+	cause *Cause //nolint:unused // the twin in package api uses it
 }
 
 // Number returns an int, float or decimal answer as a Value, which prints exactly. Any other answer gives an absent one.
@@ -31,6 +33,19 @@ func (a *Answer) Number() Value { return Value{as[*api.Answer](a).Number()} }
 
 // Doubt says why the answer can't be relied on: it has an Err, isn't Complete, or its Served has a flag. Otherwise it returns "".
 func (a *Answer) Doubt() string { return as[*api.Answer](a).Doubt() }
+
+// Cause describes the answer's Doubt for programs. It is zero if there is none.
+func (a *Answer) Cause() Cause { return Cause(as[*api.Answer](a).Cause()) }
+
+// Cause describes a doubt.
+type Cause struct {
+	// Code never changes its meaning, as in "stream_behind". docs/gaps.md has each code's cause and cure.
+	Code string
+	// Source is a stream's name, an object such as "card.spend", a shard such as "shard 7", or "check".
+	Source string
+	// From and Until bound the period that is in doubt. A zero time leaves that end open.
+	From, Until time.Time
+}
 
 // IsTrue reports whether the answer is a condition that holds. One that is null, or has an Err, does not.
 func (a *Answer) IsTrue() bool { return a.Kind == AnswerBool && a.Value != 0 }

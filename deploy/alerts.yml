@@ -278,6 +278,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Records of the stream {{ $labels.stream }} have an {{ $labels.field }}, so the objects that depend on it are incomplete from {{ $value | humanizeTimestamp }}. The consumers' log names the flag that settles it, after 'records are ambiguous'."
+      - alert: LatelyGapFlagsReads
+        expr: sum by (job, code, source) (rate(lately_flagged_reads_total[2m])) / on (job) group_left sum by (job) (rate(lately_reads_total[2m])) > 0.01
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "The gap {{ $labels.code }} {{ $labels.source }} flags {{ $value | humanizePercentage }} of reads. lately status names the command that ends it."
       - alert: LatelyDeadLetters
         expr: sum by (job) (rate(lately_consumer_dead_letters_total[5m])) / sum by (job) (rate(lately_consumer_records_total[5m])) > 0.001
         for: 5m

@@ -444,6 +444,18 @@ components:
       type: object
       description: Present unless the reply is trusted. It has a reason for each value that isn't, by the value's name or the question's index.
       additionalProperties: {type: string}
+    Causes:
+      type: object
+      description: Present with `doubts`, and has the same members. docs/gaps.md has each code's cause and cure. A later release may add codes.
+      additionalProperties:
+        type: object
+        additionalProperties: false
+        required: [code, source]
+        properties:
+          code: {type: string, minLength: 1}
+          source: {type: string, description: "A stream's name, an object such as `card.spend`, a shard such as `shard 7`, or `check`."}
+          from: {type: string, format: date-time, description: "The start of the period that is in doubt, unless that is open."}
+          until: {type: string, format: date-time, description: "Its end, unless that is open."}
     Answers:
       type: object
       additionalProperties: false
@@ -451,6 +463,7 @@ components:
       properties:
         trusted: {$ref: "#/components/schemas/Trusted"}
         doubts: {$ref: "#/components/schemas/Doubts"}
+        causes: {$ref: "#/components/schemas/Causes"}
         answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
         result: {$ref: "#/components/schemas/Result"}
         error: {$ref: "#/components/schemas/Error"}
@@ -461,6 +474,7 @@ components:
       properties:
         trusted: {$ref: "#/components/schemas/Trusted"}
         doubts: {$ref: "#/components/schemas/Doubts"}
+        causes: {$ref: "#/components/schemas/Causes"}
         values:
           type: object
           description: Null where the event lacks the key or member, for the extreme of nothing, for what was never seen, and where an expression is null.

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/heaplimit"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/tools/consume/kafkaflags"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -23,6 +24,7 @@ type consumeCommand struct {
 	config                   consume.Config
 	kafka                    kafkaflags.Connection
 	start, idMemory, metrics string
+	carries                  []string
 	dryRun                   bool
 }
 
@@ -49,7 +51,8 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 	flags.StringVar(&config.DeadLetters, "dead-letter", "", "keep rejected records in this `TOPIC`, and go on")
 	flags.StringVar(&c.start, "start", "", "read a new stream from this `TIME`, or from now (default: all that the topic holds)")
 	flags.BoolVar(&config.Disjoint, "disjoint", false, "state that the topic's events reach the cluster in no other way")
-	flags.BoolVar(&config.CarriesAll, "carries-all-events", false, "state that every event is in some stream, so that answers are complete again after a restore")
+	flags.StringArrayVar(&c.carries, "carries", nil, "declare that every event has `FIELD=VALUE,...`, or with FIELD= that none has the field; the stream's trouble then flags only the objects that take those")
+	flags.BoolVar(&config.CarriesAll, "carries-all-events", false, "state that every event is in some stream, so that answers are complete again after a restore or a crash")
 	flags.BoolVar(&config.Mirror, "mirror", false, "state that the topic is a copy of the one that the stream has read so far, and move the stream to it")
 	flags.Func("mirrored-until", "state that the first topic got no record after this `TIME`, and that the mirror has all the others", func(text string) (err error) {
 		if config.MirroredUntil, err = api.ParseTime(text); err == nil && time.Until(config.MirroredUntil) > api.MaxEarliness {
@@ -114,6 +117,9 @@ func (c *consumeCommand) configure() (err error) {
 		if err != nil {
 			return fmt.Errorf("--start: %w", err)
 		}
+	}
+	if config.Mapping.Carries, err = schema.ParseDeclaration(c.carries); err != nil {
+		return fmt.Errorf("--carries: %w", err)
 	}
 	config.IDMemory, err = humanize.ParseBytes(c.idMemory)
 	if err != nil || config.IDMemory < 1<<20 {

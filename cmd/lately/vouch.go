@@ -38,7 +38,10 @@ It also refuses while only some shards have an erasure. If it refuses, it change
 The live events that the cluster has missed still need a repair. If every event is
 in some stream, start all their consumers and name them with --streams instead. Take
 the names from your own records: the cluster doesn't know of one that is newer than
-the backup.`,
+the backup.
+
+You may name them at any time. From then on, until a stream is retired, they also end
+the gaps of events that were lost while pending, or given up.`,
 		Args: cobra.NoArgs,
 	}
 	conn := addConnectionFlags(cmd)
@@ -78,6 +81,8 @@ the backup.`,
 			return err
 		case err != nil:
 			return fmt.Errorf("%w; run the same command again", err)
+		case shards == 0 && len(*streams) > 0:
+			fmt.Fprintln(cmd.OutOrStdout(), "The streams now end the gaps of events that are lost while pending, or given up, 5 minutes after they have passed them.")
 		case shards == 0:
 			fmt.Fprintln(cmd.OutOrStdout(), "No shard was waiting for lately vouch.")
 		default:

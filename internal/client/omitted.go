@@ -2,10 +2,9 @@ package client
 
 import (
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
-
-const reasonOmitted = "it lacks the check's event, since a field that it needs is too long or can't be derived"
 
 // flagOmissions makes an answer incomplete if its object goes without the event that the check saves. A shard says so too,
 // less exactly.
@@ -16,7 +15,7 @@ func (k *Check) flagOmissions() {
 	}
 	flagIf := func(question int, lacksEvent bool) {
 		if answer := &k.result.Answers[question]; lacksEvent && (answer.Complete || answer.Reason == codec.GapPending.Reason()) {
-			answer.Complete, answer.Reason = false, reasonOmitted
+			answer.Complete, answer.Reason = false, api.ReasonOmitted
 		}
 	}
 	for i, q := range k.check.Questions {

@@ -92,6 +92,9 @@ func (b *batchState) apply(st *store, u *update, s *keyindex.Slot, line *dedup.L
 		}
 		s = st.findAgain(u)
 	}
+	if outcome == codec.IDConflict {
+		return st.correct(u)
+	}
 	if outcome == codec.Saved {
 		if st.markExpiredSightings(u) {
 			s = st.findAgain(u)

@@ -7,6 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/table"
 	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -41,7 +42,10 @@ type view struct {
 
 	reduction *codec.Reduction // of an ask with codec.OpReduce
 
+	cause codec.Cause // see blame
+
 	// For the whole query:
+	counted       uint64         // the bits of the flagCounters that have counted it
 	composed      *workspace     // nil unless some of the entity's objects are there
 	lacksDisk     bool           // the read knows nothing of the objects on disk
 	pending       *pendingTotals // nil unless the query counts what is pending
@@ -128,7 +132,7 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 		return codec.GapDisk
 	}
 	if st.hasNewTypes && st.awaitsShards(st.entity(v.entity)) {
-		return codec.GapAdded
+		return v.blame(codec.Cause{Why: api.WhyObjectAdded, Period: codec.Period{To: api.MaxTimeMillis}})
 	}
 	if from < st.allCompleteFrom {
 		window := codec.Period{From: from, To: math.MaxInt64}
@@ -139,8 +143,10 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 			return gap
 		}
 	}
-	if st.streaming && st.awaitsStreams(v.now, v.until) {
-		return codec.GapStream
+	if st.streaming && isBehind(st.provedReached(), v.now, v.until) {
+		if gap := st.lagGap(v); gap != codec.GapNone {
+			return gap
+		}
 	}
 	if record := v.record; st.overflows && v.inputKind == inputMember && record != nil {
 		if s := record.Overflow(v.ID); s.Exists() && codec.LoadTime(record[s.Start:]) >= v.from {
@@ -150,8 +156,11 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 	switch {
 	case v.inputKind == inputMember && v.keepsOutPendingSince(v.start):
 		return codec.GapMaxMembers
-	case v.lacksPending || v.omitsPendingSince(v.start):
-		return codec.GapPending
+	case v.lacksPending:
+		return v.blame(codec.Cause{Why: api.WhyEventsWaiting, Period: codec.Period{From: v.now - maxLateness, To: api.MaxTimeMillis}})
+	case v.omitsPendingSince(v.start):
+		at := v.pending.of(v.object).omittedAt
+		return v.blame(codec.Cause{Why: api.WhyBadField, Period: codec.Period{From: at, To: at + 1}})
 	case v.holdsOwnEvent, v.lacksOwnTime && !v.includesEvent && len(v.data) > 0 && v.from <= st.forgottenUpTo():
 		return codec.GapOwnEvent
 	}

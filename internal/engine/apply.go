@@ -415,6 +415,7 @@ func (st *store) advance(stamp int64) {
 	}
 	if st.hasMissing {
 		st.expireMissing(before)
+		st.tidyMissing(before)
 	}
 	if st.rules >= codec.RulesV4 {
 		st.expectLateSightings()

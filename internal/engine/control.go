@@ -15,7 +15,7 @@ type restore struct {
 
 // isBookkeeping reports whether a kind of command is frequent, removes no data and holds no key.
 func isBookkeeping(kind codec.Kind) bool {
-	return kind.FromConsumer() || kind.IsConsumersNote() || kind == codec.KindChangeRoster || kind == codec.KindNotePending ||
+	return kind.FromConsumer() || kind.IsConsumersNote() && kind != codec.KindMarkRejected || kind == codec.KindChangeRoster || kind == codec.KindNotePending ||
 		kind == codec.KindBackedUp || kind == codec.KindImportStep
 }
 
@@ -62,12 +62,10 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Invalid
 	case c.Kind == codec.KindErase:
 		return st.erase(c.Data)
-	case c.Kind.Rules() > st.rules, c.Lacks.ListsEntities() && st.rules < codec.RulesV6:
+	case c.Kind.Rules() > st.rules, c.Lacks.ListsEntities() && st.rules < codec.RulesV6, c.Declares && st.rules < codec.RulesV7:
 		return codec.Invalid
-	case c.Kind == codec.KindOpenStream:
-		return st.openStream(&c.Stream, c.Number, nil)
-	case c.Kind == codec.KindMoveStream:
-		return st.moveStream(&c.Stream, c.Number)
+	case c.Kind == codec.KindOpenStream, c.Kind == codec.KindMoveStream:
+		return st.registerStream(&c)
 	case c.Kind == codec.KindRetireStream:
 		return st.retireStream(c.Stream.Name)
 	case c.Kind == codec.KindSchemaInForce:
@@ -77,7 +75,9 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Saved
 	case c.Kind == codec.KindAdvanceStream:
 		return new(streamCommand).open(st, c.Data, 0)
-	case c.Kind == codec.KindNoteLacks:
+	case c.Kind == codec.KindMarkRejected:
+		return st.markRejected(&c.Rejected)
+	case c.Kind == codec.KindNoteLacks, c.Kind == codec.KindNoteCarriedLacks:
 		return st.noteLacks(&c.Lacks)
 	case c.Kind == codec.KindSaveTally:
 		return st.saveTally(c.Partition, c.Number, c.Data)

@@ -53,6 +53,11 @@ func (m *missingEvents) spansIn(p codec.Period) (spans []codec.MissingSpan) {
 	for _, mark := range m.marks {
 		add(mark.span())
 	}
+	for _, mark := range m.records {
+		for _, span := range mark.appendSpans(nil) {
+			add(span)
+		}
+	}
 	for _, span := range m.spans.MissingSpans {
 		add(span)
 	}
@@ -66,7 +71,7 @@ func (st *gapState) rememberExpiredLack(expired lack) {
 	}
 	for i := range st.expiredLacks {
 		l := &st.expiredLacks[i]
-		isAlike := l.stream == expired.stream && l.Value == expired.Value && l.Object.Entity == expired.Object.Entity
+		isAlike := l.equal(&expired.streamSource) && l.Value == expired.Value && l.Object.Entity == expired.Object.Entity
 		if isAlike && (len(l.Entities) == 0) == (len(expired.Entities) == 0) {
 			l.Period, l.Entities = l.Hull(expired.Period), l.Entities.Union(expired.Entities)
 			return

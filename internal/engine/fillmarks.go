@@ -39,6 +39,7 @@ func (st *store) inheritMarks(o *object) {
 		}
 	}
 	st.addMissingSpans(inherited...)
+	st.inheritRecordMarks(o, filled)
 	for _, l := range slices.Concat(st.lacks, st.expiredLacks) {
 		switch isOfType := l.Object.Entity == o.entity; {
 		case l.isOfTime():

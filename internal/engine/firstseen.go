@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -107,11 +108,13 @@ func (st *store) firstSeenGap(v *view, first int64) codec.Gap {
 			return gap
 		}
 	}
-	if before.From < st.doubtsBefore && st.openDoubt(missedNote(st.hasher.Sum64(v.key)), before.From).Overlaps(before) {
-		return codec.GapPending
+	if before.From < st.doubtsBefore {
+		if missed := st.openDoubt(missedNote(st.hasher.Sum64(v.key)), before.From); missed.Overlaps(before) {
+			return v.blame(codec.Cause{Why: api.WhyEventUnsaved, Period: missed})
+		}
 	}
 	if st.history(v.object).lateFirsts.contains(first) || st.doubtsRun(v, first) {
-		return codec.GapFirstSeen
+		return v.blame(codec.Cause{Why: api.WhyFirstSeen, Period: before})
 	}
 	refused := v.keepsOutPendingSince(before.From) || st.overflows && v.record != nil && st.lastRefusal(v.object, v.record) >= before.From
 	switch {

@@ -1,6 +1,9 @@
 package engine
 
-import "github.com/latelydb/lately/internal/wire/codec"
+import (
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
 
 // A gap is a period of which some objects may have the wrong events. Each kind is stored in the way that its number allows:
 //
@@ -11,29 +14,29 @@ import "github.com/latelydb/lately/internal/wire/codec"
 //	missing       any objects, of one entity   tens of thousands, and then a filter
 //	doubt         one object, of one entity    any number, as notes
 //
-// This file has all the code that goes through every kind.
+// This file has the code that goes through every kind, and gaplist.go lists them for an operator.
 
 // periodGap says why an entity's object may have the wrong events of a period. firstSeen says whether the period is one
 // that leads up to a first sighting, and not a window.
 func (st *store) periodGap(v *view, p codec.Period, firstSeen bool) codec.Gap {
 	if h := st.history(v.object); p.From < h.completeFrom {
-		return h.gap
+		return v.blame(h.cause())
 	}
-	if gap := st.lossGap(v.key, p, firstSeen); gap != codec.GapNone {
-		return gap
+	if l := st.lossIn(v.key, v.object, p, firstSeen); l != nil {
+		return v.blame(l.cause())
 	}
-	if st.lacksValueIn(v.key, v.object, p) {
-		return codec.GapStream
+	if l := st.lackIn(v.key, v.object, p); l != nil {
+		return v.blame(l.cause())
 	}
-	if st.awaitsImport(v.key, v.object, p) {
-		return codec.GapRepairing
+	if u := st.importAwaitedIn(v.key, v.object, p); u != nil {
+		return v.blame(u.cause())
 	}
 	// An item of the same millisecond may belong before the missing one, so only later items count.
-	if until := st.lacksEventsUntil(v.key, v.object, p); until > 0 && !st.answersAfter(v, codec.Period{To: until + 1}) {
-		return codec.GapPending
+	if last := st.lastMissingIn(v.key, v.object, p); last.To > 0 && !st.answersAfter(v, codec.Period{To: last.To + 1}) {
+		return v.blame(last)
 	}
 	if doubt := st.doubtIn(v.key, v.object, p); !doubt.Empty() && !st.answersAfter(v, doubt) && !st.isSettledByErasure(v.key, doubt) {
-		return codec.GapInexact
+		return v.blame(codec.Cause{Why: api.WhyRepairInexact, Period: doubt})
 	}
 	return codec.GapNone
 }
@@ -67,6 +70,7 @@ func (st *gapState) closeRepairedGaps() {
 	st.clearMissingEvents(r.period, r.entity)
 	st.expiredMarks.clear(r.period, r.entity)
 	if r.entity == 0 {
+		st.missing.healing.kept.Remove(codec.AllEntities, r.period, func(codec.MissingObject) bool { return true })
 		st.repairLacks(r.period)
 		st.repairImports(r.period)
 		st.recordRepair(repairRecord{r.period, r.revision})

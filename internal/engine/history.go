@@ -28,6 +28,10 @@ type history struct {
 	lateFirsts lateFirsts
 }
 
+func (h *history) cause() codec.Cause {
+	return codec.Cause{Why: h.gap.Why(), Period: codec.Period{To: h.completeFrom}}
+}
+
 // cut says that when an era began, the object's data before horizon had expired. It must stay so even though the
 // horizon then moved back, because some copies have trimmed it and others haven't.
 type cut struct {

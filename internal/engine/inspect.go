@@ -48,6 +48,7 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 		if len(q.Batch) > 0 {
 			streams.UnblockedBefore = max(st.cutoffs.unblockedBefore, st.olderErasuresEnd())
 		}
+		streams.Declares = string(q.Batch) == codec.WithDeclarations
 		return streams.AppendTo(dst), nil
 	case q.Kind == codec.InspectStreamNewest:
 		key := codec.NewReader(q.Key)
@@ -145,7 +146,7 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 	if until, _ := st.readNote(anyDoubtedRunNote(), runDoubtedUntil); until > 0 {
 		l.Losses = append(l.Losses, codec.Loss{Period: codec.Period{From: until - 1, To: until}, Gap: codec.GapFirstSeen})
 	}
-	marked := st.missing.unlistedIn.Hull(st.missing.spans.hull())
+	marked := st.missing.unlistedIn.Hull(st.missing.spans.hull()).Hull(st.missing.records.hull())
 	for _, mark := range st.missing.silent {
 		marked = marked.Hull(mark.Period)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
@@ -15,7 +16,7 @@ import (
 // One with codec.UndatedPrefix does so for its own object and entities.
 type lack struct {
 	codec.Lack
-	stream string
+	streamSource // without a declaration, unless the records fit it
 	// isClosed says that a later lack starts another note, so as not to flag the time between them, which a repair has covered.
 	isClosed bool
 }
@@ -36,10 +37,30 @@ func (l *lack) isOfTime() bool { return l.Value == codec.UnreadableTime }
 
 func (l *lack) isUndated() bool { return strings.HasPrefix(l.Value.Name, codec.UndatedPrefix) }
 
-// noteLacks applies a command of KindNoteLacks.
+func (l *lack) valueName() string { return strings.TrimPrefix(l.Value.Name, codec.UndatedPrefix) }
+
+func (l *lack) cause() codec.Cause {
+	why := api.WhyValueLacking
+	switch name := l.valueName(); {
+	case l.isOfTime(), name == codec.UnreadableKey:
+		why = api.WhyUnreadableRecord
+	case name == "":
+		why = api.WhyDeadLetter
+	case strings.HasPrefix(name, codec.AmbiguousPrefix):
+		why = api.WhyAmbiguousRecord
+	}
+	return codec.Cause{Why: why, Stream: l.stream, Period: l.Period}
+}
+
+// noteLacks applies a command of KindNoteLacks or KindNoteCarriedLacks.
 func (st *onceState) noteLacks(c *codec.StreamLacks) codec.Outcome {
-	if !slices.ContainsFunc(st.streams.list, func(s codec.Stream) bool { return s.Name == c.Stream }) {
+	i := slices.IndexFunc(st.streams.list, func(s codec.Stream) bool { return s.Name == c.Stream })
+	if i < 0 {
 		return codec.Overtaken
+	}
+	source := streamSource{stream: c.Stream}
+	if c.AreCarried {
+		source.carries = st.streams.list[i].Carries
 	}
 	for _, l := range st.lacks {
 		if !st.lackMatters(&l) {
@@ -51,7 +72,7 @@ func (st *onceState) noteLacks(c *codec.StreamLacks) codec.Outcome {
 	st.expiredLacks = slices.DeleteFunc(st.expiredLacks, isExplained)
 	for _, noted := range c.Noted {
 		if noted.To = min(noted.To, st.stamp+maxLateness); !noted.Empty() {
-			st.addLack(lack{Lack: noted, stream: c.Stream})
+			st.addLack(lack{Lack: noted, streamSource: source})
 		}
 	}
 	return codec.Saved
@@ -74,7 +95,7 @@ func (st *gapState) addLack(added lack) {
 	}
 	for i := range st.lacks {
 		l := &st.lacks[i]
-		isAlike := l.stream == added.stream && l.Value == added.Value && l.Object == added.Object
+		isAlike := l.equal(&added.streamSource) && l.Value == added.Value && l.Object == added.Object
 		if isAlike && (len(l.Entities) == 0) == (len(added.Entities) == 0) && (l.Overlaps(added.Period) || !l.isClosed && !l.isOfTime()) {
 			entities := l.Entities.Union(added.Entities)
 			if len(entities) < len(l.Entities) { // the list is full
@@ -114,14 +135,18 @@ func (st *gapState) lackMatters(l *lack) bool {
 	return o != nil && (l.To > o.horizon(st.stamp) || o.FirstSeen)
 }
 
-// lacksValueIn reports whether an entity's object may have missed events of a period, because their records lacked a value.
-func (st *gapState) lacksValueIn(key []byte, o *object, p codec.Period) bool {
+func (st *gapState) lackConcerns(l *lack, o *object) bool {
+	return (l.Object == o.ref() || l.isOfTime()) && st.mayFeed(l.carries, o)
+}
+
+// lackIn returns a lack by which an entity's object may have missed events of a period, or nil.
+func (st *gapState) lackIn(key []byte, o *object, p codec.Period) *lack {
 	for i := range st.lacks {
-		if l := &st.lacks[i]; (l.Object == o.ref() || l.isOfTime()) && l.flagged().Overlaps(p) && l.Entities.Has(st.hasher.Sum64(key)) {
-			return true
+		if l := &st.lacks[i]; l.flagged().Overlaps(p) && st.lackConcerns(l, o) && l.Entities.Has(st.hasher.Sum64(key)) {
+			return l
 		}
 	}
-	return false
+	return nil
 }
 
 // repairLacks removes from the notes a period that has been repaired for all entities.
@@ -152,7 +177,7 @@ func (s *Shard) LackedValues() (values []LackedValue) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, l := range s.store.lacks {
-		if s.serving() && !l.isOfTime() && !l.isUndated() && s.store.lackMatters(&l) {
+		if s.serving() && !l.isOfTime() && !l.isUndated() && s.store.lackMatters(&l) && s.store.lackConcerns(&l, s.store.entity(l.Object.Entity).object(l.Object.Object)) {
 			values = append(values, LackedValue{l.stream, l.Value.Name, l.From})
 		}
 	}
@@ -162,9 +187,12 @@ func (s *Shard) LackedValues() (values []LackedValue) {
 func (all *lacks) appendTo(dst []byte) []byte {
 	for _, l := range *all {
 		one := codec.StreamLacks{Stream: l.stream, Noted: []codec.Lack{l.Lack}}
-		dst = append(one.AppendTo(dst), byte(varint.Flags(l.isClosed, len(l.Entities) > 0)))
+		dst = append(one.AppendTo(dst), byte(varint.Flags(l.isClosed, len(l.Entities) > 0, len(l.carries) > 0)))
 		if len(l.Entities) > 0 {
 			dst = l.Entities.AppendTo(dst)
+		}
+		if len(l.carries) > 0 {
+			dst = codec.AppendDeclaration(dst, l.carries)
 		}
 	}
 	return dst
@@ -172,13 +200,17 @@ func (all *lacks) appendTo(dst []byte) []byte {
 
 func (all *lacks) read(r *codec.Reader) {
 	for r.More() {
-		const isClosed, listsEntities = 1, 2
-		one, flags := r.StreamLacks(), r.Int(isClosed|listsEntities)
+		const isClosed, listsEntities, isCarried = 1, 2, 4
+		one, flags := r.StreamLacks(), r.Int(isClosed|listsEntities|isCarried)
 		for _, l := range one.Noted {
 			if flags&listsEntities != 0 {
 				l.Entities = r.EntitySet()
 			}
-			*all = append(*all, lack{l, one.Stream, flags&isClosed != 0})
+			source := streamSource{stream: one.Stream}
+			if flags&isCarried != 0 {
+				source.carries = r.Declaration()
+			}
+			*all = append(*all, lack{l, source, flags&isClosed != 0})
 		}
 	}
 }

@@ -3,14 +3,23 @@ package engine
 import (
 	"slices"
 
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // loss is a period of which the shard may have the wrong events. It makes every window that starts before its end
-// incomplete, for all objects, until repairs have covered it.
+// incomplete, for all objects that its source may feed, until repairs have covered it.
 type loss struct {
 	codec.Loss
 	entity uint64 // a hash of the one key that it concerns, or 0 for all
+	streamSource
+}
+
+func (l *loss) cause() codec.Cause {
+	if l.Gap == codec.GapStream {
+		return codec.Cause{Why: api.WhyStreamLoss, Stream: l.stream, Period: l.Period}
+	}
+	return codec.Cause{Why: l.Gap.Why(), Period: l.Period}
 }
 
 // maxLosses bounds the list. Past it, the two oldest become one that covers both.
@@ -19,6 +28,7 @@ const maxLosses = 64
 // lose notes that events which were saved from a stamp on, until now, may be missing, and so may any revision of the past.
 func (st *gapState) lose(gap codec.Gap, since int64) {
 	st.imports.dropPlans()
+	st.missing.healing.areAllThere = false // the shard may have forgotten a stream
 	// They may have been late, or stamped ahead.
 	lost := loss{Loss: codec.Loss{Gap: gap, Period: codec.Period{To: st.stamp + maxEarliness + 1}}}
 	if st.rules < codec.RulesV2 {
@@ -58,15 +68,11 @@ func (s *Shard) LossIsOpen() bool {
 	return s.store.openLoss != 0
 }
 
-// Undone describes what restores, promotions and recoveries have left to do: a vouch, and the repair of a period that some object still keeps.
-func (s *Shard) Undone() (awaitsVouch bool, toRepair codec.Period) {
+// AwaitsVouch reports whether a restore, a promotion or a recovery may have undone imports, repairs or erasures.
+func (s *Shard) AwaitsVouch() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	st := s.store
-	if toRepair = st.undonePeriod(); st.parsedSchema != nil && !st.keepsFirstSightings() {
-		toRepair.From = max(toRepair.From, st.longestHorizon())
-	}
-	return slices.ContainsFunc(st.losses, isUndone), toRepair
+	return slices.ContainsFunc(s.store.losses, isUndone)
 }
 
 func (st *store) acceptLoss() {
@@ -110,7 +116,7 @@ func isUndone(l loss) bool { return l.Gap == codec.GapUndone }
 func (st *gapState) addLoss(added loss) {
 	st.noteGapUntil(added.To)
 	for i := range st.losses {
-		if l := &st.losses[i]; l.Gap == added.Gap && l.entity == added.entity && l.Overlaps(added.Period) {
+		if l := &st.losses[i]; l.Gap == added.Gap && l.entity == added.entity && l.equal(&added.streamSource) && l.Overlaps(added.Period) {
 			l.Period = l.Hull(added.Period)
 			return
 		}
@@ -146,7 +152,7 @@ func (st *gapState) recoverLosses(repaired codec.Period, entity uint64) {
 		}
 		for _, rest := range []codec.Period{{From: l.From, To: repaired.From}, {From: repaired.To, To: l.To}} {
 			if !rest.Empty() {
-				left = append(left, loss{codec.Loss{Period: rest, Gap: l.Gap}, l.entity})
+				left = append(left, loss{codec.Loss{Period: rest, Gap: l.Gap}, l.entity, l.streamSource})
 			}
 		}
 	}
@@ -154,14 +160,14 @@ func (st *gapState) recoverLosses(repaired codec.Period, entity uint64) {
 	st.boundLosses()
 }
 
-// lossGap returns why an entity's events of a period may be wrong, if a loss says so.
-func (st *gapState) lossGap(key []byte, p codec.Period, firstSeen bool) codec.Gap {
-	for _, l := range st.losses {
-		if l.Overlaps(p) && (firstSeen || l.Gap != codec.GapFirstSeen) && st.lossCovers(l, key) {
-			return l.Gap
+// lossIn returns a loss by which an entity's object may have the wrong events of a period, or nil.
+func (st *gapState) lossIn(key []byte, o *object, p codec.Period, firstSeen bool) *loss {
+	for i := range st.losses {
+		if l := &st.losses[i]; l.Overlaps(p) && (firstSeen || l.Gap != codec.GapFirstSeen) && st.lossCovers(*l, key) && st.mayFeed(l.carries, o) {
+			return l
 		}
 	}
-	return codec.GapNone
+	return nil
 }
 
 // lossKey returns a loss's name for an entity, or for all if key is empty.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/bloom"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/varint"
@@ -28,6 +29,9 @@ type missingEvents struct {
 	unlistedIn codec.Period
 	// silent stands for the events whose entities nobody knows.
 	silent shardMarks
+
+	records recordMarks
+	healing streamHealing
 }
 
 type missingEvent struct {
@@ -47,15 +51,9 @@ func compareMissing(a, b missingEvent) int {
 
 // markMissing applies a command of KindMarkMissing. It passes over the events that the shard has, that are erased, or that no check can have counted.
 func (st *store) markMissing(reported *codec.Missing) codec.Outcome {
-	m, possible := &st.missing, codec.Period{From: st.longestHorizon(), To: st.stamp + maxEarliness + 1}
+	m, possible := &st.missing, st.markableTimes()
 	if len(reported.Spans) > 0 && st.rules < codec.RulesV6 {
 		return codec.Invalid
-	}
-	if st.marksOutlastWindows() {
-		possible.From = 0
-	}
-	if st.rules >= codec.RulesV4 {
-		possible.To += 2 * stampDoubt // a read counts an event that is so early, by a clock that may be so far ahead of the stamp
 	}
 	past := codec.Period{To: possible.From}
 	expired := []codec.MissingSpan{{Period: reported.UnlistedIn.Intersect(past)}}
@@ -92,6 +90,18 @@ func (st *store) markMissing(reported *codec.Missing) codec.Outcome {
 	}
 	st.reviewMissing()
 	return codec.Saved
+}
+
+// markableTimes returns the times of the events whose lack some answer may show.
+func (st *gapState) markableTimes() codec.Period {
+	possible := codec.Period{From: st.longestHorizon(), To: st.stamp + maxEarliness + 1}
+	if st.marksOutlastWindows() {
+		possible.From = 0
+	}
+	if st.rules >= codec.RulesV4 {
+		possible.To += 2 * stampDoubt // a read counts an event that is so early, by a clock that may be so far ahead of the stamp
+	}
+	return possible
 }
 
 // longestHorizon returns the earliest time that any question can reach.
@@ -137,10 +147,11 @@ func (st *gapState) reviewMissing() {
 	for _, mark := range st.missing.marks {
 		st.noteGapUntil(mark.time + 1)
 	}
+	st.noteGapUntil(st.missing.records.hull().To)
 }
 
 func (m *missingEvents) isEmpty() bool {
-	return len(m.marks)+len(m.spans.MissingSpans) == 0 && m.unlistedIn.Empty() && len(m.silent) == 0
+	return len(m.marks)+len(m.spans.MissingSpans)+len(m.records) == 0 && m.unlistedIn.Empty() && len(m.silent) == 0
 }
 
 func (st *gapState) findMarkOf(u *update) (i int, found bool) {
@@ -154,6 +165,7 @@ func (st *gapState) clearMarkOf(u *update) {
 		m.marks = slices.Delete(m.marks, i, i+1)
 		st.hasMissing = !m.isEmpty()
 	}
+	st.endRecordMarksOf(u)
 }
 
 // expireMissing drops the marks that no window reaches, whenever the stamp has moved from before into another hour.
@@ -163,6 +175,7 @@ func (st *gapState) expireMissing(before int64) {
 		return
 	}
 	expired := codec.Period{To: st.longestHorizon()}
+	st.foldRecordMarks(func(m *recordMark) bool { return m.Overlaps(expired) })
 	if st.marksOutlastWindows() {
 		st.doubtFirstSightings(expired)
 	}
@@ -209,6 +222,7 @@ func (st *gapState) clearMissing(p codec.Period, entity uint64) {
 // clearMissingEvents is clearMissing without the spans of single objects.
 func (st *gapState) clearMissingEvents(p codec.Period, entity uint64) {
 	m := &st.missing
+	st.foldRecordMarksIn(p, entity, true)
 	m.spans.Remove(entity, p, func(object codec.MissingObject) bool { return object == codec.AllObjects })
 	m.marks = slices.DeleteFunc(m.marks, func(mark missingEvent) bool {
 		return p.Contains(mark.time) && (entity == 0 || mark.entity|1 == entity)
@@ -239,28 +253,35 @@ func trimPeriod(in *codec.Period, p codec.Period) (emptied bool) {
 	return emptied
 }
 
-// lacksEventsUntil returns a time after all the events of a period that an entity's object may lack, or 0 if it lacks none.
-func (st *gapState) lacksEventsUntil(key []byte, o *object, p codec.Period) (until int64) {
+// lastMissingIn describes the mark that ends last among those of an entity's object in a period. It is zero if there is none.
+func (st *gapState) lastMissingIn(key []byte, o *object, p codec.Period) (last codec.Cause) {
 	m := &st.missing
 	if !st.hasMissing {
-		return 0
+		return last
+	}
+	consider := func(why api.Why, marked codec.Period) {
+		if marked.To > last.To && marked.Overlaps(p) {
+			last = codec.Cause{Why: why, Period: marked}
+		}
 	}
 	entity := st.hasher.Sum64(key)
+	for _, mark := range m.records.ofEntity(entity) {
+		if mark.To > last.To && mark.flagged().Overlaps(p) && mark.concerns(o) {
+			last = mark.cause()
+		}
+	}
 	i, _ := slices.BinarySearchFunc(m.marks, missingEvent{entity: entity}, compareMissing)
 	for ; i < len(m.marks) && m.marks[i].entity == entity; i++ {
-		if p.Contains(m.marks[i].time) {
-			until = max(until, m.marks[i].time+1)
-		}
+		consider(api.WhyEventUnsaved, m.marks[i].span().Period)
 	}
 	for _, mark := range m.silent {
-		if mark.Overlaps(p) {
-			until = max(until, mark.To)
-		}
+		consider(api.WhyPendingLost, mark.Period)
 	}
 	if m.unlistedIn.Overlaps(p) && m.unlisted.MayHave(entity) {
-		until = max(until, m.unlistedIn.To)
+		consider(api.WhyEventUnsaved, m.unlistedIn)
 	}
-	return max(until, m.spans.LastEnd(entity, o.ref(), p))
+	consider(api.WhyEventUnsaved, m.spans.Last(entity, o.ref(), p))
+	return last
 }
 
 func (m *missingEvents) appendTo(dst []byte) []byte {

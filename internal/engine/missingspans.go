@@ -53,6 +53,9 @@ func (st *gapState) addMissingSpans(added ...codec.MissingSpan) {
 		if span.To > newest || span.To == newest && ties < 0 || span.Entity == codec.AllEntities {
 			return false
 		}
+		if span.Object != codec.AllObjects && st.rules >= codec.RulesV7 {
+			m.keepFromStreams(span.Period)
+		}
 		m.unlisted.Add(span.Entity)
 		m.unlistedIn = m.unlistedIn.Hull(span.Period)
 		return true
@@ -85,6 +88,7 @@ func (st *gapState) foldMarksIntoSpans() {
 // clearObjectSpans takes a period out of the spans of single objects. entity is as in a loss. A repair does so when it begins, since its
 // own events may add such spans again, and its loss flags the period meanwhile.
 func (st *gapState) clearObjectSpans(p codec.Period, entity uint64) {
+	st.foldRecordMarksIn(p, entity, false)
 	st.missing.spans.Remove(entity, p, func(object codec.MissingObject) bool { return object != codec.AllObjects })
 	st.hasMissing = !st.missing.isEmpty()
 }

@@ -33,7 +33,7 @@ func newObjects(layout *codec.EntityLayout) []object {
 }
 
 func partSlot(owner *codec.Slot, n int) *codec.Slot {
-	part := &codec.Slot{InputType: owner.InputType, Object: schema.Object{
+	part := &codec.Slot{InputType: owner.InputType, FullName: owner.FullName, Object: schema.Object{
 		ID: owner.ID + 1 + schema.ObjectID(n), Name: owner.Name, Kind: schema.Sum, Keep: owner.Keep, Bucket: owner.Bucket, AddedIn: owner.AddedIn,
 		OnDisk: owner.OnDisk,
 	}}

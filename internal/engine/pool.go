@@ -24,6 +24,7 @@ type Pool struct {
 	spillBytes            int // the size past which a record takes no deferred update
 	workspaces            sync.Pool
 	returnLimit           int64
+	flagged               flagCounters
 }
 
 // NewPool returns an empty pool.

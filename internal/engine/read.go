@@ -153,7 +153,10 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, v *
 			}
 			return nil, ErrInvalid
 		}
-		dst = st.answer(dst, v)
+		at := len(dst)
+		if dst = st.answer(dst, v); v.cause.Why != api.WhyNone {
+			dst = st.explain(dst, at, v)
+		}
 		if len(dst)-start+v.unwritten > maxAnswerBytes || v.leaves > maxQueryLeaves {
 			return nil, ErrTooLarge
 		}

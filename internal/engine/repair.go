@@ -113,7 +113,7 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 	if st.rules >= codec.RulesV4 {
 		st.noteRemoval()
 	}
-	st.addLoss(loss{codec.Loss{Gap: codec.GapRepairing, Period: p}, st.repair.entity})
+	st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapRepairing, Period: p}, entity: st.repair.entity})
 	st.clearObjectSpans(p, st.repair.entity)
 	st.sparseEvents.forget(p)
 	if e != nil {

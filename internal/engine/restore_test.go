@@ -60,7 +60,7 @@ func TestManyLossesDoNotEndTheWaitForVouch(t *testing.T) {
 func TestALossGrowsUntilAnOperatorVouches(t *testing.T) {
 	r := newestTallowmere(t)
 	isLost := func(time int64) bool {
-		return r.shard.store.lossGap(nil, codec.Period{From: time, To: time + 1}, false) != codec.GapNone
+		return r.shard.store.lossIn(nil, nil, codec.Period{From: time, To: time + 1}, false) != nil
 	}
 	r.pass(hour)
 	r.must(codec.AcceptLoss())

@@ -62,6 +62,7 @@ func (st *onceState) vouch(upTo int64, allStreams bool) {
 	}
 	if allStreams {
 		st.vouchForStreams(upTo)
+		st.missing.healing.areAllThere = st.rules >= codec.RulesV7 && !slices.ContainsFunc(st.losses, isUndone)
 	}
 }
 

@@ -51,5 +51,8 @@ func (st *store) upgradeFrom(earlier codec.Rules) {
 	}
 	if crosses(codec.RulesV7) {
 		st.tallies = nil
+		if !st.missing.isEmpty() {
+			st.keepEarlierMarksFromStreams()
+		}
 	}
 }

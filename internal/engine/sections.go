@@ -42,6 +42,8 @@ func (st *store) byTag() []section {
 		17: &st.sparseEvents,
 		18: &st.unsearched,
 		19: &st.repairedUndone,
+		20: &st.missing.records,
+		21: &st.missing.healing,
 	}
 }
 

@@ -76,26 +76,3 @@ func TestDoubtAboutPendingEventsOutlastsTheLossOfTheLogsEnd(t *testing.T) {
 		}
 	}
 }
-
-func TestStreamsThatCarryAllEventsEndAShardsMark(t *testing.T) {
-	for name, c := range map[string]struct {
-		stream codec.Stream
-		want   string
-	}{
-		"all events":         {codec.Stream{CarriesAll: true, Since: noon - hour}, "0"},
-		"some events":        {codec.Stream{Since: noon - hour}, "0+"},
-		"all, but too young": {codec.Stream{CarriesAll: true, Since: noon - minute}, "0+"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newestTallowmere(t)
-			c.stream.Name, c.stream.ID, c.stream.Partitions = "s", 1, []codec.Partition{{Position: codec.Position{Clock: r.now}}}
-			r.must(codec.OpenStream(&c.stream, 0))
-			r.must(codec.PendingNote{Silent: codec.Roster{codec.Anyone}, LostIn: codec.Period{From: noon - 5*minute, To: noon + minute}}.Command())
-			for _, want := range []string{"0+", c.want} {
-				r.pass(6 * minute)
-				r.must(new(codec.Builder).AppendStream(nil, &codec.Progress{Stream: 1, Stretches: []codec.Stretch{{To: codec.Position{Clock: r.now}}}}))
-				r.want(attemptsOf("c1", hour), want)
-			}
-		})
-	}
-}

@@ -94,6 +94,9 @@ func (st *store) appendState(dst []byte) []byte {
 		if st.rules >= codec.RulesV2 {
 			dst = varint.Append(dst, uint64(l.From), l.entity)
 		}
+		if st.rules >= codec.RulesV7 && l.Gap == codec.GapStream {
+			dst = l.appendTo(dst)
+		}
 	}
 	if st.rules >= codec.RulesV4 {
 		dst = st.appendRecoveries(dst)
@@ -171,6 +174,9 @@ func (st *store) decodeState(r *codec.Reader, format codec.Rules) {
 		l.Gap, l.To = readGap(r, format), readTime(r)
 		if format >= codec.RulesV2 {
 			l.From, l.entity = readTime(r), r.Uvarint()
+		}
+		if format >= codec.RulesV7 && l.Gap == codec.GapStream {
+			l.streamSource = readStreamSource(r)
 		}
 	}
 	if format >= codec.RulesV4 {

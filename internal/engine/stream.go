@@ -17,6 +17,7 @@ type streams struct {
 	// reached is the time up to which every stream has been taken, and heldIDs the most that any asks for.
 	reached int64
 	heldIDs uint64
+	slowest int // the index of a stream that has come no further
 	// passed is the highest that reached has been, or the stamp at which the first stream came.
 	passed int64
 	// backlog has the IDs of streamed events that were old when they came, timed by the events. Behind those of other
@@ -68,16 +69,6 @@ func (st *onceState) provedReached() int64 {
 	return st.streams.reached
 }
 
-// maxCompleteLag is how far behind a stream may be, in milliseconds, before answers are incomplete.
-const maxCompleteLag = 60_000
-
-// awaitsStreams reports whether a stream is too far behind for a window with this end. Its unread records may hold events from
-// before the time that it has reached.
-func (st *onceState) awaitsStreams(now, until int64) bool {
-	reached := st.provedReached()
-	return now-reached > maxCompleteLag && until > reached-maxStreamLateness
-}
-
 // isProof reports whether a stream's clock comes from the brokers' offsets. A consumer lets no record's timestamp move it
 // to within maxLateness of the present, which it may read from another node's clock.
 func (st *onceState) isProof(clock int64) bool { return clock > st.stamp-maxLateness+maxEarliness }
@@ -85,6 +76,12 @@ func (st *onceState) isProof(clock int64) bool { return clock > st.stamp-maxLate
 func (st *onceState) noteProof() {
 	if s := &st.streams; st.rules >= codec.RulesV4 && st.isProof(s.reached) {
 		s.proved = s.reached
+	}
+	for i := 0; i < len(st.streams.list) && st.rules >= codec.RulesV7; i++ {
+		s := &st.streams.list[i]
+		if clock := s.Clock(); st.isProof(clock) || clock < s.Proved {
+			s.Proved = clock
+		}
 	}
 }
 
@@ -159,9 +156,23 @@ func (st *onceState) reviewStreams() {
 	}
 	s.reached = math.MaxInt64
 	for i := range s.list {
-		s.reached, s.heldIDs = min(s.reached, max(s.list[i].Clock(), 1)), max(s.heldIDs, s.list[i].HeldIDs)
+		if clock := max(s.list[i].Clock(), 1); clock < s.reached {
+			s.reached, s.slowest = clock, i
+		}
+		s.heldIDs = max(s.heldIDs, s.list[i].HeldIDs)
 	}
 	s.passed = max(s.passed, s.reached)
+}
+
+// registerStream applies a command of KindOpenStream or KindMoveStream.
+func (st *onceState) registerStream(c *codec.Control) codec.Outcome {
+	if !c.Declares {
+		st.keepEarlierMarksFromStreams()
+	}
+	if c.Kind == codec.KindMoveStream {
+		return st.moveStream(&c.Stream, c.Number)
+	}
+	return st.openStream(&c.Stream, c.Number, nil)
 }
 
 // openStream calls onMove, if that is set, where it would otherwise take the stream that it replaces for lost.
@@ -192,7 +203,7 @@ func (st *onceState) openStream(opened *codec.Stream, replaces uint64, onMove fu
 		}
 	case s.list[i].ID == opened.ID:
 		held := &s.list[i]
-		held.HeldIDs, held.CarriesAll = opened.HeldIDs, opened.CarriesAll
+		held.HeldIDs, held.CarriesAll, held.Carries = opened.HeldIDs, opened.CarriesAll, opened.Carries
 		held.Partitions = append(held.Partitions, opened.Partitions[min(len(held.Partitions), len(opened.Partitions)):]...)
 	case s.list[i].ID == replaces && onMove != nil:
 		onMove(&s.list[i])
@@ -201,7 +212,7 @@ func (st *onceState) openStream(opened *codec.Stream, replaces uint64, onMove fu
 		st.dropRetiredTimes()
 	case s.list[i].ID == replaces:
 		// Nobody can tell what was written to the old topic after the last that was read of it.
-		st.loseStreamed(codec.Period{From: max(s.list[i].Clock()-maxLateness, 0), To: math.MaxInt64})
+		st.loseStreamed(&s.list[i], codec.Period{From: max(s.list[i].Clock()-maxLateness, 0), To: math.MaxInt64})
 		s.list[i] = *opened
 		st.noteRetirement()
 		if st.rules >= codec.RulesV4 {
@@ -224,7 +235,7 @@ func (st *onceState) retireStream(name string) codec.Outcome {
 	if i < 0 {
 		return codec.Duplicate
 	}
-	s.list = slices.Delete(s.list, i, i+1)
+	s.list, st.missing.healing.areAllThere = slices.Delete(s.list, i, i+1), false
 	if st.rules >= codec.RulesV4 {
 		s.repeats = slices.Delete(s.repeats, i, i+1)
 	}
@@ -234,10 +245,10 @@ func (st *onceState) retireStream(name string) codec.Outcome {
 	return codec.Saved
 }
 
-func (st *onceState) loseStreamed(p codec.Period) {
+func (st *onceState) loseStreamed(s *codec.Stream, p codec.Period) {
 	p.To = min(p.To, st.stamp+maxEarliness+1)
 	if !p.Empty() {
-		st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapStream, Period: p}})
+		st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapStream, Period: p}, streamSource: st.sourceOf(s)})
 	}
 }
 
@@ -259,7 +270,7 @@ func (st *onceState) recoverByStreams() {
 	if !carryAll {
 		return
 	}
-	st.endMarksByStreams(covered)
+	st.healByStreams(false)
 	for i := range st.losses {
 		if l := &st.losses[i]; l.streamsMayEnd() && l.To <= brought {
 			if st.rules >= codec.RulesV4 {
@@ -269,33 +280,6 @@ func (st *onceState) recoverByStreams() {
 		}
 	}
 	st.losses = slices.DeleteFunc(st.losses, func(l loss) bool { return l.Empty() })
-}
-
-// streamsCarryAllSince returns the time from which the streams have every event.
-func (st *onceState) streamsCarryAllSince() (since int64, carryAll bool) {
-	for i := range st.streams.list {
-		s := &st.streams.list[i]
-		if !s.CarriesAll {
-			return 0, false
-		}
-		since = max(since, s.Since+maxEarliness)
-	}
-	return since, true
-}
-
-// endMarksByStreams ends the marks of pending events that the streams have passed. The log is whole, so it knows all streams.
-func (st *onceState) endMarksByStreams(since int64) {
-	marks := &st.missing.silent
-	if len(*marks) == 0 || st.rules < codec.RulesV7 {
-		return
-	}
-	for i := range *marks {
-		if mark := &(*marks)[i]; mark.To <= st.provedReached()-maxStreamLateness {
-			mark.To = min(mark.To, since)
-		}
-	}
-	marks.dropEnded()
-	st.reviewMissing()
 }
 
 // vouchForStreams notes that the shard's streams are all that there are. upTo is as in vouch.
@@ -322,6 +306,7 @@ func (s *streams) rewind(stamp int64) {
 			p := &s.list[i].Partitions[n]
 			p.Clock = min(p.Clock, stamp)
 		}
+		s.list[i].Proved = min(s.list[i].Proved, stamp)
 	}
 	s.passed, s.unremembered = min(s.passed, stamp), min(s.unremembered, stamp+maxEarliness)
 	s.retiredUpTo = min(s.retiredUpTo, stamp+maxEarliness)
@@ -345,6 +330,9 @@ func (st *onceState) appendStreams(dst []byte) []byte {
 		}
 		dst = varint.Append(s.recovered.AppendTo(dst), uint64(s.proved), uint64(s.namedUpTo))
 	}
+	for i := 0; i < len(s.list) && st.rules >= codec.RulesV7; i++ {
+		dst = varint.Append(codec.AppendDeclaration(dst, s.list[i].Carries), uint64(s.list[i].Proved))
+	}
 	return dst
 }
 
@@ -360,6 +348,9 @@ func (st *onceState) readStreams(r *codec.Reader, format codec.Rules) streams {
 		}
 		s.recovered = r.Period()
 		s.proved, s.namedUpTo = readTime(r), readTime(r)
+	}
+	for i := 0; i < len(s.list) && format >= codec.RulesV7; i++ {
+		s.list[i].Carries, s.list[i].Proved = r.Declaration(), readTime(r)
 	}
 	return s
 }

@@ -12,20 +12,21 @@ import (
 // streamCommand takes a stream's command, stretch by stretch, as codec.Progress describes.
 type streamCommand struct {
 	codec.Progress
-	partitions   []codec.Partition // the shard's own
-	repeatsUpTo  int64             // the event time up to which Disjoint proves nothing
-	movedAt      int64             // as in streamTime
-	newest       int64             // event time, among the updates that the shard has taken
-	newestRepeat int64             // among those whose IDs it had
-	stretch      int               // the current one
-	left         int               // of its updates
-	update       int               // the next, of all
-	halted       bool              // one of its updates was rejected
+	stream       *codec.Stream // the shard's own
+	isUnfed      []bool        // by the ordinal of an object; empty unless the stream has a declaration
+	repeatsUpTo  int64         // the event time up to which Disjoint proves nothing
+	movedAt      int64         // as in streamTime
+	newest       int64         // event time, among the updates that the shard has taken
+	newestRepeat int64         // among those whose IDs it had
+	stretch      int           // the current one
+	left         int           // of its updates
+	update       int           // the next, of all
+	halted       bool          // one of its updates was rejected
 }
 
 // open returns Saved if the command joins what the shard has.
 func (c *streamCommand) open(st *store, progress []byte, updates int) codec.Outcome {
-	if !c.Parse(progress, updates) || len(c.Stretches) == 0 || c.Schema != 0 && st.rules < codec.RulesV4 {
+	if !c.Parse(progress, updates) || len(c.Stretches) == 0 || c.Schema != 0 && st.rules < codec.RulesV4 || c.MarksRejections && st.rules < codec.RulesV7 {
 		return codec.Invalid
 	}
 	if c.Schema != 0 && c.Schema != st.schema.Version {
@@ -35,12 +36,18 @@ func (c *streamCommand) open(st *store, progress []byte, updates int) codec.Outc
 	if i < 0 {
 		return codec.Overtaken
 	}
-	c.partitions = st.streams.list[i].Partitions
+	c.stream = &st.streams.list[i]
 	c.repeatsUpTo, c.movedAt, c.newest = st.mayRepeatUpTo(i), st.streamTimes[c.Stream].movedAt, 0
 	if slices.ContainsFunc(c.Stretches, func(s codec.Stretch) bool {
-		return s.Partition >= len(c.partitions) || s.From > c.partitions[s.Partition].Offset
+		return s.Partition >= len(c.stream.Partitions) || s.From > c.stream.Partitions[s.Partition].Offset
 	}) {
 		return codec.Overtaken
+	}
+	if isRoutine := updates > 0 || c.Schema != 0; isRoutine && !c.MarksRejections {
+		st.keepEarlierMarksFromStreams()
+	}
+	if updates > 0 {
+		c.listUnfed(st)
 	}
 	c.stretch, c.newestRepeat = 0, 0
 	c.left = c.Stretches[0].Updates
@@ -54,11 +61,11 @@ func (c *streamCommand) open(st *store, progress []byte, updates int) codec.Outc
 func (c *streamCommand) finishStretches(st *store) {
 	for c.left == 0 {
 		s := &c.Stretches[c.stretch]
-		if p := &c.partitions[s.Partition]; !c.halted && s.To.Offset >= p.Offset {
-			st.loseStreamed(s.Lost)
+		if p := &c.stream.Partitions[s.Partition]; !c.halted && s.To.Offset >= p.Offset {
+			st.loseStreamed(c.stream, s.Lost)
 			p.Position = codec.Position{Offset: s.To.Offset, Epoch: s.To.Epoch, Clock: max(p.Clock, min(s.To.Clock, st.stamp))}
 		} else if s.To.Offset == 0 && st.rules >= codec.RulesV4 {
-			st.loseStreamed(s.Lost) // see codec.OnlyLoss
+			st.loseStreamed(c.stream, s.Lost) // see codec.OnlyLoss
 		}
 		c.stretch++
 		if c.stretch == len(c.Stretches) {
@@ -75,12 +82,13 @@ func (c *streamCommand) finishStretches(st *store) {
 // apply is told whether the update is well formed, and the shard's own.
 func (c *streamCommand) apply(st *store, u *update, valid bool, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
 	stretch, offset := &c.Stretches[c.stretch], c.Offsets[c.update]
-	p := &c.partitions[stretch.Partition]
+	p := &c.stream.Partitions[stretch.Partition]
 	outcome := codec.Invalid
 	switch {
 	case offset < p.Offset:
 		outcome = codec.Duplicate
 	case valid:
+		c.testDeclaration(u)
 		if outcome = c.save(st, u, p.Clock, s, line); outcome.OK() {
 			c.newest = max(c.newest, min(u.time, st.stamp))
 		}
@@ -88,7 +96,7 @@ func (c *streamCommand) apply(st *store, u *update, valid bool, s *keyindex.Slot
 	if !c.halted && !outcome.OK() && outcome != codec.Erased {
 		c.halted = true
 		if offset > p.Offset {
-			st.loseStreamed(stretch.Lost)
+			st.loseStreamed(c.stream, stretch.Lost)
 			p.Offset, p.Epoch = offset, -1
 		}
 	}
@@ -106,6 +114,9 @@ func (c *streamCommand) save(st *store, u *update, clock int64, s *keyindex.Slot
 	case outcome != codec.Saved:
 		outcome = st.recognise(u, outcome)
 	case c.halted:
+		if st.markCorrectedBy(u) != nil {
+			return codec.Overtaken
+		}
 		return st.recognise(u, codec.Overtaken)
 	case !st.admitStreamed(u, line):
 		outcome = st.recognise(u, codec.Duplicate)
@@ -116,6 +127,9 @@ func (c *streamCommand) save(st *store, u *update, clock int64, s *keyindex.Slot
 			return codec.Erased
 		}
 		s = st.findAgain(u)
+	}
+	if outcome == codec.IDConflict && !c.halted {
+		return st.correct(u)
 	}
 	if outcome == codec.Saved {
 		st.noteLateFirsts(u, ledger.NoWriter, false)

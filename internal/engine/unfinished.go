@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -152,15 +153,19 @@ func (all unfinishedImports) dropPlans() {
 	}
 }
 
-// awaitsImport reports whether an unfinished import may have more events of a period for an entity's object.
-func (st *gapState) awaitsImport(key []byte, o *object, p codec.Period) bool {
+// importAwaitedIn returns an unfinished import that may have more events of a period for an entity's object, or nil.
+func (st *gapState) importAwaitedIn(key []byte, o *object, p codec.Period) *unfinishedImport {
 	for i := range st.imports {
 		u := &st.imports[i]
 		if u.period.Overlaps(p) && slices.Contains(u.objects, codec.ObjectRef{Entity: o.entity, Object: o.ID}) && u.entities.Has(st.hasher.Sum64(key)) {
-			return true
+			return u
 		}
 	}
-	return false
+	return nil
+}
+
+func (u *unfinishedImport) cause() codec.Cause {
+	return codec.Cause{Why: api.WhyImportUnfinished, Period: u.period}
 }
 
 // repairImports removes from the unfinished imports a period that has been repaired for all entities.

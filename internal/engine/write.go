@@ -14,15 +14,15 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 	if st.hasBlocked && st.noteErasedMembers(u) {
 		s = st.findAgain(u)
 	}
+	if u.omitted != nil && (mode != noteInFill || !st.markBadField(u)) {
+		st.markOmitted(u)
+	}
 	if st.mayHaveStaleInputs(u) {
 		held = st.dropStaleInputs(u, mode)
 	}
 	// An event that is sent again may have another time, so any update may be one that is marked as missing.
 	if st.hasMissing && mode == noteInFill {
 		st.clearMarkOf(u)
-	}
-	if u.omitted != nil {
-		st.markOmitted(u)
 	}
 	if len(u.inputs) == 0 {
 		return held

@@ -64,6 +64,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	c.collectShards(s)
 	c.collectDataFiles(s, status)
 	c.collectStreams(s)
+	c.collectGaps(s)
 	c.collectThrottling(s)
 }
 

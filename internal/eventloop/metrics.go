@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -29,6 +30,7 @@ type metrics struct {
 	worked                    time.Duration
 	last                      [][2]uint64
 	readBuckets, writeBuckets []uint64
+	flagged                   flaggedSampler
 }
 
 type shardCounts struct{ reads, updates atomic.Uint64 }
@@ -37,7 +39,8 @@ type rates struct {
 	byShard           map[shardmap.ShardID]shardRates
 	readP99, writeP99 time.Duration
 	// busy is the share of their time in which the event loops worked.
-	busy float64
+	busy    float64
+	flagged []admin.FlaggedReads
 }
 
 type shardRates struct{ reads, updates float64 }
@@ -66,6 +69,7 @@ func newMetrics(n *Node) *metrics {
 		refusals:        counters("lately_refusals_total", "Requests, or updates of a hot entity, that were turned away.", "cause"),
 		unsaved:         counters("lately_unsaved_updates_total", "Logged updates that added nothing.", "outcome"),
 		byShard:         make([]shardCounts, shards), last: make([][2]uint64, shards), sampledAt: time.Now(),
+		flagged: flaggedSampler{node: n},
 	}
 	m.Refused(wire.Overloaded.String(), 0)
 	m.rates.Store(&rates{})
@@ -99,6 +103,7 @@ func (m *metrics) sample(loops *loopGroup) {
 	r := &rates{
 		byShard: map[shardmap.ShardID]shardRates{},
 		readP99: recentP99(m.readSeconds, &m.readBuckets), writeP99: recentP99(m.writeSeconds, &m.writeBuckets),
+		flagged: m.flagged.sample(seconds),
 	}
 	worked := time.Duration(loops.busy.Load())
 	r.busy, m.worked = (worked-m.worked).Seconds()/seconds/float64(max(loops.limit.Load(), 1)), worked

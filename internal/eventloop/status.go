@@ -48,9 +48,9 @@ func (n *Node) Status() admin.Report {
 			report.UnmergedBytes, report.DataFileBytes = c.Machine.Shard.UnmergedBytes(), c.Machine.DataBytes()
 			report.Schema = c.Machine.Shard.SchemaVersion()
 			report.LossIsOpen = c.Machine.Shard.LossIsOpen()
-			awaitsVouch, gap := c.Machine.Shard.Undone()
-			if report.AwaitsVouch = awaitsVouch; !gap.Empty() {
-				report.GapFrom, report.GapTo = gap.From, gap.To
+			report.AwaitsVouch = c.Machine.Shard.AwaitsVouch()
+			if c.Leads {
+				report.Gaps = describeGaps(c.Machine.Shard)
 			}
 			report.Marks = describeMarks(c.Machine.Shard.Marks())
 			report.SchemaInForce = c.Machine.Shard.SchemaInForce()
@@ -61,7 +61,7 @@ func (n *Node) Status() admin.Report {
 	for _, p := range from.Peers {
 		r.Peers = append(r.Peers, admin.PeerReport{ID: p.ID, SilentMs: p.Silent.Milliseconds(), ClockAheadMs: p.ClockAheadMs})
 	}
-	r.Hottest = n.server.Hottest()
+	r.Hottest, r.Flagged = n.server.Hottest(), rates.flagged
 	return r
 }
 

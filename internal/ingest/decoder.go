@@ -23,6 +23,9 @@ type Decoder struct {
 
 // NewDecoder checks the mapping against the schema.
 func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
+	if err := m.Carries.Check(s); err != nil {
+		return nil, fmt.Errorf("--carries: %w", err)
+	}
 	m = m.Merged()
 	p, err := newPlan(s, m, newEffects(m))
 	switch {
@@ -60,6 +63,9 @@ func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []
 	d.wasBuilt = d.json.doubt == nil
 	if err = cmp.Or(d.json.findDoubt(), err); d.json.skipsBuilt(err) {
 		err = NoEventError{Change: Update, keepsID: true, InDoubt: true}
+	}
+	if err == nil {
+		err = d.checkCarried()
 	}
 	_, d.isKeyless = errors.AsType[KeylessError](err)
 	return event, err

@@ -123,6 +123,9 @@ func (p *plan) addNeeds() {
 	p.values = append(p.values, Value{ChangeMark, hashSettings(flatten)})
 	p.expected, p.nonNull = p.newValueSet(), p.newValueSet()
 	for i, value := range p.values {
+		if i < len(p.schema.Fields) && p.isNeverCarried(value.Name) {
+			continue
+		}
 		if value.Name != "" && !slices.Contains(p.Absent, value.Name) {
 			p.expected.add(i)
 		}

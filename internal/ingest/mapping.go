@@ -62,6 +62,8 @@ type Mapping struct {
 	AlsoNeeded func(schema.Row) []schema.FieldID `yaml:"-"`
 	// UnreadableIsJunk says that a stream's occasional record with no readable key is no event.
 	UnreadableIsJunk bool `yaml:"-"`
+	// Carries says which events a stream has. Any other is invalid.
+	Carries schema.Declaration `yaml:"-"`
 	// BesideStreams says that the events go to a cluster which consumes a stream, or may have done so.
 	BesideStreams bool `yaml:"-"`
 	// BesideOtherImports says that other commands may save the same rows' earlier or later changes.

@@ -281,6 +281,9 @@ func (e envelope) isInRow(column string) bool {
 	return slices.ContainsFunc(strings.Split(column, "."), func(name string) bool { return name == "after" || name == "data" })
 }
 
+// IsUpdate reports whether the last record is the update of a row, whose ID may be one that the row has had before.
+func (d *Decoder) IsUpdate() bool { return d.json.change == Update }
+
 // MayRepeatID follows a Decode that gave a valid event. It reports whether that is an update whose record doesn't have the row
 // before it. If the cluster has its ID already, the row had that ID before, so the update is no event.
 func (d *Decoder) MayRepeatID() bool { return d.json.idChange == idMayStay }

@@ -84,7 +84,8 @@ func (s *Server) vet(rights wire.Rights, shard shardmap.ShardID, command []byte)
 	switch kind {
 	case codec.KindLive, codec.KindImport, codec.KindImportStep, codec.KindCutoff, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact, codec.KindErasure:
 	case codec.KindBlock, codec.KindVouch, codec.KindBackedUp, codec.KindMarkMissing, codec.KindExtendLoss, codec.KindSourceStopped:
-	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindMoveStream, codec.KindRetireStream, codec.KindNoteLacks, codec.KindSaveTally:
+	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindMoveStream, codec.KindRetireStream:
+	case codec.KindNoteLacks, codec.KindNoteCarriedLacks, codec.KindMarkRejected, codec.KindSaveTally:
 	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd, codec.KindFollow:
 		m := s.shards.Load()
 		if !m.Restoring {

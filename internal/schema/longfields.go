@@ -120,17 +120,18 @@ func (s *Schema) omissionsOf(entity *Entity, row Row, long LongFields) (names []
 	}
 	for _, o := range entity.AllObjects() {
 		if _, lacks := s.TakesLongRow(&o, row); lacks {
-			names = append(names, omissionName(entity.Name, o.Name))
+			names = append(names, FullName(entity.Name, o.Name))
 		}
 	}
 	return names
 }
 
-func omissionName(entity, object string) string { return entity + "." + cmp.Or(object, "seen") }
+// FullName names an object as card.spend does, and an entity's own times as card.seen.
+func FullName(entity, object string) string { return entity + "." + cmp.Or(object, "seen") }
 
 // GoesWithout reports whether ExplainLongFields has listed an object, or an entity's `seen` if object is empty.
 func GoesWithout(result *api.Result, entity, object string) bool {
-	return slices.Contains(result.NotSavedFor, omissionName(entity, object))
+	return slices.Contains(result.NotSavedFor, FullName(entity, object))
 }
 
 // LacksEvent reports whether a value should count the event of a result, and asks an object that goes without it.

@@ -71,6 +71,8 @@ def test_a_batch_says_which_results_to_trust(as_role: Connect) -> None:
     results = as_role("read").check_batch("pay", ({"card": card} for card in cards))
     assert [(checked["tries"], checked.trusted) for checked in results] == [(1, True), (0, True), (2, False)]
     assert list(results[2].doubts) == ["shops"]
+    cause = results[2].causes["shops"]
+    assert (cause.code, cause.source, cause.until) == ("max_members", "card.shops", None) and cause.from_
     with pytest.raises(lately.Error, match="too_large"):
         as_role("read").check_batch("pay", [{"card": "c"}] * 1001)
 
@@ -93,6 +95,7 @@ def test_plain_questions_are_answered_under_their_names(as_role: Connect) -> Non
     assert answers.explain["spend"].from_ == event["time"]
     assert answers.errors["total"].code == "overflow" and "max_members" in answers.incomplete["shops"]
     assert not answers.trusted and {"shops", "total"} <= set(answers.doubts)
+    assert [answers.causes[name].code for name in ("shops", "total")] == ["max_members", "unanswered"]
     assert client.ask({"spend": questions["spend"]}).trusted
     with pytest.raises(lately.Error, match="member: is empty"):
         client.ask({"known": lately.Question("card", card, "shops", window="1h", member=event.get("no such", None))})

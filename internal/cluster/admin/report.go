@@ -7,6 +7,8 @@ type Report struct {
 	Vitals
 	Copies []CopyReport `json:"copies"`
 	Peers  []PeerReport `json:"peers"`
+
+	Flagged []FlaggedReads `json:"flagged,omitempty"`
 }
 
 // Vitals are a node's figures as a whole. Rates and waits are of the last few seconds.
@@ -84,9 +86,8 @@ type CopyReport struct {
 	Marks      []ShardMark `json:"marks,omitempty"`
 	// AwaitsVouch says that a restore, a promotion or a recovery may have undone imports, repairs or erasures.
 	AwaitsVouch bool `json:"awaits_vouch,omitempty"`
-	// GapFrom and GapTo bound the events that those have lost and that no repair has loaded yet, in Unix milliseconds.
-	GapFrom int64 `json:"gap_from,omitempty"`
-	GapTo   int64 `json:"gap_to,omitempty"`
+	// Gaps are only in a primary's report.
+	Gaps []Gap `json:"gaps,omitempty"`
 
 	// Wait is a replica.Wait: why the copy doesn't do its part, or empty if it does.
 	Wait     string            `json:"wait,omitempty"`

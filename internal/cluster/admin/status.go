@@ -41,8 +41,10 @@ type Status struct {
 	UpgradeWaitsFor []string    `json:"upgrade_waits_for,omitempty"`
 
 	Condition Condition `json:"condition"`
-	// LacksEvents says that a gap, a mark or a stream's lag affects answers, which Condition leaves out. A note names the cure.
+	// LacksEvents says that answers are affected by Gaps or by a stream's lag, which Condition leaves out.
 	LacksEvents bool `json:"lacks_events,omitempty"`
+	// Gaps has the one that flags the most reads first.
+	Gaps []Gap `json:"gaps,omitempty"`
 	// Summary is a sentence or two, and Notes are what an operator should know, the most urgent first.
 	Summary string   `json:"summary"`
 	Notes   []string `json:"notes"`

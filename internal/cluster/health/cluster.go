@@ -77,15 +77,12 @@ func (s *Survey) Status() *admin.Status {
 		status.Nodes = append(status.Nodes, node)
 	}
 	s.summarize(status)
-	noteMarks(status)
 	noteStreams(status)
 	s.noteUpgrade(status)
 	noteOutdatedBackup(status)
 	s.noteArchive(status)
 	s.noteFollower(status)
-	if notes := s.gapNotes(); notes != nil {
-		status.Notes, status.LacksEvents = append(status.Notes, notes...), true
-	}
+	s.noteGaps(status)
 	if status.LacksEvents && status.Condition != admin.Waiting && !s.m.IsStandby() {
 		status.Summary += " Some answers may lack events."
 	}

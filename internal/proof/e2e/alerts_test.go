@@ -65,7 +65,10 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	valueOf(consume.Shards{Cluster: data}.Register(t.Context(), describe, &consume.Settings{Name: "payments", Disjoint: true}))
 	card := &data.Codec().Schema().Entities[0]
 	lack := codec.Lack{Value: codec.NeededValue{Name: "amount"}, Object: codec.ObjectRef{Entity: card.ID, Object: card.Objects[0].ID}, Period: codec.Period{To: time.Now().UnixMilli()}}
-	valueOf(data.Submit(t.Context(), 0, (&codec.StreamLacks{Stream: "payments", Noted: []codec.Lack{lack}}).Command()))
+	for shard := range 3 {
+		valueOf(data.Submit(t.Context(), shard, (&codec.StreamLacks{Stream: "payments", Noted: []codec.Lack{lack}}).Command()))
+	}
+	call(0, http.MethodPost, "/v1/checks/checkout", token, `{"event":`+event+`}`)
 	backup := cluster.Command(t.Context(), "backup", filepath.Join(t.TempDir(), "backup"), "--addr", cluster.Addrs()[0], "--token", token, "--ca", filepath.Join(certs, security.CAFile))
 	if out, err := backup.CombinedOutput(); err != nil {
 		t.Fatalf("the backup failed with %v:\n%s", err, out)

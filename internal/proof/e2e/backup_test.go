@@ -149,7 +149,9 @@ func TestAnOutdatedBackupIsReportedAndItsRestoreWaitsForTheOperatorsWord(t *test
 		t.Errorf("vouching printed %q", out)
 	}
 	restored.awaitNote(`run "lately vouch"`, false)
-	restored.awaitNote(repair, true)
+	if status := restored.lately("status"); !strings.Contains(status, "Gap restore, from") || !strings.Contains(status, repair) {
+		t.Errorf("the status lacks %q:\n%s", repair, status)
+	}
 }
 
 // takeShards gives a backup some shards of another, as if it had copied those at that time.

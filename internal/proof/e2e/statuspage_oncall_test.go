@@ -133,6 +133,7 @@ func TestThePagesOfBothRegionsTellOfAPromotion(t *testing.T) {
 	show(west)
 	b.await("#notes", "lately vouch")
 	b.await("#verdict.warn", "Some answers may lack events.")
+	b.await("#gaps", "lately repair --from")
 	askOnPage(b, "c", "spend", "")
 	b.await("#answer", "Incomplete: the cluster was restored or promoted")
 	b.keep("promoted.png")

@@ -8,7 +8,6 @@ import (
 
 	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // wantOrFlag reports a complete answer about the last day that isn't the true one.
@@ -35,30 +34,6 @@ func TestAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead(t *testing.T) {
 		c.wantOrFlag(t, "device", p.device, "uses", 1)
 		c.wantOrFlag(t, "device", p.device, "spend", 100)
 	}
-}
-
-// wantCompleteCount reports to bug if c1's count of the last day is flagged, and fails the test if it is wrong.
-func (c *cluster) wantCompleteCount(bug testing.TB, want int64) {
-	bug.Helper()
-	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "n", Window: api.Day})
-	if got.Value != want {
-		c.t.Fatalf("got %d, want %d", got.Value, want)
-	}
-	if !got.Complete {
-		bug.Errorf("the count lacks nothing, and is flagged: %s", got.Reason)
-	}
-}
-
-func TestKnownADeadLettersFlagOutlastsItsCorrection(t *testing.T) {
-	bug := knownbug.Open(t, "a-dead-letter-flags-whole-windows")
-	s := streamOfCards(t, codec.NewestRules)
-	sent := s.now
-	for _, amount := range []string{"1.5", "150"} {
-		s.appendRecord(0, fmt.Sprintf(`{"id":"p","time":%d,"card":"c1","amount":%s}`, sent, amount), s.now)
-		s.passAndCatchUp(second)
-	}
-	s.passAndCatchUp(hour)
-	s.wantCompleteCount(bug, 1)
 }
 
 func TestKnownAnUnwatchedElectionCutsUnreadRecords(t *testing.T) {

@@ -170,7 +170,7 @@ func TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsInvalid(t *testing.T) {
 	s.live(p)
 	s.appendInvalid(p)
 	s.catchUp()
-	s.want("c1", "count", hour, "1?")
+	s.want("c1", "count", hour, 1) // the card has an event of that ID
 	s.restore(b)
 	s.mayLose = true
 	s.vouch("payments")
@@ -411,7 +411,7 @@ func TestABackdatedRecordIsLateIfItProvablyArrivedLate(t *testing.T) {
 }
 
 func TestAnImportNamesTheRepairForLateRecordsThatStayFlagged(t *testing.T) {
-	for count, wereSaved := range map[int]bool{20: true, 3000: false} {
+	for count, wereSaved := range map[int]bool{20: true, 7000: false} {
 		s := carryingStream(t)
 		late := series("late", count, 10, s.now-hour)
 		if wereSaved {

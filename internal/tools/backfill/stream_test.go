@@ -180,6 +180,7 @@ func (s *stream) describe(context.Context) (*consume.Topic, error) {
 func (s *stream) start() *consumer {
 	ctx, shards := s.t.Context(), consume.Shards{Cluster: s.cluster, AtOnce: 1}
 	topic, _ := s.describe(ctx)
+	s.settings.Declares, s.settings.Declaration = s.Map().Rules >= codec.RulesV7, s.mapping.Carries
 	_, err := shards.Register(ctx, s.describe, &s.settings)
 	s.must(err)
 	c := &consumer{Feed: consume.NewFeed(shards, topic, &s.settings), topic: s.topicID, epochs: [2]int32{s.logs[0].epoch(), s.logs[1].epoch()}}

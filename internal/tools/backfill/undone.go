@@ -41,7 +41,8 @@ func (j *Job) beginBackup(ctx context.Context) (finish func(context.Context) err
 // Vouch confirms that the operator has repeated every undone import, repair and erasure, so that older windows can be complete
 // again. It returns how many shards were waiting for that.
 //
-// streams, if not empty, are all those that the operator has, and the events that they bring then end a restore's gap.
+// streams, if not empty, are all those that the operator has, and the events that they bring then end a restore's gap,
+// and from then on the marks of events that were lost while pending, or given up.
 func Vouch(ctx context.Context, cluster Cluster, streams ...string) (shards int, _ error) {
 	return NewJob(cluster, nil, nil, Options{}).vouch(ctx, streams...)
 }
@@ -63,10 +64,12 @@ func (j *Job) vouch(ctx context.Context, streams ...string) (shards int, _ error
 			awaited = awaited.Hull(lossOf(ledger, codec.GapRestore)).Hull(lossOf(ledger, codec.GapLoss))
 			command = codec.VouchForStreams
 		}
-		if awaited.Empty() {
+		switch {
+		case !awaited.Empty():
+			waiting.Add(1)
+		case len(streams) == 0:
 			return nil
 		}
-		waiting.Add(1)
 		return s.command(ctx, command(awaited.To))
 	})
 	return int(waiting.Load()), err

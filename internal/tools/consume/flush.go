@@ -82,6 +82,7 @@ func (f *Feed) fill(out *sender, shard int, heartbeat bool) (full bool) {
 	out.builder.ResetLive(f.codec)
 	out.sent, out.progress = out.sent[:0], codec.Progress{
 		Stream: f.stream, Disjoint: f.settings.Disjoint, Stretches: out.progress.Stretches[:0], Offsets: out.progress.Offsets[:0],
+		MarksRejections: f.Rules() >= codec.RulesV7,
 	}
 	partitions := f.assigned()
 	out.turn++

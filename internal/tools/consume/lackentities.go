@@ -38,9 +38,12 @@ func (r *Reader) entitiesOf(lack ingest.Lack) (entities []lackingEntity) {
 }
 
 // split returns the lacks of all entities, and for each shard those of some of its entities.
-func (l lackPeriods) split() (ofAll []codec.Lack, byShard map[int][]codec.Lack) {
+func (l lackPeriods) split(areCarried bool) (ofAll []codec.Lack, byShard map[int][]codec.Lack) {
 	periods, hashes := lackPeriods{}, map[lackKey][]uint64{}
 	for key, period := range l {
+		if key.isCarried != areCarried {
+			continue
+		}
 		hash := key.entity.hash
 		key.entity.hash = 0
 		periods.add(key, period)

@@ -18,9 +18,10 @@ import (
 // the value are incomplete. The notes depend on no count, so it doesn't matter which consumer reads the record.
 
 type lackKey struct {
-	value  codec.NeededValue
-	object codec.ObjectRef
-	entity lackingEntity
+	value     codec.NeededValue
+	object    codec.ObjectRef
+	entity    lackingEntity
+	isCarried bool // see codec.StreamLacks.AreCarried
 }
 
 // lackPeriods spans the times of the events that have lacked each value.
@@ -38,7 +39,13 @@ type foundLacks struct {
 
 type foundLack struct {
 	ingest.Lack
-	entity lackingEntity
+	entity    lackingEntity
+	isCarried bool
+}
+
+// fitsDeclaration reports whether the stream has a declaration, which nothing that could be read of the last record contradicts.
+func (r *Reader) fitsDeclaration() bool {
+	return len(r.mapping.Carries) > 0 && (!r.wasDecoded || !r.decoder.ContradictsCarries())
 }
 
 // addLacks follows encode.
@@ -58,7 +65,7 @@ func (r *Reader) addLacksIn(period codec.Period, lacks []ingest.Lack, record *kg
 		}
 		periods := r.lacks[len(r.lacks)-1].periods
 		for _, entity := range r.entitiesOf(lack) {
-			found := foundLack{lack, entity}
+			found := foundLack{lack, entity, r.fitsDeclaration()}
 			periods[found] = periods[found].Hull(toWholeMinute(period))
 		}
 	}
@@ -77,7 +84,7 @@ func (r *Reader) addUndated(period codec.Period, lack ingest.Lack, entities ...l
 		if !r.listsEntities {
 			entity = lackingEntity{}
 		}
-		found := foundLack{lack, entity}
+		found := foundLack{lack, entity, r.fitsDeclaration()}
 		r.undated[found] = r.undated[found].Hull(toWholeMinute(period))
 	}
 }
@@ -90,7 +97,7 @@ func (f *Feed) noteFoundLacks(ctx context.Context, found []foundLacks, undated m
 			lack.Name += lack.Kind
 		}
 		value := codec.NeededValue{Name: prefix + lack.Name, Source: lack.Source}
-		periods.add(lackKey{value, codec.ObjectRef{Entity: lack.Entity, Object: lack.Object}, lack.entity}, period)
+		periods.add(lackKey{value, codec.ObjectRef{Entity: lack.Entity, Object: lack.Object}, lack.entity, lack.isCarried}, period)
 	}
 	for _, some := range found {
 		for lack, period := range some.periods {
@@ -135,25 +142,17 @@ func (f *Feed) noteLacks(ctx context.Context, found lackPeriods) error {
 	defer n.mu.Unlock()
 	unsent := lackPeriods{}
 	for key, period := range found {
-		if !n.noted[key].Covers(period) && !n.noted[lackKey{value: key.value, object: key.object}].Covers(period) {
+		if !n.noted[key].Covers(period) && !n.noted[lackKey{value: key.value, object: key.object, isCarried: key.isCarried}].Covers(period) {
 			unsent.add(key, period)
 		}
 	}
 	if len(unsent) == 0 {
 		return nil
 	}
-	ofAll, byShard := unsent.split()
-	err := f.shards.each(ctx, func(ctx context.Context, shard int) error {
-		for some := range slices.Chunk(slices.Concat(ofAll, byShard[shard]), codec.MaxLacks) {
-			lacks := codec.StreamLacks{Stream: f.settings.Name, Noted: some}
-			if err := submitOK(ctx, f.shards, shard, lacks.Command()); err != nil {
-				return err
-			}
+	for _, areCarried := range [...]bool{false, true} {
+		if err := f.sendLacks(ctx, unsent, areCarried); err != nil {
+			return err
 		}
-		return nil
-	})
-	if err != nil {
-		return err
 	}
 	taken := codec.Period{To: f.now.Load() + 2*maxEarliness} // a shard notes no time far ahead of its own
 	for key, period := range unsent {
@@ -164,6 +163,20 @@ func (f *Feed) noteLacks(ctx context.Context, found lackPeriods) error {
 	}
 	n.isFull.Store(len(n.noted) >= maxListedLacks)
 	return nil
+}
+
+// sendLacks sends those of the lacks whose records fit the stream's declaration, or the others.
+func (f *Feed) sendLacks(ctx context.Context, found lackPeriods, areCarried bool) error {
+	ofAll, byShard := found.split(areCarried)
+	return f.shards.each(ctx, func(ctx context.Context, shard int) error {
+		for some := range slices.Chunk(slices.Concat(ofAll, byShard[shard]), codec.MaxLacks) {
+			lacks := codec.StreamLacks{Stream: f.settings.Name, Noted: some, AreCarried: areCarried}
+			if err := submitOK(ctx, f.shards, shard, lacks.Command()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // ExplainLacks ends the flags of the lacks that a Reader's mapping explains.

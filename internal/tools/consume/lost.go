@@ -47,7 +47,7 @@ func (f *Feed) redate(e *event) []codec.Update {
 	return updates
 }
 
-// markRejections sends the shards the marks in r.missed, and those of the late and the doubtful rejections. A late event is marked
+// markRejections sends the shards the marks in r.rejected and r.missed, and those of the late and the doubtful rejections. A late event is marked
 // by its ID, so that an import of it ends the mark.
 func (f *Feed) markRejections(ctx context.Context, r *Reader, p *partition, rejections []Rejection) error {
 	if len(rejections) == 0 {
@@ -58,7 +58,9 @@ func (f *Feed) markRejections(ctx context.Context, r *Reader, p *partition, reje
 		switch rejection := &rejections[i]; {
 		case rejection.Err.Code == api.CodeTooLate:
 			for _, u := range f.redate(rejection.event) {
-				f.codec.AddMissing(&r.missed[u.Shard], u)
+				late := rejectedUpdate(u.Data, atOwnTime(u.Data), codec.AllObjects)
+				late.ID, late.IsLate = idOf(u.Data), true
+				r.rejected[u.Shard] = append(r.rejected[u.Shard], late)
 			}
 			f.logLate(rejection)
 		case rejection.doubtful:
@@ -72,7 +74,7 @@ func (f *Feed) markRejections(ctx context.Context, r *Reader, p *partition, reje
 		}
 	}
 	if !undated.Empty() {
-		if err := f.noteLacks(ctx, lackPeriods{{value: codec.UnreadableTime}: undated}); err != nil {
+		if err := f.noteLacks(ctx, lackPeriods{{value: codec.UnreadableTime, isCarried: len(r.mapping.Carries) > 0}: undated}); err != nil {
 			return err
 		}
 	}
@@ -81,7 +83,7 @@ func (f *Feed) markRejections(ctx context.Context, r *Reader, p *partition, reje
 			err = f.shards.advance(ctx, shard, f.stream, codec.OnlyLoss(p.number, everywhere))
 		}
 		if err == nil {
-			err = f.markMissing(ctx, shard, &r.missed[shard])
+			err = f.markMissing(ctx, shard, r.rejected[shard], &r.missed[shard])
 		}
 		return err
 	})

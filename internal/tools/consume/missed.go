@@ -21,7 +21,7 @@ func (f *Feed) addMissed(ctx context.Context, r *Reader, p *partition, rejection
 	period := f.periodOf(e, r.time)
 	if rejection.Err.Code == api.CodeTooEarly {
 		for _, u := range e.untimely {
-			r.missed[u.Shard].AddSpan(f.spanOf(u.Data, codec.AllObjects, period))
+			r.addRejected(u, rejectedUpdate(u.Data, period, codec.AllObjects))
 		}
 	}
 	if rejection.Err.Code == api.CodeInvalid {
@@ -40,21 +40,21 @@ func (f *Feed) addMissed(ctx context.Context, r *Reader, p *partition, rejection
 	_, isKeyless := errors.AsType[ingest.KeylessError](cause)
 	targets, lacks := r.missedObjects(isKeyless)
 	r.addLacksIn(period, lacks, e.Record, rejections)
-	lookups := r.encoder.AppendLookups(nil, &r.last)
-	f.addMissedByLaterObjects(r, lookups, lacks, period)
+	var lookups []codec.Update
+	if r.wasDecoded {
+		lookups = r.encoder.AppendLookups(nil, &r.last)
+		r.addMissedByLaterObjects(lookups, lacks, period)
+	}
 	undated := !isTime(r.time) && f.Rules() >= codec.RulesV7
 	for _, u := range lookups {
+		lacking := rejectedUpdate(u.Data, period, codec.LaterObjects(u.Entity))
 		for _, target := range targets {
-			if target.Entity != u.Entity {
-				continue
-			}
-			span := f.spanOf(u.Data, codec.OnlyObject(target.Object), period)
-			r.missed[u.Shard].AddSpan(span)
-			if undated {
-				rejection.isUndated = true
-				r.addUndated(period, ingest.Lack{Entity: target.Entity, Object: target.Object}, lackingEntity{true, u.Shard, span.Entity})
+			if target.Entity == u.Entity {
+				lacking.Objects, lacking.IsUndated = append(lacking.Objects, codec.OnlyObject(target.Object)), undated
 			}
 		}
+		rejection.isUndated = rejection.isUndated || lacking.IsUndated
+		r.addRejected(u, lacking)
 	}
 	for i := 0; undated && i < len(lacks); i++ {
 		r.addUndated(period, lacks[i], r.entitiesOf(lacks[i])...)
@@ -83,16 +83,10 @@ func (f *Feed) periodOf(e *event, ownTime int64) codec.Period {
 	return period
 }
 
-// addMissedByLaterObjects leaves the marks that an object inherits when it is filled. That inherits lacks too.
-func (f *Feed) addMissedByLaterObjects(r *Reader, lookups []codec.Update, lacks []ingest.Lack, period codec.Period) {
-	if !r.wasDecoded {
-		return
-	}
+// addMissedByLaterObjects leaves the marks of unknown entities that an object inherits when it is filled. That inherits lacks too.
+func (r *Reader) addMissedByLaterObjects(lookups []codec.Update, lacks []ingest.Lack, period codec.Period) {
 	if len(lookups) == 0 && !r.decoder.IsJunk() { // a fill asks every shard, so one is enough
 		r.missed[0].AddSpan(codec.MissingSpan{Entity: codec.AllEntities, Object: codec.LaterTypes, Period: period})
-	}
-	for _, u := range lookups {
-		r.missed[u.Shard].AddSpan(f.spanOf(u.Data, codec.LaterObjects(u.Entity), period))
 	}
 	for _, entity := range r.decoder.UnknownKeys() {
 		if !slices.ContainsFunc(lacks, func(l ingest.Lack) bool { return l.Entity == entity }) {
@@ -114,34 +108,70 @@ func (r *Reader) missedObjects(isKeyless bool) ([]ingest.Target, []ingest.Lack) 
 	return r.decoder.Missed()
 }
 
-func (f *Feed) spanOf(update []byte, object codec.MissingObject, period codec.Period) codec.MissingSpan {
+// rejectedUpdate describes what an update's entity lacks. No save ends that until it gets an ID.
+func rejectedUpdate(update []byte, period codec.Period, object codec.MissingObject) codec.RejectedUpdate {
 	key, _, _ := codec.SplitUpdate(update)
-	return codec.MissingSpan{Entity: f.codec.EntityHash(key), Object: object, Period: period}
+	return codec.RejectedUpdate{Key: key, Period: period, Objects: []codec.MissingObject{object}}
+}
+
+func idOf(update []byte) []byte {
+	_, body, _ := codec.SplitUpdate(update)
+	return body[:codec.IDBytes]
+}
+
+func atOwnTime(update []byte) codec.Period {
+	_, _, time := codec.SplitUpdate(update)
+	return codec.Period{From: time, To: time + 1}
+}
+
+// addRejected leaves in r what an entity lacks of the last record. It names the event, so that a correction ends the mark, unless the ID
+// is unreadable or may be that of the row's earlier event.
+func (r *Reader) addRejected(u codec.Update, lacking codec.RejectedUpdate) {
+	if r.last.ID != "" && !r.decoder.IsUpdate() {
+		lacking.ID = idOf(u.Data)
+	}
+	r.rejected[u.Shard] = append(r.rejected[u.Shard], lacking)
 }
 
 // markConflicts follows a shard's answer to a stretch, and goes before that shard passes the updates that it has rejected. Only
 // a shard can tell that a record reuses an ID for other values, or that it and its timestamp are both too early.
 func (f *Feed) markConflicts(ctx context.Context, sent sentStretch, shard int, outcomes []codec.Outcome) error {
-	var missing codec.Missing
+	var missing []codec.RejectedUpdate
 	for i, u := range sent.updates {
 		switch {
 		case outcomes[i] == codec.IDConflict && !u.mayRepeatID:
-			_, _, time := codec.SplitUpdate(u.data)
-			missing.AddSpan(f.spanOf(u.data, codec.AllObjects, codec.Period{From: time, To: time + 1}))
+			missing = append(missing, rejectedUpdate(u.data, atOwnTime(u.data), codec.AllObjects))
 		case outcomes[i] == codec.TooEarly: // its producer's clock is wrong, so it happened when its record came
-			missing.AddSpan(f.spanOf(u.data, codec.AllObjects, lostSince(u.before.Clock)))
+			early := rejectedUpdate(u.data, lostSince(u.before.Clock), codec.AllObjects)
+			if u.step == nil && !u.mayRepeatID {
+				early.ID = idOf(u.data)
+			}
+			missing = append(missing, early)
 		}
 	}
-	if !missing.IsEmpty() {
+	if len(missing) > 0 {
 		const cause = "records reuse IDs for other values, or their producer's clock is fast"
 		if _, logged := f.skipsLogged.LoadOrStore(cause, true); !logged {
 			f.Log.Error(cause+"; the stream goes on, and their entities' windows are incomplete until a repair", "partition", sent.partition.number)
 		}
 	}
-	return f.markMissing(ctx, shard, &missing)
+	return f.markMissing(ctx, shard, missing, new(codec.Missing))
 }
 
-func (f *Feed) markMissing(ctx context.Context, shard int, missing *codec.Missing) error {
+// markMissing tells a shard what its entities lack. missing has the marks of unknown ones, and before RulesV7 takes the others too.
+func (f *Feed) markMissing(ctx context.Context, shard int, rejected []codec.RejectedUpdate, missing *codec.Missing) error {
+	if f.Rules() < codec.RulesV7 {
+		for i := range rejected {
+			f.codec.AddRejected(missing, &rejected[i])
+		}
+		rejected = nil
+	}
+	for some := range slices.Chunk(rejected, codec.MaxRejectedUpdates) {
+		command := codec.Rejected{Stream: f.settings.Name, Updates: some}
+		if err := submitOK(ctx, f.shards, shard, command.Command()); err != nil {
+			return err
+		}
+	}
 	if missing.IsEmpty() {
 		return nil
 	}

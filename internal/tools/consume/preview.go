@@ -72,6 +72,9 @@ func Preview(ctx context.Context, config *Config, count int, show, note func(lin
 	if lacked := s.trial.Lacked(); len(lacked) > 0 {
 		note("records lack " + strings.Join(lacked, ", ") + ", so the objects that need those values would be incomplete. " + ingest.AdviceOnLacks(lacked))
 	}
+	if err == nil {
+		err = s.previewDeclaration(ctx, note)
+	}
 	if !errors.Is(fetches.Err(), errPollIsFull) {
 		err = errors.Join(err, fetches.Err())
 	}

@@ -73,7 +73,8 @@ type Reader struct {
 	byShard, untimely [][]update
 	lacks             []foundLacks               // of those records, in their order
 	undated           map[foundLack]codec.Period // of those that are rejected and have no readable time
-	missed            []codec.Missing            // by shard: the marks of those that are rejected
+	rejected          [][]codec.RejectedUpdate   // by shard: what the entities of those that are rejected lack
+	missed            []codec.Missing            // by shard: what unknown entities lack of them
 }
 
 // NewReader checks the mapping against the schema.
@@ -84,7 +85,7 @@ func NewReader(c *codec.Codec, mapping *ingest.Mapping, format Format) (*Reader,
 	}
 	format.ignore = mapping.Merged().Ignore
 	r := &Reader{decoder: decoder, format: format, codec: c, encoder: c.NewEncoder(), byShard: make([][]update, c.Shards()), untimely: make([][]update, c.Shards())}
-	r.mapping, r.missed = mapping, make([]codec.Missing, c.Shards())
+	r.mapping, r.missed, r.rejected = mapping, make([]codec.Missing, c.Shards()), make([][]codec.RejectedUpdate, c.Shards())
 	r.columns = slices.DeleteFunc(decoder.Columns(), func(column string) bool { return !strings.HasPrefix(column, "kafka:") })
 	return r, nil
 }
@@ -158,6 +159,7 @@ func (r *Reader) encode(ctx context.Context, e *event, arrivedAfter int64) (unti
 func (r *Reader) reset() {
 	r.lacks, r.undated = nil, nil
 	clear(r.missed)
+	clear(r.rejected)
 	for shard := range r.byShard {
 		r.byShard[shard] = slices.Delete(r.byShard[shard], 0, len(r.byShard[shard]))
 		r.untimely[shard] = nil

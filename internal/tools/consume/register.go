@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -71,6 +72,10 @@ type Settings struct {
 	Mirror bool
 	// MirroredUntil is the operator's word that the first topic got no record after this time, and that the mirror has all the others.
 	MirroredUntil time.Time
+
+	// Declares says that the shards have RulesV7, and are to be told Declaration: the Carries of the consumers' mapping.
+	Declares    bool
+	Declaration schema.Declaration
 }
 
 // ErrMoved says that the shards are no longer where the consumer thought. It has to start again from their offsets.
@@ -106,7 +111,7 @@ func query(ctx context.Context, cluster Cluster, shard int, q codec.Inspection) 
 }
 
 func inspect(ctx context.Context, cluster Cluster, shard int) (*codec.Streams, error) {
-	answer, err := query(ctx, cluster, shard, codec.Inspection{Kind: codec.InspectStreams, Batch: []byte{1}}) // with UnblockedBefore
+	answer, err := query(ctx, cluster, shard, codec.Inspection{Kind: codec.InspectStreams, Batch: []byte(codec.WithDeclarations)})
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +194,11 @@ func (s Shards) Register(ctx context.Context, describe func(context.Context) (*T
 		if old := held[shard].Named(settings.Name); old != nil {
 			replaces = old.ID
 		}
-		switch outcomes, err := submit(ctx, s, shard, command(proposed, replaces)); {
+		opening := command(proposed, replaces)
+		if settings.Declares {
+			opening = codec.Declaring(opening, settings.Declaration)
+		}
+		switch outcomes, err := submit(ctx, s, shard, opening); {
 		case err != nil:
 			return err
 		case outcomes[0] == codec.Invalid:

@@ -60,7 +60,7 @@ func (f *Feed) markReturns(ctx context.Context, out *sender, shard int) error {
 	if err != nil {
 		return err
 	}
-	missing := make([]codec.Missing, f.codec.Shards())
+	missing := make([][]codec.RejectedUpdate, f.codec.Shards())
 	for _, s := range steps {
 		if !s.leadsBack && !marked[nameOf(s.data).key] {
 			continue
@@ -68,15 +68,14 @@ func (f *Feed) markReturns(ctx context.Context, out *sender, shard int) error {
 		for i, dropped := range s.step.updates {
 			// If this step follows a return, then so did the row's earlier event, which has left a mark on each of its entities.
 			if key := nameOf(dropped.Data).key; s.leadsBack || marked[key] || !s.step.keepsKey[i] {
-				_, _, time := codec.SplitUpdate(dropped.Data)
-				missing[dropped.Shard].AddSpan(f.spanOf(dropped.Data, codec.AllObjects, codec.Period{From: time, To: time + 1}))
+				missing[dropped.Shard] = append(missing[dropped.Shard], rejectedUpdate(dropped.Data, atOwnTime(dropped.Data), codec.AllObjects))
 				marked[key] = true
 			}
 		}
 		f.logReturn(s.update)
 	}
 	for other := range missing {
-		if err := f.markMissing(ctx, other, &missing[other]); err != nil {
+		if err := f.markMissing(ctx, other, missing[other], new(codec.Missing)); err != nil {
 			return err
 		}
 	}

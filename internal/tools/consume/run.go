@@ -155,6 +155,10 @@ func (s *session) register(ctx context.Context) error {
 			return fmt.Errorf("--dead-letter: %w", err)
 		}
 	}
+	if err := s.checkDeclaration(ctx); err != nil {
+		return err
+	}
+	s.Declares, s.Declaration = s.cluster.Map().Rules >= codec.RulesV7, s.Mapping.Carries
 	s.HeldIDs = heldIDs(s.IDMemory, s.cluster.Map())
 	replaced, err := s.shards.Register(ctx, s.findStart, &s.Settings)
 	if replaced {

@@ -55,6 +55,9 @@ func Status(out io.Writer, status *admin.Status, shards bool) error {
 	for _, note := range status.Notes {
 		fmt.Fprintln(table, "-", note)
 	}
+	for i := range status.Gaps {
+		fmt.Fprint(table, describeGap(&status.Gaps[i]))
+	}
 	return table.Flush()
 }
 

@@ -51,6 +51,15 @@ func (e *Encoder) trust(checked *api.CheckResult) {
 		return
 	}
 	e.byName(`,"trusted":false,"doubts":`, checked, isDoubted, func(e *Encoder, answer *api.Answer) { e.quoted(answer.Doubt()) })
+	e.byName(`,"causes":`, checked, isDoubted, (*Encoder).cause)
+}
+
+func (e *Encoder) cause(answer *api.Answer) {
+	cause := answer.Cause()
+	e.text(`{"code":`, cause.Code)
+	e.text(`,"source":`, cause.Source)
+	e.window(&api.Answer{From: cause.From, Until: cause.Until})
+	e.raw("}")
 }
 
 func (e *Encoder) explanation(answer *api.Answer) {

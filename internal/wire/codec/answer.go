@@ -26,6 +26,7 @@ const (
 	formUntil    // no answer, but the end of the next one's window
 	FormUnknown  // a reduction that gave expr.Unknown
 	FormBool
+	formCause // no answer, but the Cause of the last one
 )
 
 // Gap says why an answer is incomplete. It is the high half of the answer's first byte.
@@ -131,7 +132,7 @@ func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 			break
 		}
 		answer := &answers[i]
-		*answer = api.Answer{From: time.UnixMilli(from).UTC(), Until: until, Complete: gap == GapNone, Reason: gapReasons[gap]}
+		*answer = api.Answer{From: time.UnixMilli(from).UTC(), Until: until, Complete: true}
 		switch Form(head & 15) {
 		case FormInt:
 			answer.Kind, answer.Value = api.AnswerInt, value
@@ -147,7 +148,7 @@ func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 		case FormBool:
 			answer.Kind, answer.Value = api.AnswerBool, value
 		case FormUnknown:
-			answer.Kind, answer.Complete, answer.Reason = api.AnswerNone, false, reasonUnknown
+			answer.Kind, answer.Complete, answer.Reason = api.AnswerNone, false, api.ReasonUnknown
 		case FormItems:
 			if header := r.Take(itemsHeaderBytes); header != nil {
 				blocks := bytes.Clone(r.Take(uint64(binary.LittleEndian.Uint32(header[2:]))))
@@ -160,6 +161,9 @@ func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 		default:
 			r.Fail()
 		}
+		if gap != GapNone {
+			q.flag(&r, n, gap, answer)
+		}
 	}
 	if !r.Done() {
 		return api.Errorf(api.CodeUnavailable, "a node sent a malformed answer")
@@ -169,7 +173,7 @@ func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 
 func pastKeep(slot *Slot, from time.Time) api.Answer {
 	if slot.sinceEvent {
-		return api.Answer{Kind: api.AnswerNone, From: from, Reason: reasonUnknown}
+		return api.Answer{Kind: api.AnswerNone, From: from, Reason: api.ReasonUnknown}
 	}
 	err := api.Errorf(api.CodeInvalid, "since: %v, %s", ErrPastKeep, slot.keepText())
 	err.Cause = ErrPastKeep
@@ -177,7 +181,7 @@ func pastKeep(slot *Slot, from time.Time) api.Answer {
 }
 
 // ErrPastKeep is the cause of the error for a window that a shard can no longer answer.
-var ErrPastKeep = errors.New("the window starts further back than the object's keep")
+var ErrPastKeep = errors.New(api.ReasonPastKeep)
 
 func overflow(slot *Slot) *api.Error {
 	if slot.Kind != schema.Sum {

@@ -29,8 +29,9 @@ const (
 	opMask    = 7
 	flagSince = 8
 	// Bit 16 is ignored: clients that lack RulesV5 always set it.
-	flagAll = 32
-	flagAgo = 64
+	flagAll        = 32
+	flagAgo        = 64
+	flagWantsCause = 128
 )
 
 // Ask is one question of a query. Its times are in milliseconds.
@@ -40,11 +41,13 @@ type Ask struct {
 	Since  bool // Span is the window's start, and not how long ago that was
 	Ago    bool // End is how long ago the window ended, and not when
 	All    bool // it asks for every item of the window, and not only for the Last
-	Span   int64
-	End    int64 // 0 if the window has none
-	Member uint64
-	Last   int
-	Skip   int
+	// WantsCause says that the sender can read a Cause. Every question of this release has it.
+	WantsCause bool
+	Span       int64
+	End        int64 // 0 if the window has none
+	Member     uint64
+	Last       int
+	Skip       int
 	// Reduction, with OpReduce, says which of the schema's it is, and has what that reads of the check's event.
 	Reduction []byte
 }
@@ -89,7 +92,7 @@ func (a *Ask) appendTo(dst []byte) []byte {
 	case bounded:
 		op = opBoundedValue
 	}
-	head := byte(op) | flagIf(a.Since, flagSince) | flagIf(a.All, flagAll) | flagIf(a.Ago, flagAgo)
+	head := byte(op) | flagWantsCause | flagIf(a.Since, flagSince) | flagIf(a.All, flagAll) | flagIf(a.Ago, flagAgo)
 	dst = AppendTime(binary.LittleEndian.AppendUint16(append(dst, head), uint16(a.Object)), a.Span)
 	dst = binary.LittleEndian.AppendUint16(dst, uint16(a.Last))
 	switch {
@@ -126,7 +129,7 @@ func (r *Reader) Ask(a *Ask) {
 	b := (*[askBytes]byte)(data[at : at+askBytes])
 	head := b[0]
 	a.Op, a.Object = Op(head&opMask), schema.ObjectID(binary.LittleEndian.Uint16(b[1:]))
-	a.Since, a.Ago, a.All = head&flagSince != 0, head&flagAgo != 0, head&flagAll != 0
+	a.Since, a.Ago, a.All, a.WantsCause = head&flagSince != 0, head&flagAgo != 0, head&flagAll != 0, head&flagWantsCause != 0
 	a.Span, a.Last, a.End, a.Skip = LoadTime(b[3:]), int(binary.LittleEndian.Uint16(b[3+TimeBytes:])), 0, 0
 	switch a.Op {
 	case OpValue, OpItems:

@@ -53,6 +53,8 @@ const (
 	KindSourceStopped
 	KindImportStep
 	KindNotePending
+	KindMarkRejected
+	KindNoteCarriedLacks
 	kinds
 )
 
@@ -199,10 +201,12 @@ type Control struct {
 	Lost       Period // of KindExtendLoss
 	Resumes    bool   // of KindRestoreBegin
 	AllStreams bool   // of KindVouch
+	Declares   bool   // of a stream's opening or move: it ends with the Stream's Carries
 	Step       RepairStep
 	ImportStep ImportStep
 	Redaction  Redaction
 	Missing    Missing
+	Rejected   Rejected
 	Blocking   Blocking
 	Cutoff     Cutoff
 	Erasure    Erasure
@@ -247,8 +251,14 @@ func ParseControl(command []byte) (Control, error) {
 		c.Stream.Name = r.streamName()
 	case KindOpenStream, KindMoveStream:
 		c.Number, c.Stream = r.Uint64(), r.stream(MaxPartitions)
-	case KindNoteLacks:
+		if c.Declares = r.More(); c.Declares {
+			c.Stream.Carries = r.Declaration()
+		}
+	case KindNoteLacks, KindNoteCarriedLacks:
 		c.Lacks.read(&r)
+		c.Lacks.AreCarried = c.Kind == KindNoteCarriedLacks
+	case KindMarkRejected:
+		c.Rejected.read(&r)
 	case KindSaveTally:
 		c.Partition, c.Number, c.Data = r.PartitionRef(), r.Uint64(), r.Take(uint64(r.Int(MaxTallyBytes)))
 	case KindRedact:

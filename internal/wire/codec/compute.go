@@ -10,8 +10,6 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-const reasonUnknown = "it could not be computed: a number overflowed, a time or a place is out of range, or a string of the event is too long"
-
 // Compute follows Plan, and sets the answers of the check's hops and expressions. The others must be final, since each expression takes on the errors and
 // flags of those that it reads. now stands in for the time of an event that has none.
 func (k *NamedCheck) Compute(p *Plan, event *api.Event, now time.Time, answers []api.Answer) {
@@ -79,7 +77,7 @@ func setEventTime(frame expr.Frame, event *schema.EventInputs, millis int64) {
 
 func setAnswerInput(frame expr.Frame, in *schema.AnswerInput, answer *api.Answer) {
 	switch {
-	case answer.Reason == reasonUnknown:
+	case answer.Reason == api.ReasonUnknown:
 		for _, operand := range in.Operands {
 			frame[operand.Register] = expr.Unknown
 		}
@@ -104,7 +102,7 @@ func setComputed(answer *api.Answer, t expr.Type, v *expr.Value) {
 	answer.Complete, answer.Served.Role = true, api.RoleComputed
 	switch {
 	case v.IsUnknown():
-		answer.Kind, answer.Complete, answer.Reason = api.AnswerNone, false, reasonUnknown
+		answer.Kind, answer.Complete, answer.Reason = api.AnswerNone, false, api.ReasonUnknown
 	case !v.IsPresent():
 		answer.Kind = api.AnswerNone
 	case t.Kind == expr.Float:
@@ -127,7 +125,7 @@ func inherit(answer, input *api.Answer) {
 		return
 	}
 	if answer.Complete && !input.Complete {
-		answer.Complete, answer.Reason = false, input.Reason
+		answer.FlagLike(input)
 	}
 	served, from := &answer.Served, &input.Served
 	served.Staleness, served.StreamLag = max(served.Staleness, from.Staleness), max(served.StreamLag, from.StreamLag)

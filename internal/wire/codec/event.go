@@ -199,7 +199,8 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 			dst = binary.AppendVarint(dst, input.Int())
 		}
 	}
-	if slices.ContainsFunc(omitted, func(bits byte) bool { return bits != 0 }) {
+	// Even an entity that lacks nothing must know of an unknown value, or it would take the event's correction for a conflict.
+	if slices.ContainsFunc(e.long, func(id schema.FieldID) bool { return e.stored[id].IsAbsent() }) {
 		dst = appendOmitted(dst, dst[mask-IDBytes:], omitted)
 	}
 	return dst

@@ -35,6 +35,9 @@ type StreamLacks struct {
 	Noted []Lack
 	// Explained are the values that the stream's records may rightly lack.
 	Explained []NeededValue
+	// AreCarried says that nothing in the records of Noted contradicts the stream's declaration, so that they concern only
+	// the objects which that may feed. It makes the command one of KindNoteCarriedLacks.
+	AreCarried bool
 }
 
 // ListsEntities reports whether some lack concerns only certain entities.
@@ -44,7 +47,11 @@ func (s *StreamLacks) ListsEntities() bool {
 
 // Command encodes the command. It ends with each lack's Entities, if any has some.
 func (s *StreamLacks) Command() []byte {
-	command := s.AppendTo([]byte{byte(KindNoteLacks)})
+	kind := KindNoteLacks
+	if s.AreCarried {
+		kind = KindNoteCarriedLacks
+	}
+	command := s.AppendTo([]byte{byte(kind)})
 	if s.ListsEntities() {
 		for _, l := range s.Noted {
 			command = l.Entities.AppendTo(command)
@@ -107,6 +114,9 @@ func (r *Reader) StreamLacks() StreamLacks {
 
 // AmbiguousPrefix begins the name of a NeededValue that stands for a record with two readings. The alerts tell those from lacked values by it.
 const AmbiguousPrefix = "ambiguous "
+
+// UnreadableKey is the name of the NeededValue that stands for a record whose entities can't be read.
+const UnreadableKey = AmbiguousPrefix + "key"
 
 // UndatedPrefix begins the name of a NeededValue whose record has no readable time, from RulesV7 on. Its event may be of any age, so the
 // lack also flags its object's earlier windows. Whatever explains the rest of the name ends it, and only a repair ends the bare prefix.

@@ -25,6 +25,7 @@ type Slot struct {
 	Columns   []schema.Field // of a sequence, or of a set's list
 	// sinceEvent marks the copy by which a named check decodes a window that its event's time sets. No such time may fail the check.
 	sinceEvent bool
+	FullName   string // such as card.spend
 }
 
 // MaskBytes returns the size of the mask that says which objects an update is for.
@@ -36,7 +37,7 @@ func NewLayout(s *schema.Schema) *Layout {
 	for i := range s.Entities {
 		entity := EntityLayout{Entity: &s.Entities[i]}
 		for _, object := range entity.Objects {
-			slot := Slot{Object: object, InputType: fieldOf(s, object.Input).Type}
+			slot := Slot{Object: object, InputType: fieldOf(s, object.Input).Type, FullName: schema.FullName(entity.Name, object.Name)}
 			for _, id := range object.Fields {
 				slot.Columns = append(slot.Columns, fieldOf(s, id))
 			}
@@ -46,7 +47,7 @@ func NewLayout(s *schema.Schema) *Layout {
 			entity.Slots = append(entity.Slots, slot)
 		}
 		if entity.SeenKeep > 0 {
-			entity.Slots = append(entity.Slots, Slot{Object: entity.SeenObject()})
+			entity.Slots = append(entity.Slots, Slot{Object: entity.SeenObject(), FullName: schema.FullName(entity.Name, "")})
 		}
 		layout.Entities = append(layout.Entities, entity)
 	}

@@ -118,25 +118,33 @@ func (s *MissingSpans) AddAll(added []MissingSpan) {
 	*s = append(*s, rest...)
 }
 
-// LastEnd returns the end of the last span that concerns an entity's object in a period, or 0 if none does.
-func (s MissingSpans) LastEnd(entity uint64, object ObjectRef, p Period) int64 {
-	return max(s.lastEnd(entity, AllObjects, p), s.lastEnd(entity, OnlyObject(object.Object), p),
-		s.lastEnd(AllEntities, AllObjects, p), s.lastEnd(AllEntities, ObjectOfAll(object), p))
+// Last returns the span that ends last among those that concern an entity's object in a period. It is empty if none does.
+func (s MissingSpans) Last(entity uint64, object ObjectRef, p Period) Period {
+	return s.last(entity, AllObjects, p).OrLater(s.last(entity, OnlyObject(object.Object), p)).
+		OrLater(s.last(AllEntities, AllObjects, p)).OrLater(s.last(AllEntities, ObjectOfAll(object), p))
+}
+
+// OrLater returns the period that ends last.
+func (p Period) OrLater(other Period) Period {
+	if other.To > p.To {
+		return other
+	}
+	return p
 }
 
 // Has reports whether a span of exactly this entity and object overlaps a period.
 func (s MissingSpans) Has(entity uint64, object MissingObject, p Period) bool {
-	return s.lastEnd(entity, object, p) > 0
+	return s.last(entity, object, p).To > 0
 }
 
-func (s MissingSpans) lastEnd(entity uint64, object MissingObject, p Period) (end int64) {
+func (s MissingSpans) last(entity uint64, object MissingObject, p Period) (last Period) {
 	from, to := s.find(entity, object)
 	for _, span := range s[from:to] {
 		if span.Overlaps(p) {
-			end = span.To
+			last = span.Period
 		}
 	}
-	return end
+	return last
 }
 
 // Remove takes a period out of the spans of an entity, or of all if that is AllEntities. It ignores the lowest bit of the entity's

@@ -188,8 +188,6 @@ func (k *NamedCheck) Plan(p *Plan, event *api.Event, now time.Time, answers []ap
 // ForgetEvent drops the plan's references to the strings of its event.
 func (p *Plan) ForgetEvent() { clear(p.row) }
 
-const reasonTooLong = "the event's field for this key or member is too long, so nothing is known of it"
-
 // PlanRow is Plan for an event that the schema has already bound.
 func (k *NamedCheck) PlanRow(p *Plan, row schema.Row, eventTime time.Time, answers []api.Answer) {
 	k.planRow(p, row, eventTimes{eventTime, eventTime}, answers)
@@ -219,7 +217,7 @@ func (k *NamedCheck) planRow(p *Plan, row schema.Row, times eventTimes, answers 
 		for j := range about.questions {
 			switch question := &about.questions[j]; {
 			case longKey:
-				answers[question.index] = api.Answer{Kind: api.AnswerNone, Reason: reasonTooLong}
+				answers[question.index] = api.Answer{Kind: api.AnswerNone, Reason: api.ReasonTooLong}
 			case !question.canAsk(row, times.orNow, &answers[question.index]):
 			case !hasKey:
 				answers[question.index] = api.Answer{Kind: api.AnswerNone, Complete: true}
@@ -238,11 +236,11 @@ func (k *NamedCheck) planRow(p *Plan, row schema.Row, times eventTimes, answers 
 func (q *encodedQuestion) canAsk(row schema.Row, eventTime time.Time, answer *api.Answer) bool {
 	switch {
 	case q.member != 0 && schema.IsTooLong(row[q.member]):
-		*answer = api.Answer{Kind: api.AnswerNone, Reason: reasonTooLong}
+		*answer = api.Answer{Kind: api.AnswerNone, Reason: api.ReasonTooLong}
 	case q.member != 0 && row[q.member].IsAbsent():
 		*answer = api.Answer{Kind: api.AnswerNone, Complete: true}
 	case q.period != nil && api.CheckTime(eventTime) != nil:
-		*answer = api.Answer{Kind: api.AnswerNone, Reason: reasonUnknown}
+		*answer = api.Answer{Kind: api.AnswerNone, Reason: api.ReasonUnknown}
 	default:
 		return true
 	}

@@ -67,11 +67,6 @@ type hopMembers struct {
 // noAnswer is the index of an answer that isn't asked for. An item has none if it lacks a key, or has that of an earlier item.
 const noAnswer = -1
 
-const (
-	reasonListFull   = "the list that it goes over is full, so it may lack some members"
-	reasonLongMember = "the list that it goes over has a member whose key is too long, so its events were not saved"
-)
-
 // MemberQueries returns the queries of PlanMembers or PlanLateMembers.
 func (p *Plan) MemberQueries() []Query { return p.members.Queries }
 
@@ -286,10 +281,10 @@ func (h *hop) reduceMembers(p *Plan, members *hopMembers, row schema.Row, eventT
 		}
 	}
 	if answer.Complete && (members.isCut || h.Cap > 0 && list.Items.Len() == h.Cap) {
-		answer.Complete, answer.Reason = false, reasonListFull
+		answer.Complete, answer.Reason = false, api.ReasonListFull
 	}
 	if answer.Complete && list.Kind == api.AnswerItems && h.listsLongKey(list) {
-		answer.Complete, answer.Reason = false, reasonLongMember
+		answer.Complete, answer.Reason = false, api.ReasonLongMember
 	}
 	for _, member := range members.answers {
 		if member != noAnswer {

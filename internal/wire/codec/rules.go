@@ -57,6 +57,9 @@ func RulesOfCommand(command []byte) Rules {
 			return RulesV6
 		}
 	}
+	if isOfRules7Consumer(command) {
+		return RulesV7
+	}
 	if kind == KindAdvanceStream && len(command) > 1 && command[1]&flagSchema != 0 {
 		return RulesV4
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
@@ -33,6 +34,13 @@ type Stream struct {
 	// CarriesAll is the operator's word that no event reaches the cluster without also being in some stream.
 	CarriesAll bool
 	Partitions []Partition
+
+	// AppendStreams leaves out the rest, which is zero before RulesV7.
+
+	// Carries says which events the stream has. Its lag and its unreadable records flag only the objects that may take those.
+	Carries schema.Declaration
+	// Proved is the last reading of Clock that rests on no producer's timestamp. The shard sets it.
+	Proved int64
 }
 
 // ValidStreamName reports whether a name is made as a topic's is, and so is safe in a log, a label or a command line.
@@ -121,8 +129,17 @@ func (r *Reader) Streams() (streams []Stream) {
 }
 
 func (r *Reader) streamName() string {
+	name := r.StreamNameOrNone()
+	if name == "" {
+		r.Fail()
+	}
+	return name
+}
+
+// StreamNameOrNone reads a stream's name, which may be empty.
+func (r *Reader) StreamNameOrNone() string {
 	name := string(r.Take(uint64(r.Int(MaxStreamNameBytes))))
-	if !ValidStreamName(name) {
+	if name != "" && !ValidStreamName(name) {
 		r.Fail()
 	}
 	return name
@@ -150,6 +167,27 @@ func OpenStream(s *Stream, replaces uint64) []byte {
 // MoveStream is OpenStream for a mirror of the stream that it replaces, so nothing is lost. It needs RulesV5.
 func MoveStream(s *Stream, replaces uint64) []byte {
 	return append([]byte{byte(KindMoveStream)}, OpenStream(s, replaces)[1:]...)
+}
+
+// Declaring adds to a command of OpenStream or MoveStream which events the stream carries, which may be any. It needs RulesV7, and
+// also promises what Progress.MarksRejections does.
+func Declaring(command []byte, carries schema.Declaration) []byte {
+	return AppendDeclaration(command, carries)
+}
+
+// isOfRules7Consumer reports whether a command is from Declaring, or has Progress.MarksRejections.
+func isOfRules7Consumer(command []byte) bool {
+	switch KindOf(command) {
+	case KindOpenStream, KindMoveStream:
+		c, _ := ParseControl(command) // a malformed one declares nothing
+		return c.Declares
+	case KindAdvanceStream:
+		return len(command) > 1 && command[1]&flagMarksRejections != 0
+	case KindStream:
+		var b Batch
+		return b.Open(command) && len(b.Progress) > 0 && b.Progress[0]&flagMarksRejections != 0
+	}
+	return false
 }
 
 // RetireStream returns the command that makes a shard forget a stream. A name that it doesn't know is a Duplicate.
@@ -185,16 +223,20 @@ type Progress struct {
 	// Schema, unless it is zero, is the version that the records were read with. A shard that has another answers
 	// WrongSchema, since the records may have updates for it after all. It needs RulesV4.
 	Schema uint32
+	// MarksRejections says that the consumer reports rejected records by KindMarkRejected, so that the shard can tell their marks from
+	// those of events that were given up. It needs RulesV7.
+	MarksRejections bool
 }
 
 const (
 	flagBehind = 1 << iota
 	flagStreamDisjoint
 	flagSchema
+	flagMarksRejections
 )
 
 func (p *Progress) appendTo(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint64(append(dst, byte(varint.Flags(p.Behind, p.Disjoint, p.Schema != 0))), p.Stream)
+	dst = binary.LittleEndian.AppendUint64(append(dst, byte(varint.Flags(p.Behind, p.Disjoint, p.Schema != 0, p.MarksRejections))), p.Stream)
 	if p.Schema != 0 {
 		dst = binary.AppendUvarint(dst, uint64(p.Schema))
 	}
@@ -217,8 +259,8 @@ func (p *Progress) appendTo(dst []byte) []byte {
 // Parse reuses p for the progress of a command with so many updates, and reports whether it is sound.
 func (p *Progress) Parse(data []byte, updates int) bool {
 	r := NewReader(data)
-	flags := r.Int(flagBehind | flagStreamDisjoint | flagSchema)
-	*p = Progress{r.Uint64(), flags&flagBehind != 0, flags&flagStreamDisjoint != 0, p.Stretches[:0], p.Offsets[:0], 0}
+	flags := r.Int(flagBehind | flagStreamDisjoint | flagSchema | flagMarksRejections)
+	*p = Progress{r.Uint64(), flags&flagBehind != 0, flags&flagStreamDisjoint != 0, p.Stretches[:0], p.Offsets[:0], 0, flags&flagMarksRejections != 0}
 	if flags&flagSchema != 0 {
 		if p.Schema = uint32(r.Int(maxVersion)); p.Schema == 0 {
 			return false
@@ -256,7 +298,9 @@ func (b *Builder) AppendStream(dst []byte, p *Progress) []byte {
 func (k Kind) FromConsumer() bool { return k == KindStream || k == KindAdvanceStream }
 
 // IsConsumersNote reports whether a kind is one by which a consumer reports lacks or dead letters.
-func (k Kind) IsConsumersNote() bool { return k == KindNoteLacks || k == KindSaveTally }
+func (k Kind) IsConsumersNote() bool {
+	return k == KindNoteLacks || k == KindNoteCarriedLacks || k == KindMarkRejected || k == KindSaveTally
+}
 
 // IsCurrent reports whether a command has live events, or is of a stream that has caught up. All others yield to those.
 func IsCurrent(command []byte) bool {
@@ -278,7 +322,12 @@ type Streams struct {
 	// UnblockedBefore follows the latest erasure that the shard's blocklist has evicted, or is 0. The shard rejects a stream's
 	// earlier events. It tells this only if the inspection's Batch isn't empty, since a consumer of RulesV4 can't parse it.
 	UnblockedBefore int64
+	// Declares says that the answer ends with each stream's Carries. It does if the inspection's Batch is WithDeclarations.
+	Declares bool
 }
+
+// WithDeclarations is the Batch of the inspection that asks for all of Streams.
+const WithDeclarations = "\x02"
 
 // Named returns nil if there is no such stream.
 func (s *Streams) Named(name string) *Stream {
@@ -292,8 +341,11 @@ func (s *Streams) Named(name string) *Stream {
 // AppendTo appends the answer.
 func (s *Streams) AppendTo(dst []byte) []byte {
 	dst = AppendStreams(appendBool(AppendTime(AppendTime(dst, s.Now), s.Forgotten), s.Crowded), s.Streams)
-	if s.UnblockedBefore > 0 {
+	if s.UnblockedBefore > 0 || s.Declares {
 		dst = AppendTime(dst, s.UnblockedBefore)
+	}
+	for i := 0; s.Declares && i < len(s.Streams); i++ {
+		dst = AppendDeclaration(dst, s.Streams[i].Carries)
 	}
 	return dst
 }
@@ -301,9 +353,13 @@ func (s *Streams) AppendTo(dst []byte) []byte {
 // ParseStreams parses the answer to InspectStreams.
 func ParseStreams(answer []byte) (*Streams, error) {
 	r := NewReader(answer)
-	s := &Streams{r.Time(), r.Time(), r.Int(1) == 1, r.Streams(), 0}
+	s := &Streams{r.Time(), r.Time(), r.Int(1) == 1, r.Streams(), 0, false}
 	if r.More() {
 		s.UnblockedBefore = r.Time()
+	}
+	s.Declares = r.More()
+	for i := 0; s.Declares && i < len(s.Streams); i++ {
+		s.Streams[i].Carries = r.Declaration()
 	}
 	if !r.Done() {
 		return nil, ErrMalformed

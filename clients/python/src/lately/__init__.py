@@ -7,10 +7,25 @@
 """
 
 from ._blocking import Client
-from ._types import Answers, CheckResult, Error, Event, Explanation, Item, Question, Read, Result, Save, Served, Value
+from ._types import (
+    Answers,
+    Cause,
+    CheckResult,
+    Error,
+    Event,
+    Explanation,
+    Item,
+    Question,
+    Read,
+    Result,
+    Save,
+    Served,
+    Value,
+)
 
 __all__ = [
     "Answers",
+    "Cause",
     "CheckResult",
     "Client",
     "Error",

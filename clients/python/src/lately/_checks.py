@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from ._calls import Call, Json, parse_error
 from ._events import plain_event
-from ._types import Answers, CheckResult, Event, Explanation, Question, Read, Result, Save, Served, Value
+from ._types import Answers, Cause, CheckResult, Event, Explanation, Question, Read, Result, Save, Served, Value
 
 A = TypeVar("A", bound=Answers)
 
@@ -93,6 +93,7 @@ class Ask(_Asking[Answers]):
             "explain": {name: answer | {"took_ms": 0} for name, answer in answered.items()},
             "trusted": reply.get("trusted", False),
             "doubts": {self._names[int(index)]: doubt for index, doubt in reply.get("doubts", {}).items()},
+            "causes": {self._names[int(index)]: cause for index, cause in reply.get("causes", {}).items()},
         }
         for answer in answered.values():
             for flag in ("staleness_ms", "stream_lag_ms", "may_miss_concurrent", "refusing_writes"):
@@ -156,6 +157,7 @@ def _answers(reply: Json) -> Json:
         "values": _with_times(reply["values"]),
         "trusted": reply.get("trusted", False),
         "doubts": reply.get("doubts", {}),
+        "causes": {name: _cause(cause) for name, cause in reply.get("causes", {}).items()},
         "incomplete": reply["incomplete"],
         "errors": {name: parse_error(error) for name, error in reply.get("errors", {}).items()},
         "staleness": timedelta(milliseconds=reply.get("staleness_ms", 0)),
@@ -165,6 +167,11 @@ def _answers(reply: Json) -> Json:
         "stream_lag": timedelta(milliseconds=reply["stream_lag_ms"]) if "stream_lag_ms" in reply else None,
         "explain": {name: _explanation(value) for name, value in reply.get("explain", {}).items()},
     }
+
+
+def _cause(reply: Json) -> Cause:
+    from_, until = (datetime.fromisoformat(reply[end]) if end in reply else None for end in ("from", "until"))
+    return Cause(code=reply["code"], source=reply["source"], from_=from_, until=until)
 
 
 def _explanation(reply: Json) -> Explanation:

@@ -119,6 +119,18 @@ class Question:
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
+class Cause:
+    """A doubt, for programs. The manual's page on gaps has each code's cause and cure."""
+
+    code: str
+    source: str
+    """A stream's name, an object such as "card.spend", a shard such as "shard 7", or "check"."""
+    from_: datetime | None
+    """With until, the period that is in doubt. None leaves that end open."""
+    until: datetime | None
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
 class Answers:
     """The values that a call asked for, by name.
 
@@ -130,6 +142,8 @@ class Answers:
     """Every value was answered, is complete, and has no flag."""
     doubts: Mapping[str, str] = field(default_factory=dict)
     """The reason for each value that keeps the answers from being trusted."""
+    causes: Mapping[str, Cause] = field(default_factory=dict)
+    """The code, the source and the period of each doubt."""
     incomplete: Mapping[str, str]
     """The reason for each value that may be inexact."""
     errors: Mapping[str, Error]

@@ -32,6 +32,7 @@ export function showCluster(status) {
   update(byId('about'), `cluster ${status.cluster.slice(0, 8)} · schema version ${status.schema_version} · seen from ${status.seen_from}`);
   showFigures(status);
   showNotes(status.notes ?? []);
+  showGaps(status.gaps ?? []);
   showShards();
   showShardDetail();
   showNodes(status.nodes);
@@ -69,6 +70,15 @@ function sparkline(values) {
 function showNotes(notes) {
   byId('notes-section').hidden = !notes.length;
   update(byId('notes'), ...notes.map(note => el('li', {}, note)));
+}
+
+function showGaps(gaps) {
+  byId('gaps-section').hidden = !gaps.length;
+  update(byId('gaps'), ...gaps.map(gap => el('li', {},
+    el('strong', {className: 'warn'}, gap.code + (gap.source ? ` of ${gap.source}` : '')),
+    `, from ${gap.from ?? 'the start'} to ${gap.until ?? 'now'}, flags ${Number((100 * gap.flagged_share).toPrecision(3))}% of reads. ` +
+    `It can touch ${gap.objects?.join(', ') ?? 'every object'}, of ${gap.all_entities ? 'all' : 'some'} entities.`,
+    el('p', {}, el('code', {}, gap.command ?? ''), ` ${gap.advice ?? ''}`))));
 }
 
 // showShards keeps its cells from one refresh to the next, as there may be thousands.

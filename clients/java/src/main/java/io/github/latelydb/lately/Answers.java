@@ -26,6 +26,7 @@ public class Answers {
     private final Map<String, Failure> failures;
     private final boolean trusted;
     private final Map<String, String> doubts;
+    private final Map<String, Cause> causes;
     private final Duration staleness;
     private final boolean byQuorum;
     private final boolean mayMissConcurrent;
@@ -40,6 +41,7 @@ public class Answers {
         this.failures = Json.members(reply.path("errors"), Json::failure);
         this.trusted = reply.path("trusted").asBoolean();
         this.doubts = Json.members(reply.path("doubts"), JsonNode::asText);
+        this.causes = Json.members(reply.path("causes"), Json::cause);
         this.staleness = Duration.ofMillis(reply.path("staleness_ms").asLong());
         this.byQuorum = reply.path("role").asText().equals("quorum");
         this.mayMissConcurrent = reply.path("may_miss_concurrent").asBoolean();
@@ -98,6 +100,11 @@ public class Answers {
     /** Returns the reason for each value that keeps the answers from being trusted. */
     public Map<String, String> doubts() {
         return doubts;
+    }
+
+    /** Returns the code, the source and the period of each doubt. */
+    public Map<String, Cause> causes() {
+        return causes;
     }
 
     /** Returns how far behind any value may be. It is zero unless secondaries answered. */

@@ -98,11 +98,13 @@ final class Checks {
             ObjectNode incomplete = named.putObject("incomplete");
             ObjectNode errors = named.putObject("errors");
             ObjectNode doubts = named.putObject("doubts");
+            ObjectNode causes = named.putObject("causes");
             ObjectNode explain = named.putObject("explain");
             for (int i = 0; i < names.size(); i++) {
                 String name = names.get(i);
                 ObjectNode answer = reply.required("answers").required(i).require();
                 Optional.ofNullable(reply.path("doubts").get(String.valueOf(i))).ifPresent(d -> doubts.set(name, d));
+                Optional.ofNullable(reply.path("causes").get(String.valueOf(i))).ifPresent(c -> causes.set(name, c));
                 if (answer.has("error")) {
                     errors.set(name, answer.get("error"));
                     continue;

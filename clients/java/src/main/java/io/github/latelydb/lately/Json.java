@@ -48,11 +48,23 @@ final class Json {
         return List.copyOf(names);
     }
 
+    static Cause cause(JsonNode cause) {
+        return new Cause(
+                cause.required("code").asText(),
+                cause.required("source").asText(),
+                optionalTime(cause, "from"),
+                optionalTime(cause, "until"));
+    }
+
+    private static Optional<Instant> optionalTime(JsonNode object, String name) {
+        return Optional.ofNullable(object.get(name)).map(time -> Instant.parse(time.asText()));
+    }
+
     static Explanation explanation(JsonNode explanation) {
         JsonNode served = explanation.required("served");
         return new Explanation(
                 Instant.parse(explanation.required("from").asText()),
-                Optional.ofNullable(explanation.get("until")).map(until -> Instant.parse(until.asText())),
+                optionalTime(explanation, "until"),
                 new Explanation.Served(
                         served.required("role").asText(),
                         served.required("node").asText(),

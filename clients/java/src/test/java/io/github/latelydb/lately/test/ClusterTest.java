@@ -98,6 +98,8 @@ class ClusterTest {
         assertEquals(List.of(0L, 2L), results.stream().map(one -> one.getLong("tries").orElseThrow()).toList());
         assertEquals(List.of(true, false), results.stream().map(CheckResult::trusted).toList());
         assertEquals(List.of("shops"), List.copyOf(results.get(1).doubts().keySet()));
+        assertEquals("card.shops", results.get(1).causes().get("shops").source());
+        assertTrue(results.get(1).causes().get("shops").from().isPresent());
         assertThrows(LatelyException.class, () -> client.checkBatch("pay", List.of(keys), CheckOption.SAVE_AFTER));
     }
 
@@ -122,6 +124,7 @@ class ClusterTest {
         assertTrue(answers.incomplete().containsKey("shops"));
         assertFalse(answers.trusted());
         assertTrue(answers.doubts().keySet().containsAll(List.of("shops", "total")));
+        assertEquals("max_members", answers.causes().get("shops").code());
         assertTrue(client.ask(Map.of("seen", about.firstSeen())).trusted());
     }
 

@@ -1,0 +1,168 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Gap sums up what a shard may lack for one cause and source, in the times that some window still reaches.
+type Gap struct {
+	Why    api.Why
+	Source string // a stream or an object, or "" if the gap is the shard's own
+	codec.Period
+	Objects      []string // that it can touch; nil for all
+	AllEntities  bool     // it can touch any entity, and not only some that the shard knows
+	Values       []string // that records have lacked, or that are ambiguous
+	NeedsCure    bool     // streams won't end all of it, even if they carry all events
+	AwaitsNaming bool     // they would, but the operator hasn't stated that all are there
+}
+
+// Gaps lists the open gaps. It leaves out the doubts that repairs have left of single entities, since only a walk of all notes would find those.
+func (s *Shard) Gaps(now int64) []Gap {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if !s.serving() {
+		return nil
+	}
+	list := gapList{st: s.store, now: max(now, s.store.stamp)}
+	list.addLags()
+	if s.store.allCompleteFrom > 0 {
+		list.addHistories()
+		list.addLosses()
+		list.addMissing()
+	}
+	for i, gap := range list.gaps {
+		slices.Sort(gap.Objects)
+		if objects := slices.Compact(gap.Objects); len(objects) < list.visibleObjects() {
+			list.gaps[i].Objects = objects
+		} else {
+			list.gaps[i].Objects = nil
+		}
+	}
+	return list.gaps
+}
+
+type gapList struct {
+	st   *store
+	now  int64
+	gaps []Gap
+}
+
+func (l *gapList) visibleObjects() (n int) {
+	for i := range l.st.entities {
+		n += l.st.entities[i].slots
+	}
+	return n
+}
+
+// add enters a cause for each object that it touches, and whose windows still reach it. like has the rest of the gap.
+func (l *gapList) add(cause codec.Cause, like Gap, touches func(*object) bool) {
+	for _, o := range l.st.objects {
+		p := cause.Period
+		if !o.FirstSeen {
+			p.From = max(p.From, o.horizon(l.now))
+		}
+		if o.hidden || p.Empty() || !touches(o) {
+			continue
+		}
+		source := sourceName(&cause, o)
+		i := slices.IndexFunc(l.gaps, func(g Gap) bool { return g.Why == cause.Why && g.Source == source })
+		if i < 0 {
+			i, l.gaps = len(l.gaps), append(l.gaps, Gap{Why: cause.Why, Source: source})
+		}
+		g := &l.gaps[i]
+		g.Period, g.AllEntities = g.Hull(p), g.AllEntities || like.AllEntities
+		g.NeedsCure, g.AwaitsNaming = g.NeedsCure || like.NeedsCure, g.AwaitsNaming || like.AwaitsNaming
+		g.Objects = appendNew(g.Objects, o.FullName)
+		for _, value := range like.Values {
+			g.Values = appendNew(g.Values, value)
+		}
+	}
+}
+
+func appendNew(list []string, text string) []string {
+	if slices.Contains(list, text) {
+		return list
+	}
+	return append(list, text)
+}
+
+func anyObject(*object) bool { return true }
+
+func (l *gapList) addLags() {
+	for i := range l.st.streams.list {
+		if isBehind(l.st.reachedBy(i), l.now, api.MaxTimeMillis) {
+			l.add(l.st.lagOf(i), Gap{AllEntities: true, NeedsCure: true}, func(o *object) bool { return l.st.mayFeed(l.st.streams.list[i].Carries, o) })
+		}
+	}
+}
+
+func (l *gapList) addHistories() {
+	for _, o := range l.st.objects {
+		if h := l.st.history(o); h.completeFrom > 0 {
+			l.add(h.cause(), Gap{AllEntities: true, NeedsCure: true}, func(other *object) bool { return other == o })
+		}
+	}
+}
+
+func (l *gapList) addLosses() {
+	st := l.st
+	for i := range st.losses {
+		lost := &st.losses[i]
+		l.add(lost.cause(), Gap{AllEntities: lost.entity == 0, NeedsCure: true}, func(o *object) bool {
+			return (o.FirstSeen || lost.Gap != codec.GapFirstSeen) && st.mayFeed(lost.carries, o)
+		})
+	}
+	for i := range st.lacks {
+		lacked := &st.lacks[i]
+		like := Gap{AllEntities: len(lacked.Entities) == 0, NeedsCure: true}
+		if why := lacked.cause().Why; why == api.WhyValueLacking || why == api.WhyAmbiguousRecord {
+			like.Values = []string{lacked.valueName()}
+		}
+		l.add(lacked.cause(), like, func(o *object) bool { return st.lackConcerns(lacked, o) })
+	}
+	for i := range st.imports {
+		u := &st.imports[i]
+		l.add(u.cause(), Gap{AllEntities: len(u.entities) == 0, NeedsCure: true}, func(o *object) bool { return slices.Contains(u.objects, o.ref()) })
+	}
+}
+
+func (l *gapList) addMissing() {
+	m := &l.st.missing
+	since, carryAll := l.st.streamsCarryAllSince()
+	like := func(allEntities, mayStreamsEnd bool) Gap {
+		return Gap{AllEntities: allEntities, NeedsCure: !carryAll || !mayStreamsEnd, AwaitsNaming: carryAll && !m.healing.areAllThere}
+	}
+	for _, mark := range m.records {
+		l.add(mark.cause(), Gap{NeedsCure: true}, mark.concerns)
+	}
+	for _, mark := range m.silent {
+		l.add(codec.Cause{Why: api.WhyPendingLost, Period: mark.Period}, like(true, mark.From >= since), anyObject)
+	}
+	// There may be tens of thousands of spans, so those that differ only in their entities and times are joined first.
+	var joined []codec.MissingSpan
+	join := func(span codec.MissingSpan) {
+		span.Entity = min(span.Entity, 1)
+		i := slices.IndexFunc(joined, func(j codec.MissingSpan) bool { return j.Entity == span.Entity && j.Object == span.Object })
+		if i < 0 {
+			joined = append(joined, span)
+		} else {
+			joined[i].Period = joined[i].Hull(span.Period)
+		}
+	}
+	join(codec.MissingSpan{Entity: 1, Period: m.unlistedIn})
+	for _, mark := range m.marks {
+		join(mark.span())
+	}
+	for _, span := range m.spans.MissingSpans {
+		join(span)
+	}
+	for _, span := range joined {
+		ofAll := span.Entity == codec.AllEntities
+		l.add(codec.Cause{Why: api.WhyEventUnsaved, Period: span.Period}, like(ofAll, !ofAll && m.mayStreamsEnd(span, since)), func(o *object) bool {
+			return span.Object == codec.AllObjects || span.Object == codec.OnlyObject(o.ID) || span.Object == codec.ObjectOfAll(o.ref())
+		})
+	}
+}
