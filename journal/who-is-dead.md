@@ -3,6 +3,8 @@
 **Decision.** A client that misses a reply asks a witness, which pings the suspect and tells all its clients. The planned successor then answers alone, under a pledge of the other secondary, until it is primary.
 Writes wait in the client, with one timer for each node. Leases and elections keep their rules.
 
+[Electing at once](electing-at-once.md) has since shortened the election, and replaced the pledge.
+
 ## The problem
 
 With a timeout of 10 ms, a killed node failed 17 to 33% of the next two seconds' checks on three nodes of one core, and 2 to 4% with two cores each. A study with throwaway patches found these causes, beside [uneven successors](placement.md#successors) and [fetches of the map](dial-budget.md).

@@ -45,9 +45,6 @@ type Copy struct {
 	outgoing  outgoingHandover
 	incoming  incomingHandover
 	handed    handover
-	given     givenPledge
-	pledged   heldPledge
-	standIn   standIn
 
 	lead     *leadership // nil unless primary
 	recovery *recovery   // nil once trusted
@@ -72,7 +69,6 @@ func New(env Env, self NodeID, group shardmap.ShardID, place shardmap.Shard, sav
 	c.quorum.nonce = env.Random()
 	if !saved.Bootstrap {
 		c.holdUntil = env.Now() + LeaseTime
-		c.given.until = env.Now() + pledgeTime
 	}
 	c.deferStanding(0)
 	if !c.trusted() {
@@ -103,12 +99,8 @@ func (c *Copy) Step(m *Message) {
 	case DepositReply:
 		c.deposit.confirmed = c.deposit.confirmed || c.deposit.made && m.Token == c.ballot.Receipt.Token
 		return
-	case AskPledge:
-		c.onAskPledge(m)
-		return
-	case Pledge:
-		c.onPledge(m)
-		return
+	case LevelReply:
+		c.onLogEnd(m)
 	case Leave:
 		c.onLeave(m)
 		return
@@ -128,8 +120,11 @@ func (c *Copy) Step(m *Message) {
 		c.onProbeReply(m)
 	case m.Epoch == c.ballot.Epoch:
 		c.stepInEpoch(m)
-	case m.Kind == Append || m.Kind == Offer || m.Kind == Level:
+	case m.Kind == Append || m.Kind == Offer:
 		c.fence(m.From)
+	case m.Kind == Level:
+		c.fence(m.From)
+		c.tellLogEnd(m)
 	}
 }
 
@@ -158,15 +153,14 @@ func (c *Copy) stepInEpoch(m *Message) {
 // Tick acts on the copy's timeouts. It reports whether one is about to expire, so that the node should tick more often than it
 // sends heartbeats.
 func (c *Copy) Tick() (needsFastTick bool) {
-	needsFastTick = c.tickPledges()
+	c.tickQuorum()
 	if c.lead != nil {
-		return c.tickPrimary() || needsFastTick
+		return c.tickPrimary() || c.quorum.waiting()
 	}
 	c.tickRecovery()
 	c.tickRemoval()
 	c.tickElection()
-	c.tickQuorum()
-	return needsFastTick || c.recovery != nil || c.quorum.waiting() || c.env.Now()+LeaseTime/2 > c.election.standAt
+	return c.recovery != nil || c.quorum.waiting() || c.env.Now()+LeaseTime/2 > c.election.standAt
 }
 
 // Flush sends what the calls since the last Flush have made ready.
@@ -174,23 +168,19 @@ func (c *Copy) Flush() {
 	if c.lead != nil {
 		c.lead.lastCall = false
 		c.replicate()
-	} else {
-		c.startLevelling()
 	}
+	c.startLevelling()
 	if c.unstored {
 		c.unstored = false
 		c.sendDurable(c.self, &Message{Kind: Stored, End: c.log.end()})
 	}
 }
 
-// Restarted discards the votes, pledges, probe replies and acknowledgements of a node that has a new incarnation, since it may have
+// Restarted discards the votes, probe replies and acknowledgements of a node that has a new incarnation, since it may have
 // forgotten them.
 func (c *Copy) Restarted(id NodeID) {
 	c.election.votes.forget(id)
 	c.quorum.forget(id)
-	if c.pledged.from == id {
-		c.pledged = heldPledge{}
-	}
 	if c.recovery != nil {
 		delete(c.recovery.replies, id)
 	}

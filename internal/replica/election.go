@@ -10,6 +10,8 @@ type election struct {
 	standAt Instant
 	// polls is nil unless the copy is polling, and votes is nil unless it is a candidate.
 	polls, votes tally
+	// nonce is zero unless the candidate has asked for votes before its own fsync.
+	nonce uint64
 	// isEarly says that the copy has lost its primary, and has brought standAt forward.
 	isEarly bool
 	// refused is the last poll that the copy has refused for a revocable lease. It replies again if it loses its primary too.
@@ -65,16 +67,20 @@ func (c *Copy) elects(t tally) bool {
 // deferStanding schedules the next poll. Copies poll in the catalog's order of preference, which keeps primaries spread over the
 // nodes and avoids split votes.
 func (c *Copy) deferStanding(wait time.Duration) {
-	rank := 0
+	c.election.standAt = max(c.env.Now()+wait, c.promisedUntil, c.holdUntil) + time.Duration(c.rank())*standStep
+}
+
+// rank counts the copies that should succeed the primary before this one.
+func (c *Copy) rank() (ahead int) {
 	for _, id := range c.place.Want {
 		if id == c.self {
 			break
 		}
 		if id != c.primary && !c.env.IsLost(id) {
-			rank++
+			ahead++
 		}
 	}
-	c.election.standAt = max(c.env.Now()+wait, c.promisedUntil, c.holdUntil) + time.Duration(rank)*standStep
+	return ahead
 }
 
 func (c *Copy) jitter(limit time.Duration) time.Duration {
@@ -98,7 +104,7 @@ func (c *Copy) tickElection() {
 	if c.hasLostPrimary() {
 		c.electEarly()
 	}
-	if now < e.standAt+c.env.Grace()+c.waitForStandIn() || e.syncing {
+	if now < e.standAt+c.env.Grace() || e.syncing {
 		return
 	}
 	if !c.hasGrantedRevocably() {
@@ -177,20 +183,27 @@ func (c *Copy) countPolls() {
 
 // stand makes the copy a candidate for the next epoch. The Vote requests wait for the ballot's fsync, so any epoch in which a
 // suspect may have voted is also recorded on another disk.
+//
+// One that has lost its primary is among at most three voters, who hear from each other before they trust a disk. It sends them at
+// once, and so the two fsyncs overlap. A crash may then take its ballot and the log that it has shown, so the votes name its process.
 func (c *Copy) stand(released bool) {
 	if !c.log.membership().has(c.self) {
 		return
+	}
+	send := c.sendDurable
+	if c.election.nonce = 0; c.hasLostPrimary() && !c.hasOverThreeVoters() {
+		send, c.election.nonce = c.send, c.quorum.nonce|1
 	}
 	c.enter(Ballot{Epoch: c.ballot.Epoch + 1, Vote: c.self, Trust: c.ballot.Trust})
 	c.election.votes, c.election.invited = tally{}, released
 	c.election.expect(c.self, released)
 	c.election.stoodAt = c.env.Now()
 	c.awaitElection()
-	c.sendDurable(c.self, &Message{Kind: VoteReply})
+	c.sendDurable(c.self, &Message{Kind: VoteReply, Nonce: c.election.nonce})
 	membership := c.membershipToHear()
 	for _, id := range membership.Voters {
 		if id != c.self {
-			c.sendDurable(id, &Message{Kind: Vote, End: c.log.end(), Released: released, Membership: &membership})
+			send(id, &Message{Kind: Vote, End: c.log.end(), Nonce: c.election.nonce, Released: released, Membership: &membership})
 		}
 	}
 }
@@ -212,7 +225,7 @@ func (c *Copy) onVote(m *Message) {
 	}
 	// The host attaches the incarnations that it knows for these voters. They are the candidate's voters, because this copy's own
 	// membership may lack some whose votes the candidate counts.
-	c.sendDurable(m.From, &Message{Kind: VoteReply, Membership: m.Membership})
+	c.sendDurable(m.From, &Message{Kind: VoteReply, Membership: m.Membership, Nonce: m.Nonce})
 }
 
 func (c *Copy) onVoteReply(m *Message) {
@@ -221,7 +234,7 @@ func (c *Copy) onVoteReply(m *Message) {
 		e.syncing, e.standAt = false, max(e.standAt, c.env.Now()+electionWait)
 	}
 	votes, membership := c.election.votes, c.log.membership()
-	if votes == nil {
+	if votes == nil || m.Nonce != c.election.nonce {
 		return
 	}
 	votes[m.From] = m.Trust

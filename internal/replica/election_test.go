@@ -19,6 +19,7 @@ func (*unsyncedEnv) FirstEntry() ([]byte, int64) { return nil, 0 }
 func (*unsyncedEnv) MayChangeVoters() bool       { return true }
 func (*unsyncedEnv) Random() uint64              { return 1 }
 func (*unsyncedEnv) IsLost(NodeID) bool          { return false }
+func (*unsyncedEnv) IsSilent(NodeID) bool        { return false }
 func (*unsyncedEnv) SaveBallot(Ballot)           {}
 func (*unsyncedEnv) SendDurable(Message)         {}
 func (e *unsyncedEnv) Send(m Message)            { e.sent = append(e.sent, m) }
@@ -73,5 +74,29 @@ func TestALateAcknowledgementMakesNoEmptyLearnerTrusted(t *testing.T) {
 	}
 	if c.keepsUp(c.lead.follower(4)) {
 		t.Error("the primary would make a suspect a voter")
+	}
+}
+
+// newVoter returns copy 1 of three, whose log ends at index 5.
+func newVoter() (*Copy, *unsyncedEnv) {
+	env, voters := new(unsyncedEnv), []NodeID{1, 2, 3}
+	log := NewLog(Base{Position: Position{Epoch: 1, Index: 5}, Membership: Membership{Voters: voters}})
+	saved := Saved{Bootstrap: true, Ballot: Ballot{Epoch: 1, Trust: Trusted}, Log: log}
+	return New(env, 1, 0, shardmap.Shard{Want: voters, Have: voters}, saved), env
+}
+
+func (*unsyncedEnv) SaveEntry(Entry, Index) Address { return 0 }
+func (*unsyncedEnv) Stamp() (int64, bool)           { return 1, true }
+
+// That process may have shown the voter a longer log, and then lost it with its ballot.
+func TestAVoteForAnEarlierProcessElectsNobody(t *testing.T) {
+	c, _ := newVoter()
+	c.stand(false)
+	c.Step(&Message{Kind: VoteReply, From: 1, Epoch: 2, Trust: Trusted})
+	for _, nonce := range []uint64{7, 0} {
+		c.Step(&Message{Kind: VoteReply, From: 2, Epoch: 2, Trust: Trusted, Nonce: nonce})
+		if leads := c.View().Leads; leads != (nonce == 0) {
+			t.Errorf("after a vote with the nonce %d, Leads is %v", nonce, leads)
+		}
 	}
 }

@@ -118,3 +118,8 @@ func (c *Copy) Install(b Base, save func(dropLog bool)) bool {
 	}
 	return true
 }
+
+// acknowledge tells a primary how far the log is fsynced.
+func (c *Copy) acknowledge(primary NodeID, end Position) {
+	c.sendDurable(primary, &Message{Kind: Ack, End: end})
+}

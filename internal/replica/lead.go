@@ -216,7 +216,6 @@ func (c *Copy) advanceCommit() {
 		return
 	}
 	i := majorityValue(c, c.stored, func(f *follower) Index { return f.trustedMatch })
-	i = min(i, c.commitLimit())
 	if i > c.commit && c.log.slot(i).epoch == c.ballot.Epoch {
 		c.commit, c.lead.movedAt = i, c.env.Now()
 	}

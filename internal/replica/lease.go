@@ -17,6 +17,10 @@ type revocableGrant struct {
 
 func (c *Copy) hasGrantedRevocably() bool { return c.env.Now() < c.revocable.until }
 
+func (c *Copy) hasOverThreeVoters() bool {
+	return slices.ContainsFunc(c.MembershipsInForce(), func(m Membership) bool { return len(m.Voters) > 3 })
+}
+
 // hasLostPrimary reports whether the copy revokes its grant.
 func (c *Copy) hasLostPrimary() bool { return c.hasGrantedRevocably() && c.env.IsLost(c.revocable.to) }
 
@@ -57,8 +61,7 @@ func (c *Copy) Claim(to NodeID) (Claim, bool) {
 	}
 	l, now := c.lead, c.env.Now()
 	claim := Claim{Group: c.group, Epoch: c.ballot.Epoch, Applied: c.applied, Commit: c.commit}
-	hasMoreThanThree := slices.ContainsFunc(c.MembershipsInForce(), func(m Membership) bool { return len(m.Voters) > 3 })
-	if claim.Revocable = c.env.ConfirmsAnswers() && !hasMoreThanThree; claim.Revocable {
+	if claim.Revocable = c.env.ConfirmsAnswers() && !c.hasOverThreeVoters(); claim.Revocable {
 		l.revocableAt = now
 	}
 	// A receiver that is a majority with the primary confirms the epoch by itself. Any other relies on a binding lease.

@@ -18,7 +18,7 @@ const (
 	PollReply
 	// Vote requests a vote in Epoch, for a candidate whose log ends at End and whose voters are Membership.
 	Vote
-	// VoteReply grants the vote, and echoes Membership.
+	// VoteReply grants the vote, and echoes Membership and Nonce.
 	VoteReply
 	// Release gives up Epoch and its lease. Successor, if set, should become a candidate at once, and then Commit is the end of
 	// the log.
@@ -41,8 +41,7 @@ const (
 	DepositReply
 	// Notice comes only from a primary of version 2, after each of its fsyncs. It was a hint, and the host drops it.
 	Notice
-	// AskPledge is a stand-in's request for a Pledge, which echoes its Nonce and Token. A Pledge's Commit is the index that the
-	// stand-in must have applied.
+	// AskPledge comes only from a stand-in of version 6. It gets no Pledge, and so uses tail exchanges.
 	AskPledge
 	Pledge
 	// Stored is a copy's message to itself that its log is fsynced up to End.
@@ -67,7 +66,9 @@ type Message struct {
 	// Released marks a Vote from the successor that the last primary named.
 	Released bool
 	// Leads says that the sender is the primary of Epoch.
-	Leads     bool
+	Leads bool
+	// HasEnd says that a LevelReply's End is where the sender's log ends, even if it is Refused or of another epoch.
+	HasEnd    bool
 	Successor NodeID
 
 	Epoch      Epoch

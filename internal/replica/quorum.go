@@ -9,12 +9,17 @@ type Ticket uint64
 // least one of the two secondaries. So they send each other the tails of their logs, which is called a tail exchange. If the
 // longer log ends in an entry of their common epoch, that entry is committed once both have fsynced it, just as if the primary
 // had counted them. Among the four voters of a move, the exchange may need two replies with the same end.
+//
+// If the reader has committed as much as either log holds, there is nothing to exchange, and the epochs don't matter. So the planned
+// successor, which is called the stand-in, commits what a silent primary has left behind, and can then answer through its election.
 type quorumReads struct {
 	// nonce keeps a reply that was meant for an earlier process from being accepted.
 	nonce uint64
 	// These number the exchanges. A read must wait for the first exchange that starts after it arrived.
 	wanted, started, confirmed Ticket
 	asking, gapSent            bool
+	// standsIn says that the copy has begun an exchange for its primary's present silence.
+	standsIn                   bool
 	askedAt, retryAt, giveUpAt Instant
 	// replied are the copies whose fsynced logs end at repliedEnd, in the current exchange. level is that index, once they are a majority
 	// with this copy.
@@ -58,25 +63,29 @@ func (c *Copy) startLevelling() {
 	// The primary is asked only if the other secondary is not alive.
 	askPrimary := true
 	for _, id := range c.votersInForce() {
-		if id != c.self && id != c.primary && c.env.Health(id).Alive {
+		if id != c.self && id != c.primary && c.env.Health(id).Alive && !c.env.IsLost(id) {
 			c.sendTail(id, c.commit, q.nonce+uint64(q.started))
 			askPrimary = false
 		}
 	}
-	if askPrimary && c.primary != 0 {
+	if askPrimary && c.primary != 0 && c.lead == nil {
 		c.sendTail(c.primary, c.commit, q.nonce+uint64(q.started))
 	}
 }
 
 func (c *Copy) tickQuorum() {
 	q, now := &c.quorum, c.env.Now()
-	switch {
+	standsIn := c.primary != 0 && c.env.IsSilent(c.primary) && c.rank() == 0 && !c.hasOverThreeVoters()
+	if standsIn && !q.standsIn {
+		c.AskQuorum()
+	}
+	switch q.standsIn = standsIn; {
 	case now > q.giveUpAt:
 		q.asking, q.level, q.wanted = false, 0, q.started
 	case q.asking && q.level == 0 && now >= q.retryAt:
 		q.gapSent, q.retryAt = false, now+min(now-q.askedAt, maxLevelRetry)
 		for _, id := range c.votersInForce() {
-			if id != c.self {
+			if id != c.self && !c.env.IsLost(id) {
 				c.sendTail(id, c.commit, q.nonce+uint64(q.started))
 			}
 		}
@@ -104,6 +113,9 @@ func (c *Copy) worthLevelling(after Index) bool {
 }
 
 func (c *Copy) sendTail(to NodeID, after Index, nonce uint64) {
+	if c.lead != nil { // its entries go in Appends
+		after = c.log.last()
+	}
 	c.send(to, c.tail(&Message{Kind: Level, Nonce: nonce}, after))
 }
 
@@ -125,24 +137,51 @@ func (c *Copy) onLevel(m *Message) {
 		return
 	}
 	if !level {
-		c.send(m.From, &Message{Kind: LevelReply, Nonce: m.Nonce, Refused: true, Commit: c.verified()})
+		c.tellLogEnd(m)
 		return
 	}
 	after := m.Commit
 	if c.log.has(m.End) {
 		after = m.End.Index
 	}
-	reply := c.tail(&Message{Kind: LevelReply, Nonce: m.Nonce}, after)
+	reply := c.tail(&Message{Kind: LevelReply, Nonce: m.Nonce, HasEnd: true}, after)
 	if c.stored == c.log.last() {
 		c.send(m.From, reply)
 	} else {
+		c.tellLogEnd(m)
 		c.sendDurable(m.From, reply)
+	}
+}
+
+// tellLogEnd is the reply of a copy that can't say that it has fsynced the sender's tail.
+func (c *Copy) tellLogEnd(level *Message) {
+	if level.Nonce != 0 {
+		c.send(level.From, &Message{Kind: LevelReply, Nonce: level.Nonce, Refused: true, Commit: c.verified(), End: c.log.end(), HasEnd: true})
+	}
+}
+
+func (q *quorumReads) awaits(m *Message) bool {
+	return q.asking && m.Nonce == q.nonce+uint64(q.started) && m.Trust == Trusted
+}
+
+// onLogEnd ends an exchange if the copy has committed all that is in the two logs, one of which has each acknowledged write. What a
+// primary has logged itself doesn't count, since it acknowledges only what it has applied.
+func (c *Copy) onLogEnd(m *Message) {
+	q, own, other := &c.quorum, c.log.last(), m.End.Index
+	if c.lead != nil {
+		own = c.lead.inherited
+	}
+	if c.lead != nil && m.End.Epoch == c.ballot.Epoch {
+		other = 0
+	}
+	if m.HasEnd && q.awaits(m) && c.commit >= max(own, other) && m.Epoch.Branch() == c.ballot.Epoch.Branch() && c.isMajorityWith(m.From) {
+		c.endExchange(c.commit)
 	}
 }
 
 func (c *Copy) onLevelReply(m *Message) {
 	q := &c.quorum
-	if c.lead != nil || !q.asking || q.level != 0 || m.Nonce != q.nonce+uint64(q.started) || m.Trust != Trusted {
+	if c.lead != nil || q.level != 0 || !q.awaits(m) {
 		return
 	}
 	if m.Refused {
@@ -204,7 +243,13 @@ func (c *Copy) commitLevelled() {
 		return
 	}
 	c.commit = max(c.commit, q.level)
-	q.applyTicket, q.applyIndex, q.asking, q.level = q.started, q.level, false, 0
+	c.endExchange(q.level)
+}
+
+// endExchange lets the exchange's reads be answered once an index is applied.
+func (c *Copy) endExchange(at Index) {
+	q := &c.quorum
+	q.applyTicket, q.applyIndex, q.asking, q.level = q.started, at, false, 0
 	q.reach(c.applied)
 }
 

@@ -120,15 +120,12 @@ func (c *Copy) incomingUntil() Instant {
 	return 0
 }
 
-// interim returns zeros unless the copy may answer as either side of a handover, or as a stand-in.
+// interim returns zeros unless the copy may answer as either side of a handover.
 func (c *Copy) interim() (from, until Instant) {
 	until = c.incomingUntil()
 	from = LeaseStart(until)
 	if c.outgoing.epoch == c.ballot.Epoch {
 		from, until = c.outgoing.supportedAt, c.outgoing.answersUntil
-	}
-	if pledged := c.standsInUntil(); pledged > until {
-		from, until = pledged-pledgeTime+pledgeMargin, pledged
 	}
 	if c.env.Now() >= until {
 		return 0, 0

@@ -190,7 +190,7 @@ func (c *Copy) suspect(trust Trust) {
 	c.resign(0)
 	c.election.polls, c.election.votes = nil, nil
 	c.quorum.abandon()
-	c.held, c.pledged, c.recovery = heldReceipt{}, heldPledge{}, c.newRecovery()
+	c.held, c.recovery = heldReceipt{}, c.newRecovery()
 }
 
 // Vouch trusts an Unproven copy without a disk mark, because an operator has declared that its disk is current and that the lost

@@ -11,7 +11,7 @@
 //     quorum.go). Only committed entries are applied.
 //  3. No epoch begins while an earlier primary's binding lease runs (lease.go),
 //     and nothing commits while either side of a handover answers
-//     (succession.go), or without a stand-in that holds a pledge (pledge.go).
+//     (succession.go).
 //  4. A copy that may have forgotten a vote or an acknowledgement counts toward
 //     no majority until it has learned both again (trust.go), or has shown that
 //     it forgot neither (receipt.go).
@@ -172,8 +172,8 @@ type Env interface {
 	Random() uint64
 	// Health also accepts the ID of the copy's own node.
 	Health(NodeID) Health
-	// SilentFor returns how long a node that this one finds silent has left a ping unanswered, or zero.
-	SilentFor(NodeID) time.Duration
+	// IsSilent reports whether a node has left a ping unanswered.
+	IsSilent(NodeID) bool
 	// IsLost reports whether a node has been silent for so long that its shards should elect other primaries.
 	IsLost(NodeID) bool
 	// ConfirmsAnswers reports whether all that a primary's node says of the group waits for a majority's confirmation, so that
@@ -213,7 +213,7 @@ type Env interface {
 	RequestCheckpoint()
 }
 
-// Timing of the protocol. Safety depends only on the first seven.
+// Timing of the protocol. Safety depends only on the first five.
 const (
 	// LeaseTime is how long a copy refuses to vote in a new epoch after it has answered its primary's heartbeat.
 	LeaseTime = 500 * time.Millisecond
@@ -223,9 +223,6 @@ const (
 	// it.
 	overlapTime   = 45 * time.Millisecond
 	overlapMargin = 5 * time.Millisecond
-	// pledgeTime is how long a pledge to a stand-in lasts. pledgeMargin allows for 10% of clock drift in it.
-	pledgeTime   = 100 * time.Millisecond
-	pledgeMargin = 10 * time.Millisecond
 	// MaxStaleness bounds a secondary read: the promised 2 s, less 10% for clock drift.
 	MaxStaleness = 1800 * time.Millisecond
 

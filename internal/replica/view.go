@@ -14,7 +14,7 @@ type View struct {
 	LeaseUntil Instant
 	// Origin is set on a primary.
 	Origin Origin
-	// InterimUntil is set on either side of a handover and on a stand-in, while it has every acknowledged write.
+	// InterimUntil is set on either side of a handover, while it has every acknowledged write.
 	// That rests on a promise which this node asked for at InterimFrom.
 	InterimFrom, InterimUntil Instant
 	// FreshAsOf is set on a trusted secondary that has applied every write

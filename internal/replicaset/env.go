@@ -25,7 +25,7 @@ func (e *env) Health(id replica.NodeID) replica.Health {
 	return health
 }
 
-func (e *env) SilentFor(id replica.NodeID) time.Duration { return e.host.silentFor(id) }
+func (e *env) IsSilent(id replica.NodeID) bool { return e.host.findsSilent(id) }
 
 func (e *env) IsLost(id replica.NodeID) bool { return e.host.isLost(id) }
 

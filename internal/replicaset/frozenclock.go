@@ -11,7 +11,7 @@ import (
 )
 
 // A virtual machine can be frozen together with its clock. When it wakes, that clock shows a promise which has long run out. So a fresh
-// read relies on no clock: a primary has it confirmed, and a stand-in waits for a promise that begins after the read's arrival.
+// read relies on no clock: a primary has it confirmed, and a successor waits for a promise that begins after the read's arrival.
 //
 // A secondary's bound is a time, so it also asks the caller's clock whether the read was sent in time. The two clocks must have been
 // compared before the promise began, or the freeze could lie between the two. A read with no such comparison waits for a renewal.
@@ -121,16 +121,14 @@ func (h *Host) notePeersBoot(boot wire.Boot) {
 	}
 }
 
-// RenewAfter gets a copy a lease, a pledge or a proof of freshness that begins after a time.
+// RenewAfter gets a copy a lease or a proof of freshness that begins after a time.
 func (h *Host) RenewAfter(id shardmap.ShardID, after replica.Instant) {
 	g := h.group(id)
 	if g == nil {
 		return
 	}
 	g.renewAfter = max(g.renewAfter, after)
-	if h.touch(g); g.copy.RenewPledge() {
-		return
-	}
+	h.touch(g)
 	for _, voter := range g.copy.Voters() {
 		if voter != h.self {
 			p := h.peer(voter)

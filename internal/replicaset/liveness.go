@@ -98,12 +98,15 @@ func (h *Host) ping(p *peer) {
 		againAt:      now + pingMargin/2 + trips,
 		verdictAt:    now + max(pingMargin+trips, pause+pause/4),
 		lostAt:       now + max(lostMargin+trips, pauseFactor*pause),
-		unaskedUntil: now + (now - p.heardAt),
+		unaskedUntil: now + (now - p.busyAt),
 	}
 }
 
 // noteGap is called for each frame. The replies to pings count too, so pings grow rarer once the traffic has stopped.
-func (p *peer) noteGap(now replica.Instant) {
+func (p *peer) noteGap(now replica.Instant, f *Frame) {
+	if len(f.Tails.Forwards) > 0 || len(f.Messages) > 0 {
+		p.busyAt = now
+	}
 	if p.lastGap = now - p.heardAt; p.lastGap > 0 {
 		p.usualGap += (min(p.lastGap, beatInterval) - p.usualGap) / 8
 	}
@@ -197,7 +200,7 @@ func (h *Host) nextVerdict() replica.Instant {
 }
 
 // reviewSuspicion takes a frame as proof that its sender answers for its shards again, unless it has restarted. A new process leads
-// nothing, so it counts as silent until its successors serve. Otherwise each check would ask it first, and no stand-in would get a pledge.
+// nothing, so it counts as silent until its successors serve. Otherwise each check would ask it first.
 func (h *Host) reviewSuspicion(p *peer, f *Frame) {
 	s := &p.suspicion
 	if s.pingedAt == 0 {
@@ -224,12 +227,6 @@ func (h *Host) endSuspicion(p *peer) {
 	}
 }
 
-// silentFor returns how long ago a peer that is found silent was pinged, or zero.
-func (h *Host) silentFor(id shardmap.NodeID) time.Duration {
-	for _, s := range h.silent {
-		if s.Node == id {
-			return h.now.Mono - s.Since
-		}
-	}
-	return 0
+func (h *Host) findsSilent(id shardmap.NodeID) bool {
+	return slices.ContainsFunc(h.silent, func(s Silence) bool { return s.Node == id })
 }

@@ -53,6 +53,8 @@ type peer struct {
 	pongDue   replica.Instant
 	suspicion suspicion
 	pauses    pausePeak
+	// busyAt is when it last sent anything that clients have caused.
+	busyAt replica.Instant
 	// lastGap is the time between its last two frames, and usualGap is that smoothed.
 	lastGap, usualGap time.Duration
 	port              portTest
@@ -114,7 +116,10 @@ func (p *peer) hasSettled(now replica.Instant) bool {
 func (h *Host) fit() bool { return !h.leaving && !h.diskStalled() && h.readPath.clockAgrees(h.now) }
 
 func (h *Host) send(m replica.Message) {
-	if m.Kind == replica.VoteReply || m.Kind == replica.LevelReply && !m.Refused {
+	if m.Kind == replica.Ack && h.mayHavePledged() {
+		return
+	}
+	if m.Kind == replica.VoteReply || m.Kind == replica.LevelReply {
 		h.carryTail(&m)
 	}
 	h.outboxTo(h.peer(m.To)).add(m)
@@ -201,7 +206,7 @@ func (h *Host) Receive(f *Frame) {
 	if p.heardAt != 0 && !h.alive(p) || p.suspicion.isLost && !p.suspicion.restarted {
 		p.reconnectedBy = h.now.Mono + reconnectTime + time.Duration(h.config.Rand.Int64N(int64(reconnectSpread)))
 	}
-	p.noteGap(h.now.Mono)
+	p.noteGap(h.now.Mono, f)
 	h.reviewSuspicion(p, f)
 	p.heardAt, p.gone = h.now.Mono, false
 	p.pongDue = cmp.Or(f.Ping, p.pongDue)
@@ -242,7 +247,7 @@ func (h *Host) deliver(m *replica.Message) {
 	g = h.inBranch(g, m.Epoch)
 	g.copy.Step(m)
 	switch m.Kind {
-	case replica.AskPledge:
+	case replica.Level:
 		h.checkOn(g.copy.View().Primary)
 	case replica.Poll:
 		h.Suspect(g.copy.View().Primary)

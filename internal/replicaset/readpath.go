@@ -233,7 +233,7 @@ func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next)
 		return reply, Reply
 	}
 	reply.Primary, reply.Epoch = v.Primary, uint64(v.Epoch)
-	interim := false
+	interim, takesQuorum := false, r.Mode != wire.PrimaryOnly || r.TakesStandIn && !r.MayWait
 	switch {
 	case r.Mode == wire.Secondary && v.Leads:
 		return refuse(wire.TooStale, "this copy is the primary", Reply)
@@ -243,9 +243,9 @@ func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next)
 		reply.Role = wire.RoleSecondary
 	case r.Mode == wire.Secondary:
 		return refuse(wire.TooStale, "this copy has not caught up", Reply)
-	case ticket != 0 && v.Confirmed >= ticket:
+	case ticket != 0 && v.Confirmed >= ticket && takesQuorum:
 		reply.Role = wire.RoleQuorum
-	case v.InterimUntil != 0 && asks && (r.Mode != wire.PrimaryOnly || r.TakesStandIn && !r.MayWait):
+	case v.InterimUntil != 0 && asks && takesQuorum:
 		reply.Role, interim = wire.RoleQuorum, true
 	case v.InterimUntil != 0 && r.TakesStandIn && v.HandedOver: // the client could reach the successor ahead of the Release
 		return reply, Hold
@@ -253,7 +253,11 @@ func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next)
 		if v.InterimUntil != 0 && r.TakesStandIn { // its last try will have no time to wait for a renewal
 			r.AwaitsRenewal = !(&reading{view: v, reply: wire.Reply{Role: wire.RoleQuorum}, interim: true}).wasSentInTime(r)
 		}
-		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", Hold)
+		next := Hold
+		if v.InterimUntil == 0 && ticket == 0 && v.CanExchange && asks && (takesQuorum || r.TakesStandIn) {
+			next = AskTicket
+		}
+		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", next)
 	case r.Mode != wire.Quorum || !v.CanExchange || !asks:
 		return reply, Reply
 	case ticket == 0:

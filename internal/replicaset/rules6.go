@@ -1,6 +1,8 @@
 package replicaset
 
 import (
+	"time"
+
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
@@ -11,6 +13,12 @@ import (
 )
 
 // This file connects the host to package rules6, and goes with it.
+
+// mayHavePledged reports whether an earlier process of version 6 may still bind this one. That version promised a stand-in, for 100 ms at
+// a time, to acknowledge no other primary's entries.
+func (h *Host) mayHavePledged() bool {
+	return h.shards.Rules < codec.RulesV7 && h.now.Mono-h.clock.startedAt < 100*time.Millisecond
+}
 
 // rules6Host implements rules6.Host.
 type rules6Host Host

@@ -33,6 +33,9 @@ func (r *run) finishSync(n, _ node) bool {
 func (r *run) sync(n node) {
 	c := &r.copies[n]
 	c.synced, c.onDisk = c.log.length, c.ballot
+	if c.role == candidate && c.hasty && !c.votes.has(n) {
+		r.countVote(n, n, c.trust)
+	}
 	r.advanceCommit(n)
 	r.tryTrust(n)
 }
@@ -105,8 +108,7 @@ func (r *run) advanceCommit(p node) {
 			}
 		}
 		own := c.log.entries[i].epoch() == c.epoch || r.without(CommitOwnEpoch)
-		keepsPledge := c.given.with&^holders == 0 || r.without(PledgeHoldsCommits)
-		if own && keepsPledge && c.log.end().isMajority(holders) {
+		if own && c.log.end().isMajority(holders) {
 			r.say("%s commits up to %d", p, i)
 			r.commit(p, i)
 			r.shown = max(r.shown, i)
@@ -126,7 +128,7 @@ func (r *run) learnCommit(n node, index uint8) {
 	c := &r.copies[n]
 	before := c.commit
 	r.commit(n, index)
-	if !r.QuorumReads && r.Pledges == 0 {
+	if !r.QuorumReads && !r.StandIns {
 		c.commit = before
 	}
 }

@@ -16,19 +16,45 @@ func (r *run) becomeCandidate(n node, named bool) bool {
 	}
 	c.ballot, c.term = ballot{c.epoch + 1, only(n)}, term{role: candidate, named: named}
 	r.say("%s stands for epoch %d", n, c.epoch)
+	if c.hasty = r.Hasty && c.hasAtMostThreeVoters() && r.either(); c.hasty {
+		r.say("%s doesn't wait for its fsync", n)
+		if r.without(OwnVoteIsDurable) {
+			r.countVote(n, n, c.trust)
+		}
+		return true
+	}
 	r.sync(n)
 	r.countVote(n, n, c.trust)
 	return true
+}
+
+func (c *replica) hasAtMostThreeVoters() bool {
+	for i := max(c.commit, 1); i <= c.log.length; i++ {
+		if c.log.entries[i].voters().size() > 3 {
+			return false
+		}
+	}
+	return true
+}
+
+// outliveVotesFor follows a restart. The product tells a new process by the number that its requests carry.
+func (r *run) outliveVotesFor(n node) {
+	for i := range r.delayed {
+		m := &r.delayed[i]
+		if m.hasty && (m.kind == vote && m.from == n || m.kind == voteReply && m.to == n) {
+			m.outlived = !r.without(HastyVoteIsForOneProcess)
+		}
+	}
 }
 
 func (c *replica) mayVote() bool { return c.trust == trusted || c.heard }
 
 func (r *run) askForVote(n, other node) bool {
 	c := &r.copies[n]
-	if c.role != candidate || c.votes.has(other) || !r.everyVoter(n).has(other) {
+	if c.role != candidate || other == n || c.votes.has(other) || !r.everyVoter(n).has(other) {
 		return false
 	}
-	r.send(n, other, message{kind: vote, log: c.log, flag: c.named})
+	r.send(n, other, message{kind: vote, log: c.log, flag: c.named, hasty: c.hasty})
 	return true
 }
 
@@ -45,7 +71,7 @@ func (r *run) onVote(m message) {
 	if !r.without(SyncVote) {
 		r.sync(m.to)
 	}
-	granted := message{kind: voteReply}
+	granted := message{kind: voteReply, hasty: m.hasty, outlived: m.outlived}
 	if r.without(VotesTellIncarnations) {
 		granted.log = c.log // it tells only of its own voters
 	}
@@ -53,7 +79,7 @@ func (r *run) onVote(m message) {
 }
 
 func (r *run) onVoteReply(m message) {
-	if r.copies[m.to].role == candidate {
+	if r.copies[m.to].role == candidate && !m.outlived {
 		r.countVote(m.to, m.from, m.trust)
 	}
 }
@@ -64,7 +90,7 @@ func (r *run) countVote(n, voter node, t trust) {
 	if t == trusted || r.without(SuspectsNeedAll) {
 		c.trustedVotes |= only(voter)
 	}
-	if all := r.everyVoter(n); !c.log.end().isMajority(c.trustedVotes) && c.votes&all != all {
+	if all := r.everyVoter(n); !c.votes.has(n) || !c.log.end().isMajority(c.trustedVotes) && c.votes&all != all {
 		return
 	}
 	if pair, _ := c.twoBecomingThree(); c.votes&pair != pair && !r.without(TwoVotersElectsTogether) {

@@ -17,6 +17,10 @@ const (
 	OneVote
 	// SyncVote: it fsyncs the grant before it replies.
 	SyncVote
+	// HastyVoteIsForOneProcess: a vote that was asked for before the candidate's fsync counts for no later process.
+	HastyVoteIsForOneProcess
+	// OwnVoteIsDurable: such a candidate wins only after that fsync.
+	OwnVoteIsDurable
 	// CompareLogs: it grants only a candidate whose log ends at or after its own.
 	CompareLogs
 	// ReplayBeforeServing: a primary answers only once an entry of its epoch is committed.
@@ -134,26 +138,14 @@ const (
 	// QuorumSameEnd: if that takes two replies, both end at one entry.
 	QuorumSameEnd
 
-	// PledgeHoldsAcks: under a pledge, a copy's acknowledgements count only for the stand-in.
-	PledgeHoldsAcks
-	// PledgeHoldsCommits: if it becomes primary, it commits only what the stand-in has.
-	PledgeHoldsCommits
-	// OnePledge: it pledges to one stand-in at a time.
-	OnePledge
-	// PledgeOutlivesRestart: a copy that has just started assumes that it has pledged.
-	PledgeOutlivesRestart
-	// PledgeFromSend: a pledge runs from when the stand-in asked for it.
-	PledgeFromSend
-	// RenewalIsForOneProcess: a stand-in that has restarted must apply as much as the other copy's log holds by then.
-	RenewalIsForOneProcess
-	// PledgeTrusted: a suspect gives none.
-	PledgeTrusted
-	// PledgeIsMajority: the two copies are a majority of the voters.
-	PledgeIsMajority
-	// StandInAppliesItsLog: a stand-in answers only while it has applied all that it has had from other copies.
+	// LogEndIsTrusted: a stand-in goes only by the end of a trusted copy's log.
+	LogEndIsTrusted
+	// LogEndIsMajority: the two copies are a majority of the voters.
+	LogEndIsMajority
+	// StandInAppliesItsLog: a stand-in answers only once it has applied all that it has had from other copies.
 	StandInAppliesItsLog
-	// StandInAppliesPledgersLog: and as much as the other copy's log held when it pledged.
-	StandInAppliesPledgersLog
+	// StandInAppliesOtherLog: and as much as the other copy's log holds.
+	StandInAppliesOtherLog
 
 	endOfGuards
 )

@@ -92,7 +92,6 @@ func (r *run) deleteCopy(n, _ node) bool {
 	r.used.deletions++
 	fresh := ballot{epoch: reported.epoch()}
 	*c = replica{ballot: fresh, onDisk: fresh, trust: wentBack, incarnations: c.incarnations, reported: reported, starting: r.Leases}
-	c.given = r.pledgeAfterRestart()
 	return true
 }
 

@@ -17,15 +17,15 @@ const (
 	level
 	levelReply
 	deposit
-	askPledge
-	givePledge
+	askLogEnd
+	logEnd
 )
 
 var kindNames = [...]string{
 	appendEntries: "entries", ack: "acknowledgement", vote: "request for a vote", voteReply: "vote",
 	heartbeat: "heartbeat", support: "answer to a heartbeat", release: "release",
 	probe: "probe", probeReply: "reply to a probe", level: "quorum request", levelReply: "quorum reply", deposit: "receipt",
-	askPledge: "request for a pledge", givePledge: "pledge",
+	askLogEnd: "request for the log's end", logEnd: "end of the log",
 }
 
 // message carries the sender's whole log where the product sends a part of it,
@@ -43,7 +43,10 @@ type message struct {
 	flag bool
 	// revocable is set on a heartbeat that asks for no promise, and on its answer. reads says that the primary had read its state up to commit.
 	revocable, reads bool
-	token            uint8 // a receipt
+	// hasty is set on a request for a vote that left before its candidate's fsync, and on the vote. outlived says that the candidate has
+	// restarted since.
+	hasty, outlived bool
+	token           uint8 // a receipt
 	// owed is seen only by the checker: what had been shown when a read began.
 	owed uint8
 }
@@ -54,9 +57,6 @@ func (r *run) send(from, to node, m message) {
 	sender := &r.copies[from]
 	m.from, m.to, m.trust, m.incarnations = from, to, sender.trust, sender.incarnations
 	m.epoch = cmp.Or(m.epoch, sender.epoch)
-	if m.kind == ack && sender.hasPledgedAgainst(to) && !r.without(PledgeHoldsAcks) {
-		m.trust = max(m.trust, unproven)
-	}
 	if int(r.used.delays) < r.Delays && r.either() {
 		r.sayMessage(m, "is delayed")
 		r.delayed[r.used.delays] = m
@@ -108,11 +108,11 @@ func (r *run) receive(m message) {
 	case m.kind == deposit:
 		r.onDeposit(m)
 		return
-	case m.kind == askPledge:
-		r.onAskPledge(m)
+	case m.kind == askLogEnd:
+		r.reply(m, message{kind: logEnd, log: c.log, owed: m.owed})
 		return
-	case m.kind == givePledge:
-		r.onPledge(m)
+	case m.kind == logEnd:
+		r.onLogEnd(m)
 		return
 	case m.kind == support && m.epoch != c.epoch:
 		return

@@ -67,3 +67,30 @@ func (c *replica) isMajority(copies set) bool {
 	}
 	return true
 }
+
+// askLogEnd has a read arrive at a copy in any role, which asks another in any epoch where its log ends.
+func (r *run) askLogEnd(n, other node) bool {
+	if !r.StandIns || n == other || r.copies[n].trust != trusted {
+		return false
+	}
+	r.send(n, other, message{kind: askLogEnd, owed: r.shown})
+	return true
+}
+
+func (r *run) onLogEnd(m message) {
+	c := &r.copies[m.to]
+	own, other := c.log.length, m.log.length
+	for c.role == primary && own > 0 && c.log.entries[own].epoch() == c.epoch {
+		own--
+	}
+	if c.role == primary && m.log.end().epoch() == c.epoch {
+		other = 0
+	}
+	answers := c.trust == trusted && (m.trust == trusted || r.without(LogEndIsTrusted)) &&
+		(c.commit >= own || r.without(StandInAppliesItsLog)) &&
+		(c.commit >= other || r.without(StandInAppliesOtherLog)) &&
+		(c.isMajority(only(m.to)|only(m.from)) || r.without(LogEndIsMajority))
+	if answers && c.commit < m.owed {
+		r.fail("a stand-in's read lacks an acknowledged write")
+	}
+}

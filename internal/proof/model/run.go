@@ -18,7 +18,6 @@ type Bounds struct {
 	Reboots         int // restarts that lose it
 	Losses          int // restarts on an old or empty disk
 	Stops           int // clean stops that leave a receipt
-	Pledges         int // to stand-ins, without their renewals
 	Changes         int // voters added or removed
 	// Replaced, if not empty, makes the first voter that is added share the vote of one of these. Otherwise each has its own.
 	Replaced set
@@ -28,6 +27,10 @@ type Bounds struct {
 	// Leases adds heartbeats, handovers, and primary and secondary reads.
 	Leases      bool
 	QuorumReads bool
+	// StandIns adds the quorum reads that need only the other log's end.
+	StandIns bool
+	// Hasty lets a candidate among at most three voters ask for votes before its own fsync.
+	Hasty bool
 	// Revocable lets a primary ask, in any heartbeat, for a lease that binds nobody. The answer then only confirms its epoch.
 	Revocable bool
 	// OnlyStoppedDisk keeps the states few: a receipt is left before anything else happens, and its disk is the only old one.
@@ -70,8 +73,7 @@ var actions = []struct {
 	{true, (*run).dismiss},
 	{false, (*run).deleteCopy},
 	{true, (*run).askQuorum},
-	{true, (*run).askPledge},
-	{false, (*run).letPledgeTimePass},
+	{true, (*run).askLogEnd},
 	{false, (*run).deliverDelayed},
 }
 
@@ -142,9 +144,6 @@ func (r *run) successors(from *state, visit func() bool) {
 					}
 					if r.Leases {
 						r.checkPrimaryReads()
-					}
-					if r.Pledges > 0 {
-						r.checkStandInReads()
 					}
 					if (r.violation != "" || r.state != *from) && !visit() {
 						return

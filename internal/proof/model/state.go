@@ -3,7 +3,7 @@
 //
 // It restates the rules of internal/replica in a form small enough to exhaust:
 // commit, fencing, promotion, leases, secondary reads, suspect disks, changes of
-// membership, receipts, quorum reads and pledges. Each rule has a [Guard] that can be taken out,
+// membership, receipts and quorum reads. Each rule has a [Guard] that can be taken out,
 // to show that the checker notices and that the rule is needed.
 //
 // A message arrives at once, is lost, or is delayed. [Bounds.Delays] limits how
@@ -151,9 +151,6 @@ type replica struct {
 	// that the primary which has handed over to it still answers reads.
 	promised, starting bool
 
-	// given is the copy's own pledge, and pledged is one that it holds as a stand-in.
-	given, pledged pledge
-
 	term
 	recovery
 }
@@ -165,6 +162,8 @@ type term struct {
 	votes, trustedVotes set
 	// named says that the last primary named this candidate as its successor.
 	named bool
+	// hasty says that it asks for votes before its own fsync.
+	hasty bool
 	// match is how far each trusted copy has fsynced the primary's log.
 	match [maxNodes]uint8
 	// support holds the copies whose answers to heartbeats still count toward the lease.
@@ -198,7 +197,7 @@ type recovery struct {
 type state struct {
 	copies  [maxNodes]replica
 	delayed [maxDelays]message
-	used    struct{ delays, crashes, reboots, losses, unseenLosses, changes, deletions, stops, pledges uint8 }
+	used    struct{ delays, crashes, reboots, losses, unseenLosses, changes, deletions, stops uint8 }
 	stopped stoppedDisk
 
 	// What follows is seen only by the checker.

@@ -83,9 +83,9 @@ func (r *run) restart(n node, found trust) {
 	*c = replica{
 		ballot: c.onDisk, onDisk: c.onDisk, log: c.log.prefix(c.synced), synced: c.synced, commit: min(c.synced, 1),
 		trust: max(c.trust, found), incarnations: c.incarnations, reported: c.reported, restored: c.restored, receipt: c.receipt,
-		starting: r.Leases && !r.without(WaitAfterRestart), given: r.pledgeAfterRestart(),
+		starting: r.Leases && !r.without(WaitAfterRestart),
 	}
-	r.outlivePledgesTo(n)
+	r.outliveVotesFor(n)
 	c.receipt.marked = c.receipt.marked && found == trusted
 	anew := found != trusted || c.receipt.holder != 0 && !r.without(LateDepositIsRefused)
 	if c.receipt.marked && r.without(SpendBeforePromising) {
@@ -99,8 +99,8 @@ func (r *run) restart(n node, found trust) {
 	// A request carries a number drawn at start-up, and its reply echoes it.
 	if !r.without(FreshReplies) {
 		r.dropDelayed(func(m *message) bool {
-			isReply := m.kind == probeReply || m.kind == levelReply || m.kind == givePledge
-			return m.to == n && isReply || m.from == n && (m.kind == probe || m.kind == level || m.kind == askPledge)
+			isReply := m.kind == probeReply || m.kind == levelReply || m.kind == logEnd
+			return m.to == n && isReply || m.from == n && (m.kind == probe || m.kind == level || m.kind == askLogEnd)
 		})
 	}
 }

@@ -123,7 +123,7 @@ func TestACallerThatIsFrozenWithAStandInGetsNoStaleAnswer(t *testing.T) {
 			s.awaitReply(s.ask(s.n2, wire.Secondary))
 			s.run(time.Second)
 		}
-		s.untilN2HoldsAPledge()
+		s.untilN2StandsIn()
 		w, lost := s.saveWhileFrozen(s.n2, 0)
 		s.n2.process.probersLost = lost
 		r := &read{key: w.key, mode: wire.Quorum, arrivedAt: s.now}

@@ -300,6 +300,7 @@ func TestATailExchangeAmongFourVotersCommitsOnlyWhatThreeHold(t *testing.T) {
 		s.run(50 * time.Millisecond)
 		s.intercept(1, 2, replica.Append)
 		s.intercept(1, 4, replica.Append)
+		s.intercept(0, 0, replica.Poll) // or n3 would send its tail in reply
 		s.offer(s.n1)
 		s.isolate(s.n1)
 		late := s.intercept(3, 2, replica.LevelReply)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
@@ -61,12 +60,11 @@ func TestNoCheckOfACrowdNoticesAFailedNode(t *testing.T) {
 	}
 }
 
-// untilN2HoldsAPledge cuts the primary off until n3 has pledged to n2.
-func (s *story) untilN2HoldsAPledge() {
+// untilN2StandsIn cuts the primary off until n2 has answered in its place.
+func (s *story) untilN2StandsIn() {
 	reconnect := s.isolate(s.n1)
 	s.run(5 * time.Millisecond)
-	s.ask(s.n2, wire.Quorum)
-	s.until("a pledge", func() bool { return s.n2.view(0).InterimUntil != 0 })
+	s.expect(s.awaitReply(s.ask(s.n2, wire.Quorum)).answered(), "n2 didn't answer")
 	reconnect()
 }
 
@@ -80,14 +78,14 @@ func (s *story) writeAndRead() (waited time.Duration) {
 	return waited
 }
 
-func TestNothingCommitsBehindAStandInsBack(t *testing.T) {
+func TestAStandInMissesNothingThatCommitsBehindItsBack(t *testing.T) {
 	for name, then := range map[string]func(*story){
-		"the pledge runs":    func(*story) {},
-		"its giver restarts": func(s *story) { s.restart(s.n3) },
+		"n3 runs":     func(*story) {},
+		"n3 restarts": func(s *story) { s.restart(s.n3) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tellUnderBothRules(t, datacentre, func(s *story) {
-				s.untilN2HoldsAPledge()
+				s.untilN2StandsIn()
 				s.isolate(s.n2)
 				then(s)
 				waited := s.writeAndRead()
@@ -99,7 +97,7 @@ func TestNothingCommitsBehindAStandInsBack(t *testing.T) {
 
 func TestAStandInStopsAnsweringAloneOnceItsPrimaryIsBack(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
-		s.untilN2HoldsAPledge()
+		s.untilN2StandsIn()
 		s.n2.process.applyStalled = true
 		waited := s.writeAndRead()
 		s.expect(waited < 40*time.Millisecond, "a write waited for %v", waited)
@@ -113,11 +111,11 @@ func TestAStandInNeedsWhatOnlyTheOtherSecondaryHas(t *testing.T) {
 		s.save()
 		s.isolate(s.n1)
 		s.readEverywhere(100 * time.Millisecond)
-		s.expect(s.n2.view(0).InterimUntil == 0, "n2 answers alone")
+		s.expect(!s.awaitReply(s.ask(s.n2, wire.Quorum)).answered() || s.n2.view(0).Epoch > 1, "n2 answers alone")
 	})
 }
 
-func TestACopyThatHearsItsPrimaryGivesNoPledge(t *testing.T) {
+func TestAStandInThatAloneIsCutOffDelaysNoWrite(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		s.partition(s.n1, s.n2)
 		s.readEverywhere(100 * time.Millisecond)
@@ -141,17 +139,27 @@ func TestAWriteThatLeavesAFrozenPrimaryForItsSuccessorIsNoDuplicate(t *testing.T
 	})
 }
 
-func TestKnownAStandInWaitsForAPledgeThatIsNotRenewed(t *testing.T) {
-	bug := knownbug.Open(t, "a-stand-in-waits-for-a-pledge-in-vain")
-	tellOnce(t, datacentre, func(s *story) {
-		s.untilN2HoldsAPledge()
-		s.isolate(s.n1)
-		s.intercept(3, 2, replica.Pledge)
+func TestAStandInAnswersThroughAnElectionOnSlowDisks(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		s.loseN1()
+		s.run(5 * time.Millisecond)
+		s.n2.syncDelay, s.n3.syncDelay = 100*time.Millisecond, 100*time.Millisecond
+		for s.n2.view(0).LeaseUntil == 0 {
+			r := s.ask(s.n2, wire.Quorum)
+			s.run(10 * time.Millisecond)
+			s.expect(r.answered(), "a read got %v", r.reply.Status)
+		}
+		s.n2.syncDelay, s.n3.syncDelay = 0, 0
+	})
+}
+
+func TestAStandInAnswersAtOnceWhileTheOtherSecondaryHearsThePrimary(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		s.untilN2StandsIn()
+		s.partition(s.n1, s.n2)
 		s.run(10 * time.Millisecond)
 		r := &read{key: s.oracle.keyWithRoom(0, 0), mode: wire.Quorum, arrivedAt: s.now}
 		s.n2.process.serveRead(r)
-		if !s.awaitReply(r).answered() || s.now-r.arrivedAt > 10*time.Millisecond {
-			bug.Errorf("after %v, the read got %v", s.now-r.arrivedAt, r.reply.Status)
-		}
+		s.expect(s.awaitReply(r).answered() && s.now-r.arrivedAt <= 10*time.Millisecond, "after %v, the read got %v", s.now-r.arrivedAt, r.reply.Status)
 	})
 }

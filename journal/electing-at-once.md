@@ -1,0 +1,74 @@
+# Electing at once
+
+**Decision.** A shard's lease is revocable: once both secondaries have lost their primary, they elect its successor without waiting for the lease. Nodes find the silence themselves, with a patience
+that follows each peer's recent pauses. The winner tells every client. Pledges are gone.
+
+## The problem
+
+An election waited half a second for the old lease, and a stand-in's answers are flagged. Half of all checks touch any one node of six, so on [the bad day](the-bad-day.md) each failure spoiled over 5,000 checks, where the whole day may spoil about 10,000.
+Half a second of parked writes then landed together.
+
+[An earlier study](who-is-dead.md#who-answers) had tried an election after 30 ms on a throwaway prototype, and failed 130 checks in place of 2,084. It was unsafe then, since the old primary answered by its lease.
+Under rules 7 [a majority confirms each answer](the-tail.md), so a needless election costs only time.
+
+## What still leaned on the lease
+
+| user | now rests on |
+| --- | --- |
+| A primary's answers, and those of a primary that has handed over | their confirmation, as before |
+| Checks that save first, erasures, and all other writes | their commit, as before |
+| A successor's answers during a handover | a grant for a heartbeat that left after the read arrived, as before. The old primary's promise stays binding. |
+| A secondary's staleness | the secondary itself. If it is trusted and still in the claim's epoch, it and the primary are a majority. A learner is none, and so answers no read until it votes. |
+| A backup, and an archived checkpoint | a grant for a heartbeat that left after the call |
+| The time up to which the archive is whole | the start of the last grant. That makes the archive's lag look up to 100 ms longer. |
+| `schema_is_newest` | nothing new. An apply already waits 2 s for any copy that doesn't show the new schema, which outlasts a deposed primary's lease. |
+| The catalog, groups of more than three voters, and rules 6 | a binding lease |
+
+The primary chooses, by a flag in each claim, so a secondary needn't know which rules or voters its primary has. When a fourth voter makes the lease binding again, only the grants for later heartbeats count.
+
+Two other ways were only weighed. Electing at once and holding the acknowledgements until the old lease has ended would have parked the writes as before. Telling every secondary the age of the primary's last confirmation
+would have served five copies too, but a caller's first read of such a secondary would have waited for the next heartbeat of a majority.
+
+The model has three rules for this, each with its story. It holds with three epochs (0.9 million states), a crash (1.3), a delayed message (0.8) and a lost disk (1.6).
+
+## Who is lost
+
+A needless election costs about as much as a pause of 15 ms, so that is how long a peer may be silent. A machine that has paused once will pause again, so three times its longest recent pause counts if that is more.
+
+| wrong guess | what happened |
+| --- | --- |
+| A heartbeat's round trip measures a pause. | One lost packet holds a heartbeat for 100 ms or more while other frames flow. At 0.1% loss that would have kept most peers' patience above the lease. Only time without any frame counts. |
+| One count of false verdicts can serve all peers. | It did while only clients caused pings. It would have let five peers' small pauses delay the verdict on a sixth by 90 ms. Each peer's own pauses took its place, and in the simulator 3 of 640 repeated pauses are reported, where the test allows 64. |
+| A node's own stalls should lengthen its patience. | A node that has just replayed its log would then be slow to replace anybody for half a minute. Its stalls now only postpone the verdicts that are open. |
+| Frequent frames mean that somebody waits. | The probes for slow nodes are frequent too, and a pause of an idle node cost eight elections. Only messages and tails count. |
+
+A killed process is no quicker to find than a frozen one. Its port began to refuse about 15 to 30 ms after the signal, probably once the kernel had freed its memory.
+
+## The election
+
+- **The planned successor wins even with the shorter log.** The other secondary sends its tail with its reply to the poll.
+- **A poll that comes too early is answered again,** when the second copy loses the primary too. A retry would have come 40 to 80 ms later.
+- **The two ballots are fsynced at the same time.** A crash can then take the candidate's ballot, and entries that it has shown. The model found a restarted candidate winning with a vote for its earlier, longer log
+  once the rule against that was taken out, so such a vote names the process (`hasty-vote-is-for-one-process`).
+- **A primary that wakes between the poll and the vote** can make the voter's log the longer one. Nobody would then have led for 300 ms, so that voter polls at once.
+- **Wrong guess: any voter with the longer log should poll at once.** A deposed primary that couldn't send large packets then won its shards back again and again.
+
+## Clients
+
+With the election down to 25 ms, the simulator still had bad checks for up to half a second. Each had its own cause.
+
+| cause | fix |
+| --- | --- |
+| A primary asked the dead node to confirm, whenever its other secondary had been late more recently. | A silent peer is asked last. |
+| A check went to the successor while its event still waited at the old primary. That flagged the entity until the old primary gave up. | The event goes along, and those that were left behind follow the news. |
+| One refusal by a winner that didn't serve yet sent a client's checks to the third copy for up to 150 ms. | Such refusals don't count in a primary's first 50 ms. |
+| Parked events left at a random moment within 320 ms, and their entities were flagged meanwhile. | That time is at most as long as they have waited. |
+
+## Pledges are gone
+
+A pledge let a stand-in answer alone for 100 ms. Since [a frozen clock](bugs/a-frozen-clock-answers-stale.md) could stretch that, each read has waited for a renewal anyway, so the promise bought nothing but the index that came with it.
+The stand-in now asks the other secondary where its log ends. If it has committed that far, and all of its own log, it has every acknowledged write, in any epoch. That is one more way for a tail exchange to end.
+
+This deleted a copy's acknowledgements that didn't count, a primary's limit on its commits, two timings, six of the model's ten rules for pledges, and [a known bug](bugs/a-stand-in-waits-for-a-pledge-in-vain.md).
+The model holds beside a crash (0.1 million states), a delayed message (2.1), a lost disk (1.3) and a move (0.7).
+The price: during an upgrade, a stand-in of version 6 gets no pledge from a newer node, and holds its reads for the election's three fsyncs.
