@@ -33,7 +33,7 @@ func (s *story) clientBeside(near *machine) *caller {
 	l.step(l.core.Connect)
 	s.run(time.Second)
 	s.pendingChecks(l, 20)
-	s.untilHoldersAre(s.machines...)
+	s.untilHoldersAre(s.n1, s.n2, s.n3)
 	s.pendingChecks(l, 20)
 	return l
 }
@@ -174,5 +174,33 @@ func TestADeposedPrimarysAnswerIsNotPassedOn(t *testing.T) {
 		s.run(10 * time.Millisecond)
 		s.expect(len(late) > 0 && s.stats[answersPassed] == passed, "of %d answers, %d were passed on", len(late), s.stats[answersPassed]-passed)
 		s.watch(func(*replicaset.Frame) {})
+	})
+}
+
+// n2 shares the primary's zone, and so is no holder, though it is the nearest.
+func TestAnEventIsNotPassedAsPendingWithinItsPrimarysZone(t *testing.T) {
+	tell(t, nearZones, func(s *story) {
+		l := s.clientBeside(s.n2)
+		s.putInZones("a", "a", "b")
+		s.untilHoldersAre(s.n1, s.n3)
+		s.intercept(1, 0, replica.Append)
+		resume := s.dropForwards(s.n3)
+		k := s.awaitEnd(l.check(10*time.Millisecond, checkOptions{save: api.SaveAfter, read: api.ReadPrimaryOnly}, s.pay()))
+		s.expect(!k.pending, "%v is pending in one zone", k)
+		resume()
+	})
+}
+
+// While a fourth voter shares n3's vote, n1 and n3 are no majority.
+func TestHalfAVotePassesNothing(t *testing.T) {
+	tell(t, nearZones.with(func(s *shape) { s.nodes = 4 }), func(s *story) {
+		l := s.clientBeside(s.n3)
+		s.planner.want(0, 1, 2, 4)
+		s.until("a fourth voter", func() bool { return len(s.state(s.n1).Voters) == 4 })
+		s.intercept(1, 0, replica.Append)
+		resume := s.dropForwards(s.n2, s.node(4))
+		k := s.awaitEnd(l.ask(10*time.Millisecond, api.Check{Read: api.ReadPrimaryOnly}, s.oracle.keyWithRoom(0, 1)))
+		s.expect(k.err != nil, "%v was answered", k)
+		resume()
 	})
 }
