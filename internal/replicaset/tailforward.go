@@ -52,6 +52,8 @@ type tailPeer struct {
 	// It has been asked to confirm the batches up to asked, and been sent those up to sent. The rest is as in its last tail.Confirm.
 	asked, sent, confirmed, held tail.Number
 	covered                      tail.Place
+	// gapAt is the last batch that it has shown to lack, and that was then due again.
+	gapAt tail.Number
 	// The Forward through timed left at timedAt.
 	timed   tail.Number
 	timedAt replica.Instant
@@ -380,6 +382,9 @@ func (h *Host) onConfirm(from *peer, holder tail.Holder, m *tail.Confirm) {
 		}
 		h.rostersDue = h.rostersDue || p.covered.Epoch != m.Covered.Epoch
 		p.holder, p.confirmed, p.held, p.covered = holder, m.Through, m.Held, m.Covered
+		if p.held < min(p.confirmed, p.sent) && p.gapAt != p.held+1 { // only once, since it may lack the room
+			p.sent, p.gapAt = p.held, p.held+1
+		}
 	}
 	h.advanceTail(g, l)
 }

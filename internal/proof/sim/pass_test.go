@@ -204,3 +204,25 @@ func TestHalfAVotePassesNothing(t *testing.T) {
 		resume()
 	})
 }
+
+// The other secondary confirms every batch in time, so the primary never asks again.
+func TestASecondaryThatHasMissedAForwardSoonPassesAgain(t *testing.T) {
+	tell(t, nearZones, func(s *story) {
+		const checks = 100
+		callers, hasLost, passed := []*caller{s.clientBeside(s.n2), s.clientBeside(s.n3)}, false, 0
+		s.intercept(1, 0, replica.Append)
+		s.watch(func(f *replicaset.Frame) {
+			if f.To == 3 && !hasLost && slices.ContainsFunc(f.Tails.Forwards, func(m tail.Forward) bool { return len(m.Batches) > 0 }) {
+				f.Tails.Forwards, hasLost = nil, true
+			}
+			if f.From == 3 && slices.ContainsFunc(f.Tails.Confirms, func(m tail.Confirm) bool { return m.HasPassed }) {
+				passed++
+			}
+		})
+		for i := range 2 * checks {
+			callers[i%2].check(looseTimeout, savingAfter, s.pay())
+			s.run(100 * time.Microsecond)
+		}
+		s.expect(hasLost && passed > checks/2, "n3 passed %d of %d answers", passed, checks)
+	})
+}

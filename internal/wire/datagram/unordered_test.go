@@ -51,8 +51,8 @@ func TestAPassedMessageCostsItsNodeNoDatagram(t *testing.T) {
 func TestAMessageIsInNoOtherDatagramUntilItIsReleased(t *testing.T) {
 	p, node := passingPair()
 	sealed, _ := node.Seal(nil, frameOf("stale answer"), nil)
-	p.caller.Resend(0)
-	p.ask([]byte("next")).settle().expectReplies(t, "next")
+	p.ask([]byte("next")).settle().caller.Resend(0)
+	p.settle().expectReplies(t, "next")
 	node.Release(sealed.Number, frameOf("refusal"), false)
 	p.settle().atClient(sealed.Packet)
 	p.expectReplies(t, "next", "refusal")
