@@ -83,6 +83,9 @@ func (c *Copy) Place(place shardmap.Shard) { c.place = place }
 // Step handles one message. The node has checked the sender's incarnation, and that the message is of this copy's branch or an
 // earlier one.
 func (c *Copy) Step(m *Message) {
+	if c.putsOff(m) {
+		return
+	}
 	switch m.Kind {
 	case Stored:
 		c.onStored(m.End)
@@ -160,7 +163,7 @@ func (c *Copy) Tick() (needsFastTick bool) {
 	c.tickRecovery()
 	c.tickRemoval()
 	c.tickElection()
-	return c.recovery != nil || c.quorum.waiting() || c.env.Now()+LeaseTime/2 > c.election.standAt
+	return c.env.Now() < c.incoming.commitsFrom || c.recovery != nil || c.quorum.waiting() || c.env.Now()+LeaseTime/2 > c.election.standAt
 }
 
 // Flush sends what the calls since the last Flush have made ready.
@@ -168,6 +171,8 @@ func (c *Copy) Flush() {
 	if c.lead != nil {
 		c.lead.lastCall = false
 		c.replicate()
+	} else {
+		c.countVotes()
 	}
 	c.startLevelling()
 	if c.unstored {

@@ -233,13 +233,16 @@ func (c *Copy) onVoteReply(m *Message) {
 		// The other copies learn of the vote only now.
 		e.syncing, e.standAt = false, max(e.standAt, c.env.Now()+electionWait)
 	}
-	votes, membership := c.election.votes, c.log.membership()
-	if votes == nil || m.Nonce != c.election.nonce {
-		return
+	if c.election.votes != nil && m.Nonce == c.election.nonce {
+		c.election.votes[m.From] = m.Trust
+		c.countVotes()
 	}
-	votes[m.From] = m.Trust
-	if _, durable := votes[c.self]; durable && c.elects(votes) {
-		c.promote(membership, nil)
+}
+
+func (c *Copy) countVotes() {
+	_, durable := c.election.votes[c.self]
+	if durable && c.elects(c.election.votes) && !c.awaitsPass() {
+		c.promote(c.log.membership(), nil)
 	}
 }
 

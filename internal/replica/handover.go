@@ -14,6 +14,8 @@ type handover struct {
 	// failed says that the successor resigned soon afterwards, and before counts its earlier failures in a row.
 	failed bool
 	before int
+	// Up to this epoch, the copy names no successor that has yet to win, since the old primary serves on.
+	unannounced Epoch
 }
 
 // rest is how long to wait before another handover to the same successor. It triples with each failure in a row. Only a
@@ -49,13 +51,20 @@ func (c *Copy) HandOver() bool {
 		return false
 	}
 	l.lagged = c.lags()
-	l.successor = c.chooseSuccessor()
-	if l.successor == 0 {
+	successor := c.chooseSuccessor()
+	if successor == 0 {
+		l.seamlessBy = 0
 		return false
 	}
-	l.handoverUntil, l.lastCall = now+handoverWait, true
+	isSeamless := !l.lagged && c.meetsEveryMajority(successor) && c.env.MayServeOn(successor)
+	if !isSeamless && c.awaitsSeamless() {
+		return false
+	}
+	l.successor, l.handoverUntil, l.lastCall = successor, now+handoverWait, true
 	if l.lagged {
 		l.handoverUntil = now + laggingHandoverWait
+	} else if isSeamless {
+		l.stage = draining
 	}
 	return true
 }
@@ -139,7 +148,11 @@ func (c *Copy) keepsUp(f *follower) bool {
 // successor's log is long enough to win.
 func (c *Copy) finishHandover() {
 	last := c.log.last()
-	if f := c.lead.follower(c.lead.successor); f != nil && f.match == last && c.applied == last {
+	switch f := c.lead.follower(c.lead.successor); {
+	case f == nil || f.match != last || c.applied != last || c.HasReleased():
+	case c.lead.stage == draining:
+		c.releaseAndServeOn()
+	default:
 		c.resign(f.id)
 	}
 }
@@ -150,14 +163,17 @@ func (c *Copy) Resign() { c.resign(0) }
 // resign gives up the epoch and its lease, so that the other copies can vote without waiting for the lease to expire. The node
 // must stop answering reads before it sends the Release messages.
 func (c *Copy) resign(successor NodeID) {
-	if c.lead == nil {
-		return
+	if c.lead != nil && !c.HasReleased() {
+		c.giveUpEpoch(successor, false)
 	}
-	for _, f := range c.lead.followers {
-		c.send(f.id, &Message{Kind: Release, Successor: successor, Commit: c.applied})
-	}
-	l := c.lead
 	c.lead = nil
+}
+
+func (c *Copy) giveUpEpoch(successor NodeID, servesOn bool) {
+	l := c.lead
+	for _, f := range l.followers {
+		c.send(f.id, &Message{Kind: Release, Successor: successor, Commit: c.applied, Leads: servesOn})
+	}
 	c.release(successor, c.ballot.Trust)
 	if successor != 0 {
 		c.beginOverlap(l, l.follower(successor))
@@ -173,7 +189,9 @@ func (c *Copy) onRelease(m *Message) {
 	if c.election.released == m.Epoch {
 		return
 	}
-	c.release(m.Successor, m.Trust)
+	if c.release(m.Successor, m.Trust); m.Leads {
+		c.handed.unannounced = m.Epoch + 1
+	}
 	switch {
 	case m.Successor == c.self:
 		c.succeed(m)

@@ -32,6 +32,11 @@ type leadership struct {
 	lagged bool
 	// lastCall is set from when the successor is chosen until the next Flush. The node then proposes the writes that it has admitted.
 	lastCall bool
+	// stage and putOffVote, which is the successor's request, are as in seamless.go.
+	stage      stage
+	putOffVote *Message
+	// seamlessBy ends the wait for a seamless handover to be possible.
+	seamlessBy Instant
 
 	// mustReport is the membership that a departing copy needs the catalog to have, before it can delete itself (removal.go).
 	mustReport Position
@@ -88,18 +93,28 @@ func (c *Copy) promote(membership Membership, first []byte) {
 	c.becomeTrusted()
 	if first != nil {
 		c.extend(Entry{Data: first}, false)
-	} else if left, earliest := c.env.FirstEntry(); left != nil {
+	} else if left, earliest := c.firstEntry(); left != nil {
 		// With the last entry's stamp, the shard applies these as the old primary would have, however long the election took.
 		c.save(Entry{Position: Position{c.ballot.Epoch, c.log.last() + 1}, Stamp: max(c.LastStamp(), earliest), Data: left})
 	}
 	c.logVoters(membership)
 	c.continueOrigin(earlierEnd)
-	c.lead.servesAt = c.log.last()
+	if c.lead.servesAt = c.log.last(); c.inherits() {
+		c.lead.servesAt = earlierEnd.Index
+	}
 	c.updateFollowers()
 	for _, f := range c.lead.followers {
 		f.sent = earlierEnd.Index
 	}
 	c.countHandoverPromise()
+}
+
+// firstEntry is empty for a successor that serves at once. Its node logs the tail then, and has checks count it.
+func (c *Copy) firstEntry() (commands []byte, earliestMs int64) {
+	if c.inherits() {
+		return nil, 0
+	}
+	return c.env.FirstEntry()
 }
 
 // extend stamps an entry and adds it to the primary's log.
@@ -248,11 +263,15 @@ func (c *Copy) tickPrimary() (needsFastTick bool) {
 		return true
 	}
 	if l.successor != 0 && now > l.handoverUntil {
+		if c.HasReleased() {
+			c.stopServingOn()
+			return true
+		}
 		if l.lagged && c.OthersSuffice(func(NodeID) bool { return true }) {
 			c.resign(0)
 			return true
 		}
-		l.successor, l.nextHandoverFrom = 0, now+stallLimit
+		l.successor, l.stage, l.nextHandoverFrom = 0, pausing, now+stallLimit
 	}
 	c.updateFollowers()
 	c.ChangeVoters()
@@ -269,7 +288,7 @@ func (c *Copy) AwaitsRoom() bool { return c.lead != nil && c.lead.awaitsRoom }
 // wait for two.
 func (c *Copy) commitTimeout() Instant {
 	election := c.lead.electedAt - c.election.stoodAt
-	if c.Invited() && c.commit < c.lead.servesAt {
+	if c.Invited() && c.commit <= c.lead.inherited {
 		return min(LeaseTime+2*election, maxCommitWait)
 	}
 	return min(max(3*election, commitWait), maxCommitWait)

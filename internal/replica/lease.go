@@ -45,9 +45,7 @@ func (c *Copy) Serves() bool { return c.serving() }
 // Confirms reports whether the copy has helped no primary after an epoch to commit anything, and tells that epoch's primary if it has.
 // A read at that primary has every acknowledged write if a majority says so afterwards, whatever any clock shows.
 func (c *Copy) Confirms(primary NodeID, epoch Epoch) bool {
-	i := &c.incoming
-	succeeds := c.ballot.Epoch == epoch+1 && i.epoch == epoch+1 && i.from == primary && c.commit <= i.index
-	if c.ballot.Epoch > epoch && !succeeds {
+	if c.ballot.Epoch > epoch && !c.succeeds(primary, epoch) {
 		c.fence(primary)
 		return false
 	}

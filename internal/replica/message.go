@@ -16,12 +16,13 @@ const (
 	Poll
 	// PollReply echoes the polled epoch in Nonce. The poller's log must reach End before the reply counts.
 	PollReply
-	// Vote requests a vote in Epoch, for a candidate whose log ends at End and whose voters are Membership.
+	// Vote requests a vote in Epoch, for a candidate whose log ends at End and whose voters are Membership. With Leads, a
+	// successor that has its votes asks the old primary to stop.
 	Vote
 	// VoteReply grants the vote, and echoes Membership and Nonce.
 	VoteReply
 	// Release gives up Epoch and its lease. Successor, if set, should become a candidate at once, and then Commit is the end of
-	// the log.
+	// the log. With Leads, the sender serves on until the successor has won.
 	Release
 	// Offer tells a copy that is too far behind to fetch a checkpoint at or after Prev.
 	Offer

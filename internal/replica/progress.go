@@ -20,10 +20,10 @@ func (c *Copy) Replayed() bool { return c.log.weight(c.applied, c.commit) < near
 // Backlog returns about how many bytes are committed and not yet applied.
 func (c *Copy) Backlog() uint64 { return c.log.weight(c.applied, c.commit) }
 
-// Awaited reports whether clients wait for what the copy applies: it is the primary, or quorum reads are waiting.
+// Awaited reports whether clients wait for what the copy applies: it is the primary or a candidate, or quorum reads are waiting.
 func (c *Copy) Awaited() bool {
 	q := &c.quorum
-	return c.lead != nil || q.waiting() || q.applyTicket > q.confirmed
+	return c.lead != nil || c.election.votes != nil || q.waiting() || q.applyTicket > q.confirmed
 }
 
 // Follows reports whether the copy has a primary, and less than so many bytes to apply.

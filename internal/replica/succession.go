@@ -24,6 +24,8 @@ type incomingHandover struct {
 	index Index // where the old primary's log ended
 	// until is when the old primary's promise ends, and commitsFrom is when the overlap ends.
 	until, commitsFrom Instant
+	// isSeamless and isReady, which the old primary has been told, are as in seamless.go.
+	isSeamless, isReady bool
 }
 
 // meetsEveryMajority reports whether every majority includes this copy or the other.
@@ -78,8 +80,14 @@ func (c *Copy) succeed(m *Message) {
 	if c.meetsEveryMajority(m.From) {
 		// The old primary had received this node's heartbeat of that moment, so its promise began no earlier.
 		asked := max(c.fresh.asOf, c.fresh.pending)
-		c.incoming = incomingHandover{m.From, m.Epoch + 1, m.Commit, asked + LeaseTime - leaseMargin, overlapEnd}
+		c.incoming = incomingHandover{m.From, m.Epoch + 1, m.Commit, asked + LeaseTime - leaseMargin, overlapEnd, m.Leads, false}
 	}
+}
+
+// succeeds reports whether the copy is the successor of an epoch's primary, and has yet to commit or to serve.
+func (c *Copy) succeeds(primary NodeID, epoch Epoch) bool {
+	i := &c.incoming
+	return c.ballot.Epoch == epoch+1 && i.epoch == epoch+1 && i.from == primary && c.commit <= i.index && !c.serving()
 }
 
 // renew extends the old primary's promise, given its lease grant in reply to a heartbeat that was sent at sentAt.

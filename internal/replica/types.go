@@ -186,6 +186,10 @@ type Env interface {
 
 	// MayChangeVoters reports whether a primary may log other voters now. If not, the node later calls ChangeVoters.
 	MayChangeVoters() bool
+	// SavesAfter reports whether a primary has lately had checks whose events are pending.
+	SavesAfter() bool
+	// MayServeOn reports whether a primary's node can answer checks through a handover, with the successor's help and no log.
+	MayServeOn(successor NodeID) bool
 	// FirstEntry returns the commands that a copy which has just been elected must log before any other, or nil. Under a stamp
 	// before earliestMs, the shard would reject some as too early.
 	FirstEntry() (commands []byte, earliestMs int64)

@@ -10,6 +10,8 @@ type View struct {
 	Leads, Standing bool
 	// HandedOver is set on a primary that has named its successor, until it hears of the next epoch.
 	HandedOver bool
+	// In a seamless handover, the primary first AdmitsInHandover. It then IsPassing, and sends its clients on to the next epoch.
+	AdmitsInHandover, IsPassing bool
 	// LeaseUntil is set on a primary that has replayed all earlier epochs.
 	LeaseUntil Instant
 	// Origin is set on a primary.
@@ -31,7 +33,7 @@ type View struct {
 func (c *Copy) View() View {
 	v := View{Epoch: c.ballot.Epoch, Primary: c.primary, Leads: c.lead != nil, Standing: c.election.votes != nil, Trusted: c.trusted()}
 	v.HandedOver = c.outgoing.successor != 0 && c.outgoing.epoch == c.ballot.Epoch
-	if v.Primary == 0 {
+	if v.Primary == 0 && c.ballot.Epoch > c.handed.unannounced {
 		v.Primary = c.election.expected
 	}
 	if v.Leads {
@@ -39,6 +41,9 @@ func (c *Copy) View() View {
 	}
 	if c.serving() {
 		v.LeaseUntil = c.lead.leaseUntil
+	}
+	if v.AdmitsInHandover = c.AdmitsInHandover(); c.HasReleased() {
+		v.Primary, v.HandedOver, v.IsPassing, v.LeaseUntil = c.self, false, c.IsPassing(), min(v.LeaseUntil, c.outgoing.answersUntil)
 	}
 	if v.Trusted {
 		v.FreshAsOf, v.Confirmed = c.fresh.asOf, c.quorum.confirmed

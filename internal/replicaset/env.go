@@ -37,6 +37,10 @@ func (e *env) DisksFull() bool { return e.host.roomOf((*group)(e)).DiskFull }
 
 func (e *env) MayChangeVoters() bool { return e.host.mayChangeVoters((*group)(e)) }
 
+func (e *env) SavesAfter() bool { return e.host.savesAfter((*group)(e)) }
+
+func (e *env) MayServeOn(id replica.NodeID) bool { return e.host.isSeamless((*group)(e), id) }
+
 func (e *env) FirstEntry() ([]byte, int64) { return e.host.firstEntry((*group)(e)) }
 
 func (e *env) Grace() time.Duration { return e.host.grace() }

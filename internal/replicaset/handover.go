@@ -29,7 +29,9 @@ func (h *Host) handOver() bool {
 			if h.nextHandoverAt = h.now.Mono + routineHandoverGap; g.work.inherited {
 				h.nextHandoverAt = h.now.Mono + handBackGap
 			}
-			h.closeAdmission(g)
+			if h.closeAdmission(g); g.copy.AdmitsInHandover() {
+				h.servingOn = append(h.servingOn, g)
+			}
 		case clockWrong:
 			g.copy.Resign()
 		}

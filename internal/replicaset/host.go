@@ -120,6 +120,8 @@ type Host struct {
 	spareShards   []shardmap.ShardID
 	spareCommands []byte
 	sparePasses   []byte
+	// servingOn are the primaries in a seamless handover.
+	servingOn []*group
 	// rostersDue asks planRosters to look at every shard.
 	rostersDue, wasRestoring bool
 
@@ -252,6 +254,7 @@ func (h *Host) tickSoon() { h.tickAt = min(h.tickAt, h.now.Mono+fastTick) }
 func (h *Host) Flush() *Output {
 	h.askForKeptAnswers()
 	h.forwardTails()
+	h.passTails()
 	for _, g := range h.dirty {
 		if !g.isSteady {
 			h.proposeDueSchema(g)

@@ -78,7 +78,7 @@ func (r Refusal) refusesEverything() bool { return r > NotPrimary && !r.OnlyEven
 func (r Refusal) Lasting() bool { return r >= TooFewCopies || r == DiskExhausted }
 
 func (h *Host) refusal(g *group, v *View) Refusal {
-	if !v.Leads || v.Successor != 0 {
+	if !v.Leads || v.RedirectsWrites() {
 		return NotPrimary
 	}
 	return h.refusalAsPrimary(g, v)

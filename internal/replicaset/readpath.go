@@ -237,6 +237,9 @@ func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next)
 	switch {
 	case r.Mode == wire.Secondary && v.Leads:
 		return refuse(wire.TooStale, "this copy is the primary", Reply)
+	case v.IsPassing:
+		reply.Primary, reply.Epoch = v.Successor, reply.Epoch+1
+		return reply, Reply
 	case v.LeaseUntil != 0:
 		reply.Role, reply.Origin = wire.RolePrimary, v.wireOrigin()
 	case r.Mode == wire.Secondary && v.FreshAsOf != 0:

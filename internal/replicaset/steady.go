@@ -30,7 +30,7 @@ func (h *Host) mayGoSteady(g *group) bool {
 	if !v.Leads {
 		return !g.copy.Awaited() && (l == nil || l.isOver)
 	}
-	return v.Writes == Accepted && v.SchemaVersion >= h.shards.Schema.Version && v.MayMissUntil == 0 &&
+	return v.Writes == Accepted && g.copy.Successor() == 0 && v.SchemaVersion >= h.shards.Schema.Version && v.MayMissUntil == 0 &&
 		g.ledTail() != nil && l.roster.changeAt == 0 && l.rescue.loggedAt == 0
 }
 

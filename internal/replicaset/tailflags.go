@@ -72,7 +72,7 @@ func (h *Host) addFlags(g *group, r *tail.Report) {
 
 // mayMiss returns a serving primary's View.MayMissUntil and View.MayMissKeys.
 func (h *Host) mayMiss(g *group, l *tailLead) (replica.Instant, *tail.Keys) {
-	if !l.rescue.isSettled || l.rescue.hasFailed || h.rules6.IsInDoubt(g.id) {
+	if !l.rescue.countsAll() || l.rescue.hasFailed || h.rules6.IsInDoubt(g.id) {
 		return flow.Never, nil
 	}
 	if inherited := h.inheritedFlags(g, l); inherited.until > h.now.Mono {

@@ -89,6 +89,9 @@ func (h *Host) leadTail(g *group) {
 	if g.copy.Serves() && g.ledTail() == nil {
 		h.beginTail(g)
 	}
+	if g.ledTail() == nil {
+		h.finishInherited(g, false)
+	}
 	l := g.tail.lead
 	if l == nil || l.isOver {
 		return
@@ -105,6 +108,7 @@ func (h *Host) leadTail(g *group) {
 }
 
 func (h *Host) beginTail(g *group) {
+	h.finishInherited(g, false)
 	l := &tailLead{TailProgress: TailProgress{epoch: g.copy.Ballot().Epoch}, servedAt: h.now.Mono}
 	g.tail.lead = l
 	t := &h.readPath.pending[g.id].tail
@@ -122,6 +126,7 @@ func (h *Host) beginTail(g *group) {
 
 // endTail is for a copy that is deleted.
 func (h *Host) endTail(g *group) {
+	h.finishInherited(g, false)
 	if l := g.tail.lead; l != nil {
 		l.isOver = true
 		h.advanceTail(g, l)
@@ -228,7 +233,7 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 	l.last, l.lastAt, l.failed = batch.Index, h.now.Mono, failed
 	if len(batch.Commands) > 0 || isPartial {
 		l.lastUpdate, l.uncovered = l.last, append(l.uncovered, uncoveredBatch{l.last, p.inbox.newestEntry()})
-		if g.ledTail() == nil || !l.rescue.isSettled || !h.tails.Add(id, batch) || isPartial {
+		if g.ledTail() == nil || !l.rescue.countsAll() || !h.tails.Add(id, batch) || isPartial {
 			l.unstored = l.last
 		}
 	}
@@ -244,13 +249,13 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 // mayHold reports whether holders can confirm the newest batches. Otherwise only the log can.
 func (h *Host) mayHold(g *group, l *tailLead) bool {
 	isListed := func(p *tailPeer) bool { return tail.Lists(l.roster.listed, p.id) }
-	return l.rescue.isSettled && l.covered >= l.unstored && g.ledTail() != nil && l.isMajority(h.tails.Holder().IsIn(l.roster.listed), isListed)
+	return l.rescue.countsAll() && l.covered >= l.unstored && g.ledTail() != nil && l.isMajority(h.tails.Holder().IsIn(l.roster.listed), isListed)
 }
 
 // awaitsCommit returns the View's AwaitsCommit. A full tail.Store doesn't count, since urgent rounds would add to that overload.
 func (h *Host) awaitsCommit(l *tailLead) bool {
 	holds := func(p *tailPeer) bool { return tail.Lists(l.roster.listed, p.id) && h.alive(h.peer(p.id)) }
-	return !l.rescue.isSettled || !l.isMajority(h.tails.Holder().IsIn(l.roster.listed), holds)
+	return !l.rescue.countsAll() || !l.isMajority(h.tails.Holder().IsIn(l.roster.listed), holds)
 }
 
 func (h *Host) awaitsPeers(g *group, l *tailLead) bool {
@@ -278,7 +283,7 @@ func (h *Host) askFewestPeers(g *group, l *tailLead) {
 		for i := range l.peers {
 			p := &l.peers[i]
 			isListed := tail.Lists(l.roster.listed, p.id)
-			if cost := h.costOfAsking(p.id, needsHolders && !isListed); !p.isChosen && (lacksMajority || isListed) && cost < least {
+			if cost := h.costOfAsking(p.id, needsHolders && !isListed); !p.isChosen && g.mayAsk(p) && (lacksMajority || isListed) && cost < least {
 				best, least = p, cost
 			}
 		}
@@ -333,7 +338,7 @@ func (h *Host) forward(g *group, l *tailLead, p *tailPeer, needsHolders bool) {
 	m.FlagFor, m.FlagKeys = h.successorsFlags(g, l).encode(h.now.Mono)
 	if needsHolders && tail.Lists(l.roster.listed, p.id) {
 		start := len(f.tailBytes)
-		m.After, p.sent = max(p.sent, l.covered), l.last
+		m.After, p.sent = max(p.sent, m.Covered.Index), l.last
 		h.tails.After(g.id, tail.Place{Epoch: l.epoch, Index: m.After}, func(b tail.Batch) { f.tailBytes = b.AppendTo(f.tailBytes) })
 		m.Batches = f.tailBytes[start:]
 	}

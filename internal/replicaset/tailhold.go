@@ -21,6 +21,8 @@ type copyTail struct {
 	// lead is of the last epoch that the copy has served, or nil. isListed says that Host.awaitedGroups has the group.
 	lead     *tailLead
 	isListed bool
+	// countsInherited says that checks count the rescue of its last epoch, which it has yet to apply.
+	countsInherited bool
 	// votersDue says that the copy has asked to change its voters in this step, and mayChangeVoters that it now may.
 	votersDue, mayChangeVoters bool
 }
@@ -45,7 +47,7 @@ func (h *Host) onForward(from *peer, w *Watermarks, m *tail.Forward) {
 	g, reply := h.group(m.Group), tail.Confirm{Group: m.Group, Epoch: m.Epoch, Through: m.Through, Refused: true}
 	if g != nil && g.id != shardmap.Catalog {
 		isOfEpoch := g.copy.Ballot().Epoch == m.Epoch
-		if reply.Refused = !g.copy.Confirms(from.id, m.Epoch); isOfEpoch && !reply.Refused {
+		if reply.Refused = !g.copy.Confirms(from.id, m.Epoch); !reply.Refused && g.copy.HoldsTailOf(m.Epoch) {
 			h.hold(g, m)
 			reply.Held, reply.Covered, reply.HasPassed = g.tail.held.Index, g.tail.covered, h.passOn(g, from, w, m)
 		}
@@ -64,9 +66,6 @@ func (h *Host) hold(g *group, m *tail.Forward) {
 	}
 	if m.Through >= t.held.Index {
 		t.flags = flags{h.now.Mono + m.FlagFor, m.FlagKeys}
-	}
-	if m.Covered.Epoch != m.Epoch {
-		return
 	}
 	h.trimTail(g, m.Covered)
 	if t.held.Index = max(t.held.Index, m.Covered.Index); m.After > t.held.Index {

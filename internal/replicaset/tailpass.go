@@ -41,7 +41,7 @@ type passing struct {
 func (h *Host) mayPassThrough(g *group, l *tailLead, p *tailPeer) bool {
 	isPeer := func(other *tailPeer) bool { return other == p }
 	// A change of the voters is logged at the end of this step, and may be ahead of the batch's updates.
-	if g.ledTail() == nil || g.tail.votersDue || l.failed >= l.last || !l.isMajority(true, isPeer) {
+	if g.ledTail() == nil || !g.mayAsk(p) || g.tail.votersDue || l.failed >= l.last || !l.isMajority(true, isPeer) {
 		return false
 	}
 	if h.peer(p.id).watermarkIncarnation != h.incarnations[p.id] { // its Confirm would be refused

@@ -49,12 +49,17 @@ func (r *tailReports) hasHolder(holder tail.Holder) bool {
 // rescue is a serving primary's part in that.
 type rescue struct {
 	isSettled, hasMarked bool
+	// hasInherited says that it has logged every pending event that its log lacked, and that checks count those.
+	hasInherited bool
 	// hasFailed says that an entry with updates of its own tail may have failed, so that the tail must be logged again.
 	hasFailed bool
 	// loggedAt, unless it is zero, is the entry that it waits for. That has its own batches up to through.
 	loggedAt replica.Index
 	through  tail.Number
 }
+
+// countsAll reports whether the primary's checks count every event that an earlier primary has called pending.
+func (r *rescue) countsAll() bool { return r.isSettled || r.hasInherited }
 
 // MarkedShard is one whose primary has found that it may have lost pending events, with times in a period.
 type MarkedShard struct {
@@ -88,7 +93,7 @@ func (h *Host) addReport(g *group, from shardmap.NodeID, m *tail.Report) bool {
 		return false
 	}
 	report := tailReport{from: from, holder: m.Holder}
-	if l := g.ledTail(); l == nil || !l.rescue.isSettled {
+	if l := g.ledTail(); l == nil || !l.rescue.countsAll() {
 		report.batches = bytes.Clone(m.Batches)
 	}
 	if r.all = append(r.all, report); r.covered.Before(m.Covered) {
@@ -157,6 +162,7 @@ func (h *Host) rescueTails(g *group, l *tailLead) {
 	if _, applied, _, _ := g.copy.Indexes(); applied < r.loggedAt {
 		return
 	}
+	h.finishInherited(g, true)
 	if r.loggedAt != 0 && r.through != 0 {
 		h.coverRescued(g, l)
 	}
@@ -207,7 +213,9 @@ func (h *Host) settle(g *group, l *tailLead) {
 			return
 		}
 		if entry := tail.Rescue(h.unsavedBatches(g, roster), nil); entry != nil {
-			h.logRescue(g, l, entry)
+			if h.logRescue(g, l, entry); l.last == 0 && h.rules6.IsOver(g.id) && tail.RulesOutLoss(voters, roster, reports.hasHolder) {
+				h.inherit(g, l, entry)
+			}
 			return
 		}
 	}

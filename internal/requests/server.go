@@ -184,7 +184,7 @@ func (s *Server) RefusalReply(shard shardmap.ShardID, refusal replicaset.Refusal
 	reply := wire.Reply{Status: refusal.Status(), RefusingWrites: refusal.Lasting(), Body: []byte(refusal.String())}
 	if v := s.readPath.View(shard); v != nil {
 		reply.Primary, reply.Epoch = v.Primary, uint64(v.Epoch)
-		if v.Successor != 0 {
+		if v.RedirectsWrites() {
 			reply.Primary = v.Successor
 		}
 	}

@@ -38,7 +38,7 @@ type writeQueue struct {
 	// reported is what the host last heard to be waiting.
 	reported flow.Waiting
 
-	// round belongs to the host's lock.
+	// round belongs to the host's lock. Between steps, it has the entries that wait for a handover to end.
 	round []*flow.Entry[pendingWrite]
 }
 
@@ -233,7 +233,7 @@ func (s *Server) proposeRound(h *replicaset.Host, now flow.Instant, applying flo
 	q.gatherer.SlowsImports = cutsChecks || q.delaysLive.Load() || h.PeerIsBehind()
 	q.gatherer.Nodes = len(s.shards.Load().Nodes)
 	expired := q.gatherer.AdmitWaiting(now, applying)
-	q.round = q.gatherer.Seal(now, h.BeginRound(s.waiting(now)), q.round[:0])
+	q.round = q.gatherer.Seal(now, h.BeginRound(s.waiting(now)), q.round)
 	q.reported = s.waiting(now)
 	q.checkEvents.Store(math.Float64bits(q.gatherer.CheckEvents(now)))
 	delaysLive := q.gatherer.DelaysLive(now, applying)
@@ -249,12 +249,16 @@ func (s *Server) proposeRound(h *replicaset.Host, now flow.Instant, applying flo
 	}
 
 	h.Prefetch(len(q.round), func(i int) shardmap.ShardID { return q.round[i].Shard })
-	for _, e := range q.round {
+	q.round = slices.DeleteFunc(q.round, func(e *flow.Entry[pendingWrite]) bool {
 		p := (*Proposal)(e)
+		if h.DefersProposals(p.Shard) {
+			return false
+		}
 		if refusal := h.Propose(p.Shard, p.Data, p.Buffer, p); refusal != replicaset.Accepted {
 			s.fail(now, p, s.RefusalReply(p.Shard, refusal))
 		}
-	}
+		return true
+	})
 	for i := range expired {
 		s.refuseAdmitted(now, &expired[i], s.importRefusal())
 	}

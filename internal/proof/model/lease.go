@@ -15,6 +15,12 @@ func (r *run) hasPromised(n node) bool {
 	return c.promised || c.starting || r.leased(n)
 }
 
+// servesEarly reports whether the successor of a drained log may answer as primary before its first commit.
+func (r *run) servesEarly(p node) bool {
+	c := &r.copies[p]
+	return c.role == primary && c.inherited && c.overlap == 0
+}
+
 func (r *run) serving(p node) bool {
 	c := &r.copies[p]
 	return c.role == primary && (c.log.entries[c.commit].epoch() == c.epoch || r.without(ReplayBeforeServing))
@@ -43,10 +49,11 @@ func (r *run) sendHeartbeat(p, to node) bool {
 	if !r.Leases || c.role != primary || p == to {
 		return false
 	}
-	fresh := r.serving(p) && (r.leased(p) || r.without(FreshFromLease))
+	serves := r.serving(p) || r.servesEarly(p)
+	fresh := serves && (r.leased(p) || r.without(FreshFromLease))
 	m := message{kind: heartbeat, commit: c.commit, flag: fresh, owed: r.shown}
 	if r.Revocable {
-		m.flag = fresh || r.serving(p) && r.confirmsAlone(p, to)
+		m.flag = fresh || serves && r.confirmsAlone(p, to)
 		if m.revocable = r.either(); m.revocable {
 			r.say("%s asks for a revocable lease", p)
 			m.reads = r.serving(p) || c.inherited

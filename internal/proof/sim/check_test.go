@@ -154,13 +154,14 @@ func TestASuccessorFlagsItsAnswersForTheEventsThatItsPredecessorRefused(t *testi
 	})
 }
 
+// Among three copies, the first successor would serve at once.
 func TestASuccessorThatHandsOverBeforeItServesPassesOnWhatItWasHanded(t *testing.T) {
-	tell(t, datacentre, func(s *story) {
+	tell(t, datacentre.with(func(s *shape) { s.nodes, s.copies = 5, 5 }), func(s *story) {
 		s.countRefused(5)
-		s.planner.want(0, 2, 1, 3)
+		s.planner.want(0, 2, 1, 3, 4, 5)
 		s.until("an election", func() bool { return s.n2.view(0).Leads })
 		s.n2.process.applyStalled = true
-		s.planner.want(0, 3, 1, 2)
+		s.planner.want(0, 3, 1, 2, 4, 5)
 		s.until("a second handover", func() bool { return s.n2.view(0).Successor == s.n3.id })
 		s.expect(s.n2.view(0).LeaseUntil == 0, "the first successor has served")
 		s.n2.process.applyStalled = false

@@ -15,9 +15,9 @@ import (
 // slowRounds leaves admitted writes waiting for most of the time between two of a host's ticks.
 var slowRounds = datacentre.with(func(s *shape) { s.round = 150 * time.Millisecond })
 
-// checkAndDieUntil has one client after another make a check, and die as soon as it is answered. Nothing else fails, so every
-// event that was called pending must be saved.
-func (s *story) checkAndDieUntil(change func(), done func() bool) {
+// checkAndDieUntil has one client after another make a check, and die as soon as it is answered. It returns the checks whose
+// events were pending. Nothing else fails, so all of those must be saved.
+func (s *story) checkAndDieUntil(change func(), done func() bool) []*call {
 	var calls []*call
 	for i := 0; i < 10 || !done(); i++ {
 		if i == 9 {
@@ -31,19 +31,21 @@ func (s *story) checkAndDieUntil(change func(), done func() bool) {
 	}
 	s.callers.all = nil
 	s.run(time.Second)
-	s.expect(slices.ContainsFunc(calls, func(k *call) bool { return k.pending }), "no event was pending")
-	for _, k := range calls {
-		s.expect(!k.pending || k.payments[0].parts[0].ackedAt != never, "the event of %v was pending, and is not saved", k)
-	}
+	calls = slices.DeleteFunc(calls, func(k *call) bool { return !k.pending })
+	s.expect(len(calls) > 0, "no event was pending")
+	return calls
 }
 
 func TestAPrimarySavesWhatItHasAdmittedBeforeItChangesTheSchema(t *testing.T) {
 	tell(t, slowRounds, func(s *story) {
 		next := s.planner.latest.Schema.Version + 1
-		s.checkAndDieUntil(func() {
+		calls := s.checkAndDieUntil(func() {
 			s.planner.changeSchema()
 			s.tellOnly(s.n1)
 		}, func() bool { return s.n1.view(0).SchemaVersion == next })
+		for _, k := range calls {
+			s.expect(k.payments[0].parts[0].ackedAt != never, "the event of %v was pending, and is not saved", k)
+		}
 	})
 }
 
@@ -158,12 +160,13 @@ func TestANodeHoldsAnEventWithTheQuestionThatExcludesIt(t *testing.T) {
 	}
 }
 
-func TestAPrimarySavesWhatItHasAdmittedBeforeItHandsOver(t *testing.T) {
+func TestAHandoverSavesWhatItsPrimaryHasAdmitted(t *testing.T) {
 	tell(t, slowRounds, func(s *story) {
-		s.checkAndDieUntil(func() {
+		calls := s.checkAndDieUntil(func() {
 			s.planner.want(0, 2, 1, 3)
 			s.tellOnly(s.n1)
 		}, func() bool { return s.leads(s.n2) })
+		s.expectCounted(s.newClient(), calls)
 	})
 }
 

@@ -29,7 +29,7 @@ func (s *search) passAnswer(st state) {
 	}
 	n := &st.nodes[m.to]
 	st.pass = pass{}
-	if n.epoch > m.epoch && s.keeps(ALaterEpochPassesNothing) || n.name != m.name {
+	if n.epoch > m.epoch && !st.succeeds(m.to, m.epoch) && s.keeps(ALaterEpochPassesNothing) || n.name != m.name {
 		s.add(&st, "", "n%d drops the answer about event %d", m.to, m.event)
 		return
 	}

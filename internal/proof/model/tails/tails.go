@@ -29,13 +29,17 @@ const (
 	OnlyASettledPrimaryTrims
 	ALaterEpochPassesNothing
 	APasserHoldsTheBatches
+	ASuccessorReportsLast
+	AnHeirHasEnoughTails
 	RuleCount
 )
 
 // Bounds limit a search. A fourth node can replace a voter.
 type Bounds struct {
 	Nodes, Epochs, Events, Reboots, Changes uint8
-	Without                                 Rule
+	// Handovers lets a successor hold the old epoch's tail after its election, and any new primary admit events before its rescue commits.
+	Handovers bool
+	Without   Rule
 }
 
 const maxNodes, maxEpochs, maxEvents = 4, 3, 2
@@ -61,6 +65,8 @@ type node struct {
 type primary struct {
 	node               uint8
 	isAlive, isSettled bool
+	// holdsOldTail marks a successor that has its votes, and has yet to lead.
+	holdsOldTail bool
 	// config is as it has applied it. If isChanging, it has proposed next behind the events in logged.
 	config, next config
 	isChanging   bool
@@ -148,10 +154,15 @@ func (s *search) successors(from state) []step {
 	for id := range s.Nodes {
 		s.reboot(from, id)
 		s.elect(from, id)
+		s.handOver(from, id)
 	}
 	for epoch := range from.newest + 1 {
 		p := &from.primaries[epoch]
 		if !p.isAlive || from.nodes[p.node].epoch != epoch {
+			continue
+		}
+		if p.holdsOldTail {
+			s.lead(from, epoch)
 			continue
 		}
 		s.read(from, epoch)
@@ -180,7 +191,7 @@ func (p *primary) isMajority(nodes set) bool {
 // notBeyond returns the nodes that have entered no later epoch.
 func (st *state) notBeyond(epoch uint8) (nodes set) {
 	for id, n := range st.nodes {
-		if n.epoch <= epoch {
+		if n.epoch <= epoch || st.succeeds(uint8(id), epoch) {
 			nodes |= one(uint8(id))
 		}
 	}
@@ -211,7 +222,7 @@ func (s *search) read(st state, epoch uint8) {
 
 func (s *search) admit(st state, epoch uint8) {
 	p, event := &st.primaries[epoch], st.events
-	if event == s.Events || !p.isSettled {
+	if event == s.Events || !p.isSettled && !s.inherits(p) {
 		return
 	}
 	st.events++
@@ -238,7 +249,7 @@ func (s *search) hold(st *state, epoch, id uint8) {
 }
 
 func (s *search) forward(st state, epoch, id uint8) {
-	if n := &st.nodes[id]; n.epoch <= epoch || !s.keeps(ALaterEpochHoldsNoMore) {
+	if n := &st.nodes[id]; n.epoch <= epoch || st.succeeds(id, epoch) || !s.keeps(ALaterEpochHoldsNoMore) {
 		n.epoch = max(n.epoch, epoch)
 		s.hold(&st, epoch, id)
 		s.add(&st, "", "n%d takes the tail of epoch %d", id, epoch)
@@ -258,7 +269,7 @@ func (s *search) answer(st state, epoch, event uint8) {
 	p := &st.primaries[epoch]
 	if p.admitted.has(event) && (p.isMajority(s.withoutLeaving(p, p.holders[event])) || !s.keeps(AMajorityHoldsAPendingEvent)) {
 		st.pending |= one(event)
-		s.add(&st, "", "n%d calls event %d pending", p.node, event)
+		s.add(&st, st.missedBy(epoch), "n%d calls event %d pending", p.node, event)
 	}
 }
 
@@ -292,7 +303,7 @@ func (s *search) change(from state, epoch, id uint8) {
 // commit takes a primary's next entry: a change, its admitted events, or a successor's rescue with a mark if need be.
 func (s *search) commit(st state, epoch uint8) {
 	p, violation := &st.primaries[epoch], ""
-	if !p.isMajority(st.notBeyond(epoch)) {
+	if !p.isMajority(st.notBeyond(epoch)) || epoch < st.newest && st.primaries[epoch+1].holdsOldTail {
 		return
 	}
 	for id := range s.Nodes {

@@ -6,9 +6,11 @@ import (
 )
 
 var scenarios = map[string]Bounds{
-	"elections": {Nodes: 3, Epochs: 3, Events: 2, Reboots: 2},
-	"rosters":   {Nodes: 3, Epochs: 2, Events: 1, Reboots: 2, Changes: 2},
-	"moves":     {Nodes: 4, Epochs: 2, Events: 1, Reboots: 1, Changes: 2},
+	"elections":     {Nodes: 3, Epochs: 3, Events: 2, Reboots: 2},
+	"handovers":     {Nodes: 3, Epochs: 2, Events: 2, Reboots: 1, Handovers: true},
+	"two handovers": {Nodes: 3, Epochs: 3, Events: 1, Reboots: 1, Handovers: true},
+	"rosters":       {Nodes: 3, Epochs: 2, Events: 1, Reboots: 2, Changes: 2},
+	"moves":         {Nodes: 4, Epochs: 2, Events: 1, Reboots: 1, Changes: 2},
 }
 
 func TestPromisesHold(t *testing.T) {
@@ -28,7 +30,11 @@ func TestPromisesHold(t *testing.T) {
 
 func TestEveryRuleIsNeeded(t *testing.T) {
 	for rule := AllRules + 1; rule < RuleCount; rule++ {
-		_, story := Check(Bounds{Nodes: 3, Epochs: 3, Events: 1, Reboots: 2, Changes: 1, Without: rule})
+		bounds := Bounds{Nodes: 3, Epochs: 3, Events: 1, Reboots: 2, Changes: 1, Without: rule}
+		if rule == ASuccessorReportsLast || rule == AnHeirHasEnoughTails {
+			bounds = Bounds{Nodes: 3, Epochs: 2, Events: 2, Reboots: 1, Handovers: true, Without: rule}
+		}
+		_, story := Check(bounds)
 		if t.Logf("without rule %d: %s", rule, strings.Join(story, "; ")); story == nil {
 			t.Errorf("no promise breaks without rule %d", rule)
 		}
