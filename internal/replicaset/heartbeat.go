@@ -62,12 +62,16 @@ type Support struct {
 func (h *Host) beat() {
 	now := h.now.Mono
 	h.beatAt, h.caughtUp = now+beatInterval, true
+	for _, p := range h.peers {
+		p.isPartner = false
+	}
 	for _, g := range h.groups {
 		voters := g.copy.Voters()
 		for _, ids := range [...][]shardmap.NodeID{voters, h.shards.Group(g.id).Want} {
 			for _, id := range ids {
 				if id != h.self {
-					h.peer(id).neededAt = now
+					p := h.peer(id)
+					p.neededAt, p.isPartner = now, p.isPartner || g.id != shardmap.Catalog
 				}
 			}
 		}

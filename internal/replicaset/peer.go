@@ -28,6 +28,8 @@ type peer struct {
 	id shardmap.NodeID
 	// neededAt is when it was last a voter or a wanted node of one of this node's groups.
 	neededAt, askedAt, heardAt, since replica.Instant
+	// isPartner says that it shares a shard with this node, and not just the catalog or a comparison of clocks.
+	isPartner bool
 	// gone says that its machine has refused a connection since it was last heard.
 	gone bool
 	// last is its newest heartbeat, received at lastAt; supports are the lease grants to send in reply.

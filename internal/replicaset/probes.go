@@ -8,7 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// A node times one ping at a time to each peer, which is called a probe. Probes ride in the frames that checks wait for, so they meet the
+// A node times one ping at a time to each peer that shares a shard with it. That ping is called a probe. Probes ride in the frames that checks wait for, so they meet the
 // same stalls, queues and losses. Without such frames, they are sent only after a sign of lateness.
 //
 // A round trip can't tell which of its two ends is slow. So a node only finds that one peer's probes are late far more often than its
@@ -25,6 +25,8 @@ const (
 	slowFactor, slowDelay = 4, 2 * maxDelay / recentProbes
 	// probingLasts is how long probes go on after a sign of lateness.
 	probingLasts = 200 * time.Millisecond
+	// Probes in frames of their own have a budget of one in each ownFrameEvery, and a burst of ownFrameBurst. That matters where all are late.
+	ownFrameEvery, ownFrameBurst = 5 * time.Millisecond, 300
 )
 
 // probeRecord is what the probes to one peer have shown.
@@ -51,15 +53,17 @@ func (r *probeRecord) add(delay time.Duration) {
 type probing struct {
 	// Every peer is probed until then.
 	allUntil replica.Instant
+	// The budget is whole again at repaidAt.
+	repaidAt replica.Instant
 	// stepDue is when the shell was last asked to step the host.
 	stepDue replica.Instant
 }
 
-// ofOtherPeers returns the median of some measure of the live peers other than p.
+// ofOtherPeers returns the median of some measure of the live partners other than p.
 func (h *Host) ofOtherPeers(p *peer, measure func(*peer) time.Duration) (_ time.Duration, exists bool) {
 	values := make([]time.Duration, 0, 32)
 	for _, other := range h.peers {
-		if other != p && h.alive(other) && other.roundTrips.isKnown() {
+		if other != p && other.isPartner && h.alive(other) && other.roundTrips.isKnown() {
 			values = append(values, measure(other))
 		}
 	}
@@ -119,7 +123,7 @@ func (h *Host) watch(p *peer, heartbeatDelay time.Duration) {
 // probeAll gives a peer that is late again a fair comparison. It also asks all peers to probe this node, which may be the slow one.
 func (h *Host) probeAll() {
 	for _, p := range h.peers {
-		p.beatDue = p.beatDue || !h.probesAll() && !h.slow()
+		p.beatDue = p.beatDue || p.isPartner && !h.probesAll() && !h.slow()
 	}
 	h.probing.allUntil = h.now.Mono + probingLasts
 }
@@ -165,8 +169,11 @@ func (h *Host) delayToCompare(p *peer) time.Duration {
 func (h *Host) nextProbe(p *peer) replica.Instant {
 	r := &p.probes
 	isWanted := r.isSlow || h.now.Mono < r.watchedUntil || h.probesAll() || p.last.WantsProbes
-	if !isWanted || r.isAwaited || !h.alive(p) {
+	switch {
+	case !isWanted || r.isAwaited || !p.isPartner || !h.alive(p):
 		return flow.Never
+	case !r.isSlow && h.probing.repaidAt-h.now.Mono > ownFrameBurst*ownFrameEvery:
+		return r.probedAt + time.Duration(len(h.peers))*ownFrameEvery
 	}
 	return r.probedAt + probeGap
 }
@@ -174,9 +181,14 @@ func (h *Host) nextProbe(p *peer) replica.Instant {
 // probe sends a probe with this step, if one is due or would cost no frame.
 func (h *Host) probe(p *peer) {
 	r, now := &p.probes, h.now.Mono
-	if hasFrame := p.tails != nil || p.pingDue; hasFrame && !r.isAwaited && now >= r.probedAt+probeGap || now >= h.nextProbe(p) {
-		r.probedAt, r.isAwaited, p.pingDue = now, true, true
+	switch hasFrame := p.tails != nil || p.pingDue; {
+	case hasFrame && !r.isAwaited && now >= r.probedAt+probeGap:
+	case now < h.nextProbe(p):
+		return
+	case !r.isSlow:
+		h.probing.repaidAt = max(h.probing.repaidAt, now) + ownFrameEvery
 	}
+	r.probedAt, r.isAwaited, p.pingDue = now, true, true
 }
 
 // planStep returns when the shell is to step the host, given all else that is due.

@@ -39,11 +39,11 @@ func (h *Host) slowness() replica.Slowness {
 	return ""
 }
 
-// mostPeersSay reports whether something holds for the last heartbeats of most live peers, and of at least two.
+// mostPeersSay reports whether something holds for the last heartbeats of most live partners, and of at least two.
 func (h *Host) mostPeersSay(holds func(*Heartbeat) bool) bool {
 	alive, saySo := 0, 0
 	for _, p := range h.peers {
-		if !h.alive(p) {
+		if !p.isPartner || !h.alive(p) {
 			continue
 		}
 		alive++

@@ -97,6 +97,9 @@ func (a *audit) sent(from *machine, f *replicaset.Frame) {
 	}
 	for i := range f.Messages {
 		m := &f.Messages[i]
+		if m.Kind == replica.Append && m.Group != catalogID && from.process != nil {
+			a.noteLogged(from.process, m)
+		}
 		if m.Kind == replica.ProbeReply && m.Token != 0 {
 			a.c.stats["receipts redeemed"]++
 		}
@@ -108,6 +111,17 @@ func (a *audit) sent(from *machine, f *replicaset.Frame) {
 	}
 	if f.Heartbeat != nil {
 		a.incarnations[from.id] = max(a.incarnations[from.id], f.Incarnation)
+	}
+}
+
+// noteLogged looks at a new primary's first entries, which have the events that it has inherited.
+func (a *audit) noteLogged(p *process, m *replica.Message) {
+	for _, entry := range m.Entries {
+		if m.Prev.Epoch < m.Epoch && entry.Epoch == m.Epoch {
+			for e := range a.c.oracle.eventsIn(entry.Data) {
+				p.loggedIn[e] = uint64(m.Epoch)
+			}
+		}
 	}
 }
 

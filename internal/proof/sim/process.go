@@ -46,6 +46,8 @@ type process struct {
 	syncing, syncDue bool
 	synced           replica.Address
 	spaceManagedAt   replica.Address
+	// loggedIn has the last epoch in which the process, as primary, has logged each event. A successor does so without a probe.
+	loggedIn map[*event]uint64
 	// inHand counts the admitted probes of each event that have no reply yet, and checked is when its check was answered.
 	inHand      map[*event]int
 	checked     map[*event]time.Duration
@@ -54,6 +56,7 @@ type process struct {
 
 func newProcess(m *machine, s *store.Store, state store.State) *process {
 	p := &process{machine: m, store: s, incarnation: state.Incarnations[m.id], synced: s.End()}
+	p.loggedIn = map[*event]uint64{}
 	p.inHand, p.checked = map[*event]int{}, map[*event]time.Duration{}
 	p.applier = store.Applier{Store: s, Done: p.entryApplied}
 	p.host = replicaset.New(replicaset.Config{
