@@ -92,6 +92,7 @@ func (c *Copy) candidates() []NodeID {
 		return append(fast, slow...)
 	case self.Slow:
 		add(want)
+		fast = slices.DeleteFunc(fast, func(id NodeID) bool { return c.env.Health(id).Laden })
 	case want[0] != c.self:
 		add(want[:1])
 	}

@@ -157,6 +157,8 @@ type Health struct {
 	Fit bool
 	// Slow is true for a node that does its work much worse than its peers. It should be a primary only where no other node can.
 	Slow bool
+	// Laden is true for a node that leads too many groups to take more from a slow one.
+	Laden bool
 	// CaughtUp is false while the node replays or fetches a backlog.
 	CaughtUp bool
 	// Full is true for a node whose memory or disk may have no room for a checkpoint beside the copy that it would replace.

@@ -26,6 +26,9 @@ func (h *Host) handOver() bool {
 			moving++
 		case mayBegin && g.copy.HandOver():
 			moving++
+			if last := &h.peer(g.copy.Successor()).last; last.Vacancies > 0 {
+				last.Vacancies--
+			}
 			if h.nextHandoverAt = h.now.Mono + routineHandoverGap; g.work.inherited {
 				h.nextHandoverAt = h.now.Mono + handBackGap
 			}

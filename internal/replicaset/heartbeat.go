@@ -41,6 +41,9 @@ type Heartbeat struct {
 	Fit, CaughtUp  bool
 	// Slow is about the sender. FindsYouSlow says that the receiver is much slower than the sender's other peers.
 	Slow, FindsYouSlow bool
+	// Vacancies is how many more shards the sender would take from a late node. Before RulesV7 it doesn't say.
+	Vacancies    uint64
+	HasVacancies bool
 	// WantsProbes asks the receiver to time its round trips to the sender, as in probes.go.
 	WantsProbes bool
 	// Behind says that the sender's live writes wait for what it has yet to apply.
@@ -80,6 +83,7 @@ func (h *Host) beat() {
 			h.caughtUp = h.caughtUp && wait != replica.WaitForCatchUp && wait != replica.WaitForPages && !g.isStuck() && !g.machine.AwaitsFiles()
 		}
 	}
+	h.vacancies = h.countVacancies()
 	h.seekClockWitnesses()
 	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool {
 		unused := now-max(p.neededAt, p.askedAt) > peerLinger && p.outbox == nil && p.tails == nil
@@ -110,7 +114,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 	}
 	b.Room.AwaitsMerges, b.Boot = h.room.AwaitsMerges, h.config.Boot
 	if h.shards.Rules >= codec.RulesV7 {
-		b.Holder = h.offeredHolder()
+		b.Holder, b.Vacancies, b.HasVacancies = h.offeredHolder(), h.vacancies, true
 	}
 	for _, g := range h.groups {
 		if claim, ok := g.copy.Claim(p.id); ok {

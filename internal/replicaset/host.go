@@ -134,6 +134,7 @@ type Host struct {
 	clock        clockGuard
 	slowPeriod   slowPeriod
 	inherited    inheritedLoad
+	vacancies    uint64
 	probing      probing
 	work         nodeWork
 	// behindUntil is shortly after the last call of NoteBehind, and peerBehindUntil after the last heartbeat that told of one.

@@ -34,6 +34,8 @@ type probeRecord struct {
 	// probedAt is when the last probe left, and isAwaited says that it has had no reply.
 	probedAt  replica.Instant
 	isAwaited bool
+	// roundTrip is the average of the last few replies. Unlike those of heartbeats, it rests on one clock.
+	roundTrip time.Duration
 	// recent and usual are the average delays of probes, of which there have been count. A prompt one has no delay.
 	recent, usual time.Duration
 	count         int
@@ -79,7 +81,7 @@ func (h *Host) delayOf(p *peer, roundTrip time.Duration) time.Duration {
 	if roundTrip <= lateMargin {
 		return 0
 	}
-	usual, hasOthers := h.ofOtherPeers(p, func(other *peer) time.Duration { return other.usualTrip })
+	usual, hasOthers := h.ofOtherPeers(p, func(other *peer) time.Duration { return max(other.usualTrip, other.probes.roundTrip) })
 	if !hasOthers || roundTrip <= 2*usual+lateMargin {
 		return 0
 	}
@@ -94,8 +96,10 @@ func (h *Host) timeProbe(p *peer, f *Frame) {
 	}
 	if delay := h.delayOf(p, h.now.Mono-r.probedAt); f.Pong >= r.probedAt || delay == maxDelay {
 		r.isAwaited = false
-		r.add(delay)
-		if delay > 0 {
+		if f.Pong == r.probedAt {
+			r.roundTrip += min(h.now.Mono-r.probedAt-r.roundTrip, maxDelay) / 16
+		}
+		if r.add(delay); delay > 0 {
 			r.lateAt = h.now.Mono
 			h.watch(p, 0)
 		}

@@ -3,6 +3,7 @@ package replicaset
 import (
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 )
 
@@ -84,14 +85,21 @@ func (h *Host) extendSlowPeriod(cause replica.Slowness) {
 	}
 }
 
-// sparesPeers reports whether a node that answers late keeps a shard all the same, because half of its other voters are slow too. The rest
-// would collect the shards of several nodes, where a cluster is sized for the loss of one zone.
-func (h *Host) sparesPeers(g *group) bool {
-	voters, slow := g.copy.Voters(), 0
-	for _, id := range voters {
-		if id != h.self && h.health(id).Slow {
-			slow++
+// countVacancies returns the Vacancies of this node's heartbeats. It may lead twice its share, which is a third of its copies.
+func (h *Host) countVacancies() uint64 {
+	copies, led := 0, 0
+	for _, g := range h.groups {
+		if g.id != shardmap.Catalog && g.view != nil {
+			if copies++; g.view.Leads {
+				led++
+			}
 		}
 	}
-	return h.slowness() == replica.AnswersLate && slow > 0 && 2*slow >= len(voters)-1
+	return uint64(max((2*copies+2)/3-led, 0))
+}
+
+// isLaden reports whether a peer has collected so many shards that this node, which is merely late, would only make it late too.
+func (h *Host) isLaden(id shardmap.NodeID) bool {
+	i, known := h.findPeer(id)
+	return known && h.peers[i].last.HasVacancies && h.peers[i].last.Vacancies == 0 && h.slowness() == replica.AnswersLate
 }

@@ -91,7 +91,7 @@ func TestNoNodeIsSlowWhereAllStutter(t *testing.T) {
 	}
 }
 
-func TestOneNodeCollectsTheShardsOfNoTwoLateOnes(t *testing.T) {
+func TestANodeCollectsAtMostTwiceItsShareFromLateOnes(t *testing.T) {
 	tellOnce(t, nearby, func(s *story) {
 		s.warmUp()
 		end := s.slowDown(s.n1)
@@ -101,10 +101,9 @@ func TestOneNodeCollectsTheShardsOfNoTwoLateOnes(t *testing.T) {
 				f.Heartbeat.FindsYouSlow = true
 			}
 		})
-		led := s.shardsLedBy(s.n3)
 		s.expect(s.runUntil(2*time.Minute, func() bool { return s.slowness(s.n2) != "" }), "n2 never counted as slow")
 		s.run(time.Second)
-		s.expect(s.shardsLedBy(s.n3) == led, "n3 leads %d of %d shards", s.shardsLedBy(s.n3), s.shards)
+		s.expect(s.shardsLedBy(s.n3) == 2*s.shards/3, "n3 leads %d of %d shards", s.shardsLedBy(s.n3), s.shards)
 		end()
 		s.endProbation(s.n2)
 	})
