@@ -71,7 +71,7 @@ func (c *Copy) putsOff(m *Message) bool {
 		return false
 	}
 	if m.Kind == Vote && m.From == l.successor {
-		if l.putOffVote = new(*m); m.Leads || !c.OthersSuffice(func(id NodeID) bool { return c.env.SilentFor(id) == 0 }) {
+		if l.putOffVote = new(*m); m.Leads || !c.OthersSuffice(func(id NodeID) bool { return !c.env.IsSilent(id) }) {
 			l.stage = passing
 		}
 	}
