@@ -26,9 +26,7 @@ func (h *Host) handOver() bool {
 			moving++
 		case mayBegin && g.copy.HandOver():
 			moving++
-			if last := &h.peer(g.copy.Successor()).last; last.Vacancies > 0 {
-				last.Vacancies--
-			}
+			h.peer(g.copy.Successor()).fillVacancy(h.now.Mono)
 			if h.nextHandoverAt = h.now.Mono + routineHandoverGap; g.work.inherited {
 				h.nextHandoverAt = h.now.Mono + handBackGap
 			}

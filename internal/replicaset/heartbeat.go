@@ -153,6 +153,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 		h.out.NewerMap = p.id
 	}
 
+	p.noteVacancies(h.now.Mono, b.Vacancies)
 	if b.FindsYouSlow {
 		h.judgeSpeed(isNewFinding)
 	}

@@ -30,6 +30,9 @@ type peer struct {
 	neededAt, askedAt, heardAt, since replica.Instant
 	// isPartner says that it shares a shard with this node, and not just the catalog or a comparison of clocks.
 	isPartner bool
+	// vacancies are those of its heartbeats, less the shards that this node has given it since. The last was given at givenAt.
+	vacancies uint64
+	givenAt   replica.Instant
 	// gone says that its machine has refused a connection since it was last heard.
 	gone bool
 	// last is its newest heartbeat, received at lastAt; supports are the lease grants to send in reply.

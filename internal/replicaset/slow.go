@@ -98,8 +98,20 @@ func (h *Host) countVacancies() uint64 {
 	return uint64(max((2*copies+2)/3-led, 0))
 }
 
+// fillVacancy follows the start of a handover to the peer.
+func (p *peer) fillVacancy(now replica.Instant) {
+	p.vacancies, p.givenAt = max(p.vacancies, 1)-1, now
+}
+
+// noteVacancies takes a heartbeat's. It may lack the last handovers, and so can't raise the count just after one.
+func (p *peer) noteVacancies(now replica.Instant, vacancies uint64) {
+	if p.givenAt == 0 || now-p.givenAt > settleTime || vacancies < p.vacancies {
+		p.vacancies = vacancies
+	}
+}
+
 // isLaden reports whether a peer has collected so many shards that this node, which is merely late, would only make it late too.
 func (h *Host) isLaden(id shardmap.NodeID) bool {
 	i, known := h.findPeer(id)
-	return known && h.peers[i].last.HasVacancies && h.peers[i].last.Vacancies == 0 && h.slowness() == replica.AnswersLate
+	return known && h.peers[i].last.HasVacancies && h.peers[i].vacancies == 0 && h.slowness() == replica.AnswersLate
 }
