@@ -98,10 +98,11 @@ func (l *loop) run() {
 func (l *loop) hasConnections() bool { return len(l.askers)+len(l.writers)+len(l.peers) > 0 }
 
 func (l *loop) sleep(limit time.Duration) {
-	sleepers := &l.node.loops.sleepers
-	sleepers.Add(1)
+	group := &l.node.loops
+	group.placement.leave(l.index)
+	group.sleepers.Add(1)
 	l.poll(limit)
-	sleepers.Add(-1)
+	group.sleepers.Add(-1)
 	l.busySince = l.polledAt
 }
 

@@ -5,13 +5,13 @@ import (
 	"sync/atomic"
 )
 
-// noCore stands for a parked loop, or a system that doesn't say where a thread runs.
+// noCore stands for a loop that sleeps or is parked, or a system that doesn't say where a thread runs.
 const noCore = -1
 
 // placement keeps a node's working loops on different cores. In a virtual machine the kernel often wakes a thread on
 // its waker's core although another is idle. Two loops would then take turns of several milliseconds there.
 type placement struct {
-	// cores holds the core that each loop last worked on.
+	// cores holds the core on which each loop has begun its turn.
 	cores []atomic.Int32
 }
 
@@ -23,7 +23,8 @@ func newPlacement(loops int) placement {
 	return p
 }
 
-// leave notes that a loop is about to park.
+// leave notes that a loop is about to sleep or park. It may wake on any core, so a loop that moved off its last one would often land
+// behind it, and wait there for the kernel's slice (journal/long-turns.md).
 func (p placement) leave(loop int) { p.cores[loop].Store(noCore) }
 
 // settle moves the calling loop to a free core if another works on its own.
