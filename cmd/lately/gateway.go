@@ -77,7 +77,7 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 		}
 		heaplimit.Set(gatewayMemoryLimit)
 		// A collection delays the checks of about 25 ms, which must be well under one in a hundred.
-		go keepHeadroom(cmd.Context(), collectionSpacing, 768<<20, nil)
+		go keepHeadroom(cmd.Context(), collectionSpacing, 768<<20, func() bool { return false })
 		logger, flushLog := newJSONLogger(cmd, slog.LevelInfo)
 		defer flushLog()
 		slog.SetDefault(logger)

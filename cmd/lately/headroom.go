@@ -32,11 +32,9 @@ const worthReturning = 8 << 20
 // gateways keep a few megabytes on the Go heap and turn them over many times a second. Each collection holds a core for
 // some milliseconds, so at Go's default they set the p99.
 //
-// It lets up to limit bytes of garbage gather, and never collects sooner than GOGC says. Only one may run in a process.
-//
-// sharesCore is nil except on a node. There it starts each collection just before Go would, since one of Go's takes every core from the
-// event loops. While sharesCore reports true, Go starts none short of the memory limit.
-func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, sharesCore func() bool) {
+// It lets up to limit bytes of garbage gather, and never collects sooner than GOGC says. While hasChecks reports true, it starts each
+// collection itself, since one of Go's would take the cores from a node's event loops. Only one may run in a process.
+func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, hasChecks func() bool) {
 	least := debug.SetGCPercent(100)
 	debug.SetGCPercent(least)
 	if least < 0 {
@@ -50,8 +48,8 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, share
 	// The percentage is of the live heap, so it must follow each collection that finds that changed.
 	watch := func() { runtime.AddCleanup(new([64]byte), func(c chan struct{}) { c <- struct{}{} }, collected) }
 	watch()
-	isShared := func() bool { return sharesCore != nil && sharesCore() }
 	var room int64
+	collectedAt, isCalm := time.Now(), true
 	for last, percent := readHeap(), least; ; {
 		var now heapState
 		select {
@@ -60,11 +58,12 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, share
 		case <-collected:
 			watch()
 			now = readHeap()
+			collectedAt = now.at
 		case <-second.C:
 			now = readHeap()
 			wanted := min(int64(float64(now.allocated-last.allocated)*spacing.Seconds()/now.at.Sub(last.at).Seconds()), limit)
-			room = max(wanted, room/4)
-			idle, usualGarbage := room < worthReturning && !isShared(), max(now.live*int64(least)/100, worthReturning)
+			room, isCalm = max(wanted, room/4), now.allocated-last.allocated < limit/8
+			idle, usualGarbage := room < worthReturning && !hasChecks(), max(now.live*int64(least)/100, worthReturning)
 			if idle && now.held-now.live > usualGarbage+worthReturning {
 				debug.FreeOSMemory()
 				now = readHeap()
@@ -73,14 +72,13 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, share
 		}
 		// Setting it stops the world, so small changes are skipped.
 		next := max(least, int(100*room/max(now.live, 4<<20)))
-		garbage, isDue := now.objects-now.live, false
-		if isShared() {
-			next, isDue = -1, garbage > limit/2 // one busy second may add as much again
-		} else if sharesCore != nil && next > least {
-			isDue = garbage > room*2/3 // Go begins at 70% of the room at the earliest
-		}
-		if isDue {
-			eventloop.CollectBesideLoops()
+		if hasChecks() {
+			if garbage := now.objects - now.live; garbage > limit*3/4 || garbage > worthReturning && now.at.Sub(collectedAt) > spacing {
+				eventloop.CollectBesideLoops()
+			}
+			if isCalm { // otherwise a look in each second would be too seldom
+				next = -1 // the memory limit still holds
+			}
 		}
 		largeChange, backToLeast := next > percent*5/4 || next < percent*4/5, next == least && percent != least
 		if next != percent && (largeChange || backToLeast) {

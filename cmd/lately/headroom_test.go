@@ -26,7 +26,7 @@ func TestHeadroomFollowsTheLoadWithinItsLimit(t *testing.T) {
 	const limit = 64 << 20
 	ctx, cancel := context.WithCancel(t.Context())
 	var keeper sync.WaitGroup
-	keeper.Go(func() { keepHeadroom(ctx, 2*time.Second, limit, nil) })
+	keeper.Go(func() { keepHeadroom(ctx, 2*time.Second, limit, func() bool { return false }) })
 	defer keeper.Wait()
 	defer cancel()
 
@@ -47,7 +47,7 @@ func TestHeadroomFollowsTheLoadWithinItsLimit(t *testing.T) {
 	await("when idle, it is returned", func() bool { return readHeap().held < limit/4 && heapGoal() < limit/4 }, func() { time.Sleep(50 * time.Millisecond) })
 }
 
-func TestANodeThatSharesItsCoreStartsItsOwnCollections(t *testing.T) {
+func TestANodeWithChecksStartsItsOwnCollections(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}

@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/flow"
 )
@@ -10,15 +9,9 @@ import (
 // A paced node ([flow.CoreShare]) takes one turn at each multiple of flow.PollInterval, and sleeps in between. The nodes that share a
 // core then share its timer interrupt, and none holds the core for more than a slice while the others' checks wait.
 
-var processIsPaced atomic.Bool
-
-// IsPaced reports whether the node is busy, and shares its core with others. It is for a process that runs one node.
-func IsPaced() bool { return processIsPaced.Load() }
-
 // setPaced is for one goroutine at a time. A paced node reads its UDP sockets in every turn, so it takes them out of the poller. That
 // spares the sender of each datagram the poller's lock and cache lines.
 func (n *Node) setPaced(paced bool) (err error) {
-	processIsPaced.Store(paced)
 	if paced && !n.loops.paced.Swap(true) {
 		n.loops.poller.Wake()
 	}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/flow"
 )
@@ -28,6 +29,7 @@ func (s *sizer) resize(n *Node) error {
 		s.readAt = at
 	}
 	n.loops.resize(loops, inFleet)
+	processHasChecks.Store(paced || n.server.HasChecks(at))
 	n.loops.crowded.Store(inFleet && s.share.Crowded())
 	s.threads.setPreempting(!inFleet || !s.share.Crowded())
 	return n.setPaced(paced)
@@ -73,6 +75,12 @@ func (g *loopGroup) reserveThreads(threads int) {
 		runtime.GOMAXPROCS(slices.Max(slices.Collect(maps.Values(r.byNode))) + len(r.byNode) - 1)
 	}
 }
+
+var processHasChecks atomic.Bool
+
+// HasChecks reports whether the node has lately had checks, or is paced and so may hold up those of other nodes. It is for a process
+// that runs one node.
+func HasChecks() bool { return processHasChecks.Load() }
 
 // CollectBesideLoops collects garbage with one thread more than the loops have. Go would mark on every spare one, and leave a loop only
 // its equal share of a core.
