@@ -15,3 +15,46 @@ One timer both repaired a loss and suspected a node. It was the ping, after a qu
 | 96 busy nodes, no loss | 10 ms | 0.71 pings and inquiries a check, and 32% failed. With no suspicion before 12 ms, 5.5% failed. |
 
 So the timer was too slow for patient callers, and too eager for the others: 2.5 ms is less than a busy node's median.
+
+## What a repair is
+
+| option | verdict |
+| --- | --- |
+| An earlier ping | It takes a new request, a reply and an inquiry at a witness, and it starts the suspicion that we wanted to put off. |
+| The channel's own resend, sooner | It narrows both windows to one datagram. A bulk client would pay for each pause of a node. |
+| **The last datagram again, as TCP's tail loss probe (RFC 8985)** | Chosen. It narrows nothing unless it uncovers a gap. The node's reply repeats its own last bytes, so the client needn't know which way the loss went. |
+| Send every request twice | It needs no timer. Packets are a third of a node's work, so only weighed. |
+| The node acknowledges each request at once | It finds a lost request a millisecond sooner, for half as many packets again. Only weighed. |
+
+## Needless repairs
+
+**Wrong guess: a needless repair is nearly free.** The first version waited two deviations, sent three repairs a millisecond apart, had each confirmed, and allowed one for every two replies.
+That is harmless on a node with spare time. But when a full node falls behind for a moment, every waiting client repairs at once, and the node never catches up.
+
+These are single seeds of the simulator, with three nodes of one core, 50 clients, no loss and a timeout of 10 ms. They offer 120% of the capacity, which such nodes can just answer for a while. The figures are four quarters of a second in a row.
+
+| | answered, % of the capacity | repairs in the worst quarter, for about 5,000 requests |
+| --- | --- | --- |
+| no repairs | 126, 121, 117, 123 | |
+| the first version | 118, 115, 107, 97 | 568 |
+| four deviations less 1 ms, with each sample capped at the overdue time | 118, 87, 81, 92 | 1,245 |
+| capped at twice the margin; one repair for 16 replies, saving up 12; no reply to a first repair unless something may be missing | 119, 98, 119, 118 | 945 |
+| and saving up 8 | 118, 117, 122, 108 | 365 |
+
+The third row shows that the estimate's speed matters more than its factor: a queue grows within a few samples of each client. No estimate is fast enough, so the budget has to be small.
+But a node that loses a tenth of its packets needs more than that. So the node says whether a repair brought it new bytes, and the client sees whether the reply did. Only such proof buys repairs in quick succession, and the savings are now four.
+The proof also gives Karn's rule for free: a reply that needed a repair is no sample.
+
+A socket that overflows loses real packets, and so earns repairs. Its node's replies are then slow, and the margin with them. A node that answers nothing earns nothing.
+
+## One transport
+
+Small clusters had kept to TCP unless a client sent 100 small packets a second, and gateways always had. The kernel repairs a lone lost segment after 200 ms, and a program can't ask for less.
+So channels at every size were needed, and they delete the switching by traffic. An earlier measurement had few large callers pay 6% for them.
+
+| three nodes of one core, two `bulk` clients, 15,000 checks a second for 4 s, one run each | nodes' µs a check | clients' | nodes' packets a check |
+| --- | --- | --- | --- |
+| TCP, at 0f202fb8 | 148.7 | 130.5 | 4.95 |
+| channels | 152.7 | 131.6 | 4.24 |
+
+That is within the spread between runs, on an Intel Xeon (family 6, model 207) that had other work. Large batches of a small cluster stay on TCP.
