@@ -58,3 +58,15 @@ So channels at every size were needed, and they delete the switching by traffic.
 | channels | 152.7 | 131.6 | 4.24 |
 
 That is within the spread between runs, on an Intel Xeon (family 6, model 207) that had other work. Large batches of a small cluster stay on TCP.
+
+## Suspicion
+
+A read now causes a ping only after three times its overdue time, by when two repairs have gone unanswered. That replaces a counter of false alarms, which had stretched all of a client's waits by a quarter after each needless inquiry.
+
+Each node's own estimate was not enough. A fleet's client hears from a node twice a second, and so learns too slowly that all nodes have become slow. So the client also keeps one estimate for all nodes, and takes the longer.
+
+| simulated: packets for a check on 24 nodes, which take 3.0 when they are prompt | replies 10 ms late, timeout 20 ms | 400 ms late, timeout 2 s |
+| --- | --- | --- |
+| each node's estimate, and the false alarms | 3.42 | 3.90 |
+| only each node's estimate | 3.69 | not run |
+| **also that of all nodes** | 3.02 | 3.18 |

@@ -151,7 +151,7 @@ func (ch *channel) Emit(packet []byte) {
 }
 
 // awaitReply is await for a datagram that may merely be slow.
-func (ch *channel) awaitReply(wait time.Duration) { ch.await(ch.client.detector.alarms.stretch(wait)) }
+func (ch *channel) awaitReply(wait time.Duration) { ch.await(ch.client.stretch(ch.conn.node, wait)) }
 
 // await has the channel send again after so long.
 func (ch *channel) await(wait time.Duration) {
@@ -299,7 +299,6 @@ func (c *Client) ReceiveDatagram(packet []byte) {
 		}
 	case datagram.Challenged:
 		c.timeNode(n.id, ch.startedAt)
-		c.detector.alarms.note(ch.resends > 0 && !ch.dormant)
 		ch.staysAwake = true // its cookie would expire
 		c.wake(conn)
 		if ch.resends = 0; ch.resendAt != 0 {

@@ -183,9 +183,9 @@ func (n *node) cutsOrdinaryChecks(now flow.Instant) bool {
 // patienceBeforePing gives more time to a node that has said that it is overloaded. Its reads are slow, and pings would slow them further.
 func (c *Client) patienceBeforePing(r *read, n *node) time.Duration {
 	if told := &n.cuts[r.class]; c.now < told.until && told.cuts != (wire.Cuts{}) {
-		return min(busyFactor*r.patience(n), maxSilence)
+		return c.stretch(n, min(busyFactor*r.patience(n), maxSilence))
 	}
-	return max(c.detector.alarms.stretchForPing(r.patience(n)), min(2*n.repairsFailAfter(), maxSilence))
+	return c.stretch(n, r.patience(n))
 }
 
 // isOverLimit draws a new check's place, and reports whether one of its primaries wants it held back. A partial check has use

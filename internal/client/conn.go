@@ -385,7 +385,9 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 		c.ping(conn)
 	}
 	if s.mended == conn.mended() && (reply.Status == wire.OK || reply.Status == wire.Overloaded) {
-		n.replyTimes[readOp].Add(c.now - max(s.sentAt, conn.connectedAt))
+		took := c.now - max(s.sentAt, conn.connectedAt)
+		n.replyTimes[readOp].Add(took)
+		c.detector.answerTime.Add(took)
 	}
 	if reply.Status == wire.OK && reply.Role == wire.RolePrimary {
 		reply.Primary = n.id

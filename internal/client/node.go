@@ -184,7 +184,6 @@ func (c *Client) maintain() {
 	})
 	c.seekNearest()
 	c.forgetCooledKeys()
-	c.detector.alarms.fade()
 	c.maintainAt = flow.Never
 	for _, n := range c.nodes {
 		for kind, used := range inUse {

@@ -49,7 +49,7 @@ func (ch *channel) expectReplies() {
 	conn := ch.conn
 	for kind, has := range conn.unsent.has {
 		if has {
-			ch.overdueAt[kind] = ch.client.now + conn.unsent.held[kind] + conn.node.replyTimes[kind].Overdue()
+			ch.overdueAt[kind] = ch.client.now + conn.unsent.held[kind] + ch.client.replyTime(conn.node, opKind(kind)).Overdue()
 			ch.repairs, ch.doublings = 0, 0
 			ch.planRepair(min(ch.overdueAt[kind], cmp.Or(ch.repairAt, flow.Never)))
 		}
@@ -85,11 +85,20 @@ func (ch *channel) noteConfirmed() {
 	}
 }
 
+// replyTime returns the longer of the node's own estimate and that of all nodes.
+func (c *Client) replyTime(n *node, kind opKind) *flow.ReplyTime {
+	own, common := &n.replyTimes[kind], &c.detector.answerTime
+	if own.Overdue() < common.Overdue() {
+		return common
+	}
+	return own
+}
+
 func (ch *channel) replyTime() *flow.ReplyTime {
 	if ch.conn.owed > 0 {
-		return &ch.conn.node.replyTimes[readOp]
+		return ch.client.replyTime(ch.conn.node, readOp)
 	}
-	return &ch.conn.node.replyTimes[writeOp]
+	return ch.client.replyTime(ch.conn.node, writeOp)
 }
 
 func (ch *channel) repairIfDue() {
@@ -144,7 +153,7 @@ func (ch *channel) planRepairIn(gap time.Duration) {
 }
 
 // repairsFailAfter is how long a read takes to be overdue, and two repairs to go unanswered.
-func (n *node) repairsFailAfter() time.Duration { return 3 * n.replyTimes[readOp].Overdue() }
+func (c *Client) repairsFailAfter(n *node) time.Duration { return 3 * c.replyTime(n, readOp).Overdue() }
 
 // confirmedAt returns when the node last answered a repair by saying that nothing was lost, or zero.
 func (conn *Conn) confirmedAt() flow.Instant {

@@ -25,33 +25,6 @@ type report struct {
 	since flow.Instant
 }
 
-// falseAlarms delays a client's pings, inquiries and resends while their suspects keep proving alive. When all nodes are slow, each late read would
-// otherwise more than double its packets, and keep them slow. The steps settle where about 3% of the replies follow a false alarm.
-type falseAlarms struct {
-	// extra is the share of its usual patience by which a read waits longer.
-	extra float64
-}
-
-func (a *falseAlarms) note(wasFalseAlarm bool) {
-	step := 127.0 / 128
-	if wasFalseAlarm {
-		step = 1.25
-	}
-	a.extra = min(max((1+a.extra)*step, 1), 2*busyFactor) - 1
-}
-
-// fade runs about once a second, so that a client with few replies forgets too.
-func (a *falseAlarms) fade() { a.extra *= 0.75 }
-
-func (a *falseAlarms) stretch(patience time.Duration) time.Duration {
-	return min(a.stretchForPing(patience), busyFactor*patience)
-}
-
-// stretchForPing may put a read's ping off until its check has ended, and so spare it.
-func (a *falseAlarms) stretchForPing(patience time.Duration) time.Duration {
-	return min(patience+time.Duration(a.extra*float64(patience)), max(busyFactor*patience, maxSilence))
-}
-
 func (n *node) isReported() bool { return n.report.by != nil }
 
 // awaitsWitness reports whether the node's process is gone, and a witness will tell when it is of use again.

@@ -21,7 +21,7 @@ const (
 	// minPatience bounds the rate of pings for a call that has almost no time left.
 	minPatience = 250 * time.Microsecond
 	// A read waits unreportedFactor times as long for a primary whose silence no witness reports, and up to busyFactor times as long
-	// while nodes are known to be busy.
+	// for one that is known to be busy.
 	unreportedFactor, busyFactor = 2, 4
 	// A connection takes several round trips, and perhaps a TLS handshake.
 	minDialSilence = 50 * time.Millisecond
@@ -42,7 +42,8 @@ type detector struct {
 	readsDue, writesDue flow.Instant
 	// heardAt is when bytes last came on any connection.
 	heardAt flow.Instant
-	alarms  falseAlarms
+	// answerTime is that of all nodes together. It shows within a few checks that all are slow, where a fleet's client hears each one seldom.
+	answerTime flow.ReplyTime
 }
 
 // due ignores readsDue while nothing is owed, so a client whose reads all come in time never wakes for them.
@@ -119,10 +120,12 @@ func (c *Client) patience(o *op, n *node) time.Duration {
 	if n.isReported() || n.isDialing() || n.id != c.Primary(o.shard) || o.self.copies(c) == anySecondary {
 		return patience
 	}
-	if patience >= maxSilence {
-		return c.detector.alarms.stretch(patience)
-	}
-	return max(patience, c.detector.alarms.stretch(min(unreportedFactor*n.readPatience(), maxSilence)))
+	return c.stretch(n, max(patience, min(unreportedFactor*n.readPatience(), maxSilence)))
+}
+
+// stretch lengthens a wait for a node whose replies are usually slow, so that it is pinged only once repairs have failed.
+func (c *Client) stretch(n *node, wait time.Duration) time.Duration {
+	return max(wait, min(2*c.repairsFailAfter(n), busyFactor*maxSilence))
 }
 
 // sendTime is how long the connection's writes may take to reach the node.
@@ -253,7 +256,6 @@ func (c *Client) Heard(conn *Conn) {
 		n.missedSince = 0
 	}
 	c.wake(n.conns[readOp])
-	c.detector.alarms.note(n.owedSince != 0 && n.inquiredAt > n.owedSince && c.now-n.owedSince < reconnectAfter)
 	wasAvoided := n.isAvoided()
 	n.forgetFailure()
 	c.detector.heardAt, conn.unproven, conn.heardOnlyNews = c.now, false, false

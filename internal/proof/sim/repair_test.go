@@ -108,7 +108,8 @@ func TestANodeThatIsAsSlowAsUsualIsNotSuspected(t *testing.T) {
 		s.run(2 * time.Second)
 		w.timeout = 10 * time.Millisecond
 		packets, sent := w.packets(), w.sent
-		w.expectPrompt(w.timeout)
+		s.run(2 * time.Second)
+		w.perSecond = 0
 		s.expect(w.packets()-packets <= (w.sent-sent)*21/10, "%d checks took %d packets", w.sent-sent, w.packets()-packets)
 	})
 }
