@@ -159,7 +159,7 @@ const (
 	stallGrace = MaxBacklog * 3 / 4
 	// SecondaryLag is how long entries that nobody waits for give way to those that clients do. It rides out a slow
 	// second. A node with CPU to spare applies them at once.
-	SecondaryLag = 400 * time.Millisecond
+	SecondaryLag = 200 * time.Millisecond
 )
 
 // These fail to compile if the numbers stop fitting together.

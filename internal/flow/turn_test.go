@@ -6,7 +6,7 @@ func TestABackloggedNodeGivesItsWritesAQuarterOfItsTime(t *testing.T) {
 	if slice := Slice(ApplyBacklog{}, AnswerBudget, 0); slice != MinSlice {
 		t.Errorf("without a backlog the slice is %v", slice)
 	}
-	if slice := Slice(ApplyBacklog{Lag: MaxBacklog}, AnswerBudget, 0); slice != AnswerBudget/3 {
+	if slice := Slice(ApplyBacklog{Lag: MaxBacklog}, AnswerBudget, 0.5); slice != AnswerBudget/3 {
 		t.Errorf("with a backlog the slice is %v", slice)
 	}
 	if slice := Slice(ApplyBacklog{Lag: MaxBacklog}, AnswerBudget, 1); slice < 2*AnswerBudget {
