@@ -18,7 +18,7 @@ None of 8.6 million judged answers was wrong, no node crashed, and no event fail
 
 ## The table
 
-Commit `0f202fb8` with its profile-guided build, at full size: 96 four-core nodes in three zones, three copies, TLS, 960 clients and 32 consumers on 32 more machines, 60,000 checks and 400,000 events a second, and 60 million accounts.
+Commit `0f202fb8` with its profile-guided build, and only `--peak-is-sale` added to its benchmark, at full size: 96 four-core nodes in three zones, three copies, TLS, 960 clients and 32 consumers on 32 more machines, 60,000 checks and 400,000 events a second, and 60 million accounts.
 The history is 20 events an account, and not the usual 100, which would have taken over 20 minutes to load. Checks have a timeout of 2 s. Each row is one run. [The method](#method) has the machines.
 
 *Half*, *90%* and *last* say when so many of the machines had finished. The shares are those of the nodes' cores, in percent. *Kernel* is the node's own system calls, half of which send. *Network* is the tunnel that carries these machines' packets, with interrupts and the rest of the kernel.
@@ -82,7 +82,7 @@ Runs last 10 to 40 s. An answer with `may_miss_concurrent` counts as infinitely 
 | the full load | 14.1; 172 | 5.4; 95 | 0.57% | 0.001% | 15% | |
 | twice | 15.9; 688 | 6.6; 281 | 1.5% | 0.001% | 14% | |
 | three times | 18.4; 193 | 8.5; 88 | 1.6% | 0 | 13% | A node used 0.7 of a core. |
-| **five times** | 80; ∞ | 17; lost | 43% | 3.1% | 14% | **It breaks, at the load machines first.** Their tunnels dropped packets, and two of them gave up 305,000 events. A node used 0.8 of a core. |
+| **five times** | 80; ∞ | 17; lost | 43% | 3.1% | 14% | **It breaks, at the load machines first.** Their tunnels dropped packets, and two of them gave up 305,000 events, nearly all on one. A node used 0.8 of a core. |
 | eight times | ∞ | 29; lost | 57% | 8.1% | 14% | Three load machines gave up 269,000 events. |
 | the full load, 25 s later | 13.1; ∞ | 4.9; 49 | **15%** | 0 | 13% | The flags fell by a third in 10 s. `status` said that every shard serves. |
 | a bot of 20,000 checks a second | 12.5; 119 | 5.1; 70 | 0.35% | 0 | 13% | The bot's own checks were answered too, but for 50. |
