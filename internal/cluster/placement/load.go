@@ -11,6 +11,8 @@ import (
 const (
 	// quietRate is the work per second below which no shard is worth a handover.
 	quietRate = 200
+	// hotShare is how much of an even share of all load a shard must add to its node's, to be worth handovers.
+	hotShare = 0.25
 	// fullShare is the part of the memory before its reserve beyond which a node is given no copies: 85% of all but a small budget.
 	fullShare = 0.97
 	// surveyTTL is how old a survey may be for a move to be ordered on it.
@@ -102,10 +104,11 @@ func (l *loads) rooms(m *shardmap.Map) map[shardmap.NodeID]int64 {
 // or may have seen traffic start before the other shards' surveys did.
 func (l *loads) heats(m *shardmap.Map) []int {
 	heats := make([]int, len(m.Shards))
+	leastHot := 1 + hotShare*float64(len(m.Shards))/float64(max(len(m.Nodes), 1))
 	for i, s := range m.Shards {
 		weight := float64(1 + s.Heat)
 		if seen := l.weights[shardmap.ShardID(i)]; seen[0] > 0 {
-			if low, high := min(seen[0], seen[1]), max(seen[0], seen[1]); low >= 2*weight && !l.nodes[s.Want[0]].MostlyIdle {
+			if low, high := min(seen[0], seen[1]), max(seen[0], seen[1]); low >= max(2*weight, leastHot) && !l.nodes[s.Want[0]].MostlyIdle {
 				weight = low
 			} else if high <= 0.6*weight {
 				weight = high
