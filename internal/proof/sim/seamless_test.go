@@ -107,3 +107,28 @@ func TestNoFailureInAHandoverLosesAPendingEvent(t *testing.T) {
 		}
 	})
 }
+
+func TestInheritedEventsOutliveASuccessorThatCommitsNothing(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		sender, far := s.newClient(), s.newClient()
+		s.untilHoldersAre(s.machines...)
+		s.run(time.Second)
+		s.oracle.keyWithRoom(0, eventsPerKey)
+		votes := s.intercept(3, 2, replica.VoteReply)
+		s.intercept(2, 0, replica.Append)
+		s.planner.want(0, 2, 3, 1)
+		s.tellOnly(s.n1)
+		s.until("the vote", func() bool { return len(votes.held) > 0 })
+		calls := s.pendingChecks(sender, 3)
+		s.killSender(sender)
+		votes.deliver()
+
+		s.untilLeads(s.n2)
+		k := s.pendingChecks(far, 1)[0]
+		s.expect(k.counted() == 4 && !k.answers[0].served.MayMissConcurrent, "%v got %+v", k, k.answers[0])
+		s.run(200 * time.Millisecond)
+		s.n2.cutPower()
+		s.rules = nil
+		s.expectNothingLost(far, append(calls, k))
+	})
+}
