@@ -26,6 +26,8 @@ const (
 	// that a failed request merely suggests.
 	awaitedRefreshGap   = 25 * time.Millisecond
 	suggestedRefreshGap = 500 * time.Millisecond
+	// Shards take a new schema within milliseconds of each other, so the gap between awaited refreshes doubles from firstAwaitedGap.
+	firstAwaitedGap = 2 * time.Millisecond
 	// A slow refresh opens connections to several nodes, which may all be short of CPU. The next suggested one therefore
 	// waits slowRefreshFactor times as long as it took.
 	slowRefreshFactor = 3
@@ -77,8 +79,9 @@ func openDirectory(ctx context.Context, config Config, binding Binding) (*direct
 func (d *directory) view() *client.View { return d.current.Load() }
 
 // boundClient names the cluster and the lineage in its requests, once those are known.
-func (d *directory) boundClient() jsonhttp.Client {
-	bound := d.httpClient
+func (d *directory) boundClient() jsonhttp.Client { return d.bind(d.httpClient) }
+
+func (d *directory) bind(bound jsonhttp.Client) jsonhttp.Client {
 	if v := d.view(); v != nil {
 		bound.Cluster, bound.Lineage = v.Cluster, v.Lineage
 	}
@@ -101,12 +104,12 @@ func (d *directory) request(why client.Refresh) {
 
 // takeIfDue returns how long the next refresh must still wait. If it needn't, it takes the reasons for it. A node
 // announces a version only once, and a refresh may ask another that is behind, so refreshes go on until one brings it.
-func (d *directory) takeIfDue(sinceLast, lastTook, routine time.Duration) (wait time.Duration, why client.Refresh) {
+func (d *directory) takeIfDue(sinceLast, lastTook, awaitedGap, routine time.Duration) (wait time.Duration, why client.Refresh) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	gap, why := routine, d.wanted
 	if why.Awaited {
-		gap = awaitedRefreshGap
+		gap = awaitedGap
 	} else if d.wanted.Suggested || d.wanted.Announced > d.view().Version {
 		gap = max(suggestedRefreshGap, slowRefreshFactor*lastTook)
 	}
@@ -121,10 +124,10 @@ func (c *Client) runRefresher() {
 	d, ctx := c.directory, c.lifetime
 	defer d.httpClient.Close()
 	routine := RoutineRefreshGap - rand.N(RoutineRefreshGap/2) // so that clients which start together don't ask together
-	var took time.Duration
+	var took, awaitedGap time.Duration
 	var wasFruitless bool
 	for last := now(); ctx.Err() == nil; {
-		wait, why := d.takeIfDue(now()-last, took, routine)
+		wait, why := d.takeIfDue(now()-last, took, awaitedGap, routine)
 		if wait > 0 {
 			select {
 			case <-time.After(wait):
@@ -132,6 +135,9 @@ func (c *Client) runRefresher() {
 			case <-ctx.Done():
 			}
 			continue
+		}
+		if awaitedGap = min(2*awaitedGap, awaitedRefreshGap); awaitedGap == 0 || now()-last > suggestedRefreshGap {
+			awaitedGap = firstAwaitedGap
 		}
 		last = now()
 		c.lock(last).BeginRefresh()
@@ -214,12 +220,16 @@ func (d *directory) fetch(ctx context.Context, newest bool, suffices func(*shard
 
 // fetchFrom merges one node's map. A map that can't be merged, such as another cluster's, is no answer.
 func (d *directory) fetchFrom(ctx context.Context, addr string) (*shardmap.Delta, error) {
+	return d.fetchWith(ctx, d.httpClient, addr)
+}
+
+func (d *directory) fetchWith(ctx context.Context, httpClient jsonhttp.Client, addr string) (*shardmap.Delta, error) {
 	var since uint64
 	if v := d.view(); v != nil {
 		since = v.Version
 	}
 	delta := new(shardmap.Delta)
-	if err := callNode(ctx, d.boundClient(), addr, http.MethodGet, fmt.Sprint("/v1/map?since=", since), nil, delta); err != nil {
+	if err := callNode(ctx, d.bind(httpClient), addr, http.MethodGet, fmt.Sprint("/v1/map?since=", since), nil, delta); err != nil {
 		return nil, err
 	}
 	if err := d.merge(delta); err != nil {

@@ -18,6 +18,8 @@ const RecoveryPoll = time.Second
 
 func (c *Client) watchForRecovery() {
 	d := c.directory
+	httpClient := d.httpClient.WithOneConnection()
+	defer httpClient.Close()
 	for wait := RecoveryPoll; retry.Sleep(c.lifetime, wait); {
 		pinged := c.lock(now()).PingLostMembers()
 		c.unlock(thisGoroutine)
@@ -33,7 +35,7 @@ func (c *Client) watchForRecovery() {
 			go func() {
 				ctx, cancel := context.WithTimeout(c.lifetime, refreshTimeout)
 				defer cancel()
-				if _, err := d.fetchFrom(ctx, member.Addr); err == nil {
+				if _, err := d.fetchWith(ctx, httpClient, member.Addr); err == nil {
 					c.lock(now()) // the step takes the new view
 					c.unlock(thisGoroutine)
 				}

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/bench/testnet"
 	"github.com/latelydb/lately/internal/proof/workload"
@@ -50,9 +52,9 @@ func (d *day) exportHistory() error {
 	}, true, true)
 }
 
-// sentEvents draws again all that the load processes have sent up to now, as a company's own database would have it.
+// sentEvents draws again all that a load process has sent up to now, as a company's own database would have it.
 // For a killed process, that includes some events that never reached a node.
-func (d *day) sentEvents(now time.Duration) iter.Seq[*workload.Event] {
+func (d *day) sentEvents(c *caller, now time.Duration) iter.Seq[*workload.Event] {
 	return func(yield func(*workload.Event) bool) {
 		var a workload.Arrival
 		draw := func(s *workload.Stream, until time.Duration) bool {
@@ -65,23 +67,36 @@ func (d *day) sentEvents(now time.Duration) iter.Seq[*workload.Event] {
 		}
 		w, plan := d.workload(), d.dayPlan(len(d.callers))
 		plan.Start = d.start
-		for _, c := range d.allCallers() {
-			stream, until := w.Stream(plan, c.worker), now
-			stream.SkipTo(c.state.From)
-			stream.SetPeak(c.state.Sale)
-			if c.killedAt != 0 {
-				until = c.killedAt
-			}
-			if !draw(stream, until) {
+		stream, until := w.Stream(plan, c.worker), now
+		stream.SkipTo(c.state.From)
+		stream.SetPeak(c.state.Sale)
+		if c.killedAt != 0 {
+			until = c.killedAt
+		}
+		if !draw(stream, until) {
+			return
+		}
+		for _, bot := range d.bots {
+			if c.ranBots && !draw(bot.workload.Stream(bot.plan, c.worker), bot.plan.Length) {
 				return
-			}
-			for _, bot := range d.bots {
-				if c.ranBots && !draw(bot.workload.Stream(bot.plan, c.worker), bot.plan.Length) {
-					return
-				}
 			}
 		}
 	}
+}
+
+// exportToday writes a file for each load process, side by side. One thread would take minutes to draw a whole day again.
+func (d *day) exportToday() (paths []string, _ error) {
+	var writers errgroup.Group
+	now := time.Since(d.start)
+	for i, c := range d.allCallers() {
+		path := filepath.Join(d.dir, fmt.Sprintf("today-%d.csv", i))
+		paths = append(paths, path)
+		write := func() error {
+			return errors.Join(d.site.patient(), writeEvents(path, d.workload(), ofCards(d.sentEvents(c, now)), true, false))
+		}
+		writers.Go(func() error { return testnet.OnOwnThread(write) })
+	}
+	return paths, writers.Wait()
 }
 
 // addFeature follows the manual: it adds the object, exports all events up to the present, fills the object, and adds a value that reads it.
@@ -99,15 +114,18 @@ func (d *day) addFeature(ctx context.Context, _ troubleDraw) (string, error) {
 	if err := apply(withObject); err != nil {
 		return "", err
 	}
-	today := filepath.Join(d.dir, "today.csv")
-	sent := ofCards(d.sentEvents(time.Since(d.start)))
-	if err := testnet.OnOwnThread(func() error { return errors.Join(d.site.patient(), writeEvents(today, w, sent, true, false)) }); err != nil {
+	today, err := d.exportToday()
+	if err != nil {
 		return "", err
 	}
 	// Without --since, the fill would refuse files that have events which the cluster never got.
 	since := d.historyEnd.Add(-w.HistorySpan - time.Hour).UTC().Format(time.RFC3339)
-	fill := append(importArgs(w, d.historyExport(), today), "--only", newObjectName, "--since", since)
-	if err := errors.Join(d.runTool(ctx, d.site.patient, fill...), os.Remove(today)); err != nil {
+	fill := append(importArgs(w, append([]string{d.historyExport()}, today...)...), "--only", newObjectName, "--since", since)
+	err = d.runTool(ctx, d.site.patient, fill...)
+	for _, path := range today {
+		err = errors.Join(err, os.Remove(path))
+	}
+	if err != nil {
 		return "", err
 	}
 	if err := apply(slices.Concat(withObject, []byte(newValue))); err != nil {

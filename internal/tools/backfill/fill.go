@@ -195,7 +195,7 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 }
 
 // overlapsAtLastChange compares the files with the shard's recent spans as they were at the last schema change. It leaves
-// out the updates that the shard has saved since.
+// out the updates that the shard has saved since. It reuses the memory of sorted, which is of no use afterwards.
 func (s *shard) overlapsAtLastChange(ctx context.Context, sorted []update) (map[schema.EntityID][]overlap, error) {
 	change, err := s.lastChange(ctx, nil)
 	if err != nil {
@@ -205,12 +205,11 @@ func (s *shard) overlapsAtLastChange(ctx context.Context, sorted []update) (map[
 	for entity, span := range change.Recent {
 		ledger.Spans[entity] = []codec.Span{span}
 	}
-	var recent, savedBefore []update
-	for _, u := range sorted {
-		if span, known := change.Recent[codec.EntityOf(u.key())]; known && span.First <= u.time && u.time <= span.Last {
-			recent = append(recent, u)
-		}
-	}
+	recent := slices.DeleteFunc(sorted, func(u update) bool {
+		span, known := change.Recent[codec.EntityOf(u.key())]
+		return !known || u.time < span.First || u.time > span.Last
+	})
+	savedBefore := recent[:0]
 	for updates := range slices.Chunk(recent, codec.MaxInspectedUpdates) {
 		change, err := s.lastChange(ctx, updates)
 		if err != nil {

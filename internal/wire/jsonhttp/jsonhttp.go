@@ -97,6 +97,14 @@ func (c Client) WithIdleConnections(perNode int) Client {
 	return c
 }
 
+// WithOneConnection returns a client with connections of its own, which has at most one to each node. A dial outlives its request,
+// so a frozen node would otherwise wake to a handshake for each request that was given up.
+func (c Client) WithOneConnection() Client {
+	c.transport = c.transport.Clone()
+	c.transport.MaxConnsPerHost = 1
+	return c
+}
+
 // Close closes the idle connections. If New was given a dial function, it also ends that function's dials, now and for good.
 func (c Client) Close() {
 	c.endDials()
