@@ -42,7 +42,7 @@ func (t transfer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// pacedReader and pacedWriter pause before each piece.
+// pacedReader and pacedWriter pause before each piece. Without a pause, they don't divide what they are given.
 type (
 	pacedReader struct {
 		io.Reader
@@ -56,17 +56,24 @@ type (
 
 func (r pacedReader) Read(p []byte) (int, error) {
 	r.pause.Now()
-	return r.Reader.Read(p[:min(len(p), pause.PieceBytes)])
+	return r.Reader.Read(firstPiece(p, r.pause))
 }
 
 func (w pacedWriter) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		w.pause.Now()
 		var n int
-		n, err = w.Writer.Write(p[written:min(written+pause.PieceBytes, len(p))])
+		n, err = w.Writer.Write(firstPiece(p[written:], w.pause))
 		written += n
 	}
 	return written, err
+}
+
+func firstPiece(p []byte, between pause.Func) []byte {
+	if between == nil {
+		return p
+	}
+	return p[:min(len(p), pause.PieceBytes)]
 }
 
 // transferPause is nil for a transfer that commits wait for.

@@ -6,6 +6,15 @@ import "time"
 // entries.
 const catchUpStepBytes = 16 << 10
 
+// farEntries are what a busy shard logs in about half a second.
+const farEntries = 32
+
+// catchesUp reports whether a secondary is stale, and knows of a long backlog. A read would wait there for longer than any caller does.
+func (c *Copy) catchesUp() bool {
+	isStale := c.fresh.asOf == 0 || c.fresh.pending-c.fresh.asOf > MaxStaleness
+	return c.lead == nil && isStale && (c.fresh.index > c.applied+farEntries || !c.Replayed())
+}
+
 // paced reports whether the follower's next entries are subject to the node's rate limit (Env.MayCatchUp). Each entry that has
 // left memory costs a disk read, and a returning node needs such entries for all its groups at once, which would delay clients'
 // reads. So the limit applies unless commits or a handover depend on this follower.

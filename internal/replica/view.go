@@ -27,6 +27,8 @@ type View struct {
 	// CanExchange is set on a trusted copy that is a voter in every membership that may be in force.
 	CanExchange bool
 	Trusted     bool
+	// CatchesUp is set on a secondary that is new or was away, and has yet to apply what it has missed.
+	CatchesUp bool
 }
 
 // View returns the copy's present view.
@@ -48,6 +50,7 @@ func (c *Copy) View() View {
 	if v.Trusted {
 		v.FreshAsOf, v.Confirmed = c.fresh.asOf, c.quorum.confirmed
 		v.InterimFrom, v.InterimUntil = c.interim()
+		v.CatchesUp = c.catchesUp()
 		v.CanExchange = true
 		for _, r := range c.MembershipsInForce() {
 			v.CanExchange = v.CanExchange && r.has(c.self)

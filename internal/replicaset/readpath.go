@@ -263,6 +263,8 @@ func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next)
 		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", next)
 	case r.Mode != wire.Quorum || !v.CanExchange || !asks:
 		return reply, Reply
+	case ticket == 0 && v.CatchesUp: // the other secondary needs only this one's log
+		return refuse(wire.Unavailable, "this copy has not caught up", Reply)
 	case ticket == 0:
 		return reply, AskTicket
 	default:

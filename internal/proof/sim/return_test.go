@@ -22,6 +22,23 @@ func TestNodeThatStillReplaysIsHandedNoPrimary(t *testing.T) {
 	})
 }
 
+func TestACopyThatCatchesUpHoldsNoRead(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		s.n3.kill()
+		s.saveMany(40)
+		s.n3.start()
+		s.n3.process.applyStalled = true
+		s.run(time.Second)
+		asked := s.now
+		r := s.awaitReply(s.ask(s.n3, wire.Quorum))
+		s.expect(!r.answered() && s.now-asked < 10*time.Millisecond, "n3 replied after %v", s.now-asked)
+
+		s.n3.process.applyStalled = false
+		s.run(time.Second)
+		s.expect(s.awaitReply(s.ask(s.n3, wire.Quorum)).answered(), "n3 has caught up, and still doesn't answer")
+	})
+}
+
 func TestANodeThatWasCutOffLeadsOnlyOnceItsClientsCanHaveReconnected(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		reconnect := s.isolate(s.n1)
