@@ -330,8 +330,8 @@ func TestACheckThatIsHeldUpDelaysNoWrite(t *testing.T) {
 
 func TestACheckWaitsWhileItsPrimaryAdmitsNothing(t *testing.T) {
 	for name, begin := range map[string]func(*primary){
-		"a handover":      func(p *primary) { p.view.Successor = 2 },
-		"a schema change": func(p *primary) { p.view.LoggedSchema++ },
+		"a handover":             func(p *primary) { p.view.Successor = 2 },
+		"a change to its schema": func(p *primary) { p.view.SchemaVersion-- },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPrimary(t)
@@ -340,6 +340,21 @@ func TestACheckWaitsWhileItsPrimaryAdmitsNothing(t *testing.T) {
 			p.admit("c", event, "held")
 			p.expectOf(Check{Event: admitter(func() bool { return !p.view.pausesAdmission() })}, "c", event, "1?")
 		})
+	}
+}
+
+func TestACheckOfTheSchemaThatIsBeingReplacedIsRefusedAtOnce(t *testing.T) {
+	for _, mayWait := range []bool{true, false} {
+		p := newPrimary(t)
+		p.view.LoggedSchema++
+		var plan codec.Plan
+		p.codec.Plan(&plan, []api.Question{{Entity: "card", Key: "c", Object: "attempts", Window: time.Hour}})
+		p.codec.SaveAfter(&plan, p.newEvent("c", ""))
+		check := Check{Query: *codec.ParseQuery(plan.Queries[0].Data), MayWait: mayWait, Event: admitter(func() bool { return false })}
+		if reply, next := p.readPath.Answer(nil, &check, p); next != Reply || reply.Status != wire.WrongSchema {
+			t.Errorf("a check that may wait (%t) got %v, and is to do %v", mayWait, reply.Status, next)
+		}
+		p.expectNoHints()
 	}
 }
 

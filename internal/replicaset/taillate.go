@@ -61,9 +61,11 @@ func (h *Host) costOfAsking(id shardmap.NodeID, cannotHold bool) time.Duration {
 		return 2 * time.Hour
 	case h.now.Mono < p.lateUntil:
 		return time.Hour + p.lateFor
+	case h.now.Mono-p.behindAt < settleTime: // it has just returned, or is catching up, which is worse than having lost a packet
+		return time.Hour + maxLateFor/2
 	case cannotHold:
 		return time.Minute
-	case p.isSlow() || !p.last.CaughtUp:
+	case p.isSlow():
 		return time.Second
 	default:
 		return max(p.usualTrip-h.fastestTrip, 0) / confirmMargin

@@ -12,7 +12,7 @@ import (
 )
 
 // news is what a node tells each client ahead of its next reply, so that a thousand clients needn't each find out
-// by a redirect or a timeout: which peers are silent, which shards have a new primary, and that the map has new nodes or new rules.
+// by a redirect or a timeout: which peers are silent, which shards have a new primary, and that the map has new nodes, new rules or a new schema.
 type news struct {
 	// nodesChanged is the version of the map that clients should have. It is at least rulesChanged, which belongs to the host's lock.
 	nodesChanged atomic.Uint64

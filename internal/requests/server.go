@@ -108,8 +108,8 @@ func (s *Server) SetMap(m *shardmap.Map) {
 	if old == nil || old.Rules != m.Rules {
 		s.news.rulesChanged = m.Version
 	}
-	s.news.nodesChanged.Store(max(m.NodesChanged(), s.news.rulesChanged))
-	if old != nil && givesUpNodes(old, m) {
+	s.news.nodesChanged.Store(max(m.NodesChanged(), m.SchemaChanged, s.news.rulesChanged))
+	if old != nil && (givesUpNodes(old, m) || old.SchemaChanged != m.SchemaChanged) { // or each client would learn of the schema by a failed check
 		s.tellEveryClient()
 	}
 }

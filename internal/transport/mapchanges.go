@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"encoding/json"
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
@@ -46,8 +45,7 @@ func (c *Client) askForChanges(ctx context.Context) *shardmap.Delta {
 	}
 	select {
 	case changes := <-d.changes:
-		delta := new(shardmap.Delta)
-		if json.Unmarshal(changes.JSON, delta) == nil && d.merge(delta) == nil {
+		if delta := parseChanges(changes.JSON); delta != nil && d.merge(delta) == nil {
 			return delta
 		}
 	case <-time.After(changesWait):

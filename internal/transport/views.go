@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/json"
 	"reflect"
 	"slices"
 	"sync"
@@ -16,6 +17,33 @@ import (
 var views struct {
 	sync.Mutex
 	held []weak.Pointer[client.View]
+}
+
+// parsedChanges has the last few changes of a map that the process's clients have been sent. A new schema reaches all of them at once,
+// and their checks wait while it is parsed.
+var parsedChanges = struct {
+	sync.Mutex
+	byJSON map[string]*shardmap.Delta
+}{byJSON: map[string]*shardmap.Delta{}}
+
+// parseChanges returns nil for anything but a delta, which the caller must not change.
+func parseChanges(text []byte) *shardmap.Delta {
+	const kept = 4
+	p := &parsedChanges
+	p.Lock()
+	defer p.Unlock()
+	if delta := p.byJSON[string(text)]; delta != nil {
+		return delta
+	}
+	delta := new(shardmap.Delta)
+	if json.Unmarshal(text, delta) != nil {
+		return nil
+	}
+	if len(p.byJSON) == kept {
+		clear(p.byJSON)
+	}
+	p.byJSON[string(text)] = delta
+	return delta
 }
 
 // viewOf returns the view of a map that nobody else holds yet. old is the client's last view, and may be empty.
@@ -35,7 +63,8 @@ func viewOf(m *shardmap.Map, old client.View) *client.View {
 		if next.Codec == nil && reflect.DeepEqual(other.Schema, m.Schema) {
 			m.Schema, next.Codec = other.Schema, other.Codec
 		}
-		if other.Codec == next.Codec && reflect.DeepEqual(other.Map, m) {
+		// A version names one map within its lineage. Only copies of one cluster could disagree, and they have other addresses.
+		if other.Codec == next.Codec && other.Version == m.Version && other.Lineage() == m.Lineage() && slices.Equal(other.Nodes, m.Nodes) {
 			return other
 		}
 	}
