@@ -134,7 +134,7 @@ func (c *Copy) poll() {
 	}
 	e.polls = tally{c.self: c.ballot.Trust}
 	for _, id := range c.membershipToHear().Voters {
-		if id != c.self {
+		if id != c.self && !c.env.IsLost(id) { // a node that is cut off would otherwise return with thousands of polls
 			c.send(id, &Message{Kind: Poll, End: c.log.end()})
 		}
 	}
