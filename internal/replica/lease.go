@@ -83,6 +83,9 @@ func (c *Copy) OnClaim(from NodeID, claim Claim, askedAt Instant) bool {
 	} else {
 		c.promisedUntil = c.env.Now() + LeaseTime
 	}
+	if o := &c.outgoing; claim.Revocable && claim.Leased && from == o.successor && c.promisedUntil == o.promisedUntil {
+		c.promisedUntil = 0 // the successor serves, and relies on the handover's promise no more
+	}
 	c.follow(from)
 	c.learnCommit(claim.Applied)
 	if claim.Leased && askedAt != 0 && c.trusted() {

@@ -268,3 +268,23 @@ func TestAnArchiveThatIsEmptiedIsWrittenAgain(t *testing.T) {
 		}
 	})
 }
+
+// Its lease may have been revoked since, and a successor may have acknowledged writes.
+func TestAPrimaryVouchesForTheArchiveOnlyUpToItsLastGrant(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		const age = 400 * time.Millisecond
+		w := newWorld(t, seed, 1, time.Hour, 1<<20)
+		w.confirmedAgo.Store(int64(age))
+		w.work(5 * time.Second)
+		for range 20 {
+			time.Sleep(50 * time.Millisecond)
+			var asOf int64
+			for _, n := range w.nodes {
+				asOf = max(asOf, n.Progress(func(shardmap.ShardID) bool { return true }).Shards[0].AsOf)
+			}
+			if ago := time.Since(time.UnixMilli(asOf)); ago < age || asOf == 0 {
+				t.Fatalf("the archive is said to be whole up to %v ago", ago)
+			}
+		}
+	})
+}

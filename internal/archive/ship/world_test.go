@@ -123,6 +123,8 @@ type world struct {
 	codec     *codec.Codec
 	retention time.Duration
 	tailBytes int64
+	// confirmedAgo is the age of each primary's last lease grant.
+	confirmedAgo atomic.Int64
 
 	mu     sync.Mutex
 	nodes  []*fakeNode
@@ -317,7 +319,9 @@ func (n *fakeNode) Serves(group shardmap.ShardID) (serves bool) {
 	return serves
 }
 
-func (n *fakeNode) ConfirmedAgo(shardmap.ShardID) time.Duration { return 0 }
+func (n *fakeNode) ConfirmedAgo(shardmap.ShardID) time.Duration {
+	return time.Duration(n.world.confirmedAgo.Load())
+}
 
 func (n *fakeNode) ShardBytes(shardmap.ShardID) int64 { return 0 }
 

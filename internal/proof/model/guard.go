@@ -54,6 +54,8 @@ const (
 	FreshOnceApplied
 	// RevocableIsNoProof: a revocable lease alone lets a primary say nothing.
 	RevocableIsNoProof
+	// RevocableEndsBinding: a primary that asks for one relies on no earlier promise, which lets its predecessor take that back.
+	RevocableEndsBinding
 	// ConfirmationIsMajority: a read, or a secondary's freshness, that rests on no binding lease needs a majority in the primary's epoch.
 	ConfirmationIsMajority
 	// ConfirmationIsTrusted: a suspect confirms nothing, not even for itself.

@@ -57,10 +57,19 @@ func (r *run) sendHeartbeat(p, to node) bool {
 		if m.revocable = r.either(); m.revocable {
 			r.say("%s asks for a revocable lease", p)
 			m.reads = r.serving(p) || c.inherited
+			r.giveUpBindingLease(p)
 		}
 	}
 	r.send(p, to, m)
 	return true
+}
+
+// giveUpBindingLease has a primary disregard the answers to its earlier heartbeats.
+func (r *run) giveUpBindingLease(p node) {
+	if !r.without(RevocableEndsBinding) {
+		r.copies[p].support = 0
+		r.dropDelayed(func(m *message) bool { return m.kind == support && m.to == p && !m.revocable })
+	}
 }
 
 // confirmsAlone reports whether another copy that is still in a primary's epoch rules out a later one.
@@ -77,7 +86,9 @@ func (r *run) onHeartbeat(m message) {
 		c.term = term{}
 	}
 	if !m.revocable {
-		c.promised = !r.without(HonourLease)
+		c.promised, c.handedTo = !r.without(HonourLease), 0
+	} else if m.flag && c.handedTo.has(m.from) {
+		c.promised, c.handedTo = false, 0
 	}
 	if c.trust != trusted && !r.without(ConfirmationIsTrusted) {
 		return
@@ -113,7 +124,7 @@ func (r *run) letLeaseTimePass(n, _ node) bool {
 		return false
 	}
 	r.say("%s has heard no heartbeat for a lease time", n)
-	c.promised, c.starting = false, false
+	c.promised, c.starting, c.handedTo = false, false, 0
 	for p := range r.copies {
 		r.copies[p].support &^= only(n)
 		r.copies[p].successorOf &^= only(n)
@@ -161,6 +172,9 @@ func (r *run) handOver(p, to node) bool {
 		support = 0
 	}
 	c.term, c.promised = term{role: resigned, successor: only(to), drained: true, support: support}, !r.without(PromiseToSuccessor)
+	if r.Revocable {
+		c.handedTo = only(to)
+	}
 	return true
 }
 

@@ -169,6 +169,7 @@ var needs = []struct {
 	{"fresh-from-lease", FreshFromLease, four(Bounds{Epochs: 2, Entries: 2, Leases: true})},
 	{"fresh-once-applied", FreshOnceApplied, three(Bounds{Epochs: 1, Entries: 2, Leases: true})},
 	{"revocable-is-no-proof", RevocableIsNoProof, three(Bounds{Epochs: 2, Entries: 2, Leases: true, Revocable: true})},
+	{"revocable-ends-binding", RevocableEndsBinding, three(Bounds{Epochs: 3, Entries: 3, Leases: true, Revocable: true})},
 	{"confirmation-is-majority", ConfirmationIsMajority, four(Bounds{Epochs: 2, Entries: 2, Leases: true, Revocable: true})},
 	{"confirmation-is-trusted", ConfirmationIsTrusted, three(Bounds{Epochs: 2, Entries: 2, Losses: 1, Leases: true, Revocable: true})},
 	{"mark-catches-old-disk", MarkCatchesOldDisk, three(Bounds{Epochs: 2, Entries: 2, Losses: 1})},

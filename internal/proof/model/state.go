@@ -150,6 +150,8 @@ type replica struct {
 	// starting while it must assume that it answered one before a restart, or
 	// that the primary which has handed over to it still answers reads.
 	promised, starting bool
+	// handedTo is the successor to which it has made that promise, if it has made no other since.
+	handedTo set
 
 	term
 	recovery

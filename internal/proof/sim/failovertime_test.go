@@ -181,3 +181,14 @@ func TestUnderTheOldRulesANewProcessAcknowledgesNothingAtFirst(t *testing.T) {
 		s.expect(s.now-began >= 100*time.Millisecond, "a write was saved after %v", s.now-began)
 	})
 }
+
+func TestASuccessorThatFailsJustAfterAHandoverIsReplacedAtOnce(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		s.handOverToN2()
+		s.run(150 * time.Millisecond) // for a heartbeat
+		s.isolate(s.n2)
+		s.run(5 * time.Millisecond)
+		s.ask(s.n3, wire.Quorum)
+		s.expect(s.runUntil(40*time.Millisecond, func() bool { return s.leads(s.n3) }), "n3 wasn't elected")
+	})
+}
