@@ -50,6 +50,8 @@ A killed process is no quicker to find than a frozen one. Its port began to refu
 - **A poll that comes too early is answered again,** when the second copy loses the primary too. A retry would have come 40 to 80 ms later.
 - **The two ballots are fsynced at the same time.** A crash can then take the candidate's ballot, and entries that it has shown. The model found a restarted candidate winning with a vote for its earlier, longer log
   once the rule against that was taken out, so such a vote names the process (`hasty-vote-is-for-one-process`).
+- **The winner serves at once,** if it has applied its whole log. The stand-in's first tail exchange commits that log while the nodes still wait for their verdicts, and the pending events count as admitted, as in a planned handover.
+  Its votes stand for the first lease grant.
 - **A primary that wakes between the poll and the vote** can make the voter's log the longer one. Nobody would then have led for 300 ms, so that voter polls at once.
 - **Wrong guess: any voter with the longer log should poll at once.** A deposed primary that couldn't send large packets then won its shards back again and again.
 

@@ -246,6 +246,15 @@ func (c *Copy) countVotes() {
 	}
 }
 
+// hasNothingToReplay reports whether the winner of an early election may serve before it has committed an entry of its own. As a stand-in
+// it has committed its whole log, which has every acknowledged write. Its node then logs the pending events under the present time,
+// so the last entry must be recent, or they might have become too late.
+func (c *Copy) hasNothingToReplay() bool {
+	wall, isRight := c.env.Stamp()
+	isRecent := isRight && wall-c.LastStamp() < MaxStaleness.Milliseconds()
+	return c.election.nonce != 0 && c.applied == c.log.last() && isRecent && c.env.ConfirmsAnswers()
+}
+
 // Recover makes this copy the group's only voter and its primary, in a branch later than its own and that of the epoch above.
 // Any entries that it lacks are lost. The commands in first record that loss, and are logged before anything else.
 func (c *Copy) Recover(above Epoch, first []byte) {

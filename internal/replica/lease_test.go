@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func (*unsyncedEnv) ConfirmsAnswers() bool { return true }
+func (e *unsyncedEnv) ConfirmsAnswers() bool { return !e.hasOldRules }
 
 // newServingPrimary returns copy 1 of three, with a lease and the learner 4.
 func newServingPrimary() *Copy {

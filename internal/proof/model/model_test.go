@@ -51,7 +51,7 @@ var scenarios = []struct {
 	{"revocable leases with a delay", true, three(Bounds{Epochs: 2, Entries: 2, Delays: 1, Leases: true, Revocable: true})},
 	{"revocable leases with a lost disk", true, three(Bounds{Epochs: 2, Entries: 2, Losses: 1, Leases: true, Revocable: true})},
 	{"revocable leases with a swap", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Leases: true, Revocable: true, Replaced: aSecondary})},
-	{"revocable leases with stand-ins", true, three(Bounds{Epochs: 2, Entries: 2, StandIns: true, Leases: true, Revocable: true, QuorumReads: true})},
+	{"revocable leases with stand-ins", true, three(Bounds{Epochs: 3, Entries: 3, StandIns: true, Leases: true, Revocable: true, QuorumReads: true})},
 	{"lost disk with a delay", true, three(Bounds{Epochs: 2, Entries: 3, Losses: 1, Delays: 1})},
 	{"power cut with a lost disk", true, three(Bounds{Epochs: 2, Entries: 2, Reboots: 3, Losses: 1})},
 	{"vouching with a lost disk", true, three(Bounds{Epochs: 2, Entries: 2, Reboots: 2, Losses: 1, Vouching: true})},

@@ -79,10 +79,7 @@ func (r *run) askLogEnd(n, other node) bool {
 
 func (r *run) onLogEnd(m message) {
 	c := &r.copies[m.to]
-	own, other := c.log.length, m.log.length
-	for c.role == primary && own > 0 && c.log.entries[own].epoch() == c.epoch {
-		own--
-	}
+	own, other := c.fromOthers(), m.log.length
 	if c.role == primary && m.log.end().epoch() == c.epoch {
 		other = 0
 	}
@@ -93,4 +90,13 @@ func (r *run) onLogEnd(m message) {
 	if answers && c.commit < m.owed {
 		r.fail("a stand-in's read lacks an acknowledged write")
 	}
+}
+
+// fromOthers returns the length of the log without the entries that the copy has logged as the present primary.
+func (c *replica) fromOthers() uint8 {
+	length := c.log.length
+	for c.role == primary && length > 0 && c.log.entries[length].epoch() == c.epoch {
+		length--
+	}
+	return length
 }

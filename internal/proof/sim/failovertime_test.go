@@ -95,12 +95,26 @@ func TestNoElectionFollowsAPauseOfAllNodes(t *testing.T) {
 	})
 }
 
+func TestNoElectionFollowsAPauseThatReachesOneNodeFirst(t *testing.T) {
+	tell(t, zones, func(s *story) {
+		w, elections := s.startChecks(), s.stats["elections"]
+		s.n1.process.pause()
+		s.until("a verdict", func() bool { return len(s.n2.process.host.SilentPeers()) > 0 && len(s.n3.process.host.SilentPeers()) > 0 })
+		s.pauseFor(60*time.Millisecond, s.n2, s.n3)
+		s.after(4*time.Millisecond, s.n1.process.resume)
+		s.run(100 * time.Millisecond)
+		w.perSecond = 0
+		s.expect(s.stats["elections"] == elections, "there were %d elections", s.stats["elections"]-elections)
+	})
+}
+
 func TestAPauseThatANodeHasHadBeforeCostsNoElection(t *testing.T) {
 	tell(t, zones, func(s *story) {
 		w := s.startChecks()
 		s.pauseFor(40*time.Millisecond, s.n1)
 		s.expect(s.shardsLedBy(s.n2) > s.shards/3, "the first pause cost n1 no shard")
 		w.perSecond = 200
+		s.run(100 * time.Millisecond)
 		s.until("the return of n1's shards", func() bool { return s.shardsLedBy(s.n1) == s.shards/3 })
 		w.perSecond = 2000
 		s.run(time.Second)
@@ -123,7 +137,7 @@ func TestAPauseThatNobodyWaitsForCostsNoElection(t *testing.T) {
 }
 
 func TestOneSecondaryAloneRevokesNoLease(t *testing.T) {
-	tell(t, datacentre, func(s *story) {
+	tellUnderBothRules(t, datacentre, func(s *story) {
 		s.run(replica.LeaseTime) // the first lease was binding
 		s.partition(s.n1, s.n2)
 		s.ask(s.n2, wire.Quorum)
@@ -147,6 +161,26 @@ func TestThePlannedSuccessorWinsAtOnceThoughItsLogIsShorter(t *testing.T) {
 		s.save()
 		s.loseN1()
 		s.expect(s.runUntil(40*time.Millisecond, func() bool { return s.leads(s.n2) }), "n2 wasn't elected")
+	})
+}
+
+func TestAStandInServesAsSoonAsItIsElected(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.untilHoldersAre(s.machines...)
+		s.run(replica.LeaseTime)
+		s.save()
+		s.intercept(0, 0, replica.Append)
+		pending := s.pendingChecks(l, 1)[0]
+		s.isolate(s.n1)
+		s.run(5 * time.Millisecond)
+		s.ask(s.n2, wire.Quorum)
+		s.untilLeads(s.n2)
+		s.run(2 * time.Millisecond)
+		v := s.n2.view(0)
+		s.expect(v.LeaseUntil != 0 && v.MayMissUntil == 0, "without a commit, n2 has the view %+v", v)
+		s.rules = nil
+		s.expectSaved(pending)
 	})
 }
 
