@@ -40,6 +40,7 @@ A needless election costs about as much as a pause of 15 ms, so that is how long
 | A heartbeat's round trip measures a pause. | One lost packet holds a heartbeat for 100 ms or more while other frames flow. At 0.1% loss that would have kept most peers' patience above the lease. Only time without any frame counts. |
 | One count of false verdicts can serve all peers. | It did while only clients caused pings. It would have let five peers' small pauses delay the verdict on a sixth by 90 ms. Each peer's own pauses took its place, and in the simulator 3 of 640 repeated pauses are reported, where the test allows 64. |
 | A node's own stalls should lengthen its patience. | A node that has just replayed its log would then be slow to replace anybody for half a minute. Its stalls now only postpone the verdicts that are open. |
+| Every pause counts. | The first pings of a restarted node waited 32 ms for their connections, so it took 97 ms to agree to the next election. The pauses of a node that starts or catches up don't count. |
 | Frequent frames mean that somebody waits. | The probes for slow nodes are frequent too, and a pause of an idle node cost eight elections. Only messages and tails count. |
 
 A killed process is no quicker to find than a frozen one. Its port began to refuse about 15 to 30 ms after the signal, probably once the kernel had freed its memory.

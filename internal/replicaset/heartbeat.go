@@ -166,7 +166,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 		askedAt = b.EchoAt
 		roundTrip := max(0, h.now.Mono-b.EchoAt-b.Held)
 		h.timeRoundTrip(p, b.EchoAt, roundTrip)
-		p.pauses.note(h.now.Mono, min(roundTrip, p.lastGap)-h.pause.lateBy) // a heartbeat that other frames have overtaken was merely dropped
+		p.notePause(h.now.Mono, min(roundTrip, p.lastGap)-h.pause.lateBy) // a heartbeat that other frames have overtaken was merely dropped
 		h.sampleClock(p, b, roundTrip)
 		for _, s := range b.Supports {
 			if g := h.group(s.Group); g != nil {

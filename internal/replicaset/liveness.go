@@ -60,9 +60,10 @@ type pausePeak struct {
 	at     replica.Instant
 }
 
-func (p *pausePeak) note(now replica.Instant, length time.Duration) {
-	if length < silence && length > p.longest(now) {
-		*p = pausePeak{length, now}
+// notePause leaves out the pauses of a process that is starting or catching up, at either end, unless they have cost an election.
+func (p *peer) notePause(now replica.Instant, length time.Duration) {
+	if length < silence && length > p.pauses.longest(now) && (now-p.behindAt > settleTime || p.suspicion.isLost) {
+		p.pauses = pausePeak{length, now}
 	}
 }
 
@@ -208,7 +209,7 @@ func (h *Host) reviewSuspicion(p *peer, f *Frame) {
 	}
 	s.restarted = s.restarted || p.gone || f.Heartbeat != nil && f.Heartbeat.Nonce != p.last.Nonce
 	if !s.restarted {
-		p.pauses.note(h.now.Mono, h.now.Mono-s.pingedAt-s.excused)
+		p.notePause(h.now.Mono, h.now.Mono-s.pingedAt-s.excused)
 	}
 	leads := f.Heartbeat != nil && len(f.Heartbeat.Claims) > 0
 	lacksPrimary := func(g *group) bool {

@@ -76,6 +76,11 @@ var primaryFailures = map[string]func(*story){
 
 // Only the primary knows of the first ten attempts. The burst goes on until its successor no longer says that it may miss any.
 func TestABurstStopsAtItsLimitThoughThePrimaryFails(t *testing.T) {
+	t.Run("with a prompt election", func(t *testing.T) { testBurstThroughAFailure(t, false) })
+	t.Run("with a stand-in", func(t *testing.T) { testBurstThroughAFailure(t, true) })
+}
+
+func testBurstThroughAFailure(t *testing.T, holdsElection bool) {
 	for name, fail := range primaryFailures {
 		t.Run(name, func(t *testing.T) {
 			tell(t, datacentre, func(s *story) {
@@ -86,7 +91,9 @@ func TestABurstStopsAtItsLimitThoughThePrimaryFails(t *testing.T) {
 				for i := range 10 {
 					calls = append(calls, s.pendingChecks(clients[i%len(clients)], 1)...)
 				}
-				fail(s)
+				if fail(s); holdsElection {
+					s.after(replica.LeaseTime, s.intercept(0, 0, replica.Poll).lift)
+				}
 				for i := range 40 {
 					if i == 30 {
 						s.run(map[bool]time.Duration{true: replicaset.MayMissFor, false: (flow.PendingTimeout + flow.MarkingTime)}[name == "killed"] + 5*time.Second)
@@ -105,7 +112,7 @@ func TestABurstStopsAtItsLimitThoughThePrimaryFails(t *testing.T) {
 					}
 				}
 				last := calls[len(calls)-1]
-				s.expect(approved == 10 && flagged > 0, "%d attempts were approved without a flag, and %d were flagged", approved, flagged)
+				s.expect(approved == 10 && (flagged > 0 || !holdsElection), "%d attempts were approved without a flag, and %d were flagged", approved, flagged)
 				s.expect(last.counted() == 50 && !last.answers[0].served.MayMissConcurrent, "the last attempt got %+v", last.answers[0])
 			})
 		})

@@ -99,7 +99,9 @@ func TestNoElectionFollowsAPauseThatReachesOneNodeFirst(t *testing.T) {
 	tell(t, zones, func(s *story) {
 		w, elections := s.startChecks(), s.stats["elections"]
 		s.n1.process.pause()
-		s.until("a verdict", func() bool { return len(s.n2.process.host.SilentPeers()) > 0 && len(s.n3.process.host.SilentPeers()) > 0 })
+		s.until("a verdict", func() bool {
+			return len(s.n2.process.host.SilentPeers()) > 0 && len(s.n3.process.host.SilentPeers()) > 0
+		})
 		s.pauseFor(60*time.Millisecond, s.n2, s.n3)
 		s.after(4*time.Millisecond, s.n1.process.resume)
 		s.run(100 * time.Millisecond)
@@ -179,6 +181,8 @@ func TestAStandInServesAsSoonAsItIsElected(t *testing.T) {
 		s.run(2 * time.Millisecond)
 		v := s.n2.view(0)
 		s.expect(v.LeaseUntil != 0 && v.MayMissUntil == 0, "without a commit, n2 has the view %+v", v)
+		k := s.awaitEnd(l.check(100*time.Millisecond, savingAfter, s.pay()))
+		s.expect(k.err == nil && k.counted() == pending.counted()+1, "the pending event's check counted %d, and the next got %+v", pending.counted(), k.answers)
 		s.rules = nil
 		s.expectSaved(pending)
 	})

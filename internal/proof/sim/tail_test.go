@@ -75,7 +75,7 @@ func (s *story) expectCounted(l *caller, calls []*call) {
 	}
 }
 
-// expectNothingLost holds that the first answer of the next primary has no flag, and counts the events.
+// expectNothingLost holds that the first answer of the next primary has no flag, and that its first entries save the events.
 func (s *story) expectNothingLost(l *caller, calls []*call) {
 	epoch := calls[len(calls)-1].answers[0].served.Epoch
 	s.until("a new primary", func() bool {
@@ -84,6 +84,8 @@ func (s *story) expectNothingLost(l *caller, calls []*call) {
 	})
 	v := s.primary(0).view(0)
 	s.expect(v.MayMissUntil == 0, "the new primary flags its answers")
+	first := s.state(s.primary(0)).End.Index
+	s.until("its first commit", func() bool { return s.state(s.primary(0)).Applied >= first })
 	s.expectCounted(l, calls)
 	s.expect(s.stats[shardsMarked] == 0, "the shard was marked")
 }
