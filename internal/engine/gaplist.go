@@ -60,11 +60,14 @@ func (l *gapList) visibleObjects() (n int) {
 // add enters a cause for each object that it touches, and whose windows still reach it. like has the rest of the gap.
 func (l *gapList) add(cause codec.Cause, like Gap, touches func(*object) bool) {
 	for _, o := range l.st.objects {
+		if o.hidden || !touches(o) {
+			continue
+		}
 		p := cause.Period
 		if !o.FirstSeen {
 			p.From = max(p.From, o.horizon(l.now))
 		}
-		if o.hidden || p.Empty() || !touches(o) {
+		if p.Empty() {
 			continue
 		}
 		source := sourceName(&cause, o)
@@ -135,7 +138,7 @@ func (l *gapList) addMissing() {
 	like := func(allEntities, mayStreamsEnd bool) Gap {
 		return Gap{AllEntities: allEntities, NeedsCure: !carryAll || !mayStreamsEnd, AwaitsNaming: carryAll && !m.healing.areAllThere}
 	}
-	for _, mark := range m.records {
+	for _, mark := range m.records.joined() {
 		l.add(mark.cause(), Gap{NeedsCure: true}, mark.concerns)
 	}
 	for _, mark := range m.silent {
@@ -165,4 +168,19 @@ func (l *gapList) addMissing() {
 			return span.Object == codec.AllObjects || span.Object == codec.OnlyObject(o.ID) || span.Object == codec.ObjectOfAll(o.ref())
 		})
 	}
+}
+
+// joined returns one mark for all that differ only in their entities, events and times, so that listing thousands holds the shard only briefly.
+func (all recordMarks) joined() (joined []recordMark) {
+	for _, m := range all {
+		i := slices.IndexFunc(joined, func(j recordMark) bool {
+			return j.why == m.why && j.entityType == m.entityType && j.stream == m.stream && slices.Equal(j.objects, m.objects)
+		})
+		if i < 0 {
+			joined = append(joined, *m)
+		} else {
+			joined[i].Period = joined[i].Hull(m.Period)
+		}
+	}
+	return joined
 }

@@ -61,9 +61,6 @@ func (d Declaration) Check(s *Schema) error {
 			return fmt.Errorf("%s is %s, and only a string's values can be declared", a.Field, field.Type.described())
 		}
 	}
-	if len(d) > 0 && len(d.FedObjects(s)) == 0 {
-		return fmt.Errorf("no object of the schema takes such events")
-	}
 	return nil
 }
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -11,7 +12,7 @@ import (
 func (c *cluster) answersWithoutLag(questions []object) []object {
 	c.t.Helper()
 	answers := c.answers(questions)
-	if !slices.ContainsFunc(answers, func(answer object) bool { return answer["reason"] == codec.GapStream.Reason() }) {
+	if !slices.ContainsFunc(answers, isFlaggedForLag) {
 		return answers
 	}
 	for shard := range valueOf(c.Admin().Map(c.t.Context())).Shards {
@@ -26,4 +27,10 @@ func (c *cluster) answersWithoutLag(questions []object) []object {
 		}
 	}
 	return c.answers(questions)
+}
+
+// isFlaggedForLag goes by the words that the reasons of all releases share.
+func isFlaggedForLag(answer object) bool {
+	reason, _ := answer["reason"].(string)
+	return strings.HasSuffix(reason, "been unread for over a minute")
 }

@@ -35,6 +35,9 @@ func (s *session) checkDeclaration(ctx context.Context) error {
 	if stream != nil && stream.Carries.Equal(s.Mapping.Carries) {
 		return nil
 	}
+	if len(s.Mapping.Carries.FedObjects(s.shards.Codec().Schema())) == 0 {
+		return stop("--carries: no object of the schema takes such events")
+	}
 	var refusal error
 	err = s.sampleTopic(ctx, stream, func(record *kgo.Record, _ *api.Event, err error) (more bool) {
 		if _, isStray := errors.AsType[ingest.NotCarriedError](err); isStray {
@@ -168,7 +171,7 @@ func (p *proposal) declaration() (d schema.Declaration) {
 			try(field.Name + "=")
 		}
 	}
-	if d.Check(p.schema) != nil {
+	if len(d.FedObjects(p.schema)) == 0 {
 		return nil
 	}
 	return d
