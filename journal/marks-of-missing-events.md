@@ -44,4 +44,4 @@ No option but the present one was built.
 | Save the event for the objects that don't use the bad field | A live call and a file reject that event whole. Its corrected resend would then reuse an ID for other values, and become a dead letter. Sums would stay flagged anyway. |
 | Flag only if the share of missing events is large | A threshold never shows that an answer is complete. |
 
-The flags are true, so they stay.
+The flags are true, so they stay [until the record is corrected](gaps.md#corrections).
