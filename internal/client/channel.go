@@ -275,7 +275,9 @@ func (c *Client) dialInstead(conn *Conn) {
 }
 
 // ReceiveDatagram takes any datagram that has come to the client's socket, and doesn't keep it.
-func (c *Client) ReceiveDatagram(packet []byte) {
+func (c *Client) ReceiveDatagram(packet []byte) { datagram.Unbundle(packet, c.receiveDatagram) }
+
+func (c *Client) receiveDatagram(packet []byte) {
 	conn := c.connOf(packet)
 	if conn == nil {
 		return

@@ -27,12 +27,13 @@ type peerSocket struct {
 	node   *Node
 	socket socket.Datagrams
 	buffer socket.PacketBuffer
-	// These count the datagrams that it sends.
-	passes, frames, probes prometheus.Counter
+	// These count the datagrams for peers.
+	frames, probes prometheus.Counter
 	// unsent says that datagrams are queued, and the rest is scratch space. The node's lock guards them.
 	unsent  bool
 	encoded []byte
 	emitter emitter
+	passer  tail.Passer
 }
 
 // peerChannel is the datagram.Peer of one connection.
@@ -72,7 +73,8 @@ func (n *Node) listenForPeers(addr netip.AddrPort, clientSockets int, toClients 
 	toPeers := promauto.With(n.config.Metrics).NewCounterVec(
 		prometheus.CounterOpts{Name: "lately_peer_datagrams_sent_total", Help: "Datagrams sent to other nodes."}, []string{"kind"})
 	s := &peerSocket{readState: readState{stream: stream}, node: n, socket: udp}
-	s.passes, s.frames, s.probes = toClients, toPeers.WithLabelValues("frame"), toPeers.WithLabelValues("probe")
+	s.passer.Send = func(to netip.AddrPort, packet []byte) { s.to(to, toClients).Emit(packet) }
+	s.frames, s.probes = toPeers.WithLabelValues("frame"), toPeers.WithLabelValues("probe")
 	if err := n.loops.poller.Add(stream, s); err != nil {
 		return err
 	}
@@ -144,10 +146,8 @@ func (n *Node) sendAsDatagrams(f *replicaset.Frame) bool {
 
 // queuePasses is called under the node's lock. Without a socket the passes are lost, so their clients have the primaries send their own copies.
 func (n *Node) queuePasses(passes []byte) {
-	if s := n.peerSocket.Load(); s != nil {
-		for pass := range tail.Passes(passes) {
-			s.to(pass.To, s.passes).Emit(pass.Packet)
-		}
+	if s := n.peerSocket.Load(); s != nil && len(passes) > 0 {
+		s.passer.Pass(passes)
 	}
 }
 

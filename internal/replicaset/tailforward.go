@@ -292,14 +292,17 @@ func (h *Host) askFewestPeers(g *group, l *tailLead) {
 		}
 		best.isChosen = true
 	}
-	l.firstPatience = confirmMargin / 2
+	// A peer that is often late earns no longer wait than another holder would need.
+	ofChosen, ofOthers := confirmMargin/2, flow.Never
 	for i := range l.peers {
 		if p := &l.peers[i]; p.isChosen {
-			l.firstPatience = max(l.firstPatience, h.peer(p.id).patience())
+			ofChosen = max(ofChosen, h.peer(p.id).patience())
 			h.forward(g, l, p, needsHolders)
+		} else if node := h.peer(p.id); tail.Lists(l.roster.listed, p.id) && h.alive(node) {
+			ofOthers = min(ofOthers, node.patience()+confirmMargin/4)
 		}
 	}
-	if l.retryAt == 0 {
+	if l.firstPatience = min(ofChosen, ofOthers); l.retryAt == 0 {
 		l.retryAt, l.patience = h.now.Mono+l.firstPatience, l.firstPatience
 	}
 	if !g.tail.isListed {

@@ -61,12 +61,10 @@ func (h *Host) costOfAsking(id shardmap.NodeID, cannotHold bool) time.Duration {
 		return 2 * time.Hour
 	case h.now.Mono < p.lateUntil:
 		return time.Hour + p.lateFor
-	case h.now.Mono-p.behindAt < settleTime: // it has just returned, or is catching up, which is worse than having lost a packet
+	case p.isSlow() || h.now.Mono-p.behindAt < settleTime: // to be slow, just back or catching up is worse than to have lost a packet
 		return time.Hour + maxLateFor/2
 	case cannotHold:
 		return time.Minute
-	case p.isSlow():
-		return time.Second
 	default:
 		return max(p.usualTrip-h.fastestTrip, 0) / confirmMargin
 	}

@@ -146,8 +146,8 @@ func (s *Server) awaitConfirmation(op *operation, reply *wire.Reply) bool {
 		op.session.out.add(a.Reply)
 		return true
 	}
-	// A passed answer takes a datagram to itself, which a node without spare time can't afford.
-	if progress.MayPass(a.awaits) && !s.isBehind(op.now, false) {
+	// Passing costs a little CPU, which a node can't afford while it is short of time for ordinary checks.
+	if progress.MayPass(a.awaits) && int64(op.now) >= s.writes.shortUntil.Load() {
 		s.pass(op.Shard, &a)
 	}
 	var buffer []byte

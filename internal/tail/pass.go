@@ -3,9 +3,11 @@ package tail
 import (
 	"iter"
 	"net/netip"
+	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/datagram"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
@@ -34,3 +36,30 @@ func Passes(run []byte) iter.Seq[Pass] {
 		}
 	}
 }
+
+// Passer turns runs of passes into datagrams. Those for one client share them.
+type Passer struct {
+	// Send must not keep the datagram.
+	Send func(to netip.AddrPort, packet []byte)
+
+	passes []Pass
+	bundle datagram.Bundle
+	to     netip.AddrPort
+}
+
+// Pass sends a run.
+func (p *Passer) Pass(run []byte) {
+	p.passes = slices.AppendSeq(p.passes[:0], Passes(run))
+	slices.SortStableFunc(p.passes, func(a, b Pass) int { return a.To.Compare(b.To) })
+	for _, pass := range p.passes {
+		if pass.To != p.to {
+			p.bundle.Flush(p)
+		}
+		p.to = pass.To
+		p.bundle.Add(pass.Packet, p)
+	}
+	p.bundle.Flush(p)
+}
+
+// Emit implements datagram.Emitter.
+func (p *Passer) Emit(packet []byte) { p.Send(p.to, packet) }

@@ -81,9 +81,11 @@ func (p *process) receiveDatagram(from *caller, port uint16, packet []byte) {
 }
 
 func (p *process) sendPasses(passes []byte) {
-	for pass := range tail.Passes(passes) {
+	for range tail.Passes(passes) {
 		p.c.stats[answersPassed]++
-		p.sendDatagram(pass.To, pass.Packet)
+	}
+	if len(passes) > 0 {
+		(&tail.Passer{Send: p.sendDatagram}).Pass(passes)
 	}
 }
 

@@ -226,3 +226,30 @@ func TestASecondaryThatHasMissedAForwardSoonPassesAgain(t *testing.T) {
 		s.expect(hasLost && passed > checks/2, "n3 passed %d of %d answers", passed, checks)
 	})
 }
+
+func TestALostForwardSendsNoAnswerToASlowSecondary(t *testing.T) {
+	tell(t, nearZones, func(s *story) {
+		l, toN2, toN3 := s.clientBeside(s.n2), 0, 0
+		s.watch(func(f *replicaset.Frame) {
+			if f.From == 3 && f.Heartbeat != nil {
+				f.Heartbeat.Slow = true
+			}
+			switch {
+			case !slices.ContainsFunc(f.Tails.Forwards, func(m tail.Forward) bool { return len(m.Passes) > 0 }):
+			case f.To == 3:
+				toN3++
+			default:
+				if toN2++; toN2%100 == 0 {
+					f.Tails.Forwards = nil
+				}
+			}
+		})
+		s.run(200 * time.Millisecond)
+		for range 400 {
+			l.check(looseTimeout, savingAfter, s.pay())
+			s.run(2 * time.Millisecond)
+		}
+		s.expect(toN3 == 0, "n3 was sent %d answers", toN3)
+		s.watch(func(*replicaset.Frame) {})
+	})
+}
