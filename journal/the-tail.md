@@ -26,12 +26,12 @@ A cell has a check's p50/p99 in ms. *Far* adds 1 ms to a round trip between zone
 | The primary, only for senders in its zone | 0.4/1.6 | 1.5/2.7 | 1.0/2.4 | 4.6/7.7 | It keeps rosters of senders, and a wrong zone voids the promise. |
 | **The primary, to one secondary** | 0.7/3.1 | 2.8/4.6 | 1.1/2.7 | 5.8/8.0 | |
 | The primary, to both | 0.6/2.4 | 2.8/4.5 | 1.0/2.5 | 5.2/7.9 | A third more packets. |
-| The primary, and the secondary passes the answer on | 0.4/2.0 | 1.5/3.3 | 1.1/2.6 | 4.3/6.3 | Not built yet. |
+| The primary, and the secondary passes the answer on | 0.4/2.0 | 1.5/3.3 | 1.1/2.6 | 4.3/6.3 | It was [built later](passed-answers.md). |
 
 An entry for each check was never an option: it once cut 53,600 checks a second to 8,600.
 
-The last row saves the second trip between zones, and needs the chosen one as its fallback. It would add the answer to a `Forward`, and
-take it out of `requests/unconfirmed.go`. Nothing about holders or elections would change.
+The last row saves the second trip between zones, and needs the chosen one as its fallback. It changes nothing about holders or elections.
+The costs below are those of the plain form.
 
 ## What it costs
 
@@ -61,7 +61,7 @@ the CPU and the packets mean much: the same program's p99 ran from 6 to 17 ms at
 | 12,000, two runs | 179 to 188 | 204 to 209 | 3.2 | 3.7 to 3.8 |
 
 So nodes pay about an eighth more, and callers the same. Every answer of a primary takes one more round trip between zones, also that of a check with no event,
-which used to need none. The aim of at most 0.5 ms more with far zones is missed by design, until the secondary passes the answer on.
+which used to need none. The aim of at most 0.5 ms more with far zones was missed by design, until [the secondary passed the answer on](passed-answers.md).
 
 Two machines that lose their memory together now mark a shard even if every sender lives. A roll call used to spare that. Streams that carry all events end such a mark.
 

@@ -105,26 +105,31 @@ func (p *pair) expect(t *testing.T, served int, events ...Event) {
 	}
 }
 
+// badPath returns a function that loses, doubles or delivers one of the first so many datagrams of a queue.
+func badPath(t *testing.T, r *rand.Rand, loss float64, first int) func(queue *[][]byte, deliver func([]byte)) {
+	return func(queue *[][]byte, deliver func([]byte)) {
+		if len(*queue) == 0 {
+			return
+		}
+		i := r.IntN(min(len(*queue), first))
+		packet := (*queue)[i]
+		if len(packet) > MaxBytes {
+			t.Fatalf("a datagram has %d bytes", len(packet))
+		}
+		if doubled := r.IntN(5) == 0; !doubled {
+			*queue = slices.Delete(*queue, i, i+1)
+		}
+		if r.Float64() >= loss {
+			deliver(packet)
+		}
+	}
+}
+
 func TestEachMessageComesOnceAndInOrder(t *testing.T) {
 	for seed := range uint64(300) {
 		r, p := rand.New(rand.NewPCG(seed, 0)), openPair()
 		loss := r.Float64() * 0.4
-		carryOne := func(queue *[][]byte, deliver func([]byte)) {
-			if len(*queue) == 0 {
-				return
-			}
-			i := r.IntN(min(len(*queue), 1+int(seed%8)))
-			packet := (*queue)[i]
-			if len(packet) > MaxBytes {
-				t.Fatalf("a datagram has %d bytes", len(packet))
-			}
-			if doubled := r.IntN(5) == 0; !doubled {
-				*queue = slices.Delete(*queue, i, i+1)
-			}
-			if r.Float64() >= loss {
-				deliver(packet)
-			}
-		}
+		carryOne := badPath(t, r, loss, 1+int(seed%8))
 		var asked [][]byte
 		for step := 0; len(p.replies) < 40 && step < 1e6; step++ {
 			if len(asked) < 40 && r.IntN(4) == 0 {

@@ -3,6 +3,7 @@ package datagram
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -81,22 +82,7 @@ func TestEachUnorderedMessageComesOnce(t *testing.T) {
 	for seed := range uint64(200) {
 		r, loss := rand.New(rand.NewPCG(seed, 0)), float64(seed%5)/10
 		p, node := passingPair()
-		carryOne := func(queue *[][]byte, deliver func([]byte)) {
-			if len(*queue) == 0 {
-				return
-			}
-			i := r.IntN(len(*queue))
-			packet := (*queue)[i]
-			if len(packet) > MaxBytes {
-				t.Fatalf("a datagram has %d bytes", len(packet))
-			}
-			if doubled := r.IntN(5) == 0; !doubled {
-				*queue = slices.Delete(*queue, i, i+1)
-			}
-			if r.Float64() >= loss {
-				deliver(packet)
-			}
-		}
+		carryOne := badPath(t, r, loss, math.MaxInt)
 		var want [][]byte
 		var unreleased []MessageNumber
 		next := func() []byte {
