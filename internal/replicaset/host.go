@@ -148,8 +148,8 @@ type Host struct {
 	voided                       []VoidedLog
 	saveVoided                   func(VoidedLog) // may be nil
 
-	beatAt, tickAt, nextHandoverAt replica.Instant
-	out, flushed                   Output
+	beatAt, tickAt, fastTickAt, nextHandoverAt replica.Instant
+	out, flushed                               Output
 }
 
 // New starts a host on what store.Open found.
@@ -225,10 +225,12 @@ func (h *Host) Tick() {
 	h.starvation.Woke(h.now.Mono - h.tickAt)
 	h.judgeClock()
 	h.judgeWork()
-	needsFastTick := false
+	// A fast tick is for the copies that are in an election or the like, so it leaves the others steady.
+	needsFastTick, isFast := false, h.tickAt == h.fastTickAt && h.now.Mono < h.beatAt
 	for _, g := range h.groups {
 		needsFastTick = g.copy.Tick() || needsFastTick
-		h.touch(g)
+		g.isSteady = g.isSteady && isFast
+		h.moveOn(g)
 	}
 	needsFastTick = h.handOver() || needsFastTick
 	if h.now.Mono >= h.beatAt {
@@ -240,15 +242,21 @@ func (h *Host) Tick() {
 		h.beat()
 	}
 	h.startFetches()
-	h.scheduleCheckpoint()
-	h.trim()
+	if !isFast {
+		h.scheduleCheckpoint()
+		h.trim()
+	}
 	h.tickAt = h.beatAt
 	if needsFastTick {
 		h.tickSoon()
 	}
 }
 
-func (h *Host) tickSoon() { h.tickAt = min(h.tickAt, h.now.Mono+fastTick) }
+func (h *Host) tickSoon() {
+	if soon := h.now.Mono + fastTick; soon < h.tickAt {
+		h.tickAt, h.fastTickAt = soon, soon
+	}
+}
 
 // Flush ends a step. Views are published before it returns, so a primary has
 // stopped answering before any message says that it has.

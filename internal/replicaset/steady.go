@@ -4,7 +4,7 @@ import "github.com/latelydb/lately/internal/cluster/shardmap"
 
 // Each entry brings its shard's three copies up about ten times: to propose or append it, for each fsync and acknowledgement, and to
 // apply it. Nearly always that moves only the log's indexes. So Flush reviews a group's roles, tail and View only if something else may
-// have happened to it, and at each tick. A group that needs no review is steady. journal/cheap-shards.md has the measurements.
+// have happened to it, and with each heartbeat that it sends. A group that needs no review is steady. journal/cheap-shards.md has the measurements.
 
 // touch has Flush review a group.
 func (h *Host) touch(g *group) {

@@ -85,6 +85,21 @@ func TestEntriesAndHeartbeatsCauseNoReviewOfACopy(t *testing.T) {
 	})
 }
 
+func TestTheFastTicksOfOneShardCauseNoReviewOfTheOthers(t *testing.T) {
+	tellOnce(t, threeNodes.with(func(s *shape) { s.shards = 24 }), func(s *story) {
+		s.run(time.Second)
+		p := s.n2.process
+		reviews := p.host.Counters().Reviews
+		for range 100 {
+			p.step(func() { p.host.TicketFor(0) })
+			s.run(10 * time.Millisecond)
+		}
+		const beats = 10
+		each := int(p.host.Counters().Reviews-reviews) / s.shards
+		s.expect(each <= 4*beats, "each copy was reviewed %d times", each)
+	})
+}
+
 // fleetRound is the time between a fleet's rounds, and fleetPromised the wait for an acknowledgement that the docs give there.
 const fleetRound, fleetPromised = 24 * time.Millisecond, 100 * time.Millisecond
 
