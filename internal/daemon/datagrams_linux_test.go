@@ -15,6 +15,7 @@ import (
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/datagram"
 )
 
 func TestAClientBeginsWithAChannelToEachNode(t *testing.T) {
@@ -90,8 +91,8 @@ func TestChecksOutlastAFullSocketBuffer(t *testing.T) {
 	for ctx := c.ctx(); !c.hasDropped(addr.Port); c.must(ctx.Err()) {
 		filler, err := net.DialUDP("udp", nil, addr)
 		c.must(err)
-		for range 500 {
-			_, _ = filler.Write(make([]byte, 100))
+		for i := range 500 { // their first bytes choose the socket
+			_, _ = filler.Write(append([]byte{datagram.PeerKind * byte(i%3/2), 0, byte(i)}, make([]byte, 97)...))
 		}
 		c.must(filler.Close())
 	}
