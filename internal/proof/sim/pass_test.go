@@ -112,7 +112,16 @@ func TestAPassedEventOutlivesItsSenderAndItsPrimary(t *testing.T) {
 	tell(t, nearZones, func(s *story) {
 		sender, other := s.clientBeside(s.n3), s.newClient()
 		s.dropConfirms(func(*tail.Forward) {})
-		calls := s.hideEvents(sender)
+		s.oracle.keyWithRoom(0, eventsPerKey)
+		s.intercept(1, 0, replica.Append)
+		var calls []*call
+		for range 10 { // a Forward that another frame has overtaken isn't passed
+			if k := s.awaitEnd(sender.check(5*time.Millisecond, checkOptions{save: api.SaveAfter, read: api.ReadPrimaryOnly}, s.pay())); k.pending {
+				calls = append(calls, k)
+			}
+		}
+		s.expect(len(calls) >= 5, "only %d events are pending", len(calls))
+		s.killSender(sender)
 		s.n1.cutPower()
 		s.watch(func(*replicaset.Frame) {})
 		s.expectNothingLost(other, calls)
