@@ -181,8 +181,9 @@ func (h *Host) ReadPath() *ReadPath { return h.readPath }
 
 // Advance sets the time for the calls that follow.
 func (h *Host) Advance(now Time) {
-	h.notePause(now.Mono)
-	h.noteOwnStall(now.Mono)
+	stall := now.Mono - max(h.now.Mono, h.flushed.TickAt)
+	h.notePause(now.Mono, stall)
+	h.noteOwnStall(stall)
 	h.now = now
 }
 

@@ -20,9 +20,9 @@ type ownPause struct {
 // usualLateness is the turn of a node that shares its core.
 const usualLateness = 2 * time.Millisecond
 
-// notePause is called before the host takes a new time.
-func (h *Host) notePause(now replica.Instant) {
-	if h.pause.lateBy = max(now-max(h.now.Mono, h.flushed.TickAt)-usualLateness, 0); h.pause.lateBy > 0 {
+// notePause is called before the host takes a new time. stall is how long after its due time the step comes.
+func (h *Host) notePause(now replica.Instant, stall time.Duration) {
+	if h.pause.lateBy = max(stall-usualLateness, 0); h.pause.lateBy > 0 {
 		h.excuseSuspects(now, h.pause.lateBy)
 	}
 	length := now - max(h.now.Mono, h.tickAt)

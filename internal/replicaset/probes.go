@@ -57,8 +57,6 @@ type probing struct {
 	allUntil replica.Instant
 	// The budget is whole again at repaidAt.
 	repaidAt replica.Instant
-	// stepDue is when the shell was last asked to step the host.
-	stepDue replica.Instant
 }
 
 // ofOtherPeers returns the median of some measure of the live partners other than p.
@@ -136,8 +134,7 @@ func (h *Host) probesAll() bool { return h.now.Mono < h.probing.allUntil }
 
 // noteOwnStall is called before the host takes a new time. A stall of this node delays all that it exchanges with its peers, so it counts
 // against each of them alike. On crowded cores, a peer must then be all the later to stand out.
-func (h *Host) noteOwnStall(now replica.Instant) {
-	stall := now - max(h.now.Mono, h.probing.stepDue)
+func (h *Host) noteOwnStall(stall time.Duration) {
 	if stall <= 2*lateMargin {
 		return
 	}
@@ -200,6 +197,5 @@ func (h *Host) planStep(due replica.Instant) replica.Instant {
 	for _, p := range h.peers {
 		due = min(due, h.nextProbe(p))
 	}
-	h.probing.stepDue = due
 	return due
 }
