@@ -29,11 +29,13 @@ The primary chooses, by a flag in each claim, so a secondary needn't know which 
 Two other ways were only weighed. Electing at once and holding the acknowledgements until the old lease has ended would have parked the writes as before. Telling every secondary the age of the primary's last confirmation
 would have served five copies too, but a caller's first read of such a secondary would have waited for the next heartbeat of a majority.
 
-The model has three rules for this, each with its story. It holds with three epochs (0.9 million states), a crash (1.3), a delayed message (0.8) and a lost disk (1.6).
+An old primary takes its handover's promise back once the successor serves under a revocable lease. Otherwise a node that failed just after it had been given shards would cost the whole half second.
+
+The model has four rules for this, each with its story. It holds with three epochs (1.3 million states), a crash (1.5), a delayed message (1.0), a lost disk (1.9), a swap (13) and stand-ins (6).
 
 ## Who is lost
 
-A needless election costs about as much as a pause of 15 ms, so that is how long a peer may be silent. A machine that has paused once will pause again, so three times its longest recent pause counts if that is more.
+A peer may leave a ping unanswered for about as long as a needless election and its handovers would cost: 10 ms and two round trips. A machine that has paused once will pause again, so three times its longest recent pause counts if that is more.
 
 | wrong guess | what happened |
 | --- | --- |
@@ -43,7 +45,7 @@ A needless election costs about as much as a pause of 15 ms, so that is how long
 | Every pause counts. | The first pings of a restarted node waited 32 ms for their connections, so it took 97 ms to agree to the next election. The pauses of a node that starts or catches up don't count. |
 | Frequent frames mean that somebody waits. | The probes for slow nodes are frequent too, and a pause of an idle node cost eight elections. Only messages and tails count. |
 
-A killed process is no quicker to find than a frozen one. Its port began to refuse about 15 to 30 ms after the signal, probably once the kernel had freed its memory.
+A killed process is hardly quicker to find than a frozen one. Its port began to refuse about 15 to 30 ms after the signal, probably once the kernel had freed its memory.
 
 ## The election
 
@@ -75,3 +77,35 @@ The stand-in now asks the other secondary where its log ends. If it has committe
 This deleted a copy's acknowledgements that didn't count, a primary's limit on its commits, two timings, six of the model's ten rules for pledges, and [a known bug](bugs/a-stand-in-waits-for-a-pledge-in-vain.md).
 The model holds beside a crash (0.1 million states), a delayed message (2.1), a lost disk (1.3) and a move (0.7).
 The price: during an upgrade, a stand-in of version 6 gets no pledge from a newer node, and holds its reads for the election's three fsyncs.
+
+## On real nodes
+
+These are single runs of a small bad day: six nodes of one core, 8,000 checks a second, round trips of 1 ms and fsyncs of 2.4 ms. The machine was an Intel Xeon (family 6, model 207) that other work shared.
+A throwaway build logged each verdict, each election and each bad check. Times are from the signal that froze a node, and ranges are over its four peers.
+
+| build | lost, ms | elected, ms | serving, ms | bad checks in the first 100 ms |
+| --- | --- | --- | --- | --- |
+| revocable leases, and the clients' fixes | 18 to 20 | 32 to 36 | 41 to 48 | 287 |
+| without pledges, and with the ballots fsynced together | 19 to 24 | 29 to 32 | 36 to 44 | 174 |
+| serving at once | 19 to 24 | 25 to 34 | 25 to 34 | 148 |
+
+Other parts of the product changed between those runs, so the times say more than the counts. In one further run, a kill, a new disk and a freeze were served again after 25 to 37 ms, and a lost zone 14 to 22 ms after its nodes were found silent.
+The same seed gave these shares of flagged or unanswered checks over each whole trouble, with the absences halved. The later build has all other changes up to dca113a4 too.
+
+| trouble | 0f202fb8, % | dca113a4, % |
+| --- | --- | --- |
+| `kill` | 3.6 | 0.26 |
+| `freeze` | 4.8 | 0.45 |
+| `lost-zone` | 5.6 | 0.37 |
+| `new-disk` | 12.1 | 2.1 |
+| `none` | 2.3 | 0.45 |
+
+No shard held a needless election in five such runs, of which one had 2 to 3 cores stolen. Nor did any on three nodes that shared three cores with three spinning programs, or two cores with eight, for 30 s each.
+
+## What stands in the way
+
+- **Two thirds of the time is patience:** 3 ms until the ping, and 15 ms after it. The floor is about 4 ms, but healthy nodes paused for up to 12 ms in these runs. Each millisecond costs about 13 checks of the real bad day
+  for each failure, so 4 ms less would save some 300 in a day. Two needless elections would cost as much.
+- **The election takes 5 to 8 ms,** where one round trip and one fsync are 3.4. A ballot mostly waits for the round's fsync that is under way.
+- **A node that has lately paused is replaced later.** That is the price of not replacing it twice.
+- **A node's return costs about as much as its loss.** Each client leaves one TLS handshake waiting at a frozen or cut-off node, to ask it about a recovery, and they all complete together.

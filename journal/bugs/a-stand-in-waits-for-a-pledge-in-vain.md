@@ -14,5 +14,6 @@ had run out, within 100 ms, reads waited for a renewal, although a tail exchange
 In an ordinary failover the stand-ins then made about 470 exchanges for 3,000 checks, which `TestNoCheckOfACrowdNoticesAFailedNode` forbids.
 
 **Fix.** [There are no pledges any more](../electing-at-once.md#pledges-are-gone). A stand-in asks where the other log ends, and that copy always replies.
+That didn't lower the zone's count: 12 seeds failed 63 checks just before revocable leases, and 68 without pledges. So those have other causes, which weren't traced.
 
 **Test.** `TestAStandInAnswersAtOnceWhileTheOtherSecondaryHearsThePrimary`, in `internal/proof/sim`.
