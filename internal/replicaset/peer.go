@@ -118,7 +118,9 @@ func (p *peer) hasSettled(now replica.Instant) bool {
 	return now-p.behindAt > settleTime && now > p.reconnectedBy
 }
 
-func (h *Host) fit() bool { return !h.leaving && !h.diskStalled() && h.readPath.clockAgrees(h.now) }
+func (h *Host) fit() bool { return !h.leaving && h.works() }
+
+func (h *Host) works() bool { return !h.diskStalled() && h.readPath.clockAgrees(h.now) }
 
 func (h *Host) send(m replica.Message) {
 	if m.Kind == replica.Ack && h.mayHavePledged() {

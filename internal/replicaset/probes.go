@@ -19,6 +19,8 @@ const (
 	lateMargin = 2 * time.Millisecond
 	// maxDelay is the most that one probe counts for, and what a lost one does. So no single stall makes a node slow.
 	maxDelay = 10 * time.Millisecond
+	// Nor does a late probe count for more than this part of the time since the last, or one garbage collection would do.
+	lateShareOneIn = 4
 	// Delays are averaged over about so many probes.
 	recentProbes, usualProbes = 64, 4096
 	// A peer is slow if its recent delay passes slowFactor times the other peers' by slowDelay, which takes three stalls or more.
@@ -26,7 +28,7 @@ const (
 	// probingLasts is how long probes go on after a sign of lateness.
 	probingLasts = 200 * time.Millisecond
 	// Probes in frames of their own have a budget of one in each ownFrameEvery, and a burst of ownFrameBurst. That matters where all are late.
-	ownFrameEvery, ownFrameBurst = 5 * time.Millisecond, 300
+	ownFrameEvery, ownFrameBurst = 10 * time.Millisecond, 100
 )
 
 // probeRecord is what the probes to one peer have shown.
@@ -97,7 +99,7 @@ func (h *Host) timeProbe(p *peer, f *Frame) {
 		if f.Pong == r.probedAt {
 			r.roundTrip += min(h.now.Mono-r.probedAt-r.roundTrip, maxDelay) / 16
 		}
-		if r.add(delay); delay > 0 {
+		if r.add(min(delay, (h.now.Mono-r.lateAt)/lateShareOneIn)); delay > 0 {
 			r.lateAt = h.now.Mono
 			h.watch(p, 0)
 		}
@@ -173,6 +175,8 @@ func (h *Host) nextProbe(p *peer) replica.Instant {
 	switch {
 	case !isWanted || r.isAwaited || !p.isPartner || !h.alive(p):
 		return flow.Never
+	case r.isSlow && p.last.Slow:
+		return r.probedAt + 2*probeGap
 	case !r.isSlow && h.probing.repaidAt-h.now.Mono > ownFrameBurst*ownFrameEvery:
 		return r.probedAt + time.Duration(len(h.peers))*ownFrameEvery
 	}

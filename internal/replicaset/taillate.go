@@ -59,9 +59,11 @@ func (h *Host) costOfAsking(id shardmap.NodeID, cannotHold bool) time.Duration {
 		return flow.Never
 	case p.isSilent():
 		return 2 * time.Hour
+	case p.isSlow():
+		return time.Hour + maxLateFor
 	case h.now.Mono < p.lateUntil:
 		return time.Hour + p.lateFor
-	case p.isSlow() || h.now.Mono-p.behindAt < settleTime: // to be slow, just back or catching up is worse than to have lost a packet
+	case h.now.Mono-p.behindAt < settleTime: // it has just returned, or is catching up, which is worse than having lost a packet
 		return time.Hour + maxLateFor/2
 	case cannotHold:
 		return time.Minute

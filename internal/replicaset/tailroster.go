@@ -89,7 +89,7 @@ func (h *Host) planRosters() {
 	h.rostersDue = false
 	for _, g := range h.groups {
 		l := g.ledTail()
-		if l == nil || !l.rescue.isSettled || l.rescue.hasFailed || l.roster.changeAt != 0 || !h.mayLogNotes(g.view) || g.copy.Successor() != 0 {
+		if l == nil || !l.rescue.isSettled || l.rescue.hasFailed || l.roster.changeAt != 0 || !h.mayLogNotes(g.view) || h.keepsRoster(g) {
 			continue
 		}
 		r, every := &l.roster, settledNoteEvery.Milliseconds()
