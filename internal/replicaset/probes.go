@@ -25,10 +25,11 @@ const (
 	recentProbes, usualProbes = 64, 4096
 	// A peer is slow if its recent delay passes slowFactor times the other peers' by slowDelay, which takes three stalls or more.
 	slowFactor, slowDelay = 4, 2 * maxDelay / recentProbes
-	// probingLasts is how long probes go on after a sign of lateness.
-	probingLasts = 200 * time.Millisecond
-	// Probes in frames of their own have a budget of one in each ownFrameEvery, and a burst of ownFrameBurst. That matters where all are late.
-	ownFrameEvery, ownFrameBurst = 10 * time.Millisecond, 100
+	// probingLasts is how long probes go on after a sign of lateness. Those to all peers then stop for at least probeAllRests.
+	probingLasts, probeAllRests = 200 * time.Millisecond, time.Second
+	// Probes in frames of their own have a budget of one in each ownFrameEvery, and a burst of ownFrameBurst. Beyond that, only a peer that
+	// stands out is probed as often. That matters where all are late.
+	ownFrameEvery, ownFrameBurst = 20 * time.Millisecond, 48
 )
 
 // probeRecord is what the probes to one peer have shown.
@@ -116,20 +117,23 @@ func (h *Host) standsOut(p *peer, margin time.Duration) bool {
 	return hasOthers && p.probes.recent > slowFactor*usual+margin
 }
 
-// watch has a peer probed after a late round trip, unless such delays are usual here. A heartbeat's delay is only a sign, and isn't
+// watch has a peer probed after a late round trip, unless the other peers are as late. A heartbeat's delay is only a sign, and isn't
 // recorded, since a clock that is being slewed mismeasures how long it was held.
 func (h *Host) watch(p *peer, heartbeatDelay time.Duration) {
-	if h.standsOut(p, -heartbeatDelay/recentProbes) {
+	if others, hasOthers := h.ofOtherPeers(p, h.delayToCompare); hasOthers && p.probes.recent+heartbeatDelay/recentProbes > slowFactor*others {
 		p.probes.watchedUntil = h.now.Mono + probingLasts
 	}
 }
 
 // probeAll gives a peer that is late again a fair comparison. It also asks all peers to probe this node, which may be the slow one.
 func (h *Host) probeAll() {
-	for _, p := range h.peers {
-		p.beatDue = p.beatDue || p.isPartner && !h.probesAll() && !h.slow()
+	if h.probing.allUntil != 0 && h.now.Mono < h.probing.allUntil+probeAllRests {
+		return
 	}
 	h.probing.allUntil = h.now.Mono + probingLasts
+	for _, p := range h.peers {
+		p.beatDue = p.beatDue || p.isPartner
+	}
 }
 
 func (h *Host) probesAll() bool { return h.now.Mono < h.probing.allUntil }
@@ -171,13 +175,13 @@ func (h *Host) delayToCompare(p *peer) time.Duration {
 // nextProbe returns when a peer is to get a probe in a frame of its own.
 func (h *Host) nextProbe(p *peer) replica.Instant {
 	r := &p.probes
-	isWanted := r.isSlow || h.now.Mono < r.watchedUntil || h.probesAll() || p.last.WantsProbes
-	switch {
+	isWatched := p.isSlow() || h.now.Mono < r.watchedUntil
+	switch isWanted := isWatched || h.probesAll() || p.last.WantsProbes; {
 	case !isWanted || r.isAwaited || !p.isPartner || !h.alive(p):
 		return flow.Never
-	case r.isSlow && p.last.Slow:
+	case p.last.Slow:
 		return r.probedAt + 2*probeGap
-	case !r.isSlow && h.probing.repaidAt-h.now.Mono > ownFrameBurst*ownFrameEvery:
+	case !isWatched && h.probing.repaidAt-h.now.Mono > ownFrameBurst*ownFrameEvery:
 		return r.probedAt + time.Duration(len(h.peers))*ownFrameEvery
 	}
 	return r.probedAt + probeGap
@@ -190,8 +194,8 @@ func (h *Host) probe(p *peer) {
 	case hasFrame && !r.isAwaited && now >= r.probedAt+probeGap:
 	case now < h.nextProbe(p):
 		return
-	case !r.isSlow:
-		h.probing.repaidAt = max(h.probing.repaidAt, now) + ownFrameEvery
+	case !p.isSlow():
+		h.probing.repaidAt = min(max(h.probing.repaidAt, now)+ownFrameEvery, now+(ownFrameBurst+1)*ownFrameEvery)
 	}
 	r.probedAt, r.isAwaited, p.pingDue = now, true, true
 }
