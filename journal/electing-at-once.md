@@ -85,7 +85,7 @@ A throwaway build logged each verdict, each election and each bad check. Times a
 
 | build | lost, ms | elected, ms | serving, ms | bad checks in the first 100 ms |
 | --- | --- | --- | --- | --- |
-| revocable leases, and the clients' fixes | 18 to 20 | 32 to 36 | 41 to 48 | 287 |
+| revocable leases, and the clients' fixes | 18 to 20 | 32 to 36 | 41 to 48 | 334 |
 | without pledges, and with the ballots fsynced together | 19 to 24 | 29 to 32 | 36 to 44 | 174 |
 | serving at once | 19 to 24 | 25 to 34 | 25 to 34 | 148 |
 
@@ -104,7 +104,7 @@ No shard held a needless election in five such runs, of which one had 2 to 3 cor
 
 ## What stands in the way
 
-- **Two thirds of the time is patience:** 3 ms until the ping, and 15 ms after it. The floor is about 4 ms, but healthy nodes paused for up to 12 ms in these runs. Each millisecond costs about 13 checks of the real bad day
+- **Two thirds of the time is patience:** 3 ms until the ping, and 15 ms after it. The floor is about 4 ms, but nodes with no trouble paused for up to 12 ms in these runs, and once for over 17. Each millisecond costs about 13 checks of the real bad day
   for each failure, so 4 ms less would save some 300 in a day. Two needless elections would cost as much.
 - **The election takes 5 to 8 ms,** where one round trip and one fsync are 3.4. A ballot mostly waits for the round's fsync that is under way.
 - **A node that has lately paused is replaced later.** That is the price of not replacing it twice.
