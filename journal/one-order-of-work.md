@@ -89,7 +89,7 @@ It misses a key that is derived from other fields, or written with escapes. A re
 
 Moves took half a core, and catching a peer up a fifth, however busy the node was. In the study, 0.6 to 25% of checks failed while a node was added, drained or given a new disk. A throwaway patch that paused catching up cut the failures at a node's return from 521 to 248.
 
-Both now go at their full pace while the loops leave a core unused, and in proportion otherwise, down to a fifth. They later got [less](spare-time-for-hot-checks.md#what-a-trace-showed). A checkpoint that the log needs isn't slowed, or a full node would fill its disk.
+Both then went at their full pace while the loops left a core unused, and in proportion otherwise, down to a fifth. They later got [less](spare-time-for-hot-checks.md#what-a-trace-showed), and now [yield instead](bulk-work.md). A checkpoint that the log needs isn't slowed, or a full node would fill its disk.
 While a node has checks held back, it and its peers admit only ten chunks of an import a second.
 
 ## What it costs

@@ -78,9 +78,7 @@ type Gatherer[R any] struct {
 	// SlowsImports lets in only one chunk of history in each MaxBacklog, which keeps an import from stopping for good. The
 	// shell sets it.
 	SlowsImports bool
-	chunkAt      Instant
-	// chunkGap is the least time from then to the next chunk.
-	chunkGap Instant
+	chunks       chunkPace
 	// Nodes is the size of the cluster. The shell sets it.
 	Nodes int
 
@@ -178,6 +176,7 @@ func IsHot(share float64) bool { return share > hotShare }
 // It returns the replies of those that have waited too long.
 func (g *Gatherer[R]) AdmitWaiting(now Instant, applying ApplyBacklog) (expired []R) {
 	g.unapplied = applying.Bytes
+	g.chunks.noteLag(applying.Lag)
 	if applying.Lag > MaxBacklog {
 		g.backlog.saturatedUntil = now + DecayTime
 	}
@@ -202,16 +201,12 @@ func (g *Gatherer[R]) DelaysLive(now Instant, applying ApplyBacklog) bool {
 
 func (g *Gatherer[R]) addImport(now Instant, w *Write[R]) bool {
 	isChunk := codec.KindOf(w.Command) == codec.KindImport
-	// An import speeds up gradually once a peer has been behind, and when it starts beside live writes. Otherwise all waiting chunks
-	// would reach a slow peer before it could say that it is behind.
-	if g.SlowsImports || now < g.backlog.liveUntil && now-g.chunkAt > DecayTime {
-		g.chunkGap = MaxBacklog
-	}
-	if isChunk && now-g.chunkAt < g.chunkGap || !g.backlog.takesImport(now, g.unapplied) || !g.fits(w) {
+	besideLive := now < g.backlog.liveUntil
+	if isDue := g.chunks.isDue(now, g.SlowsImports, besideLive); isChunk && !isDue || !g.backlog.takesImport(now, g.unapplied) || !g.fits(w) {
 		return false
 	}
 	if isChunk {
-		g.chunkAt, g.chunkGap = now, g.chunkGap/2
+		g.chunks.admit(now, besideLive)
 	}
 	g.add(now, w, load{imported: len(w.Command) + writeOverhead})
 	return true

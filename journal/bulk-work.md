@@ -1,0 +1,96 @@
+# Bulk work gets the time that checks leave
+
+**Decision.** All long work that no check waits for runs in pieces of about 100 µs, and calls `sched_yield` after each. That replaces the limit of half a core, and its slowdown by the loops' busy time.
+Imports and backlogs are applied that way too, outside the event loops. Clients ask for the map on a connection that is open. [The architecture](../docs/internals/architecture.md#bulk-work) has the rule.
+
+## The problem
+
+On [the bad day](the-bad-day.md), `growth` had 82 to 88% of its checks good although no machine fails in it, `new-disk` 76 to 84% and `new-feature` 88%. A node's return cost about as much as its failure. Nothing had been profiled.
+
+**Method.** We ran a smaller day: six nodes of one core, one router, three cores for 200 clients, and 50 events of history for each of 100,000 or 200,000 accounts. The machine was an Intel Xeon (family 6, model 207) that other work shared, and
+its host stole 0.1 to 5 cores. A throwaway build logged each bad check, each handover and fetch, and each gap of over 2 ms between a node's polls, while `perf` sampled every core by the same clock. So each bad moment could be laid beside what its cores ran.
+Each figure below is of one run. The runs differ in load, 8,000 or 6,000 checks a second, and in other changes, so they show causes and don't rank small gains.
+
+## What late checks waited behind
+
+**Wrong guess: it is the copies.** Loading a copy took a fifth of a core, and sending one 2 to 5%. The worst seconds of three rows were TLS handshakes, which saturated the *callers'* cores as well as a node's.
+
+| cause | how it showed | cure | afterwards |
+| --- | --- | --- | --- |
+| A change of the map made every client fetch it by HTTP, with a new connection. | Each schema change failed nearly all checks for 0.7 to 1.1 s: 5,300 and 8,400 bad checks. Most fetches went to the catalog's primary. | A ping brings the changes. | 1,240 for one change. |
+| Each client fetched the map once a second from every node that didn't lead all its preferred shards, in case a recovery had happened there. | A join or a drain failed nearly all checks for 1.5 s, with the callers' cores 98% busy. This also ran through every failover. | It pings such a node, and fetches only if no reply comes. | The worst second of `growth` went from 0 to 79% good. |
+| Go's HTTP client lets a dial outlive its request. | A node that thawed spent 2 s on handshakes, and 11,400 checks were bad. | One such connection to a node at a time. The node also skips callers that have hung up, which by itself didn't help: these hadn't. | 1,500. |
+| A peer that had just returned ranked above one that had lost a packet, and its last heartbeat still said that it was caught up. | Those 1,500. | It ranks lower until it has been caught up for a second. A listener also lets the scheduler run between two accepts. | 17. |
+| A chunk of an import is 64 KiB, which a loop applied in one piece of 2 to 5 ms. | 1,070 bad checks in each second of a fill's sending, at 8,000 a second. | Bulk appliers. | 160. |
+| Four peers each sent a returning node their logs at a fifth of a core, about 40 MB/s by calculation. | All nodes were late with each other for 0.4 s, the router was 82% busy, and 3,700 checks were bad. | Three times the speed at which the log was written, or 10 MiB/s. | 950, and 125 with the new rank at 6,000 checks a second. |
+| A collection marks on every idle thread. | Gaps of 5 to 8 ms, behind a sixth of the bad checks. | One spare thread, and a short kernel slice. | **No gain was seen on one core.** See the end. |
+
+## Giving a core away
+
+A throwaway program in C had a thread that woke at random and worked for 120 µs, for half of one core, beside a bulk thread. The kernel was Linux 7.3. These are the first thread's waits in µs, its own work included.
+
+| the bulk thread | its share of the core, % | p50 | p99 |
+| --- | --- | --- | --- |
+| none | | 151 | 440 |
+| never pauses | 51 | 1,890 | 4,440 |
+| runs under `SCHED_IDLE` | 46 | 127 | 4,170 |
+| works for 0.5 ms and sleeps for 2, about as before | 19 | 167 | 755 |
+| **yields after each 100 µs** | 50 | 127 | 370 |
+| that, and all threads have a kernel slice of 700; 300; 100 µs | 50 | 127; 130; 217 | 450; 610; 860 |
+| can't pause, and comes in bursts of 6 ms | 12 | 160 | 3,050 |
+| that, with slices of 300 µs | 12 | 158 | 1,450 |
+| the same work on three threads, with the default slice; with 300 µs | 12 | 162; 162 | 5,590; 4,380 |
+
+The second, third and fourth rows were run once on a busy core, and the others twice on a quiet one.
+
+- **Yielding is better than sleeping on both counts.** It takes all the idle time, and the wait is that of an idle core. Go's sleeps last a millisecond at least, so a sleeper must choose between long pieces and a small share.
+- **A low priority is no substitute.** A thread of that kind can lose its core while it holds a lock, and has no floor. [An earlier trial](fresh-memory.md#huge-pages) found the same. A yield happens where we put it.
+- **The slice of 500 µs** lies between the two uses: it halves the wait behind what can't pause, and costs yielding little.
+- **The number of threads matters more than the slice,** which is why a collection gets only one.
+
+Yields don't keep a process within a CPU quota, so bulk work also sleeps while the process's own CPU clock is over 95% of its cores. That clock counts handshakes and collections too, which the loops' busy time didn't.
+On a core that is always full, a yield loses a whole slice, which would leave bulk work 3%. So it stops yielding once it is 25 ms behind its share.
+
+**An import's entry stays whole.** Smaller chunks would have needed no new goroutine. But a shard takes one chunk in each commit, so an import of a few large shards would have been four times slower, by calculation.
+A read of an entity that the entry has changed must wait for its end, so the applier stops pausing as soon as one does.
+
+**A secondary that falls behind under load is no bulk work.** If its tasks gave way, a saturated node would go on admitting writes while its secondaries fell ever further behind.
+
+## A change of the schema
+
+A shard takes the events of one version only, so checks fail from when the first shard has changed until every shard and client has.
+
+| step | bad checks for one change | of checks a second |
+| --- | --- | --- |
+| at the start | 5,300; 8,400 | 8,000 |
+| the map comes in a ping, and a node tells its peers at once | 1,240 | 8,000 |
+| a refresh is repeated after 2 ms, and not 25 | 610; 1,120 | 6,000 |
+| nodes push the news, a check of the old version is refused at once, and a process parses a change once | 390; 450 | 6,000 |
+
+Before the last step, such a check was held for 5 ms and then got a flagged answer. Its event stayed as a hint, and flagged the busy merchants for 0.2 s more.
+
+## Imports beside live traffic
+
+`lately bench --scenario import --import-csv` with 2 million events, three nodes of two cores and 5,000 checks a second spent 16 s on sending, in which the nodes were about half idle. The starting commit was as slow.
+A node admitted chunks as fast as they came, its queue passed 30 ms, and it said that it was behind. That lets every node admit ten chunks a second, and the pace took 0.4 s to recover. The cycle repeated about twice a second.
+
+| the gap between a node's chunks | sending took, s | times that a node turned slow |
+| --- | --- | --- |
+| halves with each chunk | 16.6 | 164 |
+| shrinks by 1/16, and grows by 1/4 while the queue is over 15 ms | 15.9 | 151 |
+| **shrinks by 1/64, and grows by 1/16 while it is over 8 ms** | 9.7 | 39 |
+
+The second rule passed a model in which a chunk reached the queue with the next round. In a real node it takes about 25 ms, and in that time the rule had overshot by half. With the third, acknowledgements took 42 ms at p99, and checks 7.6 ms.
+
+**Sending doesn't overlap reading.** That would be the next largest gain: reading and comparing took 5.4 s here. But an import changes nothing unless it has found every row good and can tell which are new, and it knows that only at the end of the files.
+
+**The fill late in the bad day** had not ended in 200 s. Much of that was the benchmark's own export, which drew the day's events again on one thread, at about 1.3 µs each: 110 s for a whole day, by calculation. It now has a thread for each load process.
+The fill's comparison also copied all recent updates twice, which was a quarter of that stage's CPU, and now filters them in place. It still asks the shards about each event of the last ten minutes, 256 at a time. A filter of the IDs
+that a shard has saved since the schema changed would spare nearly all of those questions.
+
+## What is left
+
+- **A schema change still costs about 70 ms of all checks.** The floor of this design is a commit and two round trips. To go lower, a shard must take both versions for a moment, and flag the new object for that time.
+- **A collection on one core** marks for 15 ms, and the kernel gives the marker half of the core while the write barrier slows the loop. That costs 60 to 110 checks at 6,000 a second. With two cores the loops keep two thirds of each, by calculation.
+- **Each transfer opens a connection,** whose handshake can't pause. That matters only for small shards.
+- **A transfer that commits wait for still takes as long as the state is large.** To resume writes in constant time, a lagging secondary would have to acknowledge new entries before it has the old ones, which changes the rules of elections.
