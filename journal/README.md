@@ -27,6 +27,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [The long tail](long-tail.md) | What happens when a node dies with gigabytes of log to replay? |
 | [Judging a node by its work](judging-a-node-by-its-work.md) | When does a node that answers pings lose its primaries? |
 | [Swapping a voter](swapping-a-voter.md) | How does a move survive the loss of a zone? |
+| [Electing at once](electing-at-once.md) | How does a successor give trusted answers 30 ms after a failure, with no wait for the lease? |
 
 ## Running a cluster
 
@@ -50,6 +51,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Where an unfinished promotion or restore is recorded](unfinished-takeovers.md) | What is left after an interrupted promotion or restore, and who finishes it? |
 | [A lease between regions](a-lease-between-regions.md) | What stops a replaced region that is cut off? |
 | [The archive as a witness](the-archive-as-a-witness.md) | Who notices nodes that were given up, or whose volumes went back? |
+| [Placing copies by bytes](placing-by-bytes.md) | How are unequal nodes kept equally full, and when does a rebuild wait? |
 
 ## The engine and its files
 
@@ -114,6 +116,11 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [A shard that can't rule out a loss of pending events marks itself](beyond-one-failure.md) | What becomes of pending events whose sender and holders all die? |
 | [The primary replicates a pending event](the-tail.md) | Who makes a pending event's second copy, and what replaced deposits, rosters of senders and roll calls? |
 | [Checking the tail from outside](checking-the-tail-from-outside.md) | Do pending events, marks and flags keep their promises in a record of real clients' calls, and can that check fail? |
+| [The secondary passes the answer on](passed-answers.md) | How does a confirmed answer take only one round trip between zones? |
+| [Repairing a lost packet](repairing-a-lost-packet.md) | When does a client repeat a packet, and when does it suspect a node? |
+| [Checks go before batches in a lasting overload](checks-before-batches.md) | Which work gives way when an overload lasts? |
+| [Cheap shards, and the rest of a check's cost](cheap-shards.md) | What does a shard cost in each round, and where does the rest of a check's CPU go? |
+| [The time between two polls](long-turns.md) | What keeps a node from polling for milliseconds? |
 
 ## Limits and attacks
 
@@ -151,6 +158,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [The order of a shard's IDs tells a return from a resend](returning-ids.md) | How is an outcome that returns told from a resend? |
 | [A chunk of history carries its erased keys](erased-keys-in-chunks.md) | How does an import leave erased keys out once a blocklist is full? |
 | [Shards track unfinished imports](unfinished-imports.md) | Which answers does a half-done import flag, and how does it resume? |
+| [One noun for what an answer may lack](gaps.md) | How is each flag named, kept narrow, and ended by evidence? |
 
 ## Clients and interfaces
 
@@ -195,6 +203,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [The baseline](baseline.md) | Which version are later ones measured against? |
 | [What the contracts deleted](what-the-contracts-deleted.md) | Why did simpler contracts leave the source larger? |
 | [Cases that the contracts changed](cases-that-the-contracts-changed.md) | Did a fixed bug come back, and which test stands for each changed case? |
+| [Where the time goes at full size](where-the-time-goes.md) | How far is each phase on 96 machines from its limit, and what breaks first? |
 
 ## Bugs
 
@@ -204,13 +213,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Open
 
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
-- [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
-- [A flood's flag outlasts a failover](bugs/a-floods-flag-outlasts-a-failover.md)
 - [A former archive confirms a snapshot](bugs/a-former-archive-confirms-a-snapshot.md)
-- [A stand-in waits for a pledge in vain](bugs/a-stand-in-waits-for-a-pledge-in-vain.md)
 - [A value moves to a column that came beside it](bugs/a-value-moves-to-a-column-that-came-beside-it.md)
 - [An election that no consumer watches cuts unread records](bugs/an-unwatched-election-cuts-unread-records.md)
-- [Two clients draw one salt, and both are told "saved"](bugs/two-clients-draw-one-salt.md)
 
 ### Partly fixed
 
@@ -304,6 +309,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A copy passes for the holder of deposits that it doesn't have](bugs/a-copy-passes-for-a-holder.md)
 - [A cut in `init` leaves a dead cluster](bugs/a-cut-in-init-leaves-a-dead-cluster.md)
 - [A cut-off node refuses new tokens, and misleads `drain`](bugs/a-cut-off-node-misleads.md)
+- [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
 - [A dead letter said that it didn't count, and did](bugs/a-dead-letter-that-counts.md)
 - [A dead letter with an unreadable time leaves some objects complete](bugs/an-unreadable-time-rules-out-a-derived-condition.md)
 - [A delete or a snapshot's row counts if its mark is `t` or `1`](bugs/a-delete-marked-t-counts.md)
@@ -337,6 +343,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A fleet stays overloaded after a stall](bugs/an-overload-outlasts-a-stall.md)
 - [A fleet's client fails for half a minute once its datagrams are dropped](bugs/blocked-datagrams-stop-a-fleets-client.md)
 - [A fleet's client fetches the map from stale addresses](bugs/a-fleets-client-fetches-the-map-from-stale-addresses.md)
+- [A flood's flag outlasts a failover](bugs/a-floods-flag-outlasts-a-failover.md)
 - [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
 - [A flooded gateway drops attempts, and marks none](bugs/a-busy-gateway-drops-attempts.md)
 - [A follower logged the old location's lease as a new one](bugs/a-copied-lease-is-logged-as-new.md)
@@ -564,6 +571,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A stale schema file removes another team's check](bugs/a-stale-schema-file-removes-a-check.md)
 - [A stall sheds events whose callers would have waited](bugs/a-stall-sheds-events-that-could-wait.md)
 - [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)
+- [A stand-in waits for a pledge in vain](bugs/a-stand-in-waits-for-a-pledge-in-vain.md)
 - [A standby can't be promoted while it reloads a shard](bugs/a-reloading-standby-cannot-be-promoted.md)
 - [A standby joins two histories](bugs/a-standby-joins-two-histories.md)
 - [A standby marks nothing when a new require refuses its events](bugs/a-standby-marks-nothing-after-a-new-require.md)
@@ -856,6 +864,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Trusted answers about a bot's card lack the attempts that clients hold back](bugs/trusted-answers-lack-held-back-attempts.md)
 - [Two S3 servers refuse the SDK's defaults](bugs/two-s3-servers-refuse-the-sdks-defaults.md)
 - [Two checks that save in different ways get the same count](bugs/two-checks-get-one-count.md)
+- [Two clients draw one salt, and both are told "saved"](bugs/two-clients-draw-one-salt.md)
 - [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 - [Two damaged copies outrun the good one](bugs/two-damaged-copies-outrun-the-good-one.md)
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)

@@ -44,7 +44,7 @@ var requestPathGuards = []guard{
 	{"a named key's answers are flagged", simulator, "requests/operation.go",
 		"op.mayLackHeldBack = op.server.heldBack.mayLackHeldBack(check, op.arrival)", ""},
 	{"a held key is named to the secondaries", "client", "client/heldkeys.go",
-		"for id := range c.secondaries(name.shard, 0) {\n\t\t\ttell(id)\n\t\t}", ""},
+		"for id := range c.secondaries(name.shard, 0) {\n\t\ttell(id)\n\t}", ""},
 	{"a name outlasts an update that is given up", "client", "client/heldkeys.go",
 		"name.isKept = name.isKept || givenUp", ""},
 	{"a merged write's retry keeps its header", "client", "client/merge.go",
