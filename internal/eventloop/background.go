@@ -68,8 +68,8 @@ func (n *Node) writeCheckpoint(snapshot *store.Snapshot, rest *time.Duration) {
 		snapshot.Pause = pace.pause
 	}
 	for !done && n.ctx.Err() == nil {
-		done, err = snapshot.Step()
 		n.checkpointSteps.Add(1)
+		done, err = snapshot.Step()
 		switch {
 		case snapshot.Urgent || snapshot.DueWithin() == 0:
 			snapshot.Pause.Now()

@@ -72,18 +72,18 @@ func (p *pacer) pause() {
 	at := time.Now()
 	piece := min(at.Sub(p.since), longestPiece)
 	p.since, p.unshared, p.unrested = at, p.unshared+piece, p.unrested+piece
-	if !p.floor.Worked(piece) {
-		return
-	}
+	givesWay := p.floor.Worked(piece)
 	if p.unshared >= pacerSlice {
 		p.unshared = 0
-		if p.meter.isShort(at) {
+		if p.meter.isShort(at) && givesWay {
 			time.Sleep(2 * pacerSlice)
 		} else {
 			runtime.Gosched()
 		}
 	}
-	yieldCore()
+	if givesWay {
+		yieldCore()
+	}
 	p.since = time.Now()
 	p.floor.GaveWay(p.since.Sub(at))
 }
