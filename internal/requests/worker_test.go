@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // A socket for datagrams gives a worker its clients' messages in any order, where a connection's follow one another.
@@ -110,5 +111,28 @@ func TestARequestThatWasSentAfterTheRegionsLeaseIsRefused(t *testing.T) {
 	w.End()
 	if reply := a.conn.replies[len(a.conn.replies)-1]; string(reply.Body) != replicaset.NoRegionLease.String() {
 		t.Errorf("the reply is %+v", reply)
+	}
+}
+
+// A node with checks grows its memory in small pages, which an import's inspections must not bring about.
+func TestOnlyARecentQuestionCountsAsACheck(t *testing.T) {
+	a := newAdmitting(t)
+	a.session.audit = func(string) {}
+	ask := func(query []byte) {
+		w, op := a.server.NewWorker(), opInSlot(1, true)
+		op.Query = query
+		w.Begin(time.Second)
+		receiveOps(t, w, a.session, op)
+		w.End()
+	}
+	ask(nil)
+	ask(codec.Inspection{Kind: codec.InspectStreams}.Query())
+	ask(codec.Inspection{Kind: codec.InspectLedger}.Query())
+	if a.server.HasChecks(time.Second) {
+		t.Error("a search for the primary, or an inspection, counts as a check")
+	}
+	ask([]byte{1})
+	if soon, later := a.server.HasChecks(2*time.Second), a.server.HasChecks(3*time.Second); !soon || later {
+		t.Errorf("a second after a check the node has checks: %t; two seconds after: %t", soon, later)
 	}
 }
