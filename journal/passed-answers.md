@@ -75,6 +75,33 @@ The bad day had 21,200 checks a second on six nodes of two cores, five events of
 So three nodes at nine tenths of their cores gained nothing, and their p99 was worse. On the bad day, passing alone moved the median between 0.1 and 0.9 ms from one interval to the next.
 At that commit a node passed nothing while its loops were three quarters busy, because each passed answer took a datagram to itself. A secondary now bundles the datagrams for one client, and a node stops passing only while it is short of time for ordinary checks.
 
+That was not measured again at the real size. These are three Xeon nodes of two cores on loopback, at 20,000 checks a second, with the median of four or five intervals each:
+
+| | p50, ms | p99, ms | nodes' cores |
+| --- | --- | --- | --- |
+| the primary answers, TCP between nodes | 1.02 | 3.2 | 4.84 |
+| the primary answers, datagrams | 0.93 | 2.7 | 4.70 |
+| passed, without bundles | 0.93 | 3.1 | 4.91 |
+| passed, but not while the loops are three quarters busy | 0.85 | 2.6 | 4.82 |
+| **passed, with bundles** | 0.83 | 3.4 | 4.86 |
+
+The intervals of one row differ by more than the rows do. With no distance between zones, passing seems to gain a tenth of a millisecond for 3% of the CPU, and bundles save about 1%.
+
+## Against the last release
+
+The aim was a p99 at most 0.5 ms above that of `a680ff8b`, which confirmed nothing, and a median within 0.6 ms of bare packets, which took 1.18 ms. These are runs of 6 or 7 s in turn. The host stole 0.4 or 1.3 cores from those with a star.
+
+| | `a680ff8b` | passed answers |
+| --- | --- | --- |
+| no loss: p50, ms | 1.70; 1.70 | 1.98; 2.18* |
+| p99, ms | 4.2; 3.4 | 3.1; 4.4* |
+| 0.1% loss: p50, ms | 1.66; 2.18*; 1.63 | 1.98; 1.98 |
+| p99, ms | 3.2; failed*; 2.9 | 4.2; 4.4 |
+| nodes' cores | 2.6; 3.1*; 2.6 | 3.2; 3.1 |
+
+**The median is 0.8 ms above bare packets, and with loss the p99 is over 1 ms above the last release's. Both miss.** Without loss, two short runs show no difference in the p99.
+The third hop costs the 0.3 ms: a router's tick, a wake-up and a step. It also gives a check about ten packets on its way in place of six. So one check in a hundred meets a loss, and the p99 is the time of a repair.
+
 ## A troubled secondary
 
 The primary asks the other secondary after the usual time of a confirmation, plus two deviations or 1 ms. That is about 2.3 ms, where it was over 4.
@@ -82,8 +109,11 @@ The primary asks the other secondary after the usual time of a confirmation, plu
 - **A second of avoidance was far too long.** At 0.1% loss, a pair of nodes loses a frame or its reply several times a second, so the near secondary would always be avoided. The time now starts at one wait, and doubles unless 64 batches come in time.
 - **Heartbeats overstate a confirmation's time,** 2.4 against 1.4 ms, probably since their steps do the most work. Confirmations are now timed themselves.
 - **A timer outlived its batch.** A shard's next batch could inherit the last one's deadline. That caused 750 retries a second, where loss explains 70, and sent over a third of the answers by the far secondary. Without it there are 130.
-- **One lost packet sent batches to a slow secondary,** which ranked ahead of one that had just been late, and had a long timer. Half a percent of checks were bad beside a stopped node that led nothing.
+- **One lost packet sent batches to a slow secondary,** which ranked ahead of one that had just been late, and had a long timer. That is probably why half a percent of checks were bad beside a stopped node that led nothing.
 - **A gap lasted until the commit** if the other secondary confirmed meanwhile. A `Confirm` that shows one now has the batches sent again, once.
+
+Afterwards, 17 s of `bad-link` had 99.83% of checks good, with the handover of the victim's shards. Then 17 s of `slow-machine` on that node, which by then led nothing, had 99.71%, beside 99.95% for bare packets and 99.98% with no trouble.
+The host stole half a core in that row, and the rest wasn't traced. So a troubled secondary costs little, but "nothing" has not been shown.
 
 **Passing through both secondaries** needs no timer. It cost 14% more of the nodes' CPU and 8% of the callers', and its median was no better. At the real size, where the routers are full, its median was 0.6 ms worse.
 It does help where hosts steal much. The [simulator](../experiments/passing-through-both.patch) stopped the far and the near secondary for these shares of the time, in pieces of 1 to 10 ms. A cell has the queries over 6 ms, and the `Forward`s for each.
