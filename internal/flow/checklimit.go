@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -103,7 +104,16 @@ func (r *Reads) include(more *Reads) {
 }
 
 // Worked is how long a node's loops have worked so far, for each core. Answering is the part that they have spent on reads.
-type Worked struct{ All, Answering time.Duration }
+type Worked struct {
+	All, Answering time.Duration
+	// Loops is how many may run.
+	Loops int64
+	// NarrowAnswers counts the ordinary answers that have been confirmed only after NarrowAfter.
+	NarrowAnswers int64
+}
+
+// NarrowAfter is how long a read may take on its node and at a peer, and still leave time to repair a lost packet.
+func NarrowAfter(timeLeft time.Duration) time.Duration { return patienceOf(timeLeft) / 2 }
 
 // CheckLimit decides which share of their checks a node's clients hold back.
 //
@@ -111,12 +121,13 @@ type Worked struct{ All, Answering time.Duration }
 // nodes, whose work is wasted if one refuses. So a node tells its clients how much to cut, and they refuse whole checks without
 // sending them. Each read that they do send says how many it stands for, so the node knows what is offered however late a client hears.
 //
-// It has two rules:
+// It has three rules:
 //
 //   - Ordinary checks, which are those of the first [Rank], get all that the node can answer. They are cut only once their queue stands
 //     at half of their timeout, since the node soon works off the queue that a stall leaves.
 //   - Hot checks, which are the others, get what the ordinary ones leave of that. Once they fill the node and are most of its reads,
 //     they get only its spare time.
+//   - Checks with several hot keys more than the ordinary ones are a bot's. They get no more than leaves the ordinary answers prompt.
 //
 // The zero value cuts nothing.
 type CheckLimit struct {
@@ -146,8 +157,10 @@ type CheckLimit struct {
 	// allowed is the rate of reads that the node asks for, or zero for any. limitsHot says that hot checks get only spare time.
 	allowed   float64
 	limitsHot bool
-	// cutAt and cutHotAt are when those two last began, or cut anything.
-	cutAt, cutHotAt Instant
+	// allowedBots is the rate of a bot's reads that it asks for, or zero for any.
+	allowedBots float64
+	// cutAt, cutHotAt and cutBotsAt are when those three last began, or cut anything.
+	cutAt, cutHotAt, cutBotsAt Instant
 }
 
 // interval describes the time in which a CheckLimit has counted its reads.
@@ -182,6 +195,7 @@ func (l *CheckLimit) Add(now Instant, reads *Reads, worked Worked) (renewed bool
 	stands := l.queueStands(&i)
 	l.limitAll(&i, stands)
 	l.limitHot(&i, stands)
+	l.limitBots(&i, worked.NarrowAnswers > l.worked.NarrowAnswers && l.busy*float64(worked.Loops) > botsBusyCores)
 	l.share(&i)
 	l.hot += i.weight(MaxHold) * (i.hot - l.hot)
 	l.reads, l.since, l.worked, l.lastWait = Reads{}, now, worked, i.wait
@@ -268,6 +282,29 @@ func (l *CheckLimit) limitHot(i *interval, stands bool) {
 	l.limitsHot = l.limitsHot && i.end-l.cutHotAt <= DecayTime && l.hotPrevails()
 }
 
+// isOfBot reports whether a rank has at least two more hot keys than the first. A big merchant's checks have one more.
+func (r Rank) isOfBot(first Rank) bool { return r.hotKeys() >= first.hotKeys()+2 }
+
+// limitBots follows the ordinary answers' tail, which grows long before the node is full, and includes the waits at the peers that confirm them.
+// The limit settles where botsShrinkIn/botsGrowIn of the intervals have a narrow answer.
+func (l *CheckLimit) limitBots(i *interval, wasNarrow bool) {
+	first, offered := l.FirstRank(), 0.0
+	for rank := range Rank(Ranks) {
+		if rank.isOfBot(first) {
+			offered += l.offered[rank] / l.offeredIn
+		}
+	}
+	switch {
+	case wasNarrow && offered > 0 && l.hotPrevails():
+		allowed := min(cmp.Or(l.allowedBots, offered), offered) * (1 - i.weight(botsShrinkIn))
+		l.allowedBots, l.cutBotsAt = max(allowed, leastRankShare*l.served), i.end
+	case i.end-l.cutBotsAt > DecayTime:
+		l.allowedBots = 0
+	default:
+		l.allowedBots *= 1 + i.weight(botsGrowIn)
+	}
+}
+
 // hotPrevails reports whether the hot ranks offer most of the reads, of which those with several hot keys count several times. If not, they
 // may well be a big merchant's or a gateway's, so the node cuts no more of them than it can't answer.
 func (l *CheckLimit) hotPrevails() bool {
@@ -291,6 +328,7 @@ func (l *CheckLimit) share(i *interval) {
 	for _, offered := range l.offered {
 		given += min(offered, least)
 	}
+	botsRoom := cmp.Or(l.allowedBots, math.Inf(1)) * l.offeredIn
 	for rank := first; int(rank) < Ranks; rank++ {
 		room, cutAt := all, &l.cutAt
 		if rank > first && l.limitsHot {
@@ -301,6 +339,9 @@ func (l *CheckLimit) share(i *interval) {
 		if given += gets; gets < wanted {
 			l.Cuts[rank], *cutAt = (wanted-gets)/l.offered[rank], i.end
 			l.Full = l.Full && (rank == first || gets == 0)
+		}
+		if rank.isOfBot(first) && l.offered[rank] > botsRoom {
+			l.Cuts[rank], l.cutBotsAt = max(l.Cuts[rank], 1-botsRoom/l.offered[rank]), i.end
 		}
 	}
 }

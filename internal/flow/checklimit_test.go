@@ -63,7 +63,7 @@ func (m *queueModel) run(d time.Duration, stalled bool, loads ...float64) (tally
 		m.queue = m.queue[1:]
 		reads.Add(m.now-r.arrival, m.timeout, r.rank, r.offered)
 		m.worked += time.Second / modelCapacity
-		m.limit.Add(m.now, &reads, Worked{m.worked + m.otherWork, m.worked})
+		m.limit.Add(m.now, &reads, Worked{All: m.worked + m.otherWork, Answering: m.worked})
 		if IsLate(m.now-r.arrival, m.timeout) {
 			tally.late[r.rank]++
 		} else {

@@ -57,12 +57,17 @@ func (s *Server) cutsChecks(now flow.Instant) bool {
 
 // Worked counts a turn of one of so many loops that may run.
 func (s *Server) Worked(turn flow.Worked, loops int64) {
+	if s.loops.Load() != loops {
+		s.loops.Store(loops)
+	}
 	s.worked.Add(int64(turn.All) / loops)
 	s.answering.Add(int64(turn.Answering) / loops)
 }
 
 func (s *Server) workedSoFar() flow.Worked {
-	return flow.Worked{All: time.Duration(s.worked.Load()), Answering: time.Duration(s.answering.Load())}
+	return flow.Worked{
+		All: time.Duration(s.worked.Load()), Answering: time.Duration(s.answering.Load()), Loops: s.loops.Load(), NarrowAnswers: s.narrowAnswers.Load(),
+	}
 }
 
 // keyRates is shared by the workers, since each sees only a part of a key's reads.
@@ -135,9 +140,20 @@ func (w *Worker) reportReads() {
 	}
 }
 
-// tardyAt returns flow.Never for a read that may itself be a bot's. The usual wait for other nodes doesn't count, since fewer writes would not shorten it.
+// isOrdinary reports false for a read that may itself be a bot's, and for one whose wait is that of a write.
+func (op *operation) isOrdinary() bool { return !op.hotKey && op.HotKeys == 0 && !op.savesFirst() }
+
+// narrowAt returns when the answer to an ordinary read would count among flow.Worked.NarrowAnswers, or flow.Never.
+func (op *operation) narrowAt() flow.Instant {
+	if !op.isOrdinary() {
+		return flow.Never
+	}
+	return op.arrival + flow.NarrowAfter(op.TimeLeft)
+}
+
+// tardyAt returns flow.Never unless the read is ordinary. The usual wait for other nodes doesn't count, since fewer writes would not shorten it.
 func (op *operation) tardyAt(usualWait time.Duration) flow.Instant {
-	if op.hotKey || op.HotKeys > 0 || op.savesFirst() {
+	if !op.isOrdinary() {
 		return flow.Never
 	}
 	return op.arrival + usualWait + flow.TardyAfter(op.TimeLeft)

@@ -78,9 +78,11 @@ type Server struct {
 	checksUntil flow.Deadline
 	// These are the sums of what Worked was given.
 	worked, answering atomic.Int64
-	keyRates          keyRates
-	heldBack          heldBackKeys
-	visits            visits.Log
+	// loops and narrowAnswers are as in flow.Worked.
+	loops, narrowAnswers atomic.Int64
+	keyRates             keyRates
+	heldBack             heldBackKeys
+	visits               visits.Log
 }
 
 // New returns a server without sessions.

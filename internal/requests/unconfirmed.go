@@ -28,7 +28,7 @@ type unconfirmedAnswer struct {
 	// If it is unconfirmed, it is refused at endAt, or sooner if no peer has confirmed anything within patience before reviewAt. A refusal
 	// at its caller's deadline would only send later checks to other copies. If only its holders are missing, it leaves with a flag at flagAt.
 	reviewAt, patience, flagAt, endAt flow.Instant
-	tardyAt                           flow.Instant
+	tardyAt, narrowAt                 flow.Instant
 	// sealedAs, unless it is zero, is its number in its client's channel. isForwarded says that it has gone with its batch.
 	sealedAs    datagram.MessageNumber
 	isForwarded bool
@@ -92,7 +92,7 @@ func (op *operation) unconfirmed(reply *wire.Reply) unconfirmedAnswer {
 		a.patience = min(left, flow.MaxHold)
 	}
 	a.patience = max(a.patience, op.server.readPath.UsualConfirmTime())
-	a.reviewAt, a.tardyAt = op.now+a.patience, op.tardyAt(op.server.readPath.UsualConfirmTime())
+	a.reviewAt, a.narrowAt, a.tardyAt = op.now+a.patience, op.narrowAt(), op.tardyAt(op.server.readPath.UsualConfirmTime())
 	return a
 }
 
@@ -194,7 +194,9 @@ func (w *Worker) sendConfirmedOf(id shardmap.ShardID, now flow.Instant) {
 			kept, due = kept+1, min(due, lookAt)
 			continue
 		}
-		s.noteAnswer(now, a.tardyAt)
+		if s.noteAnswer(now, a.tardyAt); now > a.narrowAt {
+			s.narrowAnswers.Add(1)
+		}
 		if a.sealedAs != 0 {
 			a.release(&progress)
 		} else {
