@@ -170,6 +170,10 @@ type interval struct {
 	length, wait, patience time.Duration
 	// hot is the share of them that the ranks after the first have sent.
 	hot float64
+	// isWorking is false for a node that mostly sleeps. Its reads wait for its machine and not for each other, which no cut would shorten.
+	isWorking bool
+	// wasNarrow says that Worked.NarrowAnswers has grown.
+	wasNarrow bool
 }
 
 func (i *interval) isSlow() bool { return i.wait > slowWait(i.patience) }
@@ -192,10 +196,11 @@ func (l *CheckLimit) Add(now Instant, reads *Reads, worked Worked) (renewed bool
 		return false
 	}
 	l.measure(&i, worked)
-	stands := l.queueStands(&i)
+	i.isWorking, i.wasNarrow = l.busy*float64(max(worked.Loops, 1)) > leastWorkingCores, worked.NarrowAnswers > l.worked.NarrowAnswers
+	stands := l.queueStands(&i) && i.isWorking
 	l.limitAll(&i, stands)
 	l.limitHot(&i, stands)
-	l.limitBots(&i, worked.NarrowAnswers > l.worked.NarrowAnswers && l.busy*float64(worked.Loops) > botsBusyCores)
+	l.limitBots(&i)
 	l.share(&i)
 	l.hot += i.weight(MaxHold) * (i.hot - l.hot)
 	l.reads, l.since, l.worked, l.lastWait = Reads{}, now, worked, i.wait
@@ -276,7 +281,7 @@ func (l *CheckLimit) limitHot(i *interval, stands bool) {
 	standardError := math.Sqrt(max(l.hot*(1-l.hot), 0) / float64(l.reads.count))
 	// By the time that a bot's queue stands, ordinary checks have failed, unless they can outwait it.
 	fills := i.isSlow() && i.hot > 2*l.hot+goodShare+standardError || i.end-l.busySince > limitMemory
-	if i.hot > 0 && (stands || fills && i.patience <= MaxHold) {
+	if i.hot > 0 && (stands || fills && i.isWorking && i.patience <= MaxHold) {
 		l.limitsHot, l.cutHotAt = true, i.end
 	}
 	l.limitsHot = l.limitsHot && i.end-l.cutHotAt <= DecayTime && l.hotPrevails()
@@ -287,7 +292,7 @@ func (r Rank) isOfBot(first Rank) bool { return r.hotKeys() >= first.hotKeys()+2
 
 // limitBots follows the ordinary answers' tail, which grows long before the node is full, and includes the waits at the peers that confirm them.
 // The limit settles where botsShrinkIn/botsGrowIn of the intervals have a narrow answer.
-func (l *CheckLimit) limitBots(i *interval, wasNarrow bool) {
+func (l *CheckLimit) limitBots(i *interval) {
 	first, offered := l.FirstRank(), 0.0
 	for rank := range Rank(Ranks) {
 		if rank.isOfBot(first) {
@@ -295,7 +300,7 @@ func (l *CheckLimit) limitBots(i *interval, wasNarrow bool) {
 		}
 	}
 	switch {
-	case wasNarrow && offered > 0 && l.hotPrevails():
+	case i.wasNarrow && i.isWorking && offered > 0 && l.hotPrevails():
 		allowed := min(cmp.Or(l.allowedBots, offered), offered) * (1 - i.weight(botsShrinkIn))
 		l.allowedBots, l.cutBotsAt = max(allowed, leastRankShare*l.served), i.end
 	case i.end-l.cutBotsAt > DecayTime:

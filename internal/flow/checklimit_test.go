@@ -18,6 +18,9 @@ type queueModel struct {
 	isReplaying       bool
 	worked, otherWork time.Duration
 	queue             []modelRead
+	// Unless narrowAbove is zero, a tenth of the ordinary answers are narrow while the recent load is above it.
+	narrowAbove, recentLoad float64
+	narrow                  int64
 }
 
 type modelRead struct {
@@ -52,6 +55,7 @@ func (m *queueModel) run(d time.Duration, stalled bool, loads ...float64) (tally
 				}
 			}
 		}
+		m.recentLoad += (float64(min(len(m.queue), 1)) - m.recentLoad) / 1000
 		if stalled || len(m.queue) == 0 {
 			if m.isReplaying {
 				m.otherWork += time.Second / modelCapacity
@@ -63,7 +67,10 @@ func (m *queueModel) run(d time.Duration, stalled bool, loads ...float64) (tally
 		m.queue = m.queue[1:]
 		reads.Add(m.now-r.arrival, m.timeout, r.rank, r.offered)
 		m.worked += time.Second / modelCapacity
-		m.limit.Add(m.now, &reads, Worked{All: m.worked + m.otherWork, Answering: m.worked})
+		if r.rank == 0 && m.narrowAbove > 0 && m.recentLoad > m.narrowAbove && m.random.IntN(10) == 0 {
+			m.narrow++
+		}
+		m.limit.Add(m.now, &reads, Worked{All: m.worked + m.otherWork, Answering: m.worked, NarrowAnswers: m.narrow})
 		if IsLate(m.now-r.arrival, m.timeout) {
 			tally.late[r.rank]++
 		} else {
@@ -126,6 +133,37 @@ func TestWaitsThatNoCutShortensDoNotShutChecksOut(t *testing.T) {
 		m.run(5*time.Second, false, 0.6)
 		if got := m.run(time.Second, false, 0.6); 100*got.answered[0] < leastPercent*(got.answered[0]+got.cut[0]) {
 			t.Errorf("timeout %v: %+v", timeout, got)
+		}
+	}
+}
+
+func TestANodeThatMostlySleepsCutsNothingHoweverLateItWakes(t *testing.T) {
+	m := newQueueModel(10 * ms)
+	m.run(time.Second, false, 0.2)
+	m.delay = 6 * ms
+	if got := m.run(2*time.Second, false, 0.1, 0, 0, 0, 0.1); got.cut != [Ranks]int{} {
+		t.Errorf("%+v", got)
+	}
+}
+
+// The waits at the peers grow with the load, long before the node is full.
+func TestABotGetsOnlyWhatLeavesOtherAnswersPromptButAMerchantGetsAll(t *testing.T) {
+	for hot, isBot := range map[Rank]bool{RankOf(1, false): false, RankOf(3, false): true} {
+		m := newQueueModel(10 * ms)
+		m.narrowAbove = 0.6
+		loads := make([]float64, Ranks)
+		loads[0], loads[hot] = 0.35, 0.45
+		m.run(time.Second, false, loads...)
+		before := m.narrow
+		got := m.run(8*time.Second, false, loads...)
+		narrow, hotLoad := m.narrow-before, float64(got.answered[hot])/8/modelCapacity
+		if isBot && (narrow > int64(got.answered[0]/500) || hotLoad < 0.1) || !isBot && got.cut[hot] > 0 || got.cut[0] > 0 {
+			t.Errorf("rank %d: %d answers were narrow, with %+v", hot, narrow, got)
+		}
+		m.narrowAbove = 0
+		m.run(8*time.Second, false, loads...)
+		if got := m.run(time.Second, false, loads...); got.cut != [Ranks]int{} {
+			t.Errorf("rank %d: once all answers are prompt, %+v", hot, got)
 		}
 	}
 }

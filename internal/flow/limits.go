@@ -106,8 +106,9 @@ const (
 	goodShare, leastRankShare = 0.25, 1.0 / 16
 	// Hot ranks that offer over prevailingShare of the reads get only the node's spare time.
 	prevailingShare = 0.6
-	// On a node that uses over botsBusyCores, a bot's limit shrinks e-fold in botsShrinkIn of narrow answers. Otherwise it grows so in botsGrowIn.
-	botsBusyCores            = 0.5
+	// A node begins no limit while its loops use under leastWorkingCores.
+	leastWorkingCores = 0.5
+	// A bot's limit shrinks e-fold in botsShrinkIn of narrow answers. Otherwise it grows so in botsGrowIn.
 	botsShrinkIn, botsGrowIn = 25 * time.Millisecond, 4 * time.Second
 
 	// A key is hot with over HotKeyShare of a loop's reads, unless its type allows its rate. A client needs over HotClientShare of those without hot keys.
