@@ -38,6 +38,8 @@ type Config struct {
 	// OnGiveUp gets each event of a check with SaveAfter that the client has stopped trying to save. It runs in
 	// Finished.Finish.
 	OnGiveUp func(GivenUp)
+	// HasMarkedAll, if set, reports whether the shards have the marks of all events that OnGiveUp has got. It must not block.
+	HasMarkedAll func() bool
 	// OnConflict gets a duplicate, and a type of entity that was added later and holds other values under its ID. It must not block.
 	OnConflict func(with *codec.Codec, event *api.Event, entity schema.EntityID)
 	// SendDatagram is needed once the client has a ticket. It must neither block nor keep the packet. See channel.go.

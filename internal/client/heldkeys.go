@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
@@ -28,6 +29,10 @@ type heldKeys struct {
 	// withdrawn are the names that the next review takes back. At renameAt, a review looks for those that some copy may not have.
 	withdrawn            []*keyName
 	reviewedAt, renameAt flow.Instant
+	// unmarked are the names that wait for marks. givingUp counts the events whose marks the shell has yet to hear of. Calls lower it as they
+	// finish, outside the shell's lock.
+	unmarked []*keyName
+	givingUp atomic.Int64
 	// conns are those whose heldKeys wait for a request to leave with. None is to leave alone before sendAt.
 	conns  []*Conn
 	sendAt flow.Instant
@@ -45,7 +50,7 @@ type keyName struct {
 	nameID
 	serial  uint32
 	updates int
-	// isKept says that the client has given one of them up. The name then stays until it lapses, since the mark is still to come.
+	// isKept says that the client has given one of them up. The name then stays until the shard has the mark.
 	isKept bool
 	// conns has the last connection that has carried the name to each node. The name lasts at least until the given time.
 	conns []*Conn
@@ -249,16 +254,37 @@ func (c *Client) withdrawNames() {
 			return !name.isListed
 		}
 		if delete(h.names, name.nameID); !name.isKept {
-			for _, conn := range name.conns {
-				if conn.dropped { // its node has kept the name
-					conn = c.connForNames(conn.Node)
-				}
-				if conn != nil {
-					c.addHeldKey(conn, name, true, c.pace().AcknowledgeCheck)
-				}
-			}
+			c.withdraw(name)
+		} else if len(h.unmarked) < maxUnmarkedNames {
+			h.unmarked = append(h.unmarked, name)
 		}
 		return true
+	})
+}
+
+func (c *Client) withdraw(name *keyName) {
+	for _, conn := range name.conns {
+		if conn.dropped { // its node has kept the name
+			conn = c.connForNames(conn.Node)
+		}
+		if conn != nil {
+			c.addHeldKey(conn, name, true, c.pace().AcknowledgeCheck)
+		}
+	}
+}
+
+// Beyond maxUnmarkedNames, a name just lapses.
+const maxUnmarkedNames = 1 << 16
+
+// withdrawMarkedNames runs about once a second. A mark flags only its own entity, where a flood's name flags the whole shard.
+func (c *Client) withdrawMarkedNames() {
+	h := &c.heldKeys
+	areMarked := len(h.unmarked) > 0 && h.givingUp.Load() == 0 && c.config.HasMarkedAll != nil && c.config.HasMarkedAll()
+	h.unmarked = slices.DeleteFunc(h.unmarked, func(name *keyName) bool {
+		if areMarked {
+			c.withdraw(name)
+		}
+		return areMarked || c.now >= name.until
 	})
 }
 

@@ -257,3 +257,18 @@ func TestANameIsWithdrawnOnANewConnection(t *testing.T) {
 		t.Errorf("%d events wait, and the client has named %v", l.client.Unsaved(), l.named)
 	}
 }
+
+func TestTheNameOfAnUpdateThatWasGivenUpEndsOnceItsShardHasTheMark(t *testing.T) {
+	l := newHolding(t, codec.RulesV7)
+	key, givenUp, marked := l.hashOf("card_id", "bot"), 0, 0
+	l.client.config.OnGiveUp = func(GivenUp) { givenUp++ }
+	l.client.config.HasMarkedAll = func() bool { return marked == givenUp }
+	l.pay("bot", 2)
+	if l.idle(flow.SaveAfterTimeout + 3*time.Second); givenUp == 0 || !l.isFlaggedAt(1, key) {
+		t.Fatalf("%d events were given up, and their key is not flagged before their marks", givenUp)
+	}
+	marked = givenUp
+	if l.idle(2 * time.Second); l.isFlaggedAt(1, key) {
+		t.Error("the key is still flagged after its marks")
+	}
+}

@@ -184,6 +184,7 @@ func (c *Client) maintain() {
 	})
 	c.seekNearest()
 	c.forgetCooledKeys()
+	c.withdrawMarkedNames()
 	c.maintainAt = flow.Never
 	for _, n := range c.nodes {
 		for kind, used := range inUse {

@@ -28,6 +28,8 @@ type eventSave struct {
 	firstCodec *codec.Codec
 	// outlivesCheck says that the check has ended first, and so no longer reads the save.
 	outlivesCheck bool
+	// isGivenUp says that it counts in heldKeys.givingUp until it has finished.
+	isGivenUp bool
 	// queries holds the eventQuery of each write.
 	queries []byte
 
@@ -263,6 +265,9 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 // unwatch runs as the save ends.
 func (s *eventSave) unwatch(c *Client) {
 	givenUp := s.rejected == nil && s.Only == 0 && !c.closed && !s.isSettledEverywhere()
+	if s.isGivenUp = givenUp; givenUp {
+		c.heldKeys.givingUp.Add(1)
+	}
 	for i := range s.writes {
 		c.unwatchUpdate(&s.writes[i], givenUp && !s.writes[i].isSettled)
 	}
@@ -278,6 +283,9 @@ func (s *eventSave) finish() {
 	// A node that was asked alone and is not the primary has promised nothing, and its caller is told so.
 	if result.Status == api.Unknown && (s.Only == 0 || result.Err.Code != api.CodeNotPrimary) || result.Status == api.Rejected && s.counted {
 		s.giveUp(result.Err)
+	}
+	if s.isGivenUp {
+		s.client.heldKeys.givingUp.Add(-1)
 	}
 	if s.onResult != nil {
 		s.onResult(result)

@@ -122,7 +122,7 @@ func DialCluster(ctx context.Context, config Config, binding Binding) (*Client, 
 		Gather: config.Gather, MaxPendingBytes: config.MaxPendingBytes, IdleTimeout: config.IdleTimeout,
 		Rand: rand.New(runtimeSource{}), OnGiveUp: c.giveUp, SendDatagram: c.sendDatagram,
 		Boot:       wire.OwnBoot(),
-		OnConflict: c.markConflict,
+		OnConflict: c.markConflict, HasMarkedAll: c.missing.isEmpty,
 	}, dir.view(), now())
 	c.timer = time.AfterFunc(flow.Never, c.onTimer)
 	go c.runFlusher()
