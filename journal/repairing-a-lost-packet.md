@@ -61,7 +61,8 @@ That is within the spread between runs, on an Intel Xeon (family 6, model 207) t
 
 ## Suspicion
 
-A read now causes a ping only after three times its overdue time, by when two repairs have gone unanswered. That replaces a counter of false alarms, which had stretched all of a client's waits by a quarter after each needless inquiry.
+A read now causes a ping only after one and a half times its overdue time, by when a repair has gone unanswered. We first took three times. A client that alone was cut off from a primary 3 ms away then had no time left for the stand-in:
+25 to 72 of 21,000 simulated checks of 50 ms failed while a zone was cut off, against at most 4. That replaces a counter of false alarms, which had stretched all of a client's waits by a quarter after each needless inquiry.
 
 Each node's own estimate was not enough. A fleet's client hears from a node twice a second, and so learns too slowly that all nodes have become slow. So the client also keeps one estimate for all nodes, and takes the longer.
 
@@ -70,3 +71,4 @@ Each node's own estimate was not enough. A fleet's client hears from a node twic
 | each node's estimate, and the false alarms | 3.42 | 3.90 |
 | only each node's estimate | 3.69 | not run |
 | **also that of all nodes** | 3.02 | 3.18 |
+| and the ping at one and a half times, not three | 3.07 | 3.26 |

@@ -120,7 +120,10 @@ func (c *Client) patience(o *op, n *node) time.Duration {
 	if n.isReported() || n.isDialing() || n.id != c.Primary(o.shard) || o.self.copies(c) == anySecondary {
 		return patience
 	}
-	return c.stretch(n, max(patience, min(unreportedFactor*n.readPatience(), maxSilence)))
+	if patience >= maxSilence {
+		return c.stretch(n, patience)
+	}
+	return max(patience, min(unreportedFactor*n.readPatience(), maxSilence))
 }
 
 // stretch lengthens a wait for a node whose replies are usually slow, so that it is pinged only once repairs have failed.
@@ -433,7 +436,7 @@ func (c *Client) leaveIfSilent(n *node) {
 			c.noteFailure(conn)
 			c.drop(conn, c.whyUnusable(n), false)
 			c.dialReplacement(n, opKind(kind))
-		case (silence >= n.leastPatience || n.isReported()) && c.now >= conn.searchAt:
+		case (silence >= n.leastPatience/2 || n.isReported()) && c.now >= conn.searchAt:
 			ops, passedOver := conn.outOfPatience(silence)
 			for _, o := range ops {
 				if o.conn == conn && c.mayLeave(o, n, silence) {
