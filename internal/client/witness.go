@@ -29,6 +29,11 @@ type witness struct {
 func (w *witness) check(reply *wire.Reply, askedAt, now flow.Instant) {
 	branch, ownBranch := reply.Epoch/shardmap.BranchSpan, w.epoch/shardmap.BranchSpan
 	switch {
+	case reply.Role == wire.RoleQuorum && branch == ownBranch && reply.Position != 0:
+		// A secondary may not know its origin, so it only has this reply refused, and a primary gives the verdict.
+		if w.overlapsOtherOrigin(reply) || askedAt > w.at && reply.Position < w.position {
+			reply.Status, reply.Body = wire.Unknown, []byte(rolledBackMessage)
+		}
 	case reply.Role != wire.RolePrimary || reply.Position == 0:
 	case branch > ownBranch: // a recovery has marked what it lost
 		*w = witness{}

@@ -47,3 +47,19 @@ func TestAShardIsRefusedIfTwoOriginsClaimOnePosition(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuorumsAnswerIsRefusedIfTheShardHasGoneBack(t *testing.T) {
+	first := wire.Origin{Start: 50, ID: 1}
+	for _, c := range []struct {
+		position  uint64
+		origin    wire.Origin
+		isRefused bool
+	}{{100, first, false}, {100, wire.Origin{}, false}, {120, wire.Origin{Start: 101, ID: 2}, false}, {99, wire.Origin{}, true}, {120, wire.Origin{Start: 100, ID: 2}, true}} {
+		w := witness{epoch: 5, position: 100, at: 1, origin: first, originEnd: 100}
+		frame := wire.AppendReply(nil, wire.Reply{Role: wire.RoleQuorum, Epoch: 6, Position: c.position, Origin: c.origin})
+		reply, err := wire.ParseReply(frame[wire.PrefixBytes:])
+		if w.check(&reply, 2, 3); err != nil || reply.Role != wire.RoleQuorum || (reply.Status != wire.OK) != c.isRefused {
+			t.Errorf("%+v gave %+v: %v", c, reply, err)
+		}
+	}
+}

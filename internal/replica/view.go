@@ -14,7 +14,7 @@ type View struct {
 	AdmitsInHandover, IsPassing bool
 	// LeaseUntil is set on a primary that has replayed all earlier epochs.
 	LeaseUntil Instant
-	// Origin is set on a primary.
+	// Origin is set on a primary, and on a secondary that has learnt that of its last entry.
 	Origin Origin
 	// InterimUntil is set on either side of a handover, while it has every acknowledged write.
 	// That rests on a promise which this node asked for at InterimFrom.
@@ -38,7 +38,7 @@ func (c *Copy) View() View {
 	if v.Primary == 0 && c.ballot.Epoch > c.handed.unannounced {
 		v.Primary = c.election.expected
 	}
-	if v.Leads {
+	if v.Leads || c.origin.epoch == c.log.end().Epoch {
 		v.Origin = c.origin.Origin
 	}
 	if c.serving() {

@@ -247,9 +247,9 @@ func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next)
 	case r.Mode == wire.Secondary:
 		return refuse(wire.TooStale, "this copy has not caught up", Reply)
 	case ticket != 0 && v.Confirmed >= ticket && takesQuorum:
-		reply.Role = wire.RoleQuorum
+		reply.Role, reply.Origin = wire.RoleQuorum, v.wireOrigin()
 	case v.InterimUntil != 0 && asks && takesQuorum:
-		reply.Role, interim = wire.RoleQuorum, true
+		reply.Role, reply.Origin, interim = wire.RoleQuorum, v.wireOrigin(), true
 	case v.InterimUntil != 0 && r.TakesStandIn && v.HandedOver: // the client could reach the successor ahead of the Release
 		return reply, Hold
 	case v.Leads || v.Standing && r.Mode != wire.Quorum:

@@ -186,6 +186,9 @@ func (op *operation) end(reply wire.Reply) (replied bool) {
 	}
 	reply.MayMissConcurrent = reply.MayMissConcurrent || (op.mayMissRacer || op.mayLackHeldBack) && reply.Status == wire.OK
 	op.server.noteAnswer(op.now, op.tardyAt(0))
+	if reply.Role == wire.RoleQuorum && !op.session.namesKeys.Load() { // a version 6 client can't decode it
+		reply.Origin = wire.Origin{}
+	}
 	op.addLimit(&reply)
 	op.noteHeldByOlderClient(&reply)
 	if see := op.server.config.OnAnswer; see != nil {

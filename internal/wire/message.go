@@ -49,8 +49,8 @@ const (
 	cutsBit           = 0x04
 
 	roleBits = cutsBit - 1
-	// primaryWithOrigin stands for RolePrimary in a reply that has an Origin.
-	primaryWithOrigin = 3
+	// primaryWithOrigin stands for RolePrimary in a reply that has an Origin, or for RoleQuorum if the origin's ID has quorumOriginBit.
+	primaryWithOrigin, quorumOriginBit = 3, 1 << 32
 )
 
 var roleNames = [...]string{"primary", "quorum", "secondary"}
@@ -117,7 +117,7 @@ type Reply struct {
 	Epoch       uint64
 	Position    uint64
 	StalenessMs uint32
-	// Origin, of a primary's reply, is that of the entries from its Start to Position.
+	// Origin, of a primary's or a quorum's reply, is that of the entries from its Start to Position.
 	Origin Origin
 	// Congested, with Overloaded, says that the node has too many writes in hand, so that sending fewer would help. With the
 	// outcome of a check's event that came apart from its query, it says that the node has no time to spare.
@@ -144,7 +144,7 @@ type Reply struct {
 // AppendReply appends a whole frame.
 func AppendReply(dst []byte, r Reply) []byte {
 	dst, start := BeginFrame(dst)
-	role, hasOrigin := byte(r.Role), r.Role == RolePrimary && r.Origin.Start != 0
+	role, hasOrigin := byte(r.Role), r.Role != RoleSecondary && r.Origin.Start != 0
 	if hasOrigin {
 		role = primaryWithOrigin
 	}
@@ -182,7 +182,7 @@ func AppendReply(dst []byte, r Reply) []byte {
 		}
 	}
 	if hasOrigin {
-		dst = varint.Append(dst, r.Origin.Start, uint64(r.Origin.ID))
+		dst = varint.Append(dst, r.Origin.Start, uint64(r.Origin.ID)|uint64(r.Role)*quorumOriginBit)
 	}
 	return EndFrame(append(dst, r.Body...), start)
 }
@@ -217,7 +217,8 @@ func ParseReply(message []byte) (Reply, error) {
 		}
 	}
 	if r.Role == primaryWithOrigin {
-		r.Role, r.Origin = RolePrimary, Origin{Start: d.Uvarint(), ID: uint32(d.AtMost(math.MaxUint32))}
+		start, id := d.Uvarint(), d.AtMost(quorumOriginBit|math.MaxUint32)
+		r.Role, r.Origin = Role(id/quorumOriginBit), Origin{Start: start, ID: uint32(id)}
 		if r.Origin.Start == 0 {
 			d.Fail()
 		}
