@@ -72,3 +72,19 @@ Each node's own estimate was not enough. A fleet's client hears from a node twic
 | only each node's estimate | 3.69 | not run |
 | **also that of all nodes** | 3.02 | 3.18 |
 | and the ping at one and a half times, not three | 3.07 | 3.26 |
+
+## The result
+
+These ran the bad day's row `none` on six nodes of one core, with 6,000 checks a second for 8 s, once each, on the Xeon above. The new build also has the other changes of its time, such as answers that a secondary passes on, which explain its lower median.
+
+| build | timeout | loss | p50, ms | p99 | p99.9 | good, % | cores stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0f202fb8 | 2 s | 0.1% | 2.9 | 5.5 | 80 | 99.386 | 0.01 |
+| new | 2 s | none | 2.1 | 6.3 | 86 | 99.263 | 0.60 |
+| | 2 s | 0.1% | 2.1 | 5.5 | 23 | 99.353 | 0.23 |
+| | 2 s | 1% | 2.1 | 5.5 | 7.2 | 99.955 | 0.07 |
+| | 50 ms | 0.1% | 2.0 | 4.2 | 5.5 | 100.000 | 0.39 |
+| | 10 ms | 0.1% | 1.9 | 4.1 | 5.5 | 99.993 | 0.06 |
+
+The run without loss was the worst, so the machine's stalls outweigh loss, and probably explain the next row too. In quiet seconds of other runs, an answer took 1.9 ms at the median, and one that needed a repair 4.6.
+Between 1 and 2% of requests drew a repair, where 0.3% needed one. No fleet was measured with real processes.

@@ -153,7 +153,9 @@ func (ch *channel) planRepairIn(gap time.Duration) {
 }
 
 // repairsFailAfter is how long a read takes to be overdue, and its repair to go unanswered. A later ping would leave no time to ask another copy.
-func (c *Client) repairsFailAfter(n *node) time.Duration { return c.replyTime(n, readOp).Overdue() * 3 / 2 }
+func (c *Client) repairsFailAfter(n *node) time.Duration {
+	return c.replyTime(n, readOp).Overdue() * 3 / 2
+}
 
 // confirmedAt returns when the node last answered a repair by saying that nothing was lost, or zero.
 func (conn *Conn) confirmedAt() flow.Instant {
