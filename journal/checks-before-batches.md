@@ -26,3 +26,14 @@ Sending no repairs to a node that cuts checks changed nothing.
 ## What it costs
 
 A node that is short of time pushes batches back after about 0.6 s of such a surge, and not 1.3. Its answers are flagged while it does.
+
+## On real nodes
+
+Three nodes of one core had 5,400 checks a second, and then 36,000 for 10 s. We took 9,000 for their capacity, without a search. Each build ran once, on a shared Intel Xeon (family 6, model 207).
+
+| | answered in the flood, a second | failed or flagged afterwards |
+| --- | --- | --- |
+| at aa92077c | about 13,000 | 1.9% until the run ended, 10 s later. It had five handovers in the flood. |
+| at 680e9556, with 2.5 cores stolen | about 11,000 | none from the fourth second. It had no handover. |
+
+**The target is missed.** Nearly every answer in the flood has `may_miss_concurrent`, since the held-back attempts are not yet counted, and the flags last for 3 s more. We did not count the answers of each second, or flood a gateway.
