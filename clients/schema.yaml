@@ -1,5 +1,5 @@
 # The schema of the clients' tests.
-fields: {card: string, payee: string, shop: string, price: decimal(2), amount: int, score: float, trusted: bool, cents: {derive: "price % 1"}}
+fields: {card: string, payee: string, shop: string, price: decimal(2), amount: int, score: float, trusted: bool, listing: string, cents: {derive: "price % 1"}}
 entities:
   card:
     key: card
@@ -14,7 +14,11 @@ entities:
       latest: {sequence: {fields: [price, shop], limit: 5}, keep: 1h}
       daily:  {counter: {}, keep: 2d, bucket: 15m}
       payees: {distinct: {of: payee, list: 5}, keep: 1h, bucket: 1s}
+      listed: {table: {fields: [shop], delete: {listing: remove}}, where: {listing: [add, remove]}}
 checks:
+  blocklist:
+    listed:  {ask: card.listed}
+    decline: {expr: "listed.time != null"}
   ring:
     cents:        {expr: "event.cents"}
     today:        {ask: card.daily, since: day, zone: Asia/Kolkata}

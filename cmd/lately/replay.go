@@ -17,6 +17,7 @@ import (
 type replayCommand struct {
 	options          replay.Options
 	schemaPath, save string
+	loads            []replayLoad
 }
 
 func newReplayCommand() *cobra.Command {
@@ -41,6 +42,11 @@ given it. The files need not be sorted, nor fit in memory.`,
 	flags.StringVar(&c.options.Arrival, "arrival", "", "replay in the order, and at the times, of this `COLUMN`; late events are then rejected as they were live")
 	flags.StringVar(&c.options.Sent, "sent", "", "with --arrival: judge lateness by this `COLUMN`, the time at which an event reached its stream; give time for imported events")
 	flags.Var(timeFlag{&c.options.Since}, "since", "state that the files have every event that arrived from this `TIME` on (default: each kind's first event)")
+	flags.Func("load", "give a table a `SNAPSHOT`, as lately load did: "+replayLoadForm, func(text string) error {
+		l, err := parseReplayLoad(text)
+		c.loads = append(c.loads, l)
+		return err
+	})
 	flags.StringVar(&c.save, "save", "first", "the live check's `MODE`: with first or after an event counts in its own values, and with no it doesn't")
 	flags.BoolVar(&c.options.SkipBad, "skip-bad-rows", false, "leave out the rows that can't be read, instead of failing")
 	flags.StringVar(&c.options.TempDir, "temp-dir", "", "sort in this `DIR` (default: that of the output)")
@@ -70,16 +76,14 @@ func (c *replayCommand) run(cmd *cobra.Command, paths []string) error {
 		return err
 	}
 	c.options.Sources = sources
+	releaseLoads, err := c.openLoads()
+	defer releaseLoads()
+	if err != nil {
+		return err
+	}
 
 	var line *display.ProgressLine
-	bad := 0
-	c.options.OnNote = func(source, note string) { line.Printf("%s: note: %s\n", source, note) }
-	c.options.OnBadRow = func(source string, number int, cause error) {
-		bad++
-		if bad <= shownBadRows {
-			line.Printf("%s: line %d: %v\n", source, number, cause)
-		}
-	}
+	c.options.OnNote, c.options.OnBadRow = printNotes(func() *display.ProgressLine { return line })
 	job, err := replay.New(c.options)
 	if err != nil {
 		return err

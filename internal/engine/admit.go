@@ -11,6 +11,7 @@ import (
 type batchState struct {
 	kind     codec.Kind
 	chunk    codec.ChunkHeader // of an import
+	table    *object           // of a load
 	stream   streamCommand
 	refused  bool // all its updates get refusal
 	refusal  codec.Outcome
@@ -36,6 +37,9 @@ func (b *batchState) open(shard *Shard, h *batchHeader) {
 		b.refusal = codec.Overloaded
 	case b.kind == codec.KindLive:
 		b.refused, st.wroteAt = false, st.stamp
+	case b.kind == codec.KindImport && b.chunk.Mode == codec.Loading:
+		b.refusal = b.openRows(st)
+		b.refused = b.refusal != codec.Saved
 	case b.kind == codec.KindStream:
 		b.refusal = b.stream.open(st, h.extras.progress, h.count)
 		b.refused, st.wroteAt = b.refusal != codec.Saved, st.stamp

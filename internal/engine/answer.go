@@ -15,6 +15,8 @@ func (o *object) canAnswer(ask *codec.Ask) bool {
 	switch {
 	case !ask.Since && ask.Span > o.keep:
 		return false
+	case o.isTable:
+		return ask.Op == codec.OpItems && ask.Last == 1 && ask.End == 0 && ask.Skip == 0
 	case ask.Op == codec.OpItems:
 		return o.content == tree.HoldsItems || (o.List > 0 && !ask.All && ask.End == 0)
 	case ask.Op == codec.OpReduce:
@@ -86,7 +88,10 @@ func (st *store) answer(dst []byte, v *view) []byte {
 		v.until = o.floor(ask.Until(v.now))
 		dst = codec.AppendUntil(dst, v.until)
 	}
-	gap := st.gap(st.selectObject(v, o, from), from)
+	if st.selectObject(v, o, from); o.isTable {
+		return st.appendRow(dst, v)
+	}
+	gap := st.gap(v, from)
 	var (
 		form  codec.Form
 		value int64

@@ -16,7 +16,7 @@ type restore struct {
 // isBookkeeping reports whether a kind of command is frequent, removes no data and holds no key.
 func isBookkeeping(kind codec.Kind) bool {
 	return kind.FromConsumer() || kind.IsConsumersNote() && kind != codec.KindMarkRejected || kind == codec.KindChangeRoster || kind == codec.KindNotePending ||
-		kind == codec.KindBackedUp || kind == codec.KindImportStep
+		kind == codec.KindBackedUp || kind == codec.KindImportStep || kind == codec.KindLoad
 }
 
 // control applies a command that is no batch.
@@ -107,6 +107,8 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.block(&c.Blocking)
 	case c.Kind == codec.KindImportStep:
 		return st.applyImportStep(&c.ImportStep)
+	case c.Kind == codec.KindLoad:
+		return st.applyLoadStep(&c.LoadStep)
 	case c.Kind == codec.KindRepair:
 		return st.applyRepair(&c.Step)
 	default:

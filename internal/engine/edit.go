@@ -20,7 +20,7 @@ func (st *recordState) adoptFor(key []byte, o *object) {
 // viewOf returns all of an entity's object that has not expired. It is good until the next change. It may adopt the entity, so a
 // read must call it only on a workspace.
 func (st *recordState) viewOf(key []byte, o *object) view {
-	v := view{object: o, key: key, now: st.stamp, from: o.horizon(st.stamp)}
+	v := view{object: o, key: key, now: st.stamp, from: max(o.horizon(st.stamp), st.replacedAsOf(o))}
 	if w := st.disk.workspace; w != nil {
 		v.record, v.trees = w.holding(o)
 	} else {

@@ -28,6 +28,7 @@ func (s *Shard) Gaps(now int64) []Gap {
 	}
 	list := gapList{st: s.store, now: max(now, s.store.stamp)}
 	list.addLags()
+	list.addTables()
 	if s.store.allCompleteFrom > 0 {
 		list.addHistories()
 		list.addLosses()
@@ -65,7 +66,7 @@ func (l *gapList) add(cause codec.Cause, like Gap, touches func(*object) bool) {
 		}
 		p := cause.Period
 		if !o.FirstSeen {
-			p.From = max(p.From, o.horizon(l.now))
+			p.From = max(p.From, l.st.eventsMatterFrom(o, l.now))
 		}
 		if p.Empty() {
 			continue
@@ -104,7 +105,7 @@ func (l *gapList) addLags() {
 
 func (l *gapList) addHistories() {
 	for _, o := range l.st.objects {
-		if h := l.st.history(o); h.completeFrom > 0 {
+		if h := l.st.history(o); h.completeFrom > 0 && (!o.isTable || h.gap != codec.GapAdded) {
 			l.add(h.cause(), Gap{AllEntities: true, NeedsCure: true}, func(other *object) bool { return other == o })
 		}
 	}

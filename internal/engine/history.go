@@ -26,6 +26,7 @@ type history struct {
 	orphans codec.Period // spans the expired sightings that were imported and extended nothing
 
 	lateFirsts lateFirsts
+	loads      *codec.Loads // of a table; nil before its first
 }
 
 func (h *history) cause() codec.Cause {

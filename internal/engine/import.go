@@ -116,6 +116,9 @@ func (st *store) describeChunk(dst, name []byte) []byte {
 
 func (b *batchState) applyImported(st *store, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
 	c := &b.chunk
+	if c.Mode == codec.Loading {
+		return b.saveRow(st, u, s)
+	}
 	if b.repeated {
 		return st.outcomeAgain(c, u)
 	}

@@ -139,7 +139,7 @@ func (in *input) parse(r *codec.Reader) {
 
 func (o *object) validCells(cells []byte) bool {
 	at := 0
-	for n := len(o.Columns); n > 0 && at < len(cells); n-- {
+	for n := len(o.Columns) + int(oneIf(o.isTable)); n > 0 && at < len(cells); n-- {
 		head := uint64(cells[at])
 		at++
 		if head >= 0x80 {

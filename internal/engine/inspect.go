@@ -46,7 +46,7 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 	case q.Kind == codec.InspectStreams:
 		streams := st.describeStreams(now)
 		if len(q.Batch) > 0 {
-			streams.UnblockedBefore = max(st.cutoffs.unblockedBefore, st.olderErasuresEnd())
+			streams.UnblockedBefore = st.unblockedBefore()
 		}
 		streams.Declares = string(q.Batch) == codec.WithDeclarations
 		return streams.AppendTo(dst), nil
@@ -59,6 +59,8 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 		return append(append(dst, 0), st.tallies[key.PartitionRef()]...), nil
 	case q.Kind == codec.InspectImport:
 		return st.describeImport(dst, q.Key), nil
+	case q.Kind == codec.InspectTable:
+		return st.describeTable(dst, q.InspectedTable(), now)
 	case q.Kind == codec.InspectChunk:
 		return st.describeChunk(dst, q.Key), nil
 	case q.Kind == codec.InspectHasEvents:
@@ -82,7 +84,7 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 	case q.Kind == codec.InspectIDs:
 		return st.tryUpdates(dst, q.Batch, st.tryLateUpdate)
 	case q.Kind == codec.InspectContents, q.Kind == codec.InspectRuns:
-		l := &lister{gapState: &st.gapState, pages: pages, period: q.Period, longRuns: q.Kind == codec.InspectRuns}
+		l := &lister{gapState: &st.gapState, pages: pages, period: q.Period, longRuns: q.Kind == codec.InspectRuns, skipsTables: true}
 		return l.listEntities(dst, &q, l.listRecord)
 	case q.Kind == codec.InspectDoubts:
 		return st.listDoubts(&q).AppendTo(dst), nil
@@ -126,7 +128,7 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 		}
 	}
 	for _, o := range st.objects {
-		if before := st.history(o).completeFrom; before > 0 {
+		if before := st.history(o).completeFrom; before > 0 && o.TakesEvents() {
 			l.Lacking[codec.ObjectRef{Entity: o.entity, Object: o.ID}] = before
 		}
 	}
@@ -259,9 +261,11 @@ type lister struct {
 	*gapState
 	period   codec.Period
 	longRuns bool // as in codec.InspectRuns
-	mentions codec.Mentions
-	parts    []codec.Part
-	work     int
+	// skipsTables is for a repair, which removes no row.
+	skipsTables bool
+	mentions    codec.Mentions
+	parts       []codec.Part
+	work        int
 	// Where it is:
 	hash   hashing.KeyHash
 	object int
@@ -361,7 +365,7 @@ func (l *lister) listRecord(record block.Block) (done bool) {
 	for ; l.object < len(e.objects); l.object, l.row = l.object+1, 0 {
 		o := &e.objects[l.object]
 		record, trees := l.holding(record, o)
-		if record == nil {
+		if record == nil || o.isTable && l.skipsTables {
 			continue
 		}
 		if s := record.Overflow(o.ID); l.rules >= codec.RulesV4 && s.Exists() && codec.LoadTime(record[s.Start:]) >= l.period.From {

@@ -108,7 +108,7 @@ func (st *gapState) markableTimes() codec.Period {
 func (st *gapState) longestHorizon() int64 {
 	earliest := st.stamp
 	for _, o := range st.objects {
-		earliest = min(earliest, o.horizon(st.stamp))
+		earliest = min(earliest, st.eventsMatterFrom(o, st.stamp))
 	}
 	return earliest
 }

@@ -37,6 +37,7 @@ type object struct {
 	ordinal   int          // among all of the schema's objects
 	parts     []object     // the hidden objects that it takes to answer for this one
 	hidden    bool
+	isTable   bool  // see tables.go
 	number    uint8 // its index among the entity's objects
 	unit      int64 // of the times in its rows, in ms
 
@@ -110,7 +111,7 @@ func (e *entity) numberObjects() {
 }
 
 func newObject(entity schema.EntityID, slot *codec.Slot) object {
-	o := object{Slot: slot, entity: entity, inputKind: inputKindOf(slot), unit: slot.Bucket}
+	o := object{Slot: slot, entity: entity, inputKind: inputKindOf(slot), unit: slot.Bucket, isTable: slot.Table != nil}
 	switch {
 	case slot.Kind == schema.Sequence || slot.FirstSeen:
 		o.unit = 1
@@ -134,7 +135,7 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 	o.keep, o.bucket = slot.Keep, slot.Bucket
 	o.tag = block.TagOf(slot.ID, block.FormTree)
 	for i, column := range slot.Columns {
-		if column.Type == schema.String {
+		if column.Type == schema.String && !o.isTable { // one row repeats nothing
 			o.textColumns |= 1 << i
 		}
 	}
@@ -143,12 +144,12 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 
 // storesLike reports whether the bytes of an earlier version of the object mean the same to this one.
 func (o *object) storesLike(old *object) bool {
-	return old.inputKind == o.inputKind && old.fold == o.fold && old.Bucket == o.Bucket && old.unit == o.unit
+	return old.inputKind == o.inputKind && old.fold == o.fold && old.Bucket == o.Bucket && old.unit == o.unit && old.isTable == o.isTable
 }
 
 // idempotent reports whether the object is the same after taking an event twice.
 func (o *object) idempotent() bool {
-	return o.Kind == schema.Distinct || o.Kind == schema.Min || o.Kind == schema.Max || o.isList()
+	return o.Kind == schema.Distinct || o.Kind == schema.Min || o.Kind == schema.Max || o.isList() || o.isTable
 }
 
 // floor rounds a time down to the object's bucket.

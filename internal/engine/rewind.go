@@ -27,6 +27,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 			st.markIncomplete(o, h, lostBefore, codec.GapRewind)
 		}
 	}
+	st.rewindTables(present)
 	st.rewindGaps(stamp, present)
 	if st.rules >= codec.RulesV4 {
 		st.doubtRetries(stamp)

@@ -31,7 +31,7 @@ func (st *store) canFollow(next *parsedSchema) bool {
 func (st *store) setSchema(text []byte) codec.Outcome {
 	next := st.shared.parseSchema(text)
 	switch {
-	case next == nil, st.rules < codec.RulesV5 && next.schema.UsesDisk():
+	case next == nil, st.rules < codec.RulesV5 && next.schema.UsesDisk(), st.rules < codec.RulesV7 && next.schema.HasTables():
 		return codec.Invalid
 	case st.parsedSchema == nil:
 	case next.schema.Version <= st.schema.Version:

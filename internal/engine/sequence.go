@@ -13,7 +13,7 @@ import (
 // retained returns how many items a sequence keeps. Answers hold its limit at most. The one item past that is there
 // for its time, which tells whether a window had more.
 func (st *recordState) retained(o *object) int {
-	if st.rules < codec.RulesV2 {
+	if st.rules < codec.RulesV2 || o.isTable {
 		return o.Limit
 	}
 	return o.Limit + 1
@@ -33,6 +33,10 @@ func (st *recordState) cutOff(limit, items int, from int64) bool {
 // addToRun adds an item to the inline sequence in ed. That may hold an eighth more than it retains, so that one drop
 // serves several writes. The surplus is always its oldest items, and no answer or digest includes them.
 func (st *recordState) addToRun(o *object, ed *block.Editor, cells []byte, time int64) {
+	if o.isTable {
+		st.setRow(o, ed, cells, time)
+		return
+	}
 	keep := st.retained(o)
 	if ed.Start < ed.End && arena.MemOf(ed.Block).Uint16(ed.Start) >= keep+(keep+7)>>3 {
 		run.DropItems(ed, keep, o.horizon(st.stamp))
@@ -42,6 +46,9 @@ func (st *recordState) addToRun(o *object, ed *block.Editor, cells []byte, time 
 
 // addToRuns is addToRun for a tree.
 func (st *recordState) addToRuns(o *object, t *tree.Tree, in *input, time int64) {
+	if o.isTable && !o.takesVersion(st.runOfLargeRow(t), in.cells, time) {
+		return
+	}
 	st.placeItem(o, t, in, time)
 	st.dropOldestItems(o, t, st.retained(o))
 }

@@ -141,7 +141,7 @@ func (st *store) appendState(dst []byte) []byte {
 			dst = h.lateFirsts.appendTo(dst)
 		}
 	}
-	return dst
+	return st.appendLoads(dst)
 }
 
 // readState changes nothing unless the whole item is valid.
@@ -220,6 +220,7 @@ func (st *store) decodeState(r *codec.Reader, format codec.Rules) {
 	for i := range st.histories {
 		st.readHistory(&st.histories[i], r, format)
 	}
+	st.readLoads(r)
 }
 
 // appendPast appends the ledgers and the state of repairs, which RulesV2 added.

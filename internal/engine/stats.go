@@ -25,6 +25,8 @@ type ObjectStats struct {
 	Bytes          int64
 	// LastSaved is when an event that was not history last counted in it, or 0 if none has since the shard was loaded.
 	LastSaved int64
+	// LoadedAsOf is the time of the newest snapshot that a table has all of, or 0.
+	LoadedAsOf int64
 }
 
 // objectUsage is what a shard keeps for ObjectStats. It is in no checkpoint and no digest.
@@ -76,6 +78,7 @@ func (s *Shard) Stats() Stats {
 		if !o.hidden {
 			stats.Objects = append(stats.Objects, ObjectStats{
 				Entity: st.entity(o.entity).Name, Object: cmp.Or(o.Name, "(seen)"), Bytes: st.sizeOf(o), LastSaved: st.usage[o.ordinal].lastSaved,
+				LoadedAsOf: st.loadsOf(o).LoadedAsOf,
 			})
 		}
 	}

@@ -133,7 +133,7 @@ func (c collector) collectShards(s scrape) {
 	s.counter("lately_updates_total", "Updates acknowledged, of one entity each.", updates)
 
 	var ids, idBytes, entities, newest, unmerged int64
-	byObject, lastSaved := map[[2]string]int64{}, map[[2]string]int64{}
+	byObject, lastSaved, loaded := map[[2]string]int64{}, map[[2]string]int64{}, map[[2]string]int64{}
 	var backedUp int64
 	c.node.eachView(func(_ shardmap.ShardID, v *replicaset.View) {
 		if v.Machine.Shard != nil {
@@ -145,11 +145,17 @@ func (c collector) collectShards(s scrape) {
 				name := [2]string{o.Entity, o.Object}
 				byObject[name] += o.Bytes
 				lastSaved[name] = max(lastSaved[name], o.LastSaved)
+				if oldest, found := loaded[name]; !found || o.LoadedAsOf < oldest {
+					loaded[name] = o.LoadedAsOf
+				}
 			}
 		}
 	})
 	for name, bytes := range byObject {
 		s.gauge("lately_object_memory_bytes", "Bytes that an object holds, over all entities.", float64(bytes), "entity", name[0], "object", name[1])
+		if at := loaded[name]; at > 0 {
+			s.gauge("lately_table_snapshot_timestamp_seconds", "Time of the newest snapshot that a table has all of.", float64(at)/1000, "entity", name[0], "object", name[1])
+		}
 		if at := lastSaved[name]; at > 0 {
 			s.gauge("lately_object_saved_timestamp_seconds", "When a live event last counted in an object.", float64(at)/1000, "entity", name[0], "object", name[1])
 		}

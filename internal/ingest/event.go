@@ -194,7 +194,7 @@ var (
 )
 
 func (b *builder) id() (string, error) {
-	if b.MakeIDs {
+	if len(b.idSlots) == 0 {
 		return placeholderID, nil
 	}
 	if slices.ContainsFunc(b.idSlots, b.unavailable.has) {
@@ -226,6 +226,9 @@ func (b *builder) id() (string, error) {
 }
 
 func (b *builder) time() (time.Time, error) {
+	if b.isOfSnapshot() {
+		return b.SnapshotAsOf, nil
+	}
 	in := &b.inputs[b.timeSlots[0]]
 	if b.dateSlot != noSlot && !b.inputs[b.dateSlot].IsAbsent() && isTimeOfDay(in.Text()) {
 		in = joinTime(&b.inputs[b.dateSlot], in)

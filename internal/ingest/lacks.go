@@ -18,7 +18,8 @@ import (
 // kinds out. A record lacks a value if it has no column for it. Mapping.Absent explains a lack. nulls.go has the rule for nulls.
 //
 // A sequence that takes the record needs its items' fields, except one that other objects need only from other records. Or else
-// logins would need --absent amount, which would also hide a rename among payments.
+// logins would need --absent amount, which would also hide a rename among payments. A table needs the fields of its `delete` too,
+// and none from a record that deletes.
 
 // ChangeMark is the name by which Mapping.Absent explains records that have no connector's mark.
 const ChangeMark = "__op"
@@ -102,11 +103,12 @@ func (s valueSet) overlaps(other valueSet) bool {
 type fedObject struct {
 	entity schema.EntityID
 	id     schema.ObjectID
-	tests  schema.Where // that the key exists, then its own conditions, then that the input exists
-	slots  [][]int      // of each test's field, or of the sources of a derived one
-	key    []int        // the slots of its entity's key
-	shown  []int        // the slots of a sequence's items' fields
-	needs  valueSet     // slots, and all the values that aren't fields
+	tests  schema.Where  // that the key exists, then its own conditions, then that the input exists
+	slots  [][]int       // of each test's field, or of the sources of a derived one
+	key    []int         // the slots of its entity's key
+	table  *schema.Table // nil unless it is one
+	shown  []int         // the slots of a sequence's items' fields
+	needs  valueSet      // slots, and all the values that aren't fields
 }
 
 // addNeeds lists the values and the objects that need them. It follows the slots of the fields and of the ID, and a value has
@@ -145,10 +147,10 @@ func hashSettings(settings ...[]string) uint64 { return xxh3.HashString(fmt.Spri
 func (p *plan) markValue() int { return len(p.values) - 1 }
 
 func (p *plan) addObject(entity *schema.Entity, object *schema.Object) {
-	if len(p.Objects) > 0 && !slices.Contains(p.Objects, object.ID) {
+	if len(p.Objects) > 0 && !slices.Contains(p.Objects, object.ID) || !object.TakesEvents() {
 		return
 	}
-	o := fedObject{entity: entity.ID, id: object.ID, needs: p.newValueSet()}
+	o := fedObject{entity: entity.ID, id: object.ID, table: object.Table, needs: p.newValueSet()}
 	for _, field := range entity.Key {
 		o.tests = append(o.tests, schema.Condition{Field: field, Op: schema.Exists})
 	}
@@ -165,6 +167,9 @@ func (p *plan) addObject(entity *schema.Entity, object *schema.Object) {
 	}
 	o.key = slices.Concat(o.slots[:len(entity.Key)]...)
 	tested, shown := slices.Concat(o.slots...), p.schema.Sources(object.Fields...)
+	for _, test := range object.DeleteConditions() {
+		shown = append(shown, p.schema.Sources(test.Field)...)
+	}
 	for i, field := range p.schema.Fields {
 		s := &p.slots[i]
 		if slices.Contains(tested, i) {
@@ -217,7 +222,7 @@ func (b *builder) findLacks(row schema.Row, hasColumn, mayHaveMoved func(slot in
 	}
 	ofTests := b.lacks
 	for i := range b.objects {
-		if o := &b.objects[i]; len(o.shown) > 0 && o.tests.Matches(row) {
+		if o := &b.objects[i]; len(o.shown) > 0 && o.tests.Matches(row) && (o.table == nil || !o.table.Deletes(row)) {
 			b.lacks = b.appendItemLacks(b.lacks, o, ofTests)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v4"
@@ -69,12 +70,15 @@ type Mapping struct {
 	// BesideOtherImports says that other commands may save the same rows' earlier or later changes.
 	BesideOtherImports bool `yaml:"-"`
 
+	// SnapshotAsOf, unless zero, says that the records are a table's rows as of that time. See snapshot.go.
+	SnapshotAsOf time.Time `yaml:"-"`
+
 	file *Mapping // what --mapping read
 }
 
 // AddFlags declares a flag for each setting, and --mapping for a file of them.
 func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
-	flags.Func("mapping", "take the settings for reading events from this YAML `FILE`; flags add to it", m.readFile)
+	flags.Func("mapping", "take the settings for reading events from this YAML `FILE`; flags add to it", m.ReadFile)
 	flags.Func("rename", "read a column, or a path such as actor.id, as a field: `COLUMN=FIELD`", addPairs(&m.Rename))
 	flags.StringSliceVar(&m.Flatten, "flatten", nil, "read the members of the object at this `PATH` as if they were at the top")
 	flags.Func("set", "give every event this value: `FIELD=VALUE`", addPairs(&m.Set))
@@ -127,7 +131,8 @@ func addPairs(pairs *map[string]string) func(string) error {
 // noBreakSpaceAtKey matches one in a line's indentation, or at the colon of its first key. YAML takes it for a letter.
 var noBreakSpaceAtKey = regexp.MustCompile(`(?m)^( *\x{a0}|[\w .-]*(\x{a0}:|:\x{a0}))`)
 
-func (m *Mapping) readFile(path string) error {
+// ReadFile takes settings from a YAML file.
+func (m *Mapping) ReadFile(path string) error {
 	if m.file != nil {
 		return errors.New("only one mapping file can be given")
 	}

@@ -133,7 +133,7 @@ func TestFlagsAddToAMappingFile(t *testing.T) {
 		"time-format: %d.%m.%Y\n":                    "needs quotes",
 	} {
 		write(text)
-		if err := new(Mapping).readFile(path); err == nil || !strings.Contains(err.Error(), want) {
+		if err := new(Mapping).ReadFile(path); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v", text, err)
 		}
 	}

@@ -22,6 +22,7 @@ type plan struct {
 	slots     []slot // the schema's fields in their order, then the ID's parts, the time's parts, the date, earlierSlots, and dropped fields
 	idSlots   []int  // empty with MakeIDs
 	timeSlots []int
+	keySlots  []int // only of a snapshot, which has no idSlots
 	folders   []folderValue
 	dateSlot  int // of a column named date, which completes a bare time of day; noSlot with TimeFrom
 
@@ -105,7 +106,7 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 			}
 		}
 	}
-	if !p.MakeIDs {
+	if !p.MakeIDs && !p.isOfSnapshot() {
 		p.idSlots = p.addParts("id", p.IDFrom)
 	}
 	for n, i := range p.idSlots {
@@ -118,13 +119,21 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 	if err := p.addKinds(); err != nil {
 		return nil, err
 	}
+	if p.isOfSnapshot() {
+		err = p.addSnapshotSlots()
+	} else {
+		p.addTimeSlots()
+	}
+	p.addEarlierSlots()
+	p.addDroppedSlots()
+	return p, err
+}
+
+func (p *plan) addTimeSlots() {
 	p.timeSlots = p.addParts("time", p.TimeFrom)
 	if len(p.TimeFrom) == 0 {
 		p.dateSlot = p.addSlot("date", schema.String, nil)
 	}
-	p.addEarlierSlots()
-	p.addDroppedSlots()
-	return p, nil
 }
 
 func isKeyOrMember(s *schema.Schema, field schema.FieldID) bool {
@@ -155,7 +164,11 @@ func (p *plan) check() error {
 		{"--zero-is-null", p.ZeroIsNull, []string{"id"}},
 	} {
 		for _, name := range setting.fields {
-			if !p.knowsField(name) && !slices.Contains(setting.and, name) {
+			switch {
+			case p.knowsField(name) || slices.Contains(setting.and, name):
+			case p.isOfSnapshot():
+				return fmt.Errorf("%s: neither the table nor its key has a field %s", setting.flag, api.Quote(name))
+			default:
 				return fmt.Errorf("%s: the schema has no field %s", setting.flag, api.Quote(name))
 			}
 		}

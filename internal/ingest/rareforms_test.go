@@ -36,7 +36,7 @@ func TestANoBreakSpaceInAMappingFileIsNamed(t *testing.T) {
 		if err := os.WriteFile(path, []byte("absent: [amount]\n"+line+"\n"), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if err := new(Mapping).readFile(path); (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "no-break space") {
+		if err := new(Mapping).ReadFile(path); (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "no-break space") {
 			t.Errorf("%q: got %v", line, err)
 		}
 	}

@@ -159,7 +159,7 @@ func (s *survey) add(p *plan, batch *survey) {
 // absent lists the fields that have neither a column nor a constant.
 func (s *survey) absent(p *plan) (fields []string) {
 	for i, field := range p.schema.Fields {
-		if !s.named[i] && !p.slots[i].inFolder && p.slots[i].constant.IsAbsent() {
+		if !s.named[i] && !p.slots[i].inFolder && p.slots[i].constant.IsAbsent() && (p.slots[i].isUsed || !p.isOfSnapshot()) {
 			fields = append(fields, field.Name)
 		}
 	}
@@ -178,7 +178,9 @@ func (s *survey) missing(p *plan) (fields []string) {
 
 // notes lists what is odd about the data. subject begins a sentence about it, as "the file has".
 func (s *survey) notes(p *plan, subject string) (notes []string) {
-	if len(s.ignored) > 0 {
+	if len(s.ignored) > 0 && p.isOfSnapshot() {
+		notes = append(notes, "columns that the table doesn't have are ignored: "+quoteAll(s.ignored))
+	} else if len(s.ignored) > 0 {
 		notes = append(notes, "columns that the schema doesn't declare are ignored: "+quoteAll(s.ignored))
 	}
 	absent := s.absent(p)
@@ -217,6 +219,9 @@ func (s *survey) checkNamed(p *plan) error {
 		if slot := &p.slots[i]; len(slot.columns) > 0 && !s.named[i] && !slot.inFolder && (slot.field == nil || !slices.Contains(p.Absent, slot.name)) {
 			return fmt.Errorf("%s: the file has no column %s%s", p.flagFor(slot), quoteAll(slot.columns), others)
 		}
+	}
+	if p.isOfSnapshot() {
+		return s.checkKeyNamed(p, others)
 	}
 	const (
 		adviceOnID   = "name the column of IDs, as --rename COLUMN=id, or make them, with --id-from COLUMNS or --make-ids"

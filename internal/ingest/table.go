@@ -28,7 +28,7 @@ func readHeader(line, newline string, p *plan) *table {
 	for _, separator := range []byte(separators) {
 		t := &table{dialect: dialect{separator: separator, newline: newline, backslashes: p.BackslashEscapes}, origin: csvCell}
 		cells, _, err := t.split(strings.TrimPrefix(line, byteOrderMark), nil)
-		if err != nil || len(cells) < 2 {
+		if err != nil || len(cells) < 2 && !p.isOfSnapshot() {
 			continue
 		}
 		var names []string
@@ -49,6 +49,9 @@ func readHeader(line, newline string, p *plan) *table {
 
 // isComplete reports whether the header has an ID, a time, and something more than a title line could have by chance.
 func (t *table) isComplete(p *plan) bool {
+	if p.isOfSnapshot() {
+		return t.hasAll(p.keySlots)
+	}
 	return t.hasAll(p.idSlots) && t.hasAll(p.timeSlots) && t.found() > 1
 }
 
@@ -73,7 +76,7 @@ func (t *table) readRecord(w *worker, text string, line int) (size int) {
 	var err error
 	w.cells, size, err = t.split(text, w.cells[:0])
 	text = text[:size]
-	if err == nil && t.isBlankOrHeader(w.cells, t.source[w.timeSlots[0]]) {
+	if err == nil && t.isBlankOrHeader(w.cells, t.source[w.anchorSlot()]) {
 		return size
 	}
 	if err == nil && len(w.cells) != t.width {
@@ -89,7 +92,7 @@ func (t *table) readRecord(w *worker, text string, line int) (size int) {
 	case err != nil:
 		w.addUnreadable(line, t.withFolders(w.plan, text, nil), err)
 	}
-	if w.fatal == nil && t.isOtherHeader(w.cells, t.source[w.timeSlots[0]]) {
+	if w.fatal == nil && t.isOtherHeader(w.cells, t.source[w.anchorSlot()]) {
 		w.fatal = fmt.Errorf("line %d is a header with other columns than the first: read the parts of this file separately", line)
 	}
 	return size
@@ -155,12 +158,11 @@ func needsQuotes(text string) bool {
 	return text == "" || text != trimPadding(text) || marksMissing(text) || strings.ContainsAny(text, "\t\r\n\"\\")
 }
 
-// checkTitles refuses a row among the lines above the header, as sorting a file leaves there. A title has no time in that column.
+// checkTitles refuses a row among the lines above the header, as sorting a file leaves there.
 func (t *table) checkTitles(above string, p *plan) error {
 	for line := 1; above != ""; line++ {
 		cells, size, err := t.split(above, nil)
-		filled := len(slices.DeleteFunc(slices.Clone(cells), func(c cell) bool { return c.text == "" }))
-		if err == nil && len(cells) == t.width && filled >= 2 && strings.ContainsAny(cells[t.source[p.timeSlots[0]]].text, "0123456789") {
+		if err == nil && len(cells) == t.width && t.looksLikeRow(cells, p) {
 			return fmt.Errorf("line %d looks like a row, but is above the header: move the header to the top, or remove that line if it is a title", line)
 		}
 		above = above[size:]
@@ -169,19 +171,19 @@ func (t *table) checkTitles(above string, p *plan) error {
 }
 
 // isBlankOrHeader spots rows of bare separators, and the headers inside files that were joined with cat.
-func (t *table) isBlankOrHeader(cells []cell, timeColumn int) bool {
-	if len(cells) == t.width && cells[timeColumn].text != "" {
-		return isName(cells[timeColumn], t.all[timeColumn]) && slices.EqualFunc(cells, t.all, isName)
+func (t *table) isBlankOrHeader(cells []cell, anchor int) bool {
+	if len(cells) == t.width && cells[anchor].text != "" {
+		return isName(cells[anchor], t.all[anchor]) && slices.EqualFunc(cells, t.all, isName)
 	}
 	return !slices.ContainsFunc(cells, func(c cell) bool { return c.text != "" })
 }
 
 // isOtherHeader spots a header after which values would land in the wrong fields.
-func (t *table) isOtherHeader(cells []cell, timeColumn int) bool {
+func (t *table) isOtherHeader(cells []cell, anchor int) bool {
 	has := func(c column) bool {
 		return c.name != "" && slices.ContainsFunc(cells, func(other cell) bool { return isName(other, c) })
 	}
-	return has(t.all[timeColumn]) && (slices.ContainsFunc(t.all[:timeColumn], has) || slices.ContainsFunc(t.all[timeColumn+1:], has))
+	return has(t.all[anchor]) && (slices.ContainsFunc(t.all[:anchor], has) || slices.ContainsFunc(t.all[anchor+1:], has))
 }
 
 func isName(c cell, of column) bool {

@@ -153,6 +153,8 @@ func (c *checkCompiler) compileQuestion(i int) {
 		}
 	case value.Seen != "":
 		result.Type.Kind = expr.Time
+	case object.Table != nil:
+		result.Columns, result.MaxItems = c.schema.columns(object.Fields...), 1
 	case object.Kind == Sequence:
 		result.Columns, result.MaxItems = c.schema.columns(object.Fields...), value.Last
 	case value.Last > 0:

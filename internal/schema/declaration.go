@@ -91,7 +91,7 @@ func (d Declaration) MayFeed(s *Schema, e *Entity, o *Object) bool {
 			return false
 		}
 	}
-	return true
+	return o.TakesEvents()
 }
 
 // FedObjects names the objects for which MayFeed holds.

@@ -237,6 +237,9 @@ func (e *evolution) evolveEntity(entity Entity) Entity {
 
 func (e *evolution) evolveObject(what string, was, object *Object) {
 	object.Input, object.Fields, object.Where = e.field(object.Input), e.fields(object.Fields), e.where(object.Where)
+	if object.Table != nil {
+		object.Table = &Table{Delete: e.where(object.Table.Delete)}
+	}
 	if was == nil {
 		e.next.LastObject++
 		object.ID, object.AddedIn = e.next.LastObject, e.next.Version

@@ -86,6 +86,9 @@ func formatStore(onDisk bool) string {
 }
 
 func (s *Schema) formatObject(o *Object) string {
+	if o.Table != nil {
+		return s.formatTable(o)
+	}
 	var kind string
 	input := s.formatFields([]FieldID{o.Input})
 	switch o.Kind {
@@ -115,9 +118,11 @@ func (s *Schema) formatObject(o *Object) string {
 	return text + formatStore(o.OnDisk) + "}"
 }
 
-// formatWhere returns ", where: {...}", or nothing. It sorts fields and values, so that conditions which differ only
+func (s *Schema) formatWhere(where Where) string { return s.formatConditions("where", where) }
+
+// formatConditions returns ", SETTING: {...}", or nothing. It sorts fields and values, so that conditions which differ only
 // in their order give the same text.
-func (s *Schema) formatWhere(where Where) string {
+func (s *Schema) formatConditions(setting string, where Where) string {
 	if len(where) == 0 {
 		return ""
 	}
@@ -136,7 +141,7 @@ func (s *Schema) formatWhere(where Where) string {
 		entries = append(entries, s.FieldByID(first.Field).Name+": "+test)
 	}
 	slices.Sort(entries)
-	return ", where: {" + strings.Join(entries, ", ") + "}"
+	return ", " + setting + ": {" + strings.Join(entries, ", ") + "}"
 }
 
 func (s *Schema) formatTest(c Condition) string {

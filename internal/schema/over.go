@@ -29,8 +29,10 @@ type Hop struct {
 	Value, List int
 	Key         []string // the fields of the list's items that hold a member's key
 	// Columns are those of the list. The Reduction takes a row for each member, with its answer and then these.
-	Columns   []reduce.Column
-	Reduction *Reduction
+	Columns []reduce.Column
+	// RowColumns is not nil if the members' tables are asked. The answer is then whether a member has a row, and its fields follow the Columns.
+	RowColumns []reduce.Column
+	Reduction  *Reduction
 	// Cap is the length at which the list of a set may lack members, or 0 for any other list.
 	Cap int
 }
@@ -48,7 +50,12 @@ func (c *checkCompiler) compileHop(i int) {
 		definition.Of = answerColumn
 	}
 	hop.Reduction = new(Reduction)
-	columns := append([]reduce.Column{{Name: answerColumn, Type: c.Results[i].Type}}, hop.Columns...)
+	answer := reduce.Column{Name: answerColumn, Type: c.Results[i].Type}
+	if hop.RowColumns = c.Results[i].Columns; hop.RowColumns != nil {
+		answer.Type = Bool.inExpressions()
+		hop.Columns = slices.DeleteFunc(slices.Clone(hop.Columns), func(listed reduce.Column) bool { return hasColumn(hop.RowColumns, listed.Name) })
+	}
+	columns := slices.Concat([]reduce.Column{answer}, hop.Columns, hop.RowColumns)
 	if mistake := hop.Reduction.compile(c.schema, &definition, columns); mistake != nil {
 		c.fail(i, mistake.Setting, mistake.Cause)
 		return
@@ -70,7 +77,7 @@ func (c *checkCompiler) findMembers(hop *Hop) error {
 		return fmt.Errorf("%s has an over itself, and a check makes only two round trips", value.Over.List)
 	case c.Results[hop.List].Columns == nil:
 		return fmt.Errorf("%s is not a list; a set gives one if it has list, and is asked with last", value.Over.List)
-	case c.Results[hop.Value].Columns != nil:
+	case c.Results[hop.Value].Columns != nil && c.schema.askedObject(value).Table == nil:
 		return errors.New("needs a question that gives each member a single value, and this one gives a list")
 	case len(c.Hops) == MaxHops:
 		return fmt.Errorf("can be in at most %d values of a check", MaxHops)

@@ -67,7 +67,9 @@ func parse(file []byte, r *reader) (*Schema, error) {
 	comparisons := s.comparisons()
 	for _, entity := range s.Entities {
 		for i := range entity.Objects {
-			entity.Objects[i].Words = wordsOf(entity.Objects[i].Fields, comparisons)
+			if object := &entity.Objects[i]; object.Table == nil {
+				object.Words = wordsOf(object.Fields, comparisons)
+			}
 		}
 	}
 	if err := s.checkSize(); err != nil && !r.acceptsMisleading {
@@ -212,10 +214,12 @@ func (s *Schema) parseEntity(entry setting) {
 }
 
 func (s *Schema) parseObject(entry setting) Object {
-	options := entry.options("counter", "distinct", "sequence", "where", "keep", "bucket", "store")
+	options := entry.options("counter", "distinct", "sequence", "table", "where", "keep", "bucket", "store")
 	s.LastObject++
 	object := Object{ID: s.LastObject, Name: entry.name, AddedIn: 1}
-	switch kind := oneOf(options, "counter", "distinct", "sequence"); kind.name {
+	kind := oneOf(options, "counter", "distinct", "sequence", "table")
+	switch kind.name {
+	case "table": // see below
 	case "counter":
 		s.parseCounter(&object, kind)
 	case "distinct":
@@ -226,17 +230,22 @@ func (s *Schema) parseObject(entry setting) Object {
 		object.Fields = s.fieldList(sequence["fields"], MaxSequenceFields, true)
 		object.Limit = sequence["limit"].count(MaxSequenceLimit)
 	default:
-		entry.failf("needs one of counter, distinct, sequence")
+		entry.failf("needs one of counter, distinct, sequence, table")
 	}
 	s.LastObject += ObjectID(object.Parts())
 	object.Where = s.parseWhere(options["where"])
-	object.Keep = options["keep"].duration(MaxKeep)
+	if kind.name == "table" {
+		s.parseTable(&object, kind)
+	}
+	if object.Keep = MaxKeep; object.Table == nil || options["keep"].given() {
+		object.Keep = options["keep"].duration(MaxKeep)
+	}
 	object.OnDisk = parseStore(options["store"], object.Keep)
 
 	bucket := options["bucket"]
 	if object.Kind == Sequence {
 		if bucket.given() {
-			bucket.failf("a sequence keeps exact times, and has no bucket")
+			bucket.failf("a %s keeps exact times, and has no bucket", kind.name)
 		}
 		return object
 	}

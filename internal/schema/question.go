@@ -27,6 +27,9 @@ func (e *Entity) AllObjects() []Object {
 
 // CheckOptions says why the object can't answer a question with these options, or returns nil.
 func (o *Object) CheckOptions(q *api.Question) error {
+	if err := o.checkTableOptions(q); err != nil {
+		return err
+	}
 	switch hasMember := !q.Member.IsAbsent(); {
 	case q.Seen != "" && q.Seen != api.SeenFirst && q.Seen != api.SeenLast:
 		return errors.New(`seen: must be "first" or "last"`)

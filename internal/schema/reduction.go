@@ -89,7 +89,7 @@ type EventColumn struct {
 // CompileReduction compiles a value that has a Reduce.
 func (s *Schema) CompileReduction(v *CheckValue) (*Reduction, *reduce.Mistake) {
 	sequence := s.askedObject(v)
-	if sequence == nil || sequence.Kind != Sequence {
+	if sequence == nil || sequence.Kind != Sequence || sequence.Table != nil {
 		return nil, &reduce.Mistake{Setting: "ask", Cause: errors.New("names no sequence")}
 	}
 	r := new(Reduction)

@@ -161,6 +161,7 @@ type Object struct {
 	Words       []string  `json:"words,omitempty"`        // Sequence: strings that its items hold as an index; fixed when it is added
 	Limit       int       `json:"limit,omitempty"`        // Sequence; it can only rise
 	LimitRaised bool      `json:"limit_raised,omitempty"` // Sequence: some version has raised Limit
+	Table       *Table    `json:"table,omitempty"`        // Sequence: it is a table, which needs rules of version 7
 }
 
 // Parts returns how many hidden objects the engine keeps beside this one: the count and the two halves of the sum of
@@ -254,12 +255,22 @@ func (s *Schema) EntityByID(id EntityID) *Entity {
 }
 
 // LongestWindow returns the age in milliseconds beyond which no object counts an event. It allows for a window whose start is
-// rounded down to a bucket. The catalog applies its log by this, so a change needs new rules.
-func (s *Schema) LongestWindow() (longest int64) {
+// rounded down to a bucket.
+func (s *Schema) LongestWindow() int64 { return s.longestWindowOf((*Object).TakesEvents) }
+
+// LongestCountingWindow is LongestWindow without the tables, which no event can count in twice. The catalog applies its log by this, so a
+// change needs new rules.
+func (s *Schema) LongestCountingWindow() int64 {
+	return s.longestWindowOf(func(o *Object) bool { return o.Table == nil })
+}
+
+func (s *Schema) longestWindowOf(includes func(*Object) bool) (longest int64) {
 	for _, entity := range s.Entities {
 		longest = max(longest, entity.SeenKeep)
-		for _, object := range entity.Objects {
-			longest = max(longest, object.Keep+object.Bucket)
+		for i := range entity.Objects {
+			if object := &entity.Objects[i]; includes(object) {
+				longest = max(longest, object.Keep+object.Bucket)
+			}
 		}
 	}
 	return longest

@@ -65,6 +65,14 @@ def test_a_check_gives_derived_fields_periods_and_a_second_hop(as_role: Connect)
     assert [checked[name] for name in ("cents", "today", "payees_spend")] == [Decimal("0.99"), 1, Decimal("7.25")]
 
 
+def test_events_set_and_delete_a_tables_row(as_role: Connect) -> None:
+    client, card = as_role("write"), str(uuid4())
+    checked = client.check("blocklist", payment(card, listing="add", shop="s1"))
+    assert [item["shop"] for item in checked.items("listed") or []] == ["s1"] and checked["decline"] is True
+    checked = client.check("blocklist", payment(card, listing="remove"))
+    assert (checked.items("listed"), checked["decline"], checked.trusted) == ([], False, True)
+
+
 def test_a_batch_says_which_results_to_trust(as_role: Connect) -> None:
     cards = [str(uuid4()) for _ in range(3)]
     as_role("write").record([payment(cards[0], shop="a"), payment(cards[2], shop="a"), payment(cards[2], shop="b")])

@@ -79,7 +79,7 @@ func (s *State) trimJobs(stamp int64) {
 		size += s.sizeOf(&s.jobs[old])
 	}
 	// A day is far more than an event can be stamped ahead, or the nodes' clocks can differ.
-	expired := time.UnixMilli(stamp - s.current.Schema.LongestWindow()).Add(-api.Day)
+	expired := time.UnixMilli(stamp - s.current.Schema.LongestCountingWindow()).Add(-api.Day)
 	kept := s.jobs[:0]
 	for _, job := range s.jobs[:old] {
 		if job.Before.Before(expired) && job.Recorded.Before(expired) {

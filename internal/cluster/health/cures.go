@@ -14,6 +14,8 @@ func (s *Survey) cure(g *admin.Gap, streams []admin.StreamReport, awaitsVouch bo
 	switch g.Code {
 	case api.WhyObjectAdded.Code(), api.WhyKeepRaised.Code():
 		return "lately import --only " + g.Source + " FILE...", ""
+	case api.WhyNotLoaded.Code():
+		return "lately load " + g.Source + " FILE...", "Let its load end, or run that again with the same files."
 	case api.WhyNotVouched.Code():
 		return "lately vouch", "First repeat the erasures, imports and repairs that were undone."
 	case api.WhyImportUnfinished.Code():

@@ -151,6 +151,18 @@ func (w *Writer) AddItem(textColumns uint32, ed *block.Editor, time int64, cells
 	copy(m.Bytes(ed.End-len(item), len(item)), item)
 }
 
+// SetOnlyItem makes the run one item, which uses no names. It moves the record only if the size changes.
+func (w *Writer) SetOnlyItem(ed *block.Editor, time int64, cells []byte) {
+	var header [HeaderBytes]byte
+	r := Run(codec.AppendItem(append(w.bytes[:0], header[:]...), 0, cells))
+	r.setCount(1)
+	r.setItemsAt(HeaderBytes)
+	r.setOldest(time)
+	r.setNewest(time)
+	w.bytes = r
+	ed.Replace(r)
+}
+
 func timeAt(m arena.Mem, at int) int64 { return int64(m.Word(at) & (1<<(8*codec.TimeBytes) - 1)) }
 
 // insertItem places an item that is before the newest.

@@ -110,7 +110,7 @@ func (r *repair) countedByObjects(c *census) bool {
 	}
 	return !slices.ContainsFunc(c.entity.Slots, func(slot codec.Slot) bool {
 		kept := codec.Period{From: max(c.kept.From, horizon(&slot.Object, now)), To: c.kept.To}
-		return !kept.Empty() && !slices.ContainsFunc(c.entity.Slots, func(count codec.Slot) bool {
+		return !kept.Empty() && slot.TakesEvents() && !slices.ContainsFunc(c.entity.Slots, func(count codec.Slot) bool {
 			if count.Kind != schema.Count || !implies(slot.Where, count.Where) {
 				return false
 			}

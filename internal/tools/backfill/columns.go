@@ -82,6 +82,9 @@ func (r *repair) uncoveredObjects() (objects []uncovered) {
 
 // lackedColumn returns a field that an object needs, and a file that has no column for it, unless the mapping expects that.
 func (j *Job) lackedColumn(entity *codec.EntityLayout, object *codec.Slot) (field, file string) {
+	if object.Table != nil { // it loses nothing to files that lack its events
+		return "", ""
+	}
 	needed := append(slices.Concat(entity.Key, object.Fields), object.Input)
 	for _, condition := range object.Where {
 		needed = append(needed, condition.Field)

@@ -23,7 +23,7 @@ func StepsAfterRestore(m *Manifest, present []admin.TokenName, confirm, gapRepai
 		"Repeat the erasures that ended after the backup began, each as of its own time. Then confirm that, also if there\n"+
 			"were none. Until then the cluster saves events, and answers no check.\n"+
 			"  lately erase --repeat FILE   # the saved output of lately erase\n  lately erase ENTITY KEY --as-of TIME\n  "+confirm,
-		"Repeat the imports and repairs made since the backup, and fill the objects that step 1 has added.",
+		"Repeat the imports, loads and repairs made since the backup, and fill the objects that step 1 has added.",
 		"Start every stream's consumers. Then confirm that nothing is left to repeat. Until then, older windows answer\n"+
 			"complete: false. If streams carry all events, name every one of them with --streams.\n  lately vouch",
 		"Load the events since the backup, unless streams carry them all. If your services resume writing after the --to\n"+

@@ -137,6 +137,9 @@ func printRow(table io.Writer, label string, answer api.Answer) error {
 func answerText(answer api.Answer) string {
 	switch answer.Kind {
 	case api.AnswerItems:
+		if api.IsOfTable(answer.Items) {
+			return words.Count(answer.Items.Len(), "row")
+		}
 		return words.Count(answer.Items.Len(), "event")
 	case api.AnswerTime:
 		return answer.Time.UTC().Format(timeLayout)

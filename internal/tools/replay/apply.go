@@ -123,6 +123,8 @@ func (p *player) play(ctx context.Context, shard int, setSchema []byte) error {
 		case step == stepUpdate || step == stepUpdateOfRow:
 			header, entry := splitUpdateHeader(payload)
 			return p.enqueue(waitingUpdate{at, step, header}, arrival, entry)
+		case step == stepLoad:
+			return p.applyLoad(arrival, payload)
 		case step == stepAskMember:
 			return p.answer(arrival, at, partMember, payload)
 		case p.forMembers:

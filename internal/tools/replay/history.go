@@ -157,18 +157,19 @@ func (f *firstArrivals) startOf(object int) int64 {
 // findHistoryStarts follows the reading of the files. It sets the start of each object and each value, and the summary's LateStart.
 func (r *Replay) findHistoryStarts() {
 	r.objectStarts, r.valueStarts = map[codec.ObjectRef]int64{}, make([]int64, len(r.check.Values))
+	r.asksTable = make([]bool, len(r.check.Values))
 	latest := slices.MinFunc(r.first.ofKind, func(a, b series) int { return cmp.Compare(a.first, b.first) }).first
 	for i, o := range r.objects {
 		start := r.first.startOf(i)
 		if !r.Since.IsZero() {
 			start = r.Since.UnixMilli()
-		} else if start > latest {
+		} else if start > latest && o.TakesEvents() {
 			latest, r.summary.LateStart = start, o.describeStart(start)
 		}
 		r.objectStarts[codec.ObjectRef{Entity: o.entity.ID, Object: o.ID}] = start
 		for n, v := range r.check.Values {
 			if v.Entity == o.entity.Name && v.AskedObject() == o.Name {
-				r.valueStarts[n] = start
+				r.valueStarts[n], r.asksTable[n] = start, o.Table != nil
 			}
 		}
 	}

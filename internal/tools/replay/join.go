@@ -246,7 +246,7 @@ func (j *joiner) writeRow() error {
 // reachesBeforeStart reports whether events from before the input could have changed an answer, be it null.
 func (j *joiner) reachesBeforeStart(index int, answer *api.Answer) bool {
 	value, start := &j.check.Values[index], j.valueStarts[index]
-	if value.Reduce != nil {
+	if value.Reduce != nil || j.asksTable[index] {
 		return false // its shard has judged that
 	}
 	// A question about the newest events looks back only as far as those that it has found.

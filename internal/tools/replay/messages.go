@@ -34,6 +34,7 @@ const (
 	stepUpdateOfRow             // the same, of an event that gets a row
 	stepAsk                     // as stepAskFirst
 	stepAskMember               // the number of one of the row's member queries, and that query
+	stepLoad                    // a log entry with a command of a table's load
 
 	stepBits = 3
 )

@@ -44,6 +44,8 @@ type Options struct {
 	// Since, unless zero, is the user's statement that the files have every event that arrived from then on.
 	Since time.Time
 
+	Loads []Load
+
 	Sources []ingest.Source
 	Mapping ingest.Mapping
 	SkipBad bool // bad rows are left out, and don't stop the replay
@@ -96,6 +98,7 @@ type Replay struct {
 	first        firstArrivals
 	objectStarts map[codec.ObjectRef]int64
 	valueStarts  []int64
+	asksTable    []bool // by value
 }
 
 // New checks the options against the schema.
@@ -143,6 +146,9 @@ func (r *Replay) run(ctx context.Context, output *renameio.PendingFile) error {
 	byShard, byRow := newShuffle(r.TempDir, r.BufferBytes), newShuffle(r.TempDir, r.BufferBytes)
 	defer byShard.close()
 	defer byRow.close()
+	if err := r.splitLoads(ctx, byShard); err != nil {
+		return err
+	}
 	if err := r.split(ctx, byShard, byRow); err != nil {
 		return err
 	}

@@ -56,6 +56,7 @@ const (
 	WhyRefusingWrites
 	WhyMayMissConcurrent
 	WhyUnanswered
+	WhyNotLoaded
 	Whys
 )
 
@@ -94,6 +95,7 @@ var causeCodes = [Whys]string{
 	WhyPastEvent:         "past_event",
 	WhyRefusingWrites:    "refusing_writes",
 	WhyMayMissConcurrent: "may_miss_concurrent",
+	WhyNotLoaded:         "not_loaded",
 	WhyUnanswered:        "unanswered",
 }
 

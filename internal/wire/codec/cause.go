@@ -46,6 +46,8 @@ func (g Gap) Why() api.Why { return whyOfGap[g] }
 // GapOf returns the gap by which an answer reports a cause.
 func GapOf(why api.Why) Gap {
 	switch why {
+	case api.WhyNotLoaded:
+		return GapAdded
 	case api.WhyImportUnfinished:
 		return GapRepairing
 	case api.WhyStreamBehind, api.WhyStreamLoss, api.WhyUnreadableRecord, api.WhyAmbiguousRecord, api.WhyValueLacking:
@@ -74,7 +76,8 @@ var streamReasons = map[api.Why]string{
 
 // IsOfObject reports whether the source of a cause is the object that was asked.
 func IsOfObject(why api.Why) bool {
-	return why == api.WhyObjectAdded || why == api.WhyKeepRaised || why == api.WhyMaxMembers || why == api.WhySequenceLimit || why == api.WhyBadField
+	return why == api.WhyObjectAdded || why == api.WhyKeepRaised || why == api.WhyMaxMembers || why == api.WhySequenceLimit || why == api.WhyBadField ||
+		why == api.WhyNotLoaded
 }
 
 // AppendTo appends the cause to its answer.
@@ -118,6 +121,9 @@ func (q *Query) flag(r *Reader, n int, gap Gap, answer *api.Answer) {
 	}
 	if format, isOfStream := streamReasons[c.Why]; isOfStream && c.Stream != "" {
 		reason = fmt.Sprintf(format, c.Stream)
+	}
+	if c.Why == api.WhyNotLoaded {
+		reason = "the table's first load has not ended, or a later one was interrupted"
 	}
 	if IsOfObject(c.Why) {
 		cause.Source = q.slots[n].FullName

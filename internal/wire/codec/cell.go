@@ -59,6 +59,9 @@ func appendCell(dst []byte, v api.Value) []byte {
 
 // appendCells appends an item's cells, up to its last present field.
 func (s *Slot) appendCells(dst []byte, row schema.Row) []byte {
+	if s.Table != nil && s.Table.Deletes(row) {
+		return s.appendDeletion(dst)
+	}
 	fields := s.Fields
 	for len(fields) > 0 && row[fields[len(fields)-1]].IsAbsent() {
 		fields = fields[:len(fields)-1]

@@ -55,6 +55,7 @@ const (
 	KindNotePending
 	KindMarkRejected
 	KindNoteCarriedLacks
+	KindLoad
 	kinds
 )
 
@@ -204,6 +205,7 @@ type Control struct {
 	Declares   bool   // of a stream's opening or move: it ends with the Stream's Carries
 	Step       RepairStep
 	ImportStep ImportStep
+	LoadStep   LoadStep
 	Redaction  Redaction
 	Missing    Missing
 	Rejected   Rejected
@@ -279,6 +281,8 @@ func ParseControl(command []byte) (Control, error) {
 		c.Step.read(&r)
 	case KindImportStep:
 		c.ImportStep.read(&r)
+	case KindLoad:
+		c.LoadStep.read(&r)
 	case KindExtendLoss:
 		c.Lost = r.Period()
 	case KindVouch:

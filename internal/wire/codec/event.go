@@ -138,18 +138,26 @@ func (e *Encoder) appendUpdates(updates []Update, buf []byte, time int64) ([]Upd
 			from = e.chunk.from[i]
 		}
 		start := len(buf)
-		buf = append(AppendTime(buf, time), 0, 0)
-		buf = binary.AppendUvarint(buf, uint64(entity.ID))
-		for n, field := range entity.Key {
-			buf = appendKeyPart(buf, e.row[field], n == len(entity.Key)-1)
-		}
-		key := buf[start+updateKeyAt:]
-		binary.LittleEndian.PutUint16(buf[start+TimeBytes:], uint16(len(key)))
+		var key []byte
+		buf, key = appendTimeAndKey(buf, entity, e.row, time)
 		shard := e.codec.ShardOfKey(key)
 		buf = append(e.appendInputs(append(buf, id[:]...), entity, from, time), e.earlier...)
 		updates = append(updates, Update{Shard: shard, Entity: entity.ID, Data: buf[start:len(buf):len(buf)]})
 	}
 	return updates, buf
+}
+
+// appendTimeAndKey appends the start of an Update's Data.
+func appendTimeAndKey(buf []byte, entity *EntityLayout, row schema.Row, time int64) (_, key []byte) {
+	start := len(buf)
+	buf = append(AppendTime(buf, time), 0, 0)
+	buf = binary.AppendUvarint(buf, uint64(entity.ID))
+	for n, field := range entity.Key {
+		buf = appendKeyPart(buf, row[field], n == len(entity.Key)-1)
+	}
+	key = buf[start+updateKeyAt:]
+	binary.LittleEndian.PutUint16(buf[start+TimeBytes:], uint16(len(key)))
+	return buf, key
 }
 
 // appendInputs appends the mask of the objects that take the event, then what each needs of it. from is nil,
@@ -198,6 +206,9 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 		default:
 			dst = binary.AppendVarint(dst, input.Int())
 		}
+	}
+	if seen := len(entity.Objects); entity.seenIgnoresRows && entity.IsOnlyRow(e.row) {
+		dst[mask+seen/8] &^= 1 << (seen % 8)
 	}
 	// Even an entity that lacks nothing must know of an unknown value, or it would take the event's correction for a conflict.
 	if slices.ContainsFunc(e.long, func(id schema.FieldID) bool { return e.stored[id].IsAbsent() }) {

@@ -71,6 +71,7 @@ const (
 	Repairing                    // it is a step of a repair
 	Filling                      // the chosen objects remember what they have been given
 	Backdating                   // expired events, newest first, which can only move a first sighting back
+	Loading                      // the updates are rows of the Load whose Run is the Job, and no events
 	importModes
 )
 
@@ -89,6 +90,9 @@ const (
 
 // Rules returns the earliest rules under which a shard can take the command.
 func (h *ChunkHeader) Rules() Rules {
+	if h.Mode == Loading {
+		return RulesV7
+	}
 	if h.Erased.LookedAt != 0 {
 		return RulesV6
 	}

@@ -21,6 +21,7 @@ var kindNames = [kinds]string{
 	KindRestoreEnd:       "end restore",
 	KindFollow:           "follow archive",
 	KindImportStep:       "track an import",
+	KindLoad:             "load a table",
 	KindSourceStopped:    "end a promotion's gap",
 	KindRedact:           "remove erased keys",
 	KindBlock:            "block erased keys",

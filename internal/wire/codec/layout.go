@@ -15,7 +15,8 @@ type Layout struct {
 // EntityLayout lists an entity type's objects in the order of the bits of an update's mask.
 type EntityLayout struct {
 	*schema.Entity
-	Slots []Slot
+	Slots           []Slot
+	seenIgnoresRows bool
 }
 
 // Slot is one object, with the types of its fields resolved.
@@ -35,7 +36,7 @@ func (e *EntityLayout) MaskBytes() int { return (len(e.Slots) + 7) / 8 }
 func NewLayout(s *schema.Schema) *Layout {
 	layout := &Layout{}
 	for i := range s.Entities {
-		entity := EntityLayout{Entity: &s.Entities[i]}
+		entity := EntityLayout{Entity: &s.Entities[i], seenIgnoresRows: s.Entities[i].SeenIgnoresRows()}
 		for _, object := range entity.Objects {
 			slot := Slot{Object: object, InputType: fieldOf(s, object.Input).Type, FullName: schema.FullName(entity.Name, object.Name)}
 			for _, id := range object.Fields {

@@ -318,8 +318,23 @@ func (h *hop) addMembers(reducer *Reducer, members *hopMembers, answers []api.An
 		for i, column := range h.Columns {
 			row[2+i] = valueCell(batch, item.Get(column.Name))
 		}
+		if h.RowColumns != nil {
+			h.setTableCells(batch, row, &answers[member])
+		}
 	}
 	reducer.rows.Add()
+}
+
+// setTableCells puts a member's answer from a table into its row of the reduction.
+func (h *hop) setTableCells(batch *reduce.Batch, row []reduce.Cell, answer *api.Answer) {
+	fields := row[2+len(h.Columns):][:len(h.RowColumns)]
+	clear(fields)
+	row[1] = present(int64(answer.Items.Len()))
+	for item := range answer.Items.Scan {
+		for i, column := range h.RowColumns {
+			fields[i] = valueCell(batch, item.Get(column.Name))
+		}
+	}
 }
 
 func valueCell(batch *reduce.Batch, v api.Value) reduce.Cell {

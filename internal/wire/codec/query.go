@@ -150,6 +150,8 @@ func (c *Codec) ask(p *Plan, slot *Slot, q *api.Question) (Ask, *api.Error) {
 		ask.Op = OpFirst
 	case q.Seen == api.SeenLast:
 		ask.Op = OpLast
+	case slot.Table != nil:
+		ask.Op, ask.Last = OpItems, 1
 	case slot.Kind == schema.Sequence || q.Last > 0:
 		ask.Op, ask.Last, ask.All, ask.Skip = OpItems, cmp.Or(q.Last, slot.Limit), q.Last == 0, q.Skip
 	}

@@ -88,9 +88,12 @@ func (k Kind) Rules() Rules {
 	return RulesV1
 }
 
-// RulesToEvaluate returns the rules that a node, a client or a tool must know to evaluate a schema's expressions, and names
-// the function that needs them.
+// RulesToEvaluate returns the rules that a node, a client or a tool must know to evaluate a schema, and names the function
+// or the kind of object that needs them.
 func RulesToEvaluate(s *schema.Schema) (rules Rules, function string) {
+	if s != nil && s.HasTables() {
+		return RulesV7, "tables"
+	}
 	if s != nil && s.Calls(expr.IPPrefix) {
 		return RulesV7, expr.IPPrefix
 	}

@@ -107,7 +107,7 @@ function showOptionalFields() {
   byId('window-label').hidden = asksAll();
   byId('member-label').hidden = object()?.kind !== 'distinct';
   if (byId('member-label').hidden) byId('member').value = '';
-  byId('ago-label').hidden = !object() || object().kind === 'distinct';
+  byId('ago-label').hidden = !object() || object().kind === 'distinct' || !!object().table;
   if (byId('ago-label').hidden) byId('ago').value = '';
 }
 

@@ -92,6 +92,16 @@ class ClusterTest {
     }
 
     @Test
+    void eventsSetAndDeleteATablesRow() {
+        CheckResult added = client.check("blocklist", payment(now).with("listing", "add").with("shop", "s1"));
+        assertEquals("s1", added.getItems("listed").orElseThrow().get(0).fields().get("shop"));
+        assertEquals(Optional.of(true), added.getBoolean("decline"));
+        CheckResult removed = client.check("blocklist", payment(now).with("listing", "remove"));
+        assertEquals(Optional.of(List.of()), removed.getItems("listed"));
+        assertEquals(Optional.of(false), removed.getBoolean("decline"));
+    }
+
+    @Test
     void aBatchSaysWhichResultsToTrust() {
         client.record(List.of(payment(now).with("shop", "a"), payment(now).with("shop", "b")));
         List<CheckResult> results = client.checkBatch("pay", List.of(keys.with("card", "never seen"), keys));

@@ -1,0 +1,169 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/latelydb/lately/internal/engine/keyindex"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A load brings a snapshot of a table. Its rows are no events: they have no IDs, enter no ledger, and feed nothing else. Each counts as soon
+// as it is saved. Only the load's end completes a new table, or removes the rows that the snapshot lacks. It removes them by raising the time
+// before which versions don't count, so that takes no walk, and the sweep frees them as if they had expired.
+
+// noLoads must not be changed.
+var noLoads codec.Loads
+
+func (st *recordState) loadsOf(o *object) *codec.Loads { return cmp.Or(st.history(o).loads, &noLoads) }
+
+// replacedAsOf returns the time before which a load has removed all of a table's versions, or 0.
+func (st *recordState) replacedAsOf(o *object) int64 {
+	if !o.isTable {
+		return 0
+	}
+	return st.loadsOf(o).ReplacedAsOf
+}
+
+// tableOf returns nil unless the schema has such a table.
+func (p *parsedSchema) tableOf(ref codec.ObjectRef) *object {
+	if o := p.entity(ref.Entity).object(ref.Object); o != nil && o.isTable {
+		return o
+	}
+	return nil
+}
+
+// isInterrupted reports whether the rows that a load has not reached are in doubt. A later load that is making progress flags nothing, as a
+// stream that is a little behind doesn't: those rows are as good as before it began.
+func isInterrupted(l *codec.Loads, now int64) bool {
+	return l.Unfinished && (l.LoadedAsOf == 0 || now-l.ActiveAt > maxCompleteLag)
+}
+
+func (st *store) applyLoadStep(step *codec.LoadStep) codec.Outcome {
+	o := st.tableOf(step.Table)
+	switch {
+	case step.Version != st.schema.Version:
+		return codec.WrongSchema
+	case o == nil:
+		return codec.Invalid
+	case step.Ends:
+		return st.endLoad(o, &step.Load)
+	default:
+		return st.beginLoad(o, &step.Load)
+	}
+}
+
+func (st *store) beginLoad(o *object, load *codec.Load) codec.Outcome {
+	loads := st.loadsOf(o)
+	switch {
+	case *load == loads.Last:
+		return codec.Duplicate
+	case load.Number <= loads.Last.Number:
+		return codec.Overtaken
+	case load.AsOf > st.stamp+maxEarliness:
+		return codec.TooEarly
+	}
+	begun := *loads
+	begun.Last, begun.Unfinished, begun.ActiveAt = *load, true, st.stamp
+	st.history(o).loads = &begun
+	return codec.Saved
+}
+
+func (st *store) endLoad(o *object, load *codec.Load) codec.Outcome {
+	loads := st.loadsOf(o)
+	switch {
+	case *load != loads.Last:
+		return codec.Overtaken
+	case !loads.Unfinished:
+		return codec.Duplicate
+	case st.awaitsShards(st.entity(o.entity)):
+		return codec.Unavailable // the table is still missing events
+	}
+	loads.Unfinished, loads.LoadedAsOf = false, max(loads.LoadedAsOf, load.AsOf)
+	if load.Replaces && load.AsOf >= loads.ReplacedAsOf {
+		loads.ReplacedAsOf, loads.ReplacedBy = load.AsOf, load.Number
+	}
+	if st.history(o).gap == codec.GapAdded {
+		st.completeSince(o, 0)
+	}
+	st.noteRevision()
+	return codec.Saved
+}
+
+// openRows is openImport for a load's rows.
+func (b *batchState) openRows(st *store) codec.Outcome {
+	i := slices.IndexFunc(st.objects, func(o *object) bool { return st.history(o).loads != nil && st.loadsOf(o).Last.Run == b.chunk.Job })
+	if i < 0 {
+		return codec.Overtaken
+	}
+	b.table = st.objects[i]
+	loads := st.loadsOf(b.table)
+	switch {
+	case !loads.Unfinished:
+		return codec.Duplicate
+	case loads.Last.AsOf < st.unblockedBefore() && st.mayHoldErasedKeys(b.table):
+		return codec.TooLate
+	}
+	loads.ActiveAt, st.disk.importedAt = st.stamp, st.stamp
+	return codec.Saved
+}
+
+// unblockedBefore returns a time after all the erasures that the blocklist may have dropped.
+func (st *erasureState) unblockedBefore() int64 {
+	return max(st.cutoffs.unblockedBefore, st.olderErasuresEnd())
+}
+
+// mayHoldErasedKeys reports whether only the blocklist can keep some erased keys out of a table: those in its fields, or in its entities' own keys.
+func (st *erasureState) mayHoldErasedKeys(o *object) bool {
+	e := st.entity(o.entity)
+	return slices.ContainsFunc(st.blocked.references, func(r codec.Reference) bool { return r.InKeyOf(e.id, e.Key) || e.mayHoldIn(o, r.Fields) })
+}
+
+// saveRow saves a row of the load that openRows has accepted.
+func (b *batchState) saveRow(st *store, u *update, s *keyindex.Slot) codec.Outcome {
+	switch {
+	case len(u.inputs) != 1 || u.inputs[0].object.ID != b.table.ID || u.time != st.loadsOf(b.table).Last.AsOf || u.omitted != nil:
+		return codec.Invalid
+	case st.erased(u, false):
+		return codec.Erased
+	}
+	st.write(u, s, fillOnly)
+	return codec.Saved
+}
+
+// describeTable answers codec.InspectTable.
+func (st *store) describeTable(dst []byte, ref codec.ObjectRef, now int64) ([]byte, error) {
+	o := st.tableOf(ref)
+	if o == nil {
+		return nil, ErrWrongSchema
+	}
+	state := codec.TableState{Loads: *st.loadsOf(o), Now: max(now, st.stamp)}
+	if o.TakesEvents() {
+		state.LacksEventsBefore = st.unloadedBefore(o, &state.Loads)
+	}
+	if st.mayHoldErasedKeys(o) {
+		state.UnblockedBefore = st.unblockedBefore()
+	}
+	return state.AppendTo(dst), nil
+}
+
+// appendLoads appends the part of a snapshot's state that only tables have.
+func (st *recordState) appendLoads(dst []byte) []byte {
+	for _, o := range st.allObjects() {
+		if o.isTable {
+			dst = st.loadsOf(o).AppendTo(dst)
+		}
+	}
+	return dst
+}
+
+func (st *recordState) readLoads(r *codec.Reader) {
+	for _, o := range st.allObjects() {
+		if !o.isTable {
+			continue
+		}
+		if loads := r.Loads(); loads != noLoads {
+			st.history(o).loads = &loads
+		}
+	}
+}

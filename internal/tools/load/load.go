@@ -1,0 +1,263 @@
+// Package load brings a snapshot of a table from files to a cluster.
+//
+// It reads all the files into a temporary one, and changes nothing if a row is bad. It then begins the load on every shard, sends the rows,
+// and ends the load on every shard. A row is a version, and the newest one wins, so every command is safe to repeat. A run that was
+// interrupted is simply made again, and nothing of it is looked up.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+// Cluster is what a load needs of the shards. *transport.Client is one.
+type Cluster interface {
+	Codec() *codec.Codec
+	Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error)
+	Query(ctx context.Context, shard int, query []byte) ([]byte, error)
+}
+
+// Job is one load. Call Run once.
+type Job struct {
+	Snapshot
+	Cluster Cluster
+	Table   string
+	// AsOf is the time before which the snapshot has every change. For a table that takes no events it may be zero, which means now.
+	AsOf    time.Time
+	Replace bool // remove the rows that the snapshot lacks, unless they are newer
+	Force   bool // accept an empty snapshot for Replace, and give up an unfinished load of other rows
+	DryRun  bool
+	// OnSent is optional, and may run on several goroutines.
+	OnSent func(done, total int64)
+
+	codec *codec.Codec
+	table Table
+	load  codec.Load
+}
+
+// Report says what a load has done.
+type Report struct {
+	AsOf   time.Time
+	Keys   int
+	Erased int // rows that an erasure has kept out
+}
+
+const (
+	// requestTimeout is generous, since a load yields to live traffic.
+	requestTimeout = time.Minute
+	// window is how far the commands may run ahead of the oldest that is unanswered. So the slowest node paces the load, as it does an import.
+	window = 48
+	// clockSlack is how far ahead of the cluster's clocks the operator's may be.
+	clockSlack = time.Second
+)
+
+// These errors have the code invalid, so that retry.Within doesn't retry them.
+var (
+	errSchemaChanged = api.Errorf(api.CodeInvalid, "the schema has changed meanwhile")
+	errOvertaken     = api.Errorf(api.CodeInvalid, "another load of the table has begun meanwhile")
+	errUnblocked     = api.Errorf(api.CodeInvalid, "the snapshot is older than an erasure that has left the blocklists, so it could bring erased keys back; take a newer one")
+)
+
+// UnfinishedError is the failure of a load that has begun to change the table.
+type UnfinishedError struct{ error }
+
+func (e UnfinishedError) Unwrap() error { return e.error }
+
+// Run does the job.
+func (j *Job) Run(ctx context.Context) (report Report, err error) {
+	j.codec = j.Cluster.Codec()
+	if j.table, err = FindTable(j.codec.Schema(), j.Table); err != nil {
+		return report, err
+	}
+	states, err := j.readStates(ctx)
+	if err != nil {
+		return report, err
+	}
+	if err := j.plan(states); err != nil {
+		return report, err
+	}
+	spool, err := newSpool()
+	if err != nil {
+		return report, err
+	}
+	defer spool.close()
+	report.AsOf = time.UnixMilli(j.load.AsOf).UTC()
+	if report.Keys, err = j.Read(ctx, j.codec, j.table, &j.load, spool.add); err != nil {
+		return report, err
+	}
+	if err := errors.Join(spool.flush(), j.checkRows(report.Keys, states)); err != nil || j.DryRun {
+		return report, err
+	}
+	// Of two loads that race, the first shard stops one before it has touched the others.
+	if err := j.step(ctx, 0, j.codec.BeginLoad(&j.load)); err != nil {
+		return report, err
+	}
+	if report.Erased, err = j.send(ctx, spool); err != nil {
+		return report, UnfinishedError{err}
+	}
+	return report, nil
+}
+
+func (j *Job) eachShard(ctx context.Context, work func(ctx context.Context, shard int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(window)
+	for shard := range j.codec.Shards() {
+		group.Go(func() error { return work(ctx, shard) })
+	}
+	return group.Wait()
+}
+
+func (j *Job) readStates(ctx context.Context) ([]codec.TableState, error) {
+	states, query := make([]codec.TableState, j.codec.Shards()), codec.InspectionOfTable(j.table.Ref()).Query()
+	return states, j.eachShard(ctx, func(ctx context.Context, shard int) error {
+		return retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
+			answer, err := j.Cluster.Query(ctx, shard, query)
+			if err == nil {
+				states[shard], err = codec.ParseTableState(answer)
+			}
+			return err
+		})
+	})
+}
+
+// plan sets all of the load but its digest.
+func (j *Job) plan(states []codec.TableState) error {
+	var latest codec.TableState
+	j.load = codec.Load{Table: j.table.Ref(), Number: codec.FirstLoad, Run: rand.Uint64(), AsOf: j.AsOf.UnixMilli(), Replaces: j.Replace}
+	for _, s := range states {
+		j.load.Number = max(j.load.Number, s.Last.Number+1)
+		latest.Now, latest.ReplacedAsOf = max(latest.Now, s.Now), max(latest.ReplacedAsOf, s.ReplacedAsOf)
+		latest.UnblockedBefore, latest.LacksEventsBefore = max(latest.UnblockedBefore, s.UnblockedBefore), max(latest.LacksEventsBefore, s.LacksEventsBefore)
+	}
+	if j.AsOf.IsZero() {
+		j.load.AsOf = latest.Now
+	}
+	switch asOf := j.load.AsOf; {
+	case j.AsOf.IsZero() && j.table.TakesEvents():
+		return fmt.Errorf("events change %s too, so give --as-of, the time at which the export began. Then no row undoes a later change", j.table)
+	case asOf > latest.Now+clockSlack.Milliseconds():
+		return fmt.Errorf("--as-of is in the future: the cluster's time is %s", formatTime(latest.Now))
+	case asOf < latest.ReplacedAsOf:
+		return fmt.Errorf("a later snapshot, as of %s, has replaced %s, so none of these rows could count", formatTime(latest.ReplacedAsOf), j.table)
+	case asOf < latest.Now-j.table.Keep:
+		return fmt.Errorf("--as-of is further back than the keep of %s, so all of these rows have expired", j.table)
+	case asOf < latest.UnblockedBefore:
+		return errUnblocked
+	case asOf < latest.LacksEventsBefore && j.OnNote != nil:
+		j.OnNote(j.table.String(), fmt.Sprintf("it is new, and may lack the changes between the snapshot and %s. If there were any, load a later snapshot too",
+			formatTime(latest.LacksEventsBefore)))
+	}
+	return nil
+}
+
+// checkRows follows the reading of the files.
+func (j *Job) checkRows(keys int, states []codec.TableState) error {
+	staysUnfinished := func(s codec.TableState) bool {
+		hasItsRows := j.load.Replaces || j.load.Digest == s.Last.Digest && !s.Last.Replaces
+		return s.Unfinished && (!hasItsRows || j.load.AsOf < s.Last.AsOf)
+	}
+	switch i := slices.IndexFunc(states, staysUnfinished); {
+	case j.Force:
+	case keys == 0 && j.Replace:
+		return fmt.Errorf("the files have no rows, so --replace would empty %s. If that is right, give --force", j.table)
+	case i >= 0:
+		return fmt.Errorf("a load of %s as of %s has not ended, and this one wouldn't make up for it. Let it end, run its command again, or load a later "+
+			"snapshot with --replace. --force leaves it half done, and ends its flag", j.table, formatTime(states[i].Last.AsOf))
+	}
+	return nil
+}
+
+func (j *Job) send(ctx context.Context, rows *spool) (erased int, err error) {
+	onAll := func(command []byte) error {
+		return j.eachShard(ctx, func(ctx context.Context, shard int) error { return j.step(ctx, shard, command) })
+	}
+	if err := onAll(j.codec.BeginLoad(&j.load)); err != nil {
+		return 0, err
+	}
+	if erased, err = j.sendRows(ctx, rows); err != nil {
+		return 0, err
+	}
+	return erased, onAll(j.codec.EndLoad(&j.load))
+}
+
+// sendRows keeps the order of the files, in which all shards take turns. So none goes long without a command, and takes the load for interrupted.
+func (j *Job) sendRows(ctx context.Context, rows *spool) (int, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	var erased, sent atomic.Int64
+	places := make([]chan struct{}, min(window, j.codec.Shards()))
+	for i, spooled := range rows.commands {
+		place := &places[i%len(places)]
+		if *place != nil {
+			<-*place
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		answered := make(chan struct{})
+		*place = answered
+		group.Go(func() error {
+			defer close(answered)
+			n, err := j.sendSpooled(ctx, rows, spooled)
+			if erased.Add(int64(n)); j.OnSent != nil {
+				j.OnSent(sent.Add(1), int64(len(rows.commands)))
+			}
+			return err
+		})
+	}
+	cancelled := ctx.Err() // Wait cancels it too
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	return int(erased.Load()), cancelled
+}
+
+func (j *Job) sendSpooled(ctx context.Context, rows *spool, spooled spooledCommand) (erased int, _ error) {
+	command, err := rows.read(spooled)
+	if err != nil {
+		return 0, err
+	}
+	return j.submit(ctx, spooled.shard, command)
+}
+
+func (j *Job) step(ctx context.Context, shard int, command []byte) error {
+	_, err := j.submit(ctx, shard, command)
+	return err
+}
+
+// submit sends a command until all of it has succeeded, or been kept out by an erasure.
+func (j *Job) submit(ctx context.Context, shard int, command []byte) (erased int, err error) {
+	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
+		outcomes, err := j.Cluster.Submit(ctx, shard, command)
+		erased = 0
+		for _, outcome := range outcomes {
+			switch {
+			case outcome.OK():
+			case outcome == codec.Erased:
+				erased++
+			case outcome == codec.WrongSchema:
+				return errSchemaChanged
+			case outcome == codec.Overtaken:
+				return errOvertaken
+			case outcome == codec.TooLate:
+				return errUnblocked
+			default:
+				return outcome.Err()
+			}
+		}
+		return err
+	})
+	return erased, err
+}
+
+func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }

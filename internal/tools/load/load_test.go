@@ -1,0 +1,270 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+const testSchema = `
+fields: {type: string, account: string, email: string, segment: string, score: float, amount: int, domain: {derive: "lower(substring_index(email, '@', -1))"}}
+require: [type]
+entities:
+  account:
+    key: account
+    objects:
+      profile: {table: {fields: [segment, score]}}
+      blocked: {table: {delete: {type: unblock}}, where: {type: [block, unblock]}}
+      spend:   {counter: {sum: amount}, keep: 1d, bucket: 1h}
+  domain:
+    key: domain
+    objects:
+      denied: {table: {}, keep: 2d}
+`
+
+var noon = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+
+// cluster is a few shards without a network. It applies each command twice, as a client does that has lost a reply.
+type cluster struct {
+	t      *testing.T
+	codec  *codec.Codec
+	shards []*engine.Shard
+
+	mu       sync.Mutex
+	applier  engine.Applier
+	now      time.Time
+	commands int
+	lives    int // unless 0, so many more commands get through
+	said     []string
+}
+
+var errKilled = api.Errorf(api.CodeInvalid, "killed")
+
+func newCluster(t *testing.T) *cluster {
+	s, err := schema.Parse([]byte(testSchema))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, pool := &cluster{t: t, codec: codec.New(s, [16]byte{}, 3), now: noon}, engine.NewPool()
+	for i := range c.codec.Shards() {
+		c.shards = append(c.shards, engine.NewShard(pool, [16]byte{}, i, c.codec.Shards()))
+		t.Cleanup(c.shards[i].Close)
+		c.apply(i, codec.SetRules(codec.NewestRules))
+		c.apply(i, codec.SetSchema(s))
+	}
+	return c
+}
+
+func (c *cluster) apply(shard int, command []byte) []codec.Outcome {
+	jobs := []engine.Job{{Shard: c.shards[shard], Index: c.shards[shard].Index() + 1, Stamp: c.now.UnixMilli(), Data: codec.AppendCommand(nil, command)}}
+	c.applier.Apply(jobs)
+	return jobs[0].Outcomes
+}
+
+func (c *cluster) Codec() *codec.Codec { return c.codec }
+
+func (c *cluster) Submit(_ context.Context, shard int, command []byte) ([]codec.Outcome, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.commands++; c.lives != 0 && c.commands > c.lives {
+		return nil, errKilled
+	}
+	c.apply(shard, command)
+	return c.apply(shard, command), nil
+}
+
+func (c *cluster) Query(_ context.Context, shard int, query []byte) ([]byte, error) {
+	answer, _, err := c.shards[shard].Read(nil, query, c.now.UnixMilli())
+	return answer, err
+}
+
+func (c *cluster) run(job Job, files ...string) (Report, error) {
+	c.said, c.commands, job.Cluster = nil, 0, c
+	for i, text := range files {
+		job.Sources = append(job.Sources, ingest.Source{Name: fmt.Sprint("file", i), Data: strings.NewReader(text), Size: int64(len(text))})
+	}
+	job.OnBadRow = func(file string, line int, cause error) {
+		c.said = append(c.said, fmt.Sprintf("%s: line %d: %v", file, line, cause))
+	}
+	return job.Run(c.t.Context())
+}
+
+func (c *cluster) load(job Job, files ...string) Report {
+	c.t.Helper()
+	report, err := c.run(job, files...)
+	if err != nil {
+		c.t.Fatal(err, c.said)
+	}
+	return report
+}
+
+// row spells a key's row, with a trailing ? if it is incomplete.
+func (c *cluster) row(table, key string) (text string) {
+	entity, object, _ := strings.Cut(table, ".")
+	var plan codec.Plan
+	c.codec.Plan(&plan, []api.Question{{Entity: entity, Key: key, Object: object}})
+	query, answers := &plan.Queries[0], make([]api.Answer, 1)
+	data, err := c.Query(c.t.Context(), query.Shard, query.Data)
+	if err != nil || query.Decode(data, answers) != nil {
+		c.t.Fatal(err)
+	}
+	text = "none"
+	for item := range answers[0].Items.Scan {
+		text = "row"
+		for _, f := range item.Fields {
+			text += " " + f.Value.String()
+		}
+	}
+	if !answers[0].Complete {
+		text += "?"
+	}
+	return text
+}
+
+func (c *cluster) want(table, key, want string) {
+	c.t.Helper()
+	if got := c.row(table, key); got != want {
+		c.t.Errorf("%s of %s is %q, want %q", table, key, got, want)
+	}
+}
+
+const (
+	profile  = "account.profile"
+	profiles = "account,segment,score\na1,retail,0.5\na2,vip,\n"
+)
+
+func TestASnapshotNeedsOnlyItsKeyAndFields(t *testing.T) {
+	for name, file := range map[string]string{
+		"other columns": "id,time,amount,Account,segment,score\n7,never,much,a1,retail,0.5\n",
+		"JSON":          `{"account": "a1", "segment": "retail", "score": 0.5, "time": {}}`,
+		"a title":       "Profiles of Monday\n\naccount;segment;score\na1;retail;0.5\n",
+		"joined files":  profiles + profiles,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.load(Job{Table: profile}, file)
+			c.want(profile, "a1", "row retail 0.5")
+			c.want(profile, "account", "none")
+		})
+	}
+}
+
+func TestAListOfKeysHasOneColumn(t *testing.T) {
+	c := newCluster(t)
+	if report := c.load(Job{Table: "domain.denied"}, "email\r\nx@Spam.example\r\n\r\ny@spam.example\r\n"); report.Keys != 1 || !report.AsOf.Equal(noon) {
+		t.Errorf("the report is %+v", report)
+	}
+	c.want("domain.denied", "spam.example", "row")
+	c.now = noon.Add(49 * time.Hour)
+	c.want("domain.denied", "spam.example", "none")
+}
+
+func TestARefusedLoadChangesNothing(t *testing.T) {
+	renamed := func(column, field string) Snapshot {
+		return Snapshot{Mapping: ingest.Mapping{Rename: map[string]string{column: field}}}
+	}
+	for _, test := range []struct {
+		job   Job
+		files []string
+		want  string
+	}{
+		{Job{Table: "account.spend"}, []string{profiles}, `no table "account.spend"; it has account.profile, account.blocked, domain.denied`},
+		{Job{Table: profile}, []string{profiles + "a3,vip,high\n"}, "file0: line 4: score: "},
+		{Job{Table: profile}, []string{profiles + ",vip,1\n"}, "file0: line 4: "},
+		{Job{Table: profile}, []string{profiles + "a3," + strings.Repeat("x", 2000) + ",1\n"}, "file0: line 4: segment: has over 1024 bytes"},
+		{Job{Table: profile}, []string{profiles, "", "account,segment,score\na9,vip,1\na2,vip,1\n"}, "file2: line 3: has the key of line 3 of file0, with other values"},
+		{Job{Table: profile}, []string{"id,segment,score\na1,vip,1\n"}, "--rename COLUMN=account"},
+		{Job{Table: profile}, []string{"account,segment,scores\na1,vip,1\n"}, "--rename scores=score"},
+		{Job{Table: profile}, []string{"a0,vip,1\n" + profiles}, "line 1 looks like a row"},
+		{Job{Table: profile, Snapshot: renamed("score", "amount")}, []string{profiles}, `neither the table nor its key has a field "amount"`},
+		{Job{Table: profile, Snapshot: renamed("score", "time")}, []string{profiles}, "no ID, time or kind of change"},
+		{Job{Table: profile, Replace: true}, []string{"account,segment,score\n"}, "--replace would empty account.profile"},
+		{Job{Table: profile, AsOf: noon.Add(time.Minute)}, []string{profiles}, "in the future"},
+		{Job{Table: profile, AsOf: noon.Add(-time.Hour)}, []string{profiles}, "a later snapshot, as of 2027-01-05T12:00:00Z, has replaced"},
+		{Job{Table: "domain.denied", AsOf: noon.Add(-3 * api.Day)}, []string{"email\nx@y\n"}, "have expired"},
+		{Job{Table: "domain.denied"}, []string{"x@y\nz@y\n"}, "needs a header line"},
+		{Job{Table: "account.blocked", AsOf: noon}, []string{"account,type\na1,block\na2,unblock\n"}, "line 3: meets the table's `delete`"},
+		{Job{Table: "account.blocked"}, []string{profiles}, "give --as-of"},
+	} {
+		c := newCluster(t)
+		c.load(Job{Table: profile, Replace: true}, profiles)
+		_, err := c.run(test.job, test.files...)
+		if said := fmt.Sprint(err, c.said); err == nil || !strings.Contains(said, test.want) || c.commands > 0 {
+			t.Errorf("after %d commands it said %s, want %q", c.commands, said, test.want)
+		}
+	}
+}
+
+func manyProfiles(from, to int, segment string) string {
+	var text strings.Builder
+	text.WriteString("account,segment,score\n")
+	for i := from; i < to; i++ {
+		fmt.Fprintf(&text, "a%d,%s,1\n", i, segment)
+	}
+	return text.String()
+}
+
+func TestALoadThatIsKilledAtAnyCommandIsFlaggedUntilItIsRunAgain(t *testing.T) {
+	const keys = 6000
+	monday, tuesday, job := manyProfiles(0, keys/2, "old"), manyProfiles(keys/4, keys, "new"), Job{Table: profile, Replace: true}
+	rightOn := func(key int, isTuesday bool) string {
+		switch {
+		case isTuesday && key >= keys/4:
+			return "row new 1"
+		case !isTuesday && key < keys/2:
+			return "row old 1"
+		}
+		return "none"
+	}
+	for lives := 1; ; lives++ {
+		c := newCluster(t)
+		c.load(job, monday)
+		c.now, c.lives = noon.Add(api.Day), lives
+		_, err := c.run(job, tuesday)
+		if err == nil {
+			if lives < 10 {
+				t.Errorf("the load has only %d commands", lives)
+			}
+			return
+		}
+		if _, isUnfinished := errors.AsType[UnfinishedError](err); !isUnfinished {
+			t.Fatal(err)
+		}
+		c.now, c.lives = c.now.Add(2*time.Minute), 0
+		// Rows are sent only once every shard has begun.
+		hasBegunEverywhere := lives > len(c.shards)
+		for key := 0; key < keys; key += 37 {
+			if got := c.row(profile, fmt.Sprint("a", key)); !strings.HasSuffix(got, "?") && got != rightOn(key, hasBegunEverywhere) {
+				t.Fatalf("after %d commands, a%d has the trusted answer %q", lives, key, got)
+			}
+		}
+		if _, err := c.run(Job{Table: profile}, profiles); err == nil || !strings.Contains(err.Error(), "has not ended") {
+			t.Fatalf("after %d commands, a load of other rows gives %v", lives, err)
+		}
+		c.load(job, tuesday)
+		for key := 0; key < keys; key += 37 {
+			c.want(profile, fmt.Sprint("a", key), rightOn(key, true))
+		}
+	}
+}
+
+func TestTheSameRowsInAnotherOrderFinishALoad(t *testing.T) {
+	c := newCluster(t)
+	c.lives = 4
+	if _, err := c.run(Job{Table: profile}, profiles); err == nil {
+		t.Fatal("the load has ended")
+	}
+	c.lives = 0
+	c.load(Job{Table: profile}, "score,segment,account\n,vip,a2\n", "account,segment,score\na1,retail,0.50\n")
+	c.want(profile, "a3", "none")
+}
