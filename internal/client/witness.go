@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
@@ -8,7 +10,7 @@ import (
 
 // If all of a shard's volumes go back to snapshots, and there is no archive, only its clients know that it once had more. A primary's
 // reply is never behind one that had come before its request left, and no position has two origins. If a reply breaks either rule, the
-// client takes no further reply of that shard.
+// client takes no further reply of that shard. Another copy's answer that is behind is refused too, but proves nothing about later ones.
 
 const rolledBackMessage = "the shard has lost writes that this caller saw, so its volumes have gone back to snapshots; " +
 	"repair the period since those, and then restart the caller"
@@ -28,13 +30,12 @@ type witness struct {
 // check takes a successful reply, and turns it into a refusal if the shard has gone back.
 func (w *witness) check(reply *wire.Reply, askedAt, now flow.Instant) {
 	branch, ownBranch := reply.Epoch/shardmap.BranchSpan, w.epoch/shardmap.BranchSpan
+	lacksSeen := false
 	switch {
-	case reply.Role == wire.RoleQuorum && branch == ownBranch && reply.Position != 0:
-		// A secondary may not know its origin, so it only has this reply refused, and a primary gives the verdict.
-		if w.overlapsOtherOrigin(reply) || askedAt > w.at && reply.Position < w.position {
-			reply.Status, reply.Body = wire.Unknown, []byte(rolledBackMessage)
-		}
-	case reply.Role != wire.RolePrimary || reply.Position == 0:
+	case reply.Position == 0:
+	case reply.Role != wire.RolePrimary: // it may be ahead of the primary, or not know its origin, so it isn't remembered
+		isDue := askedAt-time.Duration(reply.StalenessMs)*time.Millisecond > w.at
+		lacksSeen = branch == ownBranch && (w.overlapsOtherOrigin(reply) || isDue && reply.Position < w.position) || isDue && branch < ownBranch
 	case branch > ownBranch: // a recovery has marked what it lost
 		*w = witness{}
 		w.advance(reply, now)
@@ -47,7 +48,7 @@ func (w *witness) check(reply *wire.Reply, askedAt, now flow.Instant) {
 		w.isCertain = w.isCertain || branch == ownBranch && (commits || reply.Epoch >= w.epoch)
 		w.behindAt = reply.Position
 	}
-	if w.behindAt != 0 {
+	if lacksSeen || w.behindAt != 0 {
 		reply.Status, reply.Body = wire.Unknown, []byte(rolledBackMessage)
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
@@ -60,6 +61,33 @@ func TestAQuorumsAnswerIsRefusedIfTheShardHasGoneBack(t *testing.T) {
 		reply, err := wire.ParseReply(frame[wire.PrefixBytes:])
 		if w.check(&reply, 2, 3); err != nil || reply.Role != wire.RoleQuorum || (reply.Status != wire.OK) != c.isRefused {
 			t.Errorf("%+v gave %+v: %v", c, reply, err)
+		}
+	}
+}
+
+func TestAnotherCopysAnswerIsRefusedIfItLacksWhatAPrimaryHadShown(t *testing.T) {
+	const shownAt, recovered = time.Minute, shardmap.BranchSpan
+	for name, c := range map[string]struct {
+		reply     wire.Reply
+		askedAt   time.Duration
+		isRefused bool
+	}{
+		"a quorum that is behind":         {wire.Reply{Role: wire.RoleQuorum, Epoch: 6, Position: 99}, shownAt + 1, true},
+		"a quorum that was asked earlier": {wire.Reply{Role: wire.RoleQuorum, Epoch: 5, Position: 99}, shownAt - 1, false},
+		"a quorum that is ahead":          {wire.Reply{Role: wire.RoleQuorum, Epoch: 5, Position: 101}, shownAt + 1, false},
+		"a quorum after a recovery":       {wire.Reply{Role: wire.RoleQuorum, Epoch: recovered, Position: 99}, shownAt + 1, false},
+		"a secondary that admits its lag": {wire.Reply{Role: wire.RoleSecondary, Epoch: 5, Position: 99, StalenessMs: 1001}, shownAt + time.Second, false},
+		"a secondary that is further back": {
+			wire.Reply{Role: wire.RoleSecondary, Epoch: 5, Position: 99, StalenessMs: 999}, shownAt + time.Second, true,
+		},
+	} {
+		w := witness{epoch: 5, position: 100, at: shownAt}
+		if w.check(&c.reply, c.askedAt, time.Hour); (c.reply.Status != wire.OK) != c.isRefused {
+			t.Errorf("%s: the reply is %v", name, c.reply.Status)
+		}
+		next := wire.Reply{Epoch: 5, Position: 100}
+		if w.check(&next, 2*time.Hour, 3*time.Hour); next.Status != wire.OK {
+			t.Errorf("%s: the primary's next reply is %v", name, next.Status)
 		}
 	}
 }
