@@ -118,6 +118,21 @@ func TestNoPrimaryMovesUnlessOneNodeIsSlow(t *testing.T) {
 	}
 }
 
+// Its peers elect others, since writes wait. The node isn't slow for that, and so is given its shard back, once.
+func TestOneLongStallUnderLoadCostsAnElectionAndAHandover(t *testing.T) {
+	skipIfShort(t)
+	tell(t, nearby.with(func(s *shape) { s.shards = 3 }), func(s *story) {
+		s.warmUp()
+		before := s.epochs()
+		s.pauseFor(250*time.Millisecond, s.n1)
+		s.run(5 * time.Second)
+		s.expect(s.shardsLedBy(s.n1) == 1, "n1 leads %d shards", s.shardsLedBy(s.n1))
+		s.run(15 * time.Second)
+		s.expectService()
+		s.expect(s.epochs()-before <= 2, "%d epochs began", s.epochs()-before)
+	})
+}
+
 // Several late heartbeats in a row are then likely, and long averages have yet to rise.
 func TestNoPrimaryMovesAsAllBecomeBusy(t *testing.T) {
 	tellTimes(t, nearby.with(func(s *shape) { s.shards = 3 }), 200, func(s *story) {

@@ -108,10 +108,11 @@ func TestAStandInNeedsWhatOnlyTheOtherSecondaryHas(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		s.intercept(1, 2, replica.Append)
 		s.intercept(0, 0, replica.Level)
+		s.intercept(0, 0, replica.Poll)
 		s.save()
 		s.isolate(s.n1)
 		s.readEverywhere(100 * time.Millisecond)
-		s.expect(!s.awaitReply(s.ask(s.n2, wire.Quorum)).answered() || s.n2.view(0).Epoch > 1, "n2 answers alone")
+		s.expect(!s.awaitReply(s.ask(s.n2, wire.Quorum)).answered(), "n2 answers alone")
 	})
 }
 

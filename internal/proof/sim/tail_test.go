@@ -9,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/tail"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -75,7 +76,20 @@ func (s *story) expectCounted(l *caller, calls []*call) {
 	}
 }
 
-// expectNothingLost holds that the first answer of the next primary has no flag, and that its first entries save the events.
+// expectAdmitted has a primary answer a check that saves after at this very moment. That must count the events of its card.
+func (s *story) expectAdmitted(m *machine, calls []*call) {
+	r := s.probes.newCheck(0, wire.PrimaryOnly, 0)
+	r.arrivedAt = s.now
+	m.process.serveRead(r)
+	r.saves.keepTrying(10)
+	s.expect(r.reply.Status == wire.OK && !r.reply.MayMissConcurrent, "the first check got %+v", r.reply)
+	for _, k := range calls {
+		e := k.payments[0].parts[0]
+		s.expect(e.key == r.key && r.shown&e.bit != 0, "the first answer lacks the event of %v", k)
+	}
+}
+
+// expectNothingLost holds that the first answer of the next primary has no flag and counts the events, and that its first entries save them.
 func (s *story) expectNothingLost(l *caller, calls []*call) {
 	epoch := calls[len(calls)-1].answers[0].served.Epoch
 	s.until("a new primary", func() bool {
@@ -85,6 +99,9 @@ func (s *story) expectNothingLost(l *caller, calls []*call) {
 	v := s.primary(0).view(0)
 	s.expect(v.MayMissUntil == 0, "the new primary flags its answers")
 	first := s.state(s.primary(0)).End.Index
+	if s.state(s.primary(0)).Applied < first {
+		s.expectAdmitted(s.primary(0), calls)
+	}
 	s.until("its first commit", func() bool { return s.state(s.primary(0)).Applied >= first })
 	s.expectCounted(l, calls)
 	s.expect(s.stats[shardsMarked] == 0, "the shard was marked")
