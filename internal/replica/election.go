@@ -255,6 +255,15 @@ func (c *Copy) hasNothingToReplay() bool {
 	return c.election.nonce != 0 && c.applied == c.log.last() && isRecent && c.env.ConfirmsAnswers()
 }
 
+// MayLoseToOlderEntries reports whether the copy has won an election, and has committed nothing since. An earlier primary's last entries may
+// then still commit ahead of its own. If one changes the schema, the shard would refuse the events that this primary has called pending.
+func (c *Copy) MayLoseToOlderEntries() bool {
+	return c.lead != nil && c.commit <= c.lead.inherited && !c.inherits()
+}
+
+// HasEntryOf reports whether the copy's log ends in an epoch, so that it would vote for no log of an earlier one.
+func (c *Copy) HasEntryOf(epoch Epoch) bool { return c.log.end().Epoch == epoch }
+
 // Recover makes this copy the group's only voter and its primary, in a branch later than its own and that of the epoch above.
 // Any entries that it lacks are lost. The commands in first record that loss, and are logged before anything else.
 func (c *Copy) Recover(above Epoch, first []byte) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -172,7 +173,8 @@ func TestAStandInServesAsSoonAsItIsElected(t *testing.T) {
 		s.untilHoldersAre(s.machines...)
 		s.run(replica.LeaseTime)
 		s.save()
-		s.intercept(0, 0, replica.Append)
+		s.intercept(1, 0, replica.Append)
+		s.intercept(3, 2, replica.Ack)
 		pending := s.pendingChecks(l, 1)[0]
 		s.isolate(s.n1)
 		s.run(5 * time.Millisecond)
@@ -182,7 +184,7 @@ func TestAStandInServesAsSoonAsItIsElected(t *testing.T) {
 		v := s.n2.view(0)
 		s.expect(v.LeaseUntil != 0 && v.MayMissUntil == 0, "without a commit, n2 has the view %+v", v)
 		k := s.awaitEnd(l.check(100*time.Millisecond, savingAfter, s.pay()))
-		s.expect(k.err == nil && k.counted() == pending.counted()+1, "the pending event's check counted %d, and the next got %+v", pending.counted(), k.answers)
+		s.expect(k.pending && k.counted() == pending.counted()+1, "the pending event's check counted %d, and the next got %+v", pending.counted(), k.answers)
 		s.rules = nil
 		s.expectSaved(pending)
 	})
@@ -229,4 +231,47 @@ func TestASuccessorThatFailsJustAfterAHandoverIsReplacedAtOnce(t *testing.T) {
 		s.ask(s.n3, wire.Quorum)
 		s.expect(s.runUntil(40*time.Millisecond, func() bool { return s.leads(s.n3) }), "n3 wasn't elected")
 	})
+}
+
+// n1 has logged a schema that nobody else knows of. If its log won the next election, the shard would refuse n2's pending events.
+func TestAnEarlyWinnersPendingEventsOutliveItsPredecessorsUncommittedSchema(t *testing.T) {
+	for _, entriesArrive := range []bool{false, true} {
+		tell(t, datacentre, func(s *story) {
+			sender, far := s.newClient(), s.newClient()
+			s.untilHoldersAre(s.machines...)
+			s.run(replica.LeaseTime)
+			s.save()
+			s.run(10 * time.Millisecond)
+			entries := s.intercept(0, 0, replica.Append)
+			s.logSchemaThatOnlyN1Knows()
+			reconnect := s.isolate(s.n1)
+			s.run(5 * time.Millisecond)
+			s.n1.process.pause()
+			if s.intercept(3, 2, replica.Ack); entriesArrive {
+				entries.lift()
+			}
+			s.ask(s.n2, wire.Quorum)
+			s.untilLeads(s.n2)
+			k := s.awaitEnd(sender.check(100*time.Millisecond, savingAfter, s.pay()))
+			s.expect(k.err == nil && k.answers[0].served.Node == "n2" && (k.pending || !entriesArrive), "%v got %+v: %v", k, k.answers, k.err)
+
+			s.killSender(sender)
+			s.n2.kill()
+			s.watch(func(*replicaset.Frame) {})
+			s.rules, s.planner.down = nil, false
+			reconnect()
+			s.n1.process.resume()
+			if s.run(electionLimit); k.pending {
+				s.expectCounted(far, []*call{k})
+			}
+		})
+	}
+}
+
+func (s *story) logSchemaThatOnlyN1Knows() {
+	s.planner.changeSchema()
+	s.planner.down = true
+	s.watch(func(f *replicaset.Frame) { f.Heartbeat = nil }) // which would spread the map
+	s.tellOnly(s.n1)
+	s.until("the schema's entry", func() bool { return s.n1.view(0).LoggedSchema > s.n1.view(0).SchemaVersion })
 }
