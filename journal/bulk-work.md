@@ -88,8 +88,27 @@ The second rule passed a model in which a chunk reached the queue with the next 
 The fill's comparison also copied all recent updates twice, which was a quarter of that stage's CPU, and now filters them in place. It still asks the shards about each event of the last ten minutes, 256 at a time. A filter of the IDs
 that a shard has saved since the schema changed would spare nearly all of those questions.
 
+## At the real size
+
+These are three runs of each commit in turn, on 32 cores of an AMD EPYC, with six nodes of two cores and 21,200 checks a second:
+
+    lately bench --scenario bad-day --trouble growth,new-disk,new-feature --seed 1 --duration 4s --warmup 4s --ramp 2s --history 20
+
+The later commit also has other work on loss, elections and handovers, so not all of the gain is this design's. About a core was stolen in the first pair, and under 0.7 in the others.
+
+| trouble | good at 0f202fb8, % | lasted, s | good with this design, % | lasted, s |
+| --- | --- | --- | --- | --- |
+| `none` | 94.2; 99.4; 99.3 | 4 | 99.7; 99.95; 99.94 | 4 |
+| `new-disk` | 72.1; 81.3; 75.0 | 6; 5; 4 | 88.3; 85.3; 89.7 | 4; 5; 3 |
+| `new-feature` | 84.7; 87.9; 87.3 | 17; 13; 12 | 93.6; 95.0; 95.3 | 15; 12; 11 |
+| `growth` | 83.3; 87.7; 90.6 | 23; 21; 21 | 93.6; 97.4; 96.8 | 21; 20; 20 |
+
+**The target of 99.9% is missed in all three,** and `new-disk` and `new-feature` do worse than on the small day, where they had 96.2 and 98.5%. `freeze` and `kill` had 99.6 and 99.4% there, and weren't run at this size.
+
 ## What is left
 
+- **Nodes of two cores weren't traced.** They use 1.35 cores with no trouble. One guess is that a thread which yields still makes its core look busy, so that the kernel puts both loops on the other. Bulk work should then
+  sleep while the loops have no free core. Another is the huge page that a load faults in, which holds a core for up to 5 ms.
 - **A schema change still costs about 70 ms of all checks.** The floor of this design is a commit and two round trips. To go lower, a shard must take both versions for a moment, and flag the new object for that time.
 - **A collection on one core** marks for 15 ms, and the kernel gives the marker half of the core while the write barrier slows the loop. That costs 60 to 110 checks at 6,000 a second. With two cores the loops keep two thirds of each, by calculation.
 - **Each transfer opens a connection,** whose handshake can't pause. That matters only for small shards.
