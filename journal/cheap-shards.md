@@ -85,6 +85,17 @@ The floors are from throwaway prototypes: a packet each way at 1.8 µs, and the 
 The flush fell from 7.6 µs to 3.5, and the same row has gained the probes between nodes. Outside the kernel, only copying, prefetching and reading the clock have over 2 µs.
 Six times Valkey needs about 95 µs at saturation, which is what the pure parts take without a single packet.
 
+**Capacity hasn't risen, and a check costs more than in a680ff8b,** which sends 3.0 packets for a check where this build sends 5.2. The cells are the nodes' cores and the checks' p99 in ms, from `--scenario capacity --rates` on the same six cores, without PGO.
+Each build has one run, of 5 s a step. The host stole 3.9, 2.4 and 0.4 of the machine's 32 cores, so the p99s can't rank them. A second run of a680ff8b's first two steps gave the same cores.
+
+| checks a second | a680ff8b | 0f202fb8 | 832391d6 |
+| --- | --- | --- | --- |
+| 16,000 | 3.45, 2.9 | 4.31, 5.8 | 4.46, 3.0 |
+| 20,000 | 4.01, 5.4 | 4.75, 4.0 | 4.73, 5.3 |
+| 24,000 | 4.66, 8.5 | 5.15, 8.5 | 5.28, 13.8 |
+| 28,000 | 4.73, 14.1 | 5.45, 7.3 | 5.50, 7.9 |
+| 32,000 | 5.11, 15.4 | 5.71, 10.8 | 5.80, 25.1 |
+
 Each update of an import no longer pays for a hash and a search to be counted, since the newest rules know the import's own chunks. Long lists in Java's and Python's answers are still decoded at once.
 
 ## Huge pages
