@@ -6,9 +6,9 @@ No check waits for a disk. [The manual](../docs/internals/pending.md#a-planned-h
 ## The problem
 
 [Plain reads](reads-through-a-handover.md) already passed through a handover. But a check that saves its event needs a primary, and for four fsyncs in a row there was none:
-the last round, the successor's ballot, a voter's, and the epoch's first entry. With fsyncs of 2.5 ms and 1 ms between zones, that is about 20 ms, where a check has 8. The checks of that time were flagged, late or lost.
+the last round, the successor's ballot, a voter's, and the epoch's first entry. With fsyncs of 2.5 ms and 1 ms between zones, that took 13 ms at the median, where a check has 8. The checks of that time were flagged, late or lost.
 
-Half of all checks touch any one node of six. So moving one node's primaries cost about 200 checks at 21,200 a second, however they were spaced. A bad day has some fifteen such moves, and may have 10,000 bad checks in all.
+Half of all checks touch any one node of six. So by reckoning, moving one node's primaries cost 100 to 200 checks at 21,200 a second, however they were spaced. A bad day has some fifteen such moves, and may have 10,000 bad checks in all.
 
 ## Options
 
@@ -16,7 +16,7 @@ All but the last were only reasoned about.
 
 | option | gap | verdict |
 | --- | --- | --- |
-| Space the handovers | 20 ms each | The same checks are lost, only in other seconds. |
+| Space the handovers | 13 ms each | The same checks are lost, only in other seconds. |
 | Give each primary epochs of its own to pass on, so that no votes are needed | one fsync and a round trip | The successor still has to commit what is under way, and every election would have to skip those epochs. |
 | Have the voters reserve the next epoch beforehand, while the primary logs on | the same | It needs a new kind of ballot on disk. |
 | The successor answers during its election, from an overlay of all that it hasn't applied | half a round trip | Its batches would be of an epoch that it hasn't won, and it would have to parse the whole unapplied log. |
@@ -43,3 +43,17 @@ The old rule that only a settled primary lets copies drop earlier batches matter
 - **All at once was not free.** The old primary refuses 25 ms of writes at the end, and all their clients send them again. When a stopping node passed 33 shards together, its successors of one core fell behind for 25 ms, and 145 checks were bad.
   Giving 33 shards back, four in each 10 ms, cost 2. So a stopping node now spaces them too. A slow node doesn't, since each of its stalls costs more.
 
+## Measured
+
+These are single runs of a small bad day's rolling restart, on a shared Intel Xeon (family 6, model 207): six nodes of one core, 8,000 checks a second, fsyncs of 2.4 ms.
+
+| | good | flagged | no primary for a shard, median and p90 |
+| --- | --- | --- | --- |
+| 0f202fb8 | 97.7% | 0.64% | |
+| this release, with the seamless handover switched off | 98.8% | 0.41% | about 13 and 15 ms, with the handovers of the start |
+| this release | 99.2 and 99.6% | 0.005 and 0.002% | 1.0 and 2.1 ms |
+
+The drain and the election still take 7 and 11 ms, but checks are answered meanwhile. Most tenths of a second with handovers have no bad check, or up to three.
+
+**What is left** comes in bursts of 20 ms, with 20 to 100 bad checks each, in which one node or several answer every probe late. They often fall where a stop or a return of primaries begins, and also where nothing moves.
+We suspect garbage collections on one core, and the status surveys before a stop. That wasn't traced.

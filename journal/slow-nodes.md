@@ -72,3 +72,21 @@ At first the p99 stayed high for many seconds after such a handover, because eac
 A node that joins or returns had the opposite trouble. All clients dialed it when it got its first primary, and checks waited 300 ms behind their handshakes.
 Clients now dial it beforehand, each at another moment of the second.
 
+## Measured
+
+These are single runs of a small bad day on that processor, which other work shared: six nodes of one core, 8,000 checks a second, and troubles of 10 s. The later runs also have
+[early elections](electing-at-once.md) and other changes of the same release, so only the middle column shows this change by itself. Each cell is the share of good checks.
+
+| trouble | 0f202fb8 | with probes alone | at the end |
+| --- | --- | --- | --- |
+| slow machine | 82.7% | 96.8% | 99.87%, and 98.4% with 1.4 cores stolen and the ranking fault below |
+| bad link | 87.5% | 94.5% | 99.95% |
+
+What probes alone left was the same node as a secondary. In the run with 98.4%, the last trouble's victim was still on probation, and primaries ranked it and the stuttering node alike. They now go by the recent delay. Only the simulator has tested that.
+
+In the simulator, 40 stuttering nodes led nothing after 90 to 211 ms, and 40 with a bad link after 117 to 492 ms. One traced real node was slow about 200 ms after its first stall began, and had passed its shards 20 to 45 ms later.
+
+**What stands in the way of less.** Each stall before the verdict costs about 100 checks at that rate, and the verdict takes three or four. With fewer, two garbage collections would do. A node with a stall of over 12 ms
+is often deposed by an election first, which costs only that stall.
+
+On nodes of two cores at 21,200 checks a second, an earlier state of this design had 28 to 84 handovers in a row without trouble. That was before the rule about collections and the planner's quarter. The small day has had none since, but the larger one wasn't run again.

@@ -59,8 +59,8 @@ func (h *Host) costOfAsking(id shardmap.NodeID, cannotHold bool) time.Duration {
 		return flow.Never
 	case p.isSilent():
 		return 2 * time.Hour
-	case p.isSlow():
-		return time.Hour + maxLateFor
+	case p.isSlow(): // of two, one may only be on probation
+		return time.Hour + maxLateFor + p.probes.recent
 	case h.now.Mono < p.lateUntil:
 		return time.Hour + p.lateFor
 	case h.now.Mono-p.behindAt < settleTime: // it has just returned, or is catching up, which is worse than having lost a packet

@@ -108,3 +108,25 @@ func TestANodeCollectsAtMostTwiceItsShareFromLateOnes(t *testing.T) {
 		s.endProbation(s.n2)
 	})
 }
+
+func TestASecondaryOnProbationIsAskedBeforeOneThatIsStillSlow(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.untilHoldersAre(s.machines...)
+		batches := map[nodeID]int{}
+		s.watch(func(f *replicaset.Frame) {
+			if f.Heartbeat != nil && f.From == 3 {
+				f.Heartbeat.Slow = true
+			}
+			for _, m := range f.Tails.Forwards {
+				batches[f.To] += min(len(m.Batches), 1)
+			}
+		})
+		s.slowDown(s.n2)
+		s.run(2 * time.Second)
+		clear(batches)
+		s.pendingChecks(l, 20)
+		s.expect(batches[2] < batches[3]/2, "n2 was sent %d batches, and n3 %d", batches[2], batches[3])
+		s.endProbation(s.n2)
+	})
+}
