@@ -28,6 +28,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Judging a node by its work](judging-a-node-by-its-work.md) | When does a node that answers pings lose its primaries? |
 | [Swapping a voter](swapping-a-voter.md) | How does a move survive the loss of a zone? |
 | [Electing at once](electing-at-once.md) | How does a successor give trusted answers 30 ms after a failure, with no wait for the lease? |
+| [Checks through a handover](checks-through-a-handover.md) | How does a primary move while checks go on, trusted? |
 
 ## Running a cluster
 
@@ -74,6 +75,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Sequences that were cut off](sequences-that-were-cut-off.md) | How does a sequence know that its limit has dropped something? |
 | [Snapshots](snapshots.md) | How is a shard written out while it keeps changing? |
 | [The log and writeback](log-and-writeback.md) | How is the log's fsync kept fast beside checkpoints? |
+| [Tables](tables.md) | How does an entity keep one row, and how does a snapshot replace all of them? |
 
 ## Writes, reads and load
 
@@ -121,6 +123,8 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Checks go before batches in a lasting overload](checks-before-batches.md) | Which work gives way when an overload lasts? |
 | [Cheap shards, and the rest of a check's cost](cheap-shards.md) | What does a shard cost in each round, and where does the rest of a check's CPU go? |
 | [The time between two polls](long-turns.md) | What keeps a node from polling for milliseconds? |
+| [Bulk work gets the time that checks leave](bulk-work.md) | How do copies, imports and catching up keep out of the way of checks? |
+| [Holding a bot back by the other answers' tail](holding-a-bot-back.md) | When is a bot cut, if the node itself still has time? |
 
 ## Limits and attacks
 
@@ -307,12 +311,14 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A consumer whose coordinator is silent idles, and outlives SIGTERM](bugs/a-consumer-outlives-sigterm.md)
 - [A context in the registry's URL finds no schema, and a rate limit stops a stream](bugs/a-named-context-finds-no-schema.md)
 - [A copy passes for the holder of deposits that it doesn't have](bugs/a-copy-passes-for-a-holder.md)
+- [A copy that is catching up holds checks](bugs/a-copy-that-catches-up-holds-checks.md)
 - [A cut in `init` leaves a dead cluster](bugs/a-cut-in-init-leaves-a-dead-cluster.md)
 - [A cut-off node refuses new tokens, and misleads `drain`](bugs/a-cut-off-node-misleads.md)
 - [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
 - [A dead letter said that it didn't count, and did](bugs/a-dead-letter-that-counts.md)
 - [A dead letter with an unreadable time leaves some objects complete](bugs/an-unreadable-time-rules-out-a-derived-condition.md)
 - [A delete or a snapshot's row counts if its mark is `t` or `1`](bugs/a-delete-marked-t-counts.md)
+- [A deposed primary's schema entry overtakes pending events](bugs/an-old-schema-entry-overtakes-pending-events.md)
 - [A deposit saves a duplicate again](bugs/a-deposit-saves-a-duplicate-again.md)
 - [A deposit stays in its primary's zone](bugs/a-deposit-stays-in-its-primarys-zone.md)
 - [A derived `''` is absent for objects, but present for other derived fields](bugs/empty-derived-string-is-both-absent-and-present.md)
@@ -451,6 +457,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
 - [A quiet sender misses the switch to rules 6](bugs/a-quiet-sender-misses-the-switch-of-rules.md)
 - [A quiet socket keeps dead senders on the rosters](bugs/a-quiet-socket-keeps-dead-senders.md)
+- [A quorum's answer hides a rollback](bugs/a-quorum-hides-a-rollback.md)
 - [A quote in a database's tab-separated text swallows rows](bugs/a-quote-between-tabs-swallows-rows.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
 - [A record is read as another message, or with another context's schema](bugs/a-record-is-read-with-another-schema.md)
