@@ -55,6 +55,7 @@ A first load stays under the aim of a million a second. It also creates the reco
 ## What went wrong
 
 - The judge of racing callers first failed about 30 answers in a run. It owed a retry its own event, once the first try had been acknowledged, although that check excludes its event. With that one version left out, none fails.
+- On crowded cores, the same test then failed 4 of 20 runs, always in its last questions, which bring no event. It owed them rows that were only `pending`, and so did the manual's first draft. Only a check that saves counts those. The test now saves one more event for each card first, and still owes every row.
 - An export of a blocklist may still have its deleted rows, with a column that says so. The first draft ignored that column, and loaded them as blocks. Such a row is now bad.
 
 ## Left open

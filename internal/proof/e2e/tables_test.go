@@ -169,6 +169,9 @@ func TestATableThroughRacesRetriesLoadsAndAFailover(t *testing.T) {
 	r.awaitVerdicts()
 	stop()
 	callers.Wait()
+	for i := range racedCards { // a check without an event counts no pending one, and this is saved after all of those
+		r.record(lately.Event{ID: "last", Time: time.Now(), Fields: []lately.Field{lately.String("card_id", fmt.Sprint("c", i))}})
+	}
 	for round := 3; round < 5; round++ {
 		for i := range racedCards {
 			card := fmt.Sprint("c", i)
