@@ -50,7 +50,7 @@ bytes. A test of the layout caught that. They are now in the table's history, wh
 
 **Loading.** The first draft loaded 5 million rows over an existing table at 0.84 to 0.94 million a second, with the command and three nodes on six cores. It added each row to its run and then dropped the old one, which moved the record twice, and it sorted the keys' hashes to find repeats.
 Writing the row in place and a hash table together gave 1.07 to 1.19 million. We didn't measure them apart. Before that, reading took 2.5 of the 5.8 s, and 2.7 µs of CPU a row, and the three copies about 4 µs together.
-A first load stays under the aim of a million a second. It also creates the records and grows the index, and we haven't profiled that. The two stages can't overlap, since a bad row must change nothing. The largest single cost is the reader of files, a fifth of all CPU time, which also looks for change records and renamed columns.
+A first load stays under the aim of a million a second. In its profile, placing keys in the growing index takes 6% of the cores, and finding new ones 2%. The cores are also idle for 5%, against under 2% in a later load. The load's first command could tell each shard how many keys will come. The two stages can't overlap, since a bad row must change nothing. The largest single cost is the reader of files, a fifth of all CPU time, which also looks for change records and renamed columns.
 
 ## What went wrong
 
