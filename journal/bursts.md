@@ -4,7 +4,7 @@ The transfers and the primaries' marks of this page have since been [replaced](o
 
 **Decision.** An event that a check has counted goes on counting until it is saved. Where that can't be done, the answer says so. The primary keeps
 such an event while its sender tries, and hands it to its successor. A sender that gives it up has its windows marked incomplete, in the log.
-[Guarantees](../docs/guarantees.md#bursts) has the promise, and [an earlier page](save-after.md) the design that this one repairs.
+[Guarantees](../docs/saving-after.md#bursts) has the promise, and [an earlier page](save-after.md) the design that this one repairs.
 
 ## The problem
 

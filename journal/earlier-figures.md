@@ -362,7 +362,7 @@ burns a quarter of a core in place of its work. It ran for 15 s on the same mach
 | the floor, with Lately's pattern of packets | 3.8 ms | 25 ms | 15 ms | 10,100 | |
 | the floor, with batches that take two hops | 3.5 ms | 24 ms | 13 ms | 10,400 | |
 
-Nothing failed in that run. The p99 of acknowledgements was 934 ms for the events of checks, and 127 ms for the others, where [the aim](../docs/guarantees.md#how-soon-a-write-is-acknowledged) is 100.
+Nothing failed in that run. The p99 of acknowledgements was 934 ms for the events of checks, and 127 ms for the others, where [the aim](../docs/guarantees-in-detail.md#how-soon-a-write-is-acknowledged) is 100.
 Primaries were handed over 378 times without a fault. A run of 15 minutes has been made only with the second release.
 
 | at the full load | the worst second's p99 | back to the usual after | checks that failed | events that failed as `unavailable` |
@@ -404,7 +404,7 @@ for which the target is 8 ms.
 | it returns 6 s later | 7.6 ms | 11 ms |
 
 The slow node had handed its primaries over after two seconds. At that commit a check that saves after waited for the election when its primary died, as one with
-[`primary_only`](../docs/guarantees.md#who-answers) does.
+[`primary_only`](../docs/saving-after.md#who-answers) does.
 
 #### Growing and shrinking
 
