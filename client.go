@@ -76,8 +76,7 @@ type Client struct {
 // every node, so that no check waits for a handshake. It waits up to a second for that,
 // and a node that can't be reached is no error.
 //
-// In a cluster of more than 12 nodes, a client on Linux sends checks as sealed UDP datagrams,
-// to the nodes' usual port. In a smaller one it does so once it makes many small calls.
+// A client on Linux sends checks as sealed UDP datagrams, to the nodes' usual port.
 // It uses TCP wherever those don't get through.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	// So a thousand clients which start together don't all ask one node, and none asks all of a frozen zone in a row.

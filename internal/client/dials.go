@@ -158,13 +158,13 @@ func (c *Client) hearsSomeNode() bool {
 // clients would ask the survivors just when those are busiest.
 func (c *Client) isMerelyDead(n *node) bool { return n != nil && n.gone && c.hearsSomeNode() }
 
-// A client with channels is one of a fleet's many, whose fetches would cost the nodes seconds of TLS handshakes. Stalls and
+// A client with channels may be one of a fleet's many, whose fetches would cost the nodes seconds of TLS handshakes. Stalls and
 // elections change no map, and nodes announce new addresses. So it fetches only once failures have suggested that for one to two times
 // fleetFetchesAfter, without a break of doubtEndsAfter, or if a node has said that it has no copy of the shard. While it hears any node, or
 // no dial has failed, it only asks for the map's version. Otherwise the gaps between its fetches double, up to maxFleetFetchGap.
 const fleetFetchesAfter, doubtEndsAfter, maxFleetFetchGap = 2 * time.Second, 10 * time.Second, 8 * time.Second
 
-// needsMap is suggestsMap with the patience of a fleet's client.
+// needsMap is suggestsMap with the patience of a client that has channels.
 func (c *Client) needsMap(o *op, since flow.Instant) bool {
 	if suggests := c.suggestsMap(o, since); !suggests || !c.channels.worked || c.shards[o.shard].lostCopy {
 		return suggests
