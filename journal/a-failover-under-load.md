@@ -2,6 +2,7 @@
 
 **Decision.** A read leaves its primary only if that node's silence stands out among the shard's copies. A client that waits for an election sends no probes while
 replies bring it the news. A secondary that can't make a majority with one other copy refuses a quorum read at once.
+The election itself [now takes about 30 ms](electing-at-once.md), and its winner sends the news to every client.
 
 [Witnesses and pledges](who-is-dead.md) have since replaced the first two rules.
 

@@ -1,7 +1,7 @@
 # A zone that fails, and returns
 
-**Decision.** A client keeps its channel to a silent node, and dials only on evidence that the node lives. It pings, inquires and resends later after each false alarm.
-A node that was silent gets its shards back after 2.5 to 4.5 s. Leases and elections keep their rules.
+**Decision.** A client keeps its channel to a silent node, and dials only on evidence that the node lives. A node that was silent gets its shards back after 2.5 to 4.5 s.
+The client's timers now [follow measured reply times](repairing-a-lost-packet.md#suspicion), in place of this page's count of false alarms, and an election [no longer waits for the lease](electing-at-once.md).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Result.** A tester who wrote none of [the tail](the-tail.md) or [the outbox](one-outbox.md) recorded what clients sent and got under faults, and checked that against the
 [guarantees](../docs/guarantees.md). No acknowledged event was lost or doubled, no answer was stale, and no `pending` event was lost unless two machines lost their memory, which marked its shard.
-Three bugs showed, two of them in the upgrade. One goal is missed: a shard can stay flagged for 40 s after its primary dies with a refused event.
+Three bugs showed, two of them in the upgrade. One goal was missed: a shard could stay flagged for 40 s after its primary died with a refused event. [A filter now narrows that flag](bugs/a-floods-flag-outlasts-a-failover.md) to about the refused entities.
 
 ## The method
 

@@ -1,5 +1,8 @@
 # Checks in sealed datagrams
 
+**Decision.** A client sends its checks in a *channel* of sealed datagrams to each node, and uses TCP only where those don't get through. This page built that for fleets.
+It now holds [at every size of cluster, with quicker repairs](repairing-a-lost-packet.md), and [nodes confirm answers in datagrams too](passed-answers.md).
+
 ## The problem
 
 With 96 nodes and 960 callers there are 92,160 connections for reads. Each costs a TLS handshake, two sockets and two goroutines, and after

@@ -2,6 +2,7 @@
 
 **Decision.** The structures around the engine touch fewer cache lines, a paced node sweeps less often, and the build's profile is renewed. By their parts, these save about 5% of a
 node's CPU, and by the totals about half of that. The sweep should save up to 4% more. **The aims needed far more, and were missed:** applying costs what it did. Huge pages for Go's heap and lagging secondaries each gained 2 or 3%, and lengthen the tail.
+Secondaries now do [apply their small entries together](cheap-shards.md), every 48 ms.
 
 ## The problem
 

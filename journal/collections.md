@@ -2,6 +2,7 @@
 
 **Decision.** A node recycles the memory that passes through it with each write: frames between peers, and the buffers of entries' data, which the log, the links and
 the apply queue share by a count of references. So a busy node allocates little, and collects [at most once a minute](three-nodes.md#the-tail) if its garbage fits 128 MiB, where it did every 3 s.
+A node that has checks now [starts each collection itself](long-turns.md#collections).
 
 ## The problem
 

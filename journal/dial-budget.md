@@ -2,6 +2,7 @@
 
 **Decision.** One token bucket pays for the Go client's dials, its tests and replacements of silent connections, and the fetches of the map that failures suggest. It holds 16 tokens and gains 4 a second.
 Routing around a silent node never waits for it. A client's own pause is no node's silence, and a dead node is no reason to fetch the map.
+The map's changes now [come in a ping on an open connection](bulk-work.md#what-late-checks-waited-behind), so a fetch is the exception.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Failed work costs no more than answered work
 
-**Decision.** A read whose check has ended causes no early ping. A witness waits longer after each false verdict. A new client spares handshakes for the first half of its time.
+**Decision.** A read whose check has ended causes no early ping. A witness waits longer for a peer that has lately paused, which [has replaced](electing-at-once.md#who-is-lost) this page's count of false verdicts. A new client spares handshakes for the first half of its time.
 A hot key's held-back updates never go at the cost of ordinary checks.
 
 All runs here had 15 nodes on two CPUs and 960 clients on two more, unless they say otherwise. Each was made once, on a machine that had other work. 96 nodes were not run.

@@ -1,7 +1,7 @@
 # The fleet with many callers
 
 **Decision.** In a cluster of over 12 nodes, writes wait longer to save packets: clients gather for 40 ms, a node has a round every 24 ms, and the acknowledgement of a check's event rides on the client's next answer.
-No batch is relayed. Transfers of copies are paced by CPU time, and not by bytes. [The fleet](earlier-figures.md#a-fleet) has the figures that these choices give. The first sections below are from before the waits were lengthened.
+No batch is relayed. Transfers of copies now [get the time that checks leave](bulk-work.md), in place of this page's budget of CPU time. [The fleet](earlier-figures.md#a-fleet) has the figures that these choices give. The first sections below are from before the waits were lengthened.
 
 ## The machines changed under us
 

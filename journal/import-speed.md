@@ -4,6 +4,7 @@
 events a second beside live checks was missed, since three copies must apply every update. The importer that was timed here
 has since been rewritten around [the ledger](history-ledger.md), and the limits on admission have moved to
 [the flow package](flow.md).
+A node now [applies chunks as bulk work, and spaces them by its queue](bulk-work.md#imports-beside-live-traffic).
 
 ## The problem
 

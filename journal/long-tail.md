@@ -1,7 +1,7 @@
 # The long tail
 
 **Decision.** A copy that is far behind is sent a checkpoint instead of the log. A restarting node verifies its log, votes at once, and
-replays on all cores through the appliers that run live entries. Checkpoints keep the tail short enough to bound that replay.
+replays on all cores, now as [bulk work](bulk-work.md) that gives way to checks. Checkpoints keep the tail short enough to bound that replay.
 
 ## The problem
 

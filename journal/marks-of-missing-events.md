@@ -1,6 +1,7 @@
 # One mark for every missing event
 
 **Decision.** Whoever knows that an entity lacks an event says so in the shard's log, with one command. A shard keeps such marks in three tiers: single events, periods of an entity or of one of its objects, and a filter.
+A correction or a stream can now [end a mark with no repair](gaps.md).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # One outbox for an overload
 
 **Decision.** The updates of checks that travel without their queries wait in one outbox for each node, and leave merged by shard. Those of hot checks *yield*: the node pushes them back while it is short of time.
-A client names the key of any late update to all copies of its shard, and withdraws the name once the update is saved. A key is hot by its share and its type's rate, with nothing learnt.
+A client names the key of any late update to all copies of its shard, and withdraws the name once the update is saved, [or its shard has the mark](holding-a-bot-back.md). A key is hot by its share and its type's rate, with nothing learnt.
 
 This replaces three queues, a pace, a second queue behind the window, and the node's usual shares ([the earlier rules](spare-time-for-hot-checks.md), [and their patches](failed-work.md#a-hot-keys-events)). The old version below is a680ff8b.
 

@@ -3,6 +3,7 @@
 **Decision.** A new cluster starts from copysets, and each later change is a simulated annealing of one cost: shared zones
 and machines, uneven load, too many peers, and copies moved. The search runs beside the catalog's primary, which records only
 its next few steps. Primaries are balanced by a weight that changes only when two surveys agree.
+The load that it evens out is now [each node's bytes, by its budget](placing-by-bytes.md), and not its number of copies.
 
 ## The problem
 

@@ -3,6 +3,7 @@
 **Decision.** The core of the protocol is Raft's, with leases that rest on support between pairs of nodes. A node that can't
 prove that its disk is current recovers from its peers before it counts, as in Viewstamped Replication. The proof is the disk
 mark, which is Lately's own.
+A shard's lease is now [revocable](electing-at-once.md), since a majority confirms each answer.
 
 ## The sources
 

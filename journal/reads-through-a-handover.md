@@ -2,6 +2,7 @@
 
 **Decision.** Both sides of a handover answer reads, each under a promise of the other, and the two spans overlap. The
 old primary renews its promise for up to a second. No read waits for a disk or for a message.
+Checks that save their events now [pass through a handover too](checks-through-a-handover.md).
 
 ## The problem
 

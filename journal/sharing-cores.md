@@ -2,6 +2,7 @@
 
 A fleet's node reads once a second how long its threads ran, and how long they waited for a core. Once they wait longer than they run, it is *crowded*, and keeps only as many loops and threads as its load needs.
 If that is one loop, and packets come often, it is also *paced*: no packet wakes it, and it takes one turn at each multiple of `flow.PollInterval`. A node with cores of its own, and any node of a small cluster, works as before.
+Time that the machine's host has stolen [no longer counts](long-turns.md#what-is-left) as other processes' work.
 
 ## The problem
 

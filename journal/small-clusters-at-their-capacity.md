@@ -2,6 +2,7 @@
 
 The targets for failures and floods are set at a share of the capacity: 60% for three nodes of two cores, and 70% for six of one core. Earlier runs took three nodes' capacity to be 26,000 checks a second or less.
 Two searches on quiet machines now found 47,400 and 44,400, against 27,200 and 32,000 for 0da54a9e. That is 6.4 and 6.0 times Valkey's 7,410, which misses the target of 7.
+The failures below are from before [elections took 30 ms](electing-at-once.md), and a check [now costs more CPU](cheap-shards.md#where-a-check-goes).
 
 **At 60% of the new capacity, most targets for failures are missed by far.** At 19,200 a second, which is 60% of the better search of 0da54a9e, a kill fails no check where that build fails a third.
 A likely reason, which no profile has confirmed: at 28,400, two survivors of three must carry 90% of their own capacity, and the elections and the backlog besides.

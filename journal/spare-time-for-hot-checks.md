@@ -1,7 +1,7 @@
 # Spare time for hot checks
 
 **Decision.** A node measures how busy its loops are. Hot checks and held events get what keeps that within three quarters. Ordinary checks are cut only once their queue stands.
-A key is hot only well above its usual share. This replaces the rules of [the first limit](one-order-of-work.md), and keeps its protocol.
+A key is now hot by [its share and its type's rate](one-outbox.md), and not by its usual share, and a bot is also [held back by the other answers' tail](holding-a-bot-back.md). This page replaced the rules of [the first limit](one-order-of-work.md), and kept its protocol.
 
 [A later page](one-outbox.md) replaces the usual shares, and the pace of held events.
 

@@ -1,5 +1,8 @@
 # Tables
 
+**Decision.** A table is a sequence that keeps one item, the newest version of an entity's row. Single rows are ordinary events. A load that replaces the table raises the time before which versions don't count.
+[The manual](../docs/tables.md) has its use.
+
 ## The problem
 
 We tried Lately as a fraud team would, from the manual alone. It could replace their counters, but not join a profile, a nightly score or a blocklist to a check. The nearest thing was a sequence with `limit: 1`, fed by imports, and that failed in five ways:

@@ -1,7 +1,7 @@
 # The primary replicates a pending event
 
-**Decision.** A primary forwards the updates of checks to a secondary in another zone, and answers once that has confirmed them and its
-epoch. Votes carry those *tails*. Clients keep no protocol of their own. [The manual](../docs/internals/pending.md) has the rules.
+**Decision.** A primary forwards the updates of checks to a secondary in another zone, and its answer counts once that has confirmed them and its
+epoch. The secondary now [passes the answer on](passed-answers.md), which saves this page's second round trip. Votes carry those *tails*. Clients keep no protocol of their own. [The manual](../docs/internals/pending.md) has the rules.
 
 This replaces [deposits](deposits.md), [roll calls](roll-call.md) and [their marks](beyond-one-failure.md), which can be read at `a680ff8b`.
 

@@ -3,6 +3,7 @@
 **Decision.** A node runs more Go threads than it has cores, applies first the entries that clients wait for, and reads without handing
 the work to another goroutine. How long it gathers writes is now decided by [the flow package](flow.md),
 and [event loops](event-loops.md) have replaced the goroutines of this page.
+Secondaries' entries now [give way for 200 ms](checks-before-batches.md), and not 400.
 
 ## The problem
 

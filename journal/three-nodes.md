@@ -1,6 +1,6 @@
 # The capacity of three nodes
 
-**Decision.** A small cluster's busy clients send their checks as datagrams, and either of a node's loops takes either socket. Large rounds are 18 ms apart. A node answers a backlog with one packet for each client,
+**Decision.** Clients send their checks as datagrams, now [whatever their traffic](repairing-a-lost-packet.md#one-transport), and either of a node's loops takes either socket. Large rounds are 18 ms apart. A node answers a backlog with one packet for each client,
 and before it applies what nobody waits for. **A check costs a tenth to a fifth less, but seven times Valkey is missed.** No run has shown a higher capacity within 8 ms.
 
 ## The problem

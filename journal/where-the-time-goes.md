@@ -1,5 +1,8 @@
 # Where the time goes at full size
 
+**Result.** On 96 machines at `0f202fb8`, a check waited for hops between machines, and hardly for any work. Since that run, [the secondary passes the answer on](passed-answers.md),
+[a node that stalls in pieces loses its primaries](slow-nodes.md), and [an election waits for no lease](electing-at-once.md).
+
 ## The questions
 
 One machine [can't hold the fleet](fleet-on-one-machine.md), and the last run on [separate machines](fleet-on-separate-machines.md) came before a secondary confirmed each answer. We wrote these questions down before borrowing any machines.

@@ -1,9 +1,7 @@
 # Who is dead, and who answers then
 
-**Decision.** A client that misses a reply asks a witness, which pings the suspect and tells all its clients. The planned successor then answers alone, under a pledge of the other secondary, until it is primary.
-Writes wait in the client, with one timer for each node. Leases and elections keep their rules.
-
-[Electing at once](electing-at-once.md) has since shortened the election, and replaced the pledge.
+**Decision.** A client that misses a reply asks a witness, which pings the suspect and tells all its clients. The planned successor then answers, after asking the other secondary where its log ends, until it is primary.
+Writes wait in the client, with one timer for each node. [Electing at once](electing-at-once.md) has replaced this page's pledges and its wait for the lease, and a client now [repairs a lost packet](repairing-a-lost-packet.md) before it asks a witness.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Whose duplicate is it?
 
-**Decision.** A batch carries a small salt, and every copy keeps the hashes of recent batches in memory. So a shard can tell
+**Decision.** A batch carries a salt, which [has 47 bits under rules 7](bugs/two-clients-draw-one-salt.md), and every copy keeps the hashes of recent batches in memory. So a shard can tell
 a client's own resend, which gets `saved`, from another caller's retry, which gets `duplicate`. The count is always right,
 but `saved` is not exact enough to guard an action that must happen once.
 
