@@ -66,9 +66,14 @@ func TestAConnectedClientGetsTheMapWithoutAHandshake(t *testing.T) {
 		client := f.dial(t, transport.Config{IdleTimeout: 10 * time.Minute})
 		ask(t, client, "c1")
 		fetchesIn := func(d time.Duration) (fetches int) {
-			f.locked(func() { f.mapFetches = 0 })
+			f.locked(func() { f.mapFetches, f.mapRequests = 0, 0 })
 			time.Sleep(d)
-			f.locked(func() { fetches = f.mapFetches })
+			f.locked(func() {
+				fetches = f.mapFetches
+				if asked := f.mapRequests - fetches; asked > int(2*d/transport.RoutineRefreshGap) {
+					t.Errorf("in %v, the client asked for the map's changes %d times", d, asked)
+				}
+			})
 			return fetches
 		}
 		if n := fetchesIn(5 * time.Minute); n != 0 {
@@ -90,6 +95,22 @@ func TestAConnectedClientGetsTheMapWithoutAHandshake(t *testing.T) {
 		if n := fetchesIn(transport.RoutineRefreshGap); n == 0 || client.Stats().Connections != 0 {
 			t.Errorf("an idle client has %d connections, and made %d fetches", client.Stats().Connections, n)
 		}
+	})
+}
+
+func TestAClientAsksOtherConnectedNodesToConfirmItsSchema(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f := startFake(t, fakeOptions{nodes: 3, shards: 3})
+		client := f.dial(t, transport.Config{})
+		ask(t, client, "c1")
+		f.locked(func() { f.laggingMap, f.mapFetches, f.mapRequests = f.shardMap.Clone(), 0, 0 }) // the next reply confirms nothing
+		results, _ := client.Record(t.Context(), shopVisit("e1"))
+		wantResults(t, results, "rejected invalid")
+		f.locked(func() {
+			if f.mapFetches != 0 || f.mapRequests != 2 {
+				t.Errorf("the client asked %d times, and %d of them by HTTP", f.mapRequests, f.mapFetches)
+			}
+		})
 	})
 }
 
