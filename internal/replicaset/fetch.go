@@ -29,26 +29,39 @@ type Fetch struct {
 	asker   *group
 }
 
+// startFetches begins with those that commits wait for. It spreads the others over their sources, each of which has little time to spare.
 func (h *Host) startFetches() {
-	for _, urgent := range [...]bool{true, false} {
+	for _, pass := range [...]struct {
+		urgent    bool
+		perSource int
+	}{{true, fetchesAtOnce}, {false, 1}, {false, 2}, {false, fetchesAtOnce}} {
 		for _, g := range h.groups {
 			from, atLeast := h.sourceFor(g)
-			if from == 0 || g.fetching || h.now.Mono < g.fetchAt || h.blocksCommits(g) != urgent {
+			if from == 0 || g.fetching || h.now.Mono < g.fetchAt || h.fetchesFrom(from) >= pass.perSource || h.blocksCommits(g) != pass.urgent {
 				continue
 			}
 			voter := slices.Contains(h.shards.Group(g.id).Have, h.self)
-			if h.fetching >= fetchesAtOnce || !voter && h.fetching >= pacedFetchesAtOnce {
+			if len(h.fetching) >= fetchesAtOnce || !voter && len(h.fetching) >= pacedFetchesAtOnce {
 				continue
 			}
 			// The reserves have room for one checkpoint, and none for a copy that the node doesn't have yet.
-			if h.room.isFull() && h.fetching > 0 || h.room.DiskFull && !voter && g.id != shardmap.Catalog {
+			if h.room.isFull() && len(h.fetching) > 0 || h.room.DiskFull && !voter && g.id != shardmap.Catalog {
 				continue
 			}
 			g.fetching = true
-			h.fetching++
-			h.out.Fetches = append(h.out.Fetches, Fetch{g.id, from, urgent, voter, atLeast, g})
+			h.fetching = append(h.fetching, from)
+			h.out.Fetches = append(h.out.Fetches, Fetch{g.id, from, pass.urgent, voter, atLeast, g})
 		}
 	}
+}
+
+func (h *Host) fetchesFrom(source shardmap.NodeID) (count int) {
+	for _, from := range h.fetching {
+		if from == source {
+			count++
+		}
+	}
+	return count
 }
 
 // blocksCommits reports whether the group's other live voters are not a majority without this one.
@@ -66,7 +79,8 @@ func (h *Host) blocksCommits(g *group) bool {
 func (h *Host) Fetched(f Fetch, c store.Checkpoint, m *store.Machine) {
 	g := f.asker
 	g.fetching = false
-	h.fetching--
+	at := slices.Index(h.fetching, f.From)
+	h.fetching = slices.Delete(h.fetching, at, at+1)
 	defer h.startFetches()
 	if m == nil {
 		g.fetchAt = h.now.Mono + g.noteFailedFetch()

@@ -143,7 +143,7 @@ type Host struct {
 	paced                        bool
 	leaving                      bool
 	caughtUp                     bool
-	fetching                     int
+	fetching                     []shardmap.NodeID // the source of each fetch
 	counters                     Counters
 	voided                       []VoidedLog
 	saveVoided                   func(VoidedLog) // may be nil
