@@ -23,16 +23,23 @@ import (
 // openWithCards opens a single node with two shards, which is always short of memory. Shard 0 has cards that stay, and
 // shard 1 has some that expire in a second. The node's checkpoints wait at their first pause until resume is called.
 func openWithCards(t *testing.T) (n *Node, resume func()) {
-	n, resume = openShortOfMemory(t, t.TempDir(), `
+	n = openShortOfMemory(t, t.TempDir(), `
 fields: {kept: string, brief: string}
 entities:
   kept: {key: kept, objects: {n: {counter: {}, keep: 1h, bucket: 1m}}}
   brief: {key: brief, objects: {n: {counter: {}, keep: 1s, bucket: 1s}}}`)
-	saveCards(t, n, 0, "kept", 20_000)
-	return n, resume
+	saveCards(t, n, 0, "kept", 20_000) // a bulk applier may take these
+	return n, holdBulkWork(t, n)
 }
 
-func openShortOfMemory(t *testing.T, dir, schemaText string) (n *Node, resume func()) {
+func holdBulkWork(t *testing.T, n *Node) (resume func()) {
+	n.spare.mu.Lock()
+	resume = sync.OnceFunc(n.spare.mu.Unlock)
+	t.Cleanup(resume)
+	return resume
+}
+
+func openShortOfMemory(t *testing.T, dir, schemaText string) *Node {
 	s, err := schema.Parse([]byte(schemaText))
 	if err != nil {
 		t.Fatal(err)
@@ -43,17 +50,14 @@ func openShortOfMemory(t *testing.T, dir, schemaText string) (n *Node, resume fu
 		Nodes: []shardmap.Node{{ID: 1, Name: "n1", State: shardmap.Active}},
 	}
 	plan.First(m, 2)
-	n, err = Open(Config{
+	n, err := Open(Config{
 		Self: 1, Map: m, Fresh: true, Dir: dir, MarkDir: t.TempDir(), MemoryBudget: 1,
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), OnCatalog: func(*shardmap.Map) {},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.spare.mu.Lock()
-	resume = sync.OnceFunc(n.spare.mu.Unlock)
 	t.Cleanup(func() {
-		resume()
 		if err := n.Close(); err != nil {
 			t.Error(err)
 		}
@@ -61,7 +65,7 @@ func openShortOfMemory(t *testing.T, dir, schemaText string) (n *Node, resume fu
 	waitFor(t, n, "the start", func(*replicaset.Host) bool {
 		return n.Leads(0) && n.Leads(1) && n.readPath.View(0).SchemaVersion == 1 && n.readPath.View(1).SchemaVersion == 1
 	})
-	return n, resume
+	return n
 }
 
 func saveCards(t *testing.T, n *Node, shard shardmap.ShardID, field string, count int) {
@@ -81,7 +85,14 @@ func saveCards(t *testing.T, n *Node, shard shardmap.ShardID, field string, coun
 		}
 	}
 	n.step(func(h *replicaset.Host) { h.Propose(shard, codec.AppendCommand(nil, builder.AppendTo(nil)), nil, nil) })
-	waitFor(t, n, "saving", func(*replicaset.Host) bool { return n.readPath.View(shard).Machine.Shard.Stats().IDs > 0 })
+	waitFor(t, n, "saving", func(h *replicaset.Host) bool {
+		return n.readPath.View(shard).Machine.Shard.Stats().IDs > 0 && isApplied(h, shard)
+	})
+}
+
+func isApplied(h *replicaset.Host, shard shardmap.ShardID) bool {
+	c, _ := h.CopyStatus(shard)
+	return c.Applied == c.Commit
 }
 
 func waitFor(t *testing.T, n *Node, what string, satisfied func(*replicaset.Host) bool) {

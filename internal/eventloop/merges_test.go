@@ -24,12 +24,11 @@ func TestMemoryThatNoMergeCanFreeHoldsUpNoErasure(t *testing.T) {
 
 func TestMergesThatFailHoldUpErasuresOnlyForAWhile(t *testing.T) {
 	dir := t.TempDir()
-	n, resume := openShortOfMemory(t, dir, `
+	n := openShortOfMemory(t, dir, `
 fields: {kept: string, card: string}
 entities:
   kept: {key: kept, objects: {n: {counter: {}, keep: 1h, bucket: 1m}}}
   card: {key: card, objects: {n: {counter: {}, keep: 48h, bucket: 1h, store: disk}}}`)
-	resume()
 	saveCards(t, n, 1, "kept", 100)
 	data := filepath.Join(dir, "data")
 	if err := os.RemoveAll(data); err != nil {

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +17,12 @@ const (
 	pacerSlice = 500 * time.Microsecond
 	// A piece that has taken more than longestPiece has waited for the disk or the network.
 	longestPiece = time.Millisecond
+	// Go makes any sleep last for shortestSleep.
+	shortestSleep = time.Millisecond
 )
+
+// isCollecting is set during CollectBesideLoops. Bulk work then sleeps, however long it has waited, since it would take the loops' threads.
+var isCollecting atomic.Bool
 
 // spareMeter tells whether the process has CPU time to spare.
 type spareMeter struct {
@@ -45,7 +51,7 @@ func (m *spareMeter) measure(at time.Time) (isShort bool) {
 	// Where the system has no such clock, only the yields protect checks.
 	if at.Sub(m.measuredAt) >= pacerSlice && unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) == nil {
 		m.measuredAt = at
-		m.spare.Measure(now().Mono, time.Duration(used.Nano()), cores())
+		m.spare.Measure(now().Mono, time.Duration(used.Nano()), cores(), HasChecks())
 	}
 	return m.spare.IsShort()
 }
@@ -73,16 +79,17 @@ func (p *pacer) pause() {
 	piece := min(at.Sub(p.since), longestPiece)
 	p.since, p.unshared, p.unrested = at, p.unshared+piece, p.unrested+piece
 	givesWay := p.floor.Worked(piece)
-	if p.unshared >= pacerSlice {
+	if p.meter.isShort(at) && givesWay || isCollecting.Load() {
 		p.unshared = 0
-		if p.meter.isShort(at) && givesWay {
-			time.Sleep(2 * pacerSlice)
-		} else {
+		time.Sleep(shortestSleep)
+	} else {
+		if p.unshared >= pacerSlice {
+			p.unshared = 0
 			runtime.Gosched()
 		}
-	}
-	if givesWay {
-		yieldCore()
+		if givesWay {
+			yieldCore()
+		}
 	}
 	p.since = time.Now()
 	p.floor.GaveWay(p.since.Sub(at))

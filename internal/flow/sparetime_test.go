@@ -9,14 +9,18 @@ import (
 func TestBulkWorkKeepsAProcessWithinItsCores(t *testing.T) {
 	const step = 500 * time.Microsecond
 	for _, c := range []struct {
-		cores                int
-		checks, bulk, wanted float64 // in cores
-	}{{1, 0, 1, 0.95}, {1, 0.6, 4, 0.35}, {2, 1.2, 4, 0.7}, {2, 2, 4, 0}, {8, 1, 4, 4}} {
+		cores               int
+		hasChecks           bool
+		loops, bulk, wanted float64 // in cores
+	}{
+		{1, false, 0, 1, 0.95}, {1, false, 0.6, 4, 0.35}, {2, false, 1.2, 4, 0.7}, {2, false, 2, 4, 0}, {8, false, 1, 4, 4},
+		{2, true, 1.2, 4, 0.3}, {2, true, 1.6, 4, 0}, {8, true, 1, 4, 4},
+	} {
 		var s SpareTime
 		var used, byBulk time.Duration
 		for now := time.Minute; now < time.Minute+10*time.Second; now += step {
-			s.Measure(now, used+byBulk, c.cores)
-			if used += time.Duration(c.checks * float64(step)); !s.IsShort() {
+			s.Measure(now, used+byBulk, c.cores, c.hasChecks)
+			if used += time.Duration(c.loops * float64(step)); !s.IsShort() {
 				byBulk += time.Duration(c.bulk * float64(step))
 			}
 		}
