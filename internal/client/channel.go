@@ -233,7 +233,7 @@ func (c *Client) resendDue() {
 			c.endForgotten(ch.conn)
 		case ch.conn.connected && !ch.probeDue && c.willHearOfReturn(ch.conn.node):
 			ch.await(max(c.maintainAt-c.now, 0) + c.maintenanceInterval()) // which spares a timer
-		case ch.conn.connected || ch.dormant || ch.resends+1 < maxHellos && (ch.resends+1 < firstHellos || s.worked):
+		case ch.conn.connected || ch.dormant || ch.resends+1 < maxHellos && (ch.resends+1 < firstHellos || s.worked && !c.isCheapToDial(ch.conn)):
 			ch.resend()
 		case ch.conn != ch.conn.node.trial && !ch.staysAwake && c.presumesDead(ch.conn.node, ch.conn.heardAt):
 			c.makeDormant(ch.conn)

@@ -96,6 +96,9 @@ func (c *Client) endTrial(n *node, opened bool) {
 	case !opened:
 		if s.seemBlocked() && n.trialGap == minTrialGap {
 			s.unopened = append(s.unopened, n)
+		} else if c.isCheapToDial(conn) && n.conns[readOp] == nil && !c.closed && c.byID[n.id] == n {
+			n.tcpUntil = c.now + maxTrialGap
+			c.connTo(n, readOp)
 		}
 	case n.conns[readOp] == nil && !c.closed && !n.removed && c.byID[n.id] == n:
 		n.trial, n.passedTrial, conn.usedAt, n.conns[readOp] = nil, false, c.now, conn
@@ -110,6 +113,13 @@ func (c *Client) endTrial(n *node, opened bool) {
 	default:
 		c.closeTrial(n)
 	}
+}
+
+// isCheapToDial reports whether a trial gives way to TCP at once, although other nodes answer datagrams. One node's port may be closed
+// to them, and every new client would then lose its first checks. Only a fleet's clients are too many to dial a node that is merely slow.
+func (c *Client) isCheapToDial(conn *Conn) bool {
+	n := conn.node
+	return conn == n.trial && !n.hadChannel && !n.isAvoided() && !flow.IsFleet(len(c.view.Nodes))
 }
 
 // noteOpening records whether a channel to a node has opened. One failed trial is more likely a stall than a firewall,

@@ -217,8 +217,8 @@ func TestAnIdleChannelCostsOnlyItsTwoHellos(t *testing.T) {
 	})
 }
 
-func TestANodeThatStallsWhileAClientConnectsCostsNoDial(t *testing.T) {
-	tell(t, withDatagrams, func(s *story) {
+func TestAFleetsNodeThatStallsWhileAClientConnectsCostsNoDial(t *testing.T) {
+	tell(t, withDatagrams.with(func(s *shape) { s.nodes = 13 }), func(s *story) {
 		s.network.dropsDatagram = func(l link, _ []byte) bool { return l.to == s.n1.id }
 		l := s.connectedClient()
 		s.network.dropsDatagram = nil
@@ -283,4 +283,18 @@ func TestAClientFindsOutByItselfWhetherDatagramsGetThrough(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANewClientOfASmallClusterDialsTheOneNodeThatIsClosedToDatagrams(t *testing.T) {
+	tellOnce(t, lossy, func(s *story) {
+		s.network.dropsDatagram = func(l link, _ []byte) bool { return l.to == s.n2.id }
+		w := s.newCrowd(1).checkers(s.crowdCards(), true)
+		l := w.callers[0]
+		l.step(l.core.Connect)
+		s.until("the end of Connect", func() bool { return !l.core.Connecting() })
+		stats := l.core.Stats()
+		s.expect(s.now-l.bornAt < time.Second/2 && stats.Connections == 3 && stats.Channels == 2, "after %v, the client has %+v", s.now-l.bornAt, stats)
+		w.start(200)
+		w.expectPrompt(promisedAnswer)
+	})
 }
