@@ -110,6 +110,10 @@ func TestANodeThatIsAsSlowAsUsualIsNotSuspected(t *testing.T) {
 		packets, sent := w.packets(), w.sent
 		s.run(2 * time.Second)
 		w.perSecond = 0
+		s.expect(w.failed() <= (w.sent-sent)/100, "%d of %d checks failed", w.failed(), w.sent-sent)
+		for _, l := range w.callers {
+			s.expect(l.core.Stats().Silences == 0, "%v has avoided a node", l)
+		}
 		s.expect(w.packets()-packets <= (w.sent-sent)*21/10, "%d checks took %d packets", w.sent-sent, w.packets()-packets)
 	})
 }
