@@ -21,6 +21,16 @@ type nodeCuts [flow.TimeoutClasses]struct {
 	until flow.Instant
 }
 
+// endOrdinary is for a node that has said otherwise that it has time for ordinary checks. A client that holds most of its checks back
+// gets few answers, and would go on with that long after a short overload.
+func (c *nodeCuts) endOrdinary() {
+	for class := range c {
+		if cuts := &c[class].cuts; !cuts.IsForHotClient() {
+			cuts[0] = 0
+		}
+	}
+}
+
 // checkLimits is the client's part of that, for all nodes.
 type checkLimits struct {
 	// until is when the last of the nodes' cuts lapses.
@@ -30,15 +40,28 @@ type checkLimits struct {
 	draw    float64
 	// hotUntil is when the last cut for a hot client lapses.
 	hotUntil flow.Instant
-	// Replies have shown a flood from floodFrom to floodTo, with no long gap.
-	floodFrom, floodTo flow.Instant
+	// flood follows the cuts of ordinary checks, and floodOfHot those of checks with one hot key.
+	flood, floodOfHot flood
 	// hotError is the last that was made, since a bot's refusals come in runs.
 	hotError *api.Error
 }
 
-// isFlooded reports false for the deep cuts that follow a stall for a moment.
-func (l *checkLimits) isFlooded(now flow.Instant) bool {
-	return l.floodTo-l.floodFrom >= flow.MaxHold && now-l.floodTo < flow.DecayTime
+// flood is a time in which replies have had deep cuts, with no long gap.
+type flood struct{ from, to flow.Instant }
+
+func (f *flood) note(now flow.Instant, cut wire.Cut) {
+	if !cut.IsFlood() {
+		return
+	}
+	if now-f.to > flow.MaxHold {
+		f.from = now
+	}
+	f.to = now
+}
+
+// isOn reports false for the deep cuts that follow a stall for a moment.
+func (f *flood) isOn(now flow.Instant) bool {
+	return f.to-f.from >= flow.MaxHold && now-f.to < flow.DecayTime
 }
 
 type hotKeyState struct {
@@ -54,7 +77,8 @@ type limitDraw struct {
 	rank    float64
 	hotKeys uint8
 	// cut is the largest of those that the check has passed as a whole.
-	cut wire.Cut
+	cut          wire.Cut
+	metDeepQueue bool
 }
 
 // hotKeyLasts outlasts a cut, so that a bot's key is still known when the client next hears from its node.
@@ -69,15 +93,13 @@ func (c *Client) noteCuts(n *node, r *read, reply *wire.Reply) {
 	told.cuts, told.until = reply.Cuts, c.now+flow.DecayTime
 	if reply.Cuts.IsForHotClient() {
 		limits.hotUntil = told.until
-	} else if reply.Cuts[0].IsFlood() {
-		if c.now-limits.floodTo > flow.MaxHold {
-			limits.floodFrom = c.now
-		}
-		limits.floodTo = c.now
+	} else {
+		limits.flood.note(c.now, reply.Cuts[0])
+		limits.floodOfHot.note(c.now, reply.Cuts[1])
 	}
 	// A node that has only too many large reads cuts nothing, and refuses those of hot keys.
 	if reply.Cuts != (wire.Cuts{}) || reply.Status == wire.Overloaded && reply.HotKey {
-		limits.until = told.until
+		c.noteOverloaded(n)
 	}
 	if !reply.HotKey && len(limits.hotKeys) == 0 {
 		return
@@ -95,6 +117,10 @@ func (c *Client) noteCuts(n *node, r *read, reply *wire.Reply) {
 	case state != nil && !r.rerouted: // a node doesn't judge the key of a rerouted read
 		state.inLastReply = false
 	}
+}
+
+func (c *Client) noteOverloaded(n *node) {
+	c.limits.until, n.overloadedUntil = c.now+flow.DecayTime, c.now+flow.DecayTime
 }
 
 // key is nil if the read's check has ended and brought no update for it, since the query is then gone.
@@ -118,7 +144,8 @@ func (c *Client) keepKeyHot(o *op, n *node) {
 		return
 	}
 	if state := c.limits.hotKeys[string(r.query.Key())]; state.inLastReply {
-		state.until, c.limits.until = c.now+hotKeyLasts, c.now+flow.DecayTime
+		state.until = c.now + hotKeyLasts
+		c.noteOverloaded(n)
 	}
 }
 
@@ -207,7 +234,7 @@ func (k *Check) isOverLimit(c *Client) bool {
 	}
 	judgedByRead := k.check.Partial || k.Only != 0 || k.check.Read == api.ReadSecondary
 	if k.draw.hotKeys > 0 && !judgedByRead && k.meetsDeepQueue(c) {
-		c.limits.until = c.now + flow.DecayTime
+		k.draw.metDeepQueue = true
 		return true
 	}
 	if c.now >= c.limits.until {
@@ -233,8 +260,9 @@ func (k *Check) isOverLimit(c *Client) bool {
 // since a channel that is full keeps its queue in the client. An answer that took only as long as a node may hold it proves no queue.
 func (k *Check) meetsDeepQueue(c *Client) bool {
 	for i := range k.plan.Queries {
-		conn := c.nodeFor(k.plan.Queries[i].Shard).conns[readOp]
-		if conn != nil && conn.owed > flow.DeepQueue && conn.answerTook > min(k.halfTimeout(), 2*flow.MaxHold) {
+		n := c.nodeFor(k.plan.Queries[i].Shard)
+		if conn := n.conns[readOp]; conn != nil && conn.owed > flow.DeepQueue && conn.answerTook > min(k.halfTimeout(), 2*flow.MaxHold) {
+			c.noteOverloaded(n)
 			return true
 		}
 	}
@@ -269,21 +297,22 @@ func (k *Check) overLimitError(c *Client) *api.Error {
 	return k.blameHotKeys(c, errOverLimit)
 }
 
-// blameHotKeys gives a check with hot keys their own error, if it fails for lack of time while nodes are overloaded. A caller
+// blameHotKeys gives a check with hot keys their own error, if it fails for lack of time while one of its nodes is overloaded. A caller
 // that approves small payments in an overload would otherwise approve a card tester's.
 func (k *Check) blameHotKeys(c *Client, err *api.Error) *api.Error {
 	if c.now >= c.limits.until || err.Code != api.CodeOverloaded && !err.TimedOut() {
 		return err
 	}
-	entities := make([]string, 0, wire.MaxHotKeys+1)
+	entities, isOverloaded := make([]string, 0, wire.MaxHotKeys+1), err.Code == api.CodeOverloaded
 	for i := range k.plan.Queries {
+		isOverloaded = isOverloaded || c.now < c.nodeFor(k.plan.Queries[i].Shard).overloadedUntil
 		if query := &k.plan.Queries[i]; c.isHot(query) {
 			if entity := c.view.Schema.EntityByID(codec.EntityOf(query.Key())); entity != nil && !slices.Contains(entities, entity.Name) {
 				entities = append(entities, entity.Name)
 			}
 		}
 	}
-	if len(entities) == 0 {
+	if len(entities) == 0 || !isOverloaded {
 		return err
 	}
 	if last := c.limits.hotError; last == nil || !slices.Equal(last.Entities, entities) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -229,4 +230,21 @@ func (l *limited) startPayment(card string, timeout time.Duration) (carrier sent
 		}
 	}
 	return carrier
+}
+
+// Among a fleet's nodes some are nearly always cutting, and a big merchant is always hot.
+func TestALateCheckFailsAsHotOnlyIfItsOwnNodeIsOverloaded(t *testing.T) {
+	for overloaded, want := range map[shardmap.NodeID]api.Code{1: api.CodeHotKey, 2: api.CodeUnavailable} {
+		l := &limited{harness: newHarnessOf(t, 0, 1, 2, 3)}
+		c := l.client
+		l.check(0)
+		first := l.takeSent()[0]
+		l.reply(first.conn, wire.Reply{Tag: first.AnswerTag, Status: wire.Invalid, HotKey: true})
+		c.noteCuts(c.node(overloaded), &read{call: new(call)}, &wire.Reply{Cuts: wire.Cuts{0, 0, 1}})
+		check := api.Check{Questions: []api.Question{{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}}}
+		l.start(NewCheck(c.view, Options{Began: c.now, Timeout: 10 * time.Millisecond, Expires: true}, check, nil, l))
+		if l.pass(11 * time.Millisecond); l.lastErr == nil || l.lastErr.Code != want {
+			t.Errorf("while n%d cuts checks, the check ended with %v", overloaded, l.lastErr)
+		}
+	}
 }

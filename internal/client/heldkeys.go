@@ -207,6 +207,9 @@ func (c *Client) nameKeyOf(w *write) {
 // connForNames returns nil for a node that is away, which it leaves to the rules for dialing in an outage.
 func (c *Client) connForNames(id shardmap.NodeID) *Conn {
 	if n := c.node(id); n != nil && !n.removed && (n.conns[readOp] != nil || !n.isAvoided()) {
+		if conn := n.conns[writeOp]; conn != nil && conn.connected && len(c.heldKeys.names) > flow.DeepQueue { // they would fill many datagrams
+			return conn
+		}
 		return c.eventConn(n)
 	}
 	return nil

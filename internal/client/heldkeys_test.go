@@ -38,6 +38,7 @@ func newHolding(t *testing.T, rules codec.Rules) *limited {
 	l := &limited{harness: newHarnessOf(t, 0, 1, 2), cuts: wire.Cuts{1, wire.CutOf(1)}}
 	l.client.view.Rules = rules
 	l.pay("bot", 1)
+	l.payFor(flow.MaxHold + flow.Gather) // the updates of a check with one hot key yield only to a cut that lasts
 	return l
 }
 

@@ -50,6 +50,8 @@ type node struct {
 		err    *api.Error
 	}
 	cuts nodeCuts
+	// overloadedUntil is when its last cut lapses, or any other sign that it has too many checks.
+	overloadedUntil flow.Instant
 }
 
 // knownNode returns nil for a node that the client hasn't used.

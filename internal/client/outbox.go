@@ -35,6 +35,8 @@ type outboxes struct {
 	// turn is the update that a flight is routing, and flight lists those that it is about to merge.
 	turn   *write
 	flight []*write
+	// flightBytes is the size of the updates that the present flight has taken.
+	flightBytes int
 }
 
 // yielding says when an update gives way to its node's other work. The node pushes such an update back while it is short of time.
@@ -73,8 +75,11 @@ func (l *lane) isEmpty() bool { return len(*l.front()) == 0 }
 // assignLanes runs when a check starts to save its event.
 func (k *Check) assignLanes(c *Client) {
 	s := k.saveAfter
-	isHot := k.draw.hotKeys > 0 || c.now < c.limits.hotUntil
-	isOfFlood := !isHot && k.draw.cut.IsFlood() && c.limits.isFlooded(c.now)
+	// One hot key among several may be a merchant, whose withheld attempt flags all of its other payments. So a short or shallow cut delays none.
+	isFloodedOut := func(f *flood) bool { return k.draw.cut.IsFlood() && f.isOn(c.now) }
+	isHot := k.draw.hotKeys > 1 || c.now < c.limits.hotUntil ||
+		k.draw.hotKeys == 1 && (len(s.writes) == 1 || k.draw.metDeepQueue || isFloodedOut(&c.limits.floodOfHot))
+	isOfFlood := !isHot && isFloodedOut(&c.limits.flood)
 	if !isHot && !isOfFlood || s.Wall.Sub(s.event[0].Time) >= api.MaxLateness-flow.SaveAfterTimeout {
 		return // an old event that waited could become too late
 	}
@@ -192,15 +197,25 @@ func (c *Client) sendEvent(n *node, w *write) {
 
 // eventConn returns the connection for an outbox's flights and for the names of keys. They share the packets of reads unless those are
 // queued deeply. A node reads its connections in turn, so they would then arrive long after other clients' checks.
+//
+// A large flight leaves a channel as a large batch does, since it would take many datagrams. In a fleet that isn't worth a handshake.
 func (c *Client) eventConn(n *node) *Conn {
-	if conn := n.conns[readOp]; conn != nil && (conn.owed > flow.DeepQueue || conn.unacknowledgedBytes >= flow.FullBytes) {
+	conn := n.conns[readOp]
+	if conn == nil {
+		return c.connTo(n, readOp)
+	}
+	isLarge := conn.channel != nil && c.outboxes.flightBytes > flow.SmallQueueBytes && (n.conns[writeOp] != nil || !flow.IsFleet(len(c.view.Nodes)))
+	if isLarge || conn.owed > flow.DeepQueue || conn.unacknowledgedBytes >= flow.FullBytes {
 		return c.connTo(n, writeOp)
 	}
-	return c.connTo(n, readOp)
+	return conn
 }
 
 // noteEventServed widens the window that an update has left, unless it yields and the node has no time to spare.
 func (c *Client) noteEventServed(n *node, w *write, nodeIsBehind bool) {
+	if !nodeIsBehind {
+		n.cuts.endOrdinary()
+	}
 	switch window := c.windowFor(n, w); {
 	case !nodeIsBehind || window == &n.outbox.prompt:
 		window.Served(c.now)
@@ -300,6 +315,7 @@ func (c *Client) sendFlight(n *node) {
 		return l.id.yielding != neverYields && !oldest.done && c.now-oldest.members[0].call.Began > flow.MaxBacklog
 	})
 	c.sendMerged()
+	c.outboxes.flightBytes = 0
 }
 
 // sendFront reports whether it has taken an update from a lane.
@@ -318,6 +334,7 @@ func (c *Client) sendFront(n *node, l *lane) bool {
 	}
 	(*queue)[0], *queue = nil, (*queue)[1:]
 	o.bytes -= w.postedBytes
+	c.outboxes.flightBytes += w.postedBytes
 	switch c.outboxes.turn = w; {
 	case w.done:
 	case n.isBackedUp(c.now) && !n.isAvoided() && w.only == 0 && n.id == c.Primary(w.shard): // the windows keep its queue from growing

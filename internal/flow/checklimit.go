@@ -280,7 +280,8 @@ func (l *CheckLimit) limitHot(i *interval, stands bool) {
 	// Among an interval's few reads, a busy merchant can have a much larger share than usual by chance.
 	standardError := math.Sqrt(max(l.hot*(1-l.hot), 0) / float64(l.reads.count))
 	// By the time that a bot's queue stands, ordinary checks have failed, unless they can outwait it.
-	fills := i.isSlow() && i.hot > 2*l.hot+goodShare+standardError || i.end-l.busySince > limitMemory
+	fills := i.isSlow() && i.hot > 2*l.hot+goodShare+standardError || i.end-l.busySince > limitMemory ||
+		i.wait > i.patience/4 && l.busy > busyShare
 	if i.hot > 0 && (stands || fills && i.isWorking && i.patience <= MaxHold) {
 		l.limitsHot, l.cutHotAt = true, i.end
 	}

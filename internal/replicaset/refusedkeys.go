@@ -7,11 +7,11 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// refusedKeys remembers the hot entities whose events a primary has refused while it took their neighbours'. Only their answers
+// refusedKeys remembers the entities whose events a primary has refused while it took their neighbours'. Only their answers
 // need RefusingWrites, on which callers distrust a count. Entities share the slots by their hashes, so a few others get it too.
 type refusedKeys struct {
 	// Each is a replica.Instant. byShard is for the heartbeats, which name no keys, and spares other shards' answers the hashing.
-	byKey   [1024]atomic.Int64
+	byKey   [1 << 15]atomic.Int64
 	byShard []atomic.Int64
 }
 

@@ -27,28 +27,41 @@ type publishedCuts struct {
 	byRank [flow.Ranks]float64
 	// sparesOthers says that some clients aren't hot. Otherwise the hot ones' checks are the ordinary ones.
 	sparesOthers bool
+	// isShort says that ordinary checks are cut too.
+	isShort bool
 }
 
 // add reports whether the reads have shown the node to have no time to spare, and whether it has too little even for ordinary checks.
 func (l *checkLimit) add(now flow.Instant, reads *flow.Reads, worked flow.Worked) (isFull, isShort bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch {
-	case !l.limit.Add(now, reads, worked):
+	if !l.limit.Add(now, reads, worked) {
 		return false, false
-	case l.limit.Cuts == [flow.Ranks]float64{}:
+	}
+	isShort = l.limit.Cuts[min(l.limit.FirstRank(), flow.RankOf(0, true))] > 0
+	if l.limit.Cuts == [flow.Ranks]float64{} {
 		l.cuts.Store(nil)
-	default:
-		l.cuts.Store(&publishedCuts{l.limit.Cuts, l.limit.FirstRank() == 0})
+	} else {
+		l.cuts.Store(&publishedCuts{l.limit.Cuts, l.limit.FirstRank() == 0, isShort})
 		l.cutsUntil.Store(int64(now + flow.DecayTime))
 	}
-	return l.limit.Full, l.limit.Cuts[min(l.limit.FirstRank(), flow.RankOf(0, true))] > 0
+	return l.limit.Full, isShort
 }
 
 // cutsChecks reports whether the node has lately had clients hold checks back.
 func (s *Server) cutsChecks(now flow.Instant) bool {
 	for class := range s.limits {
 		if int64(now) < s.limits[class].cutsUntil.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// cutsOrdinaryChecks reports whether its answers now ask for that of checks without a hot key or a hot client.
+func (s *Server) cutsOrdinaryChecks(now flow.Instant) bool {
+	for class := range s.limits {
+		if cuts := s.limits[class].cuts.Load(); cuts != nil && cuts.isShort && int64(now) < s.limits[class].cutsUntil.Load() {
 			return true
 		}
 	}
@@ -152,8 +165,9 @@ func (op *operation) narrowAt() flow.Instant {
 }
 
 // tardyAt returns flow.Never unless the read is ordinary. The usual wait for other nodes doesn't count, since fewer writes would not shorten it.
+// Nor does an answer that is flagged for want of those writes, as all are after a flood.
 func (op *operation) tardyAt(usualWait time.Duration) flow.Instant {
-	if !op.isOrdinary() {
+	if !op.isOrdinary() || op.mayLackHeldBack {
 		return flow.Never
 	}
 	return op.arrival + usualWait + flow.TardyAfter(op.TimeLeft)

@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
@@ -33,6 +34,8 @@ type heldBackShard struct {
 	names map[namedKey][]keyName
 	// allUntil stands for the names that had no room.
 	allUntil, sweepAt flow.Instant
+	// unlisted is the sum of those names' hashes, less that of the unknown names that were withdrawn since. It returns to zero only if the two match.
+	unlisted uint64
 }
 
 // namedKey is a wire.KeyHash, or allKeys.
@@ -63,6 +66,9 @@ func (h *heldBackKeys) take(now flow.Instant, key wire.HeldKey, lasts flow.Insta
 	names, latest := s.names[named], flow.Instant(s.latest.Load())
 	switch i := slices.IndexFunc(names, func(n keyName) bool { return n.serial == key.Serial }); {
 	case key.Withdrawn && i < 0:
+		if s.unlisted -= hashName(named, key.Serial); s.unlisted == 0 {
+			s.allUntil = 0
+		}
 	case key.Withdrawn && len(names) == 1:
 		h.names.Add(-1)
 		delete(s.names, named)
@@ -72,7 +78,10 @@ func (h *heldBackKeys) take(now flow.Instant, key wire.HeldKey, lasts flow.Insta
 	case i >= 0:
 		names[i].until = max(names[i].until, now+lasts)
 	case h.names.Load() >= maxKeyNames:
-		s.allUntil = max(s.allUntil, now+lasts)
+		if now >= s.allUntil {
+			s.unlisted = 0
+		}
+		s.allUntil, s.unlisted = max(s.allUntil, now+lasts), s.unlisted+hashName(named, key.Serial)
 	default:
 		if h.names.Add(1); s.names == nil {
 			s.names = map[namedKey][]keyName{}
@@ -89,6 +98,10 @@ func (h *heldBackKeys) take(now flow.Instant, key wire.HeldKey, lasts flow.Insta
 	if key.Serial == 0 {
 		h.passOn(key.Shard, now+lasts)
 	}
+}
+
+func hashName(key namedKey, serial uint32) uint64 {
+	return maphash.Comparable(hotSeed, [2]int64{int64(key), int64(serial)})
 }
 
 // noteBacklog takes wire.Op.HasBacklog, which its client repeats for as long as it is true.

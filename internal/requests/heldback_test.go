@@ -73,6 +73,20 @@ func TestHeldKeysThatHaveNoRoomAreStillFlagged(t *testing.T) {
 	}
 }
 
+func TestTheFlagOfNamesThatHadNoRoomEndsWithTheLastOfThem(t *testing.T) {
+	h, _ := newHeldBackKeys()
+	h.names.Store(maxKeyNames)
+	for step, c := range []struct {
+		serial             uint32
+		withdrawn, flagged bool
+	}{{1, false, true}, {2, false, true}, {1, true, true}, {2, true, false}, {3, false, true}, {4, true, true}, {1, true, true}} {
+		h.take(0, wire.HeldKey{Hash: wire.HashKey([]byte("c1")), Serial: c.serial, Withdrawn: c.withdrawn}, flow.NameLasts)
+		if h.has(0, []byte("c1"), time.Second) != c.flagged {
+			t.Fatalf("after step %d the flag should be %t", step, c.flagged)
+		}
+	}
+}
+
 func TestANodeNamesACutHotKeyByItselfOnlyForAVersion6Client(t *testing.T) {
 	for _, namesKeys := range []bool{false, true} {
 		a := newAdmitting(t)
@@ -93,22 +107,22 @@ func TestANodeNamesACutHotKeyByItselfOnlyForAVersion6Client(t *testing.T) {
 	}
 }
 
-// No write yields to a bot's own reads, nor to a wait that a far secondary always takes.
+// No write yields to a bot's own reads, to an answer that lacks such writes, or to a wait that a far secondary always takes.
 func TestOnlyTardyAnswersOfOrdinaryChecksPushWritesBack(t *testing.T) {
 	const timeout, took = 30 * time.Millisecond, 11 * time.Millisecond
 	for name, c := range map[string]struct {
-		hotKey     bool
-		usualWait  time.Duration
-		pushesBack bool
-	}{"ordinary": {pushesBack: true}, "hot": {hotKey: true}, "far": {usualWait: 2 * time.Millisecond}} {
+		hotKey, isFlagged bool
+		usualWait         time.Duration
+		pushesBack        bool
+	}{"ordinary": {pushesBack: true}, "hot": {hotKey: true}, "flagged": {isFlagged: true}, "far": {usualWait: 2 * time.Millisecond}} {
 		s, now := newAdmitting(t).server, time.Second
 		for range time.Second / flow.RoundInterval {
 			now += flow.RoundInterval
-			op := operation{hotKey: c.hotKey}
+			op := operation{hotKey: c.hotKey, mayLackHeldBack: c.isFlagged}
 			op.arrival, op.TimeLeft = now-took, timeout
 			s.noteAnswer(now, op.tardyAt(c.usualWait))
 		}
-		if slows, refuses := s.isBehind(now, true), int64(now) < s.writes.shortUntil.Load(); slows != c.pushesBack || refuses != c.pushesBack {
+		if slows, refuses := s.isBehind(now, &pendingWrite{yields: true}), int64(now) < s.writes.shortUntil.Load(); slows != c.pushesBack || refuses != c.pushesBack {
 			t.Errorf("%s: the node slows writes: %t, and refuses them: %t", name, slows, refuses)
 		}
 	}

@@ -37,6 +37,8 @@ type writeQueue struct {
 	gatherer *flow.Gatherer[pendingWrite]
 	// reported is what the host last heard to be waiting.
 	reported flow.Waiting
+	// The gatherer has refused live writes since refusingSince. A refusal after refusingUntil starts that anew.
+	refusingSince, refusingUntil flow.Instant
 
 	// round belongs to the host's lock. Between steps, it has the entries that wait for a handover to end.
 	round []*flow.Entry[pendingWrite]
@@ -201,7 +203,7 @@ func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedB
 		if !live {
 			return s.importRefusal(), false
 		}
-		s.readPath.NoteRefusal(w.Shard, now)
+		s.flagBacklogRefusal(now, w.Shard, w.Command)
 		metrics.Refused("write_backlog", 1)
 		return wire.Reply{Status: wire.Overloaded, Congested: true, Primary: s.config.Self, Body: tooManyWrites}, false
 	}
@@ -213,6 +215,22 @@ func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedB
 		q.roundMoved.Store(true)
 	}
 	return reply, true
+}
+
+// flagBacklogRefusal flags the answers about a refused command's entities. Its sender also holds back calls whose keys the node never sees,
+// and in a lasting overload it gives those up. So the whole shard is flagged once refusals have gone on for longer than those after a stall do.
+func (s *Server) flagBacklogRefusal(now flow.Instant, shard shardmap.ShardID, command []byte) {
+	q := &s.writes
+	if now >= q.refusingUntil {
+		q.refusingSince = now
+	}
+	if q.refusingUntil = now + flow.MaxWait; now-q.refusingSince >= flow.MaxHold {
+		s.readPath.NoteRefusal(shard, now)
+		return
+	}
+	for key := range codec.Keys(command) {
+		s.readPath.NoteRefusedKey(shard, key, now)
+	}
 }
 
 var tooManyWrites, checksGoFirst = []byte("too many writes are waiting"), []byte("the node is busy; other checks go first")
@@ -328,7 +346,7 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 	for i := range p.Replies {
 		write := &p.Replies[i]
 		reply := wire.Reply{Tag: write.tag, Primary: s.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index), Origin: origin}
-		reply.RefusingWrites, reply.Congested = write.shortOfMemory, write.apart && s.isBehind(now, write.yields)
+		reply.RefusingWrites, reply.Congested = write.shortOfMemory, write.apart && s.isBehind(now, write)
 		reply.Body = write.expandOutcomes(outcomes[:write.outcomes])
 		inDoubt := slices.Contains(reply.Body, byte(codec.Unattributed))
 		outcomes = outcomes[write.outcomes:]
@@ -391,9 +409,17 @@ func (s *Server) noteBehind(now flow.Instant) {
 }
 
 // isBehind tells a client to send fewer events without their queries. Those that yield may fill the loops, since reads go ahead of applying,
-// and the node can push them back. Those of a version 6 client must leave it time to spare.
-func (s *Server) isBehind(now flow.Instant, yields bool) bool {
-	return int64(now) < s.writes.lagsUntil.Load() || !yields && int64(now) < s.writes.behindUntil.Load()
+// and the node can push them back. Those of a version 6 client must leave it time to spare. A later client sends its other events in any case, and
+// learns from false that it may stop holding ordinary checks back.
+func (s *Server) isBehind(now flow.Instant, w *pendingWrite) bool {
+	lags := int64(now) < s.writes.lagsUntil.Load()
+	switch {
+	case s.cutsOrdinaryChecks(now):
+		return true
+	case w.yields:
+		return lags
+	}
+	return !w.session.namesKeys.Load() && (lags || int64(now) < s.writes.behindUntil.Load())
 }
 
 // CheckEvents returns the share of the backlog's limit that the events of checks filled at the host's last step.

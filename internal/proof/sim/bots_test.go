@@ -163,3 +163,23 @@ func TestABotsEventsAreSavedBetweenFarZones(t *testing.T) {
 		v.offer(0, 0)
 	})
 }
+
+// Each attempt that a client kept back would flag all of the merchant's other payments.
+func TestAShortSurgeOfASaleFlagsHardlyAnyOfItsPayments(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v, merchant := s.startBigMerchant(0.8)
+		merchant.isBot = true
+		before := *merchant
+		for _, load := range []float64{1.6, 0.8, 0.8, 0.8} {
+			v.offer(load*2/3, 0.8)
+			merchant.setRate(load / 3 * oneCoreCapacity)
+			s.run(time.Second / 5)
+		}
+		merchant.perSecond = 0
+		v.offer(0, 0)
+		cut, flagged, answered := merchant.shed-before.shed, merchant.doubted-before.doubted, merchant.served-before.served
+		t.Logf("%d of the merchant's checks were cut, and %d of %d answers were flagged", cut, flagged, answered)
+		s.expect(cut > 100 && flagged <= answered/50, "%d checks were cut, and %d of %d answers were flagged", cut, flagged, answered)
+	})
+}

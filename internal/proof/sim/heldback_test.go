@@ -137,9 +137,10 @@ func (s *story) handOver(shard shardID) {
 	}
 }
 
+// Updates cost so much that the bot's are still waiting at the handover.
 func TestASuccessorFlagsWhatClientsHoldBackFromItsPredecessor(t *testing.T) {
 	skipIfShort(t)
-	tellOnce(t, oneCore, func(s *story) {
+	tellOnce(t, oneCore.with(func(s *shape) { s.applyPerUpdate *= 2 }), func(s *story) {
 		bot, other := s.newCrowd(2).newBot(), s.newCrowd(1).callers[0]
 		bot.start(20_000)
 		s.run(time.Second)

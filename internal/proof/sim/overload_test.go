@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,9 @@ import (
 const promisedAnswer = 8 * time.Millisecond
 
 // answering is crowded with nodes that each answer 5,000 queries a second.
-var answering = crowded.with(func(s *shape) { s.perAnswer, s.latency = 200*time.Microsecond, 100*time.Microsecond })
+var answering = crowded.with(func(s *shape) {
+	s.datagrams, s.perAnswer, s.latency = true, 200*time.Microsecond, 100*time.Microsecond
+})
 
 func countOf(card string) []api.Question {
 	return []api.Question{{Entity: "card", Key: card, Object: "count", Window: window}}
@@ -282,5 +285,20 @@ func TestAnOutagesBacklogMakesNoKeyHot(t *testing.T) {
 		for _, l := range w.callers {
 			s.expect(len(l.core.HotKeys()) == 0, "%v takes %v for hot", l, l.core.HotKeys())
 		}
+	})
+}
+
+func TestAMomentsRefusalsFlagOnlyTheirOwnKeys(t *testing.T) {
+	tellOnce(t, crowded.with(func(s *shape) { s.shards, s.applyPerByte = 1, 100*time.Nanosecond }), func(s *story) {
+		burst := s.newWriters(200, 1000)
+		burst.start(48_000)
+		s.until("a refusal", func() bool { return s.stats["refused: write_backlog"] > 10 })
+		burst.perSecond = 0
+		s.until("the burst's events", func() bool { return burst.served == burst.sent })
+		isFlagged := func(card string) bool {
+			return s.checkUnjudged(burst.callers[0], card, 0, 0).Answers[0].Served.RefusingWrites
+		}
+		s.expect(slices.ContainsFunc(s.crowdCards(), isFlagged), "no refused card is flagged")
+		s.expect(!isFlagged("bystander"), "a card that had no event is flagged")
 	})
 }

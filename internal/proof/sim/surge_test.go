@@ -12,9 +12,12 @@ import (
 
 // oneCore has nodes of one core each, whose costs are about four times those of real ones in the service shape.
 var oneCore = crowded.with(func(s *shape) {
-	s.oneCore, s.shards, s.latency = true, 48, 100*time.Microsecond
+	s.oneCore, s.datagrams, s.shards, s.latency = true, true, 48, 100*time.Microsecond
 	s.perAnswer, s.perPacket, s.applyPerByte, s.applyPerUpdate = 25*time.Microsecond, 28*time.Microsecond, 0, 7*time.Microsecond
 })
+
+// oneCoreOverTCP is for the clients whose datagrams don't get through.
+var oneCoreOverTCP = oneCore.with(func(s *shape) { s.datagrams = false })
 
 const (
 	// oneCoreCapacity is the most checks a second, with their share of batches, of which three such nodes answer 99% within 8 ms.
@@ -108,17 +111,6 @@ func (s *story) startService(clients int) service {
 	return v
 }
 
-// moveToDatagrams does for the payments' clients what package transport does for busy ones.
-func (v service) moveToDatagrams() {
-	w := v.payments
-	for _, l := range w.callers {
-		l.useDatagrams()
-	}
-	for _, l := range w.callers {
-		w.until("a client's channels", func() bool { return l.core.Stats().Channels == w.nodes })
-	}
-}
-
 // expectRecovery has every check answered within 8 ms from 2 s after the trouble, and every event saved in the end.
 func (v service) expectRecovery() {
 	w := v.payments
@@ -134,19 +126,17 @@ func TestASurgeCostsOnlyItsExcessInEachSecond(t *testing.T) {
 	skipIfShort(t)
 	for name, surge := range map[string]struct {
 		checks, batches float64
-		datagrams       bool
+		shape           shape
 	}{
-		"all traffic doubles":     {2 * usualLoad, 2 * usualLoad, false},
-		"it doubles in datagrams": {2 * usualLoad, 2 * usualLoad, true},
-		"four times the checks":   {4, 1, false},
+		"all traffic doubles":   {2 * usualLoad, 2 * usualLoad, oneCore},
+		"it doubles over TCP":   {2 * usualLoad, 2 * usualLoad, oneCoreOverTCP},
+		"four times the checks": {4, 1, oneCore},
+		"four times over TCP":   {4, 1, oneCoreOverTCP},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tellOnce(t, oneCore, func(s *story) {
+			tellOnce(t, surge.shape, func(s *story) {
 				v := s.startService(50)
-				if surge.datagrams {
-					v.moveToDatagrams()
-				}
 				v.offer(surge.checks, surge.batches)
 				s.run(time.Second / 2)
 				for range 2 {
@@ -164,14 +154,17 @@ func TestASurgeCostsOnlyItsExcessInEachSecond(t *testing.T) {
 
 func TestABotAlonePaysForItsChecks(t *testing.T) {
 	skipIfShort(t)
-	for name, ownClients := range map[string]int{"through shared clients": 0, "through its own": 2} {
+	for name, c := range map[string]struct {
+		ownClients int
+		shape      shape
+	}{"through shared clients": {0, oneCore}, "through its own": {2, oneCore}, "over TCP": {2, oneCoreOverTCP}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tellOnce(t, oneCore, func(s *story) {
+			tellOnce(t, c.shape, func(s *story) {
 				v := s.startService(50)
 				bot := v.payments.newBot()
-				if ownClients > 0 {
-					bot = s.newCrowd(ownClients).newBot()
+				if c.ownClients > 0 {
+					bot = s.newCrowd(c.ownClients).newBot()
 				}
 				bot.start(8000)
 				s.run(time.Second / 4)
