@@ -205,7 +205,7 @@ func printStepsAfterArchive(cmd *cobra.Command, client *transport.Client) error 
 	}
 	printSteps(cmd, []string{
 		"Make sure that the old cluster's nodes are off, or that no service uses them.",
-		fmt.Sprintf("Repeat the schema changes, revocations, erasures, imports and repairs that this cluster lacks. Its schema has version %d.", client.Schema().Version),
+		fmt.Sprintf("Repeat the schema changes, revocations, erasures, imports, loads and repairs that this cluster lacks. Its schema has version %d.", client.Schema().Version),
 		"Start every stream's consumers. Then confirm the steps above. Until then, answers may say complete: false.\n" +
 			"If streams carry all events, name every one of them with --streams.\n  lately vouch",
 		"Load the events of the gap, unless streams carry them all. It may grow until you vouch, which prints the final --to.\n  " + gapRepair,

@@ -40,7 +40,7 @@ If a load is interrupted, run it again.`,
 	flags.Var(timeFlag{&c.job.AsOf}, "as-of", "the time at which the export began; needed if the table takes events (default: now)")
 	flags.BoolVar(&c.job.Replace, "replace", false, "remove the rows of the keys that the files lack")
 	flags.BoolVar(&c.job.DryRun, "dry-run", false, "check the rows, show the first few as they would be saved, and change nothing")
-	flags.BoolVar(&c.job.Force, "force", false, "let --replace empty the table, or give up an unfinished load of other rows")
+	flags.BoolVar(&c.job.Force, "force", false, "let --replace shrink or empty the table, or give up an unfinished load of other rows")
 	addSection(flags, mappingSection, func(flags *pflag.FlagSet) {
 		c.job.Mapping.AddFlags(flags)
 		for _, name := range ingest.EventOnlyFlags {
@@ -73,6 +73,10 @@ func (c *loadCommand) run(cmd *cobra.Command, args []string) error {
 	switch {
 	case err == nil:
 		c.printReport(cmd.OutOrStdout(), report, time.Since(started))
+		if !report.AwaitsAsOf.IsZero() {
+			fmt.Fprintf(cmd.OutOrStdout(), "The table stays incomplete, since it lacks the changes from then until %s. Load a snapshot as of that time or later, or give those events:\n"+
+				"  lately import --only %s --since %s FILE...\n", report.AwaitsAsOf.Format(time.RFC3339Nano), job.Table, report.AsOf.Format(time.RFC3339Nano))
+		}
 	case ctx.Err() != nil:
 		return errors.New("interrupted: run the same command again")
 	case isUnfinished:

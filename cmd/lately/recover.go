@@ -144,10 +144,10 @@ func adviseOnUndone(recoveries []admin.Recovery) string {
 	switch {
 	case anyShardHad(admin.Restart):
 		return `A shard that starts anew has forgotten all its erasures, however old, and a repair would bring those entities back.
-Repeat every erasure that was ever made, with "lately erase --repeat FILE". Then make the last imports and repairs again, and run "lately vouch".
+Repeat every erasure that was ever made, with "lately erase --repeat FILE". Then make the last imports and repairs again, load every table, and run "lately vouch".
 `
 	case anyShardHad(admin.Promote):
-		return `The last imports, repairs and erasures may be undone. Make them again, the erasures first and each with --as-of its time, and then run "lately vouch".
+		return `The last imports, loads, repairs and erasures may be undone. Make them again, the erasures first and each with --as-of its time, and then run "lately vouch".
 `
 	}
 	return ""

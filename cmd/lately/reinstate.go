@@ -40,7 +40,7 @@ period that they missed as lost, as after "lately recover".`,
 			"Reinstate the other barred directories. Start the nodes, with a new --archive if they had one, and restart their callers.",
 			"If a shard still lacks a majority, recover it.\n  lately recover",
 			"If the cluster had a standby, make sure that it is off. Until you release it, the nodes have no lease.\n  lately release --standby-is-off",
-			"Repeat the schema changes, revocations, erasures, imports and repairs since that time.",
+			"Repeat the schema changes, revocations, erasures, imports, loads and repairs since that time.",
 			"Confirm that, and run the repair that it prints. Until then, answers say complete: false.\n  lately vouch",
 		})
 		return nil

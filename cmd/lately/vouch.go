@@ -22,7 +22,7 @@ func newVouchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "vouch",
 		Short: "Confirm that you have repeated the changes that a restore or a recovery undid",
-		Long: `A restore undoes the imports, repairs and erasures that were made after its backup
+		Long: `A restore undoes the imports, loads, repairs and erasures made after its backup
 began, and "lately recover" may undo the last ones. The cluster can't know whether
 there were any, so its answers about all earlier time say "complete: false".
 

@@ -26,7 +26,7 @@ type history struct {
 	orphans codec.Period // spans the expired sightings that were imported and extended nothing
 
 	lateFirsts lateFirsts
-	loads      *codec.Loads // of a table; nil before its first
+	loads      *codec.Loads // of a table; nil until there is something to note
 }
 
 func (h *history) cause() codec.Cause {
@@ -112,6 +112,10 @@ func (st *onceState) markIncomplete(o *object, h *history, before int64, gap cod
 // completeSince notes that the object has been given all that it lacked from a time on.
 func (st *store) completeSince(o *object, since int64) {
 	st.keepNewTypeGap(st.entity(o.entity))
+	if o.isTable {
+		st.fillTable(o, since)
+		return
+	}
 	h := st.history(o)
 	h.completeFrom = min(h.completeFrom, since)
 	if st.filling(o) && h.completeFrom <= o.horizon(st.stamp) {

@@ -42,10 +42,12 @@ func isInterrupted(l *codec.Loads, now int64) bool {
 func (st *store) applyLoadStep(step *codec.LoadStep) codec.Outcome {
 	o := st.tableOf(step.Table)
 	switch {
-	case step.Version != st.schema.Version:
+	case step.Version != st.schema.Version && !step.GivesUp:
 		return codec.WrongSchema
 	case o == nil:
 		return codec.Invalid
+	case step.GivesUp:
+		return st.giveUpLoad(o, &step.Load)
 	case step.Ends:
 		return st.endLoad(o, &step.Load)
 	default:
@@ -69,6 +71,15 @@ func (st *store) beginLoad(o *object, load *codec.Load) codec.Outcome {
 	return codec.Saved
 }
 
+func (st *store) giveUpLoad(o *object, load *codec.Load) codec.Outcome {
+	loads := st.loadsOf(o)
+	if *load != loads.Last || !loads.Unfinished {
+		return codec.Duplicate
+	}
+	loads.ActiveAt = 0
+	return codec.Saved
+}
+
 func (st *store) endLoad(o *object, load *codec.Load) codec.Outcome {
 	loads := st.loadsOf(o)
 	switch {
@@ -81,13 +92,45 @@ func (st *store) endLoad(o *object, load *codec.Load) codec.Outcome {
 	}
 	loads.Unfinished, loads.LoadedAsOf = false, max(loads.LoadedAsOf, load.AsOf)
 	if load.Replaces && load.AsOf >= loads.ReplacedAsOf {
-		loads.ReplacedAsOf, loads.ReplacedBy = load.AsOf, load.Number
+		loads.ReplacedAsOf, loads.ReplacedBy, loads.ReplacedKeys = load.AsOf, load.Number, load.Keys
 	}
-	if st.history(o).gap == codec.GapAdded {
-		st.completeSince(o, 0)
-	}
+	st.completeAddedTable(o)
 	st.noteRevision()
 	return codec.Saved
+}
+
+// noteAdded notes that a table has missed the events that were saved until now.
+func (h *history) noteAdded(o *object, stamp int64) {
+	if o.isTable && o.TakesEvents() {
+		h.loads = cmp.Or(h.loads, new(codec.Loads))
+		h.loads.AddedAt = stamp
+	}
+}
+
+// awaitedAsOf returns the time of the oldest snapshot that has all that an added table lacks. That is earlier than completeFrom, which
+// allows for events that were stamped ahead: a snapshot has a change once it was made, whatever its stamp.
+func (st *recordState) awaitedAsOf(o *object) int64 {
+	if h := st.history(o); h.gap == codec.GapAdded {
+		return min(h.completeFrom, st.loadsOf(o).AddedAt)
+	}
+	return 0
+}
+
+// completeAddedTable ends the gap of an added table once a snapshot and its events leave no time between them.
+func (st *store) completeAddedTable(o *object) {
+	if h, asOf := st.history(o), st.loadsOf(o).LoadedAsOf; h.gap == codec.GapAdded && asOf > 0 && asOf >= st.awaitedAsOf(o) {
+		st.keepNewTypeGap(st.entity(o.entity))
+		h.completeFrom = 0
+	}
+}
+
+// fillTable is completeSince for a table. Events bring back no loaded row that has expired, and remove no row from the future.
+func (st *store) fillTable(o *object, since int64) {
+	h := st.history(o)
+	if o.TakesEvents() && (h.gap == codec.GapAdded || h.gap == codec.GapKeepRaised && st.loadsOf(o).LoadedAsOf == 0) {
+		h.completeFrom = min(h.completeFrom, since)
+		st.completeAddedTable(o)
+	}
 }
 
 // openRows is openImport for a load's rows.
@@ -101,6 +144,8 @@ func (b *batchState) openRows(st *store) codec.Outcome {
 	switch {
 	case !loads.Unfinished:
 		return codec.Duplicate
+	case loads.ActiveAt == 0:
+		return codec.Overtaken
 	case loads.Last.AsOf < st.unblockedBefore() && st.mayHoldErasedKeys(b.table):
 		return codec.TooLate
 	}
@@ -137,10 +182,7 @@ func (st *store) describeTable(dst []byte, ref codec.ObjectRef, now int64) ([]by
 	if o == nil {
 		return nil, ErrWrongSchema
 	}
-	state := codec.TableState{Loads: *st.loadsOf(o), Now: max(now, st.stamp)}
-	if o.TakesEvents() {
-		state.LacksEventsBefore = st.unloadedBefore(o, &state.Loads)
-	}
+	state := codec.TableState{Loads: *st.loadsOf(o), Now: max(now, st.stamp), AwaitsAsOf: st.awaitedAsOf(o)}
 	if st.mayHoldErasedKeys(o) {
 		state.UnblockedBefore = st.unblockedBefore()
 	}

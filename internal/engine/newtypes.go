@@ -46,6 +46,7 @@ func (st *onceState) extendNewTypesGap() {
 		st.changedAt = max(st.changedAt, st.stamp+maxEarliness+1)
 		for j := range e.objects {
 			st.markIncomplete(&e.objects[j], st.history(&e.objects[j]), st.stamp+maxEarliness+1, codec.GapAdded)
+			st.history(&e.objects[j]).noteAdded(&e.objects[j], st.stamp)
 		}
 	}
 	st.reviewRetryTimes()

@@ -145,6 +145,7 @@ func (st *store) inherit(o *object, e *entity, old *object, unsent int64) (h his
 		}
 		if o.AddedIn > 1 || st.missedPastOf(o.AddedIn) {
 			st.markIncomplete(o, &h, max(st.stamp, newest+1, unsent), codec.GapAdded)
+			h.noteAdded(o, st.stamp)
 			st.changedAt = max(st.changedAt, h.completeFrom)
 		}
 		return h

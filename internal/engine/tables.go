@@ -124,11 +124,10 @@ func (st *store) rowGap(v *view, row rowVersion, loads *codec.Loads) codec.Gap {
 
 var notLoaded = codec.Cause{Why: api.WhyNotLoaded, Period: codec.Period{To: api.MaxTimeMillis}}
 
-// unloadedBefore returns the time before which a table lacks rows for want of its first load, or 0.
+// unloadedBefore returns the time before which a table lacks rows for want of a load, or 0.
 func (st *recordState) unloadedBefore(o *object, loads *codec.Loads) int64 {
 	switch h := st.history(o); {
-	case loads.LoadedAsOf > 0:
-	case !o.TakesEvents():
+	case loads.LoadedAsOf == 0 && !o.TakesEvents():
 		return api.MaxTimeMillis
 	case h.gap == codec.GapAdded:
 		return h.completeFrom

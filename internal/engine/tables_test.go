@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/proof/oracle"
 	"github.com/latelydb/lately/internal/schema"
@@ -297,7 +298,7 @@ func TestAnInterruptedLoadNeverShowsAsAFinishedOne(t *testing.T) {
 func TestAnAddedTableIsCompleteAfterItsFirstLoad(t *testing.T) {
 	r := newTableRig(t, "fields: {device: string}\nentities: {device: {key: device, objects: {tries: {counter: {}, keep: 1h, bucket: 1s}}}}")
 	r.evolveAlone(withTables)
-	l := r.begin("blocked", noon, false)
+	l := r.begin("blocked", r.now, false)
 	r.expect(codec.Unavailable, r.codec.EndLoad(l)) // other shards may still save events without the new type
 	r.must(codec.SchemaInForce(2))
 	r.pass(2 * minute)
@@ -311,6 +312,57 @@ func TestAnAddedTableIsCompleteAfterItsFirstLoad(t *testing.T) {
 	r.evolve(withTables)
 	r.want(blockOf("c1"), noRow+"+")
 	r.expect(codec.Overtaken, r.rows(&codec.Load{Table: r.begin("blocked", r.now, false).Table, Number: l.Number, Run: l.Run, AsOf: l.AsOf}, rowOf("c1", "lost")))
+}
+
+// newRigThatAddsBlocked saves a block at noon, and adds its table an hour later.
+func newRigThatAddsBlocked(t *testing.T) *tableRig {
+	r := newTableRig(t, strings.Replace(withTables, "blocked:", "other:", 1))
+	r.must(r.live(r.change("block", noon, rowOf("c1", "lost"))))
+	r.pass(hour)
+	r.must(r.live(r.change("payment", r.now+50*second, rowOf("c9", ""))))
+	r.evolve(withTables)
+	return r
+}
+
+func (r *tableRig) markFilled(table string, since int64) {
+	r.t.Helper()
+	command, err := r.codec.MarkFilled([]string{"card." + table}, time.UnixMilli(since))
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.must(command)
+}
+
+func TestASnapshotFromBeforeATableWasAddedLeavesItIncomplete(t *testing.T) {
+	for name, cure := range map[string]func(*tableRig){
+		"a later snapshot": func(r *tableRig) { r.load("blocked", r.now, false) },
+		"a fill":           func(r *tableRig) { r.markFilled("blocked", noon-hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRigThatAddsBlocked(t)
+			r.load("blocked", noon-hour, true, rowOf("c2", "lost"))
+			r.markFilled("blocked", noon+minute)
+			r.restart()
+			r.want(blockOf("c1"), noRow+"+")
+			r.want(blockOf("c2"), rowAt(noon-hour, "lost")+"+")
+			r.load("profile", noon-hour, true)
+			r.wantGaps("not_loaded card.blocked")
+			cure(r)
+			r.want(blockOf("c3"), noRow)
+			r.wantGaps("")
+		})
+	}
+}
+
+func TestNoEventsMakeUpForLoadedRowsThatHaveExpired(t *testing.T) {
+	r := newTableRig(t, strings.Replace(withTables, "unblock]}", "unblock]}, keep: 1d", 1))
+	r.load("blocked", noon, false, rowOf("c1", "lost"))
+	r.pass(2 * day)
+	r.evolve(withTables)
+	r.markFilled("blocked", 0)
+	r.want(blockOf("c1"), noRow+"+")
+	r.load("blocked", r.now, true)
+	r.want(blockOf("c1"), noRow)
 }
 
 func TestAGapFlagsOnlyTheRowsThatItCouldHaveChanged(t *testing.T) {
@@ -339,13 +391,12 @@ func TestAGapFlagsOnlyTheRowsThatItCouldHaveChanged(t *testing.T) {
 	}
 }
 
-func TestRowsAreNoSightings(t *testing.T) {
+func TestATableLeavesSeenAsItWas(t *testing.T) {
 	r := newTableRig(t, withTables)
 	seen := api.Question{Entity: "card", Key: "c1", Seen: api.SeenLast}
 	r.load("profile", noon, true, rowOf("c1", "vip"))
-	r.must(r.live(r.change("block", noon, rowOf("c1", "lost"))))
 	r.want(seen, "none")
-	r.must(r.live(r.change("payment", noon, rowOf("c1", ""))))
+	r.must(r.live(r.change("block", noon, rowOf("c1", "lost"))))
 	r.want(seen, fmt.Sprint(noon))
 	r.want(profileOf("c1"), rowAt(noon, "vip"))
 }

@@ -33,29 +33,9 @@ func (o *Object) DeleteConditions() Where {
 
 // HasTables reports whether any object is a table.
 func (s *Schema) HasTables() bool {
-	return slices.ContainsFunc(s.Entities, func(e Entity) bool { return e.hasTables() })
-}
-
-func (e *Entity) hasTables() bool {
-	return slices.ContainsFunc(e.Objects, func(o Object) bool { return o.Table != nil })
-}
-
-// SeenIgnoresRows reports whether the entity's `seen` leaves out the events for which IsOnlyRow holds.
-func (e *Entity) SeenIgnoresRows() bool {
-	return e.SeenKeep > 0 && len(e.SeenWhere) == 0 && e.hasTables()
-}
-
-// IsOnlyRow reports whether some of the entity's tables take an event, and none of its other objects does. Such an event says
-// something about the entity, and is no sighting of it.
-func (e *Entity) IsOnlyRow(row Row) (isRow bool) {
-	for i := range e.Objects {
-		if o := &e.Objects[i]; o.Takes(row) {
-			if isRow = o.Table != nil; !isRow {
-				return false
-			}
-		}
-	}
-	return isRow
+	return slices.ContainsFunc(s.Entities, func(e Entity) bool {
+		return slices.ContainsFunc(e.Objects, func(o Object) bool { return o.Table != nil })
+	})
 }
 
 // ForRowsOf returns the schema by which the files of a table's load are read. It declares only the fields of the key, the row and `delete`,

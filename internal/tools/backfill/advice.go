@@ -277,7 +277,7 @@ func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 }
 
 // describeUndone is the advice while a restore or a recovery waits for lately vouch.
-const describeUndone = "Answers say complete: false, because a restore or a recovery undoes the imports, repairs and erasures " +
+const describeUndone = "Answers say complete: false, because a restore or a recovery undoes the imports, loads, repairs and erasures " +
 	"that were made after its backup or copy. Repeat those, the erasures first. Then, or if there were none, run:\n  lately vouch"
 
 // Advise explains why a cluster marks all entities' answers incomplete, and names the commands that make them complete.

@@ -6,6 +6,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 // Cluster is what a load needs of the shards. *transport.Client is one.
 type Cluster interface {
 	Codec() *codec.Codec
+	Refresh(ctx context.Context) error
 	Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error)
 	Query(ctx context.Context, shard int, query []byte) ([]byte, error)
 }
@@ -36,7 +38,7 @@ type Job struct {
 	// AsOf is the time before which the snapshot has every change. For a table that takes no events it may be zero, which means now.
 	AsOf    time.Time
 	Replace bool // remove the rows that the snapshot lacks, unless they are newer
-	Force   bool // accept an empty snapshot for Replace, and give up an unfinished load of other rows
+	Force   bool // accept a snapshot that is empty or has shrunk, and give up an unfinished load of other rows
 	DryRun  bool
 	// OnSent is optional, and may run on several goroutines.
 	OnSent func(done, total int64)
@@ -44,6 +46,7 @@ type Job struct {
 	codec *codec.Codec
 	table Table
 	load  codec.Load
+	begun *codec.Load // the last try that has reached a shard
 }
 
 // Report says what a load has done.
@@ -51,6 +54,8 @@ type Report struct {
 	AsOf   time.Time
 	Keys   int
 	Erased int // rows that an erasure has kept out
+	// AwaitsAsOf is not zero if the table stays incomplete, since it began to take events only at this time, which is after AsOf.
+	AwaitsAsOf time.Time
 }
 
 const (
@@ -60,6 +65,8 @@ const (
 	window = 48
 	// clockSlack is how far ahead of the cluster's clocks the operator's may be.
 	clockSlack = time.Second
+	// giveUpTimeout bounds the notice of a failure. A shard that misses it flags the table once the load has been silent for a minute.
+	giveUpTimeout = 3 * time.Second
 )
 
 // These errors have the code invalid, so that retry.Within doesn't retry them.
@@ -69,13 +76,44 @@ var (
 	errUnblocked     = api.Errorf(api.CodeInvalid, "the snapshot is older than an erasure that has left the blocklists, so it could bring erased keys back; take a newer one")
 )
 
+// is tells those errors apart, which errors.Is can't, since it compares codes.
+func is(err error, target *api.Error) bool {
+	found, _ := errors.AsType[*api.Error](err)
+	return found == target
+}
+
 // UnfinishedError is the failure of a load that has begun to change the table.
 type UnfinishedError struct{ error }
 
 func (e UnfinishedError) Unwrap() error { return e.error }
 
-// Run does the job.
-func (j *Job) Run(ctx context.Context) (report Report, err error) {
+// Run does the job. If the schema changes meanwhile, it starts again, with the same time.
+func (j *Job) Run(ctx context.Context) (Report, error) {
+	report, err := j.try(ctx)
+	for is(err, errSchemaChanged) && j.Cluster.Refresh(ctx) == nil && j.Cluster.Codec().Schema().Version != j.codec.Schema().Version {
+		j.AsOf = report.AsOf
+		report, err = j.try(ctx)
+	}
+	if err == nil || j.begun == nil {
+		return report, err
+	}
+	if !is(err, errOvertaken) {
+		j.giveUp(ctx)
+	}
+	return report, UnfinishedError{err}
+}
+
+// giveUp has the shards flag the keys that the load has not reached.
+func (j *Job) giveUp(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), giveUpTimeout)
+	defer cancel()
+	_ = j.eachShard(ctx, func(ctx context.Context, shard int) error {
+		_, _ = j.Cluster.Submit(ctx, shard, j.codec.GiveUpLoad(j.begun)) // see giveUpTimeout
+		return nil
+	})
+}
+
+func (j *Job) try(ctx context.Context) (report Report, err error) {
 	j.codec = j.Cluster.Codec()
 	if j.table, err = FindTable(j.codec.Schema(), j.Table); err != nil {
 		return report, err
@@ -96,17 +134,32 @@ func (j *Job) Run(ctx context.Context) (report Report, err error) {
 	if report.Keys, err = j.Read(ctx, j.codec, j.table, &j.load, spool.add); err != nil {
 		return report, err
 	}
-	if err := errors.Join(spool.flush(), j.checkRows(report.Keys, states)); err != nil || j.DryRun {
+	j.load.Keys, report.AwaitsAsOf = uint64(report.Keys), j.stillAwaited(states)
+	if err := errors.Join(spool.flush(), j.checkRows(states)); err != nil || j.DryRun {
 		return report, err
 	}
 	// Of two loads that race, the first shard stops one before it has touched the others.
 	if err := j.step(ctx, 0, j.codec.BeginLoad(&j.load)); err != nil {
 		return report, err
 	}
+	j.begun = new(j.load)
 	if report.Erased, err = j.send(ctx, spool); err != nil {
-		return report, UnfinishedError{err}
+		return report, err
 	}
-	return report, nil
+	j.begun = nil
+	if slices.ContainsFunc(states, func(s codec.TableState) bool { return s.AwaitsAsOf > 0 }) {
+		states, err = j.readStates(ctx) // that time moves on until all shards have a new entity type
+		report.AwaitsAsOf = j.stillAwaited(states)
+	}
+	return report, err
+}
+
+func (j *Job) stillAwaited(states []codec.TableState) time.Time {
+	latest := slices.MaxFunc(states, func(a, b codec.TableState) int { return cmp.Compare(a.AwaitsAsOf, b.AwaitsAsOf) }).AwaitsAsOf
+	if latest <= j.load.AsOf {
+		return time.Time{}
+	}
+	return time.UnixMilli(latest).UTC()
 }
 
 func (j *Job) eachShard(ctx context.Context, work func(ctx context.Context, shard int) error) error {
@@ -131,14 +184,14 @@ func (j *Job) readStates(ctx context.Context) ([]codec.TableState, error) {
 	})
 }
 
-// plan sets all of the load but its digest.
+// plan sets all of the load that does not depend on its rows.
 func (j *Job) plan(states []codec.TableState) error {
 	var latest codec.TableState
 	j.load = codec.Load{Table: j.table.Ref(), Number: codec.FirstLoad, Run: rand.Uint64(), AsOf: j.AsOf.UnixMilli(), Replaces: j.Replace}
 	for _, s := range states {
 		j.load.Number = max(j.load.Number, s.Last.Number+1)
 		latest.Now, latest.ReplacedAsOf = max(latest.Now, s.Now), max(latest.ReplacedAsOf, s.ReplacedAsOf)
-		latest.UnblockedBefore, latest.LacksEventsBefore = max(latest.UnblockedBefore, s.UnblockedBefore), max(latest.LacksEventsBefore, s.LacksEventsBefore)
+		latest.UnblockedBefore = max(latest.UnblockedBefore, s.UnblockedBefore)
 	}
 	if j.AsOf.IsZero() {
 		j.load.AsOf = latest.Now
@@ -154,29 +207,35 @@ func (j *Job) plan(states []codec.TableState) error {
 		return fmt.Errorf("--as-of is further back than the keep of %s, so all of these rows have expired", j.table)
 	case asOf < latest.UnblockedBefore:
 		return errUnblocked
-	case asOf < latest.LacksEventsBefore && j.OnNote != nil:
-		j.OnNote(j.table.String(), fmt.Sprintf("it is new, and may lack the changes between the snapshot and %s. If there were any, load a later snapshot too",
-			formatTime(latest.LacksEventsBefore)))
 	}
 	return nil
 }
 
 // checkRows follows the reading of the files.
-func (j *Job) checkRows(keys int, states []codec.TableState) error {
+func (j *Job) checkRows(states []codec.TableState) error {
 	staysUnfinished := func(s codec.TableState) bool {
 		hasItsRows := j.load.Replaces || j.load.Digest == s.Last.Digest && !s.Last.Replaces
 		return s.Unfinished && (!hasItsRows || j.load.AsOf < s.Last.AsOf)
 	}
+	keys := j.load.Keys
+	last := slices.MaxFunc(states, func(a, b codec.TableState) int { return cmp.Compare(a.ReplacedBy, b.ReplacedBy) })
 	switch i := slices.IndexFunc(states, staysUnfinished); {
 	case j.Force:
 	case keys == 0 && j.Replace:
 		return fmt.Errorf("the files have no rows, so --replace would empty %s. If that is right, give --force", j.table)
+	case j.Replace && looksCutShort(keys, last.ReplacedKeys):
+		return fmt.Errorf("the files have %d rows, and the last snapshot of %s had %d, so the export may be cut short, or lack a file. If it is whole, give --force",
+			keys, j.table, last.ReplacedKeys)
 	case i >= 0:
 		return fmt.Errorf("a load of %s as of %s has not ended, and this one wouldn't make up for it. Let it end, run its command again, or load a later "+
 			"snapshot with --replace. --force leaves it half done, and ends its flag", j.table, formatTime(states[i].Last.AsOf))
 	}
 	return nil
 }
+
+// looksCutShort reports whether a snapshot has lost over a tenth of the last one's keys, and over a hundred. Nothing in a text file shows that
+// it was cut at the end of a line.
+func looksCutShort(keys, last uint64) bool { return keys+max(last/10, 100) < last }
 
 func (j *Job) send(ctx context.Context, rows *spool) (erased int, err error) {
 	onAll := func(command []byte) error {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
@@ -44,7 +46,8 @@ type cluster struct {
 	applier  engine.Applier
 	now      time.Time
 	commands int
-	lives    int // unless 0, so many more commands get through
+	lives    int               // unless 0, so many more commands get through
+	before   func(command int) // unless nil, precedes each
 	said     []string
 }
 
@@ -73,9 +76,14 @@ func (c *cluster) apply(shard int, command []byte) []codec.Outcome {
 
 func (c *cluster) Codec() *codec.Codec { return c.codec }
 
+func (c *cluster) Refresh(context.Context) error { return nil }
+
 func (c *cluster) Submit(_ context.Context, shard int, command []byte) ([]codec.Outcome, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.before != nil {
+		c.before(c.commands + 1)
+	}
 	if c.commands++; c.lives != 0 && c.commands > c.lives {
 		return nil, errKilled
 	}
@@ -267,4 +275,96 @@ func TestTheSameRowsInAnotherOrderFinishALoad(t *testing.T) {
 	c.lives = 0
 	c.load(Job{Table: profile}, "score,segment,account\n,vip,a2\n", "account,segment,score\na1,retail,0.50\n")
 	c.want(profile, "a3", "none")
+}
+
+func (c *cluster) evolve(text string) {
+	c.t.Helper()
+	parsed, err := schema.Parse([]byte(text))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	next, _, err := schema.Evolve(c.codec.Schema(), parsed, true)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.codec = codec.New(next, [16]byte{}, len(c.shards))
+	for i := range c.shards {
+		c.apply(i, codec.SetSchema(next))
+	}
+}
+
+func TestASnapshotThatIsCutShortReplacesNothing(t *testing.T) {
+	c, job := newCluster(t), Job{Table: profile, Replace: true}
+	c.load(job, manyProfiles(0, 3000, "old"))
+	c.load(Job{Table: profile}, profiles)
+	if _, err := c.run(job, manyProfiles(0, 2600, "new")); err == nil || !strings.Contains(err.Error(), "2600 rows, and the last snapshot of account.profile had 3000") {
+		t.Errorf("the load gives %v", err)
+	}
+	c.want(profile, "a2999", "row old 1")
+	c.load(job, manyProfiles(0, 2800, "new"))
+	c.load(Job{Table: profile, Replace: true, Force: true}, manyProfiles(0, 50, "new"))
+	c.load(job, profiles)
+}
+
+func TestALoadThatFailsFlagsItsKeysAtOnce(t *testing.T) {
+	c, job := newCluster(t), Job{Table: profile, Replace: true}
+	c.load(job, profiles)
+	c.now, c.lives = noon.Add(api.Day), 1+len(c.shards)
+	c.before = func(command int) {
+		if command > 2+len(c.shards) { // only the one command with rows fails
+			c.lives = 0
+		}
+	}
+	if _, err := c.run(job, manyProfiles(1, 2, "new")); !errors.Is(err, errKilled) {
+		t.Fatal(err)
+	}
+	c.want(profile, "a1", "row retail 0.5?")
+	c.load(job, manyProfiles(1, 2, "new"))
+	c.want(profile, "a2", "none")
+}
+
+func TestALoadOutlastsAChangeOfTheSchema(t *testing.T) {
+	for at := 1; at <= 8; at++ {
+		c := newCluster(t)
+		c.before = func(command int) {
+			if command == at {
+				c.now = noon.Add(time.Minute)
+				c.evolve(strings.Replace(testSchema, "amount: int", "amount: int, more: int", 1))
+			}
+		}
+		if report := c.load(Job{Table: profile}, profiles); !report.AsOf.Equal(noon) || c.codec.Schema().Version != 2 {
+			t.Errorf("the report is %+v", report)
+		}
+		c.want(profile, "a1", "row retail 0.5")
+		c.want(profile, "a3", "none")
+	}
+}
+
+func TestALoadSaysThatItsSnapshotIsOlderThanItsTable(t *testing.T) {
+	c := newCluster(t)
+	c.evolve(strings.Replace(testSchema, "blocked:", "frozen:", 1))
+	if report := c.load(Job{Table: "account.frozen", AsOf: noon.Add(-time.Hour)}, profiles); !report.AwaitsAsOf.Equal(noon) {
+		t.Errorf("the report is %+v", report)
+	}
+	c.want("account.frozen", "a3", "none?")
+	if report := c.load(Job{Table: "account.frozen", AsOf: noon}, profiles); !report.AwaitsAsOf.IsZero() {
+		t.Errorf("the report is %+v", report)
+	}
+	c.want("account.frozen", "a3", "none")
+}
+
+func TestASnapshotMayBeParquet(t *testing.T) {
+	type row struct {
+		Account int64    `parquet:"account"`
+		Segment string   `parquet:"segment,dict"`
+		Score   *float32 `parquet:"score"`
+	}
+	var file strings.Builder
+	if err := parquet.Write(&file, []row{{4021, "retail", new(float32(0.93))}, {4022, "vip", nil}}); err != nil {
+		t.Fatal(err)
+	}
+	c := newCluster(t)
+	c.load(Job{Table: profile}, file.String())
+	c.want(profile, "4021", "row retail 0.93")
+	c.want(profile, "4022", "row vip")
 }

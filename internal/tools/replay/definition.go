@@ -135,9 +135,6 @@ func withOnlyAskedObjects(s *schema.Schema, checkName string) *schema.Schema {
 	smaller.Checks, smaller.Entities = []schema.Check{*check}, slices.Clone(s.Entities)
 	for i := range smaller.Entities {
 		entity := &smaller.Entities[i]
-		if entity.SeenIgnoresRows() && slices.ContainsFunc(check.Values, func(v schema.CheckValue) bool { return v.Entity == entity.Name && v.AskedObject() == "" }) {
-			continue // all of its objects decide which events its seen takes
-		}
 		entity.Objects = slices.DeleteFunc(slices.Clone(entity.Objects), func(o schema.Object) bool {
 			return !slices.ContainsFunc(check.Values, func(v schema.CheckValue) bool { return v.Entity == entity.Name && v.AskedObject() == o.Name })
 		})

@@ -74,9 +74,9 @@ p5|` + stolen + `||1|7|`
 	}
 }
 
-func TestAReplaysSeenIgnoresRowsAsTheLiveOneDoes(t *testing.T) {
+func TestAReplaysSeenCountsATablesEventsAsTheLiveOneDoes(t *testing.T) {
 	o := run(t, tablesSchema, Options{Check: "last", Since: longAgo, On: []string{"type=payment"}}, blocksAndPayments)
-	if last := o.records(t)[5]; last[0] != "p5" || last[2] != "2020-01-01T05:00:00.000Z" {
+	if last := o.records(t)[5]; last[0] != "p5" || last[2] != "2020-01-01T07:00:00.000Z" {
 		t.Errorf("the last row is %v", last)
 	}
 }

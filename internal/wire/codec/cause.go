@@ -123,7 +123,7 @@ func (q *Query) flag(r *Reader, n int, gap Gap, answer *api.Answer) {
 		reason = fmt.Sprintf(format, c.Stream)
 	}
 	if c.Why == api.WhyNotLoaded {
-		reason = "the table's first load has not ended, or a later one was interrupted"
+		reason = "the table awaits a load that completes it, or its last load was interrupted"
 	}
 	if IsOfObject(c.Why) {
 		cause.Source = q.slots[n].FullName

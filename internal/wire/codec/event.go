@@ -207,9 +207,6 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 			dst = binary.AppendVarint(dst, input.Int())
 		}
 	}
-	if seen := len(entity.Objects); entity.seenIgnoresRows && entity.IsOnlyRow(e.row) {
-		dst[mask+seen/8] &^= 1 << (seen % 8)
-	}
 	// Even an entity that lacks nothing must know of an unknown value, or it would take the event's correction for a conflict.
 	if slices.ContainsFunc(e.long, func(id schema.FieldID) bool { return e.stored[id].IsAbsent() }) {
 		dst = appendOmitted(dst, dst[mask-IDBytes:], omitted)

@@ -15,8 +15,7 @@ type Layout struct {
 // EntityLayout lists an entity type's objects in the order of the bits of an update's mask.
 type EntityLayout struct {
 	*schema.Entity
-	Slots           []Slot
-	seenIgnoresRows bool
+	Slots []Slot
 }
 
 // Slot is one object, with the types of its fields resolved.
@@ -36,7 +35,7 @@ func (e *EntityLayout) MaskBytes() int { return (len(e.Slots) + 7) / 8 }
 func NewLayout(s *schema.Schema) *Layout {
 	layout := &Layout{}
 	for i := range s.Entities {
-		entity := EntityLayout{Entity: &s.Entities[i], seenIgnoresRows: s.Entities[i].SeenIgnoresRows()}
+		entity := EntityLayout{Entity: &s.Entities[i]}
 		for _, object := range entity.Objects {
 			slot := Slot{Object: object, InputType: fieldOf(s, object.Input).Type, FullName: schema.FullName(entity.Name, object.Name)}
 			for _, id := range object.Fields {

@@ -59,15 +59,16 @@ type Load struct {
 	Run      uint64 // tells loads with one Number apart
 	AsOf     int64  // the time of all its rows
 	Digest   uint64 // of its keys and values, in any order
+	Keys     uint64 // in all shards
 	Replaces bool   // it removes every row that is older
 }
 
 func (l *Load) appendTo(dst []byte) []byte {
-	return varint.Append(l.Table.appendTo(dst), uint64(l.Number), l.Run, uint64(l.AsOf), l.Digest, varint.Flags(l.Replaces))
+	return varint.Append(l.Table.appendTo(dst), uint64(l.Number), l.Run, uint64(l.AsOf), l.Digest, l.Keys, varint.Flags(l.Replaces))
 }
 
 func (r *Reader) load() (l Load) {
-	l = Load{Table: r.objectRef(), Number: r.origin(), Run: r.Uvarint(), AsOf: r.millis(), Digest: r.Uvarint()}
+	l = Load{Table: r.objectRef(), Number: r.origin(), Run: r.Uvarint(), AsOf: r.millis(), Digest: r.Uvarint(), Keys: r.Uvarint()}
 	r.Flags(&l.Replaces)
 	return l
 }
@@ -79,22 +80,26 @@ func (r *Reader) millis() int64  { return int64(r.AtMost(uint64(api.MaxTimeMilli
 type LoadStep struct {
 	Version uint32 // of the schema
 	Ends    bool
+	GivesUp bool
 	Load
 }
 
 // BeginLoad returns the command after which a shard takes a load's rows, and no longer those of an earlier one.
-func (c *Codec) BeginLoad(l *Load) []byte { return c.loadStep(l, false) }
+func (c *Codec) BeginLoad(l *Load) []byte { return c.loadStep(l, false, false) }
 
 // EndLoad returns the command that tells a shard that it has all of a load's rows.
-func (c *Codec) EndLoad(l *Load) []byte { return c.loadStep(l, true) }
+func (c *Codec) EndLoad(l *Load) []byte { return c.loadStep(l, true, false) }
 
-func (c *Codec) loadStep(l *Load, ends bool) []byte {
-	return l.appendTo(varint.Append([]byte{byte(KindLoad)}, uint64(c.schema.Version), varint.Flags(ends)))
+// GiveUpLoad returns the command that tells a shard that a load has failed.
+func (c *Codec) GiveUpLoad(l *Load) []byte { return c.loadStep(l, false, true) }
+
+func (c *Codec) loadStep(l *Load, ends, givesUp bool) []byte {
+	return l.appendTo(varint.Append([]byte{byte(KindLoad)}, uint64(c.schema.Version), varint.Flags(ends, givesUp)))
 }
 
 func (s *LoadStep) read(r *Reader) {
 	s.Version = uint32(r.Int(maxVersion))
-	r.Flags(&s.Ends)
+	r.Flags(&s.Ends, &s.GivesUp)
 	if s.Load = r.load(); !s.Number.IsLoad() || s.AsOf == 0 {
 		r.Fail()
 	}
@@ -107,17 +112,21 @@ func (l *Load) Chunk() ChunkHeader { return ChunkHeader{Mode: Loading, Job: l.Ru
 type Loads struct {
 	Last       Load // that has begun
 	Unfinished bool
-	ActiveAt   int64 // the stamp of its latest command
+	ActiveAt   int64 // the stamp of its latest command, or 0 if it was given up
 	// LoadedAsOf is the latest AsOf of the loads that have ended, or 0.
 	LoadedAsOf int64
 	// The load with the number ReplacedBy has removed all versions before ReplacedAsOf, and what earlier loads had brought of that time.
 	ReplacedAsOf int64
 	ReplacedBy   Origin
+	ReplacedKeys uint64 // that load's Keys
+	// AddedAt is when a table that was added to the schema began to take events, or 0. A snapshot of that time has all that it has missed.
+	AddedAt int64
 }
 
 // AppendTo appends what Reader.Loads reads.
 func (l *Loads) AppendTo(dst []byte) []byte {
-	return varint.Append(l.Last.appendTo(dst), varint.Flags(l.Unfinished), uint64(l.ActiveAt), uint64(l.LoadedAsOf), uint64(l.ReplacedAsOf), uint64(l.ReplacedBy))
+	return varint.Append(l.Last.appendTo(dst), varint.Flags(l.Unfinished), uint64(l.ActiveAt), uint64(l.LoadedAsOf),
+		uint64(l.ReplacedAsOf), uint64(l.ReplacedBy), l.ReplacedKeys, uint64(l.AddedAt))
 }
 
 // Loads reads what Loads.AppendTo wrote.
@@ -125,6 +134,7 @@ func (r *Reader) Loads() (l Loads) {
 	l.Last = r.load()
 	r.Flags(&l.Unfinished)
 	l.ActiveAt, l.LoadedAsOf, l.ReplacedAsOf, l.ReplacedBy = r.millis(), r.millis(), r.millis(), r.origin()
+	l.ReplacedKeys, l.AddedAt = r.Uvarint(), r.millis()
 	return l
 }
 
@@ -132,8 +142,8 @@ func (r *Reader) Loads() (l Loads) {
 type TableState struct {
 	Loads
 	Now int64
-	// LacksEventsBefore is when a table that takes events was added, until a load has completed it.
-	LacksEventsBefore int64
+	// AwaitsAsOf is the AsOf that a load needs to complete an added table that takes events, or 0.
+	AwaitsAsOf int64
 	// UnblockedBefore is after every erasure that has left the shard's blocklist.
 	UnblockedBefore int64
 }
@@ -151,13 +161,13 @@ func (q *Inspection) InspectedTable() ObjectRef {
 
 // AppendTo appends the answer.
 func (s *TableState) AppendTo(dst []byte) []byte {
-	return varint.Append(s.Loads.AppendTo(dst), uint64(s.Now), uint64(s.LacksEventsBefore), uint64(s.UnblockedBefore))
+	return varint.Append(s.Loads.AppendTo(dst), uint64(s.Now), uint64(s.AwaitsAsOf), uint64(s.UnblockedBefore))
 }
 
 // ParseTableState parses the answer to InspectTable.
 func ParseTableState(answer []byte) (TableState, error) {
 	r := NewReader(answer)
-	s := TableState{Loads: r.Loads(), Now: r.millis(), LacksEventsBefore: r.millis(), UnblockedBefore: r.millis()}
+	s := TableState{Loads: r.Loads(), Now: r.millis(), AwaitsAsOf: r.millis(), UnblockedBefore: r.millis()}
 	return s, r.Err()
 }
 
