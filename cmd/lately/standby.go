@@ -65,10 +65,13 @@ func newPromoteCommand() *cobra.Command {
 its addresses move to it, and never go back. The old cluster's nodes stop for good once
 they can reach the archive. This can't be undone: to practise, use "lately restore".
 
-It first waits until the old cluster's lease has run out, so that the two never serve at
-once. If it can't end that lease, it needs your word, as --old-region-is-off.
+An old cluster that is alive seals its history. Calls then fail for a few seconds, nothing
+is lost, and no step is left for you.
 
-Answers say "complete: false" until you have followed the steps that it prints.
+Otherwise the command waits until the old cluster's lease has run out, so that the two never
+serve at once. If it can't end that lease, it needs your word, as --old-region-is-off.
+Answers then say "complete: false" until you have followed the steps that it prints.
+
 If it is interrupted, run it again.`,
 		Example: "  lately promote --addr west1:7400,west2:7400,west3:7400 --archive-key archive.key s3://fraud/lately",
 		Args:    cobra.MaximumNArgs(1),
@@ -153,12 +156,27 @@ func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive, ol
 	if err := finishTakeover(cmd, cluster.Target); err != nil {
 		return err
 	}
+	return printStepsAfterPromotion(cmd, cluster)
+}
+
+func printStepsAfterPromotion(cmd *cobra.Command, cluster *follow.Cluster) error {
+	sealed, err := cluster.CountSealed(cmd.Context())
+	switch shards := cluster.Client.Shards(); {
+	case err != nil:
+		return fmt.Errorf("the cluster serves, but listing your next steps failed; run the same command again: %w", err)
+	case sealed == shards:
+		fmt.Fprintln(cmd.OutOrStdout(), "The old cluster had sealed every shard, so nothing was lost, and no vouch or repair is needed.\n"+
+			"Run again any command that the switch has interrupted. The old nodes stop by themselves: empty their directories, and make them the new standby.")
+		return nil
+	case sealed > 0:
+		fmt.Fprintf(cmd.OutOrStdout(), "The old cluster had sealed %d of %d shards. Only the others have a gap.\n", sealed, shards)
+	}
 	return printStepsAfterArchive(cmd, cluster.Client)
 }
 
 func outlastLease(cmd *cobra.Command, cluster *follow.Cluster) error {
 	err := cluster.OutlastLease(cmd.Context(), func(wait time.Duration) {
-		fmt.Fprintf(cmd.OutOrStdout(), "Waiting %v, until the old cluster's lease has run out.\n", wait.Round(time.Second))
+		fmt.Fprintf(cmd.OutOrStdout(), "Waiting until the old cluster has sealed its history, or for %v, until its lease has run out.\n", wait.Round(time.Second))
 	})
 	if errors.Is(err, follow.ErrMayStillServe) {
 		return fmt.Errorf("%w; %s", err, giveYourWord)

@@ -38,6 +38,11 @@ func (t Timeline) Forget(ctx context.Context, id uint64) error {
 	return t.archive.delete(ctx, []string{t.standbyName(id)})
 }
 
+// Withdraw deletes the claim of a standby that an operator has released, which would keep any other from being promoted.
+func (t Timeline) Withdraw(ctx context.Context, id uint64) error {
+	return t.archive.delete(ctx, []string{t.standbyName(id) + claimSuffix})
+}
+
 // Standby reads an announcement.
 func (t Timeline) Standby(ctx context.Context, id uint64) (s shardmap.Standby, _ error) {
 	err := t.archive.getJSON(ctx, t.standbyName(id), &s)

@@ -30,7 +30,7 @@ func (m *member) leaveRecoveredCluster(ctx context.Context, recovered *shardmap.
 		}
 		m.log.Warn("this node went on after a recovery or a promotion gave it up, and has stopped; waiting until every shard has marked that period as lost",
 			"from", time.UnixMilli(lost.From).UTC(), "to", time.UnixMilli(lost.To).UTC())
-		if err := m.tellEveryShard(ctx, recovered, codec.ExtendLoss(lost)); err != nil {
+		if err := m.tellEveryShard(ctx, recovered, lossReport(lost, own, recovered)); err != nil {
 			return fmt.Errorf("some shards don't know that this node's last events are lost; start it again to tell them: %w", err)
 		}
 	}
@@ -63,6 +63,9 @@ func barring(own *shardmap.Map, id shardmap.NodeID, since int64) *shardmap.Map {
 // A log grows only under a primary with a majority, so the period is empty for a node that was off or alone.
 func lostPeriod(recovered, own *shardmap.Map, id shardmap.NodeID, lastStamp int64) codec.Period {
 	since, _ := recovered.GivesUp(id, own)
+	if wasSealedFor(own, recovered) && own.Seal.Lifted { // the promoted shards take the seal for the end of this cluster's history
+		since = min(since, own.Seal.At)
+	}
 	// If the catalog that was given up has dropped an entity type, senders have left that type out since a time that nothing records.
 	wasDropped := func(e schema.Entity) bool {
 		held := own.Schema.EntityByID(e.ID)

@@ -91,7 +91,7 @@ func (m *member) enlistStandby(ctx context.Context, id uint64, claimed map[uint6
 	if _, err := m.propose(ctx, catalog.Command{Standby: &standby}); err != nil {
 		return err
 	}
-	replaced, err := m.releaseSilent(ctx, slices.DeleteFunc(slices.Clone(current.Standbys), func(old shardmap.Standby) bool {
+	replaced, err := m.releaseSilent(ctx, false, slices.DeleteFunc(slices.Clone(current.Standbys), func(old shardmap.Standby) bool {
 		isElsewhere := slices.ContainsFunc(old.Addrs, func(addr string) bool { return !slices.Contains(standby.Addrs, addr) })
 		return isElsewhere || old.Lineage.ID == id || claimed[old.Lineage.ID]
 	}))
@@ -144,7 +144,7 @@ func (m *member) releaseStandbys(r *http.Request) ([]shardmap.Standby, error) {
 	if err != nil {
 		return nil, err
 	}
-	released, err := m.releaseSilent(r.Context(), current.Standbys)
+	released, err := m.releaseSilent(r.Context(), true, current.Standbys)
 	if err == nil && m.config.Archive != nil {
 		if err := m.forgetSilent(r.Context(), m.config.Archive.TimelineOf(current)); err != nil {
 			m.log.Warn("the archive still names the released standbys, so a promotion of another one will ask for them", "error", err)
@@ -153,7 +153,7 @@ func (m *member) releaseStandbys(r *http.Request) ([]shardmap.Standby, error) {
 	return released, err
 }
 
-// forgetSilent deletes the announcements of the standbys that don't answer, whether or not they ever gave a lease.
+// forgetSilent deletes the announcements and claims of the standbys that don't answer, whether or not they ever gave a lease.
 func (m *member) forgetSilent(ctx context.Context, timeline archive.Timeline) error {
 	ctx, cancel := context.WithTimeout(ctx, lease.Min)
 	defer cancel()
@@ -168,18 +168,21 @@ func (m *member) forgetSilent(ctx context.Context, timeline archive.Timeline) er
 			if _, err := askStandby(ctx, m.peers, standby); err == nil {
 				return nil
 			}
-			return timeline.Forget(ctx, id)
+			if err := timeline.Forget(ctx, id); err != nil || !claimed[id] { // an announcement without its claim would renew a lease
+				return err
+			}
+			return timeline.Withdraw(ctx, id)
 		})
 	}
 	return errors.Join(err, calls.Wait())
 }
 
-func (m *member) releaseSilent(ctx context.Context, standbys []shardmap.Standby) (released []shardmap.Standby, _ error) {
+func (m *member) releaseSilent(ctx context.Context, onOperatorsWord bool, standbys []shardmap.Standby) (released []shardmap.Standby, _ error) {
 	for _, standby := range standbys {
 		if _, err := askStandby(ctx, m.peers, standby); err == nil {
 			continue
 		}
-		if _, err := m.propose(ctx, catalog.Command{ReleaseStandby: standby.Lineage.ID}); err != nil {
+		if _, err := m.propose(ctx, catalog.Command{ReleaseStandby: standby.Lineage.ID, OnOperatorsWord: onOperatorsWord}); err != nil {
 			return nil, err
 		}
 		released = append(released, standby)

@@ -29,7 +29,7 @@ func (b *batchState) open(shard *Shard, h *batchHeader) {
 		b.chunk = h.extras.chunk
 	}
 	switch st := shard.store; {
-	case !shard.serving(), b.kind == codec.KindImport && b.chunk.Rules() > st.rules:
+	case !shard.serving(), st.isSealed, b.kind == codec.KindImport && b.chunk.Rules() > st.rules:
 		b.refusal = codec.Unavailable
 	case h.version != st.schema.Version:
 		b.refusal = codec.WrongSchema

@@ -16,7 +16,7 @@ type restore struct {
 // isBookkeeping reports whether a kind of command is frequent, removes no data and holds no key.
 func isBookkeeping(kind codec.Kind) bool {
 	return kind.FromConsumer() || kind.IsConsumersNote() && kind != codec.KindMarkRejected || kind == codec.KindChangeRoster || kind == codec.KindNotePending ||
-		kind == codec.KindBackedUp || kind == codec.KindImportStep || kind == codec.KindLoad
+		kind == codec.KindBackedUp || kind == codec.KindImportStep || kind == codec.KindLoad || kind == codec.KindSeal
 }
 
 // control applies a command that is no batch.
@@ -26,7 +26,7 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 	switch {
 	case err != nil:
 		return codec.Invalid
-	case s.closed || s.loader != nil:
+	case s.closed || s.loader != nil, st.isSealed && !passesSeal(c.Kind):
 		return codec.Unavailable
 	case (c.Resumes || c.AllStreams) && st.rules < codec.RulesV4, c.Kind == codec.KindFollow, st.follows && c.Kind.Restores():
 		return codec.Invalid
@@ -83,7 +83,11 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.saveTally(c.Partition, c.Number, c.Data)
 	case c.Kind == codec.KindMarkMissing:
 		return st.markMissing(&c.Missing)
-	case c.Kind == codec.KindExtendLoss:
+	case c.Kind == codec.KindSeal:
+		return st.applySeal(c.Seal)
+	case c.Kind == codec.KindExtendUnsealedLoss && c.Seal.For == st.seal.openedFrom:
+		return codec.Saved
+	case c.Kind == codec.KindExtendLoss, c.Kind == codec.KindExtendUnsealedLoss:
 		st.extendLoss(c.Lost)
 		return codec.Saved
 	case c.Kind == codec.KindSourceStopped:
@@ -162,5 +166,6 @@ func (s *Shard) endRestore() codec.Outcome {
 func (st *store) resumeAfterGap(restored, now int64) {
 	st.stamp = max(now, restored)
 	st.rewind(now)
+	st.setSeal(sealState{})
 	st.loseWithPending(codec.GapRestore, restored)
 }

@@ -69,8 +69,10 @@ func (s *Shard) followState() codec.FollowState {
 // describeFollowing answers codec.FollowQuery.
 func (s *Shard) describeFollowing() codec.FollowState {
 	state, unfinished := s.followState(), codec.Period{}
-	if state.Phase == codec.PhaseOpen {
-		unfinished = s.store.undonePeriod()
+	if state.Seal = s.store.seal.For; state.Phase == codec.PhaseOpen {
+		unfinished, state.Seal = s.store.undonePeriod(), s.store.seal.openedFrom
+	} else if state.Phase != codec.PhaseFollowing {
+		state.Seal = 0
 	}
 	for _, cutoff := range s.store.cutoffs.pending {
 		unfinished = unfinished.Hull(codec.Period{From: cutoff.upTo - maxCutoffLead, To: cutoff.upTo})
@@ -130,7 +132,7 @@ func (s *Shard) follow(c *codec.Follow, now int64) codec.Outcome {
 	phase := s.followState().Phase
 	switch {
 	case c.Action == codec.StopFollowing:
-		return s.stopFollowing(phase, now)
+		return s.stopFollowing(phase, c.Number, now)
 	case c.Action == codec.BeginCheckpoint:
 		return s.beginCheckpoint(phase, c)
 	case phase != codec.PhaseLoading || c.Checkpoint != s.following.checkpoint:
@@ -162,22 +164,34 @@ func (s *Shard) beginCheckpoint(phase codec.FollowPhase, c *codec.Follow) codec.
 	return codec.Saved
 }
 
-// stopFollowing leaves the loss open, since the archived cluster may still be acknowledging events.
-func (s *Shard) stopFollowing(phase codec.FollowPhase, now int64) codec.Outcome {
+// stopFollowing opens the shard. sealedFor is the standby whose seal counts, or 0.
+func (s *Shard) stopFollowing(phase codec.FollowPhase, sealedFor uint64, now int64) codec.Outcome {
+	st := s.store
 	if phase == codec.PhaseOpen {
+		if st.seal.openedFrom != 0 && st.seal.openedFrom != sealedFor {
+			st.doubtSeal()
+		}
 		return codec.Duplicate
 	} else if phase != codec.PhaseFollowing {
 		return codec.Overtaken
 	}
-	st := s.store
 	st.setRules(s.ownRules())
 	st.follows, s.following = false, following{}
-	st.resumeAfterGap(st.stamp, now)
-	st.roster, st.settledAt = roster{}, 0 // the senders were another cluster's
-	if st.openLoss != 0 {                 // the archived cluster's stop says nothing of the nodes that it had itself replaced
+	if st.openLoss != 0 { // the archived cluster's stop says nothing of the nodes that it had itself replaced
 		st.openLoss = openUntilVouch
 	}
-	st.openLoss, st.cutoffs.recoveredAt = st.openLoss|openForSource, st.stamp
+	if st.isSealed && st.seal.For == sealedFor {
+		st.openFromSeal()
+	} else {
+		st.resumeAfterGap(st.stamp, now)
+		st.openSourcesLoss()
+	}
+	st.roster, st.settledAt = roster{}, 0 // the senders were another cluster's
 	st.advance(now)
 	return codec.Saved
+}
+
+// openSourcesLoss lets the gap grow, since the archived cluster may still be acknowledging events.
+func (st *store) openSourcesLoss() {
+	st.openLoss, st.cutoffs.recoveredAt = st.openLoss|openForSource, st.stamp
 }

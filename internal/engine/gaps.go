@@ -46,7 +46,7 @@ func (st *gapState) noteGapUntil(end int64) { st.allCompleteFrom = max(st.allCom
 
 // reviewGaps calls noteGapUntil for the gaps that were just loaded.
 func (st *gapState) reviewGaps() {
-	st.allCompleteFrom = st.doubtsBefore
+	st.allCompleteFrom, st.isSealed = st.doubtsBefore, st.seal.For != 0
 	st.reviewMissing()
 	st.noteGapUntil(st.missing.spans.hull().To)
 	for _, h := range st.histories {

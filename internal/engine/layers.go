@@ -72,6 +72,7 @@ type shortcuts struct {
 	hasNewTypes     bool  // some entity type awaits other shards
 	inEntry         bool  // the next entry is applied in part
 	follows         bool  // see follow.go
+	isSealed        bool  // see seal.go
 	hasMissing      bool  // missing isn't empty
 	hasBlocked      bool  // the blocklist isn't empty
 	streaming       bool  // there are streams
@@ -93,6 +94,7 @@ type gapState struct {
 	missing   missingEvents
 	roster    roster
 	settledAt settledAt
+	seal      sealState
 
 	repairedUndone repairedUndone
 

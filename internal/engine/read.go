@@ -75,7 +75,7 @@ func (s *Shard) readLocked(dst []byte, query *codec.ParsedQuery, pending *Overla
 		}
 		return s.describeFollowing().AppendTo(dst), s.index, nil
 	}
-	if !s.serving() || s.store.follows {
+	if !s.serving() || s.store.follows || s.store.isSealed {
 		return dst, s.index, ErrUnavailable
 	}
 	var v view

@@ -44,6 +44,7 @@ func (st *store) byTag() []section {
 		19: &st.repairedUndone,
 		20: &st.missing.records,
 		21: &st.missing.healing,
+		26: &st.seal,
 	}
 }
 

@@ -23,7 +23,7 @@ import (
 // The errors of Read, and of loading.
 var (
 	ErrWrongSchema = errors.New("the query was made for another version of the schema")
-	ErrUnavailable = errors.New("the shard is closed, has no schema yet, or is being restored")
+	ErrUnavailable = errors.New("the shard is closed or sealed, has no schema yet, or is being restored")
 	ErrInvalid     = errors.New("invalid query")
 	ErrTooLarge    = fmt.Errorf("%w: its answers exceed 16 MiB, or go through too many items; read a long sequence in parts, with last and skip", ErrInvalid)
 	ErrCorrupt     = errors.New("malformed snapshot")

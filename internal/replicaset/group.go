@@ -50,6 +50,7 @@ type group struct {
 	proposals []proposal
 	schema    shardSchema
 	rules     shardRules
+	seal      shardSeal
 	tail      copyTail
 
 	checkpoint store.Checkpoint

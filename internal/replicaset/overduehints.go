@@ -78,6 +78,11 @@ func (p *pendingList) owedHints(now Time, v *View) (commands []byte, othersFlagU
 		return nil, p.flagsUntil()
 	}
 	defer p.unlock()
+	return p.listOwedHints(now, v)
+}
+
+// listOwedHints is owedHints for a caller that holds mu.
+func (p *pendingList) listOwedHints(now Time, v *View) (commands []byte, othersFlagUntil replica.Instant) {
 	p.refresh(now, v)
 	var command []byte
 	for _, u := range p.hints.queue {

@@ -29,6 +29,7 @@ const (
 	NewSchema
 	RestoreTooLarge // only of a restore's pages
 	NoRegionLease
+	Sealed
 	HistoryInDoubt
 	TooFewCopies
 	Restoring
@@ -54,6 +55,7 @@ var refusals = [...]struct {
 	RestoreTooLarge: {wire.Overloaded, "memory_full", "the data doesn't fit into a node's memory budget; restart the nodes with more --memory, and run the command again, or promote a standby --without-archive"},
 	HistoryInDoubt:  {wire.Unavailable, "history", "this node's disk lacks acknowledged writes; see its log"},
 	NoRegionLease:   {wire.Unavailable, "region_lease", "this region's lease has run out, so its standby may have been promoted; see `lately status`"},
+	Sealed:          {wire.Unavailable, "sealed", "this region is sealed, since its standby is taking over; see `lately status`"},
 	TooFewCopies:    {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
 	Restoring:       {wire.Unavailable, "restoring", "a backup is being restored"},
 	MemoryShort:     {wire.Overloaded, "memory_short", "a node that holds this shard is near its memory budget, and keeps the rest for known entities"},
@@ -80,6 +82,9 @@ func (r Refusal) Lasting() bool { return r >= TooFewCopies || r == DiskExhausted
 func (h *Host) refusal(g *group, v *View) Refusal {
 	if !v.Leads || v.RedirectsWrites() {
 		return NotPrimary
+	}
+	if g.id != shardmap.Catalog && h.isSealed(g, v) {
+		return Sealed
 	}
 	return h.refusalAsPrimary(g, v)
 }
@@ -174,6 +179,7 @@ func (h *Host) logHousekeeping() {
 			h.logSchema(g)
 			h.logSchemaInForce(g)
 			h.logShedding(g)
+			h.logSeal(g)
 			// All shards tick in the same step, and so share one fsync.
 			if g.copy.LastStamp()/period < h.now.WallMs/period-1 {
 				h.propose(g, replica.Entry{}, nil, false)

@@ -48,17 +48,17 @@ type View struct {
 
 // ReadPath decides whether a copy may answer. It is safe for concurrent use, and has a lock of its own only for pending updates.
 type ReadPath struct {
-	views            []atomic.Pointer[View]
-	refusingUntil    []atomic.Int64 // a replica.Instant for each view
-	allHeldBackUntil flow.Deadline
-	refusedKeys      refusedKeys
-	pending          []pendingList // by shard
-	skew             atomic.Int64
-	restoring        atomic.Bool
-	mayHoldErased    atomic.Bool
-	historyHolds     atomic.Int32
-	regionLease      atomic.Pointer[RegionLease]
-	separateBoot     atomic.Uint32 // the node's wire.Boot, once a peer has shown another
+	views             []atomic.Pointer[View]
+	refusingUntil     []atomic.Int64 // a replica.Instant for each view
+	allHeldBackUntil  flow.Deadline
+	refusedKeys       refusedKeys
+	pending           []pendingList // by shard
+	skew              atomic.Int64
+	restoring, sealed atomic.Bool
+	mayHoldErased     atomic.Bool
+	historyHolds      atomic.Int32
+	regionLease       atomic.Pointer[RegionLease]
+	separateBoot      atomic.Uint32 // the node's wire.Boot, once a peer has shown another
 
 	// wantedAnswers, and the shards whose open batches are awaited, go from the workers to the host.
 	wantedAnswers handoff.List[KeptAnswer]
@@ -335,6 +335,8 @@ func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine
 		return refuse(wire.Unavailable, StampAhead.String(), Reply)
 	case rp.restoring.Load() && !codec.IsFollowQuery(r.Query.Data):
 		return refuse(wire.Unavailable, Restoring.String(), Reply)
+	case rp.sealed.Load():
+		return refuse(wire.Unavailable, Sealed.String(), Reply)
 	case !rp.HasRegionLease(now.Mono, clock):
 		return refuse(wire.Unavailable, NoRegionLease.String(), Reply)
 	case rp.IsHeldForHistory() && !codec.IsInspection(r.Query.Data):

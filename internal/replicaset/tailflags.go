@@ -51,7 +51,7 @@ func (h *Host) successorsFlags(g *group, l *tailLead) flags {
 }
 
 func (h *Host) inheritedFlags(g *group, l *tailLead) flags {
-	return g.tail.reports.flags.with(flags{until: h.rules6.FlagsUntil(g.id, l.epoch)}, h.now.Mono)
+	return g.tail.reports.flags.with(flags{until: h.rules6.FlagsUntil(g.id, l.epoch)}, h.now.Mono).with(h.sealsFlags(g), h.now.Mono)
 }
 
 // addFlags completes a report with the attempts that are in no batch. An old primary that can name them all spares the shard its flag.

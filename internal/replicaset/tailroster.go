@@ -119,7 +119,7 @@ func (h *Host) planRosters() {
 }
 
 func (h *Host) mayLogNotes(v *View) bool {
-	return v != nil && v.Rules >= codec.RulesV6 && !h.shards.Restoring && (v.Writes == Accepted || v.Writes.OnlyEvents())
+	return v != nil && v.Rules >= codec.RulesV6 && !h.shards.Restoring && (v.Writes == Accepted || v.Writes == Sealed || v.Writes.OnlyEvents())
 }
 
 // chooseHolders returns the roster of the voters that are up. A holder joins only once it has trimmed what earlier rosters left it.

@@ -2,7 +2,7 @@
 //
 //  1. Create a closed cluster with the archived one's secret and number of shards, in a new lineage.
 //  2. Have each shard load a checkpoint, and then replay the archived log after it. A standby goes on doing this.
-//  3. Open the shards, each of which notes the time since its last entry as lost, and then the cluster.
+//  3. Open the shards, each of which notes the time since its last entry as lost unless that was a seal, and then the cluster.
 //
 // The shards know how far they are, so any step may be interrupted, and be taken up by another process.
 package follow
@@ -62,6 +62,8 @@ type Follower struct {
 	beforeAdvance func(context.Context) error
 	// mayLoseArchive says that the cluster is a standby, which may have to open without the archive.
 	mayLoseArchive bool
+	// sealedFor is the standby whose seals let shards open with no gap, or 0.
+	sealedFor uint64
 	// onRuns, if set, sees the log before the shards do.
 	onRuns func([]archive.Run)
 	// reloads bounds the checkpoints that wait in temporary files.
@@ -383,7 +385,7 @@ func (f *Follower) replay(ctx context.Context, s *shard, runs []archive.Run, slo
 // Stop opens every shard.
 func (f *Follower) Stop(ctx context.Context) error {
 	return f.each(ctx, replaysAtOnce, func(ctx context.Context, s *shard) error {
-		return f.send(ctx, s, codec.Follow{Action: codec.StopFollowing})
+		return f.send(ctx, s, codec.Follow{Action: codec.StopFollowing, Number: f.sealedFor})
 	})
 }
 

@@ -71,7 +71,7 @@ func (c *Cluster) hasBegunToOpen() bool {
 }
 
 // OutlastLease comes between a standby's Sync and Open. It stops the renewals of the first region's lease, tells onWait how long
-// that may still run, and follows the archive until it has ended.
+// that may still run, and follows the archive until it has ended, or that region has sealed its history.
 func (c *Cluster) OutlastLease(ctx context.Context, onWait func(time.Duration)) error {
 	if c.hasBegunToOpen() {
 		return nil
@@ -94,7 +94,7 @@ func (c *Cluster) OutlastLease(ctx context.Context, onWait func(time.Duration)) 
 	err := c.claim(ctx)
 	if wait := lease.Outlast(length) + shipTime; err == nil {
 		onWait(wait)
-		err = c.syncFor(ctx, wait, c.hasBegunToOpen)
+		err = c.syncFor(ctx, wait, func() bool { return c.hasBegunToOpen() || c.isWhollySealed(ctx) })
 	}
 	if err != nil {
 		return fmt.Errorf("%w; the promotion has begun, and the first region stops serving, so run the same command again", err)
@@ -192,7 +192,9 @@ type leaseOffer struct {
 	// announcedAt is the time of the last announcement, claimedAt is when this process wrote the claim, and warnAt is when a lease that
 	// isn't in force is next reported.
 	announcedAt, claimedAt, warnAt time.Time
-	inForce                        bool
+	// sealedAt is when this process first found the first region wholly sealed.
+	sealedAt time.Time
+	inForce  bool
 	// isReported says that the log has said whether the lease is in force.
 	isReported bool
 }
@@ -228,7 +230,7 @@ func (s *Standby) offerLease(ctx context.Context) {
 	}
 }
 
-// hasOutlastedLease reports whether a promotion has ended the lease so long ago that its command must have been interrupted.
+// hasOutlastedLease reports whether a promotion has ended the lease, or got every seal, so long ago that its command must have been interrupted.
 // That may have been before its claim, so the time counts from a claim of this process.
 func (s *Standby) hasOutlastedLease(ctx context.Context, length time.Duration) (bool, error) {
 	if s.offer.claimedAt.IsZero() {
@@ -237,5 +239,10 @@ func (s *Standby) hasOutlastedLease(ctx context.Context, length time.Duration) (
 		}
 		s.offer.claimedAt = time.Now()
 	}
-	return time.Since(s.offer.claimedAt) > lease.Outlast(length)+3*shipTime && s.cluster.leaseInForce() != 0, nil
+	isSealed := s.cluster.isWhollySealed(ctx)
+	if isSealed && s.offer.sealedAt.IsZero() {
+		s.offer.sealedAt = time.Now()
+	}
+	isOver := isSealed && time.Since(s.offer.sealedAt) > shipTime || time.Since(s.offer.claimedAt) > lease.Outlast(length)+3*shipTime
+	return isOver && s.cluster.leaseInForce() != 0, nil
 }

@@ -19,6 +19,9 @@ import (
 func (c *Cluster) Open(ctx context.Context) error { return c.unlessOpen(ctx, c.open(ctx)) }
 
 func (c *Cluster) open(ctx context.Context) error {
+	if err := c.adoptSeal(ctx); err != nil {
+		return err
+	}
 	if err := c.beginTakeover(ctx, false); err != nil {
 		return err
 	}

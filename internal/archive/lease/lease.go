@@ -6,9 +6,10 @@
 //   - the standby itself, unless its promotion has begun;
 //   - a peer, which passes on what is left of its own lease.
 //
-// A promotion stops the first two, and waits for the length of a lease. Every renewal counts from before its request was sent, so a
-// late reply extends nothing. A lease ends by the monotonic clock or by the wall clock, whichever gets there first, since the former
-// may stop with its machine. journal/a-lease-between-regions.md has the reasons.
+// A promotion stops the first two, and waits for the length of a lease, unless the region seals itself sooner.
+// Every renewal counts from before its request was sent, so a late reply extends nothing. A lease ends by the monotonic clock or by
+// the wall clock, whichever gets there first, since the former may stop with its machine.
+// journal/a-lease-between-regions.md has the reasons.
 package lease
 
 import (
@@ -172,6 +173,20 @@ func (h *Holder) Remaining() map[uint64]Rest {
 		remaining[id] = Rest{Left: max(timeLeft(h.now(), l.until), 0), EndsMs: l.until.WallMs}
 	}
 	return remaining
+}
+
+// Claimant returns the ID of the only standby that has a claim in the archive, or else 0, and what is left of its lease.
+func (h *Holder) Claimant() (standby uint64, left time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for id, l := range h.leases {
+		if l.claimed && standby != 0 {
+			return 0, 0
+		} else if l.claimed {
+			standby, left = id, timeLeft(h.now(), l.until)
+		}
+	}
+	return standby, left
 }
 
 // Status describes a node's leases.

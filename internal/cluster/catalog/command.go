@@ -33,6 +33,9 @@ type Command struct {
 	Standby        *shardmap.Standby `json:"standby,omitempty"`
 	StandbyInForce uint64            `json:"standby_in_force,omitempty"`
 	ReleaseStandby uint64            `json:"release_standby,omitempty"`
+	// Seal seals the cluster for a standby. It needs RulesV7. A ReleaseStandby lifts the seal only OnOperatorsWord.
+	Seal            uint64 `json:"seal,omitempty"`
+	OnOperatorsWord bool   `json:"on_operators_word,omitempty"`
 	// EndLease sets a standby's EndedLease. It needs RulesV6.
 	EndLease time.Duration `json:"end_lease,omitempty"`
 	// BeginGrants sets a standby's Grants.Begun. It needs RulesV6.
@@ -88,6 +91,9 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	}
 	if c.ArchiveRetention != nil {
 		return codec.RulesV7, "the archive's retention"
+	}
+	if c.Seal != 0 {
+		return codec.RulesV7, "a sealed switch"
 	}
 	if c.PauseMoves != nil {
 		return codec.RulesV7, "a pause of moves"

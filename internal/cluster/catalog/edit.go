@@ -60,7 +60,9 @@ func (e *edit) apply(c Command) *api.Error {
 	case c.StandbyInForce != 0:
 		e.noteStandbyInForce(c.StandbyInForce)
 	case c.ReleaseStandby != 0:
-		e.releaseStandby(c.ReleaseStandby)
+		return e.releaseUnlessSealed(c.ReleaseStandby, c.OnOperatorsWord)
+	case c.Seal != 0 && e.Rules >= codec.RulesV7:
+		e.seal(c.Seal)
 	case c.EndLease > e.EndedLease && e.IsStandby():
 		e.changed, e.EndedLease = true, c.EndLease
 	case c.BeginGrants && !e.Grants.Begun:

@@ -78,6 +78,8 @@ func (s *State) Apply(command []byte, stamp int64) []byte {
 		reply.Err = s.fork(c.Fork, stamp)
 	case s.current == nil || s.current.Version < c.Seen:
 		reply.Behind = true
+	case s.current.SealedFor() != 0 && c.isFollowed():
+		reply.Err = ErrSealed
 	case c.Job != nil:
 		reply.Job, reply.Err = s.recordJob(*c.Job, stamp)
 	case c.ListJobs:

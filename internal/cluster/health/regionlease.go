@@ -23,14 +23,15 @@ func (s *Survey) nodesWithoutLease() int {
 }
 
 func (s *Survey) isBeingReplaced() bool {
-	return s.countLeases(func(l lease.Status) bool { return l.Replaced }) > 0
+	return s.m.SealedFor() != 0 || s.countLeases(func(l lease.Status) bool { return l.Replaced }) > 0
 }
 
 func (s *Survey) regionLeaseNotes() []string {
-	if s.isBeingReplaced() {
-		return []string{`The standby's promotion has ended this region's lease. Once "lately promote" has finished, send all callers to the promoted cluster, and stop these nodes.`}
-	}
 	const release = `run "lately release --standby-is-off".`
+	if s.isBeingReplaced() {
+		return []string{`The standby's promotion has ended this region's lease. Once "lately promote" has finished, send all callers to the promoted cluster, and stop these nodes. ` +
+			"If the standby was lost before it served, keep it off, and " + release}
+	}
 	if nodes := s.countLeases(func(l lease.Status) bool { return l.Overdue }); nodes > 0 {
 		return []string{fmt.Sprintf("Neither the standby nor the archive renews the region's lease on %s, and a node serves only until that runs out. "+
 			"If the standby is lost, and has not been promoted, %s", words.Count(nodes, "node"), release)}

@@ -38,6 +38,8 @@ type Map struct {
 	EndedLease time.Duration `json:"ended_lease,omitempty"`
 	// Grants is set in a standby. It needs RulesV6.
 	Grants LeaseGrants `json:"grants,omitzero"`
+	// Seal needs RulesV7.
+	Seal Seal `json:"seal,omitzero"`
 	// ArchiveRetention needs RulesV7.
 	ArchiveRetention Retention `json:"archive_retention,omitzero"`
 	// MovesPaused keeps the planner from beginning to move or rebuild a copy. It needs RulesV7.

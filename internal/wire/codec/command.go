@@ -56,6 +56,8 @@ const (
 	KindMarkRejected
 	KindNoteCarriedLacks
 	KindLoad
+	KindSeal
+	KindExtendUnsealedLoss
 	kinds
 )
 
@@ -213,6 +215,7 @@ type Control struct {
 	Cutoff     Cutoff
 	Erasure    Erasure
 	Follow     Follow
+	Seal       Seal // of KindExtendUnsealedLoss, only its For
 	OldErasure LegacyErasure
 	Stream     Stream
 	Lacks      StreamLacks
@@ -285,6 +288,10 @@ func ParseControl(command []byte) (Control, error) {
 		c.LoadStep.read(&r)
 	case KindExtendLoss:
 		c.Lost = r.Period()
+	case KindExtendUnsealedLoss:
+		c.Lost, c.Seal.For = r.Period(), r.Uvarint()
+	case KindSeal:
+		c.Seal = r.Seal()
 	case KindVouch:
 		c.UpTo = r.Time()
 		if c.AllStreams = r.More(); c.AllStreams && r.Byte() != 1 {

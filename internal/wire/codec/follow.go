@@ -72,6 +72,7 @@ const (
 	// Replay applies those of its entries that the shard lacks.
 	Replay
 	// StopFollowing opens the shard for good. The time since its last entry is a loss, which grows until Vouch or SourceStopped.
+	// There is none if the shard has a Seal for the command's Number. With another Number, a shard that was so opened gets that loss after all.
 	StopFollowing
 )
 
@@ -139,6 +140,8 @@ type FollowState struct {
 	// UnfinishedFrom, unless it is 0, is no later than the DropEntity of any erasure that the shard has begun and not ended. On an
 	// open shard, it also covers the erasures in its gap.
 	UnfinishedFrom int64
+	// Seal is the For of the Seal that the shard has replayed, or on an open shard, of the one from which it was opened.
+	Seal uint64
 }
 
 // FollowQuery asks for a FollowState.
@@ -152,13 +155,19 @@ func IsFollowQuery(query []byte) bool {
 // AppendTo appends the state's encoding.
 func (s FollowState) AppendTo(dst []byte) []byte {
 	dst = s.At.AppendTo(varint.Append(dst, uint64(s.Phase), s.Checkpoint, s.Pages))
-	return AppendTime(AppendTime(dst, s.Stamp), s.UnfinishedFrom)
+	if dst = AppendTime(AppendTime(dst, s.Stamp), s.UnfinishedFrom); s.Seal != 0 { // the last release reads no further field
+		dst = varint.Append(dst, s.Seal)
+	}
+	return dst
 }
 
 // ParseFollowState parses the answer to FollowQuery.
 func ParseFollowState(answer []byte) (FollowState, error) {
 	r := NewReader(answer)
-	s := FollowState{FollowPhase(r.Int(int(PhaseOpen))), r.Uvarint(), r.Uvarint(), r.LogPosition(), r.Time(), r.Time()}
+	s := FollowState{FollowPhase(r.Int(int(PhaseOpen))), r.Uvarint(), r.Uvarint(), r.LogPosition(), r.Time(), r.Time(), 0}
+	if r.More() {
+		s.Seal = r.Uvarint()
+	}
 	if !r.Done() {
 		return FollowState{}, ErrMalformed
 	}

@@ -43,6 +43,9 @@ var kindNames = [kinds]string{
 	KindNotePending:      "note pending events",
 	KindSchemaInForce:    "schema in force",
 	KindSetRules:         "set rules",
+
+	KindSeal:               "seal",
+	KindExtendUnsealedLoss: "extend loss",
 }
 
 func (k Kind) String() string {

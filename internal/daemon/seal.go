@@ -1,0 +1,52 @@
+package daemon
+
+import (
+	"context"
+	"time"
+
+	"github.com/latelydb/lately/internal/archive/lease"
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// sealTime is how long a healthy cluster may take to seal its shards and to archive that.
+const sealTime = 3 * time.Second
+
+// sealForPromotion has the catalog's primary seal the cluster once the archive has a promotion's claim.
+//
+// A sealed cluster serves nothing, and its standby opens early only once it has every shard's seal. So while a shard is down or the
+// archive is behind, the cluster goes on serving until its lease is about to end.
+func (m *member) sealForPromotion(ctx context.Context) {
+	every(ctx, lease.RenewInterval/4, func() {
+		current := m.latest.Load()
+		standby, left := m.leases.Claimant()
+		if standby == 0 || current.SealedFor() != 0 || current.Rules < codec.RulesV7 || !m.node.Leads(shardmap.Catalog) {
+			return
+		}
+		if left > sealTime {
+			status := m.survey(ctx).Status()
+			if status.Time.Sub(time.UnixMilli(status.ArchivedUpTo)) > sealTime {
+				return
+			}
+		}
+		if _, err := m.proposeHere(ctx, catalog.Command{Seal: standby}); err == nil && m.latest.Load().SealedFor() != 0 { // else the next round tries again
+			m.log.Warn("a standby is being promoted, so this region has sealed its history, and serves no more")
+			m.spreadMap(ctx)
+		}
+	})
+}
+
+// wasSealedFor reports whether the cluster of a node's own map has been sealed for the standby that has replaced it, even if that was lifted.
+func wasSealedFor(own, successor *shardmap.Map) bool {
+	fork, descends := successor.ForkFrom(own.Lineage())
+	return descends && fork.Standby && fork.ID == own.Seal.For
+}
+
+// lossReport returns the command by which a node that was given up has a period marked as lost. A sealed shard's log goes on, with no event.
+func lossReport(lost codec.Period, own, successor *shardmap.Map) []byte {
+	if wasSealedFor(own, successor) && !own.Seal.Lifted {
+		return codec.ExtendUnsealedLoss(lost, own.Seal.For)
+	}
+	return codec.ExtendLoss(lost)
+}

@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/varint"
+)
+
+// This file applies codec.Seal, and opens a follower that has replayed one. The seal is a part of the shard's state, so it binds every copy
+// that has applied it, whatever its role and its map.
+
+type sealState struct {
+	codec.Seal
+	// openedFrom is the For of the seal from which a promotion has opened the shard with no gap, or 0.
+	openedFrom uint64
+	// stamp is that of the shard's last seal, or of the one from which it was opened.
+	stamp int64
+}
+
+func (s *sealState) appendTo(dst []byte) []byte {
+	if *s == (sealState{}) {
+		return dst
+	}
+	return codec.AppendTime(varint.Append(s.AppendTo(dst), s.openedFrom), s.stamp)
+}
+
+func (s *sealState) read(r *codec.Reader) { *s = sealState{r.Seal(), r.Uvarint(), r.Time()} }
+
+func (st *gapState) setSeal(s sealState) { st.seal, st.isSealed = s, s.For != 0 }
+
+func (st *store) applySeal(c codec.Seal) codec.Outcome {
+	if c.MapVersion <= st.seal.MapVersion {
+		return codec.Duplicate
+	}
+	st.setSeal(sealState{c, st.seal.openedFrom, st.stamp})
+	return codec.Saved
+}
+
+// passesSeal reports whether a sealed shard applies a kind of command. None of these is acknowledged to a caller as a change of its data, and a
+// standby that misses one makes up for it from its own catalog. An operator's recovery must work too.
+func passesSeal(kind codec.Kind) bool {
+	switch kind {
+	case codec.KindSeal, codec.KindSetRules, codec.KindSetSchema, codec.KindSchemaInForce, codec.KindChangeRoster, codec.KindNotePending:
+	case codec.KindAcceptLoss, codec.KindRewind:
+	default:
+		return kind.Restores()
+	}
+	return true
+}
+
+// openFromSeal opens a follower that has all of the archived shard's history. Like a shard that was only idle, it loses nothing.
+func (st *store) openFromSeal() {
+	st.setSeal(sealState{codec.Seal{MayMissUntil: st.seal.MayMissUntil}, st.seal.For, st.seal.stamp})
+}
+
+// doubtSeal gives a shard that was opened from a seal the gap that it would have had without one.
+func (st *store) doubtSeal() {
+	st.lose(codec.GapRestore, st.seal.stamp)
+	st.setSeal(sealState{})
+	st.openSourcesLoss()
+}
+
+// Seal returns the shard's seal. Its For is 0 if the shard isn't sealed.
+func (s *Shard) Seal() codec.Seal {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.store.seal.Seal
+}
