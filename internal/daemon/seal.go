@@ -43,6 +43,21 @@ func wasSealedFor(own, successor *shardmap.Map) bool {
 	return descends && fork.Standby && fork.ID == own.Seal.For
 }
 
+// passEventsOn has the events that the node keeps for its HTTP callers go to the cluster that has taken over from its seal, where no gap covers them.
+func (m *member) passEventsOn(ctx context.Context, successor *shardmap.Map) {
+	m.data.mu.Lock()
+	client := m.data.client
+	m.data.mu.Unlock()
+	if client == nil || successor == nil || !wasSealedFor(m.latest.Load(), successor) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, stopReportWait)
+	defer cancel()
+	if err := client.FollowPromotion(ctx, successor); err != nil {
+		m.log.Warn("the events of this node's HTTP callers can't reach the promoted cluster", "error", err)
+	}
+}
+
 // lossReport returns the command by which a node that was given up has a period marked as lost. A sealed shard's log goes on, with no event.
 func lossReport(lost codec.Period, own, successor *shardmap.Map) []byte {
 	if wasSealedFor(own, successor) && !own.Seal.Lifted {

@@ -184,10 +184,11 @@ func (s *server) run(ctx context.Context) error {
 		case <-lifetime.Done():
 		}
 	})
-	halt := func() error {
+	halt := func(successor *shardmap.Map) error {
 		_ = web.Close() // no caller may get another answer from this node
 		endLifetime()
 		err := m.node.Close()
+		m.passEventsOn(grace, successor)
 		m.closeData()
 		background.Wait() // or saveMaps could replace the map that bars the directory
 		return err
@@ -202,9 +203,9 @@ func (s *server) run(ctx context.Context) error {
 		m.stayForIdleClients(ctx)
 		s.log.Info("removed from the cluster; the data directory can be deleted")
 	case recovered := <-m.givenUp:
-		return errors.Join(halt(), m.leaveRecoveredCluster(grace, recovered))
+		return errors.Join(halt(recovered), m.leaveRecoveredCluster(grace, recovered))
 	case intactUntil := <-m.rolledBack:
-		return errors.Join(halt(), m.barAfterRollback(intactUntil))
+		return errors.Join(halt(nil), m.barAfterRollback(intactUntil))
 	case <-m.node.Done():
 		err = m.node.Err()
 	case err = <-served:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -52,6 +53,27 @@ func (c *Client) watchForPromotion() {
 		}
 		cancel()
 	}
+}
+
+// FollowPromotion moves a client that wasn't given its addresses to a promoted cluster. It tries until the context ends.
+func (c *Client) FollowPromotion(ctx context.Context, promoted *shardmap.Map) error {
+	var addrs []string
+	for _, n := range promoted.Nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	return retry.Until(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
+		_, err := retry.AnyOf(ctx, addrs, func(ctx context.Context, addr string) (struct{}, error) {
+			if !c.directory.askStandby(ctx, addr) && !c.Map().Continues(promoted.Lineage()) {
+				return struct{}{}, api.Errorf(api.CodeUnavailable, "%s gave no map of the promoted cluster", addr)
+			}
+			return struct{}{}, nil
+		})
+		c.lock(now()) // the step takes the new view
+		c.unlock(thisGoroutine)
+		return err
+	})
 }
 
 func (d *directory) possibleStandbys() []string {

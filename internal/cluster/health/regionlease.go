@@ -28,9 +28,12 @@ func (s *Survey) isBeingReplaced() bool {
 
 func (s *Survey) regionLeaseNotes() []string {
 	const release = `run "lately release --standby-is-off".`
+	if s.m.SealedFor() != 0 && s.countLeases(func(l lease.Status) bool { return l.SilentStandbys > 0 }) > 0 {
+		return []string{`This region is sealed for a promotion, and a standby doesn't answer. Start that, and run "lately promote" again. ` +
+			"If it was lost before it served, keep it off, and " + release}
+	}
 	if s.isBeingReplaced() {
-		return []string{`The standby's promotion has ended this region's lease. Once "lately promote" has finished, send all callers to the promoted cluster, and stop these nodes. ` +
-			"If the standby was lost before it served, keep it off, and " + release}
+		return []string{`The standby's promotion has ended this region's lease. Once "lately promote" has finished, send all callers to the promoted cluster, and stop these nodes.`}
 	}
 	if nodes := s.countLeases(func(l lease.Status) bool { return l.Overdue }); nodes > 0 {
 		return []string{fmt.Sprintf("Neither the standby nor the archive renews the region's lease on %s, and a node serves only until that runs out. "+

@@ -100,7 +100,7 @@ func (r *leasedRegions) setRoutes(node int, works routes) {
 	r.cutOff.Store(r.Addrs()[node], !works.standbys)
 }
 
-// wantNoService asks until the node refuses for want of its lease, and not for a passing reason such as an election.
+// wantNoService asks until the node refuses for want of its lease or for its seal, and not for a passing reason such as an election.
 func (c *cluster) wantNoService() {
 	c.t.Helper()
 	for path, request := range map[string]object{
@@ -112,9 +112,22 @@ func (c *cluster) wantNoService() {
 			if status == http.StatusOK {
 				c.t.Fatalf("a region without its lease answers %s with %s", path, text)
 			}
-			return strings.Contains(string(text), "region's lease has run out")
+			return strings.Contains(string(text), "region's lease has run out") || strings.Contains(string(text), "region is sealed")
 		})
 	}
+}
+
+// promoteUnseen begins a promotion whose claim the only node never sees, so that it seals nothing.
+func (r *leasedRegions) promoteUnseen(west *cluster, afterwards routes) *kafkatest.Process {
+	// The command needs the node's path for its claim. The node is paused meanwhile, and never finds that path working.
+	r.setRoutes(0, afterwards)
+	must(r.t, r.Signal(0, syscall.SIGSTOP))
+	r.setRoutes(0, routes{archive: true})
+	promotion := kafkatest.Spawn(r.t, west.command("promote", r.dir, "--archive-key", r.key))
+	eventually(r.t, "the claim", stepTimeout, func() bool { return strings.Contains(promotion.Log(), "Waiting") })
+	r.setRoutes(0, afterwards)
+	must(r.t, r.Signal(0, syscall.SIGCONT))
+	return promotion
 }
 
 func TestARegionThatIsCutOffStopsServingBeforeItsStandbyBegins(t *testing.T) {
@@ -122,13 +135,7 @@ func TestARegionThatIsCutOffStopsServingBeforeItsStandbyBegins(t *testing.T) {
 	west := r.addStandby()
 	r.setRoutes(0, routes{})
 	west.refused("--old-region-is-off", "promote", "--without-archive")
-	// The command needs the node's path for its claim. The node is paused meanwhile, and never finds that path working.
-	must(t, r.Signal(0, syscall.SIGSTOP))
-	r.setRoutes(0, routes{archive: true})
-	promotion := kafkatest.Spawn(t, west.command("promote", r.dir, "--archive-key", r.key))
-	eventually(t, "the claim", stepTimeout, func() bool { return strings.Contains(promotion.Log(), "Waiting") })
-	r.setRoutes(0, routes{})
-	must(t, r.Signal(0, syscall.SIGCONT))
+	promotion := r.promoteUnseen(west, routes{})
 	eventually(t, "the promotion", stepTimeout, func() bool { return strings.Contains(promotion.Log(), "Now, in this order") })
 	r.wantNoService()
 	west.client = dial(t, west.Addrs())
@@ -226,12 +233,14 @@ func TestARegionWithALeaseGivesNoTicketToACallerWhoseClockIsAhead(t *testing.T) 
 func TestOnlyOneOfTwoStandbysIsPromotedThoughItsCommandIsInterrupted(t *testing.T) {
 	r := startLeasedRegions(t, 1)
 	first, second := r.addStandby(), r.addStandby()
+	must(t, r.Kill(0)) // so that it seals nothing
 	promotion := kafkatest.Spawn(t, first.command("promote", r.dir, "--archive-key", r.key))
 	eventually(t, "the promotion to end the lease", stepTimeout, func() bool { return valueOf(first.Admin().Map(t.Context())).EndedLease != 0 })
 	promotion.Kill()
 	second.refused("is being promoted too", "promote", r.dir, "--archive-key", r.key)
 
-	kafkatest.Spawn(t, first.command("standby", r.dir, "--archive-key", r.key))
+	<-kafkatest.Spawn(t, first.command("standby", r.dir, "--archive-key", r.key)).Exited
+	must(t, r.Restart(0))
 	r.awaitExits()
 	first.client = dial(t, first.Addrs())
 	first.want("c", "spend", 5, false)
@@ -269,7 +278,9 @@ func TestAStandbyThatGrantsALeaseOpensOnlyForARecordedTakeover(t *testing.T) {
 	})
 	r.record(payment("q", "c", 1, time.Now()))
 	r.awaitArchive()
+	must(t, r.Kill(0)) // so that it seals nothing
 	west.lately("promote", r.dir, "--archive-key", r.key)
+	must(t, r.Restart(0))
 	r.awaitExits()
 	west.client = dial(t, west.Addrs())
 	west.want("c", "spend", 6, false)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 )
 
 func (b *browser) resize(width, height int) {
@@ -121,7 +120,7 @@ func TestThePagesOfBothRegionsTellOfAPromotion(t *testing.T) {
 	b.keep("stopped-standby.png")
 
 	show(r.cluster)
-	promotion := kafkatest.Spawn(t, west.command("promote", r.dir, "--archive-key", r.key))
+	promotion := r.promoteUnseen(west, routes{standbys: true})
 	b.await("#verdict.bad", "its standby is replacing it")
 	b.await("#legend", "3 waiting")
 	if notes := b.text("#notes"); strings.Contains(notes, "lately release") || !strings.Contains(notes, "send all callers to the promoted cluster") {

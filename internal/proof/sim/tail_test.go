@@ -362,20 +362,24 @@ func TestAStandInCountsThePendingEventsOfEitherSecondary(t *testing.T) {
 	}
 }
 
-// Its clock steps between the answers and their round.
+// failEntryOfPendingEvents steps n1's clock between some answers and their round, and leaves it wrong.
+func (s *story) failEntryOfPendingEvents(sender *caller) (calls []*call) {
+	for s.n1.process.host.ReadPath().FailedEntries(0) == 0 {
+		s.n1.jumpMs = 0
+		s.run(200 * time.Millisecond)
+		calls = append(calls, s.pendingChecks(sender, 2)...)
+		s.n1.jumpMs = 5000
+		s.runUntil(150*time.Millisecond, func() bool { return s.n1.process.host.ReadPath().FailedEntries(0) > 0 })
+		s.expect(len(calls) < 20, "no entry was refused")
+	}
+	return calls
+}
+
 func TestAPrimaryLogsItsTailAgainIfItsEntryIsRefused(t *testing.T) {
 	tell(t, slowRounds, func(s *story) {
 		near, far := s.newClient(), s.newClient()
 		s.untilHoldersAre(s.machines...)
-		var calls []*call
-		for s.n1.process.host.ReadPath().FailedEntries(0) == 0 {
-			s.n1.jumpMs = 0
-			s.run(200 * time.Millisecond)
-			calls = append(calls, s.pendingChecks(near, 2)...)
-			s.n1.jumpMs = 5000
-			s.runUntil(150*time.Millisecond, func() bool { return s.n1.process.host.ReadPath().FailedEntries(0) > 0 })
-			s.expect(len(calls) < 20, "no entry was refused")
-		}
+		calls := s.failEntryOfPendingEvents(near)
 		s.killSender(near)
 		s.n1.jumpMs = 0
 		s.run(electionLimit)

@@ -1,0 +1,308 @@
+package e2e
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/archive/follow"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/proof/verify"
+	"github.com/latelydb/lately/internal/proof/verify/history"
+	judged "github.com/latelydb/lately/internal/proof/verify/load"
+	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/transport"
+)
+
+const nothingWasLost = "nothing was lost, and no vouch or repair is needed"
+
+// awaitSeal returns once a node's map is sealed, or the node has stopped for its successor.
+func (c *cluster) awaitSeal(node int) {
+	c.t.Helper()
+	eventually(c.t, "the seal", stepTimeout, func() bool {
+		m, err := c.Admin().At(c.Addrs()[node]).Map(c.t.Context())
+		return err == nil && m.SealedFor() != 0 || !c.Running(node)
+	})
+}
+
+// switchUnderLoad returns the record of a plain promotion of a living region. The judge takes both regions for one cluster.
+func switchUnderLoad(t *testing.T, meanwhile func(r *regions)) (_ *history.History, printed string) {
+	dir, key := t.TempDir(), archiveKeyFile(t, "a")
+	r := &regions{archiveArgs: []string{dir, "--archive-key", key}}
+	r.judgedRun = &judgedRun{cluster: start(t, dev.Options{Schema: judged.Schema, Shards: 6, NodeArgs: archivingTo(dir, key)})}
+	const ofWest = "west-"
+	r.west = start(t, dev.Options{NoInit: true, NodeArgs: func(node int) []string {
+		return archivingTo(dir, key, "--name", fmt.Sprint(ofWest, "n", node+1))(node)
+	}})
+	r.follow()
+	nodes, gateway := verify.Nodes(r.Processes()), valueOf(dev.FreeAddr())
+	for _, node := range verify.Nodes(r.west.Processes()) {
+		nodes = append(nodes, judged.Node{Name: ofWest + node.Name, Addr: node.Addr})
+	}
+	kafkatest.Spawn(t, command(t, slices.Concat(r.Addrs(), r.west.Addrs()), "gateway", "--listen", gateway))
+	must(t, post(t.Context(), gateway, "/v1/check", object{"questions": []object{}}, new(object)))
+	var isDialled, isSwitching atomic.Bool
+	inUse := func() []judged.Node { // the judge would take a standby's refusals for a healthy cluster's
+		if !isDialled.Swap(true) || isSwitching.Load() {
+			return nodes
+		}
+		return nodes[:len(nodes)/2]
+	}
+	r.traffic = valueOf(judged.Start(t.Context(), judged.Options{Map: valueOf(r.Admin().Map(t.Context())), Nodes: inUse, Gateway: gateway, Seed: 1, Rate: 500}))
+	for range 8 {
+		r.awaitWrites()
+	}
+
+	fault := history.Fault{Kind: "switch", Start: r.traffic.Now()}
+	isSwitching.Store(true)
+	promotion := kafkatest.Spawn(t, r.west.command(append([]string{"promote"}, r.archiveArgs...)...))
+	meanwhile(r)
+	if <-promotion.Exited; !promotion.ProcessState.Success() {
+		t.Fatalf("the promotion ended with %v:\n%s", promotion.ProcessState, promotion.Log())
+	}
+	t.Logf("the command took %v", r.traffic.Now()-fault.Start)
+	for _, region := range []*cluster{r.cluster, r.west} {
+		for node := range region.Processes() {
+			if !region.Running(node) {
+				must(t, region.Restart(node))
+			}
+		}
+	}
+	r.awaitExits() // their reports must flag nothing
+	fault.End = r.traffic.Now()
+	r.cluster = r.west
+	r.awaitThreeCopies()
+	fault.Whole = r.traffic.Now()
+	r.faults = append(r.faults, fault)
+	for range 8 {
+		r.awaitWrites()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+	defer cancel()
+	record := r.finish(ctx)
+	for _, call := range record.Calls { // the promoted logs count from their own start
+		for i := range call.Reads {
+			if read := &call.Reads[i]; strings.HasPrefix(read.Node, ofWest) {
+				read.Epoch, read.Position = read.Epoch+1<<40, read.Position+1<<40
+			}
+		}
+	}
+	for _, gap := range r.status().Gaps {
+		if gap.Code != "event_unsaved" || gap.AllEntities { // see wantNoFlags
+			t.Errorf("the promoted cluster has the gap %+v", gap)
+		}
+	}
+	return record, promotion.Log()
+}
+
+// wantNoFlags is stricter than the judge, which excuses the flag of any entity with an unknown event. Only a check for one node can't follow
+// the switch, so that its event is given up, and rightly flags its card.
+func wantNoFlags(t *testing.T, record *history.History) {
+	t.Helper()
+	givenUpFrom := map[string]history.Instant{}
+	for _, call := range record.Calls {
+		if call.Only != "" && call.SaveAfter && call.Writes[0].Status == history.Unknown && call.End > record.Faults[0].Start {
+			card := record.Events[call.Writes[0].Event].Card
+			givenUpFrom[card] = min(cmp.Or(givenUpFrom[card], call.Start), call.Start)
+		}
+	}
+	for _, call := range record.Calls {
+		for _, read := range call.Reads {
+			from, isGivenUp := givenUpFrom[read.Key]
+			beginsAfterOwnEvent := len(call.Writes) > 0 && record.Events[call.Writes[0].Event].TimeMs < cmp.Or(read.FromMs, read.AtMs-read.Window.Milliseconds())
+			if read.Incomplete && !beginsAfterOwnEvent && (!isGivenUp || call.End < from) {
+				t.Fatalf("at %v, an answer is incomplete: %+v", call.End, read)
+			}
+		}
+	}
+}
+
+// longestWithoutAnswers gives, for each route, the longest time between two checks that were answered.
+func longestWithoutAnswers(record *history.History) map[string]time.Duration {
+	answeredAt := map[string][]history.Instant{}
+	for _, call := range record.Calls {
+		if len(call.Reads) > 0 && call.Purpose == history.Traffic {
+			answeredAt[call.Via] = append(answeredAt[call.Via], call.End)
+		}
+	}
+	longest := map[string]time.Duration{}
+	for via, times := range answeredAt {
+		slices.Sort(times)
+		for i := 1; i < len(times); i++ {
+			longest[via] = max(longest[via], times[i]-times[i-1])
+		}
+	}
+	return longest
+}
+
+func TestAJudgedSealedSwitch(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*regions){
+		"with no fault": func(*regions) {},
+		"with a node of each region killed": func(r *regions) {
+			leader := r.Index(r.status().Catalog.Primary)
+			r.awaitSeal(leader)
+			must(r.t, r.Kill(leader))
+			must(r.t, r.west.Kill(0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			record, printed := switchUnderLoad(t, meanwhile)
+			if !strings.Contains(printed, nothingWasLost) {
+				t.Errorf("the promotion printed:\n%s", printed)
+			}
+			record.RefusalLimit = 10 * time.Second
+			report := wantPromisesKept(t, "switched", record)
+			wantNoFlags(t, record)
+			pendingVia := map[string]bool{}
+			for _, call := range record.Calls {
+				if slices.ContainsFunc(call.Writes, func(w history.Write) bool { return w.Status == history.Pending }) {
+					pendingVia[call.Via] = true
+				}
+			}
+			if len(pendingVia) < 3 {
+				t.Errorf("events were pending only by %v", slices.Sorted(maps.Keys(pendingVia)))
+			}
+			t.Logf("of %d calls, writes were refused for %v, and checks for %v", len(record.Calls), report.LongestRefusal, longestWithoutAnswers(record))
+		})
+	}
+}
+
+// sealFor begins a promotion, and returns once the standby has every seal and is yet to open.
+func (r *leasedRegions) sealFor(west *cluster) *follow.Cluster {
+	standby := west.loadArchive(transport.Config{}, r.dir, r.key, follow.Newest, true)
+	must(r.t, standby.OutlastLease(r.t.Context(), func(time.Duration) {}))
+	eventually(r.t, "every shard's seal", stepTimeout, func() bool {
+		must(r.t, standby.Sync(r.t.Context()))
+		return valueOf(standby.CountSealed(r.t.Context())) == 3
+	})
+	return standby
+}
+
+func TestASealedRegionServesAgainOnlyOnTheOperatorsWord(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	west := r.addStandby()
+	r.sealFor(west)
+	r.restart(0)
+	r.wantNoService()
+	r.refused("is sealed", "schema", "apply", withNewObject(t))
+	if out := r.lately("release", "--standby-is-off"); !strings.Contains(out, "nothing was released") {
+		t.Errorf("with the standby in reach, a release printed:\n%s", out)
+	}
+	r.awaitArchive()
+	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
+	restored.lately("restore", r.dir, "--archive-key", r.key)
+	restored.client = dial(t, restored.Addrs())
+	restored.record(payment("restored", "c", 2, time.Now()))
+	restored.want("c", "spend", 7, false)
+
+	must(t, west.Kill(0))
+	r.awaitNote("lately release --standby-is-off", true)
+	r.lately("release", "--standby-is-off")
+	r.record(payment("released", "c", 1, time.Now()))
+	r.want("c", "spend", 6, true)
+
+	r.awaitArchive()
+	must(t, west.Restart(0))
+	west.awaitReady()
+	west.refused("holds no lease from this standby", "promote", r.dir, "--archive-key", r.key)
+	must(t, west.Kill(0))
+
+	// The first standby's claim doesn't stand in the way of the next.
+	next := r.addStandby()
+	next.lately("promote", r.dir, "--archive-key", r.key)
+	r.awaitExits()
+	next.client = dial(t, next.Addrs())
+	next.want("c", "spend", 6, true)
+}
+
+func TestAStandbyThatWasReleasedAmidItsOpeningStaysClosed(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	west := r.addStandby()
+	r.sealFor(west)
+	var shardsAreOpen atomic.Bool
+	relay := west.relayCutting(func(path string) bool {
+		isLastStep := strings.HasSuffix(path, "/finish-restore")
+		shardsAreOpen.CompareAndSwap(false, isLastStep)
+		return isLastStep
+	})
+	promotion := kafkatest.Spawn(t, command(t, relay, "promote", r.dir, "--archive-key", r.key))
+	eventually(t, "the shards to open", stepTimeout, shardsAreOpen.Load)
+	promotion.Kill()
+	must(t, west.Signal(0, syscall.SIGSTOP))
+	r.lately("release", "--standby-is-off")
+	r.record(payment("released", "c", 1, time.Now()))
+	r.awaitArchive()
+	must(t, west.Signal(0, syscall.SIGCONT))
+
+	west.refused("build the standby again", "standby", r.dir, "--archive-key", r.key)
+	west.refused("build the standby again", "promote", r.dir, "--archive-key", r.key)
+	r.want("c", "spend", 6, true)
+	west.lately("promote", "--old-region-is-off", "--without-archive")
+	west.client = dial(t, west.Addrs())
+	west.want("c", "spend", 5, false)
+}
+
+func TestARegionThatServedPastItsSealFlagsThePromotedCluster(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	west := r.addStandby()
+	standby := r.sealFor(west)
+	r.setRoutes(0, routes{})
+	r.lately("release", "--standby-is-off") // which is false
+	r.record(payment("released", "c", 1, time.Now()))
+	must(t, r.Kill(0))
+	must(t, standby.Open(t.Context()))
+	must(t, standby.Fence(t.Context()))
+
+	r.setRoutes(0, routes{archive: true})
+	must(t, r.Restart(0))
+	r.awaitExits()
+	west.client = dial(t, west.Addrs())
+	west.want("c", "spend", 5, false)
+}
+
+func TestAnInterruptedSealedSwitchEndsByItselfAndCanBeSwitchedBack(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	r.lately("import", writeFile(t, "history.csv", historyOf(30, 3)))
+	r.lately("erase", "card", "c1")
+	west := start(t, dev.Options{Nodes: 1, NoInit: true, NodeArgs: archivingTo(r.link(0), r.key)})
+	follow := func(standby *cluster) {
+		follower := kafkatest.Spawn(t, standby.command("standby", r.link(0), "--archive-key", r.key, "--lease", "1h"))
+		eventually(t, "the lease to be in force", stepTimeout, func() bool { return strings.Contains(follower.Log(), "holds a lease") })
+	}
+	follow(west)
+	promotion := kafkatest.Spawn(t, west.command("promote", r.link(0), "--archive-key", r.key))
+	r.awaitSeal(0)
+	promotion.Kill()
+	r.awaitExits()
+	west.client = dial(t, west.Addrs())
+	west.want("c", "spend", 5, true)
+	if out := west.lately("promote", r.link(0), "--archive-key", r.key); !strings.Contains(out, nothingWasLost) {
+		t.Errorf("the second run printed:\n%s", out)
+	}
+	west.awaitCondition(admin.Healthy)
+	west.awaitArchive()
+
+	east := start(t, dev.Options{Nodes: 1, NoInit: true})
+	follow(east)
+	west.lately("schema", "apply", withNewObject(t))
+	west.record(payment("q", "c", 1, time.Now()))
+	east.lately("promote", r.link(0), "--archive-key", r.key)
+	west.awaitExits()
+	east.client = dial(t, east.Addrs())
+	east.want("c", "spend", 6, true)
+	east.want("c1", "attempts", 0, true)
+	jobs := valueOf(east.Admin().Jobs(t.Context()))
+	if version := valueOf(east.Admin().Schema(t.Context())).Version; version != 2 || len(jobs) != 1 || !jobs[0].Done {
+		t.Errorf("after two switches, the schema has version %d, and the imports are %+v", version, jobs)
+	}
+}
