@@ -112,8 +112,9 @@ func (s *server) routes() http.Handler {
 	peerRoute("POST "+missedPeriodPath, memberPost(s, (*member).takeMissedPeriod))
 	peerRoute("POST "+snapshotAgesPath, memberPost(s, (*member).snapshotAges))
 	peerRoute("POST "+archiveProgressPath, memberPost(s, (*member).archiveProgress))
-	peerRoute("POST "+grantLeasePath, memberPost(s, (*member).grantLease))
-	peerRoute("POST "+returnLeasePath, memberPost(s, (*member).takeLeaseBack))
+	// A standby is upgraded before its first region, which goes on calling these.
+	route("POST "+grantLeasePath, nodesOnly, s.traffic.served(memberPost(s, (*member).grantLease)))
+	route("POST "+returnLeasePath, nodesOnly, s.traffic.served(memberPost(s, (*member).takeLeaseBack)))
 	peerRoute("POST "+leasePlacePath, memberPost(s, (*member).leasePlace))
 	peerRoute("GET "+remainingLeasePath, memberGet(s, (*member).remainingLeases))
 	peerRoute("GET /v1/peer/schema", memberGet(s, (*member).shardSchema))

@@ -19,8 +19,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// cutLogs rewrites an archived log, so that every shard but one stops before the first command of an erasure.
-func cutLogs(t *testing.T, dir, key string, spared int) {
+// cutLogs rewrites an archived log, so that every shard but one stops before its first command of a kind.
+func cutLogs(t *testing.T, dir, key string, spared int, kind codec.Kind) {
 	timeline := valueOf(valueOf(archive.Open(t.Context(), dir, key)).Timelines(t.Context()))[0]
 	log, isCut := timeline.ReadLog(0, func(err error) { t.Error(err) }), map[int]bool{}
 	var segment archive.Segment
@@ -31,7 +31,7 @@ func cutLogs(t *testing.T, dir, key string, spared int) {
 			var kept []byte
 			for stamp, entry := range codec.StampedEntries(run.Entries) {
 				for command := range codec.Commands(entry) {
-					isCut[run.Shard] = isCut[run.Shard] || run.Shard != spared && codec.KindOf(command) == codec.KindCutoff
+					isCut[run.Shard] = isCut[run.Shard] || run.Shard != spared && codec.KindOf(command) == kind
 				}
 				if !isCut[run.Shard] {
 					kept = codec.AppendStamped(kept, stamp, entry)
@@ -207,7 +207,7 @@ func loseRegionAmidAnErasure(t *testing.T, cut erasureCut) (*regions, func() boo
 	} else if cut.sparesNone {
 		spared = -1
 	}
-	cutLogs(t, dir, key, spared)
+	cutLogs(t, dir, key, spared, codec.KindCutoff)
 
 	r := &regions{judgedRun: &judgedRun{cluster: east}, west: start(t, dev.Options{Nodes: 1, NoInit: true}), archiveArgs: []string{dir, "--archive-key", key}}
 	return r, func() bool { return isMentioned(r.west) }

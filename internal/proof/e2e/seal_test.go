@@ -12,17 +12,25 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/archive/follow"
+	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/proof/verify"
 	"github.com/latelydb/lately/internal/proof/verify/history"
 	judged "github.com/latelydb/lately/internal/proof/verify/load"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-const nothingWasLost = "nothing was lost, and no vouch or repair is needed"
+const (
+	nothingWasLost = "nothing was lost, and no vouch or repair is needed"
+	switchLimit    = 10 * time.Second
+)
 
 // awaitSeal returns once a node's map is sealed, or the node has stopped for its successor.
 func (c *cluster) awaitSeal(node int) {
@@ -103,15 +111,22 @@ func switchUnderLoad(t *testing.T, meanwhile func(r *regions)) (_ *history.Histo
 	return record, promotion.Log()
 }
 
-// wantNoFlags is stricter than the judge, which excuses the flag of any entity with an unknown event. Only a check for one node can't follow
-// the switch, so that its event is given up, and rightly flags its card.
+// wantNoFlags is stricter than the judge, which excuses the flag of any entity with an unknown event. Only two kinds of check may have to give
+// their event up, which rightly flags its entities: one for a single node, which can't follow the switch, and one whose event becomes too late meanwhile.
 func wantNoFlags(t *testing.T, record *history.History) {
 	t.Helper()
 	givenUpFrom := map[string]history.Instant{}
 	for _, call := range record.Calls {
-		if call.Only != "" && call.SaveAfter && call.Writes[0].Status == history.Unknown && call.End > record.Faults[0].Start {
-			card := record.Events[call.Writes[0].Event].Card
-			givenUpFrom[card] = min(cmp.Or(givenUpFrom[card], call.Start), call.Start)
+		if !call.SaveAfter || call.Writes[0].Status != history.Unknown {
+			continue
+		}
+		event := record.Events[call.Writes[0].Event]
+		if (call.Only == "" || call.End < record.Faults[0].Start) && record.WallMs(call.Start+switchLimit) < event.TimeMs+api.MaxLateness.Milliseconds() {
+			continue
+		}
+		for _, entity := range history.EntityTypes {
+			key := event.Key(entity)
+			givenUpFrom[key] = min(cmp.Or(givenUpFrom[key], call.Start), call.Start)
 		}
 	}
 	for _, call := range record.Calls {
@@ -160,8 +175,9 @@ func TestAJudgedSealedSwitch(t *testing.T) {
 			if !strings.Contains(printed, nothingWasLost) {
 				t.Errorf("the promotion printed:\n%s", printed)
 			}
-			record.RefusalLimit = 10 * time.Second
+			record.RefusalLimit = switchLimit
 			report := wantPromisesKept(t, "switched", record)
+			t.Logf("%s: of %d calls, writes were refused for %v, and checks for %v", name, len(record.Calls), report.LongestRefusal, longestWithoutAnswers(record))
 			wantNoFlags(t, record)
 			pendingVia := map[string]bool{}
 			for _, call := range record.Calls {
@@ -172,7 +188,6 @@ func TestAJudgedSealedSwitch(t *testing.T) {
 			if len(pendingVia) < 3 {
 				t.Errorf("events were pending only by %v", slices.Sorted(maps.Keys(pendingVia)))
 			}
-			t.Logf("of %d calls, writes were refused for %v, and checks for %v", len(record.Calls), report.LongestRefusal, longestWithoutAnswers(record))
 		})
 	}
 }
@@ -305,4 +320,79 @@ func TestAnInterruptedSealedSwitchEndsByItselfAndCanBeSwitchedBack(t *testing.T)
 	if version := valueOf(east.Admin().Schema(t.Context())).Version; version != 2 || len(jobs) != 1 || !jobs[0].Done {
 		t.Errorf("after two switches, the schema has version %d, and the imports are %+v", version, jobs)
 	}
+}
+
+func TestAStreamAndAnImportGoOnAfterASealedSwitch(t *testing.T) {
+	t.Parallel()
+	dir, key := t.TempDir(), archiveKeyFile(t, "a")
+	east := start(t, dev.Options{Nodes: 1, Shards: 3, NodeArgs: archivingTo(dir, key)})
+	r := &regions{judgedRun: &judgedRun{cluster: east}, west: start(t, dev.Options{Nodes: 1, NoInit: true}), archiveArgs: []string{dir, "--archive-key", key}}
+	r.follow()
+	s, both := streamTo(east), slices.Concat(r.west.Addrs(), east.Addrs())
+	s.client = dial(t, both)
+	kafkatest.Spawn(t, command(t, both, s.consumeArgs("--absent=device_id,merchant_id")...))
+	s.produce(100)
+	s.wantAll(true)
+
+	const imported = 100_000
+	importArgs := []string{"import", writeFile(t, "history.csv", strings.ReplaceAll(historyOf(imported, 1), ",c0", ",imported"))}
+	importer := kafkatest.Spawn(t, east.command(importArgs...))
+	eventually(t, "the import's first events", stepTimeout, func() bool {
+		return ask(t, s.client, lately.Question{Entity: "card", Key: "imported", Object: "attempts", Window: time.Hour}).Value > 0
+	})
+	_ = importer.Process.Signal(syscall.SIGSTOP) // it may have ended
+	promotion := kafkatest.Spawn(t, r.west.command(append([]string{"promote"}, r.archiveArgs...)...))
+	east.awaitSeal(0)
+	_ = importer.Process.Signal(syscall.SIGCONT)
+	s.produce(100)
+	<-promotion.Exited
+	east.awaitExits()
+	importer.Kill()
+	r.west.lately(importArgs...)
+	s.produce(100)
+	s.wantAll(true)
+	s.want("imported", "attempts", imported, true)
+}
+
+func TestOnlyTheShardsWhoseSealsAreLostHaveAGap(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	west := r.addStandby()
+	spared, other := valueOf(r.client.Locate(t.Context(), "card", "c")).Shard, "d"
+	for valueOf(r.client.Locate(t.Context(), "card", other)).Shard == spared {
+		other += "d"
+	}
+	must(t, west.Admin().EndLease(t.Context(), lease.Min))
+	must(t, r.timeline().Claim(t.Context(), valueOf(west.Admin().Map(t.Context())).Lineage().ID))
+	r.awaitSeal(0)
+	r.wantNoService()
+	r.awaitArchive()
+	must(t, r.Kill(0))
+	cutLogs(t, r.dir, r.key, spared, codec.KindSeal)
+
+	if out := west.lately("promote", r.dir, "--archive-key", r.key); !strings.Contains(out, "had sealed 1 of 3 shards") || !strings.Contains(out, "lately vouch") {
+		t.Errorf("the promotion printed:\n%s", out)
+	}
+	west.client = dial(t, west.Addrs())
+	west.want("c", "spend", 5, true)
+	west.want(other, "spend", 0, false)
+	west.lately("vouch")
+	west.want("c", "spend", 5, true)
+}
+
+func TestARegionOfTheLastReleaseIsReplacedOnceItsLeaseHasRunOut(t *testing.T) {
+	dir, key := t.TempDir(), archiveKeyFile(t, "a")
+	east := startReleased(t, released(t, devtest.LastRelease), dev.Options{Nodes: 1, NodeArgs: archivingTo(dir, key)})
+	r := &regions{judgedRun: &judgedRun{cluster: east}, west: start(t, dev.Options{Nodes: 1, NoInit: true}), archiveArgs: []string{dir, "--archive-key", key}}
+	r.leaseArgs = []string{"--lease", lease.Min.String()}
+	east.record(payment("p", "c", 5, time.Now()))
+	r.follow()
+	if !strings.Contains(r.follower.Log(), "holds a lease") {
+		t.Fatal("the region takes no lease from a standby of this release")
+	}
+	if out := r.west.lately(append([]string{"promote"}, r.archiveArgs...)...); !strings.Contains(out, "lately vouch") || strings.Contains(out, "had sealed") {
+		t.Errorf("the promotion printed:\n%s", out)
+	}
+	east.awaitExits()
+	r.west.client = dial(t, r.west.Addrs())
+	r.west.want("c", "spend", 5, false)
 }

@@ -159,3 +159,63 @@ func TestASealWaitsUntilAPrimaryHasLoggedItsTailAgain(t *testing.T) {
 		s.publishSeal(true)
 	})
 }
+
+func TestASealWaitsForTheOnlyHolderThatIsLeft(t *testing.T) {
+	tellTimes(t, datacentre, 3, func(s *story) {
+		calls, _ := s.hideEventsFromN3()
+		s.reboot(s.n2)
+		s.n1.kill()
+		s.rules = nil
+		s.run(200 * time.Millisecond)
+		s.n2.process.step(func() { s.n2.process.host.Vouch(0, nil) })
+		s.publishSeal(false)
+		s.run(electionLimit)
+		s.n1.start()
+		s.expectSealedWith(calls)
+		s.publishSeal(true)
+	})
+}
+
+func TestNoEventIsPendingBetweenASealAndItsLifting(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		near, far := s.newClient(), s.newClient()
+		s.untilHoldersAre(s.machines...)
+		s.intercept(1, 0, replica.Append)
+		s.publishSeal(false)
+		s.tellOnly(s.n1)
+		s.until("the seal's entry", func() bool { return s.n1.view(0).Writes == replicaset.Sealed && s.state(s.n1).End.Index > s.state(s.n1).Commit })
+		s.publishSeal(true)
+		s.tellOnly(s.n1)
+		s.run(5 * time.Millisecond)
+		calls := s.pendingChecks(near, 3)
+		s.killSender(near)
+		s.heal()
+		s.expectService()
+		s.expectCounted(far, calls)
+	})
+}
+
+func TestARecoveredCatalogThatLacksASealDoesNotLiftIt(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		s.publishSeal(false)
+		s.expectSealedWith(nil)
+		s.planner.latest = s.planner.latest.Clone()
+		s.planner.latest.Version, s.planner.latest.Seal = s.planner.latest.Version+1, shardmap.Seal{}
+		s.run(replica.MaxStaleness)
+		s.expectWait()
+		s.publishSeal(true)
+	})
+}
+
+func TestAPromotedPrimaryFlagsForAsLongAsItsSealAsks(t *testing.T) {
+	tellOnce(t, datacentre, func(s *story) {
+		opened := codec.Seal{MapVersion: 1, MayMissUntil: s.trueMs() + 5000}
+		s.n1.process.step(func() { s.n1.process.host.Propose(0, codec.AppendCommand(nil, opened.Command()), nil, nil) })
+		s.planner.latest = s.planner.latest.Clone()
+		s.planner.latest.Version, s.planner.latest.Forks = s.planner.latest.Version+1, shardmap.Forks{{ID: sealedFor, At: s.trueMs()}}
+		s.run(time.Second)
+		s.expect(s.n1.view(0).MayMissUntil > s.n1.Mono() && s.n1.view(0).MayMissKeys == nil, "the primary doesn't flag all keys")
+		s.run(5 * time.Second)
+		s.expect(s.n1.view(0).MayMissUntil == 0, "the flag outlasts that time")
+	})
+}
