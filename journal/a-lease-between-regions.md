@@ -22,12 +22,12 @@
 - **A promotion relies on a lease only once it is in force:** most voters of every shard have saved it, and the archived catalog says so. A shard that was cut off from its catalog could otherwise serve with no lease at all.
 - **A region gives back a lease that its archive can't renew,** as [after a move](bugs/a-moved-archive-renews-no-lease.md), once the standby has recorded that.
 - **A lease names each location through which a node renews it, and a promotion puts its claim in all of them,** since [a copy](bugs/a-promotion-from-a-copy-leaves-two-regions.md) or [a replica](bugs/replicas-of-an-archive-leave-two-regions.md) looks the same. The list never changes, as a promotion may have read it. When the nodes' locations change, the region gives the lease back and takes another.
-- **The claim comes after the standby's refusal, and is never withdrawn.** In the other order, [a failed promotion left one unseen](bugs/a-failed-promotion-leaves-its-claim.md).
+- **The claim comes after the standby's refusal, and only `lately release` withdraws it.** In the other order, [a failed promotion left one unseen](bugs/a-failed-promotion-leaves-its-claim.md).
 - **Peers pass on nine tenths of what they have left.** A zone that loses its routes out of the region would otherwise keep its primaries, and refuse their calls.
 - **A lease also ends by the wall clock and by the caller's clock,** since [a machine can be frozen with its own](bugs/a-frozen-node-revives-a-replaced-region.md).
 - **A node starts with no lease,** so old disks that are started behind a cut serve nothing.
 - **The check is on the paths of reads and writes, and not in elections.** The catalog must keep a primary, or `lately release` couldn't work.
-- **A node that sees the claim serves to the end of its lease.** Stopping at once and noting that in the archive would shorten the wait, but the note would have to survive a restart, and one dead node would make a planned move a full lease's outage. As it is, the region serves and archives through most of the wait.
+- **A node that sees the claim serves to the end of its lease.** Stopping at once and noting that in the archive would shorten the wait, but the note would have to survive a restart, and one dead node would make a planned move a full lease's outage. As it is, the region serves and archives through most of the wait. Under rules 7 a region [seals itself](a-sealed-switch.md) instead, which needs only a majority of each shard.
 
 ## What it costs
 

@@ -1,7 +1,7 @@
 # What a promotion does by itself
 
 **Decision.** A promotion repeats the archive's last erasures, and its gap stops growing once every replaced node has noted its stop in the archive. Only `lately vouch` makes earlier windows complete.
-[One archive](one-archive.md) has the design that this adds to. The options were reasoned about, and only the chosen ones were built.
+A [sealed switch](a-sealed-switch.md) leaves no gap at all. [One archive](one-archive.md) has the design that this adds to. The options were reasoned about, and only the chosen ones were built.
 
 ## Erasures
 

@@ -81,16 +81,21 @@ func TestPendingEventsThatDieWithBothTheirHoldersLeaveAMark(t *testing.T) {
 	}
 }
 
-// n2 has lost its mark but not its disk, and is trusted again before n1 dies. n1 may return with the events, so its successor waits.
+// leaveOnlyASilentHolder has n2 lose its mark but not its disk, and be trusted again, and n1 die.
+func (s *story) leaveOnlyASilentHolder() {
+	s.reboot(s.n2)
+	s.n1.kill()
+	s.rules = nil
+	s.run(200 * time.Millisecond)
+	s.n2.process.step(func() { s.n2.process.host.Vouch(0, nil) })
+}
+
+// n1 may return with the events, so its successor waits.
 func TestASuccessorWaitsForTheOnlyHolderThatIsLeft(t *testing.T) {
 	for _, returns := range []bool{false, true} {
 		tellTimes(t, datacentre, 3, func(s *story) {
 			calls, far := s.hideEventsFromN3()
-			s.reboot(s.n2)
-			s.n1.kill()
-			s.rules = nil
-			s.run(200 * time.Millisecond)
-			s.n2.process.step(func() { s.n2.process.host.Vouch(0, nil) })
+			s.leaveOnlyASilentHolder()
 			s.run(electionLimit)
 			s.expectFlag(far, true, "while the holder is silent")
 			s.restartInTurnOf(s.n2, s.n3)

@@ -163,11 +163,7 @@ func TestASealWaitsUntilAPrimaryHasLoggedItsTailAgain(t *testing.T) {
 func TestASealWaitsForTheOnlyHolderThatIsLeft(t *testing.T) {
 	tellTimes(t, datacentre, 3, func(s *story) {
 		calls, _ := s.hideEventsFromN3()
-		s.reboot(s.n2)
-		s.n1.kill()
-		s.rules = nil
-		s.run(200 * time.Millisecond)
-		s.n2.process.step(func() { s.n2.process.host.Vouch(0, nil) })
+		s.leaveOnlyASilentHolder()
 		s.publishSeal(false)
 		s.run(electionLimit)
 		s.n1.start()

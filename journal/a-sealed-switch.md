@@ -1,0 +1,77 @@
+# A sealed switch
+
+**The problem.** A planned move to a standby lost nothing, and nobody could show that. The first region served until its [lease](a-lease-between-regions.md) ended, and the standby then opened as it would after a disaster.
+Every answer was incomplete until a vouch, and every window that reached those minutes until a repair, which with daily buckets needs a day's events. A drill cost as much as a lost region.
+
+**Decision.** A region that sees a promotion's claim records a seal in its catalog. Each primary then logs a seal behind all that it has admitted. A standby that has the sealed catalog opens each shard that has replayed its seal with no gap, and stops waiting once all have.
+
+## What it gains
+
+`TestAJudgedSealedSwitch` sends 500 calls a second through the Go client, a gateway and the nodes' HTTP interface, and judges the record as if both regions were one cluster.
+Each region has three nodes and six shards, and the archive is a directory. All ran on loopback on an Intel Xeon (family 6, model 207) that other work shared.
+"Before" is the same commit with the seal's trigger taken out.
+
+| | runs | `lately promote`, s | writes refused, s | no check answered, s | afterwards |
+| --- | --- | --- | --- | --- | --- |
+FIGURES
+
+Writes are timed by a probe of every shard each 250 ms. Checks are the longest time between two answers on one route.
+What is left is polling: a segment every 500 ms, the follower every 500 ms, and a client's question to one of the standby's addresses every second. A killed node among those costs a further second.
+Shorter polls would load the archive and the standby all year for one second of a drill.
+
+## Options
+
+Only the chosen ones were built.
+
+| Who decides to seal | Verdict |
+| --- | --- |
+| Each primary, when its node sees the claim | The first sketch. The catalog's schema, tokens and records of imports need an end of their own, and a way back needs every primary to agree that the claim is void. |
+| `lately promote` calls the first region | It needs that region's addresses and a route to them, and an interrupted command leaves half of the shards sealed. |
+| **The catalog's primary, and shards follow the map** | Chosen. The catalog ends first, so one archived catalog proves that it has ended. Primaries already log a schema this way, behind a last round. A release is one more change of the map. A region whose catalog is down seals nothing. |
+
+| Where a seal is enforced | Verdict |
+| --- | --- |
+| By the map alone | A copy with an old map could be elected, and serve beside the promoted cluster. |
+| **In the shard's state too** | Chosen. A copy answers only once it has applied what was committed, so the seal binds new primaries, quorum reads and restarted nodes with no new rule. A secondary that is cut off answers for its usual 2 seconds, and says how stale it is. |
+
+| When to seal | Verdict |
+| --- | --- |
+| At once | With one shard down or the archive behind, all shards would refuse for the whole lease. That is why the lease's design had rejected an early stop. |
+| Just before the lease ends | Always safe, and every drill takes 24 seconds. |
+| **At once if the archive has every shard to within 3 s, and else 3 s before the lease ends** | Chosen. The threshold only picks a moment. No answer relies on it. |
+
+## Why nothing is lost
+
+- **Acknowledged and pending events.** A primary seals only when it is [settled](../docs/internals/pending.md#the-rules), in the step whose round takes all that it has admitted. So a committed seal follows every tail, its own and its predecessors'.
+- **Hints.** The seal's entry first saves or marks the events that the primary has counted and refused. If it knows of attempts that it can't name, the seal says until when, and the promoted primary flags `may_miss_concurrent` until then.
+- **Events that senders keep** go on to the new region under their IDs, as through any promotion.
+- **The catalog** refuses schemas, tokens and records of imports once sealed. A shard's seal counts only if the process that opens it has just read that catalog and passed it on.
+- **Imports, repairs and erasures** stop as if their command had been killed, and their state is exact. Streams keep their offsets in the shards.
+- **Stamps.** A shard that opens from a seal only advances its stamp. The usual opening rewinds it to the new clock, which can leave a gap if that is at all behind.
+
+A seal names a standby and no shard, so a follower with more shards than its source can take it from the parent's log.
+
+## The way back
+
+`lately release --standby-is-off` lifts the seal, and nothing else does: the catalog refuses the releases that nodes make by themselves. A seal's command carries the map's version, so a primary with an old map can neither seal again nor lift it.
+The release also deletes the claim, which would otherwise stand in the way of every later promotion.
+
+The operator's word now guards more, since a wrongly promoted standby would have no flag. Three things narrow that:
+
+- A standby reads the archive's catalog again just before it opens. If it had begun to open and finds the seal lifted, it stays closed for good.
+- Opened without the archive, it can't look, so even the shards that it had opened from seals get the gap.
+- An old node that learns of the promotion after a release reports all time since the seal, and not only that since the promotion.
+
+## Wrong guesses
+
+- **"A sealed region has nothing to report."** Its logs go on, with ticks and changes of rosters, so a node that stopped just after the promotion would have flagged every shard. Its report now spares the shards that were opened from that seal.
+- **"Clients bring their events along."** A node is a client too, for its HTTP callers, and knew only its own address. In the first judged run the old nodes gave such events up 10 seconds after their stop, and could tell no shard. They now follow the promotion first.
+- **"No answer is incomplete"** was too strong for the test. A check for one node can't follow the switch, and an event that is a second short of too late doesn't outlast it. Their senders mark them, as in any outage.
+- **A released standby announced itself again** when someone tried to promote it, and so blocked the next standby's promotion.
+- **A region of the last release got no lease from an upgraded standby,** whose nodes refused all calls of an older release. That was older than this design. The manual says to upgrade the standby first, so the region then hung on its archive alone.
+
+## What remains
+
+- If seals are logged and don't reach the standby, as when it reads a stale copy of the archive, calls fail for the whole lease, where they failed for 5 seconds.
+- A second standby no longer keeps a sealed switch's gap open. It can be promoted only on a false word, and then reports its period as it would after a vouch.
+- The flag for unnamed attempts covers the whole shard, though the primary may have had a filter of their keys.
