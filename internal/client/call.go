@@ -131,6 +131,8 @@ func (c *Client) Start(call Call, release func() bool) {
 		failure = ErrClosed
 	case k.Lineage != c.view.Lineage() && !c.continues(k.Lineage):
 		failure = cmp.Or(failure, errRecovered)
+	case k.Lineage != c.view.Lineage() && k.Only != 0 && c.hasNewNodes():
+		failure = cmp.Or(failure, errNodeReplaced)
 	case savesAfter && k.ContextEnded:
 		failure = nil
 	}

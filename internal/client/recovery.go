@@ -23,6 +23,9 @@ func (c *Client) followRecoveries(old *View) {
 			c.continued = nil
 			c.abortAll(errRecovered)
 		}
+		if c.hasNewNodes() {
+			c.abortCallsForOneNode()
+		}
 		for i := range c.shards {
 			s := &c.shards[i]
 			s.primary, s.epoch, s.position, s.witness = 0, 0, 0, witness{}
@@ -38,6 +41,28 @@ func (c *Client) followRecoveries(old *View) {
 		if forked || n.removed {
 			c.dropAll(n, api.Errorf(api.CodeUnavailable, "%s was removed, or the cluster was recovered", n.name))
 		}
+	}
+}
+
+// errNodeReplaced ends a call for one node, whose ID names another in a promoted cluster.
+var errNodeReplaced = api.Errorf(api.CodeNotPrimary, "the call was for one node, whose cluster a standby has replaced")
+
+// hasNewNodes reports whether the calls that go on from an earlier lineage have come to a promoted cluster.
+func (c *Client) hasNewNodes() bool {
+	return c.continued != nil && c.continued.FoundingLineage() != c.view.FoundingLineage()
+}
+
+func (c *Client) abortCallsForOneNode() {
+	var calls []*call
+	for _, list := range [...]*callList{&c.calls.timed, &c.calls.untimed, &c.calls.saves} {
+		for k := list.head; k != nil; k = k.next {
+			if k.Only != 0 {
+				calls = append(calls, k)
+			}
+		}
+	}
+	for _, k := range calls {
+		c.abort(k, errNodeReplaced)
 	}
 }
 

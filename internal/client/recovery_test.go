@@ -36,6 +36,32 @@ func TestEventsFollowARecoveryOnlyIfItHasTheirSchema(t *testing.T) {
 	}
 }
 
+func TestACallForOneNodeDoesNotFollowAPromotion(t *testing.T) {
+	h := newHarness(t, 0)
+	var started, encoded, unpinned checkOutcome
+	newCheck := func(only shardmap.NodeID, outcome *checkOutcome) *Check {
+		question := api.Question{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}
+		return NewCheck(h.client.view, Options{Timeout: time.Second, Began: h.client.now, Only: only}, api.Check{Questions: []api.Question{question}}, nil, outcome)
+	}
+	h.start(newCheck(1, &started))
+	h.start(newCheck(0, &unpinned))
+	late := newCheck(1, &encoded)
+
+	promoted := *h.client.view.Map
+	promoted.Forks, promoted.Version = shardmap.Forks{{ID: 7, After: 1, Replaced: 1, Standby: true}}, 2
+	h.client.SetView(&View{Map: &promoted, Codec: h.client.view.Codec})
+	h.flush()
+	h.start(late)
+	for name, outcome := range map[string]checkOutcome{"started": started, "encoded": encoded} {
+		if outcome.err == nil || outcome.err.Code != api.CodeNotPrimary {
+			t.Errorf("a check that was %s before the promotion got %v", name, outcome.err)
+		}
+	}
+	if unpinned.err != nil {
+		t.Errorf("a check for any node got %v", unpinned.err)
+	}
+}
+
 // A recovery gives the nodes up in one map, and names the new holder of a shard that has no copy left in a later one.
 func TestACallSuggestsTheMapIfAllOfItsShardsNodesWereGivenUp(t *testing.T) {
 	h := newHarness(t, 0)
