@@ -7,15 +7,9 @@ Every answer was incomplete until a vouch, and every window that reached those m
 
 ## What it gains
 
-`TestAJudgedSealedSwitch` sends 500 calls a second through the Go client, a gateway and the nodes' HTTP interface, and judges the record as if both regions were one cluster.
-Each region has three nodes and six shards, and the archive is a directory. All ran on loopback on an Intel Xeon (family 6, model 207) that other work shared.
-"Before" is the same commit with the seal's trigger taken out.
+[Scenarios](../docs/scenarios.md#a-planned-switch) has the figures and their method. The row without a seal is the same commit with the seal's trigger taken out.
+A switch became about four times as short, but the gain is that nothing is flagged afterwards.
 
-| | runs | `lately promote`, s | writes refused, s | no check answered, s | afterwards |
-| --- | --- | --- | --- | --- | --- |
-FIGURES
-
-Writes are timed by a probe of every shard each 250 ms. Checks are the longest time between two answers on one route.
 What is left is polling: a segment every 500 ms, the follower every 500 ms, and a client's question to one of the standby's addresses every second. A killed node among those costs a further second.
 Shorter polls would load the archive and the standby all year for one second of a drill.
 
@@ -67,6 +61,7 @@ The operator's word now guards more, since a wrongly promoted standby would have
 - **"A sealed region has nothing to report."** Its logs go on, with ticks and changes of rosters, so a node that stopped just after the promotion would have flagged every shard. Its report now spares the shards that were opened from that seal.
 - **"Clients bring their events along."** A node is a client too, for its HTTP callers, and knew only its own address. In the first judged run the old nodes gave such events up 10 seconds after their stop, and could tell no shard. They now follow the promotion first.
 - **"No answer is incomplete"** was too strong for the test. A check for one node can't follow the switch, and an event that is a second short of too late doesn't outlast it. Their senders mark them, as in any outage.
+- **A call for one node followed the switch,** in 1 of 20 runs, and the promoted node with the same ID answered it. Such calls now end.
 - **A released standby announced itself again** when someone tried to promote it, and so blocked the next standby's promotion.
 - **A region of the last release got no lease from an upgraded standby,** whose nodes refused all calls of an older release. That was older than this design. The manual says to upgrade the standby first, so the region then hung on its archive alone.
 

@@ -179,7 +179,9 @@ func TestNoEventIsPendingBetweenASealAndItsLifting(t *testing.T) {
 		s.intercept(1, 0, replica.Append)
 		s.publishSeal(false)
 		s.tellOnly(s.n1)
-		s.until("the seal's entry", func() bool { return s.n1.view(0).Writes == replicaset.Sealed && s.state(s.n1).End.Index > s.state(s.n1).Commit })
+		s.until("the seal's entry", func() bool {
+			return s.n1.view(0).Writes == replicaset.Sealed && s.state(s.n1).End.Index > s.state(s.n1).Commit
+		})
 		s.publishSeal(true)
 		s.tellOnly(s.n1)
 		s.run(5 * time.Millisecond)
