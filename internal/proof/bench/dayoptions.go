@@ -22,10 +22,8 @@ const (
 	sliceNodes, sliceCoresPerNode = 24, 1
 	sliceClients, sliceConsumers  = 960, 32
 
-	// The load needs leastLoadCPUs beside the nodes. If it keeps ampleLoadCPUs, the nodes' routers get one CPU for every
-	// nodesPerRouterCPU. On a node's own CPUs, its router interrupts it 5,000 times a second.
+	// The load needs leastLoadCPUs beside the nodes, and leaves routers only what it has beyond ampleLoadCPUs.
 	leastLoadCPUs, ampleLoadCPUs = 6, 12
-	nodesPerRouterCPU            = 2
 )
 
 // badDayDefaults gives each zone as many load processes as the others. The node that joins has CPUs of its own.
@@ -58,7 +56,8 @@ func badDayDefaults(o *options, given func(string) bool) {
 	cpus, needed := probe.AllowedCPUs(), (o.Nodes+1)*coresPerNode
 	if !given("server-cpus") && !given("client-cpus") && needed > 0 && len(cpus) >= needed+leastLoadCPUs {
 		o.ServerCPUs = cpus[len(cpus)-needed:]
-		if routers := o.Nodes / nodesPerRouterCPU; !given("router-cpus") && len(cpus) >= needed+routers+ampleLoadCPUs {
+		// On a node's own CPUs, its router interrupts it 5,000 times a second. Two routers nearly fill one CPU.
+		if routers := min(len(cpus)-needed-ampleLoadCPUs, o.Nodes); !given("router-cpus") && 2*routers >= o.Nodes {
 			o.RouterCPUs = cpus[:routers]
 		}
 	}
