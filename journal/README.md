@@ -53,6 +53,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [A lease between regions](a-lease-between-regions.md) | What stops a replaced region that is cut off? |
 | [The archive as a witness](the-archive-as-a-witness.md) | Who notices nodes that were given up, or whose volumes went back? |
 | [Placing copies by bytes](placing-by-bytes.md) | How are unequal nodes kept equally full, and when does a rebuild wait? |
+| [A sealed switch](a-sealed-switch.md) | How does a planned move to a standby lose nothing, and leave no flag? |
 
 ## The engine and its files
 
@@ -105,7 +106,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [The fleet with many callers](fleet-with-many-callers.md) | What limits 960 clients on 96 machines, moves of copies, and a thousand machines? |
 | [A node's fixed costs](fixed-costs.md) | What does a node of a fleet pay for, however little it is asked? |
 | [The whole fleet on one machine](fleet-on-one-machine.md) | How much do 96 nodes and 960 clients hold on 32 cores, and what stops them there? |
-| [Small clusters at their capacity](small-clusters-at-their-capacity.md) | Three nodes hold over 44,000 checks a second, but at 60% of that a lost node fails up to 10% of checks |
+| [Small clusters at their capacity](small-clusters-at-their-capacity.md) | What do three nodes hold, and what does losing one cost them then? |
 | [Datagrams between machines](fleet-on-separate-machines.md) | How far are 96 nodes, and a thousand, from the bare packets of separate machines? |
 | [A node that shares its core](sharing-cores.md) | How many threads does a node run on a crowded machine, and when does it poll on a timer? |
 | [Cold memory](cold-memory.md) | What does a node spend around the engine, and how much could any applier save? |
@@ -569,7 +570,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A short check fails when a restarted node takes its shards back](bugs/a-check-fails-when-a-restarted-node-takes-over.md)
 - [A slow checkpoint keeps erased data for a day](bugs/a-slow-checkpoint-keeps-erased-data.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
+- [A snapshot from before a table was added made it complete](bugs/an-old-snapshot-completed-a-new-table.md)
 - [A snapshot from the time of a failed fsync is trusted](bugs/a-snapshot-from-a-failed-fsync-is-trusted.md)
+- [A snapshot that was cut short removed the rest of a table](bugs/a-cut-snapshot-removed-rows.md)
 - [A snapshot's rows count as new events if their op is c](bugs/a-snapshot-with-the-op-of-an-insert-counts.md)
 - [A snapshot's rows count if their mark is in a header](bugs/a-snapshots-mark-in-a-header-is-missed.md)
 - [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
@@ -606,6 +609,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A very slow node keeps its primaries, or gets them back every 5 seconds](bugs/a-very-slow-node-keeps-its-primaries.md)
 - [A vouch closes a restore's gap without a stream that is newer than the backup](bugs/a-vouch-closes-a-gap-without-a-newer-stream.md)
 - [A zone that fails during a move stops shards](bugs/a-zone-that-fails-during-a-move-stops-shards.md)
+- [Adding a table changed what `seen` counts](bugs/adding-a-table-changed-seen.md)
 - [After `remember_ids` was raised, an export with rounded times counted twice](bugs/raising-remember-ids-hides-rounded-times.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
@@ -693,6 +697,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Answers counted events that checks had rejected as too early](bugs/answers-counted-events-that-were-too-early.md)
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
 - [Answers stayed unsent when two clients' datagrams were mixed](bugs/interleaved-datagrams-strand-answers.md)
+- [Any change of the schema broke a running load, and a failed load was unflagged for a minute](bugs/a-schema-change-broke-a-load.md)
 - [Beside a crash, the resend of a check's event with a long string was `rejected` without `may_count`, and counted](bugs/a-resend-overtakes-a-checks-event.md)
 - [Beside a null parent, a column that moves to a shallower place is not noticed](bugs/a-column-moves-beside-a-null-parent.md)
 - [Buckets that replicated each other left two regions serving](bugs/replicas-of-an-archive-leave-two-regions.md)

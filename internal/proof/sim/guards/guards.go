@@ -12,7 +12,7 @@ type guard struct {
 
 const simulator = "proof/sim"
 
-var guards = slices.Concat(replicationGuards, requestPathGuards, tailGuards, erasureGuards, featureGuards, recoveryGuards, archiveGuards, dataFileGuards, onDiskGuards, clockGuards, gapGuards)
+var guards = slices.Concat(replicationGuards, requestPathGuards, tailGuards, erasureGuards, featureGuards, recoveryGuards, archiveGuards, dataFileGuards, onDiskGuards, clockGuards, gapGuards, sealGuards)
 
 var replicationGuards = []guard{
 	// Commit and fence.

@@ -1,0 +1,16 @@
+package main
+
+var sealGuards = []guard{
+	{"seal: a sealed shard takes no event", "engine", "engine/admit.go", "st.isSealed, ", ""},
+	{"seal: a sealed shard takes no other change", "engine", "engine/control.go", ", st.isSealed && !passesSeal(c.Kind)", ""},
+	{"seal: it binds a copy whose map lacks it", simulator, "engine/read.go", " || s.store.isSealed", ""},
+	{"seal: it outlives a restart", "engine", "engine/gaps.go", "st.seal.For != 0", "false"},
+	{"seal: it counts only for its own standby", "engine", "engine/follow.go", "st.isSealed && st.seal.For == sealedFor", "st.isSealed"},
+	{"seal: an old map neither sets nor lifts it", "engine", "engine/seal.go", "c.MapVersion <= st.seal.MapVersion", "false"},
+	{"seal: a primary is settled first", simulator, "replicaset/seal.go", "l.rescue.isSettled && ", ""},
+	{"seal: it follows a last round", simulator, "replicaset/seal.go", "h.closeAdmission(g)", "h.touch(g)"},
+	{"seal: it follows the primary's hints", simulator, "replicaset/seal.go", "append(hints, p.tail.overdueHints()...)", "hints[:0]"},
+	{"seal: it passes flags on", simulator, "replicaset/seal.go", "left > 0 {", "left < 0 && false {"},
+	{"seal: a promoted primary takes its flags", simulator, "replicaset/tailflags.go", ".with(h.sealsFlags(g), h.now.Mono)", ""},
+	{"seal: only a release lifts it", simulator, "replicaset/seal.go", " && !isUnreleased && h.shards.Version > s.logged.MapVersion", " && (!isUnreleased || true)"},
+}
