@@ -33,6 +33,7 @@ const (
 	avroSpelling                          // a key or a member may be in the cluster as Parquet spells it; it is read as Avro does
 	unreadableKey                         // it may be junk, or any entity's event; it is a dead letter
 	unavailableValue                      // the record has Debezium's placeholder for it; it is read as a null
+	skippedChange                         // it may change a table's row, and the mapping has no --changes; it is skipped
 )
 
 // valueOf returns the name and the source under which shards keep an ambiguity. They must never change.
@@ -52,6 +53,8 @@ func (p *plan) valueOf(a ambiguity) Value {
 		return Value{ambiguousPrefix + "time in " + p.slots[a.slot].verbatimName(), p.sourceOf(a.slot)}
 	case unavailableValue:
 		return Value{ambiguousPrefix + "placeholder in " + p.slots[a.slot].name, p.sourceOf(a.slot)}
+	case skippedChange:
+		return Value{Name: ambiguousPrefix + "change of a row"}
 	case unreadableKey:
 		return Value{Name: ambiguousPrefix + "key"}
 	default:
@@ -81,6 +84,8 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 		return p.slots[a.slot].verbatim && !p.slots[a.slot].zeroIsNull
 	case cutFraction, sendTimeInID, avroSpelling:
 		return p.slots[a.slot].verbatim || p.slots[a.slot].partConfirmed
+	case skippedChange:
+		return slices.Equal(p.Changes, []string{string(Insert)})
 	case unreadableKey:
 		return p.UnreadableIsJunk
 	case unavailableValue:
@@ -92,7 +97,7 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 
 // confirmed lists the ambiguities that the mapping settles.
 func (p *plan) confirmed() (values []Value) {
-	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}, {unreadableKey, noSlot}}
+	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}, {unreadableKey, noSlot}, {skippedChange, noSlot}}
 	for slot := range p.markValue() {
 		for _, kind := range []ambiguityKind{changedValue, implicitZero, cutFraction, sendTimeInID, avroSpelling, unavailableValue} {
 			all = append(all, ambiguity{kind, slot})
@@ -159,6 +164,9 @@ func (p *plan) explain(a raisedAmbiguity) string {
 	case a.kind == changedValue:
 		return fmt.Sprintf("an update keeps its ID, so it is no event, but it may change %s, which objects use. If each new value is an event, add %s to --id-from. "+
 			"If only the first value counts, give --ignore %s", p.slots[a.slot].name, argument(a.column), argument(earlierColumn(a.column)))
+	case a.kind == skippedChange:
+		return "an update, a delete or a snapshot's row is skipped, so a table may keep a stale row. If the table is to follow them, give --changes insert,update,delete, " +
+			"and load a snapshot with --replace. If only inserts count, give --changes insert"
 	case a.kind == unreadableKey:
 		return "a record or its key can't be read, or it lacks a key that the schema requires, so any entity may lack its event. Look for it in the dead-letter topic, or else in this log. If such records are no events, give --unreadable-is-junk"
 	case a.kind == unavailableValue:

@@ -34,8 +34,8 @@ var rowKinds = []Change{Insert, Update, Delete, Snapshot}
 type NoEventError struct {
 	Change  Change
 	keepsID bool
-	// InDoubt says that it is an update which may matter after all: it lacks a part of its ID, or changes a value that objects
-	// use. Decode has then returned the event too, and Lacks applies.
+	// InDoubt says that it may matter after all: it is an update that lacks a part of its ID, or changes a value that objects
+	// use, and Decode has returned the event too. Or a table may need it. Lacks then applies.
 	InDoubt bool
 }
 

@@ -19,6 +19,8 @@ type Decoder struct {
 	values    schema.Row
 	wasBuilt  bool // values has what could be read of the last record
 	isKeyless bool // the last record gave a KeylessError
+	// skippedRows has the tables that may need the last record, if that was skipped.
+	skippedRows []Lack
 }
 
 // NewDecoder checks the mapping against the schema.
@@ -43,7 +45,7 @@ func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
 // decode returns the record's event, which is valid for the schema. Its strings are parts of record, and its Fields
 // are appended to fields. After an error the event has the record's time, if that can be read.
 func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []api.Field) (api.Event, error) {
-	d.wasBuilt, d.isKeyless = false, false
+	d.wasBuilt, d.isKeyless, d.skippedRows = false, false, d.skippedRows[:0]
 	if err := d.json.read(record); err != nil {
 		return api.Event{}, err
 	}
@@ -53,7 +55,7 @@ func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []
 		}
 		return api.Event{}, err
 	} else if err != nil {
-		return api.Event{}, err
+		return api.Event{}, d.doubtSkip(err) // with no time, since the row's may be that of its insert
 	}
 	d.restoreFloats(marks)
 	d.restoreTimestamps(marks)

@@ -316,6 +316,9 @@ func (d *Decoder) findLacks() {
 
 // Lacks follows a Decode that gave a valid event or a KeylessError. The list is good until the next call.
 func (d *Decoder) Lacks() []Lack {
+	if len(d.skippedRows) > 0 {
+		return d.skippedRows
+	}
 	ofRequiredKeys := d.requiredKeyLacks()
 	d.findLacks()
 	lacks := slices.DeleteFunc(d.json.lacks, func(l Lack) bool { return l.isFurther })

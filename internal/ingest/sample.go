@@ -32,7 +32,14 @@ func NewSample(s *schema.Schema, m *Mapping) (*Sample, error) {
 // Add takes a record in, and reports whether it is an event. One that isn't is no evidence, unless it only lacks its keys.
 func (s *Sample) Add(record Record) bool {
 	walker, values := s.decoder.json, s.decoder.values
-	if walker.read(string(record.JSON)) != nil || walker.checkRecord(record.Headers) != nil {
+	if walker.read(string(record.JSON)) != nil {
+		return false
+	}
+	if err := walker.checkRecord(record.Headers); err != nil {
+		s.decoder.skippedRows = nil
+		if _ = s.decoder.doubtSkip(err); len(s.decoder.skippedRows) > 0 && s.survey.ambiguity == nil {
+			s.survey.ambiguity = errors.New(s.decoder.skippedRows[0].ambiguity)
+		}
 		return false
 	}
 	walker.schemaDoubts = record.doubts

@@ -282,6 +282,16 @@ entities: {card: {key: card_id, objects: {blocked: {table: {fields: [reason], de
 	eventually(t, "the rows", streamTimeout, func() bool { return s.rowOf("blocked", "c2") == "stolen" && s.rowOf("blocked", "c1") == "none" })
 }
 
+func TestASkippedChangeOfARowFlagsItsTable(t *testing.T) {
+	s := streamTo(startWithTables(t))
+	s.consume()
+	s.sendValues(`{"__op":"c","id":"b1","time":NOW,"type":"block","card_id":"c1","reason":"lost"}`)
+	eventually(t, "the row", streamTimeout, func() bool { return s.rowOf("blocked", "c1") == "lost" })
+	s.sendValues(`{"__op":"u","id":"b1","time":NOW,"type":"unblock","card_id":"c1"}`)
+	eventually(t, "the flag", streamTimeout, func() bool { return s.rowOf("blocked", "c1") == "lost?" })
+	s.want("c1", "spend", 0, true)
+}
+
 func TestTheLastReleaseNeverGetsATable(t *testing.T) {
 	withTables := writeFile(t, "tables.yaml", blocklistSchema)
 	old := startEmpty(t, released(t, devtest.LastRelease), dev.Options{})
