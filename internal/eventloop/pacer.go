@@ -3,7 +3,6 @@ package eventloop
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,9 +19,6 @@ const (
 	// Go makes any sleep last for shortestSleep.
 	shortestSleep = time.Millisecond
 )
-
-// isCollecting is set during CollectBesideLoops. Bulk work then sleeps, however long it has waited, since it would take the loops' threads.
-var isCollecting atomic.Bool
 
 // spareMeter tells whether the process has CPU time to spare.
 type spareMeter struct {
@@ -79,7 +75,7 @@ func (p *pacer) pause() {
 	piece := min(at.Sub(p.since), longestPiece)
 	p.since, p.unshared, p.unrested = at, p.unshared+piece, p.unrested+piece
 	givesWay := p.floor.Worked(piece)
-	if p.meter.isShort(at) && givesWay || isCollecting.Load() {
+	if p.meter.isShort(at) && givesWay {
 		p.unshared = 0
 		time.Sleep(shortestSleep)
 	} else {

@@ -28,18 +28,11 @@ func shareOfPacedWork(t *testing.T, owed float64, isShort bool) (share float64) 
 	return share
 }
 
-func TestBulkWorkSleepsDownToItsFloorOnAFullNodeAndBelowItInACollection(t *testing.T) {
-	defer isCollecting.Store(false)
+func TestBulkWorkSleepsDownToItsFloorOnAFullNode(t *testing.T) {
 	for _, c := range []struct {
-		isShort, isCollecting bool
-		owed, want            float64
-	}{
-		{false, false, flow.MoveShare, 1},
-		{true, false, flow.MoveShare, flow.MoveShare},
-		{true, false, flow.UpkeepShare, flow.UpkeepShare},
-		{false, true, flow.UpkeepShare, 1.0 / 11},
-	} {
-		isCollecting.Store(c.isCollecting)
+		isShort    bool
+		owed, want float64
+	}{{false, flow.MoveShare, 1}, {true, flow.MoveShare, flow.MoveShare}, {true, flow.UpkeepShare, flow.UpkeepShare}} {
 		if got := shareOfPacedWork(t, c.owed, c.isShort); got < c.want-0.01 || got > c.want+0.01 {
 			t.Errorf("%+v: the work got %.3f of the time", c, got)
 		}

@@ -85,8 +85,6 @@ func HasChecks() bool { return processHasChecks.Load() }
 // CollectBesideLoops collects garbage with one thread more than the loops have. Go would mark on every spare one, and leave a loop only
 // its equal share of a core.
 func CollectBesideLoops() {
-	isCollecting.Store(true)
-	defer isCollecting.Store(false)
 	reservedThreads.Lock()
 	defer reservedThreads.Unlock()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0)/2, 2))) // see threadsFor
