@@ -24,3 +24,13 @@ func TestAnIdleClientIsToldAtOnceThatANodeWasGivenUp(t *testing.T) {
 		t.Error("the server still has a session that has ended")
 	}
 }
+
+func TestAnIdleClientIsToldAtOnceOfANewSchema(t *testing.T) {
+	a := newAdmitting(t)
+	a.server.SetMap(&shardmap.Map{Version: 2})
+	a.server.SetMap(&shardmap.Map{Version: 3, SchemaChanged: 3})
+	a.server.SetMap(&shardmap.Map{Version: 4, SchemaChanged: 3})
+	if told := a.conn.replies; len(told) != 1 || told[0].Tag != wire.TagNodesChanged || told[0].Position != 3 {
+		t.Errorf("the client got %+v", told)
+	}
+}

@@ -3,6 +3,7 @@ package transport_test
 import (
 	"fmt"
 	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -111,6 +112,27 @@ func TestAClientAsksOtherConnectedNodesToConfirmItsSchema(t *testing.T) {
 				t.Errorf("the client asked %d times, and %d of them by HTTP", f.mapRequests, f.mapFetches)
 			}
 		})
+	})
+}
+
+func TestAClientThatWaitsForAShardsSchemaAsksSoonAtFirstAndThenSeldom(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f := startFake(t, fakeOptions{nodes: 3, shards: 3})
+		logIt := f.evolve(t, withIPs)
+		client := f.dial(t, transport.Config{})
+		var saving sync.WaitGroup
+		defer saving.Wait()
+		defer logIt()
+		saving.Go(func() { save(t, client, attempt("e1", "c1")) })
+		requestsIn := func(d time.Duration) (requests int) {
+			f.locked(func() { f.mapRequests = 0 })
+			time.Sleep(d)
+			f.locked(func() { requests = f.mapRequests })
+			return requests
+		}
+		if early, later := requestsIn(20*time.Millisecond), requestsIn(500*time.Millisecond); early < 3 || later > 21 {
+			t.Errorf("the client asked %d times in the first 20 ms, and %d times in the next 500", early, later)
+		}
 	})
 }
 
