@@ -37,9 +37,10 @@ Hosts send no segment over 1,500 bytes, or one drop would lose 64 KB. They use n
 | one process with six threads on the load's CPUs, by sender, ticks of 100 µs | 98.35; 99.30 | 0.7; 1.5 | 3.4; 3.4 | 0.98; 1.44 | 1.12; 1.38 |
 | one for each receiver, on that host's own CPUs, ticks of 200 µs | 96.37; 86.50 | 0.2; 2.6 | 3.4; 3.4 | 0.41; 1.28 | 0.46; 1.44 |
 | the same, with the nodes' routers on six CPUs apart | 98.69; 99.60 | 2.2; 0.2 | 3.4; 3.4 | 1.76; 0.44 | 1.28; 0.66 |
-| **on three CPUs apart, which leaves the load 15** | 99.885; 99.995 | 0.9; 0.02 | 3.3; 3.1 | 0.75; 0.39 | 0.78; 0.37 |
+| on three CPUs apart, which leaves the load 15 | 99.885; 99.995 | 0.9; 0.02 | 3.3; 3.1 | 0.75; 0.39 | 0.78; 0.37 |
 
 Stolen time differs between the cells, so only the second row's loss is sure: it was worst even with little stolen. The first layout is commit a2fd0161.
+The last was the default until checks took more packets. It is now the third ([why](#the-rig)).
 
 - **Wrong guess: a packet costs 4 µs.** By a fit of two runs it costs about 8 µs on that machine, with the receiver's stack and its wake-up, and a tick about 20 µs.
 - **Wrong guess: a node should receive on its own cores,** as it does with a network card. That would have freed the load's CPUs. But 5,000 ticks a second take a tenth of a core, in the midst of checks. The slice still has this layout on 32 CPUs, for lack of others.
@@ -97,6 +98,52 @@ Commit 552cce72 ran the same three seeds at the same load, two of them without `
 | `new-disk`, `cut`, `rolling-restart` | better in one run, worse in two | | | | | |
 
 The median check took 4.5 ms of the 8 allowed. [The tail](the-tail.md#what-it-costs) adds a trip between zones, and CPU, so the same load probably leaves less room for any trouble.
+
+## Tracing at the real size
+
+Each trouble was then worked on by itself, mostly on six nodes of one core at 8,000 checks a second, where most rows reached 97 to 99.8%. **That size hid what matters most at the real one.** A node of one core has one loop, and was 57% busy.
+A node of two cores has two loops, and is 68% busy with no trouble.
+
+[A patch](../experiments/tracing-bad-checks.patch) logs each bad check beside the nodes' long turns, collections and handovers. It ran twelve short days of commits b12f2f9c and c114712e on two Zen 3 machines, at 21,200 checks a second,
+with 10 or 20 events of history and troubles of a fifth to a half of their length. Each figure below is of one run, and the hosts stole 0 to 4 cores. So they show causes, and don't rank small gains.
+
+### The rig
+
+| the nodes' routers have | `none`: good %, cores stolen | `sale`: good %, cores stolen | routers late at p99.9 in the sale, ms | bare packets' p50, ms |
+| --- | --- | --- | --- | --- |
+| three CPUs | 77.4, 4.1 | 56.3, 1.7 | 5.6 | 2.3 |
+| **six** | 99.1, 0.3 | 87.8, 0.5 | 2.9 | 1.9 |
+
+Stolen time spoils that pair, and it was not repeated. The reason for the change is a sum: a check now takes about 14 packets, of which most go to nodes. At 8 µs a packet and 20 µs a tick, the sale needs nearly all of three CPUs.
+So each node's router now has a CPU where there are enough, and the load has 12, of which it uses 5 to 8. **The rig was at most a part of the limit:** with six CPUs and nothing stolen, the sale still had only 94.5 and 94.7% good.
+
+**A fresh virtual machine is slower than a used one.** Its host supplies each page at its first use. On both machines the first runs were the worst. On the second, a program wrote to 112 GiB after the third run:
+
+| bad checks | before | after |
+| --- | --- | --- |
+| `kill`, with nothing stolen in either | 4,600 | 1,900 |
+| `new-disk`, likewise | 53,000, of which 30,000 were flags that have since been narrowed | 12,700 |
+| `sale`, in two runs each; the first two had 0.1 and 0.3 cores stolen | 95,000; 44,000 | 14,000; 14,000 |
+
+The manual's runs therefore write to the memory first, for both releases. A node on a machine that has just booted should expect the first column.
+
+### What bad checks waited behind
+
+Nine tenths of the bad checks came in bursts of 20 ms or more, also with no trouble. So lost packets are no longer the cost.
+
+- **Wrong guess: a loop takes a huge page.** With no trouble, one node had a burst about every 1.06 s, which looked like its pool's growth. But timed, all such faults of over 2 ms took 11 ms in two runs, and small pages alone changed nothing: 94.7% against 94.5% in the sale.
+- **Wrong guess: a return costs its TLS handshakes.** Only the zone's return showed clients that sent late. A node's return cost 1,000 to 6,000 checks, and those waited for its *peers*, which send it their logs while they still bear its load.
+- **It is single turns of 5 to 100 ms,** mostly while the other loop goes on stepping the host. In `new-disk`, each of the peers spent 150 to 950 ms in such turns. A loop keeps the socket that it has claimed, so half of the node's clients wait with it.
+- **Those turns are not work.** Three Xeon nodes of two cores ran `kill` and `sale` at 10,600 checks a second, with 1 to 1.7 cores stolen. The table has the steps of their turns that took over 3 ms, by what had happened to the loop since its turn began.
+
+| the loop | steps | their time, s |
+| --- | --- | --- |
+| had moved to another thread, as after Go's preemption or a wait for a lock | 1,542 | 7.6 |
+| had been preempted by the kernel | 1,256 | 5.5 |
+| had slept | 357 | 1.6 |
+| had only run | 26 | 0.1 |
+
+A turn's time also counts what the host stole, and which thread took the core wasn't recorded. [An earlier study](long-turns.md) found the same causes at half that load, where they were rare.
 
 ## What is wrong with the yardstick
 
