@@ -101,7 +101,7 @@ func (h *Host) timeProbe(p *peer, f *Frame) {
 			r.roundTrip += min(h.now.Mono-r.probedAt-r.roundTrip, maxDelay) / 16
 		}
 		if r.add(min(delay, (h.now.Mono-r.lateAt)/lateShareOneIn)); delay > 0 {
-			r.lateAt = h.now.Mono
+			r.lateAt, r.watchedUntil = h.now.Mono, 0 // the first of many late peers stands out only until the others' replies come
 			h.watch(p, 0)
 		}
 		if delay > 0 && !r.isSlow && h.standsOut(p, maxDelay/recentProbes) {
