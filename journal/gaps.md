@@ -86,8 +86,11 @@ A mark that names its event is never ended by the streams' passing. It would hav
 
 A span of given-up events looks like one of dead letters, which no reading on can end. Consumers of rules 7 report theirs by another command, and say so in each command. The shard keeps the periods in which a span may be a dead letter's: those of folded marks, and all the time in which an older consumer ran.
 
+That missed [two marks of events that may count twice](bugs/streams-end-the-flag-of-a-doubled-event.md), which an independent tester found. Their periods are now kept too.
+
 ## Not done
 
+- An invalid record that reuses a saved event's ID for another event flags nothing, since it looks like one whose correction came first. A valid one is a conflict, and is flagged.
 - A correction doesn't end the flag of an unreadable key. Every shard has that flag, and only one sees the correction.
 - A repair still widens a gap to whole buckets, so a gap of minutes may need a day's export.
 - No shard can list the doubts that a repair leaves of single entities without walking all its notes. The status lists them only while they flag reads.

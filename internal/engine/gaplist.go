@@ -157,9 +157,13 @@ func (l *gapList) addMissing() {
 		}
 	}
 	join(codec.MissingSpan{Entity: 1, Period: m.unlistedIn})
+	var unbrought codec.Period // the streams have passed these events, and lack them
 	for _, mark := range m.marks {
-		join(mark.span())
+		if join(mark.span()); carryAll && mark.time < l.st.streamsPassed() {
+			unbrought = unbrought.Hull(mark.span().Period)
+		}
 	}
+	l.add(codec.Cause{Why: api.WhyEventUnsaved, Period: unbrought}, Gap{NeedsCure: true}, anyObject)
 	for _, span := range m.spans.MissingSpans {
 		join(span)
 	}

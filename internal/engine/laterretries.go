@@ -67,7 +67,7 @@ func (st *onceState) holdsOtherTry(o *object, u *update) bool {
 	entity, retried := st.lossKey(u.key), codec.Period{From: h.fedFrom, To: times.To}
 	if slices.ContainsFunc(st.revisions.removed, func(p removedPeriod) bool { return p.Overlaps(retried) && (p.entity == 0 || p.entity == entity) }) {
 		// That repair may have removed the retry, so the object gets the first try, and the entity is marked.
-		st.addMissingSpans(codec.MissingSpan{Entity: st.hasher.Sum64(u.key), Period: codec.Period{From: u.time, To: min(times.To, st.stamp+maxEarliness+1)}})
+		st.markPossibleRepeat(u.key, codec.Period{From: u.time, To: min(times.To, st.stamp+maxEarliness+1)})
 		return false
 	}
 	return true

@@ -43,7 +43,7 @@ func (s *streamRepeats) move(first, mirror uint64) {
 // doubtRepeat follows the saving of an update from the part of a mirror that the shard may have taken from the first topic.
 func (st *store) doubtRepeat(stream uint64, u *update) {
 	if u.time <= st.streamRepeats[stream].beforeMove && st.rules >= codec.RulesV6 {
-		st.addMissingSpans(codec.MissingSpan{Entity: st.hasher.Sum64(u.key), Period: codec.Period{From: u.time, To: u.time + 1}})
+		st.markPossibleRepeat(u.key, codec.Period{From: u.time, To: u.time + 1})
 	}
 }
 

@@ -13,13 +13,21 @@ import (
 type streamHealing struct {
 	// areAllThere is the operator's word that the shard has all streams. It lasts until one is retired, or the shard loses part of its log.
 	areAllThere bool
-	// kept has the periods in which a mark may be of a rejected record or of a single object, and no longer shows that. Reading on
-	// brings no such event.
+	// kept has the periods in which a mark may be of a rejected record, of a single object or of an event that counts twice, and
+	// doesn't show that. Reading on mends none of those.
 	kept codec.MissingSpans
 }
 
 func (m *missingEvents) keepFromStreams(p codec.Period) {
 	m.healing.kept.Add(codec.MissingSpan{Period: p})
+}
+
+// markPossibleRepeat marks an entity that may count an event of a period twice. Only a repair ends that.
+func (st *gapState) markPossibleRepeat(key []byte, p codec.Period) {
+	st.addMissingSpans(codec.MissingSpan{Entity: st.hasher.Sum64(key), Period: p})
+	if st.rules >= codec.RulesV7 {
+		st.missing.keepFromStreams(p)
+	}
 }
 
 // keepEarlierMarksFromStreams follows whatever may have marked rejected records as if they were given up: the earlier rules, or a consumer that knows only those.
@@ -46,7 +54,11 @@ func (m *missingEvents) mayStreamsEnd(span codec.MissingSpan, since int64) bool 
 	return span.From >= since && span.Object == codec.AllObjects && !m.healing.kept.Has(codec.AllEntities, codec.AllObjects, span.Period)
 }
 
-// healByStreams ends the marks that the streams have passed. An event that reaches its stream any later is late, and gets a mark of its own.
+// streamsPassed returns the time before which the streams have brought all events. One that reaches its stream any later is late, and gets
+// a mark of its own.
+func (st *onceState) streamsPassed() int64 { return st.provedReached() - maxLateness }
+
+// healByStreams ends the marks that the streams have passed.
 // Going through the spans takes long, so the caller asks for that only now and then.
 func (st *onceState) healByStreams(withSpans bool) {
 	m := &st.missing
@@ -54,7 +66,7 @@ func (st *onceState) healByStreams(withSpans bool) {
 	if !carryAll || !m.healing.areAllThere || len(m.silent) == 0 && !withSpans {
 		return
 	}
-	passed := st.provedReached() - maxLateness
+	passed := st.streamsPassed()
 	for i := range m.silent {
 		if mark := &m.silent[i]; mark.To <= passed {
 			mark.To = min(mark.To, since)

@@ -94,7 +94,7 @@ func TestStreamsThatCarryAllEventsEndTheMarksOfLostEvents(t *testing.T) {
 					r.must(command)
 				}
 				mark.make(r)
-				for _, step := range []int64{4 * minute, 3 * minute, 10 * second} {
+				for _, step := range []int64{5*minute - 10*second, 9 * second, 2 * minute, 10 * second} {
 					r.restart()
 					r.pass(step)
 					for _, s := range r.shard.Streams() {
@@ -102,7 +102,7 @@ func TestStreamsThatCarryAllEventsEndTheMarksOfLostEvents(t *testing.T) {
 							r.heartbeat(s.ID, !c.isOfRules6)
 						}
 					}
-					if step == 4*minute && r.shard.store.missing.isEmpty() {
+					if r.now < noon+5*minute && r.shard.store.missing.isEmpty() {
 						t.Fatal("the mark has ended while its events may still reach a stream")
 					}
 				}
@@ -111,6 +111,20 @@ func TestStreamsThatCarryAllEventsEndTheMarksOfLostEvents(t *testing.T) {
 					t.Errorf("the answer is %+v", got.Cause())
 				}
 			})
+		}
+	}
+}
+
+func TestAGivenUpEventThatTheStreamsHavePassedIsListedForARepair(t *testing.T) {
+	r := newestTallowmere(t)
+	r.openStream(codec.Stream{ID: 1, CarriesAll: true, Since: noon - hour})
+	r.must(codec.VouchForStreams(0))
+	r.giveUp(payment("lost", noon, "c1", "m1", 1))
+	for _, needsCure := range []bool{false, true} {
+		r.pass(4 * minute)
+		r.heartbeat(1, true)
+		if gaps := r.shard.Gaps(r.now); len(gaps) != 1 || gaps[0].NeedsCure != needsCure {
+			t.Errorf("after %d ms the shard lists %+v", r.now-noon, gaps)
 		}
 	}
 }

@@ -93,6 +93,26 @@ func TestAFillFlagsAFirstTryWhoseRetryARepairMayHaveRemoved(t *testing.T) {
 	c.wantUses(1)
 }
 
+func TestStreamsEndNoFlagOfAnEventThatMayCountTwice(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.settings.CarriesAll = true
+	s.catchUp()
+	s.vouch("payments")
+	file := onOneDevice(series("p", 1, 0, s.now))
+	s.live(file...)
+	s.evolve(cards(devices))
+	s.passAndCatchUp(3 * minute)
+	retried := s.now
+	s.cluster.retry(file)
+	s.passAndCatchUp(hour)
+	s.removeBy(codec.Period{From: retried, To: retried + minute}, nil)
+	s.must(s.cluster.fill(file, fillDevices))
+	for range 3 {
+		s.wantOf(api.Question{Entity: "device", Key: "d1", Object: "uses", Window: api.Day}, "1?")
+		s.passAndCatchUp(10 * second)
+	}
+}
+
 func TestAFillWithUniqueIDsRemembersThoseOfRecentEvents(t *testing.T) {
 	c, file := start(t), onOneDevice(series("p", 2, second, noon))
 	c.live(file...)

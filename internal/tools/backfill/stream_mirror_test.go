@@ -145,7 +145,9 @@ func TestOneFastClockNeitherPassesALaggingMirrorNorSpoilsAWholeOne(t *testing.T)
 
 func TestADuplicateWithALaterTimeIsFlaggedIfAMirrorBringsItAgain(t *testing.T) {
 	s := streamOfCards(t, codec.NewestRules)
-	s.settings.Mirror = true
+	s.settings.Mirror, s.settings.CarriesAll = true, true
+	s.catchUp()
+	s.vouch("payments")
 	for _, wait := range []int64{9 * minute, 8 * minute} {
 		s.appendRecord(0, jsonOf(payment{id: "p", time: s.now, card: "c1"}), s.now)
 		s.catchUp()
@@ -159,6 +161,10 @@ func TestADuplicateWithALaterTimeIsFlaggedIfAMirrorBringsItAgain(t *testing.T) {
 	s.catchUp()
 	s.want("c1", "n", day, "3?")
 	s.want("c1", "n", minute, 1)
+	for range 3 { // reading on takes no event out again
+		s.passAndCatchUp(4 * minute)
+		s.want("c1", "n", day, "3?")
+	}
 }
 
 func TestAnswersAreIncompleteWhileARunningMirrorMayLag(t *testing.T) {
