@@ -21,9 +21,12 @@ func (p *plan) isNeverCarried(field string) bool {
 // checkCarried returns an error if a readable value of the last record that was built contradicts Mapping.Carries.
 func (d *Decoder) checkCarried() error {
 	for _, a := range d.json.Carries {
-		id := d.json.schema.Field(a.Field).ID
-		switch value := d.values[id]; {
-		case a.Allows(value) || d.json.unreadable.has(d.json.slotOf(id)):
+		field := a.FieldIn(d.json.schema)
+		if field == nil {
+			continue
+		}
+		switch value := d.values[field.ID]; {
+		case a.Allows(value) || d.json.unreadable.has(d.json.slotOf(field.ID)):
 		case value.IsAbsent():
 			return NotCarriedError(fmt.Sprintf("%s: is missing, and the stream carries only %s", a.Field, a))
 		case a.IsAlwaysAbsent():

@@ -25,9 +25,6 @@ type Decoder struct {
 
 // NewDecoder checks the mapping against the schema.
 func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
-	if err := m.Carries.Check(s); err != nil {
-		return nil, fmt.Errorf("--carries: %w", err)
-	}
 	m = m.Merged()
 	p, err := newPlan(s, m, newEffects(m))
 	switch {

@@ -64,6 +64,14 @@ func (d Declaration) Check(s *Schema) error {
 	return nil
 }
 
+// FieldIn returns the field that the setting is about, or nil if a change of the schema has removed that. The setting then says nothing.
+func (a Allowed) FieldIn(s *Schema) *Field {
+	if field := s.Field(a.Field); field != nil && (field.Type == String || a.IsAlwaysAbsent()) {
+		return field
+	}
+	return nil
+}
+
 // IsAlwaysAbsent reports whether no event has the field.
 func (a Allowed) IsAlwaysAbsent() bool { return len(a.Values) == 1 && a.Values[0] == "" }
 
@@ -75,8 +83,8 @@ func (a Allowed) Allows(v api.Value) bool {
 // MayFeed reports whether an object may take some event that the declaration allows.
 func (d Declaration) MayFeed(s *Schema, e *Entity, o *Object) bool {
 	for _, a := range d {
-		field := s.Field(a.Field)
-		if field == nil || field.Type != String && !a.IsAlwaysAbsent() { // the schema has changed, so this rules nothing out
+		field := a.FieldIn(s)
+		if field == nil {
 			continue
 		}
 		isNeeded := o.Input == field.ID || slices.Contains(e.Key, field.ID)

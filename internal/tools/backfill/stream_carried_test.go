@@ -152,3 +152,17 @@ func TestAConsumerWithoutTheDeclarationCanDisproveIt(t *testing.T) {
 	s.pass(70 * second)
 	s.want("c1", "paid", day, "1?")
 }
+
+func TestADeclaredStreamGoesOnWhenTheSchemaDropsOneOfItsFields(t *testing.T) {
+	s := chargebacks(t)
+	const devices = "  device: {key: device, objects: {uses: {counter: {}, keep: 24h, bucket: 1s}}}\n"
+	s.evolve(strings.NewReplacer("device: string, ", "", devices, "").Replace(typedCards))
+	s.appendRecord(0, fmt.Sprintf(`{"id":"b2","time":%d,"type":"chargeback","card":"c1"}`, s.now), s.now)
+	s.catchUp()
+	s.want("c1", "backs", day, 2)
+	s.pass(70 * second)
+	s.want("c1", "backs", day, "2?")
+	if paid := s.ask(api.Question{Entity: "card", Key: "c1", Object: "paid", Window: api.Day}); !paid.Complete {
+		t.Errorf("the rest of the declaration no longer holds: %s", paid.Reason)
+	}
+}

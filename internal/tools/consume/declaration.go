@@ -18,8 +18,8 @@ import (
 // A stream may declare which events it carries, so that its lag and its unreadable records flag only the objects that take those. This
 // file tries a new declaration on the topic before any shard hears of it, and proposes one in a dry run.
 
-// checkDeclaration returns a *Stop if the stream can't have its declaration. One that the shards have already is not tried again, since a
-// stray record must not halt the stream.
+// checkDeclaration returns a *Stop if the stream can't have its declaration. One that the shards have already is not tried again, since
+// neither a stray record nor a change of the schema may halt the stream.
 func (s *session) checkDeclaration(ctx context.Context) error {
 	if len(s.Mapping.Carries) == 0 {
 		return nil
@@ -34,6 +34,9 @@ func (s *session) checkDeclaration(ctx context.Context) error {
 	stream := held.Named(s.Name)
 	if stream != nil && stream.Carries.Equal(s.Mapping.Carries) {
 		return nil
+	}
+	if err := s.Mapping.Carries.Check(s.shards.Codec().Schema()); err != nil {
+		return stop("--carries: %v", err)
 	}
 	if len(s.Mapping.Carries.FedObjects(s.shards.Codec().Schema())) == 0 {
 		return stop("--carries: no object of the schema takes such events")
