@@ -37,6 +37,11 @@ None of the rejected ones was built. The reasons are arithmetic.
 
 A test of the pause let a node die while three joined. One shard then passed through two copies in one zone: when a lost copy was replaced first, the pacer took any arriving node for it. That was so in every release. It now takes one that adds no conflict, if there is one.
 
+An independent tester found that [a waiting rebuild could wait for good](bugs/a-rebuild-waits-although-it-fits.md), that [a pause stopped a recovery](bugs/a-pause-stops-a-recovery.md), and that [an upgrade moved copies](bugs/an-upgrade-moves-copies-by-bytes.md).
+
+The same tester shook a settled fleet of six nodes and 96 shards 15 times, in the planner's test fleet, at each of 55, 70, 76 and 80% full. New planners moved nothing, and neither did shards whose sizes changed by up to 10% at random.
+Disks whose sizes changed by up to 8% each way, as if others shared them, moved nothing at 55 and 70%. At 76 and 80% they moved 75 and 107 copies, of 288. Those nodes were really crowded by turns, so that was left.
+
 ## What is left
 
 Copies bring work as well as bytes. A node with eight times the memory applies eight times the updates, whatever its cores.

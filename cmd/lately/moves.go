@@ -12,7 +12,8 @@ func newMovesCommand() *cobra.Command {
 		Use:   "moves pause|resume",
 		Short: "Pause or resume the moving and rebuilding of copies",
 		Long: `While moves are paused, no copy begins to move, and those of a dead node are not
-rebuilt. Moves that are under way finish. Failovers and handovers go on.`,
+rebuilt until you remove it, give it up or recover. Moves that are under way
+finish. Failovers and handovers go on.`,
 		ValidArgs: []string{"pause", "resume"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}

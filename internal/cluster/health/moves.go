@@ -10,7 +10,7 @@ import (
 // moveNotes says why copies that should move don't.
 func (s *Survey) moveNotes() (notes []string) {
 	if s.m.MovesPaused {
-		notes = append(notes, `Moves are paused, so no copy is rebuilt or moved until "lately moves resume".`)
+		notes = append(notes, `Moves are paused, so no copy is rebuilt or moved until "lately moves resume", except those of a lost node that you have removed.`)
 	}
 	for _, n := range s.m.Nodes {
 		if a := s.answers[n.ID]; a != nil && a.Remaining != nil {

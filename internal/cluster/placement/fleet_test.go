@@ -11,6 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
@@ -45,13 +46,17 @@ func inZones(zones int) func(int) (string, string) {
 }
 
 func newFleet(t *testing.T, nodes, shards int, place func(int) (string, string)) *fleet {
+	return newFleetOfRules(t, codec.NewestRules, nodes, shards, place)
+}
+
+func newFleetOfRules(t *testing.T, rules codec.Rules, nodes, shards int, place func(int) (string, string)) *fleet {
 	t.Parallel()
 	f := &fleet{t: t, place: place, state: catalog.New(), now: time.Unix(1e9, 0), down: map[shardmap.NodeID]time.Time{}}
 	s, err := schema.Parse(examples.Tallowmere)
 	if err != nil {
 		t.Fatal(err)
 	}
-	m := &shardmap.Map{Version: 1, Schema: s}
+	m := &shardmap.Map{Version: 1, Schema: s, Rules: rules}
 	for range nodes {
 		n := f.nextNode()
 		n.ID, n.State = shardmap.NodeID(f.joined), shardmap.Active

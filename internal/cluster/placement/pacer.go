@@ -91,7 +91,7 @@ func (p *pacer) next(id shardmap.ShardID, s shardmap.Shard) []shardmap.NodeID {
 	switch {
 	case !p.hasMajority(s):
 		return s.Want
-	case len(arriving) > 0 && p.m.MovesPaused:
+	case len(arriving) > 0 && p.m.MovesPaused && !slices.ContainsFunc(s.Want, p.isWrittenOff):
 		return s.Want
 	case len(arriving) > 0:
 		return p.move(id, s, leaving, arriving)
@@ -219,6 +219,13 @@ func (p *pacer) allUp(nodes []shardmap.NodeID) bool {
 func (p *pacer) lost(id shardmap.NodeID) bool {
 	n, _ := p.m.Node(id)
 	return n.State != shardmap.Active && !p.isUp(id)
+}
+
+// isWrittenOff reports whether an operator has given a lost node up. No pause holds its copies back, since a recovered shard takes no
+// writes without them.
+func (p *pacer) isWrittenOff(id shardmap.NodeID) bool {
+	n, _ := p.m.Node(id)
+	return p.lost(id) && (n.State == shardmap.Draining || n.IsGivenUp())
 }
 
 func (p *pacer) hasMajority(s shardmap.Shard) bool { return 2*p.votersUp(s) > len(s.Have) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // joinWait is how long the members must stay the same before a plan is made
@@ -34,10 +35,12 @@ type Planner struct {
 	outdated bool
 
 	members      []shardmap.Node // those of the target, or of the one to be made
+	rules        codec.Rules     // their change counts as one of the members, since bytes may then begin to count
 	membersSince time.Time
 	target       *Target
 	plannedOn    sizes
 	waiting      []WaitingRebuild
+	rebuilt      *Target // what the target would be if no rebuild waited
 	heats        []int
 	primaries    []shardmap.NodeID
 }
@@ -135,17 +138,22 @@ func (p *Planner) declareDead(m *shardmap.Map, silent map[shardmap.NodeID]time.D
 
 // updateTarget brings the target and its primaries up to date, and reports whether there is one.
 func (p *Planner) updateTarget(m *shardmap.Map, silent map[shardmap.NodeID]time.Duration, now time.Time) bool {
-	if !slices.Equal(p.members, m.Nodes) {
-		p.members, p.membersSince, p.target, p.heats = m.Nodes, now, nil, nil
+	if !slices.Equal(p.members, m.Nodes) || p.rules != m.Rules {
+		p.members, p.rules, p.membersSince, p.target, p.heats = m.Nodes, m.Rules, now, nil, nil
 		clear(p.closed)
+		for _, n := range m.Nodes {
+			if n.State == shardmap.Dead { // its last survey would keep its shards from ever looking smaller
+				delete(p.loads.nodes, n.ID)
+			}
+		}
 	}
 	z := p.loads.sizes(m)
-	if p.target == nil || p.outdated || z.outdate(p.plannedOn, m, p.target) {
+	if p.target == nil || p.outdated || z.outdate(p.plannedOn, m, p.target) || p.waiting != nil && z.outdate(p.plannedOn, m, p.rebuilt) {
 		if now.Sub(p.membersSince) < joinWait || p.awaitsFirstSurveys(m, z, silent, now) {
 			return false
 		}
-		target, waiting := planWithinRoom(m, z, p.pause, slices.Collect(maps.Keys(p.closed)))
-		p.target, p.waiting, p.plannedOn, p.heats, p.outdated = &target, waiting, z, nil, false
+		target, rebuilt, waiting := planWithinRoom(m, z, p.pause, slices.Collect(maps.Keys(p.closed)))
+		p.target, p.rebuilt, p.waiting, p.plannedOn, p.heats, p.outdated = &target, &rebuilt, waiting, z, nil, false
 	}
 	if heats := p.loads.heats(m); !slices.Equal(heats, p.heats) {
 		goal := m.Clone()

@@ -1,11 +1,13 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // replaceNode1 asks for all of its copies to go to a fourth node. A plan would give a small node none by choice.
@@ -15,7 +17,10 @@ func (f *fleet) replaceNode1() {
 }
 
 func (f *fleet) settledOn(node shardmap.NodeID) (shards int) {
-	f.settle()
+	copied := f.settle()
+	if held := f.state.Map().Held(node); copied != held {
+		f.t.Errorf("%d copies were made, and the node holds %d", copied, held)
+	}
 	return len(f.shardsOn(node))
 }
 
@@ -34,6 +39,20 @@ func TestANodeIsGivenOnlyTheCopiesThatFit(t *testing.T) {
 	f.survey(4)
 	if f.settle() == 0 {
 		t.Error("the node got no copies once it had room")
+	}
+}
+
+func TestANodeThatOnlyJoinsIsNotOverfilled(t *testing.T) {
+	for _, rules := range []codec.Rules{codec.RulesV6, codec.NewestRules} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
+			f := newFleetOfRules(t, rules, 3, 24, inZones(3))
+			f.budgets = budgetOfAll(3, 24)
+			f.budgets[4] = 9 * copyBytes / 2
+			f.growTo(4)
+			if held := f.settledOn(4); held != 3 {
+				t.Errorf("a node with room for 3 copies got %d", held)
+			}
+		})
 	}
 }
 
@@ -68,7 +87,8 @@ func TestMovesUnderWayCountAgainstANodesRoom(t *testing.T) {
 			f.apply(c)
 		}
 	}
-	if ordered := f.state.Map().Held(4) - 1; ordered != 2 { // beside the catalog's
+	isElsewhere := func(s shardmap.Shard) bool { return !s.Holds(4) }
+	if ordered := len(slices.DeleteFunc(slices.Clone(f.state.Map().Shards), isElsewhere)); ordered != 2 {
 		t.Errorf("%d copies were ordered for a node with room for 2", ordered)
 	}
 }

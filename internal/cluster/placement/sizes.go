@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // These are shares of a node's memory budget or of its disk, whichever is fuller.
@@ -18,7 +19,12 @@ const (
 	noticedShare = 0.1
 	// A plan is made again once a node that is over half full has become replanStep fuller or emptier, or its budget has changed by that share.
 	replanStep = 0.03
+	// reserveStartShare is where the reserve of all but a small budget begins.
+	reserveStartShare = 7.0 / 8
 )
+
+// roomOf gives the memory that shares are of. A small budget has a larger reserve, and so counts for less.
+func roomOf(budget int64) float64 { return float64(pressure.ReserveStart(budget)) / reserveStartShare }
 
 // footprint is bytes of memory and of disk.
 type footprint struct{ memory, disk float64 }
@@ -48,6 +54,9 @@ func equalSizes(nodes, shards int) sizes {
 
 // sizes reads the surveys. A node without one is taken to be as full as the rest, so that a plan neither fills nor empties it.
 func (l *loads) sizes(m *shardmap.Map) sizes {
+	if m.Rules < codec.RulesV7 { // the catalog may yet go to a node whose planner counts copies, and would undo the moves
+		return equalSizes(len(m.Nodes), len(m.Shards))
+	}
 	z := sizes{copies: make([]footprint, len(m.Shards)), rooms: make([]footprint, len(m.Nodes))}
 	held := map[shardmap.NodeID]float64{}
 	for i, s := range m.Shards {
@@ -64,8 +73,7 @@ func (l *loads) sizes(m *shardmap.Map) sizes {
 			z.guessed = append(z.guessed, n.ID)
 			continue
 		}
-		// A small budget has a larger reserve, and so counts for less.
-		z.rooms[i] = footprint{float64(pressure.ReserveStart(load.MemoryBudget)) * 8 / 7, float64(load.DiskFree)}
+		z.rooms[i] = footprint{roomOf(load.MemoryBudget), float64(load.DiskFree)}
 		if load.DiskFree == 0 {
 			z.rooms[i].disk = math.Inf(1)
 		}

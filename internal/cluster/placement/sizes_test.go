@@ -93,7 +93,7 @@ func TestARebuildThatWouldFillASurvivorWaitsForANewNode(t *testing.T) {
 	f.kill(1)
 	f.run(2 * grace)
 	work, _ := f.planner.Remaining(f.state.Map())
-	want := []WaitingRebuild{{Dead: 1, Fills: 4, Memory: 64 * copyBytes, Disk: 64 * copyBytes}}
+	want := []WaitingRebuild{{Dead: 1, Fills: 4, Memory: 64 * copyBytes * 7 / 6, Disk: 64 * copyBytes}}
 	if len(f.shardsOn(4)) != 48 || len(f.shardsOn(1)) != 48 || !slices.EqualFunc(work.Waiting, want, isAbout) || work.IsDone() {
 		t.Fatalf("the survivor has %d copies, and the planner says %+v", len(f.shardsOn(4)), work)
 	}
@@ -111,11 +111,7 @@ func TestAWaitingRebuildBeginsOnceDataHasExpired(t *testing.T) {
 	f.budgets = budgetOfAll(6, 90)
 	f.kill(1)
 	f.run(2 * grace)
-	f.sizes = map[shardmap.ShardID]int64{}
-	for id := range shardmap.ShardID(96) {
-		f.sizes[id] = copyBytes * 7 / 10
-	}
-	f.surveyAll()
+	f.resize(copyBytes * 7 / 10)
 	if copied := f.settle(); copied < 48 || len(f.shardsOn(1)) > 0 {
 		t.Errorf("%d copies were made, and the dead node keeps %d", copied, len(f.shardsOn(1)))
 	}
@@ -123,7 +119,6 @@ func TestAWaitingRebuildBeginsOnceDataHasExpired(t *testing.T) {
 
 func TestPausedMovesOutlastThePlannerAndResume(t *testing.T) {
 	f := newFleet(t, 6, 24, inZones(3))
-	f.apply(catalog.Command{Rules: 7})
 	f.apply(catalog.Command{PauseMoves: new(true)})
 	f.growTo(9)
 	f.kill(1)
@@ -135,4 +130,13 @@ func TestPausedMovesOutlastThePlannerAndResume(t *testing.T) {
 	if f.settle(); len(f.shardsOn(1)) > 0 || len(f.shardsOn(9)) == 0 {
 		t.Errorf("the dead node has %d copies, and a new one %d", len(f.shardsOn(1)), len(f.shardsOn(9)))
 	}
+}
+
+// resize gives every shard a size, which the living nodes report.
+func (f *fleet) resize(bytes int64) {
+	f.sizes = map[shardmap.ShardID]int64{}
+	for id := range f.state.Map().Shards {
+		f.sizes[shardmap.ShardID(id)] = bytes
+	}
+	f.surveyAll()
 }

@@ -42,7 +42,7 @@ type Map struct {
 	Seal Seal `json:"seal,omitzero"`
 	// ArchiveRetention needs RulesV7.
 	ArchiveRetention Retention `json:"archive_retention,omitzero"`
-	// MovesPaused keeps the planner from beginning to move or rebuild a copy. It needs RulesV7.
+	// MovesPaused keeps the planner from beginning to move or rebuild a copy, unless an operator has given its node up. It needs RulesV7.
 	MovesPaused bool `json:"moves_paused,omitempty"`
 	// Rules is the version of the rules by which every shard applies its log, or is about to. It rises once every
 	// node knows a later one, and is zero in a cluster that began with RulesV1 and still has it.

@@ -35,8 +35,10 @@ func Start(ctx context.Context, cluster *admin.Client, names []string) (_ *admin
 	if err != nil {
 		return nil, 0, err
 	}
-	holdsCopies := func(n shardmap.Node) bool { return slices.Contains(names, n.Name) && m.Held(n.ID) > 0 }
-	if m.MovesPaused && slices.ContainsFunc(m.Nodes, holdsCopies) {
+	wouldWait := func(n shardmap.Node) bool { // no pause holds back the copies of a dead node that is removed
+		return slices.Contains(names, n.Name) && n.State == shardmap.Active && m.Held(n.ID) > 0
+	}
+	if m.MovesPaused && slices.ContainsFunc(m.Nodes, wouldWait) {
 		return nil, 0, errors.New(`moves are paused; run "lately moves resume" first`)
 	}
 	staying, err := stayingAddrs(m, names)
