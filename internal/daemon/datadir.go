@@ -53,11 +53,8 @@ type unreported struct {
 	// MissedByRollback says that other nodes' snapshots may be older than this one's, so that they have missed more.
 	MissedByRollback bool                   `json:"missed_by_rollback,omitempty"`
 	Voided           []replicaset.VoidedLog `json:"voided,omitempty"`
-	// Uncompared may prove to be a loss, once the archive answers.
-	Uncompared map[shardmap.ShardID]resumption `json:"uncompared,omitempty"`
-	// Unwitnessed has each start after a reboot at which the node had a new location, or none. That may have been a mistake.
-	Unwitnessed map[shardmap.ShardID][]resumption `json:"unwitnessed,omitempty"`
-	// NewArchiveSince is the last such start that began an archive. What is older there has been mounted or copied since.
+	keptStarts
+	// NewArchiveSince is the last unwitnessed start that began an archive. What is older there has been mounted or copied since.
 	NewArchiveSince int64 `json:"new_archive_since,omitempty"`
 	// ArchivedAt is where the node has last found its cluster's archive.
 	ArchivedAt shardmap.ArchivePlace `json:"archived_at,omitzero"`

@@ -81,7 +81,7 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 		newerAt: make(chan string, 1), fence: newRulesFence(s.dir, s.log),
 	}
 	m.rollback, m.rolledBack = newRollbackCheck(heldShards(saved.Map, m.id), time.Now().UnixMilli()), make(chan int64, 1)
-	m.rollback.resume(saved.unreported)
+	m.rollback.resume(saved.keptStarts)
 	m.witness.newSince.Store(saved.NewArchiveSince)
 	m.peers = s.peers.Of(m.cluster).In(m.lineage)
 	m.latest.Store(saved.Map)

@@ -51,8 +51,10 @@ type checkedLog struct {
 	// firstNew is the first entry that was stamped after the node's start, and oldStamp the stamp of the last that wasn't.
 	firstNew, last archive.LogEnd
 	oldStamp       int64
-	// unwitnessed is as in unreported.
-	unwitnessed []resumption
+	// unwitnessed and confirmed are as in keptStarts.
+	unwitnessed, confirmed []resumption
+	// doubtsConfirmed says that the node's location is new to it, so that the one which confirmed those may have been a former archive.
+	doubtsConfirmed bool
 	// earlier is what an earlier process never got to compare, and agreed this process's first that an archive has agreed with.
 	earlier, agreed resumption
 }
@@ -64,13 +66,49 @@ type resumption struct {
 	OldStamp int64          `json:"old_stamp"`
 }
 
+// keptStarts are the resumptions that a directory keeps.
+type keptStarts struct {
+	// Uncompared may prove to be a loss, once the archive answers.
+	Uncompared map[shardmap.ShardID]resumption `json:"uncompared,omitempty"`
+	// Unwitnessed has each start after a reboot at which the node had a new location, or none. That may have been a mistake.
+	Unwitnessed map[shardmap.ShardID][]resumption `json:"unwitnessed,omitempty"`
+	// Confirmed has a few starts after a reboot with which the node's own location agreed. The cluster may have left that since a snapshot.
+	Confirmed map[shardmap.ShardID][]resumption `json:"confirmed,omitempty"`
+}
+
+func (k keptStarts) equal(other keptStarts) bool {
+	return maps.Equal(k.Uncompared, other.Uncompared) && maps.EqualFunc(k.Unwitnessed, other.Unwitnessed, slices.Equal) &&
+		maps.EqualFunc(k.Confirmed, other.Confirmed, slices.Equal)
+}
+
 func (l *checkedLog) earliest() resumption {
 	return cmp.Or(l.earlier, resumption{l.firstNew, l.oldStamp})
 }
 
 // kept gives the resumptions that outlast the stretch. Some may be zero.
 func (l *checkedLog) kept() []resumption {
-	return append([]resumption{l.earlier, l.agreed}, l.unwitnessed...)
+	kept := append([]resumption{l.earlier, l.agreed}, l.unwitnessed...)
+	if l.doubtsConfirmed {
+		kept = append(kept, l.confirmed...)
+	}
+	return kept
+}
+
+// maxConfirmed bounds a log's confirmed resumptions.
+const maxConfirmed = 4
+
+// confirm keeps the resumptions that follow the longest silences of the log. After a rollback, the silence spans all that was lost. After
+// one machine's reboot, it is only the time between two writes.
+func (l *checkedLog) confirm(r resumption, agreeing archive.LogEnd) {
+	if slices.ContainsFunc(l.confirmed, func(kept resumption) bool { return kept.First == r.First }) {
+		return
+	}
+	if agreeing.Stamp < r.First.Stamp { // a copy that starts from a checkpoint may have applied no old entry
+		r.OldStamp = max(r.OldStamp, agreeing.Stamp)
+	}
+	l.confirmed = append(l.confirmed, r)
+	slices.SortStableFunc(l.confirmed, func(a, b resumption) int { return cmp.Compare(b.First.Stamp-b.OldStamp, a.First.Stamp-a.OldStamp) })
+	l.confirmed = l.confirmed[:min(len(l.confirmed), maxConfirmed)]
 }
 
 // contradicts reports whether an archive that ends there has entries that the log had lost by this resumption.
@@ -81,7 +119,7 @@ func (r resumption) contradicts(end archive.LogEnd) bool {
 // forgetSetBack drops the resumptions after which an entry shows that the time was set back.
 func (l *checkedLog) forgetSetBack(entry archive.LogEnd) {
 	isVoid := func(r resumption) bool { return entry.Stamp < r.First.Stamp && entry.At.Compare(r.First.At) > 0 }
-	l.unwitnessed = slices.DeleteFunc(l.unwitnessed, isVoid)
+	l.unwitnessed, l.confirmed = slices.DeleteFunc(l.unwitnessed, isVoid), slices.DeleteFunc(l.confirmed, isVoid)
 	for _, r := range []*resumption{&l.earlier, &l.agreed} {
 		if isVoid(*r) {
 			*r = resumption{}
@@ -108,27 +146,31 @@ func newRollbackCheck(shards []shardmap.ShardID, startedAt int64) *rollbackCheck
 	return c
 }
 
-// resume takes what uncompared gave an earlier process. Call it before any concurrent use.
-func (c *rollbackCheck) resume(saved unreported) {
+// resume takes what starts gave an earlier process. Call it before any concurrent use.
+func (c *rollbackCheck) resume(saved keptStarts) {
 	for shard, log := range c.shards {
 		log.earlier, log.unwitnessed = saved.Uncompared[shard], slices.Clone(saved.Unwitnessed[shard])
+		log.confirmed = slices.Clone(saved.Confirmed[shard])
 	}
 }
 
-// uncompared gives the earliest resumption of each log that the archive has yet to agree with, and the unwitnessed ones.
-func (c *rollbackCheck) uncompared() (map[shardmap.ShardID]resumption, map[shardmap.ShardID][]resumption) {
+// starts gives what the directory is to keep.
+func (c *rollbackCheck) starts() keptStarts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	all, unwitnessed := map[shardmap.ShardID]resumption{}, map[shardmap.ShardID][]resumption{}
+	all := keptStarts{map[shardmap.ShardID]resumption{}, map[shardmap.ShardID][]resumption{}, map[shardmap.ShardID][]resumption{}}
 	for shard, log := range c.shards {
 		if first := log.earliest(); first.First.Stamp != 0 && (c.hold == nil || log.contradicts) {
-			all[shard] = first
+			all.Uncompared[shard] = first
 		}
 		if len(log.unwitnessed) > 0 {
-			unwitnessed[shard] = slices.Clone(log.unwitnessed)
+			all.Unwitnessed[shard] = slices.Clone(log.unwitnessed)
+		}
+		if len(log.confirmed) > 0 {
+			all.Confirmed[shard] = slices.Clone(log.confirmed)
 		}
 	}
-	return all, unwitnessed
+	return all
 }
 
 func (c *rollbackCheck) applied(shard shardmap.ShardID, entries []replica.Entry) {
@@ -191,12 +233,23 @@ func (c *rollbackCheck) compare(shard shardmap.ShardID) {
 		log.agreed = cmp.Or(log.agreed, resumption{log.firstNew, log.oldStamp})
 		log.settledAt.Store(max(latest, log.firstNew.Stamp))
 	}
-	if c.mayHaveGoneBack && (c.isElsewhere || end == archive.LogEnd{}) {
-		for _, r := range []resumption{log.earlier, log.agreed} {
-			if r.First.Stamp != 0 && !slices.Contains(log.unwitnessed, r) {
-				log.unwitnessed = append(log.unwitnessed, r)
-			}
+	for _, r := range []resumption{log.earlier, log.agreed} {
+		switch {
+		case !c.mayHaveGoneBack || r.First.Stamp == 0 || slices.Contains(log.unwitnessed, r):
+		case c.isElsewhere || end == archive.LogEnd{}:
+			log.unwitnessed = append(log.unwitnessed, r)
+		case log.agrees:
+			log.confirm(r, end)
 		}
+	}
+}
+
+// doubtConfirmed has this process compare the resumptions that another location has confirmed. Call it before setArchived.
+func (c *rollbackCheck) doubtConfirmed() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, log := range c.shards {
+		log.doubtsConfirmed = true
 	}
 }
 
@@ -224,7 +277,7 @@ func (c *rollbackCheck) forgetMoved(held []shardmap.ShardID) {
 	defer c.mu.Unlock()
 	for shard, log := range c.shards {
 		if log.contradicts && !slices.Contains(held, shard) && archive.IsInTheFuture(log.last.Stamp) {
-			log.firstNew, log.earlier, log.agreed, log.unwitnessed = archive.LogEnd{}, resumption{}, resumption{}, nil
+			log.firstNew, log.earlier, log.agreed, log.unwitnessed, log.confirmed = archive.LogEnd{}, resumption{}, resumption{}, nil, nil
 			c.compare(shard)
 		}
 	}
@@ -288,11 +341,11 @@ func (m *member) watchForRollback(ctx context.Context) {
 	every(ctx, readinessInterval, func() {
 		m.rollback.forgetMoved(heldShards(m.latest.Load(), m.id))
 		saved := m.dir.unreported()
-		uncompared, unwitnessed := m.rollback.uncompared()
-		place, newSince := m.archivedAt(saved.ArchivedAt, len(unwitnessed) > 0), m.witness.newSince.Load()
-		if place != saved.ArchivedAt || newSince != saved.NewArchiveSince || !maps.Equal(uncompared, saved.Uncompared) || !maps.EqualFunc(unwitnessed, saved.Unwitnessed, slices.Equal) {
+		starts := m.rollback.starts()
+		place, newSince := m.archivedAt(saved.ArchivedAt, len(starts.Unwitnessed) > 0), m.witness.newSince.Load()
+		if place != saved.ArchivedAt || newSince != saved.NewArchiveSince || !starts.equal(saved.keptStarts) {
 			_ = m.dir.changeUnreported(func(u *unreported) { // the next call tries again
-				u.Uncompared, u.Unwitnessed, u.NewArchiveSince, u.ArchivedAt = uncompared, unwitnessed, newSince, place
+				u.keptStarts, u.NewArchiveSince, u.ArchivedAt = starts, newSince, place
 			})
 		}
 		if intactUntil, rolledBack := m.rollback.verdict(m.node.Leads); rolledBack {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -91,9 +90,9 @@ type rollbackProcess struct {
 }
 
 func startRollbackProcess(at int64, last *rollbackProcess) *rollbackProcess {
-	var saved unreported
+	var saved keptStarts
 	if last != nil {
-		saved.Uncompared, saved.Unwitnessed = last.uncompared()
+		saved = last.starts()
 	}
 	p := &rollbackProcess{rollbackCheck: newRollbackCheck([]shardmap.ShardID{0}, at)}
 	if p.resume(saved); last == nil || len(saved.Uncompared) > 0 { // only the first start follows a reboot
@@ -136,7 +135,7 @@ func TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt(t *testing.T)
 			p.meet(10, 90)
 			p.apply(replica.Index(12+restarts), 200)
 			intactUntil, rolledBack := p.verdict(func(shardmap.ShardID) bool { return true })
-			if _, kept := p.uncompared(); !p.held || !rolledBack || intactUntil > 80 || len(kept[0]) != 1 && !p.isElsewhere {
+			if kept := p.starts().Unwitnessed; !p.held || !rolledBack || intactUntil > 80 || len(kept[0]) != 1 && !p.isElsewhere {
 				t.Errorf("after %d restarts on %s: held %v, rolled back %v, intact until %d, kept %v", restarts, name, p.held, rolledBack, intactUntil, kept)
 			}
 			if asOf, unmixed := p.beforeOwnHistory(p.startedAt), p.beforeOwnHistory(85); asOf != 100 || unmixed != 0 {
@@ -169,14 +168,32 @@ func TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater(t *testing.T) {
 }
 
 // The snapshot, and the location that it knows, both end with index 8. The cluster had then moved to an archive that ends with index 10.
-func TestKnownAFormerArchiveConfirmsASnapshotFromTheMove(t *testing.T) {
-	p := startRollbackProcess(100, nil)
-	p.meet(8, 80)
-	p.apply(8, 80, 101, 102, 103)
-	p = startRollbackProcess(200, p)
-	p.meet(10, 90)
-	p.apply(12, 201)
-	if bug := knownbug.Open(t, "a-former-archive-confirms-a-snapshot"); !p.held {
-		bug.Errorf("the node serves beside the archive that has what it lost")
+func TestAFormerArchiveHidesNoRollbackFromTheTrueOne(t *testing.T) {
+	for reboots := range int64(3 * maxConfirmed) {
+		for name, c := range map[string]struct {
+			index uint64
+			stamp int64
+			held  bool
+		}{"the true archive": {10, 90, true}, "a copy of the former": {10, 102, false}, "an early copy": {8, 80, false}, "a new one": {}} {
+			p := startRollbackProcess(100, nil)
+			p.meet(8, 80)
+			if p.apply(8, 80, 101, 102, 103); p.held {
+				t.Fatal("the node is held, though a healthy reboot has just these inputs")
+			}
+			for i := range reboots { // while the other nodes go on
+				p = startRollbackProcess(110+10*i, p)
+				p.suspectSnapshot(false)
+				p.meet(uint64(12+2*i), 109+10*i)
+				p.apply(replica.Index(13+2*i), 111+10*i)
+			}
+			p = startRollbackProcess(300, p)
+			p.doubtConfirmed()
+			p.meet(c.index, c.stamp)
+			p.apply(replica.Index(12+2*reboots), 301)
+			intactUntil, rolledBack := p.verdict(func(shardmap.ShardID) bool { return true })
+			if kept := p.starts().Confirmed[0]; p.held != c.held || rolledBack != c.held || c.held && intactUntil > 80 || len(kept) > maxConfirmed {
+				t.Errorf("%s, after %d reboots: held %v, rolled back %v, intact until %d, kept %v", name, reboots, p.held, rolledBack, intactUntil, kept)
+			}
+		}
 	}
 }

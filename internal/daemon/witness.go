@@ -42,6 +42,9 @@ func (m *member) compareWithArchive(ctx context.Context, isFounder bool) {
 	if mayHaveGoneBack && (m.config.Archive != nil || isElsewhere) {
 		m.rollback.suspectSnapshot(isElsewhere)
 	}
+	if isElsewhere {
+		m.rollback.doubtConfirmed()
+	}
 	if m.config.Archive == nil || m.opened.Restoring && !m.opened.FollowsArchive() {
 		m.rollback.setArchived(nil, m.node.HoldForHistory)
 		return

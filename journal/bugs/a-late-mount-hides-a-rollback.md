@@ -29,7 +29,7 @@ A plain restore of such a mixed location gave the snapshot's history. The node's
 | Wait after any restart, with a disk mark too | Built first. It stopped a move to a new volume at the old path, and such a node has nothing to hide. |
 | Keep the place in the catalog | Nodes may spell one location differently, and a starting node must decide before the catalog serves. |
 
-**Limits.** A restore can't tell that a location is mixed, so it needs that `--as-of`. A copy that stalls for seconds is written to before its rest arrives; the nodes still stop. [A former archive](a-former-archive-confirms-a-snapshot.md) can confirm a snapshot from the moment of a move.
+**Limits.** A restore can't tell that a location is mixed, so it needs that `--as-of`. A copy that stalls for seconds is written to before its rest arrives; the nodes still stop. [A former archive](a-former-archive-confirms-a-snapshot.md) can confirm a snapshot from the moment of a move, until the nodes get the true one.
 
 **Test.** `TestAnArchiveThatAppearsLateStopsVolumesThatWentBackAndKeepsItsHistory`, `TestWrongLocationsHideNoRollbackFromTheTrueArchive` and `TestANodeArchivesAgainOnceItsMissingArchiveIsBack` in `internal/proof/e2e`. `TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt` and `TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater` in `internal/daemon`.
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -195,15 +196,17 @@ func TestWrongLocationsHideNoRollbackFromTheTrueArchive(t *testing.T) {
 	for name, test := range map[string]struct {
 		wrong    []string
 		isCopied bool
+		former   string // the location at the time of the snapshot, if that isn't the true one
 	}{
 		"two empty ones":         {wrong: []string{"a", "b"}},
 		"none":                   {wrong: []string{""}},
 		"an early copy":          {wrong: []string{"early"}},
+		"the former one":         {wrong: []string{"former"}, former: "former"},
 		"one that gets the copy": {wrong: []string{"a"}, isCopied: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			dir, key, location := t.TempDir(), archiveKeyFile(t, "a"), "true"
+			dir, key, location := t.TempDir(), archiveKeyFile(t, "a"), cmp.Or(test.former, "true")
 			c := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte(attemptsOnly), NodeArgs: func(node int) []string {
 				if location == "" {
 					return nil
@@ -221,7 +224,9 @@ func TestWrongLocationsHideNoRollbackFromTheTrueArchive(t *testing.T) {
 			c.awaitArchive()
 			c.awaitArchivesPlace()
 			volume := stopAndCopyVolume()
-			copyArchive("early")
+			if location = "true"; test.former == "" {
+				copyArchive("early")
+			}
 			must(t, c.Restart(0))
 			c.awaitReady()
 			c.record(attemptOfC1("e2"))
