@@ -18,10 +18,11 @@ To refuse it is then to refuse healthy use. Someone who wrote none of the argume
 | Most wall clocks must agree. | Clocks that are wrong together look right. A minority is no such case, and [was a bug](bugs/two-wrong-clocks.md). |
 | A repair's added rows can hide missing ones. | A correction, which is what a repair is for. A file with fewer rows [is refused](bugs/a-repair-takes-a-short-file.md). |
 | A rename goes unnoticed if the field is `--absent`, is `--nullable` and stays as a null, or isn't needed from those records. | A record that rightly has no value, and has a harmless new column. Similar names caught some, and [flagged healthy streams](bugs/an-optional-field-flags-a-healthy-stream.md). `require` catches these. |
-| So does one that first writes both columns with unlike values, and then leaves the old one as a null, or unset in Protobuf without deprecating it. | An optional field beside [an unused column](bugs/an-export-with-an-optional-field-is-refused.md). |
+| So does one that first writes both columns with unlike values, and then leaves the old one as a null, or unset in Protobuf without deprecating it. | An optional field beside [an unused column](bugs/an-export-with-an-optional-field-is-refused.md), which has [the same bytes](bugs/a-value-moves-to-a-column-that-came-beside-it.md). |
 | An update counts as a new event if its connector unwraps it and adds no column or header. A changed primary key does if the export leaves out deletes. | An ordinary event, or an insert. |
 | A registry that silently leaves contexts out of its list can give another context's schema. | A registry with no other context. |
-| Unread records that an unclean election cuts, while no consumer runs and the topic's setting is off, are lost. | A clean change of leader: the brokers keep [no trace of them](bugs/an-unclean-election-cuts-unread-records.md). |
+| Unread records that an unclean election cuts, while no consumer runs and the topic's setting is off, are lost. | A clean change of leader: the brokers keep [no trace of them](bugs/an-unwatched-election-cuts-unread-records.md). |
+| Volumes that go back to the moment of a move to a new archive, and start with the former one, serve short answers until they get the true one. | [A reboot](bugs/a-former-archive-confirms-a-snapshot.md) of a cluster that never moved: the same volumes, flags and archive. |
 | Nodes that are cut off honour a revoked token, and an empty node that has reached no member honours the first admin token. | A cut with no revocation, through which reads must go on, and [a new cluster](bugs/revoked-tokens-return.md). The revocation names the nodes that it has missed. |
 | A writer can test a guess of an erased key. | An honest late event, which must be rejected. |
 

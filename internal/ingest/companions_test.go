@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
 func TestAColumnThatComesBesideAFieldIsNoNewNameOfIt(t *testing.T) {
@@ -65,12 +63,41 @@ func TestAColumnOfZerosAndOnesIsNoNewNameOfANumber(t *testing.T) {
 	}
 }
 
-func TestKnownAValueMovesToAColumnThatCameBesideIt(t *testing.T) {
-	const start = "e,1799100000000,"
-	file := "id,time,card,card_token,type,status,amount\n" + start + "c1,tok_a,payment,ok,5\n" + start + ",tok_a,payment,ok,5\n"
-	o := loadFor(t, parseSchema(t, []byte(lacksSchema+"  all: {key: type, objects: {n: {counter: {}, keep: 1d, bucket: 1h}}}\n")), file, flags(t, "--absent", "note"))
-	if bug := knownbug.Open(t, "a-value-moves-to-a-column-that-came-beside-it"); o.err == nil {
-		bug.Errorf("the second payment is read as having no card")
+// Each way in which a producer may move a field gives the very bytes of a healthy export, which must be read. So no rule can refuse one
+// of them: see journal/bugs/a-value-moves-to-a-column-that-came-beside-it.md.
+func TestAValueThatMovesToAColumnBesideItLooksLikeAHealthyExport(t *testing.T) {
+	const header, payments = "id,time,card,ref,type,status,amount\n", 100
+	row := func(n int, card, ref string) string {
+		return fmt.Sprintf("e%d,1799100000000,%s,%s,payment,ok,5\n", n, card, ref)
+	}
+	// A producer writes each card with its token. Where it has been changed, it writes only the token.
+	moving := func(n int, isChanged bool) string {
+		if card := fmt.Sprint("c", n%10); !isChanged {
+			return row(n, card, "r"+card)
+		}
+		return row(n, "", fmt.Sprint("rc", n%10))
+	}
+	// A shop writes each customer's reference, which nothing counts, and the card unless the customer pays in another way.
+	healthy := func(n int, paysByTransfer bool) string {
+		customer := struct{ card, reference string }{fmt.Sprint("c", n%10), fmt.Sprint("rc", n%10)}
+		if paysByTransfer {
+			customer.card = ""
+		}
+		return row(n, customer.card, customer.reference)
+	}
+	s := parseSchema(t, []byte(lacksSchema+"  all: {key: type, objects: {n: {counter: {}, keep: 1d, bucket: 1h}}}\n"))
+	for name, isChosen := range map[string]func(n int) bool{
+		"a switch, or an export that is sorted by the way of paying": func(n int) bool { return n >= payments/2 },
+		"one changed server of three, or a third of transfers":       func(n int) bool { return n%3 == 0 },
+		"a gradual rollout, or transfers that catch on":              func(n int) bool { return n*37%payments < n },
+	} {
+		moved, sound := header, header
+		for n := range payments {
+			moved, sound = moved+moving(n, isChosen(n)), sound+healthy(n, isChosen(n))
+		}
+		if err := loadFor(t, s, sound, flags(t, "--absent", "note")).err; err != nil || moved != sound {
+			t.Errorf("%s: the healthy export gets %v, and equals the other: %v", name, err, moved == sound)
+		}
 	}
 }
 

@@ -2,12 +2,14 @@ package backfill
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // wantOrFlag reports a complete answer about the last day that isn't the true one.
@@ -36,15 +38,34 @@ func TestAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead(t *testing.T) {
 	}
 }
 
-func TestKnownAnUnwatchedElectionCutsUnreadRecords(t *testing.T) {
-	s := steadyStream(t, 1000)
-	s.appendPayments(0, 10)
-	s.catchUp()
-	s.appendPayments(0, 20)
-	s.truncateAt(&s.logs[0], 10)
-	s.catchUp()
-	bug := knownbug.Open(t, "an-unwatched-election-cuts-unread-records")
-	if got := s.ask(api.Question{Entity: "card", Key: "c1", Object: "count", Window: 5 * time.Hour}); got.Complete && got.Value != 30 {
-		bug.Errorf("the count is %d of 30, and complete", got.Value)
+// The stream's brokers and shards end up the same whether the election was clean or not, and the clean one must not be flagged: see
+// journal/bugs/an-unwatched-election-cuts-unread-records.md.
+func TestAnUnwatchedElectionThatCutsUnreadRecordsLooksLikeACleanOne(t *testing.T) {
+	type visible struct {
+		topic  []consume.Extent
+		logs   [2]partitionLog
+		shards [][]codec.Stream
+	}
+	var seen []visible
+	for _, cut := range []int{0, 20} {
+		s := steadyStream(t, 1000)
+		s.appendPayments(0, 10)
+		s.catchUp()
+		s.appendPayments(0, cut)
+		s.truncateAt(&s.logs[0], 10)
+		topic, err := s.describe(t.Context())
+		s.must(err)
+		v := visible{topic: topic.Partitions, logs: s.logs}
+		for _, copies := range s.copies {
+			v.shards = append(v.shards, copies[0].Streams())
+		}
+		seen = append(seen, v)
+		s.catchUp()
+		if cut == 0 {
+			s.want("c1", "count", 5*hour, 10)
+		}
+	}
+	if !reflect.DeepEqual(seen[0], seen[1]) {
+		t.Errorf("a consumer could tell\n%+v from\n%+v", seen[1], seen[0])
 	}
 }
