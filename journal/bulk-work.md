@@ -1,7 +1,7 @@
 # Bulk work gets the time that checks leave
 
 **Decision.** All long work that no check waits for runs in pieces of about 100 µs, and calls `sched_yield` after each. That replaces the limit of half a core, and its slowdown by the loops' busy time.
-Imports and backlogs are applied that way too, outside the event loops. Clients ask for the map on a connection that is open. [The architecture](../docs/internals/architecture.md#bulk-work) has the rule.
+While a node with checks uses over 75% of its cores, that work [sleeps instead](#nodes-of-two-cores), down to its floor. Imports and backlogs are applied that way too, outside the event loops. Clients ask for the map on a connection that is open. [The architecture](../docs/internals/architecture.md#bulk-work) has the rule.
 
 ## The problem
 
@@ -48,7 +48,7 @@ The second, third and fourth rows were run once on a busy core, and the others t
 - **The slice of 500 µs** lies between the two uses: it halves the wait behind what can't pause, and costs yielding little.
 - **The number of threads matters more than the slice,** which is why a collection gets only one.
 
-Yields don't keep a process within a CPU quota, so bulk work also sleeps while the process's own CPU clock is over 95% of its cores. That clock counts handshakes and collections too, which the loops' busy time didn't.
+Yields don't keep a process within a CPU quota, so bulk work also sleeps while the process's own CPU clock is over 95% of its cores, or 75% beside checks. That clock counts handshakes and collections too, which the loops' busy time didn't.
 On a core that is always full, a yield loses a whole slice, which would leave bulk work 3%. So it stops yielding once it is 25 ms behind its share.
 
 **An import's entry stays whole.** Smaller chunks would have needed no new goroutine. But a shard takes one chunk in each commit, so an import of a few large shards would have been four times slower, by calculation.
@@ -90,7 +90,7 @@ that a shard has saved since the schema changed would spare nearly all of those 
 
 ## At the real size
 
-These are three runs of each commit in turn, on 32 cores of an AMD EPYC, with six nodes of two cores and 21,200 checks a second:
+This was before the changes of the next section. These are three runs of each commit in turn, on 32 cores of an AMD EPYC, with six nodes of two cores and 21,200 checks a second:
 
     lately bench --scenario bad-day --trouble growth,new-disk,new-feature --seed 1 --duration 4s --warmup 4s --ramp 2s --history 20
 
@@ -105,11 +105,65 @@ The later commit also has other work on loss, elections and handovers, so not al
 
 **The target of 99.9% is missed in all three,** and `new-disk` and `new-feature` do worse than on the small day, where they had 96.2 and 98.5%. `freeze` and `kill` had 99.6 and 99.4% there, and weren't run at this size.
 
+## Nodes of two cores
+
+**Method.** Three nodes of two cores, on the same Xeon and with the same tracing, had 100,000 accounts, 20 to 50 events of history for each, and 10,000 to 13,000 checks a second. Their clients had three cores, which were 55 to 85% busy.
+At 10,000, `new-disk` had 95.8% good. At 12,000, where a node uses 1.3 cores as at the real size, it had 83.7%. Every figure is of one run, and `none` varied from 97.4 to 100%.
+
+**The senders were simply full.** The node that was being rebuilt was 60% busy and held up nobody. Its two peers had its primaries and were 70% busy, with hardly a bad check. Sending took them to 85%, and a quarter of the checks were bad for that time.
+Only a third of what they added could yield, which was reading and sending the copies. The rest came with each copy: a TLS handshake, its log since the checkpoint, and freeing files. So a yield protects a check from a piece of work, but not from the queue that forms on cores with no idle time.
+
+Two things made it worse:
+
+- **The sleep didn't limit anything.** It was 1 ms after 0.5 ms of work, so each of four transfers kept a third of a core. A lower limit left the work that was done unchanged.
+- **All four fetches went to one sender at a time,** because a node took its shards in order, and after a failover one node leads a whole range.
+
+So bulk work now sleeps after *each* piece while the node is short, a node with checks is short from 75%, which also slows the logs that it sends, and fetches prefer the senders that have the fewest.
+
+| `new-disk` at 12,000 checks a second | bad checks while copies moved, apart from collections | that took, s | bad in the two collections | the row's good, % | its length, s |
+| --- | --- | --- | --- | --- | --- |
+| a limit of 95%, with fetches in order | 756 | 1.5 | 665; 329 | 92.2 | 3 |
+| **a limit of 75%, with fetches spread** | 297 | 2.8 | 599; 564 | 95.1 | 4 |
+| that, with a floor of 4% for each transfer in place of 10 | 134 | 2.5 | 193; 25 | 98.1 | 4 |
+
+All three slept after each piece. The limit and the spreading weren't timed apart. The lower floor didn't lengthen the copying, so it can't have been what held it back, and the last two rows are likely two draws of one design. The floor stays.
+**The trouble is longer, and its bad checks are fewer in all.** The row also has the failover, which cost 400 to 600 checks.
+
+**`new-feature` showed no gain.** It had 98.4% good in 17 s before these changes, and 97.4% in 21 s after them. The host stole 0.6 and 1.2 cores, and `none` had 99.97 and 98.8%, so the pair can't show a small loss either.
+The fill's sending took 2.7 and 3.9 s, with 410 and 830 bad checks. Most of the row's bad checks were elsewhere: 900 to 1,200 for each of its two schema changes, when the clients' cores were full too, and 600 to 700 in collections.
+
+**Wrong guesses.**
+
+| guess | trial | result |
+| --- | --- | --- |
+| A thread that yields keeps its core looking busy, so it should sleep while no core is free of loops. | [That rule](../experiments/sleeping-beside-busy-loops.patch) and yielding took turns every 230 ms. | No gain: 2,550 bad checks against 2,184 beside copies, and 785 against 230 beside a fill. One core did idle beside a crowded one for up to 6 ms, but seldom. |
+| A load's huge pages hold a core. | Samples in page faults. | Three stretches of 2 ms or more in a whole rebuild, on the node that had no checks. |
+| Bulk bytes fill a link. | The router's own lateness. | Its p99.9 stayed under 1.2 ms. |
+| Bulk work takes the loops' threads during a collection. | It slept after each piece during one, in commit 9b11d6ba. | A collection still cost 25 to 665 checks, where it had cost 30 to 500. The limit of 75% should have much the same effect, so this was taken out again. |
+
+**A collection is now the largest cost.** At 13,000 checks a second with no trouble, each node was made to collect every 0.9 s, with the threads varied in turn. Each row is the mean of 20 or 21 collections, and the same time without one had 17 bad checks, nearly all from one stall.
+
+| Go's threads during a collection | it took, ms | bad checks |
+| --- | --- | --- |
+| 2 | 28 | 98 |
+| **3, as it is** | 21 | 100 |
+| 4, which gives it one dedicated marker | 19 | 78 |
+| 6, as Go would | 18 | 139 |
+
+Single collections ranged from 0 to 372, so the first three can't be told apart. Marking takes about 10 ms of CPU, and on cores that are two thirds busy that alone makes a queue which outlasts it.
+Collections that came by themselves, with 96 MiB to sweep, took 25 to 65 ms and mostly cost 200 to 700 checks. More room for garbage would make them rarer, but lengthen that sweep, which `runtime.GC` runs at full speed. We didn't try it.
+A node makes about 2.4 MB of garbage a second at a low load, and no source has over a fifth of it. During `growth`, two of the nodes collected every 8 to 12 s.
+
+**A schema change could still set off handshakes.** A node that leads nothing can't confirm a schema, and a client that asked one then fetched the map by HTTP. One change had 88 such fetches and 1,320 bad checks, where the next had none and 555.
+A client now asks up to five times on open connections first.
+
+**`growth` wasn't measured.** It needs two more cores than we had, so the new node shared one with the router, and the host stole 1.7 cores in the only run.
+That run did show about 400 fetches by HTTP in the join's first 7 s. Half of their CPU was the watch for a recovery, which takes a preferred primary that doesn't lead yet for a lost one.
+
 ## What is left
 
-- **Nodes of two cores weren't traced.** They use 1.35 cores with no trouble. One guess is that a thread which yields still makes its core look busy, so that the kernel puts both loops on the other. Bulk work should then
-  sleep while the loops have no free core. Another is the huge page that a load faults in, which holds a core for up to 5 ms.
+- **Collections,** as above. They need less garbage or a smaller live heap, since no setting of threads helps.
 - **A schema change still costs about 70 ms of all checks.** The floor of this design is a commit and two round trips. To go lower, a shard must take both versions for a moment, and flag the new object for that time.
-- **A collection on one core** marks for 15 ms, and the kernel gives the marker half of the core while the write barrier slows the loop. That costs 60 to 110 checks at 6,000 a second. With two cores the loops keep two thirds of each, by calculation.
-- **Each transfer opens a connection,** whose handshake can't pause. That matters only for small shards.
+- **A collection on one core** marks for 15 ms, and the kernel gives the marker half of the core while the write barrier slows the loop. That costs 60 to 110 checks at 6,000 a second.
+- **Each transfer opens a connection,** whose handshake can't pause. With shards of about 1 MB, that costs a sender almost as much as sending does.
 - **A transfer that commits wait for still takes as long as the state is large.** To resume writes in constant time, a lagging secondary would have to acknowledge new entries before it has the old ones, which changes the rules of elections.
