@@ -40,15 +40,39 @@ So flagging only the refused keys would be too narrow for a lasting overload. Th
 **Names without room.** Beyond 300,000 names, a node flagged the whole shard for 41 s, and no withdrawal could end that. It now sums the hashes of those names, subtracts those of unknown names that are withdrawn, and ends the flag at zero.
 A repeated or stray name leaves a rest, and so the old wait. We found this by reading, and don't know whether it caused the flags that outlasted [a fleet's overload](where-the-time-goes.md).
 
-**Tardy answers.** They slow the writes that yield, to spare ordinary checks. After a flood, that kept every answer flagged for longer in order to make it quicker. A flagged answer no longer counts. We did not measure this alone.
+**Tardy answers.** They slow the writes that yield, to spare ordinary checks. By reasoning, after a flood that keeps every answer flagged for longer in order to make it quicker. A flagged answer no longer counts. We did not measure this alone.
 
 ## A flood of ordinary checks
 
-FLOOD
+The aim was 90% of the capacity in each second after the first, at four times the capacity for 10 s, and all normal 2 s later. **It is missed.** We took each capacity from a few short runs or an earlier estimate, and made no search.
+
+| `lately bench` | answered in the flood | afterwards |
+| --- | --- | --- |
+| Go clients, 36,000 checks a second, where we took 9,000 for the capacity | about 10,000 a second, nearly all flagged; 6,000 more were sent and timed out | 90% failed or flagged in the first second, 2 to 3% in the next two, then none |
+| a gateway of one core, whose nodes shared another; 20,000 a second for 5 s, where about 5,000 can be answered | 980 a second; 790 at 0f202fb8 | 2 to 5% failed in the first two seconds |
+
+No judged answer was wrong. An earlier run of the first row, before this page's changes, had its answers flagged until it ended 6 s after the flood. Its host stole 1.5 cores and its load was late, so it shows little.
+The gateway was full, and the handler of checks took about a tenth of its profile. The rest went mostly to sockets, refusals and events. We changed nothing there.
+
+**Many checks that are sent time out.** The limit follows the wait in a node's sockets, but an answer also waits for turns at a full secondary. [A patch](../experiments/cutting-by-narrow-answers.patch) takes the node for queued as well while many answers need half of their timeout.
+Its variants took turns every 2 s in one flood of 36,000 checks a second, with 192 shards. Each cell is the mean of six seconds, scaled up from one of four load processes.
+
+| the node counts as queued if these answers need half of their timeout | answered a second | timed out | p99 of the answered, ms |
+| --- | --- | --- | --- |
+| never, as today | 13,800 | 3,700 | 10 to 17 |
+| over a quarter | 14,900 | 550 | 9 to 10 |
+| over a twentieth | 15,300 | 140 | 8 to 10 |
+
+It looks like a clear gain, and is not in the product only because it was not tried between far zones or on the bad day, where it could prolong a cut. That flood also had 108 handovers, some of them the cluster's first placement. We did not trace them.
 
 **Its flags are true, and narrower names would hardly help.** The nodes can't both answer their capacity and save four times as many events, so attempts wait in the clients.
 Merchants are drawn by Zipf's law. By calculation, once 100,000 attempts wait, about three quarters of all checks have a merchant with one of them, among 2 million. Names for single keys would spare the answers about cards, and few whole checks, for six messages an update.
 The backlog also bounds the recovery: 64,000 checks a second for 10 s left flags for 3.8 s, in which the nodes used 2.6 of their 3 cores.
+
+## A bot
+
+A real bot sent 20,000 checks a second on one card, device and account for 5 s, beside 6,000 others. No event was given up, and no call took 20 ms more than its timeout. In its first second, 2 to 3% of the others failed or were flagged, before and after these changes.
+In the other four, none did before. Afterwards 0.7% did, all in one second that had many retries, in a run from which the host stole 0.4 cores. So the aim of 0.1% is missed at the start, and not shown for the rest.
 
 ## Firewalls
 
