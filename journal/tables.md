@@ -67,3 +67,12 @@ A first load stays under the aim of a million a second. In its profile, placing 
 - A file that was cut short at the end of a line is [refused](bugs/a-cut-snapshot-removed-rows.md) only if it has lost over a tenth of its rows.
 - Kafka's tombstones are skipped, since they have no ID and no time of their own.
 - A snapshot that is later than an erasure brings the key back, as a later event does.
+
+## An independent try
+
+A second tester, who had not written the code, used tables from the command line, HTTP, Python and Java, and then read the code. That found [an old snapshot that completed a new table](bugs/an-old-snapshot-completed-a-new-table.md),
+[a changed `seen`](bugs/adding-a-table-changed-seen.md), [skipped change records](bugs/skipped-changes-left-stale-rows.md) and [loads that a change of the schema broke](bugs/a-schema-change-broke-a-load.md).
+Of 94 ways of saving two small snapshots, only a line of totals was misread with no message.
+
+In one run, with three nodes and the command on 11 quiet cores of the same Xeon, 2 million rows of four fields took 2.2 s as a first load, and 1.7 s as CSV or 1.6 s as JSON after that. Three rows took 0.06 s.
+Reading alone took 1.1 s, and 4 µs of CPU a row. No function had 4% of the first load's profile: the largest was placing keys in the index. So the next gain is a reader for snapshots that skips the events' checks, and no one change.

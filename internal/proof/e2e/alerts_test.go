@@ -39,7 +39,8 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	valueOf(security.Issue(certs, nil, time.Hour))
 	token := strings.TrimSpace(string(valueOf(os.ReadFile(filepath.Join(certs, "admin.token")))))
 	clientTLS := valueOf(security.ClientTLS(filepath.Join(certs, security.CAFile)))
-	cluster := devtest.Start(t, dev.Options{Shards: 3, Schema: slices.Concat(examples.Tallowmere, examples.Checkout), Token: token, TLS: clientTLS, NodeArgs: archivingTo(t.TempDir(), archiveKeyFile(t, "a"), "--certs", certs)})
+	withTable := strings.Replace(string(examples.Tallowmere), "key: device_id\n    objects:\n", "key: device_id\n    objects:\n      denied: {table: {}}\n", 1)
+	cluster := devtest.Start(t, dev.Options{Shards: 3, Schema: slices.Concat([]byte(withTable), examples.Checkout), Token: token, TLS: clientTLS, NodeArgs: archivingTo(t.TempDir(), archiveKeyFile(t, "a"), "--certs", certs)})
 
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS}}
 	call := func(node int, method, path, token, body string) string {
@@ -69,9 +70,11 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 		valueOf(data.Submit(t.Context(), shard, (&codec.StreamLacks{Stream: "payments", Noted: []codec.Lack{lack}}).Command()))
 	}
 	call(0, http.MethodPost, "/v1/checks/checkout", token, `{"event":`+event+`}`)
-	backup := cluster.Command(t.Context(), "backup", filepath.Join(t.TempDir(), "backup"), "--addr", cluster.Addrs()[0], "--token", token, "--ca", filepath.Join(certs, security.CAFile))
-	if out, err := backup.CombinedOutput(); err != nil {
-		t.Fatalf("the backup failed with %v:\n%s", err, out)
+	for _, args := range [][]string{{"load", "device.denied", writeFile(t, "denied.csv", "device_id\nd1\n")}, {"backup", filepath.Join(t.TempDir(), "backup")}} {
+		command := cluster.Command(t.Context(), append(args, "--addr", cluster.Addrs()[0], "--token", token, "--ca", filepath.Join(certs, security.CAFile))...)
+		if out, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("the %s failed with %v:\n%s", args[0], err, out)
+		}
 	}
 	consumer := httptest.NewRecorder()
 	new(consume.Counts).Handler().ServeHTTP(consumer, httptest.NewRequest(http.MethodGet, "/metrics", nil))

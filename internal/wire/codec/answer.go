@@ -69,7 +69,7 @@ var gapReasons = [Gaps]string{
 	GapRepairing:  "an import or a repair of part of the window has begun and not ended, so the value may be too low or too high",
 	GapInexact:    "a repair could not make all of the window exact, so the value may be too low or too high",
 	GapStream:     "a stream's events inside the window were deleted before they were read, could not be read, lacked a needed value, could not be told from ones that count already, or have been unread for over a minute",
-	GapUndone:     "a restore or a recovery may have undone an import, a repair or an erasure, and no operator has vouched that it hasn't",
+	GapUndone:     "a restore or a recovery may have undone an import, a load, a repair or an erasure, and no operator has vouched that it hasn't",
 	GapDisk:       "the object is on disk, and the disk did not answer in time, so the value may be too low",
 	GapFirstSeen:  "history has changed where sightings had expired, so a first sighting may be wrong",
 }
