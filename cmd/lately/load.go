@@ -40,7 +40,7 @@ If a load is interrupted, run it again.`,
 	flags.Var(timeFlag{&c.job.AsOf}, "as-of", "the time at which the export began; needed if the table takes events (default: now)")
 	flags.BoolVar(&c.job.Replace, "replace", false, "remove the rows of the keys that the files lack")
 	flags.BoolVar(&c.job.DryRun, "dry-run", false, "check the rows, show the first few as they would be saved, and change nothing")
-	flags.BoolVar(&c.job.Force, "force", false, "let --replace shrink or empty the table, or give up an unfinished load of other rows")
+	flags.BoolVar(&c.job.Force, "force", false, "take a snapshot that is empty or has shrunk, or give up an unfinished load of other rows")
 	addSection(flags, mappingSection, func(flags *pflag.FlagSet) {
 		c.job.Mapping.AddFlags(flags)
 		for _, name := range ingest.EventOnlyFlags {
@@ -73,10 +73,6 @@ func (c *loadCommand) run(cmd *cobra.Command, args []string) error {
 	switch {
 	case err == nil:
 		c.printReport(cmd.OutOrStdout(), report, time.Since(started))
-		if !report.AwaitsAsOf.IsZero() {
-			fmt.Fprintf(cmd.OutOrStdout(), "The table stays incomplete, since it lacks the changes from then until %s. Load a snapshot as of that time or later, or give those events:\n"+
-				"  lately import --only %s --since %s FILE...\n", report.AwaitsAsOf.Format(time.RFC3339Nano), job.Table, report.AsOf.Format(time.RFC3339Nano))
-		}
 	case ctx.Err() != nil:
 		return errors.New("interrupted: run the same command again")
 	case isUnfinished:
@@ -125,6 +121,11 @@ func (c *loadCommand) printReport(out io.Writer, report load.Report, took time.D
 	}
 	if c.job.Replace {
 		fmt.Fprintln(out, "Removed the older rows of all other keys.")
+	}
+	if lacks := report.Lacks; !lacks.Empty() {
+		from, to := time.UnixMilli(lacks.From).UTC().Format(time.RFC3339Nano), time.UnixMilli(lacks.To).UTC().Format(time.RFC3339Nano)
+		fmt.Fprintf(out, "The table stays incomplete, since it lacks the changes from %s to %s. Load a later snapshot with --replace, or give those events:\n"+
+			"  lately import --only %s --since %[1]s FILE...\n", from, to, c.job.Table)
 	}
 }
 

@@ -67,6 +67,7 @@ func (st *store) beginLoad(o *object, load *codec.Load) codec.Outcome {
 	}
 	begun := *loads
 	begun.Last, begun.Unfinished, begun.ActiveAt = *load, true, st.stamp
+	begun.OldestAsOf = min(cmp.Or(loads.OldestAsOf, load.AsOf), load.AsOf)
 	st.history(o).loads = &begun
 	return codec.Saved
 }
@@ -118,7 +119,7 @@ func (st *recordState) awaitedAsOf(o *object) int64 {
 
 // completeAddedTable ends the gap of an added table once a snapshot and its events leave no time between them.
 func (st *store) completeAddedTable(o *object) {
-	if h, asOf := st.history(o), st.loadsOf(o).LoadedAsOf; h.gap == codec.GapAdded && asOf > 0 && asOf >= st.awaitedAsOf(o) {
+	if h, asOf := st.history(o), st.loadsOf(o).WholeAsOf(); h.gap == codec.GapAdded && asOf > 0 && asOf >= st.awaitedAsOf(o) {
 		st.keepNewTypeGap(st.entity(o.entity))
 		h.completeFrom = 0
 	}

@@ -109,7 +109,7 @@ func (st *store) rowGap(v *view, row rowVersion, loads *codec.Loads) codec.Gap {
 		return codec.GapDisk
 	case from < st.unloadedBefore(v.object, loads), isInterrupted(loads, v.now) && v.start <= loads.Last.AsOf && row.precedes(loads.Last.AsOf, loads.Last.Number):
 		return v.blame(notLoaded)
-	case v.historyStarts != nil && v.TakesEvents() && max(from, loads.LoadedAsOf) < v.historyFrom():
+	case v.historyStarts != nil && v.TakesEvents() && max(from, loads.WholeAsOf()) < v.historyFrom():
 		return v.blame(notLoaded)
 	case v.TakesEvents():
 		return st.gap(v, from)

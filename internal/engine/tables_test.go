@@ -335,7 +335,7 @@ func (r *tableRig) markFilled(table string, since int64) {
 
 func TestASnapshotFromBeforeATableWasAddedLeavesItIncomplete(t *testing.T) {
 	for name, cure := range map[string]func(*tableRig){
-		"a later snapshot": func(r *tableRig) { r.load("blocked", r.now, false) },
+		"a later snapshot": func(r *tableRig) { r.load("blocked", r.now, true) },
 		"a fill":           func(r *tableRig) { r.markFilled("blocked", noon-hour) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -344,6 +344,8 @@ func TestASnapshotFromBeforeATableWasAddedLeavesItIncomplete(t *testing.T) {
 			r.markFilled("blocked", noon+minute)
 			r.restart()
 			r.want(blockOf("c1"), noRow+"+")
+			r.want(blockOf("c2"), rowAt(noon-hour, "lost")+"+")
+			r.load("blocked", r.now, false) // c2 may have been unblocked
 			r.want(blockOf("c2"), rowAt(noon-hour, "lost")+"+")
 			r.load("profile", noon-hour, true)
 			r.wantGaps("not_loaded card.blocked")

@@ -54,8 +54,8 @@ type Report struct {
 	AsOf   time.Time
 	Keys   int
 	Erased int // rows that an erasure has kept out
-	// AwaitsAsOf is not zero if the table stays incomplete, since it began to take events only at this time, which is after AsOf.
-	AwaitsAsOf time.Time
+	// Lacks is not empty if the table stays incomplete. It runs from its snapshot until the table began to take events.
+	Lacks codec.Period
 }
 
 const (
@@ -134,7 +134,7 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 	if report.Keys, err = j.Read(ctx, j.codec, j.table, &j.load, spool.add); err != nil {
 		return report, err
 	}
-	j.load.Keys, report.AwaitsAsOf = uint64(report.Keys), j.stillAwaited(states)
+	j.load.Keys = uint64(report.Keys)
 	if err := errors.Join(spool.flush(), j.checkRows(states)); err != nil || j.DryRun {
 		return report, err
 	}
@@ -147,20 +147,16 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 		return report, err
 	}
 	j.begun = nil
-	if slices.ContainsFunc(states, func(s codec.TableState) bool { return s.AwaitsAsOf > 0 }) {
-		states, err = j.readStates(ctx) // that time moves on until all shards have a new entity type
-		report.AwaitsAsOf = j.stillAwaited(states)
+	if slices.ContainsFunc(states, awaitsLoad) {
+		states, err = j.readStates(ctx)
+		for _, s := range states {
+			report.Lacks = report.Lacks.Hull(codec.Period{From: s.WholeAsOf(), To: s.AwaitsAsOf})
+		}
 	}
 	return report, err
 }
 
-func (j *Job) stillAwaited(states []codec.TableState) time.Time {
-	latest := slices.MaxFunc(states, func(a, b codec.TableState) int { return cmp.Compare(a.AwaitsAsOf, b.AwaitsAsOf) }).AwaitsAsOf
-	if latest <= j.load.AsOf {
-		return time.Time{}
-	}
-	return time.UnixMilli(latest).UTC()
-}
+func awaitsLoad(s codec.TableState) bool { return s.LoadedAsOf == 0 || s.AwaitsAsOf > 0 }
 
 func (j *Job) eachShard(ctx context.Context, work func(ctx context.Context, shard int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -223,6 +219,8 @@ func (j *Job) checkRows(states []codec.TableState) error {
 	case j.Force:
 	case keys == 0 && j.Replace:
 		return fmt.Errorf("the files have no rows, so --replace would empty %s. If that is right, give --force", j.table)
+	case keys == 0 && slices.ContainsFunc(states, awaitsLoad):
+		return fmt.Errorf("the files have no rows, so %s would count as complete and empty. If that is right, give --force", j.table)
 	case j.Replace && looksCutShort(keys, last.ReplacedKeys):
 		return fmt.Errorf("the files have %d rows, and the last snapshot of %s had %d, so the export may be cut short, or lack a file. If it is whole, give --force",
 			keys, j.table, last.ReplacedKeys)

@@ -197,6 +197,7 @@ func TestARefusedLoadChangesNothing(t *testing.T) {
 		{Job{Table: profile, Snapshot: renamed("score", "amount")}, []string{profiles}, `neither the table nor its key has a field "amount"`},
 		{Job{Table: profile, Snapshot: renamed("score", "time")}, []string{profiles}, "no ID, time or kind of change"},
 		{Job{Table: profile, Replace: true}, []string{"account,segment,score\n"}, "--replace would empty account.profile"},
+		{Job{Table: "domain.denied"}, []string{""}, "would count as complete and empty"},
 		{Job{Table: profile, AsOf: noon.Add(time.Minute)}, []string{profiles}, "in the future"},
 		{Job{Table: profile, AsOf: noon.Add(-time.Hour)}, []string{profiles}, "a later snapshot, as of 2027-01-05T12:00:00Z, has replaced"},
 		{Job{Table: "domain.denied", AsOf: noon.Add(-3 * api.Day)}, []string{"email\nx@y\n"}, "have expired"},
@@ -343,11 +344,11 @@ func TestALoadOutlastsAChangeOfTheSchema(t *testing.T) {
 func TestALoadSaysThatItsSnapshotIsOlderThanItsTable(t *testing.T) {
 	c := newCluster(t)
 	c.evolve(strings.Replace(testSchema, "blocked:", "frozen:", 1))
-	if report := c.load(Job{Table: "account.frozen", AsOf: noon.Add(-time.Hour)}, profiles); !report.AwaitsAsOf.Equal(noon) {
+	if report := c.load(Job{Table: "account.frozen", AsOf: noon.Add(-time.Hour)}, profiles); report.Lacks != (codec.Period{From: noon.Add(-time.Hour).UnixMilli(), To: noon.UnixMilli()}) {
 		t.Errorf("the report is %+v", report)
 	}
 	c.want("account.frozen", "a3", "none?")
-	if report := c.load(Job{Table: "account.frozen", AsOf: noon}, profiles); !report.AwaitsAsOf.IsZero() {
+	if report := c.load(Job{Table: "account.frozen", AsOf: noon, Replace: true}, profiles); !report.Lacks.Empty() {
 		t.Errorf("the report is %+v", report)
 	}
 	c.want("account.frozen", "a3", "none")

@@ -74,6 +74,15 @@ p5|` + stolen + `||1|7|`
 	}
 }
 
+func TestOnlyASnapshotThatReplacesMakesUpForDeletionsThatTheFilesLack(t *testing.T) {
+	later := loadAt("card.blocked", 2, 2, "card,reason\nc2,lost\n")
+	later.Replace = false
+	options := Options{Check: "pay", Since: later.AsOf, On: []string{"type=payment"}, Loads: []Load{loadAt("card.blocked", 1, 1, "card,reason\nc1,lost\n"), later}}
+	if row := run(t, tablesSchema, options, "id,time,type,card,account,reason\np1,2020-01-01T03:00:00Z,payment,c1,a1,\n").records(t)[1]; !strings.Contains(row[9], "block") {
+		t.Errorf("the row is %v", row)
+	}
+}
+
 func TestAReplaysSeenCountsATablesEventsAsTheLiveOneDoes(t *testing.T) {
 	o := run(t, tablesSchema, Options{Check: "last", Since: longAgo, On: []string{"type=payment"}}, blocksAndPayments)
 	if last := o.records(t)[5]; last[0] != "p5" || last[2] != "2020-01-01T07:00:00.000Z" {

@@ -115,6 +115,7 @@ type Loads struct {
 	ActiveAt   int64 // the stamp of its latest command, or 0 if it was given up
 	// LoadedAsOf is the latest AsOf of the loads that have ended, or 0.
 	LoadedAsOf int64
+	OldestAsOf int64 // of those that have begun
 	// The load with the number ReplacedBy has removed all versions before ReplacedAsOf, and what earlier loads had brought of that time.
 	ReplacedAsOf int64
 	ReplacedBy   Origin
@@ -123,10 +124,14 @@ type Loads struct {
 	AddedAt int64
 }
 
+// WholeAsOf returns the time before which the loads have brought every change, or 0. A later load that doesn't replace the table can't
+// bring a deletion.
+func (l *Loads) WholeAsOf() int64 { return min(l.LoadedAsOf, max(l.OldestAsOf, l.ReplacedAsOf)) }
+
 // AppendTo appends what Reader.Loads reads.
 func (l *Loads) AppendTo(dst []byte) []byte {
 	return varint.Append(l.Last.appendTo(dst), varint.Flags(l.Unfinished), uint64(l.ActiveAt), uint64(l.LoadedAsOf),
-		uint64(l.ReplacedAsOf), uint64(l.ReplacedBy), l.ReplacedKeys, uint64(l.AddedAt))
+		uint64(l.ReplacedAsOf), uint64(l.ReplacedBy), l.ReplacedKeys, uint64(l.AddedAt), uint64(l.OldestAsOf))
 }
 
 // Loads reads what Loads.AppendTo wrote.
@@ -134,7 +139,7 @@ func (r *Reader) Loads() (l Loads) {
 	l.Last = r.load()
 	r.Flags(&l.Unfinished)
 	l.ActiveAt, l.LoadedAsOf, l.ReplacedAsOf, l.ReplacedBy = r.millis(), r.millis(), r.millis(), r.origin()
-	l.ReplacedKeys, l.AddedAt = r.Uvarint(), r.millis()
+	l.ReplacedKeys, l.AddedAt, l.OldestAsOf = r.Uvarint(), r.millis(), r.millis()
 	return l
 }
 
@@ -142,7 +147,7 @@ func (r *Reader) Loads() (l Loads) {
 type TableState struct {
 	Loads
 	Now int64
-	// AwaitsAsOf is the AsOf that a load needs to complete an added table that takes events, or 0.
+	// AwaitsAsOf is the WholeAsOf that would complete an added table that takes events, or 0.
 	AwaitsAsOf int64
 	// UnblockedBefore is after every erasure that has left the shard's blocklist.
 	UnblockedBefore int64
