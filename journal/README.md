@@ -218,9 +218,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Open
 
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
-- [A former archive confirms a snapshot](bugs/a-former-archive-confirms-a-snapshot.md)
-- [A value moves to a column that came beside it](bugs/a-value-moves-to-a-column-that-came-beside-it.md)
-- [An election that no consumer watches cuts unread records](bugs/an-unwatched-election-cuts-unread-records.md)
 
 ### Partly fixed
 
@@ -235,6 +232,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A bot with many connections fails a gateway's other checks](bugs/a-bot-with-many-connections-fills-a-gateway.md)
 - [A full secondary and a dead primary stop a shard](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md)
 - [A new pod and a dead peer stop a shard](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md)
+- [A value moves to a column that came beside it](bugs/a-value-moves-to-a-column-that-came-beside-it.md)
+- [An election that no consumer watches cuts unread records](bugs/an-unwatched-election-cuts-unread-records.md)
 - [Two copies stand in for one primary at once](bugs/two-copies-stand-in-at-once.md)
 - [`exclude_event` counts the first try that a dead primary has saved](bugs/exclude-event-counts-a-dead-primarys-try.md)
 
@@ -327,6 +326,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A disk with no inodes left is not seen as full](bugs/a-disk-without-inodes-is-not-full.md)
 - [A drain ends before its node's counted events are safe](bugs/a-drain-ends-before-its-nodes-events-are-safe.md)
 - [A drain or a clean restart after a crash drops deposits](bugs/a-planned-change-drops-deposits.md)
+- [A dropped field halts a declared stream](bugs/a-dropped-field-halts-a-declared-stream.md)
 - [A failed erasure hides behind an overlapping one](bugs/a-failed-erasure-hides-behind-an-overlapping-one.md)
 - [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
 - [A far client never reconnects to a primary while its relays run the last release](bugs/a-far-client-never-reconnects-beside-old-nodes.md)
@@ -355,6 +355,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A flooded gateway drops attempts, and marks none](bugs/a-busy-gateway-drops-attempts.md)
 - [A follower logged the old location's lease as a new one](bugs/a-copied-lease-is-logged-as-new.md)
 - [A fork under gevent gives the parent another card's answer](bugs/a-fork-under-gevent-swaps-answers.md)
+- [A former archive confirms a snapshot](bugs/a-former-archive-confirms-a-snapshot.md)
 - [A full catalog refuses repairs](bugs/a-full-catalog-refuses-repairs.md)
 - [A gateway behind a port mapping is ready, and fails every check](bugs/a-gateway-is-ready-behind-a-port-mapping.md)
 - [A gateway drops a small check whose body comes after 10 seconds](bugs/a-gateway-drops-a-slow-body.md)
@@ -435,6 +436,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A partial check that times out between two schemas says pending](bugs/a-check-between-schemas-says-pending.md)
 - [A passing read error made a node delete its copies](bugs/a-read-error-deletes-a-copy.md)
 - [A path that loses large packets passes for a forgotten connection](bugs/lost-large-packets-pass-for-a-forgotten-connection.md)
+- [A pause of moves stops a recovery](bugs/a-pause-stops-a-recovery.md)
 - [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
 - [A pending event loses its room in the client at a change of the schema](bugs/a-pending-event-loses-its-room-at-a-schema-change.md)
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
@@ -461,6 +463,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A quorum's answer hides a rollback](bugs/a-quorum-hides-a-rollback.md)
 - [A quote in a database's tab-separated text swallows rows](bugs/a-quote-between-tabs-swallows-rows.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
+- [A rebuild waits although it fits](bugs/a-rebuild-waits-although-it-fits.md)
 - [A record is read as another message, or with another context's schema](bugs/a-record-is-read-with-another-schema.md)
 - [A record is read with an older version of an imported schema](bugs/an-older-import-hides-a-field.md)
 - [A record's old timestamp hides its dead letter](bugs/an-old-timestamp-hides-dead-letters.md)
@@ -600,6 +603,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A table of unwrapped change records passes without its `__op`](bugs/a-table-of-changes-passes-without-its-op.md)
 - [A test races with the late read that it imitates](bugs/a-test-races-with-the-read-that-it-imitates.md)
 - [A token that was just added is refused](bugs/a-new-token-is-refused-for-a-moment.md)
+- [A topic of change records left a table's rows stale](bugs/skipped-changes-left-stale-rows.md)
 - [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
 - [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)
 - [A trusted count lacks its own event](bugs/a-trusted-count-lacks-its-own-event.md)
@@ -690,6 +694,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An update of a row counts again, or its change is dropped](bugs/an-update-counts-again-or-is-dropped.md)
 - [An update that clears a row's key stops its stream](bugs/an-update-that-clears-a-key-stops-a-stream.md)
 - [An update that lacks a part of its ID is skipped with no flag](bugs/an-update-that-lacks-a-part-of-its-id-is-skipped.md)
+- [An upgrade moves copies while older nodes may move them back](bugs/an-upgrade-moves-copies-by-bytes.md)
 - [An upgrade refused imports that could bring no key back](bugs/an-upgrade-refuses-harmless-imports.md)
 - [An upgrade that goes on after one crash marks whole shards](bugs/an-upgrade-after-one-crash-marks-shards.md)
 - [Another cluster at one address fails calls with 401](bugs/another-cluster-answers-401.md)
@@ -834,6 +839,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Some pages contradicted each other or the product](bugs/the-manual-contradicts-itself.md)
 - [Standby and join calls named no cluster](bugs/calls-without-a-cluster.md)
 - [Streams closed a restore's gap without proof](bugs/a-restores-gap-closes-without-proof.md)
+- [Streams end the flag of an event that counts twice](bugs/streams-end-the-flag-of-a-doubled-event.md)
 - [The Go client saves a string that is not UTF-8, which no other path can name](bugs/go-client-saves-text-that-is-not-utf-8.md)
 - [The Python and Java clients shared their calls between a cluster and its restore](bugs/python-client-uses-a-test-of-a-backup.md)
 - [The `--absent` for logins hides a rename in payments](bugs/absent-for-logins-excuses-payments.md)
