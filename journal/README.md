@@ -126,6 +126,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [The time between two polls](long-turns.md) | What keeps a node from polling for milliseconds? |
 | [Bulk work gets the time that checks leave](bulk-work.md) | How do copies, imports and catching up keep out of the way of checks? |
 | [Holding a bot back by the other answers' tail](holding-a-bot-back.md) | When is a bot cut, if the node itself still has time? |
+| [Floods, bots and firewalls over channels](floods-over-channels.md) | What do floods, bots and firewalls do to checks in datagrams? |
 
 ## Limits and attacks
 
