@@ -422,6 +422,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A new sender's pending events vanish with no mark](bugs/a-new-senders-pending-events-vanish.md)
 - [A new stream can undo an erasure from before version 5](bugs/a-new-stream-undoes-an-old-erasure.md)
 - [A new token is refused for good, and a revoked one is honoured with no word](bugs/a-change-of-tokens-returns-before-the-nodes-have-it.md)
+- [A node counts as slow for good once it shares no shard](bugs/a-former-partner-stays-slow.md)
 - [A node drops log once it has over 8 MiB to archive](bugs/a-backlog-over-one-segment-is-dropped.md)
 - [A node of the last release doesn't learn that it was given up](bugs/an-old-node-does-not-learn-that-it-was-given-up.md)
 - [A node that a test had paused still answered](bugs/a-paused-node-still-answers.md)

@@ -96,6 +96,8 @@ func (h *Host) beat() {
 	h.fastestTrip = flow.Never
 	for _, p := range h.peers {
 		p.beatDue, p.usualTrip = true, p.roundTrips.median()
+		// A peer that no longer shares a shard gets no probe that could end the finding.
+		p.probes.isSlow = p.probes.isSlow && now-p.probes.lateAt < settleTime
 		if slowest = max(slowest, p.usualTrip); h.alive(p) && p.usualTrip != 0 {
 			h.fastestTrip = min(h.fastestTrip, p.usualTrip)
 		}

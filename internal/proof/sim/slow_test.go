@@ -65,6 +65,19 @@ func TestSlowNodeLosesItsPrimariesAndGetsThemBack(t *testing.T) {
 	}
 }
 
+// Only nodes that share a shard probe each other, so no later probe corrects what n1's former partners have found.
+func TestANodeThatLostItsShardsWhileItWasSlowGetsTheCatalogBack(t *testing.T) {
+	tell(t, nearby.with(func(s *shape) { s.nodes, s.shards, s.catalog = 4, 1, true }), func(s *story) {
+		s.warmUp()
+		end := s.slowDown(s.n1)
+		s.until("the catalog's handover", func() bool { return s.primary(catalogID) == s.n2 })
+		s.planner.want(0, 2, 3, 4)
+		s.until("the move", func() bool { return s.n1.view(0) == nil })
+		end()
+		s.until("the catalog's return", func() bool { return s.primary(catalogID) == s.n1 })
+	})
+}
+
 func TestNodeThatIsSlowNowAndThenIsLeftOutForLonger(t *testing.T) {
 	tellOnce(t, nearby.with(func(s *shape) { s.shards = 1 }), func(s *story) {
 		s.run(2 * time.Second)

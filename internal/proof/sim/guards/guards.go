@@ -96,6 +96,8 @@ var replicationGuards = []guard{
 		"slowDelay+slowFactor*others", "slowDelay+0*others"},
 	{"equal quotas make no node slow", simulator, "replicaset/host.go",
 		"h.noteOwnStall(stall)", ""},
+	{"a finding that a peer is slow lapses", simulator, "replicaset/heartbeat.go",
+		" && now-p.probes.lateAt < settleTime", ""},
 	{"a node collects at most twice its share", simulator, "replicaset/env.go",
 		"e.host.isLaden(id)", "false"},
 	{"a relapse lengthens the probation", simulator, "replicaset/slow.go",
