@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -156,6 +157,30 @@ func TestASealWaitsUntilAPrimaryHasLoggedItsTailAgain(t *testing.T) {
 		s.tellOnly(s.n1)
 		s.n1.jumpMs = 0
 		s.expectSealedWith(calls)
+		s.publishSeal(true)
+	})
+}
+
+// The seal's own entry would take those events for hints, and with memory full it would only mark them.
+func TestASealWaitsForAFailedTailThoughMemoryIsFull(t *testing.T) {
+	tell(t, slowRounds.with(func(s *shape) { s.segmentBytes = roomySegments.segmentBytes }), func(s *story) {
+		near, n1 := s.newClient(), s.n1.process
+		s.untilHoldersAre(s.machines...)
+		s.run(time.Second)
+		calls := s.pendingChecks(near, 5)
+		s.killSender(near)
+		s.exhaustDisks()
+		s.setMemoryFull(true)
+		s.publishSeal(false)
+		s.tellOnly(s.n1)
+		s.run(time.Second)
+		s.expect(n1.host.ReadPath().FailedEntries(0) > 0 && s.n1.view(0).Memory == pressure.Full, "the story needs a refused entry and full memory")
+		s.heal()
+		s.setMemoryFull(true)
+		_ = n1.store.ManageSpace(nil)
+		n1.step(func() { n1.host.Stay(); n1.host.Tick() }) // the first step with room is a heartbeat
+		s.expectSealedWith(calls)
+		s.setMemoryFull(false)
 		s.publishSeal(true)
 	})
 }

@@ -292,6 +292,18 @@ func (s *story) beginCleanStop(m *machine) {
 	look()
 }
 
+// exhaustDisks fills every disk, and uses up n1's reserves at once.
+func (s *story) exhaustDisks() {
+	s.keepFull(s.machines...)
+	for store, tries := s.n1.process.store, 0; !store.Space().Exhausted; tries++ {
+		s.expect(tries < 10, "the reserves never run out")
+		store.Log().Rotate()
+		store.SaveIncarnation(9, 1)
+		_, _ = store.Sync() // which may find no room
+		_ = store.ManageSpace(nil)
+	}
+}
+
 // The disks fill between the answers and their round. Behind a new schema, only the dead sender could encode those events again.
 func TestAPrimaryLogsItsTailAgainBeforeANewSchema(t *testing.T) {
 	tell(t, slowRounds.with(func(s *shape) { s.segmentBytes = roomySegments.segmentBytes }), func(s *story) {
@@ -300,14 +312,7 @@ func TestAPrimaryLogsItsTailAgainBeforeANewSchema(t *testing.T) {
 		s.run(time.Second)
 		calls := s.pendingChecks(near, 5)
 		s.killSender(near)
-		s.keepFull(s.machines...)
-		for store, tries := s.n1.process.store, 0; !store.Space().Exhausted; tries++ {
-			s.expect(tries < 10, "the reserves never run out")
-			store.Log().Rotate()
-			store.SaveIncarnation(9, 1)
-			_, _ = store.Sync() // which may find no room
-			_ = store.ManageSpace(nil)
-		}
+		s.exhaustDisks()
 		s.planner.changeSchema()
 		s.tellOnly(s.n1)
 		s.run(time.Second)
