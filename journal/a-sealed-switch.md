@@ -50,11 +50,12 @@ A seal names a standby and no shard, so a follower with more shards than its sou
 `lately release --standby-is-off` lifts the seal, and nothing else does: the catalog refuses the releases that nodes make by themselves. A seal's command carries the map's version, so a primary with an old map can neither seal again nor lift it.
 The release also deletes the claim, which would otherwise stand in the way of every later promotion.
 
-The operator's word now guards more, since a wrongly promoted standby would have no flag. Three things narrow that:
+The operator's word now guards more, since a wrongly promoted standby would have no flag. These things narrow that:
 
 - A standby reads the archive's catalog again just before it opens. If it had begun to open and finds the seal lifted, it stays closed for good.
 - Opened without the archive, it can't look, so even the shards that it had opened from seals get the gap.
 - An old node that learns of the promotion after a release reports all time since the seal, and not only that since the promotion.
+- Seals [count only while their region is heard](bugs/a-returning-standby-trusts-old-seals.md), and the promoted cluster [doubts them](bugs/a-false-release-is-never-flagged.md) unless most of the old catalog stops.
 
 ## Wrong guesses
 

@@ -54,6 +54,9 @@ func (st *store) openFromSeal() {
 
 // doubtSeal gives a shard that was opened from a seal the gap that it would have had without one.
 func (st *store) doubtSeal() {
+	if st.seal.openedFrom == 0 {
+		return
+	}
 	st.lose(codec.GapRestore, st.seal.stamp)
 	st.setSeal(sealState{})
 	st.openSourcesLoss()

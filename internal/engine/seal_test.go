@@ -90,6 +90,7 @@ func TestWhatFlagsAShardThatWasOpenedFromItsSeal(t *testing.T) {
 		"a sealed node's report":    {func(lost codec.Period) []byte { return codec.ExtendUnsealedLoss(lost, standbyID) }, false},
 		"a report for another seal": {func(lost codec.Period) []byte { return codec.ExtendUnsealedLoss(lost, standbyID+1) }, true},
 		"a released node's report":  {codec.ExtendLoss, true},
+		"a doubt":                   {func(codec.Period) []byte { return codec.DoubtSeal() }, true},
 		"a repeat of the opening": {func(codec.Period) []byte {
 			return codec.Follow{Action: codec.StopFollowing, Number: standbyID}.Command()
 		}, false},

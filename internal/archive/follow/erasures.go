@@ -127,9 +127,8 @@ func (c *Cluster) PartialErasures(ctx context.Context) (partial LaterErasures, _
 	if err := c.findErasuresFrom(ctx); err != nil || c.erasuresFrom == Newest {
 		return partial, err
 	}
-	timelines, err := c.source.archive.Timelines(ctx)
-	own := c.Client.Map().FoundingLineage()
-	if timelines = slices.DeleteFunc(timelines, func(t archive.Timeline) bool { return t.Lineage.Generation >= own.Generation }); len(timelines) == 0 {
+	timelines, err := c.replacedTimelines(ctx)
+	if len(timelines) == 0 {
 		return partial, err
 	}
 	partial.From = c.erasuresFrom

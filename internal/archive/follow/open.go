@@ -87,6 +87,13 @@ func (c *Cluster) Fence(ctx context.Context) error {
 	return err
 }
 
+// replacedTimelines lists those that precede a promoted cluster's, oldest first.
+func (c *Cluster) replacedTimelines(ctx context.Context) ([]archive.Timeline, error) {
+	timelines, err := c.source.archive.Timelines(ctx)
+	own := c.Client.Map().FoundingLineage()
+	return slices.DeleteFunc(timelines, func(t archive.Timeline) bool { return t.Lineage.Generation >= own.Generation }), err
+}
+
 // openedAt returns when a promotion or a restore opened a cluster's present nodes, by their own clocks, or 0 if none did.
 func openedAt(m *shardmap.Map) int64 {
 	if generation := m.FoundingLineage().Generation; generation > 0 {

@@ -369,7 +369,11 @@ func TestOnlyTheShardsWhoseSealsAreLostHaveAGap(t *testing.T) {
 	must(t, r.Kill(0))
 	cutLogs(t, r.dir, r.key, spared, codec.KindSeal)
 
-	if out := west.lately("promote", r.dir, "--archive-key", r.key); !strings.Contains(out, "had sealed 1 of 3 shards") || !strings.Contains(out, "lately vouch") {
+	promotion := kafkatest.Spawn(t, west.command("promote", r.dir, "--archive-key", r.key))
+	eventually(t, "the promotion", stepTimeout, func() bool { return strings.Contains(promotion.Log(), "Promoted") })
+	must(t, r.Restart(0)) // so that it notes its stop
+	<-promotion.Exited
+	if out := promotion.Log(); !promotion.ProcessState.Success() || !strings.Contains(out, "had sealed 1 of 3 shards") || !strings.Contains(out, "lately vouch") {
 		t.Errorf("the promotion printed:\n%s", out)
 	}
 	west.client = dial(t, west.Addrs())

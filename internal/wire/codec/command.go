@@ -58,6 +58,7 @@ const (
 	KindLoad
 	KindSeal
 	KindExtendUnsealedLoss
+	KindDoubtSeal
 	kinds
 )
 
@@ -317,7 +318,7 @@ func ParseControl(command []byte) (Control, error) {
 		if !c.Resumes && len(command) > 1 {
 			r.Fail()
 		}
-	case KindShedIDs, KindAcceptLoss, KindSourceStopped, KindRewind, KindRestoreEnd:
+	case KindShedIDs, KindAcceptLoss, KindSourceStopped, KindRewind, KindRestoreEnd, KindDoubtSeal:
 	default:
 		r.Fail()
 	}

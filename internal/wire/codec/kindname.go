@@ -46,6 +46,7 @@ var kindNames = [kinds]string{
 
 	KindSeal:               "seal",
 	KindExtendUnsealedLoss: "extend loss",
+	KindDoubtSeal:          "doubt seal",
 }
 
 func (k Kind) String() string {

@@ -29,3 +29,6 @@ func (r *Reader) Seal() Seal { return Seal{r.Uvarint(), r.Uvarint(), r.Time()} }
 func ExtendUnsealedLoss(p Period, standby uint64) []byte {
 	return varint.Append(p.AppendTo([]byte{byte(KindExtendUnsealedLoss)}), standby)
 }
+
+// DoubtSeal gives a shard that was opened from a seal the gap that it would have had without one. It changes no other shard.
+func DoubtSeal() []byte { return []byte{byte(KindDoubtSeal)} }
