@@ -25,7 +25,7 @@ func (*unsyncedEnv) SaveBallot(Ballot)           {}
 func (*unsyncedEnv) SendDurable(Message)         {}
 func (e *unsyncedEnv) Send(m Message)            { e.sent = append(e.sent, m) }
 
-func (*unsyncedEnv) Health(NodeID) Health { return Health{Alive: true, Fit: true} }
+func (*unsyncedEnv) Health(NodeID) Health { return Health{Alive: true, Fit: true, CaughtUp: true} }
 
 func TestACopyWhoseVoteWasDroppedAnswersPolls(t *testing.T) {
 	env, voters := new(unsyncedEnv), []NodeID{1, 2, 3}
@@ -118,6 +118,18 @@ func TestAnEarlyWinnerServesAtOnceOnlyWithNothingToReplay(t *testing.T) {
 		}
 		if v := c.View(); !v.Leads || c.Serves() != (name == "") || v.LeaseUntil != 0 != c.Serves() {
 			t.Errorf("with %q, the view is %+v", name, v)
+		}
+	}
+}
+
+func TestALongerLogOfAnOlderEpochGetsNoVote(t *testing.T) {
+	for end, want := range map[Position]bool{{1, 9}: false, {2, 6}: true, {3, 6}: true} {
+		c, _ := newVoter()
+		c.enter(Ballot{Epoch: 2, Trust: Trusted})
+		c.save(Entry{Position: Position{2, 6}})
+		c.Step(&Message{Kind: Vote, From: 2, Epoch: 4, Trust: Trusted, End: end})
+		if hasVoted := c.ballot.Vote == 2; hasVoted != want {
+			t.Errorf("a candidate whose log ends at %v got the vote: %v", end, hasVoted)
 		}
 	}
 }

@@ -25,3 +25,20 @@ func TestALogEndSettlesAReadOnlyIfBothLogsAreCommitted(t *testing.T) {
 		}
 	}
 }
+
+// The two copies would otherwise trade tails and refusals as fast as the network allows.
+func TestARefusedTailIsSentAgainOnlyOnce(t *testing.T) {
+	c, env := newVoter()
+	c.save(Entry{Position: Position{1, 6}})
+	c.commit = 6
+	c.AskQuorum()
+	c.Flush()
+	refusal := Message{Kind: LevelReply, From: 2, Epoch: 1, Trust: Trusted, Nonce: env.sent[0].Nonce, Refused: true, Commit: 5}
+	env.sent = nil
+	for range 3 {
+		c.Step(&refusal)
+	}
+	if len(env.sent) != 1 || len(env.sent[0].Entries) != 1 {
+		t.Errorf("after three refusals, the copy has sent %+v", env.sent)
+	}
+}

@@ -216,7 +216,7 @@ func TestASnapshotOfRecordsWhoseFsyncFailedIsNotTrusted(t *testing.T) {
 		s.probes.newWrite(0, 30, 0).send(s.n1)
 		s.until("n2's end", func() bool { return s.n2.process == nil })
 		old := s.n2.snapshot()
-		s.intercept(1, 2, replica.Append)
+		s.intercept(0, 2, allMessages()...) // or it would log the entry again, and outgrow the snapshot
 		s.n2.start()
 		s.run(time.Second)
 		s.n2.restore(old)

@@ -19,7 +19,6 @@ var longTestOf = map[string]string{
 	"a shard refuses a chunk that an erasure has overtaken":                "TestHistoryThatWasLookedUpBeforeAnEvictedErasureIsRefusedUntilItIsSentAgain",
 	"a step of the wall clock holds reads":                                 "TestAWallClockThatIsSetOnWakingTellsAPrimaryThatWasFrozenWithItsCaller",
 	"a stream brings no event from before an evicted erasure":              "TestANewStreamCannotBringBackAKeyThatLeftTheBlocklists",
-	"a successor answers on both streams":                                  "TestHalfFailedPrimaryIsReplaced",
 	"a successor that can't commit soon gives up":                          "TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost",
 	"a successor that fails again rests for longer":                        "TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost",
 	"a tail exchange among four needs two replies with one end":            "TestATailExchangeAmongFourVotersCommitsOnlyWhatThreeHold",
