@@ -151,13 +151,18 @@ func TestStandInsAreHandedEachEventOnce(t *testing.T) {
 
 // Only the primary knows the attempts that race, so a check that can wait for it does.
 func TestACheckThatSavesAfterWaitsForASlowPrimary(t *testing.T) {
-	tell(t, datacentre, func(s *story) {
-		l := s.newClient()
-		s.n1.process.pause()
-		s.after(350*time.Millisecond, s.n1.process.resume)
-		k := s.awaitEnd(l.check(looseTimeout, savingAfter, s.pay()))
-		s.expect(k.answers[0].served.Role == api.RolePrimary, "it was served by %+v: %v", k.answers[0].served, k.err)
-	})
+	for _, holdsElection := range []bool{false, true} {
+		tell(t, datacentre, func(s *story) {
+			l := s.newClient()
+			if holdsElection { // so that only a stand-in could answer sooner
+				s.intercept(0, 0, replica.Poll)
+			}
+			s.n1.process.pause()
+			s.after(350*time.Millisecond, s.n1.process.resume)
+			k := s.awaitEnd(l.check(looseTimeout, savingAfter, s.pay()))
+			s.expect(k.answers[0].served.Role == api.RolePrimary, "it was served by %+v: %v", k.answers[0].served, k.err)
+		})
+	}
 }
 
 func TestChecksWithATightTimeoutOutliveTheirPrimary(t *testing.T) {

@@ -94,7 +94,7 @@ var replicationGuards = []guard{
 		"saySo >= 2 && 2*saySo > alive", "saySo > 0"},
 	{"a peer is slow only beside faster ones", simulator, "replicaset/probes.go",
 		"slowDelay+slowFactor*others", "slowDelay+0*others"},
-	{"equal quotas make no node slow", simulator, "replicaset/host.go",
+	{"a node blames no peer for its own stalls", "replicaset", "replicaset/host.go",
 		"h.noteOwnStall(stall)", ""},
 	{"a finding that a peer is slow lapses", simulator, "replicaset/heartbeat.go",
 		" && now-p.probes.lateAt < settleTime", ""},

@@ -13,7 +13,6 @@ var longTestOf = map[string]string{
 	"a node that is avoided is pinged":                                     "TestNoCheckOfACrowdNoticesAFailedNode",
 	"a primary outlasts a stall for want of disk":                          "TestABurstOnFullDisksDeposesNoPrimary",
 	"a primary that awaits room lets go of its writes":                     "TestABurstOnFullDisksDeposesNoPrimary",
-	"equal quotas make no node slow":                                       "TestNodesWithEqualCPUQuotasKeepTheirPrimaries",
 	"a refused key's answers say so":                                       "TestAKeyWhoseIDsFillItsNodesIsRefusedAlone",
 	"a reserve loses its name before it holds records":                     "TestCrashAtEveryStepOfAMove",
 	"a shard refuses a chunk that an erasure has overtaken":                "TestHistoryThatWasLookedUpBeforeAnEvictedErasureIsRefusedUntilItIsSentAgain",
