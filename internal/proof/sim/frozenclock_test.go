@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -128,6 +129,20 @@ func TestACallerThatIsFrozenWithAStandInGetsNoStaleAnswer(t *testing.T) {
 		s.n2.process.probersLost = lost
 		r := &read{key: w.key, mode: wire.Quorum, arrivedAt: s.now}
 		s.n2.process.serveRead(r)
+		s.awaitReply(r)
+		s.run(3 * time.Second)
+	})
+}
+
+// By its own clock, the successor may still answer under the old primary's promise.
+func TestASuccessorThatWasFrozenWithItsClockAnswersNothingStale(t *testing.T) {
+	tellUnderBothRules(t, threeNodes, func(s *story) {
+		s.intercept(2, 0, replica.Vote)
+		s.handOverToN2()
+		s.until("the release", func() bool { return s.n2.view(0).InterimUntil != 0 })
+		w, _ := s.saveWhileFrozen(s.n2, 0)
+		r := &read{key: w.key, mode: wire.Primary, arrivedAt: s.now}
+		s.n2.process.serveRead(r) // the oracle judges the answer
 		s.awaitReply(r)
 		s.run(3 * time.Second)
 	})

@@ -93,8 +93,9 @@ func (g guard) try(prefix string, seeds int) error {
 	var out []byte
 	if test, isLong := longTestOf[g.name]; *quick && isLong {
 		out = runScripts("-test.run=^" + test + "$")
-	} else if *quick {
-		out = runScripts("-test.short") // which takes a few seconds
+	}
+	if *quick && !failedTest.Match(out) {
+		out = runScripts("-test.short")
 	}
 	if !failedTest.Match(out) {
 		out = runScripts("-test.short=false")
