@@ -185,6 +185,10 @@ func (op *operation) end(reply wire.Reply) (replied bool) {
 		reply.Body[0] |= byte(codec.VerdictTentative)
 	}
 	reply.MayMissConcurrent = reply.MayMissConcurrent || (op.mayMissRacer || op.mayLackHeldBack) && reply.Status == wire.OK
+	// A refused key's senders may back off for longer than their last refusal shows.
+	if reply.Status == wire.OK && reply.Role == wire.RolePrimary && op.server.refusedKeys().has(op.check.Query.Key) {
+		reply.RefusingWrites = true
+	}
 	op.server.noteAnswer(op.now, op.tardyAt(0))
 	if reply.Role == wire.RoleQuorum && !op.session.namesKeys.Load() { // a version 6 client can't decode it
 		reply.Origin = wire.Origin{}

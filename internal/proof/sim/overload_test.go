@@ -19,6 +19,8 @@ var answering = crowded.with(func(s *shape) {
 	s.datagrams, s.perAnswer, s.latency = true, 200*time.Microsecond, 100*time.Microsecond
 })
 
+var answeringOverTCP = answering.with(func(s *shape) { s.datagrams = false })
+
 func countOf(card string) []api.Question {
 	return []api.Question{{Entity: "card", Key: card, Object: "count", Window: window}}
 }
