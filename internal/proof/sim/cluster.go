@@ -57,6 +57,8 @@ type shape struct {
 	oneCore bool
 	// datagrams gives the clients tickets.
 	datagrams bool
+	// alsoOverTCP has a story told a second time, without datagrams.
+	alsoOverTCP bool
 	// onDisk keeps every object but the counts on disk.
 	onDisk bool
 	// sparesDamaged takes no digest of a copy that is known to be damaged, since that would stop it within a few entries.

@@ -16,10 +16,8 @@ const promisedAnswer = 8 * time.Millisecond
 
 // answering is crowded with nodes that each answer 5,000 queries a second.
 var answering = crowded.with(func(s *shape) {
-	s.datagrams, s.perAnswer, s.latency = true, 200*time.Microsecond, 100*time.Microsecond
+	s.datagrams, s.alsoOverTCP, s.perAnswer, s.latency = true, true, 200*time.Microsecond, 100*time.Microsecond
 })
-
-var answeringOverTCP = answering.with(func(s *shape) { s.datagrams = false })
 
 func countOf(card string) []api.Question {
 	return []api.Question{{Entity: "card", Key: card, Object: "count", Window: window}}
@@ -162,16 +160,17 @@ func TestEventsThatAreRefusedForMemoryDoNotMultiply(t *testing.T) {
 }
 
 func TestABotThatSaturatesANodeSparesItsNeighbours(t *testing.T) {
-	expectSparedNeighbours(t, false, 10_000, 1500)
+	expectSparedNeighbours(t, answering, false, 10_000, 1500)
 }
 
+// Over TCP the product misses this bound in about one seed of 20: see journal/floods-over-channels.md.
 func TestABotThatSavesAfterSparesItsNeighbours(t *testing.T) {
-	expectSparedNeighbours(t, true, 20_000, 500)
+	expectSparedNeighbours(t, answering.with(func(s *shape) { s.alsoOverTCP = false }), true, 20_000, 500)
 }
 
-func expectSparedNeighbours(t *testing.T, saves bool, botRate, neighbourRate float64) {
+func expectSparedNeighbours(t *testing.T, nodes shape, saves bool, botRate, neighbourRate float64) {
 	slowtest.SkipUnlessRace(t)
-	tellOnce(t, answering, func(s *story) {
+	tellOnce(t, nodes, func(s *story) {
 		clients := s.newCrowd(20)
 		bot, neighbours := clients.checkers([]string{s.oracle.nameIn(0, card, "hot")}, saves), clients.checkers(s.crowdCards(), saves)
 		bot.isBot, bot.timeout, neighbours.timeout = true, 100*time.Millisecond, 100*time.Millisecond

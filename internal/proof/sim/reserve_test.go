@@ -42,13 +42,8 @@ func TestARefusedFloodIsNotSavedOnceItHasEnded(t *testing.T) {
 
 func TestAKeyWhoseIDsFillItsNodesIsRefusedAlone(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
-	t.Run("over channels", func(t *testing.T) { expectAHeavyKeyRefusedAlone(t, answering) })
-	t.Run("over TCP", func(t *testing.T) { expectAHeavyKeyRefusedAlone(t, answeringOverTCP) })
-}
-
-func expectAHeavyKeyRefusedAlone(t *testing.T, nodes shape) {
 	const budget = 1 << 20
-	tellOnce(t, nodes.with(func(s *shape) { s.shards, s.memoryBudget = 1, budget }), func(s *story) {
+	tellOnce(t, answering.with(func(s *shape) { s.shards, s.memoryBudget = 1, budget }), func(s *story) {
 		merchant := s.newCrowd(1)
 		merchant.send = func(l *caller, done func(*api.Error)) {
 			events := make([]api.Event, 30)

@@ -81,6 +81,11 @@ func tellTimes(t *testing.T, shape shape, count uint64, script func(s *story)) {
 			t.Fatalf("%v\n%s\tgo test ./internal/proof/sim -run '^%s$' -first-story %d -story-seeds 1 -steps -v", err, s.describe(), t.Name(), seed)
 		}
 	}
+	if shape.alsoOverTCP {
+		t.Log("again, over TCP")
+		shape.datagrams, shape.alsoOverTCP = false, false
+		tellTimes(t, shape, count, script)
+	}
 }
 
 func (s *story) heal() {

@@ -12,12 +12,9 @@ import (
 
 // oneCore has nodes of one core each, whose costs are about four times those of real ones in the service shape.
 var oneCore = crowded.with(func(s *shape) {
-	s.oneCore, s.datagrams, s.shards, s.latency = true, true, 48, 100*time.Microsecond
+	s.oneCore, s.datagrams, s.alsoOverTCP, s.shards, s.latency = true, true, true, 48, 100*time.Microsecond
 	s.perAnswer, s.perPacket, s.applyPerByte, s.applyPerUpdate = 25*time.Microsecond, 28*time.Microsecond, 0, 7*time.Microsecond
 })
-
-// oneCoreOverTCP is for the clients whose datagrams don't get through.
-var oneCoreOverTCP = oneCore.with(func(s *shape) { s.datagrams = false })
 
 const (
 	// oneCoreCapacity is the most checks a second, with their share of batches, of which three such nodes answer 99% within 8 ms.
@@ -126,16 +123,13 @@ func TestASurgeCostsOnlyItsExcessInEachSecond(t *testing.T) {
 	skipIfShort(t)
 	for name, surge := range map[string]struct {
 		checks, batches float64
-		shape           shape
 	}{
-		"all traffic doubles":   {2 * usualLoad, 2 * usualLoad, oneCore},
-		"it doubles over TCP":   {2 * usualLoad, 2 * usualLoad, oneCoreOverTCP},
-		"four times the checks": {4, 1, oneCore},
-		"four times over TCP":   {4, 1, oneCoreOverTCP},
+		"all traffic doubles":   {2 * usualLoad, 2 * usualLoad},
+		"four times the checks": {4, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tellOnce(t, surge.shape, func(s *story) {
+			tellOnce(t, oneCore, func(s *story) {
 				v := s.startService(50)
 				v.offer(surge.checks, surge.batches)
 				s.run(time.Second / 2)
@@ -154,17 +148,14 @@ func TestASurgeCostsOnlyItsExcessInEachSecond(t *testing.T) {
 
 func TestABotAlonePaysForItsChecks(t *testing.T) {
 	skipIfShort(t)
-	for name, c := range map[string]struct {
-		ownClients int
-		shape      shape
-	}{"through shared clients": {0, oneCore}, "through its own": {2, oneCore}, "over TCP": {2, oneCoreOverTCP}} {
+	for name, ownClients := range map[string]int{"through shared clients": 0, "through its own": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tellOnce(t, c.shape, func(s *story) {
+			tellOnce(t, oneCore, func(s *story) {
 				v := s.startService(50)
 				bot := v.payments.newBot()
-				if c.ownClients > 0 {
-					bot = s.newCrowd(c.ownClients).newBot()
+				if ownClients > 0 {
+					bot = s.newCrowd(ownClients).newBot()
 				}
 				bot.start(8000)
 				s.run(time.Second / 4)
