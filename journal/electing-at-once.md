@@ -102,6 +102,42 @@ The same seed gave these shares of flagged or unanswered checks over each whole 
 
 No shard held a needless election in five such runs, of which one had 2 to 3 cores stolen. Nor did any on three nodes that shared three cores with three spinning programs, or two cores with eight, for 30 s each.
 
+## Elections with no fault
+
+Two runs near capacity had 32 and 64 elections with no fault, one of them with no time stolen. That is one stall each, since a node leads that many shards. **The patience stays as it is,** because such an election costs about what waiting does.
+
+**What silences a node.** Three one-core nodes with 192 shards served the Go client, with all three cores over 90% busy. [A tracing build](../experiments/tracing-bad-checks.patch) also logged each collection, checkpoint, slow ping and verdict.
+The machine was the same Xeon. Other programs ran on the nodes' cores during at least the last of these runs, and took 7% of them.
+
+| checks a second, and for how long | cores stolen | checkpoints | collections | longest ping to a node that collected, ms | longest other ping, ms | nodes found lost |
+| --- | --- | --- | --- | --- | --- | --- |
+| 22,000 for 45 s | 1.8 | 556 | 26 | 10 | 20 | none |
+| 17,000 for 40 s | 0.4 | 659 | 9 | 8 | 28 | one |
+| 14,000 for 32 s | 2.1 | 522 | 9 | 10 | 10 | none |
+
+The pings are those during which the asking node ran on time. In the one case, the kernel had preempted the node's loop for 27 ms in the middle of a step. The node was writing no checkpoint, collected nothing and had 36 page faults.
+The trace doesn't say who had the core. Its peers gave their verdicts after 19 and 20 ms, and 64 elections and as many handovers followed. The two runs that raised the question weren't reproduced, and no run here had a gateway.
+
+| guess | what the trace showed |
+| --- | --- |
+| A collection silences a node. | One takes 23 to 124 ms on a full core, but the loop gets turns meanwhile. It remains the likeliest cause on a quiet machine: single steps took up to 20 ms during one, and a peer has forgotten that pause before a collection that comes a minute later. |
+| A checkpoint does, or a long turn. | There were over 1,700 checkpoints and thousands of turns above 5 ms. Only that preempted turn led to a verdict. |
+| A full socket buffer drops the peers' frames. | The first run was overloaded, and the kernel dropped 30,000 datagrams for want of room. Nobody was found lost. The run with the verdict dropped none. |
+
+**What an election costs beside waiting.** On the small bad day with no trouble, one node was stopped by a signal every 2 s. Peers took turns to elect and to wait, and forgot each pause. These are the bad checks in the 200 ms from each stop:
+the median of six, and the range. The host stole 0.24 cores.
+
+| the stop, ms | electing | waiting |
+| --- | --- | --- |
+| 20 | 156 (96 to 346) | 140 (109 to 495) |
+| 40 | 241 (140 to 401) | 292 (241 to 374) |
+
+The handovers that bring the shards back come later, and aren't in those figures. An earlier run with 2.3 cores stolen favoured waiting: 368 against 145 at 20 ms, and 470 against 349 at 40 ms. But there the two arms stopped different nodes.
+A third run is left out, since its load sent up to 0.7 s late.
+
+**Wrong guess: twice the margin would be better.** With 20 ms in place of 10, the verdict above would have come about when the node resumed. By the table that saves few checks or none, and each real failure would cost 10 ms more.
+At least two of the simulator's tests of failovers fail with it. So a stall of 20 ms can still change primaries with no fault.
+
 ## What stands in the way
 
 - **Two thirds of the time is patience:** 3 ms until the ping, and 15 ms after it. The floor is about 4 ms, but nodes with no trouble paused for up to 12 ms in these runs, and once for over 17. Each millisecond costs about 13 checks of the real bad day
