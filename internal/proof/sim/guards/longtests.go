@@ -172,6 +172,7 @@ var longTestOf = map[string]string{
 	"reads are shed":                                         "TestANodeRefusesTheReadsThatAPauseHasMadeLate",
 	"retries come out of a budget":                           "TestEventsThatAreRefusedForMemoryDoNotMultiply",
 	"seal: a primary is settled first":                       "TestASealWaitsForTheOnlyHolderThatIsLeft",
+	"seal: a failed tail is logged again first":              "TestASealWaitsUntilAPrimaryHasLoggedItsTailAgain",
 	"seal: a promoted primary takes its flags":               "TestAPromotedPrimaryFlagsForAsLongAsItsSealAsks",
 	"seal: a sealed shard takes no event":                    "TestASealedShardChangesAndAnswersNothingUntilALaterMapLiftsThat",
 	"seal: a sealed shard takes no other change":             "TestASealedShardChangesAndAnswersNothingUntilALaterMapLiftsThat",

@@ -8,6 +8,7 @@ var sealGuards = []guard{
 	{"seal: it counts only for its own standby", "engine", "engine/follow.go", "st.isSealed && st.seal.For == sealedFor", "st.isSealed"},
 	{"seal: an old map neither sets nor lifts it", "engine", "engine/seal.go", "c.MapVersion <= st.seal.MapVersion", "false"},
 	{"seal: a primary is settled first", simulator, "replicaset/seal.go", "l.rescue.isSettled && ", ""},
+	{"seal: a failed tail is logged again first", simulator, "replicaset/seal.go", " && !l.rescue.hasFailed", ""},
 	{"seal: it follows a last round", simulator, "replicaset/seal.go", "h.closeAdmission(g)", "h.touch(g)"},
 	{"seal: it follows the primary's hints", simulator, "replicaset/seal.go", "append(hints, p.tail.overdueHints()...)", "hints[:0]"},
 	{"seal: it passes flags on", simulator, "replicaset/seal.go", "left > 0 {", "left < 0 && false {"},
