@@ -18,6 +18,7 @@ One that serves at once doesn't, and its tail travels in datagrams, apart from i
 A planned successor is exempt, since its predecessor's log is no longer than its own.
 
 **What remains.** If that secondary's process also dies before the entry is written, the event is marked as before. That takes the pause at the schema's entry and three deaths, two of them within one fsync of the election.
+A region's [seal](../a-sealed-switch.md) is logged like a schema, and a sealed shard takes no mark, so by reading the same coincidence at a seal would lose the event without one.
 Waiting for the fsync would undo what serving at once gains.
 
 **Test.** `TestAnEarlyWinnersPendingEventsOutliveItsPredecessorsUncommittedSchema`, in `internal/proof/sim`.
