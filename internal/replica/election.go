@@ -248,8 +248,12 @@ func (c *Copy) countVotes() {
 
 // hasNothingToReplay reports whether the winner of an early election may serve before it has committed an entry of its own. As a stand-in
 // it has committed its whole log, which has every acknowledged write. Its node then logs the pending events under the present time,
-// so the last entry must be recent, or they might have become too late.
+// so the last entry must be recent, or they might have become too late. An earlier primary's seal could still commit ahead
+// of that entry, and the standby would then lack the events that this one had called pending.
 func (c *Copy) hasNothingToReplay() bool {
+	if c.env.MayBeSealed() {
+		return false
+	}
 	wall, isRight := c.env.Stamp()
 	isRecent := isRight && wall-c.LastStamp() < MaxStaleness.Milliseconds()
 	return c.election.nonce != 0 && c.applied == c.log.last() && isRecent && c.env.ConfirmsAnswers()

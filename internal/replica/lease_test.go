@@ -5,6 +5,7 @@ import (
 	"time"
 )
 
+func (e *unsyncedEnv) MayBeSealed() bool     { return false }
 func (e *unsyncedEnv) ConfirmsAnswers() bool { return !e.hasOldRules }
 
 // newServingPrimary returns copy 1 of three, with a lease and the learner 4.

@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -240,5 +241,32 @@ func TestAPromotedPrimaryFlagsForAsLongAsItsSealAsks(t *testing.T) {
 		s.expect(s.n1.view(0).MayMissUntil > s.n1.Mono() && s.n1.view(0).MayMissKeys == nil, "the primary doesn't flag all keys")
 		s.run(5 * time.Second)
 		s.expect(s.n1.view(0).MayMissUntil == 0, "the flag outlasts that time")
+	})
+}
+
+// n1 may have logged a seal that nobody has seen, and that would win the next election unless n2 has committed an entry.
+func TestBesideAStandbyAnElectedPrimaryCommitsBeforeItServes(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		m := s.planner.latest.Clone()
+		m.Version++
+		m.Standbys, s.planner.latest = []shardmap.Standby{{Lineage: shardmap.Lineage{ID: sealedFor}}}, m
+		for _, machine := range s.machines {
+			s.tellOnly(machine)
+		}
+		l := s.newClient()
+		s.untilHoldersAre(s.machines...)
+		s.run(replica.LeaseTime)
+		s.save()
+		s.intercept(1, 0, replica.Append)
+		s.intercept(3, 2, replica.Ack)
+		pending := s.pendingChecks(l, 1)[0]
+		s.isolate(s.n1)
+		s.run(5 * time.Millisecond)
+		s.ask(s.n2, wire.Quorum)
+		s.untilLeads(s.n2)
+		s.run(20 * time.Millisecond)
+		s.expect(s.n2.view(0).LeaseUntil == 0, "n2 serves without a commit")
+		s.rules = nil
+		s.expectSaved(pending)
 	})
 }
