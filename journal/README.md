@@ -210,6 +210,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [What the contracts deleted](what-the-contracts-deleted.md) | Why did simpler contracts leave the source larger? |
 | [Cases that the contracts changed](cases-that-the-contracts-changed.md) | Did a fixed bug come back, and which test stands for each changed case? |
 | [Where the time goes at full size](where-the-time-goes.md) | How far is each phase on 96 machines from its limit, and what breaks first? |
+| [Checking quick elections from outside](checking-quick-elections-from-outside.md) | Do the promises hold through quick elections, passed answers and handovers? |
 
 ## Bugs
 
@@ -330,6 +331,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A dropped field halts a declared stream](bugs/a-dropped-field-halts-a-declared-stream.md)
 - [A failed erasure hides behind an overlapping one](bugs/a-failed-erasure-hides-behind-an-overlapping-one.md)
 - [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
+- [A false release of a sealed region was never flagged](bugs/a-false-release-is-never-flagged.md)
 - [A far client never reconnects to a primary while its relays run the last release](bugs/a-far-client-never-reconnects-beside-old-nodes.md)
 - [A far deadline breaks a client's connections](bugs/a-far-deadline-breaks-connections.md)
 - [A fetch with no records is taken for compaction](bugs/an-empty-fetch-is-taken-for-compaction.md)
@@ -592,6 +594,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A standby marks nothing when a new require refuses its events](bugs/a-standby-marks-nothing-after-a-new-require.md)
 - [A standby on its node's machine dies with it](bugs/a-standby-shares-its-nodes-machine.md)
 - [A standby that a passing burst had filled stayed full](bugs/a-filled-standby-stays-full.md)
+- [A standby that returned from an outage trusted old seals](bugs/a-returning-standby-trusts-old-seals.md)
 - [A standby that stops takes events with it](bugs/stopping-standby-takes-events-with-it.md)
 - [A standby's status stayed green after `lately standby` had stopped](bugs/a-standbys-status-misses-a-stopped-follower.md)
 - [A stop beside a broken link is called safe](bugs/safe-to-stop-beside-a-broken-link.md)
