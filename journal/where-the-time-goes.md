@@ -130,3 +130,12 @@ Each machine read `/proc/stat`, its threads' `schedstat` and the node's `/metric
 
 The judge was looser than usual. A first run missed its start, so the ledger took that run's 55 s of events as maybe saved. That raised the upper bounds of all windows which reached back to it, and left the lower bounds as they were.
 One check in the steady run, and one each in three others, was incomplete for a reason that we didn't trace.
+
+## The second run's questions
+
+We wrote these down before borrowing the machines again. None of the changes since `0f202fb8` has run in a fleet, or on machines whose hosts stall them for tens of milliseconds.
+
+1. How long does a check take now, beside bare packets and beside `0f202fb8` on the same machines?
+2. Do quick elections and the new rule for slow nodes stay calm with no fault, what do they cost, and do primaries now leave the robbed machines?
+3. What do a kill, a freeze, a lost zone and its return cost?
+4. What happens at a timeout of 10 ms, and at five times the load? Do flags outlast that load?
