@@ -1,7 +1,8 @@
 # Where the time goes at full size
 
-**Result.** On 96 machines at `0f202fb8`, a check waited for hops between machines, and hardly for any work. Since that run, [the secondary passes the answer on](passed-answers.md),
-[a node that stalls in pieces loses its primaries](slow-nodes.md), and [an election waits for no lease](electing-at-once.md).
+**Result.** On 96 machines, a check waits for hops between machines, and hardly for any work. At `0f202fb8` it took 2.6 times as long as a direct round trip.
+In [a second run](#the-second-run) it took 1.4 times as long, since [the secondary passes the answer on](passed-answers.md) and [a node that stalls in pieces loses its primaries](slow-nodes.md).
+[Quick elections](electing-at-once.md) stayed calm there. All sections before that one are about the first run.
 
 ## The questions
 
@@ -131,11 +132,94 @@ Each machine read `/proc/stat`, its threads' `schedstat` and the node's `/metric
 The judge was looser than usual. A first run missed its start, so the ledger took that run's 55 s of events as maybe saved. That raised the upper bounds of all windows which reached back to it, and left the lower bounds as they were.
 One check in the steady run, and one each in three others, was incomplete for a reason that we didn't trace.
 
-## The second run's questions
+## The second run
 
-We wrote these down before borrowing the machines again. None of the changes since `0f202fb8` has run in a fleet, or on machines whose hosts stall them for tens of milliseconds.
+We wrote these questions down before borrowing the machines again. None of the changes since `0f202fb8` had run in a fleet, or on machines whose hosts stall them for tens of milliseconds.
 
 1. How long does a check take now, beside bare packets and beside `0f202fb8` on the same machines?
 2. Do quick elections and the new rule for slow nodes stay calm with no fault, what do they cost, and do primaries now leave the robbed machines?
 3. What do a kill, a freeze, a lost zone and its return cost?
 4. What happens at a timeout of 10 ms, and at five times the load? Do flags outlast that load?
+
+**A typical check now takes 1.4 times a direct round trip, and there was no storm of elections.** But a node that stalls flags its shards' answers, and the flags of an overload outlast it. None of 6.3 million judged answers was wrong, and no node crashed.
+
+These were worse machines: Zen 4 (family 25, model 17), with 21% of the nodes' time stolen where the first run had 15%. A direct round took 9.7 ms, and not 5.4. So the two tables can be compared only through their bare packets.
+
+### The second table
+
+Commit `30ecda7a` with its profile-guided build, and the same load and [method](#method). A throwaway change to the benchmark counted each flagged check by its cause, node and shard, and a thread on each machine noted when it overslept.
+
+**The history is one event an account.** We began with 20, and stopped after 435 s, when the most robbed loader had sent under half of its share. The first two rows are from that cluster, and the others from a new one. The steady run lasted 90 s.
+
+| phase | half | 90% | last | the limit, and how we counted it | compute | kernel | network | disk | stolen | idle, and for what | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start: from `init` until a node is ready | 0.82 s | 0.93 s | 1.28 s | 0.1 s, as above | 1 | 2 | 9 | 0 | 16 | 72: as above | There is no tail to speak of. |
+| history: a loader's share of 1.2 billion events | 299 s | over 435 s | stopped | 150 s: the CPU time that the machines used, over all their cores | 9 | 6 | 18 | 1 | 21 | 45: as above | Slower machines. The five that we stopped had 27 to 64% stolen, and the median loader 14%. |
+| **a typical check: 13.6 ms;** by load machine | 11.8 ms | 39 ms | 320 ms | **9.7 ms** for the slowest of four bare round trips; **17.0 ms** if a second node sends each reply | 7 | 5 | 20 | 0 | 21 | 45: for packets. A read spends 0.09 ms in its node. | Slower machines. Callers with under 10% stolen had 10.0 ms, and those with over 30% had 32. |
+| **the slowest 1% of checks: 590 ms;** by load machine | 250 ms | 287 ms | 1,376 ms | **361 ms** direct; **429 ms** by a second node | | | | | | the same run | The tunnels of the last two callers dropped packets, and 33 and 66% of their time was stolen. Without them it is 270 ms, beside a direct 131. |
+| a typical acknowledgement of a batch: 98 ms; by consumer | 92 ms | 129 ms | 573 ms | 26 ms: to a second node and back, and an fsync of 2.1 ms | | | | | | for gathering and rounds, by design. A write spends 19 ms in its node. | as for checks |
+| the slowest 1% of those: 1,343 ms; by consumer | 934 ms | 1,147 ms | 2,294 ms | 460 ms: that route's p99, and the fsync's of up to 32 ms | | | | | | the same run | Probably the writes that stalling nodes refused, and that were sent again. |
+| a kill: each load machine's longest check in that second | 324 ms | 371 ms | 570 ms | 225 to 408 ms: the median machine's longest in each of the four seconds before | 8 | 6 | 21 | 0 | 20 | 46: for packets | The kill doesn't show in the waits. About 50 answers were flagged, and none failed. |
+| a freeze: the same | 453 ms | 488 ms | 693 ms | 214 to 498 ms, likewise | 7 | 5 | 20 | 0 | 22 | 45: for packets | Nor does the freeze. No answer of that second was flagged, and none failed. |
+| a lost zone: the same | 1,795 ms | 1,840 ms | 1,966 ms | 135 to 286 ms, likewise, in three seconds | 10 | 6 | 22 | 0 | 17 | 44: for packets. All 131 elections fell within that second. | [One slower machine](#what-stands-in-the-way-now), for which all waited. 4,600 answers were flagged, and 6 failed. |
+| recovery: from that zone's restart until a node is ready | 9.7 s | 11.2 s | 11.9 s | 2.7 s, which the quickest took | 11 | 7 | 16 | 1 | 22 | 44: probably still for all copies to be caught up at one instant | Waiting for others. All had replayed after 6 s, and two of the last five had 1% stolen or less. About 100 answers were flagged in those 15 s. |
+
+The host stole 17% of the median node's time in the steady run, 43% at the 90th percentile, and 67% of the worst. The load machines were alike. No machine is left out of this table.
+A node took 800 µs of CPU for a check and its events. A check's own event was acknowledged in 606 ms, and 1,147 ms at p99. Plain reads counted it after 46 and 319 ms.
+
+### Three builds on the same machines
+
+Each is one run, on a new cluster with one event of history, and they ran in the order `30ecda7a`, `0f202fb8`, `d5a0ffe1`. The last has [narrower flags](floods-over-channels.md) for a moment's refusals.
+
+| build | seconds | stolen | a check: p50; p99, ms | bare and direct | bare, by a second node | good | bare and direct, within 8 ms | flagged | elections; handovers a minute | a node's cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `0f202fb8` | 40 | 22% | 31.7; 352 | 11.8; 211 | 26.6; 271, there and back | 3% | 33% | 1.6% | 0; 54 | 0.46 |
+| `30ecda7a` | 90 | 21% | 13.6; 590 | 9.7; 361 | 17.0; 429 | 24% | 42% | 2.5% | 13; 278 | 0.50 |
+| `d5a0ffe1` | 60 | 21% | 14.3; 319 | 9.9; 214 | 16.6; 247 | 18% | 41% | 0.6% | 14; 321 | 0.49 |
+
+The median fell from 2.7 times the direct round to 1.4 and 1.5. The p99 is 1.5 to 1.7 times the direct round's in all three, so it has hardly gained. These runs can't say what each change gave by itself.
+
+### Elections and slow nodes, with no fault
+
+Each minute, the 96 machines overslept by more than 10 ms 5,900 times, by 20 ms 930 times, and by 50 ms 50 times. That caused **13 elections and 278 handovers a minute** in the steady run, and up to 27 and 336 in the other runs without a fault.
+No second of the steady run had more than 6 elections. Together they flagged at most 0.03% of checks, which is the share with `may_miss_concurrent`, and 0.001% were unanswered.
+
+| stolen in those 90 s | nodes | their primaries, on average | share of the time that they counted as slow |
+| --- | --- | --- | --- |
+| under 10% | 29 | 5.4 | 1% |
+| 10 to 20% | 26 | 4.7 | 7% |
+| 20 to 30% | 15 | 3.8 | 24% |
+| 30 to 40% | 11 | 2.6 | 51% |
+| over 40% | 15 | 1.4 | 68% |
+
+So primaries now leave the robbed machines, and that is probably why a check beats the bare packets of its own route. After 53 of 155 stretches of 10 s with over 40% stolen, the node still led shards, where it had after 282 of 318.
+Between 16 and 28 nodes were slow at a time. The node that we stopped for a third of the time lost its primaries, but only after 8 s.
+
+### Pushing it again
+
+As above, an answer with `may_miss_concurrent` counts as infinitely slow, and so does an incomplete one.
+
+| traffic | build | p50; p99, ms | bare and direct | flagged | unanswered | stolen | what happened |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a timeout of 10 ms, for 30 s | `30ecda7a` | ∞ | 11.7; 474 | 8.9% | 65% | 20% | 17% were good, and 35% of the bare rounds came within 8 ms. 121,000 checks failed as `hot_key`, without a bot. |
+| that, for 20 s | `d5a0ffe1` | ∞ | 10.6; 267 | 4.4% | 70% | 22% | 12% were good, beside 37%. 19,000 failed as `hot_key`. |
+| five times the load, for 15 s | `30ecda7a` | ∞ | 26; lost | 56% | 14% | 18% | A tenth of the bare rounds were lost. A node used 1.05 cores. Senders gave up 960,000 events, two thirds of them on six machines. |
+| the same | `d5a0ffe1` | ∞ | 27; lost | 57% | 13% | 19% | They gave up 834,000. |
+| the full load, from 25 to 75 s later | `30ecda7a` | 36; ∞ | 10.8; 186 | **42%** | 0 | 21% | Checks with `may_miss_concurrent` fell from 25,000 a second to 1,500. Those with `event_unsaved` rose from 5,500 to 12,000. |
+| a third of that load, from 25 to 55 s later | `d5a0ffe1` | ∞ | 7.9; 769 | **53%** | 0 | 19% | The same two causes, of which the first fell by 60%. |
+
+A load machine that was ready too late sat out its run: one in the first overload, two after it, and 21 after the second, with the judge among them. The overload's last acknowledgements came after 37 s, so they were probably still sending its events.
+A run of 12 s under `perf` is in no table, since `perf` disturbed six machines. It had 7% flagged and 0.4% unanswered.
+
+### What stands in the way now
+
+1. **The network.** Only 42% of direct rounds came within 8 ms, and the machines computed for 7% of the time. The median is within twice its limit, and so is the p99. These machines can show nothing about 99.9% within 8 ms.
+2. **A stalling primary flags whole shards.** In the steady run, 132,000 of the 133,000 flagged checks had `refusing_writes`, and five nodes gave 93% of all flags. No event failed. The narrower flags of `d5a0ffe1` left 20,000 in 60 s, most of them on one machine with two thirds stolen.
+   One of the five had only 6% stolen, but bare packets showed it stalling every 2 s, which is just how long a refusal shows.
+3. **The most robbed nodes still lead for a third of the time or more.** One got its shards back after its probation, and then led for over 50 s with 68% stolen. A node of this fleet shares shards with just four others. Three must find it slow, each against its other three peers, of which some are robbed too. That is our best guess.
+   We first suspected the rule that excuses a node after it has taken a slow node's shards. But a robbed primary was found slow within 10 s as often after such a takeover as without one: 34 of 105 times, and 9 of 28.
+4. **After a zone is lost, a shard can't go round its last secondary.** The two primaries whose writes then waited longest, 200 and 310 ms on average, shared shards with a node that had 68% stolen. Clients turned to that node too. Its packets rose from 1,600 to 17,000 a second, and bare ones took up to 580 ms.
+   So the longest check was 1.8 s, where the first run had 0.8 with a lease to wait for. We have no trace of single checks, and `0f202fb8` didn't lose a zone on these machines.
+5. **Flags outlast an overload, for two reasons.** `may_miss_concurrent` had nearly ended after 75 s, probably with the senders' backlog. `event_unsaved` is true and stays: events were given up, and a few big merchants' windows lack them. Three shards gave 40% of those flags, and a fifth of all checks had one. `status` now says that some answers may lack events.
+6. **A returning zone takes four times as long as its quickest node,** as before.
+7. **A node can collect more than twice its share.** One that thawed while its four peers were all slow took 12 primaries in one second, where [the bound](slow-nodes.md#bounds-on-what-one-node-collects) is 8. We didn't trace how.
