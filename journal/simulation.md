@@ -147,3 +147,12 @@ Every script but the slowest was run under 1,000 timings instead of four. Four f
 | `TestHandoverStopsReadsFirst` | 77 | The product's: a primary that had just handed over called itself behind. |
 | `TestCatchUpFromACheckpointConvergesUnderLoad` | 41 | The product's: a follower whose checkpoint had been overtaken by trimming waited 200 ms for the next offer, and so fell behind again. The script was also wrong, at seed 246: it subtracted unsigned positions, and a quorum read can take a secondary one entry ahead. |
 | `TestNewPrimaryReplaysBeforeItAnswers` | 136 | The script's: it took for granted that a write had reached the copy that it wanted elected. It now waits for that. |
+
+## A mark that the oracle took for a bug
+
+One of 20,000 seeds failed with an answer that was incomplete "for no cause". One holder of the shard's tail had rebooted and the primary was cut off, so the successor lacked a tail that might have
+held pending events. The schema then changed three times. When the tail arrived, the shard refused its old encoding and marked its card, five of whose events were indeed unsaved until their client sent them again.
+
+That flag is true, and covers one entity. To avoid it, a primary would have to put off a new schema for up to 40 seconds while it waits for a tail, and refuse all events meanwhile. So the oracle changed, and not the product.
+It allows the mark only if a machine has lost its memory, a rescue has logged the event under an older schema, and the event is still unsaved for that answer.
+`TestATailThatComesAfterANewSchemaFlagsItsCardUntilItsSenderSavesIt` keeps the case, and requires both the flag and its end.

@@ -37,6 +37,8 @@ type oracle struct {
 	// marked shards may have lost pending events. The machines of lostMemory have booted again.
 	marked     map[shardID]bool
 	lostMemory map[nodeID]bool
+	// schemas has the version of each shard's committed schema.
+	schemas map[shardID]uint32
 	// shiftMs is how far all clocks are wrong together.
 	shiftMs int64
 }
@@ -70,6 +72,8 @@ type event struct {
 	countedByItsCheck bool
 	// loggedLate says that its first entry was stamped too late for it.
 	loggedLate bool
+	// rescuedLate says that a tail with it reached a primary only after a change of the schema, and after a machine had lost its memory.
+	rescuedLate bool
 
 	counted countedEvent
 	key     *key
@@ -102,7 +106,7 @@ func (e *event) fields() []api.Field {
 
 func (l *oracle) init(c *cluster) {
 	l.c, l.keys, l.recovered = c, make([][]*key, c.shards), map[shardID]bool{}
-	l.marked, l.lostMemory = map[shardID]bool{}, map[nodeID]bool{}
+	l.marked, l.lostMemory, l.schemas = map[shardID]bool{}, map[nodeID]bool{}, map[shardID]uint32{}
 	l.devices, l.byUpdate = make([][]*key, c.shards), map[updateID]*event{}
 }
 
@@ -200,6 +204,7 @@ func (l *oracle) committed(shard shardID, entry []byte, stampMs int64) {
 			l.judgeShardsMark(shard)
 		}
 	}
+	l.noteLateRescues(shard, entry)
 	for e := range l.eventsIn(entry) {
 		if e != nil {
 			if e.logged++; e.logged == 1 {
@@ -391,6 +396,7 @@ func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	switch {
 	case sum.Complete || l.recovered[a.key.shard]:
 	case sum.Reason == codec.GapPending.Reason() && (a.key.hasMarkedEvent || l.marked[a.key.shard] || slices.ContainsFunc(a.key.events, wasCountedAndCameTooLate)):
+	case sum.Reason == codec.GapPending.Reason() && slices.ContainsFunc(a.key.events, a.lacksLateRescue):
 	case a.leftOut != nil && a.leftOut.logged > 0: // an event that is committed can no longer be left out
 	default:
 		c.fail("durable", "%s is incomplete for no cause: %s", a.key.name, sum.Reason)
