@@ -13,5 +13,6 @@ var sealGuards = []guard{
 	{"seal: it follows the primary's hints", simulator, "replicaset/seal.go", "append(hints, p.tail.overdueHints()...)", "hints[:0]"},
 	{"seal: it passes flags on", simulator, "replicaset/seal.go", "left > 0 {", "left < 0 && false {"},
 	{"seal: a promoted primary takes its flags", simulator, "replicaset/tailflags.go", ".with(h.sealsFlags(g), h.now.Mono)", ""},
+	{"seal: beside a standby, a winner commits before it serves", simulator, "replica/election.go", "c.env.MayBeSealed()", "false"},
 	{"seal: only a release lifts it", simulator, "replicaset/seal.go", " && !isUnreleased && h.shards.Version > s.logged.MapVersion", " && (!isUnreleased || true)"},
 }
