@@ -24,7 +24,7 @@ The position 0 needs a check that excludes its event, and that saves first or ha
 
 ## Figures
 
-The last four runs were at c524c5b8: on 3, 5 and 15 nodes, and one with power cuts of all three. They had 228,211 calls, and 302 faults and changes of the schema. No single failure stopped a shard's writes for over 1.8 s.
+Four more runs were at c524c5b8: on 3, 5 and 15 nodes, and one with power cuts of all three. They had 228,211 calls, and 302 faults and changes of the schema. No single failure stopped a shard's writes for over 1.8 s. They were repeated at 5047ce98, after the last change to the product, with 239,995 calls and 404 faults and changes, and broke no rule.
 
 | Rule | Judged | Broken |
 | --- | --- | --- |
