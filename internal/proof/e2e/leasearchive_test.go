@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/latelydb/lately/internal/archive/bucket"
 	"github.com/latelydb/lately/internal/archive/bucket/s3test"
 	"github.com/latelydb/lately/internal/archive/lease"
+	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
@@ -24,6 +26,17 @@ func (r *leasedRegions) copyArchive() string {
 	r.t.Cleanup(func() { must(r.t, r.Destroy()) }) // before that directory is removed
 	must(r.t, os.CopyFS(copied, os.DirFS(r.dir)))
 	return copied
+}
+
+// wantNoLease also asks the node about the lease itself, since a seal would refuse calls while that was still being renewed.
+func (r *leasedRegions) wantNoLease() {
+	r.t.Helper()
+	var report health.Answer
+	must(r.t, r.Admin().At(r.Addrs()[0]).Call(r.t.Context(), http.MethodGet, "/v1/peer/report", nil, &report))
+	if !report.RegionLease.Expired {
+		r.t.Errorf("after the promotion, the first region's lease is %+v", report.RegionLease)
+	}
+	r.wantNoService()
 }
 
 func TestAPromotionFromACopyEndsTheLeaseInTheOriginal(t *testing.T) {
@@ -39,7 +52,7 @@ func TestAPromotionFromACopyEndsTheLeaseInTheOriginal(t *testing.T) {
 	r.awaitReady()
 	r.record(payment("q", "c", 1, time.Now()))
 	west.lately(promote...)
-	r.wantNoService()
+	r.wantNoLease()
 }
 
 func TestAMovedRegionRenewsFromTheOldArchiveWhileItsStandbyIsSilent(t *testing.T) {
@@ -61,7 +74,7 @@ func TestAMovedRegionRenewsFromTheOldArchiveWhileItsStandbyIsSilent(t *testing.T
 			r.awaitNote("Keep "+r.link(0), true)
 
 			west.lately("promote", r.dir, "--archive-key", r.key)
-			r.wantNoService()
+			r.wantNoLease()
 		})
 	}
 }
