@@ -46,7 +46,7 @@ A trace of a small bad day showed how far apart the cases are. These are a secon
 | a stuttering machine | 71 to 124 | 67 to 88 |
 | a bad link | 125 to 157 | 99 to 137 |
 
-A node also knows when its own step is late. It counts that against every peer alike, which raises the bar where all cores are crowded. Without it, three nodes with equal CPU quotas trade primaries in the simulator, whenever two pause together.
+A node also knows when its own step is late. It counts that against every peer alike, which raises the bar where all cores are crowded. Without it, three nodes with equal CPU quotas trade primaries in the simulator, whenever two pause together. That was so when the rule was added. With the later rules, seven seeds no longer show it, and a unit test holds the rule.
 Six nodes and their load on three cores, which other programs used too, had no handover in 40 s, though the p99.9 of checks was 18 ms.
 
 ## What went wrong on the way
