@@ -67,7 +67,7 @@ It holds a call for 2.2 ms at the median.
 
 ## A first reading of a680ff8b
 
-These are the three runs of [the manual](../docs/scenarios.md#the-bad-day). They had the benchmark of commit ef96e2bd. The patch also has its later guards. Nothing here was profiled, so each cause is a reading of the rows and of the guarantees. **Most bad checks were answered in time, but flagged.**
+These are a680ff8b's three whole days in [the manual](../docs/scenarios.md#the-bad-day). They had the benchmark of commit ef96e2bd. The patch also has its later guards. Nothing here was profiled, so each cause is a reading of the rows and of the guarantees. **Most bad checks were answered in time, but flagged.**
 
 | trouble | lasted, s | flagged, % | unanswered, % | late, % | reading |
 | --- | --- | --- | --- | --- | --- |
@@ -81,7 +81,7 @@ These are the three runs of [the manual](../docs/scenarios.md#the-bad-day). They
 
 ## The next release
 
-Commit 552cce72 ran the same three seeds at the same load, two of them without `new-feature`. [The manual](../docs/scenarios.md#the-bad-day) has the rows. The whole day gained about three points, and all of that comes from two rows.
+Commit 552cce72 ran the same three seeds at the same load, two of them without `new-feature`. Its days had 89.6, 89.3 and 90.6% good, and 65.6, 59.0 and 66.5% in their worst ten seconds, with 0.02 to 0.13 cores stolen. So the whole day gained about three points, and all of that comes from two rows.
 **Most bad checks are now unanswered or late, and no longer flagged.** Between 5.5 and 6.5% of all checks failed. Nothing was profiled, and one run for each seed can't settle a difference of a point or two.
 
 | trouble | against a680ff8b | lasted, s | flagged, % | unanswered, % | late, % | reading |
@@ -96,6 +96,8 @@ Commit 552cce72 ran the same three seeds at the same load, two of them without `
 | `bot` | about a point worse | 83 | 0.1 to 0.2 | 0.6 to 1.7 | 1.6 to 2.9 | Fewer checks are flagged, and more are slow. All the bots' events were saved. |
 | `none` | 0.7 to 2.6 points worse | 20 | up to 0.2 | 0.3 to 0.8 | 0.5 to 1.8 | It misses the day's target with no trouble. This row had 0.11, 0.96 and 0.18 cores stolen, the most in its worst run. |
 | `new-disk`, `cut`, `rolling-restart` | better in one run, worse in two | | | | | |
+
+Its rows had these shares of good checks: `new-disk` 83.6/82.4/75.7, `sale` 92.6/81.8/93.2, `lost-zone` 91.8/82.1/89.7, `rolling-restart` 97.5/95.9/96.1, `freeze` 89.4/93.0/91.1, `kill` 89.1/94.9/91.9, `growth` 88.4/82.1/84.2, `cut` 91.3/94.8/96.3, `bot` 95.2/95.5/97.7, `new-feature` 88.4, `bad-link` 90.6/89.4/85.5, `slow-machine` 70.5/79.9/78.8, `none` 98.39/97.39/99.13.
 
 The median check took 4.5 ms of the 8 allowed. [The tail](the-tail.md#what-it-costs) adds a trip between zones, and CPU, so the same load probably leaves less room for any trouble.
 
@@ -123,17 +125,17 @@ So each node's router now has a CPU where there are enough, and the load has 12,
 | --- | --- | --- |
 | `kill`, with nothing stolen in either | 4,600 | 1,900 |
 | `new-disk`, likewise | 53,000, of which 30,000 were flags that have since been narrowed | 12,700 |
-| `sale`, in two runs each; the first two had 0.1 and 0.3 cores stolen | 95,000; 44,000 | 14,000; 14,000 |
+| `sale`, in two runs each, one of them with small pages; the first two had 0.1 and 0.3 cores stolen | 95,000; 44,000 | 14,000; 14,000 |
 
-The manual's runs therefore write to the memory first, for both releases. A node on a machine that has just booted should expect the first column.
+The manual's runs therefore write to the memory first, for both releases. A quieter host may explain a part of that difference.
 
 ### What bad checks waited behind
 
-Nine tenths of the bad checks came in bursts of 20 ms or more, also with no trouble. So lost packets are no longer the cost.
+In most rows, over nine tenths of the bad checks came in bursts, of five or more in 20 ms. So single lost packets are no longer the cost.
 
 - **Wrong guess: a loop takes a huge page.** With no trouble, one node had a burst about every 1.06 s, which looked like its pool's growth. But timed, all such faults of over 2 ms took 11 ms in two runs, and small pages alone changed nothing: 94.7% against 94.5% in the sale.
-- **Wrong guess: a return costs its TLS handshakes.** Only the zone's return showed clients that sent late. A node's return cost 1,000 to 6,000 checks, and those waited for its *peers*, which send it their logs while they still bear its load.
-- **It is single turns of 5 to 100 ms,** mostly while the other loop goes on stepping the host. In `new-disk`, each of the peers spent 150 to 950 ms in such turns. A loop keeps the socket that it has claimed, so half of the node's clients wait with it.
+- **Wrong guess: a return costs its TLS handshakes.** Only the zone's return showed clients that sent late. A node's return cost 1,000 to 6,000 checks, and most of the long turns were on its *peers*, which send it their logs while they still bear its load.
+- **Most bursts have turns of over 5 ms,** mostly while the other loop goes on stepping the host. In `new-disk`, each of the peers spent 0.1 to 1 s in such turns. A loop keeps the socket that it has claimed, so half of the node's clients wait with it.
 - **Those turns are not work.** Three Xeon nodes of two cores ran `kill` and `sale` at 10,600 checks a second, with 1 to 1.7 cores stolen. The table has the steps of their turns that took over 3 ms, by what had happened to the loop since its turn began.
 
 | the loop | steps | their time, s |
@@ -145,10 +147,49 @@ Nine tenths of the bad checks came in bursts of 20 ms or more, also with no trou
 
 A turn's time also counts what the host stole, and which thread took the core wasn't recorded. [An earlier study](long-turns.md) found the same causes at half that load, where they were rare.
 
+## Where the bad checks go
+
+These are the three days of commit 9495c129 in [the manual](../docs/scenarios.md#the-bad-day). A day of 9 million checks may have 9,000 bad ones, and **ten of the thirteen rows each had more than that in at least two runs.**
+Bare packets lost at most 0.002%, so the machine allows the target. Of the bad checks, 43 to 54% were unanswered, 33 to 54% late, and 4 to 13% flagged.
+
+The floors are estimates. A failure takes 4 ms to notice and 3.4 to elect, in which half of the checks meet the node. A slow node needs one stall or a few losses, a schema change a commit and two round trips, and planned work nothing.
+These days weren't traced, so the readings rest on their counters and on the short runs above.
+
+| trouble | lasted, s | bad checks, thousands | floor | reading |
+| --- | --- | --- | --- | --- |
+| `new-disk` | 33; 27; 15 | 362; 180; 50 | 0.08 | Five nodes bear the load, and four of them write and send 96 copies. They fall behind for seconds, and then hold checks back. There were 46 to 253 handovers, where 32 are needed, and the worst run had the most. |
+| `sale` | 22; 22; 22 | 83; 120; 54 | 0 | The nodes use 9.8 of 12 cores, and by calculation the merchant's primary has half as many queries again as the others. No more than 17 primaries moved, and in two runs none. |
+| `growth` | 50; 51; 85 | 21; 40; 65 | 0 | Copies again, at the full number of nodes. The run with most handovers, 290, took 85 s. |
+| `lost-zone` | 31; 30; 27 | 33; 76; 17 | 0.13 | Four nodes bear two thirds of the load, and then serve the return of two nodes and 67 clients. The second run also had 8% flagged, which wasn't traced. |
+| `bot` | 83; 83; 83 | 37; 42; 36 | 0 | Four fifths were only late. The nodes use 9.2 cores, and 90 to 143 primaries moved. |
+| `new-feature` | 45; 232; 213 | 36; 20; 18 | 0.4 | Two changes of the schema, and applying the fill. Two of the runs never reached the sending. |
+| `freeze` | 20; 20; 22 | 33; 13; 13 | 0.08 | The return, as for `kill`. |
+| `kill` | 22; 24; 21 | 20; 17; 13 | 0.08 | In the traces, a failover cost 300 to 1,300. The return cost several times that, after an absence of only 5 s. |
+| `rolling-restart` | 16; 13; 13 | 34; 4.1; 9.0 | 0 | Two absences and two returns. |
+| `cut` | 20; 20; 20 | 15; 16; 3.8 | 0.08 | As for `kill`. |
+| `bad-link` | 32; 32; 32 | 7.1; 3.8; 3.6 | 0.1 | In the trace, 280 came before the handover. The rest were short bursts on five busier nodes. |
+| `slow-machine` | 32; 32; 32 | 4.3; 4.2; 4.1 | 0.3 | In the trace, 760 came in the three stalls before the verdict, and the rest as for `bad-link`. |
+| `none` | 20; 20; 20 | 0.3; 0.2; 0.3 | 0 | Mostly late. It meets the target. |
+| **all** | 426; 606; 605 | **686; 536; 289** | 1.3 | |
+
+**The rows that needed a protocol are the best ones now.** A slow machine and a bad link cost about 4,000 checks each, where at 552cce72 they cost 60,000 to 200,000. What is left seems to be nearly all one thing: nodes that are short of CPU for a while.
+
+### What stands in the way
+
+- **A check costs too much for this load.** With no trouble the nodes use 8.4 of their 12 cores, or 395 µs a check, where a680ff8b used 6.5. Confirming and passing answers came in between. The bot's row, at 9.2 cores, has 2% of its checks bad,
+  and the sale, at 9.8, has 8 to 18%. With one node of six away, its four peers in other zones each lead a quarter more. In one profile of the sale, the kernel had 43% of the busy time, and no function of ours over 3%. So the cure is fewer packets, and no hot spot.
+- **Two loops lose their cores long before the cores are full** ([above](#what-bad-checks-waited-behind)). A loop that waits keeps its socket, and the kernel at hand ticks every 4 ms. The next step is to record which thread takes the core, and then to try
+  a socket that the other loop may take over. Binding loops to cores [didn't help](collections.md) under an earlier tail, and wasn't tried again.
+- **Bulk work yields its core, but isn't slowed by what checks suffer.** It backs off only at 95% of the process's cores, and checks already fail at 77%.
+  A pace that follows the answers' own tail, as [a bot's limit](holding-a-bot-back.md) does, would trade a longer rebuild for the day's largest row. It wasn't built.
+- **An overloaded node is taken for a slow one.** In two traced runs of `new-disk`, a sender of copies was judged slow, and gave its primaries to peers that were as busy.
+- **Collections alone would miss the target.** Each [costs 200 to 700 checks](bulk-work.md), and at one a minute, six nodes have 40 in a day.
+
 ## What is wrong with the yardstick
 
 - **The fill is too slow for a late place in the day.** As the first trouble it took 35 s. As the last, with 1.8 GiB of files, it didn't end in 200 s. In one run of that trouble alone, after 150 s, the import of 916 MiB took 65 s: 16 to read, 32 to compare and 17 to send, with under two cores.
   Comparing seems to grow with the live events, which each shard is asked about by ID. That is a reading of `overlapsAtLastChange`, and the tool's low priority wasn't ruled out.
+  Commit 9495c129 still had only 12 and 26% compared after over 200 s, although it had finished in 45 s as the first trouble.
 - **A long, mild trouble raises `good_percent`.** So a slower fill or rebuild can look like a gain. Compare the rows and their lengths too.
 - **The routers lag in bulk transfers.** Their p99.9 is 0.6 ms in most rows, and 2 to 14 ms in some in which a node catches up or gets copies. A router serves its node's packets in order, as a full link would. Bare packets fell to 99.4% in the worst such row, so their figure isn't wholly the machine's.
 - **The slice needs more than 32 Zen 3 cores.** Its load took 4.2 of its 7, beside its own routers, and fell behind. By the rule for separate routers it needs 49.
