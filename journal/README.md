@@ -220,6 +220,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Open
 
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
+- [`give-up` drains a node that is still opening its new disk](bugs/give-up-drains-a-node-that-is-opening-its-new-disk.md)
 
 ### Partly fixed
 

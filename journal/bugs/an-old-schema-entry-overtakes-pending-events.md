@@ -20,6 +20,6 @@ A planned successor is exempt, since its predecessor's log is no longer than its
 **What remains.** If that secondary's process also dies before the entry is written, the event is marked as before. That takes the pause at the schema's entry and three deaths, two of them within one fsync of the election.
 A region's [seal](../a-sealed-switch.md) is logged like a schema, and a sealed shard takes no mark, so by reading the same coincidence at a seal would lose the event without one.
 Waiting for the fsync would undo what serving at once gains, which is about 4 ms of 25.
-If the overtaking entry were a region's seal, the standby would lack the event with no mark. So in a cluster that has a standby, an elected primary commits before it serves (`TestBesideAStandbyAnElectedPrimaryCommitsBeforeItServes`).
+If the overtaking entry were a region's seal, the standby would lack the event with no mark. So in a cluster that has a standby, an elected primary commits before it serves (`TestBesideAStandbyAnElectedPrimaryCommitsBeforeItServes`). That goes by the winner's own map, so it misses a node that has yet to hear of the standby.
 
 **Test.** `TestAnEarlyWinnersPendingEventsOutliveItsPredecessorsUncommittedSchema`, in `internal/proof/sim`.

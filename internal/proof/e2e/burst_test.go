@@ -75,6 +75,11 @@ func (o burstOutcome) passesALimit() bool {
 	return false
 }
 
+// isExact reports whether the attempts saw each count from 1 to their number.
+func (o burstOutcome) isExact() bool {
+	return len(o.seen) == burstAttempts && !o.passesALimit() && slices.Max(o.seen) == burstAttempts && len(slices.Compact(slices.Clone(o.seen))) == burstAttempts
+}
+
 // burst sends the attempts in two waves. between runs once the first has its answers, when its events are likely still pending.
 func (r burstRule) burst(t *testing.T, client *lately.Client, card string, between func()) (outcome burstOutcome) {
 	var mu sync.Mutex
@@ -233,7 +238,8 @@ func TestAnswersThatMayMissABurstSaySo(t *testing.T) {
 	rule := burstRules[0]
 	victim := c.primaryOf("c")
 	outcome := rule.burst(t, c.client, "c", func() { must(t, c.Kill(victim)) })
-	if outcome.passesALimit() || outcome.flagged == 0 {
+	// The election may end before the second wave begins. Then no answer needs a flag, and each must be exact.
+	if outcome.passesALimit() || outcome.flagged == 0 && !outcome.isExact() {
 		t.Errorf("through a crash, the attempts saw %v, and %d answers were flagged", outcome.seen, outcome.flagged)
 	}
 

@@ -33,6 +33,10 @@ func (in *Injector) giveUpDisk(node int) {
 		if err != nil {
 			return err
 		}
+		// A node that doesn't answer yet would be drained, and the next fault would meet shards with two copies.
+		if !slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name && n.Up }) {
+			return fmt.Errorf("%s is not up", name)
+		}
 		if notes := strings.Join(status.Notes, " "); !strings.Contains(notes, `"lately give-up `+name+`"`) {
 			return fmt.Errorf("the status doesn't say to give up %s: %s", name, notes)
 		}
