@@ -220,7 +220,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Open
 
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
-- [`give-up` drains a node that is still opening its new disk](bugs/give-up-drains-a-node-that-is-opening-its-new-disk.md)
 
 ### Partly fixed
 
@@ -914,6 +913,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`erase` misleads about a derived key](bugs/erase-misleads-about-a-derived-key.md)
 - [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
 - [`give-up` can't vouch for a copy whose receipt's holder has been replaced](bugs/a-receipt-outlasts-its-holder.md)
+- [`give-up` drains a node that is still opening its new disk](bugs/give-up-drains-a-node-that-is-opening-its-new-disk.md)
 - [`give-up` vouches for the disk that it gives up](bugs/give-up-vouches-for-the-disk-that-it-gives-up.md)
 - [`give-up` waits for a dead joiner](bugs/give-up-waits-for-a-dead-joiner.md)
 - [`lately record` gives a retry a new time](bugs/record-gives-a-retry-a-new-time.md)

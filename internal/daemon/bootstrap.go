@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -33,6 +34,8 @@ type bootstrap struct {
 	founded chan *shardmap.Map // the first map, from "init"
 	callers chan wire.Hello    // nodes that took this address for a member's
 	joined  chan struct{}      // closed once the process is a member
+	// opening is the saved identity, or else the one that an empty directory is about to get.
+	opening atomic.Pointer[identity]
 
 	mu         sync.Mutex
 	nonce      string // empty if the process may not found a cluster
@@ -45,7 +48,7 @@ func newBootstrap(s *server, saved *identity) *bootstrap {
 		server: s, saved: saved,
 		founded: make(chan *shardmap.Map, 1), callers: make(chan wire.Hello, 1), joined: make(chan struct{}),
 	}
-	if saved != nil {
+	if b.opening.Store(saved); saved != nil {
 		s.auth.setTokens(saved.Map.Tokens)
 		s.auth.lookUp.Store(new(tokenLookUp(func(func() bool) bool { return false })))
 	} else if !s.dir.used() {
@@ -232,6 +235,7 @@ func (b *bootstrap) enter(ctx context.Context, m *shardmap.Map) (*member, error)
 		m = b.newestMap(ctx, m, m.Nodes)
 	}
 	entered := identity{Self: self.ID, Map: m, Founding: fresh}
+	b.opening.Store(new(entered))
 	if err := b.dir.save(entered); err != nil {
 		return nil, fmt.Errorf("save the map: %w", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/latelydb/lately/examples"
@@ -49,6 +50,20 @@ func TestInitHappensOnce(t *testing.T) {
 	c.restart("n2", "n3")
 	c.awaitSettled(3)
 	c.verify(client)
+}
+
+func TestANodeThatIsOpeningAnEmptyDiskIsNotGivenUp(t *testing.T) {
+	c := start(t, dev.Options{Nodes: 3})
+	c.wipe("n1")
+	data := c.Processes()[0].Data
+	c.must(os.MkdirAll(data, 0o700))
+	c.must(syscall.Mkfifo(filepath.Join(data, "map.new"), 0o600)) // nobody reads it, so the disk seems to stall
+	c.restart("n1")
+	c.await("n1 to be starting", func(s *admin.Status) bool { return s.Nodes[0].Starting })
+	if plan, err := c.Admin().GiveUp(c.ctx(), admin.GiveUpRequest{Nodes: []string{"n1"}, Vouch: true}); err == nil {
+		t.Errorf("the node was given up: %+v", plan)
+	}
+	c.kill("n1")
 }
 
 func TestEmptyDirectoryIsFoundByItsPeers(t *testing.T) {

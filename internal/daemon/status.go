@@ -82,7 +82,7 @@ func (s *server) report(*http.Request) (*health.Answer, error) {
 	if m := s.member.Load(); m != nil {
 		return m.ownAnswer(), nil
 	}
-	if saved := s.bootstrap.saved; saved != nil {
+	if saved := s.bootstrap.opening.Load(); saved != nil {
 		return &health.Answer{Cluster: saved.Map.Cluster, Node: saved.Self, Version: s.config.Version, Starting: true}, nil
 	}
 	return nil, errNotMember

@@ -33,9 +33,9 @@ func (in *Injector) giveUpDisk(node int) {
 		if err != nil {
 			return err
 		}
-		// A node that doesn't answer yet would be drained, and the next fault would meet shards with two copies.
-		if !slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name && n.Up }) {
-			return fmt.Errorf("%s is not up", name)
+		// Until an empty node has found its cluster, nothing tells it from a lost one.
+		if !slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name && (n.Up || n.Starting) }) {
+			return fmt.Errorf("%s has yet to find its cluster", name)
 		}
 		if notes := strings.Join(status.Notes, " "); !strings.Contains(notes, `"lately give-up `+name+`"`) {
 			return fmt.Errorf("the status doesn't say to give up %s: %s", name, notes)
