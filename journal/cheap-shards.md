@@ -98,6 +98,23 @@ Each build has one run, of 5 s a step. The host stole 3.9, 2.4 and 0.4 of the ma
 
 Each update of an import no longer pays for a hash and a search to be counted, since the newest rules know the import's own chunks. Long lists in Java's and Python's answers are still decoded at once.
 
+## Three nodes near their capacity
+
+**At 24,000 checks a second, three nodes on six cores no longer hold 8 ms.** These runs were on a quiet Zen 3, in turn, two commits at a time. No judged answer was wrong.
+
+    lately bench --callers service --nodes 3 --checks-per-s 24000 --duration 30s --history 20 --server-cpus 0-5 --count-system-calls=false
+
+| each cell has three runs | `a680ff8b` | `738a7182` | `cbec6b65` | `ea0d6b4d` |
+| --- | --- | --- | --- | --- |
+| a check's p50, ms | 1.0; void; 0.8 | 2.4; 3.0; 2.0 | 5.0; 4.7; 2.9 | 4.7; 2.2; 3.0 |
+| its p99 | 10.5; void; 4.0 | 13; 24; 26 | 96; 176; 13 | over 1% failed; 11; 19 |
+| an acknowledgement's p99 | 54; void; 40 | 50; 426; 950 | 639; 541; 48 | 3,342; 45; 98 |
+| nodes' µs a check | 215; void; 203 | 224; 219; 213 | 233; 215; 226 | 224; 221; 229 |
+| nodes' packets a check | 3.05 | 4.8 to 5.0 | | |
+
+The host stole 11 cores in the void run, and at most 0.13 in the others. The last two columns are from another machine. [The plain tail](the-tail.md#what-it-costs) had a p99 of 6.4 to 7.6 ms at this rate, with more history.
+The loss was there by `cbec6b65`, which has passed answers, datagrams everywhere, quick elections, late applying and yielding bulk work. Which of them causes it wasn't traced. The CPU differs by only a twentieth, so that alone doesn't explain it.
+
 ## Huge pages
 
 **An import now keeps them.** A loop took the importer's inspections for checks, and so grew the pool in small pages: of a node's 306 MB, 2 to 22 were huge. Only a read with the right to read now counts. Throwaway prototypes had gained 3.5% from that on a large node.
