@@ -53,10 +53,27 @@ A killed process is hardly quicker to find than a frozen one. Its port began to 
 - **A poll that comes too early is answered again,** when the second copy loses the primary too. A retry would have come 40 to 80 ms later.
 - **The two ballots are fsynced at the same time.** A crash can then take the candidate's ballot, and entries that it has shown. The model found a restarted candidate winning with a vote for its earlier, longer log
   once the rule against that was taken out, so such a vote names the process (`hasty-vote-is-for-one-process`).
-- **The winner serves at once,** if it has applied its whole log. The stand-in's first tail exchange commits that log while the nodes still wait for their verdicts, and the pending events count as admitted, as in a planned handover.
-  Its votes stand for the first lease grant.
+- **The winner commits an entry before it serves.** For a while it didn't: see [serving at once](#serving-at-once-was-taken-out).
 - **A primary that wakes between the poll and the vote** can make the voter's log the longer one. Nobody would then have led for 300 ms, so that voter polls at once.
 - **Wrong guess: any voter with the longer log should poll at once.** A deposed primary that couldn't send large packets then won its shards back again and again.
+
+### Serving at once was taken out
+
+A winner that had applied its whole log as the stand-in used to serve without a commit of its own. Its pending events counted as admitted, as in a planned handover, and its votes stood for the first lease grant.
+But until that commit an earlier primary's log can still win, and [a schema or a seal in it overtook pending events](bugs/an-old-schema-entry-overtakes-pending-events.md). Two patches narrowed that, and neither closed it.
+
+These are from the simulator, with round trips of 1 ms, fsyncs of 2 ms and 2,000 checks a second on three nodes. Each cell covers 20 seeds, and the ranges are over a kill, a freeze, a cut and a loss of power.
+
+| | elected, median ms | serving, median ms | failed or flagged checks, mean |
+| --- | --- | --- | --- |
+| serving at once | 18.9 to 21.5 | 18.9 to 21.5 | 11.7 to 13.2 |
+| after the first commit | the same | 22.4 to 25.7 | 12.6 to 14.3 |
+
+So the commit costs 3.6 to 4.2 ms, and 7% more bad checks. No story's bound changed. Two ways to win the time back were only weighed:
+
+- **The first entry rides on the ballots' fsync.** A candidate can't log in its epoch before it has won. If it lost, its log would end in a later epoch than entries that the old primary went on to commit, and would beat them in the next election.
+  The voter alone could log it, but the winner must then still fsync, which saves only the round trip.
+- **Serve at once, and let only the commit make an event pending.** A check that saves after waits for that word anyway.
 
 ## Clients
 

@@ -246,28 +246,6 @@ func (c *Copy) countVotes() {
 	}
 }
 
-// hasNothingToReplay reports whether the winner of an early election may serve before it has committed an entry of its own. As a stand-in
-// it has committed its whole log, which has every acknowledged write. Its node then logs the pending events under the present time,
-// so the last entry must be recent, or they might have become too late. An earlier primary's seal could still commit ahead
-// of that entry, and the standby would then lack the events that this one had called pending.
-func (c *Copy) hasNothingToReplay() bool {
-	if c.env.MayBeSealed() {
-		return false
-	}
-	wall, isRight := c.env.Stamp()
-	isRecent := isRight && wall-c.LastStamp() < MaxStaleness.Milliseconds()
-	return c.election.nonce != 0 && c.applied == c.log.last() && isRecent && c.env.ConfirmsAnswers()
-}
-
-// MayLoseToOlderEntries reports whether the copy has won an election, and has committed nothing since. An earlier primary's last entries may
-// then still commit ahead of its own. If one changes the schema, the shard would refuse the events that this primary has called pending.
-func (c *Copy) MayLoseToOlderEntries() bool {
-	return c.lead != nil && c.commit <= c.lead.inherited && !c.inherits()
-}
-
-// HasEntryOf reports whether the copy's log ends in an epoch, so that it would vote for no log of an earlier one.
-func (c *Copy) HasEntryOf(epoch Epoch) bool { return c.log.end().Epoch == epoch }
-
 // Recover makes this copy the group's only voter and its primary, in a branch later than its own and that of the epoch above.
 // Any entries that it lacks are lost. The commands in first record that loss, and are logged before anything else.
 func (c *Copy) Recover(above Epoch, first []byte) {

@@ -11,8 +11,7 @@ import (
 // unsyncedEnv is a node whose fsync never ends.
 type unsyncedEnv struct {
 	Env
-	sent        []Message
-	hasOldRules bool
+	sent []Message
 }
 
 func (*unsyncedEnv) Now() Instant                { return time.Second }
@@ -98,38 +97,6 @@ func TestAVoteForAnEarlierProcessElectsNobody(t *testing.T) {
 		c.Step(&Message{Kind: VoteReply, From: 2, Epoch: 2, Trust: Trusted, Nonce: nonce})
 		if leads := c.View().Leads; leads != (nonce == 0) {
 			t.Errorf("after a vote with the nonce %d, Leads is %v", nonce, leads)
-		}
-	}
-}
-
-func TestAnEarlyWinnerServesAtOnceOnlyWithNothingToReplay(t *testing.T) {
-	for name, change := range map[string]func(*Copy, *unsyncedEnv){
-		"":                     func(*Copy, *unsyncedEnv) {},
-		"an uncommitted entry": func(c *Copy, _ *unsyncedEnv) { c.save(Entry{Position: Position{1, 6}}) },
-		"an old last entry":    func(c *Copy, _ *unsyncedEnv) { c.log.describeBase(1, -30_000) },
-		"the old rules":        func(_ *Copy, env *unsyncedEnv) { env.hasOldRules = true },
-	} {
-		c, env := newVoter()
-		change(c, env)
-		c.stand(false)
-		c.election.nonce = 7
-		for _, voter := range []NodeID{1, 2} {
-			c.Step(&Message{Kind: VoteReply, From: voter, Epoch: 2, Trust: Trusted, Nonce: 7})
-		}
-		if v := c.View(); !v.Leads || c.Serves() != (name == "") || v.LeaseUntil != 0 != c.Serves() {
-			t.Errorf("with %q, the view is %+v", name, v)
-		}
-	}
-}
-
-func TestALongerLogOfAnOlderEpochGetsNoVote(t *testing.T) {
-	for end, want := range map[Position]bool{{1, 9}: false, {2, 6}: true, {3, 6}: true} {
-		c, _ := newVoter()
-		c.enter(Ballot{Epoch: 2, Trust: Trusted})
-		c.save(Entry{Position: Position{2, 6}})
-		c.Step(&Message{Kind: Vote, From: 2, Epoch: 4, Trust: Trusted, End: end})
-		if hasVoted := c.ballot.Vote == 2; hasVoted != want {
-			t.Errorf("a candidate whose log ends at %v got the vote: %v", end, hasVoted)
 		}
 	}
 }

@@ -86,22 +86,21 @@ func (l *leadership) follower(id NodeID) *follower {
 }
 
 // promote makes the copy primary. It logs the voters, and committing that entry also commits those of earlier epochs.
+// Until then an earlier primary's unseen schema or seal could still commit, ahead of any event that this one had called pending.
 func (c *Copy) promote(membership Membership, first []byte) {
-	now, earlierEnd, votes := c.env.Now(), c.log.end(), c.election.votes
-	isReady := first == nil && c.hasNothingToReplay()
-	servesAtOnce := isReady || c.inherits()
+	now, earlierEnd := c.env.Now(), c.log.end()
 	c.lead = &leadership{electedAt: now, movedAt: now, inherited: earlierEnd.Index}
 	c.primary, c.election.polls, c.election.votes = c.self, nil, nil
 	c.becomeTrusted()
 	if first != nil {
 		c.extend(Entry{Data: first}, false)
-	} else if left, earliest := c.firstEntry(servesAtOnce); left != nil {
+	} else if left, earliest := c.firstEntry(); left != nil {
 		// With the last entry's stamp, the shard applies these as the old primary would have, however long the election took.
 		c.save(Entry{Position: Position{c.ballot.Epoch, c.log.last() + 1}, Stamp: max(c.LastStamp(), earliest), Data: left})
 	}
 	c.logVoters(membership)
 	c.continueOrigin(earlierEnd)
-	if c.lead.servesAt = c.log.last(); servesAtOnce {
+	if c.lead.servesAt = c.log.last(); c.inherits() {
 		c.lead.servesAt = earlierEnd.Index
 	}
 	c.updateFollowers()
@@ -109,14 +108,11 @@ func (c *Copy) promote(membership Membership, first []byte) {
 		f.sent = earlierEnd.Index
 	}
 	c.countHandoverPromise()
-	if isReady {
-		c.countVotesAsGrants(votes)
-	}
 }
 
 // firstEntry is empty for a successor that serves at once. Its node logs the tail then, and has checks count it.
-func (c *Copy) firstEntry(servesAtOnce bool) (commands []byte, earliestMs int64) {
-	if servesAtOnce {
+func (c *Copy) firstEntry() (commands []byte, earliestMs int64) {
+	if c.inherits() {
 		return nil, 0
 	}
 	return c.env.FirstEntry()

@@ -104,17 +104,6 @@ func (c *Copy) OnSupport(from NodeID, epoch Epoch, sentAt Instant) {
 	}
 }
 
-// countVotesAsGrants saves a new primary the round trip of a heartbeat. A vote shows as much as a revocable grant: its copy was in the
-// epoch after the candidate had asked.
-func (c *Copy) countVotesAsGrants(votes tally) {
-	c.lead.revocableAt = c.env.Now()
-	for id, trust := range votes {
-		if trust == Trusted {
-			c.OnSupport(id, c.ballot.Epoch, c.election.stoodAt)
-		}
-	}
-}
-
 // LeaseStart returns when a node sent the heartbeat that earned it a lease with this end.
 func LeaseStart(until Instant) Instant { return until - LeaseTime + leaseMargin }
 

@@ -5,8 +5,7 @@ import (
 	"time"
 )
 
-func (e *unsyncedEnv) MayBeSealed() bool     { return false }
-func (e *unsyncedEnv) ConfirmsAnswers() bool { return !e.hasOldRules }
+func (*unsyncedEnv) ConfirmsAnswers() bool { return true }
 
 // newServingPrimary returns copy 1 of three, with a lease and the learner 4.
 func newServingPrimary() *Copy {

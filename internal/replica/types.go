@@ -181,8 +181,6 @@ type Env interface {
 	// ConfirmsAnswers reports whether all that a primary's node says of the group waits for a majority's confirmation, so that
 	// none of it relies on the lease. Once it is true, it stays so.
 	ConfirmsAnswers() bool
-	// MayBeSealed reports whether the cluster has a standby, so that an earlier primary may have logged a seal.
-	MayBeSealed() bool
 	// Grace is added to each timeout on another copy. It is zero unless the node is starved of CPU, or has just been paused.
 	Grace() time.Duration
 	// DisksFull reports whether every majority of the group includes a node whose disk is full.

@@ -33,8 +33,6 @@ func (e *env) ConfirmsAnswers() bool {
 	return e.id != shardmap.Catalog && e.view != nil && e.view.Rules >= codec.RulesV7 && e.host.rules6.IsOver(e.id)
 }
 
-func (e *env) MayBeSealed() bool { return len(e.host.shards.Standbys) > 0 }
-
 func (e *env) DisksFull() bool { return e.host.roomOf((*group)(e)).DiskFull }
 
 func (e *env) MayChangeVoters() bool { return e.host.mayChangeVoters((*group)(e)) }

@@ -335,7 +335,7 @@ func (h *Host) askAllPeers(g *group, l *tailLead) {
 func (h *Host) forward(g *group, l *tailLead, p *tailPeer, needsHolders bool) {
 	f := h.tailFrameTo(h.peer(p.id))
 	m := tail.Forward{Group: g.id, Epoch: l.epoch, After: l.last, Through: l.last, WantsReport: g.ledTail() != nil && !g.tail.reports.has(p.id)}
-	if m.NeedsEntry = g.copy.MayLoseToOlderEntries(); l.rescue.isSettled {
+	if l.rescue.isSettled {
 		m.Covered = tail.Place{Epoch: l.epoch, Index: l.covered}
 	}
 	m.FlagFor, m.FlagKeys = h.successorsFlags(g, l).encode(h.now.Mono)

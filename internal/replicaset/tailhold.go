@@ -68,7 +68,7 @@ func (h *Host) hold(g *group, m *tail.Forward) {
 		t.flags = flags{h.now.Mono + m.FlagFor, m.FlagKeys}
 	}
 	h.trimTail(g, m.Covered)
-	if t.held.Index = max(t.held.Index, m.Covered.Index); m.After > t.held.Index || m.NeedsEntry && !g.copy.HasEntryOf(m.Epoch) {
+	if t.held.Index = max(t.held.Index, m.Covered.Index); m.After > t.held.Index {
 		return // the reply shows the gap
 	}
 	for b := range tail.Batches(m.Batches) {

@@ -24,8 +24,6 @@ type Forward struct {
 	FlagFor     time.Duration
 	FlagKeys    *Keys
 	WantsReport bool
-	// NeedsEntry says that the receiver may hold the batches only if its log has an entry of the epoch.
-	NeedsEntry bool
 	// Passes is a run for the receiver to send on once it has confirmed. Unless PassAs is zero, it must first hold all batches, as that holder.
 	Passes []byte
 	PassAs Holder
@@ -80,7 +78,7 @@ func (m *Messages) Append(dst []byte) []byte {
 	dst = varint.Append(dst, uint64(len(m.Forwards)))
 	for i := range m.Forwards {
 		f := &m.Forwards[i]
-		dst = varint.Append(dst, uint64(f.Group), uint64(f.Epoch), uint64(f.After), uint64(f.Through), uint64(f.FlagFor), varint.Flags(f.WantsReport, f.NeedsEntry))
+		dst = varint.Append(dst, uint64(f.Group), uint64(f.Epoch), uint64(f.After), uint64(f.Through), uint64(f.FlagFor), varint.Flags(f.WantsReport))
 		dst = varint.Append(codec.AppendBytes(codec.AppendBytes(f.Covered.Append(f.FlagKeys.append(dst)), f.Batches), f.Passes), uint64(f.PassAs))
 	}
 	if dst = varint.Append(dst, uint64(len(m.Confirms))); len(m.Confirms) > 0 {
@@ -102,7 +100,7 @@ func (m *Messages) Append(dst []byte) []byte {
 func (m *Messages) Read(r *varint.Reader) {
 	for range r.Count() {
 		f := Forward{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), After: Number(r.Uvarint()), Through: Number(r.Uvarint()), FlagFor: readFlagFor(r)}
-		r.Flags(&f.WantsReport, &f.NeedsEntry)
+		r.Flags(&f.WantsReport)
 		f.FlagKeys = readKeys(r)
 		f.Covered, f.Batches, f.Passes, f.PassAs = replica.ReadPosition(r), r.Bytes(), r.Bytes(), Holder(r.Uvarint())
 		m.Forwards = append(m.Forwards, f)

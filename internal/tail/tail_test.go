@@ -154,7 +154,7 @@ func TestMessagesSurviveTheirEncoding(t *testing.T) {
 	batches, covered := batchOf(2, 8).AppendTo(batchOf(2, 7).AppendTo(nil)), Place{Epoch: 1, Index: 5}
 	want := Messages{
 		Holder:   first,
-		Forwards: []Forward{{Group: 2, Epoch: 1, After: 6, Through: 9, Batches: batches, Covered: covered, FlagFor: time.Second, FlagKeys: &Keys{1, 15: 1 << 63}, WantsReport: true, NeedsEntry: true, Passes: []byte{3}, PassAs: 4}},
+		Forwards: []Forward{{Group: 2, Epoch: 1, After: 6, Through: 9, Batches: batches, Covered: covered, FlagFor: time.Second, FlagKeys: &Keys{1, 15: 1 << 63}, WantsReport: true, Passes: []byte{3}, PassAs: 4}},
 		Confirms: []Confirm{{Group: 1, Epoch: 3, Through: 4, Held: 2, Covered: covered, Refused: true}},
 		Reports:  []Report{{Group: 2, Epoch: 2, Holder: second, Batches: batches, Covered: covered, FlagFor: time.Second, FlagKeys: &Keys{}, FlagEpoch: 1, IsOwnFlag: true, Hints: []byte("hints")}},
 	}

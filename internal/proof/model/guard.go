@@ -23,7 +23,7 @@ const (
 	OwnVoteIsDurable
 	// CompareLogs: it grants only a candidate whose log ends at or after its own.
 	CompareLogs
-	// ReplayBeforeServing: a primary answers only once an entry of its epoch is committed, or all that it has inherited.
+	// ReplayBeforeServing: a primary answers only once an entry of its epoch is committed.
 	ReplayBeforeServing
 
 	// CheckLease: a primary answers only under a lease.

@@ -23,8 +23,7 @@ func (r *run) servesEarly(p node) bool {
 
 func (r *run) serving(p node) bool {
 	c := &r.copies[p]
-	hasNothingToReplay := r.StandIns && c.commit >= c.fromOthers()
-	return c.role == primary && (c.log.entries[c.commit].epoch() == c.epoch || hasNothingToReplay || r.without(ReplayBeforeServing))
+	return c.role == primary && (c.log.entries[c.commit].epoch() == c.epoch || r.without(ReplayBeforeServing))
 }
 
 // checkPrimaryReads asks every copy that would answer as a primary right now.

@@ -27,7 +27,7 @@ type Bounds struct {
 	// Leases adds heartbeats, handovers, and primary and secondary reads.
 	Leases      bool
 	QuorumReads bool
-	// StandIns adds the quorum reads that need only the other log's end, and lets a new primary serve if its whole log was committed.
+	// StandIns adds the quorum reads that need only the other log's end.
 	StandIns bool
 	// Hasty lets a candidate among at most three voters ask for votes before its own fsync.
 	Hasty bool

@@ -167,29 +167,6 @@ func TestThePlannedSuccessorWinsAtOnceThoughItsLogIsShorter(t *testing.T) {
 	})
 }
 
-func TestAStandInServesAsSoonAsItIsElected(t *testing.T) {
-	tell(t, datacentre, func(s *story) {
-		l := s.newClient()
-		s.untilHoldersAre(s.machines...)
-		s.run(replica.LeaseTime)
-		s.save()
-		s.intercept(1, 0, replica.Append)
-		s.intercept(3, 2, replica.Ack)
-		pending := s.pendingChecks(l, 1)[0]
-		s.isolate(s.n1)
-		s.run(5 * time.Millisecond)
-		s.ask(s.n2, wire.Quorum)
-		s.untilLeads(s.n2)
-		s.run(2 * time.Millisecond)
-		v := s.n2.view(0)
-		s.expect(v.LeaseUntil != 0 && v.MayMissUntil == 0, "without a commit, n2 has the view %+v", v)
-		k := s.awaitEnd(l.check(100*time.Millisecond, savingAfter, s.pay()))
-		s.expect(k.pending && k.counted() == pending.counted()+1, "the pending event's check counted %d, and the next got %+v", pending.counted(), k.answers)
-		s.rules = nil
-		s.expectSaved(pending)
-	})
-}
-
 func TestAPrimaryThatSpeaksDuringItsSuccessorsElectionCausesNoOutage(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		votes := s.intercept(2, 3, replica.Vote)
@@ -234,36 +211,44 @@ func TestASuccessorThatFailsJustAfterAHandoverIsReplacedAtOnce(t *testing.T) {
 }
 
 // n1 has logged a schema that nobody else knows of. If its log won the next election, the shard would refuse n2's pending events.
-func TestAnEarlyWinnersPendingEventsOutliveItsPredecessorsUncommittedSchema(t *testing.T) {
-	for _, entriesArrive := range []bool{false, true} {
-		tell(t, datacentre, func(s *story) {
-			sender, far := s.newClient(), s.newClient()
-			s.untilHoldersAre(s.machines...)
-			s.run(replica.LeaseTime)
-			s.save()
-			s.run(10 * time.Millisecond)
-			entries := s.intercept(0, 0, replica.Append)
-			s.logSchemaThatOnlyN1Knows()
-			reconnect := s.isolate(s.n1)
-			s.run(5 * time.Millisecond)
-			s.n1.process.pause()
-			if s.intercept(3, 2, replica.Ack); entriesArrive {
-				entries.lift()
-			}
-			s.ask(s.n2, wire.Quorum)
-			s.untilLeads(s.n2)
-			k := s.awaitEnd(sender.check(100*time.Millisecond, savingAfter, s.pay()))
-			s.expect(k.err == nil && k.answers[0].served.Node == "n2" && (k.pending || !entriesArrive), "%v got %+v: %v", k, k.answers, k.err)
+func TestAWinnersPendingEventsOutliveItsPredecessorsUncommittedSchema(t *testing.T) {
+	for _, reach := range []string{"n2 alone", "n3's memory", "n3's disk"} {
+		t.Run(reach, func(t *testing.T) {
+			tell(t, datacentre, func(s *story) {
+				sender, far := s.newClient(), s.newClient()
+				s.untilHoldersAre(s.machines...)
+				s.run(replica.LeaseTime)
+				s.save()
+				s.run(10 * time.Millisecond)
+				entries := s.intercept(0, 0, replica.Append)
+				s.logSchemaThatOnlyN1Knows()
+				reconnect := s.isolate(s.n1)
+				s.run(5 * time.Millisecond)
+				s.n1.process.pause()
+				s.watch(func(*replicaset.Frame) {})
+				if reach != "n2 alone" {
+					entries.lift()
+				}
+				s.ask(s.n2, wire.Quorum)
+				s.untilLeads(s.n2)
+				if s.n3.diskStalled = reach == "n3's memory"; reach == "n3's disk" {
+					s.until("n2's first commit", func() bool { return s.n2.view(0).LeaseUntil != 0 })
+				}
+				k := s.awaitEnd(sender.check(100*time.Millisecond, savingAfter, s.pay()))
+				s.expect(k.err == nil && k.answers[0].served.Node == "n2" && (k.pending || reach != "n3's disk"), "%v got %+v: %v", k, k.answers, k.err)
 
-			s.killSender(sender)
-			s.n2.kill()
-			s.watch(func(*replicaset.Frame) {})
-			s.rules, s.planner.down = nil, false
-			reconnect()
-			s.n1.process.resume()
-			if s.run(electionLimit); k.pending {
-				s.expectCounted(far, []*call{k})
-			}
+				s.killSender(sender)
+				s.n2.kill()
+				s.n3.kill()
+				s.n3.diskStalled = false
+				s.n3.start()
+				s.rules, s.planner.down = nil, false
+				reconnect()
+				s.n1.process.resume()
+				if s.run(electionLimit); k.pending {
+					s.expectCounted(far, []*call{k})
+				}
+			})
 		})
 	}
 }

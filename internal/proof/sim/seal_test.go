@@ -245,14 +245,8 @@ func TestAPromotedPrimaryFlagsForAsLongAsItsSealAsks(t *testing.T) {
 }
 
 // n1 may have logged a seal that nobody has seen, and that would win the next election unless n2 has committed an entry.
-func TestBesideAStandbyAnElectedPrimaryCommitsBeforeItServes(t *testing.T) {
+func TestAnElectedPrimaryCommitsBeforeItServes(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
-		m := s.planner.latest.Clone()
-		m.Version++
-		m.Standbys, s.planner.latest = []shardmap.Standby{{Lineage: shardmap.Lineage{ID: sealedFor}}}, m
-		for _, machine := range s.machines {
-			s.tellOnly(machine)
-		}
 		l := s.newClient()
 		s.untilHoldersAre(s.machines...)
 		s.run(replica.LeaseTime)
@@ -267,6 +261,9 @@ func TestBesideAStandbyAnElectedPrimaryCommitsBeforeItServes(t *testing.T) {
 		s.run(20 * time.Millisecond)
 		s.expect(s.n2.view(0).LeaseUntil == 0, "n2 serves without a commit")
 		s.rules = nil
+		s.until("n2's first commit", func() bool { return s.n2.view(0).LeaseUntil != 0 })
+		k := s.awaitEnd(l.check(100*time.Millisecond, savingAfter, s.pay()))
+		s.expect(k.pending && k.counted() == pending.counted()+1, "the pending event's check counted %d, and the next got %+v", pending.counted(), k.answers)
 		s.expectSaved(pending)
 	})
 }
