@@ -1,7 +1,10 @@
 package transport_test
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -59,6 +62,10 @@ func TestNoCallFailsThroughFailovers(t *testing.T) {
 		}
 	}
 
+	var firstEpochs [len(counts)]uint64
+	for i := range firstEpochs {
+		firstEpochs[i] = ask(t, client, fmt.Sprint("c", i)).Served.Epoch
+	}
 	for node, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP, syscall.SIGTERM} {
 		writesGoOn()
 		if err := cluster.Signal(node, signal); err != nil {
@@ -81,7 +88,42 @@ func TestNoCallFailsThroughFailovers(t *testing.T) {
 		}
 	}
 	writesGoOn()
-	if client.Stats().QuorumReads == 0 {
-		t.Error("no read was answered by a quorum")
+	for i, first := range firstEpochs {
+		if served := ask(t, client, fmt.Sprint("c", i)).Served; served.Epoch <= first {
+			t.Errorf("shard %d had no failover: it went from epoch %d to %d", served.Shard, first, served.Epoch)
+		}
 	}
+}
+
+// In a failover an election often ends before a client turns to a quorum. Here none comes, since only the client is cut off.
+func TestAQuorumAnswersForAPrimaryThatTheClientCannotReach(t *testing.T) {
+	cluster := devtest.Start(t, dev.Options{Shards: 12})
+	direct := dialReal(t, cluster)
+	saved := int64(0)
+	// A try proves nothing if the primary moves meanwhile, or if a relay is ready before the read leaves.
+	eventually(t, "a quorum answers", func() bool {
+		saved++
+		save(t, direct, attempt(fmt.Sprint("e", saved), "c1"))
+		primary := slices.Index([]string{"n1", "n2", "n3"}, ask(t, direct, "c1").Served.Node)
+		hidden := cluster.Addrs()[primary]
+		client, err := transport.Dial(t.Context(), transport.Config{
+			Addrs: slices.Delete(slices.Clone(cluster.Addrs()), primary, primary+1), Timeout: 20 * time.Second,
+			DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+				if addr == hidden {
+					return nil, syscall.EHOSTUNREACH
+				}
+				return new(net.Dialer).DialContext(ctx, network, addr)
+			},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		answer := ask(t, client, "c1")
+		if answer.Value != saved {
+			t.Fatalf("%d events were acknowledged, and the answer is %+v", saved, answer)
+		}
+		return answer.Served.Role == api.RoleQuorum && client.Stats().QuorumReads == 1
+	})
+	t.Log("tries:", saved)
 }
