@@ -35,7 +35,9 @@ func (e *rules6Host) Copy(id shardmap.ShardID) *rules6.Copy {
 	}
 	c := &rules6.Copy{Copy: g.copy, Shard: g.machine.Shard, Rules: g.view.Rules, MayLog: h.mayLogNotes(g.view), Admits: g.view.admitsUnsaved}
 	if l := g.ledTail(); l != nil {
-		c.LastBatch, c.CoveredBatch = l.last+1, l.covered+numberIf(l.covered == l.last, 1)
+		if c.LastBatch, c.CoveredBatch = l.last+1, l.covered; l.covered == l.last {
+			c.CoveredBatch++
+		}
 	}
 	return c
 }

@@ -18,6 +18,7 @@ const MaxConfirmWait = 2 * time.Second
 // tailLead is a serving primary's state of its tail. It outlasts a handover, since answers may still wait for it.
 type tailLead struct {
 	TailProgress
+	tailQuorums
 	servedAt replica.Instant
 	// memberships were in force when the copy last led, and peers are their other voters, in the map's order of preference.
 	memberships []replica.Membership
@@ -47,6 +48,7 @@ type uncoveredBatch struct {
 // tailPeer is what a primary knows of another voter's tail.
 type tailPeer struct {
 	id     shardmap.NodeID
+	vote   voterSet
 	zone   string
 	holder tail.Holder
 	// It has been asked to confirm the batches up to asked, and been sent those up to sent. The rest is as in its last tail.Confirm.
@@ -98,7 +100,7 @@ func (h *Host) leadTail(g *group) {
 	}
 	if g.ledTail() != nil {
 		h.followVoters(g, l)
-		h.readRoster(g, l)
+		h.followRoster(g, l)
 		h.rescueTails(g, l)
 	} else if !g.copy.View().HandedOver { // the successor of a handover confirms for a moment longer
 		l.isOver = g.copy.Ballot().Epoch == l.epoch || !h.awaitsPeers(g, l)
@@ -117,7 +119,7 @@ func (h *Host) beginTail(g *group) {
 	t.mu.Unlock()
 	h.out.Confirmed = append(h.out.Confirmed, g.id)
 	h.followVoters(g, l)
-	l.roster.read(g)
+	h.readRoster(g, l)
 	h.takeOverRules6(g, l)
 	h.rescueTails(g, l)
 	h.notifyPeers(g, l)
@@ -151,9 +153,8 @@ func (h *Host) followVoters(g *group, l *tailLead) {
 			}
 		}
 	}
-	l.onePeerSuffices = slices.ContainsFunc(l.peers, func(one tailPeer) bool {
-		return l.isMajority(true, func(p *tailPeer) bool { return p.id == one.id })
-	})
+	l.findQuorums()
+	h.findHolders(l)
 	h.sortPeers(g, l)
 }
 
@@ -168,31 +169,6 @@ func (h *Host) sortPeers(g *group, l *tailLead) {
 	}
 }
 
-// majority returns the highest number that a majority of every membership in force has reached.
-func (l *tailLead) majority(own tail.Number, of func(*tailPeer) tail.Number) tail.Number {
-	least := l.last + 1
-	for _, m := range l.memberships {
-		least = min(least, replica.MajorityValue(m, func(id shardmap.NodeID) tail.Number {
-			if p := l.peer(id); p != nil {
-				return of(p)
-			}
-			return own
-		}))
-	}
-	return least
-}
-
-func (l *tailLead) isMajority(self bool, test func(*tailPeer) bool) bool {
-	return l.majority(numberIf(self, 1), func(p *tailPeer) tail.Number { return numberIf(test(p), 1) }) == 1
-}
-
-func numberIf(counts bool, n tail.Number) tail.Number {
-	if counts {
-		return n
-	}
-	return 0
-}
-
 // forwardTails takes the batches that answers wait for, and asks again about those that are overdue.
 func (h *Host) forwardTails() {
 	h.spareShards = h.readPath.awaitedTails.Take(h.spareShards)
@@ -203,11 +179,12 @@ func (h *Host) forwardTails() {
 	h.tailsDue = flow.Never
 	h.awaitedGroups = slices.DeleteFunc(h.awaitedGroups, func(g *group) bool {
 		l := g.tail.lead
-		if g.tail.isListed = h.group(g.id) == g && h.awaitsPeers(g, l); !g.tail.isListed {
+		isEarly := h.now.Mono < l.retryAt // advanceTail has then found that it waits
+		if g.tail.isListed = isEarly || h.group(g.id) == g && h.awaitsPeers(g, l); !g.tail.isListed {
 			l.retryAt = 0
 			return true
 		}
-		if h.now.Mono >= l.retryAt {
+		if !isEarly {
 			h.askAllPeers(g, l)
 		}
 		h.tailsDue = min(h.tailsDue, l.retryAt)
@@ -248,14 +225,18 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 
 // mayHold reports whether holders can confirm the newest batches. Otherwise only the log can.
 func (h *Host) mayHold(g *group, l *tailLead) bool {
-	isListed := func(p *tailPeer) bool { return tail.Lists(l.roster.listed, p.id) }
-	return l.rescue.countsAll() && l.covered >= l.unstored && g.ledTail() != nil && l.isMajority(h.tails.Holder().IsIn(l.roster.listed), isListed)
+	return l.rescue.countsAll() && l.covered >= l.unstored && g.ledTail() != nil && l.isMajority(l.listed)
 }
 
 // awaitsCommit returns the View's AwaitsCommit. A full tail.Store doesn't count, since urgent rounds would add to that overload.
 func (h *Host) awaitsCommit(l *tailLead) bool {
-	holds := func(p *tailPeer) bool { return tail.Lists(l.roster.listed, p.id) && h.alive(h.peer(p.id)) }
-	return !l.rescue.countsAll() || !l.isMajority(h.tails.Holder().IsIn(l.roster.listed), holds)
+	holders := l.listed
+	for i := range l.peers {
+		if p := &l.peers[i]; holders.has(p.vote) && !h.alive(h.peer(p.id)) {
+			holders &^= p.vote
+		}
+	}
+	return !l.rescue.countsAll() || !l.isMajority(holders)
 }
 
 func (h *Host) awaitsPeers(g *group, l *tailLead) bool {
@@ -267,22 +248,23 @@ func (h *Host) awaitsPeers(g *group, l *tailLead) bool {
 
 // askFewestPeers forwards to the peers that have answers to pass, and to the promptest ones until they make a majority.
 func (h *Host) askFewestPeers(g *group, l *tailLead) {
-	needsHolders, selfHolds := l.held < l.lastUpdate && h.mayHold(g, l), h.tails.Holder().IsIn(l.roster.listed)
-	isChosen := func(p *tailPeer) bool { return p.isChosen }
-	holds := func(p *tailPeer) bool { return p.isChosen && tail.Lists(l.roster.listed, p.id) }
+	needsHolders, chosen := l.held < l.lastUpdate && h.mayHold(g, l), ownVote
 	for i := range l.peers {
-		l.peers[i].isChosen = len(l.peers[i].passes) > 0
+		p := &l.peers[i]
+		if p.isChosen = len(p.passes) > 0; p.isChosen {
+			chosen |= p.vote
+		}
 	}
 	for range l.peers {
-		lacksMajority := !l.isMajority(true, isChosen)
-		if !lacksMajority && (!needsHolders || l.isMajority(selfHolds, holds)) {
+		lacksMajority := !l.isMajority(chosen)
+		if !lacksMajority && (!needsHolders || l.isMajority(chosen&l.listed)) {
 			break
 		}
 		var best *tailPeer
 		least := flow.Never
 		for i := range l.peers {
 			p := &l.peers[i]
-			isListed := tail.Lists(l.roster.listed, p.id)
+			isListed := l.listed.has(p.vote)
 			if cost := h.costOfAsking(p.id, needsHolders && !isListed); !p.isChosen && g.mayAsk(p) && (lacksMajority || isListed) && cost < least {
 				best, least = p, cost
 			}
@@ -290,7 +272,7 @@ func (h *Host) askFewestPeers(g *group, l *tailLead) {
 		if best == nil {
 			break
 		}
-		best.isChosen = true
+		best.isChosen, chosen = true, chosen|best.vote
 	}
 	// A peer that is often late earns no longer wait than another holder would need.
 	ofChosen, ofOthers := confirmMargin/2, flow.Never
@@ -298,7 +280,7 @@ func (h *Host) askFewestPeers(g *group, l *tailLead) {
 		if p := &l.peers[i]; p.isChosen {
 			ofChosen = max(ofChosen, h.peer(p.id).patience())
 			h.forward(g, l, p, needsHolders)
-		} else if node := h.peer(p.id); tail.Lists(l.roster.listed, p.id) && h.alive(node) {
+		} else if node := h.peer(p.id); l.listed.has(p.vote) && h.alive(node) {
 			ofOthers = min(ofOthers, node.patience()+confirmMargin/4)
 		}
 	}
@@ -339,7 +321,7 @@ func (h *Host) forward(g *group, l *tailLead, p *tailPeer, needsHolders bool) {
 		m.Covered = tail.Place{Epoch: l.epoch, Index: l.covered}
 	}
 	m.FlagFor, m.FlagKeys = h.successorsFlags(g, l).encode(h.now.Mono)
-	if needsHolders && tail.Lists(l.roster.listed, p.id) {
+	if needsHolders && l.listed.has(p.vote) {
 		start := len(f.tailBytes)
 		m.After, p.sent = max(p.sent, m.Covered.Index), l.last
 		h.tails.After(g.id, tail.Place{Epoch: l.epoch, Index: m.After}, func(b tail.Batch) { f.tailBytes = b.AppendTo(f.tailBytes) })
@@ -389,7 +371,10 @@ func (h *Host) onConfirm(from *peer, holder tail.Holder, m *tail.Confirm) {
 			from.confirmTime.Add(h.now.Mono - p.timedAt)
 		}
 		h.rostersDue = h.rostersDue || p.covered.Epoch != m.Covered.Epoch
-		p.holder, p.confirmed, p.held, p.covered = holder, m.Through, m.Held, m.Covered
+		if p.confirmed, p.held, p.covered = m.Through, m.Held, m.Covered; p.holder != holder {
+			p.holder = holder
+			h.findHolders(l)
+		}
 		if p.held < min(p.confirmed, p.sent) && p.gapAt != p.held+1 { // only once, since it may lack the room
 			p.sent, p.gapAt = p.held, p.held+1
 		}
@@ -429,10 +414,9 @@ func (h *Host) advanceTail(g *group, l *tailLead) {
 		l.covered = l.uncovered[0].number - 1
 	}
 	before := l.TailProgress
-	l.confirmed, l.held = max(l.confirmed, l.majority(l.last, func(p *tailPeer) tail.Number { return p.confirmed })), max(l.held, l.covered)
-	if listed := l.roster.listed; l.held < l.last && h.mayHold(g, l) {
-		own := numberIf(h.tails.Holder().IsIn(listed), l.last)
-		l.held = max(l.held, l.majority(own, func(p *tailPeer) tail.Number { return numberIf(p.holder.IsIn(listed), p.held) }))
+	confirmed, held := l.reached()
+	if l.confirmed, l.held = max(l.confirmed, confirmed), max(l.held, l.covered); l.held < held && h.mayHold(g, l) {
+		l.held = held
 	}
 	l.giveUpPasses()
 	// Commits raise held whatever the peers do, so they must not put off the next try for a confirmation.

@@ -7,7 +7,6 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/tail"
 )
 
 // This file has the tail's part in a seamless handover, which package replica describes. The old primary's last pending events are in no
@@ -25,8 +24,11 @@ func (h *Host) isSeamless(g *group, successor shardmap.NodeID) bool {
 	if l == nil || !h.rules6.IsOver(g.id) || !h.mayHold(g, l) || l.rescue.hasFailed || l.roster.changeAt != 0 || l.roster.due != nil {
 		return false
 	}
-	listed := l.roster.listed
-	return l.isMajority(h.tails.Holder().IsIn(listed), func(p *tailPeer) bool { return p.id == successor && tail.Lists(listed, p.id) })
+	pair := ownVote
+	if p := l.peer(successor); p != nil {
+		pair |= p.vote
+	}
+	return l.isMajority(pair & l.listed)
 }
 
 // RedirectsWrites reports whether a primary that hands over admits no more writes.

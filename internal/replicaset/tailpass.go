@@ -39,16 +39,15 @@ type passing struct {
 
 // mayPassThrough reports whether the newest batch's answers could leave, if this peer confirmed it now as the holder that it was.
 func (h *Host) mayPassThrough(g *group, l *tailLead, p *tailPeer) bool {
-	isPeer := func(other *tailPeer) bool { return other == p }
+	pair := ownVote | p.vote
 	// A change of the voters is logged at the end of this step, and may be ahead of the batch's updates.
-	if g.ledTail() == nil || !g.mayAsk(p) || g.tail.votersDue || l.failed >= l.last || !l.isMajority(true, isPeer) {
+	if g.ledTail() == nil || !g.mayAsk(p) || g.tail.votersDue || l.failed >= l.last || !l.isMajority(pair) {
 		return false
 	}
 	if h.peer(p.id).watermarkIncarnation != h.incarnations[p.id] { // its Confirm would be refused
 		return false
 	}
-	listed := l.roster.listed
-	return l.held >= l.lastUpdate || h.mayHold(g, l) && p.holder.IsIn(listed) && l.isMajority(h.tails.Holder().IsIn(listed), isPeer)
+	return l.held >= l.lastUpdate || h.mayHold(g, l) && l.holding.has(p.vote) && l.isMajority(pair&l.holding)
 }
 
 // assignPasses gives each of the newest batch's passes to a peer: the promptest, and among those the one in its client's zone.

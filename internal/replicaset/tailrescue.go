@@ -234,6 +234,7 @@ func (h *Host) settle(g *group, l *tailLead) {
 		l.rescue.hasMarked = true
 		h.logRescue(g, l, codec.AppendCommand(h.markEntry(g, l), codec.ChangeRoster(nil, roster)))
 		l.roster.listed, l.roster.changeAt = nil, l.rescue.loggedAt
+		h.findHolders(l)
 	}
 }
 

@@ -37,20 +37,22 @@ type shardRoster struct {
 	changeAt tail.Number
 }
 
-func (r *shardRoster) read(g *group) {
+func (h *Host) readRoster(g *group, l *tailLead) {
+	r := &l.roster
 	r.applied, r.due, r.changeAt, r.depositors = g.machine.Shard.Roster(), nil, 0, nil
 	r.listed, r.settledAt = r.applied, g.machine.Shard.SettledAt()
+	h.findHolders(l)
 	if r.settledAt != 0 && len(r.applied) > 0 {
 		r.wasInUse = true
-		if !g.host.rules6.IsOver(g.id) {
+		if !h.rules6.IsOver(g.id) {
 			r.depositors = new(r.applied)
 		}
 	}
 }
 
-func (h *Host) readRoster(g *group, l *tailLead) {
+func (h *Host) followRoster(g *group, l *tailLead) {
 	if _, applied, _, _ := g.copy.Indexes(); l.roster.changeAt != 0 && applied >= l.roster.changeAt {
-		l.roster.read(g)
+		h.readRoster(g, l)
 		h.rostersDue = true
 	}
 }
@@ -64,7 +66,7 @@ func (h *Host) beatTails() {
 		h.logOverdueHints(g)
 		if l := g.ledTail(); l != nil {
 			if h.shards.Restoring || h.wasRestoring { // a backup brings a roster of its own
-				l.roster.read(g)
+				h.readRoster(g, l)
 			}
 			h.sortPeers(g, l)
 			h.notifyPeers(g, l)
@@ -104,7 +106,7 @@ func (h *Host) planRosters() {
 		}
 		if leaving := r.applied.Without(want); !slices.Equal(want, r.applied) {
 			r.due, r.listed = codec.AppendCommand(nil, codec.ChangeRoster(want.Without(r.applied), leaving)), r.applied.Without(leaving)
-			if len(leaving) > 0 {
+			if h.findHolders(l); len(leaving) > 0 {
 				r.depositors = nil
 			}
 		}
@@ -165,14 +167,14 @@ func (h *Host) proposeAfterRound(g *group) {
 	r := &l.roster
 	if l.rescue.hasFailed {
 		if r.due != nil {
-			r.read(g)
+			h.readRoster(g, l)
 		}
 		return
 	}
 	if r.due != nil {
 		at, ok := g.copy.Propose(r.due, nil, false)
 		if r.due, r.changeAt = nil, at.Index; !ok {
-			r.read(g)
+			h.readRoster(g, l)
 		}
 	}
 	if g.tail.mayChangeVoters = votersDue; votersDue {

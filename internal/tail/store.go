@@ -44,14 +44,17 @@ type Store struct {
 	memory []byte
 	// used is the length of the active half's records, and live that of those which aren't trimmed.
 	used, live int
-	// byShard has views of the active half, in order.
+	// byShard has each shard's records in the active half, in order.
 	byShard [][]storedBatch
 }
 
+// storedBatch locates a record in the memory.
 type storedBatch struct {
-	Batch
-	record []byte
+	Place
+	at, end uint32
 }
+
+func (s *Store) batch(b storedBatch) Batch { return Batch{b.Place, s.memory[b.at+recordBytes : b.end]} }
 
 // Open takes over what an earlier process of the node has left in the memory. If that is zeros, is damaged or is another node's,
 // the store starts empty, as the holder that is offered.
@@ -139,7 +142,8 @@ func batchIn(record []byte) Batch {
 }
 
 func (s *Store) list(shard shardmap.ShardID, record []byte) {
-	s.byShard[shard] = append(s.byShard[shard], storedBatch{batchIn(record), record})
+	at := cap(s.memory) - cap(record)
+	s.byShard[shard] = append(s.byShard[shard], storedBatch{batchIn(record).Place, uint32(at), uint32(at + len(record))})
 	s.live += len(record)
 }
 
@@ -180,7 +184,7 @@ func (s *Store) move() {
 	for shard, batches := range s.byShard {
 		s.byShard[shard] = batches[:0]
 		for _, b := range batches {
-			s.write(shardmap.ShardID(shard), b.Batch)
+			s.write(shardmap.ShardID(shard), s.batch(b))
 		}
 	}
 	wipe(old)
@@ -190,7 +194,7 @@ func (s *Store) move() {
 func (s *Store) Trim(shard shardmap.ShardID, through Place) {
 	batches, n := s.byShard[shard], 0
 	for ; n < len(batches) && !through.Before(batches[n].Place); n++ {
-		record := batches[n].record
+		record := s.memory[batches[n].at:batches[n].end]
 		order.PutUint32(record[4:], 0)
 		clear(record[checkedAt:])
 		s.live -= len(record)
@@ -224,7 +228,7 @@ func (s *Store) After(shard shardmap.ShardID, after Place, visit func(Batch)) {
 		first--
 	}
 	for _, b := range batches[first:] {
-		visit(b.Batch)
+		visit(s.batch(b))
 	}
 }
 
