@@ -158,6 +158,7 @@ func (s *Shard) endRestore() codec.Outcome {
 		return codec.Invalid
 	}
 	now := st.stamp
+	st.leaveParent()
 	st.resumeAfterGap(s.restore.stamp, now)
 	st.noteBackup(st.revisions.count)
 	s.restore = nil

@@ -53,10 +53,11 @@ type partialItem struct {
 	cells  uint64 // a hash
 }
 
-// hashTaken sums up what an update gives to the objects that a mark doesn't concern.
+// hashTaken sums up what an update gives to the objects that a mark doesn't concern, or to all once it is corrected. So no outcome depends
+// on which items a correction could complete.
 func (st *recordState) hashTaken(u *update, mark *recordMark) (sum uint64) {
 	for _, in := range u.inputs {
-		if in.object.hidden || mark.concerns(in.object) {
+		if in.object.hidden || mark.concerns(in.object) && !mark.isCorrected {
 			continue
 		}
 		value := uint64(in.value)
@@ -77,7 +78,7 @@ func (st *store) markCorrectedBy(u *update) *recordMark {
 	for _, mark := range st.missing.records[from:to] {
 		// History would need the care of an import: it may be erased, or move a first sighting.
 		isHistory := mark.From <= st.erasedUpTo || st.entities[u.entity].keepsFirstSeen && mark.From < st.stamp-min(maxLateness, st.shortestKeep)
-		if mark.why == api.WhyBadField && (!isHistory || len(mark.objects) == 0) && st.hashTaken(u, mark) == mark.taken {
+		if mark.why == api.WhyBadField && (!isHistory || mark.isCorrected) && st.hashTaken(u, mark) == mark.taken {
 			return mark
 		}
 	}
@@ -90,12 +91,15 @@ func (st *store) correct(u *update) codec.Outcome {
 	if mark == nil {
 		return codec.IDConflict
 	}
+	if mark.isCorrected {
+		return codec.Duplicate
+	}
 	lacking, isLacking := *u, false
 	lacking.inputs, lacking.time = nil, mark.From
 	left := slices.Clone(mark.items)
 	for _, in := range u.inputs {
 		if i := slices.IndexFunc(left, func(it partialItem) bool { return it.object == in.object.ID }); i >= 0 {
-			if st.completeItem(u.key, &in, mark.From, left[i].cells) {
+			if st.isSiblings(u.key) || st.completeItem(u.key, &in, mark.From, left[i].cells) {
 				left = slices.Delete(left, i, i+1)
 			}
 		} else if isLacking = mark.concerns(in.object) || in.object.hidden && isLacking; isLacking { // parts follow their owner
@@ -103,7 +107,7 @@ func (st *store) correct(u *update) codec.Outcome {
 		}
 	}
 	// The mark stays, for the items that are left, and to recognise a retry of the correction.
-	mark.objects, mark.items = nil, left
+	mark.objects, mark.items, mark.isCorrected = nil, left, true
 	for _, it := range left {
 		mark.objects = append(mark.objects, codec.OnlyObject(it.object))
 	}

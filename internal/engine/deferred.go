@@ -135,7 +135,9 @@ func (st *recordState) residents(e *entity, record block.Block) (resident object
 func (e *entity) keepsOnDisk() bool { return e != nil && e.onDisk != objectSet{} }
 
 // mayFile reports whether some of an entity's contents may lie outside its record's ordinary sections.
-func (st *recordState) mayFile(key []byte) bool { return st.usesDisk && st.entityOf(key).keepsOnDisk() }
+func (st *recordState) mayFile(key []byte) bool {
+	return st.usesDisk && st.entityOf(key).keepsOnDisk() && !st.isSiblings(key)
+}
 
 // isDelta reports whether a section is a delta that still matters. e may be nil.
 func (e *entity) isDelta(s block.Section) bool { return s.Object() == deltaObject && e.keepsOnDisk() }

@@ -115,7 +115,7 @@ func (d *diskState) files(yield func(*baseFile) bool) {
 
 // fileHash returns the hash by which files are ordered.
 func (p *placement) fileHash(key []byte) uint64 {
-	_, within := codec.Place(p.hasher.Sum64(key), p.shards)
+	_, within := codec.Place(p.hasher.Sum64(key), p.fileShards())
 	return within
 }
 

@@ -108,6 +108,9 @@ func (st *store) readManifest(r *codec.Reader, restores bool) bool {
 	}
 	*st.disk, st.usesDisk, st.overflows, st.parsedSchema = d, true, true, running
 	d.hasFiles.Store(len(ids) > 0)
+	if restores && st.isParent() {
+		st.leaveSiblingsFiles()
+	}
 	return true
 }
 
@@ -117,7 +120,7 @@ func (st *store) loadFile(r *codec.Reader, thorough bool) bool {
 	d := st.disk
 	number := slices.IndexFunc(d.ranges, func(r hashRange) bool { return r.file != nil && r.file.File == File{id, int64(len(data))} })
 	if r.Failed() || number < 0 || d.ranges[number].file.index != nil {
-		return false
+		return !r.Failed() && number < 0 && st.isParent() // it is a sibling's
 	}
 	f := *d.ranges[number].file
 	f.index, _ = pagefile.ParseIndex(id, f.footerAt, data[f.footerAt:])
@@ -152,7 +155,8 @@ func (st *store) validFile(f *baseFile, data []byte, last uint64, thorough bool)
 		for key, entry := range page.All() {
 			next := fileEntry{hash: st.fileHash(key), key: key}
 			isPlaced := compareEntries(previous, next) < 0 && next.hash <= last && f.index.MayHave(next.hash) && f.index.Seek(next.hash) == number
-			if !isPlaced || len(key) == 0 || len(key) > codec.MaxKeyBytes || !st.owns(key) || len(entry) > 2*maxEntryBytes || !w.begin(key, nil, entry, true) {
+			isPlaced = isPlaced && st.holdsAs(st.fileShards(), st.hasher.Sum64(key))
+			if !isPlaced || len(key) == 0 || len(key) > codec.MaxKeyBytes || len(entry) > 2*maxEntryBytes || !w.begin(key, nil, entry, true) {
 				return false
 			}
 			previous = next

@@ -30,6 +30,9 @@ func (st *recordState) sightingOf(key []byte, o *object, member uint64) (_ sight
 // backdate sees to the first sightings that an update of history bears on, before it is written. extend says whether
 // this is the turn of expired ones. It reports whether slots may have moved.
 func (st *store) backdate(u *update, extend bool) (changed bool) {
+	if st.isSiblings(u.key) {
+		return false
+	}
 	changed = st.noteErasedMembers(u)
 	for i := range u.inputs {
 		in := &u.inputs[i]
@@ -86,7 +89,7 @@ func (st *recordState) leavesOutSighting(in input, time int64, stored func(*obje
 // mark, so it only makes first sightings incomplete. It reports whether it changed the entity's record.
 func (st *recordState) markExpiredSightings(u *update) (changed bool) {
 	for _, in := range u.inputs {
-		if st.leavesOutSighting(in, u.time, func(o *object) view { return st.viewOf(u.key, o) }) {
+		if st.leavesOutSighting(in, u.time, func(o *object) view { return st.viewOf(u.key, o) }) && !st.isSiblings(u.key) {
 			var record block.Editor
 			slot := st.findAgain(u)
 			slot = st.editRecord(&record, slot, u.key, u.hash)

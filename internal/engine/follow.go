@@ -176,6 +176,7 @@ func (s *Shard) stopFollowing(phase codec.FollowPhase, sealedFor uint64, now int
 		return codec.Overtaken
 	}
 	st.setRules(s.ownRules())
+	st.leaveParent()
 	st.follows, s.following = false, following{}
 	if st.openLoss != 0 { // the archived cluster's stop says nothing of the nodes that it had itself replaced
 		st.openLoss = openUntilVouch

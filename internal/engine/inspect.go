@@ -25,7 +25,9 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 	case st.rules < codec.RulesV2:
 		return nil, ErrUnavailable
 	case q.Kind == codec.InspectLedger:
-		return st.describeLedger(now).AppendTo(dst), nil
+		return st.describeLedger(now, string(q.Batch) == codec.WithSharedSpans).AppendTo(dst), nil
+	case q.Kind == codec.InspectAncestors:
+		return st.describeAncestors(dst), nil
 	case q.Kind == codec.InspectErasure:
 		places := codec.NewReader(q.Batch)
 		state := st.describeErasure(q.Key, places.Places(), now)
@@ -112,7 +114,7 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 	}
 }
 
-func (st *store) describeLedger(now int64) *codec.Ledger {
+func (st *store) describeLedger(now int64, withShared bool) *codec.Ledger {
 	l := &codec.Ledger{
 		Basis: codec.Basis{Revision: st.revision, NextID: st.ids.Tail}, Version: st.schema.Version, LastRepair: st.repair.left,
 		Now: max(now, st.stamp), Settled: st.settled(max(now, st.stamp)), DroppedUpTo: st.droppedUpTo,
@@ -123,7 +125,10 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 		l.ErasedUpTo = st.erasedUpTo
 	}
 	for i, e := range st.entities {
-		for s := range st.ledgers[i].All {
+		for s := range st.ledgers[i].AllWithShared {
+			if !withShared {
+				s = s.Alone()
+			}
 			l.Spans[e.id] = append(l.Spans[e.id], s)
 		}
 	}

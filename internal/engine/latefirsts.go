@@ -79,7 +79,7 @@ func readLateFirsts(r *codec.Reader) lateFirsts {
 func (st *onceState) noteLateFirsts(u *update, importer uint32, repairing bool) {
 	for _, in := range u.inputs {
 		o, member := in.object, uint64(in.value)
-		if !st.lingers(o) {
+		if !st.lingers(o) || st.isSiblings(u.key) {
 			continue
 		}
 		lost := st.expiredSinceFirstWrite(o)

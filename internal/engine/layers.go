@@ -42,7 +42,6 @@ type recordState struct {
 	block.Heap
 	stamp int64
 	shortcuts
-	rules codec.Rules
 	*parsedSchema
 	index keyindex.Index
 	trees tree.Forest
@@ -67,20 +66,21 @@ type recordState struct {
 type shortcuts struct {
 	// allCompleteFrom is no earlier than the end of any gap, or any object's fedFrom. See noteGapUntil.
 	allCompleteFrom int64
-	erasedUpTo      int64 // no erasure keeps a later event out
-	overflows       bool  // some set has, or once had, a section of block.FormOverflow
-	hasNewTypes     bool  // some entity type awaits other shards
-	inEntry         bool  // the next entry is applied in part
-	follows         bool  // see follow.go
-	isSealed        bool  // see seal.go
-	hasMissing      bool  // missing isn't empty
-	hasBlocked      bool  // the blocklist isn't empty
-	streaming       bool  // there are streams
-	backlogged      bool  // their backlog has IDs
-	maySplit        bool  // if not, split is inactive
-	repairing       bool  // the last repair that began has not ended
-	usesDisk        bool  // the shard has a Disk, and some schema has had an object on it
-	diskFailed      bool  // see Shard.Err
+	erasedUpTo      int64       // no erasure keeps a later event out
+	overflows       bool        // some set has, or once had, a section of block.FormOverflow
+	hasNewTypes     bool        // some entity type awaits other shards
+	inEntry         bool        // the next entry is applied in part
+	follows         bool        // see follow.go
+	isSealed        bool        // see seal.go
+	hasMissing      bool        // missing isn't empty
+	hasBlocked      bool        // the blocklist isn't empty
+	streaming       bool        // there are streams
+	backlogged      bool        // their backlog has IDs
+	maySplit        bool        // if not, split is inactive
+	repairing       bool        // the last repair that began has not ended
+	usesDisk        bool        // the shard has a Disk, and some schema has had an object on it
+	diskFailed      bool        // see Shard.Err
+	rules           codec.Rules // by which the next entry is applied
 }
 
 // gapState knows why an answer may lack events, and which repairs have made up for them. See gaps.go.
@@ -155,7 +155,7 @@ type erasureState struct {
 
 func (st *store) init(pool *Pool, p placement, disk *device) *store {
 	*st = store{
-		recordState: recordState{Heap: block.Heap{Pool: pool.arena}, rules: codec.RulesV1, binder: newBinder(p.hasher), placement: p, shared: pool},
+		recordState: recordState{Heap: block.Heap{Pool: pool.arena}, shortcuts: shortcuts{rules: codec.RulesV1}, binder: newBinder(p.hasher), placement: p, shared: pool},
 		idMemory:    dedup.Heap{Heap: block.Heap{Pool: pool.arena}, Secrets: pool.secrets},
 	}
 	st.disk, st.onDisk.device = &st.onDisk, disk

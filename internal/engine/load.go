@@ -164,6 +164,9 @@ func (l *loader) loadItem(st *store, kind byte, body []byte) error {
 			records := r.Uvarint()
 			st.readState(&r, l.format)
 			ok = r.Done()
+			if st.isParent() {
+				records /= uint64(st.shards / st.ancestry.parentShards)
+			}
 			if ok && st.parsedSchema != nil {
 				st.index.Reserve(records)
 			}
@@ -224,6 +227,9 @@ func (st *store) loadRecord(saved []byte, thorough bool) bool {
 		return false
 	}
 	st.index.Insert(hash, &record)
+	if st.isSiblings(key) {
+		st.dropKey(key) // which tells loadLeaf of its trees
+	}
 	return true
 }
 
@@ -296,8 +302,8 @@ func (st *store) loadLeaf(r *codec.Reader, thorough bool) bool {
 		return false
 	}
 	t := st.loadTree(o, number, c)
-	if t == nil {
-		return false
+	if t == nil || t.State == tree.Dead {
+		return t != nil
 	}
 	leaf := st.loadBlock(saved)
 	st.trees.AddLeaf(st.size(o), t, &leaf)
@@ -325,6 +331,9 @@ func (st *store) loadIDs(r *codec.Reader, strict bool) bool {
 func (st *store) finishLoad(between pause.Func) error {
 	if !st.hasAllFiles() {
 		return fmt.Errorf("%w: it lacks some of its files", ErrCorrupt)
+	}
+	if st.isParent() {
+		st.leaveSiblingsTrees()
 	}
 	afterTree := between.Every(treesInAPiece)
 	for t := range st.trees.All {

@@ -83,6 +83,7 @@ func (st *store) markMissing(reported *codec.Missing) codec.Outcome {
 	}
 	st.rememberExpired(expired)
 	st.addMissingSpans(reported.Spans...)
+	st.dropSiblingsGaps() // a client sends all children the marks that it had for their parent
 	if st.rules >= codec.RulesV6 {
 		st.foldMarksIntoSpans()
 	} else {

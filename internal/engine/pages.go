@@ -104,7 +104,7 @@ type fileEntry struct {
 	key, entry []byte
 }
 
-// scan appends the entries of a file's next few pages, from first on. It returns the number of the page after those.
+// scan appends the shard's own entries of a file's next few pages, from first on. It returns the number of the page after those.
 func (p *placement) scan(dst []fileEntry, pages *Pages, f *baseFile, first int) (_ []fileEntry, end int, err error) {
 	x := f.index
 	if first == x.Pages() {
@@ -123,7 +123,9 @@ func (p *placement) scan(dst []fileEntry, pages *Pages, f *baseFile, first int) 
 			return dst, first, f.damaged(err)
 		}
 		for key, entry := range page.All() {
-			dst = append(dst, fileEntry{p.fileHash(key), key, entry})
+			if hash := p.fileHash(key); p.compareFileHash(hash) == 0 {
+				dst = append(dst, fileEntry{hash, key, entry})
+			}
 		}
 	}
 	return dst, end, nil

@@ -9,11 +9,17 @@ import (
 type placement struct {
 	hasher        codec.Hasher
 	shard, shards int
+	ancestry      *ancestry // nil unless a doubling has made the shard
 }
 
-// owns reports whether a key belongs to this shard. It costs a SipHash, so callers skip it for a key that has a record.
-func (p *placement) owns(key []byte) bool {
-	shard, _ := codec.Place(p.hasher.Sum64(key), p.shards)
+// owns reports whether a key belongs to this shard, or to the parent that it stands in for. It costs a SipHash, so callers skip it for a key that has a record.
+func (p *placement) owns(key []byte) bool { return p.ownsHash(p.hasher.Sum64(key)) }
+
+func (p *placement) ownsHash(hash uint64) bool {
+	if p.isParent() {
+		return p.holdsAs(p.ancestry.parentShards, hash)
+	}
+	shard, _ := codec.Place(hash, p.shards)
 	return shard == p.shard
 }
 

@@ -26,8 +26,9 @@ type recordMark struct {
 	stream     string
 
 	// With WhyBadField:
-	taken uint64 // see hashTaken
-	items []partialItem
+	taken       uint64 // see hashTaken
+	items       []partialItem
+	isCorrected bool
 }
 
 // recordMarks is sorted by entity, and then by event.
@@ -199,6 +200,7 @@ func (all *recordMarks) appendTo(dst []byte) []byte {
 		for _, it := range m.items {
 			dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, uint64(it.object)), it.cells)
 		}
+		dst = append(dst, byte(oneIf(m.isCorrected)))
 	}
 	return dst
 }
@@ -207,11 +209,12 @@ func (all *recordMarks) read(r *codec.Reader) {
 	for r.More() && len(*all) < maxRecordMarks {
 		m := &recordMark{
 			r.Uint64(), r.Uint64(), r.Period(), r.MissingObjects(), schema.EntityID(r.Int(1<<16 - 1)),
-			api.Why(r.Byte()), r.Int(1) == 1, r.StreamNameOrNone(), r.Uvarint(), nil,
+			api.Why(r.Byte()), r.Int(1) == 1, r.StreamNameOrNone(), r.Uvarint(), nil, false,
 		}
 		for range r.Int(schema.MaxObjects) {
 			m.items = append(m.items, partialItem{schema.ObjectID(r.Int(1<<16 - 1)), r.Uint64()})
 		}
+		m.isCorrected = r.Int(1) == 1
 		if *all = append(*all, m); m.why != api.WhyDeadLetter && m.why != api.WhyLateRecord && m.why != api.WhyBadField {
 			r.Fail()
 		}

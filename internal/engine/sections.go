@@ -45,6 +45,7 @@ func (st *store) byTag() []section {
 		20: &st.missing.records,
 		21: &st.missing.healing,
 		26: &st.seal,
+		27: ancestrySection{&st.placement},
 	}
 }
 

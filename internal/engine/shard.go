@@ -66,7 +66,7 @@ const allocationHeaderBytes = 8 // Go puts these before an object of this size
 // NewShard returns an empty copy of one of a cluster's shards. It takes no pool memory until it holds something.
 func NewShard(pool *Pool, secret [16]byte, shard, shards int) *Shard {
 	s := &Shard{pool: pool}
-	s.store = s.first.init(pool, placement{codec.NewHasher(secret), shard, shards}, &s.device)
+	s.store = s.first.init(pool, placement{hasher: codec.NewHasher(secret), shard: shard, shards: shards}, &s.device)
 	return s
 }
 
@@ -103,6 +103,7 @@ func (s *Shard) replaceStore() *store {
 	s.stores++
 	s.changes++
 	s.store = new(store).init(s.pool, old.placement, &s.device)
+	s.store.ancestry = nil
 	s.store.diskFailed = old.diskFailed
 	s.store.rules = old.rules
 	s.store.stamp = old.stamp

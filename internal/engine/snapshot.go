@@ -34,6 +34,7 @@ const (
 	itemDetachedIDs
 	itemManifest
 	itemFile
+	itemKinds
 )
 
 const (

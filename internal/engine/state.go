@@ -59,7 +59,8 @@ func (l *loader) readHead(st *store, r *codec.Reader) error {
 	}
 	l.format = codec.Rules(version)
 	st.rules = max(st.rules, l.format)
-	if shard, shards := r.Uvarint(), r.Uvarint(); shard != uint64(st.shard) || shards != uint64(st.shards) {
+	shard, shards := r.Int(math.MaxInt32), r.Int(math.MaxInt32)
+	if isOwn := shard == st.shard && shards == st.shards; !isOwn && (!l.thorough || !st.beginAsParent(shard, shards)) {
 		return fmt.Errorf("%w: it is of shard %d of %d, not %d of %d", ErrCorrupt, shard, shards, st.shard, st.shards)
 	}
 	if r.Uvarint() != st.secretCheck() {
@@ -146,7 +147,7 @@ func (st *store) appendState(dst []byte) []byte {
 
 // readState changes nothing unless the whole item is valid.
 func (st *store) readState(r *codec.Reader, format codec.Rules) {
-	read := &store{recordState: recordState{shared: st.shared}}
+	read := &store{recordState: recordState{shared: st.shared, placement: placement{shards: st.shards}}}
 	read.setLayers(gapState{}, newOnceState(st.idHeap), erasureState{})
 	if read.decodeState(r, format); !r.Done() {
 		return
@@ -154,6 +155,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.parsedSchema, st.histories, st.usage = read.parsedSchema, read.histories, make([]objectUsage, len(read.histories))
 	st.newest, st.Era, st.late, st.upgradedAt, st.erasedUpTo = read.newest, read.Era, read.late, read.upgradedAt, read.erasedUpTo
 	st.raisedLimits = read.raisedLimits
+	st.loadAncestry(read.ancestry)
 	st.setLayers(read.gapState, read.onceState, read.erasureState)
 	st.repairing, st.maySplit, st.hasBlocked = read.repairing, st.split.until > 0, len(st.blocked.entries) > 0
 	st.moveNear()

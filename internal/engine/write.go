@@ -37,6 +37,9 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 		st.noteHoldersUpdate(u)
 		s = st.findAgain(u)
 	}
+	if st.isSiblings(u.key) {
+		return held
+	}
 	if st.usesDisk && st.entities[u.entity].keepsOnDisk() {
 		st.writeOrDefer(u)
 	} else {

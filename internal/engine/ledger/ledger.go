@@ -23,6 +23,7 @@ type Ledger struct {
 	// miss for it would be most of the ledger's cost.
 	newest Span
 	count  int
+	shared int // how many of them are; see shared.go
 	older  []Span
 	// Alone is set while a repair runs: the repair's period, and as much around it as holds no update.
 	Alone codec.Period
@@ -33,7 +34,7 @@ type Ledger struct {
 }
 
 // HotBytes, at the start of a Ledger, hold all that NewestFor needs.
-const HotBytes = 72
+const HotBytes = 80
 
 // Span sums up the updates of a stretch of event time.
 type Span struct {
@@ -75,19 +76,20 @@ func (l *Ledger) spans() []Span {
 }
 
 func (l *Ledger) setSpans(spans []Span) {
-	l.count, l.older = len(spans), spans
+	l.count, l.shared, l.older = len(spans), 0, spans
+	for i := range spans {
+		if spans[i].SharedSince != 0 {
+			l.shared++
+		}
+	}
 	if l.count > 0 {
 		l.older, l.newest = spans[:l.count-1], spans[l.count-1]
 	}
 }
 
-// All yields the spans in order of time.
+// All yields the spans in order of time. Those that the shard shares with its siblings are Unverifiable.
 func (l *Ledger) All(yield func(codec.Span) bool) {
-	for i := range l.count {
-		if !yield(l.at(i).Span) {
-			return
-		}
-	}
+	l.AllWithShared(func(s codec.Span) bool { return yield(s.Alone()) })
 }
 
 // First returns the earliest time in the ledger, or math.MaxInt64.
@@ -172,7 +174,7 @@ func (l *Ledger) OverlapsOthers(p codec.Period, writer uint32) bool {
 // NewestFor returns the newest span if, outside a repair, SpanFor would choose it and do no more than extend it. That
 // holds for nearly every live update. Otherwise it returns nil.
 func (l *Ledger) NewestFor(time int64, writer uint32, schemaChange int64) *Span {
-	if s := &l.newest; l.count > 0 && l.count < maxSpans {
+	if s := &l.newest; l.count > 0 && !l.isFull() {
 		if startsInMinute := uint64(time-s.First) <= uint64(time)%SpanMillis; startsInMinute && s.writer == writer && s.Last >= schemaChange {
 			return s
 		}
@@ -183,7 +185,7 @@ func (l *Ledger) NewestFor(time int64, writer uint32, schemaChange int64) *Span 
 // SpanFor returns the span for a time, which it makes or extends if need be. writer is 0 for a live update, or else
 // names an import.
 func (l *Ledger) SpanFor(time int64, writer uint32, now int64, edges Edges) *Span {
-	if l.count == maxSpans {
+	if l.isFull() {
 		l.merge(now, edges)
 	}
 	i := l.searchAfter(l.lastSpan, time)
@@ -223,20 +225,21 @@ func (e Edges) separate(earlier, later int64) bool {
 // many at once, so that an import of sparse history doesn't pay for a pass at each span.
 func (l *Ledger) merge(now int64, edges Edges) {
 	spans := l.spans()
-	var costs [maxSpans - 1]float64
+	costs := make([]float64, len(spans)-1)
 	for i := range costs {
 		first, second := &spans[i], &spans[i+1]
 		costs[i] = float64(second.Last-first.First) / float64(max(now-second.Last, 0)+SpanMillis)
 		if edges.separate(first.Last, second.First) {
 			costs[i] = math.Inf(1)
+		} else if first.SharedSince != 0 || second.SharedSince != 0 {
+			costs[i] = 1e100 * (costs[i] + 1) // only if imports have filled the holes between them, since it costs them their tallies
 		} else if first.writer != second.writer {
 			costs[i] = maxSpans * (costs[i] + 1.0/maxSpans) // as a last resort
 		}
 	}
-	shuffled := costs
-	highestCost := nthSmallest(shuffled[:], maxSpans/4)
+	highestCost := nthSmallest(slices.Clone(costs), maxSpans/4)
 	kept := spans[:0]
-	for i := 0; i < maxSpans; i++ {
+	for i := 0; i < len(spans); i++ {
 		s := spans[i]
 		if i < len(costs) && costs[i] <= highestCost {
 			i++
@@ -245,7 +248,7 @@ func (l *Ledger) merge(now int64, edges Edges) {
 			s.Last = next.Last
 			s.writer = next.writer
 			s.FirstID = min(s.FirstID, next.FirstID)
-			s.Unverifiable = s.Unverifiable || next.Unverifiable
+			s.Unverifiable, s.SharedSince = s.Alone().Unverifiable || next.Alone().Unverifiable, 0
 		}
 		kept = append(kept, s)
 	}
@@ -268,7 +271,7 @@ func (l *Ledger) BeginRepair(p codec.Period, allEntities bool) {
 // TrimAround cuts a period out of the spans that cross its edges, so that a repair's events get spans of their own, which
 // have a count. It follows BeginRepair for all entities.
 func (l *Ledger) TrimAround(p codec.Period, now int64, edges Edges) {
-	if l.count == maxSpans {
+	if l.isFull() {
 		l.merge(now, edges)
 	}
 	spans := make([]Span, 0, l.count+1)
@@ -326,7 +329,7 @@ func (l *Ledger) AppendTo(dst []byte) []byte {
 func (l *Ledger) Read(r *codec.Reader) {
 	l.Alone = codec.Period{From: int64(r.Int(math.MaxInt64)), To: int64(r.Int(math.MaxInt64))}
 	l.StartID = r.Uvarint()
-	spans := make([]Span, r.Int(maxSpans))
+	spans := make([]Span, r.Int(maxSpans*(1+codec.MaxAncestors)))
 	for i := range spans {
 		spans[i] = Span{r.Span(), r.Uvarint(), uint32(r.Uvarint())}
 		if i > 0 && spans[i].First <= spans[i-1].Last {

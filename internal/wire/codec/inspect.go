@@ -46,6 +46,7 @@ const (
 	InspectMarked       // gets a Period that covers the marks of missed events which a repair of Period would end, for Key or for all; needs RulesV6
 	InspectUnvouched    // gets a Period that covers the cutoffs of the erasures which the shard may have lost, or an empty one unless it awaits a vouch; needs a node that knows RulesV7
 	InspectTable        // gets the TableState of the table that Key names; needs RulesV7
+	InspectAncestors    // gets the shard's Ancestors; needs RulesV7
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates or InspectIDs holds a shard's lock.

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // Span sums up the updates that a shard has taken for one entity type, with event times from First to Last. A shard's
@@ -16,6 +17,15 @@ type Span struct {
 	// Unverifiable means that the tally doesn't describe the span: it dates from before the ledger, or a repair has
 	// changed a part of it.
 	Unverifiable bool
+	// SharedSince, unless it is 0, is the number of shards that the cluster had when an ancestor of the shard made the span. Its tally is then
+	// only a part: the sum over all of that ancestor's descendants describes their updates together.
+	SharedSince uint32
+}
+
+// Alone returns the span as a reader must take it who doesn't add it up with those of the shard's siblings.
+func (s Span) Alone() Span {
+	s.Unverifiable, s.SharedSince = s.Unverifiable || s.SharedSince != 0, 0
+	return s
 }
 
 // Tally is a count and two checksums of some updates, in any order.
@@ -52,14 +62,15 @@ func (s Span) Period() Period { return Period{s.First, s.Last + 1} }
 func (s *Span) AppendTo(dst []byte) []byte {
 	dst = AppendTime(AppendTime(dst, s.First), s.Last)
 	dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, s.Count), s.Identity)
-	return appendBool(binary.AppendUvarint(dst, uint64(s.Content)), s.Unverifiable)
+	return varint.Append(dst, uint64(s.Content), uint64(s.SharedSince)<<1|varint.Flags(s.Unverifiable))
 }
 
 // Span reads what Span.AppendTo wrote.
 func (r *Reader) Span() Span {
 	s := Span{First: r.Time(), Last: r.Time()}
 	s.Tally = Tally{r.Uvarint(), r.Uint64(), uint32(r.Uvarint())}
-	s.Unverifiable = r.Int(1) == 1
+	flags := r.Int(math.MaxInt32)
+	s.Unverifiable, s.SharedSince = flags&1 != 0, uint32(flags>>1)
 	if s.Last < s.First {
 		r.Fail()
 	}
