@@ -50,12 +50,19 @@ A seal names a standby and no shard, so a follower with more shards than its sou
 `lately release --standby-is-off` lifts the seal, and nothing else does: the catalog refuses the releases that nodes make by themselves. A seal's command carries the map's version, so a primary with an old map can neither seal again nor lift it.
 The release also deletes the claim, which would otherwise stand in the way of every later promotion.
 
-The operator's word now guards more, since a wrongly promoted standby would have no flag. These things narrow that:
+An operator's word is not enough for that, since a wrongly promoted standby would have no flag. So **the archive decides whether a seal is used or revoked.** Before it opens a shard, the promotion writes "used" in every location of the lease.
+Before it lifts the seal, the release writes "revoked" in any one of them that shows the claim. Each then lists the folder, and gives up if the other's object is there. That needs only what the claim already needs, a listing that shows a finished write.
 
-- A standby reads the archive's catalog again just before it opens. If it had begun to open and finds the seal lifted, it stays closed for good.
-- Opened without the archive, it can't look, so even the shards that it had opened from seals get the gap.
-- An old node that learns of the promotion after a release reports all time since the seal, and not only that since the promotion.
-- Seals [count only while their region is heard](bugs/a-returning-standby-trusts-old-seals.md), and the promoted cluster [doubts them](bugs/a-false-release-is-never-flagged.md) unless most of the old catalog stops.
+| How a false release is kept from going unflagged | Verdict |
+| --- | --- |
+| Two timers of 30 s: seals count only while their region [is heard](bugs/a-returning-standby-trusts-old-seals.md), and the promoted cluster [doubts them](bugs/a-false-release-is-never-flagged.md) unless the old catalog stops | Built first. Answers were wrong and unflagged until the timer ended, or for good if its command was killed. A region that died just after its seals cost a vouch and a repair. |
+| Flag until the old nodes have noted their stop | Flags the first seconds of every healthy switch. |
+| No release at all | The least code, but a standby that dies in a drill costs a restore. |
+| The first region commits to its seal, once it hears that the standby has all of it | One more exchange in every switch. The region is stuck all the same if the standby dies after that, so this only moves the point of no return by about a second. |
+| One object, written only if it is absent | A store that ignores the condition would let both sides win, with no sign. |
+| **Two objects and a listing** | Chosen. It deleted both timers, a kind of command, the shards' way to doubt a seal, and the map's memory of a lifted one. |
+
+The price is that a sealed region which loses the standby and the archive together waits for one of them. The same loss two seconds later always was final, since the old nodes have stopped for good by then.
 
 ## Wrong guesses
 
@@ -68,6 +75,8 @@ The operator's word now guards more, since a wrongly promoted standby would have
 
 ## What remains
 
+- If a promotion and a release write at the same moment, both give up. `promote --old-region-is-off` then opens the standby with the usual gap.
+- `lately recover` can lose the catalog's seal. A release then takes the operator's word alone, as in a region that was never sealed, and a false one is flagged only once an old node reads the archive.
 - If seals are logged and don't reach the standby, as when it reads a stale copy of the archive, calls fail for the whole lease, where they failed for 5 seconds.
 - A second standby no longer keeps a sealed switch's gap open. It can be promoted only on a false word, and then reports its period as it would after a vouch.
 - The flag for unnamed attempts covers the whole shard, though the primary may have had a filter of their keys.

@@ -18,7 +18,8 @@ func newReleaseCommand() *cobra.Command {
 		Long: `A cluster stops serving once it has reached neither its standby nor its archive for the
 length of its lease, since the standby may have been promoted. This command frees the
 cluster at --addr from each standby that doesn't answer. One that returns is added again.
-It also lets a cluster serve again that was sealed for a promotion which its standby never finished.
+A cluster that is sealed for a promotion serves again only if the archive shows that the
+standby has not begun to open.
 
 Make sure first that nobody has promoted that standby, or will while the regions are
 cut off from each other. Otherwise both serve, and each lacks the other's events.`,

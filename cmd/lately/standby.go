@@ -125,13 +125,15 @@ func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive, ol
 		if stopProgress(); err != nil {
 			return err
 		}
-		if !oldIsOff {
+		if cluster.OldRegionIsOff = oldIsOff; !oldIsOff {
 			if err := outlastLease(cmd, cluster); err != nil {
 				return err
 			}
 		}
 		printShardAges(cmd, cluster.Status())
-		if err := cluster.Open(ctx); err != nil {
+		if err := cluster.Open(ctx); errors.Is(err, follow.ErrMayStillServe) {
+			return fmt.Errorf("%w; %s", err, giveYourWord)
+		} else if err != nil {
 			return fmt.Errorf("%w; run the same command again", err)
 		}
 		outcome = "Promoted. The cluster serves."
@@ -152,11 +154,6 @@ func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive, ol
 	}
 	if erasures.MayLackSome {
 		fmt.Fprintf(cmd.OutOrStdout(), "Warning: %s. Repeat those from your own records before you vouch.\n", describeLack(erasures))
-	}
-	if isDoubted, err := cluster.ConfirmSeals(ctx); err != nil {
-		return fmt.Errorf("checking that the old cluster has stopped: %w; run the same command again", err)
-	} else if isDoubted {
-		fmt.Fprintln(cmd.OutOrStdout(), "The old cluster's nodes have not noted their stop in the archive. It could be released and serve again, so its seals don't count.")
 	}
 	if err := finishTakeover(cmd, cluster.Target); err != nil {
 		return err

@@ -47,10 +47,3 @@ func (t Timeline) NoteStop(ctx context.Context, node shardmap.NodeID, last *shar
 	}
 	return true, nil
 }
-
-// HaveMostStopped reports whether a majority of some nodes have noted their stops.
-func (t Timeline) HaveMostStopped(ctx context.Context, nodes []shardmap.NodeID) (bool, error) {
-	names, err := t.archive.names(ctx, t.stopFolder())
-	stopped := slices.DeleteFunc(slices.Clone(nodes), func(id shardmap.NodeID) bool { return !slices.Contains(names, t.stopName(id)) })
-	return 2*len(stopped) > len(nodes), err
-}

@@ -63,9 +63,6 @@ func barring(own *shardmap.Map, id shardmap.NodeID, since int64) *shardmap.Map {
 // A log grows only under a primary with a majority, so the period is empty for a node that was off or alone.
 func lostPeriod(recovered, own *shardmap.Map, id shardmap.NodeID, lastStamp int64) codec.Period {
 	since, _ := recovered.GivesUp(id, own)
-	if wasSealedFor(own, recovered) && own.Seal.Lifted { // the promoted shards take the seal for the end of this cluster's history
-		since = min(since, own.Seal.At)
-	}
 	// If the catalog that was given up has dropped an entity type, senders have left that type out since a time that nothing records.
 	wasDropped := func(e schema.Entity) bool {
 		held := own.Schema.EntityByID(e.ID)

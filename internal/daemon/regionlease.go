@@ -33,7 +33,7 @@ const (
 var errNoRegionLease = api.Errorf(api.CodeUnavailable, "this region's lease has run out, so its standby may have been promoted; see \"lately status\"")
 
 func (m *member) checkRegionLease() error {
-	if m.latest.Load().SealedFor() != 0 {
+	if m.latest.Load().SealedFor != 0 {
 		return catalog.ErrSealed
 	}
 	if m.leases.Status().Expired {

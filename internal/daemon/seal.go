@@ -2,11 +2,14 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -21,7 +24,7 @@ func (m *member) sealForPromotion(ctx context.Context) {
 	every(ctx, lease.RenewInterval/4, func() {
 		current := m.latest.Load()
 		standby, left := m.leases.Claimant()
-		if standby == 0 || current.SealedFor() != 0 || current.Rules < codec.RulesV7 || !m.node.Leads(shardmap.Catalog) {
+		if standby == 0 || current.SealedFor != 0 || current.Rules < codec.RulesV7 || !m.node.Leads(shardmap.Catalog) {
 			return
 		}
 		if left > sealTime {
@@ -30,17 +33,44 @@ func (m *member) sealForPromotion(ctx context.Context) {
 				return
 			}
 		}
-		if _, err := m.proposeHere(ctx, catalog.Command{Seal: standby}); err == nil && m.latest.Load().SealedFor() != 0 { // else the next round tries again
+		if _, err := m.proposeHere(ctx, catalog.Command{Seal: standby}); err == nil && m.latest.Load().SealedFor != 0 { // else the next round tries again
 			m.log.Warn("a standby is being promoted, so this region has sealed its history, and serves no more")
 			m.spreadMap(ctx)
 		}
 	})
 }
 
-// wasSealedFor reports whether the cluster of a node's own map has been sealed for the standby that has replaced it, even if that was lifted.
-func wasSealedFor(own, successor *shardmap.Map) bool {
+// revokeSeal makes sure that no promotion has opened from the cluster's seal, and that none will. A promotion records that in every
+// location of the lease, so any one of those can decide.
+func (m *member) revokeSeal(ctx context.Context, standby shardmap.Standby) error {
+	failure := errors.New("this node has no --archive")
+	if m.config.Archive != nil {
+		for _, place := range standby.RenewsFrom {
+			if failure = m.revokeSealAt(ctx, place, standby.Lineage.ID); failure == nil {
+				return nil
+			} else if errors.Is(failure, archive.ErrSealUsed) {
+				return api.Errorf(api.CodeInvalid, `this region stays sealed, since its standby has been promoted. Start that, and run "lately promote" again. `+
+					"If it is gone for good, restore the archive into new nodes")
+			}
+		}
+	}
+	return api.Errorf(api.CodeInvalid, "this region stays sealed, since only the archive can show that its standby was not promoted: %v", failure)
+}
+
+func (m *member) revokeSealAt(ctx context.Context, place shardmap.ArchivePlace, standby uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, lease.Min)
+	defer cancel()
+	timeline, err := m.config.Archive.TimelineOf(m.latest.Load()).At(ctx, place)
+	if err != nil {
+		return err
+	}
+	return timeline.RevokeSeal(ctx, standby)
+}
+
+// isSealedFor reports whether the cluster of a node's own map is sealed for the standby that has replaced it.
+func isSealedFor(own, successor *shardmap.Map) bool {
 	fork, descends := successor.ForkFrom(own.Lineage())
-	return descends && fork.Standby && fork.ID == own.Seal.For
+	return descends && fork.Standby && fork.ID == own.SealedFor
 }
 
 // passEventsOn has the events that the node keeps for its HTTP callers go to the cluster that has taken over from its seal, where no gap covers them.
@@ -48,7 +78,7 @@ func (m *member) passEventsOn(ctx context.Context, successor *shardmap.Map) {
 	m.data.mu.Lock()
 	client := m.data.client
 	m.data.mu.Unlock()
-	if client == nil || successor == nil || !wasSealedFor(m.latest.Load(), successor) {
+	if client == nil || successor == nil || !isSealedFor(m.latest.Load(), successor) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, stopReportWait)
@@ -60,8 +90,8 @@ func (m *member) passEventsOn(ctx context.Context, successor *shardmap.Map) {
 
 // lossReport returns the command by which a node that was given up has a period marked as lost. A sealed shard's log goes on, with no event.
 func lossReport(lost codec.Period, own, successor *shardmap.Map) []byte {
-	if wasSealedFor(own, successor) && !own.Seal.Lifted {
-		return codec.ExtendUnsealedLoss(lost, own.Seal.For)
+	if isSealedFor(own, successor) {
+		return codec.ExtendUnsealedLoss(lost, own.SealedFor)
 	}
 	return codec.ExtendLoss(lost)
 }

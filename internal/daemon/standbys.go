@@ -182,7 +182,13 @@ func (m *member) releaseSilent(ctx context.Context, onOperatorsWord bool, standb
 		if _, err := askStandby(ctx, m.peers, standby); err == nil {
 			continue
 		}
-		if _, err := m.propose(ctx, catalog.Command{ReleaseStandby: standby.Lineage.ID, OnOperatorsWord: onOperatorsWord}); err != nil {
+		liftsSeal := onOperatorsWord && m.latest.Load().SealedFor == standby.Lineage.ID
+		if liftsSeal {
+			if err := m.revokeSeal(ctx, standby); err != nil {
+				return nil, err
+			}
+		}
+		if _, err := m.propose(ctx, catalog.Command{ReleaseStandby: standby.Lineage.ID, SealIsRevoked: liftsSeal}); err != nil {
 			return nil, err
 		}
 		released = append(released, standby)

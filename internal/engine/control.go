@@ -85,9 +85,6 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.markMissing(&c.Missing)
 	case c.Kind == codec.KindSeal:
 		return st.applySeal(c.Seal)
-	case c.Kind == codec.KindDoubtSeal:
-		st.doubtSeal()
-		return codec.Saved
 	case c.Kind == codec.KindExtendUnsealedLoss && c.Seal.For == st.seal.openedFrom:
 		return codec.Saved
 	case c.Kind == codec.KindExtendLoss, c.Kind == codec.KindExtendUnsealedLoss:

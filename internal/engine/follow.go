@@ -168,9 +168,6 @@ func (s *Shard) beginCheckpoint(phase codec.FollowPhase, c *codec.Follow) codec.
 func (s *Shard) stopFollowing(phase codec.FollowPhase, sealedFor uint64, now int64) codec.Outcome {
 	st := s.store
 	if phase == codec.PhaseOpen {
-		if st.seal.openedFrom != sealedFor {
-			st.doubtSeal()
-		}
 		return codec.Duplicate
 	} else if phase != codec.PhaseFollowing {
 		return codec.Overtaken

@@ -12,18 +12,16 @@ type sealState struct {
 	codec.Seal
 	// openedFrom is the For of the seal from which a promotion has opened the shard with no gap, or 0.
 	openedFrom uint64
-	// stamp is that of the shard's last seal, or of the one from which it was opened.
-	stamp int64
 }
 
 func (s *sealState) appendTo(dst []byte) []byte {
 	if *s == (sealState{}) {
 		return dst
 	}
-	return codec.AppendTime(varint.Append(s.AppendTo(dst), s.openedFrom), s.stamp)
+	return varint.Append(s.AppendTo(dst), s.openedFrom)
 }
 
-func (s *sealState) read(r *codec.Reader) { *s = sealState{r.Seal(), r.Uvarint(), r.Time()} }
+func (s *sealState) read(r *codec.Reader) { *s = sealState{r.Seal(), r.Uvarint()} }
 
 func (st *gapState) setSeal(s sealState) { st.seal, st.isSealed = s, s.For != 0 }
 
@@ -31,7 +29,7 @@ func (st *store) applySeal(c codec.Seal) codec.Outcome {
 	if c.MapVersion <= st.seal.MapVersion {
 		return codec.Duplicate
 	}
-	st.setSeal(sealState{c, st.seal.openedFrom, st.stamp})
+	st.setSeal(sealState{c, st.seal.openedFrom})
 	return codec.Saved
 }
 
@@ -49,17 +47,7 @@ func passesSeal(kind codec.Kind) bool {
 
 // openFromSeal opens a follower that has all of the archived shard's history. Like a shard that was only idle, it loses nothing.
 func (st *store) openFromSeal() {
-	st.setSeal(sealState{codec.Seal{MayMissUntil: st.seal.MayMissUntil}, st.seal.For, st.seal.stamp})
-}
-
-// doubtSeal gives a shard that was opened from a seal the gap that it would have had without one.
-func (st *store) doubtSeal() {
-	if st.seal.openedFrom == 0 {
-		return
-	}
-	st.lose(codec.GapRestore, st.seal.stamp)
-	st.setSeal(sealState{})
-	st.openSourcesLoss()
+	st.setSeal(sealState{codec.Seal{MayMissUntil: st.seal.MayMissUntil}, st.seal.For})
 }
 
 // Seal returns the shard's seal. Its For is 0 if the shard isn't sealed.

@@ -89,12 +89,11 @@ func TestWhatFlagsAShardThatWasOpenedFromItsSeal(t *testing.T) {
 	}{
 		"a sealed node's report":    {func(lost codec.Period) []byte { return codec.ExtendUnsealedLoss(lost, standbyID) }, false},
 		"a report for another seal": {func(lost codec.Period) []byte { return codec.ExtendUnsealedLoss(lost, standbyID+1) }, true},
-		"a released node's report":  {codec.ExtendLoss, true},
-		"a doubt":                   {func(codec.Period) []byte { return codec.DoubtSeal() }, true},
+		"an unsealed node's report": {codec.ExtendLoss, true},
 		"a repeat of the opening": {func(codec.Period) []byte {
 			return codec.Follow{Action: codec.StopFollowing, Number: standbyID}.Command()
 		}, false},
-		"an opening that has no seal": {func(codec.Period) []byte { return codec.Follow{Action: codec.StopFollowing}.Command() }, true},
+		"a repeat that has no seal": {func(codec.Period) []byte { return codec.Follow{Action: codec.StopFollowing}.Command() }, false},
 	} {
 		r := open(newSealedRig(t), 2000, standbyID)
 		r.apply(c.command(codec.Period{From: r.now - minute, To: r.now}))

@@ -189,7 +189,7 @@ func (h *Host) Advance(now Time) {
 
 // SetMap installs a newer map. A copy that it places here starts empty and suspect.
 func (h *Host) SetMap(m *shardmap.Map) {
-	if h.shards != nil && (h.shards.Schema.Version != m.Schema.Version || h.shards.Seal != m.Seal) { // checks fail for as long as shards differ, so peers hear of it at once
+	if h.shards != nil && (h.shards.Schema.Version != m.Schema.Version || h.shards.SealedFor != m.SealedFor) { // checks fail for as long as shards differ, so peers hear of it at once
 		h.beatAt = h.now.Mono
 	}
 	h.shards, h.round.Nodes = m, len(m.Nodes)
@@ -198,7 +198,7 @@ func (h *Host) SetMap(m *shardmap.Map) {
 	h.chooseClockWitnesses()
 	h.readPath.mayHoldErased.Store(m.MayHoldErased())
 	h.readPath.restoring.Store(m.Restoring)
-	h.readPath.sealed.Store(m.SealedFor() != 0)
+	h.readPath.sealed.Store(m.SealedFor != 0)
 	for id, place := range m.Groups() {
 		if g := h.group(id); g != nil {
 			g.copy.Place(place)

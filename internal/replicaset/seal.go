@@ -24,7 +24,7 @@ type shardSeal struct {
 
 // isSealed reports whether a primary must admit nothing. Once the seal is lifted, a write must still not precede the entry that says so.
 func (h *Host) isSealed(g *group, v *View) bool {
-	return h.shards.SealedFor() != 0 || g.seal.epoch == v.Epoch && g.seal.logged.For != 0
+	return h.shards.SealedFor != 0 || g.seal.epoch == v.Epoch && g.seal.logged.For != 0
 }
 
 // logSeal has the map's seal logged, or a released standby's lifted, at the end of this step.
@@ -32,7 +32,7 @@ func (h *Host) logSeal(g *group) {
 	if h.shards.Restoring || h.appliedRules(g) < codec.KindSeal.Rules() { // a follower has the archived shard's seal
 		return
 	}
-	s, wanted := &g.seal, h.shards.SealedFor()
+	s, wanted := &g.seal, h.shards.SealedFor
 	if s.epoch != g.view.Epoch {
 		s.epoch, s.logged = g.view.Epoch, g.machine.Shard.Seal()
 	}
@@ -62,7 +62,7 @@ func (h *Host) proposeDueSeal(g *group) {
 	hints, unnamedUntil := p.listOwedHints(h.now, g.view)
 	p.unlock()
 	var entry []byte
-	seal := codec.Seal{For: h.shards.SealedFor(), MapVersion: h.shards.Version}
+	seal := codec.Seal{For: h.shards.SealedFor, MapVersion: h.shards.Version}
 	if seal.For != 0 {
 		unsealed := *g.view
 		unsealed.Writes = h.refusalAsPrimary(g, g.view)

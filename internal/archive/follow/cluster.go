@@ -29,6 +29,8 @@ var ErrObsolete = errors.New("build the standby again, on nodes with empty direc
 type Cluster struct {
 	*Follower
 	*Target
+	// OldRegionIsOff is an operator's word that lets a standby open although its seal may have been lifted.
+	OldRegionIsOff bool
 
 	source    *Source
 	addrs     []string // as configured

@@ -2,29 +2,20 @@ package follow
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"slices"
-	"time"
 
-	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/wire/codec"
-	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // This file is the standby's side of a sealed switch. The first region seals its catalog, and then each shard. A shard that has replayed
-// its seal opens with no gap, provided that the standby has the sealed catalog too. Once all have, that region can't serve any more, and
-// nobody need wait for its lease. journal/a-sealed-switch.md has the reasons.
+// its seal opens with no gap, provided that the standby has the sealed catalog too, and has recorded in the archive that it uses the seal.
+// Once all have, that region can't serve any more, and nobody need wait for its lease. journal/a-sealed-switch.md has the reasons.
 
-// maxSilence is for how long a sealed region may write nothing to the archive before its seals stop counting, since an operator may have
-// released it meanwhile. One that is in touch archives an entry at least every 20 seconds, and notes its stop within seconds of the promotion.
-const maxSilence = 30 * time.Second
-
-var errSealLifted = fmt.Errorf("the first region has released this standby during its promotion, and may have served since: %w", ErrObsolete)
-
-// hasSealedCatalog reports whether the last Sync has brought a catalog that is sealed for this standby, from a region that is still heard.
+// hasSealedCatalog reports whether the last Sync has brought a catalog that is sealed for this standby.
 func (c *Cluster) hasSealedCatalog() bool {
-	isSealed := c.isStandby && c.settings != nil && c.settings.Map.SealedFor() == c.Client.Map().Lineage().ID
-	return isSealed && time.Since(time.UnixMilli(c.Status().Latest)) < maxSilence
+	return c.isStandby && c.settings != nil && c.settings.Map.SealedFor == c.Client.Map().Lineage().ID
 }
 
 // CountSealed returns how many shards have replayed their seal for this standby, or were opened from it.
@@ -48,20 +39,15 @@ func (c *Cluster) isWhollySealed(ctx context.Context) bool {
 }
 
 // adoptSeal decides, just before the shards open, whether their seals count. It asks the archive afresh, since another process may have begun
-// the promotion, or an operator may have lifted the seal since an earlier run.
+// the promotion.
 func (c *Cluster) adoptSeal(ctx context.Context) error {
 	own := c.Client.Map()
 	if c.sealedFor = 0; !c.isStandby || own.EndedLease == 0 || own.Rules < codec.RulesV7 || own.Takeover.WithoutArchive {
 		return nil
 	}
 	archived, err := c.timeline.NewestCatalog(ctx)
-	switch {
-	case err != nil || archived.Map.Seal.For != own.Lineage().ID:
+	if err != nil || archived.Map.SealedFor != own.Lineage().ID {
 		return err
-	case archived.Map.Seal.Lifted && c.hasBegunToOpen():
-		return errSealLifted
-	case archived.Map.Seal.Lifted: // the operator has said that the first region is off
-		return nil
 	}
 	settledAt := c.Status().Oldest
 	if sealed, err := c.CountSealed(ctx); err != nil {
@@ -75,44 +61,27 @@ func (c *Cluster) adoptSeal(ctx context.Context) error {
 	if err := c.CopyJobs(ctx, c.settings.Jobs); err != nil || !c.hasSealedCatalog() {
 		return err
 	}
-	c.sealedFor = own.Lineage().ID
-	return nil
+	err = c.useSeal(ctx)
+	if err == nil {
+		c.sealedFor = own.Lineage().ID
+	} else if c.OldRegionIsOff && errors.Is(err, ErrMayStillServe) { // the shards open with the usual gap
+		return nil
+	}
+	return err
 }
 
-// ConfirmSeals follows Fence. A sealed region can be released until most of its catalog's voters have stopped for good, and nobody would
-// hear of that if it is cut off. So unless they stop in time, the shards that were opened from seals get the usual gap, and isDoubted is true.
-func (c *Cluster) ConfirmSeals(ctx context.Context) (isDoubted bool, _ error) {
-	if t := c.Client.Map().Takeover; !t.Unfinished || t.WithoutArchive {
-		return false, nil
+// useSeal keeps any release from lifting the seal, wherever the first region may try that.
+func (c *Cluster) useSeal(ctx context.Context) error {
+	archives, err := c.leaseArchives(ctx)
+	if err != nil {
+		return err
 	}
-	if sealed, err := c.CountSealed(ctx); err != nil || sealed == 0 {
-		return false, err
-	}
-	wait, cancel := context.WithTimeout(ctx, maxSilence)
-	defer cancel()
-	for isWaiting := true; isWaiting; isWaiting = retry.Sleep(wait, pollInterval) {
-		if hasStopped, _ := c.hasSourceStopped(wait); hasStopped { // an archive that fails confirms nothing
-			return false, nil
-		}
-	}
-	return true, c.each(ctx, replaysAtOnce, func(ctx context.Context, s *shard) error {
-		outcomes, err := c.Client.Submit(ctx, s.number, codec.DoubtSeal())
-		if err != nil || outcomes[0].OK() {
+	for _, t := range archives {
+		if err := t.UseSeal(ctx, c.Client.Map().Lineage().ID); errors.Is(err, archive.ErrSealRevoked) {
+			return errReleased
+		} else if err != nil {
 			return err
 		}
-		return outcomes[0].Err()
-	})
-}
-
-func (c *Cluster) hasSourceStopped(ctx context.Context) (bool, error) {
-	timelines, err := c.replacedTimelines(ctx)
-	if len(timelines) == 0 {
-		return false, err
 	}
-	source := timelines[len(timelines)-1]
-	last, err := source.NewestCatalog(ctx)
-	if err != nil {
-		return false, err
-	}
-	return source.HaveMostStopped(ctx, last.Map.Group(shardmap.Catalog).Have)
+	return nil
 }

@@ -62,9 +62,6 @@ func (s *Standby) Run(ctx context.Context) error {
 			s.asOf.Store(0)
 			s.finishRecentErasures(ctx)
 			s.Logger.Info("the cluster has been promoted, and follows the archive no more")
-			if isDoubted, err := s.cluster.ConfirmSeals(ctx); isDoubted || err != nil { // the promotion's command may have been interrupted
-				s.Logger.Warn(`the first region has not confirmed its seals; run "lately promote" again for your next steps`, "error", err)
-			}
 			return nil
 		case errors.Is(err, ErrObsolete), errors.Is(err, archive.ErrForeign), retry.IsFinalRefusal(err):
 			return err

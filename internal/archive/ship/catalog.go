@@ -115,6 +115,6 @@ func restoreAlike(a, b archive.Catalog) bool {
 	return b.Map != nil && a.Map.Lineage() == b.Map.Lineage() && a.Map.SchemaChanged == b.Map.SchemaChanged &&
 		a.Map.TokensChanged == b.Map.TokensChanged && a.Map.NodesEver() == b.Map.NodesEver() &&
 		a.Map.Fences() == b.Map.Fences() && slices.EqualFunc(a.Map.Shards, b.Map.Shards, sameBranch) &&
-		a.Map.ReplacedAt == b.Map.ReplacedAt && a.Map.Takeover == b.Map.Takeover && a.Map.Seal == b.Map.Seal && reflect.DeepEqual(a.Map.Standbys, b.Map.Standbys) &&
+		a.Map.ReplacedAt == b.Map.ReplacedAt && a.Map.Takeover == b.Map.Takeover && a.Map.SealedFor == b.Map.SealedFor && reflect.DeepEqual(a.Map.Standbys, b.Map.Standbys) &&
 		a.Map.Rules == b.Map.Rules && a.Map.ArchiveRetention == b.Map.ArchiveRetention && slices.Equal(a.Revoked, b.Revoked) && slices.EqualFunc(a.Jobs, b.Jobs, sameJob)
 }

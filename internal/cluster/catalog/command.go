@@ -33,9 +33,10 @@ type Command struct {
 	Standby        *shardmap.Standby `json:"standby,omitempty"`
 	StandbyInForce uint64            `json:"standby_in_force,omitempty"`
 	ReleaseStandby uint64            `json:"release_standby,omitempty"`
-	// Seal seals the cluster for a standby. It needs RulesV7. A ReleaseStandby lifts the seal only OnOperatorsWord.
-	Seal            uint64 `json:"seal,omitempty"`
-	OnOperatorsWord bool   `json:"on_operators_word,omitempty"`
+	// Seal seals the cluster for a standby. It needs RulesV7. A ReleaseStandby lifts the seal only with SealIsRevoked, which says that
+	// archive.Timeline.RevokeSeal has succeeded.
+	Seal          uint64 `json:"seal,omitempty"`
+	SealIsRevoked bool   `json:"seal_is_revoked,omitempty"`
 	// EndLease sets a standby's EndedLease. It needs RulesV6.
 	EndLease time.Duration `json:"end_lease,omitempty"`
 	// BeginGrants sets a standby's Grants.Begun. It needs RulesV6.

@@ -60,7 +60,7 @@ func (e *edit) apply(c Command) *api.Error {
 	case c.StandbyInForce != 0:
 		e.noteStandbyInForce(c.StandbyInForce)
 	case c.ReleaseStandby != 0:
-		return e.releaseUnlessSealed(c.ReleaseStandby, c.OnOperatorsWord)
+		return e.releaseUnlessSealed(c.ReleaseStandby, c.SealIsRevoked)
 	case c.Seal != 0 && e.Rules >= codec.RulesV7:
 		e.seal(c.Seal)
 	case c.EndLease > e.EndedLease && e.IsStandby():

@@ -1,9 +1,6 @@
 package catalog
 
-import (
-	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/wire/api"
-)
+import "github.com/latelydb/lately/internal/wire/api"
 
 // ErrSealed refuses a change that the standby would lack.
 var ErrSealed = api.Errorf(api.CodeUnavailable, `this region is sealed, since its standby is taking over; use the promoted cluster, or see "lately status"`)
@@ -15,17 +12,17 @@ func (c Command) isFollowed() bool {
 
 // seal ignores a late command for a standby that has been released.
 func (e *edit) seal(standby uint64) {
-	if s, _ := e.Standby(standby); s.InForce && e.SealedFor() == 0 {
-		e.changed, e.Seal = true, shardmap.Seal{For: standby, At: e.stamp}
+	if s, _ := e.Standby(standby); s.InForce && e.SealedFor == 0 {
+		e.changed, e.SealedFor = true, standby
 	}
 }
 
-func (e *edit) releaseUnlessSealed(standby uint64, onOperatorsWord bool) *api.Error {
-	if e.SealedFor() == standby {
-		if !onOperatorsWord {
+func (e *edit) releaseUnlessSealed(standby uint64, isRevoked bool) *api.Error {
+	if e.SealedFor == standby {
+		if !isRevoked {
 			return ErrSealed
 		}
-		e.Seal.Lifted = true
+		e.SealedFor = 0
 	}
 	e.releaseStandby(standby)
 	return nil

@@ -21,10 +21,7 @@ func TestASealedCatalogTakesNothingThatItsStandbyWouldLack(t *testing.T) {
 	}
 	h.accept(Command{Join: &shardmap.Node{Name: "d", Addr: "d:1"}})
 
-	h.accept(Command{ReleaseStandby: standby, OnOperatorsWord: true})
+	h.accept(Command{ReleaseStandby: standby, SealIsRevoked: true})
 	h.ignore(Command{Seal: standby})
 	h.accept(addToken)
-	if seal := h.Map().Seal; seal != (shardmap.Seal{For: standby, At: stamp, Lifted: true}) {
-		t.Errorf("after the release, the seal is %+v", seal)
-	}
 }

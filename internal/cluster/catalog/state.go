@@ -78,7 +78,7 @@ func (s *State) Apply(command []byte, stamp int64) []byte {
 		reply.Err = s.fork(c.Fork, stamp)
 	case s.current == nil || s.current.Version < c.Seen:
 		reply.Behind = true
-	case s.current.SealedFor() != 0 && c.isFollowed():
+	case s.current.SealedFor != 0 && c.isFollowed():
 		reply.Err = ErrSealed
 	case c.Job != nil:
 		reply.Job, reply.Err = s.recordJob(*c.Job, stamp)

@@ -112,7 +112,7 @@ func (s *Survey) summarize(status *admin.Status) {
 		status.Condition, status.Summary = admin.Waiting, "No shard serves until a restore has finished."
 	case s.m.MayHoldErased():
 		status.Condition, status.Summary = admin.Waiting, "No shard answers until the erasures that the restore undid are repeated."
-	case s.m.SealedFor() != 0, s.isBeingReplaced() && s.nodesWithoutLease() > 0:
+	case s.m.SealedFor != 0, s.isBeingReplaced() && s.nodesWithoutLease() > 0:
 		status.Condition, status.Summary = admin.Waiting, "This region has stopped serving, since its standby is replacing it."
 	case s.isBeingReplaced():
 		status.Condition, status.Summary = admin.Degraded, "This region is being replaced by its standby, and stops serving when its lease runs out."

@@ -23,12 +23,12 @@ func (s *Survey) nodesWithoutLease() int {
 }
 
 func (s *Survey) isBeingReplaced() bool {
-	return s.m.SealedFor() != 0 || s.countLeases(func(l lease.Status) bool { return l.Replaced }) > 0
+	return s.m.SealedFor != 0 || s.countLeases(func(l lease.Status) bool { return l.Replaced }) > 0
 }
 
 func (s *Survey) regionLeaseNotes() []string {
 	const release = `run "lately release --standby-is-off".`
-	if s.m.SealedFor() != 0 && s.countLeases(func(l lease.Status) bool { return l.SilentStandbys > 0 }) > 0 {
+	if s.m.SealedFor != 0 && s.countLeases(func(l lease.Status) bool { return l.SilentStandbys > 0 }) > 0 {
 		return []string{`This region is sealed for a promotion, and a standby doesn't answer. Start that, and run "lately promote" again. ` +
 			"If it was lost before it served, keep it off, and " + release}
 	}

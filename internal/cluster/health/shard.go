@@ -34,7 +34,7 @@ func (g *group) judge() (admin.Condition, string) {
 		return admin.Moving, whySettling
 	case g.primary == nil:
 		return admin.Waiting, g.whyNoPrimary()
-	case g.m.SealedFor() != 0 && g.id != shardmap.Catalog:
+	case g.m.SealedFor != 0 && g.id != shardmap.Catalog:
 		return admin.Waiting, "the region is sealed"
 	case g.answers[g.primary.node].RegionLease.Expired && g.id != shardmap.Catalog:
 		return admin.Waiting, "the region's lease has run out"

@@ -31,7 +31,7 @@ type Delta struct {
 	Standbys   []Standby     `json:"standbys,omitempty"`
 	EndedLease time.Duration `json:"ended_lease,omitempty"`
 	Grants     LeaseGrants   `json:"grants,omitzero"`
-	Seal       Seal          `json:"seal,omitzero"`
+	SealedFor  uint64        `json:"sealed_for,omitempty"`
 
 	ArchiveRetention Retention `json:"archive_retention,omitzero"`
 	MovesPaused      bool      `json:"moves_paused,omitempty"`
@@ -67,7 +67,7 @@ func (m *Map) Since(version uint64) *Delta {
 	d := &Delta{
 		Cluster: m.Cluster, Secret: m.Secret, From: version, Version: m.Version, Base: m.Base, Forks: m.Forks,
 		Restoring: m.Restoring, Takeover: m.Takeover, ReplacedAt: m.ReplacedAt, RestoredAt: m.RestoredAt, Rules: m.Rules, ShardCount: len(m.Shards),
-		Standbys: m.Standbys, EndedLease: m.EndedLease, Grants: m.Grants, Seal: m.Seal, ArchiveRetention: m.ArchiveRetention, MovesPaused: m.MovesPaused,
+		Standbys: m.Standbys, EndedLease: m.EndedLease, Grants: m.Grants, SealedFor: m.SealedFor, ArchiveRetention: m.ArchiveRetention, MovesPaused: m.MovesPaused,
 		SchemaChanged: m.SchemaChanged, SchemaInForce: m.SchemaInForce, TokensChanged: m.TokensChanged,
 	}
 	isNew := func(changed uint64) bool { return version == 0 || changed > version }
@@ -129,7 +129,7 @@ func (m *Map) Merge(d *Delta) (*Map, error) {
 	next.Version, next.Base, next.Restoring, next.Rules = d.Version, d.Base, d.Restoring, d.Rules
 	next.SchemaInForce, next.Forks, next.Takeover = d.SchemaInForce, d.Forks, d.Takeover
 	next.ReplacedAt, next.RestoredAt, next.ArchiveRetention = d.ReplacedAt, d.RestoredAt, d.ArchiveRetention
-	next.Standbys, next.EndedLease, next.Grants, next.Seal, next.MovesPaused = d.Standbys, d.EndedLease, d.Grants, d.Seal, d.MovesPaused
+	next.Standbys, next.EndedLease, next.Grants, next.SealedFor, next.MovesPaused = d.Standbys, d.EndedLease, d.Grants, d.SealedFor, d.MovesPaused
 	// An unchanged schema keeps its pointer, so that what was compiled from it stays valid.
 	if d.Schema != nil && (next.Schema == nil || d.SchemaChanged != m.SchemaChanged) {
 		next.Schema, next.SchemaChanged = d.Schema, d.SchemaChanged

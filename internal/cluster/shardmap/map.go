@@ -38,8 +38,9 @@ type Map struct {
 	EndedLease time.Duration `json:"ended_lease,omitempty"`
 	// Grants is set in a standby. It needs RulesV6.
 	Grants LeaseGrants `json:"grants,omitzero"`
-	// Seal needs RulesV7.
-	Seal Seal `json:"seal,omitzero"`
+	// SealedFor is the ID of the standby for whose promotion the cluster has stopped, or 0. The catalog then takes no further schema, token or
+	// record of an import, and each shard's primary logs a codec.Seal. It needs RulesV7.
+	SealedFor uint64 `json:"sealed_for,omitempty"`
 	// ArchiveRetention needs RulesV7.
 	ArchiveRetention Retention `json:"archive_retention,omitzero"`
 	// MovesPaused keeps the planner from beginning to move or rebuild a copy, unless an operator has given its node up. It needs RulesV7.

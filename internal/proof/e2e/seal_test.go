@@ -3,6 +3,7 @@ package e2e
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -37,7 +39,7 @@ func (c *cluster) awaitSeal(node int) {
 	c.t.Helper()
 	eventually(c.t, "the seal", stepTimeout, func() bool {
 		m, err := c.Admin().At(c.Addrs()[node]).Map(c.t.Context())
-		return err == nil && m.SealedFor() != 0 || !c.Running(node)
+		return err == nil && m.SealedFor != 0 || !c.Running(node)
 	})
 }
 
@@ -220,9 +222,13 @@ func TestASealedRegionServesAgainOnlyOnTheOperatorsWord(t *testing.T) {
 	restored.record(payment("restored", "c", 2, time.Now()))
 	restored.want("c", "spend", 7, false)
 
+	sealedFor := valueOf(west.Admin().Map(t.Context())).Lineage().ID
 	must(t, west.Kill(0))
 	r.awaitNote("lately release --standby-is-off", true)
 	r.lately("release", "--standby-is-off")
+	if err := r.timeline().UseSeal(t.Context(), sealedFor); !errors.Is(err, archive.ErrSealRevoked) {
+		t.Errorf("after the release, the use of the seal gives %v", err)
+	}
 	r.record(payment("released", "c", 1, time.Now()))
 	r.want("c", "spend", 6, true)
 
@@ -240,7 +246,7 @@ func TestASealedRegionServesAgainOnlyOnTheOperatorsWord(t *testing.T) {
 	next.want("c", "spend", 6, true)
 }
 
-func TestAStandbyThatWasReleasedAmidItsOpeningStaysClosed(t *testing.T) {
+func TestNoReleaseLiftsASealFromWhichShardsHaveOpened(t *testing.T) {
 	r := startLeasedRegions(t, 1)
 	west := r.addStandby()
 	r.sealFor(west)
@@ -253,34 +259,41 @@ func TestAStandbyThatWasReleasedAmidItsOpeningStaysClosed(t *testing.T) {
 	promotion := kafkatest.Spawn(t, command(t, relay, "promote", r.dir, "--archive-key", r.key))
 	eventually(t, "the shards to open", stepTimeout, shardsAreOpen.Load)
 	promotion.Kill()
-	must(t, west.Signal(0, syscall.SIGSTOP))
-	r.lately("release", "--standby-is-off")
-	r.record(payment("released", "c", 1, time.Now()))
-	r.awaitArchive()
-	must(t, west.Signal(0, syscall.SIGCONT))
+	r.setRoutes(0, routes{archive: true})
+	r.refused("its standby has been promoted", "release", "--standby-is-off")
+	r.wantNoService()
 
-	west.refused("build the standby again", "standby", r.dir, "--archive-key", r.key)
-	west.refused("build the standby again", "promote", r.dir, "--archive-key", r.key)
-	r.want("c", "spend", 6, true)
-	west.lately("promote", "--old-region-is-off", "--without-archive")
+	west.lately("promote", r.dir, "--archive-key", r.key)
 	west.client = dial(t, west.Addrs())
-	west.want("c", "spend", 5, false)
+	west.want("c", "spend", 5, true)
 }
 
-func TestARegionThatServedPastItsSealFlagsThePromotedCluster(t *testing.T) {
+func TestASealedRegionThatIsCutOffStaysSealed(t *testing.T) {
 	r := startLeasedRegions(t, 1)
 	west := r.addStandby()
 	standby := r.sealFor(west)
 	r.setRoutes(0, routes{})
-	r.lately("release", "--standby-is-off") // which is false
-	r.record(payment("released", "c", 1, time.Now()))
-	must(t, r.Kill(0))
-	must(t, standby.Open(t.Context()))
-	must(t, standby.Fence(t.Context()))
+	r.refused("only the archive can show", "release", "--standby-is-off")
+	r.wantNoService()
 
+	must(t, r.Kill(0)) // since the promotion needs the node's path to the archive
 	r.setRoutes(0, routes{archive: true})
-	must(t, r.Restart(0))
-	r.awaitExits()
+	must(t, standby.Open(t.Context()))
+	if out := west.lately("promote", r.dir, "--archive-key", r.key); !strings.Contains(out, nothingWasLost) {
+		t.Errorf("though no old node has stopped, nothing was lost, but the promotion printed:\n%s", out)
+	}
+	west.client = dial(t, west.Addrs())
+	west.want("c", "spend", 5, true)
+}
+
+// The standby has the seals, and the archive has yet to hear that the region serves again.
+func TestAStandbyWhoseSealIsRevokedOpensOnlyOnTheOperatorsWord(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	west := r.addStandby()
+	r.sealFor(west)
+	must(t, r.timeline().RevokeSeal(t.Context(), valueOf(west.Admin().Map(t.Context())).Lineage().ID))
+	west.refused("has released this standby", "promote", r.dir, "--archive-key", r.key)
+	west.lately("promote", r.dir, "--archive-key", r.key, "--old-region-is-off")
 	west.client = dial(t, west.Addrs())
 	west.want("c", "spend", 5, false)
 }
@@ -369,11 +382,7 @@ func TestOnlyTheShardsWhoseSealsAreLostHaveAGap(t *testing.T) {
 	must(t, r.Kill(0))
 	cutLogs(t, r.dir, r.key, spared, codec.KindSeal)
 
-	promotion := kafkatest.Spawn(t, west.command("promote", r.dir, "--archive-key", r.key))
-	eventually(t, "the promotion", stepTimeout, func() bool { return strings.Contains(promotion.Log(), "Promoted") })
-	must(t, r.Restart(0)) // so that it notes its stop
-	<-promotion.Exited
-	if out := promotion.Log(); !promotion.ProcessState.Success() || !strings.Contains(out, "had sealed 1 of 3 shards") || !strings.Contains(out, "lately vouch") {
+	if out := west.lately("promote", r.dir, "--archive-key", r.key); !strings.Contains(out, "had sealed 1 of 3 shards") || !strings.Contains(out, "lately vouch") {
 		t.Errorf("the promotion printed:\n%s", out)
 	}
 	west.client = dial(t, west.Addrs())

@@ -20,9 +20,9 @@ const sealedFor = 77
 func (s *story) publishSeal(isLifted bool) {
 	m := s.planner.latest.Clone()
 	m.Version++
-	m.Seal, m.Standbys = shardmap.Seal{For: sealedFor, Lifted: isLifted}, nil
+	m.SealedFor, m.Standbys = 0, nil
 	if !isLifted {
-		m.Standbys = []shardmap.Standby{{Lineage: shardmap.Lineage{ID: sealedFor}}}
+		m.SealedFor, m.Standbys = sealedFor, []shardmap.Standby{{Lineage: shardmap.Lineage{ID: sealedFor}}}
 	}
 	s.planner.latest = m
 }
@@ -114,7 +114,7 @@ func TestASealBindsCopiesWhoseMapsLackIt(t *testing.T) {
 		w.keepTrying(10)
 		roles := s.readEverywhere(3 * time.Second)
 		s.expect(len(roles) == 0 && !slices.Contains(w.outcomes, codec.Saved), "the sealed shard served: %v, %v", w.outcomes, roles)
-		s.expect(s.primary(0).process.shards.SealedFor() == 0, "the story needs a primary whose map lacks the seal")
+		s.expect(s.primary(0).process.shards.SealedFor == 0, "the story needs a primary whose map lacks the seal")
 		s.publishSeal(true)
 	})
 }
@@ -224,7 +224,7 @@ func TestARecoveredCatalogThatLacksASealDoesNotLiftIt(t *testing.T) {
 		s.publishSeal(false)
 		s.expectSealedWith(nil)
 		s.planner.latest = s.planner.latest.Clone()
-		s.planner.latest.Version, s.planner.latest.Seal = s.planner.latest.Version+1, shardmap.Seal{}
+		s.planner.latest.Version, s.planner.latest.SealedFor = s.planner.latest.Version+1, 0
 		s.run(replica.MaxStaleness)
 		s.expectWait()
 		s.publishSeal(true)

@@ -58,7 +58,6 @@ const (
 	KindLoad
 	KindSeal
 	KindExtendUnsealedLoss
-	KindDoubtSeal
 	kinds
 )
 
@@ -318,7 +317,7 @@ func ParseControl(command []byte) (Control, error) {
 		if !c.Resumes && len(command) > 1 {
 			r.Fail()
 		}
-	case KindShedIDs, KindAcceptLoss, KindSourceStopped, KindRewind, KindRestoreEnd, KindDoubtSeal:
+	case KindShedIDs, KindAcceptLoss, KindSourceStopped, KindRewind, KindRestoreEnd:
 	default:
 		r.Fail()
 	}

@@ -46,7 +46,6 @@ var kindNames = [kinds]string{
 
 	KindSeal:               "seal",
 	KindExtendUnsealedLoss: "extend loss",
-	KindDoubtSeal:          "doubt seal",
 }
 
 func (k Kind) String() string {

@@ -24,11 +24,8 @@ func (s Seal) AppendTo(dst []byte) []byte {
 // Seal reads what Seal.AppendTo wrote.
 func (r *Reader) Seal() Seal { return Seal{r.Uvarint(), r.Uvarint(), r.Time()} }
 
-// ExtendUnsealedLoss is ExtendLoss, but a shard that was opened from its seal for this standby ignores it. Its sender states that it
-// knows of no release of that standby, so its log has grown since the seal only by entries that change no answer.
+// ExtendUnsealedLoss is ExtendLoss, but a shard that was opened from its seal for this standby ignores it. That seal can't have been lifted,
+// so the sender's log has grown since only by entries that change no answer.
 func ExtendUnsealedLoss(p Period, standby uint64) []byte {
 	return varint.Append(p.AppendTo([]byte{byte(KindExtendUnsealedLoss)}), standby)
 }
-
-// DoubtSeal gives a shard that was opened from a seal the gap that it would have had without one. It changes no other shard.
-func DoubtSeal() []byte { return []byte{byte(KindDoubtSeal)} }
