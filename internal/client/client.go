@@ -126,6 +126,8 @@ type Client struct {
 	resuming  resumption
 	heldKeys  heldKeys
 	continued *View // the last of the previous lineage, if its calls went on
+	// forkedAt is when the client last entered a new lineage, whose logs have other positions.
+	forkedAt flow.Instant
 	limits    checkLimits
 	detector  detector
 	nearest   nearestNode

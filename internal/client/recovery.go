@@ -19,6 +19,7 @@ var errRecovered = api.Errorf(api.CodeUnavailable, "the cluster was recovered du
 func (c *Client) followRecoveries(old *View) {
 	forked := c.view.Lineage() != old.Lineage()
 	if forked {
+		c.forkedAt = c.now
 		if c.continued = old; !c.view.Includes(old.Lineage(), old.SchemaChanged) || areRivals(old.Schema, c.view.Schema) {
 			c.continued = nil
 			c.abortAll(errRecovered)

@@ -2,12 +2,14 @@ package client
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -72,5 +74,31 @@ func TestACallSuggestsTheMapIfAllOfItsShardsNodesWereGivenUp(t *testing.T) {
 	h.shell = func(out *Output) { suggested = suggested || out.Refresh.Suggested }
 	if h.check(time.Second); !suggested {
 		t.Error("the call would wait for a routine refresh of the map")
+	}
+}
+
+func TestAPositionOfTheFirstRegionAttributesNoDuplicate(t *testing.T) {
+	h := newHarness(t, time.Millisecond)
+	answer := func(reply wire.Reply) {
+		h.pass(500 * time.Millisecond)
+		sent := slices.DeleteFunc(h.takeSent(), func(op sentOp) bool { return !op.Writes() })
+		op := sent[len(sent)-1]
+		reply.Tag = op.AckTag
+		h.reply(op.conn, reply)
+	}
+	h.record(1)
+	answer(wire.Reply{Position: 1000, Body: []byte{byte(codec.Saved)}})
+	var got lastResults
+	event := api.Event{ID: "e2", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
+	h.start(NewRecord(h.client.view, Options{Began: h.client.now}, []api.Event{event}, &got))
+	h.pass(50 * time.Millisecond)
+
+	promoted := *h.client.view.Map
+	promoted.Forks, promoted.Version = shardmap.Forks{{ID: 7, After: 1, Replaced: 1, Standby: true}}, 2
+	h.client.SetView(&View{Map: &promoted, Codec: h.client.view.Codec})
+	h.flush()
+	answer(wire.Reply{Position: 60, ForgottenUpTo: 50, Body: []byte{byte(codec.Unattributed)}})
+	if len(got.results) != 1 || got.results[0].Status != api.Unknown {
+		t.Errorf("got %+v", got.results)
 	}
 }

@@ -289,7 +289,8 @@ func (w *write) attribute(c *Client, reply *wire.Reply) []byte {
 	}
 	// Each of the write's calls began before its first attempt.
 	isRecent := len(reply.Body) == len(outcomes) && c.now-w.members[0].call.Began+stampsDiffer < time.Duration(reply.StalenessMs)*time.Millisecond
-	if !isRecent && w.sentAfter < reply.ForgottenUpTo {
+	isOfOtherLog := c.forkedAt != 0 && w.members[0].call.Began <= c.forkedAt
+	if !isRecent && (isOfOtherLog || w.sentAfter < reply.ForgottenUpTo) {
 		return outcomes
 	}
 	outcomes = slices.Clone(outcomes)

@@ -71,7 +71,7 @@ func (r *RecentBatches) Review(job *engine.Job) {
 	r.started, r.stamp = true, job.Stamp
 	isLarge := r.newer.len() >= minClaims || r.older.len() >= 2*minClaims // so a shard that falls idle frees its claims
 	if r.newer.len() >= maxClaims || isLarge && now.stamp-r.opened.stamp >= generationAge.Milliseconds() {
-		if r.older.len() > 0 {
+		if r.older.len() > 0 && r.unknownUpTo.index < r.opened.index {
 			r.unknownUpTo = r.opened
 		}
 		r.older.clear()
@@ -79,6 +79,9 @@ func (r *RecentBatches) Review(job *engine.Job) {
 	}
 	rest := job.Outcomes
 	for command := range codec.Commands(job.Data) {
+		if codec.KindOf(command).Restores() { // another cluster's batches have saved what it brings
+			r.unknownUpTo = now
+		}
 		var batch codec.Batch
 		count := 1
 		if batch.Open(command) {

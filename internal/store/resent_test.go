@@ -117,6 +117,13 @@ func TestACopyThatWasLoadedCannotAttributeEarlierEvents(t *testing.T) {
 	r.want(outcomes{duplicate}, outcomes{duplicate}, resent(batchOf(1, loadedAt+60_001, "k")))
 }
 
+// A sender whose reply was lost in the first region sends its batch again to the promoted one.
+func TestACopyThatFollowedAnArchiveCannotAttributeItsEvents(t *testing.T) {
+	r := &reviewer{RecentBatches: newRecentBatches(t), t: t, stamp: 1_000_000}
+	r.want(outcomes{saved}, outcomes{saved}, codec.Follow{Action: codec.StopFollowing}.Command())
+	r.want(outcomes{duplicate}, outcomes{unattributed}, resent(batchOf(1, r.stamp, "k")))
+}
+
 func TestDuplicatesDoNotLengthenLaterSearches(t *testing.T) {
 	r, batch := &reviewer{RecentBatches: newRecentBatches(t), t: t, stamp: 1}, append(slices.Repeat(outcomes{duplicate}, 99), saved)
 	r.want(batch, batch, batchOf(1, 1, string(make([]byte, len(batch)))))
