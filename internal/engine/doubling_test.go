@@ -158,7 +158,7 @@ func (f *family) acts() []func() {
 		}),
 		// A gap of the whole shard would hide all others, so each is repaired at once.
 		func() {
-			f.apply(codec.AcceptLoss(), codec.ExtendLoss(recent()), codec.ExtendUnsealedLoss(recent(), 9), codec.SourceStopped(), codec.DoubtSeal(), codec.Vouch(f.now+day))
+			f.apply(codec.AcceptLoss(), codec.ExtendLoss(recent()), codec.ExtendUnsealedLoss(recent(), 9), codec.SourceStopped(), codec.Vouch(f.now+day))
 			f.pass(12 * minute)
 			f.sendStream(nil)
 			f.repairToNothing(codec.Period{From: f.now - 2*hour, To: f.now - 10*minute}, f.chance(2))

@@ -75,7 +75,7 @@ var replayedKinds = []codec.Kind{
 	codec.KindBackedUp, codec.KindBlock, codec.KindMarkMissing, codec.KindExtendLoss, codec.KindShedIDs, codec.KindSchemaInForce,
 	codec.KindNoteLacks, codec.KindSaveTally, codec.KindCutoff, codec.KindErasure, codec.KindChangeRoster, codec.KindMoveStream,
 	codec.KindSourceStopped, codec.KindImportStep, codec.KindNotePending, codec.KindMarkRejected, codec.KindNoteCarriedLacks, codec.KindLoad,
-	codec.KindSeal, codec.KindExtendUnsealedLoss, codec.KindDoubtSeal,
+	codec.KindSeal, codec.KindExtendUnsealedLoss,
 }
 
 func TestEachKindOfCommandHasARuleForADoubling(t *testing.T) {
