@@ -128,10 +128,10 @@ type Client struct {
 	continued *View // the last of the previous lineage, if its calls went on
 	// forkedAt is when the client last entered a new lineage, whose logs have other positions.
 	forkedAt flow.Instant
-	limits    checkLimits
-	detector  detector
-	nearest   nearestNode
-	pathsDue  flow.Instant
+	limits   checkLimits
+	detector detector
+	nearest  nearestNode
+	pathsDue flow.Instant
 	// phase keeps the reviews of many clients apart.
 	phase time.Duration
 	// maintainAt is when idle connections are next looked for, and predialedVersion is the map that was then current.
