@@ -36,11 +36,10 @@ type datagramSocket struct {
 	watched bool
 	// hasChannels is as of its last turn.
 	hasChannels atomic.Bool
-	// corks counts the loops that are about to flush the socket, so that replies share a system call. queued counts those replies.
-	corks, queued atomic.Int64
-	sending       atomic.Bool
-	sent          prometheus.Counter
-	buffer        socket.PacketBuffer
+	// corks counts the loops that are about to flush the socket, so that replies share a system call.
+	corks  atomic.Int64
+	sent   prometheus.Counter
+	buffer socket.PacketBuffer
 }
 
 // maxDatagramSockets lets one loop answer while another is held up. With more sockets, fewer datagrams would share a system call.
@@ -100,8 +99,8 @@ func (n *Node) closeAfterLoops(udp *socket.Stream) {
 
 func (s *datagramSocket) send(to netip.AddrPort, packet []byte) {
 	s.socket.Queue(to, packet)
-	if s.queued.Add(1); s.corks.Load() == 0 {
-		s.flush()
+	if s.sent.Inc(); s.corks.Load() == 0 {
+		s.socket.Flush()
 	}
 }
 
@@ -116,16 +115,7 @@ func (s *datagramSocket) cork() { s.corks.Add(1) }
 
 func (s *datagramSocket) uncork() {
 	s.corks.Add(-1)
-	s.flush()
-}
-
-// flush leaves its replies to any loop that is sending already, and doesn't wait for that loop's system call.
-func (s *datagramSocket) flush() {
-	for s.queued.Load() > 0 && s.sending.CompareAndSwap(false, true) {
-		s.sent.Add(float64(s.queued.Swap(0)))
-		s.socket.Flush()
-		s.sending.Store(false)
-	}
+	s.socket.Flush()
 }
 
 func (s *datagramSocket) joinQueue(l *loop) { l.askers = append(l.askers, s) }

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/tail"
@@ -38,7 +38,7 @@ type peerSocket struct {
 
 // peerChannel is the datagram.Peer of one connection.
 type peerChannel struct {
-	mu   sync.Mutex
+	mu   adaptive.Mutex
 	peer *datagram.Peer
 	// to is where the connection was dialed, or else where the last datagram came from.
 	to netip.AddrPort

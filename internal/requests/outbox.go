@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/poison"
 	"github.com/latelydb/lately/internal/wire"
@@ -27,7 +28,7 @@ type outbox struct {
 	// takesOrigin says that the client reads wire.Reply.Origin. One that names its boot does.
 	takesOrigin atomic.Bool
 
-	mu sync.Mutex
+	mu adaptive.Mutex
 	// waiting is nil, or lies in few, or in a borrowed buffer.
 	waiting []byte
 	// sending says that a goroutine is sending, and again that it must look at waiting once more.
@@ -124,7 +125,7 @@ type ackSchedule struct {
 	// due is the earliest time in the queue, or flow.Never.
 	due atomic.Int64
 
-	mu    sync.Mutex
+	mu    adaptive.Mutex
 	queue ackQueue
 }
 

@@ -10,9 +10,9 @@ import (
 	"hash"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
@@ -92,7 +92,7 @@ type Channel struct {
 	// From is the client's address, which never changes.
 	From netip.AddrPort
 
-	mu     sync.Mutex
+	mu     adaptive.Mutex
 	stream stream
 	// ended is what the client is told once the channel is closed, and until then Nothing. Only the listener sets it.
 	ended Event

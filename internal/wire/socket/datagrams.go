@@ -6,7 +6,8 @@ import "net/netip"
 type Datagrams interface {
 	// Queue copies a datagram for the next Flush. Any goroutine may call either.
 	Queue(to netip.AddrPort, packet []byte)
-	// Flush sends what is queued, and drops what the socket has no room for.
+	// Flush sends what is queued, and drops what the socket has no room for. If another goroutine is flushing, it leaves the
+	// datagrams to that one, and doesn't wait for its system call.
 	Flush()
 	// Receive returns some of the datagrams that have come, and whether more may wait. They are views of the buffer.
 	// One goroutine at a time may call it.

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/latelydb/lately/internal/adaptive"
 )
 
 const (
@@ -21,15 +23,16 @@ const (
 )
 
 type udpSocket struct {
-	// stream lets a Poller watch the socket. Its lock is held for each Flush, which keeps the datagrams in order.
+	// stream lets a Poller watch the socket. Its lock is held while datagrams are sent.
 	stream Stream
 	ipv6   bool
 	// failed says that a call has returned an error, so the socket's error queue may hold refused datagrams.
 	failed atomic.Bool
 
-	queueing sync.Mutex
-	// queued is nil while it would be empty.
-	queued *packetQueue
+	queueing adaptive.Mutex
+	// queued is nil while it would be empty. One goroutine at a time is flushing, which keeps the datagrams in order.
+	queued     *packetQueue
+	isFlushing bool
 }
 
 // PacketBuffer is the memory for one call of Receive. Sockets own none, so the many sockets of a process use the same cache lines.
@@ -163,16 +166,22 @@ func (s *udpSocket) Queue(to netip.AddrPort, packet []byte) {
 }
 
 func (s *udpSocket) Flush() {
+	s.queueing.Lock()
+	defer s.queueing.Unlock()
+	for !s.isFlushing && s.queued != nil {
+		q := s.queued
+		s.queued, s.isFlushing = nil, true
+		s.queueing.Unlock()
+		s.send(q)
+		s.queueing.Lock()
+		s.isFlushing = false
+	}
+}
+
+func (s *udpSocket) send(q *packetQueue) {
 	raw := &s.stream.raw
 	raw.mu.Lock()
 	defer raw.mu.Unlock()
-	s.queueing.Lock()
-	q := s.queued
-	s.queued = nil
-	s.queueing.Unlock()
-	if q == nil {
-		return
-	}
 	for rest, retried := q.packets, false; len(rest) > 0 && !raw.closed; {
 		count := min(len(rest), datagramsPerCall)
 		for i, p := range rest[:count] {
