@@ -63,8 +63,9 @@ type peer struct {
 	// lastGap is the time between its last two frames, and usualGap is that smoothed.
 	lastGap, usualGap time.Duration
 	port              portTest
-	// outbox has this step's messages, and tails its tail.Forwards and tail.Confirms.
+	// outbox has this step's messages, and tails the tail.Forwards and tail.Confirms that have yet to leave.
 	outbox, tails *Frame
+	tailTraffic
 	// usualTrip is the median of roundTrips.
 	usualTrip replica.Instant
 	lateness
@@ -142,12 +143,14 @@ func (h *Host) outboxTo(p *peer) *Frame {
 func (h *Host) flushPeers() {
 	for _, p := range h.peers {
 		h.probe(p)
+		waits := p.delaysConfirms(h.now.Mono)
 		if f := p.outbox; f != nil {
 			f.Known, p.outbox = h.incarnationsBehind(f.Messages), nil
 			h.output(p, f)
 		}
-		if f := p.tails; f != nil { // with the higher watermark, as passOn needs
+		if f := p.tails; f != nil && !waits { // with the higher watermark, as passOn needs
 			p.tails = nil
+			p.noteTailsSent(h.now.Mono, f)
 			h.addPings(p, f)
 			h.output(p, f)
 		}
@@ -155,7 +158,7 @@ func (h *Host) flushPeers() {
 			h.frameTo(p).Heartbeat = h.heartbeatTo(p)
 			p.beatDue, p.urgent = false, false
 		}
-		if p.pingDue || p.pongDue != 0 {
+		if p.pingDue || p.pongDue != 0 && !waits {
 			h.addPings(p, h.frameTo(p))
 		}
 	}

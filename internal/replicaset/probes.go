@@ -190,7 +190,7 @@ func (h *Host) nextProbe(p *peer) replica.Instant {
 // probe sends a probe with this step, if one is due or would cost no frame.
 func (h *Host) probe(p *peer) {
 	r, now := &p.probes, h.now.Mono
-	switch hasFrame := p.tails != nil || p.pingDue; {
+	switch hasFrame := p.tails != nil && !p.delaysConfirms(now) || p.pingDue; {
 	case hasFrame && !r.isAwaited && now >= r.probedAt+probeGap:
 	case now < h.nextProbe(p):
 		return
@@ -203,7 +203,7 @@ func (h *Host) probe(p *peer) {
 // planStep returns when the shell is to step the host, given all else that is due.
 func (h *Host) planStep(due replica.Instant) replica.Instant {
 	for _, p := range h.peers {
-		due = min(due, h.nextProbe(p))
+		due = min(due, h.nextProbe(p), p.confirmsDue())
 	}
 	return due
 }

@@ -435,10 +435,10 @@ func (h *Host) advanceTail(g *group, l *tailLead) {
 	}
 }
 
-// tailFrameTo returns this step's one frame of tails to a peer.
+// tailFrameTo returns the next frame of tails to a peer.
 func (h *Host) tailFrameTo(p *peer) *Frame {
 	if p.tails == nil {
-		p.tails = NewFrame()
+		p.tails, p.tailsSince = NewFrame(), h.now.Mono
 		p.tails.Tails.Holder = h.tails.Holder()
 	}
 	return p.tails

@@ -11,8 +11,9 @@ import (
 const (
 	// Peers whose round trips take less than confirmMargin longer than the promptest one's rank alike.
 	confirmMargin = 2 * time.Millisecond
-	// A peer has recovered once it has confirmed recoveredAfter batches in time. It is asked last for at most maxLateFor.
-	recoveredAfter, maxLateFor = 64, time.Second
+	// A peer has recovered once it has confirmed recoveredAfter batches in time. Every peer of a busy cluster is late for one in twenty.
+	// It is asked last for at most maxLateFor.
+	recoveredAfter, maxLateFor = 4, time.Second
 	// A refusal is no accident, and so counts as the longest wait.
 	lateAfterRefusal = maxLateFor
 )

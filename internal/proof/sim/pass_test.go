@@ -224,8 +224,10 @@ func TestASecondaryThatHasMissedAForwardSoonPassesAgain(t *testing.T) {
 			if f.To == 3 && !hasLost && slices.ContainsFunc(f.Tails.Forwards, func(m tail.Forward) bool { return len(m.Batches) > 0 }) {
 				f.Tails.Forwards, hasLost = nil, true
 			}
-			if f.From == 3 && slices.ContainsFunc(f.Tails.Confirms, func(m tail.Confirm) bool { return m.HasPassed }) {
-				passed++
+			for _, m := range f.Tails.Confirms {
+				if f.From == 3 && m.HasPassed {
+					passed++
+				}
 			}
 		})
 		for i := range 2 * checks {
@@ -259,6 +261,30 @@ func TestALostForwardSendsNoAnswerToASlowSecondary(t *testing.T) {
 			s.run(2 * time.Millisecond)
 		}
 		s.expect(toN3 == 0, "n3 was sent %d answers", toN3)
+		s.watch(func(*replicaset.Frame) {})
+	})
+}
+
+// Each node leads a shard, and has clients in its zone.
+func TestBusyNodesSendConfirmsWithTheirForwards(t *testing.T) {
+	tell(t, nearZones.with(func(s *shape) { s.shards = 3 }), func(s *story) {
+		callers, alone, riding := []*caller{s.clientBeside(s.n1), s.clientBeside(s.n2), s.clientBeside(s.n3)}, 0, 0
+		s.watch(func(f *replicaset.Frame) {
+			if len(f.Tails.Forwards) > 0 {
+				riding += len(f.Tails.Confirms)
+			} else {
+				alone += len(f.Tails.Confirms)
+			}
+		})
+		var calls []*call
+		for i := range 900 {
+			calls = append(calls, callers[i%3].ask(10*time.Millisecond, api.Check{}, s.oracle.keyWithRoom(shardID(i/3%3), 1)))
+			s.run(s.between(0, 100*time.Microsecond))
+		}
+		for _, k := range calls {
+			s.expect(s.awaitEnd(k).err == nil, "%v failed: %v", k, k.err)
+		}
+		s.expect(riding > 2*alone, "%d rode with a Forward, and %d left alone", riding, alone)
 		s.watch(func(*replicaset.Frame) {})
 	})
 }
