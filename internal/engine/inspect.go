@@ -97,7 +97,7 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 		}
 		return preview.AppendTo(dst), nil
 	case q.Kind == codec.InspectLastChange:
-		change, err := st.describeLastChange(q.Batch)
+		change, err := st.describeLastChange(&q)
 		if err != nil {
 			return nil, err
 		}

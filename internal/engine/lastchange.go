@@ -1,8 +1,11 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/bloom"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
@@ -17,8 +20,14 @@ type lastChange struct {
 	recent []codec.Span // by entity type: the sum of the spans that late events could still enter. It is nil if outdated.
 }
 
+// lateIDs has the IDs that have entered lastChange.recent's times since the change, so that a fill needn't ask about any others.
+type lateIDs struct {
+	areKept bool // since the change; it needs RulesV7
+	filter  bloom.Filter
+}
+
 func (st *onceState) noteSchemaChange() {
-	st.lastChange = lastChange{nextID: st.ids.Tail}
+	st.lastChange, st.lateIDs = lastChange{nextID: st.ids.Tail}, lateIDs{}
 	from := max(st.stamp-maxStreamLateness, 0) / ledger.SpanMillis * ledger.SpanMillis
 	if st.changedAt <= from {
 		return
@@ -34,18 +43,28 @@ func (st *onceState) noteSchemaChange() {
 		}
 		st.lastChange.recent = append(st.lastChange.recent, sum)
 	}
+	// After a short keep was raised, a span can go on past changedAt, where noteLateID isn't called.
+	st.lateIDs.areKept = st.rules >= codec.RulesV7 && !slices.ContainsFunc(st.lastChange.recent, func(s codec.Span) bool { return s.Last >= st.changedAt })
+}
+
+// noteLateID is called for each saved update whose time is before changedAt.
+func (st *onceState) noteLateID(u *update) {
+	if recent := st.lastChange.recent; st.lateIDs.areKept && recent != nil && recent[u.entity].Period().Contains(u.time) {
+		st.lateIDs.filter.Add(u.event)
+	}
 }
 
 // describeLastChange answers InspectLastChange.
-func (st *store) describeLastChange(batch []byte) (*codec.LastChange, error) {
+func (st *store) describeLastChange(q *codec.Inspection) (*codec.LastChange, error) {
 	answer := &codec.LastChange{Recent: map[schema.EntityID]codec.Span{}}
 	for i, span := range st.lastChange.recent {
 		answer.Recent[st.entities[i].id] = span
 	}
-	if len(batch) == 0 {
+	if len(q.Batch) == 0 {
+		answer.HasLateIDs, answer.LateIDs = st.lateIDs.areKept && string(q.Cursor) == codec.WithLateIDs, st.lateIDs.filter
 		return answer, nil
 	}
-	return answer, st.eachInspected(batch, func(u *update) {
+	return answer, st.eachInspected(q.Batch, func(u *update) {
 		at, found := st.ids.Find(u.id)
 		answer.SavedSince = append(answer.SavedSince, found && at >= st.lastChange.nextID && st.tryUpdate(u) != codec.IDConflict)
 	}, nil)
@@ -65,4 +84,17 @@ func readLastChange(r *codec.Reader, entityTypes int) lastChange {
 		c.recent = append(c.recent, r.Span())
 	}
 	return c
+}
+
+func (l *lateIDs) appendTo(dst []byte) []byte {
+	if !l.areKept {
+		return dst
+	}
+	return codec.AppendBytes(dst, l.filter)
+}
+
+func (l *lateIDs) read(r *codec.Reader) {
+	if l.areKept, l.filter = true, slices.Clone(r.Bytes()); !l.filter.Valid() {
+		r.Fail()
+	}
 }

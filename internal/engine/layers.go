@@ -124,6 +124,7 @@ type onceState struct {
 	streamRepeats streamRepeats
 	laterIDs      dedup.Table // see laterretries.go
 	lastChange    lastChange
+	lateIDs       lateIDs
 	revisions     revisions
 	revision      uint64 // see codec.Basis
 	lastUnique    uint64 // names the checked command that last raised revision

@@ -17,6 +17,9 @@ func (st *onceState) forgot(entity int, time int64) bool {
 func (st *onceState) addToLedger(u *update, writer uint32, remembered bool) {
 	s := st.spanFor(u, writer)
 	s.Add(u.event, u.id.Fingerprint, u.time)
+	if u.time < st.changedAt {
+		st.noteLateID(u)
+	}
 	if writer != 0 && len(st.imports) > 0 {
 		st.countImported(u, writer)
 	}

@@ -44,6 +44,7 @@ func (st *store) byTag() []section {
 		19: &st.repairedUndone,
 		20: &st.missing.records,
 		21: &st.missing.healing,
+		22: &st.lateIDs,
 		26: &st.seal,
 		27: ancestrySection{&st.placement},
 	}

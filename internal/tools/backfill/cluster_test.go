@@ -54,6 +54,7 @@ type cluster struct {
 	countsSteps bool // lives and onSubmit also go by the steps around an import's chunks
 	onSubmit    func()
 	onCommand   func(command []byte)
+	onQuery     func(query []byte)
 	submitting  int // the shard of the command for which onSubmit is called
 }
 
@@ -264,6 +265,9 @@ func withoutSchemaVersion(advance []byte) []byte {
 func (c *cluster) Query(_ context.Context, shard int, query []byte) ([]byte, error) {
 	if c.lives == 1 {
 		return nil, errKilled
+	}
+	if c.onQuery != nil {
+		c.onQuery(query)
 	}
 	answer, _, err := c.copies[shard][0].Read(nil, query, c.now)
 	if err != nil {

@@ -216,6 +216,31 @@ func TestAFillIsNotHeldUpByLateEvents(t *testing.T) {
 	}
 }
 
+func TestAFillAsksOnlyAboutTheEventsThatCameLate(t *testing.T) {
+	c, fill := start(t), Fill{Objects: []string{"card.extra"}}
+	before, late := series("e", 5000, 20, noon-second), series("late", 40, second, noon-second)
+	c.live(before...)
+	c.evolve(cards(extra))
+	c.pass(second)
+	c.live(late[:20]...)
+	c.failOver(c.shardOf("c1"))
+	c.failOver(c.shardOf("c1")) // so that a copy which was loaded answers
+	c.live(late[20:]...)
+	c.live(series("missed", 3, minute, noon-10*second)...)
+	asked := 0
+	c.onQuery = func(query []byte) {
+		var batch codec.Batch
+		if q, _ := codec.ParseInspection(query); len(q.Batch) > 0 && batch.Open(q.Batch) {
+			asked += batch.Count
+		}
+	}
+	c.must(c.fill(slices.Concat(before, late), fill))
+	c.want("c1", "extra", hour, 5043)
+	if asked != len(late) {
+		t.Errorf("the fill asked about %d updates, of which %d came late", asked, len(late))
+	}
+}
+
 func TestAFileThatHasGrownInAnyOrderIsImportedOnce(t *testing.T) {
 	for _, options := range []Import{{UniqueIDs: true}, {}} {
 		c := start(t)

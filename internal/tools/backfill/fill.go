@@ -197,7 +197,7 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 // overlapsAtLastChange compares the files with the shard's recent spans as they were at the last schema change. It leaves
 // out the updates that the shard has saved since. It reuses the memory of sorted, which is of no use afterwards.
 func (s *shard) overlapsAtLastChange(ctx context.Context, sorted []update) (map[schema.EntityID][]overlap, error) {
-	change, err := s.lastChange(ctx, nil)
+	change, err := s.lastChange(ctx, codec.Inspection{Cursor: []byte(codec.WithLateIDs)}, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -209,27 +209,33 @@ func (s *shard) overlapsAtLastChange(ctx context.Context, sorted []update) (map[
 		span, known := change.Recent[codec.EntityOf(u.key())]
 		return !known || u.time < span.First || u.time > span.Last
 	})
-	savedBefore := recent[:0]
-	for updates := range slices.Chunk(recent, codec.MaxInspectedUpdates) {
-		change, err := s.lastChange(ctx, updates)
+	var inDoubt []int
+	for i := range recent {
+		if !change.HasLateIDs || change.LateIDs.MayHave(recent[i].id()) {
+			inDoubt = append(inDoubt, i)
+		}
+	}
+	for indexes := range slices.Chunk(inDoubt, codec.MaxInspectedUpdates) {
+		asked, err := s.lastChange(ctx, codec.Inspection{Batch: s.idsOf(updatesAt(recent, indexes))}, len(indexes))
 		if err != nil {
 			return nil, err
 		}
-		for i, u := range updates {
-			if !change.SavedSince[i] {
-				savedBefore = append(savedBefore, u)
+		for n, i := range indexes {
+			if asked.SavedSince[n] {
+				recent[i].data = nil
 			}
 		}
 	}
-	return s.job.findFillOverlaps(ledger, savedBefore), nil
+	return s.job.findFillOverlaps(ledger, slices.DeleteFunc(recent, func(u update) bool { return u.data == nil })), nil
 }
 
-func (s *shard) lastChange(ctx context.Context, updates []update) (*codec.LastChange, error) {
-	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectLastChange, Batch: s.idsOf(updates)})
+func (s *shard) lastChange(ctx context.Context, q codec.Inspection, updates int) (*codec.LastChange, error) {
+	q.Kind = codec.InspectLastChange
+	answer, err := s.inspect(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	return codec.ParseLastChange(answer, len(updates))
+	return codec.ParseLastChange(answer, updates)
 }
 
 // accountsFor reports whether the files have all the events of a span. If lenient, it also accepts a span that has no

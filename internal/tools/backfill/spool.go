@@ -22,6 +22,13 @@ func (u *update) key() []byte {
 	return key
 }
 
+// id returns 64 bits of the hash of the event's ID.
+func (u *update) id() uint64 {
+	_, body, _ := codec.SplitUpdate(u.data)
+	id, _ := codec.IdentityOf(body)
+	return id
+}
+
 // addTo counts the update as a ledger does.
 func (u *update) addTo(tally *codec.Tally) {
 	_, body, _ := codec.SplitUpdate(u.data)

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/bloom"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
@@ -240,7 +241,13 @@ type LastChange struct {
 	Recent map[schema.EntityID]Span
 	// SavedSince says of each inspected update whether the shard remembers saving it after the change.
 	SavedSince []bool
+	// With HasLateIDs, an update within Recent was saved after the change only if LateIDs may have its ID, as IdentityOf gives that.
+	HasLateIDs bool
+	LateIDs    bloom.Filter
 }
+
+// WithLateIDs is the Cursor of an InspectLastChange that asks for LateIDs. Its Batch must be empty.
+const WithLateIDs = "late"
 
 // AppendTo appends the answer to InspectLastChange.
 func (c *LastChange) AppendTo(dst []byte) []byte {
@@ -250,6 +257,9 @@ func (c *LastChange) AppendTo(dst []byte) []byte {
 	}
 	for _, saved := range c.SavedSince {
 		dst = appendBool(dst, saved)
+	}
+	if c.HasLateIDs {
+		dst = AppendBytes(dst, c.LateIDs)
 	}
 	return dst
 }
@@ -265,7 +275,10 @@ func ParseLastChange(answer []byte, updates int) (*LastChange, error) {
 	for range updates {
 		c.SavedSince = append(c.SavedSince, r.Int(1) == 1)
 	}
-	if !r.Done() {
+	if c.HasLateIDs = r.More(); c.HasLateIDs {
+		c.LateIDs = r.Bytes()
+	}
+	if !r.Done() || !c.LateIDs.Valid() {
 		return nil, ErrMalformed
 	}
 	return c, nil
