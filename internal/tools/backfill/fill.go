@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -293,7 +295,7 @@ func (s *shard) sendFill(ctx context.Context, updates []update, targets []*targe
 		return unused
 	})
 	sortByTime(updates)
-	if err := s.send(ctx, updates, s.fenced(&codec.ChunkHeader{Mode: codec.Filling, Only: true, Backdates: true}), func() {}); err != nil {
+	if err := s.send(ctx, groupByEntity(updates), s.fenced(&codec.ChunkHeader{Mode: codec.Filling, Only: true, Backdates: true}), func() {}); err != nil {
 		return err
 	}
 	if err := s.backdate(ctx, updates); err != nil {
@@ -312,6 +314,21 @@ func (s *shard) sendFill(ctx context.Context, updates []update, targets []*targe
 		}
 	}
 	return nil
+}
+
+// groupByEntity returns the updates entity by entity, each one's in their present order. A shard then fetches each record once. And a
+// check waits for a chunk that has changed its entity, which in order of time would be every chunk for a busy one.
+func groupByEntity(updates []update) []update {
+	order := make([]uint64, len(updates))
+	for i := range updates {
+		order[i] = xxh3.Hash(updates[i].key())<<32 | uint64(i)
+	}
+	slices.Sort(order)
+	grouped := make([]update, len(updates))
+	for n, place := range order {
+		grouped[n] = updates[uint32(place)]
+	}
+	return grouped
 }
 
 func (j *Job) describeFilled(targets []*target, losses bool) (lines []string) {
