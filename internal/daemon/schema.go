@@ -13,6 +13,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -59,6 +60,7 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 		return result, api.Errorf(api.CodeInvalid, "the schema has changed meanwhile, to version %d; look at the difference again", result.Version)
 	}
 	next.RememberFields(current.Schema)
+	next.Overlaps = current.Rules >= codec.RulesV7 && next.OnlyAddsTo(current.Schema, changes)
 	if _, err := m.propose(r.Context(), catalog.Command{Schema: next}); err != nil {
 		return result, err
 	}

@@ -31,7 +31,7 @@ func (b *batchState) open(shard *Shard, h *batchHeader) {
 	switch st := shard.store; {
 	case !shard.serving(), st.isSealed, b.kind == codec.KindImport && b.chunk.Rules() > st.rules:
 		b.refusal = codec.Unavailable
-	case h.version != st.schema.Version:
+	case h.version != st.schema.Version && (b.kind != codec.KindLive || st.schemaOf(h.version) == nil):
 		b.refusal = codec.WrongSchema
 	case st.ids.Len()+uint64(h.count) > dedup.MaxIDs:
 		b.refusal = codec.Overloaded

@@ -135,8 +135,8 @@ func (st *store) eachKeyRead(entry []byte, visit func(key []byte)) {
 
 // eachUpdateThatReads follows noteHoldersUpdate, recordInSplit, backdate and noteLateFirsts.
 func (st *store) eachUpdateThatReads(batch *codec.Batch, visit func(key []byte)) {
-	isLive := batch.Kind == codec.KindLive
-	if batch.Version != st.schema.Version || isLive && !st.splitting() && !st.watchesHolders() {
+	isLive, layout := batch.Kind == codec.KindLive, st.schemaOf(batch.Version)
+	if layout == nil || !isLive && layout != st.parsedSchema || isLive && !st.splitting() && !st.watchesHolders() {
 		return
 	}
 	var inputs [schema.MaxObjects + 1]input
@@ -158,7 +158,7 @@ func (st *store) eachUpdateThatReads(batch *codec.Batch, visit func(key []byte))
 					st.ledgers[e.ordinal].OverlapsOthers(codec.Period{From: o.horizon(time), To: min(time, st.storedFrom(o))}, writer)
 			}
 		}
-		if e.keepsOnDisk() && (st.isWatched(key) || slices.ContainsFunc(inputs[:max(e.parseInputs(body, inputs[:]), 0)], reads)) &&
+		if e.keepsOnDisk() && (st.isWatched(key) || slices.ContainsFunc(inputs[:max(layout.entityOf(key).parseInputs(body, inputs[:]), 0)], reads)) &&
 			!st.isErasedAt(key, time) {
 			visit(key)
 		}

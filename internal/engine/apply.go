@@ -221,13 +221,17 @@ func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 // parseUpdates adds a batch's next updates to a slice, until the group has end of them or is full. It stores each field
 // as soon as it has it, since what is kept across a call goes through the stack.
 func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, command arena.Mem, end int) {
-	for st := p.store; a.updateCount < end && a.inputCount <= maxGroupInputs; {
+	st, layout := p.store, p.store.parsedSchema
+	if st.overlaps && p.header.version == st.oldestVersion() {
+		layout = st.overlap.previous
+	}
+	for a.updateCount < end && a.inputCount <= maxGroupInputs {
 		i := uint(a.updateCount) % groupSize
 		u := &a.updates[i]
 		a.updateCount++
 		keyAt, keyBytes, bodyAt, bodyBytes, time := batch.NextOffsets()
 		u.key, u.time = command.Bytes(keyAt, keyBytes), time
-		e, body := st.entityOf(u.key), command.From(bodyAt)
+		e, body := layout.entityOf(u.key), command.From(bodyAt)
 		u.earlier, u.omitted = nil, nil
 		if e != nil && e.mayEndWithEarlier {
 			_, u.earlier = codec.CutEarlier(body.Bytes(0, bodyBytes))
@@ -247,6 +251,9 @@ func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, command arena.
 			continue
 		}
 		u.inputs, u.entity = inputs[:n:n], e.ordinal
+		if layout != st.parsedSchema {
+			st.adoptInputs(u)
+		}
 		a.inputCount += n
 		p.entities |= 1 << (e.ordinal & 31)
 		if u.time < st.stamp-ledger.SpanMillis/8 {
@@ -412,6 +419,9 @@ func (st *store) advance(stamp int64) {
 	}
 	if st.hasNewTypes {
 		st.extendNewTypesGap()
+	}
+	if st.overlaps {
+		st.extendOverlapsGap()
 	}
 	if st.hasMissing {
 		st.expireMissing(before)

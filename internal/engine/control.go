@@ -70,6 +70,8 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.retireStream(c.Stream.Name)
 	case c.Kind == codec.KindSchemaInForce:
 		return st.setSchemaInForce(c.Version)
+	case c.Kind == codec.KindEndOverlap:
+		return st.applyEndOverlap(c.Version)
 	case c.Kind == codec.KindShedIDs:
 		st.shedIDs()
 		return codec.Saved
@@ -160,6 +162,7 @@ func (s *Shard) endRestore() codec.Outcome {
 	st.noteBackup(st.revisions.count)
 	s.restore = nil
 	st.advance(now)
+	st.endOverlap()
 	return codec.Saved
 }
 

@@ -120,6 +120,14 @@ func (f *family) changeSchema() {
 `)
 }
 
+func (f *family) overlapSchemas() {
+	f.serial++
+	added := fmt.Sprintf("    objects:\n      added%d: {counter: {}, keep: 1h, bucket: 1m}\n", f.serial)
+	outdated := f.overlapWith(strings.Replace(string(f.codec.Schema().YAML()), "    objects:\n", added, 1))
+	f.apply(outdated.live(f.racingEvents()...))
+	f.must(codec.EndOverlap(f.codec.Schema().Version))
+}
+
 // acts has one for each kind of command, and for each way in which a kind can depend on an entity's contents.
 func (f *family) acts() []func() {
 	each := func(commands func() [][]byte) func() { return func() { f.apply(commands()...) } }
@@ -129,7 +137,7 @@ func (f *family) acts() []func() {
 	}
 	return []func(){
 		f.changeSchema, f.fill, f.fill, f.eraseUser, f.eraseUser, f.redact, f.repair, f.repair, f.markEvents, f.noteLacks, f.loadTable, f.correctBadField,
-		f.trackImport,
+		f.trackImport, f.overlapSchemas,
 		func() {
 			f.apply(f.chunk(api.Import{Job: "history", Chunk: uint64(f.serial), Events: f.eventsOf(f.now-7*hour, f.now), Disjoint: true}))
 		},

@@ -186,6 +186,7 @@ func (s *Shard) stopFollowing(phase codec.FollowPhase, sealedFor uint64, now int
 	}
 	st.roster, st.settledAt = roster{}, 0 // the senders were another cluster's
 	st.advance(now)
+	st.endOverlap()
 	return codec.Saved
 }
 

@@ -111,6 +111,9 @@ func (st *onceState) markIncomplete(o *object, h *history, before int64, gap cod
 
 // completeSince notes that the object has been given all that it lacked from a time on.
 func (st *store) completeSince(o *object, since int64) {
+	if st.missesUpdates(o) {
+		return
+	}
 	st.keepNewTypeGap(st.entity(o.entity))
 	if o.isTable {
 		st.fillTable(o, since)

@@ -27,8 +27,8 @@ var inheritedFields = map[string]string{
 		gapState.repair gapState.losses gapState.lacks gapState.expiredLacks gapState.imports gapState.missing gapState.expiredMarks
 		missingEvents.marks missingEvents.spans missingEvents.records`,
 	"every span, with a tally that it shares with its siblings":  `onceState.ledgers`,
-	"nothing, since its sums are of the siblings' events too":    `onceState.lastChange`,
-	"what any promoted or restored shard gets, which is nothing": `gapState.roster gapState.settledAt`,
+	"nothing, since its sums are of the siblings' events too":    `onceState.lastChange onceState.lateIDs`,
+	"what any promoted or restored shard gets, which is nothing": `gapState.roster gapState.settledAt gapState.overlap`,
 }
 
 func TestEachPartOfTheStateHasARuleForADoubling(t *testing.T) {
@@ -72,7 +72,7 @@ func TestEachPartOfTheStateHasARuleForADoubling(t *testing.T) {
 var replayedKinds = []codec.Kind{
 	codec.KindLive, codec.KindImport, codec.KindSetSchema, codec.KindMarkFilled, codec.KindAcceptLoss, codec.KindRewind, codec.KindSetRules,
 	codec.KindRepair, codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindRetireStream, codec.KindRedact, codec.KindVouch,
-	codec.KindBackedUp, codec.KindBlock, codec.KindMarkMissing, codec.KindExtendLoss, codec.KindShedIDs, codec.KindSchemaInForce,
+	codec.KindBackedUp, codec.KindBlock, codec.KindMarkMissing, codec.KindExtendLoss, codec.KindShedIDs, codec.KindSchemaInForce, codec.KindEndOverlap,
 	codec.KindNoteLacks, codec.KindSaveTally, codec.KindCutoff, codec.KindErasure, codec.KindChangeRoster, codec.KindMoveStream,
 	codec.KindSourceStopped, codec.KindImportStep, codec.KindNotePending, codec.KindMarkRejected, codec.KindNoteCarriedLacks, codec.KindLoad,
 	codec.KindSeal, codec.KindExtendUnsealedLoss,

@@ -116,7 +116,7 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 
 func (st *store) describeLedger(now int64, withShared bool) *codec.Ledger {
 	l := &codec.Ledger{
-		Basis: codec.Basis{Revision: st.revision, NextID: st.ids.Tail}, Version: st.schema.Version, LastRepair: st.repair.left,
+		Basis: codec.Basis{Revision: st.revision, NextID: st.ids.Tail}, Version: st.oldestVersion(), LastRepair: st.repair.left,
 		Now: max(now, st.stamp), Settled: st.settled(max(now, st.stamp)), DroppedUpTo: st.droppedUpTo,
 		Revisions: st.revisions.count, RevisedSinceBackup: st.revisions.sinceBackup(),
 		Spans: map[schema.EntityID][]codec.Span{}, Lacking: map[codec.ObjectRef]int64{},

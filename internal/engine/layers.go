@@ -69,6 +69,7 @@ type shortcuts struct {
 	erasedUpTo      int64       // no erasure keeps a later event out
 	overflows       bool        // some set has, or once had, a section of block.FormOverflow
 	hasNewTypes     bool        // some entity type awaits other shards
+	overlaps        bool        // overlap has a schema
 	inEntry         bool        // the next entry is applied in part
 	follows         bool        // see follow.go
 	isSealed        bool        // see seal.go
@@ -95,6 +96,7 @@ type gapState struct {
 	roster    roster
 	settledAt settledAt
 	seal      sealState
+	overlap   overlap
 
 	repairedUndone repairedUndone
 

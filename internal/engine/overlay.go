@@ -225,7 +225,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own *codec.OwnEvent) codec
 	r.judgeUpTo(len(o.updates))
 	o.Findings = Findings{Verdict: takenIf(true, codec.Saved), HasUnadmitted: o.unadmitted > 0, CountsOutOfTime: o.nearLimit}
 	if len(own.Body) > 0 {
-		r.addOwn(own)
+		r.addOwn(own, v.askedUnder.schema.Version)
 	}
 	v.pending = &o.totals
 	v.holdsOwnEvent = r.holdsOwnEvent
@@ -334,9 +334,9 @@ func (r *overlayRead) judgeUpTo(end int) {
 }
 
 // addOwn judges the read's own event, after all the others. If the check is repeated, the event is among those already.
-func (r *overlayRead) addOwn(event *codec.OwnEvent) {
+func (r *overlayRead) addOwn(event *codec.OwnEvent, version uint32) {
 	var u update
-	own := pendingUpdate{body: r.keep(event.Body), time: event.Time, version: r.st.schema.Version}
+	own := pendingUpdate{body: r.keep(event.Body), time: event.Time, version: version}
 	verdict, isNew := r.judge(&own, &u)
 	if isNew {
 		r.updates, r.AwaitsAdmission = append(r.updates, own), true
@@ -432,15 +432,18 @@ func takenIf(taken bool, outcome codec.Outcome) codec.Verdict {
 // parse sets u.inputs, and returns Saved if it could. The shard will refuse an update of another schema version, and its sender will
 // encode it again.
 func (r *overlayRead) parse(p *pendingUpdate, u *update) codec.Outcome {
-	if p.version != r.st.schema.Version {
+	layout := r.st.schemaOf(p.version)
+	if layout == nil {
 		p.saved = r.st.holdsID(u.id)
 		return codec.WrongSchema
 	}
-	n := r.entity.parseInputs(p.body, r.parsed[:])
+	n := layout.entities[r.entity.ordinal].parseInputs(p.body, r.parsed[:])
 	if n < 0 {
 		return codec.Invalid
 	}
-	u.inputs = r.parsed[:n]
+	if u.inputs = r.parsed[:n]; layout != r.st.parsedSchema {
+		r.st.adoptInputs(u)
+	}
 	return codec.Saved
 }
 

@@ -101,10 +101,11 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, v *
 	st := s.store
 	r, version, key, own := query.Questions, query.Version, query.Key, &query.Event
 	e, start := st.entityOf(key), len(dst)
+	v.askedUnder = st.schemaOf(version)
 	switch {
 	case r.Failed() || (own.Use.CountsPending() && pending == nil):
 		return nil, ErrInvalid
-	case own.Use != codec.NoEvent && version != st.schema.Version:
+	case own.Use != codec.NoEvent && v.askedUnder == nil:
 		return nil, ErrWrongSchema
 	case own.Use != codec.NoEvent && e == nil:
 		return nil, ErrInvalid
@@ -112,7 +113,7 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, v *
 		dst = append(dst, 0) // for the verdict
 	}
 	if r.Pinned() {
-		if version < st.schema.Version {
+		if version < st.oldestVersion() {
 			return nil, ErrWrongSchema
 		}
 		dst = codec.AppendTime(dst, v.now)
@@ -147,7 +148,7 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, v *
 		}
 		// Objects keep their IDs and meanings within a lineage, so a query for another version is good if what it names is here.
 		v.object = e.object(v.ask.Object)
-		if v.object == nil || !st.schema.Agrees(version, &v.Object) || !v.canAnswer(&v.ask) || v.ask.Op == codec.OpReduce && !st.findReduction(v, version, r) {
+		if v.object == nil || !st.schema.Agrees(version, &v.Object) || !v.canAnswer(&v.ask) || v.ask.Op == codec.OpReduce && !st.findReduction(v, r) {
 			if version != st.schema.Version {
 				return nil, ErrWrongSchema
 			}

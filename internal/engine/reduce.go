@@ -23,6 +23,7 @@ const (
 
 // reductionWork is what a query's reductions have done so far.
 type reductionWork struct {
+	askedUnder    *parsedSchema // the query's version, or nil if the shard doesn't have that
 	mayDefer      bool
 	isLong        bool // they are known to pass maxReductionCost
 	reductionCost int
@@ -36,8 +37,8 @@ type reductionWork struct {
 
 // findReduction sets v.reduction, and reports whether there is one. A question names it by its place in one version of the schema.
 // rest holds the query's later questions.
-func (st *recordState) findReduction(v *view, version uint32, rest codec.Reader) bool {
-	if version != st.schema.Version {
+func (st *recordState) findReduction(v *view, rest codec.Reader) bool {
+	if v.askedUnder == nil {
 		return false
 	}
 	// A long query is found before any of it is done. Otherwise each check of a hot entity would take a whole slice of an event
@@ -45,7 +46,7 @@ func (st *recordState) findReduction(v *view, version uint32, rest codec.Reader)
 	if isFirst := v.reduction == nil; isFirst {
 		v.isLong = st.foreseeCost(*v, rest, false) > maxReductionCost && st.foreseeCost(*v, rest, true) > maxReductionCost
 	}
-	v.reduction, v.laterAsks = st.reductions.Find(&v.ask), rest
+	v.reduction, v.laterAsks = v.askedUnder.reductions.Find(&v.ask), rest
 	return v.reduction != nil
 }
 
@@ -55,7 +56,7 @@ func (st *recordState) foreseeCost(v view, rest codec.Reader, byWindow bool) (co
 	e := st.entity(v.entity)
 	for n := 0; n < api.MaxQuestions && !rest.Failed() && cost <= maxReductionCost; n++ {
 		if v.ask.Op == codec.OpReduce {
-			if r, o := st.reductions.Find(&v.ask), e.object(v.ask.Object); r != nil && o != nil && !r.MayStopEarly() {
+			if r, o := v.askedUnder.reductions.Find(&v.ask), e.object(v.ask.Object); r != nil && o != nil && !r.MayStopEarly() {
 				st.selectObject(&v, o, max(v.ask.Start(v.now), 0))
 				cost += r.RowCost * min(st.storedItems(&v, byWindow)+len(v.pendingItems()), v.ask.Last)
 			}

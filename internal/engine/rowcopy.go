@@ -82,7 +82,7 @@ func (st *recordState) addLaterExtents(v *view, extent rowExtent) rowExtent {
 		if rest.Ask(&ask); rest.Failed() || ask.Op != codec.OpReduce || ask.Object != v.ask.Object {
 			continue
 		}
-		if reduction := st.reductions.Find(&ask); reduction != nil {
+		if reduction := v.askedUnder.reductions.Find(&ask); reduction != nil {
 			extent = extent.union(v.extentOf(&ask, reduction))
 		}
 	}

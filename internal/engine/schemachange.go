@@ -30,6 +30,7 @@ func (st *store) canFollow(next *parsedSchema) bool {
 
 func (st *store) setSchema(text []byte) codec.Outcome {
 	next := st.shared.parseSchema(text)
+	var overlapped *parsedSchema
 	switch {
 	case next == nil, st.rules < codec.RulesV5 && next.schema.UsesDisk(), st.rules < codec.RulesV7 && next.schema.HasTables():
 		return codec.Invalid
@@ -39,6 +40,10 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	case !st.canFollow(next):
 		return codec.Invalid
 	default:
+		st.endOverlap()
+		if st.rules >= codec.RulesV7 && next.mayOverlap(st.parsedSchema) && !st.changesLineage(next) {
+			overlapped = st.parsedSchema
+		}
 		st.beginEra()
 		st.noteFieldsChange(next)
 		st.noteRaisedLimits(next)
@@ -89,7 +94,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 		}
 	}
 	isChange := st.parsedSchema != nil
-	st.parsedSchema = next
+	st.parsedSchema, st.overlap.previous, st.overlaps = next, overlapped, overlapped != nil
 	st.histories = histories
 	st.usage = usage
 	st.ledgers = ledgers
@@ -103,6 +108,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	st.reviewNewTypes()
 	if isChange && st.rules >= codec.RulesV3 {
 		st.noteSchemaChange()
+		st.extendOverlapsGap()
 		st.noteRevision() // restoring an earlier backup would undo the change
 	}
 	return codec.Saved
@@ -161,7 +167,7 @@ func (st *store) inherit(o *object, e *entity, old *object, unsent int64) (h his
 
 func (st *store) markFilled(c *codec.Control) codec.Outcome {
 	// Under another version, the import may have been for a shorter keep.
-	if c.Version != st.schema.Version {
+	if c.Version != st.schema.Version || st.overlaps {
 		return codec.WrongSchema
 	}
 	if slices.ContainsFunc(c.Objects, func(ref codec.ObjectRef) bool { return st.entity(ref.Entity).object(ref.Object) == nil }) {

@@ -37,7 +37,7 @@ func (st *store) applySeal(c codec.Seal) codec.Outcome {
 // standby that misses one makes up for it from its own catalog. An operator's recovery must work too.
 func passesSeal(kind codec.Kind) bool {
 	switch kind {
-	case codec.KindSeal, codec.KindSetRules, codec.KindSetSchema, codec.KindSchemaInForce, codec.KindChangeRoster, codec.KindNotePending:
+	case codec.KindSeal, codec.KindSetRules, codec.KindSetSchema, codec.KindSchemaInForce, codec.KindEndOverlap, codec.KindChangeRoster, codec.KindNotePending:
 	case codec.KindAcceptLoss, codec.KindRewind:
 	default:
 		return kind.Restores()

@@ -45,6 +45,7 @@ func (st *store) byTag() []section {
 		20: &st.missing.records,
 		21: &st.missing.healing,
 		22: &st.lateIDs,
+		23: &st.overlap,
 		26: &st.seal,
 		27: ancestrySection{&st.placement},
 	}

@@ -154,7 +154,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	}
 	st.parsedSchema, st.histories, st.usage = read.parsedSchema, read.histories, make([]objectUsage, len(read.histories))
 	st.newest, st.Era, st.late, st.upgradedAt, st.erasedUpTo = read.newest, read.Era, read.late, read.upgradedAt, read.erasedUpTo
-	st.raisedLimits = read.raisedLimits
+	st.raisedLimits, st.overlaps = read.raisedLimits, read.overlap.previous != nil
 	st.loadAncestry(read.ancestry)
 	st.setLayers(read.gapState, read.onceState, read.erasureState)
 	st.repairing, st.maySplit, st.hasBlocked = read.repairing, st.split.until > 0, len(st.blocked.entries) > 0

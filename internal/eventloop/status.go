@@ -46,7 +46,7 @@ func (n *Node) Status() admin.Report {
 			rate := rates.byShard[c.Group]
 			report.Bytes, report.ReadsPerSecond, report.UpdatesPerSecond = c.Machine.Shard.Bytes(), rate.reads, rate.updates
 			report.UnmergedBytes, report.DataFileBytes = c.Machine.Shard.UnmergedBytes(), c.Machine.DataBytes()
-			report.Schema = c.Machine.Shard.SchemaVersion()
+			report.Schema, report.OldestSchema = c.Machine.Shard.SchemaVersion(), c.Machine.Shard.OldestSchemaVersion()
 			report.LossIsOpen = c.Machine.Shard.LossIsOpen()
 			report.AwaitsVouch = c.Machine.Shard.AwaitsVouch()
 			if c.Leads {

@@ -40,6 +40,14 @@ const (
 	fleetAcknowledgeCheck = 900 * time.Millisecond
 )
 
+// The waits of a change of the schema that only adds. journal/overlapping-schemas.md has the measurements.
+const (
+	// A node tells its clients of it after SchemaNotice, by when every shard has it.
+	SchemaNotice = 200 * time.Millisecond
+	// A shard takes the previous version too for SchemaOverlap, by when every client has fetched the new one.
+	SchemaOverlap = time.Second
+)
+
 // What counts as quiet, small or full.
 const (
 	// A node with fewer than quietWrites in a DecayTime starts a round for each.

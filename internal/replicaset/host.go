@@ -125,6 +125,8 @@ type Host struct {
 	// rostersDue asks planRosters to look at every shard.
 	rostersDue, wasRestoring bool
 
+	encodedSchema encodedSchema
+
 	disk         diskState
 	round        roundState
 	starvation   flow.Starvation

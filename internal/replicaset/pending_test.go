@@ -67,7 +67,7 @@ func (p *primary) setSchema(version uint32) {
 	}
 	s.Version = version
 	p.codec = codec.New(s, [16]byte{}, 1)
-	p.view.SchemaVersion, p.view.LoggedSchema = version, version
+	p.view.SchemaVersion, p.view.LoggedSchema, p.view.OldestSchema = version, version, version
 	p.apply(codec.AppendCommand(nil, codec.SetSchema(s)))
 }
 
@@ -338,7 +338,7 @@ func TestACheckWaitsWhileItsPrimaryAdmitsNothing(t *testing.T) {
 			begin(p)
 			event := p.newEvent("c", "")
 			p.admit("c", event, "held")
-			p.expectOf(Check{Event: admitter(func() bool { return !p.view.pausesAdmission() })}, "c", event, "1?")
+			p.expectOf(Check{Event: admitter(func() bool { return !p.view.pausesAdmission(p.view.LoggedSchema) })}, "c", event, "1?")
 		})
 	}
 }
@@ -347,6 +347,7 @@ func TestACheckOfTheSchemaThatIsBeingReplacedIsRefusedAtOnce(t *testing.T) {
 	for _, mayWait := range []bool{true, false} {
 		p := newPrimary(t)
 		p.view.LoggedSchema++
+		p.view.OldestSchema++
 		var plan codec.Plan
 		p.codec.Plan(&plan, []api.Question{{Entity: "card", Key: "c", Object: "attempts", Window: time.Hour}})
 		p.codec.SaveAfter(&plan, p.newEvent("c", ""))

@@ -7,7 +7,6 @@ import (
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/refcount"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -194,57 +193,4 @@ func (h *Host) closeAdmission(g *group) {
 	h.publish(g)
 	h.touch(g)
 	h.round.forced = true
-}
-
-// shardSchema tracks a primary's change to the schema that the map names.
-type shardSchema struct {
-	// version is the newest that the primary of epoch has found in its shard, has logged, or is about to log.
-	epoch   replica.Epoch
-	version uint32
-	// due is the schema that Flush is to log, and before was the version until then.
-	due    *schema.Schema
-	before uint32
-	// inForce is the newest version that the primary of epoch has logged, or found, to be on all shards.
-	inForce uint32
-}
-
-// logSchema has a newer schema logged at the end of this step. The shard would refuse events of the old one that came after it
-// in the log, so the primary stops admitting those first.
-func (h *Host) logSchema(g *group) {
-	if h.shards.Restoring {
-		return // the backup's pages will replace the shard's schema, perhaps with an older one
-	}
-	s := &g.schema
-	if s.epoch != g.view.Epoch {
-		s.epoch, s.version = g.view.Epoch, g.machine.Shard.SchemaVersion()
-		s.inForce = g.machine.Shard.SchemaInForce()
-	}
-	if s.version < h.shards.Schema.Version && g.copy.Successor() == 0 && !g.mustLogTailAgain() {
-		s.before, s.version, s.due = s.version, h.shards.Schema.Version, h.shards.Schema
-		h.closeAdmission(g)
-	}
-}
-
-// logSchemaInForce follows logSchema. It tells the shard once all shards have a version, which ends the gap of a new entity type.
-func (h *Host) logSchemaInForce(g *group) {
-	version := h.shards.SchemaInForce
-	if g.schema.inForce >= version || h.shards.Restoring || h.appliedRules(g) < codec.KindSchemaInForce.Rules() {
-		return
-	}
-	if _, ok := g.copy.Propose(codec.AppendCommand(nil, codec.SchemaInForce(version)), nil, false); ok {
-		g.schema.inForce = version
-		h.touch(g)
-	}
-}
-
-// proposeDueSchema runs in the step of logSchema, after its round. A copy that fails to propose has lost its epoch.
-func (h *Host) proposeDueSchema(g *group) {
-	due := g.schema.due
-	switch g.schema.due = nil; {
-	case due == nil:
-	case g.mustLogTailAgain(): // the log has refused that round
-		g.schema.version = g.schema.before
-	default:
-		h.propose(g, replica.Entry{Data: codec.AppendCommand(nil, codec.SetSchema(due))}, nil, false)
-	}
 }

@@ -36,6 +36,8 @@ type View struct {
 	SchemaVersion uint32
 	// LoggedSchema, of a serving primary, is the version that the shard will have when it applies the next write.
 	LoggedSchema uint32
+	// OldestSchema, of a serving primary, is the oldest version that the shard will take then.
+	OldestSchema uint32
 	// MayMissUntil, of a serving primary, is when it can rely on knowing every event that an earlier primary has counted.
 	// Until then it flags its answers about MayMissKeys.
 	MayMissUntil replica.Instant
@@ -133,9 +135,9 @@ func (h *Host) publish(g *group) {
 	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor(), Rules: h.appliedRules(g)}
 	v.StampAhead, v.Room = h.isStampAhead(g), h.roomOf(g)
 	v.SchemaVersion = h.appliedSchema(g, &v)
-	v.LoggedSchema = v.SchemaVersion
-	if v.Leads && g.schema.epoch == v.Epoch {
-		v.LoggedSchema = max(v.LoggedSchema, g.schema.version)
+	v.LoggedSchema, v.OldestSchema = v.SchemaVersion, v.SchemaVersion
+	if v.Leads && g.schema.epoch == v.Epoch && g.schema.version >= v.SchemaVersion {
+		v.LoggedSchema, v.OldestSchema = g.schema.version, g.schema.oldest
 	}
 	if l := g.ledTail(); l != nil {
 		v.MayMissUntil, v.MayMissKeys = h.mayMiss(g, l)

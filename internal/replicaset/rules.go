@@ -61,7 +61,7 @@ func (v *View) RefusalOf(command []byte) Refusal {
 		return OldSchema
 	}
 	// The shard would not apply it, and a check must not call it pending.
-	if v.Writes == Accepted && version != 0 && version < v.LoggedSchema {
+	if v.Writes == Accepted && version != 0 && version < v.OldestSchema {
 		return NewSchema
 	}
 	if v.Writes == Accepted && v.Memory > pressure.None && codec.KindOf(command) == codec.KindImport {

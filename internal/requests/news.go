@@ -14,9 +14,11 @@ import (
 // news is what a node tells each client ahead of its next reply, so that a thousand clients needn't each find out
 // by a redirect or a timeout: which peers are silent, which shards have a new primary, and that the map has new nodes, new rules or a new schema.
 type news struct {
-	// nodesChanged is the version of the map that clients should have. It is at least rulesChanged, which belongs to the host's lock.
+	// nodesChanged is the version of the map that clients should have. It is at least rulesChanged and schemaChanged.
 	nodesChanged atomic.Uint64
-	rulesChanged uint64
+	// These belong to the host's lock. schemaDueAt, if not zero, is when clients are to hear of a newer schema than that.
+	rulesChanged, schemaChanged uint64
+	schemaDueAt                 flow.Instant
 	// version counts the changes to primaries, and silentVersion those to silent.
 	version, silentVersion atomic.Uint64
 
@@ -60,6 +62,15 @@ func (n *news) noteSilent(silent []replicaset.Silence) bool {
 	n.silent = append(n.silent[:0], silent...)
 	n.silentVersion.Add(1)
 	return true
+}
+
+// announceSchema tells clients of a schema that overlaps the last one. Had they heard of it at once, a shard that lacked it would have refused them.
+func (s *Server) announceSchema(now flow.Instant) {
+	if n := &s.news; n.schemaDueAt != 0 && now >= n.schemaDueAt {
+		n.schemaDueAt, n.schemaChanged = 0, s.shards.Load().SchemaChanged
+		n.nodesChanged.Store(max(n.nodesChanged.Load(), n.schemaChanged))
+		s.tellEveryClient()
+	}
 }
 
 // told holds the versions of the news that a client has had. They change under news.mu.

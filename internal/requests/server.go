@@ -110,8 +110,13 @@ func (s *Server) SetMap(m *shardmap.Map) {
 	if old == nil || old.Rules != m.Rules {
 		s.news.rulesChanged = m.Version
 	}
-	s.news.nodesChanged.Store(max(m.NodesChanged(), m.SchemaChanged, s.news.rulesChanged))
-	if old != nil && (givesUpNodes(old, m) || old.SchemaChanged != m.SchemaChanged) { // or each client would learn of the schema by a failed check
+	if old != nil && old.SchemaChanged != m.SchemaChanged && m.Schema != nil && m.Schema.Overlaps {
+		s.news.schemaDueAt = s.config.Clock.Mono() + flow.SchemaNotice
+	} else if old == nil || old.SchemaChanged != m.SchemaChanged {
+		s.news.schemaDueAt, s.news.schemaChanged = 0, m.SchemaChanged
+	}
+	s.news.nodesChanged.Store(max(m.NodesChanged(), s.news.schemaChanged, s.news.rulesChanged))
+	if old != nil && (givesUpNodes(old, m) || old.SchemaChanged < s.news.schemaChanged) { // or each client would learn of the schema by a failed check
 		s.tellEveryClient()
 	}
 }
@@ -125,6 +130,7 @@ func (s *Server) Step(h *replicaset.Host, now flow.Instant, applying flow.ApplyB
 	if s.news.noteSilent(h.SilentPeers()) {
 		s.inquiries.tellBy(now)
 	}
+	s.announceSchema(now)
 	s.proposeRound(h, now, applying)
 }
 

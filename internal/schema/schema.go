@@ -60,6 +60,10 @@ type Schema struct {
 	Zones    map[string][]byte                 `json:"zones,omitempty"`
 	findZone func(name string) ([]byte, error) // set only while a file is parsed
 
+	// Overlaps has shards take the previous version's checks and live events too, until clients have had time to learn of this one.
+	// It is set if OnlyAddsTo holds, and needs rules of version 7.
+	Overlaps bool `json:"overlaps,omitempty"`
+
 	fieldsByName map[string]*Field // set only by ForBinding
 
 	// The highest IDs that any version has used.

@@ -74,6 +74,8 @@ type CopyReport struct {
 	Applied  uint64 `json:"applied"`
 	// Schema is the version that the copy has applied.
 	Schema uint32 `json:"schema"`
+	// OldestSchema is the oldest version whose checks the copy still takes. Earlier releases leave it out.
+	OldestSchema uint32 `json:"oldest_schema,omitempty"`
 	// SchemaInForce is the version that the copy knows all shards to have.
 	SchemaInForce uint32 `json:"schema_in_force,omitempty"`
 	// Stamp is the time of the last entry, in Unix milliseconds.

@@ -4,6 +4,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -120,13 +121,13 @@ func (s *Survey) Amend(later *Survey) {
 
 // LackingSchema gives the shards whose primary hasn't applied a version of the schema, or that have none.
 func (s *Survey) LackingSchema(version uint32) []shardmap.ShardID {
-	return s.shardsBelow(version, func(c *admin.CopyReport) uint32 { return c.Schema })
+	return s.shardsBelow(version, func(c *admin.CopyReport) uint32 { return cmp.Or(c.OldestSchema, c.Schema) })
 }
 
 // AllCopiesHaveSchema reports whether every node has answered, and each of its copies has applied a version of the schema.
 func (s *Survey) AllCopiesHaveSchema(version uint32) bool {
 	for id := range shardmap.ShardID(len(s.m.Shards)) {
-		if slices.ContainsFunc(s.copies[id], func(c copyAt) bool { return c.Schema < version }) {
+		if slices.ContainsFunc(s.copies[id], func(c copyAt) bool { return cmp.Or(c.OldestSchema, c.Schema) < version }) {
 			return false
 		}
 	}

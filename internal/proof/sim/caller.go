@@ -154,7 +154,9 @@ func (l *caller) refreshIfWanted() {
 		if l.refreshAt != at {
 			return
 		}
-		l.refreshing, l.refreshAt = true, 0
+		if l.refreshing, l.refreshAt = true, 0; awaited {
+			c.stats["refreshes that calls await"]++
+		}
 		l.wanted.Awaited, l.wanted.Suggested, l.refreshedAt = false, false, c.now
 		l.core.BeginRefresh()
 		takes := c.about(4 * c.latency)

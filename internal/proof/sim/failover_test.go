@@ -403,6 +403,27 @@ func TestChecksExcludeTheirEventsThroughChangesOfTheSchema(t *testing.T) {
 	})
 }
 
+func TestNoCheckIsRefusedThroughASchemaThatOnlyAdds(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		clients := []*caller{s.newClient(), s.newClient()}
+		var calls []*call
+		for i := range 400 {
+			if i == 20 {
+				s.planner.overlapSchema()
+			}
+			calls = append(calls, pick(s.rand, clients...).check(looseTimeout, checkOptions{save: api.SaveAfter}, s.callers.newPayment(0, 0, true)))
+			s.run(s.between(0, 10*time.Millisecond))
+		}
+		s.expectSaved(calls...)
+		version := s.planner.latest.Schema.Version
+		for _, l := range clients {
+			s.expect(l.view.Schema.Version == version && s.stats["refreshes that calls await"] == 0, "a client has version %d, after %v", l.view.Schema.Version, s.stats)
+		}
+		shard := s.primary(0).view(0).Machine.Shard
+		s.expect(shard.OldestSchemaVersion() == version, "the shard still takes version %d", shard.OldestSchemaVersion())
+	})
+}
+
 // The dial for writes fails, while the connection for reads is idle and stays open.
 func TestAClientReturnsToANodeThatItHasAnIdleConnectionTo(t *testing.T) {
 	tell(t, datacentre, func(s *story) {

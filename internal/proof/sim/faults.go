@@ -46,7 +46,7 @@ var callerFaults = []fault{
 	{"client cut off", (*injector).cutCaller},
 	{"node unreachable", (*injector).cutFromCallers},
 	{"connections broken", (*injector).breakConnections},
-	{"schema change", func(s *injector, _ *machine) { s.planner.changeSchema() }},
+	{"schema change", func(s *injector, _ *machine) { pick(s.rand, s.planner.changeSchema, s.planner.overlapSchema)() }},
 }
 
 // killCaller replaces a client with a new one, if the cluster has any.

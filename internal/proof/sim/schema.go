@@ -43,7 +43,12 @@ func mustParse(text string) *schema.Schema {
 
 // changeSchema publishes a version that differs in a named check, so every answer keeps its meaning. Probes use it at
 // once. Nodes and clients each hear of it at their own time.
-func (p *planner) changeSchema() {
+func (p *planner) changeSchema() { p.publishSchema(false) }
+
+// overlapSchema is changeSchema, but shards take the previous version too for a while, if the rules allow that.
+func (p *planner) overlapSchema() { p.publishSchema(p.latest.Rules >= codec.RulesV7) }
+
+func (p *planner) publishSchema(overlaps bool) {
 	c, present := p.c, p.latest.Schema
 	check := fmt.Sprintf("checks: {c%d: {count: {ask: card.count, window: 1m}}}", present.Version)
 	text := schemaText
@@ -54,9 +59,13 @@ func (p *planner) changeSchema() {
 	if err != nil {
 		panic(err)
 	}
+	next.Overlaps = overlaps
 	p.latest = p.latest.Clone()
 	p.latest.Version++
 	p.latest.Schema = next
+	if overlaps {
+		p.latest.SchemaChanged = p.latest.Version
+	}
 	c.logf("map %d: schema %d", p.latest.Version, next.Version)
 	c.stats["changes of the schema"]++
 

@@ -58,6 +58,7 @@ const (
 	KindLoad
 	KindSeal
 	KindExtendUnsealedLoss
+	KindEndOverlap
 	kinds
 )
 
@@ -131,6 +132,11 @@ func SetSchema(s *schema.Schema) []byte {
 // SchemaInForce returns the command that tells a shard that all shards have logged a version of the schema.
 func SchemaInForce(version uint32) []byte {
 	return binary.AppendUvarint([]byte{byte(KindSchemaInForce)}, uint64(version))
+}
+
+// EndOverlap returns the command that makes a shard with a version of the schema refuse the previous one. See schema.Schema.Overlaps.
+func EndOverlap(version uint32) []byte {
+	return binary.AppendUvarint([]byte{byte(KindEndOverlap)}, uint64(version))
 }
 
 // AcceptLoss returns the command that makes incomplete every window that an event saved before its entry could be in.
@@ -220,7 +226,7 @@ type Control struct {
 	Stream     Stream
 	Lacks      StreamLacks
 	Partition  PartitionRef // of KindSaveTally
-	Version    uint32       // of KindSchemaInForce, and with the rest of KindMarkFilled
+	Version    uint32       // of KindSchemaInForce and KindEndOverlap, and with the rest of KindMarkFilled
 	Since      int64
 	Objects    []ObjectRef
 
@@ -303,7 +309,7 @@ func ParseControl(command []byte) (Control, error) {
 		c.Pending.read(&r)
 	case KindBackedUp:
 		c.Number = r.Uvarint()
-	case KindSchemaInForce:
+	case KindSchemaInForce, KindEndOverlap:
 		c.Version = uint32(r.Int(maxVersion))
 	case KindSetRules:
 		c.Rules = Rules(r.Int(math.MaxUint8))

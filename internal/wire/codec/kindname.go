@@ -42,6 +42,7 @@ var kindNames = [kinds]string{
 	KindChangeRoster:     "change roster",
 	KindNotePending:      "note pending events",
 	KindSchemaInForce:    "schema in force",
+	KindEndOverlap:       "end overlap",
 	KindSetRules:         "set rules",
 
 	KindSeal:               "seal",
