@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"testing"
@@ -206,8 +207,8 @@ func TestANewPrimaryGetsTheUpdatesThatWaitedInItsPredecessorsFlood(t *testing.T)
 func claimsOf(command []byte) (claims []codec.Claim) {
 	var batch codec.Batch
 	for batch.Open(command); len(claims) < batch.Count; {
-		claim, _ := batch.NextClaim()
-		claims = append(claims, claim)
+		key, body, _ := batch.Next()
+		claims = append(claims, batch.ClaimOf(uint64(crc32.ChecksumIEEE(slices.Concat(key, body[:codec.IDHashBytes])))))
 	}
 	return claims
 }

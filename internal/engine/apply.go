@@ -22,6 +22,9 @@ type Job struct {
 	Data  []byte // a run of commands; empty for a tick
 	// Outcomes gets those of all the commands, in order, in place of what it held.
 	Outcomes []codec.Outcome
+	// Claims gets one for each outcome, or 0. HasResent is set if a batch is marked as sent again.
+	Claims    []codec.Claim
+	HasResent bool
 	// MayErase is set if the entry may have erased or dropped data, or may itself hold an erased key. The caller's files may then
 	// hold what the shard no longer does.
 	MayErase bool
@@ -78,7 +81,7 @@ const (
 	smallUpdateBytes = 44
 )
 
-// batchSlice is the part of a batch that is in the group, or a tick.
+// batchSlice is the part of a batch that is in the group, with any live batches that have joined it, or a tick.
 type batchSlice struct {
 	job      *Job
 	store    *store
@@ -131,7 +134,7 @@ func (a *Applier) Apply(jobs []Job) {
 	for i := range jobs {
 		prefetchJob(jobs, i+jobsAhead)
 		job := &jobs[i]
-		job.Outcomes = job.Outcomes[:0]
+		job.Outcomes, job.Claims, job.HasResent = job.Outcomes[:0], job.Claims[:0], false
 		// An entry that straddles two groups must be applied in part, and the second group ends with it.
 		if updates := len(job.Data) / smallUpdateBytes; updates <= groupSize && a.updateCount+updates > groupSize {
 			a.flush()
@@ -188,8 +191,14 @@ func (a *Applier) addSlice(job *Job) *batchSlice {
 func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 	var batch codec.Batch
 	if !batch.Open(command) {
+		job.Claims = append(job.Claims, 0)
 		a.applyControl(job, command, last)
 		return
+	}
+	job.HasResent = job.HasResent || batch.Salt&codec.ResentSalt != 0
+	left := batch.Count
+	if p := a.sliceToJoin(job, &batch.BatchHeader); p != nil {
+		left = a.extend(p, &batch, left, last)
 	}
 	var screened screening
 	if st := job.Shard.store; st.needsScreening(&batch.BatchHeader) {
@@ -200,7 +209,7 @@ func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 	if batch.Kind == codec.KindImport {
 		oldest = oldestTimeIn(batch)
 	}
-	for left := batch.Count; left > 0; {
+	for left > 0 {
 		p := a.addSlice(job)
 		h := &p.header
 		h.kind = batch.Kind
@@ -212,15 +221,36 @@ func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 			*h.extras = batchExtras{batch.Chunk, oldest, screened, batch.Progress}
 		}
 		p.startsBatch = left == batch.Count
-		a.parseUpdates(p, &batch, arena.MemOf(command), min(p.from+left, groupSize))
-		left -= a.updateCount - p.from
-		p.to, p.endsJob = a.updateCount, last && left == 0
+		left = a.extend(p, &batch, left, last)
 	}
+}
+
+// sliceToJoin returns the group's last slice if a batch would be judged as that one's is. Each check brings its event in a batch of its own,
+// and opening a slice costs half as much as an update.
+func (a *Applier) sliceToJoin(job *Job, h *codec.BatchHeader) *batchSlice {
+	if h.Kind != codec.KindLive || len(a.slices) == 0 || a.full() {
+		return nil
+	}
+	p := &a.slices[len(a.slices)-1]
+	hasRoomForIDs := p.store.ids.Len()+uint64(groupSize+len(job.Data)) <= dedup.MaxIDs // for all of the entry, so no batch is refused by its size
+	if p.job != job || p.header.kind != codec.KindLive || p.header.version != h.Version || !hasRoomForIDs {
+		return nil
+	}
+	return p
+}
+
+// extend gives the last slice as many of a batch's remaining updates as the group has room for, and returns how many are then left.
+func (a *Applier) extend(p *batchSlice, batch *codec.Batch, left int, endsJob bool) int {
+	a.parseUpdates(p, batch, min(p.to+left, groupSize))
+	left -= a.updateCount - p.to
+	p.to, p.endsJob = a.updateCount, endsJob && left == 0
+	return left
 }
 
 // parseUpdates adds a batch's next updates to a slice, until the group has end of them or is full. It stores each field
 // as soon as it has it, since what is kept across a call goes through the stack.
-func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, command arena.Mem, end int) {
+func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, end int) {
+	command, job := arena.MemOf(batch.Command()), p.job
 	st, layout := p.store, p.store.parsedSchema
 	if st.overlaps && p.header.version == st.oldestVersion() {
 		layout = st.overlap.previous
@@ -247,7 +277,7 @@ func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, command arena.
 			n = e.parseAnyInputs(start, inputs)
 		}
 		if n < 0 {
-			u.key = nil
+			u.key, job.Claims = nil, append(job.Claims, 0)
 			continue
 		}
 		u.inputs, u.entity = inputs[:n:n], e.ordinal
@@ -264,6 +294,7 @@ func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, command arena.
 		u.hash, bound = hashing.Both(&st.index.KeyHasher, &st.binder, u.key)
 		u.id = dedup.NewID(id, bound)
 		u.event, _ = codec.IdentityOf(id)
+		job.Claims = append(job.Claims, batch.ClaimOf(u.id.Low))
 		if st.index.Directory != nil {
 			a.segments[i] = st.index.SegmentOf(u.hash)
 		}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/pause"
@@ -127,11 +129,9 @@ func (a *Applier) fill(t *Task) (buffer []byte, err error) {
 func (a *Applier) addJobs(t *Task) {
 	for i := range t.Entries {
 		e := &t.Entries[i]
-		var outcomes []codec.Outcome
-		if n := len(a.jobs); n < cap(a.jobs) {
-			outcomes = a.jobs[:n+1][n].Outcomes
-		}
-		a.jobs = append(a.jobs, engine.Job{Shard: t.Machine.Shard, Index: uint64(e.Index), Stamp: e.Stamp, Data: e.Data, Outcomes: outcomes})
+		a.jobs = slices.Grow(a.jobs, 1)[:len(a.jobs)+1]
+		job := &a.jobs[len(a.jobs)-1] // which keeps the memory of its results
+		job.Shard, job.Index, job.Stamp, job.Data, job.MayErase = t.Machine.Shard, uint64(e.Index), e.Stamp, e.Data, false
 	}
 }
 

@@ -77,7 +77,11 @@ func (r *RecentBatches) Review(job *engine.Job) {
 		r.older.clear()
 		r.opened, r.older, r.newer = now, r.newer, r.older
 	}
-	rest := job.Outcomes
+	if !job.HasResent {
+		r.add(job.Claims, job.Outcomes)
+		return
+	}
+	claims, outcomes := job.Claims, job.Outcomes
 	for command := range codec.Commands(job.Data) {
 		if codec.KindOf(command).Restores() { // another cluster's batches have saved what it brings
 			r.unknownUpTo = now
@@ -87,29 +91,28 @@ func (r *RecentBatches) Review(job *engine.Job) {
 		if batch.Open(command) {
 			count = batch.Count
 		}
-		outcomes := rest[:count]
-		rest = rest[count:]
-		salt, resent, _ := codec.Unsalt(command)
-		if salt == 0 {
-			continue
+		if batch.Salt&codec.ResentSalt != 0 && slices.Contains(outcomes[:count], codec.Duplicate) {
+			r.attribute(batch, claims[:count], outcomes[:count])
 		}
-		if resent && slices.Contains(outcomes, codec.Duplicate) {
-			r.attribute(batch, outcomes)
-		}
-		for _, outcome := range outcomes {
-			if claim, _ := batch.NextClaim(); outcome == codec.Saved {
-				r.newer.add(claim)
-			}
+		r.add(claims[:count], outcomes[:count])
+		claims, outcomes = claims[count:], outcomes[count:]
+	}
+}
+
+func (r *RecentBatches) add(claims []codec.Claim, outcomes []codec.Outcome) {
+	for i, claim := range claims {
+		if claim != 0 && outcomes[i] == codec.Saved {
+			r.newer.add(claim)
 		}
 	}
 }
 
 // attribute decides whose work each Duplicate of a resent batch is.
-func (r *RecentBatches) attribute(batch codec.Batch, outcomes []codec.Outcome) {
+func (r *RecentBatches) attribute(batch codec.Batch, claims []codec.Claim, outcomes []codec.Outcome) {
 	seen := map[codec.Claim]bool{} // of an update that the batch has twice, only the first was saved
-	for i, outcome := range outcomes {
-		claim, time := batch.NextClaim()
-		if outcome != codec.Duplicate || seen[claim] {
+	for i, claim := range claims {
+		_, _, time := batch.Next()
+		if outcomes[i] != codec.Duplicate || claim == 0 || seen[claim] {
 			continue
 		}
 		seen[claim] = true

@@ -23,6 +23,7 @@ func numberedBatches(r *RecentBatches, keys string, outcome codec.Outcome) func(
 			codec.MarkResent(command)
 		}
 		job.Data = codec.AppendCommand(job.Data[:0], command)
+		noteClaims(&job)
 		r.Review(&job)
 	}
 }

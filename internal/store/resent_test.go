@@ -1,8 +1,11 @@
 package store
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -38,6 +41,22 @@ func newRecentBatches(tb testing.TB) *RecentBatches {
 	return &r
 }
 
+// noteClaims stands in for the engine.
+func noteClaims(job *engine.Job) {
+	job.Claims, job.HasResent = job.Claims[:0], false
+	for command := range codec.Commands(job.Data) {
+		var batch codec.Batch
+		if !batch.Open(command) {
+			job.Claims = append(job.Claims, 0)
+		}
+		job.HasResent = job.HasResent || batch.Salt&codec.ResentSalt != 0
+		for range batch.Count {
+			key, body, _ := batch.Next()
+			job.Claims = append(job.Claims, batch.ClaimOf(xxh3.HashSeed(key, binary.LittleEndian.Uint64(body))))
+		}
+	}
+}
+
 // reviewer gives a RecentBatches the entries of a log.
 type reviewer struct {
 	*RecentBatches
@@ -54,6 +73,7 @@ func (r *reviewer) want(got, want outcomes, commands ...[]byte) {
 	for _, command := range commands {
 		job.Data = codec.AppendCommand(job.Data, command)
 	}
+	noteClaims(&job)
 	if r.Review(&job); !slices.Equal(job.Outcomes, want) {
 		r.t.Fatalf("entry %d gave %v, want %v", r.index, job.Outcomes, want)
 	}

@@ -184,8 +184,14 @@ func (b *Batch) Next() (key, body []byte, time int64) {
 	if keyBytes == 0 {
 		return nil, nil, 0
 	}
-	command, _ := b.updates.Cursor()
+	command := b.Command()
 	return command[keyAt : keyAt+keyBytes], command[bodyAt : bodyAt+bodyBytes], time
+}
+
+// Command returns the whole command.
+func (b *Batch) Command() []byte {
+	command, _ := b.updates.Cursor()
+	return command
 }
 
 // NextOffsets is Next, but says where the key and the body lie in the command. keyBytes is 0 for a malformed update.
