@@ -69,7 +69,9 @@ type Position struct {
 }
 
 // Before orders log ends: the epoch decides first.
-func (p Position) Before(q Position) bool { return p.Compare(q) < 0 }
+func (p Position) Before(q Position) bool {
+	return p.Epoch < q.Epoch || p.Epoch == q.Epoch && p.Index < q.Index
+}
 
 // Compare is Before for sorting.
 func (p Position) Compare(q Position) int {

@@ -23,8 +23,9 @@ func TestAnOrdinaryCheckAllocatesNothing(t *testing.T) {
 	room := make([]byte, 0, 256)
 	for _, query := range [][]byte{plain, plan.Queries[0].Data} {
 		read := func() {
-			if reply, _ := p.readPath.Answer(room, &Check{Query: *codec.ParseQuery(query)}, p); reply.Status != wire.OK {
-				t.Fatal(reply)
+			check := Check{Query: *codec.ParseQuery(query)}
+			if p.readPath.Answer(room, &check, p); check.Reply.Status != wire.OK {
+				t.Fatal(string(check.Reply.Body))
 			}
 		}
 		if n := testing.AllocsPerRun(100, read); n > 0 {

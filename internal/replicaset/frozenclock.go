@@ -88,7 +88,7 @@ func (s *Sending) latest(from replica.Instant) replica.Instant {
 // needsMajority reports whether an answer is a primary's, or that of one which has just handed over, and is shown to be fresh by no commit.
 // Before RulesV7 its peers may be unable to confirm it.
 func (as *reading) needsMajority(r *Check) bool {
-	isOfEpoch := as.reply.Role == wire.RolePrimary || as.interim && as.view.HandedOver
+	isOfEpoch := as.role == wire.RolePrimary || as.interim && as.view.HandedOver
 	return isOfEpoch && !r.SavesFirst && len(r.Query.Data) > 0 && as.view.Rules >= codec.RulesV7
 }
 
@@ -102,9 +102,9 @@ func (as *reading) wasSentInTime(r *Check) bool {
 		return r.Sent.ReceivedAt <= v.InterimFrom
 	case as.interim:
 		return r.Sent.latest(v.InterimFrom) < v.InterimUntil
-	case as.reply.Role == wire.RolePrimary:
+	case as.role == wire.RolePrimary:
 		return r.Sent.latest(replica.LeaseStart(v.LeaseUntil)) < v.LeaseUntil
-	case as.reply.Role == wire.RoleSecondary:
+	case as.role == wire.RoleSecondary:
 		return r.Sent.latest(v.FreshAsOf) <= v.FreshAsOf+replica.MaxStaleness
 	}
 	return true

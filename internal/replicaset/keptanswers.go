@@ -77,23 +77,24 @@ func (p *pendingList) keptAnswer(query uint64) (answer []byte, found bool) {
 }
 
 // keepOrRecall follows the answer to a query with codec.NoteKeepAnswer. That answer begins at start in the reply's body.
-func (rp *ReadPath) keepOrRecall(c *Check, as *reading, reply wire.Reply, start int) (wire.Reply, Next) {
-	p, query, answer := &rp.pending[c.Shard], xxh3.Hash(c.Query.Data), reply.Body[start:]
+func (rp *ReadPath) keepOrRecall(c *Check, as *reading, start int) Next {
+	p, query, answer := &rp.pending[c.Shard], xxh3.Hash(c.Query.Data), c.Reply.Body[start:]
 	if as.precedesEvent && len(answer) <= maxKeptAnswer {
-		p.keepAnswer(query, as.failures, answer, reply.MayMissConcurrent)
+		p.keepAnswer(query, as.failures, answer, c.Reply.MayMissConcurrent)
 	}
-	if p.recall(c, &reply, start) && c.MayWait && !as.view.Leads {
+	if p.recall(c, start) && c.MayWait && !as.view.Leads {
 		if !c.AwaitsKeptAnswer {
 			rp.wantedAnswers.Add(KeptAnswer{Group: c.Shard, Query: query})
 		}
 		c.AwaitsKeptAnswer = true
-		return as.reply, Hold
+		return c.refuse(c.Reply.Body[:start], wire.NotPrimary, "", Hold)
 	}
-	return reply, Reply
+	return Reply
 }
 
 // recall puts the kept answer in the place of one that has found its event saved. It reports whether this node has none for it.
-func (p *pendingList) recall(c *Check, reply *wire.Reply, start int) (isMissing bool) {
+func (p *pendingList) recall(c *Check, start int) (isMissing bool) {
+	reply := &c.Reply
 	if codec.Verdict(reply.Body[start]).Outcome() != codec.Duplicate {
 		return false
 	}

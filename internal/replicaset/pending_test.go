@@ -115,7 +115,7 @@ func (p *primary) eventAhead(card string, ahead time.Duration) []codec.Update {
 
 type admitter func() bool
 
-func (a admitter) Admit(wire.Reply, bool) bool { return a() }
+func (a admitter) Admit(bool) bool { return a() }
 
 // run returns a card's attempts with the event. They are followed by + if they are incomplete, by ? if they may miss concurrent
 // attempts, and by ! if the event is taken.
@@ -125,7 +125,7 @@ func (p *primary) run(check Check, card string, event []codec.Update) string {
 	p.codec.SaveAfter(&plan, event)
 	query, answers := &plan.Queries[0], make([]api.Answer, 1)
 	check.Query = *codec.ParseQuery(query.Data)
-	reply, next := p.readPath.Answer(nil, &check, p)
+	next, reply := p.readPath.Answer(nil, &check, p), &check.Reply
 	clear(query.Data) // a node reuses its buffer
 	if next == Hold {
 		return "held"
@@ -245,7 +245,7 @@ func TestACheckWithALargeAnswerAdmitsItsEventOnlyOnceItHasLeftItOut(t *testing.T
 			p.codec.Plan(&plan, questions)
 			p.codec.SaveAfter(&plan, event)
 			check := Check{Query: *codec.ParseQuery(plan.Queries[0].Data), Room: room, Event: admitter(func() bool { p.commit(p.take(event)); return true })}
-			reply, next := p.readPath.Answer(nil, &check, p)
+			next, reply := p.readPath.Answer(nil, &check, p), &check.Reply
 			answers := make([]api.Answer, len(questions))
 			if next == Large {
 				return -1
@@ -352,7 +352,7 @@ func TestACheckOfTheSchemaThatIsBeingReplacedIsRefusedAtOnce(t *testing.T) {
 		p.codec.Plan(&plan, []api.Question{{Entity: "card", Key: "c", Object: "attempts", Window: time.Hour}})
 		p.codec.SaveAfter(&plan, p.newEvent("c", ""))
 		check := Check{Query: *codec.ParseQuery(plan.Queries[0].Data), MayWait: mayWait, Event: admitter(func() bool { return false })}
-		if reply, next := p.readPath.Answer(nil, &check, p); next != Reply || reply.Status != wire.WrongSchema {
+		if next, reply := p.readPath.Answer(nil, &check, p), &check.Reply; next != Reply || reply.Status != wire.WrongSchema {
 			t.Errorf("a check that may wait (%t) got %v, and is to do %v", mayWait, reply.Status, next)
 		}
 		p.expectNoHints()

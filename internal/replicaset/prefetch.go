@@ -89,8 +89,6 @@ func (h *Host) prefetchTails(count int, groupOf func(i int) shardmap.ShardID) {
 	for _, g := range groups {
 		if l := g.tail.lead; l != nil {
 			prefetch.Start(l.peers, len(l.peers))
-			prefetch.Start(l.memberships, 1)
-			prefetch.Start(l.roster.listed, len(l.roster.listed))
 			prefetch.Room(l.uncovered, 1)
 		}
 	}

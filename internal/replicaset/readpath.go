@@ -202,8 +202,8 @@ const SmallAnswerBytes = 64 << 10
 // reading is the view by which a copy may answer a check, and the time at which it does.
 type reading struct {
 	view *View
-	// reply has the copy's role. interim says that it answers as one side of a handover.
-	reply   wire.Reply
+	role wire.Role
+	// interim says that it answers as one side of a handover.
 	interim bool
 	wallMs  int64
 	// precedesEvent says that the check's event was admitted right after the answer, when so many of the shard's entries had failed.
@@ -215,102 +215,95 @@ type reading struct {
 	deferred engine.DeferredReductions
 }
 
-func refusal(reply wire.Reply, dst []byte, status wire.Status, why string) wire.Reply {
-	reply.Status, reply.Body = status, append(dst, why...)
-	return reply
+func (r *Check) refuse(dst []byte, status wire.Status, why string, next Next) Next {
+	r.Reply.Status, r.Reply.Body = status, append(dst, why...)
+	return next
 }
 
-// Answer answers a query, if the copy may, and then admits the check's event. The reply's body is appended to dst. An
+// Answer answers a query, if the copy may, and then admits the check's event. It sets Check.Reply, whose body it appends to dst. An
 // empty query only asks whether the copy is the serving primary. An answer must not leave before Check.Awaits is confirmed.
-func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) (wire.Reply, Next) {
-	reply, ticket, asks := wire.Reply{Tag: r.Tag, Status: wire.NotPrimary}, r.Ticket, len(r.Query.Data) > 0
-	refuse := func(status wire.Status, why string, next Next) (wire.Reply, Next) {
-		return refusal(reply, dst, status, why), next
-	}
-	r.Awaits = Confirmation{}
+func (rp *ReadPath) Answer(dst []byte, r *Check, clock Clock) Next {
+	reply, ticket, asks := &r.Reply, r.Ticket, len(r.Query.Data) > 0
+	*reply, r.Awaits = wire.Reply{Tag: r.Tag, Status: wire.NotPrimary}, Confirmation{}
 	// FreshAsOf and Confirmed describe what was applied when the view was published, so the view must be loaded before the state
 	// is read.
 	v := rp.View(r.Shard)
 	if v == nil || v.Machine.Shard == nil {
-		return reply, Reply
+		return Reply
 	}
 	reply.Primary, reply.Epoch = v.Primary, uint64(v.Epoch)
 	interim, takesQuorum := false, r.Mode != wire.PrimaryOnly || r.TakesStandIn && !r.MayWait
 	switch {
 	case r.Mode == wire.Secondary && v.Leads:
-		return refuse(wire.TooStale, "this copy is the primary", Reply)
+		return r.refuse(dst, wire.TooStale, "this copy is the primary", Reply)
 	case v.IsPassing:
 		reply.Primary, reply.Epoch = v.Successor, reply.Epoch+1
-		return reply, Reply
+		return Reply
 	case v.LeaseUntil != 0:
 		reply.Role, reply.Origin = wire.RolePrimary, v.wireOrigin()
 	case r.Mode == wire.Secondary && v.FreshAsOf != 0:
 		reply.Role = wire.RoleSecondary
 	case r.Mode == wire.Secondary:
-		return refuse(wire.TooStale, "this copy has not caught up", Reply)
+		return r.refuse(dst, wire.TooStale, "this copy has not caught up", Reply)
 	case ticket != 0 && v.Confirmed >= ticket && takesQuorum:
 		reply.Role, reply.Origin = wire.RoleQuorum, v.wireOrigin()
 	case v.InterimUntil != 0 && asks && takesQuorum:
 		reply.Role, reply.Origin, interim = wire.RoleQuorum, v.wireOrigin(), true
 	case v.InterimUntil != 0 && r.TakesStandIn && v.HandedOver: // the client could reach the successor ahead of the Release
-		return reply, Hold
+		return Hold
 	case v.Leads || v.Standing && r.Mode != wire.Quorum:
 		if v.InterimUntil != 0 && r.TakesStandIn { // its last try will have no time to wait for a renewal
-			r.AwaitsRenewal = !(&reading{view: v, reply: wire.Reply{Role: wire.RoleQuorum}, interim: true}).wasSentInTime(r)
+			r.AwaitsRenewal = !(&reading{view: v, role: wire.RoleQuorum, interim: true}).wasSentInTime(r)
 		}
 		next := Hold
 		if v.InterimUntil == 0 && ticket == 0 && v.CanExchange && asks && (takesQuorum || r.TakesStandIn) {
 			next = AskTicket
 		}
-		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", next)
+		return r.refuse(dst, wire.Unavailable, "the shard's new primary is not serving yet", next)
 	case r.Mode != wire.Quorum || !v.CanExchange || !asks:
-		return reply, Reply
+		return Reply
 	case ticket == 0 && v.CatchesUp: // the other secondary needs only this one's log
-		return refuse(wire.Unavailable, "this copy has not caught up", Reply)
+		return r.refuse(dst, wire.Unavailable, "this copy has not caught up", Reply)
 	case ticket == 0:
-		return reply, AskTicket
+		return AskTicket
 	default:
-		return refuse(wire.Unavailable, "neither the primary nor a majority of copies can be reached", Hold)
+		return r.refuse(dst, wire.Unavailable, "neither the primary nor a majority of copies can be reached", Hold)
 	}
 
 	var next Next
-	as := reading{view: v, reply: reply, interim: interim, wallMs: clock.WallMs()}
+	as := reading{view: v, role: reply.Role, interim: interim, wallMs: clock.WallMs()}
 	if r.Query.Event.Use.CountsPending() {
-		reply, next = rp.answerAndAdmit(dst, r, &as, clock)
+		next = rp.answerAndAdmit(dst, r, &as, clock)
 		r.AwaitsRenewal = next == Hold && !as.wasSentInTime(r) // whatever else it waits for
 	} else {
-		reply, next = rp.readState(dst, r, &as, nil, clock)
+		next = rp.readState(dst, r, &as, nil, clock)
 		if reply.Status == wire.OK && (r.SavesFirst || r.Query.Event.IsSavedFirst()) {
 			reply.MayMissConcurrent = as.logMayLackCounted(clock.Mono(), r.Query.Key)
 		}
 	}
-	if as.reduce(dst, &reply); next == Reply && reply.Status == wire.OK {
+	if as.reduce(dst, r); next == Reply && reply.Status == wire.OK {
 		rp.awaitConfirmation(r, &as)
 	}
 	if next == Reply && reply.Status == wire.OK && r.Query.Event.Use != codec.NoEvent && r.Query.Notes.Has(codec.NoteKeepAnswer) {
-		return rp.keepOrRecall(r, &as, reply, len(dst))
+		return rp.keepOrRecall(r, &as, len(dst))
 	}
-	return reply, next
+	return next
 }
 
-// reduce completes an answer with its deferred reductions.
-func (as *reading) reduce(dst []byte, reply *wire.Reply) {
-	if reply.Status != wire.OK {
+// reduce completes an answer with its deferred reductions, which only a check with a Room can have.
+func (as *reading) reduce(dst []byte, r *Check) {
+	if r.Reply.Status != wire.OK || r.Room == 0 {
 		return
 	}
 	var err error
-	if reply.Body, err = as.deferred.Finish(reply.Body, nil); err != nil {
-		*reply = refusal(*reply, dst, wire.Invalid, err.Error())
+	if r.Reply.Body, err = as.deferred.Finish(r.Reply.Body, nil); err != nil {
+		r.refuse(dst, wire.Invalid, err.Error(), Reply)
 	}
-	as.deferred = engine.DeferredReductions{}
 }
 
 // readState answers from the copy's state and an overlay, which may be nil. It then makes sure that the copy still had its role.
-func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine.Overlay, clock Clock) (wire.Reply, Next) {
-	v, reply, interim := as.view, as.reply, as.interim
-	refuse := func(status wire.Status, why string, next Next) (wire.Reply, Next) {
-		return refusal(reply, dst, status, why), next
-	}
+func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine.Overlay, clock Clock) Next {
+	v, reply, interim := as.view, &r.Reply, as.interim
 	now, streamsReached := Time{WallMs: as.wallMs}, v.Machine.Shard.StreamsReached()
 	var err error
 	switch {
@@ -326,45 +319,45 @@ func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine
 	after := rp.View(r.Shard)
 	switch staleness := now.Mono - v.FreshAsOf; {
 	case reply.Role == wire.RolePrimary && (after == nil || after.Epoch != v.Epoch || now.Mono >= after.LeaseUntil):
-		return refuse(wire.Unavailable, "the primary's lease has run out", Hold)
+		return r.refuse(dst, wire.Unavailable, "the primary's lease has run out", Hold)
 	case interim && now.Mono >= v.InterimUntil:
-		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", Hold)
+		return r.refuse(dst, wire.Unavailable, "the shard's new primary is not serving yet", Hold)
 	case reply.Role == wire.RoleSecondary && staleness > replica.MaxStaleness:
-		return refuse(wire.TooStale, "this copy is more than 2 s behind", Reply)
+		return r.refuse(dst, wire.TooStale, "this copy is more than 2 s behind", Reply)
 	case !rp.clockAgrees(now):
-		return refuse(wire.Unavailable, ClockInDoubt.String(), Reply)
+		return r.refuse(dst, wire.Unavailable, ClockInDoubt.String(), Reply)
 	case v.StampAhead:
-		return refuse(wire.Unavailable, StampAhead.String(), Reply)
+		return r.refuse(dst, wire.Unavailable, StampAhead.String(), Reply)
 	case rp.restoring.Load() && !codec.IsFollowQuery(r.Query.Data):
-		return refuse(wire.Unavailable, Restoring.String(), Reply)
+		return r.refuse(dst, wire.Unavailable, Restoring.String(), Reply)
 	case rp.sealed.Load():
-		return refuse(wire.Unavailable, Sealed.String(), Reply)
+		return r.refuse(dst, wire.Unavailable, Sealed.String(), Reply)
 	case !rp.HasRegionLease(now.Mono, clock):
-		return refuse(wire.Unavailable, NoRegionLease.String(), Reply)
+		return r.refuse(dst, wire.Unavailable, NoRegionLease.String(), Reply)
 	case rp.IsHeldForHistory() && !codec.IsInspection(r.Query.Data):
-		return refuse(wire.Unavailable, HistoryInDoubt.String(), Reply)
+		return r.refuse(dst, wire.Unavailable, HistoryInDoubt.String(), Reply)
 	case rp.mayHoldErased.Load() && !codec.IsInspection(r.Query.Data):
-		return refuse(wire.Unavailable, "the erasures that the restore undid have yet to be repeated; see `lately status`", Reply)
+		return r.refuse(dst, wire.Unavailable, "the erasures that the restore undid have yet to be repeated; see `lately status`", Reply)
 	case !as.wasSentInTime(r):
 		r.AwaitsRenewal = true
-		return refuse(wire.Unavailable, "no other copy has confirmed that this one is up to date", Hold)
+		return r.refuse(dst, wire.Unavailable, "no other copy has confirmed that this one is up to date", Hold)
 	case errors.Is(err, engine.ErrNeedsPages):
-		return refuse(wire.Unavailable, "the answer is on disk", NeedsPages)
+		return r.refuse(dst, wire.Unavailable, "the answer is on disk", NeedsPages)
 	case errors.Is(err, engine.ErrCorrupt) && r.Pages != nil && !r.Pages.GivenUp:
 		v.Machine.NoteDamage(err)
 		*r.Pages = engine.Pages{GivenUp: true}
-		return refuse(wire.Unavailable, err.Error(), NeedsPages)
+		return r.refuse(dst, wire.Unavailable, err.Error(), NeedsPages)
 	case errors.Is(err, engine.ErrWrongSchema):
-		return refuse(wire.WrongSchema, err.Error(), Reply)
+		return r.refuse(dst, wire.WrongSchema, err.Error(), Reply)
 	case err != nil && errors.As(err, new(engine.NeedsRoom)):
-		return refuse(wire.Overloaded, "the answer is large", Large)
+		return r.refuse(dst, wire.Overloaded, "the answer is large", Large)
 	case r.Room > 0 && len(reply.Body) > r.Room:
 		r.Needs = len(reply.Body)
-		return refuse(wire.Overloaded, "the answer is large", Large)
+		return r.refuse(dst, wire.Overloaded, "the answer is large", Large)
 	case errors.Is(err, engine.ErrInvalid):
-		return refuse(wire.Invalid, err.Error(), Reply)
+		return r.refuse(dst, wire.Invalid, err.Error(), Reply)
 	case err != nil:
-		return refuse(wire.Unavailable, err.Error(), Reply)
+		return r.refuse(dst, wire.Unavailable, err.Error(), Reply)
 	case reply.Role == wire.RoleSecondary:
 		staleness = max(staleness, r.Sent.latest(v.FreshAsOf)-v.FreshAsOf)
 		// Rounded up, with the allowance for a slow clock.
@@ -374,7 +367,7 @@ func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine
 		reply.StreamLagMs = uint64(max(now.WallMs-streamsReached, 1))
 	}
 	reply.Status, reply.RefusingWrites = wire.OK, rp.refusesWrites(r.Shard, v, now.Mono) || rp.refusedKeys.has(r.Shard, r.Query.Key, now.Mono)
-	return reply, Reply
+	return Reply
 }
 
 // TicketFor requests the tail exchange that a newly arrived quorum read must wait for. The ticket is zero if the copy is gone.

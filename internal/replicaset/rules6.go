@@ -175,3 +175,8 @@ func (h *Host) logEnd(id shardmap.ShardID) replica.Index {
 	}
 	return 0
 }
+
+func refusal(reply wire.Reply, dst []byte, status wire.Status, why string) wire.Reply {
+	reply.Status, reply.Body = status, append(dst, why...)
+	return reply
+}

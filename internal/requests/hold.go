@@ -164,13 +164,13 @@ func (w *Worker) retry(now flow.Instant, r *heldRead) (ended bool) {
 	server.held.mu.Unlock()
 
 	r.now = now
-	reply, next := w.answer(r.operation, ticket, !expired)
+	next := w.answer(r.operation, ticket, !expired)
 	r.until = min(r.until, now+holdLimit(r.operation)) // it may now wait for something else
 	switch {
 	case next == replicaset.Large, next == replicaset.NeedsPages:
 	case next == replicaset.Reply || expired:
-		server.countRead(r.Shard, &reply)
-		if r.end(reply) {
+		server.countRead(r.Shard, &r.check.Reply)
+		if r.end() {
 			w.retried = append(w.retried, &r.session.out)
 		}
 	case next == replicaset.AskTicket && !asked:

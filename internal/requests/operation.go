@@ -71,14 +71,15 @@ func (op *operation) readsNow() bool {
 func (op *operation) detach() *operation {
 	kept := *op
 	kept.Query, kept.Command, kept.scratch = bytes.Clone(op.Query), bytes.Clone(op.Command), new([]byte)
+	kept.check.Reply = wire.Reply{}
 	kept.parse()
 	kept.pages.List = appendPages(nil, op.pages.List)
 	return &kept
 }
 
-// try answers the questions, and admits the event if it could. room is as in replicaset.Check.
+// try sets the check's Reply, and admits the event if it could answer. room is as in replicaset.Check.
 // If it returns replicaset.NeedsPages, it has parked a copy of the operation.
-func (op *operation) try(dst []byte, ticket replica.Ticket, room int, mayWait bool) (reply wire.Reply, next replicaset.Next, needs int) {
+func (op *operation) try(dst []byte, ticket replica.Ticket, room int, mayWait bool) replicaset.Next {
 	readPath, check := op.server.readPath, &op.check
 	check.Ticket, check.Room, check.Needs, check.MayWait, check.Event = ticket, room, 0, mayWait, nil
 	check.Pages, check.AwaitsRenewal = &op.pages, false
@@ -86,34 +87,35 @@ func (op *operation) try(dst []byte, ticket replica.Ticket, room int, mayWait bo
 		check.Event, op.refusal, op.failedEntries = op, nil, readPath.FailedEntries(op.Shard)
 	}
 	if op.pastRegionLease {
-		return wire.Reply{Tag: check.Tag, Status: wire.Unavailable, Body: append(dst, replicaset.NoRegionLease.String()...)}, replicaset.Reply, 0
+		check.Reply = wire.Reply{Tag: check.Tag, Status: wire.Unavailable, Body: append(dst, replicaset.NoRegionLease.String()...)}
+		return replicaset.Reply
 	}
 	op.mayLackHeldBack = op.server.heldBack.mayLackHeldBack(check, op.arrival)
-	reply, next = readPath.Answer(dst, check, op.server.config.Clock)
+	next := readPath.Answer(dst, check, op.server.config.Clock)
 	if check.AwaitsRenewal {
 		op.server.renewals.add(check)
 	}
 	if op.unreduced != nil {
-		op.unreduced.complete(&reply)
+		op.unreduced.complete(&check.Reply)
 		op.unreduced = nil
 	}
 	if next == replicaset.NeedsPages && !op.park() {
 		return op.try(dst, ticket, room, mayWait)
 	}
-	return reply, next, check.Needs
+	return next
 }
 
 // Admit implements replicaset.Admitter.
-func (op *operation) Admit(reply wire.Reply, onTime bool) bool {
-	if op.hasPassingRejection(&reply) { // in the log it could count, although its check was told otherwise
+func (op *operation) Admit(onTime bool) bool {
+	reply := &op.check.Reply
+	if op.hasPassingRejection(reply) { // in the log it could count, although its check was told otherwise
 		op.refusal = &wire.Reply{Body: []byte{reply.Body[0]}}
 		return false
 	}
 	var answer *heldAnswer
 	if op.savesFirst() && onTime {
-		reply.Body = bytes.Clone(reply.Body)
-		reply.MayMissConcurrent = reply.MayMissConcurrent || op.mayLackHeldBack
-		answer = &heldAnswer{Reply: reply, failedEntries: op.failedEntries, charged: int64(len(reply.Body))}
+		answer = &heldAnswer{Reply: *reply, failedEntries: op.failedEntries, charged: int64(len(reply.Body))}
+		answer.Body, answer.MayMissConcurrent = bytes.Clone(reply.Body), reply.MayMissConcurrent || op.mayLackHeldBack
 		if op.check.Room > 0 {
 			answer.unreduced, op.unreduced = true, answer
 		}
@@ -143,8 +145,7 @@ func (op *operation) write(answer *heldAnswer) {
 	if op.HasBacklog {
 		s.heldBack.noteBacklog(op.now)
 	}
-	if refusal, admitted := s.admit(op, command, answer); !admitted {
-		op.refusal = new(refusal)
+	if op.refusal = s.admit(op, command, answer); op.refusal != nil {
 		return
 	}
 	op.admitted = true
@@ -169,19 +170,20 @@ func (op *operation) settleWrite() (replied bool) {
 	return op.refusal != nil
 }
 
-// end adds the answer or the refusal of the questions to the outbox, which the caller flushes unless it is full. A primary's answer
+// end adds the check's Reply to the outbox, which the caller flushes unless it is full. A primary's answer
 // first waits for its confirmation.
 //
 // The event of a check that saves after is admitted even if its questions are refused. A check that saves first has one reply. If
 // another try may answer its questions, the node refuses its event too, since no later answer could leave a saved event out.
 //
 // It reports whether it has added anything. A flush would otherwise give the waiting acknowledgements a packet of their own.
-func (op *operation) end(reply wire.Reply) (replied bool) {
+func (op *operation) end() (replied bool) {
+	reply := &op.check.Reply
 	hopeless := reply.Status == wire.Invalid || reply.Status == wire.Forbidden
 	if op.savesFirst() && reply.Status != wire.OK && !hopeless && !op.admitted {
-		op.refusal = new(reply)
+		op.refusal = new(*reply)
 	}
-	if replied = op.settleWrite(); op.admitted && op.hasPassingRejection(&reply) { // it was admitted ahead of a large answer
+	if replied = op.settleWrite(); op.admitted && op.hasPassingRejection(reply) { // it was admitted ahead of a large answer
 		reply.Body[0] |= byte(codec.VerdictTentative)
 	}
 	reply.MayMissConcurrent = reply.MayMissConcurrent || (op.mayMissRacer || op.mayLackHeldBack) && reply.Status == wire.OK
@@ -193,16 +195,16 @@ func (op *operation) end(reply wire.Reply) (replied bool) {
 	if reply.Role == wire.RoleQuorum && !op.session.namesKeys.Load() { // a version 6 client can't decode it
 		reply.Origin = wire.Origin{}
 	}
-	op.addLimit(&reply)
-	op.noteHeldByOlderClient(&reply)
+	op.addLimit(reply)
+	op.noteHeldByOlderClient(reply)
 	if see := op.server.config.OnAnswer; see != nil {
-		see(op.session.out.conn, reply)
+		see(op.session.out.conn, *reply)
 	}
 	switch reply.Tag = op.AnswerTag; {
 	case op.savesFirst():
 	case reply.Status == wire.OK && op.check.Awaits.IsAwaited():
-		return op.server.awaitConfirmation(op, &reply) || replied
-	case op.session.out.add(reply) > flow.FullBytes:
+		return op.server.awaitConfirmation(op) || replied
+	case op.session.out.add(*reply) > flow.FullBytes:
 		op.session.out.flush()
 	}
 	return true
@@ -236,10 +238,11 @@ func (r DeferredRead) IsRerouted() bool { return r.op.Rerouted }
 // it needs. It passes a refusal on even where a worker would have held the read, and the client then asks again.
 func (s *Server) AnswerDeferred(r DeferredRead, room int) (needs int) {
 	r.op.now = s.config.Clock.Mono()
-	reply, next, needs := r.op.try(nil, r.ticket, room, false)
+	next := r.op.try(nil, r.ticket, room, false)
+	needs = r.op.check.Needs
 	if s.startPageReads(); needs == 0 && next != replicaset.NeedsPages {
-		s.countRead(r.op.Shard, &reply)
-		r.op.end(reply)
+		s.countRead(r.op.Shard, &r.op.check.Reply)
+		r.op.end()
 		r.Session.out.flush()
 	}
 	return needs
@@ -249,6 +252,7 @@ func (s *Server) AnswerDeferred(r DeferredRead, room int) (needs int) {
 func (s *Server) RefuseDeferred(r DeferredRead) {
 	const why = "too many large answers are being asked for; ask for fewer items, or reduce fewer rows"
 	r.op.now = s.config.Clock.Mono()
-	r.op.end(wire.Reply{Status: wire.Overloaded, Body: []byte(why)})
+	r.op.check.Reply = wire.Reply{Status: wire.Overloaded, Body: []byte(why)}
+	r.op.end()
 	r.Session.out.flush()
 }

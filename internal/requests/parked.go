@@ -234,7 +234,7 @@ func (w *Worker) resume(now flow.Instant, op *operation, hasPages bool) {
 	if w.now, op.now = now, now; !hasPages {
 		op.giveUpPages()
 	}
-	if reply, ended := w.answerOrHold(op, op.check.Ticket, op.check.MayWait); ended && op.end(reply) {
+	if w.answerOrHold(op, op.check.Ticket, op.check.MayWait) && op.end() {
 		w.retried = append(w.retried, &op.session.out)
 	}
 }

@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/adaptive"
@@ -78,12 +79,14 @@ func (u *unconfirmedAnswers) noteProgress(shards []shardmap.ShardID) {
 	}
 }
 
-func (op *operation) unconfirmed(reply *wire.Reply) unconfirmedAnswer {
+// fill sets all of the answer. Its body is still the operation's.
+func (a *unconfirmedAnswer) fill(op *operation) {
 	left := 2 * replicaset.MaxConfirmWait
 	if op.TimeLeft != 0 {
 		left = max(op.arrival+op.TimeLeft-op.now, 0)
 	}
-	a := unconfirmedAnswer{Reply: *reply, session: op.session, awaits: op.check.Awaits, patience: min(left/2, flow.MaxHold)}
+	a.Reply, a.session, a.awaits, a.sealedAs, a.isForwarded = op.check.Reply, op.session, op.check.Awaits, 0, false
+	a.patience = min(left/2, flow.MaxHold)
 	a.flagAt, a.endAt = op.now+min(left/4*3, replicaset.MaxConfirmWait), op.now+replicaset.MaxConfirmWait
 	switch {
 	case op.Mode != wire.PrimaryOnly:
@@ -91,9 +94,9 @@ func (op *operation) unconfirmed(reply *wire.Reply) unconfirmedAnswer {
 	case !op.TakesStandIn:
 		a.patience = min(left, flow.MaxHold)
 	}
-	a.patience = max(a.patience, op.server.readPath.UsualConfirmTime())
-	a.reviewAt, a.narrowAt, a.tardyAt = op.now+a.patience, op.narrowAt(), op.tardyAt(op.server.readPath.UsualConfirmTime())
-	return a
+	usualWait := op.server.readPath.UsualConfirmTime()
+	a.patience = max(a.patience, usualWait)
+	a.reviewAt, a.narrowAt, a.tardyAt = op.now+a.patience, op.narrowAt(), op.tardyAt(usualWait)
 }
 
 var notConfirmed = []byte("no other copy has confirmed that this one is still the primary")
@@ -130,32 +133,33 @@ func (s *Server) mayLeave(a *unconfirmedAnswer, progress *replicaset.TailProgres
 }
 
 // awaitConfirmation keeps a copy of an answer until it may leave. If that is at once, it adds it to the outbox and reports true.
-func (s *Server) awaitConfirmation(op *operation, reply *wire.Reply) bool {
-	u, a := &s.unconfirmed, op.unconfirmed(reply)
+func (s *Server) awaitConfirmation(op *operation) bool {
+	u := &s.unconfirmed
 	shard := &u.byShard[op.Shard]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
+	n := len(shard.list)
+	shard.list = slices.Grow(shard.list, 1)
+	a := &shard.list[:n+1][n]
+	buffer := a.Body
+	a.fill(op)
 	shard.count.Add(1) // before the progress is read, so that the host tells of any further
 	progress := s.readPath.TailProgress(op.Shard)
 	if u.bytes.Load() > maxUnconfirmedBytes {
 		a.flagAt, a.endAt = 0, 0
 	}
-	leaves, lookAt := s.mayLeave(&a, &progress, op.now)
+	leaves, lookAt := s.mayLeave(a, &progress, op.now)
 	if leaves {
 		shard.count.Add(-1)
 		op.session.out.add(a.Reply)
+		a.Body, a.session = buffer, nil
 		return true
 	}
 	// Passing costs a little CPU, which a node can't afford while it is short of time for ordinary checks.
 	if progress.MayPass(a.awaits) && int64(op.now) >= s.writes.shortUntil.Load() {
-		s.pass(op.Shard, &a)
+		s.pass(op.Shard, a)
 	}
-	var buffer []byte
-	if n := len(shard.list); n < cap(shard.list) {
-		buffer = shard.list[:n+1][n].Body
-	}
-	a.Body = append(buffer[:0], a.Body...)
-	shard.list = append(shard.list, a)
+	a.Body, shard.list = append(buffer[:0], a.Body...), shard.list[:n+1]
 	u.bytes.Add(int64(len(a.Body) + unconfirmedOverhead))
 	u.lookBy(lookAt)
 	return false

@@ -26,9 +26,8 @@ type Worker struct {
 	sessions []*Session
 	// holdsReplies lasts from HoldReplies until Flush.
 	holdsReplies bool
-	// received is the operation that is being decoded.
-	received operation
-	// queued are the operations that wait to share their cache misses, and queries holds their bytes.
+	// queued are the operations that wait to share their cache misses, and queries holds their bytes. The next one is decoded in the place
+	// after them, so there is always room for it.
 	queued    []operation
 	queries   []byte
 	lookahead engine.Lookahead
@@ -43,7 +42,9 @@ type Worker struct {
 }
 
 // NewWorker returns a worker for one goroutine.
-func (s *Server) NewWorker() *Worker { return &Worker{server: s, counts: newReadCounts()} }
+func (s *Server) NewWorker() *Worker {
+	return &Worker{server: s, counts: newReadCounts(), queued: make([]operation, 0, engine.LookaheadQueries)}
+}
 
 // Begin starts a turn.
 func (w *Worker) Begin(now flow.Instant) { w.now = now }
@@ -69,21 +70,23 @@ func (w *Worker) Receive(s *Session, message []byte, notBefore flow.Instant) err
 	if request.Boot != 0 && !s.out.takesOrigin.Load() {
 		s.out.takesOrigin.Store(true)
 	}
-	arrival, op := s.arrival(&request, notBefore, w.now), &w.received
-	sent := w.server.sending(s, &request)
+	arrival, sent := s.arrival(&request, notBefore, w.now), w.server.sending(s, &request)
 	pastRegionLease := w.server.readPath.RefutesRegionLease(&s.LeaseWitness, request.SentAt, sent.ReceivedAt)
 	for done := 0; request.More(); done++ {
 		if !s.asks && done%prefetchedCommands == 0 {
 			w.prefetchCommands(request)
 		}
-		*op = operation{server: w.server, session: s, rights: s.rights, arrival: arrival, scratch: &w.commandBuffer}
+		op := &w.queued[:len(w.queued)+1][len(w.queued)]
 		if err := request.Next(&op.Op); err != nil {
+			*op = operation{}
 			return w.malformed(err)
 		}
+		op.server, op.session, op.rights, op.arrival, op.scratch = w.server, s, s.rights, arrival, &w.commandBuffer
 		op.check.Sent, op.pastRegionLease = sent, pastRegionLease
-		w.enqueue(op)
+		if !w.enqueue(op) {
+			*op = operation{}
+		}
 	}
-	*op = operation{} // or the worker would keep the message alive
 	return nil
 }
 
@@ -92,12 +95,12 @@ func (w *Worker) malformed(err error) error {
 	return err
 }
 
-// enqueue lets a small read wait for others. Any other operation runs at once, after those that wait, so that a
+// enqueue lets a small read wait for others, and then reports true. Any other operation runs at once, after those that wait, so that a
 // connection's operations keep their order.
-func (w *Worker) enqueue(op *operation) {
+func (w *Worker) enqueue(op *operation) bool {
 	if op.Deposits { // it depends on no other operation
 		w.deposit(op)
-		return
+		return false
 	}
 	if !op.Asks || len(op.Command) > 0 || len(w.queries)+len(op.Query) > IdleBufferBytes {
 		if w.hasQueued(op.session) {
@@ -105,21 +108,22 @@ func (w *Worker) enqueue(op *operation) {
 		}
 		op.parse()
 		w.run(op)
-		return
+		return false
 	}
 	w.server.readPath.Prefetch(op.Shard)
 	w.queries = append(w.queries, op.Query...) // the connection's next read replaces the message
 	op.Query = w.queries[len(w.queries)-len(op.Query):]
 	op.parse()
-	w.queued = append(w.queued, *op)
-	if len(w.queued) == engine.LookaheadQueries {
+	if w.queued = w.queued[:len(w.queued)+1]; len(w.queued) == cap(w.queued) {
+		session := op.session
 		w.runQueued()
 		if !w.holdsReplies {
-			w.flushReplies(op.session) // its message may have more operations
+			w.flushReplies(session) // its message may have more operations
 		}
 		w.now = w.server.config.Clock.Mono()
 		w.reportReads()
 	}
+	return true
 }
 
 // hasQueued looks at the whole queue, since a socket for datagrams mixes its sessions' messages.
@@ -161,8 +165,8 @@ func (w *Worker) run(op *operation) {
 		if !op.savesFirst() { // the backlog of writes bounds those
 			w.counts.count(op)
 		}
-		if reply, ended := w.read(op); ended {
-			s.replied = op.end(reply) || s.replied
+		if w.read(op) {
+			s.replied = op.end() || s.replied
 		}
 	case op.Writes():
 		s.replied = op.settleWrite() || s.replied
@@ -223,17 +227,20 @@ func (w *Worker) RunDue(now flow.Instant, idle bool) {
 	w.server.acks.flushUntil(now)
 }
 
-// read returns the reply to an operation's questions, unless it has held, parked or deferred the operation.
-func (w *Worker) read(op *operation) (_ wire.Reply, ended bool) {
-	server, right := w.server, rightToAsk(&op.check.Query)
+// read sets the reply to an operation's questions, unless it has held, parked or deferred the operation.
+func (w *Worker) read(op *operation) (ended bool) {
+	server, right, reply := w.server, rightToAsk(&op.check.Query), &op.check.Reply
 	switch {
 	case int(op.Shard) >= len(server.config.Map.Shards):
-		return server.refusal(wire.Invalid, noSuchShard), true
+		*reply = server.refusal(wire.Invalid, noSuchShard)
+		return true
 	case !op.rights.Has(right), op.rights == 0: // a revoked token may not even find the primary
-		return server.refusal(wire.Forbidden, lacksRight), true
+		*reply = server.refusal(wire.Forbidden, lacksRight)
+		return true
 	case op.outOfTime:
 		server.config.Metrics.Refused("deadline", 1)
-		return wire.Reply{Status: wire.Overloaded, Body: tooLate}, true
+		*reply = wire.Reply{Status: wire.Overloaded, Body: tooLate}
+		return true
 	}
 	if right == wire.RightAdmin {
 		op.session.audit("inspect")
@@ -243,20 +250,20 @@ func (w *Worker) read(op *operation) (_ wire.Reply, ended bool) {
 	return w.answerOrHold(op, 0, true)
 }
 
-func (w *Worker) answerOrHold(op *operation, ticket replica.Ticket, mayWait bool) (_ wire.Reply, ended bool) {
+func (w *Worker) answerOrHold(op *operation, ticket replica.Ticket, mayWait bool) (ended bool) {
 	server := w.server
-	reply, next := w.answer(op, ticket, mayWait)
-	switch {
+	switch next := w.answer(op, ticket, mayWait); {
 	case next == replicaset.Large, next == replicaset.NeedsPages:
-		return reply, false
+		return false
 	case next == replicaset.Reply, !mayWait:
-		server.countRead(op.Shard, &reply)
-		return reply, true
+		server.countRead(op.Shard, &op.check.Reply)
+		return true
 	case server.held.add(&heldRead{operation: op, until: w.now + holdLimit(op), ticket: ticket, needsTicket: next == replicaset.AskTicket}):
-		return reply, false
+		return false
 	}
 	server.config.Metrics.Refused("too_many_waiting", 1)
-	return wire.Reply{Status: wire.Overloaded, Body: []byte("too many reads are waiting")}, true
+	op.check.Reply = wire.Reply{Status: wire.Overloaded, Body: []byte("too many reads are waiting")}
+	return true
 }
 
 const (
@@ -269,10 +276,13 @@ var (
 )
 
 // answer tries an operation. If it returns replicaset.Large, it has deferred it. The reply is valid until the next call.
-func (w *Worker) answer(op *operation, ticket replica.Ticket, mayWait bool) (reply wire.Reply, next replicaset.Next) {
-	next = replicaset.Large
+func (w *Worker) answer(op *operation, ticket replica.Ticket, mayWait bool) replicaset.Next {
+	next := replicaset.Large
 	if op.session.Unsent() <= maxUnsentBytes && (!op.savesFirst() || w.server.HeldAnswerBytes() <= maxHeldBytes) {
-		reply, next, _ = op.try(w.answerBuffer[:0], ticket, 0, mayWait)
+		next = op.try(w.answerBuffer[:0], ticket, 0, mayWait)
+		if body := op.check.Reply.Body; cap(body) > cap(w.answerBuffer) && cap(body) <= flow.FullBytes {
+			w.answerBuffer = body
+		}
 	}
 	if next == replicaset.Large {
 		if op.SavesEvent && op.check.Query.Event.Use == codec.CountEvent && !op.admitted && op.refusal == nil {
@@ -280,8 +290,5 @@ func (w *Worker) answer(op *operation, ticket replica.Ticket, mayWait bool) (rep
 		}
 		w.server.config.Defer(DeferredRead{Session: op.session, op: op.detach(), ticket: ticket})
 	}
-	if cap(reply.Body) > cap(w.answerBuffer) && cap(reply.Body) <= flow.FullBytes {
-		w.answerBuffer = reply.Body
-	}
-	return reply, next
+	return next
 }

@@ -105,24 +105,24 @@ func (s *Server) vet(rights wire.Rights, shard shardmap.ShardID, command []byte)
 }
 
 // admit puts a valid command into the next round, or else returns its reply without a tag.
-func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) (reply wire.Reply, admitted bool) {
+func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) *wire.Reply {
 	now, from := op.now, op.session
 	kind, view := codec.KindOf(command), s.readPath.View(op.Shard)
 	if refusal := refusalOf(view, command); refusal != replicaset.Accepted {
-		return s.RefusalReply(op.Shard, refusal), false
+		return new(s.RefusalReply(op.Shard, refusal))
 	}
 	if op.pastRegionLease || !s.readPath.HasRegionLease(now, s.config.Clock) {
-		return s.RefusalReply(op.Shard, replicaset.NoRegionLease), false
+		return new(s.RefusalReply(op.Shard, replicaset.NoRegionLease))
 	}
 	if kind.HasUpdates() && s.readPath.IsHeldForHistory() {
-		return s.RefusalReply(op.Shard, replicaset.HistoryInDoubt), false
+		return new(s.RefusalReply(op.Shard, replicaset.HistoryInDoubt))
 	}
 	if awaitsMerges(view, kind) {
-		return s.RefusalReply(op.Shard, replicaset.MemoryShort), false
+		return new(s.RefusalReply(op.Shard, replicaset.MemoryShort))
 	}
 	if op.Yields && int64(now) < s.writes.shortUntil.Load() { // the client has named the keys, so the shard's other answers need no flag
 		s.config.Metrics.Refused("hot_entity", codec.Count(command))
-		return wire.Reply{Status: wire.Overloaded, Congested: true, Primary: s.config.Self, Body: checksGoFirst}, false
+		return &wire.Reply{Status: wire.Overloaded, Congested: true, Primary: s.config.Self, Body: checksGoFirst}
 	}
 	w := flow.Write[pendingWrite]{
 		Shard: op.Shard, Command: command, Urgent: op.Urgent || op.SavesEvent && view.HurriesEventOf(from.depositor), Lone: op.Lone, From: &from.sender,
@@ -143,7 +143,7 @@ func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) (reply
 		w.Reply.shortOfMemory = true
 		w.Command = codec.Filter(nil, command, func(i int) bool { return !refused[i] })
 		if len(w.Command) == 0 {
-			return s.RefusalReply(op.Shard, replicaset.MemoryShort), false
+			return new(s.RefusalReply(op.Shard, replicaset.MemoryShort))
 		}
 	}
 	return s.gather(now, &w, view, kind == codec.KindLive)
@@ -170,8 +170,8 @@ func awaitsMerges(view *replicaset.View, kind codec.Kind) bool {
 	return view.AwaitsMerges && (kind == codec.KindImport || kind == codec.KindRepair || kind == codec.KindRedact)
 }
 
-// gather offers a write to the gatherer, without the updates of hot entities if the node is behind.
-func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedBy *replicaset.View, live bool) (reply wire.Reply, admitted bool) {
+// gather is admit's last step. It leaves out the updates of hot entities if the node is behind.
+func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedBy *replicaset.View, live bool) *wire.Reply {
 	q, metrics := &s.writes, s.config.Metrics
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -179,7 +179,7 @@ func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedB
 	// has missed that round must see that view.
 	if view := s.readPath.View(w.Shard); view != admittedBy {
 		if refusal := refusalOf(view, w.Command); refusal != replicaset.Accepted {
-			return s.RefusalReply(w.Shard, refusal), false
+			return new(s.RefusalReply(w.Shard, refusal))
 		}
 	}
 	offered := w.Command
@@ -195,18 +195,18 @@ func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedB
 		metrics.Refused("hot_entity", len(w.Reply.pushedBack)-w.Reply.outcomes)
 	}
 	if len(w.Command) == 0 {
-		return wire.Reply{Primary: s.config.Self, Body: w.Reply.expandOutcomes(nil)}, false
+		return &wire.Reply{Primary: s.config.Self, Body: w.Reply.expandOutcomes(nil)}
 	}
 	if q.reported.Quiet {
 		w.Reply.deadline = now // a packet of its own costs a quiet node nothing that it needs
 	}
 	if !q.gatherer.Admit(now, *w) {
 		if !live {
-			return s.importRefusal(), false
+			return new(s.importRefusal())
 		}
 		s.flagBacklogRefusal(now, w.Shard, w.Command)
 		metrics.Refused("write_backlog", 1)
-		return wire.Reply{Status: wire.Overloaded, Congested: true, Primary: s.config.Self, Body: tooManyWrites}, false
+		return &wire.Reply{Status: wire.Overloaded, Congested: true, Primary: s.config.Self, Body: tooManyWrites}
 	}
 	w.Reply.session.out.unacknowledged.Add(1)
 	if w.Reply.answer != nil {
@@ -215,7 +215,7 @@ func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedB
 	if q.reported.Bytes == 0 || (w.Urgent || w.Lone && flow.IsFleet(q.gatherer.Nodes)) && !q.reported.Urgent {
 		q.roundMoved.Store(true)
 	}
-	return reply, true
+	return nil
 }
 
 // flagBacklogRefusal flags the answers about a refused command's entities. Its sender also holds back calls whose keys the node never sees,
@@ -373,7 +373,8 @@ func (w *Worker) answerAfterSaving(shard shardmap.ShardID, write *pendingWrite, 
 	w.unreadPages.Reset()
 	check.Query.Parse(write.query)
 	mayLackHeldBack := s.heldBack.mayLackHeldBack(&check, s.config.Clock.Mono())
-	reply, _ := s.readPath.Answer(append(w.answerBuffer[:0], saved.Body...), &check, s.config.Clock)
+	s.readPath.Answer(append(w.answerBuffer[:0], saved.Body...), &check, s.config.Clock)
+	reply := check.Reply
 	if reply.Status != wire.OK || len(reply.Body) > flow.FullBytes {
 		return saved
 	}

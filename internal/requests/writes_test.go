@@ -149,7 +149,10 @@ func (a *admitting) write(cards ...string) *flow.Write[pendingWrite] {
 func (a *admitting) offer(cards ...string) (wire.Reply, bool) {
 	w := a.write(cards...)
 	a.server.hot.sample(0, w.Command)
-	return a.server.gather(time.Second, w, nil, true)
+	if refusal := a.server.gather(time.Second, w, nil, true); refusal != nil {
+		return *refusal, false
+	}
+	return wire.Reply{}, true
 }
 
 // apply applies the gathered entry as if every update were new.
