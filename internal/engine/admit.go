@@ -108,6 +108,12 @@ func (b *batchState) apply(st *store, u *update, s *keyindex.Slot, line *dedup.L
 	return outcome
 }
 
+// isUnforeseen reports whether an update may have changed its entity in a way that no Overlay expects. History is never pending, and
+// a correction is written under an ID that the shard has already.
+func (b *batchState) isUnforeseen(st *store, outcome codec.Outcome) bool {
+	return b.kind == codec.KindImport || b.kind == codec.KindStream && b.stream.Behind || outcome == codec.Duplicate && st.hasMissing
+}
+
 // stampIDs records when the live IDs that were just added may expire. They share one stamp, so one call for a whole
 // slice gives what one for each ID would.
 func (b *batchState) stampIDs(st *store) {

@@ -320,7 +320,9 @@ func (a *Applier) applyControl(job *Job, command []byte, last bool) {
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	shard.store.lend(&a.scratch)
-	a.begin(job)
+	if a.begin(job); codec.KindOf(command) != codec.KindAdvanceStream {
+		shard.unforeseen++
+	}
 	if job.replayed || !shard.store.follows {
 		job.Outcomes = append(job.Outcomes, shard.control(command, job.stamp()))
 		if shard.serving() && shard.store.rules >= codec.RulesV6 {
@@ -408,7 +410,9 @@ func (a *Applier) applySlice(p *batchSlice) {
 			a.batch.newestUnstamped = max(a.batch.newestUnstamped, u.time)
 			outcomes[n] = codec.Saved
 		} else {
-			outcomes[n] = a.batch.apply(st, u, a.slots[i], a.lines[i])
+			if outcomes[n] = a.batch.apply(st, u, a.slots[i], a.lines[i]); a.batch.isUnforeseen(st, outcomes[n]) {
+				job.Shard.unforeseen++
+			}
 			job.MayErase = job.MayErase || outcomes[n] == codec.Erased || st.erasedUpTo > 0 && (a.batch.refused || u.key == nil || st.mayBeErased(u.time))
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 // A field that lies past the prefetched bytes costs every small entry, or every read, a cache miss.
 func TestPrefetchCoversBusyFields(t *testing.T) {
-	const paths = `mu store index restore loader stores reached device historyStarts first.Heap first.stamp first.allCompleteFrom first.overflows first.rules
+	const paths = `mu store index restore loader unforeseen reached device historyStarts first.Heap first.stamp first.allCompleteFrom first.overflows first.rules
 		first.parsedSchema first.index.KeyHasher first.index.pool first.index.Directory first.index.depth
 		first.trees.pages changes pool first.binder first.newest first.scratch first.snapshot first.usage
 		first.streaming first.backlogged first.maySplit first.ledgers first.wroteAt first.erasedUpTo first.changedAt

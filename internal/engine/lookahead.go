@@ -105,9 +105,6 @@ func (q *queuedQuery) open(hints *arena.Hints) {
 		id := dedup.NewID(q.own.Body, st.boundHash(q.key))
 		q.idPage, q.idOffset = st.ids.Locate(st.ids.Hash(&id))
 		arena.HintValue(hints, q.idPage)
-		// The overlay reads these, which lie past shardHotBytes.
-		arena.HintValue(hints, &st.revisions.count)
-		arena.HintValue(hints, &st.streams.backlog.Tail)
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 //
 // It serves one read at a time. The zero value is ready to use.
 type Overlay struct {
-	// CatchUp, if set, must add every live update of the entity that the shard may have applied by now. A read calls it
+	// CatchUp, if set, must add every update of the entity that is codec.IsCurrent, and that the shard may have applied by now. A read calls it
 	// under the shard's lock. Without it, the totals are worked out anew whenever the shard has changed.
 	CatchUp func()
 	// Incomplete says that the entity has pending updates that the overlay lacks. Add sets it once the overlay is full.
@@ -46,6 +46,8 @@ type Overlay struct {
 	nearLimit bool
 	// newestLate is the latest time of an admitted one that is too late by now, or 0.
 	newestLate int64
+	// ownAt, unless it is 0, is the number of updates up to the one that the last read has added as its own event.
+	ownAt int
 	// skippedOwn says that the totals have passed over a read's own event, so that they must start over to count it.
 	skippedOwn bool
 	totals     pendingTotals
@@ -82,25 +84,13 @@ type pendingUpdate struct {
 
 // overlayBasis is the state of a shard that an overlay's totals were last brought up to date with.
 type overlayBasis struct {
-	history   shardHistory
-	changes   uint64
-	idsEnd    uint64
-	judgedAt  int64 // the "now" at which the first update was judged
-	readAt    int64 // the "now" of the last read
-	lacksDisk bool  // as in that read's view
-}
-
-// shardHistory changes with everything that can change an entity's answers, other than a live update.
-type shardHistory struct {
-	shard                        *Shard
-	schema                       *parsedSchema
-	stores, revisions, streamIDs uint64
-	era                          uint16
-}
-
-func (s *Shard) history() shardHistory {
-	st := s.store
-	return shardHistory{s, st.parsedSchema, s.stores, st.revisions.count, st.streams.backlog.Tail, st.Era}
+	shard      *Shard
+	unforeseen uint64
+	changes    uint64
+	idsEnd     uint64
+	judgedAt   int64 // the "now" at which the first update was judged
+	readAt     int64 // the "now" of the last read
+	lacksDisk  bool  // as in that read's view
 }
 
 // MaxPending bounds the work of judging all of an overlay's updates. It is 0.8 s of an entity with 20,000 events a second.
@@ -112,11 +102,30 @@ const maxRejudgedForRetry = 256
 // Add appends an update that was encoded for a version of the schema. taken says that the
 // node has admitted it as a write. Once the overlay is full, Add reports false, and reads say that they are incomplete.
 func (o *Overlay) Add(version uint32, time int64, body []byte, taken bool) bool {
+	if taken && o.takeOwn(version, time, body) {
+		return true
+	}
 	if o.Len() >= MaxPending {
 		o.Incomplete = true
 		return false
 	}
 	o.updates = append(o.updates, pendingUpdate{body: o.keep(body), time: time, version: version, taken: taken})
+	return true
+}
+
+// takeOwn reports whether an admitted update is the last read's own event. A busy entity's overlay would otherwise judge each event twice.
+func (o *Overlay) takeOwn(version uint32, time int64, body []byte) bool {
+	if o.ownAt == 0 || o.ownAt != len(o.updates) {
+		return false
+	}
+	own := &o.updates[o.ownAt-1]
+	if own.version != version || own.time != time || !bytes.Equal(own.body, body) {
+		return false
+	}
+	if o.ownAt <= o.judged {
+		o.unadmitted--
+	}
+	own.taken, o.ownAt = true, 0
 	return true
 }
 
@@ -154,7 +163,7 @@ func (o *Overlay) Clear() {
 	o.updates, o.inputs, o.bodies = emptied(o.updates), emptied(o.inputs), o.bodies[:0]
 	o.CatchUp = nil
 	o.Incomplete = false
-	o.settled = 0
+	o.settled, o.ownAt = 0, 0
 	o.basis = overlayBasis{}
 }
 
@@ -221,6 +230,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own *codec.OwnEvent) codec
 	if o.CatchUp != nil {
 		o.CatchUp()
 	}
+	r.ownAt = 0
 	r.follow(s)
 	r.judgeUpTo(len(o.updates))
 	o.Findings = Findings{Verdict: takenIf(true, codec.Saved), HasUnadmitted: o.unadmitted > 0, CountsOutOfTime: o.nearLimit}
@@ -237,18 +247,20 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own *codec.OwnEvent) codec
 func (r *overlayRead) follow(s *Shard) {
 	b, ids := &r.basis, &r.st.ids
 	switch age := r.now - b.judgedAt; {
-	case b.history != s.history() || b.lacksDisk != r.lacksDisk || r.skippedOwn || max(age, -age) > verdictsLastMs:
+	case b.shard != s || b.unforeseen != s.unforeseen || b.lacksDisk != r.lacksDisk || r.skippedOwn || max(age, -age) > verdictsLastMs:
 		r.startOver()
 	case r.now < b.readAt && r.revivesMembers(b.readAt):
 		r.startOver()
 	case b.changes == s.changes:
+	case r.newestLate != 0: // a stream, or an entry with an old stamp, may have saved what the totals have left out
+		r.startOver()
 	// Looking a new ID up costs about a twentieth of judging an update.
 	case r.CatchUp == nil || b.idsEnd < ids.Head || ids.Tail-b.idsEnd > 20*uint64(r.Len()):
 		r.startOver()
 	case !r.retireSince(b.idsEnd):
 		r.startOver()
 	}
-	b.history = s.history()
+	b.shard, b.unforeseen = s, s.unforeseen
 	b.changes = s.changes
 	b.idsEnd = ids.Tail
 	b.readAt = r.now
@@ -271,7 +283,7 @@ func (r *overlayRead) startOver() {
 	r.byID.clear()
 	r.totals.reset(r.entity)
 	r.inputs = r.inputs[:0]
-	r.judged, r.settled, r.unadmitted = 0, 0, 0
+	r.judged, r.settled, r.unadmitted, r.ownAt = 0, 0, 0, 0
 	r.nearLimit, r.skippedOwn = false, false
 	r.basis.judgedAt, r.newestLate = r.now, 0
 }
@@ -324,7 +336,7 @@ func (r *overlayRead) judgeUpTo(end int) {
 			}
 			if !p.taken && !p.saved && verdict.Outcome() != codec.Saved { // a check has counted it, and this read can't
 				r.unadmitted++
-			} else if outcome := verdict.Outcome(); outcome == codec.TooLate || outcome == codec.TooLateForgotten {
+			} else if outcome := verdict.Outcome(); outcome == codec.TooLate || outcome == codec.TooLateForgotten || outcome == codec.PredatesType {
 				r.newestLate = max(r.newestLate, p.time)
 			}
 			r.settled++
@@ -340,6 +352,7 @@ func (r *overlayRead) addOwn(event *codec.OwnEvent, version uint32) {
 	verdict, isNew := r.judge(&own, &u)
 	if isNew {
 		r.updates, r.AwaitsAdmission = append(r.updates, own), true
+		r.ownAt = len(r.updates)
 	} else if first, repeats := r.byID.get(u.id.Low); repeats {
 		r.repeatOwn(&own, r.updates[first].taken, event.Use)
 	}

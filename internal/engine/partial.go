@@ -8,6 +8,7 @@ import (
 
 // The applier releases a shard between the groups of a large entry, so that reads needn't wait for all of it. An answer names
 // the last whole entry as its position, which is true unless the entry under way has changed its entity. Such a read waits.
+// A read that counts pending updates doesn't: it counts the rest of the entry as pending, and no position describes its answer anyway.
 
 // partialEntry is a filter of the entities that the entry under way has changed so far.
 type partialEntry struct {
@@ -35,7 +36,7 @@ func (p *partialEntry) bearsOn(query *codec.ParsedQuery) bool {
 		return false
 	}
 	word, bit := p.bitOf(query.Key)
-	return p.all || *word&bit != 0
+	return p.all || *word&bit != 0 && !query.Event.Use.CountsPending()
 }
 
 // beginPartial is called, with no lock held, before a shard is released in the midst of an entry.

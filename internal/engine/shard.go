@@ -41,13 +41,15 @@ type Shard struct {
 	restore *restore // nil unless one is under way
 	loader  *loader  // nil unless Load has begun and FinishLoad hasn't succeeded
 	pool    *Pool
-	stores  uint64       // how often store was replaced
-	reached atomic.Int64 // a copy of the streams', for readers that hold no lock
-	device  device
+	// unforeseen rises with each change that an Overlay can't follow, since it is not that of a pending update.
+	unforeseen uint64
+	reached    atomic.Int64 // a copy of the streams', for readers that hold no lock
+	device     device
 
 	historyStarts map[codec.ObjectRef]int64 // see SetHistoryStarts
 
-	first  store // what store points to until it is replaced, so that one prefetch covers both
+	first  store  // what store points to until it is replaced, so that one prefetch covers both
+	stores uint64 // how often store was replaced
 	closed bool
 
 	// wholeEntry is held while an entry is applied in part, and before mu.
@@ -101,6 +103,7 @@ func (s *Shard) change(f func()) {
 func (s *Shard) replaceStore() *store {
 	old := s.store
 	s.stores++
+	s.unforeseen++
 	s.changes++
 	s.store = new(store).init(s.pool, old.placement, &s.device)
 	s.store.ancestry = nil
