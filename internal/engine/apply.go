@@ -22,9 +22,9 @@ type Job struct {
 	Data  []byte // a run of commands; empty for a tick
 	// Outcomes gets those of all the commands, in order, in place of what it held.
 	Outcomes []codec.Outcome
-	// Claims gets one for each outcome, or 0. HasResent is set if a batch is marked as sent again.
-	Claims    []codec.Claim
-	HasResent bool
+	// Claims gets one for each outcome, or 0. OnlyFirstTries is set if each command is a batch that is not marked as sent again.
+	Claims         []codec.Claim
+	OnlyFirstTries bool
 	// MayErase is set if the entry may have erased or dropped data, or may itself hold an erased key. The caller's files may then
 	// hold what the shard no longer does.
 	MayErase bool
@@ -134,7 +134,7 @@ func (a *Applier) Apply(jobs []Job) {
 	for i := range jobs {
 		prefetchJob(jobs, i+jobsAhead)
 		job := &jobs[i]
-		job.Outcomes, job.Claims, job.HasResent = job.Outcomes[:0], job.Claims[:0], false
+		job.Outcomes, job.Claims, job.OnlyFirstTries = job.Outcomes[:0], job.Claims[:0], true
 		// An entry that straddles two groups must be applied in part, and the second group ends with it.
 		if updates := len(job.Data) / smallUpdateBytes; updates <= groupSize && a.updateCount+updates > groupSize {
 			a.flush()
@@ -191,11 +191,11 @@ func (a *Applier) addSlice(job *Job) *batchSlice {
 func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 	var batch codec.Batch
 	if !batch.Open(command) {
-		job.Claims = append(job.Claims, 0)
+		job.Claims, job.OnlyFirstTries = append(job.Claims, 0), false
 		a.applyControl(job, command, last)
 		return
 	}
-	job.HasResent = job.HasResent || batch.Salt&codec.ResentSalt != 0
+	job.OnlyFirstTries = job.OnlyFirstTries && batch.Salt&codec.ResentSalt == 0
 	left := batch.Count
 	if p := a.sliceToJoin(job, &batch.BatchHeader); p != nil {
 		left = a.extend(p, &batch, left, last)

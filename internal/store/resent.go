@@ -77,7 +77,7 @@ func (r *RecentBatches) Review(job *engine.Job) {
 		r.older.clear()
 		r.opened, r.older, r.newer = now, r.newer, r.older
 	}
-	if !job.HasResent {
+	if job.OnlyFirstTries {
 		r.add(job.Claims, job.Outcomes)
 		return
 	}

@@ -43,13 +43,13 @@ func newRecentBatches(tb testing.TB) *RecentBatches {
 
 // noteClaims stands in for the engine.
 func noteClaims(job *engine.Job) {
-	job.Claims, job.HasResent = job.Claims[:0], false
+	job.Claims, job.OnlyFirstTries = job.Claims[:0], true
 	for command := range codec.Commands(job.Data) {
 		var batch codec.Batch
 		if !batch.Open(command) {
 			job.Claims = append(job.Claims, 0)
 		}
-		job.HasResent = job.HasResent || batch.Salt&codec.ResentSalt != 0
+		job.OnlyFirstTries = job.OnlyFirstTries && batch.Count > 0 && batch.Salt&codec.ResentSalt == 0
 		for range batch.Count {
 			key, body, _ := batch.Next()
 			job.Claims = append(job.Claims, batch.ClaimOf(xxh3.HashSeed(key, binary.LittleEndian.Uint64(body))))
