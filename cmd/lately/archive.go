@@ -25,10 +25,15 @@ func addArchiveKeyFlag(cmd *cobra.Command, file *string) {
 	cmd.Flags().StringVar(file, "archive-key", "", "the `FILE` with the archive's key, as from \"openssl rand -hex 32\"")
 }
 
-// restorePoint says which of an archive's states to read. The zero value is the newest.
+func addShardsFlag(cmd *cobra.Command, shards *int) {
+	cmd.Flags().IntVar(shards, "shards", 0, "give the new cluster 2, 4 or 8 times its source's shards: this `NUMBER` (default: as many)")
+}
+
+// restorePoint says which of an archive's states to read, and for how many shards. The zero value is the newest, for the archive's own.
 type restorePoint struct {
 	asOf    time.Time
 	lineage string
+	shards  int
 }
 
 // openSource also shows the source's progress, until stop is called.
@@ -46,7 +51,7 @@ func openSource(cmd *cobra.Command, a *archive.Archive, point restorePoint) (_ *
 	if err != nil {
 		return nil, nil, err
 	}
-	if point.lineage != "" {
+	if source.Shards = point.shards; point.lineage != "" {
 		lineage, err := shardmap.ParseLineage(point.lineage)
 		if err == nil {
 			err = source.Keep(cmd.Context(), lineage)

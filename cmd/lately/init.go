@@ -36,7 +36,7 @@ that they do, and never creates one.`,
 	}
 	conn := addConnectionFlags(cmd)
 	cmd.Flags().StringVar(&schemaPath, "schema", "", "the schema `FILE`")
-	cmd.Flags().IntVar(&shards, "shards", 0, "the number of shards, for good (default 192, or 4 a node if that is more)")
+	cmd.Flags().IntVar(&shards, "shards", 0, "the number of shards, which only a standby or a restore can raise later (default 192, or 4 a node if that is more)")
 	cmd.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the nodes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if schemaPath == "" {

@@ -66,6 +66,7 @@ answer "complete: false" until you have.`,
 		point   restorePoint
 	)
 	addArchiveKeyFlag(cmd, &keyFile)
+	addShardsFlag(cmd, &point.shards)
 	cmd.Flags().Var(timeFlag{&point.asOf}, "as-of", "from an archive, restore what the cluster held at this time (default: the newest)")
 	cmd.Flags().StringVar(&point.lineage, "lineage", "", "from an archive that rival recoveries have written, restore this `LINEAGE`")
 	cmd.Flags().StringSliceVar(&tokens.Keep, "keep-tokens", nil, "from a backup, keep the first tokens of these `NAMES`, which you know were never revoked")
@@ -93,7 +94,7 @@ answer "complete: false" until you have.`,
 		case a != nil:
 			return restoreArchive(cmd, conn, config, a, point, options)
 		case *onlyCheck:
-			if _, err = checkBackup(cmd, from, args[0]); err == nil {
+			if _, err = checkBackup(cmd, from, args[0], point.shards); err == nil {
 				fmt.Fprintln(out, onlyChecked)
 			}
 			return err
@@ -109,7 +110,7 @@ answer "complete: false" until you have.`,
 			err = fmt.Errorf("no node at %s shows a cluster that has finished loading this backup; check that they are up, and give the first run's --addr and --ca. "+
 				"If there was none, run the restore without --erasures-repeated first", strings.Join(config.Addrs, ","))
 		case restored == nil:
-			restored, m, err = loadBackup(cmd, conn, config, from, args[0], tokens)
+			restored, m, err = loadBackup(cmd, conn, config, from, args[0], point.shards, tokens)
 		case !options.erasuresRepeated && !restored.Client.Map().Takeover.Unfinished:
 			restored.Close()
 			err = follow.ErrNotNew
@@ -136,18 +137,19 @@ answer "complete: false" until you have.`,
 
 const restoredAlready = "These nodes were restored already, so only the erasures are left to do."
 
-func checkBackup(cmd *cobra.Command, from backup.Location, name string) (*backup.Manifest, error) {
+func checkBackup(cmd *cobra.Command, from backup.Location, name string, shards int) (*backup.Manifest, error) {
 	progress, line := showShards(cmd, "checking")
 	m, err := backup.Check(cmd.Context(), from, progress)
 	if line.Stop(); err == nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s is whole: %s, as of %s.\n", name, describeBackup(m), m.Started.Format(time.RFC3339))
+		err = follow.CheckShards(shards, m.Shards)
 	}
 	return m, err
 }
 
 // loadBackup gives conn the new admin token, if the restore makes one.
-func loadBackup(cmd *cobra.Command, conn *connection, config transport.Config, from backup.Location, name string, tokens backup.FirstTokens) (*follow.Target, *backup.Manifest, error) {
-	m, err := checkBackup(cmd, from, name)
+func loadBackup(cmd *cobra.Command, conn *connection, config transport.Config, from backup.Location, name string, shards int, tokens backup.FirstTokens) (*follow.Target, *backup.Manifest, error) {
+	m, err := checkBackup(cmd, from, name, shards)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -159,7 +161,7 @@ func loadBackup(cmd *cobra.Command, conn *connection, config transport.Config, f
 		conn.tokenFlag = token
 		return nil
 	}
-	restored, err := backup.Restore(cmd.Context(), config, from, m, progress, tokens)
+	restored, err := backup.Restore(cmd.Context(), config, from, m, shards, progress, tokens)
 	if line.Stop(); err == nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "Restored to %s.\n", words.Count(len(config.Addrs), "node"))
 	}

@@ -28,6 +28,8 @@ A standby serves nobody. The command keeps no state, so restart it at any time.`
 	conn := addConnectionFlags(cmd)
 	var keyFile string
 	addArchiveKeyFlag(cmd, &keyFile)
+	var shards int
+	addShardsFlag(cmd, &shards)
 	metrics := cmd.Flags().String("metrics", "", "serve /metrics at this `HOST:PORT`")
 	idle := cmd.Flags().Bool("idle-if-promoted", false, "don't exit once the standby is promoted, for a supervisor that always restarts")
 	length := cmd.Flags().Duration("lease", lease.Default, "how long the first region serves once it reaches neither this standby nor the archive, and so how long a promotion waits; a standby keeps its first value")
@@ -37,7 +39,7 @@ A standby serves nobody. The command keeps no state, so restart it at any time.`
 		}
 		logger, flushLog := newJSONLogger(cmd, slog.LevelInfo)
 		defer flushLog()
-		standby := &follow.Standby{Lease: *length, Logger: logger}
+		standby := &follow.Standby{Lease: *length, Shards: shards, Logger: logger}
 		if standby.Config, err = conn.clientConfig(); err != nil {
 			return err
 		}

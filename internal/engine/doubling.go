@@ -195,6 +195,13 @@ func editOrDelete[S ~[]E, E any](list S, edit func(*E) (deletes bool)) S {
 	return kept
 }
 
+// awaitsImport reports whether some answer is incomplete until an import has ended.
+func (st *gapState) awaitsImport() bool {
+	return slices.ContainsFunc(st.imports, func(u unfinishedImport) bool {
+		return st.flagsAnswers(&u) && (u.period.To > st.longestHorizon() || st.keepsFirstSightings())
+	})
+}
+
 // describeAncestors answers codec.InspectAncestors.
 func (p *placement) describeAncestors(dst []byte) []byte {
 	return cmp.Or(p.ancestry, new(ancestry)).ancestors.AppendTo(dst)

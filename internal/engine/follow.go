@@ -74,6 +74,9 @@ func (s *Shard) describeFollowing() codec.FollowState {
 	} else if state.Phase != codec.PhaseFollowing {
 		state.Seal = 0
 	}
+	if state.IsChild = s.store.isParent(); state.IsChild && state.Phase == codec.PhaseFollowing {
+		state.AwaitsImport = s.store.awaitsImport()
+	}
 	for _, cutoff := range s.store.cutoffs.pending {
 		unfinished = unfinished.Hull(codec.Period{From: cutoff.upTo - maxCutoffLead, To: cutoff.upTo})
 	}

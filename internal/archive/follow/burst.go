@@ -106,19 +106,19 @@ func (c *Cluster) makeRoom(ctx context.Context) (hasActed bool, _ error) {
 // since the last request for checkpoints. It asks for new reports.
 func (c *Cluster) reportedShare(ctx context.Context, nodes []admin.NodeStatus) (float64, error) {
 	reported, err := c.timeline.ReportedSizes(ctx, c.full.askedAt)
-	if err = errors.Join(err, c.timeline.RequestSizes(ctx, time.Now().UnixMilli())); err != nil || len(reported) < len(c.shards) {
+	if err = errors.Join(err, c.timeline.RequestSizes(ctx, time.Now().UnixMilli())); err != nil || len(reported) < c.archivedShards {
 		return math.Inf(1), err
 	}
-	return c.largestShare(nodes, func(shard int) int64 { return reported[shard] }), nil
+	return c.largestShare(nodes, func(shard int) int64 { return reported[c.shards[shard].parent] }), nil
 }
 
-// largestShare returns the most of its budget that any node would need for shards of these sizes.
+// largestShare returns the most of its budget that any node would need for shards whose archived ones have these sizes.
 func (c *Cluster) largestShare(nodes []admin.NodeStatus, size func(shard int) int64) (largest float64) {
 	for _, n := range nodes {
 		var needed int64
 		for number, group := range c.Client.Map().Shards {
 			if group.Holds(n.ID) {
-				needed += size(number)
+				needed += c.partOf(size(number))
 			}
 		}
 		largest = max(largest, float64(needed)/float64(n.MemoryBudget))
@@ -132,8 +132,8 @@ func (c *Cluster) requestCheckpoints(ctx context.Context) error {
 	if err := c.timeline.RequestCheckpoints(ctx, asked.UnixMilli()); err != nil {
 		return err
 	}
-	for left, lastCame := len(c.shards), asked; left > 0 && time.Since(lastCame) < 3*archive.CheckpointRequestPoll && retry.Sleep(ctx, reportInterval); {
-		checkpoints, err := c.checkpointsOf(ctx, c.timeline)
+	for left, lastCame := c.archivedShards, asked; left > 0 && time.Since(lastCame) < 3*archive.CheckpointRequestPoll && retry.Sleep(ctx, reportInterval); {
+		checkpoints, err := checkpointsOf(ctx, c.timeline)
 		if err != nil {
 			return err
 		}

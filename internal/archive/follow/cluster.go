@@ -52,11 +52,12 @@ func (s *Source) Attach(ctx context.Context, config transport.Config, asStandby 
 		return nil, err
 	}
 	request := s.initRequest(settings.Map, asStandby)
-	target, err := CreateTarget(ctx, config, request, func() ([]int64, error) { return s.shardBytes(ctx, request.Shards) })
+	target, err := CreateTarget(ctx, config, request, s.Shards, func() ([]int64, error) { return s.shardBytes(ctx, request.Shards) })
 	if err != nil {
 		return nil, explainToken(err)
 	}
 	c := &Cluster{Follower: s.Follower(target.Client), Target: target, source: s, addrs: config.Addrs, isStandby: asStandby}
+	c.follows(request.Shards)
 	c.beforeAdvance, c.erasuresFrom, c.mayLoseArchive = c.mirrorCatalog, c.Client.Map().Takeover.ErasuresFrom, asStandby
 	return c, nil
 }

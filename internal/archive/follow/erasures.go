@@ -46,18 +46,16 @@ func (f *Follower) LaterErasures(ctx context.Context) (later LaterErasures, _ er
 	if err := f.findErasuresFrom(ctx); err != nil {
 		return later, err
 	}
-	s, from, ends := f.source, f.erasuresFrom, map[int]codec.LogPosition{}
+	s, from, ends := f.source, f.erasuresFrom, f.followedUpTo()
 	later.From = min(from, s.until)
 	for _, shard := range f.shards {
-		if from = min(from, shard.Stamp); shard.Phase == codec.PhaseFollowing {
-			ends[shard.number] = shard.At
-		}
+		from = min(from, shard.Stamp)
 	}
 	if err := f.addOwedErasures(ctx, &later, slices.Concat(s.earlier, s.timelines[:1]), from); err != nil {
 		return later, err
 	}
 	for i, t := range s.timelines {
-		checkpoints, err := f.checkpointsOf(ctx, t)
+		checkpoints, err := checkpointsOf(ctx, t)
 		if err != nil {
 			return later, err
 		}
@@ -67,9 +65,9 @@ func (f *Follower) LaterErasures(ctx context.Context) (later LaterErasures, _ er
 				later.MayLackSome = later.MayLackSome || all[0].Stamp > s.until // the archive has been pruned since an earlier run
 			}
 		}
-		scan := logScan{timeline: t, checkpoints: checkpoints, from: from, ends: ends, held: newHeldSearches(f.erasuresFrom, len(f.shards))}
+		scan := logScan{timeline: t, checkpoints: checkpoints, from: from, ends: ends, held: newHeldSearches(f.erasuresFrom, len(checkpoints))}
 		if i > 0 { // the shards have nothing of a later timeline
-			scan.held = newHeldSearches(0, len(f.shards))
+			scan.held = newHeldSearches(0, len(checkpoints))
 		}
 		if err := f.addErasuresIn(ctx, &later, scan); err != nil {
 			return later, err
@@ -77,14 +75,6 @@ func (f *Follower) LaterErasures(ctx context.Context) (later LaterErasures, _ er
 		clear(ends)
 	}
 	return later, nil
-}
-
-func (f *Follower) checkpointsOf(ctx context.Context, t archive.Timeline) ([][]archive.Checkpoint, error) {
-	checkpoints := make([][]archive.Checkpoint, len(f.shards))
-	return checkpoints, f.each(ctx, loadsAtOnce, func(ctx context.Context, shard *shard) (err error) {
-		checkpoints[shard.number], err = t.Checkpoints(ctx, shard.number)
-		return err
-	})
 }
 
 // logScan is one search of a timeline's log for erasures, and for gaps that could hide some.
@@ -144,7 +134,7 @@ func (f *Follower) addErasuresOfLast(ctx context.Context, to *LaterErasures, tim
 		return err
 	}
 	last, ends := timelines[len(timelines)-1], map[int]codec.LogPosition{}
-	checkpoints, err := f.checkpointsOf(ctx, last)
+	checkpoints, err := checkpointsOf(ctx, last)
 	if err != nil {
 		return err
 	}
@@ -155,7 +145,7 @@ func (f *Follower) addErasuresOfLast(ctx context.Context, to *LaterErasures, tim
 			}
 		}
 	}
-	return f.addErasuresIn(ctx, to, logScan{last, checkpoints, from, idleLookbackMs, ends, newHeldSearches(from, len(f.shards))})
+	return f.addErasuresIn(ctx, to, logScan{last, checkpoints, from, idleLookbackMs, ends, newHeldSearches(from, len(checkpoints))})
 }
 
 // addOwedErasures adds those that the cluster of the last timeline had yet to repeat at a stamp, since its own promotion or restore was unfinished.

@@ -1,6 +1,6 @@
 // Package follow builds a cluster from an archive. A restore, a standby and a promotion are one procedure:
 //
-//  1. Create a closed cluster with the archived one's secret and number of shards, in a new lineage.
+//  1. Create a closed cluster with the archived one's secret, in a new lineage. It has the same number of shards, or more (doubling.go).
 //  2. Have each shard load a checkpoint, and then replay the archived log after it. A standby goes on doing this.
 //  3. Open the shards, each of which notes the time since its last entry as lost unless that was a seal, and then the cluster.
 //
@@ -54,8 +54,10 @@ type Follower struct {
 	timeline archive.Timeline
 	cluster  Shards
 	shards   []*shard
-	log      *archive.LogReader  // nil if it must start again
-	catalog  archive.CatalogName // the newest that the log has named
+	// archivedShards is how many the timeline has.
+	archivedShards int
+	log            *archive.LogReader  // nil if it must start again
+	catalog        archive.CatalogName // the newest that the log has named
 	// erasuresFrom is 0, or the stamp from which the log has every erasure that some shard lacks a part of.
 	erasuresFrom int64
 	// beforeAdvance runs after the follower has found something newer for a shard, and before it sends that.
@@ -72,6 +74,7 @@ type Follower struct {
 
 type shard struct {
 	number int
+	parent int // the archived shard that it follows
 	codec.FollowState
 	// beyondGap is the furthest place at which the log goes on without joining the shard's.
 	beyondGap codec.LogPosition
@@ -88,7 +91,7 @@ type shard struct {
 
 func newShards(count int) (shards []*shard) {
 	for number := range count {
-		shards = append(shards, &shard{number: number})
+		shards = append(shards, &shard{number: number, parent: number})
 	}
 	return shards
 }
@@ -211,7 +214,7 @@ func (f *Follower) loadIfNeeded(ctx context.Context, s *shard) error {
 }
 
 func (f *Follower) newestCheckpoint(ctx context.Context, s *shard) (archive.Checkpoint, error) {
-	all, err := f.timeline.Checkpoints(ctx, s.number)
+	all, err := f.timeline.Checkpoints(ctx, s.parent)
 	if err != nil {
 		return archive.Checkpoint{}, err
 	}
@@ -319,10 +322,13 @@ func (f *Follower) replayLog(ctx context.Context) error {
 		for _, run := range runs {
 			byShard[run.Shard] = append(byShard[run.Shard], run)
 		}
+		for _, runs := range byShard {
+			slices.SortStableFunc(runs, func(a, b archive.Run) int { return a.After.Compare(b.After) })
+		}
 		if err := f.each(ctx, replaysAtOnce, func(ctx context.Context, s *shard) error {
-			err := f.resendErasures(ctx, s, byShard[s.number], slowest)
+			err := f.resendErasures(ctx, s, byShard[s.parent], slowest)
 			if err == nil {
-				err = f.replay(ctx, s, byShard[s.number], slowest)
+				err = f.replay(ctx, s, byShard[s.parent], slowest)
 			}
 			return unlessOvertaken(err)
 		}); err != nil {
@@ -332,7 +338,7 @@ func (f *Follower) replayLog(ctx context.Context) error {
 	return nil
 }
 
-// replay sends a shard the entries of the runs that continue its log. Every shard has passed the stamp slowest.
+// replay sends a shard the entries that continue its log, of runs that are in order. Every shard has passed the stamp slowest.
 func (f *Follower) replay(ctx context.Context, s *shard, runs []archive.Run, slowest int64) error {
 	if s.Phase != codec.PhaseFollowing {
 		return nil
@@ -349,7 +355,6 @@ func (f *Follower) replay(ctx context.Context, s *shard, runs []archive.Run, slo
 		s.noteArchived(next.At, next.Stamp)
 		return nil
 	}
-	slices.SortStableFunc(runs, func(a, b archive.Run) int { return a.After.Compare(b.After) })
 	for _, run := range runs {
 		// After a recovery, nodes that were given up may go on with the old branch.
 		joins := next.At.Reaches(run.After) && run.After.Branch >= s.beyondGap.Branch

@@ -32,7 +32,7 @@ func (f *Follower) noteCheckpoints(ctx context.Context, s *shard) error {
 	if s.Phase != codec.PhaseFollowing || s.archived.At == s.At {
 		return nil
 	}
-	all, err := f.timeline.Checkpoints(ctx, s.number)
+	all, err := f.timeline.Checkpoints(ctx, s.parent)
 	for _, c := range all {
 		if c.Stamp <= f.source.until {
 			s.noteArchived(c.At, c.Stamp)

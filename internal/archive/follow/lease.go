@@ -76,6 +76,9 @@ func (c *Cluster) OutlastLease(ctx context.Context, onWait func(time.Duration)) 
 	if c.hasBegunToOpen() {
 		return nil
 	}
+	if err := c.refuseUnfinishedImports(ctx); err != nil {
+		return err
+	}
 	if c.leaseInForce() == 0 && c.Client.Map().EndedLease == 0 { // the standby may be only a moment old
 		if err := c.timeline.AnnounceUnlessKnown(ctx, c.announcement(lease.Default)); err != nil {
 			return err

@@ -23,6 +23,8 @@ const clockSkewMs = 2000
 type Source struct {
 	// Bytes counts what has been loaded. It may be read at any time.
 	Bytes atomic.Int64
+	// Shards is how many a cluster gets that Attach creates, or 0 for as many as the archived one has.
+	Shards int
 
 	archive *archive.Archive
 	until   int64
@@ -83,10 +85,10 @@ func (s *Source) errNoCheckpoint(all []archive.Checkpoint) error {
 	return err
 }
 
-// Follower returns a follower that feeds these shards.
+// Follower returns a follower that feeds these shards, which are as many as the source has.
 func (s *Source) Follower(cluster Shards) *Follower {
 	return &Follower{
-		source: s, timeline: s.timelines[0], cluster: cluster, shards: newShards(cluster.Shards()),
+		source: s, timeline: s.timelines[0], cluster: cluster, shards: newShards(cluster.Shards()), archivedShards: cluster.Shards(),
 		beforeAdvance: func(context.Context) error { return nil }, reloads: semaphore.NewWeighted(reloadsAtOnce),
 	}
 }

@@ -30,6 +30,8 @@ type Standby struct {
 	Logger  *slog.Logger
 	// Lease is the length of the lease that the first region is offered.
 	Lease time.Duration
+	// Shards is as in Source.
+	Shards int
 
 	cluster  *Cluster
 	offer    leaseOffer
@@ -87,6 +89,7 @@ func (s *Standby) sync(ctx context.Context) (Status, error) {
 	if s.cluster == nil {
 		source, err := OpenSource(ctx, s.Archive, Newest, func(err error) { s.Logger.Error("passing over an object", "error", err) })
 		if err == nil {
+			source.Shards = s.Shards
 			s.cluster, err = source.Attach(ctx, s.Config, true)
 		}
 		if err != nil {

@@ -26,13 +26,17 @@ type Target struct {
 }
 
 // CreateTarget creates a closed cluster out of the empty nodes at config.Addrs, or finds the one that an earlier call has created
-// for the request's BackupID. It calls shardBytes, for the request's ShardBytes, only in the first case.
-func CreateTarget(ctx context.Context, config transport.Config, request admin.InitRequest, shardBytes func() ([]int64, error)) (*Target, error) {
+// for the request's BackupID. It calls shardBytes, for the request's ShardBytes, only in the first case. Both are by the source's shards.
+// shards is how many the cluster must have. With 0, a new one gets the source's number.
+func CreateTarget(ctx context.Context, config transport.Config, request admin.InitRequest, shards int, shardBytes func() ([]int64, error)) (*Target, error) {
+	if err := CheckShards(shards, request.Shards); err != nil {
+		return nil, err
+	}
 	nodes := admin.NewClient(config.Addrs, config.Token, config.TLS)
 	defer nodes.Close()
 	m, err := mapOf(ctx, nodes)
 	if err != nil {
-		m, err = create(ctx, nodes, request, shardBytes)
+		m, err = create(ctx, nodes, request, shards, shardBytes)
 	}
 	if err != nil {
 		return nil, err
@@ -40,6 +44,12 @@ func CreateTarget(ctx context.Context, config transport.Config, request admin.In
 	// A standby's BackupID is all of the first region's ID, so only the lineage tells the two apart.
 	if !bytes.HasSuffix(m.Cluster[:], request.BackupID) || request.Forks != nil && m.FoundingLineage() == (shardmap.Lineage{}) {
 		return nil, ErrNotNew
+	}
+	if CheckShards(len(m.Shards), request.Shards) != nil { // as after a promotion of this very cluster to more shards
+		return nil, ErrNotNew
+	}
+	if err := checkBuiltWith(len(m.Shards), shards); err != nil {
+		return nil, err
 	}
 	return dialTarget(ctx, config, m)
 }
@@ -64,14 +74,14 @@ func mapOf(ctx context.Context, nodes *admin.Client) (*shardmap.Map, error) {
 }
 
 // create returns the map of whatever cluster the nodes belong to afterwards.
-func create(ctx context.Context, nodes *admin.Client, request admin.InitRequest, shardBytes func() ([]int64, error)) (m *shardmap.Map, err error) {
+func create(ctx context.Context, nodes *admin.Client, request admin.InitRequest, shards int, shardBytes func() ([]int64, error)) (m *shardmap.Map, err error) {
 	if request.ShardBytes, err = shardBytes(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request.Restoring = true
-	if m, err = nodes.Init(ctx, request); !errors.Is(err, admin.ErrInitialised) {
+	if m, err = nodes.Init(ctx, withShards(request, shards)); !errors.Is(err, admin.ErrInitialised) {
 		return m, err
 	}
 	if err := retry.Until(ctx, func(ctx context.Context) (err error) { // the nodes may be restarting

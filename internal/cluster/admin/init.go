@@ -68,7 +68,7 @@ type InitRequest struct {
 	// Addrs are the first nodes, all running on empty directories. By default they are the client's.
 	Addrs  []string
 	Schema *schema.Schema
-	// Shards is the number of shards, for good; 0 picks it from the number of nodes.
+	// Shards is the number of shards; 0 picks it from the number of nodes.
 	Shards int
 	// Secret is drawn at random if it is zero. A restored cluster needs its backup's.
 	Secret [16]byte

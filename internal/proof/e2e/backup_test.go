@@ -224,7 +224,7 @@ func TestAnInterruptedRestoreServesNothingAndCanBeRunAgain(t *testing.T) {
 	must(t, err)
 	shard := lastFileOfShard(dir, 11)
 	must(t, os.Rename(shard, shard+".away"))
-	if _, err := backup.Restore(t.Context(), transport.Config{Addrs: restored.Addrs()}, backup.Dir(dir), manifest, new(backup.Progress), backup.FirstTokens{}); !errors.Is(err, archive.ErrUnreadable) {
+	if _, err := backup.Restore(t.Context(), transport.Config{Addrs: restored.Addrs()}, backup.Dir(dir), manifest, 0, new(backup.Progress), backup.FirstTokens{}); !errors.Is(err, archive.ErrUnreadable) {
 		t.Fatalf("got error %v, want that of the missing file", err)
 	}
 	restored.client = dial(t, restored.Addrs())

@@ -20,12 +20,12 @@ const loadsAtOnce = 32
 
 // Restore creates a cluster out of the empty nodes at config.Addrs, loads a backup that has passed Check, and opens the cluster.
 // That then saves events, but answers no check until its Finish, since the backup has the entities that were erased after it.
-// After a failure, Restore can be run again on the same nodes. The caller closes the target.
-func Restore(ctx context.Context, config transport.Config, from Location, m *Manifest, progress *Progress, tokens FirstTokens) (*follow.Target, error) {
+// After a failure, Restore can be run again on the same nodes. The caller closes the target. shards is as for follow.CreateTarget.
+func Restore(ctx context.Context, config transport.Config, from Location, m *Manifest, shards int, progress *Progress, tokens FirstTokens) (*follow.Target, error) {
 	target, err := follow.CreateTarget(ctx, config, admin.InitRequest{
 		Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, BackupID: m.ID(), Needs: m.Format,
 		Takeover: shardmap.Takeover{Unfinished: true, WithoutArchive: true, ErasuresFrom: m.Started.UnixMilli()},
-	}, func() ([]int64, error) { return m.shardBytes, nil })
+	}, shards, func() ([]int64, error) { return m.shardBytes, nil })
 	if err != nil {
 		return nil, explainToken(err)
 	}
@@ -36,7 +36,7 @@ func Restore(ctx context.Context, config transport.Config, from Location, m *Man
 	if err := tokens.check(ctx, target.Admin(), m); err != nil {
 		return nil, err
 	}
-	if err := eachShard(ctx, m.Shards, loadsAtOnce, progress, func(ctx context.Context, shard int) error {
+	if err := eachShard(ctx, target.Client.Shards(), loadsAtOnce, progress, func(ctx context.Context, shard int) error {
 		return loadShard(ctx, target.Client, from, m, shard, progress)
 	}); err != nil {
 		return nil, err
@@ -48,7 +48,7 @@ func Restore(ctx context.Context, config transport.Config, from Location, m *Man
 	// Each shard's gap must last until the cluster opens. Ending its restore again extends it, and proves that the shard is loaded.
 	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
-	if err := eachShard(ctx, m.Shards, loadsAtOnce, new(Progress), func(ctx context.Context, shard int) error {
+	if err := eachShard(ctx, target.Client.Shards(), loadsAtOnce, new(Progress), func(ctx context.Context, shard int) error {
 		return submit(ctx, target.Client, shard, codec.RestoreEnd())
 	}); err != nil {
 		return nil, err
@@ -97,7 +97,7 @@ func loadShard(ctx context.Context, client *transport.Client, from Location, m *
 	var number uint64
 	var turn archive.DataTurn
 	defer turn.End()
-	if err := readShard(ctx, from, m, shard, func(page []byte, ofDataFile bool) error {
+	if err := readShard(ctx, from, m, codec.AncestorOf(shard, client.Shards(), m.Shards), func(page []byte, ofDataFile bool) error {
 		if ofDataFile {
 			turn.Await(ctx)
 		}

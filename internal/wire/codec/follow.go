@@ -142,6 +142,9 @@ type FollowState struct {
 	UnfinishedFrom int64
 	// Seal is the For of the Seal that the shard has replayed, or on an open shard, of the one from which it was opened.
 	Seal uint64
+	// IsChild says that the shard follows its parent, in a cluster with fewer shards. Only then may AwaitsImport be set, which says
+	// that an import has begun there and not ended.
+	IsChild, AwaitsImport bool
 }
 
 // FollowQuery asks for a FollowState.
@@ -155,8 +158,11 @@ func IsFollowQuery(query []byte) bool {
 // AppendTo appends the state's encoding.
 func (s FollowState) AppendTo(dst []byte) []byte {
 	dst = s.At.AppendTo(varint.Append(dst, uint64(s.Phase), s.Checkpoint, s.Pages))
-	if dst = AppendTime(AppendTime(dst, s.Stamp), s.UnfinishedFrom); s.Seal != 0 { // the last release reads no further field
+	if dst = AppendTime(AppendTime(dst, s.Stamp), s.UnfinishedFrom); s.Seal != 0 || s.IsChild { // the last release reads no further field
 		dst = varint.Append(dst, s.Seal)
+	}
+	if s.IsChild { // so its commands, which would send the log of the shard with the same number, stop here
+		dst = appendBool(dst, s.AwaitsImport)
 	}
 	return dst
 }
@@ -164,9 +170,12 @@ func (s FollowState) AppendTo(dst []byte) []byte {
 // ParseFollowState parses the answer to FollowQuery.
 func ParseFollowState(answer []byte) (FollowState, error) {
 	r := NewReader(answer)
-	s := FollowState{FollowPhase(r.Int(int(PhaseOpen))), r.Uvarint(), r.Uvarint(), r.LogPosition(), r.Time(), r.Time(), 0}
+	s := FollowState{FollowPhase(r.Int(int(PhaseOpen))), r.Uvarint(), r.Uvarint(), r.LogPosition(), r.Time(), r.Time(), 0, false, false}
 	if r.More() {
 		s.Seal = r.Uvarint()
+	}
+	if s.IsChild = r.More(); s.IsChild {
+		s.AwaitsImport = r.Int(1) == 1
 	}
 	if !r.Done() {
 		return FollowState{}, ErrMalformed
