@@ -105,6 +105,16 @@ type callLists struct {
 
 type callList struct{ head, tail *call }
 
+// all returns a list of its own, so the caller may end the calls.
+func (l *callLists) all() (calls []*call) {
+	for _, list := range [...]*callList{&l.timed, &l.untimed, &l.saves, &l.pendingSaves} {
+		for k := list.head; k != nil; k = k.next {
+			calls = append(calls, k)
+		}
+	}
+	return calls
+}
+
 func (l *callLists) nextDeadline() flow.Instant {
 	deadline := flow.Never
 	for _, head := range [...]*call{l.timed.head, l.saves.head, l.pendingSaves.head} {
@@ -138,7 +148,10 @@ func (c *Client) Start(call Call, release func() bool) {
 	}
 	if failure != nil {
 		c.abort(k, failure)
-	} else {
+	} else if k.Lineage != c.view.Lineage() && c.isDoubled() {
+		c.moveCall(k)
+	}
+	if k.waiting() {
 		call.submit(c)
 	}
 }

@@ -20,9 +20,14 @@ func (c *Client) followRecoveries(old *View) {
 	forked := c.view.Lineage() != old.Lineage()
 	if forked {
 		c.forkedAt = c.now
+		c.shards = append(c.shards, make([]shardState, len(c.view.Shards)-len(c.shards))...)
 		if c.continued = old; !c.view.Includes(old.Lineage(), old.SchemaChanged) || areRivals(old.Schema, c.view.Schema) {
 			c.continued = nil
 			c.abortAll(errRecovered)
+		}
+		if c.isDoubled() {
+			c.moveCalls()
+			defer c.releaseMoved()
 		}
 		if c.hasNewNodes() {
 			c.abortCallsForOneNode()
@@ -54,16 +59,10 @@ func (c *Client) hasNewNodes() bool {
 }
 
 func (c *Client) abortCallsForOneNode() {
-	var calls []*call
-	for _, list := range [...]*callList{&c.calls.timed, &c.calls.untimed, &c.calls.saves} {
-		for k := list.head; k != nil; k = k.next {
-			if k.Only != 0 {
-				calls = append(calls, k)
-			}
+	for _, k := range c.calls.all() {
+		if k.Only != 0 {
+			c.abort(k, errNodeReplaced)
 		}
-	}
-	for _, k := range calls {
-		c.abort(k, errNodeReplaced)
 	}
 }
 

@@ -123,7 +123,11 @@ func (c *Client) optionsOf(ctx context.Context) (options client.Options) {
 		}
 	}
 	options.Timeout = min(options.Timeout, wire.MaxTimeLeft)
-	options.Lineage = c.directory.view().Lineage()
+	view := c.directory.view()
+	options.Lineage = view.Lineage()
+	if shards, isPinned := ctx.Value(shardsKey{}).(int); isPinned && shards != len(view.Shards) {
+		options.Failure, options.ContextEnded = client.ErrDoubled, false
+	}
 	if pinned, isPinned := c.pinnedLineage(ctx); isPinned && pinned != options.Lineage {
 		options.Failure, options.ContextEnded = errJobCrossedRecovery, false
 	}

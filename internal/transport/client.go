@@ -107,7 +107,7 @@ func DialCluster(ctx context.Context, config Config, binding Binding) (*Client, 
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 
 	c := &Client{config: config, oneJob: binding.OneJob, flushDue: make(chan struct{}, 1), tickAt: flow.Never}
-	c.missing.byShard = map[int]*shardMarks{}
+	c.missing.byShard = map[markedShard]*shardMarks{}
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	dir, err := openDirectory(ctx, config, binding)

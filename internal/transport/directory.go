@@ -311,8 +311,8 @@ func (d *directory) merge(delta *shardmap.Delta) error {
 	switch {
 	case err != nil || merged == old.Map:
 		return err
-	case old.Map != nil && len(merged.Shards) != len(old.Shards):
-		return errors.New("the number of shards has changed")
+	case old.Map != nil && len(merged.Shards) != len(old.Shards) && (merged.Lineage() == old.Lineage() || len(merged.Shards)%len(old.Shards) != 0):
+		return errors.New("the number of shards has changed, and not by a doubling")
 	}
 	d.current.Store(viewOf(merged, old))
 	return nil

@@ -23,8 +23,11 @@ const (
 type missingEvents struct {
 	mu sync.Mutex
 	// byShard has an entry for as long as a goroutine serves that shard.
-	byShard map[int]*shardMarks
+	byShard map[markedShard]*shardMarks
 }
+
+// markedShard is one of so many shards.
+type markedShard struct{ number, of int }
 
 // shardMarks are the marks that a shard's goroutine has yet to take. They list as many updates as a shard keeps track of, and
 // the last command's filter has the rest.
@@ -58,7 +61,7 @@ func (c *Client) markConflict(with *codec.Codec, event *api.Event, entity schema
 	updates, _, _, _ := with.NewEncoder().AppendCheckEvent(nil, nil, event)
 	for _, u := range updates {
 		if u.Entity == entity {
-			c.queueMark(u.Shard, func(m *codec.Missing) { m.AddSpan(with.SpanOf(u)) })
+			c.queueMark(markedShard{u.Shard, with.Shards()}, func(m *codec.Missing) { m.AddSpan(with.SpanOf(u)) })
 		}
 	}
 }
@@ -74,7 +77,7 @@ func (c *Client) markEvent(g client.GivenUp) {
 		for _, u := range updates {
 			if !slices.Contains(done, u.Entity) {
 				done = append(done, u.Entity)
-				c.queueMark(u.Shard, func(m *codec.Missing) {
+				c.queueMark(markedShard{u.Shard, with.Shards()}, func(m *codec.Missing) {
 					if slices.Contains(g.HotFor, u.Entity) {
 						m.AddSpan(with.SpanOf(u))
 					} else {
@@ -86,7 +89,7 @@ func (c *Client) markEvent(g client.GivenUp) {
 	}
 }
 
-func (c *Client) queueMark(shard int, add func(*codec.Missing)) {
+func (c *Client) queueMark(shard markedShard, add func(*codec.Missing)) {
 	m := &c.missing
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -98,7 +101,7 @@ func (c *Client) queueMark(shard int, add func(*codec.Missing)) {
 }
 
 // take returns what has come since the last call. If that is nothing, the shard's goroutine must end.
-func (m *missingEvents) take(shard int) []*codec.Missing {
+func (m *missingEvents) take(shard markedShard) []*codec.Missing {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	commands := m.byShard[shard].commands
@@ -115,8 +118,16 @@ func (m *missingEvents) isEmpty() bool {
 	return len(m.byShard) == 0
 }
 
+// descendants lists the shards that have its entities once there are so many. Each keeps only the marks of its own.
+func (s markedShard) descendants(shards int) (numbers []int) {
+	for number, end := codec.DescendantsOf(s.number, s.of, shards); number < end; number++ {
+		numbers = append(numbers, number)
+	}
+	return numbers
+}
+
 // markMissing tells a shard of its missing events, however long it is down, unless the client is closed.
-func (c *Client) markMissing(shard int) {
+func (c *Client) markMissing(shard markedShard) {
 	background := context.WithValue(c.lifetime, backgroundKey{}, true)
 	for commands := c.missing.take(shard); len(commands) > 0; commands = c.missing.take(shard) {
 		for _, missing := range commands {
@@ -124,9 +135,10 @@ func (c *Client) markMissing(shard int) {
 			err := retry.Every(markInterval, retry.NeverFinal).Until(background, func(ctx context.Context) error {
 				ctx, cancel := context.WithTimeout(ctx, markTimeout)
 				defer cancel()
-				outcomes, err := c.submit(ctx, []int{shard}, command)
-				if err == nil && outcomes[0].Retryable() {
-					err = outcomes[0].Err()
+				shards := c.Shards()
+				outcomes, err := c.submit(pinShards(ctx, shards), shard.descendants(shards), command)
+				if i := slices.IndexFunc(outcomes, codec.Outcome.Retryable); i >= 0 {
+					err = outcomes[i].Err()
 				}
 				return asError(err)
 			})

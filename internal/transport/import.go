@@ -36,6 +36,7 @@ func (c *Client) Import(ctx context.Context, chunk api.Import) ([]api.Result, er
 	imported := client.Import{Import: chunk, Recorded: job.Recorded}
 	if err == nil && len(chunk.Events) <= api.MaxEvents {
 		var failure error
+		ctx := pinShards(ctx, c.Shards())
 		imported.Erased, imported.ErasedUnder, failure = (&erasure.Eraser{Cluster: c}).FindKeysIn(ctx, chunk.Events)
 		if failure == nil {
 			failure = FollowEarlierTry(ctx, c, &imported)
@@ -81,7 +82,7 @@ func (c *Client) MarkFilled(ctx context.Context, objects []string, since time.Ti
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	var last *api.Error
-	isFinal := func(error) bool { return last != errSchemaDiffers }
+	isFinal := func(error) bool { return last != errSchemaDiffers && last != client.ErrDoubled }
 	return retry.Every(awaitedRefreshGap, isFinal).Until(ctx, func(ctx context.Context) error {
 		if last != nil {
 			_ = c.refresh(ctx, true) // if it fails, so does this try
@@ -95,6 +96,11 @@ func (c *Client) MarkFilled(ctx context.Context, objects []string, since time.Ti
 var errSchemaDiffers = codec.WrongSchema.Err()
 
 func (c *Client) tryMarkFilled(ctx context.Context, objects []string, since time.Time) *api.Error {
+	shards := make([]int, c.Shards())
+	for i := range shards {
+		shards[i] = i
+	}
+	ctx = pinShards(ctx, len(shards))
 	var command []byte
 	var encodedBy *codec.Codec
 	err := c.withFreshSchema(ctx, func(current *codec.Codec) (err *api.Error) {
@@ -107,10 +113,6 @@ func (c *Client) tryMarkFilled(ctx context.Context, objects []string, since time
 	}
 	if err != nil {
 		return err
-	}
-	shards := make([]int, c.Shards())
-	for i := range shards {
-		shards[i] = i
 	}
 	outcomes, err := c.submit(ctx, shards, command)
 	if err != nil {

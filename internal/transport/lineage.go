@@ -20,6 +20,13 @@ func (c *Client) pinLineage(ctx context.Context) context.Context {
 	return context.WithValue(ctx, lineageKey{}, c.directory.view().Lineage())
 }
 
+type shardsKey struct{}
+
+// pinShards is for calls that name shards by their numbers, among so many. They fail once a doubling has given those another meaning.
+func pinShards(ctx context.Context, shards int) context.Context {
+	return context.WithValue(ctx, shardsKey{}, shards)
+}
+
 func (c *Client) pinnedLineage(ctx context.Context) (_ shardmap.Lineage, isPinned bool) {
 	if c.oneJob {
 		return c.dialer.Lineage, true

@@ -19,6 +19,7 @@ type Location struct {
 func (c *Client) Locate(ctx context.Context, entity string, key ...string) (Location, error) {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
+	ctx = pinShards(ctx, c.Shards())
 	var shard int
 	err := c.withFreshSchema(ctx, func(current *codec.Codec) (err *api.Error) {
 		shard, err = current.ShardOf(entity, key...)

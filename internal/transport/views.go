@@ -52,7 +52,7 @@ func viewOf(m *shardmap.Map, old client.View) *client.View {
 	defer views.Unlock()
 	views.held = slices.DeleteFunc(views.held, func(p weak.Pointer[client.View]) bool { return p.Value() == nil })
 	next := &client.View{Map: m}
-	if old.Map != nil && m.Schema == old.Schema {
+	if old.Map != nil && m.Schema == old.Schema && len(m.Shards) == len(old.Shards) {
 		next.Codec = old.Codec
 	}
 	for _, p := range views.held {
