@@ -66,6 +66,7 @@ func (r *repair) witnessed() (stretches []map[schema.EntityID]codec.Period) {
 		for _, c := range r.censuses(shard) {
 			stretches[shard][c.entity.ID] = c.spans
 		}
+		r.witnessSharedSpans(shard, stretches[shard])
 	}
 	return stretches
 }

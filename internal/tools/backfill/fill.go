@@ -66,6 +66,7 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	if err := cmp.Or(j.refuseAbsent(targets), j.lack); err != nil {
 		return report, err
 	}
+	j.shared.compare = j.findFillOverlaps
 	reset := func() {
 		for _, t := range targets {
 			t.provenSince = millisOf(options.Since)

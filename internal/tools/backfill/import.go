@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -54,6 +55,10 @@ func (j *Job) Import(ctx context.Context, options Import) (report Report, err er
 	}
 	if err := j.findEarlierRuns(ctx, book, selected); err != nil {
 		return report, err
+	}
+	j.shared.compare = func(ledger *codec.Ledger, sorted []update) map[schema.EntityID][]overlap {
+		j.findMoved(book, ledger, sorted)
+		return j.findOverlaps(ledger, sorted)
 	}
 	var found *undecided
 	err = j.survey(ctx, book, func() { found = new(undecided) }, func(ctx context.Context, s *shard, sorted []update) error {

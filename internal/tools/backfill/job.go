@@ -96,6 +96,7 @@ type Job struct {
 	derivedIDs  codec.Period    // covers those of the earlier jobs that made their IDs from other columns
 	interrupted []*note         // the unfinished imports among notebook.prefixes
 	unsent      []unsent        // of an import, by shard
+	shared      sharedSpans
 	spool       *spool
 	witnesses   *spool              // see census
 	memory      *semaphore.Weighted // limits the loaded updates to loadedBytes

@@ -60,11 +60,15 @@ func (s *shard) schemaChanged(ctx context.Context) bool {
 
 // anyLedger reads the ledger, whichever version of the schema the shard has.
 func (s *shard) anyLedger(ctx context.Context) (*codec.Ledger, error) {
-	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectLedger})
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectLedger, Batch: []byte(codec.WithSharedSpans)})
 	if err != nil {
 		return nil, err
 	}
-	return codec.ParseLedger(answer)
+	ledger, err := codec.ParseLedger(answer)
+	if err == nil {
+		s.job.shared.resolve(s.number, ledger)
+	}
+	return ledger, err
 }
 
 // ledger reads the ledger. It first waits for the shard to get the job's version of the schema.

@@ -55,6 +55,9 @@ func (j *Job) survey(ctx context.Context, book *notebook, reset func(), compare 
 		book.reset(j.rows.period, j.derivesIDs())
 		j.rows.replace(fresh|doubtful, 0)
 		reset()
+		if err := j.resolveSharedSpans(ctx); err != nil {
+			return err
+		}
 		err := j.eachLoadedShard(ctx, Comparing, func(ctx context.Context, s *shard, updates []update) error {
 			if pass == 0 {
 				updates = j.rows.dropRepeats(updates)
