@@ -29,7 +29,7 @@ consumer and the pending tail needed no code, and snapshots, data files, erasure
 | How does `--replace` remove keys? | It raises one time in each shard, before which versions don't count. | A walk of the shard takes time under its lock, or steps and a cursor. The time also keeps late events out, and frees deletions. |
 | How is a snapshot corrected? | Each loaded row has its load's number, in one more byte. The same `--as-of` again then replaces the first try. | Adding a millisecond would undo an event of that millisecond. |
 | Is a load atomic? | No. Rows count as they come. | Staging doubles the table's memory, and the shards still commit at different moments. A write would also depend on which loads had ended, and a deferred write on disk is replayed later. |
-| What does an unfinished load flag? | In the first load, the keys that it hasn't reached. In a later one, the same, but only once the command has given up, or after a minute without a command. | Always flagging sends every check to its fallback each night. Never flagging lets half a load pass for a whole one. The minute is the one that a stream may lag, and is only for a command that was killed. Until then a load is a write that nobody has acknowledged, so either snapshot's row is right. |
+| What does an unfinished load flag? | In the first load, the keys that it hasn't reached. In a later one, the same, but only once the command has given up, or after 5 seconds without a command. | Always flagging sends every check to its fallback each night. Never flagging lets half a load pass for a whole one. The silence is [only for a command that was killed](bugs/a-killed-load-is-unflagged-for-a-minute.md). Until then a load is a write that nobody has acknowledged, so either snapshot's row is right. |
 | What does a gap flag? | The keys whose version, and the last replacement, are older than its end. | Ignoring gaps trusts a blocklist that has lost a block. |
 | What does a repair do? | It applies its row events, and removes nothing. | Removing the period's version would need the one before it, which is gone. Ignoring the events would close a gap without the rows. |
 
@@ -64,9 +64,9 @@ A first load stays under the aim of a million a second. In its profile, placing 
 ## Left open
 
 - A line of totals at the end of a file is a row like any other, since any text can be a key.
-- A file that was cut short at the end of a line is [refused](bugs/a-cut-snapshot-removed-rows.md) only if it has lost over a tenth of its rows.
-- Kafka's tombstones are skipped, since they have no ID and no time of their own.
-- A snapshot that is later than an erasure brings the key back, as a later event does.
+- A file that has lost a few whole lines is [refused](bugs/a-cut-snapshot-removed-rows.md) only if its number of rows is stated.
+- A [tombstone](bugs/deletions-left-stale-rows.md) deletes a row only in a topic whose times and IDs lie outside the values, and a compacted topic is still refused.
+- A snapshot whose `--as-of` is later than an erasure brings the key back, as a later event does.
 
 ## An independent try
 

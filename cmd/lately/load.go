@@ -39,8 +39,9 @@ If a load is interrupted, run it again.`,
 	c, flags := &loadCommand{conn: addConnectionFlags(cmd)}, cmd.Flags()
 	flags.Var(timeFlag{&c.job.AsOf}, "as-of", "the time at which the export began; needed if the table takes events (default: now)")
 	flags.BoolVar(&c.job.Replace, "replace", false, "remove the rows of the keys that the files lack")
+	flags.IntVar(&c.job.Rows, "rows", 0, "refuse the files unless they have this `NUMBER` of rows, as the export has reported it")
 	flags.BoolVar(&c.job.DryRun, "dry-run", false, "check the rows, show the first few as they would be saved, and change nothing")
-	flags.BoolVar(&c.job.Force, "force", false, "take a snapshot that is empty or has shrunk, or give up an unfinished load of other rows")
+	flags.BoolVar(&c.job.Force, "force", false, "take a snapshot that is empty or seems cut short, or give up an unfinished load of other rows")
 	addSection(flags, mappingSection, func(flags *pflag.FlagSet) {
 		c.job.Mapping.AddFlags(flags)
 		for _, name := range ingest.EventOnlyFlags {

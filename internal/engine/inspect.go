@@ -61,6 +61,8 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 		return append(append(dst, 0), st.tallies[key.PartitionRef()]...), nil
 	case q.Kind == codec.InspectImport:
 		return st.describeImport(dst, q.Key), nil
+	case q.Kind == codec.InspectTable && len(q.Batch) > 0:
+		return st.countErasedRows(dst, q.Batch)
 	case q.Kind == codec.InspectTable:
 		return st.describeTable(dst, q.InspectedTable(), now)
 	case q.Kind == codec.InspectChunk:

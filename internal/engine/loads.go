@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // A load brings a snapshot of a table. Its rows are no events: they have no IDs, enter no ledger, and feed nothing else. Each counts as soon
@@ -33,22 +34,24 @@ func (p *parsedSchema) tableOf(ref codec.ObjectRef) *object {
 	return nil
 }
 
-// isInterrupted reports whether the rows that a load has not reached are in doubt. A later load that is making progress flags nothing, as a
-// stream that is a little behind doesn't: those rows are as good as before it began.
+// isInterrupted reports whether the rows that a load has not reached are in doubt. A later load that is running flags nothing: those rows
+// are as good as before it began, and nobody has been told that it has ended.
 func isInterrupted(l *codec.Loads, now int64) bool {
-	return l.Unfinished && (l.LoadedAsOf == 0 || now-l.ActiveAt > maxCompleteLag)
+	return l.Unfinished && (l.LoadedAsOf == 0 || now-l.ActiveAt > codec.LoadSilence.Milliseconds())
 }
 
 func (st *store) applyLoadStep(step *codec.LoadStep) codec.Outcome {
 	o := st.tableOf(step.Table)
 	switch {
-	case step.Version != st.schema.Version && !step.GivesUp:
+	case step.Version != st.schema.Version && (step.Action == codec.LoadBegins || step.Action == codec.LoadEnds):
 		return codec.WrongSchema
 	case o == nil:
 		return codec.Invalid
-	case step.GivesUp:
-		return st.giveUpLoad(o, &step.Load)
-	case step.Ends:
+	case step.Action == codec.LoadGivesUp:
+		return st.noteLoadActive(o, &step.Load, 0)
+	case step.Action == codec.LoadGoesOn:
+		return st.noteLoadActive(o, &step.Load, st.stamp)
+	case step.Action == codec.LoadEnds:
 		return st.endLoad(o, &step.Load)
 	default:
 		return st.beginLoad(o, &step.Load)
@@ -72,12 +75,13 @@ func (st *store) beginLoad(o *object, load *codec.Load) codec.Outcome {
 	return codec.Saved
 }
 
-func (st *store) giveUpLoad(o *object, load *codec.Load) codec.Outcome {
+// noteLoadActive sets ActiveAt, unless the load has ended or been given up.
+func (st *store) noteLoadActive(o *object, load *codec.Load, at int64) codec.Outcome {
 	loads := st.loadsOf(o)
-	if *load != loads.Last || !loads.Unfinished {
+	if *load != loads.Last || !loads.Unfinished || loads.ActiveAt == 0 {
 		return codec.Duplicate
 	}
-	loads.ActiveAt = 0
+	loads.ActiveAt = at
 	return codec.Saved
 }
 
@@ -93,7 +97,7 @@ func (st *store) endLoad(o *object, load *codec.Load) codec.Outcome {
 	}
 	loads.Unfinished, loads.LoadedAsOf = false, max(loads.LoadedAsOf, load.AsOf)
 	if load.Replaces && load.AsOf >= loads.ReplacedAsOf {
-		loads.ReplacedAsOf, loads.ReplacedBy, loads.ReplacedKeys = load.AsOf, load.Number, load.Keys
+		loads.ReplacedAsOf, loads.ReplacedBy, loads.ReplacedKeys, loads.ReplacedEndsOpen = load.AsOf, load.Number, load.Keys, load.EndsOpen
 	}
 	st.completeAddedTable(o)
 	st.noteRevision()
@@ -183,11 +187,45 @@ func (st *store) describeTable(dst []byte, ref codec.ObjectRef, now int64) ([]by
 	if o == nil {
 		return nil, ErrWrongSchema
 	}
-	state := codec.TableState{Loads: *st.loadsOf(o), Now: max(now, st.stamp), AwaitsAsOf: st.awaitedAsOf(o)}
+	state := codec.TableState{Loads: *st.loadsOf(o), Now: max(now, st.stamp), AwaitsAsOf: st.awaitedAsOf(o), HasErasures: st.erasures || st.hasBlocked}
 	if st.mayHoldErasedKeys(o) {
 		state.UnblockedBefore = st.unblockedBefore()
 	}
 	return state.AppendTo(dst), nil
+}
+
+// countErasedRows answers codec.InspectionOfRows.
+func (st *store) countErasedRows(dst, rows []byte) ([]byte, error) {
+	const anyTime = 1
+	var batch codec.Batch
+	if !batch.Open(rows) {
+		return nil, ErrInvalid
+	} else if batch.Version != st.schema.Version {
+		return nil, ErrWrongSchema
+	}
+	var count uint64
+	inputs := make([]input, len(st.objects))
+	for range batch.Count {
+		key, body, _ := batch.Next()
+		e := st.entityOf(key)
+		if e.parseInputs(body, inputs) != 1 || !inputs[0].object.isTable {
+			return nil, ErrInvalid
+		}
+		if st.isErasedAt(key, anyTime) || st.holdsBlockedValue(heldItem{e, key, inputs[0].object, inputs[0].cells}, anyTime) {
+			count++
+		}
+	}
+	return varint.Append(dst, count), nil
+}
+
+// holdsBlockedValue reports whether an item's fields have a key that was erased after a time.
+func (st *erasureState) holdsBlockedValue(item heldItem, time int64) bool {
+	for i, reference := range st.blocked.references {
+		if held := item.keyIn(reference.Fields); held != nil && st.blocked.has(i, st.hasher.Sum64(held), time) {
+			return true
+		}
+	}
+	return false
 }
 
 // appendLoads appends the part of a snapshot's state that only tables have.

@@ -271,11 +271,13 @@ func TestAnInterruptedLoadNeverShowsAsAFinishedOne(t *testing.T) {
 
 	r.pass(day)
 	next := r.begin("profile", r.now, true)
-	r.pass(50 * second)
+	r.pass(4 * second)
 	r.must(r.rows(next, rowOf("c1", "new")))
-	r.pass(50 * second)
+	r.pass(4 * second)
+	r.must(r.codec.ContinueLoad(next))
+	r.pass(4 * second)
 	r.want(profileOf("c2"), rowAt(noon, "old"))
-	r.pass(11 * second)
+	r.pass(2 * second)
 	r.restart()
 	r.want(profileOf("c1"), rowAt(noon+day, "new"))
 	r.want(profileOf("c2"), rowAt(noon, "old")+"+")
@@ -413,6 +415,10 @@ func TestAnEarlierSnapshotBringsNoErasedKeyBack(t *testing.T) {
 	r.want(blockOf("c1"), noRow)
 	r.pass(hour)
 	l := r.begin("blocked", noon+minute, true)
+	mixed := r.rows(&codec.Load{Table: l.Table, Number: l.Number, AsOf: r.now}, append(rows, rowOf("c3", "lost", api.String("device", "d2")))...)
+	if count, _, err := r.shard.Read(nil, codec.InspectionOfRows(mixed).Query(), r.now); err != nil || !slices.Equal(count, []byte{2}) {
+		t.Errorf("%v rows have erased keys: %v", count, err)
+	}
 	if got := spell(r.apply(r.rows(l, rows...))); got != spell([]codec.Outcome{codec.Erased, codec.Saved}) {
 		t.Fatalf("the outcomes are %s", got)
 	}

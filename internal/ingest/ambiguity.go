@@ -34,6 +34,8 @@ const (
 	unreadableKey                         // it may be junk, or any entity's event; it is a dead letter
 	unavailableValue                      // the record has Debezium's placeholder for it; it is read as a null
 	skippedChange                         // it may change a table's row, and the mapping has no --changes; it is skipped
+	skippedTombstone                      // it may delete a table's row, and the mapping doesn't say what it means; it is skipped
+	deleteSetsRow                         // it is a database's delete, and doesn't meet a table's `delete`; it sets the row
 )
 
 // valueOf returns the name and the source under which shards keep an ambiguity. They must never change.
@@ -55,6 +57,10 @@ func (p *plan) valueOf(a ambiguity) Value {
 		return Value{ambiguousPrefix + "placeholder in " + p.slots[a.slot].name, p.sourceOf(a.slot)}
 	case skippedChange:
 		return Value{Name: ambiguousPrefix + "change of a row"}
+	case skippedTombstone:
+		return Value{Name: ambiguousPrefix + "tombstone"}
+	case deleteSetsRow:
+		return Value{Name: ambiguousPrefix + "delete of a row"}
 	case unreadableKey:
 		return Value{Name: ambiguousPrefix + "key"}
 	default:
@@ -86,6 +92,10 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 		return p.slots[a.slot].verbatim || p.slots[a.slot].partConfirmed
 	case skippedChange:
 		return slices.Equal(p.Changes, []string{string(Insert)})
+	case skippedTombstone:
+		return p.Tombstone == SkipTombstones || len(p.Changes) > 0 && !p.counts(Delete)
+	case deleteSetsRow:
+		return slices.Contains(p.Verbatim, ChangeMark)
 	case unreadableKey:
 		return p.UnreadableIsJunk
 	case unavailableValue:
@@ -97,7 +107,7 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 
 // confirmed lists the ambiguities that the mapping settles.
 func (p *plan) confirmed() (values []Value) {
-	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}, {unreadableKey, noSlot}, {skippedChange, noSlot}}
+	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}, {unreadableKey, noSlot}, {skippedChange, noSlot}, {skippedTombstone, noSlot}, {deleteSetsRow, noSlot}}
 	for slot := range p.markValue() {
 		for _, kind := range []ambiguityKind{changedValue, implicitZero, cutFraction, sendTimeInID, avroSpelling, unavailableValue} {
 			all = append(all, ambiguity{kind, slot})
@@ -167,6 +177,12 @@ func (p *plan) explain(a raisedAmbiguity) string {
 	case a.kind == skippedChange:
 		return "an update, a delete or a snapshot's row is skipped, so a table may keep a stale row. If the table is to follow them, give --changes insert,update,delete, " +
 			"and load a snapshot with --replace. If only inserts count, give --changes insert"
+	case a.kind == skippedTombstone:
+		return `a tombstone is skipped, so a table may keep a deleted row. Give the value that a tombstone stands for, as --tombstone '{"type": "unblock"}', ` +
+			"or have the connector write its deletes as records, and then load a snapshot with --replace. If tombstones delete no row, give --tombstone " + SkipTombstones
+	case a.kind == deleteSetsRow:
+		return "a database's delete doesn't meet a table's `delete`, so it would set the row. Read its mark as a field that does, as with --rename __deleted=deleted, " +
+			"or keep it out by the table's `where`. If it is to set the row, give --verbatim " + ChangeMark
 	case a.kind == unreadableKey:
 		return "a record or its key can't be read, or it lacks a key that the schema requires, so any entity may lack its event. Look for it in the dead-letter topic, or else in this log. If such records are no events, give --unreadable-is-junk"
 	case a.kind == unavailableValue:
@@ -207,6 +223,7 @@ func (b *builder) appendAmbiguous(lacks []Lack, row schema.Row) []Lack {
 			}
 		}
 	}
+	lacks = b.appendUndeleted(lacks, row)
 	for _, doubt := range b.schemaDoubts { // any value may be another, so none rules an object out
 		for _, o := range b.objects {
 			lacks = append(lacks, Lack{Value: doubt.reading, Entity: o.entity, Object: o.id, ambiguity: doubt.explanation})

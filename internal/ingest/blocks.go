@@ -30,6 +30,8 @@ type blockReader struct {
 	atEnd   bool
 	line    int
 	tail    string // the last characters so far, white space aside
+	// endsOpen says that the last chunk so far ends with no line break.
+	endsOpen bool
 }
 
 func (r *blockReader) skip(size int) {
@@ -81,6 +83,7 @@ func (r *blockReader) next() (chunk, error) {
 // take makes a chunk of the start of what is pending.
 func (r *blockReader) take(text string) chunk {
 	line := r.line
+	r.endsOpen = !strings.HasSuffix(text, r.newline)
 	r.line += strings.Count(text, r.newline)
 	r.pending = r.pending[:copy(r.pending, r.pending[len(text):])]
 	r.tail = lastVisible(r.tail+lastVisible(text, tailBytes), tailBytes)

@@ -42,7 +42,7 @@ func openFile(source Source, p *plan, read *atomic.Int64) (*file, error) {
 	if strings.TrimSpace(head) == "" && blocks.atEnd {
 		return &file{next: func() (chunk, error) { return nil, io.EOF }, notes: []string{"the file is empty"}}, nil
 	}
-	f := &file{next: blocks.next, ahead: blocksAhead}
+	f := &file{next: blocks.next, text: blocks, ahead: blocksAhead}
 	if p.Encoding != "" {
 		f.header = byteOrderMark // rows are given in UTF-8, and the mark overrides the mapping
 	}

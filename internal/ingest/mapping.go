@@ -63,6 +63,8 @@ type Mapping struct {
 	AlsoNeeded func(schema.Row) []schema.FieldID `yaml:"-"`
 	// UnreadableIsJunk says that a stream's occasional record with no readable key is no event.
 	UnreadableIsJunk bool `yaml:"-"`
+	// Tombstone is the JSON object that a stream's tombstone stands for, or SkipTombstones, or empty if nobody has said.
+	Tombstone string `yaml:"-"`
 	// Carries says which events a stream has. Any other is invalid.
 	Carries schema.Declaration `yaml:"-"`
 	// BesideStreams says that the events go to a cluster which consumes a stream, or may have done so.

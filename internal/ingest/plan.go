@@ -158,7 +158,7 @@ func (p *plan) check() error {
 		{"--set", slices.Sorted(maps.Keys(p.Set)), nil},
 		{"--absent", slices.DeleteFunc(slices.Clone(p.Absent), p.namesKind), append([]string{ChangeMark, earlierRow, placeInLog}, idParts...)},
 		{"--nullable", slices.DeleteFunc(slices.Clone(p.Nullable), p.namesKind), idParts},
-		{"--verbatim", p.Verbatim, append([]string{"id", "time"}, idParts...)},
+		{"--verbatim", p.Verbatim, append([]string{"id", "time", ChangeMark}, idParts...)},
 		{"--time-fields", p.TimeFields, nil},
 		{"--numeric", p.Numeric, []string{"id"}},
 		{"--zero-is-null", p.ZeroIsNull, []string{"id"}},

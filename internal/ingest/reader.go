@@ -97,6 +97,7 @@ type Reader struct {
 type file struct {
 	next    func() (chunk, error) // returns io.EOF after the last chunk
 	columns *columns              // nil in JSON, where each record names its own
+	text    *blockReader          // nil in Parquet
 	ahead   int                   // chunks that are read ahead, for each core
 	header  string
 	notes   []string

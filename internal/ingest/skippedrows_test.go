@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/latelydb/lately/internal/schema"
 )
 
 func TestASkippedChangeFlagsOnlyTheTablesThatMayNeedIt(t *testing.T) {
@@ -54,6 +56,72 @@ entities:
 			if slices.Contains(later.Explained(), lacks[0].Value) != endsFlag {
 				t.Errorf("--changes %s ends the flag: %v", changes, !endsFlag)
 			}
+		}
+	}
+}
+
+const blocklistWithMark = `
+fields: {type: string, card: string, deleted: bool, amount: int}
+entities:
+  card:
+    key: card
+    objects:
+      spend:   {counter: {sum: amount}, where: {type: payment}, keep: 1h, bucket: 1m}
+      blocked: {table: {delete: {deleted: true}}, where: {type: block}}`
+
+func TestATombstoneFlagsOnlyTheTablesThatMayNeedIt(t *testing.T) {
+	s := parseSchema(t, []byte(blocklistWithMark))
+	for name, c := range map[string]struct {
+		mapping           Mapping
+		flags, isSettling bool
+	}{
+		"no setting":       {Mapping{}, true, false},
+		"counted deletes":  {Mapping{Changes: []string{"insert", "delete"}}, true, false},
+		"a topic of rows":  {Mapping{Set: map[string]string{"type": "block"}}, true, false},
+		"--set":            {Mapping{Set: map[string]string{"type": "payment"}}, false, false},
+		"--carries":        {Mapping{Carries: schema.Declaration{{Field: "type", Values: []string{"payment"}}}}, false, false},
+		"--changes insert": {Mapping{Changes: []string{"insert"}}, false, true},
+		"--tombstone skip": {Mapping{Tombstone: SkipTombstones}, false, true},
+	} {
+		d, err := NewDecoder(s, &c.mapping)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lacks := d.TombstoneLacks()
+		if c.flags != (len(lacks) > 0) || c.flags && (len(lacks) != 1 || s.Entities[0].ObjectByID(lacks[0].Object).Name != "blocked") {
+			t.Errorf("with %s, the lacks are %+v", name, lacks)
+		}
+		if slices.Contains(d.Explained(), Value{Name: ambiguousPrefix + "tombstone"}) != c.isSettling {
+			t.Errorf("%s ends the flag: %v", name, !c.isSettling)
+		}
+	}
+}
+
+func TestADeleteThatWouldSetARowIsAmbiguous(t *testing.T) {
+	s := parseSchema(t, []byte(blocklistWithMark))
+	const deletion = `{"id":1,"time":1799100000000,"__op":"d","__deleted":"true","type":"block","card":"c1"}`
+	for _, c := range []struct {
+		record, args string
+		isFlagged    bool
+	}{
+		{deletion, "--absent deleted --ignore __deleted", true},
+		{deletion, "--rename __deleted=deleted", false},
+		{deletion, "--absent deleted --ignore __deleted --verbatim __op", false},
+		{strings.Replace(deletion, `"block"`, `"payment","amount":1`, 1), "--absent deleted --ignore __deleted", false},
+		{strings.NewReplacer(`"d"`, `"c"`, "true", "false").Replace(deletion), "--rename __deleted=deleted", false},
+	} {
+		sample, err := NewSample(s, new(flags(t, strings.Fields("--changes insert,update,delete "+c.args)...)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		record := Record{JSON: []byte(c.record)}
+		if !sample.Add(record) || (sample.Check() != nil) != c.isFlagged {
+			t.Errorf("%s %s: a new stream gets %v", c.record, c.args, sample.Check())
+		}
+		event, err := sample.decoder.DecodeRecord(record, nil)
+		lacks := sample.decoder.Lacks()
+		if err != nil || (len(lacks) > 0) != c.isFlagged || c.isFlagged && len(sample.decoder.Readings(event, lacks[0])) != 1 {
+			t.Errorf("%s %s: the lacks are %+v: %v", c.record, c.args, lacks, err)
 		}
 	}
 }

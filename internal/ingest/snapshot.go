@@ -64,3 +64,9 @@ func (t *table) looksLikeRow(cells []cell, p *plan) bool {
 	}
 	return filled >= 2 && strings.ContainsAny(anchor, "0123456789")
 }
+
+// EndsOpen follows Read, and reports whether the file is CSV whose last line has no line break, so that its last cell may be cut short.
+// A record of any other format shows where it ends.
+func (r *Reader) EndsOpen() bool {
+	return r.file.columns != nil && r.file.text != nil && r.file.text.endsOpen
+}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/oracle"
 	"github.com/latelydb/lately/internal/tools/dev"
@@ -290,6 +292,45 @@ func TestASkippedChangeOfARowFlagsItsTable(t *testing.T) {
 	s.sendValues(`{"__op":"u","id":"b1","time":NOW,"type":"unblock","card_id":"c1"}`)
 	eventually(t, "the flag", streamTimeout, func() bool { return s.rowOf("blocked", "c1") == "lost?" })
 	s.want("c1", "spend", 0, true)
+}
+
+func (s *streamed) sendTombstone(key string) {
+	must(s.t, s.producer.ProduceSync(s.t.Context(), &kgo.Record{Key: []byte(key)}).FirstErr())
+}
+
+func TestATombstoneDeletesARowOrFlagsItsTable(t *testing.T) {
+	t.Parallel()
+	awaitRow := func(s *streamed, card, want string) {
+		eventually(s.t, card+"'s row "+want, streamTimeout, func() bool { return s.rowOf("blocked", card) == want })
+	}
+	t.Run("with its value", func(t *testing.T) {
+		s := streamTo(startWithTables(t))
+		const unblock = `--tombstone={"type": "unblock"}`
+		s.refused("from outside the value", s.consumeArgs(unblock)...)
+		s.consume(unblock, "--rename=kafka:key=card_id,kafka:timestamp=time", "--id-from=kafka:key,kafka:timestamp,type", "--verbatim=time,kafka:timestamp")
+		s.sendRecord(&kgo.Record{Key: []byte("c1"), Value: []byte(`{"type":"block","reason":"lost"}`), Timestamp: time.Now().Add(-time.Millisecond)})
+		awaitRow(s, "c1", "lost")
+		s.sendTombstone("c1")
+		awaitRow(s, "c1", "none")
+	})
+	t.Run("with no setting", func(t *testing.T) {
+		s := streamTo(startWithTables(t))
+		s.consume()
+		s.sendValues(`{"id":"b1","time":NOW,"type":"block","card_id":"c1","reason":"lost"}`)
+		awaitRow(s, "c1", "lost")
+		s.sendTombstone("c1")
+		awaitRow(s, "c1", "lost?")
+		s.want("c1", "spend", 0, true)
+	})
+	t.Run("after its connector's delete", func(t *testing.T) {
+		s := streamTo(startWithTables(t))
+		s.consume("--changes=insert,update,delete")
+		s.sendValues(`{"__op":"d","id":"b1","time":NOW,"type":"unblock","card_id":"c1"}`)
+		s.sendTombstone("c1")
+		s.sendValues(`{"__op":"c","id":"b2","time":NOW,"type":"block","card_id":"c2","reason":"lost"}`)
+		awaitRow(s, "c2", "lost")
+		awaitRow(s, "c1", "none")
+	})
 }
 
 func TestTheLastReleaseNeverGetsATable(t *testing.T) {

@@ -66,6 +66,7 @@ type partition struct {
 	lastEvent        int64 // the time of the last event that came on time, or 0
 	lastEventSought  bool  // among the records from before the assignment
 	companionsSought bool  // likewise
+	hasDeletes       bool  // some record since the assignment was a database's delete
 	junk             recentJunk
 	junkRecalled     bool
 	logged           codec.Period // the loss that the log has last named, up to its last record

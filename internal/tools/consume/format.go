@@ -18,8 +18,9 @@ import (
 
 // Format says how a topic's records are written.
 type Format struct {
-	Registry *ingest.Registry // nil if the records are plain JSON
-	ignore   []string         // the columns of --ignore, which NewReader fills in
+	Registry  *ingest.Registry // nil if the records are plain JSON
+	ignore    []string         // the columns of --ignore, which NewReader fills in
+	tombstone []byte           // the value that one stands for, or nil; likewise
 }
 
 // forSearch returns the format in which to read records again.
@@ -44,17 +45,7 @@ var errTombstone = skipped{reason: "it is a tombstone, which has no value"}
 
 // read returns a record as JSON, with a member for each of its other parts that columns name.
 func (f Format) read(ctx context.Context, record *kgo.Record, columns []string) (ingest.Record, error) {
-	body, schemaID := record.Value, header(record, "__value_schema_id")
-	switch {
-	case body == nil && (len(schemaID) > 0 || header(record, "ce_specversion") == nil): // a CloudEvent without data has no value either
-		return ingest.Record{}, errTombstone
-	case len(body) > 0 || len(schemaID) > 0: // a Protobuf message whose fields are all defaults has no bytes
-	case !names(columns, headersColumn) && !names(columns, timestampColumn): // it has no time, so it holds no event
-		return ingest.Record{}, errTombstone
-	default: // as in a CloudEvent without data
-		body = []byte("{}")
-	}
-	value, err := f.Registry.Read(ctx, record.Topic+"-value", body, schemaID)
+	value, err := f.readValue(ctx, record, columns)
 	if err != nil {
 		return value, err
 	}
@@ -79,6 +70,23 @@ func (f Format) read(ctx context.Context, record *kgo.Record, columns []string) 
 		value = value.With(timestampColumn, ingest.Record{JSON: fmt.Appendf(nil, "%q", record.Timestamp.UTC().Format(time.RFC3339Nano))})
 	}
 	return value, nil
+}
+
+func (f Format) readValue(ctx context.Context, record *kgo.Record, columns []string) (ingest.Record, error) {
+	body, schemaID := record.Value, header(record, "__value_schema_id")
+	isNull := body == nil && (len(schemaID) > 0 || header(record, "ce_specversion") == nil) // a CloudEvent without data has no value either
+	switch {
+	case isNull && f.tombstone != nil:
+		return ingest.Record{JSON: f.tombstone}, nil
+	case isNull:
+		return ingest.Record{}, errTombstone
+	case len(body) > 0 || len(schemaID) > 0: // a Protobuf message whose fields are all defaults has no bytes
+	case !names(columns, headersColumn) && !names(columns, timestampColumn): // it has no time, so it holds no event
+		return ingest.Record{}, errTombstone
+	default: // as in a CloudEvent without data
+		body = []byte("{}")
+	}
+	return f.Registry.Read(ctx, record.Topic+"-value", body, schemaID)
 }
 
 // names reports whether one of the columns is a part of a record, or lies within it.

@@ -84,6 +84,9 @@ func NewReader(c *codec.Codec, mapping *ingest.Mapping, format Format) (*Reader,
 		return nil, stop("%v", err)
 	}
 	format.ignore = mapping.Merged().Ignore
+	if format.tombstone, err = tombstoneValue(mapping, decoder); err != nil {
+		return nil, err
+	}
 	r := &Reader{decoder: decoder, format: format, codec: c, encoder: c.NewEncoder(), byShard: make([][]update, c.Shards()), untimely: make([][]update, c.Shards())}
 	r.mapping, r.missed, r.rejected = mapping, make([]codec.Missing, c.Shards()), make([][]codec.RejectedUpdate, c.Shards())
 	r.columns = slices.DeleteFunc(decoder.Columns(), func(column string) bool { return !strings.HasPrefix(column, "kafka:") })
@@ -248,6 +251,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			arrivedAfter = read.Clock
 		}
 		rejected, err := r.encode(ctx, e, arrivedAfter)
+		p.hasDeletes = p.hasDeletes || r.wasDecoded && r.decoder.WasDelete()
 		switch skip, isSkipped := errors.AsType[skipped](err); {
 		case err == nil:
 			for _, column := range r.unconfirmed {
@@ -259,6 +263,8 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			f.skip(record, skip)
 			if skip.inDoubt {
 				r.addLacks(r.decoder.Lacks(), record, len(rejections))
+			} else if skip == errTombstone {
+				r.doubtTombstone(p, record, len(rejections))
 			}
 			continue
 		case halts(record, err) != nil:

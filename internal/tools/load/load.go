@@ -6,12 +6,12 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,7 +38,7 @@ type Job struct {
 	// AsOf is the time before which the snapshot has every change. For a table that takes no events it may be zero, which means now.
 	AsOf    time.Time
 	Replace bool // remove the rows that the snapshot lacks, unless they are newer
-	Force   bool // accept a snapshot that is empty or has shrunk, and give up an unfinished load of other rows
+	Force   bool // accept a snapshot that is empty or seems cut short, and give up an unfinished load of other rows
 	DryRun  bool
 	// OnSent is optional, and may run on several goroutines.
 	OnSent func(done, total int64)
@@ -46,7 +46,10 @@ type Job struct {
 	codec *codec.Codec
 	table Table
 	load  codec.Load
-	begun *codec.Load // the last try that has reached a shard
+	// isUndated says that nobody has said when the export began.
+	isUndated bool
+	begun     *codec.Load // the last try that has reached a shard
+	stopBeats func()
 }
 
 // Report says what a load has done.
@@ -65,7 +68,7 @@ const (
 	window = 48
 	// clockSlack is how far ahead of the cluster's clocks the operator's may be.
 	clockSlack = time.Second
-	// giveUpTimeout bounds the notice of a failure. A shard that misses it flags the table once the load has been silent for a minute.
+	// giveUpTimeout bounds the notice of a failure. A shard that misses it flags the table after codec.LoadSilence.
 	giveUpTimeout = 3 * time.Second
 )
 
@@ -89,18 +92,37 @@ func (e UnfinishedError) Unwrap() error { return e.error }
 
 // Run does the job. If the schema changes meanwhile, it starts again, with the same time.
 func (j *Job) Run(ctx context.Context) (Report, error) {
+	j.isUndated, j.stopBeats = j.AsOf.IsZero(), func() {}
 	report, err := j.try(ctx)
 	for is(err, errSchemaChanged) && j.Cluster.Refresh(ctx) == nil && j.Cluster.Codec().Schema().Version != j.codec.Schema().Version {
 		j.AsOf = report.AsOf
 		report, err = j.try(ctx)
 	}
-	if err == nil || j.begun == nil {
+	if j.stopBeats(); err == nil || j.begun == nil {
 		return report, err
 	}
 	if !is(err, errOvertaken) {
 		j.giveUp(ctx)
 	}
 	return report, UnfinishedError{err}
+}
+
+// startBeats tells the shards that the load is running, however long it has no rows for them. No shard's beats wait for another's.
+func (j *Job) startBeats(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	beat := j.codec.ContinueLoad(&j.load)
+	var shards sync.WaitGroup
+	for shard := range j.codec.Shards() {
+		shards.Go(func() {
+			for retry.Sleep(ctx, codec.LoadBeat) {
+				_, _ = j.Cluster.Submit(ctx, shard, slices.Clone(beat)) // the next beat makes up for it
+			}
+		})
+	}
+	return func() {
+		cancel()
+		shards.Wait()
+	}
 }
 
 // giveUp has the shards flag the keys that the load has not reached.
@@ -135,14 +157,18 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 		return report, err
 	}
 	j.load.Keys = uint64(report.Keys)
-	if err := errors.Join(spool.flush(), j.checkRows(states)); err != nil || j.DryRun {
+	if err := errors.Join(spool.flush(), j.checkRows(states)); err != nil {
+		return report, err
+	}
+	if err := j.checkErasures(ctx, states, spool); err != nil || j.DryRun {
 		return report, err
 	}
 	// Of two loads that race, the first shard stops one before it has touched the others.
 	if err := j.step(ctx, 0, j.codec.BeginLoad(&j.load)); err != nil {
 		return report, err
 	}
-	j.begun = new(j.load)
+	j.stopBeats()
+	j.begun, j.stopBeats = new(j.load), j.startBeats(ctx)
 	if report.Erased, err = j.send(ctx, spool); err != nil {
 		return report, err
 	}
@@ -207,34 +233,6 @@ func (j *Job) plan(states []codec.TableState) error {
 	return nil
 }
 
-// checkRows follows the reading of the files.
-func (j *Job) checkRows(states []codec.TableState) error {
-	staysUnfinished := func(s codec.TableState) bool {
-		hasItsRows := j.load.Replaces || j.load.Digest == s.Last.Digest && !s.Last.Replaces
-		return s.Unfinished && (!hasItsRows || j.load.AsOf < s.Last.AsOf)
-	}
-	keys := j.load.Keys
-	last := slices.MaxFunc(states, func(a, b codec.TableState) int { return cmp.Compare(a.ReplacedBy, b.ReplacedBy) })
-	switch i := slices.IndexFunc(states, staysUnfinished); {
-	case j.Force:
-	case keys == 0 && j.Replace:
-		return fmt.Errorf("the files have no rows, so --replace would empty %s. If that is right, give --force", j.table)
-	case keys == 0 && slices.ContainsFunc(states, awaitsLoad):
-		return fmt.Errorf("the files have no rows, so %s would count as complete and empty. If that is right, give --force", j.table)
-	case j.Replace && looksCutShort(keys, last.ReplacedKeys):
-		return fmt.Errorf("the files have %d rows, and the last snapshot of %s had %d, so the export may be cut short, or lack a file. If it is whole, give --force",
-			keys, j.table, last.ReplacedKeys)
-	case i >= 0:
-		return fmt.Errorf("a load of %s as of %s has not ended, and this one wouldn't make up for it. Let it end, run its command again, or load a later "+
-			"snapshot with --replace. --force leaves it half done, and ends its flag", j.table, formatTime(states[i].Last.AsOf))
-	}
-	return nil
-}
-
-// looksCutShort reports whether a snapshot has lost over a tenth of the last one's keys, and over a hundred. Nothing in a text file shows that
-// it was cut at the end of a line.
-func looksCutShort(keys, last uint64) bool { return keys+max(last/10, 100) < last }
-
 func (j *Job) send(ctx context.Context, rows *spool) (erased int, err error) {
 	onAll := func(command []byte) error {
 		return j.eachShard(ctx, func(ctx context.Context, shard int) error { return j.step(ctx, shard, command) })
@@ -248,10 +246,10 @@ func (j *Job) send(ctx context.Context, rows *spool) (erased int, err error) {
 	return erased, onAll(j.codec.EndLoad(&j.load))
 }
 
-// sendRows keeps the order of the files, in which all shards take turns. So none goes long without a command, and takes the load for interrupted.
-func (j *Job) sendRows(ctx context.Context, rows *spool) (int, error) {
+// eachCommand passes on the spooled commands in the order of the files, in which all shards take turns. It adds up the rows that send finds erased.
+func (j *Job) eachCommand(ctx context.Context, rows *spool, send func(ctx context.Context, shard int, command []byte) (erased int, _ error)) (int, error) {
 	group, ctx := errgroup.WithContext(ctx)
-	var erased, sent atomic.Int64
+	var erased atomic.Int64
 	places := make([]chan struct{}, min(window, j.codec.Shards()))
 	for i, spooled := range rows.commands {
 		place := &places[i%len(places)]
@@ -265,10 +263,12 @@ func (j *Job) sendRows(ctx context.Context, rows *spool) (int, error) {
 		*place = answered
 		group.Go(func() error {
 			defer close(answered)
-			n, err := j.sendSpooled(ctx, rows, spooled)
-			if erased.Add(int64(n)); j.OnSent != nil {
-				j.OnSent(sent.Add(1), int64(len(rows.commands)))
+			command, err := rows.read(spooled)
+			if err != nil {
+				return err
 			}
+			n, err := send(ctx, spooled.shard, command)
+			erased.Add(int64(n))
 			return err
 		})
 	}
@@ -279,12 +279,15 @@ func (j *Job) sendRows(ctx context.Context, rows *spool) (int, error) {
 	return int(erased.Load()), cancelled
 }
 
-func (j *Job) sendSpooled(ctx context.Context, rows *spool, spooled spooledCommand) (erased int, _ error) {
-	command, err := rows.read(spooled)
-	if err != nil {
-		return 0, err
-	}
-	return j.submit(ctx, spooled.shard, command)
+func (j *Job) sendRows(ctx context.Context, rows *spool) (erased int, _ error) {
+	var sent atomic.Int64
+	return j.eachCommand(ctx, rows, func(ctx context.Context, shard int, command []byte) (int, error) {
+		erased, err := j.submit(ctx, shard, command)
+		if j.OnSent != nil {
+			j.OnSent(sent.Add(1), int64(len(rows.commands)))
+		}
+		return erased, err
+	})
 }
 
 func (j *Job) step(ctx context.Context, shard int, command []byte) error {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -81,6 +82,12 @@ func (c *cluster) Refresh(context.Context) error { return nil }
 func (c *cluster) Submit(_ context.Context, shard int, command []byte) ([]codec.Outcome, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if step, _ := codec.ParseControl(command); step.LoadStep.Action == codec.LoadGoesOn { // beats come when they like, and so aren't counted
+		if c.lives != 0 && c.commands >= c.lives {
+			return nil, errKilled
+		}
+		return c.apply(shard, command), nil
+	}
 	if c.before != nil {
 		c.before(c.commands + 1)
 	}
@@ -96,10 +103,14 @@ func (c *cluster) Query(_ context.Context, shard int, query []byte) ([]byte, err
 	return answer, err
 }
 
+func source(name, text string) ingest.Source {
+	return ingest.Source{Name: name, Data: strings.NewReader(text), Size: int64(len(text))}
+}
+
 func (c *cluster) run(job Job, files ...string) (Report, error) {
 	c.said, c.commands, job.Cluster = nil, 0, c
 	for i, text := range files {
-		job.Sources = append(job.Sources, ingest.Source{Name: fmt.Sprint("file", i), Data: strings.NewReader(text), Size: int64(len(text))})
+		job.Sources = append(job.Sources, source(fmt.Sprint("file", i), text))
 	}
 	job.OnBadRow = func(file string, line int, cause error) {
 		c.said = append(c.said, fmt.Sprintf("%s: line %d: %v", file, line, cause))
@@ -249,7 +260,7 @@ func TestALoadThatIsKilledAtAnyCommandIsFlaggedUntilItIsRunAgain(t *testing.T) {
 		if _, isUnfinished := errors.AsType[UnfinishedError](err); !isUnfinished {
 			t.Fatal(err)
 		}
-		c.now, c.lives = c.now.Add(2*time.Minute), 0
+		c.now, c.lives = c.now.Add(codec.LoadSilence+time.Millisecond), 0
 		// Rows are sent only once every shard has begun.
 		hasBegunEverywhere := lives > len(c.shards)
 		for key := 0; key < keys; key += 37 {
@@ -305,6 +316,103 @@ func TestASnapshotThatIsCutShortReplacesNothing(t *testing.T) {
 	c.load(job, manyProfiles(0, 2800, "new"))
 	c.load(Job{Table: profile, Replace: true, Force: true}, manyProfiles(0, 50, "new"))
 	c.load(job, profiles)
+}
+
+func (c *cluster) wantRefusal(want string, job Job, files ...string) {
+	c.t.Helper()
+	if _, err := c.run(job, files...); err == nil || !strings.Contains(err.Error(), want) || c.commands > 0 {
+		c.t.Errorf("after %d commands the load gives %v, want %q", c.commands, err, want)
+	}
+}
+
+func TestASnapshotThatEndsInMidRowReplacesNothing(t *testing.T) {
+	const cut = profiles + "a3,vip,0.9" // of 0.93
+	c, job := newCluster(t), Job{Table: profile, Replace: true}
+	c.load(job, profiles)
+	c.wantRefusal("in mid-row", job, cut, profiles)
+	c.load(job, `{"account": "a1", "segment": "vip", "score": 1}`)
+
+	// Some exports never write the last line break.
+	c = newCluster(t)
+	c.load(job, cut)
+	c.load(job, cut)
+}
+
+func TestAStatedNumberOfRowsDecidesWhetherASnapshotIsWhole(t *testing.T) {
+	stating := func(rows int) Job { return Job{Table: profile, Replace: true, Snapshot: Snapshot{Rows: rows}} }
+	c := newCluster(t)
+	c.load(stating(3000), manyProfiles(0, 1000, "old"), manyProfiles(1000, 3000, "old"))
+	c.wantRefusal("have 2999 rows, and --rows says 3000", stating(3000), manyProfiles(0, 2999, "new"))
+	c.load(stating(50), manyProfiles(0, 50, "new"))
+}
+
+func TestASnapshotWhoseNamesListAnotherFileReplacesNothing(t *testing.T) {
+	of := func(names ...string) Job {
+		job := Job{Table: profile, Replace: true}
+		for _, name := range names {
+			job.Sources = append(job.Sources, source(name, profiles))
+		}
+		return job
+	}
+	c := newCluster(t)
+	c.wantRefusal("there are 3 files, and you have given 2", of("out/p-00000-of-00003.csv", "out/p-00002-of-00003.csv", "out/p-00002-of-00003.csv"))
+	c.load(of("eu-09-of-02.csv", "eu-10-of-02.csv", "us-01-of-01.csv", "run-01-of-09/p.csv", "week-1-of-2027.csv"))
+}
+
+func (c *cluster) erase(account string) {
+	key, _ := c.codec.Key("account", []string{account})
+	drop := codec.Erasure{Version: c.codec.Schema().Version, Action: codec.DropEntity, Time: c.now.UnixMilli(), Key: key}
+	if outcomes := c.apply(c.codec.ShardOfKey(key), drop.Command()); !outcomes[0].OK() {
+		c.t.Fatal(outcomes)
+	}
+}
+
+func TestAnExportOfUnknownAgeBringsNoErasedKeyBack(t *testing.T) {
+	c, job := newCluster(t), Job{Table: profile, Replace: true}
+	c.load(job, profiles)
+	c.now = noon.Add(time.Hour)
+	c.erase("a1")
+	c.now = noon.Add(2 * time.Hour)
+	c.wantRefusal("1 row with a key that has been erased", job, profiles)
+	if report := c.load(Job{Table: profile, AsOf: noon.Add(time.Minute)}, profiles); report.Erased != 1 {
+		t.Errorf("the report is %+v", report)
+	}
+	c.load(job, manyProfiles(2, 9, "new"))
+	c.wantRefusal("has been erased", job, profiles)
+	c.want(profile, "a1", "none")
+
+	c.load(Job{Table: profile, AsOf: c.now}, profiles)
+	c.want(profile, "a1", "row retail 0.5")
+}
+
+// slowCluster takes half a minute for each command with rows.
+type slowCluster struct {
+	*cluster
+	meanwhile func()
+}
+
+func (c slowCluster) Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error) {
+	for i := 0; i < 30 && codec.KindOf(command) == codec.KindImport; i++ {
+		time.Sleep(time.Second)
+		c.mu.Lock()
+		c.now = c.now.Add(time.Second)
+		c.meanwhile()
+		c.mu.Unlock()
+	}
+	return c.cluster.Submit(ctx, shard, command)
+}
+
+func TestASlowLoadFlagsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.load(Job{Table: profile}, profiles)
+		c.now = noon.Add(api.Day)
+		slow := slowCluster{c, func() { c.want(profile, "a2", "row vip") }}
+		job := Job{Table: profile, Cluster: slow, Snapshot: Snapshot{Sources: []ingest.Source{source("file", manyProfiles(1, 2, "new"))}}}
+		if _, err := job.Run(t.Context()); err != nil || c.now.Before(noon.Add(api.Day+codec.LoadSilence)) {
+			t.Errorf("at %v, the load gives %v", c.now, err)
+		}
+	})
 }
 
 func TestALoadThatFailsFlagsItsKeysAtOnce(t *testing.T) {

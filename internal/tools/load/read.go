@@ -51,6 +51,8 @@ func (t Table) Ref() codec.ObjectRef { return codec.ObjectRef{Entity: t.Entity.I
 type Snapshot struct {
 	Sources []ingest.Source
 	Mapping ingest.Mapping
+	// Rows, unless it is 0, is how many rows the export has written.
+	Rows int
 
 	// The callbacks are optional, and never run at the same time.
 	OnBadRow   func(file string, line int, cause error)
@@ -65,8 +67,8 @@ const (
 	firstRows    = 3
 )
 
-// Read checks every row, and passes the commands that bring them to emit, which must not keep one. It sets the load's Digest, and returns the
-// number of keys. No command may reach a shard unless Read succeeds.
+// Read checks every row, and passes the commands that bring them to emit, which must not keep one. It sets the load's Digest and EndsOpen,
+// and returns the number of keys. No command may reach a shard unless Read succeeds.
 func (s *Snapshot) Read(ctx context.Context, c *codec.Codec, t Table, load *codec.Load, emit func(shard int, command []byte) error) (keys int, _ error) {
 	r := &reading{Snapshot: s, codec: c, table: t, load: load, emit: emit, shards: make([]shardRows, c.Shards())}
 	for i := range r.shards {
@@ -88,6 +90,9 @@ func (s *Snapshot) Read(ctx context.Context, c *codec.Codec, t Table, load *code
 	if keys, load.Digest = r.compareKeys(); r.bad > 0 {
 		return 0, fmt.Errorf("%s; nothing has changed", words.Count(r.bad, "bad row"))
 	}
+	if s.Rows != 0 && r.rows != s.Rows {
+		return 0, fmt.Errorf("the files have %d rows, and --rows says %d; nothing has changed", r.rows, s.Rows)
+	}
 	for shard := range r.shards {
 		if err := r.flush(shard); err != nil {
 			return 0, err
@@ -108,7 +113,7 @@ type reading struct {
 	fileStarts []int // by source: how many lines the earlier ones have
 	lines      int   // of all files so far
 	bytes      int64 // of the earlier files
-	bad        int
+	rows, bad  int
 	command    []byte
 }
 
@@ -171,7 +176,7 @@ func (r *reading) readFile(ctx context.Context, files *ingest.Files, source inge
 		}
 		return r.keep(b)
 	})
-	r.bytes += source.Size
+	r.bytes, r.load.EndsOpen = r.bytes+source.Size, r.load.EndsOpen || reader.EndsOpen()
 	r.note(source.Name, reader.Notes())
 	return err
 }
@@ -218,6 +223,7 @@ func (r *reading) check(row *ingest.Row, start int) error {
 
 func (r *reading) keep(b *batch) error {
 	start := 0
+	r.rows += len(b.rows)
 	for i := range b.rows {
 		row := &b.rows[i]
 		s := &r.shards[row.shard]

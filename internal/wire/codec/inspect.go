@@ -45,7 +45,7 @@ const (
 	InspectSparseEvents // gets a zero, and then the NamedEvents of times with little traffic; needs RulesV6
 	InspectMarked       // gets a Period that covers the marks of missed events which a repair of Period would end, for Key or for all; needs RulesV6
 	InspectUnvouched    // gets a Period that covers the cutoffs of the erasures which the shard may have lost, or an empty one unless it awaits a vouch; needs a node that knows RulesV7
-	InspectTable        // gets the TableState of the table that Key names; needs RulesV7
+	InspectTable        // gets the TableState of the table that Key names, or is an InspectionOfRows; needs RulesV7
 	InspectAncestors    // gets the shard's Ancestors; needs RulesV7
 )
 

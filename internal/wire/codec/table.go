@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -61,45 +62,63 @@ type Load struct {
 	Digest   uint64 // of its keys and values, in any order
 	Keys     uint64 // in all shards
 	Replaces bool   // it removes every row that is older
+	// EndsOpen says that a CSV file's last line has no line break.
+	EndsOpen bool
 }
 
 func (l *Load) appendTo(dst []byte) []byte {
-	return varint.Append(l.Table.appendTo(dst), uint64(l.Number), l.Run, uint64(l.AsOf), l.Digest, l.Keys, varint.Flags(l.Replaces))
+	return varint.Append(l.Table.appendTo(dst), uint64(l.Number), l.Run, uint64(l.AsOf), l.Digest, l.Keys, varint.Flags(l.Replaces, l.EndsOpen))
 }
 
 func (r *Reader) load() (l Load) {
 	l = Load{Table: r.objectRef(), Number: r.origin(), Run: r.Uvarint(), AsOf: r.millis(), Digest: r.Uvarint(), Keys: r.Uvarint()}
-	r.Flags(&l.Replaces)
+	r.Flags(&l.Replaces, &l.EndsOpen)
 	return l
 }
 
 func (r *Reader) origin() Origin { return Origin(r.AtMost(math.MaxUint64 >> (CellFormBits + 1))) }
 func (r *Reader) millis() int64  { return int64(r.AtMost(uint64(api.MaxTimeMillis))) }
 
+// LoadAction says what a LoadStep does.
+type LoadAction uint8
+
+// The actions.
+const (
+	LoadBegins LoadAction = iota
+	LoadEnds
+	LoadGivesUp
+	LoadGoesOn
+)
+
+// A running load tells each shard once in LoadBeat that it goes on. One that is silent for LoadSilence counts as interrupted. That allows for
+// a failover, for a secondary's staleness and for the difference between two clocks.
+const LoadBeat, LoadSilence = time.Second, 5 * time.Second
+
 // LoadStep is a command of KindLoad.
 type LoadStep struct {
 	Version uint32 // of the schema
-	Ends    bool
-	GivesUp bool
+	Action  LoadAction
 	Load
 }
 
 // BeginLoad returns the command after which a shard takes a load's rows, and no longer those of an earlier one.
-func (c *Codec) BeginLoad(l *Load) []byte { return c.loadStep(l, false, false) }
+func (c *Codec) BeginLoad(l *Load) []byte { return c.loadStep(l, LoadBegins) }
 
 // EndLoad returns the command that tells a shard that it has all of a load's rows.
-func (c *Codec) EndLoad(l *Load) []byte { return c.loadStep(l, true, false) }
+func (c *Codec) EndLoad(l *Load) []byte { return c.loadStep(l, LoadEnds) }
 
-// GiveUpLoad returns the command that tells a shard that a load has failed.
-func (c *Codec) GiveUpLoad(l *Load) []byte { return c.loadStep(l, false, true) }
+// GiveUpLoad returns the command that tells a shard that a load has failed. It holds under any schema.
+func (c *Codec) GiveUpLoad(l *Load) []byte { return c.loadStep(l, LoadGivesUp) }
 
-func (c *Codec) loadStep(l *Load, ends, givesUp bool) []byte {
-	return l.appendTo(varint.Append([]byte{byte(KindLoad)}, uint64(c.schema.Version), varint.Flags(ends, givesUp)))
+// ContinueLoad returns the command that tells a shard that a load is still running. It holds under any schema.
+func (c *Codec) ContinueLoad(l *Load) []byte { return c.loadStep(l, LoadGoesOn) }
+
+func (c *Codec) loadStep(l *Load, action LoadAction) []byte {
+	return l.appendTo(varint.Append([]byte{byte(KindLoad)}, uint64(c.schema.Version), uint64(action)))
 }
 
 func (s *LoadStep) read(r *Reader) {
-	s.Version = uint32(r.Int(maxVersion))
-	r.Flags(&s.Ends, &s.GivesUp)
+	s.Version, s.Action = uint32(r.Int(maxVersion)), LoadAction(r.Int(int(LoadGoesOn)))
 	if s.Load = r.load(); !s.Number.IsLoad() || s.AsOf == 0 {
 		r.Fail()
 	}
@@ -119,7 +138,9 @@ type Loads struct {
 	// The load with the number ReplacedBy has removed all versions before ReplacedAsOf, and what earlier loads had brought of that time.
 	ReplacedAsOf int64
 	ReplacedBy   Origin
-	ReplacedKeys uint64 // that load's Keys
+	// ReplacedKeys and ReplacedEndsOpen are that load's Keys and EndsOpen.
+	ReplacedKeys     uint64
+	ReplacedEndsOpen bool
 	// AddedAt is when a table that was added to the schema began to take events, or 0. A snapshot of that time has all that it has missed.
 	AddedAt int64
 }
@@ -130,14 +151,14 @@ func (l *Loads) WholeAsOf() int64 { return min(l.LoadedAsOf, max(l.OldestAsOf, l
 
 // AppendTo appends what Reader.Loads reads.
 func (l *Loads) AppendTo(dst []byte) []byte {
-	return varint.Append(l.Last.appendTo(dst), varint.Flags(l.Unfinished), uint64(l.ActiveAt), uint64(l.LoadedAsOf),
+	return varint.Append(l.Last.appendTo(dst), varint.Flags(l.Unfinished, l.ReplacedEndsOpen), uint64(l.ActiveAt), uint64(l.LoadedAsOf),
 		uint64(l.ReplacedAsOf), uint64(l.ReplacedBy), l.ReplacedKeys, uint64(l.AddedAt), uint64(l.OldestAsOf))
 }
 
 // Loads reads what Loads.AppendTo wrote.
 func (r *Reader) Loads() (l Loads) {
 	l.Last = r.load()
-	r.Flags(&l.Unfinished)
+	r.Flags(&l.Unfinished, &l.ReplacedEndsOpen)
 	l.ActiveAt, l.LoadedAsOf, l.ReplacedAsOf, l.ReplacedBy = r.millis(), r.millis(), r.millis(), r.origin()
 	l.ReplacedKeys, l.AddedAt, l.OldestAsOf = r.Uvarint(), r.millis(), r.millis()
 	return l
@@ -151,12 +172,17 @@ type TableState struct {
 	AwaitsAsOf int64
 	// UnblockedBefore is after every erasure that has left the shard's blocklist.
 	UnblockedBefore int64
+	// HasErasures says that the shard knows of some erased key.
+	HasErasures bool
 }
 
 // InspectionOfTable asks a shard for a TableState.
 func InspectionOfTable(table ObjectRef) Inspection {
 	return Inspection{Kind: InspectTable, Key: table.appendTo(nil)}
 }
+
+// InspectionOfRows takes a command with a load's rows. Its answer is the number of those that have a key which was ever erased, as a uvarint.
+func InspectionOfRows(rows []byte) Inspection { return Inspection{Kind: InspectTable, Batch: rows} }
 
 // InspectedTable returns the table that an InspectionOfTable names.
 func (q *Inspection) InspectedTable() ObjectRef {
@@ -166,13 +192,14 @@ func (q *Inspection) InspectedTable() ObjectRef {
 
 // AppendTo appends the answer.
 func (s *TableState) AppendTo(dst []byte) []byte {
-	return varint.Append(s.Loads.AppendTo(dst), uint64(s.Now), uint64(s.AwaitsAsOf), uint64(s.UnblockedBefore))
+	return varint.Append(s.Loads.AppendTo(dst), uint64(s.Now), uint64(s.AwaitsAsOf), uint64(s.UnblockedBefore), varint.Flags(s.HasErasures))
 }
 
 // ParseTableState parses the answer to InspectTable.
 func ParseTableState(answer []byte) (TableState, error) {
 	r := NewReader(answer)
 	s := TableState{Loads: r.Loads(), Now: r.millis(), AwaitsAsOf: r.millis(), UnblockedBefore: r.millis()}
+	r.Flags(&s.HasErasures)
 	return s, r.Err()
 }
 
