@@ -1,7 +1,7 @@
 # Limits that no fix can remove
 
 That the right value can't be found doesn't make a limit, since a program may still refuse or flag. A case is a limit only if all that the program can see is the same as in healthy use, or an operator has stated that it is healthy.
-To refuse it is then to refuse healthy use. Someone who wrote none of the arguments has put each entry to that test.
+To refuse it is then to refuse healthy use. Someone who wrote none of the arguments has put each entry to that test, except those on loads and on a schema's version.
 
 ## Limits
 
@@ -24,6 +24,10 @@ To refuse it is then to refuse healthy use. Someone who wrote none of the argume
 | Unread records that an unclean election cuts, while no consumer runs and the topic's setting is off, are lost. | A clean change of leader: the brokers keep [no trace of them](bugs/an-unwatched-election-cuts-unread-records.md). |
 | Volumes that go back to the moment of a move to a new archive, and start with the former one, serve short answers until they get the true one. | [A reboot](bugs/a-former-archive-confirms-a-snapshot.md) of a cluster that never moved: the same volumes, flags and archive. |
 | Nodes that are cut off honour a revoked token, and an empty node that has reached no member honours the first admin token. | A cut with no revocation, through which reads must go on, and [a new cluster](bugs/revoked-tokens-return.md). The revocation names the nodes that it has missed. |
+| A [killed load](bugs/a-killed-load-is-unflagged-for-a-minute.md) leaves a table's earlier rows unflagged for 5 seconds. | A running load, whose next beat is on its way. |
+| Without `--rows`, `load --replace` takes [a file that has lost a few whole lines](bugs/a-cut-snapshot-removed-rows.md). So it does a table's first snapshot that ends within its last cell. | The export of a table that has lost those rows, and one that writes no last line break. |
+| Without `--as-of`, an old export [brings back a key in a field](bugs/a-load-revived-an-erased-key.md) that had left the blocklists before the last load. | A new export. The cluster no longer knows that key. |
+| A schema file with no `# version` [puts back an older definition](bugs/a-stale-schema-file-removes-a-check.md) of a value. | A revert in version control, which has the same bytes. |
 | A writer can test a guess of an erased key. | An honest late event, which must be rejected. |
 
 In these cases Lately does refuse or flag, and can do no better:
@@ -32,7 +36,7 @@ In these cases Lately does refuse or flag, and can do no better:
 | --- | --- |
 | After two failures a shard may wait although two nodes are up. | A rebooted disk can't be told from a snapshot of itself, so [one of the two cases must wait](a-clean-stop-without-a-mark.md). |
 | So it does beside a dead node if [another's disk stays full](bugs/a-full-secondary-and-a-dead-primary-stop-a-shard.md) or [its pod is new](bugs/a-new-pod-and-a-dead-peer-stop-a-shard.md), and if [two copies are damaged](bugs/two-damaged-copies-outrun-the-good-one.md) beside one that is far behind. | One good copy of three is no majority. |
-| A region that has lost both its standby and its archive stops until `lately release`. | It can't tell that from a cut behind which the standby is promoted. |
+| A region that has lost both its standby and its archive stops until `lately release`, or [until one returns](a-sealed-switch.md#the-way-back) if it is sealed. | It can't tell that from a cut behind which the standby is promoted. |
 | A shard is [flagged until a repair](bugs/a-second-crash-marks-shards.md) if a sender vanishes with every copy that could hold its pending events, even if none was pending. | A sender that had left an event with those copies leaves the same traces as one that had not. How long a second crash still counts is a choice. |
 | A promotion [can't finish an erasure](bugs/a-promotion-without-the-archive-has-part-of-an-erasure.md) whose key it has nowhere, and `vouch` is refused until that is repeated. | Shards keep only hashes. If no shard has any part, nothing is refused: the erasure is lost like any of the last writes, which the vouch is about. |
 | A restore brings back what was erased since the backup, [flagged until `vouch`](what-a-restore-undoes.md). | Nothing but the backup outlasts a lost cluster. |
