@@ -7,7 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// Answer answers one question. Its Kind says which of Value, Float, Time and Items to read.
+// Answer answers one question. Its Kind says which of Value, Float, Time, Text and Items to read.
 type Answer struct {
 	Value    int64
 	Float    float64
@@ -15,6 +15,7 @@ type Answer struct {
 	Places   uint8 // of an AnswerDecimal, which is Value divided by ten to this power
 	Complete bool  // false when the value may be inexact
 	Time     time.Time
+	Text     string
 	Items    Items
 	From     time.Time // the answer covers exactly the saved events at or after this time
 	Until    time.Time // and before this one, if the question has Until or Ago
@@ -62,6 +63,7 @@ const (
 	AnswerNone                      // a statistic of too few events, something never seen, or a value whose key the event lacks
 	AnswerDecimal                   // Value and Places: an exact number, such as the sum of a decimal field
 	AnswerBool                      // Value is 1 for true and 0 for false: a condition in a named check
+	AnswerString                    // Text: the result of an expression, such as a reason
 )
 
 // Served says which copy answered, and from where in the shard's log.

@@ -21,5 +21,8 @@ type Batch struct {
 // Each is read at its own moment. The timeout covers them all, and an invalid event fails them all.
 func (c *Client) CheckBatch(ctx context.Context, batch Batch) ([]CheckResult, error) {
 	results, err := c.transport.CheckBatch(ctx, as[api.Batch](batch), nil)
+	for i := 0; i < len(results) && c.onDecision != nil; i++ {
+		c.report(Check{Name: batch.Name, Event: &batch.Events[i], Save: SaveNo, Read: batch.Read, Partial: batch.Partial}, as[CheckResult](results[i]), nil)
+	}
 	return as[[]CheckResult](results), publicError(err)
 }

@@ -63,12 +63,16 @@ type Config struct {
 	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Logger gets the ID of each event of a check with SaveAfter that the client gives up. The default is slog.Default.
 	Logger *slog.Logger
+	// OnDecision, if set, gets each named check that has ended, just before its caller does. It is for a log of decisions.
+	// It must not block, and must be safe for concurrent use.
+	OnDecision func(*Decision)
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
-	transport *transport.Client
-	schema    atomic.Pointer[describedSchema] // the last that Schema returned
+	transport  *transport.Client
+	onDecision func(*Decision)
+	schema     atomic.Pointer[describedSchema] // the last that Schema returned
 }
 
 // Dial fetches the cluster's map from one of config.Addrs, trying until ctx
@@ -82,13 +86,15 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	// So a thousand clients which start together don't all ask one node, and none asks all of a frozen zone in a row.
 	addrs := slices.Clone(config.Addrs)
 	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	config.Addrs = addrs
-	connected, err := transport.Dial(ctx, transport.Config(config))
+	connected, err := transport.Dial(ctx, transport.Config{
+		Addrs: addrs, Token: config.Token, TLS: config.TLS, Timeout: config.Timeout, Gather: config.Gather, MaxPendingBytes: config.MaxPendingBytes,
+		IdleTimeout: config.IdleTimeout, DialContext: config.DialContext, Logger: config.Logger,
+	})
 	if err != nil {
 		return nil, publicError(err)
 	}
 	connected.Connect(ctx)
-	return &Client{transport: connected}, nil
+	return &Client{transport: connected, onDecision: config.OnDecision}, nil
 }
 
 // Close ends all unfinished calls, whose events become Unknown, and closes the

@@ -41,3 +41,4 @@ checks:
     median:  {ask: card.latest, reduce: quantile, of: price, q: 0.5, before_event: true}
     by_shop: {ask: card.latest, reduce: sum, of: price, by: shop}
     high:    {expr: "event.price > 2 * median"}
+    reason:  {expr: "high ? '2027-01-05T10:00:00Z' : null"}

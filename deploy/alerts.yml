@@ -295,6 +295,11 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "Records reached a topic too late to count, and are in its dead-letter topic. Load them, as docs/kafka.md shows."
+      - alert: LatelyDecisionsDropped
+        expr: increase(lately_decisions_dropped_total[5m]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} drops decisions from their log: {{ $labels.cause }}. Checks are not affected."
       - alert: LatelyEventsRejected
         expr: sum by (job, outcome) (rate(lately_unsaved_updates_total{outcome!="duplicate"}[5m])) / on (job) group_left sum by (job) (rate(lately_updates_total[5m])) > 0.001
         for: 5m

@@ -264,6 +264,8 @@ paths:
       operationId: schema
       summary: The cluster's schema, as JSON
       description: Needs any right. A gateway doesn't serve it.
+      parameters:
+        - {name: version, in: query, description: "An earlier version, which fails with not_found if the cluster no longer has it.", schema: {type: integer, minimum: 1}}
       responses:
         "200":
           description: Entities and objects refer to fields by their IDs, and durations are in milliseconds.
@@ -317,7 +319,7 @@ components:
     Numbers:
       name: Lately-Numbers
       in: header
-      description: With `typed`, a whole decimal or float is written `100.0`, so that a parser gives all of a field's values one type.
+      description: With `typed`, a whole decimal or float is written `100.0`, so that a parser gives all of a field's values one type. A named check's value that is a string is then written as an object, so that it can't pass for a time.
       schema: {type: string, enum: [typed]}
     Store:
       name: Lately-Store
@@ -483,7 +485,8 @@ components:
             oneOf:
               - {type: number}
               - {type: boolean}
-              - {type: string, format: date-time}
+              - {type: string, description: "A time in RFC 3339, or the string that an expression gives."}
+              - {type: object, additionalProperties: false, required: [string], properties: {string: {type: string}}, description: "Such a string, with Lately-Numbers."}
               - {type: array, items: {$ref: "#/components/schemas/Item"}}
         incomplete: {type: object, description: Why each value that isn't complete is not., additionalProperties: {type: string}}
         errors:

@@ -39,7 +39,8 @@ The shards store the topic's offsets, so a consumer can be killed at any
 moment, and catches up by itself after an outage or a restore. A record that is
 rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 		Example: `  lately consume --brokers kafka:9092 --topic payments --dry-run
-  lately consume --brokers kafka:9092 --topic payments --mapping payments.yaml --dead-letter payments-rejected`,
+  lately consume --brokers kafka:9092 --topic payments --mapping payments.yaml --dead-letter payments-rejected
+  lately consume --brokers kafka:9092 --topic logins --check login --if challenge --to alerts`,
 		Args: cobra.NoArgs,
 	}
 	var c consumeCommand
@@ -49,6 +50,10 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 	flags.StringVar(&config.Name, "stream", "", "the `NAME` by which the cluster knows the topic (default: the topic's)")
 	flags.StringVar(&config.Group, "group", "", "the consumer group's `NAME` (default: lately-, the stream's, and the cluster's ID)")
 	flags.StringVar(&config.DeadLetters, "dead-letter", "", "keep rejected records in this `TOPIC`, and go on")
+	flags.StringVar(&config.Alerts.Check, "check", "", "run the check with this `NAME` on each record, for alerts")
+	flags.StringVar(&config.Alerts.Condition, "if", "", "the check's `VALUE`, a bool, that causes an alert")
+	flags.StringVar(&config.Alerts.Topic, "to", "", "write alerts to this `TOPIC`")
+	flags.StringVar(&config.Alerts.Undecided, "undecided", "", "the `TOPIC` for records whose condition can't be trusted to be false (default: that of --to)")
 	flags.StringVar(&c.start, "start", "", "read a new stream from this `TIME`, or from now (default: all that the topic holds)")
 	flags.BoolVar(&config.Disjoint, "disjoint", false, "state that the topic's events reach the cluster in no other way")
 	flags.StringArrayVar(&c.carries, "carries", nil, "declare that every event has `FIELD=VALUE,...`, or with FIELD= that none has the field; the stream's trouble then flags only the objects that take those")
@@ -75,7 +80,7 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 		return c.run(cmd)
 	}
 	cmd.AddCommand(newRetireCommand(conn))
-	leadWith(cmd, "topic", "dead-letter", "dry-run", "start", "metrics")
+	leadWith(cmd, "topic", "dead-letter", "dry-run", "start", "metrics", "check", "if", "to", "undecided")
 	return cmd
 }
 
@@ -119,6 +124,9 @@ func (c *consumeCommand) configure() (err error) {
 			return fmt.Errorf("--start: %w", err)
 		}
 	}
+	if err := c.checkAlertFlags(); err != nil {
+		return err
+	}
 	if config.Mapping.Carries, err = schema.ParseDeclaration(c.carries); err != nil {
 		return fmt.Errorf("--carries: %w", err)
 	}
@@ -132,4 +140,17 @@ func (c *consumeCommand) configure() (err error) {
 	}
 	config.Format.Registry, err = c.kafka.SchemaRegistry()
 	return err
+}
+
+func (c *consumeCommand) checkAlertFlags() error {
+	switch a := c.config.Alerts; {
+	case a == consume.Alerts{}:
+	case a.Check == "" || a.Condition == "" || a.Topic == "":
+		return errors.New("alerts need all of --check, --if and --to")
+	case a.Topic == c.config.Topic || a.Undecided == c.config.Topic:
+		return errors.New("--to and --undecided: must be other topics than the one that is read")
+	case c.config.Disjoint:
+		return errors.New("--disjoint can't go with --check, whose checks save the events in another way. Give --start now, or let a consumer without --check catch up first")
+	}
+	return nil
 }

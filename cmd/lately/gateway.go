@@ -26,6 +26,7 @@ type gatewayFlags struct {
 	insecure                  bool
 	cores                     int
 	allowedHosts              []string
+	decisions                 decisionFlags
 }
 
 func newGatewayCommand() *cobra.Command {
@@ -36,7 +37,8 @@ func newGatewayCommand() *cobra.Command {
 		Long: `Serves the HTTP interface alone. Run it on the caller's machine, and a check takes
 one network hop, straight to the nodes that own its keys.
 
-The gateway keeps no data and has no credentials: it passes on each caller's token.`,
+The gateway keeps no data and has no credentials of the cluster's: it passes on each
+caller's token. It can log each named check, without ever delaying one.`,
 		Example: "  lately gateway --addr 10.0.0.1:7400,10.0.0.2:7400 --ca ca.crt",
 		Args:    cobra.NoArgs,
 	}
@@ -49,6 +51,7 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 	addAllowHostFlag(cmd, &flags.allowedHosts)
 	// With more, each request would find an idle thread to wake, which costs more than its work.
 	cmd.Flags().IntVar(&flags.cores, "cores", 4, "use at most `N` cores; each serves about 5,000 checks a second with their events")
+	flags.decisions.add(cmd.Flags())
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if cmd.Flags().Changed("token") {
@@ -61,6 +64,10 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 			runtime.GOMAXPROCS(flags.cores)
 		}
 		clusterTLS, err := conn.tlsConfig()
+		if err != nil {
+			return err
+		}
+		decisionsTo, err := flags.decisions.sink()
 		if err != nil {
 			return err
 		}
@@ -82,7 +89,7 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 		defer flushLog()
 		slog.SetDefault(logger)
 		fmt.Fprintf(cmd.OutOrStdout(), "listening on %s\n", listener.Addr())
-		return httpapi.ServeGateway(cmd.Context(), listener, transport.Config{Addrs: conn.addrs(), TLS: clusterTLS}, browsers)
+		return httpapi.ServeGateway(cmd.Context(), listener, transport.Config{Addrs: conn.addrs(), TLS: clusterTLS}, browsers, decisionsTo)
 	}
 	return cmd
 }

@@ -21,9 +21,15 @@ func newSchemaCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	conn := addConnectionFlags(cmd)
+	var version uint32
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return conn.withAdmin(cmd.Context(), func(ctx context.Context, cluster *admin.Client) error {
-			s, err := cluster.Schema(ctx)
+		return conn.withAdmin(cmd.Context(), func(ctx context.Context, cluster *admin.Client) (err error) {
+			var s *schema.Schema
+			if cmd.Flags().Changed("version") {
+				s, err = cluster.SchemaOfVersion(ctx, version)
+			} else {
+				s, err = cluster.Schema(ctx)
+			}
 			if err != nil {
 				return err
 			}
@@ -31,8 +37,10 @@ func newSchemaCommand() *cobra.Command {
 			return err
 		})
 	}
+	show := &cobra.Command{Use: "show", Short: "Print the cluster's schema, as a file that can be applied", Args: cobra.NoArgs, RunE: cmd.RunE}
+	show.Flags().Uint32Var(&version, "version", 0, "print the earlier version `N`, which a reply or a logged decision names")
 	cmd.AddCommand(
-		&cobra.Command{Use: "show", Short: "Print the cluster's schema, as a file that can be applied", Args: cobra.NoArgs, RunE: cmd.RunE},
+		show,
 		&cobra.Command{Use: "check FILE", Short: "Check a schema file, without a cluster", Args: cobra.ExactArgs(1), RunE: runSchemaCheck},
 		newSchemaApplyCommand(conn),
 	)

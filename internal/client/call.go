@@ -48,6 +48,8 @@ type Options struct {
 	Only shardmap.NodeID
 	// Lineage is the client's from before the call was encoded. The call fails if the client has left it by the start.
 	Lineage shardmap.Lineage
+	// Schema, if not zero, is the only version of the schema that a check may be encoded with. See errOtherSchema.
+	Schema uint32
 	// Failure, if set, ends the call as soon as it starts, with nothing encoded or sent.
 	Failure *api.Error
 	// ContextEnded says that Failure is only that of the caller's context. A check that saves after still saves its event.
@@ -288,7 +290,9 @@ func (c *Client) resumeOutdated() {
 
 func (c *Client) encodeAgain(calls []*call, confirmed bool) {
 	for _, k := range calls {
-		if k.waiting() {
+		if k.rulesOut(c.view) {
+			c.abort(k, errOtherSchema)
+		} else if k.waiting() {
 			k.confirmed = confirmed
 			k.self.encode(c.view)
 			k.self.submit(c)

@@ -108,8 +108,8 @@ func NewCommand(options Options, shards []int, command []byte, done Receiver[[]a
 	count := codec.Count(command)
 	call.updates = make([]update, len(shards)*count)
 	for n, shard := range shards {
-		// A consumer has many commands under way, and no caller is blocked on one.
-		w := &write{command: slices.Clone(command), urgent: !codec.KindOf(command).FromConsumer()}
+		// A consumer has many commands under way, and no caller is blocked on one, unless it says so.
+		w := &write{command: slices.Clone(command), urgent: options.Blocking || !codec.KindOf(command).FromConsumer()}
 		w.init(shard, options.Only)
 		w.members = make([]member, count)
 		for i := range w.members {

@@ -64,6 +64,7 @@ type member struct {
 	claimsStop     atomic.Bool
 	statuses       statusCache
 	recovering     sync.Mutex // held by a recovery or a give-up
+	askingSchema   sync.Mutex
 	// holderRights maps each datagram.Holder to the function that Grant returns for it.
 	holderRights sync.Map
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -20,7 +21,24 @@ import (
 // schemaTimeout outlasts a failover.
 const schemaTimeout = 8 * time.Second
 
-func (m *member) schema(*http.Request) (*schema.Schema, error) { return m.latest.Load().Schema, nil }
+// schema gives the newest schema that the node knows, or the version that the query names.
+func (m *member) schema(r *http.Request) (*schema.Schema, error) {
+	newest, query := m.latest.Load().Schema, r.URL.Query()
+	if !query.Has("version") {
+		return newest, nil
+	}
+	version, err := strconv.ParseUint(query.Get("version"), 10, 32)
+	switch {
+	case err != nil || version == 0:
+		return nil, api.Errorf(api.CodeInvalid, "version: %s is not a number from 1 up", api.Quote(query.Get("version")))
+	case uint32(version) == newest.Version:
+		return newest, nil
+	}
+	m.askingSchema.Lock() // any token may ask, and each question is an entry of the catalog's log
+	defer m.askingSchema.Unlock()
+	reply, err := m.propose(r.Context(), catalog.Command{ShowSchema: uint32(version)})
+	return reply.Schema, err
+}
 
 func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admin.SchemaResult, error) {
 	var result admin.SchemaResult

@@ -54,6 +54,14 @@ func (s *Schema) Calls(function string) bool {
 	return slices.ContainsFunc(sources, func(source string) bool { return expr.Calls(source, function) })
 }
 
+// GivesStrings reports whether any check has a value that is a string.
+func (s *Schema) GivesStrings() bool {
+	return slices.ContainsFunc(s.Checks, func(check Check) bool {
+		compiled, _ := s.CompileCheck(&check) // a mistake only leaves some expressions out
+		return slices.ContainsFunc(compiled.Expressions, func(e Expression) bool { return e.Result.Type.Kind == expr.String })
+	})
+}
+
 // CompiledCheck is a check whose types have been checked. It is immutable and safe for concurrent use.
 type CompiledCheck struct {
 	Results    []reduce.Result // of each value
@@ -202,8 +210,6 @@ func (c *checkCompiler) compileExpression(i int) expr.Operand {
 	switch {
 	case err != nil:
 		c.fail(i, "expr", err)
-	case result.Type.Kind == expr.String:
-		c.fail(i, "expr", errors.New("gives a string, and a value must be a number, a bool or a time"))
 	case c.Program.Operations() > MaxOperations:
 		c.fail(i, "expr", fmt.Errorf("takes the check's expressions past their limit of %d operations", MaxOperations))
 	}

@@ -35,7 +35,6 @@ func TestMistakesInExpressionsAndReductions(t *testing.T) {
 		"{expr: trys}":                    `expr: the check has no value "trys"`,
 		"{expr: amount}":                  "expr: the check has no value \"amount\"; for the event's field, write event.amount",
 		"{expr: event.amt}":               `expr: "amt" is not declared`,
-		"{expr: event.card}":              "expr: gives a string",
 		"{expr: tries > event.card}":      "expr: > can't combine an int and a string",
 		"{expr: v + 1}":                   "expr: values depend on themselves: v -> v",
 		"{expr: twice.amount}":            "expr: twice is a single value",

@@ -35,13 +35,17 @@ func (c *Client) Erase(ctx context.Context, entity string, key ...string) (asOf 
 // Submit logs an encoded command in a shard and returns its outcomes. It serves
 // Lately's own tools, such as restore. A retry may log the command twice.
 func (c *Client) Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error) {
+	return c.submitToOne(ctx, shard, command, false)
+}
+
+func (c *Client) submitToOne(ctx context.Context, shard int, command []byte, blocking bool) ([]codec.Outcome, error) {
 	if err := c.checkShard(shard); err != nil {
 		return nil, err
 	}
 	if len(command) > client.MaxCallBytes {
 		return nil, api.Errorf(api.CodeTooLarge, "the command takes more than %d MiB", client.MaxCallBytes>>20)
 	}
-	outcomes, err := c.submit(ctx, []int{shard}, command)
+	outcomes, err := c.submitAs(ctx, []int{shard}, command, blocking)
 	if err != nil {
 		return nil, err
 	}
@@ -57,8 +61,13 @@ func (c *Client) checkShard(shard int) *api.Error {
 
 // submit sends one command to each of the shards.
 func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]codec.Outcome, *api.Error) {
-	w := newWaiter[[]api.Result](&c.recordWaiters)
-	call := client.NewCommand(c.optionsOf(ctx), shards, command, w)
+	return c.submitAs(ctx, shards, command, false)
+}
+
+func (c *Client) submitAs(ctx context.Context, shards []int, command []byte, blocking bool) ([]codec.Outcome, *api.Error) {
+	w, options := newWaiter[[]api.Result](&c.recordWaiters), c.optionsOf(ctx)
+	options.Blocking = blocking
+	call := client.NewCommand(options, shards, command, w)
 	// A consumer submits for all shards at once, from a goroutine for each. In a fleet, each command would fill little of its packet.
 	inConvoy := codec.KindOf(command).FromConsumer() && len(command) <= flow.SmallQueueBytes && flow.IsFleet(len(c.Map().Nodes))
 	c.startBlocking(newCall{call: call, release: w.release}, inConvoy)

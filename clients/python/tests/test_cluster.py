@@ -51,6 +51,7 @@ def test_a_check_gives_conditions_and_reductions(as_role: Connect) -> None:
     assert client.check("score", earlier).boolean("high") is None
     checked = client.check("score", event)
     assert checked.boolean("high") is True
+    assert checked.string("reason") == checked["reason"] == "2027-01-05T10:00:00Z"  # it only looks like a time
     assert checked.number("median") == Decimal("0.1")
     assert checked.items("by_shop") == [{"time": event["time"], "shop": "s", "sum": Decimal("0.31")}]
     with pytest.raises(TypeError):

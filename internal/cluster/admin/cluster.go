@@ -54,6 +54,15 @@ func (c *Client) Schema(ctx context.Context) (*schema.Schema, error) {
 	return call[*schema.Schema](ctx, c, http.MethodGet, "/v1/schema", nil)
 }
 
+// SchemaOfVersion gives the present schema or an earlier one.
+func (c *Client) SchemaOfVersion(ctx context.Context, version uint32) (*schema.Schema, error) {
+	s, err := call[*schema.Schema](ctx, c, http.MethodGet, fmt.Sprint("/v1/schema?version=", version), nil)
+	if err == nil && s.Version != version {
+		return nil, fmt.Errorf("a node gave version %d in place of %d, so it runs a release that keeps no earlier schemas", s.Version, version)
+	}
+	return s, err
+}
+
 // SchemaRequest asks for a new version of the schema.
 type SchemaRequest struct {
 	YAML      string `json:"yaml"`

@@ -69,6 +69,8 @@ type Command struct {
 	FinishRestore bool            `json:"finish_restore,omitempty"`
 	// Fingerprint goes with RevokeToken. From RulesV4 on, a repeat of the command then succeeds, and spares a new token of that name.
 	Fingerprint string `json:"fingerprint,omitempty"`
+	// ShowSchema asks for a version of the schema, and changes nothing. It needs RulesV7.
+	ShowSchema uint32 `json:"show_schema,omitempty"`
 	// SchemaInForce reports a version of the schema that every shard has logged. It needs RulesV4.
 	SchemaInForce uint32 `json:"schema_in_force,omitempty"`
 	// Rules raises the map's. Only a node that requires them of its peers may propose it.
@@ -98,6 +100,9 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	}
 	if c.PauseMoves != nil {
 		return codec.RulesV7, "a pause of moves"
+	}
+	if c.ShowSchema != 0 {
+		return codec.RulesV7, "a question about an earlier schema"
 	}
 	if c.Replace {
 		return codec.RulesV6, "restore --replace"
@@ -153,10 +158,11 @@ type Reply struct {
 	// Version is that of the map after the command.
 	Version uint64 `json:"version"`
 	// Behind says that the command was refused because the catalog needs Adopt.
-	Behind bool       `json:"behind,omitempty"`
-	Job    *Job       `json:"job,omitempty"`
-	Jobs   []Job      `json:"jobs,omitempty"`
-	Err    *api.Error `json:"error,omitempty"`
+	Behind bool           `json:"behind,omitempty"`
+	Job    *Job           `json:"job,omitempty"`
+	Jobs   []Job          `json:"jobs,omitempty"`
+	Schema *schema.Schema `json:"schema,omitempty"`
+	Err    *api.Error     `json:"error,omitempty"`
 }
 
 // Encode gives the command's bytes for the catalog's log.

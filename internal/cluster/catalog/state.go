@@ -1,5 +1,5 @@
 // Package catalog is the state machine of the replicated group that owns the
-// shard map and the records of import jobs. It is deterministic: commands and
+// shard map, the records of import jobs and the earlier schemas. It is deterministic: commands and
 // their stamps go in, replies and new maps come out. It checks and records
 // decisions; package placement makes them.
 package catalog
@@ -25,6 +25,8 @@ type State struct {
 	// revoked holds the fingerprints of the tokens revoked under RulesV4 or later, oldest first. A late copy of a token's creation
 	// must not bring it back.
 	revoked []string
+	// earlier holds the schemas that were replaced under RulesV7 or later, oldest first.
+	earlier []earlierSchema
 }
 
 // New gives a catalog that has no map yet.
@@ -84,11 +86,14 @@ func (s *State) Apply(command []byte, stamp int64) []byte {
 		reply.Job, reply.Err = s.recordJob(*c.Job, stamp)
 	case c.ListJobs:
 		reply.Jobs = s.jobs
+	case c.ShowSchema != 0 && s.current.Rules >= codec.RulesV7:
+		reply.Schema, reply.Err = s.findSchema(c.ShowSchema)
 	default:
 		e := newEdit(s.current, stamp)
 		e.revoked = s.revoked
 		reply.Err = e.apply(c)
 		if reply.Err == nil && e.changed {
+			s.keepIfReplaced(e.Schema)
 			s.current, s.revoked = e.Map, e.revoked
 		}
 	}
@@ -122,10 +127,11 @@ func (s *State) adopt(m *shardmap.Map) *api.Error {
 
 // snapshot is the catalog's checkpoint. Its format is the version of its map's rules.
 type snapshot struct {
-	Format  codec.Rules   `json:"format"`
-	Map     *shardmap.Map `json:"map"`
-	Jobs    []Job         `json:"jobs,omitempty"`
-	Revoked []string      `json:"revoked,omitempty"`
+	Format  codec.Rules     `json:"format"`
+	Map     *shardmap.Map   `json:"map"`
+	Jobs    []Job           `json:"jobs,omitempty"`
+	Revoked []string        `json:"revoked,omitempty"`
+	Earlier []earlierSchema `json:"earlier_schemas,omitempty"`
 }
 
 // Marshal gives the whole state. Equal states give equal bytes.
@@ -134,7 +140,7 @@ func (s *State) Marshal() []byte {
 	if s.current != nil {
 		format = s.current.Rules.OrFirst()
 	}
-	return encode(snapshot{format, s.current, s.jobs, s.revoked})
+	return encode(snapshot{format, s.current, s.jobs, s.revoked, s.earlier})
 }
 
 // Unmarshal reverses Marshal.
@@ -151,7 +157,7 @@ func Unmarshal(data []byte) (*State, error) {
 			return nil, fmt.Errorf("decode the catalog: %w", err)
 		}
 	}
-	return &State{current: snap.Map, jobs: snap.Jobs, revoked: snap.Revoked}, nil
+	return &State{current: snap.Map, jobs: snap.Jobs, revoked: snap.Revoked, earlier: snap.Earlier}, nil
 }
 
 func invalid(format string, args ...any) *api.Error {

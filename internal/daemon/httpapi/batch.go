@@ -30,5 +30,8 @@ func (x *exchange) batch() *api.Error {
 	}
 	x.out.BatchResults(results)
 	x.finish()
+	for i := range results {
+		x.logDecision(&api.Check{Name: request.Name, Event: &request.Events[i], Save: api.SaveNo}, &results[i], nil)
+	}
 	return nil
 }

@@ -123,6 +123,7 @@ func (x *exchange) check() *api.Error {
 		x.out.Answers(questions, api.CheckResult{Answers: answers, Result: checked.Result})
 	}
 	x.finish()
+	x.logDecision(&request.Check, &checked, err)
 	return nil
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/daemon/security"
+	"github.com/latelydb/lately/internal/decisions"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -37,6 +38,8 @@ type Options struct {
 	Metrics prometheus.Registerer
 	// Log gets the slow and failed calls. The default is slog.Default.
 	Log *slog.Logger
+	// Decisions, if set, gets a line for each named check.
+	Decisions *decisions.Log
 }
 
 // Handler serves Paths.

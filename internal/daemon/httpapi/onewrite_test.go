@@ -48,7 +48,7 @@ func TestAGatewaySendsAReplyWithAListInOneWrite(t *testing.T) {
 	listener, ended := &countingListener{TCPListener: tcp}, make(chan error)
 	ctx, stop := context.WithCancel(t.Context())
 	go func() {
-		ended <- httpapi.ServeGateway(ctx, listener, transport.Config{Addrs: cluster.Addrs()}, new(security.BrowserGuard))
+		ended <- httpapi.ServeGateway(ctx, listener, transport.Config{Addrs: cluster.Addrs()}, new(security.BrowserGuard), nil)
 	}()
 	gateway := callerAt(t, tcp.Addr().String())
 	for range 2 {

@@ -17,6 +17,7 @@ import (
 	"github.com/latelydb/lately/internal/buildinfo"
 	"github.com/latelydb/lately/internal/daemon/front"
 	"github.com/latelydb/lately/internal/daemon/security"
+	"github.com/latelydb/lately/internal/decisions"
 	"github.com/latelydb/lately/internal/transport"
 )
 
@@ -44,8 +45,8 @@ func (l serverLog) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// ServeGateway runs a gateway until ctx ends, and then finishes the requests in progress.
-func ServeGateway(ctx context.Context, listener net.Listener, cluster transport.Config, browsers *security.BrowserGuard) error {
+// ServeGateway runs a gateway until ctx ends, and then finishes the requests in progress. If decisionsTo is not nil, it logs each named check there.
+func ServeGateway(ctx context.Context, listener net.Listener, cluster transport.Config, browsers *security.BrowserGuard, decisionsTo decisions.Sink) error {
 	limit, err := MaxConnections()
 	if err != nil {
 		return err
@@ -53,7 +54,13 @@ func ServeGateway(ctx context.Context, listener net.Listener, cluster transport.
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(buildinfo.Collector("gateway"), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	connections := NewConnections(limit, slog.Default(), registry)
-	gateway := NewGateway(cluster, Options{Browsers: browsers, Metrics: registry}, connections, slog.Default())
+	options := Options{Browsers: browsers, Metrics: registry}
+	if decisionsTo != nil {
+		options.Decisions = decisions.NewLog(decisionsTo, slog.Default())
+		options.Decisions.Register(registry)
+		defer options.Decisions.Close(5 * time.Second)
+	}
+	gateway := NewGateway(cluster, options, connections, slog.Default())
 	defer gateway.Close()
 
 	mux := http.NewServeMux()

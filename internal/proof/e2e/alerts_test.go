@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -16,9 +17,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/daemon/security"
+	"github.com/latelydb/lately/internal/decisions"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
@@ -79,6 +84,10 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	consumer := httptest.NewRecorder()
 	new(consume.Counts).Handler().ServeHTTP(consumer, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	new(follow.Standby).Handler().ServeHTTP(consumer, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	gateway, decided := prometheus.NewRegistry(), decisions.NewLog(valueOf(decisions.Files(t.TempDir())), slog.Default())
+	defer decided.Close(waitTimeout)
+	decided.Register(gateway)
+	promhttp.HandlerFor(gateway, promhttp.HandlerOpts{}).ServeHTTP(consumer, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	exported := consumer.Body.String()
 	for node := range 3 {
 		exported += call(node, http.MethodGet, "/metrics", token, "")

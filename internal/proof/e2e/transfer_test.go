@@ -17,16 +17,21 @@ func (c *cluster) metric(node int, name string) float64 {
 	return c.metricAt(c.Addrs()[node], name)
 }
 
-func (c *cluster) metricAt(addr, name string) (value float64) {
+func (c *cluster) metricAt(addr, name string) float64 {
 	c.t.Helper()
+	return metricAt(c.t, addr, name)
+}
+
+func metricAt(t testing.TB, addr, name string) (value float64) {
+	t.Helper()
 	response, err := http.Get("http://" + addr + "/metrics")
-	must(c.t, err)
+	must(t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
-	must(c.t, err)
+	must(t, err)
 	_, rest, _ := strings.Cut(string(text), "\n"+name+" ")
 	_, err = fmt.Sscan(rest, &value)
-	must(c.t, err)
+	must(t, err)
 	return value
 }
 

@@ -29,6 +29,10 @@ type Feed struct {
 	// DeadLetter must have kept the rejections for good when it returns nil. If it is nil, a rejection stops the feed.
 	DeadLetter func(context.Context, []Rejection) error
 	rejecting  sync.Mutex
+	// alert, if set, must have kept a wave's alerts for good when it returns nil. It runs alertCheck, unless that is nil.
+	alert      func(context.Context, *partition, []*candidate) error
+	alertCheck *codec.NamedCheck
+	hurry      chan struct{} // a wave waits for what is queued
 	// EpochEnds returns the offset at which a leader epoch of each partition ends in the brokers' log, where they know.
 	// If it is nil, a truncation shows only in a log that is shorter than what the shards have taken.
 	EpochEnds func(ctx context.Context, epochs map[int]int32) (map[int]int64, error)
@@ -96,6 +100,7 @@ func NewFeed(shards Shards, topic *Topic, settings *Settings) *Feed {
 	f.Rules = func() codec.Rules { return codec.NewestRules }
 	f.ReadAgain = func(context.Context, int, int64, int64, func(*kgo.Record) bool) error { return nil }
 	f.lacks.noted = lackPeriods{}
+	f.hurry = make(chan struct{}, 1)
 	f.seenEnds = map[int]seenEnd{}
 	f.senders = make([]sender, f.codec.Shards())
 	return f

@@ -13,7 +13,7 @@ import (
 
 // Counts are a consumer's totals. Lag is not among them: the nodes report it, and so it shows when no consumer runs.
 type Counts struct {
-	Records, Updates, Duplicates, Erased, Skipped, Rejected, Late atomic.Int64
+	Records, Updates, Duplicates, Erased, Skipped, Rejected, Late, Met, Undecided atomic.Int64
 }
 
 // Handler serves the counts to Prometheus, at /metrics.
@@ -31,6 +31,8 @@ func (c *Counts) Handler() http.Handler {
 	add("skipped_records", "Tombstones, and change records that are no events.", &c.Skipped)
 	add("late_records", "Records that went to the dead-letter topic as too late.", &c.Late)
 	add("dead_letters", "Records written to the dead-letter topic.", &c.Rejected)
+	add("alerts", "Alerts written for records that meet the condition.", &c.Met)
+	add("undecided", "Alerts written for records that may meet it.", &c.Undecided)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	return mux

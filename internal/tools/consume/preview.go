@@ -22,6 +22,11 @@ func Preview(ctx context.Context, config *Config, count int, show, note func(lin
 		return err
 	}
 	defer s.close()
+	if s.Alerts.Check != "" {
+		if err := s.prepareAlerts(ctx); err != nil {
+			return err
+		}
+	}
 	start := kgo.NewOffset().AtStart()
 	if !config.Start.IsZero() {
 		start = kgo.NewOffset().AfterMilli(config.Start.UnixMilli())

@@ -1,6 +1,7 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -75,6 +76,10 @@ type Reader struct {
 	undated           map[foundLack]codec.Period // of those that are rejected and have no readable time
 	rejected          [][]codec.RejectedUpdate   // by shard: what the entities of those that are rejected lack
 	missed            []codec.Missing            // by shard: what unknown entities lack of them
+	candidates        []*candidate               // those that are on time, if there are alerts
+
+	plan    codec.Plan
+	answers []api.Answer
 }
 
 // NewReader checks the mapping against the schema.
@@ -160,7 +165,7 @@ func (r *Reader) encode(ctx context.Context, e *event, arrivedAfter int64) (unti
 
 // reset lets go of the records that were last added.
 func (r *Reader) reset() {
-	r.lacks, r.undated = nil, nil
+	r.lacks, r.undated, r.candidates = nil, nil, nil
 	clear(r.missed)
 	clear(r.rejected)
 	for shard := range r.byShard {
@@ -211,8 +216,7 @@ func (f *Feed) add(ctx context.Context, r *Reader, p *partition, records []*kgo.
 		return err
 	}
 	if stops {
-		f.enqueue(p, rejections[0].event.before, r.byShard)
-		return rejections[0].stop()
+		return cmp.Or(f.advance(ctx, r, p, rejections[0].event.before), rejections[0].stop())
 	}
 	if err := f.reject(ctx, rejections); err != nil {
 		return err
@@ -221,7 +225,9 @@ func (f *Feed) add(ctx context.Context, r *Reader, p *partition, records []*kgo.
 		return err
 	}
 	f.Counts.Records.Add(int64(len(records)))
-	f.enqueue(p, read, r.byShard)
+	if err := f.advance(ctx, r, p, read); err != nil {
+		return err
+	}
 	p.noteMirrored(records, f.now.Load())
 	return nil
 }
@@ -278,6 +284,9 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		}
 		if rejected == nil {
 			f.logLongField(r, record)
+			if f.alert != nil {
+				r.addCandidate(e, f.alertCheck)
+			}
 			lacks := r.decoder.Lacks()
 			if !hasLookedAround && slices.ContainsFunc(lacks, ingest.Lack.IsNull) {
 				if err := f.seekCompanions(ctx, r, p, records[i:]); err != nil {
@@ -326,7 +335,7 @@ func (f *Feed) skip(record *kgo.Record, why skipped) {
 	}
 }
 
-// enqueue queues those of the updates that come before a position, and moves the partition there.
+// enqueue queues those of the updates that lie between the partition's position and a later one, and moves the partition there.
 func (f *Feed) enqueue(p *partition, read codec.Position, byShard [][]update) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -336,7 +345,7 @@ func (f *Feed) enqueue(p *partition, read codec.Position, byShard [][]update) {
 	for shard, updates := range byShard {
 		q := &p.queues[shard]
 		for _, u := range updates {
-			if u.Offset < q.taken || u.Offset >= read.Offset {
+			if u.Offset < max(q.taken, p.read.Offset) || u.Offset >= read.Offset {
 				continue
 			}
 			if u.batch.queued++; u.batch.queued == 1 {

@@ -33,6 +33,7 @@ type Config struct {
 	Group string // empty for the default
 	// DeadLetters is the topic for rejected records. Without one, the first stops the consumer.
 	DeadLetters string
+	Alerts      Alerts
 	// UniqueKeys is the operator's word that compaction removes no event.
 	UniqueKeys bool
 	// IDMemory is how many bytes each node may spend on IDs for a stream that is behind. It sets Settings.HeldIDs.
@@ -43,6 +44,7 @@ type Config struct {
 	Counts   Counts
 
 	spellings sync.Map // the ingest.Unconfirmed columns that are admitted
+	hasRun    bool     // a session has registered the stream
 }
 
 // Run consumes until ctx ends. Once it has started, it outlasts any outage of the cluster or the brokers, and returns
@@ -51,14 +53,14 @@ type Config struct {
 // Whatever is unexpected has one cure: it connects again, and goes on from the shards' offsets.
 func Run(ctx context.Context, config *Config) error {
 	config.Dial = (&clusterDialer{Config: config, first: config.Dial}).dial
-	started, seenEnds := false, map[int]seenEnd{}
+	seenEnds := map[int]seenEnd{}
 	endsRun := func(err error) bool {
-		failedToStart := !started && !errors.Is(err, ErrMoved) && !errors.Is(err, errNoLeader) && !errors.Is(err, errBeforeStart)
+		failedToStart := !config.hasRun && !errors.Is(err, ErrMoved) && !errors.Is(err, errNoLeader) && !errors.Is(err, errBeforeStart)
 		return failedToStart || isFinal(err)
 	}
 	err := retry.Every(time.Second, endsRun).Until(ctx, func(ctx context.Context) error {
 		registered, err := runSession(ctx, config, seenEnds)
-		started = started || registered
+		config.hasRun = config.hasRun || registered
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -93,6 +95,9 @@ func isFinal(err error) bool {
 	return isStop || errors.Is(err, kerr.SaslAuthenticationFailed) || errors.Is(err, kerr.TopicAuthorizationFailed) || errors.Is(err, kerr.GroupAuthorizationFailed)
 }
 
+// maxAlertingReaders is how many partitions a consumer checks at once.
+const maxAlertingReaders = 64
+
 // connect returns a session that has yet to register its stream.
 func connect(ctx context.Context, config *Config) (_ *session, err error) {
 	s := &session{Config: config, brokers: brokers{topic: config.Topic, last: new(lastConnection)}}
@@ -100,7 +105,7 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.brokers.client, err = kgo.NewClient(slices.Concat(config.Kafka, deadLetterOptions, []kgo.Opt{
+	s.brokers.client, err = kgo.NewClient(slices.Concat(config.Kafka, letterOptions, []kgo.Opt{
 		kgo.MetadataMinAge(heartbeatInterval / 2), kgo.MaxDecompressBatchBytes(maxBatchBytes), kgo.WithHooks(s.brokers.last),
 	})...)
 	if err != nil {
@@ -113,8 +118,12 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 			s.close()
 		}
 	}()
-	s.shards = Shards{Cluster: pinned{s.cluster, s.cluster.Codec()}, OnUnmirrored: s.logUnmirrored}
-	for range runtime.GOMAXPROCS(0) {
+	s.shards = Shards{Cluster: pinned{s.cluster, s.cluster.Codec(), config.Alerts.Check != ""}, OnUnmirrored: s.logUnmirrored}
+	readers := runtime.GOMAXPROCS(0)
+	if config.Alerts.Check != "" { // a reader then mostly waits
+		readers = max(readers, maxAlertingReaders)
+	}
+	for range readers {
 		reader, err := NewReader(s.shards.Codec(), &config.Mapping, config.Format)
 		if err != nil {
 			return nil, err
@@ -136,10 +145,18 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 // pinned keeps a session to one version of the schema.
 type pinned struct {
 	*transport.Client
-	codec *codec.Codec
+	codec  *codec.Codec
+	urgent bool // checks wait for its commands
 }
 
 func (p pinned) Codec() *codec.Codec { return p.codec }
+
+func (p pinned) Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error) {
+	if p.urgent {
+		return p.SubmitUrgently(ctx, shard, command)
+	}
+	return p.Client.Submit(ctx, shard, command)
+}
 
 func (s *session) close() {
 	s.brokers.client.Close()
@@ -153,6 +170,11 @@ func (s *session) register(ctx context.Context) error {
 	if s.DeadLetters != "" {
 		if _, err := (brokers{s.brokers.client, s.DeadLetters, s.brokers.last}).identify(ctx); err != nil {
 			return fmt.Errorf("--dead-letter: %w", err)
+		}
+	}
+	if s.Alerts.Check != "" {
+		if err := s.prepareAlerts(ctx); err != nil {
+			return err
 		}
 	}
 	if err := s.checkDeclaration(ctx); err != nil {

@@ -27,6 +27,7 @@ type session struct {
 	configs         atomic.Pointer[topicConfigs] // as the brokers last gave them
 	readers         []*Reader
 	trial           trial
+	alertCheck      *codec.NamedCheck // nil if the schema lacks the alerts' condition
 	judgingSpelling sync.Mutex
 
 	feed         *Feed
@@ -62,6 +63,9 @@ func (s *session) run(ctx context.Context, seenEnds map[int]seenEnd) (err error)
 	if s.DeadLetters != "" {
 		s.feed.DeadLetter = s.deadLetter
 	}
+	if s.Alerts.Check != "" {
+		s.feed.alert, s.feed.alertCheck = s.alert, s.alertCheck
+	}
 	leave, err := s.joinGroup(ctx)
 	if err != nil {
 		return stop("%v", err)
@@ -91,7 +95,10 @@ func (s *session) send(ctx context.Context) {
 	var known *shardmap.Map
 	var shards []int
 	for ctx.Err() == nil {
-		<-ticker.C
+		select {
+		case <-ticker.C:
+		case <-s.feed.hurry:
+		}
 		if current := s.cluster.Map(); current != known {
 			known, shards = current, shardsByPrimary(current)
 			ticker.Reset(max(sendInterval, flow.PaceFor(len(current.Nodes), 0).Gather))

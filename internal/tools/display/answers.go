@@ -146,7 +146,7 @@ func answerText(answer api.Answer) string {
 	case api.AnswerNone:
 		return "none"
 	default:
-		return answer.Scalar().String()
+		return Printable(answer.Scalar().String())
 	}
 }
 

@@ -189,8 +189,11 @@ func (d *definition) addLabel(text string) error {
 func (d *definition) addCondition(text string) error {
 	name, list, _ := strings.Cut(text, "=")
 	field := d.input.AnyField(name)
+	if name == "id" {
+		field = d.input.FieldByID(schema.EventID)
+	}
 	if field == nil || list == "" {
-		return fmt.Errorf("%s is not FIELD=VALUE, for a field of the schema or a label", api.Quote(text))
+		return fmt.Errorf("%s is not FIELD=VALUE, for id, a field of the schema or a label", api.Quote(text))
 	}
 	i := slices.IndexFunc(d.conditions, func(c condition) bool { return c.field == field.ID })
 	if i < 0 {

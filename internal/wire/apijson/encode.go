@@ -17,9 +17,10 @@ const spillBytes = 64 << 10
 
 // Encoder writes a reply.
 type Encoder struct {
-	w     jx.Writer
-	spill io.Writer
-	err   error
+	w      jx.Writer
+	spill  io.Writer
+	spills int
+	err    error
 
 	typedNumbers bool
 
@@ -28,16 +29,24 @@ type Encoder struct {
 
 	served     api.Served // of the last answer, which the next often shares
 	servedText []byte
+
+	lists []writtenList // those of the reply's that are still in the buffer
+}
+
+// writtenList is where an answer's items lie in the buffer.
+type writtenList struct {
+	of         *api.Answer
+	start, end int
 }
 
 // Reset starts a new reply. If it grows large, its first parts go to spill; with a nil spill, all of it is kept.
 func (e *Encoder) Reset(spill io.Writer) {
 	e.w.Buf, e.spill, e.err = e.w.Buf[:0], spill, nil
-	e.typedNumbers = false
+	e.typedNumbers, e.lists = false, e.lists[:0]
 }
 
 // UseTypedNumbers makes this reply write a whole decimal or float as 100.0, so that a JSON parser gives all of a field's
-// values one type.
+// values one type. It also writes a value that is a string as {"string": ...}, so that none passes for a time.
 func (e *Encoder) UseTypedNumbers() { e.typedNumbers = true }
 
 // Bytes returns the part of the reply that has not been spilled.
@@ -47,7 +56,7 @@ func (e *Encoder) Bytes() []byte { return e.w.Buf }
 func (e *Encoder) element(index int) bool {
 	if len(e.w.Buf) >= spillBytes && e.spill != nil && e.err == nil {
 		_, e.err = e.spill.Write(e.w.Buf)
-		e.w.Buf = e.w.Buf[:0]
+		e.w.Buf, e.lists, e.spills = e.w.Buf[:0], e.lists[:0], e.spills+1
 	}
 	if index > 0 {
 		e.raw(",")
@@ -86,8 +95,10 @@ func (e *Encoder) number(prefix string, n uint64) {
 }
 
 // Failure writes the reply to a failed request. result is that of a check's event, or nil.
-func (e *Encoder) Failure(err *api.Error, result *api.Result) {
-	e.error(`{"error":`, err)
+func (e *Encoder) Failure(err *api.Error, result *api.Result) { e.failure(`{"error":`, err, result) }
+
+func (e *Encoder) failure(prefix string, err *api.Error, result *api.Result) {
+	e.error(prefix, err)
 	if result != nil {
 		e.result(`,"result":`, result)
 	}
@@ -209,13 +220,24 @@ func (e *Encoder) value(answer *api.Answer) {
 		e.decimal(answer.Value, int(answer.Places))
 	case api.AnswerBool:
 		e.w.Bool(answer.Value != 0)
+	case api.AnswerString:
+		e.stringValue(answer.Text)
 	case api.AnswerItems:
-		e.Items(answer.Items)
+		e.list(answer)
 	case api.AnswerTime:
 		e.time("", answer.Time)
 	case api.AnswerNone:
 		e.raw("null")
 	}
+}
+
+func (e *Encoder) stringValue(text string) {
+	if !e.typedNumbers {
+		e.quoted(text)
+		return
+	}
+	e.text(`{"string":`, text)
+	e.raw("}")
 }
 
 func (e *Encoder) float(f float64) {
@@ -273,6 +295,20 @@ func (e *Encoder) staleness(d time.Duration) {
 	e.number(`,"staleness_ms":`, uint64((d+time.Millisecond-1)/time.Millisecond))
 }
 
+// list writes an answer's items, which are most of a reply's cost. So a decision copies them from the reply before it.
+func (e *Encoder) list(answer *api.Answer) {
+	for _, written := range e.lists {
+		if written.of == answer {
+			e.w.Buf = append(e.w.Buf, e.w.Buf[written.start:written.end]...)
+			return
+		}
+	}
+	start, spills := len(e.w.Buf), e.spills
+	if e.Items(answer.Items); e.spills == spills {
+		e.lists = append(e.lists, writtenList{answer, start, len(e.w.Buf)})
+	}
+}
+
 // Items writes a list of items as a reply has it.
 func (e *Encoder) Items(items api.Items) {
 	e.raw("[")
@@ -292,6 +328,7 @@ func (e *Encoder) Items(items api.Items) {
 	e.raw("]")
 }
 
+// field writes a member that follows another.
 func (e *Encoder) field(field *api.Field) {
 	// A declared field's name has no character that needs escaping.
 	e.w.Buf = append(append(append(e.w.Buf, `,"`...), field.Name...), `":`...)
@@ -304,6 +341,8 @@ func (e *Encoder) field(field *api.Field) {
 		e.decimal(v.Int(), int(v.Places()))
 	case api.KindBool:
 		e.w.Bool(v.Bool())
+	case api.KindNumber:
+		e.raw(v.Text())
 	default:
 		e.quoted(v.Text())
 	}

@@ -11,7 +11,13 @@ import (
 // Values writes the reply to a named check. A value that could not be answered is under "errors" alone, so that it can't
 // be taken for the null of a missing key. With explain, it also writes where each value came from.
 func (e *Encoder) Values(checked *api.CheckResult, explain bool) {
-	e.byName(`{"values":`, checked, wasAnswered, (*Encoder).value)
+	e.values(`{"values":`, checked, explain)
+	e.endCheck(checked.Result)
+}
+
+// values writes the members of that reply, but for its event's result.
+func (e *Encoder) values(prefix string, checked *api.CheckResult, explain bool) {
+	e.byName(prefix, checked, wasAnswered, (*Encoder).value)
 	e.byName(`,"incomplete":`, checked, isIncomplete, func(e *Encoder, answer *api.Answer) { e.quoted(answer.Reason) })
 	if slices.ContainsFunc(checked.Answers, func(answer api.Answer) bool { return answer.Err != nil }) {
 		e.byName(`,"errors":`, checked, hasFailed, func(e *Encoder, answer *api.Answer) { e.error("", answer.Err) })
@@ -41,7 +47,6 @@ func (e *Encoder) Values(checked *api.CheckResult, explain bool) {
 	if explain {
 		e.byName(`,"explain":`, checked, wasServed, (*Encoder).explanation)
 	}
-	e.endCheck(checked.Result)
 }
 
 // trust writes whether a check's answers can be relied on, and the reason for each that can't.

@@ -111,6 +111,8 @@ func setComputed(answer *api.Answer, t expr.Type, v *expr.Value) {
 		answer.Kind, answer.Time = api.AnswerTime, time.UnixMilli(v.Int()).UTC()
 	case t.Kind == expr.Decimal:
 		answer.Kind, answer.Value, answer.Places = api.AnswerDecimal, v.Int(), t.Places
+	case t.Kind == expr.String:
+		answer.Kind, answer.Text = api.AnswerString, v.Text()
 	case t.Kind == expr.Bool:
 		answer.Kind, answer.Value = api.AnswerBool, v.Int()
 	default:

@@ -194,10 +194,12 @@ def _explanation(reply: Json) -> Explanation:
 
 
 def _with_times(values: Json) -> dict[str, Value]:
-    """Parses the times among a reply's values, in place."""
+    """Parses the times and unwraps the strings among a reply's values, in place."""
     for name, value in values.items():
         if type(value) is str:
             values[name] = datetime.fromisoformat(value)
+        elif type(value) is dict:
+            values[name] = value["string"]
         elif type(value) is list:
             for item in value:
                 item["time"] = datetime.fromisoformat(item["time"])

@@ -16,7 +16,7 @@ NumPy's scalars are accepted too. None, NaN, pandas.NA and NaT mean that the fie
 Item: TypeAlias = Mapping[str, str | int | Decimal | datetime]
 """One event of a sequence: its "time" and those of its fields that it had."""
 
-Value: TypeAlias = bool | int | Decimal | datetime | list[Item] | None
+Value: TypeAlias = bool | int | Decimal | str | datetime | list[Item] | None
 """A value of a check. One from a decimal or float field is a Decimal, even when it is whole, and so is a mean."""
 
 Save: TypeAlias = Literal["first", "after", "no"]
@@ -182,6 +182,13 @@ class Answers:
         if value is None or isinstance(value, bool):
             return value
         raise TypeError(f"{name} is not a bool")
+
+    def string(self, name: str) -> str | None:
+        """Returns the value of an expression that gives a string, such as a reason."""
+        value = self[name]
+        if value is None or isinstance(value, str):
+            return value
+        raise TypeError(f"{name} is not a string")
 
     def time(self, name: str) -> datetime | None:
         """Returns when something was seen."""

@@ -26,14 +26,19 @@ type Connection struct {
 	indexes                ingest.MessageIndexes
 }
 
-// AddFlags adds the flags that fill in k.
-func (k *Connection) AddFlags(flags *pflag.FlagSet) {
+// AddBrokerFlags adds the flags that Options reads.
+func (k *Connection) AddBrokerFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&k.Brokers, "brokers", nil, "any broker's `HOST:PORT`, or several with commas")
 	flags.BoolVar(&k.useTLS, "kafka-tls", false, "reach the brokers by TLS, trusting the system's CAs")
 	flags.StringVar(&k.ca, "kafka-ca", "", "trust this CA certificate `FILE` too, for the brokers and the registry; turns TLS on")
-	flags.StringVar(&k.cert, "kafka-cert", "", "the consumer's own certificate `FILE`; turns TLS on")
+	flags.StringVar(&k.cert, "kafka-cert", "", "this program's own certificate `FILE`; turns TLS on")
 	flags.StringVar(&k.key, "kafka-key", "", "the `FILE` with that certificate's key")
 	k.sasl.add(flags)
+}
+
+// AddFlags adds all the flags that fill in k.
+func (k *Connection) AddFlags(flags *pflag.FlagSet) {
+	k.AddBrokerFlags(flags)
 	flags.StringVar(&k.registry, "schema-registry", "", "read Avro and Protobuf, with the schemas at this `URL`")
 	flags.StringVar(&k.registryUser, "registry-user", "", "the registry user's `NAME`; the password is $LATELY_REGISTRY_PASSWORD")
 	flags.Func("protobuf-indexes", "`HOW` producers number nested messages after a map: declared (Java) or compiled (Python)", func(text string) error {

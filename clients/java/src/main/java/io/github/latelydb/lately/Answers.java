@@ -68,6 +68,11 @@ public class Answers {
         return value(name, JsonNode::isBoolean, "a boolean").map(JsonNode::booleanValue);
     }
 
+    /** Returns the value of an expression that gives a string, such as a reason. */
+    public Optional<String> getString(String name) {
+        return value(name, value -> value.has("string"), "a string").map(value -> value.get("string").asText());
+    }
+
     /** Returns when something was seen. */
     public Optional<Instant> getTime(String name) {
         return value(name, JsonNode::isTextual, "a time").map(value -> Instant.parse(value.asText()));

@@ -145,6 +145,8 @@ class ClusterTest {
         Event event = payment(now).with("price", new BigDecimal("0.21")).with("shop", "s");
         CheckResult checked = client.check("score", event);
         assertEquals(Optional.of(true), checked.getBoolean("high"));
+        assertEquals(Optional.of("2027-01-05T10:00:00Z"), checked.getString("reason")); // it only looks like a time
+        assertThrows(ClassCastException.class, () -> checked.getTime("reason"));
         assertEquals(Optional.of(new BigDecimal("0.1")), checked.getDecimal("median"));
         var total = new Item(now, Map.of("shop", "s", "sum", new BigDecimal("0.31")));
         assertEquals(Optional.of(List.of(total)), checked.getItems("by_shop"));

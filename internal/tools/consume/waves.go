@@ -1,0 +1,133 @@
+package consume
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+// A consumer with alerts checks each record as a live caller would, with a check that saves the event first. The stream's own
+// updates follow, and the shards find them to be duplicates. It takes a partition in waves. A wave is a run of records of which no
+// two share an entity that the check reads, so they can be checked at once:
+//
+//  1. Wait until the shards have taken all of the partition's earlier records.
+//  2. Check the wave's records.
+//  3. Write their alerts, and wait for the brokers.
+//  4. Queue their updates, which move the shards' offsets past them.
+//
+// So a record that any shard has passed has had its alert, and needs no second check. One that no shard has passed has no successor
+// in the cluster, so its check counts the same records of its partition however often it is repeated.
+//
+// A key's records take a wave each. So that no bot can hold the stream up, a consumer that is short of time checks only a key's first
+// record in each wave, and reports the others as undecided.
+const (
+	maxWaveRecords = 1024
+	// maxOrderedWaves bounds the time for one fetch of a partition, for which the consumer's other partitions and its group wait.
+	maxOrderedWaves = 256
+	// maxOrderedLag, in milliseconds, is half the lag at which answers become incomplete.
+	maxOrderedLag = 30_000
+)
+
+// candidate is a record that may cause an alert.
+type candidate struct {
+	*event
+	decoded api.Event
+	keys    []string // of the entities that its check reads, or that it updates and another's check may read
+	shards  []int    // of its updates
+
+	checked api.CheckResult
+	err     *api.Error // why it has no values
+}
+
+// addCandidate follows encode, for an event that is on time. check may be nil.
+func (r *Reader) addCandidate(e *event, check *codec.NamedCheck) {
+	c := &candidate{event: e, decoded: r.last}
+	c.decoded.Fields = slices.Clone(c.decoded.Fields)
+	r.candidates = append(r.candidates, c)
+	if check == nil {
+		c.err = errNoCondition
+		return
+	}
+	for _, u := range r.updates {
+		c.shards = append(c.shards, u.Shard)
+		key, _, _ := codec.SplitUpdate(u.Data)
+		entity := r.codec.Schema().EntityByID(codec.EntityOf(key)).Name
+		if slices.ContainsFunc(check.Values, func(v schema.CheckValue) bool { return v.Entity == entity }) {
+			c.keys = append(c.keys, string(key))
+		}
+	}
+	r.answers = slices.Grow(r.answers[:0], len(check.Values))[:len(check.Values)]
+	if c.err = check.Plan(&r.plan, &c.decoded, c.decoded.Time, r.answers); c.err == nil {
+		for i := range r.plan.Queries {
+			c.keys = append(c.keys, string(r.plan.Queries[i].Key()))
+		}
+	}
+}
+
+// advance queues the updates that a reader holds, up to a position, once their records have had their alerts.
+func (f *Feed) advance(ctx context.Context, r *Reader, p *partition, to codec.Position) error {
+	rest := slices.DeleteFunc(r.candidates, func(c *candidate) bool { return c.Offset < p.furthest || c.Offset >= to.Offset })
+	for waves := 0; len(rest) > 0; waves++ {
+		if f.enqueue(p, rest[0].before, r.byShard); ctx.Err() != nil {
+			return ctx.Err()
+		}
+		now := f.now.Load()
+		wave := cutWave(rest, now, waves >= maxOrderedWaves || p.position().Clock < now-maxOrderedLag)
+		if slices.ContainsFunc(wave, func(c *candidate) bool { return c.err == nil }) && !f.awaitTaken(ctx, p) {
+			return ctx.Err()
+		}
+		if err := f.alert(ctx, p, wave); err != nil {
+			return err
+		}
+		rest = rest[len(wave):]
+	}
+	f.enqueue(p, to, r.byShard)
+	return nil
+}
+
+// cutWave returns the next wave, and gives an error to each of its records that can't be checked.
+func cutWave(rest []*candidate, now int64, shortOfTime bool) []*candidate {
+	keys := map[string]bool{}
+	rest = rest[:min(len(rest), maxWaveRecords)]
+	for i, c := range rest {
+		switch {
+		case c.err != nil:
+		case c.decoded.Time.UnixMilli() < now-tooOldToCheck.Milliseconds():
+			c.err = errTooOldToCheck
+		case !slices.ContainsFunc(c.keys, func(key string) bool { return keys[key] }):
+		case shortOfTime:
+			c.err = errNotInTurn
+		default:
+			return rest[:i]
+		}
+		for _, key := range c.keys {
+			keys[key] = true
+		}
+	}
+	return rest
+}
+
+// awaitTaken waits until the shards have all that is queued of a partition. It reports false if the context ends, or the partition is
+// no longer this consumer's.
+func (f *Feed) awaitTaken(ctx context.Context, p *partition) bool {
+	for {
+		p.mu.Lock()
+		revoked, queued := p.revoked, slices.ContainsFunc(p.queues, func(q queue) bool { return len(q.updates) > 0 })
+		p.mu.Unlock()
+		if revoked || !queued {
+			return !revoked
+		}
+		select {
+		case f.hurry <- struct{}{}:
+		default:
+		}
+		if !retry.Sleep(ctx, time.Millisecond) {
+			return false
+		}
+	}
+}
