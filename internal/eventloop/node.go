@@ -117,6 +117,7 @@ type Node struct {
 	bulkTasksDue            signal
 	spare                   spareMeter
 	cleanup                 cleanupQueue
+	idleSources             idleSources
 	largeReader             largeReader
 	pageReads               *disk.ReadQueue
 	buffers                 bufferTracker

@@ -18,7 +18,7 @@ const maxPeerFrameBytes = wire.MaxMessageBytes + 8<<20
 func (n *Node) ServePeer(conn net.Conn, from shardmap.NodeID, lineage shardmap.Lineage, purpose wire.Purpose) {
 	if purpose == wire.Pages {
 		defer n.closeWithNode(conn)()
-		n.servePages(conn)
+		n.servePages(conn, from, lineage)
 		return
 	}
 	if socket.LimitUnacknowledged(conn, linkTimeout) != nil {

@@ -84,7 +84,7 @@ func (n *Node) transferPause(urgent bool) pause.Func {
 	return n.NewPause()
 }
 
-// fetch loads a peer's checkpoint of one group. The request is the group and an urgent flag, and then AtLeast unless that is zero.
+// fetch loads a peer's checkpoint of one group.
 func (n *Node) fetch(f replicaset.Fetch) {
 	checkpoint, machine, err := n.receivePages(f)
 	if err != nil && n.ctx.Err() == nil {
@@ -108,27 +108,53 @@ func (n *Node) receivePages(f replicaset.Fetch) (store.Checkpoint, *store.Machin
 	if !fetchFits(f, n.pool.Used(), n.config.MemoryBudget) {
 		return store.Checkpoint{}, nil, errors.New("the memory budget is used up")
 	}
-	conn, err := n.dial(f.From, n.shards.Load().Lineage(), wire.Pages)
+	source, err := n.askForPages(f)
 	if err != nil {
 		return store.Checkpoint{}, nil, err
 	}
-	defer n.closeWithNode(conn)()
+	between := n.transferPause(f.Urgent)
+	checkpoint, machine, err := n.store.Receive(f.Group, pacedReader{source.in, between}, between)
+	if err == nil && !f.Urgent {
+		n.idleSources.keep(source)
+	} else {
+		source.close()
+	}
+	return checkpoint, machine, err
+}
+
+// askForPages returns a connection on which the checkpoint has begun to arrive. The request is the group and an urgent flag, and then
+// AtLeast unless that is zero. An urgent fetch takes a new connection, since the window of a paced one stays narrow.
+func (n *Node) askForPages(f replicaset.Fetch) (*pageSource, error) {
 	request := varint.Append(nil, uint64(f.Group), varint.Flags(f.Urgent))
 	if f.AtLeast != 0 {
 		request = varint.Append(request, uint64(f.AtLeast))
 	}
-	if err := writeWithin(conn, wire.AppendFrame(nil, request), transferTimeout); err != nil {
-		return store.Checkpoint{}, nil, err
+	from := sourceKey{f.From, n.shards.Load().Lineage()}
+	if !f.Urgent && n.admits(from.node, from.lineage) {
+		// The peer may have closed it meanwhile, as the sixth release does after each transfer.
+		if source := n.idleSources.take(from); source != nil && source.ask(request) == nil {
+			return source, nil
+		}
 	}
-	between := n.transferPause(f.Urgent)
-	return n.store.Receive(f.Group, bufio.NewReader(pacedReader{transfer{conn}, between}), between)
+	conn, err := n.dial(from.node, from.lineage, wire.Pages)
+	if err != nil {
+		return nil, err
+	}
+	source := newPageSource(from, conn, n.closeWithNode(conn))
+	return source, source.ask(request)
 }
 
-func (n *Node) servePages(conn net.Conn) {
-	request, err := wire.NewReader(transfer{conn}, 32).Next()
-	if err != nil {
-		return
+// servePages sends one checkpoint after another. It returns at the first failure, so the receiver notices a short stream and asks again.
+func (n *Node) servePages(conn net.Conn, to shardmap.NodeID, lineage shardmap.Lineage) {
+	for requests := wire.NewReader(transfer{conn}, 32); ; {
+		request, err := requests.Next()
+		if err != nil || !n.admits(to, lineage) || !n.serveCheckpoint(conn, request) {
+			return
+		}
 	}
+}
+
+func (n *Node) serveCheckpoint(conn net.Conn, request []byte) (sent bool) {
 	var urgent bool
 	r := varint.NewReader(request)
 	group := replica.ReadGroup(&r)
@@ -137,16 +163,11 @@ func (n *Node) servePages(conn net.Conn) {
 	if r.More() {
 		n.step(func(h *replicaset.Host) { hasOne = h.EnsureCheckpoint(group, replica.Index(r.Uvarint())) })
 	}
-	if r.Err() != nil || !hasOne {
-		return
-	}
-	if !urgent && socket.LimitUnconfirmedBytes(conn, transferWindow) != nil {
-		return
+	if r.Err() != nil || !hasOne || !urgent && socket.LimitUnconfirmedBytes(conn, transferWindow) != nil {
+		return false
 	}
 	out := bufio.NewWriterSize(pacedWriter{transfer{conn}, n.transferPause(urgent)}, pause.PieceBytes)
-	if n.sendCheckpoint(group, out, nil) == nil {
-		_ = out.Flush() // the receiver notices a short stream, and asks again
-	}
+	return n.sendCheckpoint(group, out, nil) == nil && out.Flush() == nil
 }
 
 // sendCheckpoint streams the newest checkpoint of a copy, and keeps its file from being reused meanwhile. wants is as in Store.SendSome.
