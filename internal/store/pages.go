@@ -231,6 +231,7 @@ func (s *Store) Receive(group shardmap.ShardID, in io.Reader, between pause.Func
 	if err != nil {
 		return c, nil, err
 	}
+	defer r.Close()
 	if r.Ref().Group != uint32(group) {
 		return c, nil, fmt.Errorf("asked for %v and got the checkpoint of group %d", group, r.Ref().Group)
 	}

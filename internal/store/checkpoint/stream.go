@@ -18,10 +18,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/latelydb/lately/internal/pause"
+	"github.com/latelydb/lately/internal/poison"
 	"github.com/latelydb/lately/internal/store/disk"
 )
 
@@ -39,6 +42,9 @@ const (
 )
 
 var format = disk.Format{Magic: "LATELYCP", Version: 1}
+
+// pageSpaces keeps a node that sends or loads all its copies from making a collection's worth of garbage.
+var pageSpaces = sync.Pool{New: func() any { return new([readStepBytes]byte) }}
 
 var errFinished = errors.New("the checkpoint is already committed or aborted")
 
@@ -145,6 +151,7 @@ type Reader struct {
 	ref      Ref
 	meta     []byte
 	page     []byte
+	space    *[readStepBytes]byte // holds every page of the usual size
 	header   [frameHeaderBytes]byte
 	checksum uint32
 	offset   int64
@@ -162,7 +169,8 @@ func NewStreamReader(in io.Reader, cluster [16]byte) (*Reader, error) {
 }
 
 func newReader(in io.Reader, cluster [16]byte, name string) (*Reader, error) {
-	r := &Reader{in: in, name: name, cluster: cluster}
+	r := &Reader{in: in, name: name, cluster: cluster, space: pageSpaces.Get().(*[readStepBytes]byte)}
+	r.page = r.space[:0]
 	if err := r.readHead(&r.ref); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
@@ -275,8 +283,13 @@ func (r *Reader) fill(dst []byte) error {
 	return err
 }
 
-// Close closes a file and drops it from the page cache. It leaves a stream open.
+// Close ends the use of the last page. It closes a file and drops it from the page cache, and leaves a stream open.
 func (r *Reader) Close() error {
+	if r.space != nil {
+		poison.Bytes(r.space[:])
+		pageSpaces.Put(r.space)
+		r.space, r.page, r.err = nil, nil, fs.ErrClosed
+	}
 	if r.file == nil {
 		return nil
 	}
