@@ -292,7 +292,7 @@ paths:
   /readyz:
     get:
       operationId: ready
-      summary: Whether all of the node's copies have caught up
+      summary: Whether all of the node's copies have caught up, and it has its primaries back
       security: []
       responses:
         "200": {description: They have.}

@@ -27,7 +27,7 @@ func (m *member) ready(*http.Request) (string, error) {
 		return "", errStopping
 	}
 	if _, ready := m.assess(); !ready {
-		return "", api.Errorf(api.CodeUnavailable, "some of this node's copies are catching up, or wait for a primary")
+		return "", api.Errorf(api.CodeUnavailable, "some of this node's copies are catching up, wait for a primary, or have yet to lead again")
 	}
 	return "ready", nil
 }
@@ -36,8 +36,9 @@ func (m *member) ready(*http.Request) (string, error) {
 func (m *member) assess() (admin.Report, bool) {
 	m.readiness.mu.Lock()
 	defer m.readiness.mu.Unlock()
-	caughtUp, report := m.node.Ready(), m.node.Status()
-	return report, m.readiness.update(time.Now(), caughtUp, &report)
+	caughtUp, report, now := m.node.Ready(), m.node.Status(), time.Now()
+	ready := m.readiness.update(now, caughtUp, &report) && !m.readiness.awaitsPrimaries(now, m.latest.Load(), &report)
+	return report, ready
 }
 
 // watchReadiness keeps the copies' history current while nobody asks whether the node is ready.
@@ -65,6 +66,8 @@ type readiness struct {
 	copies   map[shardmap.ShardID]copyHistory
 	// clockAgreed is when the node's clock was last seen to agree with its peers'.
 	clockAgreed time.Time
+	// primariesDue is when the node stops waiting for its primaries. It is zero until it has been ready, and once it has had them.
+	primariesDue time.Time
 }
 
 type copyHistory struct {
@@ -76,7 +79,9 @@ type copyHistory struct {
 
 // update notes a report, marks its copies that are Settling, and reports whether the node is ready.
 func (r *readiness) update(now time.Time, caughtUp bool, report *admin.Report) bool {
-	r.wasReady = r.wasReady || caughtUp
+	if caughtUp && !r.wasReady {
+		r.wasReady, r.primariesDue = true, now.Add(unreadyAfter)
+	}
 	if !report.ClockInDoubt {
 		r.clockAgreed = now
 	}
@@ -104,6 +109,19 @@ func (r *readiness) update(now time.Time, caughtUp bool, report *admin.Report) b
 	}
 	r.copies = copies
 	return ready
+}
+
+// awaitsPrimaries reports whether a node that has just caught up has yet to lead the shards that prefer it. If a rolling restart stopped
+// the next node then, their peers would bear the checks of both.
+func (r *readiness) awaitsPrimaries(now time.Time, current *shardmap.Map, report *admin.Report) bool {
+	isLent := func(c admin.CopyReport) bool {
+		want := current.Group(c.Shard).Want
+		return c.Shard != shardmap.Catalog && len(want) > 0 && want[0] == r.self && !c.Leads
+	}
+	if !slices.ContainsFunc(report.Copies, isLent) {
+		r.primariesDue = time.Time{}
+	}
+	return now.Before(r.primariesDue)
 }
 
 // staysWell takes the place of update if no copy waits or has changed. It reports false, and does nothing, until the node has been ready.

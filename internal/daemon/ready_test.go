@@ -69,3 +69,23 @@ func TestOnlyALastingWaitMakesANodeUnready(t *testing.T) {
 	r = &readiness{self: 1, opened: &shardmap.Map{Shards: []shardmap.Shard{{Have: learner}, {Have: learner}}}}
 	watch("a new node's first copies vote", 1, lagging, lagging, false, true)
 }
+
+func TestANodeThatHasCaughtUpAwaitsItsPrimariesOnceAndBriefly(t *testing.T) {
+	m := &shardmap.Map{Shards: []shardmap.Shard{{Want: []shardmap.NodeID{1, 2, 3}}, {Want: []shardmap.NodeID{2, 1, 3}}}}
+	type look struct {
+		after         time.Duration
+		leads, awaits bool
+	}
+	for name, looks := range map[string][]look{
+		"it gets them, and loses them later": {{0, false, true}, {time.Second, true, false}, {2 * time.Second, false, false}},
+		"it never gets them":                 {{0, false, true}, {unreadyAfter - 1, false, true}, {unreadyAfter, false, false}},
+	} {
+		r := &readiness{self: 1, opened: m}
+		for _, l := range looks {
+			now, report := time.Unix(0, 0).Add(l.after), admin.Report{Copies: []admin.CopyReport{{Shard: 0, Leads: l.leads}, {Shard: 1}}}
+			if ready := r.update(now, true, &report); !ready || r.awaitsPrimaries(now, m, &report) != l.awaits {
+				t.Errorf("%s: wrong at %+v", name, l)
+			}
+		}
+	}
+}
