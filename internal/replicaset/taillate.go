@@ -62,10 +62,10 @@ func (h *Host) costOfAsking(id shardmap.NodeID, cannotHold bool) time.Duration {
 		return 2 * time.Hour
 	case p.isSlow(): // of two, one may only be on probation
 		return time.Hour + maxLateFor + p.probes.recent
-	case h.now.Mono < p.lateUntil:
-		return time.Hour + p.lateFor
 	case h.now.Mono-p.behindAt < settleTime: // it has just returned, or is catching up, which is worse than having lost a packet
 		return time.Hour + maxLateFor/2
+	case h.now.Mono < p.lateUntil:
+		return time.Hour + p.lateFor
 	case cannotHold:
 		return time.Minute
 	default:

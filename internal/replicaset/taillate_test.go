@@ -13,6 +13,10 @@ func TestAPeerThatHasJustCaughtUpIsAskedAfterOneThatLostAPacket(t *testing.T) {
 	if h.costOfAsking(3, false) <= h.costOfAsking(2, false) {
 		t.Error("the peer that has returned is asked first")
 	}
+	returned.noteLate(h.now.Mono, time.Millisecond)
+	if h.costOfAsking(3, false) <= h.costOfAsking(2, false) {
+		t.Error("it is asked first once it has been late itself")
+	}
 	returned.behindAt = h.now.Mono - settleTime
 	if h.costOfAsking(3, false) >= h.costOfAsking(2, false) {
 		t.Error("it is still asked last once it has settled")
