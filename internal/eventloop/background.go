@@ -62,7 +62,7 @@ func (n *Node) writeCheckpoint(snapshot *store.Snapshot, rest *time.Duration) {
 		pace = n.newPacer(flow.UpkeepShare)
 	)
 	if snapshot.ForPeer {
-		pace = n.newPacer(flow.MoveShare)
+		pace = n.newMovePacer()
 	}
 	if !snapshot.Urgent {
 		snapshot.Pause = pace.pause

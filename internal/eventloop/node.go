@@ -31,6 +31,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/requests"
@@ -117,6 +118,7 @@ type Node struct {
 	bulkTasksDue            signal
 	spare                   spareMeter
 	cleanup                 cleanupQueue
+	movePace                *sharedPace
 	idleSources             idleSources
 	largeReader             largeReader
 	pageReads               *disk.ReadQueue
@@ -147,6 +149,7 @@ func Open(config Config) (*Node, error) {
 		bulkTasksDue: newSignal(), largeRequests: semaphore.NewWeighted(largeRequestBytes),
 	}
 	n.shards.Store(config.Map)
+	n.movePace = newSharedPace(flow.MoveShare * float64(max(cores()/2, 1)))
 	if err := n.loops.open(); err != nil {
 		return nil, err
 	}

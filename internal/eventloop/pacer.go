@@ -30,32 +30,40 @@ type spareMeter struct {
 func (m *spareMeter) isShort(at time.Time) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.measure(at)
-}
-
-// seemsShort is isShort for the host, which must not wait for a thread that has lost its core.
-func (m *spareMeter) seemsShort(at time.Time) bool {
-	if !m.mu.TryLock() {
-		return false
-	}
-	defer m.mu.Unlock()
-	return m.measure(at)
-}
-
-func (m *spareMeter) measure(at time.Time) (isShort bool) {
 	var used unix.Timespec
 	// Where the system has no such clock, only the yields protect checks.
 	if at.Sub(m.measuredAt) >= pacerSlice && unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) == nil {
 		m.measuredAt = at
-		m.spare.Measure(now().Mono, time.Duration(used.Nano()), cores(), HasChecks())
+		m.spare.Measure(now().Mono, time.Duration(used.Nano()), cores())
 	}
 	return m.spare.IsShort()
 }
 
-// pacer makes one goroutine's bulk work give way, by the rule in package flow (sparetime.go).
+// sharedPace is a flow.BulkPace for any number of goroutines.
+type sharedPace struct {
+	origin time.Time
+	mu     sync.Mutex
+	pace   flow.BulkPace
+}
+
+func newSharedPace(floor float64) *sharedPace {
+	return &sharedPace{origin: time.Now(), pace: flow.BulkPace{Floor: floor}}
+}
+
+// spend returns how long to wait after a piece.
+func (s *sharedPace) spend(piece time.Duration, checks flow.CheckDelays) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at := time.Since(s.origin)
+	return s.pace.Spend(at, min(piece, flow.BulkPiece), checks) - at
+}
+
+// pacer makes one goroutine's bulk work give way, by the rules in package flow (sparetime.go).
 type pacer struct {
-	meter *spareMeter
-	floor flow.BulkFloor
+	meter  *spareMeter
+	checks func(flow.Instant) flow.CheckDelays
+	pace   *sharedPace
+	floor  flow.BulkFloor
 	// since is when the present piece began. The work has run for unshared since it last let other goroutines in, and for unrested since its last rest.
 	since              time.Time
 	unshared, unrested time.Duration
@@ -63,22 +71,37 @@ type pacer struct {
 
 // newPacer is for work that is owed a share of the time.
 func (n *Node) newPacer(share float64) *pacer {
-	return &pacer{meter: &n.spare, floor: flow.BulkFloor{Share: share}, since: time.Now()}
+	return &pacer{
+		meter: &n.spare, checks: n.server.CheckDelays, pace: newSharedPace(share),
+		floor: flow.BulkFloor{Share: share}, since: time.Now(),
+	}
+}
+
+// newMovePacer is for writing, sending or loading a copy for another node. All of that has one pace, however many copies are on their way.
+func (n *Node) newMovePacer() *pacer {
+	p := n.newPacer(flow.MoveShare)
+	p.pace = n.movePace
+	return p
 }
 
 // NewPause is for one goroutine's bulk work outside this package.
-func (n *Node) NewPause() pause.Func { return n.newPacer(flow.MoveShare).pause }
+func (n *Node) NewPause() pause.Func { return n.newPacer(flow.BulkShare).pause }
 
 // pause is a pause.Func. A thread that wakes would otherwise wait for the end of the kernel's slice.
 func (p *pacer) pause() {
 	at := time.Now()
 	piece := min(at.Sub(p.since), longestPiece)
 	p.since, p.unshared, p.unrested = at, p.unshared+piece, p.unrested+piece
-	givesWay := p.floor.Worked(piece)
-	if p.meter.isShort(at) && givesWay {
+	givesWay, isShort := p.floor.Worked(piece), p.meter.isShort(at)
+	switch wait := p.pace.spend(piece, p.checks(now().Mono)); {
+	case wait > 0:
+		time.Sleep(wait)
+		p.since, p.unshared = time.Now(), 0
+		return // the pace has its own floor
+	case isShort && givesWay:
 		p.unshared = 0
 		time.Sleep(shortestSleep)
-	} else {
+	default:
 		if p.unshared >= pacerSlice {
 			p.unshared = 0
 			runtime.Gosched()

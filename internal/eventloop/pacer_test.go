@@ -1,60 +1,60 @@
 package eventloop
 
 import (
-	"reflect"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/store"
 )
 
-// shareOfPacedWork runs pieces of 100 µs for ten seconds of fake time, on a meter that keeps its verdict.
-func shareOfPacedWork(t *testing.T, owed float64, isShort bool) (share float64) {
+// shareOfPacedWork runs pieces of 100 µs on so many goroutines, for ten seconds of fake time, on a meter that keeps its verdict.
+func shareOfPacedWork(t *testing.T, newPacer func(*Node) *pacer, goroutines int, isShort, areLate bool) float64 {
 	const piece, length = 100 * time.Microsecond, 10 * time.Second
+	var pieces, late atomic.Int64
 	synctest.Test(t, func(*testing.T) {
-		n := new(Node)
+		n := &Node{movePace: newSharedPace(flow.MoveShare)}
 		if n.spare.measuredAt = time.Now().Add(time.Hour); isShort {
-			n.spare.spare.Measure(0, time.Hour, 1, true)
+			n.spare.spare.Measure(0, time.Hour, 1)
 		}
-		p := n.newPacer(owed)
-		for began := time.Now(); time.Since(began) < length; share += float64(piece) / float64(length) {
-			time.Sleep(piece)
-			p.pause()
+		var all sync.WaitGroup
+		for range goroutines {
+			p := newPacer(n)
+			p.checks = func(flow.Instant) flow.CheckDelays { return flow.CheckDelays{HasChecks: areLate, Late: late.Add(1)} }
+			all.Go(func() {
+				for began := time.Now(); time.Since(began) < length; pieces.Add(1) {
+					time.Sleep(piece)
+					p.pause()
+				}
+			})
 		}
+		all.Wait()
 	})
-	return share
+	return float64(pieces.Load()) * float64(piece) / float64(length)
 }
 
-func TestBulkWorkSleepsDownToItsFloorOnAFullNode(t *testing.T) {
+func TestBulkWorkSleepsDownToItsFloorOnAFullNodeOrBesideLateChecks(t *testing.T) {
 	for _, c := range []struct {
-		isShort    bool
-		owed, want float64
-	}{{false, flow.MoveShare, 1}, {true, flow.MoveShare, flow.MoveShare}, {true, flow.UpkeepShare, flow.UpkeepShare}} {
-		if got := shareOfPacedWork(t, c.owed, c.isShort); got < c.want-0.01 || got > c.want+0.01 {
+		isShort, areLate bool
+		owed, want       float64
+	}{
+		{false, false, flow.BulkShare, 1}, {true, false, flow.BulkShare, flow.BulkShare}, {true, false, flow.UpkeepShare, flow.UpkeepShare},
+		{false, true, flow.BulkShare, flow.BulkShare}, {false, true, flow.UpkeepShare, flow.UpkeepShare}, {true, true, flow.BulkShare, flow.BulkShare},
+	} {
+		got := shareOfPacedWork(t, func(n *Node) *pacer { return n.newPacer(c.owed) }, 1, c.isShort, c.areLate)
+		if got < c.want-0.01 || got > c.want+0.01 {
 			t.Errorf("%+v: the work got %.3f of the time", c, got)
 		}
 	}
 }
 
-func TestANodeSlowsCatchingUpOnlyWhileItsCPUClockRunsFast(t *testing.T) {
-	t.Parallel()
-	n, resume := openWithCards(t)
-	resume()
-	isBusy := func(h *replicaset.Host) bool {
-		return reflect.ValueOf(h).Elem().FieldByName("catchUp").FieldByName("isBusy").Bool()
+func TestAllTransfersOfANodeShareOneFloor(t *testing.T) {
+	if got := shareOfPacedWork(t, (*Node).newMovePacer, 4, false, true); got < flow.MoveShare-0.005 || got > flow.MoveShare+0.005 {
+		t.Errorf("four transfers got %.3f of a core", got)
 	}
-	waitFor(t, n, "the slowdown", func(h *replicaset.Host) bool {
-		n.spare.mu.Lock()
-		defer n.spare.mu.Unlock()
-		// The process then seems to have used all of its CPU time so far since this moment.
-		n.spare.spare, n.spare.measuredAt = flow.SpareTime{}, time.Time{}
-		n.spare.spare.Measure(now().Mono, 0, 0, false)
-		return isBusy(h)
-	})
-	waitFor(t, n, "its end", func(h *replicaset.Host) bool { return !isBusy(h) })
 }
 
 func TestBulkTasksGoToTheBulkAppliersAndCountInTheBacklog(t *testing.T) {

@@ -141,7 +141,7 @@ func (n *Node) reportRoom(h *replicaset.Host) {
 func (n *Node) tick(h *replicaset.Host) {
 	n.reportRoom(h)
 	h.SetPaced(n.loops.paced.Load())
-	h.SlowCatchUp(n.spare.seemsShort(time.Now()), n.loops.crowded.Load())
+	h.SlowCatchUp(n.server.CheckDelays(now().Mono), n.loops.crowded.Load())
 	h.Tick()
 }
 

@@ -81,7 +81,7 @@ func (n *Node) transferPause(urgent bool) pause.Func {
 	if urgent {
 		return nil
 	}
-	return n.NewPause()
+	return n.newMovePacer().pause
 }
 
 // fetch loads a peer's checkpoint of one group.

@@ -5,19 +5,19 @@ import "time"
 // Bulk work is all that is long and that no check waits for: writing, sending, loading and freeing copies, replaying a backlog, applying
 // imports, and merging. It has one rule. It works in pieces of about 100 µs, and gives its core away after each.
 //
-// So it gets the time that checks leave, and a check waits for one piece at most. [SpareTime] keeps it within a CPU quota, which the
-// kernel would enforce by stopping checks too, and keeps some time idle beside checks. [BulkFloor] keeps it from starving.
+// So it gets the time that checks leave, and a check waits for one piece at most. It still brings work that can't yield, such as
+// system calls, wake-ups and garbage, so [BulkPace] slows it while checks are late. [SpareTime] keeps it within a CPU quota, which the
+// kernel would enforce by stopping checks too. [BulkFloor] keeps it from starving.
 // journal/bulk-work.md has the measurements.
 const (
 	// A process may use usableShare of its cores, and be off that by spareBurst on each. The kernel reports a running thread's time that late.
 	usableShare, spareBurst = 0.95, 5 * time.Millisecond
-	// One that has checks may use only usableBesideChecks. Bulk work brings other work that can't yield, such as handshakes, system
-	// calls and garbage, and checks queue once all of that fills the cores.
-	usableBesideChecks = 0.75
 
-	// MoveShare is the part of the time that a piece of bulk work gets, however busy its cores are. So a lost copy is rebuilt, and a
-	// new node ends an overload. UpkeepShare is that of the work which must keep up with the log.
-	MoveShare, UpkeepShare = 0.1, 0.5
+	// MoveShare is the part of a core that all transfers of copies get together for each two cores of their node, however late checks
+	// are. The logs that are sent from disk get as much of one. So a lost copy is rebuilt, and a new node ends an overload.
+	MoveShare = 0.05
+	// Other bulk work gets BulkShare for each goroutine, or UpkeepShare if it must keep up with the log.
+	BulkShare, UpkeepShare = 0.1, 0.5
 	// Bulk work insists on its share once it has lost bulkPatience beyond that. A burst of checks is shorter.
 	bulkPatience = 25 * time.Millisecond
 )
@@ -29,12 +29,8 @@ type SpareTime struct {
 }
 
 // Measure takes the CPU time that the process has used so far, on so many cores.
-func (s *SpareTime) Measure(now Instant, used time.Duration, cores int, hasChecks bool) {
-	share := usableShare
-	if hasChecks {
-		share = usableBesideChecks
-	}
-	earned, burst := time.Duration(share*float64(cores)*float64(now-s.at)), spareBurst*time.Duration(cores)
+func (s *SpareTime) Measure(now Instant, used time.Duration, cores int) {
+	earned, burst := time.Duration(usableShare*float64(cores)*float64(now-s.at)), spareBurst*time.Duration(cores)
 	*s = SpareTime{at: now, used: used, balance: min(max(s.balance+earned-(used-s.used), -burst), burst)}
 }
 

@@ -10,16 +10,14 @@ func TestBulkWorkKeepsAProcessWithinItsCores(t *testing.T) {
 	const step = 500 * time.Microsecond
 	for _, c := range []struct {
 		cores               int
-		hasChecks           bool
 		loops, bulk, wanted float64 // in cores
 	}{
-		{1, false, 0, 1, 0.95}, {1, false, 0.6, 4, 0.35}, {2, false, 1.2, 4, 0.7}, {2, false, 2, 4, 0}, {8, false, 1, 4, 4},
-		{2, true, 1.2, 4, 0.3}, {2, true, 1.6, 4, 0}, {8, true, 1, 4, 4},
+		{1, 0, 1, 0.95}, {1, 0.6, 4, 0.35}, {2, 1.2, 4, 0.7}, {2, 2, 4, 0}, {8, 1, 4, 4},
 	} {
 		var s SpareTime
 		var used, byBulk time.Duration
 		for now := time.Minute; now < time.Minute+10*time.Second; now += step {
-			s.Measure(now, used+byBulk, c.cores, c.hasChecks)
+			s.Measure(now, used+byBulk, c.cores)
 			if used += time.Duration(c.loops * float64(step)); !s.IsShort() {
 				byBulk += time.Duration(c.bulk * float64(step))
 			}
@@ -46,7 +44,7 @@ func shareOfBulkWork(f BulkFloor, lose func(piece int) time.Duration) (share flo
 }
 
 func TestBulkWorkGetsItsShareOfAFullCore(t *testing.T) {
-	for _, owed := range []float64{MoveShare, UpkeepShare} {
+	for _, owed := range []float64{MoveShare, BulkShare, UpkeepShare} {
 		if share, _ := shareOfBulkWork(BulkFloor{Share: owed}, func(int) time.Duration { return 3 * time.Millisecond }); math.Abs(share-owed) > 0.01 {
 			t.Errorf("work that is owed %v of the time got %.3f", owed, share)
 		}
@@ -55,7 +53,7 @@ func TestBulkWorkGetsItsShareOfAFullCore(t *testing.T) {
 
 func TestBulkWorkAlwaysGivesWayToBurstsOfChecks(t *testing.T) {
 	burstInEachHundred := func(piece int) time.Duration { return time.Duration(piece%100/99) * 20 * time.Millisecond }
-	if _, insisted := shareOfBulkWork(BulkFloor{Share: MoveShare}, burstInEachHundred); insisted > 0 {
+	if _, insisted := shareOfBulkWork(BulkFloor{Share: BulkShare}, burstInEachHundred); insisted > 0 {
 		t.Errorf("%d pieces didn't give way", insisted)
 	}
 }

@@ -4,15 +4,17 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 )
 
 const (
-	// Reading old entries from disk for a follower may use a fifth of a core, in bursts of about a millisecond. So each entry and
-	// each byte delays the next read by five times its cost.
-	catchUpPerEntry = 10 * time.Microsecond
-	catchUpPerByte  = 8 * time.Nanosecond
-	catchUpBurst    = 5 * time.Millisecond
+	// These are the costs of reading old entries from disk and sending them. That work may use mostCatchUpShare of a core, or its
+	// flow.BulkPace, and make up for catchUpBurst.
+	catchUpPerEntry  = 5 * time.Microsecond
+	catchUpPerByte   = 4 * time.Nanosecond
+	mostCatchUpShare = 0.5
+	catchUpBurst     = 5 * time.Millisecond
 	// If the group that is catching up asks for nothing in this time, another may replace it.
 	catchUpTurnLapse = 25 * time.Millisecond
 
@@ -20,24 +22,25 @@ const (
 	// All of a returning node's peers send at once, so a burst would fill its link, and it couldn't apply the entries any sooner.
 	catchUpSpeed, leastCatchUpRate = 3, 10 << 20
 	sharedCatchUpSpeed             = 2
-	// busyCatchUpSlowdown applies while the node has no CPU time to spare.
-	busyCatchUpSlowdown = 5
 )
 
 // catchUp rate-limits the backlogs that no commit waits for. One group at a time gets the whole rate, because a share of it might
 // be lower than that group's rate of new writes.
 type catchUp struct {
-	turn                *group
-	turnAt, readyAt     replica.Instant
-	isBusy, sharesCores bool
+	turn *group
+	// The next entries may leave once both readyAt, which follows from the limits above, and the pace's sparedAt have come.
+	turnAt, readyAt, sparedAt replica.Instant
+	pace                      flow.BulkPace
+	checks                    flow.CheckDelays
+	sharesCores               bool
 }
 
-// SlowCatchUp takes what flow.SpareTime.IsShort says of the node.
+// SlowCatchUp takes what the node knows of its checks.
 //
 // sharesCores says that the node waits for its cores. Other nodes likely run on them, and may all catch up at once, as when a zone
 // returns. So the node sends its groups' logs at only sharedCatchUpSpeed times the speed at which they were written.
-func (h *Host) SlowCatchUp(isBusy, sharesCores bool) {
-	h.catchUp.isBusy, h.catchUp.sharesCores = isBusy, sharesCores
+func (h *Host) SlowCatchUp(checks flow.CheckDelays, sharesCores bool) {
+	h.catchUp.checks, h.catchUp.sharesCores, h.catchUp.pace.Floor = checks, sharesCores, flow.MoveShare
 }
 
 func (h *Host) groupsLed() (count int) {
@@ -59,20 +62,18 @@ func (e *env) MayCatchUp() bool {
 		return false
 	}
 	c.turnAt = h.now.Mono
-	return h.now.Mono >= c.readyAt
+	return h.now.Mono >= max(c.readyAt, c.sparedAt)
 }
 
 func (e *env) CaughtUpBy(entries int, bytes uint64, span time.Duration, done bool) {
 	c := &e.host.catchUp
-	pause := time.Duration(entries)*catchUpPerEntry + time.Duration(bytes)*catchUpPerByte
-	if c.isBusy {
-		pause *= busyCatchUpSlowdown
-	}
+	cost := time.Duration(entries)*catchUpPerEntry + time.Duration(bytes)*catchUpPerByte
+	c.sparedAt = c.pace.Spend(e.host.now.Mono, cost, c.checks)
 	speed, longest := catchUpSpeed, time.Duration(bytes)*time.Second/leastCatchUpRate
 	if c.sharesCores {
 		speed, longest = sharedCatchUpSpeed, beatInterval
 	}
-	pause = max(pause, min(span/time.Duration(speed*max(e.host.groupsLed(), 1)), longest))
+	pause := max(time.Duration(float64(cost)/mostCatchUpShare), min(span/time.Duration(speed*max(e.host.groupsLed(), 1)), longest))
 	c.readyAt = max(c.readyAt, e.host.now.Mono-catchUpBurst) + pause
 	if done {
 		c.turn = nil

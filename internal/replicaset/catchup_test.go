@@ -3,21 +3,23 @@ package replicaset
 import (
 	"testing"
 	"time"
+
+	"github.com/latelydb/lately/internal/flow"
 )
 
-func TestABusyNodeCatchesAPeerUpMoreSlowlyButGoesOn(t *testing.T) {
+func TestANodeWithLateChecksCatchesAPeerUpMoreSlowlyButGoesOn(t *testing.T) {
 	const entriesAtOnce = 100
-	for isBusy, want := range map[bool]int{false: 100_000, true: 20_000} {
+	for areLate, want := range map[bool]int{false: 100_000, true: 10_000} {
 		h := new(Host)
-		h.SlowCatchUp(isBusy, false)
 		e, entries := (*env)(&group{host: h}), 0
 		for h.now.Mono = time.Minute; h.now.Mono < time.Minute+time.Second; h.now.Mono += time.Millisecond {
+			h.SlowCatchUp(flow.CheckDelays{HasChecks: areLate, Late: int64(h.now.Mono)}, false)
 			for ; e.MayCatchUp(); entries += entriesAtOnce {
 				e.CaughtUpBy(entriesAtOnce, 0, time.Second, false)
 			}
 		}
 		if entries < want || entries > want+want/50 {
-			t.Errorf("busy is %t, and the node read %d entries in a second, want %d", isBusy, entries, want)
+			t.Errorf("checks are late: %t, and the node read %d entries in a second, want %d", areLate, entries, want)
 		}
 	}
 }
@@ -45,7 +47,7 @@ func TestANodeThatSharesItsCoresSendsLogsAtTwiceTheirSpeed(t *testing.T) {
 		g := &group{host: h, view: new(View)}
 		g.view.Leads, h.groups = i < led, append(h.groups, g)
 	}
-	h.SlowCatchUp(false, true)
+	h.SlowCatchUp(flow.CheckDelays{}, true)
 	e, sent := (*env)(h.groups[0]), time.Duration(0)
 	for h.now.Mono = time.Minute; h.now.Mono < time.Minute+time.Second; h.now.Mono += time.Millisecond {
 		for ; e.MayCatchUp(); sent += step {

@@ -192,6 +192,9 @@ func (op *operation) end() (replied bool) {
 		reply.RefusingWrites = true
 	}
 	op.server.noteAnswer(op.now, op.tardyAt(0))
+	if reply.Status == wire.OK {
+		op.server.delays.note(op.now, op.lateAt(0))
+	}
 	if reply.Role == wire.RoleQuorum && !op.session.namesKeys.Load() { // a version 6 client can't decode it
 		reply.Origin = wire.Origin{}
 	}

@@ -80,6 +80,7 @@ type Server struct {
 	worked, answering atomic.Int64
 	// loops and narrowAnswers are as in flow.Worked.
 	loops, narrowAnswers atomic.Int64
+	delays               answerDelays
 	keyRates             keyRates
 	heldBack             heldBackKeys
 	visits               visits.Log

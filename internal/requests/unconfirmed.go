@@ -29,7 +29,7 @@ type unconfirmedAnswer struct {
 	// If it is unconfirmed, it is refused at endAt, or sooner if no peer has confirmed anything within patience before reviewAt. A refusal
 	// at its caller's deadline would only send later checks to other copies. If only its holders are missing, it leaves with a flag at flagAt.
 	reviewAt, patience, flagAt, endAt flow.Instant
-	tardyAt, narrowAt                 flow.Instant
+	tardyAt, narrowAt, lateAt         flow.Instant
 	// sealedAs, unless it is zero, is its number in its client's channel. isForwarded says that it has gone with its batch.
 	sealedAs    datagram.MessageNumber
 	isForwarded bool
@@ -96,7 +96,7 @@ func (a *unconfirmedAnswer) fill(op *operation) {
 	}
 	usualWait := op.server.readPath.UsualConfirmTime()
 	a.patience = max(a.patience, usualWait)
-	a.reviewAt, a.narrowAt, a.tardyAt = op.now+a.patience, op.narrowAt(), op.tardyAt(usualWait)
+	a.reviewAt, a.narrowAt, a.tardyAt, a.lateAt = op.now+a.patience, op.narrowAt(), op.tardyAt(usualWait), op.lateAt(usualWait)
 }
 
 var notConfirmed = []byte("no other copy has confirmed that this one is still the primary")
@@ -198,6 +198,7 @@ func (w *Worker) sendConfirmedOf(id shardmap.ShardID, now flow.Instant) {
 			kept, due = kept+1, min(due, lookAt)
 			continue
 		}
+		s.delays.note(now, a.lateAt)
 		if s.noteAnswer(now, a.tardyAt); now > a.narrowAt {
 			s.narrowAnswers.Add(1)
 		}
