@@ -40,6 +40,7 @@ type Object struct {
 type NamedCheck struct {
 	Name   string
 	Values []string // their names, in the order of a result's Answers
+	Shadow []string // likewise, of its Shadow
 }
 
 // Schema returns the newest schema that the client knows. It must not be changed.
@@ -103,9 +104,7 @@ func describe(s *schema.Schema) *Schema {
 	}
 	for _, c := range s.Checks {
 		check := NamedCheck{Name: c.Name}
-		for _, value := range c.Values {
-			check.Values = append(check.Values, value.Name)
-		}
+		check.Values, check.Shadow = c.SplitNames()
 		described.Checks = append(described.Checks, check)
 	}
 	return described

@@ -41,4 +41,6 @@ checks:
     median:  {ask: card.latest, reduce: quantile, of: price, q: 0.5, before_event: true}
     by_shop: {ask: card.latest, reduce: sum, of: price, by: shop}
     high:    {expr: "event.price > 2 * median"}
+    shops:   {ask: card.shops, window: 1h, shadow: true}
+    huge:    {expr: "event.price * 999999999999999999 * 1000", shadow: true}
     reason:  {expr: "high ? '2027-01-05T10:00:00Z' : null"}

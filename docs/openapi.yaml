@@ -500,6 +500,9 @@ components:
         refusing_writes: {type: boolean, description: Present while any shard that answered is turning events away.}
         may_miss_concurrent: {type: boolean, description: Present if any value may lack attempts that raced with this check.}
         role: {type: string, enum: [quorum], description: Present if other copies answered in place of any primary.}
+        shadow:
+          description: The check's shadow values, if it has any. They are in no other member, and may have `errors` even if the check isn't partial.
+          allOf: [{$ref: "#/components/schemas/Values"}]
         explain:
           type: object
           description: Present if the request asked for it. It leaves out the values for which no node was asked, and those in `errors`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -13,10 +14,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/tools/display"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // shownBadRows keeps a file in the wrong form from flooding a terminal.
@@ -32,6 +39,7 @@ type fileCommand struct {
 	conn     *connection
 	options  backfill.Options
 	rejectTo string
+	fills    bool // the extend right is enough
 
 	schema  *schema.Schema
 	written time.Time // when the newest file was last written
@@ -73,6 +81,9 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 		return err
 	}
 	defer catalog.Close()
+	if err := c.checkRights(ctx, catalog); err != nil {
+		return err
+	}
 	if c.rejectTo != "" {
 		file, openErr := os.OpenFile(c.rejectTo, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if openErr != nil {
@@ -104,6 +115,19 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 		printJobReport(cmd.OutOrStdout(), sources, report, verb, time.Since(started), c.options.DryRun)
 	}
 	return err
+}
+
+// checkRights refuses a job that the nodes would refuse only once it had left a note of its beginning.
+func (c *fileCommand) checkRights(ctx context.Context, cluster *admin.Client) error {
+	var token shardmap.Token
+	if err := retry.Within(ctx, callTimeout, func(ctx context.Context) error { return cluster.Call(ctx, http.MethodGet, "/v1/token", nil, &token) }); err != nil {
+		return err
+	}
+	rights := security.RightsOf(token)
+	if c.options.OnlyExtends = !rights.Has(wire.RightAdmin); c.options.OnlyExtends && (!c.fills || !rights.Has(wire.RightExtend)) {
+		return api.Errorf(api.CodeForbidden, "the token lacks the admin right; the extend right is enough only for lately import --only")
+	}
+	return nil
 }
 
 // openSources also returns when the newest file was written. Call release even after an error.

@@ -43,6 +43,7 @@ changes an event that was saved: "lately repair" does that.`,
 		if len(fill.Objects) == 0 && !fill.Since.IsZero() {
 			return errors.New("--since goes with --only")
 		}
+		files.fills = len(fill.Objects) > 0
 		return files.run(cmd, paths, "saved", func(ctx context.Context, job *backfill.Job) (backfill.Report, error) {
 			if len(fill.Objects) == 0 {
 				return job.Import(ctx, options)

@@ -42,7 +42,7 @@ func newTokenCommand() *cobra.Command {
 		}),
 	}
 	conn.addNodeCertsFlag(create)
-	create.Flags().StringSliceVar(&rights, "rights", nil, "the token's `RIGHTS`: any of read, write, stream and admin; admin includes the others")
+	create.Flags().StringSliceVar(&rights, "rights", nil, "the token's `RIGHTS`: any of read, write, stream, extend and admin; admin includes the others")
 
 	list := &cobra.Command{
 		Use: "list", Short: "List the tokens' names and rights", Args: cobra.NoArgs,

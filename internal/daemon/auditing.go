@@ -7,7 +7,7 @@ import (
 	"strconv"
 )
 
-// Whatever needs the admin right is logged by one of the two functions here, so a new call or command needs no code
+// Whatever needs the admin or the extend right is logged by one of the two functions here, so a new call or command needs no code
 // of its own to be audited.
 
 // commandAuditor gives the function that logs the commands and inspections of a client's connection. The node has taken each command,

@@ -30,6 +30,8 @@ const (
 	// anyToken needs a valid token, whatever its rights.
 	anyToken
 	readers
+	// extenders may add to the schema, and fill what they add. Admins are among them.
+	extenders
 	admins
 	nodesOnly
 )
@@ -158,6 +160,8 @@ func (a *authorizer) admit(r *http.Request, need access) error {
 		refusal = a.authorize(r, 0)
 	case readers:
 		refusal = a.authorize(r, wire.RightRead)
+	case extenders:
+		refusal = a.authorize(r, wire.RightExtend)
 	case admins:
 		refusal = a.authorize(r, wire.RightAdmin)
 	case nodesOnly:
@@ -179,7 +183,7 @@ func (a *authorizer) admitBrowser(r *http.Request, need access) *api.Error {
 		return nil
 	case anyOrigin:
 		return a.browsers.CheckHost(r)
-	case admins, nodesOnly:
+	case extenders, admins, nodesOnly:
 		return a.browsers.CheckAdmin(r)
 	}
 	return a.browsers.Check(r)

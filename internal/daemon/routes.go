@@ -43,7 +43,7 @@ func (s *server) routes() http.Handler {
 		}
 	}
 	route := func(pattern string, need access, serve handler) {
-		if need == admins || httpapi.NeedsAdmin(pattern) {
+		if need == admins || need == extenders || httpapi.NeedsAdmin(pattern) {
 			mux.Handle(pattern, s.audited(guarded(need, serve)))
 		} else {
 			mux.Handle(pattern, guarded(need, serve))
@@ -72,14 +72,14 @@ func (s *server) routes() http.Handler {
 	route("POST "+datagram.TicketPath, anyToken, s.afterSwitch(memberGet(s, (*member).issueTicket)))
 	route("GET /v1/schema", anyToken, memberGet(s, (*member).schema))
 	route("GET /v1/token", anyToken, get(s.auth.describeToken))
-	route("GET /v1/jobs", admins, memberGet(s, (*member).listJobs))
-	route("POST /v1/jobs", admins, s.afterSwitch(memberPost(s, (*member).recordJob)))
+	route("GET /v1/jobs", extenders, memberGet(s, (*member).listJobs))
+	route("POST /v1/jobs", extenders, s.afterSwitch(memberPost(s, (*member).recordJob)))
 
 	route("GET /v1/admin/identity", admins, get(s.identity))
 	route("POST /v1/admin/reserve", admins, post(s.bootstrap.reserve))
 	route("POST /v1/admin/init", admins, post(s.bootstrap.init))
 	route("GET /v1/admin/status", readers, memberGet(s, (*member).clusterStatus))
-	route("POST /v1/admin/schema", admins, s.whileServing(memberPost(s, (*member).applySchema)))
+	route("POST /v1/admin/schema", extenders, s.whileServing(memberPost(s, (*member).applySchema)))
 	route("GET /v1/admin/backup", admins, s.whileServing(asMember(s, (*member).backup)))
 	route("POST /v1/admin/mirror", admins, memberPost(s, (*member).mirror))
 	route("POST /v1/admin/takeover", admins, memberPost(s, (*member).noteTakeover))

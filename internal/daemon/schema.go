@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -58,6 +60,9 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 	}
 	next, changes, err := schema.Evolve(catalog.SchemaToEvolve(current), wanted, request.AllowDrop)
 	result = admin.SchemaResult{Version: current.Schema.Version, Changes: changes}
+	if refusal := m.refuseBeyondExtending(r, changes); refusal != nil {
+		return result, refusal
+	}
 	if request.IfVersion == 0 { // else the caller has named the version that it compared
 		err = cmp.Or(schema.RefuseStale([]byte(request.YAML), result.Version, changes), err)
 	}
@@ -85,6 +90,15 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 	auditTarget(r, fmt.Sprint("version ", next.Version))
 	result.Version = next.Version
 	return result, m.awaitSchema(r.Context(), next.Version)
+}
+
+// refuseBeyondExtending refuses the changes that only an admin may make.
+func (m *member) refuseBeyondExtending(r *http.Request, changes []schema.Change) *api.Error {
+	i := slices.IndexFunc(changes, func(c schema.Change) bool { return !c.OnlyExtends() })
+	if i < 0 || m.auth.rights(r)().Has(wire.RightAdmin) {
+		return nil
+	}
+	return m.auth.refuse(api.CodeForbidden, "the extend right only adds objects, checks and values, and this change needs the admin right: "+changes[i].String())
 }
 
 // awaitSchema returns once every call uses a version of the schema, or a later one.

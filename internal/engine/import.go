@@ -150,6 +150,7 @@ func (st *store) outcomeAgain(c *codec.ChunkHeader, u *update) codec.Outcome {
 }
 
 func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
+	st.keepToLackingObjects(c, u)
 	erased := false
 	if u.time <= st.erasedUpTo {
 		// A repair has cleared the ledger of its period, which then can't show that an update is new.

@@ -124,6 +124,8 @@ func rightToAsk(query *codec.ParsedQuery) wire.Rights {
 	switch {
 	case codec.InspectsStreams(query.Data):
 		return wire.RightStream
+	case codec.InspectsForAFill(query.Data):
+		return wire.RightExtend
 	case codec.IsInspection(query.Data):
 		return wire.RightAdmin // it lists keys
 	case query.Event.Use.CountsPending():
@@ -132,15 +134,15 @@ func rightToAsk(query *codec.ParsedQuery) wire.Rights {
 	return wire.RightRead
 }
 
-// mayWrite reports whether some rights allow a kind of command.
-func mayWrite(rights wire.Rights, kind codec.Kind) bool {
-	switch {
+// mayWrite reports whether some rights allow a command.
+func mayWrite(rights wire.Rights, command []byte) bool {
+	switch kind := codec.KindOf(command); {
 	case kind == codec.KindLive:
 		return rights.Has(wire.RightWrite)
 	case kind == codec.KindMarkMissing:
-		return rights&(wire.RightWrite|wire.RightStream) != 0
+		return rights&(wire.RightWrite|wire.RightStream|wire.RightExtend) != 0
 	case kind.FromConsumer(), kind == codec.KindOpenStream, kind == codec.KindMoveStream, kind.IsConsumersNote():
 		return rights.Has(wire.RightStream)
 	}
-	return rights.Has(wire.RightAdmin)
+	return rights.Has(wire.RightAdmin) || rights.Has(wire.RightExtend) && codec.IsOfAFill(command)
 }

@@ -242,7 +242,7 @@ func (w *Worker) read(op *operation) (ended bool) {
 		*reply = wire.Reply{Status: wire.Overloaded, Body: tooLate}
 		return true
 	}
-	if right == wire.RightAdmin {
+	if right == wire.RightAdmin || right == wire.RightExtend {
 		op.session.audit("inspect")
 	} else if right.Has(wire.RightRead) {
 		server.checksUntil.Extend(w.now.Truncate(flow.DecayTime) + 2*flow.DecayTime) // the loops then seldom write it

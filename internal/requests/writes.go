@@ -77,7 +77,7 @@ func (s *Server) vet(rights wire.Rights, shard shardmap.ShardID, command []byte)
 	if int(shard) >= len(s.config.Map.Shards) {
 		return wire.Invalid, noSuchShard
 	}
-	if !mayWrite(rights, kind) {
+	if !mayWrite(rights, command) {
 		return wire.Forbidden, lacksRight
 	}
 	if err := codec.Validate(command); err != nil {

@@ -132,6 +132,9 @@ func (s *Schema) CompileCheck(check *Check) (*CompiledCheck, *CheckMistake) {
 			c.compileExpression(i)
 		}
 	}
+	if c.mistake == nil {
+		c.checkShadows()
+	}
 	return c.CompiledCheck, c.mistake
 }
 

@@ -44,6 +44,12 @@ func (c Change) String() string {
 	return line
 }
 
+// OnlyExtends reports whether the change adds an object, a check or a value, and so alters nothing that others use.
+func (c Change) OnlyExtends() bool {
+	kind, _, _ := strings.Cut(c.What, " ")
+	return c.Action == Add && slices.Contains([]string{"object", "seen", "check", "value"}, kind)
+}
+
 // Errors of Evolve.
 var (
 	ErrChangesMeaning = errors.New("saved data can't change its meaning: add the new definition under a new name, and drop the old one once the new one is filled")

@@ -85,6 +85,7 @@ func (c *Client) failInBatch(batch *api.Batch, k *batchCheck) *api.Error {
 		*k.result = api.CheckResult{
 			Answers: slices.Repeat([]api.Answer{{Err: k.err}}, len(named.Names)), Names: named.Names, SchemaVersion: current.Schema().Version, At: time.Now(),
 		}
+		named.SplitShadow(k.result)
 		return nil
 	case k.err.Code == api.CodeInvalid || k.err.Code == api.CodeOverflow:
 		return api.Errorf(k.err.Code, "events[%d]: %s", k.index, k.err.Message)

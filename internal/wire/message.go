@@ -95,8 +95,9 @@ const (
 	RightWrite
 	RightAdmin
 	RightStream
+	RightExtend
 
-	AllRights = RightRead | RightWrite | RightAdmin | RightStream
+	AllRights = RightRead | RightWrite | RightAdmin | RightStream | RightExtend
 )
 
 // Has reports whether r includes all of want.

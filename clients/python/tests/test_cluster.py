@@ -52,6 +52,8 @@ def test_a_check_gives_conditions_and_reductions(as_role: Connect) -> None:
     checked = client.check("score", event)
     assert checked.boolean("high") is True
     assert checked.string("reason") == checked["reason"] == "2027-01-05T10:00:00Z"  # it only looks like a time
+    assert checked.trusted and not checked.incomplete and "shops" not in checked.values and checked.shadow is not None
+    assert checked.shadow["shops"] == 1 and not checked.shadow.trusted and list(checked.shadow.doubts) == ["huge"]
     assert checked.number("median") == Decimal("0.1")
     assert checked.items("by_shop") == [{"time": event["time"], "shop": "s", "sum": Decimal("0.31")}]
     with pytest.raises(TypeError):

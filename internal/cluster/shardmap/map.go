@@ -134,7 +134,7 @@ type Token struct {
 	Name string `json:"name"`
 	// Hash is the SHA-256 of the token, in hex.
 	Hash string `json:"hash"`
-	// Rights holds "read", "write", "stream" and "admin", as granted.
+	// Rights holds "read", "write", "stream", "extend" and "admin", as granted.
 	Rights []string `json:"rights"`
 }
 

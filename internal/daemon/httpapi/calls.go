@@ -94,7 +94,7 @@ func (x *exchange) check() *api.Error {
 		checked.Result = &api.Result{ID: request.Check.Event.ID, Status: api.Rejected, Err: err}
 	} else {
 		var failure error
-		request.Check.Into, request.Check.OnResult = x.answers, x.h.metrics.laterResult
+		request.Check.Into, request.Check.OnResult = x.answers[:cap(x.answers)], x.h.metrics.laterResult
 		checked, failure = x.client.CheckWithin(x.ctx, timeout, request.Check, x.holder)
 		x.answers = checked.Answers
 		x.answered = failure == nil

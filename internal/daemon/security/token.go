@@ -23,7 +23,9 @@ import (
 const tokenPrefix = "lately_"
 
 // rightsByName includes everything in "admin", since an admin can make any token.
-var rightsByName = map[string]wire.Rights{"read": wire.RightRead, "write": wire.RightWrite, "stream": wire.RightStream, "admin": wire.AllRights}
+var rightsByName = map[string]wire.Rights{
+	"read": wire.RightRead, "write": wire.RightWrite, "stream": wire.RightStream, "extend": wire.RightExtend, "admin": wire.AllRights,
+}
 
 // NewToken draws a token, and gives the record by which nodes recognise it.
 func NewToken(name string, rights ...string) (secret string, record shardmap.Token, err error) {
@@ -45,11 +47,11 @@ func ValidateToken(t shardmap.Token) error {
 		return errors.New("hash: must be a SHA-256 in hex")
 	}
 	if len(t.Rights) == 0 {
-		return errors.New("rights: name at least one of read, write, stream and admin")
+		return errors.New("rights: name at least one of read, write, stream, extend and admin")
 	}
 	for _, right := range t.Rights {
 		if rightsByName[right] == 0 {
-			return fmt.Errorf("rights: %.40q is none of read, write, stream and admin", right)
+			return fmt.Errorf("rights: %.40q is none of read, write, stream, extend and admin", right)
 		}
 	}
 	return shardmap.ValidateName("name", t.Name)
@@ -100,6 +102,8 @@ func Require(have, need wire.Rights) *api.Error {
 		return nil
 	case missing.Has(wire.RightAdmin):
 		return api.Errorf(api.CodeForbidden, "the token lacks the admin right")
+	case missing.Has(wire.RightExtend):
+		return api.Errorf(api.CodeForbidden, "the token lacks the admin right, and the extend right")
 	case missing.Has(wire.RightWrite):
 		return api.Errorf(api.CodeForbidden, "the token lacks the write right")
 	}

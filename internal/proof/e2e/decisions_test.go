@@ -36,7 +36,7 @@ func openRecipe(t *testing.T, page, heading string, topics ...string) *kafkaPage
 
 // followWithGateway is follow for a section whose gateway logs to the directory "log". It waits for each check's line, as a reader's pace does.
 func (p *kafkaPage) followWithGateway() {
-	addr := p.actual["127.0.0.1:7399"]
+	addr, checks := p.actual["127.0.0.1:7399"], 0
 	for _, s := range stepsOf(p.text) {
 		line := strings.TrimPrefix(s.line, "$ ")
 		if flags, isGateway := strings.CutPrefix(p.inThisRun(line), "lately gateway "); isGateway {
@@ -48,9 +48,14 @@ func (p *kafkaPage) followWithGateway() {
 		}
 		out := p.run(p.inThisRun(line))
 		p.wantOutput(line, out, strings.Join(s.output, "\n"))
-		if strings.Contains(line, "curl") {
+		if strings.HasPrefix(line, "sh pay") {
+			checks++
+		} else {
+			checks += strings.Count(out, `"result":`)
+		}
+		if checks > 0 {
 			eventually(p.t, "the log", waitTimeout, func() bool {
-				return len(loggedIn(filepath.Join(p.dir, "log"))) >= strings.Count(out, `"schema_version"`)
+				return len(loggedIn(filepath.Join(p.dir, "log"))) == checks
 			})
 		}
 	}

@@ -38,11 +38,13 @@ func TestThePageAsksANamedCheck(t *testing.T) {
 	}
 	b.keep("check.png")
 
-	apply(strings.Replace(withCheckout, "attempts_1h:", "hourly:", 1))
+	apply(strings.Replace(withCheckout, "attempts_1h:", "hourly:", 1) + "    reason: {expr: \"hourly > 1 ? '<b>twice' : null\", shadow: true}\n")
 	b.awaitRefresh()
 	if shown := b.text("#check-values"); shown != "" {
 		t.Errorf("the values of the old definition still stand: %q", shown)
 	}
 	b.click("#check button")
 	b.await("#check-values", "hourly\t2") // the typed keys were kept, and running it saved nothing
+	b.await("#check-values", "Shadow values")
+	b.await("#check-values", "reason\t<b>twice")
 }

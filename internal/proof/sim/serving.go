@@ -96,7 +96,7 @@ func (p *process) readProbersClock() {
 }
 
 func (p *process) newSession(conn requests.Conn) *requests.Session {
-	return p.server.NewSession(conn, func() wire.Rights { return wire.RightRead | wire.RightWrite | wire.RightAdmin }, func(string) {})
+	return p.server.NewSession(conn, func() wire.Rights { return wire.RightRead | wire.RightWrite | wire.RightAdmin | wire.RightExtend }, func(string) {})
 }
 
 // endSession lets the loop read what has arrived, as a node does before it notices the end of a connection.

@@ -81,6 +81,9 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	if err != nil {
 		return report, err
 	}
+	if j.options.OnlyExtends && len(j.erasures.keys) > 0 {
+		return report, refuse("the files have events of keys that were erased, and keeping those out of other entities needs the admin right. Leave them out of the export, or have an admin run this")
+	}
 	if err := j.refuseUnderRepair(j.rows.period); err != nil {
 		return report, err
 	}

@@ -53,6 +53,7 @@ type Options struct {
 	SkipBadRows bool // load the good rows although others are bad
 	Force       bool // trust the files where they contradict the cluster
 	DryRun      bool // change nothing
+	OnlyExtends bool // the token has the extend right, and can't keep erased keys out of other entities
 
 	// The callbacks are optional, and never run at the same time.
 	OnBadRow func(BadRow)

@@ -264,7 +264,7 @@ func (s *shard) backdateFrom(ctx context.Context, oldest int64, load func(contex
 	}
 	sortByTime(expired)
 	slices.Reverse(expired)
-	header := &codec.ChunkHeader{Mode: codec.Backdating}
+	header := &codec.ChunkHeader{Mode: codec.Backdating, Only: len(s.job.options.Mapping.Objects) > 0}
 	if !s.repairing {
 		header = s.fenced(header)
 	}

@@ -111,7 +111,7 @@ func (s *session) runCheck(ctx context.Context, c *candidate) error {
 		c.err, _ = errors.AsType[*api.Error](err)
 		failure := c.err
 		if failure == nil {
-			_, failure = checked.Get(s.Alerts.Condition)
+			_, failure = s.Alerts.conditionIn(&checked)
 		}
 		switch {
 		case failure != nil && s.cluster.Schema().Version != version:
@@ -129,9 +129,16 @@ func (a *Alerts) checkOf(c *candidate) api.Check {
 	return api.Check{Name: a.Check, Event: &c.decoded, Save: api.SaveFirst, Partial: true}
 }
 
+func (a *Alerts) conditionIn(checked *api.CheckResult) (api.Answer, *api.Error) {
+	if checked.Shadow != nil && slices.Contains(checked.Shadow.Names, a.Condition) {
+		checked = checked.Shadow
+	}
+	return checked.Get(a.Condition)
+}
+
 // kindOf returns "" only if the condition can be trusted not to hold.
 func (a *Alerts) kindOf(c *candidate) string {
-	switch condition, err := c.checked.Get(a.Condition); {
+	switch condition, err := a.conditionIn(&c.checked); {
 	case c.err != nil || err != nil:
 		return alertUndecided
 	case condition.Kind == api.AnswerBool && condition.Value != 0:

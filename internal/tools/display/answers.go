@@ -3,6 +3,7 @@ package display
 import (
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -44,11 +45,27 @@ func Answers(out io.Writer, questions []api.Question, answers []api.Answer) erro
 	return table.Flush()
 }
 
+// valuesOf yields a named check's answers with their labels. The shadow values come last, and one that has failed shows as incomplete.
+func valuesOf(result *api.CheckResult) iter.Seq2[string, api.Answer] {
+	return func(yield func(string, api.Answer) bool) {
+		for part, mark := result, ""; part != nil; part, mark = part.Shadow, " (shadow)" {
+			for i, answer := range part.Answers {
+				if answer.Err != nil {
+					answer = api.Answer{Kind: api.AnswerNone, Reason: answer.Err.Error(), Served: api.Served{Role: api.RoleComputed}}
+				}
+				if !yield(part.Names[i]+mark, answer) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // NamedValues prints a table with a row for each value of a named check.
 func NamedValues(out io.Writer, result *api.CheckResult) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	for i, answer := range result.Answers {
-		if err := printRow(table, result.Names[i], answer); err != nil {
+	for name, answer := range valuesOf(result) {
+		if err := printRow(table, name, answer); err != nil {
 			return err
 		}
 	}
@@ -60,8 +77,8 @@ func NamedValues(out io.Writer, result *api.CheckResult) error {
 func ExplainedValues(out io.Writer, result *api.CheckResult) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tVALUE\tFROM\tUNTIL\tTOOK\tSERVED")
-	for i, answer := range result.Answers {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t", result.Names[i], answerText(answer), timeOrDash(answer.From), timeOrDash(answer.Until))
+	for name, answer := range valuesOf(result) {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t", name, answerText(answer), timeOrDash(answer.From), timeOrDash(answer.Until))
 		switch {
 		case answer.Served.Role == api.RoleComputed:
 			fmt.Fprint(table, "-\t", strings.Join(append([]string{api.RoleComputed}, servedFlags(&answer.Served)...), ", "))

@@ -226,6 +226,7 @@ func (j *joiner) writeRow() error {
 		switch {
 		case !answered:
 			continue
+		case answer.Err != nil: // of a shadow value
 		case answer.Kind == api.AnswerItems:
 			c.items = &answer.Items
 		default:
@@ -283,7 +284,7 @@ func (j *joiner) status() (status string, answered bool) {
 		}
 	}
 	for i := range j.answers {
-		if err := j.answers[i].Err; err != nil {
+		if err := j.answers[i].Err; err != nil && !j.check.IsShadow(&j.plan, i) {
 			return string(err.Code), false
 		}
 	}

@@ -47,6 +47,10 @@ func (e *Encoder) values(prefix string, checked *api.CheckResult, explain bool) 
 	if explain {
 		e.byName(`,"explain":`, checked, wasServed, (*Encoder).explanation)
 	}
+	if checked.Shadow != nil {
+		e.values(`,"shadow":{"values":`, checked.Shadow, explain)
+		e.raw("}")
+	}
 }
 
 // trust writes whether a check's answers can be relied on, and the reason for each that can't.

@@ -37,6 +37,8 @@ type NamedCheck struct {
 	codec    *Codec
 	subjects []subject
 	hops     []hop
+
+	servedNames, shadowNames []string
 }
 
 // subject is an entity that a check asks about.
@@ -93,6 +95,7 @@ func (c *Codec) encodeCheck(number int) *NamedCheck {
 		return nil
 	}
 	check := &NamedCheck{Check: definition, CompiledCheck: compiled, codec: c}
+	check.servedNames, check.shadowNames = definition.SplitNames()
 	for i := range definition.Values {
 		value := &definition.Values[i]
 		if check.Names = append(check.Names, value.Name); !value.Asks() {

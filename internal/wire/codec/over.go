@@ -209,7 +209,7 @@ func (r *memberRound) rereadLists() {
 			continue
 		}
 		for earlier := range i {
-			if r.hops[earlier].List == h.List {
+			if other := &r.hops[earlier]; other.List == h.List && r.Values[other.Value].Shadow == r.Values[h.Value].Shadow { // a failure counts as the asker's
 				members.reread = max(members.reread, r.plan.hops[earlier].reread)
 			}
 		}

@@ -97,6 +97,9 @@ func RulesToEvaluate(s *schema.Schema) (rules Rules, function string) {
 	if s != nil && s.Calls(expr.IPPrefix) {
 		return RulesV7, expr.IPPrefix
 	}
+	if s != nil && s.HasShadowValues() {
+		return RulesV7, "shadow values"
+	}
 	if s != nil && s.GivesStrings() {
 		return RulesV7, "expressions that give a string"
 	}

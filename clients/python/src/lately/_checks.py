@@ -148,7 +148,8 @@ def _content(answer: Json) -> Any:
 
 def _check_result(reply: Json, result: Result | None) -> CheckResult:
     at = datetime.fromisoformat(reply["at"])
-    return CheckResult(**_answers(reply), result=result, schema_version=reply["schema_version"], at=at)
+    shadow = Answers(**_answers(reply["shadow"]), result=None) if "shadow" in reply else None
+    return CheckResult(**_answers(reply), shadow=shadow, result=result, schema_version=reply["schema_version"], at=at)
 
 
 def _answers(reply: Json) -> Json:

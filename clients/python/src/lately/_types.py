@@ -212,3 +212,5 @@ class CheckResult(Answers):
     schema_version: int
     at: datetime
     """The cluster's clock when it answered."""
+    shadow: Answers | None = None
+    """The values that the schema marks as shadow, if there are any. Their doubts and errors are theirs alone."""

@@ -74,7 +74,15 @@ function checkTime(typed) {
   }
 }
 
-function describe({values, incomplete, errors = {}, schema_version: version, at, ...flags}) {
+function describe({shadow, schema_version: version, at, ...served}) {
+  return [
+    ...describeValues(served),
+    ...shadow ? [el('p', {className: 'quiet'}, 'Shadow values, which callers don’t rely on:'), ...describeValues(shadow)] : [],
+    el('p', {className: 'quiet'}, `By schema version ${version}, at ${at}.`),
+  ];
+}
+
+function describeValues({values, incomplete, errors = {}, ...flags}) {
   const row = (name, ...cells) => el('tr', {}, el('td', {}, name), el('td', {}, ...cells));
   const note = name => Object.hasOwn(incomplete, name) ? el('span', {className: 'warn'}, ` Incomplete: ${incomplete[name]}.`) : '';
   return [
@@ -82,7 +90,6 @@ function describe({values, incomplete, errors = {}, schema_version: version, at,
       ...Object.entries(errors).map(([name, error]) => row(name, el('span', {className: 'bad'}, `${error.message}.`))),
       ...Object.entries(values).map(([name, value]) => row(name, describeValue(value), note(name)))),
     ...warningsOf(flags),
-    el('p', {className: 'quiet'}, `By schema version ${version}, at ${at}.`),
   ];
 }
 

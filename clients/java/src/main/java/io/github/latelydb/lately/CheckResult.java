@@ -8,11 +8,18 @@ import java.util.Optional;
 public final class CheckResult extends Answers {
     private final long schemaVersion;
     private final Instant at;
+    private final Optional<Answers> shadow;
 
     CheckResult(JsonNode reply, Optional<Result> result) {
         super(reply, result);
         this.schemaVersion = reply.required("schema_version").asLong();
         this.at = Instant.parse(reply.required("at").asText());
+        this.shadow = Optional.ofNullable(reply.get("shadow")).map(values -> new Answers(values, Optional.empty()));
+    }
+
+    /** Returns the values that the schema marks as shadow, if any. Their doubts and failures are theirs alone. */
+    public Optional<Answers> shadow() {
+        return shadow;
     }
 
     /** Returns the version of the schema whose definition of the check was used. */

@@ -147,6 +147,10 @@ class ClusterTest {
         assertEquals(Optional.of(true), checked.getBoolean("high"));
         assertEquals(Optional.of("2027-01-05T10:00:00Z"), checked.getString("reason")); // it only looks like a time
         assertThrows(ClassCastException.class, () -> checked.getTime("reason"));
+        Answers shadow = checked.shadow().orElseThrow();
+        assertTrue(checked.trusted() && checked.incomplete().isEmpty() && !shadow.trusted());
+        assertEquals(OptionalLong.of(1), shadow.getLong("shops"));
+        assertEquals("not_computable", shadow.causes().get("huge").code());
         assertEquals(Optional.of(new BigDecimal("0.1")), checked.getDecimal("median"));
         var total = new Item(now, Map.of("shop", "s", "sum", new BigDecimal("0.31")));
         assertEquals(Optional.of(List.of(total)), checked.getItems("by_shop"));
