@@ -13,6 +13,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -88,7 +89,9 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 		return result, err
 	}
 	auditTarget(r, fmt.Sprint("version ", next.Version))
-	result.Version = next.Version
+	if result.Version = next.Version; next.Overlaps {
+		retry.Sleep(r.Context(), flow.SchemaOverlap) // surveys would only take time from checks meanwhile
+	}
 	return result, m.awaitSchema(r.Context(), next.Version)
 }
 

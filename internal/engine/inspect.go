@@ -127,6 +127,9 @@ func (st *store) describeLedger(now int64, withShared bool) *codec.Ledger {
 		l.ErasedUpTo = st.erasedUpTo
 	}
 	for i, e := range st.entities {
+		if count := st.ledgers[i].Len(); count > 0 {
+			l.Spans[e.id] = make([]codec.Span, 0, count)
+		}
 		for s := range st.ledgers[i].AllWithShared {
 			if !withShared {
 				s = s.Alone()

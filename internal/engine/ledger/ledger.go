@@ -92,6 +92,9 @@ func (l *Ledger) All(yield func(codec.Span) bool) {
 	l.AllWithShared(func(s codec.Span) bool { return yield(s.Alone()) })
 }
 
+// Len returns the number of spans.
+func (l *Ledger) Len() int { return l.count }
+
 // First returns the earliest time in the ledger, or math.MaxInt64.
 func (l *Ledger) First() int64 {
 	if l.count == 0 {
