@@ -44,7 +44,7 @@ func (b *batchState) open(shard *Shard, h *batchHeader) {
 		b.refusal = b.stream.open(st, h.extras.progress, h.count)
 		b.refused, st.wroteAt = b.refusal != codec.Saved, st.stamp
 	default:
-		if b.refusal = st.blockForChunk(&b.chunk.Erased, h.extras.oldest); b.refusal == codec.Saved {
+		if b.refusal = st.blockForChunk(&b.chunk.Erased, h.extras.command); b.refusal == codec.Saved {
 			b.refusal = b.openImport(st, h.extras.screened)
 		}
 		b.refused, st.wroteAt = b.refusal != codec.Saved, st.stamp

@@ -57,7 +57,7 @@ type Applier struct {
 	// How many of the updates and inputs are in use.
 	updateCount, inputCount int
 	// The most of them that any group of this call of Apply has used.
-	mostUpdates, mostInputs int
+	mostUpdates, mostInputs, mostExtras int
 
 	job     *Job // the last whose stamp was applied
 	batch   batchState
@@ -106,7 +106,7 @@ type batchHeader struct {
 
 type batchExtras struct {
 	chunk    codec.ChunkHeader // of an import
-	oldest   int64             // of an import: the time of its oldest update
+	command  []byte
 	screened screening
 	progress []byte // of a stream
 }
@@ -160,7 +160,8 @@ func (a *Applier) Apply(jobs []Job) {
 func (a *Applier) forgetJobs() {
 	clear(a.updates[:a.mostUpdates])
 	clear(a.inputs[:a.mostInputs])
-	a.job, a.mostUpdates, a.mostInputs = nil, 0, 0
+	clear(a.extras[:a.mostExtras])
+	a.job, a.mostUpdates, a.mostInputs, a.mostExtras = nil, 0, 0, 0
 }
 
 func (a *Applier) full() bool {
@@ -205,10 +206,6 @@ func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 		a.flush()
 		screened = st.screen(batch)
 	}
-	var oldest int64
-	if batch.Kind == codec.KindImport {
-		oldest = oldestTimeIn(batch)
-	}
 	for left > 0 {
 		p := a.addSlice(job)
 		h := &p.header
@@ -217,8 +214,8 @@ func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 		h.count = batch.Count
 		h.uniqueIDs = batch.Chunk.Unique
 		if batch.Kind != codec.KindLive {
-			h.extras = &a.extras[len(a.slices)-1]
-			*h.extras = batchExtras{batch.Chunk, oldest, screened, batch.Progress}
+			h.extras, a.mostExtras = &a.extras[len(a.slices)-1], max(a.mostExtras, len(a.slices))
+			*h.extras = batchExtras{batch.Chunk, command, screened, batch.Progress}
 		}
 		p.startsBatch = left == batch.Count
 		left = a.extend(p, &batch, left, last)

@@ -34,7 +34,7 @@ func (m *impositions) latestEvicted(unblockedBefore int64) int64 {
 }
 
 // blockForChunk returns Saved once the blocklist has every erased key that a chunk names. oldest is the time of its oldest update.
-func (st *erasureState) blockForChunk(erased *codec.ErasedKeys, oldest int64) codec.Outcome {
+func (st *erasureState) blockForChunk(erased *codec.ErasedKeys, command []byte) codec.Outcome {
 	if st.rules < codec.RulesV6 {
 		return codec.Saved
 	}
@@ -43,7 +43,7 @@ func (st *erasureState) blockForChunk(erased *codec.ErasedKeys, oldest int64) co
 			return outcome
 		}
 	}
-	if before := st.cutoffs.unblockedBefore; max(oldest, 0) < before && erased.LookedAt <= st.impositions.latestEvicted(before) {
+	if before := st.cutoffs.unblockedBefore; before > 0 && erased.LookedAt <= st.impositions.latestEvicted(before) && oldestTimeIn(command) < before {
 		// A sender of version 5 gives no LookedAt, so it can't say NamesNoKey itself.
 		if erased.LookedAt != 0 || slices.ContainsFunc(st.blocked.references, st.canHold) {
 			return codec.ErasedMeanwhile
@@ -60,7 +60,9 @@ func (p *parsedSchema) canHold(r codec.Reference) bool {
 	})
 }
 
-func oldestTimeIn(batch codec.Batch) int64 {
+func oldestTimeIn(command []byte) int64 {
+	var batch codec.Batch
+	batch.Open(command)
 	_, _, oldest := batch.Next()
 	for range batch.Count - 1 {
 		_, _, time := batch.Next()

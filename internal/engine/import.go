@@ -179,7 +179,7 @@ func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *keyindex.Slot,
 	case len(st.losses) > 0 && st.underRepair(u.key, u.time):
 		return codec.UnderRepair
 	case c.Only || c.Mode == codec.Filling:
-		return st.fillAndClaim(c, u)
+		return st.fillAndClaim(c, u, s)
 	}
 	// An erased entity's update is entered all the same, so that the ledger agrees with the file that it came from.
 	outcome := st.admitImported(c, u, line)
@@ -187,9 +187,10 @@ func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *keyindex.Slot,
 		return codec.Erased
 	}
 	if outcome == codec.Saved {
-		st.noteLateFirsts(u, writerOf(c), false)
-		if st.entities[u.entity].keepsFirstSeen && st.backdate(u, !c.Backdates) {
-			s = st.findAgain(u)
+		if st.entities[u.entity].keepsFirstSeen {
+			if st.noteLateFirsts(u, writerOf(c), false); st.backdate(u, !c.Backdates) {
+				s = st.findAgain(u)
+			}
 		}
 		st.write(u, s, noteInFill)
 	}
@@ -250,11 +251,13 @@ func (st *store) saveImportedV1(c *codec.ChunkHeader, u *update, s *keyindex.Slo
 
 // fillAndClaim is fill under later rules. The event may be one that the entity's other objects never had, and an
 // import for all objects must not give it to these again.
-func (st *store) fillAndClaim(c *codec.ChunkHeader, u *update) codec.Outcome {
+func (st *store) fillAndClaim(c *codec.ChunkHeader, u *update, s *keyindex.Slot) codec.Outcome {
 	st.noteFilledSightings(u)
-	st.backdate(u, !c.Backdates)
+	if st.backdate(u, !c.Backdates) || st.entities[u.entity].keepsFirstSeen {
+		s = st.findAgain(u)
+	}
 	hadInputs := len(u.inputs) > 0
-	outcome := st.fill(c, u, st.findAgain(u))
+	outcome := st.fill(c, u, s)
 	if hadInputs && outcome == codec.Saved {
 		st.claim(u, writerOf(c))
 	}

@@ -121,13 +121,13 @@ func (st *onceState) countImported(u *update, writer uint32) {
 	entity := codec.EntityOf(u.key)
 	for i := range st.imports {
 		held := &st.imports[i]
-		n := slices.IndexFunc(held.awaited.ByType, func(a codec.AwaitedUpdates) bool { return a.Entity == entity })
+		n := held.awaited.IndexOf(entity)
 		isOwn := st.rules >= codec.RulesV7 && writer == uint32(held.progress.Job)|1 // which spares a healthy import the search
 		if n < 0 || !held.period.Contains(u.time) || !isOwn && !held.awaits(u.event, st.hasher.Sum64(u.key)) {
 			continue
 		}
 		a := &held.awaited.ByType[n]
-		if a.Saved.Add(u.event, 0, u.time); a.Saved == a.Due {
+		if a.Saved.Add(u.event, 0, u.time); a.Saved.Count == a.Due.Count && a.Saved == a.Due {
 			held.objects = slices.DeleteFunc(held.objects, func(ref codec.ObjectRef) bool {
 				o := st.entity(ref.Entity).object(ref.Object)
 				return ref.Entity == entity && (o == nil || !o.FirstSeen || st.rules >= codec.RulesV7 && held.period.From >= st.stamp-o.Keep)

@@ -66,7 +66,7 @@ func (st *onceState) dropStaleInputs(u *update, mode fillMode) (held int) {
 	for _, in := range u.inputs {
 		switch o := in.object; {
 		case u.time < st.stamp-o.keep && u.time < o.horizon(st.stamp):
-		case u.time < st.allCompleteFrom && st.noteFill(o, u, mode):
+		case u.time < st.allCompleteFrom && st.history(o).fill != nil && st.noteFill(o, u, mode):
 			held++
 		default:
 			kept = append(kept, in)

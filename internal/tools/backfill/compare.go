@@ -62,16 +62,6 @@ func (t nameTable) find(name uint64, updates []update) *uint32 {
 	}
 }
 
-// sortByTime keeps the files' order among equal times, which is the order in which a sequence lists them.
-func sortByTime(updates []update) {
-	slices.SortFunc(updates, func(a, b update) int {
-		if a.time != b.time {
-			return cmp.Compare(a.time, b.time)
-		}
-		return cmp.Or(cmp.Compare(a.row, b.row), bytes.Compare(a.key(), b.key()))
-	})
-}
-
 // overlap is a span of a ledger, and the files' updates that lie in it.
 type overlap struct {
 	codec.Span
@@ -385,16 +375,17 @@ func (s *shard) tryBy(ctx context.Context, kind codec.InspectionKind, updates []
 	return outcomes, nil
 }
 
-// idsOf encodes updates for an inspection, without their inputs, which may be large.
+// idsOf encodes updates for an inspection, without their inputs, which may be large. The result is valid until the next call.
 func (s *shard) idsOf(updates []update) []byte {
 	if len(updates) == 0 {
 		return nil
 	}
-	var builder codec.Builder
+	builder := &s.builder
 	builder.ResetImport(s.job.codec, codec.ChunkHeader{})
 	for _, u := range updates {
 		_, body, _ := codec.SplitUpdate(u.data)
 		builder.Add(u.data[:len(u.data)-len(body)+codec.IDBytes])
 	}
-	return builder.AppendTo(nil)
+	s.inspected = builder.AppendTo(s.inspected[:0])
+	return s.inspected
 }

@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/schema"
@@ -299,10 +298,15 @@ func (s *shard) sendFill(ctx context.Context, updates []update, targets []*targe
 		return unused
 	})
 	sortByTime(updates)
-	if err := s.send(ctx, groupByEntity(updates), s.fenced(&codec.ChunkHeader{Mode: codec.Filling, Only: true, Backdates: true}), func() {}); err != nil {
+	oldest := int64(math.MaxInt64)
+	if len(updates) > 0 {
+		oldest = updates[0].time
+	}
+	groupByEntity(updates)
+	if err := s.send(ctx, updates, s.fenced(&codec.ChunkHeader{Mode: codec.Filling, Only: true, Backdates: true}), func() {}); err != nil {
 		return err
 	}
-	if err := s.backdate(ctx, updates); err != nil {
+	if err := s.backdateFrom(ctx, oldest, func(context.Context) ([]update, error) { return updates, nil }); err != nil {
 		return err
 	}
 	if err := failIfRecovered(ctx, s); err != nil {
@@ -318,21 +322,6 @@ func (s *shard) sendFill(ctx context.Context, updates []update, targets []*targe
 		}
 	}
 	return nil
-}
-
-// groupByEntity returns the updates entity by entity, each one's in their present order. A shard then fetches each record once. And a
-// check waits for a chunk that has changed its entity, which in order of time would be every chunk for a busy one.
-func groupByEntity(updates []update) []update {
-	order := make([]uint64, len(updates))
-	for i := range updates {
-		order[i] = xxh3.Hash(updates[i].key())<<32 | uint64(i)
-	}
-	slices.Sort(order)
-	grouped := make([]update, len(updates))
-	for n, place := range order {
-		grouped[n] = updates[uint32(place)]
-	}
-	return grouped
 }
 
 func (j *Job) describeFilled(targets []*target, losses bool) (lines []string) {

@@ -40,6 +40,9 @@ type shard struct {
 	repairing bool
 	// askedIDs says that classify has gone by IDs, which the shard will forget.
 	askedIDs bool
+	// These are reused from one inspection or chunk to the next.
+	builder   codec.Builder
+	inspected []byte
 }
 
 func (s *shard) inspect(ctx context.Context, q codec.Inspection) (answer []byte, err error) {
@@ -139,7 +142,6 @@ func (s *shard) fenced(header *codec.ChunkHeader) *codec.ChunkHeader {
 // command of so many updates, and next does so after each command.
 func (s *shard) chunks(updates []update, perChunk int, header *codec.ChunkHeader, before func(count int), next func()) iter.Seq[chunk] {
 	return func(yield func(chunk) bool) {
-		var builder codec.Builder
 		for rest := s.job.withhold(updates); len(rest) > 0; next() {
 			var tally codec.Tally
 			count, size := 0, 0
@@ -153,7 +155,7 @@ func (s *shard) chunks(updates []update, perChunk int, header *codec.ChunkHeader
 			for i := range rows {
 				rows[i] = rest[i].row
 			}
-			if !yield(chunk{s.batch(&builder, *header, rest[:count]), rows, header.Mode, header.Erased}) {
+			if !yield(chunk{s.batch(*header, rest[:count]), rows, header.Mode, header.Erased}) {
 				return
 			}
 			rest = rest[count:]
@@ -199,7 +201,8 @@ func (s *shard) sendChunk(ctx context.Context, c chunk) error {
 	return s.job.rows.record(c.rows, outcomes, c.mode)
 }
 
-func (s *shard) batch(builder *codec.Builder, header codec.ChunkHeader, updates []update) []byte {
+func (s *shard) batch(header codec.ChunkHeader, updates []update) []byte {
+	builder := &s.builder
 	builder.ResetImport(s.job.codec, header)
 	for i := range updates {
 		builder.Add(updates[i].data)

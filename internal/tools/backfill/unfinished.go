@@ -8,7 +8,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -28,7 +27,7 @@ type unsent struct {
 
 // findUnsent sums up the updates that a shard is not known to have.
 func (s *shard) findUnsent(sorted []update, mayLack func(i int) bool) unsent {
-	found, reader := unsent{askedIDs: s.askedIDs}, engine.NewUpdateReader(s.job.codec.Schema())
+	found, affected := unsent{askedIDs: s.askedIDs}, codec.NewAffectedObjects(s.job.codec.Layout())
 	entities, names := map[uint64]bool{}, make([]uint64, 0, len(sorted))
 	for i := range sorted {
 		if !mayLack(i) {
@@ -36,25 +35,21 @@ func (s *shard) findUnsent(sorted []update, mayLack func(i int) bool) unsent {
 		}
 		key, body, time := codec.SplitUpdate(sorted[i].data)
 		found.period = found.period.Hull(codec.Period{From: time, To: time + 1})
-		entity := s.job.codec.EntityHash(key)
+		entity, entityType := s.job.codec.EntityHash(key), codec.EntityOf(key)
 		if len(entities) <= codec.MaxListedEntities {
 			entities[entity] = true
 		}
 		byType := &found.awaited
-		n := slices.IndexFunc(*byType, func(a codec.AwaitedUpdates) bool { return a.Entity == codec.EntityOf(key) })
+		n := slices.IndexFunc(*byType, func(a codec.AwaitedUpdates) bool { return a.Entity == entityType })
 		if n < 0 {
-			n, *byType = len(*byType), append(*byType, codec.AwaitedUpdates{Entity: codec.EntityOf(key)})
+			n, *byType = len(*byType), append(*byType, codec.AwaitedUpdates{Entity: entityType})
 		}
-		sorted[i].addTo(&(*byType)[n].Due)
-		event, _ := codec.IdentityOf(body)
+		event, fingerprint := codec.IdentityOf(body)
+		(*byType)[n].Due.Add(event, fingerprint, time)
 		names = append(names, codec.AwaitedName(event, entity))
-		reader.Affected(key, body, func(object *codec.Slot) {
-			if ref := (codec.ObjectRef{Entity: codec.EntityOf(key), Object: object.ID}); !slices.Contains(found.objects, ref) {
-				found.objects = append(found.objects, ref)
-			}
-		})
+		affected.Add(entityType, body)
 	}
-	found.names = codec.NewAwaitedNames(names)
+	found.objects, found.names = affected.List(), codec.NewAwaitedNames(names)
 	found.entities = codec.NewEntitySet(slices.Collect(maps.Keys(entities)))
 	return found
 }

@@ -2,9 +2,9 @@ package codec
 
 import (
 	"encoding/binary"
-	"slices"
 	"sort"
 
+	"github.com/latelydb/lately/internal/radix"
 	"github.com/latelydb/lately/internal/wire/bloom"
 )
 
@@ -30,10 +30,7 @@ func NewAwaitedNames(names []uint64) AwaitedNames {
 	if len(names)*awaitedNameBytes > MaxAwaitedBytes {
 		return nil
 	}
-	for i := range names {
-		names[i] &= awaitedNameMask
-	}
-	slices.Sort(names)
+	radix.Sort(names, 0, 8*awaitedNameBytes)
 	list := make(AwaitedNames, 0, len(names)*awaitedNameBytes)
 	for _, name := range names {
 		list = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(list, uint32(name)), uint16(name>>32))

@@ -212,6 +212,14 @@ func (b *Batch) NextOffsets() (keyAt, keyBytes, bodyAt, bodyBytes int, time int6
 
 func (b *Batch) nextOfAnyShape() (keyAt, keyBytes, bodyAt, bodyBytes int, time int64) {
 	r := &b.updates
+	// An import's update is usual but for its time.
+	if data, at := r.Cursor(); b.keyBytes > 0 && at+1+b.keyBytes < len(data) && data[at]&0x81 == 0 {
+		offset, size := binary.Uvarint(data[at+1+b.keyBytes:])
+		if bodyAt, bodyBytes = at+1+b.keyBytes+size, int(data[at]>>1); size > 0 && size < 8 && bodyBytes >= IDBytes && bodyAt+bodyBytes <= len(data) {
+			r.SkipTo(bodyAt + bodyBytes)
+			return at + 1, b.keyBytes, bodyAt, bodyBytes, b.baseTime + Unzigzag(offset)
+		}
+	}
 	head, keyBytes := r.Uvarint(), b.keyBytes
 	if head&1 != 0 {
 		keyBytes = r.Int(MaxKeyBytes)

@@ -119,6 +119,16 @@ type EntitySet []uint64
 // MaxListedEntities bounds an EntitySet.
 const MaxListedEntities = 4096
 
+// IndexOf returns the place of an entity type in ByType, or -1.
+func (a *Awaited) IndexOf(entity schema.EntityID) int {
+	for i := range a.ByType {
+		if a.ByType[i].Entity == entity {
+			return i
+		}
+	}
+	return -1
+}
+
 // NewEntitySet returns a set that has at least these entities. It reorders the hashes.
 func NewEntitySet(hashes []uint64) EntitySet {
 	slices.Sort(hashes)

@@ -71,7 +71,8 @@ func (k InspectionKind) IsKindOf(query []byte) bool {
 
 // Query encodes the inspection.
 func (q Inspection) Query() []byte {
-	dst := q.Period.AppendTo([]byte{0, byte(q.Kind)})
+	const headerBytes = 40
+	dst := q.Period.AppendTo(append(make([]byte, 0, headerBytes+len(q.Key)+len(q.Cursor)+len(q.Batch)), 0, byte(q.Kind)))
 	return AppendBytes(AppendBytes(AppendBytes(dst, q.Key), q.Cursor), q.Batch)
 }
 
