@@ -120,9 +120,9 @@ type EntitySet []uint64
 const MaxListedEntities = 4096
 
 // IndexOf returns the place of an entity type in ByType, or -1.
-func (a *Awaited) IndexOf(entity schema.EntityID) int {
-	for i := range a.ByType {
-		if a.ByType[i].Entity == entity {
+func (all *Awaited) IndexOf(entity schema.EntityID) int {
+	for i := range all.ByType {
+		if all.ByType[i].Entity == entity {
 			return i
 		}
 	}
