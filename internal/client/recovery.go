@@ -104,8 +104,9 @@ func (c *Client) seemLost() (lost []shardmap.Node) {
 	deposed := map[shardmap.NodeID]bool{}
 	if !flow.IsFleet(len(c.view.Nodes)) {
 		for shard := range c.shards {
-			if preferred := c.view.Shards[shard].Want[0]; c.Primary(shardmap.ShardID(shard)) != preferred {
-				deposed[preferred] = true
+			// One that is still being sent its copy has never led, and is no voter that a recovery could start from.
+			if s := &c.view.Shards[shard]; c.Primary(shardmap.ShardID(shard)) != s.Want[0] && slices.Contains(s.Have, s.Want[0]) {
+				deposed[s.Want[0]] = true
 			}
 		}
 	}

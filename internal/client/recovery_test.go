@@ -102,3 +102,14 @@ func TestAPositionOfTheFirstRegionAttributesNoDuplicate(t *testing.T) {
 		t.Errorf("got %+v", got.results)
 	}
 }
+
+func TestAPreferredPrimaryThatHasNoCopyYetDoesNotSeemLost(t *testing.T) {
+	for _, have := range [][]shardmap.NodeID{{1, 2, 3}, {2, 3}} {
+		h := newHarnessOf(t, 0, 1, 2, 3)
+		h.client.view.Shards[0].Have = have
+		h.client.learn(wire.Leadership{Shard: 0, Primary: 2, Epoch: 2})
+		if lost := h.client.LostMembers(); (len(lost) == 1) != slices.Contains(have, 1) {
+			t.Errorf("with the voters %v, these seem lost: %v", have, lost)
+		}
+	}
+}
