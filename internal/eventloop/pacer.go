@@ -30,13 +30,18 @@ type spareMeter struct {
 func (m *spareMeter) isShort(at time.Time) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var used unix.Timespec
-	// Where the system has no such clock, only the yields protect checks.
-	if at.Sub(m.measuredAt) >= pacerSlice && unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) == nil {
+	if at.Sub(m.measuredAt) >= pacerSlice {
 		m.measuredAt = at
-		m.spare.Measure(now().Mono, time.Duration(used.Nano()), cores())
+		m.spare.Measure(now().Mono, processCPUTime(), cores())
 	}
 	return m.spare.IsShort()
+}
+
+// processCPUTime stays at zero where the system has no such clock.
+func processCPUTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used)
+	return time.Duration(used.Nano())
 }
 
 // sharedPace is a flow.BulkPace for any number of goroutines.

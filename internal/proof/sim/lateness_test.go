@@ -130,3 +130,63 @@ func TestASecondaryOnProbationIsAskedBeforeOneThatIsStillSlow(t *testing.T) {
 		s.endProbation(s.n2)
 	})
 }
+
+// useCores tells a node's host that its process has a share of its cores.
+func (s *story) useCores(m *machine, share *float64) {
+	const every = 50 * time.Millisecond
+	var used time.Duration
+	var report func()
+	report = func() {
+		if p := m.process; *share > 0 {
+			used += time.Duration(*share * float64(every))
+			p.step(func() { p.host.SetCPUTime(used) })
+			s.after(every, report)
+		}
+	}
+	report()
+}
+
+func TestALateNodeThatFillsItsCoresIsSlowOnlyIfItStandsInForNone(t *testing.T) {
+	for name, c := range map[string]struct {
+		share            float64
+		standsIn, isSlow bool
+	}{"busy": {0.9, true, false}, "kept from its cores": {0.6, true, true}, "with slow cores": {0.9, false, true}} {
+		t.Run(name, func(t *testing.T) {
+			tellOnce(t, sixBusyNodes, func(s *story) {
+				s.warmUp()
+				late, share := s.n2, s.shardsLedBy(s.n2)
+				if c.standsIn {
+					s.n1.kill()
+					s.until("an heir", func() bool { return s.shardsLedBy(late) > share })
+				}
+				s.useCores(late, &c.share)
+				s.run(time.Second)
+				end := s.slowDown(late)
+				isSlow := s.runUntil(3*time.Second, func() bool { return s.slowness(late) != "" })
+				s.expect(isSlow == c.isSlow, "the node counts as slow: %t", isSlow)
+				c.share = 0
+				end()
+				s.endProbation(late)
+			})
+		})
+	}
+}
+
+func TestTakingItsOwnShardsBackBesideASlowNodeExcusesNoLateness(t *testing.T) {
+	tellOnce(t, sixBusyNodes, func(s *story) {
+		s.warmUp()
+		share := s.shardsLedBy(s.n2)
+		endFirst := s.slowDown(s.n3)
+		s.expectToLeadNothing(s.n3, 5*time.Second)
+		s.n2.process.step(s.n2.process.host.Leave)
+		s.expectToLeadNothing(s.n2, 5*time.Second)
+		s.n2.process.step(s.n2.process.host.Stay)
+		s.until("n2's shards", func() bool { return s.shardsLedBy(s.n2) == share })
+		endFirst()
+		end := s.slowDown(s.n2)
+		s.expect(s.runUntil(3*time.Second, func() bool { return s.slowness(s.n2) != "" }), "n2 is excused")
+		end()
+		s.endProbation(s.n3)
+		s.endProbation(s.n2)
+	})
+}
