@@ -13,7 +13,7 @@ node in its zone, but that makes all their peers its own.
 
 ## Options
 
-`go run ./experiments/placement` grows a cluster of 384 shards in three zones from 3 nodes to 96, one node at a time
+With [its patch](../experiments/placement.patch), `go run ./experiments/placement` grows a cluster of 384 shards in three zones from 3 nodes to 96, one node at a time
 and by doubling. "Least" is the copies that the new nodes must get for an even share. Figures other than copies made are
 at 96 nodes.
 

@@ -64,7 +64,7 @@ func First(m *shardmap.Map, shards int) {
 }
 
 // firstPeers gives a new fleet's nodes no more peers than they have primaries to spread when they fail. Each peer costs a packet
-// each way in every round. Plan allows more, since shedding a peer later would cost copying.
+// each way in every round. A later plan allows more, since shedding a peer later would cost copying.
 func firstPeers(nodes, shards int) int {
 	if !flow.IsFleet(nodes) {
 		return targetPeers
@@ -88,12 +88,8 @@ func (l *layout) rotateCopysets() {
 	}
 }
 
-// Plan finds where the groups should be on like nodes, starting from where they are wanted now.
-func Plan(m *shardmap.Map) Target {
-	return plan(m, equalSizes(len(m.Nodes), len(m.Shards)), func() {}, nil, nil)
-}
-
-// plan calls pause about twice a millisecond. The closed nodes may keep their copies, and get no others. The kept ones keep all of theirs.
+// plan finds where the groups should be, starting from where they are wanted now.
+// It calls pause about twice a millisecond. The closed nodes may keep their copies, and get no others. The kept ones keep all of theirs.
 func plan(m *shardmap.Map, z sizes, pause func(), closed, kept []shardmap.NodeID) Target {
 	s := &search{layout: newLayout(m.Nodes, z, targetPeers), rng: rand.New(rand.NewPCG(m.Version, 0)), pause: pause}
 	index := make(map[shardmap.NodeID]int, len(m.Nodes))
