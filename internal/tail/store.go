@@ -34,7 +34,8 @@ type Batch struct {
 //	| holder 8 | active half 8 | half | half |
 //	record: | size of the commands 4 | shard+1, or 0 once trimmed 4 | checksum of the rest 4 | epoch 8 | number 8 | commands |
 //
-// A record's size is written last, so one that a kill has cut short ends its half.
+// A size of 0 ends a half, and the heads of trimmed records may lie beyond it. A record's size is written last, so one that a kill has
+// cut short ends its half too.
 const headerBytes, recordBytes, checkedAt = 16, 28, 12
 
 var order = binary.LittleEndian
@@ -46,6 +47,7 @@ type Store struct {
 	used, live int
 	// byShard has each shard's records in the active half, in order.
 	byShard [][]storedBatch
+	moved   []storedBatch // scratch space
 }
 
 // storedBatch locates a record in the memory.
@@ -155,8 +157,11 @@ func (s *Store) write(shard shardmap.ShardID, b Batch) {
 	copy(record[recordBytes:], b.Commands)
 	order.PutUint32(record[4:], uint32(shard)+1)
 	order.PutUint32(record[8:], disk.Checksum(0, record[checkedAt:]))
-	order.PutUint32(record, uint32(len(b.Commands)))
 	s.used += len(record)
+	if rest := active[s.used:]; len(rest) >= recordBytes {
+		order.PutUint32(rest, 0)
+	}
+	order.PutUint32(record, uint32(len(b.Commands)))
 	s.list(shard, record)
 }
 
@@ -177,17 +182,21 @@ func (s *Store) Add(shard shardmap.ShardID, b Batch) bool {
 	return true
 }
 
+// move overwrites only the live records of the old half. Clearing megabytes would hold up a step, and empty the processor's cache.
 func (s *Store) move() {
 	old, _ := s.halves()
-	old, s.used, s.live = old[:s.used], 0, 0
+	s.used, s.live, s.moved = 0, 0, s.moved[:0]
 	s.memory[8] ^= 1
 	for shard, batches := range s.byShard {
-		s.byShard[shard] = batches[:0]
+		s.byShard[shard], s.moved = batches[:0], append(s.moved, batches...)
 		for _, b := range batches {
 			s.write(shardmap.ShardID(shard), s.batch(b))
 		}
 	}
-	wipe(old)
+	order.PutUint32(old, 0)
+	for _, b := range s.moved {
+		clear(s.memory[b.at:b.end])
+	}
 }
 
 // Trim drops a shard's batches up to a place. It overwrites them, so that no key outlasts its erasure here.

@@ -88,6 +88,30 @@ func TestAKillDuringAMoveLosesNoBatch(t *testing.T) {
 	}
 }
 
+func TestAMoveChangesLittleOfTheOldHalfAndWhatItLeavesIsNeverRead(t *testing.T) {
+	s, moves := Open(make([]byte, 8<<10), testShards, first), 0
+	for number := Number(1); moves < 4; number++ {
+		s.Trim(0, Place{Epoch: 1, Index: max(number, 3) - 3})
+		old, _ := s.halves()
+		before, live, half := slices.Clone(old), s.live, s.memory[8]
+		if s.Add(0, batchOf(0, number)); s.memory[8] != half {
+			moves++
+			changed := 0
+			for i := range old {
+				if old[i] != before[i] {
+					changed++
+				}
+			}
+			if changed > live+4 || bytes.Contains(old, []byte("update")) {
+				t.Fatalf("a move of %d bytes has changed %d, and left %q", live, changed, old)
+			}
+		}
+		if again := Open(slices.Clone(s.memory), testShards, second); again.Holder() != first || !reflect.DeepEqual(contents(again), contents(s)) {
+			t.Fatalf("after batch %d and a restart, holder %x has %v", number, again.Holder(), contents(again))
+		}
+	}
+}
+
 func TestMemoryThatIsDamagedOrAnothersGetsANewName(t *testing.T) {
 	for name, offered := range map[string]Holder{"damaged": second, "another node's": NewHolder(2, 0)} {
 		memory := make([]byte, 1<<10)
