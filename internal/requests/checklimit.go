@@ -190,8 +190,9 @@ func (op *operation) addLimit(reply *wire.Reply) {
 	if !op.TakesCuts {
 		return
 	}
-	reply.HotKey = op.hotKey
-	if cuts := op.server.limits[flow.ClassOf(op.TimeLeft)].cuts.Load(); cuts != nil {
+	cuts := op.server.limits[flow.ClassOf(op.TimeLeft)].cuts.Load()
+	// A client takes the refusal of a hot key for an overload. But a node that cuts nothing, and finds a read late, has only stalled.
+	if reply.HotKey = op.hotKey && (cuts != nil || !op.outOfTime); cuts != nil {
 		for hotKeys := range reply.Cuts {
 			reply.Cuts[hotKeys] = wire.CutOf(cuts.byRank[flow.RankOf(uint8(hotKeys), op.hotClient)])
 		}
