@@ -119,6 +119,6 @@ The loss was there by `cbec6b65`, which has passed answers, datagrams everywhere
 
 **An import now keeps them.** A loop took the importer's inspections for checks, and so grew the pool in small pages: of a node's 306 MB, 2 to 22 were huge. Only a read with the right to read now counts. Throwaway prototypes had gained 3.5% from that on a large node.
 
-**Moving the rest lost again.** [The patch](../experiments/collapsing-small-pages.patch) finds nearly full blocks of small pages with `PAGEMAP_SCAN`, in Go's heap and in the pool, and collapses one at a time while a core is free.
+**Moving the rest lost again,** though [a later design](the-hot-path.md#huge-pages-for-gos-heap) won. [The patch](../experiments/collapsing-small-pages.patch) finds nearly full blocks of small pages with `PAGEMAP_SCAN`, in Go's heap and in the pool, and collapses one at a time while a core is free.
 Without sockets that saved 16% with 768 shards, where three nodes' heaps share one core's TLB. Real nodes with 192 shards, on a Zen 3 at 22,000 checks a second, took 242, 241 and 238 µs beside 244, 245 and 240.
 A collapse holds a core for a millisecond or more, and the threads that use the block for 0.7 ms. While they went on, they were behind about a third of the [gaps](long-turns.md) of over 1.8 ms.
