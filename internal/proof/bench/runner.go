@@ -116,6 +116,11 @@ func (p *program) runScenario(cmd *cobra.Command, o options) (_ *report.Summary,
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, c.cluster.Stop()) }()
+	if prepare := c.scenario.beforeHistory; prepare != nil {
+		if err := prepare(c); err != nil {
+			return nil, err
+		}
+	}
 	if err := c.loadHistory(ctx); err != nil {
 		return nil, err
 	}

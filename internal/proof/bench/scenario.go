@@ -16,6 +16,8 @@ type scenario struct {
 	name, about string
 	defaults    func(o *options, given func(flag string) bool)
 	run         func(context.Context, *runner) (*report.Summary, error)
+	// beforeHistory, if set, is called once the cluster is up.
+	beforeHistory func(*runner) error
 
 	bot              func(*traffic) *workload.Workload // one more load process
 	neighbours       bool                              // time the checks that share the bot's shards
@@ -65,6 +67,8 @@ func scenarios() []scenario {
 		{name: "stolen-core", about: "another program spins on each CPU of one node", run: stolenCore, faults: true},
 		{name: "long-tail", about: "a node is killed with --tail-mb of log since its last checkpoint", run: longTail, defaults: tailDefaults, faults: true},
 		{name: "long-tail-lagging", about: "the same, while another node is that far behind", run: longTailLagging, defaults: tailDefaults, faults: true},
+		{name: "all-state-lagging", about: "a node is killed, while another has missed the whole history", run: allStateLagging,
+			beforeHistory: killLaggingNode, faults: true},
 		{name: "long-tail-restart", about: "that node restarts and replays its log", run: longTailRestart, defaults: tailDefaults, faults: true},
 		{name: "window-edge", about: "--edge-items expire in the same second", run: windowEdge, defaults: edgeDefaults, bot: edge},
 		{name: "window-edge-restart", about: "all nodes start after all their data has expired", run: restartAfterEdge, defaults: expiredDefaults, bot: edge, faults: true},

@@ -62,20 +62,38 @@ func longTail(ctx context.Context, c *runner) (*report.Summary, error) {
 	return c.afterTail(ctx, "n1 killed", func(context.Context, *phase) error { return kill.do(c.cluster.(*localCluster)) })
 }
 
+// lagging is n3.
+const lagging = 2
+
+func (c *runner) stopLaggingNode(stop func(*localCluster) error) error {
+	if c.Nodes != latelyCopies {
+		return fmt.Errorf("%s needs --nodes 3, so that every shard has a copy on the lagging node", c.Scenario)
+	}
+	return stop(c.cluster.(*localCluster))
+}
+
+func killLaggingNode(c *runner) error {
+	return c.stopLaggingNode(func(cluster *localCluster) error { return cluster.Kill(lagging) })
+}
+
+// allStateLagging starts that node again as the victim dies. Nothing commits until it has fetched every shard.
+func allStateLagging(ctx context.Context, c *runner) (*report.Summary, error) {
+	cluster := c.cluster.(*localCluster)
+	return c.afterTail(ctx, "n1 killed, n3 started", func(context.Context, *phase) error {
+		return errors.Join(cluster.Kill(victim), cluster.Restart(lagging))
+	})
+}
+
 // longTailLagging freezes a node while the tail is written, and thaws it as the
 // victim dies. Nothing commits until it has the whole tail.
 func longTailLagging(ctx context.Context, c *runner) (*report.Summary, error) {
-	const lagging = 2
-	cluster := c.cluster.(*localCluster)
-	if c.Nodes != latelyCopies {
-		return nil, errors.New("long-tail-lagging needs --nodes 3, so that every shard has a copy on the lagging node")
-	}
-	if err := cluster.Signal(lagging, syscall.SIGSTOP); err != nil {
+	if err := c.stopLaggingNode(func(cluster *localCluster) error { return cluster.Signal(lagging, syscall.SIGSTOP) }); err != nil {
 		return nil, err
 	}
 	if err := c.fillTail(ctx); err != nil {
 		return nil, err
 	}
+	cluster := c.cluster.(*localCluster)
 	return c.afterTail(ctx, "n1 killed, n3 thawed", func(context.Context, *phase) error {
 		return errors.Join(cluster.Kill(victim), cluster.Signal(lagging, syscall.SIGCONT))
 	})
