@@ -169,7 +169,7 @@ func Open(config Config) (*Node, error) {
 	n.host = replicaset.New(replicaset.Config{
 		Self: config.Self, Map: config.Map, Store: n.store, State: state, Boot: wire.OwnBoot(),
 		Rand:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		LogTail: uint64(config.LogTail), CheckpointAge: config.EraseWithin / 2,
+		LogTail: uint64(config.LogTail), CheckpointAge: config.EraseWithin / 2, Cores: cores(),
 	}, now())
 	n.readPath = n.host.ReadPath()
 	n.metrics = newMetrics(n)

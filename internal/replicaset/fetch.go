@@ -13,7 +13,9 @@ const (
 	fetchesAtOnce = 4
 	// pacedFetchesAtOnce is the lower limit that applies to learners, since no commit waits for them.
 	pacedFetchesAtOnce = 2
-	fetchRetry         = 200 * time.Millisecond
+	// Each fetch holds a second copy of its shard, so more than fetchesAtOnce run only for one in so many of the node's copies.
+	copiesPerUrgentFetch = 12
+	fetchRetry           = 200 * time.Millisecond
 )
 
 // Fetch asks for a peer's newest checkpoint of a group.
@@ -29,19 +31,24 @@ type Fetch struct {
 	asker   *group
 }
 
+// urgentFetchesAtOnce keeps all cores loading, although a fetch waits for the disk and the network for a third of its time.
+func (h *Host) urgentFetchesAtOnce() int {
+	return max(min(h.config.Cores*3/2, len(h.groups)/copiesPerUrgentFetch), fetchesAtOnce)
+}
+
 // startFetches begins with those that commits wait for. It spreads the others over their sources, each of which has little time to spare.
 func (h *Host) startFetches() {
 	for _, pass := range [...]struct {
 		urgent    bool
 		perSource int
-	}{{true, fetchesAtOnce}, {false, 1}, {false, 2}, {false, fetchesAtOnce}} {
+	}{{true, h.urgentFetchesAtOnce()}, {false, 1}, {false, 2}, {false, fetchesAtOnce}} {
 		for _, g := range h.groups {
 			from, atLeast := h.sourceFor(g)
 			if from == 0 || g.fetching || h.now.Mono < g.fetchAt || h.fetchesFrom(from) >= pass.perSource || h.blocksCommits(g) != pass.urgent {
 				continue
 			}
 			voter := slices.Contains(h.shards.Group(g.id).Have, h.self)
-			if len(h.fetching) >= fetchesAtOnce || !voter && len(h.fetching) >= pacedFetchesAtOnce {
+			if len(h.fetching) >= max(pass.perSource, fetchesAtOnce) || !voter && len(h.fetching) >= pacedFetchesAtOnce {
 				continue
 			}
 			// The reserves have room for one checkpoint, and none for a copy that the node doesn't have yet.

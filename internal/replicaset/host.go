@@ -52,6 +52,8 @@ type Config struct {
 	CheckpointAge time.Duration
 	// Round is the time between rounds. Zero means flow.RoundInterval.
 	Round time.Duration
+	// Cores is how many the process may use, or zero if that is unknown.
+	Cores int
 }
 
 // Output is what the shell must do. The shell may keep the slices' elements, but
