@@ -10,6 +10,7 @@ entities:
       total:  {counter: {sum: amount}, keep: 1h, bucket: 1s}
       scores: {counter: {sum: score}, keep: 1h, bucket: 1s}
       rows:   {sequence: {fields: [amount, score, trusted, shop], limit: 1000}, keep: 1h}
+      ledger: {sequence: {fields: [price, amount, score, trusted, shop], limit: 200}, keep: 1h}
       shops:  {distinct: {of: shop, max_members: 1}, keep: 1h, bucket: 1s}
       latest: {sequence: {fields: [price, shop], limit: 5}, keep: 1h}
       daily:  {counter: {}, keep: 2d, bucket: 15m}

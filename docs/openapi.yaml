@@ -40,7 +40,7 @@ paths:
       operationId: check
       summary: Ask questions, and save an event if there is one
       description: Needs the read right, and to save an event the write right too.
-      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/Numbers"}, {$ref: "#/components/parameters/RequestID"}, {$ref: "#/components/parameters/Store"}]
+      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/Numbers"}, {$ref: "#/components/parameters/Lists"}, {$ref: "#/components/parameters/RequestID"}, {$ref: "#/components/parameters/Store"}]
       requestBody:
         required: true
         content:
@@ -76,6 +76,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: "#/components/parameters/Forward"}
         - {$ref: "#/components/parameters/Numbers"}
+        - {$ref: "#/components/parameters/Lists"}
         - {$ref: "#/components/parameters/RequestID"}
         - {$ref: "#/components/parameters/Store"}
       requestBody:
@@ -109,7 +110,7 @@ paths:
       operationId: checkBatch
       summary: Run a named check for each of many events, and save none
       description: Needs the read right. An invalid event fails the whole call.
-      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/Numbers"}, {$ref: "#/components/parameters/RequestID"}, {$ref: "#/components/parameters/Store"}]
+      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/Numbers"}, {$ref: "#/components/parameters/Lists"}, {$ref: "#/components/parameters/RequestID"}, {$ref: "#/components/parameters/Store"}]
       requestBody:
         required: true
         content:
@@ -321,6 +322,11 @@ components:
       in: header
       description: With `typed`, a whole decimal or float is written `100.0`, so that a parser gives all of a field's values one type. A named check's value that is a string is then written as an object, so that it can't pass for a time.
       schema: {type: string, enum: [typed]}
+    Lists:
+      name: Lately-Lists
+      in: header
+      description: With `columns`, a reply with a list of over 64 items may be `application/vnd.lately.columns`, which docs/http-api.md describes.
+      schema: {type: string, enum: [columns]}
     Store:
       name: Lately-Store
       in: header

@@ -157,6 +157,30 @@ def test_large_requests_and_replies(as_role: Connect) -> None:
         client.record([payment(card, shop="s" * (17 << 20))])
 
 
+@pytest.mark.parametrize(("score", "shop"), [(0.25, "Zürich"), (1 / 3, 'a"\n'), (1e22, "a\0b")])
+def test_a_long_list_has_the_items_of_a_short_one(as_role: Connect, score: float, shop: str) -> None:
+    client, card, now = as_role("write"), str(uuid4()), datetime.now(UTC)
+    events = []
+    for i in range(100):
+        fields = {"price": Decimal(i * 5 - 300) / 100, "amount": -(2**63) + i, "score": score * i, "trusted": i > 70}
+        present = {name: value for n, (name, value) in enumerate(fields.items()) if (i + n) % 7}
+        events.append(payment(card, time=now - timedelta(milliseconds=i), shop=shop * (i % 3), **present))
+    client.record(events)
+
+    def ask() -> lately.Answers:
+        return client.ask({str(last): lately.Question("card", card, "ledger", last=last) for last in (64, 200)})
+
+    short, long = ask().items("64") or [], ask().items("200") or []
+    assert len(long) == 100 and repr(long[:64]) == repr(short)
+    columns = ask().columns("200") or {}
+    assert columns == {name: [item.get(name) for item in long] for name in ["time", *fields, "shop"]}
+    assert ask().columns("64") == {name: column[:64] for name, column in columns.items()}
+    assert type(ask().values) is dict and ask().values == {"64": short, "200": long}
+    assert pickle.loads(pickle.dumps(ask()))["200"] == long
+    batch = client.check_batch("rows", [{"card": card}] * 2)
+    assert batch[0]["rows"] == batch[1]["rows"] == [{k: v for k, v in i.items() if k != "price"} for i in long]
+
+
 def test_no_handshake_counts_against_a_timeout(connect: Connect) -> None:
     certs, addrs = Path(os.environ["LATELY_CERTS"]), os.environ["LATELY_SLOW_ADDR"].split(",")
     client = connect(addrs, token=(certs / "read.token").read_text(), ca=certs / "ca.crt", timeout=0.75)

@@ -33,11 +33,22 @@ async def report(client: lately.Client | lately.aio.Client, fields: dict[str, An
         now = time.time_ns() // 10**6
         return client.record([fields | {"id": f"timing-{next(ids)}", "time": now} for _ in range(BATCH)])
 
+    async def check_and(read: Callable[[lately.CheckResult, str], object]) -> None:
+        checked = client.check("risk", fields, save="no")
+        read(await checked if isinstance(checked, Awaitable) else checked, "recent")
+
     check_wait, check_cpu = await measure(lambda: client.check("risk", fields, save="no"))
+    items_wait, items_cpu = await measure(lambda: check_and(lately.CheckResult.items))
+    by_column = getattr(lately.CheckResult, "columns", lately.CheckResult.items)  # an earlier client may be timed
+    columns_wait, columns_cpu = await measure(lambda: check_and(by_column))
     record_wait, record_cpu = await measure(record)
     figures = {
         "check_p50_ms": check_wait * 1e3,
         "check_cpu_us": check_cpu * 1e6,
+        "items_p50_ms": items_wait * 1e3,
+        "items_cpu_us": items_cpu * 1e6,
+        "columns_p50_ms": columns_wait * 1e3,
+        "columns_cpu_us": columns_cpu * 1e6,
         "record_p50_ms": record_wait * 1e3,
         "event_cpu_us": record_cpu * 1e6 / BATCH,
     }

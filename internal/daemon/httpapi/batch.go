@@ -28,6 +28,7 @@ func (x *exchange) batch() *api.Error {
 			return err
 		}
 	}
+	x.offerColumns(results...)
 	x.out.BatchResults(results)
 	x.finish()
 	for i := range results {

@@ -111,6 +111,7 @@ func (x *exchange) check() *api.Error {
 		x.status = statusOf(checked.Result) // an event that is saved after the answers may be unknown beside them
 		x.failure = checked.Result.Err
 	}
+	x.offerColumns(checked)
 	switch {
 	case err != nil:
 		x.status = checkStatus(err, checked.Result)

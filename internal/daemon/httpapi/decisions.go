@@ -10,8 +10,5 @@ func (x *exchange) logDecision(check *api.Check, checked *api.CheckResult, err *
 	if x.h.options.Decisions == nil || check.Name == "" {
 		return
 	}
-	line := x.out.Decision(&apijson.Decision{Check: check, Checked: checked, Err: err, Schema: x.client.Schema(), RequestID: x.r.Header.Get(requestIDHeader)})
-	if x.h.options.Decisions.Add(line); len(line) > pooledBytes {
-		x.out = apijson.Encoder{}
-	}
+	x.h.options.Decisions.Add(x.out.Decision(&apijson.Decision{Check: check, Checked: checked, Err: err, Schema: x.client.Schema(), RequestID: x.r.Header.Get(requestIDHeader)}))
 }

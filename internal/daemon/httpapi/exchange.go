@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -56,6 +57,7 @@ type exchange struct {
 	answered    bool          // the check has answers, which it may have beside an unknown event
 	slowAfter   time.Duration // a call that takes longer is logged; zero for those that no user waits for
 	started     bool          // the reply's header is sent
+	hasColumns  bool          // lists may follow the reply's JSON
 	read        bool          // the body is read to its end
 
 	body    []byte
@@ -103,6 +105,9 @@ func (x *exchange) release() {
 	}
 	if x.early != nil {
 		x.early.release()
+	}
+	if x.out.HeldBytes() > pooledBytes {
+		x.out = apijson.Encoder{}
 	}
 	x.buffers.Clear()
 	clear(x.answers) // their items may be large
@@ -187,6 +192,22 @@ func (x *exchange) discardBody() {
 	}
 }
 
+// offerColumns has the long lists among some answers follow the reply, if the caller wants that and the budget has room for them.
+func (x *exchange) offerColumns(results ...api.CheckResult) {
+	const maxColumnBytes, growth = 2 << 20, 8
+	isLong := func(a api.Answer) bool { return a.Items.Len() > apijson.MaxRowItems }
+	if x.r.Header.Get("Lately-Lists") != "columns" {
+		return
+	}
+	hasLong := slices.ContainsFunc(results, func(r api.CheckResult) bool {
+		return slices.ContainsFunc(r.Answers, isLong) || r.Shadow != nil && slices.ContainsFunc(r.Shadow.Answers, isLong)
+	})
+	if room := min(growth*x.answerBytes+smallBytes/4, maxColumnBytes); hasLong && x.hold(room, false) == nil {
+		x.hasColumns = true
+		x.out.UseColumns(room)
+	}
+}
+
 func (x *exchange) fail(err *api.Error) {
 	x.status = wire.HTTPStatus(err.Code)
 	x.failure = err
@@ -196,6 +217,7 @@ func (x *exchange) fail(err *api.Error) {
 
 // finish sends what is left of the reply.
 func (x *exchange) finish() {
+	x.out.AppendColumns()
 	rest := x.out.Bytes()
 	if !x.started {
 		x.w.Header()["Content-Length"] = []string{strconv.Itoa(len(rest))}
@@ -212,9 +234,10 @@ func (x *exchange) finish() {
 }
 
 var (
-	contentTypeJSON = []string{"application/json"}
-	oneSecond       = []string{"1"}
-	bearer          = []string{"Bearer"}
+	contentTypeJSON    = []string{"application/json"}
+	contentTypeColumns = []string{"application/vnd.lately.columns"}
+	oneSecond          = []string{"1"}
+	bearer             = []string{"Bearer"}
 )
 
 // Write sends a part of the reply, after the header if it is the first.
@@ -222,7 +245,9 @@ func (x *exchange) Write(part []byte) (int, error) {
 	if !x.started {
 		x.started = true
 		header := x.w.Header()
-		header["Content-Type"] = contentTypeJSON
+		if header["Content-Type"] = contentTypeJSON; x.hasColumns {
+			header["Content-Type"] = contentTypeColumns
+		}
 		switch x.status {
 		case http.StatusTooManyRequests:
 			header["Retry-After"] = oneSecond

@@ -27,7 +27,7 @@ var saveNames = [...]string{api.SaveFirst: "first", api.SaveNo: "no", api.SaveAf
 // Decision follows a reply that has been sent, and returns the line of one of its checks. That is valid until the encoder's next call.
 func (e *Encoder) Decision(d *Decision) []byte {
 	reply, lists := len(e.w.Buf), len(e.lists)
-	e.spill, e.err, e.typedNumbers = nil, nil, false
+	e.spill, e.err, e.typedNumbers, e.columns.room = nil, nil, false, 0
 	e.decision(d)
 	line := e.w.Buf[reply:]
 	e.w.Buf, e.lists = e.w.Buf[:reply], e.lists[:lists]

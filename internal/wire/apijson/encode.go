@@ -1,11 +1,8 @@
 package apijson
 
 import (
-	"bytes"
 	"io"
-	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/go-faster/jx"
 
@@ -30,7 +27,8 @@ type Encoder struct {
 	served     api.Served // of the last answer, which the next often shares
 	servedText []byte
 
-	lists []writtenList // those of the reply's that are still in the buffer
+	lists   []writtenList // those of the reply's that are still in the buffer
+	columns columns
 }
 
 // writtenList is where an answer's items lie in the buffer.
@@ -43,6 +41,7 @@ type writtenList struct {
 func (e *Encoder) Reset(spill io.Writer) {
 	e.w.Buf, e.spill, e.err = e.w.Buf[:0], spill, nil
 	e.typedNumbers, e.lists = false, e.lists[:0]
+	e.columns.room, e.columns.data = 0, e.columns.data[:0]
 }
 
 // UseTypedNumbers makes this reply write a whole decimal or float as 100.0, so that a JSON parser gives all of a field's
@@ -71,23 +70,7 @@ func (e *Encoder) text(prefix, text string) {
 	e.quoted(text)
 }
 
-// verbatim marks the bytes that the library would write as they are.
-var verbatim = func() (table [256]bool) {
-	for c := ' '; c < utf8.RuneSelf; c++ {
-		table[c] = !strings.ContainsRune(`"\<>&`, c)
-	}
-	return table
-}()
-
-func (e *Encoder) quoted(text string) {
-	for i := range len(text) {
-		if !verbatim[text[i]] {
-			e.w.StrEscape(text)
-			return
-		}
-	}
-	e.w.Buf = append(append(append(e.w.Buf, '"'), text...), '"')
-}
+func (e *Encoder) quoted(text string) { e.w.Buf = appendQuoted(e.w.Buf, text) }
 
 func (e *Encoder) number(prefix string, n uint64) {
 	e.raw(prefix)
@@ -214,12 +197,8 @@ func (e *Encoder) value(answer *api.Answer) {
 	switch answer.Kind {
 	case api.AnswerInt:
 		e.w.Int64(answer.Value)
-	case api.AnswerFloat:
-		e.float(answer.Float)
-	case api.AnswerDecimal:
-		e.decimal(answer.Value, int(answer.Places))
-	case api.AnswerBool:
-		e.w.Bool(answer.Value != 0)
+	case api.AnswerFloat, api.AnswerDecimal, api.AnswerBool:
+		e.scalar(answer.Scalar())
 	case api.AnswerString:
 		e.stringValue(answer.Text)
 	case api.AnswerItems:
@@ -240,25 +219,7 @@ func (e *Encoder) stringValue(text string) {
 	e.raw("}")
 }
 
-func (e *Encoder) float(f float64) {
-	start := len(e.w.Buf)
-	e.w.Float64(f)
-	e.ensurePoint(start)
-}
-
-func (e *Encoder) decimal(units int64, places int) {
-	start := len(e.w.Buf)
-	e.w.Buf = api.AppendUnits(e.w.Buf, units, places)
-	e.ensurePoint(start)
-}
-
-// ensurePoint appends ".0" to the number written from start on, if numbers are typed and it would read as an integer.
-// The n is that of null, which stands for a float that isn't finite.
-func (e *Encoder) ensurePoint(start int) {
-	if e.typedNumbers && !bytes.ContainsAny(e.w.Buf[start:], ".en") {
-		e.raw(".0")
-	}
-}
+func (e *Encoder) scalar(v api.Value) { e.w.Buf = appendScalar(e.w.Buf, &v, e.typedNumbers) }
 
 // server ends an answer.
 func (e *Encoder) server(served *api.Served) {
@@ -303,6 +264,9 @@ func (e *Encoder) list(answer *api.Answer) {
 			return
 		}
 	}
+	if e.asColumns(answer.Items) {
+		return
+	}
 	start, spills := len(e.w.Buf), e.spills
 	if e.Items(answer.Items); e.spills == spills {
 		e.lists = append(e.lists, writtenList{answer, start, len(e.w.Buf)})
@@ -331,21 +295,7 @@ func (e *Encoder) Items(items api.Items) {
 // field writes a member that follows another.
 func (e *Encoder) field(field *api.Field) {
 	// A declared field's name has no character that needs escaping.
-	e.w.Buf = append(append(append(e.w.Buf, `,"`...), field.Name...), `":`...)
-	switch v := field.Value; v.Kind() {
-	case api.KindInt:
-		e.w.Int64(v.Int())
-	case api.KindFloat:
-		e.float(v.Float())
-	case api.KindDecimal:
-		e.decimal(v.Int(), int(v.Places()))
-	case api.KindBool:
-		e.w.Bool(v.Bool())
-	case api.KindNumber:
-		e.raw(v.Text())
-	default:
-		e.quoted(v.Text())
-	}
+	e.w.Buf = appendScalar(append(append(append(e.w.Buf, `,"`...), field.Name...), `":`...), &field.Value, e.typedNumbers)
 }
 
 // time writes RFC 3339 in UTC, with three decimals unless they are zero. The times of a reply mostly share their

@@ -73,7 +73,7 @@ func (e *Encoder) cause(answer *api.Answer) {
 
 func (e *Encoder) explanation(answer *api.Answer) {
 	e.raw(`{"took_ms":`)
-	e.decimal(answer.Took.Microseconds(), 3)
+	e.scalar(api.DecimalValue(answer.Took.Microseconds(), 3))
 	e.window(answer)
 	e.server(&answer.Served)
 }

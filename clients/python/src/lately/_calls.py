@@ -9,6 +9,7 @@ from decimal import Decimal
 from typing import Any, Generic, TypeVar
 
 from ._events import plain_event
+from ._lists import split
 from ._types import Error, Event, Result
 
 T = TypeVar("T")
@@ -68,6 +69,7 @@ class Call(ABC, Generic[T]):
         self._error: Error | None = None
         self._fallback: T | None = None
         self._tries = 0
+        self._lists = memoryview(b"")  # those that follow the last reply
         self._unattributed: set[int] = set()  # the events whose duplicate may be the work of another of the tries
 
     @abstractmethod
@@ -93,7 +95,8 @@ class Call(ABC, Generic[T]):
     def replied(self, addr: str, request: Request, reply: Reply) -> bool:
         """Reads a reply, and returns whether the call is over."""
         try:
-            members = _decoder.decode(reply.body.decode())
+            text, self._lists = split(reply.body)
+            members = _decoder.decode(text)
             self._error = None if reply.status == 200 else parse_error(members["error"])
             self._read(request.events, members)
         except (ValueError, LookupError, TypeError, AttributeError):  # such as a proxy's own page

@@ -9,7 +9,8 @@ from urllib.parse import quote
 
 from ._calls import Call, Json, parse_error
 from ._events import plain_event
-from ._types import Answers, Cause, CheckResult, Event, Explanation, Question, Read, Result, Save, Served, Value
+from ._lists import UnreadList
+from ._types import Answers, Cause, CheckResult, Event, Explanation, Question, Read, Result, Save, Served
 
 A = TypeVar("A", bound=Answers)
 
@@ -60,7 +61,7 @@ class Check(_Asking[CheckResult]):
         super().__init__("/v1/checks/" + quote(name, safe=""), options, request_id)
 
     def _parse(self, reply: Json, result: Result | None) -> CheckResult:
-        return _check_result(reply, result)
+        return _check_result(reply, self._lists, result)
 
 
 class Ask(_Asking[Answers]):
@@ -101,7 +102,7 @@ class Ask(_Asking[Answers]):
                     named[flag] = answer["served"][flag]
             if answer["served"]["role"] == "quorum":
                 named["role"] = "quorum"
-        return Answers(**_answers(named), result=result)
+        return Answers(**_answers(named, self._lists), result=result)
 
 
 class Batch(Call[list[CheckResult]]):
@@ -116,7 +117,7 @@ class Batch(Call[list[CheckResult]]):
 
     def _read(self, events: Sequence[int], reply: Json) -> None:
         if self._error is None:
-            self._checked = [_check_result(checked, None) for checked in reply["results"]]
+            self._checked = [_check_result(checked, self._lists, None) for checked in reply["results"]]
 
     def is_whole(self) -> bool:
         return super().is_whole() and not any(checked.errors for checked in self._checked)
@@ -146,16 +147,18 @@ def _content(answer: Json) -> Any:
     return answer["items" if "items" in answer else "time" if "time" in answer else "value"]
 
 
-def _check_result(reply: Json, result: Result | None) -> CheckResult:
+def _check_result(reply: Json, lists: memoryview, result: Result | None) -> CheckResult:
     at = datetime.fromisoformat(reply["at"])
-    shadow = Answers(**_answers(reply["shadow"]), result=None) if "shadow" in reply else None
-    return CheckResult(**_answers(reply), shadow=shadow, result=result, schema_version=reply["schema_version"], at=at)
+    shadow = Answers(**_answers(reply["shadow"], lists), result=None) if "shadow" in reply else None
+    return CheckResult(
+        **_answers(reply, lists), shadow=shadow, result=result, schema_version=reply["schema_version"], at=at
+    )
 
 
-def _answers(reply: Json) -> Json:
+def _answers(reply: Json, lists: memoryview) -> Json:
     """Returns the fields of Answers, but for the result, from a named check's reply."""
     return {
-        "values": _with_times(reply["values"]),
+        "values": _parsed(reply["values"], lists),
         "trusted": reply.get("trusted", False),
         "doubts": reply.get("doubts", {}),
         "causes": {name: _cause(cause) for name, cause in reply.get("causes", {}).items()},
@@ -194,13 +197,15 @@ def _explanation(reply: Json) -> Explanation:
     )
 
 
-def _with_times(values: Json) -> dict[str, Value]:
-    """Parses the times and unwraps the strings among a reply's values, in place."""
+def _parsed(values: Json, lists: memoryview) -> Json:
+    """Parses the times, unwraps the strings and finds the long lists among a reply's values, in place."""
     for name, value in values.items():
+        if type(value) is int:
+            continue
         if type(value) is str:
             values[name] = datetime.fromisoformat(value)
         elif type(value) is dict:
-            values[name] = value["string"]
+            values[name] = value["string"] if "string" in value else UnreadList(value, lists)
         elif type(value) is list:
             for item in value:
                 item["time"] = datetime.fromisoformat(item["time"])

@@ -46,10 +46,29 @@ class ReplyReader:
         """
         if not self.received:
             self.received += more()
-        reply = _whole_plain_reply(self.received) or self._any_reply(more)
+        reply = self._plain_reply(more) or self._any_reply(more)
         self.received.clear()
         self.least_length = 0
         return reply
+
+    def _plain_reply(self, more: Callable[[], bytes]) -> Reply | None:
+        """Reads a 200 whose head has come, that has a length and keeps its connection. Anything else gives None.
+
+        That is nearly every reply, and http.client spends a third of a call on parsing its headers as an email's.
+        """
+        received = self.received
+        start = received.find(b"\r\n\r\n") + 4
+        headers = {name.lower(): value for name, value in _HEADER.findall(received[:start].decode("latin-1"))}
+        length = headers.get("content-length", "")
+        is_plain = received.startswith(b"HTTP/1.1 200 ") and length.isascii() and length.isdigit()
+        if not is_plain or "transfer-encoding" in headers or "connection" in headers:
+            return None
+        self.least_length = int(length)
+        while len(received) < start + self.least_length and (part := more()):
+            received += part
+        if len(received) != start + self.least_length:
+            return None
+        return Reply(200, bytes(memoryview(received)[start:]), headers.get(STORE_HEADER.lower()))
 
     def _any_reply(self, more: Callable[[], bytes]) -> Reply:
         reply = http.client.HTTPResponse(cast(socket.socket, _ReplyStream(self.received, more)))
@@ -58,19 +77,6 @@ class ReplyReader:
         body = reply.read()
         self.reusable = self.reusable and not reply.will_close
         return Reply(reply.status, body, reply.getheader(STORE_HEADER), bool(reply.getheader(FOLLOWS_HEADER)))
-
-
-def _whole_plain_reply(received: bytearray) -> Reply | None:
-    """Reads a 200 that has come whole, with a length, and keeps its connection open. It gives None for anything else.
-
-    That is nearly every reply, and http.client spends a third of a call's time on parsing its headers as an email's.
-    """
-    head, _, body = bytes(received).partition(b"\r\n\r\n")
-    headers = {name.lower(): value for name, value in _HEADER.findall(head.decode("latin-1"))}
-    is_whole = head.startswith(b"HTTP/1.1 200 ") and body and headers.get("content-length") == str(len(body))
-    if not is_whole or "transfer-encoding" in headers or "connection" in headers:
-        return None
-    return Reply(200, body, headers.get(STORE_HEADER.lower()))
 
 
 class _ReplyStream(io.RawIOBase):

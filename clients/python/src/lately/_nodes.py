@@ -97,7 +97,7 @@ class Nodes:
             raise ValueError("give either tls or ca")
         self.all = [_parse(addr) for addr in ([addrs] if isinstance(addrs, str) else addrs)]
         self.tls = _cluster_context(ca) if ca else tls
-        self.headers = {"Content-Type": "application/json", "Lately-Numbers": "typed"}
+        self.headers = {"Content-Type": "application/json", "Lately-Numbers": "typed", "Lately-Lists": "columns"}
         if token:
             if not (token.isascii() and token.strip().isprintable()):
                 raise ValueError("the token has a character that no token has, such as a line break inside it")

@@ -5,7 +5,9 @@ from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from decimal import Decimal
 from types import EllipsisType
-from typing import Literal, TypeAlias
+from typing import Any, Literal, TypeAlias
+
+from ._lists import UnreadList, ValuesSlot, columns_of, read
 
 Event: TypeAlias = Mapping[str, object]
 """An event's "id", "time" and fields: each a str, int, float, bool, Decimal, UUID, or datetime with a zone.
@@ -165,9 +167,14 @@ class Answers:
 
     def __getitem__(self, name: str) -> Value:
         """Returns a value. Raises its Error if it wasn't answered, and KeyError if the check has no such value."""
+        value: Value = read(self._values_with(name), name)
+        return value
+
+    def _values_with(self, name: str) -> dict[str, Any]:
         if name in self.errors:
             raise self.errors[name]
-        return self.values[name]
+        values: dict[str, Any] = _values_slot.unread(self)
+        return values
 
     def number(self, name: str) -> int | Decimal | None:
         """Returns a value that is a number, such as that of a counter or a set."""
@@ -203,6 +210,21 @@ class Answers:
         if value is None or isinstance(value, list):
             return value
         raise TypeError(f"{name} is not a sequence")
+
+    def columns(self, name: str) -> dict[str, list[Any]] | None:
+        """Returns a sequence's items as a list for "time" and for each field that any has, in which None is absent.
+
+        For a long sequence that is faster than items. A data frame can be made from it.
+        """
+        value = self._values_with(name)[name]
+        if type(value) is UnreadList:
+            return value.columns()
+        items = self.items(name)
+        return None if items is None else columns_of(items)
+
+
+_values_slot = ValuesSlot(vars(Answers)["values"])
+Answers.values = _values_slot  # type: ignore[assignment, misc]
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -22,6 +21,7 @@ import java.util.function.Predicate;
  */
 public class Answers {
     private final JsonNode values;
+    private final Lists lists;
     private final Map<String, String> incomplete;
     private final Map<String, Failure> failures;
     private final boolean trusted;
@@ -35,7 +35,8 @@ public class Answers {
     private final Optional<Result> result;
     private final Map<String, Explanation> explain;
 
-    Answers(JsonNode reply, Optional<Result> result) {
+    Answers(JsonNode reply, Lists lists, Optional<Result> result) {
+        this.lists = lists;
         this.values = reply.required("values");
         this.incomplete = Json.members(reply.required("incomplete"), JsonNode::asText);
         this.failures = Json.members(reply.path("errors"), Json::failure);
@@ -80,11 +81,7 @@ public class Answers {
 
     /** Returns a sequence's items, newest first. */
     public Optional<List<Item>> getItems(String name) {
-        return value(name, JsonNode::isArray, "a sequence").map(value -> {
-            var items = new ArrayList<Item>(value.size());
-            value.forEach(item -> items.add(Json.item(item)));
-            return items;
-        });
+        return value(name, Lists::isList, "a sequence").map(lists::items);
     }
 
     /** Returns the reason for each value that may be inexact. */

@@ -24,6 +24,8 @@ abstract class Call<T> {
     final List<Result> results = new ArrayList<>();
     /** Of the last try, or null if that succeeded. */
     Failure failure;
+    /** Those that follow the last reply. */
+    Lists lists;
     /** Header lines that each try adds to those of its connection. */
     String headers = "";
     private int tries;
@@ -66,7 +68,8 @@ abstract class Call<T> {
         int status = reply.status();
         byte[] body = reply.body();
         try {
-            JsonNode members = Json.MAPPER.readTree(body);
+            lists = new Lists(body);
+            JsonNode members = Json.MAPPER.readTree(body, 0, lists.jsonBytes);
             failure = status == 200 ? null : Json.failure(members.required("error"));
             read(request.events(), members);
         } catch (IOException | IllegalArgumentException | DateTimeException e) { // such as a proxy's own page

@@ -10,11 +10,11 @@ public final class CheckResult extends Answers {
     private final Instant at;
     private final Optional<Answers> shadow;
 
-    CheckResult(JsonNode reply, Optional<Result> result) {
-        super(reply, result);
+    CheckResult(JsonNode reply, Lists lists, Optional<Result> result) {
+        super(reply, lists, result);
         this.schemaVersion = reply.required("schema_version").asLong();
         this.at = Instant.parse(reply.required("at").asText());
-        this.shadow = Optional.ofNullable(reply.get("shadow")).map(values -> new Answers(values, Optional.empty()));
+        this.shadow = Optional.ofNullable(reply.get("shadow")).map(part -> new Answers(part, lists, Optional.empty()));
     }
 
     /** Returns the values that the schema marks as shadow, if any. Their doubts and failures are theirs alone. */

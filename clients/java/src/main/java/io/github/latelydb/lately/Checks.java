@@ -72,7 +72,7 @@ final class Checks {
 
         @Override
         CheckResult parse(JsonNode reply, Optional<Result> result) {
-            return new CheckResult(reply, result);
+            return new CheckResult(reply, lists, result);
         }
     }
 
@@ -117,7 +117,7 @@ final class Checks {
                 explain.set(name, answer.put("took_ms", 0));
                 addFlags(named, answer.required("served"));
             }
-            return new Answers(named, result);
+            return new Answers(named, lists, result);
         }
 
         private static void addFlags(ObjectNode named, JsonNode served) {
@@ -150,7 +150,7 @@ final class Checks {
         void read(int[] events, JsonNode reply) {
             if (failure == null) {
                 checked = IntStream.range(0, size)
-                        .mapToObj(i -> new CheckResult(reply.required("results").required(i), Optional.empty()))
+                        .mapToObj(i -> new CheckResult(reply.required("results").required(i), lists, Optional.empty()))
                         .toList();
             }
         }

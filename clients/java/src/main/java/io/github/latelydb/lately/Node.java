@@ -31,7 +31,7 @@ final class Node {
         }
         String host = parts.group(1) != null ? parts.group(1) : parts.group(2);
         String headers = "Host: " + addr + "\r\nContent-Type: application/json\r\nLately-Numbers: typed\r\n"
-                + (token == null ? "" : "Authorization: Bearer " + token + "\r\n");
+                + "Lately-Lists: columns\r\n" + (token == null ? "" : "Authorization: Bearer " + token + "\r\n");
         this.addr = addr;
         var addresses = new Addresses(host, port);
         this.pool = new Pool(new Connection.Target(addresses, tls, serverName == null ? host : serverName, headers));

@@ -14,6 +14,8 @@ import java.util.Map;
 /** Reads a connection's HTTP/1.1 replies. It keeps a reply's bytes, so that a read which timed out can start again. */
 final class ReplyReader {
     private static final int BUFFER_BYTES = 16 << 10;
+    /** A connection keeps a buffer of up to this size for its next reply. */
+    private static final int KEPT_BYTES = 256 << 10;
     /** Above what a node sends. */
     private static final int MAX_BYTES = 256 << 20;
 
@@ -46,7 +48,7 @@ final class ReplyReader {
         boolean closing = statusLine.startsWith("HTTP/1.0") || headers.getOrDefault("connection", "").contains("close");
         reusable = reusable && !closing && position == size; // surplus bytes would pass for the next call's reply
         size = 0;
-        if (received.length > BUFFER_BYTES) {
+        if (received.length > KEPT_BYTES) {
             received = new byte[BUFFER_BYTES];
         }
         return new Try.Reply(status, body, headers.get("lately-store"), headers.containsKey("lately-store-follows"));
@@ -101,6 +103,10 @@ final class ReplyReader {
     }
 
     private void await(int length) throws IOException {
+        int end = position + Math.min(length, MAX_BYTES - position);
+        if (end > received.length && end <= KEPT_BYTES) { // so that a long list is not copied again and again
+            received = Arrays.copyOf(received, Math.max(end, Math.min(2 * size, KEPT_BYTES)));
+        }
         while (size - position < length) {
             if (!receiveMore()) {
                 throw new EOFException("the connection was closed before the reply was whole");
@@ -109,7 +115,7 @@ final class ReplyReader {
     }
 
     private boolean receiveMore() throws IOException {
-        if (size == MAX_BYTES) {
+        if (size >= MAX_BYTES) {
             throw new ProtocolException("the reply is too large");
         }
         if (size == received.length) {

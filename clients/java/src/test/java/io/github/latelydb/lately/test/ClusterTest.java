@@ -30,6 +30,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -186,6 +187,24 @@ class ClusterTest {
         assertEquals(300, rows.stream().filter(row -> row.fields().get("shop").equals(shop)).count());
         var tooLarge = List.of(payment(now).with("shop", "s".repeat(17 << 20)));
         assertEquals("too_large", assertThrows(LatelyException.class, () -> client.record(tooLarge)).failure().code());
+    }
+
+    @Test
+    void aLongListHasTheItemsOfAShortOne() {
+        for (var odd : Map.of(0.25, "Zürich", 1.0 / 3, "a\"\n", 1e22, "a\0b").entrySet()) {
+            String key = UUID.randomUUID().toString();
+            client.record(IntStream.range(0, 100).mapToObj(i -> {
+                Event event = payment(now.minusMillis(i)).with("card", key).with("shop", odd.getValue().repeat(i % 3));
+                return i % 7 == 0 ? event : event.with("price", BigDecimal.valueOf(i * 5 - 300, 2))
+                        .with("amount", Long.MIN_VALUE + i).with("score", odd.getKey() * i).with("trusted", i > 30);
+            }).toList());
+            Question ledger = Question.about("card", key).object("ledger");
+            Answers answers = client.ask(Map.of("short", ledger.last(64), "long", ledger.last(200)));
+            List<Item> items = answers.getItems("long").orElseThrow();
+            assertEquals(100, items.size());
+            assertEquals(answers.getItems("short").orElseThrow(), items.subList(0, 64));
+            assertEquals("a\0b".equals(odd.getValue()), !answers.toString().contains("columns"));
+        }
     }
 
     @Test

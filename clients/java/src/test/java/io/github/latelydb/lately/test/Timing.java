@@ -28,11 +28,14 @@ final class Timing {
         JsonNode fields = new ObjectMapper().readTree(args[1]);
         Event checked = event(fields);
         Cost check = measure(() -> client.check("risk", checked, CheckOption.NO_SAVE));
+        Cost items = measure(() -> client.check("risk", checked, CheckOption.NO_SAVE).getItems("recent"));
         Cost save = measure(() -> client.record(Stream.generate(() -> event(fields)).limit(BATCH).toList()));
         System.out.printf(
                 Locale.ROOT,
-                "{\"check_p50_ms\": %f, \"check_cpu_us\": %f, \"record_p50_ms\": %f, \"event_cpu_us\": %f}%n",
-                check.waited / 1e6, check.cpu / 1e3, save.waited / 1e6, save.cpu / 1e3 / BATCH);
+                "{\"check_p50_ms\": %f, \"check_cpu_us\": %f, \"items_p50_ms\": %f, \"items_cpu_us\": %f, "
+                        + "\"record_p50_ms\": %f, \"event_cpu_us\": %f}%n",
+                check.waited / 1e6, check.cpu / 1e3, items.waited / 1e6, items.cpu / 1e3,
+                save.waited / 1e6, save.cpu / 1e3 / BATCH);
     }
 
     private static Event event(JsonNode fields) {
