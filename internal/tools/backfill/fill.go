@@ -268,7 +268,8 @@ func (j *Job) accountsForChange(o *overlap, t *target, lenient bool) bool {
 func (t *target) disprove(o *overlap, before int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if before > t.provenSince {
+	// Of the siblings that share a span, only one may show that the files lack events.
+	if before > t.provenSince || before == t.provenSince && uint64(len(o.indexes)) < o.Count {
 		t.provenSince = before
 		t.unproven = *o
 	}

@@ -3,6 +3,7 @@ package consume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -100,6 +101,10 @@ func (s *session) send(ctx context.Context) {
 		case <-s.feed.hurry:
 		}
 		if current := s.cluster.Map(); current != known {
+			if len(current.Shards) != len(s.feed.senders) {
+				s.fail(errors.New("the cluster has got more shards"))
+				return
+			}
 			known, shards = current, shardsByPrimary(current)
 			ticker.Reset(max(sendInterval, flow.PaceFor(len(current.Nodes), 0).Gather))
 		}
