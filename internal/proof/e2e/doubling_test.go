@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,10 +11,58 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/proof/verify/history"
+	"github.com/latelydb/lately/internal/proof/verify/judge"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
+
+var doubledNodes = flag.Int("double-to", 0, "run TestAJudgedDoubling, from 3 `nodes` to 6, 12 or 24")
+
+func TestAJudgedDoubling(t *testing.T) {
+	if *doubledNodes == 0 {
+		t.Skip("needs -double-to")
+	}
+	const shardsPerNode = 8
+	judgeSwitch(t, switchSizes{shards: 3 * shardsPerNode, toNodes: *doubledNodes, toShards: *doubledNodes * shardsPerNode}, killANodeOfEachRegion)
+}
+
+// The judge takes an entity's shard for fixed. So a doubling is judged by the children's numbers, and its fencing by the parents' too.
+
+// wantParentsFenced judges a copy of a record in which only the first region has primaries.
+func wantParentsFenced(t *testing.T, record history.History, sizes switchSizes) {
+	record.Calls = slices.Clone(record.Calls)
+	for i := range record.Calls {
+		call := &record.Calls[i]
+		call.Reads = slices.Clone(call.Reads)
+		for i := range call.Reads {
+			if read := &call.Reads[i]; strings.HasPrefix(read.Node, ofWest) {
+				read.Shard, read.Role = codec.AncestorOf(read.Shard, sizes.toShards, sizes.shards), ""
+			}
+		}
+	}
+	if fenced := judge.Judge(&record).Verdicts[judge.Fenced]; fenced.Violations > 0 || fenced.Checked == 0 {
+		t.Errorf("by the parents' shards: %+v", fenced)
+	}
+}
+
+// nameChildren gives the first region's answers the shards that their entities have in the second.
+func (r *regions) nameChildren(record *history.History, sizes switchSizes) {
+	m := valueOf(r.west.Admin().Map(r.t.Context()))
+	keys := codec.New(m.Schema, m.Secret, len(m.Shards))
+	for _, call := range record.Calls {
+		for i := range call.Reads {
+			if read := &call.Reads[i]; read.Node != "" && !strings.HasPrefix(read.Node, ofWest) {
+				child, refusal := keys.ShardOf(read.Entity, read.Key)
+				if refusal != nil || codec.AncestorOf(child, sizes.toShards, sizes.shards) != read.Shard {
+					r.t.Fatalf("%+v belongs to the child %d (%v)", read, child, refusal)
+				}
+				read.Shard = child
+			}
+		}
+	}
+}
 
 const importedCards = 20
 
@@ -91,9 +140,9 @@ func TestRunningCallersFollowTwoDoublings(t *testing.T) {
 
 func TestRestoresWithMoreShardsKeepImportsAndErasuresExact(t *testing.T) {
 	t.Parallel()
-	dir, key, history := t.TempDir(), archiveKeyFile(t, "a"), importedHistory(t)
+	dir, key, file := t.TempDir(), archiveKeyFile(t, "a"), importedHistory(t)
 	east := start(t, dev.Options{Nodes: 1, Shards: 3, NodeArgs: archivingTo(dir, key)})
-	east.lately("import", history)
+	east.lately("import", file)
 	east.awaitArchive()
 	beforeDoubling := time.Now().Format(time.RFC3339Nano)
 	west := start(t, dev.Options{Nodes: 1, NoInit: true, NodeArgs: archivingTo(dir, key)})
@@ -111,12 +160,12 @@ func TestRestoresWithMoreShardsKeepImportsAndErasuresExact(t *testing.T) {
 	west.lately("promote", dir, "--archive-key", key)
 	west.client = dial(t, west.Addrs())
 
-	west.lately("import", "--unique-ids", history)
+	west.lately("import", "--unique-ids", file)
 	west.wantImported("attempts", 0, true)
 	west.lately("schema", "apply", withNewObject(t))
-	rows := slices.Collect(strings.Lines(string(valueOf(os.ReadFile(history)))))
+	rows := slices.Collect(strings.Lines(string(valueOf(os.ReadFile(file)))))
 	west.refused("the files lack events", "import", "--only", "card.large", writeFile(t, "short.csv", strings.Join(rows[:len(rows)-1], "")))
-	west.lately("import", "--only", "card.large", history)
+	west.lately("import", "--only", "card.large", file)
 	west.wantImported("large", 0, true)
 	west.lately("erase", "card", "old0")
 	west.awaitArchive()

@@ -32,6 +32,7 @@ import (
 const (
 	nothingWasLost = "nothing was lost, and no vouch or repair is needed"
 	switchLimit    = 10 * time.Second
+	ofWest         = "west-" // begins the names of the second region's nodes
 )
 
 // awaitSeal returns once a node's map is sealed, or the node has stopped for its successor.
@@ -43,13 +44,15 @@ func (c *cluster) awaitSeal(node int) {
 	})
 }
 
+// switchSizes describes a switch from three nodes.
+type switchSizes struct{ shards, toNodes, toShards int }
+
 // switchUnderLoad returns the record of a plain promotion of a living region. The judge takes both regions for one cluster.
-func switchUnderLoad(t *testing.T, meanwhile func(r *regions)) (_ *history.History, printed string) {
+func switchUnderLoad(t *testing.T, sizes switchSizes, meanwhile func(r *regions)) (_ *history.History, printed string) {
 	dir, key := t.TempDir(), archiveKeyFile(t, "a")
-	r := &regions{archiveArgs: []string{dir, "--archive-key", key}}
-	r.judgedRun = &judgedRun{cluster: start(t, dev.Options{Schema: judged.Schema, Shards: 6, NodeArgs: archivingTo(dir, key)})}
-	const ofWest = "west-"
-	r.west = start(t, dev.Options{NoInit: true, NodeArgs: func(node int) []string {
+	r := &regions{archiveArgs: []string{dir, "--archive-key", key}, leaseArgs: []string{"--shards", fmt.Sprint(sizes.toShards)}}
+	r.judgedRun = &judgedRun{cluster: start(t, dev.Options{Schema: judged.Schema, Shards: sizes.shards, NodeArgs: archivingTo(dir, key)})}
+	r.west = start(t, dev.Options{Nodes: sizes.toNodes, NoInit: true, NodeArgs: func(node int) []string {
 		return archivingTo(dir, key, "--name", fmt.Sprint(ofWest, "n", node+1))(node)
 	}})
 	r.follow()
@@ -64,9 +67,9 @@ func switchUnderLoad(t *testing.T, meanwhile func(r *regions)) (_ *history.Histo
 		if !isDialled.Swap(true) || isSwitching.Load() {
 			return nodes
 		}
-		return nodes[:len(nodes)/2]
+		return nodes[:len(nodes)-sizes.toNodes]
 	}
-	r.traffic = valueOf(judged.Start(t.Context(), judged.Options{Map: valueOf(r.Admin().Map(t.Context())), Nodes: inUse, Gateway: gateway, Seed: 1, Rate: 500}))
+	r.traffic = valueOf(judged.Start(t.Context(), judged.Options{Map: valueOf(r.west.Admin().Map(t.Context())), Nodes: inUse, Gateway: gateway, Seed: 1, Rate: 500}))
 	for range 8 {
 		r.awaitWrites()
 	}
@@ -104,6 +107,10 @@ func switchUnderLoad(t *testing.T, meanwhile func(r *regions)) (_ *history.Histo
 				read.Epoch, read.Position = read.Epoch+1<<40, read.Position+1<<40
 			}
 		}
+	}
+	if sizes.toShards > sizes.shards {
+		wantParentsFenced(t, *record, sizes)
+		r.nameChildren(record, sizes)
 	}
 	for _, gap := range r.status().Gaps {
 		if gap.Code != "event_unsaved" || gap.AllEntities { // see wantNoFlags
@@ -160,36 +167,39 @@ func longestWithoutAnswers(record *history.History) map[string]time.Duration {
 	return longest
 }
 
+func killANodeOfEachRegion(r *regions) {
+	leader := r.Index(r.status().Catalog.Primary)
+	r.awaitSeal(leader)
+	must(r.t, r.Kill(leader))
+	must(r.t, r.west.Kill(0))
+}
+
+func judgeSwitch(t *testing.T, sizes switchSizes, meanwhile func(*regions)) {
+	record, printed := switchUnderLoad(t, sizes, meanwhile)
+	if !strings.Contains(printed, nothingWasLost) {
+		t.Errorf("the promotion printed:\n%s", printed)
+	}
+	record.RefusalLimit = switchLimit
+	report := wantPromisesKept(t, "switched", record)
+	t.Logf("%s: of %d calls, writes were refused for %v, and checks for %v", t.Name(), len(record.Calls), report.LongestRefusal, longestWithoutAnswers(record))
+	wantNoFlags(t, record)
+	pendingVia := map[string]bool{}
+	for _, call := range record.Calls {
+		if slices.ContainsFunc(call.Writes, func(w history.Write) bool { return w.Status == history.Pending }) {
+			pendingVia[call.Via] = true
+		}
+	}
+	if len(pendingVia) < 3 {
+		t.Errorf("events were pending only by %v", slices.Sorted(maps.Keys(pendingVia)))
+	}
+}
+
 func TestAJudgedSealedSwitch(t *testing.T) {
 	t.Parallel()
-	for name, meanwhile := range map[string]func(*regions){
-		"with no fault": func(*regions) {},
-		"with a node of each region killed": func(r *regions) {
-			leader := r.Index(r.status().Catalog.Primary)
-			r.awaitSeal(leader)
-			must(r.t, r.Kill(leader))
-			must(r.t, r.west.Kill(0))
-		},
-	} {
+	for name, meanwhile := range map[string]func(*regions){"with no fault": func(*regions) {}, "with a node of each region killed": killANodeOfEachRegion} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			record, printed := switchUnderLoad(t, meanwhile)
-			if !strings.Contains(printed, nothingWasLost) {
-				t.Errorf("the promotion printed:\n%s", printed)
-			}
-			record.RefusalLimit = switchLimit
-			report := wantPromisesKept(t, "switched", record)
-			t.Logf("%s: of %d calls, writes were refused for %v, and checks for %v", name, len(record.Calls), report.LongestRefusal, longestWithoutAnswers(record))
-			wantNoFlags(t, record)
-			pendingVia := map[string]bool{}
-			for _, call := range record.Calls {
-				if slices.ContainsFunc(call.Writes, func(w history.Write) bool { return w.Status == history.Pending }) {
-					pendingVia[call.Via] = true
-				}
-			}
-			if len(pendingVia) < 3 {
-				t.Errorf("events were pending only by %v", slices.Sorted(maps.Keys(pendingVia)))
-			}
+			judgeSwitch(t, switchSizes{shards: 6, toNodes: 3, toShards: 6}, meanwhile)
 		})
 	}
 }
