@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -57,12 +58,16 @@ func TestCallsUnderWayFollowADoubling(t *testing.T) {
 			command := NewCommand(Options{}, []int{0}, codec.Rewind(), new(recordOutcome))
 			late := append(newCalls(), command)
 
-			promoted := *h.client.view.Map
-			promoted.Forks, promoted.Version = shardmap.Forks{{ID: 7, After: 1, Replaced: 1, Standby: true}}, 2
-			promoted.Shards = slices.Repeat(promoted.Shards, 8)
-			doubled := codec.New(promoted.Schema, [16]byte{1}, 8)
-			h.client.SetView(&View{Map: &promoted, Codec: doubled})
-			h.takeSent()
+			doubled := h.double()
+			for shard, s := range h.client.shards {
+				waiting := slices.Clone(s.parked)
+				for i := 0; s.queues != nil && i < len(s.queues); i++ {
+					waiting = append(waiting, s.queues[i].waiting...)
+				}
+				if slices.ContainsFunc(waiting, func(o *op) bool { return !o.done && int(o.shard) != shard }) {
+					t.Errorf("an operation of another shard waits for shard %d", shard)
+				}
+			}
 			for _, call := range late {
 				h.start(call)
 			}
@@ -111,6 +116,40 @@ func TestCallsUnderWayFollowADoubling(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWriteThatADoublingDividesIsNoDuplicateOfItself(t *testing.T) {
+	h, outcome := newHarness(t, 0), new(recordOutcome)
+	var events []api.Event
+	for _, card := range []string{"a", "b", "c"} {
+		events = append(events, api.Event{ID: card, Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", card)}})
+	}
+	h.start(NewRecord(h.client.view, Options{Began: h.client.now}, events, outcome))
+	h.double()
+	for range 100 {
+		h.client.BeginRefresh()
+		h.client.EndRefresh(true)
+		h.pass(10 * time.Millisecond)
+		for _, op := range h.takeSent() {
+			if op.Writes() {
+				h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: bytes.Repeat([]byte{byte(codec.Duplicate)}, codec.Count(op.Command))})
+			}
+		}
+	}
+	if len(outcome.results) != len(events) || slices.ContainsFunc(outcome.results, func(r api.Result) bool { return r.Status != api.Unknown }) {
+		t.Errorf("the results are %+v", outcome.results)
+	}
+}
+
+// double shows the client a promoted cluster of 8 shards, and loses what has been sent so far.
+func (h *harness) double() *codec.Codec {
+	promoted := *h.client.view.Map
+	promoted.Forks, promoted.Version = shardmap.Forks{{ID: 7, After: 1, Replaced: 1, Standby: true}}, 2
+	promoted.Shards = slices.Repeat(promoted.Shards, 8)
+	doubled := codec.New(promoted.Schema, [16]byte{1}, 8)
+	h.client.SetView(&View{Map: &promoted, Codec: doubled})
+	h.takeSent()
+	return doubled
 }
 
 // refuse gives one reply to an operation's write and to its query.

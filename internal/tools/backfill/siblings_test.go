@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -73,16 +74,12 @@ func doubledWorld(t *testing.T) *world {
 	return w
 }
 
-func (w *world) wantRefusal(wanted bool, _ Report, err error) {
-	w.t.Helper()
-	if _, isRefused := errors.AsType[*Refusal](err); isRefused != wanted || !isRefused && err != nil {
-		w.t.Fatalf("the job ended with %v", err)
-	}
-}
-
 func TestAJobAfterADoublingIsRefusedOnlyIfItsFilesAreWrong(t *testing.T) {
 	lacksOne := func(w *world) []payment { return slices.Delete(w.all(), 3, 4) }
-	wrongValues := func(w *world) []payment { return changed(w.all(), func(p *payment) { p.amount++ }) }
+	withOne := func(change func(*payment)) func(*world) []payment {
+		return func(w *world) []payment { return slices.Concat(changed(w.all()[:1], change), w.all()[1:]) }
+	}
+	wrongValues, wrongID := withOne(func(p *payment) { p.amount++ }), withOne(func(p *payment) { p.id += "x" })
 	fill := func(w *world, payments []payment) (Report, error) {
 		return w.job(payments).Fill(w.t.Context(), Fill{Objects: []string{"card.added"}})
 	}
@@ -98,31 +95,50 @@ func TestAJobAfterADoublingIsRefusedOnlyIfItsFilesAreWrong(t *testing.T) {
 		return w.job(payments).Import(w.t.Context(), Import{})
 	}
 	for name, c := range map[string]struct {
-		job       func(*world, []payment) (Report, error)
-		file      func(*world) []payment
-		isRefused bool
+		job     func(*world, []payment) (Report, error)
+		file    func(*world) []payment
+		refusal string
 	}{
-		"a whole fill":                {fill, (*world).all, false},
-		"a fill that lacks an event":  {fill, lacksOne, true},
-		"a fill with other values":    {fill, wrongValues, true},
-		"an import of what is there":  {load, (*world).all, false},
-		"an import with other values": {load, wrongValues, true},
+		"a whole fill":                {fill, (*world).all, ""},
+		"a fill that lacks an event":  {fill, lacksOne, "the files lack events"},
+		"a fill with other values":    {fill, wrongValues, "or no column for a field"},
+		"a fill with another ID":      {fill, wrongID, "the files have other events"},
+		"an import with another ID":   {load, wrongID, "aren't exactly those"},
+		"an import of what is there":  {load, (*world).all, ""},
+		"an import with other values": {load, wrongValues, "with other values"},
 		"an import in another time zone": {load, func(w *world) []payment {
 			return changed(w.export(codec.Period{From: noon - 5*minute, To: w.now}), func(p *payment) { p.time -= 30 * minute })
-		}, true},
-		"a repair with other values":   {repair, wrongValues, false},
-		"a repair that lacks an event": {repair, lacksOne, true},
+		}, "with other times"},
+		"a repair with other values":   {repair, wrongValues, ""},
+		"a repair that lacks an event": {repair, lacksOne, "they lack at least 1 of"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := doubledWorld(t)
 			w.evolve(strings.Replace(w.schemaText(), "      hourly:", "      added: {counter: {sum: amount}, keep: 5h, bucket: 1m}\n      hourly:", 1))
-			report, err := c.job(w, c.file(w))
-			w.wantRefusal(c.isRefused, report, err)
+			if _, err := c.job(w, c.file(w)); (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+				t.Fatalf("the job ended with %v", err)
+			}
 			w.check(false)
 			if answer := w.ask(api.Question{Entity: "card", Key: w.all()[0].card, Object: "added", Window: 5 * time.Hour}); answer.Complete != (name == "a whole fill") {
 				t.Errorf("the added object answers %+v", answer)
 			}
 		})
+	}
+}
+
+// A program's import leaves no note, so only a family's tally shows that the files have its events at other times.
+func TestAnImportAfterADoublingFindsAProgramsEventsInAnotherTimeZone(t *testing.T) {
+	w := newWorld(t, 0)
+	payments := make([]payment, 400)
+	for i := range payments {
+		payments[i] = payment{id: fmt.Sprint("p", i), time: w.now - hour + int64(i), card: fmt.Sprint("c", i%50)}
+	}
+	w.chunk(api.Import{Job: "j"}, payments...)
+	w.double(4, nil)
+	w.pass(30 * minute)
+	_, err := w.job(changed(payments, func(p *payment) { p.time -= hour })).Import(t.Context(), Import{})
+	if !strings.Contains(fmt.Sprint(err), "with other times") {
+		t.Errorf("the import ended with %v", err)
 	}
 }
 
