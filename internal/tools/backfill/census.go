@@ -25,7 +25,16 @@ type census struct {
 	held    uint64       // the events of those spans
 	inside  uint64       // the events of those that lie within kept
 	unknown codec.Period // covers those that have no count
-	lacking uint64       // by how many events the files fall short of held
+
+	loaded, loadedInside uint64 // the files' updates within the stretch, and within kept
+	isInterrupted        bool   // an earlier repair has begun there and not ended
+	isShared             bool   // some of the spans are, so the counts mean something only together with the relatives'
+}
+
+// shortfall says by how many events the files fall short of what some censuses of one entity type hold.
+type shortfall struct {
+	censuses []census
+	lacking  uint64
 }
 
 func (c *census) stretch() codec.Period { return c.kept.Hull(c.spans) }
@@ -52,7 +61,7 @@ func (r *repair) censuses(shard int) (all []census) {
 				c.inside += span.Count
 			}
 			c.held += span.Count
-			c.spans = c.spans.Hull(p)
+			c.spans, c.isShared = c.spans.Hull(p), c.isShared || span.SharedSince != 0
 		}
 		all = append(all, c)
 	}
@@ -84,21 +93,35 @@ func countIn(updates []update, entity schema.EntityID, p codec.Period) (count ui
 func (r *repair) takeCensus(s *shard, updates []update) {
 	ledger, p := r.ledgers[s.number], r.preview
 	for _, c := range r.censuses(s.number) {
-		inside, supplied := countIn(updates, c.entity.ID, c.kept), countIn(updates, c.entity.ID, c.stretch())
-		interrupted := slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return l.Gap == codec.GapRepairing && l.Overlaps(c.kept) })
+		c.loadedInside, c.loaded = countIn(updates, c.entity.ID, c.kept), countIn(updates, c.entity.ID, c.stretch())
+		c.isInterrupted = slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return l.Gap == codec.GapRepairing && l.Overlaps(c.kept) })
 		p.mu.Lock()
-		p.interrupted = p.interrupted || interrupted
-		switch {
-		case r.keys == nil && c.inside > inside:
-			p.fewerEvents[c.entity.ID] += c.inside - inside
-		case !interrupted && r.countedByObjects(&c):
-		case !c.unknown.Empty():
-			p.unknown = p.unknown.Hull(c.unknown.Intersect(c.kept))
-		case c.held > supplied:
-			c.lacking = c.held - supplied
-			p.short = append(p.short, c)
+		if id := r.shared.familyTypeOf(s.number, c.entity.ID); c.isShared {
+			p.families[id] = append(p.families[id], c)
+		} else {
+			r.judgeTogether(c)
 		}
 		p.mu.Unlock()
+	}
+}
+
+// judgeTogether adds to the preview what the sum of some censuses of one entity type shows.
+func (r *repair) judgeTogether(all ...census) {
+	p, sum, isCounted := r.preview, census{}, true
+	for _, c := range all {
+		sum.held, sum.inside, sum.loaded, sum.loadedInside = sum.held+c.held, sum.inside+c.inside, sum.loaded+c.loaded, sum.loadedInside+c.loadedInside
+		sum.unknown = sum.unknown.Hull(c.unknown)
+		p.interrupted = p.interrupted || c.isInterrupted
+		isCounted = isCounted && !c.isInterrupted && r.countedByObjects(&c)
+	}
+	switch {
+	case r.keys == nil && sum.inside > sum.loadedInside:
+		p.fewerEvents[all[0].entity.ID] += sum.inside - sum.loadedInside
+	case isCounted:
+	case !sum.unknown.Empty():
+		p.unknown = p.unknown.Hull(sum.unknown.Intersect(all[0].kept))
+	case sum.held > sum.loaded:
+		p.short = append(p.short, shortfall{all, sum.held - sum.loaded})
 	}
 }
 
@@ -130,26 +153,33 @@ func implies(stronger, weaker schema.Where) bool {
 	})
 }
 
-// countWitnesses settles the censuses that the loaded rows alone fall short of.
+// countWitnesses follows every shard's takeCensus. It settles the censuses that the loaded rows alone fall short of.
 func (r *repair) countWitnesses(ctx context.Context) error {
 	p, buffer := r.preview, new(loadBuffer)
-	for _, c := range p.short {
-		witnesses, err := r.witnesses.load(c.shard, &r.rows, buffer)
-		if err != nil {
-			return fmt.Errorf("reading back the temporary file in %s: %w", os.TempDir(), err)
-		}
+	for _, family := range p.families {
+		r.judgeTogether(family...)
+	}
+	for _, short := range p.short {
 		names := map[uint64]bool{} // a row that is repeated counts once
-		for i := range witnesses {
-			if u := &witnesses[i]; codec.EntityOf(u.key()) == c.entity.ID && c.stretch().Contains(u.time) {
-				names[u.name()] = true
+		var spans codec.Period
+		for _, c := range short.censuses {
+			witnesses, err := r.witnesses.load(c.shard, &r.rows, buffer)
+			if err != nil {
+				return fmt.Errorf("reading back the temporary file in %s: %w", os.TempDir(), err)
 			}
+			for i := range witnesses {
+				if u := &witnesses[i]; codec.EntityOf(u.key()) == c.entity.ID && c.stretch().Contains(u.time) {
+					names[u.name()] = true
+				}
+			}
+			spans = spans.Hull(c.spans)
 		}
-		switch found := uint64(len(names)); {
-		case found >= c.lacking:
-		case r.keys == nil && r.rows.extent.Covers(c.spans):
-			p.fewerEvents[c.entity.ID] += c.lacking - found
+		switch found, c := uint64(len(names)), short.censuses[0]; {
+		case found >= short.lacking:
+		case r.keys == nil && r.rows.extent.Covers(spans):
+			p.fewerEvents[c.entity.ID] += short.lacking - found
 		default:
-			p.wider = p.wider.Hull(c.stretch())
+			p.wider = p.wider.Hull(c.kept).Hull(spans)
 		}
 	}
 	return ctx.Err()

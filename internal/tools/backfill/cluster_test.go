@@ -46,6 +46,8 @@ type cluster struct {
 	catalog *catalog.State
 	lineage uint64 // of the catalog
 
+	doubledAt uint64 // the index after the last doubling
+
 	batchBytes int  // of jobs, if not 0
 	hasCountry bool // files have a column that the first schema lacks
 
@@ -329,6 +331,7 @@ func csvOf(payments []payment) string {
 }
 
 func (c *cluster) jobOn(text string, options Options) *Job {
+	c.mayDouble()
 	j := NewJob(c, c, []ingest.Source{{Name: "file", Data: strings.NewReader(text), Size: int64(len(text))}}, options)
 	j.atOnce = 1
 	j.sleep = c.sleep
@@ -474,6 +477,7 @@ func (c *cluster) wantOf(q api.Question, want any) {
 }
 
 func (c *cluster) digests() (digests []uint64) {
+	c.mayDouble()
 	for _, copies := range c.copies {
 		digests = append(digests, copies[0].Digest())
 	}

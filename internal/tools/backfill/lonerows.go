@@ -55,7 +55,7 @@ func (s *shard) findUnnamedPast(ctx context.Context, book *notebook, ledger *cod
 		entity := codec.EntityOf(key)
 		if byType[entity] == nil {
 			horizon, updates := s.job.horizons()[entity], s.job.updates()
-			spans := slices.DeleteFunc(slices.Clone(ledger.Spans[entity]), func(span codec.Span) bool {
+			spans := slices.DeleteFunc(s.job.shared.withWholeCounts(s.number, entity, ledger.Spans[entity]), func(span codec.Span) bool {
 				return span.Last < horizon || !isSmall && book.namesEnough(span, updates) || book.namesAll(span, sparse)
 			})
 			if byType[entity], err = s.forgottenAmong(ctx, spans, &sorted[i]); err != nil {

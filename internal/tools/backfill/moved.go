@@ -145,14 +145,17 @@ func (r *repair) findLaterRetries(ctx context.Context, s *shard, book *notebook,
 				for _, i := range o.indexes {
 					matched[i] = true
 				}
-			case o.Period().Overlaps(r.period):
+			case o.Period().Overlaps(r.period) && (o.SharedSince == 0 || o.sameEvents()):
 				room[entity] += int(o.Count)
 			}
 		}
 	}
+	sharedRoom := r.shared.roomIn(s.number, r.period)
 	var others []update
 	for i, u := range sorted {
-		if !matched[i] && !book.hasRepairAt(u.time) { // a repair leaves the IDs of the events that it removes
+		// A repair leaves the IDs of the events that it removes, and so does the drop of a type that has since come back.
+		mayBeDropped := u.time <= ledger.DroppedUpTo && r.codec.Schema().EntityByID(codec.EntityOf(u.key())).AddedIn > 1
+		if !matched[i] && !book.hasRepairAt(u.time) && !mayBeDropped {
 			others = append(others, u)
 		}
 	}
@@ -166,7 +169,7 @@ func (r *repair) findLaterRetries(ctx context.Context, s *shard, book *notebook,
 				continue
 			}
 			entity := codec.EntityOf(asked[i].key())
-			if room[entity]--; room[entity] < 0 {
+			if room[entity]--; room[entity] < 0 && r.shared.takeRoom(s.number, entity) > sharedRoom[entity] {
 				book.mu.Lock()
 				defer book.mu.Unlock()
 				book.retimed = book.retimed.Hull(codec.Period{From: max(r.period.From-r.codec.Schema().RememberIDs, 0), To: allHistory(r.ledgers).To})

@@ -33,17 +33,19 @@ type preview struct {
 	keysWithoutEvents int
 	// displaced covers the true events from outside the period that removed ones may have displaced.
 	displaced codec.Period
+	// families has the censuses that wait for those of their shards' relatives.
+	families map[familyType][]census
 
 	// Where the cluster has no count to compare the files with:
 	interrupted bool         // an earlier repair of the period has begun and not ended
 	unknown     codec.Period // covers the spans that have no count
-	short       []census     // those that need witnesses
+	short       []shortfall  // those that need witnesses
 	wider       codec.Period // covers those for which the witnesses weren't enough
 	marked      codec.Period // covers the marks of missed events that the repair would end
 }
 
 func newPreview() *preview {
-	return &preview{fewerEvents: map[schema.EntityID]uint64{}, shrinking: map[codec.ObjectRef]int{}}
+	return &preview{fewerEvents: map[schema.EntityID]uint64{}, shrinking: map[codec.ObjectRef]int{}, families: map[familyType][]census{}}
 }
 
 // entityObject names one entity's object.

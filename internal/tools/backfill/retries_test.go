@@ -209,3 +209,16 @@ func TestRoundedTimesAreNoticedAfterRememberIDsIsRaised(t *testing.T) {
 	c.repair(c.importRefused("can't tell which rows are new", export, Import{}), export)
 	c.want("c1", "n", day, 1)
 }
+
+// The shards still have the dropped type's IDs, and no longer its ledger.
+func TestARepairSoonAfterATypeWasDroppedAndAddedAgainFindsNoRetry(t *testing.T) {
+	w := newWorld(t, 8)
+	p := payment{id: "p", time: w.now - minute, card: "c1", device: "d1", shop: "s1"}
+	w.live(p)
+	for _, hasDevices := range []bool{false, true} {
+		w.features[3] = hasDevices
+		w.evolve(w.schemaText())
+	}
+	w.pass(5 * minute)
+	w.mustRepair([]payment{p}, repairOf(codec.Period{From: noon - hour, To: noon}))
+}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,12 +20,36 @@ import (
 
 // sharedSpans is what a job has found out about the spans that shards share.
 type sharedSpans struct {
-	// offsets has, by shard, what to add to the tally that the shard reports. It holds while the shard saves further updates.
-	offsets map[int]map[spanID]codec.Tally
+	shares map[int]map[spanID]share // by shard
+	// relatives is the number of shards in the largest family.
+	relatives int
 	// compare is the job's comparison of a ledger with updates, if that is not findOverlaps.
 	compare func(*codec.Ledger, []update) map[schema.EntityID][]overlap
 	// keys are those of a repair of entities, which counts the events of no other shard.
 	keys [][][]byte
+
+	mu    sync.Mutex
+	taken map[familyType]int // see takeRoom
+}
+
+// share is one shard's part of a span.
+type share struct {
+	// offset is what to add to the tally that the shard reports. It holds while the shard saves further updates.
+	offset codec.Tally
+	// whole is the family's count. Unless the files match the span, the shard's own is made up, and may be too low or too high.
+	whole uint64
+	// room is whole if they don't and the shard is the eldest, and otherwise 0.
+	room int
+}
+
+// familyType names one entity type on all the shards of one of the largest families.
+type familyType struct {
+	family int
+	entity schema.EntityID
+}
+
+func (all *sharedSpans) familyTypeOf(shard int, entity schema.EntityID) familyType {
+	return familyType{shard / all.relatives, entity}
 }
 
 type spanID struct {
@@ -46,26 +71,26 @@ func eachSharedSpan(ledger *codec.Ledger, visit func(spanID, *codec.Span)) {
 	}
 }
 
-// resolve takes a ledger as its shard has reported it. The shared spans that have no offset become Unverifiable, and those that
+// resolve takes a ledger as its shard has reported it. The shared spans that have no share become Unverifiable, and those that
 // were so already are no longer shared.
 func (all *sharedSpans) resolve(shard int, ledger *codec.Ledger) {
 	eachSharedSpan(ledger, func(id spanID, s *codec.Span) {
+		own, found := all.shares[shard][id]
+		s.Merge(own.offset)
 		if s.Unverifiable {
 			*s = s.Alone()
-			return
+		} else {
+			s.Unverifiable = !found
 		}
-		offset, found := all.offsets[shard][id]
-		s.Merge(offset)
-		s.Unverifiable = !found
 	})
 }
 
-// forget undoes resolve, and drops the shard's offsets.
+// forget undoes resolve, and drops the shard's shares.
 func (all *sharedSpans) forget(shard int, ledger *codec.Ledger) {
 	eachSharedSpan(ledger, func(id spanID, s *codec.Span) {
-		s.Tally, s.Unverifiable = minus(s.Tally, all.offsets[shard][id]), false
+		s.Tally, s.Unverifiable = minus(s.Tally, all.shares[shard][id].offset), false
 	})
-	all.offsets[shard] = map[spanID]codec.Tally{}
+	all.shares[shard] = map[spanID]share{}
 }
 
 func minus(a, b codec.Tally) codec.Tally {
@@ -74,9 +99,10 @@ func minus(a, b codec.Tally) codec.Tally {
 
 // resolveSharedSpans precedes each comparison of the files with the shards.
 func (j *Job) resolveSharedSpans(ctx context.Context) error {
-	if j.shared.offsets == nil {
-		j.shared.offsets = map[int]map[spanID]codec.Tally{}
+	if j.shared.shares == nil {
+		j.shared.shares = map[int]map[spanID]share{}
 	}
+	j.shared.relatives, j.shared.taken = 1, map[familyType]int{}
 	families, shards := map[int][]family{}, len(j.ledgers)
 	for shard, ledger := range j.ledgers {
 		j.shared.forget(shard, ledger)
@@ -87,6 +113,7 @@ func (j *Job) resolveSharedSpans(ctx context.Context) error {
 				return
 			}
 			f.first, f.end = codec.DescendantsOf(codec.AncestorOf(shard, shards, f.sharedSince), f.sharedSince, shards)
+			j.shared.relatives = max(j.shared.relatives, f.end-f.first)
 			if f.first == shard && !slices.Contains(families[f.sharedSince], f) {
 				families[f.sharedSince] = append(families[f.sharedSince], f)
 			}
@@ -134,18 +161,20 @@ func (j *Job) resolveFamily(ctx context.Context, f family) error {
 	witnessed := j.findOverlaps(ledger, witnesses)
 	for entity, overlaps := range compare(ledger, sorted) {
 		for i, o := range overlaps {
-			var shares []codec.Tally
+			var tallies []codec.Tally
+			room := 0
 			if o.sameEvents() {
-				shares = j.tallyByShard(f, updatesAt(sorted, o.indexes[:o.Count]))
+				tallies = j.tallyByShard(f, updatesAt(sorted, o.indexes[:o.Count]))
 			} else {
-				shares = j.divideCount(f, o.Count, slices.Concat(updatesAt(sorted, o.indexes), updatesAt(witnesses, witnessed[entity][i].indexes)))
+				room = int(o.Count)
+				tallies = j.divideCount(f, o.Count, slices.Concat(updatesAt(sorted, o.indexes), updatesAt(witnesses, witnessed[entity][i].indexes)))
 			}
 			id := spanID{entity, o.First, o.Last}
-			for n, share := range shares {
+			for n, tally := range tallies {
 				if !o.sameValues() && !o.sameEarlierValues {
-					share.Content++
+					tally.Content++
 				}
-				j.shared.offsets[f.first+n][id] = minus(share, reported[id][n])
+				j.shared.shares[f.first+n][id], room = share{minus(tally, reported[id][n]), o.Count, room}, 0
 			}
 		}
 	}
@@ -247,6 +276,39 @@ func (j *Job) divideCount(f family, count uint64, updates []update) []codec.Tall
 	}
 	shares[max(lacking, 0)].Count += count
 	return shares
+}
+
+// withWholeCounts returns a copy of a shard's spans, whose counts are never below the true ones.
+func (all *sharedSpans) withWholeCounts(shard int, entity schema.EntityID, spans []codec.Span) []codec.Span {
+	spans = slices.Clone(spans)
+	for i, s := range spans {
+		if s.SharedSince != 0 {
+			spans[i].Count = max(s.Count, all.shares[shard][spanID{entity, s.First, s.Last}].whole)
+		}
+	}
+	return spans
+}
+
+// roomIn counts the updates that a shard and its relatives have in the shared spans which reach into a period, and don't match the files.
+func (all *sharedSpans) roomIn(shard int, p codec.Period) map[schema.EntityID]int {
+	room := map[schema.EntityID]int{}
+	for n := range all.relatives {
+		for id, own := range all.shares[shard-shard%all.relatives+n] {
+			if p.Overlaps(codec.Period{From: id.first, To: id.last + 1}) {
+				room[id.entity] += own.room
+			}
+		}
+	}
+	return room
+}
+
+// takeRoom counts an update that can only be among those of roomIn, and returns how many the shard and its relatives have had.
+func (all *sharedSpans) takeRoom(shard int, entity schema.EntityID) int {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	id := all.familyTypeOf(shard, entity)
+	all.taken[id]++
+	return all.taken[id]
 }
 
 // witnessSharedSpans adds to a repair's witnessed times those of the shared spans that reach into its period.

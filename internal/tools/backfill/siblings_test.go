@@ -59,6 +59,34 @@ func TestAnyPathGivesTheRightNumberAcrossDoublings(t *testing.T) {
 	})
 }
 
+// mayDouble precedes each job. In TestOtherCasesHoldAcrossDoublings it doubles a cluster that has changed, up to three times.
+func (c *cluster) mayDouble() {
+	if strings.HasPrefix(c.t.Name(), "TestOtherCasesHoldAcrossDoublings/") && c.index != c.doubledAt && len(c.copies) < 24 {
+		c.double(2, nil)
+		c.doubledAt = c.index
+	}
+}
+
+// Each of these cases draws a conclusion from a span's count.
+func TestOtherCasesHoldAcrossDoublings(t *testing.T) {
+	for name, test := range map[string]func(*testing.T){
+		"a lone corrected time":  TestALoneRowWithACorrectedTimeIsRefused,
+		"many corrected times":   TestALargerFileOfCorrectedTimesIsRefused,
+		"a few corrected times":  TestAFileWithAFewCorrectedTimesIsRefused,
+		"a corrected file":       TestACorrectedFileIsReportedAndRepaired,
+		"rounded times":          TestAnExportWithRoundedTimes,
+		"several entities":       TestARepairOfSeveralEntitiesOfOneShard,
+		"an entity with a sum":   TestARepairOfAnEntityWithOnlyASumNeedsACount,
+		"a later retry":          TestARepairAfterARetryMustCoverBothTries,
+		"spans across the edges": TestARepairCountsTheSpansAcrossItsEdges,
+		"one missing row":        TestOneMissingRowNeedsConfirmingEvenInASum,
+		"values of other fields": TestAFillComparesValuesAcrossChangesOfFields,
+		"a period that is short": TestARepairOfTooShortAPeriodIsRefused,
+	} {
+		t.Run(name, test)
+	}
+}
+
 // doubledWorld has imported and live events from before two doublings, and late ones that have entered the shared spans since.
 func doubledWorld(t *testing.T) *world {
 	w := newWorld(t, 0)

@@ -156,7 +156,7 @@ func Rewind() []byte { return []byte{byte(KindRewind)} }
 func ShedIDs() []byte { return []byte{byte(KindShedIDs)} }
 
 // RestoreBegin returns the command that empties a shard, which then answers nothing until RestoreEnd. The backup must
-// come from the shard of the same number in a cluster with the same secret and number of shards.
+// come from a cluster with the same secret, and from the same shard or from its parent (doubling.go).
 func RestoreBegin() []byte { return []byte{byte(KindRestoreBegin)} }
 
 // RestoreResume is RestoreBegin, except that a shard which is loading a backup, or has loaded one, keeps it. So two runs
