@@ -93,5 +93,5 @@ That missed [two marks of events that may count twice](bugs/streams-end-the-flag
 - An invalid record that reuses a saved event's ID for another event flags nothing, since it looks like one whose correction came first. A valid one is a conflict, and is flagged.
 - A correction doesn't end the flag of an unreadable key. Every shard has that flag, and only one sees the correction.
 - The ledger keeps a corrected bad field's first fingerprint, so a fill from an export with the corrected row is refused. To swap the fingerprints would refuse an export with the first row instead.
-- A repair still widens a gap to whole buckets, so a gap of minutes may need a day's export.
+- A repair still widens a gap to whole buckets. A [top-up](top-ups.md) doesn't, but it can only add events, and only for an hour.
 - No shard can list the doubts that a repair leaves of single entities without walking all its notes. The status lists them only while they flag reads.

@@ -29,7 +29,7 @@ New here? Run "lately demo".`,
 
 	addGroup(root, "Try it", newDemoCommand(), newDevCommand())
 
-	addGroup(root, "Work with data", newRecordCommand(), newAskCommand(), newCheckCommand(), newConsumeCommand(), newImportCommand(), newLoadCommand(), newRepairCommand(), newReplayCommand(), newEraseCommand(), newSchemaCommand())
+	addGroup(root, "Work with data", newRecordCommand(), newAskCommand(), newCheckCommand(), newConsumeCommand(), newImportCommand(), newLoadCommand(), newTopUpCommand(), newRepairCommand(), newReplayCommand(), newEraseCommand(), newSchemaCommand())
 
 	addGroup(root, "Keep it safe", newBackupCommand(), newRestoreCommand(), newStandbyCommand(), newPromoteCommand(), newReleaseCommand(), newGiveUpCommand(), newRecoverCommand(), newReinstateCommand(), newVouchCommand())
 

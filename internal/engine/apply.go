@@ -322,7 +322,8 @@ func (a *Applier) applyControl(job *Job, command []byte, last bool) {
 	}
 	if job.replayed || !shard.store.follows {
 		job.Outcomes = append(job.Outcomes, shard.control(command, job.stamp()))
-		if shard.serving() && shard.store.rules >= codec.RulesV6 {
+		// A recovery sets the rules before it says what is lost.
+		if rules := shard.store.rules; shard.serving() && (rules == codec.RulesV6 || rules > codec.RulesV6 && codec.KindOf(command) != codec.KindSetRules) {
 			shard.store.expireIDs() // a stream's command may have aged them, and an import must not rely on IDs that its own first entry ends
 		}
 	} else {
@@ -463,7 +464,9 @@ func (st *store) advance(stamp int64) {
 		st.expectLateSightings()
 	}
 	if st.parsedSchema != nil {
-		st.expireIDs()
+		if !st.holdIDsAfterLeap(before) {
+			st.expireIDs()
+		}
 		st.expireLaterIDs(before)
 	}
 }

@@ -72,6 +72,8 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.setSchemaInForce(c.Version)
 	case c.Kind == codec.KindEndOverlap:
 		return st.applyEndOverlap(c.Version)
+	case c.Kind == codec.KindEndTopUp:
+		return st.endTopUp(&c.TopUp)
 	case c.Kind == codec.KindShedIDs:
 		st.shedIDs()
 		return codec.Saved

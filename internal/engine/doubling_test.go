@@ -139,6 +139,9 @@ func (f *family) acts() []func() {
 		f.changeSchema, f.fill, f.fill, f.eraseUser, f.eraseUser, f.redact, f.repair, f.repair, f.markEvents, f.noteLacks, f.loadTable, f.correctBadField,
 		f.trackImport, f.overlapSchemas,
 		func() {
+			f.apply(codec.TopUp{Period: codec.Period{To: f.now - hour}, RecoveredAt: f.shard.store.cutoffs.recoveredAt}.Command())
+		},
+		func() {
 			f.apply(f.chunk(api.Import{Job: "history", Chunk: uint64(f.serial), Events: f.eventsOf(f.now-7*hour, f.now), Disjoint: true}))
 		},
 		func() { f.sendStream(f.eventsOf(f.now-int64(f.skewed(int(hour)))-1, f.now)) },
@@ -346,12 +349,22 @@ func (f *family) childOf(key []byte) *child {
 	return f.children[number]
 }
 
+// forgetHeldEvents rules out retries that only a hold of the IDs would catch. A child holds none for the gaps of its siblings.
+func (f *family) forgetHeldEvents() {
+	st, overdue := f.shard.store, map[string]bool{}
+	for _, e := range f.sent {
+		overdue[e.ID] = overdue[e.ID] || st.idHold.from != 0 && e.Time.UnixMilli() < f.now-st.rememberIDs+minute
+	}
+	f.sent = slices.DeleteFunc(f.sent, func(e sentEvent) bool { return overdue[e.ID] })
+}
+
 // saveInBoth sends new events and retries, and wants the same outcomes from the children as from their parent.
 func (f *family) saveInBoth() {
 	f.pass(int64(f.skewed(30_000)))
 	f.must(codec.RetireStream("s"))
 	f.must(codec.OpenStream(&codec.Stream{Name: "s", ID: 1, Partitions: []codec.Partition{{Position: codec.Position{Clock: f.now}}}}, 0))
 	last := f.archived[len(f.archived)-2:]
+	f.forgetHeldEvents()
 	command := f.live(f.racingEvents()...)
 	want := f.apply(command)
 	var keys [][]byte

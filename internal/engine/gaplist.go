@@ -17,6 +17,7 @@ type Gap struct {
 	Values       []string // that records have lacked, or that are ambiguous
 	NeedsCure    bool     // streams won't end all of it, even if they carry all events
 	AwaitsNaming bool     // they would, but the operator hasn't stated that all are there
+	TopUpBy      int64    // until when a top-up can end it; 0 if only a repair can
 }
 
 // Gaps lists the open gaps. It leaves out the doubts that repairs have left of single entities, since only a walk of all notes would find those.
@@ -35,6 +36,7 @@ func (s *Shard) Gaps(now int64) []Gap {
 		list.addMissing()
 	}
 	for i, gap := range list.gaps {
+		list.gaps[i].TopUpBy = s.store.topUpDeadline(gap.Why)
 		slices.Sort(gap.Objects)
 		if objects := slices.Compact(gap.Objects); len(objects) < list.visibleObjects() {
 			list.gaps[i].Objects = objects
@@ -156,7 +158,7 @@ func (l *gapList) addMissing() {
 			joined[i].Period = joined[i].Hull(span.Period)
 		}
 	}
-	join(codec.MissingSpan{Entity: 1, Period: m.unlistedIn})
+	join(m.unlistedSpan())
 	var unbrought codec.Period // the streams have passed these events, and lack them
 	for _, mark := range m.marks {
 		if join(mark.span()); carryAll && mark.time < l.st.streamsPassed() {

@@ -21,7 +21,7 @@ var inheritedFields = map[string]string{
 		onceState.ahead onceState.aheadEvents onceState.sparseEvents
 		erasureState.blocked erasureState.cutoffs erasureState.unsearched erasureState.impositions erasureState.erasures
 		history.completeFrom history.gap history.fedFrom history.fillUntil history.cuts history.loads recordState.late recordState.raisedLimits`,
-	"all of it, since an ID names no key; it expires as it would have":    `onceState.ids onceState.idHeap onceState.laterIDs history.fill`,
+	"all of it, since an ID names no key; it expires as it would have":    `onceState.ids onceState.idHold onceState.idHeap onceState.laterIDs history.fill`,
 	"what the checkpoint has, and what its own entities have added since": `history.orphans history.lateFirsts`,
 	"what concerns all entities, or its own": `
 		gapState.repair gapState.losses gapState.lacks gapState.expiredLacks gapState.imports gapState.missing gapState.expiredMarks
@@ -72,7 +72,7 @@ func TestEachPartOfTheStateHasARuleForADoubling(t *testing.T) {
 var replayedKinds = []codec.Kind{
 	codec.KindLive, codec.KindImport, codec.KindSetSchema, codec.KindMarkFilled, codec.KindAcceptLoss, codec.KindRewind, codec.KindSetRules,
 	codec.KindRepair, codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindRetireStream, codec.KindRedact, codec.KindVouch,
-	codec.KindBackedUp, codec.KindBlock, codec.KindMarkMissing, codec.KindExtendLoss, codec.KindShedIDs, codec.KindSchemaInForce, codec.KindEndOverlap,
+	codec.KindBackedUp, codec.KindBlock, codec.KindMarkMissing, codec.KindExtendLoss, codec.KindShedIDs, codec.KindSchemaInForce, codec.KindEndOverlap, codec.KindEndTopUp,
 	codec.KindNoteLacks, codec.KindSaveTally, codec.KindCutoff, codec.KindErasure, codec.KindChangeRoster, codec.KindMoveStream,
 	codec.KindSourceStopped, codec.KindImportStep, codec.KindNotePending, codec.KindMarkRejected, codec.KindNoteCarriedLacks, codec.KindLoad,
 	codec.KindSeal, codec.KindExtendUnsealedLoss,

@@ -77,6 +77,8 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 		return st.tryUpdates(dst, q.Batch, st.tryUnmatchedUpdate)
 	case q.Kind == codec.InspectByID:
 		return st.tryUpdates(dst, q.Batch, st.tryByID)
+	case q.Kind == codec.InspectShortfall:
+		return st.describeShortfall(q.Period).AppendTo(dst), nil
 	case q.Kind == codec.InspectUnsaved:
 		return st.unsavedPeriods().AppendTo(append(dst, 0)), nil
 	case q.Kind == codec.InspectMarked:

@@ -126,6 +126,7 @@ type onceState struct {
 	streamRepeats streamRepeats
 	laterIDs      dedup.Table // see laterretries.go
 	lastChange    lastChange
+	idHold        idHold
 	lateIDs       lateIDs
 	revisions     revisions
 	revision      uint64 // see codec.Basis

@@ -139,14 +139,21 @@ func (st *gapState) boundLosses() {
 
 // recoverLosses removes a repaired period from the losses. entity is as in a loss.
 func (st *gapState) recoverLosses(repaired codec.Period, entity uint64) {
+	st.removeLosses(repaired, func(l *loss) bool {
+		// Files can't show an erasure, so only the operator can say that none is still undone.
+		needsVouch := l.Gap == codec.GapUndone && st.rules >= codec.RulesV3
+		return !needsVouch && (entity == 0 || l.entity == entity)
+	})
+}
+
+// removeLosses removes a period from the losses that it ends.
+func (st *gapState) removeLosses(repaired codec.Period, ends func(*loss) bool) {
 	if st.rules >= codec.RulesV7 && slices.ContainsFunc(st.losses, isUndone) {
 		st.repairedUndone.Period = st.repairedUndone.Hull(st.undonePeriod())
 	}
 	var left []loss
 	for _, l := range st.losses {
-		// Files can't show an erasure, so only the operator can say that none is still undone.
-		needsVouch := l.Gap == codec.GapUndone && st.rules >= codec.RulesV3
-		if needsVouch || (entity != 0 && l.entity != entity) || !l.Overlaps(repaired) {
+		if !ends(&l) || !l.Overlaps(repaired) {
 			left = append(left, l)
 			continue
 		}

@@ -232,12 +232,16 @@ func (st *gapState) clearMissingEvents(p codec.Period, entity uint64) {
 		m.unlisted = nil
 	}
 	if entity == 0 {
-		for i := range m.silent {
-			trimPeriod(&m.silent[i].Period, p)
-		}
-		m.silent.dropEnded()
+		m.trimSilent(p)
 	}
 	st.hasMissing = !m.isEmpty()
+}
+
+func (m *missingEvents) trimSilent(p codec.Period) {
+	for i := range m.silent {
+		trimPeriod(&m.silent[i].Period, p)
+	}
+	m.silent.dropEnded()
 }
 
 // trimPeriod takes p off either end of a period, and reports whether that has emptied it.

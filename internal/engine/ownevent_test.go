@@ -11,6 +11,7 @@ func TestAnEventWithNoTimeCannotBeLeftOutOfAWindowWhoseIDsAreForgotten(t *testin
 	r := newestTallowmere(t)
 	r.must(r.live(payment("e1", noon, "c1", "m1", 1)))
 	r.pass(30 * minute)
+	r.pass(second) // a leap of the clock expires no ID by itself
 	for _, c := range []struct {
 		id, card     string
 		time, window int64

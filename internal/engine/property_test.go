@@ -398,6 +398,7 @@ func (w *world) finish() {
 		w.restartOther()
 	}
 	w.pass(day)
+	w.pass(second) // a leap of the clock expires no ID by itself
 	for range 3 {
 		sweepAll(w.other)
 	}

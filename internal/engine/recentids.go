@@ -81,12 +81,18 @@ func (m *recentIDs) last() int64 {
 	return m.periods[len(m.periods)-1].last
 }
 
-func (m *recentIDs) expire(stamp, lifetime int64) {
-	for len(m.periods) > 0 && stamp-m.oldestStamp > lifetime {
-		m.oldestStamp = m.periods[0].last
-		if stamp-m.oldestStamp <= lifetime {
-			return
-		}
+// hasOverdue reports whether the oldest ID is past its lifetime.
+func (m *recentIDs) hasOverdue(stamp, lifetime int64) bool {
+	if len(m.periods) == 0 || stamp-m.oldestStamp <= lifetime {
+		return false
+	}
+	m.oldestStamp = m.periods[0].last
+	return stamp-m.oldestStamp > lifetime
+}
+
+// expire stops at the first ID of an event from heldFrom on, unless that is 0.
+func (m *recentIDs) expire(stamp, lifetime, heldFrom int64) {
+	for m.hasOverdue(stamp, lifetime) && (heldFrom == 0 || m.periods[0].newest < heldFrom) {
 		m.forgetOldest()
 	}
 }

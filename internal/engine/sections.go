@@ -46,6 +46,7 @@ func (st *store) byTag() []section {
 		21: &st.missing.healing,
 		22: &st.lateIDs,
 		23: &st.overlap,
+		24: &st.idHold,
 		26: &st.seal,
 		27: ancestrySection{&st.placement},
 	}

@@ -21,10 +21,10 @@ func (s *Shard) ShouldShedIDs() bool {
 	defer s.mu.RUnlock()
 	st := s.store
 	held := st.overdueIDs() + st.streams.backlog.Len()
-	return st.streaming && int64(held)*dedup.IDBytes > bytes/minShedShare
+	return (st.streaming || st.idHold.from != 0) && int64(held)*dedup.IDBytes > bytes/minShedShare
 }
 
-// overdueIDs counts the IDs that would have expired, but for a stream that is behind.
+// overdueIDs counts the IDs that would have expired, but for a stream that is behind or a gap that a top-up could end.
 func (st *onceState) overdueIDs() uint64 {
 	periods := st.ids.periods
 	overdue := sort.Search(len(periods), func(i int) bool { return st.stamp-periods[i].last <= st.rememberIDs })

@@ -107,7 +107,11 @@ func (st *onceState) forgottenUpTo() int64 {
 }
 
 func (st *onceState) expireIDs() {
-	st.ids.expire(st.idClock(), st.rememberIDs)
+	heldFrom := int64(0)
+	if st.ids.hasOverdue(st.stamp, st.rememberIDs) {
+		heldFrom = st.heldFrom()
+		st.ids.expire(st.idClock(), st.rememberIDs, heldFrom)
+	}
 	if !st.streaming && !st.backlogged {
 		return
 	}
@@ -115,7 +119,9 @@ func (st *onceState) expireIDs() {
 	periods := s.backlog.periods
 	if st.streaming {
 		reached = s.reached
-		st.ids.limitOverdue(st.stamp, st.rememberIDs, s.heldIDs)
+		if heldFrom == 0 {
+			st.ids.limitOverdue(st.stamp, st.rememberIDs, s.heldIDs)
+		}
 		if st.rules >= codec.RulesV4 {
 			// A current stream would hold the younger ones too, so only a shortage of memory ends those (shed.go).
 			s.backlog.limitOverdue(s.backlog.last(), st.rememberIDs+maxLateness, 2*s.heldIDs)
@@ -123,7 +129,7 @@ func (st *onceState) expireIDs() {
 			s.backlog.limitOverdue(math.MaxInt64, 0, 2*s.heldIDs)
 		}
 	}
-	s.backlog.expire(reached, st.rememberIDs+maxLateness)
+	s.backlog.expire(reached, st.rememberIDs+maxLateness, 0)
 	st.backlogged = s.backlog.Len() > 0
 	s.noteForgotten(periods[:len(periods)-len(s.backlog.periods)])
 }

@@ -15,6 +15,7 @@ func describeGaps(shard *engine.Shard) (described []admin.Gap) {
 		described = append(described, admin.Gap{
 			Code: g.Why.Code(), Source: g.Source, From: codec.TimeOrOpen(g.From), Until: codec.TimeOrOpen(g.To),
 			Objects: g.Objects, AllEntities: g.AllEntities, Values: g.Values, NeedsCure: g.NeedsCure, AwaitsNaming: g.AwaitsNaming,
+			TopUpBy: codec.TimeOrOpen(g.TopUpBy),
 		})
 	}
 	return described

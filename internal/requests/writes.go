@@ -86,7 +86,7 @@ func (s *Server) vet(rights wire.Rights, shard shardmap.ShardID, command []byte)
 	switch kind {
 	case codec.KindLive, codec.KindImport, codec.KindImportStep, codec.KindLoad, codec.KindCutoff, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact, codec.KindErasure:
 	case codec.KindBlock, codec.KindVouch, codec.KindBackedUp, codec.KindMarkMissing, codec.KindExtendLoss, codec.KindSourceStopped:
-	case codec.KindExtendUnsealedLoss:
+	case codec.KindEndTopUp, codec.KindExtendUnsealedLoss:
 	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindMoveStream, codec.KindRetireStream:
 	case codec.KindNoteLacks, codec.KindNoteCarriedLacks, codec.KindMarkRejected, codec.KindSaveTally:
 	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd, codec.KindFollow:

@@ -18,6 +18,8 @@ type Gap struct {
 	// NeedsCure is false if streams that carry all events end the gap. AwaitsNaming says that they first need "lately vouch --streams".
 	NeedsCure    bool `json:"needs_cure,omitempty"`
 	AwaitsNaming bool `json:"awaits_naming,omitempty"`
+	// TopUpBy is until when "lately top-up" can end the gap. It is zero if that can't.
+	TopUpBy time.Time `json:"top_up_by,omitzero"`
 
 	// Only a Status has the rest.
 

@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -45,7 +46,22 @@ func (s *Survey) cure(g *admin.Gap, streams []admin.StreamReport, awaitsVouch bo
 			return cureByStreams(g, streams)
 		}
 	}
+	if g.TopUpBy.After(s.now) && !g.Until.IsZero() {
+		return s.topUpOf(g, advice, len(streams) > 0)
+	}
 	return s.repairOf(g), advice
+}
+
+// topUpOf widens the period to whole minutes, as the shards do.
+func (s *Survey) topUpOf(g *admin.Gap, otherAdvice string, hasStreams bool) (command, advice string) {
+	p := codec.Period{From: max(g.From.UnixMilli(), 0), To: g.Until.UnixMilli()}.Widen(time.Minute.Milliseconds())
+	lateness := api.MaxLateness.Milliseconds()
+	if hasStreams {
+		lateness *= 2
+	}
+	advice = fmt.Sprintf("Export the files after %s, and finish by %s. After that it takes %s", formatMillis(p.To+lateness),
+		formatMillis(g.TopUpBy.Truncate(time.Second).UnixMilli()), s.repairOf(g))
+	return fmt.Sprintf("lately top-up --from %s --to %s --events NUMBER FILE...", formatMillis(p.From), formatMillis(p.To)), strings.TrimSpace(otherAdvice + " " + advice)
 }
 
 func cureByStreams(g *admin.Gap, streams []admin.StreamReport) (command, advice string) {

@@ -66,6 +66,9 @@ func (l *gapList) join(added admin.Gap) *admin.Gap {
 	} else {
 		g.Objects = union(g.Objects, added.Objects)
 	}
+	if added.TopUpBy.Before(g.TopUpBy) {
+		g.TopUpBy = added.TopUpBy
+	}
 	g.Values, g.AllEntities = union(g.Values, added.Values), g.AllEntities || added.AllEntities
 	g.NeedsCure, g.AwaitsNaming = g.NeedsCure || added.NeedsCure, g.AwaitsNaming || added.AwaitsNaming
 	return g

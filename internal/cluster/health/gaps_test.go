@@ -40,6 +40,18 @@ func TestTheStatusListsEachGapWithItsShareAndItsCure(t *testing.T) {
 	}
 }
 
+func TestTheStatusPrintsATopUpWhileTheShardsHaveTheGapsIDs(t *testing.T) {
+	for deadline, want := range map[time.Duration]string{
+		61 * time.Minute: "lately top-up --from 2027-01-05T09:54:00Z --to 2027-01-05T10:01:00Z --events NUMBER FILE...",
+		59 * time.Minute: "lately repair ",
+	} {
+		lost := admin.Gap{Code: "pending_lost", From: gapStart.Add(time.Second), Until: gapStart.Add(6*time.Minute + time.Second), NeedsCure: true, TopUpBy: gapStart.Add(deadline)}
+		if got := newScene().statusWith(lost).Gaps[0]; !strings.HasPrefix(got.Command, want) {
+			t.Errorf("the cure is %q: %s", got.Command, got.Advice)
+		}
+	}
+}
+
 func TestAGapThatStreamsEndNeedsAtMostTheirNames(t *testing.T) {
 	s := newScene()
 	s.answers[0].Streams = []admin.StreamReport{{Name: "payments"}, {Name: "logins"}}

@@ -268,9 +268,9 @@ func (r *repair) refuseUncounted(book *notebook) error {
 
 // checkStatedEvents refuses files that don't have as many events as the operator has counted. A database counts
 // the rows without a key too, and no entity loses anything when they are skipped.
-func (r *repair) checkStatedEvents() error {
+func (j *Job) checkStatedEvents(events int) error {
 	var loaded, withoutKey, otherwiseBad int
-	for _, f := range r.rows.fates {
+	for _, f := range j.rows.fates {
 		switch {
 		case f&leftOut == 0:
 			loaded++
@@ -280,7 +280,7 @@ func (r *repair) checkStatedEvents() error {
 			otherwiseBad++
 		}
 	}
-	if r.events == 0 || r.events == loaded+withoutKey {
+	if events == 0 || events == loaded+withoutKey {
 		return nil
 	}
 	found, cure := fmt.Sprint(loaded, " to load"), "Export them again."
@@ -290,7 +290,7 @@ func (r *repair) checkStatedEvents() error {
 	if otherwiseBad > 0 {
 		cure = "Other bad rows don't count: correct them, or export the files again."
 	}
-	return refuse("--events is %d, but the files have %s. %s", r.events, found, cure)
+	return refuse("--events is %d, but the files have %s. %s", events, found, cure)
 }
 
 // periodChanged is the message of a repair whose comparison is outdated.

@@ -165,7 +165,7 @@ func (r *repair) check(ctx context.Context, book *notebook) error {
 	if err := r.countWitnesses(ctx); err != nil {
 		return err
 	}
-	if err := r.checkStatedEvents(); err != nil || r.options.Force {
+	if err := r.checkStatedEvents(r.events); err != nil || r.options.Force {
 		return err
 	}
 	if err := r.refuseContradictions(book); err != nil {

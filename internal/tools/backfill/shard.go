@@ -198,6 +198,9 @@ func (s *shard) sendChunk(ctx context.Context, c chunk) error {
 	if c.mode == codec.Numbered && !slices.ContainsFunc(outcomes, func(o codec.Outcome) bool { return o != codec.IDConflict }) {
 		return s.job.refuseRest("the files no longer divide into the chunks that an earlier run of this import has sent")
 	}
+	if c.mode == codec.ToppingUp && slices.Contains(outcomes, codec.Forgotten) {
+		return s.job.refuseRest("while the top-up ran, the cluster forgot the IDs of its period")
+	}
 	return s.job.rows.record(c.rows, outcomes, c.mode)
 }
 

@@ -59,6 +59,7 @@ const (
 	KindSeal
 	KindExtendUnsealedLoss
 	KindEndOverlap
+	KindEndTopUp
 	kinds
 )
 
@@ -227,6 +228,7 @@ type Control struct {
 	Lacks      StreamLacks
 	Partition  PartitionRef // of KindSaveTally
 	Version    uint32       // of KindSchemaInForce and KindEndOverlap, and with the rest of KindMarkFilled
+	TopUp      TopUp
 	Since      int64
 	Objects    []ObjectRef
 
@@ -292,6 +294,8 @@ func ParseControl(command []byte) (Control, error) {
 		c.ImportStep.read(&r)
 	case KindLoad:
 		c.LoadStep.read(&r)
+	case KindEndTopUp:
+		c.TopUp = TopUp{r.Period(), r.Time()}
 	case KindExtendLoss:
 		c.Lost = r.Period()
 	case KindExtendUnsealedLoss:

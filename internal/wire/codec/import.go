@@ -72,6 +72,7 @@ const (
 	Filling                      // the chosen objects remember what they have been given
 	Backdating                   // expired events, newest first, which can only move a first sighting back
 	Loading                      // the updates are rows of the Load whose Run is the Job, and no events
+	ToppingUp                    // an update is new if its ID is unknown, and the shard has forgotten no ID of its time or later
 	importModes
 )
 
@@ -90,7 +91,7 @@ const (
 
 // Rules returns the earliest rules under which a shard can take the command.
 func (h *ChunkHeader) Rules() Rules {
-	if h.Mode == Loading {
+	if h.Mode >= Loading {
 		return RulesV7
 	}
 	if h.Erased.LookedAt != 0 {

@@ -47,6 +47,7 @@ const (
 	InspectUnvouched    // gets a Period that covers the cutoffs of the erasures which the shard may have lost, or an empty one unless it awaits a vouch; needs a node that knows RulesV7
 	InspectTable        // gets the TableState of the table that Key names, or is an InspectionOfRows; needs RulesV7
 	InspectAncestors    // gets the shard's Ancestors; needs RulesV7
+	InspectShortfall    // gets the Shortfall of Period; needs RulesV7
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates or InspectIDs holds a shard's lock.

@@ -43,6 +43,7 @@ var kindNames = [kinds]string{
 	KindNotePending:      "note pending events",
 	KindSchemaInForce:    "schema in force",
 	KindEndOverlap:       "end overlap",
+	KindEndTopUp:         "end top-up",
 	KindSetRules:         "set rules",
 
 	KindSeal:               "seal",

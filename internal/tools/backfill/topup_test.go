@@ -1,0 +1,312 @@
+package backfill
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+var codesThatOnlyLack = []api.Why{api.WhyPendingLost, api.WhyEventUnsaved, api.WhyRestore, api.WhyRecovery, api.WhyStreamLoss}
+
+// gapToTopUp joins the shards' gaps of those codes, as the status does. The deadline is 0 if some shard needs a repair.
+func (c *cluster) gapToTopUp() (p codec.Period, deadline int64) {
+	deadline = api.MaxTimeMillis
+	for _, copies := range c.copies {
+		for _, gap := range copies[0].Gaps(c.now) {
+			if slices.Contains(codesThatOnlyLack, gap.Why) {
+				p, deadline = p.Hull(gap.Widen(minute)), min(deadline, gap.TopUpBy)
+			}
+		}
+	}
+	return p, deadline
+}
+
+func topUpOf(p codec.Period, payments []payment) TopUp {
+	return TopUp{From: time.UnixMilli(p.From), To: time.UnixMilli(p.To), Events: countFor(repairOf(p), payments)}
+}
+
+// crash has all shards mark the loss of their pending events, after some time without an entry.
+func (c *cluster) crash(downFor int64) {
+	c.everywhere(codec.PendingNote{Settled: true}.Command())
+	lostIn := codec.Period{From: c.now - 5*minute, To: c.now + downFor + minute + 1}
+	c.pass(downFor)
+	c.pass(second)
+	c.everywhere(codec.PendingNote{Silent: codec.Roster{codec.Anyone}, LostIn: lostIn}.Command())
+}
+
+// saveInPart saves each update of some new events, or hands it to lose.
+func (w *world) saveInPart(lose func(codec.Update)) {
+	payments := w.invent(w.now-4*minute, w.now+50*second)
+	for _, p := range payments {
+		event := p.event()
+		updates, _, _, _ := w.codec.NewEncoder().Append(nil, nil, &event)
+		for _, u := range updates {
+			var b codec.Builder
+			b.ResetLive(w.codec)
+			if b.Add(u.Data); w.chance(2) {
+				w.apply(u.Shard, b.AppendTo(nil))
+			} else {
+				lose(u)
+			}
+		}
+	}
+	w.accept(payments)
+}
+
+// touchEveryShard stands for steady traffic. Without it, a restore's gap would begin with a shard's last write, long ago.
+func (w *world) touchEveryShard() {
+	w.everywhere(codec.PendingNote{Settled: true}.Command())
+	for touched := map[int]bool{}; len(touched) < len(w.copies); {
+		w.serial++
+		p := payment{id: fmt.Sprint("e", w.serial), time: w.now, card: fmt.Sprint("other", w.serial), shop: "shop0"}
+		touched[w.shardOf(p.card)] = true
+		w.live(p)
+		w.accept([]payment{p})
+	}
+}
+
+// loseEvents opens a gap that only lacks events.
+func (w *world) loseEvents() {
+	switch kind := w.random.IntN(5); kind {
+	case 0:
+		w.saveInPart(func(codec.Update) {})
+		w.crash([]int64{second, 3 * minute, 25 * minute}[w.random.IntN(3)])
+	case 1, 2:
+		w.saveInPart(func(u codec.Update) {
+			var missing codec.Missing
+			if kind == 1 {
+				w.codec.AddMissing(&missing, u)
+			} else {
+				missing.AddSpan(w.codec.SpanOf(u))
+			}
+			w.apply(u.Shard, missing.Command())
+		})
+	default:
+		w.touchEveryShard()
+		b := w.backUp()
+		w.sendLive()
+		if w.now += w.between(second, 20*minute); kind == 3 {
+			w.restore(b)
+		} else {
+			shard := w.random.IntN(len(w.copies))
+			w.recoverFrom(shard, b.pages[shard])
+		}
+		w.vouch()
+	}
+}
+
+// topUp runs what the status prints, beside live events, and kills it now and then. It returns the gap if the status printed no top-up.
+func (w *world) topUp() (unended codec.Period) {
+	for p, _ := w.gapToTopUp(); w.now < p.To+5*minute; {
+		[]func(){w.sendLive, w.retry, w.eraseOne, func() { w.failOver(w.random.IntN(len(w.copies))) }}[w.random.IntN(4)]()
+		w.pass(w.between(second, 3*minute))
+	}
+	if w.stream != nil {
+		w.idle(5 * minute) // a record may reach the topic that much later still
+		w.stream.catchUp()
+	}
+	p, deadline := w.gapToTopUp()
+	payments := w.export(p)
+	if deadline == 0 || len(payments) == 0 {
+		return p
+	}
+	w.onSubmit = func() {
+		if w.chance(4) {
+			w.sendLive()
+		}
+	}
+	defer func() { w.onSubmit = nil }()
+	var err error = errKilled
+	for w.lives = w.random.IntN(8); errors.Is(err, errKilled); w.lives = 0 {
+		_, err = w.job(payments).TopUp(w.t.Context(), topUpOf(p, payments))
+		w.t.Logf("%d: top-up of %v with %d rows: %v", w.now, p, len(payments), err)
+		w.lives = 0
+		w.check(false)
+		w.pass(w.between(0, 2*minute))
+	}
+	w.must(err)
+	if left, _ := w.gapToTopUp(); !left.Empty() {
+		w.t.Fatalf("a gap is left in %v", left)
+	}
+	w.check(false)
+	return codec.Period{}
+}
+
+// The objects have buckets of up to an hour, and the files have only the gap's minutes.
+func TestATopUpEndsEachGapThatOnlyLacksEvents(t *testing.T) {
+	eachWorld(t, func(w *world, _ uint64) {
+		for range 4 {
+			for range 3 {
+				w.sendLive()
+				w.wait()
+			}
+			w.sendLive()
+			w.loseEvents()
+			w.check(false)
+			if p := w.topUp(); w.now < p.To+50*minute && len(w.export(p)) > 0 {
+				w.t.Fatalf("the gap in %v needs a repair", p)
+			} else if !p.Empty() {
+				return
+			}
+		}
+	})
+}
+
+// Imports, repairs and changes of the schema may rule a top-up out. Then the status must not print one.
+func TestATopUpAmongOtherJobsGivesTheRightNumber(t *testing.T) {
+	eachWorld(t, func(w *world, _ uint64) {
+		steps := []func(){w.sendLive, w.retry, w.wait, w.importFile, w.changeSchema, w.fill, w.repairPeriod, w.repairCard, w.eraseOne}
+		for range 4 {
+			for range 3 {
+				steps[w.random.IntN(len(steps))]()
+			}
+			w.loseEvents()
+			if w.chance(2) {
+				steps[w.random.IntN(len(steps))]()
+			}
+			if !w.topUp().Empty() {
+				w.repair(codec.Period{To: w.now + hour})
+			}
+		}
+	})
+}
+
+// The brokers delete records that nobody has read, and other events are lost beside the stream.
+func TestATopUpBesideAStreamGivesTheRightNumber(t *testing.T) {
+	eachWorld(t, func(w *world, seed uint64) {
+		s := newStream(w, seed%2 == 0, false)
+		expireAll := func() {
+			log := &s.logs[w.random.IntN(len(s.logs))]
+			log.first, log.records, s.mayLose = log.end, nil, true
+		}
+		for range 4 {
+			s.produceNew()
+			s.catchUp()
+			w.pass(w.between(second, 2*minute))
+			s.produceNew()
+			s.resend()
+			s.consumeSome()
+			[]func(){expireAll, expireAll, s.truncate, w.loseEvents}[w.random.IntN(4)]()
+			s.produceNew()
+			s.catchUp()
+			w.check(false)
+			if !w.topUp().Empty() {
+				return
+			}
+		}
+	})
+}
+
+// idle is pass, with the ticks of a shard that serves.
+func (c *cluster) idle(millis int64) {
+	for range millis / (30 * second) {
+		c.pass(30 * second)
+	}
+}
+
+// crashedCluster has lost every other one of the last minutes' payments.
+func crashedCluster(t *testing.T) (c *cluster, all []payment, gap codec.Period) {
+	c, all = start(t), series("e", 24, 10*second, noon)
+	for i := 0; i < len(all); i += 2 {
+		c.live(all[i])
+	}
+	c.crash(0)
+	gap, _ = c.gapToTopUp()
+	c.want("c1", "n", day, "12?")
+	return c, all, gap
+}
+
+func (c *cluster) topUpRefused(because string, payments []payment, options TopUp) (repair codec.Period) {
+	c.t.Helper()
+	return c.refused(because, func() (Report, error) { return c.job(payments).TopUp(c.t.Context(), options) })
+}
+
+func TestATopUpRefusesFilesThatMayNotBeWhole(t *testing.T) {
+	c, all, gap := crashedCluster(t)
+	c.topUpRefused("can still arrive", all, topUpOf(gap, all))
+	c.pass(50 * minute)
+	c.topUpRefused("--events is 24", all[:23], topUpOf(gap, all))
+	c.topUpRefused("whose IDs the files lack", all[1:], topUpOf(gap, all[1:]))
+	c.topUpRefused("whose IDs the files lack", changed(all, func(p *payment) { p.id += "x" }), topUpOf(gap, all))
+	c.topUpRefused("rows are bad", changed(all, func(p *payment) { p.amount++ }), topUpOf(gap, all))
+	seconds := codec.Period{From: noon - 55*second, To: noon - 15*second}
+	c.topUpRefused("whose IDs the files lack", changed(all, func(p *payment) { p.id += "x" }), topUpOf(seconds, all))
+	report, err := c.job(all).TopUp(t.Context(), topUpOf(gap, all))
+	c.must(err)
+	c.wantSummary(report, Summary{Saved: 12, Earlier: 12})
+	c.want("c1", "n", day, 24)
+}
+
+func TestATopUpCountsARetryWithALaterTimeOnce(t *testing.T) {
+	c, all, gap := crashedCluster(t)
+	c.pass(4 * minute)
+	c.live(changed(all[1:2], func(p *payment) { p.time = c.now })...)
+	c.pass(30 * minute)
+	_, err := c.job(all).TopUp(t.Context(), topUpOf(gap, all))
+	c.must(err)
+	c.want("c1", "n", day, 24)
+}
+
+func TestAGapKeepsItsIDsForAnHourOrUntilMemoryIsShort(t *testing.T) {
+	for _, lose := range []func(*cluster){
+		func(c *cluster) { c.idle(20 * minute) },
+		func(c *cluster) { c.everywhere(codec.ShedIDs()) },
+	} {
+		c, all, gap := crashedCluster(t)
+		c.idle(50 * minute)
+		if _, deadline := c.gapToTopUp(); deadline <= c.now {
+			t.Fatalf("after 50 minutes, the deadline is %d", deadline)
+		}
+		lose(c)
+		c.pass(10 * second)
+		if _, deadline := c.gapToTopUp(); deadline != 0 {
+			t.Errorf("without the IDs, the deadline is %d", deadline)
+		}
+		if repair := c.topUpRefused("no longer has all IDs", all, topUpOf(gap, all)); !repair.Covers(gap) {
+			t.Errorf("the refusal prints a repair of %v", repair)
+		}
+	}
+}
+
+func TestATopUpEndsNoGapIfTheShardLosesItsIDsOrItsRowsMeanwhile(t *testing.T) {
+	for because, disturb := range map[string]func(*cluster){
+		"forgot the IDs": func(c *cluster) {
+			c.onSubmit = func() { c.everywhere(codec.ShedIDs()) }
+		},
+		"recovered meanwhile": func(c *cluster) {
+			shard, b := c.shardOf("c1"), c.backUp()
+			c.onCommand = func(command []byte) {
+				if codec.KindOf(command) == codec.KindEndTopUp {
+					c.recoverFrom(shard, b.pages[shard])
+				}
+			}
+		},
+	} {
+		c, all, gap := crashedCluster(t)
+		c.pass(20 * minute)
+		disturb(c)
+		if _, err := c.job(all).TopUp(t.Context(), topUpOf(gap, all)); err == nil || !strings.Contains(err.Error(), because) {
+			t.Errorf("got %v, want %q", err, because)
+		}
+		if left, _ := c.gapToTopUp(); !left.Covers(gap) {
+			t.Errorf("%s: only %v is left of the gap", because, left)
+		}
+	}
+}
+
+func TestATopUpRefusesFilesThatLackAnEventWhichWasGivenUp(t *testing.T) {
+	c, all, gap := crashedCluster(t)
+	givenUp := payment{id: "given up", time: noon - second, card: "c1"}
+	c.giveUp(givenUp)
+	c.topUpRefused("lack 1 event", all, topUpOf(gap, all))
+	all = append(all, givenUp)
+	_, err := c.job(all).TopUp(t.Context(), topUpOf(gap, all))
+	c.must(err)
+	c.want("c1", "n", day, 25)
+}
