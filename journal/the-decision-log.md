@@ -34,7 +34,8 @@ With the workload's events beside the checks, the log adds 5% for files and 8% f
 In a profile of that gateway, Snappy took 5% of the CPU, the rest of the producer 5%, and writing the line 5%. Files spend 4% in the kernel's page cache. Sending uncompressed would save
 part of the first, for several times the traffic between zones, so we didn't try it.
 
-A node's code doesn't change. An answer grew by a string's 16 bytes, and the tests that count a check's allocations pass unchanged.
+A node does nothing for the log. A client without it has answers that are 16 bytes larger, for a string, and a few tests for nil. In the transport's `BenchmarkCheckAsync`, on one busy core, a check took a median of 33.5 µs before
+this and [shadow values](shadow-values.md), and 33.8 µs after, in eight alternating runs that ranged from 28.6 to 36.3. That can't show a difference of 1%. It makes the same 32 allocations, which are 256 bytes larger unless the caller gives `Into`.
 
 ## What the line leaves out
 
