@@ -3,10 +3,10 @@ package eventloop
 import (
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/requests"
@@ -18,7 +18,7 @@ import (
 type taskQueue struct {
 	count atomic.Int64
 
-	mu    sync.Mutex
+	mu    adaptive.Mutex
 	tasks flow.ApplyQueue[*store.Task]
 }
 

@@ -2,9 +2,9 @@ package eventloop
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 
+	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/requests"
 )
 
@@ -24,7 +24,7 @@ const askersAtOnce = 8
 type askerQueue struct {
 	count atomic.Int64
 
-	mu      sync.Mutex
+	mu      adaptive.Mutex
 	waiting []asker
 }
 

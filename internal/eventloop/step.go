@@ -2,13 +2,14 @@ package eventloop
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/adaptive"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/fatal"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/requests"
 	"github.com/latelydb/lately/internal/store"
@@ -19,13 +20,16 @@ import (
 type inbox struct {
 	filled atomic.Bool
 
-	mu sync.Mutex
+	mu adaptive.Mutex
 	inputs
 }
 
 type inputs struct {
 	frames  []*replicaset.Frame
 	applied []*store.Task
+	// synced is how far the last fsync got, if hasSynced says that one has ended.
+	synced    replica.Address
+	hasSynced bool
 }
 
 func (b *inbox) addFrame(f *replicaset.Frame) {
@@ -39,6 +43,13 @@ func (b *inbox) addApplied(tasks []*store.Task) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.applied = append(b.applied, tasks...)
+	b.filled.Store(true)
+}
+
+func (b *inbox) addSynced(synced replica.Address) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.synced, b.hasSynced = synced, true
 	b.filled.Store(true)
 }
 
@@ -128,7 +139,10 @@ func (n *Node) feed(h *replicaset.Host) {
 	for _, t := range applied {
 		h.Applied(t)
 	}
-	n.inputs = inputs{recycled(n.inputs.frames), slices.Delete(applied, 0, len(applied))}
+	if n.inputs.hasSynced {
+		h.Synced(n.inputs.synced)
+	}
+	n.inputs = inputs{frames: recycled(n.inputs.frames), applied: slices.Delete(applied, 0, len(applied))}
 }
 
 func (n *Node) reportRoom(h *replicaset.Host) {

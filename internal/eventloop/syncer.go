@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/store/wal"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -35,7 +34,8 @@ func (n *Node) runSyncer(synced replica.Address) {
 		}
 		n.metrics.syncSeconds.Observe(time.Since(started).Seconds())
 		n.metrics.logBytes.Add(float64(synced - before))
-		n.step(func(h *replicaset.Host) { h.Synced(synced) })
+		n.inbox.addSynced(synced)
+		n.wakeLoop()
 		if synced-prepared > wal.DefaultSegmentBytes/4 || err != nil {
 			prepared = synced
 			n.maintenanceDue.raise()
