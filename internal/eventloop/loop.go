@@ -60,7 +60,7 @@ func newLoop(n *Node, index int) *loop {
 func (l *loop) run() {
 	n, group := l.node, &l.node.loops
 	group.running.Add(1)
-	defer group.placement.leave(l.index)
+	defer group.placement.settle(l.index, 0)
 	l.busySince, l.polledAt = now().Mono, flow.Instant(group.polledAt.Load())
 	for n.ctx.Err() == nil {
 		at := now().Mono
@@ -68,6 +68,7 @@ func (l *loop) run() {
 			n.wakeLoop()
 			return
 		}
+		group.placement.settle(l.index, group.lanes(at))
 		switch {
 		case l.mayNap():
 			l.nap(at)
@@ -87,9 +88,6 @@ func (l *loop) run() {
 			n.wakeLoop() // this loop may have scheduled something that the sleeping one doesn't know of
 			return
 		}
-		if group.running.Load() > 1 {
-			group.placement.settle(l.index)
-		}
 		l.turn()
 		l.growPool()
 	}
@@ -99,7 +97,6 @@ func (l *loop) hasConnections() bool { return len(l.askers)+len(l.writers)+len(l
 
 func (l *loop) sleep(limit time.Duration) {
 	group := &l.node.loops
-	group.placement.leave(l.index)
 	group.sleepers.Add(1)
 	l.poll(limit)
 	group.sleepers.Add(-1)

@@ -130,19 +130,6 @@ func TestOnePollFindsOtherWorkBehindManyConnections(t *testing.T) {
 	}
 }
 
-func TestALoopThatSleepsLeavesItsCoreToTheOthers(t *testing.T) {
-	l := newIdleLoop()
-	loops := &l.node.loops
-	if err := loops.open(); err != nil {
-		t.Fatal(err)
-	}
-	defer loops.poller.Close()
-	loops.placement.settle(l.index)
-	if l.sleep(0); loops.placement.cores[l.index].Load() != noCore {
-		t.Error("another loop would move off the core on which this one last worked")
-	}
-}
-
 // slowAsker takes a whole turn's time.
 type slowAsker struct{ served *[]*slowAsker }
 

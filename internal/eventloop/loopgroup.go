@@ -66,7 +66,7 @@ func (g *loopGroup) open() (err error) {
 	g.invited, g.stopped = make(chan struct{}), make(chan struct{})
 	g.limit.Store(int64(cores()))
 	g.watchdog = time.NewTicker(stuckAfter)
-	g.placement = newPlacement(maxLoops())
+	g.placement.seats = make([]seat, maxLoops())
 	g.poller, err = socket.NewPoller[source]()
 	return err
 }
@@ -147,6 +147,15 @@ func (g *loopGroup) hasFreeCore() bool { return g.running.Load()-g.sleepers.Load
 func (g *loopGroup) leaveIfSurplus(othersPoll bool) bool {
 	running := g.running.Load()
 	return othersPoll && running > g.limit.Load() && g.running.CompareAndSwap(running, running-1)
+}
+
+// lanes returns among how many loops the cores are to be divided. A node that seldom needs a second loop, or shares its cores with other
+// nodes, leaves that to the kernel.
+func (g *loopGroup) lanes(at flow.Instant) int {
+	if g.lingerFor(at) <= 0 || g.crowded.Load() {
+		return 0
+	}
+	return int(min(g.running.Load(), g.limit.Load()))
 }
 
 // beginSleep reports whether the caller is now the one loop that wakes when something is due.

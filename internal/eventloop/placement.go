@@ -1,45 +1,76 @@
 package eventloop
 
 import (
+	"runtime"
 	"slices"
-	"sync/atomic"
+	"sync"
 )
 
-// noCore stands for a loop that sleeps or is parked, or a system that doesn't say where a thread runs.
-const noCore = -1
-
-// placement keeps a node's working loops on different cores. In a virtual machine the kernel often wakes a thread on
-// its waker's core although another is idle. Two loops would then take turns of several milliseconds there.
+// placement gives each loop of a busy node a thread and cores of its own (journal/a-core-for-each-loop.md).
+//
+// In a virtual machine the kernel doesn't count a halted core as idle, so it often wakes a thread on a busy one. Two loops would then take
+// turns of milliseconds there. Go would also resume a loop on another thread after each preemption, and so on any core.
+//
+// The process's cores are dealt into as many lanes as loops run. A loop is thus bound no more tightly than it must be, and on a larger
+// machine it can still escape a busy neighbour.
 type placement struct {
-	// cores holds the core on which each loop has begun its turn.
-	cores []atomic.Int32
+	mu    sync.Mutex
+	seats []seat // by loop
 }
 
-func newPlacement(loops int) placement {
-	p := placement{make([]atomic.Int32, loops)}
-	for loop := range loops {
-		p.leave(loop)
+// seat is a loop's lane. Only that loop changes it.
+type seat struct {
+	// lanes is how many there were when the loop chose, or zero if it isn't bound. lane is negative if none was free.
+	lane, lanes int
+	// allowed are the cores that its thread had before, and bound those that it has now.
+	allowed, bound []int
+}
+
+// settle binds the calling loop to one of so many lanes. With fewer than two, it frees the loop.
+func (p *placement) settle(loop, lanes int) {
+	if lanes < 2 {
+		lanes = 0
 	}
-	return p
+	s := &p.seats[loop]
+	if s.lanes == lanes {
+		return
+	}
+	if s.lanes == 0 {
+		runtime.LockOSThread() // Go also makes no new thread from a locked one, so none inherits its cores
+	}
+	if cores := threadCores(); s.lanes == 0 || !slices.Equal(cores, s.bound) { // or else an operator has moved the process
+		s.allowed = cores
+	}
+	s.bound = p.choose(s, lanes, currentCore())
+	setThreadCores(s.bound) // outside the lock, since it may wait for the new core
+	if lanes == 0 {
+		runtime.UnlockOSThread()
+	}
 }
 
-// leave notes that a loop is about to sleep or park. It may wake on any core, so a loop that moved off its last one would often land
-// behind it, and wait there for the kernel's slice (journal/long-turns.md).
-func (p placement) leave(loop int) { p.cores[loop].Store(noCore) }
-
-// settle moves the calling loop to a free core if another works on its own.
-func (p placement) settle(loop int) {
-	var space [8]int
-	taken := space[:0]
-	for other := range p.cores {
-		if core := int(p.cores[other].Load()); other != loop && core != noCore {
-			taken = append(taken, core)
+// choose returns the cores of a free lane, if possible the one that the loop is in. If there is none, it returns them all.
+func (p *placement) choose(s *seat, lanes, current int) (cores []int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s.lane, s.lanes = -1, lanes
+	usable, first := min(lanes, len(s.allowed)), max(slices.Index(s.allowed, current), 0)
+	for i := range usable {
+		if lane := (first + i) % usable; !p.isTaken(lane, lanes) {
+			for s.lane = lane; lane < len(s.allowed); lane += usable {
+				cores = append(cores, s.allowed[lane])
+			}
+			return cores
 		}
 	}
-	core := currentCore()
-	if slices.Contains(taken, core) {
-		moveOffCores(taken)
-		core = currentCore()
+	return s.allowed
+}
+
+// isTaken ignores the loops that have chosen among another number of lanes, since they choose again before their next turn.
+func (p *placement) isTaken(lane, lanes int) bool {
+	for i := range p.seats {
+		if s := &p.seats[i]; s.lanes == lanes && s.lane == lane {
+			return true
+		}
 	}
-	p.cores[loop].Store(int32(core))
+	return false
 }

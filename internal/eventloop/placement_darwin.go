@@ -1,7 +1,9 @@
 package eventloop
 
-func currentCore() int { return noCore }
+func currentCore() int { return -1 }
 
-func moveOffCores([]int) {}
+func threadCores() []int { return nil }
+
+func setThreadCores([]int) {}
 
 func setThreadPreempting(int, bool) {}

@@ -1,36 +1,39 @@
 package eventloop
 
 import (
-	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
+// currentCore is negative if the kernel doesn't say.
 func currentCore() int {
 	var core uint32
 	if _, _, errno := unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0); errno != 0 {
-		return noCore
+		return -1
 	}
 	return int(core)
 }
 
-// moveOffCores moves the calling thread to another of its cores, if it has one. It then allows them all again, since a
-// thread that stayed bound couldn't escape a busy neighbour.
-func moveOffCores(cores []int) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var allowed unix.CPUSet
-	if unix.SchedGetaffinity(0, &allowed) != nil {
-		return
+// threadCores lists the cores on which the calling thread may run. It is empty if the kernel doesn't say.
+func threadCores() (cores []int) {
+	var set unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &set)
+	for core, count := 0, set.Count(); len(cores) < count; core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
 	}
-	free := allowed
+	return cores
+}
+
+// setThreadCores binds the calling thread. A failure only costs speed.
+func setThreadCores(cores []int) {
+	var set unix.CPUSet
 	for _, core := range cores {
-		free.Clear(core)
+		set.Set(core)
 	}
-	if free.Count() > 0 && unix.SchedSetaffinity(0, &free) == nil {
-		_ = unix.SchedSetaffinity(0, &allowed) // it includes the set that was just accepted
-	}
+	_ = unix.SchedSetaffinity(0, &set)
 }
 
 // setThreadPreempting moves a thread between the kernel's two ordinary policies, and leaves any other alone. A failure only costs speed.

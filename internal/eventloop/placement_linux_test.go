@@ -2,25 +2,70 @@ package eventloop
 
 import (
 	"runtime"
+	"slices"
 	"testing"
-
-	"golang.org/x/sys/unix"
 )
 
-func TestALoopThatMovesKeepsAllItsCores(t *testing.T) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var before, after unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &before); err != nil {
-		t.Fatal(err)
+// coresAfter returns a function that runs a step on one goroutine, and then lists its thread's cores.
+func coresAfter(t *testing.T) func(step func()) []int {
+	steps, results := make(chan func()), make(chan []int)
+	t.Cleanup(func() { close(steps) })
+	go func() {
+		runtime.LockOSThread() // the thread ends with the goroutine, whatever its cores are then
+		for step := range steps {
+			step()
+			results <- threadCores()
+		}
+	}()
+	return func(step func()) []int {
+		steps <- step
+		return <-results
 	}
-	p := newPlacement(2)
-	p.settle(0)
-	p.settle(1) // on the same thread, so it finds its core taken
-	if err := unix.SchedGetaffinity(0, &after); err != nil || after != before {
-		t.Errorf("the thread may use %d cores of its %d: %v", after.Count(), before.Count(), err)
+}
+
+func TestBusyLoopsDivideTheCoresAndGiveThemBack(t *testing.T) {
+	all := threadCores()
+	if len(all) < 2 {
+		t.Skip("needs two cores")
 	}
-	if core := int(p.cores[1].Load()); !before.IsSet(core) {
-		t.Errorf("the loop is noted on core %d", core)
+	p := placement{seats: make([]seat, 3)}
+	loops := []func(func()) []int{coresAfter(t), coresAfter(t), coresAfter(t)}
+	settle := func(loop, lanes int) []int { return loops[loop](func() { p.settle(loop, lanes) }) }
+
+	first, second := settle(0, 2), settle(1, 2)
+	if both := slices.Sorted(slices.Values(slices.Concat(first, second))); !slices.Equal(both, all) {
+		t.Errorf("of the cores %v, two loops have %v and %v", all, first, second)
+	}
+	if cores := settle(2, 2); !slices.Equal(cores, all) {
+		t.Errorf("a loop that stands in for a stuck one has only %v", cores)
+	}
+	if cores := settle(0, 1); !slices.Equal(cores, all) {
+		t.Errorf("a loop that runs alone has only %v", cores)
+	}
+	loops[1](func() { setThreadCores(first) })
+	if cores := settle(1, 0); !slices.Equal(cores, first) {
+		t.Errorf("a loop that an operator has moved to %v has %v", first, cores)
+	}
+}
+
+func TestLoopsGetLanesOfTheirOwnWhereverTheyAre(t *testing.T) {
+	for cores := 2; cores <= 9; cores++ {
+		for lanes := 2; lanes <= cores; lanes++ {
+			var all, dealt []int
+			for core := range cores {
+				all = append(all, 10+3*core)
+			}
+			p, current := placement{seats: make([]seat, lanes)}, all[cores-1]
+			for i := range p.seats {
+				p.seats[i].allowed = all
+				lane := p.choose(&p.seats[i], lanes, current)
+				if dealt = append(dealt, lane...); i == 0 && !slices.Contains(lane, current) {
+					t.Errorf("the first of %d loops must leave its core for %v", lanes, lane)
+				}
+			}
+			if slices.Sort(dealt); !slices.Equal(dealt, all) {
+				t.Errorf("%d loops have %v of %v", lanes, dealt, all)
+			}
+		}
 	}
 }
