@@ -13,17 +13,9 @@ import (
 // collectionSpacing keeps collections out of the p99. A check meets up to four nodes, and each collection slows a busy one for about 30 ms.
 const collectionSpacing = 20 * time.Second
 
-// nodeCollectionSpacing allows for a node near its capacity, which takes longer to catch up. It is longer still for a node with one core,
-// where a collection holds up every check, and also those of the nodes that share the core.
-func nodeCollectionSpacing() time.Duration {
-	if runtime.GOMAXPROCS(0) == 1 {
-		return 6 * collectionSpacing
-	}
-	return 3 * collectionSpacing
-}
-
-// ampleHeadroom bounds a node's garbage. More would be fresh pages, which a rise in load must fault in just as CPU runs short.
-const ampleHeadroom = 128 << 20
+// nodeHeadroom bounds the garbage of a node with checks, which makes about a megabyte a second. It is half of the working memory that
+// grows with the budget.
+func nodeHeadroom(budget int64) int64 { return min(budget/16, 512<<20) }
 
 // worthReturning is how much unused heap is handed back at once when the load has gone.
 const worthReturning = 8 << 20
@@ -32,8 +24,9 @@ const worthReturning = 8 << 20
 // gateways keep a few megabytes on the Go heap and turn them over many times a second. Each collection holds a core for
 // some milliseconds, so at Go's default they set the p99.
 //
-// It lets up to limit bytes of garbage gather, and never collects sooner than GOGC says. While hasChecks reports true, it starts each
-// collection itself, since one of Go's would take the cores from a node's event loops. Only one may run in a process.
+// It lets up to limit bytes of garbage gather, and never collects sooner than GOGC says. While hasChecks reports true, each collection
+// costs some checks. It then waits until the garbage nears the limit, however long that takes, and starts the collection itself, since one of
+// Go's would take the cores from a node's event loops. Only one may run in a process.
 func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, hasChecks func() bool) {
 	least := debug.SetGCPercent(100)
 	debug.SetGCPercent(least)
@@ -49,7 +42,7 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, hasCh
 	watch := func() { runtime.AddCleanup(new([64]byte), func(c chan struct{}) { c <- struct{}{} }, collected) }
 	watch()
 	var room int64
-	collectedAt, isCalm := time.Now(), true
+	allocatedBefore := readHeap().allocated // the last collection
 	for last, percent := readHeap(), least; ; {
 		var now heapState
 		select {
@@ -58,11 +51,11 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, hasCh
 		case <-collected:
 			watch()
 			now = readHeap()
-			collectedAt = now.at
+			allocatedBefore = now.allocated
 		case <-second.C:
 			now = readHeap()
 			wanted := min(int64(float64(now.allocated-last.allocated)*spacing.Seconds()/now.at.Sub(last.at).Seconds()), limit)
-			room, isCalm = max(wanted, room/4), now.allocated-last.allocated < limit/8
+			room = max(wanted, room/4)
 			idle, usualGarbage := room < worthReturning && !hasChecks(), max(now.live*int64(least)/100, worthReturning)
 			if idle && now.held-now.live > usualGarbage+worthReturning {
 				debug.FreeOSMemory()
@@ -73,17 +66,16 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, hasCh
 		// Setting it stops the world, so small changes are skipped.
 		next := max(least, int(100*room/max(now.live, 4<<20)))
 		if hasChecks() {
-			if garbage := now.objects - now.live; garbage > limit*3/4 || garbage > worthReturning && now.at.Sub(collectedAt) > spacing {
-				eventloop.CollectBesideLoops()
-			}
-			if isCalm { // otherwise a look in each second would be too seldom
-				next = -1 // the memory limit still holds
-			}
+			next = -1 // the memory limit still holds
 		}
 		largeChange, backToLeast := next > percent*5/4 || next < percent*4/5, next == least && percent != least
 		if next != percent && (largeChange || backToLeast) {
 			percent = next
 			debug.SetGCPercent(percent)
+		}
+		if percent < 0 && now.allocated-allocatedBefore > limit*3/4 {
+			allocatedBefore = now.allocated
+			eventloop.CollectBesideLoops()
 		}
 	}
 }

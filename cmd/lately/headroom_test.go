@@ -71,3 +71,43 @@ func TestANodeWithChecksStartsItsOwnCollections(t *testing.T) {
 		t.Errorf("the goal is %d, with %+v", heapGoal(), readHeap())
 	}
 }
+
+func TestANodeWithChecksCollectsOnlyNearItsLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	const limit = 64 << 20
+	cycles := func() uint64 {
+		sample := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+		metrics.Read(sample)
+		return sample[0].Value.Uint64()
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var keeper sync.WaitGroup
+	looks := make(chan struct{})
+	keeper.Go(func() {
+		keepHeadroom(ctx, time.Millisecond, limit, func() bool {
+			select {
+			case looks <- struct{}{}:
+			case <-ctx.Done():
+			}
+			return true
+		})
+	})
+	defer keeper.Wait()
+	defer cancel()
+	awaitLooks := func() {
+		for range 5 { // it asks twice in each second
+			<-looks
+		}
+	}
+
+	awaitLooks()
+	before := cycles()
+	for range 32 {
+		garbage = make([]byte, limit/64)
+	}
+	if awaitLooks(); cycles() != before {
+		t.Errorf("it collected with %+v", readHeap())
+	}
+}

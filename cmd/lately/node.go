@@ -61,7 +61,7 @@ node with a new disk. It logs JSON lines to standard error.`,
 			}
 			eventloop.LimitHeap(config.MemoryBudget)
 			eventloop.ShortenTimeSlices()
-			go keepHeadroom(cmd.Context(), nodeCollectionSpacing(), min(ampleHeadroom, config.MemoryBudget/16), eventloop.HasChecks)
+			go keepHeadroom(cmd.Context(), collectionSpacing, nodeHeadroom(config.MemoryBudget), eventloop.HasChecks)
 			go keepHeapInHugePages(cmd.Context(), config.MemoryBudget/16, eventloop.HasChecks)
 			return daemon.Run(cmd.Context(), config)
 		},

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"maps"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -83,10 +84,15 @@ var processHasChecks atomic.Bool
 func HasChecks() bool { return processHasChecks.Load() }
 
 // CollectBesideLoops collects garbage with one thread more than the loops have. Go would mark on every spare one, and leave a loop only
-// its equal share of a core.
+// its equal share of a core. It is for a process whose own trigger is off, and returns once the marking has ended.
+//
+// It leaves the sweep to Go's background sweeper. runtime.GC would sweep on a second thread, and wake a third after each span
+// (journal/collections.md).
 func CollectBesideLoops() {
 	reservedThreads.Lock()
 	defer reservedThreads.Unlock()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0)/2, 2))) // see threadsFor
-	runtime.GC()
+	debug.SetGCPercent(0)
+	runtime.KeepAlive(make([]byte, 1<<20)) // Go looks at its trigger after each large allocation
+	debug.SetGCPercent(-1)
 }

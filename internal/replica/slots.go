@@ -64,12 +64,18 @@ func (t *slotTable) sizeThrough(i Index) uint64 {
 	return t.originOf(i).through + uint64(t.slots[i-t.base].through)
 }
 
+// A table of up to maxDoubledSlots doubles when it is full. Growing by a quarter, as append does, makes five bytes of garbage for each that is added.
+const maxDoubledSlots = 1 << 16
+
 func (t *slotTable) push(s slot) {
 	o := &t.origins[len(t.origins)-1]
 	stamp, through := s.stamp-o.stamp, s.through-o.through
 	if s.epoch != o.epoch || stamp != int64(int32(stamp)) || through > math.MaxUint32 {
 		t.origins = append(t.origins, origin{t.last() + 1, s.epoch, s.stamp, s.through})
 		stamp, through = 0, 0
+	}
+	if count := len(t.slots); count == cap(t.slots) && count < maxDoubledSlots {
+		t.slots = slices.Grow(t.slots, count)
 	}
 	t.slots = append(t.slots, packedSlot{s.at, int32(stamp), uint32(through)})
 }
