@@ -132,10 +132,14 @@ func (l *link) flush(mayWait bool) {
 		}
 		l.frames, l.queue = l.queue, l.frames
 		l.mu.Unlock()
+		var rest []byte
 		if conn != nil {
-			l.send(conn, mayWait)
+			rest = l.send(conn, mayWait)
 		}
-		l.frames = recycled(l.frames)
+		if l.frames = recycled(l.frames); len(rest) > 0 {
+			l.node.loops.links.add(unwritten{l, conn, rest, now().Mono})
+			return
+		}
 	}
 }
 
@@ -289,7 +293,8 @@ func (l *link) forget(conn *socket.Stream) {
 	conn.Shutdown()
 }
 
-func (l *link) send(conn *socket.Stream, mayWait bool) {
+// send returns the bytes that it leaves to the loops, as a chore.
+func (l *link) send(conn *socket.Stream, mayWait bool) (rest []byte) {
 	write := func() {
 		if mayWait {
 			conn.AwaitSent()
@@ -303,16 +308,19 @@ func (l *link) send(conn *socket.Stream, mayWait bool) {
 		}
 	}
 	for _, f := range l.frames {
-		for rest, first := f.Messages, true; first || len(rest) > 0; first = false {
-			rest = l.encode(f, rest)
+		for left, first := f.Messages, true; first || len(left) > 0; first = false {
+			left = l.encode(f, left)
 			if len(l.out) >= linkWriteBytes {
 				write()
 			}
 		}
 	}
-	if len(l.out) > 0 {
+	if len(l.out) > linkPieceBytes && !mayWait && l.purpose == wire.Log && l.node.loops.choresGiveWay.Load() {
+		rest, l.out = l.out, l.out[:0]
+	} else if len(l.out) > 0 {
 		write()
 	}
+	return rest
 }
 
 // encode appends one wire frame with as many of the messages as fit, and returns the rest.

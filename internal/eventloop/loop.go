@@ -18,7 +18,7 @@ import (
 //     A node that is paced takes one turn in each flow.PollInterval instead (pace.go).
 //  2. Answer the checks that have arrived, taking a few connections at a time, for up to flow.AnswerBudget.
 //  3. Step the host with the peers' frames, and with the round or tick that is due. Send the answers that peers have confirmed.
-//  4. For one slice of time, admit batches of writes and apply committed entries.
+//  4. For one slice of time, admit batches of writes and do chores: send entries to peers, and apply committed ones (chores.go).
 //  5. Send the acknowledgements that are due.
 //
 // So a check waits for at most one slice, and nothing is handed to another goroutine. All of a node's loops share one
@@ -95,6 +95,11 @@ func (l *loop) run() {
 
 func (l *loop) hasConnections() bool { return len(l.askers)+len(l.writers)+len(l.peers) > 0 }
 
+// hasChecks reports whether the turn has checks to answer, or those of other nodes to confirm.
+func (l *loop) hasChecks() bool {
+	return len(l.askers)+l.node.loops.askers.len() > 0 || slices.Contains(l.peers, peerSource(l.node.peerSocket.Load()))
+}
+
 func (l *loop) sleep(limit time.Duration) {
 	group := &l.node.loops
 	group.sleepers.Add(1)
@@ -131,25 +136,22 @@ func (l *loop) poll(limit time.Duration) {
 
 func (l *loop) turn() {
 	n, began := l.node, now().Mono
-	backlog := n.tasks.backlog(began)
+	backlog, hadChecks := n.tasks.backlog(began), l.hasChecks()
 	l.resumeChecks(began)
 	l.answerChecks(began)
 	answered := now().Mono
-	l.workForSlice(began, answered, backlog)
+	l.workForSlice(began, answered, backlog, hadChecks)
 	took := now().Mono - began
 	n.loops.busy.Add(int64(took))
 	n.server.Worked(flow.Worked{All: took, Answering: answered - began}, n.loops.limit.Load())
 }
 
 // workForSlice does steps 3 to 5 of a turn.
-func (l *loop) workForSlice(began, answered flow.Instant, backlog flow.ApplyBacklog) {
+func (l *loop) workForSlice(began, answered flow.Instant, backlog flow.ApplyBacklog, hadChecks bool) {
 	n := l.node
 	slice := flow.Slice(backlog, answered-began, n.server.CheckEvents())
 	if n.loops.paced.Load() {
 		slice = flow.MinSlice // its tasks grow with their backlog instead
-	}
-	if backlog.Outlasts(flow.MinSlice) {
-		n.loops.keepPolling()
 	}
 	// Peers that are far ahead get as much time as the checks have just had, since nothing commits without them.
 	for until, again := 2*answered-began, true; again; again = len(l.peers) > 0 && now().Mono < until {
@@ -163,7 +165,7 @@ func (l *loop) workForSlice(began, answered flow.Instant, backlog flow.ApplyBack
 		datagrams.each((*datagramSocket).uncork)
 	}
 	l.admitWrites(slice / 2)
-	l.apply(answered + slice)
+	l.doChores(hadChecks, answered+slice)
 	n.stepIfDue()
 
 	at := now().Mono
@@ -178,9 +180,7 @@ func (l *loop) answerChecks(began flow.Instant) {
 	left, at := len(l.askers)+waiting.len(), began
 	answered := left > 0
 	for l.worker.Begin(at); left > 0 && at-began < flow.AnswerBudget; {
-		if l.askers = waiting.exchange(l.askers, min(left, askersAtOnce)); waiting.len() > 0 {
-			l.node.loops.keepPolling()
-		}
+		l.askers = waiting.exchange(l.askers, min(left, askersAtOnce))
 		for _, a := range l.askers {
 			a.receive(l.worker, flow.TurnShare(len(l.askers)+waiting.len()))
 		}

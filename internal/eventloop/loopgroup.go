@@ -35,6 +35,7 @@ func maxLoops() int { return cores() + 1 }
 type loopGroup struct {
 	poller *socket.Poller[source]
 	askers askerQueue
+	links  linkQueue
 	// polledAt is when a loop last looked at the sockets, and emptiedAt when one last took all that were ready.
 	polledAt, emptiedAt atomic.Int64
 	// busy is the time that all turns have taken.
@@ -45,8 +46,12 @@ type loopGroup struct {
 	sleepUntil atomic.Int64
 	// running counts the loops that aren't parked, and sleepers those of them that are in the poller.
 	running, sleepers atomic.Int64
-	invited           chan struct{}
-	placement         placement
+	// atChores counts those that are in doChores.
+	atChores atomic.Int64
+	// choresGiveWay says that the node has checks and is not paced. A paced node takes its next turn too late for that.
+	choresGiveWay atomic.Bool
+	invited       chan struct{}
+	placement     placement
 	// limit is how many loops may run, and paced says that they poll after each flow.PollInterval in place of sleeping in the poller.
 	limit atomic.Int64
 	paced atomic.Bool
@@ -123,14 +128,7 @@ func (g *loopGroup) invite(at flow.Instant) {
 	g.invitedAt.Store(int64(at))
 	if g.sleepers.Load() > 0 {
 		g.poller.Wake()
-		return
-	}
-	g.keepPolling()
-}
-
-// keepPolling unparks a loop if none sleeps in the poller and a core is free. A loop calls it before it turns to applying.
-func (g *loopGroup) keepPolling() {
-	if g.sleepers.Load() == 0 && g.running.Load() < g.limit.Load() {
+	} else if g.running.Load() < g.limit.Load() {
 		select {
 		case g.invited <- struct{}{}:
 		default:
@@ -192,7 +190,7 @@ func (g *loopGroup) wakeBy(due flow.Instant) {
 
 // nextDue returns when a loop next has something to do, packets aside.
 func (n *Node) nextDue() flow.Instant {
-	if !n.tasks.empty() || n.loops.askers.len() > 0 {
+	if n.loops.askers.len() > 0 || n.choresAreDue() {
 		return 0
 	}
 	return min(n.stepDue(), n.server.Due())

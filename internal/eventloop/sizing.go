@@ -30,7 +30,9 @@ func (s *sizer) resize(n *Node) error {
 		s.readAt = at
 	}
 	n.loops.resize(loops, inFleet)
-	processHasChecks.Store(paced || n.server.HasChecks(at))
+	hasChecks := n.server.HasChecks(at)
+	processHasChecks.Store(paced || hasChecks)
+	n.loops.choresGiveWay.Store(hasChecks && !paced)
 	n.loops.crowded.Store(inFleet && s.share.Crowded())
 	s.threads.setPreempting(!inFleet || !s.share.Crowded())
 	return n.setPaced(paced)

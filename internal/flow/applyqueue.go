@@ -41,10 +41,8 @@ type ApplyBacklog struct {
 // Behind reports whether the node is short of CPU.
 func (b ApplyBacklog) Behind() bool { return b.Lag > behindBy }
 
-// Outlasts reports whether applying the tasks takes longer than so much time.
-func (b ApplyBacklog) Outlasts(d time.Duration) bool {
-	return time.Duration(b.Bytes)*applyTimePerByte > d
-}
+// IsOverdue reports whether the tasks have given way to checks for long enough.
+func (b ApplyBacklog) IsOverdue() bool { return b.AwaitedLag > ChoreWait || b.Lag > unawaitedChoreWait }
 
 // Empty reports whether no task waits.
 func (q *ApplyQueue[T]) Empty() bool { return len(q.awaited)+len(q.others) == 0 }

@@ -167,6 +167,8 @@ const (
 	applyTimePerByte, maxBatchTime = 16 * time.Nanosecond, 400 * time.Microsecond
 	// A node whose oldest task has waited for behindBy is short of CPU.
 	behindBy = 8 * time.Millisecond
+	// Sending and applying entries give way to checks altogether for up to ChoreWait, or for unawaitedChoreWait if no client waits.
+	ChoreWait, unawaitedChoreWait = behindBy / 2, 3 * behindBy
 	// stallGrace outlasts a garbage collection, and ends well before admission takes the node for saturated.
 	stallGrace = MaxBacklog * 3 / 4
 	// SecondaryLag is how long entries that nobody waits for give way to those that clients do. It rides out a slow
@@ -182,6 +184,8 @@ const (
 	_ = uint64(NodeDeadline - 2*(RoundInterval+ShortWait))
 	// A write of a large round waits for one round and one fsync, and may be applied as late as on a node that keeps up.
 	_ = uint64(NodeDeadline - largeRoundInterval - ShortWait - behindBy)
+	// Applying that merely gives way to checks doesn't count as delaying live writes.
+	_ = uint64(NodeDeadline - unawaitedChoreWait)
 	// A node whose writes are merely waiting for their deadline is far from refusing any.
 	_ = uint64(MaxBacklog - 3*NodeDeadline)
 	// A refused batch is tried again before the calls behind it give up.

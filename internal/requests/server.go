@@ -170,6 +170,9 @@ func (s *Server) Due() flow.Instant {
 // HasChecks reports whether a check has come in the last second or two. An inspection, such as an import makes, is none.
 func (s *Server) HasChecks(now flow.Instant) bool { return int64(now) < s.checksUntil.Load() }
 
+// HoldsReads reports whether any read waits for a copy to become able to answer it.
+func (s *Server) HoldsReads() bool { return s.held.bytes.Load() > 0 }
+
 // refusal counts a refusal, and returns its reply without a tag.
 func (s *Server) refusal(status wire.Status, why string) wire.Reply {
 	s.config.Metrics.Refused(status.String(), 1)
