@@ -24,8 +24,10 @@ Six simulated tests failed once their clients had channels. No bound was changed
 Two of the simulator's tests were failing over TCP when their shape moved to channels, where both pass. The stories of overload now run over both.
 
 - **A refused key's flag lapsed.** `refusing_writes` lasted 2 s from the last refusal, and the key's only sender had sent nothing for longer. A primary now sets it for as long as it refuses a key whose IDs would fill it.
-- **Open: a bot's first half second over TCP.** At 20,000 checks a second that save after, and a timeout of 100 ms, 13 of the neighbours' 1,001 checks time out, where the test allows 10. They all do so 400 to 550 ms after the bot begins.
-  Of 20 seeds only that one fails, and the next worst has 4. At 239725dc and its parent the worst had 8. The cause isn't traced, and that one story runs only over channels.
+- **A bot's first half second over TCP.** At 20,000 checks a second that save after, and a timeout of 100 ms, 13 of the neighbours' 1,001 checks timed out, where the test allows 10. They all did so 400 to 550 ms after the bot began.
+  A trace of each interval showed that the node had found the bot, and then lifted the cut. It refuses a bot's queued reads early, and had counted those as answered, so it took its speed of 5,000 reads a second for 14,000.
+  Beside that figure, the neighbours' 170 a second were *stray reads*, which made the bot's checks the ordinary ones. Late reads had always been left out of the speed, and now all refused ones are.
+  Twelve seeds had 13, 9, 4 and nine times no failed check before, and none afterwards.
 
 ## Flags
 

@@ -71,7 +71,8 @@ func (r Rank) hotKeys() Rank { return r / 2 }
 
 // Reads sums up the reads of one class that a node has taken from its sockets.
 type Reads struct {
-	count, late int
+	// refused counts those that the node has had no time for.
+	count, refused int
 	// waited is the time that they spent in the sockets, and patience the time that their callers gave them.
 	waited, patience time.Duration
 	// arrived counts them by rank, and offered includes the reads that clients have held back.
@@ -83,7 +84,7 @@ type Reads struct {
 func (r *Reads) Add(waited, timeLeft time.Duration, rank Rank, offered float64) {
 	r.count++
 	if IsLate(waited, timeLeft) {
-		r.late++
+		r.refused++
 	}
 	r.waited += waited
 	r.patience += patienceOf(timeLeft)
@@ -91,11 +92,14 @@ func (r *Reads) Add(waited, timeLeft time.Duration, rank Rank, offered float64) 
 	r.offered[rank] += offered
 }
 
+// NoteRefused follows the Add of a read that isn't late, and that the node refuses all the same.
+func (r *Reads) NoteRefused() { r.refused++ }
+
 // Empty reports whether none was counted.
 func (r *Reads) Empty() bool { return r.count == 0 }
 
 func (r *Reads) include(more *Reads) {
-	r.count, r.late = r.count+more.count, r.late+more.late
+	r.count, r.refused = r.count+more.count, r.refused+more.refused
 	r.waited, r.patience = r.waited+more.waited, r.patience+more.patience
 	for rank, offered := range more.offered {
 		r.arrived[rank] += more.arrived[rank]
@@ -224,7 +228,7 @@ func (l *CheckLimit) measure(i *interval, worked Worked) {
 	shareOf := func(d time.Duration) float64 { return min(float64(d)/float64(i.length), 2) } // a turn counts when it ends
 	l.busy += weight * (shareOf(worked.All-l.worked.All) - l.busy)
 	l.answering += weight * (shareOf(worked.Answering-l.worked.Answering) - l.answering)
-	if r.late == 0 || l.served == 0 { // late reads cost less, and would flatter the node's speed
+	if r.refused == 0 || l.served == 0 { // refused reads cost less, and would flatter the node's speed
 		l.served += weight * (float64(r.count)/i.length.Seconds() - l.served)
 	}
 }
@@ -255,7 +259,7 @@ func (l *CheckLimit) queueStands(i *interval) (stands bool) {
 // limitAll follows the node's capacity. While reads queue, that is the rate at which it answers them. While they don't, it may be more.
 func (l *CheckLimit) limitAll(i *interval, stands bool) {
 	// A node that shares its core may delay all reads, however few they are.
-	queued := i.isSlow() && (l.busy > busyShare || l.reads.late > 0)
+	queued := i.isSlow() && (l.busy > busyShare || l.reads.refused > 0)
 	switch {
 	case stands && (i.hot < goodShare || !l.hotPrevails()):
 		l.allowed, l.cutAt = limitBackoff*l.served, i.end

@@ -130,12 +130,14 @@ func (c *readCounts) count(op *operation) {
 	}
 	class, rank, waited := flow.ClassOf(op.TimeLeft), flow.RankOf(hotKeys, op.hotClient), op.now-op.arrival
 	op.outOfTime = flow.IsLate(waited, op.TimeLeft)
-	// A bot's reads that left before their client heard of the cut are ahead of ordinary ones in the queue.
-	if hotKeys > 0 && op.Cut == 0 && flow.IsSlow(waited, op.TimeLeft) {
-		cuts := op.server.limits[class].cuts.Load()
-		op.outOfTime = op.outOfTime || cuts != nil && cuts.byRank[rank] > 0.5
-	}
 	c.unreported[class].Add(waited, op.TimeLeft, rank, offered)
+	// A bot's reads that left before their client heard of the cut are ahead of ordinary ones in the queue.
+	if !op.outOfTime && hotKeys > 0 && op.Cut == 0 && flow.IsSlow(waited, op.TimeLeft) {
+		if cuts := op.server.limits[class].cuts.Load(); cuts != nil && cuts.byRank[rank] > 0.5 {
+			op.outOfTime = true
+			c.unreported[class].NoteRefused()
+		}
+	}
 }
 
 func (w *Worker) reportReads() {

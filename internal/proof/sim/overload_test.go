@@ -163,9 +163,8 @@ func TestABotThatSaturatesANodeSparesItsNeighbours(t *testing.T) {
 	expectSparedNeighbours(t, answering, false, 10_000, 1500)
 }
 
-// Over TCP the product misses this bound in about one seed of 20: see journal/floods-over-channels.md.
 func TestABotThatSavesAfterSparesItsNeighbours(t *testing.T) {
-	expectSparedNeighbours(t, answering.with(func(s *shape) { s.alsoOverTCP = false }), true, 20_000, 500)
+	expectSparedNeighbours(t, answering, true, 20_000, 500)
 }
 
 func expectSparedNeighbours(t *testing.T, nodes shape, saves bool, botRate, neighbourRate float64) {
