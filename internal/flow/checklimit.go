@@ -130,7 +130,7 @@ func NarrowAfter(timeLeft time.Duration) time.Duration { return patienceOf(timeL
 //   - Ordinary checks, which are those of the first [Rank], get all that the node can answer. They are cut only once their queue stands
 //     at half of their timeout, since the node soon works off the queue that a stall leaves.
 //   - Hot checks, which are the others, get what the ordinary ones leave of that. Once they fill the node and are most of its reads,
-//     they get only its spare time.
+//     they get only its spare time. If they are new and begin a queue, nearly all are cut until that has gone.
 //   - Checks with several hot keys more than the ordinary ones are a bot's. They get no more than leaves the ordinary answers prompt.
 //
 // The zero value cuts nothing.
@@ -161,6 +161,8 @@ type CheckLimit struct {
 	// allowed is the rate of reads that the node asks for, or zero for any. limitsHot says that hot checks get only spare time.
 	allowed   float64
 	limitsHot bool
+	// hasOnset says that the present queue has come with a new hot key or client.
+	hasOnset bool
 	// allowedBots is the rate of a bot's reads that it asks for, or zero for any.
 	allowedBots float64
 	// cutAt, cutHotAt and cutBotsAt are when those three last began, or cut anything.
@@ -283,13 +285,17 @@ func (l *CheckLimit) limitHot(i *interval, stands bool) {
 	}
 	// Among an interval's few reads, a busy merchant can have a much larger share than usual by chance.
 	standardError := math.Sqrt(max(l.hot*(1-l.hot), 0) / float64(l.reads.count))
+	hasNewHot := i.isSlow() && i.hot > 2*l.hot+goodShare+standardError
 	// By the time that a bot's queue stands, ordinary checks have failed, unless they can outwait it.
-	fills := i.isSlow() && i.hot > 2*l.hot+goodShare+standardError || i.end-l.busySince > limitMemory ||
-		i.wait > i.patience/4 && l.busy > busyShare
+	fills := hasNewHot || i.end-l.busySince > limitMemory || i.wait > i.patience/4 && l.busy > busyShare
 	if i.hot > 0 && (stands || fills && i.isWorking && i.patience <= MaxHold) {
 		l.limitsHot, l.cutHotAt = true, i.end
 	}
 	l.limitsHot = l.limitsHot && i.end-l.cutHotAt <= DecayTime && l.hotPrevails()
+	// A bot doesn't prevail at first, since its reads of other keys look ordinary until its clients have heard of the hot one. But its queue
+	// grows, where that of a stall only shrinks.
+	isGrowing := i.wait > l.lastWait && l.lastWait > slowWait(i.patience)
+	l.hasOnset = i.isSlow() && (l.hasOnset || hasNewHot && isGrowing && i.isWorking && i.patience <= MaxHold)
 }
 
 // isOfBot reports whether a rank has at least two more hot keys than the first. A big merchant's checks have one more.
@@ -349,6 +355,9 @@ func (l *CheckLimit) share(i *interval) {
 		if given += gets; gets < wanted {
 			l.Cuts[rank], *cutAt = (wanted-gets)/l.offered[rank], i.end
 			l.Full = l.Full && (rank == first || gets == 0)
+		}
+		if rank > first && l.hasOnset {
+			l.Cuts[rank] = max(l.Cuts[rank], cutAtOnset)
 		}
 		if rank.isOfBot(first) && l.offered[rank] > botsRoom {
 			l.Cuts[rank], l.cutBotsAt = max(l.Cuts[rank], 1-botsRoom/l.offered[rank]), i.end

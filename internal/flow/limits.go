@@ -114,6 +114,8 @@ const (
 	goodShare, leastRankShare = 0.25, 1.0 / 16
 	// Hot ranks that offer over prevailingShare of the reads get only the node's spare time.
 	prevailingShare = 0.6
+	// While a queue lasts that a new hot key has begun, at least cutAtOnset of the hot checks are cut.
+	cutAtOnset = 0.9
 	// A node begins no limit while its loops use under leastWorkingCores.
 	leastWorkingCores = 0.5
 	// A bot's limit shrinks e-fold in botsShrinkIn of narrow answers. Otherwise it grows so in botsGrowIn.
