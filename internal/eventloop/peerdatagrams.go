@@ -131,7 +131,9 @@ func (n *Node) sendAsDatagrams(f *replicaset.Frame) bool {
 		return false
 	}
 	if s.encoded = f.AppendHead(s.encoded[:0]); len(s.encoded) > datagram.MaxPeerFrameBytes {
-		s.encoded = nil
+		if cap(s.encoded) > linkWriteBytes {
+			s.encoded = nil
+		}
 		return false
 	}
 	if len(f.Tails.Forwards) > 0 || f.Ping != 0 {

@@ -31,6 +31,7 @@ type tailLead struct {
 	// The log has committed every batch up to covered, of which coveredUpdate is the newest with updates.
 	covered, coveredUpdate tail.Number
 	uncovered              []uncoveredBatch
+	passing                []passedBatch
 
 	// While answers wait, all peers are asked at retryAt.
 	retryAt, patience, firstPatience replica.Instant
@@ -63,7 +64,8 @@ type tailPeer struct {
 	isFlagged, hasReplied bool
 	// isChosen says that it was asked first about the newest batch.
 	isChosen bool
-	passing
+	// passes is a run for its next Forward.
+	passes []byte
 }
 
 func (l *tailLead) peer(id shardmap.NodeID) *tailPeer {
@@ -153,6 +155,7 @@ func (h *Host) followVoters(g *group, l *tailLead) {
 			}
 		}
 	}
+	l.giveUpPasses() // the peers' bits change
 	l.findQuorums()
 	h.findHolders(l)
 	h.sortPeers(g, l)
@@ -187,7 +190,7 @@ func (h *Host) forwardTails() {
 		if !isEarly {
 			h.askAllPeers(g, l)
 		}
-		h.tailsDue = min(h.tailsDue, l.retryAt)
+		h.tailsDue = min(h.tailsDue, cmp.Or(l.retryAt, flow.Never))
 		return false
 	})
 }
@@ -200,7 +203,10 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 	batch := tail.Batch{Place: tail.Place{Epoch: t.epoch, Index: t.number}, Commands: t.commands}
 	isPartial, hasFailed, failed := t.isPartial, t.hasFailed, t.failed
 	t.number, t.commands, h.spareCommands = t.number+1, h.spareCommands[:0], t.commands
-	t.passes, h.sparePasses = h.sparePasses[:0], t.passes
+	passes := t.passes
+	if len(passes) > 0 {
+		t.passes = h.passBuffer()
+	}
 	t.isAwaited, t.isPartial, t.hasFailed = false, false, false
 	t.mu.Unlock()
 	if g == nil || g.tail.lead == nil {
@@ -218,7 +224,9 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 		h.noteFailedBatches(g, l)
 	}
 	if h.advanceTail(g, l); h.awaitsPeers(g, l) {
-		h.assignPasses(g, l, h.sparePasses)
+		if len(passes) > 0 {
+			h.passNewest(g, l, passes)
+		}
 		h.askFewestPeers(g, l)
 	}
 }
@@ -243,7 +251,7 @@ func (h *Host) awaitsPeers(g *group, l *tailLead) bool {
 	if l.isOver || !h.hasTails(g) || h.now.Mono-l.lastAt > MaxConfirmWait {
 		return false
 	}
-	return l.confirmed < l.last || l.held < l.lastUpdate && h.mayHold(g, l)
+	return l.passed < l.last || l.held < l.lastUpdate && h.mayHold(g, l)
 }
 
 // askFewestPeers forwards to the peers that have answers to pass, and to the promptest ones until they make a majority.
@@ -299,18 +307,23 @@ func (h *Host) askAllPeers(g *group, l *tailLead) {
 	for i := range l.peers {
 		p := &l.peers[i]
 		lacksBatches := p.held < min(p.confirmed, p.sent)
-		if p.isChosen && (p.confirmed < p.asked || lacksBatches) {
+		owesPass := len(l.passing) > 0 && l.passing[0].awaited.has(p.vote)
+		if owesPass || p.isChosen && (p.confirmed < p.asked || lacksBatches) {
 			h.peer(p.id).noteLate(h.now.Mono, l.firstPatience)
 		}
 		if lacksBatches || l.patience <= l.firstPatience {
 			p.sent = p.held
 		}
-		if h.alive(h.peer(p.id)) {
+	}
+	h.passAgain(g, l)
+	for i := range l.peers {
+		if p := &l.peers[i]; h.alive(h.peer(p.id)) {
 			h.forward(g, l, p, needsHolders)
 		}
 	}
 	l.patience = min(2*l.patience, beatInterval)
 	l.retryAt = h.now.Mono + l.patience
+	h.advanceTail(g, l)
 }
 
 // forward asks a peer to confirm the newest batch. With needsHolders, it adds the batches that a listed peer lacks.
@@ -354,9 +367,7 @@ func (h *Host) onConfirm(from *peer, holder tail.Holder, m *tail.Confirm) {
 	}
 	l := g.tail.lead
 	p := l.peer(from.id)
-	if m.HasPassed {
-		p.notePassed(m.Through)
-	}
+	l.notePassed(p, m)
 	switch p.hasReplied = true; {
 	case m.Refused && g.ledTail() == nil:
 		l.isOver = l.isOver || m.Through > l.confirmed
@@ -418,13 +429,17 @@ func (h *Host) advanceTail(g *group, l *tailLead) {
 	if l.confirmed, l.held = max(l.confirmed, confirmed), max(l.held, l.covered); l.held < held && h.mayHold(g, l) {
 		l.held = held
 	}
-	l.giveUpPasses()
+	h.endPasses(l)
 	// Commits raise held whatever the peers do, so they must not put off the next try for a confirmation.
-	isStuck := l.confirmed == before.confirmed && l.confirmed < l.last || l.held == before.held && l.held < min(l.confirmed, l.lastUpdate)
+	isStuck := l.passed == before.passed && l.passed < l.last || l.held == before.held && l.held < min(l.confirmed, l.lastUpdate)
 	if l.retryAt != 0 && !h.awaitsPeers(g, l) {
 		l.retryAt = 0
 	} else if l.retryAt != 0 && !isStuck && l.TailProgress != before {
-		l.retryAt, l.patience = max(l.lastAt+l.firstPatience, h.now.Mono+l.firstPatience/2), l.firstPatience
+		sentAt := l.lastAt
+		if len(l.passing) > 0 {
+			sentAt = l.passing[0].sentAt
+		}
+		l.retryAt, l.patience = max(sentAt+l.firstPatience, h.now.Mono+l.firstPatience/2), l.firstPatience
 	}
 	t := &h.readPath.pending[g.id].tail
 	t.mu.Lock()

@@ -52,10 +52,10 @@ type TailProgress struct {
 	failed tail.Number
 	// isOver says that no further batch will be confirmed.
 	isOver bool
-	// onePeerSuffices says that some secondary makes a majority with this node. No peer is known to have passed on the answers of
-	// the batches up to unpassed.
-	onePeerSuffices bool
-	unpassed        tail.Number
+	// onePeerSuffices says that some secondary makes a majority with this node. Peers are done with the answers of the batches up to
+	// passed. They have passed on those after unpassed.
+	onePeerSuffices  bool
+	passed, unpassed tail.Number
 }
 
 // Of judges one answer.

@@ -1,10 +1,12 @@
 package replicaset
 
 import (
+	"slices"
+
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/tail"
-	"slices"
 )
 
 // Where a primary and one secondary are a majority, the answer needn't return to the primary. It travels in the tail.Forward, and the
@@ -26,22 +28,28 @@ func (rp *ReadPath) Pass(id shardmap.ShardID, awaits Confirmation, pass tail.Pas
 // MayPass reports whether it is worth sealing an answer for Pass.
 func (t *TailProgress) MayPass(c Confirmation) bool { return t.onePeerSuffices && c.needsMajority }
 
-// WasPassed reports whether a secondary has sent on an answer that Pass has taken, and that is now Confirmed.
-func (t *TailProgress) WasPassed(c Confirmation) bool { return c.batch.Index > t.unpassed }
+// AwaitsPass reports whether a secondary has yet to say if it has sent on an answer that Pass has taken, and that is now Confirmed.
+func (t *TailProgress) AwaitsPass(c Confirmation) bool { return c.batch.Index > t.passed && !t.isOver }
 
-// passing is a primary's state of the passes that it gives one peer.
-type passing struct {
-	// passes is a run for the next Forward.
-	passes []byte
-	// withPasses are the batches whose passes it has been sent, and has yet to confirm.
-	withPasses []tail.Number
+// WasPassed reports whether it has said so.
+func (t *TailProgress) WasPassed(c Confirmation) bool {
+	return c.batch.Index > t.unpassed && c.batch.Index <= t.passed
 }
 
-// mayPassThrough reports whether the newest batch's answers could leave, if this peer confirmed it now as the holder that it was.
-func (h *Host) mayPassThrough(g *group, l *tailLead, p *tailPeer) bool {
+// passedBatch is a batch whose answers the primary has given to peers.
+type passedBatch struct {
+	number tail.Number
+	sentAt replica.Instant
+	passes []byte
+	// awaited are the peers that have some of them, and have yet to reply.
+	awaited voterSet
+}
+
+// mayPassThrough reports whether a batch's answers could leave, if this peer confirmed the newest now as the holder that it was.
+func (h *Host) mayPassThrough(g *group, l *tailLead, p *tailPeer, batch tail.Number) bool {
 	pair := ownVote | p.vote
 	// A change of the voters is logged at the end of this step, and may be ahead of the batch's updates.
-	if g.ledTail() == nil || !g.mayAsk(p) || g.tail.votersDue || l.failed >= l.last || !l.isMajority(pair) {
+	if g.ledTail() == nil || !g.mayAsk(p) || g.tail.votersDue || l.failed >= batch || !l.isMajority(pair) {
 		return false
 	}
 	if h.peer(p.id).watermarkIncarnation != h.incarnations[p.id] { // its Confirm would be refused
@@ -50,25 +58,31 @@ func (h *Host) mayPassThrough(g *group, l *tailLead, p *tailPeer) bool {
 	return l.held >= l.lastUpdate || h.mayHold(g, l) && l.holding.has(p.vote) && l.isMajority(pair&l.holding)
 }
 
-// assignPasses gives each of the newest batch's passes to a peer: the promptest, and among those the one in its client's zone.
-func (h *Host) assignPasses(g *group, l *tailLead, passes []byte) {
-	for pass := range tail.Passes(passes) {
+// assignPasses gives each of a batch's passes to a peer: the promptest, and among those the one in its client's zone.
+func (h *Host) assignPasses(g *group, l *tailLead, b *passedBatch) {
+	for pass := range tail.Passes(b.passes) {
 		nearest, _ := h.shards.Node(pass.Nearest)
 		var best *tailPeer
 		least := flow.Never
 		for i := range l.peers {
 			p := &l.peers[i]
 			cost := h.costOfAsking(p.id, false)
-			if (cost < least || cost == least && best != nil && p.zone == nearest.Zone && best.zone != p.zone) && h.mayPassThrough(g, l, p) {
+			if (cost < least || cost == least && best != nil && p.zone == nearest.Zone && best.zone != p.zone) && h.mayPassThrough(g, l, p, b.number) {
 				best, least = p, cost
 			}
 		}
 		if best == nil {
-			l.unpassed = l.last
+			l.unpassed = max(l.unpassed, b.number)
 			return
 		}
-		best.passes = pass.AppendTo(best.passes)
+		best.passes, b.awaited = pass.AppendTo(best.passes), b.awaited|best.vote
 	}
+}
+
+// passNewest takes the newest batch's passes, and keeps their buffer.
+func (h *Host) passNewest(g *group, l *tailLead, passes []byte) {
+	l.passing = append(l.passing, passedBatch{number: l.last, sentAt: h.now.Mono, passes: passes})
+	h.assignPasses(g, l, &l.passing[len(l.passing)-1])
 }
 
 // addPasses moves a peer's passes into its Forward.
@@ -81,21 +95,55 @@ func (l *tailLead) addPasses(f *Frame, m *tail.Forward, p *tailPeer) {
 	}
 	start := len(f.tailBytes)
 	f.tailBytes = append(f.tailBytes, p.passes...)
-	m.Passes, p.passes, p.withPasses = f.tailBytes[start:], p.passes[:0], append(p.withPasses, l.last)
+	m.Passes, p.passes = f.tailBytes[start:], p.passes[:0]
 }
 
-func (p *passing) notePassed(batch tail.Number) {
-	p.withPasses = slices.DeleteFunc(p.withPasses, func(n tail.Number) bool { return n == batch })
-}
-
-// giveUpPasses has the primary send the confirmed answers itself whose peers haven't said that they have passed them.
-func (l *tailLead) giveUpPasses() {
-	for i := range l.peers {
-		p := &l.peers[i]
-		if n, _ := slices.BinarySearch(p.withPasses, l.confirmed+1); n > 0 {
-			l.unpassed, p.withPasses = max(l.unpassed, p.withPasses[n-1]), slices.Delete(p.withPasses, 0, n)
+// notePassed takes a peer's reply. If that to an earlier Forward is missing, one of the two was lost.
+func (l *tailLead) notePassed(p *tailPeer, m *tail.Confirm) {
+	for i := range l.passing {
+		if b := &l.passing[i]; b.number <= m.Through && b.awaited.has(p.vote) {
+			if b.awaited &^= p.vote; !m.HasPassed || b.number < m.Through {
+				l.unpassed = max(l.unpassed, b.number)
+			}
 		}
 	}
+}
+
+// endPasses forgets the first batches that are confirmed, and whose peers have all replied. In a busy shard one secondary often confirms
+// a later batch first, and the primary would otherwise send the other's answers a second time.
+func (h *Host) endPasses(l *tailLead) {
+	n := 0
+	for ; n < len(l.passing) && l.passing[n].number <= l.confirmed && l.passing[n].awaited == 0; n++ {
+		h.sparePasses = append(h.sparePasses, l.passing[n].passes[:0])
+	}
+	if l.passing, l.passed = slices.Delete(l.passing, 0, n), l.confirmed; len(l.passing) > 0 {
+		l.passed = min(l.passed, l.passing[0].number-1)
+	}
+}
+
+// passAgain follows a loss or a stall. The unconfirmed answers go to the peers that are now the promptest, which saves a trip between
+// zones here too. The primary also sends each itself, once it may.
+func (h *Host) passAgain(g *group, l *tailLead) {
+	for i := range l.passing {
+		if b := &l.passing[i]; b.number > l.confirmed {
+			h.assignPasses(g, l, b)
+		}
+	}
+	l.giveUpPasses()
+}
+
+func (l *tailLead) giveUpPasses() {
+	if len(l.passing) > 0 {
+		l.passing, l.unpassed = emptied(l.passing), l.last
+	}
+}
+
+// passBuffer returns an empty one for an open batch.
+func (h *Host) passBuffer() (buffer []byte) {
+	if last := len(h.sparePasses) - 1; last >= 0 {
+		buffer, h.sparePasses = h.sparePasses[last], h.sparePasses[:last]
+	}
+	return buffer
 }
 
 // passOn is for a secondary that has just confirmed a Forward of its own epoch. It reports whether it sends the answers on.

@@ -105,6 +105,9 @@ var notConfirmed = []byte("no other copy has confirmed that this one is still th
 func (s *Server) mayLeave(a *unconfirmedAnswer, progress *replicaset.TailProgress, now flow.Instant) (_ bool, lookAt flow.Instant) {
 	switch progress.Of(a.awaits) {
 	case replicaset.Confirmed:
+		if a.isForwarded && progress.AwaitsPass(a.awaits) && now < a.flagAt {
+			return false, a.flagAt
+		}
 		return true, 0
 	case replicaset.Unheld:
 		if now < a.flagAt {

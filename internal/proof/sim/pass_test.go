@@ -288,3 +288,46 @@ func TestBusyNodesSendConfirmsWithTheirForwards(t *testing.T) {
 		s.watch(func(*replicaset.Frame) {})
 	})
 }
+
+// The client's repairs are of no help, and neither is the primary's own copy of the answer.
+func TestTheOtherSecondaryPassesTheAnswerOfALostForward(t *testing.T) {
+	tell(t, nearZones, func(s *story) {
+		l, answered := s.clientBeside(s.n3), 0
+		for range 10 { // a Forward that another frame has overtaken isn't passed
+			s.watch(func(f *replicaset.Frame) {
+				if f.Tails.Confirms = nil; f.To == 3 {
+					f.Tails.Forwards = nil
+				}
+			})
+			if k := s.awaitEnd(l.check(10*time.Millisecond, checkOptions{save: api.SaveAfter, read: api.ReadPrimaryOnly}, s.pay())); k.pending {
+				answered++
+			}
+			s.watch(func(*replicaset.Frame) {})
+			s.run(time.Second)
+			s.waitsOf(l, 10)
+		}
+		s.expect(answered >= 5, "only %d events are pending", answered)
+	})
+}
+
+// Its batches go through the two secondaries in turn, of which one is further away. No client asks again before its answer is confirmed.
+func TestABusyShardsAnswersAreSentOnce(t *testing.T) {
+	tell(t, nearZones, func(s *story) {
+		const checks = 400
+		w := &crowd{callers: []*caller{s.clientBeside(s.n2)}}
+		for i := range 15 {
+			w.callers = append(w.callers, s.clientBeside(s.node(nodeID(3-i%2))))
+			for _, m := range s.machines {
+				s.network.delay(-betweenZones, s.network.around(m.id, true, false)...)
+			}
+		}
+		s.network.delay(300*time.Microsecond, link{3, 1})
+		before := w.packets()
+		for i := range checks {
+			w.callers[i%len(w.callers)].ask(looseTimeout, api.Check{}, s.oracle.keyWithRoom(0, 1))
+			s.run(200 * time.Microsecond)
+		}
+		s.run(10 * time.Millisecond)
+		s.expect(w.packets()-before < 2*checks+checks/5, "%d checks took %d packets of their clients", checks, w.packets()-before)
+	})
+}
