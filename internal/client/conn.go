@@ -366,6 +366,9 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 		c.receiveAck(conn, uint32(index), reply)
 	case !isAck && conn.slots[index].read != nil:
 		c.receiveAnswer(conn, uint32(index), reply)
+		if conn.node.passedTrial && conn.owed == 0 { // a busy connection is seldom so when maintain looks
+			c.returnToChannel(conn.node)
+		}
 	default:
 		return errStrayReply
 	}
