@@ -7,7 +7,7 @@ imagePullSecrets: []
 # The first schema's text. "helm install" creates the cluster with it, and nothing else does, not even "helm template".
 # Without one the nodes wait, as they must for a restore.
 schema: ""
-# The number of shards, for good. 0 is the default of "lately init".
+# The number of shards of a new cluster; see docs/doubling.md to raise it. 0 is the default of "lately init".
 shards: 0
 
 # A Secret with ca.crt, and either node.pem or tls.crt and tls.key.

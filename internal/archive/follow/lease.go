@@ -76,7 +76,7 @@ func (c *Cluster) OutlastLease(ctx context.Context, onWait func(time.Duration)) 
 	if c.hasBegunToOpen() {
 		return nil
 	}
-	if err := c.refuseUnfinishedImports(ctx); err != nil {
+	if err := c.checkDoubling(ctx); err != nil {
 		return err
 	}
 	if c.leaseInForce() == 0 && c.Client.Map().EndedLease == 0 { // the standby may be only a moment old

@@ -30,7 +30,7 @@ func (s *Survey) noteUpgrade(status *admin.Status) {
 		}
 	}
 	runOld := s.clause(old, "runs an older release", "run an older release")
-	status.Rules = s.m.Rules.OrFirst()
+	status.Rules, status.EarlierClients = s.m.Rules.OrFirst(), s.EarlierClients()
 	if status.Rules >= codec.NewestRules {
 		for _, clause := range runOld {
 			status.Notes = append(status.Notes, clause+", which the cluster has refused since its upgrade. Install the present one.")
