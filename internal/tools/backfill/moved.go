@@ -169,7 +169,7 @@ func (r *repair) findLaterRetries(ctx context.Context, s *shard, book *notebook,
 				continue
 			}
 			entity := codec.EntityOf(asked[i].key())
-			if room[entity]--; room[entity] < 0 && r.shared.takeRoom(s.number, entity) > sharedRoom[entity] {
+			if room[entity]--; room[entity] < 0 && r.shared.addToFamily(s.number, entity, 1) > sharedRoom[entity] {
 				book.mu.Lock()
 				defer book.mu.Unlock()
 				book.retimed = book.retimed.Hull(codec.Period{From: max(r.period.From-r.codec.Schema().RememberIDs, 0), To: allHistory(r.ledgers).To})

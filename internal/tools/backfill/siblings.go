@@ -28,8 +28,8 @@ type sharedSpans struct {
 	// keys are those of a repair of entities, which counts the events of no other shard.
 	keys [][][]byte
 
-	mu    sync.Mutex
-	taken map[familyType]int // see takeRoom
+	mu   sync.Mutex
+	sums map[familyType]int // see addToFamily
 }
 
 // share is one shard's part of a span.
@@ -102,7 +102,7 @@ func (j *Job) resolveSharedSpans(ctx context.Context) error {
 	if j.shared.shares == nil {
 		j.shared.shares = map[int]map[spanID]share{}
 	}
-	j.shared.relatives, j.shared.taken = 1, map[familyType]int{}
+	j.shared.relatives, j.shared.sums = 1, map[familyType]int{}
 	families, shards := map[int][]family{}, len(j.ledgers)
 	for shard, ledger := range j.ledgers {
 		j.shared.forget(shard, ledger)
@@ -302,13 +302,18 @@ func (all *sharedSpans) roomIn(shard int, p codec.Period) map[schema.EntityID]in
 	return room
 }
 
-// takeRoom counts an update that can only be among those of roomIn, and returns how many the shard and its relatives have had.
-func (all *sharedSpans) takeRoom(shard int, entity schema.EntityID) int {
+// addToFamily adds to a number that a shard and its relatives keep together during one comparison, and returns that.
+func (all *sharedSpans) addToFamily(shard int, entity schema.EntityID, count int) int {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	id := all.familyTypeOf(shard, entity)
-	all.taken[id]++
-	return all.taken[id]
+	all.sums[id] += count
+	return all.sums[id]
+}
+
+// hasSurplus reports whether any of the numbers of addToFamily is positive.
+func (all *sharedSpans) hasSurplus() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(all.sums)), func(sum int) bool { return sum > 0 })
 }
 
 // witnessSharedSpans adds to a repair's witnessed times those of the shared spans that reach into its period.

@@ -74,6 +74,7 @@ func TestOtherCasesHoldAcrossDoublings(t *testing.T) {
 		"many corrected times":   TestALargerFileOfCorrectedTimesIsRefused,
 		"a few corrected times":  TestAFileWithAFewCorrectedTimesIsRefused,
 		"a corrected file":       TestACorrectedFileIsReportedAndRepaired,
+		"a top-up":               TestATopUpRefusesFilesThatMayNotBeWhole,
 		"rounded times":          TestAnExportWithRoundedTimes,
 		"several entities":       TestARepairOfSeveralEntitiesOfOneShard,
 		"an entity with a sum":   TestARepairOfAnEntityWithOnlyASumNeedsACount,

@@ -127,7 +127,7 @@ func (t *topUp) check(ctx context.Context, events int) error {
 		return refuse("the files lack %s of that period that the cluster was sent and couldn't save. Export them again, with those too. "+
 			"If those must not count, give --force.", words.Count(len(t.givenUp), "event"))
 	}
-	if f := t.found; (f.surplus.Load() > 0 || f.known.Load() == 0 && f.uncounted.Load() > 0) && !t.options.Force {
+	if f := t.found; (f.surplus.Load() > 0 || t.shared.hasSurplus() || f.known.Load() == 0 && f.uncounted.Load() > 0) && !t.options.Force {
 		return t.refuseForRepair(t.period, "the cluster has events of that period whose IDs the files lack. So the files are "+
 			"only a part of the export, or have other IDs than were sent. If the cluster's extra events are retries with later times, give --force. "+
 			"If they are wrong, run a repair %s", withAllEvents)
@@ -174,15 +174,21 @@ func (t *topUp) compare(ctx context.Context, s *shard, sorted []update) error {
 			}
 		}
 	}
+	relatives := t.lacking[s.number-s.number%t.shared.relatives:][:t.shared.relatives]
+	allLackAlike := !slices.ContainsFunc(relatives, func(p codec.Period) bool { return p != lacking })
 	for entity, spans := range t.ledgers[s.number].Spans {
-		var held uint64
+		var held, shared uint64
 		for _, span := range spans {
-			if !span.Unverifiable && span.SharedSince == 0 && lacking.Covers(span.Period()) {
+			switch isCounted := !span.Unverifiable && lacking.Covers(span.Period()); {
+			case isCounted && span.SharedSince == 0:
 				held += span.Count
-			} else if lacking.Overlaps(span.Period()) {
+			case isCounted && allLackAlike:
+				shared += span.Count
+			case lacking.Overlaps(span.Period()):
 				t.found.uncounted.Add(span.Count)
 			}
 		}
+		t.shared.addToFamily(s.number, entity, int(shared)-int(known[entity]-min(held, known[entity])))
 		t.found.known.Add(known[entity])
 		t.found.surplus.Add(held - min(held, known[entity]))
 	}
