@@ -85,8 +85,7 @@ The second rule passed a model in which a chunk reached the queue with the next 
 **Sending doesn't overlap reading.** That would be the next largest gain: reading and comparing took 5.4 s here. But an import changes nothing unless it has found every row good and can tell which are new, and it knows that only at the end of the files.
 
 **The fill late in the bad day** had not ended in 200 s. Much of that was the benchmark's own export, which drew the day's events again on one thread, at about 1.3 µs each: 110 s for a whole day, by calculation. It now has a thread for each load process.
-The fill's comparison also copied all recent updates twice, which was a quarter of that stage's CPU, and now filters them in place. It still asks the shards about each event of the last ten minutes, 256 at a time. A filter of the IDs
-that a shard has saved since the schema changed would spare nearly all of those questions.
+The fill's comparison also copied all recent updates twice, which was a quarter of that stage's CPU, and now filters them in place. It still asked the shards about each event of the last ten minutes, which [a filter now spares](fill-speed.md).
 
 ## At the real size
 
@@ -163,7 +162,7 @@ That run did show about 400 fetches by HTTP in the join's first 7 s. Half of the
 ## What is left
 
 - **Collections,** as above. They need less garbage or a smaller live heap, since no setting of threads helps.
-- **A schema change still costs about 70 ms of all checks.** The floor of this design is a commit and two round trips. To go lower, a shard must take both versions for a moment, and flag the new object for that time.
+- **A schema change still costs about 70 ms of all checks.** The floor of this design is a commit and two round trips. To go lower, a shard must take both versions for a moment, and flag the new object for that time. [It now does](overlapping-schemas.md), if the change only adds.
 - **A collection on one core** marks for 15 ms, and the kernel gives the marker half of the core while the write barrier slows the loop. That costs 60 to 110 checks at 6,000 a second.
 - **Each transfer opens a connection,** whose handshake can't pause. With shards of about 1 MB, that costs a sender almost as much as sending does.
 - **A transfer that commits wait for still takes as long as the state is large.** To resume writes in constant time, a lagging secondary would have to acknowledge new entries before it has the old ones, which changes the rules of elections.

@@ -125,3 +125,26 @@ count for each key in the first pass, and saves at most the 12% above.
 
 I did try having the applier skip the fetch of an empty update's record. In four runs each, in turn, the idle nodes spent
 3.7 to 4.5 µs an event with that and 3.7 to 4.2 without, so it went out again.
+
+## Twice as fast: missed
+
+The next aim was twice the rate of a680ff8b, into idle nodes. Reading and sending take turns, which halves the rate that the same cores could give. But an import promises to change nothing unless every row is good and it can tell
+which are new, and a shard can't take an update back. So I kept the turns, and made the steps cheaper:
+
+- The importer sorts by radix, reuses its buffers, and reads only an update's mask to learn which objects it feeds. Comparing fell from 0.61 to 0.38 of the CPU time of reading, and garbage from 4.0 to 3.0 GB for 3 million rows.
+- A shard parsed each chunk twice, and now does so once.
+
+**That barely shows in the whole.** The last two kinds of file weren't used for tuning.
+
+| seconds | nodes' and importer's cores | a680ff8b | now |
+| --- | --- | --- | --- |
+| 3 million payments, CSV | 6 and 4, Xeon | 7.9 | 7.8 |
+| 2.5 million events of a game, JSON Lines | 6 and 4, Xeon | 8.1 | 7.2 |
+| 3 million of those | 24 and 8, Zen 3 | 4.2 | 4.3 |
+| 2.5 million calls of an API, shuffled CSV | 6 and 4, Xeon | 8.8 | 7.7 |
+| 3 million of those, 97% older than any object keeps | 24 and 8, Zen 3 | 7.3 | 7.7 |
+
+The Xeon (family 6, model 207) was shared, its figures are single runs, and equal runs differed by up to 30%. Those of the Zen 3 are medians of three, which differed by up to 5% for the game and 15% for the API.
+
+Both halves have flat profiles: reading takes 2.5 to 3.5 µs a row, and applying 0.65 to 1 µs an update on each copy. The largest parts that I saw and left are the importer's collections (10%), its search for conflicts (4%) and its check for changed rows (3%).
+So twice the rate needs the turns to go. Shards could keep chunks unapplied until a last command, but that moves only their transfer, and applying is the cost. An import that sends as it reads would have to give up its promise, and be undone by a repair.

@@ -38,3 +38,6 @@ A change of fields is left out, since an event's fingerprint covers them. So are
 
 - **Wrong guess: the two versions can be compared as JSON.** The command sends the file in its canonical form, with conditions in another order than the first version has. So the bad day's first change didn't overlap. The list of changes decides now.
 
+## What it gained
+
+In one traced run of the same load, the seconds with a change of the schema had 60 to 110 bad checks. In a later one, [with better loops](fill-speed.md#what-it-gained), two changes and a fill left about 6 checks unanswered and none flagged. In the simulator, no check is refused through such a change.

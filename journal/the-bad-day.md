@@ -189,7 +189,7 @@ These days weren't traced, so the readings rest on their counters and on the sho
 
 - **The fill is too slow for a late place in the day.** As the first trouble it took 35 s. As the last, with 1.8 GiB of files, it didn't end in 200 s. In one run of that trouble alone, after 150 s, the import of 916 MiB took 65 s: 16 to read, 32 to compare and 17 to send, with under two cores.
   Comparing seems to grow with the live events, which each shard is asked about by ID. That is a reading of `overlapsAtLastChange`, and the tool's low priority wasn't ruled out.
-  Commit 9495c129 still had only 12 and 26% compared after over 200 s, although it had finished in 45 s as the first trouble.
+  Commit 9495c129 still had only 12 and 26% compared after over 200 s, although it had finished in 45 s as the first trouble. A fill [no longer asks about each](fill-speed.md).
 - **A long, mild trouble raises `good_percent`.** So a slower fill or rebuild can look like a gain. Compare the rows and their lengths too.
 - **The routers lag in bulk transfers.** Their p99.9 is 0.6 ms in most rows, and 2 to 14 ms in some in which a node catches up or gets copies. A router serves its node's packets in order, as a full link would. Bare packets fell to 99.4% in the worst such row, so their figure isn't wholly the machine's.
 - **The slice needs more than 32 Zen 3 cores.** Its load took 4.2 of its 7, beside its own routers, and fell behind. By the rule for separate routers it needs 49.
