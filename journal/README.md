@@ -43,6 +43,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Running under Kubernetes](running-under-kubernetes.md) | Why a StatefulSet with no operator, and what does a node decide itself? |
 | [The disk mark in a pod](the-disk-mark-in-a-pod.md) | Where does the mark live without a host path? |
 | [Schema changes](schema-change.md) | What may a schema change, and when has a change happened? |
+| [A change of the schema that fails no check](overlapping-schemas.md) | How do clients of the previous schema get answers during a change? |
 | [Backup and restore](backup-and-restore.md) | What is in a backup, and how does it get into a new cluster? |
 | [What a restore undoes](what-a-restore-undoes.md) | What becomes of the imports, repairs and erasures that followed the backup? |
 | [One archive](one-archive.md) | How does a cluster survive its region, and how does a standby take over? |
@@ -54,6 +55,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [The archive as a witness](the-archive-as-a-witness.md) | Who notices nodes that were given up, or whose volumes went back? |
 | [Placing copies by bytes](placing-by-bytes.md) | How are unequal nodes kept equally full, and when does a rebuild wait? |
 | [A sealed switch](a-sealed-switch.md) | How does a planned move to a standby lose nothing, and leave no flag? |
+| [Doubling the shards](doubling.md) | How does a cluster that has outgrown its shards get more, while it serves? |
 
 ## The engine and its files
 
@@ -123,6 +125,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Repairing a lost packet](repairing-a-lost-packet.md) | When does a client repeat a packet, and when does it suspect a node? |
 | [Checks go before batches in a lasting overload](checks-before-batches.md) | Which work gives way when an overload lasts? |
 | [Cheap shards, and the rest of a check's cost](cheap-shards.md) | What does a shard cost in each round, and where does the rest of a check's CPU go? |
+| [The hot path of a check](the-hot-path.md) | What was taken off a check's pure parts, and why does no design halve them? |
 | [The time between two polls](long-turns.md) | What keeps a node from polling for milliseconds? |
 | [Bulk work gets the time that checks leave](bulk-work.md) | How do copies, imports and catching up keep out of the way of checks? |
 | [Holding a bot back by the other answers' tail](holding-a-bot-back.md) | When is a bot cut, if the node itself still has time? |
@@ -145,6 +148,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Old job notes](old-job-notes.md) | What can the catalog forget of an import, without letting it count twice? |
 | [Importing a file twice](import-counts-once.md) | How did the first release answer that, before the ledger? |
 | [The speed of an import](import-speed.md) | What limits an import beside live traffic? |
+| [A fill that ends, late in a busy day](fill-speed.md) | Why did a fill not end late in a busy day? |
 | [Reading files](reading-files.md) | How are real exports read without guessing? |
 | [Streams](streams.md) | How does each event of a Kafka topic count once, at any lag? |
 | [Streams that go wrong](streams-that-go-wrong.md) | What does a consumer do about a truncated log, compaction, a wrong clock or a huge backlog? |
@@ -165,6 +169,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [A chunk of history carries its erased keys](erased-keys-in-chunks.md) | How does an import leave erased keys out once a blocklist is full? |
 | [Shards track unfinished imports](unfinished-imports.md) | Which answers does a half-done import flag, and how does it resume? |
 | [One noun for what an answer may lack](gaps.md) | How is each flag named, kept narrow, and ended by evidence? |
+| [Ending a gap from its own minutes](top-ups.md) | How does a gap end without a whole bucket's events? |
 
 ## Clients and interfaces
 
@@ -182,6 +187,10 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [JSON in front of the client](json-front.md) | How is HTTP served, and what does it cost? |
 | [The public types](public-types.md) | Why does the Go client declare twins of internal types? |
 | [The Python and Java clients](thin-clients.md) | Why do they speak HTTP, and what logic do they keep? |
+| [Long lists in Python and Java](long-lists.md) | How do a thousand items reach Python and Java, and why are the targets missed? |
+| [The log of decisions](the-decision-log.md) | Where is a decision's line made, what does it cost, and where are earlier schemas kept? |
+| [Alerts from a stream](alerts.md) | How does a repeated check of a stream count the same records? |
+| [Shadow values, and the right to extend](shadow-values.md) | How is a rule tried without risk, and what may its author reach? |
 | [A front for the gateway's checks](gateway-front.md) | How does a gateway stay cheap, and answer in an overload? |
 | [What a check costs its caller](cheap-callers.md) | Where does a fleet's client spend its time, and how does it avoid garbage? |
 | [Checks in sealed datagrams](checks-in-datagrams.md) | How does a check reach a node without a connection? |
@@ -272,6 +281,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A burst passes a limit on a value with `over`](bugs/burst-passes-a-limit-over-members.md)
 - [A burst that is stamped just too early passes its limit, with no flag](bugs/a-burst-that-is-just-too-early-passes.md)
 - [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)
+- [A busy entity's set counts a member twice](bugs/a-busy-set-counts-a-member-twice.md)
 - [A busy merchant stays hot while nodes stall](bugs/a-busy-merchant-stays-hot-while-nodes-stall.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
 - [A call fails just as its client moves to a promoted region](bugs/a-call-fails-just-as-its-client-moves.md)
@@ -386,6 +396,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A join or a removal can flag a shard's answers for 40 s](bugs/a-planned-move-flags-a-shard-for-40-s.md)
 - [A key is called hot for its reads of hours ago](bugs/an-idle-loop-remembers-a-hot-key.md)
 - [A key with a JSON escape is never hot at a gateway](bugs/an-escaped-key-is-never-hot-at-a-gateway.md)
+- [A killed load was unflagged for a minute](bugs/a-killed-load-is-unflagged-for-a-minute.md)
 - [A lack of descriptors counted as damage](bugs/a-lack-of-descriptors-counts-as-damage.md)
 - [A large Avro double is rejected by a float field](bugs/a-large-avro-double-is-rejected.md)
 - [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
@@ -397,6 +408,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
 - [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
+- [A load without `--as-of` brought an erased key back](bugs/a-load-revived-an-erased-key.md)
 - [A local timestamp in a field ignores `--time-zone`](bugs/a-fields-local-timestamp-ignores-the-zone.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
@@ -435,6 +447,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A node whose log was not read kept a restarted peer out](bugs/a-stalled-log-keeps-a-restarted-peer-out.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A node without new connections keeps its primaries](bugs/a-node-without-new-connections-keeps-its-primaries.md)
+- [A node's stall failed a big merchant's check as `hot_key`](bugs/a-stall-fails-a-merchant-as-a-hot-key.md)
 - [A null parent flags all entities after a rename](bugs/a-null-parent-after-a-rename-flags-all-entities.md)
 - [A partial check stops at a node that is cut off](bugs/a-partial-check-stops-at-a-cut-off-node.md)
 - [A partial check that times out between two schemas says pending](bugs/a-check-between-schemas-says-pending.md)
@@ -506,6 +519,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repair takes a file that lacks a column](bugs/a-repair-takes-a-file-without-a-column.md)
 - [A repair takes a file that lacks rows](bugs/a-repair-takes-a-short-file.md)
 - [A repair that removes a lingering row flags other first sightings, and doesn't say so](bugs/a-repair-of-a-lingering-row-flags-other-members.md)
+- [A repair was refused soon after a type was dropped and added again](bugs/a-readded-type-blocks-a-repair.md)
 - [A repeat joins one erasure's fields to another's time](bugs/a-repeat-joins-one-erasures-fields-to-anothers-time.md)
 - [A repeated erasure ignores its reach if its time was repeated already](bugs/a-second-repeat-ignores-its-reach.md)
 - [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
@@ -608,6 +622,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A table of unwrapped change records passes without its `__op`](bugs/a-table-of-changes-passes-without-its-op.md)
 - [A test races with the late read that it imitates](bugs/a-test-races-with-the-read-that-it-imitates.md)
 - [A token that was just added is refused](bugs/a-new-token-is-refused-for-a-moment.md)
+- [A tombstone or a database's delete left a table's row](bugs/deletions-left-stale-rows.md)
 - [A topic of change records left a table's rows stale](bugs/skipped-changes-left-stale-rows.md)
 - [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
 - [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)
@@ -672,6 +687,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
 - [An event that only an excluding question brought ends with no mark](bugs/an-excluded-event-ends-unmarked.md)
 - [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
+- [An event's only call got `duplicate` after a switch](bugs/a-first-try-is-a-duplicate-after-a-switch.md)
 - [An idle consumer counts as traffic](bugs/an-idle-consumer-counts-as-traffic.md)
 - [An idle node refuses a legal batch every time](bugs/a-legal-batch-is-always-overloaded.md)
 - [An import drops a longer key's event within a repeat's reach, without a flag](bugs/an-import-drops-a-longer-keys-event-within-the-reach.md)

@@ -80,10 +80,8 @@ var replicationGuards = []guard{
 		"m.Kind == replica.Ack && h.mayHavePledged()", "false && h.mayHavePledged()"},
 	{"the archive is whole only up to the last grant", "archive/ship", "archive/ship/log.go",
 		"now-s.node.ConfirmedAgo(shard).Milliseconds()", "now"},
-	{"a winner serves at once only if its last entry is recent", "replica", "replica/election.go",
-		" && isRecent &&", " && (isRecent || true) &&"},
-	{"a winner serves at once only if its answers are confirmed", "replica", "replica/election.go",
-		"isRecent && c.env.ConfirmsAnswers()", "isRecent"},
+	{"a winner commits before it serves", simulator, "replica/lead.go",
+		"c.lead.servesAt = c.log.last(); c.inherits() {", "c.lead.servesAt = c.log.last(); true {"},
 
 	// Slow nodes.
 	{"a node's own pause counts toward no timeout", simulator, "replicaset/host.go",
@@ -165,7 +163,7 @@ var replicationGuards = []guard{
 	{"a node whose fsync has failed must prove its disk", simulator, "store/store.go",
 		"length |= setAside", ""},
 	{"a copy that stands in says that it may miss attempts", simulator, "replicaset/check.go",
-		"as.reply.Role != wire.RolePrimary || now", "now"},
+		"as.role != wire.RolePrimary || now", "now"},
 	{"a pending update that is applied counts once", simulator, "engine/overlay.go",
 		"st.recognise(u, st.timeliness(u, r.now, stampDoubt))", "st.timeliness(u, r.now, stampDoubt)"},
 	{"a pending update that is repeated counts once", simulator, "engine/overlay.go",
@@ -174,6 +172,8 @@ var replicationGuards = []guard{
 		"st.timeliness(u, r.now, stampDoubt)", "codec.Saved"},
 	{"an overlay follows its shard's changes", simulator, "engine/overlay.go",
 		"case b.changes == s.changes:", "case true:"},
+	{"an overlay starts over after a change that was never pending", "engine", "engine/apply.go",
+		"job.Shard.unforeseen++", "_ = job"},
 	{"no copy stands in for a read that needs the primary", simulator, "replicaset/readpath.go",
 		"asks && takesQuorum:", "asks:"},
 

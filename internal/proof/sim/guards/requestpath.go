@@ -34,7 +34,7 @@ var requestPathGuards = []guard{
 	{"a refused key's answers say so", simulator, "replicaset/readpath.go",
 		" || rp.refusedKeys.has(r.Shard, r.Query.Key, now.Mono)", ""},
 	{"clients hear which checks to hold back", simulator, "requests/operation.go",
-		"op.addLimit(&reply)", ""},
+		"op.addLimit(reply)", ""},
 	{"the checks of hot keys are cut first", simulator, "requests/checklimit.go",
 		"reply.HotKey = op.hotKey", ""},
 	{"a key within its type's rate is not hot", simulator, "requests/checklimit.go",

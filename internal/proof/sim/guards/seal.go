@@ -13,6 +13,9 @@ var sealGuards = []guard{
 	{"seal: it follows the primary's hints", simulator, "replicaset/seal.go", "append(hints, p.tail.overdueHints()...)", "hints[:0]"},
 	{"seal: it passes flags on", simulator, "replicaset/seal.go", "left > 0 {", "left < 0 && false {"},
 	{"seal: a promoted primary takes its flags", simulator, "replicaset/tailflags.go", ".with(h.sealsFlags(g), h.now.Mono)", ""},
-	{"seal: beside a standby, a winner commits before it serves", simulator, "replica/election.go", "c.env.MayBeSealed()", "false"},
+	{"seal: a side looks again after its write", "archive", "archive/seals.go", "return look()\n}", "return nil\n}"},
+	{"seal: an empty location revokes nothing", "archive", "archive/seals.go", "!slices.Contains(names, name+claimSuffix)", "false"},
+	{"seal: a promoted shard knows no earlier batch", "store", "store/resent.go", "codec.KindOf(command).Restores()", "false"},
+	{"seal: a client compares no positions of two logs", "client", "client/write.go", "(isOfOtherLog || ", "(isOfOtherLog && false || "},
 	{"seal: only a release lifts it", simulator, "replicaset/seal.go", " && !isUnreleased && h.shards.Version > s.logged.MapVersion", " && (!isUnreleased || true)"},
 }
