@@ -33,7 +33,8 @@ type Object struct {
 	Name      string
 	Kind      string        // such as "count", "sum", "distinct" or "sequence"
 	MaxWindow time.Duration // the longest window that it answers, which the schema calls keep
-	Limit     int           // of a sequence: the most items that it holds
+	Limit     int           // the most items that a sequence holds, or the most groups of a counter with By
+	By        string        // of a counter: the field by which it is grouped, if any. Its answers are then items, one for each group.
 }
 
 // NamedCheck is a set of questions that Check.Name can ask for.
@@ -98,7 +99,13 @@ func describe(s *schema.Schema) *Schema {
 		}
 		for _, o := range e.Objects {
 			keep := time.Duration(o.Keep) * time.Millisecond
-			entity.Objects = append(entity.Objects, Object{Name: o.Name, Kind: string(o.Kind), MaxWindow: keep, Limit: o.Limit})
+			object := Object{Name: o.Name, Kind: string(o.Kind), MaxWindow: keep}
+			if o.Grouping == schema.GroupedBy {
+				object.By, object.Limit = s.FieldByID(o.Fields[0]).Name, o.Limit
+			} else if o.Kind == schema.Sequence {
+				object.Limit = o.Limit
+			}
+			entity.Objects = append(entity.Objects, object)
 		}
 		described.Entities = append(described.Entities, entity)
 	}

@@ -17,6 +17,8 @@ func (o *object) canAnswer(ask *codec.Ask) bool {
 		return false
 	case o.isTable:
 		return ask.Op == codec.OpItems && ask.Last == 1 && ask.End == 0 && ask.Skip == 0
+	case o.isGrouped():
+		return ask.Op == codec.OpItems || ask.Op == codec.OpReduce
 	case ask.Op == codec.OpItems:
 		return o.content == tree.HoldsItems || (o.List > 0 && !ask.All && ask.End == 0)
 	case ask.Op == codec.OpReduce:
@@ -90,6 +92,8 @@ func (st *store) answer(dst []byte, v *view) []byte {
 	}
 	if st.selectObject(v, o, from); o.isTable {
 		return st.appendRow(dst, v)
+	} else if o.isGrouped() {
+		return st.appendGroups(dst, v)
 	}
 	gap := st.gap(v, from)
 	var (
@@ -141,7 +145,7 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 	}
 	if from < st.allCompleteFrom {
 		window := codec.Period{From: from, To: math.MaxInt64}
-		if v.content == tree.HoldsBuckets { // in a sequence, later events displace earlier ones
+		if v.hasBuckets() { // in a sequence, later events displace earlier ones
 			window.To = v.until
 		}
 		if gap := st.periodGap(v, window, false); gap != codec.GapNone {
@@ -153,7 +157,7 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 			return gap
 		}
 	}
-	if record := v.record; st.overflows && v.inputKind == inputMember && record != nil {
+	if record := v.record; st.overflows && (v.inputKind == inputMember || v.isGrouped()) && record != nil {
 		if s := record.Overflow(v.ID); s.Exists() && codec.LoadTime(record[s.Start:]) >= v.from {
 			return codec.GapMaxMembers
 		}

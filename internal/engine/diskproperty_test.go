@@ -85,6 +85,8 @@ func (w *twins) schemaText() string {
 	return longer.Replace(randomSchema(w.random)) +
 		"      full: {distinct: {of: item, first_seen: true, max_members: 3}, bucket: 10m, keep: 1h}\n" +
 		"      hourly: {counter: {sum: amount}, bucket: 1h, keep: 3h}\n" +
+		"      by_item: {counter: {sum: amount, by: item, max_members: 300}, bucket: 10m, keep: " + []string{"1h", "3h"}[w.random.IntN(2)] + "}\n" +
+		"      by_kind: {counter: {by: kind}, bucket: 15s, keep: " + []string{"1h", "3h"}[w.random.IntN(2)] + "}\n" +
 		"      short: {distinct: {of: item, first_seen: true}, bucket: 1m, keep: 3m}\n"
 }
 

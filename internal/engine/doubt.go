@@ -118,7 +118,7 @@ func (st *gapState) doubtIn(key []byte, o *object, p codec.Period) codec.Period 
 // answersAfter reports whether a question for a sequence's last items finds them all without reaching into a doubt. That
 // ends just after the oldest item that the repair kept, and what is missing came before that item.
 func (st *gapState) answersAfter(v *view, doubt codec.Period) bool {
-	if v.ask.Op != codec.OpItems || v.content != tree.HoldsItems {
+	if v.ask.Op != codec.OpItems || v.content != tree.HoldsItems || v.isGrouped() {
 		return false
 	}
 	w := st.newItemWalk(v)

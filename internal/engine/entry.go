@@ -106,7 +106,7 @@ func (st *recordState) addTrees(numbers []byte, o *object, leaves []byte, thorou
 		t := st.newTree(o, c)
 		numbers = binary.LittleEndian.AppendUint32(numbers, t.Number)
 		for saved := r.Bytes(); len(saved) > 0; saved = r.Bytes() {
-			if thorough && (len(saved) <= 2 || len(saved) > maxRecordBytes || !validContent(c, saved[2:])) {
+			if thorough && (len(saved) <= 2 || len(saved) > maxRecordBytes || !o.validContent(c, saved[2:])) {
 				return nil
 			}
 			leaf := st.loadBlock(saved)

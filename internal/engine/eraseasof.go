@@ -62,10 +62,12 @@ func (d division) divide(e *entity) (remains bool) {
 	}
 	for _, part := range d.partsOf(record) {
 		part.Key = d.key // the listed key lies in the record, which moves
-		switch o := e.object(part.Object); o.content {
-		case tree.HoldsBuckets:
+		switch o := e.object(part.Object); {
+		case o.isGrouped():
+			remains = part.Row != codec.OverflowRow && d.divideGroups(o) || remains
+		case o.content == tree.HoldsBuckets:
 			remains = d.divideBucket(o, part.Row) || remains
-		case tree.HoldsMembers:
+		case o.content == tree.HoldsMembers:
 			remains = d.divideMember(o, &part) || remains
 		default:
 			v := d.viewOf(d.key, o)

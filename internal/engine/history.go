@@ -71,8 +71,13 @@ func (st *recordState) cutFor(o *object, b block.Block) (horizon int64) {
 	if b.Era() == st.Era {
 		return 0
 	}
+	return st.cutSince(o, b.Era())
+}
+
+// cutSince returns the latest horizon among the cuts that were made after an era, or 0.
+func (st *recordState) cutSince(o *object, era uint16) (horizon int64) {
 	cuts := st.history(o).cuts
-	for i := len(cuts) - 1; i >= 0 && cuts[i].era > b.Era(); i-- {
+	for i := len(cuts) - 1; i >= 0 && cuts[i].era > era; i-- {
 		horizon = max(horizon, cuts[i].horizon)
 	}
 	return horizon

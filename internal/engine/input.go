@@ -157,5 +157,9 @@ func (o *object) validCells(cells []byte) bool {
 			at += int(head >> codec.CellFormBits)
 		}
 	}
+	if at == len(cells) && o.isGrouped() {
+		_, _, isValid := o.groupInput(cells)
+		return isValid
+	}
 	return at == len(cells)
 }

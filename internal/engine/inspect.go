@@ -392,7 +392,7 @@ func (l *lister) listRecord(record block.Block) (done bool) {
 			if !l.listRows(&view{object: o, key: key, data: data, isTree: isTree, trees: trees}) {
 				return false
 			}
-		} else if isTree || l.period.Overlaps(codec.Period{From: run.Run(data).Oldest(), To: run.Run(data).Newest() + 1}) {
+		} else if isTree || o.isGrouped() && run.Run(data).Newest() >= o.floor(l.period.From) || l.period.Overlaps(codec.Period{From: run.Run(data).Oldest(), To: run.Run(data).Newest() + 1}) {
 			l.parts = append(l.parts, codec.Part{Key: key, Object: o.ID})
 		}
 	}

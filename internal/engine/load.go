@@ -298,7 +298,7 @@ func (st *store) loadLeaf(r *codec.Reader, thorough bool) bool {
 	case !slices.Contains(o.contents(), c) || len(saved) > maxRecordBytes:
 		return false
 	case c == tree.HoldsItems && !thorough && len(saved) > 2+run.HeaderBytes:
-	case !validContent(c, saved[2:]):
+	case !o.validContent(c, saved[2:]):
 		return false
 	}
 	t := st.loadTree(o, number, c)

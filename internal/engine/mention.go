@@ -45,6 +45,9 @@ func (l *lister) listMentions(record block.Block) (done bool) {
 				held := heldItem{e, key, o, it.Cells}.keyIn(fields)
 				if hash := l.hasher.Sum64(held); held != nil && l.mentions.Has(hash) {
 					found[hash] = append(found[hash], l.erasureTimeOf(it))
+					if o.isGrouped() {
+						found[hash] = append(found[hash], o.oldestBucketEnd(it))
+					}
 				}
 			}
 			return true
@@ -178,10 +181,20 @@ func (st *erasureState) redact(d *codec.Redaction) codec.Outcome {
 		for i, it := range items {
 			item := heldItem{e, part.Key, o, it.Cells}
 			held := item.keyIn(fields)
-			if held != nil && st.hasher.Sum64(held) == part.Row && st.erasureTimeOf(it) < part.Seen && (!d.OneMoment || it.Time == part.Seen-1) {
+			switch {
+			case held == nil || st.hasher.Sum64(held) != part.Row:
+			case st.erasureTimeOf(it) < part.Seen && (!d.OneMoment || it.Time == part.Seen-1):
 				items[i].Cells = st.withoutKey(item, fields)
 				if d.Doubtful {
 					st.doubtItem(part.Key, o, it.Time)
+				}
+				if o.isGrouped() {
+					st.moveSplitNotes(part.Key, o, storedGroupOf(it.Cells).cell, it)
+				}
+			case o.isGrouped() && !d.OneMoment && !d.Doubtful:
+				if erased, found := o.splitOffErased(&items[i], part.Seen); found {
+					items = append(items, erased)
+					st.moveSplitNotes(part.Key, o, storedGroupOf(it.Cells).cell, erased)
 				}
 			}
 		}

@@ -103,7 +103,7 @@ func (m *model) setSchema(next *schema.Schema) {
 			} else if o.Keep > old.Keep {
 				m.completeFrom[key] = max(m.completeFrom[key], floorTo(m.stamp-old.Keep, old))
 			}
-			if old := m.object(key); old != nil && old.Limit < o.Limit {
+			if old := m.object(key); old != nil && old.Limit < o.Limit && o.Kind == schema.Sequence {
 				m.oldLimits[key] = append(m.oldLimits[key], oldLimit{old.Limit, m.newest})
 			}
 		}
@@ -167,6 +167,10 @@ func (m *model) save(e *api.Event, imported bool) (outcomes []codec.Outcome) {
 
 func (m *model) add(key listKey, o *schema.Object, k kept) {
 	list := m.lists[key]
+	if o.Grouping == schema.GroupedBy {
+		m.addToGroup(key, o, k)
+		return
+	}
 	if o.Kind != schema.Distinct {
 		m.lists[key] = append(list, k)
 		return
@@ -234,6 +238,9 @@ func (m *model) answer(q *api.Question, now int64) (string, int64) {
 	window = window[:max(0, len(window)-q.Skip)]
 	cutOff = cutOff && (q.Last == 0 || len(window) < q.Last)
 	text := m.value(o, q, window)
+	if o.Grouping == schema.GroupedBy {
+		text = m.groups(o, from, window)
+	}
 	if text == string(api.CodeOverflow) {
 		return text, 0
 	}

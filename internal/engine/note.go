@@ -64,6 +64,11 @@ func (st *recordState) writeNote(key noteKey, number uint64, value int64) {
 
 // foldIntoNote combines a value with one of a note's numbers. With FoldNone, the value replaces the number.
 func (st *recordState) foldIntoNote(key noteKey, number uint64, fold table.Fold, value int64) {
+	st.foldRowIntoNote(key, fold, table.Row{Key: number, Total: table.Total{A: value}})
+}
+
+func (st *recordState) foldRowIntoNote(key noteKey, fold table.Fold, row table.Row) {
+	number, sum := row.Key, row.Total
 	var record block.Editor
 	s := st.openRecord(&record, key[:])
 	section := record.Block.FirstSection()
@@ -75,7 +80,6 @@ func (st *recordState) foldIntoNote(key noteKey, number uint64, fold table.Fold,
 	var t table.Table
 	t.Open(record.Bytes())
 	i, found := t.Search(number)
-	sum := table.Total{A: value}
 	if found && fold != table.FoldNone {
 		sum = fold.Combine(t.Row(i).Total, sum)
 	}

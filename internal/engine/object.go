@@ -36,6 +36,7 @@ type object struct {
 	last      bool         // no later object takes bytes from an update
 	ordinal   int          // among all of the schema's objects
 	parts     []object     // the hidden objects that it takes to answer for this one
+	total     *object      // of a counter with groups; see groups.go
 	hidden    bool
 	isTable   bool  // see tables.go
 	number    uint8 // its index among the entity's objects
@@ -111,6 +112,9 @@ func (e *entity) numberObjects() {
 }
 
 func newObject(entity schema.EntityID, slot *codec.Slot) object {
+	if slot.Grouping != "" {
+		return newGroupedObject(entity, slot)
+	}
 	o := object{Slot: slot, entity: entity, inputKind: inputKindOf(slot), unit: slot.Bucket, isTable: slot.Table != nil}
 	switch {
 	case slot.Kind == schema.Sequence || slot.FirstSeen:
@@ -144,7 +148,8 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 
 // storesLike reports whether the bytes of an earlier version of the object mean the same to this one.
 func (o *object) storesLike(old *object) bool {
-	return old.inputKind == o.inputKind && old.fold == o.fold && old.Bucket == o.Bucket && old.unit == o.unit && old.isTable == o.isTable
+	return old.inputKind == o.inputKind && old.fold == o.fold && old.Bucket == o.Bucket && old.unit == o.unit && old.isTable == o.isTable &&
+		old.Grouping == o.Grouping && (!o.isGrouped() || o.total.storesLike(old.total))
 }
 
 // idempotent reports whether the object is the same after taking an event twice.

@@ -26,6 +26,8 @@ type objectTotals struct {
 	buckets []pendingBucket
 	// items, of a sequence or a list, are in the order of time and then of arrival.
 	items []pendingItem
+	// groups are those of a counter that has some. pendingTotals.members has each one's index as its update.
+	groups []pendingGroup
 	// gained is how many members a set has that the stored one lacks.
 	gained int64
 	// keptOutAt is the latest time of an input that max_members or leavesOutSighting keeps out of a set, or 0.
@@ -64,7 +66,7 @@ func (t *pendingTotals) reset(e *entity) {
 		for _, b := range o.buckets {
 			t.recycle(b.floats)
 		}
-		*o = objectTotals{buckets: o.buckets[:0], items: emptied(o.items)}
+		*o = objectTotals{buckets: o.buckets[:0], items: emptied(o.items), groups: emptied(o.groups)}
 	}
 	t.objects = slices.Grow(t.objects[:0], len(e.objects))[:len(e.objects)]
 	if len(e.objects) > 0 {
@@ -95,10 +97,10 @@ func (t *pendingTotals) newSum() *table.FloatSum {
 
 // add counts an input of an update, and reports false if max_members keeps it out.
 func (r *overlayRead) add(in input, time int64, update int) bool {
-	switch in.object.content {
-	case tree.HoldsBuckets:
+	switch {
+	case in.object.hasBuckets():
 		r.totals.fold(in, time, 1)
-	case tree.HoldsItems:
+	case in.object.content == tree.HoldsItems:
 		r.totals.addItem(in.object, pendingItem{time, in.cells, update})
 	default:
 		return r.addMember(setMember{in.object, uint64(in.value)}, time)
@@ -108,10 +110,10 @@ func (r *overlayRead) add(in input, time int64, update int) bool {
 
 // subtract undoes add, for an update that the shard has applied.
 func (r *overlayRead) subtract(in input, time int64, update int) {
-	switch in.object.content {
-	case tree.HoldsBuckets:
+	switch {
+	case in.object.hasBuckets():
 		r.totals.fold(in, time, -1)
-	case tree.HoldsItems:
+	case in.object.content == tree.HoldsItems:
 		r.totals.removeItem(in.object, pendingItem{time, in.cells, update})
 	default:
 		r.reviewMember(setMember{in.object, uint64(in.value)}, 1)
@@ -121,7 +123,15 @@ func (r *overlayRead) subtract(in input, time int64, update int) {
 // fold adds a counter's input if sign is 1, and takes it away if sign is -1. A minimum or a maximum keeps a value that
 // is taken away, which does no harm, since the stored bucket has it by then.
 func (t *pendingTotals) fold(in input, time, sign int64) {
-	o, totals := in.object, t.of(in.object)
+	if in.object.isGrouped() {
+		t.foldGroup(in, time, sign)
+	} else {
+		t.foldInto(t.of(in.object), in, time, sign)
+	}
+}
+
+func (t *pendingTotals) foldInto(totals *objectTotals, in input, time, sign int64) {
+	o := in.object
 	i := totals.bucketOf(o, time)
 	b := &totals.buckets[i]
 	switch {
@@ -309,10 +319,10 @@ func (v *view) pendingBuckets() []pendingBucket {
 	return totals.buckets[totals.firstBucketFrom(v.start):]
 }
 
-// addPending folds the pending inputs of a view's counter into its sum.
-func (v *view) addPending(s *table.WindowSum) {
-	for _, b := range v.pendingBuckets() {
-		if b.start >= v.until {
+// addTo folds a counter's pending inputs of a window into its sum.
+func (t *objectTotals) addTo(s *table.WindowSum, from, until int64) {
+	for _, b := range t.buckets[t.firstBucketFrom(from):] {
+		if b.start >= until {
 			return
 		}
 		s.Found = true

@@ -13,10 +13,10 @@ import (
 
 // contents lists what the trees of an object hold, in the order in which its section names them.
 func (o *object) contents() []tree.Content {
-	switch o.Kind {
-	case schema.Distinct:
+	switch o.content {
+	case tree.HoldsMembers:
 		return []tree.Content{tree.HoldsMembers, tree.HoldsBuckets}
-	case schema.Sequence:
+	case tree.HoldsItems:
 		return []tree.Content{tree.HoldsItems}
 	default:
 		return []tree.Content{tree.HoldsBuckets}

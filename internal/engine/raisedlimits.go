@@ -57,7 +57,7 @@ func (st *recordState) noteRaisedLimits(next *parsedSchema) {
 				kept = append(kept, r)
 			}
 		}
-		if o.Limit > old.Limit && st.rules >= codec.RulesV5 {
+		if o.Limit > old.Limit && !o.isGrouped() && st.rules >= codec.RulesV5 {
 			kept = append(kept, raisedLimit{o.ID, old.Limit, max(st.newest, st.raisedLimits.rewoundNewest) + 1})
 		}
 	}

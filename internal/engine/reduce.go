@@ -175,7 +175,8 @@ type deferredReduction struct {
 	*codec.Reduction
 	arguments []byte
 	rows      *copiedRows
-	offset    int // in the answer
+	groups    codec.Block // in the place of rows, for a counter
+	offset    int         // in the answer
 	gap       codec.Gap
 	from, now int64
 	walk      itemWalk
@@ -205,6 +206,9 @@ func (d *DeferredReductions) recycle() {
 }
 
 func (r *deferredReduction) answer() []byte {
+	if r.rows == nil {
+		return r.appendOfGroups(nil)
+	}
 	reducer, w := r.Begin(r.arguments, r.now, r.gap), &r.walk
 	defer reducer.Release()
 	if r.hasEarlierTry {

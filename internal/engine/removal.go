@@ -72,7 +72,9 @@ func (r removal) remove(part *codec.Part, now int64) (replaced uint64) {
 		return 0
 	case o.content == tree.HoldsBuckets:
 		return r.removeFromBucket(part, o, o.horizon(now))
-	case o.content == tree.HoldsItems:
+	case o.isGrouped() && part.Row != codec.OverflowRow:
+		return r.removeFromGroups(part, o, o.horizon(now))
+	case o.content == tree.HoldsItems && !o.isGrouped():
 		return r.removeItems(part.Key, o, o.horizon(now))
 	case part.Row == codec.OverflowRow && r.rules >= codec.RulesV4:
 		return r.removeOverflow(part.Key, o)

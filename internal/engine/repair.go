@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/engine/ledger"
-	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -174,7 +173,7 @@ func (st *store) saveRepaired(u *update, erased bool) codec.Outcome {
 	}
 	u.inputs = slices.DeleteFunc(u.inputs, func(in input) bool {
 		o := in.object
-		return o.content == tree.HoldsBuckets && u.time >= o.horizon(st.stamp) && !st.removal().replacesBucket(u.key, o, u.time)
+		return o.hasBuckets() && u.time >= o.horizon(st.stamp) && !st.removal().replacesBucket(u.key, o, u.time)
 	})
 	st.noteLateFirsts(u, ledger.NoWriter, true)
 	st.backdate(u, false)

@@ -137,6 +137,9 @@ func runnableObject(o *schema.Object) bool {
 	if o.Table != nil && (o.Kind != schema.Sequence || o.Limit != 1 || o.LimitRaised) {
 		return false
 	}
+	if o.Grouping != "" && !runnableGrouping(o) {
+		return false
+	}
 	if o.List != 0 && (o.Kind != schema.Distinct || !within(int64(o.List), 1, schema.MaxList)) {
 		return false
 	}

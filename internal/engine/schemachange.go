@@ -24,7 +24,7 @@ func (st *store) canFollow(next *parsedSchema) bool {
 			return o.ID != codec.SeenObject && o.ID <= st.schema.LastObject
 		}
 		return !o.storesLike(old) ||
-			old.Limit > o.Limit || old.Limit < o.Limit && (st.rules < codec.RulesV5 || !o.LimitRaised)
+			old.Limit > o.Limit || old.Limit < o.Limit && !o.isGrouped() && (st.rules < codec.RulesV5 || !o.LimitRaised)
 	})
 }
 
@@ -32,7 +32,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	next := st.shared.parseSchema(text)
 	var overlapped *parsedSchema
 	switch {
-	case next == nil, st.rules < codec.RulesV5 && next.schema.UsesDisk(), st.rules < codec.RulesV7 && next.schema.HasTables():
+	case next == nil, st.rules < codec.RulesV5 && next.schema.UsesDisk(), st.rules < codec.RulesV7 && (next.schema.HasTables() || next.schema.HasGroupings()):
 		return codec.Invalid
 	case st.parsedSchema == nil:
 	case next.schema.Version <= st.schema.Version:

@@ -74,6 +74,10 @@ func (st *gapState) recordInSplit(u *update) {
 		case !o.splitsBuckets():
 		case o.content == tree.HoldsBuckets:
 			st.foldIntoNote(st.splitNote(u.key, o, uint64(u.time/o.Bucket)), st.splitRow(u.time), o.fold, in.value)
+		case o.isGrouped():
+			cell, counted, _ := o.groupInput(in.cells)
+			note := st.splitNote(u.key, o, st.groupSplitRow(u.key, o, cell, uint64(u.time/o.Bucket)))
+			st.foldIntoNote(note, st.splitRow(u.time), o.total.fold, counted.value)
 		case o.Kind == schema.Distinct:
 			if _, held := st.sightingOf(u.key, o, uint64(in.value)); held { // a full set refuses new members
 				st.writeNote(st.splitNote(u.key, o, uint64(in.value)), st.splitRow(u.time), 0)
@@ -101,7 +105,11 @@ func (st *gapState) afterSplitPoint(key []byte, o *object, row uint64, end int64
 func (st *gapState) dropSplitTotals(e *entity, key []byte) {
 	for i := range e.objects {
 		o := &e.objects[i]
-		if !st.splitting() || !o.splitsBuckets() || o.content != tree.HoldsBuckets {
+		if !st.splitting() || !o.splitsBuckets() || !o.hasBuckets() {
+			continue
+		}
+		if o.isGrouped() {
+			st.foldIntoNote(st.splitNote(key, o, erasuresRow), 0, table.FoldAdd, 1)
 			continue
 		}
 		for bucket := (st.split.until - splitMillis) / o.Bucket; bucket <= st.newest/o.Bucket; bucket++ {

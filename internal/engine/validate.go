@@ -45,7 +45,7 @@ func (o *object) validSection(f block.Form, data []byte) bool {
 	case o.ID == codec.SeenObject && (f == block.FormTree || len(data) > tinySectionBytes):
 		return false
 	case f == block.FormInline:
-		return validContent(o.content, data)
+		return o.validContent(o.content, data)
 	case f == block.FormTree:
 		return len(data) == 4*len(o.contents())
 	default:
@@ -53,9 +53,9 @@ func (o *object) validSection(f block.Form, data []byte) bool {
 	}
 }
 
-func validContent(c tree.Content, data []byte) bool {
+func (o *object) validContent(c tree.Content, data []byte) bool {
 	if c == tree.HoldsItems {
-		if !run.Valid(data) {
+		if !run.Valid(data) || o.isGrouped() && !validGroups(data) {
 			return false
 		}
 		oneLargeItem := run.Run(data).Count() == 1 && len(data) <= maxRecordBytes

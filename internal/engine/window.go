@@ -21,7 +21,9 @@ func (st *recordState) sumWindow(v *view, floats *table.FloatSum) (sum table.Tot
 	} else {
 		s.AddTable(v.data)
 	}
-	v.addPending(&s)
+	if v.pending != nil {
+		v.pending.of(v.object).addTo(&s, v.start, v.until)
+	}
 	return s.Total, s.Found
 }
 
@@ -32,14 +34,27 @@ func (st *recordState) count(v *view) (codec.Form, int64) {
 		st.sumWindow(v, &sum)
 		return floatAnswer(sum.Round())
 	}
-	switch sum, found := st.sumWindow(v, nil); {
-	case v.fold == table.FoldAdd && sum.B != 0:
+	return v.answerOfTotal(st.sumWindow(v, nil))
+}
+
+// answerOf turns a finished sum of a counter into its answer.
+func (o *object) answerOf(s *table.WindowSum) (codec.Form, int64) {
+	if o.fold == table.FoldFloat {
+		return floatAnswer(s.Floats.Round())
+	}
+	return o.answerOfTotal(s.Total, s.Found)
+}
+
+// answerOfTotal is answerOf for any fold but table.FoldFloat.
+func (o *object) answerOfTotal(sum table.Total, found bool) (codec.Form, int64) {
+	switch {
+	case o.fold == table.FoldAdd && sum.B != 0:
 		return codec.FormOverflow, 0
-	case v.fold == table.FoldAdd:
+	case o.fold == table.FoldAdd:
 		return codec.FormInt, sum.A
 	case !found:
 		return codec.FormNone, 0
-	case v.inputKind == inputFloat:
+	case o.inputKind == inputFloat:
 		return codec.FormFloat, table.Ordered(sum.A)
 	default:
 		return codec.FormInt, sum.A

@@ -92,7 +92,7 @@ func (st *recordState) writeObject(record *block.Editor, in *input, time int64) 
 		done = table.AddInPlace(record, uint64(time)/uint64(o.unit), in.value, o.unit, o.trimThreshold(st.stamp))
 	case o.content == tree.HoldsMembers && !o.FirstSeen:
 		done = table.AddMemberInPlace(record, uint64(in.value), time, o.unit, o.trimThreshold(st.stamp), o.MaxMembers)
-	case o.content == tree.HoldsItems && !o.hidden && len(in.cells) <= smallItemBytes:
+	case o.content == tree.HoldsItems && !o.hidden && !o.isGrouped() && len(in.cells) <= smallItemBytes:
 		st.addToRun(o, record, in.cells, time)
 		done = true
 	}
@@ -117,27 +117,29 @@ const smallItemBytes = 512
 // reports false if a full set has refused the input.
 func (st *recordState) writeAnyObject(record *block.Editor, form block.Form, in *input, time int64) (added bool) {
 	switch o := in.object; {
+	case o.isGrouped():
+		return st.writeGroup(record, form, in, time)
 	case o.isList() && !st.removeFromList(o, record, form, in.cells, time):
 	case o.content == tree.HoldsMembers:
 		return st.writeMember(o, record, form, uint64(in.value), time)
+	case o.content == tree.HoldsItems:
+		st.writeItem(record, form, in, time)
 	case form == block.FormTree:
-		st.writeTree(record.Bytes(), in, time)
-	case o.content == tree.HoldsBuckets:
-		st.addToBuckets(record, o, time, in.value)
-	case in.storedBytes() <= tree.HoldsItems.LeafBytes()/2:
-		st.addToRun(o, record, in.cells, time)
+		st.addToTree(o, st.treeAt(record.Bytes(), 0), uint64(time)/uint64(o.unit), in.value)
 	default:
-		st.promote(o, record)
-		st.writeTree(record.Bytes(), in, time)
+		st.addToBuckets(record, o, time, in.value)
 	}
 	return true
 }
 
-// writeTree counts an input in a large counter or sequence.
-func (st *recordState) writeTree(numbers []byte, in *input, time int64) {
-	if o, t := in.object, st.treeAt(numbers, 0); t.Content == tree.HoldsBuckets {
-		st.addToTree(o, t, uint64(time)/uint64(o.unit), in.value)
-	} else {
-		st.addToRuns(o, t, in, time)
+// writeItem adds an item to the sequence that record is narrowed to.
+func (st *recordState) writeItem(record *block.Editor, form block.Form, in *input, time int64) {
+	if form != block.FormTree && in.storedBytes() <= tree.HoldsItems.LeafBytes()/2 {
+		st.addToRun(in.object, record, in.cells, time)
+		return
 	}
+	if form != block.FormTree {
+		st.promote(in.object, record)
+	}
+	st.addToRuns(in.object, st.treeAt(record.Bytes(), 0), in, time)
 }

@@ -155,8 +155,10 @@ func (p *plan) addObject(entity *schema.Entity, object *schema.Object) {
 		o.tests = append(o.tests, schema.Condition{Field: field, Op: schema.Exists})
 	}
 	o.tests = append(o.tests, object.Where...)
-	if object.Input != schema.EventID {
-		o.tests = append(o.tests, schema.Condition{Field: object.Input, Op: schema.Exists})
+	for _, field := range []schema.FieldID{object.Input, object.NeededField()} {
+		if field != schema.EventID {
+			o.tests = append(o.tests, schema.Condition{Field: field, Op: schema.Exists})
+		}
 	}
 	for _, test := range o.tests {
 		var slots []int

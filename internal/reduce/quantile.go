@@ -31,7 +31,9 @@ func (c *compiler) compileQuantile() {
 			empty.interpolate = c.newFormula("low + (high - low) * fraction",
 				Column{"low", c.of.Type}, Column{"high", c.of.Type}, Column{"fraction", expr.Type{Kind: expr.Decimal, Places: places}})
 			c.Result.Type, c.newAccumulator = empty.interpolate.result.Type, func(expr.Frame) accumulator { return new(empty) }
-			c.RowCost += sortingCost
+			if c.RowCost += sortingCost; c.Weight != "" {
+				c.compileWeight(empty)
+			}
 			return
 		}
 	}
@@ -57,6 +59,11 @@ func (q *quantile) finish(func(Row)) expr.Value {
 	if fraction > 0 {
 		high = slices.Min(q.keys[rank+1:])
 	}
+	return q.between(low, high, fraction)
+}
+
+// between interpolates between two sort keys.
+func (q *quantile) between(low, high, fraction int64) expr.Value {
 	return q.interpolate.compute(&q.frame, intValue(sortKey(low, q.of)), intValue(sortKey(high, q.of)), intValue(fraction))
 }
 

@@ -39,8 +39,9 @@ const (
 type Definition struct {
 	Function Function `json:"function"`
 	Of       string   `json:"of,omitempty"`
-	By       string   `json:"by,omitempty"` // a column, each of whose values gets a result
-	Q        string   `json:"q,omitempty"`  // a decimal from 0 to 1
+	By       string   `json:"by,omitempty"`     // a column, each of whose values gets a result
+	Q        string   `json:"q,omitempty"`      // a decimal from 0 to 1
+	Weight   string   `json:"weight,omitempty"` // a column that says how many times each row counts
 	Top      int      `json:"top,omitempty"`
 	HalfLife int64    `json:"half_life_ms,omitempty"`
 	If       string   `json:"if,omitempty"`
@@ -64,7 +65,7 @@ var settings = map[Function]struct{ needs, allows []string }{
 	Mean:     {[]string{"of"}, []string{"by", "top"}},
 	Min:      {[]string{"of"}, []string{"by", "top"}},
 	Max:      {[]string{"of"}, []string{"by", "top"}},
-	Quantile: {[]string{"of", "q"}, nil},
+	Quantile: {[]string{"of", "q"}, []string{"weight"}},
 	Distinct: {[]string{"of"}, nil},
 	Any:      {},
 	Latest:   {nil, []string{"top"}},
@@ -169,7 +170,7 @@ func (c *compiler) checkSettings() {
 		choices := strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(settings))), "[]"), " ", ", ")
 		c.failf("reduce", "%s is not a reduction; the choices are %s", api.Quote(string(c.Function)), choices)
 	}
-	given := map[string]bool{"of": c.Of != "", "by": c.By != "", "q": c.Q != "", "top": c.Top != 0, "half_life": c.HalfLife != 0}
+	given := map[string]bool{"of": c.Of != "", "by": c.By != "", "q": c.Q != "", "weight": c.Weight != "", "top": c.Top != 0, "half_life": c.HalfLife != 0}
 	for _, setting := range slices.Sorted(maps.Keys(given)) {
 		switch needed := slices.Contains(takes.needs, setting); {
 		case needed && !given[setting]:

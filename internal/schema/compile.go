@@ -54,6 +54,14 @@ func (s *Schema) Calls(function string) bool {
 	return slices.ContainsFunc(sources, func(source string) bool { return expr.Calls(source, function) })
 }
 
+// WeighsRows reports whether any of the schema's reductions has a weight.
+func (s *Schema) WeighsRows() bool {
+	weighs := func(v CheckValue) bool {
+		return v.Reduce != nil && v.Reduce.Weight != "" || v.Over != nil && v.Over.Reduce.Weight != ""
+	}
+	return slices.ContainsFunc(s.Checks, func(check Check) bool { return slices.ContainsFunc(check.Values, weighs) })
+}
+
 // GivesStrings reports whether any check has a value that is a string.
 func (s *Schema) GivesStrings() bool {
 	return slices.ContainsFunc(s.Checks, func(check Check) bool {
@@ -164,6 +172,8 @@ func (c *checkCompiler) compileQuestion(i int) {
 		}
 	case value.Seen != "":
 		result.Type.Kind = expr.Time
+	case object.Grouping == GroupedBy:
+		result.Columns = c.schema.groupColumns(object)
 	case object.Table != nil:
 		result.Columns, result.MaxItems = c.schema.columns(object.Fields...), 1
 	case object.Kind == Sequence:

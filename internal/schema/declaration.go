@@ -87,7 +87,7 @@ func (d Declaration) MayFeed(s *Schema, e *Entity, o *Object) bool {
 		if field == nil {
 			continue
 		}
-		isNeeded := o.Input == field.ID || slices.Contains(e.Key, field.ID)
+		isNeeded := o.Input == field.ID || o.NeededField() == field.ID || slices.Contains(e.Key, field.ID)
 		mayTake := func(text string) bool {
 			var value api.Value
 			if text != "" {

@@ -261,7 +261,7 @@ func (e *evolution) evolveObject(what string, was, object *Object) {
 	resized := *was
 	resized.Keep, resized.MaxMembers, resized.Limit = object.Keep, object.MaxMembers, max(was.Limit, object.Limit)
 	resized.OnDisk = object.OnDisk
-	object.LimitRaised = was.LimitRaised || object.Limit > was.Limit
+	object.LimitRaised = object.Kind == Sequence && (was.LimitRaised || object.Limit > was.Limit)
 	if e.old.formatObject(&resized) != e.next.formatObject(object) {
 		e.refuseUnlessEqual(what, e.old.formatObject(was), e.next.formatObject(object))
 		return
@@ -270,7 +270,11 @@ func (e *evolution) evolveObject(what string, was, object *Object) {
 	e.move(what, was.OnDisk, object.OnDisk)
 	formatCount := func(n int64) string { return fmt.Sprint(n) }
 	e.resize(what, "max_members", int64(was.MaxMembers), int64(object.MaxMembers), formatCount)
-	e.resize(what, "limit", int64(was.Limit), int64(object.Limit), formatCount)
+	if object.Kind == Sequence {
+		e.resize(what, "limit", int64(was.Limit), int64(object.Limit), formatCount)
+	} else if object.Grouping == GroupedBy {
+		e.resize(what, "max_members", int64(was.Limit), int64(object.Limit), formatCount)
+	}
 }
 
 // field, fields and where translate from wanted's field IDs to next's.

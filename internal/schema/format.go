@@ -90,14 +90,11 @@ func (s *Schema) formatObject(o *Object) string {
 		return s.formatTable(o)
 	}
 	var kind string
-	input := s.formatFields([]FieldID{o.Input})
 	switch o.Kind {
-	case Count:
-		kind = "counter: {}"
-	case Sum, Min, Max, Mean, Stddev:
-		kind = fmt.Sprintf("counter: {%s: %s}", o.Kind, input)
+	case Count, Sum, Min, Max, Mean, Stddev:
+		kind = s.formatCounter(o)
 	case Distinct:
-		kind = "distinct: {of: " + input
+		kind = "distinct: {of: " + s.formatFields([]FieldID{o.Input})
 		if o.MaxMembers != DefaultMaxMembers {
 			kind += fmt.Sprintf(", max_members: %d", o.MaxMembers)
 		}

@@ -35,6 +35,8 @@ type Hop struct {
 	Reduction  *Reduction
 	// Cap is the length at which the list of a set may lack members, or 0 for any other list.
 	Cap int
+	// OfGroups says that the list comes from a counter's groups, whose items have no times of their own.
+	OfGroups bool
 }
 
 // compileHop follows the questions of all values, and replaces the result of one member with that of the reduction.
@@ -86,6 +88,7 @@ func (c *checkCompiler) findMembers(hop *Hop) error {
 	if hop.Columns = c.Results[hop.List].Columns; c.schema.askedObject(list).Kind == Distinct {
 		hop.Cap = list.Last
 	}
+	hop.OfGroups = c.schema.askedObject(list).Grouping == GroupedBy
 	if hop.Key = value.Key; hop.Key == nil {
 		hop.Key = c.schema.keyNames(c.schema.Entity(value.Entity))
 	}

@@ -67,7 +67,7 @@ func parse(file []byte, r *reader) (*Schema, error) {
 	comparisons := s.comparisons()
 	for _, entity := range s.Entities {
 		for i := range entity.Objects {
-			if object := &entity.Objects[i]; object.Table == nil {
+			if object := &entity.Objects[i]; object.Table == nil && object.Grouping == "" {
 				object.Words = wordsOf(object.Fields, comparisons)
 			}
 		}
@@ -255,6 +255,7 @@ func (s *Schema) parseObject(entry setting) Object {
 	} else if object.Bucket > 0 && object.Keep/object.Bucket > MaxBuckets {
 		bucket.failf("cuts keep into %d buckets, and the limit is %d: use longer ones", object.Keep/object.Bucket, MaxBuckets)
 	}
+	object.checkGroupBuckets(bucket)
 	return object
 }
 
@@ -287,15 +288,15 @@ func oneOf(options map[string]setting, names ...string) setting {
 func (s *Schema) parseCounter(object *Object, counter setting) {
 	object.Kind = Count
 	kinds := []string{"sum", "min", "max", "mean", "stddev"}
-	input := oneOf(counter.options(kinds...), kinds...)
-	if input.name == "" {
-		return
+	options := counter.options(append(kinds, "by", "max_members")...)
+	if input := oneOf(options, kinds...); input.name != "" {
+		field := s.declared(input, input.text())
+		if !field.Type.IsNumber() {
+			input.failf("needs an int, decimal or float field, and %s is %s", field.Name, field.Type.described())
+		}
+		object.Kind, object.Input = Kind(input.name), field.ID
 	}
-	field := s.declared(input, input.text())
-	if !field.Type.IsNumber() {
-		input.failf("needs an int, decimal or float field, and %s is %s", field.Name, field.Type.described())
-	}
-	object.Kind, object.Input = Kind(input.name), field.ID
+	s.parseGrouping(object, options)
 }
 
 func (s *Schema) parseDistinct(object *Object, distinct setting) {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,7 +28,7 @@ func (e *Entity) AllObjects() []Object {
 
 // CheckOptions says why the object can't answer a question with these options, or returns nil.
 func (o *Object) CheckOptions(q *api.Question) error {
-	if err := o.checkTableOptions(q); err != nil {
+	if err := cmp.Or(o.checkTableOptions(q), o.checkGroupOptions(q)); err != nil {
 		return err
 	}
 	switch hasMember := !q.Member.IsAbsent(); {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,7 +13,7 @@ import (
 )
 
 // reductionSettings are those of a check's value that go only with `reduce`.
-var reductionSettings = []string{"of", "by", "q", "top", "half_life", "if", "until", "before_event"}
+var reductionSettings = []string{"of", "by", "q", "weight", "top", "half_life", "if", "until", "before_event"}
 
 // parseReduction returns nil if a value has no `reduce`. CompileCheck tests whether the settings go together.
 func parseReduction(options map[string]setting) *reduce.Definition {
@@ -25,6 +26,7 @@ func parseReduction(options map[string]setting) *reduce.Definition {
 		Of:          optional(options["of"], setting.expression),
 		By:          optional(options["by"], setting.text),
 		Q:           optional(options["q"], setting.text),
+		Weight:      optional(options["weight"], setting.text),
 		Top:         optional(options["top"], func(top setting) int { return top.count(reduce.MaxTop) }),
 		HalfLife:    optional(options["half_life"], func(halfLife setting) Millis { return halfLife.duration(MaxKeep) }),
 		If:          optional(options["if"], setting.expression),
@@ -63,6 +65,7 @@ func formatReduction(d *reduce.Definition) (text string) {
 	add(d.Of != "", "of", formatString(d.Of))
 	add(d.By != "", "by", formatString(d.By))
 	add(d.Q != "", "q", d.Q)
+	add(d.Weight != "", "weight", formatString(d.Weight))
 	add(d.Top != 0, "top", d.Top)
 	add(d.HalfLife != 0, "half_life", formatMillis(d.HalfLife))
 	add(d.If != "", "if", strconv.Quote(d.If))
@@ -88,11 +91,14 @@ type EventColumn struct {
 
 // CompileReduction compiles a value that has a Reduce.
 func (s *Schema) CompileReduction(v *CheckValue) (*Reduction, *reduce.Mistake) {
-	sequence := s.askedObject(v)
+	r, sequence := new(Reduction), s.askedObject(v)
+	if sequence != nil && sequence.Grouping == GroupedBy {
+		columns := s.groupColumns(sequence)
+		return r, cmp.Or(checkGroupReduction(v.Reduce, columns), r.compile(s, v.Reduce, columns))
+	}
 	if sequence == nil || sequence.Kind != Sequence || sequence.Table != nil {
 		return nil, &reduce.Mistake{Setting: "ask", Cause: errors.New("names no sequence")}
 	}
-	r := new(Reduction)
 	return r, r.compile(s, v.Reduce, s.columns(sequence.Fields...))
 }
 

@@ -166,6 +166,7 @@ type Object struct {
 	Limit       int       `json:"limit,omitempty"`        // Sequence; it can only rise
 	LimitRaised bool      `json:"limit_raised,omitempty"` // Sequence: some version has raised Limit
 	Table       *Table    `json:"table,omitempty"`        // Sequence: it is a table, which needs rules of version 7
+	Grouping    Grouping  `json:"grouping,omitempty"`     // a counter: it has groups, and also Fields and a Limit
 }
 
 // Parts returns how many hidden objects the engine keeps beside this one: the count and the two halves of the sum of

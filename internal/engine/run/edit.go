@@ -11,21 +11,52 @@ import (
 // IndexOf returns the index and time of the item with these cells, in a run without names. If there is none, it
 // returns -1 and 0.
 func (r Run) IndexOf(cells []byte) (index int, time int64) {
+	return r.find(cells, false)
+}
+
+// IndexOfStart is IndexOf for the first item whose cells start with these.
+func (r Run) IndexOfStart(cells []byte) (index int, time int64) { return r.find(cells, true) }
+
+func (r Run) find(cells []byte, mayGoOn bool) (index int, time int64) {
 	if len(r) == 0 {
 		return -1, 0
 	}
 	time = r.Oldest()
-	for at := r.ItemsAt(); at < len(r); index++ {
+	for at, last := r.ItemsAt(), len(cells)-1; at < len(r); index++ {
 		gap, cellsAt, end := r.Item(at)
 		if index > 0 {
 			time += gap
 		}
-		if bytes.Equal(r[cellsAt:end], cells) {
+		fits := end-cellsAt == len(cells) || mayGoOn && end-cellsAt > len(cells)
+		if fits && (last < 0 || r[cellsAt+last] == cells[last]) && bytes.HasPrefix(r[cellsAt:], cells) {
 			return index, time
 		}
 		at = end
 	}
 	return -1, 0
+}
+
+// CellsOf returns the cells of the i-th item.
+func (r Run) CellsOf(i int) []byte {
+	start, end, _ := r.locate(i)
+	_, cellsAt, _ := r.Item(start)
+	return r[cellsAt:end]
+}
+
+// EachItem visits the items of a run without names from the oldest on, while visit returns true.
+func (r Run) EachItem(visit func(time int64, cells []byte) bool) {
+	if len(r) == 0 {
+		return
+	}
+	for first, at, time := r.ItemsAt(), r.ItemsAt(), r.Oldest(); at < len(r); {
+		gap, cellsAt, end := r.Item(at)
+		if at > first {
+			time += gap
+		}
+		if at = end; !visit(time, r[cellsAt:end]) {
+			return
+		}
+	}
 }
 
 // RemoveItem removes the i-th item of the run in ed, which has no names.

@@ -12,14 +12,26 @@ func (w *Writer) Add(ed *block.Editor, f Fold, bucket uint64, value int64) {
 	if f == FoldAdd && ed.Start < ed.End && AddInPlace(ed, bucket, value, 0, 0) {
 		return
 	}
+	w.addRow(ed, f, Row{bucket, Total{A: value}})
+}
+
+func (w *Writer) addRow(ed *block.Editor, f Fold, r Row) {
 	var t Table
 	t.Open(ed.Bytes())
-	i, found := t.Search(bucket)
-	sum := Total{A: value}
+	i, found := t.Search(r.Key)
 	if found {
-		sum = f.Combine(t.Row(i).Total, sum)
+		r.Total = f.Combine(t.Row(i).Total, r.Total)
 	}
-	w.Put(ed, &t, i, found, Row{bucket, sum}, false)
+	w.Put(ed, &t, i, found, r, false)
+}
+
+// Merge folds another counter's buckets, from one on, into the table in ed.
+func (w *Writer) Merge(ed *block.Editor, f Fold, other []byte, from uint64) {
+	var t Table
+	t.Open(other)
+	for i, _ := t.Search(from); i < t.Rows; i++ {
+		w.addRow(ed, f, t.Row(i))
+	}
 }
 
 // TrimBuckets drops the buckets before horizon from the counter in ed.

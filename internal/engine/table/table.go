@@ -262,7 +262,12 @@ func (w *Writer) Replace(ed *block.Editor, key uint64, replacement ...Row) (remo
 }
 
 // Valid reports whether untrusted bytes are a table that the code here could have made.
-func Valid(data []byte, set bool) bool {
+func Valid(data []byte, set bool) bool { return valid(data, set, maxTableRows) }
+
+// ValidCounter is Valid for a counter that is never split, and may have more rows.
+func ValidCounter(data []byte, maxRows int) bool { return valid(data, false, maxRows) }
+
+func valid(data []byte, set bool, maxRows int) bool {
 	if len(data) == 0 {
 		return true
 	}
@@ -283,7 +288,7 @@ func Valid(data []byte, set bool) bool {
 	}
 	var t Table
 	t.Open(data)
-	if t.Rows > maxTableRows || t.start+t.Rows*t.stride != len(data) {
+	if t.Rows > maxRows || t.start+t.Rows*t.stride != len(data) {
 		return false
 	}
 	for i := 1; i < t.Rows; i++ {

@@ -53,8 +53,12 @@ func (w *world) check(mustBeComplete bool) {
 					if mustBeComplete && !answer.Complete {
 						w.t.Fatalf("%+v is still incomplete: %s", q, answer.Reason)
 					}
-					if right := w.rightAnswers(q, &entity.Slots[i].Object, own, answer.From.UnixMilli()); answer.Complete && !slices.Contains(right, spell(answer)) {
-						w.t.Fatalf("%d: %+v: got %s, want %v", w.now, q, spell(answer), right)
+					got := spell(answer)
+					if entity.Slots[i].Grouping == schema.GroupedBy {
+						got = w.spellGroups(answer)
+					}
+					if right := w.rightAnswers(q, &entity.Slots[i].Object, own, answer.From.UnixMilli()); answer.Complete && !slices.Contains(right, got) {
+						w.t.Fatalf("%d: %+v: got %s, want %v", w.now, q, got, right)
 					}
 				}
 			}
@@ -90,6 +94,22 @@ func (w *world) questions(entity string, key [2]string, slot *codec.Slot) (quest
 	return questions
 }
 
+// groupOf joins the keys that were ever erased, since a bucket that spans a cutoff may stay with a key that has returned.
+func (w *world) groupOf(shop string) string {
+	if w.erased[shop] > 0 {
+		return ""
+	}
+	return shop
+}
+
+func (w *world) spellGroups(answer api.Answer) string {
+	totals := map[string]int64{}
+	for item := range answer.Items.All() {
+		totals[w.groupOf(item.Get("shop").Text())] += item.Fields[len(item.Fields)-1].Value.Int()
+	}
+	return fmt.Sprint(totals)
+}
+
 // rightAnswers works a question out from an entity's events, newest first. Only a first sighting has several: it is the
 // oldest within keep, or any that is earlier still, according to what had expired when.
 func (w *world) rightAnswers(q api.Question, o *schema.Object, payments []payment, from int64) []string {
@@ -97,6 +117,13 @@ func (w *world) rightAnswers(q api.Question, o *schema.Object, payments []paymen
 		payments = slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.shop != q.Member.Text() })
 	}
 	within := slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.time < from })
+	if o.Grouping == schema.GroupedBy {
+		totals := map[string]int64{}
+		for _, p := range within {
+			totals[w.groupOf(p.shop)] += map[schema.Kind]int64{schema.Count: 1, schema.Sum: p.amount}[o.Kind]
+		}
+		return []string{fmt.Sprint(totals)}
+	}
 	var (
 		sum, largest int64 = 0, math.MinInt64
 		shops              = map[string]bool{}

@@ -58,9 +58,11 @@ entities:
       largest: {counter: {max: amount}, keep: 2h, bucket: 1s}
       shops:   {distinct: {of: shop}, keep: 4h, bucket: 1m}
       known:   {distinct: {of: shop, first_seen: true}, keep: 2h, bucket: 1m}
+      by_shop: {counter: {sum: amount, by: shop}, keep: ` + pick(1, "5h", "2h") + `, bucket: 1h}
       long:    {sequence: {fields: [amount, shop], limit: 300}, keep: 4h}` + pick(2, `
       spend:   {counter: {sum: amount}, keep: 3h, bucket: 1m}
       average: {counter: {mean: amount}, keep: 3h, bucket: 1m}
+      per_shop: {counter: {by: shop}, keep: 3h, bucket: 1m}
       listed:  {distinct: {of: shop, list: 3}, keep: 3h, bucket: 1m}
       recent:  {sequence: {fields: [amount, shop], limit: 4}, keep: 4h}`, "") + pick(3, `
   device:

@@ -59,7 +59,7 @@ const GapImporting = Gaps
 var gapReasons = [Gaps]string{
 	GapAdded:      "the object was added after the window began",
 	GapKeepRaised: "the object's keep was raised, and the window reaches events that had expired by then",
-	GapMaxMembers: "the set passed its max_members inside the window",
+	GapMaxMembers: "the set or the counter passed its max_members inside the window",
 	GapLoss:       "an operator accepted a loss of writes inside the window",
 	GapRewind:     "a clock that ran ahead may have lost or doubled events inside the window",
 	GapRestore:    "the cluster was restored or promoted, and missed part of the window",

@@ -187,8 +187,8 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 			continue
 		}
 		dst[mask+i/8] |= 1 << (i % 8)
-		switch input := row[slot.Input]; {
-		case slot.Kind == schema.Count || slot.ID == SeenObject:
+		switch input, isItem := row[slot.Input], slot.Kind == schema.Sequence || slot.Grouping != ""; {
+		case slot.Kind == schema.Count && !isItem || slot.ID == SeenObject:
 		case slot.Kind == schema.Distinct:
 			e.scratch = appendCell(e.scratch[:0], input)
 			member := e.codec.hasher.Sum64(e.scratch)
@@ -196,9 +196,9 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 			if slot.List > 0 {
 				dst = appendListed(dst, member, e.scratch)
 			}
-		case slot.Kind == schema.Sequence && i == len(entity.Objects)-1:
+		case isItem && i == len(entity.Objects)-1:
 			dst = slot.appendCells(dst, row) // nothing follows, so it needs no size
-		case slot.Kind == schema.Sequence:
+		case isItem:
 			e.scratch = slot.appendCells(e.scratch[:0], row)
 			dst = AppendBytes(dst, e.scratch)
 		case slot.InputType == schema.Float:

@@ -22,7 +22,7 @@ type EntityLayout struct {
 type Slot struct {
 	schema.Object
 	InputType schema.Type
-	Columns   []schema.Field // of a sequence, or of a set's list
+	Columns   []schema.Field // of a sequence, of a set's list, or of a counter's groups
 	// sinceEvent marks the copy by which a named check decodes a window that its event's time sets. No such time may fail the check.
 	sinceEvent bool
 	FullName   string // such as card.spend
@@ -43,6 +43,9 @@ func NewLayout(s *schema.Schema) *Layout {
 			}
 			if object.List > 0 {
 				slot.Columns = []schema.Field{fieldOf(s, object.Input)}
+			}
+			if object.Grouping != "" {
+				slot.Columns = []schema.Field{slot.Columns[0], s.TotalColumn(&object)}
 			}
 			entity.Slots = append(entity.Slots, slot)
 		}

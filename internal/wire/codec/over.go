@@ -238,7 +238,7 @@ func (r *memberRound) hasGainedMember(h *hop, members *hopMembers) bool {
 	for item := range r.answers[members.reread].Items.Scan {
 		switch {
 		case !h.setMemberKey(second, item) || members.hasAsked(second.key):
-		case lacksOwnItem && bytes.Equal(second.key, r.plan.key) && item.Time.UnixMilli() == r.eventTime.UnixMilli():
+		case lacksOwnItem && bytes.Equal(second.key, r.plan.key) && (h.OfGroups || item.Time.UnixMilli() == r.eventTime.UnixMilli()):
 			lacksOwnItem = false
 		default:
 			return !members.isCut // which has made the hop incomplete already

@@ -152,7 +152,7 @@ func (c *Codec) ask(p *Plan, slot *Slot, q *api.Question) (Ask, *api.Error) {
 		ask.Op = OpLast
 	case slot.Table != nil:
 		ask.Op, ask.Last = OpItems, 1
-	case slot.Kind == schema.Sequence || q.Last > 0:
+	case slot.Kind == schema.Sequence || q.Last > 0 || slot.Grouping == schema.GroupedBy:
 		ask.Op, ask.Last, ask.All, ask.Skip = OpItems, cmp.Or(q.Last, slot.Limit), q.Last == 0, q.Skip
 	}
 	ask.setWindow(q, slot.Keep)

@@ -94,6 +94,12 @@ func RulesToEvaluate(s *schema.Schema) (rules Rules, function string) {
 	if s != nil && s.HasTables() {
 		return RulesV7, "tables"
 	}
+	if s != nil && s.HasGroupings() {
+		return RulesV7, "counters by a field"
+	}
+	if s != nil && s.WeighsRows() {
+		return RulesV7, "quantiles with a weight"
+	}
 	if s != nil && s.Calls(expr.IPPrefix) {
 		return RulesV7, expr.IPPrefix
 	}

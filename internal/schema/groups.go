@@ -1,0 +1,133 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/latelydb/lately/internal/reduce"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Grouping says that a counter keeps separate buckets for each value of a field. Its Fields are then that field, and its Input if it
+// has one, and its Limit is the most groups that one entity holds. It needs rules of version 7.
+type Grouping string
+
+// GroupedBy is the Grouping of a counter whose questions get a row for each group.
+const GroupedBy Grouping = "by"
+
+// Limits on a counter with a Grouping. They bound the time of a write, and that of a read under its shard's lock.
+const (
+	DefaultMaxGroups = 1000
+	MaxGroupBuckets  = 1000      // of one group
+	MaxGroupTotals   = 1_000_000 // groups times buckets
+)
+
+// HasGroupings reports whether any counter has a Grouping.
+func (s *Schema) HasGroupings() bool {
+	return slices.ContainsFunc(s.Entities, func(e Entity) bool {
+		return slices.ContainsFunc(e.Objects, func(o Object) bool { return o.Grouping != "" })
+	})
+}
+
+// NeededField returns a field besides Input without which the object takes no event. If there is none it returns EventID.
+func (o *Object) NeededField() FieldID {
+	if o.Grouping == GroupedBy {
+		return o.Fields[0]
+	}
+	return EventID
+}
+
+// GroupBuckets returns how many buckets a group's events can span, including those that are stamped ahead.
+func (o *Object) GroupBuckets() int64 {
+	return (o.Keep + api.MaxEarliness.Milliseconds()) / max(o.Bucket, 1)
+}
+
+// TotalColumn describes a group's total as a field of its row. It is named for the counter's kind.
+func (s *Schema) TotalColumn(o *Object) Field {
+	total := Field{Name: string(o.Kind), Type: Int}
+	if input := s.FieldByID(o.Input); o.Kind != Count && input != nil {
+		total.Type = input.Type
+	}
+	return total
+}
+
+// groupColumns returns the columns of the rows of a counter that is GroupedBy.
+func (s *Schema) groupColumns(o *Object) []reduce.Column {
+	total := s.TotalColumn(o)
+	return append(s.columns(o.Fields[0]), reduce.Column{Name: total.Name, Type: total.Type.inExpressions()})
+}
+
+// parseGrouping follows the counter's kind and input.
+func (s *Schema) parseGrouping(object *Object, options map[string]setting) {
+	by := options["by"]
+	if !by.given() {
+		refuseAny(options, []string{"max_members"}, "goes only with by, whose groups it bounds")
+		return
+	}
+	field := s.declared(by, by.text())
+	object.Grouping, object.Fields, object.Limit = GroupedBy, []FieldID{field.ID}, DefaultMaxGroups
+	if object.Kind != Count {
+		object.Fields = append(object.Fields, object.Input)
+	}
+	if options["max_members"].given() {
+		object.Limit = options["max_members"].count(MaxSequenceLimit)
+	}
+	switch {
+	case object.Parts() > 0:
+		by.failf("can't go with %s; keep a sum and a count, and divide them in an expr", object.Kind)
+	case field.Name == string(object.Kind):
+		by.failf("each row would have two fields named %s", field.Name)
+	}
+}
+
+// checkGroupBuckets follows the object's keep and bucket.
+func (o *Object) checkGroupBuckets(bucket setting) {
+	switch buckets := o.GroupBuckets(); {
+	case o.Grouping == "":
+	case buckets > MaxGroupBuckets:
+		bucket.failf("cuts keep and the minute ahead into %d buckets, and the limit of a counter with %s is %d: use longer ones", buckets, o.Grouping, MaxGroupBuckets)
+	case buckets*int64(o.Limit) > MaxGroupTotals:
+		bucket.failf("makes %d buckets for each of %d groups, and the limit is %d in all: use longer ones, or lower max_members", buckets, o.Limit, MaxGroupTotals)
+	}
+}
+
+func (s *Schema) formatCounter(o *Object) string {
+	settings := ""
+	if o.Kind != Count {
+		settings = fmt.Sprintf(", %s: %s", o.Kind, s.formatFields([]FieldID{o.Input}))
+	}
+	if o.Grouping != "" {
+		settings += fmt.Sprintf(", %s: %s", o.Grouping, s.formatFields(o.Fields[:1]))
+	}
+	if o.Grouping == GroupedBy && o.Limit != DefaultMaxGroups {
+		settings += fmt.Sprintf(", max_members: %d", o.Limit)
+	}
+	return "counter: {" + settings[min(len(", "), len(settings)):] + "}"
+}
+
+// checkGroupOptions refuses the options that count rows from the newest on.
+func (o *Object) checkGroupOptions(q *api.Question) error {
+	if o.Grouping == GroupedBy && q.Last != 0 {
+		return fmt.Errorf("last: the groups of %s have no order in time; in a named check, use {reduce: largest, of: %s, top: %d}", o.Name, o.Kind, q.Last)
+	}
+	return nil
+}
+
+// checkGroupReduction refuses a reduction of groups that needs rows with times of their own, or that would mislead.
+func checkGroupReduction(d *reduce.Definition, columns []reduce.Column) *reduce.Mistake {
+	timeless := errors.New("needs the rows of a sequence, since a counter's groups have no times of their own")
+	switch {
+	case d.Function == reduce.Latest || d.Function == reduce.First:
+		return &reduce.Mistake{Setting: "reduce", Cause: timeless}
+	case d.Until != "":
+		return &reduce.Mistake{Setting: "until", Cause: timeless}
+	case d.HalfLife != 0:
+		return &reduce.Mistake{Setting: "half_life", Cause: timeless}
+	case d.BeforeEvent:
+		return &reduce.Mistake{Setting: "before_event", Cause: fmt.Errorf("%w; use exclude_event", timeless)}
+	case d.Function == reduce.Quantile && d.Of == columns[0].Name && d.Weight == "":
+		return &reduce.Mistake{Setting: "of", Cause: fmt.Errorf("would count each value of %s once, however many events had it; add `weight: %s`", d.Of, columns[1].Name)}
+	}
+	return nil
+}
