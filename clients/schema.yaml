@@ -15,8 +15,11 @@ entities:
       latest: {sequence: {fields: [price, shop], limit: 5}, keep: 1h}
       daily:  {counter: {}, keep: 2d, bucket: 15m}
       payees: {distinct: {of: payee, list: 5}, keep: 1h, bucket: 1s}
+      places: {counter: {sum: price, by: shop}, keep: 1h, bucket: 1m}
       listed: {table: {fields: [shop], delete: {listing: remove}}, where: {listing: [add, remove]}}
 checks:
+  places:
+    places: {ask: card.places, window: 1h}
   blocklist:
     listed:  {ask: card.listed}
     decline: {expr: "listed.time != null"}

@@ -17,7 +17,7 @@ import (
 
 // The costs of adding up a counter's groups, in the units of maxReductionCost. They are from BenchmarkGroups.
 const (
-	groupCost      = 16
+	groupCost      = 28
 	bucketsPerCost = 3
 )
 

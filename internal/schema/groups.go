@@ -38,6 +38,10 @@ func (o *Object) NeededField() FieldID {
 	return EventID
 }
 
+func (o *Object) hasGroup(row Row) bool {
+	return o.Grouping != GroupedBy || !row[o.Fields[0]].IsAbsent()
+}
+
 // GroupBuckets returns how many buckets a group's events can span, including those that are stamped ahead.
 func (o *Object) GroupBuckets() int64 {
 	return (o.Keep + api.MaxEarliness.Milliseconds()) / max(o.Bucket, 1)

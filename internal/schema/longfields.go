@@ -50,7 +50,7 @@ func (s *Schema) TakesLongRow(o *Object, row Row) (takes, lacks bool) {
 	isUndecided := func(c Condition) bool { return c.Op != Exists && c.Op != Absent && isUnknown(c.Field) }
 	fails := func(c Condition) bool { return !isUndecided(c) && !c.holds(row[c.Field]) }
 	switch {
-	case row[o.Input].IsAbsent() || row[o.NeededField()].IsAbsent() || slices.ContainsFunc(o.Where, fails) || !o.TakesEvents():
+	case row[o.Input].IsAbsent() || !o.hasGroup(row) || slices.ContainsFunc(o.Where, fails) || !o.TakesEvents():
 		return false, false
 	case isUnknown(o.Input) || slices.ContainsFunc(o.Where, isUndecided) || slices.ContainsFunc(o.DeleteConditions(), isUndecided):
 		return false, true

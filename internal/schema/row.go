@@ -159,7 +159,7 @@ func (e *Entity) HasKey(row Row) bool {
 // Takes reports whether the event in row updates the object: it matches Where and carries the input field. Objects
 // without one have EventID there, which every event carries.
 func (o *Object) Takes(row Row) bool {
-	return !row[o.Input].IsAbsent() && o.Where.Matches(row) && o.TakesEvents() && !row[o.NeededField()].IsAbsent()
+	return !row[o.Input].IsAbsent() && o.Where.Matches(row) && o.TakesEvents() && o.hasGroup(row)
 }
 
 // BindWhatFits fills row with the values that fit their fields, and leaves out the others. It serves to find the

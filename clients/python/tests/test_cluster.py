@@ -68,6 +68,13 @@ def test_a_check_gives_derived_fields_periods_and_a_second_hop(as_role: Connect)
     assert [checked[name] for name in ("cents", "today", "payees_spend")] == [Decimal("0.99"), 1, Decimal("7.25")]
 
 
+def test_a_counter_gives_a_total_for_each_group(as_role: Connect) -> None:
+    client, card = as_role("write"), str(uuid4())
+    client.record([payment(card, shop="a", price=Decimal("1.25")), payment(card, shop="b", price=Decimal("2"))])
+    checked = client.check("places", payment(card, shop="a", price=Decimal("1.25")))
+    assert [(item["shop"], item["sum"]) for item in checked.items("places") or []] == [("a", Decimal("2.5")), ("b", 2)]
+
+
 def test_events_set_and_delete_a_tables_row(as_role: Connect) -> None:
     client, card = as_role("write"), str(uuid4())
     checked = client.check("blocklist", payment(card, listing="add", shop="s1"))

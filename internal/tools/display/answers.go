@@ -154,10 +154,7 @@ func printRow(table io.Writer, label string, answer api.Answer) error {
 func answerText(answer api.Answer) string {
 	switch answer.Kind {
 	case api.AnswerItems:
-		if api.IsOfTable(answer.Items) {
-			return words.Count(answer.Items.Len(), "row")
-		}
-		return words.Count(answer.Items.Len(), "event")
+		return words.Count(answer.Items.Len(), api.ItemNoun(answer.Items))
 	case api.AnswerTime:
 		return answer.Time.UTC().Format(timeLayout)
 	case api.AnswerNone:

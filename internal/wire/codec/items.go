@@ -121,6 +121,17 @@ func uvarintAt(data []byte, at int) (v uint64, next int) {
 	return 0, len(data) + 1
 }
 
+// ItemNoun serves api.ItemNoun.
+func (s *Slot) ItemNoun() string {
+	switch {
+	case s.Table != nil:
+		return "row"
+	case s.Grouping != "":
+		return "group"
+	}
+	return "event"
+}
+
 // DecodeItems implements api.ItemDecoder. It stops at malformed bytes.
 func (s *Slot) DecodeItems(data []byte, _ int, yield func(api.Item) bool) {
 	// All strings are cut from one copy. A subslice's capacity tells where it starts.

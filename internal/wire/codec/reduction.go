@@ -45,7 +45,7 @@ func (q *encodedQuestion) reduceBy(r *Reduction) {
 
 // resultSlot makes Query.Decode read a single value as it would a sum of that type, and a list as it would a sequence.
 func (r *Reduction) resultSlot() *Slot {
-	result := &Slot{Object: schema.Object{Name: r.sequence.Name, Kind: schema.Sum}, InputType: schema.TypeOf(r.Result.Type), FullName: r.sequence.FullName}
+	result := &Slot{Object: schema.Object{Name: r.sequence.Name, Kind: schema.Sum, Grouping: r.sequence.Grouping}, InputType: schema.TypeOf(r.Result.Type), FullName: r.sequence.FullName}
 	for _, column := range r.Result.Columns {
 		result.Columns = append(result.Columns, schema.Field{Name: column.Name, Type: schema.TypeOf(column.Type)})
 	}

@@ -31,9 +31,6 @@ func (o Origin) appendTo(dst []byte) []byte {
 	return binary.AppendUvarint(dst, uint64(o)<<CellFormBits)
 }
 
-// IsTable serves api.IsOfTable.
-func (s *Slot) IsTable() bool { return s.Table != nil }
-
 // SplitVersion returns the cells of a version's fields, and its origin.
 func (s *Slot) SplitVersion(version []byte) (cells []byte, _ Origin) {
 	r := NewReader(version)

@@ -93,6 +93,15 @@ class ClusterTest {
     }
 
     @Test
+    void aCounterGivesATotalForEachGroup() {
+        client.record(List.of(payment(now).with("shop", "a").with("price", 1), payment(now).with("shop", "b").with("price", 2)));
+        CheckResult checked = client.check("places", payment(now).with("shop", "a").with("price", 4));
+        List<String> groups = checked.getItems("places").orElseThrow().stream()
+                .map(item -> item.fields().get("shop") + "=" + item.fields().get("sum")).toList();
+        assertEquals(List.of("a=5", "b=2"), groups);
+    }
+
+    @Test
     void eventsSetAndDeleteATablesRow() {
         CheckResult added = client.check("blocklist", payment(now).with("listing", "add").with("shop", "s1"));
         assertEquals("s1", added.getItems("listed").orElseThrow().get(0).fields().get("shop"));
