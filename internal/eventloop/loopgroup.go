@@ -147,10 +147,10 @@ func (g *loopGroup) leaveIfSurplus(othersPoll bool) bool {
 	return othersPoll && running > g.limit.Load() && g.running.CompareAndSwap(running, running-1)
 }
 
-// lanes returns among how many loops the cores are to be divided. A node that seldom needs a second loop, or shares its cores with other
-// nodes, leaves that to the kernel.
+// lanes returns among how many loops the cores are to be divided. A node that seldom needs a second loop leaves that to the kernel,
+// and so does one whose cores are contended.
 func (g *loopGroup) lanes(at flow.Instant) int {
-	if g.lingerFor(at) <= 0 || g.crowded.Load() {
+	if g.lingerFor(at) <= 0 || g.placement.isContended.Load() {
 		return 0
 	}
 	return int(min(g.running.Load(), g.limit.Load()))

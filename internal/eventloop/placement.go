@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // placement gives each loop of a busy node a thread and cores of its own (journal/a-core-for-each-loop.md).
@@ -16,6 +18,18 @@ import (
 type placement struct {
 	mu    sync.Mutex
 	seats []seat // by loop
+
+	// isContended says that the loops have lately spent much of their turns off their cores, as where several busy nodes share them all.
+	isContended atomic.Bool
+	// inTurns and ran are the totals that measure last got.
+	inTurns, ran time.Duration
+}
+
+// measure takes the time that all turns have lasted, and the process's CPU time. It is for one goroutine at a time. A busy neighbour on one
+// core doesn't count as contention, since the loop on another core then works undisturbed.
+func (p *placement) measure(inTurns, ran time.Duration) {
+	p.isContended.Store(inTurns-p.inTurns > (ran-p.ran)*3/2)
+	p.inTurns, p.ran = inTurns, ran
 }
 
 // seat is a loop's lane. Only that loop changes it.

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 )
 
 // coresAfter returns a function that runs a step on one goroutine, and then lists its thread's cores.
@@ -66,6 +67,26 @@ func TestLoopsGetLanesOfTheirOwnWhereverTheyAre(t *testing.T) {
 			if slices.Sort(dealt); !slices.Equal(dealt, all) {
 				t.Errorf("%d loops have %v of %v", lanes, dealt, all)
 			}
+		}
+	}
+}
+
+func TestLoopsAreBoundOnlyWhileTheNodeIsBusyAndGetsItsCores(t *testing.T) {
+	var g loopGroup
+	g.limit.Store(2)
+	g.running.Store(2)
+	g.invitedAt.Store(int64(time.Hour))
+	for second, c := range []struct {
+		inTurns, ran, sinceInvited time.Duration
+		lanes                      int
+	}{
+		{1700 * time.Millisecond, 1800 * time.Millisecond, 0, 2},
+		{3700 * time.Millisecond, 2800 * time.Millisecond, 0, 0},
+		{5000 * time.Millisecond, 3800 * time.Millisecond, 0, 2},
+		{5500 * time.Millisecond, 4400 * time.Millisecond, linger, 0},
+	} {
+		if g.placement.measure(c.inTurns, c.ran); g.lanes(time.Hour+c.sinceInvited) != c.lanes {
+			t.Errorf("after second %d, the cores aren't divided among %d loops", second+1, c.lanes)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/latelydb/lately/internal/flow"
 )
@@ -30,6 +31,7 @@ func (s *sizer) resize(n *Node) error {
 		s.readAt = at
 	}
 	n.loops.resize(loops, inFleet)
+	n.loops.placement.measure(time.Duration(n.loops.busy.Load()), processCPUTime())
 	hasChecks := n.server.HasChecks(at)
 	processHasChecks.Store(paced || hasChecks)
 	n.loops.choresGiveWay.Store(hasChecks && !paced)
