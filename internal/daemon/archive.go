@@ -38,15 +38,15 @@ func (m *member) openShipper() func(shardmap.ShardID, []replica.Entry) {
 		if m.dir.unreported().ArchivedAt == m.archivePlace() {
 			return nil
 		}
-		return m.rollback.applied
+		return m.rollback.Applied
 	}
 	m.shipper = ship.New(ship.Config{
 		Archive: m.config.Archive, Retention: m.config.ArchiveRetention, Self: m.id, Map: m.opened,
 		TailBytes: 64<<20 + m.config.MemoryBudget/32, Logger: m.log, Metrics: m.metrics, MayWrite: m.mayArchive, Compare: m.compareAgain,
-		AwaitsShards: func() bool { return m.rollback.isUndecided(heldShards(m.latest.Load(), m.id)) },
+		AwaitsShards: func() bool { return m.rollback.IsUndecided(heldShards(m.latest.Load(), m.id)) },
 	})
 	return func(shard shardmap.ShardID, entries []replica.Entry) {
-		m.rollback.applied(shard, entries)
+		m.rollback.Applied(shard, entries)
 		m.shipper.Applied(shard, entries)
 	}
 }

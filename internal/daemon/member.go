@@ -16,6 +16,7 @@ import (
 
 	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/archive/ship"
+	"github.com/latelydb/lately/internal/archive/witness"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/eventloop"
@@ -35,7 +36,7 @@ type member struct {
 	removed chan struct{}      // closed once the map says that the node was removed
 	givenUp chan *shardmap.Map // gets the map of a recovery that excludes the node
 	// rolledBack gets the verdict of the rollback check.
-	rollback   *rollbackCheck
+	rollback   *witness.RollbackCheck
 	rolledBack chan int64
 	witness    archiveWitness
 	// cannotSave gets the error with which saveMaps has given up.
@@ -81,8 +82,8 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 		readiness: readiness{self: saved.Self, opened: saved.Map}, givenUp: make(chan *shardmap.Map, 1),
 		newerAt: make(chan string, 1), fence: newRulesFence(s.dir, s.log),
 	}
-	m.rollback, m.rolledBack = newRollbackCheck(heldShards(saved.Map, m.id), time.Now().UnixMilli()), make(chan int64, 1)
-	m.rollback.resume(saved.keptStarts)
+	m.rollback, m.rolledBack = witness.NewRollbackCheck(heldShards(saved.Map, m.id), time.Now().UnixMilli()), make(chan int64, 1)
+	m.rollback.Resume(saved.KeptStarts)
 	m.witness.newSince.Store(saved.NewArchiveSince)
 	m.peers = s.peers.Of(m.cluster).In(m.lineage)
 	m.latest.Store(saved.Map)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/latelydb/lately/internal/archive/witness"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/health"
@@ -61,6 +62,26 @@ func (m *member) planRecovery(r *http.Request) (admin.RecoveryPlan, error) {
 		plan.ArchiveError = err.Error() // an archive that doesn't answer must not prevent a recovery
 	}
 	return plan, nil
+}
+
+// noteArchivedLoss compares a plan's surviving copies with the archive.
+func (m *member) noteArchivedLoss(ctx context.Context, plan *admin.RecoveryPlan) error {
+	if !slices.ContainsFunc(plan.Recoveries, func(r admin.Recovery) bool { return r.AcceptsLoss() && r.Shard != shardmap.Catalog }) {
+		return nil
+	}
+	current := m.latest.Load()
+	for _, standby := range current.Standbys {
+		plan.Standbys = append(plan.Standbys, standby.Addrs)
+	}
+	if m.config.Archive == nil {
+		if current.ArchiveRetention.InForce == 0 {
+			return nil
+		}
+		return fmt.Errorf("the cluster has had an archive, and %s runs without --archive", m.self.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	return witness.NoteArchivedLoss(ctx, m.config.Archive.TimelineOf(current), current, plan)
 }
 
 // lostNodesArchive finds nodes that serve behind a cut. An archive that doesn't answer must not prevent a recovery.

@@ -70,7 +70,7 @@ type missedPeriod struct {
 // holdIfReinstated runs before the node talks to a peer.
 func (m *member) holdIfReinstated(missed codec.Period) {
 	if !missed.Empty() {
-		lost := eventTimes(missed.From, max(missed.To, m.rollback.startedAt))
+		lost := eventTimes(missed.From, max(missed.To, m.rollback.StartedAt))
 		m.missed.own.Store(&lost)
 		m.holdUntilMarked(lost)
 	}

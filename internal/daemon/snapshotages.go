@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // A node that the archive has barred knows how far back its own shards went. Other shards' snapshots may be older, and their nodes may
@@ -20,22 +19,7 @@ type intactStamps map[shardmap.ShardID]int64
 
 // snapshotAges considers the node's starts after a time.
 func (m *member) snapshotAges(_ *http.Request, after int64) (intactStamps, error) {
-	return m.rollback.intactStamps(heldShards(m.latest.Load(), m.id), after), nil
-}
-
-// intactStamps leaves out a copy that has yet to apply a new entry.
-func (c *rollbackCheck) intactStamps(held []shardmap.ShardID, after int64) intactStamps {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	stamps := intactStamps{}
-	for _, shard := range held {
-		if log := c.shards[shard]; log == nil { // the copy was made after the node's start
-			stamps[shard] = api.MaxTimeMillis
-		} else if log.firstNew.Stamp != 0 || log.agreed.First.Stamp != 0 {
-			stamps[shard] = log.intactUntil(after)
-		}
-	}
-	return stamps
+	return m.rollback.IntactStamps(heldShards(m.latest.Load(), m.id), after), nil
 }
 
 // askOldestSnapshot gives a stamp up to which no shard has lost anything, given one that is true of this node's.

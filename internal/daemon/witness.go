@@ -40,13 +40,13 @@ func (m *member) compareWithArchive(ctx context.Context, isFounder bool) {
 	isElsewhere := saved.ArchivedAt != m.archivePlace()
 	mayHaveGoneBack := !isFounder && !m.opened.Restoring && (m.node.BeganSuspect() || len(saved.Uncompared) > 0)
 	if mayHaveGoneBack && (m.config.Archive != nil || isElsewhere) {
-		m.rollback.suspectSnapshot(isElsewhere)
+		m.rollback.SuspectSnapshot(isElsewhere)
 	}
 	if isElsewhere {
-		m.rollback.doubtConfirmed()
+		m.rollback.DoubtConfirmed()
 	}
 	if m.config.Archive == nil || m.opened.Restoring && !m.opened.FollowsArchive() {
-		m.rollback.setArchived(nil, m.node.HoldForHistory)
+		m.rollback.SetArchived(nil, m.node.HoldForHistory)
 		return
 	}
 	ends, wasMissing := m.firstArchivedEnds(ctx, mayHaveGoneBack && !isElsewhere)
@@ -54,7 +54,7 @@ func (m *member) compareWithArchive(ctx context.Context, isFounder bool) {
 		return
 	}
 	if mayHaveGoneBack && len(ends) == 0 {
-		m.witness.newSince.Store(m.rollback.startedAt)
+		m.witness.newSince.Store(m.rollback.StartedAt)
 	}
 	m.compareWith(ctx, ends)
 	for !wasMissing && !m.witness.olderAppeared.Load() {
@@ -92,7 +92,7 @@ func (m *member) firstArchivedEnds(ctx context.Context, mustBeThere bool) (_ map
 		default:
 			last = ends
 		}
-		if trySend(m.rollback.failed, struct{}{}); !retry.Sleep(ctx, pause) {
+		if trySend(m.rollback.Failed, struct{}{}); !retry.Sleep(ctx, pause) {
 			return nil, wasMissing
 		}
 	}
@@ -116,16 +116,16 @@ func (m *member) lookForOlderArchive(ctx context.Context) error {
 // readArchivedEnds also looks behind the archive that an earlier process has begun, whose entries would hide those of an older one.
 func (m *member) readArchivedEnds(ctx context.Context) (map[shardmap.ShardID]archive.LogEnd, error) {
 	timeline, writers, shards := m.config.Archive.TimelineOf(m.opened), append(m.opened.Peers(m.id), m.id), heldShards(m.opened, m.id)
-	ends, err := timeline.LogEnds(ctx, writers, shards, m.rollback.startedAt)
+	ends, err := timeline.LogEnds(ctx, writers, shards, m.rollback.StartedAt)
 	since := m.witness.newSince.Load()
-	if err != nil || since == 0 || since == m.rollback.startedAt {
+	if err != nil || since == 0 || since == m.rollback.StartedAt {
 		return ends, err
 	}
 	if hasOlder, err := timeline.HasCatalogBefore(ctx, since); !hasOlder {
 		return ends, err
 	}
 	older, err := timeline.LogEnds(ctx, writers, shards, since)
-	maps.Copy(ends, m.rollback.contradicted(older))
+	maps.Copy(ends, m.rollback.Contradicted(older))
 	return ends, err
 }
 
@@ -133,7 +133,7 @@ func (m *member) readArchivedEnds(ctx context.Context) (map[shardmap.ShardID]arc
 // events to the recovered cluster.
 func (m *member) compareWith(ctx context.Context, ends map[shardmap.ShardID]archive.LogEnd) {
 	m.stopIfGivenUp(ctx, "")
-	m.rollback.setArchived(ends, m.node.HoldForHistory)
+	m.rollback.SetArchived(ends, m.node.HoldForHistory)
 }
 
 // compareAgain is for a location that may now hold another archive than the one that the node has compared.
@@ -171,8 +171,8 @@ func (m *member) awaitArchive(wait archiveWait) *shardmap.Map {
 		defer time.AfterFunc(peerTimeout, wait.stop).Stop()
 	}
 	select {
-	case <-m.rollback.compared:
-	case <-m.rollback.failed:
+	case <-m.rollback.Compared:
+	case <-m.rollback.Failed:
 	case <-wait.stopped:
 	}
 	return wait.newest()
@@ -190,7 +190,7 @@ type archiveWait struct {
 // between any two writes, so a directory is looked at before each.
 func (m *member) mayArchive(ctx context.Context) bool {
 	select {
-	case <-m.rollback.compared:
+	case <-m.rollback.Compared:
 		return (bucket.IsURL(m.config.Archive.String()) || m.lookForOlderArchive(ctx) == nil) && !m.node.IsHeldForHistory()
 	default:
 		return false

@@ -10,8 +10,9 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-func describeGaps(shard *engine.Shard) (described []admin.Gap) {
-	for _, g := range shard.Gaps(now().WallMs) {
+// DescribeGaps lists a primary's gaps for its report.
+func DescribeGaps(shard *engine.Shard, nowMs int64) (described []admin.Gap) {
+	for _, g := range shard.Gaps(nowMs) {
 		described = append(described, admin.Gap{
 			Code: g.Why.Code(), Source: g.Source, From: codec.TimeOrOpen(g.From), Until: codec.TimeOrOpen(g.To),
 			Objects: g.Objects, AllEntities: g.AllEntities, Values: g.Values, NeedsCure: g.NeedsCure, AwaitsNaming: g.AwaitsNaming,

@@ -50,7 +50,7 @@ func (n *Node) Status() admin.Report {
 			report.LossIsOpen = c.Machine.Shard.LossIsOpen()
 			report.AwaitsVouch = c.Machine.Shard.AwaitsVouch()
 			if c.Leads {
-				report.Gaps = describeGaps(c.Machine.Shard)
+				report.Gaps = DescribeGaps(c.Machine.Shard, now().WallMs)
 			}
 			report.Marks = describeMarks(c.Machine.Shard.Marks())
 			report.SchemaInForce = c.Machine.Shard.SchemaInForce()

@@ -47,7 +47,7 @@ type Cluster struct {
 //
 // A standby has the archived cluster's ID, so that callers can follow its promotion. A restore has a new one, and disturbs nobody.
 func (s *Source) Attach(ctx context.Context, config transport.Config, asStandby bool) (*Cluster, error) {
-	settings, err := s.settings(ctx, 0, "")
+	settings, err := s.Settings(ctx, 0, "")
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func (s *Source) Attach(ctx context.Context, config transport.Config, asStandby 
 		return nil, explainToken(err)
 	}
 	c := &Cluster{Follower: s.Follower(target.Client), Target: target, source: s, addrs: config.Addrs, isStandby: asStandby}
-	c.follows(request.Shards)
+	c.Follows(request.Shards)
 	c.beforeAdvance, c.erasuresFrom, c.mayLoseArchive = c.mirrorCatalog, c.Client.Map().Takeover.ErasuresFrom, asStandby
 	return c, nil
 }
@@ -138,7 +138,7 @@ func (c *Cluster) mirrorCatalog(ctx context.Context) error {
 }
 
 func (c *Cluster) mirrorAsOf(ctx context.Context, oldestStamp int64) error {
-	settings, err := c.source.settings(ctx, oldestStamp, c.catalog)
+	settings, err := c.source.Settings(ctx, oldestStamp, c.catalog)
 	if err != nil {
 		return err
 	}

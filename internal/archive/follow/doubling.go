@@ -56,8 +56,8 @@ func checkBuiltWith(built, wanted int) error {
 	return nil
 }
 
-// follows says how many shards the timeline has, if that may differ from the cluster's number.
-func (f *Follower) follows(archived int) {
+// Follows says how many shards the timeline has, if that may differ from the cluster's number.
+func (f *Follower) Follows(archived int) {
 	f.archivedShards = archived
 	for _, s := range f.shards {
 		s.parent = codec.AncestorOf(s.number, len(f.shards), archived)

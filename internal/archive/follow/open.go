@@ -78,7 +78,7 @@ func (c *Cluster) Fence(ctx context.Context) error {
 	} else if begun || err != nil {
 		return err
 	}
-	settings, err := c.source.settings(ctx, 0, "")
+	settings, err := c.source.Settings(ctx, 0, "")
 	if err != nil {
 		return err
 	}

@@ -37,8 +37,8 @@ type Source struct {
 	// lineage is the one that Keep has named, or else that of the first timeline.
 	lineage       shardmap.Lineage
 	onUnreadable  func(error)
-	catalogs      map[archive.CatalogName]*archive.Catalog // those that settings last used
-	newestCatalog atomic.Pointer[archive.CatalogName]      // of the first timeline, as of the last call of settings
+	catalogs      map[archive.CatalogName]*archive.Catalog // those that Settings last used
+	newestCatalog atomic.Pointer[archive.CatalogName]      // of the first timeline, as of the last call of Settings
 }
 
 // OpenSource finds an archive's history up to a time, which may be Newest. onUnreadable is told of each object that is
@@ -93,9 +93,9 @@ func (s *Source) Follower(cluster Shards) *Follower {
 	}
 }
 
-// settings returns the catalog for a cluster whose shards all have their entries up to a stamp. named is the newest version that
+// Settings returns the catalog for a cluster whose shards all have their entries up to a stamp. named is the newest version that
 // the log is known to name. The tokens are always the newest, since an older list could bring back one that was revoked.
-func (s *Source) settings(ctx context.Context, oldestStamp int64, named archive.CatalogName) (*archive.Catalog, error) {
+func (s *Source) Settings(ctx context.Context, oldestStamp int64, named archive.CatalogName) (*archive.Catalog, error) {
 	t := s.timelines[0]
 	names, err := t.Catalogs(ctx, named)
 	if err != nil {

@@ -28,7 +28,7 @@ func TestADamagedOlderCatalogOnlyLeavesImportsUnfinished(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if settings, err := source.settings(ctx, 20_500, ""); err != nil || settings.Jobs[0].Done {
+	if settings, err := source.Settings(ctx, 20_500, ""); err != nil || settings.Jobs[0].Done {
 		t.Errorf("got %+v and %v", settings, err)
 	}
 }

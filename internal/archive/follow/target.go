@@ -20,9 +20,9 @@ var ErrNotNew = api.Errorf(api.CodeInvalid, "the nodes at --addr already belong 
 // a promotion share: they differ only in how they load the shards.
 type Target struct {
 	Client *transport.Client
+	JobCopier
 
-	admin    *admin.Client
-	doneJobs map[string]bool // has each job that the cluster is known to have
+	admin *admin.Client
 }
 
 // CreateTarget creates a closed cluster out of the empty nodes at config.Addrs, or finds the one that an earlier call has created
@@ -99,7 +99,8 @@ func dialTarget(ctx context.Context, config transport.Config, m *shardmap.Map) (
 	if err != nil {
 		return nil, err
 	}
-	return &Target{Client: client, admin: admin.NewClient(config.Addrs, config.Token, config.TLS).Of(m.Cluster).In(m.Lineage)}, nil
+	nodes := admin.NewClient(config.Addrs, config.Token, config.TLS).Of(m.Cluster).In(m.Lineage)
+	return &Target{Client: client, JobCopier: JobCopier{To: nodes}, admin: nodes}, nil
 }
 
 // Redial returns the same cluster, reached with another configuration. The caller closes both.
@@ -118,37 +119,6 @@ func (t *Target) Close() {
 
 // IsOpen reports whether the cluster has been opened to callers.
 func (t *Target) IsOpen() bool { return !t.Client.Map().Restoring }
-
-// CopyJobs gives the cluster the records of imports that it lacks, in their order.
-func (t *Target) CopyJobs(ctx context.Context, jobs []admin.Job) error {
-	if t.doneJobs == nil {
-		var held []admin.Job
-		if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
-			held, err = t.admin.Jobs(ctx)
-			return err
-		}); err != nil {
-			return err
-		}
-		t.doneJobs = map[string]bool{}
-		for _, job := range held {
-			t.doneJobs[job.Name] = job.Done
-		}
-	}
-	for _, job := range jobs {
-		if done, held := t.doneJobs[job.Name]; held && (done || !job.Done) {
-			continue
-		}
-		job.Repair = true // before RulesV7, a closed catalog has the limit of an open one
-		if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
-			_, err := t.admin.Job(ctx, job)
-			return err
-		}); err != nil {
-			return fmt.Errorf("restoring the record of the import %s: %w", job.Name, err)
-		}
-		t.doneJobs[job.Name] = job.Done
-	}
-	return nil
-}
 
 // OpenCatalog opens the cluster, whose shards must be loaded. It returns once the client has the open cluster's map.
 func (t *Target) OpenCatalog(ctx context.Context) error {

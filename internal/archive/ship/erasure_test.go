@@ -32,7 +32,7 @@ func (w *world) dropCard(card string) {
 // objectsWith decrypts every object as docs/internals/file-formats.md says, so it also sees those that no reader would be led to.
 func (w *world) objectsWith(text string) []string {
 	synctest.Wait()
-	return slices.DeleteFunc(w.bucket.names(""), func(name string) bool {
+	return slices.DeleteFunc(w.bucket.Names(""), func(name string) bool {
 		object := must(w.bucket.Get(w.t.Context(), name))
 		magic, salt, sealed := object[:9], object[9:33], object[33:]
 		aead := must(cipher.NewGCM(must(aes.NewCipher(must(hkdf.Key(sha256.New, make([]byte, 32), salt, string(magic)+name, 32))))))

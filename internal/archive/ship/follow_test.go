@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/archive/bucket/buckettest"
 	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // failingReads fails the reads of the objects whose names have a suffix.
 type failingReads struct {
-	*memoryBucket
+	*buckettest.Memory
 	suffix string
 }
 
@@ -24,7 +25,7 @@ func (b failingReads) Get(ctx context.Context, name string) ([]byte, error) {
 	if strings.HasSuffix(name, b.suffix) {
 		return nil, io.ErrClosedPipe
 	}
-	return b.memoryBucket.Get(ctx, name)
+	return b.Memory.Get(ctx, name)
 }
 
 func TestAStandbyKeepsAShardUntilItHasAllOfTheNextCheckpoint(t *testing.T) {
@@ -65,7 +66,7 @@ func TestAStandbyKeepsAShardUntilItHasAllOfTheNextCheckpoint(t *testing.T) {
 
 // putHistory writes a new archive with the shard's checkpoint on disk, and one run of empty entries with these stamps.
 func (w *world) putHistory(after int, stamps ...int64) *follow.Source {
-	a := archive.New(newMemoryBucket(), archive.Key{}, "memory")
+	a := archive.New(buckettest.NewMemory(), archive.Key{}, "memory")
 	timeline, ctx, now := a.TimelineOf(w.m), w.t.Context(), time.Now().UnixMilli()
 	must(timeline.PutCatalog(ctx, &archive.Catalog{Map: w.m}, 1, now))
 	_, _, err := timeline.PutCheckpoint(ctx, func(out io.Writer) error {

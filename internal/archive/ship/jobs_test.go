@@ -43,7 +43,7 @@ func TestAnImportArchivesOnlyItsOwnRecord(t *testing.T) {
 			w.work(2 * time.Second)
 			wantJobs()
 		}
-		for _, name := range w.bucket.names("") {
+		for _, name := range w.bucket.Names("") {
 			if size := len(must(w.bucket.Get(t.Context(), name))); strings.Contains(name, "/catalog/") && size > 2*imports*noteBytes {
 				t.Fatalf("%s has %d bytes", name, size)
 			}

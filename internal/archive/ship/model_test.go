@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/archive/bucket/buckettest"
 	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/erasure"
@@ -39,7 +40,7 @@ func (m *model) disturb() {
 		m.locked(func() { m.nodes[node].bytesPerSecond = m.random.IntN(3) << 20 })
 	case 2:
 		clear(m.elsewhere)
-		m.elsewhere[node] = newMemoryBucket()
+		m.elsewhere[node] = buckettest.NewMemory()
 		m.restart(node)
 		m.world.disturb()
 		clear(m.elsewhere)
@@ -54,7 +55,7 @@ func (m *model) disturb() {
 		m.dropCard(card)
 		m.erasedAt[card] = time.Now().UnixMilli()
 	case 6:
-		if names := m.bucket.names(""); len(names) > 0 {
+		if names := m.bucket.Names(""); len(names) > 0 {
 			must(0, m.bucket.Put(m.t.Context(), names[m.random.IntN(len(names))]+" (copy).txt", []byte("foreign")))
 		}
 	}

@@ -65,7 +65,7 @@ func (w *world) heal() {
 }
 
 func (w *world) count(part string) (count int) {
-	for _, name := range w.bucket.names("") {
+	for _, name := range w.bucket.Names("") {
 		count += strings.Count(name, part)
 	}
 	return count
@@ -129,12 +129,12 @@ func TestARestoreStopsExactlyAtItsTime(t *testing.T) {
 			w.failOver(w.random.IntN(len(w.shards)))
 		}
 		synctest.Wait()
-		for _, name := range w.bucket.names("") {
+		for _, name := range w.bucket.Names("") {
 			limit := retention + retention/2
 			if strings.Contains(name, "/catalog/") { // it has no entity's key, and may precede the oldest checkpoint
 				limit += retention / 4
 			}
-			if age := time.Since(w.bucket.putAt[name]); age > limit {
+			if age := time.Since(w.bucket.PutAt[name]); age > limit {
 				t.Errorf("%s is %v old", name, age)
 			}
 		}
@@ -158,7 +158,7 @@ func TestALostOrDamagedObjectLeavesAPrefixAndIsReported(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 3, 40*time.Second, 1<<20)
 		w.work(16 * time.Second)
-		names := w.bucket.names("")
+		names := w.bucket.Names("")
 		for shard := range w.shards { // the loss of a shard's very last segment only makes it older
 			w.locked(func() { w.commit(shard, nil) })
 		}
@@ -166,14 +166,14 @@ func TestALostOrDamagedObjectLeavesAPrefixAndIsReported(t *testing.T) {
 		synctest.Wait()
 		for range 25 {
 			name := names[w.random.IntN(len(names))]
-			whole := w.bucket.objects[name]
-			switch w.bucket.objects[name] = slices.Clone(whole); w.random.IntN(3) {
+			whole := w.bucket.Objects[name]
+			switch w.bucket.Objects[name] = slices.Clone(whole); w.random.IntN(3) {
 			case 0:
-				delete(w.bucket.objects, name)
+				delete(w.bucket.Objects, name)
 			case 1:
-				w.bucket.objects[name][w.random.IntN(len(whole))] ^= 1
+				w.bucket.Objects[name][w.random.IntN(len(whole))] ^= 1
 			default:
-				w.bucket.objects[name] = w.bucket.objects[names[w.random.IntN(len(names))]]
+				w.bucket.Objects[name] = w.bucket.Objects[names[w.random.IntN(len(names))]]
 			}
 			restored := w.newSink()
 			f := w.source(follow.Newest).Follower(restored)
@@ -184,7 +184,7 @@ func TestALostOrDamagedObjectLeavesAPrefixAndIsReported(t *testing.T) {
 					t.Errorf("without %s, shard %d has %d of %d entries, and the restore says %v", name, shard, held, len(h.entries), err)
 				}
 			}
-			w.bucket.objects[name] = whole
+			w.bucket.Objects[name] = whole
 		}
 	})
 }
@@ -196,10 +196,10 @@ func TestARestoreNeedsTheNewestCatalog(t *testing.T) {
 		w.work(16 * time.Second)
 		synctest.Wait()
 		must(0, w.check(follow.Newest))
-		catalogs := slices.DeleteFunc(w.bucket.names(""), func(name string) bool { return !strings.Contains(name, "/catalog/") })
+		catalogs := slices.DeleteFunc(w.bucket.Names(""), func(name string) bool { return !strings.Contains(name, "/catalog/") })
 		last := catalogs[len(catalogs)-1]
-		w.bucket.objects[last][50]++
-		w.bucket.objects[path.Dir(last)+"/Thumbs.db"] = []byte("x")
+		w.bucket.Objects[last][50]++
+		w.bucket.Objects[path.Dir(last)+"/Thumbs.db"] = []byte("x")
 		must(0, w.check(follow.Newest))
 		must(0, w.bucket.Delete(t.Context(), catalogs[len(catalogs)-2:]))
 		if err := w.check(follow.Newest); !errors.Is(err, archive.ErrUnreadable) {
@@ -242,7 +242,7 @@ func TestALogThatEndsBeforeALaterCheckpointIsReported(t *testing.T) {
 		w := newWorld(t, 1, 3, 40*time.Second, 1<<20)
 		w.work(16 * time.Second)
 		synctest.Wait()
-		must(0, w.bucket.Delete(t.Context(), slices.DeleteFunc(w.bucket.names(""), func(name string) bool { return !strings.Contains(name, "/log/00002/") })))
+		must(0, w.bucket.Delete(t.Context(), slices.DeleteFunc(w.bucket.Names(""), func(name string) bool { return !strings.Contains(name, "/log/00002/") })))
 		f := w.source(time.Now().Add(-8 * time.Second).UnixMilli()).Follower(w.newSink())
 		must(0, f.CatchUp(t.Context()))
 		if gaps, later := f.Status().Gaps, must(f.LaterErasures(t.Context())); len(gaps) != 1 || gaps[0].Shard != 1 || !later.MayLackSome {
@@ -255,7 +255,7 @@ func TestAnArchiveThatIsEmptiedIsWrittenAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, 6, DefaultRetention, 1<<20)
 		w.work(7 * time.Second)
-		must(0, w.bucket.Delete(t.Context(), w.bucket.names("")))
+		must(0, w.bucket.Delete(t.Context(), w.bucket.Names("")))
 		w.work(10 * time.Second)
 		time.Sleep(time.Second)
 		synctest.Wait()

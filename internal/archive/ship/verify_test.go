@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/archive/bucket/buckettest"
 	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -17,7 +18,7 @@ import (
 
 // lose deletes the objects whose names have a part.
 func (w *world) lose(part string) {
-	must(0, w.bucket.Delete(w.t.Context(), slices.DeleteFunc(w.bucket.names(""), func(name string) bool { return !strings.Contains(name, part) })))
+	must(0, w.bucket.Delete(w.t.Context(), slices.DeleteFunc(w.bucket.Names(""), func(name string) bool { return !strings.Contains(name, part) })))
 }
 
 // One of the three nodes leads the catalog.
@@ -28,10 +29,10 @@ func TestANodeWithoutTheArchivesMountIsBehindAndSpoilsNothing(t *testing.T) {
 				w := newWorld(t, 1, 3, time.Hour, 1<<20)
 				w.work(7 * time.Second)
 				before := time.Now().Add(-time.Second).UnixMilli()
-				w.elsewhere[stray] = newMemoryBucket()
+				w.elsewhere[stray] = buckettest.NewMemory()
 				w.restart(stray)
 				w.work(40 * time.Second)
-				if age, written := w.age(), w.elsewhere[stray].names(""); age < 30*time.Second || len(written) > 0 {
+				if age, written := w.age(), w.elsewhere[stray].Names(""); age < 30*time.Second || len(written) > 0 {
 					t.Fatalf("the archive is said to be %v behind, and the bare mount point has %d objects", age, len(written))
 				}
 				w.wantRestore(before)
@@ -49,7 +50,7 @@ func TestAMoveToAnotherArchiveIsBehindUntilItsLastNode(t *testing.T) {
 		for _, oldKey := range []archive.Key{{}, {1}} {
 			t.Run(fmt.Sprint(last, oldKey[0]), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					w, old := newWorld(t, 1, 3, time.Hour, 1<<20), newMemoryBucket()
+					w, old := newWorld(t, 1, 3, time.Hour, 1<<20), buckettest.NewMemory()
 					for node := range w.nodes {
 						w.elsewhere[node], w.keys[node] = old, oldKey
 						w.restart(node)
@@ -78,9 +79,9 @@ func TestAMoveToACopyOfTheArchiveLeavesNoHole(t *testing.T) {
 		for _, sinceCopy := range []time.Duration{0, 3 * time.Second} {
 			t.Run(fmt.Sprint(last, sinceCopy), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					w, copied := newWorld(t, 1, 3, time.Hour, 1<<20), newMemoryBucket()
+					w, copied := newWorld(t, 1, 3, time.Hour, 1<<20), buckettest.NewMemory()
 					w.work(7 * time.Second)
-					for _, name := range w.bucket.names("") {
+					for _, name := range w.bucket.Names("") {
 						must(0, copied.Put(t.Context(), name, must(w.bucket.Get(t.Context(), name))))
 					}
 					w.work(sinceCopy)
@@ -155,7 +156,7 @@ func TestAnArchiveThatAnotherRecoveryHasWrittenCountsAsBehind(t *testing.T) {
 			if err := w.source(follow.Newest).CheckLineages(t.Context()); errors.Is(err, follow.ErrRivals) != isRival {
 				t.Errorf("with a rival %v, a reader is told: %v", isRival, err)
 			}
-			w.bucket = newMemoryBucket()
+			w.bucket = buckettest.NewMemory()
 			w.startAll()
 			if w.heal(); w.age() > time.Second {
 				t.Errorf("the new archive stays %v behind", w.age())
@@ -206,8 +207,8 @@ func TestTheArchiveGoesOnAfterClocksWereSetBack(t *testing.T) {
 		w.wantRestore(time.Now().Add(-time.Second).UnixMilli())
 		w.work(2 * retention)
 		synctest.Wait()
-		for _, name := range w.bucket.names("") {
-			if w.bucket.putAt[name].After(time.Now()) && !strings.Contains(name, "/catalog/") {
+		for _, name := range w.bucket.Names("") {
+			if w.bucket.PutAt[name].After(time.Now()) && !strings.Contains(name, "/catalog/") {
 				t.Fatalf("%s has outlasted the retention", name)
 			}
 		}
@@ -273,12 +274,12 @@ func TestACatalogFromBeforeAnArchivedRecoveryIsToldToRestore(t *testing.T) {
 		recovered := w.m.Clone()
 		recovered.Forks = shardmap.Forks{{ID: 1, After: w.m.Version}}
 		must(w.nodes[0].timeline.PutCatalog(t.Context(), &archive.Catalog{Map: recovered}, 1, time.Now().UnixMilli()))
-		before := w.bucket.names("")
+		before := w.bucket.Names("")
 		clear(w.nodes)
 		w.startAll()
 		w.work(10 * time.Second)
-		if fault := w.nodes[0].Fault(); !strings.Contains(fmt.Sprint(fault), "lately restore") || !slices.Equal(w.bucket.names(""), before) {
-			t.Errorf("the archive had %d objects and has %d, with the fault %v", len(before), len(w.bucket.names("")), fault)
+		if fault := w.nodes[0].Fault(); !strings.Contains(fmt.Sprint(fault), "lately restore") || !slices.Equal(w.bucket.Names(""), before) {
+			t.Errorf("the archive had %d objects and has %d, with the fault %v", len(before), len(w.bucket.Names("")), fault)
 		}
 	})
 }

@@ -7,12 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,6 +19,7 @@ import (
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/bucket"
+	"github.com/latelydb/lately/internal/archive/bucket/buckettest"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
@@ -40,68 +38,6 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// memoryBucket has small pages, so that listings often end early.
-type memoryBucket struct {
-	mu      sync.Mutex
-	objects map[string][]byte
-	putAt   map[string]time.Time
-}
-
-func newMemoryBucket() *memoryBucket {
-	return &memoryBucket{objects: map[string][]byte{}, putAt: map[string]time.Time{}}
-}
-
-func (b *memoryBucket) names(folder string) []string {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(b.objects)), func(name string) bool { return !strings.HasPrefix(name, folder) })
-	slices.Sort(names)
-	return names
-}
-
-func (b *memoryBucket) Put(_ context.Context, name string, data []byte) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.objects[name], b.putAt[name] = bytes.Clone(data), time.Now()
-	return nil
-}
-
-func (b *memoryBucket) Get(_ context.Context, name string) ([]byte, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.objects[name] == nil {
-		return nil, fs.ErrNotExist
-	}
-	return bytes.Clone(b.objects[name]), nil
-}
-
-func (b *memoryBucket) List(_ context.Context, folder, after string) (objects []bucket.Object, more bool, _ error) {
-	for _, name := range b.names(folder) {
-		if name > after && len(objects) < 7 {
-			objects = append(objects, bucket.Object{Name: name})
-		}
-	}
-	return objects, len(objects) == 7, nil
-}
-
-func (b *memoryBucket) Folders(_ context.Context, folder string) (folders []string, _ error) {
-	for _, name := range b.names(folder) {
-		if inner, _, found := strings.Cut(name[len(folder):], "/"); found {
-			folders = append(folders, folder+inner+"/")
-		}
-	}
-	return slices.Compact(folders), nil
-}
-
-func (b *memoryBucket) Delete(_ context.Context, names []string) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, name := range names {
-		delete(b.objects, name)
-	}
-	return nil
-}
-
 // link is how a node's writes fare.
 type link int
 
@@ -116,7 +52,7 @@ const (
 type world struct {
 	t         *testing.T
 	random    *rand.Rand
-	bucket    *memoryBucket
+	bucket    *buckettest.Memory
 	m         *shardmap.Map
 	revoked   []string
 	jobs      []catalog.Job
@@ -131,7 +67,7 @@ type world struct {
 	shards []*history
 	events int
 	// elsewhere and keys have the buckets and keys of the nodes that will start with others than the world's.
-	elsewhere map[int]*memoryBucket
+	elsewhere map[int]*buckettest.Memory
 	keys      map[int]archive.Key
 	// checkpointsSent counts the tries to archive one.
 	checkpointsSent int
@@ -151,7 +87,7 @@ type history struct {
 }
 
 type fakeNode struct {
-	*memoryBucket
+	*buckettest.Memory
 	*Shipper
 	world   *world
 	number  int
@@ -167,7 +103,7 @@ func newWorld(t *testing.T, seed uint64, shards int, retention time.Duration, ta
 	s := must(schema.Parse([]byte(`{fields: {card: string}, entities: {card: {key: card, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}}}}}`)))
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), retention: retention, tailBytes: tailBytes, nodes: make([]*fakeNode, 3),
-		bucket: newMemoryBucket(), elsewhere: map[int]*memoryBucket{}, keys: map[int]archive.Key{},
+		bucket: buckettest.NewMemory(), elsewhere: map[int]*buckettest.Memory{}, keys: map[int]archive.Key{},
 		m:     &shardmap.Map{Cluster: [16]byte{1}, Version: 1, Rules: codec.RulesV5, Schema: s, Shards: make([]shardmap.Shard, shards)},
 		codec: codec.New(s, [16]byte{}, shards),
 	}
@@ -204,7 +140,7 @@ func (w *world) restart(number int) {
 	if old := w.nodes[number]; old != nil {
 		old.stop()
 	}
-	n := &fakeNode{memoryBucket: cmp.Or(w.elsewhere[number], w.bucket), world: w, number: number, applied: map[int]int{}}
+	n := &fakeNode{Memory: cmp.Or(w.elsewhere[number], w.bucket), world: w, number: number, applied: map[int]int{}}
 	n.Shipper = New(Config{
 		Archive: archive.New(n, w.keys[number], "memory"), Retention: w.retention, Self: shardmap.NodeID(number + 1), Map: w.m,
 		TailBytes: w.tailBytes, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), AwaitsShards: w.awaitsShards.Load,
@@ -295,9 +231,9 @@ func (n *fakeNode) Put(ctx context.Context, name string, data []byte) error {
 	}
 	switch state {
 	case works:
-		return n.memoryBucket.Put(ctx, name, data)
+		return n.Memory.Put(ctx, name, data)
 	case losesReplies:
-		return errors.Join(n.memoryBucket.Put(ctx, name, data), io.EOF)
+		return errors.Join(n.Memory.Put(ctx, name, data), io.EOF)
 	case hangs:
 		<-ctx.Done()
 	}
@@ -308,7 +244,7 @@ func (n *fakeNode) List(ctx context.Context, folder, after string) ([]bucket.Obj
 	if n.world.listingsFail.Load() {
 		return nil, false, io.EOF
 	}
-	return n.memoryBucket.List(ctx, folder, after)
+	return n.Memory.List(ctx, folder, after)
 }
 
 func (n *fakeNode) Map() *shardmap.Map    { return n.world.m }

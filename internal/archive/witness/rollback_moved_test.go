@@ -1,4 +1,4 @@
-package daemon
+package witness
 
 import (
 	"testing"
@@ -22,13 +22,13 @@ func TestOnlyAShardThatMovedAwayWithItsTimeInTheFutureCeasesToHoldTheNode(t *tes
 		"kept, in the future":   {stamp: tomorrow, held: shards, holds: true},
 		"moved, in the present": {stamp: startedAt, holds: true},
 	} {
-		c, holds := newRollbackCheck(shards, startedAt), false
-		c.setArchived(map[shardmap.ShardID]archive.LogEnd{0: {At: codec.LogPosition{Index: 9}, Stamp: startedAt - 1}}, func(h bool) { holds = h })
-		c.applied(0, []replica.Entry{{Position: replica.Position{Index: 5}, Stamp: test.stamp}})
+		c, holds := NewRollbackCheck(shards, startedAt), false
+		c.SetArchived(map[shardmap.ShardID]archive.LogEnd{0: {At: codec.LogPosition{Index: 9}, Stamp: startedAt - 1}}, func(h bool) { holds = h })
+		c.Applied(0, []replica.Entry{{Position: replica.Position{Index: 5}, Stamp: test.stamp}})
 		if !holds {
 			t.Fatalf("%s: the entry contradicts nothing", name)
 		}
-		if c.forgetMoved(test.held); holds != test.holds {
+		if c.ForgetMoved(test.held); holds != test.holds {
 			t.Errorf("%s: the node is held: %v", name, holds)
 		}
 	}

@@ -1,4 +1,4 @@
-package daemon
+package witness
 
 import (
 	"testing"
@@ -29,14 +29,14 @@ func TestOnlyALogThatContradictsTheArchiveCountsAsRolledBack(t *testing.T) {
 		"one lost entry":                  {first: 9, stamps: []int64{80, 101}, held: true, rolledBack: true},
 	} {
 		for _, archiveAnswersAfter := range []int{0, len(c.stamps) - 1} {
-			check, held := newRollbackCheck([]shardmap.ShardID{0}, 100), false
+			check, held := NewRollbackCheck([]shardmap.ShardID{0}, 100), false
 			for i, stamp := range c.stamps {
-				check.applied(0, []replica.Entry{{Position: replica.Position{Epoch: c.epoch, Index: c.first + replica.Index(i)}, Stamp: stamp}})
+				check.Applied(0, []replica.Entry{{Position: replica.Position{Epoch: c.epoch, Index: c.first + replica.Index(i)}, Stamp: stamp}})
 				if i == archiveAnswersAfter {
-					check.setArchived(map[shardmap.ShardID]archive.LogEnd{0: {At: codec.LogPosition{Index: 10}, Stamp: 90}}, func(holds bool) { held = holds })
+					check.SetArchived(map[shardmap.ShardID]archive.LogEnd{0: {At: codec.LogPosition{Index: 10}, Stamp: 90}}, func(holds bool) { held = holds })
 				}
 			}
-			if _, rolledBack := check.verdict(func(shardmap.ShardID) bool { return c.leads }); rolledBack != c.rolledBack || held != c.held {
+			if _, rolledBack := check.Verdict(func(shardmap.ShardID) bool { return c.leads }); rolledBack != c.rolledBack || held != c.held {
 				t.Errorf("%s, with the archive read after entry %d: held %v, rolled back %v", name, archiveAnswersAfter, held, rolledBack)
 			}
 		}
@@ -57,11 +57,11 @@ func TestALogThatGoesOnFromBeforeAnArchivedRecoveryCountsAsRolledBack(t *testing
 		"a rival":                    {recovered(1, 1), 101, false},
 		"a later recovery":           {recovered(recovered(1, 2), 1), 101, false},
 	} {
-		check, held := newRollbackCheck([]shardmap.ShardID{0}, 100), false
+		check, held := NewRollbackCheck([]shardmap.ShardID{0}, 100), false
 		end := archive.LogEnd{At: codec.LogPosition{Branch: recovered(1, 2).Branch(), Index: 10}, Stamp: 90}
-		check.setArchived(map[shardmap.ShardID]archive.LogEnd{0: end}, func(holds bool) { held = holds })
-		check.applied(0, []replica.Entry{{Position: replica.Position{Epoch: c.epoch, Index: 11}, Stamp: c.stamp}})
-		if _, rolledBack := check.verdict(func(shardmap.ShardID) bool { return true }); rolledBack != c.rolledBack || held != c.rolledBack {
+		check.SetArchived(map[shardmap.ShardID]archive.LogEnd{0: end}, func(holds bool) { held = holds })
+		check.Applied(0, []replica.Entry{{Position: replica.Position{Epoch: c.epoch, Index: 11}, Stamp: c.stamp}})
+		if _, rolledBack := check.Verdict(func(shardmap.ShardID) bool { return true }); rolledBack != c.rolledBack || held != c.rolledBack {
 			t.Errorf("%s: held %v, rolled back %v", name, held, rolledBack)
 		}
 	}
@@ -71,13 +71,13 @@ func TestALogThatGoesOnFromBeforeAnArchivedRecoveryCountsAsRolledBack(t *testing
 func TestTheCatalogWaitsUntilAShardAgreesWithTheArchive(t *testing.T) {
 	held := []shardmap.ShardID{0, 1}
 	for stamp, staysUndecided := range map[int64]bool{90: false, 101: true} {
-		check := newRollbackCheck(held, 100)
-		check.setArchived(map[shardmap.ShardID]archive.LogEnd{0: {At: codec.LogPosition{Index: 10}, Stamp: 90}}, func(bool) {})
-		if !check.isUndecided(held) || check.isUndecided(held[1:]) {
+		check := NewRollbackCheck(held, 100)
+		check.SetArchived(map[shardmap.ShardID]archive.LogEnd{0: {At: codec.LogPosition{Index: 10}, Stamp: 90}}, func(bool) {})
+		if !check.IsUndecided(held) || check.IsUndecided(held[1:]) {
 			t.Error("the check must wait for shard 0 exactly as long as the node holds it")
 		}
-		check.applied(0, []replica.Entry{{Position: replica.Position{Index: 10}, Stamp: stamp}})
-		if got := check.isUndecided(held); got != staysUndecided {
+		check.Applied(0, []replica.Entry{{Position: replica.Position{Index: 10}, Stamp: stamp}})
+		if got := check.IsUndecided(held); got != staysUndecided {
 			t.Errorf("after an entry stamped %d: undecided %v", stamp, got)
 		}
 	}
@@ -85,30 +85,30 @@ func TestTheCatalogWaitsUntilAShardAgreesWithTheArchive(t *testing.T) {
 
 // rollbackProcess is one run of a node with shard 0.
 type rollbackProcess struct {
-	*rollbackCheck
+	*RollbackCheck
 	held bool
 }
 
 func startRollbackProcess(at int64, last *rollbackProcess) *rollbackProcess {
-	var saved keptStarts
+	var saved KeptStarts
 	if last != nil {
-		saved = last.starts()
+		saved = last.Starts()
 	}
-	p := &rollbackProcess{rollbackCheck: newRollbackCheck([]shardmap.ShardID{0}, at)}
-	if p.resume(saved); last == nil || len(saved.Uncompared) > 0 { // only the first start follows a reboot
-		p.suspectSnapshot(false)
+	p := &rollbackProcess{RollbackCheck: NewRollbackCheck([]shardmap.ShardID{0}, at)}
+	if p.Resume(saved); last == nil || len(saved.Uncompared) > 0 { // only the first start follows a reboot
+		p.SuspectSnapshot(false)
 	}
 	return p
 }
 
 // meet takes index 0 for an empty location.
 func (p *rollbackProcess) meet(index uint64, stamp int64) {
-	p.setArchived(map[shardmap.ShardID]archive.LogEnd{0: {At: codec.LogPosition{Index: index}, Stamp: stamp}}, func(holds bool) { p.held = holds })
+	p.SetArchived(map[shardmap.ShardID]archive.LogEnd{0: {At: codec.LogPosition{Index: index}, Stamp: stamp}}, func(holds bool) { p.held = holds })
 }
 
 func (p *rollbackProcess) apply(first replica.Index, stamps ...int64) {
 	for i, stamp := range stamps {
-		p.applied(0, []replica.Entry{{Position: replica.Position{Index: first + replica.Index(i)}, Stamp: stamp}})
+		p.Applied(0, []replica.Entry{{Position: replica.Position{Index: first + replica.Index(i)}, Stamp: stamp}})
 	}
 }
 
@@ -116,7 +116,7 @@ func (p *rollbackProcess) apply(first replica.Index, stamps ...int64) {
 func TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt(t *testing.T) {
 	for name, restart := range map[string]func(p *rollbackProcess, index uint64, stamp int64){
 		"an empty location":     func(p *rollbackProcess, _ uint64, _ int64) { p.meet(0, 0) },
-		"a new one, rebooted":   func(p *rollbackProcess, _ uint64, _ int64) { p.suspectSnapshot(true); p.meet(0, 0) },
+		"a new one, rebooted":   func(p *rollbackProcess, _ uint64, _ int64) { p.SuspectSnapshot(true); p.meet(0, 0) },
 		"what the node wrote":   (*rollbackProcess).meet,
 		"a location that fails": func(*rollbackProcess, uint64, int64) {},
 	} {
@@ -134,11 +134,11 @@ func TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt(t *testing.T)
 			}
 			p.meet(10, 90)
 			p.apply(replica.Index(12+restarts), 200)
-			intactUntil, rolledBack := p.verdict(func(shardmap.ShardID) bool { return true })
-			if kept := p.starts().Unwitnessed; !p.held || !rolledBack || intactUntil > 80 || len(kept[0]) != 1 && !p.isElsewhere {
+			intactUntil, rolledBack := p.Verdict(func(shardmap.ShardID) bool { return true })
+			if kept := p.Starts().Unwitnessed; !p.held || !rolledBack || intactUntil > 80 || len(kept[0]) != 1 && !p.isElsewhere {
 				t.Errorf("after %d restarts on %s: held %v, rolled back %v, intact until %d, kept %v", restarts, name, p.held, rolledBack, intactUntil, kept)
 			}
-			if asOf, unmixed := p.beforeOwnHistory(p.startedAt), p.beforeOwnHistory(85); asOf != 100 || unmixed != 0 {
+			if asOf, unmixed := p.BeforeOwnHistory(p.StartedAt), p.BeforeOwnHistory(85); asOf != 100 || unmixed != 0 {
 				t.Errorf("after %d restarts on %s: the times to restore are %d, and %d for an archive that the node had begun earlier", restarts, name, asOf, unmixed)
 			}
 		}
@@ -182,16 +182,16 @@ func TestAFormerArchiveHidesNoRollbackFromTheTrueOne(t *testing.T) {
 			}
 			for i := range reboots { // while the other nodes go on
 				p = startRollbackProcess(110+10*i, p)
-				p.suspectSnapshot(false)
+				p.SuspectSnapshot(false)
 				p.meet(uint64(12+2*i), 109+10*i)
 				p.apply(replica.Index(13+2*i), 111+10*i)
 			}
 			p = startRollbackProcess(300, p)
-			p.doubtConfirmed()
+			p.DoubtConfirmed()
 			p.meet(c.index, c.stamp)
 			p.apply(replica.Index(12+2*reboots), 301)
-			intactUntil, rolledBack := p.verdict(func(shardmap.ShardID) bool { return true })
-			if kept := p.starts().Confirmed[0]; p.held != c.held || rolledBack != c.held || c.held && intactUntil > 80 || len(kept) > maxConfirmed {
+			intactUntil, rolledBack := p.Verdict(func(shardmap.ShardID) bool { return true })
+			if kept := p.Starts().Confirmed[0]; p.held != c.held || rolledBack != c.held || c.held && intactUntil > 80 || len(kept) > maxConfirmed {
 				t.Errorf("%s, after %d reboots: held %v, rolled back %v, intact until %d, kept %v", name, reboots, p.held, rolledBack, intactUntil, kept)
 			}
 		}

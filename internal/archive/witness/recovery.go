@@ -1,4 +1,4 @@
-package daemon
+package witness
 
 import (
 	"context"
@@ -13,9 +13,9 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// noteArchivedLoss marks the recoveries of shards whose surviving copies lack entries that the archive has.
-func (m *member) noteArchivedLoss(ctx context.Context, plan *admin.RecoveryPlan) error {
-	current := m.latest.Load()
+// NoteArchivedLoss sets Archived in the recoveries of shards whose surviving copies lack entries that the archive has.
+// With an error, it may have found only some.
+func NoteArchivedLoss(ctx context.Context, timeline archive.Timeline, current *shardmap.Map, plan *admin.RecoveryPlan) error {
 	kept, mayHaveMore := map[shardmap.ShardID]archive.LogEnd{}, map[shardmap.NodeID]bool{}
 	var holders []shardmap.NodeID
 	for _, r := range plan.Recoveries {
@@ -32,21 +32,6 @@ func (m *member) noteArchivedLoss(ctx context.Context, plan *admin.RecoveryPlan)
 			}
 		}
 	}
-	if len(kept) == 0 {
-		return nil
-	}
-	for _, standby := range current.Standbys {
-		plan.Standbys = append(plan.Standbys, standby.Addrs)
-	}
-	if m.config.Archive == nil {
-		if current.ArchiveRetention.InForce == 0 {
-			return nil
-		}
-		return fmt.Errorf("the cluster has had an archive, and %s runs without --archive", m.self.Name)
-	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	timeline := m.config.Archive.TimelineOf(current)
 	plan.Archive = timeline.Place().Location
 	note := func(archived map[shardmap.ShardID]archive.LogEnd) {
 		for i, r := range plan.Recoveries {
