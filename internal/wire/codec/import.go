@@ -288,8 +288,12 @@ func (k *Chunk) NewEncoder() *Encoder {
 func (c *Codec) findObject(name string) (entity, slot int, err *api.Error) {
 	entityName, objectName, _ := strings.Cut(name, ".")
 	for i := range c.layout.Entities {
-		if e := &c.layout.Entities[i]; e.Name == entityName && e.slot(objectName) >= 0 {
-			return i, e.slot(objectName), nil
+		e := &c.layout.Entities[i]
+		if slot = e.slot(objectName); slot < 0 && name == schema.FullName(entityName, "") { // as replies and the status name its own times
+			slot = e.slot("")
+		}
+		if e.Name == entityName && slot >= 0 {
+			return i, slot, nil
 		}
 	}
 	return 0, 0, api.Errorf(api.CodeInvalid, "only: the schema has no object %s; write it as ENTITY.OBJECT", api.Quote(name))
