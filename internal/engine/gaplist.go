@@ -107,7 +107,7 @@ func (l *gapList) addLags() {
 
 func (l *gapList) addHistories() {
 	for _, o := range l.st.objects {
-		if h := l.st.history(o); h.completeFrom > 0 && (!o.isTable || h.gap != codec.GapAdded) {
+		if h := l.st.history(o); h.completeFrom > l.st.eventsMatterFrom(o, l.now) && (!o.isTable || h.gap != codec.GapAdded) {
 			l.add(h.cause(), Gap{AllEntities: true, NeedsCure: true}, func(other *object) bool { return other == o })
 		}
 	}

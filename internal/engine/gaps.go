@@ -20,6 +20,9 @@ import (
 // that leads up to a first sighting, and not a window.
 func (st *store) periodGap(v *view, p codec.Period, firstSeen bool) codec.Gap {
 	if h := st.history(v.object); p.From < h.completeFrom {
+		if firstSeen && h.completeFrom <= v.horizon(v.now) { // no window lacks anything, so no fill is due
+			return v.blame(codec.Cause{Why: api.WhyFirstSeen, Period: h.cause().Period})
+		}
 		return v.blame(h.cause())
 	}
 	if l := st.lossIn(v.key, v.object, p, firstSeen); l != nil {
