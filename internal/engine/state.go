@@ -161,7 +161,9 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.moveNear()
 	st.reviewGaps()
 	st.reviewStreams()
-	st.upgradeFrom(format)
+	if !st.follows || st.rules < codec.RulesV7 { // a follower goes on under the checkpoint's rules, and upgrades when its source does
+		st.upgradeFrom(format)
+	}
 	if st.parsedSchema != nil {
 		st.reviewNewTypes()
 	}
