@@ -38,6 +38,8 @@ func (st *onceState) claim(u *update, writer uint32) {
 	st.spanFor(u, writer).FirstID = 0
 	if !st.streaming || u.time < st.settled(st.stamp) { // otherwise the filled objects remember its ID until the streams have passed it
 		st.streams.unremembered = max(st.streams.unremembered, u.time)
+	} else if st.rules >= codec.RulesV7 {
+		st.idHold.filledUpTo = max(st.idHold.filledUpTo, u.time)
 	}
 }
 

@@ -45,7 +45,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	st.aheadEvents = aheadEvents{}
 	st.lastChange.recent = nil
 	st.ids.rewind(stamp)
-	st.idHold = idHold{}
+	st.idHold = idHold{filledUpTo: min(st.idHold.filledUpTo, present)}
 	st.streams.rewind(stamp)
 	st.streamTimes, st.streamRepeats = nil, nil // their times were wrong, and would pass over new events
 	st.reviewStreams()

@@ -50,7 +50,7 @@ func (st *store) upgradeFrom(earlier codec.Rules) {
 		st.impositions.note(0, st.stamp) // earlier rules didn't note when
 	}
 	if crosses(codec.RulesV7) {
-		st.tallies = nil
+		st.tallies, st.idHold.filledUpTo = nil, st.changedAt // no fill has had a later event
 		if !st.missing.isEmpty() {
 			st.keepEarlierMarksFromStreams()
 		}

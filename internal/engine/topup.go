@@ -23,6 +23,8 @@ type idHold struct {
 	from     int64 // the start of the oldest gap whose IDs are kept, or 0
 	until    int64 // the stamp at which that gap loses them
 	reviewAt int64
+	// filledUpTo is the latest event time that a fill has given to only some objects. Those forget its ID before the hold would.
+	filledUpTo int64
 }
 
 // shortfalls yields the gaps that only lack events. It widens them to whole minutes, whose events the ledger can count.
@@ -74,7 +76,7 @@ func (st *onceState) heldFrom() int64 {
 		return 0
 	}
 	if st.stamp >= h.reviewAt {
-		after, from := st.ids.forgotten, int64(0)
+		after, from := max(st.ids.forgotten, h.filledUpTo), int64(0)
 		if st.stamp >= h.until {
 			after = max(after, h.from)
 		}
@@ -101,15 +103,18 @@ func (st *onceState) holdIDsAfterLeap(before int64) bool {
 		return false
 	}
 	if st.settledAt != 0 {
-		st.idHold = idHold{from: 1, reviewAt: st.stamp + leapMs}
+		st.idHold = idHold{from: 1, reviewAt: st.stamp + leapMs, filledUpTo: st.idHold.filledUpTo}
 	}
 	return true
 }
 
+// unknownUpTo returns the latest time of which some object may have an event whose ID a top-up wouldn't find.
+func (st *onceState) unknownUpTo() int64 { return max(st.forgottenUpTo(), st.idHold.filledUpTo) }
+
 // knowsIDsOf reports whether the shard has an event of a period exactly if it remembers its ID.
 func (st *onceState) knowsIDsOf(p codec.Period) bool {
 	hasRemovedIDs := st.repairedIDs > st.ids.Head && st.repaired.Overlaps(p)
-	return st.rules >= codec.RulesV7 && p.From > st.forgottenUpTo() && !hasRemovedIDs
+	return st.rules >= codec.RulesV7 && p.From > st.unknownUpTo() && !hasRemovedIDs
 }
 
 // describeShortfall answers codec.InspectShortfall.
@@ -180,7 +185,10 @@ func (h *idHold) appendTo(dst []byte) []byte {
 	if *h == (idHold{}) {
 		return dst
 	}
-	return codec.AppendTime(codec.AppendTime(codec.AppendTime(dst, h.from), h.until), h.reviewAt)
+	for _, time := range []int64{h.from, h.until, h.reviewAt, h.filledUpTo} {
+		dst = codec.AppendTime(dst, time)
+	}
+	return dst
 }
 
-func (h *idHold) read(r *codec.Reader) { *h = idHold{r.Time(), r.Time(), r.Time()} }
+func (h *idHold) read(r *codec.Reader) { *h = idHold{r.Time(), r.Time(), r.Time(), r.Time()} }
