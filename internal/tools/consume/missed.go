@@ -62,6 +62,7 @@ func (f *Feed) addMissed(ctx context.Context, r *Reader, p *partition, rejection
 	if r.isJunk() {
 		return f.doubtFlood(ctx, r, p, rejection)
 	}
+	rejection.isMarked = f.Rules() >= codec.RulesV7
 	return nil
 }
 

@@ -23,6 +23,7 @@ type Rejection struct {
 	ownTime   int64        // as far as it could be read; see isTime
 	lost      codec.Period // when its event may have happened
 	doubtful  bool         // any entity may lack a sound event of that period
+	isMarked  bool         // the shards keep marks of just the entities that it names
 	isUndated bool         // it has no readable time, and has flagged some entity
 }
 

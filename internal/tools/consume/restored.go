@@ -13,8 +13,8 @@ import (
 )
 
 // Streams are trusted to bring back what a restore or a recovery has lost. A record that is invalid now may hold an event
-// that was saved then, under another version of the schema. So even one such record is marked. No version accepts a record
-// whose time can't be read.
+// that was saved then, under another version of the schema. So even one such record is marked, for all entities if it names none.
+// No version accepts a record whose time can't be read.
 
 // lostMinutes remembers of which minutes the shards have been asked whether they may have lost events. A restore or a
 // recovery ends the session, and so the feed.
@@ -28,11 +28,11 @@ const (
 	maxKnownMinutes = 10_000
 )
 
-// doubtLostEvents makes each invalid record doubtful if some shard may have lost events of its time.
+// doubtLostEvents makes each invalid record that has flagged no entity doubtful, if some shard may have lost events of its time.
 func (f *Feed) doubtLostEvents(ctx context.Context, rejections []Rejection) error {
 	byMinute := map[int64][]*Rejection{}
 	for i := range rejections {
-		if r := &rejections[i]; r.Err.Code == api.CodeInvalid && isTime(r.ownTime) {
+		if r := &rejections[i]; r.Err.Code == api.CodeInvalid && isTime(r.ownTime) && !r.isMarked {
 			minute := r.ownTime / minuteMillis * minuteMillis
 			byMinute[minute] = append(byMinute[minute], r)
 		}
