@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -41,7 +42,7 @@ type cluster struct {
 	codec   *codec.Codec
 	pool    *engine.Pool
 	copies  [][2]*engine.Shard // the first is the primary
-	disks   disks
+	disks   *disks
 	index   uint64
 	catalog *catalog.State
 	lineage uint64 // of the catalog
@@ -57,32 +58,35 @@ type cluster struct {
 	onSubmit    func()
 	onCommand   func(command []byte)
 	onQuery     func(query []byte)
+	onApply     func(shard int, command []byte)
 	submitting  int // the shard of the command for which onSubmit is called
 }
 
 func newCluster(t testing.TB, seed uint64, rules codec.Rules, schemaText string) *cluster {
 	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), now: noon, pool: engine.NewSeededPool([32]byte{byte(seed)})}
-	c.disks.timing = rand.New(rand.NewPCG(seed, 2))
+	c.disks = &disks{timing: rand.New(rand.NewPCG(seed, 2))}
 	c.pool.UseSmallFiles(16 << 10)
 	c.copies = make([][2]*engine.Shard, 3)
 	for i := range c.copies {
 		c.copies[i] = [2]*engine.Shard{c.newShard(i), c.newShard(i)}
 	}
-	t.Cleanup(func() {
-		for _, copies := range c.copies {
-			copies[0].Close()
-			copies[1].Close()
-		}
-	})
+	t.Cleanup(c.close)
 	c.everywhere(codec.SetRules(rules))
 	c.useSchema(c.parse(schemaText))
 	c.startCatalog(nil)
 	return c
 }
 
+func (c *cluster) close() {
+	for _, copies := range c.copies {
+		copies[0].Close()
+		copies[1].Close()
+	}
+}
+
 func (c *cluster) newShard(number int) *engine.Shard {
 	held := engine.NewShard(c.pool, secret, number, len(c.copies))
-	held.UseDisk(&c.disks)
+	held.UseDisk(c.disks)
 	return held
 }
 
@@ -129,7 +133,9 @@ func (c *cluster) everywhere(command []byte) {
 func (c *cluster) apply(shard int, command []byte) []codec.Outcome {
 	c.t.Helper()
 	c.must(codec.Validate(command))
-	c.index++
+	if c.index++; c.onApply != nil {
+		c.onApply(shard, c.commandFor(shard, c.copies[shard][0], command))
+	}
 	var jobs []engine.Job
 	for _, held := range c.copies[shard] {
 		jobs = append(jobs, engine.Job{Shard: held, Index: c.index, Stamp: c.now, Data: codec.AppendCommand(nil, c.commandFor(shard, held, command))})
@@ -202,6 +208,11 @@ func (c *cluster) restore(b backup) {
 
 // recoverFrom has a shard go on from an old copy. The catalog keeps what it has.
 func (c *cluster) recoverFrom(shard int, pages [][]byte) {
+	c.goBackTo(shard, pages)
+	c.apply(shard, codec.AcceptLoss())
+}
+
+func (c *cluster) goBackTo(shard int, pages [][]byte) {
 	for i, lost := range c.copies[shard] {
 		lost.Close()
 		c.copies[shard][i] = c.newShard(shard)
@@ -210,7 +221,6 @@ func (c *cluster) recoverFrom(shard int, pages [][]byte) {
 		}
 		c.must(c.copies[shard][i].FinishLoad())
 	}
-	c.apply(shard, codec.AcceptLoss())
 }
 
 func (c *cluster) vouch(streams ...string) {
@@ -282,12 +292,11 @@ func (c *cluster) startCatalog(jobs []admin.Job) {
 	group := shardmap.Shard{Want: []shardmap.NodeID{1}, Have: []shardmap.NodeID{1}}
 	c.catalog = catalog.New()
 	c.propose(catalog.Command{Adopt: &shardmap.Map{
-		Version: 1, Rules: codec.NewestRules, Schema: c.codec.Schema(), Shards: []shardmap.Shard{group}, Catalog: group,
+		Version: 1, Rules: codec.NewestRules, Schema: c.codec.Schema(), Shards: []shardmap.Shard{group}, Catalog: group, Restoring: true,
 		Nodes: []shardmap.Node{{ID: 1, Name: "n1", Addr: "n1:1", State: shardmap.Active}},
 	}})
-	for _, job := range jobs {
-		c.propose(catalog.Command{Job: &job})
-	}
+	c.must((&follow.JobCopier{To: c}).CopyJobs(c.t.Context(), jobs))
+	c.propose(catalog.Command{FinishRestore: true})
 }
 
 func (c *cluster) propose(command catalog.Command) catalog.Reply {
@@ -299,7 +308,7 @@ func (c *cluster) propose(command catalog.Command) catalog.Reply {
 	return reply
 }
 
-func (c *cluster) jobs() []admin.Job { return c.propose(catalog.Command{ListJobs: true}).Jobs }
+func (c *cluster) jobs() []admin.Job { return c.catalog.Jobs() }
 
 func (c *cluster) Jobs(context.Context) ([]admin.Job, error) { return c.jobs(), nil }
 

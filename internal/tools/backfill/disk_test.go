@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"bytes"
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,8 @@ type disks struct {
 	timing  *rand.Rand // of merges
 	files   uint64
 	written int
+	// onDisk is the form of the last schema command, plain.
+	plain, onDisk []byte
 }
 
 // commandFor returns a command as one copy gets it.
@@ -28,11 +31,15 @@ func (c *cluster) commandFor(shard int, held *engine.Shard, command []byte) []by
 	if present := held.Schema(); present == nil && held != c.copies[shard][shard/2] || present != nil && !present.UsesDisk() {
 		return command
 	}
+	if bytes.Equal(command, c.disks.plain) {
+		return c.disks.onDisk
+	}
 	var next schema.Schema
 	control, err := codec.ParseControl(command)
 	c.must(err)
 	c.must(json.Unmarshal(control.Data, &next))
-	return codec.SetSchema(disktest.OnDisk(&next, func(string, schema.Object) bool { return true }))
+	c.disks.plain, c.disks.onDisk = command, codec.SetSchema(disktest.OnDisk(&next, func(string, schema.Object) bool { return true }))
+	return c.disks.onDisk
 }
 
 // merge does all of a copy's merges that are due.

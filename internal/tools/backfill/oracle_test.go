@@ -68,6 +68,9 @@ func (w *world) check(mustBeComplete bool) {
 
 func (w *world) questions(entity string, key [2]string, slot *codec.Slot) (questions []api.Question) {
 	q := api.Question{Entity: entity, KeyParts: strings.Fields(key[0] + " " + key[1]), Object: slot.Name}
+	if slot.Table != nil {
+		return []api.Question{q}
+	}
 	if slot.FirstSeen {
 		asked := q
 		if slot.ID != codec.SeenObject {
@@ -113,6 +116,9 @@ func (w *world) spellGroups(answer api.Answer) string {
 // rightAnswers works a question out from an entity's events, newest first. Only a first sighting has several: it is the
 // oldest within keep, or any that is earlier still, according to what had expired when.
 func (w *world) rightAnswers(q api.Question, o *schema.Object, payments []payment, from int64) []string {
+	if o.Table != nil {
+		return w.rightRows(o.Name, q.KeyParts[0], payments)
+	}
 	if !q.Member.IsAbsent() {
 		payments = slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.shop != q.Member.Text() })
 	}

@@ -25,50 +25,18 @@ const shortSeeds = 4
 
 // eachWorld runs a test on a new world for each seed.
 func eachWorld(t *testing.T, test func(w *world, seed uint64)) {
+	eachSeed(t, func(t *testing.T, seed uint64) { test(newWorld(t, seed), seed) })
+}
+
+func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			if testing.Short() && (seed%4 == 3 || seed >= *firstSeed+shortSeeds) {
 				t.Skip("slow")
 			}
 			t.Parallel()
-			test(newWorld(t, seed), seed)
+			test(t, seed)
 		})
-	}
-}
-
-// TestAnyPathGivesTheRightNumber draws live events, retries, imports, fills, repairs, restores and erasures, among
-// schema changes, failovers, kills and jumps of the clock. After each, every complete answer must equal what a plain
-// list of the events gives. It follows each refusal's advice, and at the end one repair must make everything complete.
-// A vouch follows only if a loss is still waiting for one.
-func TestAnyPathGivesTheRightNumber(t *testing.T) {
-	eachWorld(t, func(w *world, _ uint64) {
-		steps := []func(){
-			w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importFile, w.importChunk, w.importCorrected,
-			w.changeSchema, w.fill, w.repairPeriod, w.repairCard, w.eraseOne, w.loseCluster,
-		}
-		for range 50 {
-			steps[w.random.IntN(len(steps))]()
-			w.check(false)
-		}
-		w.closeLosses()
-		w.repair(codec.Period{To: w.now + 2*minute + hour})
-		if w.vouchIsDue {
-			w.vouch()
-		}
-		w.check(true)
-	})
-}
-
-// closeLosses precedes the last repair, since a recovery's loss grows until the operator vouches. If a job is still
-// undone, only that repair makes the vouch true.
-func (w *world) closeLosses() {
-	for _, copies := range w.copies {
-		if copies[0].LossIsOpen() {
-			if w.vouch(); len(w.undone) == 0 {
-				w.check(false)
-			}
-			return
-		}
 	}
 }
 
@@ -115,6 +83,9 @@ func (w *world) persist(run func() error) error {
 		w.t.Log("killed")
 		if w.chance(2) {
 			w.wait()
+		}
+		if w.afterKill != nil {
+			w.afterKill()
 		}
 	}
 	return run()
@@ -247,6 +218,7 @@ func (w *world) changeSchema() {
 	w.features[feature] = !w.features[feature]
 	w.t.Logf("%d: schema %v", w.now, w.features)
 	w.evolve(w.schemaText())
+	w.tables.follow(w.features[2], w.now)
 }
 
 // fill fills some objects from a whole export, or from one that lacks something or has wrong values.
@@ -306,7 +278,7 @@ func (w *world) repair(p codec.Period) {
 }
 
 func (w *world) finishRepair(next codec.Period, repair func(codec.Period) codec.Period) {
-	if next.Empty() || w.chance(2) {
+	if next.Empty() || !w.isHealing && w.chance(2) {
 		return
 	}
 	for range 3 {
@@ -365,7 +337,7 @@ func (w *world) runRepair(payments []payment, repair Repair, mayHaveLess bool) (
 			repair.Events = countFor(repair, payments)
 			foreseen = run(Options{DryRun: true})
 		}
-		if foreseen != nil && strings.Contains(foreseen.Error(), "may be the wrong ones") && mayHaveLess {
+		if foreseen != nil && strings.Contains(foreseen.Error(), "may be the wrong ones") && (mayHaveLess || w.hasLoss(codec.GapRepairing)) {
 			foreseen, force = run(Options{DryRun: true, Force: true}), true
 		}
 		if !slices.Equal(before, w.digests()) {
@@ -406,7 +378,7 @@ func (w *world) correct(p codec.Period, affects func(payment) bool) {
 		if !affects(old) {
 			continue
 		}
-		w.corrected = append(w.corrected, old.time)
+		w.corrected, w.replaced = append(w.corrected, old.time), append(w.replaced, old)
 		if w.chance(2) {
 			delete(w.events, old.id)
 		} else {
@@ -507,7 +479,7 @@ func (w *world) eraseKey(entity, key string) {
 		w.t.Logf("%d: repeat of %s as of %d", w.now, key, cutoff)
 		w.eraseBy(requestFor(entity, cutoff, key))
 	})
-	if w.stream == nil && w.chance(50) { // later erasures push it off the blocklists
+	if w.stream == nil && !w.sparesBlocklists && w.chance(50) { // later erasures push it off the blocklists
 		w.pass(6 * minute)
 		w.fillBlocklists()
 		w.pass(6 * minute)

@@ -40,25 +40,6 @@ func (c *cluster) double(factor int, beforeOpening func(child int)) {
 	}
 }
 
-// TestAnyPathGivesTheRightNumberAcrossDoublings is TestAnyPathGivesTheRightNumber with two doublings on the way.
-func TestAnyPathGivesTheRightNumberAcrossDoublings(t *testing.T) {
-	eachWorld(t, func(w *world, seed uint64) {
-		steps := []func(){
-			w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importFile, w.importChunk, w.importCorrected,
-			w.changeSchema, w.fill, w.repairPeriod, w.repairCard, w.eraseOne,
-		}
-		for step := range 40 {
-			if step == 12 || step == 26 {
-				w.double([]int{2, 4}[seed/4%2*uint64(step/26)], nil)
-			}
-			steps[w.random.IntN(len(steps))]()
-			w.check(false)
-		}
-		w.repair(codec.Period{To: w.now + 2*minute + hour})
-		w.check(true)
-	})
-}
-
 // mayDouble precedes each job. In TestOtherCasesHoldAcrossDoublings it doubles a cluster that has changed, up to three times.
 func (c *cluster) mayDouble() {
 	if strings.HasPrefix(c.t.Name(), "TestOtherCasesHoldAcrossDoublings/") && c.index != c.doubledAt && len(c.copies) < 24 {

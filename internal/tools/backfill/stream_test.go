@@ -5,45 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/latelydb/lately/internal/ingest"
-	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
-
-// TestAStreamGivesTheRightNumberToo adds a topic to the world of TestAnyPathGivesTheRightNumber. Its consumers read a
-// little at a time, are killed, come back as zombies and stay away for a day, while its events also come live, by
-// imports and by resends. While it is behind, a count must lie between what its lag promises and all that was produced.
-func TestAStreamGivesTheRightNumberToo(t *testing.T) {
-	slowtest.SkipUnlessRace(t)
-	eachWorld(t, func(w *world, seed uint64) {
-		s := newStream(w, seed%3 == 0, seed%5 == 0)
-		s.mapping.UnreadableIsJunk = true
-		steps := []func(){
-			w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importChunk, w.changeSchema, w.fill, w.repairPeriod,
-			w.repairCard, w.eraseOne, w.loseCluster,
-			s.produceNew, s.produceNew, s.produceNew, s.resend, s.produceBad, s.produceLate, s.consumeSome, s.consumeSome, s.consumeSome,
-			s.catchUp, s.catchUp, s.kill, s.outage, s.expire, s.truncate, s.recreate, s.restoreAndWait, s.repairTooSoon,
-		}
-		for range 80 {
-			steps[w.random.IntN(len(steps))]()
-			w.check(false)
-		}
-		s.catchUp()
-		w.check(false)
-		w.closeLosses()
-		w.repair(codec.Period{To: w.now + 2*minute + hour})
-		w.vouch()
-		s.catchUp() // the repair may have waited
-		w.check(true)
-	})
-}
 
 // stream is a topic, and its consumers. A nil one is that of a world without any.
 type stream struct {
@@ -58,6 +28,7 @@ type stream struct {
 	consumers       []*consumer // the last is the present one, and the others are zombies
 
 	arrived      map[string]int64 // when each event that has come by no other path reached the topic
+	late         []payment        // dead letters that an import may yet bring
 	behind       bool
 	mayLose      bool            // some event may be missing for good
 	due          map[string]bool // values that must reach the dead letters
@@ -138,7 +109,8 @@ func (s *stream) resend() {
 // produceBad produces a record that can't be read, a late one, and one that reuses a live event's ID.
 func (s *stream) produceBad() {
 	s.serial++
-	bad := []string{fmt.Sprint("garbage ", s.serial), jsonOf(payment{id: fmt.Sprint("late", s.serial), time: s.now - 6*minute, card: "c1"})}
+	late := payment{id: fmt.Sprint("late", s.serial), time: s.now - 6*minute, card: "c1", shop: "shop0"}
+	bad := []string{fmt.Sprint("garbage ", s.serial), jsonOf(late)}
 	if payments := s.invent(s.now+second, s.now+50*second); len(payments) > 0 && !s.mayLose {
 		p := payments[0]
 		s.live(p)
@@ -149,6 +121,7 @@ func (s *stream) produceBad() {
 		s.due[jsonOf(p)] = p.time > s.erased[p.card]
 		s.catchUp() // before anything can erase or lose the first
 	}
+	s.late = append(s.late, late)
 	for _, value := range bad {
 		s.produce(value, s.now)
 		s.due[value] = true
@@ -159,8 +132,9 @@ func (s *stream) produceBad() {
 func (s *stream) produceLate() {
 	s.catchUp()
 	s.serial++
-	p := payment{id: fmt.Sprint("late", s.serial), time: s.now - 11*minute, card: "c2"}
+	p := payment{id: fmt.Sprint("late", s.serial), time: s.now - 11*minute, card: "c2", shop: "shop0"}
 	s.produce(jsonOf(p), p.time)
+	s.late = append(s.late, p)
 	s.due[jsonOf(p)] = p.time > s.erased[p.card]
 	s.catchUp()
 }
@@ -282,8 +256,19 @@ func (s *stream) catchUp() {
 		}
 	}
 	if !s.mayLose && !s.hasRun() && s.hasLoss(codec.GapStream) {
-		s.t.Fatal("answers are flagged for a stream that has lost nothing")
+		s.t.Fatalf("answers are flagged for a stream that has lost nothing: %+v", s.gaps())
 	}
+}
+
+func (s *stream) gaps() (gaps []string) {
+	for _, copies := range s.copies {
+		for _, g := range copies[0].Gaps(s.now) {
+			if g.Source == "payments" {
+				gaps = append(gaps, fmt.Sprint(g.Why.Code(), g.Period, g.Values))
+			}
+		}
+	}
+	return gaps
 }
 
 // hasRun reports whether ten records among 100 of a partition are dead letters.
@@ -302,9 +287,9 @@ func (s *stream) hasRun() bool {
 	return false
 }
 
-func (s *stream) hasLoss(gap codec.Gap) bool {
-	ledgers, err := s.job(nil).readLedgers(s.t.Context())
-	s.must(err)
+func (w *world) hasLoss(gap codec.Gap) bool {
+	ledgers, err := w.job(nil).readLedgers(w.t.Context())
+	w.must(err)
 	return slices.ContainsFunc(ledgers, func(l *codec.Ledger) bool {
 		return slices.ContainsFunc(l.Losses, func(loss codec.Loss) bool { return loss.Gap == gap })
 	})

@@ -57,6 +57,7 @@ func (w *world) saveInPart(lose func(codec.Update)) {
 		}
 	}
 	w.accept(payments)
+	w.stream.copyLive(payments)
 }
 
 // touchEveryShard stands for steady traffic. Without it, a restore's gap would begin with a shard's last write, long ago.
@@ -68,37 +69,48 @@ func (w *world) touchEveryShard() {
 		touched[w.shardOf(p.card)] = true
 		w.live(p)
 		w.accept([]payment{p})
+		w.stream.copyLive([]payment{p})
+	}
+}
+
+// losePending loses some updates in a crash, or gives them up.
+func (w *world) losePending() {
+	kind := w.random.IntN(3)
+	w.t.Logf("%d: loss of pending events, of kind %d", w.now, kind)
+	w.saveInPart(func(u codec.Update) {
+		var missing codec.Missing
+		switch kind {
+		case 0:
+			return
+		case 1:
+			w.codec.AddMissing(&missing, u)
+		default:
+			missing.AddSpan(w.codec.SpanOf(u))
+		}
+		w.apply(u.Shard, missing.Command())
+	})
+	if kind == 0 {
+		w.crash([]int64{second, 3 * minute, 25 * minute}[w.random.IntN(3)])
 	}
 }
 
 // loseEvents opens a gap that only lacks events.
 func (w *world) loseEvents() {
-	switch kind := w.random.IntN(5); kind {
-	case 0:
-		w.saveInPart(func(codec.Update) {})
-		w.crash([]int64{second, 3 * minute, 25 * minute}[w.random.IntN(3)])
-	case 1, 2:
-		w.saveInPart(func(u codec.Update) {
-			var missing codec.Missing
-			if kind == 1 {
-				w.codec.AddMissing(&missing, u)
-			} else {
-				missing.AddSpan(w.codec.SpanOf(u))
-			}
-			w.apply(u.Shard, missing.Command())
-		})
-	default:
-		w.touchEveryShard()
-		b := w.backUp()
-		w.sendLive()
-		if w.now += w.between(second, 20*minute); kind == 3 {
-			w.restore(b)
-		} else {
-			shard := w.random.IntN(len(w.copies))
-			w.recoverFrom(shard, b.pages[shard])
-		}
-		w.vouch()
+	kind := w.random.IntN(5)
+	if kind < 3 {
+		w.losePending()
+		return
 	}
+	w.touchEveryShard()
+	b := w.backUp()
+	w.sendLive()
+	if w.now += w.between(second, 20*minute); kind == 3 {
+		w.restore(b)
+	} else {
+		shard := w.random.IntN(len(w.copies))
+		w.recoverFrom(shard, b.pages[shard])
+	}
+	w.vouch()
 }
 
 // topUp runs what the status prints, beside live events, and kills it now and then. It returns the gap if the status printed no top-up.
@@ -153,25 +165,6 @@ func TestATopUpEndsEachGapThatOnlyLacksEvents(t *testing.T) {
 				w.t.Fatalf("the gap in %v needs a repair", p)
 			} else if !p.Empty() {
 				return
-			}
-		}
-	})
-}
-
-// Imports, repairs and changes of the schema may rule a top-up out. Then the status must not print one.
-func TestATopUpAmongOtherJobsGivesTheRightNumber(t *testing.T) {
-	eachWorld(t, func(w *world, _ uint64) {
-		steps := []func(){w.sendLive, w.retry, w.wait, w.importFile, w.changeSchema, w.fill, w.repairPeriod, w.repairCard, w.eraseOne}
-		for range 4 {
-			for range 3 {
-				steps[w.random.IntN(len(steps))]()
-			}
-			w.loseEvents()
-			if w.chance(2) {
-				steps[w.random.IntN(len(steps))]()
-			}
-			if !w.topUp().Empty() {
-				w.repair(codec.Period{To: w.now + hour})
 			}
 		}
 	})

@@ -13,24 +13,31 @@ import (
 // world is a cluster, and the events that it must have.
 type world struct {
 	*cluster
-	events       map[string]payment
-	erased       map[string]int64 // by key, the time up to which its events don't count
-	files        [][]payment      // that were imported
-	features     [4]bool          // of the schema
-	scale        int              // how many events come at once; with many, objects outgrow their records
-	serial       int
-	corrected    []int64        // the times at which the truth has lost or changed events that the cluster may have
-	wrongBuckets []codec.Period // the hours in which a repair could not remove a wrong event
-	vouchIsDue   bool           // the operator has not vouched since the last loss
-	stream       *stream        // nil if the cluster consumes none
-	times        map[int64]bool // no two events share one, so that sequences have one right order
+	events           map[string]payment
+	erased           map[string]int64 // by key, the time up to which its events don't count
+	files            [][]payment      // that were imported
+	features         [4]bool          // of the schema
+	scale            int              // how many events come at once; with many, objects outgrow their records
+	sparesBlocklists bool             // no erasure is pushed off them
+	serial           int
+	corrected        []int64        // the times at which the truth has lost or changed events that the cluster may have
+	wrongBuckets     []codec.Period // the hours in which a repair could not remove a wrong event
+	isHealing        bool           // the operator follows all advice
+	vouchIsDue       bool           // the operator has not vouched since the last loss
+	stream           *stream        // nil if the cluster consumes none
+	tables           tables         // nil if the schema has none
+	replaced         []payment      // the wrong versions of events that were corrected
+	afterKill        func()         // unless nil, runs before a killed job is run again
+	times            map[int64]bool // no two events share one, so that sequences have one right order
 	// The operator's lists of what was done since the last backup, to do it again.
 	erasures, revisions []func()
 	undone              []func() // revisions that some loss has undone, and that are still due
 }
 
-func newWorld(t *testing.T, seed uint64) *world {
-	w := &world{events: map[string]payment{}, erased: map[string]int64{}, times: map[int64]bool{}, scale: []int{3, 12, 12, 400}[seed%4]}
+func newWorld(t *testing.T, seed uint64) *world { return newWorldWith(t, seed, nil) }
+
+func newWorldWith(t *testing.T, seed uint64, tables tables) *world {
+	w := &world{tables: tables, events: map[string]payment{}, erased: map[string]int64{}, times: map[int64]bool{}, scale: []int{3, 12, 12, 400}[seed%4]}
 	w.features = [4]bool{seed&1 != 0, seed&2 != 0, seed&4 != 0, seed&8 != 0}
 	w.cluster = newCluster(t, seed, codec.NewestRules, w.schemaText())
 	w.unsteady = true
@@ -64,7 +71,7 @@ entities:
       average: {counter: {mean: amount}, keep: 3h, bucket: 1m}
       per_shop: {counter: {by: shop}, keep: 3h, bucket: 1m}
       listed:  {distinct: {of: shop, list: 3}, keep: 3h, bucket: 1m}
-      recent:  {sequence: {fields: [amount, shop], limit: 4}, keep: 4h}`, "") + pick(3, `
+      recent:  {sequence: {fields: [amount, shop], limit: 4}, keep: 4h}`, "") + w.tables.schemaText(w.features[2]) + pick(3, `
   device:
     key: device
     objects:
@@ -110,6 +117,9 @@ func (w *world) isErased(key string, p payment) bool { return p.time <= w.erased
 
 func (w *world) accept(payments []payment) {
 	for _, p := range payments {
+		if old, known := w.events[p.id]; known && old != p {
+			w.replaced = append(w.replaced, old)
+		}
 		w.events[p.id] = p
 	}
 }
