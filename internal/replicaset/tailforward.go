@@ -309,7 +309,7 @@ func (h *Host) askAllPeers(g *group, l *tailLead) {
 		lacksBatches := p.held < min(p.confirmed, p.sent)
 		owesPass := len(l.passing) > 0 && l.passing[0].awaited.has(p.vote)
 		if owesPass || p.isChosen && (p.confirmed < p.asked || lacksBatches) {
-			h.peer(p.id).noteLate(h.now.Mono, l.firstPatience)
+			h.peer(p.id).noteLate(h.now.Mono)
 		}
 		if lacksBatches || l.patience <= l.firstPatience {
 			p.sent = p.held
@@ -372,13 +372,12 @@ func (h *Host) onConfirm(from *peer, holder tail.Holder, m *tail.Confirm) {
 	case m.Refused && g.ledTail() == nil:
 		l.isOver = l.isOver || m.Through > l.confirmed
 	case m.Refused:
-		if p.isChosen && l.retryAt != 0 && h.now.Mono >= from.lateUntil {
-			l.retryAt = h.now.Mono
-			from.noteLate(h.now.Mono, lateAfterRefusal)
+		if p.isChosen && l.retryAt != 0 && h.now.Mono >= from.refusesUntil {
+			l.retryAt, from.refusesUntil = h.now.Mono, h.now.Mono+lateAfterRefusal
 		}
 	case m.Through >= p.confirmed:
 		h.readPath.confirmedAt.Store(int64(h.now.Mono))
-		if from.notePrompt(h.now.Mono); m.Through == p.timed && p.confirmed < p.timed {
+		if m.Through == p.timed && p.confirmed < p.timed {
 			from.confirmTime.Add(h.now.Mono - p.timedAt)
 		}
 		h.rostersDue = h.rostersDue || p.covered.Epoch != m.Covered.Epoch
@@ -429,6 +428,7 @@ func (h *Host) advanceTail(g *group, l *tailLead) {
 	if l.confirmed, l.held = max(l.confirmed, confirmed), max(l.held, l.covered); l.held < held && h.mayHold(g, l) {
 		l.held = held
 	}
+	l.isUnstored = l.covered < l.unstored
 	h.endPasses(l)
 	// Commits raise held whatever the peers do, so they must not put off the next try for a confirmation.
 	isStuck := l.passed == before.passed && l.passed < l.last || l.held == before.held && l.held < min(l.confirmed, l.lastUpdate)

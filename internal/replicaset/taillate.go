@@ -11,21 +11,16 @@ import (
 const (
 	// Peers whose round trips take less than confirmMargin longer than the promptest one's rank alike.
 	confirmMargin = 2 * time.Millisecond
-	// A peer has recovered once it has confirmed recoveredAfter batches in time. Every peer of a busy cluster is late for one in twenty.
-	// It is asked last for at most maxLateFor.
-	recoveredAfter, maxLateFor = 4, time.Second
-	// A refusal is no accident, and so counts as the longest wait.
-	lateAfterRefusal = maxLateFor
+	// A refusal is no accident, so its sender is asked last for lateAfterRefusal.
+	lateAfterRefusal = time.Second
 )
 
-// lateness is a peer's record of letting batches wait. One lost packet diverts answers for a moment. A peer that is late again before
-// it has recovered is asked last for twice as long.
+// lateness is a peer's record of letting batches wait. One that was late is asked last for a moment, and until it is heard again. It
+// has no longer memory, since every peer of a busy cluster is often late, and probes find one that is slow.
 type lateness struct {
 	// confirmTime is that of its Forwards.
-	confirmTime flow.ReplyTime
-	lateUntil   replica.Instant
-	lateFor     time.Duration
-	prompt      int
+	confirmTime          flow.ReplyTime
+	lateAt, refusesUntil replica.Instant
 }
 
 // patience returns how long a batch waits for the peer, before the primary asks all others. The waits then double.
@@ -36,24 +31,17 @@ func (p *peer) patience() time.Duration {
 	return p.confirmTime.Overdue()
 }
 
-func (l *lateness) noteLate(now replica.Instant, waited time.Duration) {
-	if now < l.lateUntil {
-		return
-	}
-	if l.prompt >= recoveredAfter {
-		l.lateFor = 0
-	}
-	l.lateFor = min(max(2*l.lateFor, waited), maxLateFor)
-	l.lateUntil, l.prompt = now+l.lateFor, 0
+func (p *peer) isLate(now replica.Instant) bool {
+	return p.lateAt != 0 && (now < p.lateAt+confirmMargin || p.heardAt <= p.lateAt)
 }
 
-func (l *lateness) notePrompt(now replica.Instant) {
-	if now >= l.lateUntil {
-		l.prompt++
+func (p *peer) noteLate(now replica.Instant) {
+	if !p.isLate(now) {
+		p.lateAt = now
 	}
 }
 
-// costOfAsking ranks a peer, or is flow.Never for a dead one. Of two that are late, it prefers the one with the better record.
+// costOfAsking ranks a peer, or is flow.Never for a dead one. Of two that are late, it prefers the one that was heard last.
 func (h *Host) costOfAsking(id shardmap.NodeID, cannotHold bool) time.Duration {
 	switch p := h.peer(id); {
 	case !h.alive(p) || p.gone:
@@ -61,11 +49,13 @@ func (h *Host) costOfAsking(id shardmap.NodeID, cannotHold bool) time.Duration {
 	case p.isSilent():
 		return 2 * time.Hour
 	case p.isSlow(): // of two, one may only be on probation
-		return time.Hour + maxLateFor + p.probes.recent
+		return time.Hour + 2*time.Minute + p.probes.recent
+	case h.now.Mono < p.refusesUntil:
+		return time.Hour + time.Minute
 	case h.now.Mono-p.behindAt < settleTime: // it has just returned, or is catching up, which is worse than having lost a packet
-		return time.Hour + maxLateFor/2
-	case h.now.Mono < p.lateUntil:
-		return time.Hour + p.lateFor
+		return time.Hour + time.Minute/2
+	case p.isLate(h.now.Mono):
+		return time.Hour + (h.now.Mono-p.heardAt)/confirmMargin
 	case cannotHold:
 		return time.Minute
 	default:

@@ -50,8 +50,8 @@ type TailProgress struct {
 	confirmed, held tail.Number
 	// An entry has failed that may have had updates of the batches up to failed.
 	failed tail.Number
-	// isOver says that no further batch will be confirmed.
-	isOver bool
+	// isOver says that no further batch will be confirmed, and isUnstored that a batch has found no room and awaits its commit.
+	isOver, isUnstored bool
 	// onePeerSuffices says that some secondary makes a majority with this node. Peers are done with the answers of the batches up to
 	// passed. They have passed on those after unpassed.
 	onePeerSuffices  bool

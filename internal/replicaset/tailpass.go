@@ -25,8 +25,10 @@ func (rp *ReadPath) Pass(id shardmap.ShardID, awaits Confirmation, pass tail.Pas
 	return true
 }
 
-// MayPass reports whether it is worth sealing an answer for Pass.
-func (t *TailProgress) MayPass(c Confirmation) bool { return t.onePeerSuffices && c.needsMajority }
+// MayPass reports whether it is worth sealing an answer for Pass. One that is sealed and not passed shares its packet with no other.
+func (t *TailProgress) MayPass(c Confirmation) bool {
+	return t.onePeerSuffices && !t.isUnstored && c.needsMajority
+}
 
 // AwaitsPass reports whether a secondary has yet to say if it has sent on an answer that Pass has taken, and that is now Confirmed.
 func (t *TailProgress) AwaitsPass(c Confirmation) bool { return c.batch.Index > t.passed && !t.isOver }
@@ -39,10 +41,12 @@ func (t *TailProgress) WasPassed(c Confirmation) bool {
 // passedBatch is a batch whose answers the primary has given to peers.
 type passedBatch struct {
 	number tail.Number
-	sentAt replica.Instant
 	passes []byte
-	// awaited are the peers that have some of them, and have yet to reply.
-	awaited voterSet
+	// awaited are the peers that have some of them, and have yet to reply. They got them in Forwards through this batch, at sentAt.
+	awaited   voterSet
+	through   tail.Number
+	sentAt    replica.Instant
+	isRetried bool
 }
 
 // mayPassThrough reports whether a batch's answers could leave, if this peer confirmed the newest now as the holder that it was.
@@ -60,6 +64,7 @@ func (h *Host) mayPassThrough(g *group, l *tailLead, p *tailPeer, batch tail.Num
 
 // assignPasses gives each of a batch's passes to a peer: the promptest, and among those the one in its client's zone.
 func (h *Host) assignPasses(g *group, l *tailLead, b *passedBatch) {
+	b.through, b.sentAt = l.last, h.now.Mono
 	for pass := range tail.Passes(b.passes) {
 		nearest, _ := h.shards.Node(pass.Nearest)
 		var best *tailPeer
@@ -81,7 +86,7 @@ func (h *Host) assignPasses(g *group, l *tailLead, b *passedBatch) {
 
 // passNewest takes the newest batch's passes, and keeps their buffer.
 func (h *Host) passNewest(g *group, l *tailLead, passes []byte) {
-	l.passing = append(l.passing, passedBatch{number: l.last, sentAt: h.now.Mono, passes: passes})
+	l.passing = append(l.passing, passedBatch{number: l.last, passes: passes})
 	h.assignPasses(g, l, &l.passing[len(l.passing)-1])
 }
 
@@ -101,8 +106,8 @@ func (l *tailLead) addPasses(f *Frame, m *tail.Forward, p *tailPeer) {
 // notePassed takes a peer's reply. If that to an earlier Forward is missing, one of the two was lost.
 func (l *tailLead) notePassed(p *tailPeer, m *tail.Confirm) {
 	for i := range l.passing {
-		if b := &l.passing[i]; b.number <= m.Through && b.awaited.has(p.vote) {
-			if b.awaited &^= p.vote; !m.HasPassed || b.number < m.Through {
+		if b := &l.passing[i]; b.through <= m.Through && b.awaited.has(p.vote) {
+			if b.awaited &^= p.vote; !m.HasPassed || b.through < m.Through {
 				l.unpassed = max(l.unpassed, b.number)
 			}
 		}
@@ -121,15 +126,21 @@ func (h *Host) endPasses(l *tailLead) {
 	}
 }
 
-// passAgain follows a loss or a stall. The unconfirmed answers go to the peers that are now the promptest, which saves a trip between
-// zones here too. The primary also sends each itself, once it may.
+// passAgain follows a loss or a stall. It gives the unconfirmed answers to the peers that are now the promptest, which saves a trip
+// between zones here too. The primary sends the others itself, and those that are late for the second time.
 func (h *Host) passAgain(g *group, l *tailLead) {
 	for i := range l.passing {
-		if b := &l.passing[i]; b.number > l.confirmed {
+		b := &l.passing[i]
+		if b.awaited == 0 {
+			continue
+		}
+		if b.awaited = 0; b.number <= l.confirmed || b.isRetried {
+			l.unpassed = max(l.unpassed, b.number)
+		} else {
+			b.isRetried = true
 			h.assignPasses(g, l, b)
 		}
 	}
-	l.giveUpPasses()
 }
 
 func (l *tailLead) giveUpPasses() {

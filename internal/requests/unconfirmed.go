@@ -158,8 +158,8 @@ func (s *Server) awaitConfirmation(op *operation) bool {
 		a.Body, a.session = buffer, nil
 		return true
 	}
-	// Passing costs a little CPU, which a node can't afford while it is short of time for ordinary checks.
-	if progress.MayPass(a.awaits) && int64(op.now) >= s.writes.shortUntil.Load() {
+	// In a flood, many passes fail, and answers share more packets without them. A node that is merely slow gains if its peers do the sending.
+	if progress.MayPass(a.awaits) && !s.cutsOrdinaryChecks(op.now) {
 		s.pass(op.Shard, a)
 	}
 	a.Body, shard.list = append(buffer[:0], a.Body...), shard.list[:n+1]
