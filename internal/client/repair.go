@@ -109,7 +109,15 @@ func (ch *channel) repairIfDue() {
 		ch.planRepair(ch.repairAt)
 		return
 	}
-	if ch.repairAt = 0; ch.conn.dropped || ch.dormant || !ch.payForRepair() {
+	if ch.repairAt = 0; ch.conn.dropped || ch.dormant {
+		return
+	}
+	// A ping mends what a repair would. Unless repairs have lately mended losses, the node is more likely behind, and is spared the next one.
+	if at := ch.conn.pingLeftAt + 2*ch.replyTime().Overdue(); ch.conn.pingedAt != 0 && ch.earned == 0 && ch.client.now < at {
+		ch.planRepairIn(at - ch.client.now)
+		return
+	}
+	if !ch.payForRepair() {
 		return
 	}
 	ch.repairs++
