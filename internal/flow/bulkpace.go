@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// LateAnswer is a time on a node that leaves a check little for its own packets. It is the same for every timeout.
-	LateAnswer = promisedAnswer * 5 / 8
+	// LateAnswer is a time on a node, beyond the round trip to a secondary, that leaves a check little for its own packets. It is the same
+	// for every timeout.
+	LateAnswer = promisedAnswer / 2
 
 	// Bulk work's share is halved after each paceInterval with a late answer, and otherwise doubles in about paceDoublesIn. So it settles
 	// where one interval in fifty has such an answer.
@@ -22,7 +23,7 @@ const (
 type CheckDelays struct {
 	// HasChecks is false while bulk work can delay none.
 	HasChecks bool
-	// Late counts the ordinary answers that have taken over LateAnswer, or over the usual wait for a far secondary.
+	// Late counts the ordinary answers that have taken over LateAnswer.
 	Late int64
 }
 

@@ -92,17 +92,18 @@ func (h *Host) beat() {
 		}
 		return unused
 	})
-	var slowest time.Duration
+	var slowest, distance time.Duration
 	h.fastestTrip = flow.Never
 	for _, p := range h.peers {
 		p.beatDue, p.usualTrip = true, p.roundTrips.median()
 		// A peer that no longer shares a shard gets no probe that could end the finding.
 		p.probes.isSlow = p.probes.isSlow && now-p.probes.lateAt < settleTime
 		if slowest = max(slowest, p.usualTrip); h.alive(p) && p.usualTrip != 0 {
-			h.fastestTrip = min(h.fastestTrip, p.usualTrip)
+			h.fastestTrip, distance = min(h.fastestTrip, p.usualTrip), max(distance, p.roundTrips.least())
 		}
 	}
 	h.readPath.slowestTrip.Store(int64(slowest))
+	h.readPath.distance.Store(int64(distance))
 }
 
 func (h *Host) heartbeatTo(p *peer) *Heartbeat {

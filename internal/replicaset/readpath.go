@@ -69,6 +69,7 @@ type ReadPath struct {
 	// confirmedAt is as in ConfirmedAt, slowestTrip is the longest of the peers' usual round trips, and savedAfterAt is about when the last
 	// check came that saves after. Each is a replica.Instant.
 	confirmedAt, slowestTrip, savedAfterAt atomic.Int64
+	distance                               atomic.Int64
 	rostersWanted                          atomic.Bool
 	rules6                                 *rules6.Node
 }

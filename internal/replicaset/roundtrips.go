@@ -32,6 +32,12 @@ func (r *roundTrips) median() time.Duration {
 	return sorted[len(sorted)/2]
 }
 
+// least leaves out the queues at both ends, which the median doesn't on a busy node. It is zero until there are enough samples.
+func (r *roundTrips) least() time.Duration { return slices.Min(r.last[:]) }
+
+// Distance is the round trip to the farthest live peer, without queues.
+func (rp *ReadPath) Distance() time.Duration { return time.Duration(rp.distance.Load()) }
+
 // timeRoundTrip records the round trip of a heartbeat.
 func (h *Host) timeRoundTrip(p *peer, sentAt replica.Instant, roundTrip time.Duration) {
 	p.roundTrips.add(sentAt, roundTrip)

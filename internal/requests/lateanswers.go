@@ -15,11 +15,11 @@ type answerDelays struct {
 }
 
 // lateAt returns when the answer to a read would count among flow.CheckDelays.Late, or flow.Never.
-func (op *operation) lateAt(usualWait time.Duration) flow.Instant {
+func (op *operation) lateAt(distance time.Duration) flow.Instant {
 	if !op.isOrdinary() {
 		return flow.Never
 	}
-	return op.arrival + max(flow.LateAnswer, usualWait)
+	return op.arrival + distance + flow.LateAnswer
 }
 
 // note takes an answer that is ready to leave. A refusal is none, so a node that leads nothing catches up at full speed.

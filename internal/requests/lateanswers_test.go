@@ -10,14 +10,14 @@ import (
 func TestOnlyAnOrdinaryAnswerThatIsLateSlowsBulkWork(t *testing.T) {
 	const now, late = time.Second, flow.LateAnswer + time.Millisecond
 	for name, c := range map[string]struct {
-		took, usualWait time.Duration
+		took, distance time.Duration
 		hotKey          bool
 		want            int64
-	}{"late": {took: late, want: 1}, "prompt": {took: flow.LateAnswer}, "hot": {took: late, hotKey: true}, "far": {took: late, usualWait: late}} {
+	}{"late": {took: late, want: 1}, "prompt": {took: flow.LateAnswer}, "hot": {took: late, hotKey: true}, "far": {took: late, distance: time.Millisecond}} {
 		s, op := newAdmitting(t).server, operation{hotKey: c.hotKey, arrival: now - c.took}
 		op.TimeLeft = time.Minute
 		s.checksUntil.Extend(flow.Never)
-		s.delays.note(now, op.lateAt(c.usualWait))
+		s.delays.note(now, op.lateAt(c.distance))
 		if got := s.CheckDelays(now); got != (flow.CheckDelays{HasChecks: true, Late: c.want}) {
 			t.Errorf("%s: %+v", name, got)
 		}

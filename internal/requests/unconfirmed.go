@@ -96,7 +96,7 @@ func (a *unconfirmedAnswer) fill(op *operation) {
 	}
 	usualWait := op.server.readPath.UsualConfirmTime()
 	a.patience = max(a.patience, usualWait)
-	a.reviewAt, a.narrowAt, a.tardyAt, a.lateAt = op.now+a.patience, op.narrowAt(), op.tardyAt(usualWait), op.lateAt(usualWait)
+	a.reviewAt, a.narrowAt, a.tardyAt, a.lateAt = op.now+a.patience, op.narrowAt(), op.tardyAt(usualWait), op.lateAt(op.server.readPath.Distance())
 }
 
 var notConfirmed = []byte("no other copy has confirmed that this one is still the primary")
