@@ -1,7 +1,7 @@
 # Bulk work gets the time that checks leave
 
 **Decision.** All long work that no check waits for runs in pieces of about 100 µs, and calls `sched_yield` after each. That replaces the limit of half a core, and its slowdown by the loops' busy time.
-While a node with checks uses over 75% of its cores, that work [sleeps instead](#nodes-of-two-cores), down to its floor. Imports and backlogs are applied that way too, outside the event loops. Clients ask for the map on a connection that is open. [The architecture](../docs/internals/architecture.md#bulk-work) has the rule.
+Beside checks it also sleeps: at first [by the node's CPU time](#nodes-of-two-cores), and now [by late answers](pacing-by-late-answers.md). Imports and backlogs are applied that way too, outside the event loops. Clients ask for the map on a connection that is open. [The architecture](../docs/internals/architecture.md#bulk-work) has the rule.
 
 ## The problem
 
@@ -164,5 +164,4 @@ That run did show about 400 fetches by HTTP in the join's first 7 s. Half of the
 - **Collections,** as above. They need less garbage or a smaller live heap, since no setting of threads helps.
 - **A schema change still costs about 70 ms of all checks.** The floor of this design is a commit and two round trips. To go lower, a shard must take both versions for a moment, and flag the new object for that time. [It now does](overlapping-schemas.md), if the change only adds.
 - **A collection on one core** marks for 15 ms, and the kernel gives the marker half of the core while the write barrier slows the loop. That costs 60 to 110 checks at 6,000 a second.
-- **Each transfer opens a connection,** whose handshake can't pause. With shards of about 1 MB, that costs a sender almost as much as sending does.
 - **A transfer that commits wait for still takes as long as the state is large.** To resume writes in constant time, a lagging secondary would have to acknowledge new entries before it has the old ones, which changes the rules of elections.

@@ -1,6 +1,6 @@
 # Pacing copies by late answers
 
-**Decision.** Bulk work starts at a floor, doubles its share of a core every half second, and halves it after each 10 ms in which an answer has spent over 5 ms on its node ([bulkpace.go](../internal/flow/bulkpace.go)).
+**Decision.** Bulk work starts at a floor, doubles its share of a core every half second, and halves it after each 10 ms in which an answer has spent over 4 ms on its node, beyond the round trip to a secondary ([bulkpace.go](../internal/flow/bulkpace.go)).
 All of a node's transfers share one floor, a twentieth of a core for each two. That replaces the limit of 75% of the cores in [bulk work](bulk-work.md). A returning node still leads nothing until it has caught up, and is ready only once it leads again.
 
 ## The problem
@@ -47,7 +47,7 @@ We also expected the slow verdict to be the main cause. In three pairs of runs w
 | Fetches keep their connection. | A handshake takes 1.5 to 2 ms and can't pause. | A fifth off a sender's CPU, by the profile. |
 | Readers of checkpoints recycle their buffer. | Sending 33 MB made 17 MB of garbage, and a collection cost 300 to 1,000 checks. | That garbage is gone. |
 | A peer that is catching up is asked last, also once it has been late. | Its short record of lateness had ranked it above a healthy peer with a longer one. | It had got 17 to 21% of the forwards, and now gets 0.2%. No change in bad checks could be told from the noise. |
-| A node is ready once it leads its shards again, or after 5 s. | A rolling restart stopped the next node a second earlier, so four nodes bore the checks of six. That second was over half of the row. | See below. |
+| A node is ready once it leads its shards again, or after 5 s. | A rolling restart stopped the next node a second earlier, so four nodes bore the checks of six. That second was over half of the row. | Not measured alone. With all changes, the row had 99.88% good on half the day. |
 | A client doesn't take a preferred primary for lost before that has its copy. | Each asked a joining node for the map by HTTP. | 540 such requests in one `growth` of half the day. |
 | The pace. | | The next table. |
 
@@ -63,7 +63,8 @@ We also expected the slow verdict to be the main cause. In three pairs of runs w
 A rebuild's bad checks are that rate times its length. For each megabyte they are 3.4 at 0.05, 5 at 0.015 and 5 at 0.15, since a node's absence has a cost of its own. The real CPU time is over twice what the pace counts, which leaves out wake-ups and the kernel's later work.
 
 **The signal.** The share of answers that took over 5 ms on their node was about three times that of bad checks, at every load. The time in the socket followed as well, but a node that polls every 2 ms always has it.
-The limit is the same for every timeout, since callers with a long one are promised 8 ms too. A node that answers nothing isn't paced, so a receiver works at full speed.
+At first it allowed for the usual wait for a confirmation, which is twice the peers' median round trip and 2 ms. That grows with the queues: with 11 to 19% of answers over 5 ms, transfers still had up to 0.18 of a core.
+It now adds the least of the last seven round trips. The limit is the same for every timeout, since callers with a long one are promised 8 ms too. A node that answers nothing isn't paced, so a receiver works at full speed.
 
 ## Not built
 

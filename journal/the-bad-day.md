@@ -181,7 +181,7 @@ These days weren't traced, so the readings rest on their counters and on the sho
 - **Two loops lose their cores long before the cores are full** ([above](#what-bad-checks-waited-behind)). A loop that waits keeps its socket, and the kernel at hand ticks every 4 ms. The next step is to record which thread takes the core, and then to try
   a socket that the other loop may take over. Binding loops to cores [didn't help](collections.md) under an earlier tail, and wasn't tried again.
 - **Bulk work yields its core, but isn't slowed by what checks suffer.** It backs off only at 95% of the process's cores, and checks already fail at 77%.
-  A pace that follows the answers' own tail, as [a bot's limit](holding-a-bot-back.md) does, would trade a longer rebuild for the day's largest row. It wasn't built.
+  A pace that follows the answers' own tail, as [a bot's limit](holding-a-bot-back.md) does, would trade a longer rebuild for the day's largest row. It [was built later](pacing-by-late-answers.md).
 - **An overloaded node is taken for a slow one.** In two traced runs of `new-disk`, a sender of copies was judged slow, and gave its primaries to peers that were as busy.
 - **Collections alone would miss the target.** Each [costs 200 to 700 checks](bulk-work.md), and at one a minute, six nodes have 40 in a day.
 
