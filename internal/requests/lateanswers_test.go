@@ -11,8 +11,8 @@ func TestOnlyAnOrdinaryAnswerThatIsLateSlowsBulkWork(t *testing.T) {
 	const now, late = time.Second, flow.LateAnswer + time.Millisecond
 	for name, c := range map[string]struct {
 		took, distance time.Duration
-		hotKey          bool
-		want            int64
+		hotKey         bool
+		want           int64
 	}{"late": {took: late, want: 1}, "prompt": {took: flow.LateAnswer}, "hot": {took: late, hotKey: true}, "far": {took: late, distance: time.Millisecond}} {
 		s, op := newAdmitting(t).server, operation{hotKey: c.hotKey, arrival: now - c.took}
 		op.TimeLeft = time.Minute
