@@ -3,7 +3,7 @@
 **Decision.** Keep the design, and take out the work that it did twice. A primary works out its quorums once, the applier treats an entry's live batches as one and gives each update its claim,
 and a reply stays in one place. A node also keeps the start of Go's heap in huge pages.
 
-**The aim was to halve the pure parts, and it is missed.** The code takes a tenth off them, and the huge pages a twentieth off a whole node. 768 shards still cost 1.6 times what 24 do, where the aim was 1.1.
+**The aim was to halve the pure parts, and it is missed.** The code takes a tenth off them, and the huge pages a twentieth off a whole node on a Xeon, though nothing that we could see on a Zen 3. 768 shards still cost 1.6 times what 24 do, where the aim was 1.1.
 No design that we could find halves them: [the bounds](#what-stands-in-the-way) show what each would leave.
 
 ## The problem
@@ -12,7 +12,7 @@ A check cost three nodes [210 µs](cheap-shards.md#where-a-check-goes), and six 
 
 ## Measuring
 
-All figures are from an Intel Xeon (family 6, model 207), shared with other work. It has no hardware counters.
+Unless another is named, figures are from an Intel Xeon (family 6, model 207), shared with other work. It has no hardware counters.
 
 `internal/proof/roundbench` runs the pure parts of three nodes on one core, at 24,000 checks a second with 50,000 accounts. For a comparison, [a patch](../experiments/alternating-builds.patch) gives several builds turns of 25 ms
 on one core, and reads the thread's CPU clock. Equal builds then agree to 1%, while the figures of two comparisons differ by 10%. So compare only within a table.
@@ -77,6 +77,9 @@ This time one node at a time had its heap moved from outside, in the midst of a 
 | its first 32 MB | 0.95; 0.90 | 0.99; 0.95 |
 
 Without sockets, it took a check from 90.6 µs to 83.9. Go allocates from the lowest free address, so what lives long lies at the start.
+
+**On a Zen 3 no gain showed.** `70457723` and `805203e5` ran in turn, four times each, on three nodes of two cores at 16,000 checks a second. The host stole 3 to 11 cores in six of those runs, which voids them.
+The other two took 312 µs a check without huge pages and 314 with them. Those nodes were 83% busy, and whole runs at a fixed load [hide most of a gain](cheap-shards.md#measuring), so this neither confirms the Xeon's figure nor refutes it. The comparison within one run was not made there.
 
 | option | why not |
 | --- | --- |

@@ -20,7 +20,7 @@ const (
 var heapStart = reflect.ValueOf(new([8 << 10]byte)).Pointer()
 
 // keepHeapInHugePages moves up to limit bytes of the hot heap into huge pages, until ctx ends. A check touches a hundred small objects
-// there, and applying pushes their pages out of the TLB, so this saves a twentieth of a node's CPU (journal/the-hot-path.md).
+// there, and applying pushes their pages out of the TLB, so this saves up to a twentieth of a node's CPU (journal/the-hot-path.md).
 //
 // A move stops the threads that use its memory for up to 4 ms, so none begins while the node has checks. Go splits the pages again when it
 // hands memory back, which it does only while the node has none.
