@@ -61,12 +61,13 @@ type readiness struct {
 	self   shardmap.NodeID
 	opened *shardmap.Map // the map at the start
 
-	mu       sync.Mutex
-	wasReady bool
-	copies   map[shardmap.ShardID]copyHistory
+	mu sync.Mutex
+	// isReady is the last verdict of update.
+	wasReady, isReady bool
+	copies            map[shardmap.ShardID]copyHistory
 	// clockAgreed is when the node's clock was last seen to agree with its peers'.
 	clockAgreed time.Time
-	// primariesDue is when the node stops waiting for its primaries. It is zero until it has been ready, and once it has had them.
+	// primariesDue is when the node stops waiting for its primaries. That wait begins whenever it turns ready.
 	primariesDue time.Time
 }
 
@@ -79,9 +80,7 @@ type copyHistory struct {
 
 // update notes a report, marks its copies that are Settling, and reports whether the node is ready.
 func (r *readiness) update(now time.Time, caughtUp bool, report *admin.Report) bool {
-	if caughtUp && !r.wasReady {
-		r.wasReady, r.primariesDue = true, now.Add(unreadyAfter)
-	}
+	r.wasReady = r.wasReady || caughtUp
 	if !report.ClockInDoubt {
 		r.clockAgreed = now
 	}
@@ -107,7 +106,10 @@ func (r *readiness) update(now time.Time, caughtUp bool, report *admin.Report) b
 		c.Settling = withinGrace && !restarting && now.Sub(history.changedAt) < unreadyAfter
 		ready = ready && withinGrace
 	}
-	r.copies = copies
+	if ready && !r.isReady {
+		r.primariesDue = now.Add(unreadyAfter)
+	}
+	r.copies, r.isReady = copies, ready
 	return ready
 }
 

@@ -70,19 +70,24 @@ func TestOnlyALastingWaitMakesANodeUnready(t *testing.T) {
 	watch("a new node's first copies vote", 1, lagging, lagging, false, true)
 }
 
-func TestANodeThatHasCaughtUpAwaitsItsPrimariesOnceAndBriefly(t *testing.T) {
+func TestANodeThatHasCaughtUpAwaitsItsPrimariesBriefly(t *testing.T) {
 	m := &shardmap.Map{Shards: []shardmap.Shard{{Want: []shardmap.NodeID{1, 2, 3}}, {Want: []shardmap.NodeID{2, 1, 3}}}}
 	type look struct {
 		after         time.Duration
 		leads, awaits bool
+		wasAway       bool
 	}
 	for name, looks := range map[string][]look{
-		"it gets them, and loses them later": {{0, false, true}, {time.Second, true, false}, {2 * time.Second, false, false}},
-		"it never gets them":                 {{0, false, true}, {unreadyAfter - 1, false, true}, {unreadyAfter, false, false}},
+		"it gets them, and loses them later": {{0, false, true, false}, {time.Second, true, false, false}, {2 * time.Second, false, false, false}},
+		"it was frozen":                      {{0, true, false, false}, {time.Minute, false, true, true}},
+		"it never gets them":                 {{0, false, true, false}, {unreadyAfter - 1, false, true, false}, {unreadyAfter, false, false, false}},
 	} {
 		r := &readiness{self: 1, opened: m}
 		for _, l := range looks {
 			now, report := time.Unix(0, 0).Add(l.after), admin.Report{Copies: []admin.CopyReport{{Shard: 0, Leads: l.leads}, {Shard: 1}}}
+			if l.wasAway {
+				r.update(now, false, &admin.Report{Copies: []admin.CopyReport{{Shard: 0, Voters: m.Shards[0].Want, Wait: string(replica.WaitForCatchUp)}}})
+			}
 			if ready := r.update(now, true, &report); !ready || r.awaitsPrimaries(now, m, &report) != l.awaits {
 				t.Errorf("%s: wrong at %+v", name, l)
 			}
