@@ -3,6 +3,8 @@
 package main
 
 import (
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 )
@@ -11,6 +13,9 @@ import (
 // One allocation for each check, query, update or entry would be at least twice the bound.
 func TestNoPartOfACheckAllocates(t *testing.T) {
 	const bound = 0.5
+	// A collection, or a move to another processor, would empty the pools at a moment that chance picks.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	l := load{shards: 24, accounts: 500, checksPerS: 2000, warmUp: time.Second, time: 2 * time.Second}
 	c := l.start(t.TempDir())
 	defer c.close()
