@@ -50,6 +50,8 @@ type Options struct {
 	Lineage shardmap.Lineage
 	// Schema, if not zero, is the only version of the schema that a check may be encoded with. See errOtherSchema.
 	Schema uint32
+	// FromEvent has a named check measure its windows from its event's time, if that is past.
+	FromEvent bool
 	// Failure, if set, ends the call as soon as it starts, with nothing encoded or sent.
 	Failure *api.Error
 	// ContextEnded says that Failure is only that of the caller's context. A check that saves after still saves its event.

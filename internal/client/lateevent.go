@@ -1,6 +1,10 @@
 package client
 
-import "github.com/latelydb/lately/internal/wire/api"
+import (
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
 
 // flagIfEventPrecedes makes an answer incomplete if it isn't about the time of the check's event. A shard measures windows back from
 // its own clock. So a caller whose clock is slow would never see its own attempts, and a check of yesterday's payment would pass
@@ -8,6 +12,10 @@ import "github.com/latelydb/lately/internal/wire/api"
 func (k *Check) flagIfEventPrecedes(question int) {
 	answer, event := &k.result.Answers[question], k.check.Event
 	if !answer.Complete || event == nil {
+		return
+	}
+	if k.FromEvent && k.named.LacksStartOfWindow(k.plan, question) {
+		answer.Complete, answer.Reason = false, api.ReasonWindowCut
 		return
 	}
 	isBeforeWindow, isPast := event.Time.Before(answer.From), !k.check.Saves() && k.Wall.Sub(event.Time) > api.MaxLateness
@@ -19,4 +27,11 @@ func (k *Check) flagIfEventPrecedes(question int) {
 	case k.named == nil || !k.named.Values[k.named.ValueOfAnswer(k.plan, question)].EndsAtEvent():
 		answer.Complete, answer.Reason = false, api.ReasonPastEvent
 	}
+}
+
+func (k *Check) delay() time.Duration {
+	if !k.FromEvent {
+		return 0
+	}
+	return k.Wall.Sub(k.check.Event.Time)
 }

@@ -144,6 +144,7 @@ func (k *Check) planNamed(current *codec.Codec) *api.Error {
 		return err
 	}
 	answers := k.newAnswers(len(named.Names))
+	k.plan.SetDelay(k.delay())
 	if err := named.Plan(k.plan, k.check.Event, k.Wall, answers); err != nil {
 		return err
 	}

@@ -10,10 +10,11 @@ import (
 
 // These calls serve a consumer that checks its records.
 
-// CheckOfSchema is Check, but fails where that would follow the cluster from this version of the schema to another.
-func (c *Client) CheckOfSchema(ctx context.Context, version uint32, check api.Check) (api.CheckResult, error) {
+// CheckRecord is Check for a named check, whose windows reach back from its event's time. It fails where Check would follow the cluster
+// from this version of the schema to another.
+func (c *Client) CheckRecord(ctx context.Context, version uint32, check api.Check) (api.CheckResult, error) {
 	return await(ctx, c, &c.checkWaiters, func(options client.Options, done client.Receiver[api.CheckResult]) client.Call {
-		options.Schema = version
+		options.Schema, options.FromEvent = version, true
 		return client.NewCheck(c.directory.view(), options, check, nil, done)
 	})
 }

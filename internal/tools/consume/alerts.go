@@ -106,7 +106,7 @@ func (s *session) alert(ctx context.Context, p *partition, wave []*candidate) er
 func (s *session) runCheck(ctx context.Context, c *candidate) error {
 	version := s.shards.Codec().Schema().Version
 	return retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
-		checked, err := s.cluster.CheckOfSchema(ctx, version, s.Alerts.checkOf(c))
+		checked, err := s.cluster.CheckRecord(ctx, version, s.Alerts.checkOf(c))
 		c.checked = checked
 		c.err, _ = errors.AsType[*api.Error](err)
 		failure := c.err
@@ -205,7 +205,7 @@ func (s *session) alertRecord(c *candidate, omitted bool) *kgo.Record {
 const tooOldToCheck = api.MaxLateness - requestTimeout
 
 var (
-	errTooOldToCheck = api.Errorf(api.CodeTooLate, "the event is over %v old, and a check's windows reach back from the present; use lately replay", tooOldToCheck)
+	errTooOldToCheck = api.Errorf(api.CodeTooLate, "the event is over %v old, and no check takes an older one; use lately replay", tooOldToCheck)
 	errNoCondition   = api.Errorf(api.CodeNotFound, "the schema no longer has the alert's condition")
 	errNotInTurn     = api.Errorf(api.CodeHotKey, "one of the event's keys has more records than the consumer can check one after another, so this one was only saved")
 )

@@ -107,6 +107,8 @@ const (
 	// ReasonEventBeforeWindow is that of an answer that is exact, but whose window begins after its check's own event.
 	ReasonEventBeforeWindow = "the check's event is stamped before the window began, and windows reach back from the present, so the value lacks the events of its time; " +
 		"check the sender's clock, or use lately replay for a past event"
+	// ReasonWindowCut is that of an alert's check, whose windows reach back from its event.
+	ReasonWindowCut = "the record was checked late, and the start of its window has expired since; give the object a keep that is 5 minutes longer than the window"
 	// ReasonPastEvent is that of an answer that is exact for the present, in a check whose unsaved event is more than MaxLateness old.
 	ReasonPastEvent = "the check's event is over 5 minutes old, and windows reach back from the present, so the value may have later events and lack earlier ones; " +
 		"leave the event's time out to ask about the present, or use lately replay"
@@ -120,6 +122,7 @@ const (
 
 var whyOfReason = map[string]Why{
 	ReasonEventBeforeWindow: WhyEventBeforeWindow,
+	ReasonWindowCut:         WhyEventBeforeWindow,
 	ReasonPastEvent:         WhyPastEvent,
 	ReasonUnknown:           WhyNotComputable,
 	ReasonTooLong:           WhyKeyTooLong,

@@ -56,6 +56,7 @@ type encodedQuestion struct {
 	member    schema.FieldID // whose hash goes into the ask; 0 for none
 	reduction *Reduction     // whose arguments follow the ask
 	period    *schema.Period // whose start goes into the ask
+	keep      schema.Millis  // of its object
 }
 
 // Check returns the schema's check of this name.
@@ -115,6 +116,7 @@ func (c *Codec) encodeCheck(number int) *NamedCheck {
 		}
 		query := &plan.Queries[0]
 		question := encodedQuestion{index: i, asks: bytes.TrimPrefix(query.Data[query.keyEnd:], []byte{pinMark}), slots: query.slots, period: compiled.Periods[i]}
+		question.keep = query.slots[0].Keep
 		if value.Member != "" {
 			question.member = c.schema.AnyField(value.Member).ID
 		}
@@ -256,6 +258,8 @@ func (k *NamedCheck) addQuestion(p *Plan, query *Query, question *encodedQuestio
 	query.Data = append(query.Data, question.asks...)
 	if question.period != nil {
 		AppendTime(query.Data[:start+askSpanAt], question.period.Start(times.orNow).UnixMilli()) // in place
+	} else if p.delay != 0 {
+		k.moveBack(query.Data[start:], question, p.delay)
 	}
 	if question.member != 0 {
 		binary.LittleEndian.PutUint64(query.Data[start+askBytes:], k.codec.memberHash(p, row[question.member]))

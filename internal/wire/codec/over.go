@@ -147,6 +147,7 @@ func (k *NamedCheck) beginRound(p *Plan, row schema.Row, eventTime time.Time, an
 	if p.members == nil {
 		p.members, p.hops = new(Plan), make([]hopMembers, schema.MaxHops)
 	}
+	p.members.delay = p.delay
 	p.members.Queries, p.memberValues = p.members.Queries[:0], p.memberValues[:len(answers)-len(k.Names)]
 	return memberRound{NamedCheck: k, plan: p, row: row, eventTime: eventTime, answers: answers}
 }

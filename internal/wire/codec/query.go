@@ -38,6 +38,7 @@ type Plan struct {
 	scratch []byte
 	row     schema.Row
 	frame   expr.Frame
+	delay   int64 // see SetDelay
 
 	// The later rounds of a check with `over`.
 	members      *Plan
