@@ -78,9 +78,11 @@ func (c *Client) moveCheck(k *Check) {
 			queries[i].Shard = c.view.Codec.ShardOfKey(queries[i].Key())
 		}
 	}
-	for i := range k.reads {
-		if r := &k.reads[i]; !r.done {
-			c.move(&r.op, r.query.Key())
+	for _, reads := range [...][]read{k.valueReads, k.reads} {
+		for i := range reads {
+			if r := &reads[i]; !r.done {
+				c.move(&r.op, r.query.Key())
+			}
 		}
 	}
 	if k.saveAfter != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -28,6 +29,27 @@ func (k *Check) planMembers(c *Client) bool {
 	k.result.Answers = k.named.PlanMembers(k.plan, &k.check, k.Wall, slices.Clip(k.result.Answers))
 	k.planUnsavedEvent(k.named.Codec(), k.plan.Members())
 	return true
+}
+
+// awaitsOnlyShadows reports whether the next round can begin though some reads are open. Otherwise a silent shard that only a shadow
+// value reads would leave no time for the members, and so fail a value that callers rely on.
+func (k *Check) awaitsOnlyShadows() bool {
+	if k.result.Names == nil || len(k.named.Hops) == 0 || k.stale {
+		return false
+	}
+	if k.round == askingValues {
+		k.valueReads = k.reads
+	}
+	isNeeded := func(value int) bool {
+		return !k.named.Values[value].Shadow || slices.ContainsFunc(k.named.Hops, func(h schema.Hop) bool { return h.List == value || h.Value == value })
+	}
+	open := 0
+	for i := range k.valueReads {
+		if r := &k.valueReads[i]; !r.done && r.event == nil && len(r.query.Questions) > 0 && !slices.ContainsFunc(r.query.Questions, isNeeded) {
+			open++
+		}
+	}
+	return open == k.unanswered
 }
 
 // queries returns those of the check's present round.

@@ -83,3 +83,35 @@ func TestNoFieldIsDerivedOnceACheckHasStarted(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersAreAskedWhileAShadowValuesShardIsSilent(t *testing.T) {
+	text := strings.Replace(overAccounts, "account: int", "account: int, payee: int", 1) + "    theirs: {ask: account.tries, window: 1h, key: payee, shadow: true}"
+	s, err := schema.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := time.Now().UnixMilli()
+	three := codec.AppendAnswer(codec.AppendTime(nil, now), codec.FormInt, codec.GapNone, now, 3)
+	for _, answersLate := range []bool{false, true} {
+		h, got := newHarness(t, 0), new(checkOutcome)
+		h.client.view.Schema, h.client.view.Codec = s, codec.New(s, [16]byte{1}, 1)
+		answer := func(op sentOp, body []byte) {
+			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: body})
+		}
+		check := api.Check{Name: "pay", Event: &api.Event{Fields: []api.Field{api.String("card", "c"), api.Int("payee", 2)}}, Save: api.SaveNo}
+		h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: 10 * time.Millisecond, Expires: true}, check, nil, got))
+		first := h.takeSent()
+		answer(first[0], listOfAccountSeven())
+		for _, member := range h.takeSent() {
+			answer(member, three)
+		}
+		if answersLate {
+			answer(first[1], three)
+		} else {
+			h.pass(time.Second)
+		}
+		if !got.ended || got.err != nil || got.Answers[1].Value != 3 || (got.Shadow.Answers[0].Value == 3) != answersLate {
+			t.Errorf("with a late answer %t, it gave %+v", answersLate, got)
+		}
+	}
+}
