@@ -40,6 +40,8 @@ One key's records take a wave each, and a stream that is a minute behind makes e
 that raced. But after a crash the successor would check them in order, with the later ones saved, and trust the result. So a consumer that is short of time checks only a key's first record in each
 wave, and saves the others unchecked. They are `undecided`, and the invariant has no exception.
 
+That was not enough, as [a trial with a bot](bugs/a-bot-used-up-its-neighbours-alerts.md) showed: turns are now counted for each key. A window is also [measured from its record](bugs/a-late-record-missed-its-alert.md).
+
 ## Speed
 
 `BenchmarkAlerts`, with 16 partitions, on an Intel Xeon (family 6, model 207) that is shared with other work. [The manual](../docs/performance.md#decisions-and-alerts) has the figures of quiet cores.

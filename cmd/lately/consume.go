@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/tools/consume/kafkaflags"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -77,15 +79,18 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 		if config.Cluster, err = conn.clientConfig(); err != nil {
 			return err
 		}
-		return c.run(cmd)
+		return c.run(cmd, conn)
 	}
 	cmd.AddCommand(newRetireCommand(conn))
 	leadWith(cmd, "topic", "dead-letter", "dry-run", "start", "metrics", "check", "if", "to", "undecided")
 	return cmd
 }
 
-func (c *consumeCommand) run(cmd *cobra.Command) error {
+func (c *consumeCommand) run(cmd *cobra.Command, conn *connection) error {
 	if err := c.configure(); err != nil {
+		return err
+	}
+	if err := c.checkAlertRights(cmd.Context(), conn); err != nil {
 		return err
 	}
 	logger, flushLog := newQueuedLogger(cmd, func(out io.Writer) slog.Handler { return slog.NewTextHandler(out, nil) })
@@ -139,6 +144,23 @@ func (c *consumeCommand) configure() (err error) {
 		return err
 	}
 	config.Format.Registry, err = c.kafka.SchemaRegistry()
+	return err
+}
+
+// checkAlertRights refuses a token that would register the stream, and stop at its first record.
+func (c *consumeCommand) checkAlertRights(ctx context.Context, conn *connection) error {
+	if c.config.Alerts.Check == "" {
+		return nil
+	}
+	cluster, err := conn.adminWithFailover(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	rights, err := askRights(ctx, cluster)
+	if err == nil && !rights.Has(wire.RightRead|wire.RightWrite) {
+		return api.Errorf(api.CodeForbidden, "--check needs a token with the rights read and write, beside stream")
+	}
 	return err
 }
 

@@ -119,15 +119,20 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 
 // checkRights refuses a job that the nodes would refuse only once it had left a note of its beginning.
 func (c *fileCommand) checkRights(ctx context.Context, cluster *admin.Client) error {
-	var token shardmap.Token
-	if err := retry.Within(ctx, callTimeout, func(ctx context.Context) error { return cluster.Call(ctx, http.MethodGet, "/v1/token", nil, &token) }); err != nil {
+	rights, err := askRights(ctx, cluster)
+	if err != nil {
 		return err
 	}
-	rights := security.RightsOf(token)
 	if c.options.OnlyExtends = !rights.Has(wire.RightAdmin); c.options.OnlyExtends && (!c.fills || !rights.Has(wire.RightExtend)) {
 		return api.Errorf(api.CodeForbidden, "the token lacks the admin right; the extend right is enough only for lately import --only")
 	}
 	return nil
+}
+
+func askRights(ctx context.Context, cluster *admin.Client) (wire.Rights, error) {
+	var token shardmap.Token
+	err := retry.Within(ctx, callTimeout, func(ctx context.Context) error { return cluster.Call(ctx, http.MethodGet, "/v1/token", nil, &token) })
+	return security.RightsOf(token), err
 }
 
 // openSources also returns when the newest file was written. Call release even after an error.

@@ -203,3 +203,36 @@ func TestAlertsGoOnThroughAChangeOfTheSchema(t *testing.T) {
 	a.wantAlerts()
 	a.wantAll(true)
 }
+
+// The three records lie within a minute, and by the time of their checks only the last lies within the present one.
+func TestALateRecordIsJudgedByTheWindowBeforeIt(t *testing.T) {
+	t.Parallel()
+	for _, keep := range []string{"1h", "1m"} {
+		t.Run(keep, func(t *testing.T) {
+			t.Parallel()
+			text := strings.NewReplacer("keep: 1h, bucket: 1m}}}\n  account", "keep: "+keep+", bucket: 1s}}}\n  account", "window: 1h", "window: 1m").Replace(everyThird)
+			a := startAlerting(t, start(t, dev.Options{Nodes: 1, Schema: []byte(text)}))
+			a.consume()
+			var records []*kgo.Record
+			for i, age := range []time.Duration{70 * time.Second, 65 * time.Second, 30 * time.Second} {
+				records = append(records, &kgo.Record{Value: []byte(paymentJSON(fmt.Sprint("late", i), "c1", 1, time.Now().Add(-age)))})
+			}
+			a.send(a.producer, records...)
+			eventually(t, "the third record's alert", streamTimeout, func() bool { return a.seen()["late2"] != nil })
+			if got := a.seen()["late2"][0]; keep == "1h" && (got.Alert != "met" || got.Values.N != 3) || keep == "1m" && got.Causes["third"].Code == "" {
+				t.Errorf("it is %+v", got)
+			}
+		})
+	}
+}
+
+func TestATokenThatCannotCheckRegistersNoStream(t *testing.T) {
+	t.Parallel()
+	c, as := startSecured(t, false)
+	brokers := kafkatest.Start(t, 1, []string{"payments", "alerts"})
+	consume := as("read", "consume", "--brokers", brokers.Addrs(), "--topic", "payments", "--check", "pay", "--if", "third", "--to", "alerts")
+	for i, rights := range []string{"stream,read", "stream,write"} {
+		token := c.lately(as("admin", "token", "create", fmt.Sprint("consumer", i), "--rights", rights)...)
+		c.refused("rights read and write", append(consume, "--token", token)...)
+	}
+}

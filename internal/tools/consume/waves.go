@@ -23,10 +23,12 @@ import (
 // So a record that any shard has passed has had its alert, and needs no second check. One that no shard has passed has no successor
 // in the cluster, so its check counts the same records of its partition however often it is repeated.
 //
-// A key's records take a wave each. So that no bot can hold the stream up, a consumer that is short of time checks only a key's first
-// record in each wave, and reports the others as undecided.
+// A key's records take a wave each. So that no bot can hold the stream up, or use up its neighbours' turns, a key gets only so many in
+// one fetch, and a consumer that is short of time gives none. A record without a turn is saved unchecked and reported as undecided,
+// unless it is its key's first in a wave. The last record of a key that has too many always gets a turn, so that a bot is seen whole.
 const (
 	maxWaveRecords = 1024
+	maxTurnsOfKey  = 64
 	// maxOrderedWaves bounds the time for one fetch of a partition, for which the consumer's other partitions and its group wait.
 	maxOrderedWaves = 256
 	// maxOrderedLag, in milliseconds, is half the lag at which answers become incomplete.
@@ -39,6 +41,8 @@ type candidate struct {
 	decoded api.Event
 	keys    []string // of the entities that its check reads, or that it updates and another's check may read
 	shards  []int    // of its updates
+	// isSurplus says that one of its keys has had all its turns, and endsSurplus that it is the last record of such a key.
+	isSurplus, endsSurplus bool
 
 	checked api.CheckResult
 	err     *api.Error // why it has no values
@@ -72,6 +76,7 @@ func (r *Reader) addCandidate(e *event, check *codec.NamedCheck) {
 // advance queues the updates that a reader holds, up to a position, once their records have had their alerts.
 func (f *Feed) advance(ctx context.Context, r *Reader, p *partition, to codec.Position) error {
 	rest := slices.DeleteFunc(r.candidates, func(c *candidate) bool { return c.Offset < p.furthest || c.Offset >= to.Offset })
+	findSurplus(rest)
 	for waves := 0; len(rest) > 0; waves++ {
 		if f.enqueue(p, rest[0].before, r.byShard); ctx.Err() != nil {
 			return ctx.Err()
@@ -90,6 +95,24 @@ func (f *Feed) advance(ctx context.Context, r *Reader, p *partition, to codec.Po
 	return nil
 }
 
+func findSurplus(records []*candidate) {
+	type run struct {
+		length int
+		last   *candidate
+	}
+	runs := make(map[string]run, len(records))
+	for _, c := range records {
+		for _, key := range c.keys {
+			if r := runs[key]; r.last != c { // a record may have a key twice
+				runs[key], c.isSurplus = run{r.length + 1, c}, c.isSurplus || r.length >= maxTurnsOfKey
+			}
+		}
+	}
+	for _, r := range runs {
+		r.last.endsSurplus = r.last.endsSurplus || r.length > maxTurnsOfKey
+	}
+}
+
 // cutWave returns the next wave, and gives an error to each of its records that can't be checked.
 func cutWave(rest []*candidate, now int64, shortOfTime bool) []*candidate {
 	keys := map[string]bool{}
@@ -100,7 +123,7 @@ func cutWave(rest []*candidate, now int64, shortOfTime bool) []*candidate {
 		case c.decoded.Time.UnixMilli() < now-tooOldToCheck.Milliseconds():
 			c.err = errTooOldToCheck
 		case !slices.ContainsFunc(c.keys, func(key string) bool { return keys[key] }):
-		case shortOfTime:
+		case (shortOfTime || c.isSurplus) && !c.endsSurplus:
 			c.err = errNotInTurn
 		default:
 			return rest[:i]

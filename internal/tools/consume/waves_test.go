@@ -1,6 +1,8 @@
 package consume
 
 import (
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -38,6 +40,37 @@ func TestHowRecordsAreCutIntoWaves(t *testing.T) {
 		}
 		if got := strings.Join(got[:len(got)-1], " "); got != test.waves {
 			t.Errorf("got %q, want %q", got, test.waves)
+		}
+	}
+}
+
+func TestABotGetsItsFirstAndLastRecordsCheckedAndCostsItsNeighboursNone(t *testing.T) {
+	const botRecords = 1000
+	for _, isBehind := range []bool{false, true} {
+		now := time.Now()
+		var all, bot []*candidate
+		record := func(key string) *candidate {
+			all = append(all, &candidate{keys: []string{key, key}, decoded: api.Event{Time: now}})
+			return all[len(all)-1]
+		}
+		for i := range botRecords {
+			if bot = append(bot, record("bot")); i%100 == 50 {
+				record(strconv.Itoa(i))
+				record(strconv.Itoa(i))
+			}
+		}
+		findSurplus(all)
+		waves := 0
+		for rest := all; len(rest) > 0; waves++ {
+			rest = rest[len(cutWave(rest, now.UnixMilli(), isBehind || waves >= maxOrderedWaves)):]
+		}
+		isUnchecked := func(c *candidate) bool { return c.err != nil }
+		if isUnchecked(bot[botRecords-1]) || waves > maxTurnsOfKey+botRecords/100+1 {
+			t.Errorf("behind %t: after %d waves, the bot's last record has %v", isBehind, waves, bot[botRecords-1].err)
+		}
+		others := slices.DeleteFunc(all, func(c *candidate) bool { return slices.Contains(bot[maxTurnsOfKey:], c) })
+		if i := slices.IndexFunc(others, isUnchecked); i >= 0 && !isBehind {
+			t.Errorf("a record of %s was not checked", others[i].keys[0])
 		}
 	}
 }

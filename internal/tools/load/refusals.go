@@ -44,7 +44,7 @@ func (j *Job) checkRows(states []codec.TableState) error {
 func (j *Job) checkWhole(last codec.Loads) error {
 	switch keys := j.load.Keys; {
 	case j.load.EndsOpen && last.ReplacedBy != 0 && !last.ReplacedEndsOpen:
-		return fmt.Errorf("a file ends without a line break, unlike those of the last snapshot of %s, so it may be cut short in mid-row. If it is whole, give --force", j.table)
+		return fmt.Errorf("a file ends without a line break, unlike those of the last snapshot of %s, so it may be cut short in mid-row. If it is whole, add the line break or give --force", j.table)
 	case j.Rows != 0:
 		return nil
 	case keys+max(last.ReplacedKeys/10, 100) < last.ReplacedKeys:
