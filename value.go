@@ -1,6 +1,10 @@
 package lately
 
-import "github.com/latelydb/lately/internal/wire/api"
+import (
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
 
 // Field is a named value of an event or a sequence's item.
 type Field struct {
@@ -24,6 +28,14 @@ func Decimal(name string, units int64, places uint8) Field {
 
 // Bool returns a boolean field.
 func Bool(name string, v bool) Field { return Field{name, BoolValue(v)} }
+
+// Time returns a field of the type time, as an integer of Unix milliseconds. The zero time means that the field is absent.
+func Time(name string, v time.Time) Field {
+	if v.IsZero() {
+		return Field{Name: name}
+	}
+	return Int(name, v.UnixMilli())
+}
 
 // Value is a field's value. The zero Value is absent. Making one never allocates, and == compares two.
 type Value struct{ value api.Value }

@@ -17,6 +17,8 @@ func (o *object) canAnswer(ask *codec.Ask) bool {
 		return false
 	case o.isTable:
 		return ask.Op == codec.OpItems && ask.Last == 1 && ask.End == 0 && ask.Skip == 0
+	case o.hasAt():
+		return ask.Op == codec.OpValue
 	case o.isGrouped():
 		return ask.Op == codec.OpItems || ask.Op == codec.OpReduce
 	case ask.Op == codec.OpItems:

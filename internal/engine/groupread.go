@@ -30,6 +30,9 @@ type pendingGroup struct {
 // foldGroup is fold for a counter with groups. They stay in the order in which they first came.
 func (t *pendingTotals) foldGroup(in input, time, sign int64) {
 	cell, counted, _ := in.object.groupInput(in.cells)
+	if in.object.hasAt() {
+		cell, _ = in.object.groupAt(nil, cell, time)
+	}
 	totals, key := t.of(in.object), setMember{in.object, maphash.Bytes(cellsSeed, cell)}
 	m, found := t.members.get(key)
 	if !found {
@@ -65,7 +68,9 @@ func (st *recordState) eachGroup(v *view, g *groupRows, visit func(cell, stored 
 	}
 	g.isStored = append(g.isStored[:0], make([]bool, len(pending))...)
 	room, horizon := v.Limit, v.from
-	if len(pending) > 0 && v.record != nil { // a group takes room even if it has no event in the window
+	if v.hasAt() { // it has room for every bucket
+		room = math.MaxInt
+	} else if len(pending) > 0 && v.record != nil { // a group takes room even if it has no event in the window
 		horizon = max(v.horizon(v.now), st.cutFor(v.object, v.record))
 	}
 	st.eachRun(v, func(r run.Run) bool {
@@ -159,7 +164,11 @@ func (st *recordState) groupsCost(v *view) int {
 	if v.isTree {
 		size = int(st.treeOf(v, 0).Bytes)
 	}
-	buckets := min(size/2, groups*int(1+max(min(v.until, v.now)-v.start, 0)/v.bucket))
+	spanned := int(1 + max(min(v.until, v.now)-v.start, 0)/v.bucket)
+	buckets := min(size/2, groups*spanned)
+	if v.hasAt() {
+		buckets = min(size/2, spanned*int(1+max(v.now-v.start, 0)/v.bucket))
+	}
 	if v.pending != nil {
 		groups += len(v.pending.of(v.object).groups)
 	}
@@ -177,8 +186,12 @@ func (st *store) appendGroups(dst []byte, v *view) []byte {
 		v.unwritten++ // so the read ends with NeedsRoom
 		return dst
 	}
-	g, gap := groupRowsPool.Get().(*groupRows), st.gap(v, v.start)
+	g := groupRowsPool.Get().(*groupRows)
 	defer g.release()
+	if v.hasAt() {
+		return st.appendTotalAt(dst, v, g)
+	}
+	gap := st.gap(v, v.start)
 	if st.eachGroup(v, g, func(cell, stored []byte, from int64, pending *objectTotals) { g.addRow(v, cell, stored, from, pending) }) {
 		gap = cmp.Or(gap, codec.GapMaxMembers)
 	}

@@ -20,7 +20,7 @@ import (
 // So a group expires, is saved, goes to disk and loses an erased key as any item does. An input has at most two cells, and can't pass for an item.
 // Only a write to a group trims its table, so every copy has the same bytes. All erased groups become one, whose cell is absent.
 //
-// This file writes groups. groupread.go answers from them, and grouphistory.go has what repairs and erasures do to them.
+// This file writes groups. groupread.go answers from them, grouphistory.go has what repairs and erasures do to them, and groupsat.go the counters with `at`.
 
 const (
 	eraBytes = 2
@@ -44,14 +44,16 @@ func (o *object) isGrouped() bool { return o.total != nil }
 func (o *object) hasBuckets() bool { return o.content == tree.HoldsBuckets || o.isGrouped() }
 
 func runnableGrouping(o *schema.Object) bool {
-	return o.Grouping == schema.GroupedBy && o.Kind.IsCounter() && o.Parts() == 0 && !o.LimitRaised && len(o.Words) == 0 &&
+	return (o.Grouping == schema.GroupedBy || o.Grouping == schema.GroupedAt) && o.Kind.IsCounter() && o.Parts() == 0 && !o.LimitRaised && len(o.Words) == 0 &&
 		len(o.Fields) == 1+int(oneIf(o.Kind != schema.Count)) && within(int64(o.Limit), 1, schema.MaxSequenceLimit) && o.GroupBuckets() <= schema.MaxGroupBuckets
 }
 
 // groupInput splits an input into the group's cell, and what the group's counter takes.
 func (o *object) groupInput(cells []byte) (group []byte, counted input, isValid bool) {
 	r := codec.NewReader(cells)
-	r.Cell()
+	if r.More() || !o.hasAt() { // a count's input is empty if its event lacks the time
+		r.Cell()
+	}
 	group, counted, isValid = cells[:len(cells)-len(r.Rest())], input{object: o.total, value: 1}, true
 	if o.Kind != schema.Count {
 		counted.value, isValid = r.NumberCell()
@@ -112,6 +114,12 @@ type heldGroup struct {
 func (st *recordState) writeGroup(record *block.Editor, form block.Form, in *input, time int64) (added bool) {
 	var held heldGroup
 	o, given := in.object, storedGroupOf(in.cells)
+	if o.hasAt() && given.buckets == nil {
+		var start int64
+		if given.cell, start = o.groupAt(make([]byte, 0, binary.MaxVarintLen64), given.cell, time); start < o.horizon(st.stamp) {
+			return true
+		}
+	}
 	groups := st.dropExpiredGroups(o, record, form)
 	// A counter that is being built anew gets each item once, except for those that have lost their value.
 	isNew := given.buckets != nil && given.cell[0] != codec.CellNumber || !st.findGroup(&held, record, form, given.cell)

@@ -16,9 +16,14 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
+// withPaidAt adds a time to randomSchema's fields, which lies within 10 hours of the middle of a test.
+func withPaidAt(text string) string {
+	return strings.Replace(text, "amount: int,", fmt.Sprintf(`amount: int, paid_at: {derive: "timestamp(%d + amount %% 4001 * 9000)"},`, noon+hour), 1)
+}
+
 // groupsSchema has randomSchema's fields and entity types, with counters by a field of each type.
 func groupsSchema(random *rand.Rand, bound int) string {
-	text, _, _ := strings.Cut(randomSchema(random), "  user:\n")
+	text, _, _ := strings.Cut(withPaidAt(randomSchema(random)), "  user:\n")
 	text += "  user:\n    key: user\n    objects:\n      all: {counter: {}, keep: 1h, bucket: 1s}\n"
 	for _, counter := range []string{
 		"kinds: {counter: {by: kind}, bucket: 15s",
@@ -31,6 +36,11 @@ func groupsSchema(random *rand.Rand, bound int) string {
 	} {
 		if random.IntN(8) > 0 {
 			text += "      " + counter + ", keep: " + []string{"3m", "20m", "1h", "1h", "3h"}[random.IntN(5)] + "}\n"
+		}
+	}
+	for _, counter := range []string{"net: {counter: {sum: score, at: paid_at}, bucket: 1m", "paid: {counter: {at: paid_at}, bucket: 15s", "top: {counter: {max: shop, at: paid_at}, bucket: 5m"} {
+		if random.IntN(8) > 0 {
+			text += "      " + counter + ", keep: 3h}\n"
 		}
 	}
 	return text

@@ -171,6 +171,9 @@ func (m *model) add(key listKey, o *schema.Object, k kept) {
 		m.addToGroup(key, o, k)
 		return
 	}
+	if o.Grouping == schema.GroupedAt && !k.row[o.Fields[0]].IsAbsent() {
+		k.time = min(k.time, k.row[o.Fields[0]].Int())
+	}
 	if o.Kind != schema.Distinct {
 		m.lists[key] = append(list, k)
 		return

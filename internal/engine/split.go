@@ -76,6 +76,9 @@ func (st *gapState) recordInSplit(u *update) {
 			st.foldIntoNote(st.splitNote(u.key, o, uint64(u.time/o.Bucket)), st.splitRow(u.time), o.fold, in.value)
 		case o.isGrouped():
 			cell, counted, _ := o.groupInput(in.cells)
+			if o.hasAt() {
+				cell, _ = o.groupAt(nil, cell, u.time)
+			}
 			note := st.splitNote(u.key, o, st.groupSplitRow(u.key, o, cell, uint64(u.time/o.Bucket)))
 			st.foldIntoNote(note, st.splitRow(u.time), o.total.fold, counted.value)
 		case o.Kind == schema.Distinct:

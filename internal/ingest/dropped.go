@@ -14,11 +14,10 @@ func (p *plan) addDroppedSlots() {
 	p.firstDropped = len(p.slots)
 	for _, dropped := range slices.Backward(p.schema.DroppedFields) {
 		if i := slices.IndexFunc(p.slots, func(s slot) bool { return s.field != nil && s.name == dropped.Name }); i >= 0 {
-			p.slots[i].retyped = p.slots[i].retyped || p.slots[i].kind != dropped.Type
+			p.slots[i].retyped = p.slots[i].retyped || p.slots[i].field.Type != dropped.Type
 			continue
 		}
-		s := &p.slots[p.addSlot(dropped.Name, dropped.Type, p.renamedTo(dropped.Name))]
-		s.field = &dropped.Field
+		s := p.addFieldSlot(&dropped.Field)
 		if text, isSet := p.Set[dropped.Name]; isSet {
 			s.constant = api.StringValue(text)
 		}

@@ -93,10 +93,9 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 	}
 	for i := range s.Fields {
 		field := &s.Fields[i]
-		slot := &p.slots[p.addSlot(field.Name, field.Type, p.renamedTo(field.Name))]
-		slot.field = field
+		slot := p.addFieldSlot(field)
 		slot.isCompared = isKeyOrMember(s, field.ID)
-		if slot.isTime = slices.Contains(p.TimeFields, field.Name); slot.isTime && field.Type != schema.Int {
+		if slot.isTime = slot.isTime || slices.Contains(p.TimeFields, field.Name); slot.isTime && slot.kind != schema.Int {
 			return nil, fmt.Errorf("--time-fields: %s is a %s, and only an int holds Unix milliseconds", field.Name, field.Type)
 		}
 		if text, isSet := p.Set[field.Name]; isSet {
@@ -323,4 +322,15 @@ func (p *plan) flagFor(s *slot) string {
 		return "--time-from"
 	}
 	return "--rename"
+}
+
+// addFieldSlot reads a field of the type time as an int that is among the TimeFields.
+func (p *plan) addFieldSlot(field *schema.Field) *slot {
+	kind := field.Type
+	if kind == schema.Time {
+		kind = schema.Int
+	}
+	s := &p.slots[p.addSlot(field.Name, kind, p.renamedTo(field.Name))]
+	s.field, s.isTime = field, field.Type == schema.Time
+	return s
 }

@@ -14,9 +14,6 @@ import (
 // MaxOperations bounds the work of all the `expr` values of one check, and that of all derived fields.
 const MaxOperations = 4096
 
-// Time is the type of a result that is a time, in Unix milliseconds. No field has it.
-const Time Type = "time"
-
 var typesOfKinds = []Type{expr.Bool: Bool, expr.Int: Int, expr.Float: Float, expr.String: String, expr.Time: Time}
 
 // TypeOf returns the type of an expression's result as a schema spells it.

@@ -24,6 +24,9 @@ func (t Type) Convert(v api.Value) (api.Value, error) {
 	if t.IsDecimal() {
 		return t.toDecimal(v)
 	}
+	if t == Time && v.Kind() != api.KindComposite {
+		return toTime(v)
+	}
 	if (t == String || t == Int) && v.MayBeRounded() {
 		return api.Value{}, fmt.Errorf("%s is a float that is too large to have kept its last digits: send it as text or as an integer", describe(v))
 	}
@@ -45,6 +48,18 @@ func (t Type) Convert(v api.Value) (api.Value, error) {
 		return converted, fmt.Errorf("%s can't be taken as %s without loss", describe(v), t.described())
 	}
 	return converted, nil
+}
+
+// toTime reads a value as an event's own time is read.
+func toTime(v api.Value) (api.Value, error) {
+	if v.Kind() == api.KindInt && api.MinTimeMillis <= v.Int() && v.Int() < api.MaxTimeMillis {
+		return v, nil
+	}
+	at, err := api.ParseTime(v.String())
+	if err != nil {
+		return api.Value{}, err
+	}
+	return api.IntValue(at.UnixMilli()), nil
 }
 
 func tooLong(n int) error {

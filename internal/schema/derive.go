@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -101,8 +100,6 @@ func (d *deriver) add(s *Schema, source string) (Type, error) {
 		return "", fmt.Errorf("can't use %s, whose last digits depend on the processor; use it in a check", d.program.Unportable)
 	case d.program.Operations() > MaxOperations:
 		return "", fmt.Errorf("takes the derived fields past their limit of %d operations", MaxOperations)
-	case field.result.Type.Kind == expr.Time:
-		return "", errors.New("gives a time, and a field must be a string, a number or a bool")
 	}
 	d.fields = append(d.fields, field)
 	return TypeOf(field.result.Type), nil

@@ -101,7 +101,6 @@ func TestMistakesInDerivedFields(t *testing.T) {
 		{"2 * event.amount", "doubled + 1", "only the derived fields above it"},
 		{"2 * event.amount", "ln(amount)", "can't use ln"},
 		{"2 * event.amount", "amount ** 2", "can't use **"},
-		{"2 * event.amount", "time", "gives a time"},
 		{"America/New_York", "Local", `line 6: fields.day.derive: "Local" is not a time zone`},
 		{"'America/New_York'", "email", "must be a literal"},
 		{"key: card", "key: [card, day]", "line 6: fields.day: reads the time, so it can't be in a key"},

@@ -258,6 +258,13 @@ func (e *evolution) evolveObject(what string, was, object *Object) {
 		object.Fields = was.Fields // saved items are laid out in this order
 	}
 
+	if was.Grouping == GroupedAt && object.Grouping == GroupedAt {
+		object.Limit = was.Limit // the groups of a longer keep stay until their events have expired
+		if object.Keep > was.Keep {
+			e.note(Change{Action: Refuse, What: what, Detail: "keep can't be raised, since a counter with at has left out the recent events that count before its present keep"})
+		}
+	}
+
 	resized := *was
 	resized.Keep, resized.MaxMembers, resized.Limit = object.Keep, object.MaxMembers, max(was.Limit, object.Limit)
 	resized.OnDisk = object.OnDisk

@@ -13,8 +13,13 @@ import (
 // has one, and its Limit is the most groups that one entity holds. It needs rules of version 7.
 type Grouping string
 
-// GroupedBy is the Grouping of a counter whose questions get a row for each group.
-const GroupedBy Grouping = "by"
+const (
+	// GroupedBy is the Grouping of a counter whose questions get a row for each group.
+	GroupedBy Grouping = "by"
+	// GroupedAt is that of a counter whose field is a Time. It counts an event in the bucket of that time, or of its own if that is
+	// earlier or the field is absent. Questions get one total, as of any counter.
+	GroupedAt Grouping = "at"
+)
 
 // Limits on a counter with a Grouping. They bound the time of a write, and that of a read under its shard's lock.
 const (
@@ -64,13 +69,15 @@ func (s *Schema) groupColumns(o *Object) []reduce.Column {
 
 // parseGrouping follows the counter's kind and input.
 func (s *Schema) parseGrouping(object *Object, options map[string]setting) {
-	by := options["by"]
-	if !by.given() {
+	grouping := oneOf(options, string(GroupedBy), string(GroupedAt))
+	if object.Grouping = Grouping(grouping.name); object.Grouping != GroupedBy {
 		refuseAny(options, []string{"max_members"}, "goes only with by, whose groups it bounds")
+	}
+	if object.Grouping == "" {
 		return
 	}
-	field := s.declared(by, by.text())
-	object.Grouping, object.Fields, object.Limit = GroupedBy, []FieldID{field.ID}, DefaultMaxGroups
+	field := s.declared(grouping, grouping.text())
+	object.Fields, object.Limit = []FieldID{field.ID}, DefaultMaxGroups
 	if object.Kind != Count {
 		object.Fields = append(object.Fields, object.Input)
 	}
@@ -79,18 +86,23 @@ func (s *Schema) parseGrouping(object *Object, options map[string]setting) {
 	}
 	switch {
 	case object.Parts() > 0:
-		by.failf("can't go with %s; keep a sum and a count, and divide them in an expr", object.Kind)
-	case field.Name == string(object.Kind):
-		by.failf("each row would have two fields named %s", field.Name)
+		grouping.failf("can't go with %s; keep a sum and a count, and divide them in an expr", object.Kind)
+	case object.Grouping == GroupedAt && field.Type != Time:
+		grouping.failf("needs a time field, and %s is %s; if that has Unix milliseconds, derive one as \"timestamp(%[1]s)\"", field.Name, field.Type.described())
+	case object.Grouping == GroupedBy && field.Name == string(object.Kind):
+		grouping.failf("each row would have two fields named %s", field.Name)
 	}
 }
 
-// checkGroupBuckets follows the object's keep and bucket.
-func (o *Object) checkGroupBuckets(bucket setting) {
+// boundGroups follows the object's keep and bucket.
+func (o *Object) boundGroups(bucket setting) {
 	switch buckets := o.GroupBuckets(); {
 	case o.Grouping == "":
 	case buckets > MaxGroupBuckets:
 		bucket.failf("cuts keep and the minute ahead into %d buckets, and the limit of a counter with %s is %d: use longer ones", buckets, o.Grouping, MaxGroupBuckets)
+	case o.Grouping == GroupedAt:
+		// A group stays for a keep after its last event, which may come a keep after its bucket. Each keep may start inside a bucket.
+		o.Limit = 2 * (int(buckets) + 2)
 	case buckets*int64(o.Limit) > MaxGroupTotals:
 		bucket.failf("makes %d buckets for each of %d groups, and the limit is %d in all: use longer ones, or lower max_members", buckets, o.Limit, MaxGroupTotals)
 	}

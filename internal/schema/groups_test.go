@@ -4,10 +4,12 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 func schemaWithGroups(object, value string) []byte {
-	return []byte("fields: {shop: string, country: string, amount: int, count: int, score: float, paid_at: int, host: {derive: \"lower(shop)\"}}\nentities:\n  shop:\n    key: shop\n    objects:\n      g: " + object +
+	return []byte("fields: {shop: string, country: string, amount: int, count: int, score: float, paid_at: time, host: {derive: \"lower(shop)\"}}\nentities:\n  shop:\n    key: shop\n    objects:\n      g: " + object +
 		"\nchecks:\n  c:\n    v: " + value + "\n")
 }
 
@@ -17,6 +19,7 @@ func TestACounterByAFieldPrintsAsItWasWritten(t *testing.T) {
 	for _, c := range [][2]string{
 		{byCountry, "{ask: shop.g, window: 2h}"},
 		{"{counter: {max: score, by: country, max_members: 5}, keep: 30d, bucket: 2h, store: disk}", "{ask: shop.g, window: 2h, reduce: largest, of: max, top: 2}"},
+		{"{counter: {sum: amount, at: paid_at}, keep: 30d, bucket: 1h}", "{ask: shop.g, window: 2h, ago: 7d}"},
 		{"{counter: {by: amount}, keep: 30d, bucket: 2h}", "{ask: shop.g, window: 2h, reduce: quantile, of: amount, q: 0.9, weight: count}"},
 	} {
 		s, err := Parse(schemaWithGroups(c[0], c[1]))
@@ -40,6 +43,11 @@ func TestAMistakeInACounterByAFieldNamesItsLine(t *testing.T) {
 		{"{counter: {by: country}, keep: 1d, bucket: 1m}", "", "line 6: entities.shop.objects.g.bucket: cuts keep and the minute ahead into 1441 buckets"},
 		{"{counter: {by: country, max_members: 5000}, keep: 365d, bucket: 1d}", "", "lower max_members"},
 		{"{counter: {by: host}, keep: 1d, bucket: 1h}", "{ask: shop.g, window: 1d}", "erasing a key would leave it readable"},
+		{"{counter: {at: amount}, keep: 1d, bucket: 1h}", "", "line 6: entities.shop.objects.g.counter.at: needs a time field"},
+		{"{counter: {at: paid_at, by: country}, keep: 1d, bucket: 1h}", "", "at: can't go with by"},
+		{"{counter: {at: paid_at, max_members: 5}, keep: 1d, bucket: 1h}", "", "max_members: goes only with by"},
+		{"{counter: {sum: paid_at}, keep: 1d, bucket: 1h}", "", "paid_at is a time"},
+		{"{counter: {at: paid_at}, keep: 1d, bucket: 1h}", "{ask: shop.g, window: 1d, reduce: count}", "line 9: checks.c.v.reduce: goes only with"},
 		{byCountry, "{ask: shop.g}", "line 9: checks.c.v: window: is missing"},
 		{byCountry, "{ask: shop.g, window: 1d, last: 3}", "use {reduce: largest, of: count, top: 3}"},
 		{byCountry, "{ask: shop.g, window: 1d, reduce: latest}", "line 9: checks.c.v.reduce: needs the rows of a sequence"},
@@ -71,6 +79,27 @@ func TestACounterKeepsItsGroupingAndNeverLosesRoom(t *testing.T) {
 	} {
 		if _, changes, err := Evolve(parse(byCountry), parse(object), false); !errors.Is(err, want) || len(changes) == 0 {
 			t.Errorf("a change to %s gave %v and %v, want %v", object, changes, err, want)
+		}
+	}
+	withAt := func(keep string) *Schema { return parse("{counter: {at: paid_at}, bucket: 1d, keep: " + keep + "}") }
+	if _, _, err := Evolve(withAt("30d"), withAt("31d"), true); err == nil || !strings.Contains(err.Error(), "keep can't be raised") {
+		t.Errorf("raising the keep of a counter with at gave %v", err)
+	}
+	if lowered, _, err := Evolve(withAt("30d"), withAt("2d"), true); err != nil || lowered.Entities[0].Objects[0].Limit != withAt("30d").Entities[0].Objects[0].Limit {
+		t.Errorf("lowering it gave %v, or left less room", err)
+	}
+}
+
+func TestATimeFieldIsReadAsAnEventsTimeIs(t *testing.T) {
+	const millis = 1799143200000
+	for _, given := range []api.Value{api.StringValue("2027-01-05T11:00:00+01:00"), api.StringValue("1799143200000"), api.NumberValue("1799143200000"), api.IntValue(millis)} {
+		if got, err := Time.Convert(given); err != nil || got != api.IntValue(millis) {
+			t.Errorf("%v gives %v and %v", given, got, err)
+		}
+	}
+	for _, given := range []api.Value{api.IntValue(millis / 1000), api.IntValue(millis * 1000), api.StringValue("2027-01-05T10:00:00"), api.BoolValue(true), api.CompositeValue()} {
+		if got, err := Time.Convert(given); err == nil {
+			t.Errorf("%v is taken as %v", given, got)
 		}
 	}
 }

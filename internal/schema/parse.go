@@ -255,7 +255,7 @@ func (s *Schema) parseObject(entry setting) Object {
 	} else if object.Bucket > 0 && object.Keep/object.Bucket > MaxBuckets {
 		bucket.failf("cuts keep into %d buckets, and the limit is %d: use longer ones", object.Keep/object.Bucket, MaxBuckets)
 	}
-	object.checkGroupBuckets(bucket)
+	object.boundGroups(bucket)
 	return object
 }
 
@@ -288,7 +288,7 @@ func oneOf(options map[string]setting, names ...string) setting {
 func (s *Schema) parseCounter(object *Object, counter setting) {
 	object.Kind = Count
 	kinds := []string{"sum", "min", "max", "mean", "stddev"}
-	options := counter.options(append(kinds, "by", "max_members")...)
+	options := counter.options(append(kinds, "by", "at", "max_members")...)
 	if input := oneOf(options, kinds...); input.name != "" {
 		field := s.declared(input, input.text())
 		if !field.Type.IsNumber() {

@@ -94,6 +94,7 @@ const (
 	Int    Type = "int"
 	Float  Type = "float"
 	Bool   Type = "bool"
+	Time   Type = "time" // its values are ints of Unix milliseconds; a field of it needs rules of version 7
 )
 
 // Field is a declared event field.
@@ -237,6 +238,11 @@ func (s *Schema) AllFields() []Field {
 		all = append(all, derived.Field)
 	}
 	return all
+}
+
+// HasTimeFields reports whether any sent or derived field is a Time.
+func (s *Schema) HasTimeFields() bool {
+	return slices.ContainsFunc(s.AllFields(), func(f Field) bool { return f.Type == Time })
 }
 
 // Entity returns the entity type with this name, or nil.

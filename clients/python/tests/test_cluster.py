@@ -75,6 +75,12 @@ def test_a_counter_gives_a_total_for_each_group(as_role: Connect) -> None:
     assert [(item["shop"], item["sum"]) for item in checked.items("places") or []] == [("a", Decimal("2.5")), ("b", 2)]
 
 
+def test_a_refund_counts_at_its_payments_time(as_role: Connect) -> None:
+    paid_at = datetime.now(UTC).replace(microsecond=0) - timedelta(hours=2)
+    checked = as_role("write").check("refund", payment(str(uuid4()), amount=-7, paid_at=paid_at))
+    assert (checked["lately"], checked["earlier"], checked.time("paid_at")) == (0, -7, paid_at)
+
+
 def test_events_set_and_delete_a_tables_row(as_role: Connect) -> None:
     client, card = as_role("write"), str(uuid4())
     checked = client.check("blocklist", payment(card, listing="add", shop="s1"))

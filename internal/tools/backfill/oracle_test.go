@@ -14,6 +14,9 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
+// firstPaidAt is the time of the derived field paid_at for an amount of 0.
+var firstPaidAt = time.Date(2027, 1, 5, 8, 0, 0, 0, time.UTC).UnixMilli()
+
 // askedKeys has the keys of each entity type. Those of one part have an empty second one.
 var askedKeys = map[string][][2]string{
 	"card":   {{"c0"}, {"c1"}, {"c2"}},
@@ -88,6 +91,10 @@ func (w *world) questions(entity string, key [2]string, slot *codec.Slot) (quest
 		if slot.ID != codec.SeenObject {
 			questions = append(questions, q)
 		}
+		if earlier := q; slot.Grouping == schema.GroupedAt && window >= slot.Bucket && window <= slot.Keep-hour {
+			earlier.Ago = time.Hour
+			questions = append(questions, earlier)
+		}
 		if slot.List > 0 {
 			listing := q
 			listing.Last = int(w.between(1, int64(slot.List)+1))
@@ -123,6 +130,12 @@ func (w *world) rightAnswers(q api.Question, o *schema.Object, payments []paymen
 		payments = slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.shop != q.Member.Text() })
 	}
 	within := slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.time < from })
+	if o.Grouping == schema.GroupedAt {
+		within = slices.DeleteFunc(within, func(p payment) bool {
+			at := min(p.time, firstPaidAt+p.amount%1000*40*second)
+			return at < from || q.Ago > 0 && at >= (w.now-q.Ago.Milliseconds())/o.Bucket*o.Bucket
+		})
+	}
 	if o.Grouping == schema.GroupedBy {
 		totals := map[string]int64{}
 		for _, p := range within {

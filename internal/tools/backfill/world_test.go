@@ -52,7 +52,7 @@ func (w *world) schemaText() string {
 		return without
 	}
 	return `
-fields: {card: string, device: string, shop: string, amount: int}
+fields: {card: string, device: string, shop: string, amount: int, paid_at: {derive: "timestamp(` + fmt.Sprint(firstPaidAt) + ` + amount % 1000 * 40000)"}}
 entities:
   card:
     key: card` + pick(0, "\n    seen: {keep: 3h}", "") + `
@@ -66,9 +66,11 @@ entities:
       shops:   {distinct: {of: shop}, keep: 4h, bucket: 1m}
       known:   {distinct: {of: shop, first_seen: true}, keep: 2h, bucket: 1m}
       by_shop: {counter: {sum: amount, by: shop}, keep: ` + pick(1, "5h", "2h") + `, bucket: 1h}
+      net:     {counter: {sum: amount, at: paid_at}, keep: 5h, bucket: 20m}
       long:    {sequence: {fields: [amount, shop], limit: 300}, keep: 4h}` + pick(2, `
       spend:   {counter: {sum: amount}, keep: 3h, bucket: 1m}
       average: {counter: {mean: amount}, keep: 3h, bucket: 1m}
+      paid:    {counter: {at: paid_at}, keep: 3h, bucket: 1m}
       per_shop: {counter: {by: shop}, keep: 3h, bucket: 1m}
       listed:  {distinct: {of: shop, list: 3}, keep: 3h, bucket: 1m}
       recent:  {sequence: {fields: [amount, shop], limit: 4}, keep: 4h}`, "") + w.tables.schemaText(w.features[2]) + pick(3, `

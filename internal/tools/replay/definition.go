@@ -159,8 +159,8 @@ func (d *definition) addTimeColumn(name string) (schema.FieldID, error) {
 		return 0, nil
 	}
 	field, _ := d.declare(name, schema.Int)
-	if field.Type != schema.Int {
-		return 0, fmt.Errorf("the schema declares %s as a %s, and only an int or an undeclared column can hold the time", name, field.Type)
+	if field.Type != schema.Int && field.Type != schema.Time {
+		return 0, fmt.Errorf("the schema declares %s as a %s, and only a time, an int or an undeclared column can hold the time", name, field.Type)
 	}
 	d.mapping.TimeFields = append(slices.Clip(d.mapping.TimeFields), name)
 	return field.ID, nil

@@ -47,6 +47,9 @@ func NewLayout(s *schema.Schema) *Layout {
 			if object.Grouping != "" {
 				slot.Columns = []schema.Field{slot.Columns[0], s.TotalColumn(&object)}
 			}
+			if object.Grouping == schema.GroupedAt { // a group is a bucket's number, and no value that an erasure looks for
+				slot.Columns[0] = schema.Field{Type: schema.Int}
+			}
 			entity.Slots = append(entity.Slots, slot)
 		}
 		if entity.SeenKeep > 0 {

@@ -53,6 +53,11 @@ public final class Event {
         return put(field, value);
     }
 
+    /** Returns this event with one more field, of the type time. Null means that it is absent. */
+    public Event with(String field, Instant value) {
+        return put(field, value == null ? null : value.toEpochMilli());
+    }
+
     /** Returns the event's ID, or the empty string if it has none. */
     public String id() {
         int index = indexOf("id");

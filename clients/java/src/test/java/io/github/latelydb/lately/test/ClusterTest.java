@@ -98,7 +98,16 @@ class ClusterTest {
         CheckResult checked = client.check("places", payment(now).with("shop", "a").with("price", 4));
         List<String> groups = checked.getItems("places").orElseThrow().stream()
                 .map(item -> item.fields().get("shop") + "=" + item.fields().get("sum")).toList();
-        assertEquals(List.of("a=5", "b=2"), groups);
+        assertEquals(List.of("a=5.0", "b=2.0"), groups);
+    }
+
+    @Test
+    void aRefundCountsAtItsPaymentsTime() {
+        Instant paidAt = Instant.ofEpochSecond(now.getEpochSecond() - 7200);
+        CheckResult checked = client.check("refund", payment(now).with("amount", -7).with("paid_at", paidAt));
+        assertEquals(Optional.of(BigDecimal.ZERO), checked.getDecimal("lately"));
+        assertEquals(Optional.of(new BigDecimal(-7)), checked.getDecimal("earlier"));
+        assertEquals(Optional.of(paidAt), checked.getTime("paid_at"));
     }
 
     @Test
