@@ -100,3 +100,15 @@ func TestAVoteForAnEarlierProcessElectsNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestALongerLogOfAnOlderEpochGetsNoVote(t *testing.T) {
+	for end, want := range map[Position]bool{{1, 9}: false, {2, 6}: true, {3, 6}: true} {
+		c, _ := newVoter()
+		c.enter(Ballot{Epoch: 2, Trust: Trusted})
+		c.save(Entry{Position: Position{2, 6}})
+		c.Step(&Message{Kind: Vote, From: 2, Epoch: 4, Trust: Trusted, End: end})
+		if hasVoted := c.ballot.Vote == 2; hasVoted != want {
+			t.Errorf("a candidate whose log ends at %v got the vote: %v", end, hasVoted)
+		}
+	}
+}
