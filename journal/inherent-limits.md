@@ -1,7 +1,7 @@
 # Limits that no fix can remove
 
 That the right value can't be found doesn't make a limit, since a program may still refuse or flag. A case is a limit only if all that the program can see is the same as in healthy use, or an operator has stated that it is healthy.
-To refuse it is then to refuse healthy use. Someone who wrote none of the arguments has put each entry to that test, except those on loads and on a schema's version.
+To refuse it is then to refuse healthy use. Someone who wrote none of the arguments has put each entry to that test.
 
 ## Limits
 
@@ -24,9 +24,8 @@ To refuse it is then to refuse healthy use. Someone who wrote none of the argume
 | Unread records that an unclean election cuts, while no consumer runs and the topic's setting is off, are lost. | A clean change of leader: the brokers keep [no trace of them](bugs/an-unwatched-election-cuts-unread-records.md). |
 | Volumes that go back to the moment of a move to a new archive, and start with the former one, serve short answers until they get the true one. | [A reboot](bugs/a-former-archive-confirms-a-snapshot.md) of a cluster that never moved: the same volumes, flags and archive. |
 | Nodes that are cut off honour a revoked token, and an empty node that has reached no member honours the first admin token. | A cut with no revocation, through which reads must go on, and [a new cluster](bugs/revoked-tokens-return.md). The revocation names the nodes that it has missed. |
-| A [killed load](bugs/a-killed-load-is-unflagged-for-a-minute.md) leaves a table's earlier rows unflagged for 5 seconds. | A running load, whose next beat is on its way. |
-| Without `--rows`, `load --replace` takes [a file that has lost a few whole lines](bugs/a-cut-snapshot-removed-rows.md). So it does a table's first snapshot that ends within its last cell. | The export of a table that has lost those rows, and one that writes no last line break. |
-| Without `--as-of`, an old export [brings back a key in a field](bugs/a-load-revived-an-erased-key.md) that had left the blocklists before the last load. | A new export. The cluster no longer knows that key. |
+| A [killed load](bugs/a-killed-load-is-unflagged-for-a-minute.md) leaves a table's earlier rows unflagged for 5 seconds. | A running load, whose next beat is on its way. A closed connection could shorten that for a killed process, but not for a lost machine. |
+| Without `--rows`, `load --replace` takes [a file that has lost a few whole lines](bugs/a-cut-snapshot-removed-rows.md). Any load takes a file that ends within its last cell, unless the last load's files ended with a line break. | The export of a table that has lost those rows, and one that writes no last line break. |
 | A schema file with no `# version` [puts back an older definition](bugs/a-stale-schema-file-removes-a-check.md) of a value. | A revert in version control, which has the same bytes. |
 | A writer can test a guess of an erased key. | An honest late event, which must be rejected. |
 

@@ -11,6 +11,7 @@ An export that dies, or a pattern that misses a part, gives text that looks whol
 - A format with an end of its own lacks that end. The reader always checked this.
 - A CSV file ends with no line break, though no file of the last snapshot did. A writer that dies has mostly flushed whole buffers, so it stops in mid-row, and its last cell may read as a shorter number.
   The shards keep one bit of the last snapshot, so an export that never writes the last line break is never refused.
+  This rule holds without `--replace` too. At first it did not, and such a load saved 0.9 for 0.93.
 - The files' names count more parts than were given, as `-00003-of-00008` does.
 - The files haven't the number of rows that `--rows` states. A right number also takes the place of the next rule.
 - The snapshot has lost over a tenth of the last one's keys, and over 100. That is a guess, and was the first fix. It stays, since it is all that catches the tester's command.

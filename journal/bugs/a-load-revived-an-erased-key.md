@@ -5,7 +5,7 @@ State: fixed
 A table is exported, a customer is erased, and the export is then loaded. Without `--as-of` its rows had the present time, which is after the erasure, so the customer's row came back. So did their key in other rows' fields.
 
 **Fix.** Before such a load changes anything, it asks the shards how many of its rows have a key that was ever erased. If any has, it is refused, and asks for `--as-of`. That costs a second pass over the encoded rows, and only in a cluster that has erased something.
-A blocklist that has overflowed no longer knows the keys in fields, so a load is also refused if that has happened since the last one.
+A blocklist that has overflowed no longer knows the keys in fields, so the load then asks each such key's own shard, as an import does.
 
 **Considered and dropped.**
 
@@ -13,6 +13,7 @@ A blocklist that has overflowed no longer knows the keys in fields, so a load is
 - Asking only about erasures since the last load misses an operator who goes back to an older file.
 - A file's time shows nothing, since a copy renews it.
 
-**What remains.** An export from before the last load can bring back a key in a field, if 65,536 later erasures had pushed it off the blocklists by that load.
+**Wrong guess.** The first fix refused a load if a blocklist had overflowed since the last one. That refused healthy exports, and let an export from before the last load bring a key back in a field.
+This was listed as a limit, "since the cluster no longer knows that key". A second reader saw that the key's own shard never forgets it.
 
-**Tests.** `TestAnExportOfUnknownAgeBringsNoErasedKeyBack`, and `TestAnEarlierSnapshotBringsNoErasedKeyBack` for the fields.
+**Tests.** `TestAnExportOfUnknownAgeBringsNoErasedKeyBack`, with `TestAnEarlierSnapshotBringsNoErasedKeyBack` and `TestAnExportOfUnknownAgeBringsNoKeyBackThatHasLeftTheBlocklists` for the fields.

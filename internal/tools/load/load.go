@@ -17,18 +17,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // Cluster is what a load needs of the shards. *transport.Client is one.
-type Cluster interface {
-	Codec() *codec.Codec
-	Refresh(ctx context.Context) error
-	Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error)
-	Query(ctx context.Context, shard int, query []byte) ([]byte, error)
-}
+type Cluster = erasure.Cluster
 
 // Job is one load. Call Run once.
 type Job struct {
@@ -153,6 +149,9 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 	}
 	defer spool.close()
 	report.AsOf = time.UnixMilli(j.load.AsOf).UTC()
+	if j.isUndated && slices.ContainsFunc(states, func(s codec.TableState) bool { return s.UnblockedBefore > 0 }) {
+		j.checkBatch = j.refuseUnblockedKeys
+	}
 	if report.Keys, err = j.Read(ctx, j.codec, j.table, &j.load, spool.add); err != nil {
 		return report, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
@@ -33,6 +34,7 @@ entities:
     key: domain
     objects:
       denied: {table: {}, keep: 2d}
+      owner:  {table: {fields: [account]}}
 `
 
 var noon = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
@@ -76,6 +78,10 @@ func (c *cluster) apply(shard int, command []byte) []codec.Outcome {
 }
 
 func (c *cluster) Codec() *codec.Codec { return c.codec }
+
+func (c *cluster) Map() *shardmap.Map {
+	return &shardmap.Map{Schema: c.codec.Schema(), Rules: codec.NewestRules}
+}
 
 func (c *cluster) Refresh(context.Context) error { return nil }
 
@@ -330,12 +336,14 @@ func TestASnapshotThatEndsInMidRowReplacesNothing(t *testing.T) {
 	c, job := newCluster(t), Job{Table: profile, Replace: true}
 	c.load(job, profiles)
 	c.wantRefusal("in mid-row", job, cut, profiles)
+	c.wantRefusal("in mid-row", Job{Table: profile}, cut)
 	c.load(job, `{"account": "a1", "segment": "vip", "score": 1}`)
 
 	// Some exports never write the last line break.
 	c = newCluster(t)
 	c.load(job, cut)
 	c.load(job, cut)
+	c.load(Job{Table: profile}, cut)
 }
 
 func TestAStatedNumberOfRowsDecidesWhetherASnapshotIsWhole(t *testing.T) {
@@ -383,6 +391,35 @@ func TestAnExportOfUnknownAgeBringsNoErasedKeyBack(t *testing.T) {
 
 	c.load(Job{Table: profile, AsOf: c.now}, profiles)
 	c.want(profile, "a1", "row retail 0.5")
+}
+
+// overflowBlocklists stands for so many erasures of accounts that the blocklists have dropped all earlier ones.
+func (c *cluster) overflowBlocklists() {
+	account := c.codec.Schema().Entities[0]
+	for round := range uint64(2) {
+		blocking := codec.Blocking{Version: c.codec.Schema().Version, Reference: codec.Reference{Entity: account.ID, Fields: account.Key}}
+		for i := range uint64(codec.MaxBlocked) {
+			blocking.Add(codec.AllEvents, (round*codec.MaxBlocked+i+1)<<8, c.now.UnixMilli())
+		}
+		for shard := range c.shards {
+			if outcomes := c.apply(shard, blocking.Command()); !outcomes[0].OK() {
+				c.t.Fatal(outcomes)
+			}
+		}
+		c.now = c.now.Add(time.Hour)
+	}
+}
+
+func TestAnExportOfUnknownAgeBringsNoKeyBackThatHasLeftTheBlocklists(t *testing.T) {
+	const before, after = "email,account\nx@a.example,a1\ny@b.example,a2\n", "email,account\ny@b.example,a2\n"
+	c, job := newCluster(t), Job{Table: "domain.owner", Replace: true}
+	c.erase("a1")
+	c.overflowBlocklists()
+	c.load(Job{Table: job.Table, Replace: true, AsOf: c.now}, after)
+	c.wantRefusal("has been erased", job, before)
+	c.overflowBlocklists()
+	c.load(job, after)
+	c.want(job.Table, "b.example", "row a2")
 }
 
 // slowCluster takes half a minute for each command with rows.

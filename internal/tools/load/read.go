@@ -59,6 +59,8 @@ type Snapshot struct {
 	OnNote     func(file, note string)
 	OnFirstRow func(row api.Event) // gets the first few rows
 	OnProgress func(bytes int64)
+
+	checkBatch func(context.Context, []ingest.Row) error // optional; runs on many goroutines at once
 }
 
 const (
@@ -128,6 +130,7 @@ type batch struct {
 	rows  []encodedRow
 	bad   []badRow
 	first []api.Event
+	err   error // of checkBatch
 }
 
 type encodedRow struct {
@@ -163,8 +166,11 @@ func (r *reading) readFile(ctx context.Context, files *ingest.Files, source inge
 	}
 	start := r.lines
 	r.fileStarts = append(r.fileStarts, start)
-	err = ingest.Read(ctx, reader, func(rows []ingest.Row) *batch { return r.encode(rows, start) }, func(b *batch) error {
+	err = ingest.Read(ctx, reader, func(rows []ingest.Row) *batch { return r.encode(ctx, rows, start) }, func(b *batch) error {
 		defer batches.Put(b)
+		if b.err != nil {
+			return b.err
+		}
 		if r.OnProgress != nil {
 			r.OnProgress(r.bytes + reader.BytesRead())
 		}
@@ -182,9 +188,12 @@ func (r *reading) readFile(ctx context.Context, files *ingest.Files, source inge
 }
 
 // encode runs on many goroutines at once. start is the file's entry in fileStarts.
-func (r *reading) encode(rows []ingest.Row, start int) *batch {
+func (r *reading) encode(ctx context.Context, rows []ingest.Row, start int) *batch {
 	b, encoder := batches.Get().(*batch), r.codec.NewRowEncoder(r.load)
 	*b = batch{data: b.data[:0], rows: b.rows[:0]}
+	if r.checkBatch != nil {
+		b.err = r.checkBatch(ctx, rows)
+	}
 	for i := range rows {
 		row := &rows[i]
 		if err := r.check(row, start); err != nil {

@@ -8,9 +8,12 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
+	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 	"github.com/latelydb/lately/internal/words"
@@ -35,8 +38,14 @@ func (j *Job) checkRows(states []codec.TableState) error {
 			"snapshot with --replace. --force leaves it half done, and ends its flag", j.table, formatTime(states[i].Last.AsOf))
 	case j.Replace:
 		return j.checkWhole(slices.MaxFunc(states, func(a, b codec.TableState) int { return cmp.Compare(a.ReplacedBy, b.ReplacedBy) }).Loads)
+	case j.load.EndsOpen && states[0].Last.Number != 0 && !states[0].Last.EndsOpen:
+		return j.errEndsOpen()
 	}
 	return nil
+}
+
+func (j *Job) errEndsOpen() error {
+	return fmt.Errorf("a file ends without a line break, unlike those of the last snapshot of %s, so it may be cut short in mid-row. If it is whole, add the line break or give --force", j.table)
 }
 
 // checkWhole looks for signs that an export has died, or that some of its files are missing. Nothing in a text file shows that it was cut
@@ -44,7 +53,7 @@ func (j *Job) checkRows(states []codec.TableState) error {
 func (j *Job) checkWhole(last codec.Loads) error {
 	switch keys := j.load.Keys; {
 	case j.load.EndsOpen && last.ReplacedBy != 0 && !last.ReplacedEndsOpen:
-		return fmt.Errorf("a file ends without a line break, unlike those of the last snapshot of %s, so it may be cut short in mid-row. If it is whole, add the line break or give --force", j.table)
+		return j.errEndsOpen()
 	case j.Rows != 0:
 		return nil
 	case keys+max(last.ReplacedKeys/10, 100) < last.ReplacedKeys:
@@ -79,23 +88,35 @@ func checkParts(sources []ingest.Source) error {
 	return nil
 }
 
+const giveAsOf = "Give --as-of, the time at which the export began: keys that were erased after it are then left out"
+
 // checkErasures refuses an export of unknown age that has erased keys. They may be left over from before their erasure, or have returned since.
 func (j *Job) checkErasures(ctx context.Context, states []codec.TableState, rows *spool) error {
-	const advice = "Give --as-of, the time at which the export began: keys that were erased after it are then left out"
-	if !j.isUndated {
-		return nil
-	}
-	if slices.ContainsFunc(states, func(s codec.TableState) bool { return s.UnblockedBefore > s.LoadedAsOf }) {
-		return errors.New("an erasure has left the blocklists since the last load, so the rows can't be checked for erased keys. " + advice)
-	}
-	if !slices.ContainsFunc(states, func(s codec.TableState) bool { return s.HasErasures }) {
+	if !j.isUndated || !slices.ContainsFunc(states, func(s codec.TableState) bool { return s.HasErasures }) {
 		return nil
 	}
 	erased, err := j.eachCommand(ctx, rows, j.countErased)
 	if err == nil && erased > 0 {
-		err = fmt.Errorf("the files have %s with a key that has been erased. %s", words.Count(erased, "row"), advice)
+		err = fmt.Errorf("the files have %s with a key that has been erased. %s", words.Count(erased, "row"), giveAsOf)
 	}
 	return err
+}
+
+// refuseUnblockedKeys adds to checkErasures once the blocklists have dropped some keys. It asks the keys' own shards, which never forget.
+func (j *Job) refuseUnblockedKeys(ctx context.Context, rows []ingest.Row) error {
+	var events []api.Event
+	for i := range rows {
+		if rows[i].Err == nil {
+			events = append(events, api.Event{Time: time.UnixMilli(api.MinTimeMillis), Fields: rows[i].Event.Fields})
+		}
+	}
+	erased, _, err := (&erasure.Eraser{Cluster: j.Cluster}).FindKeysIn(ctx, events)
+	if err != nil {
+		return fmt.Errorf("looking for erased keys: %w. %s", err, giveAsOf)
+	} else if len(erased.Blockings) > 0 {
+		return errors.New("it names a key that has been erased. " + giveAsOf)
+	}
+	return nil
 }
 
 func (j *Job) countErased(ctx context.Context, shard int, command []byte) (erased int, err error) {
