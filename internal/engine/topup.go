@@ -56,8 +56,9 @@ func (st *gapState) shortfalls(visit func(api.Why, codec.Period) bool) {
 	}
 }
 
+// onlyLacksEvents is false of a stream's loss that names no stream, since that may stand for records which were saved without a value.
 func (l *loss) onlyLacksEvents() bool {
-	return l.entity == 0 && (l.streamsMayEnd() || l.Gap == codec.GapStream)
+	return l.entity == 0 && (l.streamsMayEnd() || l.Gap == codec.GapStream && l.stream != "")
 }
 
 // onlyLacksEvents is false of a span that may stand for a wrong value, or for an event that counts twice.
@@ -146,7 +147,7 @@ func (st *onceState) topUpDeadline(cause api.Why) (deadline int64) {
 		if why != cause {
 			continue
 		}
-		if !st.knowsIDsOf(p) {
+		if !st.knowsIDsOf(codec.Period{From: p.From, To: api.MaxTimeMillis}) { // a top-up's period ends with the last shard's gap
 			return 0
 		}
 		until := p.To + idHoldMs

@@ -29,9 +29,14 @@ type topUp struct {
 	period codec.Period
 	// lacking has, by shard, the part of period that it tops up. That is empty where a shard has no gap.
 	lacking []codec.Period
-	// givenUp has the events that shards are known to lack, and whether the files have each.
-	givenUp map[uint64]*atomic.Bool
+	// givenUp has the events that shards are known to lack.
+	givenUp map[uint64]*givenUpEvent
 	found   *evidence
+}
+
+type givenUpEvent struct {
+	from    int64 // some shard that lacks the event is offered no earlier row
+	inFiles atomic.Bool
 }
 
 // evidence counts the shards' updates of the times that they top up.
@@ -40,11 +45,18 @@ type evidence struct {
 	known, surplus, uncounted atomic.Uint64
 }
 
+const noGapToTopUp = "That period has no gap that a top-up ends, or no longer has one, so no row was compared with the cluster. " +
+	"To add events that were never sent, use lately import."
+
 // TopUp adds those events of a period that the cluster lacks, and ends the gaps that only lacked them. It changes nothing unless the
 // shards with such gaps still have the period's IDs.
 func (j *Job) TopUp(ctx context.Context, options TopUp) (report Report, err error) {
-	defer func() { report.Summary = j.end() }()
 	t := &topUp{Job: j, period: codec.Period{From: millisOf(options.From), To: millisOf(options.To)}}
+	defer func() {
+		if report.Summary = j.end(); err == nil && !slices.ContainsFunc(t.lacking, func(p codec.Period) bool { return !p.Empty() }) {
+			report.Earlier, report.Advice = 0, append([]string{noGapToTopUp}, report.Advice...)
+		}
+	}()
 	switch {
 	case t.period.Empty() || options.Events <= 0:
 		return report, errors.New("a top-up needs a period, and the number of its events")
@@ -81,10 +93,12 @@ func (t *topUp) findShortfalls(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.lacking, t.givenUp = make([]codec.Period, len(found)), map[uint64]*atomic.Bool{}
+	t.lacking, t.givenUp = make([]codec.Period, len(found)), map[uint64]*givenUpEvent{}
 	for shard, shortfall := range found {
 		for _, event := range shortfall.Events {
-			t.givenUp[event] = new(atomic.Bool)
+			if known := t.givenUp[event]; known == nil || known.from < shortfall.From {
+				t.givenUp[event] = &givenUpEvent{from: shortfall.From}
+			}
 		}
 		switch {
 		case shortfall.Empty():
@@ -122,10 +136,10 @@ func (t *topUp) check(ctx context.Context, events int) error {
 	if err := t.checkStatedEvents(events); err != nil {
 		return err
 	}
-	maps.DeleteFunc(t.givenUp, func(_ uint64, inFiles *atomic.Bool) bool { return inFiles.Load() })
+	maps.DeleteFunc(t.givenUp, func(_ uint64, e *givenUpEvent) bool { return e.inFiles.Load() })
 	if len(t.givenUp) > 0 && !t.options.Force {
-		return refuse("the files lack %s of that period that the cluster was sent and couldn't save. Export them again, with those too. "+
-			"If those must not count, give --force.", words.Count(len(t.givenUp), "event"))
+		return refuse("the files lack %s of that period that the cluster was sent and couldn't save. Export them again, with those too, "+
+			"and with the times that they were sent with. If those must not count, give --force.", words.Count(len(t.givenUp), "event"))
 	}
 	if f := t.found; (f.surplus.Load() > 0 || t.shared.hasSurplus() || f.known.Load() == 0 && f.uncounted.Load() > 0) && !t.options.Force {
 		return t.refuseForRepair(t.period, "the cluster has events of that period whose IDs the files lack. So the files are "+
@@ -149,8 +163,8 @@ func (t *topUp) refuseAbsentColumns() error {
 // compare asks a shard about each update as if it were a retry, and counts those that it knows against its ledger.
 func (t *topUp) compare(ctx context.Context, s *shard, sorted []update) error {
 	for i := 0; i < len(sorted) && len(t.givenUp) > 0; i++ {
-		if inFiles := t.givenUp[sorted[i].id()]; inFiles != nil {
-			inFiles.Store(true)
+		if e := t.givenUp[sorted[i].id()]; e != nil && sorted[i].time >= e.from {
+			e.inFiles.Store(true)
 		}
 	}
 	lacking := t.lacking[s.number]

@@ -303,3 +303,55 @@ func TestATopUpRefusesFilesThatLackAnEventWhichWasGivenUp(t *testing.T) {
 	c.must(err)
 	c.want("c1", "n", day, 25)
 }
+
+// The sender's last try had a later time than the database has, so the row lies before its shard's gap.
+func TestATopUpKeepsTheMarkOfAnEventWhoseRowItWouldNotSend(t *testing.T) {
+	c := start(t)
+	c.live(payment{id: "saved", time: noon, card: "c1"})
+	c.giveUp(payment{id: "given up", time: noon, card: "c1"})
+	all, period := []payment{{id: "given up", time: noon - 2*minute, card: "c1"}, {id: "saved", time: noon, card: "c1"}}, codec.Period{From: noon - 3*minute, To: noon + minute}
+	c.topUpRefused("lack 1 event", all, topUpOf(period, all))
+	c.want("c1", "n", day, "1?")
+}
+
+func TestATopUpOfAPeriodWithNoGapCallsNoEventSaved(t *testing.T) {
+	c, neverSent := start(t), series("e", 3, second, noon)
+	c.pass(10 * minute)
+	report, err := c.job(neverSent).TopUp(t.Context(), topUpOf(codec.Period{From: noon - minute, To: noon + minute}, neverSent))
+	c.must(err)
+	if c.wantSummary(report, Summary{}); !strings.Contains(fmt.Sprint(report.Advice), "lately import") {
+		t.Errorf("the advice is %q", report.Advice)
+	}
+}
+
+// The shard has saved those records without their values, so their IDs prove nothing.
+func TestNoTopUpEndsTheLossThatStandsForTooManyLacks(t *testing.T) {
+	c := start(t)
+	c.everywhere(codec.OpenStream(&codec.Stream{Name: "s", ID: 1, Partitions: []codec.Partition{{Position: codec.Position{Clock: noon}}}}, 0))
+	card := c.codec.Schema().Entities[0]
+	for i := range int64(codec.MaxLacks + 1) {
+		lack := codec.Lack{Value: codec.NeededValue{Name: fmt.Sprint("field", i)}, Object: codec.ObjectRef{Entity: card.ID, Object: card.Objects[0].ID}, Period: codec.Period{From: noon - second, To: noon}}
+		c.apply(0, (&codec.StreamLacks{Stream: "s", Noted: []codec.Lack{lack}}).Command())
+	}
+	if p, deadline := c.gapToTopUp(); p.Empty() || deadline != 0 {
+		t.Errorf("the gap in %v has the deadline %d", p, deadline)
+	}
+}
+
+func TestNoTopUpIsOfferedThatARepairBetweenTwoGapsRulesOut(t *testing.T) {
+	c := newCluster(t, 2, codec.NewestRules, cards())
+	repaired := payment{id: "repaired", time: noon + 2*minute, card: "other"}
+	for c.shardOf(repaired.card) == c.shardOf("c1") {
+		repaired.card += "x"
+	}
+	c.live(payment{id: "saved", time: noon, card: "c1"})
+	c.giveUp(payment{id: "first", time: noon, card: "c1"})
+	c.giveUp(payment{id: "second", time: c.now, card: "c1"})
+	repair := repairOf(codec.Period{From: repaired.time, To: repaired.time + minute})
+	repair.Events = 1
+	_, err := c.job([]payment{repaired}).Repair(t.Context(), repair)
+	c.must(err)
+	if p, deadline := c.gapToTopUp(); p.Empty() || deadline != 0 {
+		t.Errorf("the gap in %v has the deadline %d", p, deadline)
+	}
+}
