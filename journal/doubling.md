@@ -79,6 +79,9 @@ A gateway of the last release refuses the new map, and answered `unavailable` fo
 - `TestChildrenTogetherEqualTheirParent` draws every kind of entry, and restarts, sweeps and merges the children at random. It compares their answers and contents with the parent's, also after a second doubling, and checks that none keeps a sibling's data.
 - Three tests of real processes cover running callers over two doublings, restores, imports, fills and the refusals.
 - The judge takes an entity's shard for fixed, and so reported false breaches of fencing in the first judged run. That record is now judged by the children's numbers, and its fencing by the parents' too.
+  Neither compares a parent with its child's sibling, so the test also wants no primary of the first region to answer once any shard of the second has.
 - Once, by hand: the samples of all six releases were restored with more shards, a doubled standby followed the last release, and `lately bench --on-disk` found no wrong answer through two doublings and a restart.
+- Once, by a tester: two doublings with TLS, tokens and SeaweedFS, under Python callers that compared each answer with their own list. The switches cut off two loads, two erasures and a repair, which were run again.
+  Apart from that: a judged promotion with no seal, a top-up of its gap, and chunks of an import that were sent over HTTP through the switch and again after it. None gave a wrong answer that was complete.
 
 Not measured: a doubling at a high rate, or on separate machines.

@@ -146,18 +146,25 @@ func (m *member) releaseStandbys(r *http.Request) ([]shardmap.Standby, error) {
 	}
 	released, err := m.releaseSilent(r.Context(), true, current.Standbys)
 	if err == nil && m.config.Archive != nil {
-		if err := m.forgetSilent(r.Context(), m.config.Archive.TimelineOf(current)); err != nil {
+		kept := slices.DeleteFunc(slices.Clone(current.Standbys), func(s shardmap.Standby) bool {
+			return slices.ContainsFunc(released, func(r shardmap.Standby) bool { return r.Lineage == s.Lineage })
+		})
+		if err := m.forgetSilent(r.Context(), m.config.Archive.TimelineOf(current), kept); err != nil {
 			m.log.Warn("the archive still names the released standbys, so a promotion of another one will ask for them", "error", err)
 		}
 	}
 	return released, err
 }
 
-// forgetSilent deletes the announcements and claims of the standbys that don't answer, whether or not they ever gave a lease.
-func (m *member) forgetSilent(ctx context.Context, timeline archive.Timeline) error {
+// forgetSilent deletes the announcements and claims of the standbys that don't answer, whether or not they ever gave a lease. It spares
+// those whose leases are kept, since no seal can be revoked without its claim.
+func (m *member) forgetSilent(ctx context.Context, timeline archive.Timeline, kept []shardmap.Standby) error {
 	ctx, cancel := context.WithTimeout(ctx, lease.Min)
 	defer cancel()
 	claimed, err := timeline.Standbys(ctx)
+	for _, standby := range kept {
+		delete(claimed, standby.Lineage.ID)
+	}
 	var calls errgroup.Group
 	for id := range claimed {
 		calls.Go(func() error {

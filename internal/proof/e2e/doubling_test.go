@@ -139,6 +139,28 @@ func TestRunningCallersFollowTwoDoublings(t *testing.T) {
 	}
 }
 
+func TestAlertsAreExactThroughADoubling(t *testing.T) {
+	t.Parallel()
+	dir, key := t.TempDir(), archiveKeyFile(t, "a")
+	east, west := start(t, dev.Options{Nodes: 1, Shards: 3, Schema: []byte(everyThird), NodeArgs: archivingTo(dir, key)}), start(t, dev.Options{Nodes: 1, NoInit: true})
+	(&regions{judgedRun: &judgedRun{cluster: east}, west: west, archiveArgs: []string{dir, "--archive-key", key}, leaseArgs: []string{"--shards", "12"}}).follow()
+	a, both := startAlerting(t, east), slices.Concat(west.Addrs(), east.Addrs())
+	a.client = dial(t, both)
+	a.consume("--addr", strings.Join(both, ","))
+	a.wantAll(true)
+	promotion := kafkatest.Spawn(t, west.command("promote", dir, "--archive-key", key))
+	for isSwitching := true; isSwitching; {
+		select {
+		case <-promotion.Exited:
+			isSwitching = false
+		case <-time.After(200 * time.Millisecond):
+		}
+		a.produce(2)
+	}
+	a.wantAll(true)
+	t.Logf("%d of %d records met the condition", a.wantAlerts(), len(a.nth))
+}
+
 func TestRestoresWithMoreShardsKeepImportsAndErasuresExact(t *testing.T) {
 	t.Parallel()
 	dir, key, file := t.TempDir(), archiveKeyFile(t, "a"), importedHistory(t)

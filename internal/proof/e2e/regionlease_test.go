@@ -36,6 +36,9 @@ type leasedRegions struct {
 	moved func(node int) []string
 }
 
+// afterOneCall is a value of cutOff.
+const afterOneCall = "after one call"
+
 func startLeasedRegions(t *testing.T, nodes int) *leasedRegions {
 	t.Parallel()
 	r := &leasedRegions{dir: t.TempDir(), links: t.TempDir(), key: archiveKeyFile(t, "a")}
@@ -60,9 +63,11 @@ func (r *leasedRegions) addStandby() *cluster {
 	standby := start(r.t, dev.Options{Nodes: 1, NoInit: true})
 	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: standby.Addrs()[0]})
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if isCut, _ := r.cutOff.Load(request.Header.Get(wire.HeaderFromAddr)); isCut == true {
+		from := request.Header.Get(wire.HeaderFromAddr)
+		if isCut, _ := r.cutOff.Load(from); isCut == true {
 			panic(http.ErrAbortHandler)
 		}
+		r.cutOff.CompareAndSwap(from, afterOneCall, true)
 		forward.ServeHTTP(w, request)
 	}))
 	r.t.Cleanup(relay.Close)

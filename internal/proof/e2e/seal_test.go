@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -108,6 +109,7 @@ func switchUnderLoad(t *testing.T, sizes switchSizes, meanwhile func(r *regions)
 			}
 		}
 	}
+	wantOneRegionAtATime(t, record)
 	if sizes.toShards > sizes.shards {
 		wantParentsFenced(t, *record, sizes)
 		r.nameChildren(record, sizes)
@@ -118,6 +120,24 @@ func switchUnderLoad(t *testing.T, sizes switchSizes, meanwhile func(r *regions)
 		}
 	}
 	return record, promotion.Log()
+}
+
+// wantOneRegionAtATime is stricter than the judge, which compares only the answers of one shard.
+func wantOneRegionAtATime(t *testing.T, record *history.History) {
+	t.Helper()
+	lastOfEast, firstOfWest := history.Instant(0), history.Instant(math.MaxInt64)
+	for _, call := range record.Calls {
+		for _, read := range call.Reads {
+			if strings.HasPrefix(read.Node, ofWest) {
+				firstOfWest = min(firstOfWest, call.End)
+			} else if read.Role == history.RolePrimary {
+				lastOfEast = max(lastOfEast, call.Start)
+			}
+		}
+	}
+	if lastOfEast == 0 || lastOfEast > firstOfWest {
+		t.Errorf("a primary of the first region answered a call from %v, and the second region one by %v", lastOfEast, firstOfWest)
+	}
 }
 
 // wantNoFlags is stricter than the judge, which excuses the flag of any entity with an unknown event. Only two kinds of check may have to give
@@ -256,6 +276,17 @@ func TestASealedRegionServesAgainOnlyOnTheOperatorsWord(t *testing.T) {
 	next.want("c", "spend", 6, true)
 }
 
+func TestAStandbyThatIsLostDuringAReleaseIsReleasedByTheNext(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	r.sealFor(r.addStandby())
+	r.cutOff.Store(r.Addrs()[0], afterOneCall)
+	for range 2 {
+		r.lately("release", "--standby-is-off")
+	}
+	r.record(payment("released", "c", 1, time.Now()))
+	r.want("c", "spend", 6, true)
+}
+
 func TestNoReleaseLiftsASealFromWhichShardsHaveOpened(t *testing.T) {
 	r := startLeasedRegions(t, 1)
 	west := r.addStandby()
@@ -302,6 +333,8 @@ func TestAStandbyWhoseSealIsRevokedOpensOnlyOnTheOperatorsWord(t *testing.T) {
 	west := r.addStandby()
 	r.sealFor(west)
 	must(t, r.timeline().RevokeSeal(t.Context(), valueOf(west.Admin().Map(t.Context())).Lineage().ID))
+	follower := kafkatest.Spawn(t, west.command("standby", r.dir, "--archive-key", r.key))
+	eventually(t, "the follower to find the revocation", stepTimeout, func() bool { return strings.Contains(follower.Log(), "has released this standby") })
 	west.refused("has released this standby", "promote", r.dir, "--archive-key", r.key)
 	west.lately("promote", r.dir, "--archive-key", r.key, "--old-region-is-off")
 	west.client = dial(t, west.Addrs())
