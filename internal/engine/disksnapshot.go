@@ -200,7 +200,12 @@ func (st *store) validDelta(record block.Block, s block.Section, thorough bool) 
 	}
 	key, _ := record.Key()
 	held := delta(record[s.Start:s.End])
-	return record.Find(deltaObject) == s && held.changed() <= st.disk.generation && st.validUpdates(st.disk, key, held[deltaHeaderBytes:])
+	updates := []byte(held[deltaHeaderBytes:])
+	// Nothing reads the updates that precede the last merge. It leaves those of a dropped entity type in place, and forgets their era.
+	if merged := st.disk.rangeOf(st.fileHash(key)).merged; merged > 0 && st.rules >= codec.RulesV7 {
+		updates = held.since(merged)
+	}
+	return record.Find(deltaObject) == s && held.changed() <= st.disk.generation && st.validUpdates(st.disk, key, updates)
 }
 
 func (st *store) validUpdates(d *diskState, key, updates []byte) bool {
