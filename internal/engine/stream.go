@@ -129,7 +129,9 @@ func (st *onceState) expireIDs() {
 			s.backlog.limitOverdue(math.MaxInt64, 0, 2*s.heldIDs)
 		}
 	}
-	s.backlog.expire(reached, st.rememberIDs+maxLateness, 0)
+	if s.backlog.hasOverdue(reached, st.rememberIDs+maxLateness) {
+		s.backlog.expire(reached, st.rememberIDs+maxLateness, st.heldFrom())
+	}
 	st.backlogged = s.backlog.Len() > 0
 	s.noteForgotten(periods[:len(periods)-len(s.backlog.periods)])
 }

@@ -77,7 +77,7 @@ func (st *onceState) heldFrom() int64 {
 		return 0
 	}
 	if st.stamp >= h.reviewAt {
-		after, from := max(st.ids.forgotten, h.filledUpTo), int64(0)
+		after, from := st.unknownUpTo(), int64(0)
 		if st.stamp >= h.until {
 			after = max(after, h.from)
 		}

@@ -96,8 +96,10 @@ func (r *region) restoreFullCatalog() {
 		r.must(err)
 		full = reply.Err != nil
 	}
-	r.onApply = nil
+	outer := r.afterKill
+	r.onApply, r.afterKill = nil, nil
 	r.repairOnce(codec.Period{From: r.now - hour, To: r.now - 20*minute})
+	r.afterKill = outer
 	r.stream.beforeRestore()
 	r.restore(r.backUp())
 	r.startCatalog(slices.DeleteFunc(r.jobs(), func(job admin.Job) bool { return strings.HasPrefix(job.Name, filler) }))
