@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/words"
@@ -25,13 +25,12 @@ func newRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Bring back shards that have lost their majority for good, accepting a loss",
-		Long: `Finds the shards, and the catalog, that can't come back by themselves, and says
-what recovering them may lose. Nothing changes until you confirm it.
-If only one machine is lost, "lately give-up" loses nothing: try that first.
+		Long: `Finds the shards, and the catalog, that can't come back by themselves, and ranks
+the ways to bring them back, each with its command: intact disks, the standby, the
+archive, and last the surviving copies. Nothing changes until you confirm that one.
 It refuses while a node that it would give up answers, or writes to the archive. It
 removes those nodes, which can then join again only on empty directories.
-If the archive has more than a surviving copy, it refuses, and prints the command
-that keeps that. Only --accept-loss then goes ahead.
+If the archive has more than a surviving copy, only --accept-loss goes ahead.
 
 A shard that has lost its majority goes on from its best surviving copy. All its
 answers say "complete": false until "lately vouch", and those of earlier windows
@@ -78,19 +77,12 @@ are incomplete where events expired early, or where a retry may count twice.`,
 			return errors.New("nothing was changed: nodes that would be given up are still writing to the archive, so they serve behind a cut; " +
 				"mend the network, which loses nothing, or give --stop-serving-nodes to lose what only they have")
 		}
+		display.Sources(out, plan)
 		display.Recoveries(out, plan.Recoveries)
-		avoidable := slices.DeleteFunc(slices.Clone(plan.Recoveries), func(r admin.Recovery) bool { return !r.Avoidable })
-		if len(avoidable) > 0 {
-			fmt.Fprintf(out, "Unless a disk was restored from a snapshot, %s need lose nothing: run \"lately give-up\" first.\n", display.RecoveryGroups(avoidable))
-		}
-		if advice := adviseOnArchive(plan); advice != "" {
-			if fmt.Fprint(out, advice); !accept {
+		if slices.ContainsFunc(plan.Recoveries, admin.Recovery.DiscardsArchived) {
+			fmt.Fprintf(out, "Afterwards, only a restore with --as-of %s has the archive's further entries, and only until its retention has passed.\n", plan.At.Format(time.RFC3339Nano))
+			if !accept {
 				return errors.New("nothing was changed, since the archive has more; --accept-loss goes on without that")
-			}
-		} else if plan.ArchiveError != "" {
-			fmt.Fprintf(out, "The archive may have more, which \"lately restore\" would keep. It can't be compared: %s\n", plan.ArchiveError)
-			for _, addrs := range plan.Standbys {
-				fmt.Fprintf(out, "So may the standby, which this would keep:\n  lately promote --without-archive --addr %s\n", strings.Join(addrs, ","))
 			}
 		}
 		if !accept && !agreesToRisk(cmd, "Accept this loss?") {
@@ -109,7 +101,7 @@ are incomplete where events expired early, or where a retry may count twice.`,
 			return fmt.Errorf("%w; run it again for what is left", err)
 		}
 		if len(done.Recoveries) > 0 {
-			fmt.Fprintf(out, "Recovered %s. A shard takes writes once it has a second copy; see \"lately status\".\n", display.RecoveryGroups(done.Recoveries))
+			fmt.Fprintf(out, "Recovered %s. A shard takes writes once it has a second copy; see \"lately status\".\n", health.RecoveryGroups(done.Recoveries))
 		}
 		fmt.Fprint(out, adviseOnUndone(done.Recoveries))
 		if skipped := len(plan.Recoveries) - len(done.Recoveries); skipped > 0 {
@@ -118,22 +110,6 @@ are incomplete where events expired early, or where a retry may count twice.`,
 		return nil
 	})
 	return cmd
-}
-
-// adviseOnArchive names the commands that keep what the archive has and a plan would discard, if there is any.
-func adviseOnArchive(plan admin.RecoveryPlan) string {
-	behind := slices.DeleteFunc(slices.Clone(plan.Recoveries), func(r admin.Recovery) bool { return r.Archived.IsZero() })
-	if len(behind) == 0 {
-		return ""
-	}
-	newest := slices.MaxFunc(behind, func(a, b admin.Recovery) int { return a.Archived.Compare(b.Archived) }).Archived
-	source := "--archive-key KEY_FILE '" + plan.Archive + "'"
-	advice := fmt.Sprintf("The archive has entries of %s up to %s or later, which a recovery would discard.\n", display.RecoveryGroups(behind), newest.Format(time.RFC3339))
-	for _, addrs := range plan.Standbys {
-		advice += fmt.Sprintf("To keep them, promote the standby:\n  lately promote --addr %s %s\n", strings.Join(addrs, ","), source)
-	}
-	return advice + fmt.Sprintf("To keep them on nodes with empty directories and a new --archive, stop this cluster, and run:\n  lately restore --replace --addr NEW_NODES %s\n"+
-		"After a recovery, only a restore with --as-of %s has them, and only until the archive's retention has passed.\n", source, plan.At.Format(time.RFC3339Nano))
 }
 
 // adviseOnUndone says what the operator must repeat after some recoveries, if anything.

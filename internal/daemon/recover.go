@@ -56,7 +56,8 @@ func (m *member) surveyForRecovery(ctx context.Context) *health.Survey {
 func (m *member) planRecovery(r *http.Request) (admin.RecoveryPlan, error) {
 	// A primary that has only just lost its majority looks well until its lease ends.
 	retry.Sleep(r.Context(), replica.LeaseTime)
-	plan := admin.RecoveryPlan{Recoveries: m.surveyForRecovery(r.Context()).Recoveries(), At: time.Now().UTC()}
+	survey := m.surveyForRecovery(r.Context())
+	plan := admin.RecoveryPlan{Recoveries: survey.Recoveries(), NodesToGiveUp: survey.NodesToGiveUp(), At: time.Now().UTC()}
 	plan.LostNodesArchive = r.URL.Query().Has("watch_archive") && m.lostNodesArchive(r.Context(), plan.Recoveries)
 	if err := m.noteArchivedLoss(r.Context(), &plan); err != nil {
 		plan.ArchiveError = err.Error() // an archive that doesn't answer must not prevent a recovery

@@ -51,6 +51,9 @@ type Recovery struct {
 // AcceptsLoss reports whether the recovery goes on without a majority of the group's copies.
 func (r Recovery) AcceptsLoss() bool { return r.Remedy != Rewind }
 
+// DiscardsArchived reports whether the archive is known to have entries that the recovery lacks.
+func (r Recovery) DiscardsArchived() bool { return !r.Archived.IsZero() }
+
 // RecoveryPlan lists recoveries, the catalog's first.
 type RecoveryPlan struct {
 	Recoveries []Recovery `json:"recoveries"`
@@ -61,6 +64,8 @@ type RecoveryPlan struct {
 	// Archive is the location with which the shards were compared. ArchiveError says why they could not be.
 	Archive      string `json:"archive,omitempty"`
 	ArchiveError string `json:"archive_error,omitempty"`
+	// NodesToGiveUp names those for "lately give-up", if some recoveries are Avoidable. Earlier releases leave it out.
+	NodesToGiveUp []string `json:"nodes_to_give_up,omitempty"`
 	// Standbys has the addresses of each standby.
 	Standbys [][]string `json:"standbys,omitempty"`
 }

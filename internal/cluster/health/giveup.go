@@ -88,10 +88,8 @@ func (g *group) starting() []shardmap.NodeID {
 	return g.votersThat(func(id shardmap.NodeID, _ *admin.CopyReport) bool { return g.answers[id] != nil && !g.Up(id) })
 }
 
-// recoveryAdvice is the one piece of advice for all the groups that can't help themselves, the lossless step first. It is empty if there are none.
-func (s *Survey) recoveryAdvice() string {
-	var lost []shardmap.NodeID
-	var whole, damaged []shardmap.ShardID
+// sortStuckGroups divides the groups that can't help themselves. The whole ones lose nothing if the lost nodes are given up.
+func (s *Survey) sortStuckGroups() (whole, damaged []shardmap.ShardID, lost []shardmap.NodeID) {
 	badDisks := s.badDisks()
 	for id := range s.m.Groups() {
 		switch g := s.group(id); {
@@ -102,6 +100,19 @@ func (s *Survey) recoveryAdvice() string {
 			damaged = append(damaged, id)
 		}
 	}
+	slices.Sort(lost)
+	return whole, damaged, slices.Compact(lost)
+}
+
+// NodesToGiveUp names the nodes without which some waiting groups can go on with nothing lost.
+func (s *Survey) NodesToGiveUp() []string {
+	_, _, lost := s.sortStuckGroups()
+	return s.names(lost)
+}
+
+// recoveryAdvice is the one piece of advice for all the groups that can't help themselves, the lossless step first. It is empty if there are none.
+func (s *Survey) recoveryAdvice() string {
+	whole, damaged, lost := s.sortStuckGroups()
 	acceptLoss := fmt.Sprintf(`"lately recover" goes on without what %s may have lost, and makes answers incomplete.`, Groups(damaged))
 	if s.hasArchive() {
 		acceptLoss += ` The archive may have more: "lately recover" first looks, and then prints the "lately restore" or "lately promote" that keeps it.`
@@ -112,8 +123,6 @@ func (s *Survey) recoveryAdvice() string {
 	case whole == nil:
 		return "If the nodes or disks are lost for good, " + acceptLoss
 	}
-	slices.Sort(lost)
-	lost = slices.Compact(lost)
 	step := fmt.Sprintf(`run "lately give-up %s"`, strings.Join(s.names(lost), " "))
 	condition := s.clause(lost, "is lost for good", "are lost for good")
 	if slices.ContainsFunc(lost, s.Up) {

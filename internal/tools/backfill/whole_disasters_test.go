@@ -11,6 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/archive/witness"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -161,12 +162,14 @@ func (r *region) loseMajority() {
 		})
 	}
 	r.must(witness.NoteArchivedLoss(r.t.Context(), r.timeline(), r.shardMap(), &plan))
-	for i, n := range survivors {
-		if hasMore := n.archived().Compare(archive.PositionOf(old.ends[n.shard].Position)) > 0; hasMore == plan.Recoveries[i].Archived.IsZero() {
-			r.t.Fatalf("the archive has shard %d up to %v, and the plan is %+v", n.shard, n.archived(), plan.Recoveries[i])
-		}
+	best := health.RankSources(plan)[0].Command
+	hasMore := slices.ContainsFunc(survivors, func(n *shippingNode) bool {
+		return n.archived().Compare(archive.PositionOf(old.ends[n.shard].Position)) > 0
+	})
+	if hasMore != strings.HasPrefix(best, "lately restore") {
+		r.t.Fatalf("the plan prefers %q; the archive has more than the survivors: %v", best, hasMore)
 	}
-	if slices.ContainsFunc(plan.Recoveries, func(r admin.Recovery) bool { return !r.Archived.IsZero() }) && r.chance(2) {
+	if hasMore && r.chance(2) {
 		r.restoreArchive(follow.Newest, false)
 	} else {
 		r.acceptLoss(old, survivors)

@@ -26,7 +26,7 @@ func Recoveries(out io.Writer, recoveries []admin.Recovery) {
 			return same
 		})
 		byStamp := func(a, b admin.Recovery) int { return a.Stamp.Compare(b.Stamp) }
-		fmt.Fprintf(out, "%s: ", words.Capitalize(RecoveryGroups(alike)))
+		fmt.Fprintf(out, "%s: ", words.Capitalize(health.RecoveryGroups(alike)))
 		switch first.Remedy {
 		case admin.Promote:
 			fmt.Fprintf(out, "go on from the copy on %s, whose last entry is of %s or later.", first.Node, slices.MinFunc(alike, byStamp).Stamp.Format(time.RFC3339))
@@ -49,13 +49,19 @@ func Recoveries(out io.Writer, recoveries []admin.Recovery) {
 	}
 }
 
-// RecoveryGroups names the groups of some recoveries, as in "shard 4 and the catalog".
-func RecoveryGroups(recoveries []admin.Recovery) string {
-	ids := make([]shardmap.ShardID, len(recoveries))
-	for i, r := range recoveries {
-		ids[i] = r.Shard
+// Sources lists the ways to bring a plan's groups back, if the recovery is not the only one.
+func Sources(out io.Writer, plan admin.RecoveryPlan) {
+	sources := health.RankSources(plan)
+	if len(sources) < 2 {
+		return
 	}
-	return health.Groups(ids)
+	fmt.Fprintln(out, "Take the first of these that you can:")
+	for i, source := range sources {
+		if fmt.Fprintf(out, "%d. %s\n", i+1, source.Offer); source.Command != "" {
+			fmt.Fprintf(out, "     %s\n", source.Command)
+		}
+	}
+	fmt.Fprint(out, "\nThe last of them would do this:\n")
 }
 
 // GiveUpPlan says what giving the named nodes up would do, and what the operator vouches for.
