@@ -35,6 +35,8 @@ type tailLead struct {
 
 	// While answers wait, all peers are asked at retryAt.
 	retryAt, patience, firstPatience replica.Instant
+	// isRetried says that they have been since the last progress.
+	isRetried bool
 
 	rescue rescue
 	roster shardRoster
@@ -293,7 +295,7 @@ func (h *Host) askFewestPeers(g *group, l *tailLead) {
 		}
 	}
 	if l.firstPatience = min(ofChosen, ofOthers); l.retryAt == 0 {
-		l.retryAt, l.patience = h.now.Mono+l.firstPatience, l.firstPatience
+		l.retryAt, l.patience, l.isRetried = h.now.Mono+l.firstPatience, l.firstPatience, false
 	}
 	if !g.tail.isListed {
 		g.tail.isListed, h.awaitedGroups = true, append(h.awaitedGroups, g)
@@ -311,7 +313,7 @@ func (h *Host) askAllPeers(g *group, l *tailLead) {
 		if owesPass || p.isChosen && (p.confirmed < p.asked || lacksBatches) {
 			h.peer(p.id).noteLate(h.now.Mono)
 		}
-		if lacksBatches || l.patience <= l.firstPatience {
+		if lacksBatches || !l.isRetried {
 			p.sent = p.held
 		}
 	}
@@ -321,7 +323,7 @@ func (h *Host) askAllPeers(g *group, l *tailLead) {
 			h.forward(g, l, p, needsHolders)
 		}
 	}
-	l.patience = min(2*l.patience, beatInterval)
+	l.patience, l.isRetried = min(2*l.patience, beatInterval), true
 	l.retryAt = h.now.Mono + l.patience
 	h.advanceTail(g, l)
 }
@@ -439,7 +441,7 @@ func (h *Host) advanceTail(g *group, l *tailLead) {
 		if len(l.passing) > 0 {
 			sentAt = l.passing[0].sentAt
 		}
-		l.retryAt, l.patience = max(sentAt+l.firstPatience, h.now.Mono+l.firstPatience/2), l.firstPatience
+		l.retryAt, l.patience, l.isRetried = max(sentAt+l.firstPatience, h.now.Mono+l.firstPatience/2), l.firstPatience, false
 	}
 	t := &h.readPath.pending[g.id].tail
 	t.mu.Lock()
