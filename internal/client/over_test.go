@@ -84,29 +84,56 @@ func TestNoFieldIsDerivedOnceACheckHasStarted(t *testing.T) {
 	}
 }
 
-func TestMembersAreAskedWhileAShadowValuesShardIsSilent(t *testing.T) {
+// askBesideAShadow starts a check whose shadow value reads an entity of its own, and answers its list. It returns the shadow's read.
+func (h *harness) askBesideAShadow(timeout time.Duration, got *checkOutcome) sentOp {
 	text := strings.Replace(overAccounts, "account: int", "account: int, payee: int", 1) + "    theirs: {ask: account.tries, window: 1h, key: payee, shadow: true}"
 	s, err := schema.Parse([]byte(text))
-	if err != nil {
-		t.Fatal(err)
+	h.must(err)
+	h.client.view.Schema, h.client.view.Codec = s, codec.New(s, [16]byte{1}, 1)
+	check := api.Check{Name: "pay", Event: &api.Event{Fields: []api.Field{api.String("card", "c"), api.Int("payee", 2)}}, Save: api.SaveNo}
+	h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: timeout, Expires: true}, check, nil, got))
+	first := h.takeSent()
+	h.reply(first[0].conn, wire.Reply{Tag: first[0].AnswerTag, Role: wire.RolePrimary, Body: listOfAccountSeven()})
+	return first[1]
+}
+
+func TestAShadowValuesOpenReadFollowsADoubling(t *testing.T) {
+	h := newHarness(t, 0)
+	payee := string(codec.ParseQuery(h.askBesideAShadow(time.Minute, new(checkOutcome)).Query).Key)
+	doubled, isAsked := h.double(), false
+	for range 100 {
+		h.client.BeginRefresh()
+		h.client.EndRefresh(true)
+		h.pass(10 * time.Millisecond)
+		for _, op := range h.takeSent() {
+			if op.isPing() {
+				h.serve(op)
+			} else if key := codec.ParseQuery(op.Query).Key; doubled.ShardOfKey(key) != int(op.Shard) {
+				t.Fatalf("%v was sent a read for shard %d", op.Shard, doubled.ShardOfKey(key))
+			} else if string(key) == payee {
+				isAsked = true
+			}
+		}
 	}
+	if !isAsked {
+		t.Error("the shadow value was not asked again")
+	}
+}
+
+func TestMembersAreAskedWhileAShadowValuesShardIsSilent(t *testing.T) {
 	now := time.Now().UnixMilli()
 	three := codec.AppendAnswer(codec.AppendTime(nil, now), codec.FormInt, codec.GapNone, now, 3)
 	for _, answersLate := range []bool{false, true} {
 		h, got := newHarness(t, 0), new(checkOutcome)
-		h.client.view.Schema, h.client.view.Codec = s, codec.New(s, [16]byte{1}, 1)
 		answer := func(op sentOp, body []byte) {
 			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: body})
 		}
-		check := api.Check{Name: "pay", Event: &api.Event{Fields: []api.Field{api.String("card", "c"), api.Int("payee", 2)}}, Save: api.SaveNo}
-		h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: 10 * time.Millisecond, Expires: true}, check, nil, got))
-		first := h.takeSent()
-		answer(first[0], listOfAccountSeven())
+		shadow := h.askBesideAShadow(10*time.Millisecond, got)
 		for _, member := range h.takeSent() {
 			answer(member, three)
 		}
 		if answersLate {
-			answer(first[1], three)
+			answer(shadow, three)
 		} else {
 			h.pass(time.Second)
 		}

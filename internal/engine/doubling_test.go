@@ -349,9 +349,12 @@ func (f *family) childOf(key []byte) *child {
 	return f.children[number]
 }
 
-// forgetHeldEvents rules out retries that only a hold of the IDs would catch. A child holds none for the gaps of its siblings.
+// forgetHeldEvents rules out retries that only a hold of the IDs would catch, if some child lacks that hold. It has none for its siblings' gaps.
 func (f *family) forgetHeldEvents() {
 	st, overdue := f.shard.store, map[string]bool{}
+	if !slices.ContainsFunc(f.children, func(c *child) bool { return c.shard.store.idHold != st.idHold }) {
+		return
+	}
 	for _, e := range f.sent {
 		overdue[e.ID] = overdue[e.ID] || st.idHold.from != 0 && e.Time.UnixMilli() < f.now-st.rememberIDs+minute
 	}
