@@ -3,6 +3,8 @@ package lately
 import (
 	"time"
 
+	"github.com/go-faster/jx"
+
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -35,6 +37,17 @@ func Time(name string, v time.Time) Field {
 		return Field{Name: name}
 	}
 	return Int(name, v.UnixMilli())
+}
+
+// List returns a field of the type list, as the text of a JSON array.
+func List(name string, elements ...string) Field {
+	var e jx.Encoder
+	e.Arr(func(e *jx.Encoder) {
+		for _, element := range elements {
+			e.Str(element)
+		}
+	})
+	return String(name, e.String())
 }
 
 // Value is a field's value. The zero Value is absent. Making one never allocates, and == compares two.

@@ -1,5 +1,5 @@
 # The schema of the clients' tests.
-fields: {card: string, payee: string, shop: string, price: decimal(2), amount: int, score: float, trusted: bool, listing: string, paid_at: time, cents: {derive: "price % 1"}}
+fields: {card: string, payee: string, shop: string, price: decimal(2), amount: int, score: float, trusted: bool, listing: string, paid_at: time, skus: list, cents: {derive: "price % 1"}}
 entities:
   card:
     key: card
@@ -15,10 +15,13 @@ entities:
       latest: {sequence: {fields: [price, shop], limit: 5}, keep: 1h}
       daily:  {counter: {}, keep: 2d, bucket: 15m}
       payees: {distinct: {of: payee, list: 5}, keep: 1h, bucket: 1s}
+      skus:   {distinct: {of: skus}, keep: 1h, bucket: 1m}
       net:    {counter: {sum: amount, at: paid_at}, keep: 3h, bucket: 1m}
       places: {counter: {sum: price, by: shop}, keep: 1h, bucket: 1m}
       listed: {table: {fields: [shop], delete: {listing: remove}}, where: {listing: [add, remove]}}
 checks:
+  cart:
+    skus: {ask: card.skus, window: 1h}
   refund:
     lately:  {ask: card.net, window: 1h}
     earlier: {ask: card.net, window: 3h}

@@ -139,7 +139,10 @@ func (st *store) eachUpdateThatReads(batch *codec.Batch, visit func(key []byte))
 	if layout == nil || !isLive && layout != st.parsedSchema || isLive && !st.splitting() && !st.watchesHolders() {
 		return
 	}
-	var inputs [schema.MaxObjects + 1]input
+	inputs := make([]input, maxSingleInputs)
+	if layout.hasLists {
+		inputs = make([]input, maxInputs)
+	}
 	writer, extends := uint32(ledger.NoWriter), true
 	if c := &batch.Chunk; batch.Kind == codec.KindImport && c.Mode != codec.Repairing {
 		writer, extends = writerOf(c), !c.Backdates || c.Mode == codec.Backdating
@@ -158,7 +161,7 @@ func (st *store) eachUpdateThatReads(batch *codec.Batch, visit func(key []byte))
 					st.ledgers[e.ordinal].OverlapsOthers(codec.Period{From: o.horizon(time), To: min(time, st.storedFrom(o))}, writer)
 			}
 		}
-		if e.keepsOnDisk() && (st.isWatched(key) || slices.ContainsFunc(inputs[:max(layout.entityOf(key).parseInputs(body, inputs[:]), 0)], reads)) &&
+		if e.keepsOnDisk() && (st.isWatched(key) || slices.ContainsFunc(inputs[:max(layout.entityOf(key).parseInputs(body, inputs), 0)], reads)) &&
 			!st.isErasedAt(key, time) {
 			visit(key)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/pause"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -52,7 +51,7 @@ type Applier struct {
 	slices  []batchSlice
 	pool    *Pool // of the shards in the group
 	updates [groupSize]update
-	inputs  [maxGroupInputs + schema.MaxObjects + 1]input
+	inputs  [maxGroupInputs + maxInputs]input
 	places
 	// How many of the updates and inputs are in use.
 	updateCount, inputCount int
@@ -264,7 +263,7 @@ func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, end int) {
 			_, u.earlier = codec.CutEarlier(body.Bytes(0, bodyBytes))
 			bodyBytes -= len(u.earlier)
 		}
-		inputs := a.inputs[a.inputCount:][:schema.MaxObjects+1]
+		inputs := a.inputs[a.inputCount:][:maxInputs]
 		n := e.parsePlainInputs(body, bodyBytes, inputs)
 		if n < 0 {
 			start := body.Bytes(0, bodyBytes)

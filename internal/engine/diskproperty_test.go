@@ -82,10 +82,11 @@ func (w *twins) schemaText() string {
 		"keep: 3m", []string{"keep: 3m", "keep: 2h"}[min(w.random.IntN(4), 1)],
 		"keep: 10m", "keep: 1h", "keep: 20m", "keep: 90m", "limit: 20}", fmt.Sprint("limit: ", w.limit, "}"),
 	)
-	return longer.Replace(withPaidAt(randomSchema(w.random))) +
+	return longer.Replace(withNewestTypes(randomSchema(w.random))) +
 		"      net: {counter: {sum: score, at: paid_at}, bucket: 10m, keep: 3h}\n" +
 		"      full: {distinct: {of: item, first_seen: true, max_members: 3}, bucket: 10m, keep: 1h}\n" +
 		"      hourly: {counter: {sum: amount}, bucket: 1h, keep: 3h}\n" +
+		"      carted: {distinct: {of: cart, first_seen: true}, bucket: 10m, keep: 1h}\n" +
 		"      by_item: {counter: {sum: amount, by: item, max_members: 300}, bucket: 10m, keep: " + []string{"1h", "3h"}[w.random.IntN(2)] + "}\n" +
 		"      by_kind: {counter: {by: kind}, bucket: 15s, keep: " + []string{"1h", "3h"}[w.random.IntN(2)] + "}\n" +
 		"      short: {distinct: {of: item, first_seen: true}, bucket: 1m, keep: 3m}\n"

@@ -16,14 +16,14 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// withPaidAt adds a time to randomSchema's fields, which lies within 10 hours of the middle of a test.
-func withPaidAt(text string) string {
-	return strings.Replace(text, "amount: int,", fmt.Sprintf(`amount: int, paid_at: {derive: "timestamp(%d + amount %% 4001 * 9000)"},`, noon+hour), 1)
+// withNewestTypes adds a list and a time to randomSchema's fields. The time lies within 10 hours of the middle of a test.
+func withNewestTypes(text string) string {
+	return strings.Replace(text, "amount: int,", fmt.Sprintf(`amount: int, cart: list, paid_at: {derive: "timestamp(%d + amount %% 4001 * 9000)"},`, noon+hour), 1)
 }
 
-// groupsSchema has randomSchema's fields and entity types, with counters by a field of each type.
+// groupsSchema has randomSchema's fields and entity types, with counters by a field of each type, and sets of a list.
 func groupsSchema(random *rand.Rand, bound int) string {
-	text, _, _ := strings.Cut(withPaidAt(randomSchema(random)), "  user:\n")
+	text, _, _ := strings.Cut(withNewestTypes(randomSchema(random)), "  user:\n")
 	text += "  user:\n    key: user\n    objects:\n      all: {counter: {}, keep: 1h, bucket: 1s}\n"
 	for _, counter := range []string{
 		"kinds: {counter: {by: kind}, bucket: 15s",
@@ -32,6 +32,8 @@ func groupsSchema(random *rand.Rand, bound int) string {
 		"notes: {counter: {max: amount, by: note}, where: {flag: true}, bucket: 1m",
 		"shops: {counter: {sum: score, by: shop}, bucket: 20s",
 		"flags: {counter: {min: score, by: flag}, bucket: 15s",
+		"carted: {distinct: {of: cart}, bucket: 1m",
+		"some: {distinct: {of: cart, first_seen: true, max_members: 200}, bucket: 1m",
 		"scores: {counter: {sum: amount, by: score}, bucket: 3m",
 	} {
 		if random.IntN(8) > 0 {

@@ -7,11 +7,18 @@ import (
 
 	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// input is what an update gives one object.
+// maxInputs is the most inputs of one update, and maxSingleInputs the most if no set of its entity takes a list.
+const (
+	maxSingleInputs = schema.MaxObjects + 1
+	maxInputs       = maxSingleInputs + schema.MaxSetsOfLists*schema.MaxElements
+)
+
+// input is what an update gives one object. A set that takes a list gets one for each element.
 type input struct {
 	object *object
 	value  int64  // a number as its fold keeps it, or a member's hash
@@ -46,6 +53,12 @@ func (e *entity) parseAnyInputs(body []byte, inputs []input) int {
 			slot := 8*i + bits.TrailingZeros8(set)
 			if slot >= e.slots {
 				return -1
+			}
+			if o := &e.objects[slot]; o.OfList {
+				for hashes := r.Take(8 * uint64(r.Int(schema.MaxElements))); len(hashes) > 0; hashes, n = hashes[8:], n+1 {
+					inputs[n] = input{object: o, value: int64(binary.LittleEndian.Uint64(hashes))}
+				}
+				continue
 			}
 			in := &inputs[n]
 			in.object = &e.objects[slot]
@@ -105,7 +118,7 @@ func (e *entity) parsePlainInputs(body arena.Mem, end int, inputs []input) (n in
 
 // isPlain reports whether parsePlainInputs can read the object's input.
 func (o *object) isPlain() bool {
-	return len(o.parts) == 0 && o.inputKind != inputFloat && (o.inputKind != inputItem || o.last)
+	return len(o.parts) == 0 && !o.OfList && o.inputKind != inputFloat && (o.inputKind != inputItem || o.last)
 }
 
 // parse reads the input of in.object.

@@ -451,7 +451,7 @@ func (l *lister) seenInPeriod(o *object, member table.Row) bool {
 // UpdateReader tells a tool what an encoded update gives to objects. It is for one goroutine.
 type UpdateReader struct {
 	schema *parsedSchema
-	inputs [schema.MaxObjects + 1]input
+	inputs [maxInputs]input
 }
 
 // NewUpdateReader returns a reader of the updates of one version of a schema.

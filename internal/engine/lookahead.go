@@ -7,7 +7,6 @@ import (
 	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/prefetch"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -22,7 +21,7 @@ type Lookahead struct {
 	queries [LookaheadQueries]queuedQuery
 	hints   arena.Hints
 	probes  []tree.Probe
-	inputs  [schema.MaxObjects + 1]input
+	inputs  [maxInputs]input
 }
 
 type queuedQuery struct {

@@ -209,5 +209,9 @@ func (st *erasureState) redact(d *codec.Redaction) codec.Outcome {
 // doubtItem flags the answers that reach an item. answersAfter trusts the items of a doubt's last millisecond, so the doubt
 // ends one later than the item's.
 func (st *erasureState) doubtItem(key []byte, o *object, time int64) {
-	st.doubt(key, o, codec.Period{From: time, To: time + 2})
+	doubted := codec.Period{From: time, To: time + 2}
+	if o.isGrouped() { // the item also has the group's earlier events
+		doubted.From = min(time, o.horizon(st.stamp))
+	}
+	st.doubt(key, o, doubted)
 }

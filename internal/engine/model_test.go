@@ -156,13 +156,27 @@ func (m *model) save(e *api.Event, imported bool) (outcomes []codec.Outcome) {
 			m.saved[[2]string{key, e.ID}], m.newest = savedID{m.stamp, fields}, max(m.newest, at)
 			for _, o := range objectsOf(entity) {
 				if o.Takes(row) && at >= floorTo(m.stamp-o.Keep, &o) {
-					m.add(listKey{objectKey{entity.ID, o.ID}, key}, &o, kept{at, at, row})
+					for _, taken := range rowsTakenBy(&o, row) {
+						m.add(listKey{objectKey{entity.ID, o.ID}, key}, &o, kept{at, at, taken})
+					}
 				}
 			}
 		}
 		outcomes = append(outcomes, outcome)
 	}
 	return outcomes
+}
+
+// rowsTakenBy gives a set of a list's elements a row for each.
+func rowsTakenBy(o *schema.Object, row schema.Row) (rows []schema.Row) {
+	if !o.OfList {
+		return []schema.Row{row}
+	}
+	for _, element := range strings.Split(strings.Trim(row[o.Input].Text(), `["]`), `","`) {
+		rows = append(rows, slices.Clone(row))
+		rows[len(rows)-1][o.Input] = api.StringValue(element)
+	}
+	return rows
 }
 
 func (m *model) add(key listKey, o *schema.Object, k kept) {

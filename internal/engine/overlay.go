@@ -51,7 +51,8 @@ type Overlay struct {
 	// skippedOwn says that the totals have passed over a read's own event, so that they must start over to count it.
 	skippedOwn bool
 	totals     pendingTotals
-	parsed     [schema.MaxObjects + 1]input // scratch space
+	parsed     [maxSingleInputs]input // scratch space
+	parsedMany []input                // the same, once a schema has had lists
 }
 
 // Findings are what a read has learnt about its own event, and about the entity's other pending updates.
@@ -450,11 +451,17 @@ func (r *overlayRead) parse(p *pendingUpdate, u *update) codec.Outcome {
 		p.saved = r.st.holdsID(u.id)
 		return codec.WrongSchema
 	}
-	n := layout.entities[r.entity.ordinal].parseInputs(p.body, r.parsed[:])
+	parsed := r.parsed[:]
+	if e := &layout.entities[r.entity.ordinal]; layout.hasLists {
+		most := maxSingleInputs + min(len(p.body)/8, e.SetsOfLists()*schema.MaxElements) // an element's hash takes 8 bytes
+		r.parsedMany = slices.Grow(r.parsedMany[:0], most)[:most]
+		parsed = r.parsedMany
+	}
+	n := layout.entities[r.entity.ordinal].parseInputs(p.body, parsed)
 	if n < 0 {
 		return codec.Invalid
 	}
-	if u.inputs = r.parsed[:n]; layout != r.st.parsedSchema {
+	if u.inputs = parsed[:n]; layout != r.st.parsedSchema {
 		r.st.adoptInputs(u)
 	}
 	return codec.Saved

@@ -189,6 +189,13 @@ func (w *world) newEvent(at int64) api.Event {
 			e.Fields = append(e.Fields, f)
 		}
 	}
+	if w.codec.Schema().Field("cart") != nil {
+		var cart []string
+		for range w.skewed(1 + w.skewed(100)) {
+			cart = append(cart, fmt.Sprintf("%q", w.item()))
+		}
+		e.Fields = append(e.Fields, api.Field{Name: "cart", Value: api.ArrayValue("[" + strings.Join(cart, ",") + "]")})
+	}
 	return e
 }
 

@@ -15,6 +15,7 @@ type parsedSchema struct {
 	byKeyByte     [0x80]*entity // those whose ID takes one byte of a key
 	rememberIDs   int64         // the schema's, one load nearer
 	shortestKeep  int64
+	hasLists      bool      // some set takes a list
 	objects       []*object // of all entities, by ordinal
 	schema        *schema.Schema
 	layout        *codec.Layout
@@ -106,7 +107,7 @@ func (p *parsedSchema) runnable() bool {
 	}
 	entities, objects := map[schema.EntityID]bool{0: true}, map[schema.ObjectID]bool{codec.SeenObject: true}
 	for _, e := range s.Entities {
-		if entities[e.ID] || e.ObjectCount() > schema.MaxObjects || !within(e.SeenKeep, 0, schema.MaxKeep) ||
+		if entities[e.ID] || e.ObjectCount() > schema.MaxObjects || e.SetsOfLists() > schema.MaxSetsOfLists || !within(e.SeenKeep, 0, schema.MaxKeep) ||
 			e.SeenOnDisk && e.SeenKeep < schema.MinKeepOnDisk {
 			return false
 		}
@@ -137,7 +138,7 @@ func runnableObject(o *schema.Object) bool {
 	if o.Table != nil && (o.Kind != schema.Sequence || o.Limit != 1 || o.LimitRaised) {
 		return false
 	}
-	if o.Grouping != "" && !runnableGrouping(o) {
+	if o.Grouping != "" && !runnableGrouping(o) || o.OfList && (o.Kind != schema.Distinct || o.List != 0) {
 		return false
 	}
 	if o.List != 0 && (o.Kind != schema.Distinct || !within(int64(o.List), 1, schema.MaxList)) {
@@ -167,6 +168,7 @@ func (p *parsedSchema) compile() {
 			p.objects, p.shortestKeep = append(p.objects, o), min(p.shortestKeep, o.Keep)
 			p.longestBucket = max(p.longestBucket, o.Bucket)
 		}
+		p.hasLists = p.hasLists || e.SetsOfLists() > 0
 		e.mayEndWithEarlier = p.knowsEarlierFields()
 		e.numberObjects()
 		e.describeMask()

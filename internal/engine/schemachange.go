@@ -32,7 +32,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	next := st.shared.parseSchema(text)
 	var overlapped *parsedSchema
 	switch {
-	case next == nil, st.rules < codec.RulesV5 && next.schema.UsesDisk(), st.rules < codec.RulesV7 && (next.schema.HasTables() || next.schema.HasGroupings()):
+	case next == nil, st.rules < codec.RulesV5 && next.schema.UsesDisk(), st.rules < codec.RulesV7 && (next.schema.HasTables() || next.schema.HasGroupings() || next.hasLists):
 		return codec.Invalid
 	case st.parsedSchema == nil:
 	case next.schema.Version <= st.schema.Version:

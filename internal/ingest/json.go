@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
 )
@@ -195,9 +196,11 @@ func (j *jsonWalker) readValue(node *jsonNode) {
 	case first == '{' && (node.readInto || node.flattened || (node.depth < maxDepth && (!node.excluded || node.holdsClues()))):
 		j.put(node, api.CompositeValue())
 		j.readObject(node)
-	case first == '[' && node.readInto && isUnavailableArray(j.cursor):
+	case first == '[' && (node.readInto || j.feedsList(node)) && isUnavailableArray(j.cursor):
 		j.cursor.Value()
 		j.readScalar(node, api.StringValue(unavailable))
+	case first == '[' && j.feedsList(node):
+		j.readScalar(node, api.StringValue(j.cursor.Raw()))
 	case first == '[' && node.readInto:
 		j.put(node, api.CompositeValue())
 		elements, flattensOne := 0, false
@@ -221,6 +224,10 @@ func (j *jsonWalker) readValue(node *jsonNode) {
 	default:
 		j.readScalar(node, j.nullIfListed(j.cursor.Value()))
 	}
+}
+
+func (j *jsonWalker) feedsList(node *jsonNode) bool {
+	return slices.ContainsFunc(node.feeds, func(f feed) bool { return j.slots[f.slot].kind == schema.List })
 }
 
 // readScalar takes a value that the cursor doesn't enter.

@@ -91,6 +91,9 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 		if !p.isDropped(slot) && slices.Contains(wide, column) {
 			return nil, fmt.Errorf("the column %s is a timestamp of 12 bytes, which isn't read: export it as one of 64 bits, or as text", api.Quote(names[column]))
 		}
+		if !p.isDropped(slot) && p.slots[slot].kind == schema.List {
+			return nil, fmt.Errorf("the column %s is a Parquet list, which isn't read: export it as JSON text, as to_json does", api.Quote(names[column]))
+		}
 		if !p.isDropped(slot) {
 			return nil, fmt.Errorf("the column %s is a list or a map, and a field takes one value: export it on its own", api.Quote(names[column]))
 		}

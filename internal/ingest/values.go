@@ -96,6 +96,8 @@ func (b *builder) meaning(s *slot, in *input) (api.Value, error) {
 		}
 	}
 	switch {
+	case kind == schema.List:
+		return in.Value, nil
 	case kind == schema.Bool:
 		return boolean(trimPadding(text)), nil
 	case kind == schema.Int && s.isCompared && !s.verbatim && looksRounded(text):

@@ -299,6 +299,8 @@ func (in *EventInputs) resolve(s *Schema, program *expr.Program, name string) (e
 		field = &eventIDField
 	case field == nil:
 		return expr.Operand{}, fmt.Errorf("%s is not declared under `fields`", api.Quote(name))
+	case field.Type == List:
+		return expr.Operand{}, errIsList(name)
 	}
 	if !slices.Contains(in.Fields, field.ID) {
 		in.Fields, in.Operands = append(in.Fields, field.ID), append(in.Operands, program.Input(field.Type.inExpressions()))

@@ -12,6 +12,9 @@ import (
 // Convert returns v as a value of type t, if that loses nothing. An absent value stays absent. Equal values come out
 // identical (-0.0 becomes 0.0), so they can be hashed. Keys and members in questions go through it too.
 func (t Type) Convert(v api.Value) (api.Value, error) {
+	if v.IsArray() && t != List {
+		v = api.CompositeValue()
+	}
 	if IsTooLong(v) {
 		return api.Value{}, tooLong(len(v.Text()))
 	}
@@ -23,6 +26,9 @@ func (t Type) Convert(v api.Value) (api.Value, error) {
 	}
 	if t.IsDecimal() {
 		return t.toDecimal(v)
+	}
+	if t == List {
+		return toList(v)
 	}
 	if t == Time && v.Kind() != api.KindComposite {
 		return toTime(v)

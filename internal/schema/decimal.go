@@ -39,12 +39,12 @@ func (t Type) Places() uint8 {
 // parseType reads a type as a schema file spells it.
 func parseType(text string) (Type, error) {
 	switch t := Type(text); {
-	case slices.Contains([]Type{String, Int, Float, Bool, Time}, t):
+	case slices.Contains([]Type{String, Int, Float, Bool, Time, List}, t):
 		return t, nil
 	case t == "decimal":
 		return Decimal(DefaultPlaces), nil
 	case !t.IsDecimal():
-		return "", fmt.Errorf("%s is not a type; the choices are string, int, decimal, float, bool, time", api.Quote(text))
+		return "", fmt.Errorf("%s is not a type; the choices are string, int, decimal, float, bool, time, list", api.Quote(text))
 	case t != Decimal(int(t.Places())) || t.Places() > api.MaxPlaces:
 		return "", fmt.Errorf("%s is not a type; give only the digits after the point, from 0 to %d, as in decimal(2)", api.Quote(text), api.MaxPlaces)
 	default:

@@ -76,7 +76,7 @@ func (s *Schema) parseGrouping(object *Object, options map[string]setting) {
 	if object.Grouping == "" {
 		return
 	}
-	field := s.declared(grouping, grouping.text())
+	field := s.single(grouping, grouping.text())
 	object.Fields, object.Limit = []FieldID{field.ID}, DefaultMaxGroups
 	if object.Kind != Count {
 		object.Fields = append(object.Fields, object.Input)

@@ -183,7 +183,7 @@ func (s *Schema) parseRequire(require setting) {
 			options := element.options("where", "fields")
 			fields, where = options["fields"], s.parseWhere(options["where"])
 		}
-		s.Require = append(s.Require, Requirement{Where: where, Fields: s.fieldList(fields, MaxFields, false)})
+		s.Require = append(s.Require, Requirement{Where: where, Fields: listFields(fields, MaxFields, false, s.declared)})
 	}
 }
 
@@ -209,6 +209,9 @@ func (s *Schema) parseEntity(entry setting) {
 	}
 	if count := entity.ObjectCount(); count > MaxObjects {
 		options["objects"].failf("count as %d, and the limit is %d; a mean or a set with a list counts as 2, and a stddev as 4", count, MaxObjects)
+	}
+	if count := entity.SetsOfLists(); count > MaxSetsOfLists {
+		options["objects"].failf("have %d sets that take a list, and the limit is %d", count, MaxSetsOfLists)
 	}
 	s.Entities = append(s.Entities, entity)
 }
@@ -302,7 +305,10 @@ func (s *Schema) parseCounter(object *Object, counter setting) {
 func (s *Schema) parseDistinct(object *Object, distinct setting) {
 	options := distinct.options("of", "max_members", "first_seen", "list")
 	object.Kind, object.MaxMembers = Distinct, DefaultMaxMembers
-	object.Input = s.declared(options["of"], options["of"].text()).ID
+	field := s.declared(options["of"], options["of"].text())
+	if object.Input, object.OfList = field.ID, field.Type == List; object.OfList {
+		refuseAny(options, []string{"list"}, "can't keep the elements of a list, since an erasure doesn't search those")
+	}
 	if options["max_members"].given() {
 		object.MaxMembers = options["max_members"].count(MaxMaxMembers)
 	}
@@ -324,13 +330,17 @@ func (s *Schema) declared(at setting, name string) *Field {
 }
 
 func (s *Schema) fieldList(list setting, most int, inSequence bool) []FieldID {
+	return listFields(list, most, inSequence, s.single)
+}
+
+func listFields(list setting, most int, inSequence bool, find func(setting, string) *Field) []FieldID {
 	var ids []FieldID
 	for _, element := range list.list() {
 		name, id := element.text(), EventID
 		if inSequence && name == "time" {
 			element.failf("every item has its time, so it is not listed")
 		} else if !inSequence || name != "id" {
-			id = s.declared(element, name).ID
+			id = find(element, name).ID
 		}
 		if slices.Contains(ids, id) {
 			element.failf("lists %s twice", name)

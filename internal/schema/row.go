@@ -81,7 +81,7 @@ func (s *Schema) bindFields(row Row, event *api.Event, eventTime time.Time, long
 			continue
 		}
 		value, err := field.Type.Convert(given.Value)
-		if err != nil && long != nil && IsTooLong(given.Value) {
+		if err != nil && long != nil && IsTooLong(given.Value) && (field.Type == List || !given.Value.IsArray()) {
 			value, err = api.StringValue(given.Value.Text()), nil
 			long.add(field.ID)
 		}

@@ -161,6 +161,7 @@ type Object struct {
 	Input       FieldID   `json:"input,omitempty"`        // any counter but Count (a number) and Distinct (any)
 	MaxMembers  int       `json:"max_members,omitempty"`  // Distinct
 	FirstSeen   bool      `json:"first_seen,omitempty"`   // Distinct: also keep when each member was first seen
+	OfList      bool      `json:"of_list,omitempty"`      // Distinct: its Input is a List, and it takes each element
 	List        int       `json:"list,omitempty"`         // Distinct: also keep the values of so many of its newest members
 	Fields      []FieldID `json:"fields,omitempty"`       // Sequence; may hold EventID
 	Words       []string  `json:"words,omitempty"`        // Sequence: strings that its items hold as an index; fixed when it is added

@@ -154,6 +154,9 @@ func (c *Condition) leastValue() api.Value {
 
 func (s *Schema) parseCondition(field *Field, op Op, operand setting) Condition {
 	c := Condition{Field: field.ID, Op: op}
+	if field.Type == List && op != Exists {
+		operand.failf("%v", errIsList(field.Name))
+	}
 	operands := []setting{operand}
 	switch op {
 	case Exists:

@@ -81,6 +81,10 @@ def test_a_refund_counts_at_its_payments_time(as_role: Connect) -> None:
     assert (checked["lately"], checked["earlier"], checked.time("paid_at")) == (0, -7, paid_at)
 
 
+def test_a_set_takes_each_element_of_a_list(as_role: Connect) -> None:
+    assert as_role("write").check("cart", payment(str(uuid4()), skus=["a", 7, "a"]))["skus"] == 2
+
+
 def test_events_set_and_delete_a_tables_row(as_role: Connect) -> None:
     client, card = as_role("write"), str(uuid4())
     checked = client.check("blocklist", payment(card, listing="add", shop="s1"))

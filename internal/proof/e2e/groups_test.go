@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -96,17 +95,7 @@ func (r *countRace) call(ctx context.Context, random *rand.Rand) {
 
 // run races eight callers on the card c0, and kills its primary meanwhile.
 func (r *countRace) run() {
-	ctx, stop := context.WithCancel(r.t.Context())
-	var callers sync.WaitGroup
-	defer callers.Wait()
-	defer stop()
-	for caller := range uint64(8) {
-		callers.Go(func() {
-			for random := rand.New(rand.NewPCG(caller, 0)); ctx.Err() == nil; {
-				r.call(ctx, random)
-			}
-		})
-	}
+	defer raceCallers(r.t, r.call)()
 	awaitVerdicts := func() {
 		wanted := r.judged.Load() + 300
 		eventually(r.t, "trusted answers", waitTimeout, func() bool { return r.judged.Load() >= wanted })

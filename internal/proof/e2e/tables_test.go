@@ -150,19 +150,27 @@ func (r *tableRace) awaitVerdicts() {
 	eventually(r.t, "trusted answers", waitTimeout, func() bool { return r.judged.Load() >= wanted })
 }
 
-func TestATableThroughRacesRetriesLoadsAndAFailover(t *testing.T) {
-	r := &tableRace{cluster: startWithTables(t), judge: oracle.NewTableJudge()}
-	ctx, stop := context.WithCancel(t.Context())
+// raceCallers has eight callers repeat a call. stop waits for them.
+func raceCallers(t *testing.T, call func(context.Context, *rand.Rand)) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
 	var callers sync.WaitGroup
-	defer callers.Wait()
-	defer stop()
 	for caller := range uint64(8) {
 		callers.Go(func() {
 			for random := rand.New(rand.NewPCG(caller, 0)); ctx.Err() == nil; {
-				r.call(ctx, random)
+				call(ctx, random)
 			}
 		})
 	}
+	return func() {
+		cancel()
+		callers.Wait()
+	}
+}
+
+func TestATableThroughRacesRetriesLoadsAndAFailover(t *testing.T) {
+	r := &tableRace{cluster: startWithTables(t), judge: oracle.NewTableJudge()}
+	stop := raceCallers(t, r.call)
+	defer stop()
 	r.load(0)
 	r.awaitVerdicts()
 	r.load(1)
@@ -170,7 +178,6 @@ func TestATableThroughRacesRetriesLoadsAndAFailover(t *testing.T) {
 	r.load(2)
 	r.awaitVerdicts()
 	stop()
-	callers.Wait()
 	for i := range racedCards { // a check without an event counts no pending one, and this is saved after all of those
 		r.record(lately.Event{ID: "last", Time: time.Now(), Fields: []lately.Field{lately.String("card_id", fmt.Sprint("c", i))}})
 	}

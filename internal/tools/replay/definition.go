@@ -246,7 +246,7 @@ func (d *definition) listColumns() error {
 		if label.ID == d.arrival || label.ID == d.sent {
 			label.Type = timeKind
 		}
-		d.columns = append(d.columns, column{name: label.Name, kind: label.Type})
+		d.columns = append(d.columns, column{name: label.Name, kind: label.Type.OfMember()}) // a list is written as its text
 	}
 	d.columns = append(d.columns, column{name: statusColumn, kind: schema.String}, column{name: incompleteColumn, kind: schema.String})
 	for i, c := range d.columns {

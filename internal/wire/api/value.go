@@ -66,6 +66,12 @@ func NumberValue(literal string) Value { return Value{kind: KindNumber, text: li
 // CompositeValue stands for a JSON object or array.
 func CompositeValue() Value { return Value{kind: KindComposite, text: "an object or array"} }
 
+// ArrayValue returns the text of a JSON array. A list field takes it as that text, and any other as a CompositeValue.
+func ArrayValue(text string) Value { return Value{kind: KindComposite, text: text, bits: 1} }
+
+// IsArray reports whether v is from ArrayValue.
+func (v Value) IsArray() bool { return v.kind == KindComposite && v.bits == 1 }
+
 // MalformedValue stands for a JSON string that is not Unicode text. Repairing it could make two keys one.
 func MalformedValue() Value { return Value{kind: KindComposite, text: "text that is not valid UTF-8"} }
 

@@ -37,5 +37,11 @@ func (c *Cursor) Value() api.Value {
 	return c.d.value()
 }
 
+// Raw reads the next value, and returns its text.
+func (c *Cursor) Raw() string {
+	c.d.peek()
+	return c.d.raw()
+}
+
 // Finish returns the first error, which may be that the text goes on.
 func (c *Cursor) Finish() *api.Error { return c.d.finish() }

@@ -79,6 +79,9 @@ func (e *Encoder) event(event *api.Event, declared *schema.Schema) {
 		e.time(`,"time":`, event.Time)
 	}
 	for _, field := range event.Fields {
+		if list := declared.Field(field.Name); field.Value.IsArray() && list != nil && list.Type == schema.List {
+			field.Value = api.StringValue(field.Value.Text())
+		}
 		if field.Value.IsAbsent() || field.Value.Kind() == api.KindComposite || declared.Field(field.Name) == nil {
 			continue
 		}

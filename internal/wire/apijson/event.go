@@ -35,7 +35,12 @@ func (d *decoder) event() (api.Event, *api.Error) {
 		first    = len(d.fields)
 	)
 	for name := range d.members {
-		value := d.value()
+		var value api.Value
+		if d.peek() == '[' && name != "id" && name != "time" {
+			value = api.ArrayValue(d.raw())
+		} else {
+			value = d.value()
+		}
 		slot := &id // of a member that an event may have only once
 		switch {
 		case value.IsAbsent():

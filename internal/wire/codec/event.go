@@ -189,6 +189,8 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 		dst[mask+i/8] |= 1 << (i % 8)
 		switch input, isItem := row[slot.Input], slot.Kind == schema.Sequence || slot.Grouping != ""; {
 		case slot.Kind == schema.Count && !isItem || slot.ID == SeenObject:
+		case slot.OfList:
+			dst = e.appendElements(dst, input.Text())
 		case slot.Kind == schema.Distinct:
 			e.scratch = appendCell(e.scratch[:0], input)
 			member := e.codec.hasher.Sum64(e.scratch)
@@ -210,6 +212,17 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 	// Even an entity that lacks nothing must know of an unknown value, or it would take the event's correction for a conflict.
 	if slices.ContainsFunc(e.long, func(id schema.FieldID) bool { return e.stored[id].IsAbsent() }) {
 		dst = appendOmitted(dst, dst[mask-IDBytes:], omitted)
+	}
+	return dst
+}
+
+// appendElements appends the number of a list's elements, and the hash of each as a member.
+func (e *Encoder) appendElements(dst []byte, list string) []byte {
+	elements, _ := schema.Elements(list) // it has been converted
+	dst = binary.AppendUvarint(dst, uint64(len(elements)))
+	for _, element := range elements {
+		e.scratch = AppendBytesCell(e.scratch[:0], element)
+		dst = binary.LittleEndian.AppendUint64(dst, e.codec.hasher.Sum64(e.scratch))
 	}
 	return dst
 }

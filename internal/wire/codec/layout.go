@@ -37,7 +37,7 @@ func NewLayout(s *schema.Schema) *Layout {
 	for i := range s.Entities {
 		entity := EntityLayout{Entity: &s.Entities[i]}
 		for _, object := range entity.Objects {
-			slot := Slot{Object: object, InputType: fieldOf(s, object.Input).Type, FullName: schema.FullName(entity.Name, object.Name)}
+			slot := Slot{Object: object, InputType: fieldOf(s, object.Input).Type.OfMember(), FullName: schema.FullName(entity.Name, object.Name)}
 			for _, id := range object.Fields {
 				slot.Columns = append(slot.Columns, fieldOf(s, id))
 			}

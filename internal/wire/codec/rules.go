@@ -94,6 +94,9 @@ func RulesToEvaluate(s *schema.Schema) (rules Rules, function string) {
 	if s != nil && s.HasTables() {
 		return RulesV7, "tables"
 	}
+	if s != nil && s.HasLists() {
+		return RulesV7, "list fields"
+	}
 	if s != nil && s.HasTimeFields() {
 		return RulesV7, "time fields"
 	}

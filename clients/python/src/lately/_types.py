@@ -12,7 +12,8 @@ from ._lists import UnreadList, ValuesSlot, columns_of, read
 Event: TypeAlias = Mapping[str, object]
 """An event's "id", "time" and fields: each a str, int, float, bool, Decimal, UUID, or datetime with a zone.
 
-NumPy's scalars are accepted too. None, NaN, pandas.NA and NaT mean that the field is absent.
+A field of the type list takes a list. NumPy's scalars are accepted too.
+None, NaN, pandas.NA and NaT mean that the field is absent.
 """
 
 Item: TypeAlias = Mapping[str, str | int | Decimal | datetime]

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -56,6 +57,11 @@ public final class Event {
     /** Returns this event with one more field, of the type time. Null means that it is absent. */
     public Event with(String field, Instant value) {
         return put(field, value == null ? null : value.toEpochMilli());
+    }
+
+    /** Returns this event with one more field, of the type list. Null means that it is absent. */
+    public Event with(String field, List<String> elements) {
+        return put(field, elements == null ? null : List.copyOf(elements));
     }
 
     /** Returns the event's ID, or the empty string if it has none. */

@@ -94,7 +94,8 @@ class ClusterTest {
 
     @Test
     void aCounterGivesATotalForEachGroup() {
-        client.record(List.of(payment(now).with("shop", "a").with("price", 1), payment(now).with("shop", "b").with("price", 2)));
+        client.record(List.of(
+                payment(now).with("shop", "a").with("price", 1), payment(now).with("shop", "b").with("price", 2)));
         CheckResult checked = client.check("places", payment(now).with("shop", "a").with("price", 4));
         List<String> groups = checked.getItems("places").orElseThrow().stream()
                 .map(item -> item.fields().get("shop") + "=" + item.fields().get("sum")).toList();
@@ -108,6 +109,12 @@ class ClusterTest {
         assertEquals(Optional.of(BigDecimal.ZERO), checked.getDecimal("lately"));
         assertEquals(Optional.of(new BigDecimal(-7)), checked.getDecimal("earlier"));
         assertEquals(Optional.of(paidAt), checked.getTime("paid_at"));
+    }
+
+    @Test
+    void aSetTakesEachElementOfAList() {
+        CheckResult checked = client.check("cart", payment(now).with("skus", List.of("a", "b", "a")));
+        assertEquals(2, checked.getLong("skus").orElseThrow());
     }
 
     @Test
