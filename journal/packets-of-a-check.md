@@ -81,6 +81,11 @@ The primary now keeps a batch's sealed answers until it is confirmed, and gives 
 
 That first version still sent its own copy after each retry. Without it, nodes at 19,000 checks a second sent 5.85 packets a check in place of 6.41.
 
+**A turn takes its peers' frames first.** A loop had claimed their socket, and then answered new checks for up to a millisecond. At 18,000 checks a second, the mean hop to the secondary's step fell from 892 µs to 810, of which the network has 600.
+The checks' p99 fell from 7.3 ms to 6.6, and those over 8 ms from 0.58% to 0.24%, for a tenth more steps. Reading the frames without a step gained nothing. A paced node still takes one step a turn.
+
+**An answer that misses its batch takes the next.** The other loop's step took the batch while the answer was being sealed, for one check in 17. That answer then took two trips. This was counted, and not timed.
+
 ## Three ways in which a busy node made itself busier
 
 Each showed as a simulated story that passed only with some seeds. Every change to the protocol draws the seeds anew, so they had seemed sound.
@@ -100,7 +105,7 @@ Passing through a real flood lost: at 26,000 checks a second, 80% of checks were
 | [A margin that follows the last reply's lateness](../experiments/margin-from-the-last-reply.patch) | The stalls' story failed in 3 seeds of 16. Real clients sent as many repairs, and had no fewer bad checks. |
 | Margins 0.4 ms shorter | Twice the repairs and retries, and the same tail. |
 | A primary waits 0.7 or 1.5 ms longer before its retry | A half or a fifth of the retries. The bad checks went either way. |
-| A step takes `Forward`s before the log's frames, so that fewer seem overtaken | About 1.5% seemed so with and without it. What overtakes them wasn't traced. |
+| A step takes `Forward`s before the log's frames, so that fewer seem overtaken | About 1.5% seemed so with and without it. Probably the other loop reads the log's connection while this one has the datagrams. |
 | Of two far secondaries, the one that the step has a frame for | Nothing that six busy nodes could show. |
 | A limit on checks that grows four or ten times as fast while the queue is empty | The merchant's story failed as often. |
 | A process with many clients looks at its sockets every 0.2 ms, not 0.5 | Every percentile fell by 0.18 ms, for 6% more of the callers' CPU. Only the benchmark has such processes, and a fleet's are short of CPU. |

@@ -15,7 +15,8 @@ import (
 // fsyncs. Each turn has these steps:
 //
 //  1. Poll the sockets. If there is nothing to do, sleep there until a packet comes or something is due.
-//     A node that is paced takes one turn in each flow.PollInterval instead (pace.go).
+//     A node that is paced takes one turn in each flow.PollInterval instead (pace.go). Any other first steps the host with
+//     the peers' frames that it has found, since their checks are older than those in its sockets.
 //  2. Answer the checks that have arrived, taking a few connections at a time, for up to flow.AnswerBudget.
 //  3. Step the host with the peers' frames, and with the round or tick that is due. Send the answers that peers have confirmed.
 //  4. For one slice of time, admit batches of writes and do chores: send entries to peers, and apply committed ones (chores.go).
@@ -137,13 +138,19 @@ func (l *loop) poll(limit time.Duration) {
 func (l *loop) turn() {
 	n, began := l.node, now().Mono
 	backlog, hadChecks := n.tasks.backlog(began), l.hasChecks()
-	l.resumeChecks(began)
-	l.answerChecks(began)
+	asked := began
+	if len(l.peers) > 0 && len(l.askers) > 0 && !n.loops.paced.Load() { // a paced node's frames should share their packets
+		l.readPeers()
+		n.stepIfDue()
+		asked = now().Mono
+	}
+	l.resumeChecks(asked)
+	l.answerChecks(asked)
 	answered := now().Mono
-	l.workForSlice(began, answered, backlog, hadChecks)
+	l.workForSlice(asked, answered, backlog, hadChecks)
 	took := now().Mono - began
 	n.loops.busy.Add(int64(took))
-	n.server.Worked(flow.Worked{All: took, Answering: answered - began}, n.loops.limit.Load())
+	n.server.Worked(flow.Worked{All: took, Answering: answered - asked}, n.loops.limit.Load())
 }
 
 // workForSlice does steps 3 to 5 of a turn.

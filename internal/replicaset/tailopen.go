@@ -127,9 +127,14 @@ func (rp *ReadPath) awaitConfirmation(c *Check, as *reading) {
 	case as.needsHolders:
 		t.isPartial = true
 	}
-	if !t.isAwaited {
+	rp.awaitOpenBatch(c.Shard)
+}
+
+// awaitOpenBatch has the host take it in its next step. The tail's lock is held.
+func (rp *ReadPath) awaitOpenBatch(id shardmap.ShardID) {
+	if t := &rp.pending[id].tail; !t.isAwaited {
 		t.isAwaited = true
-		rp.awaitedTails.Add(c.Shard)
+		rp.awaitedTails.Add(id)
 	}
 }
 
@@ -155,10 +160,8 @@ func (rp *ReadPath) NoteFailedEntry(id shardmap.ShardID) {
 	p.failures.Add(1)
 	p.tail.mu.Lock()
 	defer p.tail.mu.Unlock()
-	if p.tail.failed, p.tail.hasFailed = p.tail.number, true; !p.tail.isAwaited {
-		p.tail.isAwaited = true
-		rp.awaitedTails.Add(id)
-	}
+	p.tail.failed, p.tail.hasFailed = p.tail.number, true
+	rp.awaitOpenBatch(id)
 }
 
 // awaitsHost reports whether an entry has failed of which the host has yet to take note.

@@ -13,15 +13,17 @@ import (
 // secondary sends it to the client in the step in which it confirms. The primary judges its own part of the rules when it forwards,
 // and the secondary the rest. The primary keeps the answer, and sends it itself once it is confirmed, unless it knows that it was passed.
 
-// Pass has an answer travel with its batch. It reports false if the host has taken that batch already.
-func (rp *ReadPath) Pass(id shardmap.ShardID, awaits Confirmation, pass tail.Pass) bool {
+// Pass has an answer travel with the open batch, and reports whether it can. If another loop's step has just taken the answer's own batch,
+// it now awaits this one. That asks for no less, unless an entry has failed that only the earlier batch would have shown.
+func (rp *ReadPath) Pass(id shardmap.ShardID, awaits *Confirmation, pass tail.Pass) bool {
 	t := &rp.pending[id].tail
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if awaits.batch != (tail.Place{Epoch: t.epoch, Index: t.number}) {
+	if awaits.batch.Epoch != t.epoch || t.isOver || awaits.batch.Index <= t.failed {
 		return false
 	}
-	t.passes = pass.AppendTo(t.passes)
+	awaits.batch.Index, t.passes = t.number, pass.AppendTo(t.passes)
+	rp.awaitOpenBatch(id)
 	return true
 }
 

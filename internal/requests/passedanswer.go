@@ -19,7 +19,7 @@ func (s *Server) pass(shard shardmap.ShardID, a *unconfirmedAnswer) {
 	sealed, ok := o.seal(buffer[:0], a.Reply)
 	if ok {
 		a.sealedAs = sealed.Number
-		a.isForwarded = s.readPath.Pass(shard, a.awaits, tail.Pass{Nearest: sealed.Nearest, To: o.channel.From, Packet: sealed.Packet})
+		a.isForwarded = s.readPath.Pass(shard, &a.awaits, tail.Pass{Nearest: sealed.Nearest, To: o.channel.From, Packet: sealed.Packet})
 	}
 }
 
