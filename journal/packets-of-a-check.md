@@ -1,6 +1,6 @@
 # The packets of a check
 
-**Decision.** Between busy nodes a `Confirm` waits for the next `Forward`. A retry has its answers passed on too, and no answer is sent twice without cause. A late secondary is forgiven as soon as it is heard.
+**Decision.** Between busy nodes a `Confirm` waits for the next `Forward`. A turn takes its peers' frames first, and a busy shard's answers are sent once. A late secondary is forgiven as soon as it is heard.
 Turns are not paced, and a client still sends each primary its own request.
 
 **The aim was 5 cores for the bad day's six nodes, and it is missed.** Packets were not most of what a check had come to cost. What they did cause was lateness: detours, needless retries, and storms after a stall.
@@ -68,23 +68,28 @@ The first rule went by the peer's own frames. That also held a `Confirm` where n
 
 The doubling was meant for a bad link or a stuttering machine. A retry serves those until [probes](slow-nodes.md) name the node.
 
-**A retry passes its answers on.** One check in a hundred meets a loss on the bad day, so nine in ten of those must still be good. A lost `Forward` was the slowest kind: the retry, its `Confirm` and the primary's answer are three more hops.
-The primary now keeps a batch's sealed answers until it is confirmed, and gives them to the other secondary. It judges the rules again, for the newest batch, and so for all before it.
-
-**An answer is sent once.** In a busy shard, batches go through both secondaries in turn, and one often confirmed a later batch first. The primary then sent the other's answers itself. It now waits for that secondary's own `Confirm`, or for the retry.
-
-| three nodes, 13,000 a second, 0.3% loss | checks over 6 ms, % | p99.5, ms | the primary's own copies, a check |
-| --- | --- | --- | --- |
-| neither | 0.47 | 5.96 | 0.26 |
-| a retry passes | 0.37 | 5.80 | 0.26 |
-| **and a busy shard waits** | 0.29 | 5.59 | 0.19 |
-
-That first version still sent its own copy after each retry. Without it, nodes at 19,000 checks a second sent 5.85 packets a check in place of 6.41.
+**A busy shard's answer is sent once.** Its batches go through both secondaries in turn, and one often confirmed a later batch first. The primary then sent the other's answers itself: at the real size, 0.3 packets a check, and 0.6 in the sale.
+It now waits for that secondary's own `Confirm`, or for the retry. The next section has its figures.
 
 **A turn takes its peers' frames first.** A loop had claimed their socket, and then answered new checks for up to a millisecond. At 18,000 checks a second, the mean hop to the secondary's step fell from 892 µs to 810, of which the network has 600.
 The checks' p99 fell from 7.3 ms to 6.6, and those over 8 ms from 0.58% to 0.24%, for a tenth more steps. Reading the frames without a step gained nothing. A paced node still takes one step a turn.
 
 **An answer that misses its batch takes the next.** The other loop's step took the batch while the answer was being sealed, for one check in 17. That answer then took two trips. This was counted, and not timed.
+
+## Passing on a retry won, and then lost
+
+One check in a hundred meets a loss on the bad day, so nine in ten of those must still be good. A lost `Forward` is the slowest kind: the retry, its `Confirm` and the primary's answer are three more hops.
+[A patch](../experiments/passing-a-retry.patch) keeps a batch's sealed answers until it is confirmed, and gives them to the other secondary with the retry.
+
+| three nodes | 13,000 a second, 0.3% loss: over 6 ms, % | 18,000 a second, 0.1% loss: over 8 ms, % | its p99, ms | its packets a check |
+| --- | --- | --- | --- | --- |
+| neither | 0.47 | 0.53 | 7.4 | 6.01 |
+| a retry passes | 0.37 | 0.79 | 7.7 | 6.31 |
+| both | 0.29 | 0.93 | 7.9 | 5.89 |
+| **a busy shard waits** | | 0.41 | 6.8 | 5.85 |
+
+It was in the product for a while on the strength of the first column. Two more runs near capacity agreed with the others. There, a batch in twenty is retried, nearly always for a peer that is merely slow, and the passes add to the other peer's work just then.
+Passing again only once the peer has confirmed a later frame, which shows a loss, might keep the gain. It wasn't built.
 
 ## Three ways in which a busy node made itself busier
 

@@ -130,7 +130,7 @@ The second column is free, and was kept with a margin. The last would add packet
 
 ## What is left
 
-[A later pass](packets-of-a-check.md) built the second and third of these, and dropped the doubling above.
+[A later pass](packets-of-a-check.md) built the second of these, tried the third, and dropped the doubling above.
 
 - Clients on TCP, shards of five copies, and answers over 1,128 bytes still take two trips.
 - A query costs four packets. The `Confirm` could wait for another frame to its peer, which by the prototype saves about 8% of the nodes' CPU. But it is what finds a lost `Forward` or a stopped secondary, and a fleet's pairs have too few frames for it to ride in.

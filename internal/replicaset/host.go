@@ -121,7 +121,7 @@ type Host struct {
 	fastestTrip   time.Duration
 	spareShards   []shardmap.ShardID
 	spareCommands []byte
-	sparePasses   [][]byte
+	sparePasses   []byte
 	// servingOn are the primaries in a seamless handover.
 	servingOn []*group
 	// rostersDue asks planRosters to look at every shard.

@@ -205,10 +205,7 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 	batch := tail.Batch{Place: tail.Place{Epoch: t.epoch, Index: t.number}, Commands: t.commands}
 	isPartial, hasFailed, failed := t.isPartial, t.hasFailed, t.failed
 	t.number, t.commands, h.spareCommands = t.number+1, h.spareCommands[:0], t.commands
-	passes := t.passes
-	if len(passes) > 0 {
-		t.passes = h.passBuffer()
-	}
+	t.passes, h.sparePasses = h.sparePasses[:0], t.passes
 	t.isAwaited, t.isPartial, t.hasFailed = false, false, false
 	t.mu.Unlock()
 	if g == nil || g.tail.lead == nil {
@@ -226,9 +223,7 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 		h.noteFailedBatches(g, l)
 	}
 	if h.advanceTail(g, l); h.awaitsPeers(g, l) {
-		if len(passes) > 0 {
-			h.passNewest(g, l, passes)
-		}
+		h.assignPasses(g, l, h.sparePasses)
 		h.askFewestPeers(g, l)
 	}
 }
@@ -316,13 +311,11 @@ func (h *Host) askAllPeers(g *group, l *tailLead) {
 		if lacksBatches || !l.isRetried {
 			p.sent = p.held
 		}
-	}
-	h.passAgain(g, l)
-	for i := range l.peers {
-		if p := &l.peers[i]; h.alive(h.peer(p.id)) {
+		if h.alive(h.peer(p.id)) {
 			h.forward(g, l, p, needsHolders)
 		}
 	}
+	l.giveUpPasses()
 	l.patience, l.isRetried = min(2*l.patience, beatInterval), true
 	l.retryAt = h.now.Mono + l.patience
 	h.advanceTail(g, l)
@@ -431,7 +424,7 @@ func (h *Host) advanceTail(g *group, l *tailLead) {
 		l.held = held
 	}
 	l.isUnstored = l.covered < l.unstored
-	h.endPasses(l)
+	l.endPasses()
 	// Commits raise held whatever the peers do, so they must not put off the next try for a confirmation.
 	isStuck := l.passed == before.passed && l.passed < l.last || l.held == before.held && l.held < min(l.confirmed, l.lastUpdate)
 	if l.retryAt != 0 && !h.awaitsPeers(g, l) {

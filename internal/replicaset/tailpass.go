@@ -43,19 +43,16 @@ func (t *TailProgress) WasPassed(c Confirmation) bool {
 // passedBatch is a batch whose answers the primary has given to peers.
 type passedBatch struct {
 	number tail.Number
-	passes []byte
-	// awaited are the peers that have some of them, and have yet to reply. They got them in Forwards through this batch, at sentAt.
-	awaited   voterSet
-	through   tail.Number
-	sentAt    replica.Instant
-	isRetried bool
+	sentAt replica.Instant
+	// awaited are the peers that have some of them, and have yet to reply.
+	awaited voterSet
 }
 
-// mayPassThrough reports whether a batch's answers could leave, if this peer confirmed the newest now as the holder that it was.
-func (h *Host) mayPassThrough(g *group, l *tailLead, p *tailPeer, batch tail.Number) bool {
+// mayPassThrough reports whether the newest batch's answers could leave, if this peer confirmed it now as the holder that it was.
+func (h *Host) mayPassThrough(g *group, l *tailLead, p *tailPeer) bool {
 	pair := ownVote | p.vote
 	// A change of the voters is logged at the end of this step, and may be ahead of the batch's updates.
-	if g.ledTail() == nil || !g.mayAsk(p) || g.tail.votersDue || l.failed >= batch || !l.isMajority(pair) {
+	if g.ledTail() == nil || !g.mayAsk(p) || g.tail.votersDue || l.failed >= l.last || !l.isMajority(pair) {
 		return false
 	}
 	if h.peer(p.id).watermarkIncarnation != h.incarnations[p.id] { // its Confirm would be refused
@@ -64,32 +61,29 @@ func (h *Host) mayPassThrough(g *group, l *tailLead, p *tailPeer, batch tail.Num
 	return l.held >= l.lastUpdate || h.mayHold(g, l) && l.holding.has(p.vote) && l.isMajority(pair&l.holding)
 }
 
-// assignPasses gives each of a batch's passes to a peer: the promptest, and among those the one in its client's zone.
-func (h *Host) assignPasses(g *group, l *tailLead, b *passedBatch) {
-	b.through, b.sentAt = l.last, h.now.Mono
-	for pass := range tail.Passes(b.passes) {
+// assignPasses gives each of the newest batch's passes to a peer: the promptest, and among those the one in its client's zone.
+func (h *Host) assignPasses(g *group, l *tailLead, passes []byte) {
+	var chosen voterSet
+	for pass := range tail.Passes(passes) {
 		nearest, _ := h.shards.Node(pass.Nearest)
 		var best *tailPeer
 		least := flow.Never
 		for i := range l.peers {
 			p := &l.peers[i]
 			cost := h.costOfAsking(p.id, false)
-			if (cost < least || cost == least && best != nil && p.zone == nearest.Zone && best.zone != p.zone) && h.mayPassThrough(g, l, p, b.number) {
+			if (cost < least || cost == least && best != nil && p.zone == nearest.Zone && best.zone != p.zone) && h.mayPassThrough(g, l, p) {
 				best, least = p, cost
 			}
 		}
 		if best == nil {
-			l.unpassed = max(l.unpassed, b.number)
+			l.unpassed = l.last
 			return
 		}
-		best.passes, b.awaited = pass.AppendTo(best.passes), b.awaited|best.vote
+		best.passes, chosen = pass.AppendTo(best.passes), chosen|best.vote
 	}
-}
-
-// passNewest takes the newest batch's passes, and keeps their buffer.
-func (h *Host) passNewest(g *group, l *tailLead, passes []byte) {
-	l.passing = append(l.passing, passedBatch{number: l.last, passes: passes})
-	h.assignPasses(g, l, &l.passing[len(l.passing)-1])
+	if chosen != 0 {
+		l.passing = append(l.passing, passedBatch{l.last, h.now.Mono, chosen})
+	}
 }
 
 // addPasses moves a peer's passes into its Forward.
@@ -108,8 +102,8 @@ func (l *tailLead) addPasses(f *Frame, m *tail.Forward, p *tailPeer) {
 // notePassed takes a peer's reply. If that to an earlier Forward is missing, one of the two was lost.
 func (l *tailLead) notePassed(p *tailPeer, m *tail.Confirm) {
 	for i := range l.passing {
-		if b := &l.passing[i]; b.through <= m.Through && b.awaited.has(p.vote) {
-			if b.awaited &^= p.vote; !m.HasPassed || b.through < m.Through {
+		if b := &l.passing[i]; b.number <= m.Through && b.awaited.has(p.vote) {
+			if b.awaited &^= p.vote; !m.HasPassed || b.number < m.Through {
 				l.unpassed = max(l.unpassed, b.number)
 			}
 		}
@@ -118,45 +112,21 @@ func (l *tailLead) notePassed(p *tailPeer, m *tail.Confirm) {
 
 // endPasses forgets the first batches that are confirmed, and whose peers have all replied. In a busy shard one secondary often confirms
 // a later batch first, and the primary would otherwise send the other's answers a second time.
-func (h *Host) endPasses(l *tailLead) {
+func (l *tailLead) endPasses() {
 	n := 0
-	for ; n < len(l.passing) && l.passing[n].number <= l.confirmed && l.passing[n].awaited == 0; n++ {
-		h.sparePasses = append(h.sparePasses, l.passing[n].passes[:0])
+	for n < len(l.passing) && l.passing[n].number <= l.confirmed && l.passing[n].awaited == 0 {
+		n++
 	}
 	if l.passing, l.passed = slices.Delete(l.passing, 0, n), l.confirmed; len(l.passing) > 0 {
 		l.passed = min(l.passed, l.passing[0].number-1)
 	}
 }
 
-// passAgain follows a loss or a stall. It gives the unconfirmed answers to the peers that are now the promptest, which saves a trip
-// between zones here too. The primary sends the others itself, and those that are late for the second time.
-func (h *Host) passAgain(g *group, l *tailLead) {
-	for i := range l.passing {
-		b := &l.passing[i]
-		if b.awaited == 0 {
-			continue
-		}
-		if b.awaited = 0; b.number <= l.confirmed || b.isRetried {
-			l.unpassed = max(l.unpassed, b.number)
-		} else {
-			b.isRetried = true
-			h.assignPasses(g, l, b)
-		}
-	}
-}
-
+// giveUpPasses has the primary send the answers itself, once they are confirmed.
 func (l *tailLead) giveUpPasses() {
 	if len(l.passing) > 0 {
-		l.passing, l.unpassed = emptied(l.passing), l.last
+		l.passing, l.unpassed = l.passing[:0], l.last
 	}
-}
-
-// passBuffer returns an empty one for an open batch.
-func (h *Host) passBuffer() (buffer []byte) {
-	if last := len(h.sparePasses) - 1; last >= 0 {
-		buffer, h.sparePasses = h.sparePasses[last], h.sparePasses[:last]
-	}
-	return buffer
 }
 
 // passOn is for a secondary that has just confirmed a Forward of its own epoch. It reports whether it sends the answers on.

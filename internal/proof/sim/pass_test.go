@@ -289,27 +289,6 @@ func TestBusyNodesSendConfirmsWithTheirForwards(t *testing.T) {
 	})
 }
 
-// The client's repairs are of no help, and neither is the primary's own copy of the answer.
-func TestTheOtherSecondaryPassesTheAnswerOfALostForward(t *testing.T) {
-	tell(t, nearZones, func(s *story) {
-		l, answered := s.clientBeside(s.n3), 0
-		for range 10 { // a Forward that another frame has overtaken isn't passed
-			s.watch(func(f *replicaset.Frame) {
-				if f.Tails.Confirms = nil; f.To == 3 {
-					f.Tails.Forwards = nil
-				}
-			})
-			if k := s.awaitEnd(l.check(10*time.Millisecond, checkOptions{save: api.SaveAfter, read: api.ReadPrimaryOnly}, s.pay())); k.pending {
-				answered++
-			}
-			s.watch(func(*replicaset.Frame) {})
-			s.run(time.Second)
-			s.waitsOf(l, 10)
-		}
-		s.expect(answered >= 5, "only %d events are pending", answered)
-	})
-}
-
 // Its batches go through the two secondaries in turn, of which one is further away. No client asks again before its answer is confirmed.
 func TestABusyShardsAnswersAreSentOnce(t *testing.T) {
 	tell(t, nearZones, func(s *story) {
