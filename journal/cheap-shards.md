@@ -113,7 +113,7 @@ Each update of an import no longer pays for a hash and a search to be counted, s
 | nodes' packets a check | 3.05 | 4.8 to 5.0 | | |
 
 The host stole 11 cores in the void run, and at most 0.13 in the others. The last two columns are from another machine. [The plain tail](the-tail.md#what-it-costs) had a p99 of 6.4 to 7.6 ms at this rate, with more history.
-The loss was there by `cbec6b65`, which has passed answers, datagrams everywhere, quick elections, late applying and yielding bulk work. Which of them causes it wasn't traced. The CPU differs by only a twentieth, so that alone doesn't explain it.
+The loss was there by `cbec6b65`, which has passed answers, datagrams everywhere, quick elections, late applying and yielding bulk work. Which of them causes it wasn't traced. The CPU differs by only a twentieth, so that alone doesn't explain it. [A later pass](packets-of-a-check.md#at-the-real-size) has newer figures.
 
 ## Huge pages
 

@@ -119,4 +119,20 @@ The callers' own profile was flat, as [before](cheap-callers.md), and nothing wa
 
 ## At the real size
 
-REAL
+These ran in turn on an otherwise idle Zen 3 with 32 virtual cores, three times each. The later build has the first three changes above, in their early forms, and other work of the same days. It also counts packets, which costs a little.
+The bad day had 21,200 checks a second on six nodes of two cores, ten events of history, 6 s of `none` and 12 s of `sale`. The host stole 0.3 to 0.5 cores from the first bad day of 5242fe46, and under 0.05 from the others.
+
+| | 5242fe46 | a6bdcc3a |
+| --- | --- | --- |
+| `none`: good %; nodes' cores | 99.1, 99.8, 99.6; 8.3, 7.9, 7.9 | 99.6, 99.7, 99.9; 7.5, 7.6, 7.6 |
+| `sale`: good %; nodes' cores | 79, 96, 97; 9.8, 9.3, 9.2 | 96, 98, 97; 9.2, 9.1, 9.3 |
+| three nodes on loopback at 24,000 a second: p50, ms | 2.9, 1.6, 1.4 | 1.3, 1.3, 1.1 |
+| their p99 | 12.5, 5.6, 5.6 | 6.4, 5.0, 4.0 |
+
+**[The regression of three nodes](cheap-shards.md#three-nodes-near-their-capacity) showed only in the first of these runs,** on a fresh machine, and no acknowledgement took over 83 ms. So it wasn't traced to one cause.
+The sleeping loops and the needless retries above both grow with the load, and would fit it.
+
+There, nodes sent 7.2 packets a check and took 340 µs, in 1.8 turns. In the sale that was 7.0 packets and 290 µs, in 1.1 turns. A request's median was 2.2 ms and a check's 2.65.
+Of the request's time, each of the two hops between zones took 0.78 ms, with its router's tick. The third hop, and a load process that looks at its sockets every 0.5 ms, have the rest.
+
+**What stands in the way** of 5 cores, which is 236 µs: three nodes on loopback take 225 µs at saturation, with 5.5 packets. Six have at least 4.7 by the floor above, pay for twice the rounds, and at 60% of their cores take shorter turns.
