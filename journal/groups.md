@@ -38,6 +38,12 @@ The chosen one needs no new section, command, flag or job. A full counter uses a
 [Performance](../docs/performance.md#counters-by-a-field) has the costs. A write to a busy group takes under 1 µs whatever the size, because it moves the group to the end, where the search begins. A bot's refused group costs 11 ns for each group that is held, and no memory.
 A read takes 130 to 190 ns a group, of which adding up its 30 buckets is about a tenth. The rest is spread over parsing the item, encoding its row and decoding that for the reduction. Filling the reduction's batch directly would save perhaps a third.
 
+## The main job
+
+`internal/proof/roundbench` ran with and without groups, `at`, times and lists, on an Intel Xeon, family 6 model 207. Run one after the other, its figure drifted from 59 to 93 µs a check within a minute, which hid everything.
+So four copies of each ran at once on eight cores, and swapped cores for each of eight rounds. The new build took 0.985 to 1.028 times as long, and 1.006 on average, with a standard error of 0.006. That can't tell no cost from 1%.
+A schema without these pays a branch for each question, each item that is written or checked, each object that is encoded, and each field that is converted.
+
 ## What went wrong
 
 - A [split](repairing-an-open-bucket.md) finds a group's notes by its value, and an erasure changes that. The first draft therefore ignored the notes after any erasure on the shard. The property test of history showed that the advised second repair
