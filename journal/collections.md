@@ -1,8 +1,8 @@
 # Garbage collections and the tail
 
 **Decision.** A node recycles the memory that passes through it with each write: frames between peers, and the buffers of entries' data, which the log, the links and
-the apply queue share by a count of references. So a busy node allocates little, and collects [at most once a minute](three-nodes.md#the-tail) if its garbage fits 128 MiB, where it did every 3 s.
-A node that has checks now [starts each collection itself](long-turns.md#collections).
+the apply queue share by a count of references. So a busy node allocates little, and no longer collects every 3 s.
+A node that has checks [starts each collection itself](long-turns.md#collections), [only once](#rare-since-it-cant-be-made-cheap) its garbage nears a sixteenth of its budget or 512 MiB.
 
 ## The problem
 
@@ -36,3 +36,39 @@ A node still had about 45 waits of over 2 ms for a core in each second.
 
 A buffer that is released too early is overwritten while a log write or a link still reads it. So package `refcount` is the only way to share one, and the simulator runs the same pools. The first thing that it caught was its own judge,
 which had kept an entry without retaining it. The race detector found another slip: a user that was not the last read the buffer's length after letting go of it.
+
+## Rare, since it can't be made cheap
+
+On [the bad day](the-bad-day.md), six nodes collected 40 times, and that alone missed the target. [A trace](a-core-for-each-loop.md#method) showed a collection of about 8 ms of CPU, spread over 15. It stops each loop at least four times, wherever that is,
+and the markers take its core for up to 4 ms meanwhile.
+
+Three nodes of two cores were each made to collect once in every period of a variant, at 18,000 checks a second on an Intel Xeon (family 6, model 207). The cells are bad checks for one collection, from two runs of [one patch](../experiments/turn-orders-and-collections.patch).
+
+| during a collection | first run | second run |
+| --- | --- | --- |
+| three threads for Go, and unbound loops | 100 | |
+| **three threads** | 90 | 70 |
+| four; six | 80; 110 | |
+| one loop keeps a core and doesn't apply, and all other threads get the second core | 205 | |
+| a goroutine that naps keeps the spare processor, so that no idle marker runs | | 170 |
+| the loops yield after each turn, so that they mark between turns; with that goroutine | | 110; 145 |
+| that, with no spare thread | | 205 |
+| the loops pause for 4 ms, and both cores mark | | 170 |
+
+**Every way of pacing it was worse.** Our reading is that a longer marking means longer with the write barrier on, and that the syncer and a stopped loop then wait for the one spare thread.
+
+So collections had to become rare, by the removal of the timer and by more room. But the sweep grows with the garbage, and `runtime.GC` does it badly: it sweeps beside the background sweeper, and wakes a third thread after each span.
+Lowering the trigger for a moment starts the same collection without that. In one run at 16,000 checks a second, with garbage in objects of 0.25 to 2 KiB:
+
+| garbage | started by | bad checks |
+| --- | --- | --- |
+| 96 MiB | `runtime.GC` | 170 |
+| 384 MiB | `runtime.GC` | 410 |
+| **384 MiB** | **the trigger** | 155 |
+| 384 MiB | the trigger, with six threads | 195 |
+
+**The price is memory:** up to 384 MiB of garbage in a node with a budget of 8 GiB or more, where it was 96. That is within the working memory that the manual asks for. A node also no longer hands the decision back to Go in a second with much garbage,
+which started a collection on every thread in the midst of a trouble. The heap's limit still holds.
+
+We had hoped for one collection in an hour, but no allocation is for a check any more, and what is left has a long tail. At 25,000 checks a second, the largest sources were oversized frames of tails (4.5 MB a second), the growth of the log's
+index (1.0), the heads of checkpoints (0.8), views (0.3) and heartbeats (0.2). The index now doubles, which by calculation saves three fifths of its share.

@@ -3,7 +3,7 @@
 A node runs checks, the host's steps and applying on a few event loops, at most one for each core. A loop answers every check that has arrived, and then
 does other work for a slice of 150 to 300 µs. Before it applies a backlog it unparks another loop to watch the sockets. Loops spun on the locks that they
 share, and one that finds another [working](long-turns.md#a-loop-that-moved-behind-the-other) on its core moves. The loops saved CPU at once. Their tail was far worse than the old design's until those last three rules were added, [collections](collections.md) became rare, and each loop claimed only a few connections at a time. Near the limit it is still longer.
-The spinning [froze nodes whose cores were shared](bugs/spin-lock-freezes-a-node.md), and has been taken out.
+The spinning [froze nodes whose cores were shared](bugs/spin-lock-freezes-a-node.md), and has been taken out. Loops are now [bound to cores](a-core-for-each-loop.md), and [applying gives way](chores-give-way.md) in place of unparking a loop.
 
 ## The problem
 

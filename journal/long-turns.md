@@ -1,6 +1,7 @@
 # The time between two polls
 
 **Decision.** A loop moves to another core only if a loop that is *working* has its own. A node that has checks starts its garbage collections itself, at most once a minute, and makes less garbage for each shard.
+Loops are now [bound](a-core-for-each-loop.md) instead, and collections are [rarer](collections.md#rare-since-it-cant-be-made-cheap).
 
 ## The problem
 
