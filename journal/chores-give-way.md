@@ -52,3 +52,25 @@ The limits matter because overdue chores take both loops again. We chose 4 and 2
 **The price** is about a millisecond for each acknowledgement on a busy node. A node's oldest task is also more often 8 ms old, which slows the events that yield, such as a bot's.
 
 Peers first was left out. It shortens the wait in the peers' socket by as much as it lengthens the two stages beside it.
+
+## At the real size, and what is left
+
+These are single runs of one commit on a Zen 3, with troubles of half their length.
+
+| | good, % | cores stolen | |
+| --- | --- | --- | --- |
+| no trouble, 21,200 checks a second | 99.99 | 0.01 | The p99 was 5.0 ms. Three rows of 5 s had 98.9 to 99.9%, with up to 2 cores stolen. |
+| 34,000 a second, without binding and chores; with them | 63; 88 | 0.11 | They alternated. The p50 was 6.5 and 4.4 ms, on 1.68 and 1.79 cores a node. |
+| `bot` | 97.6 | 0.37 | Two fifths of the bad checks came from one load process at a time, some in its own collections. |
+| `sale` | 86.5 | 1.50 | Too much was stolen for this to count. |
+
+**Both targets are missed:** 99.9% in those two rows, and 8 ms at p99 with the nodes 90% busy, where the median p99 is 11.5. At 82%, before chores were cut into pieces, it was 7.2.
+At 90%, reading peers first, shorter turns, and spinning for 300 µs on a lock each changed nothing.
+
+- **At half size, the loops no longer wait.** At 90% their waits of over 0.7 ms add up to 0.2% of their time, and most bad checks are bursts of a single load process, which is short of a core.
+- **At the real size, some turns still take 10 to 20 ms,** most of all while a node returns. Those runs had no trace of the cores, so that is the next step.
+- **Status reports and scrapes can't pause,** and keep a loop from its core for 1 to 3 ms. They are now the largest of the long waits.
+- **Large nodes gain little from their cores.** Three nodes of six cores had a p50 of 9 ms at 50,000 checks a second, on 4.5 cores each, with or without these changes. They have two sockets for datagrams and one host, but we didn't trace it.
+  Both loads that we tried there were beyond the nodes' capacity, so they can't show whether binding helps such a node.
+
+Six nodes of one core, at 14,000 checks a second on the Xeon, had a median p99 of 4.0 ms without the rule for chores and 3.7 with it, on equal CPU.
