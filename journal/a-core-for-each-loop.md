@@ -1,7 +1,7 @@
 # A core for each loop
 
-**Decision.** A node's loops stay equal. While two or more run, each is locked to a thread, and that thread is bound to its own share of the process's cores. A node whose loops spend a third of their turns
-off their cores leaves them unbound. The syncer no longer steps the host. A second loop starts only when the first has been busy for a millisecond.
+**Decision.** A node's loops stay equal. While two or more run, each is locked to a thread, and that thread is bound to its own share of the process's cores. A node of over two cores whose loops spend a third of
+their turns off their cores leaves them unbound. The syncer no longer steps the host. A second loop starts only when the first has been busy for a millisecond.
 
 ## The problem
 
@@ -77,6 +77,9 @@ A lower priority for all other threads was ruled out by reading. A locked loop n
 
 The first row was a surprise. Unbound, the loop on the free core keeps being moved behind the neighbour, we think. The last row is why a node compares the time in its turns with its CPU time.
 The threads' waits in `/proc` would not do, since bulk work that yields adds to those just when binding matters most.
+
+**Stolen time looks the same.** In a run with 4 cores stolen, the nodes unbound their loops, which then waited 1.6 s behind each other in 18 s. Two cores did better bound in both shared cases above, so such a node now never unbinds.
+A larger one still does, and a test that tells stolen time from neighbours would mend that.
 
 ## Starting a second loop
 

@@ -148,9 +148,9 @@ func (g *loopGroup) leaveIfSurplus(othersPoll bool) bool {
 }
 
 // lanes returns among how many loops the cores are to be divided. A node that seldom needs a second loop leaves that to the kernel,
-// and so does one whose cores are contended.
+// and so does one with many cores that are contended. Two loops do better bound even then, and stolen time looks like contention.
 func (g *loopGroup) lanes(at flow.Instant) int {
-	if g.lingerFor(at) <= 0 || g.placement.isContended.Load() {
+	if g.lingerFor(at) <= 0 || g.limit.Load() > 2 && g.placement.isContended.Load() {
 		return 0
 	}
 	return int(min(g.running.Load(), g.limit.Load()))

@@ -73,18 +73,20 @@ func TestLoopsGetLanesOfTheirOwnWhereverTheyAre(t *testing.T) {
 
 func TestLoopsAreBoundOnlyWhileTheNodeIsBusyAndGetsItsCores(t *testing.T) {
 	var g loopGroup
-	g.limit.Store(2)
 	g.running.Store(2)
 	g.invitedAt.Store(int64(time.Hour))
 	for second, c := range []struct {
 		inTurns, ran, sinceInvited time.Duration
+		limit                      int64
 		lanes                      int
 	}{
-		{1700 * time.Millisecond, 1800 * time.Millisecond, 0, 2},
-		{3700 * time.Millisecond, 2800 * time.Millisecond, 0, 0},
-		{5000 * time.Millisecond, 3800 * time.Millisecond, 0, 2},
-		{5500 * time.Millisecond, 4400 * time.Millisecond, linger, 0},
+		{1700 * time.Millisecond, 1800 * time.Millisecond, 0, 8, 2},
+		{3700 * time.Millisecond, 2800 * time.Millisecond, 0, 8, 0},
+		{5000 * time.Millisecond, 3800 * time.Millisecond, 0, 8, 2},
+		{5500 * time.Millisecond, 4400 * time.Millisecond, linger, 8, 0},
+		{7500 * time.Millisecond, 5400 * time.Millisecond, 0, 2, 2},
 	} {
+		g.limit.Store(c.limit)
 		if g.placement.measure(c.inTurns, c.ran); g.lanes(time.Hour+c.sinceInvited) != c.lanes {
 			t.Errorf("after second %d, the cores aren't divided among %d loops", second+1, c.lanes)
 		}
