@@ -68,7 +68,8 @@ These are single runs of one commit on a Zen 3, with troubles of half their leng
 At 90%, reading peers first, shorter turns, and spinning for 300 µs on a lock each changed nothing.
 
 - **At half size, the loops no longer wait.** At 90% their waits of over 0.7 ms add up to 0.2% of their time, and most bad checks are bursts of a single load process, which is short of a core.
-- **At the real size, some turns still take 10 to 20 ms,** most of all while a node returns. Those runs had no trace of the cores, so that is the next step.
+- **At the real size, some turns still take 10 to 20 ms,** most of all while a node returns. Those runs had no trace of the cores. One traced return at half size had a burst of 1,900 bad checks in 0.3 s, with turns of 2 to 6 ms
+  on the peers that were mostly work. The node that returned read its log back in a loop's chores, and its loops waited behind the bulk appliers.
 - **Status reports and scrapes can't pause,** and keep a loop from its core for 1 to 3 ms. They are now the largest of the long waits.
 - **Large nodes gain little from their cores.** Three nodes of six cores had a p50 of 9 ms at 50,000 checks a second, on 4.5 cores each, with or without these changes. They have two sockets for datagrams and one host, but we didn't trace it.
   Both loads that we tried there were beyond the nodes' capacity, so they can't show whether binding helps such a node.
