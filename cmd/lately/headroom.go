@@ -41,7 +41,7 @@ func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64, hasCh
 	// The percentage is of the live heap, so it must follow each collection that finds that changed.
 	watch := func() { runtime.AddCleanup(new([64]byte), func(c chan struct{}) { c <- struct{}{} }, collected) }
 	watch()
-	room := limit / 4 // a node that returns gets its clients in its first second, and would collect eight times in that
+	room := limit / 4                       // a node that returns gets its clients in its first second, and would collect eight times in that
 	allocatedBefore := readHeap().allocated // the last collection
 	for last, percent := readHeap(), least; ; {
 		var now heapState
