@@ -74,4 +74,6 @@ At 90%, reading peers first, shorter turns, and spinning for 300 µs on a lock e
 - **Large nodes gain little from their cores.** Three nodes of six cores had a p50 of 9 ms at 50,000 checks a second, on 4.5 cores each, with or without these changes. They have two sockets for datagrams and one host, but we didn't trace it.
   Both loads that we tried there were beyond the nodes' capacity, so they can't show whether binding helps such a node.
 
+One last run at half size and 15,000 checks a second had 99.1% good in the sale, whose median p99 was 4.6 ms. Its router was up to 10 ms late, and bare packets had only 99.77%.
+
 Six nodes of one core, at 14,000 checks a second on the Xeon, had a median p99 of 4.0 ms without the rule for chores and 3.7 with it, on equal CPU.

@@ -70,7 +70,7 @@ Lowering the trigger for a moment starts the same collection without that. In on
 **The price is memory:** up to 384 MiB of garbage in a node with a budget of 8 GiB or more, where it was 96. That is within the working memory that the manual asks for. A node also no longer hands the decision back to Go in a second with much garbage,
 which started a collection on every thread in the midst of a trouble. The heap's limit still holds.
 
-**A node that returned collected seven to nine times** in its first second or so, while its heap grew from a few megabytes. It now starts with a quarter of its room.
+**A node that returned collected seven to nine times** in its first second or so, while its heap grew from a few megabytes. It now starts with a quarter of its room. In one run it then collected three times within 15 ms of its start, and once five seconds later.
 
 We had hoped for one collection in an hour, but no allocation is for a check any more, and what is left has a long tail. At 25,000 checks a second, the largest sources were oversized frames of tails (4.5 MB a second), the growth of the log's
 index (1.0), the heads of checkpoints (0.8), views (0.3) and heartbeats (0.2). The index now doubles, which by calculation saves three fifths of its share, and those frames keep their buffer.
