@@ -79,6 +79,9 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Snapshots](snapshots.md) | How is a shard written out while it keeps changing? |
 | [The log and writeback](log-and-writeback.md) | How is the log's fsync kept fast beside checkpoints? |
 | [Tables](tables.md) | How does an entity keep one row, and how does a snapshot replace all of them? |
+| [Counters by a field](groups.md) | How does an entity with millions of events keep a total for each value of a field? |
+| [Taking an event back](taking-an-event-back.md) | How does a refund count in its payment's bucket, and stay exact through gaps and repairs? |
+| [Fields that are lists](list-fields.md) | How does a set take a list's elements? |
 
 ## Writes, reads and load
 
@@ -275,6 +278,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A boolean with no value in a mapping file is false](bugs/an-empty-switch-in-a-mapping-file-is-false.md)
 - [A bot hangs the Go client that carries it](bugs/a-bot-hangs-its-client.md)
 - [A bot that starts slowly is never hot](bugs/a-bot-that-starts-slowly-is-never-hot.md)
+- [A bot used up the turns of its neighbours' alerts](bugs/a-bot-used-up-its-neighbours-alerts.md)
 - [A bot whose checks are held back fails other checks through its events](bugs/a-held-back-bots-events-fail-other-checks.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
 - [A bulk erasure filled a node's memory, and then its disk](bugs/a-bulk-erasure-fills-a-nodes-memory.md)
@@ -321,6 +325,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A consumer reads its topic's settings only when it starts](bugs/a-topics-settings-are-read-only-once.md)
 - [A consumer stops while nothing reads its log](bugs/a-stalled-log-stops-a-consumer.md)
 - [A consumer whose coordinator is silent idles, and outlives SIGTERM](bugs/a-consumer-outlives-sigterm.md)
+- [A consumer with too few rights left a stream that nobody read](bugs/an-alerts-token-left-a-stream-behind.md)
 - [A context in the registry's URL finds no schema, and a rate limit stops a stream](bugs/a-named-context-finds-no-schema.md)
 - [A copy passes for the holder of deposits that it doesn't have](bugs/a-copy-passes-for-a-holder.md)
 - [A copy that is catching up holds checks](bugs/a-copy-that-catches-up-holds-checks.md)
@@ -483,6 +488,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A rebuild waits although it fits](bugs/a-rebuild-waits-although-it-fits.md)
 - [A record is read as another message, or with another context's schema](bugs/a-record-is-read-with-another-schema.md)
 - [A record is read with an older version of an imported schema](bugs/an-older-import-hides-a-field.md)
+- [A record that was checked late missed its alert](bugs/a-late-record-missed-its-alert.md)
 - [A record's old timestamp hides its dead letter](bugs/an-old-timestamp-hides-dead-letters.md)
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A recovery beside a silent archive revives a token](bugs/a-recovery-beside-a-silent-archive-revives-a-token.md)
@@ -496,6 +502,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A region without its lease still gave backups](bugs/a-replaced-region-still-gives-backups.md)
 - [A reinstated node elects an unbarred peer, which answers short](bugs/a-reinstated-node-elects-an-unbarred-peer.md)
 - [A reinstatement misses older snapshots](bugs/a-reinstatement-misses-older-snapshots.md)
+- [A release could leave a region sealed for good](bugs/a-release-leaves-a-region-sealed-for-good.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
 - [A rename goes unnoticed beside a `oneof`, an envelope, a mark or its old name](bugs/another-column-stands-in-for-a-renamed-one.md)
 - [A rename goes unnoticed for a mapped column or a name of two letters](bugs/some-renames-look-like-nothing.md)
@@ -586,6 +593,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A sender answers the roll call before it has marked what it gave up](bugs/a-roll-call-is-answered-before-the-marks.md)
 - [A set counts members twice at a bucket's edge](bugs/a-set-counts-twice-at-a-buckets-edge.md)
 - [A set still found an erased member](bugs/a-set-still-finds-an-erased-member.md)
+- [A shadow value's silent shard failed the check](bugs/a-shadow-value-failed-a-second-hop.md)
 - [A shard forgets to wait for vouch](bugs/a-shard-forgets-to-wait-for-vouch.md)
 - [A shard that is recovered empty forgets every erasure, and its repair brings the entities back](bugs/an-empty-shard-forgets-old-erasures.md)
 - [A short check fails when a restarted node takes its shards back](bugs/a-check-fails-when-a-restarted-node-takes-over.md)
@@ -623,6 +631,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A test races with the late read that it imitates](bugs/a-test-races-with-the-read-that-it-imitates.md)
 - [A token that was just added is refused](bugs/a-new-token-is-refused-for-a-moment.md)
 - [A tombstone or a database's delete left a table's row](bugs/deletions-left-stale-rows.md)
+- [A top-up ended a gap that it had not filled](bugs/a-top-up-ends-a-gap-that-it-did-not-fill.md)
 - [A topic of change records left a table's rows stale](bugs/skipped-changes-left-stale-rows.md)
 - [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
 - [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)
@@ -892,6 +901,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The simulator's reads stalled too early](bugs/the-simulators-reads-stalled-too-early.md)
 - [The status blamed the network for an unreadable file](bugs/the-status-blamed-the-network-for-an-unreadable-file.md)
 - [The status hid that a vouch and a repair were due](bugs/the-status-hides-a-due-vouch-and-repair.md)
+- [The status offered a top-up that was refused, and one that did nothing said "already saved"](bugs/a-top-up-misleads.md)
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
 - [The status page ignores an input, and hides or misfits four other things](bugs/five-faults-of-the-status-page.md)
 - [The status page misleads whoever is on call](bugs/the-status-page-misleads-whoever-is-on-call.md)
