@@ -127,6 +127,7 @@ checks:
 
 	filled, _ := r.codec.MarkFilled([]string{"e.n"}, time.Time{})
 	r.expect(codec.WrongSchema, filled)
+	r.expect(codec.Duplicate, codec.EndOverlap(1))
 	r.pass(10 * minute)
 	outdated.now = r.now
 	r.must(outdated.live(pay("last", 50)))

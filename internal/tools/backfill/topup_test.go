@@ -246,6 +246,19 @@ func TestATopUpCountsARetryWithALaterTimeOnce(t *testing.T) {
 	c.want("c1", "n", day, 24)
 }
 
+func TestATopUpCountsNoRetryWhoseFirstTryPrecedesTheGap(t *testing.T) {
+	c := start(t)
+	c.live(series("e", 1, second, noon)...)
+	c.pass(6 * minute)
+	c.crash(0)
+	gap, _ := c.gapToTopUp()
+	c.idle(30 * minute)
+	lost := series("e", 2, second, noon+2*minute) // the first is the retry
+	_, err := c.job(lost).TopUp(t.Context(), topUpOf(gap, lost))
+	c.must(err)
+	c.want("c1", "n", day, 2)
+}
+
 func TestAGapKeepsItsIDsForAnHourOrUntilMemoryIsShort(t *testing.T) {
 	for _, lose := range []func(*cluster){
 		func(c *cluster) { c.idle(20 * minute) },

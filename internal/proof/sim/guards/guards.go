@@ -12,7 +12,10 @@ type guard struct {
 
 const simulator = "proof/sim"
 
-var guards = slices.Concat(replicationGuards, requestPathGuards, tailGuards, erasureGuards, featureGuards, recoveryGuards, archiveGuards, dataFileGuards, onDiskGuards, clockGuards, gapGuards, sealGuards)
+var guards = slices.Concat(
+	replicationGuards, requestPathGuards, tailGuards, erasureGuards, featureGuards, recoveryGuards, archiveGuards, dataFileGuards, onDiskGuards,
+	clockGuards, gapGuards, sealGuards, doublingGuards, topUpGuards, schemaChangeGuards, tableGuards,
+)
 
 var replicationGuards = []guard{
 	// Commit and fence.

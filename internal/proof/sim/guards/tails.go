@@ -14,6 +14,8 @@ var tailGuards = []guard{
 		"m.After > t.held.Index", "false"},
 	{"a holder without room holds nothing", simulator, "replicaset/tailhold.go",
 		"!h.tails.Add(g.id, b) {", "!h.tails.Add(g.id, b) && false {"},
+	{"a first retry sends the batches again", simulator, "replicaset/tailforward.go",
+		"lacksBatches || !l.isRetried", "lacksBatches"},
 	{"a primary asks its other peers", simulator, "replicaset/tailforward.go",
 		"h.askAllPeers(g, l)\n\t\t}", "l.retryAt = h.now.Mono + time.Hour\n\t\t}"},
 	{"a vote carries its tail", simulator, "replicaset/tailhold.go",
