@@ -125,12 +125,16 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [The primary replicates a pending event](the-tail.md) | Who makes a pending event's second copy, and what replaced deposits, rosters of senders and roll calls? |
 | [Checking the tail from outside](checking-the-tail-from-outside.md) | Do pending events, marks and flags keep their promises in a record of real clients' calls, and can that check fail? |
 | [The secondary passes the answer on](passed-answers.md) | How does a confirmed answer take only one round trip between zones? |
+| [The packets of a check](packets-of-a-check.md) | Which packets does a check take, and which changes lowered their cost? |
 | [Repairing a lost packet](repairing-a-lost-packet.md) | When does a client repeat a packet, and when does it suspect a node? |
 | [Checks go before batches in a lasting overload](checks-before-batches.md) | Which work gives way when an overload lasts? |
 | [Cheap shards, and the rest of a check's cost](cheap-shards.md) | What does a shard cost in each round, and where does the rest of a check's CPU go? |
 | [The hot path of a check](the-hot-path.md) | What was taken off a check's pure parts, and why does no design halve them? |
 | [The time between two polls](long-turns.md) | What keeps a node from polling for milliseconds? |
+| [A core for each loop](a-core-for-each-loop.md) | Who took the loops' cores, and why did one front loop lose? |
+| [Chores give way to checks](chores-give-way.md) | What does a check wait for inside a busy node? |
 | [Bulk work gets the time that checks leave](bulk-work.md) | How do copies, imports and catching up keep out of the way of checks? |
+| [Pacing copies by late answers](pacing-by-late-answers.md) | How fast may copies and logs travel while checks go on? |
 | [Holding a bot back by the other answers' tail](holding-a-bot-back.md) | When is a bot cut, if the node itself still has time? |
 | [Floods, bots and firewalls over channels](floods-over-channels.md) | What do floods, bots and firewalls do to checks in datagrams? |
 
