@@ -561,6 +561,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A restored backup served erased keys, and a vouch passed a part of an erasure](bugs/a-restored-backup-serves-erased-keys.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
 - [A retry gets `id_conflict` after its schema was overruled](bugs/a-retry-conflicts-after-its-schema-was-overruled.md)
+- [A retry omits the batch that was lost](bugs/a-retry-omits-the-lost-batch.md)
 - [A retry with a later time counted twice beside a repair or a new type's fill](bugs/a-retry-after-a-repair-or-a-fill-counts-twice.md)
 - [A retry with a later time is its own previous login](bugs/retry-is-its-own-previous-login.md)
 - [A returning outcome is dropped if its entity never had the earlier ID](bugs/a-return-without-an-earlier-id-is-dropped.md)

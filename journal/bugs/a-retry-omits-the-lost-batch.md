@@ -1,5 +1,7 @@
 # A retry omits the batch that was lost
 
+State: fixed
+
 **What happened.** While one of a shard's secondaries was away, a lost Forward often left its answer flagged `may_miss_concurrent`. No answer was wrong.
 
 **How it showed.** Three nodes at 15,000 checks a second, with 0.1% loss, had 1 to 15 flagged answers in each second of a node's absence, and next to none with all three up. A log of every retry and gap showed the retry leave on time, and the gap stay open.
