@@ -18,6 +18,7 @@ var (
 	codeSpan    = regexp.MustCompile("`[^`\n]*`")
 	link        = regexp.MustCompile(`\]\(([^)\s]+)\)`)
 	heading     = regexp.MustCompile(`(?m)^#+ (.+)$`)
+	keptAnchor  = regexp.MustCompile(`<a id="([\w-]+)"></a>`)
 	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
 	pageInCode  = regexp.MustCompile(`\b(docs|journal)/[\w/-]+\.md`)
 )
@@ -97,13 +98,16 @@ func links(t *testing.T, page string) []string {
 	return targets
 }
 
-// anchors gives the anchors that GitHub makes of a page's headings.
+// anchors gives the anchors that GitHub makes of a page's headings, and those that the page keeps for sections that have moved.
 func anchors(t *testing.T, page string) []string {
 	t.Helper()
 	var found []string
 	for _, match := range heading.FindAllStringSubmatch(codeBlock.ReplaceAllString(read(t, page), ""), -1) {
 		words := punctuation.ReplaceAllString(strings.ToLower(match[1]), "")
 		found = append(found, strings.ReplaceAll(words, " ", "-"))
+	}
+	for _, match := range keptAnchor.FindAllStringSubmatch(read(t, page), -1) {
+		found = append(found, match[1])
 	}
 	return found
 }

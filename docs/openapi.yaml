@@ -257,7 +257,7 @@ paths:
                 required: [name, rights]
                 properties:
                   name: {type: string}
-                  rights: {type: array, items: {type: string, enum: [admin, read, stream, write]}}
+                  rights: {type: array, items: {type: string, enum: [admin, extend, read, stream, write]}}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/schema:

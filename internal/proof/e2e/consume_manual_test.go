@@ -21,7 +21,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// kafkaPage follows one section of docs/kafka.md.
+// kafkaPage follows one section of docs/kafka.md or docs/kafka-records.md.
 type kafkaPage struct {
 	*streamed
 	text string
@@ -38,9 +38,7 @@ var (
 
 func openKafkaPage(t *testing.T, heading string) *kafkaPage {
 	p := &kafkaPage{streamed: startStreamed(t), dir: t.TempDir()}
-	page, err := os.ReadFile(filepath.Join(root, "docs", "kafka.md"))
-	must(t, err)
-	_, section, found := strings.Cut(string(page), "\n## "+heading+"\n")
+	_, section, found := strings.Cut(readPage(t, "docs/kafka.md")+readPage(t, "docs/kafka-records.md"), "\n## "+heading+"\n")
 	if p.text, _, _ = strings.Cut(section, "\n## "); !found || !pageExample.MatchString(p.text) {
 		t.Fatalf("the page has no example under %q", heading)
 	}

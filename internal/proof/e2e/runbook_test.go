@@ -26,7 +26,7 @@ var (
 // TestTheRunbooks runs the console blocks of each section of these pages on a new cluster, and compares the output.
 func TestTheRunbooks(t *testing.T) {
 	t.Parallel()
-	for _, page := range []string{"import.md", "repair.md", "backup.md", "tables.md", "groups.md", "refunds.md"} {
+	for _, page := range []string{"first-rule.md", "import.md", "repair.md", "backup.md", "tables.md", "groups.md", "refunds.md"} {
 		text, err := os.ReadFile(filepath.Join(root, "docs", page))
 		must(t, err)
 		if !consoleBlock.Match(text) {

@@ -26,7 +26,7 @@ const (
 	timeLimit = time.Minute
 )
 
-// workingMemory is what docs/operations.md allows a node beside its entities and IDs, under any one kind of abuse.
+// workingMemory is what docs/nodes.md allows a node beside its entities and IDs, under any one kind of abuse.
 func workingMemory(budget int) int { return 256*mib + budget/8 }
 
 // subject is a cluster with ordinary traffic on it.
