@@ -221,16 +221,20 @@ func (w *world) changeSchema() {
 	w.tables.follow(w.features[2], w.now)
 }
 
-// fill fills some objects from a whole export, or from one that lacks something or has wrong values.
-func (w *world) fill() {
-	var options Fill
+func (w *world) someObjects() (names []string) {
 	for _, entity := range w.codec.Layout().Entities {
 		for _, slot := range entity.Slots {
 			if !w.chance(4) {
-				options.Objects = append(options.Objects, strings.TrimSuffix(entity.Name+"."+slot.Name, "."))
+				names = append(names, strings.TrimSuffix(entity.Name+"."+slot.Name, "."))
 			}
 		}
 	}
+	return names
+}
+
+// fill fills some objects from a whole export, or from one that lacks something or has wrong values.
+func (w *world) fill() {
+	options := Fill{Objects: w.someObjects()}
 	payments := w.all()
 	switch w.random.IntN(7) {
 	case 4:

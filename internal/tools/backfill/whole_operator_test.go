@@ -70,11 +70,40 @@ func (r *region) heal() {
 			gap = status.Gaps[r.random.IntN(len(status.Gaps))]
 		}
 		r.t.Logf("%d: the status lists %s of %q from %d to %d: %s. %s", r.now, gap.Code, gap.Source, millisOf(gap.From), millisOf(gap.Until), gap.Command, gap.Advice)
+		if r.leavesToStreams(gap) {
+			continue
+		}
 		if tries[gap.Code+gap.Source]++; tries[gap.Code+gap.Source] > mostTries {
 			r.t.Fatal("the printed command doesn't end that gap")
 		}
 		r.cure(gap, status)
 	}
+}
+
+// leavesToStreams may take the other way that a gap's advice names. That needn't end it, since the streams may have lost records.
+func (r *region) leavesToStreams(gap admin.Gap) bool {
+	if r.stream == nil || !r.stream.settings.CarriesAll || !strings.Contains(gap.Advice, `"lately vouch --streams" has them end it`) || r.chance(2) {
+		return false
+	}
+	r.vouch(r.stream.settings.Name)
+	r.pass(12 * minute)
+	r.t.Logf("%d: left to the streams", r.now)
+	return true
+}
+
+// amidTraffic runs a job that changes no truth beside live events. So the answers must be right whenever it is killed, too.
+func (r *region) amidTraffic(run func() error) error {
+	return r.persist(func() error {
+		r.onSubmit = func() {
+			if r.chance(6) {
+				r.sendLive()
+			}
+		}
+		err := run()
+		r.onSubmit = nil
+		r.check(false)
+		return err
+	})
 }
 
 func (r *region) cure(gap admin.Gap, status *admin.Status) {
@@ -139,8 +168,11 @@ func (r *region) topUpAsPrinted(gap admin.Gap, status *admin.Status) {
 		r.repair(periodIn(gap.Advice))
 		return
 	}
+	for range 2 {
+		[]func(){r.sendLive, r.retry, r.eraseOne, r.loadSomeTable, r.switchSealed, r.changeSchema, r.importChunk}[r.random.IntN(7)]()
+	}
 	r.idle(exportAt + 30*second - r.now)
-	err := r.persist(func() error {
+	err := r.amidTraffic(func() error {
 		if r.stream != nil {
 			lives := r.lives
 			r.lives = 0
@@ -164,7 +196,7 @@ func (r *region) topUpAsPrinted(gap admin.Gap, status *admin.Status) {
 func (r *region) fillAsPrinted(object string) {
 	fill, options := Fill{Objects: []string{object}}, Options{}
 	for {
-		err := r.persist(func() error {
+		err := r.amidTraffic(func() error {
 			_, err := r.jobOn(csvOf(r.all()), options).Fill(r.t.Context(), fill)
 			return err
 		})

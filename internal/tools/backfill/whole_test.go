@@ -6,8 +6,10 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // TestTheWhole draws all that can change a cluster's history, on real shards with a real archive and a fake clock. After each step, every
@@ -53,7 +55,7 @@ func (r *region) steps() []func() {
 		r.sendLive, r.sendLive, r.sendLive, r.retry, r.wait, r.wait, r.wait, r.importFile, r.importFile, r.importChunk, r.importCorrected,
 		r.changeSchema, r.fill, r.addAndFill, r.repairPeriod, r.repairCard, r.eraseOne, r.eraseOne, r.loadSomeTable, r.loadSomeTable,
 		r.losePending, r.losePending, r.heal, r.heal, r.heal, r.shipSome, r.feedStandby, r.switchSealed,
-		r.restoreBackup, r.loseRegion, r.loseMajority, r.rollBack,
+		r.shedIDs, r.abandonFill, r.restoreBackup, r.loseRegion, r.loseMajority, r.rollBack,
 	}
 	if s := r.stream; s != nil {
 		steps = append(steps,
@@ -73,6 +75,24 @@ func (w *world) addAndFill() {
 		w.sendLive()
 	}
 	w.fill()
+}
+
+// abandonFill kills a fill, which nobody runs again.
+func (w *world) abandonFill() {
+	w.changeSchema()
+	w.pass(w.between(0, 3*minute))
+	w.lives = 2 + w.random.IntN(11)
+	_, err := w.job(w.all()).Fill(w.t.Context(), Fill{Objects: w.someObjects(), Since: time.UnixMilli(1)})
+	w.lives = 0
+	w.t.Logf("%d: abandoned fill: %v", w.now, err)
+}
+
+// shedIDs is a node that is short of memory.
+func (w *world) shedIDs() {
+	if w.apply(w.random.IntN(len(w.copies)), codec.ShedIDs()); w.stream != nil {
+		w.stream.mayLose = true
+	}
+	w.t.Logf("%d: a shard sheds its IDs", w.now)
 }
 
 // produceInvalid produces an event with an amount that is invalid or unknown. Its correction may follow, by the topic or live.
