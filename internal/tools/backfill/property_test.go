@@ -213,8 +213,16 @@ func (w *world) lacksSome(p codec.Period) bool {
 	})
 }
 
-func (w *world) changeSchema() {
-	feature := w.random.IntN(len(w.features))
+func (w *world) changeSchema() { w.toggle(w.random.IntN(len(w.features))) }
+
+// changeObjects drops no entity type, so that every erasure can be repeated.
+func (w *world) changeObjects() {
+	if feature := w.random.IntN(len(w.features)); feature != 3 || !w.features[3] {
+		w.toggle(feature)
+	}
+}
+
+func (w *world) toggle(feature int) {
 	w.features[feature] = !w.features[feature]
 	w.t.Logf("%d: schema %v", w.now, w.features)
 	w.evolve(w.schemaText())

@@ -60,8 +60,8 @@ func (r *region) workAfterSnapshot() volumes {
 	r.pass(second)
 	outer := r.afterKill
 	r.erasures, r.revisions, r.afterKill = nil, nil, r.shipSome
-	steps := []func(){r.sendLive, r.sendLive, r.sendLive, r.importFile, r.importFile, r.repairPeriod, r.repairCard, r.eraseOne, r.eraseOne, r.loadSomeTable}
-	for range r.random.IntN(4) {
+	steps := []func(){r.sendLive, r.sendLive, r.sendLive, r.importFile, r.importFile, r.repairPeriod, r.repairCard, r.eraseOne, r.eraseOne, r.loadSomeTable, r.changeObjects, r.fill}
+	for range r.random.IntN(5) {
 		steps[r.random.IntN(len(steps))]()
 		[]func(){r.wait, r.wait, r.shipSome, r.feedStandby}[r.random.IntN(4)]()
 	}
@@ -70,8 +70,18 @@ func (r *region) workAfterSnapshot() volumes {
 	return old
 }
 
+// spreadSchema is the catalog's work, or the operator's after the restore of a backup. Shards may have lost several versions.
+func (r *region) spreadSchema() {
+	if later := r.tables["later"]; later != nil {
+		later.addedAt = r.now
+	}
+	r.useSchema(r.codec.Schema())
+	r.everywhere(codec.SchemaInForce(r.codec.Schema().Version))
+}
+
 // afterLoss repeats the erasures, as every command that loses data tells its operator to do first.
 func (r *region) afterLoss() {
+	r.spreadSchema()
 	r.undone, r.revisions, r.vouchIsDue = append(r.undone, r.revisions...), nil, true
 	r.check(false)
 	for _, erase := range r.erasures {
@@ -134,6 +144,7 @@ func (r *region) restoreArchive(until int64, isWhole bool) {
 	r.must(err)
 	r.takeOver(f, 0, f.Status().Oldest)
 	r.t.Logf("%d: restore of the archive as of %d, with %+v", r.now, until, later)
+	r.spreadSchema()
 	for _, repeat := range later.Requests {
 		r.eraseBy(repeat.Within(r.codec.Schema()))
 	}
