@@ -53,7 +53,7 @@ A program could do otherwise here, so the manual states each beside its feature.
 | If [only one client can't reach a primary](bugs/a-primary-cut-off-from-its-callers.md), its writes there fail for about 4 seconds. | Pings on idle connections would find it sooner, for steady traffic between every client and node. It is within the 10 seconds. |
 | With a `keep` under 5 minutes, [one late event flags a set's first sightings](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md). | That keeps the mark to one time for each set. No value is wrong. |
 | [While memory is full,](../docs/operations.md#when-memory-runs-out) a bot's new cards shut out honest new ones. | Acknowledged data may not be evicted, and a card says nothing of its sender's intent. The refusals are explicit, and answers say so. |
-| [One invalid record in a restore's gap](bugs/a-restores-gap-closes-without-invalid-records.md) keeps it flagged until a repair. | A schema that was lost with the cluster may have accepted it. The operator could state that there was none. |
+| [One invalid record that names no entity, in a restore's gap,](bugs/a-restores-gap-closes-without-invalid-records.md) keeps it flagged until a repair. | A schema that was lost with the cluster may have accepted it. The operator could state that there was none. |
 | A stream that is behind, and lacks `LogAppendTime`, [saves backdated events](bugs/a-stream-saves-late-events.md) that came late. | They count once, at their own time. Refusing such topics would make no answer better. |
 | [Hashes can collide.](../docs/internals/engine.md#odds-of-a-collision) | Whole members and IDs would multiply the memory. |
 | Every token's holder [gets the hashes' secret](../docs/security.md#what-is-not-protected). | Clients route and encode with it. |

@@ -40,7 +40,7 @@ If the ledger has only spans that cross the period's edges, the files must have 
 
 ## How it is tested
 
-Three seeded tests lose events in five ways, among retries, late events, erasures, failovers and kills of the command. One adds imports, fills, repairs and changes of the schema, and one a topic that loses records. Each complete answer must equal a plain list of the events,
+Three seeded tests lose events in five ways, among retries, late events, erasures, failovers and kills of the command. One, now a part of [the test of the whole](one-test-of-the-whole.md), adds imports, fills, repairs and changes of the schema, and one a topic that loses records. Each complete answer must equal a plain list of the events,
 and a top-up that the status prints must end its gap. 200 seeds of each passed. One test of real nodes cuts the power, and runs the printed command 20 minutes later by their clocks.
 
 ## Not done

@@ -13,7 +13,7 @@ An archive that doesn't answer, or has nothing of the shards, is reported and pr
 
 An independent tester lost two nodes 25 seconds apart. The second had gone on leading other shards, so its last 32 segments had nothing of a shard that had stopped, and the plan left that shard out. The plan now also reads the lost nodes' log from each survivor's last stamp on. It also reports a node that runs without its cluster's archive, and the `--as-of` is by the node's clock, not the operator's.
 
-**Not built.** Replaying the archived entries into the survivor would keep them in place. A copy takes entries only from its primary, so that needs a new path into the log.
+**Not built.** Replaying the archived entries into the survivor would keep them in place. A copy takes entries only from its primary, so that needs [a new path into the log](../the-plan-of-a-recovery.md#why-there-is-no-replay).
 
 **Test.** `TestARecoveryRefusesToDiscardWhatTheArchiveHas` in `internal/proof/e2e`.
 

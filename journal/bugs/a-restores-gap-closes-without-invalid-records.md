@@ -21,4 +21,6 @@ and the error names the period to repair. That doesn't depend on the kind of err
 **Cost.** A record of the lost period that was invalid from the start can't be told from those, so it too makes a repair necessary.
 An independent tester showed that with one record without a key, under a schema that had never changed. A restored cluster can't know that, so this is [a limit](../inherent-limits.md). A stream with invalid records sends each shard about one query a minute.
 
+**Later.** Every invalid record now marks its own entities, so under rules 7 this holds [only for one that names none](../one-test-of-the-whole.md#what-it-found).
+
 **Tests.** `TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsInvalid` and `TestAnInvalidRecordFromAfterARestoreLetsItsGapClose` in `internal/tools/backfill`.

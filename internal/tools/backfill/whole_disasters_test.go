@@ -201,8 +201,10 @@ func (r *region) acceptLoss(old volumes, survivors []*shippingNode) {
 // rollBack puts all volumes back to a snapshot, which may be from before a recovery. The nodes serve unless the archive stops them.
 func (r *region) rollBack() {
 	old := r.workAfterSnapshot()
-	if r.chance(2) {
+	if outer := r.afterKill; r.chance(2) {
+		r.afterKill = r.shipSome // after a switch, the snapshot would be another cluster's
 		r.acceptLoss(old, r.survivors())
+		r.afterKill = outer
 	}
 	r.sendLive()
 	r.shipAll()
