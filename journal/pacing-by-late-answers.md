@@ -66,6 +66,41 @@ A rebuild's bad checks are that rate times its length. For each megabyte they ar
 At first it allowed for the usual wait for a confirmation, which is twice the peers' median round trip and 2 ms. That grows with the queues: with 11 to 19% of answers over 5 ms, transfers still had up to 0.18 of a core.
 It now adds the least of the last seven round trips. The limit is the same for every timeout, since callers with a long one are promised 8 ms too. A node that answers nothing isn't paced, so a receiver works at full speed.
 
+## At the real size
+
+The later commit also has [loops with their own cores](a-core-for-each-loop.md), rare collections and cheaper checks, so **not all of the gain is this design's.** The columns ran on different machines, and each cell is one run.
+Absences had half their length, except in the first column's `kill`. Its `new-disk` had 40 events of history, and the others 20. Rows are now also longer by their hand-back. The first column's second figures had the slow verdict switched off.
+
+| bad checks (seconds; cores stolen) | 5242fe46 | 7164b5e0 | that, with a floor of 0.02 |
+| --- | --- | --- | --- |
+| `new-disk` | 61,100 (8; 1.0); 28,900 (7; 0.09) | **3,700** (11; 0.04) | 5,700 (24; 0.4) |
+| `kill` | 12,800 (21; 0.1); 24,100 (21; 0.4) | **3,100** (15; 0.05) | 7,700 (22; 0.8) |
+| `rolling-restart` | 7,200 (9; 0.09); 4,100 (7; 0.04) | **1,600** (8; 0.3) | 12,600 (9; 0.8) |
+| `lost-zone` | 31,500 (14; 0.03); 38,700 (17; 0.03) | **40,700** (18; 0.25) | 15,700 (32; 0.16) |
+
+That is 98.4, 99.0, 99.1 and 89% good, so **every row misses 99.9%.** A slightly earlier commit had 96.4% in `lost-zone`, 96.8 in `rolling-restart`, 97.8 in `kill` and 94.4 in `new-disk`, the last two with 0.4 cores stolen. So single runs differ by a factor of three.
+`freeze`, `cut` and `growth` weren't run at this size. Half the day had 99.7% in `growth`, and 97.5 and 99.7% in `freeze` at 18,000 checks a second, before and after the last change of the signal.
+
+### What stands in the way
+
+- **A zone's callers return before its nodes can lead.** Four nodes then have half as many primaries again, at the full load, and even the floor tips them over. The lower floor had fewer bad checks there and more elsewhere, in runs with more stolen time. That can't settle it, so the floor stays.
+- **Shards are fetched twice.** `new-disk` fetched 168 checkpoints for 96 copies. An offered checkpoint ages while it waits for its turn, until the log behind it is over half the shard's size, and a fresh one is written and sent.
+  For a sender the log is cheaper until it is as large as the shard. That threshold, for copies that no commit waits for, should save about a third of the work. It wasn't tried.
+- **A failover costs 400 to 700 checks,** half of them flagged answers of the stand-in. A row of 21 s may have 445 in all.
+- **The busiest sender has short bursts of 20 to 100 ms** while it sends at its floor. They weren't traced.
+- **A thaw ends every client's pending handshake at once,** since each asks a lost node for its map. With 66 clients in one process that cost up to 1,100 checks on half the day.
+
+## A secondary that lacks everything
+
+Writes should resume within 10 s, also if they wait for a secondary that has to load 5 GB. Loading takes about 9 core-seconds for each gigabyte, four fifths of it in the engine, and four fetches at a time can't use more than four cores.
+Those that commits wait for now number one and a half for each core, and at most one for twelve copies.
+
+    lately bench --scenario all-state-lagging --accounts 70000000 --history 1 --checks-per-s 3000 --warmup 2s --ramp 1s --duration 25s --server-cpus 8-31 --client-cpus 0-7
+
+On the Zen 3, with three nodes of eight cores and about 4.3 GiB each, checks failed for 17 s with four fetches, and **for 13 s with twelve, which misses the target.** Those are single runs, which didn't wait for the nodes to pack their memory. Events failed in both. What bounds the second wasn't profiled.
+
+A constant time needs a secondary that acknowledges entries before it has the state. Those entries would be of use only together with another node's state, so losing the primary meanwhile would stop a shard that today recovers once the third copy is back. That needs new rules for elections and recoveries, and wasn't built.
+
 ## Not built
 
 | option | why not |
