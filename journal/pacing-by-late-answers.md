@@ -48,7 +48,7 @@ We also expected the slow verdict to be the main cause. In three pairs of runs w
 | Readers of checkpoints recycle their buffer. | Sending 33 MB made 17 MB of garbage, and a collection cost 300 to 1,000 checks. | That garbage is gone. |
 | A peer that is catching up is asked last, also once it has been late. | Its short record of lateness had ranked it above a healthy peer with a longer one. | It had got 17 to 21% of the forwards, and now gets 0.2%. No change in bad checks could be told from the noise. |
 | A node is ready once it leads its shards again, or after 5 s. | A rolling restart stopped the next node a second earlier, so four nodes bore the checks of six. That second was over half of the row. | Not measured alone. With all changes, the row had 99.88% good on half the day. |
-| A client doesn't take a preferred primary for lost before that has its copy. | Each asked a joining node for the map by HTTP. | 540 such requests in one `growth` of half the day. |
+| A client doesn't take a preferred primary for lost before that has its copy. | Each asked a joining node for the map by HTTP. | One `growth` of half the day had 540 such requests before. They weren't counted again. |
 | The pace. | | The next table. |
 
 **The floor.** The share was fixed, and changed every 400 ms within one rebuild of half the day. The loops had their own cores by then. Two slices that held a collection are left out.
