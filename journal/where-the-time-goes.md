@@ -223,3 +223,11 @@ A run of 12 s under `perf` is in no table, since `perf` disturbed six machines. 
 5. **Flags outlast an overload, for two reasons.** `may_miss_concurrent` had nearly ended after 75 s, probably with the senders' backlog. `event_unsaved` is true and stays: events were given up, and a few big merchants' windows lack them. Three shards gave 40% of those flags, and a fifth of all checks had one. `status` now says that some answers may lack events.
 6. **A returning zone takes four times as long as its quickest node,** as before.
 7. **A node can collect more than twice its share.** One that thawed while its four peers were all slow took 12 primaries in one second, where [the bound](slow-nodes.md#bounds-on-what-one-node-collects) is 8. We didn't trace how.
+
+## The third run
+
+We wrote these questions down before borrowing machines. Fifteen nodes are to answer the first two, and 96 the last.
+
+1. Is real stolen time told from load, so that a check's p99 is below that of the slowest of four bare round trips from the same callers?
+2. Since `5242fe46`, loops are bound to cores, chores give way to checks, Confirms ride on Forwards, bulk work is paced by late answers, and collections are rarer. All were measured on one machine. Do they help or hurt where hosts steal time, also through a kill and a lost zone?
+3. Where does the time go now at full size?
