@@ -1,6 +1,10 @@
 package flow
 
-import "github.com/latelydb/lately/internal/cluster/shardmap"
+import (
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
 
 // A write counts against its neighbours for no more than largeWriteBytes, so that no single one shuts them out.
 const largeWriteBytes = minBacklogBytes / 8
@@ -42,9 +46,20 @@ type backlog struct {
 	answered decayingSum
 	// liveUntil is DecayTime after the last live write.
 	liveUntil Instant
-	// saturatedUntil is DecayTime after applying was last far behind. Until then, what was answered is all that
-	// could be.
+	// saturatedUntil is DecayTime after the node was last found saturated. Until then, what was answered is all that could be.
 	saturatedUntil Instant
+}
+
+// noteLag takes the node for saturated if applying is far behind, unless a stall explains that. A stall leaves a small backlog of live
+// writes, and less than the node answers in a DecayTime. What it has answered then shows only what it was offered, and a limit by that
+// would refuse the writes that have queued up.
+func (b *backlog) noteLag(now Instant, lag time.Duration) {
+	if lag <= MaxBacklog {
+		return
+	}
+	if now < b.saturatedUntil || b.imported > 0 || b.total() >= min(int(b.answered.value(now)), minBacklogBytes/3) {
+		b.saturatedUntil = now + DecayTime
+	}
 }
 
 // limit is what the node can answer in MaxBacklog, at its recent speed.

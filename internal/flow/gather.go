@@ -177,9 +177,7 @@ func IsHot(share float64) bool { return share > hotShare }
 func (g *Gatherer[R]) AdmitWaiting(now Instant, applying ApplyBacklog) (expired []R) {
 	g.unapplied = applying.Bytes
 	g.chunks.noteLag(applying.Lag)
-	if applying.Lag > MaxBacklog {
-		g.backlog.saturatedUntil = now + DecayTime
-	}
+	g.backlog.noteLag(now, applying.Lag)
 	gone := 0
 	for ; gone < len(g.imports); gone++ {
 		w := &g.imports[gone]

@@ -166,6 +166,25 @@ func TestASlowNodeTakesLessOnceItHasFallenBehind(t *testing.T) {
 	}
 }
 
+func TestANodeTakesNoLessAfterAStall(t *testing.T) {
+	for name, c := range map[string]struct {
+		answered, waiting int // writes of 100 kB
+		isSaturated       bool
+	}{"a stall": {10, 3, false}, "a surge": {2, 3, true}, "a long queue": {15, 8, true}} {
+		g := NewGatherer[int](100, unwatched{})
+		for i := range c.answered + c.waiting {
+			if i == c.answered {
+				finishAll(g, start)
+			}
+			g.Admit(start, live(shardmap.ShardID(i), 100_000))
+		}
+		g.AdmitWaiting(start, ApplyBacklog{Lag: 3 * MaxBacklog})
+		if got := fill(g, start, 100); (got < minBacklogBytes/2) != c.isSaturated {
+			t.Errorf("after %s it took %d bytes", name, got)
+		}
+	}
+}
+
 func TestAFullNodeStillTakesAClientsEqualShare(t *testing.T) {
 	const shards = 100
 	g := NewGatherer[int](shards, unwatched{})

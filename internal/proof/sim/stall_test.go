@@ -9,29 +9,51 @@ import (
 	"github.com/latelydb/lately/internal/wire"
 )
 
-// A virtual machine may lose most of its CPU for a moment. Its node then refuses writes, as it would in an overload.
+// A virtual machine may lose most of its CPU for a moment. If that lasts, its node refuses writes, as it would in an overload.
 func TestAPassingStallShedsNothing(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	const payloadBytes, perSecond = 1000, 1500
 	const usual, stalled = 100 * time.Nanosecond, 3 * time.Microsecond
-	for _, clients := range []int{2, 200} {
-		t.Run(fmt.Sprint(clients, " clients"), func(t *testing.T) {
+	for _, c := range []struct {
+		clients int
+		stall   time.Duration
+	}{{2, time.Second / 2}, {200, time.Second / 2}, {2, time.Second}, {200, time.Second}} {
+		t.Run(fmt.Sprint(c.clients, " clients for ", c.stall), func(t *testing.T) {
 			t.Parallel()
 			tellOnce(t, crowded.with(func(s *shape) { s.applyPerByte = usual }), func(s *story) {
-				w := s.newWriters(clients, payloadBytes)
+				w := s.newWriters(c.clients, payloadBytes)
 				w.start(perSecond)
 				s.run(time.Second / 2)
 				s.applyPerByte = stalled
-				s.run(time.Second / 2)
+				s.run(c.stall)
 				s.applyPerByte = usual
-				s.run(time.Second)
+				s.run(2 * c.stall)
 				w.perSecond = 0
 				s.run(promised)
-				s.expect(s.stats["refused: write_backlog"] > 0, "the stall caused no refusal")
+				s.expect(c.stall < time.Second || s.stats["refused: write_backlog"] > 0, "the stall caused no refusal")
 				s.expect(w.served == w.sent, "%d of %d events were saved, and %d shed", w.served, w.sent, w.shed)
 			})
 		})
 	}
+}
+
+// A refusal would flag answers for seconds.
+func TestShortStallsRefuseNoEvent(t *testing.T) {
+	const usual, stalled = 20 * time.Nanosecond, 2 * time.Microsecond
+	tellOnce(t, crowded.with(func(s *shape) { s.applyPerByte = usual }), func(s *story) {
+		w := s.newWriters(20, 1000)
+		w.start(1500)
+		for range 2 {
+			s.run(3 * time.Second / 2)
+			s.applyPerByte = stalled
+			s.run(300 * time.Millisecond)
+			s.applyPerByte = usual
+		}
+		s.run(time.Second / 2)
+		w.perSecond = 0
+		s.run(promised)
+		s.expect(s.stats["refused: write_backlog"] == 0 && w.served == w.sent, "%d writes were refused", s.stats["refused: write_backlog"])
+	})
 }
 
 func TestAStallOfAllNodesStartsNoElection(t *testing.T) {
