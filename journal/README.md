@@ -348,6 +348,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A drain ends before its node's counted events are safe](bugs/a-drain-ends-before-its-nodes-events-are-safe.md)
 - [A drain or a clean restart after a crash drops deposits](bugs/a-planned-change-drops-deposits.md)
 - [A dropped field halts a declared stream](bugs/a-dropped-field-halts-a-declared-stream.md)
+- [A failed entry forgot an event that was nearly too late](bugs/a-failed-entry-forgot-a-nearly-late-event.md)
 - [A failed erasure hides behind an overlapping one](bugs/a-failed-erasure-hides-behind-an-overlapping-one.md)
 - [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
 - [A false release of a sealed region was never flagged](bugs/a-false-release-is-never-flagged.md)

@@ -183,12 +183,18 @@ func staysOnTime(time, now int64) bool {
 
 // MayBeOutOfTime reports whether an entry's stamp may be far enough from now for the event to be late or early.
 func MayBeOutOfTime(time, now int64) bool {
-	return time < now-maxLateness+stampDoubt || time > now+maxEarliness-stampDoubt
+	return time < now-maxLateness+stampDoubt || MayBeEarly(time, now)
 }
+
+// MayBeEarly is one half of MayBeOutOfTime.
+func MayBeEarly(time, now int64) bool { return time > now+maxEarliness-stampDoubt }
+
+// IsTooLateToCount reports whether no read from now on counts a pending event.
+func IsTooLateToCount(time, now int64) bool { return time < now-maxLateness-stampDoubt }
 
 // LeftOutOnTimeAt reports whether the last read has left out, as too late, an admitted update that was on time at an earlier moment.
 func (o *Overlay) LeftOutOnTimeAt(earlier int64) bool {
-	return o.newestLate >= earlier-maxLateness-stampDoubt
+	return !IsTooLateToCount(o.newestLate, earlier)
 }
 
 // verdictsLastMs is how far "now" may move before an overlay judges its updates again. A read under a clock that has

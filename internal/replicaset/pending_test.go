@@ -419,6 +419,16 @@ func TestARefusedEventThatBecomesTooLateStillFlagsItsEntity(t *testing.T) {
 	}
 }
 
+func TestAFailedEntrysEventThatIsNearlyTooLateFlagsItsEntity(t *testing.T) {
+	for failsAfter, want := range map[time.Duration]string{0: "2?!", 4 * time.Second: "1?!"} {
+		p := newPrimary(t)
+		entry := p.admit("c", p.eventAhead("c", -299_500*time.Millisecond), "1?")
+		p.wait(failsAfter)
+		p.gatherer.Finish(p.now, entry, false)
+		p.admit("c", p.newEvent("c", ""), want)
+	}
+}
+
 // An early event would count once it is on time, though its check has called it rejected.
 func TestEventsThatAreOutOfTimeBecomeNoHints(t *testing.T) {
 	for _, ahead := range []time.Duration{64 * time.Second, -310 * time.Second} {

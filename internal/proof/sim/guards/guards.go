@@ -143,6 +143,8 @@ var replicationGuards = []guard{
 		"return s.number == entry })", "return !s.finished })"},
 	{"a check's event is counted on though it wasn't taken", simulator, "replicaset/pendinghints.go",
 		"u.expiresAt = now + HintLasts", "u.expiresAt = now"},
+	{"a failed entry's nearly late event is counted on", "replicaset", "replicaset/pending.go",
+		"engine.IsTooLateToCount(u.time, openedAtMs)", "engine.MayBeOutOfTime(u.time, openedAtMs)"},
 	{"an event that wasn't taken flags its entity", simulator, "replicaset/check.go",
 		" || o.HasUnadmitted", ""},
 	{"no check's event is admitted inside another check", "replicaset", "replicaset/check.go",
