@@ -219,6 +219,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [The bad day](the-bad-day.md) | How are checks measured through loss, delay and failures, and which trouble costs most? |
 | [A shorter gate](a-shorter-gate.md) | Where did CI's 42 minutes go, and how do its stages run side by side without failing timed tests? |
 | [Measuring on one machine](one-machine-runs.md) | Which figure is the headline, and which runs are behind the manual's figures? |
+| [The manual's shape](the-manuals-shape.md) | Why four parts in one folder, and tables that are tested and not generated? |
 | [One set of figures](one-set-of-figures.md) | How are all of the manual's figures taken at one commit, beside an earlier build? |
 | [Figures from before the set](earlier-figures.md) | What did the manual report until then? |
 | [Valkey as a peer](valkey-as-a-peer.md) | How is the comparison with Valkey kept fair? |
