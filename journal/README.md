@@ -24,6 +24,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [A machine that never returns](a-machine-that-never-returns.md) | How do shards go on after a power cut that destroyed one machine? |
 | [A lost disk beside a reboot](a-lost-disk-beside-a-reboot.md) | Why does a power cut that costs a disk wait for an operator? |
 | [Never merge two histories](never-merge-two-histories.md) | What keeps a recovered cluster apart from the nodes that it gave up? |
+| [A recovery ranks its sources, and replays none](the-plan-of-a-recovery.md) | How does `recover` rank its sources, and why doesn't it replay the archive? |
 | [The long tail](long-tail.md) | What happens when a node dies with gigabytes of log to replay? |
 | [Judging a node by its work](judging-a-node-by-its-work.md) | When does a node that answers pings lose its primaries? |
 | [Swapping a voter](swapping-a-voter.md) | How does a move survive the loss of a zone? |
@@ -128,6 +129,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [The packets of a check](packets-of-a-check.md) | Which packets does a check take, and which changes lowered their cost? |
 | [Repairing a lost packet](repairing-a-lost-packet.md) | When does a client repeat a packet, and when does it suspect a node? |
 | [Checks go before batches in a lasting overload](checks-before-batches.md) | Which work gives way when an overload lasts? |
+| [A stall is no overload](a-stall-is-no-overload.md) | Why did a stalling primary refuse writes, and flag its shards' answers? |
 | [Cheap shards, and the rest of a check's cost](cheap-shards.md) | What does a shard cost in each round, and where does the rest of a check's CPU go? |
 | [The hot path of a check](the-hot-path.md) | What was taken off a check's pure parts, and why does no design halve them? |
 | [The time between two polls](long-turns.md) | What keeps a node from polling for milliseconds? |
@@ -177,6 +179,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Shards track unfinished imports](unfinished-imports.md) | Which answers does a half-done import flag, and how does it resume? |
 | [One noun for what an answer may lack](gaps.md) | How is each flag named, kept narrow, and ended by evidence? |
 | [Ending a gap from its own minutes](top-ups.md) | How does a gap end without a whole bucket's events? |
+| [One seeded test of imports, streams, erasures and archives](one-test-of-the-whole.md) | How are imports, streams, erasures and archives tested together, and what did that find? |
 
 ## Clients and interfaces
 
