@@ -135,4 +135,17 @@ The sleeping loops and the needless retries above both grow with the load, and w
 There, nodes sent 7.2 packets a check and took 340 µs, in 1.8 turns. In the sale that was 7.0 packets and 290 µs, in 1.1 turns. A request's median was 2.2 ms and a check's 2.65.
 Of the request's time, each of the two hops between zones took 0.78 ms, with its router's tick. The third hop, and a load process that looks at its sockets every 0.5 ms, have the rest.
 
-**What stands in the way** of 5 cores, which is 236 µs: three nodes on loopback take 225 µs at saturation, with 5.5 packets. Six have at least 4.7 by the floor above, pay for twice the rounds, and at 60% of their cores take shorter turns.
+At the end, ff2b21db ran in turn with the last release on another Zen 3. It has all of this page's changes, and also loops that are bound to their cores and chores that give way. Neither build counted packets, and runs took 12 s.
+
+| three nodes on loopback at 24,000 a second | a680ff8b | ff2b21db |
+| --- | --- | --- |
+| p99, ms | 6.1, 3.5, 2.8 | 4.0, 3.1, 2.8 |
+| p99.9 | 25.6, 10.8, 8.7 | 6.4, 5.4, 5.1 |
+| the slowest acknowledgement | 100, 65, 60 | 49, 48, 46 |
+| nodes' µs a check; packets | 212, 203, 196; 3.1 | 238, 236, 234; 5.7 |
+
+Its bad day counted packets, and in every other second turned three changes off: the wait of `Confirm`s, peers' frames first, and a busy shard's wait. `none` had 98.8, 99.995 and 99.92% good, on 8.4, 8.0 and 7.8 cores. The host stole 0.3 cores in the first.
+`sale` had 95.6, 86.5 and 95.4%, and the worst run had 64 handovers, which weren't traced. In two runs' sales, 6.2 and 2.9% of checks were over 8 ms with the three changes, and 17 and 5.5% without. With no trouble they saved 1.1 packets a check, and the tail went either way.
+In one profile the kernel had 40% of the nodes' time: `sendmmsg` 16%, which is 8 µs a packet and half of it the test network's, polling and sleeping 6%, TCP 6% and `recvmmsg` 3.5%.
+
+**What stands in the way** of 5 cores, which is 236 µs: three nodes on loopback take 235 µs near saturation, with 5.7 packets. Six have at least 4.7 by the floor above, pay for twice the rounds, and at 60% of their cores take shorter turns.
