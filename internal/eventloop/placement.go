@@ -36,8 +36,8 @@ func (p *placement) measure(inTurns, ran time.Duration) {
 type seat struct {
 	// lanes is how many there were when the loop chose, or zero if it isn't bound. lane is negative if none was free.
 	lane, lanes int
-	// allowed are the cores that its thread had before, and bound those that it has now.
-	allowed, bound []int
+	// allowed are the cores that the process had then.
+	allowed []int
 }
 
 // settle binds the calling loop to one of so many lanes. With fewer than two, it frees the loop.
@@ -49,14 +49,10 @@ func (p *placement) settle(loop, lanes int) {
 	if s.lanes == lanes {
 		return
 	}
-	if s.lanes == 0 {
+	if s.allowed = processCores(); s.lanes == 0 {
 		runtime.LockOSThread() // Go also makes no new thread from a locked one, so none inherits its cores
 	}
-	if cores := threadCores(); s.lanes == 0 || !slices.Equal(cores, s.bound) { // or else an operator has moved the process
-		s.allowed = cores
-	}
-	s.bound = p.choose(s, lanes, currentCore())
-	setThreadCores(s.bound) // outside the lock, since it may wait for the new core
+	setThreadCores(p.choose(s, lanes, currentCore())) // outside the lock, since it may wait for the new core
 	if lanes == 0 {
 		runtime.UnlockOSThread()
 	}

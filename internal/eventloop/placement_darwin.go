@@ -2,7 +2,7 @@ package eventloop
 
 func currentCore() int { return -1 }
 
-func threadCores() []int { return nil }
+func processCores() []int { return nil }
 
 func setThreadCores([]int) {}
 

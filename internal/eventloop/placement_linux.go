@@ -1,6 +1,8 @@
 package eventloop
 
 import (
+	"runtime"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,10 +17,24 @@ func currentCore() int {
 	return int(core)
 }
 
-// threadCores lists the cores on which the calling thread may run. It is empty if the kernel doesn't say.
-func threadCores() (cores []int) {
+// unboundThread returns a thread that sleeps for good, and so never runs a loop. Only such a one shows the process's cores once its cpuset
+// has changed, since the kernel keeps each other thread within what that last asked for.
+var unboundThread = sync.OnceValue(func() int {
+	id := make(chan int)
+	go func() {
+		runtime.LockOSThread()
+		id <- unix.Gettid()
+		select {}
+	}()
+	return <-id
+})
+
+func processCores() []int { return coresOf(unboundThread()) }
+
+// coresOf lists the cores on which a thread may run. It is empty if the kernel doesn't say.
+func coresOf(thread int) (cores []int) {
 	var set unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &set)
+	_ = unix.SchedGetaffinity(thread, &set)
 	for core, count := 0, set.Count(); len(cores) < count; core++ {
 		if set.IsSet(core) {
 			cores = append(cores, core)
@@ -27,13 +43,16 @@ func threadCores() (cores []int) {
 	return cores
 }
 
-// setThreadCores binds the calling thread. A failure only costs speed.
-func setThreadCores(cores []int) {
+// setThreadCores binds the calling thread.
+func setThreadCores(cores []int) { setCoresOf(0, cores) }
+
+// setCoresOf ignores a failure, which only costs speed.
+func setCoresOf(thread int, cores []int) {
 	var set unix.CPUSet
 	for _, core := range cores {
 		set.Set(core)
 	}
-	_ = unix.SchedSetaffinity(0, &set)
+	_ = unix.SchedSetaffinity(thread, &set)
 }
 
 // setThreadPreempting moves a thread between the kernel's two ordinary policies, and leaves any other alone. A failure only costs speed.

@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+func threadCores() []int { return coresOf(0) }
+
 // coresAfter returns a function that runs a step on one goroutine, and then lists its thread's cores.
 func coresAfter(t *testing.T) func(step func()) []int {
 	steps, results := make(chan func()), make(chan []int)
@@ -43,7 +45,9 @@ func TestBusyLoopsDivideTheCoresAndGiveThemBack(t *testing.T) {
 	if cores := settle(0, 1); !slices.Equal(cores, all) {
 		t.Errorf("a loop that runs alone has only %v", cores)
 	}
-	loops[1](func() { setThreadCores(first) })
+	loops[1](func() { setThreadCores(first) }) // as taskset -a does to each thread
+	setCoresOf(unboundThread(), first)
+	defer setCoresOf(unboundThread(), all)
 	if cores := settle(1, 0); !slices.Equal(cores, first) {
 		t.Errorf("a loop that an operator has moved to %v has %v", first, cores)
 	}
@@ -90,5 +94,23 @@ func TestLoopsAreBoundOnlyWhileTheNodeIsBusyAndGetsItsCores(t *testing.T) {
 		if g.placement.measure(c.inTurns, c.ran); g.lanes(time.Hour+c.sinceInvited) != c.lanes {
 			t.Errorf("after second %d, the cores aren't divided among %d loops", second+1, c.lanes)
 		}
+	}
+}
+
+// When a cpuset loses a core, the kernel takes that from each thread's own. When it gains one, threads that were ever bound don't get it.
+func TestALoopDoesNotTakeWhatAChangedCpusetLeftItForAllCores(t *testing.T) {
+	all := threadCores()
+	if len(all) < 4 {
+		t.Skip("needs four cores")
+	}
+	p, loop := placement{seats: make([]seat, 2)}, coresAfter(t)
+	lane := loop(func() { p.settle(0, 2) })
+	loop(func() { setThreadCores(lane[1:]) })
+	if cores := loop(func() { p.settle(0, 0) }); !slices.Equal(cores, all) {
+		t.Errorf("of the cores %v, a loop that was narrowed while it was bound gets back %v", all, cores)
+	}
+	loop(func() { setThreadCores(all[2:]) })
+	if cores := loop(func() { p.settle(0, 2); p.settle(0, 0) }); !slices.Equal(cores, all) {
+		t.Errorf("of the cores %v, a loop that began on a narrowed thread gets back %v", all, cores)
 	}
 }
