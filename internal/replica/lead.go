@@ -239,7 +239,7 @@ func (c *Copy) advanceCommit() {
 
 // majorityValue returns the highest value that a majority of voters has reached.
 func majorityValue[T Index | Instant](c *Copy, own T, of func(*follower) T) T {
-	return MajorityValue(c.log.membership(), func(id NodeID) T {
+	return valueOfMajority(c.log.membership(), func(id NodeID) T {
 		if id == c.self {
 			return own
 		}

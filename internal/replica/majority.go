@@ -13,7 +13,7 @@ func (s Swap) has(id NodeID) bool { return id == s.Out || id == s.In }
 
 // IsMajority reports whether the voters that pass the test hold most of the votes.
 func (r Membership) IsMajority(test func(NodeID) bool) bool {
-	return MajorityValue(r, func(id NodeID) Index {
+	return valueOfMajority(r, func(id NodeID) Index {
 		if test(id) {
 			return 1
 		}
@@ -26,8 +26,8 @@ func (r Membership) meetsEveryMajority(test func(NodeID) bool) bool {
 	return !r.IsMajority(func(id NodeID) bool { return !test(id) })
 }
 
-// MajorityValue returns the highest value that a majority has reached, or zero if there are no voters.
-func MajorityValue[T Index | Instant](r Membership, of func(NodeID) T) T {
+// valueOfMajority returns the highest value that a majority has reached, or zero if there are no voters.
+func valueOfMajority[T Index | Instant](r Membership, of func(NodeID) T) T {
 	if v := r.Voters; len(v) == 3 && r.Swap == (Swap{}) {
 		a, b, c := of(v[0]), of(v[1]), of(v[2])
 		return max(min(a, b), min(max(a, b), c))

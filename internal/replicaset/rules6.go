@@ -144,25 +144,25 @@ func (rp *ReadPath) Deposit(id shardmap.ShardID, command []byte, query *codec.Pa
 	reply, now, v := wire.Reply{Role: wire.RoleSecondary}, Time{clock.Mono(), clock.WallMs()}, rp.View(id)
 	switch {
 	case v == nil:
-		return refusal(wire.Reply{}, nil, wire.TooStale, "this node has no copy of the shard")
+		return refusal(wire.Reply{}, wire.TooStale, "this node has no copy of the shard")
 	case rp.rules6.IsOver(id): // the primary's answer waits for a holder or the commit
 		return wire.Reply{Role: wire.RoleSecondary, Epoch: uint64(v.Epoch)}
 	case query.Version < newestSchema && query.Version < v.Machine.Shard.SchemaVersion():
-		return refusal(reply, nil, wire.WrongSchema, NewSchema.String())
+		return refusal(reply, wire.WrongSchema, NewSchema.String())
 	case v.Leads || !v.CanExchange || rp.restoring.Load() || !rp.clockAgrees(now):
-		return refusal(reply, nil, wire.TooStale, "this node has no secondary that can take a deposit")
+		return refusal(reply, wire.TooStale, "this node has no secondary that can take a deposit")
 	case now.Mono-v.FreshAsOf > replica.MaxStaleness || v.FreshAsOf == 0: // it may have been replaced
-		return refusal(reply, nil, wire.TooStale, "this copy has not lately caught up with a primary")
+		return refusal(reply, wire.TooStale, "this copy has not lately caught up with a primary")
 	case engine.MayBeOutOfTime(query.Event.Time, now.WallMs): // the primary may reject it, and it must then never count
-		return refusal(reply, nil, wire.Invalid, "the event is nearly too late or too early")
+		return refusal(reply, wire.Invalid, "the event is nearly too late or too early")
 	}
 	// By the first review, the shard may have forgotten the ID of a duplicate or a conflict.
 	if !v.Machine.Shard.HasSaved(query.Key, query.Event.Body) && !rp.rules6.Deposit(id, command, v.Epoch, now.Mono) {
-		return refusal(reply, nil, wire.TooStale, "too many deposits are unsaved")
+		return refusal(reply, wire.TooStale, "too many deposits are unsaved")
 	}
 	// The epoch is read after the deposit is in place, so that none of an earlier epoch can follow a report that there is none.
 	if v = rp.View(id); v == nil {
-		return refusal(wire.Reply{}, nil, wire.TooStale, "this node has no copy of the shard")
+		return refusal(wire.Reply{}, wire.TooStale, "this node has no copy of the shard")
 	}
 	reply.Epoch = uint64(v.Epoch)
 	return reply
@@ -176,7 +176,7 @@ func (h *Host) logEnd(id shardmap.ShardID) replica.Index {
 	return 0
 }
 
-func refusal(reply wire.Reply, dst []byte, status wire.Status, why string) wire.Reply {
-	reply.Status, reply.Body = status, append(dst, why...)
+func refusal(reply wire.Reply, status wire.Status, why string) wire.Reply {
+	reply.Status, reply.Body = status, []byte(why)
 	return reply
 }
