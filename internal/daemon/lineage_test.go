@@ -184,8 +184,9 @@ func TestAClientLeavesTheSchemaAndTheNodesThatWereGivenUp(t *testing.T) {
 		t.Errorf("a job that began before the recovery got %v", err)
 	}
 
+	// The client behind n2's HTTP interface may have found the recovery by a routine refresh. n3 has yet to make its own.
 	status, newStore := c.storeAt(all[0], oldStore)
-	if back, _ := c.storeAt(all[1], newStore); status != http.StatusOK || back != http.StatusServiceUnavailable {
+	if back, _ := c.storeAt(all[2], newStore); status != http.StatusOK || back != http.StatusServiceUnavailable {
 		t.Errorf("an HTTP caller gets %d on its way to the recovered cluster, and %d on its way back", status, back)
 	}
 }
