@@ -230,6 +230,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [What the contracts deleted](what-the-contracts-deleted.md) | Why did simpler contracts leave the source larger? |
 | [Cases that the contracts changed](cases-that-the-contracts-changed.md) | Did a fixed bug come back, and which test stands for each changed case? |
 | [Where the time goes at full size](where-the-time-goes.md) | How far is each phase on 96 machines from its limit, and what breaks first? |
+| [Fifteen robbed machines](fifteen-robbed-machines.md) | Do the tunings from one machine hurt where hosts steal time, and would a keener judge of slow nodes help? |
 | [Checking quick elections from outside](checking-quick-elections-from-outside.md) | Do the promises hold through quick elections, passed answers and handovers? |
 
 ## Bugs

@@ -226,7 +226,7 @@ A run of 12 s under `perf` is in no table, since `perf` disturbed six machines. 
 
 ## The third run
 
-We wrote these questions down before borrowing machines. Fifteen nodes are to answer the first two, and 96 the last.
+We wrote these questions down before borrowing machines. [Fifteen nodes](fifteen-robbed-machines.md) answered the first two, and 96 the last.
 
 1. Is real stolen time told from load, so that a check's p99 is below that of the slowest of four bare round trips from the same callers?
 2. Since `5242fe46`, loops are bound to cores, chores give way to checks, Confirms ride on Forwards, bulk work is paced by late answers, and collections are rarer. All were measured on one machine. Do they help or hurt where hosts steal time, also through a kill and a lost zone?
