@@ -29,6 +29,7 @@ I first meant to run an import and add a last step. That import would have gone 
 It would also have left a note that the files were imported, although shards without a gap get none of their rows.
 
 So a top-up asks about each row as a live retry would, and the shard checks the one condition again as it applies. It needs no note, no plan and no basis, and a rerun is the same run.
+A retry with a later time leaves [a second ID](bugs/a-top-up-counts-a-retry-twice.md), since its row may outlast the first.
 
 ## What counts as evidence
 
@@ -45,7 +46,6 @@ and a top-up that the status prints must end its gap. 200 seeds of each passed. 
 
 ## Not done
 
-- A row that has a retry's time counts twice if the first try was saved before the shard's oldest ID, which is four to five minutes before the period. Nothing tells it from a lost event, unless the files were to reach back to that try.
 - No consumer reads a topic again for a period. A dump of it is a file like any other.
 - A stream's loss can begin before the oldest ID that the shard has, and then needs a repair. In the seeded test, that or an empty export ruled out 59 of 381 top-ups beside such a loss.
 - The memory and the time of an hour's hold weren't measured under load.

@@ -72,7 +72,11 @@ func (b *batchState) apply(st *store, u *update, s *keyindex.Slot, line *dedup.L
 	}
 	switch {
 	case b.kind == codec.KindStream:
-		return b.stream.apply(st, u, valid, s, line)
+		outcome := b.stream.apply(st, u, valid, s, line)
+		if outcome == codec.Duplicate && valid {
+			st.rememberRetryTime(u)
+		}
+		return outcome
 	case !valid:
 		return codec.Invalid
 	case b.kind == codec.KindImport:
@@ -98,6 +102,10 @@ func (b *batchState) apply(st *store, u *update, s *keyindex.Slot, line *dedup.L
 	}
 	if outcome == codec.IDConflict {
 		return st.correct(u)
+	}
+	if outcome == codec.Duplicate {
+		b.stampIDs(st)
+		st.rememberRetryTime(u)
 	}
 	if outcome == codec.Saved {
 		if st.markExpiredSightings(u) {

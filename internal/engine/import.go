@@ -178,8 +178,8 @@ func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *keyindex.Slot,
 		return codec.Saved
 	case len(st.losses) > 0 && st.underRepair(u.key, u.time):
 		return codec.UnderRepair
-	case c.Mode == codec.ToppingUp && (st.holdsID(u.id) || u.time <= st.unknownUpTo()):
-		return st.recognise(u, codec.Forgotten)
+	case c.Mode == codec.ToppingUp && (st.holdsID(u.id) || st.holdsID(u.asRetry().id) || u.time <= st.unknownUpTo()):
+		return st.recogniseAnyTry(u, codec.Forgotten)
 	case c.Only || c.Mode == codec.Filling:
 		return st.fillAndClaim(c, u, s)
 	}

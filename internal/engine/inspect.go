@@ -225,13 +225,13 @@ func (st *store) eachInspected(command []byte, visit func(*update), visitUnknown
 // outcome is Forgotten if a restore or a recovery may have lost it, and TooLate only if it can't count at all.
 func (st *store) tryLateUpdate(u *update) codec.Outcome {
 	if st.mayHaveLost(u.time) {
-		return st.recognise(u, codec.Forgotten)
+		return st.recogniseAnyTry(u, codec.Forgotten)
 	}
 	// A partition that is behind may still bring a copy that came on time.
 	if st.forgot(u.entity, u.time) || st.streaming && u.time >= st.streams.reached-maxLateness {
-		return st.recognise(u, codec.TooLateForgotten)
+		return st.recogniseAnyTry(u, codec.TooLateForgotten)
 	}
-	return st.recognise(u, codec.TooLate)
+	return st.recogniseAnyTry(u, codec.TooLate)
 }
 
 // tryUpdate tells whether an imported update is new (Saved), or why it is not known to be.

@@ -259,6 +259,51 @@ func TestATopUpCountsNoRetryWhoseFirstTryPrecedesTheGap(t *testing.T) {
 	c.want("c1", "n", day, 2)
 }
 
+// The export has the retries' times, and the IDs of the first tries are gone when the gap opens.
+func TestATopUpKnowsARetryWhoseFirstTryIsForgotten(t *testing.T) {
+	for _, tries := range [][]int64{{7 * minute}, {minute, 7 * minute}} {
+		c, first := start(t), payment{id: "retried", time: noon, card: "c1"}
+		c.live(first)
+		retry := first
+		for _, after := range tries {
+			c.idle(noon + after - c.now)
+			retry.time = c.now
+			c.live(retry)
+		}
+		c.idle(4 * minute)
+		all := []payment{retry, {id: "lost", time: c.now, card: "c1"}}
+		c.crash(0)
+		c.idle(10 * minute)
+		gap, _ := c.gapToTopUp()
+		report, err := c.job(all).TopUp(t.Context(), topUpOf(gap, all))
+		c.must(err)
+		c.wantSummary(report, Summary{Saved: 1, Earlier: 1})
+		c.want("c1", "n", day, 2)
+	}
+}
+
+func TestATopUpKnowsAStreamsResendWhoseFirstRecordIsForgotten(t *testing.T) {
+	eachWorld(t, func(w *world, _ uint64) {
+		s := newStream(w, false, false)
+		p := payment{id: "resent", card: "c1", shop: "shop0", amount: 1}
+		for _, wait := range []int64{9 * minute, 4 * minute} {
+			p.time = w.now
+			s.produce(jsonOf(p), w.now)
+			for range wait / minute {
+				s.catchUp()
+				w.idle(minute)
+			}
+		}
+		w.crash(0)
+		w.idle(15 * minute)
+		s.catchUp()
+		gap, _ := w.gapToTopUp()
+		_, err := w.job([]payment{p}).TopUp(w.t.Context(), topUpOf(gap, []payment{p}))
+		w.must(err)
+		w.want("c1", "hourly", 2*hour, 1)
+	})
+}
+
 func TestAGapKeepsItsIDsForAnHourOrUntilMemoryIsShort(t *testing.T) {
 	for _, lose := range []func(*cluster){
 		func(c *cluster) { c.idle(20 * minute) },
