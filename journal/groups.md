@@ -48,10 +48,10 @@ A schema without these pays a branch for each question, each item that is writte
 
 - A [split](repairing-an-open-bucket.md) finds a group's notes by its value, and an erasure changes that. The first draft therefore ignored the notes after any erasure on the shard. The property test of history showed that the advised second repair
   then cut through the open bucket again, as it would in any cluster that erases daily. Now a redaction moves the notes with their buckets. An entity's own erasure reads no file and can't list its groups, so it raises a count that is part of its notes' keys.
-- The first design blanked a group only if its last event was before the cutoff. A customer who paid again during the erasure would have kept 30 days of totals under their key. The buckets that end before the cutoff now move to the group without a value.
+- The first design blanked a group only if its last event was before the cutoff. A customer who paid again during the erasure would have kept 30 days of totals under their key. The buckets that end before the cutoff then moved to the group without a value,
+  which [still left the cutoff's own](bugs/a-returning-key-keeps-its-erased-totals.md).
 
 ## Left open
 
-- The bucket in which a cutoff falls can't be divided, and stays with a key that returns before the search. Flagging it would flag a large merchant for a whole `keep` because of one customer.
 - A search is linear. With values of 1,000 bytes, a full counter costs a bot's write 32 µs, against about 0.5 for an ordinary update. An index by hash would need a second tree, as a set has.
 - Several questions with the same window each add the groups up again.

@@ -229,6 +229,8 @@ func (in *input) valid() bool {
 		return !math.IsNaN(table.FloatOf(in.value)) && !math.IsInf(table.FloatOf(in.value), 0)
 	case o.isList():
 		return len(in.cells) > 0 && o.validCells(in.cells) || isBlankedMember(in.cells)
+	case o.isGrouped():
+		return o.validCells(o.withoutCutoff(in.cells))
 	default:
 		return o.inputKind != inputItem || o.validCells(in.cells)
 	}

@@ -135,10 +135,11 @@ func earliestAfter(cutoff, a, b int64) int64 {
 	return 0
 }
 
-// hasErasedMember reports whether noteErasedMembers may have anything to note.
+// hasErasedMember reports whether noteErasedMembers or addCutoffs may have anything to do.
 func (st *erasureState) hasErasedMember(u *update) bool {
 	return slices.ContainsFunc(u.inputs, func(in input) bool {
-		return st.mayShareRowWithErased(in.object, u.time) && st.erasureOfMember(u.key, in.object, uint64(in.value)).cutoff > 0
+		return st.mayShareRowWithErased(in.object, u.time) && st.erasureOfMember(u.key, in.object, uint64(in.value)).cutoff > 0 ||
+			in.object.isGrouped() && st.erasureOfGroup(u, &in).cutoff > 0
 	})
 }
 

@@ -9,10 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// A repair or an erasure does to each group's buckets what it would do to those of a counter without groups.
-
-// erasedGroup is the cell of the group that has lost its value.
-var erasedGroup = []byte{codec.CellNumber}
+// A repair, or an erasure of the counter's entity, does to each group's buckets what it would do to those of a counter without groups.
 
 // editedGroups returns a counter's items, after edit has changed each bucket that has not expired, or has reported that it goes.
 func (st *recordState) editedGroups(key []byte, o *object, edit func(cell []byte, bucket *table.Row) (stays bool)) (edited []run.Item) {
@@ -30,7 +27,7 @@ func (st *recordState) editedGroups(key []byte, o *object, edit func(cell []byte
 			continue
 		}
 		if newest := int64(kept[len(kept)-1].Key) * o.bucket; newest < o.floor(it.Time) {
-			it.Time = newest
+			it.Time = newest + o.bucket - 1 // an erasure takes it that no event is later
 		}
 		edited = append(edited, run.Item{Time: it.Time, Cells: groupCells(g.cell, st.Era, kept)})
 	}
@@ -43,28 +40,6 @@ func groupCells(cell []byte, era uint16, rows []table.Row) []byte {
 	return append(appendGroupHead(slices.Clone(cell), era, len(buckets)), buckets...)
 }
 
-// oldestBucketEnd returns the earliest cutoff that erases some of a group, though the group may have had events since.
-func (o *object) oldestBucketEnd(it run.Item) int64 {
-	var t table.Table
-	t.Open(storedGroupOf(it.Cells).buckets)
-	return min(it.Time, int64(t.Key(0)+1)*o.bucket-1)
-}
-
-// splitOffErased is for a group whose key has returned since its erasure. It moves the buckets that end before a time to an item without
-// a value, and reports whether there are any.
-func (o *object) splitOffErased(it *run.Item, before int64) (_ run.Item, found bool) {
-	var t table.Table
-	g := storedGroupOf(it.Cells)
-	t.Open(g.buckets)
-	erased, _ := t.Search(uint64(before / o.bucket))
-	if erased == 0 || erased == t.Rows {
-		return run.Item{}, false
-	}
-	rows := t.AppendRows(nil)
-	it.Cells = groupCells(g.cell, g.era, rows[erased:])
-	return run.Item{Time: int64(rows[erased-1].Key) * o.bucket, Cells: groupCells(erasedGroup, g.era, rows[:erased])}, true
-}
-
 // erasuresRow names the note of a split that counts the erasures of a counter's entity. An erasure reads no file, so it can't list the
 // entity's groups and drop their notes. It changes the keys of those instead.
 const erasuresRow = 0
@@ -72,24 +47,6 @@ const erasuresRow = 0
 // groupSplitRow takes the place of a bucket's number in the key of a split's note.
 func (st *gapState) groupSplitRow(key []byte, o *object, cell []byte, bucket uint64) uint64 {
 	return mix(st.hasher.Sum64(cell)+uint64(st.noteRow(st.splitNote(key, o, erasuresRow), 0))) + bucket
-}
-
-// moveSplitNotes follows the loss of a group's value from the buckets of an item.
-func (st *gapState) moveSplitNotes(key []byte, o *object, cell []byte, erased run.Item) {
-	if !st.splitting() {
-		return
-	}
-	var buckets table.Table
-	buckets.Open(storedGroupOf(erased.Cells).buckets)
-	for i, _ := buckets.Search(uint64((st.split.until - splitMillis) / o.bucket)); i < buckets.Rows; i++ {
-		from := st.splitNote(key, o, st.groupSplitRow(key, o, cell, buckets.Key(i)))
-		to := st.splitNote(key, o, st.groupSplitRow(key, o, erasedGroup, buckets.Key(i)))
-		minutes := st.noteTable(from)
-		for _, minute := range minutes.AppendRows(nil) {
-			st.foldRowIntoNote(to, o.total.fold, minute)
-		}
-		st.dropNote(from)
-	}
 }
 
 // removeFromGroups is removeFromBucket for all of a counter's buckets at once. A part with a Row is one at the period's edge that a preview asks about.

@@ -17,10 +17,11 @@ import (
 //
 //	the group's cell | an absent cell | a cell of bytes: era u16 | table
 //
-// So a group expires, is saved, goes to disk and loses an erased key as any item does. An input has at most two cells, and can't pass for an item.
+// So a group expires, is saved, goes to disk and loses an erased key as any item does. An input has no third cell of bytes, and can't pass for an item.
 // Only a write to a group trims its table, so every copy has the same bytes. All erased groups become one, whose cell is absent.
 //
-// This file writes groups. groupread.go answers from them, grouphistory.go has what repairs and erasures do to them, and groupsat.go the counters with `at`.
+// This file writes groups. groupread.go answers from them, grouphistory.go has what repairs do to them, grouperasure.go the erasure of a
+// group's value, and groupsat.go the counters with `at`.
 
 const (
 	eraBytes = 2
@@ -72,6 +73,7 @@ type storedGroup struct {
 	cell    []byte
 	era     uint16
 	buckets []byte // nil if the cells were those of an input
+	cutoff  int64  // of an input; see grouperasure.go
 }
 
 func storedGroupOf(cells []byte) (g storedGroup) {
@@ -79,8 +81,10 @@ func storedGroupOf(cells []byte) (g storedGroup) {
 	r.Cell()
 	g.cell = cells[:len(cells)-len(r.Rest())]
 	r.Cell()
-	if _, _, data := r.Cell(); len(data) > eraBytes {
+	if form, number, data := r.Cell(); len(data) > eraBytes {
 		g.era, g.buckets = binary.LittleEndian.Uint16(data), data[eraBytes:]
+	} else if form == codec.CellNumber && number != 0 {
+		g.cutoff = codec.Unzigzag(number - 1)
 	}
 	return g
 }
@@ -123,6 +127,9 @@ func (st *recordState) writeGroup(record *block.Editor, form block.Form, in *inp
 	groups := st.dropExpiredGroups(o, record, form)
 	// A counter that is being built anew gets each item once, except for those that have lost their value.
 	isNew := given.buckets != nil && given.cell[0] != codec.CellNumber || !st.findGroup(&held, record, form, given.cell)
+	if !isNew && given.cutoff > 0 && held.time <= given.cutoff {
+		return st.writeGroup(record, st.setErasedAside(o, record, form, &held), in, time)
+	}
 	if isNew && groups >= o.Limit {
 		return false
 	}

@@ -46,7 +46,7 @@ func (l *lister) listMentions(record block.Block) (done bool) {
 				if hash := l.hasher.Sum64(held); held != nil && l.mentions.Has(hash) {
 					found[hash] = append(found[hash], l.erasureTimeOf(it))
 					if o.isGrouped() {
-						found[hash] = append(found[hash], o.oldestBucketEnd(it))
+						found[hash] = append(found[hash], l.oldestErasableTime(o, it))
 					}
 				}
 			}
@@ -192,9 +192,10 @@ func (st *erasureState) redact(d *codec.Redaction) codec.Outcome {
 					st.moveSplitNotes(part.Key, o, storedGroupOf(it.Cells).cell, it)
 				}
 			case o.isGrouped() && !d.OneMoment && !d.Doubtful:
-				if erased, found := o.splitOffErased(&items[i], part.Seen); found {
+				if erased, found := st.splitOffErased(part.Key, o, &items[i], erasedMember{fields, part.Row, part.Seen - 1}); found && items[i].Cells == nil {
+					items[i] = erased
+				} else if found {
 					items = append(items, erased)
-					st.moveSplitNotes(part.Key, o, storedGroupOf(it.Cells).cell, erased)
 				}
 			}
 		}

@@ -40,6 +40,9 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 	if st.isSiblings(u.key) {
 		return held
 	}
+	if st.hasBlocked && st.addCutoffs(u) {
+		s = st.findAgain(u)
+	}
 	if st.usesDisk && st.entities[u.entity].keepsOnDisk() {
 		st.writeOrDefer(u)
 	} else {

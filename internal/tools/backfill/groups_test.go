@@ -1,7 +1,9 @@
 package backfill
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,8 +16,57 @@ fields: {card: string, device: string, shop: string, amount: int}
 entities: {card: {key: card, objects: {count: {counter: {}, keep: 7d, bucket: 1m}, payees: {counter: {sum: amount, by: shop}, keep: 7d, bucket: 1d}}}}
 checks: {transfer: {payee: {ask: card.count, window: 1m, key: shop}}}`
 
+func (c *cluster) wantPayees(card, want string) {
+	c.t.Helper()
+	answer, got := c.ask(api.Question{Entity: "card", Key: card, Object: "payees", Window: 48 * time.Hour}), ""
+	for item := range answer.Items.All() {
+		got += fmt.Sprintf("%s=%d ", item.Get("shop").Text(), item.Get("sum").Int())
+	}
+	if got += fmt.Sprint(answer.Complete); got != want {
+		c.t.Errorf("the groups are %q, want %q", got, want)
+	}
+}
+
+func TestAKeyThatReturnsBeforeTheSearchGetsNoneOfItsErasedEvents(t *testing.T) {
+	for _, store := range []string{"memory", "disk"} {
+		for _, after := range []int64{2 * second, day} {
+			c := newCluster(t, 1, codec.NewestRules, strings.Replace(payeesSchema, "bucket: 1d", "bucket: 1d, store: "+store, 1))
+			c.live(payment{id: "erased", time: noon, card: "c1", shop: "c2", amount: 100})
+			c.onCommand = func(command []byte) {
+				if codec.KindOf(command) == codec.KindRedact {
+					c.onCommand = nil
+					c.pass(after)
+					c.live(payment{id: "later", time: c.now, card: "c1", shop: "c2", amount: 1}, payment{id: "last", time: c.now, card: "c1", shop: "c2", amount: 1})
+				}
+			}
+			c.erase("card", "c2")
+			c.wantPayees("c1", "=100 c2=2 true")
+		}
+	}
+}
+
+func TestARepeatedErasureFlagsAGroupsBucketThatItCannotDivide(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, payeesSchema)
+	truth := []payment{{id: "erased", time: noon, card: "c1", shop: "c2", amount: 100}, {id: "later", time: noon + 2*minute, card: "c1", shop: "c2", amount: 1}}
+	c.live(truth[0])
+	c.pass(2 * minute)
+	c.live(truth[1])
+	c.eraseBy(requestFor("card", noon+minute, "c2"))
+	c.wantPayees("c1", "=101 false")
+	c.pass(day)
+	c.repair(codec.Period{From: noon - 12*hour, To: noon + 12*hour}, truth)
+	c.wantPayees("c1", "=100 c2=1 true")
+	c.eraseBy(requestFor("card", noon+minute, "c2"))
+	c.wantPayees("c1", "=100 c2=1 true")
+}
+
 func TestARepairOfAnOpenBucketKeepsTheLaterEventsOfGroupsThroughAnErasure(t *testing.T) {
-	for erased, want := range map[string][]int64{"c1": {20}, "c2": {301, 20}} {
+	for _, test := range []struct {
+		erased       string
+		returnsEarly bool
+		want         []int64
+	}{{"c1", false, []int64{20}}, {"c2", false, []int64{301, 20}}, {"c2", true, []int64{301, 23}}} {
+		erased, want := test.erased, test.want
 		c := newCluster(t, 1, codec.NewestRules, payeesSchema)
 		truth := []payment{{id: "incident", time: noon - 50*minute, card: "c1", shop: "c2", amount: 100}}
 		c.load(changed(truth, func(p *payment) { p.amount = 10_000 }), Import{})
@@ -24,6 +75,13 @@ func TestARepairOfAnOpenBucketKeepsTheLaterEventsOfGroupsThroughAnErasure(t *tes
 		next := c.unfinished(truth, repairOf(codec.Period{From: noon - 55*minute, To: noon - 45*minute}), Options{})
 		c.pass(next.To + minute - c.now)
 		c.live(payment{id: "before", time: c.now, card: "c1", shop: "c2", amount: 200})
+		c.onCommand = func(command []byte) {
+			if test.returnsEarly && codec.KindOf(command) == codec.KindRedact {
+				c.onCommand = nil
+				c.pass(2 * second)
+				c.live(payment{id: "early", time: c.now, card: "c1", shop: "c2", amount: 1}, payment{id: "early too", time: c.now, card: "c1", shop: "c2", amount: 2})
+			}
+		}
 		c.erase("card", erased)
 		c.pass(5 * minute)
 		c.live(payment{id: "after", time: c.now, card: "c1", shop: "c2", amount: 20})

@@ -104,18 +104,10 @@ func (w *world) questions(entity string, key [2]string, slot *codec.Slot) (quest
 	return questions
 }
 
-// groupOf joins the keys that were ever erased, since a bucket that spans a cutoff may stay with a key that has returned.
-func (w *world) groupOf(shop string) string {
-	if w.erased[shop] > 0 {
-		return ""
-	}
-	return shop
-}
-
 func (w *world) spellGroups(answer api.Answer) string {
 	totals := map[string]int64{}
 	for item := range answer.Items.All() {
-		totals[w.groupOf(item.Get("shop").Text())] += item.Fields[len(item.Fields)-1].Value.Int()
+		totals[item.Get("shop").Text()] += item.Fields[len(item.Fields)-1].Value.Int()
 	}
 	return fmt.Sprint(totals)
 }
@@ -139,7 +131,10 @@ func (w *world) rightAnswers(q api.Question, o *schema.Object, payments []paymen
 	if o.Grouping == schema.GroupedBy {
 		totals := map[string]int64{}
 		for _, p := range within {
-			totals[w.groupOf(p.shop)] += map[schema.Kind]int64{schema.Count: 1, schema.Sum: p.amount}[o.Kind]
+			if w.isErased(p.shop, p) {
+				p.shop = ""
+			}
+			totals[p.shop] += map[schema.Kind]int64{schema.Count: 1, schema.Sum: p.amount}[o.Kind]
 		}
 		return []string{fmt.Sprint(totals)}
 	}
