@@ -94,8 +94,17 @@ func (m *member) tellEveryShard(ctx context.Context, recovered *shardmap.Map, co
 	if err != nil {
 		return err
 	}
+	// The cluster may have been doubled since that map, or be doubled meanwhile.
+	for told := 0; err == nil && told != client.Shards(); {
+		told = client.Shards()
+		err = tellShards(ctx, client, told, command)
+	}
+	return errors.Join(err, client.Close())
+}
+
+func tellShards(ctx context.Context, client *transport.Client, count int, command []byte) error {
 	var shards errgroup.Group
-	for shard := range recovered.Shards {
+	for shard := range count {
 		shards.Go(func() error {
 			return retry.Every(time.Second, retry.NeverFinal).Until(ctx, func(ctx context.Context) error {
 				outcomes, err := client.Submit(ctx, shard, command)
@@ -106,5 +115,5 @@ func (m *member) tellEveryShard(ctx context.Context, recovered *shardmap.Map, co
 			})
 		})
 	}
-	return errors.Join(shards.Wait(), client.Close())
+	return shards.Wait()
 }
