@@ -40,6 +40,23 @@ func (m *member) sealForPromotion(ctx context.Context) {
 	})
 }
 
+var errSealUsed = api.Errorf(api.CodeInvalid, `this region stays sealed, since its standby has been promoted. Start that, and run "lately promote" again. `+
+	"If it is gone for good, restore the archive into new nodes")
+
+// revokeAnySeal precedes an operator's release. A recovered catalog may lack a seal, so it asks the archive and the shards too.
+func (m *member) revokeAnySeal(ctx context.Context, standby shardmap.Standby) (isRevoked bool, _ error) {
+	if m.latest.Load().SealedFor == standby.Lineage.ID || m.survey(ctx).HasSealFor(standby.Lineage.ID) {
+		return true, m.revokeSeal(ctx, standby)
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout) // a region with no sign of a seal may have lost its archive
+	defer cancel()
+	err := m.revokeSeal(ctx, standby)
+	if errors.Is(err, errSealUsed) {
+		return false, err
+	}
+	return err == nil, nil
+}
+
 // revokeSeal makes sure that no promotion has opened from the cluster's seal, and that none will. A promotion records that in every
 // location of the lease, so any one of those can decide.
 func (m *member) revokeSeal(ctx context.Context, standby shardmap.Standby) error {
@@ -49,8 +66,7 @@ func (m *member) revokeSeal(ctx context.Context, standby shardmap.Standby) error
 			if failure = m.revokeSealAt(ctx, place, standby.Lineage.ID); failure == nil {
 				return nil
 			} else if errors.Is(failure, archive.ErrSealUsed) {
-				return api.Errorf(api.CodeInvalid, `this region stays sealed, since its standby has been promoted. Start that, and run "lately promote" again. `+
-					"If it is gone for good, restore the archive into new nodes")
+				return errSealUsed
 			}
 		}
 	}

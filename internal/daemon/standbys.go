@@ -189,9 +189,10 @@ func (m *member) releaseSilent(ctx context.Context, onOperatorsWord bool, standb
 		if _, err := askStandby(ctx, m.peers, standby); err == nil {
 			continue
 		}
-		liftsSeal := onOperatorsWord && m.latest.Load().SealedFor == standby.Lineage.ID
-		if liftsSeal {
-			if err := m.revokeSeal(ctx, standby); err != nil {
+		var liftsSeal bool
+		if onOperatorsWord {
+			var err error
+			if liftsSeal, err = m.revokeAnySeal(ctx, standby); err != nil {
 				return nil, err
 			}
 		}

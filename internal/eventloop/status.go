@@ -48,7 +48,7 @@ func (n *Node) Status() admin.Report {
 			report.UnmergedBytes, report.DataFileBytes = c.Machine.Shard.UnmergedBytes(), c.Machine.DataBytes()
 			report.Schema, report.OldestSchema = c.Machine.Shard.SchemaVersion(), c.Machine.Shard.OldestSchemaVersion()
 			report.LossIsOpen = c.Machine.Shard.LossIsOpen()
-			report.AwaitsVouch = c.Machine.Shard.AwaitsVouch()
+			report.AwaitsVouch, report.SealedFor = c.Machine.Shard.AwaitsVouch(), c.Machine.Shard.Seal().For
 			if c.Leads {
 				report.Gaps = DescribeGaps(c.Machine.Shard, now().WallMs)
 			}

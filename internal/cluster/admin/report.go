@@ -88,6 +88,8 @@ type CopyReport struct {
 	Marks      []ShardMark `json:"marks,omitempty"`
 	// AwaitsVouch says that a restore, a promotion or a recovery may have undone imports, repairs or erasures.
 	AwaitsVouch bool `json:"awaits_vouch,omitempty"`
+	// SealedFor is the ID of the standby for which the copy has applied a seal.
+	SealedFor uint64 `json:"sealed_for,omitempty"`
 	// Gaps are only in a primary's report.
 	Gaps []Gap `json:"gaps,omitempty"`
 

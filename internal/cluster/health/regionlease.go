@@ -26,6 +26,16 @@ func (s *Survey) isBeingReplaced() bool {
 	return s.m.SealedFor != 0 || s.countLeases(func(l lease.Status) bool { return l.Replaced }) > 0
 }
 
+// HasSealFor reports whether some copy of a shard is sealed for a standby.
+func (s *Survey) HasSealFor(standby uint64) bool {
+	for _, copies := range s.copies {
+		if slices.ContainsFunc(copies, func(c copyAt) bool { return c.SealedFor == standby }) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Survey) regionLeaseNotes() []string {
 	const release = `run "lately release --standby-is-off".`
 	if s.m.SealedFor != 0 && s.countLeases(func(l lease.Status) bool { return l.SilentStandbys > 0 }) > 0 {

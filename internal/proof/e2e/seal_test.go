@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/proof/verify"
 	"github.com/latelydb/lately/internal/proof/verify/history"
 	judged "github.com/latelydb/lately/internal/proof/verify/load"
@@ -309,10 +311,28 @@ func TestNoReleaseLiftsASealFromWhichShardsHaveOpened(t *testing.T) {
 	west.want("c", "spend", 5, true)
 }
 
+// A recovered catalog may lack a seal that the standby has used. The test only writes what that leaves in the archive.
+func TestAReleaseFindsASealThatTheCatalogLacks(t *testing.T) {
+	r := startLeasedRegions(t, 1)
+	west := r.addStandby()
+	standby := valueOf(west.Admin().Map(t.Context())).Lineage().ID
+	must(t, west.Kill(0))
+	must(t, r.timeline().UseSeal(t.Context(), standby))
+	r.refused("its standby has been promoted", "release", "--standby-is-off")
+}
+
 func TestASealedRegionThatIsCutOffStaysSealed(t *testing.T) {
 	r := startLeasedRegions(t, 1)
 	west := r.addStandby()
 	standby := r.sealFor(west)
+	var answer health.Answer
+	must(t, r.Admin().Call(t.Context(), http.MethodGet, "/v1/peer/report", nil, &answer))
+	recovered := valueOf(r.Admin().Map(t.Context()))
+	sealedFor := recovered.SealedFor
+	recovered.SealedFor = 0
+	if survey := health.NewSurvey(recovered, []*health.Answer{&answer}, time.Now()); !survey.HasSealFor(sealedFor) || survey.HasSealFor(sealedFor+1) {
+		t.Error("without the catalog's seal, a survey doesn't find that of the shards")
+	}
 	r.setRoutes(0, routes{})
 	r.refused("only the archive can show", "release", "--standby-is-off")
 	r.wantNoService()
