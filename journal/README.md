@@ -419,6 +419,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A large reduction in a check that saves first stalls its shard's other checks](bugs/a-large-reduction-stalls-other-checks.md)
 - [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
+- [A key that returned during its erasure kept its erased totals](bugs/a-returning-key-keeps-its-erased-totals.md)
+- [A late report of loss missed the shards of a doubling](bugs/a-late-report-of-loss-misses-new-shards.md)
 - [A late resend hides a rename from a stream without dead letters](bugs/a-late-resend-hides-a-rename.md)
 - [A late step hides the return that follows it](bugs/a-late-step-hides-a-return.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
@@ -514,6 +516,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A reinstated node elects an unbarred peer, which answers short](bugs/a-reinstated-node-elects-an-unbarred-peer.md)
 - [A reinstatement misses older snapshots](bugs/a-reinstatement-misses-older-snapshots.md)
 - [A release could leave a region sealed for good](bugs/a-release-leaves-a-region-sealed-for-good.md)
+- [A release missed a seal that the catalog had lost](bugs/a-release-misses-a-seal-that-the-catalog-lost.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
 - [A rename goes unnoticed beside a `oneof`, an envelope, a mark or its old name](bugs/another-column-stands-in-for-a-renamed-one.md)
 - [A rename goes unnoticed for a mapped column or a name of two letters](bugs/some-renames-look-like-nothing.md)
@@ -643,6 +646,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A test races with the late read that it imitates](bugs/a-test-races-with-the-read-that-it-imitates.md)
 - [A token that was just added is refused](bugs/a-new-token-is-refused-for-a-moment.md)
 - [A tombstone or a database's delete left a table's row](bugs/deletions-left-stale-rows.md)
+- [A top-up counted a retry twice](bugs/a-top-up-counts-a-retry-twice.md)
 - [A top-up ended a gap that it had not filled](bugs/a-top-up-ends-a-gap-that-it-did-not-fill.md)
 - [A topic of change records left a table's rows stale](bugs/skipped-changes-left-stale-rows.md)
 - [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
