@@ -40,8 +40,8 @@ func (m *member) sealForPromotion(ctx context.Context) {
 	})
 }
 
-var errSealUsed = api.Errorf(api.CodeInvalid, `this region stays sealed, since its standby has been promoted. Start that, and run "lately promote" again. `+
-	"If it is gone for good, restore the archive into new nodes")
+var errSealUsed = &api.Error{Code: api.CodeInvalid, Cause: archive.ErrSealUsed, Message: `this region stays sealed, since its standby has been promoted. ` +
+	`Start that, and run "lately promote" again. If it is gone for good, restore the archive into new nodes`}
 
 // revokeAnySeal precedes an operator's release. A recovered catalog may lack a seal, so it asks the archive and the shards too.
 func (m *member) revokeAnySeal(ctx context.Context, standby shardmap.Standby) (isRevoked bool, _ error) {
@@ -51,7 +51,7 @@ func (m *member) revokeAnySeal(ctx context.Context, standby shardmap.Standby) (i
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout) // a region with no sign of a seal may have lost its archive
 	defer cancel()
 	err := m.revokeSeal(ctx, standby)
-	if errors.Is(err, errSealUsed) {
+	if errors.Is(err, archive.ErrSealUsed) {
 		return false, err
 	}
 	return err == nil, nil
