@@ -100,8 +100,11 @@ func toList(v api.Value) (api.Value, error) {
 			}
 		}
 	})
-	return api.StringValue(e.String()), nil
+	return api.StringValue(shortEscapes.Replace(e.String())), nil
 }
+
+// shortEscapes has the two that the encoder doesn't use. It steps over an escaped backslash, which begins no escape.
+var shortEscapes = strings.NewReplacer(`\\`, `\\`, `\u0008`, `\b`, `\u000c`, `\f`)
 
 // single is declared for a setting that needs one value.
 func (s *Schema) single(at setting, name string) *Field {

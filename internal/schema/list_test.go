@@ -24,6 +24,15 @@ func TestEqualListsHaveOneSpelling(t *testing.T) {
 	}
 }
 
+func TestAListIsNeverLongerThanWhatWasSent(t *testing.T) {
+	for _, character := range []string{`\b`, `\f`, `\n`, `\r`, `\t`, `\"`, `\\`, `\\u0008`, `\\\b`, `\u0001`, "/", "<", "\x7f", "\u2028"} {
+		given := `["` + strings.Repeat(character, (api.MaxStringBytes-4)/len(character)) + `"]`
+		if got, err := List.Convert(api.ArrayValue(given)); err != nil || got.Text() != given {
+			t.Errorf("%d bytes of %s become %d: %v", len(given), character, len(got.Text()), err)
+		}
+	}
+}
+
 func schemaWithList(object, value string) []byte {
 	return []byte("fields: {card: string, sku: string, skus: list}\nrequire: [skus]\nentities:\n  card:\n    key: card\n    objects:\n      s: " + object + "\nchecks:\n  c:\n    v: " + value + "\n")
 }
