@@ -425,6 +425,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A late step hides the return that follows it](bugs/a-late-step-hides-a-return.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
+- [A list grew when it was converted](bugs/a-list-grows-when-it-is-converted.md)
 - [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
 - [A load without `--as-of` brought an erased key back](bugs/a-load-revived-an-erased-key.md)
 - [A local timestamp in a field ignores `--time-zone`](bugs/a-fields-local-timestamp-ignores-the-zone.md)
@@ -608,6 +609,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A sender answers the roll call before it has marked what it gave up](bugs/a-roll-call-is-answered-before-the-marks.md)
 - [A set counts members twice at a bucket's edge](bugs/a-set-counts-twice-at-a-buckets-edge.md)
 - [A set still found an erased member](bugs/a-set-still-finds-an-erased-member.md)
+- [A shadow value with `over` failed the other values with `over`](bugs/a-shadow-hop-fails-the-other-hops.md)
 - [A shadow value's silent shard failed the check](bugs/a-shadow-value-failed-a-second-hop.md)
 - [A shard forgets to wait for vouch](bugs/a-shard-forgets-to-wait-for-vouch.md)
 - [A shard that is recovered empty forgets every erasure, and its repair brings the entities back](bugs/an-empty-shard-forgets-old-erasures.md)

@@ -103,6 +103,7 @@ type callLists struct {
 	awaitingMap, refreshing []*call
 	// someOutdated says that awaitingMap may hold writes for which the client's schema is new enough already.
 	someOutdated bool
+	heldUp       heldUpChecks
 	// shared is nil unless the calls share their memory with those of other clients.
 	shared *SharedMemory
 }
@@ -120,7 +121,7 @@ func (l *callLists) all() (calls []*call) {
 }
 
 func (l *callLists) nextDeadline() flow.Instant {
-	deadline := flow.Never
+	deadline := l.heldUp.due()
 	for _, head := range [...]*call{l.timed.head, l.saves.head, l.pendingSaves.head} {
 		if head != nil {
 			deadline = min(deadline, head.deadline())

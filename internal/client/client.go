@@ -173,6 +173,7 @@ func (c *Client) Now() flow.Instant { return c.now }
 // Tick does all that is due by the clock.
 func (c *Client) Tick() {
 	c.expireCalls()
+	c.failSlowShadows()
 	c.detectSilence()
 	c.tickElections()
 	c.reviewPaths()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -139,6 +140,45 @@ func TestMembersAreAskedWhileAShadowValuesShardIsSilent(t *testing.T) {
 		}
 		if !got.ended || got.err != nil || got.Answers[1].Value != 3 || (got.Shadow.Answers[0].Value == 3) != answersLate {
 			t.Errorf("with a late answer %t, it gave %+v", answersLate, got)
+		}
+	}
+}
+
+func TestASilentShardOfAShadowHopFailsNoOtherHop(t *testing.T) {
+	text := strings.Replace(overAccounts, "account: int", "account: int, earlier_card: string", 1) + `    earlier: {ask: card.accounts, key: earlier_card, shadow: true}
+    theirs: {ask: account.tries, window: 1h, over: earlier, reduce: sum, shadow: true}`
+	now := time.Now().UnixMilli()
+	three := codec.AppendAnswer(codec.AppendTime(nil, now), codec.FormInt, codec.GapNone, now, 3)
+	for _, isSilent := range []bool{false, true} {
+		s, err := schema.Parse([]byte(text))
+		h, got := newHarness(t, 0), new(checkOutcome)
+		h.must(err)
+		h.client.view.Schema, h.client.view.Codec = s, codec.New(s, [16]byte{1}, 1)
+		check := api.Check{Name: "pay", Event: &api.Event{Fields: []api.Field{api.String("card", "c"), api.String("earlier_card", "d")}}, Save: api.SaveNo}
+		h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: 2 * time.Millisecond, Expires: true}, check, nil, got))
+		answer := func(op sentOp, body []byte) {
+			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: body})
+		}
+		lists := h.takeSent()
+		answer(lists[0], listOfAccountSeven())
+		if h.pass(900 * time.Microsecond); isSilent {
+			h.pass(200 * time.Microsecond)
+		} else {
+			answer(lists[1], listOfAccountSeven())
+		}
+		for _, op := range h.takeSent() {
+			if op.isPing() || codec.EntityOf(codec.ParseQuery(op.Query).Key) != s.Entity("account").ID {
+				continue
+			}
+			if isSilent {
+				answer(op, three)
+			} else {
+				answer(op, codec.AppendAnswer(slices.Clip(three), codec.FormInt, codec.GapNone, now, 3))
+			}
+		}
+		h.pass(time.Second)
+		if !got.ended || got.err != nil || got.Answers[1].Value != 3 || (got.Shadow.Answers[1].Err != nil) != isSilent || !isSilent && got.Shadow.Answers[1].Value != 3 {
+			t.Errorf("with a silent shard %t, it gave %+v", isSilent, got)
 		}
 	}
 }

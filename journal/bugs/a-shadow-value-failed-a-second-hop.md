@@ -7,6 +7,6 @@ failed, and the check with it. Without the shadow value it would have been answe
 
 **Fix.** The later rounds begin as soon as the only open reads are of shadow values that no `over` needs. Those reads stay open, so a slow shard's answer still reaches the log.
 
-**What remains.** All of a check's `over` values share their rounds. So a shadow value that has `over`, or is the list of one, still holds the others up.
+All of a check's `over` values share their rounds. So a shadow value that has `over`, or is the list of one, needed [another fix](a-shadow-hop-fails-the-other-hops.md).
 
 **Test.** `TestMembersAreAskedWhileAShadowValuesShardIsSilent`.
