@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -37,6 +38,40 @@ func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 			t.Parallel()
 			test(t, seed)
 		})
+	}
+}
+
+// TestTheWhole seldom has large objects, which are slow with an archive, and follows only the printed cures. Here one repair of all time
+// must make everything complete.
+func TestLargeObjectsGiveTheRightNumberByAnyPath(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		if seed%4 != 3 {
+			t.Skip("its objects are small")
+		}
+		w := newWorld(t, seed)
+		steps := []func(){
+			w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importFile, w.importChunk, w.importCorrected,
+			w.changeSchema, w.fill, w.repairPeriod, w.repairCard, w.eraseOne, w.loseCluster,
+		}
+		for range 50 {
+			steps[w.random.IntN(len(steps))]()
+			w.check(false)
+		}
+		w.closeLosses()
+		if w.repair(codec.Period{To: w.now + 2*minute + hour}); w.vouchIsDue {
+			w.vouch()
+		}
+		w.check(true)
+	})
+}
+
+// closeLosses precedes the last repair, since a recovery's loss grows until the operator vouches. If a job is still
+// undone, only that repair makes the vouch true.
+func (w *world) closeLosses() {
+	if slices.ContainsFunc(w.copies, func(copies [2]*engine.Shard) bool { return copies[0].LossIsOpen() }) {
+		if w.vouch(); len(w.undone) == 0 {
+			w.check(false)
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func TestTheWhole(t *testing.T) {
 func newRegion(t *testing.T, seed uint64) *region {
 	r := &region{world: newWorldWith(t, seed, tables{"profile": {}, "latest": {}})}
 	if r.tables.follow(r.features[2], 0); seed%32 != 7 { // large objects and full blocklists take ten times as long
-		r.scale, r.sparesBlocklists = min(r.scale, 30), seed%32 != 6
+		r.scale, r.sparesBlocklists = min(r.scale, 30), seed%4 != 2
 	}
 	if seed%3 > 0 {
 		for shard, pages := range r.backUp().pages { // what a correction completes depends on the schema's store, so both copies need the same
