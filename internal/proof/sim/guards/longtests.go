@@ -201,7 +201,7 @@ var longTestOf = map[string]string{
 	"stamps never go back":                                   "TestSlowerClockTakesNoStampBack",
 	"the 2 s bound":                                          "TestCutOffSecondaryRefusesAfterTwoSeconds",
 	"the archive is whole only up to the last grant":         "TestAPrimaryVouchesForTheArchiveOnlyUpToItsLastGrant",
-	"the checks of hot keys are cut first":                   "TestABotThatSavesAfterSparesItsNeighbours",
+	"the checks of hot keys are cut first":                   "TestAKeyIsHotOnlyAboveTheRateOfItsType",
 	"the epoch check":                                        "TestVoterRefusesTheOldEpoch",
 	"the lease check":                                        "TestLeaseOutlastsDrift",
 	"the log comparison in a vote":                           "TestVoteComparesLogsAgain",
