@@ -32,4 +32,9 @@ With the last option, all six floods gave the same counts as before.
 
 A node stays saturated while the lag recurs, and so does one that has an import in hand. We left the flag as it was.
 
+## On real machines
+
+The [third run on 96 machines](where-the-time-goes.md#the-third-run) had no refusal for a backlog and no `refusing_writes` in 185 s, where the second had 20,000 such flags in 60 s.
+Both had about 900 stalls of over 20 ms a minute, and in the third's steady run a read spent over 128 ms inside a node in 14 seconds. But they were other machines on another day, and we ran no build without the change beside it.
+
 **What is left.** By calculation, a stall of over 0.57 s still counts as saturation, since its backlog then passes the fading sum of what was answered. A primary that is silent for so long has usually been replaced.

@@ -1,7 +1,8 @@
 # Fifteen robbed machines
 
 **Result.** Where hosts steal time, a check takes about as long as bare packets on its own route of three machines. Its p99 is 1.1 to 1.5 times that of a direct round trip, so **it misses the aim of being below that**.
-No tuning from one machine showed a gain or a loss here, and a keener judge of slow nodes gained nothing. So we changed neither. [The questions](where-the-time-goes.md#the-third-run) were written down first.
+No tuning from one machine showed a gain or a loss here, and a keener judge of slow nodes gained nothing. So we changed neither. But 96 machines, which were robbed more, then showed [a rule that keeps robbed nodes leading](where-the-time-goes.md#why-robbed-nodes-kept-leading).
+[The questions](where-the-time-goes.md#the-third-run) were written down first.
 
 ## Method
 
@@ -59,8 +60,8 @@ So the same build took turns with three judges, 15 s at a time. The last needs n
 | if it is twice as late as the others | 1.9 | 369 | 1.53; 1.17 |
 | as today, or while `/proc/stat` shows a quarter stolen | 2.5 | 635 | 1.52; 1.24 |
 
-**We had guessed that the judge was the largest gap, and it isn't.** Stolen time often comes and goes within twenty seconds, and a keener judge mostly moves shards back and forth. Turns of one judge differ by more than the judges do, so a gain of a tenth could hide here.
-In that run, today's judge left a node with over 35% stolen leading in only 4 of 45 seconds. Hosts that steal more may give another answer.
+**We had guessed that the judge was the largest gap, and on these machines it wasn't.** Stolen time often comes and goes within twenty seconds, and a keener judge mostly moves shards back and forth. Turns of one judge differ by more than the judges do, so a gain of a tenth could hide here.
+In that run, today's judge left a node with over 35% stolen leading in only 4 of 45 seconds. A node here also had six to nine peers, where one of 96 has four.
 
 ## What stands in the way
 

@@ -91,4 +91,5 @@ is often deposed by an election first, which costs only that stall.
 
 On nodes of two cores at 21,200 checks a second, an earlier state of this design had 28 to 84 handovers in a row without trouble. That was before the rule about collections and the planner's quarter. The small day has had none since, but the larger one wasn't run again.
 
-On machines whose hosts steal time, [a keener judge gained nothing](fifteen-robbed-machines.md#would-a-keener-judge-help), even one that read the stolen time from the kernel.
+On fifteen machines whose hosts stole a tenth of their time, [a keener judge gained nothing](fifteen-robbed-machines.md#would-a-keener-judge-help), even one that read the stolen time from the kernel.
+On 96 with a fifth stolen, the minute's excuse after a takeover [kept the worst nodes leading](where-the-time-goes.md#why-robbed-nodes-kept-leading).

@@ -2,7 +2,8 @@
 
 **Result.** On 96 machines, a check waits for hops between machines, and hardly for any work. At `0f202fb8` it took 2.6 times as long as a direct round trip.
 In [a second run](#the-second-run) it took 1.4 times as long, since [the secondary passes the answer on](passed-answers.md) and [a node that stalls in pieces loses its primaries](slow-nodes.md).
-[Quick elections](electing-at-once.md) stayed calm there. All sections before that one are about the first run.
+[Quick elections](electing-at-once.md) stayed calm there. In [a third](#the-third-run), 0.02% of checks were flagged and not 2.5%, and the p99 waited for a few robbed primaries that a rule had excused.
+All sections before the second run are about the first.
 
 ## The questions
 
@@ -217,7 +218,7 @@ A run of 12 s under `perf` is in no table, since `perf` disturbed six machines. 
 2. **A stalling primary flags whole shards.** In the steady run, 132,000 of the 133,000 flagged checks had `refusing_writes`, and five nodes gave 93% of all flags. No event failed. The narrower flags of `d5a0ffe1` left 20,000 in 60 s, most of them on one machine with two thirds stolen.
    One of the five had only 6% stolen, but bare packets showed it stalling every 2 s, which is just how long a refusal shows.
 3. **The most robbed nodes still lead for a third of the time or more.** One got its shards back after its probation, and then led for over 50 s with 68% stolen. A node of this fleet shares shards with just four others. Three must find it slow, each against its other three peers, of which some are robbed too. That is our best guess.
-   We first suspected the rule that excuses a node after it has taken a slow node's shards. But a robbed primary was found slow within 10 s as often after such a takeover as without one: 34 of 105 times, and 9 of 28.
+   We first suspected the rule that excuses a node after it has taken a slow node's shards. But a robbed primary was found slow within 10 s as often after such a takeover as without one: 34 of 105 times, and 9 of 28. [The third run](#why-robbed-nodes-kept-leading) shows that the first suspicion was right.
 4. **After a zone is lost, a shard can't go round its last secondary.** The two primaries whose writes then waited longest, 200 and 310 ms on average, shared shards with a node that had 68% stolen. Clients turned to that node too. Its packets rose from 1,600 to 17,000 a second, and bare ones took up to 580 ms.
    So the longest check was 1.8 s, where the first run had 0.8 with a lease to wait for. We have no trace of single checks, and `0f202fb8` didn't lose a zone on these machines.
 5. **Flags outlast an overload, for two reasons.** `may_miss_concurrent` had nearly ended after 75 s, probably with the senders' backlog. `event_unsaved` is true and stays: events were given up, and a few big merchants' windows lack them. Three shards gave 40% of those flags, and a fifth of all checks had one. `status` now says that some answers may lack events.
@@ -231,3 +232,62 @@ We wrote these questions down before borrowing machines. [Fifteen nodes](fifteen
 1. Is real stolen time told from load, so that a check's p99 is below that of the slowest of four bare round trips from the same callers?
 2. Since `5242fe46`, loops are bound to cores, chores give way to checks, Confirms ride on Forwards, bulk work is paced by late answers, and collections are rarer. All were measured on one machine. Do they help or hurt where hosts steal time, also through a kill and a lost zone?
 3. Where does the time go now at full size?
+
+**A typical check took 12.8 ms, which is 1.5 times a direct round trip, and the p99 was 2.3 times that round's.** So 8 ms is missed, as is the aim of a p99 below the bare one. Only 25% of checks were good, and 46% of bare rounds came within 8 ms.
+[No node refused a write for its backlog](a-stall-is-no-overload.md), and 0.017% of checks were flagged. None of 2.0 million judged answers was wrong, no event failed, and no node crashed.
+
+### The third table
+
+Commit `42859be9` with its profile-guided build, the same load and [method](#method), and the second run's throwaway count of flags. The machines were Zen 4 again. **The history is one event an account.** The steady run lasted 90 s.
+The judge follows a sample of the entities, so it saw 2.0 million of about 130 million answers.
+
+| phase | half | 90% | last | the limit, and how we counted it | compute | kernel | network | disk | stolen | idle, and for what | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start: from `init` until a node is ready | 2.3 s | 2.4 s | 6.7 s | 0.1 s, as above | 1 | 2 | 7 | 0 | 9 | 80: probably for their primaries, which readiness now includes | Slower machines. The last eight had 31 to 55% stolen, and seven of them counted as slow. |
+| history: a loader's share of 60 million events | 14 s | 19 s | 21 s | 7 s: the CPU time that the machines used, over all their cores. The nodes' own is 3 s. | 9 | 6 | 20 | 1 | 17 | 47: as above | Slower machines. The last two had 42 and 45% stolen, and the median one 14%. |
+| **a typical check: 12.8 ms;** by load machine | 12.0 ms | 16.9 ms | 23 ms | **8.7 ms** for the slowest of four bare round trips; **14.6 ms** if a second node sends each reply | 7 | 5 | 21 | 0 | 19 | 48: for packets. A read spends 0.07 ms in its node. | Slower machines. Callers with under 10% stolen had 9.5 ms, and those with over 30% had 16.4. |
+| **the slowest 1% of checks: 225 ms;** by load machine | 221 ms | 238 ms | 262 ms | **97 ms** direct; **130 ms** by a second node | | | | | | the same run | All callers waited alike, most likely for [one robbed primary](#why-robbed-nodes-kept-leading). |
+| a typical acknowledgement of a batch: 96 ms; by consumer | 94 ms | 102 ms | 111 ms | 21 ms: to a second node and back, and an fsync of 1.8 ms | | | | | | for gathering and rounds, by design. A write spends 18 ms in its node. | There is no tail to speak of. |
+| the slowest 1% of those: 590 ms; by consumer | 590 ms | 639 ms | 639 ms | 210 ms: that route's p99, and the fsync's of up to 32 ms | | | | | | the same run | As for checks. A batch waits for its slowest shard. |
+| a kill: each load machine's longest check in that second | 140 ms | 170 ms | 230 ms | 90 to 159 ms: the median machine's longest in each of the four seconds before | 7 | 5 | 21 | 0 | 17 | 51: for packets | **This was no failover:** the victim counted as slow, and led nothing. No check was flagged, or failed. |
+| a lost zone: the same | 309 ms | 341 ms | 403 ms | 70 to 82 ms, likewise, in three seconds | 8 | 6 | 23 | 0 | 14 | 49: for packets. All 119 elections fell within that second. | Waiting for others, since all callers waited alike. 2,400 checks were flagged, and none failed. |
+| recovery: from that zone's restart until a node is ready | 10.1 s | 13.2 s | 16.8 s | 2.9 s, which the quickest took | 10 | 7 | 18 | 1 | 19 | 46: for its last copies to catch up, and then for its primaries | All had replayed after 5 s. The last five had 16 to 54% stolen. About 120 checks were flagged in those 15 s. |
+
+The host stole 17% of the median node's time in the steady run, 38% at the 90th percentile, and 61% of the worst. The callers lost 22% on average. No machine is left out of this table, and none sat out a run.
+A node took 727 µs of CPU for a check and its events. One check of the steady run went unanswered, in the warm-up. There were 6 elections and 400 handovers a minute.
+On fifteen machines, [a killed primary](fifteen-robbed-machines.md#two-builds-in-turn) flagged about 35 checks.
+
+With a timeout of 10 ms, for 20 s with 20% stolen, 63% of checks failed and 17% were good, while 39% of the bare rounds came within 8 ms. Still 6,500 failed as `hot_key` without a bot, where the second run had 19,000.
+Another 3.3% had `may_miss_concurrent`, much of it on a few shards. Those flags ended three seconds after one caller, with 63% stolen, had last dropped packets. So they were probably for the keys of its late events.
+
+### Why robbed nodes kept leading
+
+In the steady run, the nine nodes with over 40% stolen led 2.3 shards on average. Over all three runs, we listed each stretch of at least 8 s in which a node answered reads with over 45% stolen, and didn't count as slow. There were 21, of 437 s in all.
+The stretches in which the node came to lead more than its own four shards had 359 of those seconds. The two longest give the cause away:
+
+| node | stolen | it takes a fifth shard at | it counts as slow at |
+| --- | --- | --- | --- |
+| 41 | 68% | 3 s | 66 s |
+| 2 | 61% | 11 s | 71 s |
+
+A node that becomes late just after it has taken a slow node's shards [blames their load](bugs/a-hot-shard-moves-healthy-primaries.md), for at most a minute. With 400 handovers a minute, a takeover is seldom long ago. And a node that stays robbed stays late, so its excuse runs for the whole minute.
+Node 41 was last in 40% of the bare rounds that took over 100 ms, and it answered 4,000 reads a second meanwhile.
+
+| seconds of the steady run | stolen | a check: p50; p99, ms | bare and direct | a check over the direct round |
+| --- | --- | --- | --- | --- |
+| 0 to 60, with both excused | 21% | 14.6; 270 | 9.8; 111 | 1.49; 2.42 |
+| 70 to 90 | 16% | 10.2; 80 | 6.9; 57 | 1.49; 1.41 |
+
+Node 41 led again in the later part, but was robbed less. So this suggests what a fix would gain, and doesn't measure it.
+
+**Two wrong guesses.** After the second run we blamed the small number of peers that judge a node. Our count of takeovers had looked only at the first 10 s, in which chance decides, and not at how long the worst stretches last.
+And [fifteen machines](fifteen-robbed-machines.md#would-a-keener-judge-help) had just told us that a better judge gains nothing. They had half as much stolen, and no node as bad as these in that run.
+
+### What stands in the way after that
+
+1. **The network.** The machines computed for 7% of the time, and a typical check already beats the bare packets of its own route. These machines can show nothing about 99.9% within 8 ms.
+2. **The excuse,** which keeps the p99 above twice its limit. Shards that fill a link don't stop the process, so [a patch](../experiments/no-excuse-for-stalls.patch) denies the excuse to a node whose own steps come late while it has CPU to spare.
+   In the simulator, an heir that stutters is then slow within 3 s, which it isn't without the patch, and all other stories pass. That has not run on real machines, and isn't in the product.
+3. **A returning zone** takes three to six times as long as its quickest node.
+4. **Batches** miss their bound of 100 ms at the p99, as the bare packets of their route do.
+5. One busy shard had `may_miss_concurrent` in 2,100 checks within about a second, with no fault or election. Its primary had 58% stolen. We didn't trace why.
