@@ -76,3 +76,55 @@ Each was traced in its record, and the rule was changed to what the manual says.
 | An overtaken `Forward` hides a gap. | Each names the batch that it follows. |
 
 Not tried on real processes: delayed or reordered packets, since the kernel has no `netem`; wrong or frozen clocks; imports, streams and a sealed switch beside these faults.
+
+## A later check: commits before serving, overlapping schemas and new objects
+
+**Result.** Another tester who wrote none of the code repeated the check at f72e3173, 83a6b028 and 3cd89f2c. The 22 runs had 1,270,666 calls, and 1,577 faults and changes of the schema.
+They showed no lost or doubled event, no stale answer and no hang. No rule was loosened, and every alarm is listed below.
+
+Since the check above, every elected primary commits before it serves, tails' quorums are sets of bits, an entry's batches are applied as one, [two schemas overlap](overlapping-schemas.md), and [chores give way](chores-give-way.md). So these were added:
+
+- **Faults inside a change of the schema.** A node dies, alone or with every sender, up to 1.3 s after `lately schema apply` has begun. Most of those changes only add an object. An added object's complete answers must equal the entity's items.
+- **Deaths during loss.** The same, while every machine loses 2 to 30% of its datagrams.
+- **Counters by a field, counters with `at` and sets of lists.** Each answer is worked out anew from the items that the same reply lists. Some of these objects move to the disk and back.
+- **A bot** sends one key 1,000 or 2,000 events a second, nine in ten with a new group. Two clients also race checks with `over` a counter's groups.
+- **Busy nodes.** Three nodes of two cores get 8,000 further checks a second. In the last such run, most samples showed both loops of a node bound to cores.
+
+These figures are of the eight runs at 3cd89f2c, one of which was an upgrade from a680ff8b. They had 472,878 calls. No single failure stopped a shard's writes for over 1.7 s. The machine was the same Intel Xeon, with load averages of up to 110 over the three rounds.
+
+| Rule | Judged | Broken |
+| --- | --- | --- |
+| An acknowledged event is there at the end. | 218,022 | 0 |
+| No ID counts twice. | 499,908 | 0 |
+| An answer has every acknowledged write, or all that its staleness says. | 499,908 | 0 |
+| No primary answers from an earlier epoch or position. | 458,492 | 0 |
+| An event that is too late or too early is rejected, and those limits are exact. | 8,817 | 0 |
+| An event that is sent once gets no `duplicate`. | 286,385 | 0 |
+| Of the calls with one event of one entity, at most one gets `saved`. | 13,750 | 0 |
+| A pending update is saved, unless two machines lose their memory. For 549, the Go sender died before its result. | 145,530 | 0 |
+| An unflagged check that saves counts every earlier pending event. | 228,603 | 0 |
+| Of two unflagged racing checks, one counts the other. | 181,673 | 0 |
+| A value of a new kind, or of an added object, agrees with the items. | 1,013,886 | 0 |
+| A bot's counter goes on counting its groups, and is incomplete only when it is full. | 5,445 | 0 |
+| The k-th trusted sum over an account's groups is at least k, and has no event twice. | 16,697 | 0 |
+
+**Can it fail?** Ten ways of spoiling a record each broke 1 to 14 rules. With wrong oracles, groups, `at`, lists and the sums over groups all raised alarms. The bot's rules were not spoilt.
+Taking 1 off some sums over groups raised none, since a second hop sees the rest of its burst. Taking 8 off did.
+
+### Its alarms
+
+| Alarm | Where | Cause |
+| --- | --- | --- |
+| An answer counted its excluded event, with no fault at that time. | Three answers, in the two busy runs and one upgrade | A secondary answered for a primary that was short of CPU, and had the event already. Only a primary keeps the first answer. They were flagged `own_event`, as the manual says. |
+| An incomplete answer had no cause. | Once, on 15 nodes | A check's event had been given up, and other values under its ID were just being saved. The answer did lack that event. |
+| A first sighting bridged a pause of 8.4 s, with a `keep` of 8 s and buckets of 1 s. | Once | Both events were pending, and the second lay on a bucket's very edge. The read joins pending sightings that the shard's last stamp hasn't expired. It needs a `keep` of a few minutes at most, and wasn't changed. |
+| Events were rejected as `invalid`. | The first run with the new objects | The load asked about absent objects in checks that save. It now does so only in reads. |
+| An unsaved event before the window wasn't flagged. | Upgrades | The senders were of a680ff8b. |
+| Stand-ins answered with no fault. | The first second of one upgrade | Nodes of a680ff8b were electing primaries after their start. |
+| Up to 5 of 12 shards flagged nearly every check for 40 s after a handover. | Upgrades | Changes of the schema under rules 6: see below. |
+
+**Don't change the schema during an upgrade.** In short runs with a change every two seconds, handovers flagged three to five shards with `may_miss_concurrent`. That was so for 5242fe46, for 83a6b028, and for a rolling restart from a680ff8b to itself.
+Without the changes, none of the three flagged a whole shard. No answer was wrong.
+
+**Not judged:** the times of checks and acknowledgements; which checks an overload refuses; that a change which only adds fails no check; an added object in a check that saves; erasures of groups; delayed or reordered packets;
+wrong clocks; imports, top-ups, streams, tables, doubling, shadow values, recoveries and regions; and the Python and Java clients.
