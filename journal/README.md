@@ -137,6 +137,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Chores give way to checks](chores-give-way.md) | What does a check wait for inside a busy node? |
 | [Bulk work gets the time that checks leave](bulk-work.md) | How do copies, imports and catching up keep out of the way of checks? |
 | [Pacing copies by late answers](pacing-by-late-answers.md) | How fast may copies and logs travel while checks go on? |
+| [Own shards first](own-shards-first.md) | What does a return cost its peers, and how soon can the node relieve them? |
 | [Holding a bot back by the other answers' tail](holding-a-bot-back.md) | When is a bot cut, if the node itself still has time? |
 | [Floods, bots and firewalls over channels](floods-over-channels.md) | What do floods, bots and firewalls do to checks in datagrams? |
 

@@ -83,6 +83,8 @@ That is 98.4, 99.0, 99.1 and 89% good, so **every row misses 99.9%.** A slightly
 
 ### What stands in the way
 
+[A later page](own-shards-first.md) follows up on these, and has patches for the first two.
+
 - **A zone's callers return before its nodes can lead.** Four nodes then have half as many primaries again, at the full load, and even the floor tips them over. The lower floor had fewer bad checks there and more elsewhere, in runs with more stolen time. That can't settle it, so the floor stays.
 - **Shards are fetched twice.** `new-disk` fetched 168 checkpoints for 96 copies. An offered checkpoint ages while it waits for its turn, until the log behind it is over half the shard's size, and a fresh one is written and sent.
   For a sender the log is cheaper until it is as large as the shard. That threshold, for copies that no commit waits for, should save about a third of the work. It wasn't tried.
