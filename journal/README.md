@@ -139,6 +139,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Pacing copies by late answers](pacing-by-late-answers.md) | How fast may copies and logs travel while checks go on? |
 | [Own shards first](own-shards-first.md) | What does a return cost its peers, and how soon can the node relieve them? |
 | [Holding a bot back by the other answers' tail](holding-a-bot-back.md) | When is a bot cut, if the node itself still has time? |
+| [Handovers in a sale](handovers-in-a-sale.md) | What moves primaries in a sale, and what do its bad checks wait for? |
 | [Floods, bots and firewalls over channels](floods-over-channels.md) | What do floods, bots and firewalls do to checks in datagrams? |
 
 ## Limits and attacks
