@@ -80,7 +80,7 @@ Nodes that share their cores each measure themselves against all of them. In the
 | 3 × 2 at 21,200 | 965 | 633 | 209 |
 | the bot | 346 | 4,559 | 858 |
 
-**Half or more of a sale's bad checks came in bursts of a single load process,** which lasted up to 300 ms while the other processes were served in time. In the first three of those runs, 42 to 48% of the late checks had waited for over 11 ms without failing.
+**48 to 89% of a sale's bad checks came in bursts of a single load process,** which lasted up to 300 ms while the other processes were served in time. In the first three of those runs, 42 to 48% of the late checks had waited for over 11 ms without failing.
 Their timeout is 10 ms, so they were held up in their own process.
 
 We guessed that its one generating goroutine was full. That was wrong in the run at 21,200, where it worked for at most 11% of the time and sent only 38 checks over 5 ms late. The run that was to profile the load processes was the spoiled one.
