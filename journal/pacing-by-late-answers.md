@@ -5,7 +5,7 @@ All of a node's transfers share one floor, a twentieth of a core for each two. T
 
 ## The problem
 
-On [the bad day](the-bad-day.md#where-the-bad-checks-go), the rows in which a node returns or gets copies had two thirds of all bad checks, though their floor is almost zero.
+On [the bad day](the-bad-day.md#before-pacing-and-bound-loops), the rows in which a node returns or gets copies had two thirds of all bad checks, though their floor is almost zero.
 
 **Method.** A throwaway build logged each bad check, and each node's CPU time, bytes sent and long turns in every 100 ms. *The real size* is six nodes of two cores at 21,200 checks a second, on 32 cores of a Zen 3.
 *Half the day* is three such nodes at 14,000 or 15,000, on an Intel Xeon (family 6, model 207) that other work shared. Both had 20 to 40 events of history. Each figure is of one run, unless it says otherwise.

@@ -147,9 +147,9 @@ In most rows, over nine tenths of the bad checks came in bursts, of five or more
 
 A turn's time also counts what the host stole, and which thread took the core wasn't recorded. [An earlier study](long-turns.md) found the same causes at half that load, where they were rare.
 
-## Where the bad checks go
+## Before pacing and bound loops
 
-These are the three days of commit 9495c129 in [the manual](../docs/scenarios.md#the-bad-day). A day of 9 million checks may have 9,000 bad ones, and **ten of the thirteen rows each had more than that in at least two runs.**
+These are three days of commit 9495c129, by [the manual's method](../docs/scenarios.md#the-bad-day). [The next section](#where-the-bad-checks-go) has their shares of good checks. A day of 9 million checks may have 9,000 bad ones, and **ten of the thirteen rows each had more than that in at least two runs.**
 Bare packets lost at most 0.002%, so the machine allows the target. Of the bad checks, 43 to 54% were unanswered, 33 to 54% late, and 4 to 13% flagged.
 
 The floors are estimates. A failure takes 4 ms to notice and 3.4 to elect, in which half of the checks meet the node. A slow node needs one stall or a few losses, a schema change a commit and two round trips, and planned work nothing.
@@ -174,7 +174,7 @@ These days weren't traced, so the readings rest on their counters and on the sho
 
 **The rows that needed a protocol are the best ones now.** A slow machine and a bad link cost about 4,000 checks each, where at 552cce72 they cost 60,000 to 200,000. What is left seems to be nearly all one thing: nodes that are short of CPU for a while.
 
-### What stands in the way
+### What stood in the way
 
 - **A check costs too much for this load.** With no trouble the nodes use 8.4 of their 12 cores, or 395 µs a check, where a680ff8b used 6.5. Confirming and passing answers came in between. The bot's row, at 9.2 cores, has 2% of its checks bad,
   and the sale, at 9.8, has 8 to 18%. With one node of six away, its four peers in other zones each lead a quarter more. In one profile of the sale, the kernel had 43% of the busy time, and no function of ours over 3%. So the cure is fewer packets, and no hot spot.
@@ -185,11 +185,68 @@ These days weren't traced, so the readings rest on their counters and on the sho
 - **An overloaded node is taken for a slow one.** In two traced runs of `new-disk`, a sender of copies was judged slow, and gave its primaries to peers that were as busy.
 - **Collections alone would miss the target.** Each [costs 200 to 700 checks](bulk-work.md), and at one a minute, six nodes have 40 in a day.
 
+## Where the bad checks go
+
+Commit a8b2b5d4 has [bound loops](a-core-for-each-loop.md), [chores that give way](chores-give-way.md), [fewer packets](packets-of-a-check.md), [paced copies](pacing-by-late-answers.md) and [a quicker fill](fill-speed.md). These are its three days in [the manual](../docs/scenarios.md#the-bad-day).
+They can't say what each change gained. The days of 9495c129 ran on another Zen 3, with the same seeds and load. The control had 83 to 85% good in `slow-machine` on both, so the machines seem alike.
+
+| good checks, % | 9495c129 | a8b2b5d4 |
+| --- | --- | --- |
+| the whole run | 92.3; 95.8; 97.7 | 97.4; 98.3; 98.5 |
+| that, without `new-feature` where it came last | 92.3; 93.4; 96.7 | 97.4; 97.7; 98.1 |
+| its worst ten seconds | 24.6; 45.9; 82.0 | 82.9; 82.4; 78.5 |
+| `new-disk` | 48.2; 68.4; 84.2 | 88.9; 89.9; 87.0 |
+| `sale` | 87.7; 82.2; 91.9 | 90.1; 97.1; 95.7 |
+| `lost-zone` | 92.3; 81.8; 95.3 | 98.2; 94.6; 98.1 |
+| `bot` | 97.9; 97.6; 97.9 | 97.9; 97.3; 98.2 |
+| `cut` | 96.4; 96.2; 99.1 | 99.6; 99.6; 98.1 |
+| `freeze` | 92.1; 96.8; 97.1 | 99.1; 99.0; 99.6 |
+| `kill` | 95.6; 96.7; 97.1 | 98.9; 99.4; 99.6 |
+| `growth` | 98.0; 96.3; 96.3 | 99.2; 99.4; 99.3 |
+| `rolling-restart` | 89.9; 98.5; 96.7 | 99.2; 99.4; 99.8 |
+| `new-feature` | 96.2; 99.5 and 99.5, both unfinished | 99.5; 99.7; 99.7 |
+| `bad-link` | 98.9; 99.4; 99.4 | 99.92; 99.6; 99.5 |
+| `slow-machine` | 99.3; 99.3; 99.4 | 99.8; 99.8; 99.8 |
+| `none` | 99.92; 99.94; 99.92 | 99.97; 99.96; 99.97 |
+| a check's median, ms | 3.4; 3.2; 3.2 | 3.0; 2.9; 2.9 |
+| the nodes' cores in `none` | 8.4; 8.4; 8.3 | 8.1; 8.3; 8.2 |
+| cores stolen | 0.02; 0.01; 0.01 | 0.08; 0.04; 0.03 |
+
+The days had 9.7, 11.5 and 12.3 million checks, so each may have 10,000 to 12,000 bad ones. **They had 15 to 26 times that, and three rows had 71 to 84% of them.** Bare packets lost at most 0.005%.
+Rows now include a returning node's hand-back, so their handovers don't compare with earlier ones.
+
+| trouble | lasted, s | bad checks, thousands | at 9495c129 | flagged, % | late, % | handovers | nodes' cores | cores stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `new-disk` | 46; 34; 25 | **108; 73; 69** | 362; 180; 50 | 0.18; 0.20; 2.2 | 4.3; 4.2; 3.7 | 123; 75; 78 | 9.1; 9.1; 8.6 | 0.03; 0.02; 0.04 |
+| `sale` | 22; 22; 22 | **67; 20; 29** | 83; 120; 54 | 0.16; 0.03; 0.04 | 5.3; 2.2; 2.7 | 0; 0; 0 | 10.3; 10.1; 10.1 | 0.07; 0.03; 0.08 |
+| `bot` | 83; 83; 83 | **36; 48; 32** | 37; 42; 36 | up to 0.01 | 1.2; 2.2; 1.3 | 93; 82; 94 | 9.5; 9.6; 9.1 | 0.04; 0.09; 0.02 |
+| `lost-zone` | 37; 34; 34 | 9.3; 25; 9.0 | 33; 76; 17 | 0.13; 0.17; 0.09 | 0.8; 2.0; 0.8 | 65; 64; 64 | 6.5; 6.1; 6.0 | 0.03; 0.03; 0.02 |
+| `growth` | 59; 43; 84 | 10; 5.4; 12 | 21; 40; 65 | 0.01 | 0.6; 0.4; 0.5 | 102; 134; 154 | 9.1; 8.8; 9.0 | 0.18; 0.05; 0.03 |
+| `new-feature` | 40; 158; 163 | 4.2; 11; 9.7 | 36; 20; 18 | up to 0.01 | 0.4; 0.2; 0.2 | 0; 58; 64 | 9.0; 9.3; 9.2 | 0.08; 0.02; 0.01 |
+| `cut` | 25; 24; 22 | 1.9; 1.9; 8.9 | 15; 16; 3.8 | 0.06 | 0.2; 0.2; 0.5 | 32; 32; 32 | 8.0; 8.0; 8.0 | 0.19; 0.02; 0.01 |
+| `kill` | 26; 23; 25 | 6.3; 2.9; 2.2 | 20; 17; 13 | 0.05; 0.06; 0.05 | 0.4; 0.2; 0.2 | 32; 32; 32 | 8.1; 8.2; 7.9 | 0.23; 0.02; 0.05 |
+| `freeze` | 22; 23; 23 | 4.2; 4.8; 2.1 | 33; 13; 13 | 0.02; 0.06; 0.05 | 0.3; 0.5; 0.2 | 32; 65; 32 | 8.0; 8.0; 7.8 | 0.04; 0.04; 0.03 |
+| `bad-link` | 32; 32; 32 | 0.6; 2.5; 3.1 | 7.1; 3.8; 3.6 | up to 0.01 | 0.1; 0.1; 0.2 | 32; 33; 32 | 8.1; 8.1; 8.0 | 0.03; 0.03; 0.06 |
+| `rolling-restart` | 18; 14; 15 | 3.0; 1.9; 0.7 | 34; 4.1; 9.0 | 0.03; 0.02; 0.01 | 0.3; 0.4; 0.1 | 170; 128; 128 | 7.9; 8.3; 8.1 | 0.02; 0.03; 0.01 |
+| `slow-machine` | 32; 32; 32 | 1.3; 1.1; 1.1 | 4.3; 4.2; 4.1 | 0.02; 0.03; 0.03 | 0.1 | 32; 24; 0 | 8.1; 8.0; 7.9 | 0.04; 0.04; 0.01 |
+| `none` | 20; 20; 20 | 0.15; 0.18; 0.13 | 0.3; 0.2; 0.3 | up to 0.01 | up to 0.04 | 0; 0; 0 | 8.1; 8.3; 8.2 | 0.06; 0.17; 0.18 |
+| **all** | 462; 542; 580 | **252; 197; 179** | 686; 536; 289 | | | | | |
+
+### What stands in the way
+
+These days weren't traced, so each cause is a reading of the rows.
+
+- **Short runs hid the cost of a new disk.** In one with 20 events of history, it [cost 3,700 checks in 11 s](pacing-by-late-answers.md#at-the-real-size). In a whole day, with 100 events, it cost 19 to 29 times that, and over half of those went unanswered.
+  `growth` also sends copies, and its nodes use as much CPU, but every node serves meanwhile. It had under 1% bad. So the cause is probably that four peers lead the absent node's shards while they send. [Own shards first](own-shards-first.md) shortens that, and should be judged in a whole day.
+- **The sale fills 10.1 to 10.3 of 12 cores.** No primary moved, and hardly a check was flagged, so [the waves of handovers](handovers-in-a-sale.md) don't explain it. The nodes' cost with no trouble has hardly changed, at about 390 µs a check.
+- **The bot's row hasn't improved.** Most of its bad checks are late, and 82 to 94 primaries move.
+- **The other ten rows would miss the target too.** Together they had 41,000 to 57,000 bad checks a day.
+
 ## What is wrong with the yardstick
 
-- **The fill is too slow for a late place in the day.** As the first trouble it took 35 s. As the last, with 1.8 GiB of files, it didn't end in 200 s. In one run of that trouble alone, after 150 s, the import of 916 MiB took 65 s: 16 to read, 32 to compare and 17 to send, with under two cores.
+- **The fill was too slow for a late place in the day.** As the first trouble it took 35 s. As the last, with 1.8 GiB of files, it didn't end in 200 s. In one run of that trouble alone, after 150 s, the import of 916 MiB took 65 s: 16 to read, 32 to compare and 17 to send, with under two cores.
   Comparing seems to grow with the live events, which each shard is asked about by ID. That is a reading of `overlapsAtLastChange`, and the tool's low priority wasn't ruled out.
-  Commit 9495c129 still had only 12 and 26% compared after over 200 s, although it had finished in 45 s as the first trouble. A fill [no longer asks about each](fill-speed.md).
+  Commit 9495c129 still had only 12 and 26% compared after over 200 s, although it had finished in 45 s as the first trouble. A fill [no longer asks about each](fill-speed.md), and as the last trouble its row now ends after about 160 s.
 - **A long, mild trouble raises `good_percent`.** So a slower fill or rebuild can look like a gain. Compare the rows and their lengths too.
 - **The routers lag in bulk transfers.** Their p99.9 is 0.6 ms in most rows, and 2 to 14 ms in some in which a node catches up or gets copies. A router serves its node's packets in order, as a full link would. Bare packets fell to 99.4% in the worst such row, so their figure isn't wholly the machine's.
 - **The slice needs more than 32 Zen 3 cores.** Its load took 4.2 of its 7, beside its own routers, and fell behind. By the rule for separate routers it needs 49.
