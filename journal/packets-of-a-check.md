@@ -149,3 +149,11 @@ Its bad day counted packets, and in every other second turned three changes off:
 In one profile the kernel had 40% of the nodes' time: `sendmmsg` 16%, which is 8 µs a packet and half of it the test network's, polling and sleeping 6%, TCP 6% and `recvmmsg` 3.5%.
 
 **What stands in the way** of 5 cores, which is 236 µs: three nodes on loopback take 235 µs near saturation, with 5.7 packets. Six have at least 4.7 by the floor above, pay for twice the rounds, and at 60% of their cores take shorter turns.
+
+## Three nodes at 34,000 checks a second
+
+We tried that one rate in place of a search for the capacity, three times each for `a680ff8b` and `de180afe`, in turn, on six cores of a Zen 3. The runs lasted 20 s, with 20 events of history.
+**The host stole 1.7 to 8 cores in five of the six, so they compare nothing.** In the one quiet run, `de180afe` held: a check's p99 was 7.0 ms, an acknowledgement's 48 ms, and a check took 172 µs and 5.5 packets. None of its 430,000 judged answers was wrong.
+
+The robbed runs show how an overload ends. All three of `a680ff8b` failed most checks. One of `de180afe` answered three quarters, trusted, and flagged the rest.
+In the other nearly every check failed from the third second on, while the nodes sent 31 packets for each one that succeeded. That collapse wasn't traced, and the callers were robbed too.
