@@ -60,7 +60,7 @@ A program could do otherwise here, so the manual states each beside its feature.
 
 ## Older data
 
-Earlier releases didn't record some facts. [The changelog](../CHANGELOG.md#data-from-earlier-releases) says what to do.
+Earlier releases didn't record some facts. [The changelog](../changelog/old-data.md) says what to do.
 
 - A chunk that rules 1 to 3 took is a `duplicate` whatever its values, since they kept [only a digest of its IDs](bugs/a-changed-event-is-a-duplicate.md). A refusal would leave the same counts, and would fail each true repeat.
 - An erasure from before rules 5 has no exact cutoff, and no record of where it searched. Repeating it [records that](one-cutoff-for-an-erasure.md#older-erasures).
