@@ -50,10 +50,9 @@ type uncoveredBatch struct {
 
 // tailPeer is what a primary knows of another voter's tail.
 type tailPeer struct {
-	id     shardmap.NodeID
-	vote   voterSet
-	zone   string
-	holder tail.Holder
+	id   shardmap.NodeID
+	vote tail.VoterSet
+	zone string
 	// It has been asked to confirm the batches up to asked, and been sent those up to sent. The rest is as in its last tail.Confirm.
 	asked, sent, confirmed, held tail.Number
 	covered                      tail.Place
@@ -116,6 +115,7 @@ func (h *Host) leadTail(g *group) {
 func (h *Host) beginTail(g *group) {
 	h.finishInherited(g, false)
 	l := &tailLead{TailProgress: TailProgress{epoch: g.copy.Ballot().Epoch}, servedAt: h.now.Mono}
+	l.holders.Begin(h.tails.Holder())
 	g.tail.lead = l
 	t := &h.readPath.pending[g.id].tail
 	t.mu.Lock()
@@ -159,7 +159,6 @@ func (h *Host) followVoters(g *group, l *tailLead) {
 	}
 	l.giveUpPasses() // the peers' bits change
 	l.findQuorums()
-	h.findHolders(l)
 	h.sortPeers(g, l)
 }
 
@@ -230,14 +229,14 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 
 // mayHold reports whether holders can confirm the newest batches. Otherwise only the log can.
 func (h *Host) mayHold(g *group, l *tailLead) bool {
-	return l.rescue.countsAll() && l.covered >= l.unstored && g.ledTail() != nil && l.isMajority(l.listed)
+	return l.rescue.countsAll() && l.covered >= l.unstored && g.ledTail() != nil && l.isMajority(l.holders.Listed())
 }
 
 // awaitsCommit returns the View's AwaitsCommit. A full tail.Store doesn't count, since urgent rounds would add to that overload.
 func (h *Host) awaitsCommit(l *tailLead) bool {
-	holders := l.listed
+	holders := l.holders.Listed()
 	for i := range l.peers {
-		if p := &l.peers[i]; holders.has(p.vote) && !h.alive(h.peer(p.id)) {
+		if p := &l.peers[i]; holders.Has(p.vote) && !h.alive(h.peer(p.id)) {
 			holders &^= p.vote
 		}
 	}
@@ -253,7 +252,7 @@ func (h *Host) awaitsPeers(g *group, l *tailLead) bool {
 
 // askFewestPeers forwards to the peers that have answers to pass, and to the promptest ones until they make a majority.
 func (h *Host) askFewestPeers(g *group, l *tailLead) {
-	needsHolders, chosen := l.held < l.lastUpdate && h.mayHold(g, l), ownVote
+	needsHolders, chosen := l.held < l.lastUpdate && h.mayHold(g, l), tail.OwnVote
 	for i := range l.peers {
 		p := &l.peers[i]
 		if p.isChosen = len(p.passes) > 0; p.isChosen {
@@ -262,14 +261,14 @@ func (h *Host) askFewestPeers(g *group, l *tailLead) {
 	}
 	for range l.peers {
 		lacksMajority := !l.isMajority(chosen)
-		if !lacksMajority && (!needsHolders || l.isMajority(chosen&l.listed)) {
+		if !lacksMajority && (!needsHolders || l.isMajority(chosen&l.holders.Listed())) {
 			break
 		}
 		var best *tailPeer
 		least := flow.Never
 		for i := range l.peers {
 			p := &l.peers[i]
-			isListed := l.listed.has(p.vote)
+			isListed := l.holders.Listed().Has(p.vote)
 			if cost := h.costOfAsking(p.id, needsHolders && !isListed); !p.isChosen && g.mayAsk(p) && (lacksMajority || isListed) && cost < least {
 				best, least = p, cost
 			}
@@ -285,7 +284,7 @@ func (h *Host) askFewestPeers(g *group, l *tailLead) {
 		if p := &l.peers[i]; p.isChosen {
 			ofChosen = max(ofChosen, h.peer(p.id).patience())
 			h.forward(g, l, p, needsHolders)
-		} else if node := h.peer(p.id); l.listed.has(p.vote) && h.alive(node) {
+		} else if node := h.peer(p.id); l.holders.Listed().Has(p.vote) && h.alive(node) {
 			ofOthers = min(ofOthers, node.patience()+confirmMargin/4)
 		}
 	}
@@ -304,7 +303,7 @@ func (h *Host) askAllPeers(g *group, l *tailLead) {
 	for i := range l.peers {
 		p := &l.peers[i]
 		lacksBatches := p.held < min(p.confirmed, p.sent)
-		owesPass := len(l.passing) > 0 && l.passing[0].awaited.has(p.vote)
+		owesPass := len(l.passing) > 0 && l.passing[0].awaited.Has(p.vote)
 		if owesPass || p.isChosen && (p.confirmed < p.asked || lacksBatches) {
 			h.peer(p.id).noteLate(h.now.Mono)
 		}
@@ -329,7 +328,7 @@ func (h *Host) forward(g *group, l *tailLead, p *tailPeer, needsHolders bool) {
 		m.Covered = tail.Place{Epoch: l.epoch, Index: l.covered}
 	}
 	m.FlagFor, m.FlagKeys = h.successorsFlags(g, l).encode(h.now.Mono)
-	if needsHolders && l.listed.has(p.vote) {
+	if needsHolders && l.holders.Listed().Has(p.vote) {
 		start := len(f.tailBytes)
 		m.After, p.sent = max(p.sent, m.Covered.Index), l.last
 		h.tails.After(g.id, tail.Place{Epoch: l.epoch, Index: m.After}, func(b tail.Batch) { f.tailBytes = b.AppendTo(f.tailBytes) })
@@ -376,10 +375,8 @@ func (h *Host) onConfirm(from *peer, holder tail.Holder, m *tail.Confirm) {
 			from.confirmTime.Add(h.now.Mono - p.timedAt)
 		}
 		h.rostersDue = h.rostersDue || p.covered.Epoch != m.Covered.Epoch
-		if p.confirmed, p.held, p.covered = m.Through, m.Held, m.Covered; p.holder != holder {
-			p.holder = holder
-			h.findHolders(l)
-		}
+		p.confirmed, p.held, p.covered = m.Through, m.Held, m.Covered
+		l.holders.SetHolder(p.vote, holder)
 		if p.held < min(p.confirmed, p.sent) && p.gapAt != p.held+1 { // only once, since it may lack the room
 			p.sent, p.gapAt = p.held, p.held+1
 		}

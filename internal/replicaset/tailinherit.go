@@ -7,6 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/tail"
 )
 
 // This file has the tail's part in a seamless handover, which package replica describes. The old primary's last pending events are in no
@@ -24,11 +25,11 @@ func (h *Host) isSeamless(g *group, successor shardmap.NodeID) bool {
 	if l == nil || !h.rules6.IsOver(g.id) || !h.mayHold(g, l) || l.rescue.hasFailed || l.roster.changeAt != 0 || l.roster.due != nil {
 		return false
 	}
-	pair := ownVote
+	pair := tail.OwnVote
 	if p := l.peer(successor); p != nil {
 		pair |= p.vote
 	}
-	return l.isMajority(pair & l.listed)
+	return l.isMajority(pair & l.holders.Listed())
 }
 
 // RedirectsWrites reports whether a primary that hands over admits no more writes.

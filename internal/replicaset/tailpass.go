@@ -45,12 +45,12 @@ type passedBatch struct {
 	number tail.Number
 	sentAt replica.Instant
 	// awaited are the peers that have some of them, and have yet to reply.
-	awaited voterSet
+	awaited tail.VoterSet
 }
 
 // mayPassThrough reports whether the newest batch's answers could leave, if this peer confirmed it now as the holder that it was.
 func (h *Host) mayPassThrough(g *group, l *tailLead, p *tailPeer) bool {
-	pair := ownVote | p.vote
+	pair := tail.OwnVote | p.vote
 	// A change of the voters is logged at the end of this step, and may be ahead of the batch's updates.
 	if g.ledTail() == nil || !g.mayAsk(p) || g.tail.votersDue || l.failed >= l.last || !l.isMajority(pair) {
 		return false
@@ -58,12 +58,12 @@ func (h *Host) mayPassThrough(g *group, l *tailLead, p *tailPeer) bool {
 	if h.peer(p.id).watermarkIncarnation != h.incarnations[p.id] { // its Confirm would be refused
 		return false
 	}
-	return l.held >= l.lastUpdate || h.mayHold(g, l) && l.holding.has(p.vote) && l.isMajority(pair&l.holding)
+	return l.held >= l.lastUpdate || h.mayHold(g, l) && l.holders.Holding().Has(p.vote) && l.isMajority(pair&l.holders.Holding())
 }
 
 // assignPasses gives each of the newest batch's passes to a peer: the promptest, and among those the one in its client's zone.
 func (h *Host) assignPasses(g *group, l *tailLead, passes []byte) {
-	var chosen voterSet
+	var chosen tail.VoterSet
 	for pass := range tail.Passes(passes) {
 		nearest, _ := h.shards.Node(pass.Nearest)
 		var best *tailPeer
@@ -92,7 +92,7 @@ func (l *tailLead) addPasses(f *Frame, m *tail.Forward, p *tailPeer) {
 		return
 	}
 	if l.held < l.lastUpdate {
-		m.PassAs = p.holder
+		m.PassAs = l.holders.HolderOf(p.vote)
 	}
 	start := len(f.tailBytes)
 	f.tailBytes = append(f.tailBytes, p.passes...)
@@ -102,7 +102,7 @@ func (l *tailLead) addPasses(f *Frame, m *tail.Forward, p *tailPeer) {
 // notePassed takes a peer's reply. If that to an earlier Forward is missing, one of the two was lost.
 func (l *tailLead) notePassed(p *tailPeer, m *tail.Confirm) {
 	for i := range l.passing {
-		if b := &l.passing[i]; b.number <= m.Through && b.awaited.has(p.vote) {
+		if b := &l.passing[i]; b.number <= m.Through && b.awaited.Has(p.vote) {
 			if b.awaited &^= p.vote; !m.HasPassed || b.number < m.Through {
 				l.unpassed = max(l.unpassed, b.number)
 			}

@@ -233,8 +233,8 @@ func (h *Host) settle(g *group, l *tailLead) {
 	case h.mayRescue(g):
 		l.rescue.hasMarked = true
 		h.logRescue(g, l, codec.AppendCommand(h.markEntry(g, l), codec.ChangeRoster(nil, roster)))
-		l.roster.listed, l.roster.changeAt = nil, l.rescue.loggedAt
-		h.findHolders(l)
+		l.roster.changeAt = l.rescue.loggedAt
+		l.holders.SetRoster(nil)
 	}
 }
 

@@ -24,9 +24,9 @@ const (
 
 // shardRoster is a serving primary's part in that.
 type shardRoster struct {
-	// applied is the roster in the shard's state, and listed is that without those who are about to leave.
-	applied, listed codec.Roster
-	// depositors is listed, for the View, while that has the senders of rules 6.
+	// applied is the roster in the shard's state.
+	applied codec.Roster
+	// depositors is applied, for the View, while that has the senders of rules 6.
 	depositors *codec.Roster
 	// settledAt is the stamp of the shard's last codec.PendingNote, or zero if it has never had a pending event.
 	settledAt int64
@@ -40,8 +40,8 @@ type shardRoster struct {
 func (h *Host) readRoster(g *group, l *tailLead) {
 	r := &l.roster
 	r.applied, r.due, r.changeAt, r.depositors = g.machine.Shard.Roster(), nil, 0, nil
-	r.listed, r.settledAt = r.applied, g.machine.Shard.SettledAt()
-	h.findHolders(l)
+	r.settledAt = g.machine.Shard.SettledAt()
+	l.holders.SetRoster(r.applied)
 	if r.settledAt != 0 && len(r.applied) > 0 {
 		r.wasInUse = true
 		if !h.rules6.IsOver(g.id) {
@@ -105,8 +105,8 @@ func (h *Host) planRosters() {
 			want = h.chooseHolders(g, l)
 		}
 		if leaving := r.applied.Without(want); !slices.Equal(want, r.applied) {
-			r.due, r.listed = codec.AppendCommand(nil, codec.ChangeRoster(want.Without(r.applied), leaving)), r.applied.Without(leaving)
-			if h.findHolders(l); len(leaving) > 0 {
+			r.due = codec.AppendCommand(nil, codec.ChangeRoster(want.Without(r.applied), leaving))
+			if l.holders.SetRoster(r.applied.Without(leaving)); len(leaving) > 0 {
 				r.depositors = nil
 			}
 		}
@@ -136,14 +136,14 @@ func (h *Host) chooseHolders(g *group, l *tailLead) codec.Roster {
 	add(h.offeredHolder())
 	for i := range l.peers {
 		p, node := &l.peers[i], h.peer(l.peers[i].id)
-		switch holder := node.last.Holder; {
+		switch holder, confirmedAs := node.last.Holder, l.holders.HolderOf(p.vote); {
 		case h.now.Mono-max(node.heardAt, node.since) > holderSilence+h.grace():
 			p.covered = tail.Place{}
-		case holder.IsIn(l.roster.applied) || holder == p.holder && p.covered.Epoch == l.epoch:
+		case holder.IsIn(l.roster.applied) || holder == confirmedAs && p.covered.Epoch == l.epoch:
 			add(holder)
 		case !p.hasReplied && h.alive(node): // without this new voter, the others might all be in one zone
 			return l.roster.applied
-		case holder != p.holder:
+		case holder != confirmedAs:
 			p.covered = tail.Place{}
 		}
 	}
