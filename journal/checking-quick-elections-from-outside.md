@@ -117,7 +117,7 @@ Taking 1 off some sums over groups raised none, since a second hop sees the rest
 | --- | --- | --- |
 | An answer counted its excluded event, with no fault at that time. | Three answers, in the two busy runs and one upgrade | A secondary answered for a primary that was short of CPU, and had the event already. Only a primary keeps the first answer. They were flagged `own_event`, as the manual says. |
 | An incomplete answer had no cause. | Once, on 15 nodes | A check's event had been given up, and other values under its ID were just being saved. The answer did lack that event. |
-| A first sighting bridged a pause of 8.4 s, with a `keep` of 8 s and buckets of 1 s. | Once | Both events were pending, and the second lay on a bucket's very edge. The read joins pending sightings that the shard's last stamp hasn't expired. It needs a `keep` of a few minutes at most, and wasn't changed. |
+| A first sighting bridged a pause of 8.4 s, with a `keep` of 8 s and buckets of 1 s. | Once | Both events were pending, and the second lay on a bucket's very edge. The read joins pending sightings that the shard's last stamp hasn't expired. It needs a `keep` of a few minutes at most, and [is fixed](bugs/a-pending-first-sighting-bridges-a-pause.md). |
 | Events were rejected as `invalid`. | The first run with the new objects | The load asked about absent objects in checks that save. It now does so only in reads. |
 | An unsaved event before the window wasn't flagged. | Upgrades | The senders were of a680ff8b. |
 | Stand-ins answered with no fault. | The first second of one upgrade | Nodes of a680ff8b were electing primaries after their start. |

@@ -30,7 +30,7 @@ type objectTotals struct {
 	groups []pendingGroup
 	// gained is how many members a set has that the stored one lacks.
 	gained int64
-	// keptOutAt is the latest time of an input that max_members or leavesOutSighting keeps out of a set, or 0.
+	// keptOutAt is the latest time of an input that max_members, leavesOutSighting or joinRuns keeps out of a set, or 0.
 	keptOutAt int64
 	// omittedAt is the latest time of an update that omits the object, or 0.
 	omittedAt int64
@@ -191,6 +191,7 @@ func (r *overlayRead) addMember(key setMember, time int64) bool {
 	m, pending := r.totals.members.get(key)
 	if pending {
 		totals.countMember(key.set, m, -1)
+		m.seen = r.joinRuns(key.set, m.seen, sighting{at, at})
 	} else {
 		m = pendingMember{seen: sighting{at, at}}
 		stored := r.storedSet(key.set)
@@ -200,7 +201,6 @@ func (r *overlayRead) addMember(key setMember, time int64) bool {
 			return false
 		}
 	}
-	m.seen = sighting{min(m.seen.first, at), max(m.seen.last, at)}
 	if r.st.mayShareRowWithErased(key.set, time) {
 		m.returned = earliestAfter(r.st.erasureOfMember(r.key, key.set, key.member).cutoff, m.returned, time)
 	}
@@ -248,8 +248,22 @@ func (r *overlayRead) storedSet(set *object) (stored view) {
 func (r *overlayRead) lookUp(m *pendingMember, stored *view, member uint64) {
 	m.storedLast = notStored
 	if seen, found := r.st.storedSighting(stored, member); found {
-		m.storedLast, m.seen = seen.last, sighting{min(m.seen.first, seen.first), max(m.seen.last, seen.last)}
+		m.storedLast, m.seen = seen.last, r.joinRuns(stored.object, m.seen, seen)
 	}
+}
+
+// joinRuns joins two runs of a member's sightings, unless the earlier has expired and a pause of over keep follows it. It then leaves
+// that one out, which makes the first sighting incomplete if another event closes the pause.
+func (r *overlayRead) joinRuns(set *object, earlier, later sighting) sighting {
+	if earlier.last > later.last {
+		earlier, later = later, earlier
+	}
+	if r.st.lingers(set) && earlier.last < set.horizon(min(r.now, later.first)) {
+		totals := r.totals.of(set)
+		totals.keptOutAt = max(totals.keptOutAt, earlier.last)
+		return later
+	}
+	return sighting{min(earlier.first, later.first), later.last}
 }
 
 // countMember adds a member to a set's totals if sign is 1, and takes it away if sign is -1.
