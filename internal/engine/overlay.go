@@ -183,11 +183,11 @@ func staysOnTime(time, now int64) bool {
 
 // MayBeOutOfTime reports whether an entry's stamp may be far enough from now for the event to be late or early.
 func MayBeOutOfTime(time, now int64) bool {
-	return time < now-maxLateness+stampDoubt || MayBeEarly(time, now)
+	return time < now-maxLateness+stampDoubt || time > now+maxEarliness-stampDoubt
 }
 
-// MayBeEarly is one half of MayBeOutOfTime.
-func MayBeEarly(time, now int64) bool { return time > now+maxEarliness-stampDoubt }
+// IsTooEarlyToCount reports whether no read until now has counted a pending event.
+func IsTooEarlyToCount(time, now int64) bool { return time > now+maxEarliness+stampDoubt }
 
 // IsTooLateToCount reports whether no read from now on counts a pending event.
 func IsTooLateToCount(time, now int64) bool { return time < now-maxLateness-stampDoubt }

@@ -302,7 +302,7 @@ func (p *pendingList) list(state entryState) {
 }
 
 // finish removes the hints of an entry that has been applied. The updates of one that has failed become hints, since checks may
-// have counted them and their senders will try again.
+// have counted them and their senders will try again. One that no check can have counted doesn't: if it is early, it would count later.
 func (p *pendingList) finish(now Time, state entryState) {
 	e, openedAtMs := state.entry, now.WallMs-(now.Mono-state.openedAt).Milliseconds()
 	if p.isWatching() || !state.applied {
@@ -311,7 +311,7 @@ func (p *pendingList) finish(now Time, state entryState) {
 	for i := 0; i < len(e.tags) && (!state.applied || !p.hints.isEmpty()); i++ {
 		if u := e.update(i); state.applied {
 			p.hints.remove(hashKey(u.key), u.body)
-		} else if !engine.IsTooLateToCount(u.time, openedAtMs) && !engine.MayBeEarly(u.time, now.WallMs) { // an early one would count once it is on time
+		} else if !engine.IsTooLateToCount(u.time, openedAtMs) && !engine.IsTooEarlyToCount(u.time, now.WallMs) {
 			p.hints.add(now.Mono, hashKey(u.key), u, false)
 		}
 	}

@@ -429,6 +429,19 @@ func TestAFailedEntrysEventThatIsNearlyTooLateFlagsItsEntity(t *testing.T) {
 	}
 }
 
+func TestAFailedEntrysEventThatIsNearlyTooEarlyFlagsItsEntityUntilItIsSaved(t *testing.T) {
+	for _, ahead := range []time.Duration{59_500 * time.Millisecond, 61 * time.Second} {
+		p := newPrimary(t)
+		event := p.eventAhead("c", ahead)
+		p.gatherer.Finish(p.now, p.admit("c", event, "1?"), false)
+		p.commit(p.admit("c", p.newEvent("c", ""), "2?!"))
+		p.wait(4 * time.Second)
+		p.commit(p.take(event))
+		p.admit("c", p.newEvent("c", ""), "3!")
+		p.expectNoHints()
+	}
+}
+
 // An early event would count once it is on time, though its check has called it rejected.
 func TestEventsThatAreOutOfTimeBecomeNoHints(t *testing.T) {
 	for _, ahead := range []time.Duration{64 * time.Second, -310 * time.Second} {

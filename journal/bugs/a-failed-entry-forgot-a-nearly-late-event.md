@@ -9,6 +9,6 @@ Nothing had been promised to the event's own caller, since such an event is neve
 
 **Cause.** The updates of a failed entry become hints, unless they might be out of time. That exception is needed for an early event, which would count once it is on time. It also took in the late ones that checks had counted.
 
-**Fix.** A late update is left out only if it was already too late for any check when its entry was opened. One within a second of being too early still leaves no hint.
+**Fix.** A late update is left out only if it was already too late for any check when its entry was opened. [One that is nearly too early](a-failed-entry-forgot-a-nearly-early-event.md) was mended later.
 
 **Test.** `TestAFailedEntrysEventThatIsNearlyTooLateFlagsItsEntity`.

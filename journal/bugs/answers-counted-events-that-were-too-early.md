@@ -13,8 +13,8 @@ Found by an independent tester's record check, before the fifth release. Those r
 | place | guard |
 | --- | --- |
 | A hint of a refused event | A check that saves first leaves none, and any other only if its read counted the event. |
-| A hint of a failed entry | [None within a second of either limit](rejected-early-events-count-later.md). |
-| A deposit | Likewise. |
+| A hint of a failed entry | [None that a check has called too early](a-failed-entry-forgot-a-nearly-early-event.md). |
+| A deposit | [None within a second of either limit](rejected-early-events-count-later.md). |
 | The log, after a stall | An event that a check [called too early](a-result-misstates-its-event.md) isn't admitted. |
 
 **Tried again.** Three nodes and a gateway took 15,765 checks that were stamped 62.5 to 64 s ahead, two thirds of them saving first, beside 43 changes of the schema.
