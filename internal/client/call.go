@@ -48,6 +48,8 @@ type Options struct {
 	Only shardmap.NodeID
 	// Lineage is the client's from before the call was encoded. The call fails if the client has left it by the start.
 	Lineage shardmap.Lineage
+	// IsPinned ends the call as soon as the client leaves that lineage. Other calls go on, if the next lineage has their schema.
+	IsPinned bool
 	// Schema, if not zero, is the only version of the schema that a check may be encoded with. See errOtherSchema.
 	Schema uint32
 	// FromEvent has a named check measure its windows from its event's time, if that is past.
@@ -144,7 +146,7 @@ func (c *Client) Start(call Call, release func() bool) {
 	switch savesAfter := isCheck && check.savesAfter(); {
 	case c.closed || c.closing && savesAfter:
 		failure = ErrClosed
-	case k.Lineage != c.view.Lineage() && !c.continues(k.Lineage):
+	case k.Lineage != c.view.Lineage() && (k.IsPinned || !c.continues(k.Lineage)):
 		failure = cmp.Or(failure, errRecovered)
 	case k.Lineage != c.view.Lineage() && k.Only != 0 && c.hasNewNodes():
 		failure = cmp.Or(failure, errNodeReplaced)

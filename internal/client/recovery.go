@@ -25,6 +25,7 @@ func (c *Client) followRecoveries(old *View) {
 			c.continued = nil
 			c.abortAll(errRecovered)
 		}
+		c.abortPinnedCalls()
 		if c.isDoubled() {
 			c.moveCalls()
 			defer c.releaseMoved()
@@ -56,6 +57,14 @@ var errNodeReplaced = api.Errorf(api.CodeNotPrimary, "the call was for one node,
 // hasNewNodes reports whether the calls that go on from an earlier lineage have come to a promoted cluster.
 func (c *Client) hasNewNodes() bool {
 	return c.continued != nil && c.continued.FoundingLineage() != c.view.FoundingLineage()
+}
+
+func (c *Client) abortPinnedCalls() {
+	for _, k := range c.calls.all() {
+		if k.IsPinned {
+			c.abort(k, errRecovered)
+		}
+	}
 }
 
 func (c *Client) abortCallsForOneNode() {

@@ -64,6 +64,26 @@ func TestACallForOneNodeDoesNotFollowAPromotion(t *testing.T) {
 	}
 }
 
+func TestAPinnedCommandDoesNotFollowAPromotion(t *testing.T) {
+	h := newHarness(t, 0)
+	newCommand := func(isPinned bool) *Write {
+		options := Options{Timeout: time.Second, Began: h.client.now, IsPinned: isPinned}
+		return NewCommand(options, []int{0}, codec.SourceStopped(), new(recordOutcome))
+	}
+	started, encoded, unpinned := newCommand(true), newCommand(true), newCommand(false)
+	h.start(started)
+	h.start(unpinned)
+
+	promoted := *h.client.view.Map
+	promoted.Forks, promoted.Version = shardmap.Forks{{ID: 7, After: 1, Replaced: 1, Standby: true}}, 2
+	h.client.SetView(&View{Map: &promoted, Codec: h.client.view.Codec})
+	h.flush()
+	h.start(encoded)
+	if started.waiting() || encoded.waiting() || !unpinned.waiting() {
+		t.Errorf("still under way: the started command %t, the encoded one %t, the unpinned one %t", started.waiting(), encoded.waiting(), unpinned.waiting())
+	}
+}
+
 // A recovery gives the nodes up in one map, and names the new holder of a shard that has no copy left in a later one.
 func TestACallSuggestsTheMapIfAllOfItsShardsNodesWereGivenUp(t *testing.T) {
 	h := newHarness(t, 0)

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -236,12 +237,24 @@ func (m *member) reportStop(ctx context.Context, own, promoted *shardmap.Map) {
 		var others map[uint64]bool
 		others, err = timeline.Standbys(ctx)
 		if delete(others, promoted.FoundingLineage().ID); err == nil && len(others) == 0 {
-			err = m.tellEveryShard(ctx, promoted, codec.SourceStopped())
+			err = m.endPromotionsGap(ctx, promoted)
 		}
 	}
 	if err != nil {
 		m.log.Warn(`the promoted cluster may not learn that this node has stopped, and then needs "lately vouch" to end its gap`, "error", err)
 	}
+}
+
+// endPromotionsGap tells only the nodes of that map's promotion. To those of a later one, the command would say that their own source has stopped.
+func (m *member) endPromotionsGap(ctx context.Context, promoted *shardmap.Map) error {
+	client, err := m.dialSuccessor(ctx, promoted, true)
+	if err != nil {
+		return err
+	}
+	if client.Map().FoundingLineage() == promoted.FoundingLineage() {
+		err = tellShards(ctx, client, client.Shards(), codec.SourceStopped())
+	}
+	return errors.Join(err, client.Close())
 }
 
 func (m *member) mirror(r *http.Request, mirror catalog.Mirror) (changed, error) {

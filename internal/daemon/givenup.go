@@ -82,15 +82,21 @@ func eventTimes(since, lastStamp int64) codec.Period {
 	return codec.Period{From: max(since-api.MaxLateness.Milliseconds(), 0), To: lastStamp + api.MaxEarliness.Milliseconds() + 1}
 }
 
-// tellEveryShard tries until the context ends, since a recovered shard takes no command before it has a second copy.
-func (m *member) tellEveryShard(ctx context.Context, recovered *shardmap.Map, command []byte) error {
+// dialSuccessor reaches the cluster of a map, or one that has since taken its place. With staysThere, no command goes on to a later one.
+func (m *member) dialSuccessor(ctx context.Context, recovered *shardmap.Map, staysThere bool) (*transport.Client, error) {
 	config := transport.Config{TLS: m.peerTLS, Logger: m.log}
 	for _, n := range recovered.Nodes {
 		if !n.IsGivenUp() {
 			config.Addrs = append(config.Addrs, n.Addr)
 		}
 	}
-	client, err := transport.DialCluster(ctx, config, transport.Binding{Cluster: m.cluster, Lineage: recovered.Lineage()})
+	return transport.DialCluster(ctx, config, transport.Binding{Cluster: m.cluster, Lineage: recovered.Lineage(), OneJob: staysThere})
+}
+
+// tellEveryShard tries until the context ends, since a recovered shard takes no command before it has a second copy. The command must hold
+// for every later lineage too.
+func (m *member) tellEveryShard(ctx context.Context, recovered *shardmap.Map, command []byte) error {
+	client, err := m.dialSuccessor(ctx, recovered, false)
 	if err != nil {
 		return err
 	}

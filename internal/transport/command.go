@@ -67,6 +67,7 @@ func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]co
 func (c *Client) submitAs(ctx context.Context, shards []int, command []byte, blocking bool) ([]codec.Outcome, *api.Error) {
 	w, options := newWaiter[[]api.Result](&c.recordWaiters), c.optionsOf(ctx)
 	options.Blocking = blocking
+	_, options.IsPinned = c.pinnedLineage(ctx)
 	call := client.NewCommand(options, shards, command, w)
 	// A consumer submits for all shards at once, from a goroutine for each. In a fleet, each command would fill little of its packet.
 	inConvoy := codec.KindOf(command).FromConsumer() && len(command) <= flow.SmallQueueBytes && flow.IsFleet(len(c.Map().Nodes))
