@@ -123,3 +123,10 @@ So most of an entry's cost is not the TLB. It is the cache: an entry visits its 
 Starting with few shards and doubling them remains the way to 1.1.
 
 **The longest steps** are now those with a heartbeat, which review every copy: 0.6 to 1 ms with 192 shards, where a step's p99 is 0.25.
+
+## Sets of holders that can't be stale
+
+The primary's sets of holders began as a cache that five callers had to refresh, and a stale one would have called an event pending that no majority held. `tail.Holders` now owns the roster, the peers and their names, so only its own setters can change an input.
+An answer still reads two fields. An assertion in the simulator would have covered only the paths that its seeds take.
+
+One input had no caller at all: the node's own name, which changes when the node finds that it was rolled back. That was harmless, since it then resigns, and only a serving primary relies on holders. The name is now fixed when an epoch begins.

@@ -3,7 +3,8 @@
 State: fixed
 
 In a counter by a field, a key's event after the cutoff joined the bucket that had its erased events, if it came before the search. The search can't divide a bucket, so it left that one with the key, unflagged.
-It did so even if the key returned in a later bucket. Sequences and sets are exact there, however long the search takes.
+It did so even if the key returned in a later bucket. Sequences and sets are exact there, however long the search takes: an item has its own time, and a write notes [a member's return](../erased-members-of-sets.md).
+`TestSetsAndSequencesKeepErasedEventsFromAKeyThatReturnsDuringItsErasure` shows that for a return before each of an erasure's commands, in memory and on disk.
 
 | Option | Verdict |
 | --- | --- |
