@@ -11,42 +11,11 @@ import (
 	"github.com/latelydb/lately/internal/proof/bench/report"
 )
 
-const (
-	searchFactor    = 1.3
-	searchPrecision = 1.05
-	maxSearchSteps  = 20
-	// drainBacklog is the pause after a step that wasn't held.
-	drainBacklog = 2 * time.Second
-)
+// drainBacklog is the pause after a step that wasn't held.
+const drainBacklog = 2 * time.Second
 
 // errWrongAnswer ends a search early. The run's report has the details.
 var errWrongAnswer = errors.New("an answer was wrong")
-
-// search returns the highest rate that was held, or 0. It rises by searchFactor
-// until one isn't, and then halves the gap.
-func search(rate float64, try func(rate float64) (held bool, err error)) (float64, error) {
-	highestHeld, lowestMissed := 0.0, math.Inf(1)
-	for step := 0; step < maxSearchSteps && lowestMissed > highestHeld*searchPrecision; step++ {
-		held, err := try(rate)
-		if err != nil {
-			return highestHeld, err
-		}
-		if held {
-			highestHeld = rate
-		} else {
-			lowestMissed = rate
-		}
-		switch {
-		case highestHeld == 0:
-			rate /= searchFactor
-		case math.IsInf(lowestMissed, 1):
-			rate *= searchFactor
-		default:
-			rate = math.Sqrt(highestHeld * lowestMissed)
-		}
-	}
-	return highestHeld, nil
-}
 
 // capacity tries loads on one cluster, each for --duration, and reports the
 // highest that was held.
@@ -86,7 +55,7 @@ func capacity(ctx context.Context, c *runner) (*report.Summary, error) {
 		}
 	}
 	if len(c.Rates) == 0 {
-		if _, err := search(c.ChecksPerSec, try); err != nil && !errors.Is(err, errWrongAnswer) {
+		if err := search(c.ChecksPerSec, try); err != nil && !errors.Is(err, errWrongAnswer) {
 			return nil, err
 		}
 	}
