@@ -7,7 +7,7 @@ Every answer was incomplete until a vouch, and every window that reached those m
 
 ## What it gains
 
-[Scenarios](../docs/scenarios.md#a-planned-switch) has the figures and their method. The row without a seal is the same commit with the seal's trigger taken out.
+[Scenarios](../docs/interfaces-speed.md#a-planned-switch) has the figures and their method. The row without a seal is the same commit with the seal's trigger taken out.
 A switch became about four times as short, but the gain is that nothing is flagged afterwards.
 
 What is left is polling: a segment every 500 ms, the follower every 500 ms, and a client's question to one of the standby's addresses every second. A killed node among those costs a further second.

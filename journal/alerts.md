@@ -44,7 +44,7 @@ That was not enough, as [a trial with a bot](bugs/a-bot-used-up-its-neighbours-a
 
 ## Speed
 
-`BenchmarkAlerts`, with 16 partitions, on an Intel Xeon (family 6, model 207) that is shared with other work. [The manual](../docs/performance.md#decisions-and-alerts) has the figures of quiet cores.
+`BenchmarkAlerts`, with 16 partitions, on an Intel Xeon (family 6, model 207) that is shared with other work. [The manual](../docs/interfaces-speed.md#decisions-and-alerts) has the figures of quiet cores.
 
 On busy cores, one key in each partition got 22 records a second. A stream's commands wait for the node's next round, since no caller is blocked on them, and here one is. Marking
 them as urgent gave 34 a second, in one run each. What remains is two commits in a row, each with its fsync on two copies. The second could go only with an offset that travels inside the check's own command.

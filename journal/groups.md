@@ -35,7 +35,7 @@ The chosen one needs no new section, command, flag or job. A full counter uses a
 
 ## Measurements
 
-[Performance](../docs/performance.md#counters-by-a-field) has the costs. A write to a busy group takes under 1 µs whatever the size, because it moves the group to the end, where the search begins. A bot's refused group costs 11 ns for each group that is held, and no memory.
+[Performance](../docs/interfaces-speed.md#counters-by-a-field) has the costs. A write to a busy group takes under 1 µs whatever the size, because it moves the group to the end, where the search begins. A bot's refused group costs 11 ns for each group that is held, and no memory.
 A read takes 130 to 190 ns a group, of which adding up its 30 buckets is about a tenth. The rest is spread over parsing the item, encoding its row and decoding that for the reduction. Filling the reduction's batch directly would save perhaps a third.
 
 ## The main job

@@ -68,7 +68,7 @@ The blocking client's rows differ by less than its runs do.
 
 ## Inputs that nobody had tuned to
 
-All timings until then had Tallowmere's nine fields. [`benchmarks/interfaces`](../benchmarks/interfaces), which replaced the script above, has another schema, and [a wide input](../docs/performance.md#interfaces)
+All timings until then had Tallowmere's nine fields. [`benchmarks/interfaces`](../benchmarks/interfaces), which replaced the script above, has another schema, and [a wide input](../docs/interfaces-speed.md)
 of 127 fields, long keys and an answer of 1,000 items. Its first run showed two costs that grew with the square of an event's width. All of this ran on three cores of a busy machine.
 
 | gap | cause | change | before, and after |

@@ -2,7 +2,7 @@
 
 **Decision.** `lately replay` encodes events as a client would, sorts the updates and queries by shard and arrival on disk,
 runs the real engine over one shard at a time, and sorts the answers back into rows. The figures are in
-[the manual](../docs/performance.md#replay-beside-duckdb).
+[the manual](../docs/interfaces-speed.md#replay-beside-duckdb).
 
 ## The problem
 

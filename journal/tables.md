@@ -37,7 +37,7 @@ The ledger doesn't know loaded rows, so no import or repair can be refused for t
 
 ## Measurements
 
-These are from an Intel Xeon, family 6 model 207, whose other cores had other work. [Performance](../docs/performance.md#tables) has the load's speed and a row's cost.
+These are from an Intel Xeon, family 6 model 207, whose other cores had other work. [Performance](../docs/interfaces-speed.md#tables) has the load's speed and a row's cost.
 
 **The main job.** The commits before and after ran alternately on four cores. These are medians, with their ranges, in ns:
 

@@ -67,7 +67,7 @@ It holds a call for 2.2 ms at the median.
 
 ## A first reading of a680ff8b
 
-These are a680ff8b's three whole days in [the manual](../docs/scenarios.md#the-bad-day). They had the benchmark of commit ef96e2bd. The patch also has its later guards. Nothing here was profiled, so each cause is a reading of the rows and of the guarantees. **Most bad checks were answered in time, but flagged.**
+These are a680ff8b's three whole days in [the manual of that time](figures-before-the-last-set.md#the-bad-day-of-a8b2b5d4). They had the benchmark of commit ef96e2bd. The patch also has its later guards. Nothing here was profiled, so each cause is a reading of the rows and of the guarantees. **Most bad checks were answered in time, but flagged.**
 
 | trouble | lasted, s | flagged, % | unanswered, % | late, % | reading |
 | --- | --- | --- | --- | --- | --- |
@@ -149,7 +149,7 @@ A turn's time also counts what the host stole, and which thread took the core wa
 
 ## Before pacing and bound loops
 
-These are three days of commit 9495c129, by [the manual's method](../docs/scenarios.md#the-bad-day). [The next section](#where-the-bad-checks-go) has their shares of good checks. A day of 9 million checks may have 9,000 bad ones, and **ten of the thirteen rows each had more than that in at least two runs.**
+These are three days of commit 9495c129, by [the manual's method](figures-before-the-last-set.md#the-bad-day-of-a8b2b5d4). [The next section](#where-the-bad-checks-go) has their shares of good checks. A day of 9 million checks may have 9,000 bad ones, and **ten of the thirteen rows each had more than that in at least two runs.**
 Bare packets lost at most 0.002%, so the machine allows the target. Of the bad checks, 43 to 54% were unanswered, 33 to 54% late, and 4 to 13% flagged.
 
 The floors are estimates. A failure takes 4 ms to notice and 3.4 to elect, in which half of the checks meet the node. A slow node needs one stall or a few losses, a schema change a commit and two round trips, and planned work nothing.
@@ -187,7 +187,7 @@ These days weren't traced, so the readings rest on their counters and on the sho
 
 ## Where the bad checks go
 
-Commit a8b2b5d4 has [bound loops](a-core-for-each-loop.md), [chores that give way](chores-give-way.md), [fewer packets](packets-of-a-check.md), [paced copies](pacing-by-late-answers.md) and [a quicker fill](fill-speed.md). These are its three days in [the manual](../docs/scenarios.md#the-bad-day).
+Commit a8b2b5d4 has [bound loops](a-core-for-each-loop.md), [chores that give way](chores-give-way.md), [fewer packets](packets-of-a-check.md), [paced copies](pacing-by-late-answers.md) and [a quicker fill](fill-speed.md). These are its three days in [the manual of that time](figures-before-the-last-set.md#the-bad-day-of-a8b2b5d4).
 They can't say what each change gained. The days of 9495c129 ran on another Zen 3, with the same seeds and load. The control had 83 to 85% good in `slow-machine` on both, so the machines seem alike.
 
 | good checks, % | 9495c129 | a8b2b5d4 |

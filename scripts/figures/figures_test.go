@@ -1,7 +1,6 @@
 package main
 
 import (
-	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -52,20 +51,6 @@ func TestEveryTableHasOnePlaceInTheManual(t *testing.T) {
 	}
 }
 
-func TestAnOutageCountsOnlyItsExcess(t *testing.T) {
-	const output = `a report
-{"series": {"check_failed_share": [0.02, 0, 0.05, 0.03, 0.9, 0, 0, 0, 0, 0.01], "check_p99_ms": [99, 1, 7, 1, 1, 1, 9, 1, 1, 1]}}
-`
-	for i, want := range []float64{1, 3, 9, 0} {
-		if got := outage(10)[i](output); rounded(got) != want {
-			t.Errorf("figure %d is %v, want %v", i, got, want)
-		}
-		if got := outage(10)[i]("no JSON"); !math.IsNaN(got) {
-			t.Errorf("figure %d of a run without figures is %v", i, got)
-		}
-	}
-}
-
 func TestRunsAlternateAndResume(t *testing.T) {
 	rows := newTable("t", "", []column{{read: field("a")}},
 		row{name: "both", command: `echo '{"a": 1234.5}'`, earlier: ownBench},
@@ -88,7 +73,7 @@ func TestRunsAlternateAndResume(t *testing.T) {
 }
 
 func TestTheManualGetsMediansWorstRunsAndFailures(t *testing.T) {
-	columns := []column{{title: "rate", read: nothing, higherIsBetter: true}, {title: "wait", read: nothing}}
+	columns := []column{{title: "rate", higherIsBetter: true}, {title: "wait"}}
 	tables := []table{newTable("t", "", columns, row{name: "r", label: "a row"})}
 	file, page := filepath.Join(t.TempDir(), "results"), filepath.Join(t.TempDir(), "page.md")
 	must(t, os.WriteFile(file, []byte("# here\nt/r this 3000 1\nt/r earlier 1 1\nt/r this 1000 +Inf\n# there\nt/r this 2000 2.5\nt/r this failed: why\n"), 0o600))
@@ -99,7 +84,8 @@ func TestTheManualGetsMediansWorstRunsAndFailures(t *testing.T) {
 	must(t, rewritePages(tables, results, page))
 	got, err := os.ReadFile(page)
 	must(t, err)
-	const want = "above\n<!-- figures t -->\n|  | rate | wait | runs |\n| --- | --- | --- | --- |\n| a row | 2,000 (1,000) | 2.5 (∞) | 3 |\n\n" +
+	const want = "above\n<!-- figures t -->\n|  | rate | wait | runs |\n| --- | --- | --- | --- |\n| a row | 2,000 (1,000) | 2.5 (∞) | 3 |\n" +
+		"| a row, in the release before | 1 | 1 | 1 |\n\n" +
 		"From here; there.\n**A run failed, and is left out:** `t/r this failed: why`\n<!-- end -->\nbelow"
 	if string(got) != want {
 		t.Errorf("the page is\n%s\nwant\n%s", got, want)

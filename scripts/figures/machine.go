@@ -8,18 +8,13 @@ import (
 
 // machine has what the rows' commands depend on. Loads are in checks a second.
 type machine struct {
-	firstCPU                                 int
-	capacity, capacityOfSix, gatewayCapacity float64
-	longLoad, fleetLoad, unboundFleetLoad    float64
+	firstCPU              int
+	capacity, gatewayLoad float64
 }
 
 func (m *machine) addFlags(flags *pflag.FlagSet) {
-	flags.Float64Var(&m.capacity, "capacity", 32_000, "the checks/s that the row capacity/service finds")
-	flags.Float64Var(&m.capacityOfSix, "capacity-of-six", 23_000, "those of capacity/six")
-	flags.Float64Var(&m.gatewayCapacity, "gateway-capacity", 6000, "those of capacity/gateway")
-	flags.Float64Var(&m.longLoad, "long-load", 25_000, "the checks/s to try for 14 minutes")
-	flags.Float64Var(&m.fleetLoad, "fleet-load", 40_000, "the checks/s that the fleet holds")
-	flags.Float64Var(&m.unboundFleetLoad, "unbound-load", 30_000, "those that it holds without --bind")
+	flags.Float64Var(&m.capacity, "capacity", 34_000, "the checks/s that the row capacity/service finds, or a guess at them")
+	flags.Float64Var(&m.gatewayLoad, "gateway-load", 6000, "the checks/s for a gateway of one core")
 }
 
 // servers gives the nodes the first CPUs. The load gets all the others.
@@ -28,27 +23,24 @@ func (m machine) servers(cpus int) string {
 }
 
 func (m machine) tables() []table {
-	three := rig{machine: m, nodes: 3, coresEach: 2, capacity: m.capacity, share: 0.6}
-	six := rig{machine: m, nodes: 6, coresEach: 1, capacity: m.capacityOfSix, share: 0.7}
-	return []table{
-		m.capacities(), m.costs(), m.memory(), m.long(), m.gateway(), m.fleet(), m.year(), m.liveImport(), calls(), files(),
-		three.failures(), six.failures(), three.floods(), six.floods(), m.gatewayFlood(), m.fleetFailures(), m.fleetStalls(), m.region(),
-	}
+	return []table{m.capacities(), m.long(), m.shards(), memory(), m.fleet(), m.flood(), calls(), files(), m.liveImport(), m.gateway(), m.region()}
 }
 
-// warmUp lasts until busy clients have moved to datagrams.
-const warmUp = " --warmup 4s --ramp 3s"
+// warmUp lasts until busy clients have moved to datagrams. Counting system calls would slow a run as root.
+const warmUp = " --warmup 4s --ramp 3s --count-system-calls=false"
 
 func bench(flags string, args ...any) string { return "lately bench " + fmt.Sprintf(flags, args...) }
 
 // Columns that several tables have.
 var (
-	offered     = column{title: "checks a second", read: field("offered_checks_per_s"), higherIsBetter: true}
-	p50         = column{title: "p50, ms", read: field("check_p50_ms")}
-	p99         = column{title: "p99, ms", read: field("check_p99_ms")}
-	worstSecond = column{title: "worst second's p99, ms", read: field("worst_second_p99_ms")}
-	failedCalls = column{title: "failed calls", read: field("failed")}
-	serverCPU   = column{title: "servers' CPU a check, µs", read: field("server_cpu_us_per_check")}
-	stolenCores = column{title: "cores that the host stole", read: field("machine.cores_stolen")}
-	normalAfter = column{title: "normal after, s", read: figure("recovered_s")}
+	offered          = column{title: "checks a second", read: field("offered_checks_per_s"), higherIsBetter: true}
+	p50              = column{title: "p50, ms", read: field("check_p50_ms")}
+	p99              = column{title: "p99, ms", read: field("check_p99_ms")}
+	worstSecond      = column{title: "worst second's p99, ms", read: field("worst_second_p99_ms")}
+	failedCalls      = column{title: "failed calls", read: field("failed")}
+	serverCPU        = column{title: "servers' CPU a check, µs", read: field("server_cpu_us_per_check")}
+	stolenCores      = column{title: "cores that the host stole", read: field("machine.cores_stolen")}
+	busyCores        = column{title: "the nodes' busy cores", read: field("server_cores_used")}
+	lateness         = column{title: "the load sent late at p99, ms", read: field("send_lag_p99_ms")}
+	acknowledgements = column{title: "acknowledgements' p99, ms", read: field("ack_p99_ms")}
 )

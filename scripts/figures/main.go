@@ -1,4 +1,4 @@
-// Command figures takes the measurements of docs/performance.md and docs/scenarios.md. docs/benchmarking.md says how to run it.
+// Command figures takes the measurements of the manual. docs/benchmarking.md says how to run it.
 package main
 
 import (
@@ -90,13 +90,13 @@ func tablesCommand(m *machine) *cobra.Command {
 				return rewritePages(tables, results, pages...)
 			}
 			for _, t := range tables {
-				if text := t.render(results, this, earlier); text != "" {
+				if text := t.render(results); text != "" {
 					fmt.Fprintf(cmd.OutOrStdout(), "## %s\n\n%s\n", t.name, text)
 				}
 			}
 			return nil
 		},
 	}
-	cmd.Flags().BoolVar(&manual, "manual", false, "replace those tables in the manual, without the earlier build")
+	cmd.Flags().BoolVar(&manual, "manual", false, "replace those tables in the manual")
 	return cmd
 }

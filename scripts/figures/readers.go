@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -12,28 +11,21 @@ import (
 // A reader finds a figure in a run's output. It returns NaN if the run has none.
 type reader func(output string) float64
 
-func nothing(string) float64 { return math.NaN() }
-
-// member decodes a member, such as "figures.recovered_s", of the output's last line of JSON.
-func member[T any](output, path string) (value T, found bool) {
-	text := json.RawMessage(output[strings.LastIndex(output, "\n{")+1:])
-	for name := range strings.SplitSeq(path, ".") {
-		var object map[string]json.RawMessage
-		if json.NewDecoder(strings.NewReader(string(text))).Decode(&object) != nil {
-			return value, false
-		}
-		text = object[name]
-	}
-	err := json.Unmarshal(text, &value)
-	return value, err == nil
-}
-
+// field reads a member, such as "figures.recovered_s", of the output's last line of JSON.
 func field(path string) reader {
-	return func(output string) float64 {
-		if value, found := member[float64](output, path); found {
-			return value
+	return func(output string) (value float64) {
+		text := json.RawMessage(output[strings.LastIndex(output, "\n{")+1:])
+		for name := range strings.SplitSeq(path, ".") {
+			var object map[string]json.RawMessage
+			if json.NewDecoder(strings.NewReader(string(text))).Decode(&object) != nil {
+				return math.NaN()
+			}
+			text = object[name]
 		}
-		return math.NaN()
+		if json.Unmarshal(text, &value) != nil {
+			return math.NaN()
+		}
+		return value
 	}
 }
 
@@ -59,32 +51,4 @@ func (read reader) times(factor float64) reader {
 
 func gatewayCPU(output string) float64 {
 	return field("server_cpu_us_per_check")(output) * figure("gateway_cpu_share")(output)
-}
-
-// seconds is a stretch of a run. Its figures come from the series, so that they mean the same for every build's benchmark.
-type seconds struct{ from, to int }
-
-func (s seconds) of(output, series string) []float64 {
-	values, _ := member[[]float64](output, "series."+series)
-	if len(values) < s.to {
-		return []float64{math.NaN()}
-	}
-	return values[s.from:s.to]
-}
-
-func (s seconds) failedPercent(output string) (percent float64) {
-	for _, share := range s.of(output, "check_failed_share") {
-		percent += 100 * share / float64(s.to-s.from)
-	}
-	return percent
-}
-
-func (s seconds) excessOver(quiet seconds) reader {
-	return func(output string) float64 { return max(s.failedPercent(output)-quiet.failedPercent(output), 0) }
-}
-
-func (s seconds) worstP99(output string) float64 { return slices.Max(s.of(output, "check_p99_ms")) }
-
-func (s seconds) leastAnsweredPercent(output string) float64 {
-	return 100 * (1 - slices.Max(s.of(output, "check_failed_share")))
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-var pages = []string{"docs/performance.md", "docs/scenarios.md"}
+var pages = []string{"docs/performance.md", "docs/scenarios.md", "docs/interfaces-speed.md"}
 
 // place matches a table in the manual, with the comments around it.
 func (t table) place() *regexp.Regexp {
@@ -26,7 +26,7 @@ func rewritePages(tables []table, results []result, paths ...string) error {
 			return err
 		}
 		for _, t := range tables {
-			if at, text := t.place().FindSubmatchIndex(page), t.render(results, this); at != nil && text != "" {
+			if at, text := t.place().FindSubmatchIndex(page), t.render(results); at != nil && text != "" {
 				page = slices.Concat(page[:at[2]], []byte(text), page[at[3]:])
 			}
 		}
@@ -38,7 +38,7 @@ func rewritePages(tables []table, results []result, paths ...string) error {
 }
 
 // render returns the rows that have results, in Markdown. Below them it says where they are from, and which runs failed.
-func (t table) render(results []result, builds ...build) string {
+func (t table) render(results []result) string {
 	hasTargets := slices.ContainsFunc(t.rows, func(r row) bool { return r.target != "" })
 	line := func(label string, cell func(i int, c column) string, runs, target string) string {
 		cells := []string{label}
@@ -53,7 +53,7 @@ func (t table) render(results []result, builds ...build) string {
 	var body, failures string
 	var sources []string
 	for _, r := range t.rows {
-		for _, b := range builds {
+		for _, b := range []build{this, earlier} {
 			runs := runsOf(results, r, b)
 			for _, run := range runs {
 				if !slices.Contains(sources, run.source) {
@@ -81,13 +81,10 @@ func runsOf(results []result, r row, b build) []result {
 }
 
 func (r row) labelFor(b build) string {
-	switch {
-	case b == this:
-		return r.label
-	case r.earlier == serversOnly:
-		return r.label + ": *earlier servers, with this build's callers*"
+	if b == earlier {
+		return r.label + ", in the release before"
 	}
-	return r.label + ": *earlier build*"
+	return r.label
 }
 
 // summarize gives the median of the runs' figure i, and the worst if it differs. Of two middle runs it takes the worse.

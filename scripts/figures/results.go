@@ -98,8 +98,8 @@ func checkResults(tables []table, results []result) error {
 		if err != nil {
 			return err
 		}
-		if rows[0].name != r.row || r.failure == "" && len(r.values) != len(rows[0].read) {
-			return fmt.Errorf("%q doesn't have a row's name and its %d figures", r, len(rows[0].read))
+		if rows[0].name != r.row || r.failure == "" && len(r.values) != len(rows[0].columns) {
+			return fmt.Errorf("%q doesn't have a row's name and its %d figures", r, len(rows[0].columns))
 		}
 	}
 	return nil

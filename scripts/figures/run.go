@@ -40,11 +40,9 @@ func (r *runner) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if r.earlier != "" {
-		if _, err := tool(ctx, "go", "build", "-C", r.earlier, "-o", r.programs(earlier), "./cmd/lately"); err != nil {
-			return err
-		}
+		_, err = tool(ctx, "go", "build", "-C", r.earlier, "-o", r.programs(earlier), "./cmd/lately")
 	}
-	return os.WriteFile(filepath.Join(r.dir, "archive.key"), []byte(strings.Repeat("a", 64)), 0o600)
+	return err
 }
 
 func tool(ctx context.Context, program string, args ...string) (string, error) {
@@ -119,8 +117,8 @@ func (r *runner) measure(ctx context.Context, row row, b build) (result, error) 
 	output, failure := r.command(limited, row, b, scratch).CombinedOutput()
 
 	made := result{row: row.name, build: b}
-	for _, read := range row.read {
-		made.values = append(made.values, read(string(output)))
+	for _, c := range row.columns {
+		made.values = append(made.values, c.read(string(output)))
 	}
 	if failure == nil && !slices.ContainsFunc(made.values, func(value float64) bool { return !math.IsNaN(value) }) {
 		failure = errors.New("no figures")
@@ -139,8 +137,6 @@ func (r *runner) command(ctx context.Context, row row, b build, scratch string) 
 	case b == this:
 	case row.earlier == ownBench:
 		programs = r.programs(earlier)
-	case row.earlier == serversOnly:
-		flags = append(flags, "--binary", r.programs(earlier)+"lately")
 	case row.earlier == ownClients:
 		flags = append(flags, "--binary", r.programs(earlier)+"lately", "--checkout", r.earlier)
 	}

@@ -22,8 +22,8 @@ type row struct {
 	name, label, target string
 	command             string
 	earlier             comparison
-	once                bool     // it takes too long to repeat
-	read                []reader // for the columns that have no reader of their own, in order
+	once                bool // it takes too long to repeat
+	columns             []column
 }
 
 // comparison says how an earlier build takes part in a row.
@@ -32,22 +32,15 @@ type comparison int
 const (
 	notCompared comparison = iota
 	ownBench               // its own "lately bench", and so its own clients
-	serversOnly            // its nodes and gateway under this build's load, where its benchmark lacks the scenario
 	ownClients             // its programs and clients under benchmarks/interfaces
 )
 
-// newTable gives each row its full name, its full command, and a reader for every column.
+// newTable gives each row its full name, its full command, and the columns.
 func newTable(name, commonFlags string, columns []column, rows ...row) table {
 	for i, r := range rows {
-		rows[i].name, rows[i].read = name+"/"+r.name, nil
+		rows[i].name, rows[i].columns = name+"/"+r.name, columns
 		if commonFlags != "" {
 			rows[i].command += " " + commonFlags
-		}
-		for _, c := range columns {
-			if c.read == nil {
-				c.read, r.read = r.read[0], r.read[1:]
-			}
-			rows[i].read = append(rows[i].read, c.read)
 		}
 	}
 	return table{name, columns, rows}

@@ -1,0 +1,81 @@
+package main
+
+import "fmt"
+
+// The tables of docs/interfaces-speed.md.
+
+func (m machine) gateway() table {
+	flags := fmt.Sprintf("--target named --history 2 --json %s --gateway-cpus %d"+warmUp, m.servers(7), m.firstCPU+6)
+	return newTable("gateway", flags, []column{offered, p50, p99, failedCalls, {title: "its CPU a check, µs", read: gatewayCPU}},
+		row{name: "steady", label: "a gateway on one core", target: "60 µs", command: bench("--checks-per-s %.0f --duration 10s", m.gatewayLoad), earlier: ownBench})
+}
+
+func (m machine) liveImport() table {
+	columns := []column{
+		{title: "imported events a second", read: figure("import_events_per_s"), higherIsBetter: true},
+		{title: "checks' p99 meanwhile, ms", read: figure("import_check_p99_ms")},
+		{title: "acknowledgements' p99, ms", read: figure("import_ack_p99_ms")},
+	}
+	return newTable("live-import", "--json --count-system-calls=false "+m.servers(6), columns,
+		row{name: "jsonl", label: "beside 10,000 `bulk` checks a second", target: "a million", earlier: ownBench,
+			command: bench("--scenario import --callers bulk --history 5 --checks-per-s 10000 --import-events 5000000 --duration 30s")})
+}
+
+type way struct{ name, label string }
+
+func (w way) rows() (rows []row) {
+	for _, input := range []string{"narrow", "wide"} {
+		rows = append(rows, w.row(input, input, "--input "+input))
+	}
+	return rows
+}
+
+func (w way) row(name, label, flags string) row {
+	return row{name: w.name + "-" + name, label: w.label + ", " + label, command: "interfaces --way " + w.name + " " + flags, earlier: ownClients}
+}
+
+const thisBinary = "--binary $DIR/this/lately"
+
+func calls() table {
+	columns := []column{
+		{title: "a check's p50, ms", read: field("check_p50_ms")},
+		{title: "the caller's CPU for it, µs", read: field("check_cpu_us")},
+		{title: "saving 500 events, ms", read: field("record_p50_ms")},
+		{title: "the caller's CPU an event, µs", read: field("event_cpu_us")},
+	}
+	var rows []row
+	for _, w := range []way{{"go", "Go"}, {"http", "HTTP"}, {"java", "Java"}, {"python", "Python"}, {"asyncio", "asyncio"}} {
+		rows = append(rows, w.rows()...)
+	}
+	return newTable("calls", thisBinary, columns, rows...)
+}
+
+func files() table {
+	columns := []column{
+		{title: "seconds", read: field("took_s")},
+		{title: "events a second", read: field("events_per_s"), higherIsBetter: true},
+		{title: "the command's CPU an event, µs", read: field("event_cpu_us")},
+		{title: "its memory, MiB", read: field("memory_mib")},
+	}
+	jsonl, replay := way{"jsonl", "import of JSON Lines"}, way{"replay", "replay"}
+	var rows []row
+	for _, w := range []way{jsonl, {"gzip", "with gzip"}, {"zstd", "with zstd"}, {"csv", "of CSV"}, {"parquet", "of Parquet"}, {"kafka", "Kafka's consumer"}, replay} {
+		rows = append(rows, w.rows()...)
+	}
+	for _, w := range []way{jsonl, replay} {
+		rows = append(rows, w.row("few", "100 narrow events", "--events 100"), w.row("many", "5 million", "--events 5000000"))
+	}
+	return newTable("files", thisBinary, columns, rows...)
+}
+
+func (m machine) region() table {
+	columns := []column{
+		{title: "MiB a node", read: phrase("a node holds # MiB")},
+		{title: "acknowledged events lost, s", read: phrase("acknowledged # s before the kill")},
+		{title: "from `lately promote` to an answer, s", read: phrase("first answer after # s")},
+		{title: "a node's requests to S3 a second", read: phrase("# by the cluster")},
+	}
+	return newTable("region", "", columns, row{name: "lost", label: "all nodes are killed", target: "2 s lost; 5 s",
+		command: fmt.Sprintf("go test ./internal/proof/e2e -v -count 1 -timeout 1h -run TestWhatALostRegionCosts -region-memory 6GiB "+
+			"-region-load '--size node-share --history 130 --checks-per-s %.0f'", m.capacity/2)})
+}
