@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -22,8 +23,9 @@ func plotCommand() *cobra.Command {
 		Short: "Draw the saved output of runs with --json as SVG",
 		Long: `Draw the saved output of runs with --json as SVG, on standard output.
 
-Capacity searches are drawn as p99 against load, a bad day as the share of checks
-that were not good, and other runs as p99 over time.`,
+Capacity searches are drawn as p99 against load, and other runs as p99 over time.
+Bad days are drawn as the share of checks that were not good, trouble by trouble,
+and each is named after its file.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			runs, err := readSummaries(paths)
@@ -36,7 +38,7 @@ that were not good, and other runs as p99 over time.`,
 			}
 			chart.Scale, chart.Limit = plot.Milliseconds, float64(report.CheckLimit)
 			if len(runs[0].Troubles) > 0 {
-				chart = ofBadDay(runs[0])
+				chart = ofBadDays(runs)
 			}
 			chart.Title = cmp.Or(title, chart.Title)
 			_, err = fmt.Fprint(cmd.OutOrStdout(), chart.SVG())
@@ -47,7 +49,12 @@ that were not good, and other runs as p99 over time.`,
 	return cmd
 }
 
-func readSummaries(paths []string) (runs []*report.Summary, err error) {
+type savedRun struct {
+	report.Summary
+	file string
+}
+
+func readSummaries(paths []string) (runs []savedRun, err error) {
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		if err != nil {
@@ -57,8 +64,8 @@ func readSummaries(paths []string) (runs []*report.Summary, err error) {
 			if line[0] != '{' {
 				continue
 			}
-			runs = append(runs, new(report.Summary))
-			if err := json.Unmarshal(line, runs[len(runs)-1]); err != nil {
+			runs = append(runs, savedRun{file: filepath.Base(path)})
+			if err := json.Unmarshal(line, &runs[len(runs)-1].Summary); err != nil {
 				return nil, fmt.Errorf("%s: %w", path, err)
 			}
 		}
@@ -69,7 +76,7 @@ func readSummaries(paths []string) (runs []*report.Summary, err error) {
 	return runs, nil
 }
 
-func overTime(runs []*report.Summary) *plot.Chart {
+func overTime(runs []savedRun) *plot.Chart {
 	chart := &plot.Chart{Title: runs[0].Scenario + ": p99 of each second", XLabel: "seconds"}
 	add := func(name string, waits []report.Millis) {
 		line := plot.Line{Name: name}
@@ -91,25 +98,36 @@ func overTime(runs []*report.Summary) *plot.Chart {
 	return chart
 }
 
-// ofBadDay draws one run, since each has its troubles in another order.
-func ofBadDay(run *report.Summary) *plot.Chart {
+// ofBadDays lines the runs up by trouble, in the first one's order. A single run is drawn beside its bare packets.
+func ofBadDays(runs []savedRun) *plot.Chart {
 	chart := &plot.Chart{Title: "a bad day: the share of each second's checks that were not good", XLabel: "seconds", Scale: plot.Percent, Limit: 0.1}
-	add := func(name string, good []float64) {
-		line := plot.Line{Name: name}
-		for second, percent := range good {
-			line.X, line.Y = append(line.X, float64(second)+0.5), append(line.Y, 100-percent)
+	start := 0
+	for _, trouble := range runs[0].Troubles {
+		chart.Marks = append(chart.Marks, plot.Mark{X: float64(start), Text: trouble.Name})
+		longest := 0
+		add := func(name string, run savedRun, good []float64) {
+			i := slices.IndexFunc(run.Troubles, func(row report.Trouble) bool { return row.Name == trouble.Name })
+			if i < 0 {
+				return
+			}
+			line, row := plot.Line{Name: name}, run.Troubles[i]
+			for second := row.From; second < min(row.To, len(good)); second++ {
+				line.X, line.Y = append(line.X, float64(start+second-row.From)+0.5), append(line.Y, 100-good[second])
+			}
+			chart.Lines, longest = append(chart.Lines, line), max(longest, len(line.X))
 		}
-		chart.Lines = append(chart.Lines, line)
-	}
-	add("checks", run.Series.GoodPercent)
-	add("bare packets", run.Series.BareGoodPercent)
-	for _, trouble := range run.Troubles {
-		chart.Marks = append(chart.Marks, plot.Mark{X: float64(trouble.From), Text: trouble.Name})
+		for _, run := range runs {
+			add(run.file, run, run.Series.GoodPercent)
+		}
+		if len(runs) == 1 {
+			add("bare packets", runs[0], runs[0].Series.BareGoodPercent)
+		}
+		start += longest
 	}
 	return chart
 }
 
-func againstLoad(runs []*report.Summary) *plot.Chart {
+func againstLoad(runs []savedRun) *plot.Chart {
 	chart := &plot.Chart{Title: "p99 of a check against load", XLabel: "checks a second, with 20 events for every 3", LogX: true}
 	for _, run := range runs {
 		line := plot.Line{Name: run.Target, Dots: true}
