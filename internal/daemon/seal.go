@@ -105,9 +105,10 @@ func (m *member) passEventsOn(ctx context.Context, successor *shardmap.Map) {
 }
 
 // lossReport returns the command by which a node that was given up has a period marked as lost. A sealed shard's log goes on, with no event.
+// The node's map may be from before the seal, as after a restart. Only a map that the standby never had can have lifted it.
 func lossReport(lost codec.Period, own, successor *shardmap.Map) []byte {
-	if isSealedFor(own, successor) {
-		return codec.ExtendUnsealedLoss(lost, own.SealedFor)
+	if fork, _ := successor.ForkFrom(own.Lineage()); fork.Standby && (fork.ID == own.SealedFor || own.Version <= fork.After) {
+		return codec.ExtendUnsealedLoss(lost, fork.ID)
 	}
 	return codec.ExtendLoss(lost)
 }
