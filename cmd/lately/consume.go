@@ -68,8 +68,7 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 		return err
 	})
 	flags.BoolVar(&config.Mapping.UnreadableIsJunk, "unreadable-is-junk", false, "state that an occasional record with no readable key is no event")
-	flags.StringVar(&config.Mapping.Tombstone, "tombstone", "", "read a tombstone as this `JSON` object, which deletes a table's row; skip states that tombstones delete none")
-	flags.BoolVar(&config.UniqueKeys, "unique-keys", false, "read a topic that is, or may be, compacted, and state that this removes no event")
+	addRecordFlags(flags, &config.Mapping.Tombstone, &config.UniqueKeys)
 	flags.StringVar(&c.idMemory, "id-memory", "640MiB", "the `SIZE` that each node may spend on IDs that wait for a stream which is behind")
 	flags.StringVar(&c.metrics, "metrics", "", "serve /metrics at this `HOST:PORT`")
 	flags.BoolVar(&c.dryRun, "dry-run", false, "show the first few events as they would be saved, and change nothing")

@@ -38,6 +38,7 @@ const jobGarbagePercent = 30
 type fileCommand struct {
 	conn     *connection
 	options  backfill.Options
+	topics   topicFlags
 	rejectTo string
 	fills    bool // the extend right is enough
 
@@ -71,6 +72,9 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 		return err
 	}
 	c.written = written
+	if err := c.topics.addTo(&c.options, paths); err != nil {
+		return err
+	}
 	client, err := c.conn.dial(ctx)
 	if err != nil {
 		return err
@@ -112,7 +116,7 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 		return errors.New("interrupted: run the same command again to finish; nothing will count twice")
 	}
 	if err == nil || len(report.Advice) > 0 {
-		printJobReport(cmd.OutOrStdout(), sources, report, verb, time.Since(started), c.options.DryRun)
+		printJobReport(cmd.OutOrStdout(), job.Name(), report, verb, time.Since(started), c.options.DryRun)
 	}
 	return err
 }
@@ -178,6 +182,8 @@ func openSources(paths []string) (sources []ingest.Source, written time.Time, re
 func (c *fileCommand) reportBadRow(row backfill.BadRow) {
 	c.bad++
 	switch {
+	case c.bad <= shownBadRows && row.IsRecord:
+		c.line.Printf("%s: offset %d: %s\n", row.File, row.Line, row.Cause)
 	case c.bad <= shownBadRows:
 		c.line.Printf("%s: line %d: %s\n", row.File, row.Line, row.Cause)
 	case c.bad == shownBadRows+1:

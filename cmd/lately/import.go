@@ -21,15 +21,16 @@ Nothing counts twice if an import is killed and run again. An import never
 changes an event that was saved: "lately repair" does that.`,
 		Example: `  lately import history.jsonl
   lately import --rename created_at=time --time-zone UTC export.csv
-  lately import --only card.countries history.jsonl.gz`,
-		Args: cobra.MinimumNArgs(1),
+  lately import --only card.countries history.jsonl.gz
+  lately import --only card.countries --before 2027-01-05T00:00:00Z --brokers kafka:9092 --topic payments history.parquet`,
 	}
 	var (
 		options backfill.Import
 		fill    backfill.Fill
 	)
 	files, flags := addFileFlags(cmd), cmd.Flags()
-	flags.Var(timeFlag{&options.Before}, "before", "leave out the events from this time on")
+	files.topics.add(flags)
+	flags.Var(timeFlag{&options.Before}, "before", "leave out the files' events from this time on; with --topic, take those from the topic")
 	flags.BoolVar(&options.Disjoint, "disjoint", false, "state that the cluster has none of these events, though it has others of their period")
 	flags.BoolVar(&options.Overlap, "overlap", false, "with --make-ids: state that a row which equals one of an earlier import is the same event")
 	flags.BoolVar(&options.UniqueIDs, "unique-ids", false, "save the nodes' memory: don't have them remember the IDs of old events")
@@ -42,6 +43,9 @@ changes an event that was saved: "lately repair" does that.`,
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if len(fill.Objects) == 0 && !fill.Since.IsZero() {
 			return errors.New("--since goes with --only")
+		}
+		if len(fill.Objects) == 0 && len(files.topics.names) > 0 {
+			return errors.New(`--topic goes with --only; "lately consume" saves a topic's events`)
 		}
 		files.fills = len(fill.Objects) > 0
 		return files.run(cmd, paths, "saved", func(ctx context.Context, job *backfill.Job) (backfill.Report, error) {

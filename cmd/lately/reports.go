@@ -10,7 +10,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/replay"
@@ -24,6 +23,8 @@ func jobProgress(job *backfill.Job) string {
 	switch stage {
 	case backfill.Reading:
 		return fmt.Sprintf("reading   %s  of %s", display.ProgressBar(done, total), humanize.IBytes(uint64(total)))
+	case backfill.ReadingTopic:
+		return "reading   " + words.Count(int(done), "record")
 	case backfill.Comparing:
 		return "comparing " + display.ProgressBar(done, total)
 	default:
@@ -32,7 +33,7 @@ func jobProgress(job *backfill.Job) string {
 }
 
 // printJobReport sums up an import or a repair. verb says what became of the events that were sent.
-func printJobReport(out io.Writer, sources []ingest.Source, r backfill.Report, verb string, took time.Duration, dryRun bool) {
+func printJobReport(out io.Writer, name string, r backfill.Report, verb string, took time.Duration, dryRun bool) {
 	parts := []string{fmt.Sprintf("%s %s in %.1fs", words.Count(r.Saved, "event"), verb, took.Seconds())}
 	if dryRun {
 		parts[0] = words.Count(r.Saved, "event") + " to send"
@@ -47,10 +48,6 @@ func printJobReport(out io.Writer, sources []ingest.Source, r backfill.Report, v
 		if part.count > 0 {
 			parts = append(parts, humanize.Comma(int64(part.count))+" "+part.what)
 		}
-	}
-	name := sources[0].Name
-	if len(sources) > 1 {
-		name = words.Count(len(sources), "file")
 	}
 	fmt.Fprintf(out, "%s: %s.\n", name, strings.Join(parts, ", "))
 	for _, line := range r.Advice {

@@ -91,6 +91,9 @@ func (d *Decoder) DecodeRecord(record Record, fields []api.Field) (api.Event, er
 	return event, cmp.Or(unfit, err)
 }
 
+// Values returns the last record's event, bound to the schema as Row.Values is. It is good until the next record.
+func (d *Decoder) Values() schema.Row { return d.values }
+
 // decodeAroundBadText reads the values of an invalid record that are UTF-8, since they show which entities lack its event.
 func (d *Decoder) decodeAroundBadText(record Record, fields []api.Field) api.Event {
 	const replacement = string(utf8.RuneError)

@@ -82,7 +82,7 @@ func (s *survey) checkLacks(p *plan) error {
 	} else {
 		cause += ". If the events have such values, export them too"
 	}
-	return errors.New(cause + ". If not, give " + absentFlag(names))
+	return errors.New(cause + ". If not, give " + AbsentFlag(names))
 }
 
 // checkNulls refuses a file whose rows have nulls that are ambiguous by all that has been read.
@@ -135,4 +135,5 @@ func flagToRead(column string, s *slot) string {
 	return "--rename " + argument(column+"="+s.name)
 }
 
-func absentFlag(names []string) string { return "--absent " + argument(strings.Join(names, ",")) }
+// AbsentFlag returns the flag that explains the lack of some values.
+func AbsentFlag(names []string) string { return "--absent " + argument(strings.Join(names, ",")) }

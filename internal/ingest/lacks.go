@@ -56,7 +56,7 @@ func (l Lack) Ambiguity() string {
 	if l.isNull {
 		names := []string{strings.TrimPrefix(l.Name, nullPrefix)}
 		if l.isDespiteNullable {
-			return explainNulls(names, "an undeclared column", absentFlag(names))
+			return explainNulls(names, "an undeclared column", AbsentFlag(names))
 		}
 		return explainNulls(names, "an undeclared column", nullableFlag(names))
 	}
@@ -353,7 +353,7 @@ func (d *Decoder) Explained() []Value {
 
 // AdviceOnLacks names both cures for some values that a stream's records lack.
 func AdviceOnLacks(names []string) string {
-	advice := "If records may rightly lack them, give " + absentFlag(names) + ", which also ends the flag. " +
+	advice := "If records may rightly lack them, give " + AbsentFlag(names) + ", which also ends the flag. " +
 		"If one is there under another name, correct the mapping, as with --rename COLUMN=FIELD or --rename " + KeyColumn + "=FIELD, and then repair"
 	if slices.Contains(names, ChangeMark) {
 		advice += ". " + ChangeMark + " stands for a connector's mark of the kind of change, without which updates and deletes count"

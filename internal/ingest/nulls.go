@@ -93,7 +93,7 @@ func (p *plan) flagsForNulls(settings []string) string {
 		flags = append(flags, nullableFlag(nullable))
 	}
 	if len(absent) > 0 {
-		flags = append(flags, absentFlag(absent))
+		flags = append(flags, AbsentFlag(absent))
 	}
 	return strings.Join(flags, " ")
 }

@@ -269,7 +269,7 @@ func (s *shard) submitOnceThereIsRoom(ctx context.Context, c chunk) ([]codec.Out
 			return outcomes, err
 		}
 		s.job.erasures.waitNote.Do(func() {
-			s.job.note(s.job.sources[0].Name, "waiting for room on the blocklists, which keep the erased keys that the files name out of other entities. "+
+			s.job.note(s.job.Name(), "waiting for room on the blocklists, which keep the erased keys that the files name out of other entities. "+
 				"They are full of recent erasures, or a stream is behind. This can take ten minutes")
 		})
 		if !s.job.sleep(ctx, roomPause) {

@@ -12,13 +12,14 @@ import (
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Fill names the objects to fill. Each lacks the events from before it was added, or from beyond its earlier keep.
 type Fill struct {
 	Objects []string  // as "card.merchants", or "card" for an entity type's own first and last times
-	Before  time.Time // rows from this time on are left out; zero means none
+	Before  time.Time // the files' rows from this time on are left out, and the topics' earlier ones; zero means none
 	// Since is the operator's statement that the files have every event from then on. The fill relies on it where a
 	// ledger has no count, and is still refused where a ledger shows that events are missing.
 	Since time.Time
@@ -53,7 +54,7 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	if err != nil || len(targets) == 0 {
 		return report, err
 	}
-	selected := selection{period: periodBefore(options.Before), fills: true}
+	selected := selection{period: periodBefore(options.Before), inTopics: j.fillFromTopics(targets, options), fills: true}
 	for _, t := range targets {
 		selected.only = append(selected.only, t.name)
 		j.options.Mapping.Objects = append(j.options.Mapping.Objects, t.ID)
@@ -153,6 +154,28 @@ func (j *Job) findTargets(names []string, report *Report) (targets []*target, _ 
 
 // neededFrom returns the start of the target's longest window.
 func (j *Job) neededFrom(t *target) int64 { return horizon(&t.Object, j.ledgers[0].Now) }
+
+// fillFromTopics returns the period whose events a fill takes from topics. A span can be compared only as a whole.
+func (j *Job) fillFromTopics(targets []*target, options Fill) codec.Period {
+	p := codec.Period{From: max(millisOf(options.Before), millisOf(options.Since)), To: api.MaxTimeMillis}
+	if p.From > 0 {
+		return p
+	}
+	needed := int64(api.MaxTimeMillis)
+	for _, t := range targets {
+		if needed = min(needed, j.neededFrom(t)); t.FirstSeen {
+			return p
+		}
+	}
+	p.From = needed
+	for _, ledger := range j.ledgers {
+		for _, spans := range ledger.Spans {
+			_, covering := sumSpans(spans, codec.Period{From: needed, To: needed + 1})
+			p = p.Hull(covering)
+		}
+	}
+	return p
+}
 
 // prove compares the files with the events that a shard saved before each target was added. It raises the target's
 // provenSince past every span that they don't match.

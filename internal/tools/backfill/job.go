@@ -3,7 +3,7 @@
 //
 // Import, fill and repair have the same three stages:
 //
-//  1. Read parses the files once, turns each row into an update for each of its entities, and spools those by shard.
+//  1. Read parses the files, and any topics (topics.go), once, turns each row into an update for each of its entities, and spools those by shard.
 //  2. Compare checks each shard's updates against its ledger. A ledger is a list of spans of event time, each with a
 //     count and checksums of the updates that the shard has saved in it, by whatever path they came. Where a span doesn't
 //     match, the job asks whether the shard still remembers the updates' IDs. If it can't tell what the shard has, it
@@ -33,6 +33,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -49,7 +50,11 @@ type Catalog interface {
 
 // Options are those that all jobs share.
 type Options struct {
-	Mapping     ingest.Mapping
+	Mapping ingest.Mapping
+	// Topics are further sources of a fill or a top-up. TopicMapping, unless nil, stands in for Mapping there.
+	Topics       []*consume.Reread
+	TopicMapping *ingest.Mapping
+
 	SkipBadRows bool // load the good rows although others are bad
 	Force       bool // trust the files where they contradict the cluster
 	DryRun      bool // change nothing
@@ -68,6 +73,8 @@ type BadRow struct {
 	Text   string // as in the file, with its line break
 	Header string // the file's header, without which Text can't be read again
 	Cause  string
+	// IsRecord says that File names a topic's partition, and Line an offset.
+	IsRecord bool
 }
 
 // Stage is the part of a job that is under way.
@@ -75,9 +82,10 @@ type Stage int32
 
 // The stages, in order.
 const (
-	Reading   Stage = iota // counts bytes
-	Comparing              // counts shards
-	Sending                // counts shards
+	Reading      Stage = iota // counts bytes
+	ReadingTopic              // counts records
+	Comparing                 // counts shards
+	Sending                   // counts shards
 )
 
 // Job is one import, fill or repair. Call one of those methods, once.
@@ -103,6 +111,7 @@ type Job struct {
 	memory      *semaphore.Weighted // limits the loaded updates to loadedBytes
 	window      *window
 	rows        rowTable
+	topicRows   topicRows
 	erasures    erasures
 	sleep       func(context.Context, time.Duration) bool
 	absent      map[string]string // fields for which a file has no column, and that file's name

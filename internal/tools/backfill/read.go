@@ -18,9 +18,11 @@ import (
 // selection is the part of the files that a job is for.
 type selection struct {
 	period codec.Period
-	only   []string        // objects, or none for all
-	fills  bool            // the updates end with their earlier fingerprints, for findFillOverlaps
-	keys   map[string]bool // encoded keys, or nil for all
+	// inTopics takes the place of period for the records of topics.
+	inTopics codec.Period
+	only     []string        // objects, or none for all
+	fills    bool            // the updates end with their earlier fingerprints, for findFillOverlaps
+	keys     map[string]bool // encoded keys, or nil for all
 	// witnessed has, by shard and entity type, the times whose updates are kept as witnesses if they aren't selected. It may be nil.
 	witnessed []map[schema.EntityID]codec.Period
 }
@@ -68,15 +70,28 @@ func (j *Job) read(ctx context.Context, selected selection) error {
 		}
 		before += source.Size
 	}
+	if err := j.checkFiles(files); err != nil {
+		return err
+	}
+	if err := j.readTopics(ctx, selected, probes); err != nil {
+		return err
+	}
 	j.rows.skipped = make([]uint64, len(j.rows.fates)/64+1)
+	return j.askProbes(ctx, probes)
+}
+
+func (j *Job) checkFiles(files *ingest.Files) error {
+	if len(j.sources) == 0 {
+		return nil
+	}
 	notes, err := files.Check()
 	for _, note := range notes {
 		j.note(j.sources[len(j.sources)-1].Name, "%s", note)
 	}
-	if _, isLack := errors.AsType[ingest.LackError](err); err != nil && !isLack { // that matters only in a file with selected rows
-		return err
+	if _, isLack := errors.AsType[ingest.LackError](err); isLack { // that matters only in a file with selected rows
+		return nil
 	}
-	return j.askProbes(ctx, probes)
+	return err
 }
 
 func (j *Job) readFile(ctx context.Context, files *ingest.Files, source ingest.Source, selected *selection, probes *spool, bytesBefore int64) error {
@@ -89,16 +104,7 @@ func (j *Job) readFile(ctx context.Context, files *ingest.Files, source ingest.S
 	err = ingest.Read(ctx, reader, encode, func(batch *encoded) error {
 		defer encodedPool.Put(batch)
 		j.done.Store(bytesBefore + reader.BytesRead())
-		for _, row := range batch.bad {
-			row.File, row.Header = source.Name, reader.Header()
-			if j.options.OnBadRow != nil {
-				j.options.OnBadRow(row)
-			}
-		}
-		for _, event := range batch.shown[:min(len(batch.shown), shownEvents-shown)] {
-			j.options.OnEvent(event)
-			shown++
-		}
+		j.show(batch, BadRow{File: source.Name, Header: reader.Header()}, &shown)
 		hasSelected = hasSelected || !batch.period.Empty()
 		return j.keep(batch, probes)
 	})
@@ -114,6 +120,19 @@ func (j *Job) readFile(ctx context.Context, files *ingest.Files, source ingest.S
 		}
 	}
 	return err
+}
+
+// show reports a batch's bad rows, which are from the same place as origin, and its events until a source has shown enough.
+func (j *Job) show(batch *encoded, origin BadRow, shown *int) {
+	for _, row := range batch.bad {
+		if origin.Line, origin.Text, origin.Cause = row.Line, row.Text, row.Cause; j.options.OnBadRow != nil {
+			j.options.OnBadRow(origin)
+		}
+	}
+	for _, event := range batch.shown[:min(len(batch.shown), shownEvents-*shown)] {
+		j.options.OnEvent(event)
+		*shown++
+	}
 }
 
 func (j *Job) keep(batch *encoded, probes *spool) error {

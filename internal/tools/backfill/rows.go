@@ -126,8 +126,7 @@ func (t *rowTable) summary() (s Summary) {
 // reportBadRows reports the rows that the comparison has found bad. It reads the files again for their text, which costs
 // less than keeping the text of every row.
 func (j *Job) reportBadRows(ctx context.Context) error {
-	due := func(f fate) bool { return f&(reusesID|differs) != 0 && f&reported == 0 }
-	if j.options.OnBadRow == nil || !slices.ContainsFunc(j.rows.fates, due) {
+	if j.options.OnBadRow == nil || !slices.ContainsFunc(j.rows.fates, awaitsReport) {
 		return nil
 	}
 	files, next := ingest.NewFiles(j.codec.Schema(), &j.options.Mapping), 0
@@ -138,10 +137,7 @@ func (j *Job) reportBadRows(ctx context.Context) error {
 		}
 		err = ingest.Read(ctx, reader, slices.Clone, func(rows []ingest.Row) error {
 			for _, row := range rows[:min(len(rows), len(j.rows.fates)-next)] {
-				if f := j.rows.fates[next]; due(f) {
-					j.options.OnBadRow(BadRow{source.Name, row.Line, row.Text, reader.Header(), causeOf(f)})
-					j.rows.fates[next] |= reported
-				}
+				j.reportIfBad(next, BadRow{File: source.Name, Line: row.Line, Text: row.Text, Header: reader.Header()})
 				next++
 			}
 			return nil
@@ -150,5 +146,15 @@ func (j *Job) reportBadRows(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return j.reportBadRecords(ctx)
+}
+
+func awaitsReport(f fate) bool { return f&(reusesID|differs) != 0 && f&reported == 0 }
+
+func (j *Job) reportIfBad(number int, row BadRow) {
+	if f := j.rows.fates[number]; awaitsReport(f) {
+		row.Cause = causeOf(f)
+		j.options.OnBadRow(row)
+		j.rows.fates[number] |= reported
+	}
 }

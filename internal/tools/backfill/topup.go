@@ -120,7 +120,8 @@ func (t *topUp) check(ctx context.Context, events int) error {
 	if t.options.Mapping.MakeIDs {
 		return refuse("a top-up goes by the IDs with which the events were sent, so it can't use --make-ids.")
 	}
-	book, err := t.prepare(ctx, selection{period: t.period})
+	t.options.Mapping.BesideOtherImports = true // the shards have the rows' changes from before the period
+	book, err := t.prepare(ctx, selection{period: t.period, inTopics: t.period})
 	if err != nil {
 		return err
 	}

@@ -43,12 +43,7 @@ func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, i
 	for number, r := range ranges {
 		starts[number] = kgo.NewOffset().At(r.start)
 	}
-	batches := &unpacker{one: s.unpacker.one}
-	client, err := kgo.NewClient(slices.Concat(s.Kafka, s.fetchOptions(), []kgo.Opt{
-		kgo.WithDecompressor(batches), kgo.KeepControlRecords(), kgo.FetchIsolationLevel(isolation),
-		kgo.FetchMaxWait(100 * time.Millisecond), // a fetch of only the partitions that are at their end holds up the others
-		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.Topic: starts}),
-	})...)
+	client, batches, err := s.openAt(starts, kgo.FetchIsolationLevel(isolation))
 	if err != nil {
 		return err
 	}
@@ -73,6 +68,17 @@ func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, i
 		})
 	}
 	return nil
+}
+
+// openAt returns a client that reads some partitions outside the consumer group, and its unpacker.
+func (s *session) openAt(starts map[int32]kgo.Offset, options ...kgo.Opt) (*kgo.Client, *unpacker, error) {
+	batches := &unpacker{one: s.unpacker.one}
+	client, err := kgo.NewClient(slices.Concat(s.Kafka, s.fetchOptions(), options, []kgo.Opt{
+		kgo.WithDecompressor(batches), kgo.KeepControlRecords(),
+		kgo.FetchMaxWait(100 * time.Millisecond), // a fetch of only the partitions that are at their end holds up the others
+		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.Topic: starts}),
+	})...)
+	return client, batches, err
 }
 
 // lastTimestamps implements Topic.LastTimestamps. The marker of a transaction bears the mirror's own time, so it is left out.

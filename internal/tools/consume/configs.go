@@ -21,23 +21,32 @@ func (c *topicConfigs) apply(topic *Topic) {
 
 // checkConfigs refuses to start a new stream on a topic that may be compacted, and says whose clock lateness is judged by.
 func (s *session) checkConfigs(ctx context.Context) error {
+	configs, err := s.uncompactedConfigs(ctx)
+	if _, isStop := errors.AsType[*Stop](err); isStop {
+		err = s.refuseIfNew(ctx, 0, err)
+	}
+	if err == nil && configs != nil {
+		s.noteConfigs(configs)
+	}
+	return err
+}
+
+// uncompactedConfigs returns the topic's settings, or nil if the brokers won't tell them. It also returns a *Stop if compaction may
+// remove events.
+func (s *session) uncompactedConfigs(ctx context.Context) (map[string]string, error) {
 	configs, err := s.brokers.configs(ctx)
 	switch {
 	case errors.Is(err, kerr.TopicAuthorizationFailed) && s.UniqueKeys:
-		return nil
+		return nil, nil
 	case errors.Is(err, kerr.TopicAuthorizationFailed):
-		return s.refuseIfNew(ctx, 0, stop("the brokers won't say whether %s is compacted. Grant DescribeConfigs on the topic, or give --unique-keys if compaction removes no event.", s.Topic))
+		return nil, stop("the brokers won't say whether %s is compacted. Grant DescribeConfigs on the topic, or give --unique-keys if compaction removes no event.", s.Topic)
 	case err != nil:
-		return fmt.Errorf("asking for the settings of %s: %w", s.Topic, err)
+		return nil, fmt.Errorf("asking for the settings of %s: %w", s.Topic, err)
 	case strings.Contains(configs["cleanup.policy"], "compact") && !s.UniqueKeys:
-		refusal := stop("the topic %s is compacted, so a later record with the same key can remove an event unread, and answers are then incomplete. "+
+		return configs, stop("the topic %s is compacted, so a later record with the same key can remove an event unread, and answers are then incomplete. "+
 			"Set its cleanup.policy to delete, or give --unique-keys if no two events share a key.", s.Topic)
-		if err := s.refuseIfNew(ctx, 0, refusal); err != nil {
-			return err
-		}
 	}
-	s.noteConfigs(configs)
-	return nil
+	return configs, nil
 }
 
 // refreshConfigs keeps the last settings if the brokers don't answer. It doesn't ask brokers that have refused this session once.

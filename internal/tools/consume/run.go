@@ -100,19 +100,14 @@ const maxAlertingReaders = 64
 
 // connect returns a session that has yet to register its stream.
 func connect(ctx context.Context, config *Config) (_ *session, err error) {
-	s := &session{Config: config, brokers: brokers{topic: config.Topic, last: new(lastConnection)}}
+	s := &session{Config: config}
 	s.cluster, err = config.Dial(ctx)
 	if err != nil {
 		return nil, err
 	}
-	s.brokers.client, err = kgo.NewClient(slices.Concat(config.Kafka, letterOptions, []kgo.Opt{
-		kgo.MetadataMinAge(heartbeatInterval / 2), kgo.MaxDecompressBatchBytes(maxBatchBytes), kgo.WithHooks(s.brokers.last),
-	})...)
-	if err != nil {
+	if err := s.connectBrokers(); err != nil {
 		return nil, errors.Join(err, s.cluster.Close())
 	}
-	// Only a client can make a decompressor with a bound.
-	s.unpacker.one = s.brokers.client.OptValue(kgo.WithDecompressor).(kgo.Decompressor)
 	defer func() {
 		if err != nil {
 			s.close()
@@ -140,6 +135,17 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 	s.trial = trial{Sample: sample, reader: s.readers[0]}
 	s.topic, err = s.brokers.identify(ctx)
 	return s, err
+}
+
+func (s *session) connectBrokers() (err error) {
+	s.brokers = brokers{topic: s.Topic, last: new(lastConnection)}
+	s.brokers.client, err = kgo.NewClient(slices.Concat(s.Kafka, letterOptions, []kgo.Opt{
+		kgo.MetadataMinAge(heartbeatInterval / 2), kgo.MaxDecompressBatchBytes(maxBatchBytes), kgo.WithHooks(s.brokers.last),
+	})...)
+	if err == nil { // only a client can make a decompressor with a bound
+		s.unpacker.one = s.brokers.client.OptValue(kgo.WithDecompressor).(kgo.Decompressor)
+	}
+	return err
 }
 
 // pinned keeps a session to one version of the schema.
