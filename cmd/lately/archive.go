@@ -14,7 +14,6 @@ import (
 	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/erasure"
-	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -147,7 +146,8 @@ func restoreArchive(cmd *cobra.Command, conn *connection, config transport.Confi
 	if err := settleCallers(cmd, conn, options.replace); err != nil {
 		return err
 	}
-	return printStepsAfterArchive(cmd, cluster.Client)
+	printStepsAfterArchive(cmd, conn, cluster.Client)
+	return nil
 }
 
 func describeLack(erasures follow.LaterErasures) string {
@@ -203,19 +203,15 @@ func errNeedsSchema(request follow.Repeat, present uint32) error {
 		request.Entity, request.SchemaVersion, present, request.Keys[0].In[:min(1, len(request.Keys[0].In))])
 }
 
-func printStepsAfterArchive(cmd *cobra.Command, client *transport.Client) error {
-	gapRepair, err := backfill.RestoreGapRepair(cmd.Context(), client)
-	if err != nil {
-		return fmt.Errorf("the cluster serves, but listing your next steps failed; follow docs/archive.md: %w", err)
-	}
+func printStepsAfterArchive(cmd *cobra.Command, conn *connection, client *transport.Client) {
 	printSteps(cmd, []string{
 		"Make sure that the old cluster's nodes are off, or that no service uses them.",
 		fmt.Sprintf("Repeat the schema changes, revocations, erasures, imports, loads and repairs that this cluster lacks. Its schema has version %d.", client.Schema().Version),
 		"Start every stream's consumers. Then confirm the steps above. Until then, answers may say complete: false.\n" +
 			"If streams carry all events, name every one of them with --streams.\n  lately vouch",
-		"Load the events of the gap, unless streams carry them all. It may grow until you vouch, which prints the final --to.\n  " + gapRepair,
+		"Load the events of the gap, unless streams carry them all. It may grow until you vouch, which prints the final command.\n  " +
+			restoreGapCure(cmd.Context(), conn, client),
 	})
-	return nil
 }
 
 func printSteps(cmd *cobra.Command, steps []string) {

@@ -13,7 +13,6 @@ import (
 	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/tools/backup"
 	"github.com/latelydb/lately/internal/tools/display"
-	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -98,15 +97,6 @@ func printIfBackupOutdated(cmd *cobra.Command, conn *connection) {
 	for _, line := range backfill.AdviseAfterSchemaChange(ctx, client) {
 		fmt.Fprintln(cmd.OutOrStdout(), line)
 	}
-}
-
-// printGaps says what makes a restored or recovered cluster complete.
-func printGaps(cmd *cobra.Command, client *transport.Client) error {
-	advice, err := backfill.Advise(cmd.Context(), client)
-	for _, line := range advice {
-		fmt.Fprintln(cmd.OutOrStdout(), line)
-	}
-	return err
 }
 
 func showShards(cmd *cobra.Command, verb string) (*backup.Progress, *display.ProgressLine) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/tools/backup"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -127,7 +126,7 @@ answer "complete: false" until you have.`,
 		if err := settleCallers(cmd, conn, options.replace); err != nil {
 			return err
 		}
-		if err := printStepsAfterRestore(cmd, restored, m, confirm); err != nil {
+		if err := printStepsAfterRestore(cmd, conn, restored, m, confirm); err != nil {
 			return fmt.Errorf("the restore is done, but listing what you must redo failed; follow docs/backup.md: %w", err)
 		}
 		return nil
@@ -207,14 +206,10 @@ func settleCallers(cmd *cobra.Command, conn *connection, replace bool) error {
 	return nil
 }
 
-func printStepsAfterRestore(cmd *cobra.Command, restored *follow.Target, m *backup.Manifest, confirm string) error {
-	gapRepair, err := backfill.RestoreGapRepair(cmd.Context(), restored.Client)
-	if err != nil {
-		return err
-	}
+func printStepsAfterRestore(cmd *cobra.Command, conn *connection, restored *follow.Target, m *backup.Manifest, confirm string) error {
 	tokens, err := backup.ListTokens(cmd.Context(), restored.Admin())
 	if err == nil {
-		printSteps(cmd, backup.StepsAfterRestore(m, tokens, confirm, gapRepair))
+		printSteps(cmd, backup.StepsAfterRestore(m, tokens, confirm, restoreGapCure(cmd.Context(), conn, restored.Client)))
 	}
 	return err
 }

@@ -99,14 +99,14 @@ If it is interrupted, run it again.`,
 		if err != nil {
 			return err
 		}
-		return promote(cmd, config, a, *oldIsOff)
+		return promote(cmd, conn, config, a, *oldIsOff)
 	}
 	return cmd
 }
 
 const giveYourWord = "make sure that the old cluster is off and that no other standby is promoted, and add --old-region-is-off"
 
-func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive, oldIsOff bool) error {
+func promote(cmd *cobra.Command, conn *connection, config transport.Config, a *archive.Archive, oldIsOff bool) error {
 	ctx := cmd.Context()
 	source, stopProgress, err := openSource(cmd, a, restorePoint{})
 	if err != nil {
@@ -160,10 +160,10 @@ func promote(cmd *cobra.Command, config transport.Config, a *archive.Archive, ol
 	if err := finishTakeover(cmd, cluster.Target); err != nil {
 		return err
 	}
-	return printStepsAfterPromotion(cmd, cluster)
+	return printStepsAfterPromotion(cmd, conn, cluster)
 }
 
-func printStepsAfterPromotion(cmd *cobra.Command, cluster *follow.Cluster) error {
+func printStepsAfterPromotion(cmd *cobra.Command, conn *connection, cluster *follow.Cluster) error {
 	sealed, err := cluster.CountSealed(cmd.Context())
 	switch shards := cluster.Client.Shards(); {
 	case err != nil:
@@ -175,7 +175,8 @@ func printStepsAfterPromotion(cmd *cobra.Command, cluster *follow.Cluster) error
 	case sealed > 0:
 		fmt.Fprintf(cmd.OutOrStdout(), "The old cluster had sealed %d of %d shards. Only the others have a gap.\n", sealed, shards)
 	}
-	return printStepsAfterArchive(cmd, cluster.Client)
+	printStepsAfterArchive(cmd, conn, cluster.Client)
+	return nil
 }
 
 func outlastLease(cmd *cobra.Command, cluster *follow.Cluster) error {
@@ -210,5 +211,6 @@ func promoteWithoutArchive(cmd *cobra.Command, conn *connection, config transpor
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Finished %s of %s.\n", words.Count(len(request.Keys), "recent erasure"), request.Entity)
 	}
-	return printStepsAfterArchive(cmd, client)
+	printStepsAfterArchive(cmd, conn, client)
+	return nil
 }

@@ -35,10 +35,10 @@ The command refuses while it can reach one.
 
 It also refuses while only some shards have an erasure. If it refuses, it changes nothing.
 
-The live events that the cluster has missed still need a repair. If every event is
-in some stream, start all their consumers and name them with --streams instead. Take
-the names from your own records: the cluster doesn't know of one that is newer than
-the backup.
+The live events that the cluster has missed still need a top-up or a repair, which
+this command prints. If every event is in some stream, start all their consumers and
+name them with --streams instead. Take the names from your own records: the cluster
+doesn't know of one that is newer than the backup.
 
 You may name them at any time. From then on, until a stream is retired, they also end
 the gaps of events that were lost while pending, or given up.`,
@@ -91,7 +91,7 @@ the gaps of events that were lost while pending, or given up.`,
 		if shards > 0 && len(*streams) > 0 {
 			fmt.Fprintln(cmd.OutOrStdout(), "The streams close the gap about 11 minutes after it ends, once they have caught up. Repair only what is left then.")
 		}
-		return printGaps(cmd, client)
+		return printGaps(cmd, conn, client)
 	}
 	return cmd
 }

@@ -28,8 +28,11 @@ func (s *Survey) cure(g *admin.Gap, streams []admin.StreamReport, awaitsVouch bo
 	case api.WhyFirstSeen.Code():
 		return "lately repair --from FIRST --to LAST FILE...", "It must cover all events, since a first sighting may be of any age."
 	case api.WhyRecovery.Code(), api.WhyRestore.Code():
-		if advice = `If streams carry all events, "lately vouch --streams" has them end it instead.`; awaitsVouch {
-			advice = `Run "lately vouch" first, which may move its end. ` + advice
+		if len(streams) > 0 {
+			advice = `If streams carry all events, "lately vouch --streams" has them end it instead.`
+		}
+		if awaitsVouch {
+			advice = strings.TrimSpace(`Run "lately vouch" first, which may move its end. ` + advice)
 		}
 	case api.WhyRepairUnfinished.Code():
 		advice = "Let the repair end, or run it again."
@@ -46,22 +49,21 @@ func (s *Survey) cure(g *admin.Gap, streams []admin.StreamReport, awaitsVouch bo
 			return cureByStreams(g, streams)
 		}
 	}
-	if g.TopUpBy.After(s.now) && !g.Until.IsZero() {
-		return s.topUpOf(g, advice, len(streams) > 0)
-	}
-	return s.repairOf(g), advice
-}
-
-// topUpOf widens the period to whole minutes, as the shards do.
-func (s *Survey) topUpOf(g *admin.Gap, otherAdvice string, hasStreams bool) (command, advice string) {
-	p := codec.Period{From: max(g.From.UnixMilli(), 0), To: g.Until.UnixMilli()}.Widen(time.Minute.Milliseconds())
 	lateness := api.MaxLateness.Milliseconds()
-	if hasStreams {
+	if len(streams) > 0 {
 		lateness *= 2
 	}
-	advice = fmt.Sprintf("Export the files after %s, and finish by %s. After that it takes %s", formatMillis(p.To+lateness),
-		formatMillis(g.TopUpBy.Truncate(time.Second).UnixMilli()), s.repairOf(g))
-	return fmt.Sprintf("lately top-up --from %s --to %s --events NUMBER FILE...", formatMillis(p.From), formatMillis(p.To)), strings.TrimSpace(otherAdvice + " " + advice)
+	repair, p := s.repairOf(g)
+	if g.TopUpBy.After(s.now) && !g.Until.IsZero() {
+		p = codec.Period{From: max(g.From.UnixMilli(), 0), To: g.Until.UnixMilli()}.Widen(time.Minute.Milliseconds()) // as the shards do
+		advice += fmt.Sprintf(" Export the files after %s, or give --brokers and --topic then. Finish by %s. After that it takes %s",
+			formatMillis(p.To+lateness), formatMillis(g.TopUpBy.Truncate(time.Second).UnixMilli()), repair)
+		return fmt.Sprintf("lately top-up --from %s --to %s --events NUMBER FILE...", formatMillis(p.From), formatMillis(p.To)), strings.TrimSpace(advice)
+	}
+	if p.To+lateness > s.now.UnixMilli() {
+		advice += fmt.Sprintf(" Export the files after %s, since late events can arrive until then.", formatMillis(p.To+lateness))
+	}
+	return repair, strings.TrimSpace(advice)
 }
 
 func cureByStreams(g *admin.Gap, streams []admin.StreamReport) (command, advice string) {
@@ -79,11 +81,11 @@ func cureByStreams(g *admin.Gap, streams []admin.StreamReport) (command, advice 
 	return "lately vouch --streams " + strings.Join(names, ","), "That states, once, that you have no other stream. " + advice
 }
 
-func (s *Survey) repairOf(g *admin.Gap) string {
-	p := codec.Period{From: max(g.From.UnixMilli(), 0), To: g.Until.UnixMilli()}
+func (s *Survey) repairOf(g *admin.Gap) (command string, p codec.Period) {
+	p = codec.Period{From: max(g.From.UnixMilli(), 0), To: g.Until.UnixMilli()}
 	if g.Until.IsZero() {
 		p.To = s.now.UnixMilli()
 	}
 	p = codec.NewLayout(s.m.Schema).RepairPeriod(p, s.now.UnixMilli())
-	return fmt.Sprintf("lately repair --from %s --to %s --events NUMBER FILE...", formatMillis(p.From), formatMillis(p.To))
+	return fmt.Sprintf("lately repair --from %s --to %s --events NUMBER FILE...", formatMillis(p.From), formatMillis(p.To)), p
 }

@@ -101,7 +101,7 @@ func (s *Survey) addShares(gaps *gapList) {
 func (s *Survey) vouchNotes(unvouched []shardmap.ShardID) []string {
 	if growing := s.AwaitingVouch(); growing != nil {
 		return []string{fmt.Sprintf(`Every answer of %s is incomplete since a recovery, a promotion or a restore, until you run "lately vouch". `+
-			`First repeat the erasures, imports, loads and repairs that it undid. The vouch prints the "lately repair" that ends the gap.`, Groups(growing))}
+			`First repeat the erasures, imports, loads and repairs that it undid. The vouch prints the command that ends the gap.`, Groups(growing))}
 	}
 	if unvouched != nil {
 		return []string{fmt.Sprintf(`Older windows of %s are incomplete since a recovery, a promotion or a restore. `+

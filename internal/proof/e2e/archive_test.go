@@ -188,7 +188,7 @@ func TestCallersAndConsumersFollowAPromotionWithoutTheArchive(t *testing.T) {
 	r.west.refused("give --mirror", s.consumeArgs()...)
 	kafkatest.Spawn(t, r.west.command(s.consumeArgs(absent, "--mirror", "--mirrored-until", time.Now().Format(time.RFC3339))...))
 	s.wantAll(false)
-	if out := r.west.lately("vouch"); strings.Contains(out, "stream") {
+	if out := r.west.lately("vouch"); strings.Contains(out, "Gap stream") || strings.Contains(out, " of payments") {
 		t.Errorf("after the move, the vouch printed:\n%s", out)
 	}
 }

@@ -152,6 +152,9 @@ func TestAnOutdatedBackupIsReportedAndItsRestoreWaitsForTheOperatorsWord(t *test
 	if status := restored.lately("status"); !strings.Contains(status, "Gap restore, from") || !strings.Contains(status, repair) {
 		t.Errorf("the status lacks %q:\n%s", repair, status)
 	}
+	if gap := valueOf(restored.Admin().FreshStatus(t.Context())).Gaps[0]; !strings.Contains(out, "To end it: "+gap.Command) {
+		t.Errorf("the status has %q, and vouching printed %q", gap.Command, out)
+	}
 }
 
 // takeShards gives a backup some shards of another, as if it had copied those at that time.

@@ -11,7 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
-var gapStep = regexp.MustCompile(`lately (repair --from \S+ --to \S+ --events) NUMBER FILE\.\.\.\s+Export the files after (\S+):`)
+var gapStep = regexp.MustCompile(`lately (\S+ --from \S+ --to \S+ --events) NUMBER FILE\.\.\.\s.*Export the files after (\S+),`)
 
 // The card is erased after the backup, and pays again. The export of the gap has its erased payment too.
 func TestARestoresStepsKeepThePaymentsThatFollowedAnErasure(t *testing.T) {

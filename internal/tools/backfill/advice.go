@@ -289,13 +289,3 @@ func Advise(ctx context.Context, cluster Cluster) (lines []string, err error) {
 	}
 	return j.describeLosses(j.ledgers), nil
 }
-
-// RestoreGapRepair returns the command that loads the events which a restored cluster has missed.
-func RestoreGapRepair(ctx context.Context, cluster Cluster) (command string, err error) {
-	j := NewJob(cluster, nil, nil, Options{})
-	j.ledgers, err = j.readLedgers(ctx)
-	if err != nil {
-		return "", err
-	}
-	return j.repairCommand(j.lossPeriods(j.ledgers)[codec.GapRestore]), nil
-}

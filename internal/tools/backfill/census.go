@@ -290,6 +290,10 @@ func (j *Job) checkStatedEvents(events int) error {
 	if otherwiseBad > 0 {
 		cure = "Other bad rows don't count: correct them, or export the files again."
 	}
+	if len(j.options.Topics) > 0 {
+		return refuse("--events is %d, but the period's events in %s are %s. If the others are in further topics or in files, name those too. "+
+			"Bad rows don't count, unless a correction has followed.", events, j.Name(), found)
+	}
 	return refuse("--events is %d, but the files have %s. %s", events, found, cure)
 }
 

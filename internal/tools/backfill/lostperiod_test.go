@@ -36,8 +36,8 @@ func TestAGapsRepairRefusesAnExportThatLacksAnyOfItsEvents(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			all := slices.Concat(kept, series("lost", 7, 0, at))
 			c, gap := restoredWithout(t, kept, all[len(kept):])
-			if command, err := RestoreGapRepair(t.Context(), c); err != nil || !strings.Contains(command, "--events NUMBER") {
-				t.Fatalf("got %q, %v", command, err)
+			if advice, err := Advise(t.Context(), c); err != nil || !strings.Contains(strings.Join(advice, ""), "--events NUMBER") {
+				t.Fatalf("got %q, %v", advice, err)
 			}
 			for _, short := range [][]payment{kept, all[:9], slices.Concat(kept, series("later", 1, 0, c.now))} {
 				c.repairRefused(hasNoCount, short, gap)

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -79,7 +81,7 @@ func (j *Job) readTopics(ctx context.Context, selected selection, probes *spool)
 		case err != nil:
 			return refuse("%s: %v", topic.Topic, err)
 		}
-		j.note(topic.Topic, "read %s, and took %d", words.Count(records, "record"), j.done.Load())
+		j.note(topic.Topic, "read %s, of which %s may be of the period", words.Count(records, "record"), humanize.Comma(j.done.Load()))
 	}
 	return nil
 }

@@ -172,14 +172,20 @@ func (r *region) topUpAsPrinted(gap admin.Gap, status *admin.Status) {
 		[]func(){r.sendLive, r.retry, r.eraseOne, r.loadSomeTable, r.switchSealed, r.changeSchema, r.importChunk}[r.random.IntN(7)]()
 	}
 	r.idle(exportAt + 30*second - r.now)
-	err := r.amidTraffic(func() error {
+	topUp := func(j *Job) (Report, error) {
 		if r.stream != nil {
 			lives := r.lives
 			r.lives = 0
 			r.stream.catchUp()
 			r.lives = lives
 		}
-		_, err := r.job(r.export(p)).TopUp(r.t.Context(), topUpOf(p, r.all()))
+		return j.TopUp(r.t.Context(), topUpOf(p, r.all()))
+	}
+	if r.tryTopic("top-up", topUp) {
+		return
+	}
+	err := r.amidTraffic(func() error {
+		_, err := topUp(r.job(r.export(p)))
 		return err
 	})
 	r.t.Logf("%d: top-up: %v", r.now, err)
@@ -195,6 +201,9 @@ func (r *region) topUpAsPrinted(gap admin.Gap, status *admin.Status) {
 // fillAsPrinted has true and whole files, so it makes each statement about them that a refusal asks for.
 func (r *region) fillAsPrinted(object string) {
 	fill, options := Fill{Objects: []string{object}}, Options{}
+	if r.tryTopic("fill", func(j *Job) (Report, error) { return j.Fill(r.t.Context(), fill) }) {
+		return
+	}
 	for {
 		err := r.amidTraffic(func() error {
 			_, err := r.jobOn(csvOf(r.all()), options).Fill(r.t.Context(), fill)

@@ -10,8 +10,8 @@ import (
 )
 
 // StepsAfterRestore lists what an operator must redo, in order. present are the restored cluster's tokens. confirm is the
-// command that says that the erasures are repeated, and gapRepair the one that loads the events since the backup.
-func StepsAfterRestore(m *Manifest, present []admin.TokenName, confirm, gapRepair string) []string {
+// command that says that the erasures are repeated, and gapCure the one that loads the events since the backup.
+func StepsAfterRestore(m *Manifest, present []admin.TokenName, confirm, gapCure string) []string {
 	steps := []string{fmt.Sprintf("Apply any schema change made since %s. The backup has version %d.\n"+
 		"Keep their order. Before one that drops an entity type, repeat the\n"+
 		"erasures that preceded it, as below: an erasure needs its type.\n  lately schema apply FILE",
@@ -27,7 +27,7 @@ func StepsAfterRestore(m *Manifest, present []admin.TokenName, confirm, gapRepai
 		"Start every stream's consumers. Then confirm that nothing is left to repeat. Until then, older windows answer\n"+
 			"complete: false. If streams carry all events, name every one of them with --streams.\n  lately vouch",
 		"Load the events since the backup, unless streams carry them all. If your services resume writing after the --to\n"+
-			"below, give that time instead.\n  "+gapRepair)
+			"below, give that time instead.\n  "+gapCure)
 }
 
 func tokenStep(before, present []admin.TokenName) string {

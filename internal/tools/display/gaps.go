@@ -2,6 +2,7 @@ package display
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -9,7 +10,13 @@ import (
 	"github.com/latelydb/lately/internal/words"
 )
 
-// describeGap gives a gap's lines in a status.
+// Gaps prints each gap with the command that ends it.
+func Gaps(out io.Writer, gaps []admin.Gap) {
+	for i := range gaps {
+		fmt.Fprint(out, describeGap(&gaps[i]))
+	}
+}
+
 func describeGap(g *admin.Gap) string {
 	var text strings.Builder
 	text.WriteString("\nGap " + g.Code)

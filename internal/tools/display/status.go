@@ -55,9 +55,7 @@ func Status(out io.Writer, status *admin.Status, shards bool) error {
 	for _, note := range status.Notes {
 		fmt.Fprintln(table, "-", note)
 	}
-	for i := range status.Gaps {
-		fmt.Fprint(table, describeGap(&status.Gaps[i]))
-	}
+	Gaps(table, status.Gaps)
 	return table.Flush()
 }
 
