@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
@@ -53,6 +56,11 @@ func TestTheTopUpThatTheStatusPrintsEndsTheGapOfAPowerCut(t *testing.T) {
 		t.Fatalf("the status prints %s", command)
 	}
 	command[len(command)-1] = writeFile(t, "gap.csv", fmt.Sprintf("id,time,type,outcome,amount,card_id\nsaved,%d,payment,ok,5,c1\nlost,%[1]d,payment,ok,30,c1\n", at.UnixMilli()))
+	s := streamTo(c)
+	for id, amount := range map[string]int{"saved": 5, "lost": 30} {
+		s.send(s.producer, &kgo.Record{Timestamp: at, Value: fmt.Appendf(nil, `{"id":%q,"time":%d,"type":"payment","outcome":"ok","amount":%d,"card_id":"c1"}`, id, at.UnixMilli(), amount)})
+	}
+	fromTopic := slices.Concat(command[1:len(command)-1], []string{onlyCards, "--brokers", s.brokers.Addrs(), "--topic", "payments"})
 	command = append(command[1:], onlyCards)
 	c.refused("can still arrive", command...)
 
@@ -62,6 +70,9 @@ func TestTheTopUpThatTheStatusPrintsEndsTheGapOfAPowerCut(t *testing.T) {
 		return err == nil
 	})
 	c.want("c1", "spend", 105, false)
+	if out := c.lately(append(fromTopic, "--dry-run")...); !strings.Contains(out, "payments: 1 event to send, 1 already saved") {
+		t.Errorf("the dry run from a topic printed %q", out)
+	}
 	if out := c.lately(command...); !strings.Contains(out, "1 event saved") || !strings.Contains(out, "1 already saved") {
 		t.Errorf("the top-up printed %q", out)
 	}
