@@ -38,6 +38,14 @@ If the ledger has only spans that cross the period's edges, the files must have 
 
 - **Wrong guess: leave a named mark to end when its event is saved.** The marks of a dropped entity type, or of an erased key, then outlived the top-up, and the status printed it again. The command now looks for those events in the files first, and ends all marks.
 - **Wrong guess: review the hold when the cached stamp of the oldest ID says so.** A copy that was just loaded has no such stamp, and reviewed at another entry than its peers. The seeded test showed copies that differed.
+- **Wrong guess: a known ID is always a resend.** A connector's update can [give its row an ID that it had before](bugs/a-top-up-takes-a-returning-id-for-a-resend.md).
+
+The rows may also come [from a topic](reading-a-topic-again.md).
+
+## One command, from one place
+
+A restore, a promotion and a vouch used to work out a repair from the ledgers, while the status printed a top-up for the same gap. They now ask for the status, and print its command.
+Teaching the tool's own advice about top-ups would have needed each shard's deadline, and left two copies of the choice. That advice remains for the end of a job, and for a vouch on nodes whose status lists no gaps.
 
 ## How it is tested
 
@@ -46,7 +54,5 @@ and a top-up that the status prints must end its gap. 200 seeds of each passed. 
 
 ## Not done
 
-- No consumer reads a topic again for a period. A dump of it is a file like any other.
 - A stream's loss can begin before the oldest ID that the shard has, and then needs a repair. In the seeded test, that or an empty export ruled out 59 of 381 top-ups beside such a loss.
 - The memory and the time of an hour's hold weren't measured under load.
-- `lately restore` and `lately vouch` still print the repair, which always works. Only the status prints the top-up.

@@ -16,7 +16,8 @@ func (s *Survey) cure(g *admin.Gap, streams []admin.StreamReport, awaitsVouch bo
 	case api.WhyObjectAdded.Code(), api.WhyKeepRaised.Code():
 		return "lately import --only " + g.Source + " FILE...", ""
 	case api.WhyNotLoaded.Code():
-		return "lately load " + g.Source + " FILE...", "Let its load end, or run that again with the same files. A table that takes events needs a snapshot from after it was added, with --replace."
+		return "lately load " + g.Source + " FILE...", "If a load has begun, let it end, or run it again with the same files. " +
+			"A table that takes events needs a snapshot from after it was added, with --replace and --as-of."
 	case api.WhyNotVouched.Code():
 		return "lately vouch", "First repeat the erasures, imports, loads and repairs that were undone."
 	case api.WhyImportUnfinished.Code():

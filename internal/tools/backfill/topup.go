@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -53,7 +54,7 @@ const noGapToTopUp = "That period has no gap that a top-up ends, or no longer ha
 func (j *Job) TopUp(ctx context.Context, options TopUp) (report Report, err error) {
 	t := &topUp{Job: j, period: codec.Period{From: millisOf(options.From), To: millisOf(options.To)}}
 	defer func() {
-		if report.Summary = j.end(); err == nil && !slices.ContainsFunc(t.lacking, func(p codec.Period) bool { return !p.Empty() }) {
+		if report.Summary = j.end(); err == nil && !t.lacksSome() {
 			report.Earlier, report.Advice = 0, append([]string{noGapToTopUp}, report.Advice...)
 		}
 	}()
@@ -76,8 +77,15 @@ func (j *Job) TopUp(ctx context.Context, options TopUp) (report Report, err erro
 		return report, err
 	}
 	losses, backup, err := j.finish(ctx)
-	report.Advice = append(losses, backup...)
+	if report.Advice = append(losses, backup...); t.lacksSome() {
+		ended := fmt.Sprintf("Ended the gaps that only lacked events from %s up to %s.", formatTime(t.period.From), formatTime(t.period.To))
+		report.Advice = slices.Insert(report.Advice, 0, ended)
+	}
 	return report, err
+}
+
+func (t *topUp) lacksSome() bool {
+	return slices.ContainsFunc(t.lacking, func(p codec.Period) bool { return !p.Empty() })
 }
 
 // findShortfalls sets lacking. It comes before the files are read, since that may take long.
