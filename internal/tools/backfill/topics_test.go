@@ -180,22 +180,19 @@ func TestBadRecordsAreNamedByTheirOffsets(t *testing.T) {
 // A row's outcome is 0, 1 and 0 again. The last change is lost, and the first, whose ID it has, precedes the gap.
 func TestATopUpTakesNoReturningIDForAResend(t *testing.T) {
 	c := start(t)
-	c.unsteady = false
-	changes := []string{outcomeChange("c1", noon, 0), outcomeChange("c1", noon, 0, 1), outcomeChange("c1", noon+6*minute, 0, 1, 0)}
-	options := Options{Mapping: outcomeMapping()}
-	_, err := c.jobOn(strings.Join(changes[:2], "\n"), options).Import(t.Context(), Import{})
-	c.must(err)
+	c.live(payment{id: "c1/0", time: noon, card: "c1", amount: 1}, payment{id: "c1/1", time: noon, card: "c1", amount: 1})
+	lost, options := outcomeChange("c1", noon+6*minute, 0, 1, 0), Options{Mapping: outcomeMapping()}
 	c.idle(7 * minute)
 	c.crash(0)
 	gap, _ := c.gapToTopUp()
 	c.idle(10 * minute)
 	topUp := TopUp{From: time.UnixMilli(gap.From), To: time.UnixMilli(gap.To), Events: 1}
-	if _, err := c.jobOn(changes[2], options).TopUp(t.Context(), topUp); !strings.Contains(fmt.Sprint(err), "don't show which IDs the row") {
+	if _, err := c.jobOn(lost, options).TopUp(t.Context(), topUp); !strings.Contains(fmt.Sprint(err), "don't show which IDs the row") {
 		t.Errorf("the top-up from a file gave %v", err)
 	}
 	s := topicOf(c)
 	s.mapping = outcomeMapping()
-	s.appendRecord(0, changes[2], noon+6*minute)
+	s.appendRecord(0, lost, noon+6*minute)
 	s.refusesTopUp("an ID that it had before", topUp)
 	c.want("c1", "n", day, "2?")
 }
@@ -223,6 +220,16 @@ func TestAFillReadsAnObjectsWholeKeepFromATopic(t *testing.T) {
 	c.must(err)
 	c.wantSummary(report, Summary{Saved: 144})
 	c.want("c1", "extra", day, 144)
+}
+
+func TestAFillFromATopicReadsAllOfTheSpanInWhichTheKeepBegins(t *testing.T) {
+	c, all := start(t), series("p", 5, 10*second, noon+45*second)
+	c.live(all...)
+	c.pass(day + 20*second)
+	c.evolve(cards(extra))
+	_, err := topicOf(c, all...).jobWithTopic("", Options{}).Fill(t.Context(), Fill{Objects: []string{"card.extra"}})
+	c.must(err)
+	c.want("c1", "extra", day, 3)
 }
 
 func TestAFillTakesItsLastHoursFromATopic(t *testing.T) {
