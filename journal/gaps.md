@@ -33,6 +33,16 @@ The shares before are higher than in [earlier runs](marks-of-missing-events.md#d
 **A healthy check's cost.** In `BenchmarkWorkload` under cachegrind, the four functions that changed on a read's way run about 20 more instructions for a check. On quiet cores, five alternating runs took 4,421 to 4,653 ns a check before, and 4,498 to 4,766 after, each 0.4 to 3.8% longer than its partner.
 The instructions explain a twentieth of that. The rest may be the layout of code or data, which wasn't looked into. An update's time didn't change. An `Answer` grew from 256 to 264 bytes.
 
+## The targets
+
+The first three results are from the table above.
+
+| Trouble | Target | Result |
+| --- | --- | --- |
+| An unreadable record, or a stopped consumer, in a topic of chargebacks | Only values that count chargebacks are flagged | Met, if the stream declares its events |
+| One dead letter or bad field in 10,000 events, each corrected | Under 0.1% of checks, a minute after the correction | Met: none of over 13,000. While they still come, 6.9% and 0.25% |
+| Every node is killed, and the topic has all events | Complete with no operator, soon after the consumers catch up | No operator, but 6 minutes after the restart, since a record may be 5 minutes late |
+
 ## Naming
 
 | Option | Why, or why not |
