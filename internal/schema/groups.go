@@ -69,6 +69,9 @@ func (s *Schema) groupColumns(o *Object) []reduce.Column {
 
 // parseGrouping follows the counter's kind and input.
 func (s *Schema) parseGrouping(object *Object, options map[string]setting) {
+	if by, at := options[string(GroupedBy)], options[string(GroupedAt)]; by.given() && at.given() {
+		at.failf("can't go with by: give the counter to an entity type whose key also has %s, and leave by out", by.text())
+	}
 	grouping := oneOf(options, string(GroupedBy), string(GroupedAt))
 	if object.Grouping = Grouping(grouping.name); object.Grouping != GroupedBy {
 		refuseAny(options, []string{"max_members"}, "goes only with by, whose groups it bounds")

@@ -44,7 +44,7 @@ func TestAMistakeInACounterByAFieldNamesItsLine(t *testing.T) {
 		{"{counter: {by: country, max_members: 5000}, keep: 365d, bucket: 1d}", "", "lower max_members"},
 		{"{counter: {by: host}, keep: 1d, bucket: 1h}", "{ask: shop.g, window: 1d}", "erasing a key would leave it readable"},
 		{"{counter: {at: amount}, keep: 1d, bucket: 1h}", "", "line 6: entities.shop.objects.g.counter.at: needs a time field"},
-		{"{counter: {at: paid_at, by: country}, keep: 1d, bucket: 1h}", "", "at: can't go with by"},
+		{"{counter: {at: paid_at, by: country}, keep: 1d, bucket: 1h}", "", "at: can't go with by: give the counter to an entity type whose key also has country"},
 		{"{counter: {at: paid_at, max_members: 5}, keep: 1d, bucket: 1h}", "", "max_members: goes only with by"},
 		{"{counter: {sum: paid_at}, keep: 1d, bucket: 1h}", "", "paid_at is a time"},
 		{"{counter: {at: paid_at}, keep: 1d, bucket: 1h}", "{ask: shop.g, window: 1d, reduce: count}", "line 9: checks.c.v.reduce: goes only with"},

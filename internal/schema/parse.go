@@ -252,6 +252,9 @@ func (s *Schema) parseObject(entry setting) Object {
 		}
 		return object
 	}
+	if !bucket.given() {
+		bucket.failf("is missing; it is the step in which windows move, such as 1s for a keep of 1h, or 1h for 30d")
+	}
 	object.Bucket = bucket.duration(MaxKeep)
 	if object.Bucket > object.Keep {
 		bucket.failf("is longer than keep (%s)", formatMillis(object.Keep))

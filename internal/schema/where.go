@@ -178,6 +178,9 @@ func (s *Schema) parseCondition(field *Field, op Op, operand setting) Condition 
 		if element.is(yaml.ScalarNode) && element.node.Style == 0 && comparisonPrefix.MatchString(element.node.Value) {
 			element.misleadsf("begins like a comparison; write the value alone, {not: VALUE} or {lt: NUMBER}, or quote it if all of it is the value")
 		}
+		if element.is(yaml.ScalarNode) && field.Type.IsNumber() && strings.ContainsAny(element.node.Value, "<>") {
+			element.failf("is no number; write a comparison as {lt: NUMBER}, or with lte, gt or gte")
+		}
 		if element.isNull() {
 			element.failf("has no value; to test for an absent field, write {exists: false}")
 		} else if element.is(yaml.ScalarNode) && element.node.Style == 0 && field.Type == String && strings.Contains(element.node.Value, ",") {

@@ -139,6 +139,9 @@ func badName(name string) string {
 
 // options reads a mapping that may hold only the known names. Each of them is in the result, given or not.
 func (s setting) options(known ...string) map[string]setting {
+	if s.given() && !s.isNull() && !s.is(yaml.MappingNode) {
+		s.failf("must be a mapping, as in {%s: ...}; its settings are %s", known[0], strings.Join(known, ", "))
+	}
 	options := make(map[string]setting, len(known))
 	for _, name := range known {
 		options[name] = s.at(nil, name, s.line)
