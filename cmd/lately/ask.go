@@ -34,7 +34,8 @@ A key of several fields takes an argument for each. A TIME is RFC 3339, such as
 		Example: `  lately ask card c1
   lately ask card c1 attempts 1m
   lately ask device d1 accounts 24h --member a1
-  lately ask account a1 actions --last 5`,
+  lately ask account a1 actions --last 5
+  lately ask card_at_merchant c1 m1 small 1h`,
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) < 2 {
 				return errors.New("name an entity type and a key, as in: lately ask card c1")
@@ -70,6 +71,9 @@ A key of several fields takes an argument for each. A TIME is RFC 3339, such as
 		check, single, err := c.check(client.Schema(), args)
 		if err != nil {
 			return err
+		}
+		if last := args[len(args)-1]; !single && client.Schema().Entity(args[0]).Object(last) != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "note: %s is read as the key or its last part, and not as the object of that name\n", api.Quote(last))
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
 		defer cancel()

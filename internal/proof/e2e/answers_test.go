@@ -18,6 +18,16 @@ func TestAskRefusesAnEmptyMember(t *testing.T) {
 	}
 }
 
+func TestAskSaysWhenAnObjectsNameStandsForTheKey(t *testing.T) {
+	c := startSingle(t)
+	for args, wantsNote := range map[string]bool{"card attempts": true, "card c1": false, "card c1 attempts": false} {
+		out, err := c.command(strings.Fields("ask " + args)...).CombinedOutput()
+		if err != nil || strings.Contains(string(out), `"attempts" is read as the key`) != wantsNote {
+			t.Errorf("lately ask %s gives %v: %s", args, err, out)
+		}
+	}
+}
+
 func TestACheckThatAsksNoShardHearsOfItsNewDefinition(t *testing.T) {
 	c := startSingle(t)
 	c.editSchema("entities:", "checks: {pay: {n: {ask: card.attempts, key: device_id, window: 1h}}}\nentities:")
