@@ -4,7 +4,7 @@
 the mean at 48 nodes, 1.25 times at 90 and 1.56 at 300, and the busiest node's reads were 1.8, 2.5 and 6.5 times the mean. The only way out was a new cluster and an import of all history, which can't bring remembered IDs, offsets or erasures along.
 
 **Decision.** A standby or a restore may have 2, 4 or 8 times its source's shards, and the [sealed switch](a-sealed-switch.md) moves the traffic. `codec.Place` multiplies the hash, so shard i becomes exactly 2i and 2i+1.
-Each child is sent its parent's checkpoint and log, unchanged. [The manual](../docs/doubling.md#cost) has the figures.
+Each child is sent its parent's checkpoint and log, unchanged. [The figures](#cost) are below.
 
 Only the chosen options were built.
 
@@ -85,3 +85,22 @@ A gateway of the last release refuses the new map, and answered `unavailable` fo
   Apart from that: a judged promotion with no seal, a top-up of its gap, and chunks of an import that were sent over HTTP through the switch and again after it. None gave a wrong answer that was complete.
 
 Not measured: a doubling at a high rate, or on separate machines.
+
+## Cost
+
+These figures are of a move from 3 nodes and 24 shards to 24 nodes and 192, all on one Intel Xeon (family 6, model 207) that was shared with other work.
+
+Under 500 judged calls a second, with a node of each cluster killed during the switch, `lately promote` took 2.3 and 2.5 seconds in two runs.
+Writes and checks paused for at most 2.3 seconds, and no promise was broken.
+
+    go test ./internal/proof/e2e -run JudgedDoubling -double-to 24 -v
+
+With 4 million events from `lately bench load --history 20`, and `lately bench --checks-per-s 300` running, the standby caught up in 9 seconds.
+This is the memory of all three copies, in MB, from the nodes' metrics:
+
+| | Objects | IDs | All that counts towards `--memory` |
+| --- | --- | --- | --- |
+| The old cluster, just before the switch | 150 | 20 | 257 |
+| The standby, at the same moment | 150 | 158 | 495 |
+| The new cluster, 12 minutes after the load has stopped | 149 | 0 | 321 |
+| For comparison, a cluster that began with 192 shards, and has only the 4 million events | 144 | 6 | 333 |

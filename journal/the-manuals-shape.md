@@ -22,6 +22,6 @@ The 15 error codes were in two tables, few with a cure. Of the 48 Prometheus rul
 ## What was checked
 
 The README's commands, the first rule and the checkout example were run in order. They come to 23 KB with the guarantees, and the first rule now runs as a test.
-A script listed each sentence of the split pages that was no longer anywhere word for word, and each was found reworded. No reader who is new to Lately has tried the new shape.
+A script listed each sentence of the split pages that was no longer anywhere word for word, and each was found reworded. A reader who was new to Lately then did [five jobs from it](five-jobs-from-the-manual.md).
 
 Listing the codes also showed that the OpenAPI description lacked the right `extend`.
