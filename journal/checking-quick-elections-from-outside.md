@@ -124,7 +124,7 @@ Taking 1 off some sums over groups raised none, since a second hop sees the rest
 | Up to 5 of 12 shards flagged nearly every check for 40 s after a handover. | Upgrades | Changes of the schema under rules 6: see below. |
 
 **Don't change the schema during an upgrade.** In short runs with a change every two seconds, handovers flagged three to five shards with `may_miss_concurrent`. That was so for 5242fe46, for 83a6b028, and for a rolling restart from a680ff8b to itself.
-Without the changes, none of the three flagged a whole shard. No answer was wrong.
+Without the changes, none of the three flagged a whole shard. No answer was wrong. [The cause](bugs/a-schema-change-during-an-upgrade-flags-shards.md) is in a680ff8b.
 
 **Not judged:** the times of checks and acknowledgements; which checks an overload refuses; that a change which only adds fails no check; an added object in a check that saves; erasures of groups; delayed or reordered packets;
 wrong clocks; imports, top-ups, streams, tables, doubling, shadow values, recoveries and regions; and the Python and Java clients.
