@@ -35,7 +35,7 @@ func (c *Client) followRecoveries(old *View) {
 		}
 		for i := range c.shards {
 			s := &c.shards[i]
-			s.primary, s.epoch, s.position, s.witness = 0, 0, 0, witness{}
+			s.primary, s.epoch, s.position, s.furthest = 0, 0, 0, furthestReply{}
 		}
 	}
 	for _, n := range c.nodes {

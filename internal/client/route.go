@@ -19,7 +19,7 @@ type shardState struct {
 	epoch    uint64
 	// position is that of the last reply which had one. Whatever is sent from now on is logged after it.
 	position uint64
-	witness  witness
+	furthest furthestReply
 	// The primary has refused reads from refusingSince to refusedAt, as it does without a lease. Both are zero if it hasn't.
 	refusingSince, refusedAt flow.Instant
 	// leftEventBehind says that a check has asked another copy, while its event waited at the primary.
@@ -64,7 +64,7 @@ func (c *Client) learnFrom(conn *Conn, shard shardmap.ShardID, reply *wire.Reply
 		c.shards[shard].position = reply.Position
 	}
 	if reply.Status == wire.OK {
-		c.shards[shard].witness.check(reply, askedAt, c.now)
+		c.shards[shard].furthest.check(reply, askedAt, c.now)
 	}
 	c.learn(wire.Leadership{Shard: shard, Primary: reply.Primary, Epoch: reply.Epoch})
 	if reply.Primary != 0 && reply.Primary != conn.Node {

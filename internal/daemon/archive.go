@@ -103,7 +103,7 @@ func (m *member) noteArchived(report *admin.Report) {
 	if m.shipper == nil {
 		return
 	}
-	if m.witness.isMissing.Load() {
+	if m.archiveCheck.isMissing.Load() {
 		report.ArchiveFault = errArchiveMissing.Error()
 	} else if fault := m.shipper.Fault(); fault != nil {
 		report.ArchiveFault = fault.Error()

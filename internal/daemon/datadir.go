@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/latelydb/lately/internal/archive/witness"
+	"github.com/latelydb/lately/internal/archive/crosscheck"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/store/disk"
@@ -54,8 +54,8 @@ type unreported struct {
 	// MissedByRollback says that other nodes' snapshots may be older than this one's, so that they have missed more.
 	MissedByRollback bool                   `json:"missed_by_rollback,omitempty"`
 	Voided           []replicaset.VoidedLog `json:"voided,omitempty"`
-	witness.KeptStarts
-	// NewArchiveSince is the last unwitnessed start that began an archive. What is older there has been mounted or copied since.
+	crosscheck.KeptStarts
+	// NewArchiveSince is the last blind start that began an archive. What is older there has been mounted or copied since.
 	NewArchiveSince int64 `json:"new_archive_since,omitempty"`
 	// ArchivedAt is where the node has last found its cluster's archive.
 	ArchivedAt shardmap.ArchivePlace `json:"archived_at,omitzero"`

@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/latelydb/lately/internal/archive/crosscheck"
 	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/archive/ship"
-	"github.com/latelydb/lately/internal/archive/witness"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/eventloop"
@@ -36,9 +36,9 @@ type member struct {
 	removed chan struct{}      // closed once the map says that the node was removed
 	givenUp chan *shardmap.Map // gets the map of a recovery that excludes the node
 	// rolledBack gets the verdict of the rollback check.
-	rollback   *witness.RollbackCheck
-	rolledBack chan int64
-	witness    archiveWitness
+	rollback     *crosscheck.RollbackCheck
+	rolledBack   chan int64
+	archiveCheck archiveCheck
 	// cannotSave gets the error with which saveMaps has given up.
 	cannotSave chan error
 	follower   followerWatch
@@ -82,9 +82,9 @@ func openMember(ctx context.Context, s *server, saved identity, fresh bool, newe
 		readiness: readiness{self: saved.Self, opened: saved.Map}, givenUp: make(chan *shardmap.Map, 1),
 		newerAt: make(chan string, 1), fence: newRulesFence(s.dir, s.log),
 	}
-	m.rollback, m.rolledBack = witness.NewRollbackCheck(heldShards(saved.Map, m.id), time.Now().UnixMilli()), make(chan int64, 1)
+	m.rollback, m.rolledBack = crosscheck.NewRollbackCheck(heldShards(saved.Map, m.id), time.Now().UnixMilli()), make(chan int64, 1)
 	m.rollback.Resume(saved.KeptStarts)
-	m.witness.newSince.Store(saved.NewArchiveSince)
+	m.archiveCheck.newSince.Store(saved.NewArchiveSince)
 	m.peers = s.peers.Of(m.cluster).In(m.lineage)
 	m.latest.Store(saved.Map)
 	m.installed.Store(saved.Map)

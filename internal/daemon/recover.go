@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/latelydb/lately/internal/archive/witness"
+	"github.com/latelydb/lately/internal/archive/crosscheck"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/health"
@@ -82,7 +82,7 @@ func (m *member) noteArchivedLoss(ctx context.Context, plan *admin.RecoveryPlan)
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	return witness.NoteArchivedLoss(ctx, m.config.Archive.TimelineOf(current), current, plan)
+	return crosscheck.NoteArchivedLoss(ctx, m.config.Archive.TimelineOf(current), current, plan)
 }
 
 // lostNodesArchive finds nodes that serve behind a cut. An archive that doesn't answer must not prevent a recovery.

@@ -9,7 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
-// This file stops a node whose volumes have gone back, as package witness finds, and bars its directory.
+// This file stops a node whose volumes have gone back, as package crosscheck finds, and bars its directory.
 
 var errRolledBack = errors.New(`lacks writes that the archive has, so its cluster's volumes have gone back to snapshots; ` +
 	`run "lately restore" from the archive on empty directories, or see "lately reinstate" to go on without those writes`)
@@ -28,7 +28,7 @@ func (m *member) watchForRollback(ctx context.Context) {
 		m.rollback.ForgetMoved(heldShards(m.latest.Load(), m.id))
 		saved := m.dir.unreported()
 		starts := m.rollback.Starts()
-		place, newSince := m.archivedAt(saved.ArchivedAt, len(starts.Unwitnessed) > 0), m.witness.newSince.Load()
+		place, newSince := m.archivedAt(saved.ArchivedAt, len(starts.Blind) > 0), m.archiveCheck.newSince.Load()
 		if place != saved.ArchivedAt || newSince != saved.NewArchiveSince || !starts.Equal(saved.KeptStarts) {
 			_ = m.dir.changeUnreported(func(u *unreported) { // the next call tries again
 				u.KeptStarts, u.NewArchiveSince, u.ArchivedAt = starts, newSince, place
@@ -43,7 +43,7 @@ func (m *member) watchForRollback(ctx context.Context) {
 // barAfterRollback runs after the data plane has stopped, and returns the error that ends the process.
 func (m *member) barAfterRollback(intactUntil int64) error {
 	barred := identity{Self: m.id, Map: barring(m.latest.Load(), m.id, max(intactUntil, 1)), RolledBack: true}
-	barred.MixedSince = m.rollback.BeforeOwnHistory(m.witness.newSince.Load())
+	barred.MixedSince = m.rollback.BeforeOwnHistory(m.archiveCheck.newSince.Load())
 	return errors.Join(m.errBarred(&barred), m.saveBarred(barred))
 }
 

@@ -3,7 +3,7 @@ package daemon
 import (
 	"testing"
 
-	"github.com/latelydb/lately/internal/archive/witness"
+	"github.com/latelydb/lately/internal/archive/crosscheck"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 )
@@ -11,9 +11,9 @@ import (
 // The reinstated node's shards are intact until 90. Another shard's snapshots end at 40, and go on at 101.
 func TestTheOldestSnapshotIsTakenFromAMajorityOfEachShard(t *testing.T) {
 	current := &shardmap.Map{Shards: []shardmap.Shard{{Have: []shardmap.NodeID{1, 2, 3}}}}
-	held, nodes := []shardmap.ShardID{0}, map[shardmap.NodeID]*witness.RollbackCheck{}
+	held, nodes := []shardmap.ShardID{0}, map[shardmap.NodeID]*crosscheck.RollbackCheck{}
 	for id, startedAt := range map[shardmap.NodeID]int64{1: 100, 2: 100, 3: 110} {
-		nodes[id] = witness.NewRollbackCheck(held, startedAt)
+		nodes[id] = crosscheck.NewRollbackCheck(held, startedAt)
 		nodes[id].SuspectSnapshot(false)
 	}
 	apply := func(id shardmap.NodeID, first replica.Index, stamps ...int64) {
@@ -35,7 +35,7 @@ func TestTheOldestSnapshotIsTakenFromAMajorityOfEachShard(t *testing.T) {
 	nodes[1].SetArchived(nil, func(bool) {})
 	apply(1, 4, 40, 101, 111)
 	saved := nodes[1].Starts()
-	nodes[1] = witness.NewRollbackCheck(held, 120)
+	nodes[1] = crosscheck.NewRollbackCheck(held, 120)
 	nodes[1].Resume(saved)
 	apply(1, 6, 111, 121)
 	for own, want := range map[int64]int64{90: 40, 30: 30, 200: 200} {

@@ -53,7 +53,7 @@ func (n *Node) ServeClient(ctx context.Context, conn net.Conn, clockOriginMs int
 		node:      n, in: wire.NewReader(stream, wire.MaxMessageBytes), buffers: connBuffers{conn: stream},
 	}
 	s.served = n.server.NewSession(s, rights, audit)
-	s.served.LeaseWitness = replicaset.NewLeaseWitness(clockOriginMs, now())
+	s.served.LeaseClock = replicaset.NewLeaseClock(clockOriginMs, now())
 	defer n.server.EndSession(s.served)
 	s.in.Large = s.reserve
 	defer n.buffers.forget(&s.buffers)

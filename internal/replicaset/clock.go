@@ -19,9 +19,9 @@ const (
 	// futureStampMs is how far a shard's stamp may be ahead of a sane clock. Beyond
 	// that, all clocks were wrong together, and live data may have expired.
 	futureStampMs = 5000
-	// extraWitnesses is how many nodes besides its peers judge a node's clock. A node may have only two peers, or none.
-	extraWitnesses = 6
-	// outageWait is how long a node that starts waits for silent witnesses before it takes their zone or machine to be down.
+	// extraReferences is how many nodes besides its peers judge a node's clock. A node may have only two peers, or none.
+	extraReferences = 6
+	// outageWait is how long a node that starts waits for silent references before it takes their zone or machine to be down.
 	outageWait = 2 * time.Second
 	// inDoubt is stored as the trusted skew while there is none. No real skew is near it.
 	inDoubt = math.MinInt64 / 2
@@ -53,9 +53,9 @@ type clockGuard struct {
 	doubtedSince replica.Instant
 	// skew is as of the last call of noticeStep.
 	skew int64
-	// witnesses are the nodes whose clocks this one's is compared with.
-	witnesses []shardmap.Node
-	startedAt replica.Instant
+	// references are the nodes whose clocks this one's is compared with.
+	references []shardmap.Node
+	startedAt  replica.Instant
 	// wasTrusted says that this process has trusted its clock at some time.
 	wasTrusted bool
 	// silentAreLost says that an operator is giving up silent nodes, whose clocks then no longer count.
@@ -86,9 +86,9 @@ func (h *Host) noticeStep() {
 
 // judgeClock decides whether the node trusts its wall clock.
 //
-// A clock that is new or has stepped needs a majority of the node and all its witnesses, silent ones included. A witness whose
-// own clock is trusted passes that majority on, so a node can restart while half of its witnesses are down. A trusted clock
-// stays trusted until it steps or is outvoted: one witness that disagrees may be the wrong one.
+// A clock that is new or has stepped needs a majority of the node and all its references, silent ones included. A reference whose
+// own clock is trusted passes that majority on, so a node can restart while half of its references are down. A trusted clock
+// stays trusted until it steps or is outvoted: one reference that disagrees may be the wrong one.
 func (h *Host) judgeClock() {
 	h.noticeStep()
 	if trusted := h.readPath.skew.Load(); trusted != inDoubt && h.countClockVotes(trusted).refute() {
@@ -111,20 +111,20 @@ func (h *Host) trustClock() {
 	h.readPath.skew.Store(h.now.skew())
 }
 
-// clockVotes is what a node and its witnesses say of one skew.
+// clockVotes is what a node and its references say of one skew.
 type clockVotes struct {
-	// voters is the node and its witnesses, but for those that the map has written off and that are silent.
+	// voters is the node and its references, but for those that the map has written off and that are silent.
 	voters int
-	// agree includes the node. unread counts the witnesses that are alive, and of whose clocks there is no fresh reading.
+	// agree includes the node. unread counts the references that are alive, and of whose clocks there is no fresh reading.
 	agree, disagree, unread int
-	// trustedAgrees and trustedFarAhead are about witnesses that trust their own clocks.
+	// trustedAgrees and trustedFarAhead are about references that trust their own clocks.
 	trustedAgrees, trustedFarAhead bool
 	slewedApart                    bool
 }
 
 func (h *Host) countClockVotes(skew int64) clockVotes {
 	v := clockVotes{voters: 1, agree: 1}
-	for _, n := range h.clock.witnesses {
+	for _, n := range h.clock.references {
 		switch c, alive := h.clockOf(n.ID); {
 		case c.at == 0 && alive:
 			v.unread++
@@ -158,7 +158,7 @@ func (h *Host) clockOf(id shardmap.NodeID) (c clockSample, alive bool) {
 
 func (v clockVotes) confirm() bool { return 2*v.agree > v.voters }
 
-// passOn reports whether a witness lends its own trust. It must not move a skew that is trusted already, or two clocks that drift
+// passOn reports whether a reference lends its own trust. It must not move a skew that is trusted already, or two clocks that drift
 // together would confirm each other's every small step.
 func (v clockVotes) passOn() bool { return v.trustedAgrees && !v.refute() }
 
@@ -168,10 +168,10 @@ func (v clockVotes) refute() bool {
 	return 2*v.disagree > v.voters || v.trustedFarAhead && 2*v.agree <= v.voters || v.slewedApart && v.agree <= v.disagree
 }
 
-// unanimous reports whether every witness that is alive agrees.
+// unanimous reports whether every reference that is alive agrees.
 func (v clockVotes) unanimous() bool { return v.disagree+v.unread == 0 }
 
-// startsInOutage reports whether a cluster is starting without one zone or machine, which may hold most of this node's witnesses.
+// startsInOutage reports whether a cluster is starting without one zone or machine, which may hold most of this node's references.
 // Nobody has a trusted clock to pass on then, so it is enough that all the others agree, if an earlier process trusted this clock and
 // it hasn't stepped since. A reboot loses that knowledge with the disk mark, but then the copies wait for the zone or an operator anyway.
 func (h *Host) startsInOutage(v clockVotes) bool {
@@ -183,7 +183,7 @@ func (h *Host) startsInOutage(v clockVotes) bool {
 	}
 	self, _ := h.shards.Node(h.self)
 	zones, machines := map[string]bool{}, map[string]bool{}
-	for _, n := range h.clock.witnesses {
+	for _, n := range h.clock.references {
 		if c, _ := h.clockOf(n.ID); c.at == 0 && n.State == shardmap.Active {
 			zones[n.Zone], machines[n.Machine] = true, true
 		}
@@ -194,30 +194,30 @@ func (h *Host) startsInOutage(v clockVotes) bool {
 	return isOneOther(zones, self.Zone) || isOneOther(machines, self.Machine)
 }
 
-// chooseClockWitnesses lists the node's peers and a few more active nodes. Those are the next in the map, so that the nodes of a
+// chooseClockReferences lists the node's peers and a few more active nodes. Those are the next in the map, so that the nodes of a
 // large cluster don't all ask the same ones.
-func (h *Host) chooseClockWitnesses() {
+func (h *Host) chooseClockReferences() {
 	nodes, peers := h.shards.Nodes, h.shards.Peers(h.self)
 	self := slices.IndexFunc(nodes, func(n shardmap.Node) bool { return n.ID == h.self })
-	h.clock.witnesses = h.clock.witnesses[:0]
+	h.clock.references = h.clock.references[:0]
 	extra := 0
 	for i := 1; i <= len(nodes); i++ {
 		switch n := nodes[(self+i)%len(nodes)]; {
 		case slices.Contains(peers, n.ID):
-			h.clock.witnesses = append(h.clock.witnesses, n)
-		case n.ID != h.self && n.State == shardmap.Active && extra < extraWitnesses:
-			h.clock.witnesses = append(h.clock.witnesses, n)
+			h.clock.references = append(h.clock.references, n)
+		case n.ID != h.self && n.State == shardmap.Active && extra < extraReferences:
+			h.clock.references = append(h.clock.references, n)
 			extra++
 		}
 	}
 }
 
-// seekClockWitnesses trades heartbeats with every witness, peer or not, while the clock is in doubt or any of them disputes it.
-func (h *Host) seekClockWitnesses() {
+// seekClockReferences trades heartbeats with every reference, peer or not, while the clock is in doubt or any of them disputes it.
+func (h *Host) seekClockReferences() {
 	if h.readPath.clockAgrees(h.now) && h.countClockVotes(h.now.skew()).disagree == 0 {
 		return
 	}
-	for _, n := range h.clock.witnesses {
+	for _, n := range h.clock.references {
 		h.peer(n.ID).neededAt = h.now.Mono
 	}
 }

@@ -84,7 +84,7 @@ func (h *Host) beat() {
 		}
 	}
 	h.vacancies = h.countVacancies()
-	h.seekClockWitnesses()
+	h.seekClockReferences()
 	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool {
 		unused := now-max(p.neededAt, p.askedAt) > peerLinger && p.outbox == nil && p.tails == nil
 		if unused {

@@ -199,7 +199,7 @@ func (h *Host) SetMap(m *shardmap.Map) {
 	h.shards, h.round.Nodes = m, len(m.Nodes)
 	// Each peer of a fleet's node has few of its shards, and so needs few entries read back after an absence (journal/fresh-memory.md).
 	h.store.Log().SkipCache(flow.IsFleet(len(m.Nodes)))
-	h.chooseClockWitnesses()
+	h.chooseClockReferences()
 	h.readPath.mayHoldErased.Store(m.MayHoldErased())
 	h.readPath.restoring.Store(m.Restoring)
 	h.readPath.sealed.Store(m.SealedFor != 0)

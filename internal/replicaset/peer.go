@@ -184,7 +184,7 @@ func (h *Host) output(p *peer, f *Frame) {
 }
 
 // onlyLingers reports whether a frame is a heartbeat from a node that this one has dropped, and that is about to drop this one. Taking
-// it would make that node a peer again, and the two would revive each other for ever. In a fleet that would be a dozen former witnesses
+// it would make that node a peer again, and the two would revive each other for ever. In a fleet that would be a dozen former references of the clock
 // for each node. In a small cluster those heartbeats are few, and keep a node that has no shards informed.
 func (h *Host) onlyLingers(f *Frame) bool {
 	b := f.Heartbeat

@@ -28,9 +28,9 @@ func (rp *ReadPath) HasRegionLease(now replica.Instant, clock Clock) bool {
 	return until == NoStandby.Until || now < until.Mono && clock.WallMs() < until.WallMs
 }
 
-// LeaseWitness judges the region's lease by a client's clock, since all of the region's nodes may have been frozen with theirs.
+// LeaseClock judges the region's lease by a client's clock, since all of the region's nodes may have been frozen with theirs.
 // Unlike CallerClock, it begins with the client's wall time, or each new connection would wait for a round trip to another region.
-type LeaseWitness struct {
+type LeaseClock struct {
 	// Each offset is the node's monotonic clock less the client's. The first was read before the lease's renewal, or from wall clocks.
 	// The next was read at nextAt, and takes its place once the lease has been renewed since.
 	offset, next time.Duration
@@ -38,13 +38,13 @@ type LeaseWitness struct {
 	hasOffset    bool
 }
 
-// NewLeaseWitness takes the wall time at which a client's monotonic clock read zero, or 0 if the client doesn't say.
-func NewLeaseWitness(originMs int64, now Time) LeaseWitness {
-	return LeaseWitness{offset: time.Duration(originMs-now.skew()) * time.Millisecond, hasOffset: originMs != 0}
+// NewLeaseClock takes the wall time at which a client's monotonic clock read zero, or 0 if the client doesn't say.
+func NewLeaseClock(originMs int64, now Time) LeaseClock {
+	return LeaseClock{offset: time.Duration(originMs-now.skew()) * time.Millisecond, hasOffset: originMs != 0}
 }
 
 // RefutesRegionLease takes a request that has arrived by now. It reports whether only the client's clock shows that the lease has ended.
-func (rp *ReadPath) RefutesRegionLease(w *LeaseWitness, sentAt time.Duration, now replica.Instant) bool {
+func (rp *ReadPath) RefutesRegionLease(w *LeaseClock, sentAt time.Duration, now replica.Instant) bool {
 	lease := rp.regionLease.Load()
 	if !w.hasOffset {
 		w.offset, w.hasOffset = now-sentAt, true

@@ -44,8 +44,8 @@ type Session struct {
 	// Clock is the client's. Sessions that one goroutine serves may share one.
 	Clock    *replicaset.CallerClock
 	ownClock replicaset.CallerClock
-	// The shell may set LeaseWitness before the first request.
-	LeaseWitness replicaset.LeaseWitness
+	// The shell may set LeaseClock before the first request.
+	LeaseClock replicaset.LeaseClock
 
 	// The rest describes the present turn.
 	inTurn  bool

@@ -71,7 +71,7 @@ func (w *Worker) Receive(s *Session, message []byte, notBefore flow.Instant) err
 		s.out.takesOrigin.Store(true)
 	}
 	arrival, sent := s.arrival(&request, notBefore, w.now), w.server.sending(s, &request)
-	pastRegionLease := w.server.readPath.RefutesRegionLease(&s.LeaseWitness, request.SentAt, sent.ReceivedAt)
+	pastRegionLease := w.server.readPath.RefutesRegionLease(&s.LeaseClock, request.SentAt, sent.ReceivedAt)
 	for done := 0; request.More(); done++ {
 		if !s.asks && done%prefetchedCommands == 0 {
 			w.prefetchCommands(request)

@@ -104,7 +104,7 @@ func TestARequestThatWasSentAfterTheRegionsLeaseIsRefused(t *testing.T) {
 	now := replicaset.Time{Mono: a.server.config.Clock.Mono(), WallMs: a.server.config.Clock.WallMs()}
 	until := replicaset.Time{Mono: now.Mono + time.Minute, WallMs: now.WallMs + 60_000}
 	a.server.readPath.SetRegionLease(replicaset.RegionLease{Until: until})
-	a.session.LeaseWitness = replicaset.NewLeaseWitness(until.WallMs+1, now)
+	a.session.LeaseClock = replicaset.NewLeaseClock(until.WallMs+1, now)
 	w := a.server.NewWorker()
 	w.Begin(time.Second)
 	receiveOps(t, w, a.session, opInSlot(1, true))

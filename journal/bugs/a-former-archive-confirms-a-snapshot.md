@@ -21,4 +21,4 @@ Found by an independent tester, by reading.
 **The limit.** Until then the volumes, the flags and the archive are those of a cluster that was stopped, never moved, and has rebooted. That must serve. Delete a former archive once you no longer need its history: nodes that know it then write nothing there, and the status says so.
 A shard forgets the start after four later reboots that each follow a longer silence. Only one such shard is needed to stop a node.
 
-**Test.** `TestAFormerArchiveHidesNoRollbackFromTheTrueOne` in `internal/archive/witness`, and `TestWrongLocationsHideNoRollbackFromTheTrueArchive` in `internal/proof/e2e`.
+**Test.** `TestAFormerArchiveHidesNoRollbackFromTheTrueOne` in `internal/archive/crosscheck`, and `TestWrongLocationsHideNoRollbackFromTheTrueArchive` in `internal/proof/e2e`.

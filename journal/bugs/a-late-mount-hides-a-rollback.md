@@ -31,6 +31,6 @@ A plain restore of such a mixed location gave the snapshot's history. The node's
 
 **Limits.** A restore can't tell that a location is mixed, so it needs that `--as-of`. A copy that stalls for seconds is written to before its rest arrives; the nodes still stop. [A former archive](a-former-archive-confirms-a-snapshot.md) can confirm a snapshot from the moment of a move, until the nodes get the true one.
 
-**Test.** `TestAnArchiveThatAppearsLateStopsVolumesThatWentBackAndKeepsItsHistory`, `TestWrongLocationsHideNoRollbackFromTheTrueArchive` and `TestANodeArchivesAgainOnceItsMissingArchiveIsBack` in `internal/proof/e2e`. `TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt` and `TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater` in `internal/archive/witness`.
+**Test.** `TestAnArchiveThatAppearsLateStopsVolumesThatWentBackAndKeepsItsHistory`, `TestWrongLocationsHideNoRollbackFromTheTrueArchive` and `TestANodeArchivesAgainOnceItsMissingArchiveIsBack` in `internal/proof/e2e`. `TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt` and `TestAMoveToANewArchiveNeitherAccusesNorHidesAnythingLater` in `internal/archive/crosscheck`.
 
 **Cost.** An archive that is emptied while all nodes reboot needs a new location. A node that has begun an archive just after a reboot makes those listings from then on.

@@ -10,6 +10,6 @@ Found by an independent tester, before any release had it.
 
 **Fix.** The node forgets the contradiction of a shard that it no longer has, if that shard's last stamp is in the future. Any other contradiction stays, since it may be the only trace of a rollback.
 
-**Test.** `TestOnlyAShardThatMovedAwayWithItsTimeInTheFutureCeasesToHoldTheNode` in `internal/archive/witness`.
+**Test.** `TestOnlyAShardThatMovedAwayWithItsTimeInTheFutureCeasesToHoldTheNode` in `internal/archive/crosscheck`.
 
 **Cost.** None.

@@ -13,6 +13,6 @@ A node that was given up contradicts the archive too. It looks for that first, s
 
 **Rejected.** Stopping every node whose map is older than an archived recovery. One node on an old snapshot has such a map too, and only needs to catch up.
 
-**Test.** `TestVolumesThatGoBackPastARecoveryServeNothing` in `internal/proof/e2e`, `TestALogThatGoesOnFromBeforeAnArchivedRecoveryCountsAsRolledBack` in `internal/archive/witness`, and `TestACatalogFromBeforeAnArchivedRecoveryIsToldToRestore` in `internal/archive/ship`.
+**Test.** `TestVolumesThatGoBackPastARecoveryServeNothing` in `internal/proof/e2e`, `TestALogThatGoesOnFromBeforeAnArchivedRecoveryCountsAsRolledBack` in `internal/archive/crosscheck`, and `TestACatalogFromBeforeAnArchivedRecoveryIsToldToRestore` in `internal/archive/ship`.
 
 **Cost.** A cluster that shares its archive with a rival of more recoveries is barred if it restarts there. Its status has asked for a new location since that rival wrote.

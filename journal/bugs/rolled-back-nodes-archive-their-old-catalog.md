@@ -14,6 +14,6 @@ Our first try waited for a log to pass the archive's end, which the second of tw
 
 We didn't apply the shards' rule to the catalog's log. An archived catalog has its writer's time and no stamp, so clocks that differ could bar a healthy node.
 
-**Tests.** `TestACatalogThatWentBackDoesNotBecomeTheArchivesNewest` in `internal/archive/ship`, and `TestTheCatalogWaitsUntilAShardAgreesWithTheArchive` in `internal/archive/witness`.
+**Tests.** `TestACatalogThatWentBackDoesNotBecomeTheArchivesNewest` in `internal/archive/ship`, and `TestTheCatalogWaitsUntilAShardAgreesWithTheArchive` in `internal/archive/crosscheck`.
 
 **Cost.** A listing and a read when the catalog gets a new primary.

@@ -12,6 +12,6 @@ Found by a review of the code.
 
 A client that finds a primary behind a position which it has seen refuses that shard until it is restarted.
 
-**Tests.** `TestACallerRefusesAShardThatHasGoneBackBehindWhatItSaw`, `TestVolumesThatGoBackBehindTheArchiveServeNothingAndARestoreHasAll` and `TestAVolumeThatWentBackCanBeReinstatedWithANewArchive` in `internal/proof/e2e`, and `TestOnlyALogThatContradictsTheArchiveCountsAsRolledBack` in `internal/archive/witness`.
+**Tests.** `TestACallerRefusesAShardThatHasGoneBackBehindWhatItSaw`, `TestVolumesThatGoBackBehindTheArchiveServeNothingAndARestoreHasAll` and `TestAVolumeThatWentBackCanBeReinstatedWithANewArchive` in `internal/proof/e2e`, and `TestOnlyALogThatContradictsTheArchiveCountsAsRolledBack` in `internal/archive/crosscheck`.
 
 **Cost.** Each start lists the last folder of each peer's segments, and reads a few. It waits up to 2 s for a silent archive.

@@ -131,8 +131,8 @@ func TestAClientsClockEndsTheLeaseOfARegionThatWasFrozenWhole(t *testing.T) {
 	const id = 7
 	n := newTestNode(id)
 	originMs, clientsNow := n.WallMs(), time.Duration(0)
-	connect := func() *replicaset.LeaseWitness { return new(replicaset.NewLeaseWitness(originMs, n.clocks)) }
-	isRefused := func(w *replicaset.LeaseWitness) bool { return n.readPath.RefutesRegionLease(w, clientsNow, n.Mono()) }
+	connect := func() *replicaset.LeaseClock { return new(replicaset.NewLeaseClock(originMs, n.clocks)) }
+	isRefused := func(w *replicaset.LeaseClock) bool { return n.readPath.RefutesRegionLease(w, clientsNow, n.Mono()) }
 	renew := func() {
 		n.clocks, clientsNow = after(n.clocks, RenewInterval), clientsNow+RenewInterval
 		n.NoteAnswer(n.clocks, id, true)
@@ -163,7 +163,7 @@ func TestAClientsClockEndsTheLeaseOfARegionThatWasFrozenWhole(t *testing.T) {
 func TestAWokenRegionRefusesACallerWhoseClockRanOn(t *testing.T) {
 	const id = 7
 	n := newTestNode(id)
-	caller := replicaset.NewLeaseWitness(n.WallMs(), n.clocks)
+	caller := replicaset.NewLeaseClock(n.WallMs(), n.clocks)
 	serves := func(sentAt time.Duration) bool {
 		return n.readPath.HasRegionLease(n.Mono(), n) && !n.readPath.RefutesRegionLease(&caller, sentAt, n.Mono())
 	}

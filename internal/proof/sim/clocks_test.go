@@ -76,7 +76,7 @@ func TestOneWrongClockAndOneNodeDown(t *testing.T) {
 	}
 }
 
-// The zone that is down has most of the nodes, and so most of each survivor's witnesses.
+// The zone that is down has most of the nodes, and so most of each survivor's references.
 func TestClocksWhileAZoneIsDown(t *testing.T) {
 	for name, upset := range map[string]func(*story){
 		"one node restarts":  func(s *story) { s.restart(s.n1) },

@@ -190,7 +190,7 @@ func (s *story) watchHeartbeats(see func(*replicaset.Frame)) {
 	s.network.filter = s.filter
 }
 
-func TestAFleetsWitnessesFallSilentOnceTheClocksAgree(t *testing.T) {
+func TestAFleetsReferencesFallSilentOnceTheClocksAgree(t *testing.T) {
 	tellOnce(t, smallFleet, func(s *story) {
 		s.run(5 * time.Second)
 		s.watchHeartbeats(func(f *replicaset.Frame) {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/archive"
+	"github.com/latelydb/lately/internal/archive/crosscheck"
 	"github.com/latelydb/lately/internal/archive/follow"
-	"github.com/latelydb/lately/internal/archive/witness"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/health"
@@ -172,7 +172,7 @@ func (r *region) loseMajority() {
 			Shard: shardmap.ShardID(n.shard), Remedy: admin.Promote, EndEpoch: uint64(end.Epoch), EndIndex: uint64(end.Index), Stamp: time.UnixMilli(end.Stamp),
 		})
 	}
-	r.must(witness.NoteArchivedLoss(r.t.Context(), r.timeline(), r.shardMap(), &plan))
+	r.must(crosscheck.NoteArchivedLoss(r.t.Context(), r.timeline(), r.shardMap(), &plan))
 	best := health.RankSources(plan)[0].Command
 	hasMore := slices.ContainsFunc(survivors, func(n *shippingNode) bool {
 		return n.archived().Compare(archive.PositionOf(old.ends[n.shard].Position)) > 0
@@ -214,7 +214,7 @@ func (r *region) rollBack() {
 	for shard, node := range m.Nodes {
 		shards, writers = append(shards, shardmap.ShardID(shard)), append(writers, node.ID)
 	}
-	check := witness.NewRollbackCheck(shards, r.now)
+	check := crosscheck.NewRollbackCheck(shards, r.now)
 	ends, err := r.timeline().LogEnds(r.t.Context(), writers, shards, r.now)
 	r.must(err)
 	check.SetArchived(ends, func(holds bool) { held = holds })

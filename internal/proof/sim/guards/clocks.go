@@ -3,7 +3,7 @@ package main
 var clockGuards = []guard{
 	{"a lease must also hold by the caller's clock", simulator, "replicaset/frozenclock.go",
 		"if s.ReceivedAt == 0 ||", "if true ||"},
-	{"a caller on the node's own machine is no witness of its clock", simulator, "replicaset/frozenclock.go",
+	{"a caller on the node's own machine is no reference for its clock", simulator, "replicaset/frozenclock.go",
 		"return caller != 0 &&", "return false &&"},
 	{"a successor's promise must be newer than the read", simulator, "replicaset/frozenclock.go",
 		"return r.Sent.ReceivedAt <= v.InterimFrom", "return true"},

@@ -3,7 +3,7 @@ package main
 // longTestOf names a test for each guard that the short tests notice only after seconds, or not at all. A quick run tries it first.
 var longTestOf = map[string]string{
 	"a call ends at its timeout":                                           "TestPendingEventsCountOrAreGivenUpAloud",
-	"a caller on the node's own machine is no witness of its clock":        "TestAClientOnAFrozenPrimarysMachineGetsNoStaleAnswer",
+	"a caller on the node's own machine is no reference for its clock":     "TestAClientOnAFrozenPrimarysMachineGetsNoStaleAnswer",
 	"a caller's clock that has lost time is compared anew":                 "TestACallerThatWasFrozenBeforeItsPrimaryGetsNoStaleAnswer",
 	"a change of voters keeps an unfinished swap":                          "TestASwapEndsBeforeAnotherVoterIsRemoved",
 	"a check that saves after waits for a slow primary":                    "TestACheckThatSavesAfterWaitsForASlowPrimary",

@@ -1,5 +1,5 @@
-// Package witness compares what a node holds with the archive, which may have more: after volumes have gone back, and before a recovery.
-package witness
+// Package crosscheck compares what a node holds with the archive, which may have more: after volumes have gone back, and before a recovery.
+package crosscheck
 
 import (
 	"cmp"
@@ -45,8 +45,8 @@ type checkedLog struct {
 	// firstNew is the first entry that was stamped after the node's start, and oldStamp the stamp of the last that wasn't.
 	firstNew, last archive.LogEnd
 	oldStamp       int64
-	// unwitnessed and confirmed are as in KeptStarts.
-	unwitnessed, confirmed []resumption
+	// blind and confirmed are as in KeptStarts.
+	blind, confirmed []resumption
 	// doubtsConfirmed says that the node's location is new to it, so that the one which confirmed those may have been a former archive.
 	doubtsConfirmed bool
 	// earlier is what an earlier process never got to compare, and agreed this process's first that an archive has agreed with.
@@ -64,15 +64,15 @@ type resumption struct {
 type KeptStarts struct {
 	// Uncompared may prove to be a loss, once the archive answers.
 	Uncompared map[shardmap.ShardID]resumption `json:"uncompared,omitempty"`
-	// Unwitnessed has each start after a reboot at which the node had a new location, or none. That may have been a mistake.
-	Unwitnessed map[shardmap.ShardID][]resumption `json:"unwitnessed,omitempty"`
+	// Blind has each start after a reboot at which the node had a new location, or none. That may have been a mistake.
+	Blind map[shardmap.ShardID][]resumption `json:"unwitnessed,omitempty"`
 	// Confirmed has a few starts after a reboot with which the node's own location agreed. The cluster may have left that since a snapshot.
 	Confirmed map[shardmap.ShardID][]resumption `json:"confirmed,omitempty"`
 }
 
 // Equal reports whether a directory that keeps one need not be given the other.
 func (k KeptStarts) Equal(other KeptStarts) bool {
-	return maps.Equal(k.Uncompared, other.Uncompared) && maps.EqualFunc(k.Unwitnessed, other.Unwitnessed, slices.Equal) &&
+	return maps.Equal(k.Uncompared, other.Uncompared) && maps.EqualFunc(k.Blind, other.Blind, slices.Equal) &&
 		maps.EqualFunc(k.Confirmed, other.Confirmed, slices.Equal)
 }
 
@@ -82,7 +82,7 @@ func (l *checkedLog) earliest() resumption {
 
 // kept gives the resumptions that outlast the stretch. Some may be zero.
 func (l *checkedLog) kept() []resumption {
-	kept := append([]resumption{l.earlier, l.agreed}, l.unwitnessed...)
+	kept := append([]resumption{l.earlier, l.agreed}, l.blind...)
 	if l.doubtsConfirmed {
 		kept = append(kept, l.confirmed...)
 	}
@@ -114,7 +114,7 @@ func (r resumption) contradicts(end archive.LogEnd) bool {
 // forgetSetBack drops the resumptions after which an entry shows that the time was set back.
 func (l *checkedLog) forgetSetBack(entry archive.LogEnd) {
 	isVoid := func(r resumption) bool { return entry.Stamp < r.First.Stamp && entry.At.Compare(r.First.At) > 0 }
-	l.unwitnessed, l.confirmed = slices.DeleteFunc(l.unwitnessed, isVoid), slices.DeleteFunc(l.confirmed, isVoid)
+	l.blind, l.confirmed = slices.DeleteFunc(l.blind, isVoid), slices.DeleteFunc(l.confirmed, isVoid)
 	for _, r := range []*resumption{&l.earlier, &l.agreed} {
 		if isVoid(*r) {
 			*r = resumption{}
@@ -145,7 +145,7 @@ func NewRollbackCheck(shards []shardmap.ShardID, startedAt int64) *RollbackCheck
 // Resume takes what Starts gave an earlier process. Call it before any concurrent use.
 func (c *RollbackCheck) Resume(saved KeptStarts) {
 	for shard, log := range c.shards {
-		log.earlier, log.unwitnessed = saved.Uncompared[shard], slices.Clone(saved.Unwitnessed[shard])
+		log.earlier, log.blind = saved.Uncompared[shard], slices.Clone(saved.Blind[shard])
 		log.confirmed = slices.Clone(saved.Confirmed[shard])
 	}
 }
@@ -159,8 +159,8 @@ func (c *RollbackCheck) Starts() KeptStarts {
 		if first := log.earliest(); first.First.Stamp != 0 && (c.hold == nil || log.contradicts) {
 			all.Uncompared[shard] = first
 		}
-		if len(log.unwitnessed) > 0 {
-			all.Unwitnessed[shard] = slices.Clone(log.unwitnessed)
+		if len(log.blind) > 0 {
+			all.Blind[shard] = slices.Clone(log.blind)
 		}
 		if len(log.confirmed) > 0 {
 			all.Confirmed[shard] = slices.Clone(log.confirmed)
@@ -232,9 +232,9 @@ func (c *RollbackCheck) compare(shard shardmap.ShardID) {
 	}
 	for _, r := range []resumption{log.earlier, log.agreed} {
 		switch {
-		case !c.mayHaveGoneBack || r.First.Stamp == 0 || slices.Contains(log.unwitnessed, r):
+		case !c.mayHaveGoneBack || r.First.Stamp == 0 || slices.Contains(log.blind, r):
 		case c.isElsewhere || end == archive.LogEnd{}:
-			log.unwitnessed = append(log.unwitnessed, r)
+			log.blind = append(log.blind, r)
 		case log.agrees:
 			log.confirm(r, end)
 		}
@@ -274,7 +274,7 @@ func (c *RollbackCheck) ForgetMoved(held []shardmap.ShardID) {
 	defer c.mu.Unlock()
 	for shard, log := range c.shards {
 		if log.contradicts && !slices.Contains(held, shard) && archive.IsInTheFuture(log.last.Stamp) {
-			log.firstNew, log.earlier, log.agreed, log.unwitnessed, log.confirmed = archive.LogEnd{}, resumption{}, resumption{}, nil, nil
+			log.firstNew, log.earlier, log.agreed, log.blind, log.confirmed = archive.LogEnd{}, resumption{}, resumption{}, nil, nil
 			c.compare(shard)
 		}
 	}

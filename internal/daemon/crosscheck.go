@@ -24,8 +24,8 @@ var errArchiveMissing = errors.New("the node's --archive is empty, though it has
 // recompare paces the comparisons with an archive that has appeared under the node. Nothing shows when a copy is complete, so they never end.
 var recompare = retry.Policy{MinPause: recoveryPoll, MaxPause: 24 * time.Hour, Share: 1}
 
-// archiveWitness is safe for concurrent use.
-type archiveWitness struct {
+// archiveCheck is safe for concurrent use.
+type archiveCheck struct {
 	// reading keeps the ends from an earlier reading from replacing those of a later one.
 	reading   sync.Mutex
 	isMissing atomic.Bool
@@ -54,11 +54,11 @@ func (m *member) compareWithArchive(ctx context.Context, isFounder bool) {
 		return
 	}
 	if mayHaveGoneBack && len(ends) == 0 {
-		m.witness.newSince.Store(m.rollback.StartedAt)
+		m.archiveCheck.newSince.Store(m.rollback.StartedAt)
 	}
 	m.compareWith(ctx, ends)
-	for !wasMissing && !m.witness.olderAppeared.Load() {
-		if m.witness.newSince.Load() == 0 || !retry.Sleep(ctx, recoveryPoll) {
+	for !wasMissing && !m.archiveCheck.olderAppeared.Load() {
+		if m.archiveCheck.newSince.Load() == 0 || !retry.Sleep(ctx, recoveryPoll) {
 			return
 		}
 		_ = m.lookForOlderArchive(ctx) // the shipper reports failures
@@ -77,7 +77,7 @@ func (m *member) firstArchivedEnds(ctx context.Context, mustBeThere bool) (_ map
 		isThere := !mustBeThere || len(ends) > 0
 		if err == nil && !isThere {
 			isThere, err = timeline.HasCatalogBefore(ctx, archive.EndOfTime)
-			m.witness.isMissing.Store(err == nil && !isThere)
+			m.archiveCheck.isMissing.Store(err == nil && !isThere)
 		}
 		switch {
 		case err != nil: // the shipper reports failures
@@ -87,7 +87,7 @@ func (m *member) firstArchivedEnds(ctx context.Context, mustBeThere bool) (_ map
 			}
 			wasMissing, last, pause = true, nil, recoveryPoll
 		case !wasMissing || last != nil && maps.Equal(ends, last):
-			m.witness.isMissing.Store(false)
+			m.archiveCheck.isMissing.Store(false)
 			return ends, wasMissing
 		default:
 			last = ends
@@ -100,14 +100,14 @@ func (m *member) firstArchivedEnds(ctx context.Context, mustBeThere bool) (_ map
 
 // lookForOlderArchive compares with an archive that has appeared where the node had begun a new one.
 func (m *member) lookForOlderArchive(ctx context.Context) error {
-	since := m.witness.newSince.Load()
-	if since == 0 || m.witness.olderAppeared.Load() {
+	since := m.archiveCheck.newSince.Load()
+	if since == 0 || m.archiveCheck.olderAppeared.Load() {
 		return nil
 	}
 	appeared, err := m.config.Archive.TimelineOf(m.opened).HasCatalogBefore(ctx, since)
 	if appeared {
 		if err = m.compareAgain(ctx); err == nil {
-			m.witness.olderAppeared.Store(true)
+			m.archiveCheck.olderAppeared.Store(true)
 		}
 	}
 	return err
@@ -117,7 +117,7 @@ func (m *member) lookForOlderArchive(ctx context.Context) error {
 func (m *member) readArchivedEnds(ctx context.Context) (map[shardmap.ShardID]archive.LogEnd, error) {
 	timeline, writers, shards := m.config.Archive.TimelineOf(m.opened), append(m.opened.Peers(m.id), m.id), heldShards(m.opened, m.id)
 	ends, err := timeline.LogEnds(ctx, writers, shards, m.rollback.StartedAt)
-	since := m.witness.newSince.Load()
+	since := m.archiveCheck.newSince.Load()
 	if err != nil || since == 0 || since == m.rollback.StartedAt {
 		return ends, err
 	}
@@ -138,8 +138,8 @@ func (m *member) compareWith(ctx context.Context, ends map[shardmap.ShardID]arch
 
 // compareAgain is for a location that may now hold another archive than the one that the node has compared.
 func (m *member) compareAgain(ctx context.Context) error {
-	m.witness.reading.Lock()
-	defer m.witness.reading.Unlock()
+	m.archiveCheck.reading.Lock()
+	defer m.archiveCheck.reading.Unlock()
 	ends, err := m.readArchivedEnds(ctx)
 	if err == nil {
 		m.compareWith(ctx, ends)
@@ -157,8 +157,8 @@ func (m *member) archivePlace() shardmap.ArchivePlace {
 
 // archivedAt gives the place that the directory is to remember, given the one that it does. A node without an archive forgets the place
 // only once it has kept a start, since it keeps none after that.
-func (m *member) archivedAt(saved shardmap.ArchivePlace, hasUnwitnessed bool) shardmap.ArchivePlace {
-	if m.shipper == nil && hasUnwitnessed || m.shipper != nil && m.shipper.FindsCatalog() {
+func (m *member) archivedAt(saved shardmap.ArchivePlace, hasBlind bool) shardmap.ArchivePlace {
+	if m.shipper == nil && hasBlind || m.shipper != nil && m.shipper.FindsCatalog() {
 		return m.archivePlace()
 	}
 	return saved

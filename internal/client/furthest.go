@@ -15,8 +15,8 @@ import (
 const rolledBackMessage = "the shard has lost writes that this caller saw, so its volumes have gone back to snapshots; " +
 	"repair the period since those, and then restart the caller"
 
-// witness remembers the furthest reply that a shard's primaries have given, and when that came.
-type witness struct {
+// furthestReply remembers the furthest reply that a shard's primaries have given, and when that came.
+type furthestReply struct {
 	epoch, position uint64
 	at              flow.Instant
 	// behindAt is the position of a reply that was behind it, or 0. Unless isCertain, a deposed primary may have sent that.
@@ -28,7 +28,7 @@ type witness struct {
 }
 
 // check takes a successful reply, and turns it into a refusal if the shard has gone back.
-func (w *witness) check(reply *wire.Reply, askedAt, now flow.Instant) {
+func (w *furthestReply) check(reply *wire.Reply, askedAt, now flow.Instant) {
 	branch, ownBranch := reply.Epoch/shardmap.BranchSpan, w.epoch/shardmap.BranchSpan
 	lacksSeen := false
 	switch {
@@ -37,7 +37,7 @@ func (w *witness) check(reply *wire.Reply, askedAt, now flow.Instant) {
 		isDue := askedAt-time.Duration(reply.StalenessMs)*time.Millisecond > w.at
 		lacksSeen = branch == ownBranch && (w.overlapsOtherOrigin(reply) || isDue && reply.Position < w.position) || isDue && branch < ownBranch
 	case branch > ownBranch: // a recovery has marked what it lost
-		*w = witness{}
+		*w = furthestReply{}
 		w.advance(reply, now)
 	case branch == ownBranch && w.overlapsOtherOrigin(reply):
 		w.isCertain, w.behindAt = true, reply.Position
@@ -53,7 +53,7 @@ func (w *witness) check(reply *wire.Reply, askedAt, now flow.Instant) {
 	}
 }
 
-func (w *witness) advance(reply *wire.Reply, now flow.Instant) {
+func (w *furthestReply) advance(reply *wire.Reply, now flow.Instant) {
 	w.epoch, w.position, w.at, w.behindAt = reply.Epoch, reply.Position, now, 0
 	if reply.Origin.Start != 0 {
 		w.origin, w.originEnd = reply.Origin, reply.Position
@@ -61,6 +61,6 @@ func (w *witness) advance(reply *wire.Reply, now flow.Instant) {
 }
 
 // overlapsOtherOrigin reports whether the reply and an earlier one claim some position for different origins.
-func (w *witness) overlapsOtherOrigin(reply *wire.Reply) bool {
+func (w *furthestReply) overlapsOtherOrigin(reply *wire.Reply) bool {
 	return reply.Origin.Start != 0 && reply.Origin != w.origin && max(reply.Origin.Start, w.origin.Start) <= min(reply.Position, w.originEnd)
 }

@@ -1,4 +1,4 @@
-package witness
+package crosscheck
 
 import (
 	"testing"
@@ -135,7 +135,7 @@ func TestAnEmptyLocationHidesNoRollbackFromTheArchiveThatFollowsIt(t *testing.T)
 			p.meet(10, 90)
 			p.apply(replica.Index(12+restarts), 200)
 			intactUntil, rolledBack := p.Verdict(func(shardmap.ShardID) bool { return true })
-			if kept := p.Starts().Unwitnessed; !p.held || !rolledBack || intactUntil > 80 || len(kept[0]) != 1 && !p.isElsewhere {
+			if kept := p.Starts().Blind; !p.held || !rolledBack || intactUntil > 80 || len(kept[0]) != 1 && !p.isElsewhere {
 				t.Errorf("after %d restarts on %s: held %v, rolled back %v, intact until %d, kept %v", restarts, name, p.held, rolledBack, intactUntil, kept)
 			}
 			if asOf, unmixed := p.BeforeOwnHistory(p.StartedAt), p.BeforeOwnHistory(85); asOf != 100 || unmixed != 0 {

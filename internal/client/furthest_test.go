@@ -10,7 +10,7 @@ import (
 
 func TestAShardThatIsOneEntryBehindStaysRefused(t *testing.T) {
 	for _, epoch := range []uint64{4, 5, 6} {
-		w := witness{epoch: 5, position: 100, at: 1}
+		w := furthestReply{epoch: 5, position: 100, at: 1}
 		for position := uint64(99); position < 103; position++ {
 			reply := wire.Reply{Status: wire.OK, Role: wire.RolePrimary, Epoch: epoch, Position: position}
 			if w.check(&reply, 2, 3); reply.Status != wire.Unknown {
@@ -40,7 +40,7 @@ func TestAShardIsRefusedIfTwoOriginsClaimOnePosition(t *testing.T) {
 		"a second return to one snapshot":   {[]wire.Reply{at(5, 200, wire.Origin{Start: 50, ID: 2})}, true},
 		"a restart after a rollback showed": {[]wire.Reply{at(5, 200, wire.Origin{Start: 90, ID: 2}), at(6, 300, wire.Origin{Start: 201, ID: 3})}, true},
 	} {
-		var w witness
+		var w furthestReply
 		for i, reply := range append([]wire.Reply{at(5, 100, first)}, c.replies...) {
 			if w.check(&reply, 0, 1); (reply.Status != wire.OK) != (c.isRefused && i > 0) {
 				t.Errorf("%s: reply %d is %v", name, i, reply.Status)
@@ -56,7 +56,7 @@ func TestAQuorumsAnswerIsRefusedIfTheShardHasGoneBack(t *testing.T) {
 		origin    wire.Origin
 		isRefused bool
 	}{{100, first, false}, {100, wire.Origin{}, false}, {120, wire.Origin{Start: 101, ID: 2}, false}, {99, wire.Origin{}, true}, {120, wire.Origin{Start: 100, ID: 2}, true}} {
-		w := witness{epoch: 5, position: 100, at: 1, origin: first, originEnd: 100}
+		w := furthestReply{epoch: 5, position: 100, at: 1, origin: first, originEnd: 100}
 		frame := wire.AppendReply(nil, wire.Reply{Role: wire.RoleQuorum, Epoch: 6, Position: c.position, Origin: c.origin})
 		reply, err := wire.ParseReply(frame[wire.PrefixBytes:])
 		if w.check(&reply, 2, 3); err != nil || reply.Role != wire.RoleQuorum || (reply.Status != wire.OK) != c.isRefused {
@@ -81,7 +81,7 @@ func TestAnotherCopysAnswerIsRefusedIfItLacksWhatAPrimaryHadShown(t *testing.T) 
 			wire.Reply{Role: wire.RoleSecondary, Epoch: 5, Position: 99, StalenessMs: 999}, shownAt + time.Second, true,
 		},
 	} {
-		w := witness{epoch: 5, position: 100, at: shownAt}
+		w := furthestReply{epoch: 5, position: 100, at: shownAt}
 		if w.check(&c.reply, c.askedAt, time.Hour); (c.reply.Status != wire.OK) != c.isRefused {
 			t.Errorf("%s: the reply is %v", name, c.reply.Status)
 		}
