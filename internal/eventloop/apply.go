@@ -70,10 +70,10 @@ func (q *taskQueue) backlog(at flow.Instant) flow.ApplyBacklog {
 // apply runs at least one batch of tasks, if there is any, and more until a time.
 func (l *loop) apply(until flow.Instant) {
 	n := l.node
-	for at := now().Mono; !n.tasks.empty(); {
+	for at := loopTime(); !n.tasks.empty(); {
 		l.batch = n.tasks.take(at, l.batch, max(until-at, flow.MinSlice))
 		l.applyBatch()
-		if at = now().Mono; until-at < flow.MinSlice/2 {
+		if at = loopTime(); until-at < flow.MinSlice/2 {
 			return
 		}
 	}

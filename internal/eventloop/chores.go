@@ -18,7 +18,7 @@ const linkPieceBytes = 16 << 10
 
 // doChores is step 4 of a turn.
 func (l *loop) doChores(hadChecks bool, until flow.Instant) {
-	n, group, at := l.node, &l.node.loops, now().Mono
+	n, group, at := l.node, &l.node.loops, loopTime()
 	if n.tasks.empty() && group.links.empty() {
 		return
 	}
@@ -26,7 +26,7 @@ func (l *loop) doChores(hadChecks bool, until flow.Instant) {
 	defer group.atChores.Add(-1)
 	mayRun := !group.choresGiveWay.Load() || !hadChecks && group.hasRoomForChores(others)
 	for group.links.writeNext(at, mayRun) {
-		at = now().Mono
+		at = loopTime()
 		mayRun = mayRun && at < until
 	}
 	if mayRun || n.mustApply(at) {
@@ -50,7 +50,7 @@ func (n *Node) choresAreDue() bool {
 	if n.tasks.empty() && group.links.empty() {
 		return false
 	}
-	return !group.choresGiveWay.Load() || group.hasRoomForChores(group.atChores.Load()) || !n.tasks.empty() && n.mustApply(now().Mono)
+	return !group.choresGiveWay.Load() || group.hasRoomForChores(group.atChores.Load()) || !n.tasks.empty() && n.mustApply(loopTime())
 }
 
 // linkQueue holds the links whose encoded frames are yet to be written, oldest first. They count as being flushed meanwhile.

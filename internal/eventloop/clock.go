@@ -28,6 +28,15 @@ func (systemClock) Mono() time.Duration { return now().Mono }
 
 func now() replicaset.Time { return anchoredTime(&clockAnchor, sinceBoot) }
 
+// loopTime is now().Mono for half the cost, since it reads one clock. After a suspend it lags until the next call of now, which each
+// poll and each step makes. So it may divide up a loop's time, and must not judge a lease.
+func loopTime() time.Duration {
+	if a := clockAnchor.Load(); a != nil {
+		return a.boot + time.Since(a.at)
+	}
+	return now().Mono
+}
+
 func anchoredTime(current *atomic.Pointer[anchor], readBoot func() time.Duration) replicaset.Time {
 	t := time.Now()
 	if a := current.Load(); a != nil {
@@ -36,6 +45,7 @@ func anchoredTime(current *atomic.Pointer[anchor], readBoot func() time.Duration
 		if step.Abs() < anchorSlack {
 			return replicaset.Time{Mono: a.boot + elapsed, WallMs: t.UnixMilli()}
 		}
+		current.CompareAndSwap(a, nil) // or loopTime would lag for as long as no new one is good
 	}
 	// An anchor is only good if nothing came between its two readings. The kernel's own reading is right however long
 	// it took, so where the system call is always slow, every caller pays for one.

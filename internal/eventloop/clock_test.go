@@ -8,9 +8,9 @@ import (
 
 func TestTheLeaseClockFollowsTheKernels(t *testing.T) {
 	for range 1000 {
-		before, got, after := sinceBoot(), now().Mono, sinceBoot()
-		if got < before-anchorSlack || got > after+anchorSlack {
-			t.Fatalf("read %v between %v and %v", got, before, after)
+		before, got, ofLoop, after := sinceBoot(), now().Mono, loopTime(), sinceBoot()
+		if min(got, ofLoop) < before-anchorSlack || max(got, ofLoop) > after+anchorSlack {
+			t.Fatalf("read %v and %v between %v and %v", got, ofLoop, before, after)
 		}
 	}
 }
@@ -39,5 +39,18 @@ func TestASlowKernelClockIsReadOnceAndNotAnchored(t *testing.T) {
 	})
 	if got.Mono != time.Hour || current.Load() != nil {
 		t.Errorf("read %v, and anchored at %+v", got.Mono, current.Load())
+	}
+}
+
+func TestASuspendEndsTheAnchorThoughTheKernelsClockIsSlow(t *testing.T) {
+	var current atomic.Pointer[anchor]
+	at := time.Now()
+	current.Store(&anchor{at: at, wall: time.Duration(at.UnixNano()) - time.Hour})
+	anchoredTime(&current, func() time.Duration {
+		time.Sleep(anchorSlack)
+		return time.Hour
+	})
+	if a := current.Load(); a != nil {
+		t.Errorf("the loops would stay an hour behind, by %+v", a)
 	}
 }

@@ -62,9 +62,9 @@ func (l *loop) run() {
 	n, group := l.node, &l.node.loops
 	group.running.Add(1)
 	defer group.placement.settle(l.index, 0)
-	l.busySince, l.polledAt = now().Mono, flow.Instant(group.polledAt.Load())
+	l.busySince, l.polledAt = loopTime(), flow.Instant(group.polledAt.Load())
 	for n.ctx.Err() == nil {
-		at := now().Mono
+		at := loopTime()
 		if !l.hasConnections() && group.leaveIfSurplus(l.polledAt != flow.Instant(group.polledAt.Load())) {
 			n.wakeLoop()
 			return
@@ -119,7 +119,7 @@ func (l *loop) poll(limit time.Duration) {
 	}
 	l.ready = group.poller.Wait(l.ready, l.events, limit)
 	group.arrivals.Add(int64(len(l.ready)))
-	l.polledAt = now().Mono
+	l.polledAt = now().Mono // the machine may have been suspended in the wait
 	group.polledAt.Store(int64(l.polledAt))
 	if len(l.ready) < largePoll-1 { // one event may have been a wake-up
 		group.emptiedAt.Store(int64(l.polledAt))
@@ -135,20 +135,21 @@ func (l *loop) poll(limit time.Duration) {
 	l.ready = slices.Delete(l.ready, 0, len(l.ready))
 }
 
+// turn follows a poll.
 func (l *loop) turn() {
-	n, began := l.node, now().Mono
+	n, began := l.node, l.polledAt
 	backlog, hadChecks := n.tasks.backlog(began), l.hasChecks()
 	asked := began
 	if len(l.peers) > 0 && len(l.askers) > 0 && !n.loops.paced.Load() { // a paced node's frames should share their packets
 		l.readPeers()
 		n.stepIfDue()
-		asked = now().Mono
+		asked = loopTime()
 	}
 	l.resumeChecks(asked)
 	l.answerChecks(asked)
-	answered := now().Mono
+	answered := loopTime()
 	l.workForSlice(asked, answered, backlog, hadChecks)
-	took := now().Mono - began
+	took := loopTime() - began
 	n.loops.busy.Add(int64(took))
 	n.server.Worked(flow.Worked{All: took, Answering: answered - asked}, n.loops.limit.Load())
 }
@@ -161,21 +162,21 @@ func (l *loop) workForSlice(began, answered flow.Instant, backlog flow.ApplyBack
 		slice = flow.MinSlice // its tasks grow with their backlog instead
 	}
 	// Peers that are far ahead get as much time as the checks have just had, since nothing commits without them.
-	for until, again := 2*answered-began, true; again; again = len(l.peers) > 0 && now().Mono < until {
+	for until, again := 2*answered-began, true; again; again = len(l.peers) > 0 && loopTime() < until {
 		l.readPeers()
 		n.stepIfDue()
 	}
 	datagrams := n.datagrams.Load()
 	if n.server.HasConfirmed() {
 		datagrams.each((*datagramSocket).cork)
-		l.worker.SendConfirmed(now().Mono)
+		l.worker.SendConfirmed(loopTime())
 		datagrams.each((*datagramSocket).uncork)
 	}
 	l.admitWrites(slice / 2)
 	l.doChores(hadChecks, answered+slice)
 	n.stepIfDue()
 
-	at := now().Mono
+	at := loopTime()
 	datagrams.each((*datagramSocket).cork)
 	l.worker.RunDue(at, !n.tasks.backlog(at).Awaited)
 	datagrams.each((*datagramSocket).uncork)
@@ -194,7 +195,7 @@ func (l *loop) answerChecks(began flow.Instant) {
 		l.worker.Flush()
 		left = min(left-len(l.askers), waiting.len()) // other loops may have taken the rest
 		l.askers = slices.DeleteFunc(l.askers, asker.leavesLoop)
-		at = now().Mono
+		at = loopTime()
 		l.worker.Begin(at)
 	}
 	l.askers = waiting.exchange(l.askers, 0)
@@ -210,7 +211,7 @@ func (l *loop) admitWrites(within time.Duration) {
 		return
 	}
 	served := 0
-	for until := now().Mono + within; served < len(l.writers) && (served == 0 || now().Mono < until); served++ {
+	for until := loopTime() + within; served < len(l.writers) && (served == 0 || loopTime() < until); served++ {
 		l.writers[served].receive(l.worker, flow.FullBytes/2)
 	}
 	l.worker.Flush()

@@ -121,7 +121,7 @@ func (n *Node) sendAsDatagrams(f *replicaset.Frame) bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	at := now().Mono
+	at := loopTime()
 	if f.Heartbeat != nil && c.to.IsValid() {
 		if c.peer.Probe(at, s.to(c.to, s.probes)); c.peer.IsSpent() {
 			l.forget(l.current())
@@ -174,7 +174,7 @@ func (s *peerSocket) receive() {
 		var packets []socket.Packet
 		packets, more = s.socket.Receive(&s.buffer)
 		taken += len(packets)
-		at := now().Mono
+		at := loopTime()
 		for _, packet := range packets {
 			id, _ := datagram.IDOf(packet.Bytes)
 			if p, ok := s.node.peerConns.Load(id); ok {

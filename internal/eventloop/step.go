@@ -67,7 +67,7 @@ func (b *inbox) exchange(empty inputs) inputs {
 func (n *Node) stepDue() flow.Instant {
 	switch {
 	case n.stepping.Load():
-		return now().Mono + stuckAfter
+		return loopTime() + stuckAfter
 	case n.inbox.filled.Load() || n.server.WantsStep():
 		return 0
 	}
@@ -76,7 +76,7 @@ func (n *Node) stepDue() flow.Instant {
 
 // stepIfDue is a loop's way to step the host. It does nothing while another goroutine does.
 func (n *Node) stepIfDue() {
-	if n.stepDue() <= now().Mono && n.mu.TryLock() {
+	if due := n.stepDue(); (due == 0 || due <= loopTime()) && n.mu.TryLock() {
 		n.stepAndUnlock(nil)
 	}
 }
