@@ -26,6 +26,9 @@ type peerSocket struct {
 	readState
 	node   *Node
 	socket socket.Datagrams
+	// sender shares the port too, and gets no datagram. The kernel tells a socket's poller of the room that each sent datagram frees,
+	// so this one is in none.
+	sender socket.Datagrams
 	buffer socket.PacketBuffer
 	// These count the datagrams for peers.
 	frames, probes prometheus.Counter
@@ -53,7 +56,7 @@ type emitter struct {
 
 // Emit implements datagram.Emitter.
 func (e *emitter) Emit(packet []byte) {
-	e.from.socket.Queue(e.to, packet)
+	e.from.sender.Queue(e.to, packet)
 	e.from.unsent = true
 	e.counter.Inc()
 }
@@ -70,9 +73,14 @@ func (n *Node) listenForPeers(addr netip.AddrPort, clientSockets int, toClients 
 		return err
 	}
 	n.closeAfterLoops(stream)
+	sender, senderStream, err := socket.ListenDatagrams(addr)
+	if err != nil {
+		return err
+	}
+	n.closeAfterLoops(senderStream)
 	toPeers := promauto.With(n.config.Metrics).NewCounterVec(
 		prometheus.CounterOpts{Name: "lately_peer_datagrams_sent_total", Help: "Datagrams sent to other nodes."}, []string{"kind"})
-	s := &peerSocket{readState: readState{stream: stream}, node: n, socket: udp}
+	s := &peerSocket{readState: readState{stream: stream}, node: n, socket: udp, sender: sender}
 	s.passer.Send = func(to netip.AddrPort, packet []byte) { s.to(to, toClients).Emit(packet) }
 	s.frames, s.probes = toPeers.WithLabelValues("frame"), toPeers.WithLabelValues("probe")
 	if err := n.loops.poller.Add(stream, s); err != nil {
@@ -160,7 +168,7 @@ func (n *Node) takeUnsent() socket.Datagrams {
 		return nil
 	}
 	s.unsent = false
-	return s.socket
+	return s.sender
 }
 
 func (s *peerSocket) joinQueue(l *loop) { l.peers = append(l.peers, s) }

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ListenDatagramsOfKind is ListenDatagrams for the last socket of an address, which has so many others. It gets the datagrams that
-// begin with one byte, and the others share the rest by their third byte.
+// ListenDatagramsOfKind is ListenDatagrams for an address that has so many other sockets. It gets the datagrams that
+// begin with one byte, and the others share the rest by their third byte. Sockets that are opened later get none.
 func ListenDatagramsOfKind(addr netip.AddrPort, kind byte, others int) (Datagrams, *Stream, error) {
 	udp, stream, err := ListenDatagrams(addr)
 	if err != nil {

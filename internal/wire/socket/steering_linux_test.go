@@ -21,6 +21,11 @@ func TestOneKindOfDatagramHasASocketOfItsOwn(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer lastStream.Close()
+	_, laterStream, err := ListenDatagrams(addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer laterStream.Close()
 	sender, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr))
 	if err != nil {
 		t.Fatal(err)
