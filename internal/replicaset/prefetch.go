@@ -40,6 +40,29 @@ func (rp *ReadPath) PrefetchAdmitted(id shardmap.ShardID, commandBytes int, forC
 	in.mu.Unlock()
 }
 
+// PrefetchOpenBatch follows Prefetch. It starts to load the room for a usual check's update and its sealed answer.
+func (rp *ReadPath) PrefetchOpenBatch(id shardmap.ShardID) {
+	const commandBytes, passBytes = 128, 256
+	if t := &rp.pending[id].tail; t.mu.TryLock() {
+		prefetch.Room(t.commands, commandBytes)
+		prefetch.Room(t.passes, passBytes)
+		t.mu.Unlock()
+	}
+}
+
+// prefetchOpenBatches is for a step that is about to take them. Another loop may have filled them.
+func (h *Host) prefetchOpenBatches(shards []shardmap.ShardID) {
+	h.prefetchTails(len(shards), func(i int) shardmap.ShardID { return shards[i] })
+	h.tails.PrefetchRoom(len(shards))
+	for _, id := range shards {
+		if t := &h.readPath.pending[id].tail; t.mu.TryLock() {
+			prefetch.Start(t.commands, len(t.commands))
+			prefetch.Start(t.passes, len(t.passes))
+			t.mu.Unlock()
+		}
+	}
+}
+
 // Prefetch loads into the CPU's cache the memory of the groups that a step is about to touch. It changes nothing.
 //
 // Applying pushes all of it out of the cache between rounds, and within a group each miss leads to the next.
@@ -90,6 +113,7 @@ func (h *Host) prefetchTails(count int, groupOf func(i int) shardmap.ShardID) {
 		if l := g.tail.lead; l != nil {
 			prefetch.Start(l.peers, len(l.peers))
 			prefetch.Room(l.uncovered, 1)
+			prefetch.Room(l.passing, 1)
 		}
 	}
 	h.prefetching = emptied(groups)

@@ -176,19 +176,18 @@ func (h *Host) sortPeers(g *group, l *tailLead) {
 // forwardTails takes the batches that answers wait for, and asks again about those that are overdue.
 func (h *Host) forwardTails() {
 	h.spareShards = h.readPath.awaitedTails.Take(h.spareShards)
-	h.prefetchTails(len(h.spareShards), func(i int) shardmap.ShardID { return h.spareShards[i] })
+	h.prefetchOpenBatches(h.spareShards)
 	for _, id := range h.spareShards {
 		h.takeBatch(id)
 	}
 	h.tailsDue = flow.Never
 	h.awaitedGroups = slices.DeleteFunc(h.awaitedGroups, func(g *group) bool {
 		l := g.tail.lead
-		isEarly := h.now.Mono < l.retryAt // advanceTail has then found that it waits
-		if g.tail.isListed = isEarly || h.group(g.id) == g && h.awaitsPeers(g, l); !g.tail.isListed {
-			l.retryAt = 0
-			return true
-		}
-		if !isEarly {
+		if h.now.Mono >= l.retryAt { // before then, advanceTail has found that it waits
+			if g.tail.isListed = h.group(g.id) == g && h.awaitsPeers(g, l); !g.tail.isListed {
+				l.retryAt = 0
+				return true
+			}
 			h.askAllPeers(g, l)
 		}
 		h.tailsDue = min(h.tailsDue, cmp.Or(l.retryAt, flow.Never))

@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/prefetch"
@@ -27,6 +28,21 @@ func (w *Worker) prefetchEvents() {
 		}
 	}
 	w.server.prefetchAdmission(writes, true)
+	for i := range w.queued {
+		w.server.prefetchAwaiting(w.queued[i].Shard)
+	}
+}
+
+// prefetchAwaiting starts to load the places where a shard's next answer will wait for its confirmation. The shard need not exist.
+func (s *Server) prefetchAwaiting(id shardmap.ShardID) {
+	if int(id) >= len(s.unconfirmed.byShard) {
+		return
+	}
+	if answers := &s.unconfirmed.byShard[id]; answers.mu.TryLock() {
+		prefetch.Room(answers.list, 1)
+		answers.mu.Unlock()
+	}
+	s.readPath.PrefetchOpenBatch(id)
 }
 
 // prefetchCommands is for the next commands of a request.

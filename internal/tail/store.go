@@ -218,6 +218,13 @@ func (s *Store) Prefetch(shard shardmap.ShardID) {
 	prefetch.Room(batches[:max(len(batches)-1, 0)], 2)
 }
 
+// PrefetchRoom starts to load the memory that so many usual batches would be written to.
+func (s *Store) PrefetchRoom(batches int) {
+	const usualBytes, mostBatches = 192, 8
+	active, _ := s.halves()
+	prefetch.Room(active[:s.used], min(batches, mostBatches)*usualBytes)
+}
+
 // Last returns the place of a shard's newest batch, or zero.
 func (s *Store) Last(shard shardmap.ShardID) Place {
 	if batches := s.byShard[shard]; len(batches) > 0 {
