@@ -180,6 +180,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [A chunk of history carries its erased keys](erased-keys-in-chunks.md) | How does an import leave erased keys out once a blocklist is full? |
 | [Shards track unfinished imports](unfinished-imports.md) | Which answers does a half-done import flag, and how does it resume? |
 | [One noun for what an answer may lack](gaps.md) | How is each flag named, kept narrow, and ended by evidence? |
+| [A topic as a source of rows](reading-a-topic-again.md) | How do a top-up and a fill read a period from a topic? |
 | [Ending a gap from its own minutes](top-ups.md) | How does a gap end without a whole bucket's events? |
 | [One seeded test of imports, streams, erasures and archives](one-test-of-the-whole.md) | How are imports, streams, erasures and archives tested together, and what did that find? |
 
@@ -225,8 +226,11 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [A shorter gate](a-shorter-gate.md) | Where did CI's 42 minutes go, and how do its stages run side by side without failing timed tests? |
 | [Measuring on one machine](one-machine-runs.md) | Which figure is the headline, and which runs are behind the manual's figures? |
 | [The manual's shape](the-manuals-shape.md) | Why four parts in one folder, and tables that are tested and not generated? |
+| [Five jobs from the manual alone](five-jobs-from-the-manual.md) | Where did a new reader stumble, and what changed? |
 | [One set of figures](one-set-of-figures.md) | How are all of the manual's figures taken at one commit, beside an earlier build? |
 | [Figures from before the set](earlier-figures.md) | What did the manual report until then? |
+| [The figures of version 7](the-last-figures.md) | How were all figures taken at one commit, and what did each run give? |
+| [Figures from before the last set](figures-before-the-last-set.md) | What did the manual's tables say before they were cut down? |
 | [Valkey as a peer](valkey-as-a-peer.md) | How is the comparison with Valkey kept fair? |
 | [The baseline](baseline.md) | Which version are later ones measured against? |
 | [What the contracts deleted](what-the-contracts-deleted.md) | Why did simpler contracts leave the source larger? |
@@ -243,6 +247,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Open
 
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
+- [A change of the schema during an upgrade flags shards for 40 s](bugs/a-schema-change-during-an-upgrade-flags-shards.md)
 
 ### Partly fixed
 
@@ -356,6 +361,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A drain ends before its node's counted events are safe](bugs/a-drain-ends-before-its-nodes-events-are-safe.md)
 - [A drain or a clean restart after a crash drops deposits](bugs/a-planned-change-drops-deposits.md)
 - [A dropped field halts a declared stream](bugs/a-dropped-field-halts-a-declared-stream.md)
+- [A failed entry forgot an event that was nearly too early](bugs/a-failed-entry-forgot-a-nearly-early-event.md)
 - [A failed entry forgot an event that was nearly too late](bugs/a-failed-entry-forgot-a-nearly-late-event.md)
 - [A failed erasure hides behind an overlapping one](bugs/a-failed-erasure-hides-behind-an-overlapping-one.md)
 - [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
@@ -413,6 +419,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
 - [A join or a removal can flag a shard's answers for 40 s](bugs/a-planned-move-flags-a-shard-for-40-s.md)
 - [A key is called hot for its reads of hours ago](bugs/an-idle-loop-remembers-a-hot-key.md)
+- [A key that returned during its erasure kept its erased totals](bugs/a-returning-key-keeps-its-erased-totals.md)
 - [A key with a JSON escape is never hot at a gateway](bugs/an-escaped-key-is-never-hot-at-a-gateway.md)
 - [A killed load was unflagged for a minute](bugs/a-killed-load-is-unflagged-for-a-minute.md)
 - [A lack of descriptors counted as damage](bugs/a-lack-of-descriptors-counts-as-damage.md)
@@ -421,7 +428,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A large reduction in a check that saves first stalls its shard's other checks](bugs/a-large-reduction-stalls-other-checks.md)
 - [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
-- [A key that returned during its erasure kept its erased totals](bugs/a-returning-key-keeps-its-erased-totals.md)
+- [A late report of a stop ended a later promotion's gap](bugs/a-late-stop-ends-a-later-promotions-gap.md)
 - [A late report of loss missed the shards of a doubling](bugs/a-late-report-of-loss-misses-new-shards.md)
 - [A late resend hides a rename from a stream without dead letters](bugs/a-late-resend-hides-a-rename.md)
 - [A late step hides the return that follows it](bugs/a-late-step-hides-a-return.md)
@@ -477,6 +484,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A pause of moves stops a recovery](bugs/a-pause-stops-a-recovery.md)
 - [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
 - [A pending event loses its room in the client at a change of the schema](bugs/a-pending-event-loses-its-room-at-a-schema-change.md)
+- [A pending first sighting bridged a pause](bugs/a-pending-first-sighting-bridges-a-pause.md)
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A planned restart during moves flags shards for 40 s](bugs/a-restart-during-moves-flags-shards.md)
 - [A planned stop can flag a few answers](bugs/a-planned-stop-can-flag-a-few-answers.md)
@@ -559,6 +567,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A restart hides a rollback from the archive](bugs/a-restart-hides-a-rollback-from-the-archive.md)
 - [A restart of all nodes wrote an erased key to the archive again](bugs/a-restart-archives-an-erased-key-again.md)
 - [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
+- [A restarted node flagged a sealed switch](bugs/a-restarted-node-flags-a-sealed-switch.md)
 - [A restarted node never merged again once its last object had left the disk](bugs/a-restarted-node-never-merges-again.md)
 - [A restore across a gap in the archived log served an erased key](bugs/a-restore-across-a-gap-serves-an-erased-key.md)
 - [A restore can't repeat an erasure whose type or check was dropped since](bugs/a-restore-cannot-repeat-an-erasure-after-a-drop.md)
@@ -652,6 +661,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A tombstone or a database's delete left a table's row](bugs/deletions-left-stale-rows.md)
 - [A top-up counted a retry twice](bugs/a-top-up-counts-a-retry-twice.md)
 - [A top-up ended a gap that it had not filled](bugs/a-top-up-ends-a-gap-that-it-did-not-fill.md)
+- [A top-up took a returning ID for a resend](bugs/a-top-up-takes-a-returning-id-for-a-resend.md)
 - [A topic of change records left a table's rows stale](bugs/skipped-changes-left-stale-rows.md)
 - [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
 - [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)

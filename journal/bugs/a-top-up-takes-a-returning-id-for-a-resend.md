@@ -1,5 +1,7 @@
 # A top-up took a returning ID for a resend
 
+State: fixed
+
 **Found** by reading, while deciding which records a [re-read of a topic](../reading-a-topic-again.md) must refuse. No release has it.
 
 If an ID is made of a row's key and outcome, then failed, pending, failed gives two events one ID. Say that the third change is lost in a gap, and the first came a few minutes before that.

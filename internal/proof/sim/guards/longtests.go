@@ -55,6 +55,8 @@ var longTestOf = map[string]string{
 	"a pending event is tried for as long as it would be accepted":         "TestPendingEventsCountOrAreGivenUpAloud",
 	"a pending event leaves its primary's zone":                            "TestAnEventIsNotPassedAsPendingWithinItsPrimarysZone",
 	"a pending event waits for its holders":                                "TestAnEventIsPendingOnlyOnceASecondCopyHasIt",
+	"a pending first sighting bridges no pause":                            "TestAPendingFirstSightingBridgesNoPause",
+	"a pending sighting that a pause leaves out is remembered":             "TestAPendingFirstSightingBridgesNoPause",
 	"a pledge of version 6 outlives a restart":                             "TestUnderTheOldRulesANewProcessAcknowledgesNothingAtFirst",
 	"a poll creates a missing voter":                                       "TestVoterOfACancelledMoveStillVotes",
 	"a primary asks its other peers":                                       "TestChecksAreTrustedAgainSoonAfterANodeFails",
