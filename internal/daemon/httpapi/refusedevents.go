@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"slices"
@@ -24,14 +25,13 @@ const (
 	maxRefusedBytes, bytesPerRefused = 48 << 20, 2 << 10
 )
 
-// refusedBatch holds the bodies of one token's refused checks, one after another.
+// refusedBatch holds the bodies of one token's refused checks.
 type refusedBatch struct {
 	mu     sync.Mutex
-	bodies []byte
-	sizes  []int
+	bodies [][]byte
 }
 
-func refusedCharge(checks, bodyBytes int) int64 { return int64(checks*bytesPerRefused + 2*bodyBytes) }
+func refusedCharge(body []byte) int64 { return int64(bytesPerRefused + 2*len(body)) }
 
 // keepEvent saves the event of a refused check later, if the check would have saved it after its answers. Without room, it has the event marked.
 // Nodes push the events of hot keys back, so those have their own batches, and get only half of the room.
@@ -57,11 +57,11 @@ func (g *Gateway) keepEvent(r *http.Request, body []byte, isHot bool) {
 func (g *Gateway) addRefused(c *tokenClient, batch *refusedBatch, body []byte) bool {
 	batch.mu.Lock()
 	defer batch.mu.Unlock()
-	if len(batch.sizes) == 0 && !g.goWith(c, func() { g.saveRefused(c, batch) }) {
+	if len(batch.bodies) == 0 && !g.goWith(c, func() { g.saveRefused(c, batch) }) {
 		return false
 	}
-	g.refusedBytes.Add(refusedCharge(1, len(body)))
-	batch.bodies, batch.sizes = append(batch.bodies, body...), append(batch.sizes, len(body))
+	g.refusedBytes.Add(refusedCharge(body))
+	batch.bodies = append(batch.bodies, bytes.Clone(body))
 	return true
 }
 
@@ -97,16 +97,18 @@ func (g *Gateway) goWith(c *tokenClient, run func()) bool {
 func (g *Gateway) saveRefused(c *tokenClient, batch *refusedBatch) {
 	time.Sleep(refusedGather)
 	batch.mu.Lock()
-	bodies, sizes := batch.bodies, batch.sizes
-	batch.bodies, batch.sizes = nil, nil
+	bodies := batch.bodies
+	batch.bodies = nil
 	batch.mu.Unlock()
-	defer g.refusedBytes.Add(-refusedCharge(len(sizes), len(bodies)))
+	var charged int64
+	defer func() { g.refusedBytes.Add(-charged) }()
 
-	events := make([]api.Event, 0, len(sizes))
+	events := make([]api.Event, 0, len(bodies))
 	var buffers apijson.Buffers
-	for _, size := range sizes {
-		event, ok := buffers.EventSavedAfter(bodies[:size])
-		event.Fields, bodies = slices.Clone(event.Fields), bodies[size:]
+	for _, body := range bodies {
+		charged += refusedCharge(body)
+		event, ok := buffers.EventSavedAfter(body)
+		event.Fields = slices.Clone(event.Fields)
 		switch {
 		case !ok:
 		case slices.ContainsFunc(event.Fields, func(f api.Field) bool { return schema.IsTooLong(f.Value) }):
