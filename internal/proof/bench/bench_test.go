@@ -87,6 +87,13 @@ func TestScenariosGiveTheirFigures(t *testing.T) {
 	}
 }
 
+func TestAGatewaysOverloadGoesThroughAGateway(t *testing.T) {
+	const args = "--scenario gateway-overload --check-capacity 200 --peak-after 0s --peak-for 1s --check-timeout 1m --shards 12"
+	if out, s := summarized(t, append(strings.Fields(args), tiny...)...); s.Target != "named" {
+		t.Errorf("the target was %s:\n%s", s.Target, out)
+	}
+}
+
 func TestWorkIsCountedForNodesAndClients(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux gives the counts")

@@ -67,12 +67,6 @@ Scenarios:
 
 // runRounds runs each target in turn, round after round.
 func (p *program) runRounds(cmd *cobra.Command, o options) error {
-	names := strings.Split(o.Target, ",")
-	for _, name := range names {
-		if _, err := p.target(name); err != nil {
-			return err
-		}
-	}
 	if o.Fleet {
 		fleetDefaults(&o, cmd.Flags().Changed)
 	}
@@ -92,6 +86,12 @@ func (p *program) runRounds(cmd *cobra.Command, o options) error {
 	scenario, _ := findScenario(o.Scenario)
 	if scenario.defaults != nil {
 		scenario.defaults(&o, cmd.Flags().Changed)
+	}
+	names := strings.Split(o.Target, ",")
+	for _, name := range names {
+		if _, err := p.target(name); err != nil {
+			return err
+		}
 	}
 	if scenario.conducted {
 		if err := o.checkBadDay(cmd.Flags().Changed); err != nil {
