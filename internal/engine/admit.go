@@ -101,7 +101,7 @@ func (b *batchState) apply(st *store, u *update, s *keyindex.Slot, line *dedup.L
 		s = st.findAgain(u)
 	}
 	if outcome == codec.IDConflict {
-		return st.correct(u)
+		outcome = st.correct(u)
 	}
 	if outcome == codec.Duplicate {
 		b.stampIDs(st)

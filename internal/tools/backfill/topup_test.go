@@ -282,6 +282,29 @@ func TestATopUpKnowsARetryWhoseFirstTryIsForgotten(t *testing.T) {
 	}
 }
 
+func TestATopUpKnowsALiveCorrectionWhoseFirstTryIsForgotten(t *testing.T) {
+	c, first := start(t), payment{id: "corrected", time: noon, card: "c1", amount: 7}
+	event := first.event()
+	event.Fields[3] = api.String("amount", strings.Repeat("9", api.MaxStringBytes+1))
+	updates, _, _, _ := c.codec.NewEncoder().AppendCheckEvent(nil, nil, &event)
+	var b codec.Builder
+	b.ResetLive(c.codec)
+	b.Add(updates[0].Data)
+	c.apply(updates[0].Shard, b.AppendTo(nil))
+	c.want("c1", "spend", day, "0?")
+	c.idle(7 * minute)
+	corrected := changed([]payment{first}, func(p *payment) { p.time = c.now })
+	c.live(corrected...)
+	c.want("c1", "spend", day, 7)
+	c.idle(4 * minute)
+	c.crash(0)
+	c.idle(10 * minute)
+	gap, _ := c.gapToTopUp()
+	_, err := c.job(corrected).TopUp(t.Context(), topUpOf(gap, corrected))
+	c.must(err)
+	c.want("c1", "n", day, 1)
+}
+
 func TestATopUpKnowsAStreamsResendWhoseFirstRecordIsForgotten(t *testing.T) {
 	eachWorld(t, func(w *world, _ uint64) {
 		s := newStream(w, false, false)
