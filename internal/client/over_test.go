@@ -144,13 +144,14 @@ func TestMembersAreAskedWhileAShadowValuesShardIsSilent(t *testing.T) {
 	}
 }
 
-func TestASilentShardOfAShadowHopFailsNoOtherHop(t *testing.T) {
-	text := strings.Replace(overAccounts, "account: int", "account: int, earlier_card: string", 1) + `    earlier: {ask: card.accounts, key: earlier_card, shadow: true}
+var withShadowHop = strings.Replace(overAccounts, "account: int", "account: int, earlier_card: string", 1) + `    earlier: {ask: card.accounts, key: earlier_card, shadow: true}
     theirs: {ask: account.tries, window: 1h, over: earlier, reduce: sum, shadow: true}`
+
+func TestASilentShardOfAShadowHopFailsNoOtherHop(t *testing.T) {
 	now := time.Now().UnixMilli()
 	three := codec.AppendAnswer(codec.AppendTime(nil, now), codec.FormInt, codec.GapNone, now, 3)
 	for _, isSilent := range []bool{false, true} {
-		s, err := schema.Parse([]byte(text))
+		s, err := schema.Parse([]byte(withShadowHop))
 		h, got := newHarness(t, 0), new(checkOutcome)
 		h.must(err)
 		h.client.view.Schema, h.client.view.Codec = s, codec.New(s, [16]byte{1}, 1)
@@ -180,5 +181,30 @@ func TestASilentShardOfAShadowHopFailsNoOtherHop(t *testing.T) {
 		if !got.ended || got.err != nil || got.Answers[1].Value != 3 || (got.Shadow.Answers[1].Err != nil) != isSilent || !isSilent && got.Shadow.Answers[1].Value != 3 {
 			t.Errorf("with a silent shard %t, it gave %+v", isSilent, got)
 		}
+	}
+}
+
+// A job's context may give every check a deadline that is hours away.
+func TestAnsweredChecksAreNotKeptUntilTheirShadowsDeadline(t *testing.T) {
+	s, err := schema.Parse([]byte(withShadowHop))
+	h := newHarness(t, 0)
+	h.must(err)
+	h.client.view.Schema, h.client.view.Codec = s, codec.New(s, [16]byte{1}, 1)
+	now := time.Now().UnixMilli()
+	empty := codec.BeginItems(codec.AppendTime(nil, now), codec.GapNone, now)
+	codec.EndItems(empty, len(empty), 0)
+	for range 1000 {
+		got := new(checkOutcome)
+		check := api.Check{Name: "pay", Event: &api.Event{Fields: []api.Field{api.String("card", "c"), api.String("earlier_card", "d")}}, Save: api.SaveNo}
+		h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: time.Hour}, check, nil, got))
+		for _, op := range h.takeSent() {
+			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: empty})
+		}
+		if !got.ended || got.err != nil {
+			t.Fatalf("the check gave %+v", got)
+		}
+	}
+	if kept := len(h.client.calls.heldUp.checks); kept > 10 {
+		t.Errorf("the client keeps %d checks that have ended", kept)
 	}
 }

@@ -28,7 +28,12 @@ func (l *heldUpChecks) due() flow.Instant {
 	return l.earliest
 }
 
+// add drops the checks that have ended before the list grows, since their deadlines may be hours away.
 func (l *heldUpChecks) add(k *Check) {
+	if len(l.checks) == cap(l.checks) {
+		waiting := slices.DeleteFunc(l.checks, func(held *Check) bool { return !held.waiting() })
+		l.checks = slices.Grow(waiting, len(waiting))
+	}
 	l.earliest, l.checks = min(l.due(), k.shadowDeadline()), append(l.checks, k)
 }
 

@@ -15,4 +15,7 @@ All of a check's hops share their rounds. If the list of a shadow hop lay on a s
 **Fix.** Once only reads of shadow values hold a round up, they have until half of the timeout. That also goes for the second round of a check that saves, since a racer may call for a third.
 A read that brings the check's event is still awaited, as it would be without the shadow value.
 
-**Test.** `TestASilentShardOfAShadowHopFailsNoOtherHop`, which covers the first round.
+**What went wrong.** The list of such checks was first cleared only when the earliest was due. With a job's context whose deadline was an hour away, a client kept half an hour of answered checks. A tester found that by reading.
+The list now drops those before it grows.
+
+**Tests.** `TestASilentShardOfAShadowHopFailsNoOtherHop`, which covers the first round, and `TestAnsweredChecksAreNotKeptUntilTheirShadowsDeadline`.
