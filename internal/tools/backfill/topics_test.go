@@ -91,6 +91,35 @@ func (log *partitionLog) deleteBefore(time int64) {
 	}
 }
 
+// No consumer reads the topic. Its records are as early and as late as they may be, and some are sent twice.
+func TestATopUpFromATopicGivesTheRightNumber(t *testing.T) {
+	eachWorld(t, func(w *world, _ uint64) {
+		for range 3 {
+			w.sendLive()
+			w.wait()
+		}
+		w.sendLive()
+		w.loseEvents()
+		w.eraseOne()
+		gap, deadline := w.gapToTopUp()
+		if w.idle(gap.To + 6*minute - w.now); gap.Empty() || deadline <= w.now || len(w.export(gap)) == 0 {
+			w.t.Skip("there is nothing to top up")
+		}
+		s := topicOf(w.cluster)
+		for _, p := range append(w.all(), w.some(w.all())...) {
+			s.appendRecord(w.random.IntN(len(s.logs)), jsonOf(p), p.time+[]int64{-minute, 0, 5 * minute}[w.random.IntN(3)])
+		}
+		w.must(w.persist(func() error {
+			_, err := s.jobWithTopic("", Options{}).TopUp(w.t.Context(), topUpOf(gap, w.all()))
+			return err
+		}))
+		if left, _ := w.gapToTopUp(); !left.Empty() {
+			w.t.Fatalf("a gap is left in %v", left)
+		}
+		w.check(false)
+	})
+}
+
 func TestATopUpReadsOnlyItsPeriodOfATopic(t *testing.T) {
 	c, all, gap := crashedCluster(t)
 	c.idle(40 * minute)
