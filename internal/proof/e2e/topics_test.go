@@ -12,7 +12,7 @@ import (
 	"github.com/latelydb/lately"
 )
 
-// The topic has a transaction that was aborted, and its records nest their fields, which the export's don't.
+// One topic is empty. The other has a transaction that was aborted, and its records nest their fields, which the export's don't.
 func TestAFillTakesWhatTheExportLacksFromKafka(t *testing.T) {
 	s, now := startStreamed(t), time.Now()
 	export, history := "id,time,type,outcome,amount,card_id\n", "id,time,type,outcome,amount,card_id\n"
@@ -37,7 +37,7 @@ func TestAFillTakesWhatTheExportLacksFromKafka(t *testing.T) {
 	valueOf(s.brokers.Admin().DeleteRecords(t.Context(), deleted))
 
 	s.lately("schema", "apply", "--yes", writeFile(t, "schema.yaml", strings.Replace(s.lately("schema"), "      spend:", "      largest: {counter: {max: amount}, keep: 24h, bucket: 1m}\n      paid: {counter: {sum: amount}, keep: 24h, bucket: 1m}\n      spend:", 1)))
-	fill := []string{"import", "--only", "card.paid", "--brokers", s.brokers.Addrs(), "--topic", "payments", writeFile(t, "export.csv", export)}
+	fill := []string{"import", "--only", "card.paid", "--brokers", s.brokers.Addrs(), "--topic", "payments,rejected", writeFile(t, "export.csv", export)}
 	s.refused(`--topic goes with --only`, append([]string{"import"}, fill[3:]...)...)
 	_, advice, _ := strings.Cut(s.refused("the brokers have deleted records", fill...), "--before ")
 	fill = append(fill, "--before", strings.TrimSuffix(strings.Fields(advice)[0], "."))
