@@ -42,6 +42,14 @@ The first three results are from the table above.
 | An unreadable record, or a stopped consumer, in a topic of chargebacks | Only values that count chargebacks are flagged | Met, if the stream declares its events |
 | One dead letter or bad field in 10,000 events, each corrected | Under 0.1% of checks, a minute after the correction | Met: none of over 13,000. While they still come, 6.9% and 0.25% |
 | Every node is killed, and the topic has all events | Complete with no operator, soon after the consumers catch up | No operator, but 6 minutes after the restart, since a record may be 5 minutes late |
+| Events read to end a gap of six minutes | At most 20 minutes' | Met: 14.4 minutes' from a topic, for a gap of seven. Files would need 8 minutes' |
+
+The last is from one run on the same machine and cluster, at 100 checks and 670 events a second, with [this program](../experiments/gap-healing.patch). Each event was sent live once, and was also written to an imitated topic of four partitions that no consumer read.
+All nodes were killed, lost their disk marks, and were started 5 s later. That left a gap of 7 minutes, and 11 minutes on it still flagged 2,037 of 2,037 checks.
+
+The [top-up](reading-a-topic-again.md) that the status printed read 577,554 of the topic's 876,481 records. Its period had 320,631 events, of which the cluster lacked 3,605. It took 2.0 s, and 6.1 s of its own CPU.
+Then 0 of 2,036 checks were flagged, and each of 68,218 cards had the right attempts and spend.
+At 10 µs a record, the same gap at 400,000 events a second would take about an hour of CPU, by calculation. So that needs a machine with many cores, to end within the hour for which the IDs are kept.
 
 ## Naming
 
