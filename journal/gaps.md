@@ -49,7 +49,7 @@ All nodes were killed, lost their disk marks, and were started 5 s later. That l
 
 The [top-up](reading-a-topic-again.md) that the status printed read 577,554 of the topic's 876,481 records. Its period had 320,631 events, of which the cluster lacked 3,605. It took 2.0 s, and 6.1 s of its own CPU.
 Then 0 of 2,036 checks were flagged, and each of 68,218 cards had the right attempts and spend.
-At 10 µs a record, the same gap at 400,000 events a second would take about an hour of CPU, by calculation. So that needs a machine with many cores, to end within the hour for which the IDs are kept.
+At 10 µs a record, the same gap at 400,000 events a second would take about an hour of CPU, by calculation. So it can end within the hour for which the IDs are kept only on many cores, and how well it spreads over more than six was not measured.
 
 ## Naming
 
