@@ -1,6 +1,6 @@
 # Own shards first
 
-**Proposal, not yet in the product.** A returning node catches up first on the third of its copies that it should lead, and takes those shards back while the rest is still behind ([the patch](../experiments/own-shards-first.patch)).
+**Decision.** A returning node catches up first on the third of its copies that it should lead, and takes those shards back while the rest is still behind.
 At half size, its peers bore its checks for 3.4 s after a zone's return, in place of 5.1 to 5.6. [A second patch](../experiments/no-stale-checkpoints.patch) spares a new disk some of its double fetches. Neither has run at the real size.
 
 ## The problem

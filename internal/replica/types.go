@@ -161,7 +161,7 @@ type Health struct {
 	Slow bool
 	// Laden is true for a node that leads too many groups to take more from a slow one.
 	Laden bool
-	// CaughtUp is false while the node replays or fetches a backlog.
+	// CaughtUp is false while the node replays or fetches a backlog. If the group prefers a node that is returning, only the backlogs of such groups count.
 	CaughtUp bool
 	// Full is true for a node whose memory or disk may have no room for a checkpoint beside the copy that it would replace.
 	Full bool

@@ -25,7 +25,7 @@ const (
 )
 
 // catchUp rate-limits the backlogs that no commit waits for. One group at a time gets the whole rate, because a share of it might
-// be lower than that group's rate of new writes.
+// be lower than that group's rate of new writes. The shards that are to go back to their preferred primary come first, since that relieves this node.
 type catchUp struct {
 	turn *group
 	// The next entries may leave once both readyAt, which follows from the limits above, and the pace's sparedAt have come.
@@ -53,12 +53,12 @@ func (h *Host) groupsLed() (count int) {
 }
 
 func (e *env) MayCatchUp() bool {
-	h, c := e.host, &e.host.catchUp
+	h, c, g := e.host, &e.host.catchUp, (*group)(e)
 	h.tickSoon()
-	if c.turn == nil || h.now.Mono-c.turnAt > catchUpTurnLapse {
-		c.turn = (*group)(e)
+	if c.turn == nil || h.now.Mono-c.turnAt > catchUpTurnLapse || c.turn != g && g.standsIn() && !c.turn.standsIn() {
+		c.turn = g
 	}
-	if c.turn != (*group)(e) {
+	if c.turn != g {
 		return false
 	}
 	c.turnAt = h.now.Mono

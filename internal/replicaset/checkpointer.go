@@ -95,6 +95,11 @@ func (h *Host) scheduleCheckpoint() {
 // dueForCheckpoint returns the copy whose turn it is, if any, and how much the log may grow while a checkpoint is written.
 func (h *Host) dueForCheckpoint() (due *group, within replica.Address) {
 	u, end := &h.checkpointer, h.store.End()
+	for _, g := range h.groups {
+		if g.checkpointForPeer && g.checkpointWanted && g.standsIn() && !g.isStopped() { // the sooner it goes back, the better
+			return g, 0
+		}
+	}
 	u.lags = u.lags[:0]
 	var (
 		oldest      *group

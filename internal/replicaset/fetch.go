@@ -36,15 +36,22 @@ func (h *Host) urgentFetchesAtOnce() int {
 	return max(min(h.config.Cores*3/2, len(h.groups)/copiesPerUrgentFetch), fetchesAtOnce)
 }
 
-// startFetches begins with those that commits wait for. It spreads the others over their sources, each of which has little time to spare.
+// startFetches begins with those that commits wait for, and then with the shards that this node should lead, since others bear their checks
+// meanwhile. It spreads those and the rest over their sources, each of which has little time to spare.
 func (h *Host) startFetches() {
 	for _, pass := range [...]struct {
-		urgent    bool
-		perSource int
-	}{{true, h.urgentFetchesAtOnce()}, {false, 1}, {false, 2}, {false, fetchesAtOnce}} {
+		urgent, ownOnly bool
+		perSource       int
+	}{
+		{true, false, h.urgentFetchesAtOnce()}, {false, true, 1}, {false, true, 2},
+		{false, false, 1}, {false, false, 2}, {false, false, fetchesAtOnce},
+	} {
 		for _, g := range h.groups {
 			from, atLeast := h.sourceFor(g)
 			if from == 0 || g.fetching || h.now.Mono < g.fetchAt || h.fetchesFrom(from) >= pass.perSource || h.blocksCommits(g) != pass.urgent {
+				continue
+			}
+			if pass.ownOnly && !g.isPreferred() {
 				continue
 			}
 			voter := slices.Contains(h.shards.Group(g.id).Have, h.self)

@@ -156,7 +156,7 @@ func (b *Heartbeat) append(dst []byte) []byte {
 	memory := b.Room.Memory
 	flags := varint.Flags(b.Needed, b.Urgent, b.Fit, b.CaughtUp, memory == pressure.Full, b.Room.DiskFull,
 		memory == pressure.Moderate, memory == pressure.Severe, b.Slow, b.FindsYouSlow, b.Behind, false,
-		b.CommitsLate, b.CannotDialYou, b.PortInDoubt, b.Room.AwaitsMerges, b.Boot != 0, b.Holder != 0, b.WantsProbes, b.HasVacancies) // a node ignores the flags that it doesn't know
+		b.CommitsLate, b.CannotDialYou, b.PortInDoubt, b.Room.AwaitsMerges, b.Boot != 0, b.Holder != 0, b.WantsProbes, b.HasVacancies, b.OwnCaughtUp) // a node ignores the flags that it doesn't know
 	dst = varint.Append(dst, flags, b.Nonce, uint64(b.SentAt), uint64(b.WallMs),
 		b.EchoNonce, uint64(b.EchoAt), uint64(b.Held), b.MapVersion, b.Yours, uint64(len(b.Supports)))
 	for _, s := range b.Supports {
@@ -182,7 +182,7 @@ func readHeartbeat(r *varint.Reader) *Heartbeat {
 	b := &Heartbeat{}
 	var moderate, severe, full, hasBoot, hasHolder bool
 	r.Flags(&b.Needed, &b.Urgent, &b.Fit, &b.CaughtUp, &full, &b.Room.DiskFull, &moderate, &severe, &b.Slow, &b.FindsYouSlow, &b.Behind, new(bool),
-		&b.CommitsLate, &b.CannotDialYou, &b.PortInDoubt, &b.Room.AwaitsMerges, &hasBoot, &hasHolder, &b.WantsProbes, &b.HasVacancies)
+		&b.CommitsLate, &b.CannotDialYou, &b.PortInDoubt, &b.Room.AwaitsMerges, &hasBoot, &hasHolder, &b.WantsProbes, &b.HasVacancies, &b.OwnCaughtUp)
 	switch {
 	case full:
 		b.Room.Memory = pressure.Full

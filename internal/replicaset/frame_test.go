@@ -27,7 +27,7 @@ func fullFrame() *Frame {
 		Heartbeat: &Heartbeat{
 			Nonce: 4, SentAt: 5, WallMs: 6, EchoNonce: 7, EchoAt: 8, Held: 9, Supports: []Support{{10, 11}},
 			Claims:     []replica.Claim{{Group: shardmap.Catalog, Epoch: 12, Applied: 13, Commit: 14, Leased: true}},
-			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true}, Needed: true, Fit: true, FindsYouSlow: true, WantsProbes: true, Vacancies: 40, HasVacancies: true, Holder: 39,
+			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true}, Needed: true, Fit: true, OwnCaughtUp: true, FindsYouSlow: true, WantsProbes: true, Vacancies: 40, HasVacancies: true, Holder: 39,
 		},
 		Handover: &rules6.Handover{Group: 33, Epoch: 34, MayMissFor: 35, InDoubt: true, Voters: []shardmap.NodeID{1, 2, 3}, Cleared: []shardmap.NodeID{2}},
 		Tails: tail.Messages{

@@ -39,6 +39,8 @@ type Heartbeat struct {
 	// Needed asks the receiver to go on sending heartbeats, and Urgent asks for one at once.
 	Needed, Urgent bool
 	Fit, CaughtUp  bool
+	// OwnCaughtUp says that the sender's copies of the shards that prefer it all follow a primary closely, or lead.
+	OwnCaughtUp bool
 	// Slow is about the sender. FindsYouSlow says that the receiver is much slower than the sender's other peers.
 	Slow, FindsYouSlow bool
 	// Vacancies is how many more shards the sender would take from a late node. Before RulesV7 it doesn't say.
@@ -64,7 +66,7 @@ type Support struct {
 // beat renews the set of peers, and makes a heartbeat due to each.
 func (h *Host) beat() {
 	now := h.now.Mono
-	h.beatAt, h.caughtUp = now+beatInterval, true
+	h.beatAt, h.caughtUp, h.ownCaughtUp = now+beatInterval, true, true
 	for _, p := range h.peers {
 		p.isPartner = false
 	}
@@ -80,7 +82,9 @@ func (h *Host) beat() {
 		}
 		if slices.Contains(h.shards.Group(g.id).Have, h.self) {
 			wait, _ := g.copy.Waiting()
-			h.caughtUp = h.caughtUp && wait != replica.WaitForCatchUp && wait != replica.WaitForPages && !g.isStuck() && !g.machine.AwaitsFiles()
+			isBehind := wait == replica.WaitForCatchUp || wait == replica.WaitForPages || g.isStuck() || g.machine.AwaitsFiles()
+			h.caughtUp = h.caughtUp && !isBehind
+			h.ownCaughtUp = h.ownCaughtUp && (!g.isPreferred() || !isBehind && wait == replica.NotWaiting)
 		}
 	}
 	h.vacancies = h.countVacancies()
@@ -95,7 +99,7 @@ func (h *Host) beat() {
 	var slowest, distance time.Duration
 	h.fastestTrip = flow.Never
 	for _, p := range h.peers {
-		p.beatDue, p.usualTrip = true, p.roundTrips.median()
+		p.beatDue, p.usualTrip, p.isReturning = true, p.roundTrips.median(), p.isReturning && !p.hasSettled(now)
 		// A peer that no longer shares a shard gets no probe that could end the finding.
 		p.probes.isSlow = p.probes.isSlow && now-p.probes.lateAt < settleTime
 		if slowest = max(slowest, p.usualTrip); h.alive(p) && p.usualTrip != 0 {
@@ -115,7 +119,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 		Slow: h.slow(), FindsYouSlow: p.probes.isSlow, WantsProbes: h.probesAll(), Behind: h.now.Mono < h.behindUntil,
 		CommitsLate: h.now.Mono < h.work.lateUntil, CannotDialYou: p.port.failures >= failedDials, PortInDoubt: h.work.portInDoubt,
 	}
-	b.Room.AwaitsMerges, b.Boot = h.room.AwaitsMerges, h.config.Boot
+	b.Room.AwaitsMerges, b.Boot, b.OwnCaughtUp = h.room.AwaitsMerges, h.config.Boot, h.ownCaughtUp
 	if h.shards.Rules >= codec.RulesV7 {
 		b.Holder, b.Vacancies, b.HasVacancies = h.offeredHolder(), h.vacancies, true
 	}
@@ -136,7 +140,8 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 		return
 	}
 	if b.Nonce != p.last.Nonce {
-		p.beatDue, p.urgent, p.reconnectedBy = true, true, 0
+		p.beatDue, p.urgent, p.reconnectedBy = true, true, h.now.Mono+settleTime
+		p.isReturning = p.last.Nonce != 0
 	}
 	if b.Nonce != p.last.Nonce || !b.CaughtUp {
 		p.behindAt = h.now.Mono

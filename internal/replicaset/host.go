@@ -146,7 +146,7 @@ type Host struct {
 	room                         Room
 	paced                        bool
 	leaving                      bool
-	caughtUp                     bool
+	caughtUp, ownCaughtUp        bool
 	fetching                     []shardmap.NodeID // the source of each fetch
 	counters                     Counters
 	voided                       []VoidedLog

@@ -33,6 +33,8 @@ type peer struct {
 	// vacancies are those of its heartbeats, less the shards that this node has given it since. The last was given at givenAt.
 	vacancies uint64
 	givenAt   replica.Instant
+	// isReturning says that it has restarted or been silent, and has yet to settle.
+	isReturning bool
 	// gone says that its machine has refused a connection since it was last heard.
 	gone bool
 	// last is its newest heartbeat, received at lastAt; supports are the lease grants to send in reply.
@@ -41,7 +43,7 @@ type peer struct {
 	supports []Support
 	// behindAt is when it last restarted, was heard again after a silence, or reported a backlog.
 	behindAt replica.Instant
-	// reconnectedBy is reconnectTime after its present process was last heard again after a silence.
+	// reconnectedBy is reconnectTime after its present process was last heard again after a silence, or settleTime after it was first heard.
 	reconnectedBy replica.Instant
 	clock         clockSample
 	slew          slewWatch
@@ -117,6 +119,16 @@ func (h *Host) health(id shardmap.NodeID) replica.Health {
 
 func (p *peer) hasSettled(now replica.Instant) bool {
 	return now-p.behindAt > settleTime && now > p.reconnectedBy
+}
+
+// mayLeadAgain reports whether a returning peer can take back a shard that prefers it, although its other copies may still be behind.
+func (h *Host) mayLeadAgain(g *group, id shardmap.NodeID) bool {
+	i, known := h.findPeer(id)
+	if !known || slices.Index(h.shards.Group(g.id).Want, id) != 0 {
+		return false
+	}
+	p := h.peers[i]
+	return p.isReturning && p.last.OwnCaughtUp && p.last.MapVersion >= h.shards.Version && h.alive(p) && h.now.Mono > p.reconnectedBy
 }
 
 func (h *Host) fit() bool { return !h.leaving && h.works() }
@@ -214,6 +226,7 @@ func (h *Host) Receive(f *Frame) {
 		h.tickAt, p.behindAt = h.now.Mono, h.now.Mono
 	}
 	if p.heardAt != 0 && !h.alive(p) || p.suspicion.isLost && !p.suspicion.restarted {
+		p.isReturning = true
 		p.reconnectedBy = h.now.Mono + reconnectTime + time.Duration(h.config.Rand.Int64N(int64(reconnectSpread)))
 	}
 	p.noteGap(h.now.Mono, f)
