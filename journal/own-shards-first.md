@@ -1,7 +1,7 @@
 # Own shards first
 
 **Decision.** A returning node catches up first on the third of its copies that it should lead, and takes those shards back while the rest is still behind.
-At half size, its peers bore its checks for 3.4 s after a zone's return, in place of 5.1 to 5.6. [A second patch](../experiments/no-stale-checkpoints.patch) spares a new disk some of its double fetches. Neither has run at the real size.
+At half size, its peers bore its checks for 3.4 s after a zone's return, in place of 5.1 to 5.6. A second change spares a new disk some of its double fetches.
 
 ## The problem
 

@@ -54,8 +54,8 @@ func (c *Copy) stream(f *follower) {
 	}
 }
 
-// switchToCheckpoint offers a checkpoint in place of the log to a follower that lacks many applied entries, and requests a new
-// checkpoint if the last is too old. Loading state is much faster than replaying it.
+// switchToCheckpoint offers a checkpoint in place of the log to a follower that lacks many applied entries.
+// Loading state is much faster than replaying it.
 //
 // A voter on a full node, and any follower of a damaged primary, is sent the log for as long as there is one, also if it had been
 // offered a checkpoint.
@@ -69,8 +69,14 @@ func (c *Copy) switchToCheckpoint(f *follower) {
 	if f.pace != streaming || f.sent >= c.log.lastEvicted() || !c.env.PrefersPages(c.log.weight(f.sent, c.applied)) {
 		return
 	}
-	f.pace, f.loadsTo, f.resendAt = loading, c.checkpoint, 0
-	if c.env.PrefersPages(c.log.weight(c.checkpoint, c.applied)) {
+	c.beginLoading(f, c.checkpoint)
+}
+
+// beginLoading has a follower wait for a checkpoint that reaches an index. If the last is so old that the follower would need another right
+// after it, that is a new one.
+func (c *Copy) beginLoading(f *follower, atLeast Index) {
+	f.pace, f.loadsTo, f.resendAt = loading, atLeast, 0
+	if c.env.CanSendPages() && c.env.PrefersPages(c.log.weight(c.checkpoint, c.applied)) {
 		f.loadsTo = c.applied
 		c.env.RequestCheckpoint()
 	}

@@ -149,7 +149,7 @@ func (c *Copy) replicate() {
 			continue
 		}
 		if f.sent < c.log.base && f.pace != loading {
-			f.pace, f.loadsTo, f.resendAt = loading, c.log.base, 0
+			c.beginLoading(f, c.log.base)
 		}
 		c.switchToCheckpoint(f)
 		c.stream(f)

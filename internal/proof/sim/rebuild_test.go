@@ -34,3 +34,23 @@ func TestANodeWithANewDiskFetchesFromAllItsSourcesAtOnce(t *testing.T) {
 		s.expect(fromBoth > 2*fromOne, "n3 fetched from both sources for %d ms, and several copies from one for %d", fromBoth, fromOne)
 	})
 }
+
+func TestANewDiskIsNotSentACheckpointThatItWouldHaveToReplace(t *testing.T) {
+	tell(t, threeNodes.with(func(s *shape) { s.logTail, s.segmentBytes = 256<<10, 16<<10 }), func(s *story) {
+		logEntries := func(count int) {
+			s.n1.process.step(func() {
+				for range count {
+					s.n1.process.host.Propose(0, nil, nil, nil)
+				}
+			})
+			s.run(time.Second)
+		}
+		logEntries(2000)
+		s.checkpoint(s.n1) // which trims the log's start
+		logEntries(5000)   // which cost more than a checkpoint, but make none due
+		s.n3.wipe()
+		s.n3.start()
+		s.expectSettled()
+		s.expect(s.stats["checkpoints fetched"] == 1, "n3 fetched %d checkpoints", s.stats["checkpoints fetched"])
+	})
+}
