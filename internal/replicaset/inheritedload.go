@@ -24,6 +24,8 @@ const (
 type inheritedLoad struct {
 	// takenAt is when the node last took a slow node's shard, and lateAt when its lateness was last excused. Either may be zero.
 	takenAt, lateAt replica.Instant
+	// stalledAt is when a step last came late. No shard causes that on a node with CPU to spare.
+	stalledAt replica.Instant
 	// By measuredAt, the process had used cpuTime of each core. isBusy is about the time before that.
 	measuredAt replica.Instant
 	cpuTime    time.Duration
@@ -61,7 +63,8 @@ func (h *Host) noteLateness(cause replica.Slowness) {
 	if cause == replica.AnswersLate && l.isBusy && !h.slow() && slices.ContainsFunc(h.groups, (*group).standsIn) {
 		return
 	}
-	if l.takenAt != 0 && now-max(l.takenAt, l.lateAt) < lateAfterTakeover && now-l.takenAt < maxExcuse && !h.slow() {
+	stalls := !l.isBusy && now-l.stalledAt < probingLasts
+	if l.takenAt != 0 && !stalls && now-max(l.takenAt, l.lateAt) < lateAfterTakeover && now-l.takenAt < maxExcuse && !h.slow() {
 		l.lateAt = now
 		return
 	}

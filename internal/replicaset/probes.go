@@ -144,6 +144,7 @@ func (h *Host) noteOwnStall(stall time.Duration) {
 	if stall <= 2*lateMargin {
 		return
 	}
+	h.inherited.stalledAt = h.now.Mono + stall
 	for _, p := range h.peers {
 		p.probes.isAwaited = false
 		p.probes.add(min(stall, maxDelay))

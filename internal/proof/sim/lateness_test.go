@@ -190,3 +190,20 @@ func TestTakingItsOwnShardsBackBesideASlowNodeExcusesNoLateness(t *testing.T) {
 		s.endProbation(s.n2)
 	})
 }
+
+// Shards that fill a link don't stop the process, and those that fill its cores keep it busy.
+func TestATakeoverDoesNotExcuseANodeThatStalls(t *testing.T) {
+	tell(t, sixBusyNodes, func(s *story) {
+		w, share := s.checking(1000), s.shardsLedBy(s.n2)
+		endFirst := s.slowDown(s.n1)
+		s.expectToLeadNothing(s.n1, 5*time.Second)
+		s.until("an heir", func() bool { return s.shardsLedBy(s.n2) > share })
+		end := s.stutter(s.n2)
+		s.expect(s.runUntil(3*time.Second, func() bool { return s.slowness(s.n2) != "" }), "n2 is excused")
+		w.perSecond = 0
+		endFirst()
+		end()
+		s.endProbation(s.n1)
+		s.endProbation(s.n2)
+	})
+}
