@@ -14,7 +14,7 @@ import (
 // A repair removes whatever its files lack, so it must first count the cluster's events of its period. There are two
 // ways. A count object knows its own entity's events, bucket by bucket. A ledger knows those of all entities of a type,
 // span by span. A span may cross the period's edge or hold other entities' events, so the files' rows that the repair
-// doesn't load, its witnesses, are counted too. Where neither way gives a count, the operator must state one.
+// doesn't load, its bystanders, are counted too. Where neither way gives a count, the operator must state one.
 
 // census compares one entity type's events on one shard with the files, over a stretch of time that no span crosses.
 type census struct {
@@ -68,14 +68,14 @@ func (r *repair) censuses(shard int) (all []census) {
 	return all
 }
 
-// witnessed returns, by shard and entity type, the times whose rows a census may need as witnesses.
-func (r *repair) witnessed() (stretches []map[schema.EntityID]codec.Period) {
+// watched returns, by shard and entity type, the times whose rows a census may need as bystanders.
+func (r *repair) watched() (stretches []map[schema.EntityID]codec.Period) {
 	for shard := range r.codec.Shards() {
 		stretches = append(stretches, map[schema.EntityID]codec.Period{})
 		for _, c := range r.censuses(shard) {
 			stretches[shard][c.entity.ID] = c.spans
 		}
-		r.witnessSharedSpans(shard, stretches[shard])
+		r.watchSharedSpans(shard, stretches[shard])
 	}
 	return stretches
 }
@@ -153,8 +153,8 @@ func implies(stronger, weaker schema.Where) bool {
 	})
 }
 
-// countWitnesses follows every shard's takeCensus. It settles the censuses that the loaded rows alone fall short of.
-func (r *repair) countWitnesses(ctx context.Context) error {
+// countBystanders follows every shard's takeCensus. It settles the censuses that the loaded rows alone fall short of.
+func (r *repair) countBystanders(ctx context.Context) error {
 	p, buffer := r.preview, new(loadBuffer)
 	for _, family := range p.families {
 		r.judgeTogether(family...)
@@ -163,12 +163,12 @@ func (r *repair) countWitnesses(ctx context.Context) error {
 		names := map[uint64]bool{} // a row that is repeated counts once
 		var spans codec.Period
 		for _, c := range short.censuses {
-			witnesses, err := r.witnesses.load(c.shard, &r.rows, buffer)
+			bystanders, err := r.bystanders.load(c.shard, &r.rows, buffer)
 			if err != nil {
 				return fmt.Errorf("reading back the temporary file in %s: %w", os.TempDir(), err)
 			}
-			for i := range witnesses {
-				if u := &witnesses[i]; codec.EntityOf(u.key()) == c.entity.ID && c.stretch().Contains(u.time) {
+			for i := range bystanders {
+				if u := &bystanders[i]; codec.EntityOf(u.key()) == c.entity.ID && c.stretch().Contains(u.time) {
 					names[u.name()] = true
 				}
 			}

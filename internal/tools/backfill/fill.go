@@ -197,16 +197,16 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 		if t.entity.AddedIn > 1 && ledger.DroppedUpTo > 0 && since.IsZero() {
 			t.disprove(&overlap{Span: codec.Span{Last: ledger.DroppedUpTo, Unverifiable: true}}, min(ledger.DroppedUpTo+1, lacksBefore))
 		}
-		for _, witness := range s.job.codec.Schema().Entities {
+		for _, bystander := range s.job.codec.Schema().Entities {
 			// An entity type that was added has no ledger of earlier events, so the other types' ledgers are checked too.
-			if witness.ID != t.entity.ID && t.entity.AddedIn == 1 {
+			if bystander.ID != t.entity.ID && t.entity.AddedIn == 1 {
 				continue
 			}
-			lenient := !since.IsZero() || witness.AddedIn > 1
-			for _, o := range overlaps[witness.ID] {
+			lenient := !since.IsZero() || bystander.AddedIn > 1
+			for _, o := range overlaps[bystander.ID] {
 				// The object has itself received the events that have entered a span since the change. After a raised keep,
 				// the span also goes on past the times that the object lacks.
-				if slices.ContainsFunc(atChange[witness.ID], func(earlier overlap) bool {
+				if slices.ContainsFunc(atChange[bystander.ID], func(earlier overlap) bool {
 					return earlier.First <= o.First && min(o.Last, lacksBefore-1) <= earlier.Last && s.job.accountsForChange(&earlier, t, lenient)
 				}) {
 					continue

@@ -107,7 +107,7 @@ type Job struct {
 	unsent      []unsent        // of an import, by shard
 	shared      sharedSpans
 	spool       *spool
-	witnesses   *spool              // see census
+	bystanders  *spool              // see census
 	memory      *semaphore.Weighted // limits the loaded updates to loadedBytes
 	window      *window
 	rows        rowTable

@@ -39,8 +39,8 @@ type preview struct {
 	// Where the cluster has no count to compare the files with:
 	interrupted bool         // an earlier repair of the period has begun and not ended
 	unknown     codec.Period // covers the spans that have no count
-	short       []shortfall  // those that need witnesses
-	wider       codec.Period // covers those for which the witnesses weren't enough
+	short       []shortfall  // those that need bystanders
+	wider       codec.Period // covers those for which the bystanders weren't enough
 	marked      codec.Period // covers the marks of missed events that the repair would end
 }
 

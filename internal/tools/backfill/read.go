@@ -23,8 +23,8 @@ type selection struct {
 	only     []string        // objects, or none for all
 	fills    bool            // the updates end with their earlier fingerprints, for findFillOverlaps
 	keys     map[string]bool // encoded keys, or nil for all
-	// witnessed has, by shard and entity type, the times whose updates are kept as witnesses if they aren't selected. It may be nil.
-	witnessed []map[schema.EntityID]codec.Period
+	// watched has, by shard and entity type, the times whose updates are kept as bystanders if they aren't selected. It may be nil.
+	watched []map[schema.EntityID]codec.Period
 }
 
 // encoded is a batch of rows, encoded for the shards.
@@ -33,7 +33,7 @@ type encoded struct {
 	runs          []spoolRun // by shard
 	probes        []spoolRun // by shard; see addProbes
 	period        codec.Period
-	witnesses     []spoolRun // by shard
+	bystanders    []spoolRun // by shard
 	extent        codec.Period
 	precision     precision
 	largestUpdate int
@@ -57,7 +57,7 @@ func (j *Job) read(ctx context.Context, selected selection) error {
 		size += source.Size
 	}
 	j.enter(Reading, size)
-	j.spool, j.witnesses, j.absent = newSpool(j.codec.Shards()), newSpool(j.codec.Shards()), map[string]string{}
+	j.spool, j.bystanders, j.absent = newSpool(j.codec.Shards()), newSpool(j.codec.Shards()), map[string]string{}
 	if _, err := j.codec.NewHistoryEncoder(selected.only); err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func (j *Job) keep(batch *encoded, probes *spool) error {
 	j.rows.precision = max(j.rows.precision, batch.precision)
 	for shard := range batch.runs {
 		if err := errors.Join(j.spool.add(shard, first, &batch.runs[shard]), probes.add(shard, first, &batch.probes[shard]),
-			j.witnesses.add(shard, first, &batch.witnesses[shard])); err != nil {
+			j.bystanders.add(shard, first, &batch.bystanders[shard])); err != nil {
 			return fmt.Errorf("writing a temporary file in %s, which TMPDIR can change: %w", os.TempDir(), err)
 		}
 	}
@@ -198,7 +198,7 @@ func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 func (b *encoded) reset(shards int) {
 	*b = encoded{
 		fates: b.fates[:0], runs: emptyRuns(b.runs, shards), probes: emptyRuns(b.probes, shards),
-		witnesses: emptyRuns(b.witnesses, shards), updates: b.updates, bytes: b.bytes,
+		bystanders: emptyRuns(b.bystanders, shards), updates: b.updates, bytes: b.bytes,
 	}
 }
 
@@ -221,7 +221,7 @@ func (j *Job) encodeRow(b *encoded, index int, encoder *codec.Encoder, row *inge
 		return invalid | perhapsSaved, row.Err
 	case row.Err != nil:
 		return invalid, row.Err
-	case !selected.period.Contains(time) && selected.witnessed == nil:
+	case !selected.period.Contains(time) && selected.watched == nil:
 		return outside, nil
 	case selected.period.Contains(time) && time > j.ledgers[0].Now+api.MaxEarliness.Milliseconds():
 		return invalid, fmt.Errorf("time: %s is in the future; check its time zone and its unit", formatTime(time))
@@ -231,12 +231,12 @@ func (j *Job) encodeRow(b *encoded, index int, encoder *codec.Encoder, row *inge
 	if j.version < j.codec.Schema().Version {
 		b.updates = j.asOfVersion(b.updates, encoder, row.Values, time)
 	}
-	if selected.witnessed != nil { // only a repair has witnesses, or keys
+	if selected.watched != nil { // only a repair has bystanders, or keys
 		b.updates = slices.DeleteFunc(b.updates, func(u codec.Update) bool {
 			key, _, _ := codec.SplitUpdate(u.Data)
 			unselected := !selected.period.Contains(time) || selected.keys != nil && !selected.keys[string(key)]
-			if unselected && selected.witnessed[u.Shard][u.Entity].Contains(time) {
-				b.witnesses[u.Shard].add(index, u.Data)
+			if unselected && selected.watched[u.Shard][u.Entity].Contains(time) {
+				b.bystanders[u.Shard].add(index, u.Data)
 			}
 			return unselected
 		})

@@ -67,7 +67,7 @@ func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err er
 			return report, err
 		}
 	}
-	selected.witnessed = r.witnessed()
+	selected.watched = r.watched()
 	book, err := j.prepare(ctx, selected)
 	if err != nil {
 		return report, err
@@ -162,7 +162,7 @@ func (r *repair) check(ctx context.Context, book *notebook) error {
 	if err := cmp.Or(r.checkColumns(ctx, book), r.lack); err != nil {
 		return err
 	}
-	if err := r.countWitnesses(ctx); err != nil {
+	if err := r.countBystanders(ctx); err != nil {
 		return err
 	}
 	if err := r.checkStatedEvents(r.events); err != nil || r.options.Force {

@@ -148,7 +148,7 @@ func (j *Job) resolveFamily(ctx context.Context, f family) error {
 	if err != nil {
 		return err
 	}
-	witnesses, err := j.loadFamily(f, j.witnesses, withoutRepeats)
+	bystanders, err := j.loadFamily(f, j.bystanders, withoutRepeats)
 	if err != nil {
 		return err
 	}
@@ -158,7 +158,7 @@ func (j *Job) resolveFamily(ctx context.Context, f family) error {
 	if j.shared.compare != nil {
 		compare = j.shared.compare
 	}
-	witnessed := j.findOverlaps(ledger, witnesses)
+	watched := j.findOverlaps(ledger, bystanders)
 	for entity, overlaps := range compare(ledger, sorted) {
 		for i, o := range overlaps {
 			var tallies []codec.Tally
@@ -167,7 +167,7 @@ func (j *Job) resolveFamily(ctx context.Context, f family) error {
 				tallies = j.tallyByShard(f, updatesAt(sorted, o.indexes[:o.Count]))
 			} else {
 				room = int(o.Count)
-				tallies = j.divideCount(f, o.Count, slices.Concat(updatesAt(sorted, o.indexes), updatesAt(witnesses, witnessed[entity][i].indexes)))
+				tallies = j.divideCount(f, o.Count, slices.Concat(updatesAt(sorted, o.indexes), updatesAt(bystanders, watched[entity][i].indexes)))
 			}
 			id := spanID{entity, o.First, o.Last}
 			for n, tally := range tallies {
@@ -316,8 +316,8 @@ func (all *sharedSpans) hasSurplus() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(all.sums)), func(sum int) bool { return sum > 0 })
 }
 
-// witnessSharedSpans adds to a repair's witnessed times those of the shared spans that reach into its period.
-func (r *repair) witnessSharedSpans(shard int, stretches map[schema.EntityID]codec.Period) {
+// watchSharedSpans adds to a repair's watched times those of the shared spans that reach into its period.
+func (r *repair) watchSharedSpans(shard int, stretches map[schema.EntityID]codec.Period) {
 	r.shared.keys = r.keys
 	eachSharedSpan(r.ledgers[shard], func(id spanID, s *codec.Span) {
 		if s.Period().Overlaps(r.period) {

@@ -86,6 +86,6 @@ func (j *Job) survey(ctx context.Context, book *notebook, reset func(), compare 
 // end frees the job's temporary file, and counts its rows.
 func (j *Job) end() Summary {
 	j.spool.close()
-	j.witnesses.close()
+	j.bystanders.close()
 	return j.rows.summary()
 }
