@@ -67,19 +67,19 @@ func TestChannelsFindNodesByNameAndGiveWayToLargeMessages(t *testing.T) {
 	})
 }
 
-// hasDropped reports whether each UDP socket on a port has dropped datagrams.
+// hasDropped reports whether each UDP socket on a port has dropped datagrams, but for the one from which the node only sends.
 func (c *cluster) hasDropped(port int) bool {
 	table, err := os.ReadFile("/proc/net/udp")
 	c.must(err)
-	sockets := 0
+	sockets, spared := 0, 0
 	for line := range strings.Lines(string(table)) {
 		if fields := strings.Fields(line); strings.HasSuffix(fields[1], fmt.Sprintf(":%04X", port)) {
 			if sockets++; fields[len(fields)-1] == "0" {
-				return false
+				spared++
 			}
 		}
 	}
-	return sockets > 0
+	return sockets > 1 && spared == 1
 }
 
 func TestChecksOutlastAFullSocketBuffer(t *testing.T) {
