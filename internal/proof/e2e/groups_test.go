@@ -134,7 +134,10 @@ func TestGroupsThroughAReplayARepairAnErasureAndARestore(t *testing.T) {
 		t.Errorf("the replay gave\n%s", rows)
 	}
 	// The event is the first to name b, so the list lacks that shop, and no racer may be suspected.
-	result, err := c.client.Check(t.Context(), lately.Check{Name: "others", Save: lately.SaveAfter, Event: &lately.Event{ID: "p5", Time: time.Now(), Fields: purchase("c1", "b", 3)}})
+	result, err := c.client.Check(t.Context(), lately.Check{
+		Name: "others", Save: lately.SaveAfter, Event: &lately.Event{ID: "p5", Time: time.Now(), Fields: purchase("c1", "b", 3)},
+		Read: lately.ReadPrimaryOnly, // the answer of a stand-in for a stalled primary is never trusted
+	})
 	if must(t, err); !result.Trusted() || result.Answers[1].Value != 4 {
 		t.Errorf("the card's other shops have had %+v sales", result.Answers[1])
 	}
