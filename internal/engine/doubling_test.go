@@ -349,14 +349,17 @@ func (f *family) childOf(key []byte) *child {
 	return f.children[number]
 }
 
-// forgetHeldEvents rules out retries that only a hold of the IDs would catch, if some child lacks that hold. It has none for its siblings' gaps.
+// forgetHeldEvents rules out retries that only a hold of the IDs would catch, if their child lacks that hold. It has none for its siblings' gaps.
 func (f *family) forgetHeldEvents() {
 	st, overdue := f.shard.store, map[string]bool{}
-	if !slices.ContainsFunc(f.children, func(c *child) bool { return c.shard.store.idHold != st.idHold }) {
-		return
+	lacksHold := func(u codec.Update) bool {
+		key, _, _ := codec.SplitUpdate(u.Data)
+		return f.childOf(key).shard.store.idHold != st.idHold
 	}
 	for _, e := range f.sent {
-		overdue[e.ID] = overdue[e.ID] || st.idHold.from != 0 && e.Time.UnixMilli() < f.now-st.rememberIDs+minute
+		if st.idHold.from != 0 && e.Time.UnixMilli() < f.now-st.rememberIDs+minute && slices.ContainsFunc(f.updatesOf(e.Event), lacksHold) {
+			overdue[e.ID] = true
+		}
 	}
 	f.sent = slices.DeleteFunc(f.sent, func(e sentEvent) bool { return overdue[e.ID] })
 }
