@@ -41,26 +41,54 @@ func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 	}
 }
 
-// TestTheWhole seldom has large objects, which are slow with an archive, and follows only the printed cures. Here one repair of all time
-// must make everything complete.
-func TestLargeObjectsGiveTheRightNumberByAnyPath(t *testing.T) {
+// eachLargeWorld is for what TestTheWhole seldom has, since large objects are slow with an archive. That test follows only the printed
+// cures. In these, one repair of all time must make everything complete.
+func eachLargeWorld(t *testing.T, test func(w *world, seed uint64)) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		if seed%4 != 3 {
 			t.Skip("its objects are small")
 		}
-		w := newWorld(t, seed)
-		steps := []func(){
+		test(newWorld(t, seed), seed)
+	})
+}
+
+// wander takes random steps, and then repairs all time.
+func (w *world) wander(count int, steps ...func()) {
+	for range count {
+		steps[w.random.IntN(len(steps))]()
+		w.check(false)
+	}
+	if w.stream != nil {
+		w.stream.catchUp()
+		w.check(false)
+	}
+	w.closeLosses()
+	w.repair(codec.Period{To: w.now + 2*minute + hour})
+}
+
+func TestLargeObjectsGiveTheRightNumberByAnyPath(t *testing.T) {
+	eachLargeWorld(t, func(w *world, _ uint64) {
+		w.wander(50,
 			w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importFile, w.importChunk, w.importCorrected,
-			w.changeSchema, w.fill, w.repairPeriod, w.repairCard, w.eraseOne, w.loseCluster,
-		}
-		for range 50 {
-			steps[w.random.IntN(len(steps))]()
-			w.check(false)
-		}
-		w.closeLosses()
-		if w.repair(codec.Period{To: w.now + 2*minute + hour}); w.vouchIsDue {
+			w.changeSchema, w.fill, w.repairPeriod, w.repairCard, w.eraseOne, w.loseCluster)
+		if w.vouchIsDue {
 			w.vouch()
 		}
+		w.check(true)
+	})
+}
+
+func TestLargeObjectsGiveTheRightNumberBesideAStream(t *testing.T) {
+	eachLargeWorld(t, func(w *world, seed uint64) {
+		s := newStream(w, seed%3 == 0, seed%5 == 0)
+		s.mapping.UnreadableIsJunk = true
+		w.wander(80,
+			w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importChunk, w.changeSchema, w.fill, w.repairPeriod,
+			w.repairCard, w.eraseOne, w.loseCluster,
+			s.produceNew, s.produceNew, s.produceNew, s.resend, s.produceBad, s.produceLate, s.consumeSome, s.consumeSome, s.consumeSome,
+			s.catchUp, s.catchUp, s.kill, s.outage, s.expire, s.truncate, s.recreate, s.restoreAndWait, s.repairTooSoon)
+		w.vouch()
+		s.catchUp() // the repair may have waited
 		w.check(true)
 	})
 }
@@ -390,7 +418,7 @@ func (w *world) runRepair(payments []payment, repair Repair, mayHaveLess bool) (
 			repair.Events = countFor(repair, payments)
 			foreseen = run(Options{DryRun: true})
 		}
-		if foreseen != nil && strings.Contains(foreseen.Error(), "may be the wrong ones") && (mayHaveLess || w.hasLoss(codec.GapRepairing)) {
+		if foreseen != nil && strings.Contains(foreseen.Error(), "may be the wrong ones") && mayHaveLess {
 			foreseen, force = run(Options{DryRun: true, Force: true}), true
 		}
 		if !slices.Equal(before, w.digests()) {
