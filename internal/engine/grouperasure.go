@@ -54,7 +54,7 @@ func (st *erasureState) addCutoffs(u *update) (changed bool) {
 			cells = append(cells, codec.CellNumber)
 		}
 		in.cells = codec.AppendCell(cells, api.IntValue(erased.cutoff))
-		if st.splitting() && st.unknownReturns(erased).Empty() {
+		if st.splitting() && erased.cutoff >= st.split.from && st.unknownReturns(erased).Empty() {
 			st.moveErasedSplitNotes(u.key, in.object, cell, erased.cutoff)
 			changed = true
 		}
@@ -132,6 +132,7 @@ func (st *gapState) moveSplitNotes(key []byte, o *object, cell []byte, erased ru
 }
 
 // moveErasedSplitNotes is moveSplitNotes for a group that may be on disk. Only at the split's first event after the cutoff are all of its notes earlier.
+// A repair that ends the doubt of a late cutoff hides which event that was, but it also moves the split's start past the cutoff.
 func (st *gapState) moveErasedSplitNotes(key []byte, o *object, cell []byte, cutoff int64) {
 	moved := st.splitNote(key, o, st.groupSplitRow(key, o, cell, 0)) // no split has that bucket
 	if !o.splitsBuckets() || st.noteRow(moved, 0) >= cutoff {

@@ -60,6 +60,29 @@ func TestARepeatedErasureFlagsAGroupsBucketThatItCannotDivide(t *testing.T) {
 	c.wantPayees("c1", "=100 c2=1 true")
 }
 
+// The first repair ends the repeat's doubt. The key's events in the split's notes are all later than its cutoff.
+func TestRepairsOfAnOpenBucketLeaveAKeyItsEventsAfterARepeatedErasure(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, payeesSchema)
+	var truth []payment
+	pay := func(amount int64) {
+		truth = append(truth, payment{id: fmt.Sprint(amount), time: c.now, card: "c1", shop: "c2", amount: amount})
+		c.live(truth[len(truth)-1])
+	}
+	pay(1000)
+	c.pass(2 * minute)
+	pay(100)
+	c.eraseBy(requestFor("card", noon+minute, "c2"))
+	c.pass(10 * minute)
+	next := c.unfinished(truth, repairOf(codec.Period{From: noon, To: noon + minute}), Options{})
+	c.pass(next.To + 5*minute - c.now)
+	pay(10)
+	c.repair(next, truth)
+	c.wantPayees("c1", "=1000 c2=110 true")
+	pay(1)
+	c.repair(next, truth)
+	c.wantPayees("c1", "=1000 c2=111 true")
+}
+
 func TestARepairOfAnOpenBucketKeepsTheLaterEventsOfGroupsThroughAnErasure(t *testing.T) {
 	for _, test := range []struct {
 		erased       string
