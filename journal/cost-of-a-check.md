@@ -2,7 +2,7 @@
 
 **Decision.** A node refuses the events of checks last, lists pending updates only when a check needs them, and keeps up to 128 MiB of garbage.
 [Event loops](event-loops.md) have replaced its client loops and appliers. A quiet connection delays TCP's acknowledgements. A node that is behind or importing takes no hedge.
-The rest of a check's cost is spread too thinly for any one change to matter.
+The rest of a check's cost is spread too thinly for any one change to matter. [Another page](targets-for-capacity.md) leads to the later work on it.
 
 ## The problem
 

@@ -47,7 +47,7 @@ So cores in use say little about headroom, and each later change was judged by t
 | A client sends its whole check to a node of its zone, which forwards the parts and is their secondary | About 1.5. A zone's two nodes hold half of the shards each, so that is 1.9 packets each way. And the frames back are no longer `Confirm`s that can wait. |
 | A secondary waits for all of a check's parts, and bundles them | About 0.5. It needs the client to say how many will come, and a timer. |
 | At most one frame to a peer in 0.8 ms | About 0.7, for 0.6 ms more. |
-| No passing where zones are near | Nothing. On loopback at 24,000 checks a second, nodes took 196 µs with passing and 200 without. |
+| No passing where zones are near | Nothing. On loopback at 24,000 checks a second, nodes took 196 µs with passing and 200 without. [Near the capacity](the-last-microseconds.md#no-passing-while-a-node-lags) it saves 5%. |
 
 A packet costs about 2% of a check on the Xeon. None of these helps a fleet.
 
@@ -156,4 +156,4 @@ We tried that one rate in place of a search for the capacity, three times each f
 **The host stole 1.7 to 8 cores in five of the six, so they compare nothing.** In the one quiet run, `de180afe` held: a check's p99 was 7.0 ms, an acknowledgement's 48 ms, and a check took 172 µs and 5.5 packets. None of its 430,000 judged answers was wrong.
 
 The robbed runs show how an overload ends. All three of `a680ff8b` failed most checks. One of `de180afe` answered three quarters, trusted, and flagged the rest.
-In the other nearly every check failed from the third second on, while the nodes sent 31 packets for each one that succeeded. That collapse wasn't traced, and the callers were robbed too.
+In the other nearly every check failed from the third second on, while the nodes sent 31 packets for each one that succeeded. That collapse wasn't traced, and the callers were robbed too. [Later thefts](the-last-microseconds.md#a-robbed-machine-recovers) left no lasting one.
