@@ -146,6 +146,28 @@ func TestASurgeCostsOnlyItsExcessInEachSecond(t *testing.T) {
 	}
 }
 
+// Every answer then needs half of its timeout, which no cut would change.
+func TestACutEndsWithItsFloodBetweenFarZones(t *testing.T) {
+	skipIfShort(t)
+	const oneWay, highLoad = 2500 * time.Microsecond, 0.85
+	tellOnce(t, oneCore.with(func(s *shape) { s.alsoOverTCP = false }), func(s *story) {
+		for _, m := range s.machines {
+			s.network.delay(oneWay, s.network.around(m.id, true, false)...)
+		}
+		v := s.startService(50)
+		v.offer(4, 1)
+		s.run(time.Second)
+		v.offer(highLoad, highLoad)
+		s.run(time.Second)
+		before := *v.payments
+		s.run(time.Second)
+		shed, sent := v.payments.shed-before.shed, v.payments.sent-before.sent
+		s.expect(before.shed > 0 && shed <= sent/100, "%d checks were refused in the flood, and %d of %d in the second second after it", before.shed, shed, sent)
+		v.offer(0, 0)
+		s.until("the events of refused checks", func() bool { return v.payments.unsaved() == 0 })
+	})
+}
+
 func TestABotAlonePaysForItsChecks(t *testing.T) {
 	skipIfShort(t)
 	for name, ownClients := range map[string]int{"through shared clients": 0, "through its own": 2} {
