@@ -2,6 +2,7 @@
 
 **Decision.** The tests of bots and floods use channels, as the product does. The updates of a check with one hot key yield only to a cut that is deep and lasts.
 A moment's refusals flag their keys and not their shard. A flood of ordinary checks still flags nearly every answer.
+A [second look](#four-times-the-capacity-measured-again) tried three designs against that and against a flooded gateway, and kept none.
 
 Simulated figures are of three nodes of one core and 50 clients, with one seed. Real ones are single runs on a shared Intel Xeon (family 6, model 207), with three nodes of one core, 200 clients and a timeout of 10 ms.
 
@@ -73,11 +74,113 @@ Its variants took turns every 2 s in one flood of 36,000 checks a second, with 1
 | over a quarter | 14,900 | 550 | 9 to 10 |
 | over a twentieth | 15,300 | 140 | 8 to 10 |
 
-It looks like a clear gain, and is not in the product only because it was not tried between far zones or on the bad day, where it could prolong a cut. That flood also had 108 handovers, some of them the cluster's first placement. We did not trace them.
+It looked like a clear gain, but [lost when it was tried further](#cutting-by-narrow-answers). That flood also had 108 handovers, some of them the cluster's first placement. We did not trace them.
 
 **Its flags are true, and narrower names would hardly help.** The nodes can't both answer their capacity and save four times as many events, so attempts wait in the clients.
 Merchants are drawn by Zipf's law. By calculation, once 100,000 attempts wait, about three quarters of all checks have a merchant with one of them, among 2 million. Names for single keys would spare the answers about cards, and few whole checks, for six messages an update.
 The backlog also bounds the recovery: 64,000 checks a second for 10 s left flags for 3.8 s, in which the nodes used 2.6 of their 3 cores.
+
+## Four times the capacity, measured again
+
+These runs were made at 4306ca0f and ae1ffa23, on 15 cores of that Xeon which ran nothing else. Its speed still drifted: the nodes took 2.1 to 2.3 cores for 9,000 checks a second in some minutes, and for 14,000 in others.
+So compare only variants that took turns in one run, or large differences. Steps of 2 s gave the capacities, and no judged answer was wrong. The load sent at most 0.3 ms late at p99.
+
+**The earlier capacities were too low,** so those floods were smaller than we thought. Three nodes of one core hold 18,000 checks a second within 8 ms, and a gateway of one core holds 9,000.
+
+    lately bench --scenario check-overload --check-capacity 18000 --overload-factor 4 --check-timeout 10ms --history 2
+    lately bench --scenario gateway-overload --check-capacity 9000 --overload-factor 4 --history 2 --gateway-cpus ...
+
+| for 10 s | offered a second | answered | sent, and no reply in time | afterwards |
+| --- | --- | --- | --- | --- |
+| Go clients, two runs | 72,000 | 17,400 and 14,300, all flagged after the first second | 4,300 and 5,400 | flagged for 15 s; the other run ended after 10 s, still flagged |
+| | 56,000 | 17,500, flagged | 3,300 | flagged for 4 s |
+| | 36,000 | 11,300, flagged | 3,900 | flagged for 3 s |
+| a gateway, two runs | 36,000 | 3,900 and 3,100, unflagged; 3,000 and 2,600 in the worst second after the first | 13,900 and 17,300, with those that got no connection | up to 4% failed in each of two seconds, then none |
+
+**The aim is missed both ways.** Go clients got 97% and 79% of the capacity on average, and the gateway 35 to 43%. The benchmark counts a flagged answer as failed, so we took the Go clients' means from its totals, and have no figure for each second.
+The runs with 14,300 and 11,300 fell in a slow stretch of the machine. One run had two more bad seconds, with 10% and 3% failed, 18 s after its flood. We did not trace them.
+
+**No order of work makes all normal after 2 s.** The flood of 72,000 left up to 550,000 events in the clients. Saving them took the nodes about 10 s of one core, and they had 0.95 cores to spare.
+Saving them during the flood would take a third of the nodes' time from the answers. Only giving events up would meet both halves of the aim, and that flags whole windows.
+
+`gateway-overload` had a fault too: without `--target` it ran the Go client, since the targets were read before the scenario's defaults. Our first run "held" 32,000 checks a second that way.
+
+### Cutting by narrow answers
+
+We gave the patch's two numbers a switch. The simulated flood has four times the capacity of 7,000, and 85% of it follows. Each cell is one seed.
+
+| the node counts as queued if | simulated, answered a second | the same, with 5 ms between zones | refused there 1 to 2 s afterwards | real, of 56,000: answered; timed out |
+| --- | --- | --- | --- | --- |
+| **reads wait in its sockets, as today** | 8,200 to 8,300 | 6,800 to 7,300 | none | 17,500; 3,300 |
+| or a twentieth of answers need half of their timeout | 5,500 to 6,800 | 3,100 to 4,900 | 41%, and still 37% after 4 s | 16,800; 1,400 |
+| or a quarter do | 5,200 to 6,200 | 3,300 to 4,700 | 19% | not run |
+| or a tenth need seven tenths of it | 5,600 to 6,800 | 5,400 | none | 17,800; 2,400 |
+| or a quarter do | 5,700 to 7,200 | 5,000 | none | not run |
+
+Between far zones every answer is narrow, so a cut never ends on a node that is over three quarters busy. That refuses healthy use, and `TestACutEndsWithItsFloodBetweenFarZones` now guards against it.
+The later threshold avoids that, but every variant answers fewer simulated checks, and the patch as it stands fails `TestASurgeCostsOnlyItsExcessInEachSecond`.
+On real nodes it now only turns timeouts into refusals, and answers no more. So we did not try it on the bad day.
+
+### Saving a flood's events at once
+
+[This patch](../experiments/saving-a-floods-events.patch) lets no update of an ordinary check yield. It had [lost in the simulator](one-outbox.md#what-we-tried), and does again: 2,100 answers a second, flagged all the same. But real events cost less beside a check than simulated ones.
+
+| one real run each, at 56,000 a second | unflagged answers a second | flagged or failed afterwards |
+| --- | --- | --- |
+| as today | 2,800 in the first second, then none | for 4 s |
+| nothing yields | 10,900 to 14,600 for six seconds, then 700 to 4,200 | for 2 s |
+
+In the seventh second the nodes' use fell from three cores to two, and that run had 256 handovers where the others had none. We did not trace why.
+It is the most promising lead, since a flagged answer is of little use to a checkout. A client could yield only once its updates are in fact late, and not as soon as two thirds of its checks are cut.
+That would keep answers trusted in floods of up to about three times the capacity, at 60 to 80% of it. It needs those handovers explained first.
+
+### The gateway's floor
+
+A profile of five seconds at 32,000 checks a second, in which few callers hung up, gives these rough costs:
+
+| work | µs |
+| --- | --- |
+| a refusal's reads and its write, in the kernel; on loopback that includes waking the caller | 9 |
+| decoding, encoding and sending its event | 7 |
+| all the rest of a refusal: the head, the queue's rules, the browser guard, scheduling | 4 |
+| an answered check with its event, in a convoy | 42 |
+| the events that have no check, 51,000 a second | 19% of the core |
+
+At four times 9,000, the aim is 8,100 answers beside 27,900 refusals. That takes 34% + 56% + 19% = 109% of the core. With only a refusal's first two rows it would take 98%, which leaves nothing for a pause or a new connection.
+So **a gateway that reads every check and saves its event can hardly answer 90%.** Once it falls behind, callers hang up and dial again, which took another tenth of the core.
+
+Two small changes gained nothing that we could measure. One keeps each refused body by itself, and not in a growing buffer. It stayed, since it is shorter.
+[The other](../experiments/reading-refused-events-at-once.patch) decodes the event at once. With both, keeping and saving those events took 10.4 and 11.5% of the core, against 10.8 and 11.2%.
+**Wrong guess:** one pair of runs had shown 6,400 answers against 3,400 for the first change. That was the machine's drift.
+
+Only a check that is never read costs nothing. [A third patch](../experiments/shedding-connections.patch) closes the connection of each check that has waited for half of its timeout, once the gateway is swamped. Five variants took turns every 2 s, in one flood of 36,000 a second:
+
+| such connections are | new ones a millisecond | answered a second: mean, and worst of ten | never read |
+| --- | --- | --- | --- |
+| **kept, as today** | **4** | 4,800; 2,800 | 8,800 |
+| kept | 2 | 5,400; 3,100 | 5,500 |
+| kept | as many as a short backlog lets in | 5,700; 2,000 | 4,300 |
+| closed | 2 | 9,500; 6,500 | 15,000 |
+| closed | 1 | 10,700; 7,500 | 17,200 |
+
+Separate runs could not settle this: one with today's rules had 4,600 answers, one with no pace 9,300, and two that closed connections 6,000 and 10,000.
+Closing meets the aim on average, and we left it out. Each answer that it gains costs about 1.3 attempts that the gateway never sees. Unless their callers send those again, later counts are short and carry no flag.
+With TLS it would also cause up to 2,000 handshakes a second, which we did not try. The three rows that keep connections differ by less than their seconds do, so the pace of new ones stayed too.
+
+## Loss, crowded cores and the hot card
+
+These are single runs at ae1ffa23, on the same cores, with 200 clients.
+
+The aim is a p99 with 0.1% loss within 3 ms of that with none, at any timeout. Both pairs meet it. Three nodes of two cores had 15,000 checks a second for 15 s, by `--scenario bad-day --trouble none` and `--loss-percent`.
+
+| timeout | p99 with no loss, ms | with 0.1% | good checks, with none and with 0.1% |
+| --- | --- | --- | --- |
+| 10 ms | 3.07 | 4.10 | 100%; 99.76% |
+| 2 s | 2.50 | 5.12 | 100%; 98.93%, while the host stole 0.19 cores and acknowledgements had a p99 of 369 ms |
+
+None of those had a handover. Nor had six nodes that shared three cores with their load of 5,000 checks a second for 45 s, though a quarter of those checks missed their 10 ms.
+
+Beside a card with 20,000 events a second (`--scenario hot-card`, for 30 s), its neighbours' p99 was 2.02 ms, against 1.60 before. Three nodes of two cores had 15,000 other checks a second, and none failed.
 
 ## A bot
 
