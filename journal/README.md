@@ -132,6 +132,8 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [A stall is no overload](a-stall-is-no-overload.md) | Why did a stalling primary refuse writes, and flag its shards' answers? |
 | [Cheap shards, and the rest of a check's cost](cheap-shards.md) | What does a shard cost in each round, and where does the rest of a check's CPU go? |
 | [The hot path of a check](the-hot-path.md) | What was taken off a check's pure parts, and why does no design halve them? |
+| [The last microseconds of a check](the-last-microseconds.md) | What did a profile of full nodes leave to gain, and does a robbed machine recover? |
+| [Seven targets for capacity, and what stands in their way](targets-for-capacity.md) | For each target of cost and capacity, what are its figure, its roofline and the designs? |
 | [The time between two polls](long-turns.md) | What keeps a node from polling for milliseconds? |
 | [A core for each loop](a-core-for-each-loop.md) | Who took the loops' cores, and why did one front loop lose? |
 | [Chores give way to checks](chores-give-way.md) | What does a check wait for inside a busy node? |
@@ -611,6 +613,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A search for deleted records holds a small stream up for 30 s](bugs/a-search-waits-for-deleted-records.md)
 - [A second crash within 41 seconds marks shards](bugs/a-second-crash-marks-shards.md)
 - [A second promotion of one standby mixes two histories](bugs/a-second-promotion-mixes-two-histories.md)
+- [A second repair took a returned key's events from its group](bugs/a-second-repair-takes-a-returned-keys-events.md)
 - [A second request for erasure exits with 0, and misses events that are on their way](bugs/a-second-erasure-misses-events-on-their-way.md)
 - [A second search misjudges a longer key's bucket](bugs/a-second-search-misjudges-a-longer-keys-bucket.md)
 - [A second standby is promoted beside one that was promoted without the archive](bugs/a-promotion-misses-one-without-the-archive.md)

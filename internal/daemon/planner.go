@@ -23,6 +23,8 @@ const (
 	// with the fleet, and each at most once in loadRound.
 	loadEvery = 250 * time.Millisecond
 	loadRound = 5 * time.Second
+	// An update counts for little beside a read, since every copy applies it, whichever of them leads.
+	updatesPerRead = 16
 	// After an idle node it asks less often: each call costs a TLS handshake, and an idle node has nothing to report.
 	idleLoadEvery = time.Second
 )
@@ -203,7 +205,7 @@ func loadOf(a *health.Answer, asked time.Time) placement.Load {
 		memory := max(c.Bytes-c.UnmergedBytes, 0)
 		load.Lasting[c.Shard] = placement.Bytes{Memory: memory, Disk: memory + c.DataFileBytes} // its checkpoint is about as large
 		if c.Serving && c.Shard != shardmap.Catalog {
-			load.Primaries = append(load.Primaries, placement.ShardLoad{Shard: c.Shard, Rate: c.ReadsPerSecond + c.UpdatesPerSecond})
+			load.Primaries = append(load.Primaries, placement.ShardLoad{Shard: c.Shard, Rate: c.ReadsPerSecond + c.UpdatesPerSecond/updatesPerRead})
 		}
 	}
 	return load

@@ -41,7 +41,7 @@ type Bytes struct{ Memory, Disk int64 }
 // ShardLoad is what one shard costs its primary.
 type ShardLoad struct {
 	Shard shardmap.ShardID
-	// Rate counts reads and updates per second.
+	// Rate is the work that would move with the primary, in reads per second.
 	Rate float64
 }
 
