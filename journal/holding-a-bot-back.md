@@ -35,6 +35,27 @@ The first run of the old build didn't end within 150 s. The rules of this page h
 **Both rows still miss 99.9%.** Beside the bot, its first second had 5% bad checks, and other seconds 0 to 2.5%. The sale needs 9 to 9.8 of the nodes' 12 cores. Its merchant's reads cost no more than others in a profile, so it waits for cheaper checks.
 About 1 to 2% of its answers are flagged, probably since each cut has the merchant's key named.
 
+## A bot's events moved primaries
+
+In whole days the bot's row stayed at 97.3 to 98.2%, with 82 to 94 handovers. The shortened runs above had ended before the planner acted.
+The planner added a shard's reads and updates, so a bot's three shards counted as hot even while nearly all of its checks were held back. Each of their primaries then gave about nine shards to its peers.
+But every copy applies those updates, so the moves loaded nodes that were as busy. **An update now counts as a sixteenth of a read.** That share was reasoned, not tuned.
+
+These are single runs of the whole row at the real size, on a Zen 3 with at most 0.04 cores stolen. Each had about 1.76 million ordinary checks, and no answer was wrong.
+
+| | bad checks | handovers | answered of the sudden and the rising bot, % |
+| --- | --- | --- | --- |
+| as it was | 25,500 | 95 | 3.9; 8.9 |
+| an update is a sixteenth, and [a bot gets only its least share once a node is half busy](../experiments/a-bots-floor-when-half-busy.patch) | 13,500 | 0 | 4.0; 5.7 |
+| no primary moves for any shard's load, with that least share; the state was larger | 19,600 | 0 | 2.3; 5.8 |
+
+**Wrong guess: the bot gets too much.** On a Xeon with room to spare, 30 to 90% of its checks were answered, and the rule lets it raise the others' tail by design. At the real size it was at its least share already.
+So we left that patch out: it would also refuse honest checks with two hot keys while all answers are prompt. The new weight alone was first run in [the last figures](the-last-figures.md).
+It also makes a sale's merchant hot, [which we had seen only at half size](handovers-in-a-sale.md#the-patches).
+
+**Wrong guess: the Go client stalls.** At half size most bad checks came in bursts of one load process, as [in the sale](handovers-in-a-sale.md#what-the-other-bad-checks-wait-for). We logged each process every 100 ms. No collection ran in any burst.
+But two of the three processes had one core each, and used 75 to 87% of it in most bursts, beside their routers. At the real size each has four. So those bursts say little about the product.
+
 ## A node that sleeps
 
 On 96 machines whose hosts stole much of their time, 60% of checks with a timeout of 10 ms failed, where bare packets missed 8 ms in 31%. One possible cause is that reads which wait for a robbed machine look like a standing queue, which no cut shortens.

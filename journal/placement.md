@@ -92,6 +92,8 @@ every update, so what moves away is reads and the work of leading.
 A fleet still had 4 to 7 handovers in a run with no fault. By the workload's own numbers, the busiest merchant's shard weighs about 3.6 median shards, and the busiest account's 2.5, so their neighbours left nodes that were a quarter busy.
 A weight now rises only while its primary's event loops work for over half of the time. We didn't log the weights in such a run. But 96 nodes on separate machines then had no handover at 60,000 checks a second.
 
+An update [counts for a sixteenth of a read](holding-a-bot-back.md#a-bots-events-moved-primaries), since it doesn't move with the primary.
+
 ## Successors
 
 Copies stand for election in the order of the map, and only the first place was planned. So on three nodes one survivor inherited all of a dead node's primaries, and led 129 shards against 64.
