@@ -1,7 +1,7 @@
 # Pacing copies by late answers
 
 **Decision.** Bulk work starts at a floor, doubles its share of a core every half second, and halves it after each 10 ms in which an answer has spent over 4 ms on its node, beyond the round trip to a secondary ([bulkpace.go](../internal/flow/bulkpace.go)).
-All of a node's transfers share one floor, a twentieth of a core for each two. That replaces the limit of 75% of the cores in [bulk work](bulk-work.md). A returning node still leads nothing until it has caught up, and is ready only once it leads again.
+All of a node's transfers share one floor, a twentieth of a core for each two. That replaces the limit of 75% of the cores in [bulk work](bulk-work.md). A returning node leads nothing until [its own shards](own-shards-first.md) have caught up, and is ready only once it has all its copies and leads again.
 
 ## The problem
 
@@ -83,7 +83,7 @@ That is 98.4, 99.0, 99.1 and 89% good, so **every row misses 99.9%.** A slightly
 
 ### What stands in the way
 
-[A later page](own-shards-first.md) follows up on these, and has patches for the first two.
+[A later page](own-shards-first.md) shortens the first two, and tries other floors at the real size.
 
 - **A zone's callers return before its nodes can lead.** Four nodes then have half as many primaries again, at the full load, and even the floor tips them over. The lower floor had fewer bad checks there and more elsewhere, in runs with more stolen time. That can't settle it, so the floor stays.
 - **Shards are fetched twice.** `new-disk` fetched 168 checkpoints for 96 copies. An offered checkpoint ages while it waits for its turn, until the log behind it is over half the shard's size, and a fresh one is written and sent.
@@ -107,7 +107,7 @@ A constant time needs a secondary that acknowledges entries before it has the st
 
 | option | why not |
 | --- | --- |
-| The returning node takes each shard back as soon as that has caught up. | Applying a log costs the receiver 25 times what each sender spends on it. With checks it would have to be paced too, and the return would take 20 s in place of 3, by calculation. |
+| The returning node takes each shard back as soon as that has caught up. It [now does](own-shards-first.md) once all of its own have. | Applying a log costs the receiver 25 times what each sender spends on it. With checks it would have to be paced too, and the return would take 20 s in place of 3, by calculation. |
 | Secondaries send the copies. | Each peer is the primary of half the shards that it shares, so the senders would be the same. |
 | Send a snapshot from memory, with no file. | It would halve the cost of a small shard, whose log is as large as its state. With the default tail of a large one, one shard in eight needed a fresh file. |
 | One threshold for a node's room, in place of 75, 80 and 85%. | They answer three questions: when to even nodes out, when a whole rebuild fits, and when one copy may still arrive. [Each was set by a failure](placing-by-bytes.md), and none cost a check. |

@@ -63,7 +63,7 @@ Six nodes and their load on three cores, which other programs used too, had no h
 A node takes shards from late ones until it leads twice its share. Apart from that, the planner moves ordinary shards away from a hot one, and had once left 132 of 192 on one node. It now stops at half as many again as the share.
 It also moved one to five primaries in most quiet runs, for a big merchant's shard that added 3% to its node. A shard is now hot only if it adds a quarter.
 
-A hot shard may fill the link of whichever node leads it. So a node that becomes late just after a takeover keeps its shards, for up to a minute.
+A hot shard may fill the link of whichever node leads it. So a node that becomes late just after a takeover keeps its shards, for up to a minute. That excuse doesn't hold for one whose own steps come late while it has CPU to spare, since no shard causes that.
 
 ## The clients had to learn faster
 

@@ -237,10 +237,28 @@ Rows now include a returning node's hand-back, so their handovers don't compare 
 These days weren't traced, so each cause is a reading of the rows.
 
 - **Short runs hid the cost of a new disk.** In one with 20 events of history, it [cost 3,700 checks in 11 s](pacing-by-late-answers.md#at-the-real-size). In a whole day, with 100 events, it cost 19 to 29 times that, and over half of those went unanswered.
-  `growth` also sends copies, and its nodes use as much CPU, but every node serves meanwhile. It had under 1% bad. So the cause is probably that four peers lead the absent node's shards while they send. [Own shards first](own-shards-first.md) shortens that, and should be judged in a whole day.
+  `growth` also sends copies, and its nodes use as much CPU, but every node serves meanwhile. It had under 1% bad. So the cause is probably that four peers lead the absent node's shards while they send. [Own shards first](own-shards-first.md) traced that, and shortens it.
 - **The sale fills 10.1 to 10.3 of 12 cores.** No primary moved, and hardly a check was flagged, so [the waves of handovers](handovers-in-a-sale.md) don't explain it. The nodes' cost with no trouble has hardly changed, at about 390 µs a check.
 - **The bot's row hasn't improved.** Most of its bad checks are late, and 82 to 94 primaries move.
 - **The other ten rows would miss the target too.** Together they had 41,000 to 57,000 bad checks a day.
+
+## Each target, and why it is missed
+
+[The manual](../docs/scenarios.md#the-bad-day) has the release's own days. The figures here are from the linked pages, and each page names its commit. **Only the small size has run whole days,** since [the slice doesn't fit on 32 cores](#what-is-wrong-with-the-yardstick).
+
+| target | figure | cause | designs that were built |
+| --- | --- | --- | --- |
+| 99.9% of a day's checks are good | **Missed:** [97.4 to 98.5%](#where-the-bad-checks-go) | Nodes use two thirds of their cores with no trouble, and checks fail from about four fifths. That was traced for [returns](own-shards-first.md#at-the-real-size). For the sale and the bot, it is read from their rows' CPU time, and their late checks weren't traced at the real size. | [Bound loops, and one front loop](a-core-for-each-loop.md); [yielding](bulk-work.md) and [paced](pacing-by-late-answers.md) bulk work; [own shards first](own-shards-first.md); [fewer packets](packets-of-a-check.md); [two rules for a bot](holding-a-bot-back.md#a-bots-events-moved-primaries) |
+| 99% in the worst ten seconds | **Missed:** 78 to 83% in those days | Those days weren't traced. Their worst rows were `new-disk` and `sale`, so we take the cause to be the same. | The same |
+| With 0.1% loss, the p99 is within 3 ms of that with none | Met in [one pair of runs for each of two timeouts](floods-over-channels.md#loss-crowded-cores-and-the-hot-card), on three nodes: 1.0 and 2.6 ms more | | [Repairs by the round trip](repairing-a-lost-packet.md) |
+| No handover with no trouble, also on crowded cores | Met in [those days](#where-the-bad-checks-go), and in [one crowded run](floods-over-channels.md#loss-crowded-cores-and-the-hot-card) | Robbed nodes do hand over, [400 times a minute on 96 machines](where-the-time-goes.md#the-third-table). | [Probes](slow-nodes.md) |
+| At four times the capacity, Go clients get 90% of it, and all is normal 2 s later | **Missed:** [79 and 97%](floods-over-channels.md#four-times-the-capacity-measured-again), all flagged until 15 s afterwards | Counted: the flood's events take ten core-seconds to save. | [Cutting by narrow answers](floods-over-channels.md#cutting-by-narrow-answers); [saving the events at once](floods-over-channels.md#saving-a-floods-events-at-once) |
+| The same through a gateway | **Missed:** 35 to 43% | [Profiled](floods-over-channels.md#the-gateways-floor): reading every check and saving its event needs 109% of the core. | Cheaper refusals; closing connections, which meets the mean and leaves attempts uncounted |
+| A hot card's neighbours stay within 8 ms | Met in [one run](floods-over-channels.md#loss-crowded-cores-and-the-hot-card): 2.0 ms | | [The hot card](hot-card.md) |
+| So do those of a restart with 3 GB of log, and of the window's edge | Met by [an earlier version](earlier-figures.md#a-restart-with-3-gb-of-log): 3.3 and 4.6 ms. **Not measured since.** | Runs of the edge on shared cores [had 18 to 27 ms](window-edge.md#with-ids-full), before it as well as after. | [The long tail](long-tail.md); [the window edge](window-edge.md) |
+| With a lagging secondary and 5 GB a node, writes resume within 10 s | **Missed:** [13 s with 4.3 GiB](pacing-by-late-answers.md#a-secondary-that-lacks-everything) | Loading takes 9 core-seconds a gigabyte, which explains 5 s on eight cores. **The rest wasn't profiled.** | [A checkpoint in place of the log](long-tail.md#the-lagging-secondary); more fetches at once. Acknowledging before the state has come was only weighed. |
+| On 15 machines, a check's p99 is below the slowest of four bare round trips | **Missed:** [1.1 to 1.5 times that](fifteen-robbed-machines.md#two-builds-in-turn) | A check crosses three robbed machines, and a bare round two. Bare packets on the check's route took as long. | [Two keener judges](fifteen-robbed-machines.md#would-a-keener-judge-help); [another choice of the secondary](fifteen-robbed-machines.md#each-change-by-itself) |
+| 96 machines answer within 8 ms | **Missed:** [12.8 ms at the median](where-the-time-goes.md#the-third-run), with 17% stolen | Bare rounds took 8.7 ms. The p99 most likely waited for [robbed nodes that were excused](where-the-time-goes.md#why-robbed-nodes-kept-leading), and the cure for that has run only in the simulator. | [Passed answers](passed-answers.md); [probes](slow-nodes.md) |
 
 ## What is wrong with the yardstick
 

@@ -287,7 +287,7 @@ And [fifteen machines](fifteen-robbed-machines.md#would-a-keener-judge-help) had
 
 1. **The network.** The machines computed for 7% of the time, and a typical check already beats the bare packets of its own route. These machines can show nothing about 99.9% within 8 ms.
 2. **The excuse,** which keeps the p99 above twice its limit. Shards that fill a link don't stop the process, so a later change denies the excuse to a node whose own steps come late while it has CPU to spare.
-   In the simulator, an heir that stutters is then slow within 3 s, which it isn't without the patch, and all other stories pass. That has not run on real machines, and isn't in the product.
+   In the simulator, an heir that stutters is then slow within 3 s, which it wasn't before. The change has not run on separate machines, so its gain there is unknown.
 3. **A returning zone** takes three to six times as long as its quickest node.
 4. **Batches** miss their bound of 100 ms at the p99, as the bare packets of their route do.
 5. One busy shard had `may_miss_concurrent` in 2,100 checks within about a second, with no fault or election. Its primary had 58% stolen. We didn't trace why.

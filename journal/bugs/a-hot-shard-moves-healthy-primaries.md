@@ -15,4 +15,4 @@ Moving only the hot shard was considered. It would wander for ever, and a node d
 
 **Test.** `TestAHotShardMovesOnlyItsFirstNodesPrimaries` and `TestANodeThatFailsJustAfterATakeoverHandsOverInTheEnd` in the simulator.
 
-**Cost.** A node whose own fault begins in those 4 s keeps its primaries for up to a minute, unless they can't commit or renew their leases. For the same reason, a shard that stays hot moves one more node's primaries each minute.
+**Cost.** A node whose own fault begins in those 4 s keeps its primaries for up to a minute, unless they can't commit or renew their leases, or its process stalls while it has CPU to spare. For the same reason, a shard that stays hot moves one more node's primaries each minute.
