@@ -127,12 +127,12 @@ func (st *gapState) moveSplitNotes(key []byte, o *object, cell []byte, erased ru
 	var buckets table.Table
 	buckets.Open(storedGroupOf(erased.Cells).buckets)
 	for i, _ := buckets.Search(uint64((st.split.until - splitMillis) / o.bucket)); i < buckets.Rows; i++ {
-		st.moveSplitNote(key, o, cell, buckets.Key(i))
+		st.moveSplitNote(key, o, cell, buckets.Key(i), api.MaxTimeMillis)
 	}
 }
 
-// moveErasedSplitNotes is moveSplitNotes for a group that may be on disk. Only at the split's first event after the cutoff are all of its notes earlier.
-// A repair that ends the doubt of a late cutoff hides which event that was, but it also moves the split's start past the cutoff.
+// moveErasedSplitNotes is moveSplitNotes for a group that may be on disk. The note of the cutoff's own minute has only erased events until
+// the first later one, so it moves only once. The cutoff must not precede the split.
 func (st *gapState) moveErasedSplitNotes(key []byte, o *object, cell []byte, cutoff int64) {
 	moved := st.splitNote(key, o, st.groupSplitRow(key, o, cell, 0)) // no split has that bucket
 	if !o.splitsBuckets() || st.noteRow(moved, 0) >= cutoff {
@@ -140,16 +140,22 @@ func (st *gapState) moveErasedSplitNotes(key []byte, o *object, cell []byte, cut
 	}
 	st.writeNote(moved, 0, cutoff)
 	for bucket := (st.split.until - splitMillis) / o.bucket; bucket <= cutoff/o.bucket; bucket++ {
-		st.moveSplitNote(key, o, cell, uint64(bucket))
+		st.moveSplitNote(key, o, cell, uint64(bucket), cutoff)
 	}
 }
 
-func (st *gapState) moveSplitNote(key []byte, o *object, cell []byte, bucket uint64) {
+// moveSplitNote moves a bucket's minutes up to that of a time.
+func (st *gapState) moveSplitNote(key []byte, o *object, cell []byte, bucket uint64, upTo int64) {
 	from := st.splitNote(key, o, st.groupSplitRow(key, o, cell, bucket))
 	to := st.splitNote(key, o, st.groupSplitRow(key, o, erasedGroup, bucket))
 	minutes := st.noteTable(from)
-	for _, minute := range minutes.AppendRows(nil) {
-		st.foldRowIntoNote(to, o.total.fold, minute)
-	}
+	rows := minutes.AppendRows(nil)
 	st.dropNote(from)
+	for _, minute := range rows {
+		if minute.Key <= st.splitRow(upTo) {
+			st.foldRowIntoNote(to, o.total.fold, minute)
+		} else {
+			st.foldRowIntoNote(from, o.total.fold, minute)
+		}
+	}
 }

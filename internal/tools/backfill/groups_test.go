@@ -83,6 +83,25 @@ func TestRepairsOfAnOpenBucketLeaveAKeyItsEventsAfterARepeatedErasure(t *testing
 	c.wantPayees("c1", "=1000 c2=111 true")
 }
 
+// The set keeps the erasure in a note, so its return to the blocklist leaves no doubt.
+func TestARepairOfAnOpenBucketLeavesAKeyItsEventsFromWhileItWasOffTheBlocklist(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, strings.Replace(payeesSchema, "payees:", "shops: {distinct: {of: shop}, keep: 7d, bucket: 1m}, payees:", 1))
+	truth := []payment{{id: "erased", time: noon - 50*minute, card: "c1", shop: "c2", amount: 100}}
+	c.load(truth, Import{})
+	truth = append(truth, payment{id: "beside", time: noon, card: "c1", shop: "c2"})
+	c.live(truth[1])
+	next := c.unfinished(truth, repairOf(codec.Period{From: noon - 55*minute, To: noon - 45*minute}), Options{})
+	c.pass(next.To + minute - c.now)
+	cutoff := c.eraseBy(requestNow("card", "c2")).Results[0].Time
+	c.evictErasures()
+	c.live(payment{id: "unblocked", time: c.now, card: "c1", shop: "c2", amount: 10})
+	c.eraseBy(requestFor("card", cutoff, "c2"))
+	c.pass(second)
+	c.live(payment{id: "blocked again", time: c.now, card: "c1", shop: "c2", amount: 1})
+	c.repair(next, truth)
+	c.wantPayees("c1", "=100 c2=11 true")
+}
+
 func TestARepairOfAnOpenBucketKeepsTheLaterEventsOfGroupsThroughAnErasure(t *testing.T) {
 	for _, test := range []struct {
 		erased       string
