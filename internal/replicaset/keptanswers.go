@@ -68,7 +68,7 @@ func (p *pendingList) keptAnswer(query uint64) (answer []byte, found bool) {
 	defer p.kept.mu.Unlock()
 	for _, run := range p.kept.generations {
 		for r := codec.NewReader(run); r.More(); {
-			if hash, failures, answer := r.Uint64(), r.Uint64(), r.Bytes(); hash == query && failures == p.failures.Load() {
+			if hash, failures, answer := r.Uint64(), r.Uint64(), r.Bytes(); hash == query && failures == p.unsaved.Load() {
 				return append([]byte(nil), answer...), true
 			}
 		}
@@ -80,7 +80,7 @@ func (p *pendingList) keptAnswer(query uint64) (answer []byte, found bool) {
 func (rp *ReadPath) keepOrRecall(c *Check, as *reading, start int) Next {
 	p, query, answer := &rp.pending[c.Shard], xxh3.Hash(c.Query.Data), c.Reply.Body[start:]
 	if as.precedesEvent && len(answer) <= maxKeptAnswer {
-		p.keepAnswer(query, as.failures, answer, c.Reply.MayMissConcurrent)
+		p.keepAnswer(query, as.unsaved, answer, c.Reply.MayMissConcurrent)
 	}
 	if p.recall(c, start) && c.MayWait && !as.view.Leads {
 		if !c.AwaitsKeptAnswer {
@@ -137,7 +137,7 @@ func (h *Host) receiveKeptAnswer(from shardmap.NodeID, m KeptAnswer) {
 	}
 	p := &h.readPath.pending[m.Group]
 	if m.IsReply {
-		p.keepAnswer(m.Query, p.failures.Load(), m.Answer, len(m.Answer) > 0 && m.Answer[0] != 0)
+		p.keepAnswer(m.Query, p.unsaved.Load(), m.Answer, len(m.Answer) > 0 && m.Answer[0] != 0)
 		h.out.Changed = append(h.out.Changed, m.Group)
 		return
 	}

@@ -32,8 +32,8 @@ type pendingList struct {
 	// These copy those of the hints for the host. The first is a replica.Instant.
 	refusalsFlagUntil atomic.Int64
 	refusedKeys       atomic.Pointer[tail.Keys]
-	// failures counts the admitted entries that have failed.
-	failures atomic.Uint64
+	// failures counts the admitted entries that have failed, and unsaved those and the ones whose shard has refused some update.
+	failures, unsaved atomic.Uint64
 	// heldBackUntil is as in NoteHeldBack.
 	heldBackUntil flow.Deadline
 

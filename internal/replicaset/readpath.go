@@ -207,9 +207,9 @@ type reading struct {
 	// interim says that it answers as one side of a handover.
 	interim bool
 	wallMs  int64
-	// precedesEvent says that the check's event was admitted right after the answer, when so many of the shard's entries had failed.
-	precedesEvent bool
-	failures      uint64
+	// precedesEvent says that the check's event was admitted right after the answer, when the pendingList had these two counts.
+	precedesEvent     bool
+	failures, unsaved uint64
 	// joinsTail says that the event is admitted and will count. With needsHolders, the answer must wait for other copies to hold it.
 	joinsTail, needsHolders bool
 	// deferred are the reductions of a large answer, which can run once the locks are released.

@@ -157,6 +157,7 @@ func (rp *ReadPath) UsualConfirmTime() replica.Instant {
 // NoteFailedEntry follows Finished for an entry that the log has refused, or that its primary has abandoned. The host's lock is held.
 func (rp *ReadPath) NoteFailedEntry(id shardmap.ShardID) {
 	p := &rp.pending[id]
+	p.unsaved.Add(1)
 	p.failures.Add(1)
 	p.tail.mu.Lock()
 	defer p.tail.mu.Unlock()

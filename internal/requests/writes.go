@@ -343,6 +343,8 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 	s.config.Metrics.Acknowledged(p.Shard, p.outcomesOfUpdates(outcomes), now-p.ProposedAt)
 	// A shard that has no schema yet, or another, logs updates and doesn't apply them. Checks must go on counting those.
 	applied := !slices.ContainsFunc(outcomes, func(outcome byte) bool { return codec.Outcome(outcome).Retryable() })
+	// It also refuses a stream's batch that doesn't go on from its offsets. An answer that has counted either has more than is durable.
+	shard, refusesSome := p.Shard, !applied || slices.Contains(outcomes, byte(codec.Overtaken))
 	origin := s.readPath.OriginOf(p.Shard, position.Epoch)
 	for i := range p.Replies {
 		write := &p.Replies[i]
@@ -355,13 +357,16 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 			reply.ForgottenUpTo, reply.StalenessMs = known.After, known.ForMs
 		} else if write.query != nil {
 			reply = w.answerAfterSaving(p.Shard, write, reply)
-		} else if a := write.answer; a != nil && a.Epoch == reply.Epoch && a.failedEntries == s.readPath.FailedEntries(p.Shard) {
+		} else if a := write.answer; a != nil && !refusesSome && a.Epoch == reply.Epoch && a.failedEntries == s.readPath.FailedEntries(p.Shard) {
 			s.acknowledgeWithAnswer(now, write, reply)
 			continue
 		}
 		s.acknowledge(now, write, reply)
 	}
 	s.writes.finish(now, p, applied)
+	if refusesSome {
+		s.readPath.NoteRefusedUpdates(shard)
+	}
 }
 
 // answerAfterSaving adds the answer to a write's query, unless that would have to wait. The client then asks again, as a read.

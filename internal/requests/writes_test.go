@@ -104,6 +104,33 @@ func TestAHeldAnswerIsDroppedIfWhatItCountedMayBeLost(t *testing.T) {
 	}
 }
 
+// A stream's batch is admitted like any other, and its shard may refuse it only when its entry is applied.
+func TestAHeldAnswerIsDroppedIfTheShardRefusesAnUpdateAheadOfIt(t *testing.T) {
+	for ahead, want := range map[codec.Outcome]string{codec.Saved: "answer", codec.IDConflict: "answer", codec.WrongSchema: "", codec.Overtaken: ""} {
+		for _, sharesEntry := range []bool{false, true} {
+			a := newAdmitting(t)
+			s, answer := a.server, &heldAnswer{Reply: wire.Reply{Epoch: 1, Body: []byte("answer")}}
+			apply := func(outcomes ...byte) {
+				entry := s.writes.gatherer.Seal(time.Second, flow.FullRound, nil)[0]
+				s.NewWorker().Applied((*Proposal)(entry), replica.Position{Epoch: 1}, outcomes, codec.KnownClaims{})
+			}
+			other := s.NewSession(new(recordingConn), nil, nil)
+			s.gather(time.Second, &flow.Write[pendingWrite]{Command: codec.Rewind(), Reply: pendingWrite{session: other}}, nil, false)
+			outcomes := []byte{byte(ahead), byte(codec.Saved)}
+			if !sharesEntry {
+				apply(outcomes[0])
+				outcomes = outcomes[1:]
+			}
+			s.gather(time.Second, &flow.Write[pendingWrite]{Command: codec.Rewind(), Reply: pendingWrite{session: a.session, answer: answer}}, nil, false)
+			apply(outcomes...)
+			a.session.out.flush()
+			if got := string(a.conn.replies[0].Body[1:]); got != want {
+				t.Errorf("behind the outcome %v, with sharesEntry %v, the reply has %q", ahead, sharesEntry, got)
+			}
+		}
+	}
+}
+
 func TestRepairsAndErasuresWaitOnlyForMemoryThatMergesWillFree(t *testing.T) {
 	for _, room := range []replicaset.Room{{}, {Memory: pressure.Full}, {AwaitsMerges: true}} {
 		for kind, isBulk := range map[codec.Kind]bool{codec.KindImport: true, codec.KindRepair: true, codec.KindRedact: true, codec.KindLive: false} {
