@@ -325,6 +325,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A channel whose cookie has gone stale never opens](bugs/a-channel-with-a-stale-cookie-never-opens.md)
 - [A channel's reset is not authenticated](bugs/a-channels-reset-is-not-authenticated.md)
 - [A check of a past event gives today's values, trusted](bugs/a-past-event-gets-todays-values.md)
+- [A check that saved first counted a stream's refused batch](bugs/a-check-that-saves-first-counts-a-refused-stream.md)
 - [A check that saves first can have answers beside `unknown`](bugs/answers-come-beside-an-unknown-event.md)
 - [A check that saves first fails when one node freezes during a change of the schema](bugs/a-check-fails-for-a-freeze-at-a-schema-change.md)
 - [A check waits for a second after its shard has moved](bugs/a-check-waits-a-second-after-its-shard-has-moved.md)
