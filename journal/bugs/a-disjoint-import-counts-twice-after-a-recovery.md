@@ -34,3 +34,5 @@ or `--force`, which also turns off the other checks against counting twice. But 
 For the backup, `TestADisjointImportIsNotRepeatedAfterTheRestoreOfARecoveredCluster` there, and `TestABackupKeepsTheSignOfARecoveryThatNoJobHasFollowed` in `internal/proof/e2e`.
 `TestARecoveryByTheLastReleaseIsNoticedAfterTheUpgrade` there covers behaviour that needed no change.
 For earlier backups, `TestADisjointImportIsNotRepeatedAfterAnEarlierReleasesBackupOfARecoveredCluster` in `internal/tools/backfill`, and `TestABackupThatCannotShowARecoveryCountsAsRecovered` in `internal/proof/e2e`.
+
+`TestARecoveryByTheLastReleaseIsNoticedAfterTheUpgrade` went with [the code that served an older release](../serving-only-the-last-release.md).

@@ -18,3 +18,5 @@ All three are now refused until the switch if they have such a row. So is a fill
 **Test.** `TestAFillIsFlaggedForADeadLetterUntilItsRepair`, `TestRowsWithUnknownValuesWaitForTheSwitch` and `TestAFillThatMustInheritWaitsForTheSwitch` in `internal/tools/backfill`.
 
 **Cost.** One dead letter without a key flags its time for all entities of a filled object, until a repair or an `--absent` that explains it. Every fill asks each shard once more.
+
+`TestAFillThatMustInheritWaitsForTheSwitch` and `TestRowsWithUnknownValuesWaitForTheSwitch` went with [the code that served an older release](../serving-only-the-last-release.md).

@@ -13,6 +13,6 @@ A check that saves after and runs out of time is treated as a refused one: its e
 
 Reading the body first, without a goroutine, was only weighed. A bad token would then be refused only after its whole body had come.
 
-**Test.** `TestAGatewayThatHasYetToConnectKeepsTimeoutsAndEvents` in `internal/daemon/httpapi`.
+**Test.** `TestAGatewayThatHasYetToConnectKeepsTimeouts` in `internal/daemon/httpapi`.
 
 **Cost.** A token's first check with a timeout of a few milliseconds now fails, where it was answered late. A body that finds those 16 MiB taken waits for the dial, since its timeout can't be read.

@@ -13,3 +13,5 @@ Found by an independent tester.
 **Test.** `TestAGatewayThatRanThroughTheSwitchImportsAtOnce` in `internal/tools/backfill`.
 
 **Cost.** Until the switch, each chunk takes one more request.
+
+`TestAGatewayThatRanThroughTheSwitchImportsAtOnce` went with [the code that served an older release](../serving-only-the-last-release.md).

@@ -19,3 +19,5 @@ Two things were not obvious.
 **Test.** `TestAKeyOfTwoFieldsLeavesOtherEntitiesItemsHoweverTheyCome`, `TestHistoryKeepsTheOtherFieldOfALongerKeyThatWentWithAnErasedOne` and `TestAKeyOfTwoFieldsInItemsIsErasedOnlyOnceEveryNodeCanRemoveIt` (`internal/tools/backfill`).
 
 **Cost.** Imports look up the keys of more types. An item that has only a part of a key, such as a number without its bank, keeps that, since nothing says whose it is.
+
+`TestAKeyOfTwoFieldsInItemsIsErasedOnlyOnceEveryNodeCanRemoveIt` went with [the code that served an older release](../serving-only-the-last-release.md).

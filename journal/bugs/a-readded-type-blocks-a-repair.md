@@ -11,3 +11,5 @@ The repair said that its events "were saved before, with other times", and propo
 **Fix.** The search skips an added type's updates up to the end of the dropped ledgers.
 
 **Test.** `TestARepairSoonAfterATypeWasDroppedAndAddedAgainFindsNoRetry`.
+
+The random test that is named here has since become [a part of `TestTheWhole`](../one-test-of-the-whole.md).

@@ -49,3 +49,5 @@ So nothing is skipped any more, and version 2 may safely be given twice. A clien
 
 **Tests.** `TestARecoveredClusterRefusesCallsOfALostSchema`, `TestAClusterThatWasRecoveredTwiceRefusesCallsOfALostSchema` and `TestARecoveryThatMissedAnotherRefusesItsClients`, with real clients and processes.
 `TestTheLastReleasesClientWorksAfterARecoveryUntilTheSchemaChanges` covers a client that knows no lineages.
+
+`TestTheLastReleasesClientWorksAfterARecoveryUntilTheSchemaChanges` went with [the code that served an older release](../serving-only-the-last-release.md).

@@ -19,3 +19,5 @@ A fill also printed its repair without `--events`, since it went by the ledgers 
 Two older tests repaired a given-up event without a count, and now give one.
 
 **Cost.** One more query for each shard, or for each named entity. A printed repair can lack `--events` if only such hidden marks need it, and its refusal then asks for that.
+
+`TestAnEntitysRepairNeedsACountForAMarkBeforeTheSwitch` went with [the code that served an older release](../serving-only-the-last-release.md).

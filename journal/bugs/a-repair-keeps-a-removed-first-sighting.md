@@ -13,3 +13,5 @@ Found by seed 473 of `TestAnyPathGivesTheRightNumber`, once payees had changed w
 **Fix.** From rules 5, a repair removes an earlier run that lies within its period before it rewrites the later one.
 
 **Test.** `TestARepairJoinsNoRunThatItRemoves`, which failed before.
+
+The random test that is named here has since become [a part of `TestTheWhole`](../one-test-of-the-whole.md).

@@ -16,3 +16,5 @@ entity already dropped such doubts at its start.
 The case was not run on real processes.
 
 **Cost.** One more lookup for each doubt.
+
+The random test that is named here has since become [a part of `TestTheWhole`](../one-test-of-the-whole.md).

@@ -17,3 +17,5 @@ Found by independent testers.
 **Tests.** `TestARepairCountsTheSpansAcrossItsEdges`, `TestAnInterruptedRepairTakesNoShorterFile` and `TestARepairOfAnEntityWithOnlyASumNeedsACount`. `TestAnyPathGivesTheRightNumber` follows both cures.
 
 **Cost.** For an entity type without a count, most repairs of older days need an export that is some hours wider, or `--events`, and so do most repairs of entities. A repair encodes the rows outside its period too.
+
+The random test that is named here has since become [a part of `TestTheWhole`](../one-test-of-the-whole.md).

@@ -24,3 +24,5 @@ An independent tester showed that with one record without a key, under a schema 
 **Later.** Every invalid record now marks its own entities, so under rules 7 this holds [only for one that names none](../one-test-of-the-whole.md#what-it-found).
 
 **Tests.** `TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsInvalid` and `TestAnInvalidRecordFromAfterARestoreLetsItsGapClose` in `internal/tools/backfill`.
+
+The random test that is named here has since become [a part of `TestTheWhole`](../one-test-of-the-whole.md).

@@ -64,3 +64,5 @@ Whoever has stolen a token can make answers incomplete for 2 minutes longer, unt
 Rules 6 [end that right](a-revoked-token-can-flag-answers.md), and its test on real processes. `TestAnEventIsMarkedThoughItsSendersTokenIsRevoked` and `TestACheckAfterTheRevocationMarksNothing` in
 `internal/transport` failed without their parts of the fix. The second replaces a test whose scripted nodes refused marks too, which no fix could pass.
 `TestOnlyARevokedWriterMayMarkAndOnlyForTwoMinutes` and `TestTheMapHasTheRecentRevocationsFromTheFourthRulesOn` hold the bounds.
+
+`TestOnlyARevokedWriterMayMarkAndOnlyForTwoMinutes` went with [the code that served an older release](../serving-only-the-last-release.md).

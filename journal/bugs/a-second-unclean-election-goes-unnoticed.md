@@ -13,3 +13,5 @@ Found by seed 32 of `TestAStreamGivesTheRightNumberToo`, once payees had changed
 **Fix.** The shard keeps the epoch whose end gave the cut. After another truncation that epoch ends sooner.
 
 **Test.** `TestASecondUncleanElectionShowsThoughNoRecordWasReadSinceTheFirst`.
+
+The random test that is named here has since become [a part of `TestTheWhole`](../one-test-of-the-whole.md).

@@ -11,3 +11,5 @@ Found by seed 197 of `TestAnyPathGivesTheRightNumber`, which fails at 18b4357 to
 **Fix.** It looks in the member's whole bucket too.
 
 **Test.** `TestAWrongMemberThatACutRepairLeftIsNoShortfall`.
+
+The random test that is named here has since become [a part of `TestTheWhole`](../one-test-of-the-whole.md).

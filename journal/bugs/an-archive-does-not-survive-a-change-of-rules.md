@@ -12,6 +12,6 @@ Found by the first tests of an archive across two releases, before any release h
 
 Upgrading the contents at the load, as the restore of a backup does, would have been shorter. But the entries after the checkpoint would then be applied under rules that the source didn't have.
 
-**Tests.** `TestTheLastReleasesSampleOfAnArchiveRestoresWhole` and `TestAStandbyFollowsThroughARollingUpgradeOfBothRegions` in `internal/proof/e2e`. `TestAFollowerHasExactlyItsSourcesState` in `internal/engine` now switches either side at a random step.
+**Tests.** `TestEveryReleasesSampleOfAnArchiveRestoresWhole` and `TestAStandbyFollowsThroughARollingUpgradeOfBothRegions` in `internal/proof/e2e`. `TestAFollowerHasExactlyItsSourcesState` in `internal/engine` now switches either side at a random step.
 
 **Cost.** One more byte in such a shard's checkpoint. A standby can't follow a region that has switched before it, so upgrade the standby first.

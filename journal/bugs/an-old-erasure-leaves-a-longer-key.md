@@ -15,3 +15,5 @@ A repeat with `--as-of` has first put the key on the blocklists, as the present 
 **Cost.** The last release's programs can't erase such keys once the key's primary is upgraded, and the present ones can't until the switch.
 
 **Test.** `TestTheLastReleaseIsRefusedOnlyAnErasureThatWouldLeaveItsKey` in `internal/proof/e2e`, which was marked as expected to fail before.
+
+`TestTheLastReleaseIsRefusedOnlyAnErasureThatWouldLeaveItsKey` went with [the code that served an older release](../serving-only-the-last-release.md).

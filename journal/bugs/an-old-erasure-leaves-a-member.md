@@ -13,3 +13,5 @@ Found by an independent tester.
 **Test.** `TestTheLastReleaseIsRefusedAnErasureThatWouldLeaveAMember` in `internal/proof/e2e`.
 
 **Cost.** The last release's commands and gateways can't erase such a key once its primary is upgraded.
+
+`TestTheLastReleaseIsRefusedAnErasureThatWouldLeaveAMember` went with [the code that served an older release](../serving-only-the-last-release.md).

@@ -13,3 +13,5 @@ Found by an independent tester, before the code was released.
 **Cost.** An event that an old node has handed over is marked only by its sender, as in 18b4357. So one whose sender is killed during the upgrade can still vanish with no flag.
 
 **Test.** `TestEventsThatTheLastReleaseHandsOverFlagItsSuccessor` in `host`. Since a check became [one operation](../one-operation.md), a successor takes only a time from a transfer.
+
+`TestEventsThatTheLastReleaseHandsOverFlagItsSuccessor` went with [the code that served an older release](../serving-only-the-last-release.md).

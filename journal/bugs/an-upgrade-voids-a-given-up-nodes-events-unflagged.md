@@ -27,3 +27,5 @@ We first blamed the test's set-up. The primary now takes the list from the shard
 The node now syncs the note to its map file before it deletes the log, and removes it once every shard has been told. `TestGivenUpNodesThatDieBeforeTheirReportMakeItAfterARestart` in `internal/proof/e2e` runs that race.
 
 **Cost.** Such a node's event loop waits for one synced write for each log that it voids. A cluster that began with rules 5 writes none.
+
+`TestNodesThatTheLastReleaseGaveUpHaveTheirEventsMarkedAfterTheUpgrade` and `TestNodesThatTheLastReleaseGaveUpHaveTheirEventsMarkedDuringTheUpgrade` went with [the code that served an older release](../serving-only-the-last-release.md).

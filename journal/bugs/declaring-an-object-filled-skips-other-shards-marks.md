@@ -14,3 +14,5 @@ So was a new maximum of the device, after `amount` had been ambiguous for the ca
 **Test.** `TestAnAddedTypeThatIsDeclaredFilledIsFlaggedForAnUnsavedEvent` in `internal/daemon/httpapi`, and `TestAnAddedTypeIsDeclaredFilledOnlyAfterTheSwitch` in `internal/transport`.
 
 **Cost.** Two queries for each shard, and one more command where there is a mark. None of that was timed.
+
+`TestAnAddedTypeIsDeclaredFilledOnlyAfterTheSwitch` went with [the code that served an older release](../serving-only-the-last-release.md).

@@ -12,6 +12,6 @@ Found by an independent tester.
 
 **Not done.** Letting the successor save what it is handed. That includes events that were never admitted, and ones whose callers were told `rejected`.
 
-**Test.** `TestAPrimarySavesWhatItHasAdmittedBeforeItHandsOver` in the simulator.
+**Test.** `TestAHandoverSavesWhatItsPrimaryHasAdmitted` in the simulator.
 
 **Cost.** A handover may wait for one more commit.

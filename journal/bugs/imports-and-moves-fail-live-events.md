@@ -27,3 +27,5 @@ until 400 ms of those were overdue and went ahead of live writes. Now it slows i
 **Test.** `TestAMoveGivesWayOnAFullNodeButGoesOn` in `internal/eventloop`. No test shows the failed events themselves, since the simulator charges nothing for a transfer, and real nodes would have to saturate CI's machine.
 
 **Cost.** A full node still gives a tenth of a core to moves, since they rebuild lost copies, and a new node is what ends an overload.
+
+[Bulk work](../bulk-work.md) has since replaced this mechanism, and the test that is named here.
