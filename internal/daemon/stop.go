@@ -3,7 +3,7 @@ package daemon
 import (
 	"context"
 	"net/http"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -15,7 +15,7 @@ const (
 	stayForPeersUntil = 40 * time.Second
 	// leadAgainAfter is longer than a client takes to close while its shards accept events.
 	leadAgainAfter = time.Second
-	// A peer that is silent for closingTimeout is taken to need nothing.
+	// A peer that is silent for closingTimeout is taken to need nothing, unless it has said that it is closing.
 	closingTimeout, closingInterval = 500 * time.Millisecond, 200 * time.Millisecond
 	closingPath                     = "/v1/peer/closing"
 )
@@ -48,13 +48,14 @@ func (m *member) handOver(ctx context.Context) {
 // awaitClients returns once this node's client is closed, and no peer is closing its own, whose marks may need this node for a
 // majority. Nodes that stop together can leave a shard with no primary, so one that a peer keeps waiting may lead again.
 func (m *member) awaitClients(ctx context.Context, closed <-chan struct{}) (mayLead bool) {
+	peers := closingPeers{ask: m.askIfClosing}
 	for began := time.Now(); ; {
 		select {
 		case <-closed:
 			closed = nil
 		case <-time.After(closingInterval):
 		}
-		forPeer := m.anyPeerIsClosing(ctx)
+		forPeer := peers.poll(ctx, m.latest.Load().Nodes)
 		if closed == nil && !forPeer {
 			return mayLead
 		}
@@ -66,17 +67,33 @@ func (m *member) awaitClients(ctx context.Context, closed <-chan struct{}) (mayL
 	}
 }
 
-func (m *member) anyPeerIsClosing(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, closingTimeout)
+// closingPeers remembers the peers' last answers, since a pause of either side is no sign that one has finished.
+type closingPeers struct {
+	ask     func(context.Context, shardmap.Node) (closing bool, _ error)
+	closing map[shardmap.NodeID]bool
+}
+
+// poll reports whether some peer may still be closing its client. Once ctx has ended, none is waited for.
+func (p *closingPeers) poll(ctx context.Context, nodes []shardmap.Node) bool {
+	asking, cancel := context.WithTimeout(ctx, closingTimeout)
 	defer cancel()
-	var found atomic.Bool
-	eachNode(m.latest.Load().Nodes, func(_ int, n shardmap.Node) {
-		var closing bool
-		if n.ID != m.id && m.peers.Counting(nil).At(m.addresses.of(n)).Call(ctx, http.MethodGet, closingPath, nil, &closing) == nil && closing {
-			found.Store(true)
-		}
+	answers := make([]bool, len(nodes))
+	eachNode(nodes, func(i int, n shardmap.Node) {
+		closing, err := p.ask(asking, n)
+		answers[i] = closing || err != nil && asking.Err() != nil && p.closing[n.ID]
 	})
-	return found.Load()
+	p.closing = map[shardmap.NodeID]bool{}
+	for i, n := range nodes {
+		p.closing[n.ID] = answers[i]
+	}
+	return ctx.Err() == nil && slices.Contains(answers, true)
+}
+
+func (m *member) askIfClosing(ctx context.Context, n shardmap.Node) (closing bool, err error) {
+	if n.ID != m.id {
+		err = m.peers.Counting(nil).At(m.addresses.of(n)).Call(ctx, http.MethodGet, closingPath, nil, &closing)
+	}
+	return closing, err
 }
 
 // closing tells a peer whether this node is stopping, and may yet have events to save or mark.

@@ -32,9 +32,13 @@ A stopping node refuses new calls of the HTTP interface, lets the running ones e
 
 The first try stopped there, and still failed on three nodes. From reading, the primary hands over to a node that has just begun to stop, and no stopping node stands for election. So a node that a peer has kept waiting for a second may lead again.
 
+A second hole showed when the tests ran with each process paused for 0.3 to 0.8 s, about once in 6 s. A node took half a second of silence for a sign that its peer had finished.
+So both peers left during one pause, 4 s before the marks were due, and the answer was 0 and complete again. A node now goes by a silent peer's last answer (`closingPeers`).
+
 ## Cost
 
-Nodes that stop together all take as long as the slowest, at most 40 s. A silent peer adds half a second to a stop. Calls that reach a stopping node after its handover get 503.
+Nodes that stop together all take as long as the slowest, at most 40 s. A silent peer adds half a second to a stop, or up to those 40 s if it had said that it was closing.
+A peer that is silent from the first question on is still not waited for, since it may be dead. Calls that reach a stopping node after its handover get 503.
 A node that is told to stop only after its peers have exited has no majority, and can only log its events.
 
 A node leaves its receipts only after its client has closed, so one that is killed during that time leaves none. A code review asked for the old order, and both were tried once on three nodes, with one dead and one event refused.
@@ -43,3 +47,4 @@ With receipts last, the stop took 10.4 s, the event was marked, and the node ser
 ## Test
 
 `TestALoneNodeMarksWhatItGivesUpAsItStops` and `TestNodesThatAllStopAtOnceMarkWhatTheyGiveUp` in `e2e`. `TestANodeThatStopsBesideADeadOneMarksItsEventsAndThenLeavesReceipts` holds the order of the receipts.
+`TestAStoppingNodeStaysThroughThePauseOfAPeerThatIsClosing` in `daemon` has the pause.
