@@ -60,6 +60,7 @@ type pendingWrite struct {
 	deadline    flow.Instant
 	sessionAsks bool
 	admittedAt  flow.Instant
+	admittedIn  replica.Epoch
 	// A check that saves first has its query, or if that excludes the event, the answer that it got before the write was admitted.
 	query  []byte
 	answer *heldAnswer
@@ -130,7 +131,7 @@ func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) *wire.
 		Reply: pendingWrite{session: from, tag: op.AckTag, deadline: now + op.AckWithin, sessionAsks: op.sessionAsks, hasUpdates: kind.HasUpdates(), answer: answer},
 	}
 	w.Reply.admittedAt, w.Reply.apart, w.Reply.unawaited = now, w.Apart, op.FromCheck && op.AckWithin > 0
-	w.Reply.yields = op.Yields
+	w.Reply.yields, w.Reply.admittedIn = op.Yields, view.Epoch
 	// If the client may not ask this query, it gets no answer here, and a refusal when it asks again as a read.
 	if !op.readsNow() && len(op.Query) > 0 && op.rights.Has(rightToAsk(&op.check.Query)) {
 		w.Reply.query = bytes.Clone(op.Query)
@@ -273,6 +274,9 @@ func (s *Server) proposeRound(h *replicaset.Host, now flow.Instant, applying flo
 		if h.DefersProposals(p.Shard) {
 			return false
 		}
+		if v := s.readPath.View(p.Shard); v != nil && v.Epoch != p.Replies[0].admittedIn {
+			p.markResent() // a primary since then may have saved some of its updates from the tail
+		}
 		if refusal := h.Propose(p.Shard, p.Data, p.Buffer, p); refusal != replicaset.Accepted {
 			s.fail(now, p, s.RefusalReply(p.Shard, refusal))
 		}
@@ -280,6 +284,13 @@ func (s *Server) proposeRound(h *replicaset.Host, now flow.Instant, applying flo
 	})
 	for i := range expired {
 		s.refuseAdmitted(now, &expired[i], s.importRefusal())
+	}
+}
+
+// markResent has the shard tell a sender whose own batch has saved an update from one whose update is a duplicate.
+func (p *Proposal) markResent() {
+	for command := range codec.Commands(p.Data) {
+		codec.MarkResent(command)
 	}
 }
 

@@ -272,6 +272,23 @@ func (s *story) handTo(m *machine, others ...nodeID) {
 	s.untilLeads(m)
 }
 
+// n1 passes its tail to n2 with an event that it has just admitted. n2 saves that, and n1 leads again before its own next round.
+func TestAWriteThatOutwaitsAnotherPrimaryIsNoDuplicate(t *testing.T) {
+	tell(t, slowRounds, func(s *story) {
+		l := s.newClient()
+		s.expectSaved(s.pendingChecks(l, 1)...)
+		s.planner.want(0, 2, 1, 3)
+		s.tellOnly(s.n1)
+		var calls []*call
+		for !s.leads(s.n2) {
+			calls = append(calls, l.check(looseTimeout, savingAfter, s.pay()))
+			s.run(s.between(0, 2*time.Millisecond))
+		}
+		s.handTo(s.n1, 2, 3)
+		s.expectSaved(calls...)
+	})
+}
+
 // The first attempt is slow on its way to n1. A second saves the event at n2, whose reply is lost, and n1 then leads again.
 func TestALateDuplicateIsNotTakenForTheResult(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
