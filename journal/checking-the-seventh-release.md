@@ -62,7 +62,7 @@ The test of a cached listing passed in its first form, and fails in its present 
 Two stories of the tail passed at first, because a second defence stood behind the line that we had removed. A primary whose entry is refused both logs its tail again and keeps those updates as hints, so `TestAPrimaryLogsItsTailAgainIfItsEntryIsRefused` needs both gone.
 `TestACopyThatIsMovedAwayIsTheOnlyHolderOfNothing` fails if a new primary drops the reported tails, but not if voters may change ahead of the tail. That rule's guard names another test.
 
-We also tried further cases of four fixes, on `7df92d39`:
+We also tried further cases of five fixes, the first four on `7df92d39`:
 
 | fix | case | result |
 | --- | --- | --- |
@@ -70,6 +70,7 @@ We also tried further cases of four fixes, on `7df92d39`:
 | [A rollback past a recovery](bugs/a-rollback-past-a-recovery-is-trusted.md) | past two recoveries; of two volumes, with the third node dead | No answer was trusted. |
 | [A full catalog](bugs/a-backup-of-a-full-catalog-never-restores.md) | from the archive; with twice the shards; from a backup of the restored cluster | Each restored. |
 | [A stale schema file](bugs/a-stale-schema-file-removes-a-check.md) | a byte order mark; CRLF; two edits at once | Nothing was undone. A file whose `# version` line is indented, or has further words, counts as one with none. |
+| [A registry's context](bugs/a-named-context-finds-no-schema.md) | four spellings of its name, a name that doesn't exist, and none, while other contexts give the number to another schema | The other schema was never used. |
 
 ## The targets of the tail and the outbox
 
