@@ -438,6 +438,7 @@ func (c *Client) receiveAck(conn *Conn, index uint32, reply *wire.Reply) {
 	if conn.doubled == 0 {
 		conn.doublings = 0
 	}
+	c.discountOldNode(w, reply)
 	c.learnFrom(conn, w.shard, reply, s.sentAt)
 	switch {
 	case w.done:

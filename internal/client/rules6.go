@@ -23,6 +23,14 @@ type commitWait struct {
 
 func (c *Client) hasRules6() bool { return c.view.Rules < codec.RulesV7 }
 
+// discountOldNode has a write try another copy, if a node of the last release can't read its wide salt. Such a node may come back
+// after the switch. Its peers shut it out, but it checks a command's form before it looks whether it leads.
+func (c *Client) discountOldNode(w *write, reply *wire.Reply) {
+	if reply.Status == wire.Invalid && !c.hasRules6() && string(reply.Body) == codec.ErrMalformed.Error() && (w.fromCheck || codec.KindOf(w.command) == codec.KindLive) {
+		reply.Status, reply.Body = wire.Unavailable, []byte("it can't read the event, and probably runs an older release")
+	}
+}
+
 // introduce tells a node once that no later primary need wait for this client. The ping's reply shows whether the map is newer by now.
 func (c *Client) introduce(conn *Conn) {
 	if conn.named || !c.hasRules6() {

@@ -28,7 +28,6 @@ type dialed struct {
 func (c *Client) dial(ctx context.Context, conn *connection, addr string) (net.Conn, error) {
 	view, to := c.directory.view(), conn.core.Node
 	dialer := c.dialer.In(view.Lineage())
-	dialer.Rules = view.Rules
 	racing, endRace := context.WithCancel(ctx)
 	defer endRace()
 	directDialer := dialer

@@ -92,8 +92,6 @@ type Dialer struct {
 	Lineage  shardmap.Lineage
 	From     shardmap.NodeID
 	FromAddr string
-	// Rules are those in force, if a client knows them. It refuses a node that lacks them, which would call its commands malformed.
-	Rules codec.Rules
 	// ClockOrigin is the moment from which a client dates its requests.
 	ClockOrigin time.Time
 	// DialContext replaces socket.Dial, if set.
@@ -163,7 +161,7 @@ func (d *Dialer) open(ctx context.Context, addr string, request *http.Request) (
 		conn = tls.Client(conn, config)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	theirs, err := upgrade(conn, request, d.Rules)
+	theirs, err := upgrade(conn, request)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -204,7 +202,7 @@ func (d *Dialer) request(ctx context.Context, addr string, to shardmap.NodeID, p
 	return request, nil
 }
 
-func upgrade(conn net.Conn, request *http.Request, inForce codec.Rules) (codec.Rules, error) {
+func upgrade(conn net.Conn, request *http.Request) (codec.Rules, error) {
 	var whole bytes.Buffer // Request.Write would split the padding
 	if err := request.Write(&whole); err != nil {
 		return 0, err
@@ -229,11 +227,8 @@ func upgrade(conn net.Conn, request *http.Request, inForce codec.Rules) (codec.R
 		return 0, fmt.Errorf("the node speaks %q, not %q", got, Protocol)
 	}
 	rules := RulesIn(response.Header, headerRules)
-	switch newest := max(rules, RulesIn(response.Header, HeaderNewestRules)); {
-	case newest < codec.OldestServedRules:
+	if max(rules, RulesIn(response.Header, HeaderNewestRules)) < codec.OldestServedRules {
 		return 0, fmt.Errorf("the node %w", ErrOldRelease)
-	case newest < inForce:
-		return 0, fmt.Errorf("the cluster has switched to rules %d, and the node's release of Lately knows those up to %d; upgrade it", inForce, newest)
 	}
 	return rules, nil
 }

@@ -27,8 +27,12 @@ Pausing or killing the primary doesn't show it: the writes then wait for the ele
 
 ## Fix
 
-A client's handshake refuses a node whose release doesn't know the rules of the client's map (`wire.Dialer.Rules`). The node then counts as down.
-A client whose map still has the earlier rules sends only what the old node can read.
+Under rules 7, a client takes "malformed command" for a live batch as that node's refusal, and tries another copy (`discountOldNode` in `internal/client/rules6.go`). It has built the batch itself.
+
+Two tries refused the node for the rules that it names in the handshake: when the client dials, and then also before each reply. They still failed 2 of 3 and 7 of 22 runs,
+because small writes travel in datagrams, whose channels name no rules.
+
+An import, a consumer or another tool that reaches such a node with a command of rules 7 still fails with that error.
 
 ## Test
 
