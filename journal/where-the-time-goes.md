@@ -291,3 +291,10 @@ And [fifteen machines](fifteen-robbed-machines.md#would-a-keener-judge-help) had
 3. **A returning zone** takes three to six times as long as its quickest node.
 4. **Batches** miss their bound of 100 ms at the p99, as the bare packets of their route do.
 5. One busy shard had `may_miss_concurrent` in 2,100 checks within about a second, with no fault or election. Its primary had 58% stolen. We didn't trace why.
+
+## The fourth run
+
+We wrote these questions down before borrowing machines. One machine can't answer them: it can't hold the fleet, and its stalls are ours and not a host's. Fifteen machines [had no node as robbed](#why-robbed-nodes-kept-leading) as the worst of 96.
+
+1. A node whose own steps come late now has no excuse. Do robbed nodes still lead, and how far is a check's p99 from that of the slowest of four bare round trips?
+2. What does a kill cost at this size? The third run's victim led nothing.
