@@ -88,13 +88,18 @@ func (j *judge) awaitsImport(l *entityHistory, r reading) bool {
 	asOf := r.call.Start - time.Duration(r.StalenessMs)*time.Millisecond
 	isInWindow := func(w history.Write) bool { return j.Events[w.Event].TimeMs >= r.FromMs } // a named check doesn't say from when
 	isOfEntity := func(w history.Write) bool { return l.updateOf(w.Event) != nil }
+	return slices.ContainsFunc(j.imports, func(c *history.Call) bool {
+		return r.call.End >= c.Start && asOf <= c.End && slices.ContainsFunc(c.Writes, isInWindow) && slices.ContainsFunc(c.Writes, isOfEntity)
+	})
+}
+
+// findImports spares awaitsImport a search of all calls, for each of the million incomplete answers that may follow a power cut.
+func (j *judge) findImports() {
 	for i := range j.Calls {
-		c := &j.Calls[i]
-		if c.Via == "import" && r.call.End >= c.Start && asOf <= c.End && slices.ContainsFunc(c.Writes, isInWindow) && slices.ContainsFunc(c.Writes, isOfEntity) {
-			return true
+		if c := &j.Calls[i]; c.Via == "import" {
+			j.imports = append(j.imports, c)
 		}
 	}
-	return false
 }
 
 // judgeLabels checks everything about an answer but its value.

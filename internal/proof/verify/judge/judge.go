@@ -34,6 +34,7 @@ type judge struct {
 	byKey    map[entityKey]*entityHistory
 	numbers  map[string]uint64
 	strained []*history.Call
+	imports  []*history.Call
 	epochs   map[int][]epochSighting // by shard
 	// completeFromMs has the earliest start of a complete answer's window.
 	completeFromMs map[objectState]int64
@@ -44,6 +45,7 @@ func Judge(h *history.History) *Report {
 	j := &judge{History: h, Report: NewReport(), byKey: map[entityKey]*entityHistory{}, numbers: map[string]uint64{}}
 	j.judgeWrites()
 	j.findStrain()
+	j.findImports()
 	j.findCompleteWindows()
 	j.judgeCalls()
 	for _, l := range j.entities {
