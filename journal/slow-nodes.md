@@ -93,3 +93,4 @@ On nodes of two cores at 21,200 checks a second, an earlier state of this design
 
 On fifteen machines whose hosts stole a tenth of their time, [a keener judge gained nothing](fifteen-robbed-machines.md#would-a-keener-judge-help), even one that read the stolen time from the kernel.
 On 96 with a fifth stolen, the minute's excuse after a takeover [kept the worst nodes leading](where-the-time-goes.md#why-robbed-nodes-kept-leading).
+Since a node that stalls has no excuse, [such nodes count as slow](where-the-time-goes.md#do-robbed-nodes-still-lead) for 97% of the time, and not 57%.

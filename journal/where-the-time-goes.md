@@ -3,6 +3,7 @@
 **Result.** On 96 machines, a check waits for hops between machines, and hardly for any work. At `0f202fb8` it took 2.6 times as long as a direct round trip.
 In [a second run](#the-second-run) it took 1.4 times as long, since [the secondary passes the answer on](passed-answers.md) and [a node that stalls in pieces loses its primaries](slow-nodes.md).
 [Quick elections](electing-at-once.md) stayed calm there. In [a third](#the-third-run), 0.02% of checks were flagged and not 2.5%, and the p99 waited for a few robbed primaries that a rule had excused.
+In [a fourth](#the-fourth-run), without that excuse, the p99 was 1.0 to 1.7 times a direct round's, and not 2.3.
 All sections before the second run are about the first.
 
 ## The questions
@@ -287,7 +288,7 @@ And [fifteen machines](fifteen-robbed-machines.md#would-a-keener-judge-help) had
 
 1. **The network.** The machines computed for 7% of the time, and a typical check already beats the bare packets of its own route. These machines can show nothing about 99.9% within 8 ms.
 2. **The excuse,** which keeps the p99 above twice its limit. Shards that fill a link don't stop the process, so a later change denies the excuse to a node whose own steps come late while it has CPU to spare.
-   In the simulator, an heir that stutters is then slow within 3 s, which it wasn't before. The change has not run on separate machines, so its gain there is unknown.
+   In the simulator, an heir that stutters is then slow within 3 s, which it wasn't before. [The fourth run](#the-fourth-run) tried it on separate machines.
 3. **A returning zone** takes three to six times as long as its quickest node.
 4. **Batches** miss their bound of 100 ms at the p99, as the bare packets of their route do.
 5. One busy shard had `may_miss_concurrent` in 2,100 checks within about a second, with no fault or election. Its primary had 58% stolen. We didn't trace why.
@@ -298,3 +299,70 @@ We wrote these questions down before borrowing machines. One machine can't answe
 
 1. A node whose own steps come late now has no excuse. Do robbed nodes still lead, and how far is a check's p99 from that of the slowest of four bare round trips?
 2. What does a kill cost at this size? The third run's victim led nothing.
+
+**Robbed nodes no longer keep leading, and a check's p99 is now about that of a direct round:** 1.16, 1.02 and 1.66 times it in three stretches, where the third run had 2.3. The aim was to be below it, and that is missed, as is 8 ms.
+A killed primary flagged 160 checks and failed none. None of 3.5 million judged answers was wrong, no event failed, and no node crashed.
+
+These were better machines: Zen 5, with 13% of the nodes' time stolen and not 19%. No earlier build ran on them, so compare the runs only through their bare packets, and through [equally robbed nodes](#do-robbed-nodes-still-lead).
+
+### The fourth table
+
+Commit `58aef5b7` with its profile-guided build, and the same load and [method](#method). Only the load's program had the throwaway count of flags. **The history is one event an account.** The judge saw 3.5 million of over 200 million answers.
+The steady load ran three times for 60 s, on one cluster, each time with new clients and a new seed.
+
+| stretch | stolen: nodes; callers | a check: p50; p99, ms | bare and direct | bare, by a second node | good | bare and direct, within 8 ms | flagged; unanswered, of 3.6 million | elections; handovers | a node's CPU for a check, µs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first | 13%; 18% | 7.3; 72 | 5.2; 62 | 8.5; 80 | 57% | 70% | 520; 0 | 43; 602 | 666 |
+| second | 14%; 18% | 7.6; 51 | 5.5; 50 | 8.7; 65 | 55% | 69% | 75; 0 | 57; 420 | 656 |
+| third | 11%; 15% | 6.4; 113 | 4.4; 68 | 7.2; 96 | 66% | 76% | 69; 7 | 26; 287 | 644 |
+
+In the third, one load machine lost about 70% of its time for the last 25 s, and its tunnel dropped 6,450 packets. All seven unanswered checks were its own. Without it the p99 is 51 ms, beside a direct 46.
+Each load machine can also be set beside its own bare rounds. The median one's p99 was then 1.00, 0.84 and 0.97 times the bare one, and 17, 25 and 20 of the 32 were below it.
+
+The rows of checks and batches below pool the three stretches.
+
+| phase | half | 90% | last | the limit, and how we counted it | compute | kernel | network | disk | stolen | idle, and for what | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start: from `init` until a node is ready | 1.8 s | 1.9 s | 7.2 s | 0.1 s, as above | 1 | 2 | 7 | 0 | 9 | 80: as in the third run | Slower machines. The last three had 39 to 65% stolen. |
+| history: a loader's share of 60 million events | 9.7 s | 12 s | 22 s | 6 s: the CPU time that the machines used, over all their cores. The nodes' own is 3 s. | 11 | 8 | 23 | 1 | 13 | 45: as above | Slower machines. The last three had 59, 39 and 30% stolen, and the median one 6%. |
+| **a typical check: 7.0 ms;** by load machine | 6.7 ms | 9.5 ms | 13.6 ms | **5.0 ms** for the slowest of four bare round trips; **8.1 ms** if a second node sends each reply | 6 | 5 | 21 | 0 | 13 | 56: for packets. A read spends 0.05 ms in its node. | Slower machines. Callers with under 10% stolen had 6.1 ms, and those with over 30% had 10.2. |
+| **the slowest 1% of checks: 70 ms;** by load machine | 42 ms | 96 ms | 688 ms | **58 ms** direct; **77 ms** by a second node | | | | | | the same runs | The callers' own machines: the last four had 29 to 38% stolen. Those with under 10% had 36 ms, beside a direct 40. |
+| a typical acknowledgement of a batch: 80 ms; by consumer | 78 ms | 82 ms | 86 ms | 12 ms: to a second node and back, and an fsync of 1.1 ms | | | | | | for gathering and rounds, by design. A write spends 14 ms in its node. | There is no tail to speak of. |
+| the slowest 1% of those: 176 ms; by consumer | 148 ms | 188 ms | 1,114 ms | 107 ms: that route's p99, and the fsync's of up to 16 ms | | | | | | the same runs | As for checks. |
+| a kill of a node that led 8 shards: each load machine's longest check in that second | 168 ms | 208 ms | 1,907 ms | 73 to 282 ms: the median machine's longest in each of the four seconds before | 6 | 5 | 20 | 0 | 12 | 57: for packets | The kill doesn't show in the waits. One load machine was losing bare packets too, before it and after. 160 checks were flagged, and none failed. |
+| a lost zone: the same | 851 ms | 918 ms | 968 ms | 57 to 97 ms, likewise, in three seconds | 8 | 6 | 22 | 0 | 15 | 50: for packets. All 146 elections fell within that second. | Waiting for others, probably for [one robbed heir](#what-stands-in-the-way-at-the-end). 1,230 checks were flagged, and none failed. |
+| recovery: from that zone's restart until a node is ready | 4.0 s | 12.5 s | 18.7 s | 2.6 s, which the quickest took | 10 | 7 | 20 | 0 | 12 | 50: for its last copies, and then for its primaries | The last had 50% stolen. The five before it had under 5%, and we didn't trace what they waited for. 115 checks were flagged meanwhile. |
+
+The host stole 12% of the median node's time in the steady runs, 25% at the 90th percentile, and 38% of the worst. No machine is left out of these tables, and none sat out a run.
+We killed three nodes in turn, each for 8 s, so that one would surely lead. The other two counted as slow and led nothing, and no check of those two seconds was flagged. So the row has one kill.
+While the zone was gone, a typical check took 11.3 ms beside a direct 5.3, and 31% were good. A check's own event was counted by plain reads after 40 ms, and after 74 to 84 at the p99, which misses the bound of 50.
+
+With a timeout of 10 ms, for 20 s with 14% stolen, 23% of checks failed, and 23% of the bare rounds took longer than that too. 56% were good, while 69% of the bare rounds came within 8 ms. About 1,200 failed as `hot_key` without a bot, where the third run had 6,500.
+Another 3.8% had `may_miss_concurrent`. Those flags jumped from about 30 a second to 10,000 just when one caller, with 65% stolen, dropped packets. The third run saw the same.
+
+### Do robbed nodes still lead?
+
+Hardly. This table takes the seconds of the steady load in which a node had lost over 45% of the surrounding five, so both runs are judged on equally robbed nodes.
+
+| | the third run | the fourth |
+| --- | --- | --- |
+| such seconds | 1,031 | 794 |
+| the node counted as slow | 57% | 97% |
+| it led any shard | 48% | 16% |
+| shards that it led on average, of its usual four | 2.0 | 0.5 |
+| over the whole run: stretches of 8 s or more in which it answered reads and didn't count as slow | 21, the longest over a minute | none; the longest had 6 s |
+
+The slowest checks also changed their cause. In the third run all callers waited alike, with p99s of 221 to 262 ms from the median to the last. Now a caller's p99 follows its own machine.
+
+**What it costs.** Between 14 and 38 of the 96 nodes counted as slow at a time, and their number grew from stretch to stretch, as probations doubled. In the third stretch, 38% of the slow nodes' seconds had under 10% stolen.
+Healthy nodes then lead up to about twice their share, which is probably why a slow node still led in 15% of its seconds. We didn't run long enough to see where that number settles.
+There were also 26 to 57 elections a minute, where the third run had 6 on worse machines. We didn't trace why. They flagged at most 0.015% of checks.
+
+### What stands in the way at the end
+
+1. **The network.** A direct round's p99 was 58 ms, and the machines computed for 6% of the time. A check beats the bare packets of its own route, at the median in every stretch and at the p99 in two of three. These machines can show nothing about 8 ms.
+2. **After a zone is lost, a robbed node must lead.** About 800 checks took over 400 ms, and their waits were spread evenly up to 0.9 s, as if two or three shards had served nobody for that long. The third run's longest took 0.4 s.
+   One slow node with 52% stolen took three primaries then, and the packets that it received rose from 1,700 to 25,000 a second, nearly twice any other node's. [The second run](#what-stands-in-the-way-now) saw the same. We have no trace of single checks.
+3. **One caller that stalls flags other callers' checks** at a timeout of 10 ms, probably for the hot keys of its late events.
+4. **A returning zone's median node** is now ready in 4 s and not 10, but its last tenth still take over 12.
+5. **Batches** miss their bound of 100 ms at the p99. The bare packets of their route take 91 ms.
