@@ -73,6 +73,17 @@ func TestACallAllocatesOnlyItsResults(t *testing.T) {
 	if got := leastAllocations(calls, checkRound); got != 0 {
 		t.Errorf("a check allocates %d times", got)
 	}
+	timeless := check
+	timeless.Event, timeless.Save = &lately.Event{Fields: event.Fields}, lately.SaveNo
+	if got := leastAllocations(calls, func() {
+		for range calls {
+			if _, err := client.Check(ctx, timeless); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}); got != 0 {
+		t.Errorf("a check of an event with no time allocates %d times", got)
+	}
 	check.Event, check.Save, check.OnResult = &event, lately.SaveAfter, func(lately.Result) { unsaved.Done() }
 	if got := leastAllocations(calls, checkRound); got != 1 {
 		t.Errorf("a check that saves after allocates %d times", got)

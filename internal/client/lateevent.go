@@ -20,7 +20,7 @@ func (k *Check) flagIfEventPrecedes(question int) {
 	}
 	isBeforeWindow, isPast := event.Time.Before(answer.From), !k.check.Saves() && k.Wall.Sub(event.Time) > api.MaxLateness
 	switch {
-	case !isBeforeWindow && !isPast, api.CheckTime(event.Time) != nil: // an unsaved event needs no time
+	case !isBeforeWindow && !isPast, event.Time.IsZero(), api.CheckTime(event.Time) != nil: // an unsaved event needs no time
 	case k.named == nil && (!k.check.Questions[question].Since.IsZero() || !k.check.Questions[question].Until.IsZero()):
 	case isBeforeWindow:
 		answer.Complete, answer.Reason = false, api.ReasonEventBeforeWindow
