@@ -10,8 +10,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// versionLine matches the comment with which Schema.YAML begins.
-var versionLine = regexp.MustCompile(`(?m)^# version (\d+)[ \t\r]*$`)
+// versionLine matches the comment with which Schema.YAML begins, also if it has been indented or annotated.
+var versionLine = regexp.MustCompile(`(?m)^[ \t]*#[ \t]*version (\d+)[.,:;]?(?:\s|$)`)
 
 // RefuseStale returns an error if a file was printed from an earlier version than the running one, and would alter or remove
 // anything. It may then undo what someone else has applied since. changes are those that Evolve has found.
