@@ -240,6 +240,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Where the time goes at full size](where-the-time-goes.md) | How far is each phase on 96 machines from its limit, and what breaks first? |
 | [Fifteen robbed machines](fifteen-robbed-machines.md) | Do the tunings from one machine hurt where hosts steal time, and would a keener judge of slow nodes help? |
 | [Checking quick elections from outside](checking-quick-elections-from-outside.md) | Do the promises hold through quick elections, passed answers and handovers? |
+| [Checking the seventh release against the earlier ones](checking-the-seventh-release.md) | Do a rolling upgrade, all six releases' data and the reproductions of earlier bugs hold? |
 
 ## Bugs
 
@@ -474,6 +475,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A node that can send no large packets keeps getting its shards back](bugs/a-node-that-sends-no-large-packets-keeps-returning.md)
 - [A node that dies takes the attempts that only it had counted along](bugs/a-node-takes-its-unknown-attempts-along.md)
 - [A node that is cut off answers HTTP checks with no flag](bugs/a-cut-off-node-answers-unflagged.md)
+- [A node that is shut out calls a new client's events invalid](bugs/a-shut-out-node-calls-events-invalid.md)
 - [A node that was frozen with its clocks revived a replaced region](bugs/a-frozen-node-revives-a-replaced-region.md)
 - [A node whose log was not read kept a restarted peer out](bugs/a-stalled-log-keeps-a-restarted-peer-out.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
@@ -675,6 +677,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A value that moves from a `--rename`d column to the field's own name is lost](bugs/a-renamed-null-hides-a-move-to-the-fields-name.md)
 - [A very slow node keeps its primaries, or gets them back every 5 seconds](bugs/a-very-slow-node-keeps-its-primaries.md)
 - [A vouch closes a restore's gap without a stream that is newer than the backup](bugs/a-vouch-closes-a-gap-without-a-newer-stream.md)
+- [A write that outwaited another primary was a duplicate](bugs/a-write-that-outwaits-a-primary-is-a-duplicate.md)
 - [A zone that fails during a move stops shards](bugs/a-zone-that-fails-during-a-move-stops-shards.md)
 - [Adding a table changed what `seen` counts](bugs/adding-a-table-changed-seen.md)
 - [After `remember_ids` was raised, an export with rounded times counted twice](bugs/raising-remember-ids-hides-rounded-times.md)
