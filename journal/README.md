@@ -240,6 +240,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Where the time goes at full size](where-the-time-goes.md) | How far is each phase on 96 machines from its limit, and what breaks first? |
 | [Fifteen robbed machines](fifteen-robbed-machines.md) | Do the tunings from one machine hurt where hosts steal time, and would a keener judge of slow nodes help? |
 | [Checking quick elections from outside](checking-quick-elections-from-outside.md) | Do the promises hold through quick elections, passed answers and handovers? |
+| [Checking the seventh release's promises from outside](checking-features-from-outside.md) | Which rule judges each promise in a record of calls under faults, with tables, switches, streams and top-ups, and what isn't judged? |
 | [Checking the seventh release against the earlier ones](checking-the-seventh-release.md) | Do a rolling upgrade, all six releases' data and the reproductions of earlier bugs hold? |
 | [Power cuts on real machines](power-cuts.md) | Does version 7 keep every saved event when one, two or all machines lose their unsynced writes? |
 
