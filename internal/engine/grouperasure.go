@@ -54,8 +54,8 @@ func (st *erasureState) addCutoffs(u *update) (changed bool) {
 			cells = append(cells, codec.CellNumber)
 		}
 		in.cells = codec.AppendCell(cells, api.IntValue(erased.cutoff))
-		if st.splitting() && erased.cutoff >= st.split.from && st.unknownReturns(erased).Empty() {
-			st.moveErasedSplitNotes(u.key, in.object, cell, erased.cutoff)
+		if st.splitting() {
+			st.setSplitNotesAside(u.key, in.object, cell, erased.cutoff)
 			changed = true
 		}
 	}
@@ -127,35 +127,29 @@ func (st *gapState) moveSplitNotes(key []byte, o *object, cell []byte, erased ru
 	var buckets table.Table
 	buckets.Open(storedGroupOf(erased.Cells).buckets)
 	for i, _ := buckets.Search(uint64((st.split.until - splitMillis) / o.bucket)); i < buckets.Rows; i++ {
-		st.moveSplitNote(key, o, cell, buckets.Key(i), api.MaxTimeMillis)
+		st.moveSplitNote(key, o, cell, buckets.Key(i))
 	}
 }
 
-// moveErasedSplitNotes is moveSplitNotes for a group that may be on disk. The note of the cutoff's own minute has only erased events until
-// the first later one, so it moves only once. The cutoff must not precede the split.
-func (st *gapState) moveErasedSplitNotes(key []byte, o *object, cell []byte, cutoff int64) {
-	moved := st.splitNote(key, o, st.groupSplitRow(key, o, cell, 0)) // no split has that bucket
-	if !o.splitsBuckets() || st.noteRow(moved, 0) >= cutoff {
-		return
-	}
-	st.writeNote(moved, 0, cutoff)
-	for bucket := (st.split.until - splitMillis) / o.bucket; bucket <= cutoff/o.bucket; bucket++ {
-		st.moveSplitNote(key, o, cell, uint64(bucket), cutoff)
+// lastInSplitNote has the time of a group's latest event in the split, so that the notes can follow a write to a group that is on disk.
+func (st *gapState) lastInSplitNote(key []byte, o *object, cell []byte) noteKey {
+	return st.splitNote(key, o, st.groupSplitRow(key, o, cell, 0)) // no split has that bucket
+}
+
+// setSplitNotesAside moves all of a group's notes exactly when writeGroup will move all of its buckets: if it has no event after the cutoff.
+func (st *gapState) setSplitNotesAside(key []byte, o *object, cell []byte, cutoff int64) {
+	last := st.noteRow(st.lastInSplitNote(key, o, cell), 0)
+	for bucket := (st.split.until - splitMillis) / o.bucket; last <= cutoff && bucket <= last/o.bucket; bucket++ {
+		st.moveSplitNote(key, o, cell, uint64(bucket))
 	}
 }
 
-// moveSplitNote moves a bucket's minutes up to that of a time.
-func (st *gapState) moveSplitNote(key []byte, o *object, cell []byte, bucket uint64, upTo int64) {
+func (st *gapState) moveSplitNote(key []byte, o *object, cell []byte, bucket uint64) {
 	from := st.splitNote(key, o, st.groupSplitRow(key, o, cell, bucket))
 	to := st.splitNote(key, o, st.groupSplitRow(key, o, erasedGroup, bucket))
 	minutes := st.noteTable(from)
-	rows := minutes.AppendRows(nil)
-	st.dropNote(from)
-	for _, minute := range rows {
-		if minute.Key <= st.splitRow(upTo) {
-			st.foldRowIntoNote(to, o.total.fold, minute)
-		} else {
-			st.foldRowIntoNote(from, o.total.fold, minute)
-		}
+	for _, minute := range minutes.AppendRows(nil) {
+		st.foldRowIntoNote(to, o.total.fold, minute)
 	}
+	st.dropNote(from)
 }

@@ -78,6 +78,8 @@ func (st *gapState) recordInSplit(u *update) {
 			cell, counted, _ := o.groupInput(in.cells)
 			if o.hasAt() {
 				cell, _ = o.groupAt(nil, cell, u.time)
+			} else {
+				st.foldIntoNote(st.lastInSplitNote(u.key, o, cell), 0, table.FoldMax, u.time)
 			}
 			note := st.splitNote(u.key, o, st.groupSplitRow(u.key, o, cell, uint64(u.time/o.Bucket)))
 			st.foldIntoNote(note, st.splitRow(u.time), o.total.fold, counted.value)

@@ -16,4 +16,6 @@ So once the repair had ended that doubt, the next event passed for the first, an
 **That was not all.** With blocklists that fill up, 1 of 900 seeds failed again. The key had returned while it was off the blocklist, so no event had counted as its first. A repeat put it back, and left no doubt, since a set had kept the erasure in a note.
 The next event then moved all notes. An event now moves only the minutes up to its cutoff's, so the guess about the first event matters only for that one minute, and a key leaves the blocklist only once that minute has settled.
 
+A third bug had the same cause, and [its fix](a-repair-loses-a-returned-keys-erased-events.md) replaced both of these.
+
 **Tests.** `TestRepairsOfAnOpenBucketLeaveAKeyItsEventsAfterARepeatedErasure` and `TestARepairOfAnOpenBucketLeavesAKeyItsEventsFromWhileItWasOffTheBlocklist`.

@@ -139,3 +139,41 @@ func TestARepairOfAnOpenBucketKeepsTheLaterEventsOfGroupsThroughAnErasure(t *tes
 		}
 	}
 }
+
+// The key returns in the next bucket before its search, and a late cutoff, its own or another key's, hides that this is its first return.
+func TestARepairOfAnOpenBucketLosesNoEventOfAKeyThatReturnsInTheNextBucket(t *testing.T) {
+	for _, isOwnLate := range []bool{true, false} {
+		c := newCluster(t, 1, codec.NewestRules, strings.Replace(payeesSchema, "bucket: 1d", "bucket: 1h", 1))
+		var truth []payment
+		pay := func(card, shop string, amount, thenWait int64) {
+			truth = append(truth, payment{id: fmt.Sprint(len(truth)), time: c.now, card: card, shop: shop, amount: amount})
+			c.live(truth[len(truth)-1])
+			c.pass(thenWait)
+		}
+		pay("c1", "c2", 1000, 2*minute)
+		pay("c1", "c3", 10, 40*minute)
+		next := c.unfinished(truth, repairOf(codec.Period{From: noon, To: noon + minute}), Options{})
+		c.pass(5 * minute)
+		pay("c1", "c2", 100, 2*minute)
+		pay("c1", "c3", 10, minute)
+		c.onCommand = func(command []byte) {
+			if codec.KindOf(command) != codec.KindRedact {
+				return
+			}
+			c.onCommand = nil
+			if c.pass(2 * minute); !isOwnLate {
+				pay("c1", "c3", 0, minute)
+				c.eraseBy(requestFor("card", c.now-2*minute, "c4"))
+			}
+			c.pass(15 * minute)
+			pay("c1", "c2", 1, second)
+		}
+		if isOwnLate {
+			c.eraseBy(requestFor("card", c.now-2*minute, "c2"))
+		} else {
+			c.eraseBy(requestNow("card", "c2"))
+		}
+		c.repair(next, truth)
+		c.wantPayees("c1", "=1100 c3=20 c2=1 true")
+	}
+}
