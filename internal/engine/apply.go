@@ -442,6 +442,9 @@ func (j *Job) stamp() int64 { return min(max(j.Stamp, 0), api.MaxTimeMillis) }
 
 func (st *store) advance(stamp int64) {
 	before := st.stamp
+	if st.rules >= codec.RulesV7 && st.parsedSchema != nil {
+		st.expireIDs() // by the last entry's stamp, since this entry may say what the shard has lost since then
+	}
 	st.stamp = max(st.stamp, stamp)
 	if st.streaming {
 		st.noteLeap(before)
@@ -463,8 +466,10 @@ func (st *store) advance(stamp int64) {
 		st.expectLateSightings()
 	}
 	if st.parsedSchema != nil {
-		if !st.holdIDsAfterLeap(before) {
+		if st.rules < codec.RulesV7 {
 			st.expireIDs()
+		} else if st.stamp-before > leapMs && st.settledAt != 0 {
+			st.awaitMark()
 		}
 		st.expireLaterIDs(before)
 	}

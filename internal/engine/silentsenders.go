@@ -51,6 +51,8 @@ func (s *shardMarks) dropEnded() {
 func (st *store) notePending(note codec.PendingNote) codec.Outcome {
 	if note.Settled {
 		st.settledAt = settledAt(st.stamp)
+	} else if len(note.Silent)+len(note.Answered) == 0 && st.rules >= codec.RulesV7 {
+		st.awaitMark()
 	}
 	marks := &st.missing.silent
 	*marks = append(*marks, ShardMark{note.Silent, note.LostIn})

@@ -14,7 +14,7 @@ import (
 
 const (
 	idHoldMs = 3_600_000
-	// A shard looks at its gaps only every idHoldReviewMs. A new gap's IDs have minutes left by then.
+	// A shard looks at its gaps every idHoldReviewMs, and before it forgets IDs while it holds none. Those expire seconds apart.
 	idHoldReviewMs = 5000
 )
 
@@ -76,7 +76,7 @@ func (st *onceState) heldFrom() int64 {
 	if st.rules < codec.RulesV7 {
 		return 0
 	}
-	if st.stamp >= h.reviewAt {
+	if st.stamp >= h.reviewAt || h.from == 0 && st.ids.hasOverdue(st.idClock(), st.rememberIDs) {
 		after, from := st.unknownUpTo(), int64(0)
 		if st.stamp >= h.until {
 			after = max(after, h.from)
@@ -97,16 +97,10 @@ func (st *onceState) heldFrom() int64 {
 	return max(h.from-st.rememberIDs, 1) // an event of the gap may be the retry of an earlier one
 }
 
-// holdIDsAfterLeap gives the shard time to learn what it has lost while it was down, and reports whether IDs must not expire just now.
-// A recovery says so in its first entry. A primary marks lost pending events only once it has asked the other copies.
-func (st *onceState) holdIDsAfterLeap(before int64) bool {
-	if st.stamp-before <= leapMs || st.rules < codec.RulesV7 {
-		return false
-	}
-	if st.settledAt != 0 {
-		st.idHold = idHold{from: 1, reviewAt: st.stamp + leapMs, filledUpTo: st.idHold.filledUpTo}
-	}
-	return true
+// awaitMark keeps all IDs for an outage that is no leap, and a minute more. A new primary marks lost pending events only once it has
+// asked the other copies, and any of those events may be the retry of one whose ID is about to expire.
+func (st *onceState) awaitMark() {
+	st.idHold = idHold{from: 1, reviewAt: st.stamp + 2*leapMs, filledUpTo: st.idHold.filledUpTo}
 }
 
 // unknownUpTo returns the latest time of which some object may have an event whose ID a top-up wouldn't find.

@@ -145,15 +145,30 @@ func (h *Host) firstEntry(g *group) (entry []byte, earliestMs int64) {
 		return nil, 0
 	}
 	h.addOwnReport(g)
-	if !slices.ContainsFunc(g.tail.reports.all, func(r tailReport) bool { return len(r.batches) > 0 }) {
-		return nil, 0
+	roster := g.machine.Shard.Roster()
+	if h.mayHaveToMark(g, roster) {
+		entry = codec.AppendCommand(nil, codec.PendingNote{}.Command())
 	}
-	commands := h.unsavedBatches(g, g.machine.Shard.Roster())
+	if !slices.ContainsFunc(g.tail.reports.all, func(r tailReport) bool { return len(r.batches) > 0 }) {
+		return entry, 0
+	}
+	commands := h.unsavedBatches(g, roster)
 	for command := range codec.Commands(commands) {
 		u, _ := codec.FirstUpdate(command)
 		earliestMs = max(earliestMs, u.Time-api.MaxEarliness.Milliseconds())
 	}
-	return tail.Rescue(commands, nil), earliestMs
+	return append(entry, tail.Rescue(commands, nil)...), earliestMs
+}
+
+// mayHaveToMark reports whether a copy that has just been elected may find that pending events are lost. If its roster is old, that
+// takes a voter which has lost its memory since, so that its holder isn't listed.
+func (h *Host) mayHaveToMark(g *group, roster codec.Roster) bool {
+	if h.shards.Restoring || h.shards.Rules < codec.RulesV7 || h.appliedRules(g) < codec.KindNotePending.Rules() {
+		return false
+	}
+	_, applied, _, end := g.copy.Indexes()
+	isUnlisted := func(r tailReport) bool { return !r.holder.IsIn(roster) }
+	return !tail.RulesOutLoss(g.copy.Membership(), roster, g.tail.reports.hasHolder) || applied < end.Index && slices.ContainsFunc(g.tail.reports.all, isUnlisted)
 }
 
 // rescueTails takes a serving primary's next step toward a log that lacks no pending event.

@@ -21,10 +21,9 @@ A row whose time no try had is a wrong file, and nothing can tell it from a lost
 
 **A live correction was left out.** It is a duplicate too, but it returned before the second ID was logged. A tester found that by reading, and the count was again one too high. It now takes the same path.
 
-**What stays.** The manual said that any try's time will do. It now asks for that of the first try to arrive, because of two cases.
+**A lost retry in its ID's last minute** needed [a fix of its own](a-top-up-counts-a-lost-retry-twice.md).
 
-- An outage of under a minute doesn't stop the expiry of IDs. So a retry that is lost in it, in its first try's last minute, leaves neither ID. A throwaway seeded test counted such a row twice in 2 of 180 top-ups when retries came
-  up to 9 minutes 50 seconds later, and in none of 397 up to 8 minutes. To end that, every ID must be kept a minute longer. That retry would count again live too, if its sender repeated it after the outage.
-- A try that never arrived may have a time before the gap in which its retry was lost. The row is then of another period. Only an event that has a mark of its own is missed by name. This was found by reading.
+**What stays.** A try that never arrived may have a time before the gap in which its retry was lost. The row is then of another period, and only an event that has a mark of its own is missed by name.
+So the manual asks for the time of a try that reached Lately. This was found by reading.
 
 **Tests.** `TestATopUpKnowsARetryWhoseFirstTryIsForgotten`, `TestATopUpKnowsALiveCorrectionWhoseFirstTryIsForgotten` and `TestATopUpKnowsAStreamsResendWhoseFirstRecordIsForgotten`.

@@ -76,6 +76,7 @@ func TestPendingEventsThatDieWithBothTheirHoldersLeaveAMark(t *testing.T) {
 				got := s.answerAbout(far, calls[0])
 				s.expect(!got.complete || calls[9].payments[0].logged(), "the card is complete without its pending events")
 				s.expect(s.stats[shardsMarked] <= 1, "the shard was marked %d times", s.stats[shardsMarked])
+				s.expect(s.stats[shardsMarked] <= s.stats[marksAwaited], "the shard wasn't told to keep its IDs until the mark")
 			})
 		})
 	}

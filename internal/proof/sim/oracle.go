@@ -202,6 +202,8 @@ func (l *oracle) committed(shard shardID, entry []byte, stampMs int64) {
 	for command := range codec.Commands(entry) {
 		if note, _ := codec.ParseControl(command); len(note.Pending.Silent) > 0 {
 			l.judgeShardsMark(shard)
+		} else if note.Kind == codec.KindNotePending && !note.Pending.Settled && len(note.Pending.Answered) == 0 {
+			l.c.stats[marksAwaited]++
 		}
 	}
 	l.noteLateRescues(shard, entry)
@@ -214,7 +216,10 @@ func (l *oracle) committed(shard shardID, entry []byte, stampMs int64) {
 	}
 }
 
-const shardsMarked = "shards marked for lost tails"
+const (
+	shardsMarked = "shards marked for lost tails"
+	marksAwaited = "shards that kept their IDs for a mark"
+)
 
 // judgeShardsMark allows a mark of all entities only if a majority of its copies has lost its memory or is away, and one has lost it.
 func (l *oracle) judgeShardsMark(shard shardID) {

@@ -35,6 +35,7 @@ func topUpOf(p codec.Period, payments []payment) TopUp {
 func (c *cluster) crash(downFor int64) {
 	c.everywhere(codec.PendingNote{Settled: true}.Command())
 	lostIn := codec.Period{From: c.now - 5*minute, To: c.now + downFor + minute + 1}
+	c.everywhere(codec.PendingNote{}.Command()) // a new primary's first entry has the last one's stamp
 	c.pass(downFor)
 	c.pass(second)
 	c.everywhere(codec.PendingNote{Silent: codec.Roster{codec.Anyone}, LostIn: lostIn}.Command())
@@ -279,6 +280,55 @@ func TestATopUpKnowsARetryWhoseFirstTryIsForgotten(t *testing.T) {
 		c.must(err)
 		c.wantSummary(report, Summary{Saved: 1, Earlier: 1})
 		c.want("c1", "n", day, 2)
+	}
+}
+
+// The retry comes in the last second of the first try's ID, and is lost. The shard's stamp passes that second before it has the gap.
+func TestATopUpKnowsALostRetryFromTheLastMomentOfItsID(t *testing.T) {
+	for name, lose := range map[string]func(*cluster, payment){
+		"crash":        func(c *cluster, _ payment) { c.crash(second) },
+		"longer crash": func(c *cluster, _ payment) { c.crash(minute) },
+		"recovery": func(c *cluster, _ payment) {
+			shard, b := c.shardOf("c1"), c.backUp()
+			c.now += second
+			c.recoverFrom(shard, b.pages[shard])
+			c.vouch()
+		},
+		"restore": func(c *cluster, _ payment) {
+			b := c.backUp()
+			c.now += second
+			c.restore(b)
+			c.vouch()
+		},
+		"given up": func(c *cluster, retry payment) {
+			event := retry.event()
+			updates, _, _, _ := c.codec.NewEncoder().Append(nil, nil, &event)
+			var missing codec.Missing
+			missing.AddSpan(c.codec.SpanOf(updates[0]))
+			c.apply(updates[0].Shard, missing.Command())
+			c.pass(second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, retry := start(t), payment{id: "retried", time: noon, card: "c1"}
+			c.live(payment{id: "expires just before", time: noon, card: "c1"})
+			c.pass(4700)
+			c.live(retry)
+			c.idle(9*minute + 30*second)
+			for range 29 {
+				c.pass(second)
+			}
+			c.pass(500)
+			retry.time = c.now
+			all := []payment{retry, {id: "saved", time: c.now, card: "c1"}}
+			c.live(all[1])
+			lose(c, retry)
+			c.idle(10 * minute)
+			gap, _ := c.gapToTopUp()
+			_, err := c.job(all).TopUp(t.Context(), topUpOf(gap.Intersect(codec.Period{From: noon + minute, To: c.now}), all))
+			c.must(err)
+			c.want("c1", "n", day, 3)
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package codec
 
 // PendingNote is what a primary logs about the pending events that its shard may lack. It needs RulesV6.
+// An empty note says that a new primary can't rule out a loss yet. From RulesV7 on, the shard then keeps its IDs for a top-up.
 type PendingNote struct {
 	// Settled says that the shard takes pending events, and that the log lacks none that an earlier primary has counted.
 	Settled bool
