@@ -13,6 +13,7 @@ import (
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // A burst is so many racing attempts on one card, against a rule that allows burstLimit.
@@ -211,6 +212,7 @@ func TestACheckExcludesItsEventThroughAChangeOfTheSchema(t *testing.T) {
 	for caller := range 16 {
 		callers.Go(func() {
 			rule := burstRule{"excluding", []lately.SaveMode{lately.SaveAfter, lately.SaveFirst}[caller%2]}
+			epochs := map[int]uint64{} // of each shard's last answer
 			for n := 0; !over.Load(); n++ {
 				card := fmt.Sprint(caller, "-", n)
 				checked, err := rule.attempt(t, c.client, card, card)
@@ -219,9 +221,15 @@ func TestACheckExcludesItsEventThroughAChangeOfTheSchema(t *testing.T) {
 					return
 				}
 				for i, want := range []int64{0, 0, 1} {
-					if got := checked.Answers[i]; got.Value != want || !got.Complete {
+					got := checked.Answers[i]
+					// A busy machine can cause a failover, and the new primary can't leave out an event that the old one has saved.
+					isExcused := got.Served.Epoch > max(epochs[got.Served.Shard], 1) && got.Reason == codec.GapOwnEvent.Reason() && got.Value <= want+1
+					if (got.Value != want || !got.Complete) && !isExcused {
 						t.Errorf("%v: %s of a new card is %d (%s), want %d", rule, checked.Names[i], got.Value, got.Reason, want)
 					}
+				}
+				for _, got := range checked.Answers {
+					epochs[got.Served.Shard] = got.Served.Epoch
 				}
 				time.Sleep(time.Millisecond)
 			}
