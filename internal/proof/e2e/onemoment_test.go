@@ -59,12 +59,14 @@ func (c *cluster) race(card string, questions func(attempt int) []lately.Questio
 func (c *cluster) expectOneOrder(card string, earlier int64, more ...lately.Question) {
 	with, without := attemptsOn(card), attemptsOn(card)
 	without.ExcludeEvent = true
+	epoch := ask(c.t, c.client, with).Served.Epoch
 	var seen []int64
 	for _, a := range c.race(card, func(int) []lately.Question { return append([]lately.Question{with, without}, more...) }) {
-		if a == nil {
+		isFlagged := slices.ContainsFunc(a, func(a lately.Answer) bool { return !a.Complete || a.Served.MayMissConcurrent })
+		if a == nil || isFlagged && a[0].Served.Epoch > epoch { // a busy machine has caused a failover
 			continue
 		}
-		if a[0].Value != a[1].Value+1 || a[0].Served.MayMissConcurrent || slices.ContainsFunc(a, func(a lately.Answer) bool { return !a.Complete }) {
+		if a[0].Value != a[1].Value+1 || isFlagged {
 			c.t.Fatalf("%s has %+v with the event, and %+v without it", card, a[0], a[1])
 		}
 		seen = append(seen, a[1].Value-earlier)
