@@ -59,11 +59,16 @@ func (c *cluster) race(card string, questions func(attempt int) []lately.Questio
 func (c *cluster) expectOneOrder(card string, earlier int64, more ...lately.Question) {
 	with, without := attemptsOn(card), attemptsOn(card)
 	without.ExcludeEvent = true
-	epoch := ask(c.t, c.client, with).Served.Epoch
+	epoch, silences := ask(c.t, c.client, with).Served.Epoch, c.client.Stats().Silences
+	answers := c.race(card, func(int) []lately.Question { return append([]lately.Question{with, without}, more...) })
+	// A busy machine can make a primary fall silent, or lose its shard. A check that is then sent again may find its event saved, and be
+	// flagged. Or it counts later attempts that have counted it too.
+	mayBeResent := c.client.Stats().Silences > silences ||
+		slices.ContainsFunc(answers[:], func(a []lately.Answer) bool { return a != nil && a[0].Served.Epoch > epoch })
 	var seen []int64
-	for _, a := range c.race(card, func(int) []lately.Question { return append([]lately.Question{with, without}, more...) }) {
+	for _, a := range answers {
 		isFlagged := slices.ContainsFunc(a, func(a lately.Answer) bool { return !a.Complete || a.Served.MayMissConcurrent })
-		if a == nil || isFlagged && a[0].Served.Epoch > epoch { // a busy machine has caused a failover
+		if a == nil || isFlagged && mayBeResent {
 			continue
 		}
 		if a[0].Value != a[1].Value+1 || isFlagged {
@@ -76,7 +81,8 @@ func (c *cluster) expectOneOrder(card string, earlier int64, more ...lately.Ques
 	}
 	slices.Sort(seen)
 	for k, count := range seen {
-		if refused := burstAttempts - len(seen); count < int64(k) || count > int64(k+refused) || k > 0 && count == seen[k-1] {
+		isOutOfOrder := count > int64(k+burstAttempts-len(seen)) || k > 0 && count == seen[k-1]
+		if count < int64(k) || count >= burstAttempts || isOutOfOrder && !mayBeResent {
 			c.t.Fatalf("the attempts on %s saw %v of one another", card, seen)
 		}
 	}
