@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/run"
 	"github.com/latelydb/lately/internal/engine/tree"
@@ -28,6 +29,7 @@ type loader struct {
 	checksum uint32
 	ended    bool
 	failed   bool
+	cache    *arena.Cache // on loan only while a page is read
 
 	// From the head:
 	format    codec.Rules
@@ -53,7 +55,12 @@ func (s *Shard) Load(page []byte) (err error) {
 			}
 			s.loader = &loader{}
 		}
+		// Shards that load together would otherwise take the same few locks of the pool for every record.
+		cache := s.pool.arena.BorrowCache(s.loader.cache)
+		s.store.Cache, s.loader.cache = cache, cache
 		err = s.loader.load(s.store, page)
+		s.store.Cache = nil
+		cache.Return()
 	})
 	return err
 }

@@ -10,7 +10,7 @@ import (
 // Heap allocates one owner's blocks from a shared pool, and counts their bytes.
 type Heap struct {
 	Pool  *arena.Pool
-	Cache *arena.Cache // set while entries are applied, and nil otherwise
+	Cache *arena.Cache // set while entries are applied or a page is loaded, and nil otherwise
 	Bytes int64
 	// New blocks are marked with these.
 	Serial uint64 // of the latest snapshot
