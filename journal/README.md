@@ -546,6 +546,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repair drops a later event from an erased entity's longer keys](bugs/a-repair-drops-a-later-event-from-longer-keys.md)
 - [A repair ends the marks of dead letters without a count](bugs/a-repair-ends-marks-without-a-count.md)
 - [A repair keeps the first sighting of an event that it removes](bugs/a-repair-keeps-a-removed-first-sighting.md)
+- [A repair lost the erased events of a key that had returned](bugs/a-repair-loses-a-returned-keys-erased-events.md)
 - [A repair of one entity doesn't end the doubt of an expired given-up event](bugs/an-entitys-repair-leaves-an-expired-marks-doubt.md)
 - [A repair or a fill takes a payee's later events for erased ones](bugs/a-job-takes-a-payees-later-events.md)
 - [A repair prints its own command for ever](bugs/a-repair-advises-itself.md)
@@ -667,6 +668,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A test races with the late read that it imitates](bugs/a-test-races-with-the-read-that-it-imitates.md)
 - [A token that was just added is refused](bugs/a-new-token-is-refused-for-a-moment.md)
 - [A tombstone or a database's delete left a table's row](bugs/deletions-left-stale-rows.md)
+- [A top-up counted a lost retry twice](bugs/a-top-up-counts-a-lost-retry-twice.md)
 - [A top-up counted a retry twice](bugs/a-top-up-counts-a-retry-twice.md)
 - [A top-up ended a gap that it had not filled](bugs/a-top-up-ends-a-gap-that-it-did-not-fill.md)
 - [A top-up took a returning ID for a resend](bugs/a-top-up-takes-a-returning-id-for-a-resend.md)
