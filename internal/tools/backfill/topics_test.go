@@ -261,6 +261,20 @@ func TestAFillFromATopicReadsAllOfTheSpanInWhichTheKeepBegins(t *testing.T) {
 	c.want("c1", "extra", day, 3)
 }
 
+func TestALateRecordThatAFillHasTakenCountsOnce(t *testing.T) {
+	c, all := filledCluster(t)
+	s, late := topicOf(c, all...), payment{id: "late", time: c.now - 6*minute, card: "c1"}
+	s.appendRecord(0, jsonOf(late), c.now)
+	c.pass(20 * minute)
+	_, err := s.jobWithTopic("", Options{}).Fill(t.Context(), Fill{Objects: []string{"card.extra"}})
+	c.must(err)
+	c.want("c1", "extra", hour, 5)
+	c.want("c1", "n", hour, 4)
+	c.repair(c.importRefused("--disjoint is wrong", []payment{late}, Import{Disjoint: true}), append(all, late))
+	c.want("c1", "extra", hour, 5)
+	c.want("c1", "n", hour, 5)
+}
+
 func TestAFillTakesItsLastHoursFromATopic(t *testing.T) {
 	c, all := filledCluster(t)
 	s, fill := topicOf(c, all...), Fill{Objects: []string{"card.extra"}}
