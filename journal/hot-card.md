@@ -58,3 +58,16 @@ for those that it cut. The same sketch feeds the status page.
 At 20,000 a second the neighbours' p99 went from 1.7 to 2.6 ms, well within 8 ms but 1.55 times as much where we aimed at
 1.25. We didn't trace it. After the collector's runs were [spaced out](threads-and-gathering.md) and the engine was reworked, 15 minutes of
 the bot gave 1.04 times. A flood spread over many keys has no hot entity, so ordinary writers are refused with it.
+
+## Three runs on a shared machine
+
+[The manual's runs](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge) of commit 58aef5b7 had 7 s without the bot, and 14 s with it. **Two of the three miss 8 ms.** These are the neighbours' p99 in single seconds.
+
+| run | cores stolen | before the bot, ms | with the bot, ms | primaries that moved |
+| --- | --- | --- | --- | --- |
+| 1 | 1.58 | 2.2 to 3.5, and one second of 123 | 2.3 to 4.7 in eight seconds, and 27 to 160 in six | none |
+| 2 | 0.01 | 1.7 to 2.9 | 2.4 to 6.3 in twelve seconds. One had 26, and in the next, 31 checks were flagged as `may_miss_concurrent`. | 160 by elections, and 96 by handovers |
+| 3 | 0.26 | 1.8 to 6.4, and one second of 52 | 1.5 to 4.7 | 64 by handovers |
+
+The bot adds about a third of a core to the nodes' four, and little to an ordinary second. The misses are stalls. Stolen time explains the first run's.
+The second run's look like a node that was [kept from its core](electing-at-once.md), and **we didn't trace them.** A run of [the window's edge](window-edge.md#on-a-shared-machine) had 128 elections with no bot, so the bot need not be their cause.

@@ -123,10 +123,47 @@ Where answers are always late, the floor of about 5 MB/s for each two cores hold
 
 - **The failure itself costs 400 to 600 checks,** about half of them flagged answers of the stand-in. A row of 12 s may have 250 in all.
 - **Peers that stand in can still tip over while they send logs.** In that `cut`, all four answered late just after the return. Clients held 2,500 checks back, and 15,000 were flagged. It began before any shard had gone back, so we don't think that the change caused it, but we didn't trace it.
-  Three cuts at half size didn't repeat it: 1,500 and 7,200 bad checks with the change, and 7,100 without. Larger shards get the log in place of a checkpoint, at [one read for each entry](pacing-by-late-answers.md#what-a-sender-spent). Making that cheaper is the next thing to try.
+  Three cuts at half size didn't repeat it: 1,500 and 7,200 bad checks with the change, and 7,100 without. Larger shards get the log in place of a checkpoint, at one read for each entry, but [those reads aren't the cause](#reading-the-log-back-is-cheap).
 - **A zone's callers return at once,** and four nodes bear all checks until the zone leads. The busiest then uses over 170%, whatever the floor.
 - **A robbed machine fails altogether at this load.** With 9.7 cores stolen for a minute, nearly every check was bad. A node lost its disk during that, and 45% of checks were still bad, mostly as incomplete, when the run was stopped 80 s later.
-  We guess that shards had [marked themselves](beyond-one-failure.md) for pending events that they couldn't account for. The run was stopped before its answers' verdict was printed.
+  The run was stopped before its answers' verdict was printed. [A smaller one](#flags-that-outlast-an-overload) has the cause.
+
+## Reading the log back is cheap
+
+[A traced build](../experiments/tracing-a-load.patch) of 58aef5b7 ran one `cut` of half the day at 15,000 checks a second, with `--shorten 2`. Each of the two peers sent 28 MB of log, in 30,000 entries.
+One read them with a system call each, as the product does, and the other from mapped segments. These are profiles of 4 s, in percent of a core.
+
+| | the node is away | it catches up | that, with mapped segments |
+| --- | --- | --- | --- |
+| event loops | 139 | 146 | 149 |
+| reading the log back | 0 | **1.2** | **1.0** |
+| sending it | 0 | 3.0 | 2.8 |
+| sending checkpoints | 0 | 4.2 | 4.8 |
+| writing checkpoints | 1.9 | 4.9 | 3.1 |
+| Go's scheduler | 0.7 | 4.2 | 4.3 |
+| all | 146 | 169 | 171 |
+
+**Wrong guess: the reads are worth saving.** They are a twentieth of what a return adds. By the clock, mapping takes an entry from 3.9 to 2.5 µs, which is 42 ms for the whole return. So we kept no patch for it.
+The return still cost 3 to 12% of each second's checks, with the peers at 85% of their cores and the routers up to 11 ms late. So this run has the same five small costs as [the first profile](#what-the-peers-do), and doesn't explain why one cut cost 35,000 checks.
+In a fleet the log skips the page cache, so those reads wait for the disk. That wasn't measured.
+
+## Flags that outlast an overload
+
+Six nodes of 58aef5b7 shared three Xeon cores, at 5,000 checks a second. For 60 s, 40 busy loops ran on each of those cores, and one node lost its disk early in that time. The same traced build logged each check's event that ended unsaved, and the cause and key of each incomplete answer.
+
+    lately bench --scenario bad-day --nodes 6 --shorten 2 --trouble new-disk,bot --bot-rate 10 --seed 3 --history 5 --checks-per-s 5000 --duration 8s --server-cpus 0-2
+
+| question | found |
+| --- | --- |
+| Do the flags last? | Yes. From 15 s after the loops had ended until the run did, a minute later, the status had 49 to 51% of reads flagged. That was over nine tenths of the answered checks. |
+| Which cause? | All 863,000 incomplete answers had `event_unsaved`. Clients [gave up](../docs/saving-after.md#an-event-that-is-given-up) 106,000 events of checks, from about 30 s into the overload. |
+| Is the flag true? | Each of the 40,992 flagged keys belonged to such an event. Some of those events may have been saved with no reply, which their senders can't know. |
+| Was an answer wrong? | None of the 90,817 that were judged. Of those, 62,659 were incomplete, and kept their bounds too. |
+| Does the status name the cure? | Yes: `lately top-up` with the period, when to export, and the repair that it takes after an hour. We didn't run it here. |
+
+**Wrong guess: shards had [marked themselves](beyond-one-failure.md) after the lost disk.** None did. The cause is an overload in which events stay unsaved for longer than their senders try.
+A milder run, with half as many loops and 4,000 checks a second, saved all but five such events, and had no incomplete answer. Busy keys are in the most given-up events and in the most checks, so the flags reach far more checks than keys.
+We ran none without the lost disk, and the first sighting kept no causes, so we only infer that it was the same.
 
 ## Not built
 

@@ -99,7 +99,36 @@ Those that commits wait for now number one and a half for each core, and at most
 
     lately bench --scenario all-state-lagging --accounts 70000000 --history 1 --checks-per-s 3000 --warmup 2s --ramp 1s --duration 25s --server-cpus 8-31 --client-cpus 0-7
 
-On the Zen 3, with three nodes of eight cores and about 4.3 GiB each, checks failed for 17 s with four fetches, and **for 13 s with twelve, which misses the target.** Those are single runs, which didn't wait for the nodes to pack their memory. Events failed in both. What bounds the second wasn't profiled.
+On the Zen 3, with three nodes of eight cores and about 4.3 GiB each, checks failed for 17 s with four fetches, and **for 13 s with twelve, which misses the target.** Those are single runs, which didn't wait for the nodes to pack their memory. Events failed in both.
+
+### Where that time goes
+
+[A traced build](../experiments/tracing-a-load.patch) of 58aef5b7 ran [the manual's command](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge) on the Xeon, under `perf`. The secondary and its peer shared 11 cores, and their files were in memory.
+Each column is one run, with the same seed. The first had those cores to itself, while other cores of the machine were crowded. The second ran on others, which it shared with some other work.
+
+| | 58aef5b7 | [loading through a cache](../experiments/loading-through-a-cache.patch) |
+| --- | --- | --- |
+| the secondary's state at the end, GB | 4.7 | 4.8 |
+| checkpoints and log that it received, GB | 3.2 and 0.8 | 3.1 and 0.9 |
+| **its last fetch ended after, s** | **19.7** | **9.9** |
+| the longest wait of a write, s | over its timeout of 15 | 10.09 |
+| failed checks; failed events | 42,000; 334,000 | 18,000; none |
+| the secondary's CPU, core-seconds | 112 | 65 |
+| *of that, loading checkpoints* | 63 | 29 |
+| *of the loading, allocating blocks* | 30 | under 5 |
+| *applying the logs behind the checkpoints* | 16 | 18 |
+| *the rest: its loops poll, take the log, and retry held reads* | 33 | 18 |
+
+The shares are those of the first 17 and 9 s. A run with 1.1 GB and no patch took 3.8 s and 24 core-seconds, so the time is linear in the state.
+
+**The limit is a lock.** A loader takes each record's block from the node's pool, under the lock of its size class, and most records have one of a few sizes. Sixteen fetches were open throughout, for 311 s in all, and ran for 63 of those.
+So more fetches or cores would gain little. Appliers already borrow a cache that takes eight blocks at a time, and the patch has loaders do the same, in a few lines.
+It passes the short tests of the engine and the store. **It isn't in the product,** since it came after the release's figures had begun, and has had no simulator run.
+
+**Wrong guess: the sender writes fresh checkpoints one at a time.** It wrote at most three, and reading its log back took it 1.5 s in all. Fetches waited for their first byte for under 1% of their time. But its loops used three cores on the checks and writes that waited.
+
+**The floor.** Loading and applying take 47 core-seconds with the patch, which is 5.9 s on eight cores, or 8.1 s with the rest. A fifth of that work is the search of the index of keys, which a loader doesn't prefetch.
+The 4 GB also need 3.2 s on a link of 10 Gbit/s, and 4 s on a disk that writes 1 GB/s. Neither was in these runs. So 10 s is within reach for 5 GB, but not for much more.
 
 A constant time needs a secondary that acknowledges entries before it has the state. Those entries would be of use only together with another node's state, so losing the primary meanwhile would stop a shard that today recovers once the third copy is back. That needs new rules for elections and recoveries, and wasn't built.
 

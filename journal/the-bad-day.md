@@ -254,9 +254,10 @@ These days weren't traced, so each cause is a reading of the rows.
 | No handover with no trouble, also on crowded cores | Met in [those days](#where-the-bad-checks-go), and in [one crowded run](floods-over-channels.md#loss-crowded-cores-and-the-hot-card) | Robbed nodes do hand over, [400 times a minute on 96 machines](where-the-time-goes.md#the-third-table). | [Probes](slow-nodes.md) |
 | At four times the capacity, Go clients get 90% of it, and all is normal 2 s later | **Missed:** [79 and 97%](floods-over-channels.md#four-times-the-capacity-measured-again), all flagged until 15 s afterwards | Counted: the flood's events take ten core-seconds to save. | [Cutting by narrow answers](floods-over-channels.md#cutting-by-narrow-answers); [saving the events at once](floods-over-channels.md#saving-a-floods-events-at-once) |
 | The same through a gateway | **Missed:** 35 to 43% | [Profiled](floods-over-channels.md#the-gateways-floor): reading every check and saving its event needs 109% of the core. | Cheaper refusals; closing connections, which meets the mean and leaves attempts uncounted |
-| A hot card's neighbours stay within 8 ms | Met in [one run](floods-over-channels.md#loss-crowded-cores-and-the-hot-card): 2.0 ms | | [The hot card](hot-card.md) |
-| So do those of a restart with 3 GB of log, and of the window's edge | Met by [an earlier version](earlier-figures.md#a-restart-with-3-gb-of-log): 3.3 and 4.6 ms. **Not measured since.** | Runs of the edge on shared cores [had 18 to 27 ms](window-edge.md#with-ids-full), before it as well as after. | [The long tail](long-tail.md); [the window edge](window-edge.md) |
-| With a lagging secondary and 5 GB a node, writes resume within 10 s | **Missed:** [13 s with 4.3 GiB](pacing-by-late-answers.md#a-secondary-that-lacks-everything) | Loading takes 9 core-seconds a gigabyte, which explains 5 s on eight cores. **The rest wasn't profiled.** | [A checkpoint in place of the log](long-tail.md#the-lagging-secondary); more fetches at once. Acknowledging before the state has come was only weighed. |
+| A hot card's neighbours stay within 8 ms | **Missed in [two of three runs](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge)** on a shared machine. [An earlier run](floods-over-channels.md#loss-crowded-cores-and-the-hot-card) had 2.0 ms. | Ordinary seconds have about 3 ms. [The misses are stalls](hot-card.md#three-runs-on-a-shared-machine): one run's host stole 1.6 cores, and the other's stall wasn't traced. | [The hot card](hot-card.md) |
+| So do those of a node that dies with 3 GB of log | Met in [one run of the kill, and one of the restart](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge). Missed in a restart on crowded cores, which missed it beforehand too. | | [The long tail](long-tail.md) |
+| So do checks at the window's edge | **Missed by the worst second,** and met in [131 of 134](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge) | [Such seconds are no rarer before the edge](window-edge.md#on-a-shared-machine). They weren't traced. | [The window edge](window-edge.md) |
+| With a lagging secondary and 5 GB a node, writes resume within 10 s | **Missed:** [20 s with 4.7 GB](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge) on a Xeon, and [13 s](pacing-by-late-answers.md#a-secondary-that-lacks-everything) on a Zen 3 | [Profiled](pacing-by-late-answers.md#where-that-time-goes): loaders wait for the lock of the node's allocator. The floor is about 6 s on eight cores. | [A checkpoint in place of the log](long-tail.md#the-lagging-secondary); more fetches at once; loading through a cache, which took 10.1 s and is only a patch |
 | On 15 machines, a check's p99 is below the slowest of four bare round trips | **Missed:** [1.1 to 1.5 times that](fifteen-robbed-machines.md#two-builds-in-turn) | A check crosses three robbed machines, and a bare round two. Bare packets on the check's route took as long. | [Two keener judges](fifteen-robbed-machines.md#would-a-keener-judge-help); [another choice of the secondary](fifteen-robbed-machines.md#each-change-by-itself) |
 | 96 machines answer within 8 ms | **Missed:** [12.8 ms at the median](where-the-time-goes.md#the-third-run), with 17% stolen | Bare rounds took 8.7 ms. The p99 most likely waited for [robbed nodes that were excused](where-the-time-goes.md#why-robbed-nodes-kept-leading), and the cure for that has run only in the simulator. | [Passed answers](passed-answers.md); [probes](slow-nodes.md) |
 

@@ -49,3 +49,16 @@ Each run had three nodes on 6 cores of an 8-core Zen 5 virtual machine, and the 
 
 CPU and memory are flat. The worst second misses 8 ms on both sides of the edge, so these runs can't show whether the edge alone would.
 With the roomy index a node held 3.77 GB against 3.61, and its IDs took three minutes to shrink to their usual size. Neither run gave much memory back to the system in that time.
+
+## On a shared machine
+
+[The manual's runs](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge) of commit 58aef5b7 had three nodes of two cores, which were 60% busy. The edge came about a minute after the load of its items, so no ID expired with them.
+
+| one run each | cores of its own, with 0.17 stolen | crowded cores, with 0.40 stolen |
+| --- | --- | --- |
+| seconds with a p99 over 8 ms, before the edge | 5 of 60 | 57 of 70 |
+| from the edge on | 3 of 134, the first after 47 s | 105 of 133 |
+| the busiest second's CPU from the edge on, against the usual | 1.25 | 1.07 |
+| the same before the edge | 1.05 | 1.06 |
+
+Slow seconds are no more frequent after the edge than before it, but the worst second still misses 8 ms on both sides. The first run had 128 elections with no fault, so its nodes stalled. We didn't trace that, nor its busiest second.
