@@ -56,7 +56,7 @@ The first target's designs apply. These are for six nodes:
 
 A *slice* is 24 nodes of one core with all 960 clients and 32 consumers. Twice its load is 30,000 checks a second, which are to stay within 8 ms for three minutes.
 
-**Figure.** a680ff8b had a p99 of 2.7 ms at the usual load, for 60 s on a Zen 3. At twice the load, short runs gave 2.6 to 40 ms, by processor. **No run of three minutes was made.** The manual's row lasts 20 s.
+**Figure.** a680ff8b had a p99 of 2.7 ms at the usual load, for 60 s on a Zen 3. At twice the load, short runs gave 2.6 to 40 ms, by processor. **No run of three minutes was made.**
 
 **Roofline.** A throwaway program that only sends a check's eight packets took 110 µs of a Zen 3 with paced polls, and 195 without, at both ends together. With answering, applying, sealing and rounds, we estimate 320 to 400 µs, or 10 to 12 cores at this load.
 The slice's nodes have 800 µs for each check, and a680ff8b's took about 510 at the usual load. The callers' eight cores have only 267, where they took about 310. So the callers probably run out first, which no profile has confirmed.

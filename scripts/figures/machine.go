@@ -13,7 +13,7 @@ type machine struct {
 }
 
 func (m *machine) addFlags(flags *pflag.FlagSet) {
-	flags.Float64Var(&m.capacity, "capacity", 34_000, "the checks/s that the row capacity/service finds, or a guess at them")
+	flags.Float64Var(&m.capacity, "capacity", 34_000, "the checks/s that the row capacity/service finds")
 	flags.Float64Var(&m.gatewayLoad, "gateway-load", 6000, "the checks/s for a gateway of one core")
 }
 
@@ -23,7 +23,7 @@ func (m machine) servers(cpus int) string {
 }
 
 func (m machine) tables() []table {
-	return []table{m.capacities(), m.long(), m.shards(), memory(), m.fleet(), m.flood(), calls(), files(), m.liveImport(), m.gateway(), m.region()}
+	return []table{m.capacities(), m.long(), memory(), calls(), files(), m.liveImport(), m.gateway(), m.region()}
 }
 
 // warmUp lasts until busy clients have moved to datagrams. Counting system calls would slow a run as root.
@@ -39,8 +39,6 @@ var (
 	worstSecond      = column{title: "worst second's p99, ms", read: field("worst_second_p99_ms")}
 	failedCalls      = column{title: "failed calls", read: field("failed")}
 	serverCPU        = column{title: "servers' CPU a check, µs", read: field("server_cpu_us_per_check")}
-	stolenCores      = column{title: "cores that the host stole", read: field("machine.cores_stolen")}
 	busyCores        = column{title: "the nodes' busy cores", read: field("server_cores_used")}
-	lateness         = column{title: "the load sent late at p99, ms", read: field("send_lag_p99_ms")}
 	acknowledgements = column{title: "acknowledgements' p99, ms", read: field("ack_p99_ms")}
 )

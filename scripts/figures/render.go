@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-var pages = []string{"docs/performance.md", "docs/scenarios.md", "docs/interfaces-speed.md"}
+var pages = []string{"docs/performance.md", "docs/interfaces-speed.md"}
 
 // place matches a table in the manual, with the comments around it.
 func (t table) place() *regexp.Regexp {
