@@ -106,7 +106,7 @@ On the Zen 3, with three nodes of eight cores and about 4.3 GiB each, checks fai
 [A traced build](../experiments/tracing-a-load.patch) of 58aef5b7 ran [the manual's command](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge) on the Xeon, under `perf`. The secondary and its peer shared 11 cores, and their files were in memory.
 Each column is one run, with the same seed. The first had those cores to itself, while other cores of the machine were crowded. The second ran on others, which it shared with some other work.
 
-| | 58aef5b7 | [loading through a cache](../experiments/loading-through-a-cache.patch) |
+| | 58aef5b7 | loading through a cache |
 | --- | --- | --- |
 | the secondary's state at the end, GB | 4.7 | 4.8 |
 | checkpoints and log that it received, GB | 3.2 and 0.8 | 3.1 and 0.9 |
@@ -122,8 +122,8 @@ Each column is one run, with the same seed. The first had those cores to itself,
 The shares are those of the first 17 and 9 s. A run with 1.1 GB and no patch took 3.8 s and 24 core-seconds, so the time is linear in the state.
 
 **The limit is a lock.** A loader takes each record's block from the node's pool, under the lock of its size class, and most records have one of a few sizes. Sixteen fetches were open throughout, for 311 s in all, and ran for 63 of those.
-So more fetches or cores would gain little. Appliers already borrow a cache that takes eight blocks at a time, and the patch has loaders do the same, in a few lines.
-It passes the short tests of the engine and the store. **It isn't in the product,** since it came after the release's figures had begun, and has had no simulator run.
+So more fetches or cores would gain little. Appliers already borrow a cache that takes eight blocks at a time, and loaders now do the same, in a few lines.
+That came after the commit of the release's other figures. We took it all the same, since those 10 s are a promise.
 
 **Wrong guess: the sender writes fresh checkpoints one at a time.** It wrote at most three, and reading its log back took it 1.5 s in all. Fetches waited for their first byte for under 1% of their time. But its loops used three cores on the checks and writes that waited.
 

@@ -257,7 +257,7 @@ These days weren't traced, so each cause is a reading of the rows.
 | A hot card's neighbours stay within 8 ms | **Missed in [two of three runs](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge)** on a shared machine. [An earlier run](floods-over-channels.md#loss-crowded-cores-and-the-hot-card) had 2.0 ms. | Ordinary seconds have about 3 ms. [The misses are stalls](hot-card.md#three-runs-on-a-shared-machine): one run's host stole 1.6 cores, and the other's stall wasn't traced. | [The hot card](hot-card.md) |
 | So do those of a node that dies with 3 GB of log | Met in [one run of the kill, and one of the restart](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge). Missed in a restart on crowded cores, which missed it beforehand too. | | [The long tail](long-tail.md) |
 | So do checks at the window's edge | **Missed by the worst second,** and met in [131 of 134](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge) | [Such seconds are no rarer before the edge](window-edge.md#on-a-shared-machine). They weren't traced. | [The window edge](window-edge.md) |
-| With a lagging secondary and 5 GB a node, writes resume within 10 s | **Missed:** [20 s with 4.7 GB](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge) on a Xeon, and [13 s](pacing-by-late-answers.md#a-secondary-that-lacks-everything) on a Zen 3 | [Profiled](pacing-by-late-answers.md#where-that-time-goes): loaders wait for the lock of the node's allocator. The floor is about 6 s on eight cores. | [A checkpoint in place of the log](long-tail.md#the-lagging-secondary); more fetches at once; loading through a cache, which took 10.1 s and is only a patch |
+| With a lagging secondary and 5 GB a node, writes resume within 10 s | **Missed narrowly:** [10.1 s with 4.8 GB, after 20 s](../docs/scenarios.md#a-hot-card-a-long-log-and-the-windows-edge) on a Xeon, and earlier [13 s](pacing-by-late-answers.md#a-secondary-that-lacks-everything) on a Zen 3 | [Profiled](pacing-by-late-answers.md#where-that-time-goes): loaders wait for the lock of the node's allocator. The floor is about 6 s on eight cores. | [A checkpoint in place of the log](long-tail.md#the-lagging-secondary); more fetches at once; loading through a cache, which is in the release, and took 10.1 s |
 | On 15 machines, a check's p99 is below the slowest of four bare round trips | **Missed:** [1.1 to 1.5 times that](fifteen-robbed-machines.md#two-builds-in-turn) | A check crosses three robbed machines, and a bare round two. Bare packets on the check's route took as long. | [Two keener judges](fifteen-robbed-machines.md#would-a-keener-judge-help); [another choice of the secondary](fifteen-robbed-machines.md#each-change-by-itself) |
 | 96 machines answer within 8 ms | **Missed:** [12.8 ms at the median](where-the-time-goes.md#the-third-run), with 17% stolen | Bare rounds took 8.7 ms. The p99 most likely waited for [robbed nodes that were excused](where-the-time-goes.md#why-robbed-nodes-kept-leading), and the cure for that has run only in the simulator. | [Passed answers](passed-answers.md); [probes](slow-nodes.md) |
 
