@@ -18,7 +18,7 @@ func (m machine) liveImport() table {
 	}
 	return newTable("live-import", "--json --count-system-calls=false "+m.servers(6), columns,
 		row{name: "jsonl", label: "beside 10,000 `bulk` checks a second", target: "a million", earlier: ownBench,
-			command: bench("--scenario import --callers bulk --history 5 --checks-per-s 10000 --import-events 5000000 --duration 30s")})
+			command: bench("--scenario import --callers bulk --history 5 --checks-per-s 10000 --import-events 3000000 --duration 30s")})
 }
 
 type way struct{ name, label string }
@@ -40,6 +40,8 @@ func calls() table {
 	columns := []column{
 		{title: "a check's p50, ms", read: field("check_p50_ms")},
 		{title: "the caller's CPU for it, µs", read: field("check_cpu_us")},
+		{title: "p50 if it reads the list as items, ms", read: field("items_p50_ms")},
+		{title: "as columns, ms", read: field("columns_p50_ms")},
 		{title: "saving 500 events, ms", read: field("record_p50_ms")},
 		{title: "the caller's CPU an event, µs", read: field("event_cpu_us")},
 	}
@@ -52,18 +54,14 @@ func calls() table {
 
 func files() table {
 	columns := []column{
-		{title: "seconds", read: field("took_s")},
 		{title: "events a second", read: field("events_per_s"), higherIsBetter: true},
 		{title: "the command's CPU an event, µs", read: field("event_cpu_us")},
 		{title: "its memory, MiB", read: field("memory_mib")},
 	}
-	jsonl, replay := way{"jsonl", "import of JSON Lines"}, way{"replay", "replay"}
-	var rows []row
-	for _, w := range []way{jsonl, {"gzip", "with gzip"}, {"zstd", "with zstd"}, {"csv", "of CSV"}, {"parquet", "of Parquet"}, {"kafka", "Kafka's consumer"}, replay} {
+	jsonl := way{"jsonl", "import of JSON Lines"}
+	rows := []row{jsonl.row("many", "5 million narrow", "--events 5000000")}
+	for _, w := range []way{jsonl, {"csv", "of CSV"}, {"parquet", "of Parquet"}, {"kafka", "Kafka's consumer"}, {"replay", "replay"}} {
 		rows = append(rows, w.rows()...)
-	}
-	for _, w := range []way{jsonl, replay} {
-		rows = append(rows, w.row("few", "100 narrow events", "--events 100"), w.row("many", "5 million", "--events 5000000"))
 	}
 	return newTable("files", thisBinary, columns, rows...)
 }
@@ -76,6 +74,5 @@ func (m machine) region() table {
 		{title: "a node's requests to S3 a second", read: phrase("# by the cluster")},
 	}
 	return newTable("region", "", columns, row{name: "lost", label: "all nodes are killed", target: "2 s lost; 5 s",
-		command: fmt.Sprintf("go test ./internal/proof/e2e -v -count 1 -timeout 1h -run TestWhatALostRegionCosts -region-memory 6GiB "+
-			"-region-load '--size node-share --history 130 --checks-per-s %.0f'", m.capacity/2)})
+		command: "go test ./internal/proof/e2e -v -count 1 -run TestWhatALostRegionCosts -region-load '--history 50 --checks-per-s 10000'"})
 }
