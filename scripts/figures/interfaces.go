@@ -66,7 +66,7 @@ func files() table {
 	return newTable("files", thisBinary, columns, rows...)
 }
 
-func (m machine) region() table {
+func region() table {
 	columns := []column{
 		{title: "MiB a node", read: phrase("a node holds # MiB")},
 		{title: "acknowledged events lost, s", read: phrase("acknowledged # s before the kill")},

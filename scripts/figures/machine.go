@@ -23,7 +23,7 @@ func (m machine) servers(cpus int) string {
 }
 
 func (m machine) tables() []table {
-	return []table{m.capacities(), m.long(), memory(), calls(), files(), m.liveImport(), m.gateway(), m.region()}
+	return []table{m.capacities(), m.long(), memory(), calls(), files(), m.liveImport(), m.gateway(), region()}
 }
 
 // warmUp lasts until busy clients have moved to datagrams. Counting system calls would slow a run as root.
