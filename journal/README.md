@@ -232,6 +232,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [One set of figures](one-set-of-figures.md) | How are all of the manual's figures taken at one commit, beside an earlier build? |
 | [Figures from before the set](earlier-figures.md) | What did the manual report until then? |
 | [The figures of version 7](the-last-figures.md) | How were all figures taken at one commit, and what did each run give? |
+| [Interfaces and tools beside the sixth release](interfaces-beside-the-sixth-release.md) | What became slower in version 7, and why? |
 | [Figures from before the last set](figures-before-the-last-set.md) | What did the manual's tables say before they were cut down? |
 | [Valkey as a peer](valkey-as-a-peer.md) | How is the comparison with Valkey kept fair? |
 | [The baseline](baseline.md) | Which version are later ones measured against? |

@@ -7,7 +7,15 @@ Every answer was incomplete until a vouch, and every window that reached those m
 
 ## What it gains
 
-[Scenarios](../docs/interfaces-speed.md#a-planned-switch) has the figures and their method. The row without a seal is the same commit with the seal's trigger taken out.
+[The manual](../docs/interfaces-speed.md#a-planned-switch) has the method, and later figures. The row without a seal is the same commit with the seal's trigger taken out.
+
+| | runs | `lately promote`, s | writes refused, s | no check answered, s | afterwards |
+| --- | --- | --- | --- | --- | --- |
+| [sealed](../docs/archive.md#a-planned-switch) | 5 | 1.4 to 2.3 | 1.1 to 1.3 | 1.2 to 1.5 | no vouch or repair |
+| sealed, and a node of each region is killed at the seal | 5 | 1.8 to 3.4 | 1.4 to 2.7 | 1.5 to 2.8 | no vouch or repair |
+| with no seal | 3 | 24.0 to 24.1 | 4.3 to 5.2 | 4.6 to 5.3 | every answer is incomplete |
+
+With ten such switches at once on three cores, the longest refusal in 40 was 3.4 s.
 A switch became about four times as short, but the gain is that nothing is flagged afterwards.
 
 What is left is polling: a segment every 500 ms, the follower every 500 ms, and a client's question to one of the standby's addresses every second. A killed node among those costs a further second.

@@ -41,7 +41,7 @@ Two shortcuts remain from that step, and serve all replies: strings are searched
 
 ## What stands in the way
 
-[The manual](../docs/interfaces-speed.md#a-long-list) has the figures of quiet cores.
+On quiet cores, in one run, Python waited 2.3 ms with the list unread, 4.6 with columns and 5.8 with items. Java waited 1.9 and 3.1 ms, and Go 1.0. [The manual](../docs/interfaces-speed.md#calls) has later figures.
 
 **Unread,** the floor is the Go client's own 1.0 ms on this processor, for six entities, 204 values and 120 KB of items. So 1 ms can't be had through a gateway here. The caller adds 0.6 ms, and the gateway and its socket
 the rest, of which the columns are 0.2. Passing the node's blocks on as they are would save only that, and would cost Python 12 ms to read them. A request of 127 fields is also too large for the gateway's own front, and goes through `net/http`.

@@ -2,7 +2,7 @@
 
 **Decision.** `lately replay` encodes events as a client would, sorts the updates and queries by shard and arrival on disk,
 runs the real engine over one shard at a time, and sorts the answers back into rows. The figures are in
-[the manual](../docs/interfaces-speed.md#replay-beside-duckdb).
+[the manual](../docs/interfaces-speed.md#files-and-topics), and [below](#beside-duckdb).
 
 ## The problem
 
@@ -52,6 +52,26 @@ That test covers checks that save first. A run by hand through the Python client
 with `exclude_event` and sets past their `max_members`, and no row differed.
 
 The benchmark is a second, independent check: DuckDB's window functions gave the same 7.5 million rows.
+
+## Beside DuckDB
+
+These figures are of an earlier build, and were in the manual until version 7.
+
+    taskset -c 0-7 python benchmarks/replay/compare.py --events 5000000 --dir /var/tmp/replay
+
+This replays the twelve values of [examples/checkout.yaml](../examples/checkout.yaml) over a day of Tallowmere's events, from
+Parquet to Parquet. Payments are 15% of the events, and get a row. DuckDB 1.5.1 computes the same values with window
+functions, in at most 12 GB of memory. The script then compares the two outputs, and no row differed.
+
+| On 8 cores | Replay | Its CPU | Its memory | DuckDB | Its CPU | Its memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 million events, median of three runs | 4.4 s: 1.14 million events/s | 28 s | 453 MiB | 14.1 s | 91 s | 4.7 GiB |
+| The same without the list of 50 actions (`--no-sequence`) | 3.1 s: 1.60 million events/s | 19 s | 457 MiB | 3.7 s | 23 s | 2.4 GiB |
+| 50 million events of ten times the accounts, one run of replay alone | 44.5 s: 1.12 million events/s | 260 s | 555 MiB | | | |
+
+The cores were 8 of a 32-core AMD EPYC virtual machine that other work shared, so go by the CPU times and the ratios. At other
+moments the first row took from 2.9 s, with 20 s of CPU, to 5.7 s, and about a third of DuckDB's time whenever both ran. No run reached the aim of
+2 million events a second. Replay is over twice as fast as DuckDB only when the check has a list.
 
 ## Where the time goes
 

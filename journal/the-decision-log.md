@@ -30,7 +30,8 @@ shared with other work. The figures are the gateway's CPU for a check, in µs, w
 Our guess that a second encoding would be lost in a check's other costs was wrong: decoding and writing the items was nine tenths of the encoder's time, and about 14 µs. The encoder now
 remembers where each list lies in its buffer. A reply over 64 KiB has been sent on by then, so its lists are encoded again.
 
-With the workload's events beside the checks, the log adds 5% for files and 8% for a topic ([the table](../docs/interfaces-speed.md#decisions-and-alerts)), against a target of 15%. With only checks it adds 15% and 22%, so there the topic misses it.
+With the workload's events beside the checks, the log adds 5% for files and 8% for a topic, against a target of 15%. With only checks it added 15% and 22%, so there the topic missed it.
+The check itself has since become cheaper, and [both now miss it there](../docs/interfaces-speed.md#decisions-and-alerts).
 In a profile of that gateway, Snappy took 5% of the CPU, the rest of the producer 5%, and writing the line 5%. Files spend 4% in the kernel's page cache. Sending uncompressed would save
 part of the first, for several times the traffic between zones, so we didn't try it.
 

@@ -110,8 +110,7 @@ def main() -> None:
     runs = [{name: measure(command) for name, command in commands.items()} for _ in range(args.runs)]
     for name in commands:
         seconds, cpu, memory = (statistics.median(figures) for figures in zip(*(run[name] for run in runs)))
-        worst = max(run[name][0] for run in runs)
-        print(f"{name}: {seconds:.2f} s ({worst:.2f}), {args.events / seconds / 1e6:.2f} million events/s, {cpu:.1f} s of CPU, {memory:.0f} MiB")
+        print(f"{name}: {seconds:.2f} s, {args.events / seconds / 1e6:.2f} million events/s, {cpu:.1f} s of CPU, {memory:.0f} MiB")
 
     columns = ", ".join(duckdb.sql(f"FROM '{theirs}'").columns)
     left, right = (f"SELECT id, hash({columns}) AS digest FROM '{path}'" for path in [ours, theirs])
