@@ -24,39 +24,56 @@ Every answer lists its events, so the checker knows just what it counted. An aud
 
 ## The promises
 
-| Promise | Rule |
-| --- | --- |
-| [Saved means durable](../docs/guarantees.md#1-saved-means-durable) | An acknowledged event is there at the end. |
-| | What a plain answer, or a check that saves first, has counted stays. |
-| [Once](../docs/guarantees.md#2-once) | No ID counts twice, in any object. |
-| | A retry of a saved event gets `duplicate`, and a first try never does. |
-| | Of two conflicting events, only the stored one is acknowledged. |
-| [Fresh](../docs/guarantees.md#3-fresh) | An answer has every acknowledged write, or all that its staleness of at most 2 s says. |
-| | It has all that a primary has shown. |
-| | An entity's counters, sets, sightings, groups and counters with `at` agree with its items. |
-| [Fenced](../docs/guarantees.md#4-fenced) | An epoch has one primary, and none answers from an earlier epoch or position. |
-| | After one failure or a switch, a shard takes writes again within 10 s. |
-| | Each event gets a result, and each call ends by its timeout and a second. |
-| [Late is explicit](../docs/guarantees.md#5-late-is-explicit) | A late or early event is rejected, and the limits are exact. |
-| [Saving after](../docs/saving-after.md) | Of two unflagged racing checks, one counts the other. |
-| | An unflagged check counts every earlier pending event. |
-| | A pending event is saved, unless two machines lose their memory. It is then saved or flagged. |
-| [Flags](../docs/gaps.md) | A reply is trusted just if no value has a flag. |
-| | An incomplete answer has a cause, and no flag outlasts its fault. |
-| [Erasure](../docs/erasure.md) | No later answer has an erased event, and no other event goes. |
-| [Tables](../docs/tables.md) | R1 to R3: a row is the newest version among the answer's events and the loads, and never goes back. |
-| | R4: a key that an interrupted or first load hasn't reached is incomplete. |
-| | R5: nothing else flags a table. |
-| | R6, R7: a bad file is refused, and a good load outlasts a failure. |
-| [A switch](../docs/standby.md), [doubling](../docs/doubling.md) | W1, W2: no replaced region answers once its successor has, and a seal leaves no gap. All rules above hold through it. |
-| | W0, W3 to W6: a standby catches up, a promotion succeeds, the old nodes stop, and the status has no gap. |
-| [Streams](../docs/kafka.md) | K1, K2: an answer has every record that is older than its lag, and in the end all. |
-| | K3, K4, K8: a lag of a minute flags answers, no good record is a dead letter, and the stream catches up. |
-| [Alerts](../docs/alerts.md) | K5 to K7: a record that meets the condition has an alert with its ID, which counts the earlier records and no later ones. |
-| [Top-ups, and streams that end a gap](../docs/gaps.md#topping-up-a-gap) | U0, U1, U3: the gap ends as the status says, and not with a wrong count. |
-| | U2: before, during and after that, a complete answer has every event that was pending. |
-| [Shadow values](../docs/shadow.md) | H1 to H4: they are apart, equal their twins, and their doubts don't touch the reply's. |
-| [Decisions](../docs/decisions.md) | L1 to L5: each named check has one whole line, or one call of the hook, with the reply that its caller got. |
+The counts are of the last round, at 38a25c4c, after the last change to the product: 13 runs with 1,074,839 calls. [Scenarios](../docs/scenarios.md#an-independent-record) has them by size.
+They had 22 sealed switches, a lost region, two top-ups, and 139 loads, of which 66 were interrupted and 11 had a bad row. The machine was an Intel Xeon (family 6, model 207), with load averages of 44 to 122 on its 32 cores.
+
+| Promise | Rule | Judged | Broken |
+| --- | --- | --- | --- |
+| [Saved means durable](../docs/guarantees.md#1-saved-means-durable) | An acknowledged event is there at the end. | 530,481 | 0 |
+| | What a plain answer, or a check that saves first, has counted stays. | 447,326 | 0 |
+| [Once](../docs/guarantees.md#2-once) | No ID counts twice, in any object. | 820,052 | 0 |
+| | A retry of a saved event gets `duplicate`, and a first try never does. | 714,885 | 0 |
+| | Of two conflicting events, only the stored one is acknowledged. | 9,257 | 0 |
+| [Fresh](../docs/guarantees.md#3-fresh) | An answer has every acknowledged write, or all that its staleness of at most 2 s says. | 724,350 | 0 |
+| | It has all that a primary has shown. | 684,559 | 0 |
+| | An entity's counters, sets, sightings, groups and counters with `at` agree with its items. | 982,947 | 0 |
+| [Fenced](../docs/guarantees.md#4-fenced) | An epoch has one primary, and none answers from an earlier epoch or position. | 1,359,168 | 0 |
+| | After one failure or a switch, a shard takes writes again within 10 s. | 374,558 | 0 |
+| | Each event gets a result, and each call ends by its timeout and a second. | 1,102,399 | 0 |
+| [Late is explicit](../docs/guarantees.md#5-late-is-explicit) | A late or early event is rejected, and the limits are exact. | 8,404 | 0 |
+| [Saving after](../docs/saving-after.md) | Of two unflagged racing checks, one counts the other. | 156,981 | 0 |
+| | An unflagged check counts every earlier pending event. | 204,957 | 0 |
+| | A pending event is saved, unless two machines lose their memory. It is then saved or flagged. | 569,651 | 0 |
+| [Flags](../docs/gaps.md) | A reply is trusted just if no value has a flag. | 572,518 | 0 |
+| | An incomplete answer has a cause, and no flag outlasts its fault. | 310,018 | 33 |
+| [Erasure](../docs/erasure.md) | No later answer has an erased event, and no other event goes. | 34,350 | 0 |
+| [Tables](../docs/tables.md) | R1 to R3: a row is the newest version among the answer's events and the loads, and never goes back. | 198,234 | 0 |
+| | R4: a key that an interrupted or first load hasn't reached is incomplete. | 10,952 | 0 |
+| | R5: nothing else flags a table. | 198,234 | 0 |
+| | R6, R7: a bad file is refused, and a good load outlasts a failure. | 12 | 0 |
+| [A switch](../docs/standby.md), [doubling](../docs/doubling.md) | W1, W2: no replaced region answers once its successor has, and a seal leaves no gap. All rules above hold through it. | 140,174 | 0 |
+| | W0, W3 to W6: a standby catches up, a promotion succeeds, the old nodes stop, and the status has no gap. | 94 | 0 |
+| [Streams](../docs/kafka.md) | K1, K2: an answer has every record that is older than its lag, and in the end all. | 508,530 | 0 |
+| | K3, K4, K8: a lag of a minute flags answers, no good record is a dead letter, and the stream catches up. | 155,313 | 0 |
+| [Alerts](../docs/alerts.md) | K5 to K7: a record that meets the condition has an alert with its ID, which counts the earlier records and no later ones. | 9,222 | 0 |
+| [Top-ups, and streams that end a gap](../docs/gaps.md#topping-up-a-gap) | U0, U1, U3: the gap ends as the status says, and not with a wrong count. | 173,492 | 0 |
+| | U2: before, during and after that, a complete answer has every event that was pending. | 292,115 | 0 |
+| [Shadow values](../docs/shadow.md) | H1 to H4: they are apart, equal their twins, and their doubts don't touch the reply's. | 26,824 | 0 |
+| [Decisions](../docs/decisions.md) | L1 to L5: each named check has one whole line, or one call of the hook, with the reply that its caller got. | 15,343 | 0 |
+
+### The last round's alarms
+
+There were 107, in three runs: the 33 above, and 74 of two rules about times. None was a wrong value, and no rule was changed for them.
+
+| Alarms | Run | Cause |
+| --- | --- | --- |
+| 92 | Power cuts on 3 nodes | The rules allow 3 s after a power cut, which the manual doesn't promise, and three of ten recoveries took 3.8 to 6.2 s at a load average of about 90. In that time 67 checks failed, and 7 were answered by stand-ins. 18 answers of that run counted their excluded event, and were flagged. The same seed raised none of these at a load average of 25 to 60. |
+| 14 | A stream on 5 nodes | **This is the price of the second mend above.** In 34 changes of the schema, 16 of 1,381 checks that save first and exclude their event were flagged `own_event`. The flag is true, and the manual now names the case. |
+| 1 | Alerts on 5 nodes | A check retried an event that its sender had given up, and was incomplete until that event was saved, as the manual says. |
+
+That repeat of the seed raised one alarm of its own, which was the checker's: it had compared a card's shadow value with the device's count, since the disk was late for the card.
+
+Three runs at 3d0288e3 had counters by a field, `at`, a bot's groups and 3,000 further checks a second, with deaths inside changes of the schema. They had 179,655 calls, and raised no alarm.
 
 ## What isn't judged
 
@@ -90,7 +107,7 @@ At first a power cut lost no pending event, since each primary synced its entry 
 
 ## Alarms that were no bugs
 
-The runs before the last had about 3 million calls, and 3,200 faults and changes. Each of their alarms was traced in its record. A rule was loosened only in these cases:
+The runs before the last round, at the commits from 7df92d39 to 58aef5b7, had about 3 million calls, and 3,200 faults and changes. Each of their alarms was traced in its record. A rule was loosened only in these cases:
 
 | Alarm | What the manual says |
 | --- | --- |
