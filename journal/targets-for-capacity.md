@@ -6,7 +6,7 @@
 ## Three nodes hold six times Valkey's checks
 
 **Figure.** Valkey holds [7,410 checks a second](small-clusters-at-their-capacity.md#capacity) on six cores of a Zen 3, so the target is about 44,500 there. This version [held 34,000](packets-of-a-check.md#three-nodes-at-34000-checks-a-second) for 20 s
-in one quiet run, which is 4.6 times, at 172 µs a check. The Xeon held 46,000 for 30 s with five events of history, but Valkey wasn't run beside it.
+in one quiet run, which is 4.6 times, at 172 µs a check. But three searches of the release [found 26,900](the-last-figures.md#capacity), which is 3.7 times. The Xeon held 46,000 for 30 s with five events of history, but Valkey wasn't run beside it.
 
 **Roofline.** The target leaves a check 135 µs of a Zen 3 if no core ever idles, and ten times Valkey leaves 81. On the Xeon, packets, applying and the log [need 32 µs](cheap-shards.md#where-a-check-goes), and a full node takes 114.
 The pure parts alone take 81, and [no line has 2% of that](the-hot-path.md#what-stands-in-the-way).
