@@ -248,8 +248,8 @@ These days weren't traced, so each cause is a reading of the rows.
 
 | target | figure | cause | designs that were built |
 | --- | --- | --- | --- |
-| 99.9% of a day's checks are good | **Missed:** [97.4 to 98.5%](#where-the-bad-checks-go) | Nodes use two thirds of their cores with no trouble, and checks fail from about four fifths. That was traced for [returns](own-shards-first.md#at-the-real-size). For the sale and the bot, it is read from their rows' CPU time, and their late checks weren't traced at the real size. | [Bound loops, and one front loop](a-core-for-each-loop.md); [yielding](bulk-work.md) and [paced](pacing-by-late-answers.md) bulk work; [own shards first](own-shards-first.md); [fewer packets](packets-of-a-check.md); [two rules for a bot](holding-a-bot-back.md#a-bots-events-moved-primaries) |
-| 99% in the worst ten seconds | **Missed:** 78 to 83% in those days | Those days weren't traced. Their worst rows were `new-disk` and `sale`, so we take the cause to be the same. | The same |
+| 99.9% of a day's checks are good | **Missed:** [98.3% on a quiet host, and 94.9 and 79.5% on a robbed one](the-last-figures.md#the-bad-day); [97.4 to 98.5%](#where-the-bad-checks-go) in an earlier build | Nodes use two thirds of their cores with no trouble, and checks fail from about four fifths. That was traced for [returns](own-shards-first.md#at-the-real-size). For the sale and the bot, it is read from their rows' CPU time, and their late checks weren't traced at the real size. | [Bound loops, and one front loop](a-core-for-each-loop.md); [yielding](bulk-work.md) and [paced](pacing-by-late-answers.md) bulk work; [own shards first](own-shards-first.md); [fewer packets](packets-of-a-check.md); [two rules for a bot](holding-a-bot-back.md#a-bots-events-moved-primaries) |
+| 99% in the worst ten seconds | **Missed:** 81.5, 48 and 0%; earlier 78 to 83% | Those days weren't traced. Their worst rows were `new-disk` and `sale`, so we take the cause to be the same. | The same |
 | With 0.1% loss, the p99 is within 3 ms of that with none | Met in [one pair of runs for each of two timeouts](floods-over-channels.md#loss-crowded-cores-and-the-hot-card), on three nodes: 1.0 and 2.6 ms more | | [Repairs by the round trip](repairing-a-lost-packet.md) |
 | No handover with no trouble, also on crowded cores | Met in [those days](#where-the-bad-checks-go), and in [one crowded run](floods-over-channels.md#loss-crowded-cores-and-the-hot-card) | Robbed nodes do hand over, [400 times a minute on 96 machines](where-the-time-goes.md#the-third-table). | [Probes](slow-nodes.md) |
 | At four times the capacity, Go clients get 90% of it, and all is normal 2 s later | **Missed:** [79 and 97%](floods-over-channels.md#four-times-the-capacity-measured-again), all flagged until 15 s afterwards | Counted: the flood's events take ten core-seconds to save. | [Cutting by narrow answers](floods-over-channels.md#cutting-by-narrow-answers); [saving the events at once](floods-over-channels.md#saving-a-floods-events-at-once) |

@@ -84,3 +84,14 @@ Each cell here has the row's seconds, its bad checks in thousands, and the cores
 ## Not taken
 
 The first machine's wasted steps left no time for 96 nodes on one machine, the slice, 768 shards beside 24, or a flood. Their tables left the manual and the program.
+
+## Fourteen minutes
+
+The one long run was on the shared Xeon, since the quiet machine had no time left. Fault tests crowded its other cores for the first eight minutes, and its host stole 0.84 cores on average. It had 64 elections and 892 handovers.
+We expected separate cores to be enough, and they weren't. Nothing was traced, so the run can't tell the machine's share from the product's. [The manual](../docs/performance.md#fourteen-minutes) has its totals.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the median second's p99, ms | 5.9 | 3.1 | 6.4 | 2.7 | 4.3 | 9.3 | 2.7 | 2.4 | 1.8 | 1.7 | 1.6 | 1.4 | 1.2 | 1.2 |
+| seconds with a p99 above 8 ms | 22 | 11 | 27 | 14 | 17 | 34 | 1 | 12 | 0 | 0 | 1 | 0 | 0 | 0 |
+| checks that failed or were flagged | 7 | 0 | 16 | 4 | 24,749 | 606 | 51 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
