@@ -20,13 +20,14 @@ const (
 	RulesV5
 	RulesV6
 	RulesV7
+	RulesV8
 
-	NewestRules = RulesV7
+	NewestRules = RulesV8
 )
 
 // OldestServedRules are the oldest under which a cluster serves clients, and every node and client must know them. Earlier
 // rules only read the logs, checkpoints and backups that were written under them.
-const OldestServedRules = RulesV6
+const OldestServedRules = RulesV7
 
 // SetRules returns the command that moves a shard to later rules. Rules that it has already are a Duplicate.
 func SetRules(rules Rules) []byte { return []byte{byte(KindSetRules), byte(rules)} }
@@ -72,6 +73,8 @@ func RulesOfCommand(command []byte) Rules {
 // Rules returns the version of the rules that introduced this kind of command. Kinds are numbered in that order.
 func (k Kind) Rules() Rules {
 	switch {
+	case k > KindEndTopUp:
+		return RulesV8
 	case k > KindNotePending:
 		return RulesV7
 	case k > KindSourceStopped:

@@ -19,11 +19,12 @@ const (
 	ThirdRelease  Release = "18b4357"
 	FourthRelease Release = "0da54a9e"
 	FifthRelease  Release = "de77b3aa"
-	LastRelease   Release = "a680ff8b"
+	SixthRelease  Release = "a680ff8b"
+	LastRelease   Release = "1bcdac62"
 )
 
 // Releases lists them, the oldest first.
-var Releases = []Release{FirstRelease, SecondRelease, ThirdRelease, FourthRelease, FifthRelease, LastRelease}
+var Releases = []Release{FirstRelease, SecondRelease, ThirdRelease, FourthRelease, FifthRelease, SixthRelease, LastRelease}
 
 // AtLeast reports whether r is the other release or a later one.
 func (r Release) AtLeast(other Release) bool {
