@@ -19,8 +19,8 @@ func (o *object) isList() bool { return o.hidden && o.content == tree.HoldsItems
 // removeFromList removes a member's item from the list that record is narrowed to. It reports whether to add the new
 // item, which is so unless the member has a later one.
 func (st *recordState) removeFromList(o *object, record *block.Editor, form block.Form, cell []byte, time int64) (add bool) {
-	if cell[0] == 0 && (len(cell) == 1 || st.rules < codec.RulesV4) {
-		return true // it stands for an erased member whose hash is unknown, and there may be several
+	if isOfUnknownMember(cell) || cell[0] == 0 && st.rules < codec.RulesV4 {
+		return true
 	}
 	if form != block.FormTree {
 		i, seen := st.findListed(o, record.Bytes(), cell)
@@ -66,6 +66,19 @@ func isBlankedMember(cells []byte) bool {
 	return len(cells) > 8 && bytes.Equal(cells, appendBlankedMember(nil, binary.LittleEndian.Uint64(cells[len(cells)-8:])))
 }
 
+// memberOfItem returns equal bytes for two items of a list if they are of one member, even if an erasure has blanked one of them.
+// It may append to space.
+func (st *recordState) memberOfItem(space []byte, o *object, cells []byte) []byte {
+	if cells[0] == 0 || !st.hasBlocked {
+		return cells
+	}
+	hash, _, _ := st.mentionAt(o, cells, 0)
+	return appendBlankedMember(space, hash)
+}
+
+// isOfUnknownMember reports whether a list's item was blanked by rules that kept no hash. Several members may have such an item.
+func isOfUnknownMember(cells []byte) bool { return len(cells) == 1 && cells[0] == 0 }
+
 // findListed is r.IndexOf for a list, in which either the member's item or the given cell may be blanked.
 func (st *recordState) findListed(o *object, r run.Run, cell []byte) (index int, seen int64) {
 	index, seen = r.IndexOf(cell)
@@ -73,15 +86,11 @@ func (st *recordState) findListed(o *object, r run.Run, cell []byte) (index int,
 		return index, seen
 	}
 	var room [16]byte
-	blanked := func(cell []byte) []byte {
-		hash, _, _ := st.mentionAt(o, cell, 0)
-		return appendBlankedMember(room[:0], hash)
-	}
 	if cell[0] != 0 {
-		return r.IndexOf(blanked(cell))
+		return r.IndexOf(st.memberOfItem(room[:0], o, cell))
 	}
 	for i, it := range r.AppendItems(nil, 0) {
-		if bytes.Equal(blanked(it.Cells), cell) {
+		if bytes.Equal(st.memberOfItem(room[:0], o, it.Cells), cell) {
 			return i, it.Time
 		}
 	}

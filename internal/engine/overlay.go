@@ -86,6 +86,7 @@ type pendingUpdate struct {
 // overlayBasis is the state of a shard that an overlay's totals were last brought up to date with.
 type overlayBasis struct {
 	shard      *Shard
+	schema     *parsedSchema // the totals point into it, and a merge may replace it with no entry
 	unforeseen uint64
 	changes    uint64
 	idsEnd     uint64
@@ -254,7 +255,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own *codec.OwnEvent) codec
 func (r *overlayRead) follow(s *Shard) {
 	b, ids := &r.basis, &r.st.ids
 	switch age := r.now - b.judgedAt; {
-	case b.shard != s || b.unforeseen != s.unforeseen || b.lacksDisk != r.lacksDisk || r.skippedOwn || max(age, -age) > verdictsLastMs:
+	case b.shard != s, b.schema != r.st.parsedSchema, b.unforeseen != s.unforeseen, b.lacksDisk != r.lacksDisk, r.skippedOwn, max(age, -age) > verdictsLastMs:
 		r.startOver()
 	case r.now < b.readAt && r.revivesMembers(b.readAt):
 		r.startOver()
@@ -267,7 +268,7 @@ func (r *overlayRead) follow(s *Shard) {
 	case !r.retireSince(b.idsEnd):
 		r.startOver()
 	}
-	b.shard, b.unforeseen = s, s.unforeseen
+	b.shard, b.schema, b.unforeseen = s, r.st.parsedSchema, s.unforeseen
 	b.changes = s.changes
 	b.idsEnd = ids.Tail
 	b.readAt = r.now

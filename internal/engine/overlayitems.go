@@ -62,14 +62,16 @@ func (st *recordState) relist(v *view, pending []pendingItem) []pendingItem {
 	}
 	items = append(items, pending...)
 	latest := make(map[string]int, len(items))
+	var room [16]byte
 	for i, item := range items {
-		if earlier, found := latest[string(item.cells)]; !found || items[earlier].time <= item.time {
-			latest[string(item.cells)] = i
+		member := st.memberOfItem(room[:0], v.object, item.cells)
+		if earlier, found := latest[string(member)]; !found || items[earlier].time <= item.time {
+			latest[string(member)] = i
 		}
 	}
 	kept := items[:0]
 	for i, item := range items {
-		if latest[string(item.cells)] == i {
+		if latest[string(st.memberOfItem(room[:0], v.object, item.cells))] == i || isOfUnknownMember(item.cells) {
 			kept = append(kept, item)
 		}
 	}

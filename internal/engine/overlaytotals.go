@@ -15,7 +15,7 @@ import (
 type pendingTotals struct {
 	objects      []objectTotals
 	firstOrdinal int // of the entity's objects
-	// members has those of the sets, and those of the sets' lists by a hash of their cells.
+	// members has those of the sets, and those of the sets' lists by listedMember.
 	members   smallMap[setMember, pendingMember]
 	spareSums []*table.FloatSum
 }
@@ -101,7 +101,7 @@ func (r *overlayRead) add(in input, time int64, update int) bool {
 	case in.object.hasBuckets():
 		r.totals.fold(in, time, 1)
 	case in.object.content == tree.HoldsItems:
-		r.totals.addItem(in.object, pendingItem{time, in.cells, update})
+		r.addItem(in.object, pendingItem{time, in.cells, update})
 	default:
 		return r.addMember(setMember{in.object, uint64(in.value)}, time)
 	}
@@ -114,7 +114,7 @@ func (r *overlayRead) subtract(in input, time int64, update int) {
 	case in.object.hasBuckets():
 		r.totals.fold(in, time, -1)
 	case in.object.content == tree.HoldsItems:
-		r.totals.removeItem(in.object, pendingItem{time, in.cells, update})
+		r.removeItem(in.object, pendingItem{time, in.cells, update})
 	default:
 		r.reviewMember(setMember{in.object, uint64(in.value)}, 1)
 	}
@@ -291,14 +291,14 @@ func (st *recordState) hasMembers(v *view, n int64) bool {
 }
 
 // addItem adds an item to a sequence. In a list it takes the place of the same member's earlier item.
-func (t *pendingTotals) addItem(o *object, item pendingItem) {
-	totals := t.of(o)
+func (r *overlayRead) addItem(o *object, item pendingItem) {
+	t, totals := &r.totals, r.totals.of(o)
 	if o.isList() {
-		key := setMember{o, maphash.Bytes(cellsSeed, item.cells)}
+		key := r.listedMember(o, item)
 		if listed, found := t.members.get(key); found && listed.seen.last > item.time {
 			return
 		} else if found {
-			t.removeItem(o, pendingItem{listed.seen.last, item.cells, listed.update})
+			r.removeItem(o, pendingItem{listed.seen.last, item.cells, listed.update})
 		}
 		t.members.set(key, pendingMember{seen: sighting{last: item.time}, update: item.update})
 	}
@@ -306,15 +306,20 @@ func (t *pendingTotals) addItem(o *object, item pendingItem) {
 	totals.items = slices.Insert(totals.items, i, item)
 }
 
-func (t *pendingTotals) removeItem(o *object, item pendingItem) {
-	totals := t.of(o)
+func (r *overlayRead) listedMember(list *object, item pendingItem) setMember {
+	var room [16]byte
+	return setMember{list, maphash.Bytes(cellsSeed, r.st.memberOfItem(room[:0], list, item.cells))}
+}
+
+func (r *overlayRead) removeItem(o *object, item pendingItem) {
+	totals := r.totals.of(o)
 	i, found := totals.findItem(item)
 	if !found {
 		return
 	}
 	totals.items = removeAt(totals.items, i)
 	if o.isList() {
-		t.members.remove(setMember{o, maphash.Bytes(cellsSeed, item.cells)})
+		r.totals.members.remove(r.listedMember(o, item))
 	}
 }
 

@@ -42,7 +42,12 @@ func newTableRig(t testing.TB, schemaText string) *tableRig {
 
 func (r *tableRig) begin(table string, asOf int64, replaces bool) *codec.Load {
 	r.t.Helper()
-	entity, slot, _ := r.codec.FindObject("card." + table)
+	return r.beginOn("card."+table, asOf, replaces)
+}
+
+func (r *tableRig) beginOn(fullName string, asOf int64, replaces bool) *codec.Load {
+	r.t.Helper()
+	entity, slot, _ := r.codec.FindObject(fullName)
 	r.loads++
 	l := &codec.Load{Table: codec.ObjectRef{Entity: entity.ID, Object: slot.ID}, Number: r.loads, Run: uint64(r.loads), AsOf: asOf, Replaces: replaces}
 	r.must(r.codec.BeginLoad(l))
@@ -515,4 +520,23 @@ func BenchmarkRowInACheck(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAnUnknownValueStillDeletesARow(t *testing.T) {
+	r := newTableRig(t, `
+fields: {type: string, card: string, revoked_ms: int, revoked_at: {derive: "timestamp(revoked_ms)"}}
+entities:
+  card: {key: card, objects: {blocked: {table: {fields: [revoked_at], delete: {revoked_at: {exists: true}}}, where: {type: block}}}}
+`)
+	r.must(r.live(r.change("block", noon-second, []api.Field{api.String("card", "c1")})))
+	revocation := r.change("block", noon, []api.Field{api.String("card", "c1"), api.Int("revoked_ms", 1<<60)})
+	updates, _, _, err := r.codec.NewEncoder().AppendCheckEvent(nil, nil, &revocation)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var b codec.Builder
+	b.ResetLive(r.codec)
+	b.Add(updates[0].Data)
+	r.must(b.AppendTo(nil))
+	r.want(blockOf("c1"), noRow)
 }
