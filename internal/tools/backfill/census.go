@@ -135,7 +135,7 @@ func (r *repair) countedByObjects(c *census) bool {
 	return !slices.ContainsFunc(c.entity.Slots, func(slot codec.Slot) bool {
 		kept := codec.Period{From: max(c.kept.From, horizon(&slot.Object, now)), To: c.kept.To}
 		return !kept.Empty() && slot.TakesEvents() && !slices.ContainsFunc(c.entity.Slots, func(count codec.Slot) bool {
-			if count.Kind != schema.Count || !implies(slot.Where, count.Where) {
+			if !countsEveryEvent(&count) || !implies(slot.Where, count.Where) {
 				return false
 			}
 			completeFrom := max(horizon(&count.Object, now), ledger.Lacking[codec.ObjectRef{Entity: c.entity.ID, Object: count.ID}])
@@ -145,6 +145,10 @@ func (r *repair) countedByObjects(c *census) bool {
 		})
 	})
 }
+
+// countsEveryEvent reports whether an object counts each event that meets its `where`. A count with `by` leaves out those that lack its
+// field or find it full, and one with `at` those whose field has expired.
+func countsEveryEvent(o *codec.Slot) bool { return o.Kind == schema.Count && o.Grouping == "" }
 
 // implies reports whether every condition of weaker is one of stronger.
 func implies(stronger, weaker schema.Where) bool {

@@ -177,3 +177,20 @@ func TestARepairOfAnOpenBucketLosesNoEventOfAKeyThatReturnsInTheNextBucket(t *te
 		c.wantPayees("c1", "=1100 c3=20 c2=1 true")
 	}
 }
+
+func TestACountWithGroupsDoesNotVouchForARepairsFiles(t *testing.T) {
+	for _, count := range []string{"by: device", "at: paid_at"} {
+		c := newCluster(t, 1, codec.NewestRules, fmt.Sprintf(`
+fields: {card: string, device: string, shop: string, amount: int, paid_at: {derive: "timestamp(%d - amount * %d)"}}
+entities: {card: {key: card, objects: {count: {counter: {%s}, keep: 2d, bucket: 1h}, spend: {counter: {sum: amount}, keep: 2d, bucket: 1h}}}}`, noon, day, count))
+		counted, uncounted := payment{id: "p1", time: noon, card: "c1", device: "d1", amount: 1}, payment{id: "p2", time: noon + second, card: "c1", amount: 20}
+		c.live(counted, uncounted)
+		c.pass(2 * hour)
+		repair := repairOf(codec.Period{From: noon, To: noon + hour})
+		repair.Entity, repair.Keys = "card", [][]string{{"c1"}}
+		if _, err := c.job([]payment{counted}).Repair(t.Context(), repair); err == nil {
+			t.Errorf("beside a count with %s, a repair takes files that lack an event", count)
+		}
+		c.want("c1", "spend", day, 21)
+	}
+}
