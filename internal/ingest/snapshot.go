@@ -70,3 +70,11 @@ func (t *table) looksLikeRow(cells []cell, p *plan) bool {
 func (r *Reader) EndsOpen() bool {
 	return r.file.columns != nil && r.file.text != nil && r.file.text.endsOpen
 }
+
+// HasColumnFor follows Read, and reports whether the file has a column for a field, or for one from which it is derived.
+func (r *Reader) HasColumnFor(field schema.FieldID) bool {
+	return slices.ContainsFunc(r.plan.schema.Sources(field), func(source schema.FieldID) bool {
+		i := r.plan.slotOf(source)
+		return i != noSlot && (r.survey.named[i] || r.plan.slots[i].inFolder)
+	})
+}

@@ -56,6 +56,8 @@ func (s *Schema) TakesLongRow(o *Object, row Row) (takes, lacks bool) {
 		return false, true
 	case o.Grouping != "" && isUnknown(o.Fields[0]):
 		return false, true
+	case o.Table != nil && o.Table.Deletes(row):
+		return true, false // a deletion stores no value
 	}
 	return true, slices.ContainsFunc(o.Fields, isUnknown)
 }

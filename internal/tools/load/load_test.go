@@ -514,3 +514,22 @@ func TestASnapshotMayBeParquet(t *testing.T) {
 	c.want(profile, "4021", "row retail 0.93")
 	c.want(profile, "4022", "row vip")
 }
+
+func TestARowThatMeetsDeleteByAnEmptyValueIsRefused(t *testing.T) {
+	for _, deletion := range []string{"{segment: {not: blocked}}", "{segment: {exists: false}}", "{domain: {exists: false}}"} {
+		c := newCluster(t)
+		c.evolve(strings.Replace(testSchema, "spend: ", "frozen: {table: {delete: "+deletion+"}, where: {type: change}}\n      spend: ", 1))
+		job := Job{Table: "account.frozen", AsOf: noon, Replace: true}
+		for _, file := range []string{
+			"account,segment,email\na1,blocked,a@b\na2,,\n",
+			`{"account": "a2"}` + "\n" + `{"account": "a1", "segment": "blocked", "email": "a@b"}`,
+			`{"account": "a2", "segment": null, "email": null}`,
+		} {
+			if c.wantRefusal("1 bad row", job, "account\na3\n", file); !strings.Contains(fmt.Sprint(c.said), "meets the table's `delete`") {
+				t.Errorf("with %s, the load of %q said %v", deletion, file, c.said)
+			}
+		}
+		c.load(job, "account\na3\n") // a list of keys says nothing of those fields
+		c.want(job.Table, "a3", "row")
+	}
+}

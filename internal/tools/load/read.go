@@ -67,12 +67,20 @@ const (
 	// commandBytes is the size at which a shard's command ends, as in an import.
 	commandBytes = 64 << 10
 	firstRows    = 3
+	// maxUnsureLines bounds the lines that are kept until a file's columns are known.
+	maxUnsureLines = 1000
 )
+
+var errMeetsDelete = errors.New("meets the table's `delete`: leave such rows out of the export, and give --replace")
 
 // Read checks every row, and passes the commands that bring them to emit, which must not keep one. It sets the load's Digest and EndsOpen,
 // and returns the number of keys. No command may reach a shard unless Read succeeds.
 func (s *Snapshot) Read(ctx context.Context, c *codec.Codec, t Table, load *codec.Load, emit func(shard int, command []byte) error) (keys int, _ error) {
 	r := &reading{Snapshot: s, codec: c, table: t, load: load, emit: emit, shards: make([]shardRows, c.Shards())}
+	r.needed = slices.Clone(t.Fields)
+	for _, c := range t.Table.Delete {
+		r.needed = append(r.needed, c.Field)
+	}
 	for i := range r.shards {
 		r.shards[i].ResetImport(c, load.Chunk())
 	}
@@ -110,6 +118,8 @@ type reading struct {
 	table Table
 	load  *codec.Load
 	emit  func(shard int, command []byte) error
+	// needed has the fields that a row stores, and those that the table's `delete` tests.
+	needed []schema.FieldID
 
 	shards     []shardRows
 	fileStarts []int // by source: how many lines the earlier ones have
@@ -131,6 +141,8 @@ type batch struct {
 	bad   []badRow
 	first []api.Event
 	err   error // of checkBatch
+	// unsure has the lines of the rows that meet the table's `delete` by having no value. They are bad if the file has such a column.
+	unsure []int
 }
 
 type encodedRow struct {
@@ -166,6 +178,8 @@ func (r *reading) readFile(ctx context.Context, files *ingest.Files, source inge
 	}
 	start := r.lines
 	r.fileStarts = append(r.fileStarts, start)
+	var unsure []int // the first few lines of the batches' unsure
+	unnamed := 0
 	err = ingest.Read(ctx, reader, func(rows []ingest.Row) *batch { return r.encode(ctx, rows, start) }, func(b *batch) error {
 		defer batches.Put(b)
 		if b.err != nil {
@@ -180,8 +194,16 @@ func (r *reading) readFile(ctx context.Context, files *ingest.Files, source inge
 		for _, row := range b.first {
 			r.OnFirstRow(row)
 		}
+		named := min(len(b.unsure), maxUnsureLines-len(unsure))
+		unsure, unnamed = append(unsure, b.unsure[:named]...), unnamed+len(b.unsure)-named
 		return r.keep(b)
 	})
+	if err == nil && slices.ContainsFunc(r.table.Table.Delete, func(c schema.Condition) bool { return reader.HasColumnFor(c.Field) }) {
+		for _, line := range unsure {
+			r.reportBad(source.Name, line, errMeetsDelete)
+		}
+		r.bad += unnamed
+	}
 	r.bytes, r.load.EndsOpen = r.bytes+source.Size, r.load.EndsOpen || reader.EndsOpen()
 	r.note(source.Name, reader.Notes())
 	return err
@@ -190,7 +212,7 @@ func (r *reading) readFile(ctx context.Context, files *ingest.Files, source inge
 // encode runs on many goroutines at once. start is the file's entry in fileStarts.
 func (r *reading) encode(ctx context.Context, rows []ingest.Row, start int) *batch {
 	b, encoder := batches.Get().(*batch), r.codec.NewRowEncoder(r.load)
-	*b = batch{data: b.data[:0], rows: b.rows[:0]}
+	*b = batch{data: b.data[:0], rows: b.rows[:0], unsure: b.unsure[:0]}
 	if r.checkBatch != nil {
 		b.err = r.checkBatch(ctx, rows)
 	}
@@ -199,6 +221,9 @@ func (r *reading) encode(ctx context.Context, rows []ingest.Row, start int) *bat
 		if err := r.check(row, start); err != nil {
 			b.bad = append(b.bad, badRow{row.Line, err})
 			continue
+		}
+		if r.table.Table.Deletes(row.Values) {
+			b.unsure = append(b.unsure, row.Line)
 		}
 		var key, cells []byte
 		b.data, key, cells = encoder.Append(b.data, row.Values)
@@ -215,14 +240,14 @@ func (r *reading) check(row *ingest.Row, start int) error {
 	if row.Err != nil {
 		return row.Err
 	}
-	for _, field := range r.table.Fields {
+	for _, field := range r.needed {
 		if schema.IsTooLong(row.Values[field]) {
 			return fmt.Errorf("%s: has over %d bytes, or can't be derived", r.codec.Schema().FieldByID(field).Name, api.MaxStringBytes)
 		}
 	}
 	hasValue := func(c schema.Condition) bool { return !row.Values[c.Field].IsAbsent() }
 	if deletion := r.table.Table; deletion.Deletes(row.Values) && slices.ContainsFunc(deletion.Delete, hasValue) {
-		return errors.New("meets the table's `delete`: leave such rows out of the export, and give --replace")
+		return errMeetsDelete
 	}
 	if int64(start+row.Line) > math.MaxUint32 {
 		return fmt.Errorf("one load takes at most %d lines", uint32(math.MaxUint32))

@@ -57,11 +57,17 @@ func appendCell(dst []byte, v api.Value) []byte {
 	return binary.LittleEndian.AppendUint64(append(dst, 8<<CellFormBits|CellBytes), word)
 }
 
-// appendCells appends an item's cells, up to its last present field.
-func (s *Slot) appendCells(dst []byte, row schema.Row) []byte {
-	if s.Table != nil && s.Table.Deletes(row) {
+// appendItem appends what an event gives to a sequence, a table or a counter with groups. Like a `where`, a table's `delete` is tested
+// on the event's whole values, and not on what is stored of them.
+func (s *Slot) appendItem(dst []byte, whole, stored schema.Row) []byte {
+	if s.Table != nil && s.Table.Deletes(whole) {
 		return s.appendDeletion(dst)
 	}
+	return s.appendCells(dst, stored)
+}
+
+// appendCells appends an item's cells, up to its last present field.
+func (s *Slot) appendCells(dst []byte, row schema.Row) []byte {
 	fields := s.Fields
 	for len(fields) > 0 && row[fields[len(fields)-1]].IsAbsent() {
 		fields = fields[:len(fields)-1]

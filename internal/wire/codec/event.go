@@ -199,9 +199,9 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 				dst = appendListed(dst, member, e.scratch)
 			}
 		case isItem && i == len(entity.Objects)-1:
-			dst = slot.appendCells(dst, row) // nothing follows, so it needs no size
+			dst = slot.appendItem(dst, e.row, row) // nothing follows, so it needs no size
 		case isItem:
-			e.scratch = slot.appendCells(e.scratch[:0], row)
+			e.scratch = slot.appendItem(e.scratch[:0], e.row, row)
 			dst = AppendBytes(dst, e.scratch)
 		case slot.InputType == schema.Float:
 			dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(input.Float()))
