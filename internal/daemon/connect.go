@@ -48,7 +48,6 @@ func (m *member) serveClient(w http.ResponseWriter, r *http.Request) error {
 	name := grant().Name
 	ctx, leave := m.clients.enter(name, m.maxConnections)
 	defer leave()
-	defer m.earlierClients.enter(r)()
 	// installMap ends every connection that has entered, so none outlives the map that this check reads.
 	if err := m.checkLineage(r, m.installed.Load()); err != nil {
 		return err

@@ -118,9 +118,6 @@ func (m *member) clientMap(r *http.Request) (*shardmap.Delta, error) {
 		}
 	}
 	current := m.latest.Load()
-	if err := checkCanEvaluate(r, current.Schema); err != nil {
-		return nil, err
-	}
 	if !sharesLineage(r, current) {
 		since = 0
 	}

@@ -70,9 +70,6 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 	if refusal := checkRules(current, catalog.Command{Schema: cmp.Or(next, wanted)}); refusal != nil {
 		return result, refusal
 	}
-	if refusal := m.checkClientsCanEvaluate(r.Context(), current.Schema, next); refusal != nil {
-		return result, refusal
-	}
 	switch {
 	case err != nil:
 		return result, api.Errorf(api.CodeInvalid, "%v", err)

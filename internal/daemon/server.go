@@ -96,7 +96,6 @@ type server struct {
 	audit     *auditLog
 
 	clients        clientConnections
-	earlierClients earlierClients
 	maxConnections int
 
 	bootstrap *bootstrap

@@ -95,7 +95,7 @@ func (m *member) ownAnswer() *health.Answer {
 		Cluster: m.cluster, Node: m.id, Version: m.config.Version, NewestRules: codec.NewestRules, Ready: ready,
 		WaitsToStop: m.waitsToStop.Load(), ClaimsStop: m.claimsStop.Load(), HasArchive: m.shipper != nil, RegionLease: m.leases.Status(),
 		Remaining: m.planner.remaining(m.latest.Load()), Unproven: m.node.Unproven(), Report: report, CertificateError: m.auth.certificateError(),
-		Follower: m.follower.status(), ArchiveLocation: m.archiveLocation(), ArchiveRetention: m.retentionFlag(), EarlierClients: m.earlierClients.hosts(),
+		Follower: m.follower.status(), ArchiveLocation: m.archiveLocation(), ArchiveRetention: m.retentionFlag(),
 	}
 }
 

@@ -2,22 +2,18 @@ package daemon
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
-	"github.com/latelydb/lately/internal/words"
 )
 
 const upgradeInterval = time.Second
@@ -146,52 +142,4 @@ func refuseOldCommand(r *http.Request) error {
 		return api.Errorf(api.CodeForbidden, "the caller %v", wire.ErrOldRelease)
 	}
 	return nil
-}
-
-// isOfEarlierRelease reports whether a caller names older rules than this release's. One that names none, such as curl, evaluates no schema.
-func isOfEarlierRelease(r *http.Request) bool {
-	known := wire.RulesIn(r.Header, wire.HeaderNewestRules)
-	return known != 0 && known < codec.NewestRules
-}
-
-// checkCanEvaluate keeps a schema from a client that would take all its derived fields for unknown.
-func checkCanEvaluate(r *http.Request, s *schema.Schema) error {
-	if isOfEarlierRelease(r) {
-		if rules, function := codec.RulesToEvaluate(s); wire.RulesIn(r.Header, wire.HeaderNewestRules) < rules {
-			return api.Errorf(api.CodeForbidden, "the caller runs a release of Lately that is too old for the schema's %s; upgrade it", function)
-		}
-	}
-	return nil
-}
-
-// checkClientsCanEvaluate refuses a schema that would make checkCanEvaluate shut out a client which is connected now.
-func (m *member) checkClientsCanEvaluate(ctx context.Context, running, next *schema.Schema) error {
-	before, _ := codec.RulesToEvaluate(running)
-	if rules, function := codec.RulesToEvaluate(next); rules > before {
-		if addrs := m.survey(ctx).EarlierClients(); addrs != nil {
-			return api.Errorf(api.CodeInvalid, "the cluster can't take %s until every client, gateway and consumer has been upgraded; "+
-				"an earlier release is connected from %s", function, words.List(addrs))
-		}
-	}
-	return nil
-}
-
-// earlierClients holds the addresses of the open connections of clients that run an earlier release.
-type earlierClients struct{ addrs sync.Map }
-
-func (c *earlierClients) enter(r *http.Request) (leave func()) {
-	if isOfEarlierRelease(r) {
-		c.addrs.Store(r, r.RemoteAddr)
-	}
-	return func() { c.addrs.Delete(r) }
-}
-
-// hosts returns the first few of those clients' machines.
-func (c *earlierClients) hosts() (hosts []string) {
-	for _, addr := range c.addrs.Range {
-		if host, _, _ := net.SplitHostPort(addr.(string)); !slices.Contains(hosts, host) && len(hosts) < words.MaxListed {
-			hosts = append(hosts, host)
-		}
-	}
-	return hosts
 }

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/expr-lang/expr/ast"
-	"github.com/expr-lang/expr/file"
-	"github.com/expr-lang/expr/parser/lexer"
 
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -46,7 +44,7 @@ var functions = map[string]function{
 	"left":            {"string, count", 2, 2, (*compiler).leftOrRight},
 	"right":           {"string, count", 2, 2, (*compiler).leftOrRight},
 	"substring_index": {"string, separator, count", 3, 3, (*compiler).substringIndex},
-	IPPrefix:          {"address, IPv4 bits, IPv6 bits", 3, 3, (*compiler).ipPrefix},
+	"ip_prefix":       {"address, IPv4 bits, IPv6 bits", 3, 3, (*compiler).ipPrefix},
 	"weekday":         partOfTime(func(t time.Time) int { return int(t.Weekday()+7-time.Monday) % 7 }),
 }
 
@@ -62,17 +60,6 @@ func (c *compiler) call(name string, arguments []ast.Node) Operand {
 		c.Unportable = name
 	}
 	return f.compile(c, name, c.compileAll(arguments))
-}
-
-// Calls reports whether an expression that compiles calls a function.
-func Calls(source, name string) bool {
-	tokens, _ := lexer.Lex(file.NewSource(source))
-	for i := 1; i < len(tokens); i++ {
-		if tokens[i-1].Is(lexer.Identifier, name) && tokens[i].Is(lexer.Bracket, "(") {
-			return true
-		}
-	}
-	return false
 }
 
 // fold combines arguments of one type from left to right.

@@ -5,9 +5,6 @@ import (
 	"strings"
 )
 
-// IPPrefix is the name of the function that gives an address's network. Releases before rules 7 don't know it.
-const IPPrefix = "ip_prefix"
-
 // ipPrefix gives the network of an IP address in CIDR notation, or null for text that is no address.
 // A network that lies within one result gives that result, so calls can be nested.
 // Stored keys depend on the exact result.

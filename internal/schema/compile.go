@@ -31,42 +31,6 @@ func (t Type) inExpressions() expr.Type {
 	return expr.Type{Kind: expr.Kind(max(slices.Index(typesOfKinds, t), 0))}
 }
 
-// Calls reports whether any of the schema's expressions calls a function.
-func (s *Schema) Calls(function string) bool {
-	var sources []string
-	for _, field := range s.DerivedFields() {
-		sources = append(sources, field.Derive)
-	}
-	for _, check := range s.Checks {
-		for _, value := range check.Values {
-			reduction := value.Reduce
-			if value.Over != nil {
-				reduction = &value.Over.Reduce
-			}
-			if sources = append(sources, value.Expr); reduction != nil {
-				sources = append(sources, reduction.Of, reduction.If, reduction.Until)
-			}
-		}
-	}
-	return slices.ContainsFunc(sources, func(source string) bool { return expr.Calls(source, function) })
-}
-
-// WeighsRows reports whether any of the schema's reductions has a weight.
-func (s *Schema) WeighsRows() bool {
-	weighs := func(v CheckValue) bool {
-		return v.Reduce != nil && v.Reduce.Weight != "" || v.Over != nil && v.Over.Reduce.Weight != ""
-	}
-	return slices.ContainsFunc(s.Checks, func(check Check) bool { return slices.ContainsFunc(check.Values, weighs) })
-}
-
-// GivesStrings reports whether any check has a value that is a string.
-func (s *Schema) GivesStrings() bool {
-	return slices.ContainsFunc(s.Checks, func(check Check) bool {
-		compiled, _ := s.CompileCheck(&check) // a mistake only leaves some expressions out
-		return slices.ContainsFunc(compiled.Expressions, func(e Expression) bool { return e.Result.Type.Kind == expr.String })
-	})
-}
-
 // CompiledCheck is a check whose types have been checked. It is immutable and safe for concurrent use.
 type CompiledCheck struct {
 	Results    []reduce.Result // of each value

@@ -3,7 +3,6 @@ package schema
 import (
 	"errors"
 	"fmt"
-	"slices"
 )
 
 // SplitNames returns the names of the check's values that aren't shadow, and of those that are.
@@ -16,11 +15,6 @@ func (c *Check) SplitNames() (served, shadow []string) {
 		}
 	}
 	return served, shadow
-}
-
-// HasShadowValues reports whether any check has one.
-func (s *Schema) HasShadowValues() bool {
-	return slices.ContainsFunc(s.Checks, func(c Check) bool { return slices.ContainsFunc(c.Values, isShadow) })
 }
 
 func isShadow(v CheckValue) bool { return v.Shadow }

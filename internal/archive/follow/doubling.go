@@ -7,14 +7,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/cluster/home"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
-	"github.com/latelydb/lately/internal/words"
 )
 
 // A cluster may have more shards than the archive or the backup that it is built from (codec/doubling.go). Each shard is then sent its
@@ -91,28 +88,12 @@ func (f *Follower) followedUpTo() map[int]codec.LogPosition {
 	return ends
 }
 
-// checkDoubling comes before a planned switch, and refuses one that an import or a client could not follow.
+// checkDoubling comes before a planned switch, and refuses one that an import could not follow.
 func (c *Cluster) checkDoubling(ctx context.Context) error {
 	if c.archivedShards == len(c.shards) || c.Client.Map().EndedLease != 0 {
 		return nil
 	}
-	return cmp.Or(c.refuseUnfinishedImports(ctx), c.refuseEarlierClients(ctx))
-}
-
-// sourceTimeout bounds the question to the first region, which may be lost or out of reach.
-const sourceTimeout = 3 * time.Second
-
-// refuseEarlierClients knows only of those that the first region reports. They would take no map with more shards.
-func (c *Cluster) refuseEarlierClients(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
-	defer cancel()
-	source := c.settings.Map
-	status, err := c.Admin().At(home.AddrsOf(source.Nodes)...).In(source.Lineage).FreshStatus(ctx)
-	if err == nil && status.EarlierClients != nil {
-		return fmt.Errorf("clients, gateways or consumers of an earlier release are connected from %s, and can't follow to %d shards; nothing was promoted. "+
-			"Upgrade them, and then run this command again", words.List(status.EarlierClients), len(c.shards))
-	}
-	return nil
+	return c.refuseUnfinishedImports(ctx)
 }
 
 // refuseUnfinishedImports is needed since an import knows how far it has come by the positions of each shard's updates.

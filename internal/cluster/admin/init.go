@@ -232,9 +232,6 @@ func firstMap(r InitRequest, founders []Identity) (*shardmap.Map, error) {
 		if founder.NewestRules.OrFirst() < r.Needs {
 			return nil, api.Errorf(api.CodeInvalid, "the node at %s runs a release of Lately that is too old for this backup; upgrade it", r.Addrs[i])
 		}
-		if rules, function := codec.RulesToEvaluate(r.Schema); founder.NewestRules.OrFirst() < rules {
-			return nil, api.Errorf(api.CodeInvalid, "the node at %s runs a release of Lately that is too old for the schema's %s; upgrade it", r.Addrs[i], function)
-		}
 		m.Rules = min(m.Rules, founder.NewestRules)
 		n := founder.Node
 		if twin := slices.IndexFunc(m.Nodes, func(o shardmap.Node) bool { return o.Name == n.Name || o.Addr == n.Addr }); twin >= 0 {

@@ -39,8 +39,6 @@ type Status struct {
 	// Rules are the cluster's. UpgradeWaitsFor names the nodes that keep it from later ones.
 	Rules           codec.Rules `json:"rules"`
 	UpgradeWaitsFor []string    `json:"upgrade_waits_for,omitempty"`
-	// EarlierClients names a few of the hosts from which clients of an earlier release are connected.
-	EarlierClients []string `json:"earlier_clients,omitempty"`
 
 	Condition Condition `json:"condition"`
 	// LacksEvents says that answers are affected by Gaps or by a stream's lag, which Condition leaves out.

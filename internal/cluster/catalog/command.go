@@ -3,7 +3,6 @@ package catalog
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -83,8 +82,8 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	if c.Expel != nil {
 		return codec.RulesV5, "a recovery"
 	}
-	if c.Schema != nil && slices.ContainsFunc(c.Schema.Entities, func(e schema.Entity) bool { return e.ChecksPerKey != 0 }) {
-		return codec.RulesV7, "checks_per_key"
+	if c.Schema != nil {
+		return codec.RulesV7, "a change of the schema"
 	}
 	if c.Takeover != nil || c.Revocations != nil {
 		return codec.RulesV6, "the record of a promotion's steps"
@@ -107,7 +106,7 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	if c.Replace {
 		return codec.RulesV6, "restore --replace"
 	}
-	return codec.RulesToEvaluate(c.Schema)
+	return codec.RulesV1, ""
 }
 
 // StateChange moves a node from one state to another. If From is set and the

@@ -42,8 +42,6 @@ type Answer struct {
 	// CertificateError says why the node could not start on its certificate files as they are now.
 	CertificateError string   `json:"certificate_error,omitempty"`
 	Follower         Follower `json:"follower,omitzero"`
-	// EarlierClients names a few of the hosts from which clients of an earlier release are connected.
-	EarlierClients []string `json:"earlier_clients,omitempty"`
 	admin.Report
 }
 

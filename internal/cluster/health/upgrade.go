@@ -30,7 +30,7 @@ func (s *Survey) noteUpgrade(status *admin.Status) {
 		}
 	}
 	runOld := s.clause(old, "runs an older release", "run an older release")
-	status.Rules, status.EarlierClients = s.m.Rules.OrFirst(), s.EarlierClients()
+	status.Rules = s.m.Rules.OrFirst()
 	if status.Rules >= codec.NewestRules {
 		for _, clause := range runOld {
 			status.Notes = append(status.Notes, clause+", which the cluster has refused since its upgrade. Install the present one.")
@@ -45,13 +45,4 @@ func (s *Survey) noteUpgrade(status *admin.Status) {
 		status.Notes = append(status.Notes,
 			"The upgrade is waiting: "+strings.Join(reasons, "; ")+". Until it ends, new features are off and a node can be rolled back.")
 	}
-}
-
-// EarlierClients names hosts from which clients of an earlier release are connected to any node, or returns nil.
-func (s *Survey) EarlierClients() (hosts []string) {
-	for _, a := range s.answers {
-		hosts = append(hosts, a.EarlierClients...)
-	}
-	slices.Sort(hosts)
-	return slices.Compact(hosts)
 }

@@ -211,18 +211,21 @@ func TestRestoresWithMoreShardsKeepImportsAndErasuresExact(t *testing.T) {
 	}
 }
 
-func TestADoublingWaitsForClientsOfTheLastRelease(t *testing.T) {
+func TestAGatewayOfTheLastReleaseFollowsADoubling(t *testing.T) {
 	last, dir, key := released(t, devtest.LastRelease), t.TempDir(), archiveKeyFile(t, "a")
 	east, west := start(t, dev.Options{Nodes: 1, Shards: 1, NodeArgs: archivingTo(dir, key)}), start(t, dev.Options{Nodes: 1, NoInit: true})
 	(&regions{judgedRun: &judgedRun{cluster: east}, west: west, archiveArgs: []string{dir, "--archive-key", key}, leaseArgs: []string{"--shards", "2"}}).follow()
-	gateway, kill := east.using(last).killableGateway()
-	must(t, post(t.Context(), gateway, "/v1/check", object{"questions": []object{{"entity": "card", "key": "c", "object": "spend", "window": "1h"}}}, new(object)))
-	eventually(t, "the status to name the gateway", waitTimeout, func() bool { return valueOf(east.Admin().FreshStatus(t.Context())).EarlierClients != nil })
-	west.refused("of an earlier release are connected from 127.0.0.1", "promote", dir, "--archive-key", key)
+	gateway, _ := east.using(last).killableGateway("--addr", east.Addrs()[0]+","+west.Addrs()[0])
 	east.record(payment("p", "c", 5, time.Now()))
-	kill()
-	eventually(t, "the gateway to be gone", waitTimeout, func() bool { return valueOf(east.Admin().FreshStatus(t.Context())).EarlierClients == nil })
+	wantSpend := func(when string) {
+		eventually(t, "the gateway's answer "+when, stepTimeout, func() bool {
+			var reply struct{ Answers []object }
+			err := post(t.Context(), gateway, "/v1/check", object{"questions": []object{{"entity": "card", "key": "c", "object": "spend", "window": "1h"}}}, &reply)
+			return err == nil && fmt.Sprint(reply.Answers[0]["value"], reply.Answers[0]["complete"]) == "5true"
+		})
+	}
+	wantSpend("before the switch")
 	west.lately("promote", dir, "--archive-key", key)
-	west.client = dial(t, west.Addrs())
-	west.want("c", "spend", 5, true)
+	east.awaitExits()
+	wantSpend("from the doubled cluster")
 }

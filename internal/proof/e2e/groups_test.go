@@ -13,7 +13,6 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
-	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 const groupsSchema = `
@@ -167,12 +166,4 @@ func TestThePageShowsGroupsThatATopicHasFed(t *testing.T) {
 	if got := askOnPage(b, "c1", "spend", ""); got != "1 item" || !strings.Contains(b.text("#answer"), "bakery") {
 		t.Errorf("the page shows %s", b.text("#answer"))
 	}
-}
-
-func TestTheLastReleaseNeverGetsGroups(t *testing.T) {
-	old := startEmpty(t, released(t, devtest.LastRelease), dev.Options{})
-	old.using(devtest.Binary(t)).refused("too old for the schema's counters by a field", "init", "--schema", writeFile(t, "groups.yaml", groupsSchema))
-	c := start(t, dev.Options{Schema: []byte(groupsSchema)})
-	c.program = old.program
-	c.refused("too old for the schema's counters by a field", "ask", "card", "c1")
 }

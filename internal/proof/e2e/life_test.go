@@ -39,6 +39,7 @@ type life struct {
 	rounds    int
 	brokers   string   // of the last round's stream
 	users     []string // that the rounds have touched
+	accounts  []string // likewise
 }
 
 // startLife initializes c, whose commands must run the release's program.
@@ -55,7 +56,9 @@ func everyKind(t *testing.T, release devtest.Release) string {
 	text, err := os.ReadFile("testdata/every-kind.yaml")
 	must(t, err)
 	lines := slices.Collect(strings.Lines(string(text)))
-	for mark, first := range map[string]devtest.Release{"# second release\n": devtest.SecondRelease, "# fifth release\n": devtest.FifthRelease} {
+	for mark, first := range map[string]devtest.Release{
+		"# second release\n": devtest.SecondRelease, "# fifth release\n": devtest.FifthRelease, "# seventh release\n": devtest.LastRelease,
+	} {
 		if !release.AtLeast(first) {
 			lines = slices.DeleteFunc(lines, func(line string) bool { return strings.HasSuffix(line, mark) })
 		}
@@ -164,6 +167,33 @@ func (l *life) round() {
 		l.users = append(l.users, name("early"))
 		l.eraseStampedAhead(name("early"))
 	}
+	if l.release.AtLeast(devtest.LastRelease) {
+		l.keepAccounts(round)
+	}
+}
+
+// keepAccounts loads two tables and changes their rows, and pays into a set of a list, a counter with groups and a counter with a time field.
+func (l *life) keepAccounts(round string) {
+	l.t.Helper()
+	loaded, opened, closed, erased := "loaded"+round, "opened"+round, "closed"+round, "erased"+round
+	l.accounts = append(l.accounts, loaded, opened, closed, erased)
+	snapshot := writeFile(l.t, "accounts.csv", fmt.Sprintf("account,score\n%s,0.25\n%s,0.5\n%s,0.75\n", loaded, closed, erased))
+	l.lately("load", "account.profile", snapshot, "--as-of", time.Now().Add(-time.Second).Format(time.RFC3339Nano))
+	l.lately("load", "account.archived", snapshot, "--replace")
+
+	now := time.Now().UnixMilli()
+	events := []object{
+		{"id": "open" + round, "time": now, "account": opened, "change": "open", "score": 1.5},
+		{"id": "close" + round, "time": now, "account": closed, "change": "close"},
+	}
+	for i := range 12 {
+		events = append(events, object{
+			"id": fmt.Sprint("pay", round, "-", i), "time": now, "account": []string{opened, erased}[i%2], "change": "pay", "shop": fmt.Sprint("s", i%3),
+			"amount": i + 1, "tags": []string{"all", fmt.Sprint("t", i%4)}, "paid_at": now - int64(i)*20*86_400_000,
+		})
+	}
+	l.save(object{"events": events})
+	l.eraser.lately("erase", "account", erased)
 }
 
 // eraseStampedAhead erases a user whose event is stamped later than the erasure, and sends that event again.
@@ -203,12 +233,20 @@ func (l *life) splitAndMark(user string) {
 	submit(updates[0].Shard, missing.Command())
 }
 
+// withoutAccounts has a command say that its events name no account, if the release's schema has those.
+func (l *life) withoutAccounts(args ...string) []string {
+	if l.release.AtLeast(devtest.LastRelease) {
+		return append(args, "--absent", "account,change,tags,paid_at")
+	}
+	return args
+}
+
 // repair corrects the amounts of a period that cuts through buckets, and then those of one entity.
 func (l *life) repair(mended, rebuilt string, from int) {
 	l.t.Helper()
 	l.lately("import", historyFile(l.t, mended, from, from+100, 1))
-	repair := []string{"repair", "--from", rowTime(from + 20).Format(time.RFC3339), "--to", rowTime(from + 60).Format(time.RFC3339),
-		historyFile(l.t, mended, from+20, from+55, 100)}
+	repair := l.withoutAccounts("repair", "--from", rowTime(from + 20).Format(time.RFC3339), "--to", rowTime(from + 60).Format(time.RFC3339),
+		historyFile(l.t, mended, from+20, from+55, 100))
 	if l.release == devtest.SecondRelease {
 		l.lately(repair...)
 	} else {
@@ -229,7 +267,7 @@ func (l *life) stream(user string) {
 			user, i, time.Now().UnixMilli())
 		must(l.t, producer.ProduceSync(l.t.Context(), &kgo.Record{Key: []byte{byte(i)}, Value: []byte(value)}).FirstErr())
 	}
-	consumer := kafkatest.Spawn(l.t, l.command("consume", "--brokers", brokers.Addrs(), "--topic", user))
+	consumer := kafkatest.Spawn(l.t, l.command(l.withoutAccounts("consume", "--brokers", brokers.Addrs(), "--topic", user)...))
 	eventually(l.t, "the stream's events", streamTimeout, func() bool { return l.eventsOf(user) == fmt.Sprint(streamedRows) })
 	if l.release.AtLeast(devtest.FourthRelease) { // it retires a stream only if every shard has the last offsets
 		must(l.t, consumer.Process.Signal(os.Interrupt))
@@ -276,6 +314,16 @@ func (l *life) transcript() (t transcript) {
 			ask(object{"object": "shops", "member": "s1", "seen": end})
 		}
 		t.Questions = append(t.Questions, object{"entity": "visit", "key": []string{user, "s1"}, "object": "events", "since": historyStart})
+	}
+	for _, account := range l.accounts {
+		for _, table := range []string{"profile", "archived"} {
+			t.Questions = append(t.Questions, object{"entity": "account", "key": account, "object": table})
+		}
+		for _, since := range []int64{historyStart - 400*86_400_000, time.Now().Add(-100 * 24 * time.Hour).UnixMilli()} {
+			for _, name := range []string{"tags", "by_shop", "net"} {
+				t.Questions = append(t.Questions, object{"entity": "account", "key": account, "object": name, "since": since})
+			}
+		}
 	}
 	t.Answers = l.answersWithoutLag(t.Questions)
 	return t

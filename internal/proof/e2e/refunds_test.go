@@ -10,7 +10,6 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
-	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 const refundsSchema = `
@@ -105,12 +104,4 @@ func TestThePageShowsARefundThatATopicHasBrought(t *testing.T) {
 	if got := askOnPage(b, "c1", "net", ""); got != "517" {
 		t.Errorf("the page shows %s", b.text("#answer"))
 	}
-}
-
-func TestTheLastReleaseNeverGetsATimeField(t *testing.T) {
-	old := startEmpty(t, released(t, devtest.LastRelease), dev.Options{})
-	old.using(devtest.Binary(t)).refused("too old for the schema's time fields", "init", "--schema", writeFile(t, "refunds.yaml", refundsSchema))
-	c := start(t, dev.Options{Schema: []byte(refundsSchema)})
-	c.program = old.program
-	c.refused("too old for the schema's time fields", "ask", "card", "c1")
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/oracle"
 	"github.com/latelydb/lately/internal/tools/dev"
-	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 const blocklistSchema = `
@@ -338,13 +337,4 @@ func TestATombstoneDeletesARowOrFlagsItsTable(t *testing.T) {
 		awaitRow(s, "c2", "lost")
 		awaitRow(s, "c1", "none")
 	})
-}
-
-func TestTheLastReleaseNeverGetsATable(t *testing.T) {
-	withTables := writeFile(t, "tables.yaml", blocklistSchema)
-	old := startEmpty(t, released(t, devtest.LastRelease), dev.Options{})
-	old.using(devtest.Binary(t)).refused("too old for the schema's tables", "init", "--schema", withTables)
-	c := start(t, dev.Options{Schema: []byte(blocklistSchema)})
-	c.program = old.program
-	c.refused("too old for the schema's tables", "ask", "card", "c1")
 }

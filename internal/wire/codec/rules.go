@@ -1,10 +1,5 @@
 package codec
 
-import (
-	"github.com/latelydb/lately/internal/expr"
-	"github.com/latelydb/lately/internal/schema"
-)
-
 // Rules is a version of the way in which a shard applies its log.
 //
 // Two copies must never apply one entry differently, whichever release each runs. So a release keeps every earlier
@@ -89,34 +84,4 @@ func (k Kind) Rules() Rules {
 		return RulesV2
 	}
 	return RulesV1
-}
-
-// RulesToEvaluate returns the rules that a node, a client or a tool must know to evaluate a schema, and names the function
-// or the kind of object that needs them.
-func RulesToEvaluate(s *schema.Schema) (rules Rules, function string) {
-	if s != nil && s.HasTables() {
-		return RulesV7, "tables"
-	}
-	if s != nil && s.HasLists() {
-		return RulesV7, "list fields"
-	}
-	if s != nil && s.HasTimeFields() {
-		return RulesV7, "time fields"
-	}
-	if s != nil && s.HasGroupings() {
-		return RulesV7, "counters by a field"
-	}
-	if s != nil && s.WeighsRows() {
-		return RulesV7, "quantiles with a weight"
-	}
-	if s != nil && s.Calls(expr.IPPrefix) {
-		return RulesV7, expr.IPPrefix
-	}
-	if s != nil && s.HasShadowValues() {
-		return RulesV7, "shadow values"
-	}
-	if s != nil && s.GivesStrings() {
-		return RulesV7, "expressions that give a string"
-	}
-	return RulesV1, ""
 }

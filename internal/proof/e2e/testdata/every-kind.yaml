@@ -7,6 +7,10 @@ fields:
   risky: bool
   price: decimal(2) # second release
   prefix: {derive: "left(shop, 3)"} # fifth release
+  account: string # seventh release
+  change: string # seventh release
+  tags: list # seventh release
+  paid_at: time # seventh release
 entities:
   user:
     key: user
@@ -28,4 +32,12 @@ entities:
     key: [user, shop]
     objects:
       events: {counter: {}, where: {amount: {lt: 10}}, keep: 7320d, bucket: 1d}
+  account: # seventh release
+    key: account # seventh release
+    objects: # seventh release
+      profile: {table: {fields: [score], delete: {change: close}}, where: {change: [open, close]}} # seventh release
+      archived: {table: {fields: [score]}, store: disk} # seventh release
+      tags: {distinct: {of: tags, max_members: 100}, where: {change: pay}, keep: 7320d, bucket: 1d} # seventh release
+      by_shop: {counter: {sum: amount, by: shop}, where: {change: pay}, keep: 7320d, bucket: 10d} # seventh release
+      net: {counter: {sum: amount, at: paid_at}, where: {change: pay}, keep: 7320d, bucket: 10d} # seventh release
 checks: {visit: {events: {ask: user.events, window: 1h}}} # second release
