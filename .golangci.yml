@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [clients, image, kubernetes]
+  build-tags: [clients, image, kubernetes, real]
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused

@@ -245,7 +245,7 @@ func (l *life) withoutAccounts(args ...string) []string {
 func (l *life) repair(mended, rebuilt string, from int) {
 	l.t.Helper()
 	l.lately("import", historyFile(l.t, mended, from, from+100, 1))
-	repair := l.withoutAccounts("repair", "--from", rowTime(from + 20).Format(time.RFC3339), "--to", rowTime(from + 60).Format(time.RFC3339),
+	repair := l.withoutAccounts("repair", "--from", rowTime(from+20).Format(time.RFC3339), "--to", rowTime(from+60).Format(time.RFC3339),
 		historyFile(l.t, mended, from+20, from+55, 100))
 	if l.release == devtest.SecondRelease {
 		l.lately(repair...)

@@ -13,13 +13,17 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-// Brokers are three brokers, which stop when the test ends.
+// Brokers are a test's handle on a Kafka cluster.
 type Brokers struct {
-	*kfake.Cluster
-	t testing.TB
+	*kfake.Cluster // nil for brokers that At has named
+	addrs          []string
+	t              testing.TB
 }
 
-// Start starts brokers that have the topics.
+// At returns a handle on brokers that are running already.
+func At(t testing.TB, addrs ...string) *Brokers { return &Brokers{addrs: addrs, t: t} }
+
+// Start starts three imitated brokers that have the topics, and stop when the test ends.
 func Start(t testing.TB, partitions int32, topics []string, options ...kfake.Opt) *Brokers {
 	t.Helper()
 	cluster, err := kfake.NewCluster(append(options, kfake.NumBrokers(3), kfake.SeedTopics(partitions, topics...))...)
@@ -27,16 +31,16 @@ func Start(t testing.TB, partitions int32, topics []string, options ...kfake.Opt
 		t.Fatal(err)
 	}
 	t.Cleanup(cluster.Close)
-	return &Brokers{cluster, t}
+	return &Brokers{cluster, cluster.ListenAddrs(), t}
 }
 
 // Addrs is what --brokers takes.
-func (b *Brokers) Addrs() string { return strings.Join(b.ListenAddrs(), ",") }
+func (b *Brokers) Addrs() string { return strings.Join(b.addrs, ",") }
 
 // Client returns a client, which is closed when the test ends.
 func (b *Brokers) Client(options ...kgo.Opt) *kgo.Client {
 	b.t.Helper()
-	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(b.ListenAddrs()...))...)
+	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(b.addrs...))...)
 	if err != nil {
 		b.t.Fatal(err)
 	}
