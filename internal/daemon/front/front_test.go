@@ -20,7 +20,7 @@ import (
 
 // echo describes a request. It sends the reply to one whose body is "parts" in two writes.
 func echo(w http.ResponseWriter, r *http.Request, body []byte) {
-	text := fmt.Sprintf("%s %s %q %q %q", r.Method, r.URL, r.Header["Authorization"], r.Header[idHeader], body)
+	text := fmt.Sprintf("%s %s %q %q %q %q", r.Method, r.URL, r.Header["Authorization"], r.Header[idHeader], r.Header[numberHeader], body)
 	if string(body) == "parts" {
 		_, _ = io.WriteString(w, "first ")
 	} else {
@@ -92,6 +92,8 @@ var (
 		post("/check", "Authorization: b\r\nX-Request-ID: 1\r\n", "{}"),
 		post("/check", "Authorization: a\r\nX-Request-ID: 1\r\nAuthorization: c\r\n", "{}"),
 		post("/check", "Authorization: a\r\nX-Request-ID: two words\r\n", ""),
+		post("/check", "Lately-Request-Number: 9\r\n", "{}"),
+		post("/check", "Lately-Request-Number: 10\r\n", "{}"),
 		post("/check", "X-Request-ID: 1\r\n folded\r\n", "{}"),
 		post("/check", "", "parts"),
 		post("/check", "", plain),

@@ -48,9 +48,9 @@ func isPlainPost(r *http.Request) bool {
 }
 
 // The headers whose values differ among one caller's checks.
-const lengthHeader, idHeader = "Content-Length", "X-Request-Id"
+const lengthHeader, idHeader, numberHeader = "Content-Length", "X-Request-Id", "Lately-Request-Number"
 
-// head is that of a connection's last check. The next is nearly always the same but for two values, and then needs no parsing.
+// head is that of a connection's last check. The next is nearly always the same but for those values, and then needs no parsing.
 type head struct {
 	request *http.Request
 	// parts is empty if no other head can match.
@@ -67,7 +67,7 @@ func newHead(text []byte, request *http.Request) head {
 		if line[0] == ' ' || line[0] == '\t' || !bytes.HasSuffix(line, []byte("\r\n")) {
 			return head{}
 		}
-		for _, varying := range [...]string{lengthHeader, idHeader} {
+		for _, varying := range [...]string{lengthHeader, idHeader, numberHeader} {
 			if !strings.EqualFold(string(name), varying) {
 				continue
 			}
@@ -98,8 +98,8 @@ func (h *head) match(text []byte) (_ *http.Request, length int) {
 		if end <= 0 {
 			return nil, 0
 		}
-		if part.varying == idHeader {
-			h.request.Header[idHeader][0] = string(rest[:end])
+		if part.varying != lengthHeader {
+			h.request.Header[part.varying][0] = string(rest[:end])
 		} else if size, err := strconv.ParseUint(string(rest[:end]), 10, 31); err == nil {
 			h.request.ContentLength = int64(size)
 		} else {

@@ -29,9 +29,11 @@ const (
 
 	// requestIDHeader is X-Request-ID as a key of an http.Header.
 	requestIDHeader = "X-Request-Id"
+	// requestNumberHeader lets a client tell which request a reply answers.
+	requestNumberHeader = "Lately-Request-Number"
 )
 
-// echoRequestID copies a request's X-Request-ID to its reply. net/http has already refused a value with a line break.
+// echoRequestID copies a request's X-Request-ID and its number to its reply. net/http has already refused a value with a line break.
 func echoRequestID(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		copyRequestID(w, r)
@@ -40,8 +42,10 @@ func echoRequestID(next http.Handler) http.Handler {
 }
 
 func copyRequestID(w http.ResponseWriter, r *http.Request) {
-	if ids := r.Header[requestIDHeader]; len(ids) > 0 {
-		w.Header()[requestIDHeader] = ids[:1:1]
+	for _, name := range [...]string{requestIDHeader, requestNumberHeader} {
+		if values := r.Header[name]; len(values) > 0 {
+			w.Header()[name] = values[:1:1]
+		}
 	}
 }
 

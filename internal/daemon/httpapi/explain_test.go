@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -57,10 +58,12 @@ func TestSeeingIntoACheck(t *testing.T) {
 	gateway := startGateway(t, "--addr", cluster.Addrs()[0])
 	node.run("every reply has its request's ID", func(c caller) {
 		const id = `r-1 "<ü>"`
-		for _, c := range []caller{c.with("X-Request-ID", id), gateway.with("X-Request-ID", id)} {
+		for i, c := range []caller{c, gateway, gateway} {
+			number := fmt.Sprint(i)
+			c = c.with("X-Request-ID", id).with("Lately-Request-Number", number)
 			for _, r := range []reply{pay(c, event("card", fresh())), c.post("/v1/events", "{"), c.get("/healthz"), c.get("/v1/nothing")} {
-				if got := r.header.Get("X-Request-ID"); got != id {
-					c.t.Errorf("a reply with status %d has the ID %q", r.status, got)
+				if r.header.Get("X-Request-ID") != id || r.header.Get("Lately-Request-Number") != number {
+					c.t.Errorf("a reply with status %d has the headers %q", r.status, r.header)
 				}
 			}
 		}

@@ -42,7 +42,7 @@ class Connection(asyncio.Protocol):
         self._addresses.note_asked(self._ip)
         if self._transport:
             self._transport.write(encode(request, self._headers))
-        while not (reply := self._whole_reply()):
+        while not (reply := self._whole_reply(request)):
             self._news.clear()
             await self._news.wait()
         self._addresses.note_reply(self._ip)
@@ -64,11 +64,11 @@ class Connection(asyncio.Protocol):
         self._transport = None
         self._news.set()
 
-    def _whole_reply(self) -> Reply | None:
+    def _whole_reply(self, request: Request) -> Reply | None:
         if self._transport and len(self._replies.received) <= self._replies.least_length:
             return None
         try:
-            return self._replies.read(self._end_of_bytes)
+            return self._replies.read(request, self._end_of_bytes)
         except _Unfinished:
             return None
 

@@ -1,5 +1,6 @@
 """What each call sends, and what it makes of the replies. There is no I/O here, so both clients share it."""
 
+import itertools
 import json
 import re
 from abc import ABC, abstractmethod
@@ -21,6 +22,9 @@ SERVER_SHARE = 0.9
 FOLLOWS_HEADER = "Lately-Store-Follows"
 STORE_HEADER = "Lately-Store"
 """Names a cluster. A node refuses a request that names another."""
+
+NUMBER_HEADER = "Lately-Request-Number"
+"""Comes back in the reply, which so proves which request it answers."""
 
 UNATTRIBUTED = "the event is saved, but a try went unanswered, and that may have saved it or an earlier call may have"
 
@@ -90,7 +94,8 @@ class Call(ABC, Generic[T]):
         unknown = [index for index, result in enumerate(self._results) if result.status == "unknown"]
         timeout_ms = max(1, round(seconds_left * SERVER_SHARE * 1000))
         body = _encoder.encode(self._members(unknown) | {"timeout_ms": timeout_ms})
-        return Request("POST", self._path, self._headers, body.encode(), unknown)
+        headers = self._headers | {NUMBER_HEADER: str(next(_request_numbers))}
+        return Request("POST", self._path, headers, body.encode(), unknown)
 
     def replied(self, addr: str, request: Request, reply: Reply) -> bool:
         """Reads a reply, and returns whether the call is over."""
@@ -186,5 +191,6 @@ def parse_error(reply: Json) -> Error:
     return Error(reply["code"], reply["message"], reply["retryable"], entities=tuple(reply.get("entities", ())))
 
 
+_request_numbers = itertools.count(1)
 _encoder = json.JSONEncoder(allow_nan=False, separators=(",", ":"))
 _decoder = json.JSONDecoder(parse_float=Decimal)

@@ -46,9 +46,9 @@ class Connection:
             # A node refuses a body that is too large before reading it, so look for its reply.
             self._replies.reusable = False
 
-    def receive(self, deadline: float) -> Reply:
-        """Returns the reply. After a TimeoutError it may be called again, and loses nothing."""
-        reply = self._replies.read(lambda: self._receive_bytes(deadline))
+    def receive(self, request: Request, deadline: float) -> Reply:
+        """Returns the request's reply. After a TimeoutError it may be called again, and loses nothing."""
+        reply = self._replies.read(request, lambda: self._receive_bytes(deadline))
         self._addresses.note_reply(self._ip)
         self.heard_at = time.monotonic()
         return reply

@@ -8,7 +8,7 @@ import ssl
 from collections.abc import Callable, Mapping
 from typing import Any, cast
 
-from ._calls import FOLLOWS_HEADER, STORE_HEADER, Lost, Reply, Request
+from ._calls import FOLLOWS_HEADER, NUMBER_HEADER, STORE_HEADER, Lost, Reply, Request
 
 FAILURES = (OSError, http.client.HTTPException, UnicodeError)
 """What a connection raises. It must then be closed, unless a blocking receive raised TimeoutError."""
@@ -39,19 +39,19 @@ class ReplyReader:
         self.least_length = 0
         """After a read that was interrupted, the reply is known to have at least so many bytes."""
 
-    def read(self, more: Callable[[], bytes]) -> Reply:
+    def read(self, request: Request, more: Callable[[], bytes]) -> Reply:
         """Returns the reply that begins with the received bytes, and calls more for the rest, until that gives none.
 
         If more raises, read may be called again, and loses nothing.
         """
         if not self.received:
             self.received += more()
-        reply = self._plain_reply(more) or self._any_reply(more)
+        reply = self._plain_reply(request, more) or self._any_reply(request, more)
         self.received.clear()
         self.least_length = 0
         return reply
 
-    def _plain_reply(self, more: Callable[[], bytes]) -> Reply | None:
+    def _plain_reply(self, request: Request, more: Callable[[], bytes]) -> Reply | None:
         """Reads a 200 whose head has come, that has a length and keeps its connection. Anything else gives None.
 
         That is nearly every reply, and http.client spends a third of a call on parsing its headers as an email's.
@@ -63,6 +63,7 @@ class ReplyReader:
         is_plain = received.startswith(b"HTTP/1.1 200 ") and length.isascii() and length.isdigit()
         if not is_plain or "transfer-encoding" in headers or "connection" in headers:
             return None
+        _refuse_foreign(request, headers.get(NUMBER_HEADER.lower()))
         self.least_length = int(length)
         while len(received) < start + self.least_length and (part := more()):
             received += part
@@ -70,13 +71,20 @@ class ReplyReader:
             return None
         return Reply(200, bytes(memoryview(received)[start:]), headers.get(STORE_HEADER.lower()))
 
-    def _any_reply(self, more: Callable[[], bytes]) -> Reply:
+    def _any_reply(self, request: Request, more: Callable[[], bytes]) -> Reply:
         reply = http.client.HTTPResponse(cast(socket.socket, _ReplyStream(self.received, more)))
         reply.begin()
         self.least_length = reply.length or 0
         body = reply.read()
+        _refuse_foreign(request, reply.getheader(NUMBER_HEADER))
         self.reusable = self.reusable and not reply.will_close
         return Reply(reply.status, body, reply.getheader(STORE_HEADER), bool(reply.getheader(FOLLOWS_HEADER)))
+
+
+def _refuse_foreign(request: Request, number: str | None) -> None:
+    """Takes the number in a reply. A proxy's own page has none, nor has the reply of an earlier release."""
+    if number is not None and number != request.headers.get(NUMBER_HEADER):
+        raise http.client.HTTPException("the reply answers another request")
 
 
 class _ReplyStream(io.RawIOBase):

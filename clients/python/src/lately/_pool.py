@@ -3,6 +3,9 @@
 A caller sends a small request over an idle connection and reads the reply itself, because a handover between threads
 would add to a call's time. Whatever could hold it too long goes to a background thread: a name lookup, a
 handshake, a large request, and the rest of the wait for an overdue reply.
+
+A signal's handler may raise any exception at any line of the caller's thread. So a connection has one owner at a time,
+and the caller takes no lock that such an exception could leave held.
 """
 
 import queue
@@ -34,7 +37,7 @@ class Pool:
         self._size = size
         self._process = current_process()
         self._idle: deque[Connection] = deque()
-        self._threads = threading.Semaphore(MAX_THREADS)
+        self._running: set[Callable[[], Reply | Lost]] = set()  # the work of each background thread
         self._pings: queue.SimpleQueue[Report | None] = queue.SimpleQueue()  # unlike an Event, __del__ may use it
         threading.Thread(target=self._keep_connected, name="lately-ping", daemon=True).start()
 
@@ -47,14 +50,16 @@ class Pool:
         attempt.connected = True
         try:
             connection.send(attempt.request, attempt.give_up_at)
-            reply = self._receive(connection, block_until)
+            reply = connection.receive(attempt.request, block_until)
         except TimeoutError:
-            if not self._in_background(partial(self._finish, connection, attempt.give_up_at), report):
+            rest = partial(self._finish, connection, attempt.request, attempt.give_up_at, is_sent=True)
+            if not self._in_background(rest, report):
                 connection.close()
         except FAILURES as failure:
             self._fail(connection)
             report(lost_to(failure))
         else:
+            self._give_back(connection)  # outside the try, whose handlers would go on using it
             report(reply)
 
     def ping(self, report: Report) -> None:
@@ -84,12 +89,13 @@ class Pool:
 
     def _in_background(self, work: Callable[[], Reply | Lost], report: Report) -> bool:
         def run() -> None:
+            self._running.add(work)
             try:
                 report(_outcome_of(work))
             finally:
-                self._threads.release()
+                self._running.discard(work)
 
-        if not self._threads.acquire(blocking=False):
+        if len(self._running) >= MAX_THREADS:
             report(Lost(f"{MAX_THREADS} earlier tries are still waiting for it"))
             return False
         threading.Thread(target=run, name="lately-try", daemon=True).start()
@@ -104,24 +110,26 @@ class Pool:
             self._give_back(connection)
             return Lost("the call was over before the connection was open")
         attempt.connected = True
-        return self._finish(connection, attempt.give_up_at, attempt.request)
+        return self._finish(connection, attempt.request, attempt.give_up_at)
 
     def _ping_all(self) -> Reply:
         for _ in range(max(1, len(self._idle))):
             deadline = time.monotonic() + CONNECT_SECONDS
             connection = self._take_idle(oldest=True) or Connection(self._nodes, self._node, deadline)
-            reply = self._finish(connection, deadline, PING)
+            reply = self._finish(connection, PING, deadline)
         return reply
 
-    def _finish(self, connection: Connection, deadline: float, request: Request | None = None) -> Reply:
-        """Sends the request, if there is one, and reads the reply. Any failure closes the connection."""
+    def _finish(self, connection: Connection, request: Request, deadline: float, *, is_sent: bool = False) -> Reply:
+        """Sends the request unless that is done, and reads the reply. Any failure closes the connection."""
         try:
-            if request:
+            if not is_sent:
                 connection.send(request, deadline)
-            return self._receive(connection, deadline)
+            reply = connection.receive(request, deadline)
         except FAILURES:
             self._fail(connection)
             raise
+        self._give_back(connection)
+        return reply
 
     def _fail(self, connection: Connection) -> None:
         """Closes a connection, and the idle ones that have been unheard since it was asked. They may have died too."""
@@ -131,11 +139,6 @@ class Pool:
                 self._idle.appendleft(other)
                 return
             other.close()
-
-    def _receive(self, connection: Connection, deadline: float) -> Reply:
-        reply = connection.receive(deadline)
-        self._give_back(connection)
-        return reply
 
     def _take_idle(self, heard_since: float = 0.0, *, oldest: bool = False) -> Connection | None:
         while self._process == current_process():  # gevent's threads live on in a forked child
