@@ -35,7 +35,12 @@ def judge(client: lately.Client, later: Executor, order: str, card: str, cents: 
 def save(client: lately.Client, event: lately.Event) -> None:
     """Sends an event again, outside the payment's path. It counts once, since its ID is the same."""
     try:
-        client.record([event], timeout=30)
+        try:
+            client.record([event], timeout=30)
+        except lately.Error as error:
+            if error.code != "invalid":
+                raise
+            client.check("checkout", event, timeout=30)  # only a check accepts a string that is too long
     except lately.Error as error:
         logging.error("payment %s may be unsaved: %s", event["id"], error)
 

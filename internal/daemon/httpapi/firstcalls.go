@@ -14,7 +14,7 @@ import (
 const unjudgedBytes = api.MaxRequestBytes
 
 // Only the nodes can tell a made-up token, so the gateway keeps no event for one that they haven't judged.
-const nothingWasDone = "; nothing of this call was done, so send any event of it to /v1/events with the same ID"
+const nothingWasDone = "; nothing of this call was done, so send any event of it to /v1/events with the same ID; if that calls a check's event invalid, repeat the check"
 
 var errNotConnected = api.Errorf(api.CodeUnavailable, "this gateway has not connected to its cluster with this token within the call's timeout"+nothingWasDone)
 

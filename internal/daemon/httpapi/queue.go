@@ -134,7 +134,7 @@ func newQueueReply(err *api.Error) queueReply {
 	return queueReply{out.Bytes(), []string{strconv.Itoa(len(out.Bytes()))}, err.Code == api.CodeHotKey}
 }
 
-const sendEventAgain = "; if it saves an event, that may not count, so send it to /v1/events with the same ID"
+const sendEventAgain = "; if it saves an event, that may not count, so send it to /v1/events with the same ID; if that calls it invalid, repeat the check"
 
 var queueTooLong = newQueueReply(api.Errorf(api.CodeOverloaded, "this gateway has more checks than it can answer within this one's timeout"+sendEventAgain))
 

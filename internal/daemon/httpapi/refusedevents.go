@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/daemon/security"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
@@ -107,24 +106,22 @@ func (g *Gateway) saveRefused(c *tokenClient, batch *refusedBatch) {
 	var buffers apijson.Buffers
 	for _, body := range bodies {
 		charged += refusedCharge(body)
-		event, ok := buffers.EventSavedAfter(body)
-		event.Fields = slices.Clone(event.Fields)
-		switch {
-		case !ok:
-		case slices.ContainsFunc(event.Fields, func(f api.Field) bool { return schema.IsTooLong(f.Value) }):
-			// A batch would reject it, so a bot could hide its attempts behind a long string.
-			c.client.SaveAfter(new(event), g.metrics.laterResult)
-		default:
+		if event, ok := buffers.EventSavedAfter(body); ok {
+			event.Fields = slices.Clone(event.Fields)
 			events = append(events, event)
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), refusedTimeout)
 	defer cancel()
 	for part := range slices.Chunk(events, api.MaxEvents) {
-		results, _ := c.client.Record(ctx, part...) // each result has its own error
-		g.metrics.events(results...)
-		for i := range results {
-			if results[i].Status == api.Unknown {
+		results, _ := c.client.Record(ctx, part...) // each result has its own error, and a part that is too large has none
+		for i := range part {
+			// A check accepts events that a batch calls invalid, such as one with a long string, and a bot could hide its attempts behind those.
+			if len(results) == 0 || results[i].Status == api.Rejected && results[i].Err.Code == api.CodeInvalid {
+				c.client.SaveAfter(&part[i], g.metrics.laterResult)
+				continue
+			}
+			if g.metrics.events(results[i]); results[i].Status == api.Unknown {
 				c.client.MarkMissing(&part[i])
 			}
 		}

@@ -52,6 +52,24 @@ func TestAGatewaySavesTheEventsOfChecksThatItRefuses(t *testing.T) {
 	node.ask(attempts(unsaved)).values("0")
 }
 
+func TestAGatewaySavesARefusedEventThatOnlyACheckAccepts(t *testing.T) {
+	cluster, node := start(t, `
+fields: {type: string, card_id: string, amount: int, units: int, note: string, total: {derive: "amount * units"}}
+entities:
+  card: {key: card_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}, spend: {counter: {sum: total}, keep: 1h, bucket: 1s}}}`)
+	log := slog.New(slog.DiscardHandler)
+	gateway := httpapi.NewGateway(transport.Config{Addrs: cluster.Addrs()}, httpapi.Options{}, httpapi.NewConnections(1, log, nil), log)
+	first, _ := checkRequest(t, fresh(), "first")
+	gateway.ServeHTTP(httptest.NewRecorder(), first)
+	card, long := fresh(), strings.Repeat("9", 2000)
+	for _, field := range []string{`"units":1`, `"units":9000000000000000000`, `"units":"` + long + `"`, `"note":"` + long + `"`} {
+		r, body := checkRequest(t, card, "after")
+		gateway.KeepEvent(r, bytes.Replace(body, []byte(`"id":`), []byte(field+`,"id":`), 1), false)
+	}
+	gateway.Close()
+	node.ask(attempts(card)).values("4")
+}
+
 func TestAGatewayMarksTheRefusedEventsThatItHasNoRoomFor(t *testing.T) {
 	cluster, node := start(t, string(examples.Tallowmere))
 	log := slog.New(slog.DiscardHandler)
