@@ -19,6 +19,7 @@ const (
 
 // planMembers plans the next round, and reports whether there is one.
 func (k *Check) planMembers(c *Client) bool {
+	defer failOnPanic(&k.err)
 	if k.result.Names == nil || len(k.named.Hops) == 0 || k.round == askingLateMembers {
 		return false
 	}

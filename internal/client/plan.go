@@ -11,7 +11,8 @@ import (
 
 // encode plans the check's queries with a view's schema, and encodes its event.
 func (k *Check) encode(view *View) {
-	k.stale = false
+	defer failOnPanic(&k.err)
+	k.stale, k.needsMap = false, false
 	var unplanned *api.Error
 	if k.check.Name != "" {
 		unplanned = k.planNamed(view.Codec)
@@ -137,7 +138,7 @@ func (k *Check) refusePastKeep(view *View) {
 func (k *Check) planNamed(current *codec.Codec) *api.Error {
 	k.dropMembers()
 	earlier := slices.Clone(k.result.Answers)
-	k.result = api.CheckResult{Result: k.result.Result}
+	k.result, k.version = api.CheckResult{Result: k.result.Result}, versionProof{}
 	current.Plan(k.plan, nil) // if planning fails, no query may be left to refer to the dropped answers, or to another call's
 	named, err := current.Check(k.check.Name)
 	if err != nil {

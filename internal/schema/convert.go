@@ -56,6 +56,14 @@ func (t Type) Convert(v api.Value) (api.Value, error) {
 	return converted, nil
 }
 
+// Example returns a value that converts to the type, also as text. The type is not List.
+func (t Type) Example() api.Value {
+	if t == Time {
+		return api.IntValue(api.MinTimeMillis)
+	}
+	return api.IntValue(0)
+}
+
 // toTime reads a value as an event's own time is read.
 func toTime(v api.Value) (api.Value, error) {
 	if v.Kind() == api.KindInt && api.MinTimeMillis <= v.Int() && v.Int() < api.MaxTimeMillis {

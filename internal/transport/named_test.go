@@ -58,7 +58,7 @@ func TestANamedCheckAnswersAsItsQuestionsDo(t *testing.T) {
 			t.Fatal(err)
 		}
 		for i, value := range s.Check("checkout").Values {
-			q := value.Template()
+			q := client.Schema().Template(&value)
 			q.Key, q.Member = fields[s.FieldByID(s.KeyFields(&value)[0]).Name], api.StringValue(fields[value.Member])
 			want := api.Answer{Kind: api.AnswerNone, Complete: true}
 			if q.Key != "" && (value.Member == "" || !q.Member.IsAbsent()) {

@@ -21,7 +21,7 @@ type Codec struct {
 	layout *Layout
 	hasher Hasher
 	shards int
-	checks func() map[string]*NamedCheck // encoded when the first is needed
+	checks func() map[string]encodedCheck // encoded when the first is needed
 
 	fieldLives   []fieldLife
 	fieldChanges []fieldChange

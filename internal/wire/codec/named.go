@@ -61,8 +61,8 @@ type encodedQuestion struct {
 
 // Check returns the schema's check of this name.
 func (c *Codec) Check(name string) (*NamedCheck, *api.Error) {
-	if check := c.checks()[name]; check != nil {
-		return check, nil
+	if check, isDefined := c.checks()[name]; isDefined {
+		return check.NamedCheck, check.err
 	}
 	names := make([]string, len(c.schema.Checks))
 	for i, check := range c.schema.Checks {
@@ -77,23 +77,41 @@ func (c *Codec) Check(name string) (*NamedCheck, *api.Error) {
 // Codec returns the codec that made k.
 func (k *NamedCheck) Codec() *Codec { return k.codec }
 
-func (c *Codec) encodeChecks() map[string]*NamedCheck {
-	checks := make(map[string]*NamedCheck, len(c.schema.Checks))
-	for i := range c.schema.Checks {
-		if check := c.encodeCheck(i); check != nil {
-			checks[check.Name] = check
+// RefuseUnservable returns the error that the callers of one of a schema's checks would get, if there is such a check.
+func RefuseUnservable(s *schema.Schema) *api.Error {
+	c := New(s, [16]byte{}, 1)
+	for i := range s.Checks {
+		if _, err := c.Check(s.Checks[i].Name); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// encodedCheck has either a check, or why it can't be served.
+type encodedCheck struct {
+	*NamedCheck
+	err *api.Error
+}
+
+func (c *Codec) encodeChecks() map[string]encodedCheck {
+	checks := make(map[string]encodedCheck, len(c.schema.Checks))
+	for i := range c.schema.Checks {
+		check, err := c.encodeCheck(i)
+		checks[c.schema.Checks[i].Name] = encodedCheck{check, err}
 	}
 	return checks
 }
 
-// encodeCheck plans each value as an ordinary question with a stand-in key, so that the two can't differ. It returns
-// nil for a check that the schema's parser would have refused.
-func (c *Codec) encodeCheck(number int) *NamedCheck {
+// encodeCheck plans each value as an ordinary question with a stand-in key, so that the two can't differ.
+func (c *Codec) encodeCheck(number int) (*NamedCheck, *api.Error) {
 	definition := &c.schema.Checks[number]
+	unservable := func(value int, cause any) *api.Error {
+		return api.Errorf(api.CodeInvalid, "checks.%s.%s: can't be served: %v", definition.Name, definition.Values[value].Name, cause)
+	}
 	compiled, mistake := c.schema.CompileCheck(definition)
 	if mistake != nil {
-		return nil
+		return nil, unservable(mistake.Value, mistake.Cause)
 	}
 	check := &NamedCheck{Check: definition, CompiledCheck: compiled, codec: c}
 	check.servedNames, check.shadowNames = definition.SplitNames()
@@ -105,14 +123,16 @@ func (c *Codec) encodeCheck(number int) *NamedCheck {
 		entity := c.schema.Entity(value.Entity)
 		undeclared := func(name string) bool { return name != "" && c.schema.AnyField(name) == nil }
 		if entity == nil || slices.ContainsFunc(value.Key, undeclared) || undeclared(value.Member) {
-			return nil
+			return nil, unservable(i, "it names an entity type or a field that the schema lacks")
 		}
-		template := value.Template()
-		template.KeyParts = slices.Repeat([]string{"0"}, len(entity.Key))
+		template := c.schema.Template(value)
+		for _, part := range entity.Key {
+			template.KeyParts = append(template.KeyParts, c.schema.FieldByID(part).Type.Example().String())
+		}
 		var plan Plan
 		c.Plan(&plan, []api.Question{template})
 		if len(plan.Refused) > 0 {
-			return nil
+			return nil, unservable(i, plan.Refused[0].Err.Message)
 		}
 		query := &plan.Queries[0]
 		question := encodedQuestion{index: i, asks: bytes.TrimPrefix(query.Data[query.keyEnd:], []byte{pinMark}), slots: query.slots, period: compiled.Periods[i]}
@@ -139,7 +159,7 @@ func (c *Codec) encodeCheck(number int) *NamedCheck {
 	if len(check.subjects) == 0 { // AskVersion needs one
 		check.subjectOf(c.schema.Entities[0].ID, c.schema.Entities[0].Key, false)
 	}
-	return check
+	return check, nil
 }
 
 func (k *NamedCheck) subjectOf(entity schema.EntityID, key []schema.FieldID, excludesEvent bool) *subject {

@@ -62,6 +62,10 @@ type hopMembers struct {
 	missesRacer bool
 	answers     []int // for each item of the list, the index of its member's answer, or noAnswer
 	isCut       bool  // the list has more than schema.MaxMembers keys
+	// Unless canAsk, the event lacks something that the question needs, and unasked is the hop's answer. Compute may derive the event's
+	// fields again by a shard's clock, so it must not judge that anew.
+	canAsk  bool
+	unasked api.Answer
 }
 
 // noAnswer is the index of an answer that isn't asked for. An item has none if it lacks a key, or has that of an earlier item.
@@ -164,7 +168,7 @@ func (r *memberRound) askListedMembers() {
 func (r *memberRound) askMembers(h *hop, members *hopMembers) {
 	second, hasOwn, earlier := r.plan.members, h.own.setKey(r.plan, r.row), members.asked
 	members.answers, members.asked, members.isCut = members.answers[:0], map[string]int{}, false
-	if !h.question.canAsk(r.row, r.eventTime, new(api.Answer)) {
+	if members.canAsk = h.question.canAsk(r.row, r.eventTime, &members.unasked); !members.canAsk {
 		return
 	}
 	for item := range r.answers[members.list].Items.Scan {
@@ -264,7 +268,9 @@ func (h *hop) setMemberKey(p *Plan, item api.Item) bool {
 // reduceMembers sets the hop's answer, which takes on the errors and flags of the list and of every member.
 func (h *hop) reduceMembers(p *Plan, members *hopMembers, row schema.Row, eventTime time.Time, answers []api.Answer) {
 	list, result := &answers[members.list], [1]api.Answer{{Kind: api.AnswerNone, Complete: true}}
-	if h.question.canAsk(row, eventTime, &result[0]) && list.Kind == api.AnswerItems {
+	if !members.canAsk {
+		result[0] = members.unasked
+	} else if list.Kind == api.AnswerItems {
 		p.scratch = h.reduction.appendArguments(p.scratch[:0], row, eventTime)
 		reducer := h.reduction.Begin(p.scratch, 0, GapNone)
 		h.addMembers(reducer, members, answers)
