@@ -101,8 +101,9 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 			return nil, err
 		}
 		probe.SleepUntil(ctx, start)
-		config.StartsLate = true
 	}
+	// A runner sets the start only once this process is ready. So a late start is a stall like any other, and the report has it.
+	config.StartsLate = scenario.dialsAtStart || p.startFlag == "-"
 
 	// The nodes can't tell a flood's callbacks from blocking calls, which would cost more than the load's CPUs can give.
 	calls := load.Calls{Blocking: config.Shape.Pods && !p.isBot, CheckTimeout: p.CheckTimeout, RecordTimeout: p.EventTimeout}

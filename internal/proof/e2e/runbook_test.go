@@ -20,7 +20,9 @@ var runbookDay = time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
 var (
 	consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
 	timestamp    = regexp.MustCompile(`\d{4}-\d\d-\d\dT[\d:.]+Z`)
-	measurement  = regexp.MustCompile(`in [\d.]+s|\([\d.]+ \w?i?B\)`)
+	// progress matches the lines that a command prints every two seconds, so only on a slow machine.
+	progress    = regexp.MustCompile(`(?m)^(.* \[=* *\] +\d+%.*|read [\d.]+ \w?i?B|reading +[\d,]+ records?)\n`)
+	measurement = regexp.MustCompile(`in [\d.]+s|\([\d.]+ \w?i?B\)`)
 )
 
 // TestTheRunbooks runs the console blocks of each section of these pages on a new cluster, and compares the output.
@@ -136,7 +138,7 @@ func (r *runbook) runCommand(s step, args []string) {
 	cmd := r.command(args...)
 	cmd.Dir = r.dir
 	out, err := cmd.CombinedOutput()
-	got, want := strings.TrimSpace(string(out)), strings.Join(s.output, "\n")
+	got, want := strings.TrimSpace(progress.ReplaceAllString(string(out), "")), strings.Join(s.output, "\n")
 	want, abridged := strings.CutSuffix(want, "\n...")
 	// White space is ignored, so that a page can wrap long lines.
 	pattern := func(text string) string {

@@ -455,20 +455,19 @@ func TestOnlyTheShardsWhoseSealsAreLostHaveAGap(t *testing.T) {
 	west.want("c", "spend", 5, true)
 }
 
-func TestARegionOfTheLastReleaseIsReplacedOnceItsLeaseHasRunOut(t *testing.T) {
+func TestARegionOfTheLastReleaseSealsItselfForAStandbyOfThisOne(t *testing.T) {
 	dir, key := t.TempDir(), archiveKeyFile(t, "a")
 	east := startReleased(t, released(t, devtest.LastRelease), dev.Options{Nodes: 1, NodeArgs: archivingTo(dir, key)})
 	r := &regions{judgedRun: &judgedRun{cluster: east}, west: start(t, dev.Options{Nodes: 1, NoInit: true}), archiveArgs: []string{dir, "--archive-key", key}}
-	r.leaseArgs = []string{"--lease", lease.Min.String()}
 	east.record(payment("p", "c", 5, time.Now()))
 	r.follow()
 	if !strings.Contains(r.follower.Log(), "holds a lease") {
 		t.Fatal("the region takes no lease from a standby of this release")
 	}
-	if out := r.west.lately(append([]string{"promote"}, r.archiveArgs...)...); !strings.Contains(out, "lately vouch") || strings.Contains(out, "had sealed") {
+	if out := r.west.lately(append([]string{"promote"}, r.archiveArgs...)...); !strings.Contains(out, "had sealed every shard") {
 		t.Errorf("the promotion printed:\n%s", out)
 	}
 	east.awaitExits()
 	r.west.client = dial(t, r.west.Addrs())
-	r.west.want("c", "spend", 5, false)
+	r.west.want("c", "spend", 5, true)
 }

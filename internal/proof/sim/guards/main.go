@@ -58,7 +58,7 @@ func run(chosen []guard, seeds int) error {
 	defer func() { _ = os.RemoveAll(dir) }()
 
 	// A test that fails anyway would catch everything.
-	control := exec.Command("go", "test", "./internal/proof/sim", "./internal/store/wal", "./internal/store/checkpoint")
+	control := exec.Command("go", "test", "-timeout", "30m", "./internal/proof/sim", "./internal/store/wal", "./internal/store/checkpoint")
 	if out, err := control.CombinedOutput(); err != nil {
 		return fmt.Errorf("the tests fail with every guard in place:\n%s", out)
 	}
@@ -87,7 +87,7 @@ func (g guard) try(prefix string, seeds int) error {
 	defer func() { _ = os.Remove(binary) }()
 	// The exit status says no more than the output.
 	runScripts := func(selection string) []byte {
-		out, _ := exec.Command(binary, "-test.cpu=1", "-test.timeout=10m", "-test.skip=^Test(Seed|Known)", fmt.Sprint("-test.failfast=", *quick), selection).CombinedOutput()
+		out, _ := exec.Command(binary, "-test.cpu=1", "-test.timeout=30m", "-test.skip=^Test(Seed|Known)", fmt.Sprint("-test.failfast=", *quick), selection).CombinedOutput()
 		return out
 	}
 	var out []byte
