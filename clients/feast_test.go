@@ -35,6 +35,11 @@ def past(card, seconds, microseconds=0):
 print(past("regular", 2)[online.columns].values.tolist() == online.values[-1:].tolist())
 for moment in ("bot", 103), ("burst", 0), ("regular", 7200), ("regular", -5), ("fine", 0, 456), ("fine", 0, 1456):
     print(past(*moment)[["attempts_1h", "median"]].astype(float).values.tolist())
+
+for kind in "tied", "adjacent":
+    at = pandas.Timestamp(int(sys.argv[1]) * 1000 + 2, unit="ms", tz="UTC")
+    moments = pandas.DataFrame({"card": [f"{kind}{n}" for n in range(300)], "event_timestamp": at})
+    print(store.get_historical_features(moments, names).to_df()["attempts_1h"].value_counts(dropna=False).to_dict())
 `
 
 // It follows examples/feast/README.md, with the Feast that ".ci/run clients" installs.
@@ -57,6 +62,9 @@ func TestFeastServesWhatItWasTrainedOn(t *testing.T) {
 	for n := range 40 {
 		events += fmt.Sprintf("b%d,%d000,burst,1\n", n, start)
 	}
+	for n := range 900 { // three payments of each card, in one millisecond or in three that follow each other
+		events += fmt.Sprintf("t%d,%d002,tied%d,1\na%[1]d,%[2]d00%[4]d,adjacent%[3]d,1\n", n, start, n%300, n/300)
+	}
 	for _, fraction := range []time.Duration{1456 * time.Microsecond, 456 * time.Microsecond} { // as a database writes times, and out of order
 		events += fmt.Sprintf("f%d,%s,fine,1\n", fraction, time.Unix(start, 0).Add(fraction).UTC().Format(time.RFC3339Nano))
 	}
@@ -65,7 +73,8 @@ func TestFeastServesWhatItWasTrainedOn(t *testing.T) {
 	b.run(devtest.Binary(t), "replay", "--schema", "schema.yaml", "--check", "card_activity", "--label", "card", "-o", "card_activity.parquet", "events.csv")
 	b.run(filepath.Join(root, "bin/feast/bin/feast"), "apply")
 	got, err := b.command(filepath.Join(root, "bin/feast/bin/python"), "-c", readThroughFeast, fmt.Sprint(start)).Output()
-	const want = "['1499', 0, nan, False] ['bot', 101, nan, True] ['regular', 3, 1.25, True] PRESENT NOT_FOUND PRESENT\nTrue\n[[101.0, nan]]\n[[40.0, 1.0]]\n[[nan, nan]]\n[[nan, nan]]\n[[1.0, 1.0]]\n[[2.0, 1.0]]\n"
+	const want = "['1499', 0, nan, False] ['bot', 101, nan, True] ['regular', 3, 1.25, True] PRESENT NOT_FOUND PRESENT\nTrue\n[[101.0, nan]]\n[[40.0, 1.0]]\n[[nan, nan]]\n[[nan, nan]]\n[[1.0, 1.0]]\n[[2.0, 1.0]]\n" +
+		"{3.0: 300}\n{3.0: 300}\n"
 	if err != nil || string(got) != want {
 		t.Errorf("got %s, %v", got, err)
 	}

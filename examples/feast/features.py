@@ -11,19 +11,17 @@ from feast.types import Bool, Float64, Int64, UnixTimestamp
 MICROSECONDS = pyarrow.timestamp("us", "UTC")
 
 
-def trusted_rows(batch: pyarrow.RecordBatch, first_row: int) -> pyarrow.Table:
+def trusted_rows(replay: pyarrow.Table) -> pyarrow.Table:
     """Keep the saved events, with null for each incomplete value, as the online store gives None."""
-    incomplete = batch["lately_incomplete"].fill_null("")
+    incomplete = replay["lately_incomplete"].fill_null("")
     columns = {
         name: pyarrow.compute.if_else(
-            pyarrow.compute.match_substring_regex(incomplete, f"(^| ){name}( |$)"), None, batch[name]
+            pyarrow.compute.match_substring_regex(incomplete, f"(^| ){name}( |$)"), None, replay[name]
         )
-        for name in batch.schema.names
+        for name in replay.schema.names
     }
-    columns["time"] = batch["time"].cast(MICROSECONDS)
-    # Among a card's rows of one time, Feast takes the one that was "created" last, which has counted them all.
-    columns["lately_row"] = pyarrow.array(range(first_row + 1, first_row + 1 + len(batch)), MICROSECONDS)
-    return pyarrow.table(columns).filter(pyarrow.compute.equal(batch["lately_status"], "saved"))
+    columns["time"] = replay["time"].cast(MICROSECONDS)
+    return pyarrow.table(columns).filter(pyarrow.compute.equal(replay["lately_status"], "saved"))
 
 
 def nulls_around(rows: pyarrow.Table, key: str) -> pyarrow.Table:
@@ -34,26 +32,27 @@ def nulls_around(rows: pyarrow.Table, key: str) -> pyarrow.Table:
     """
     keys = rows[key].unique()
     expiries = pyarrow.compute.add(rows["time"], timedelta(milliseconds=1))
-    count, zero = len(rows) + len(keys), pyarrow.scalar(0, MICROSECONDS)
-    columns = {field.name: pyarrow.nulls(count, field.type) for field in rows.schema}
+    columns = {field.name: pyarrow.nulls(len(rows) + len(keys), field.type) for field in rows.schema}
     columns[key] = pyarrow.chunked_array([*rows[key].chunks, keys])
-    columns["time"] = pyarrow.chunked_array([*expiries.chunks, pyarrow.repeat(zero, len(keys))])
-    columns["lately_row"] = pyarrow.repeat(zero, count)  # so an event of the next millisecond wins
+    columns["time"] = pyarrow.chunked_array(
+        [*expiries.chunks, pyarrow.repeat(pyarrow.scalar(0, MICROSECONDS), len(keys))]
+    )
     return pyarrow.table(columns)
+
+
+def last_of_each_moment(rows: pyarrow.Table, key: str) -> pyarrow.Table:
+    """Keep one row for each key and time, since Feast takes any of several. The last event has counted them all."""
+    numbered = rows.select([key, "time"]).append_column("lately_row", pyarrow.array(range(len(rows))))
+    return rows.take(numbered.group_by([key, "time"]).aggregate([("lately_row", "max")])["lately_row_max"])
 
 
 def history_of(replay: str, key: str) -> FileSource:
     """Copy a replay, so that Feast gets a value only for the moment at which it is known to be right."""
     copy = replay.removesuffix(".parquet") + ".trusted.parquet"
-    with pyarrow.parquet.ParquetFile(replay) as source:
-        schema = trusted_rows(pyarrow.RecordBatch.from_pylist([], source.schema_arrow), 0).schema
-        with pyarrow.parquet.ParquetWriter(copy, schema) as out:
-            first_row = 0
-            for batch in source.iter_batches():
-                rows = trusted_rows(batch, first_row)
-                out.write_table(pyarrow.concat_tables([rows, nulls_around(rows, key)]))
-                first_row += len(batch)
-    return FileSource(path=copy, timestamp_field="time", created_timestamp_column="lately_row")
+    rows = trusted_rows(pyarrow.parquet.read_table(replay))
+    # The null rows come first, so an event of the same millisecond takes a null row's place.
+    pyarrow.parquet.write_table(last_of_each_moment(pyarrow.concat_tables([nulls_around(rows, key), rows]), key), copy)
+    return FileSource(path=copy, timestamp_field="time")
 
 
 card = Entity(name="card", join_keys=["card"], value_type=ValueType.STRING)
