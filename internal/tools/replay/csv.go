@@ -5,8 +5,10 @@ import (
 	"encoding/csv"
 	"io"
 	"os"
+	"strings"
 	"time"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/apijson"
 )
 
@@ -17,6 +19,8 @@ type csvTable struct {
 	tempDir   string
 	hasHeader bool
 }
+
+func (c column) hasFractions() bool { return c.kind == schema.Float || c.kind.Places() > 0 }
 
 func newCSVTable(out io.Writer, columns []column, tempDir string) table {
 	return &csvTable{out: out, columns: columns, tempDir: tempDir}
@@ -52,6 +56,10 @@ func (w *csvWriter) add(row []cell) error {
 			w.record[i] = time.UnixMilli(c.value.Int()).UTC().Format("2006-01-02T15:04:05.000Z")
 		default:
 			w.record[i] = c.value.String()
+			// DuckDB and polars take a column's type from its first rows, and would read all later fractions as integers.
+			if w.columns[i].hasFractions() && !c.value.IsAbsent() && !strings.Contains(w.record[i], ".") {
+				w.record[i] += ".0"
+			}
 		}
 	}
 	return w.csv.Write(w.record)

@@ -47,7 +47,7 @@ func TestReplayedExpressionsAndReductionsAgreeWithTheOracle(t *testing.T) {
 				if strings.HasPrefix(value, "[") { // the two spell items differently, and expressions read their fields anyway
 					got, value = fmt.Sprint(strings.Count(got, `,"`)), fmt.Sprint(strings.Count(value, "="))
 				}
-				if got != value || slices.Contains(incomplete, name) != isIncomplete {
+				if got != value && got != value+".0" || slices.Contains(incomplete, name) != isIncomplete {
 					t.Fatalf("seed %d: %s of e%d is wrong in\n%q, want\n%q%s", seed, name, n, rows[n], values, drawn.Schema())
 				}
 			}
@@ -178,5 +178,22 @@ e2,2020-03-09T10:00:00Z,2020-03-09T10:00:00Z,c1,1
 `))
 	if !slices.Equal(got, []string{"total", ""}) {
 		t.Errorf("incomplete are %q", got)
+	}
+}
+
+func TestACSVsFloatsAndDecimalsNeverLookLikeIntegers(t *testing.T) {
+	const whole = `
+  whole:
+    count:  {ask: card.count, window: 1h}
+    total:  {ask: card.total, window: 1h}
+    lowest: {ask: card.lowest, window: 1h}
+    share:  {expr: "event.amount / count"}
+`
+	const file = "id,time,type,card,shop,amount,price,rate\ne1,2020-01-01T10:00:00Z,payment,c1,s1,0,20,\ne2,2020-01-01T10:00:01Z,payment,c1,s1,1,0.25,-3\n"
+	rows := run(t, shopSchema+whole, Options{Check: "whole", Mapping: mayLack("gift", "rate")}, file).rows(t)
+	for i, want := range [][]string{{"1", "20.0", "", "0.0"}, {"2", "20.25", "-3.0", "0.5"}} {
+		if got := rows[i][firstValueColumn:][:4]; !slices.Equal(got, want) {
+			t.Errorf("row %d has %q, want %q", i, got, want)
+		}
 	}
 }

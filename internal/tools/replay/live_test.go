@@ -219,6 +219,9 @@ func rowOf(s *schema.Schema, event *api.Event, result *api.CheckResult, status s
 		switch answer.Kind {
 		default:
 			values[i] = answer.Scalar().String()
+			if (answer.Kind == api.AnswerFloat || answer.Kind == api.AnswerDecimal) && !strings.Contains(values[i], ".") {
+				values[i] += ".0"
+			}
 		case api.AnswerTime:
 			values[i] = answer.Time.Format(layout)
 			if asked.Seen == api.SeenLast {

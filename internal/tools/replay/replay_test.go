@@ -44,9 +44,9 @@ func TestARowHasTheValuesOfItsMoment(t *testing.T) {
 	)
 	o.want(t, `
 id,time,spend,total,lowest,first,recent,busy,fraud,price,lately_status,lately_incomplete
-e4,2020-01-01T10:11:00.000Z,600,-5,0.25,2020-01-01T10:00:00.000Z,"[`+e4+","+e3+`]",1,true,0.01,saved,recent
+e4,2020-01-01T10:11:00.000Z,600,-5.0,0.25,2020-01-01T10:00:00.000Z,"[`+e4+","+e3+`]",1,true,0.01,saved,recent
 e1,2020-01-01T10:00:00.000Z,100,19.99,0.5,2020-01-01T10:00:00.000Z,"[`+e1+`]",1,false,19.99,saved,
-e3,2020-01-01T10:10:59.000Z,300,-5.01,0.25,2020-01-01T10:10:59.000Z,"[`+e3+","+e1+`]",1,,-25,saved,
+e3,2020-01-01T10:10:59.000Z,300,-5.01,0.25,2020-01-01T10:10:59.000Z,"[`+e3+","+e1+`]",1,,-25.0,saved,
 e5,2020-01-01T10:11:00.000Z,,,,,,2,,,saved,
 `)
 	if o.Events != 6 || o.Rows != 4 || o.Incomplete != 1 || o.Statuses["saved"] != 4 {
