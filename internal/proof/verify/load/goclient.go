@@ -46,10 +46,7 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 		if result.ID != events[i].ID {
 			call.Malformed = "results are out of order"
 		}
-		noteResult(w, result)
-		if r.saveAfter && result.MayCount {
-			w.Status = history.Unknown // it was rejected before all its entities had decided
-		}
+		noteResult(w, result, r.saveAfter)
 	}
 	var failure *lately.Error
 	answeredAnyway := err == nil && len(r.questions) > 0 && len(results) > 0 && results[0].Err != nil && isUnattributed(results[0].Err.Message)
@@ -92,8 +89,11 @@ func (l *Load) goCheck(r *request, events []lately.Event, call *history.Call) la
 	return check
 }
 
-func noteResult(w *history.Write, result lately.Result) {
+func noteResult(w *history.Write, result lately.Result, savesAfter bool) {
 	w.Status, w.SavedFor = history.Status(result.Status.String()), result.SavedFor
+	if savesAfter && result.MayCount {
+		w.Status = history.Unknown // it was rejected before all its entities had decided
+	}
 	if result.Err != nil {
 		w.Code, w.Message = string(result.Err.Code), result.Err.Message
 	}
@@ -107,7 +107,7 @@ func (l *Load) awaitResult(check *history.Call) func(lately.Result) {
 	return func(result lately.Result) {
 		defer l.running.Done()
 		call.End = l.Now()
-		noteResult(&call.Writes[0], result)
+		noteResult(&call.Writes[0], result, true)
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.calls = append(l.calls, call)
