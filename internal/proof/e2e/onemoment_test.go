@@ -55,8 +55,21 @@ func (c *cluster) race(card string, questions func(attempt int) []lately.Questio
 	return answers
 }
 
-// expectOneOrder races checks that ask with and without their events. Each must count exactly those that were answered before it.
-func (c *cluster) expectOneOrder(card string, earlier int64, more ...lately.Question) {
+// expectOrderedBursts runs bursts on new cards until so many were undisturbed, since only those are held to the whole rule.
+func (c *cluster) expectOrderedBursts(bursts int, run func(card string) (undisturbed bool)) {
+	for tried, judged := 0, 0; judged < bursts; tried++ {
+		if tried == 20*bursts {
+			c.t.Fatalf("only %d of %d bursts met no silence and no failover", judged, tried)
+		}
+		if run(fmt.Sprint("c", tried)) {
+			judged++
+		}
+	}
+}
+
+// expectOneOrder races checks that ask with and without their events. Each must count exactly those that were answered before it,
+// with no flag. If the burst was disturbed, it demands only that no limit could have let more attempts through, and returns false.
+func (c *cluster) expectOneOrder(card string, earlier int64, more ...lately.Question) (undisturbed bool) {
 	with, without := attemptsOn(card), attemptsOn(card)
 	without.ExcludeEvent = true
 	epoch, silences := ask(c.t, c.client, with).Served.Epoch, c.client.Stats().Silences
@@ -76,7 +89,7 @@ func (c *cluster) expectOneOrder(card string, earlier int64, more ...lately.Ques
 		}
 		seen = append(seen, a[1].Value-earlier)
 	}
-	if len(seen) == 0 {
+	if len(seen) == 0 && !mayBeResent {
 		c.t.Fatalf("every attempt on %s was refused", card)
 	}
 	slices.Sort(seen)
@@ -86,14 +99,13 @@ func (c *cluster) expectOneOrder(card string, earlier int64, more ...lately.Ques
 			c.t.Fatalf("the attempts on %s saw %v of one another", card, seen)
 		}
 	}
+	return !mayBeResent
 }
 
 func TestABurstThatMixesBothWaysOfSavingHasOneOrder(t *testing.T) {
 	c := start(t, dev.Options{Schema: []byte(notesSchema), Shards: 3})
 	must(t, c.WaitAtRest(t.Context()))
-	for burst := range 200 {
-		c.expectOneOrder(fmt.Sprint("c", burst), 0)
-	}
+	c.expectOrderedBursts(200, func(card string) bool { return c.expectOneOrder(card, 0) })
 }
 
 // A check that saves first and excludes nothing is answered after its commit, and one that saves after before its admission.
@@ -148,10 +160,9 @@ func (c *cluster) recordLongNotes(card string) int64 {
 func TestRacingChecksWithLargeAnswersLeaveTheirEventsOut(t *testing.T) {
 	c := start(t, dev.Options{Schema: []byte(notesSchema), Shards: 3})
 	must(t, c.WaitAtRest(t.Context()))
-	for burst := range 5 {
-		card := fmt.Sprint("c", burst)
-		c.expectOneOrder(card, c.recordLongNotes(card), lately.Question{Entity: "card", Key: card, Object: "notes", ExcludeEvent: true})
-	}
+	c.expectOrderedBursts(5, func(card string) bool {
+		return c.expectOneOrder(card, c.recordLongNotes(card), lately.Question{Entity: "card", Key: card, Object: "notes", ExcludeEvent: true})
+	})
 }
 
 func TestChecksThatSaveFirstAndExcludeNothingHaveOneValueAtOnePosition(t *testing.T) {
