@@ -369,17 +369,18 @@ components:
         429 overloaded or hot_key, 503 unavailable, not_primary, too_stale or a check's unknown event.
       content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
 
+  # Generators of clients misread a reply that has a oneOf. So where a reply has several forms, its type is left open, and x-one-of lists the forms.
   schemas:
     Time:
       description: RFC 3339 with an offset, or Unix milliseconds. Kept to the millisecond, rounded down.
-      oneOf: [{type: string}, {type: number}]
+      oneOf: [{type: string}, {type: number, format: double}]
     Timeout:
       type: integer
       minimum: 1
       description: Bounds the wait, in milliseconds. By default 2000; for an import and for filled, 30000; for an erasure, 300000, which is also the most that counts.
     Scalar:
-      description: A string may have 1,024 bytes of UTF-8, which can be fewer characters.
-      oneOf: [{type: string, minLength: 1, maxLength: 1024}, {type: number}, {type: boolean}]
+      description: A string may have 1,024 bytes of UTF-8, which can be fewer characters. Generated clients round numbers, so send a key of over 15 digits as a string.
+      oneOf: [{type: string, minLength: 1, maxLength: 1024}, {type: number, format: double}, {type: boolean}]
     Key:
       description: A list for a key of several fields.
       oneOf:
@@ -488,7 +489,7 @@ components:
           description: Null where the event lacks the key or member, for the extreme of nothing, for what was never seen, and where an expression is null.
           additionalProperties:
             nullable: true
-            oneOf:
+            x-one-of:
               - {type: number}
               - {type: boolean}
               - {type: string, description: "A time in RFC 3339, or the string that an expression gives."}
@@ -502,7 +503,7 @@ components:
         schema_version: {type: integer, description: The version whose definition of the check was used.}
         at: {type: string, format: date-time, description: The cluster's clock when it answered.}
         staleness_ms: {type: integer, minimum: 1, maximum: 2000, description: The most of any secondary that answered.}
-        stream_lag_ms: {type: integer, description: How far behind the slowest stream is. Present if the cluster consumes one.}
+        stream_lag_ms: {type: integer, format: int64, description: How far behind the slowest stream is. Present if the cluster consumes one.}
         refusing_writes: {type: boolean, description: Present while any shard that answered is turning events away.}
         may_miss_concurrent: {type: boolean, description: Present if any value may lack attempts that raced with this check.}
         role: {type: string, enum: [quorum], description: Present if other copies answered in place of any primary.}
@@ -523,7 +524,7 @@ components:
         from: {type: string, format: date-time, description: The value covers exactly the saved events from this time on.}
         until: {type: string, format: date-time, description: "Where the window ends, if the value is defined with ago."}
         served: {$ref: "#/components/schemas/Served"}
-        took_ms: {type: number, minimum: 0, description: From the start of the check until this value's answer reached the node or gateway that took the call.}
+        took_ms: {type: number, format: double, minimum: 0, description: From the start of the check until this value's answer reached the node or gateway that took the call.}
     Question:
       type: object
       additionalProperties: false
@@ -546,7 +547,7 @@ components:
       description: Has one of value, items and time; or, in a partial check, only an error.
       additionalProperties: false
       properties:
-        value: {type: number, nullable: true, description: "Null for a statistic of too few events. An int or a decimal is exact, and may have more digits than a double."}
+        value: {type: number, format: double, nullable: true, description: "Null for a statistic of too few events. An int or a decimal is exact, and may have more digits than a double."}
         items: {type: array, items: {$ref: "#/components/schemas/Item"}}
         time: {type: string, format: date-time, nullable: true, description: Null if it was never seen.}
         from: {type: string, format: date-time}
@@ -555,7 +556,7 @@ components:
         reason: {type: string, description: Why it is not complete.}
         served: {$ref: "#/components/schemas/Served"}
         error: {$ref: "#/components/schemas/Error"}
-      oneOf:
+      x-one-of:
         - required: [value, from, complete, served]
         - required: [items, from, complete, served]
         - required: [time, from, complete, served]
@@ -565,7 +566,8 @@ components:
       required: [time]
       properties:
         time: {type: string, format: date-time}
-      additionalProperties: {$ref: "#/components/schemas/Scalar"}
+      additionalProperties:
+        x-one-of: [{$ref: "#/components/schemas/Scalar"}]
     Served:
       type: object
       additionalProperties: false
@@ -577,7 +579,7 @@ components:
         epoch: {type: integer, format: int64}
         position: {type: integer, format: int64, description: "0 if the check saved first, and excluded its event from a question about this entity."}
         staleness_ms: {type: integer, minimum: 0, maximum: 2000}
-        stream_lag_ms: {type: integer, description: How far behind the slowest stream is on this shard. Present if the cluster consumes one.}
+        stream_lag_ms: {type: integer, format: int64, description: How far behind the slowest stream is on this shard. Present if the cluster consumes one.}
         refusing_writes: {type: boolean, description: Present while the shard is turning events away.}
         may_miss_concurrent: {type: boolean, description: Present if the answer may lack attempts that raced with its check.}
 

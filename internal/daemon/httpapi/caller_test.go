@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -27,8 +28,12 @@ import (
 type object = map[string]any
 
 var description = sync.OnceValues(func() (*openapi3.T, error) {
+	text, err := os.ReadFile("../../../docs/openapi.yaml")
+	if err != nil {
+		return nil, err
+	}
 	loader := openapi3.NewLoader()
-	doc, err := loader.LoadFromFile("../../../docs/openapi.yaml")
+	doc, err := loader.LoadFromData(bytes.ReplaceAll(text, []byte("x-one-of:"), []byte("oneOf:"))) // which the file hides from generators
 	if err != nil {
 		return nil, err
 	}
