@@ -15,7 +15,12 @@ func (c *compiler) ipPrefix(name string, args []Operand) Operand {
 	if !isLiteral4 || !isLiteral6 {
 		return c.failf("%s needs a literal length for IPv4, up to 32, and one for IPv6, up to 128, as in %[1]s(ip, 24, 64)", name)
 	}
+	isStored := args[0].isStored
 	return c.emit(Type{Kind: String}, operation{extraCost: 4 * libraryCost, apply: func(out, a, _ *Value) {
+		if isStored && IsAbbreviation(a.text) { // its middle may be an address among spaces
+			out.state = unknown
+			return
+		}
 		address, hostBits := parseAddress(a.text)
 		bits := bits6
 		if address.Is4() {

@@ -39,7 +39,7 @@ func (c *compiler) binary(operator string, a, b Operand) Operand {
 		return c.emit(Type{Kind: Float}, power, c.float(operator, a), c.float(operator, b))
 	case "contains", "startsWith", "endsWith":
 		c.need(operator, String, a, b)
-		return c.emit(Type{Kind: Bool}, stringTest(operator, a.perRow), a, b)
+		return c.emit(Type{Kind: Bool}, stringTest(operator, a.isStored, b.isStored), a, b)
 	case "??": // the parser reads `a / b ?? 0` as `a / (b ?? 0)`
 		return c.failf("the operator ?? is not supported; use coalesce()")
 	}
@@ -48,9 +48,13 @@ func (c *compiler) binary(operator string, a, b Operand) Operand {
 
 var stringTests = map[string]func(text, part string) bool{"contains": strings.Contains, "startsWith": strings.HasPrefix, "endsWith": strings.HasSuffix}
 
-func stringTest(operator string, isStored bool) operation {
+func stringTest(operator string, isStored, partIsStored bool) operation {
 	test, searches := stringTests[operator], operator == "contains"
 	return operation{extraCost: searchCost, apply: func(out, a, b *Value) {
+		if partIsStored && len(a.text) > api.MaxStringBytes && IsAbbreviation(b.text) { // only such a text can hold the whole part
+			out.state = unknown
+			return
+		}
 		if !isStored || !IsAbbreviation(a.text) {
 			out.SetBool(test(a.text, b.text))
 			return

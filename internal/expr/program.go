@@ -38,6 +38,7 @@ type Operand struct {
 	Register int
 
 	perRow    bool
+	isStored  bool // it may be a saved string, and so an abbreviation
 	fitsInt64 bool // it needs no test of that
 	// constant is set for a value that is known at compile time. It has no Register until a step reads it.
 	constant *Value
@@ -68,9 +69,16 @@ func (p *Program) Input(t Type) Operand {
 	return Operand{Type: t, Register: len(p.initial) - 1}
 }
 
+// StoredInput is Input for a value that a shard has saved, where a long string is an abbreviation.
+func (p *Program) StoredInput(t Type) Operand {
+	input := p.Input(t)
+	input.isStored = true
+	return input
+}
+
 // RowInput adds a register that the caller sets before each RunRow.
 func (p *Program) RowInput(t Type) Operand {
-	input := p.Input(t)
+	input := p.StoredInput(t)
 	input.perRow, input.fitsInt64 = true, true
 	return input
 }
@@ -136,7 +144,7 @@ func (p *Program) emit(t Type, op operation, a, b Operand) Operand {
 		return constant(t, f[0])
 	}
 	out := p.Input(t)
-	out.perRow = a.perRow || b.perRow
+	out.perRow, out.isStored = a.perRow || b.perRow, a.isStored || b.isStored
 	s := step{op, out.Register, p.inRegister(a).Register, p.inRegister(b).Register}
 	if out.perRow {
 		p.rowSteps = append(p.rowSteps, s)

@@ -21,7 +21,7 @@ type longText struct {
 
 func (c *compiler) lower(name string, args []Operand) Operand {
 	c.need(name, String, args...)
-	isStored := args[0].perRow
+	isStored := args[0].isStored
 	return c.emit(args[0].Type, operation{extraCost: libraryCost, apply: func(out, a, _ *Value) {
 		if isStored && IsAbbreviation(a.text) {
 			out.state = unknown
@@ -65,7 +65,7 @@ func (c *compiler) substring(name string, text Operand, bounds func(string) (sta
 		if out.text, out.source, out.offset = a.text[start:end], a.source, a.offset+uint32(start); start == end {
 			out.state = null
 		}
-		if text.perRow && end > surelyKept && start < len(a.text)-surelyKept && IsAbbreviation(a.text) {
+		if text.isStored && end > surelyKept && start < len(a.text)-surelyKept && IsAbbreviation(a.text) {
 			out.state = unknown
 		}
 	}}, text, text)

@@ -29,6 +29,17 @@ func (b *Batch) Grow(rows int) (cells []Cell, width int) {
 	return b.cells[start:], b.width
 }
 
+// SortNewestFirst orders rows that were added in another order. Those of one time keep theirs.
+func (b *Batch) SortNewestFirst() {
+	for i := b.width; i < len(b.cells); i += b.width { // an insertion sort, since most batches are in order, and none is long
+		for at := i; at > 0 && b.cells[at].Bits > b.cells[at-b.width].Bits; at -= b.width {
+			for cell := at; cell < at+b.width; cell++ {
+				b.cells[cell], b.cells[cell-b.width] = b.cells[cell-b.width], b.cells[cell]
+			}
+		}
+	}
+}
+
 // TextCell adds a string to Texts.
 func (b *Batch) TextCell(text string) Cell {
 	b.Texts = append(b.Texts, text)

@@ -245,7 +245,7 @@ func (c *checkCompiler) answerInput(value int, field string, t expr.Type) expr.O
 	}
 	in := &c.Answers[at]
 	if !slices.Contains(in.Fields, field) {
-		in.Fields, in.Operands = append(in.Fields, field), append(in.Operands, c.Program.Input(t))
+		in.Fields, in.Operands = append(in.Fields, field), append(in.Operands, c.Program.StoredInput(t))
 	}
 	return in.Operands[slices.Index(in.Fields, field)]
 }

@@ -133,8 +133,8 @@ func (o *Object) checkGroupOptions(q *api.Question) error {
 	return nil
 }
 
-// checkGroupReduction refuses a reduction of groups that needs rows with times of their own, or that would mislead.
-func checkGroupReduction(d *reduce.Definition, columns []reduce.Column) *reduce.Mistake {
+// checkTimeless refuses a reduction that needs rows with times of their own.
+func checkTimeless(d *reduce.Definition) *reduce.Mistake {
 	timeless := errors.New("needs the rows of a sequence, since a counter's groups have no times of their own")
 	switch {
 	case d.Function == reduce.Latest || d.Function == reduce.First:
@@ -145,8 +145,23 @@ func checkGroupReduction(d *reduce.Definition, columns []reduce.Column) *reduce.
 		return &reduce.Mistake{Setting: "half_life", Cause: timeless}
 	case d.BeforeEvent:
 		return &reduce.Mistake{Setting: "before_event", Cause: fmt.Errorf("%w; use exclude_event", timeless)}
-	case d.Function == reduce.Quantile && d.Of == columns[0].Name && d.Weight == "":
-		return &reduce.Mistake{Setting: "of", Cause: fmt.Errorf("would count each value of %s once, however many events had it; add `weight: %s`", d.Of, columns[1].Name)}
 	}
 	return nil
+}
+
+// checkGroupReduction refuses a reduction of groups that needs their times, or that would mislead.
+func checkGroupReduction(d *reduce.Definition, columns []reduce.Column) *reduce.Mistake {
+	mistake := checkTimeless(d)
+	if mistake == nil && d.Function == reduce.Quantile && d.Of == columns[0].Name && d.Weight == "" {
+		return &reduce.Mistake{Setting: "of", Cause: fmt.Errorf("would count each value of %s once, however many events had it; add `weight: %s`", d.Of, columns[1].Name)}
+	}
+	return mistake
+}
+
+// goesOverGroups reports whether a value's list is a counter's groups, or a reduction of them.
+func (s *Schema) goesOverGroups(check *Check, value *CheckValue) bool {
+	return value.Over != nil && slices.ContainsFunc(check.Values, func(list CheckValue) bool {
+		object := s.askedObject(&list)
+		return list.Name == value.Over.List && object != nil && object.Grouping == GroupedBy
+	})
 }

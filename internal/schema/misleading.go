@@ -35,6 +35,9 @@ func (s *Schema) findMisleading(check *Check) *CheckMistake {
 		if value.Over != nil {
 			reduction = &value.Over.Reduce
 		}
+		if mistake := checkTimeless(reduction); mistake != nil && s.goesOverGroups(check, &value) {
+			return &CheckMistake{i, *mistake}
+		}
 		for _, e := range []struct{ setting, source string }{{"expr", value.Expr}, {"of", reduction.Of}, {"if", reduction.If}, {"until", reduction.Until}} {
 			if e.source == "" {
 				continue

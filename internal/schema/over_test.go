@@ -79,3 +79,24 @@ func TestAHopGivesNoItemWithTwoFieldsOfOneName(t *testing.T) {
 		}
 	}
 }
+
+func TestAHopOverGroupsCannotGoByTime(t *testing.T) {
+	const text = `fields: {card: string, shop: string}
+entities:
+  card: {key: card, objects: {shops: {counter: {by: shop}, keep: 1d, bucket: 1h}}}
+  shop: {key: shop, objects: {tries: {counter: {}, keep: 1d, bucket: 1h}}}
+checks:
+  c:
+    shops: {ask: card.shops, window: 1d}
+    v: {ask: shop.tries, window: 1d, over: shops, `
+	for reduction, isRefused := range map[string]bool{
+		"reduce: latest}": true, "reduce: first}": true, `reduce: count, until: "value > 1"}`: true, "reduce: sum, half_life: 1h}": true, "reduce: sum}": false,
+	} {
+		if _, err := Parse([]byte(text + reduction)); (err != nil) != isRefused || err != nil && !strings.Contains(err.Error(), "no times of their own") {
+			t.Errorf("%s gave %v", reduction, err)
+		}
+		if _, err := ParseStored([]byte(text + reduction)); err != nil {
+			t.Errorf("a stored schema with %s doesn't open: %v", reduction, err)
+		}
+	}
+}

@@ -112,6 +112,14 @@ checks:
     others:  {ask: card.latest, reduce: count, if: "device endsWith '/y' || device == 'a' || left(device, 1) == 'b'"}
     kinds:   {ask: card.latest, reduce: distinct, of: device}
     rows:    {ask: card.latest, last: 5}
+    last:    {ask: card.latest, reduce: latest}
+    in_last: {expr: "last.device contains 'Robot'"}
+    chosen:  {expr: "lower(kinds > 0 ? coalesce(last.device, 'none') : 'none') contains 'robot'"}
+    cut:     {expr: "substring_index(last.device, '/', 2)"}
+    later:   {expr: "cut endsWith 'Robot'"}
+    begins:  {expr: "last.device startsWith 'a/' && right(last.device, 2) == '/z'"}
+    same:    {expr: "event.device == last.device"}
+    within:  {expr: "event.device contains last.device"}
     tries:   {ask: device.tries, window: 1h, over: rows, reduce: sum}
 `
 
@@ -119,11 +127,13 @@ func TestOnlyWhatNeedsTheMiddleOfAnAbbreviationIsIncomplete(t *testing.T) {
 	_, node := start(t, abbreviatingSchema)
 	pay := func(padding string) reply {
 		return node.post("/v1/checks/pay", object{"save": "first", "event": event("card", fresh(), "device", "a/"+padding+"Robot/"+padding+"/z")}).
-			is(200, "values.ends", "1", "values.others", "0", "values.kinds", "1", "incomplete.ends", "-", "incomplete.others", "-", "incomplete.kinds", "-")
+			is(200, "values.ends", "1", "values.others", "0", "values.kinds", "1", "incomplete.ends", "-", "incomplete.others", "-", "incomplete.kinds", "-",
+				"values.begins", "true", "incomplete.begins", "-")
 	}
-	pay(fresh()).is(200, "values.middle", "1", "values.lowered", "1", "values.part", "1", "values.tries", "1", "incomplete.tries", "-")
+	pay(fresh()).is(200, "values.middle", "1", "values.lowered", "1", "values.part", "1", "values.tries", "1", "incomplete.tries", "-",
+		"values.in_last", "true", "values.chosen", "true", "values.later", "true", "values.same", "true", "values.within", "true")
 	long := pay(strings.Repeat("€", 200))
-	for _, value := range []string{"middle", "lowered", "part", "tries"} {
+	for _, value := range []string{"middle", "lowered", "part", "tries", "in_last", "chosen", "cut", "later", "same", "within"} {
 		long.says("incomplete."+value, "too long")
 	}
 }

@@ -329,6 +329,7 @@ func (h *hop) addMembers(reducer *Reducer, members *hopMembers, answers []api.An
 			h.setTableCells(batch, row, &answers[member])
 		}
 	}
+	batch.SortNewestFirst() // a list from largest or by is in the order of its ranks
 	reducer.rows.Add()
 }
 
