@@ -24,7 +24,7 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 	c, err := codec.ParseControl(command)
 	st := s.store
 	switch {
-	case err != nil:
+	case err != nil, c.NamesHistory && st.rules < codec.RulesV8:
 		return codec.Invalid
 	case s.closed || s.loader != nil, st.isSealed && !passesSeal(c.Kind):
 		return codec.Unavailable
@@ -58,6 +58,8 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.notePending(c.Pending)
 	case !s.serving():
 		return codec.Unavailable
+	case c.NamesHistory && c.RecoveredAt != st.cutoffs.recoveredAt:
+		return codec.Overtaken
 	case c.Kind.IsLegacyErasure() && st.rules >= codec.RulesV5:
 		return codec.Invalid
 	case c.Kind == codec.KindErase:

@@ -66,7 +66,7 @@ func (s *Shard) Digest() uint64 {
 	if st.rules >= codec.RulesV5 {
 		d.add(st.hasher.Sum64(st.appendSections(nil)))
 	}
-	if loads := st.appendLoads(nil); loads != nil {
+	if loads := st.appendCureNeeds(st.appendLoads(nil)); loads != nil {
 		d.add(st.hasher.Sum64(loads))
 	}
 	if st.knowsEarlierFields() {

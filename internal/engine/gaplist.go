@@ -18,6 +18,7 @@ type Gap struct {
 	NeedsCure    bool     // streams won't end all of it, even if they carry all events
 	AwaitsNaming bool     // they would, but the operator hasn't stated that all are there
 	TopUpBy      int64    // until when a top-up can end it; 0 if only a repair can
+	Table        string   // unless empty, only a load of this whole table ends it
 }
 
 // Gaps lists the open gaps. It leaves out the doubts that repairs have left of single entities, since only a walk of all notes would find those.
@@ -74,9 +75,9 @@ func (l *gapList) add(cause codec.Cause, like Gap, touches func(*object) bool) {
 			continue
 		}
 		source := sourceName(&cause, o)
-		i := slices.IndexFunc(l.gaps, func(g Gap) bool { return g.Why == cause.Why && g.Source == source })
+		i := slices.IndexFunc(l.gaps, func(g Gap) bool { return g.Why == cause.Why && g.Source == source && g.Table == like.Table })
 		if i < 0 {
-			i, l.gaps = len(l.gaps), append(l.gaps, Gap{Why: cause.Why, Source: source})
+			i, l.gaps = len(l.gaps), append(l.gaps, Gap{Why: cause.Why, Source: source, Table: like.Table})
 		}
 		g := &l.gaps[i]
 		g.Period, g.AllEntities = g.Hull(p), g.AllEntities || like.AllEntities
@@ -107,8 +108,10 @@ func (l *gapList) addLags() {
 
 func (l *gapList) addHistories() {
 	for _, o := range l.st.objects {
-		if h := l.st.history(o); h.completeFrom > l.st.eventsMatterFrom(o, l.now) && (!o.isTable || h.gap != codec.GapAdded) {
-			l.add(h.cause(), Gap{AllEntities: true, NeedsCure: true}, func(other *object) bool { return other == o })
+		if h := l.st.history(o); h.completeFrom > l.st.eventsMatterFrom(o, l.now) && (!o.isTable || h.gap != codec.GapAdded && l.st.mayEventsComplete(o)) {
+			cause := h.cause()
+			cause.To = max(cause.To, h.repairUpTo)
+			l.add(cause, Gap{AllEntities: true, NeedsCure: true}, func(other *object) bool { return other == o })
 		}
 	}
 }
@@ -126,6 +129,9 @@ func (l *gapList) addLosses() {
 		like := Gap{AllEntities: len(lacked.Entities) == 0, NeedsCure: true}
 		if why := lacked.cause().Why; why == api.WhyValueLacking || why == api.WhyAmbiguousRecord {
 			like.Values = []string{lacked.valueName()}
+		}
+		if table := st.tableAwaitingLoad(lacked); table != nil {
+			like.Table = table.FullName
 		}
 		l.add(lacked.cause(), like, func(o *object) bool { return st.lackConcerns(lacked, o) })
 	}

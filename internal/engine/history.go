@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -27,9 +28,13 @@ type history struct {
 
 	lateFirsts lateFirsts
 	loads      *codec.Loads // of a table; nil until there is something to note
+	cureNeeds
 }
 
 func (h *history) cause() codec.Cause {
+	if h.gap == codec.GapStream {
+		return codec.Cause{Why: api.WhyStreamLoss, Period: codec.Period{To: h.completeFrom}}
+	}
 	return codec.Cause{Why: h.gap.Why(), Period: codec.Period{To: h.completeFrom}}
 }
 
@@ -116,7 +121,7 @@ func (st *onceState) markIncomplete(o *object, h *history, before int64, gap cod
 
 // completeSince notes that the object has been given all that it lacked from a time on.
 func (st *store) completeSince(o *object, since int64) {
-	if st.missesUpdates(o) {
+	if st.missesUpdates(o) || st.history(o).repairUpTo > 0 {
 		return
 	}
 	st.keepNewTypeGap(st.entity(o.entity))

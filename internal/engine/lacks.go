@@ -10,7 +10,7 @@ import (
 )
 
 // lack is a shard's note that a stream's events of a period lacked a needed value. It makes one object's windows incomplete, for
-// its entities, until a repair covers the period or the stream's consumer explains the lack.
+// its entities, until a repair covers the period or the stream's consumer explains the lack. For a table see tableAwaitingLoad.
 //
 // A lack of codec.UnreadableTime makes every window incomplete that starts before its end, until a repair covers its period.
 // One with codec.UndatedPrefix does so for its own object and entities.
@@ -111,10 +111,16 @@ func (st *gapState) addLack(added lack) {
 	st.boundLacks()
 }
 
-// boundLacks turns the oldest notes into losses, which flag all objects until a repair.
+// boundLacks turns the oldest notes into losses, which flag all objects until a repair, or flags their tables until a load.
 func (st *gapState) boundLacks() {
 	for ; len(st.lacks) > codec.MaxLacks; st.lacks = st.lacks[1:] {
-		st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapStream, Period: st.lacks[0].flagged()}})
+		oldest := &st.lacks[0]
+		if table := st.tableAwaitingLoad(oldest); table != nil {
+			h := st.history(table)
+			h.completeFrom, h.gap = max(h.completeFrom, oldest.To), codec.GapStream
+		} else {
+			st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapStream, Period: oldest.flagged()}})
+		}
 	}
 }
 
@@ -132,6 +138,9 @@ func (st *gapState) lackMatters(l *lack) bool {
 		return l.To > st.longestHorizon() || st.keepsFirstSightings()
 	}
 	o := st.entity(l.Object.Entity).object(l.Object.Object)
+	if st.tableAwaitingLoad(l) != nil {
+		return l.To > st.eventsMatterFrom(o, st.stamp)
+	}
 	return o != nil && (l.To > o.horizon(st.stamp) || o.FirstSeen)
 }
 
@@ -151,13 +160,18 @@ func (st *gapState) lackIn(key []byte, o *object, p codec.Period) *lack {
 
 // repairLacks removes from the notes a period that has been repaired for all entities.
 func (st *gapState) repairLacks(repaired codec.Period) {
-	st.lacks, st.expiredLacks = st.lacks.without(repaired), st.expiredLacks.without(repaired)
+	st.lacks = st.lacks.without(repaired, func(l *lack) bool { return st.tableAwaitingLoad(l) != nil && st.lackMatters(l) })
+	st.expiredLacks = st.expiredLacks.without(repaired, func(*lack) bool { return false })
 	st.boundLacks()
 	st.boundExpiredLacks()
 }
 
-func (all lacks) without(repaired codec.Period) (left lacks) {
+func (all lacks) without(repaired codec.Period, stays func(*lack) bool) (left lacks) {
 	for _, l := range all {
+		if stays(&l) {
+			left = append(left, l)
+			continue
+		}
 		before, after := l, l
 		before.To, before.isClosed = min(l.To, repaired.From), true
 		after.From = max(l.From, repaired.To)

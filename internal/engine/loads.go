@@ -34,10 +34,11 @@ func (p *parsedSchema) tableOf(ref codec.ObjectRef) *object {
 	return nil
 }
 
-// isInterrupted reports whether the rows that a load has not reached are in doubt. A later load that is running flags nothing: those rows
-// are as good as before it began, and nobody has been told that it has ended.
-func isInterrupted(l *codec.Loads, now int64) bool {
-	return l.Unfinished && (l.LoadedAsOf == 0 || now-l.ActiveAt > codec.LoadSilence.Milliseconds())
+// isInterrupted reports whether the rows that a load has not reached are in doubt. While a later load runs, they are as good as before it
+// began, and nobody has been told that it has ended.
+func (st *recordState) isInterrupted(o *object, now int64) bool {
+	l := st.loadsOf(o)
+	return l.Unfinished && (l.LoadedAsOf == 0 || st.history(o).followsInterrupted || now-l.ActiveAt > codec.LoadSilence.Milliseconds())
 }
 
 func (st *store) applyLoadStep(step *codec.LoadStep) codec.Outcome {
@@ -67,6 +68,9 @@ func (st *store) beginLoad(o *object, load *codec.Load) codec.Outcome {
 		return codec.Overtaken
 	case load.AsOf > st.stamp+maxEarliness:
 		return codec.TooEarly
+	}
+	if h := st.history(o); st.rules >= codec.RulesV8 {
+		h.followsInterrupted, h.newestAsOf = st.isInterrupted(o, st.stamp), max(h.newestAsOf, loads.Last.AsOf)
 	}
 	begun := *loads
 	begun.Last, begun.Unfinished, begun.ActiveAt = *load, true, st.stamp
@@ -129,10 +133,9 @@ func (st *store) completeAddedTable(o *object) {
 	}
 }
 
-// fillTable is completeSince for a table. Events bring back no loaded row that has expired, and remove no row from the future.
+// fillTable is completeSince for a table.
 func (st *store) fillTable(o *object, since int64) {
-	h := st.history(o)
-	if o.TakesEvents() && (h.gap == codec.GapAdded || h.gap == codec.GapKeepRaised && st.loadsOf(o).LoadedAsOf == 0) {
+	if h := st.history(o); st.mayEventsComplete(o) {
 		h.completeFrom = min(h.completeFrom, since)
 		st.completeAddedTable(o)
 	}

@@ -142,7 +142,7 @@ func (st *store) endRepair() {
 	if r.entity == 0 {
 		for _, o := range st.objects {
 			st.settleFilledSightings(o, r.period)
-			if st.history(o).completeFrom <= r.period.To {
+			if st.history(o).noteRepaired(r.period); st.history(o).completeFrom <= r.period.To {
 				st.completeSince(o, r.period.From)
 			}
 		}

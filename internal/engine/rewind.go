@@ -22,12 +22,18 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	present := stamp + maxEarliness + 1
 	for _, o := range st.allObjects() {
 		h, lostBefore := st.history(o), min(st.cutAt(o), st.newest+1, present)
-		h.completeFrom, h.fedFrom = min(h.completeFrom, present), min(h.fedFrom, present)
+		// A table keeps the rows that an earlier rewind has left in the future.
+		if !o.isTable || h.gap != codec.GapRewind || st.rules < codec.RulesV8 {
+			h.completeFrom, h.fedFrom = min(h.completeFrom, present), min(h.fedFrom, present)
+		}
 		if st.newest > 0 && lostBefore > o.horizon(stamp) {
 			st.markIncomplete(o, h, lostBefore, codec.GapRewind)
+			if o.hasAt() && st.newest >= h.completeFrom && st.rules >= codec.RulesV8 {
+				h.repairUpTo, h.gap = max(h.repairUpTo, st.newest+1), codec.GapRewind
+			}
 		}
 	}
-	st.rewindTables(present)
+	st.rewindTables(stamp, present)
 	st.rewindGaps(stamp, present)
 	if st.rules >= codec.RulesV4 {
 		st.doubtRetries(stamp)

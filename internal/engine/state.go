@@ -142,7 +142,7 @@ func (st *store) appendState(dst []byte) []byte {
 			dst = h.lateFirsts.appendTo(dst)
 		}
 	}
-	return st.appendLoads(dst)
+	return st.appendCureNeeds(st.appendLoads(dst))
 }
 
 // readState changes nothing unless the whole item is valid.
@@ -225,6 +225,9 @@ func (st *store) decodeState(r *codec.Reader, format codec.Rules) {
 		st.readHistory(&st.histories[i], r, format)
 	}
 	st.readLoads(r)
+	if format >= codec.RulesV8 {
+		st.readCureNeeds(r)
+	}
 }
 
 // appendPast appends the ledgers and the state of repairs, which RulesV2 added.

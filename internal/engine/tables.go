@@ -107,7 +107,7 @@ func (st *store) rowGap(v *view, row rowVersion, loads *codec.Loads) codec.Gap {
 	switch {
 	case v.lacksDisk && v.OnDisk:
 		return codec.GapDisk
-	case from < st.unloadedBefore(v.object, loads), isInterrupted(loads, v.now) && v.start <= loads.Last.AsOf && row.precedes(loads.Last.AsOf, loads.Last.Number):
+	case from < st.unloadedBefore(v.object, loads), st.isInterrupted(v.object, v.now) && v.start <= loads.Last.AsOf && row.precedes(loads.Last.AsOf, loads.Last.Number):
 		return v.blame(notLoaded)
 	case v.historyStarts != nil && v.TakesEvents() && max(from, loads.WholeAsOf()) < v.historyFrom():
 		return v.blame(notLoaded)
@@ -149,25 +149,36 @@ func (l *gapList) addTables() {
 		if !o.isTable {
 			continue
 		}
-		if loads := l.st.loadsOf(o); l.st.unloadedBefore(o, loads) > o.horizon(l.now) || isInterrupted(loads, l.now) {
-			l.gaps = append(l.gaps, Gap{Why: notLoaded.Why, Source: o.FullName, Period: notLoaded.Period, Objects: []string{o.FullName}, AllEntities: true, NeedsCure: true})
+		gap := Gap{Why: notLoaded.Why, Source: o.FullName, Period: notLoaded.Period, Objects: []string{o.FullName}, AllEntities: true, NeedsCure: true}
+		if l.st.unloadedBefore(o, l.st.loadsOf(o)) > o.horizon(l.now) || l.st.isInterrupted(o, l.now) {
+			l.gaps = append(l.gaps, gap)
+		}
+		if h := l.st.history(o); h.gap != codec.GapAdded && h.completeFrom > max(o.horizon(l.now), l.st.replacedAsOf(o)) && !l.st.mayEventsComplete(o) {
+			cause := h.cause()
+			gap.Why, gap.Source, gap.Period, gap.Table = cause.Why, sourceName(&cause, o), cause.Period, o.FullName
+			l.gaps = append(l.gaps, gap)
 		}
 	}
 }
 
 // rewindTables precedes a stamp that is set back. A version from the future outranks the true ones until its time has come.
-func (st *store) rewindTables(present int64) {
+func (st *store) rewindTables(stamp, present int64) {
 	for _, o := range st.allObjects() {
 		if !o.isTable {
 			continue
 		}
-		loads := st.loadsOf(o)
-		latest := max(loads.Last.AsOf, loads.LoadedAsOf)
+		h, loads := st.history(o), st.loadsOf(o)
+		loaded := max(loads.Last.AsOf, loads.LoadedAsOf, h.newestAsOf)
+		latest := loaded
 		if o.TakesEvents() {
 			latest = max(latest, st.newest)
 		}
-		if latest >= present {
-			st.markIncomplete(o, st.history(o), latest+1, codec.GapRewind)
+		// An event may be stamped up to present by a right clock, and a load may not.
+		if latest >= present || loaded > stamp && st.rules >= codec.RulesV8 {
+			st.markIncomplete(o, h, latest+1, codec.GapRewind)
+		}
+		if loads.Unfinished && loads.ActiveAt > stamp && st.rules >= codec.RulesV8 {
+			loads.ActiveAt = 0 // its silence would go unnoticed until then
 		}
 	}
 }

@@ -10,23 +10,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/client"
-	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/job"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // Cluster is what an erasure needs of the shards. *transport.Client is one.
-type Cluster interface {
-	Codec() *codec.Codec
-	Map() *shardmap.Map
-	Refresh(context.Context) error
-	Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error)
-	Query(ctx context.Context, shard int, query []byte) ([]byte, error)
-}
+type Cluster = job.Cluster
 
 const (
-	defaultRequestTimeout = time.Minute
 	// keysAtOnce is how many keys are worked on concurrently, so that many erasures share each of a node's log syncs.
 	keysAtOnce   = 512
 	shardsAtOnce = 32
@@ -120,7 +113,7 @@ func (e *Eraser) wait(ctx context.Context, stage Stage, d time.Duration) error {
 }
 
 func (e *Eraser) requestTimeout() time.Duration {
-	return cmp.Or(e.RequestTimeout, defaultRequestTimeout)
+	return cmp.Or(e.RequestTimeout, job.RequestTimeout)
 }
 
 // withShardsSchema calls attempt, and again with a fresh schema as long as a shard has another.
@@ -190,20 +183,14 @@ var (
 
 // submit sends a command until its outcome is final. Every command of an erasure is safe to repeat.
 func (e *Eraser) submit(ctx context.Context, shard int, command []byte) error {
-	var outcome codec.Outcome
-	err := retry.Within(ctx, e.requestTimeout(), func(ctx context.Context) error {
-		outcomes, err := e.Cluster.Submit(ctx, shard, command)
-		if err != nil {
-			return err
-		}
-		if outcome = outcomes[0]; outcome.Retryable() && outcome != codec.WrongSchema {
-			return outcome.Err()
-		}
-		return nil
-	})
-	switch {
-	case err != nil || outcome.OK():
+	outcomes, err := job.Submit(ctx, e.Cluster, e.requestTimeout(), shard, command)
+	if err != nil {
 		return err
+	}
+	outcome := outcomes[0]
+	switch {
+	case outcome.OK():
+		return nil
 	case outcome == codec.WrongSchema:
 		return errSchemaDiffers
 	case outcome == codec.BlocklistFull:

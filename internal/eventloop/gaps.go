@@ -16,7 +16,7 @@ func DescribeGaps(shard *engine.Shard, nowMs int64) (described []admin.Gap) {
 		described = append(described, admin.Gap{
 			Code: g.Why.Code(), Source: g.Source, From: codec.TimeOrOpen(g.From), Until: codec.TimeOrOpen(g.To),
 			Objects: g.Objects, AllEntities: g.AllEntities, Values: g.Values, NeedsCure: g.NeedsCure, AwaitsNaming: g.AwaitsNaming,
-			TopUpBy: codec.TimeOrOpen(g.TopUpBy),
+			TopUpBy: codec.TimeOrOpen(g.TopUpBy), Table: g.Table,
 		})
 	}
 	return described
@@ -48,8 +48,12 @@ func (c collector) collectGaps(s scrape) {
 	shards := map[[2]string]float64{}
 	c.node.eachView(func(_ shardmap.ShardID, v *replicaset.View) {
 		if v.Leads && v.Machine.Shard != nil {
+			open := map[[2]string]bool{} // a gap is listed once for each of its cures
 			for _, gap := range v.Machine.Shard.Gaps(now().WallMs) {
-				shards[[2]string{gap.Why.Code(), gap.Source}]++
+				open[[2]string{gap.Why.Code(), gap.Source}] = true
+			}
+			for gap := range open {
+				shards[gap]++
 			}
 		}
 	})

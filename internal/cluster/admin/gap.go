@@ -20,6 +20,8 @@ type Gap struct {
 	AwaitsNaming bool `json:"awaits_naming,omitempty"`
 	// TopUpBy is until when "lately top-up" can end the gap. It is zero if that can't.
 	TopUpBy time.Time `json:"top_up_by,omitzero"`
+	// Table, unless it is empty, names the table whose load alone ends the gap.
+	Table string `json:"table,omitempty"`
 
 	// Only a Status has the rest.
 

@@ -12,6 +12,10 @@ import (
 
 // cure returns the one command that ends a gap, and what else an operator should know. A test compares it with docs/gaps.md.
 func (s *Survey) cure(g *admin.Gap, streams []admin.StreamReport, awaitsVouch bool) (command, advice string) {
+	if g.Table != "" {
+		return "lately load " + g.Table + " FILE... --replace --as-of TIME",
+			fmt.Sprintf("Begin the export of the whole table after %s, and give that time. No repair or fill ends this gap.", formatMillis(g.Until.UnixMilli()))
+	}
 	switch g.Code {
 	case api.WhyObjectAdded.Code(), api.WhyKeepRaised.Code():
 		return "lately import --only " + g.Source + " FILE...", ""

@@ -50,11 +50,14 @@ func (l *gapList) find(code, source string) *admin.Gap {
 }
 
 func (l *gapList) join(added admin.Gap) *admin.Gap {
-	g := l.find(added.Code, added.Source)
-	if g == nil {
+	i := slices.IndexFunc(*l, func(g admin.Gap) bool {
+		return g.Code == added.Code && g.Source == added.Source && g.Table == added.Table
+	})
+	if i < 0 {
 		*l = append(*l, added)
 		return &(*l)[len(*l)-1]
 	}
+	g := &(*l)[i]
 	if added.From.Before(g.From) {
 		g.From = added.From
 	}

@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -10,6 +11,7 @@ import (
 // uncovered is an object that needs a field for which some file has no column.
 type uncovered struct {
 	object  codec.ObjectRef
+	isTable bool
 	refusal error
 }
 
@@ -20,11 +22,15 @@ func (r *repair) checkColumns(ctx context.Context, book *notebook) error {
 	if len(objects) == 0 || r.rows.period.Empty() {
 		return nil
 	}
+	// A repair removes no row, so no contents show that the files lack a table's events. It would still end their marks.
+	if i := slices.IndexFunc(objects, func(u uncovered) bool { return u.isTable }); i >= 0 && !r.preview.marked.Empty() {
+		return objects[i].refusal
+	}
 	kinds := []codec.InspectionKind{codec.InspectContents, codec.InspectDoubts}
 	resumed := book.resumedRepair(r.noteKind(), r.period)
 	listed := func(part codec.Part) error {
 		for _, u := range objects {
-			if u.object == idOf(part).ref() {
+			if u.object == idOf(part).ref() && !u.isTable {
 				return u.refusal
 			}
 		}
@@ -73,7 +79,7 @@ func (r *repair) uncoveredObjects() (objects []uncovered) {
 		for _, slot := range entity.Slots {
 			if field, file := r.lackedColumn(&entity, &slot); field != "" {
 				refusal := refuseUncovered(file, field, objectName(&entity, &slot))
-				objects = append(objects, uncovered{codec.ObjectRef{Entity: entity.ID, Object: slot.ID}, refusal})
+				objects = append(objects, uncovered{codec.ObjectRef{Entity: entity.ID, Object: slot.ID}, slot.Table != nil, refusal})
 			}
 		}
 	}
@@ -82,16 +88,17 @@ func (r *repair) uncoveredObjects() (objects []uncovered) {
 
 // lackedColumn returns a field that an object needs, and a file that has no column for it, unless the mapping expects that.
 func (j *Job) lackedColumn(entity *codec.EntityLayout, object *codec.Slot) (field, file string) {
-	if object.Table != nil { // it loses nothing to files that lack its events
+	if !object.TakesEvents() {
 		return "", ""
 	}
 	needed := append(slices.Concat(entity.Key, object.Fields), object.Input)
-	for _, condition := range object.Where {
+	for _, condition := range slices.Concat(object.Where, object.DeleteConditions()) {
 		needed = append(needed, condition.Field)
 	}
 	for _, id := range j.codec.Schema().Sources(needed...) {
 		name := j.codec.Schema().FieldByID(id).Name
-		if file, absent := j.absent[name]; absent && !slices.Contains(j.options.Mapping.Absent, name) {
+		excuses := func(setting string) bool { return setting == name || strings.HasPrefix(setting, name+":") }
+		if file, absent := j.absent[name]; absent && !slices.ContainsFunc(j.options.Mapping.Absent, excuses) {
 			return name, file
 		}
 	}

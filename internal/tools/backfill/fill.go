@@ -54,6 +54,9 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	if err != nil || len(targets) == 0 {
 		return report, err
 	}
+	if err := j.refuseLoadedTables(ctx, targets); err != nil {
+		return report, err
+	}
 	selected := selection{period: periodBefore(options.Before), inTopics: j.fillFromTopics(targets, options), fills: true}
 	for _, t := range targets {
 		selected.only = append(selected.only, t.name)
@@ -333,15 +336,12 @@ func (s *shard) sendFill(ctx context.Context, updates []update, targets []*targe
 	if err := s.backdateFrom(ctx, oldest, func(context.Context) ([]update, error) { return updates, nil }); err != nil {
 		return err
 	}
-	if err := failIfRecovered(ctx, s); err != nil {
-		return err
-	}
 	for _, t := range targets {
 		command, refusal := s.job.codec.MarkFilled([]string{t.name}, time.UnixMilli(t.provenSince))
 		if refusal != nil {
 			return refusal
 		}
-		if err := s.command(ctx, command); err != nil {
+		if err := s.end(ctx, command); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/latelydb/lately/internal/job"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
@@ -129,7 +130,7 @@ func (j *Job) sendImport(ctx context.Context, n *note, loadedRows uint32, unique
 	if err != nil {
 		return err
 	}
-	if err := j.eachShard(ctx, failIfRecovered); errors.Is(err, errRecovered) {
+	if err := j.eachShard(ctx, failIfRecovered); errors.Is(err, job.ErrRecovered) {
 		return errors.Join(err, j.beginImport(ctx, n)) // the shard may have lost the mark too
 	} else if err != nil {
 		return err

@@ -33,6 +33,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/job"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -40,7 +41,7 @@ import (
 )
 
 // Cluster is what a job needs of the shards. *transport.Client is one.
-type Cluster = erasure.Cluster
+type Cluster = job.Cluster
 
 // Catalog stores each job's note. *admin.Client is one.
 type Catalog interface {
@@ -100,7 +101,7 @@ type Job struct {
 
 	version     uint32          // of the schema whose fields and entity types the updates have; see findEarlierRuns
 	ledgers     []*codec.Ledger // by shard, from before the files were read
-	recoveredAt []int64         // by shard; see readRecoveries
+	histories   []job.History   // by shard; see readHistories
 	revised     codec.Period    // covers the periods of all earlier fills and repairs
 	derivedIDs  codec.Period    // covers those of the earlier jobs that made their IDs from other columns
 	interrupted []*note         // the unfinished imports among notebook.prefixes
@@ -234,7 +235,7 @@ func (j *Job) readLedgers(ctx context.Context) ([]*codec.Ledger, error) {
 	if err := j.readStamps(ctx); err != nil {
 		return nil, err
 	}
-	if err := j.readRecoveries(ctx); err != nil {
+	if err := j.readHistories(ctx); err != nil {
 		return nil, err
 	}
 	ledgers := make([]*codec.Ledger, j.codec.Shards())

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/latelydb/lately/internal/job"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -35,7 +36,7 @@ func TestAJobThatMeetsARecoveryFailsAndCanBeRunAgain(t *testing.T) {
 		c, first := start(t), series("first", 1, 0, noon-2*hour)
 		c.load(first, Import{})
 		c.recoverAtCommand(codec.KindImport, 2)
-		if _, err := c.job(file).Import(t.Context(), Import{}); !errors.Is(err, errRecovered) {
+		if _, err := c.job(file).Import(t.Context(), Import{}); !errors.Is(err, job.ErrRecovered) {
 			t.Fatalf("got %v", err)
 		}
 		c.load(file, Import{})
@@ -47,7 +48,7 @@ func TestAJobThatMeetsARecoveryFailsAndCanBeRunAgain(t *testing.T) {
 		c.load(file, Import{})
 		c.evolve(cards(extra))
 		c.recoverAtCommand(codec.KindImport, 2)
-		if err := c.fill(file, fill); !errors.Is(err, errRecovered) {
+		if err := c.fill(file, fill); !errors.Is(err, job.ErrRecovered) {
 			t.Fatalf("got %v", err)
 		}
 		c.must(c.fill(file, fill))

@@ -279,6 +279,9 @@ func (r *repair) begin(ctx context.Context, s *shard, key []byte, own map[schema
 func (r *run) next(ctx context.Context, action codec.RepairAction, parts []codec.Part) error {
 	r.step.Number++
 	r.step.Action, r.step.Parts = action, parts
+	if action == codec.RepairEnd {
+		return r.end(ctx, r.step.Command())
+	}
 	return r.command(ctx, r.step.Command())
 }
 

@@ -6,17 +6,16 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/job"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
-	// requestTimeout is how long one request may take. History yields to live traffic, so it is generous.
-	requestTimeout = time.Minute
+	requestTimeout = job.RequestTimeout
 	// batchBytes is the size at which a command ends. An interrupted import of an earlier release has cut its numbered chunks
 	// by it, and can be finished only with the same value.
 	batchBytes = 64 << 10
@@ -24,8 +23,8 @@ const (
 
 // These errors have the code invalid, so that retry.Within doesn't retry them.
 var (
-	errSchemaChanged = api.Errorf(api.CodeInvalid, "the schema has changed meanwhile; run the same command again")
-	errOvertaken     = api.Errorf(api.CodeInvalid, "another import or repair has changed the same shard meanwhile; run the same command again once that has ended")
+	errSchemaChanged = job.Sentinel(api.Errorf(api.CodeInvalid, "the schema has changed meanwhile; run the same command again"))
+	errOvertaken     = job.Sentinel(api.Errorf(api.CodeInvalid, "another import or repair has changed the same shard meanwhile; run the same command again once that has ended"))
 )
 
 // shard sends a job's commands and queries to one shard. It is for one goroutine.
@@ -94,22 +93,13 @@ func (s *shard) ledger(ctx context.Context) (ledger *codec.Ledger, err error) {
 
 // submit sends a command until every outcome is final. Every command of a job is safe to repeat.
 func (s *shard) submit(ctx context.Context, command []byte) (outcomes []codec.Outcome, err error) {
-	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
-		tried, err := s.job.cluster.Submit(ctx, s.number, command)
-		if err != nil {
-			return err
-		}
-		outcomes = tried
-		switch undecided := slices.IndexFunc(outcomes, codec.Outcome.Retryable); {
-		case outcomes[0] == codec.WrongSchema:
-			return errSchemaChanged
-		case outcomes[0] == codec.Overtaken:
-			return errOvertaken
-		case undecided >= 0:
-			return outcomes[undecided].Err()
-		}
-		return nil
-	})
+	switch outcomes, err = job.Submit(ctx, s.job.cluster, requestTimeout, s.number, command); {
+	case err != nil:
+	case outcomes[0] == codec.WrongSchema:
+		err = errSchemaChanged
+	case outcomes[0] == codec.Overtaken:
+		err = errOvertaken
+	}
 	return outcomes, err
 }
 

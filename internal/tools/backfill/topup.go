@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -242,9 +241,6 @@ func (t *topUp) send(ctx context.Context, s *shard, updates []update) error {
 	if slices.ContainsFunc(offered, func(u update) bool { return t.rows.has(u.row, differs) }) {
 		return t.refuseRest("while the top-up ran, other events were saved under the IDs of some rows")
 	}
-	err := s.command(ctx, codec.TopUp{Period: lacking, RecoveredAt: t.recoveredAt[s.number]}.Command())
-	if refusal, _ := errors.AsType[*api.Error](err); refusal == errOvertaken {
-		return errRecovered
-	}
-	return err
+	history := t.histories[s.number]
+	return history.Explain(ctx, s.command(ctx, codec.TopUp{Period: lacking, RecoveredAt: history.RecoveredAt}.Command()))
 }

@@ -53,12 +53,20 @@ func (j *Job) vouch(ctx context.Context, streams ...string) (shards int, _ error
 			return 0, err
 		}
 	}
+	ledgers := make([]*codec.Ledger, j.codec.Shards())
+	err := j.eachShard(ctx, func(ctx context.Context, s *shard) (err error) {
+		ledgers[s.number], err = s.anyLedger(ctx)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	if err := j.refuseLostLoads(ctx, ledgers); err != nil {
+		return 0, err
+	}
 	var waiting atomic.Int64
-	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
-		ledger, err := s.anyLedger(ctx)
-		if err != nil {
-			return err
-		}
+	err = j.eachShard(ctx, func(ctx context.Context, s *shard) error {
+		ledger := ledgers[s.number]
 		awaited, command := lossOf(ledger, codec.GapUndone), codec.Vouch
 		if len(streams) > 0 {
 			awaited = awaited.Hull(lossOf(ledger, codec.GapRestore)).Hull(lossOf(ledger, codec.GapLoss))

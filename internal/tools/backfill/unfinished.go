@@ -104,7 +104,7 @@ func (j *Job) endImport(ctx context.Context, n *note) error {
 		if j.unsent[s.number].period.Empty() && lossOf(j.ledgers[s.number], codec.GapImporting).Empty() {
 			return nil
 		}
-		return s.command(ctx, step.Command())
+		return s.end(ctx, step.Command())
 	})
 }
 

@@ -17,14 +17,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/latelydb/lately/internal/erasure"
+	"github.com/latelydb/lately/internal/job"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // Cluster is what a load needs of the shards. *transport.Client is one.
-type Cluster = erasure.Cluster
+type Cluster = job.Cluster
 
 // Job is one load. Call Run once.
 type Job struct {
@@ -46,6 +46,7 @@ type Job struct {
 	isUndated bool
 	begun     *codec.Load // the last try that has reached a shard
 	stopBeats func()
+	histories []job.History // by shard, from the start of the last try
 }
 
 // Report says what a load has done.
@@ -58,8 +59,6 @@ type Report struct {
 }
 
 const (
-	// requestTimeout is generous, since a load yields to live traffic.
-	requestTimeout = time.Minute
 	// window is how far the commands may run ahead of the oldest that is unanswered. So the slowest node paces the load, as it does an import.
 	window = 48
 	// clockSlack is how far ahead of the cluster's clocks the operator's may be.
@@ -70,16 +69,10 @@ const (
 
 // These errors have the code invalid, so that retry.Within doesn't retry them.
 var (
-	errSchemaChanged = api.Errorf(api.CodeInvalid, "the schema has changed meanwhile")
-	errOvertaken     = api.Errorf(api.CodeInvalid, "another load of the table has begun meanwhile")
-	errUnblocked     = api.Errorf(api.CodeInvalid, "the snapshot is older than an erasure that has left the blocklists, so it could bring erased keys back; take a newer one")
+	errSchemaChanged = job.Sentinel(api.Errorf(api.CodeInvalid, "the schema has changed meanwhile"))
+	errOvertaken     = job.Sentinel(api.Errorf(api.CodeInvalid, "another load of the table has begun meanwhile"))
+	errUnblocked     = job.Sentinel(api.Errorf(api.CodeInvalid, "the snapshot is older than an erasure that has left the blocklists, so it could bring erased keys back; take a newer one"))
 )
-
-// is tells those errors apart, which errors.Is can't, since it compares codes.
-func is(err error, target *api.Error) bool {
-	found, _ := errors.AsType[*api.Error](err)
-	return found == target
-}
 
 // UnfinishedError is the failure of a load that has begun to change the table.
 type UnfinishedError struct{ error }
@@ -90,14 +83,14 @@ func (e UnfinishedError) Unwrap() error { return e.error }
 func (j *Job) Run(ctx context.Context) (Report, error) {
 	j.isUndated, j.stopBeats = j.AsOf.IsZero(), func() {}
 	report, err := j.try(ctx)
-	for is(err, errSchemaChanged) && j.Cluster.Refresh(ctx) == nil && j.Cluster.Codec().Schema().Version != j.codec.Schema().Version {
+	for errors.Is(err, errSchemaChanged) && j.Cluster.Refresh(ctx) == nil && j.Cluster.Codec().Schema().Version != j.codec.Schema().Version {
 		j.AsOf = report.AsOf
 		report, err = j.try(ctx)
 	}
 	if j.stopBeats(); err == nil || j.begun == nil {
 		return report, err
 	}
-	if !is(err, errOvertaken) {
+	if !errors.Is(err, errOvertaken) {
 		j.giveUp(ctx)
 	}
 	return report, UnfinishedError{err}
@@ -136,6 +129,13 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 	if j.table, err = FindTable(j.codec.Schema(), j.Table); err != nil {
 		return report, err
 	}
+	j.histories = make([]job.History, j.codec.Shards())
+	if err := j.eachShard(ctx, func(ctx context.Context, shard int) (err error) {
+		j.histories[shard], err = job.ReadHistory(ctx, j.Cluster, shard)
+		return err
+	}); err != nil {
+		return report, err
+	}
 	states, err := j.readStates(ctx)
 	if err != nil {
 		return report, err
@@ -156,6 +156,9 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 		return report, err
 	}
 	j.load.Keys = uint64(report.Keys)
+	if err := j.replaceIfFirst(states); err != nil {
+		return report, err
+	}
 	if err := errors.Join(spool.flush(), j.checkRows(states)); err != nil {
 		return report, err
 	}
@@ -181,6 +184,23 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 	return report, err
 }
 
+// replaceIfFirst has the load that completes an added table replace it. A late event may have set a row that a change from before the
+// table had deleted.
+func (j *Job) replaceIfFirst(states []codec.TableState) error {
+	isFirst := func(s codec.TableState) bool { return s.LoadedAsOf == 0 && s.AwaitsAsOf > 0 }
+	hasOtherRows := func(s codec.TableState) bool {
+		return s.LoadedAsOf > 0 && (s.Last.Digest != j.load.Digest || !s.Last.Replaces)
+	}
+	switch {
+	case j.Replace || !slices.ContainsFunc(states, isFirst):
+	case slices.ContainsFunc(states, hasOtherRows):
+		return fmt.Errorf("some shards lack the first load of %s, so load the whole table, with --replace", j.table)
+	default:
+		j.Replace, j.load.Replaces = true, true
+	}
+	return nil
+}
+
 func awaitsLoad(s codec.TableState) bool { return s.LoadedAsOf == 0 || s.AwaitsAsOf > 0 }
 
 func (j *Job) eachShard(ctx context.Context, work func(ctx context.Context, shard int) error) error {
@@ -195,7 +215,7 @@ func (j *Job) eachShard(ctx context.Context, work func(ctx context.Context, shar
 func (j *Job) readStates(ctx context.Context) ([]codec.TableState, error) {
 	states, query := make([]codec.TableState, j.codec.Shards()), codec.InspectionOfTable(j.table.Ref()).Query()
 	return states, j.eachShard(ctx, func(ctx context.Context, shard int) error {
-		return retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
+		return retry.Within(ctx, job.RequestTimeout, func(ctx context.Context) error {
 			answer, err := j.Cluster.Query(ctx, shard, query)
 			if err == nil {
 				states[shard], err = codec.ParseTableState(answer)
@@ -212,7 +232,7 @@ func (j *Job) plan(states []codec.TableState) error {
 	for _, s := range states {
 		j.load.Number = max(j.load.Number, s.Last.Number+1)
 		latest.Now, latest.ReplacedAsOf = max(latest.Now, s.Now), max(latest.ReplacedAsOf, s.ReplacedAsOf)
-		latest.UnblockedBefore = max(latest.UnblockedBefore, s.UnblockedBefore)
+		latest.UnblockedBefore, latest.LoadedAsOf = max(latest.UnblockedBefore, s.UnblockedBefore), max(latest.LoadedAsOf, s.LoadedAsOf, s.Last.AsOf)
 	}
 	if j.AsOf.IsZero() {
 		j.load.AsOf = latest.Now
@@ -222,6 +242,9 @@ func (j *Job) plan(states []codec.TableState) error {
 		return fmt.Errorf("events change %s too, so give --as-of, the time at which the export began. Then no row undoes a later change", j.table)
 	case asOf > latest.Now+clockSlack.Milliseconds():
 		return fmt.Errorf("--as-of is in the future: the cluster's time is %s", formatTime(latest.Now))
+	case latest.LoadedAsOf > latest.Now+clockSlack.Milliseconds():
+		return fmt.Errorf("%s was loaded as of %s, by clocks that were ahead, and those rows outrank these. Load it with --replace after that time, or add it under a new name",
+			j.table, formatTime(latest.LoadedAsOf))
 	case asOf < latest.ReplacedAsOf:
 		return fmt.Errorf("a later snapshot, as of %s, has replaced %s, so none of these rows could count", formatTime(latest.ReplacedAsOf), j.table)
 	case asOf < latest.Now-j.table.Keep:
@@ -233,16 +256,21 @@ func (j *Job) plan(states []codec.TableState) error {
 }
 
 func (j *Job) send(ctx context.Context, rows *spool) (erased int, err error) {
-	onAll := func(command []byte) error {
-		return j.eachShard(ctx, func(ctx context.Context, shard int) error { return j.step(ctx, shard, command) })
-	}
-	if err := onAll(j.codec.BeginLoad(&j.load)); err != nil {
+	if err := j.eachShard(ctx, func(ctx context.Context, shard int) error { return j.step(ctx, shard, j.codec.BeginLoad(&j.load)) }); err != nil {
 		return 0, err
 	}
 	if erased, err = j.sendRows(ctx, rows); err != nil {
 		return 0, err
 	}
-	return erased, onAll(j.codec.EndLoad(&j.load))
+	if err := j.eachShard(ctx, j.end); err != nil {
+		return 0, err
+	}
+	// One shard may have gone back to before its end while the load waited for another.
+	return erased, j.eachShard(ctx, func(ctx context.Context, shard int) error { return j.histories[shard].Confirm(ctx) })
+}
+
+func (j *Job) end(ctx context.Context, shard int) error {
+	return j.histories[shard].End(ctx, j.codec.EndLoad(&j.load), func(ctx context.Context, command []byte) error { return j.step(ctx, shard, command) })
 }
 
 // eachCommand passes on the spooled commands in the order of the files, in which all shards take turns. It adds up the rows that send finds erased.
@@ -296,27 +324,26 @@ func (j *Job) step(ctx context.Context, shard int, command []byte) error {
 
 // submit sends a command until all of it has succeeded, or been kept out by an erasure.
 func (j *Job) submit(ctx context.Context, shard int, command []byte) (erased int, err error) {
-	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
-		outcomes, err := j.Cluster.Submit(ctx, shard, command)
-		erased = 0
-		for _, outcome := range outcomes {
-			switch {
-			case outcome.OK():
-			case outcome == codec.Erased:
-				erased++
-			case outcome == codec.WrongSchema:
-				return errSchemaChanged
-			case outcome == codec.Overtaken:
-				return errOvertaken
-			case outcome == codec.TooLate:
-				return errUnblocked
-			default:
-				return outcome.Err()
-			}
+	outcomes, err := job.Submit(ctx, j.Cluster, job.RequestTimeout, shard, command)
+	if err != nil {
+		return 0, err
+	}
+	for _, outcome := range outcomes {
+		switch {
+		case outcome.OK():
+		case outcome == codec.Erased:
+			erased++
+		case outcome == codec.WrongSchema:
+			return 0, errSchemaChanged
+		case outcome == codec.Overtaken:
+			return 0, j.histories[shard].Explain(ctx, errOvertaken)
+		case outcome == codec.TooLate:
+			return 0, errUnblocked
+		default:
+			return 0, outcome.Err()
 		}
-		return err
-	})
-	return erased, err
+	}
+	return erased, nil
 }
 
 func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }

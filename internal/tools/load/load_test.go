@@ -56,7 +56,9 @@ type cluster struct {
 
 var errKilled = api.Errorf(api.CodeInvalid, "killed")
 
-func newCluster(t *testing.T) *cluster {
+func newCluster(t *testing.T) *cluster { return newClusterUnder(t, codec.NewestRules) }
+
+func newClusterUnder(t *testing.T, rules codec.Rules) *cluster {
 	s, err := schema.Parse([]byte(testSchema))
 	if err != nil {
 		t.Fatal(err)
@@ -65,7 +67,7 @@ func newCluster(t *testing.T) *cluster {
 	for i := range c.codec.Shards() {
 		c.shards = append(c.shards, engine.NewShard(pool, [16]byte{}, i, c.codec.Shards()))
 		t.Cleanup(c.shards[i].Close)
-		c.apply(i, codec.SetRules(codec.NewestRules))
+		c.apply(i, codec.SetRules(rules))
 		c.apply(i, codec.SetSchema(s))
 	}
 	return c
@@ -80,7 +82,9 @@ func (c *cluster) apply(shard int, command []byte) []codec.Outcome {
 func (c *cluster) Codec() *codec.Codec { return c.codec }
 
 func (c *cluster) Map() *shardmap.Map {
-	return &shardmap.Map{Schema: c.codec.Schema(), Rules: codec.NewestRules}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return &shardmap.Map{Schema: c.codec.Schema(), Rules: c.shards[0].Rules()}
 }
 
 func (c *cluster) Refresh(context.Context) error { return nil }
@@ -105,6 +109,12 @@ func (c *cluster) Submit(_ context.Context, shard int, command []byte) ([]codec.
 }
 
 func (c *cluster) Query(_ context.Context, shard int, query []byte) ([]byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.read(shard, query)
+}
+
+func (c *cluster) read(shard int, query []byte) ([]byte, error) {
 	answer, _, err := c.shards[shard].Read(nil, query, c.now.UnixMilli())
 	return answer, err
 }
@@ -139,7 +149,7 @@ func (c *cluster) row(table, key string) (text string) {
 	var plan codec.Plan
 	c.codec.Plan(&plan, []api.Question{{Entity: entity, Key: key, Object: object}})
 	query, answers := &plan.Queries[0], make([]api.Answer, 1)
-	data, err := c.Query(c.t.Context(), query.Shard, query.Data)
+	data, err := c.read(query.Shard, query.Data)
 	if err != nil || query.Decode(data, answers) != nil {
 		c.t.Fatal(err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/job"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -120,9 +121,9 @@ func (j *Job) refuseUnblockedKeys(ctx context.Context, rows []ingest.Row) error 
 }
 
 func (j *Job) countErased(ctx context.Context, shard int, command []byte) (erased int, err error) {
-	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
+	err = retry.Within(ctx, job.RequestTimeout, func(ctx context.Context) error {
 		answer, err := j.Cluster.Query(ctx, shard, codec.InspectionOfRows(command).Query())
-		if is(err, transport.ErrWrongSchema) {
+		if refusal, _ := errors.AsType[*api.Error](err); refusal == transport.ErrWrongSchema { // errors.Is would go by its code
 			return errSchemaChanged
 		} else if err != nil {
 			return err

@@ -70,10 +70,13 @@ var ErrMalformed = errors.New("malformed command")
 
 // KindOf returns a command's kind.
 func KindOf(command []byte) Kind {
-	if len(command) == 0 || Kind(command[0]) >= kinds {
-		return KindInvalid
+	switch {
+	case len(command) > 0 && Kind(command[0]) < kinds:
+		return Kind(command[0])
+	case hasHistory(command):
+		return Kind(command[0] &^ namesHistory)
 	}
-	return Kind(command[0])
+	return KindInvalid
 }
 
 // Count returns how many outcomes a command yields, whether or not it is valid.
@@ -234,6 +237,9 @@ type Control struct {
 
 	Joining, Leaving Roster // of KindChangeRoster
 	Pending          PendingNote
+
+	NamesHistory bool // see OnHistory
+	RecoveredAt  int64
 }
 
 // ObjectRef names an object by its IDs.
@@ -252,8 +258,8 @@ func (r *Reader) objectRef() ObjectRef {
 
 // ParseControl parses a command other than a batch.
 func ParseControl(command []byte) (Control, error) {
-	r := NewReader(command)
-	c := Control{Kind: Kind(r.Byte())}
+	var c Control
+	r := NewReader(c.cutHistory(command))
 	switch c.Kind {
 	case KindRestorePage:
 		c.Number = r.Uvarint()

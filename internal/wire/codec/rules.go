@@ -34,6 +34,9 @@ func (r Rules) OrFirst() Rules { return max(r, RulesV1) }
 func RulesOfCommand(command []byte) Rules {
 	var batch Batch
 	kind := KindOf(command)
+	if hasHistory(command) {
+		return RulesV8
+	}
 	if kind == KindImport && batch.Open(command) {
 		return batch.Chunk.Rules()
 	}

@@ -1,0 +1,128 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/job"
+	"github.com/latelydb/lately/internal/tools/load"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+const blocklist = "      blocked: {table: {fields: [shop], delete: {device: unblock}}, where: {device: [block, unblock]}, keep: 30d}"
+
+func (c *cluster) loadBlocked(replaces bool, text string) {
+	c.t.Helper()
+	snapshot := load.Snapshot{Sources: []ingest.Source{{Name: "file", Data: strings.NewReader(text), Size: int64(len(text))}}}
+	_, err := (&load.Job{Snapshot: snapshot, Cluster: &inTurn{cluster: c}, Table: "card.blocked", AsOf: time.UnixMilli(c.now), Replace: replaces}).Run(c.t.Context())
+	c.must(err)
+}
+
+func TestNoVouchHidesALoadThatOneShardHasLost(t *testing.T) {
+	for _, replaces := range []bool{false, true} {
+		c := start(t, blocklist)
+		shard := c.shardOf("c1")
+		old := pagesOf(c.copies[shard][0])
+		c.loadBlocked(replaces, "card,shop\nc1,stolen\n")
+		c.pass(hour)
+		c.recoverFrom(shard, old)
+		vouch := func() (Report, error) {
+			_, err := c.jobOn("", Options{}).vouch(t.Context())
+			return Report{}, err
+		}
+		c.refused("lately load card.blocked FILE... --replace --as-of", vouch)
+		c.loadBlocked(false, "card,shop\nc2,lost\n")
+		c.refused("lately load card.blocked", vouch)
+		c.pass(2 * minute)
+		c.loadBlocked(true, "card,shop\nc1,stolen\n")
+		c.vouch()
+		c.pass(2 * minute)
+		c.loadBlocked(true, "card,shop\nc1,stolen\n")
+		c.want("c1", "blocked", 0, "stolen")
+	}
+}
+
+func TestFilesWithoutATablesColumnsEndNoneOfItsGaps(t *testing.T) {
+	const because = "shop"
+	payments := "id,time,card,device,amount\np1,2027-01-05T11:00:00Z,c1,d1,10\n"
+	c := start(t)
+	_, err := c.jobOn(payments, Options{}).Import(t.Context(), Import{})
+	c.must(err)
+	c.evolve(cards(blocklist))
+	c.pass(hour)
+	c.refused(because, func() (Report, error) {
+		return c.jobOn(payments, Options{}).Fill(t.Context(), Fill{Objects: []string{"card.blocked"}})
+	})
+	repair := func(p codec.Period) func() (Report, error) {
+		return func() (Report, error) {
+			return c.jobOn(payments, Options{Force: true}).Repair(t.Context(), repairOf(p))
+		}
+	}
+	c.refused(because, repair(codec.Period{From: 1, To: noon + 10*minute}))
+	c.want("c1", "blocked", 0, "?")
+	_, err = repair(codec.Period{From: noon - 2*hour, To: noon - minute})() // which ends nothing
+	c.must(err)
+}
+
+func TestAFillOfATableThatLacksLoadedRowsNamesTheLoad(t *testing.T) {
+	c := start(t, blocklist)
+	c.loadBlocked(false, "card,shop\nc1,stolen\n")
+	c.pass(40 * day)
+	c.evolve(cards(strings.Replace(blocklist, "30d", "90d", 1)))
+	c.refused("lately load card.blocked", func() (Report, error) { return c.job(nil).Fill(t.Context(), Fill{Objects: []string{"card.blocked"}}) })
+}
+
+func TestARecoveryJustBeforeAFillsEndLeavesItsObjectIncomplete(t *testing.T) {
+	c, fill, file := start(t), Fill{Objects: []string{"card.extra"}}, series("p", 20, 100, noon-hour)
+	c.load(file, Import{})
+	c.evolve(cards(extra))
+	shard := c.shardOf("c1")
+	old := pagesOf(c.copies[shard][0])
+	c.onCommand = func(command []byte) {
+		if codec.KindOf(command) == codec.KindMarkFilled { // the largest shard comes first
+			c.onCommand = nil
+			c.recoverFrom(shard, old)
+		}
+	}
+	if err := c.fill(file, fill); !errors.Is(err, job.ErrRecovered) {
+		t.Fatalf("got %v", err)
+	}
+	c.must(c.fill(file, fill))
+	c.closeRecoverysGap()
+	c.want("c1", "extra", day, len(file))
+}
+
+func TestARefusedCommandIsNotTakenForAnOvertakenOne(t *testing.T) {
+	for name, run := range map[string]func(*Job) (Report, error){
+		"an import": func(j *Job) (Report, error) { return j.Import(t.Context(), Import{}) },
+		"a repair": func(j *Job) (Report, error) {
+			return j.Repair(t.Context(), repairOf(codec.Period{From: noon - 2*hour, To: noon - hour + minute}))
+		},
+	} {
+		c := start(t)
+		j, refusing := c.job(series("p", 3, 100, noon-hour)), &refusingCluster{cluster: c}
+		j.cluster = refusing
+		if _, err := run(j); err == nil || refusing.refused != 1 {
+			t.Errorf("%s has sent a refused command %d times, and gives %v", name, refusing.refused, err)
+		}
+	}
+}
+
+// refusingCluster calls the first ten chunks and steps of a repair invalid.
+type refusingCluster struct {
+	*cluster
+	refused int
+}
+
+func (c *refusingCluster) Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error) {
+	if kind := codec.KindOf(command); ctx.Err() == nil && c.refused < 10 && (kind == codec.KindImport || kind == codec.KindRepair) {
+		c.refused++
+		return slices.Repeat([]codec.Outcome{codec.Invalid}, codec.Count(command)), nil
+	}
+	return c.cluster.Submit(ctx, shard, command)
+}
