@@ -30,7 +30,7 @@ type Write struct {
 	encoding   *encoding
 	writes     []*write
 	undeclared int
-	// tooLarge, if set, ends the call without results.
+	// tooLarge, if set, ends a caller's write without results, and rejects a check's event.
 	tooLarge *api.Error
 
 	results   []api.Result
@@ -289,9 +289,12 @@ func (w *Write) summarizeAll() *api.Error {
 			n++
 		}
 		r := &w.results[i]
-		if n > 0 && updates[0].isLookup {
+		switch {
+		case w.tooLarge != nil: // nothing was sent
+			r.Status, r.Err = api.Rejected, w.tooLarge
+		case n > 0 && updates[0].isLookup:
 			r.MayCount = r.Status == api.Rejected && w.lookupsLeaveDoubt(&w.events[i], updates[:n])
-		} else {
+		default:
 			w.summarize(r, updates[:n])
 		}
 		updates = updates[n:]
