@@ -52,6 +52,9 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 	if err != nil {
 		return result, api.Errorf(api.CodeInvalid, "%v", err)
 	}
+	if refusal := codec.RefuseUnservable(wanted); refusal != nil {
+		return result, refusal
+	}
 	current, err := m.mapWithNewestSchema(r.Context())
 	switch {
 	case err != nil:
@@ -81,6 +84,9 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 		return result, api.Errorf(api.CodeInvalid, "the schema has changed meanwhile, to version %d; look at the difference again", result.Version)
 	}
 	next.RememberFields(current.Schema)
+	if current.Rules >= codec.RulesV8 {
+		next.NoteTrials(current.Schema, m.auth.rights(r)().Has(wire.RightAdmin))
+	}
 	next.Overlaps = current.Rules >= codec.RulesV7 && next.OnlyAddsTo(current.Schema, changes)
 	if _, err := m.propose(r.Context(), catalog.Command{Schema: next}); err != nil {
 		return result, err
@@ -94,11 +100,11 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 
 // refuseBeyondExtending refuses the changes that only an admin may make.
 func (m *member) refuseBeyondExtending(r *http.Request, changes []schema.Change) *api.Error {
-	i := slices.IndexFunc(changes, func(c schema.Change) bool { return !c.OnlyExtends() })
+	i := slices.IndexFunc(changes, func(c schema.Change) bool { return !c.OnlyExtends })
 	if i < 0 || m.auth.rights(r)().Has(wire.RightAdmin) {
 		return nil
 	}
-	return m.auth.refuse(api.CodeForbidden, "the extend right only adds objects, checks and values, and this change needs the admin right: "+changes[i].String())
+	return m.auth.refuse(api.CodeForbidden, "the extend right only adds objects, checks and shadow values, and this change needs the admin right: "+changes[i].String())
 }
 
 // awaitSchema returns once every call uses a version of the schema, or a later one.

@@ -150,18 +150,19 @@ func (st *store) outcomeAgain(c *codec.ChunkHeader, u *update) codec.Outcome {
 }
 
 func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
+	onlyTrials := st.fillsOnlyTrials(c, u)
 	st.keepToLackingObjects(c, u)
 	erased := false
 	if u.time <= st.erasedUpTo {
 		// A repair has cleared the ledger of its period, which then can't show that an update is new.
 		erased = st.erasedOrExempt(u, c.Mode != codec.Repairing && st.neverTaken(u))
 		if erased && st.mayFollowErasure(u) {
-			st.doubtTimeOf(u)
+			st.doubtImported(u, onlyTrials)
 		}
 		s = st.findAgain(u)
 	}
 	if !erased && st.isWithheldAfterErasure(u) {
-		st.doubtTimeOf(u)
+		st.doubtImported(u, onlyTrials)
 		s = st.findAgain(u)
 	}
 	switch {

@@ -8,7 +8,6 @@ import (
 	"github.com/latelydb/lately/internal/prefetch"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
-	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/datagram"
 )
 
@@ -111,38 +110,4 @@ func (s *Server) sending(session *Session, r *wire.Request) replicaset.Sending {
 		return replicaset.Sending{ReceivedAt: now}
 	}
 	return session.Clock.Note(r.SentAt, replicaset.Time{Mono: now, WallMs: s.config.Clock.WallMs()})
-}
-
-// rightsOfSender are those that a check with an event needs.
-const rightsOfSender = wire.RightRead | wire.RightWrite
-
-// rightToAsk returns the rights that a query needs.
-func rightToAsk(query *codec.ParsedQuery) wire.Rights {
-	if len(query.Data) == 0 {
-		return 0 // it only finds the primary
-	}
-	switch {
-	case codec.InspectsStreams(query.Data):
-		return wire.RightStream
-	case codec.InspectsForAFill(query.Data):
-		return wire.RightExtend
-	case codec.IsInspection(query.Data):
-		return wire.RightAdmin // it lists keys
-	case query.Event.Use.CountsPending():
-		return wire.RightRead | wire.RightWrite // other checks will count its event
-	}
-	return wire.RightRead
-}
-
-// mayWrite reports whether some rights allow a command.
-func mayWrite(rights wire.Rights, command []byte) bool {
-	switch kind := codec.KindOf(command); {
-	case kind == codec.KindLive:
-		return rights.Has(wire.RightWrite)
-	case kind == codec.KindMarkMissing:
-		return rights&(wire.RightWrite|wire.RightStream|wire.RightExtend) != 0
-	case kind.FromConsumer(), kind == codec.KindOpenStream, kind == codec.KindMoveStream, kind.IsConsumersNote():
-		return rights.Has(wire.RightStream)
-	}
-	return rights.Has(wire.RightAdmin) || rights.Has(wire.RightExtend) && codec.IsOfAFill(command)
 }

@@ -72,25 +72,25 @@ type pendingWrite struct {
 // HeldAnswerBytes returns the size of the answers that wait for their checks' events to commit.
 func (s *Server) HeldAnswerBytes() int { return int(s.writes.heldAnswerBytes.Load()) }
 
-// vet finds the faults of a command that don't depend on the shard's state.
+// vet finds the faults of a command that don't depend on the shard's data.
 func (s *Server) vet(rights wire.Rights, shard shardmap.ShardID, command []byte) (status wire.Status, why string) {
 	kind := codec.KindOf(command)
 	if int(shard) >= len(s.config.Map.Shards) {
 		return wire.Invalid, noSuchShard
 	}
-	if !mayWrite(rights, command) {
+	allowing := rights & sendersOf[kind]
+	if allowing == 0 && !rights.Has(wire.RightAdmin) {
 		return wire.Forbidden, lacksRight
 	}
 	if err := codec.Validate(command); err != nil {
 		return wire.Invalid, err.Error()
 	}
-	switch kind {
-	case codec.KindLive, codec.KindImport, codec.KindImportStep, codec.KindLoad, codec.KindCutoff, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact, codec.KindErasure:
-	case codec.KindBlock, codec.KindVouch, codec.KindBackedUp, codec.KindMarkMissing, codec.KindExtendLoss, codec.KindSourceStopped:
-	case codec.KindEndTopUp, codec.KindExtendUnsealedLoss:
-	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindMoveStream, codec.KindRetireStream:
-	case codec.KindNoteLacks, codec.KindNoteCarriedLacks, codec.KindMarkRejected, codec.KindSaveTally:
-	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd, codec.KindFollow:
+	switch {
+	case sendersOf[kind] == 0:
+		return wire.Invalid, "only the cluster itself sends this command"
+	case allowing == wire.RightExtend:
+		return s.vetForExtend(shard, command)
+	case kind.Restores():
 		m := s.shards.Load()
 		if !m.Restoring {
 			return wire.Invalid, "a backup can only be restored into a cluster that was created for it"
@@ -99,8 +99,6 @@ func (s *Server) vet(rights wire.Rights, shard shardmap.ShardID, command []byte)
 		if codec.StopsFollowing(command) && m.Grants.Begun && !m.Takeover.Unfinished {
 			return wire.Unavailable, "the first region may hold a lease, for which an earlier release's lately promote doesn't wait; use the nodes' release"
 		}
-	default:
-		return wire.Invalid, "only the cluster itself sends this command"
 	}
 	return wire.OK, ""
 }

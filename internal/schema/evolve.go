@@ -27,6 +27,8 @@ type Change struct {
 	Detail string `json:"detail,omitempty"`
 	Drops  bool   `json:"drops,omitempty"`  // it discards saved data
 	Breaks bool   `json:"breaks,omitempty"` // it removes a check or a value, which callers may still use
+	// OnlyExtends says that the extend right allows it, since no served value and no erasure can notice it. It is not sent.
+	OnlyExtends bool `json:"-"`
 }
 
 // String returns the change as a line of a diff.
@@ -42,12 +44,6 @@ func (c Change) String() string {
 		line += " (breaks its callers)"
 	}
 	return line
-}
-
-// OnlyExtends reports whether the change adds an object, a check or a value, and so alters nothing that others use.
-func (c Change) OnlyExtends() bool {
-	kind, _, _ := strings.Cut(c.What, " ")
-	return c.Action == Add && slices.Contains([]string{"object", "seen", "check", "value"}, kind)
 }
 
 // Errors of Evolve.
@@ -74,6 +70,7 @@ func Evolve(old, wanted *Schema, allowDrop bool) (*Schema, []Change, error) {
 	e.evolveRequirements()
 	e.evolveEntities()
 	e.evolveChecks()
+	e.noteErasures()
 
 	if refused := listChanges(e.changes, func(c Change) bool { return c.Action == Refuse }); refused != "" {
 		return nil, e.changes, fmt.Errorf("%w%s", ErrChangesMeaning, refused)
@@ -217,7 +214,7 @@ func (e *evolution) evolveEntity(entity Entity) Entity {
 	switch seen := "seen of " + entity.Name; {
 	case was.SeenKeep == 0 && entity.SeenKeep != 0:
 		entity.SeenAddedIn = e.next.Version
-		e.note(Change{Action: Add, What: seen, Detail: "keep " + formatMillis(entity.SeenKeep)})
+		e.note(Change{Action: Add, What: seen, Detail: "keep " + formatMillis(entity.SeenKeep), OnlyExtends: true})
 	case was.SeenKeep != 0 && entity.SeenKeep == 0:
 		entity.SeenAddedIn = 0
 		e.note(Change{Action: Remove, What: seen, Drops: true})
@@ -250,7 +247,7 @@ func (e *evolution) evolveObject(what string, was, object *Object) {
 		e.next.LastObject++
 		object.ID, object.AddedIn = e.next.LastObject, e.next.Version
 		e.next.LastObject += ObjectID(object.Parts())
-		e.note(Change{Action: Add, What: what, Detail: e.next.formatObject(object)})
+		e.note(Change{Action: Add, What: what, Detail: e.next.formatObject(object), OnlyExtends: true})
 		return
 	}
 	object.ID, object.AddedIn, object.Words = was.ID, was.AddedIn, was.Words

@@ -13,7 +13,7 @@ func (s *Schema) OnlyAddsTo(old *Schema, changes []Change) bool {
 	}
 	isOther := func(c Change) bool {
 		kind, _, _ := strings.Cut(c.What, " ")
-		return kind != "check" && kind != "value" && (kind != "object" || c.Action != Add)
+		return kind != "check" && kind != "value" && !strings.HasPrefix(c.What, erasureChange) && (kind != "object" || c.Action != Add)
 	}
 	return !slices.ContainsFunc(changes, isOther) && !slices.ContainsFunc(s.Entities, addsTable) && slices.Equal(s.Fields, old.Fields) &&
 		slices.EqualFunc(s.Entities, old.Entities, func(a, b Entity) bool { return a.ID == b.ID })

@@ -64,6 +64,9 @@ type Schema struct {
 	// It is set if OnlyAddsTo holds, and needs rules of version 7.
 	Overlaps bool `json:"overlaps,omitempty"`
 
+	// OnTrial lists the objects that the extend right may fill. It needs rules of version 8: see NoteTrials.
+	OnTrial []ObjectName `json:"on_trial,omitempty"`
+
 	fieldsByName map[string]*Field // set only by ForBinding
 
 	// The highest IDs that any version has used.

@@ -32,7 +32,7 @@ func (c *Client) spreadMarks(ctx context.Context, current *codec.Codec, objects 
 			if refusal != nil {
 				return refusal
 			}
-			unsaved.Mark(&missing, entity, slot.ID, lacking[shard])
+			unsaved.Mark(&missing, entity, slot.ID, lacking[shard], false)
 		}
 		if missing.IsEmpty() {
 			return nil

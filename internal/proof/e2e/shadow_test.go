@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/daemon/security"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -101,6 +103,14 @@ func TestAnAnalystShipsAFeatureAndNothingElse(t *testing.T) {
 	c.refused("lacks the admin right", append(edited(objects, added), as("write")...)...)
 	c.lately(edited(objects, added)...)
 	c.lately(edited("entities:\n", "checks: {trial: {largest: {ask: card.largest, window: 3d}}}\nentities:\n")...)
+	c.refused("this change needs the admin right", edited("  trial:\n", "  trial:\n    n: {expr: '1'}\n")...)
+	for _, job := range []admin.Job{{Name: "nightly"}, {Name: admin.NotePrefix + strings.Repeat("0", 16), Note: []byte{4}, Done: true}} {
+		nodes := admin.NewClient(c.Addrs(), token, valueOf(security.ClientTLS(as("read")[1])))
+		if _, err := nodes.Job(t.Context(), job); err == nil || !strings.Contains(err.Error(), "records only fills") {
+			t.Errorf("the job %+v gives %v", job, err)
+		}
+		nodes.Close()
+	}
 	c.lately(asAnalyst("import", "--only", "card.largest,card.shops", file)...)
 	if out := c.lately(asAnalyst("check", "trial", "card_id=c1")...); !strings.Contains(out, "300") || strings.Contains(out, "incomplete") {
 		t.Errorf("the filled object gives\n%s", out)
@@ -109,4 +119,6 @@ func TestAnAnalystShipsAFeatureAndNothingElse(t *testing.T) {
 	c.lately(as("admin", "erase", "merchant", "m1", "--now")...)
 	c.lately(edited(objects, objects+"      rows: {sequence: {fields: [merchant_id], limit: 5}, keep: 3d}\n")...)
 	c.refused("keys that were erased", asAnalyst("import", "--only", "card.rows", file)...)
+	c.lately(append(edited(objects, objects+"      theirs: {counter: {}, keep: 3d, bucket: 1h}\n"), as("admin")...)...)
+	c.refused("card.theirs is not on trial", asAnalyst("import", "--only", "card.theirs", "--force", file)...)
 }

@@ -144,6 +144,10 @@ func (j *Job) findTargets(names []string, report *Report) (targets []*target, _ 
 			t.lacksBefore = max(t.lacksBefore, ledger.Lacking[t.ref()])
 		}
 		if t.lacksBefore > j.neededFrom(t) || t.FirstSeen && t.lacksBefore > 0 {
+			if j.options.OnlyExtends && !j.codec.Schema().IsOnTrial(entity.ID, slot.ID) {
+				return nil, api.Errorf(api.CodeForbidden, "%s is not on trial, so others may rely on it, and filling it needs the admin right. "+
+					"Have an admin run this, or add an object of your own and fill that", name)
+			}
 			targets = append(targets, t)
 		} else {
 			report.Advice = append(report.Advice, name+" lacks nothing that a fill could give it, and was left alone. lately repair corrects what it holds.")

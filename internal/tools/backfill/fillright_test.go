@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -15,21 +16,24 @@ func TestAFillsChunkReachesNoObjectThatLacksNothing(t *testing.T) {
 	c.pass(hour)
 
 	encoder, _ := c.codec.NewHistoryEncoder([]string{"card.shops", "card.fresh"})
-	updates, _, _, _ := encoder.Append(nil, nil, new(payment{id: "forged", time: noon, card: "k", shop: "s0"}.event()))
-	build := func(header codec.ChunkHeader) []byte {
+	for shop, at := range map[string]int64{"before": noon, "since": noon + hour + hour/2} {
+		updates, _, _, _ := encoder.Append(nil, nil, new(payment{id: shop, time: at, card: "k", shop: shop}.event()))
 		var b codec.Builder
-		b.ResetImport(c.codec, header)
+		b.ResetImport(c.codec, codec.ChunkHeader{Mode: codec.Filling, Only: true})
 		b.Add(updates[0].Data)
-		return b.AppendTo(nil)
-	}
-	if codec.IsOfAFill(build(codec.ChunkHeader{Only: true})) || codec.IsOfAFill(build(codec.ChunkHeader{Mode: codec.Backdating})) ||
-		codec.IsOfAFill(build(codec.ChunkHeader{Mode: codec.Filling, Only: true, Erased: codec.ErasedKeys{LookedAt: 1, Blockings: []codec.Blocking{{}}}})) {
-		t.Error("the extend right allows a chunk that can reach other objects")
-	}
-	command := build(codec.ChunkHeader{Mode: codec.Filling, Only: true})
-	if _, err := c.Submit(context.Background(), updates[0].Shard, command); err != nil || !codec.IsOfAFill(command) {
-		t.Fatalf("a fill's chunk is refused: %v", err)
+		if _, err := c.Submit(context.Background(), updates[0].Shard, b.AppendTo(nil)); err != nil {
+			t.Fatalf("a fill's chunk is refused: %v", err)
+		}
 	}
 	c.want("k", "shops", 4*hour, 0)
 	c.want("k", "fresh", 4*hour, "1?")
+}
+
+func TestNodesTellAFillsNoteFromAllOthers(t *testing.T) {
+	for kind := range noteDisplaced + 1 {
+		n := note{kind: kind, derivedIDs: true}
+		if n.finish(""); admin.IsNoteOfFill(&n.Job) != (kind == noteFill) {
+			t.Errorf("a note of kind %d is mistaken", kind)
+		}
+	}
 }

@@ -65,7 +65,7 @@ type note struct {
 }
 
 // notePrefix distinguishes notes from the catalog's records of HTTP imports, and of the first release's imports.
-const notePrefix = "history-2-"
+const notePrefix = admin.NotePrefix
 
 // encode writes the note with its first events, so that a shorter sample gives a prefix of a longer one.
 func (n *note) encode(events int) []byte {

@@ -23,7 +23,7 @@ func (j *Job) spreadMarks(ctx context.Context, targets []*target) error {
 	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
 		var missing codec.Missing
 		for _, t := range targets {
-			unsaved.Mark(&missing, t.entity, t.ID, j.ledgers[s.number].Lacking)
+			unsaved.Mark(&missing, t.entity, t.ID, j.ledgers[s.number].Lacking, j.options.OnlyExtends)
 		}
 		if missing.IsEmpty() {
 			return nil

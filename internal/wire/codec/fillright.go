@@ -1,6 +1,10 @@
 package codec
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/schema"
+)
 
 // These say what the extend right allows, which is all that "lately import --only" sends for files without erased keys.
 
@@ -17,9 +21,10 @@ func InspectsForAFill(query []byte) bool {
 // FillsOnly reports whether the chunk's updates reach only objects that lack history. A shard sees to that from RulesV7 on.
 func (h *ChunkHeader) FillsOnly() bool { return h.Only && (h.Mode == Filling || h.Mode == Backdating) }
 
-// IsOfAFill reports whether a command is a fill's chunk that erases nothing, or the mark that ends a fill.
-func IsOfAFill(command []byte) bool {
-	var b Batch
-	kind := KindOf(command)
-	return kind == KindMarkFilled || kind == KindImport && b.Open(command) && b.Chunk.FillsOnly() && len(b.Chunk.Erased.Blockings) == 0
+// FlagsOnly reports whether the marks make no other objects than these incomplete, now or when one is filled.
+func (m *Missing) FlagsOnly(objects []schema.ObjectName) bool {
+	flagsOther := func(span MissingSpan) bool {
+		return span.Entity != AllEntities || !slices.ContainsFunc(objects, func(o schema.ObjectName) bool { return span.Object == ObjectOfAll(ObjectRef(o)) })
+	}
+	return len(m.listed) == 0 && len(m.Unlisted) == 0 && m.UnlistedIn.Empty() && !slices.ContainsFunc(m.Spans, flagsOther)
 }

@@ -24,8 +24,8 @@ func ParseUnsaved(answers [][]byte) (Unsaved, error) {
 	return Unsaved(joined), nil
 }
 
-// Mark adds the marks that a shard needs for one object. lacking is its Ledger.Lacking.
-func (u Unsaved) Mark(missing *Missing, entity *EntityLayout, object schema.ObjectID, lacking map[ObjectRef]int64) {
+// Mark adds the marks that a shard needs for one object. lacking is its Ledger.Lacking. With onlyIt, the type's later objects inherit none.
+func (u Unsaved) Mark(missing *Missing, entity *EntityLayout, object schema.ObjectID, lacking map[ObjectRef]int64, onlyIt bool) {
 	for _, span := range u {
 		if span.Object == ObjectOfAll(ObjectRef{entity.ID, object}) {
 			missing.Spans.Add(span)
@@ -35,6 +35,11 @@ func (u Unsaved) Mark(missing *Missing, entity *EntityLayout, object schema.Obje
 		}
 		for _, slot := range entity.Slots {
 			span.To = min(span.To, lacking[ObjectRef{entity.ID, slot.ID}])
+		}
+		if onlyIt {
+			span.Object = ObjectOfAll(ObjectRef{entity.ID, object})
+			missing.Spans.Add(span)
+			continue
 		}
 		span.Object = LaterObjects(entity.ID)
 		missing.AddSpan(span)
