@@ -17,8 +17,6 @@ func (c *Check) SplitNames() (served, shadow []string) {
 	return served, shadow
 }
 
-func isShadow(v CheckValue) bool { return v.Shadow }
-
 // checkShadows follows the rest of the compilation. A value takes on the doubts of those that it reads, so only a shadow value may read one.
 func (c *checkCompiler) checkShadows() {
 	refuseRead := func(reader int, setting string, read int) {
