@@ -8,6 +8,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -52,8 +53,10 @@ type Options struct {
 	IsPinned bool
 	// Schema, if not zero, is the only version of the schema that a check may be encoded with. See errOtherSchema.
 	Schema uint32
-	// FromEvent has a named check measure its windows from its event's time, if that is past.
+	// FromEvent has a named check measure its windows from its event's time.
 	FromEvent bool
+	// SavedTypes, with FromEvent, are the only entity types for which the check saves its event. A stream saves it for the others.
+	SavedTypes *[]schema.EntityID
 	// Failure, if set, ends the call as soon as it starts, with nothing encoded or sent.
 	Failure *api.Error
 	// ContextEnded says that Failure is only that of the caller's context. A check that saves after still saves its event.

@@ -163,6 +163,9 @@ func (w *Write) encodeEvents(e *encoding, encoder *codec.Encoder, firstRound boo
 		invalid := cmp.Or(w.refusal, w.pastCutOff(&w.events[i]))
 		if invalid == nil {
 			e.updates, e.bytes, undeclared, invalid = appendEvent(encoder, e.updates, e.bytes, &w.events[i])
+			if w.SavedTypes != nil {
+				e.updates = slices.DeleteFunc(e.updates, func(u codec.Update) bool { return !slices.Contains(*w.SavedTypes, u.Entity) })
+			}
 			// The schema that this client knows may be old, so look before saying "invalid".
 			if invalid != nil && !w.confirmed && schema.CheckEnvelope(&w.events[i]) == nil {
 				w.mayBeValid, w.stale = append(w.mayBeValid, i), true

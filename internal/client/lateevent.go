@@ -14,7 +14,7 @@ func (k *Check) flagIfEventPrecedes(question int) {
 	if !answer.Complete || event == nil {
 		return
 	}
-	if k.FromEvent && k.named.LacksStartOfWindow(k.plan, question) {
+	if k.FromEvent && k.named.LacksStartOfWindow(k.plan, k.result.Answers, question, event.Time) {
 		answer.Complete, answer.Reason = false, api.ReasonWindowCut
 		return
 	}
@@ -33,5 +33,5 @@ func (k *Check) delay() time.Duration {
 	if !k.FromEvent {
 		return 0
 	}
-	return k.Wall.Sub(k.check.Event.Time)
+	return max(k.Wall.Sub(k.check.Event.Time), time.Millisecond)
 }

@@ -23,7 +23,7 @@ import (
 const everyThird = `
 fields: {type: string, outcome: string, amount: int, card_id: string, account_id: string}
 entities:
-  card: {key: card_id, objects: {spend: {counter: {sum: amount}, keep: 24h, bucket: 1m}, attempts: {counter: {}, keep: 1h, bucket: 1m}}}
+  card: {key: card_id, objects: {spend: {counter: {sum: amount}, keep: 24h, bucket: 1m}, attempts: {counter: {}, keep: 2h, bucket: 1m}}}
   account: {key: account_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1m}}}
 checks:
   pay:
@@ -207,11 +207,15 @@ func TestAlertsGoOnThroughAChangeOfTheSchema(t *testing.T) {
 // The three records lie within a minute, and by the time of their checks only the last lies within the present one.
 func TestALateRecordIsJudgedByTheWindowBeforeIt(t *testing.T) {
 	t.Parallel()
-	for _, keep := range []string{"1h", "1m"} {
+	for _, keep := range []string{"1h", "1m", "63s"} {
 		t.Run(keep, func(t *testing.T) {
 			t.Parallel()
-			text := strings.NewReplacer("keep: 1h, bucket: 1m}}}\n  account", "keep: "+keep+", bucket: 1s}}}\n  account", "window: 1h", "window: 1m").Replace(everyThird)
+			text := strings.NewReplacer("keep: 2h, bucket: 1m}}}\n  account", "keep: "+keep+", bucket: 1s}}}\n  account", "window: 1h", "window: 1m").Replace(everyThird)
 			a := startAlerting(t, start(t, dev.Options{Nodes: 1, Schema: []byte(text)}))
+			if keep == "1m" {
+				a.refused("Raise that keep", a.consumeArgs("--check", "pay", "--if", "third", "--to", "alerts")...)
+				return
+			}
 			a.consume()
 			var records []*kgo.Record
 			for i, age := range []time.Duration{70 * time.Second, 65 * time.Second, 30 * time.Second} {
@@ -219,7 +223,7 @@ func TestALateRecordIsJudgedByTheWindowBeforeIt(t *testing.T) {
 			}
 			a.send(a.producer, records...)
 			eventually(t, "the third record's alert", streamTimeout, func() bool { return a.seen()["late2"] != nil })
-			if got := a.seen()["late2"][0]; keep == "1h" && (got.Alert != "met" || got.Values.N != 3) || keep == "1m" && got.Causes["third"].Code == "" {
+			if got := a.seen()["late2"][0]; keep == "1h" && (got.Alert != "met" || got.Values.N != 3) || keep == "63s" && got.Causes["third"].Code == "" {
 				t.Errorf("it is %+v", got)
 			}
 		})

@@ -17,7 +17,7 @@ func TestADeclaredStreamsGapIsNarrowAndNamedEverywhere(t *testing.T) {
 	if out := s.dryRun(); !strings.Contains(out, "--carries account_id= --carries type=login, ") || !strings.Contains(out, flagged) {
 		t.Errorf("the dry run said:\n%s", out)
 	}
-	for declaration, why := range map[string]string{"type=logn": `type: is "login"`, "kind=login": `don't include "kind"`, "amount=5": "only a string's", "login": "FIELD=VALUE"} {
+	for declaration, why := range map[string]string{"type=logn": `type: is "...", and the stream carries only type=logn`, "kind=login": `don't include "kind"`, "amount=5": "only a string's", "login": "FIELD=VALUE"} {
 		s.refused(why, s.consumeArgs("--carries", declaration)...)
 	}
 	if status := s.lately("status"); strings.Contains(status, "STREAM") || strings.Contains(status, "Gap") {

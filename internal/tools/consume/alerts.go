@@ -10,10 +10,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/latelydb/lately/internal/expr"
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
-	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -31,28 +31,7 @@ const (
 	alertUndecided = "undecided"
 )
 
-// find returns the check in a version of the schema.
-func (a *Alerts) find(c *codec.Codec) (*codec.NamedCheck, error) {
-	check, unknown := c.Check(a.Check)
-	if unknown != nil {
-		return nil, stop("--check: %s", unknown.Message)
-	}
-	var conditions []string
-	for i, value := range check.Values {
-		if result := check.Results[i]; result.Columns == nil && result.Type.Kind == expr.Bool {
-			conditions = append(conditions, value.Name)
-		}
-	}
-	switch {
-	case conditions == nil:
-		return nil, stop("--if: the check %s has no value that is a bool; add one, as in {expr: \"attempts >= 5\"}", a.Check)
-	case !slices.Contains(conditions, a.Condition):
-		return nil, stop("--if: must name a bool of the check %s, and %s is none of %v", a.Check, api.Quote(a.Condition), conditions)
-	}
-	return check, nil
-}
-
-// prepareAlerts refuses flags that don't fit the schema or the brokers. If a change of the schema takes the condition from a consumer that
+// prepareAlerts refuses flags that don't fit the schema or the brokers. If a change of the schema does that to a consumer that
 // is running, it goes on, since to halt would make every answer stale.
 func (s *session) prepareAlerts(ctx context.Context) (err error) {
 	for flag, topic := range map[string]string{"--to": s.Alerts.Topic, "--undecided": s.Alerts.Undecided} {
@@ -63,8 +42,11 @@ func (s *session) prepareAlerts(ctx context.Context) (err error) {
 			return fmt.Errorf("%s: %w", flag, err)
 		}
 	}
-	if s.alertCheck, err = s.Alerts.find(s.shards.Codec()); err != nil && s.hasRun {
-		s.Log.Error("every record is undecided, since the schema has lost the alert's condition", "cause", err)
+	if s.rule, err = s.Alerts.find(s.shards.Codec()); err == nil {
+		err = s.rule.refuseShortKeep()
+	}
+	if err != nil && s.hasRun {
+		s.Log.Error("records are undecided, since the schema no longer fits the alert's condition", "cause", err)
 		return nil
 	}
 	return err
@@ -72,16 +54,17 @@ func (s *session) prepareAlerts(ctx context.Context) (err error) {
 
 // alert checks a wave's records, and returns once the brokers have their alerts.
 func (s *session) alert(ctx context.Context, p *partition, wave []*candidate) error {
+	users := countUsers(wave)
 	var checking errgroup.Group
 	for _, c := range wave {
 		if c.err == nil {
-			checking.Go(func() error { return s.runCheck(ctx, c) })
+			checking.Go(func() error { return s.judge(ctx, c, users) })
 		}
 	}
 	if err := checking.Wait(); err != nil {
 		return err
 	}
-	due, err := s.dropPassed(ctx, p, slices.DeleteFunc(slices.Clone(wave), func(c *candidate) bool { return s.Alerts.kindOf(c) == "" }))
+	due, err := s.dropPassed(ctx, p, slices.DeleteFunc(slices.Clone(wave), func(c *candidate) bool { return s.rule.kindOf(c) == "" }))
 	if err != nil {
 		return err
 	}
@@ -93,7 +76,7 @@ func (s *session) alert(ctx context.Context, p *partition, wave []*candidate) er
 		return fmt.Errorf("writing alerts: %w", err)
 	}
 	for _, c := range due {
-		if s.Alerts.kindOf(c) == alertMet {
+		if s.rule.kindOf(c) == alertMet {
 			s.Counts.Met.Add(1)
 		} else {
 			s.Counts.Undecided.Add(1)
@@ -102,44 +85,96 @@ func (s *session) alert(ctx context.Context, p *partition, wave []*candidate) er
 	return nil
 }
 
-// runCheck saves a record's event and gets its values. It outlasts a failover, and returns an error only if the session can't go on.
-func (s *session) runCheck(ctx context.Context, c *candidate) error {
+// judge saves a record's event and gets its values. users counts the records of its wave that have each key.
+func (s *session) judge(ctx context.Context, c *candidate, users map[string]int) (err error) {
+	isShared := func(key string) bool {
+		return users[key] > 1 || users[key] == 1 && !slices.Contains(c.keys, key) && !slices.Contains(c.shadowKeys, key)
+	}
+	saved, dropsShadow := s.rule.types, slices.ContainsFunc(c.shadowKeys, isShared)
+	if dropsShadow {
+		saved = s.rule.servedTypes
+	}
+	if c.checked, c.err, err = s.runCheck(ctx, s.Alerts.checkOf(c), saved); err != nil || c.err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(c.types, func(t schema.EntityID) bool { return slices.Contains(saved, t) }) {
+		c.checked.Result.Status = api.Pending // the stream saves all of it
+	}
+	if slices.ContainsFunc(s.rule.members(&c.checked, true), func(key string) bool { return isShared(key) && !slices.Contains(c.members, key) }) {
+		c.err = errNewMember
+	}
+	if dropsShadow || slices.ContainsFunc(s.rule.members(&c.checked, false), isShared) {
+		for value := range s.rule.Values {
+			if answer := s.rule.answer(&c.checked, value); answer != nil && !s.rule.isServed(value) {
+				*answer = api.Answer{Err: errShadowNotInTurn}
+			}
+		}
+	}
+	c.doubtLackedField(s.rule.answer(&c.checked, s.rule.condition))
+	return nil
+}
+
+// doubtLackedField flags the condition if the record may have one of its fields under another name. Where no object is flagged for the
+// record, only a null is in doubt: a condition that is false without the field doesn't need it, or has said what its absence means.
+func (c *candidate) doubtLackedField(condition *api.Answer) {
+	if c.lacked != "" && condition != nil && condition.Complete && (c.isLackNeeded || condition.Kind == api.AnswerNone) {
+		reason := fmt.Sprintf("the record lacks %s; correct the mapping, or give %s if records may rightly lack it", c.lacked, ingest.AbsentFlag([]string{c.lacked}))
+		condition.Flag(reason, &api.Cause{Code: api.WhyValueLacking.Code(), Source: "check"})
+	}
+}
+
+// findMembers reads the lists of some records' hops, and saves nothing.
+func (s *session) findMembers(ctx context.Context, records []*candidate) error {
+	var reading errgroup.Group
+	for _, c := range records {
+		if c.err != nil || c.hasMembers {
+			continue
+		}
+		reading.Go(func() error {
+			check := s.Alerts.checkOf(c)
+			check.Save = api.SaveNo
+			checked, _, err := s.runCheck(ctx, check, nil) // judge notices the members of a list that fails here
+			c.members, c.hasMembers = append(c.members, s.rule.members(&checked, true)...), true
+			return err
+		})
+	}
+	return reading.Wait()
+}
+
+// runCheck outlasts a failover. failure says why the check has no values, and err that the session can't go on.
+func (s *session) runCheck(ctx context.Context, check api.Check, savedTypes []schema.EntityID) (checked api.CheckResult, failure *api.Error, err error) {
 	version := s.shards.Codec().Schema().Version
-	return retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
-		checked, err := s.cluster.CheckRecord(ctx, version, s.Alerts.checkOf(c))
-		c.checked = checked
-		c.err, _ = errors.AsType[*api.Error](err)
-		failure := c.err
-		if failure == nil {
-			_, failure = s.Alerts.conditionIn(&checked)
+	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
+		checked, err = s.cluster.CheckRecord(ctx, version, check, savedTypes)
+		failure, _ = errors.AsType[*api.Error](err)
+		cause := failure
+		if condition := s.rule.answer(&checked, s.rule.condition); condition != nil {
+			cause = condition.Err
 		}
 		switch {
-		case failure != nil && s.cluster.Schema().Version != version:
+		case cause != nil && s.cluster.Schema().Version != version:
 			return errOtherSchema
-		case failure.DeniesToken():
-			return api.Errorf(failure.Code, "--check needs a token with the rights read and write, beside stream: %s", failure.Message)
-		case failure != nil && failure.Retryable && failure.Code != api.CodeHotKey:
-			return failure
+		case cause.DeniesToken():
+			return api.Errorf(cause.Code, "--check needs a token with the rights read and write, beside stream: %s", cause.Message)
+		case cause != nil && cause.Retryable && cause.Code != api.CodeHotKey:
+			return cause
 		}
 		return nil
 	})
+	return checked, failure, err
 }
 
 func (a *Alerts) checkOf(c *candidate) api.Check {
 	return api.Check{Name: a.Check, Event: &c.decoded, Save: api.SaveFirst, Partial: true}
 }
 
-func (a *Alerts) conditionIn(checked *api.CheckResult) (api.Answer, *api.Error) {
-	if checked.Shadow != nil && slices.Contains(checked.Shadow.Names, a.Condition) {
-		checked = checked.Shadow
+// kindOf returns "" only if the condition can be trusted not to hold. r is nil only if the record has an error.
+func (r *rule) kindOf(c *candidate) string {
+	if c.err != nil {
+		return alertUndecided
 	}
-	return checked.Get(a.Condition)
-}
-
-// kindOf returns "" only if the condition can be trusted not to hold.
-func (a *Alerts) kindOf(c *candidate) string {
-	switch condition, err := a.conditionIn(&c.checked); {
-	case c.err != nil || err != nil:
+	switch condition := r.answer(&c.checked, r.condition); {
+	case condition == nil || condition.Err != nil:
 		return alertUndecided
 	case condition.Kind == api.AnswerBool && condition.Value != 0:
 		return alertMet
@@ -187,7 +222,7 @@ func (s *session) offsetAt(ctx context.Context, shard int, p *partition) (int64,
 var errAlertTooLarge = api.Errorf(api.CodeTooLarge, "the event and its values are too large for the topic")
 
 func (s *session) alertRecord(c *candidate, omitted bool) *kgo.Record {
-	a, kind := &s.Alerts, s.Alerts.kindOf(c)
+	a, kind := &s.Alerts, s.rule.kindOf(c)
 	id := a.Check + "/" + a.Condition + "/" + c.decoded.ID
 	d := apijson.Decision{Check: new(a.checkOf(c)), Checked: &c.checked, Err: c.err, Schema: s.shards.Codec().Schema(), Alert: kind, AlertID: id}
 	if omitted {
@@ -208,4 +243,7 @@ var (
 	errTooOldToCheck = api.Errorf(api.CodeTooLate, "the event is over %v old, and no check takes an older one; use lately replay", tooOldToCheck)
 	errNoCondition   = api.Errorf(api.CodeNotFound, "the schema no longer has the alert's condition")
 	errNotInTurn     = api.Errorf(api.CodeHotKey, "one of the event's keys has more records than the consumer can check one after another, so this one was only saved")
+	errNewMember     = api.Errorf(api.CodeUnavailable, "a list gained a member during the check, and another record of that member was being saved, so their order is unknown")
+
+	errShadowNotInTurn = api.Errorf(api.CodeHotKey, "it reads an entity of another record that was checked at the same time, and no record waits for a shadow value")
 )

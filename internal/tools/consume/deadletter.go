@@ -22,7 +22,7 @@ func (s *session) deadLetter(ctx context.Context, rejections []Rejection) error 
 	if first := &rejections[0]; time.Since(s.lastRejected) > 10*time.Second {
 		s.lastRejected = time.Now()
 		s.Log.Warn("records went to the dead-letter topic", "so_far", s.Counts.Rejected.Load()+int64(len(rejections)),
-			"partition", first.Record.Partition, "offset", first.Record.Offset, "reason", first.Err.Message)
+			"partition", first.Record.Partition, "offset", first.Record.Offset, "code", first.Err.Code, "reason", first.loggableReason())
 	}
 	return nil
 }

@@ -44,7 +44,8 @@ func (s *session) checkDeclaration(ctx context.Context) error {
 	var refusal error
 	err = s.sampleTopic(ctx, stream, func(record *kgo.Record, _ *api.Event, err error) (more bool) {
 		if _, isStray := errors.AsType[ingest.NotCarriedError](err); isStray {
-			refusal = stop("--carries doesn't fit offset %d of partition %d: %v\nNothing was changed. Without --carries, --dry-run proposes a declaration.", record.Offset, record.Partition, err)
+			refusal = stop("--carries doesn't fit offset %d of partition %d: %v\nNothing was changed. Without --carries, --dry-run proposes a declaration.",
+				record.Offset, record.Partition, ingest.WithoutValues(err.Error()))
 		}
 		return refusal == nil
 	})

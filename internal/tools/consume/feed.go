@@ -29,9 +29,8 @@ type Feed struct {
 	// DeadLetter must have kept the rejections for good when it returns nil. If it is nil, a rejection stops the feed.
 	DeadLetter func(context.Context, []Rejection) error
 	rejecting  sync.Mutex
-	// alert, if set, must have kept a wave's alerts for good when it returns nil. It runs alertCheck, unless that is nil.
-	alert      func(context.Context, *partition, []*candidate) error
-	alertCheck *codec.NamedCheck
+	checker    checker       // nil if there are no alerts
+	rule       *rule         // nil also if the schema lacks their condition
 	hurry      chan struct{} // a wave waits for what is queued
 	// EpochEnds returns the offset at which a leader epoch of each partition ends in the brokers' log, where they know.
 	// If it is nil, a truncation shows only in a log that is shorter than what the shards have taken.
@@ -91,6 +90,7 @@ type queue struct {
 	// The shard has yet to pass events of the period lost that are missing, the last of them before lostBefore.
 	lost       codec.Period
 	lostBefore int64
+	toldLost   codec.Period // what the shard has heard of it ahead of that; see tellLosses
 }
 
 // NewFeed returns a feed of a stream that is registered.

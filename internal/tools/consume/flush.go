@@ -48,7 +48,7 @@ func (f *Feed) Flush(ctx context.Context, shard int) (more bool, err error) {
 	if len(out.progress.Offsets) == 0 { // a command with updates names their version anyway
 		out.progress.Schema = f.codec.Schema().Version
 	}
-	if err := f.markReturns(ctx, out, shard); err != nil {
+	if err := f.markReturns(ctx, out.sent, shard); err != nil {
 		return false, err
 	}
 	out.command = out.builder.AppendStream(out.command[:0], &out.progress)

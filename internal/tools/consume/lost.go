@@ -48,7 +48,8 @@ func (f *Feed) redate(e *event) []codec.Update {
 }
 
 // markRejections sends the shards the marks in r.rejected and r.missed, and those of the late and the doubtful rejections. A late event is marked
-// by its ID, so that an import of it ends the mark.
+// by its ID, so that an import of it ends the mark. But a shard passes over a mark with an ID that it has, so that of an event
+// which reuses one has none.
 func (f *Feed) markRejections(ctx context.Context, r *Reader, p *partition, rejections []Rejection) error {
 	if len(rejections) == 0 {
 		return nil
@@ -59,10 +60,18 @@ func (f *Feed) markRejections(ctx context.Context, r *Reader, p *partition, reje
 		case rejection.Err.Code == api.CodeTooLate:
 			for _, u := range f.redate(rejection.event) {
 				late := rejectedUpdate(u.Data, atOwnTime(u.Data), codec.AllObjects)
-				late.ID, late.IsLate = idOf(u.Data), true
+				if !slices.Contains(rejection.event.reusingID, u.Entity) {
+					late.ID, late.IsLate = idOf(u.Data), true
+				}
 				r.rejected[u.Shard] = append(r.rejected[u.Shard], late)
 			}
 			f.logLate(rejection)
+		case rejection.Err.Code == api.CodeTooEarly:
+			for _, u := range rejection.event.untimely {
+				if slices.Contains(rejection.event.reusingID, u.Entity) {
+					r.rejected[u.Shard] = append(r.rejected[u.Shard], rejectedUpdate(u.Data, f.periodOf(rejection.event, rejection.ownTime), codec.AllObjects))
+				}
+			}
 		case rejection.doubtful:
 			everywhere = everywhere.Hull(rejection.lost)
 			if !isTime(rejection.ownTime) {

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -18,12 +19,14 @@ import (
 type event struct {
 	*kgo.Record
 	batch        *batch
-	before       codec.Position // how far its partition had been read
-	entities     int            // that it has an update for
-	untimely     []codec.Update // its updates, if it is too late or too early
-	deadLettered bool           // it is in the dead-letter topic; under Feed.rejecting
-	mayRepeatID  bool           // see ingest.Decoder.MayRepeatID
-	step         *idStep        // if it may bring back an older ID of its row
+	before       codec.Position    // how far its partition had been read
+	entities     int               // that it has an update for
+	untimely     []codec.Update    // its updates, if it is too late or too early
+	reusingID    []schema.EntityID // those of its entities, which have another event with its ID
+	deadLettered bool              // it is in the dead-letter topic; under Feed.rejecting
+	mayRepeatID  bool              // see ingest.Decoder.MayRepeatID
+	step         *idStep           // if it may bring back an older ID of its row
+	isStepJudged bool              // ahead of its check, which has saved its ID since
 }
 
 type update struct {
@@ -284,15 +287,15 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		}
 		if rejected == nil {
 			f.logLongField(r, record)
-			if f.alert != nil {
-				r.addCandidate(e, f.alertCheck)
-			}
 			lacks := r.decoder.Lacks()
 			if !hasLookedAround && slices.ContainsFunc(lacks, ingest.Lack.IsNull) {
 				if err := f.seekCompanions(ctx, r, p, records[i:]); err != nil {
 					return read, nil, err
 				}
 				hasLookedAround, lacks = true, r.decoder.Lacks()
+			}
+			if f.checker != nil {
+				r.addCandidate(e, f.rule, lacks)
 			}
 			r.addLacks(lacks, record, len(rejections))
 			p.lastEvent = r.time

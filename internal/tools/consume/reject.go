@@ -8,6 +8,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -53,8 +54,10 @@ func (r *Rejection) stop() error {
 		caution = " It may count already, so don't import it with --disjoint."
 	}
 	return stop("offset %d of partition %d is rejected as %s: %s\nNothing was skipped.%s Correct the mapping, or give --dead-letter TOPIC to keep such records there and go on.",
-		r.Record.Offset, r.Record.Partition, r.Err.Code, r.Err.Message, caution)
+		r.Record.Offset, r.Record.Partition, r.Err.Code, r.loggableReason(), caution)
 }
+
+func (r *Rejection) loggableReason() string { return ingest.WithoutValues(r.Err.Message) }
 
 // confirmSchema returns an error if some record is invalid and the cluster has another schema, which may accept it.
 func (f *Feed) confirmSchema(ctx context.Context, rejections []Rejection) error {

@@ -34,6 +34,10 @@ func (f *Feed) dropResends(ctx context.Context, r *Reader, p *partition, rejecti
 			if u.isDuplicate(outcome) {
 				t.duplicates++
 			}
+			if outcome == codec.IDConflict {
+				key, _, _ := codec.SplitUpdate(u.data)
+				u.reusingID = append(u.reusingID, codec.EntityOf(key))
+			}
 			t.mayCount = t.mayCount || outcome != codec.TooLate
 			byEvent[u.event] = t
 		}
@@ -77,8 +81,8 @@ func (u update) identity() updateIdentity {
 	return updateIdentity{string(key), id, fingerprint}
 }
 
-// lookUp returns what InspectIDs says of some updates of a shard, or Duplicate for one whose original is still on its
-// way there: in the partition's queue, or among those that are about to join it.
+// lookUp returns what InspectIDs says of some updates of a shard, as if the shard had those that are still on their
+// way there: in the partition's queue, or about to join it. A later record with the same ID and other values is a correction, and no conflict.
 func (f *Feed) lookUp(ctx context.Context, p *partition, shard int, updates, joining []update) (outcomes []codec.Outcome, err error) {
 	if len(updates) == 0 {
 		return nil, nil
@@ -87,9 +91,9 @@ func (f *Feed) lookUp(ctx context.Context, p *partition, shard int, updates, joi
 	p.mu.Lock()
 	waiting := slices.Concat(p.queues[shard].updates, joining)
 	p.mu.Unlock()
-	onItsWay := map[updateIdentity]bool{}
-	for _, u := range waiting {
-		onItsWay[u.identity()] = true
+	onItsWay, firstWithID := map[updateIdentity]bool{}, map[updateIdentity]int64{}
+	for _, u := range slices.Backward(waiting) {
+		onItsWay[u.identity()], firstWithID[nameOf(u.data)] = true, u.Offset
 	}
 	for some := range slices.Chunk(updates, codec.MaxInspectedUpdates) {
 		answer, err := f.inspectIDs(ctx, shard, some)
@@ -99,8 +103,10 @@ func (f *Feed) lookUp(ctx context.Context, p *partition, shard int, updates, joi
 		outcomes = append(outcomes, answer...)
 	}
 	for i, u := range updates {
-		if onItsWay[u.identity()] {
+		if first, isTaken := firstWithID[nameOf(u.data)]; onItsWay[u.identity()] {
 			outcomes[i] = codec.Duplicate
+		} else if isTaken && first < u.Offset && outcomes[i] != codec.Duplicate {
+			outcomes[i] = codec.IDConflict
 		}
 	}
 	return outcomes, nil

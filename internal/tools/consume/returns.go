@@ -47,9 +47,24 @@ type repeatedStep struct {
 	leadsBack bool // as far as anyone can tell
 }
 
+// markReturnsAhead is markReturns for a wave. Its checks must see the marks, and afterwards its own IDs would look like returns.
+func (f *Feed) markReturnsAhead(ctx context.Context, p *partition, wave []*candidate, byShard [][]update) error {
+	if !slices.ContainsFunc(wave, func(c *candidate) bool { return c.step != nil }) {
+		return nil
+	}
+	err := f.shards.each(ctx, func(ctx context.Context, shard int) error {
+		updates := slices.DeleteFunc(slices.Clone(byShard[shard]), func(u update) bool { return u.Offset < wave[0].Offset || u.Offset > wave[len(wave)-1].Offset })
+		return f.markReturns(ctx, []sentStretch{{partition: p, updates: updates}}, shard)
+	})
+	for _, c := range wave {
+		c.isStepJudged = true
+	}
+	return err
+}
+
 // markReturns goes before a sender's command, and marks the entities whose events the shard is about to drop as duplicates.
-func (f *Feed) markReturns(ctx context.Context, out *sender, shard int) error {
-	steps, err := f.repeatedSteps(ctx, out, shard)
+func (f *Feed) markReturns(ctx context.Context, stretches []sentStretch, shard int) error {
+	steps, err := f.repeatedSteps(ctx, stretches, shard)
 	if err != nil || !slices.ContainsFunc(steps, func(s repeatedStep) bool { return s.leadsBack || s.isMarked }) {
 		return err
 	}
@@ -83,11 +98,11 @@ func (f *Feed) markReturns(ctx context.Context, out *sender, shard int) error {
 }
 
 // repeatedSteps returns those of a sender's command, in its order.
-func (f *Feed) repeatedSteps(ctx context.Context, out *sender, shard int) (steps []repeatedStep, err error) {
+func (f *Feed) repeatedSteps(ctx context.Context, stretches []sentStretch, shard int) (steps []repeatedStep, err error) {
 	var probes [][]byte
-	for _, sent := range out.sent {
+	for _, sent := range stretches {
 		for _, u := range sent.updates {
-			if u.step == nil {
+			if u.step == nil || u.isStepJudged {
 				continue
 			}
 			if probes = append(probes, u.data); u.step.earlierID != "" {
@@ -100,13 +115,13 @@ func (f *Feed) repeatedSteps(ctx context.Context, out *sender, shard int) (steps
 		return nil, err
 	}
 	next := uint64(inCommand)
-	for _, sent := range out.sent {
+	for _, sent := range stretches {
 		for _, u := range sent.updates {
 			name := nameOf(u.data)
 			if own := orders[name]; own.Position == 0 {
 				own.Position, next = next, next+1
 				orders[name] = own
-			} else if u.step != nil {
+			} else if u.step != nil && !u.isStepJudged {
 				leadsBack := u.step.earlierID == "" || mayFollow(orders[nameOf(f.codec.WithID(u.data, u.step.earlierID))], own)
 				steps = append(steps, repeatedStep{u, sent.partition, own.IsMarked, leadsBack})
 			}

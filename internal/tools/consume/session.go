@@ -28,7 +28,7 @@ type session struct {
 	configs         atomic.Pointer[topicConfigs] // as the brokers last gave them
 	readers         []*Reader
 	trial           trial
-	alertCheck      *codec.NamedCheck // nil if the schema lacks the alerts' condition
+	rule            *rule // nil if the schema lacks the alerts' condition
 	judgingSpelling sync.Mutex
 
 	feed         *Feed
@@ -65,7 +65,7 @@ func (s *session) run(ctx context.Context, seenEnds map[int]seenEnd) (err error)
 		s.feed.DeadLetter = s.deadLetter
 	}
 	if s.Alerts.Check != "" {
-		s.feed.alert, s.feed.alertCheck = s.alert, s.alertCheck
+		s.feed.checker, s.feed.rule = s, s.rule
 	}
 	leave, err := s.joinGroup(ctx)
 	if err != nil {

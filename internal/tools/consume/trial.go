@@ -49,7 +49,7 @@ func (s *session) tryMapping(ctx context.Context, fetches kgo.Fetches) error {
 	}
 	refusal := s.trial.examine(ctx, fetches)
 	if refusal == nil {
-		for _, note := range s.trial.Notes() {
+		for _, note := range s.trial.LoggableNotes() {
 			s.Log.Info(note)
 		}
 	}

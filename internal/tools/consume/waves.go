@@ -2,25 +2,30 @@ package consume
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-// A consumer with alerts checks each record as a live caller would, with a check that saves the event first. The stream's own
-// updates follow, and the shards find them to be duplicates. It takes a partition in waves. A wave is a run of records of which no
-// two share an entity that the check reads, so they can be checked at once:
+// A consumer with alerts checks each record as a live caller would, with a check that saves the event first, but only for the entity types
+// that it reads. The stream's own updates follow, and the shards find those of these types to be duplicates. It takes a partition in
+// waves. A wave is a run of records of which no two share an entity that the check reads, so they can be checked at once:
 //
-//  1. Wait until the shards have taken all of the partition's earlier records.
-//  2. Check the wave's records.
-//  3. Write their alerts, and wait for the brokers.
-//  4. Queue their updates, which move the shards' offsets past them.
+//  1. Wait until the shards have taken all of the partition's earlier records, and know of all that it has lost.
+//  2. If the check goes over lists, read those, and end the wave where one record reads a member that another updates.
+//  3. Mark the entities whose IDs return (returns.go).
+//  4. Check the wave's records.
+//  5. Write their alerts, and wait for the brokers.
+//  6. Queue their updates, which move the shards' offsets past them.
 //
-// So a record that any shard has passed has had its alert, and needs no second check. One that no shard has passed has no successor
+// So each entity gets a partition's records in their order, as it does with no alerts.
+// A record that any shard has passed has had its alert, and needs no second check. One that no shard has passed has no successor
 // in the cluster, so its check counts the same records of its partition however often it is repeated.
 //
 // A key's records take a wave each. So that no bot can hold the stream up, or use up its neighbours' turns, a key gets only so many in
@@ -35,42 +40,86 @@ const (
 	maxOrderedLag = 30_000
 )
 
+// checker is what a feed needs for its alerts.
+type checker interface {
+	findMembers(context.Context, []*candidate) error
+	// alert must have kept a wave's alerts for good when it returns nil.
+	alert(context.Context, *partition, []*candidate) error
+}
+
 // candidate is a record that may cause an alert.
 type candidate struct {
 	*event
 	decoded api.Event
 	keys    []string // of the entities that its check reads, or that it updates and another's check may read
-	shards  []int    // of its updates
+	// shadowKeys are like keys, but only shadow values read them. They end no wave.
+	shadowKeys []string
+	// members are the keys that its hops go over. Until hasMembers, they are only those that the event itself adds to the lists.
+	members    []string
+	hasMembers bool
+	shards     []int             // of its updates
+	types      []schema.EntityID // likewise
 	// isSurplus says that one of its keys has had all its turns, and endsSurplus that it is the last record of such a key.
 	isSurplus, endsSurplus bool
+	// These are the results of ingest.Decoder.FieldInDoubt.
+	lacked       string
+	isLackNeeded bool
 
 	checked api.CheckResult
 	err     *api.Error // why it has no values
 }
 
-// addCandidate follows encode, for an event that is on time. check may be nil.
-func (r *Reader) addCandidate(e *event, check *codec.NamedCheck) {
+func (c *candidate) isChecked() bool { return c.err == nil }
+
+// addCandidate follows encode, for an event that is on time. rule may be nil.
+func (r *Reader) addCandidate(e *event, rule *rule, lacks []ingest.Lack) {
 	c := &candidate{event: e, decoded: r.last}
 	c.decoded.Fields = slices.Clone(c.decoded.Fields)
 	r.candidates = append(r.candidates, c)
-	if check == nil {
+	if rule == nil {
 		c.err = errNoCondition
 		return
 	}
+	c.lacked, c.isLackNeeded = r.decoder.FieldInDoubt(rule.fields, lacks)
 	for _, u := range r.updates {
-		c.shards = append(c.shards, u.Shard)
-		key, _, _ := codec.SplitUpdate(u.Data)
-		entity := r.codec.Schema().EntityByID(codec.EntityOf(key)).Name
-		if slices.ContainsFunc(check.Values, func(v schema.CheckValue) bool { return v.Entity == entity }) {
-			c.keys = append(c.keys, string(key))
+		c.shards, c.types = append(c.shards, u.Shard), append(c.types, u.Entity)
+		if key, _, _ := codec.SplitUpdate(u.Data); slices.Contains(rule.types, u.Entity) {
+			c.addKey(key, slices.Contains(rule.servedTypes, u.Entity))
 		}
 	}
-	r.answers = slices.Grow(r.answers[:0], len(check.Values))[:len(check.Values)]
-	if c.err = check.Plan(&r.plan, &c.decoded, c.decoded.Time, r.answers); c.err == nil {
-		for i := range r.plan.Queries {
-			c.keys = append(c.keys, string(r.plan.Queries[i].Key()))
+	r.answers = slices.Grow(r.answers[:0], len(rule.Values))[:len(rule.Values)]
+	if c.err = rule.Plan(&r.plan, &c.decoded, c.decoded.Time, r.answers); c.err != nil {
+		return
+	}
+	for i := range r.plan.Queries {
+		c.addKey(r.plan.Queries[i].Key(), slices.ContainsFunc(r.plan.Queries[i].Questions, rule.isServed))
+	}
+	for i, hop := range rule.Hops {
+		if rule.isServed(hop.Value) {
+			c.members = rule.AppendListedKey(c.members, i, &r.plan)
 		}
 	}
+}
+
+func (c *candidate) addKey(key []byte, isServed bool) {
+	switch key := string(key); {
+	case slices.Contains(c.keys, key):
+	case isServed:
+		c.keys = append(c.keys, key)
+	case !slices.Contains(c.shadowKeys, key):
+		c.shadowKeys = append(c.shadowKeys, key)
+	}
+}
+
+// countUsers returns how many of a wave's records have each key.
+func countUsers(wave []*candidate) map[string]int {
+	users := make(map[string]int, len(wave))
+	for _, c := range wave {
+		for _, key := range slices.Concat(c.keys, c.shadowKeys) {
+			users[key]++
+		}
+	}
+	return users
 }
 
 // advance queues the updates that a reader holds, up to a position, once their records have had their alerts.
@@ -82,16 +131,45 @@ func (f *Feed) advance(ctx context.Context, r *Reader, p *partition, to codec.Po
 			return ctx.Err()
 		}
 		now := f.now.Load()
-		wave := cutWave(rest, now, waves >= maxOrderedWaves || p.position().Clock < now-maxOrderedLag)
-		if slices.ContainsFunc(wave, func(c *candidate) bool { return c.err == nil }) && !f.awaitTaken(ctx, p) {
-			return ctx.Err()
+		shortOfTime := waves >= maxOrderedWaves || p.position().Clock < now-maxOrderedLag
+		wave := cutWave(rest, now, shortOfTime)
+		if slices.ContainsFunc(wave, (*candidate).isChecked) {
+			if !f.awaitTaken(ctx, p) {
+				return ctx.Err()
+			}
+			if len(wave) > 1 && len(f.rule.Hops) > 0 {
+				if err := f.checker.findMembers(ctx, wave); err != nil {
+					return err
+				}
+				wave = cutWave(wave, now, shortOfTime)
+			}
+			if err := errors.Join(f.tellLosses(ctx, p), f.markReturnsAhead(ctx, p, wave, r.byShard)); err != nil {
+				return err
+			}
 		}
-		if err := f.alert(ctx, p, wave); err != nil {
+		if err := f.checker.alert(ctx, p, wave); err != nil {
 			return err
 		}
 		rest = rest[len(wave):]
 	}
 	f.enqueue(p, to, r.byShard)
+	return nil
+}
+
+// tellLosses doesn't leave a partition's losses to the shards' next commands, which follow the checks that should be in doubt.
+func (f *Feed) tellLosses(ctx context.Context, p *partition) error {
+	for shard := range p.queues {
+		q := &p.queues[shard]
+		p.mu.Lock()
+		lost := q.lost
+		p.mu.Unlock()
+		if !lost.Empty() && lost != q.toldLost {
+			if err := f.shards.advance(ctx, shard, f.stream, codec.OnlyLoss(p.number, lost)); err != nil {
+				return err
+			}
+		}
+		q.toldLost = lost
+	}
 	return nil
 }
 
@@ -103,9 +181,8 @@ func findSurplus(records []*candidate) {
 	runs := make(map[string]run, len(records))
 	for _, c := range records {
 		for _, key := range c.keys {
-			if r := runs[key]; r.last != c { // a record may have a key twice
-				runs[key], c.isSurplus = run{r.length + 1, c}, c.isSurplus || r.length >= maxTurnsOfKey
-			}
+			r := runs[key]
+			runs[key], c.isSurplus = run{r.length + 1, c}, c.isSurplus || r.length >= maxTurnsOfKey
 		}
 	}
 	for _, r := range runs {
@@ -115,14 +192,19 @@ func findSurplus(records []*candidate) {
 
 // cutWave returns the next wave, and gives an error to each of its records that can't be checked.
 func cutWave(rest []*candidate, now int64, shortOfTime bool) []*candidate {
-	keys := map[string]bool{}
+	keys, members := map[string]bool{}, map[string]bool{}
+	isKey := func(key string) bool { return keys[key] }
+	isUsed := func(key string) bool { return keys[key] || members[key] }
 	rest = rest[:min(len(rest), maxWaveRecords)]
 	for i, c := range rest {
 		switch {
 		case c.err != nil:
 		case c.decoded.Time.UnixMilli() < now-tooOldToCheck.Milliseconds():
 			c.err = errTooOldToCheck
-		case !slices.ContainsFunc(c.keys, func(key string) bool { return keys[key] }):
+		case !slices.ContainsFunc(c.keys, isUsed) && !slices.ContainsFunc(c.members, isKey):
+			for _, key := range c.members {
+				members[key] = true
+			}
 		case (shortOfTime || c.isSurplus) && !c.endsSurplus:
 			c.err = errNotInTurn
 		default:

@@ -50,7 +50,7 @@ func TestABotGetsItsFirstAndLastRecordsCheckedAndCostsItsNeighboursNone(t *testi
 		now := time.Now()
 		var all, bot []*candidate
 		record := func(key string) *candidate {
-			all = append(all, &candidate{keys: []string{key, key}, decoded: api.Event{Time: now}})
+			all = append(all, &candidate{keys: []string{key}, decoded: api.Event{Time: now}})
 			return all[len(all)-1]
 		}
 		for i := range botRecords {

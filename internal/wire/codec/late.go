@@ -1,36 +1,88 @@
 package codec
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
 
 // A stream's record is checked some time after it happened. A window of a minute that reached back from the present would lack half of
-// its events after 30 seconds, so an alert's check moves each window's start back by that delay, as far as the object's keep allows.
+// its events after 30 seconds. So an alert's check gives each window a fixed start, its length before the event, which no delay in the
+// consumer or on the way to the shard can move.
 
-// SetDelay has the plans of named checks measure their windows from so long before the present. Zero is the usual.
+// SetDelay has the plans of named checks measure their windows from their event, which is about so old. Zero, the usual, means from the present.
 func (p *Plan) SetDelay(delay time.Duration) { p.delay = max(delay.Milliseconds(), 0) }
 
-// moveBack rewrites the window of a value's ask, in place.
-func (k *NamedCheck) moveBack(ask []byte, question *encodedQuestion, delay int64) {
-	value := &k.Values[question.index]
-	if value.Window == 0 {
+// measureFromEvent rewrites the window of a value's ask, in place. If its start has expired, it asks for all that is kept.
+func (k *NamedCheck) measureFromEvent(ask []byte, question *encodedQuestion, eventTime, delay int64) {
+	reach := k.reach(question)
+	switch {
+	case reach == 0:
 		return
+	case delay < question.keep-reach:
+		ask[0] |= flagSince
+		AppendTime(ask[:askSpanAt], max(eventTime-reach, 0))
+	default:
+		AppendTime(ask[:askSpanAt], question.keep)
 	}
-	delay = min(delay, k.spareKeep(question))
-	AppendTime(ask[:askSpanAt], value.Window+value.Ago+delay)
-	if value.Ago != 0 {
-		AppendTime(ask[:askBytes], value.Ago+delay)
+	if ago := k.Values[question.index].Ago; ago != 0 {
+		ask[0] &^= flagAgo
+		AppendTime(ask[:askBytes], max(eventTime-ago, 1))
 	}
 }
 
-func (k *NamedCheck) spareKeep(question *encodedQuestion) int64 {
-	value := &k.Values[question.index]
-	return question.keep - value.Window - value.Ago
+// reach returns how long before its event a question's window starts. It is 0 for a table, and for a calendar's period.
+func (k *NamedCheck) reach(question *encodedQuestion) int64 {
+	switch value := &k.Values[question.index]; {
+	case question.period != nil || question.slots[0].Table != nil:
+		return 0
+	case value.Window == 0:
+		return question.keep
+	default:
+		return value.Window + value.Ago
+	}
 }
 
-// LacksStartOfWindow reports whether the keep has cost an answer over a tenth of its window. Some slack is needed, since a window that is
-// as long as the keep has lost its first moments by the time of any check.
-func (k *NamedCheck) LacksStartOfWindow(p *Plan, answer int) bool {
+// LacksStartOfWindow reports whether a shard has answered for less than the window that reaches back from an event.
+func (k *NamedCheck) LacksStartOfWindow(p *Plan, answers []api.Answer, answer int, eventTime time.Time) bool {
 	value := k.ValueOfAnswer(p, answer)
 	_, question := k.questionOf(value)
-	window := k.Values[value].Window
-	return window != 0 && p.delay-k.spareKeep(question) > window/10
+	reach := k.reach(question)
+	if answer >= len(k.Names) { // a hop also asks for its list again
+		for i := range k.hops {
+			if p.hops[i].reread == answer {
+				reach = k.reach(k.hops[i].listQuestion)
+			}
+		}
+	}
+	return reach != 0 && answers[answer].From.UnixMilli() > eventTime.UnixMilli()-reach
+}
+
+// HasRoomForLateness reports whether a value's object keeps anything from before its window. If not, every check of a record lacks some.
+func (k *NamedCheck) HasRoomForLateness(value int) bool {
+	_, question := k.questionOf(value)
+	return question == nil || k.reach(question) < cmp.Or(question.keep, 1)
+}
+
+// AppendMemberKeys appends the encoded keys of the entities that a hop asks about, given the answer of its list.
+func (k *NamedCheck) AppendMemberKeys(keys []string, hop int, list *api.Answer) []string {
+	var p Plan
+	if list.Kind != api.AnswerItems {
+		return keys
+	}
+	for item := range list.Items.Scan {
+		if k.hops[hop].setMemberKey(&p, item) {
+			keys = append(keys, string(p.key))
+		}
+	}
+	return keys
+}
+
+// AppendListedKey follows Plan. It appends the key of the member that the event itself may add to a hop's list.
+func (k *NamedCheck) AppendListedKey(keys []string, hop int, p *Plan) []string {
+	if k.hops[hop].listedByEvent.setKey(p, p.row) {
+		keys = append(keys, string(p.key))
+	}
+	return keys
 }
