@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/latelydb/lately/internal/schema"
@@ -33,13 +34,23 @@ const (
 	avroSpelling                          // a key or a member may be in the cluster as Parquet spells it; it is read as Avro does
 	unreadableKey                         // it may be junk, or any entity's event; it is a dead letter
 	unavailableValue                      // the record has Debezium's placeholder for it; it is read as a null
+	defaultForNull                        // a value is its column's default, which may stand for a null; it is read as that value
 	skippedChange                         // it may change a table's row, and the mapping has no --changes; it is skipped
 	skippedTombstone                      // it may delete a table's row, and the mapping doesn't say what it means; it is skipped
-	deleteSetsRow                         // it is a database's delete, and doesn't meet a table's `delete`; it sets the row
+	keptRow                               // it removes a table's row, and is rejected or in a file
+	unknownOldRow                         // it may have replaced a table's row, and doesn't show which; that row stays
+	emptiedTable                          // the database has removed all of a table's rows; they stay
+	timeOfRow                             // its time isn't the change's own; it is the row's version
+	splitKey                              // its row's other changes may be in another partition; the later save wins a tie
+	reusedID                              // its row may have had its ID before; it is then taken for a resend
+	missedChanges                         // it is a snapshot's row, which stands for changes that the topic lacks
 )
 
 // valueOf returns the name and the source under which shards keep an ambiguity. They must never change.
 func (p *plan) valueOf(a ambiguity) Value {
+	if doubt, isOfTables := tableDoubts[a.kind]; isOfTables {
+		return Value{Name: ambiguousPrefix + doubt.name}
+	}
 	switch a.kind {
 	case unknownEarlierID:
 		return Value{ambiguousPrefix + "update", p.sourceOf(p.idSlots...)}
@@ -55,12 +66,8 @@ func (p *plan) valueOf(a ambiguity) Value {
 		return Value{ambiguousPrefix + "time in " + p.slots[a.slot].verbatimName(), p.sourceOf(a.slot)}
 	case unavailableValue:
 		return Value{ambiguousPrefix + "placeholder in " + p.slots[a.slot].name, p.sourceOf(a.slot)}
-	case skippedChange:
-		return Value{Name: ambiguousPrefix + "change of a row"}
-	case skippedTombstone:
-		return Value{Name: ambiguousPrefix + "tombstone"}
-	case deleteSetsRow:
-		return Value{Name: ambiguousPrefix + "delete of a row"}
+	case defaultForNull:
+		return Value{ambiguousPrefix + "default in " + p.slots[a.slot].name, p.sourceOf(a.slot)}
 	case unreadableKey:
 		return Value{Name: ambiguousPrefix + "key"}
 	default:
@@ -81,6 +88,9 @@ func (p *plan) sourceOf(slots ...int) uint64 {
 
 // isConfirmed reports whether the mapping confirms the reading that a stream goes on with.
 func (p *plan) isConfirmed(a ambiguity) bool {
+	if _, isOfTables := tableDoubts[a.kind]; isOfTables {
+		return p.confirmsTableDoubt(a.kind)
+	}
 	switch a.kind {
 	case unknownEarlierID:
 		return slices.Contains(p.Absent, earlierRow)
@@ -88,14 +98,8 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 		return p.slots[a.slot].ignoresUpdates
 	case implicitZero:
 		return p.slots[a.slot].verbatim && !p.slots[a.slot].zeroIsNull
-	case cutFraction, sendTimeInID, avroSpelling:
+	case cutFraction, sendTimeInID, avroSpelling, defaultForNull:
 		return p.slots[a.slot].verbatim || p.slots[a.slot].partConfirmed
-	case skippedChange:
-		return slices.Equal(p.Changes, []string{string(Insert)})
-	case skippedTombstone:
-		return p.Tombstone == SkipTombstones || len(p.Changes) > 0 && !p.counts(Delete)
-	case deleteSetsRow:
-		return slices.Contains(p.Verbatim, ChangeMark)
 	case unreadableKey:
 		return p.UnreadableIsJunk
 	case unavailableValue:
@@ -107,9 +111,12 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 
 // confirmed lists the ambiguities that the mapping settles.
 func (p *plan) confirmed() (values []Value) {
-	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}, {unreadableKey, noSlot}, {skippedChange, noSlot}, {skippedTombstone, noSlot}, {deleteSetsRow, noSlot}}
+	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}, {unreadableKey, noSlot}}
+	for _, kind := range slices.Sorted(maps.Keys(tableDoubts)) {
+		all = append(all, ambiguity{kind, noSlot})
+	}
 	for slot := range p.markValue() {
-		for _, kind := range []ambiguityKind{changedValue, implicitZero, cutFraction, sendTimeInID, avroSpelling, unavailableValue} {
+		for _, kind := range []ambiguityKind{changedValue, implicitZero, cutFraction, sendTimeInID, avroSpelling, unavailableValue, defaultForNull} {
 			all = append(all, ambiguity{kind, slot})
 		}
 	}
@@ -153,7 +160,7 @@ func (b *builder) raiseSendTimes(headers Headers, columnOf func(slot int) string
 		sent, _ = b.envelope.times(headers)
 	}
 	for _, slot := range b.idSlots {
-		if column := columnOf(slot); column == TimestampColumn || len(sent) > 0 && b.envelope.isOneOf(column, sent...) {
+		if column := columnOf(slot); column == TimestampColumn || column == OffsetColumn || len(sent) > 0 && b.envelope.isOneOf(column, sent...) {
 			b.raise(sendTimeInID, slot, column)
 		}
 	}
@@ -174,24 +181,18 @@ func (p *plan) explain(a raisedAmbiguity) string {
 	case a.kind == changedValue:
 		return fmt.Sprintf("an update keeps its ID, so it is no event, but it may change %s, which objects use. If each new value is an event, add %s to --id-from. "+
 			"If only the first value counts, give --ignore %s", p.slots[a.slot].name, argument(a.column), argument(earlierColumn(a.column)))
-	case a.kind == skippedChange:
-		return "an update, a delete or a snapshot's row is skipped, so a table may keep a stale row. If the table is to follow them, give --changes insert,update,delete, " +
-			"and load a snapshot with --replace. If only inserts count, give --changes insert"
-	case a.kind == skippedTombstone:
-		return `a tombstone is skipped, so a table may keep a deleted row. Give the value that a tombstone stands for, as --tombstone '{"type": "unblock"}', ` +
-			"or have the connector write its deletes as records, and then load a snapshot with --replace. If tombstones delete no row, give --tombstone " + SkipTombstones
-	case a.kind == deleteSetsRow:
-		return "a database's delete doesn't meet a table's `delete`, so it would set the row. Read its mark as a field that does, as with --rename __deleted=deleted, " +
-			"or keep it out by the table's `where`. If it is to set the row, give --verbatim " + ChangeMark
 	case a.kind == unreadableKey:
 		return "a record or its key can't be read, or it lacks a key that the schema requires, so any entity may lack its event. Look for it in the dead-letter topic, or else in this log. If such records are no events, give --unreadable-is-junk"
 	case a.kind == unavailableValue:
 		return fmt.Sprintf("%s %v, so that the record has that value. If such an event may count without it, give --null-values %s", p.slots[a.slot].name, errUnavailable, unavailable)
+	case a.kind == defaultForNull:
+		return fmt.Sprintf("%s is its column's default, which Kafka Connect also writes in place of a NULL. Set the connector's value.converter.replace.null.with.default to false. "+
+			"If that column is never NULL, give --verbatim %[1]s", p.slots[a.slot].name)
 	case a.kind == cutFraction:
 		return fmt.Sprintf("%s is a time that is read only to the millisecond, so values that differ in their microseconds would count as one. "+
 			"Have it written as text or as a plain number. If milliseconds tell its values apart, give --verbatim %[1]s", argument(p.slots[a.slot].verbatimName()))
 	case a.kind == sendTimeInID:
-		return fmt.Sprintf("%s is when the record was sent, so one that is sent again would get another ID, and count twice. Make the ID of the row and its place in the log, "+
+		return fmt.Sprintf("%s changes when the record is sent again, so a resend would get another ID, and count twice. Make the ID of the row and its place in the log, "+
 			"as --id-from after.id,source.lsn. If a resend keeps that value, give --verbatim %s", a.column, argument(p.slots[a.slot].verbatimName()))
 	case a.kind == avroSpelling:
 		return fmt.Sprintf("%s is a date, a timestamp or a decimal, which Avro spells as 2027-01-05T00:00:00Z or 12.5, and Parquet as 2027-01-05 or 12.50, so one key or member could count as two. "+
@@ -218,12 +219,11 @@ func (b *builder) appendAmbiguous(lacks []Lack, row schema.Row) []Lack {
 		lack := Lack{Value: b.valueOf(a.ambiguity), ambiguity: b.explain(a)}
 		for i := range b.objects {
 			if o := &b.objects[i]; (a.slot == noSlot || o.needs.has(a.slot) || slices.Contains(o.shown, a.slot)) && o.mayTake(row, isInDoubt) {
-				lack.Entity, lack.Object, lack.scope = o.entity, o.id, b.scopeOfAmbiguity(a.ambiguity, o)
+				lack.Entity, lack.Object, lack.scope, lack.isOfTable = o.entity, o.id, b.scopeOfAmbiguity(a.ambiguity, o), isTable(*o)
 				lacks = append(lacks, lack)
 			}
 		}
 	}
-	lacks = b.appendUndeleted(lacks, row)
 	for _, doubt := range b.schemaDoubts { // any value may be another, so none rules an object out
 		for _, o := range b.objects {
 			lacks = append(lacks, Lack{Value: doubt.reading, Entity: o.entity, Object: o.id, ambiguity: doubt.explanation})

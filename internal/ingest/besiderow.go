@@ -64,7 +64,8 @@ func (e envelope) isMetadata(column string) bool {
 // checkRecord follows read, and returns nil if the record is an event. It keeps a change record's other members from
 // standing in for a column of the row.
 func (j *jsonWalker) checkRecord(headers Headers) error {
-	if err := j.checkChange(headers, j.columnOf); err != nil || j.change == NoChange {
+	err := j.checkChange(headers, j.columnOf)
+	if j.readDeletedRow(); j.change == NoChange {
 		return err
 	}
 	for _, node := range j.ignored {
@@ -75,5 +76,5 @@ func (j *jsonWalker) checkRecord(headers Headers) error {
 			j.sources[i], j.inputs[i] = jsonSource{node: source.null}, input{}
 		}
 	}
-	return nil
+	return err
 }

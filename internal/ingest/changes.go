@@ -22,7 +22,8 @@ const (
 	Update   Change = "update"
 	Delete   Change = "delete"
 
-	marker        Change = "marker" // it has no row, as the record of an ALTER TABLE
+	marker        Change = "marker"   // it has no row, as the record of an ALTER TABLE
+	truncate      Change = "truncate" // it removes all rows, or some that it doesn't name
 	unknownChange Change = "unknown"
 	unknownOp     Change = "unknown op" // it looks like Debezium's envelope, but may be an ordinary event
 )
@@ -32,8 +33,9 @@ var rowKinds = []Change{Insert, Update, Delete, Snapshot}
 
 // NoEventError is the error for a change record that the mapping doesn't count.
 type NoEventError struct {
-	Change  Change
-	keepsID bool
+	Change   Change
+	keepsID  bool
+	isOfRows bool // it only removes rows from tables, or flags them
 	// InDoubt says that it may matter after all: it is an update that lacks a part of its ID, or changes a value that objects
 	// use, and Decode has returned the event too. Or a table may need it. Lacks then applies.
 	InDoubt bool
@@ -43,7 +45,10 @@ func (e NoEventError) Error() string {
 	if e.keepsID {
 		return "it is an update that leaves its row's ID as it was"
 	}
-	if e.Change == marker {
+	if e.isOfRows {
+		return "it leaves no row, and only tables follow it"
+	}
+	if e.Change == marker || e.Change == truncate {
 		return "it is a change log's marker, which has no row"
 	}
 	return fmt.Sprintf("it is a change record of the kind %s, which --changes doesn't list", e.Change)
@@ -64,8 +69,10 @@ func debeziumChange(op string) Change {
 		return Snapshot
 	case "u":
 		return Update
-	case "d", "t": // t empties a table
+	case "d":
 		return Delete
+	case "t":
+		return truncate
 	case "m": // a message that an application wrote to PostgreSQL's log
 		return marker
 	}
@@ -303,15 +310,26 @@ func (e envelope) change() Change {
 	case e.isDebezium():
 		return e.opChange()
 	case e.isCanal() && (e.isTrue("isDdl") || data.value.IsAbsent() && rowChanges[kind] == NoChange):
-		return marker
+		return e.statementChange()
 	case e.isCanal():
 		return cmp.Or(rowChanges[kind], unknownChange)
 	case e.has("database") && e.has("sql") && (strings.HasPrefix(kind, "table-") || strings.HasPrefix(kind, "database-")):
-		return marker
+		return e.statementChange()
 	case e.isMaxwell():
 		return rowChanges[kind]
 	}
 	return NoChange
+}
+
+// removesRows matches the kind or the text of a statement that takes rows from a table without a record for each.
+var removesRows = regexp.MustCompile(`(?i)^(truncate|erase|rename|table-drop|database-drop)$|\b(truncate|drop\s+(table|database|partition)|exchange\s+partition|rename\s+(table|to))\b`)
+
+// statementChange judges the record that Maxwell or Canal writes for a statement.
+func (e envelope) statementChange() Change {
+	if removesRows.MatchString(e.text("type")) || removesRows.MatchString(e.text("sql")) {
+		return truncate
+	}
+	return marker
 }
 
 // Headers is what a stream's record says of its change outside its value.
@@ -358,6 +376,9 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 	b.envelope, b.change, b.idChange = e, change, idDiffers
 	b.raised, b.changedParts, b.hidesEarlierID = b.raised[:0], b.changedParts[:0], false
 	b.raiseSendTimes(headers, columnOf)
+	if change != NoChange && !e.respelt {
+		b.evenOutColumns()
+	}
 	b.findUnavailable()
 	// An insert that has only __deleted passes for an ordinary event. So does an update, so that is a mark only if both count alike.
 	b.isMarked = change != NoChange || b.counts(Insert) == b.counts(Update) &&
@@ -437,12 +458,30 @@ func (e envelope) isOneOf(column string, names ...string) bool {
 	return slices.ContainsFunc(names, func(name string) bool { return column == name || e.respelt && fold(column) == fold(name) })
 }
 
-// binlogPlace matches the ID that Debezium gives a CloudEvent from MySQL or MariaDB.
-var binlogPlace = regexp.MustCompile(`^name:.*;file:.*;pos:`)
+// placeAsID matches the ID that Debezium gives a CloudEvent from MySQL, MariaDB or PostgreSQL.
+var placeAsID = regexp.MustCompile(`^name:.*;(file:.*;pos|lsn):`)
+
+// isOnlyPlace reports whether the current change's ID says only where it is in the log, or when. All rows of one statement may share that.
+func (b *builder) isOnlyPlace(e envelope, headers Headers, columnOf func(slot int) string) bool {
+	hasPlace := false
+	for _, slot := range b.idSlots {
+		column := columnOf(slot)
+		isPlace := (e.has("iodebeziumop") || headers.Op != "") && placeAsID.MatchString(b.inputs[slot].Text())
+		if !isPlace && (!namesPlace(column) && !namesTable(column) || b.isOfRow(column)) {
+			return false
+		}
+		hasPlace = hasPlace || isPlace || namesPlace(column)
+	}
+	return hasPlace
+}
 
 // checkEnvelopeUnused refuses a mapping that takes what the connector says of its own work for a fact about the row.
 func (b *builder) checkEnvelopeUnused(e envelope, headers Headers, columnOf func(slot int) string) error {
 	sendTimes, changeTime := e.times(headers)
+	if b.feedsOthers && !e.respelt && b.isOnlyPlace(e, headers, columnOf) {
+		return fmt.Errorf("%w: %s is a place in the database's log, which the rows of one statement or one COPY may share, so they would count as one. "+
+			"Name the table's primary key with --id-from", ErrUnfitMapping, columnOf(b.idSlots[0]))
+	}
 	for i := range b.slots[:b.firstDropped] {
 		switch column, s := columnOf(i), &b.slots[i]; {
 		case slices.Contains(b.timeSlots, i) && e.isOneOf(column, sendTimes...) && !s.verbatim:
@@ -451,9 +490,9 @@ func (b *builder) checkEnvelopeUnused(e envelope, headers Headers, columnOf func
 		case slices.Contains(b.idSlots, i) && e.isCanal() && e.isOneOf(column, e.prefix+"id") && (!e.respelt || e.hasObject("data")):
 			return fmt.Errorf("%w: %s numbers Canal's batches, so different rows would count as one. Name the table's key, as --id-from %sdata.0.COLUMN",
 				ErrUnfitMapping, column, e.prefix)
-		case len(b.idSlots) == 1 && b.idSlots[0] == i && (e.has("iodebeziumop") || headers.Op != "") && binlogPlace.MatchString(b.inputs[i].Text()):
-			return fmt.Errorf("%w: %s is a place in the binary log, which a statement's rows share, so they would count as one. Name the table's key with --id-from",
-				ErrUnfitMapping, column)
+		case b.change == Snapshot && b.feedsOthers && slices.Contains(b.timeSlots, i) && b.isLogsTime(column) && !s.verbatim && !e.respelt:
+			return fmt.Errorf("%w: in a snapshot's row, %s is when the connector read it, so old events would count as new. Take the time from the row, "+
+				"or leave snapshot out of --changes and import those rows. If the topic feeds only tables, say so with --carries", ErrUnfitMapping, column)
 		case s.field != nil && len(s.columns) == 0 && (e.isCanal() || e.has("database")) && e.isOneOf(column, e.prefix+"type"):
 			return fmt.Errorf("%w: %s is the kind of change, and no column of the row. Give --ignore %[2]s, or --set %s=VALUE. If you mean that value, give --rename %[2]s=%[3]s",
 				ErrUnfitMapping, column, s.name)
@@ -469,7 +508,9 @@ func (w *worker) passOver(line int, text string, refusal error) {
 	switch noEvent, isNoEvent := errors.AsType[NoEventError](refusal); {
 	case errors.Is(refusal, ErrUnfitMapping):
 		w.fatal = cmp.Or(w.fatal, fmt.Errorf("line %d: %w", line, refusal))
-	case isNoEvent && (noEvent.Change == marker || len(w.Changes) > 0):
+	case noEvent.Change == truncate && w.feedsTables && !w.confirmsTableDoubt(emptiedTable):
+		w.addUnreadable(line, text, errors.New(tableDoubts[emptiedTable].explanation))
+	case isNoEvent && (noEvent.Change == marker || noEvent.Change == truncate || len(w.Changes) > 0):
 		w.survey.skipped++
 	case isNoEvent:
 		w.addUnreadable(line, text, fmt.Errorf("is a change record of the kind %s: to skip such records, as a consumer does, give --changes insert; "+

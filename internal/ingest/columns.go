@@ -75,12 +75,7 @@ func (c *columns) checkChange(w *worker, valueOf func(column int) api.Value) err
 			}
 		}
 	}
-	err := w.checkChange(Headers{}, func(slot int) string {
-		if c.source[slot] == noColumn {
-			return ""
-		}
-		return c.all[c.source[slot]].name
-	})
+	err := w.checkChange(Headers{}, w.columnOf)
 	for slot, column := range c.source {
 		if column != noColumn && w.standsInForRow(slot, &c.all[column]) {
 			w.inputs[slot] = input{}

@@ -19,8 +19,10 @@ type Decoder struct {
 	values    schema.Row
 	wasBuilt  bool // values has what could be read of the last record
 	isKeyless bool // the last record gave a KeylessError
-	// skippedRows has the tables that may need the last record, if that was skipped.
-	skippedRows []Lack
+	// isOnlyOfRows says that the last record is no event, so that only tables may lack something of it.
+	isOnlyOfRows bool
+	headers      Headers  // of the last record
+	delivery     Delivery // likewise
 }
 
 // NewDecoder checks the mapping against the schema.
@@ -39,54 +41,66 @@ func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
 	return &Decoder{json: newJSONWalker(newBuilder(p)), values: make(schema.Row, s.RowLen())}, nil
 }
 
-// decode returns the record's event, which is valid for the schema. Its strings are parts of record, and its Fields
+// decode returns the record's event, which is valid for the schema. Its strings are parts of text, which is the record's JSON, and its Fields
 // are appended to fields. After an error the event has the record's time, if that can be read.
-func (d *Decoder) decode(record string, headers Headers, marks []mark, fields []api.Field) (api.Event, error) {
-	d.wasBuilt, d.isKeyless, d.skippedRows = false, false, d.skippedRows[:0]
-	if err := d.json.read(record); err != nil {
-		return api.Event{}, err
+func (d *Decoder) decode(text string, record *Record, fields []api.Field) (event api.Event, err error) {
+	d.wasBuilt, d.isKeyless, d.isOnlyOfRows, d.headers, d.delivery = false, false, false, record.Headers, record.Delivery
+	d.json.schemaDoubts, d.json.change = record.doubts, NoChange
+	d.json.tables.reset()
+	if err := d.json.read(text); err != nil {
+		return event, err
 	}
-	if err := d.json.checkRecord(headers); errors.Is(err, ErrUnreadRows) {
+	err = d.json.checkRecord(record.Headers)
+	switch _, isSkipped := errors.AsType[NoEventError](err); {
+	case err == nil:
+		d.restoreFloats(record.marks)
+		d.restoreTimestamps(record.marks)
+		d.raiseMarked(record.marks)
+		err = cmp.Or(d.json.findDoubt(), d.json.build(&event, fields, d.values))
+		d.wasBuilt = d.json.doubt == nil
+	case errors.Is(err, ErrUnreadRows):
 		if at, unreadable := d.json.time(); unreadable == nil {
-			return api.Event{Time: at}, err
+			event.Time = at
 		}
-		return api.Event{}, err
-	} else if err != nil {
-		return api.Event{}, d.doubtSkip(err) // with no time, since the row's may be that of its insert
+		fallthrough
+	case !isSkipped:
+		return event, err
 	}
-	d.restoreFloats(marks)
-	d.restoreTimestamps(marks)
-	d.raiseMarked(marks)
-	var event api.Event
-	err := d.json.build(&event, fields, d.values)
-	d.wasBuilt = d.json.doubt == nil
-	if err = cmp.Or(d.json.findDoubt(), err); d.json.skipsBuilt(err) {
+
+	err = rowJudge{d.json.builder, &event, d.values, d.json.columnOf, record.Headers, &d.delivery}.judgeTables(err)
+	switch noEvent, isSkipped := errors.AsType[NoEventError](err); {
+	case isSkipped:
+		if d.isOnlyOfRows = true; len(d.Removals()) == 0 {
+			event = withoutTime(event)
+		}
+		noEvent.InDoubt = len(d.json.tables.doubts) > 0
+		return event, noEvent
+	case d.json.skipsBuilt(err):
 		err = NoEventError{Change: Update, keepsID: true, InDoubt: true}
-	}
-	if err == nil {
+	case err == nil:
 		err = d.checkCarried()
 	}
 	_, d.isKeyless = errors.AsType[KeylessError](err)
 	return event, err
 }
 
-// DecodeRecord is Decode for a record that may have come from Avro.
+// DecodeRecord is decode for a record that may have come from Avro.
 func (d *Decoder) DecodeRecord(record Record, fields []api.Field) (api.Event, error) {
-	d.json.schemaDoubts = record.doubts
-	event, err := d.decode(string(record.JSON), record.Headers, record.marks, fields)
-	if _, isNoEvent := errors.AsType[NoEventError](err); isNoEvent {
+	event, err := d.decode(string(record.JSON), &record, fields)
+	if _, isNoEvent := errors.AsType[NoEventError](err); isNoEvent && len(d.Removals()) == 0 {
 		return event, err
 	}
-	if unread := d.checkRules(record.ruled); unread != nil {
-		return event, unread
-	}
-	var unfit error
-	if errors.Is(err, errNotUTF8) {
+	unfit := d.checkRules(record.ruled)
+	if unfit == nil && errors.Is(err, errNotUTF8) {
 		event = d.decodeAroundBadText(record, fields)
 		unfit = errors.New("the record has text that is not UTF-8")
 	}
 	for _, m := range record.marks { // each may make a slot unreadable
 		unfit = cmp.Or(unfit, d.checkMark(m))
+	}
+	if unfit != nil || err != nil && !d.isOnlyOfRows {
+		d.isOnlyOfRows = false
+		d.json.keepRows()
 	}
 	return event, cmp.Or(unfit, err)
 }
@@ -97,7 +111,7 @@ func (d *Decoder) Values() schema.Row { return d.values }
 // decodeAroundBadText reads the values of an invalid record that are UTF-8, since they show which entities lack its event.
 func (d *Decoder) decodeAroundBadText(record Record, fields []api.Field) api.Event {
 	const replacement = string(utf8.RuneError)
-	event, _ := d.decode(strings.ToValidUTF8(string(record.JSON), replacement), record.Headers, record.marks, fields) // it is invalid anyway
+	event, _ := d.decode(strings.ToValidUTF8(string(record.JSON), replacement), &record, fields) // it is invalid anyway
 	for i := range d.json.schema.Fields {
 		if strings.Contains(d.json.inputs[i].Text(), replacement) {
 			d.json.unreadable.add(i)

@@ -20,7 +20,18 @@ type input struct {
 	quoted     bool // it is a CSV cell in quotes
 	isCut      bool // it is a time that had digits past its millisecond
 	unlikeAvro bool // a stream spells this value of a Parquet file differently; see spelling.go
+	stated     defaultClaim
+	mayBeNull  bool // it is its column's default, which the converter writes for a null too
 }
+
+// defaultClaim is what a record's schema says of a value and its column's default.
+type defaultClaim uint8
+
+const (
+	unstated defaultClaim = iota
+	isDefault
+	isNoDefault
+)
 
 // origin says how far a value's text can be trusted to be what was meant.
 type origin uint8
@@ -59,6 +70,7 @@ type builder struct {
 	ambiguousNulls valueSet          // likewise
 	lacks          []Lack            // likewise
 	ambiguous      []Lack            // likewise: the objects that depend on what is raised
+	tables         tableEffects      // likewise
 	// earlierHolders has the laterHolder of each such column that the current record gives in the row before.
 	earlierHolders []string
 	// namesOwnColumns says that records name their own columns, so that one which Maxwell's old leaves out is known to be unchanged.

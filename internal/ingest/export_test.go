@@ -4,6 +4,5 @@ import "github.com/latelydb/lately/internal/wire/api"
 
 // Decode is decode for a record of JSON without headers.
 func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
-	d.json.schemaDoubts = nil
-	return d.decode(record, Headers{}, nil, fields)
+	return d.decode(record, new(Record), fields)
 }

@@ -29,6 +29,8 @@ type jsonWalker struct {
 	nulls              []*jsonNode     // its null members that have nullSlots
 	unavailableParents []*jsonNode     // those that are flattened or have nullSlots, and stand for a value that the record leaves out
 	unsetColumns       map[string]bool // those that Protobuf has left unset
+	connectSchemas     []connectSchema
+	deferred           []deferredValue // see oldrow.go
 	doubt              error           // it was read, but may not mean what the slots say
 }
 
@@ -45,6 +47,10 @@ type jsonNode struct {
 	nullSlots []int  // those that have a named column inside nullPath
 	nullPath  string // what is null if it is: itself, or the parent of a dynamoNull
 	holder    string // its laterHolder
+
+	deferredFeeds []feed                   // see deferSharedFeeds
+	schemas       map[string]connectSchema // that it has held, by their text
+	object        string                   // its text in the current record, if it is an object that feeds a slot
 
 	beside *knownCompanions
 
@@ -87,7 +93,8 @@ func (j *jsonWalker) read(record string) error {
 	clear(j.sources)
 	j.clues, j.ignored, j.earlierHolders, j.doubt = j.clues[:0], j.ignored[:0], j.earlierHolders[:0], nil
 	j.nulls, j.ignoredValues = j.nulls[:0], j.ignoredValues[:0]
-	j.unavailableParents = j.unavailableParents[:0]
+	j.unavailableParents, j.deferred = j.unavailableParents[:0], j.deferred[:0]
+	j.connectSchemas = j.connectSchemas[:0]
 	j.cursor.Reset(record)
 	if j.cursor.Peek() != '{' {
 		return errors.New("an event must be a JSON object")
@@ -98,6 +105,9 @@ func (j *jsonWalker) read(record string) error {
 	}
 	j.fillFromUnavailableParents()
 	j.fillFromNullParents()
+	if len(j.connectSchemas) > 0 {
+		j.applyConnectTypes()
+	}
 	return nil
 }
 
@@ -158,6 +168,7 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 	node := &jsonNode{column: j.resolve(path), key: key, depth: parent.depth + 1, readInto: j.readsInside(path) || j.holdsEarlierRow(path)}
 	node.flattened, node.holder = slices.Contains(j.Flatten, path), j.laterHolder(path)
 	node.clues = j.cluesIn(path, len(path)-len(key))
+	j.deferSharedFeeds(node)
 	node.nullPath = path
 	if key == dynamoNull && parent != j.root {
 		node.nullPath = parent.name
@@ -192,7 +203,12 @@ func (j *jsonWalker) readValue(node *jsonNode) {
 	if first == '[' {
 		j.markUnread(clues)
 	}
+	if first == '{' && len(node.feeds) > 0 {
+		ahead := j.cursor
+		node.object = ahead.Raw()
+	}
 	switch {
+	case first == '{' && node.key == "schema" && !node.readInto && j.readConnectSchema(node):
 	case first == '{' && (node.readInto || node.flattened || (node.depth < maxDepth && (!node.excluded || node.holdsClues()))):
 		j.put(node, api.CompositeValue())
 		j.readObject(node)
@@ -250,7 +266,7 @@ func (j *jsonWalker) readScalar(node *jsonNode, value api.Value) {
 	}
 	j.noteClues(node.clues, value)
 	switch {
-	case j.isNeeded(&node.column):
+	case j.isNeeded(&node.column), len(node.deferredFeeds) > 0:
 		j.put(node, value)
 	case node.flattened && !value.IsAbsent():
 		j.doubt = fmt.Errorf("%s: %s is no JSON object, which --flatten needs", node.name, api.Quote(value.String()))
@@ -277,9 +293,15 @@ func (j *jsonWalker) readEmbedded(node *jsonNode, text string) {
 	j.cursor = outer
 }
 
-// put gives a value to the slots that its name fits, unless they have one from a name that fits better.
 func (j *jsonWalker) put(node *jsonNode, value api.Value) {
-	for _, f := range node.feeds {
+	if j.feed(node, node.feeds, value); len(node.deferredFeeds) > 0 {
+		j.deferred = append(j.deferred, deferredValue{node, value})
+	}
+}
+
+// feed gives a value to slots that its name fits, unless they have one from a name that fits better.
+func (j *jsonWalker) feed(node *jsonNode, feeds []feed, value api.Value) {
+	for _, f := range feeds {
 		if value == api.CompositeValue() && (f.match == looseMatch || f.slot == j.dateSlot) {
 			continue
 		}

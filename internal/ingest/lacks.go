@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // A renamed field and an optional one are the same bytes, so only the user can tell them apart. This file finds the values
@@ -45,6 +46,10 @@ type Lack struct {
 	isKey     bool   // the value is in the key of the object's entity
 	isNull    bool   // the record has the column, and the value may be in another
 	index     int    // in plan.values
+	isOfTable bool
+	needsLoad bool // it is one of tableDoubts
+	// isOfMapping says that the lack is a table's, which other settings would prevent. It refuses a new stream.
+	isOfMapping bool
 	// isDespiteNullable says that the null comes from only some of the value's parents; see nullparents.go.
 	isDespiteNullable bool
 	// isFurther says that the object needs the value only if another value that the record lacks has been renamed.
@@ -62,6 +67,17 @@ func (l Lack) Ambiguity() string {
 	}
 	return l.ambiguity
 }
+
+// Cures is Ambiguity for an established stream, whose answers are flagged already.
+func (l Lack) Cures() string {
+	if l.needsLoad {
+		return l.ambiguity
+	}
+	return l.Ambiguity() + ". That last setting also ends the flag. After any other cure, repair from the time in the alert"
+}
+
+// IsOfTable reports whether the object is a table.
+func (l Lack) IsOfTable() bool { return l.isOfTable }
 
 // IsNull reports whether the record has a null for the value, which other records may yet show to be sound; see Companions.
 func (l Lack) IsNull() bool { return l.isNull }
@@ -109,6 +125,12 @@ type fedObject struct {
 	table  *schema.Table // nil unless it is one
 	shown  []int         // the slots of a sequence's items' fields
 	needs  valueSet      // slots, and all the values that aren't fields
+
+	name          string
+	keyParts      int // the first so many tests are the key's
+	hasDerivedKey bool
+	// isFed says that neither Mapping.Set nor Mapping.Carries rules the object out. isNamedByStream says that one of them meets a condition of its own.
+	isFed, isNamedByStream bool
 }
 
 // addNeeds lists the values and the objects that need them. It follows the slots of the fields and of the ID, and a value has
@@ -138,6 +160,11 @@ func (p *plan) addNeeds() {
 	for _, entity := range p.schema.Entities {
 		for _, object := range entity.AllObjects() {
 			p.addObject(&entity, &object)
+		}
+	}
+	for i := range p.schema.Fields {
+		if p.slots[i].isUsed {
+			p.usedSlots = append(p.usedSlots, i)
 		}
 	}
 }
@@ -185,7 +212,34 @@ func (p *plan) addObject(entity *schema.Entity, object *schema.Object) {
 			o.needs.add(i)
 		}
 	}
+	o.name, o.keyParts = object.Name, len(entity.Key)
+	o.hasDerivedKey = slices.ContainsFunc(entity.Key, func(field schema.FieldID) bool { return p.slotOf(field) == noSlot })
+	p.findFeeding(&o, entity, object)
 	p.objects = append(p.objects, o)
+}
+
+// findFeeding judges an object by what the mapping says of all records.
+func (p *plan) findFeeding(o *fedObject, entity *schema.Entity, object *schema.Object) {
+	given := make(schema.Row, p.schema.RowLen())
+	for i, field := range p.schema.Fields {
+		given[field.ID] = p.slots[i].constant
+	}
+	o.isFed = p.Carries.MayFeed(p.schema, entity, object)
+	for n, test := range object.Where {
+		meets := func(value api.Value) bool {
+			row := make(schema.Row, len(given))
+			row[test.Field] = value
+			return object.Where[n : n+1].Matches(row)
+		}
+		isAlwaysMet := func(a schema.Allowed) bool {
+			field := a.FieldIn(p.schema)
+			return field != nil && field.ID == test.Field && !slices.ContainsFunc(a.Values, func(text string) bool { return text == "" || !meets(api.StringValue(text)) })
+		}
+		isGiven := !given[test.Field].IsAbsent()
+		o.isFed = o.isFed && (!isGiven || meets(given[test.Field]))
+		o.isNamedByStream = o.isNamedByStream || test.Op == schema.In && (isGiven || slices.ContainsFunc(p.Carries, isAlwaysMet))
+	}
+	p.feedsTables, p.feedsOthers = p.feedsTables || o.isFed && isTable(*o), p.feedsOthers || o.isFed && !isTable(*o)
 }
 
 func (p *plan) slotOf(field schema.FieldID) int {
@@ -262,7 +316,7 @@ func (b *builder) appendItemLacks(lacks []Lack, o *fedObject, ofTests []Lack) []
 }
 
 func (b *builder) lackOf(value int, o *fedObject, isFurther bool) Lack {
-	l := Lack{Value: b.values[value], Object: o.id, Entity: o.entity, index: value, isKey: slices.Contains(o.key, value), isNull: b.ambiguousNulls.has(value), isFurther: isFurther}
+	l := Lack{Value: b.values[value], Object: o.id, Entity: o.entity, index: value, isOfTable: isTable(*o), isKey: slices.Contains(o.key, value), isNull: b.ambiguousNulls.has(value), isFurther: isFurther}
 	if l.isNull {
 		l.scope = b.scopeOfNull(value, o)
 	}
@@ -318,8 +372,8 @@ func (d *Decoder) findLacks() {
 
 // Lacks follows a Decode that gave a valid event or a KeylessError. The list is good until the next call.
 func (d *Decoder) Lacks() []Lack {
-	if len(d.skippedRows) > 0 {
-		return d.skippedRows
+	if d.isOnlyOfRows {
+		return d.json.tables.doubts
 	}
 	ofRequiredKeys := d.requiredKeyLacks()
 	d.findLacks()
@@ -327,7 +381,7 @@ func (d *Decoder) Lacks() []Lack {
 	for i, lack := range lacks {
 		lacks[i] = d.json.named(lack, d.values)
 	}
-	return append(append(lacks, d.json.ambiguous...), ofRequiredKeys...)
+	return append(append(append(lacks, d.json.ambiguous...), ofRequiredKeys...), d.json.tables.doubts...)
 }
 
 // Explained lists the values whose lack the mapping explains, and the ambiguities that it settles.

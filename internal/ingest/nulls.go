@@ -63,13 +63,8 @@ func (j *jsonWalker) listUndeclared() {
 	}
 }
 
-// connectSchema has the columns by which Kafka Connect's JsonConverter describes its payload.
-var connectSchema = []string{"schema.type", "schema.fields", "schema.optional", "schema.name", "schema.version", "schema.doc"}
-
 // mayHoldNeeded reports whether an undeclared column may be a needed one under another name.
-func (p *plan) mayHoldNeeded(c *column) bool {
-	return !p.isOfDropped(c) && (!slices.Contains(connectSchema, c.name) || !p.opens("payload"))
-}
+func (p *plan) mayHoldNeeded(c *column) bool { return !p.isOfDropped(c) }
 
 // explainNulls names both readings of some nulls, and the setting for each. columns says where their values may be.
 func explainNulls(names []string, columns, flag string) string {

@@ -29,7 +29,7 @@ type plan struct {
 	firstDropped int    // the first slot of a dropped field
 	folderClues  []clue // with their values
 
-	// If updates count, laterSlots are idSlots and then the fields that objects use. Each has one of earlierSlots; see updates.go.
+	// If updates or deletes count, laterSlots are idSlots and then the fields that objects use. Each has one of earlierSlots; see updates.go.
 	laterSlots, earlierSlots []int
 
 	// See lacks.go.
@@ -39,6 +39,9 @@ type plan struct {
 
 	companions *Companions
 	objects    []fedObject
+	usedSlots  []int // of the fields that those use
+	// Whether the records may feed a table, and an object that is none.
+	feedsTables, feedsOthers bool
 
 	// See kinds.go.
 	absences  []absence
@@ -157,7 +160,7 @@ func (p *plan) check() error {
 		{"--set", slices.Sorted(maps.Keys(p.Set)), nil},
 		{"--absent", slices.DeleteFunc(slices.Clone(p.Absent), p.namesKind), append([]string{ChangeMark, earlierRow, placeInLog}, idParts...)},
 		{"--nullable", slices.DeleteFunc(slices.Clone(p.Nullable), p.namesKind), idParts},
-		{"--verbatim", p.Verbatim, append([]string{"id", "time", ChangeMark}, idParts...)},
+		{"--verbatim", p.Verbatim, append([]string{"id", "time", ChangeMark, earlierRow, KeyColumn}, idParts...)},
 		{"--time-fields", p.TimeFields, nil},
 		{"--numeric", p.Numeric, []string{"id"}},
 		{"--zero-is-null", p.ZeroIsNull, []string{"id"}},

@@ -16,11 +16,12 @@ import (
 
 // Record is a value of a stream, as JSON.
 type Record struct {
-	JSON    []byte
-	Headers Headers
-	marks   []mark
-	ruled   []ruledField
-	doubts  []*schemaDoubt
+	JSON     []byte
+	Headers  Headers
+	Delivery Delivery
+	marks    []mark
+	ruled    []ruledField
+	doubts   []*schemaDoubt
 }
 
 // schemaDoubt is the ambiguity of a record that may have been written with another schema than it was read with.
@@ -38,6 +39,9 @@ func (r Record) withDoubt(doubt *schemaDoubt) Record {
 
 // TimestampColumn is the column by which a mapping reaches a record's own timestamp.
 const TimestampColumn = "kafka:timestamp"
+
+// OffsetColumn is the column by which a mapping reaches a record's partition and offset, as one value.
+const OffsetColumn = "kafka:offset"
 
 // KeyColumn is where a mapping finds a record's key.
 const KeyColumn = "kafka:key"
@@ -80,7 +84,7 @@ func (r Record) With(name string, member Record) Record {
 	if !isObject {
 		return r // the Decoder refuses it
 	}
-	with := Record{JSON: fmt.Appendf(nil, "{%q:%s", name, member.JSON), Headers: r.Headers, marks: slices.Clone(r.marks), ruled: slices.Concat(r.ruled, member.ruled)}
+	with := Record{JSON: fmt.Appendf(nil, "{%q:%s", name, member.JSON), Headers: r.Headers, Delivery: r.Delivery, marks: slices.Clone(r.marks), ruled: slices.Concat(r.ruled, member.ruled)}
 	with.doubts = slices.Concat(r.doubts, member.doubts)
 	if !bytes.HasPrefix(bytes.TrimSpace(rest), []byte("}")) {
 		with.JSON = append(with.JSON, ',')

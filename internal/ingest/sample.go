@@ -3,9 +3,9 @@ package ingest
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // Sample tries a mapping on a stream's first records.
@@ -32,20 +32,15 @@ func NewSample(s *schema.Schema, m *Mapping) (*Sample, error) {
 // Add takes a record in, and reports whether it is an event. One that isn't is no evidence, unless it only lacks its keys.
 func (s *Sample) Add(record Record) bool {
 	walker, values := s.decoder.json, s.decoder.values
-	if walker.read(string(record.JSON)) != nil {
-		return false
+	_, err := s.decoder.DecodeRecord(record, nil)
+	if i := slices.IndexFunc(walker.tables.doubts, func(l Lack) bool { return l.isOfMapping }); i >= 0 && s.survey.ambiguity == nil {
+		s.survey.ambiguity = errors.New(walker.tables.doubts[i].ambiguity)
 	}
-	if err := walker.checkRecord(record.Headers); err != nil {
-		s.decoder.skippedRows = nil
-		if _ = s.decoder.doubtSkip(err); len(s.decoder.skippedRows) > 0 && s.survey.ambiguity == nil {
-			s.survey.ambiguity = errors.New(s.decoder.skippedRows[0].ambiguity)
-		}
-		return false
+	noEvent, _ := errors.AsType[NoEventError](err)
+	if _, isUncarried := errors.AsType[NotCarriedError](err); isUncarried {
+		err = nil
 	}
-	walker.schemaDoubts = record.doubts
-	s.decoder.raiseMarked(record.marks)
-	err := walker.build(new(api.Event), nil, values)
-	if _, isKeyless := errors.AsType[KeylessError](err); err == nil || isKeyless || walker.skipsBuilt(err) {
+	if err == nil || s.decoder.isKeyless || noEvent.keepsID && noEvent.InDoubt {
 		walker.listUndeclared()
 		walker.findLacks(values, walker.hasColumn, func(int) bool { return true })
 		s.allNulls.note(walker.builder, values, true)

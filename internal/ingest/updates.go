@@ -19,15 +19,10 @@ const earlierRow = "__before"
 var laterRows = map[string]string{"before": "after", "old": "data", "BEFORE": "AFTER", "OLD": "DATA", "Before": "After", "Old": "Data"}
 
 func (p *plan) addEarlierSlots() {
-	if !p.counts(Update) {
+	if !p.counts(Update) && !p.counts(Delete) {
 		return
 	}
-	p.laterSlots = slices.Clone(p.idSlots)
-	for i := range p.schema.Fields {
-		if p.slots[i].isUsed && len(p.idSlots) > 0 {
-			p.laterSlots = append(p.laterSlots, i)
-		}
-	}
+	p.laterSlots = slices.Concat(p.idSlots, p.usedSlots)
 	for _, i := range p.laterSlots {
 		p.earlierSlots = append(p.earlierSlots, p.addSlot(p.slots[i].name, p.slots[i].kind, nil))
 	}
@@ -54,7 +49,7 @@ func earlierColumn(column string) string {
 }
 
 // laterColumn returns the column that has, after an update, what this one has before it. It returns "" if there is none, or if
-// updates don't count.
+// neither updates nor deletes count.
 func (p *plan) laterColumn(column string) string {
 	names := strings.Split(column, ".")
 	i := slices.IndexFunc(names, func(name string) bool { return laterRows[name] != "" })

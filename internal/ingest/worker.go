@@ -86,6 +86,7 @@ func (w *worker) addRecord(line int, text string) *Row {
 	row.Err = w.build(&row.Event, w.fields, row.Values)
 	w.fields = w.fields[:len(w.fields)+len(row.Event.Fields)]
 
+	w.judgeRow(row)
 	w.survey.records++
 	w.notePlace(line)
 	// If a table has its key under another name, one refusal says more than all its bad rows.
@@ -104,6 +105,17 @@ func (w *worker) addRecord(line int, text string) *Row {
 		w.fingerprints = append(w.fingerprints, w.reader.ids.fingerprint(w.written, row.Values))
 	}
 	return row
+}
+
+// columnOf names the column that has filled a slot in the current row, if one has.
+func (w *worker) columnOf(slot int) string {
+	if w.json != nil {
+		return w.json.columnOf(slot)
+	}
+	if c := w.reader.file.columns; c.source[slot] != noColumn {
+		return c.all[c.source[slot]].name
+	}
+	return ""
 }
 
 // hasColumn reports whether the current row has a column for a slot.

@@ -285,7 +285,8 @@ fields: {type: string, card_id: string, reason: string, deleted: bool}
 entities: {card: {key: card_id, objects: {blocked: {table: {fields: [reason], delete: {deleted: true}}, where: {type: listing}}}}}`)}))
 	s.consume("--set", "type=listing", "--changes", "insert,update,delete", "--id-from", "card_id,__source_lsn", "--rename", "__source_ts_ms=time,__deleted=deleted")
 	for i, change := range [][3]string{{"c", "c1", `"lost"`}, {"c", "c2", `"lost"`}, {"d", "c1", "null"}, {"u", "c2", `"stolen"`}} {
-		s.sendValues(fmt.Sprintf(`{"__op":%q,"card_id":%q,"reason":%s,"__deleted":"%v","__source_lsn":%d,"__source_ts_ms":NOW}`, change[0], change[1], change[2], change[0] == "d", 100+i))
+		value := fmt.Appendf(nil, `{"__op":%q,"card_id":%q,"reason":%s,"__deleted":"%v","__source_lsn":%d,"__source_ts_ms":NOW}`, change[0], change[1], change[2], change[0] == "d", 100+i)
+		s.sendRecord(&kgo.Record{Key: fmt.Appendf(nil, `{"card_id":%q}`, change[1]), Value: value})
 	}
 	eventually(t, "the rows", streamTimeout, func() bool { return s.rowOf("blocked", "c2") == "stolen" && s.rowOf("blocked", "c1") == "none" })
 }
@@ -330,10 +331,10 @@ func TestATombstoneDeletesARowOrFlagsItsTable(t *testing.T) {
 	})
 	t.Run("after its connector's delete", func(t *testing.T) {
 		s := streamTo(startWithTables(t))
-		s.consume("--changes=insert,update,delete")
-		s.sendValues(`{"__op":"d","id":"b1","time":NOW,"type":"unblock","card_id":"c1"}`)
+		s.consume("--changes=insert,update,delete", "--rename=__source_ts_ms=time")
+		s.sendValues(`{"__op":"d","id":"b1","__source_ts_ms":NOW,"type":"unblock","card_id":"c1"}`)
 		s.sendTombstone("c1")
-		s.sendValues(`{"__op":"c","id":"b2","time":NOW,"type":"block","card_id":"c2","reason":"lost"}`)
+		s.sendValues(`{"__op":"c","id":"b2","__source_ts_ms":NOW,"type":"block","card_id":"c2","reason":"lost"}`)
 		awaitRow(s, "c2", "lost")
 		awaitRow(s, "c1", "none")
 	})

@@ -70,6 +70,7 @@ type partition struct {
 	lastEventSought  bool  // among the records from before the assignment
 	companionsSought bool  // likewise
 	hasDeletes       bool  // some record since the assignment was a database's delete
+	changes          changeLog
 	junk             recentJunk
 	junkRecalled     bool
 	logged           codec.Period // the loss that the log has last named, up to its last record

@@ -21,6 +21,7 @@ type Format struct {
 	Registry  *ingest.Registry // nil if the records are plain JSON
 	ignore    []string         // the columns of --ignore, which NewReader fills in
 	tombstone []byte           // the value that one stands for, or nil; likewise
+	readsKeys bool             // even if the mapping names none; likewise
 }
 
 // forSearch returns the format in which to read records again.
@@ -52,12 +53,22 @@ func (f Format) read(ctx context.Context, record *kgo.Record, columns []string) 
 	if value.Headers, err = readChangeHeaders(record, f.ignore); err != nil {
 		return value, err
 	}
-	if names(columns, keyColumn) && (len(record.Key) > 0 || record.Key != nil && len(header(record, "__key_schema_id")) > 0) {
+	value.Delivery = ingest.Delivery{Partition: record.Partition, Offset: record.Offset}
+	isNamed := names(columns, keyColumn)
+	if (isNamed || f.readsKeys) && (len(record.Key) > 0 || record.Key != nil && len(header(record, "__key_schema_id")) > 0) {
 		key, err := f.readKey(ctx, record)
-		if err != nil {
+		if err != nil && (isNamed || errors.Is(err, ingest.ErrRegistry)) {
 			return value, fmt.Errorf("%s: %w", keyColumn, err)
 		}
-		value = value.With(keyColumn, key)
+		if err == nil && f.readsKeys {
+			value.Delivery.Key = string(key.JSON)
+		}
+		if isNamed {
+			value = value.With(keyColumn, key)
+		}
+	}
+	if names(columns, ingest.OffsetColumn) {
+		value = value.With(ingest.OffsetColumn, ingest.Record{JSON: fmt.Appendf(nil, "%q", &value.Delivery)})
 	}
 	if names(columns, headersColumn) {
 		headers, err := readHeaders(record, columns)
@@ -75,6 +86,7 @@ func (f Format) read(ctx context.Context, record *kgo.Record, columns []string) 
 func (f Format) readValue(ctx context.Context, record *kgo.Record, columns []string) (ingest.Record, error) {
 	body, schemaID := record.Value, header(record, "__value_schema_id")
 	isNull := body == nil && (len(schemaID) > 0 || header(record, "ce_specversion") == nil) // a CloudEvent without data has no value either
+	isNull = isNull || isJSONNull(body)
 	switch {
 	case isNull && f.tombstone != nil:
 		return ingest.Record{JSON: f.tombstone}, nil
@@ -87,6 +99,13 @@ func (f Format) readValue(ctx context.Context, record *kgo.Record, columns []str
 		body = []byte("{}")
 	}
 	return f.Registry.Read(ctx, record.Topic+"-value", body, schemaID)
+}
+
+// isJSONNull reports whether a value is what Kafka Connect's JsonConverter makes of a null that has a schema, as ExtractNewRecordState
+// leaves of a delete.
+func isJSONNull(value []byte) bool {
+	value = bytes.TrimSpace(value)
+	return string(value) == jsonNull || bytes.HasSuffix(value, []byte(`"payload":null}`)) && ingest.WithoutConnectSchema(string(value)) == jsonNull
 }
 
 // names reports whether one of the columns is a part of a record, or lies within it.

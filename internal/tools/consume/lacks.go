@@ -57,7 +57,6 @@ func (r *Reader) addLacks(lacks []ingest.Lack, record *kgo.Record, rejections in
 	r.addLacksIn(codec.Period{From: at, To: at + 1}, lacks, record, rejections)
 }
 
-// addLacksIn ends the period at a whole minute, so that a stream whose every record lacks a value needs one note a minute.
 func (r *Reader) addLacksIn(period codec.Period, lacks []ingest.Lack, record *kgo.Record, rejections int) {
 	for _, lack := range lacks {
 		if len(r.lacks) == 0 || r.lacks[len(r.lacks)-1].rejections != rejections {
@@ -66,7 +65,7 @@ func (r *Reader) addLacksIn(period codec.Period, lacks []ingest.Lack, record *kg
 		periods := r.lacks[len(r.lacks)-1].periods
 		for _, entity := range r.entitiesOf(lack) {
 			found := foundLack{lack, entity, r.fitsDeclaration()}
-			periods[found] = periods[found].Hull(toWholeMinute(period))
+			periods[found] = periods[found].Hull(r.periodOfLack(lack, period, record))
 		}
 	}
 }
@@ -196,8 +195,7 @@ func (f *Feed) ExplainLacks(ctx context.Context, r *Reader) error {
 func (f *Feed) logLack(lack ingest.Lack, since int64) {
 	if lack.Ambiguity() != "" {
 		if _, logged := f.skipsLogged.LoadOrStore(lack.Value, true); !logged {
-			f.Log.Error("records are ambiguous; the stream goes on, and the objects that depend on them are incomplete: "+lack.Ambiguity()+
-				". That last setting also ends the flag. After any other cure, repair from the time in the alert", "from", formatTime(since))
+			f.Log.Error("records are ambiguous; the stream goes on, and the objects that depend on them are incomplete: "+lack.Cures(), "from", formatTime(since))
 		}
 		return
 	}

@@ -54,6 +54,9 @@ func (f *Feed) markRejections(ctx context.Context, r *Reader, p *partition, reje
 	if len(rejections) == 0 {
 		return nil
 	}
+	if err := f.doubtKeptRows(ctx, rejections); err != nil {
+		return err
+	}
 	var everywhere, undated codec.Period
 	for i := range rejections {
 		switch rejection := &rejections[i]; {

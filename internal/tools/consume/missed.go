@@ -106,7 +106,8 @@ func (r *Reader) missedObjects(isKeyless bool) ([]ingest.Target, []ingest.Lack) 
 	case isKeyless:
 		return nil, r.decoder.Lacks()
 	}
-	return r.decoder.Missed()
+	targets, lacks := r.decoder.Missed()
+	return targets, append(lacks, r.decoder.RowLacks()...)
 }
 
 // rejectedUpdate describes what an update's entity lacks. No save ends that until it gets an ID.

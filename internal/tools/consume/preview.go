@@ -91,6 +91,8 @@ func (s *session) preview(ctx context.Context, record *kgo.Record) (string, erro
 	place := fmt.Sprintf("offset %d of partition %d", record.Offset, record.Partition)
 	event, err := s.readers[0].event(ctx, record)
 	switch _, isSkipped := errors.AsType[skipped](err); {
+	case s.readers[0].onlyRemoves(err):
+		return place + " deletes a table's row", nil
 	case isSkipped:
 		return fmt.Sprintf("%s is skipped: %v", place, err), nil
 	case err != nil:

@@ -23,6 +23,7 @@ type event struct {
 	entities     int               // that it has an update for
 	untimely     []codec.Update    // its updates, if it is too late or too early
 	reusingID    []schema.EntityID // those of its entities, which have another event with its ID
+	keptRows     []foundLack       // the rows that it would have removed, if it is untimely
 	deadLettered bool              // it is in the dead-letter topic; under Feed.rejecting
 	mayRepeatID  bool              // see ingest.Decoder.MayRepeatID
 	step         *idStep           // if it may bring back an older ID of its row
@@ -68,6 +69,7 @@ type Reader struct {
 	// Of the last event:
 	last        api.Event // as far as it could be read
 	wasDecoded  bool
+	isEvent     bool // or else it may still remove rows
 	time        int64
 	unconfirmed []ingest.Unconfirmed
 
@@ -91,7 +93,7 @@ func NewReader(c *codec.Codec, mapping *ingest.Mapping, format Format) (*Reader,
 	if err != nil {
 		return nil, stop("%v", err)
 	}
-	format.ignore = mapping.Merged().Ignore
+	format.ignore, format.readsKeys = mapping.Merged().Ignore, decoder.NeedsKeys()
 	if format.tombstone, err = tombstoneValue(mapping, decoder); err != nil {
 		return nil, err
 	}
@@ -144,20 +146,24 @@ func timeliness(event *api.Event, record *kgo.Record, clock, arrivedAfter int64)
 func (r *Reader) encode(ctx context.Context, e *event, arrivedAfter int64) (untimely *api.Error, err error) {
 	const slabBytes, usualEventBytes = 32 << 10, 1 << 10
 	event, err := r.event(ctx, e.Record)
-	if err != nil {
+	if r.isEvent = err == nil; !r.isEvent && !r.onlyRemoves(err) {
 		return nil, err
 	}
 	if cap(r.bytes)-len(r.bytes) < usualEventBytes {
 		r.bytes = make([]byte, 0, slabBytes)
 	}
-	var invalid *api.Error
-	if r.updates, r.bytes, _, invalid = r.encoder.AppendCheckEvent(r.updates[:0], r.bytes, &event); invalid != nil {
-		return nil, errors.New(invalid.Message)
+	if r.updates = r.updates[:0]; r.isEvent {
+		var invalid *api.Error
+		if r.updates, r.bytes, _, invalid = r.encoder.AppendCheckEvent(r.updates, r.bytes, &event); invalid != nil {
+			return nil, errors.New(invalid.Message)
+		}
+		e.mayRepeatID, e.step = r.decoder.MayRepeatID(), r.lastStep()
 	}
-	lists := r.byShard
-	e.entities, e.mayRepeatID, e.step = len(r.updates), r.decoder.MayRepeatID(), r.lastStep()
+	lists, ofEvent := r.byShard, len(r.updates)
+	keptRows := r.encodeRemovals()
+	e.entities = len(r.updates)
 	if untimely = timeliness(&event, e.Record, e.before.Clock, arrivedAfter); untimely != nil {
-		lists, e.untimely = r.untimely, slices.Clone(r.updates)
+		lists, e.untimely, e.keptRows = r.untimely, slices.Clone(r.updates[:ofEvent]), keptRows
 	}
 	for _, u := range r.updates {
 		lists[u.Shard] = append(lists[u.Shard], update{e, u.Data})
@@ -261,6 +267,9 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		}
 		rejected, err := r.encode(ctx, e, arrivedAfter)
 		p.hasDeletes = p.hasDeletes || r.wasDecoded && r.decoder.WasDelete()
+		if err := f.followLog(ctx, r, p, record, err == nil && rejected == nil, len(rejections)); err != nil {
+			return read, nil, err
+		}
 		switch skip, isSkipped := errors.AsType[skipped](err); {
 		case err == nil:
 			for _, column := range r.unconfirmed {
@@ -294,7 +303,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 				}
 				hasLookedAround, lacks = true, r.decoder.Lacks()
 			}
-			if f.checker != nil {
+			if f.checker != nil && r.isEvent {
 				r.addCandidate(e, f.rule, lacks)
 			}
 			r.addLacks(lacks, record, len(rejections))

@@ -203,6 +203,8 @@ func (s *scan) row(ctx context.Context, r *Reader, record *kgo.Record) (*ingest.
 		return nil, nil
 	case !isTime(r.time) && record.Timestamp.UnixMilli() >= s.period.To+maxLateness:
 		return nil, nil
+	case r.wasDecoded && len(r.decoder.Removals()) > 0:
+		return nil, stopAt(record, "this change removes a table's row, which only a consumer does. Load the table with --replace instead")
 	case isSkipped && skip.inDoubt:
 		return nil, refuseLacks(record, r.decoder.Lacks())
 	case isSkipped && skip == errTombstone && !s.hasDeletes:

@@ -96,32 +96,3 @@ func TestATombstoneFlagsOnlyTheTablesThatMayNeedIt(t *testing.T) {
 		}
 	}
 }
-
-func TestADeleteThatWouldSetARowIsAmbiguous(t *testing.T) {
-	s := parseSchema(t, []byte(blocklistWithMark))
-	const deletion = `{"id":1,"time":1799100000000,"__op":"d","__deleted":"true","type":"block","card":"c1"}`
-	for _, c := range []struct {
-		record, args string
-		isFlagged    bool
-	}{
-		{deletion, "--absent deleted --ignore __deleted", true},
-		{deletion, "--rename __deleted=deleted", false},
-		{deletion, "--absent deleted --ignore __deleted --verbatim __op", false},
-		{strings.Replace(deletion, `"block"`, `"payment","amount":1`, 1), "--absent deleted --ignore __deleted", false},
-		{strings.NewReplacer(`"d"`, `"c"`, "true", "false").Replace(deletion), "--rename __deleted=deleted", false},
-	} {
-		sample, err := NewSample(s, new(flags(t, strings.Fields("--changes insert,update,delete "+c.args)...)))
-		if err != nil {
-			t.Fatal(err)
-		}
-		record := Record{JSON: []byte(c.record)}
-		if !sample.Add(record) || (sample.Check() != nil) != c.isFlagged {
-			t.Errorf("%s %s: a new stream gets %v", c.record, c.args, sample.Check())
-		}
-		event, err := sample.decoder.DecodeRecord(record, nil)
-		lacks := sample.decoder.Lacks()
-		if err != nil || (len(lacks) > 0) != c.isFlagged || c.isFlagged && len(sample.decoder.Readings(event, lacks[0])) != 1 {
-			t.Errorf("%s %s: the lacks are %+v: %v", c.record, c.args, lacks, err)
-		}
-	}
-}

@@ -1,0 +1,124 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+var followBlocks = strings.Fields("--changes insert,update,delete --set type=block --flatten after --rename source.ts_ms=time --id-from after.card_id --dead-letter rejected")
+
+// sendChange writes a change of a blocklist with whole rows, each of which is "" or CARD:REASON.
+func (s *streamed) sendChange(op, before, after string, lsn int, at time.Time) {
+	row := func(text string) string {
+		if card, reason, found := strings.Cut(text, ":"); found {
+			return fmt.Sprintf(`{"card_id":%q,"reason":%q}`, card, reason)
+		}
+		return "null"
+	}
+	s.sendValues(fmt.Sprintf(`{"op":%q,"before":%s,"after":%s,"source":{"ts_ms":%d,"lsn":%d,"snapshot":"%v"}}`, op, row(before), row(after), at.UnixMilli(), lsn, op == "r"))
+}
+
+func (s *streamed) awaitStream() { (&kafkaPage{streamed: s}).waitForAllShards() }
+
+func (s *streamed) awaitRow(card, want string) {
+	s.t.Helper()
+	eventually(s.t, card+"'s row "+want, streamTimeout, func() bool { return s.rowOf("blocked", card) == want })
+}
+
+// loadUntilComplete loads a snapshot as of the present until a card's row is no longer flagged.
+func (s *streamed) loadUntilComplete(card, rows string) {
+	file := writeFile(s.t, "blocked.csv", "card_id,reason\n"+rows)
+	eventually(s.t, "a load to end the flag", streamTimeout, func() bool {
+		s.lately("load", "card.blocked", file, "--replace", "--as-of", fmt.Sprint(time.Now().UnixMilli()))
+		return !strings.HasSuffix(s.rowOf("blocked", card), "?")
+	})
+}
+
+func TestARowsChangesApplyInTheOrderOfTheLog(t *testing.T) {
+	s := streamTo(startWithTables(t))
+	consumer, now := s.consume(followBlocks...), time.Now()
+	earlier := now.Add(-2 * time.Second)
+	s.sendChange("c", "", "c1:lost", 1, now)
+	s.sendChange("c", "", "c2:lost", 2, now)
+	s.sendChange("u", "c1:lost", "c3:lost", 3, earlier)
+	s.sendChange("c", "", "c1:found", 4, earlier)
+	s.sendChange("d", "c3:lost", "", 5, earlier)
+	s.sendChange("c", "", "c4:lost", 6, now)
+	s.sendChange("u", "c1:lost", "c3:lost", 3, earlier) // a resend
+	s.sendChange("c", "", "c5:lost", 7, now)
+	s.awaitStream()
+	for card, want := range map[string]string{"c5": "lost", "c1": "found", "c2": "lost", "c3": "none"} {
+		s.awaitRow(card, want)
+	}
+
+	s.interrupt(consumer)
+	s.sendChange("d", "c2:lost", "", 8, earlier)
+	s.consume(followBlocks...)
+	s.awaitRow("c2", "none")
+}
+
+func TestALateDeleteFlagsItsRowUntilALoad(t *testing.T) {
+	s := streamTo(startWithTables(t))
+	s.lately("load", "card.blocked", writeFile(t, "blocked.csv", "card_id,reason\nc1,lost\nc2,lost\n"), "--as-of", fmt.Sprint(time.Now().Add(-time.Hour).UnixMilli()))
+	s.consume(followBlocks...)
+	s.sendChange("d", "c1:lost", "", 1, time.Now().Add(-6*time.Minute))
+	s.awaitStream()
+	s.wantRows("blocked", "lost? lost", "c1", "c2")
+	s.want("c1", "spend", 0, true)
+	s.loadUntilComplete("c1", "c2,lost\n")
+	s.wantRows("blocked", "none lost", "c1", "c2")
+}
+
+func TestAChangeWithItsRowsOldTimeFlagsALoadedRow(t *testing.T) {
+	s := streamTo(startWithTables(t))
+	s.consume("--changes", "insert,update,delete", "--dead-letter", "rejected")
+	s.sendValues(`{"id":"p1","time":NOW,"type":"payment","card_id":"c2","amount":5,"__op":"c"}`) // so that the stream is not refused
+	s.awaitStream()
+	s.loadUntilComplete("c1", "c1,lost\n")
+	s.sendValues(fmt.Sprintf(`{"id":"b0","time":%d,"type":"unblock","card_id":"c1","__op":"d"}`, time.Now().Add(-24*time.Hour).UnixMilli()))
+	s.awaitStream()
+	s.wantRows("blocked", "lost?", "c1")
+}
+
+func TestASnapshotAfterChangesFlagsWhatTheConnectorHasMissed(t *testing.T) {
+	s := streamTo(startWithTables(t))
+	args := strings.Fields("--changes insert --set type=payment --flatten after --rename source.ts_ms=time")
+	pay := func(op string, id, lsn int) {
+		s.sendValues(fmt.Sprintf(`{"op":%q,"after":{"id":%d,"card_id":"c0","amount":5},"source":{"ts_ms":NOW,"lsn":%d,"snapshot":"%v"}}`, op, id, lsn, op == "r"))
+	}
+	consumer := s.consume(args...)
+	pay("r", 1, 10)
+	pay("r", 2, 10)
+	pay("c", 3, 11)
+	s.awaitStream()
+	s.want("c0", "spend", 5, true)
+
+	s.interrupt(consumer)
+	pay("r", 4, 20)
+	s.waitForLog(s.consume(args...), "the connector has sent a snapshot")
+	s.awaitStream()
+	s.want("c0", "spend", 5, false)
+	s.wantRows("blocked", "none", "c0")
+}
+
+func TestEachFormOfATombstoneDeletesARowThatMayReturnInItsBatch(t *testing.T) {
+	s := streamTo(startWithTables(t))
+	s.consume(`--tombstone={"type": "unblock"}`, "--rename=kafka:key=card_id,kafka:timestamp=time", "--id-from=kafka:key,kafka:timestamp,type", "--verbatim=time,kafka:timestamp")
+	at, block := time.Now(), []byte(`{"type":"block","reason":"lost"}`)
+	for card, values := range map[string][][]byte{
+		"c1": {block, []byte("null")},
+		"c2": {block, []byte(`{"schema":{"type":"struct","optional":true},"payload":null}`)},
+		"c3": {block, nil, block},
+	} {
+		for _, value := range values {
+			must(t, s.producer.ProduceSync(t.Context(), &kgo.Record{Key: []byte(card), Value: value, Timestamp: at}).FirstErr())
+		}
+	}
+	s.awaitRow("c3", "lost")
+	s.awaitStream()
+	s.wantRows("blocked", "none none lost", "c1", "c2", "c3")
+}
