@@ -60,7 +60,7 @@ type keyName struct {
 	isListed  bool
 }
 
-// floodNameLingers keeps a shard's name from coming and going with each of a flood's updates.
+// floodNameLingers keeps the name of a shard or a hot key from coming and going with each of a flood's updates.
 const floodNameLingers = flow.DecayTime / 2
 
 // watch is one update's part: it is heldKeys.watched[number-passed] unless since is zero, or else it may have a name.
@@ -70,8 +70,13 @@ type watch struct {
 	name   *keyName
 }
 
+// watchUpdate names a hot key at once, if its updates yield. A bot makes hundreds of attempts in the time that one takes to be late.
 func (c *Client) watchUpdate(w *write) {
 	h := &c.heldKeys
+	if w.isOfHotKey && w.wasHeldBack {
+		c.nameKeyOf(w)
+		return
+	}
 	w.watch.since, w.watch.number, h.watched = c.now, h.passed+len(h.watched), append(h.watched, w)
 }
 
@@ -192,7 +197,7 @@ func (c *Client) nameKeyOf(w *write) {
 		name = &keyName{nameID: id, serial: h.serial}
 		h.names[id] = name
 	}
-	if name.updates++; w.isOfFlood {
+	if name.updates++; w.isOfFlood || w.isOfHotKey {
 		name.keptUntil = c.now + floodNameLingers
 	}
 	if w.watch = (watch{name: name}); name.until < w.save.deadline()+flow.MarkingTime {
@@ -201,6 +206,16 @@ func (c *Client) nameKeyOf(w *write) {
 			c.addHeldKey(conn, name, false, c.pace().AcknowledgeCheck)
 		}
 		c.sendName(name)
+		if w.isOfHotKey {
+			c.hurryName(name)
+		}
+	}
+}
+
+// hurryName has a name leave at the end of this step.
+func (c *Client) hurryName(name *keyName) {
+	for _, conn := range name.conns {
+		conn.heldKeysDue, c.heldKeys.sendAt = c.now, c.now
 	}
 }
 

@@ -184,10 +184,14 @@ func TestNamesDoNotWaitBehindADeepQueueOfReads(t *testing.T) {
 	}
 }
 
-func TestUpdatesThatLeaveInTimeAreNotNamed(t *testing.T) {
+func TestOfUpdatesThatLeaveInTimeOnlyAHotKeysAreNamed(t *testing.T) {
 	l := newLimited(t, wire.Cuts{0, wire.CutOf(1)})
-	if l.botPays(time.Second); l.apart == 0 || len(l.named) > 0 {
+	bot := l.hashOf("card_id", "bot")
+	if l.botPays(time.Second); l.apart == 0 || len(l.named) != 1 || !l.isFlaggedAt(1, bot) {
 		t.Errorf("%d updates were sent, and the client has named %v", l.apart, l.named)
+	}
+	if l.idle(flow.DecayTime); l.isFlaggedAt(1, bot) {
+		t.Error("the name outlasts the bot")
 	}
 }
 

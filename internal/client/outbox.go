@@ -85,11 +85,13 @@ func (k *Check) assignLanes(c *Client) {
 	}
 	for i := range k.plan.Queries {
 		query := &k.plan.Queries[i]
-		switch w := s.writeOf(query); {
-		case w == nil:
-		case c.isHot(query) && (k.draw.hotKeys > 1 || len(s.writes) == 1):
+		w := s.writeOf(query)
+		if w == nil {
+			continue
+		}
+		if w.isOfHotKey = c.isHot(query); w.isOfHotKey && (k.draw.hotKeys > 1 || len(s.writes) == 1) {
 			w.lane = laneID{alwaysYields, wire.HashKey(query.Key())}
-		default:
+		} else {
 			w.lane.yielding, w.isOfFlood = yieldsUntilOverdue, isOfFlood
 		}
 	}

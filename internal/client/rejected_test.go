@@ -82,3 +82,26 @@ func TestAnEventThatIsErasedForOneEntityIsSentAgainForTheOthers(t *testing.T) {
 	}
 	t.Error("the device's update was not sent again")
 }
+
+func TestACheckFailsIfItsEventsRejectionOvertakesItsAnswers(t *testing.T) {
+	h := newHarness(t, time.Millisecond)
+	var got api.CheckResult
+	event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c"), api.String("device_id", "d")}}
+	check := api.Check{Event: &event, Save: api.SaveAfter, Read: api.ReadPrimaryOnly}
+	h.start(NewCheck(h.client.view, Options{Began: h.client.now}, check, nil, resultInto{&got}))
+	sent := h.takeSent()
+	for _, op := range sent {
+		h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(codec.TooLate)}})
+	}
+	for _, op := range sent {
+		h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: []byte{byte(codec.Saved)}})
+	}
+	h.pass(time.Millisecond)
+	if r := got.Result; r == nil || r.Status != api.Rejected || r.Err.Code != api.CodeTooLate || r.MayCount {
+		t.Errorf("the check's event is %+v, want it rejected as too late", r)
+	}
+}
+
+type resultInto struct{ result *api.CheckResult }
+
+func (r resultInto) Receive(result api.CheckResult, _ *api.Error) { *r.result = result }

@@ -231,6 +231,9 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 			}
 		}
 	}
+	if rejection == nil && !s.waiting() {
+		rejection, mayCount = s.rejectionByLog()
+	}
 	// An erasure concerns one entity, so the event must still be saved for the others.
 	stopsEvent := rejection != nil && rejection.Code != api.CodeErased
 	if s.waiting() { // once it has ended, another goroutine may be finishing it
@@ -260,6 +263,22 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 		s.writes[i].travelAlone(c)
 	}
 	return err
+}
+
+// rejectionByLog is for a save whose outcomes have overtaken its check's answers. Those may count an event that a shard has then
+// rejected, and the save has ended without knowing that. So the check fails, and its caller is told.
+func (s *eventSave) rejectionByLog() (rejection *api.Error, mayCount bool) {
+	for _, u := range s.updates {
+		isExcused := isExcusedAtNewType(u.outcome) && isDuplicateAtOlderType(s.codec.Schema(), s.updates, u.entity)
+		if u.outcome.OK() || u.outcome.Retryable() || u.outcome == codec.Unattributed || isExcused {
+			mayCount = true
+			continue
+		}
+		if mayCount = mayCount || u.outcome.MayCount() || u.inDoubt; rejection == nil || rejection.Code == api.CodeErased {
+			rejection = u.outcome.Err()
+		}
+	}
+	return rejection, mayCount
 }
 
 // unwatch runs as the save ends.

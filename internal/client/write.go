@@ -60,6 +60,8 @@ type write struct {
 	postedBytes int
 	// isOfFlood says that the client has held its check back in a flood.
 	isOfFlood bool
+	// isOfHotKey says that its key is hot, and that the client is cutting such checks as a bot's.
+	isOfHotKey bool
 	// eventWindow, if set, counts its present attempt. yields is as in wire.Op.
 	eventWindow *flow.EventWindow
 	yields      bool

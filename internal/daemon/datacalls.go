@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/daemon/httpapi"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/socket"
@@ -78,7 +79,7 @@ func (m *member) openData(ctx context.Context) error {
 	return nil
 }
 
-// closeData refuses further calls, lets those in progress end, and closes the client.
+// closeData refuses further calls, lets those in progress end, and closes the client. The node keeps the marks that it couldn't send.
 func (m *member) closeData() {
 	d := &m.data
 	if d.refusing.Swap(true) {
@@ -96,5 +97,8 @@ func (m *member) closeData() {
 	}
 	if err := client.Close(); err != nil {
 		m.log.Warn("closing the client of the HTTP interface", "error", err)
+	}
+	for _, mark := range client.UnsentMarks() {
+		m.node.Owe(shardmap.ShardID(mark.Shard), mark.Command)
 	}
 }

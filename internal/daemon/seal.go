@@ -83,10 +83,11 @@ func (m *member) revokeSealAt(ctx context.Context, place shardmap.ArchivePlace, 
 	return timeline.RevokeSeal(ctx, standby)
 }
 
-// isSealedFor reports whether the cluster of a node's own map is sealed for the standby that has replaced it.
-func isSealedFor(own, successor *shardmap.Map) bool {
+// mayBeSealedFor reports whether the cluster of a node's own map may be sealed for the standby that has replaced it. The map may be from
+// before the seal, as after a restart. Only a map that the standby never had can have lifted it.
+func mayBeSealedFor(own, successor *shardmap.Map) bool {
 	fork, descends := successor.ForkFrom(own.Lineage())
-	return descends && fork.Standby && fork.ID == own.SealedFor
+	return descends && fork.Standby && (fork.ID == own.SealedFor || own.Version <= fork.After)
 }
 
 // passEventsOn has the events that the node keeps for its HTTP callers go to the cluster that has taken over from its seal, where no gap covers them.
@@ -94,7 +95,7 @@ func (m *member) passEventsOn(ctx context.Context, successor *shardmap.Map) {
 	m.data.mu.Lock()
 	client := m.data.client
 	m.data.mu.Unlock()
-	if client == nil || successor == nil || !isSealedFor(m.latest.Load(), successor) {
+	if client == nil || successor == nil || !mayBeSealedFor(m.latest.Load(), successor) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, stopReportWait)
@@ -105,9 +106,8 @@ func (m *member) passEventsOn(ctx context.Context, successor *shardmap.Map) {
 }
 
 // lossReport returns the command by which a node that was given up has a period marked as lost. A sealed shard's log goes on, with no event.
-// The node's map may be from before the seal, as after a restart. Only a map that the standby never had can have lifted it.
 func lossReport(lost codec.Period, own, successor *shardmap.Map) []byte {
-	if fork, _ := successor.ForkFrom(own.Lineage()); fork.Standby && (fork.ID == own.SealedFor || own.Version <= fork.After) {
+	if fork, _ := successor.ForkFrom(own.Lineage()); mayBeSealedFor(own, successor) {
 		return codec.ExtendUnsealedLoss(lost, fork.ID)
 	}
 	return codec.ExtendLoss(lost)

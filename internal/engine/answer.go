@@ -51,17 +51,18 @@ type view struct {
 	cause codec.Cause // see blame
 
 	// For the whole query:
-	counted       uint64         // the bits of the flagCounters that have counted it
-	composed      *workspace     // nil unless some of the entity's objects are there
-	lacksDisk     bool           // the read knows nothing of the objects on disk
-	pending       *pendingTotals // nil unless the query counts what is pending
-	lacksPending  bool           // the entity has pending updates that the read can't count
-	holdsOwnEvent bool           // the answers have the event that the query is to leave out
-	lacksOwnTime  bool           // that event has no time, so it may be any whose ID the shard has forgotten
-	includesEvent bool           // the query has passed its mark after which questions don't leave the event out
-	maxLength     int            // of the buffer that takes its answers
-	unwritten     int            // bytes of items that didn't fit
-	leaves        int            // of sequences, visited so far
+	counted        uint64         // the bits of the flagCounters that have counted it
+	composed       *workspace     // nil unless some of the entity's objects are there
+	lacksDisk      bool           // the read knows nothing of the objects on disk
+	pending        *pendingTotals // nil unless the query counts what is pending
+	lacksPending   bool           // the entity has pending updates that the read can't count
+	mayLackPending bool           // as in the query
+	holdsOwnEvent  bool           // the answers have the event that the query is to leave out
+	lacksOwnTime   bool           // that event has no time, so it may be any whose ID the shard has forgotten
+	includesEvent  bool           // the query has passed its mark after which questions don't leave the event out
+	maxLength      int            // of the buffer that takes its answers
+	unwritten      int            // bytes of items that didn't fit
+	leaves         int            // of sequences, visited so far
 	reductionWork
 }
 
@@ -167,6 +168,8 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 	switch {
 	case v.inputKind == inputMember && v.keepsOutPendingSince(v.start):
 		return codec.GapMaxMembers
+	case v.mayLackPending && (!v.hasBuckets() || v.until > int64(st.settledAt)-maxLateness):
+		return v.blame(codec.Cause{Why: api.WhyPendingLost, Period: codec.Period{From: max(int64(st.settledAt)-maxLateness, 0), To: v.now + maxEarliness + 1}})
 	case v.lacksPending:
 		return v.blame(codec.Cause{Why: api.WhyEventsWaiting, Period: codec.Period{From: v.now - maxLateness, To: api.MaxTimeMillis}})
 	case v.omitsPendingSince(v.start):

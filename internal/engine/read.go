@@ -79,7 +79,7 @@ func (s *Shard) readLocked(dst []byte, query *codec.ParsedQuery, pending *Overla
 		return dst, s.index, ErrUnavailable
 	}
 	var v view
-	v.key = query.Key
+	v.key, v.mayLackPending = query.Key, query.MayLackPending
 	v.now = min(max(now, s.store.stamp), api.MaxTimeMillis)
 	v.maxLength = len(dst) + room
 	v.mayDefer, v.historyStarts = deferred != nil, s.historyStarts

@@ -262,7 +262,7 @@ func (n *Node) Close() error {
 	n.loops.reserveThreads(0)
 	n.pageReads.Close()
 	n.loops.poller.Close()
-	n.keepDeposits()
+	n.keepDebts()
 	n.eachView(func(_ shardmap.ShardID, v *replicaset.View) { v.Machine.Close() })
 	return errors.Join(n.store.Close(), n.mark.Close())
 }

@@ -65,10 +65,20 @@ func (n *Node) leaveRosters(ctx context.Context) {
 	}
 }
 
-// keepDeposits runs in Close, once the loops have ended.
-func (n *Node) keepDeposits() {
+// Owe takes a command that marks missing events, which the node's own client couldn't send. The node keeps it, also through a stop,
+// until the shard has logged it.
+func (n *Node) Owe(id shardmap.ShardID, mark []byte) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.host.Owe(id, mark)
+}
+
+// keepDebts runs in Close, once the loops have ended.
+func (n *Node) keepDebts() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.host.Advance(now())
-	n.host.KeepDeposits()
+	if !n.host.KeepDebts() {
+		n.log.Error("the disk has no room for the unsaved events that this node has counted; start it again before its machine reboots, or repair the last minutes")
+	}
 }

@@ -94,9 +94,9 @@ func (c *Copy) promote(membership Membership, first []byte) {
 	c.becomeTrusted()
 	if first != nil {
 		c.extend(Entry{Data: first}, false)
-	} else if left, earliest := c.firstEntry(); left != nil {
-		// With the last entry's stamp, the shard applies these as the old primary would have, however long the election took.
-		c.save(Entry{Position: Position{c.ballot.Epoch, c.log.last() + 1}, Stamp: max(c.LastStamp(), earliest), Data: left})
+	} else if left, stamp := c.firstEntry(); left != nil {
+		// With a stamp of the old primary's time, the shard applies these as the old primary would have, however long the election took.
+		c.save(Entry{Position: Position{c.ballot.Epoch, c.log.last() + 1}, Stamp: max(c.LastStamp(), stamp), Data: left})
 	}
 	c.logVoters(membership)
 	c.continueOrigin(earlierEnd)
@@ -111,7 +111,7 @@ func (c *Copy) promote(membership Membership, first []byte) {
 }
 
 // firstEntry is empty for a successor that serves at once. Its node logs the tail then, and has checks count it.
-func (c *Copy) firstEntry() (commands []byte, earliestMs int64) {
+func (c *Copy) firstEntry() (commands []byte, stampMs int64) {
 	if c.inherits() {
 		return nil, 0
 	}

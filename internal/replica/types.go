@@ -194,9 +194,9 @@ type Env interface {
 	SavesAfter() bool
 	// MayServeOn reports whether a primary's node can answer checks through a handover, with the successor's help and no log.
 	MayServeOn(successor NodeID) bool
-	// FirstEntry returns the commands that a copy which has just been elected must log before any other, or nil. Under a stamp
-	// before earliestMs, the shard would reject some as too early.
-	FirstEntry() (commands []byte, earliestMs int64)
+	// FirstEntry returns the commands that a copy which has just been elected must log before any other, or nil. They get stampMs, or the
+	// last entry's stamp if that is later.
+	FirstEntry() (commands []byte, stampMs int64)
 
 	// Send must copy the message's list of entries if it keeps it.
 	Send(Message)

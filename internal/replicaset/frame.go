@@ -5,6 +5,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/owed"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/refcount"
 	"github.com/latelydb/lately/internal/replica"
@@ -14,7 +15,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// Frame is what one step sends to one node: a heartbeat, a ping, tails, a KeptAnswer, a message of rules 6, or messages of any groups.
+// Frame is what one step sends to one node: a heartbeat, a ping, tails, debts, a KeptAnswer, a message of rules 6, or messages of any groups.
 type Frame struct {
 	From, To    shardmap.NodeID
 	Incarnation uint64
@@ -30,6 +31,7 @@ type Frame struct {
 	Handover   *rules6.Handover
 	Deposits   *rules6.DepositReport
 	KeptAnswer *KeptAnswer
+	Owed       []owed.Message
 	// Ping, unless it is zero, is the sender's time. The receiver sends that back at once, as Pong.
 	Ping, Pong replica.Instant
 
@@ -63,7 +65,7 @@ func (f *Frame) add(m replica.Message) {
 func (f *Frame) AppendHead(dst []byte) []byte {
 	hasPing, inDoubt := f.Ping != 0 || f.Pong != 0, f.Handover != nil && f.Handover.InDoubt
 	hasWatermarks := f.Watermarks != Watermarks{}
-	flags := varint.Flags(f.Heartbeat != nil, f.DeferSync, f.Handover != nil, !f.Tails.IsEmpty(), hasPing, f.Deposits != nil, inDoubt, f.KeptAnswer != nil, hasWatermarks)
+	flags := varint.Flags(f.Heartbeat != nil, f.DeferSync, f.Handover != nil, !f.Tails.IsEmpty(), hasPing, f.Deposits != nil, inDoubt, f.KeptAnswer != nil, hasWatermarks, len(f.Owed) > 0)
 	dst = varint.Append(dst, f.Incarnation, flags, uint64(len(f.Known)))
 	for _, k := range f.Known {
 		dst = varint.Append(dst, uint64(k.Node), k.Incarnation)
@@ -89,6 +91,12 @@ func (f *Frame) AppendHead(dst []byte) []byte {
 	if f.KeptAnswer != nil {
 		dst = f.KeptAnswer.append(dst)
 	}
+	if len(f.Owed) > 0 {
+		dst = varint.Append(dst, uint64(len(f.Owed)))
+	}
+	for i := range f.Owed {
+		dst = f.Owed[i].Append(dst)
+	}
 	return dst
 }
 
@@ -112,10 +120,10 @@ func (f *Frame) Recycle() {
 // Decode fills in an empty frame, but for From and To. It copies the data.
 func (f *Frame) Decode(data []byte) error {
 	f.input = refcount.Clone(data)
-	var hasHeartbeat, hasHandover, hasTails, hasPing, hasDeposits, inDoubt, hasKeptAnswer, hasWatermarks bool
+	var hasHeartbeat, hasHandover, hasTails, hasPing, hasDeposits, inDoubt, hasKeptAnswer, hasWatermarks, hasOwed bool
 	r := varint.NewReader(f.input.Bytes)
 	f.Incarnation = r.Uvarint()
-	r.Flags(&hasHeartbeat, &f.DeferSync, &hasHandover, &hasTails, &hasPing, &hasDeposits, &inDoubt, &hasKeptAnswer, &hasWatermarks)
+	r.Flags(&hasHeartbeat, &f.DeferSync, &hasHandover, &hasTails, &hasPing, &hasDeposits, &inDoubt, &hasKeptAnswer, &hasWatermarks, &hasOwed)
 	for range r.Count() {
 		f.Known = append(f.Known, Known{replica.ReadNodeID(&r), r.Uvarint()})
 	}
@@ -139,6 +147,11 @@ func (f *Frame) Decode(data []byte) error {
 	}
 	if hasKeptAnswer {
 		f.KeptAnswer = readKeptAnswer(&r)
+	}
+	if hasOwed {
+		for range r.Count() {
+			f.Owed = append(f.Owed, owed.ReadMessage(&r))
+		}
 	}
 	for r.More() {
 		f.Messages = append(f.Messages, replica.Message{})

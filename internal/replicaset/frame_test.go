@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/owed"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/rules6"
@@ -29,6 +30,7 @@ func fullFrame() *Frame {
 			Claims:     []replica.Claim{{Group: shardmap.Catalog, Epoch: 12, Applied: 13, Commit: 14, Leased: true}},
 			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true}, Needed: true, Fit: true, OwnCaughtUp: true, FindsYouSlow: true, WantsProbes: true, Vacancies: 40, HasVacancies: true, Holder: 39,
 		},
+		Owed:     []owed.Message{{Group: 3, Debts: []byte("debts"), Settled: []uint64{1 << 63, 7}}},
 		Handover: &rules6.Handover{Group: 33, Epoch: 34, MayMissFor: 35, InDoubt: true, Voters: []shardmap.NodeID{1, 2, 3}, Cleared: []shardmap.NodeID{2}},
 		Tails: tail.Messages{
 			Holder:   40,

@@ -108,6 +108,7 @@ func (g *group) setMachine(m *store.Machine) {
 	}
 	g.machine, g.task, g.applying = m, &store.Task{Group: g.id, Machine: m}, false
 	g.rules, g.damage, g.isSteady = shardRules{}, damage{}, false
+	g.host.followAppliedRoster(g)
 	g.host.noteErasure(g.host.now.WallMs) // the node may never apply the erasures of this copy's earlier entries
 	if u := &g.host.checkpointer; u.next == g {
 		u.next = nil
@@ -286,6 +287,7 @@ func (h *Host) Applied(t *store.Task) {
 			h.noteErasure(t.ErasedAt)
 		}
 		g.applying, g.hasApplied = false, true
+		h.followAppliedRoster(g)
 		h.moveOn(g)
 	}
 }

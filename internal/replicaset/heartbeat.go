@@ -147,7 +147,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 		p.behindAt = h.now.Mono
 	}
 	h.rostersDue = h.rostersDue || b.Holder != p.last.Holder
-	if b.Room != p.last.Room {
+	if b.Room != p.last.Room || b.Holder != p.last.Holder {
 		for _, g := range h.groups {
 			h.touch(g)
 		}

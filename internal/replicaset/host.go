@@ -21,6 +21,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/owed"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/rules6"
 	"github.com/latelydb/lately/internal/store"
@@ -54,6 +55,8 @@ type Config struct {
 	Round time.Duration
 	// Cores is how many the process may use, or zero if that is unknown.
 	Cores int
+	// DebtBudget is the memory for what the node owes its shards. Zero means owed.DefaultBudget.
+	DebtBudget int
 }
 
 // Output is what the shell must do. The shell may keep the slices' elements, but
@@ -113,6 +116,7 @@ type Host struct {
 	incarnations        map[shardmap.NodeID]uint64
 
 	tails  *tail.Store
+	debts  *owed.Ledger
 	rules6 *rules6.Node
 	// awaitedGroups may have answers that wait for their peers. The first is to be asked about again at tailsDue.
 	awaitedGroups []*group
@@ -126,6 +130,8 @@ type Host struct {
 	servingOn []*group
 	// rostersDue asks planRosters to look at every shard.
 	rostersDue, wasRestoring bool
+	// rostersRead numbers the rosters of the node's primaries.
+	rostersRead uint64
 
 	encodedSchema encodedSchema
 
@@ -158,7 +164,7 @@ type Host struct {
 
 // New starts a host on what store.Open found.
 func New(config Config, now Time) *Host {
-	config.CheckpointAge = cmp.Or(config.CheckpointAge, DefaultCheckpointAge)
+	config.CheckpointAge, config.DebtBudget = cmp.Or(config.CheckpointAge, DefaultCheckpointAge), cmp.Or(config.DebtBudget, owed.DefaultBudget)
 	h := &Host{
 		config: config, self: config.Self, shards: config.Map, store: config.Store, now: now,
 		readPath: NewReadPath(len(config.Map.Shards)), byID: make([]*group, len(config.Map.Shards)+1),
@@ -173,7 +179,7 @@ func New(config Config, now Time) *Host {
 	for _, c := range config.State.Copies {
 		h.addGroup(c)
 	}
-	h.rules6.Start(config.State.KeptAtStop, h.logEnd)
+	h.rules6.Start(h.startDebts(config.State.KeptAtStop), h.logEnd)
 	h.forgetTailsWithoutCopies()
 	h.config.State = store.State{}
 	h.SetMap(config.Map)
@@ -197,6 +203,7 @@ func (h *Host) SetMap(m *shardmap.Map) {
 		h.beatAt = h.now.Mono
 	}
 	h.shards, h.round.Nodes = m, len(m.Nodes)
+	h.debts.UsesStore = h.knowsDebts()
 	// Each peer of a fleet's node has few of its shards, and so needs few entries read back after an absence (journal/fresh-memory.md).
 	h.store.Log().SkipCache(flow.IsFleet(len(m.Nodes)))
 	h.chooseClockReferences()
@@ -245,6 +252,7 @@ func (h *Host) Tick() {
 		h.sweepPending()
 		h.beatRules6()
 		h.beatTails()
+		h.beatDebts()
 		h.beat()
 	}
 	h.startFetches()

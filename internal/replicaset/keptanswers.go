@@ -80,7 +80,7 @@ func (p *pendingList) keptAnswer(query uint64) (answer []byte, found bool) {
 func (rp *ReadPath) keepOrRecall(c *Check, as *reading, start int) Next {
 	p, query, answer := &rp.pending[c.Shard], xxh3.Hash(c.Query.Data), c.Reply.Body[start:]
 	if as.precedesEvent && len(answer) <= maxKeptAnswer {
-		p.keepAnswer(query, as.unsaved, answer, c.Reply.MayMissConcurrent)
+		p.keepAnswer(query, as.unsaved, answer, c.Reply.MayMissConcurrent || c.IsFlagged)
 	}
 	if p.recall(c, start) && c.MayWait && !as.view.Leads {
 		if !c.AwaitsKeptAnswer {

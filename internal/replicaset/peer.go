@@ -239,6 +239,9 @@ func (h *Host) Receive(f *Frame) {
 	}
 	h.receiveTails(p, f)
 	h.receiveRules6(f)
+	for i := range f.Owed {
+		h.receiveOwed(f.From, &f.Owed[i])
+	}
 	if f.KeptAnswer != nil {
 		h.receiveKeptAnswer(f.From, *f.KeptAnswer)
 	}

@@ -34,6 +34,8 @@ type pendingList struct {
 	refusedKeys       atomic.Pointer[tail.Keys]
 	// failures counts the admitted entries that have failed, and unsaved those and the ones whose shard has refused some update.
 	failures, unsaved atomic.Uint64
+	// owedSince is when the node's oldest debt to the shard arose, as a replica.Instant, or flow.Never.
+	owedSince atomic.Int64
 	// heldBackUntil is as in NoteHeldBack.
 	heldBackUntil flow.Deadline
 
@@ -60,7 +62,7 @@ type pendingUpdate struct {
 	key, body []byte
 	time      int64
 	version   uint32
-	// isOwed says that a check has brought it, and that no primary has yet been made to save or mark it.
+	// isOwed says that a check has brought it, and that no primary has yet tried to save it early.
 	isOwed bool
 	// salt is that of its sender's command, by which the shard tells the sender that its own call has saved the event.
 	salt uint64
@@ -258,10 +260,16 @@ func (p *pendingList) refresh(now Time, v *View) {
 	}
 	if now.Mono >= p.sweepAt {
 		if p.sweepAt = now.Mono + sweepInterval; epoch != 0 && !p.hints.isEmpty() {
-			p.collectOverdueHints(now, v)
+			p.collectEarlyHints(v)
 		}
-		p.hints.sweep(now.Mono)
+		p.hints.sweep(now.Mono, p.flagsMayEndBy(now.Mono))
 	}
+}
+
+// flagsMayEndBy returns the time by which hints expire. It stands still before the hint of a debt would, however long the log takes to settle that.
+func (p *pendingList) flagsMayEndBy(now replica.Instant) replica.Instant {
+	const margin = HintLasts - time.Second // a debt's time is rounded
+	return min(now-margin, replica.Instant(p.owedSince.Load())) + margin
 }
 
 // listNewlyAdmitted adds to the busy overlays the updates that were admitted since refresh. A delayed read could otherwise find an

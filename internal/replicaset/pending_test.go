@@ -511,3 +511,42 @@ func TestABusyEntityKeepsItsOverlaysMemoryUntilItIsQuiet(t *testing.T) {
 		t.Error("a quiet entity still has its overlay")
 	}
 }
+
+// The first try's entry is stamped in time, and its commit is slow.
+func TestAResendThatIsTooLateMayCountWhileItsFirstTryMayBeInTheLog(t *testing.T) {
+	verdictOf := func(p *primary, check Check, event []codec.Update) codec.Verdict {
+		var plan codec.Plan
+		p.codec.Plan(&plan, nil)
+		p.codec.SaveAfter(&plan, event)
+		check.Query = *codec.ParseQuery(plan.Queries[0].Data)
+		p.readPath.Answer(nil, &check, p)
+		return codec.Verdict(check.Reply.Body[0])
+	}
+	for name, check := range map[string]Check{"the primary": {}, "a stand-in": {Mode: wire.Quorum, Ticket: 1}} {
+		p := newPrimary(t)
+		event, lateAtFirst := p.eventAhead("c", -298*time.Second), p.eventAhead("other", -310*time.Second)
+		if check.Mode == wire.Quorum {
+			p.view.Leads, p.view.LeaseUntil, p.view.Confirmed = false, 0, 1
+		} else {
+			p.admit("c", event, 1)
+		}
+		p.wait(4 * time.Second)
+		if v := verdictOf(p, check, event); v.Outcome() != codec.TooLate || !v.MayCount() {
+			t.Errorf("%s calls the resend %v, and says that it may count: %t", name, v.Outcome(), v.MayCount())
+		}
+		if v := verdictOf(p, check, lateAtFirst); v.Outcome() != codec.TooLate || v.MayCount() {
+			t.Errorf("%s calls an event that was never on time %v, and says that it may count: %t", name, v.Outcome(), v.MayCount())
+		}
+	}
+}
+
+func TestAHintLastsForAsLongAsItsNodeOwesTheEvent(t *testing.T) {
+	p := newPrimary(t)
+	p.expect("c", p.newEvent("c", ""), "1?")
+	p.readPath.pending[0].owedSince.Store(int64(p.now))
+	p.wait(3 * HintLasts)
+	p.expect("c", nil, "1?!")
+	p.readPath.pending[0].owedSince.Store(int64(flow.Never))
+	p.wait(sweepInterval)
+	p.expect("c", nil, "0!")
+}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// HintLasts is how long an event that was not admitted flags its entity's answers. By then its sender or its
-	// primary has had it saved or marked.
+	// primary has usually had it saved or marked, and otherwise the flag waits for that.
 	HintLasts = flow.SaveAfterTimeout + flow.MarkingTime
 
 	// maxHintBytes is a node's budget for hints. A shard may always use its equal share, so twice this is the bound.
@@ -37,7 +37,8 @@ func (b *memoryBudget) isExceeded(ofShard, ofNode int64) bool {
 // them, or answered for the primary. Later checks count them, so that a burst's counts still rise in an overload. That is no
 // promise, so every answer about an entity that has a hint is flagged.
 //
-// When memory runs out the oldest hints are dropped, and a filter of their entities goes on flagging those.
+// When memory runs out the oldest hints are dropped, and a filter of their entities goes on flagging those. Hints only shape
+// answers. The node's debts (debts.go) see to it that the updates are saved or marked.
 type hints struct {
 	budget *memoryBudget
 	bytes  int64
@@ -215,19 +216,19 @@ func (k *hints) refusalsFlagUntil() replica.Instant {
 	return k.refusedUntil
 }
 
-// sweep forgets the hints and the filter that have expired.
-func (k *hints) sweep(now replica.Instant) {
+// sweep forgets the hints and the filter that have expired by a time, which may be earlier than now.
+func (k *hints) sweep(now, by replica.Instant) {
 	k.queue = slices.DeleteFunc(k.queue, func(u *hint) bool {
-		if !u.isGone() && now >= u.expiresAt {
+		if !u.isGone() && by >= u.expiresAt {
 			k.forget(u)
 		}
 		return u.isGone()
 	})
-	k.renewRefusedKeys(now)
+	k.renewRefusedKeys(by)
 	if len(k.queue) == 0 { // a map never shrinks
 		k.queue, k.byID, k.byEntity = nil, nil, nil
 	}
-	if now >= k.rotateAt {
+	if by >= k.rotateAt {
 		k.dropped = [2]bloom.Filter{nil, k.dropped[0]}
 		k.rotateAt = now + HintLasts
 	}

@@ -139,6 +139,7 @@ func (h *Host) Propose(id shardmap.ShardID, data []byte, buffer *refcount.Buffer
 		return DiskExhausted
 	}
 	h.logRules(g)
+	g.tail.wroteIn = g.view.Epoch
 	return h.propose(g, replica.Entry{Data: data, Buffer: buffer}, token, false)
 }
 

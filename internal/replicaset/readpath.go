@@ -42,6 +42,8 @@ type View struct {
 	// Until then it flags its answers about MayMissKeys.
 	MayMissUntil replica.Instant
 	MayMissKeys  *tail.Keys
+	// MayLackPending says that pending events may be lost, and that the shard has yet to be marked. Its answers are then incomplete.
+	MayLackPending bool
 	// AwaitsCommit, of a serving primary, says that only the log can make an event pending, so that its round should be urgent.
 	AwaitsCommit bool
 	// Depositors, of a serving primary, has the senders of rules 6 whose deposits a later primary will ask for.
@@ -83,6 +85,7 @@ func NewReadPath(shards int) *ReadPath {
 	for i := range rp.pending {
 		p := &rp.pending[i]
 		p.readPath = rp
+		p.owedSince.Store(int64(flow.Never))
 		p.hints.budget, p.entries, p.inbox.entries = &rp.hintBudget, p.few[:0], p.inbox.few[:0]
 	}
 	rp.skew.Store(inDoubt)
@@ -144,7 +147,7 @@ func (h *Host) publish(g *group) {
 		v.MayMissUntil, v.MayMissKeys = h.mayMiss(g, l)
 		v.AwaitsCommit, v.Depositors = h.awaitsCommit(l), l.roster.depositors
 	}
-	v.Writes = h.refusal(g, &v)
+	v.Writes, v.MayLackPending = h.refusal(g, &v), h.mayLackPending(g)
 	if g.view != nil && v == *g.view {
 		return
 	}
@@ -306,6 +309,7 @@ func (as *reading) reduce(dst []byte, r *Check) {
 func (rp *ReadPath) readState(dst []byte, r *Check, as *reading, pending *engine.Overlay, clock Clock) Next {
 	v, reply, interim := as.view, &r.Reply, as.interim
 	now, streamsReached := Time{WallMs: as.wallMs}, v.Machine.Shard.StreamsReached()
+	r.Query.MayLackPending = v.MayLackPending
 	var err error
 	switch {
 	case len(r.Query.Data) == 0:

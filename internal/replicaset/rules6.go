@@ -121,13 +121,6 @@ func (h *Host) receiveRules6(f *Frame) {
 	}
 }
 
-// KeepDeposits ends the node's log with its unsaved deposits. A stopping node calls it just before it closes its store.
-func (h *Host) KeepDeposits() {
-	if kept := h.rules6.Stop(); len(kept) > 0 && h.store.Fits(replica.Entry{Data: kept}) {
-		h.store.SaveStop(kept)
-	}
-}
-
 // takesDepositsOf reports whether a later primary will ask for the deposits of a sender, so that its answers need no holders.
 func (v *View) takesDepositsOf(sender uint64) bool {
 	return v != nil && sender != codec.Anyone && v.Depositors != nil && (v.Depositors.IsOpen() || v.Depositors.Has(sender))

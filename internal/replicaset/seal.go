@@ -4,13 +4,13 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/owed"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // A node whose map is sealed answers no read and admits no write. Each of its primaries then logs a seal, as it would a schema: behind
-// the rescue of earlier primaries' tails, behind all that it has admitted, and behind its hints. So every event that is acknowledged or pending
+// the rescue of earlier primaries' tails, behind all that it has admitted, and behind its debts. So every event that is acknowledged or pending
 // precedes the seal. journal/a-sealed-switch.md has the argument.
 
 // shardSeal tracks a primary's change to the seal that the map has.
@@ -59,15 +59,22 @@ func (h *Host) proposeDueSeal(g *group) {
 	if !h.maySeal(g) || !p.mu.TryLock() {
 		return
 	}
-	hints, unnamedUntil := p.listOwedHints(h.now, g.view)
-	p.unlock()
+	p.refresh(h.now, g.view)
+	p.unlock() // no check that began before the seal is left to count an update
+	h.takeCounted(g.id, false)
 	var entry []byte
 	seal := codec.Seal{For: h.shards.SealedFor, MapVersion: h.shards.Version}
 	if seal.For != 0 {
 		unsealed := *g.view
 		unsealed.Writes = h.refusalAsPrimary(g, g.view)
-		entry = tail.Rescue(append(hints, p.tail.overdueHints()...), unsealed.admitsUnsaved)
-		if left := max(unnamedUntil, h.inheritedFlags(g, g.ledTail()).until) - h.now.Mono; left > 0 {
+		debts := h.takeDebts(g.id, maxSettledDebts, func(*owed.Entry) bool { return true })
+		if entry = owed.Settlement(debts, unsealed.admitsUnsaved); len(debts) < len(h.debts.Entries(g.id)) {
+			if g.tail.lead.settling.at == 0 {
+				h.logSettlement(g, debts, entry)
+			}
+			return
+		}
+		if left := max(p.heldBackFlagsUntil(), h.inheritedFlags(g, g.ledTail()).until) - h.now.Mono; left > 0 {
 			seal.MayMissUntil = h.now.WallMs + min(left, HintLasts).Milliseconds() + 1
 		}
 	}
@@ -75,13 +82,6 @@ func (h *Host) proposeDueSeal(g *group) {
 		g.seal.logged = seal
 		h.touch(g)
 	}
-}
-
-// overdueHints returns the commands that logOverdueHints has yet to take.
-func (t *openTail) overdueHints() []byte {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return append(append([]byte(nil), t.overdue...), t.early...)
 }
 
 // sealsFlags are those that the primary of a replaced shard has asked for.

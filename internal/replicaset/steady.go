@@ -23,7 +23,7 @@ func (h *Host) moveOn(g *group) {
 // mayGoSteady reports whether a group that has just been reviewed waits for nothing that the progress of its log could bring about.
 func (h *Host) mayGoSteady(g *group) bool {
 	v := g.view
-	if g.id == shardmap.Catalog || !v.Trusted || v.InterimUntil != 0 || v.Rules < h.shards.Rules || len(g.copy.MembershipsInForce()) > 1 {
+	if g.id == shardmap.Catalog || !v.Trusted || v.MayLackPending || v.InterimUntil != 0 || v.Rules < h.shards.Rules || len(g.copy.MembershipsInForce()) > 1 {
 		return false
 	}
 	l := g.tail.lead

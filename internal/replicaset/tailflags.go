@@ -8,8 +8,8 @@ import (
 	"github.com/latelydb/lately/internal/tail"
 )
 
-// An attempt that a primary has counted and refused is in no batch. So each Forward says which entities' answers a successor must flag,
-// and for how long. Votes carry that on.
+// An attempt that a primary has counted and refused is a debt (debts.go), of which a vote may have no room for all. So each Forward also
+// says which entities' answers a successor must flag, and for how long. Votes carry that on.
 
 // flags are such a request. The zero value asks for none.
 type flags struct {
@@ -57,11 +57,11 @@ func (h *Host) inheritedFlags(g *group, l *tailLead) flags {
 // addFlags completes a report with the attempts that are in no batch. An old primary that can name them all spares the shard its flag.
 func (h *Host) addFlags(g *group, r *tail.Report) {
 	p, asked := &h.readPath.pending[g.id], g.tail.flags
-	unnamedUntil := p.flagsUntil()
-	if r.FlagEpoch = g.tail.held.Epoch; g.view != nil {
-		r.Hints, unnamedUntil = p.owedHints(h.now, g.view)
+	unnamedUntil, isAll := p.flagsUntil(), false
+	if r.Hints, isAll = h.reportedDebts(g.id); isAll {
+		unnamedUntil = p.heldBackFlagsUntil()
 	}
-	if r.FlagEpoch >= r.Epoch { // it would only echo the receiver
+	if r.FlagEpoch = g.tail.held.Epoch; r.FlagEpoch >= r.Epoch { // it would only echo the receiver
 		r.FlagEpoch, asked = 0, flags{}
 	}
 	if l := g.tail.lead; l != nil && l.epoch >= r.FlagEpoch && l.epoch < r.Epoch {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/owed"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -38,14 +39,20 @@ type tailLead struct {
 	// isRetried says that they have been since the last progress.
 	isRetried bool
 
-	rescue rescue
-	roster shardRoster
+	rescue   rescue
+	roster   shardRoster
+	settling settlement
+	// offersOlderDebts has the next batch take some.
+	offersOlderDebts bool
 }
 
 // uncoveredBatch is committed once the shard's admitted entries up to entry are applied.
 type uncoveredBatch struct {
 	number tail.Number
 	entry  flow.EntryNumber
+	// debts were added to it at takenAt.
+	debts   []*owed.Entry
+	takenAt replica.Instant
 }
 
 // tailPeer is what a primary knows of another voter's tail.
@@ -124,6 +131,9 @@ func (h *Host) beginTail(g *group) {
 	h.out.Confirmed = append(h.out.Confirmed, g.id)
 	h.followVoters(g, l)
 	h.readRoster(g, l)
+	for _, e := range h.debts.Entries(g.id) {
+		h.lendDebt(g.id, e)
+	}
 	h.takeOverRules6(g, l)
 	h.rescueTails(g, l)
 	h.notifyPeers(g, l)
@@ -201,19 +211,31 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 	t := &p.tail
 	t.mu.Lock()
 	batch := tail.Batch{Place: tail.Place{Epoch: t.epoch, Index: t.number}, Commands: t.commands}
-	isPartial, hasFailed, failed := t.isPartial, t.hasFailed, t.failed
+	isPartial, hasFailed, failed, hasCounted := t.isPartial, t.hasFailed, t.failed, t.counted != nil
 	t.number, t.commands, h.spareCommands = t.number+1, h.spareCommands[:0], t.commands
 	t.passes, h.sparePasses = h.sparePasses[:0], t.passes
 	t.isAwaited, t.isPartial, t.hasFailed = false, false, false
 	t.mu.Unlock()
+	var newest *owed.Entry
+	if hasCounted {
+		newest = h.takeCounted(id, h.mayShareDebts(g))
+	}
 	if g == nil || g.tail.lead == nil {
 		return
 	}
 	l := g.tail.lead
+	var debts []*owed.Entry
+	if (newest != nil || l.offersOlderDebts) && h.mayShareDebts(g) {
+		batch.Commands, debts = h.offerDebts(g, l, batch.Commands, newest)
+	}
 	l.last, l.lastAt, l.failed = batch.Index, h.now.Mono, failed
 	if len(batch.Commands) > 0 || isPartial {
-		l.lastUpdate, l.uncovered = l.last, append(l.uncovered, uncoveredBatch{l.last, p.inbox.newestEntry()})
-		if g.ledTail() == nil || !l.rescue.countsAll() || !h.tails.Add(id, batch) || isPartial {
+		l.lastUpdate, l.uncovered = l.last, append(l.uncovered, uncoveredBatch{l.last, p.inbox.newestEntry(), debts, h.now.Mono})
+		isStored := g.ledTail() != nil && l.rescue.countsAll() && h.tails.Add(id, batch)
+		if !isStored {
+			h.addDebt(id, owed.New(batch.Commands, h.now.WallMs, false))
+		}
+		if !isStored || isPartial {
 			l.unstored = l.last
 		}
 	}
@@ -380,7 +402,9 @@ func (h *Host) onConfirm(from *peer, holder tail.Holder, m *tail.Confirm) {
 			p.sent, p.gapAt = p.held, p.held+1
 		}
 	}
-	h.advanceTail(g, l)
+	if h.advanceTail(g, l); len(l.uncovered) > 0 && l.uncovered[0].debts != nil {
+		h.touch(g) // no entry may follow that would have it trimmed
+	}
 }
 
 // trimCovered drops the batches whose entries have all been applied.
@@ -391,7 +415,10 @@ func (h *Host) trimCovered(g *group, l *tailLead) {
 	}
 	oldest := p.inbox.oldestUnfinished()
 	n := 0
-	for n < len(l.uncovered) && l.uncovered[n].entry < oldest {
+	awaitsHolders := func(b *uncoveredBatch) bool {
+		return b.debts != nil && l.held < b.number && h.now.Mono < b.takenAt+debtsHoldTailFor && h.mayHold(g, l)
+	}
+	for n < len(l.uncovered) && l.uncovered[n].entry < oldest && !awaitsHolders(&l.uncovered[n]) {
 		n++
 	}
 	h.cover(g, l, n)
@@ -401,6 +428,11 @@ func (h *Host) trimCovered(g *group, l *tailLead) {
 func (h *Host) cover(g *group, l *tailLead, n int) {
 	if n == 0 {
 		return
+	}
+	for _, b := range l.uncovered[:n] {
+		for i := 0; i < len(b.debts) && l.held < b.number; i++ {
+			b.debts[i].OfferedTo = 0
+		}
 	}
 	l.coveredUpdate = l.uncovered[n-1].number
 	l.uncovered = slices.Delete(l.uncovered, 0, n)

@@ -2,8 +2,10 @@ package replicaset
 
 import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/owed"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/tail"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // copyTail is a copy's state of its shard's tail. The batches themselves are in the host's tail.Store.
@@ -21,6 +23,12 @@ type copyTail struct {
 	// lead is of the last epoch that the copy has served, or nil. isListed says that Host.awaitedGroups has the group.
 	lead     *tailLead
 	isListed bool
+	// wroteIn is the last epoch in which it has logged a client's write.
+	wroteIn replica.Epoch
+	// loggedAgainAt is when it last logged its own tail, after a failed entry.
+	loggedAgainAt replica.Instant
+	// roster is the one that it has applied.
+	roster codec.Roster
 	// countsInherited says that checks count the rescue of its last epoch, which it has yet to apply.
 	countsInherited bool
 	// votersDue says that the copy has asked to change its voters in this step, and mayChangeVoters that it now may.
@@ -75,6 +83,11 @@ func (h *Host) hold(g *group, m *tail.Forward) {
 		if t.held.Before(b.Place) && !h.tails.Add(g.id, b) {
 			return
 		}
+		for d := range owed.In(b.Commands) {
+			if e := h.addDebt(g.id, d); e != nil {
+				e.SentIn = m.Epoch
+			}
+		}
 		t.held.Index = max(t.held.Index, b.Index)
 	}
 	t.held.Index = max(t.held.Index, m.Through)
@@ -83,7 +96,9 @@ func (h *Host) hold(g *group, m *tail.Forward) {
 // trimTail drops the batches that the log has committed.
 func (h *Host) trimTail(g *group, covered tail.Place) {
 	if g.tail.covered.Before(covered) {
-		h.leaveTailToRules6(g)
+		if h.leaveTailToRules6(g); g.tail.covered.Epoch < covered.Epoch {
+			h.oweEarlierBatches(g, covered.Epoch)
+		}
 		g.tail.covered = covered
 		h.tails.Trim(g.id, covered)
 	}

@@ -92,10 +92,12 @@ type openTail struct {
 	isPartial bool
 	// hasFailed tells the host of a failed entry.
 	hasFailed bool
-	// lent and owed are runs of commands that the host has left for the shard's hints. It is to save or mark the hints in overdue,
-	// and to save those in early if it can.
-	lent, owed, overdue, early []byte
-	hasHints                   atomic.Bool
+	// counted is a run of updates that checks have counted since countedAtMs, and that no batch has. The host makes a debt of it.
+	counted     []byte
+	countedAtMs int64
+	// lent and owed are runs of commands that the host has left for the shard's hints. It is to save those in early if it can.
+	lent, owed, early []byte
+	hasHints          atomic.Bool
 }
 
 // awaitConfirmation puts an answer, and if need be its check's admitted update, into the open batch.
@@ -114,14 +116,18 @@ func (rp *ReadPath) awaitConfirmation(c *Check, as *reading) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.epoch != as.view.Epoch || t.isOver {
-		c.Awaits.batch.Index = ^tail.Number(0)
+		if c.Awaits.batch.Index = ^tail.Number(0); command != nil {
+			rp.oweLocked(c, as.wallMs)
+		}
 		return
 	}
 	c.Awaits.batch = tail.Place{Epoch: t.epoch, Index: t.number}
 	switch {
 	case !as.joinsTail:
 	case as.failures != p.failures.Load(): // its entry may have failed before the batch could know of it
-		t.failed = t.number
+		if t.failed = t.number; command != nil {
+			rp.oweLocked(c, as.wallMs)
+		}
 	case c.HasSalt:
 		t.commands = codec.AppendCommand(t.commands, command)
 	case as.needsHolders:
@@ -172,7 +178,7 @@ func (t *openTail) awaitsHost() bool {
 	return t.hasFailed
 }
 
-// lend leaves commands for the shard's hints. With isOwed, this node is to have them saved if it leads.
+// lend leaves commands for the shard's hints. With isOwed, this node may save them early if it leads.
 func (t *openTail) lend(commands []byte, isOwed bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -2,9 +2,11 @@ package replicaset
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/owed"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -78,7 +80,7 @@ func (h *Host) onReport(from shardmap.NodeID, m *tail.Report) {
 			open.lend(b.Commands, false)
 		}
 	} else if m.Epoch == g.copy.Ballot().Epoch && h.addReport(g, from, m) {
-		open.lend(m.Hints, true)
+		h.adoptDebts(g, from, m.Hints)
 		h.touch(g)
 	}
 }
@@ -110,13 +112,23 @@ func (h *Host) addReport(g *group, from shardmap.NodeID, m *tail.Report) bool {
 }
 
 // unsavedBatches returns the commands that the listed holders have reported, and that the copy has yet to log. It then takes them
-// for logged. A holder that the roster has dropped may have batches that were committed long ago.
-func (h *Host) unsavedBatches(g *group, roster codec.Roster) (commands []byte) {
+// for logged.
+//
+// A holder that the roster has dropped may have batches that were committed long ago, and whose IDs are forgotten. But a copy that has
+// just been elected may have applied an old roster. So of the unlisted holders' batches, it takes those with no update before onTimeFrom.
+func (h *Host) unsavedBatches(g *group, roster codec.Roster, onTimeFrom int64) (commands []byte) {
 	r := &g.tail.reports
 	var batches []tail.Batch
 	for i := range r.all {
-		if report := &r.all[i]; report.holder.IsIn(roster) {
-			batches, report.batches = slices.AppendSeq(batches, tail.Batches(report.batches)), nil
+		report := &r.all[i]
+		isListed := report.holder.IsIn(roster)
+		for b := range tail.Batches(report.batches) {
+			if oldest, _ := timesOf(b.Commands, 0); isListed || oldest >= onTimeFrom {
+				batches = append(batches, b)
+			}
+		}
+		if isListed {
+			report.batches = nil
 		}
 	}
 	slices.SortStableFunc(batches, func(a, b tail.Batch) int { return a.Compare(b.Place) })
@@ -131,6 +143,17 @@ func (h *Host) unsavedBatches(g *group, roster codec.Roster) (commands []byte) {
 	return commands
 }
 
+// timesOf returns the least and the greatest time of a run's updates, leaving out those before a time.
+func timesOf(commands []byte, from int64) (oldest, newest int64) {
+	oldest = api.MaxTimeMillis
+	for command := range codec.Commands(commands) {
+		if u, isUpdate := codec.FirstUpdate(command); isUpdate && u.Time >= from {
+			oldest, newest = min(oldest, u.Time), max(newest, u.Time)
+		}
+	}
+	return oldest, newest
+}
+
 func (h *Host) addOwnReport(g *group) {
 	own := h.reportOf(g, g.copy.Ballot().Epoch, tail.Place{})
 	if r := &g.tail.reports; r.epoch != own.Epoch || !r.hasHolder(own.Holder) {
@@ -140,7 +163,7 @@ func (h *Host) addOwnReport(g *group) {
 }
 
 // firstEntry implements replica.Env.FirstEntry. The copy may have applied an old roster, so rescueTails looks again.
-func (h *Host) firstEntry(g *group) (entry []byte, earliestMs int64) {
+func (h *Host) firstEntry(g *group) (entry []byte, stampMs int64) {
 	if g.id == shardmap.Catalog {
 		return nil, 0
 	}
@@ -149,15 +172,24 @@ func (h *Host) firstEntry(g *group) (entry []byte, earliestMs int64) {
 	if h.mayHaveToMark(g, roster) {
 		entry = codec.AppendCommand(nil, codec.PendingNote{}.Command())
 	}
-	if !slices.ContainsFunc(g.tail.reports.all, func(r tailReport) bool { return len(r.batches) > 0 }) {
+	onTimeFrom := g.copy.LastStamp() - api.MaxLateness.Milliseconds()
+	rescue := tail.Rescue(h.unsavedBatches(g, roster, onTimeFrom), nil)
+	if rescue == nil {
 		return entry, 0
 	}
-	commands := h.unsavedBatches(g, roster)
-	for command := range codec.Commands(commands) {
-		u, _ := codec.FirstUpdate(command)
-		earliestMs = max(earliestMs, u.Time-api.MaxEarliness.Milliseconds())
+	return append(entry, rescue...), h.stampOfRescue(g, rescue, onTimeFrom)
+}
+
+// stampOfRescue returns a stamp by which the rescued updates are on time, however long the election took. It is no earlier than their
+// admission, since a shard counts the life of an ID from that stamp. An idle shard's last stamp may be two ticks before that.
+func (h *Host) stampOfRescue(g *group, rescue []byte, onTimeFrom int64) int64 {
+	oldest, newest := timesOf(rescue, onTimeFrom)
+	stampMs := newest - api.MaxEarliness.Milliseconds()
+	if h.readPath.clockAgrees(h.now) {
+		admittedBy := g.copy.LastStamp() + 2*(2*idleTick).Milliseconds() // this copy may lack the last tick
+		stampMs = max(stampMs, min(h.now.WallMs, admittedBy, oldest+api.MaxLateness.Milliseconds()))
 	}
-	return append(entry, tail.Rescue(commands, nil)...), earliestMs
+	return stampMs
 }
 
 // mayHaveToMark reports whether a copy that has just been elected may find that pending events are lost. If its roster is old, that
@@ -187,9 +219,15 @@ func (h *Host) rescueTails(g *group, l *tailLead) {
 	case r.hasFailed && h.mayRescue(g):
 		var commands []byte
 		h.tails.After(g.id, tail.Place{}, func(b tail.Batch) { commands = append(commands, b.Commands...) })
-		r.through = min(l.failed, l.last)
+		r.through, g.tail.loggedAgainAt = min(l.failed, l.last), h.now.Mono
 		h.logRescue(g, l, tail.Rescue(commands, nil))
 	}
+}
+
+// HasLoggedTailSince reports whether a primary has logged its own tail again since a time. That may have saved writes which wait for a round.
+func (h *Host) HasLoggedTailSince(id shardmap.ShardID, since replica.Instant) bool {
+	g := h.group(id)
+	return g != nil && g.tail.loggedAgainAt != 0 && g.tail.loggedAgainAt >= since
 }
 
 func (h *Host) coverRescued(g *group, l *tailLead) {
@@ -227,8 +265,9 @@ func (h *Host) settle(g *group, l *tailLead) {
 		if !h.mayRescue(g) {
 			return
 		}
-		if entry := tail.Rescue(h.unsavedBatches(g, roster), nil); entry != nil {
-			if h.logRescue(g, l, entry); l.last == 0 && h.rules6.IsOver(g.id) && tail.RulesOutLoss(voters, roster, reports.hasHolder) {
+		if entry := tail.Rescue(h.unsavedBatches(g, roster, math.MaxInt64), nil); entry != nil {
+			isAheadOfWrites := l.last == 0 && g.tail.wroteIn != l.epoch
+			if h.logRescue(g, l, entry); isAheadOfWrites && h.rules6.IsOver(g.id) && tail.RulesOutLoss(voters, roster, reports.hasHolder) {
 				h.inherit(g, l, entry)
 			}
 			return
@@ -262,34 +301,12 @@ func (h *Host) markEntry(g *group, l *tailLead) []byte {
 }
 
 // noteFailedBatches follows a failed entry. If the primary stays, it logs its tail again. If it is deposed, a successor may settle
-// the shard without it, and then gets those updates as hints.
+// the shard without it, so those updates become debts.
 func (h *Host) noteFailedBatches(g *group, l *tailLead) {
 	l.rescue.hasFailed = l.rescue.loggedAt != 0 && l.rescue.hasFailed
 	h.tails.After(g.id, tail.Place{Epoch: l.epoch}, func(b tail.Batch) {
 		l.rescue.hasFailed = true
-		h.readPath.pending[g.id].tail.lend(b.Commands, true)
+		h.lendDebt(g.id, h.addDebt(g.id, owed.New(b.Commands, h.now.WallMs, b.Index <= l.held)))
 	})
 	h.touch(g)
-}
-
-// logOverdueHints has a primary save the events that it has counted and not admitted, since their senders may have died.
-func (h *Host) logOverdueHints(g *group) {
-	t, mayLog := &h.readPath.pending[g.id].tail, g.ledTail() != nil && h.mayRescue(g) && !h.shards.Restoring
-	t.mu.Lock()
-	commands, early := t.overdue, t.early
-	if t.early = nil; mayLog || g.ledTail() == nil {
-		t.overdue = nil
-	}
-	t.mu.Unlock()
-	for command := range codec.Commands(early) {
-		if mayLog && g.view.admitsUnsaved(command) {
-			commands = codec.AppendCommand(commands, command)
-		} else { // its sender may still save it, so a mark must wait
-			t.lend(codec.AppendCommand(nil, command), true)
-		}
-	}
-	if mayLog && len(commands) > 0 {
-		g.copy.Propose(tail.Rescue(commands, g.view.admitsUnsaved), nil, false)
-		h.touch(g)
-	}
 }

@@ -26,6 +26,8 @@ const (
 type shardRoster struct {
 	// applied is the roster in the shard's state.
 	applied codec.Roster
+	// serial changes with applied, and no other primary of the node has had it.
+	serial uint64
 	// depositors is applied, for the View, while that has the senders of rules 6.
 	depositors *codec.Roster
 	// settledAt is the stamp of the shard's last codec.PendingNote, or zero if it has never had a pending event.
@@ -38,9 +40,12 @@ type shardRoster struct {
 }
 
 func (h *Host) readRoster(g *group, l *tailLead) {
-	r := &l.roster
+	r, before := &l.roster, l.roster.applied
 	r.applied, r.due, r.changeAt, r.depositors = g.machine.Shard.Roster(), nil, 0, nil
-	r.settledAt = g.machine.Shard.SettledAt()
+	if r.settledAt = g.machine.Shard.SettledAt(); r.serial == 0 || !slices.Equal(before, r.applied) {
+		h.rostersRead++
+		r.serial = h.rostersRead
+	}
 	l.holders.SetRoster(r.applied)
 	if r.settledAt != 0 && len(r.applied) > 0 {
 		r.wasInUse = true
@@ -63,7 +68,7 @@ func (h *Host) beatTails() {
 		if g.id == shardmap.Catalog || g.view == nil {
 			continue
 		}
-		h.logOverdueHints(g)
+		h.logEarlyHints(g)
 		if l := g.ledTail(); l != nil {
 			if h.shards.Restoring || h.wasRestoring { // a backup brings a roster of its own
 				h.readRoster(g, l)
@@ -111,7 +116,8 @@ func (h *Host) planRosters() {
 			}
 		}
 		isNewMinute := r.settledAt/every != max(h.now.WallMs, g.copy.LastStamp())/every // all shards share that fsync
-		if r.settledAt == 0 || isNewMinute && h.now.Mono >= max(g.view.MayMissUntil, h.successorsFlags(g, l).until) {
+		owesNothing := len(h.debts.Entries(g.id)) == 0
+		if r.settledAt == 0 || isNewMinute && owesNothing && h.now.Mono >= max(g.view.MayMissUntil, h.successorsFlags(g, l).until) {
 			r.due = codec.AppendCommand(r.due, codec.PendingNote{Settled: true}.Command())
 		}
 		if r.due != nil {
@@ -207,5 +213,7 @@ func (h *Host) IsReliedOn() bool {
 	})
 }
 
-// HoldsUnsavedEvents reports whether the node has a tail, or a deposit of rules 6.
-func (h *Host) HoldsUnsavedEvents() bool { return !h.tails.IsEmpty() || h.rules6.HoldsDeposits() }
+// HoldsUnsavedEvents reports whether the node has a tail, a debt, or a deposit of rules 6.
+func (h *Host) HoldsUnsavedEvents() bool {
+	return !h.tails.IsEmpty() || !h.debts.IsEmpty() || h.rules6.HoldsDeposits()
+}

@@ -171,13 +171,6 @@ func (w *Worker) receiveHeldKeys(s *Session, message []byte) error {
 	return nil
 }
 
-// noteHeldByOlderClient follows addLimit. A version 6 client expects the node to flag a hot key by itself.
-func (op *operation) noteHeldByOlderClient(reply *wire.Reply) {
-	if op.hotKey && (op.Cut != 0 || reply.Cuts[max(op.HotKeys, 1)] != 0) && !op.session.namesKeys.Load() {
-		op.server.heldBack.take(op.now, wire.HeldKey{Shard: op.Shard, Hash: wire.HashKey(op.check.Query.Key)}, flow.NameLasts)
-	}
-}
-
 // mayLackHeldBack is asked before an answer is made, since a name may be withdrawn as soon as its update is saved. As with other races,
 // only the answer to a check that saves an event gets the flag.
 func (h *heldBackKeys) mayLackHeldBack(check *replicaset.Check, askedAt flow.Instant) bool {

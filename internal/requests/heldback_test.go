@@ -1,7 +1,6 @@
 package requests
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -83,26 +82,6 @@ func TestTheFlagOfNamesThatHadNoRoomEndsWithTheLastOfThem(t *testing.T) {
 		h.take(0, wire.HeldKey{Hash: wire.HashKey([]byte("c1")), Serial: c.serial, Withdrawn: c.withdrawn}, flow.NameLasts)
 		if h.has(0, []byte("c1"), time.Second) != c.flagged {
 			t.Fatalf("after step %d the flag should be %t", step, c.flagged)
-		}
-	}
-}
-
-func TestANodeNamesACutHotKeyByItselfOnlyForAVersion6Client(t *testing.T) {
-	for _, namesKeys := range []bool{false, true} {
-		a := newAdmitting(t)
-		if namesKeys {
-			var requests wire.Requests
-			requests.AddHeldKeys(nil)
-			message, _ := wire.NewReader(bytes.NewReader(requests.Bytes()), wire.MaxMessageBytes).Next()
-			if err := a.server.NewWorker().Receive(a.session, message, 0); err != nil {
-				t.Fatal(err)
-			}
-		}
-		op := operation{server: a.server, session: a.session, hotKey: true}
-		op.check.Query.Key = []byte("bot")
-		op.noteHeldByOlderClient(&wire.Reply{Cuts: wire.Cuts{0, 1}})
-		if a.server.heldBack.has(0, op.check.Query.Key, flow.SaveAfterTimeout+flow.MarkingTime) == namesKeys {
-			t.Errorf("the client names its keys: %t, and so does the node", namesKeys)
 		}
 	}
 }

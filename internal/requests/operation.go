@@ -91,6 +91,7 @@ func (op *operation) try(dst []byte, ticket replica.Ticket, room int, mayWait bo
 		return replicaset.Reply
 	}
 	op.mayLackHeldBack = op.server.heldBack.mayLackHeldBack(check, op.arrival)
+	check.IsFlagged = op.mayLackHeldBack || op.mayMissRacer
 	next := readPath.Answer(dst, check, op.server.config.Clock)
 	if check.AwaitsRenewal {
 		op.server.renewals.add(check)
@@ -199,7 +200,6 @@ func (op *operation) end() (replied bool) {
 		reply.Origin = wire.Origin{}
 	}
 	op.addLimit(reply)
-	op.noteHeldByOlderClient(reply)
 	if see := op.server.config.OnAnswer; see != nil {
 		see(op.session.out.conn, *reply)
 	}

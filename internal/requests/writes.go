@@ -272,8 +272,8 @@ func (s *Server) proposeRound(h *replicaset.Host, now flow.Instant, applying flo
 		if h.DefersProposals(p.Shard) {
 			return false
 		}
-		if v := s.readPath.View(p.Shard); v != nil && v.Epoch != p.Replies[0].admittedIn {
-			p.markResent() // a primary since then may have saved some of its updates from the tail
+		if v := s.readPath.View(p.Shard); v != nil && v.Epoch != p.Replies[0].admittedIn || h.HasLoggedTailSince(p.Shard, p.Replies[0].admittedAt) {
+			p.markResent() // a primary may have saved some of its updates from the tail
 		}
 		if refusal := h.Propose(p.Shard, p.Data, p.Buffer, p); refusal != replicaset.Accepted {
 			s.fail(now, p, s.RefusalReply(p.Shard, refusal))

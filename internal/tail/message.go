@@ -57,7 +57,7 @@ type Report struct {
 	FlagKeys  *Keys
 	FlagEpoch replica.Epoch
 	IsOwnFlag bool
-	// Hints is a run of commands. Their updates were counted by the sender, and never called pending.
+	// Hints is a run of the sender's debts (package owed), or before RulesV8 of their updates.
 	Hints []byte
 }
 

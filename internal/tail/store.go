@@ -45,6 +45,8 @@ type Store struct {
 	memory []byte
 	// used is the length of the active half's records, and live that of those which aren't trimmed.
 	used, live int
+	// debts is the part of live that debts.go describes.
+	debts int
 	// byShard has each shard's records in the active half, in order.
 	byShard [][]storedBatch
 	moved   []storedBatch // scratch space
@@ -61,7 +63,7 @@ func (s *Store) batch(b storedBatch) Batch { return Batch{b.Place, s.memory[b.at
 // Open takes over what an earlier process of the node has left in the memory. If that is zeros, is damaged or is another node's,
 // the store starts empty, as the holder that is offered.
 func Open(memory []byte, shards int, offered Holder) *Store {
-	s := &Store{memory: memory, byShard: make([][]storedBatch, shards)}
+	s := &Store{memory: memory, byShard: make([][]storedBatch, 2*shards)}
 	if s.Holder().Node() != offered.Node() || !s.recover() {
 		s.Forget(offered)
 	}
@@ -76,7 +78,7 @@ func (s *Store) Forget(as Holder) {
 	order.PutUint64(s.memory, 0)
 	clear(s.memory)
 	clear(s.byShard)
-	s.used, s.live = 0, 0
+	s.used, s.live, s.debts = 0, 0, 0
 	order.PutUint64(s.memory, uint64(as))
 }
 
@@ -146,7 +148,13 @@ func batchIn(record []byte) Batch {
 func (s *Store) list(shard shardmap.ShardID, record []byte) {
 	at := cap(s.memory) - cap(record)
 	s.byShard[shard] = append(s.byShard[shard], storedBatch{batchIn(record).Place, uint32(at), uint32(at + len(record))})
-	s.live += len(record)
+	s.charge(shard, len(record))
+}
+
+func (s *Store) charge(shard shardmap.ShardID, bytes int) {
+	if s.live += bytes; s.holdsDebts(shard) {
+		s.debts += bytes
+	}
 }
 
 func (s *Store) write(shard shardmap.ShardID, b Batch) {
@@ -171,21 +179,24 @@ func (s *Store) Add(shard shardmap.ShardID, b Batch) bool {
 		return true
 	}
 	active, _ := s.halves()
-	size := recordBytes + len(b.Commands)
-	if s.live+size > len(active)/4*3 { // the rest keeps moves rare
+	if s.live-s.debts+recordBytes+len(b.Commands) > len(active)/4*3 { // the rest keeps moves rare
 		return false
 	}
-	if s.used+size > len(active) {
+	s.append(shard, b)
+	return true
+}
+
+func (s *Store) append(shard shardmap.ShardID, b Batch) {
+	if active, _ := s.halves(); s.used+recordBytes+len(b.Commands) > len(active) {
 		s.move()
 	}
 	s.write(shard, b)
-	return true
 }
 
 // move overwrites only the live records of the old half. Clearing megabytes would hold up a step, and empty the processor's cache.
 func (s *Store) move() {
 	old, _ := s.halves()
-	s.used, s.live, s.moved = 0, 0, s.moved[:0]
+	s.used, s.live, s.debts, s.moved = 0, 0, 0, s.moved[:0]
 	s.memory[8] ^= 1
 	for shard, batches := range s.byShard {
 		s.byShard[shard], s.moved = batches[:0], append(s.moved, batches...)
@@ -206,7 +217,7 @@ func (s *Store) Trim(shard shardmap.ShardID, through Place) {
 		record := s.memory[batches[n].at:batches[n].end]
 		order.PutUint32(record[4:], 0)
 		clear(record[checkedAt:])
-		s.live -= len(record)
+		s.charge(shard, -len(record))
 	}
 	s.byShard[shard] = slices.Delete(batches, 0, n)
 }

@@ -26,6 +26,12 @@ type missingEvents struct {
 	byShard map[markedShard]*shardMarks
 }
 
+// UnsentMark is a command that marks missing events, and that its shard may lack.
+type UnsentMark struct {
+	Shard   int
+	Command []byte
+}
+
 // markedShard is one of so many shards.
 type markedShard struct{ number, of int }
 
@@ -34,6 +40,8 @@ type markedShard struct{ number, of int }
 type shardMarks struct {
 	commands []*codec.Missing
 	updates  int
+	// taken are the commands that the goroutine is sending.
+	taken [][]byte
 }
 
 // next returns the command that is to take one more mark.
@@ -43,6 +51,28 @@ func (s *shardMarks) next() *codec.Missing {
 	}
 	s.updates++
 	return s.commands[len(s.commands)-1]
+}
+
+func (s *shardMarks) encode() (commands [][]byte) {
+	for _, missing := range s.commands {
+		commands = append(commands, missing.Command())
+	}
+	return commands
+}
+
+// UnsentMarks returns those that Close has left.
+func (c *Client) UnsentMarks() (unsent []UnsentMark) {
+	shards := c.Shards()
+	c.missing.mu.Lock()
+	defer c.missing.mu.Unlock()
+	for shard, marks := range c.missing.byShard {
+		for _, command := range slices.Concat(marks.taken, marks.encode()) {
+			for _, number := range shard.descendants(shards) {
+				unsent = append(unsent, UnsentMark{number, command})
+			}
+		}
+	}
+	return unsent
 }
 
 // giveUp logs the event of a check that the client could not save, and has its windows marked incomplete.
@@ -101,11 +131,11 @@ func (c *Client) queueMark(shard markedShard, add func(*codec.Missing)) {
 }
 
 // take returns what has come since the last call. If that is nothing, the shard's goroutine must end.
-func (m *missingEvents) take(shard markedShard) []*codec.Missing {
+func (m *missingEvents) take(shard markedShard) (commands [][]byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	commands := m.byShard[shard].commands
-	*m.byShard[shard] = shardMarks{}
+	commands = m.byShard[shard].encode()
+	*m.byShard[shard] = shardMarks{taken: commands}
 	if len(commands) == 0 {
 		delete(m.byShard, shard)
 	}
@@ -130,8 +160,7 @@ func (s markedShard) descendants(shards int) (numbers []int) {
 func (c *Client) markMissing(shard markedShard) {
 	background := context.WithValue(c.lifetime, backgroundKey{}, true)
 	for commands := c.missing.take(shard); len(commands) > 0; commands = c.missing.take(shard) {
-		for _, missing := range commands {
-			command := missing.Command()
+		for _, command := range commands {
 			err := retry.Every(markInterval, retry.NeverFinal).Until(background, func(ctx context.Context) error {
 				ctx, cancel := context.WithTimeout(ctx, markTimeout)
 				defer cancel()

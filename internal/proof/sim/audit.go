@@ -63,6 +63,7 @@ func (a *audit) init(c *cluster) {
 
 // view checks that an epoch has one primary.
 func (a *audit) view(p *process, id shardID) {
+	a.c.oracle.noteDoubt(p, id, p.view(id))
 	v := p.view(id)
 	if v == nil || !v.Trusted {
 		delete(p.promised, id)

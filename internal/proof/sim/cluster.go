@@ -53,6 +53,8 @@ type shape struct {
 	onlyRealClients bool
 	// memoryBudget, if set, is each node's. It limits only heavy keys.
 	memoryBudget int64
+	// debtBudget, if set, is each node's memory for its debts.
+	debtBudget int
 	// oneCore has that loop also apply entries and pay for packets, as on a node with one core.
 	oneCore bool
 	// datagrams gives the clients tickets.

@@ -144,7 +144,7 @@ func (s *injector) stop(m *machine, p *process) {
 	if m.process != p {
 		return
 	}
-	p.host.KeepDeposits()
+	p.host.KeepDebts()
 	_ = p.store.Close() // another fault may make it fail
 	if m.loss.kind != subtleLoss && s.snapshots != nil {
 		s.snapshots[m.id] = m.snapshot()

@@ -72,6 +72,27 @@ func TestAnAnswerLacksAHeldBackAttemptOnlyForAMoment(t *testing.T) {
 	})
 }
 
+func TestNoTrustedAnswerLacksAHotCardsHeldBackAttemptsThoughTheirClientIsPaused(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v, bot, other := s.startService(50), s.newCrowd(1).newBot(), s.newCrowd(1).callers[0]
+		bot.start(20_000)
+		s.until("attempts that are held back", func() bool { return bot.shedAsHot > 20 })
+		bot.perSecond = 0
+		s.run(2 * time.Millisecond)
+		bot.callers[0].pause()
+		for _, pause := range []time.Duration{0, 5 * time.Second} {
+			s.run(pause)
+			got := s.checkUnjudged(other, "bot", 0, 0).Answers[0]
+			s.expect(got.Served.MayMissConcurrent || got.Value > int64(bot.sent), "attempt %d counts %d, with no flag", bot.sent+1, got.Value)
+			bot.sent++
+		}
+		bot.callers[0].resume()
+		v.expectRecovery()
+		v.payments.perSecond = 0
+	})
+}
+
 func TestAFloodFlagsAnswersUntilClientsHaveSentItsEvents(t *testing.T) {
 	skipIfShort(t)
 	tellOnce(t, oneCore, func(s *story) {

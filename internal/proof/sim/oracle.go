@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -37,8 +38,12 @@ type oracle struct {
 	// marked shards may have lost pending events. The machines of lostMemory have booted again.
 	marked     map[shardID]bool
 	lostMemory map[nodeID]bool
+	// doubts has, for each copy, until when it last said that its shard may lack pending events.
+	doubts map[copyID]time.Duration
 	// schemas has the version of each shard's committed schema.
 	schemas map[shardID]uint32
+	// onCommitted, if set, gets each entry of a log once.
+	onCommitted func(entry []byte)
 	// shiftMs is how far all clocks are wrong together.
 	shiftMs int64
 }
@@ -68,8 +73,9 @@ type key struct {
 }
 
 type event struct {
-	// countedByItsCheck says that some copy has counted the event ahead of the log.
+	// countedByItsCheck says that some copy has counted the event ahead of the log, which it first did at firstCountedAt.
 	countedByItsCheck bool
+	firstCountedAt    time.Duration
 	// loggedLate says that its first entry was stamped too late for it.
 	loggedLate bool
 	// rescuedLate says that a tail with it reached a primary only after a change of the schema, and after a machine had lost its memory.
@@ -107,6 +113,7 @@ func (e *event) fields() []api.Field {
 func (l *oracle) init(c *cluster) {
 	l.c, l.keys, l.recovered = c, make([][]*key, c.shards), map[shardID]bool{}
 	l.marked, l.lostMemory, l.schemas = map[shardID]bool{}, map[nodeID]bool{}, map[shardID]uint32{}
+	l.doubts = map[copyID]time.Duration{}
 	l.devices, l.byUpdate = make([][]*key, c.shards), map[updateID]*event{}
 }
 
@@ -206,7 +213,9 @@ func (l *oracle) committed(shard shardID, entry []byte, stampMs int64) {
 			l.c.stats[marksAwaited]++
 		}
 	}
-	l.noteLateRescues(shard, entry)
+	if l.noteLateRescues(shard, entry); l.onCommitted != nil {
+		l.onCommitted(entry)
+	}
 	for e := range l.eventsIn(entry) {
 		if e != nil {
 			if e.logged++; e.logged == 1 {
@@ -385,6 +394,13 @@ func (l *oracle) judgeCountAlone(a *answer, count *api.Answer, since time.Durati
 // wasCountedAndCameTooLate reports whether a check has counted an event that the log then rejected. Its shard rightly marks it as missing.
 func wasCountedAndCameTooLate(e *event) bool { return e.countedByItsCheck && e.loggedLate }
 
+// lacksOverdueEvent reports whether a check has counted an event of the answer's key that is still unsaved, though its sender's time is up.
+func (l *oracle) lacksOverdueEvent(a *answer) bool {
+	return slices.ContainsFunc(a.key.events, func(e *event) bool {
+		return e.countedByItsCheck && l.c.now-e.firstCountedAt > flow.SaveAfterTimeout && (e.logged == 0 || a.shown&e.bit == 0)
+	})
+}
+
 func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	c := l.c
 	if a.lacksDisk = c.onDisk && sum.Reason == codec.GapDisk.Reason(); a.lacksDisk {
@@ -401,7 +417,8 @@ func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	switch {
 	case sum.Complete || l.recovered[a.key.shard]:
 	case sum.Reason == codec.GapPending.Reason() && (a.key.hasMarkedEvent || l.marked[a.key.shard] || slices.ContainsFunc(a.key.events, wasCountedAndCameTooLate)):
-	case sum.Reason == codec.GapPending.Reason() && slices.ContainsFunc(a.key.events, a.lacksLateRescue):
+	case sum.Reason == codec.GapPending.Reason() && (slices.ContainsFunc(a.key.events, a.lacksLateRescue) || l.wasInDoubt(a)):
+	case sum.Reason == codec.GapPending.Reason() && l.lacksOverdueEvent(a):
 	case a.leftOut != nil && a.leftOut.logged > 0: // an event that is committed can no longer be left out
 	default:
 		c.fail("durable", "%s is incomplete for no cause: %s", a.key.name, sum.Reason)

@@ -61,7 +61,7 @@ func newProcess(m *machine, s *store.Store, state store.State) *process {
 	p.applier = store.Applier{Store: s, Done: p.entryApplied}
 	p.host = replicaset.New(replicaset.Config{
 		Self: m.id, Map: m.shards, Store: s, State: state, Rand: m.c.rand, LogTail: m.c.logTail, CheckpointAge: m.c.checkpointAge,
-		Round: m.c.round, Boot: wire.Boot(m.id),
+		Round: m.c.round, Boot: wire.Boot(m.id), DebtBudget: m.c.debtBudget,
 	}, m.time())
 	p.startServing()
 	p.later(m.c.between(0, maintenanceInterval), p.maintain)

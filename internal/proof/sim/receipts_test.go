@@ -17,7 +17,7 @@ func (s *story) stopCleanly(m *machine) {
 		p.step(func() { waiting = p.host.LeaveReceipts() })
 		s.run(20 * time.Millisecond)
 	}
-	p.host.KeepDeposits()
+	p.host.KeepDebts()
 	s.expect(p.store.Close() == nil, "%v couldn't close its store", m)
 	m.kill()
 }

@@ -16,7 +16,7 @@ func TestCleanStopsBesideOneCrashMarkNothingUnderRules6(t *testing.T) {
 		s.run(2 * time.Second)
 		s.n1.kill()
 		for _, m := range []*machine{s.n2, s.n3} {
-			m.process.host.KeepDeposits()
+			m.process.host.KeepDebts()
 			s.expect(m.process.store.Close() == nil, "%v can't close its store", m)
 			m.kill()
 		}

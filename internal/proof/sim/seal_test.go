@@ -132,12 +132,12 @@ func TestASealFollowsTheEventThatThePrimaryHasRefused(t *testing.T) {
 	})
 }
 
-// The attempt has died with n1, so neither its successor nor the standby can promise to count it.
+// n1 has died, so its successor can't know that it has been told of every attempt.
 func TestASealPassesOnTheFlagsThatItsPrimaryHasInherited(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		sender := s.newClient()
 		s.untilHoldersAre(s.machines...)
-		s.refuseEvent(sender)
+		s.refuseEvent(sender).event().key.hasMarkedEvent = true
 		s.n1.cutPower()
 		s.setMemoryFull(false)
 		s.publishSeal(false)

@@ -65,6 +65,8 @@ type ParsedQuery struct {
 	Key     []byte
 	Event   OwnEvent
 	Notes   QueryNotes
+	// MayLackPending is not on the wire. The node sets it while its shard may have lost pending events, and has no mark for those yet.
+	MayLackPending bool
 	// Questions is at the rest of the query. It has failed if the query is malformed so far.
 	Questions Reader
 }
@@ -117,7 +119,7 @@ const (
 	// VerdictTaken marks an event that the primary has admitted, or that the shard holds already.
 	VerdictTaken Verdict = 0x80
 	// VerdictTentative marks a conflict with an event that is only pending. If that one is lost, this one may be saved.
-	// It also marks an event that is too early and was admitted all the same.
+	// It also marks an event that is too early and was admitted all the same, and one that is too late while an earlier try may be in the log.
 	VerdictTentative Verdict = 0x40
 )
 
