@@ -15,7 +15,7 @@ func (t Type) Convert(v api.Value) (api.Value, error) {
 	if v.IsArray() && t != List {
 		v = api.CompositeValue()
 	}
-	if IsTooLong(v) {
+	if IsTooLong(v) && t != List {
 		return api.Value{}, tooLong(len(v.Text()))
 	}
 	if v.IsAbsent() {

@@ -60,6 +60,9 @@ func (t Type) toDecimal(v api.Value) (api.Value, error) {
 	}
 	text := v.String()
 	units, exact, ok := api.ParseUnits(text, int(places))
+	if ok && !exact {
+		units, exact, ok = api.ParseUnits(shortenFloat(text), int(places))
+	}
 	switch {
 	case ok && exact:
 		return api.DecimalValue(units, places), nil
@@ -70,4 +73,17 @@ func (t Type) toDecimal(v api.Value) (api.Value, error) {
 	default:
 		return api.Value{}, fmt.Errorf("%s can't be taken as a %s: write it as 1234.56", describe(v), t)
 	}
+}
+
+// shortenFloat undoes the printing of a float with a fixed number of digits, by which pandas' JSON has 1234567.8899999999 for 1234567.89.
+// It leaves any other text as it is, and also a float that has too many digits to stand for one decimal.
+func shortenFloat(text string) string {
+	const safeDigits = 15
+	_, fraction, _ := strings.Cut(text, ".")
+	f, err := strconv.ParseFloat(text, 64)
+	shortest := strconv.FormatFloat(f, 'f', -1, 64)
+	if err != nil || strconv.FormatFloat(f, 'f', len(fraction), 64) != text || len(strings.TrimPrefix(shortest, "-")) > safeDigits+len(".") {
+		return text
+	}
+	return shortest
 }

@@ -43,7 +43,7 @@ func (s *Schema) BindDropped(row Row, fields []api.Field) {
 			if value, err := dropped.Type.Convert(given.Value); err == nil {
 				row[dropped.ID] = value
 			} else if IsTooLong(given.Value) {
-				row[dropped.ID] = api.StringValue(given.Value.Text())
+				row[dropped.ID] = dropped.Type.keepLong(given.Value)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/go-faster/jx"
 
@@ -50,38 +51,77 @@ func (t Type) OfMember() Type {
 
 var (
 	wholeNumber = regexp.MustCompile(`^(?:0|-?[1-9][0-9]*)$`)
-	errElement  = errors.New("an element must be a string or a whole number")
+	// wholeFloat is how pandas writes the numbers of a column that has a null. With more digits, a float may have been rounded.
+	wholeFloat = regexp.MustCompile(`^(0|-?[1-9][0-9]{0,14})\.0+$`)
+	// escapes matches a pair of surrogates, or else a lone one as its group, or else any other escape.
+	escapes = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
+
+	errElement   = errors.New("an element must be a string or a whole number")
+	errSurrogate = errors.New("an element is not valid UTF-8")
+	errLongList  = fmt.Errorf("its different elements take over %d bytes as a JSON array, which is the limit", api.MaxStringBytes)
 )
 
-// Elements returns the different elements of a JSON array, sorted. It leaves out nulls and empty strings.
-func Elements(array string) (elements []string, _ error) {
+// longList stands in a row for every list that is too long. Senders spell one list in many ways, and its event must have one fingerprint.
+var longList = api.StringValue(strings.Repeat("[", api.MaxStringBytes+1))
+
+// keepLong returns what a row holds for a value that is too long to convert.
+func (t Type) keepLong(v api.Value) api.Value {
+	if t == List {
+		return longList
+	}
+	return api.StringValue(v.Text())
+}
+
+// Elements returns the different elements of a JSON array, sorted. It leaves out nulls and empty strings, and stops as soon as
+// the rest are too many for a list.
+func Elements(array string) (elements []string, refusal error) {
 	if err := jx.DecodeStr(array).Validate(); err != nil || !strings.HasPrefix(strings.TrimSpace(array), "[") {
 		return nil, errors.New(`write it as a JSON array, such as ["a", "b"]`)
 	}
-	isValid := true
-	err := jx.DecodeStr(array).Arr(func(d *jx.Decoder) error {
-		kind := d.Next()
-		raw, err := d.Raw()
-		text := strings.TrimSpace(raw.String())
-		switch {
-		case kind == jx.Null || text == `""`:
-			return err
-		case kind == jx.String:
-			text, err = jx.DecodeStr(text).Str()
-		case !wholeNumber.MatchString(text):
-			isValid = false
+	leastBytes := 0
+	_ = jx.DecodeStr(array).Arr(func(d *jx.Decoder) error { // it fails only with the refusal
+		var element string
+		if element, refusal = readElement(d); refusal != nil || element == "" {
+			return refusal
 		}
-		elements = append(elements, text)
-		return err
+		if at, isKnown := slices.BinarySearch(elements, element); !isKnown {
+			if leastBytes += len(element) + len(","); leastBytes > api.MaxStringBytes {
+				refusal = errLongList
+			}
+			elements = slices.Insert(elements, at, element)
+		}
+		return refusal
 	})
-	if err != nil || !isValid {
-		return nil, errElement
+	if refusal != nil {
+		return nil, refusal
 	}
-	slices.Sort(elements)
-	return slices.Compact(elements), nil
+	return elements, nil
 }
 
-// toList gives equal lists one spelling. Whole numbers go without quotes, so that it is no longer than what was sent.
+// readElement returns "" for a null.
+func readElement(d *jx.Decoder) (string, error) {
+	kind := d.Next()
+	raw, _ := d.Raw() // the array is valid
+	text := strings.TrimSpace(raw.String())
+	switch {
+	case kind == jx.Null:
+		return "", nil
+	case kind == jx.String:
+		element, _ := jx.DecodeStr(text).Str() // it makes every lone surrogate the same character
+		isLone := func(escape []string) bool { return escape[1] != "" }
+		if strings.ContainsRune(element, utf8.RuneError) && slices.ContainsFunc(escapes.FindAllStringSubmatch(text, api.MaxStringBytes), isLone) {
+			return "", errSurrogate
+		}
+		return element, nil
+	case wholeNumber.MatchString(text):
+		return text, nil
+	case wholeFloat.MatchString(text):
+		return wholeFloat.ReplaceAllString(text, "$1"), nil
+	}
+	return "", errElement
+}
+
+// toList gives equal lists one spelling, to which the limit applies. Whole numbers go without quotes, so that it is no longer than what was sent.
 func toList(v api.Value) (api.Value, error) {
 	elements, err := Elements(v.String())
 	if err != nil {
@@ -100,7 +140,11 @@ func toList(v api.Value) (api.Value, error) {
 			}
 		}
 	})
-	return api.StringValue(shortEscapes.Replace(e.String())), nil
+	list := api.StringValue(shortEscapes.Replace(e.String()))
+	if IsTooLong(list) {
+		return api.Value{}, fmt.Errorf("%s can't be taken as a list: %w", api.Quote(v.String()), errLongList)
+	}
+	return list, nil
 }
 
 // shortEscapes has the two that the encoder doesn't use. It steps over an escaped backslash, which begins no escape.

@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,13 +13,14 @@ import (
 func TestEqualListsHaveOneSpelling(t *testing.T) {
 	for given, want := range map[string]string{
 		` [ "b", null, "a", "", "b" ] `: `["a","b"]`, `["7", 7, "07", -3]`: `[-3,"07",7]`, `["\u00e9\"", "é\""]`: `["é\""]`, `[]`: "", `[null]`: "",
+		`[7.0, null, -3.00, 7]`: `[-3,7]`, `["\ud83d\ude00", "\ufffd", "\\ud800\ufffd"]`: `["\\ud800` + "\ufffd" + `","` + "\ufffd" + `","😀"]`,
 	} {
 		got, err := List.Convert(api.ArrayValue(given))
 		if again, _ := List.Convert(got); err != nil || got != api.StringValue(want) || again != got {
 			t.Errorf("%s gives %v and %v, and then %v", given, got, err, again)
 		}
 	}
-	for _, given := range []string{`a`, `"a"`, `a,b`, `["a"] x`, `["a"`, `[1.5]`, `[1e3]`, `[true]`, `[["a"]]`, `[{"sku": "a"}]`, `{"a": 1}`} {
+	for _, given := range []string{`a`, `"a"`, `a,b`, `["a"] x`, `["a"`, `[1.5]`, `[1e3]`, `[9007199254740994.0]`, `["\ud800"]`, `["a\uDC00\ud83d\ude00"]`, `[true]`, `[["a"]]`, `[{"sku": "a"}]`, `{"a": 1}`} {
 		if got, err := List.Convert(api.StringValue(given)); err == nil {
 			t.Errorf("%s is taken as %v", given, got)
 		}
@@ -30,6 +33,30 @@ func TestAListIsNeverLongerThanWhatWasSent(t *testing.T) {
 		if got, err := List.Convert(api.ArrayValue(given)); err != nil || got.Text() != given {
 			t.Errorf("%d bytes of %s become %d: %v", len(given), character, len(got.Text()), err)
 		}
+	}
+}
+
+func TestAListOfAnySizeBindsAlikeInEverySpelling(t *testing.T) {
+	s, err := Parse(schemaWithList(setOfList, "{ask: card.s, window: 1d}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var elements []string
+	for size := 1; size < 3*api.MaxStringBytes; size += len(elements[len(elements)-1]) + len(",") {
+		plain := "[" + strings.Join(elements, ",") + "]"
+		reversed := slices.Concat(elements, elements)
+		slices.Reverse(reversed)
+		var rows []Row
+		for _, spelling := range []string{plain, "[ " + strings.Join(append(reversed, "null"), ", ") + "]", strings.ReplaceAll(plain, "茶", `\u8336`)} {
+			row, event := make(Row, s.RowLen()), api.Event{Fields: []api.Field{{Name: "skus", Value: api.ArrayValue(spelling)}}}
+			if long, invalid := s.BindCheckFields(row, &event, time.Now()); invalid != nil || (long != nil) != (size > api.MaxStringBytes) {
+				t.Fatalf("%d bytes, spelled in %d, give %v and %v", size, len(spelling), long, invalid)
+			}
+			if rows = append(rows, row); !slices.Equal(row, rows[0]) {
+				t.Fatalf("%s binds otherwise than %s", spelling, plain)
+			}
+		}
+		elements = append(elements, fmt.Sprintf(`"茶茶茶%d"`, len(elements)))
 	}
 }
 

@@ -82,7 +82,7 @@ func (s *Schema) bindFields(row Row, event *api.Event, eventTime time.Time, long
 		}
 		value, err := field.Type.Convert(given.Value)
 		if err != nil && long != nil && IsTooLong(given.Value) && (field.Type == List || !given.Value.IsArray()) {
-			value, err = api.StringValue(given.Value.Text()), nil
+			value, err = field.Type.keepLong(given.Value), nil
 			long.add(field.ID)
 		}
 		switch {
@@ -172,7 +172,7 @@ func (s *Schema) BindWhatFits(row Row, event *api.Event) {
 			if value, err := field.Type.Convert(given.Value); err == nil && !value.IsAbsent() {
 				row[field.ID] = value
 			} else if IsTooLong(given.Value) && row[field.ID].IsAbsent() { // a derived key may be a part of it
-				row[field.ID] = api.StringValue(given.Value.Text())
+				row[field.ID] = field.Type.keepLong(given.Value)
 			}
 		}
 	}
