@@ -107,7 +107,14 @@ add one under a new name.`,
 			for _, change := range changes {
 				fmt.Fprintln(out, change)
 			}
-			switch err = cmp.Or(schema.RefuseStale(text, running.Version, changes), err); {
+			fetch := func(version uint32) (earlier *schema.Schema, err error) {
+				err = conn.withAdmin(ctx, func(ctx context.Context, cluster *admin.Client) (err error) {
+					earlier, err = cluster.SchemaOfVersion(ctx, version)
+					return err
+				})
+				return earlier, err
+			}
+			switch err = cmp.Or(schema.RefuseStale(text, running, changes, fetch), err); {
 			case err != nil:
 				return err
 			case dryRun:

@@ -37,9 +37,13 @@ func (m *member) schema(r *http.Request) (*schema.Schema, error) {
 	case uint32(version) == newest.Version:
 		return newest, nil
 	}
+	return m.earlierSchema(r.Context(), uint32(version))
+}
+
+func (m *member) earlierSchema(ctx context.Context, version uint32) (*schema.Schema, error) {
 	m.askingSchema.Lock() // any token may ask, and each question is an entry of the catalog's log
 	defer m.askingSchema.Unlock()
-	reply, err := m.propose(r.Context(), catalog.Command{ShowSchema: uint32(version)})
+	reply, err := m.propose(ctx, catalog.Command{ShowSchema: version})
 	return reply.Schema, err
 }
 
@@ -68,7 +72,10 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 		return result, refusal
 	}
 	if request.IfVersion == 0 { // else the caller has named the version that it compared
-		err = cmp.Or(schema.RefuseStale([]byte(request.YAML), result.Version, changes), err)
+		fetch := func(version uint32) (*schema.Schema, error) { return m.earlierSchema(r.Context(), version) }
+		if stale := schema.RefuseStale([]byte(request.YAML), current.Schema, changes, fetch); stale != nil {
+			return result, stale
+		}
 	}
 	if refusal := checkRules(current, catalog.Command{Schema: cmp.Or(next, wanted)}); refusal != nil {
 		return result, refusal

@@ -59,4 +59,11 @@ checks: {checkout: {n: {ask: card.tries, window: 1h}}}`)})
 
 	apply(admin.SchemaRequest{YAML: stale + check("payout")}, "") // it only adds
 	apply(admin.SchemaRequest{YAML: printed, AllowDrop: true, IfVersion: 3}, "")
+
+	withWindow := func(window string) string { return strings.Replace(unnumbered, "window: 1h", "window: "+window, 1) }
+	apply(admin.SchemaRequest{YAML: withWindow("5m")}, "")
+	apply(admin.SchemaRequest{YAML: "require: [card]\n" + withWindow("6m")}, "")
+	apply(admin.SchemaRequest{YAML: "require: [card]\n" + withWindow("1h") + check("login")}, "put back what version 4 had")
+	apply(admin.SchemaRequest{YAML: withWindow("6m")}, "put back what version 5 had")
+	apply(admin.SchemaRequest{YAML: "# version 6\n" + withWindow("1h")}, "")
 }

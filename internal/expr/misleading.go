@@ -54,3 +54,14 @@ func Equivalent(a, b string) bool {
 	tokensB, errB := lexer.Lex(file.NewSource(b))
 	return errA == nil && errB == nil && slices.EqualFunc(tokensA, tokensB, func(a, b lexer.Token) bool { return a.Is(b.Kind, b.Value) })
 }
+
+// Names reports whether an expression has a name by itself, and not only as the field of another, as in event.amount.
+func Names(source, name string) bool {
+	tokens, _ := lexer.Lex(file.NewSource(source)) // an expression that doesn't lex names nothing
+	for i, token := range tokens {
+		if token.Is(lexer.Identifier, name) && (i == 0 || !tokens[i-1].Is(lexer.Operator, ".")) {
+			return true
+		}
+	}
+	return false
+}

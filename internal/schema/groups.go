@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/latelydb/lately/internal/expr"
 	"github.com/latelydb/lately/internal/reduce"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -149,13 +150,16 @@ func checkTimeless(d *reduce.Definition) *reduce.Mistake {
 	return nil
 }
 
-// checkGroupReduction refuses a reduction of groups that needs their times, or that would mislead.
-func checkGroupReduction(d *reduce.Definition, columns []reduce.Column) *reduce.Mistake {
-	mistake := checkTimeless(d)
-	if mistake == nil && d.Function == reduce.Quantile && d.Of == columns[0].Name && d.Weight == "" {
-		return &reduce.Mistake{Setting: "of", Cause: fmt.Errorf("would count each value of %s once, however many events had it; add `weight: %s`", d.Of, columns[1].Name)}
+// findUnweighted refuses a quantile of the groups' own values that leaves out their totals.
+func (s *Schema) findUnweighted(value *CheckValue) error {
+	d, counter := value.Reduce, s.askedObject(value)
+	if d == nil || d.Function != reduce.Quantile || d.Weight != "" || counter.Grouping != GroupedBy {
+		return nil
 	}
-	return mistake
+	if columns := s.groupColumns(counter); expr.Names(d.Of, columns[0].Name) && !expr.Names(d.Of, columns[1].Name) {
+		return fmt.Errorf("would count each value of %s once, however many events had it; add `weight: %s`", columns[0].Name, columns[1].Name)
+	}
+	return nil
 }
 
 // goesOverGroups reports whether a value's list is a counter's groups, or a reduction of them.

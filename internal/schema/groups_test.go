@@ -21,6 +21,7 @@ func TestACounterByAFieldPrintsAsItWasWritten(t *testing.T) {
 		{"{counter: {max: score, by: country, max_members: 5}, keep: 30d, bucket: 2h, store: disk}", "{ask: shop.g, window: 2h, reduce: largest, of: max, top: 2}"},
 		{"{counter: {sum: amount, at: paid_at}, keep: 30d, bucket: 1h}", "{ask: shop.g, window: 2h, ago: 7d}"},
 		{"{counter: {by: amount}, keep: 30d, bucket: 2h}", "{ask: shop.g, window: 2h, reduce: quantile, of: amount, q: 0.9, weight: count}"},
+		{"{counter: {by: amount}, keep: 30d, bucket: 2h}", `{ask: shop.g, window: 2h, reduce: quantile, of: "amount * count", q: 0.9}`},
 	} {
 		s, err := Parse(schemaWithGroups(c[0], c[1]))
 		if err != nil {
@@ -54,6 +55,7 @@ func TestAMistakeInACounterByAFieldNamesItsLine(t *testing.T) {
 		{byCountry, "{ask: shop.g, window: 1d, reduce: count, before_event: true}", "use exclude_event"},
 		{byCountry, "{ask: shop.g, window: 1d, reduce: sum, of: amount}", "they have country, count"},
 		{byAmount, "{ask: shop.g, window: 1d, reduce: quantile, of: amount, q: 0.5}", "add `weight: count`"},
+		{byAmount, "{ask: shop.g, window: 1d, reduce: quantile, of: 'amount / 100', q: 0.5}", "add `weight: count`"},
 		{byCountry, "{ask: shop.g, window: 1d, reduce: quantile, of: count, q: 0.5, weight: country}", "line 9: checks.c.v.weight: must name an int"},
 		{byAmount, "{ask: shop.g, window: 1d, reduce: sum, of: amount, weight: count}", "can't go with `reduce: sum`"},
 	} {

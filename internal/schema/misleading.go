@@ -31,6 +31,9 @@ func (s *Schema) findMisleading(check *Check) *CheckMistake {
 		return s.hasField(name) || slices.ContainsFunc(check.Values, func(v CheckValue) bool { return v.Name == name })
 	}
 	for i, value := range check.Values {
+		if err := s.findUnweighted(&value); err != nil {
+			return &CheckMistake{i, reduce.Mistake{Setting: "of", Cause: err}}
+		}
 		reduction := cmp.Or(value.Reduce, new(reduce.Definition))
 		if value.Over != nil {
 			reduction = &value.Over.Reduce

@@ -94,7 +94,7 @@ func (s *Schema) CompileReduction(v *CheckValue) (*Reduction, *reduce.Mistake) {
 	r, sequence := new(Reduction), s.askedObject(v)
 	if sequence != nil && sequence.Grouping == GroupedBy {
 		columns := s.groupColumns(sequence)
-		return r, cmp.Or(checkGroupReduction(v.Reduce, columns), r.compile(s, v.Reduce, columns))
+		return r, cmp.Or(checkTimeless(v.Reduce), r.compile(s, v.Reduce, columns))
 	}
 	if sequence == nil || sequence.Kind != Sequence || sequence.Table != nil {
 		return nil, &reduce.Mistake{Setting: "ask", Cause: errors.New("names no sequence")}
