@@ -6,20 +6,19 @@ import (
 	"github.com/latelydb/lately/internal/schema"
 )
 
-// FieldInDoubt names one of some fields that the last record may have under another name, or returns "". It follows Lacks, and takes
-// its result. isNeeded says that objects are flagged for the record. Otherwise no object reads the field, and the only
-// sign of a rename is a column that the schema doesn't declare.
-func (d *Decoder) FieldInDoubt(fields []schema.FieldID, lacks []Lack) (name string, isNeeded bool) {
+// FieldsInDoubt returns those of some fields that the last record may have under another name. It follows Lacks, and takes its result.
+// An entity's key is in doubt only if the record has some lack, since most kinds of event feed only some types of entity.
+func (d *Decoder) FieldsInDoubt(fields []schema.FieldID, lacks []Lack) (doubted []schema.FieldID) {
 	b := d.json.builder
 	isAmbiguous := slices.ContainsFunc(lacks, func(l Lack) bool { return l.ambiguity != "" })
 	for slot, field := range b.schema.Fields {
-		switch isLacked := b.unexplained.has(slot); {
-		case !slices.Contains(fields, field.ID):
-		case isLacked && len(lacks) > 0, isAmbiguous && d.values[field.ID].IsAbsent():
-			return field.Name, true
-		case isLacked && !b.slots[slot].isUsed && len(d.json.undeclared) > 0:
-			name = field.Name
+		if !slices.Contains(fields, field.ID) || !d.values[field.ID].IsAbsent() {
+			continue
+		}
+		isKey := slices.ContainsFunc(b.objects, func(o fedObject) bool { return slices.Contains(o.key, slot) })
+		if isAmbiguous || b.unexplained.has(slot) && (!isKey || len(lacks) > 0) {
+			doubted = append(doubted, field.ID)
 		}
 	}
-	return name, false
+	return doubted
 }

@@ -35,7 +35,7 @@ checks:
     accounts: {ask: card.accounts, window: 1h, last: 50}
     disputes: {ask: account.disputes, window: 1h, over: accounts, reduce: sum}
     busy: {ask: merchant.last, window: 1h, reduce: count, shadow: true}
-    odd: {expr: "event.type == 'payment' && (failures + disputes + event.score) % 2 == 1"}
+    odd: {expr: "event.type == 'payment' && (failures + disputes + coalesce(event.score, 1)) % 2 == 1"}
 `
 
 // verdictModel reads a partition of change records in order.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
@@ -110,16 +111,22 @@ func (s *session) judge(ctx context.Context, c *candidate, users map[string]int)
 			}
 		}
 	}
-	c.doubtLackedField(s.rule.answer(&c.checked, s.rule.condition))
+	if condition := s.rule.answer(&c.checked, s.rule.condition); len(c.lacked) > 0 && condition != nil && condition.Complete && s.rule.dependsOnLacked(c) {
+		s.doubtLacked(c, condition)
+	}
 	return nil
 }
 
-// doubtLackedField flags the condition if the record may have one of its fields under another name. Where no object is flagged for the
-// record, only a null is in doubt: a condition that is false without the field doesn't need it, or has said what its absence means.
-func (c *candidate) doubtLackedField(condition *api.Answer) {
-	if c.lacked != "" && condition != nil && condition.Complete && (c.isLackNeeded || condition.Kind == api.AnswerNone) {
-		reason := fmt.Sprintf("the record lacks %s; correct the mapping, or give %s if records may rightly lack it", c.lacked, ingest.AbsentFlag([]string{c.lacked}))
-		condition.Flag(reason, &api.Cause{Code: api.WhyValueLacking.Code(), Source: "check"})
+// doubtLacked flags the condition of a record that may have some of its fields under other names.
+func (s *session) doubtLacked(c *candidate, condition *api.Answer) {
+	var names []string
+	for _, field := range c.lacked {
+		names = append(names, s.rule.Codec().Schema().FieldByID(field).Name)
+	}
+	reason := fmt.Sprintf("the record lacks %s; correct the mapping, or give %s if records may rightly lack that", strings.Join(names, ", "), ingest.AbsentFlag(names))
+	condition.Flag(reason, &api.Cause{Code: api.WhyValueLacking.Code(), Source: "check"})
+	if _, logged := s.feed.skipsLogged.LoadOrStore(reason, true); !logged {
+		s.Log.Error("records like this one are undecided", "partition", c.Partition, "offset", c.Offset, "reason", reason)
 	}
 }
 

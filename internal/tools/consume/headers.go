@@ -59,15 +59,14 @@ func unwrapHeader(value []byte) []byte {
 	return value
 }
 
-// readHeaders returns an object of the headers that are text. It unwraps only those that columns name, since a mapping may
-// also name a member inside one.
+// readHeaders returns an object of the headers that are text. It unwraps each, unless the mapping reads only members inside it.
 func readHeaders(record *kgo.Record, columns []string) (ingest.Record, error) {
 	var e jx.Encoder
 	e.ObjStart()
 	for _, h := range record.Headers {
 		column := headersColumn + "." + h.Key
 		isNamed := slices.Contains(columns, column)
-		if isNamed {
+		if isNamed || !names(columns, column) {
 			h.Value = unwrapHeader(h.Value)
 		}
 		if isText(h.Value) && isText([]byte(h.Key)) {

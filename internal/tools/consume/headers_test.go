@@ -42,8 +42,10 @@ func TestAConnectorsHeaderIsReadOrRefused(t *testing.T) {
 
 func TestAFieldInAHeaderIsTheSameFromEveryConverter(t *testing.T) {
 	for _, value := range []string{`c1`, `"c1"`, `{"schema":{"type":"string"},"payload":"c1"}`} {
-		if got, err := readHeaders(withHeader("card", value), []string{"kafka:headers.card"}); err != nil || string(got.JSON) != `{"card":"c1"}` {
-			t.Errorf("%s gave %s and %v", value, got.JSON, err)
+		for _, column := range []string{"kafka:headers.card", "kafka:headers"} {
+			if got, err := readHeaders(withHeader("card", value), []string{column}); err != nil || string(got.JSON) != `{"card":"c1"}` {
+				t.Errorf("%s gave %s and %v, for the column %s", value, got.JSON, err, column)
+			}
 		}
 	}
 }

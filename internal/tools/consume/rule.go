@@ -59,7 +59,6 @@ func (r *rule) addInput(number int) {
 		return
 	}
 	r.inputs = append(r.inputs, number)
-	s, value := r.Codec().Schema(), &r.Values[number]
 	for _, e := range r.Expressions {
 		if e.Value == number {
 			r.fields = append(r.fields, r.Event.Fields...)
@@ -70,19 +69,43 @@ func (r *rule) addInput(number int) {
 	}
 	for _, hop := range r.Hops {
 		if hop.Value == number {
-			r.fields = append(r.fields, hop.Reduction.Event.Fields...)
 			r.addInput(hop.List)
 		}
 	}
-	if value.Asks() && value.Over == nil {
-		r.fields = append(r.fields, s.KeyFields(value)...)
+	r.fields = append(r.fields, r.askedFields(number)...)
+}
+
+// askedFields returns the fields of the event that a value's question takes.
+func (r *rule) askedFields(number int) (fields []schema.FieldID) {
+	s, value := r.Codec().Schema(), &r.Values[number]
+	if i := slices.IndexFunc(r.Hops, func(hop schema.Hop) bool { return hop.Value == number }); i >= 0 {
+		fields = append(r.askedFields(r.Hops[i].List), r.Hops[i].Reduction.Event.Fields...)
+	} else if value.Asks() {
+		fields = slices.Clone(s.KeyFields(value))
 	}
 	if value.Member != "" {
-		r.fields = append(r.fields, s.AnyField(value.Member).ID)
+		fields = append(fields, s.AnyField(value.Member).ID)
 	}
 	if reduction := r.Reductions[number]; reduction != nil {
-		r.fields = append(r.fields, reduction.Event.Fields...)
+		fields = append(fields, reduction.Event.Fields...)
 	}
+	return fields
+}
+
+// dependsOnLacked reports whether a checked record's condition could be another, if the record had the fields that it lacks.
+func (r *rule) dependsOnLacked(c *candidate) bool {
+	isLacked := func(field schema.FieldID) bool {
+		return slices.ContainsFunc(r.Codec().Schema().Sources(field), func(source schema.FieldID) bool { return slices.Contains(c.lacked, source) })
+	}
+	answers := make([]api.Answer, len(r.Values))
+	for value := range answers {
+		if answer := r.answer(&c.checked, value); answer == nil || slices.ContainsFunc(r.askedFields(value), isLacked) {
+			answers[value].Reason = api.ReasonUnknown
+		} else {
+			answers[value] = *answer
+		}
+	}
+	return r.IsUnknownWithout(r.condition, isLacked, &c.decoded, answers)
 }
 
 // isServed is also true of a shadow value that the condition depends on.

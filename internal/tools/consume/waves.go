@@ -61,9 +61,7 @@ type candidate struct {
 	types      []schema.EntityID // likewise
 	// isSurplus says that one of its keys has had all its turns, and endsSurplus that it is the last record of such a key.
 	isSurplus, endsSurplus bool
-	// These are the results of ingest.Decoder.FieldInDoubt.
-	lacked       string
-	isLackNeeded bool
+	lacked                 []schema.FieldID // of its condition; see ingest.Decoder.FieldsInDoubt
 
 	checked api.CheckResult
 	err     *api.Error // why it has no values
@@ -80,7 +78,7 @@ func (r *Reader) addCandidate(e *event, rule *rule, lacks []ingest.Lack) {
 		c.err = errNoCondition
 		return
 	}
-	c.lacked, c.isLackNeeded = r.decoder.FieldInDoubt(rule.fields, lacks)
+	c.lacked = r.decoder.FieldsInDoubt(rule.fields, lacks)
 	for _, u := range r.updates {
 		c.shards, c.types = append(c.shards, u.Shard), append(c.types, u.Entity)
 		if key, _, _ := codec.SplitUpdate(u.Data); slices.Contains(rule.types, u.Entity) {

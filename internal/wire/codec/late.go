@@ -2,8 +2,11 @@ package codec
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/expr"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -85,4 +88,28 @@ func (k *NamedCheck) AppendListedKey(keys []string, hop int, p *Plan) []string {
 		keys = append(keys, string(p.key))
 	}
 	return keys
+}
+
+// IsUnknownWithout reports whether an expression's result may change if some of its event's fields are unknown. answers has the check's
+// values, of which those that such a field may change have the reason api.ReasonUnknown.
+func (k *NamedCheck) IsUnknownWithout(value int, isUnknown func(schema.FieldID) bool, event *api.Event, answers []api.Answer) bool {
+	row := make(schema.Row, k.codec.binder.RowLen())
+	_, _ = k.codec.binder.BindCheckFields(row, event, event.Time) // the check has bound it before
+	frame := k.Program.Load(nil)
+	for i, field := range k.Event.Fields {
+		if register := &frame[k.Event.Operands[i].Register]; isUnknown(field) {
+			*register = expr.Unknown
+		} else {
+			register.SetField(row[field])
+		}
+	}
+	setEventTime(frame, &k.Event, millisOf(event.Time))
+	for i := range k.Answers {
+		setAnswerInput(frame, &k.Answers[i], &answers[k.Answers[i].Value])
+	}
+	k.Program.Run(frame)
+	if i := slices.IndexFunc(k.Expressions, func(e schema.Expression) bool { return e.Value == value }); i >= 0 {
+		return frame[k.Expressions[i].Result.Register].IsUnknown()
+	}
+	return answers[value].Reason == api.ReasonUnknown
 }
