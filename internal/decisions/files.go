@@ -50,25 +50,32 @@ func (f *files) Write(_ context.Context, chunks [][]byte) (lost int, failure err
 
 // write adds all of a chunk or none, so that a full disk leaves no half of a line.
 func (f *files) write(chunk []byte) error {
-	if now := time.Now().UTC(); !f.takesMore(now) {
-		if err := f.begin(now); err != nil {
-			return err
+	const tries = 3
+	for range tries {
+		if now := time.Now().UTC(); f.size >= maxFileBytes || !now.Truncate(time.Hour).Equal(f.hour) || !f.isUntouched() {
+			if err := f.begin(now); err != nil {
+				return err
+			}
+		}
+		if _, err := f.file.Write(chunk); err != nil {
+			return errors.Join(err, f.file.Truncate(f.size))
+		}
+		// If somebody has taken the file meanwhile, their copy may lack the chunk, so the next file gets it too.
+		if f.size += int64(len(chunk)); f.isUntouched() {
+			return nil
 		}
 	}
-	if _, err := f.file.WriteAt(chunk, f.size); err != nil {
-		return errors.Join(err, f.file.Truncate(f.size))
-	}
-	f.size += int64(len(chunk))
-	return nil
+	return fmt.Errorf("another program keeps changing the files in %s", f.dir)
 }
 
-// takesMore is also false if somebody has moved or deleted the file.
-func (f *files) takesMore(now time.Time) bool {
-	if f.file == nil || f.size >= maxFileBytes || !now.Truncate(time.Hour).Equal(f.hour) {
+// isUntouched is false if somebody has moved, deleted, replaced or cut the file, as logrotate and sed -i do.
+func (f *files) isUntouched() bool {
+	if f.file == nil {
 		return false
 	}
-	_, err := os.Stat(f.file.Name())
-	return err == nil
+	open, openErr := f.file.Stat()
+	named, namedErr := os.Stat(f.file.Name())
+	return openErr == nil && namedErr == nil && os.SameFile(open, named) && open.Size() == f.size
 }
 
 func (f *files) begin(now time.Time) (err error) {
@@ -76,7 +83,7 @@ func (f *files) begin(now time.Time) (err error) {
 		return err
 	}
 	name := fmt.Sprintf("decisions-%s-%.8s.jsonl", now.Format("20060102T150405.000Z"), rand.Text())
-	f.file, err = os.OpenFile(filepath.Join(f.dir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
+	f.file, err = os.OpenFile(filepath.Join(f.dir, name), os.O_WRONLY|os.O_APPEND|os.O_CREATE|os.O_EXCL, 0o640)
 	f.hour, f.size = now.Truncate(time.Hour), 0
 	return err
 }

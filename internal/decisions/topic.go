@@ -7,18 +7,20 @@ import (
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately/internal/producer"
 )
 
 type topic struct {
-	name   string
-	client *kgo.Client
+	name     string
+	producer *producer.Producer
 }
 
 // Topic returns a sink that makes a record of each line. It connects only once it has one, so a gateway starts without its brokers.
 // While they are away it waits, and the log's memory keeps what it can.
 func Topic(name string, brokers []kgo.Opt) (Sink, error) {
-	client, err := kgo.NewClient(slices.Concat(brokers, []kgo.Opt{kgo.DefaultProduceTopic(name), kgo.AllowIdempotentProduceCancellation()})...)
-	return &topic{name, client}, err
+	p, err := producer.New(brokers...)
+	return &topic{name, p}, err
 }
 
 func (t *topic) Write(ctx context.Context, chunks [][]byte) (lost int, failure error) {
@@ -27,13 +29,11 @@ func (t *topic) Write(ctx context.Context, chunks [][]byte) (lost int, failure e
 		var records []*kgo.Record
 		for _, chunk := range some {
 			for line := range bytes.Lines(chunk) {
-				records = append(records, kgo.SliceRecord(line[:len(line)-1]))
+				records = append(records, &kgo.Record{Topic: t.name, Value: line[:len(line)-1]})
 			}
 		}
-		for _, result := range t.client.ProduceSync(ctx, records...) {
-			if result.Err != nil {
-				lost, failure = lost+1, result.Err
-			}
+		for _, err := range t.producer.Write(ctx, records) {
+			lost, failure = lost+1, err
 		}
 	}
 	if failure != nil {
@@ -43,6 +43,6 @@ func (t *topic) Write(ctx context.Context, chunks [][]byte) (lost int, failure e
 }
 
 func (t *topic) Close() error {
-	t.client.Close()
+	t.producer.Close()
 	return nil
 }
