@@ -121,7 +121,7 @@ func (c *consumeCommand) configure() (err error) {
 	case config.DeadLetters == config.Topic:
 		return errors.New("--dead-letter: must be another topic")
 	case c.start == "now":
-		config.Start = time.Now()
+		config.Start, config.StartsNow = time.Now(), true
 	case c.start != "":
 		config.Start, err = api.ParseTime(c.start)
 		if err != nil {

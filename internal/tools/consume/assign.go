@@ -59,6 +59,12 @@ func (f *Feed) Assign(ctx context.Context, numbers []int, describe func(context.
 	if err := f.markElections(ctx, readable, places, topic); err != nil {
 		return nil, err
 	}
+	hasLost := func(number int) bool {
+		return kafkaOffset(slices.MinFunc(places[number], byOffset).Offset) < topic.Partitions[number].First
+	}
+	if topic.StampedByBrokers && slices.ContainsFunc(readable, hasLost) {
+		_ = topic.dateFirstRecords(ctx) // without a time, a loss reaches up to the present
+	}
 	assignments := map[int]Assignment{}
 	for _, number := range numbers {
 		assignments[number] = Assignment{Err: topic.Partitions[number].Err}
@@ -234,6 +240,9 @@ func (f *Feed) resumePartition(number int, places shardPlaces, topic *Topic, now
 		f.logLoss("the brokers deleted records before they were read", number, lost, "offsets", first-p.read.Offset)
 		p.read.Offset = first
 		p.read.Epoch = -1
+	}
+	if p.read.Epoch < 0 { // see partitionAt
+		p.read.Epoch = topic.Partitions[number].Epoch
 	}
 	return p
 }

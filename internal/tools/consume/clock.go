@@ -1,5 +1,7 @@
 package consume
 
+import "slices"
+
 // A partition's clock says that every record which arrived before that time has been read. It gives the stream's lag,
 // and paces the expiry of IDs. Two things move it: watermarks, which are proof, and in a long backlog the records'
 // timestamps, which are only evidence, since they may be the producers' own.
@@ -10,8 +12,9 @@ type watermark struct{ end, time int64 }
 // maxWatermarks is how many a partition keeps ahead of what it has read: a minute or more, beyond which lag is coarser.
 const maxWatermarks = 600
 
-// addWatermark needs p.mu.
+// addWatermark needs p.mu. It drops the watermarks of records that a new leader lacks, since no reader will reach those.
 func (p *partition) addWatermark(w watermark) {
+	p.watermarks = slices.DeleteFunc(p.watermarks, func(earlier watermark) bool { return earlier.end >= w.end })
 	p.watermarks = append(p.watermarks[:min(len(p.watermarks), maxWatermarks-1)], w)
 	p.passWatermarks()
 }

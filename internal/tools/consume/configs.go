@@ -15,7 +15,7 @@ type topicConfigs struct{ stampedByBrokers, electsUncleanly bool }
 // apply does nothing if the settings are unknown.
 func (c *topicConfigs) apply(topic *Topic) {
 	if c != nil {
-		topic.StampedByBrokers, topic.ElectsUncleanly = c.stampedByBrokers, c.electsUncleanly
+		topic.StampedByBrokers, topic.ElectsUncleanly, topic.electsCleanly = c.stampedByBrokers, c.electsUncleanly, !c.electsUncleanly
 	}
 }
 

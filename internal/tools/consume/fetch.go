@@ -181,21 +181,18 @@ func (s *session) readPartition(ctx context.Context, r *Reader, fetched *kgo.Fet
 // checkGaps makes answers incomplete if a fetch skips offsets whose records the brokers have removed.
 func (s *session) checkGaps(ctx context.Context, p *partition, fetched *kgo.FetchPartition) error {
 	read := p.position()
-	var from, to int64 // from the first gap to the last
+	var gaps []offsetRange
 	next := read.Offset
 	for _, record := range fetched.Records {
 		if record.Offset > next {
-			if to == 0 {
-				from = next
-			}
-			to = record.Offset
+			gaps = append(gaps, offsetRange{next, record.Offset})
 		}
 		next = max(next, record.Offset+1)
 	}
 	switch {
-	case to == 0:
+	case gaps == nil:
 		return nil
-	case fetched.LogStartOffset > from:
+	case fetched.LogStartOffset > gaps[0].start:
 		return errExpired
 	case s.UniqueKeys:
 		return nil
@@ -207,10 +204,10 @@ func (s *session) checkGaps(ctx context.Context, p *partition, fetched *kgo.Fetc
 	if topic.ID != s.topic.ID {
 		return errRecreated
 	}
-	whole, err := s.brokers.holdsAll(ctx, topic, p.number, from, to)
+	whole, err := s.brokers.holdsAll(ctx, topic, p.number, gaps)
 	if err == nil && !whole {
-		s.feed.logLoss("compaction removed records before they were read", p.number, lostSince(read.Clock), "offset", from)
-		p.lose(to, read.Clock)
+		s.feed.logLoss("compaction removed records before they were read", p.number, lostSince(read.Clock), "offset", gaps[0].start)
+		p.lose(gaps[len(gaps)-1].end, read.Clock)
 	}
 	return err
 }

@@ -3,76 +3,56 @@ package consume
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately/internal/producer"
 )
 
 // letter makes a dead letter or an alert. With omitted, it leaves out whatever may be large.
 type letter func(omitted bool) *kgo.Record
 
-// letterTimeout is how long the brokers have to take some letters, before the session starts again.
-const letterTimeout = 10 * time.Second
+// letterTimeout is how long the brokers have to take some letters, before the session starts again. Each letter adds
+// timePerLetter, since a topic with a low limit may take them only one at a time.
+const letterTimeout, timePerLetter = 10 * time.Second, 10 * time.Millisecond
 
-var letterOptions = []kgo.Opt{
-	// A letter may be written twice. Otherwise the client would wait for the outcome of one, whatever its deadline.
-	kgo.AllowIdempotentProduceCancellation(),
-	// A dead letter is a record that the brokers have taken once already, so only they should judge its size.
-	kgo.ProducerBatchMaxBytes(maxBatchBytes),
-	kgo.ProducerBatchCompression(kgo.ZstdCompression(), kgo.NoCompression()),
-	kgo.ProducerLinger(0),
-}
-
-// writeLetters sends in halves what the topic refuses as too large, since its limit is on a batch. A single letter that
-// is too large goes in its short form.
+// writeLetters fails unless the brokers have taken every letter, in some form. One that is too large goes in its short form, and one
+// without a key gets a key if its topic is compacted.
 func (s *session) writeLetters(ctx context.Context, letters []letter) error {
 	if len(letters) == 0 {
 		return nil
 	}
-	records := make([]*kgo.Record, len(letters))
-	for i := range letters {
-		records[i] = letters[i](false)
+	letterOf := map[*kgo.Record]letter{}
+	var records []*kgo.Record
+	for _, write := range letters {
+		records = append(records, write(false))
+		letterOf[records[len(records)-1]] = write
 	}
-	failures := s.produce(ctx, records...)
-	var tooLarge []letter
-	for i, record := range records {
-		switch err := failures[record]; {
-		case errors.Is(err, kerr.MessageTooLarge), errors.Is(err, kerr.RecordListTooLarge):
-			tooLarge = append(tooLarge, letters[i])
-		case err != nil:
-			return err
-		}
-	}
-	switch {
-	case len(tooLarge) == 0:
-		return nil
-	case len(letters) == 1:
-		short := letters[0](true)
-		short.Headers = append(short.Headers, letterHeader("omitted", "true"))
-		return s.produce(ctx, short)[short]
-	}
-	for half := range slices.Chunk(tooLarge, (len(tooLarge)+1)/2) {
-		if err := s.writeLetters(ctx, half); err != nil {
-			return err
+	for len(records) > 0 {
+		writing, cancel := context.WithTimeout(ctx, letterTimeout+time.Duration(len(records))*timePerLetter)
+		failures := s.producer.Write(writing, records)
+		cancel()
+		records = slices.DeleteFunc(records, func(r *kgo.Record) bool { return failures[r] == nil })
+		// A batch fails whole, so some records with keys share the error of those without.
+		lacksKeys := slices.ContainsFunc(records, func(r *kgo.Record) bool { return r.Key == nil })
+		for i, record := range records {
+			switch err := failures[record]; {
+			case producer.IsTooLarge(err) && letterOf[record] != nil:
+				records[i] = letterOf[record](true)
+				records[i].Headers = append(records[i].Headers, letterHeader("omitted", "true"))
+			case !errors.Is(err, kerr.InvalidRecord) || !lacksKeys:
+				return fmt.Errorf("the topic %s: %w", record.Topic, err)
+			case record.Key == nil:
+				record.Key = fmt.Appendf(nil, "%s/%s/%s", header(record, "lately-topic"), header(record, "lately-partition"), header(record, "lately-offset"))
+			}
 		}
 	}
 	return nil
-}
-
-// produce returns the errors of the records that were not written.
-func (s *session) produce(ctx context.Context, records ...*kgo.Record) map[*kgo.Record]error {
-	ctx, cancel := context.WithTimeout(ctx, letterTimeout)
-	defer cancel()
-	failures := map[*kgo.Record]error{}
-	for _, result := range s.brokers.client.ProduceSync(ctx, records...) {
-		if result.Err != nil {
-			failures[result.Record] = result.Err
-		}
-	}
-	return failures
 }
 
 // placeHeaders say where the record was that a letter is about.

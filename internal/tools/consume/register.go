@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -37,18 +38,21 @@ type Topic struct {
 	StampedByBrokers bool
 	// ElectsUncleanly says that a broker which lacks acknowledged records may become a partition's leader.
 	ElectsUncleanly bool
-	// OffsetsFrom returns each partition's first offset from a time on, and may set their Err. Only a move to a mirror calls it.
+	// OffsetsFrom returns each partition's first offset from a time on, or its End, and may set their Err.
 	OffsetsFrom func(context.Context, time.Time) ([]int64, error)
 	// LastTimestamps returns the timestamps of up to so many records at the end of each partition. Only a move to a mirror calls it.
 	LastTimestamps func(ctx context.Context, records int64) ([]int64, error)
 
-	brokers int // in the cluster
+	listFirstTimes func(context.Context) error // nil if the partitions have their FirstTime
+	brokers        int                         // in the cluster
+	electsCleanly  bool                        // unlike !ElectsUncleanly, it is false if the brokers don't tell the setting
+	listedBy       int64                       // with StartsNow: a time of the cluster's clock by which its offsets had been listed
 }
 
 // Extent is what is left of one partition.
 type Extent struct {
-	First, End int64 // offsets
-	FirstTime  int64 // of the first record, or a negative number if there is none
+	First, End int64 // offsets; the leader has taken all before End, and may not show the last of them yet
+	FirstTime  int64 // of the first record, or a negative number if there is none; see dateFirstRecords
 	Epoch      int32 // of the partition's leader, or -1
 	Err        error // why the offsets are unknown, if they are
 
@@ -65,9 +69,11 @@ type Settings struct {
 	// on. The zero time means all that the brokers hold.
 	Start        time.Time
 	StartOffsets []int64
-	HeldIDs      uint64 // by each shard
-	CarriesAll   bool
-	Disjoint     bool
+	// StartsNow says that Start is only when the consumer was started, so that no earlier record is wanted.
+	StartsNow  bool
+	HeldIDs    uint64 // by each shard
+	CarriesAll bool
+	Disjoint   bool
 	// Mirror is the operator's word that the topic has the records of the one that the stream has read so far.
 	Mirror bool
 	// MirroredUntil is the operator's word that the first topic got no record after this time, and that the mirror has all the others.
@@ -181,6 +187,13 @@ func (s Shards) Register(ctx context.Context, describe func(context.Context) (*T
 	if err != nil {
 		return false, err
 	}
+	if settings.StartsNow {
+		later, err := inspect(ctx, s, 0)
+		if err != nil {
+			return false, err
+		}
+		topic.listedBy = later.Now
+	}
 	proposed, moves, err := s.propose(ctx, held, topic, settings)
 	if err != nil {
 		return false, err
@@ -223,7 +236,7 @@ func (s Shards) Register(ctx context.Context, describe func(context.Context) (*T
 	proposed.Since = chosen.Since
 	for i := range min(len(proposed.Partitions), len(chosen.Partitions)) {
 		p := &proposed.Partitions[i]
-		p.Start, p.Offset = chosen.Partitions[i].Start, chosen.Partitions[i].Start
+		p.Start, p.Offset, p.Epoch = chosen.Partitions[i].Start, chosen.Partitions[i].Start, chosen.Partitions[i].Epoch
 	}
 	return old != nil && old.ID != proposed.ID && !moves, s.each(ctx, open)
 }
@@ -237,6 +250,14 @@ func (s Shards) propose(ctx context.Context, held []*codec.Streams, topic *Topic
 	if len(topic.Partitions) > codec.MaxPartitions {
 		return nil, false, stop("the topic has %d partitions, and the limit is %d", len(topic.Partitions), codec.MaxPartitions)
 	}
+	needsFirstTimes := func(shard *codec.Streams) bool {
+		old := shard.Named(settings.Name)
+		return old == nil && settings.Start.IsZero() || old != nil && old.ID != stream.ID
+	}
+	var undated error
+	if slices.ContainsFunc(held, needsFirstTimes) {
+		undated = topic.dateFirstRecords(ctx)
+	}
 	start, moves := moveStart(held, stream, topic, settings)
 	var known *codec.Stream
 	for _, shard := range held {
@@ -249,7 +270,7 @@ func (s Shards) propose(ctx context.Context, held []*codec.Streams, topic *Topic
 			known = old
 		}
 	}
-	switch err := topic.firstError(); {
+	switch err := cmp.Or(topic.firstError(), undated); {
 	case known != nil:
 		resume(stream, known, topic)
 		return stream, moves, nil
@@ -307,18 +328,20 @@ func refuseUnblocked(held []*codec.Streams, start, forgotten int64) error {
 		formatTime(start), formatTime(before), formatTime(max(before, forgotten)+maxLateness+time.Second.Milliseconds()))
 }
 
-func partitionAt(offset, clock int64) codec.Partition {
-	return codec.Partition{Start: offset, Position: codec.Position{Offset: offset, Epoch: -1, Clock: clock}}
+// partitionAt is given the epoch of the leader that has listed the offset. Without it, a log that is cut below that offset and
+// then grows past it would look whole.
+func partitionAt(offset int64, epoch int32, clock int64) codec.Partition {
+	return codec.Partition{Start: offset, Position: codec.Position{Offset: offset, Epoch: epoch, Clock: clock}}
 }
 
 // resume is for a stream that some shard has. A partition that was added since is read from its very start.
 func resume(stream, known *codec.Stream, topic *Topic) {
 	stream.Since = known.Since
 	for _, p := range known.Partitions {
-		stream.Partitions = append(stream.Partitions, partitionAt(p.Start, min(known.Since, known.Clock())))
+		stream.Partitions = append(stream.Partitions, partitionAt(p.Start, p.Epoch, min(known.Since, known.Clock())))
 	}
 	for len(stream.Partitions) < len(topic.Partitions) {
-		stream.Partitions = append(stream.Partitions, partitionAt(0, known.Clock()))
+		stream.Partitions = append(stream.Partitions, partitionAt(0, -1, known.Clock()))
 	}
 }
 
@@ -336,10 +359,13 @@ func startAt(stream *codec.Stream, settings *Settings, topic *Topic, now int64) 
 	for number, offset := range settings.StartOffsets {
 		// With no earlier record left, the last one that the brokers deleted may be from after the start. Beginning at
 		// it has the feed mark their period, as for any records that are deleted unread.
-		if offset > 0 && offset == topic.Partitions[number].First {
+		if offset > 0 && offset == topic.Partitions[number].First && !settings.StartsNow {
 			offset--
 		}
-		stream.Partitions = append(stream.Partitions, partitionAt(offset, stream.Since))
+		stream.Partitions = append(stream.Partitions, partitionAt(offset, topic.Partitions[number].Epoch, stream.Since))
+	}
+	if settings.StartsNow { // whatever the brokers have deleted had come by then
+		stream.Since = max(stream.Since, topic.listedBy)
 	}
 	return nil
 }
@@ -360,7 +386,7 @@ func startAtFirst(stream *codec.Stream, topic *Topic, now int64) (oldest int64) 
 	}
 	stream.Since = max(stream.Since, oldest)
 	for _, p := range topic.Partitions {
-		stream.Partitions = append(stream.Partitions, partitionAt(p.First, clock))
+		stream.Partitions = append(stream.Partitions, partitionAt(p.First, p.Epoch, clock))
 	}
 	return oldest
 }

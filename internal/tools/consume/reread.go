@@ -130,6 +130,14 @@ func startsOf(ctx context.Context, topic *Topic, period codec.Period) (map[int32
 	if err = errors.Join(err, topic.firstError()); err != nil {
 		return nil, err
 	}
+	for number, p := range topic.Partitions {
+		if offsets[number] <= p.First && p.First > 0 {
+			if err := topic.dateFirstRecords(ctx); err != nil {
+				return nil, err
+			}
+			break
+		}
+	}
 	starts, expired := map[int32]int64{}, new(Expired)
 	for number, p := range topic.Partitions {
 		switch {

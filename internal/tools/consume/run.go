@@ -15,6 +15,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/producer"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -113,6 +114,9 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 			s.close()
 		}
 	}()
+	if s.producer, err = producer.New(append(slices.Clip(s.Kafka), kgo.ProducerBatchCompression(kgo.ZstdCompression(), kgo.NoCompression()))...); err != nil {
+		return nil, err
+	}
 	s.shards = Shards{Cluster: pinned{s.cluster, s.cluster.Codec(), config.Alerts.Check != ""}, OnUnmirrored: s.logUnmirrored}
 	readers := runtime.GOMAXPROCS(0)
 	if config.Alerts.Check != "" { // a reader then mostly waits
@@ -139,7 +143,7 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 
 func (s *session) connectBrokers() (err error) {
 	s.brokers = brokers{topic: s.Topic, last: new(lastConnection)}
-	s.brokers.client, err = kgo.NewClient(slices.Concat(s.Kafka, letterOptions, []kgo.Opt{
+	s.brokers.client, err = kgo.NewClient(slices.Concat(s.Kafka, []kgo.Opt{
 		kgo.MetadataMinAge(heartbeatInterval / 2), kgo.MaxDecompressBatchBytes(maxBatchBytes), kgo.WithHooks(s.brokers.last),
 	})...)
 	if err == nil { // only a client can make a decompressor with a bound
@@ -166,6 +170,9 @@ func (p pinned) Submit(ctx context.Context, shard int, command []byte) ([]codec.
 
 func (s *session) close() {
 	s.brokers.client.Close()
+	if s.producer != nil {
+		s.producer.Close()
+	}
 	_ = s.cluster.Close() // nothing is under way
 }
 
@@ -211,9 +218,6 @@ func (s *session) describe(ctx context.Context) (*Topic, error) {
 		s.configs.Load().apply(topic)
 		topic.LastTimestamps = func(ctx context.Context, records int64) ([]int64, error) {
 			return s.lastTimestamps(ctx, topic, records)
-		}
-		topic.OffsetsFrom = func(ctx context.Context, start time.Time) ([]int64, error) {
-			return s.brokers.offsetsFrom(ctx, topic, start)
 		}
 	}
 	return topic, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/producer"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -24,6 +25,7 @@ type session struct {
 	cluster         *transport.Client
 	shards          Shards
 	brokers         brokers
+	producer        *producer.Producer
 	topic           *Topic                       // as the stream was registered
 	configs         atomic.Pointer[topicConfigs] // as the brokers last gave them
 	readers         []*Reader

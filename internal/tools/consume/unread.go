@@ -30,8 +30,10 @@ const (
 // can force one, and from Kafka 4.1 on the brokers hold one by themselves once no replica is in sync.
 //
 // Such an election leaves none of the replicas in sync that were so before. A reassignment may too, but it changes the replicas.
-func (s *seenEnd) follow(now Extent, electsUncleanly bool) {
-	before := s.latest
+// So does a clean stop just after another replica has come into sync. But unless the topic allows it, an unclean election follows an
+// epoch with no leader, so the next epoch after a leader's is clean.
+func (s *seenEnd) follow(now Extent, topic *Topic) {
+	before, electsUncleanly := s.latest, topic.ElectsUncleanly
 	if now.Epoch < before.Epoch { // it is from a broker that is behind
 		return
 	}
@@ -40,6 +42,7 @@ func (s *seenEnd) follow(now Extent, electsUncleanly bool) {
 	isNew := func(broker int32) bool { return !slices.Contains(before.Replicas, broker) }
 	switch {
 	case now.Epoch == before.Epoch:
+	case now.Epoch == before.Epoch+1 && before.leader >= 0 && now.leader >= 0 && topic.electsCleanly && !s.electsUncleanly:
 	case len(now.InSync) > 0 && !slices.ContainsFunc(now.InSync, wasInSync) && len(now.Replicas) == len(before.Replicas) && !slices.ContainsFunc(now.Replicas, isNew):
 		s.doubt = electedUnclean
 	case electsUncleanly || s.electsUncleanly:
@@ -48,7 +51,7 @@ func (s *seenEnd) follow(now Extent, electsUncleanly bool) {
 	s.electsUncleanly = electsUncleanly
 }
 
-// NoteEnds is given the ends that a topic's leaders have listed. If a new leader's log parts from the old one below an
+// NoteEnds is given the high watermarks that a topic's leaders have listed. If a new leader's log parts from the old one below an
 // end that was seen, records are lost that no shard has taken, and their period becomes incomplete. It takes a partition
 // out of ends while that is in doubt.
 //
@@ -56,7 +59,7 @@ func (s *seenEnd) follow(now Extent, electsUncleanly bool) {
 func (f *Feed) NoteEnds(ctx context.Context, leaders *Topic, ends map[int]int64) {
 	for number, seen := range f.seenEnds { // a partition that has no leader lists no end
 		if seen.topic == leaders.ID && number < len(leaders.Partitions) {
-			seen.follow(leaders.Partitions[number], leaders.ElectsUncleanly)
+			seen.follow(leaders.Partitions[number], leaders)
 			f.seenEnds[number] = seen
 		}
 	}

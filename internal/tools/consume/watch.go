@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -27,6 +29,8 @@ type watcher struct {
 	heartbeats    int
 	aligning      bool
 	brokersSilent bool // the brokers didn't answer at the last heartbeat
+	// outdated counts the heartbeats in a row at which the brokers have named an earlier leader than they did before, and the later one was silent.
+	outdated int
 }
 
 func (s *session) watch(ctx context.Context) error {
@@ -62,7 +66,18 @@ func (w *watcher) heartbeat(ctx context.Context) error {
 	if stream := held.Named(w.Name); stream != nil {
 		w.align(stream.Clock(), held.Now, held.Crowded)
 	}
-	listed := w.brokers.ends(ctx, w.leaders)
+	var (
+		listing sync.WaitGroup
+		logEnds map[int]int64
+	)
+	listing.Go(func() { logEnds = w.brokers.ends(ctx, w.leaders, askEnd) })
+	listed := w.brokers.ends(ctx, w.leaders, askHighWatermark)
+	listing.Wait()
+	for number, end := range logEnds {
+		if _, isListed := listed[number]; !isListed { // a new leader gives no high watermark until that has caught up, which takes enough replicas
+			listed[number] = min(end, w.feed.seenEnds[number].end)
+		}
+	}
 	// Only afterwards is it certain that those were this topic's.
 	asking, cancel = context.WithTimeout(ctx, 2*heartbeatInterval)
 	defer cancel()
@@ -80,12 +95,43 @@ func (w *watcher) heartbeat(ctx context.Context) error {
 	w.refreshConfigs(asking)
 	w.configs.Load().apply(topic)
 	w.feed.NoteEnds(asking, w.leaders, listed)
-	w.leaders = topic
-	now, ends = held.Now, listed
+	maps.DeleteFunc(logEnds, func(number int, _ int64) bool {
+		_, isSettled := listed[number]
+		return !isSettled || number >= len(topic.Partitions) || topic.Partitions[number].Epoch > w.leaders.Partitions[number].Epoch
+	})
+	now, ends = held.Now, logEnds
+	if err := w.followLeaders(topic, listed); err != nil {
+		return err
+	}
 	for number := range ends {
 		if _, waited := w.leaderless.Load(number); waited {
 			return fmt.Errorf("partition %d has a leader again", number)
 		}
+	}
+	return nil
+}
+
+// followLeaders keeps each partition's latest leader, and has the group's client find it too. A broker that is cut off from its
+// controller goes on calling itself the leader, and answers fetches with no record and no error.
+func (w *watcher) followLeaders(topic *Topic, listed map[int]int64) error {
+	const maxOutdated = 10
+	isOutdated := false
+	for number, before := range w.leaders.Partitions[:min(len(w.leaders.Partitions), len(topic.Partitions))] {
+		if topic.Partitions[number].Epoch < before.Epoch {
+			_, hasAnswered := listed[number]
+			topic.Partitions[number], isOutdated = before, isOutdated || !hasAnswered
+		}
+	}
+	w.leaders = topic
+	for _, p := range w.feed.assigned() {
+		if _, epoch, _ := w.group.PartitionLeader(w.Topic, int32(p.number)); p.number < len(topic.Partitions) && epoch < topic.Partitions[p.number].Epoch {
+			w.group.ForceMetadataRefresh()
+		}
+	}
+	if w.outdated++; !isOutdated {
+		w.outdated = 0
+	} else if w.outdated > maxOutdated {
+		return errors.New("the brokers name earlier leaders than they did before")
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/pflag"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -49,9 +50,12 @@ func (k *Connection) AddFlags(flags *pflag.FlagSet) {
 	})
 }
 
+// dialTimeout leaves a request the time to try another broker, if the first one's machine is gone.
+const dialTimeout = 2 * time.Second
+
 // Options returns what a client needs to reach the brokers.
 func (k *Connection) Options() ([]kgo.Opt, error) {
-	options := []kgo.Opt{kgo.SeedBrokers(k.Brokers...), kgo.ClientID("lately")}
+	options := []kgo.Opt{kgo.SeedBrokers(k.Brokers...), kgo.ClientID("lately"), kgo.DialTimeout(dialTimeout)}
 	if k.useTLS || k.ca != "" || k.cert != "" {
 		config, err := k.tlsConfig()
 		if err != nil {
