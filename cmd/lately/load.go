@@ -117,6 +117,9 @@ func (c *loadCommand) printReport(out io.Writer, report load.Report, took time.D
 		return
 	}
 	fmt.Fprintf(out, "%s: %s loaded in %.1fs, as of %s.\n", c.job.Table, words.Count(report.Keys-report.Erased, "row"), took.Seconds(), asOf)
+	if report.AsOf.Before(c.job.AsOf.Truncate(time.Millisecond)) {
+		fmt.Fprintln(out, "That is a little before --as-of, so that no row undoes a stream's change which the export could not see yet.")
+	}
 	if report.Erased > 0 {
 		fmt.Fprintf(out, "Left out %s whose keys have been erased since.\n", words.Count(report.Erased, "row"))
 	}

@@ -28,14 +28,7 @@ func (s *Shard) Gaps(now int64) []Gap {
 	if !s.serving() {
 		return nil
 	}
-	list := gapList{st: s.store, now: max(now, s.store.stamp)}
-	list.addLags()
-	list.addTables()
-	if s.store.allCompleteFrom > 0 {
-		list.addHistories()
-		list.addLosses()
-		list.addMissing()
-	}
+	list := s.store.listGaps(now)
 	for i, gap := range list.gaps {
 		list.gaps[i].TopUpBy = s.store.topUpDeadline(gap.Why)
 		slices.Sort(gap.Objects)
@@ -46,6 +39,31 @@ func (s *Shard) Gaps(now int64) []Gap {
 		}
 	}
 	return list.gaps
+}
+
+func (st *store) listGaps(now int64) *gapList {
+	list := &gapList{st: st, now: max(now, st.stamp)}
+	list.addLags()
+	list.addTables()
+	if st.allCompleteFrom > 0 {
+		list.addHistories()
+		list.addLosses()
+		list.addMissing()
+	}
+	return list
+}
+
+// describeStreamsOf adds to a table's state what a load needs to know of its streams.
+func (st *store) describeStreamsOf(table *object, state *codec.TableState) {
+	mayFeed := func(s codec.Stream) bool { return table.TakesEvents() && st.mayFeed(s.Carries, table) }
+	if state.IsStreamed = st.rules >= codec.RulesV8 && slices.ContainsFunc(st.streams.list, mayFeed); !state.IsStreamed {
+		return
+	}
+	for _, gap := range st.listGaps(state.Now).gaps {
+		if slices.Contains(gap.Objects, table.FullName) {
+			state.GapEnds = append(state.GapEnds, min(gap.To, api.MaxTimeMillis))
+		}
+	}
 }
 
 type gapList struct {

@@ -194,6 +194,7 @@ func (st *store) describeTable(dst []byte, ref codec.ObjectRef, now int64) ([]by
 	if st.mayHoldErasedKeys(o) {
 		state.UnblockedBefore = st.unblockedBefore()
 	}
+	st.describeStreamsOf(o, &state)
 	return state.AppendTo(dst), nil
 }
 

@@ -73,6 +73,18 @@ func TestALateDeleteFlagsItsRowUntilALoad(t *testing.T) {
 	s.wantRows("blocked", "none lost", "c1", "c2")
 }
 
+func TestALoadUndoesNoChangeThatItsExportCouldNotSeeYet(t *testing.T) {
+	s := streamTo(startWithTables(t))
+	s.consume(followBlocks...)
+	stamped := time.Now().Add(-time.Second)
+	s.sendChange("c", "", "c3:lost", 1, stamped.Add(-2*time.Minute))
+	s.sendChange("d", "c1:lost", "", 2, stamped)
+	s.sendChange("c", "", "c2:stolen", 3, stamped)
+	s.awaitStream()
+	s.lately("load", "card.blocked", writeFile(t, "blocked.csv", "card_id,reason\nc1,lost\nc4,lost\n"), "--replace", "--as-of", fmt.Sprint(time.Now().UnixMilli()))
+	s.wantRows("blocked", "none stolen none lost", "c1", "c2", "c3", "c4")
+}
+
 func TestAChangeWithItsRowsOldTimeFlagsALoadedRow(t *testing.T) {
 	s := streamTo(startWithTables(t))
 	s.consume("--changes", "insert,update,delete", "--dead-letter", "rejected")

@@ -93,9 +93,15 @@ func (c *Connect) Follow(t testing.TB, database *Database, settings Settings) {
 	}.with(settings)
 	// The worker refuses a change while it rebalances for another test's connector.
 	c.await(t, "to take a connector", func() error { return c.Call(http.MethodPut, "/connectors/"+database.Name+"/config", settings) })
+	c.AwaitStreaming(t, database)
+}
+
+// AwaitStreaming returns once a database's connector has ended its snapshot, and streams changes.
+func (c *Connect) AwaitStreaming(t testing.TB, database *Database) {
+	t.Helper()
 	// A slot is also active while it is being created, before the snapshot.
 	streams := fmt.Sprintf("SELECT 1 FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid "+
-		"WHERE slot_name = '%s' AND state IN ('catchup', 'streaming')", settings["slot.name"])
+		"WHERE slot_name = '%s' AND state IN ('catchup', 'streaming')", database.Name)
 	c.await(t, "to stream changes", func() error {
 		if database.SQL(t, streams) == "" {
 			return errors.New("no connector streams from the slot")

@@ -85,6 +85,11 @@ func (d *Database) Psql(t testing.TB) *exec.Cmd {
 		"--set", "ON_ERROR_STOP=1", "--host", "127.0.0.1", "--port", d.server.port, "--username", "postgres", d.Name)
 }
 
+// Env returns the variables by which psql finds the database.
+func (d *Database) Env() []string {
+	return []string{"PGHOST=127.0.0.1", "PGPORT=" + d.server.port, "PGUSER=postgres", "PGDATABASE=" + d.Name}
+}
+
 // SQL runs statements through Psql, and returns what they print.
 func (d *Database) SQL(t testing.TB, statements string) string {
 	t.Helper()

@@ -6,6 +6,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,6 +62,8 @@ type Report struct {
 const (
 	// window is how far the commands may run ahead of the oldest that is unanswered. So the slowest node paces the load, as it does an import.
 	window = 48
+	// commitMargin is how long PostgreSQL waits by default for a standby that is silent, and so how long a commit can stay unseen.
+	commitMargin = time.Minute
 	// clockSlack is how far ahead of the cluster's clocks the operator's may be.
 	clockSlack = time.Second
 	// giveUpTimeout bounds the notice of a failure. A shard that misses it flags the table after codec.LoadSilence.
@@ -84,7 +87,7 @@ func (j *Job) Run(ctx context.Context) (Report, error) {
 	j.isUndated, j.stopBeats = j.AsOf.IsZero(), func() {}
 	report, err := j.try(ctx)
 	for errors.Is(err, errSchemaChanged) && j.Cluster.Refresh(ctx) == nil && j.Cluster.Codec().Schema().Version != j.codec.Schema().Version {
-		j.AsOf = report.AsOf
+		j.AsOf = cmp.Or(j.AsOf, report.AsOf)
 		report, err = j.try(ctx)
 	}
 	if j.stopBeats(); err == nil || j.begun == nil {
@@ -252,7 +255,25 @@ func (j *Job) plan(states []codec.TableState) error {
 	case asOf < latest.UnblockedBefore:
 		return errUnblocked
 	}
+	j.load.AsOf = j.withMargin(states)
 	return nil
+}
+
+// withMargin returns the time of the load's rows. A database stamps a commit before an export can see it, so a stream's changes from just
+// before the export must win. That is right only while the stream has lost none, so the margin reaches into no gap that the load can end.
+func (j *Job) withMargin(states []codec.TableState) int64 {
+	if !slices.ContainsFunc(states, func(s codec.TableState) bool { return s.IsStreamed }) {
+		return j.load.AsOf
+	}
+	asOf := j.load.AsOf - min(commitMargin.Milliseconds(), j.table.Keep/10)
+	for _, s := range states {
+		for _, bound := range append([]int64{s.AwaitsAsOf, s.LoadedAsOf, s.Last.AsOf, s.UnblockedBefore}, s.GapEnds...) {
+			if bound <= j.load.AsOf {
+				asOf = max(asOf, bound)
+			}
+		}
+	}
+	return asOf
 }
 
 func (j *Job) send(ctx context.Context, rows *spool) (erased int, err error) {

@@ -171,6 +171,9 @@ type TableState struct {
 	UnblockedBefore int64
 	// HasErasures says that the shard knows of some erased key.
 	HasErasures bool
+	// IsStreamed says that a stream may feed the table. GapEnds then has the end of each gap that touches it. Both are unset before RulesV8.
+	IsStreamed bool
+	GapEnds    []int64
 }
 
 // InspectionOfTable asks a shard for a TableState.
@@ -189,14 +192,21 @@ func (q *Inspection) InspectedTable() ObjectRef {
 
 // AppendTo appends the answer.
 func (s *TableState) AppendTo(dst []byte) []byte {
-	return varint.Append(s.Loads.AppendTo(dst), uint64(s.Now), uint64(s.AwaitsAsOf), uint64(s.UnblockedBefore), varint.Flags(s.HasErasures))
+	dst = varint.Append(s.Loads.AppendTo(dst), uint64(s.Now), uint64(s.AwaitsAsOf), uint64(s.UnblockedBefore), varint.Flags(s.HasErasures, s.IsStreamed))
+	for _, end := range s.GapEnds {
+		dst = varint.Append(dst, uint64(end))
+	}
+	return dst
 }
 
 // ParseTableState parses the answer to InspectTable.
 func ParseTableState(answer []byte) (TableState, error) {
 	r := NewReader(answer)
 	s := TableState{Loads: r.Loads(), Now: r.millis(), AwaitsAsOf: r.millis(), UnblockedBefore: r.millis()}
-	r.Flags(&s.HasErasures)
+	r.Flags(&s.HasErasures, &s.IsStreamed)
+	for r.More() {
+		s.GapEnds = append(s.GapEnds, r.millis())
+	}
 	return s, r.Err()
 }
 
