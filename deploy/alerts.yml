@@ -127,7 +127,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} applies its log too slowly, so its copies can't take over at once."
       - alert: LatelyPushingBack
-        expr: rate(lately_refusals_total{cause!~"not_primary|wrong_schema"}[5m]) > 1
+        expr: rate(lately_refusals_total{cause!~"not_primary|wrong_schema|shadow_values"}[5m]) > 1
         for: 5m
         labels: {severity: warn}
         annotations:

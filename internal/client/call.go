@@ -108,7 +108,7 @@ type callLists struct {
 	awaitingMap, refreshing []*call
 	// someOutdated says that awaitingMap may hold writes for which the client's schema is new enough already.
 	someOutdated bool
-	heldUp       heldUpChecks
+	heldUp       shadowChecks
 	// shared is nil unless the calls share their memory with those of other clients.
 	shared *SharedMemory
 }

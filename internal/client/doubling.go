@@ -78,11 +78,9 @@ func (c *Client) moveCheck(k *Check) {
 			queries[i].Shard = c.view.Codec.ShardOfKey(queries[i].Key())
 		}
 	}
-	for _, reads := range [...][]read{k.valueReads, k.reads} {
-		for i := range reads {
-			if r := &reads[i]; !r.done {
-				c.move(&r.op, r.query.Key())
-			}
+	for i := range k.reads {
+		if r := &k.reads[i]; !r.done {
+			c.move(&r.op, r.query.Key())
 		}
 	}
 	if k.saveAfter != nil {
@@ -93,7 +91,6 @@ func (c *Client) moveCheck(k *Check) {
 			c.moveWrites(w)
 		}
 	}
-	k.stale = k.stale || k.named != nil && len(k.named.Hops) > 0 // its definition would plan the next round for the old shards
 }
 
 // moveSave moves the writes that are done too, since a check finds its event's writes by their shards.

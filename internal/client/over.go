@@ -3,54 +3,68 @@ package client
 import (
 	"slices"
 
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // A named check with `over` takes several rounds: once its lists have come, it asks about their members. Until the check finishes, the
-// members' answers follow those of its values.
+// members' answers follow those of its values. Its shadow values may then take the same rounds again. A round without queries is skipped.
 type checkRound uint8
 
 const (
 	askingValues checkRound = iota
 	askingMembers
 	askingLateMembers // whom racing events have added to a list; usually there are none
+	askingShadows
+	askingShadowMembers
+	askingLateShadowMembers
 )
 
-// planMembers plans the next round, and reports whether there is one.
-func (k *Check) planMembers(c *Client) bool {
+// planNextRound reports whether there is one.
+func (k *Check) planNextRound(c *Client) bool {
 	defer failOnPanic(&k.err)
-	if k.result.Names == nil || len(k.named.Hops) == 0 || k.round == askingLateMembers {
+	if k.result.Names == nil || len(k.named.Hops) == 0 && !k.named.HasShadows() {
 		return false
 	}
-	if k.round++; k.round == askingLateMembers {
-		k.result.Answers = k.named.PlanLateMembers(k.plan, &k.check, k.Wall, k.result.Answers)
-		return len(k.queries()) > 0
-	}
-	k.result.Answers = k.named.PlanMembers(k.plan, &k.check, k.Wall, slices.Clip(k.result.Answers))
-	k.planUnsavedEvent(k.named.Codec(), k.plan.Members())
-	return true
-}
-
-// awaitsOnlyShadows reports whether the next round can begin though some reads are open. Otherwise a silent shard that only a shadow
-// value reads would leave no time for the members, and so fail a value that callers rely on.
-func (k *Check) awaitsOnlyShadows() bool {
-	if k.result.Names == nil || len(k.named.Hops) == 0 || k.stale {
-		return false
-	}
-	if k.round == askingValues {
-		k.valueReads = k.reads
-	}
-	isNeeded := func(value int) bool {
-		return !k.named.Values[value].Shadow || slices.ContainsFunc(k.named.Hops, func(h schema.Hop) bool { return h.List == value || h.Value == value })
-	}
-	open := 0
-	for i := range k.valueReads {
-		if r := &k.valueReads[i]; !r.done && r.event == nil && len(r.query.Questions) > 0 && !slices.ContainsFunc(r.query.Questions, isNeeded) {
-			open++
+	for k.round < askingLateShadowMembers {
+		if k.round++; !k.planRound() {
+			continue
+		}
+		queries := k.queries()
+		for i := 0; i < len(queries) && k.named.Codec().Shards() != len(c.view.Shards); i++ { // the cluster has got more since the first round
+			queries[i].Shard = c.view.Codec.ShardOfKey(queries[i].Key())
+		}
+		if !k.asksShadows() {
+			return true
+		}
+		failure := k.beginShadowRound(c)
+		if failure == nil {
+			return true
+		}
+		for i := range queries {
+			k.refuseAll(&queries[i], failure)
 		}
 	}
-	return open == k.unanswered
+	return false
+}
+
+// planRound reports whether the present round has any query.
+func (k *Check) planRound() bool {
+	switch answers := slices.Clip(k.result.Answers); {
+	case k.asksShadows() && !k.named.HasShadows(), k.round != askingShadows && len(k.named.Hops) == 0:
+		return false
+	case k.round == askingShadows:
+		_, isNew := k.eventsFate()
+		k.named.PlanShadows(k.plan, &k.check, isNew, answers)
+	case k.round == askingMembers || k.round == askingShadowMembers:
+		k.result.Answers = k.named.PlanMembers(k.plan, &k.check, k.Wall, answers, k.asksShadows())
+	default:
+		k.result.Answers = k.named.PlanLateMembers(k.plan, &k.check, k.Wall, answers, k.asksShadows())
+		return len(k.queries()) > 0
+	}
+	if !k.check.Saves() {
+		k.planUnsavedEvent(k.named.Codec(), k.plan.Members())
+	}
+	return len(k.queries()) > 0
 }
 
 // queries returns those of the check's present round.
@@ -63,8 +77,8 @@ func (k *Check) queries() []codec.Query {
 
 // dropMembers leaves only the answers of the check's values, in the caller's slice if that is long enough.
 func (k *Check) dropMembers() {
-	if k.round != askingValues {
+	if k.round != askingValues && len(k.result.Answers) > len(k.result.Names) {
 		k.result.Answers = append(slices.Clip(k.check.Into)[:0], k.result.Answers[:len(k.result.Names)]...)
-		k.round = askingValues
 	}
+	k.round = askingValues
 }

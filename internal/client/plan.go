@@ -15,7 +15,7 @@ func (k *Check) encode(view *View) {
 	k.stale, k.needsMap = false, false
 	var unplanned *api.Error
 	if k.check.Name != "" {
-		unplanned = k.planNamed(view.Codec)
+		unplanned = k.planNamed(view)
 	} else {
 		view.Codec.Plan(k.plan, k.check.Questions)
 	}
@@ -135,7 +135,8 @@ func (k *Check) refusePastKeep(view *View) {
 
 // planNamed plans a named check as a version of the schema defines it. It drops the answers of any earlier plan, so
 // that all of a result's values come from one definition. But see keepExcluding.
-func (k *Check) planNamed(current *codec.Codec) *api.Error {
+func (k *Check) planNamed(view *View) *api.Error {
+	current := view.Codec
 	k.dropMembers()
 	earlier := slices.Clone(k.result.Answers)
 	k.result, k.version = api.CheckResult{Result: k.result.Result}, versionProof{}
@@ -152,6 +153,9 @@ func (k *Check) planNamed(current *codec.Codec) *api.Error {
 	if len(k.plan.Queries) == 0 && !k.savesAfter() { // else the queries that carry the event name the version
 		named.AskVersion(k.plan)
 	}
+	if named.HasShadows() {
+		named.PlanRiders(k.plan, k.check.Saves(), view.Rules >= codec.RulesV8 && !k.FromEvent, answers) // an alert's condition may be a shadow value
+	}
 	if len(earlier) > 0 {
 		k.keepExcluding(named, answers, earlier)
 	}
@@ -161,7 +165,7 @@ func (k *Check) planNamed(current *codec.Codec) *api.Error {
 }
 
 // keepExcluding carries over the earlier answers that exclude the event and are defined as before, since the event may be saved
-// by now. It keeps all of an entity's answers or none, so that they have one moment.
+// by now. It keeps all of an entity's served answers or none, so that they have one moment.
 func (k *Check) keepExcluding(named *codec.NamedCheck, answers, earlier []api.Answer) {
 	earlierOf := func(value int) int {
 		for i := range earlier {
@@ -178,12 +182,16 @@ func (k *Check) keepExcluding(named *codec.NamedCheck, answers, earlier []api.An
 				together = append(together, query.Questions...)
 			}
 		}
-		if slices.ContainsFunc(together, func(value int) bool { return earlierOf(value) < 0 }) {
+		isServed := func(value int) bool { return !named.Values[value].Shadow }
+		needed := slices.DeleteFunc(slices.Clone(together), func(value int) bool { return !isServed(value) && slices.ContainsFunc(together, isServed) })
+		if slices.ContainsFunc(needed, func(value int) bool { return earlierOf(value) < 0 }) {
 			continue
 		}
 		for _, value := range together {
 			if i := earlierOf(value); i >= 0 {
 				answers[value] = earlier[i]
+			} else {
+				answers[value] = api.Answer{Err: errShadowUnsure}
 			}
 		}
 	}

@@ -9,10 +9,10 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// asksOfDisk reports whether any of a query's questions is for an object on disk. e may be nil.
-func (e *entity) asksOfDisk(questions codec.Reader) bool {
+// asksOfDisk reports whether any of a query's questions is for an object on disk, and whether all such are riders. e may be nil.
+func (e *entity) asksOfDisk(questions codec.Reader) (asks, onlyRiders bool) {
 	if !e.keepsOnDisk() {
-		return false
+		return false, false
 	}
 	var ask codec.Ask
 	questions.Pinned()
@@ -20,10 +20,12 @@ func (e *entity) asksOfDisk(questions codec.Reader) bool {
 		questions.IncludesEvent()
 		questions.Ask(&ask)
 		if o := e.object(ask.Object); o != nil && o.OnDisk {
-			return true
+			if asks = true; !ask.IsRider {
+				return true, false
+			}
 		}
 	}
-	return false
+	return asks, asks
 }
 
 // readWithDisk is read for a shard that has objects on disk.
@@ -35,7 +37,10 @@ func (s *Shard) readWithDisk(dst []byte, query *codec.ParsedQuery, pending *Over
 	}
 	record := st.findRecord(query.Key)
 	v.lacksDisk = !deltaOf(record).adopted()
-	if v.lacksDisk && e.asksOfDisk(query.Questions) {
+	if asks, onlyRiders := e.asksOfDisk(query.Questions); v.lacksDisk && asks {
+		if pages != nil {
+			pages.AreForRiders = onlyRiders
+		}
 		switch home, entry, err := st.findEntry(query.Key, record, pages); {
 		case err == nil:
 			v.composed, v.lacksDisk = st.borrowWorkspace(), false

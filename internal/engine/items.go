@@ -120,7 +120,7 @@ func (st *recordState) appendItems(dst []byte, v *view, gap codec.Gap, from int6
 		} else {
 			v.unwritten += block.Size()
 		}
-		return true
+		return v.unwritten == 0 || !v.ask.IsRider // which is declined, and needn't be measured
 	})
 	codec.EndItems(dst, start, w.picked)
 	codec.SetGap(dst[head:], gap.OfItems(isCut))

@@ -64,9 +64,9 @@ func (c *racingCheck) reach(entity int) {
 
 func (c *racingCheck) finish() api.Answer {
 	now := time.UnixMilli(c.now)
-	c.answers = c.named.PlanMembers(c.plan, &c.call, now, c.answers)
+	c.answers = c.named.PlanMembers(c.plan, &c.call, now, c.answers, false)
 	c.read(c.plan.MemberQueries()...)
-	c.answers = c.named.PlanLateMembers(c.plan, &c.call, now, c.answers)
+	c.answers = c.named.PlanLateMembers(c.plan, &c.call, now, c.answers, false)
 	c.read(c.plan.MemberQueries()...)
 	c.named.Compute(c.plan, c.call.Event, now, c.answers)
 	return c.answers[1]

@@ -39,6 +39,8 @@ type Pages struct {
 	List []Page
 	// GivenUp makes a query answer without the pages that it lacks, and flag those answers as incomplete.
 	GivenUp bool
+	// AreForRiders says that only a query's riders need them.
+	AreForRiders bool
 }
 
 // ErrNeedsPages asks the caller to read the Pages that have no Data.

@@ -135,6 +135,7 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, v *
 			v.lacksOwnTime = own.Time == 0
 		}
 	}
+	riders := newRiderBudget(query)
 	for n := 0; r.More(); n++ {
 		if r.IncludesEvent() {
 			v.holdsOwnEvent, v.includesEvent = false, true
@@ -148,17 +149,23 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, v *
 		}
 		// Objects keep their IDs and meanings within a lineage, so a query for another version is good if what it names is here.
 		v.object = e.object(v.ask.Object)
-		if v.object == nil || !st.schema.Agrees(version, &v.Object) || !v.canAnswer(&v.ask) || v.ask.Op == codec.OpReduce && !st.findReduction(v, r) {
-			if version != st.schema.Version {
-				return nil, ErrWrongSchema
-			}
+		var err error
+		isValid := v.object != nil && st.schema.Agrees(version, &v.Object) && v.canAnswer(&v.ask)
+		if isValid && v.ask.IsRider {
+			dst, isValid = st.answerRider(dst, v, &riders)
+		} else if isValid = isValid && (v.ask.Op != codec.OpReduce || st.findReduction(v, r)); isValid {
+			dst, err = st.answerExplained(dst, v)
+		}
+		switch length := len(dst) - start - riders.bytes + v.unwritten; {
+		case err != nil:
+			return nil, err
+		case !isValid && version != st.schema.Version:
+			return nil, ErrWrongSchema
+		case !isValid:
 			return nil, ErrInvalid
-		}
-		at := len(dst)
-		if dst = st.answer(dst, v); v.cause.Why != api.WhyNone {
-			dst = st.explain(dst, at, v)
-		}
-		if len(dst)-start+v.unwritten > maxAnswerBytes || v.leaves > maxQueryLeaves {
+		case query.IsSpare && length > codec.MaxSpareBytes:
+			return nil, errSpareTooLarge
+		case length > maxAnswerBytes || v.leaves > maxQueryLeaves:
 			return nil, ErrTooLarge
 		}
 	}
@@ -169,6 +176,16 @@ func (s *Shard) read(dst []byte, query *codec.ParsedQuery, pending *Overlay, v *
 		return nil, NeedsRoom(len(dst) - start + v.unwritten)
 	case v.deferred != nil:
 		*deferred = DeferredReductions{v.deferred, v.copies, start}
+	}
+	return dst, nil
+}
+
+// answerExplained appends an answer, and its cause if it is incomplete.
+func (st *store) answerExplained(dst []byte, v *view) (_ []byte, err error) {
+	defer failOnPanic(&err)
+	at := len(dst)
+	if dst = st.answer(dst, v); v.cause.Why != api.WhyNone {
+		dst = st.explain(dst, at, v)
 	}
 	return dst, nil
 }

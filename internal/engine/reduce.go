@@ -55,7 +55,7 @@ func (st *recordState) findReduction(v *view, rest codec.Reader) bool {
 func (st *recordState) foreseeCost(v view, rest codec.Reader, byWindow bool) (cost int) {
 	e := st.entity(v.entity)
 	for n := 0; n < api.MaxQuestions && !rest.Failed() && cost <= maxReductionCost; n++ {
-		if v.ask.Op == codec.OpReduce {
+		if v.ask.Op == codec.OpReduce && (n == 0 || !v.ask.IsRider) {
 			if r, o := v.askedUnder.reductions.Find(&v.ask), e.object(v.ask.Object); r != nil && o != nil && !r.MayStopEarly() {
 				st.selectObject(&v, o, max(v.ask.Start(v.now), 0))
 				cost += r.RowCost * min(st.storedItems(&v, byWindow)+len(v.pendingItems()), v.ask.Last)
@@ -191,7 +191,11 @@ type deferredReduction struct {
 func (d *DeferredReductions) Finish(answer []byte, err error) ([]byte, error) {
 	defer d.recycle()
 	for i := len(d.reductions) - 1; i >= 0; i-- {
-		if answer = slices.Insert(answer, d.reductions[i].offset, d.reductions[i].answer()...); len(answer)-d.start > maxAnswerBytes {
+		reduced, failure := d.reductions[i].answer()
+		if failure != nil {
+			return answer[:d.start], failure
+		}
+		if answer = slices.Insert(answer, d.reductions[i].offset, reduced...); len(answer)-d.start > maxAnswerBytes {
 			return answer[:d.start], ErrTooLarge
 		}
 	}
@@ -205,9 +209,10 @@ func (d *DeferredReductions) recycle() {
 	d.reductions, d.copies = nil, nil
 }
 
-func (r *deferredReduction) answer() []byte {
+func (r *deferredReduction) answer() (_ []byte, err error) {
+	defer failOnPanic(&err)
 	if r.rows == nil {
-		return r.appendOfGroups(nil)
+		return r.appendOfGroups(nil), nil
 	}
 	reducer, w := r.Begin(r.arguments, r.now, r.gap), &r.walk
 	defer reducer.Release()
@@ -216,5 +221,5 @@ func (r *deferredReduction) answer() []byte {
 	}
 	lacksRows := r.rows.eachBlock(w, r.from, func(block codec.Block, _ int) bool { return reducer.Add(&block) })
 	isCut := !w.isSettled() && (lacksRows || w.passed > w.limit || w.passed == w.limit && r.isCutAtLimit)
-	return reducer.AppendAnswer(nil, isCut || needsEarlierHistory(r.from, r.historyFrom, w, reducer), r.from)
+	return reducer.AppendAnswer(nil, isCut || needsEarlierHistory(r.from, r.historyFrom, w, reducer), r.from), nil
 }

@@ -79,7 +79,7 @@ func (st *recordState) copyRows(v *view) *copiedRows {
 func (st *recordState) addLaterExtents(v *view, extent rowExtent) rowExtent {
 	var ask codec.Ask
 	for n, rest := 0, v.laterAsks; n < api.MaxQuestions && rest.More() && !rest.IncludesEvent(); n++ {
-		if rest.Ask(&ask); rest.Failed() || ask.Op != codec.OpReduce || ask.Object != v.ask.Object {
+		if rest.Ask(&ask); rest.Failed() || ask.Op != codec.OpReduce || ask.IsRider || ask.Object != v.ask.Object {
 			continue
 		}
 		if reduction := v.askedUnder.reductions.Find(&ask); reduction != nil {

@@ -25,6 +25,8 @@ const (
 	// A read with less than largeReadCredit of time left is urgent, unless it is hot. It goes first, and puts off that much of the pauses.
 	largeReadCredit = 100 * time.Millisecond
 	shortestPause   = time.Millisecond
+	// A spare read waits for one part in spareShare of its time, since its client soon goes on without it.
+	spareShare = 16
 	// A client is a slow reader if, after slowReaderGrace, it is taking an answer at a pace that needs over slowReaderTime for all of it.
 	slowReaderGrace, slowReaderTime = largeReadMaxWait / 2, 4 * time.Second
 )
@@ -44,6 +46,7 @@ type largeRead struct {
 // ask for them, they take bounded memory, and small reads don't queue behind them.
 type largeReader struct {
 	node    *Node
+	refusal string // how its refusals are counted
 	due     signal
 	sending []sentAnswer // that clients may not have taken yet, oldest first; it belongs to run
 
@@ -103,13 +106,20 @@ func (q *largeReadQueue) choose(owed time.Duration, isReady func(largeRead) bool
 	return slices.IndexFunc(*q, isReady)
 }
 
-func (l *largeReader) init(n *Node) { l.node, l.due = n, newSignal() }
+func (l *largeReader) init(n *Node, refusal string) {
+	l.node, l.refusal, l.due = n, refusal, newSignal()
+}
 
-// add never blocks.
-func (l *largeReader) add(r requests.DeferredRead) {
+// deferRead never blocks. The reads of shadow values have a reader of their own, so that no other waits behind one or for its pause.
+func (n *Node) deferRead(r requests.DeferredRead) {
 	read := largeRead{DeferredRead: r, entity: xxh3.Hash(r.Key())}
+	if r.IsSpare() {
+		read.until = time.Now().Add(min(r.TimeLeft()/spareShare, largeReadMaxWait))
+		n.spareReader.enqueue(read)
+		return
+	}
 	read.setDeadline(time.Now(), r.TimeLeft(), r.IsHot())
-	l.enqueue(read)
+	n.largeReader.enqueue(read)
 }
 
 // setDeadline has a hot read refused early, so that its client hears in time that its key is the cause.
@@ -130,7 +140,7 @@ func (l *largeReader) enqueue(r largeRead) {
 }
 
 func (l *largeReader) refuse(r requests.DeferredRead) {
-	l.node.metrics.Refused("large_answers", 1)
+	l.node.metrics.Refused(l.refusal, 1)
 	l.node.server.RefuseDeferred(r)
 	l.node.wakeLoop()
 }

@@ -104,27 +104,27 @@ type Node struct {
 
 	checkpointSteps, checkpointFailures atomic.Uint64
 
-	syncDue, maintenanceDue signal
-	mergesDue               signal
-	mergesCannotHelp        atomic.Bool // memory is nearly short, and no shard has much to merge
-	mergeProgress           mergeProgress
-	snapshots               chan *store.Snapshot
-	loops                   loopGroup
-	datagrams               atomic.Pointer[datagramSockets]
-	peerSocket              atomic.Pointer[peerSocket]
-	peerConns               sync.Map // has each *peerConn with a channel, by its datagram.ID
-	inbox                   inbox
-	tasks, bulkTasks        taskQueue
-	bulkTasksDue            signal
-	spare                   spareMeter
-	cleanup                 cleanupQueue
-	movePace                *sharedPace
-	idleSources             idleSources
-	largeReader             largeReader
-	pageReads               *disk.ReadQueue
-	buffers                 bufferTracker
-	metrics                 *metrics
-	largeRequests           *semaphore.Weighted
+	syncDue, maintenanceDue  signal
+	mergesDue                signal
+	mergesCannotHelp         atomic.Bool // memory is nearly short, and no shard has much to merge
+	mergeProgress            mergeProgress
+	snapshots                chan *store.Snapshot
+	loops                    loopGroup
+	datagrams                atomic.Pointer[datagramSockets]
+	peerSocket               atomic.Pointer[peerSocket]
+	peerConns                sync.Map // has each *peerConn with a channel, by its datagram.ID
+	inbox                    inbox
+	tasks, bulkTasks         taskQueue
+	bulkTasksDue             signal
+	spare                    spareMeter
+	cleanup                  cleanupQueue
+	movePace                 *sharedPace
+	idleSources              idleSources
+	largeReader, spareReader largeReader
+	pageReads                *disk.ReadQueue
+	buffers                  bufferTracker
+	metrics                  *metrics
+	largeRequests            *semaphore.Weighted
 }
 
 // signal wakes one goroutine, however often it is raised meanwhile.
@@ -173,12 +173,13 @@ func Open(config Config) (*Node, error) {
 	}, now())
 	n.readPath = n.host.ReadPath()
 	n.metrics = newMetrics(n)
-	n.largeReader.init(n)
+	n.largeReader.init(n, "large_answers")
+	n.spareReader.init(n, requests.ShadowRefusal)
 	n.pool.LimitReturns(n.pressedAbove())
 	n.pageReads = disk.NewReadQueue(n.loops.poller.WakeFD(), n.loops.poller.Wake)
 	n.server = requests.New(requests.Config{
 		Self: config.Self, Map: config.Map, ReadPath: n.readPath, Clock: systemClock{}, MemoryBudget: config.MemoryBudget,
-		MemoryUsed: n.pool.Used, Metrics: n.metrics, Defer: n.largeReader.add, Archived: config.Archived,
+		MemoryUsed: n.pool.Used, Metrics: n.metrics, Defer: n.deferRead, Archived: config.Archived,
 		ReadPages: n.readPages,
 	})
 	n.step(n.tick)
@@ -186,7 +187,7 @@ func Open(config Config) (*Node, error) {
 	n.loops.reserveThreads(threadsFor(cores()))
 	for _, run := range []func(){
 		func() { n.loops.run(n) }, func() { n.runSyncer(opened) }, n.runMaintenance, n.runCheckpoints, n.runSweeps,
-		n.largeReader.run, n.runMerges, n.verifyDataFiles,
+		n.largeReader.run, n.spareReader.run, n.runMerges, n.verifyDataFiles,
 	} {
 		n.goroutines.Go(run)
 	}

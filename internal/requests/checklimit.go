@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,8 +112,17 @@ func newReadCounts() readCounts {
 	return readCounts{hotKeys: flow.HotReads{Share: flow.HotKeyShare}, clients: flow.HotReads{Share: flow.HotClientShare}}
 }
 
+// Reads queue if one has waited for queuesAfter, or for one part in queuesAfterShare of its time.
+const queuesAfter, queuesAfterShare = 50 * time.Millisecond, 16
+
 // count notes a read, and finds out whether its entity or its client is hot, and whether there is time for it.
+// A spare read counts for nothing, so that it gets no served check held back, and is refused as soon as reads queue.
 func (c *readCounts) count(op *operation) {
+	query := &op.check.Query
+	if query.NodeIsBusy = op.now-op.arrival > min(cmp.Or(op.TimeLeft, flow.Never)/queuesAfterShare, queuesAfter); query.IsSpare {
+		op.outOfTime = query.NodeIsBusy || op.server.cutsChecks(op.now)
+		return
+	}
 	s, offered := op.session, 1/(1-op.Cut.Share())
 	// An outage's backlog comes all at once, and would make any busy key seem to have a bot's rate.
 	if key := op.check.Query.Key; len(key) > 0 && !op.Rerouted {
@@ -155,8 +165,10 @@ func (w *Worker) reportReads() {
 	}
 }
 
-// isOrdinary reports false for a read that may itself be a bot's, and for one whose wait is that of a write.
-func (op *operation) isOrdinary() bool { return !op.hotKey && op.HotKeys == 0 && !op.savesFirst() }
+// isOrdinary reports false for a read that may itself be a bot's, for a spare one, and for one whose wait is that of a write.
+func (op *operation) isOrdinary() bool {
+	return !op.hotKey && op.HotKeys == 0 && !op.savesFirst() && !op.check.Query.IsSpare
+}
 
 // narrowAt returns when the answer to an ordinary read would count among flow.Worked.NarrowAnswers, or flow.Never.
 func (op *operation) narrowAt() flow.Instant {

@@ -234,6 +234,9 @@ func (r DeferredRead) TimeLeft() time.Duration {
 // IsHot reports whether the read's entity, or another of its check's, has far more than its share of reads.
 func (r DeferredRead) IsHot() bool { return r.op.hotKey || r.op.HotKeys > 0 }
 
+// IsSpare reports whether only shadow values need the read.
+func (r DeferredRead) IsSpare() bool { return r.op.check.Query.IsSpare }
+
 // IsRerouted reports whether the client has tried the read before, or has held it through an outage.
 func (r DeferredRead) IsRerouted() bool { return r.op.Rerouted }
 

@@ -2,6 +2,7 @@ package requests
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -20,6 +22,8 @@ const (
 	// maxPageReads may be at the disk. The others wait here, and the newest go first, so a disk that can't keep up still answers as many
 	// checks in time as it can. With first come, first served, it would answer them all too late.
 	maxPageReads = 64
+	// Shadow values get no page while maxSparePageReads are at the disk. Riders keep their query waiting for at most one part in riderShare of its time.
+	maxSparePageReads, riderShare = maxPageReads / 4, 16
 	// maxParkings bounds an operation's tries. It needs another only if a merge has replaced a file meanwhile.
 	maxParkings = 16
 	// maxInspectionWait is longer than a check's wait, since an inspection has no answer without its pages.
@@ -80,7 +84,10 @@ func (op *operation) diskDeadline() flow.Instant {
 	if codec.IsInspection(op.Query) {
 		limit = maxInspectionWait
 	}
-	if op.TimeLeft == 0 {
+	switch {
+	case op.pages.AreForRiders:
+		return op.arrival + min(limit, cmp.Or(op.TimeLeft, api.DefaultTimeout)/riderShare)
+	case op.TimeLeft == 0:
 		return op.now + limit
 	}
 	return min(op.now+limit, op.arrival+op.TimeLeft*3/4)
@@ -90,7 +97,8 @@ func (op *operation) diskDeadline() flow.Instant {
 func (op *operation) park() bool {
 	p, pages := &op.server.parked, &op.pages
 	view := op.server.readPath.View(op.Shard)
-	if op.parkings++; pages.GivenUp || op.parkings > maxParkings || view == nil || op.now >= op.diskDeadline() || p.bytes.Load() > maxParkedBytes {
+	yields := op.needsPagesForShadows() && p.atDisk.Load() >= maxSparePageReads
+	if op.parkings++; pages.GivenUp || yields || op.parkings > maxParkings || view == nil || op.now >= op.diskDeadline() || p.bytes.Load() > maxParkedBytes {
 		op.giveUpPages()
 		return false
 	}
@@ -112,8 +120,16 @@ func (op *operation) park() bool {
 	return true
 }
 
+func (op *operation) needsPagesForShadows() bool {
+	return op.pages.AreForRiders || op.check.Query.IsSpare
+}
+
 func (op *operation) giveUpPages() {
-	op.server.config.Metrics.Refused("disk_read", 1)
+	cause := "disk_read"
+	if op.needsPagesForShadows() {
+		cause = ShadowRefusal
+	}
+	op.server.config.Metrics.Refused(cause, 1)
 	op.pages = engine.Pages{GivenUp: true}
 }
 

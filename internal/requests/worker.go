@@ -237,6 +237,10 @@ func (w *Worker) read(op *operation) (ended bool) {
 	case !op.rights.Has(right), op.rights == 0: // a revoked token may not even find the primary
 		*reply = server.refusal(wire.Forbidden, lacksRight)
 		return true
+	case op.outOfTime && op.check.Query.IsSpare:
+		server.config.Metrics.Refused(ShadowRefusal, 1)
+		*reply = wire.Reply{Status: wire.Overloaded, Body: noSpareTime}
+		return true
 	case op.outOfTime:
 		server.config.Metrics.Refused("deadline", 1)
 		*reply = wire.Reply{Status: wire.Overloaded, Body: tooLate}
@@ -266,13 +270,17 @@ func (w *Worker) answerOrHold(op *operation, ticket replica.Ticket, mayWait bool
 	return true
 }
 
+// ShadowRefusal is the cause under which a node counts the reads of shadow values that it had no time for.
+const ShadowRefusal = "shadow_values"
+
 const (
 	noSuchShard = "the cluster has no such shard"
 	lacksRight  = "the token lacks the right"
 )
 
 var (
-	tooLate = []byte("the node has more checks than it can answer within this one's timeout")
+	noSpareTime = []byte("the node has no time to spare for shadow values")
+	tooLate     = []byte("the node has more checks than it can answer within this one's timeout")
 )
 
 // answer tries an operation. If it returns replicaset.Large, it has deferred it. The reply is valid until the next call.

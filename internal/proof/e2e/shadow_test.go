@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/csv"
 	"fmt"
 	"math"
@@ -121,4 +122,62 @@ func TestAnAnalystShipsAFeatureAndNothingElse(t *testing.T) {
 	c.refused("keys that were erased", asAnalyst("import", "--only", "card.rows", file)...)
 	c.lately(append(edited(objects, objects+"      theirs: {counter: {}, keep: 3d, bucket: 1h}\n"), as("admin")...)...)
 	c.refused("card.theirs is not on trial", asAnalyst("import", "--only", "card.theirs", "--force", file)...)
+}
+
+const costlyShadows = `
+fields: {shop: string, card: string, amount: int, url: string}
+entities:
+  card: {key: card, objects: {shops: {distinct: {of: shop}, keep: 1d, bucket: 1h, store: disk}}}
+  shop:
+    key: shop
+    objects:
+      sales: {counter: {}, keep: 1d, bucket: 1h}
+      rows: {sequence: {fields: [amount], limit: 10000}, keep: 1d}
+      pages: {sequence: {fields: [url], limit: 10000}, keep: 1d}
+checks:
+  pay:
+    sales: {ask: shop.sales, window: 1d}
+    known: {ask: card.shops, window: 1d, member: shop, exclude_event: true, shadow: true}
+    with: {ask: shop.rows, reduce: count, if: "amount % 7 < 7", shadow: true}
+    before: {ask: shop.rows, reduce: count, if: "amount % 7 < 7", before_event: true, shadow: true}
+    without: {ask: shop.rows, reduce: count, if: "amount % 7 < 7", exclude_event: true, shadow: true}
+  browse:
+    sales: {ask: shop.sales, window: 1d}
+    pages: {ask: shop.pages, shadow: true}
+`
+
+func TestACostlyShadowValueIsRightOrFailsAlone(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{Nodes: 1, Schema: []byte(costlyShadows)})
+	const earlier = 9000
+	began := time.Now().Add(-time.Minute)
+	sale := func(n int) lately.Event {
+		return lately.Event{ID: fmt.Sprint(n), Time: began.Add(time.Duration(n) * time.Millisecond), Fields: []lately.Field{
+			lately.String("shop", "s"), lately.String("card", fmt.Sprint(n)), lately.Int("amount", int64(n)), lately.String("url", fmt.Sprintf("%0100d", n)),
+		}}
+	}
+	var history []lately.Event
+	for n := range earlier {
+		history = append(history, sale(n))
+	}
+	c.record(history...)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute) // shadow values get an eighth of it
+	defer cancel()
+	n := earlier
+	for _, save := range []lately.SaveMode{lately.SaveFirst, lately.SaveAfter} {
+		for isDropped := true; isDropped; n++ { // a crowded machine has little time to spare
+			checked := valueOf(c.client.Check(ctx, lately.Check{Name: "pay", Event: new(sale(n)), Save: save}))
+			shadow := checked.Shadow.Answers
+			if checked.Answers[0].Value != int64(n+1) || shadow[3].Err == nil || shadow[0].Complete && shadow[0].Value != 0 {
+				t.Fatalf("sale %d gives %+v, and %+v", n, checked, shadow)
+			}
+			if isDropped = shadow[1].Err != nil || !shadow[0].Complete; !isDropped && (shadow[1].Value != int64(n+1) || shadow[2].Value != int64(n) || !shadow[2].Complete) {
+				t.Fatalf("sale %d gives %+v", n, shadow)
+			}
+		}
+	}
+	checked := valueOf(c.client.Check(ctx, lately.Check{Name: "browse", Event: new(sale(n)), Save: lately.SaveAfter}))
+	if checked.Answers[0].Value != int64(n+1) || checked.Shadow.Answers[0].Err == nil {
+		t.Errorf("beside a long list, the check gives %+v", checked)
+	}
 }

@@ -15,7 +15,10 @@ import (
 const generationLasts, generationSize = 2 * time.Second, 1 << 15
 
 // Log is safe for concurrent use. The zero value is empty.
-type Log struct {
+type Log struct{ ofServed, ofShadows hopLog }
+
+// hopLog has the visits of one kind of hop, so that a shadow hop neither ends a served one's turn nor takes its room.
+type hopLog struct {
 	mu    sync.Mutex
 	pairs recent[place, visitors]
 	// latest has each owner's present turn, and taken the number of the turn in which each check first came.
@@ -53,14 +56,18 @@ type turn struct {
 // Take handles the notes of a query that is about to be answered, and reports whether the answer must be flagged.
 func (l *Log) Take(now time.Duration, epoch uint64, query *codec.ParsedQuery) (mayMissRacer bool) {
 	for kind, value := range query.Notes.All() {
-		if kind != codec.NoteKeepAnswer {
-			mayMissRacer = l.take(now, caller{entity{xxh3.Hash(query.Key), epoch}, codec.Visit(value)}, kind) || mayMissRacer
+		log := &l.ofServed
+		if kind&codec.NoteOfShadow != 0 {
+			log, kind = &l.ofShadows, kind&^codec.NoteOfShadow
+		}
+		if kind != codec.NoteKeepAnswer && kind != codec.NoteSpare {
+			mayMissRacer = log.take(now, caller{entity{xxh3.Hash(query.Key), epoch}, codec.Visit(value)}, kind) || mayMissRacer
 		}
 	}
 	return mayMissRacer
 }
 
-func (l *Log) take(now time.Duration, c caller, kind codec.NoteKind) (mayMissRacer bool) {
+func (l *hopLog) take(now time.Duration, c caller, kind codec.NoteKind) (mayMissRacer bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch at := (place{c.entity, c.visit.Pair()}); kind {
@@ -78,7 +85,7 @@ func (l *Log) take(now time.Duration, c caller, kind codec.NoteKind) (mayMissRac
 	return false
 }
 
-func (l *Log) visit(now time.Duration, at place, visit codec.Visit) {
+func (l *hopLog) visit(now time.Duration, at place, visit codec.Visit) {
 	l.pairs.rotateIfDue(now)
 	known, isKnown := l.pairs.get(at)
 	if !isKnown || known.isOver {
@@ -87,7 +94,7 @@ func (l *Log) visit(now time.Duration, at place, visit codec.Visit) {
 	l.pairs.newer[at] = visitors{first: known.first, areMany: known.areMany || known.first != visit}
 }
 
-func (l *Log) revisit(at place, visit codec.Visit, kind codec.NoteKind) (mayMissRacer bool) {
+func (l *hopLog) revisit(at place, visit codec.Visit, kind codec.NoteKind) (mayMissRacer bool) {
 	switch known, isKnown := l.pairs.get(at); {
 	case known.areMany:
 		return kind != codec.NoteRevisit
@@ -99,7 +106,7 @@ func (l *Log) revisit(at place, visit codec.Visit, kind codec.NoteKind) (mayMiss
 }
 
 // takeTurn leaves a check that is sent again in its first turn, since it may get its first answer.
-func (l *Log) takeTurn(now time.Duration, c caller) {
+func (l *hopLog) takeTurn(now time.Duration, c caller) {
 	l.latest.rotateIfDue(now)
 	l.taken.rotateIfDue(now)
 	latest, isKnown := l.latest.get(c.entity)

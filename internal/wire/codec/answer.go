@@ -27,6 +27,8 @@ const (
 	FormUnknown  // a reduction that gave expr.Unknown
 	FormBool
 	formCause // no answer, but the Cause of the last one
+	// FormDeclined answers a rider that would have kept the query's other questions waiting.
+	FormDeclined
 )
 
 // Gap says why an answer is incomplete. It is the high half of the answer's first byte.
@@ -156,6 +158,8 @@ func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 			}
 		case FormOverflow:
 			*answer = api.Answer{Err: overflow(q.slots[n])}
+		case FormDeclined:
+			*answer = api.Answer{Err: ErrDeclined}
 		case FormPastKeep:
 			*answer = pastKeep(q.slots[n], answer.From)
 		default:

@@ -26,9 +26,9 @@ const (
 
 // The rest of a question's first byte.
 const (
-	opMask    = 7
-	flagSince = 8
-	// Bit 16 is ignored: clients that lack RulesV5 always set it.
+	opMask         = 7
+	flagSince      = 8
+	flagRider      = 16 // a node that lacks RulesV8 ignores it
 	flagAll        = 32
 	flagAgo        = 64
 	flagWantsCause = 128
@@ -43,11 +43,13 @@ type Ask struct {
 	All    bool // it asks for every item of the window, and not only for the Last
 	// WantsCause says that the sender can read a Cause. Every question of this release has it.
 	WantsCause bool
-	Span       int64
-	End        int64 // 0 if the window has none
-	Member     uint64
-	Last       int
-	Skip       int
+	// IsRider says that it is a shadow value's, in a query that others wait for. The shard may answer it with FormDeclined.
+	IsRider bool
+	Span    int64
+	End     int64 // 0 if the window has none
+	Member  uint64
+	Last    int
+	Skip    int
 	// Reduction, with OpReduce, says which of the schema's it is, and has what that reads of the check's event.
 	Reduction []byte
 }
@@ -130,6 +132,7 @@ func (r *Reader) Ask(a *Ask) {
 	head := b[0]
 	a.Op, a.Object = Op(head&opMask), schema.ObjectID(binary.LittleEndian.Uint16(b[1:]))
 	a.Since, a.Ago, a.All, a.WantsCause = head&flagSince != 0, head&flagAgo != 0, head&flagAll != 0, head&flagWantsCause != 0
+	a.IsRider = head&flagRider != 0
 	a.Span, a.Last, a.End, a.Skip = LoadTime(b[3:]), int(binary.LittleEndian.Uint16(b[3+TimeBytes:])), 0, 0
 	switch a.Op {
 	case OpValue, OpItems:

@@ -46,6 +46,7 @@ type subject struct {
 	entity        schema.EntityID
 	key           []schema.FieldID
 	excludesEvent bool
+	isShadow      bool
 	questions     []encodedQuestion
 }
 
@@ -152,23 +153,23 @@ func (c *Codec) encodeCheck(number int) (*NamedCheck, *api.Error) {
 			key = entity.Key
 			check.addHop(entity, question)
 		}
-		about := check.subjectOf(entity.ID, key, value.LeavesEventOut())
+		about := check.subjectOf(entity.ID, key, value.LeavesEventOut(), value.Shadow)
 		about.questions = append(about.questions, question)
 	}
 	check.findLists()
 	if len(check.subjects) == 0 { // AskVersion needs one
-		check.subjectOf(c.schema.Entities[0].ID, c.schema.Entities[0].Key, false)
+		check.subjectOf(c.schema.Entities[0].ID, c.schema.Entities[0].Key, false, false)
 	}
 	return check, nil
 }
 
-func (k *NamedCheck) subjectOf(entity schema.EntityID, key []schema.FieldID, excludesEvent bool) *subject {
+func (k *NamedCheck) subjectOf(entity schema.EntityID, key []schema.FieldID, excludesEvent, isShadow bool) *subject {
 	for i := range k.subjects {
-		if s := &k.subjects[i]; s.entity == entity && slices.Equal(s.key, key) && s.excludesEvent == excludesEvent {
+		if s := &k.subjects[i]; s.entity == entity && slices.Equal(s.key, key) && s.excludesEvent == excludesEvent && s.isShadow == isShadow {
 			return s
 		}
 	}
-	k.subjects = append(k.subjects, subject{entity: entity, key: key, excludesEvent: excludesEvent})
+	k.subjects = append(k.subjects, subject{entity: entity, key: key, excludesEvent: excludesEvent, isShadow: isShadow})
 	return &k.subjects[len(k.subjects)-1]
 }
 
@@ -195,7 +196,7 @@ func (k *NamedCheck) questionOf(value int) (*subject, *encodedQuestion) {
 	return nil, nil
 }
 
-// Plan fills p with the queries for an event. answers has a place for each of the check's values. Those whose key or member
+// Plan fills p with the queries of the served values for an event. answers has a place for each of the check's values. Those whose key or member
 // the event lacks are set to AnswerNone. Decoding the queries sets the other questions' answers, and then Compute sets the rest.
 // now stands in for the time of an event that has none.
 //
@@ -205,7 +206,8 @@ func (k *NamedCheck) Plan(p *Plan, event *api.Event, now time.Time, answers []ap
 	p.row = slices.Grow(p.row[:0], s.RowLen())[:s.RowLen()]
 	_, err := s.BindCheckFields(p.row, event, times.orNow)
 	if err == nil {
-		k.planRow(p, p.row, times, answers)
+		p.times = times
+		k.planRow(p, p.row, times, answers, false)
 	}
 	return err
 }
@@ -213,9 +215,9 @@ func (k *NamedCheck) Plan(p *Plan, event *api.Event, now time.Time, answers []ap
 // ForgetEvent drops the plan's references to the strings of its event.
 func (p *Plan) ForgetEvent() { clear(p.row) }
 
-// PlanRow is Plan for an event that the schema has already bound.
+// PlanRow is Plan for an event that the schema has already bound. Nobody waits for it, so it plans the shadow values like the others.
 func (k *NamedCheck) PlanRow(p *Plan, row schema.Row, eventTime time.Time, answers []api.Answer) {
-	k.planRow(p, row, eventTimes{eventTime, eventTime}, answers)
+	k.planRow(p, row, eventTimes{eventTime, eventTime}, answers, true)
 }
 
 // eventTimes has an event's time as it was given, and with the present in its place if it wasn't.
@@ -228,33 +230,59 @@ func timeOr(event *api.Event, now time.Time) time.Time {
 	return event.Time
 }
 
-func (k *NamedCheck) planRow(p *Plan, row schema.Row, times eventTimes, answers []api.Answer) {
+func (k *NamedCheck) planRow(p *Plan, row schema.Row, times eventTimes, answers []api.Answer, withShadows bool) {
 	clear(p.visits[:])
 	p.Queries, p.Refused = p.Queries[:0], p.Refused[:0]
 	for i := range k.Expressions {
 		answers[k.Expressions[i].Value] = api.Answer{Kind: api.AnswerNone, Complete: true} // so that nobody waits for a node's answer
 	}
 	for i := range k.subjects {
-		about := &k.subjects[i]
-		longKey := slices.ContainsFunc(about.key, func(field schema.FieldID) bool { return schema.IsTooLong(row[field]) })
-		hasKey := !longKey && about.setKey(p, row)
-		var query *Query
-		for j := range about.questions {
-			switch question := &about.questions[j]; {
-			case longKey:
-				answers[question.index] = api.Answer{Kind: api.AnswerNone, Reason: api.ReasonTooLong}
-			case !question.canAsk(row, times.orNow, &answers[question.index]):
-			case !hasKey:
-				answers[question.index] = api.Answer{Kind: api.AnswerNone, Complete: true}
-			default:
-				if query == nil {
-					query = k.codec.queryFor(p, about.excludesEvent)
-					query.pin()
-				}
-				k.addQuestion(p, query, question, question.index, row, &times)
+		if about := &k.subjects[i]; withShadows || !about.isShadow {
+			k.planSubject(p, about, row, &times, answers, asUsual)
+		}
+	}
+}
+
+// asking says how planSubject asks.
+type asking uint8
+
+const (
+	asUsual asking = iota
+	// asRider lets the shard decline a question that isn't cheap.
+	asRider
+	// ifOpen and ifOpenWithEvent leave out the questions that have an answer. The second excludes no event.
+	ifOpen
+	ifOpenWithEvent
+)
+
+// planSubject adds a subject's questions to p, or sets their answers if the event lacks what they need.
+func (k *NamedCheck) planSubject(p *Plan, about *subject, row schema.Row, times *eventTimes, answers []api.Answer, how asking) {
+	longKey := about.hasLongKey(row)
+	hasKey := !longKey && about.setKey(p, row)
+	var query *Query
+	for j := range about.questions {
+		switch question := &about.questions[j]; {
+		case how >= ifOpen && !IsOpen(&answers[question.index]):
+		case longKey:
+			answers[question.index] = api.Answer{Kind: api.AnswerNone, Reason: api.ReasonTooLong}
+		case !question.canAsk(row, times.orNow, &answers[question.index]):
+		case !hasKey:
+			answers[question.index] = api.Answer{Kind: api.AnswerNone, Complete: true}
+		default:
+			if query == nil {
+				query = k.codec.queryFor(p, about.excludesEvent && how != ifOpenWithEvent)
+				query.pin()
+			}
+			head := len(query.Data)
+			if k.addQuestion(p, query, question, question.index, row, times); how == asRider {
+				query.Data[head] |= flagRider
 			}
 		}
 	}
+}
+
+func (s *subject) hasLongKey(row schema.Row) bool {
+	return slices.ContainsFunc(s.key, func(field schema.FieldID) bool { return schema.IsTooLong(row[field]) })
 }
 
 // canAsk reports whether an event has the member and the time that a question needs. If not, it sets the answer.

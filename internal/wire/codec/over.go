@@ -71,7 +71,7 @@ type hopMembers struct {
 // noAnswer is the index of an answer that isn't asked for. An item has none if it lacks a key, or has that of an earlier item.
 const noAnswer = -1
 
-// MemberQueries returns the queries of PlanMembers or PlanLateMembers.
+// MemberQueries returns the queries of PlanMembers, PlanLateMembers or PlanShadows.
 func (p *Plan) MemberQueries() []Query { return p.members.Queries }
 
 // ValueOfAnswer returns the value that an answer was asked for, which is the answer's own index unless it is a member's.
@@ -82,9 +82,25 @@ func (k *NamedCheck) ValueOfAnswer(p *Plan, answer int) int {
 	return p.memberValues[answer-len(k.Names)]
 }
 
-// PlanMembers follows the answers to Plan, for a check that has Hops. It makes the MemberQueries, and appends a place for each of their answers.
-func (k *NamedCheck) PlanMembers(p *Plan, check *api.Check, now time.Time, answers []api.Answer) []api.Answer {
-	round := k.beginRound(p, p.row, timeOr(check.Event, now), answers)
+// hopKinds says which hops a round is for. Served and shadow hops share no query, so that neither waits for the other nor gets its flags.
+type hopKinds uint8
+
+const (
+	servedHops hopKinds = 1 << iota
+	shadowHops
+)
+
+func hopsThatAre(shadow bool) hopKinds {
+	if shadow {
+		return shadowHops
+	}
+	return servedHops
+}
+
+// PlanMembers follows the answers to Plan, or with ofShadows to PlanShadows. It makes the MemberQueries of the served hops, or else of the
+// shadow ones, and appends a place for each of their answers.
+func (k *NamedCheck) PlanMembers(p *Plan, check *api.Check, now time.Time, answers []api.Answer, ofShadows bool) []api.Answer {
+	round := k.beginRound(p, p.row, timeOr(check.Event, now), answers, hopsThatAre(ofShadows))
 	round.excludesByID = !check.Saves() && check.Event.ID != ""
 	round.askListedMembers()
 	if check.Saves() {
@@ -92,7 +108,9 @@ func (k *NamedCheck) PlanMembers(p *Plan, check *api.Check, now time.Time, answe
 		round.askOwnMembersAgain()
 	}
 	p.members.Join()
-	round.noteRevisits()
+	if round.noteRevisits(); ofShadows {
+		p.markSpare()
+	}
 	if round.rereads || check.Save == api.SaveAfter {
 		p.members.countPending()
 	}
@@ -101,16 +119,16 @@ func (k *NamedCheck) PlanMembers(p *Plan, check *api.Check, now time.Time, answe
 
 // PlanMembersOfRow is PlanMembers for an event that the schema has already bound, and that races with no other.
 func (k *NamedCheck) PlanMembersOfRow(p *Plan, row schema.Row, eventTime time.Time, answers []api.Answer) []api.Answer {
-	round := k.beginRound(p, row, eventTime, answers)
+	round := k.beginRound(p, row, eventTime, answers, servedHops|shadowHops)
 	round.askListedMembers()
 	return round.answers
 }
 
 // PlanLateMembers follows the answers to PlanMembers. It makes the MemberQueries for the members that racing events have added, if any.
-func (k *NamedCheck) PlanLateMembers(p *Plan, check *api.Check, now time.Time, answers []api.Answer) []api.Answer {
-	round := k.beginRound(p, p.row, timeOr(check.Event, now), answers)
-	for i := range k.hops {
-		switch h, members := &k.hops[i], &p.hops[i]; {
+func (k *NamedCheck) PlanLateMembers(p *Plan, check *api.Check, now time.Time, answers []api.Answer, ofShadows bool) []api.Answer {
+	round := k.beginRound(p, p.row, timeOr(check.Event, now), answers, hopsThatAre(ofShadows))
+	for i, h := range round.eachHop {
+		switch members := &p.hops[i]; {
 		case members.reread == noAnswer || !round.hasGainedMember(h, members):
 		case k.Values[h.List].ExcludeEvent:
 			members.missesRacer = true
@@ -120,6 +138,9 @@ func (k *NamedCheck) PlanLateMembers(p *Plan, check *api.Check, now time.Time, a
 			members.list = members.reread
 			round.askMembers(h, members)
 		}
+	}
+	if ofShadows {
+		p.markSpare()
 	}
 	p.members.countPending()
 	return round.answers
@@ -138,6 +159,7 @@ func (p *Plan) countPending() {
 // memberRound plans one round trip of a check's hops.
 type memberRound struct {
 	*NamedCheck
+	kinds     hopKinds
 	plan      *Plan
 	row       schema.Row
 	eventTime time.Time
@@ -147,18 +169,27 @@ type memberRound struct {
 	rereads      bool // some list
 }
 
-func (k *NamedCheck) beginRound(p *Plan, row schema.Row, eventTime time.Time, answers []api.Answer) memberRound {
+func (k *NamedCheck) beginRound(p *Plan, row schema.Row, eventTime time.Time, answers []api.Answer, kinds hopKinds) memberRound {
 	if p.members == nil {
 		p.members, p.hops = new(Plan), make([]hopMembers, schema.MaxHops)
 	}
 	p.members.delay = p.delay
 	p.members.Queries, p.memberValues = p.members.Queries[:0], p.memberValues[:len(answers)-len(k.Names)]
-	return memberRound{NamedCheck: k, plan: p, row: row, eventTime: eventTime, answers: answers}
+	return memberRound{NamedCheck: k, kinds: kinds, plan: p, row: row, eventTime: eventTime, answers: answers}
+}
+
+// eachHop yields the hops that the round is for, with their places among all.
+func (r *memberRound) eachHop(yield func(int, *hop) bool) {
+	for i := range r.hops {
+		if r.kinds&hopsThatAre(r.Values[r.hops[i].Value].Shadow) != 0 && !yield(i, &r.hops[i]) {
+			return
+		}
+	}
 }
 
 func (r *memberRound) askListedMembers() {
-	for i := range r.hops {
-		h, members := &r.hops[i], &r.plan.hops[i]
+	for i, h := range r.eachHop {
+		members := &r.plan.hops[i]
 		*members = hopMembers{list: h.List, reread: noAnswer, revisit: noAnswer, answers: members.answers}
 		r.askMembers(h, members)
 	}
@@ -208,13 +239,13 @@ func (r *memberRound) ask(h *hop, question *encodedQuestion, excludesEvent bool)
 
 // rereadLists asks again for each list whose members count the event, and so its racers.
 func (r *memberRound) rereadLists() {
-	for i := range r.hops {
-		h, members := &r.hops[i], &r.plan.hops[i]
+	for i, h := range r.eachHop {
+		members := &r.plan.hops[i]
 		if !r.countsRacers(h) || !h.listOwner.setKey(r.plan.members, r.row) {
 			continue
 		}
 		for earlier := range i {
-			if other := &r.hops[earlier]; other.List == h.List && r.Values[other.Value].Shadow == r.Values[h.Value].Shadow { // a failure counts as the asker's
+			if other := &r.hops[earlier]; other.List == h.List && r.Values[other.Value].Shadow == r.Values[h.Value].Shadow {
 				members.reread = max(members.reread, r.plan.hops[earlier].reread)
 			}
 		}

@@ -29,23 +29,41 @@ func (k *NamedCheck) PlanVisits(p *Plan, event *api.Event) {
 		pair := k.codec.hasher.Sum64(p.scratch)&visitPairMask | 1
 		p.scratch = append(p.scratch[:0], event.ID...)
 		p.visits[i] = Visit(k.codec.hasher.Sum64(p.scratch)&^visitPairMask | pair)
-		owner.note(NoteVisit, uint64(p.visits[i]))
-		member.note(NoteVisit, uint64(p.visits[i]))
+		k.noteVisit(p, h, owner, NoteVisit, p.visits[i])
+		k.noteVisit(p, h, member, NoteVisit, p.visits[i])
 	}
-	k.planTurn(p)
+	k.planTurns(p)
 }
 
-// planTurn makes one Visit of all the hops' members, so that a check with several doesn't end its own turn.
-func (k *NamedCheck) planTurn(p *Plan) {
-	p.turn = 0
+// noteVisit keeps a shadow hop's notes apart from those of served hops, which they could otherwise get flagged. A cluster that can't gets none.
+func (k *NamedCheck) noteVisit(p *Plan, h *hop, query *Query, kind NoteKind, visit Visit) {
+	switch {
+	case !k.Values[h.Value].Shadow:
+		query.note(kind, uint64(visit))
+	case p.marksShadows:
+		query.note(kind|NoteOfShadow, uint64(visit))
+	}
+}
+
+func (k *NamedCheck) turnOf(p *Plan, h *hop) *Visit {
+	if k.Values[h.Value].Shadow {
+		return &p.turns[1]
+	}
+	return &p.turns[0]
+}
+
+// planTurns makes one Visit of all the hops' members, so that a check with several doesn't end its own turn.
+func (k *NamedCheck) planTurns(p *Plan) {
+	clear(p.turns[:])
 	for i := range k.hops {
-		if visit := p.visits[i]; visit != 0 && k.mayHideRacer(&k.hops[i]) {
-			p.turn = visit&^visitPairMask | (3*p.turn+visit)&visitPairMask
+		if h, visit := &k.hops[i], p.visits[i]; visit != 0 && k.mayHideRacer(h) {
+			turn := k.turnOf(p, h)
+			*turn = visit&^visitPairMask | (3**turn+visit)&visitPairMask
 		}
 	}
 	for i := range k.hops {
 		if h := &k.hops[i]; p.visits[i] != 0 && k.mayHideRacer(h) {
-			h.listOwner.queryIn(p, p.row).note(NoteTakeTurn, uint64(p.turn))
+			k.noteVisit(p, h, h.listOwner.queryIn(p, p.row), NoteTakeTurn, *k.turnOf(p, h))
 		}
 	}
 }
@@ -66,8 +84,8 @@ func (s *subject) queryIn(p *Plan, row schema.Row) *Query {
 
 // askOwnMembersAgain gives the second round a query about each member that the first has visited. It follows rereadLists.
 func (r *memberRound) askOwnMembersAgain() {
-	for i := range r.hops {
-		h, members := &r.hops[i], &r.plan.hops[i]
+	for i, h := range r.eachHop {
+		members := &r.plan.hops[i]
 		if r.plan.visits[i] != 0 && members.reread != noAnswer && h.own.setKey(r.plan.members, r.row) {
 			members.revisit = r.ask(h, &h.question, false)
 		}
@@ -76,8 +94,8 @@ func (r *memberRound) askOwnMembersAgain() {
 
 // noteRevisits follows the second round's Join.
 func (r *memberRound) noteRevisits() {
-	for i := range r.hops {
-		h, members := &r.hops[i], &r.plan.hops[i]
+	for i, h := range r.eachHop {
+		members := &r.plan.hops[i]
 		if members.revisit == noAnswer {
 			continue
 		}
@@ -85,10 +103,11 @@ func (r *memberRound) noteRevisits() {
 		if members.hasAsked(member.Key()) {
 			kind = NoteRevisit
 		}
-		owner.note(kind, uint64(r.plan.visits[i]))
-		member.note(kind, uint64(r.plan.visits[i]))
+		members.missesRacer = r.Values[h.Value].Shadow && !r.plan.marksShadows
+		r.noteVisit(r.plan, h, owner, kind, r.plan.visits[i])
+		r.noteVisit(r.plan, h, member, kind, r.plan.visits[i])
 		if r.mayHideRacer(h) {
-			owner.note(NoteEndTurn, uint64(r.plan.turn))
+			r.noteVisit(r.plan, h, owner, NoteEndTurn, *r.turnOf(r.plan, h))
 		}
 	}
 }

@@ -65,6 +65,8 @@ type ParsedQuery struct {
 	Key     []byte
 	Event   OwnEvent
 	Notes   QueryNotes
+	// IsSpare says that the Notes have NoteSpare. NodeIsBusy is for the node to set, and leaves less time for the query's riders.
+	IsSpare, NodeIsBusy bool
 	// MayLackPending is not on the wire. The node sets it while its shard may have lost pending events, and has no mark for those yet.
 	MayLackPending bool
 	// Questions is at the rest of the query. It has failed if the query is malformed so far.
@@ -91,6 +93,7 @@ func (q *ParsedQuery) Parse(query []byte) {
 	}
 	q.Questions.ReadOwnEvent(&q.Event)
 	q.Notes = q.Questions.queryNotes()
+	q.IsSpare = len(q.Notes) > 0 && q.Notes.Has(NoteSpare)
 }
 
 // AppendCommand appends the live command that saves the event inside the query. It appends nothing if the query

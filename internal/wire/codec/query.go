@@ -38,14 +38,17 @@ type Plan struct {
 	scratch []byte
 	row     schema.Row
 	frame   expr.Frame
-	delay   int64 // see SetDelay
+	times   eventTimes // of the row
+	delay   int64      // see SetDelay
+	// marksShadows says that its queries may have NoteSpare and NoteOfShadow.
+	marksShadows bool
 
-	// The later rounds of a check with `over`.
+	// The later rounds of a check with `over` or with shadow values.
 	members      *Plan
 	hops         []hopMembers
 	memberValues []int                 // the value that each member's answer is for
 	visits       [schema.MaxHops]Visit // of each hop's first round, or 0
-	turn         Visit                 // at the owners of the lists that may hide a racer
+	turns        [2]Visit              // at the owners of the lists that may hide a racer: of the served hops, and of the shadow ones
 }
 
 // Refusal says why a question is invalid.

@@ -16,7 +16,7 @@ const noteMark, noteBytes = 0xfc, 10
 // NoteKind says what a query's note asks for.
 type NoteKind byte
 
-// The value of NoteKeepAnswer tells a check from other calls with the same event. That of the others is a Visit.
+// The value of NoteKeepAnswer tells a check from other calls with the same event. NoteSpare has none, and that of the others is a Visit.
 const (
 	// NoteKeepAnswer has a primary keep an answer that leaves the event out, in case its reply is lost.
 	NoteKeepAnswer NoteKind = iota
@@ -30,6 +30,11 @@ const (
 	NoteTakeTurn
 	// NoteEndTurn flags the answer if a check with other members has come since, or if the node has forgotten the turn.
 	NoteEndTurn
+	// NoteSpare says that only shadow values need the query, so the node answers it in its spare time or not at all. It needs RulesV8.
+	NoteSpare
+
+	// NoteOfShadow is added to the kind of a shadow hop's visit or turn, which then meets only others of its like. It needs RulesV8.
+	NoteOfShadow NoteKind = 0x40
 )
 
 // Visit has a hash of a list's owner and one member in its low bits, and a hash of an event's ID in the others.

@@ -104,7 +104,7 @@ func drawSchema(random *rand.Rand) string {
 		if d.IntN(10) == 0 {
 			value = `expr: "` + d.pick("VALUE", "VALUE.FIELD", "event.FIELD", "coalesce(VALUE, event.FIELD)") + `"`
 		}
-		if name := fmt.Sprint("v", i); d.add("    " + name + ": {" + d.fill(value) + "}") {
+		if name := fmt.Sprint("v", i); d.add("    " + name + ": {" + d.fill(value) + d.pick("", "", ", shadow: true") + "}") {
 			d.ofValues = append(d.ofValues, name)
 		}
 	}
@@ -168,6 +168,20 @@ func (c *oneShard) answer(queries []codec.Query, answers []api.Answer) {
 	}
 }
 
+// answerRounds follows Plan, and asks as a client does.
+func (c *oneShard) answerRounds(named *codec.NamedCheck, plan *codec.Plan, check *api.Check, now time.Time, answers []api.Answer) []api.Answer {
+	named.PlanRiders(plan, false, true, answers)
+	plan.Join()
+	c.answer(plan.Queries, answers)
+	answers = named.PlanMembers(plan, check, now, answers, false)
+	c.answer(plan.MemberQueries(), answers)
+	named.PlanShadows(plan, check, false, answers)
+	c.answer(plan.MemberQueries(), answers)
+	answers = named.PlanMembers(plan, check, now, answers, true)
+	c.answer(plan.MemberQueries(), answers)
+	return answers
+}
+
 // ask answers a value as an ordinary question. It reports false if the event or the item lacks the key or the member.
 func (c *oneShard) ask(value *schema.CheckValue, row schema.Row, keyPart func(schema.FieldID) api.Value) (_ api.Answer, isAsked bool) {
 	s := c.codec.Schema()
@@ -220,9 +234,7 @@ func TestEveryCheckThatParsesIsServedLikeItsQuestions(t *testing.T) {
 			if err := named.Plan(plan, &event, callersClock, answers); err != nil {
 				t.Fatal(err)
 			}
-			c.answer(plan.Queries, answers)
-			answers = named.PlanMembers(plan, &check, callersClock, answers)
-			c.answer(plan.MemberQueries(), answers)
+			answers = c.answerRounds(named, plan, &check, callersClock, answers)
 			named.Compute(plan, &event, noon, answers)
 
 			row, at := make(schema.Row, s.RowLen()), event.Time
