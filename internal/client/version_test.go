@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +49,21 @@ func TestNoValueComesFromAVersionThatNoShardHasConfirmed(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAPartialNamedCheckTellsFailuresFromMissingKeys(t *testing.T) {
+	h, got := newHarness(t, 0), new(checkOutcome)
+	h.useSchema(strings.Replace(ruleOfTheEvent, "amount: int", "amount: int, earlier: string", 1) +
+		"    device: {ask: device.tries, window: 1h}\n    keyless: {ask: card.tries, window: 1h, key: earlier}")
+	event := &api.Event{Fields: []api.Field{api.String("card", "c"), api.String("device", "d"), api.Int("amount", 500)}}
+	h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: time.Second, Expires: true}, api.Check{Name: "pay", Event: event, Save: api.SaveNo, Partial: true}, nil, got))
+	card := h.takeSent()[0]
+	reply, _ := trouble{}.answer(card)
+	h.reply(card.conn, reply)
+	h.pass(time.Minute)
+	if a := got.Answers; got.err != nil || a[0].Value != 1 || a[1].Value != 3 || a[2].Err == nil || a[3].Err != nil || a[3].Kind != api.AnswerNone {
+		t.Errorf("it gave %+v", got)
 	}
 }
 

@@ -148,7 +148,7 @@ func TestANamedCheckThatIsRefusedSavesNothing(t *testing.T) {
 	wantAttempts(t, client, "c1", 0)
 }
 
-func TestAPartialNamedCheckTellsFailuresFromMissingKeys(t *testing.T) {
+func TestAPartialNamedCheckThatReachesNoShardGivesNoValue(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	t.Parallel()
 	f, client := startWithSchema(t, withCheckout)
@@ -164,7 +164,7 @@ func TestAPartialNamedCheckTellsFailuresFromMissingKeys(t *testing.T) {
 	if _, err := result.Get("attempts_1m"); err == nil || err.Code != api.CodeUnavailable {
 		t.Errorf("the card's value has the error %v", err)
 	}
-	if answer, err := result.Get("activity_1m"); err != nil || answer.Kind != api.AnswerNone {
+	if answer, err := result.Get("activity_1m"); err == nil { // a later version may take its key from another field
 		t.Errorf("with no device, its value is %+v, %v", answer, err)
 	}
 
