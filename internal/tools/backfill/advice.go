@@ -126,7 +126,7 @@ func (j *Job) refuseMoved(book *notebook, p codec.Period) *Refusal {
 	}
 	return j.refuseForRepair(book.moved.Hull(book.retimed).Hull(p), "events with these IDs and keys were saved before, with other times%s. "+
 		"They would count twice. If the files' times are misread, check --time-zone with --dry-run. If they are other events that only share their IDs, "+
-		"give them their own, as with --id-from id,time. If the times have been corrected or rounded, run a repair %s", example, withAllEvents)
+		"give them their own, as with --id-from id,time. %s If the times have been corrected or rounded, run a repair %s", example, adviseOneTime, withAllEvents)
 }
 
 // refuseImport proposes the repair of p and of the files' whole period, since a refused import loads none of their rows.
@@ -171,6 +171,12 @@ func (j *Job) refusePartlyLost(p codec.Period) error {
 func (j *Job) refuseRepaired(p codec.Period) error {
 	return j.refuseImport(p, "these events were imported before, and a repair of their period has followed. If its files had them, they count already. "+
 		"If they didn't, give --force. If you can't tell, run a repair %s", withAllEvents)
+}
+
+// refuseRepairedSinceLoss is for an import that may be a repeat, and whose first run's note a restore has lost.
+func (j *Job) refuseRepairedSinceLoss(p codec.Period) error {
+	return j.refuseImport(p, "a restore or a recovery may have undone an import of these events, and their period has been repaired. If that repair's files had them, "+
+		"they count already, so leave this import out. If they didn't, give --force. If you can't tell, run a repair %s", withAllEvents)
 }
 
 func (j *Job) refuseAbsent(targets []*target) error {

@@ -290,6 +290,8 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 		return nil, j.refuseRepaired(found.period)
 	case options.Disjoint && found.period.From < book.unrecordedBefore:
 		return nil, j.refuseUnrecorded(found.period)
+	case options.Disjoint && j.hasLoss(codec.GapUndone) && slices.ContainsFunc(book.repairs, found.period.Overlaps):
+		return nil, j.refuseRepairedSinceLoss(found.period)
 	case options.Disjoint:
 		return unverified()
 	default:

@@ -42,6 +42,7 @@ type preview struct {
 	short       []shortfall  // those that need bystanders
 	wider       codec.Period // covers those for which the bystanders weren't enough
 	marked      codec.Period // covers the marks of missed events that the repair would end
+	crossed     codec.Period // covers the times beside the period at which the cluster may have some of its events
 }
 
 func newPreview() *preview {

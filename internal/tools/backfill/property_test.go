@@ -172,10 +172,7 @@ func (w *world) load(payments []payment, options Import) (refused bool) {
 		w.must(err)
 		w.accept(payments)
 		w.files = append(w.files, payments)
-		w.revisions = append(w.revisions, func() {
-			options.Disjoint = options.Disjoint && !w.repairedSinceLoss.Overlaps(periodOf(payments)) // or the statement would be false
-			w.load(w.unchanged(payments), options)
-		})
+		w.revisions = append(w.revisions, func() { w.load(w.unchanged(payments), options) })
 	case !slices.Equal(before, w.digests()):
 		w.t.Fatal("a refused import changed something")
 	case !refusal.Repair.Empty():
@@ -400,9 +397,6 @@ func (w *world) noteWrongBuckets(repaired codec.Period) {
 
 // runRepair gives --force only if the truth may have less than the cluster, and checks that a dry run foresees the result.
 func (w *world) runRepair(payments []payment, repair Repair, mayHaveLess bool) (next codec.Period) {
-	if len(w.undone) > 0 {
-		w.repairedSinceLoss = w.repairedSinceLoss.Hull(codec.Period{From: millisOf(repair.From), To: repair.To.UnixMilli()})
-	}
 	w.must(w.persist(func() error {
 		run := func(options Options) error {
 			_, err := w.jobOn(csvOf(payments), options).Repair(w.t.Context(), repair)
@@ -601,7 +595,7 @@ func (w *world) loseCluster() {
 		for _, revise := range w.undone {
 			revise()
 		}
-		w.undone, w.repairedSinceLoss, w.vouchIsDue = nil, codec.Period{}, false
+		w.undone, w.vouchIsDue = nil, false
 		w.vouch()
 	}
 }

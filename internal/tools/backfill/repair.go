@@ -147,6 +147,9 @@ func (r *repair) check(ctx context.Context, book *notebook) error {
 		if err := r.findLaterRetries(ctx, s, book, sorted[:end]); err != nil {
 			return err
 		}
+		if err := r.findCrossings(ctx, s, book, sorted[:end]); err != nil {
+			return err
+		}
 		if err := r.findMarked(ctx, s); err != nil {
 			return err
 		}

@@ -39,8 +39,13 @@ func (r *repair) refuseContradictions(book *notebook) error {
 		refusal.Message = fmt.Sprintf("the files may be the wrong ones, or only a part of the export:\n  %s\n"+
 			"A repair removes whatever they lack. If that is what you want, give --force.", strings.Join(shortfalls, "\n  "))
 	}
+	var moved *Refusal
 	if !book.moved.Hull(book.retimed).Empty() {
-		moved := r.refuseMoved(book, r.period)
+		moved = r.refuseMoved(book, r.period.Hull(r.preview.crossed))
+	} else if !r.preview.crossed.Empty() {
+		moved = r.refuseCrossed()
+	}
+	if moved != nil {
 		refusal.Message, refusal.Repair = strings.TrimSpace(refusal.Message+"\n"+moved.Message), moved.Repair
 	}
 	if refusal.Message == "" {

@@ -248,3 +248,16 @@ func TestADisjointImportIsNotRepeatedAfterAnEarlierReleasesBackupOfARecoveredClu
 	c.vouch()
 	c.wantOf(api.Question{Entity: "card", Key: "c1", Object: "n", Window: time.Hour, Ago: 30 * time.Minute}, 13)
 }
+
+func TestADisjointImportThatIsRepeatedAfterARestoreAndARepairCountsOnce(t *testing.T) {
+	c, shop, phone := start(t), series("shop", 20_000, 100, noon-2*hour), series("phone", 1, 0, noon-2*hour-minute-7)
+	c.load(shop, Import{UniqueIDs: true})
+	b := c.backUp()
+	c.load(phone, Import{Disjoint: true})
+	c.pass(hour)
+	c.restore(b)
+	c.repair(codec.Period{From: noon - 3*hour, To: noon - hour}, slices.Concat(shop, phone))
+	c.importRefused("leave this import out", phone, Import{Disjoint: true})
+	c.vouch()
+	c.wantOf(api.Question{Entity: "card", Key: "c1", Object: "n", Window: 3 * time.Hour, Ago: 2 * time.Hour}, len(shop)+1)
+}

@@ -117,7 +117,7 @@ func (r *region) cure(gap admin.Gap, status *admin.Status) {
 		for _, revise := range r.undone {
 			revise()
 		}
-		r.undone, r.repairedSinceLoss, r.vouchIsDue = nil, codec.Period{}, false
+		r.undone, r.vouchIsDue = nil, false
 		r.vouch()
 	case is("lately repair --from FIRST"):
 		r.repair(codec.Period{To: r.now + minute})

@@ -31,8 +31,7 @@ type world struct {
 	times            map[int64]bool // no two events share one, so that sequences have one right order
 	// The operator's lists of what was done since the last backup, to do it again.
 	erasures, revisions []func()
-	undone              []func()     // revisions that some loss has undone, and that are still due
-	repairedSinceLoss   codec.Period // while some are, from exports that have their rows
+	undone              []func() // revisions that some loss has undone, and that are still due
 }
 
 func newWorld(t *testing.T, seed uint64) *world { return newWorldWith(t, seed, nil) }
