@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,29 +30,50 @@ entities:
       log: {sequence: {fields: [s, n, x], limit: 160}, keep: 1h}
 `
 
+// newestFuzzSchema adds the kinds of object and field that only later rules have.
+var newestFuzzSchema = strings.Replace(fuzzSchema, "s: string", `s: string, b: bool, d: decimal(2), t: time, l: list, hour: {derive: "n % 24"}`, 1) + `      first: {distinct: {of: s, first_seen: true}, keep: 1h, bucket: 1m}
+      cart: {distinct: {of: l}, keep: 1h, bucket: 1m}
+      by: {counter: {sum: d, by: hour}, keep: 1h, bucket: 10m}
+      at: {counter: {at: t}, keep: 1h, bucket: 10m}
+      row: {table: {fields: [s, b, d, t], delete: {s: other}}, where: {s: [word, other]}}
+`
+
 // fuzzBase is a shard with inline sections, trees, notes and a fill, and inputs that are good for it.
 type fuzzBase struct {
 	pool     *Pool
+	rules    codec.Rules
 	snapshot []byte
 	commands [][]byte
 	queries  [][]byte
 }
 
-func newFuzzBase(f testing.TB) *fuzzBase {
-	r := newRig(f, fuzzSchema)
-	r.evolve(fuzzSchema + "      added: {counter: {}, keep: 1h, bucket: 1m}\n")
+func newFuzzBase(f testing.TB) *fuzzBase { return newFuzzBaseUnder(f, codec.NewestRules) }
+
+func newFuzzBaseUnder(f testing.TB, rules codec.Rules) *fuzzBase {
+	r, text, objects := newRig(f, fuzzSchema), fuzzSchema, []string{"sum", "top", "spread", "mean", "set", "log", "added"}
+	isNewest := rules == codec.NewestRules
+	if isNewest {
+		r.must(codec.SetRules(rules))
+		text, objects = newestFuzzSchema, append(objects, "first", "cart", "by", "at", "row")
+	}
+	r.evolve(text + "      added: {counter: {}, keep: 1h, bucket: 1m}\n")
 	var events []api.Event
 	for i := range int64(180) {
 		events = append(events, event(fmt.Sprint(i), noon-i*second, api.String("k", []string{"big", "small"}[i/175]),
-			api.Int("n", i*1000), api.Float("x", float64(i%5)), api.String("s", []string{"word", "other", "plain"}[i%3])))
+			api.Int("n", i*1000), api.Float("x", float64(i%5)), api.String("s", []string{"word", "other", "plain"}[i%3]),
+			api.Bool("b", i%2 == 0), api.String("d", "1.25"), api.Int("t", noon-i%4*10*minute), api.String("l", fmt.Sprintf(`["a", "%d"]`, i%3))))
 	}
 	r.must(r.chunk(api.Import{Job: "j", UniqueIDs: true, Events: events[5:]}))
 	r.must(r.live(events[:3]...))
+	var newest [][]byte
+	if isNewest {
+		newest = newestFuzzCommands(r, events[4])
+	}
 	r.erase("e", "gone")
 	sn := r.shard.Snapshot()
 	sn.DetachIDs(sn.IDs().First)
 	ids, _ := sn.NextIDs(nil)
-	b := &fuzzBase{pool: NewPool(), snapshot: append(bytes.Join(drain(sn), nil), ids...)}
+	b := &fuzzBase{pool: NewPool(), rules: rules, snapshot: append(bytes.Join(drain(sn), nil), ids...)}
 
 	filled, _ := r.codec.MarkFilled([]string{"e.added"}, time.Time{})
 	next := *r.codec.Schema()
@@ -60,13 +83,13 @@ func newFuzzBase(f testing.TB) *fuzzBase {
 		filled, codec.SetSchema(&next), codec.Rewind(), codec.AcceptLoss(),
 		codec.Vouch(noon + day), codec.BackedUp(1),
 	}
-	b.commands = append(b.commands, r.erasure("e", "big")...)
+	b.commands = slices.Concat(newest, b.commands, r.erasure("e", "big"))
 	for _, key := range []string{"big", "small"} {
 		var plan codec.Plan
 		questions := []api.Question{{Seen: api.SeenFirst}, {Object: "set", Member: api.IntValue(7000), Seen: api.SeenLast}, {Object: "log", Last: 100}}
 		questions = append(questions, api.Question{Object: "set", Last: 3}, api.Question{Object: "log", Skip: 5, Ago: time.Second},
 			api.Question{Object: "sum", Window: time.Minute, Ago: time.Minute})
-		for _, object := range []string{"sum", "top", "spread", "mean", "set", "log", "added"} {
+		for _, object := range objects {
 			questions = append(questions, api.Question{Object: object, Window: time.Minute})
 		}
 		for i := range questions {
@@ -76,6 +99,21 @@ func newFuzzBase(f testing.TB) *fuzzBase {
 		b.queries = append(b.queries, plan.Queries[0].Data)
 	}
 	return b
+}
+
+// newestFuzzCommands begins a load, a stream and a repair, and returns the commands that go on with them.
+func newestFuzzCommands(r *rig, streamed api.Event) [][]byte {
+	tables := &tableRig{diskRig: &diskRig{rig: r}, loads: codec.FirstLoad}
+	l := tables.beginOn("e.row", noon-minute, true)
+	r.openStream(codec.Stream{ID: 1})
+	repair := codec.RepairStep{Version: r.codec.Schema().Version, Run: 1, Revision: r.shard.store.revision, Period: codec.Period{From: noon - hour, To: noon - 20*minute}}
+	r.must(repair.Command())
+	repair.Action, repair.Number = codec.RepairEnd, 1
+	lack := codec.Lack{Value: codec.NeededValue{Name: "s"}, Object: l.Table, Period: codec.Period{From: noon - second, To: noon}}
+	return [][]byte{
+		tables.rows(l, []api.Field{api.String("k", "small"), api.String("s", "word")}), codec.OnHistory(r.codec.EndLoad(l), 0), r.streamed(false, streamed),
+		(&codec.StreamLacks{Stream: "s1", Noted: []codec.Lack{lack}}).Command(), repair.Command(), codec.TopUp{Period: repair.Period}.Command(),
+	}
 }
 
 // exercise uses a shard in every way, closes it, and checks that nothing leaked.
@@ -125,7 +163,8 @@ func (b *fuzzBase) tryPages(t *testing.T, stream []byte, cut int) {
 	stream = binary.LittleEndian.AppendUint32(bytes.Clone(stream), crc32.Checksum(stream, castagnoli))
 	s = NewShard(b.pool, testSecret, 0, 1)
 	entry := codec.AppendCommand(codec.AppendCommand(nil, codec.RestoreBegin()), codec.RestorePage(0, stream))
-	new(Applier).Apply([]Job{{Shard: s, Stamp: noon, Data: codec.AppendCommand(entry, codec.RestoreEnd())}})
+	entry = append(codec.AppendCommand(nil, codec.SetRules(b.rules)), codec.AppendCommand(entry, codec.RestoreEnd())...)
+	new(Applier).Apply([]Job{{Shard: s, Stamp: noon, Data: entry}})
 	load(t, b.pool, drain(s.Snapshot())).Close()
 	b.exercise(t, s)
 }
@@ -162,7 +201,16 @@ func TestEveryDamagedByteIsSurvived(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	b, random := newFuzzBase(t), rand.New(rand.NewPCG(*firstSeed, 1))
+	for _, rules := range []codec.Rules{codec.RulesV1, codec.NewestRules} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
+			t.Parallel()
+			newFuzzBaseUnder(t, rules).damageEachByte(t)
+		})
+	}
+}
+
+func (b *fuzzBase) damageEachByte(t *testing.T) {
+	random := rand.New(rand.NewPCG(*firstSeed, 1))
 	damage := func(good []byte, i int) []byte {
 		bad := bytes.Clone(good)
 		bad[i] ^= []byte{1 << random.IntN(8), byte(1 + random.IntN(255))}[random.IntN(2)]
