@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/follow"
 	"github.com/latelydb/lately/internal/archive/lease"
+	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -127,6 +129,9 @@ func promote(cmd *cobra.Command, conn *connection, config transport.Config, a *a
 		if stopProgress(); err != nil {
 			return err
 		}
+		if err := cluster.CheckErasuresRepeated(); err != nil {
+			return err
+		}
 		if cluster.OldRegionIsOff = oldIsOff; !oldIsOff {
 			if err := outlastLease(cmd, cluster); err != nil {
 				return err
@@ -169,14 +174,26 @@ func printStepsAfterPromotion(cmd *cobra.Command, conn *connection, cluster *fol
 	case err != nil:
 		return fmt.Errorf("the cluster serves, but listing your next steps failed; run the same command again: %w", err)
 	case sealed == shards:
-		fmt.Fprintln(cmd.OutOrStdout(), "The old cluster had sealed every shard, so nothing was lost, and no vouch or repair is needed.\n"+
-			"Run again any command that the switch has interrupted. The old nodes stop by themselves: empty their directories, and make them the new standby.")
+		printAfterSwitch(cmd, cluster.Client)
 		return nil
 	case sealed > 0:
 		fmt.Fprintf(cmd.OutOrStdout(), "The old cluster had sealed %d of %d shards. Only the others have a gap.\n", sealed, shards)
 	}
 	printStepsAfterArchive(cmd, conn, cluster.Client)
 	return nil
+}
+
+// printAfterSwitch also names the cures of the gaps that the old cluster had, and that the new one has inherited.
+func printAfterSwitch(cmd *cobra.Command, client *transport.Client) {
+	out, due := cmd.OutOrStdout(), ", and no vouch or repair is needed."
+	switch advice, err := backfill.Advise(cmd.Context(), client); {
+	case err != nil:
+		due = ". lately status lists any gaps that it had."
+	case len(advice) > 0:
+		due = ". Its gaps remain:\n" + strings.Join(advice, "\n")
+	}
+	fmt.Fprintln(out, "The old cluster had sealed every shard, so nothing was lost"+due)
+	fmt.Fprintln(out, "Run again any command that the switch has interrupted. The old nodes stop by themselves: empty their directories, and make them the new standby.")
 }
 
 func outlastLease(cmd *cobra.Command, cluster *follow.Cluster) error {

@@ -33,10 +33,19 @@ func (t Timeline) pruneTimelines(ctx context.Context, shards int, horizon int64)
 		case reachesHorizon:
 			err = earlier.delete(ctx)
 		default:
-			reachesHorizon, err = earlier.prune(ctx, shards, horizon)
+			reachesHorizon, err = earlier.pruneReplaced(ctx, horizon)
 		}
 	}
 	return err
+}
+
+// pruneReplaced is prune for an earlier timeline, which may have had fewer shards than the present one.
+func (t Timeline) pruneReplaced(ctx context.Context, horizon int64) (reachesHorizon bool, _ error) {
+	newest, err := t.NewestCatalog(ctx)
+	if err != nil {
+		return false, err
+	}
+	return t.prune(ctx, len(newest.Map.Shards), horizon)
 }
 
 func (t Timeline) delete(ctx context.Context) error {

@@ -108,7 +108,7 @@ func (b *batchState) apply(st *store, u *update, s *keyindex.Slot, line *dedup.L
 		st.rememberRetryTime(u)
 	}
 	if outcome == codec.Saved {
-		if st.markExpiredSightings(u) {
+		if st.markUnblocked(u); st.markExpiredSightings(u) {
 			s = st.findAgain(u)
 		}
 		st.write(u, s, noteInFill)

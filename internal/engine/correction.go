@@ -112,6 +112,7 @@ func (st *store) correct(u *update) codec.Outcome {
 		mark.objects = append(mark.objects, codec.OnlyObject(it.object))
 	}
 	mark.taken = st.hashTaken(u, mark)
+	st.markUnblocked(&lacking)
 	st.write(&lacking, st.findAgain(u), fillOnly)
 	return codec.Duplicate
 }

@@ -34,6 +34,8 @@ type cureNeeds struct {
 	followsInterrupted bool
 	// newestAsOf is the latest AsOf of a table's loads before the last, even of those that never ended.
 	newestAsOf int64
+	// unblockedBefore follows the erasures whose keys the blocklist can't keep out of the object; see returnedfields.go.
+	unblockedBefore int64
 }
 
 // noteRepaired follows a repair of all entities.
@@ -49,13 +51,13 @@ func (h *history) noteRepaired(p codec.Period) {
 func (st *recordState) appendCureNeeds(dst []byte) []byte {
 	for i := 0; i < len(st.histories) && st.rules >= codec.RulesV8; i++ {
 		needs := &st.histories[i].cureNeeds
-		dst = varint.Append(dst, uint64(needs.repairUpTo), oneIf(needs.followsInterrupted), uint64(needs.newestAsOf))
+		dst = varint.Append(dst, uint64(needs.repairUpTo), oneIf(needs.followsInterrupted), uint64(needs.newestAsOf), uint64(needs.unblockedBefore))
 	}
 	return dst
 }
 
 func (st *recordState) readCureNeeds(r *codec.Reader) {
 	for i := range st.histories {
-		st.histories[i].cureNeeds = cureNeeds{readTime(r), r.Int(1) == 1, readTime(r)}
+		st.histories[i].cureNeeds = cureNeeds{readTime(r), r.Int(1) == 1, readTime(r), readTime(r)}
 	}
 }

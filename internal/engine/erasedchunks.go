@@ -54,10 +54,12 @@ func (st *erasureState) blockForChunk(erased *codec.ErasedKeys, command []byte) 
 
 // canHold reports whether any entity's key, items or sets can hold the reference's key.
 func (p *parsedSchema) canHold(r codec.Reference) bool {
-	return slices.ContainsFunc(p.objects, func(o *object) bool {
-		e := p.entity(o.entity)
-		return r.InKeyOf(e.id, e.Key) || e.mayHoldIn(o, r.Fields) || e.mayHaveAsMember(o, r.Fields)
-	})
+	return slices.ContainsFunc(p.objects, func(o *object) bool { return p.canHoldIn(o, r) })
+}
+
+func (p *parsedSchema) canHoldIn(o *object, r codec.Reference) bool {
+	e := p.entity(o.entity)
+	return r.InKeyOf(e.id, e.Key) || e.mayHoldIn(o, r.Fields) || e.mayHaveAsMember(o, r.Fields)
 }
 
 func oldestTimeIn(command []byte) int64 {

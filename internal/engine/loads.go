@@ -154,7 +154,7 @@ func (b *batchState) openRows(st *store) codec.Outcome {
 		return codec.Duplicate
 	case loads.ActiveAt == 0:
 		return codec.Overtaken
-	case loads.Last.AsOf < st.unblockedBefore() && st.mayHoldErasedKeys(b.table):
+	case loads.Last.AsOf < st.oldestLoadableAsOf(b.table):
 		return codec.TooLate
 	}
 	loads.ActiveAt, st.disk.importedAt = st.stamp, st.stamp
@@ -164,6 +164,14 @@ func (b *batchState) openRows(st *store) codec.Outcome {
 // unblockedBefore returns a time after all the erasures that the blocklist may have dropped.
 func (st *erasureState) unblockedBefore() int64 {
 	return max(st.cutoffs.unblockedBefore, st.olderErasuresEnd())
+}
+
+// oldestLoadableAsOf returns the time before which a snapshot could bring an erased key into a table, or 0.
+func (st *erasureState) oldestLoadableAsOf(table *object) int64 {
+	if st.mayHoldErasedKeys(table) {
+		return max(st.history(table).unblockedBefore, st.unblockedBefore())
+	}
+	return st.history(table).unblockedBefore
 }
 
 // mayHoldErasedKeys reports whether only the blocklist can keep some erased keys out of a table: those in its fields, or in its entities' own keys.
@@ -191,10 +199,8 @@ func (st *store) describeTable(dst []byte, ref codec.ObjectRef, now int64) ([]by
 		return nil, ErrWrongSchema
 	}
 	state := codec.TableState{Loads: *st.loadsOf(o), Now: max(now, st.stamp), AwaitsAsOf: st.awaitedAsOf(o), HasErasures: st.erasures || st.hasBlocked}
-	if st.mayHoldErasedKeys(o) {
-		state.UnblockedBefore = st.unblockedBefore()
-	}
 	st.describeStreamsOf(o, &state)
+	state.UnblockedBefore = st.oldestLoadableAsOf(o)
 	return state.AppendTo(dst), nil
 }
 

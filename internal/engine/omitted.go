@@ -20,19 +20,24 @@ func (e *entity) omittedBy(mask []byte) iter.Seq[*object] {
 // markOmitted makes those objects' windows incomplete, for an update that is being saved.
 func (st *gapState) markOmitted(u *update) {
 	for o := range st.entities[u.entity].omittedBy(u.omitted) {
-		if u.time >= o.horizon(st.stamp) || o.FirstSeen {
-			st.addMissingSpans(codec.MissingSpan{Entity: st.hasher.Sum64(u.key), Object: codec.OnlyObject(o.ID), Period: codec.Period{From: u.time, To: u.time + 1}})
-		}
+		st.markLacking(u, o)
+	}
+}
+
+func (st *gapState) markLacking(u *update, o *object) {
+	if u.time >= o.horizon(st.stamp) || o.FirstSeen {
+		st.addMissingSpans(codec.MissingSpan{Entity: st.hasher.Sum64(u.key), Object: codec.OnlyObject(o.ID), Period: codec.Period{From: u.time, To: u.time + 1}})
 	}
 }
 
 // noteOmitted is markOmitted for a pending update.
 func (r *overlayRead) noteOmitted(u *update) {
 	for o := range r.entity.omittedBy(u.omitted) {
-		totals := r.totals.of(o)
-		totals.omittedAt = max(totals.omittedAt, u.time)
+		r.totals.of(o).noteOmitted(u.time)
 	}
 }
+
+func (t *objectTotals) noteOmitted(time int64) { t.omittedAt = max(t.omittedAt, time) }
 
 // omitsPendingSince reports whether a view's object lacks a pending update of a time or later.
 func (v *view) omitsPendingSince(time int64) bool {

@@ -489,6 +489,7 @@ func (r *overlayRead) countNext(u *update) {
 		r.st.dropStaleInputs(u, lookInFill)
 	}
 	if u.time <= r.st.erasedUpTo {
+		r.st.dropUnblocked(u, func(o *object) { r.totals.of(o).noteOmitted(u.time) })
 		r.st.blankBlockedValues(u)
 	}
 	r.noteOmitted(u)

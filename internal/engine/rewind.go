@@ -22,6 +22,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	present := stamp + maxEarliness + 1
 	for _, o := range st.allObjects() {
 		h, lostBefore := st.history(o), min(st.cutAt(o), st.newest+1, present)
+		h.unblockedBefore = min(h.unblockedBefore, stamp+1)
 		// A table keeps the rows that an earlier rewind has left in the future.
 		if !o.isTable || h.gap != codec.GapRewind || st.rules < codec.RulesV8 {
 			h.completeFrom, h.fedFrom = min(h.completeFrom, present), min(h.fedFrom, present)

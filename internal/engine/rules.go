@@ -55,4 +55,9 @@ func (st *store) upgradeFrom(earlier codec.Rules) {
 			st.keepEarlierMarksFromStreams()
 		}
 	}
+	if crosses(codec.RulesV8) {
+		for _, o := range st.objects {
+			st.noteReturnedFields(o)
+		}
+	}
 }

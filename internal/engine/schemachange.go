@@ -57,6 +57,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	next = st.moveToMemory(next)
 	histories, usage := make([]history, len(next.objects)), make([]objectUsage, len(next.objects))
 	overruled := st.isOverruledBy(next)
+	var added []*object
 	unsent := st.unsentBefore() // inherit empties the present histories
 	for i, o := range next.objects {
 		e := st.predecessor(next.entity(o.entity))
@@ -70,6 +71,8 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 		}
 		if old != nil {
 			usage[i] = st.usage[old.ordinal]
+		} else {
+			added = append(added, o)
 		}
 	}
 	ledgers := make([]ledger.Ledger, len(next.entities))
@@ -99,6 +102,9 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	st.usage = usage
 	st.ledgers = ledgers
 	st.moveNear()
+	for _, o := range added {
+		st.noteReturnedFields(o)
+	}
 	if overruled {
 		st.trimAllRecords()
 	}

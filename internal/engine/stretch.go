@@ -132,6 +132,7 @@ func (c *streamCommand) save(st *store, u *update, clock int64, s *keyindex.Slot
 		return st.correct(u)
 	}
 	if outcome == codec.Saved {
+		st.markUnblocked(u)
 		st.noteLateFirsts(u, ledger.NoWriter, false)
 		// With a short keep, a backlog's sightings expire before they are as old as a live event may be.
 		mayBeHistory := u.time < st.stamp-maxLateness || st.rules >= codec.RulesV4

@@ -99,7 +99,7 @@ func (e *Eraser) earliestMentions(events []api.Event) map[string]int64 {
 		}
 		e.codec.Schema().BindWhatFits(row, &event)
 		for _, r := range references {
-			if key, named := r.KeyIn(e.codec, row); named {
+			for key := range r.KeysIn(e.codec, row) {
 				if time, seen := earliest[string(key)]; !seen || event.Time.UnixMilli() < time {
 					earliest[string(key)] = event.Time.UnixMilli()
 				}

@@ -1,6 +1,8 @@
 package erasure
 
 import (
+	"bytes"
+	"iter"
 	"maps"
 	"slices"
 
@@ -25,6 +27,9 @@ func newReference(entity *schema.Entity, fields []schema.FieldID) Reference {
 func references(s *schema.Schema) (all []Reference) {
 	for _, r := range codec.References(s) {
 		all = append(all, newReference(s.EntityByID(r.Entity), r.Fields))
+	}
+	for _, key := range s.MemberKeys() {
+		all = append(all, newReference(s.EntityByID(key.Entity), key.Fields))
 	}
 	return all
 }
@@ -118,14 +123,34 @@ func (r Reference) inObjects(c *codec.Codec, holds func(holderKey []schema.Field
 	})
 }
 
-// KeyIn returns the encoded key that an event has in the reference's fields, and whether it has one.
-func (r Reference) KeyIn(c *codec.Codec, row schema.Row) (_ []byte, named bool) {
-	var parts []string
-	for _, field := range r.Fields {
-		parts = append(parts, row[field].String())
+// KeysIn yields the encoded key that an event has in the reference's fields, if it has one. If a field is a list, each element makes a key.
+func (r Reference) KeysIn(c *codec.Codec, row schema.Row) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var parts []string
+		for _, field := range r.Fields {
+			parts = append(parts, row[field].String())
+		}
+		varying, values := 0, parts[:1:1]
+		if at := slices.IndexFunc(r.Fields, func(id schema.FieldID) bool { return c.Schema().FieldByID(id).Type == schema.List }); at >= 0 {
+			varying = at
+			values, _ = schema.Elements(row[r.Fields[at]].Text()) // a row's list has been converted, and an absent one has none
+		}
+		for _, parts[varying] = range values {
+			if key, err := c.KeyOf(r.Type, parts); err == nil && !yield(key) {
+				return
+			}
+		}
 	}
-	key, err := c.KeyOf(r.Type, parts)
-	return key, err == nil
+}
+
+// IsIn reports whether an event has an encoded key in the reference's fields.
+func (r Reference) IsIn(c *codec.Codec, row schema.Row, key []byte) bool {
+	for named := range r.KeysIn(c, row) {
+		if bytes.Equal(named, key) {
+			return true
+		}
+	}
+	return false
 }
 
 // HeldKey returns the encoded key that another entity's key holds in the reference's fields, or "" if it holds none.

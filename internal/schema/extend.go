@@ -57,6 +57,7 @@ func (s *Schema) readersOf(entity *Entity, object *Object) (served, shadow bool)
 
 // noteErasures follows the other changes. A value's `key` tells an erasure that those fields hold keys of its entity type, so the first
 // such value changes what later erasures remove, shadow or not. If the fields are all of another type's key, that entity is then dropped too.
+// A value's `member` may add fields as well; see MemberKeys.
 func (e *evolution) noteErasures() {
 	known := map[string]bool{}
 	for _, s := range []*Schema{e.old, e.wanted} {
@@ -77,6 +78,13 @@ func (e *evolution) noteErasures() {
 				}
 				e.note(change)
 			}
+		}
+		for _, key := range s.MemberKeys() {
+			what, fields := erasureChange+s.EntityByID(key.Entity).Name, strings.Join(s.keyNames(&Entity{Key: key.Fields}), " with ")
+			if !known[what+" "+fields] && s == e.wanted {
+				e.note(Change{Action: Add, What: what, Detail: fmt.Sprintf("they will also search %s, since a check asks its set for such a key", fields)})
+			}
+			known[what+" "+fields] = true
 		}
 	}
 }

@@ -123,3 +123,14 @@ func TestATrialEndsOnceAnAdminReliesOnItsObject(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberThatErasuresWillSearchForNeedsAnAdmin(t *testing.T) {
+	const payees = "    objects:\n=>    objects:\n      payees: {distinct: {of: payee}, keep: 1d, bucket: 1h}\n"
+	first, _ := evolved(t, nil, edit(beforeExtending, payees))
+	for member, needsAdmin := range map[string]bool{"payee": false, "account": true, "parent": true} {
+		_, changes := evolved(t, first, edit(beforeExtending, payees, afterValues+"    v: {ask: account.payees, window: 1d, shadow: true, member: "+member+"}\n"))
+		if slices.ContainsFunc(changes, func(c Change) bool { return !c.OnlyExtends }) != needsAdmin {
+			t.Errorf("with the member %s, the changes are %+v", member, changes)
+		}
+	}
+}

@@ -70,6 +70,16 @@ func (c *Cluster) hasBegunToOpen() bool {
 	return c.IsOpen() || c.Client.Map().Takeover.Unfinished || c.Status().Open > 0
 }
 
+// CheckErasuresRepeated follows a standby's Sync. A promoted cluster answers at once, so it must not take the place of a restored one that
+// still answers nobody, because it may hold entities that were erased after its backup.
+func (c *Cluster) CheckErasuresRepeated() error {
+	if c.settings == nil || !c.settings.Map.MayHoldErased() || c.hasBegunToOpen() || c.Client.Map().EndedLease != 0 {
+		return nil
+	}
+	return errors.New("the first region was restored, and its later erasures have not been repeated, so this standby may hold erased entities. " +
+		"Repeat them there, run its restore again with --erasures-repeated, and then promote. If that region is lost, restore its archive into empty nodes. Nothing was changed")
+}
+
 // OutlastLease comes between a standby's Sync and Open. It stops the renewals of the first region's lease, tells onWait how long
 // that may still run, and follows the archive until it has ended, or that region has sealed its history.
 func (c *Cluster) OutlastLease(ctx context.Context, onWait func(time.Duration)) error {

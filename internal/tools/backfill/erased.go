@@ -1,7 +1,6 @@
 package backfill
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -62,13 +61,12 @@ func (j *Job) addProbes(b *encoded, index int, row schema.Row, time int64) {
 		if r.IsOwnKey() && slices.ContainsFunc(b.updates, isForEntity) {
 			continue
 		}
-		key, named := r.KeyIn(j.codec, row)
-		if !named {
-			continue
-		}
-		if shard := j.codec.ShardOfKey(key); time <= j.ledgers[shard].ErasedUpTo {
-			id := noID
-			if own, _ := r.OwnKey().KeyIn(j.codec, row); bytes.Equal(own, key) {
+		for key := range r.KeysIn(j.codec, row) {
+			shard, id := j.codec.ShardOfKey(key), noID
+			if time > j.ledgers[shard].ErasedUpTo {
+				continue
+			}
+			if r.OwnKey().IsIn(j.codec, row, key) {
 				_, body, _ := codec.SplitUpdate(b.updates[0].Data)
 				id = [codec.IDBytes]byte(body)
 			}

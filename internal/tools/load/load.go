@@ -74,7 +74,7 @@ const (
 var (
 	errSchemaChanged = job.Sentinel(api.Errorf(api.CodeInvalid, "the schema has changed meanwhile"))
 	errOvertaken     = job.Sentinel(api.Errorf(api.CodeInvalid, "another load of the table has begun meanwhile"))
-	errUnblocked     = job.Sentinel(api.Errorf(api.CodeInvalid, "the snapshot is older than an erasure that has left the blocklists, so it could bring erased keys back; take a newer one"))
+	errUnblocked     = job.Sentinel(api.Errorf(api.CodeInvalid, "the snapshot is older than an erasure that has left the blocklists, or whose field was dropped and added again, so it could bring erased keys back; take a newer one"))
 )
 
 // UnfinishedError is the failure of a load that has begun to change the table.

@@ -91,7 +91,7 @@ func (c *Codec) BlockedHash(r Reference, key []byte) (uint64, *api.Error) {
 	}
 	var joined []byte
 	for n, field := range r.Fields {
-		value, err := c.schema.FieldByID(field).Type.Convert(api.StringValue(string(KeyPart(key, n, len(r.Fields)))))
+		value, err := c.schema.FieldByID(field).Type.OfMember().Convert(api.StringValue(string(KeyPart(key, n, len(r.Fields)))))
 		if err != nil {
 			return 0, api.Errorf(api.CodeInvalid, "key: %v", err)
 		}

@@ -60,7 +60,7 @@ func ParseMentions(data []byte) (Mentions, error) {
 
 // MentionHashes returns the hashes of a field's value, given as a key has it: as a part of a key, and as a cell.
 func (c *Codec) MentionHashes(field schema.FieldID, part string) (inKey, inCell uint64, _ *api.Error) {
-	value, err := c.schema.FieldByID(field).Type.Convert(api.StringValue(part))
+	value, err := c.schema.FieldByID(field).Type.OfMember().Convert(api.StringValue(part))
 	if err != nil {
 		return 0, 0, api.Errorf(api.CodeInvalid, "key: %v", err)
 	}
