@@ -184,7 +184,8 @@ func FuzzRead(f *testing.F) {
 	}
 	s := load(f, b.pool, [][]byte{b.snapshot})
 	f.Fuzz(func(t *testing.T, query []byte, now int64) {
-		if answer, _, err := s.Read(nil, query, now); (err == nil) == (len(answer) == 0) {
+		answer, _, err := s.Read(nil, query, now)
+		if asksNothing := !codec.ParseQuery(query).Questions.More(); (err == nil) == (len(answer) == 0) && (err != nil || !asksNothing) {
 			t.Fatalf("got %d bytes with %v", len(answer), err)
 		}
 	})
@@ -201,26 +202,27 @@ func TestEveryDamagedByteIsSurvived(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	for _, rules := range []codec.Rules{codec.RulesV1, codec.NewestRules} {
+	// The newest shard is larger, and has more commands to try. So a seed chooses a sixth of its bytes.
+	for rules, step := range map[codec.Rules]int{codec.RulesV1: 1, codec.NewestRules: 6} {
 		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
 			t.Parallel()
-			newFuzzBaseUnder(t, rules).damageEachByte(t)
+			newFuzzBaseUnder(t, rules).damageBytes(t, step)
 		})
 	}
 }
 
-func (b *fuzzBase) damageEachByte(t *testing.T) {
-	random := rand.New(rand.NewPCG(*firstSeed, 1))
+func (b *fuzzBase) damageBytes(t *testing.T, step int) {
+	first, random := int(*firstSeed)%step, rand.New(rand.NewPCG(*firstSeed, 1))
 	damage := func(good []byte, i int) []byte {
 		bad := bytes.Clone(good)
 		bad[i] ^= []byte{1 << random.IntN(8), byte(1 + random.IntN(255))}[random.IntN(2)]
 		return bad
 	}
-	for i := range b.snapshot {
+	for i := first; i < len(b.snapshot); i += step {
 		b.tryPages(t, damage(b.snapshot, i), random.IntN(len(b.snapshot)))
 	}
 	for _, command := range b.commands {
-		for i := range command {
+		for i := first; i < len(command); i += step {
 			b.tryEntry(t, codec.AppendCommand(nil, damage(command, i)))
 		}
 	}

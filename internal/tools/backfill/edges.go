@@ -93,20 +93,25 @@ func tallyOf(updates []update) (tally codec.Tally) {
 // mayBeCrossed reports whether the files have the events inside at other times than the shard. That is harmless if they have just the same
 // events there, as when their times are cut to whole seconds. Events that the files merely lack or add are the repair's purpose.
 func (e *edge) mayBeCrossed(repaired codec.Period) bool {
+	if len(updatesIn(e.rows, e.inside)) == 0 || e.hasSameEvents(e.inside) || e.hasSameEvents(repaired) {
+		return false
+	}
+	e.spans = slices.DeleteFunc(e.spans, func(s codec.Span) bool { return s.Unverifiable || s.SharedSince != 0 || s.Count == 0 })
+	return slices.ContainsFunc(e.spans, e.hasAtOtherTimes) || e.sharesNoTimes(repaired)
+}
+
+// hasSameEvents reports whether the rows from the edge on are just the events of the spans that reach into a period.
+func (e *edge) hasSameEvents(p codec.Period) bool {
 	var saved codec.Tally
 	compared := e.inside
 	for _, span := range e.spans {
-		if span.Period().Overlaps(e.inside) {
+		if span.Period().Overlaps(p) {
 			saved.Merge(span.Tally)
 			compared = compared.Hull(span.Period().Widen(codec.SplitUnit))
 		}
 	}
 	inFiles := tallyOf(updatesIn(e.rows, compared))
-	if inFiles.Count == 0 || inFiles.Count == saved.Count && inFiles.Content == saved.Content {
-		return false
-	}
-	e.spans = slices.DeleteFunc(e.spans, func(s codec.Span) bool { return s.Unverifiable || s.SharedSince != 0 || s.Count == 0 })
-	return slices.ContainsFunc(e.spans, e.hasAtOtherTimes) || e.sharesNoTimes(repaired)
+	return inFiles.Count == saved.Count && inFiles.Content == saved.Content
 }
 
 // hasAtOtherTimes reports whether some consecutive rows are a span's events, with other times. That needs them to have kept their order.
