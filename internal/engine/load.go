@@ -43,6 +43,12 @@ type loader struct {
 // maxItemBytes leaves room for the largest schema.
 const maxItemBytes = 64 << 20
 
+// isBounded reports whether an item must fit maxItemBytes. A shard loads whatever it has written itself, and a manifest holds
+// any number of past schemas.
+func (l *loader) isBounded(st *store, kind byte) bool {
+	return l.thorough && (kind != itemManifest || st.rules < codec.RulesV8)
+}
+
 // Load reads the next page of a snapshot into a new shard. It keeps no reference to the page. After an error the
 // shard is good only for closing.
 func (s *Shard) Load(page []byte) (err error) {
@@ -104,11 +110,11 @@ func (l *loader) whole() bool {
 }
 
 // nextItem returns the item at the start of data, and its whole size, which is more than len(data) if it is cut short.
-func nextItem(data []byte) (kind byte, body []byte, size int) {
+func nextItem(data []byte, isBounded bool) (kind byte, body []byte, size int) {
 	length, n := binary.Uvarint(data[1:])
 	size = 1 + n + int(length)
 	switch {
-	case n < 0 || length > maxItemBytes:
+	case n < 0 || length > math.MaxInt32 || isBounded && length > maxItemBytes:
 		return 0, nil, 1
 	case n == 0:
 		return 0, nil, len(data) + 1
@@ -128,9 +134,10 @@ func (l *loader) load(st *store, page []byte) error {
 		if len(l.carry) > 0 {
 			data = l.carry
 		}
-		kind, body, size := nextItem(data)
+		isBounded := l.isBounded(st, data[0])
+		kind, body, size := nextItem(data, isBounded)
 		// A snapshot taken now would hold the start of this item inside one of its own.
-		if size > maxItemBytes/2 && l.strict(st) {
+		if isBounded && size > maxItemBytes/2 && l.strict(st) {
 			l.failed, l.carry = true, nil
 			return ErrCorrupt
 		}

@@ -29,7 +29,7 @@ func (s *Shard) dueRange(now int64, pressed bool) int {
 	if !st.usesDisk || !s.serving() || st.disk.Disk == nil {
 		return best
 	}
-	if i := st.disk.oldestRange(); st.disk.awaitsPurge(&st.disk.ranges[i]) {
+	if i := st.disk.oldestRange(); st.disk.awaitsPurge(&st.disk.ranges[i]) || st.disk.holdsManyEras() {
 		return i // so that steady erasures can't starve any range
 	}
 	for i := range st.disk.ranges {
@@ -41,6 +41,17 @@ func (s *Shard) dueRange(now int64, pressed bool) int {
 		}
 	}
 	return best
+}
+
+// holdsManyEras reports whether the past schemas are worth a merge of every range, after which the shard forgets them.
+// Until then each is in memory, and in every checkpoint.
+func (d *diskState) holdsManyEras() bool {
+	const maxSchemaBytes = 8 << 20
+	total := 0
+	for i := range d.eras {
+		total += len(d.eras[i].text)
+	}
+	return total > maxSchemaBytes
 }
 
 func (st *recordState) isDue(r *hashRange, now int64, pressed bool) bool {
