@@ -8,13 +8,15 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// damage is the state of a copy that can't read one of its data files, or entries of its log. It still knows its ballot and where its
+// damage is the state of a copy that can't read one of its data files, or entries of its log, or whose next entry panics. It still knows its ballot and where its
 // log ends, so it goes on voting and acknowledging. It keeps all that it has until another voter's checkpoint has replaced that, since
 // the error may pass, and the others' files may turn out damaged too.
 type damage struct {
 	// stopped says that the next entry needs what can't be read. The copy then applies nothing, and doesn't lead.
 	stopped       bool
 	failedFetches int
+	// panicsAt is the entry that has crashed this node twice, or zero.
+	panicsAt replica.Index
 	// failedReads counts the tasks in a row whose entries couldn't be read from the log. The last of those ended at unreadUpTo, and
 	// the next one starts at rereadAt.
 	failedReads int

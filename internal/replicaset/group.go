@@ -275,7 +275,8 @@ func (h *Host) Applied(t *store.Task) {
 	case errors.Is(t.Err, store.ErrDataDamaged):
 		h.stopApplying(g)
 	case t.Err != nil:
-		h.rereadLater(g, t.Entries[len(t.Entries)-1].Index)
+		g.damage.panicsAt = h.store.RefusedEntry(t)
+		h.rereadLater(g, cmp.Or(g.damage.panicsAt, t.Entries[len(t.Entries)-1].Index))
 	default:
 		if g.damage.stopped { // the log can be read again
 			g.damage = damage{}

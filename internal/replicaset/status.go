@@ -46,6 +46,8 @@ type CopyStatus struct {
 	WaitsFor                    []shardmap.NodeID
 	// Damaged says that the copy can't read its log or a data file.
 	Damaged bool
+	// PanicsAt, unless it is zero, is the entry at which it has stopped, since that has crashed the node twice.
+	PanicsAt replica.Index
 	// Unreported, if set, is a committed membership that this primary should report to the catalog.
 	Unreported *replica.Membership
 }
@@ -119,7 +121,7 @@ func (h *Host) CopyStatus(id shardmap.ShardID) (CopyStatus, bool) {
 func (g *group) status() CopyStatus {
 	c := CopyStatus{Group: g.id, View: g.view, Trust: g.copy.Ballot().Trust, Voters: g.copy.NeededVoters(), LastStamp: g.copy.LastStamp()}
 	c.Checkpoint, c.Applied, c.Commit, c.End = g.copy.Indexes()
-	c.Damaged = g.needsReplacing()
+	c.Damaged, c.PanicsAt = g.needsReplacing(), g.damage.panicsAt
 	c.Wait, c.WaitsFor = g.copy.Waiting()
 	if membership, ok := g.copy.Unreported(); ok {
 		c.Unreported = &membership

@@ -64,11 +64,30 @@ type Applier struct {
 	buffer []byte
 	result []byte
 	pages  engine.Pages
+	// running are the tasks that it is working on. alone is the entry of a task that may crash, while it works on nothing else.
+	running []*Task
+	alone   *replica.Entry
 }
 
 // Run applies the tasks together, so that the engine can look ahead across shards.
 func (a *Applier) Run(tasks []*Task) {
-	a.jobs, a.buffer = a.jobs[:0], a.buffer[:0]
+	defer a.noteIfPanicking()
+	if len(a.Store.crashes) == 0 || !slices.ContainsFunc(tasks, a.Store.mayCrash) {
+		a.run(tasks, false)
+		return
+	}
+	for i, t := range tasks {
+		if a.Store.RefusedEntry(t) != 0 {
+			t.Err = ErrEntryPanics
+		} else {
+			a.run(tasks[i:i+1], a.Store.mayCrash(t))
+		}
+	}
+}
+
+// run with oneByOne takes a single task, and knows at each moment which of its entries it is working on.
+func (a *Applier) run(tasks []*Task, oneByOne bool) {
+	a.jobs, a.buffer, a.running = a.jobs[:0], a.buffer[:0], tasks
 	for _, t := range tasks {
 		prefetch.ToWrite(t.Machine)
 		prefetch.Start(t.Entries, 1)
@@ -94,7 +113,14 @@ func (a *Applier) Run(tasks []*Task) {
 		}
 	}
 	a.engine.Pause = a.Pause
-	a.engine.Apply(a.jobs)
+	if !oneByOne {
+		a.engine.Apply(a.jobs)
+	}
+	for i := 0; oneByOne && i < len(a.jobs); i++ {
+		a.alone = &tasks[0].Entries[i]
+		a.engine.Apply(a.jobs[i : i+1])
+	}
+	a.alone = nil
 
 	for _, t := range tasks {
 		t.Machine.recent.newer.prefetchEnd()
@@ -107,10 +133,11 @@ func (a *Applier) Run(tasks []*Task) {
 	jobs := a.jobs
 	for _, t := range tasks {
 		if t.Err == nil {
-			jobs = a.finish(t, jobs)
+			jobs = a.finish(t, jobs, oneByOne)
 		}
 		t.Machine.mu.Unlock()
 	}
+	a.running = nil
 }
 
 // fill reads the task's evicted entries back from the log.
@@ -136,7 +163,7 @@ func (a *Applier) addJobs(t *Task) {
 }
 
 // finish reports the task's results from the first of the jobs, and returns the other jobs.
-func (a *Applier) finish(t *Task, jobs []engine.Job) []engine.Job {
+func (a *Applier) finish(t *Task, jobs []engine.Job, oneByOne bool) []engine.Job {
 	m := t.Machine
 	t.ErasedAt, t.Adopts = 0, false
 	if m.Shard != nil && m.Shard.HasFiles() {
@@ -150,7 +177,9 @@ func (a *Applier) finish(t *Task, jobs []engine.Job) []engine.Job {
 	}
 	for i := range t.Entries {
 		e := &t.Entries[i]
-		a.result, m.index = a.result[:0], e.Index
+		if a.result, m.index = a.result[:0], e.Index; oneByOne {
+			a.alone = e
+		}
 		switch {
 		case m.Shard != nil:
 			m.recent.Review(&jobs[0])
@@ -172,7 +201,7 @@ func (a *Applier) finish(t *Task, jobs []engine.Job) []engine.Job {
 			a.Done(t.Tokens[i], e.Position, a.result, m.recent.Known())
 		}
 	}
-	if t.Snapshot != nil {
+	if a.alone = nil; t.Snapshot != nil {
 		t.Snapshot.take(m)
 	}
 	return jobs

@@ -111,6 +111,9 @@ func (s *Store) recover(p *replay, found wal.Recovery) (state State, err error) 
 	if err := s.loadCopies(p, files, incarnation, &state); err != nil {
 		return state, err
 	}
+	if err := s.loadCrashes(state.Copies); err != nil {
+		return state, err
+	}
 	if len(state.Doubts) > 0 {
 		if err := s.log.NewID(); err != nil {
 			return state, err

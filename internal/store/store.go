@@ -54,6 +54,9 @@ type Config struct {
 	OnApplied func(shardmap.ShardID, []replica.Entry)
 	// ReadHangsAfter is how long a merge or an entry waits for one read before that has ErrReadHangs. Zero means for ever.
 	ReadHangsAfter time.Duration
+	// Build names the program. OnCrash, if set, gets each note of entries that an Applier has panicked on, with any failure to save it.
+	Build   string
+	OnCrash func(Crash, error)
 	// OnDamage, if set, gets a machine's first failure to read a data file. It must not block.
 	OnDamage func(shardmap.ShardID, error)
 }
@@ -73,6 +76,9 @@ type Store struct {
 
 	// checkpoints has the checkpoint.Ref of each checkpoint that is held.
 	checkpoints sync.Map
+
+	// crashes are the notes of earlier processes.
+	crashes []Crash
 
 	incarnationSalt uint64
 	// incarnation is the node's own, as last saved.

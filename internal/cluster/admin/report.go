@@ -98,6 +98,8 @@ type CopyReport struct {
 	WaitsFor []shardmap.NodeID `json:"waits_for,omitempty"`
 	// Damaged says that the copy can't read its log or a data file.
 	Damaged bool `json:"damaged,omitempty"`
+	// PanicsAt, unless it is zero, is the entry at which the copy has stopped, since that has crashed its node twice.
+	PanicsAt uint64 `json:"panics_at,omitempty"`
 	// Settling says that the copy has just got a new primary or new voters, after which a short wait is normal.
 	Settling bool `json:"settling,omitempty"`
 

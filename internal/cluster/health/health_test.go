@@ -99,6 +99,15 @@ func TestVerdicts(t *testing.T) {
 			admin.Waiting, "have rebooted", "n1 n2 n3", "",
 		},
 		{
+			"an entry crashes every copy",
+			func(s scene) {
+				for node := 1; node <= 3; node++ {
+					s.copyOn(node).PanicsAt, s.copyOn(node).Serving = 71, false
+				}
+			},
+			admin.Waiting, "n1, n2 and n3 have stopped at entry 71, which crashes this release. Report", "n1 n2 n3", "",
+		},
+		{
 			"no copy could read its files at the start",
 			func(s scene) {
 				for node := 1; node <= 3; node++ {

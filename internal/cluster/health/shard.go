@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -102,7 +103,20 @@ func (g *group) whyNoWrites() []string {
 	return causes
 }
 
+// panicAdvice is empty unless most copies have stopped at an entry.
+func (g *group) panicAdvice() string {
+	stopped := g.votersThat(func(_ shardmap.NodeID, c *admin.CopyReport) bool { return c != nil && c.PanicsAt != 0 })
+	if !g.isMajority(len(stopped)) {
+		return ""
+	}
+	return g.clause(stopped, "has", "have")[0] + fmt.Sprintf(" stopped at entry %d, which crashes this release. ", g.copyOn(stopped[0]).PanicsAt) +
+		`Report the panic in the nodes' logs, and start a release that fixes it. Until then, "lately restore --as-of" a time before the first crash gives a new cluster without that entry`
+}
+
 func (g *group) whyNoPrimary() string {
+	if advice := g.panicAdvice(); advice != "" {
+		return advice
+	}
 	if rolledBack := g.rolledBack(); rolledBack != nil {
 		return g.clause(rolledBack, "has an old or empty disk", "have old or empty disks")[0] +
 			`, so no copy is sure to have every saved write. ` +
@@ -123,7 +137,7 @@ func (g *group) whyNoPrimary() string {
 
 // voterProblems says what keeps each voter from doing its part.
 func (g *group) voterProblems() []string {
-	var starting, unproven, stalled, full, damaged, clockInDoubt, leaving, cutOff, behind []shardmap.NodeID
+	var starting, unproven, stalled, full, panicking, damaged, clockInDoubt, leaving, cutOff, behind []shardmap.NodeID
 	for _, id := range g.voters {
 		a, c := g.answers[id], g.copyOn(id)
 		switch {
@@ -138,6 +152,8 @@ func (g *group) voterProblems() []string {
 			leaving = append(leaving, id)
 		case c == nil || !c.Trusted:
 			unproven = append(unproven, id)
+		case c.PanicsAt != 0:
+			panicking = append(panicking, id)
 		case c.Damaged:
 			damaged = append(damaged, id)
 		case a.ClockInDoubt && g.primary == nil:
@@ -153,6 +169,8 @@ func (g *group) voterProblems() []string {
 		g.clause(starting, "is reading its disk", "are reading their disks"),
 		g.clause(stalled, "has a stalled disk", "have stalled disks"),
 		g.clause(full, "has a full disk", "have full disks"),
+		g.clause(panicking, "has stopped at an entry that crashed it twice, and waits for a peer's checkpoint",
+			"have stopped at an entry that crashed them twice, and wait for a peer's checkpoint"),
 		g.clause(damaged, "has an unreadable file, and has logged its name", "have unreadable files, and have logged their names"),
 		g.clause(leaving, "is stopping", "are stopping"),
 		g.clause(unproven, "has rebooted or lost data, and can't vote until the other copies show what it missed",
