@@ -18,14 +18,15 @@ func newGiveUpCommand() *cobra.Command {
 	var vouch bool
 	cmd := &cobra.Command{
 		Use:   "give-up NODE...",
-		Short: "Go on without machines that won't return, losing nothing",
+		Short: "Go on without machines that won't return, losing no saved write",
 		Long: `Brings back the shards that wait for a lost machine, as they do after a power
 cut, and takes its node out of the cluster for good. If the node is running on an
 empty, old or damaged disk, it stays a member, and its copies are filled again.
 
 A rebooted node can't tell its own disk from an old snapshot, so it waits for the
 other copies. Here you vouch that no other node's disk was restored from a snapshot.
-The shards then go on from their two other disks, and their answers stay complete.
+The shards then go on from their two other disks, with every saved write. If checks
+save after, the power cut may have lost pending events, and "lately status" lists that gap.
 
 A shard that has lost a second copy is refused, and needs "lately recover".
 Nothing changes until you confirm. If this command is interrupted, run it again.`,

@@ -17,7 +17,7 @@ type GiveUpRequest struct {
 
 // GiveUpPlan says what becomes of the groups that wait for those nodes.
 type GiveUpPlan struct {
-	// Revived go on, with nothing lost, from the disks of the nodes in Disks.
+	// Revived go on, with every saved write, from the disks of the nodes in Disks.
 	Revived []shardmap.ShardID `json:"revived,omitempty"`
 	Disks   []string           `json:"disks,omitempty"`
 	// Refused have lost a second copy. They wait on, and so the nodes stay members.

@@ -104,7 +104,7 @@ func (s *Survey) sortStuckGroups() (whole, damaged []shardmap.ShardID, lost []sh
 	return whole, damaged, slices.Compact(lost)
 }
 
-// NodesToGiveUp names the nodes without which some waiting groups can go on with nothing lost.
+// NodesToGiveUp names the nodes without which some waiting groups can go on with every saved write.
 func (s *Survey) NodesToGiveUp() []string {
 	_, _, lost := s.sortStuckGroups()
 	return s.names(lost)
@@ -128,7 +128,7 @@ func (s *Survey) recoveryAdvice() string {
 	if slices.ContainsFunc(lost, s.Up) {
 		condition = s.clause(lost, "has lost its data for good", "have lost their data for good")
 	}
-	advice := fmt.Sprintf("If %s, %s. Then %s can go on from the other disks, with nothing lost.", condition[0], step, Groups(whole))
+	advice := fmt.Sprintf("If %s, %s. Then %s can go on from the other disks, with every saved write.", condition[0], step, Groups(whole))
 	if damaged != nil {
 		advice += " After that, " + acceptLoss
 	}

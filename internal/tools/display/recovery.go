@@ -67,7 +67,8 @@ func Sources(out io.Writer, plan admin.RecoveryPlan) {
 // GiveUpPlan says what giving the named nodes up would do, and what the operator vouches for.
 func GiveUpPlan(out io.Writer, names []string, plan admin.GiveUpPlan) {
 	if plan.Revived != nil {
-		fmt.Fprintf(out, "%s can go on from the disks of %s, with nothing lost.\n", words.Capitalize(health.Groups(plan.Revived)), words.List(plan.Disks))
+		fmt.Fprintf(out, "%s can go on from the disks of %s, with every saved write.\n"+
+			"If checks save after, a power cut may have lost their pending events. Answers are then incomplete, and \"lately status\" lists the gap.\n", words.Capitalize(health.Groups(plan.Revived)), words.List(plan.Disks))
 	}
 	if names = plan.TakenOut(names); plan.Refused == nil && len(names) > 0 {
 		fmt.Fprintf(out, "This takes %s out of the cluster. A disk that is given up never counts again.\n", words.List(names))
