@@ -193,7 +193,7 @@ func (c *Client) writeToChannel(conn *Conn) bool {
 		return ch != nil
 	}
 	frames := c.TakeFrames(conn, wire.Requests{})
-	ch.SetNearest(c.nearestForNodes())
+	ch.SetNearest(c.nearest.id)
 	ch.Write(frames.Bytes(), c.wallMs())
 	if ch.lender != nil {
 		frames.Reset()

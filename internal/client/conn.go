@@ -35,8 +35,6 @@ type Conn struct {
 
 	// frames holds the requests that the shell has yet to take.
 	frames wire.Requests
-	// named says that the client has sent its ID here.
-	named bool
 	// heldKeys wait for its next request, until heldKeysDue. listsHeldKeys says that it is among heldKeys.conns.
 	heldKeys                      []wire.HeldKey
 	heldKeysDue                   flow.Instant
@@ -163,9 +161,6 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 }
 
 func (c *Client) appendOp(conn *Conn, encoded *wire.Op) {
-	if encoded.Asks {
-		c.introduce(conn)
-	}
 	if len(conn.heldKeys) > 0 {
 		c.frameHeldKeys(conn)
 	}
@@ -339,7 +334,7 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 	case reply.Tag == wire.TagNodesChanged:
 		c.noteMapVersion(conn, reply.Position)
 		c.takeReports(conn.node, reply.Body)
-	case index == inquirySlot, reply.Tag == wire.TagRollCall:
+	case index == inquirySlot:
 	case index == nearestSlot:
 		c.receiveNearestPong(conn)
 	case index == mapVersionSlot:
@@ -438,7 +433,6 @@ func (c *Client) receiveAck(conn *Conn, index uint32, reply *wire.Reply) {
 	if conn.doubled == 0 {
 		conn.doublings = 0
 	}
-	c.discountOldNode(w, reply)
 	c.learnFrom(conn, w.shard, reply, s.sentAt)
 	switch {
 	case w.done:

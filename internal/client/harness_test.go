@@ -110,9 +110,6 @@ func (h *harness) flush() {
 func (h *harness) decode(conn *Conn, frames []byte) {
 	in := wire.NewReader(bytes.NewReader(frames), wire.MaxMessageBytes)
 	for message, err := in.Next(); err == nil; message, err = in.Next() {
-		if wire.IsPresence(message) {
-			continue
-		}
 		if wire.IsHeldKeys(message) {
 			h.must(wire.VisitHeldKeys(message, func(k wire.HeldKey) { h.named = append(h.named, namedKey{k, conn, h.client.now}) }))
 			continue

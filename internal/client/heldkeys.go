@@ -186,7 +186,7 @@ func (w *write) isAdmitted() bool {
 
 func (c *Client) nameKeyOf(w *write) {
 	h, id := &c.heldKeys, nameID{shard: w.shard, allKeys: true}
-	if w.isOfFlood = w.isOfFlood && c.view.Rules >= codec.RulesV7; !w.isOfFlood {
+	if !w.isOfFlood {
 		var query codec.ParsedQuery
 		query.Parse(w.eventQuery)
 		id = nameID{shard: w.shard, key: wire.HashKey(query.Key)}
@@ -325,9 +325,9 @@ func (c *Client) renameIfDue() {
 	}
 }
 
-// announceNames tells a node that this client names all that it keeps, so that the node needn't assume that it keeps a hot key's updates.
+// announceNames tells a node of RulesV7 that this client names all that it keeps. That node would otherwise take it for an older one.
 func (c *Client) announceNames(conn *Conn) {
-	if !conn.announcedNames && c.view.Rules >= codec.RulesV7 {
+	if !conn.announcedNames {
 		conn.announcedNames = true
 		conn.borrowFrames()
 		conn.frames.AddHeldKeys(nil)
@@ -336,11 +336,8 @@ func (c *Client) announceNames(conn *Conn) {
 
 // frameHeldKeys puts a connection's waiting entries ahead of its next request.
 func (c *Client) frameHeldKeys(conn *Conn) {
-	if conn.borrowFrames(); c.view.Rules >= codec.RulesV7 {
-		conn.frames.AddHeldKeys(conn.heldKeys)
-	} else {
-		conn.frames.AddTimedKeys(conn.heldKeys, flow.NameLasts)
-	}
+	conn.borrowFrames()
+	conn.frames.AddHeldKeys(conn.heldKeys)
 	conn.heldKeys = nil
 }
 

@@ -230,20 +230,6 @@ func TestAFloodTakesOneNameForAllKeysOfAShardAtEachCopy(t *testing.T) {
 	}
 }
 
-func TestNodesOfVersion6AreSentOnlyTimedNames(t *testing.T) {
-	l := newHolding(t, codec.RulesV6)
-	l.holdDeviceUpdate()
-	l.idle(flow.MaxYield + time.Second)
-	for _, n := range l.named {
-		if n.Lasts != flow.NameLasts {
-			t.Errorf("such a node would end the connection for %+v", n)
-		}
-	}
-	if len(l.named) != 2*2 {
-		t.Errorf("two keys were named to two copies %d times", len(l.named))
-	}
-}
-
 // A node keeps the names of a connection that has ended.
 func TestANameIsWithdrawnOnANewConnection(t *testing.T) {
 	l := newHolding(t, codec.RulesV7)

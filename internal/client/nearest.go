@@ -7,7 +7,6 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
@@ -36,14 +35,6 @@ func (c *Client) timeNode(id shardmap.NodeID, sentAt flow.Instant) {
 	} else if id == n.id {
 		n.roundTrip = min(roundTrip, n.roundTrip+n.roundTrip/4)
 	}
-}
-
-// nearestForNodes returns zero while some node may not know what to make of it.
-func (c *Client) nearestForNodes() shardmap.NodeID {
-	if c.view.Rules < codec.RulesV7 {
-		return 0
-	}
-	return c.nearest.id
 }
 
 // seekNearest pings the nearest node and each of the others in turn, since the hellos may have met a busy moment.

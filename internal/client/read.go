@@ -96,7 +96,7 @@ func (r *read) sendTo(c *Client, n *node) {
 	var event *write
 	c.takeEventAlong(r, n)
 	if w := r.event; w != nil && w.parked && !w.done {
-		event, w.parked, w.commit.ended = w, false, false
+		event, w.parked = w, false
 		w.tried[0], w.tries = n.id, 1
 		w.describe(&encoded)
 		encoded.SavesEvent, encoded.Salt = true, w.salt

@@ -40,7 +40,6 @@ func TestANodesHalfAnsweredCheckFailsIfTheNextSchemaRefusesIt(t *testing.T) {
 		api.CodeInvalid:  strings.Replace(twoEntityCheck, "shop: string", "shop: string, note: int", 1),
 	} {
 		h, got := newHarnessOf(t, 0, 1, 2, 3), new(checkOutcome)
-		h.client.view.Rules = codec.RulesV6
 		h.refreshTo(twoEntityCheck)
 		event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("card", "c"), api.String("shop", "s"), api.String("note", "text")}}
 		options := Options{Began: h.client.now, Wall: event.Time, Timeout: time.Second, Expires: true}

@@ -113,10 +113,7 @@ func (s *eventSave) start(c *Client) {
 		s.expect(w)
 		w.save, w.parked = s, true
 		w.salt = s.saltOfNextWrite(c)
-		w.urgent, w.commit.isNeeded = c.hasRules6(), c.hasRules6()
-		if !w.urgent {
-			w.ackWithin = c.pace().AcknowledgeCheck
-		}
+		w.ackWithin = c.pace().AcknowledgeCheck
 		if c.hasRoom(writeOp, w.shard) {
 			w.saveBytes = s.heldBytes / len(s.writes)
 			c.charge(&w.op, w.saveBytes)

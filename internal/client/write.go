@@ -45,7 +45,6 @@ type write struct {
 	eventQuery []byte
 	save       *eventSave
 	entity     schema.EntityID
-	commit     commitWait
 	// wasAsked says that a query has brought its update to a copy, which may keep that as a hint and have it saved.
 	wasAsked bool
 	// carrier, until the check ends, is the read of that query. parked says that the write waits for that read's next attempt, or for
@@ -211,7 +210,6 @@ func (w *write) failed(c *Client, reason *api.Error) {
 	for _, m := range w.members {
 		w.settle(c, m, codec.Unavailable, reason)
 	}
-	w.endCommitWait(c, nil)
 }
 
 func (w *write) settle(c *Client, m member, outcome codec.Outcome, reason *api.Error) {
@@ -237,9 +235,6 @@ func (w *write) served(c *Client, reply *wire.Reply, from *node) {
 	if w.parts != nil {
 		w.serveParts(c, reply, from)
 		return
-	}
-	if w.fromCheck {
-		defer w.endCommitWait(c, reply)
 	}
 	if reply.RefusingWrites && w.check != nil && (reply.Status == wire.Overloaded || slices.ContainsFunc(w.outcomesIn(reply), mustResend)) {
 		// The shard won't take the event for a while. A check's caller can't wait for memory or disk space, as Record's may.

@@ -317,22 +317,3 @@ func (s *Shard) HasSaved(key, body []byte) bool {
 	defer s.mu.RUnlock()
 	return s.serving() && s.store.holdsID(dedup.NewID(body, s.store.boundHash(key)))
 }
-
-// RemoveSaved takes a run of codec.Deposits, and removes in place the updates whose IDs the shard remembers. It reports
-// false if it would have to wait for the shard.
-func (s *Shard) RemoveSaved(commands []byte) (unsaved []byte, done bool) {
-	if !s.mu.TryRLock() {
-		return commands, false
-	}
-	defer s.mu.RUnlock()
-	if !s.serving() {
-		return commands, true
-	}
-	unsaved = commands[:0]
-	for sender, command := range codec.Deposits(commands) {
-		if u, ok := codec.FirstUpdate(command); !ok || !s.store.holdsID(dedup.NewID(u.ID, s.store.boundHash(u.Key))) {
-			unsaved = codec.AppendDeposit(unsaved, sender, command)
-		}
-	}
-	return unsaved, true
-}

@@ -137,8 +137,6 @@ func NarrowAfter(timeLeft time.Duration) time.Duration { return patienceOf(timeL
 type CheckLimit struct {
 	// Cuts holds, for each rank, the share of checks to hold back.
 	Cuts [Ranks]float64
-	// Full says that the node has no time to spare, and would gain little by cutting more hot checks.
-	Full bool
 
 	// reads are those of the present interval, which began at since, when the loops had worked for so long. lastWait is the mean wait in the one before.
 	reads    Reads
@@ -335,7 +333,7 @@ func (l *CheckLimit) hotPrevails() bool {
 
 // share turns the limits into Cuts. The lowest rank is served first.
 func (l *CheckLimit) share(i *interval) {
-	l.Cuts, l.Full = [Ranks]float64{}, i.isSlow() || l.busy > busyShare
+	l.Cuts = [Ranks]float64{}
 	all, least := math.Inf(1), l.leastOfRank()
 	if l.allowed > 0 { // less, so that the queue is gone in twice the reads' timeout
 		all = l.allowed * l.offeredIn * max(1-float64(max(i.wait-slowWait(i.patience), 0))/float64(2*i.patience), 0.5)
@@ -354,7 +352,6 @@ func (l *CheckLimit) share(i *interval) {
 		gets := min(wanted, max(room-given, 0))
 		if given += gets; gets < wanted {
 			l.Cuts[rank], *cutAt = (wanted-gets)/l.offered[rank], i.end
-			l.Full = l.Full && (rank == first || gets == 0)
 		}
 		if rank > first && l.hasOnset {
 			l.Cuts[rank] = max(l.Cuts[rank], cutAtOnset)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -36,7 +37,7 @@ func newRig(t *testing.T) *rig {
 }
 
 // restart begins a new process on the same memory.
-func (r *rig) restart(record []byte) (rest []byte) {
+func (r *rig) restart(record []byte) (whole []shardmap.ShardID) {
 	r.Ledger = NewLedger(Config{Shards: 1, Hasher: codec.NewHasher([16]byte{}), Store: tail.Open(r.memory, 1, tail.NewHolder(1, 1))})
 	r.UsesStore = true
 	return r.Start(record, time.Second, noon)
@@ -154,10 +155,10 @@ func TestDebtsOutliveACrashAndAStopWithAReboot(t *testing.T) {
 	r.owe(true, "a")
 	r.restart(nil)
 	r.expect("a", "saved")
-	record := r.Stop()
+	record := r.Stop(nil)
 	clear(r.memory)
-	if rest := r.restart(record); len(rest) > 0 || !r.Entries(0)[0].IsShared || r.Entries(0)[0].SinceMs != noon {
-		t.Errorf("the debt is %+v, and %d bytes of the record are left", r.Entries(0)[0], len(rest))
+	if whole := r.restart(record); len(whole) > 0 || !r.Entries(0)[0].IsShared || r.Entries(0)[0].SinceMs != noon {
+		t.Errorf("the debt is %+v, and the stop passes for one of rules 6 in %v", r.Entries(0)[0], whole)
 	}
 	r.expect("a", "saved")
 }

@@ -1,37 +1,41 @@
 package owed
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// The record of a stop has a section for each shard with debts. The sixth and seventh releases wrote their deposits in the same layout.
+// The record of a stop has a section for each shard with debts. It has the layout in which nodes kept clients' deposits under RulesV6,
+// so those become debts, and the seventh release reads debts as deposits.
 //
-//	section: | shard | flags | bytes that are unused | count | debts |
-//	debt:    | unused | since | flags | a run of codec.Deposits, as bytes |
+//	section: | shard | flags: is whole, has lost entries | the updates of those, as bytes | count | debts |
+//	debt:    | unused | since | flags: two unused, is shared | a run of | sender 8 | command as bytes |, as bytes |
 
-// Stop returns the record that takes the ledger through a reboot.
-func (l *Ledger) Stop() (record []byte) {
+// Stop returns the record that takes the ledger through a reboot. whole is as in Start.
+func (l *Ledger) Stop(whole []shardmap.ShardID) (record []byte) {
 	for id, a := range l.accounts {
-		if len(a.entries) > 0 {
-			record = varint.Append(record, uint64(id), varint.Flags(false, false, true), 0, uint64(len(a.entries)))
+		if isWhole := slices.Contains(whole, shardmap.ShardID(id)); isWhole || len(a.entries) > 0 {
+			record = varint.Append(record, uint64(id), varint.Flags(isWhole), 0, uint64(len(a.entries)))
 		}
 		for _, e := range a.entries {
-			var deposits []byte
+			var run []byte
 			for command := range codec.Commands(e.Commands) {
-				deposits = codec.AppendDeposit(deposits, codec.Anyone, command)
+				run = codec.AppendCommand(binary.LittleEndian.AppendUint64(run, codec.Anyone), command)
 			}
-			record = codec.AppendBytes(varint.Append(record, 0, uint64(e.SinceMs), varint.Flags(false, e.IsShared)), deposits)
+			record = codec.AppendBytes(varint.Append(record, 0, uint64(e.SinceMs), varint.Flags(false, false, e.IsShared)), run)
 		}
 	}
 	return record
 }
 
-// Start takes over the debts of the node's last process, from the record of its stop or else from the store. It returns the sections
-// that have deposits.
-func (l *Ledger) Start(record []byte, now replica.Instant, wallMs int64) (rest []byte) {
+// Start takes over the debts of the node's last process, from the record of its stop or else from the store. It returns the shards of which
+// a stop under RulesV6 has kept every pending event that the node knew.
+func (l *Ledger) Start(record []byte, now replica.Instant, wallMs int64) (whole []shardmap.ShardID) {
 	for id := range shardmap.ShardID(len(l.accounts)) {
 		stored := l.config.Store.TakeDebts(id)
 		for d := range In(stored) {
@@ -41,25 +45,23 @@ func (l *Ledger) Start(record []byte, now replica.Instant, wallMs int64) (rest [
 		}
 	}
 	for r := varint.NewReader(record); r.More(); {
-		var hasDebts bool
-		section, id := r.Rest(), replica.ReadGroup(&r)
-		r.Flags(new(bool), new(bool), &hasDebts)
-		r.Bytes()
+		var isWhole, hasLostEntries bool
+		id := shardmap.ShardID(r.AtMost(uint64(len(l.accounts) - 1)))
+		r.Flags(&isWhole, &hasLostEntries)
+		if lostUpdates := r.Bytes(); isWhole && !hasLostEntries && len(lostUpdates) == 0 {
+			whole = append(whole, id)
+		}
 		for range r.Count() {
 			var isShared bool
 			_, sinceMs := r.Uvarint(), int64(r.Uvarint())
-			r.Flags(new(bool), &isShared)
+			r.Flags(new(bool), new(bool), &isShared)
 			var commands []byte
-			for _, command := range codec.Deposits(r.Bytes()) {
-				commands = codec.AppendCommand(commands, command)
+			for run := codec.NewReader(r.Bytes()); run.More(); {
+				run.Uint64()
+				commands = codec.AppendCommand(commands, run.Bytes())
 			}
-			if hasDebts {
-				l.Add(id, New(commands, sinceMs, isShared), now, wallMs)
-			}
-		}
-		if !hasDebts {
-			rest = append(rest, section[:len(section)-len(r.Rest())]...)
+			l.Add(id, New(commands, sinceMs, isShared), now, wallMs)
 		}
 	}
-	return rest
+	return whole
 }

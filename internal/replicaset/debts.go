@@ -318,16 +318,17 @@ func (h *Host) Unlogged(id shardmap.ShardID) (run []byte) {
 	return run
 }
 
-// startDebts takes over the last process's, and returns the rest of its record.
-func (h *Host) startDebts(record []byte) []byte {
+// startDebts takes over the last process's.
+func (h *Host) startDebts(record []byte) {
 	shards := len(h.shards.Shards)
 	h.debts = owed.NewLedger(owed.Config{Shards: shards, Hasher: codec.NewHasher(h.shards.Secret), Store: h.tails})
 	h.debts.UsesStore = h.knowsDebts()
-	record = h.debts.Start(record, h.now.Mono, h.now.WallMs)
+	for _, id := range h.debts.Start(record, h.now.Mono, h.now.WallMs) {
+		h.noteWholeStop(id)
+	}
 	for id := range shardmap.ShardID(shards) {
 		h.publishDebts(id)
 	}
-	return record
 }
 
 // KeepDebts ends the node's log with all that it owes. A stopping node calls it just before it closes its store. If the disk has no room
@@ -340,7 +341,7 @@ func (h *Host) KeepDebts() bool {
 		}
 	}
 	for budget := h.config.DebtBudget; ; budget /= 4 {
-		record := append(h.rules6.Stop(), h.debts.Stop()...)
+		record := h.debts.Stop(h.wholeStops())
 		if len(record) == 0 {
 			return true
 		}

@@ -31,7 +31,7 @@ func (e *env) IsSilent(id replica.NodeID) bool { return e.host.findsSilent(id) }
 func (e *env) IsLost(id replica.NodeID) bool { return e.host.isLost(id) }
 
 func (e *env) ConfirmsAnswers() bool {
-	return e.id != shardmap.Catalog && e.view != nil && e.view.Rules >= codec.RulesV7 && e.host.rules6.IsOver(e.id)
+	return e.id != shardmap.Catalog && e.view != nil && e.view.Rules >= codec.RulesV7
 }
 
 func (e *env) DisksFull() bool { return e.host.roomOf((*group)(e)).DiskFull }

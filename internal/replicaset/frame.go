@@ -9,13 +9,12 @@ import (
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/refcount"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/rules6"
 	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// Frame is what one step sends to one node: a heartbeat, a ping, tails, debts, a KeptAnswer, a message of rules 6, or messages of any groups.
+// Frame is what one step sends to one node: a heartbeat, a ping, tails, debts, a KeptAnswer, or messages of any groups.
 type Frame struct {
 	From, To    shardmap.NodeID
 	Incarnation uint64
@@ -28,8 +27,6 @@ type Frame struct {
 	// DeferSync lets the receiver put off the fsync for these entries until its own next round.
 	DeferSync  bool
 	Tails      tail.Messages
-	Handover   *rules6.Handover
-	Deposits   *rules6.DepositReport
 	KeptAnswer *KeptAnswer
 	Owed       []owed.Message
 	// Ping, unless it is zero, is the sender's time. The receiver sends that back at once, as Pong.
@@ -63,9 +60,10 @@ func (f *Frame) add(m replica.Message) {
 // AppendHead encodes all but the messages, which follow it to the end of the
 // frame. From and To are known from the connection.
 func (f *Frame) AppendHead(dst []byte) []byte {
-	hasPing, inDoubt := f.Ping != 0 || f.Pong != 0, f.Handover != nil && f.Handover.InDoubt
+	const retired = false
+	hasPing := f.Ping != 0 || f.Pong != 0
 	hasWatermarks := f.Watermarks != Watermarks{}
-	flags := varint.Flags(f.Heartbeat != nil, f.DeferSync, f.Handover != nil, !f.Tails.IsEmpty(), hasPing, f.Deposits != nil, inDoubt, f.KeptAnswer != nil, hasWatermarks, len(f.Owed) > 0)
+	flags := varint.Flags(f.Heartbeat != nil, f.DeferSync, retired, !f.Tails.IsEmpty(), hasPing, retired, retired, f.KeptAnswer != nil, hasWatermarks, len(f.Owed) > 0)
 	dst = varint.Append(dst, f.Incarnation, flags, uint64(len(f.Known)))
 	for _, k := range f.Known {
 		dst = varint.Append(dst, uint64(k.Node), k.Incarnation)
@@ -76,17 +74,11 @@ func (f *Frame) AppendHead(dst []byte) []byte {
 	if f.Heartbeat != nil {
 		dst = f.Heartbeat.append(dst)
 	}
-	if f.Handover != nil {
-		dst = f.Handover.Append(dst)
-	}
 	if !f.Tails.IsEmpty() {
 		dst = f.Tails.Append(dst)
 	}
 	if hasPing {
 		dst = varint.Append(dst, uint64(f.Ping), uint64(f.Pong))
-	}
-	if f.Deposits != nil {
-		dst = f.Deposits.Append(dst)
 	}
 	if f.KeptAnswer != nil {
 		dst = f.KeptAnswer.append(dst)
@@ -120,10 +112,13 @@ func (f *Frame) Recycle() {
 // Decode fills in an empty frame, but for From and To. It copies the data.
 func (f *Frame) Decode(data []byte) error {
 	f.input = refcount.Clone(data)
-	var hasHeartbeat, hasHandover, hasTails, hasPing, hasDeposits, inDoubt, hasKeptAnswer, hasWatermarks, hasOwed bool
+	var hasHeartbeat, hasHandover, hasTails, hasPing, hasDeposits, hasKeptAnswer, hasWatermarks, hasOwed bool
 	r := varint.NewReader(f.input.Bytes)
 	f.Incarnation = r.Uvarint()
-	r.Flags(&hasHeartbeat, &f.DeferSync, &hasHandover, &hasTails, &hasPing, &hasDeposits, &inDoubt, &hasKeptAnswer, &hasWatermarks, &hasOwed)
+	r.Flags(&hasHeartbeat, &f.DeferSync, &hasHandover, &hasTails, &hasPing, &hasDeposits, new(bool), &hasKeptAnswer, &hasWatermarks, &hasOwed)
+	if hasHandover || hasDeposits { // a node of RulesV7 may send those for a moment after its start, each in a frame of its own
+		return nil
+	}
 	for range r.Count() {
 		f.Known = append(f.Known, Known{replica.ReadNodeID(&r), r.Uvarint()})
 	}
@@ -133,17 +128,11 @@ func (f *Frame) Decode(data []byte) error {
 	if hasHeartbeat {
 		f.Heartbeat = readHeartbeat(&r)
 	}
-	if hasHandover {
-		f.Handover = rules6.ReadHandover(&r, inDoubt)
-	}
 	if hasTails {
 		f.Tails.Read(&r)
 	}
 	if hasPing {
 		f.Ping, f.Pong = replica.Instant(r.Uvarint()), replica.Instant(r.Uvarint())
-	}
-	if hasDeposits {
-		f.Deposits = rules6.ReadDepositReport(&r)
 	}
 	if hasKeptAnswer {
 		f.KeptAnswer = readKeptAnswer(&r)
@@ -169,7 +158,7 @@ func (b *Heartbeat) append(dst []byte) []byte {
 	memory := b.Room.Memory
 	flags := varint.Flags(b.Needed, b.Urgent, b.Fit, b.CaughtUp, memory == pressure.Full, b.Room.DiskFull,
 		memory == pressure.Moderate, memory == pressure.Severe, b.Slow, b.FindsYouSlow, b.Behind, false,
-		b.CommitsLate, b.CannotDialYou, b.PortInDoubt, b.Room.AwaitsMerges, b.Boot != 0, b.Holder != 0, b.WantsProbes, b.HasVacancies, b.OwnCaughtUp) // a node ignores the flags that it doesn't know
+		b.CommitsLate, b.CannotDialYou, b.PortInDoubt, b.Room.AwaitsMerges, b.Boot != 0, b.Holder != 0, b.WantsProbes, true, b.OwnCaughtUp) // a node ignores the flags that it doesn't know
 	dst = varint.Append(dst, flags, b.Nonce, uint64(b.SentAt), uint64(b.WallMs),
 		b.EchoNonce, uint64(b.EchoAt), uint64(b.Held), b.MapVersion, b.Yours, uint64(len(b.Supports)))
 	for _, s := range b.Supports {
@@ -185,17 +174,14 @@ func (b *Heartbeat) append(dst []byte) []byte {
 	if b.Holder != 0 {
 		dst = varint.Append(dst, uint64(b.Holder))
 	}
-	if b.HasVacancies {
-		dst = varint.Append(dst, b.Vacancies)
-	}
-	return dst
+	return varint.Append(dst, b.Vacancies)
 }
 
 func readHeartbeat(r *varint.Reader) *Heartbeat {
 	b := &Heartbeat{}
-	var moderate, severe, full, hasBoot, hasHolder bool
+	var moderate, severe, full, hasBoot, hasHolder, hasVacancies bool
 	r.Flags(&b.Needed, &b.Urgent, &b.Fit, &b.CaughtUp, &full, &b.Room.DiskFull, &moderate, &severe, &b.Slow, &b.FindsYouSlow, &b.Behind, new(bool),
-		&b.CommitsLate, &b.CannotDialYou, &b.PortInDoubt, &b.Room.AwaitsMerges, &hasBoot, &hasHolder, &b.WantsProbes, &b.HasVacancies, &b.OwnCaughtUp)
+		&b.CommitsLate, &b.CannotDialYou, &b.PortInDoubt, &b.Room.AwaitsMerges, &hasBoot, &hasHolder, &b.WantsProbes, &hasVacancies, &b.OwnCaughtUp)
 	switch {
 	case full:
 		b.Room.Memory = pressure.Full
@@ -224,7 +210,7 @@ func readHeartbeat(r *varint.Reader) *Heartbeat {
 	if hasHolder {
 		b.Holder = tail.Holder(r.Uvarint())
 	}
-	if b.HasVacancies {
+	if hasVacancies {
 		b.Vacancies = r.Uvarint()
 	}
 	return b

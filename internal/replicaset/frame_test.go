@@ -9,7 +9,6 @@ import (
 	"github.com/latelydb/lately/internal/owed"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/rules6"
 	"github.com/latelydb/lately/internal/tail"
 )
 
@@ -28,10 +27,10 @@ func fullFrame() *Frame {
 		Heartbeat: &Heartbeat{
 			Nonce: 4, SentAt: 5, WallMs: 6, EchoNonce: 7, EchoAt: 8, Held: 9, Supports: []Support{{10, 11}},
 			Claims:     []replica.Claim{{Group: shardmap.Catalog, Epoch: 12, Applied: 13, Commit: 14, Leased: true}},
-			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true}, Needed: true, Fit: true, OwnCaughtUp: true, FindsYouSlow: true, WantsProbes: true, Vacancies: 40, HasVacancies: true, Holder: 39,
+			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true}, Needed: true, Fit: true, OwnCaughtUp: true, FindsYouSlow: true, WantsProbes: true, Vacancies: 40, Holder: 39,
 		},
-		Owed:     []owed.Message{{Group: 3, Debts: []byte("debts"), Settled: []uint64{1 << 63, 7}}},
-		Handover: &rules6.Handover{Group: 33, Epoch: 34, MayMissFor: 35, InDoubt: true, Voters: []shardmap.NodeID{1, 2, 3}, Cleared: []shardmap.NodeID{2}},
+		Owed: []owed.Message{{Group: 3, Debts: []byte("debts"), Settled: []uint64{1 << 63, 7}}},
+
 		Tails: tail.Messages{
 			Holder:   40,
 			Forwards: []tail.Forward{{Group: 41, Epoch: 42, After: 43, Through: 44, Batches: []byte{45}, Covered: tail.Place{Epoch: 46, Index: 47}, FlagFor: 48, WantsReport: true, Passes: []byte{49}, PassAs: 50}},

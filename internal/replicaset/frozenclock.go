@@ -86,7 +86,7 @@ func (s *Sending) latest(from replica.Instant) replica.Instant {
 }
 
 // needsMajority reports whether an answer is a primary's, or that of one which has just handed over, and is shown to be fresh by no commit.
-// Before RulesV7 its peers may be unable to confirm it.
+// A shard that has yet to apply RulesV7 goes by its lease.
 func (as *reading) needsMajority(r *Check) bool {
 	isOfEpoch := as.role == wire.RolePrimary || as.interim && as.view.HandedOver
 	return isOfEpoch && !r.SavesFirst && len(r.Query.Data) > 0 && as.view.Rules >= codec.RulesV7

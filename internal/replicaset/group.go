@@ -134,7 +134,7 @@ func (h *Host) drop(g *group) {
 
 func (h *Host) dropUnwanted() {
 	for i := len(h.groups) - 1; i >= 0; i-- {
-		if h.groups[i].copy.Unwanted() && !h.rules6.HasDepositsToReport(h.groups[i].id) {
+		if h.groups[i].copy.Unwanted() {
 			h.voided = h.appendIfVoided(h.voided, h.groups[i], 0)
 			h.drop(h.groups[i])
 		}

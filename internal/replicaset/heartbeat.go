@@ -9,7 +9,6 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const beatInterval = 100 * time.Millisecond
@@ -22,7 +21,7 @@ type Heartbeat struct {
 	SentAt replica.Instant
 	WallMs int64
 	Boot   wire.Boot
-	// Holder is zero before RulesV7, and while the sender is stopping.
+	// Holder is zero while the sender is stopping.
 	Holder tail.Holder
 
 	// EchoNonce and EchoAt identify the heartbeat that this one replies to. Held is the time since that one arrived.
@@ -43,9 +42,8 @@ type Heartbeat struct {
 	OwnCaughtUp bool
 	// Slow is about the sender. FindsYouSlow says that the receiver is much slower than the sender's other peers.
 	Slow, FindsYouSlow bool
-	// Vacancies is how many more shards the sender would take from a late node. Before RulesV7 it doesn't say.
-	Vacancies    uint64
-	HasVacancies bool
+	// Vacancies is how many more shards the sender would take from a late node.
+	Vacancies uint64
 	// WantsProbes asks the receiver to time its round trips to the sender, as in probes.go.
 	WantsProbes bool
 	// Behind says that the sender's live writes wait for what it has yet to apply.
@@ -120,9 +118,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 		CommitsLate: h.now.Mono < h.work.lateUntil, CannotDialYou: p.port.failures >= failedDials, PortInDoubt: h.work.portInDoubt,
 	}
 	b.Room.AwaitsMerges, b.Boot, b.OwnCaughtUp = h.room.AwaitsMerges, h.config.Boot, h.ownCaughtUp
-	if h.shards.Rules >= codec.RulesV7 {
-		b.Holder, b.Vacancies, b.HasVacancies = h.offeredHolder(), h.vacancies, true
-	}
+	b.Holder, b.Vacancies = h.offeredHolder(), h.vacancies
 	for _, g := range h.groups {
 		if claim, ok := g.copy.Claim(p.id); ok {
 			claim.RefusingWrites = h.readPath.refusedLately(g.id, h.now.Mono) || h.readPath.refusedKeys.anyIn(g.id, h.now.Mono)

@@ -23,7 +23,6 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/owed"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/rules6"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire"
@@ -115,9 +114,8 @@ type Host struct {
 	silent              []Silence
 	incarnations        map[shardmap.NodeID]uint64
 
-	tails  *tail.Store
-	debts  *owed.Ledger
-	rules6 *rules6.Node
+	tails *tail.Store
+	debts *owed.Ledger
 	// awaitedGroups may have answers that wait for their peers. The first is to be asked about again at tailsDue.
 	awaitedGroups []*group
 	tailsDue      replica.Instant
@@ -174,12 +172,10 @@ func New(config Config, now Time) *Host {
 	h.round.Period = config.Round
 	h.clock.startedAt = now.Mono
 	h.tails = tail.Open(h.store.Tails(), len(config.Map.Shards), tail.NewHolder(h.self, config.Rand.Uint64()))
-	h.rules6 = rules6.New((*rules6Host)(h), h.self, len(config.Map.Shards), h.nonce)
-	h.readPath.rules6 = h.rules6
 	for _, c := range config.State.Copies {
 		h.addGroup(c)
 	}
-	h.rules6.Start(h.startDebts(config.State.KeptAtStop), h.logEnd)
+	h.startDebts(config.State.KeptAtStop)
 	h.forgetTailsWithoutCopies()
 	h.config.State = store.State{}
 	h.SetMap(config.Map)
@@ -250,7 +246,6 @@ func (h *Host) Tick() {
 		h.dropUnwanted()
 		h.logHousekeeping()
 		h.sweepPending()
-		h.beatRules6()
 		h.beatTails()
 		h.beatDebts()
 		h.beat()

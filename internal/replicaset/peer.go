@@ -136,9 +136,6 @@ func (h *Host) fit() bool { return !h.leaving && h.works() }
 func (h *Host) works() bool { return !h.diskStalled() && h.readPath.clockAgrees(h.now) }
 
 func (h *Host) send(m replica.Message) {
-	if m.Kind == replica.Ack && h.mayHavePledged() {
-		return
-	}
 	if m.Kind == replica.VoteReply || m.Kind == replica.LevelReply {
 		h.carryTail(&m)
 	}
@@ -238,7 +235,6 @@ func (h *Host) Receive(f *Frame) {
 		h.onHeartbeat(p, f.Heartbeat)
 	}
 	h.receiveTails(p, f)
-	h.receiveRules6(f)
 	for i := range f.Owed {
 		h.receiveOwed(f.From, &f.Owed[i])
 	}

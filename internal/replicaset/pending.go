@@ -36,8 +36,6 @@ type pendingList struct {
 	failures, unsaved atomic.Uint64
 	// owedSince is when the node's oldest debt to the shard arose, as a replica.Instant, or flow.Never.
 	owedSince atomic.Int64
-	// heldBackUntil is as in NoteHeldBack.
-	heldBackUntil flow.Deadline
 
 	mu adaptive.Mutex
 	// entries are the unfinished ones, as of the last refresh. The first was opened at oldestOpenedAt.
@@ -175,32 +173,11 @@ func (p *pendingList) unlock() {
 
 func (p *pendingList) isWatching() bool { return len(p.busy) > 0 || !p.hints.isEmpty() }
 
-// flagsUntil returns until when a successor must flag its answers, for the events that this primary has refused, or that clients hold back.
-// It may still cover an event that has been saved since the last refresh.
+// flagsUntil returns until when a successor must flag its answers, for the events that this primary has refused. It may still cover an
+// event that has been saved since the last refresh.
 func (p *pendingList) flagsUntil() replica.Instant {
-	return max(replica.Instant(p.refusalsFlagUntil.Load()), p.heldBackFlagsUntil())
+	return replica.Instant(p.refusalsFlagUntil.Load())
 }
-
-func (p *pendingList) heldBackFlagsUntil() replica.Instant {
-	return replica.Instant(max(p.heldBackUntil.Load(), p.readPath.allHeldBackUntil.Load()))
-}
-
-// refreshIfIdle waits for no check.
-func (p *pendingList) refreshIfIdle(now Time, v *View) {
-	if p.mu.TryLock() {
-		p.refresh(now, v)
-		p.unlock()
-	}
-}
-
-// NoteHeldBack records that the node flags its answers about some key of a shard, since version 6 clients hold that key's updates back. A successor
-// doesn't learn the keys, and so flags the whole shard for that time.
-func (rp *ReadPath) NoteHeldBack(id shardmap.ShardID, until replica.Instant) {
-	rp.pending[id].heldBackUntil.Extend(until)
-}
-
-// NoteAllHeldBack is NoteHeldBack for every shard.
-func (rp *ReadPath) NoteAllHeldBack(until replica.Instant) { rp.allHeldBackUntil.Extend(until) }
 
 // newOverlay collects an entity's admitted updates in the order of the log, and then its hints. It goes through the tags of all
 // admitted updates, which takes less time than keeping an index of them would.

@@ -368,7 +368,7 @@ func TestACheckWaitsIfAHandoverBeginsBetweenItsAnswerAndItsEvent(t *testing.T) {
 // handOver returns how long the primary tells its successor to flag answers.
 func (p *primary) handOver() time.Duration {
 	list := &p.readPath.pending[0]
-	list.refreshIfIdle(Time{Mono: p.now, WallMs: p.WallMs()}, p.view)
+	(&Host{readPath: p.readPath, now: Time{Mono: p.now, WallMs: p.WallMs()}}).sweepPending()
 	return max(list.flagsUntil()-p.now, 0)
 }
 

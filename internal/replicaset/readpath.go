@@ -10,7 +10,6 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/handoff"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/rules6"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire"
@@ -46,15 +45,12 @@ type View struct {
 	MayLackPending bool
 	// AwaitsCommit, of a serving primary, says that only the log can make an event pending, so that its round should be urgent.
 	AwaitsCommit bool
-	// Depositors, of a serving primary, has the senders of rules 6 whose deposits a later primary will ask for.
-	Depositors *codec.Roster
 }
 
 // ReadPath decides whether a copy may answer. It is safe for concurrent use, and has a lock of its own only for pending updates.
 type ReadPath struct {
 	views             []atomic.Pointer[View]
 	refusingUntil     []atomic.Int64 // a replica.Instant for each view
-	allHeldBackUntil  flow.Deadline
 	refusedKeys       refusedKeys
 	pending           []pendingList // by shard
 	skew              atomic.Int64
@@ -73,7 +69,6 @@ type ReadPath struct {
 	confirmedAt, slowestTrip, savedAfterAt atomic.Int64
 	distance                               atomic.Int64
 	rostersWanted                          atomic.Bool
-	rules6                                 *rules6.Node
 }
 
 // NewReadPath returns the read path of a node that has no copies yet.
@@ -145,7 +140,7 @@ func (h *Host) publish(g *group) {
 	}
 	if l := g.ledTail(); l != nil {
 		v.MayMissUntil, v.MayMissKeys = h.mayMiss(g, l)
-		v.AwaitsCommit, v.Depositors = h.awaitsCommit(l), l.roster.depositors
+		v.AwaitsCommit = h.awaitsCommit(l)
 	}
 	v.Writes, v.MayLackPending = h.refusal(g, &v), h.mayLackPending(g)
 	if g.view != nil && v == *g.view {
@@ -161,7 +156,6 @@ func (h *Host) publish(g *group) {
 		h.seekLease(g)
 		h.noteTakeover(g)
 	}
-	h.sendHandover(g, g.view, &v)
 	h.setView(g, v)
 }
 

@@ -46,7 +46,7 @@ func (h *Host) logSeal(g *group) {
 // maySeal reports whether a primary's log has every pending event, apart from those that wait for the next round.
 func (h *Host) maySeal(g *group) bool {
 	l := g.ledTail()
-	return l != nil && l.rescue.isSettled && !l.rescue.hasFailed && h.rules6.IsOver(g.id) && !h.rules6.IsInDoubt(g.id) && h.mayRescue(g)
+	return l != nil && l.rescue.isSettled && !l.rescue.hasFailed && h.mayRescue(g)
 }
 
 // proposeDueSeal runs in the step of logSeal, after its round. If it can't log the seal, the next heartbeat tries again.
@@ -74,7 +74,7 @@ func (h *Host) proposeDueSeal(g *group) {
 			}
 			return
 		}
-		if left := max(p.heldBackFlagsUntil(), h.inheritedFlags(g, g.ledTail()).until) - h.now.Mono; left > 0 {
+		if left := h.inheritedFlags(g).until - h.now.Mono; left > 0 {
 			seal.MayMissUntil = h.now.WallMs + min(left, HintLasts).Milliseconds() + 1
 		}
 	}

@@ -113,5 +113,5 @@ func (p *peer) noteVacancies(now replica.Instant, vacancies uint64) {
 // isLaden reports whether a peer has collected so many shards that this node, which is merely late, would only make it late too.
 func (h *Host) isLaden(id shardmap.NodeID) bool {
 	i, known := h.findPeer(id)
-	return known && h.peers[i].last.HasVacancies && h.peers[i].vacancies == 0 && h.slowness() == replica.AnswersLate
+	return known && h.peers[i].lastAt != 0 && h.peers[i].vacancies == 0 && h.slowness() == replica.AnswersLate
 }

@@ -15,10 +15,10 @@ func (h *Host) mayLackPending(g *group) bool {
 	if g.id == shardmap.Catalog || h.shards.Restoring {
 		return false
 	}
-	roster, voters := g.tail.roster, g.copy.Membership()
 	if l := g.ledTail(); l != nil {
-		return !l.rescue.isSettled && !l.epoch.IsRecovery() && !tail.RulesOutLoss(voters, roster, g.tail.reports.hasHolder)
+		return !l.rescue.isSettled && !l.epoch.IsRecovery() && !h.rulesOutLoss(g, l)
 	}
+	roster, voters := g.tail.roster, g.copy.Membership()
 	isLost := func(listed uint64) bool {
 		present := h.holderOn(tail.Holder(listed).Node())
 		return present != 0 && !present.IsIn(roster)

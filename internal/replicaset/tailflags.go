@@ -36,22 +36,14 @@ func (f flags) encode(now replica.Instant) (time.Duration, *tail.Keys) {
 	return f.until - now, f.keys
 }
 
-// flaggedKeys returns the entities of flagsUntil, which must have been read first.
-func (p *pendingList) flaggedKeys(now replica.Instant) *tail.Keys {
-	if now < p.heldBackFlagsUntil() {
-		return nil
-	}
-	return p.refusedKeys.Load()
-}
-
 // successorsFlags are those that a primary asks for.
-func (h *Host) successorsFlags(g *group, l *tailLead) flags {
+func (h *Host) successorsFlags(g *group) flags {
 	p := &h.readPath.pending[g.id]
-	return flags{p.flagsUntil(), p.flaggedKeys(h.now.Mono)}.with(h.inheritedFlags(g, l), h.now.Mono)
+	return flags{p.flagsUntil(), p.refusedKeys.Load()}.with(h.inheritedFlags(g), h.now.Mono)
 }
 
-func (h *Host) inheritedFlags(g *group, l *tailLead) flags {
-	return g.tail.reports.flags.with(flags{until: h.rules6.FlagsUntil(g.id, l.epoch)}, h.now.Mono).with(h.sealsFlags(g), h.now.Mono)
+func (h *Host) inheritedFlags(g *group) flags {
+	return g.tail.reports.flags.with(h.sealsFlags(g), h.now.Mono)
 }
 
 // addFlags completes a report with the attempts that are in no batch. An old primary that can name them all spares the shard its flag.
@@ -59,23 +51,23 @@ func (h *Host) addFlags(g *group, r *tail.Report) {
 	p, asked := &h.readPath.pending[g.id], g.tail.flags
 	unnamedUntil, isAll := p.flagsUntil(), false
 	if r.Hints, isAll = h.reportedDebts(g.id); isAll {
-		unnamedUntil = p.heldBackFlagsUntil()
+		unnamedUntil = 0
 	}
 	if r.FlagEpoch = g.tail.held.Epoch; r.FlagEpoch >= r.Epoch { // it would only echo the receiver
 		r.FlagEpoch, asked = 0, flags{}
 	}
 	if l := g.tail.lead; l != nil && l.epoch >= r.FlagEpoch && l.epoch < r.Epoch {
-		r.FlagEpoch, r.IsOwnFlag, asked = l.epoch, true, flags{unnamedUntil, p.flaggedKeys(h.now.Mono)}.with(h.inheritedFlags(g, l), h.now.Mono)
+		r.FlagEpoch, r.IsOwnFlag, asked = l.epoch, true, flags{unnamedUntil, p.refusedKeys.Load()}.with(h.inheritedFlags(g), h.now.Mono)
 	}
 	r.FlagFor, r.FlagKeys = asked.encode(h.now.Mono)
 }
 
 // mayMiss returns a serving primary's View.MayMissUntil and View.MayMissKeys.
 func (h *Host) mayMiss(g *group, l *tailLead) (replica.Instant, *tail.Keys) {
-	if !l.rescue.countsAll() || l.rescue.hasFailed || h.rules6.IsInDoubt(g.id) {
+	if !l.rescue.countsAll() || l.rescue.hasFailed {
 		return flow.Never, nil
 	}
-	if inherited := h.inheritedFlags(g, l); inherited.until > h.now.Mono {
+	if inherited := h.inheritedFlags(g); inherited.until > h.now.Mono {
 		return inherited.until, inherited.keys
 	}
 	return 0, nil

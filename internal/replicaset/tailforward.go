@@ -10,7 +10,6 @@ import (
 	"github.com/latelydb/lately/internal/owed"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/tail"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // MaxConfirmWait is the longest that an answer waits.
@@ -93,9 +92,6 @@ func (g *group) ledTail() *tailLead {
 	return nil
 }
 
-// hasTails reports whether every node knows the messages of package tail.
-func (h *Host) hasTails(g *group) bool { return max(h.shards.Rules, g.rules.applied) >= codec.RulesV7 }
-
 // leadTail runs whenever a shard's group is flushed, before its copy sends anything.
 func (h *Host) leadTail(g *group) {
 	if g.copy.Serves() && g.ledTail() == nil {
@@ -134,7 +130,6 @@ func (h *Host) beginTail(g *group) {
 	for _, e := range h.debts.Entries(g.id) {
 		h.lendDebt(g.id, e)
 	}
-	h.takeOverRules6(g, l)
 	h.rescueTails(g, l)
 	h.notifyPeers(g, l)
 	h.rostersDue = true
@@ -265,7 +260,7 @@ func (h *Host) awaitsCommit(l *tailLead) bool {
 }
 
 func (h *Host) awaitsPeers(g *group, l *tailLead) bool {
-	if l.isOver || !h.hasTails(g) || h.now.Mono-l.lastAt > MaxConfirmWait {
+	if l.isOver || h.now.Mono-l.lastAt > MaxConfirmWait {
 		return false
 	}
 	return l.passed < l.last || l.held < l.lastUpdate && h.mayHold(g, l)
@@ -348,7 +343,7 @@ func (h *Host) forward(g *group, l *tailLead, p *tailPeer, needsHolders bool) {
 	if l.rescue.isSettled {
 		m.Covered = tail.Place{Epoch: l.epoch, Index: l.covered}
 	}
-	m.FlagFor, m.FlagKeys = h.successorsFlags(g, l).encode(h.now.Mono)
+	m.FlagFor, m.FlagKeys = h.successorsFlags(g).encode(h.now.Mono)
 	if needsHolders && l.holders.Listed().Has(p.vote) {
 		start := len(f.tailBytes)
 		m.After, p.sent = max(p.sent, m.Covered.Index), l.last
@@ -368,8 +363,8 @@ func (h *Host) notifyPeers(g *group, l *tailLead) {
 	for i := range l.peers {
 		p := &l.peers[i]
 		isBehind := p.covered.Before(tail.Place{Epoch: l.epoch, Index: l.coveredUpdate})
-		isDue := isBehind || !g.tail.reports.has(p.id) || p.isFlagged || h.now.Mono < h.successorsFlags(g, l).until
-		if isDue && h.hasTails(g) && h.alive(h.peer(p.id)) {
+		isDue := isBehind || !g.tail.reports.has(p.id) || p.isFlagged || h.now.Mono < h.successorsFlags(g).until
+		if isDue && h.alive(h.peer(p.id)) {
 			h.forward(g, l, p, false)
 		}
 	}

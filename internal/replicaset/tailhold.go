@@ -27,6 +27,8 @@ type copyTail struct {
 	wroteIn replica.Epoch
 	// loggedAgainAt is when it last logged its own tail, after a failed entry.
 	loggedAgainAt replica.Instant
+	// stoppedBefore is the first index that its log lacked at a stop under RulesV6 that kept every event, or zero.
+	stoppedBefore replica.Index
 	// roster is the one that it has applied.
 	roster codec.Roster
 	// countsInherited says that checks count the rescue of its last epoch, which it has yet to apply.
@@ -96,7 +98,7 @@ func (h *Host) hold(g *group, m *tail.Forward) {
 // trimTail drops the batches that the log has committed.
 func (h *Host) trimTail(g *group, covered tail.Place) {
 	if g.tail.covered.Before(covered) {
-		if h.leaveTailToRules6(g); g.tail.covered.Epoch < covered.Epoch {
+		if g.tail.covered.Epoch < covered.Epoch {
 			h.oweEarlierBatches(g, covered.Epoch)
 		}
 		g.tail.covered = covered
@@ -116,7 +118,7 @@ func (h *Host) forgetTailsWithoutCopies() {
 
 // reportOf describes a copy's tail after a place.
 func (h *Host) reportOf(g *group, epoch replica.Epoch, after tail.Place) tail.Report {
-	r := tail.Report{Group: g.id, Epoch: epoch, Holder: h.tails.Holder(), Covered: g.tail.covered}
+	r := tail.Report{Group: g.id, Epoch: epoch, Holder: h.tails.Holder(), Covered: g.tail.covered, HasWholeStop: g.hasWholeStop()}
 	h.tails.After(g.id, after, func(b tail.Batch) { r.Batches = b.AppendTo(r.Batches) })
 	return r
 }
@@ -132,7 +134,7 @@ func (h *Host) report(g *group, to *peer, epoch replica.Epoch) {
 // carryTail sends a copy's tail in the frame of a vote, so that an election ends all doubt, or of a tail exchange.
 func (h *Host) carryTail(m *replica.Message) {
 	g := h.group(m.Group)
-	if g == nil || g.id == shardmap.Catalog || !h.hasTails(g) {
+	if g == nil || g.id == shardmap.Catalog {
 		return
 	}
 	if m.Kind == replica.VoteReply {

@@ -16,13 +16,13 @@ import (
 // savesAfter implements replica.Env.SavesAfter.
 func (h *Host) savesAfter(g *group) bool {
 	last := replica.Instant(h.readPath.savedAfterAt.Load())
-	return g.ledTail() != nil && h.rules6.IsOver(g.id) && last != 0 && h.now.Mono-last < 2*time.Second
+	return g.ledTail() != nil && last != 0 && h.now.Mono-last < 2*time.Second
 }
 
 // isSeamless implements replica.Env.MayServeOn. The primary and its successor must be able to hold a batch by themselves.
 func (h *Host) isSeamless(g *group, successor shardmap.NodeID) bool {
 	l := g.ledTail()
-	if l == nil || !h.rules6.IsOver(g.id) || !h.mayHold(g, l) || l.rescue.hasFailed || l.roster.changeAt != 0 || l.roster.due != nil {
+	if l == nil || !h.mayHold(g, l) || l.rescue.hasFailed || l.roster.changeAt != 0 || l.roster.due != nil {
 		return false
 	}
 	pair := tail.OwnVote

@@ -18,7 +18,7 @@ import (
 // Confirmation is what an answer waits for. The zero value is nothing.
 type Confirmation struct {
 	batch tail.Place
-	// needsMajority is false only before RulesV7, where the caller's clock stands in for it.
+	// needsMajority is false if a commit or a tail exchange shows the answer to be fresh.
 	needsMajority bool
 	// NeedsHolders says that the answer counts its check's event, which must not be lost with this node.
 	NeedsHolders bool

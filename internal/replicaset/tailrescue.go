@@ -34,8 +34,9 @@ type tailReports struct {
 }
 
 type tailReport struct {
-	from   shardmap.NodeID
-	holder tail.Holder
+	from         shardmap.NodeID
+	holder       tail.Holder
+	hasWholeStop bool
 	// batches is nil once they are logged.
 	batches []byte
 }
@@ -94,7 +95,7 @@ func (h *Host) addReport(g *group, from shardmap.NodeID, m *tail.Report) bool {
 	if r.hasHolder(m.Holder) {
 		return false
 	}
-	report := tailReport{from: from, holder: m.Holder}
+	report := tailReport{from: from, holder: m.Holder, hasWholeStop: m.HasWholeStop}
 	if l := g.ledTail(); l == nil || !l.rescue.countsAll() {
 		report.batches = bytes.Clone(m.Batches)
 	}
@@ -195,7 +196,7 @@ func (h *Host) stampOfRescue(g *group, rescue []byte, onTimeFrom int64) int64 {
 // mayHaveToMark reports whether a copy that has just been elected may find that pending events are lost. If its roster is old, that
 // takes a voter which has lost its memory since, so that its holder isn't listed.
 func (h *Host) mayHaveToMark(g *group, roster codec.Roster) bool {
-	if h.shards.Restoring || h.shards.Rules < codec.RulesV7 || h.appliedRules(g) < codec.KindNotePending.Rules() {
+	if h.shards.Restoring || h.appliedRules(g) < codec.RulesV7 {
 		return false
 	}
 	_, applied, _, end := g.copy.Indexes()
@@ -257,6 +258,15 @@ func (h *Host) logRescue(g *group, l *tailLead, entry []byte) {
 	h.touch(g)
 }
 
+// rulesOutLoss reports whether the copies that have reported to a primary have every pending event.
+func (h *Host) rulesOutLoss(g *group, l *tailLead) bool {
+	voters, roster := g.copy.Membership(), l.roster.applied
+	if listsSenders(roster, l.roster.settledAt) {
+		return h.stopsRuleOutLoss(g, voters, roster)
+	}
+	return tail.RulesOutLoss(voters, roster, g.tail.reports.hasHolder)
+}
+
 func (h *Host) settle(g *group, l *tailLead) {
 	h.addOwnReport(g)
 	reports, roster, voters := &g.tail.reports, l.roster.applied, g.copy.Membership()
@@ -267,7 +277,7 @@ func (h *Host) settle(g *group, l *tailLead) {
 		}
 		if entry := tail.Rescue(h.unsavedBatches(g, roster, math.MaxInt64), nil); entry != nil {
 			isAheadOfWrites := l.last == 0 && g.tail.wroteIn != l.epoch
-			if h.logRescue(g, l, entry); isAheadOfWrites && h.rules6.IsOver(g.id) && tail.RulesOutLoss(voters, roster, reports.hasHolder) {
+			if h.logRescue(g, l, entry); isAheadOfWrites && h.rulesOutLoss(g, l) {
 				h.inherit(g, l, entry)
 			}
 			return
@@ -275,9 +285,10 @@ func (h *Host) settle(g *group, l *tailLead) {
 	}
 	// A restore brings another cluster's roster, and a recovery has marked its own loss.
 	isExempt := h.shards.Restoring || l.epoch.IsRecovery()
-	isAwaited := func(id shardmap.NodeID) bool { return tail.Lists(roster, id) && !reports.has(id) }
+	awaitsAll := listsSenders(roster, l.roster.settledAt)
+	isAwaited := func(id shardmap.NodeID) bool { return (awaitsAll || tail.Lists(roster, id)) && !reports.has(id) }
 	switch {
-	case isExempt || l.rescue.hasMarked || tail.RulesOutLoss(voters, roster, reports.hasHolder):
+	case isExempt || l.rescue.hasMarked || h.rulesOutLoss(g, l):
 		l.rescue.isSettled, h.rostersDue = true, true
 		for i := range reports.all {
 			reports.all[i].batches, reports.saved = nil, nil

@@ -28,8 +28,6 @@ type shardRoster struct {
 	applied codec.Roster
 	// serial changes with applied, and no other primary of the node has had it.
 	serial uint64
-	// depositors is applied, for the View, while that has the senders of rules 6.
-	depositors *codec.Roster
 	// settledAt is the stamp of the shard's last codec.PendingNote, or zero if it has never had a pending event.
 	settledAt int64
 	// wasInUse says that the epoch began with a roster.
@@ -41,18 +39,13 @@ type shardRoster struct {
 
 func (h *Host) readRoster(g *group, l *tailLead) {
 	r, before := &l.roster, l.roster.applied
-	r.applied, r.due, r.changeAt, r.depositors = g.machine.Shard.Roster(), nil, 0, nil
+	r.applied, r.due, r.changeAt = g.machine.Shard.Roster(), nil, 0
 	if r.settledAt = g.machine.Shard.SettledAt(); r.serial == 0 || !slices.Equal(before, r.applied) {
 		h.rostersRead++
 		r.serial = h.rostersRead
 	}
 	l.holders.SetRoster(r.applied)
-	if r.settledAt != 0 && len(r.applied) > 0 {
-		r.wasInUse = true
-		if !h.rules6.IsOver(g.id) {
-			r.depositors = new(r.applied)
-		}
-	}
+	r.wasInUse = r.wasInUse || r.settledAt != 0 && len(r.applied) > 0
 }
 
 func (h *Host) followRoster(g *group, l *tailLead) {
@@ -105,19 +98,17 @@ func (h *Host) planRosters() {
 		if !isInUse && r.settledAt == 0 {
 			continue
 		}
-		want, isRules6 := h.rosterOfRules6(g, l, isInUse)
-		if !isRules6 && isInUse {
+		var want codec.Roster
+		if isInUse {
 			want = h.chooseHolders(g, l)
 		}
 		if leaving := r.applied.Without(want); !slices.Equal(want, r.applied) {
 			r.due = codec.AppendCommand(nil, codec.ChangeRoster(want.Without(r.applied), leaving))
-			if l.holders.SetRoster(r.applied.Without(leaving)); len(leaving) > 0 {
-				r.depositors = nil
-			}
+			l.holders.SetRoster(r.applied.Without(leaving))
 		}
 		isNewMinute := r.settledAt/every != max(h.now.WallMs, g.copy.LastStamp())/every // all shards share that fsync
 		owesNothing := len(h.debts.Entries(g.id)) == 0
-		if r.settledAt == 0 || isNewMinute && owesNothing && h.now.Mono >= max(g.view.MayMissUntil, h.successorsFlags(g, l).until) {
+		if r.settledAt == 0 || isNewMinute && owesNothing && h.now.Mono >= max(g.view.MayMissUntil, h.successorsFlags(g).until) {
 			r.due = codec.AppendCommand(r.due, codec.PendingNote{Settled: true}.Command())
 		}
 		if r.due != nil {
@@ -148,7 +139,7 @@ func (h *Host) chooseHolders(g *group, l *tailLead) codec.Roster {
 		case holder.IsIn(l.roster.applied) || holder == confirmedAs && p.covered.Epoch == l.epoch:
 			add(holder)
 		case !p.hasReplied && h.alive(node): // without this new voter, the others might all be in one zone
-			return l.roster.applied
+			return slices.DeleteFunc(slices.Clone(l.roster.applied), isSender)
 		case holder != confirmedAs:
 			p.covered = tail.Place{}
 		}
@@ -213,7 +204,5 @@ func (h *Host) IsReliedOn() bool {
 	})
 }
 
-// HoldsUnsavedEvents reports whether the node has a tail, a debt, or a deposit of rules 6.
-func (h *Host) HoldsUnsavedEvents() bool {
-	return !h.tails.IsEmpty() || !h.debts.IsEmpty() || h.rules6.HoldsDeposits()
-}
+// HoldsUnsavedEvents reports whether the node has a tail or a debt.
+func (h *Host) HoldsUnsavedEvents() bool { return !h.tails.IsEmpty() || !h.debts.IsEmpty() }

@@ -32,12 +32,12 @@ type publishedCuts struct {
 	isShort bool
 }
 
-// add reports whether the reads have shown the node to have no time to spare, and whether it has too little even for ordinary checks.
-func (l *checkLimit) add(now flow.Instant, reads *flow.Reads, worked flow.Worked) (isFull, isShort bool) {
+// add reports whether the reads have shown the node to have too little time even for ordinary checks.
+func (l *checkLimit) add(now flow.Instant, reads *flow.Reads, worked flow.Worked) (isShort bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.limit.Add(now, reads, worked) {
-		return false, false
+		return false
 	}
 	isShort = l.limit.Cuts[min(l.limit.FirstRank(), flow.RankOf(0, true))] > 0
 	if l.limit.Cuts == [flow.Ranks]float64{} {
@@ -46,7 +46,7 @@ func (l *checkLimit) add(now flow.Instant, reads *flow.Reads, worked flow.Worked
 		l.cuts.Store(&publishedCuts{l.limit.Cuts, l.limit.FirstRank() == 0, isShort})
 		l.cutsUntil.Store(int64(now + flow.DecayTime))
 	}
-	return l.limit.Full, isShort
+	return isShort
 }
 
 // cutsChecks reports whether the node has lately had clients hold checks back.
@@ -153,11 +153,7 @@ func (c *readCounts) count(op *operation) {
 func (w *Worker) reportReads() {
 	for class := range w.counts.unreported {
 		if reads := &w.counts.unreported[class]; !reads.Empty() {
-			isFull, isShort := w.server.limits[class].add(w.now, reads, w.server.workedSoFar())
-			if isFull {
-				w.server.noteBehind(w.now)
-			}
-			if isShort {
+			if w.server.limits[class].add(w.now, reads, w.server.workedSoFar()) {
 				w.server.writes.shortUntil.Extend(w.now + flow.MaxBacklog)
 			}
 			*reads = flow.Reads{}

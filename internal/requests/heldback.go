@@ -16,14 +16,8 @@ import (
 // heldBackKeys remembers the keys whose updates clients are keeping, and have named. The node's answers may lack those updates.
 type heldBackKeys struct {
 	shards []heldBackShard
-	// Until backlogUntil, a version 6 client may be keeping updates of any key.
-	backlogUntil flow.Deadline
 	// names counts those of all shards.
 	names atomic.Int64
-	// passOn has a shard's successor flag all of its answers until a time, and passAllOn those of every shard. A version 6
-	// client tells only the primary.
-	passOn    func(shardmap.ShardID, flow.Instant)
-	passAllOn func(flow.Instant)
 }
 
 type heldBackShard struct {
@@ -95,19 +89,10 @@ func (h *heldBackKeys) take(now flow.Instant, key wire.HeldKey, lasts flow.Insta
 		s.names, latest = nil, s.allUntil
 	}
 	s.latest.Store(int64(latest))
-	if key.Serial == 0 {
-		h.passOn(key.Shard, now+lasts)
-	}
 }
 
 func hashName(key namedKey, serial uint32) uint64 {
 	return maphash.Comparable(hotSeed, [2]int64{int64(key), int64(serial)})
-}
-
-// noteBacklog takes wire.Op.HasBacklog, which its client repeats for as long as it is true.
-func (h *heldBackKeys) noteBacklog(now flow.Instant) {
-	h.backlogUntil.Extend(now + flow.DecayTime)
-	h.passAllOn(now + flow.DecayTime)
 }
 
 // sweepIfDue forgets the names that have lapsed.
@@ -138,9 +123,6 @@ func (h *heldBackKeys) freeLapsed(now flow.Instant) {
 }
 
 func (h *heldBackKeys) has(shard shardmap.ShardID, key []byte, at flow.Instant) bool {
-	if int64(at) < h.backlogUntil.Load() {
-		return true
-	}
 	if int(shard) >= len(h.shards) || int64(at) >= h.shards[shard].latest.Load() {
 		return false
 	}
@@ -156,15 +138,7 @@ func (w *Worker) receiveHeldKeys(s *Session, message []byte) error {
 	if !s.currentRights().Has(rightsOfSender) {
 		return nil
 	}
-	isTimed := wire.AreKeysTimed(message)
-	s.namesKeys.CompareAndSwap(false, !isTimed)
-	err := wire.VisitHeldKeys(message, func(key wire.HeldKey) {
-		lasts := flow.NameLasts
-		if isTimed {
-			lasts = min(key.Lasts, lasts)
-		}
-		w.server.heldBack.take(w.now, key, lasts)
-	})
+	err := wire.VisitHeldKeys(message, func(key wire.HeldKey) { w.server.heldBack.take(w.now, key, flow.NameLasts) })
 	if err != nil {
 		return w.malformed(err)
 	}

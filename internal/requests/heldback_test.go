@@ -5,20 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 )
 
-// newHeldBackKeys also returns until when a successor would flag the one shard.
-func newHeldBackKeys() (*heldBackKeys, *flow.Instant) {
-	passed := new(flow.Instant)
-	passAllOn := func(until flow.Instant) { *passed = until }
-	return &heldBackKeys{shards: make([]heldBackShard, 2), passAllOn: passAllOn, passOn: func(_ shardmap.ShardID, until flow.Instant) { passAllOn(until) }}, passed
-}
+func newHeldBackKeys() *heldBackKeys { return &heldBackKeys{shards: make([]heldBackShard, 2)} }
 
 func TestAHeldKeyIsFlaggedForTheLongestTimeThatWasNamed(t *testing.T) {
-	h, _ := newHeldBackKeys()
+	h := newHeldBackKeys()
 	key := []byte("c1")
 	h.take(0, wire.HeldKey{Hash: wire.HashKey(key)}, 5*time.Second)
 	h.take(2*time.Second, wire.HeldKey{Hash: wire.HashKey(key)}, time.Second)
@@ -29,7 +23,7 @@ func TestAHeldKeyIsFlaggedForTheLongestTimeThatWasNamed(t *testing.T) {
 
 func TestAHeldKeyIsFlaggedUntilEachOfItsNamesIsWithdrawn(t *testing.T) {
 	for _, allKeys := range []bool{false, true} {
-		h, passed := newHeldBackKeys()
+		h := newHeldBackKeys()
 		key := []byte("c1")
 		for step, c := range []struct {
 			serial             uint32
@@ -37,22 +31,15 @@ func TestAHeldKeyIsFlaggedUntilEachOfItsNamesIsWithdrawn(t *testing.T) {
 		}{{1, false, true}, {2, false, true}, {1, false, true}, {1, true, true}, {1, true, true}, {3, true, true}, {2, true, false}} {
 			h.take(0, wire.HeldKey{Hash: wire.HashKey(key), Serial: c.serial, Withdrawn: c.withdrawn, AllKeys: allKeys}, flow.NameLasts)
 			flagsAll := c.flagged && allKeys
-			if h.has(0, key, time.Second) != c.flagged || h.has(0, []byte("c2"), time.Second) != flagsAll || h.has(1, key, time.Second) || *passed != 0 {
-				t.Fatalf("for all keys: %t; after step %d the flag should be %t, and a successor would flag until %v", allKeys, step, c.flagged, *passed)
+			if h.has(0, key, time.Second) != c.flagged || h.has(0, []byte("c2"), time.Second) != flagsAll || h.has(1, key, time.Second) {
+				t.Fatalf("for all keys: %t; after step %d the flag should be %t", allKeys, step, c.flagged)
 			}
 		}
 	}
 }
 
-func TestAVersion6ClientsBacklogFlagsEveryShardHereAndAtItsSuccessor(t *testing.T) {
-	h, passed := newHeldBackKeys()
-	if h.noteBacklog(0); !h.has(1, []byte("c1"), flow.DecayTime-1) || h.has(1, []byte("c1"), flow.DecayTime) || *passed != flow.DecayTime {
-		t.Errorf("the flag doesn't last %v, or a successor would flag until %v", flow.DecayTime, *passed)
-	}
-}
-
 func TestHeldKeysThatHaveNoRoomAreStillFlagged(t *testing.T) {
-	h, _ := newHeldBackKeys()
+	h := newHeldBackKeys()
 	h.names.Store(maxKeyNames - 10)
 	var keys [][]byte
 	for i := range 20 {
@@ -73,7 +60,7 @@ func TestHeldKeysThatHaveNoRoomAreStillFlagged(t *testing.T) {
 }
 
 func TestTheFlagOfNamesThatHadNoRoomEndsWithTheLastOfThem(t *testing.T) {
-	h, _ := newHeldBackKeys()
+	h := newHeldBackKeys()
 	h.names.Store(maxKeyNames)
 	for step, c := range []struct {
 		serial             uint32

@@ -143,9 +143,6 @@ func (op *operation) write(answer *heldAnswer) {
 		op.refusal = new(s.refusal(status, why))
 		return
 	}
-	if op.HasBacklog {
-		s.heldBack.noteBacklog(op.now)
-	}
 	if op.refusal = s.admit(op, command, answer); op.refusal != nil {
 		return
 	}
@@ -195,9 +192,6 @@ func (op *operation) end() (replied bool) {
 	op.server.noteAnswer(op.now, op.tardyAt(0))
 	if reply.Status == wire.OK {
 		op.server.delays.note(op.now, op.lateAt(0))
-	}
-	if reply.Role == wire.RoleQuorum && !op.session.namesKeys.Load() { // a version 6 client can't decode it
-		reply.Origin = wire.Origin{}
 	}
 	op.addLimit(reply)
 	if see := op.server.config.OnAnswer; see != nil {

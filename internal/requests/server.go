@@ -99,7 +99,6 @@ func New(config Config) *Server {
 	s.inquiries.due.Store(int64(flow.Never))
 	s.news.primaries = make([]announcedPrimary, len(config.Map.Shards))
 	s.heldBack.shards = make([]heldBackShard, len(config.Map.Shards))
-	s.heldBack.passOn, s.heldBack.passAllOn = s.readPath.NoteHeldBack, s.readPath.NoteAllHeldBack
 	s.SetMap(config.Map)
 	return s
 }

@@ -1,7 +1,6 @@
 package requests
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
@@ -27,15 +26,11 @@ type Session struct {
 	// sender is the client's share of the backlog of writes. It belongs to the writeQueue's lock.
 	sender flow.Sender
 
-	// depositor is as in replicaset.Check.
-	depositor uint64
 	// number tells it from the node's other sessions. Until hotUntil, its client counts as offering more than its share of reads.
 	number   uint64
 	hotUntil flow.Instant
 
 	asks bool
-	// namesKeys says that the client names the key of every update that it keeps, and withdraws the name afterwards.
-	namesKeys atomic.Bool
 	// clockOffset is the node's clock less the client's, plus the fastest delivery of a request, as of offsetAt.
 	clockOffset time.Duration
 	offsetAt    flow.Instant

@@ -52,9 +52,6 @@ func (w *Worker) Begin(now flow.Instant) { w.now = now }
 // Receive serves one message, which reached the node's socket no earlier than notBefore. It doesn't keep the message.
 // After an error, the shell closes the connection.
 func (w *Worker) Receive(s *Session, message []byte, notBefore flow.Instant) error {
-	if wire.IsPresence(message) {
-		return w.receivePresence(s, message)
-	}
 	if wire.IsHeldKeys(message) {
 		return w.receiveHeldKeys(s, message)
 	}
@@ -98,10 +95,6 @@ func (w *Worker) malformed(err error) error {
 // enqueue lets a small read wait for others, and then reports true. Any other operation runs at once, after those that wait, so that a
 // connection's operations keep their order.
 func (w *Worker) enqueue(op *operation) bool {
-	if op.Deposits { // it depends on no other operation
-		w.deposit(op)
-		return false
-	}
 	if !op.Asks || len(op.Command) > 0 || len(w.queries)+len(op.Query) > IdleBufferBytes {
 		if w.hasQueued(op.session) {
 			w.runQueued()
@@ -154,7 +147,7 @@ func (w *Worker) runQueued() {
 func (w *Worker) run(op *operation) {
 	s := op.session
 	s.asks = s.asks || len(op.Query) > 0
-	op.now, op.sessionAsks, op.check.Depositor = w.now, s.asks, s.depositor
+	op.now, op.sessionAsks = w.now, s.asks
 	if len(op.check.Query.Notes) > 0 && op.rights.Has(rightsOfSender) {
 		if view := w.server.readPath.View(op.Shard); view != nil {
 			op.mayMissRacer = w.server.visits.Take(w.now, uint64(view.Epoch), &op.check.Query)

@@ -23,9 +23,7 @@ type writeQueue struct {
 	checkEvents atomic.Uint64
 	// delaysLive holds what Gatherer.DelaysLive gave then.
 	delaysLive atomic.Bool
-	// behindUntil is a round after the last noteBehind, as a flow.Instant.
-	behindUntil atomic.Int64
-	tardy       flow.TardyAnswers
+	tardy      flow.TardyAnswers
 	// lagsUntil is a round after applying was last behind, or an answer tardy.
 	lagsUntil atomic.Int64
 	// shortUntil is when the node next takes the writes that yield.
@@ -124,7 +122,7 @@ func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) *wire.
 		return &wire.Reply{Status: wire.Overloaded, Congested: true, Primary: s.config.Self, Body: checksGoFirst}
 	}
 	w := flow.Write[pendingWrite]{
-		Shard: op.Shard, Command: command, Urgent: op.Urgent || op.SavesEvent && view.HurriesEventOf(from.depositor), Lone: op.Lone, From: &from.sender,
+		Shard: op.Shard, Command: command, Urgent: op.Urgent || op.SavesEvent && view.AwaitsCommit, Lone: op.Lone, From: &from.sender,
 		Counted: op.FromCheck, Apart: op.FromCheck && !op.SavesEvent,
 		Reply: pendingWrite{session: from, tag: op.AckTag, deadline: now + op.AckWithin, sessionAsks: op.sessionAsks, hasUpdates: kind.HasUpdates(), answer: answer},
 	}
@@ -419,23 +417,10 @@ func (s *Server) InFlight() int {
 	return s.writes.gatherer.InFlight()
 }
 
-// noteBehind is called while reads leave the node no time to spare.
-func (s *Server) noteBehind(now flow.Instant) {
-	s.writes.behindUntil.Store(int64(now + flow.RoundInterval))
-}
-
 // isBehind tells a client to send fewer events without their queries. Those that yield may fill the loops, since reads go ahead of applying,
-// and the node can push them back. Those of a version 6 client must leave it time to spare. A later client sends its other events in any case, and
-// learns from false that it may stop holding ordinary checks back.
+// and the node can push them back. A client sends its other events in any case, and learns from false that it may stop holding ordinary checks back.
 func (s *Server) isBehind(now flow.Instant, w *pendingWrite) bool {
-	lags := int64(now) < s.writes.lagsUntil.Load()
-	switch {
-	case s.cutsOrdinaryChecks(now):
-		return true
-	case w.yields:
-		return lags
-	}
-	return !w.session.namesKeys.Load() && (lags || int64(now) < s.writes.behindUntil.Load())
+	return s.cutsOrdinaryChecks(now) || w.yields && int64(now) < s.writes.lagsUntil.Load()
 }
 
 // CheckEvents returns the share of the backlog's limit that the events of checks filled at the host's last step.

@@ -386,9 +386,6 @@ func (n *fakeNode) exchangesOf(message []byte) (exchanges []exchange) {
 	if wire.IsHeldKeys(message) {
 		return nil
 	}
-	if wire.IsPresence(message) {
-		return nil
-	}
 	var request wire.Request
 	if err := request.Open(message); err != nil {
 		panic(err)

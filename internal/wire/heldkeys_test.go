@@ -4,20 +4,15 @@ import (
 	"bytes"
 	"slices"
 	"testing"
-	"time"
 )
 
 func TestHeldKeysSurviveTheirFrames(t *testing.T) {
-	var sent, timed []HeldKey
+	var sent []HeldKey
 	for i := range KeyHash(2*heldKeysPerFrame + 2) {
 		sent = append(sent, HeldKey{Shard: 300, Hash: i << 20, Serial: ^uint32(i), Withdrawn: i%2 == 0, AllKeys: i%4 == 0})
-		if i%2 != 0 {
-			timed = append(timed, HeldKey{Shard: 300, Hash: i << 20, Lasts: 41 * time.Second})
-		}
 	}
 	var requests Requests
 	requests.AddHeldKeys(sent)
-	requests.AddTimedKeys(slices.Clone(sent), 41*time.Second)
 	var got []HeldKey
 	in := NewReader(bytes.NewReader(requests.Bytes()), MaxMessageBytes)
 	for message, err := in.Next(); err == nil; message, err = in.Next() {
@@ -28,7 +23,7 @@ func TestHeldKeysSurviveTheirFrames(t *testing.T) {
 			t.Error("the message was taken without its last byte")
 		}
 	}
-	if want := slices.Concat(sent, timed); !slices.Equal(got, want) {
-		t.Errorf("%d keys were sent, and %d arrived or some have changed", len(want), len(got))
+	if !slices.Equal(got, sent) {
+		t.Errorf("%d keys were sent, and %d arrived or some have changed", len(sent), len(got))
 	}
 }

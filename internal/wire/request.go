@@ -27,7 +27,6 @@ const MaxAckWithin = time.Second
 //     both replies.
 //   - A check that saves first has Asks and a Command. The node sends one reply, under AckTag. If it could answer
 //     the query right after applying the command, the answer follows the outcomes.
-//   - A deposit has Asks and Deposits set. A secondary keeps the event that is inside the query, and sends an empty answer.
 //   - A ping has neither. The node replies under AnswerTag, with nothing but the changes of the map since MapSince.
 //   - An inquiry is a ping with a Suspect. The node sends no reply, but only news.
 type Op struct {
@@ -57,9 +56,7 @@ type Op struct {
 
 	Command    []byte
 	SavesEvent bool
-	// Deposits needs rules of version 6.
-	Deposits bool
-	// Salt is that of the command which the node builds for SavesEvent or Deposits.
+	// Salt is that of the command which the node builds for SavesEvent.
 	Salt uint64
 	// Urgent says that a caller is blocked on the write, so the node starts a round for it at once.
 	// In a ping, it asks the node not to put off the acknowledgements of the connection's earlier writes.
@@ -75,8 +72,6 @@ type Op struct {
 	FromCheck bool
 	// Yields, with FromCheck and a Command, lets a node that is short of time push the write back. It travels in the place of TakesStandIn.
 	Yields bool
-	// HasBacklog, with FromCheck, says that a version 6 client is keeping updates of any key for this node. It travels in the place of Lone.
-	HasBacklog bool
 }
 
 // Writes reports whether the operation changes its shard.
@@ -100,14 +95,13 @@ const (
 	opLone
 )
 
-// The byte of a read's mode also holds these.
+// The byte of a read's mode also holds these. Its highest bit is retired.
 const (
 	modeBits     = 0x03
 	hotKeysShift = 2
 	takesCutsBit = 0x10
 	hasCutBit    = 0x20
 	reroutedBit  = 0x40
-	depositsBit  = 0x80
 )
 
 // wideSaltMark is no salt, but says that the upper 32 bits of one follow, and then its lower 16.
@@ -141,14 +135,14 @@ func AppendOp(dst []byte, o *Op) []byte { return append(appendOpBeforeCommand(ds
 
 func appendOpBeforeCommand(dst []byte, o *Op) []byte {
 	flags := flagIf(o.Asks, opAsks) | flagIf(len(o.Command) > 0, opCommand) | flagIf(o.SavesEvent, opSavesEvent) |
-		flagIf(o.Urgent, opUrgent) | flagIf(o.Retry, opRetry) | flagIf(o.FromCheck, opFromCheck) | flagIf(o.Lone || o.HasBacklog, opLone) |
+		flagIf(o.Urgent, opUrgent) | flagIf(o.Retry, opRetry) | flagIf(o.FromCheck, opFromCheck) | flagIf(o.Lone, opLone) |
 		flagIf(o.TakesStandIn || o.Yields || o.Suspect != 0, opAway)
 	dst = binary.AppendUvarint(append(dst, flags), o.AnswerTag>>1)
 	dst = binary.AppendUvarint(dst, cmp.Or(uint64(o.Suspect), uint64(o.MapSince), uint64(o.Shard)))
 	if o.Asks {
 		microseconds := (min(o.TimeLeft, MaxTimeLeft) + time.Microsecond - 1) / time.Microsecond // rounded up, since zero means no limit
 		mode := byte(o.Mode) | o.HotKeys<<hotKeysShift | flagIf(o.TakesCuts, takesCutsBit) | flagIf(o.Cut != 0, hasCutBit) | flagIf(o.Rerouted, reroutedBit)
-		dst = binary.AppendUvarint(append(dst, mode|flagIf(o.Deposits, depositsBit)), uint64(microseconds))
+		dst = binary.AppendUvarint(append(dst, mode), uint64(microseconds))
 		if o.Cut != 0 {
 			dst = binary.AppendUvarint(dst, uint64(o.Cut))
 		}
@@ -157,7 +151,7 @@ func appendOpBeforeCommand(dst []byte, o *Op) []byte {
 	if o.Writes() {
 		dst = binary.AppendUvarint(dst, uint64(min(o.AckWithin, MaxAckWithin).Milliseconds()))
 	}
-	if o.SavesEvent || o.Deposits {
+	if o.SavesEvent {
 		if upper := uint32(o.Salt >> 16); upper != 0 {
 			dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(dst, wideSaltMark), upper)
 		}
@@ -209,7 +203,7 @@ func (r *Request) Next(o *Op) error {
 	o.Urgent = flags&opUrgent != 0
 	o.Retry = flags&opRetry != 0
 	o.FromCheck = flags&opFromCheck != 0
-	o.Lone, o.HasBacklog = flags&opLone != 0 && !o.FromCheck, flags&opLone != 0 && o.FromCheck
+	o.Lone = flags&opLone != 0 && !o.FromCheck
 	o.TakesStandIn = o.Asks && flags&opAway != 0
 	o.Yields = !o.Asks && o.FromCheck && flags&opAway != 0
 	switch flags {
@@ -221,7 +215,7 @@ func (r *Request) Next(o *Op) error {
 	if o.Asks {
 		mode := d.Byte()
 		o.Mode, o.HotKeys, o.TakesCuts = Mode(mode&modeBits), mode>>hotKeysShift&MaxHotKeys, mode&takesCutsBit != 0
-		o.Rerouted, o.Deposits = mode&reroutedBit != 0, mode&depositsBit != 0
+		o.Rerouted = mode&reroutedBit != 0
 		o.TimeLeft = time.Duration(d.AtMost(math.MaxInt64/2000)) * time.Microsecond
 		if mode&hasCutBit != 0 {
 			o.Cut = Cut(d.AtMost(maxCut))
@@ -232,7 +226,7 @@ func (r *Request) Next(o *Op) error {
 	if hasCommand || o.SavesEvent {
 		o.AckWithin = time.Duration(d.AtMost(uint64(MaxAckWithin.Milliseconds()))) * time.Millisecond
 	}
-	if o.SavesEvent || o.Deposits {
+	if o.SavesEvent {
 		if o.Salt = read16(d); o.Salt == wideSaltMark {
 			o.Salt = read16(d)<<16 | read16(d)<<32 | read16(d)
 		}
@@ -240,7 +234,7 @@ func (r *Request) Next(o *Op) error {
 	if hasCommand {
 		o.Command = d.Bytes()
 	}
-	contradictory := o.SavesEvent && (hasCommand || !o.Asks) || hasCommand && len(o.Command) == 0 || o.Deposits && o.Writes()
+	contradictory := o.SavesEvent && (hasCommand || !o.Asks) || hasCommand && len(o.Command) == 0
 	if d.Failed() || contradictory {
 		return ErrMalformed
 	}

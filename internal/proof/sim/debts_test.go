@@ -61,7 +61,7 @@ func TestARefusedEventOutlivesItsSenderAndAFault(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tellTimes(t, datacentre, 2, func(s *story) {
+			tellTimes(t, datacentre.with(func(s *shape) { s.ticksAtStart = true }), 2, func(s *story) {
 				sender := s.newClient()
 				s.untilHoldersAre(s.machines...)
 				k := s.refuseEvent(sender)
@@ -110,7 +110,7 @@ func TestARefusedEventThatItsSenderSavesLeavesNoMarkThoughItsPrimaryIsLongAway(t
 func TestARefusedEventFlagsItsCardForAsLongAsTheLogTakesNothing(t *testing.T) {
 	tellOnce(t, datacentre.with(func(s *shape) { s.segmentBytes = roomySegments.segmentBytes }), func(s *story) {
 		sender, other := s.newClient(), s.newClient()
-		s.exhaustDisks()
+		s.refuseAllWrites()
 		k := s.awaitEnd(sender.check(looseTimeout, savingAfter, s.pay()))
 		s.killSender(sender)
 		k.event().key.hasMarkedEvent = true

@@ -188,17 +188,6 @@ func TestFiveCopiesKeepABindingLease(t *testing.T) {
 	})
 }
 
-// An earlier process of version 6 may have pledged so.
-func TestUnderTheOldRulesANewProcessAcknowledgesNothingAtFirst(t *testing.T) {
-	tell(t, datacentre.with(func(s *shape) { s.oldRules = codec.RulesV6 }), func(s *story) {
-		s.isolate(s.n2)
-		s.restart(s.n3)
-		began := s.now
-		s.save()
-		s.expect(s.now-began >= 100*time.Millisecond, "a write was saved after %v", s.now-began)
-	})
-}
-
 func TestASuccessorThatFailsJustAfterAHandoverIsReplacedAtOnce(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		s.handOverToN2()

@@ -81,7 +81,7 @@ func TestNoTrustedAnswerLacksAHotCardsHeldBackAttemptsThoughTheirClientIsPaused(
 		bot.perSecond = 0
 		s.run(2 * time.Millisecond)
 		bot.callers[0].pause()
-		for _, pause := range []time.Duration{0, 5 * time.Second} {
+		for _, pause := range []time.Duration{20 * time.Millisecond, 5 * time.Second} { // the first lets the node read what was sent
 			s.run(pause)
 			got := s.checkUnjudged(other, "bot", 0, 0).Answers[0]
 			s.expect(got.Served.MayMissConcurrent || got.Value > int64(bot.sent), "attempt %d counts %d, with no flag", bot.sent+1, got.Value)

@@ -18,12 +18,12 @@ import (
 func TestASuccessorWithAnOldRosterSavesPendingEventsAheadOfItsWrites(t *testing.T) {
 	tell(t, datacentre.with(func(s *shape) { s.syncTime = 10 * time.Millisecond }), func(s *story) {
 		s.partition(s.n1, s.n2)
+		s.n2.process.applyStalled = true
 		near, far := s.newClient(), s.newClient()
 		s.untilHoldersAre(s.n1, s.n3)
 		pending := s.hideEvents(near)
 		s.keepFromStanding(s.n3)
 		var waiting []*call
-		s.n2.process.applyStalled = true
 		s.n1.kill()
 		for range 10 {
 			waiting = append(waiting, far.check(looseTimeout, checkOptions{save: api.SaveFirst}, s.pay()))
@@ -52,7 +52,7 @@ func TestARescuedEventsIDIsRememberedForItsWholeTime(t *testing.T) {
 		updates, _, _, _ := s.codec.NewEncoder().AppendCheckEvent(nil, nil, &k.payments[0].Event)
 		key, body, _ := codec.SplitUpdate(updates[0].Data)
 		s.run(k.beganAt + api.MinRememberIDs - time.Second - s.now)
-		s.save() // whose stamp expires what is due
+		s.saveMany(2) // an entry expires what was due at the last
 		s.expect(s.primary(0).view(0).Machine.Shard.HasSaved(key, body), "the shard has forgotten the ID within %v", api.MinRememberIDs)
 	})
 }

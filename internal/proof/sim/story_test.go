@@ -294,7 +294,7 @@ func (s *story) filter(f *replicaset.Frame) bool {
 			r.held = append(r.held, s.network.seal(&taken))
 		}
 	}
-	return f.ShowsLife() || f.Handover != nil || f.Deposits != nil || f.KeptAnswer != nil || len(f.Owed) > 0 || !f.Tails.IsEmpty() || len(f.Messages) > 0
+	return f.ShowsLife() || f.KeptAnswer != nil || len(f.Owed) > 0 || !f.Tails.IsEmpty() || len(f.Messages) > 0
 }
 
 // watch calls see with every frame before the rules get it.

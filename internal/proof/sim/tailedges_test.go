@@ -196,17 +196,22 @@ func (s *story) runFaultsBesideMayflies() {
 	}
 }
 
+// refuseAllWrites uses up the reserves of every disk.
+func (s *story) refuseAllWrites() {
+	s.keepFull(s.machines...)
+	for range 3 {
+		for _, m := range s.machines {
+			m.process.store.Log().Rotate()
+		}
+		s.run(21 * time.Second)
+	}
+	s.until("a refusal", func() bool { return s.n1.view(0).Writes == replicaset.DiskExhausted })
+}
+
 func TestADeadSendersEventIsMarkedAfterALongRefusalOfAllWrites(t *testing.T) {
 	tellOnce(t, datacentre.with(func(s *shape) { s.segmentBytes = roomySegments.segmentBytes }), func(s *story) {
 		sender, other := s.newClient(), s.newClient()
-		s.keepFull(s.machines...)
-		for range 3 {
-			for _, m := range s.machines {
-				m.process.store.Log().Rotate()
-			}
-			s.run(21 * time.Second)
-		}
-		s.until("a refusal", func() bool { return s.n1.view(0).Writes == replicaset.DiskExhausted })
+		s.refuseAllWrites()
 		k := s.awaitEnd(sender.check(looseTimeout, savingAfter, s.pay()))
 		s.expect(k.err == nil, "%v failed: %v", k, k.err)
 		s.killSender(sender)

@@ -34,7 +34,7 @@ func TestARecoverysLossBeginsBeforeTheSurvivorsUncommittedEntries(t *testing.T) 
 		s.n1.process.pause()
 		s.until("a new primary", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
 		s.save()
-		lostBy := s.trueMs()
+		lostBy := s.state(s.primary(0)).LastStamp // which decides how late that write's event could be
 		s.run(20 * time.Second)
 		s.n2.wipe()
 		s.n3.wipe()

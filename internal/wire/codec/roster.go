@@ -11,10 +11,7 @@ const Anyone = 0
 // depositorMark is the low 16 bits of the IDs of senders that make deposits. Those of earlier releases have random IDs.
 const depositorMark = 0xde90
 
-// DepositorID returns the ID of a sender that deposits its pending events with secondaries, under RulesV6.
-func DepositorID(random uint64) uint64 { return random<<16 | depositorMark }
-
-// AllDeposit reports whether all of the roster's IDs are from DepositorID.
+// AllDeposit reports whether all of the roster's IDs are of senders that left deposits with secondaries, under RulesV6.
 func (r Roster) AllDeposit() bool {
 	return !slices.ContainsFunc(r, func(sender uint64) bool { return uint16(sender) != depositorMark })
 }
