@@ -1,6 +1,7 @@
 """One dead connection, address or event loop costs a call at most one try, and an error names the cause."""
 
 import asyncio
+import gc
 import os
 import random
 import socket
@@ -9,7 +10,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -108,6 +109,21 @@ def test_the_asyncio_client_outlives_its_event_loops(scripted: Scripted) -> None
         assert list(threads.map(lambda _: asyncio.run(client.check("pay", EVENT))["n"], range(40))) == [1] * 40
     asyncio.run(client.close())
     assert len(node.requests) == 40
+
+
+def test_an_event_loop_takes_its_sockets_along(scripted: Scripted) -> None:
+    node = scripted(CHECKED)
+    client = lately.aio.Client([node.addr], timeout=30)
+    gc.disable()
+    try:
+        for _ in range(10):
+            asyncio.run(client.check("pay", EVENT))
+        for candidate in gc.get_objects():
+            if type(candidate) is socket.socket:
+                with suppress(OSError):  # it is closed, or listens
+                    assert candidate.getpeername()[1] != node.server_port
+    finally:
+        gc.enable()
 
 
 @pytest.mark.parametrize("trust", ["ca", "tls"])

@@ -3,7 +3,7 @@
 import asyncio
 import os
 import ssl
-from collections.abc import Coroutine, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Coroutine, Iterable, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
 from ._aiopool import Pool
@@ -27,6 +27,8 @@ class _Connections:
         self._pools = {node.addr: Pool(nodes, node, size) for node in nodes.all}
         self._tasks: set[asyncio.Task[Any]] = set()  # the loop keeps only weak references
         self._next_ping = self._loop.call_later(PING_INTERVAL_SECONDS, self.ping)
+        self._lifetime = self._close_at_shutdown()
+        self._start(self._begin_lifetime())
 
     def send(self, attempt: Try) -> "asyncio.Task[Reply | Lost]":
         return self._start(self._pools[attempt.node.addr].send(attempt))
@@ -48,6 +50,18 @@ class _Connections:
     def abandon(self) -> None:
         """Leaves the sockets to the garbage collector, without a word to their event loop or their other ends."""
         self._next_ping.cancel()
+
+    async def _close_at_shutdown(self) -> AsyncIterator[None]:
+        """asyncio.run ends a loop's generators before the loop. No socket can be closed through a closed loop."""
+        process = current_process()
+        try:
+            yield
+        finally:
+            if process == current_process():
+                await self.close()
+
+    async def _begin_lifetime(self) -> None:
+        await anext(self._lifetime)
 
     def _start(self, work: Coroutine[None, None, T]) -> "asyncio.Task[T]":
         task = self._loop.create_task(work)

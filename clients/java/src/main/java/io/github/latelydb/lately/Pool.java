@@ -148,6 +148,10 @@ final class Pool {
     }
 
     private void fail(Connection connection, Try attempt, IOException cause) {
+        if (Thread.currentThread().isInterrupted()) { // that closes a virtual thread's socket, and ends the call
+            release(connection, false);
+            return;
+        }
         releaseFailed(connection);
         attempt.end(lost(cause));
     }

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 final class Tries {
     private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
     private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
-    /** An interrupt doesn't end a read from a socket, so the caller's own thread reads only this long. */
+    /** An interrupt doesn't end a platform thread's read from a socket, so the caller reads only this long. */
     private static final long LONGEST_READ_NANOS = Duration.ofMillis(50).toNanos();
     /** A shorter silence is far more likely a busy node than a dead connection, and a handshake adds to its load. */
     private static final long DOUBT_NANOS = Duration.ofMillis(50).toNanos();

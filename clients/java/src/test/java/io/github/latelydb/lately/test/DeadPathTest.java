@@ -16,12 +16,16 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -98,6 +102,29 @@ class DeadPathTest {
             }
             assertEquals(1, check(client));
         }
+    }
+
+    @Test
+    @EnabledIf("hasVirtualThreads")
+    void anInterruptedVirtualThreadCostsOnlyItsOwnConnection() throws Exception {
+        ScriptedNode node = node();
+        LatelyClient client = LatelyClient.builder(node.addr()).timeout(Duration.ofSeconds(30)).build();
+        var threads = (ExecutorService) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
+        node.delayMillis = 200;
+        while (node.callers.size() < 4) {
+            threads.invokeAll(Collections.nCopies(4, () -> check(client)));
+        }
+        threads.submit(() -> {
+            Thread.currentThread().interrupt();
+            assertThrows(LatelyException.class, () -> check(client));
+        }).get();
+        int known = node.callers.size();
+        assertEquals(1, check(client));
+        assertEquals(known, node.callers.size());
+    }
+
+    static boolean hasVirtualThreads() {
+        return Runtime.version().feature() >= 21;
     }
 
     @Test
