@@ -83,3 +83,19 @@ func TestNoFieldIsDerivedOnceACheckHasStarted(t *testing.T) {
 		}
 	}
 }
+
+// The list may have a member whose event is only pending, also if the check's own event names no member.
+func TestMembersCountPendingEventsInEveryCheckThatSaves(t *testing.T) {
+	for _, save := range []api.SaveMode{api.SaveFirst, api.SaveAfter} {
+		h := newHarness(t, 0)
+		h.useSchema(overAccounts)
+		check := api.Check{Name: "pay", Event: &api.Event{ID: "e", Time: time.Now(), Fields: []api.Field{api.String("card", "c")}}, Save: save}
+		h.start(NewCheck(h.client.view, Options{Began: h.client.now}, check, nil, new(checkOutcome)))
+		list := h.takeSent()[0]
+		reply, _ := trouble{}.answer(list)
+		h.reply(list.conn, reply)
+		if use := codec.ParseQuery(h.takeSent()[0].Query).Event.Use; !use.CountsPending() {
+			t.Errorf("with save %v, the member's query has the use %v", save, use)
+		}
+	}
+}

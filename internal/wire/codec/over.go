@@ -111,7 +111,7 @@ func (k *NamedCheck) PlanMembers(p *Plan, check *api.Check, now time.Time, answe
 	if round.noteRevisits(); ofShadows {
 		p.markSpare()
 	}
-	if round.rereads || check.Save == api.SaveAfter {
+	if check.Saves() { // an event that is only pending may have put a member on the list
 		p.members.countPending()
 	}
 	return round.answers
@@ -166,7 +166,6 @@ type memberRound struct {
 	answers   []api.Answer
 	// excludesByID says that another call may have saved the event, for members that this one's event doesn't name.
 	excludesByID bool
-	rereads      bool // some list
 }
 
 func (k *NamedCheck) beginRound(p *Plan, row schema.Row, eventTime time.Time, answers []api.Answer, kinds hopKinds) memberRound {
@@ -250,7 +249,7 @@ func (r *memberRound) rereadLists() {
 			}
 		}
 		if members.reread == noAnswer {
-			members.reread, r.rereads = r.ask(h, h.listQuestion, false), true
+			members.reread = r.ask(h, h.listQuestion, false)
 		}
 	}
 }
