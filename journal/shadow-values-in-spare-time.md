@@ -18,6 +18,7 @@ Whatever was declined, or is of another entity, or goes over members, is asked i
 
 - A spare read counts for no hot key and no limit, and a node refuses it as soon as reads queue. A large one has a reader of its own, so that no served read waits behind it or for its pause.
 - Each round gets an eighth of the timeout. A share of the *remaining* time alone would still let a silent shard double a caller's wait.
+- The first version forgot batches. Their checks share one timeout, so sixteen waves that each waited an eighth left an eighth of it, and a shadow hop narrowed the waves. A batch now gives shadow values its first quarter, and its first 4 MiB.
 - A declined `before_event` value is asked again by time alone, if the shard called the event new. A declined `exclude_event` value gets an error that says so.
 - A shadow hop's visits and turns have their own record on the node. Leaving them out was simpler, but the shadow value would then miss racers with no flag, and mislead its analyst.
 

@@ -57,6 +57,8 @@ type Options struct {
 	FromEvent bool
 	// SavedTypes, with FromEvent, are the only entity types for which the check saves its event. A stream saves it for the others.
 	SavedTypes *[]schema.EntityID
+	// ShadowBudget, if set, is shared by the checks of a batch.
+	ShadowBudget *ShadowBudget
 	// Failure, if set, ends the call as soon as it starts, with nothing encoded or sent.
 	Failure *api.Error
 	// ContextEnded says that Failure is only that of the caller's context. A check that saves after still saves its event.

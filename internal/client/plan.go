@@ -153,7 +153,7 @@ func (k *Check) planNamed(view *View) *api.Error {
 	if len(k.plan.Queries) == 0 && !k.savesAfter() { // else the queries that carry the event name the version
 		named.AskVersion(k.plan)
 	}
-	if named.HasShadows() {
+	if named.HasShadows() && !k.ShadowBudget.IsSpent(k.Began) {
 		named.PlanRiders(k.plan, k.check.Saves(), view.Rules >= codec.RulesV8 && !k.FromEvent, answers) // an alert's condition may be a shadow value
 	}
 	if len(earlier) > 0 {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
@@ -25,6 +26,29 @@ var (
 	errShadowTooLarge = api.Errorf(api.CodeTooLarge, "the check's shadow values take over %d KiB; ask for fewer items", codec.MaxSpareBytes>>10)
 	errShadowUnsure   = api.Errorf(api.CodeUnavailable, "this shadow value was not asked, since the schema is changing, or a shard has yet to take the event")
 )
+
+// ShadowBudget bounds what shadow values take from a batch, whose checks share one timeout and one limit on their answers. Once it is
+// spent, the remaining checks go without them.
+type ShadowBudget struct {
+	until flow.Instant
+	bytes atomic.Int64
+}
+
+// NewShadowBudget gives a batch's shadow values the first quarter of its time.
+func NewShadowBudget(options Options) *ShadowBudget {
+	if options.Timeout == 0 {
+		return &ShadowBudget{until: flow.Never}
+	}
+	return &ShadowBudget{until: options.Began + options.Timeout/4}
+}
+
+// NoteAnswer counts any of the batch's answers.
+func (b *ShadowBudget) NoteAnswer(bytes int) { b.bytes.Add(int64(bytes)) }
+
+// IsSpent reports false if b is nil.
+func (b *ShadowBudget) IsSpent(now flow.Instant) bool {
+	return b != nil && (now >= b.until || b.bytes.Load() > api.MaxRequestBytes/4)
+}
 
 // shadowRounds is a check's part of that.
 type shadowRounds struct {
@@ -71,13 +95,16 @@ func (k *Check) beginShadowRound(c *Client) *api.Error {
 		return errShadowUnsure
 	case k.FromEvent: // no caller waits for an alert, whose condition may be a shadow value
 		return nil
-	case c.now < c.limits.until || all.reads-k.shadows.reads+reads > maxShadowReads:
+	case c.now < c.limits.until || all.reads-k.shadows.reads+reads > maxShadowReads || k.ShadowBudget.IsSpent(c.now):
 		return errShadowsDropped
 	}
 	k.countShadowReads(c, reads)
 	wait := api.DefaultTimeout / shadowShare
 	if k.Timeout != 0 {
 		wait = max(min(k.Timeout/shadowShare, (k.deadline()-c.now)/2), time.Nanosecond)
+	}
+	if k.ShadowBudget != nil {
+		wait = min(wait, k.ShadowBudget.until-c.now)
 	}
 	isFirst := k.shadows.deadline == 0
 	if k.shadows.deadline, k.reusable = c.now+wait, false; isFirst {
@@ -110,6 +137,9 @@ func (k *Check) eventsFate() (isTaken, isNew bool) {
 func (k *Check) holdShadowAnswer(bytes int) *api.Error {
 	if k.shadows.bytes+bytes > codec.MaxSpareBytes && !k.FromEvent {
 		return errShadowTooLarge
+	}
+	if k.ShadowBudget.IsSpent(k.Began) {
+		return errShadowsDropped
 	}
 	k.shadows.bytes += bytes
 	return nil

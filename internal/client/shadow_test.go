@@ -179,6 +179,28 @@ func TestNoShadowValueIsAskedInAnOverload(t *testing.T) {
 	}
 }
 
+func TestSilentShadowValuesLeaveABatchMostOfItsTime(t *testing.T) {
+	h := newHarness(t, 0)
+	h.useSchema(ofAnotherAccount)
+	const timeout = 800 * time.Millisecond
+	began := h.client.now
+	budget := NewShadowBudget(Options{Began: began, Timeout: timeout})
+	for range 100 {
+		got := h.askServedValue(Options{Timeout: began + timeout - h.client.now, ShadowBudget: budget})
+		for !got.ended {
+			h.pass(time.Millisecond)
+			for _, op := range h.takeSent() {
+				if op.isPing() {
+					h.serve(op)
+				}
+			}
+		}
+		if got.err != nil || got.Answers[0].Value != 3 || h.client.now-began > timeout/4+time.Millisecond {
+			t.Fatalf("after %v, a check gave %+v", h.client.now-began, got)
+		}
+	}
+}
+
 func TestAShadowValuesOpenReadFollowsADoubling(t *testing.T) {
 	h := newHarness(t, 0)
 	h.useSchema(ofAnotherAccount)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -19,11 +20,13 @@ const batchWindow = 64
 const batchMembers = 256
 
 // windowFor returns how many checks of this name may be unanswered at once.
-func windowFor(current *codec.Codec, name string) int {
+func windowFor(current *codec.Codec, name string, withShadows bool) int {
 	members := 0
 	if named, err := current.Check(name); err == nil { // or else the first check gets the error, or a newer schema
 		for _, hop := range named.Hops {
-			members += cmp.Or(named.Values[hop.List].Last, schema.MaxMembers)
+			if withShadows || !named.Values[hop.Value].Shadow {
+				members += cmp.Or(named.Values[hop.List].Last, schema.MaxMembers)
+			}
 		}
 	}
 	return min(max(batchMembers/max(members, 1), 1), batchWindow)
@@ -58,11 +61,20 @@ func (c *Client) CheckBatch(ctx context.Context, batch api.Batch, holdAnswer fun
 		results = make([]api.CheckResult, len(batch.Events))
 		ended   = make(chan *batchCheck, batchWindow)
 		failure *api.Error
+		shadows = client.NewShadowBudget(c.optionsOf(ctx))
 	)
+	hold := func(bytes int) *api.Error {
+		if shadows.NoteAnswer(bytes); holdAnswer == nil {
+			return nil
+		}
+		return holdAnswer(bytes)
+	}
 	for next, open := 0, 0; open > 0 || next < len(results) && failure == nil; open-- {
-		for window := windowFor(c.directory.view().Codec, batch.Name); open < window && next < len(results) && failure == nil; open, next = open+1, next+1 {
+		for window := windowFor(c.directory.view().Codec, batch.Name, !shadows.IsSpent(now())); open < window && next < len(results) && failure == nil; open, next = open+1, next+1 {
 			check := api.Check{Name: batch.Name, Event: &batch.Events[next], Save: api.SaveNo, Read: batch.Read, Partial: batch.Partial}
-			c.startCheckWithin(ctx, check, holdAnswer, &batchCheck{index: next, result: &results[next], ended: ended})
+			options, done := c.optionsOf(ctx), &batchCheck{index: next, result: &results[next], ended: ended}
+			options.ShadowBudget = shadows
+			c.start(newCall{call: client.NewCheck(c.directory.view(), options, check, hold, done), ctx: ctx}, flusher)
 		}
 		if k := <-ended; k.err != nil && failure == nil {
 			if failure = c.failInBatch(&batch, k); failure != nil {

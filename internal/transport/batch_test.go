@@ -28,7 +28,7 @@ checks:
 		t.Fatal(err)
 	}
 	for name, want := range map[string]int{"plain": batchWindow, "unknown": batchWindow, "few": 16, "many": 1} {
-		if got := windowFor(codec.New(s, [16]byte{1}, 1), name); got != want {
+		if got := windowFor(codec.New(s, [16]byte{1}, 1), name, true); got != want {
 			t.Errorf("%s: %d checks may be unanswered, want %d", name, got, want)
 		}
 	}

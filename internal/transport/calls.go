@@ -71,12 +71,8 @@ func (c *Client) SaveAfter(event *api.Event, onResult func(api.Result)) {
 
 // StartCheck is CheckAsync with a Receiver.
 func (c *Client) StartCheck(ctx context.Context, check api.Check, done client.Receiver[api.CheckResult]) {
-	c.startCheckWithin(ctx, check, nil, done)
-}
-
-func (c *Client) startCheckWithin(ctx context.Context, check api.Check, holdAnswer func(bytes int) *api.Error, done client.Receiver[api.CheckResult]) {
 	options := c.optionsOf(ctx)
-	c.start(newCall{call: client.NewCheck(c.directory.view(), options, check, holdAnswer, done), ctx: ctx}, flusher)
+	c.start(newCall{call: client.NewCheck(c.directory.view(), options, check, nil, done), ctx: ctx}, flusher)
 }
 
 var (
