@@ -35,9 +35,12 @@ const (
 	unreadableKey                         // it may be junk, or any entity's event; it is a dead letter
 	unavailableValue                      // the record has Debezium's placeholder for it; it is read as a null
 	defaultForNull                        // a value is its column's default, which may stand for a null; it is read as that value
+	untypedBytes                          // a key, a member or an ID may be a decimal in base64; it is read as text
+	movedRow                              // an insert may be the second half of an update; it is read as a new event
 	skippedChange                         // it may change a table's row, and the mapping has no --changes; it is skipped
 	skippedTombstone                      // it may delete a table's row, and the mapping doesn't say what it means; it is skipped
 	keptRow                               // it removes a table's row, and is rejected or in a file
+	lateChange                            // only tables take it, and it is too late or too early
 	unknownOldRow                         // it may have replaced a table's row, and doesn't show which; that row stays
 	emptiedTable                          // the database has removed all of a table's rows; they stay
 	timeOfRow                             // its time isn't the change's own; it is the row's version
@@ -68,6 +71,10 @@ func (p *plan) valueOf(a ambiguity) Value {
 		return Value{ambiguousPrefix + "placeholder in " + p.slots[a.slot].name, p.sourceOf(a.slot)}
 	case defaultForNull:
 		return Value{ambiguousPrefix + "default in " + p.slots[a.slot].name, p.sourceOf(a.slot)}
+	case untypedBytes:
+		return Value{ambiguousPrefix + "base64 in " + p.slots[a.slot].verbatimName(), p.sourceOf(a.slot)}
+	case movedRow:
+		return Value{ambiguousPrefix + "moved row", p.sourceOf(p.idSlots...)}
 	case unreadableKey:
 		return Value{Name: ambiguousPrefix + "key"}
 	default:
@@ -98,8 +105,10 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 		return p.slots[a.slot].ignoresUpdates
 	case implicitZero:
 		return p.slots[a.slot].verbatim && !p.slots[a.slot].zeroIsNull
-	case cutFraction, sendTimeInID, avroSpelling, defaultForNull:
+	case cutFraction, sendTimeInID, avroSpelling, defaultForNull, untypedBytes:
 		return p.slots[a.slot].verbatim || p.slots[a.slot].partConfirmed
+	case movedRow:
+		return slices.Contains(p.Absent, placeInLog)
 	case unreadableKey:
 		return p.UnreadableIsJunk
 	case unavailableValue:
@@ -111,12 +120,12 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 
 // confirmed lists the ambiguities that the mapping settles.
 func (p *plan) confirmed() (values []Value) {
-	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}, {unreadableKey, noSlot}}
+	all := []ambiguity{{unknownEarlierID, noSlot}, {sendTime, noSlot}, {unreadableKey, noSlot}, {movedRow, noSlot}}
 	for _, kind := range slices.Sorted(maps.Keys(tableDoubts)) {
 		all = append(all, ambiguity{kind, noSlot})
 	}
 	for slot := range p.markValue() {
-		for _, kind := range []ambiguityKind{changedValue, implicitZero, cutFraction, sendTimeInID, avroSpelling, unavailableValue, defaultForNull} {
+		for _, kind := range []ambiguityKind{changedValue, implicitZero, cutFraction, sendTimeInID, avroSpelling, unavailableValue, defaultForNull, untypedBytes} {
 			all = append(all, ambiguity{kind, slot})
 		}
 	}
@@ -188,6 +197,12 @@ func (p *plan) explain(a raisedAmbiguity) string {
 	case a.kind == defaultForNull:
 		return fmt.Sprintf("%s is its column's default, which Kafka Connect also writes in place of a NULL. Set the connector's value.converter.replace.null.with.default to false. "+
 			"If that column is never NULL, give --verbatim %[1]s", p.slots[a.slot].name)
+	case a.kind == untypedBytes:
+		return fmt.Sprintf("%s looks like base64, in which Kafka Connect writes a numeric or bytes, so it would differ from the same value in an export. "+
+			"Have the converter write its schemas, or set the connector's decimal.handling.mode to string. If it is text, give --verbatim %s", argument(a.column), argument(p.slots[a.slot].verbatimName()))
+	case a.kind == movedRow:
+		return "an insert follows a delete of its own transaction, as when an update moves a row to another partition of its table, so the row may count twice. " +
+			"Make the ID of only the columns that no update changes. If no update changes a primary key, give --absent " + placeInLog
 	case a.kind == cutFraction:
 		return fmt.Sprintf("%s is a time that is read only to the millisecond, so values that differ in their microseconds would count as one. "+
 			"Have it written as text or as a plain number. If milliseconds tell its values apart, give --verbatim %[1]s", argument(p.slots[a.slot].verbatimName()))

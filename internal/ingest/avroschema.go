@@ -16,15 +16,16 @@ import (
 // Registries hold schemas that a strict parser refuses: hyphens in names, defaults of the wrong type, impossible
 // precisions. None of those affects the bytes of a record, so avroNames.parse doesn't look at them.
 type avroType struct {
-	kind      string // a primitive's name, or record, enum, array, map, fixed or union
-	logical   string
-	timestamp markKind
-	scale     int // of a decimal
-	size      int // of a fixed
-	symbols   []string
-	fields    []avroField
-	element   *avroType // of an array or a map
-	branches  []*avroType
+	kind           string // a primitive's name, or record, enum, array, map, fixed or union
+	logical        string
+	timestamp      markKind
+	isDebeziumTime bool // it is a plain count, where an export has a date or a time
+	scale          int  // of a decimal
+	size           int  // of a fixed
+	symbols        []string
+	fields         []avroField
+	element        *avroType // of an array or a map
+	branches       []*avroType
 }
 
 type avroField struct {
@@ -74,6 +75,7 @@ func (names avroNames) parseObject(node map[string]any, namespace string) (_ *av
 		return names.parseType(node["type"], namespace)
 	}
 	t := &avroType{kind: kind, logical: textOf(node["logicalType"])}
+	t.isDebeziumTime = (kind == "int" || kind == "long") && strings.HasPrefix(textOf(node["connect.name"]), "io.debezium.time.")
 	switch kind {
 	case "null", "boolean", "int", "float", "double", "string":
 	case "long":

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // BenchmarkRead times a file of events, from its bytes to valid rows.
@@ -41,6 +42,37 @@ func BenchmarkRead(b *testing.B) {
 				}
 			}
 			b.ReportMetric(float64(rows*b.N)/b.Elapsed().Seconds(), "events/s")
+		})
+	}
+}
+
+// BenchmarkDecode times a stream's record, from its JSON to its event and its lacks.
+func BenchmarkDecode(b *testing.B) {
+	const (
+		row    = `{"id":7,"time":1799100000000,"type":"payment","card":"c1","amount":5,"list":"fraud","reason":"lost"}`
+		source = `"source":{"version":"3.7.1","connector":"postgresql","name":"db","ts_ms":1799100000000,"snapshot":null,"db":"shop","schema":"public","table":"t","txId":735,"lsn":22344600}`
+		insert = `{"before":null,"after":` + row + `,` + source + `,"op":"c","ts_ms":1799100000001}`
+		follow = "--changes insert,update,delete --set type=listing --absent deleted --flatten after --rename source.ts_ms=time --id-from after.card,source.lsn"
+	)
+	fields := strings.Repeat(`{"type":"string","optional":true,"field":"other"},`, 40) + `{"type":"string","optional":false,"field":"op"}`
+	for _, c := range []struct{ name, record, flags string }{
+		{"Event", row, ""},
+		{"Insert", insert, "--changes insert --flatten after"},
+		{"InsertWithSchema", `{"schema":{"type":"struct","optional":false,"fields":[` + fields + `]},"payload":` + insert + `}`, "--changes insert --flatten payload.after"},
+		{"UpdateOfATable", `{"before":` + row + `,"after":` + row + `,` + source + `,"op":"u"}`, follow},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			d, err := NewDecoder(parseSchema(b, []byte(listsSchema)), new(flags(b, strings.Fields(c.flags)...)))
+			if err != nil {
+				b.Fatal(err)
+			}
+			record := Record{JSON: []byte(c.record)}
+			var event api.Event
+			for b.Loop() {
+				if event, err = d.DecodeRecord(record, event.Fields[:0]); err != nil || len(d.Lacks()) > 0 {
+					b.Fatal(err, d.Lacks())
+				}
+			}
 		})
 	}
 }

@@ -244,7 +244,16 @@ func (e envelope) isCanal() bool { return e.has("isDdl") && e.has("type") }
 func (e envelope) isMaxwell() bool { return e.has("database") && e.has("table") && e.has("data") }
 
 func (e envelope) isDebezium() bool {
-	return e.has("op") && (e.hasRow("after") || e.hasRow("before") || e.hasObject("source") && e.opChange() == marker)
+	isPlain := func(key string) bool { return e.has(key) && !e.hasRow(key) }
+	hasRows := e.hasObject("after") || e.hasObject("before") || (e.has("after") || e.has("before")) && (e.hasObject("source") || e.isReadForItsRow())
+	return e.has("op") && (hasRows && !isPlain("after") && !isPlain("before") || e.hasObject("source") && e.opChange() == marker)
+}
+
+// mayBeOrdinary reports whether an ordinary event explains the record as well: its names are respelt, or the mapping reads nothing of its row.
+func (e envelope) mayBeOrdinary() bool {
+	data, _ := e.find("data")
+	isUnread := e.isDebezium() && !e.isReadForItsRow() || e.isMaxwell() && !data.opened
+	return e.respelt || isUnread && !e.has("__op") && !e.has("__deleted") && !e.has("iodebeziumop")
 }
 
 // opChange gives what op means in Debezium's envelope. Ordinary events have "m" too, but no message beside it.
@@ -347,9 +356,13 @@ func (h Headers) showChange() bool { return h.Op != "" || h.NewKey }
 func recognise(e envelope, headers Headers) (envelope, Change) {
 	change := NoChange
 	for _, c := range e.clues {
-		if change == NoChange && isTelltale(c.key) && e.takes(c) {
-			e.prefix = c.prefix
-			change = e.change()
+		// The outer envelope decides, since its row may have columns of the same names.
+		if !isTelltale(c.key) || !e.takes(c) || change != NoChange && (c.prefix == e.prefix || !strings.HasPrefix(e.prefix, c.prefix)) {
+			continue
+		}
+		other := envelope{e.clues, c.prefix, e.respelt}
+		if found := other.change(); found != NoChange || change == NoChange {
+			e, change = other, found
 		}
 	}
 	change = cmp.Or(change, debeziumChange(headers.Op))
@@ -376,7 +389,7 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 	b.envelope, b.change, b.idChange = e, change, idDiffers
 	b.raised, b.changedParts, b.hidesEarlierID = b.raised[:0], b.changedParts[:0], false
 	b.raiseSendTimes(headers, columnOf)
-	if change != NoChange && !e.respelt {
+	if change != NoChange && !e.respelt || b.hasConnectSchema {
 		b.evenOutColumns()
 	}
 	b.findUnavailable()
@@ -403,7 +416,7 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 		return fmt.Errorf("%w: %s is a list, a map or text that is not JSON, so a snapshot's row or the update of a primary key may pass for an insert. "+
 			"Write it as an object, as JSON text, or as a column for each member. If every record with the op c is a new row, give --ignore %[2]s",
 			ErrUnfitMapping, argument(e.column("source")))
-	case !b.counts(change) && e.respelt && len(b.Changes) == 0:
+	case !b.counts(change) && len(b.Changes) == 0 && slices.Contains(rowKinds, change) && !headers.showChange() && e.mayBeOrdinary():
 		return errRespelt(change)
 	case !b.counts(change):
 		return NoEventError{Change: change}

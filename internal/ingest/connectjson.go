@@ -90,9 +90,11 @@ func (j *jsonWalker) applyConnectTypes() {
 	// Debezium leaves source.snapshot null in a change, so the converter shows there what it does with a null.
 	mark := slices.IndexFunc(j.clues, func(c clue) bool { return c.key == snapshotKey && j.connectTypeOf(c.prefix+snapshotKey) != nil })
 	keepsNulls, replacesNulls := mark >= 0 && j.clues[mark].value.IsAbsent(), mark >= 0 && j.clues[mark].value.Text() == "false"
+	j.hasConnectSchema = true
 	for i := range j.slots {
 		t, in, s := j.connectTypeOf(j.columnOf(i)), &j.inputs[i], j.laterSlot(i)
 		if t == nil || in.IsAbsent() {
+			in.isNullGeometry = t != nil && strings.HasPrefix(t.Name, "io.debezium.data.geometry.Geo") && s == &j.slots[i]
 			continue
 		}
 		if in.stated = isNoDefault; in.Value == t.defaultValue {
@@ -180,6 +182,20 @@ func readConnectDecimal(encoded, scaleText string, asText bool) api.Value {
 	return api.NumberValue(exact.FloatString(places))
 }
 
+// raiseBase64 finds the keys, members and IDs of Debezium's JSON that may be decimals, though the record has no schema to say so. Most of those
+// end in =, and a token in base64 is longer.
+func (j *jsonWalker) raiseBase64() {
+	const longest = 16
+	if j.change == NoChange || j.hasConnectSchema || j.envelope.isMaxwell() || j.envelope.isCanal() {
+		return
+	}
+	for i := range j.markValue() {
+		if text := j.inputs[i].Text(); len(text) <= longest && strings.HasSuffix(text, "=") && j.slots[i].needsOneSpelling() && looksLikeBase64(text) {
+			j.raise(untypedBytes, i, j.columnOf(i))
+		}
+	}
+}
+
 // laterSlot returns the slot by which an input is read. That of the row before an update is read as the one after it.
 func (p *plan) laterSlot(i int) *slot {
 	if n := slices.Index(p.earlierSlots, i); n >= 0 {
@@ -188,8 +204,8 @@ func (p *plan) laterSlot(i int) *slot {
 	return &p.slots[i]
 }
 
-// evenOutColumns follows the recognition of a change record. It takes off the spaces that pad a char(n), as the reader of its export does,
-// and doubts a default that may stand for a null.
+// evenOutColumns is for a change record, or any that has a schema of Connect's. It takes off the spaces that pad a char(n), as the reader of its export does,
+// and doubts the values that may stand for others.
 func (b *builder) evenOutColumns() {
 	for i := range b.inputs {
 		in := &b.inputs[i]
@@ -197,6 +213,10 @@ func (b *builder) evenOutColumns() {
 			if s := b.laterSlot(i); !s.verbatim && !s.partConfirmed {
 				in.Value = api.StringValue(trimPadding(text))
 			}
+		}
+		// Debezium has no placeholder for a large geometry that an update has left alone, and writes a null.
+		if in.isNullGeometry && b.change == Update && !b.envelope.hasObject("before") && !slices.Contains(b.Verbatim, earlierRow) {
+			in.Value = api.StringValue(unavailable)
 		}
 		if in.mayBeNull && b.slots[i].isUsed && b.change != Delete {
 			b.raise(defaultForNull, i, "")

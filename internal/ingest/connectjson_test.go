@@ -78,3 +78,32 @@ func TestADefaultIsAmbiguousIfTheConverterWritesItForANull(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyInBase64IsAmbiguousWithoutASchema(t *testing.T) {
+	for _, c := range []struct {
+		op, card, args string
+		isAmbiguous    bool
+	}{
+		{"c", "DjYXTwzh8g==", "", true},
+		{"c", "DjYXTwzh8g==", "--verbatim card", false},
+		{"c", "1B2M2Y8AsgTpgAmY7PhCfg==", "", false},
+		{"", "DjYXTwzh8g==", "", false},
+	} {
+		d := decoderWith(t, membersSchema, "--flatten after --absent seen "+c.args)
+		_, err := d.Decode(fmt.Sprintf(`{"op":%q,"after":{"id":1,"time":1799100000000,"card":%q,"amount":1}}`, c.op, c.card), nil)
+		if lacks := d.Lacks(); err != nil || (len(lacks) > 0) != c.isAmbiguous {
+			t.Errorf("%+v: got %+v and %v", c, lacks, err)
+		}
+	}
+}
+
+func TestAnUpdatesNullGeometryIsUnknownWithoutTheRowBefore(t *testing.T) {
+	insert := connectRecord("place", `"type":"struct","name":"io.debezium.data.geometry.Geography"`, "null", "null")
+	for op, isUnknown := range map[string]bool{`"op":"c"`: false, `"op":"u","before":null`: true, `"op":"u","before":{"place":null}`: false} {
+		d := decoderWith(t, membersSchema, "--flatten payload.after --rename payload.after.place.wkb=seen --absent amount,__before --nullable seen --changes insert,update")
+		_, err := d.Decode(strings.Replace(insert, `"op":"c"`, op, 1), nil)
+		if lacks := d.Lacks(); err != nil || (len(lacks) > 0) != isUnknown || isUnknown && lacks[0].Name != ambiguousPrefix+"placeholder in seen" {
+			t.Errorf("%s: got %+v and %v", op, lacks, err)
+		}
+	}
+}

@@ -56,6 +56,7 @@ func (d *Decoder) decode(text string, record *Record, fields []api.Field) (event
 		d.restoreFloats(record.marks)
 		d.restoreTimestamps(record.marks)
 		d.raiseMarked(record.marks)
+		d.json.raiseBase64()
 		err = cmp.Or(d.json.findDoubt(), d.json.build(&event, fields, d.values))
 		d.wasBuilt = d.json.doubt == nil
 	case errors.Is(err, ErrUnreadRows):

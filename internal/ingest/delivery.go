@@ -161,19 +161,56 @@ func (b *builder) isInFullSnapshot(headers Headers) bool {
 type LogEntry struct {
 	isChange, isSnapshot, endsSnapshot bool
 	place                              string // of a snapshot
+	// insertedIn or deletedIn names the transaction, if the row's ID has several columns, one of which may decide its partition.
+	insertedIn, deletedIn string
 }
 
 // LogEntry describes the last record. It is the zero value unless that is a row's change, or a snapshot's row.
 func (d *Decoder) LogEntry() LogEntry {
 	b, headers := d.json.builder, d.headers
 	if !b.isInFullSnapshot(headers) {
-		return LogEntry{isChange: slices.Contains(rowKinds, b.change)}
+		entry := LogEntry{isChange: slices.Contains(rowKinds, b.change)}
+		if b.change == Insert {
+			entry.insertedIn = b.movingTransaction()
+		} else if b.change == Delete {
+			entry.deletedIn = b.movingTransaction()
+		}
+		return entry
 	}
 	return LogEntry{isSnapshot: true, endsSnapshot: cmp.Or(b.envelope.text(snapshotKey), headers.Snapshot) == "last", place: b.logPosition()}
 }
 
-// IsSnapshot reports whether the record is a row of a full snapshot.
-func (e LogEntry) IsSnapshot() bool { return e.isSnapshot }
+// movingTransaction returns the current change's transaction in PostgreSQL, if a row that changes its partition could count twice.
+func (b *builder) movingTransaction() string {
+	hasSeveral := len(b.idSlots) > 1 || slices.Contains(b.IDFrom, KeyColumn)
+	if !hasSeveral || !b.feedsOthers || b.counts(Delete) || b.isConfirmed(ambiguity{movedRow, noSlot}) {
+		return ""
+	}
+	for _, c := range b.clues {
+		if (c.key == placeKey || c.key == placeDetailKey) && strings.HasSuffix(strings.ToLower(c.name), "txid") {
+			return c.value.String()
+		}
+	}
+	return ""
+}
+
+// DependsOnEarlier reports whether BreaksFrom or MayBeMovedBy can hold.
+func (e LogEntry) DependsOnEarlier() bool { return e.isSnapshot || e.insertedIn != "" }
+
+// MayBeMovedBy reports whether the entry and the one before it may be one update, which has moved its row to another partition of the table.
+// Debezium marks no such pair.
+func (e LogEntry) MayBeMovedBy(earlier LogEntry) bool {
+	return e.insertedIn != "" && e.insertedIn == earlier.deletedIn
+}
+
+// DoubtMove has Lacks report that the last record may be such an insert.
+func (d *Decoder) DoubtMove() {
+	j := d.json
+	inRow := slices.DeleteFunc(slices.Clone(j.idSlots), func(slot int) bool { return !j.isOfRow(j.columnOf(slot)) && !IsWithin(j.columnOf(slot), KeyColumn) })
+	if len(inRow) > 1 || slices.Contains(j.IDFrom, KeyColumn) {
+		j.raise(movedRow, noSlot, "")
+	}
+}
 
 // BreaksFrom reports whether the connector has begun a snapshot since an earlier entry. It does so when it has lost its place in the log.
 func (e LogEntry) BreaksFrom(earlier LogEntry) bool {

@@ -16,12 +16,13 @@ type input struct {
 	api.Value
 	origin origin
 	// narrowBits is the precision of the float that a number was stored as, if that has fewer than 64 bits; else 0.
-	narrowBits uint8
-	quoted     bool // it is a CSV cell in quotes
-	isCut      bool // it is a time that had digits past its millisecond
-	unlikeAvro bool // a stream spells this value of a Parquet file differently; see spelling.go
-	stated     defaultClaim
-	mayBeNull  bool // it is its column's default, which the converter writes for a null too
+	narrowBits     uint8
+	quoted         bool // it is a CSV cell in quotes
+	isCut          bool // it is a time that had digits past its millisecond
+	unlikeAvro     bool // a stream spells this value of a Parquet file differently; see spelling.go
+	stated         defaultClaim
+	isNullGeometry bool
+	mayBeNull      bool // it is its column's default, which the converter writes for a null too
 }
 
 // defaultClaim is what a record's schema says of a value and its column's default.
@@ -47,30 +48,31 @@ const (
 // builder makes events of the inputs in a plan's slots. It is for one goroutine.
 type builder struct {
 	*plan
-	inputs         []input
-	clues          []clue            // of the current record
-	change         Change            // likewise
-	envelope       envelope          // likewise
-	isMarked       bool              // likewise: a connector has said what kind of change it is
-	idChange       idChange          // likewise, if it is an update
-	changedParts   []int             // likewise: the indexes in idSlots of the parts that it changes
-	hidesEarlierID bool              // the update changes its ID, and doesn't show from what
-	keptSlots      []int             // the fields that an update of the ID is known to leave as they were
-	schemaDoubts   []*schemaDoubt    // likewise
-	raised         []raisedAmbiguity // likewise
-	unset          valueSet          // likewise: the fields whose 0 may be Protobuf's unset number
-	unreadable     valueSet          // likewise, after build: the fields that have an error
-	lacksIDOrTime  bool              // likewise: one of those has an error
-	deprecated     valueSet          // likewise: the unset fields that Protobuf's schema calls so
-	unavailable    valueSet          // likewise; see unavailable.go
-	partlyNull     valueSet          // likewise; see nullparents.go
-	undeclared     []undeclaredValue // likewise
-	present        valueSet          // scratch for learnCompanions
-	unexplained    valueSet          // likewise, after findLacks: the values that are expected and not present, and ambiguousNulls
-	ambiguousNulls valueSet          // likewise
-	lacks          []Lack            // likewise
-	ambiguous      []Lack            // likewise: the objects that depend on what is raised
-	tables         tableEffects      // likewise
+	inputs           []input
+	clues            []clue            // of the current record
+	change           Change            // likewise
+	envelope         envelope          // likewise
+	isMarked         bool              // likewise: a connector has said what kind of change it is
+	idChange         idChange          // likewise, if it is an update
+	changedParts     []int             // likewise: the indexes in idSlots of the parts that it changes
+	hidesEarlierID   bool              // the update changes its ID, and doesn't show from what
+	keptSlots        []int             // the fields that an update of the ID is known to leave as they were
+	schemaDoubts     []*schemaDoubt    // likewise
+	raised           []raisedAmbiguity // likewise
+	unset            valueSet          // likewise: the fields whose 0 may be Protobuf's unset number
+	unreadable       valueSet          // likewise, after build: the fields that have an error
+	lacksIDOrTime    bool              // likewise: one of those has an error
+	deprecated       valueSet          // likewise: the unset fields that Protobuf's schema calls so
+	unavailable      valueSet          // likewise; see unavailable.go
+	partlyNull       valueSet          // likewise; see nullparents.go
+	undeclared       []undeclaredValue // likewise
+	present          valueSet          // scratch for learnCompanions
+	unexplained      valueSet          // likewise, after findLacks: the values that are expected and not present, and ambiguousNulls
+	ambiguousNulls   valueSet          // likewise
+	lacks            []Lack            // likewise
+	ambiguous        []Lack            // likewise: the objects that depend on what is raised
+	tables           tableEffects      // likewise
+	hasConnectSchema bool              // likewise
 	// earlierHolders has the laterHolder of each such column that the current record gives in the row before.
 	earlierHolders []string
 	// namesOwnColumns says that records name their own columns, so that one which Maxwell's old leaves out is known to be unchanged.

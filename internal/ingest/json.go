@@ -94,7 +94,7 @@ func (j *jsonWalker) read(record string) error {
 	j.clues, j.ignored, j.earlierHolders, j.doubt = j.clues[:0], j.ignored[:0], j.earlierHolders[:0], nil
 	j.nulls, j.ignoredValues = j.nulls[:0], j.ignoredValues[:0]
 	j.unavailableParents, j.deferred = j.unavailableParents[:0], j.deferred[:0]
-	j.connectSchemas = j.connectSchemas[:0]
+	j.connectSchemas, j.hasConnectSchema = j.connectSchemas[:0], false
 	j.cursor.Reset(record)
 	if j.cursor.Peek() != '{' {
 		return errors.New("an event must be a JSON object")

@@ -53,7 +53,7 @@ func recogniseRespelt(clues []clue) (envelope, Change) {
 }
 
 func errRespelt(change Change) error {
-	return fmt.Errorf("%w: it looks like a change record of the kind %s, though a connector would not write it just so. "+
+	return fmt.Errorf("%w: it looks like a change record of the kind %s, though a connector would not write it just so, or the mapping reads nothing of its row. "+
 		"If these are change records, give --changes insert, which skips the other kinds. If they are ordinary events, give --changes insert,update,delete,snapshot",
 		ErrUnfitMapping, change)
 }

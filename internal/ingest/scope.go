@@ -27,9 +27,10 @@ func (b *builder) scopeOfNull(value int, o *fedObject) scope {
 	return ownEntity
 }
 
-// scopeOfAmbiguity narrows only the ambiguities of one field. The others are of a whole topic, or hide the key that a row had before.
+// scopeOfAmbiguity narrows only the ambiguities of one field, and of one insert. The others are of a whole topic, or hide the key that a row had before.
 func (b *builder) scopeOfAmbiguity(a ambiguity, o *fedObject) scope {
-	if a.slot == noSlot || b.slots[a.slot].field == nil || b.lacksIDOrTime || slices.ContainsFunc(o.key, b.isUncertain) {
+	isOfField := a.slot != noSlot && b.slots[a.slot].field != nil
+	if !isOfField && a.kind != movedRow || b.lacksIDOrTime || slices.ContainsFunc(o.key, b.isUncertain) {
 		return allEntities
 	}
 	return ownEntity

@@ -34,7 +34,7 @@ func (s *slot) verbatimName() string { return cmp.Or(s.part, s.name) }
 
 // isUnlikeParquet reports whether Parquet spells some values of a type differently.
 func (t *avroType) isUnlikeParquet() bool {
-	return t.logical == "date" || t.logical == "timestamp-micros" || t.logical == "timestamp-nanos"
+	return t.isDebeziumTime || t.logical == "date" || t.logical == "timestamp-micros" || t.logical == "timestamp-nanos"
 }
 
 func errUnlikeAvro(s *slot, in *input) error {

@@ -143,3 +143,22 @@ func TestADecimalThatEndsInZeroIsConfirmedInBothFormats(t *testing.T) {
 		}
 	}
 }
+
+func TestDebeziumsDateInAvroIsNoKeyUntilConfirmed(t *testing.T) {
+	avro, err := avroNames{}.parse(`{"type":"record","name":"r","fields":[{"name":"id","type":"int"},{"name":"time","type":"long"},
+		{"name":"card_id","type":{"type":"int","connect.name":"io.debezium.time.Date"}},{"name":"amount","type":"int"}]}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var body []byte
+	for _, n := range []int64{7, 1799100000000, someDay, 1} {
+		body = binary.AppendVarint(body, n)
+	}
+	record, _ := avroToJSON(avro, body)
+	for args, isAmbiguous := range map[string]bool{"": true, "--verbatim card_id": false} {
+		d := decoderWith(t, shopSchema, args)
+		if _, err := d.DecodeRecord(record, nil); err != nil || (len(d.Lacks()) > 0) != isAmbiguous {
+			t.Errorf("%q: got %+v and %v", args, d.Lacks(), err)
+		}
+	}
+}

@@ -17,7 +17,8 @@ var tableDoubts = map[ambiguityKind]struct{ name, explanation string }{
 		"give --changes insert,update,delete, and load a snapshot with --replace. If only inserts count, give --changes insert"},
 	skippedTombstone: {"tombstone", `a tombstone is skipped, so a table may keep a deleted row. Give the value that a tombstone stands for, as --tombstone '{"type": "unblock"}', ` +
 		"or have the connector write its deletes as records, and then load a snapshot with --replace. If tombstones delete no row, give --tombstone " + SkipTombstones},
-	keptRow: {"delete of a row", "a change removes a table's row, which only a consumer does, and only for a record that it saves. Load a snapshot with --replace" + unlessEvents},
+	keptRow:    {"delete of a row", "a change removes a table's row, which only a consumer does, and only for a record that it saves. Load a snapshot with --replace" + unlessEvents},
+	lateChange: {"late change", "a change of a row is too late or too early. Load a snapshot with --replace" + unlessEvents},
 	unknownOldRow: {"row before", "an update or a delete doesn't show which row it has replaced, so a table may keep that row. " +
 		"Make the table's key the primary key. Or have the connector send the row before, in its envelope and with REPLICA IDENTITY FULL, and give --verbatim " + earlierRow +
 		" to say that its zeros and defaults are true values. If the topic isn't that table's, give --carries. Then load a snapshot with --replace" + unlessEvents},
@@ -110,9 +111,19 @@ func (d *Decoder) MissedChangeLacks() []Lack {
 	return b.tables.doubts
 }
 
-// RemovalLack is the flag of a table whose Removal the cluster has not saved.
-func (d *Decoder) RemovalLack(of Target) Lack {
-	return Lack{Value: d.json.valueOf(ambiguity{keptRow, noSlot}), Entity: of.Entity, Object: of.Object, ambiguity: tableDoubts[keptRow].explanation, isOfTable: true, needsLoad: true}
+// UntimelyLack is the flag of a table if the last record is too late or too early. That needs one for each Removal, and for each of OnlyTables.
+func (d *Decoder) UntimelyLack(of Target) Lack {
+	return Lack{Value: d.json.valueOf(ambiguity{lateChange, noSlot}), Entity: of.Entity, Object: of.Object, ambiguity: tableDoubts[lateChange].explanation, isOfTable: true, needsLoad: true}
+}
+
+// OnlyTables lists the tables that take the last record's event, if they follow a database's and no other object takes it.
+func (d *Decoder) OnlyTables() (tables []Target) {
+	for _, o := range d.json.objects {
+		if d.json.tables.areAlone && isTable(o) && o.tests.Matches(d.values) {
+			tables = append(tables, Target{o.entity, o.id})
+		}
+	}
+	return tables
 }
 
 // withoutTime returns what a skipped record shows of its entities. Its time may be that of the row's insert.

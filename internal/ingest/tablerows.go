@@ -34,6 +34,7 @@ type tableEffects struct {
 	removals  []Removal
 	doubts    []Lack
 	isOrdered bool // see Decoder.IsOrdered
+	areAlone  bool // see Decoder.OnlyTables
 }
 
 func (r *tableEffects) reset() { *r = tableEffects{removals: r.removals[:0], doubts: r.doubts[:0]} }
@@ -129,13 +130,13 @@ func (j rowJudge) judgeChange(err error) error {
 	if len(j.tables.removals)+len(j.tables.doubts) == 0 && !j.isTakenByTable() {
 		return err
 	}
-	j.tables.isOrdered = true
+	j.tables.isOrdered, j.tables.areAlone = true, !isShared
 	j.checkTimeAndOrder()
 	if _, isKeyless := errors.AsType[KeylessError](err); isKeyless || !isShared && j.change == Delete && (err != nil || !j.deletesByEvent()) {
 		return j.dropEvent(err)
 	}
 	switch {
-	case err != nil || j.delivery == nil:
+	case err != nil, j.delivery == nil && j.logPosition() == "":
 	case !isShared:
 		j.makeOwnEvent()
 	case !j.hasOwnID() && j.counts(Delete):

@@ -17,4 +17,4 @@ An independent tester found that `--flatten` of an `hstore` still hid the placeh
 
 **Test.** `TestDebeziumsPlaceholderIsNoValue` and `TestDebeziumsPlaceholderIsTheValueBeforeTheUpdate` in `internal/ingest`. No real connector was tried.
 
-**What remains.** A connector that is given another placeholder, and the placeholder of a geometry column, are read as values.
+**What remains.** A connector's own choice of another placeholder is read as a value. A geometry [has none](a-value-had-two-spellings-in-a-stream-and-an-export.md).

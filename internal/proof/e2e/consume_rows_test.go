@@ -61,14 +61,16 @@ func TestARowsChangesApplyInTheOrderOfTheLog(t *testing.T) {
 	s.awaitRow("c2", "none")
 }
 
-func TestALateDeleteFlagsItsRowUntilALoad(t *testing.T) {
+func TestALateChangeFlagsItsRowUntilALoad(t *testing.T) {
 	s := streamTo(startWithTables(t))
 	s.lately("load", "card.blocked", writeFile(t, "blocked.csv", "card_id,reason\nc1,lost\nc2,lost\n"), "--as-of", fmt.Sprint(time.Now().Add(-time.Hour).UnixMilli()))
 	s.consume(followBlocks...)
 	s.sendChange("d", "c1:lost", "", 1, time.Now().Add(-6*time.Minute))
+	s.sendChange("c", "", "c3:lost", 2, time.Now().Add(-6*time.Minute))
 	s.awaitStream()
-	s.wantRows("blocked", "lost? lost", "c1", "c2")
+	s.wantRows("blocked", "lost? lost none?", "c1", "c2", "c3")
 	s.want("c1", "spend", 0, true)
+	s.want("c3", "spend", 0, true)
 	s.loadUntilComplete("c1", "c2,lost\n")
 	s.wantRows("blocked", "none lost", "c1", "c2")
 }
@@ -115,6 +117,25 @@ func TestASnapshotAfterChangesFlagsWhatTheConnectorHasMissed(t *testing.T) {
 	s.awaitStream()
 	s.want("c0", "spend", 5, false)
 	s.wantRows("blocked", "none", "c0")
+}
+
+func TestAnInsertAfterItsTransactionsDeleteMayBeAMovedRow(t *testing.T) {
+	s := streamTo(startWithTables(t))
+	args := strings.Fields("--changes insert --set type=payment --flatten after --rename source.ts_ms=time --id-from after.id,after.is_open")
+	const deletion = `{"op":"d","before":{"id":1,"is_open":true},"after":null,"source":{"ts_ms":NOW,"txId":7}}`
+	insert := func(card string, transaction int) string {
+		return fmt.Sprintf(`{"op":"c","after":{"id":%q,"is_open":false,"card_id":%[1]q,"amount":5},"source":{"ts_ms":NOW,"txId":%d}}`, card, transaction)
+	}
+	consumer := s.consume(args...)
+	s.sendValues(deletion, insert("c1", 7), deletion, insert("c2", 8))
+	s.awaitStream()
+	s.want("c1", "spend", 5, false)
+	s.want("c2", "spend", 5, true)
+
+	s.interrupt(consumer)
+	s.consume(append(args, "--absent", "__lsn")...)
+	s.awaitStream()
+	s.want("c1", "spend", 5, true)
 }
 
 func TestEachFormOfATombstoneDeletesARowThatMayReturnInItsBatch(t *testing.T) {

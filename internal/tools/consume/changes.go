@@ -37,7 +37,7 @@ func (f *Feed) followLog(ctx context.Context, r *Reader, p *partition, record *k
 		return nil
 	}
 	log, entry, isOrdered := &p.changes, r.decoder.LogEntry(), isSaved && r.decoder.IsOrdered()
-	if !log.isRecalled && (isOrdered || entry.IsSnapshot() && log.last == (ingest.LogEntry{})) {
+	if !log.isRecalled && (isOrdered || entry.DependsOnEarlier() && log.last == (ingest.LogEntry{})) {
 		if err := f.recallChanges(ctx, r, p, record.Offset); err != nil {
 			return err
 		}
@@ -45,6 +45,9 @@ func (f *Feed) followLog(ctx context.Context, r *Reader, p *partition, record *k
 	if entry.BreaksFrom(log.last) {
 		missed := codec.Period{From: lostSince(log.lastSent).From, To: f.sentAt(record) + 1}
 		r.addLacksIn(missed, r.decoder.MissedChangeLacks(), record, rejections)
+	}
+	if entry.MayBeMovedBy(log.last) {
+		r.decoder.DoubtMove()
 	}
 	log.note(entry, record)
 	if isOrdered {
@@ -108,20 +111,36 @@ func (r *Reader) onlyRemoves(err error) bool {
 	return isSkipped && r.wasDecoded && len(r.decoder.Removals()) > 0
 }
 
-// encodeRemovals appends the last record's removals to r.updates. It returns the flags that they need if the record is rejected.
-func (r *Reader) encodeRemovals() (lacks []foundLack) {
+// encodeRemovals appends the last record's removals to r.updates.
+func (r *Reader) encodeRemovals() {
 	for _, removal := range r.decoder.Removals() {
-		first := len(r.updates)
 		r.updates, r.bytes = r.encoder.AppendRemoval(r.updates, r.bytes, codec.ObjectRef(removal.Target), removal.Row, r.time)
-		for _, u := range r.updates[first:] {
-			key, _, _ := codec.SplitUpdate(u.Data)
-			lacks = append(lacks, foundLack{r.decoder.RemovalLack(removal.Target), lackingEntity{true, u.Shard, r.codec.EntityHash(key)}, r.fitsDeclaration()})
-		}
 	}
-	return lacks
 }
 
-// doubtKeptRows flags the rows that late or early records would have removed. No import makes up for those.
+// noteUntimely follows the encoding of a record that is too late or too early, whose event has made the first so many of r.updates.
+// If only tables take that, it flags none of its entities' other objects.
+func (r *Reader) noteUntimely(e *event, ofEvent int) {
+	keep := func(table ingest.Target, updates []codec.Update) {
+		for _, u := range updates {
+			if key, _, _ := codec.SplitUpdate(u.Data); u.Entity == table.Entity {
+				e.keptRows = append(e.keptRows, foundLack{r.decoder.UntimelyLack(table), lackingEntity{true, u.Shard, r.codec.EntityHash(key)}, r.fitsDeclaration()})
+			}
+		}
+	}
+	for _, removal := range r.decoder.Removals() {
+		keep(removal.Target, r.updates[ofEvent:])
+	}
+	onlyTables := r.decoder.OnlyTables()
+	for _, table := range onlyTables {
+		keep(table, r.updates[:ofEvent])
+	}
+	if len(onlyTables) == 0 {
+		e.untimely = slices.Clone(r.updates[:ofEvent])
+	}
+}
+
+// doubtKeptRows flags the rows that late or early records would have changed. An import would remove none, and keep no order.
 func (f *Feed) doubtKeptRows(ctx context.Context, rejections []Rejection) error {
 	found := foundLacks{periods: map[foundLack]codec.Period{}}
 	for _, rejection := range rejections {

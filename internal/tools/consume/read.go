@@ -23,7 +23,7 @@ type event struct {
 	entities     int               // that it has an update for
 	untimely     []codec.Update    // its updates, if it is too late or too early
 	reusingID    []schema.EntityID // those of its entities, which have another event with its ID
-	keptRows     []foundLack       // the rows that it would have removed, if it is untimely
+	keptRows     []foundLack       // the rows that it would have changed, if it is untimely
 	deadLettered bool              // it is in the dead-letter topic; under Feed.rejecting
 	mayRepeatID  bool              // see ingest.Decoder.MayRepeatID
 	step         *idStep           // if it may bring back an older ID of its row
@@ -160,10 +160,11 @@ func (r *Reader) encode(ctx context.Context, e *event, arrivedAfter int64) (unti
 		e.mayRepeatID, e.step = r.decoder.MayRepeatID(), r.lastStep()
 	}
 	lists, ofEvent := r.byShard, len(r.updates)
-	keptRows := r.encodeRemovals()
+	r.encodeRemovals()
 	e.entities = len(r.updates)
 	if untimely = timeliness(&event, e.Record, e.before.Clock, arrivedAfter); untimely != nil {
-		lists, e.untimely, e.keptRows = r.untimely, slices.Clone(r.updates[:ofEvent]), keptRows
+		lists = r.untimely
+		r.noteUntimely(e, ofEvent)
 	}
 	for _, u := range r.updates {
 		lists[u.Shard] = append(lists[u.Shard], update{e, u.Data})
