@@ -480,7 +480,11 @@ func (b *builder) isOnlyPlace(e envelope, headers Headers, columnOf func(slot in
 	for _, slot := range b.idSlots {
 		column := columnOf(slot)
 		isPlace := (e.has("iodebeziumop") || headers.Op != "") && placeAsID.MatchString(b.inputs[slot].Text())
-		if !isPlace && (!namesPlace(column) && !namesTable(column) || b.isOfRow(column)) {
+		if !isPlace && (column == b.plainIDColumn || !namesPlace(column) && !namesTable(column)) {
+			b.plainIDColumn = column
+			return false
+		}
+		if !isPlace && b.isOfRow(column) {
 			return false
 		}
 		hasPlace = hasPlace || isPlace || namesPlace(column)

@@ -170,10 +170,12 @@ func (d *Decoder) LogEntry() LogEntry {
 	b, headers := d.json.builder, d.headers
 	if !b.isInFullSnapshot(headers) {
 		entry := LogEntry{isChange: slices.Contains(rowKinds, b.change)}
-		if b.change == Insert {
+		switch b.change {
+		case Insert:
 			entry.insertedIn = b.movingTransaction()
-		} else if b.change == Delete {
+		case Delete:
 			entry.deletedIn = b.movingTransaction()
+		default:
 		}
 		return entry
 	}

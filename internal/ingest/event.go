@@ -73,6 +73,8 @@ type builder struct {
 	ambiguous        []Lack            // likewise: the objects that depend on what is raised
 	tables           tableEffects      // likewise
 	hasConnectSchema bool              // likewise
+	// plainIDColumn is the last column of an ID whose name showed it to be no place in a log, which saves looking at that name again.
+	plainIDColumn string
 	// earlierHolders has the laterHolder of each such column that the current record gives in the row before.
 	earlierHolders []string
 	// namesOwnColumns says that records name their own columns, so that one which Maxwell's old leaves out is known to be unchanged.

@@ -39,7 +39,10 @@ type shop struct {
 	isImported bool // the payments' history, so that their IDs may change
 }
 
-const shopCards = 30
+const (
+	shopCards = 30
+	serialKey = "ALTER TABLE blocks DROP CONSTRAINT blocks_pkey, ADD UNIQUE (card_id), ADD id serial PRIMARY KEY"
+)
 
 // block returns the first block of a language under a heading of the page.
 func (s *shop) block(heading, language string) string {
@@ -160,59 +163,77 @@ func (s *shop) answers(object string) string {
 
 func (s *shop) truth(object string) string {
 	value := map[string]string{
-		"spend":   "SELECT coalesce(sum(amount), 0.00) FROM payments WHERE card_id = n::text",
-		"devices": "SELECT count(DISTINCT device_id) FROM payments WHERE card_id = n::text",
-		"blocked": "SELECT coalesce((SELECT coalesce(reason, '') FROM blocks WHERE card_id = n::text), 'none')",
+		"spend":   "SELECT coalesce(sum(amount), 0.00) FROM payments WHERE card_id::text = n::text",
+		"devices": "SELECT count(DISTINCT device_id) FROM payments WHERE card_id::text = n::text",
+		"blocked": "SELECT coalesce((SELECT coalesce(reason, '') FROM blocks WHERE card_id::text = n::text), 'none')",
 	}[object]
 	return strings.ReplaceAll(s.db.SQL(s.t, fmt.Sprintf("SELECT n, (%s) FROM generate_series(1, %d) n", value, shopCards+2)), "\n", " ")
 }
 
-// catchUp returns once the cluster has all that the database has committed. It sends a row to each partition, as far as 40 keys reach them.
+// catchUp returns once the cluster has all that the database has committed, or a consumer has stopped. It sends rows to each partition.
 func (s *shop) catchUp() {
 	s.t.Helper()
-	const keys = 40
+	const keys = 20
 	s.fences++
-	s.db.SQL(s.t, fmt.Sprintf("INSERT INTO blocks SELECT 'f' || n, %d FROM generate_series(1, %d) n ON CONFLICT (card_id) DO UPDATE SET reason = excluded.reason;"+
+	s.db.SQL(s.t, fmt.Sprintf("INSERT INTO blocks SELECT 1000 * %d + n, 'fence' FROM generate_series(1, %d) n;"+
 		"INSERT INTO payments (card_id, amount) SELECT 'f%[1]d', 1 FROM generate_series(1, %d)", s.fences, keys))
-	eventually(s.t, "the last changes", streamTimeout, func() bool {
-		return s.ask(fmt.Sprint("f", s.fences), "spend").Value >= 100*keys &&
-			strings.TrimSuffix(s.rowOf("blocked", fmt.Sprint("f", keys)), "?") == fmt.Sprint(s.fences)
-	})
+	for n := 1; n <= keys; n++ {
+		eventually(s.t, "the last changes", streamTimeout, func() bool {
+			return s.hasStopped() || s.ask(fmt.Sprint("f", s.fences), "spend").Value >= 100*keys && strings.HasPrefix(s.rowOf("blocked", fmt.Sprint(1000*s.fences+n)), "fence")
+		})
+	}
 	began := time.Now()
 	for card := 1; card <= shopCards+2; card++ {
 		for _, object := range []string{"spend", "blocked"} {
 			eventually(s.t, "the streams to catch up", streamTimeout, func() bool {
 				asked := time.Now()
 				lag := s.ask(fmt.Sprint(card), object).Served.StreamLag
-				return lag > 0 && asked.Add(-lag).After(began)
+				return s.hasStopped() || lag > 0 && asked.Add(-lag).After(began)
 			})
 		}
 	}
+}
+
+func (s *shop) hasStopped() bool {
+	for _, consumer := range s.consumers {
+		select {
+		case <-consumer.Exited:
+			return true
+		default:
+		}
+	}
+	return false
 }
 
 // wantTruth fails unless every answer is right and complete.
 func (s *shop) wantTruth(when string, objects ...string) {
 	s.t.Helper()
 	for _, object := range objects {
-		if got, want := s.answers(object), s.truth(object); got != want {
+		if got, want := s.answers(object), s.truth(object); got != want || s.hasStopped() {
 			s.t.Fatalf("%s, %s is\n%s\nand the database has\n%s\n%s", when, object, got, want, s.lately("status"))
 		}
 	}
 }
 
-// wantNoneWrong fails if an answer is wrong and complete, or if none is wrong.
-func (s *shop) wantNoneWrong(when string, objects ...string) {
+// countFlaggedErrors fails if an answer is wrong and complete.
+func (s *shop) countFlaggedErrors(when, object string) (flagged int) {
+	s.t.Helper()
+	got, want := strings.Fields(s.answers(object)), strings.Fields(s.truth(object))
+	for i := range got {
+		if value, isFlagged := strings.CutSuffix(got[i], "?"); value != want[i] && !isFlagged {
+			s.t.Fatalf("%s, %s has %s, and the database %s", when, object, got[i], want[i])
+		} else if value != want[i] {
+			flagged++
+		}
+	}
+	return flagged
+}
+
+// wantFlags fails unless some answers of each object are out of date, and all of those are flagged.
+func (s *shop) wantFlags(when string, objects ...string) {
 	s.t.Helper()
 	for _, object := range objects {
-		got, want, flagged := strings.Fields(s.answers(object)), strings.Fields(s.truth(object)), 0
-		for i := range got {
-			if value, isFlagged := strings.CutSuffix(got[i], "?"); value != want[i] && !isFlagged {
-				s.t.Fatalf("%s, %s has %s, and the database %s", when, object, got[i], want[i])
-			} else if value != want[i] {
-				flagged++
-			}
-		}
-		if flagged == 0 {
+		if s.countFlaggedErrors(when, object) == 0 {
 			s.t.Fatalf("%s, no answer of %s is out of date", when, object)
 		}
 	}
@@ -224,13 +245,13 @@ func (s *shop) loadAfterFlag() {
 	s.export("A table")
 }
 
-func startShop(t *testing.T, name string, seed uint64) *shop {
+func startShop(t *testing.T, name string, seed uint64, partitions int32) *shop {
 	s := &shop{cluster: &cluster{t: t}, page: readPage(t, "docs/databases.md"), dir: t.TempDir(), random: rand.New(rand.NewPCG(seed, 1)), consumers: map[string]*kafkatest.Process{}}
 	s.db, s.connect = sharedDatabase(t, name)
 	kafka := sharedKafka(t)
 	s.brokers, s.cluster = kafka.Bootstrap(), start(t, dev.Options{Schema: []byte(s.block("Following a database", "yaml"))})
 	for _, topic := range []string{"payments", "blocks", "rejected"} {
-		kafka.CreateTopic(t, name+".public."+topic, 3, nil)
+		kafka.CreateTopic(t, name+".public."+topic, partitions, nil)
 	}
 	s.page = strings.ReplaceAll(s.page, "--dead-letter rejected", "--dead-letter shop.public.rejected")
 	s.db.SQL(t, s.block("Following a database", "sql"))
@@ -249,14 +270,11 @@ func TestRealDatabaseIsFollowedByTheManualsRecipes(t *testing.T) {
 	}{
 		{name: "shop", settings: servers.Settings{}},
 		{"shop_of_keys", "ALTER TABLE blocks REPLICA IDENTITY DEFAULT", servers.Settings{}},
-		{
-			"shop_of_serials", "ALTER TABLE blocks DROP CONSTRAINT blocks_pkey, ADD UNIQUE (card_id), ADD id serial PRIMARY KEY",
-			servers.Settings{"message.key.columns": "public.blocks:card_id"},
-		},
+		{"shop_of_serials", serialKey, servers.Settings{"message.key.columns": "public.blocks:card_id"}},
 	} {
 		t.Run(variant.name, func(t *testing.T) {
 			t.Parallel()
-			s, all := startShop(t, variant.name, uint64(seed)), []string{"spend", "devices", "blocked"}
+			s, all := startShop(t, variant.name, uint64(seed), 3), []string{"spend", "devices", "blocked"}
 			s.db.SQL(t, variant.change+";"+s.transactions(100)+"UPDATE payments SET created_at = now() - id % 500 * interval '1 hour';")
 
 			s.change(func() {})
@@ -283,7 +301,7 @@ func TestRealDatabaseIsFollowedByTheManualsRecipes(t *testing.T) {
 
 			s.db.SQL(t, "TRUNCATE blocks")
 			s.catchUp()
-			s.wantNoneWrong("after a TRUNCATE", "blocked")
+			s.wantFlags("after a TRUNCATE", "blocked")
 			s.loadAfterFlag()
 			s.wantTruth("after the load that follows it", all...)
 
@@ -295,9 +313,42 @@ func TestRealDatabaseIsFollowedByTheManualsRecipes(t *testing.T) {
 			must(t, s.connect.Call(http.MethodPut, "/connectors/"+s.db.Name+"/resume", nil))
 			s.connect.AwaitStreaming(t, s.db)
 			s.catchUp()
-			s.wantNoneWrong("after a lost slot", "spend", "blocked")
+			s.wantFlags("after a lost slot", "spend", "blocked")
 			s.loadAfterFlag()
 			s.wantTruth("after the load that follows it", "blocked")
+		})
+	}
+}
+
+func TestRealDatabaseThatDepartsFromTheRecipeGivesNoWrongAnswer(t *testing.T) {
+	for seed, variant := range []struct {
+		name, change string
+		partitions   int32
+		cure         string
+	}{
+		{"shop_of_zeros", serialKey + ", ALTER card_id TYPE bigint USING 0, REPLICA IDENTITY DEFAULT", 1, "REPLICA IDENTITY FULL"},
+		{"shop_of_split_keys", serialKey, 3, "message.key.columns"},
+	} {
+		t.Run(variant.name, func(t *testing.T) {
+			t.Parallel()
+			s := startShop(t, variant.name, uint64(seed), variant.partitions)
+			s.db.SQL(t, variant.change)
+			s.follow(servers.Settings{})
+			s.startConsumer("Payments")
+			s.startConsumer("A table")
+			s.catchUp()
+			// Without updates, only what a delete says can be wrong.
+			for card := 1; card <= shopCards; card++ {
+				block, unblock := fmt.Sprintf("INSERT INTO blocks VALUES ('%d', 'lost');", card), fmt.Sprintf("DELETE FROM blocks WHERE card_id = '%d';", card)
+				s.db.SQL(t, block+"BEGIN;"+unblock+[]string{"", block, block + unblock, block + unblock + block}[s.random.IntN(4)]+"COMMIT;")
+			}
+			s.catchUp()
+			if !s.hasStopped() {
+				s.countFlaggedErrors("at the end", "blocked")
+			}
+			if log := s.consumers["A table"].Log(); !strings.Contains(log, variant.cure) {
+				t.Errorf("the consumer doesn't name %s", variant.cure)
+			}
 		})
 	}
 }
