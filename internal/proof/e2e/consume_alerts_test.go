@@ -240,3 +240,17 @@ func TestATokenThatCannotCheckRegistersNoStream(t *testing.T) {
 		c.refused("rights read and write", append(consume, "--token", token)...)
 	}
 }
+
+// The shards' next commands would tell of the loss too, but only after the check.
+func TestARecordIsUndecidedIfTheOnesBeforeItWereDeletedUnread(t *testing.T) {
+	t.Parallel()
+	a := startAlerting(t, start(t, dev.Options{Nodes: 1, Schema: []byte(everyThird)}))
+	consumer := a.consume()
+	a.wantAll(true)
+	a.interrupt(consumer)
+	a.produce(2)
+	must(t, valueOf(a.brokers.Admin().DeleteRecords(t.Context(), valueOf(a.brokers.Admin().ListEndOffsets(t.Context(), "payments")).Offsets())).Error())
+	a.produce(1)
+	a.consume()
+	eventually(t, "an alert for each card", streamTimeout, func() bool { return len(a.seen()) == streamCards })
+}

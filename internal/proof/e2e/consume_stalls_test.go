@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"errors"
+	"net"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -10,7 +13,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/latelydb/lately/internal/tools/consume"
+	"github.com/latelydb/lately/internal/tools/consume/kafkaflags"
+	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -98,4 +105,55 @@ func TestAStreamMovesBesideBrokersThatWouldServeIt(t *testing.T) {
 			s.wantAll(true)
 		})
 	}
+}
+
+// The consumer reaches only the leader, which can't tell whether another has taken its place, and its records.
+func TestALeadersWordAloneDoesNotMakeAStreamCurrent(t *testing.T) {
+	t.Parallel()
+	s := streamTo(start(t, dev.Options{Nodes: 1, Shards: 2}))
+	for partition := range int32(streamPartitions) {
+		must(t, s.brokers.MoveTopicPartition("payments", partition, 0))
+	}
+	var isCutOff atomic.Bool
+	s.brokers.ControlKey(kmsg.Metadata.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		s.brokers.KeepControl()
+		if !isCutOff.Load() || s.brokers.CurrentNode() == 0 {
+			return nil, nil, false
+		}
+		return nil, errors.New("cut off"), true
+	})
+	s.consume()
+	s.wantAll(true)
+	isCutOff.Store(true)
+	cut := time.Now()
+	eventually(t, "the lag to grow", streamTimeout, func() bool {
+		asked, lag := time.Now(), s.spendOf(0).Served.StreamLag
+		if asked.Add(-lag).After(cut) {
+			t.Fatalf("%v after the cut, the lag is %v", time.Since(cut), lag)
+		}
+		return lag > 5*time.Second
+	})
+	isCutOff.Store(false)
+	s.produce(20)
+	s.wantAll(true)
+}
+
+func TestBrokersAreFoundBesideOneWhoseMachineIsGone(t *testing.T) {
+	t.Parallel()
+	// A socket whose queue is full drops each attempt to connect, as a missing machine does.
+	listener := valueOf(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	must(t, valueOf(listener.(*net.TCPListener).SyscallConn()).Control(func(socket uintptr) { must(t, syscall.Listen(int(socket), 0)) }))
+	defer valueOf(net.Dial("tcp", listener.Addr().String())).Close()
+
+	brokers := kafkatest.Start(t, 1, []string{"payments"})
+	options := valueOf((&kafkaflags.Connection{Brokers: []string{listener.Addr().String(), brokers.ListenAddrs()[0]}}).Options())
+	var starts errgroup.Group
+	for range 8 { // a client tries its addresses in a random order
+		starts.Go(func() error {
+			_, err := consume.DescribeTopic(t.Context(), options, "payments")
+			return err
+		})
+	}
+	must(t, starts.Wait())
 }

@@ -155,7 +155,7 @@ func compareAlertsWithAModel(t *testing.T, brokers *kafkatest.Brokers) {
 	step(returning, "pending", "failed")
 	step(returning, "failed", "pending")
 	for _, column := range []string{"score", "card_id"} {
-		m.add(time.Now(), object{"type": "payment", "outcome": "failed", "card_id": "with-" + column, "account_id": "alone", "merchant_id": "m0"}, "", column)
+		m.add(time.Now(), object{"type": "payment", "outcome": "failed", "card_id": "with-" + column, "account_id": column, "merchant_id": "m0"}, "", column)
 		sendAndCompare()
 	}
 

@@ -53,12 +53,14 @@ func (c *lastConnection) explain(err error) error {
 }
 
 // identify returns a topic with its partitions' leaders, and without their offsets. It bypasses the client's cache.
-func (b brokers) identify(ctx context.Context) (*Topic, error) {
+func (b brokers) identify(ctx context.Context) (*Topic, error) { return b.identifyAt(ctx, b.client) }
+
+func (b brokers) identifyAt(ctx context.Context, broker kmsg.Requestor) (*Topic, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout/3)
 	defer cancel()
 	request := kmsg.NewPtrMetadataRequest()
 	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &b.topic}}
-	response, err := request.RequestWith(ctx, b.client)
+	response, err := request.RequestWith(ctx, broker)
 	if err != nil {
 		return nil, b.last.explain(err)
 	}

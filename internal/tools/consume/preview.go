@@ -27,12 +27,18 @@ func Preview(ctx context.Context, config *Config, count int, show, note func(lin
 			return err
 		}
 	}
-	start := kgo.NewOffset().AtStart()
-	if !config.Start.IsZero() {
-		start = kgo.NewOffset().AfterMilli(config.Start.UnixMilli())
+	topic, err := s.findStart(ctx)
+	if err != nil {
+		return err
+	}
+	starts := map[int32]kgo.Offset{}
+	for _, number := range topic.readable() {
+		if starts[int32(number)] = kgo.NewOffset().AtStart(); !config.Start.IsZero() {
+			starts[int32(number)] = kgo.NewOffset().At(s.StartOffsets[number])
+		}
 	}
 	client, err := kgo.NewClient(slices.Concat(config.Kafka, s.fetchOptions(), []kgo.Opt{
-		kgo.ConsumeTopics(config.Topic), kgo.ConsumeStartOffset(start), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
+		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{config.Topic: starts}), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 	})...)
 	if err != nil {
 		return err

@@ -66,18 +66,7 @@ func (w *watcher) heartbeat(ctx context.Context) error {
 	if stream := held.Named(w.Name); stream != nil {
 		w.align(stream.Clock(), held.Now, held.Crowded)
 	}
-	var (
-		listing sync.WaitGroup
-		logEnds map[int]int64
-	)
-	listing.Go(func() { logEnds = w.brokers.ends(ctx, w.leaders, askEnd) })
-	listed := w.brokers.ends(ctx, w.leaders, askHighWatermark)
-	listing.Wait()
-	for number, end := range logEnds {
-		if _, isListed := listed[number]; !isListed { // a new leader gives no high watermark until that has caught up, which takes enough replicas
-			listed[number] = min(end, w.feed.seenEnds[number].end)
-		}
-	}
+	logEnds, listed := w.listEnds(ctx)
 	// Only afterwards is it certain that those were this topic's.
 	asking, cancel = context.WithTimeout(ctx, 2*heartbeatInterval)
 	defer cancel()
@@ -109,6 +98,24 @@ func (w *watcher) heartbeat(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// listEnds returns the log's end in each partition whose leader is confirmed, and the high watermarks.
+func (w *watcher) listEnds(ctx context.Context) (logEnds, watermarks map[int]int64) {
+	var asking sync.WaitGroup
+	asking.Go(func() { logEnds = w.brokers.ends(ctx, w.leaders, askEnd) })
+	asking.Go(func() { watermarks = w.brokers.ends(ctx, w.leaders, askHighWatermark) })
+	confirmed := w.brokers.confirmLeaders(ctx, w.leaders, w.heartbeats)
+	asking.Wait()
+	for number, end := range logEnds {
+		if _, isListed := watermarks[number]; !isListed { // a new leader gives none until that has caught up, which takes enough replicas
+			watermarks[number] = min(end, w.feed.seenEnds[number].end)
+		}
+		if !confirmed[number] {
+			delete(logEnds, number)
+		}
+	}
+	return logEnds, watermarks
 }
 
 // followLeaders keeps each partition's latest leader, and has the group's client find it too. A broker that is cut off from its
