@@ -23,10 +23,10 @@ func (d *Decoder) Missed() (targets []Target, lacks []Lack) {
 	}
 	b := d.json.builder
 	d.findLacks()
-	isUnknown := func(slot int) bool { return d.isUnreadable(slot) || b.unexplained.has(slot) || d.isTooLong(slot) }
+	isUnknown := func(slot int) bool { return d.isUnreadable(slot) || b.unexplained.has(slot) }
 	for i := range b.objects {
 		o := &b.objects[i]
-		if !b.judgeable(o, d.values).mayTake(d.values, isUnknown) {
+		if !b.judgeable(o).mayTake(d.values, isUnknown) {
 			continue
 		}
 		switch lacked := slices.IndexFunc(o.key, b.unexplained.has); {
@@ -62,12 +62,14 @@ func (d *Decoder) IsJunk() bool {
 	return d.json.UnreadableIsJunk && (!d.wasBuilt || slices.ContainsFunc(d.json.objects, isUnreadable))
 }
 
-// judgeable returns an object without its tests of derived fields, if the current record lacks the ID or the time that those may read, and
-// without those of fields that can't be derived.
-func (b *builder) judgeable(o *fedObject, row schema.Row) *fedObject {
+// judgeable returns an object without its tests of derived fields, if the current record lacks the ID or the time that those may read.
+func (b *builder) judgeable(o *fedObject) *fedObject {
+	if !b.lacksIDOrTime {
+		return o
+	}
 	plain := new(fedObject)
 	for n, test := range o.tests {
-		if b.slotOf(test.Field) != noSlot || !b.lacksIDOrTime && !schema.IsTooLong(row[test.Field]) {
+		if b.slotOf(test.Field) != noSlot {
 			plain.tests, plain.slots = append(plain.tests, test), append(plain.slots, o.slots[n])
 		}
 	}
@@ -76,12 +78,6 @@ func (b *builder) judgeable(o *fedObject, row schema.Row) *fedObject {
 
 func (d *Decoder) isUnreadable(slot int) bool {
 	return d.json.unreadable.has(slot) || d.json.unavailable.has(slot) || d.json.sources[slot].conflict != nil || d.missesRequired(slot)
-}
-
-// isTooLong reports whether a number or a bool was given a string that is too long to be converted, so that its value is unknown.
-func (d *Decoder) isTooLong(slot int) bool {
-	field := d.json.slots[slot].field
-	return field.Type != schema.String && schema.IsTooLong(d.values[field.ID])
 }
 
 // missesRequired reports whether the schema requires a field that is null or excused. The producer may have renamed it, so its

@@ -337,10 +337,11 @@ func (b *builder) named(l Lack, row schema.Row) Lack {
 	return l
 }
 
-// mayTake reports whether only the slots whose values are unknown can keep the object from taking a record.
+// mayTake reports whether only the slots whose values are unknown can keep the object from taking a record. A value that is too long is
+// unknown too, since it stands for a number that can't be read, or a field that can't be derived.
 func (o *fedObject) mayTake(row schema.Row, isUnknown func(slot int) bool) bool {
 	for n, slots := range o.slots {
-		if !slices.ContainsFunc(slots, isUnknown) && !o.tests[n:n+1].Matches(row) {
+		if !slices.ContainsFunc(slots, isUnknown) && !schema.IsTooLong(row[o.tests[n].Field]) && !o.tests[n:n+1].Matches(row) {
 			return false
 		}
 	}

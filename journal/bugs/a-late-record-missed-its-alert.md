@@ -14,6 +14,6 @@ Where the object's `keep` cuts off over a tenth of the window, the value is inco
 - Ending the window at the record too would leave out racers from other partitions, and the k-th attempt would no longer see k. Sets have no end anyway.
 - Flagging any cut, however small, would flag most records wherever the window is as long as the keep.
 
-**What remains.** A late record's window also has what others have saved since, so it may be too high for an entity that other partitions or live callers feed. Up to a tenth of a window that is as long as its keep can be missing, unflagged.
+**What remains.** A late record's window also has what others have saved since, so it may be too high for an entity that other partitions or live callers feed. Up to a tenth of a window that is as long as its keep could be missing, unflagged, until [a later fix](an-alert-loses-the-start-of-its-window.md).
 
-**Tests.** `TestALateRecordIsJudgedByTheWindowBeforeIt` and `TestADelayMovesWindowsBackAsFarAsTheirKeepAllows`.
+**Tests.** `TestALateRecordIsJudgedByTheWindowBeforeIt` and `TestAnAlertsWindowsStartBeforeItsEventAsFarAsTheirKeepAllows`.

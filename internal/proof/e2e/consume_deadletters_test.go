@@ -17,8 +17,9 @@ import (
 func TestEveryDeadLetterFlagsWhatLacksIt(t *testing.T) {
 	t.Parallel()
 	s := streamTo(start(t, dev.Options{Nodes: 1, Schema: []byte(`
-fields: {card_id: string, amount: int, score: float, squared: {derive: "amount * amount"}}
+fields: {card_id: string, device_id: string, amount: int, score: float, squared: {derive: "amount * amount"}}
 entities:
+  device: {key: device_id, objects: {seen_events: {counter: {}, keep: 24h, bucket: 1m}}}
   card:
     key: card_id
     objects:
@@ -26,7 +27,7 @@ entities:
       large: {counter: {}, where: {amount: {gt: 50}}, keep: 24h, bucket: 1m}
       even: {counter: {}, where: {squared: {gt: 2500}}, keep: 24h, bucket: 1m}
 `)}))
-	s.consume("--dead-letter", "rejected")
+	s.consume("--dead-letter", "rejected", "--absent", "device_id")
 	now := time.Now()
 	record := func(card string, shift time.Duration, values string) *kgo.Record {
 		return &kgo.Record{Value: fmt.Appendf(nil, `{"id":"p1","time":%d,"card_id":%q,%s}`, now.Add(shift).UnixMilli(), card, values)}
@@ -50,6 +51,13 @@ entities:
 				t.Errorf("%s of the card %q should be 1, and is %d (complete: %t)", object, card, got.Value, got.Complete)
 			}
 		}
+	}
+
+	// A valid record whose amount is unknown may be of any card, if it lacks that key.
+	s.send(s.producer, &kgo.Record{Value: fmt.Appendf(nil, `{"id":"p2","time":%d,"device_id":"d1","pan":"other","amount":"70%s"}`, now.UnixMilli(), strings.Repeat("x", 1100))})
+	s.spendOnceStreamedTo(time.Now(), 0)
+	if got := ask(t, s.client, lately.Question{Entity: "card", Key: "other", Object: "large", Window: time.Hour}); got.Complete {
+		t.Errorf("a card that may have had the record has %d, complete", got.Value)
 	}
 }
 

@@ -1,7 +1,10 @@
 package backfill
 
 import (
+	"errors"
 	"testing"
+
+	"github.com/latelydb/lately/internal/tools/consume"
 )
 
 func TestAPartitionThatIsCutAndGrowsAgainIsReadFromTheCutThoughNoRecordWasTaken(t *testing.T) {
@@ -23,5 +26,20 @@ func TestAPartitionThatIsCutAndGrowsAgainIsReadFromTheCutThoughNoRecordWasTaken(
 		s.appendPayments(0, 30)
 		s.catchUp()
 		s.want("c1", "count", 30*minute, "30?")
+	}
+}
+
+func TestAStreamIsNotRetiredIfItsLogWasCutAndHasGrownAgain(t *testing.T) {
+	for _, c := range []struct{ cut, grown int }{{20, 0}, {10, 5}, {10, 10}} {
+		s := steadyStream(t, 1000)
+		s.appendPayments(0, 20)
+		s.catchUp()
+		s.truncateAt(&s.logs[0], int64(c.cut))
+		s.appendPayments(0, c.grown)
+		topic, _ := s.describe(t.Context())
+		_, err := consume.Shards{Cluster: s.cluster, AtOnce: 1}.Retire(t.Context(), "payments", topic, false)
+		if c.grown == 0 && err != nil || c.grown > 0 && !errors.Is(err, consume.ErrUnread) {
+			t.Errorf("with %+v, the retirement gave %v", c, err)
+		}
 	}
 }

@@ -140,7 +140,7 @@ func (s *stream) produceLate() {
 }
 
 func (s *stream) describe(context.Context) (*consume.Topic, error) {
-	topic := &consume.Topic{ID: [16]byte{1, s.topicID}, Source: s.source, OffsetsFrom: s.offsetsFrom, LastTimestamps: s.lastTimestamps, ElectsUncleanly: s.electsUncleanly}
+	topic := &consume.Topic{ID: [16]byte{1, s.topicID}, Source: s.source, OffsetsFrom: s.offsetsFrom, EpochEnds: s.epochEnds, LastTimestamps: s.lastTimestamps, ElectsUncleanly: s.electsUncleanly}
 	for _, log := range s.logs {
 		extent := consume.Extent{First: log.first, End: log.end, FirstTime: -1, Epoch: log.epoch()}
 		if len(log.records) > 0 {

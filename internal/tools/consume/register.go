@@ -40,6 +40,8 @@ type Topic struct {
 	ElectsUncleanly bool
 	// OffsetsFrom returns each partition's first offset from a time on, or its End, and may set their Err.
 	OffsetsFrom func(context.Context, time.Time) ([]int64, error)
+	// EpochEnds is as in Feed. Only a retirement calls it.
+	EpochEnds func(ctx context.Context, epochs map[int]int32) (map[int]int64, error)
 	// LastTimestamps returns the timestamps of up to so many records at the end of each partition. Only a move to a mirror calls it.
 	LastTimestamps func(ctx context.Context, records int64) ([]int64, error)
 
