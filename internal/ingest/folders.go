@@ -20,14 +20,16 @@ func (p *plan) readFolders(path string) (notes []string, _ error) {
 		if !found {
 			continue
 		}
-		if unescaped, err := url.PathUnescape(text); err == nil {
-			text = unescaped
-		}
+		name, text = unescapeFolder(name), unescapeFolder(text)
 		isNull := text == "__HIVE_DEFAULT_PARTITION__" || text == "NULL"
 		if !isNull {
 			p.addFolderClues(name, text)
 		}
-		for _, f := range p.resolve(name).feeds {
+		c := p.resolve(name)
+		if len(c.feeds) == 0 && !c.excluded && !slices.ContainsFunc(p.cluesIn(name, 0), func(c clue) bool { return isTelltale(c.key) || c.isOfUnwrapped() }) {
+			p.otherFolders = append(p.otherFolders, otherFolder{name, isNull})
+		}
+		for _, f := range c.feeds {
 			s := &p.slots[f.slot]
 			if s.field == nil {
 				continue
@@ -46,6 +48,32 @@ func (p *plan) readFolders(path string) (notes []string, _ error) {
 		}
 	}
 	return notes, nil
+}
+
+// unescapeFolder leaves text as it is if a percent sign in it begins no escape.
+func unescapeFolder(text string) string {
+	if unescaped, err := url.PathUnescape(text); err == nil {
+		return unescaped
+	}
+	return text
+}
+
+// otherFolder names a column that the schema doesn't declare.
+type otherFolder struct {
+	name   string
+	isNull bool
+}
+
+// noteOtherFolders follows a file's last row. Each such folder is an ignored column, whose value may be what any row has lacked.
+func (s *survey) noteOtherFolders(p *plan) {
+	for _, folder := range p.otherFolders {
+		use := s.ignore(p, folder.name)
+		for value, kinds := range s.lacking.kinds {
+			if len(kinds) > 0 && !folder.isNull {
+				use.instead.add(value)
+			}
+		}
+	}
 }
 
 // addFolderClues takes a folder such as op=u for a member of the records. Ordinary events may lie in such a folder too, so

@@ -175,8 +175,8 @@ func (l KeyList) checkPart(text string) error {
 		return err
 	}
 	var doubt string
-	switch _, hasZeroDecimals := cutZeroDecimals(text); {
-	case text != strings.TrimSpace(text) || strings.Contains(text, byteOrderMark):
+	switch found := findTrace(text); {
+	case text != strings.TrimSpace(text) || strings.Contains(text, byteOrderMark) || found == invisibleEnd:
 		doubt = "has spaces or a byte-order mark around it"
 	case strings.ContainsAny(text, "\t\r\n;"):
 		doubt = "has a semicolon, a tab or a line break, so it may be several values"
@@ -184,9 +184,11 @@ func (l KeyList) checkPart(text string) error {
 		doubt = "has a spreadsheet's or a query's quotes"
 	case strings.Contains(text, `\\`):
 		doubt = "has two backslashes, which may stand for one"
-	case looksRounded(text):
+	case mayHaveEscape(text):
+		doubt = "has a backslash that may start an escape"
+	case found == exponentForm:
 		doubt = "looks like a long number that a spreadsheet has rounded"
-	case hasZeroDecimals:
+	case found == zeroDecimals:
 		doubt = "looks like a number that has been given decimals"
 	default:
 		return nil

@@ -63,7 +63,7 @@ func (p *plan) addKinds() error {
 				tests++
 			}
 		}
-		if tests > most && !s.isCompared {
+		if tests > most && !s.isKeyOrMember {
 			p.kindField, most = s.field, tests
 		}
 	}

@@ -149,7 +149,7 @@ func TestFoldersThatNameAFieldGiveItsValue(t *testing.T) {
 		{"type=login/part-0", "id,time,amount,card_id\ne,1799100000000,5,c", "--set type=payment"},
 		{"outcome=ok/part-0", paid, "--ignore outcome"},
 	} {
-		loadNamed(t, s, c.path, c.text, flags(t, strings.Fields(c.args)...)).lacking(paymentDetails).want(t, paid)
+		loadNamed(t, s, c.path, c.text, flags(t, strings.Fields(c.args+" --absent "+paymentDetails)...)).want(t, paid)
 	}
 	loadNamed(t, s, "amount=high/part-0", paid, Mapping{}).wantRefusal(t, "amount=high", "--ignore amount")
 }

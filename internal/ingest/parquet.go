@@ -12,7 +12,6 @@ import (
 
 	"github.com/go-faster/jx"
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/format"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/schema"
@@ -61,26 +60,18 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 		names []string
 		types []parquet.Type
 	)
-	for _, path := range opened.Schema().Columns() {
+	unread, fixedText := unreadColumns(opened), fixedTextColumns(opened)
+	for column, path := range opened.Schema().Columns() {
 		leaf, _ := opened.Schema().Lookup(path...)
-		types = append(types, leaf.Node.Type())
-		if leaf.MaxRepetitionLevel > 0 {
-			names = append(names, collectionName(opened.Root(), path))
-			r.converters = append(r.converters, nil)
-		} else {
-			names = append(names, strings.Join(path, "."))
-			r.converters = append(r.converters, converterFor(leaf.Node.Type()))
+		name, convert := strings.Join(path, "."), converterFor(leaf.Node.Type())
+		if whole, isUnread := unread[column]; isUnread {
+			name, convert = whole.name, nil
+		} else if fixedText[column] != nil {
+			convert = fixedText[column]
 		}
+		names, types, r.converters = append(names, name), append(types, leaf.Node.Type()), append(r.converters, convert)
 	}
-	for column, convert := range fixedTextColumns(opened) {
-		if r.converters[column] != nil { // it is not inside a list
-			r.converters[column] = convert
-		}
-	}
-	wide := wideTimestampColumns(opened)
-	for _, column := range wide {
-		r.converters[column] = nil
-	}
+	p.isOfParquet = true
 	r.columns = resolveColumns(p, names)
 	r.excess = make([]int64, len(names))
 	p.noteLocalColumns(r.source, types)
@@ -88,19 +79,14 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 		if column == noColumn || r.converters[column] != nil {
 			continue
 		}
-		if !p.isDropped(slot) && slices.Contains(wide, column) {
-			return nil, fmt.Errorf("the column %s is a timestamp of 12 bytes, which isn't read: export it as one of 64 bits, or as text", api.Quote(names[column]))
-		}
-		if !p.isDropped(slot) && p.slots[slot].kind == schema.List {
-			return nil, fmt.Errorf("the column %s is a Parquet list, which isn't read: export it as JSON text, as to_json does", api.Quote(names[column]))
+		cause := unread[column].cause
+		if cause == unreadCollection && p.slots[slot].kind == schema.List {
+			cause = unreadList
 		}
 		if !p.isDropped(slot) {
-			return nil, fmt.Errorf("the column %s is a list or a map, and a field takes one value: export it on its own", api.Quote(names[column]))
+			return nil, fmt.Errorf("the column %s %s", api.Quote(names[column]), cause)
 		}
 		r.source[slot] = noColumn
-	}
-	for i := range p.slots {
-		p.slots[i].mayBeCast = p.slots[i].isCompared
 	}
 	r.spare.New = func() any {
 		return &parquetRows{inputs: make([][]input, len(names)), values: make([]parquet.Value, parquetChunkRows)}
@@ -111,22 +97,6 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 
 func isPlainBytes(t parquet.Type) bool {
 	return (t.Kind() == parquet.ByteArray || t.Kind() == parquet.FixedLenByteArray) && logicalTypeOf(t) == nil
-}
-
-// collectionName returns the name of the outermost list or map on the path to a column.
-func collectionName(root *parquet.Column, path []string) string {
-	column := root
-	for depth, name := range path {
-		column = column.Column(name)
-		switch logicalTypeOf(column.Type()).(type) {
-		case *format.ListType, *format.MapType:
-			return strings.Join(path[:depth+1], ".")
-		}
-		if column.Repeated() {
-			return strings.Join(path[:depth+1], ".")
-		}
-	}
-	return strings.Join(path, ".")
 }
 
 // firstValues returns a column's first values that aren't null. It returns none if it can't read them, which shows

@@ -149,11 +149,11 @@ func TestTextThatWasCastFromAFloatOrANull(t *testing.T) {
 	for _, null := range []string{"nan", "None", "<NA>", "NaT"} {
 		loadFor(t, s, parquetOf(t, null, "x"), Mapping{}).wantRefusal(t, "--null-values "+argument(null))
 		loadFor(t, s, parquetOf(t, null, "x"), flags(t, "--verbatim", "card_id")).lacking("amount").want(t, eventOf(null, "x"))
-		// A field that is no key or member, and any text in JSON, is saved as it would be live.
+		// A field that is no key or member is saved as it would be live.
 		loadFor(t, s, parquetOf(t, "c", null), Mapping{}).lacking("amount").wantNote(t, "--null-values "+argument(null))
-		loadFor(t, s, eventOf(null, "x"), Mapping{}).lacking("amount").wantNote(t, "--null-values "+argument(null))
+		loadFor(t, s, eventOf(null, "x"), Mapping{}).wantRefusal(t, "--null-values "+argument(null))
 	}
-	loadFor(t, s, eventOf("4021.0", "x"), Mapping{}).lacking("amount").wantNote(t, "--numeric card_id")
+	loadFor(t, s, eventOf("c", "4021.0"), Mapping{}).lacking("amount").wantNote(t, "--numeric country")
 	loadFor(t, s, parquetOf(t, "c1    ", "x"), Mapping{}).lacking("amount").wantNote(t, "without the spaces")
 	loadFor(t, s, "id,time,card_id\ne,1799100000000,c1\x00", Mapping{}).lacking("amount").wantNote(t, "control characters")
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -28,6 +29,9 @@ type plan struct {
 
 	firstDropped int    // the first slot of a dropped field
 	folderClues  []clue // with their values
+	otherFolders []otherFolder
+	isOfParquet  bool
+	derivations  []neededDerivation
 
 	// If updates or deletes count, laterSlots are idSlots and then the fields that objects use. Each has one of earlierSlots; see updates.go.
 	laterSlots, earlierSlots []int
@@ -63,8 +67,9 @@ type slot struct {
 	verbatim      bool
 	numeric       bool
 	identifier    bool // its name says that it is an ID
-	isCompared    bool // it is an event's ID, a key or a set's member, so that another spelling changes a count
-	mayBeCast     bool // its typed text may be what a data frame made of numbers and nulls; see looksCast
+	isKeyOrMember bool // of an entity or a set
+	isCompared    bool // it is one of those, an event's ID, a group, or a check's key or member, so that another spelling changes an answer
+	mayBeCast     bool // it is compared and in a file, so its text may be what a data frame made of numbers and nulls; see looksCast
 	isTime        bool
 	hasLocalClock bool // it is a number field, and its Parquet column has timestamps without a zone
 	retyped       bool // a dropped field had its name and another type
@@ -94,10 +99,12 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	whole := cmp.Or(p.WholeSchema, s)
 	for i := range s.Fields {
 		field := &s.Fields[i]
 		slot := p.addFieldSlot(field)
-		slot.isCompared = isKeyOrMember(s, field.ID)
+		slot.isKeyOrMember = isKeyOrMember(s, field.ID)
+		slot.isCompared = isKeyOrMember(whole, field.ID) || isGroupOrAsked(whole, field.ID)
 		if slot.isTime = slot.isTime || slices.Contains(p.TimeFields, field.Name); slot.isTime && slot.kind != schema.Int {
 			return nil, fmt.Errorf("--time-fields: %s is a %s, and only an int holds Unix milliseconds", field.Name, field.Type)
 		}
@@ -118,6 +125,7 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 		}
 	}
 	p.addNeeds()
+	p.addDerivations()
 	if err := p.addKinds(); err != nil {
 		return nil, err
 	}
@@ -147,6 +155,27 @@ func isKeyOrMember(s *schema.Schema, field schema.FieldID) bool {
 	})
 }
 
+// isGroupOrAsked reports whether a counter has groups by a field, or a check takes a key or a member from it.
+func isGroupOrAsked(s *schema.Schema, field schema.FieldID) bool {
+	var compared []schema.FieldID
+	for _, entity := range s.Entities {
+		for _, object := range entity.Objects {
+			compared = append(compared, object.NeededField())
+		}
+	}
+	for _, check := range s.Checks {
+		for _, value := range check.Values {
+			names := append([]string{value.Member}, value.Key...)
+			for _, name := range names {
+				if asked := s.AnyField(name); asked != nil {
+					compared = append(compared, asked.ID)
+				}
+			}
+		}
+	}
+	return slices.Contains(s.Sources(compared...), field)
+}
+
 func (p *plan) check() error {
 	var idParts []string
 	if len(p.IDFrom) > 1 {
@@ -159,7 +188,7 @@ func (p *plan) check() error {
 		{"--rename", slices.Sorted(maps.Values(p.Rename)), []string{"id", "time"}},
 		{"--set", slices.Sorted(maps.Keys(p.Set)), nil},
 		{"--absent", slices.DeleteFunc(slices.Clone(p.Absent), p.namesKind), append([]string{ChangeMark, earlierRow, placeInLog}, idParts...)},
-		{"--nullable", slices.DeleteFunc(slices.Clone(p.Nullable), p.namesKind), idParts},
+		{"--nullable", p.withoutDerived(slices.DeleteFunc(slices.Clone(p.Nullable), p.namesKind)), idParts},
 		{"--verbatim", p.Verbatim, append([]string{"id", "time", ChangeMark, earlierRow, KeyColumn}, idParts...)},
 		{"--time-fields", p.TimeFields, nil},
 		{"--numeric", p.Numeric, []string{"id"}},

@@ -113,6 +113,9 @@ func (f *Files) Open(source Source) (*Reader, error) {
 		return nil, err
 	}
 	p.companions = &f.companions
+	for i := range p.slots {
+		p.slots[i].mayBeCast = p.slots[i].isCompared
+	}
 	folderNotes, err := p.readFolders(source.Name)
 	if err != nil {
 		return nil, err
@@ -220,6 +223,7 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 	if err := group.Wait(); err != nil || r.survey.records == 0 {
 		return err
 	}
+	r.survey.noteOtherFolders(r.plan)
 	if err := r.survey.checkNamed(r.plan); err != nil && r.survey.records == 1 {
 		return fmt.Errorf("%w. The file is one JSON object: if the events are in an array inside it, take them out, as with jq -c '.NAME[]'. %s", err, adviceOnPandas)
 	} else if err != nil {
@@ -235,5 +239,5 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 		r.lack, lack = LackError{fmt.Errorf("%s: %w", r.name, lack)}, nil
 		r.files.lack = cmp.Or(r.files.lack, r.lack)
 	}
-	return cmp.Or(lack, r.survey.ambiguity)
+	return cmp.Or(lack, r.survey.ambiguity, r.survey.checkDerivations(r.plan))
 }

@@ -58,7 +58,7 @@ func (s *Sample) Add(record Record) bool {
 	return true
 }
 
-// Check returns an error if a record is ambiguous, if --flatten, --time-zone or --changes has had no effect, or if no event has a needed column that
+// Check returns an error if a record is ambiguous, if a needed field can't be derived, if --flatten, --time-zone or --changes has had no effect, or if no event has a needed column that
 // --rename or --id-from names.
 func (s *Sample) Check() error {
 	p := s.decoder.json.plan
@@ -66,6 +66,9 @@ func (s *Sample) Check() error {
 		return s.survey.ambiguity
 	}
 	if err := p.effects.check(p.Mapping); err != nil {
+		return err
+	}
+	if err := s.survey.checkDerivations(p); err != nil {
 		return err
 	}
 	for i, value := range p.values[:p.markValue()] {

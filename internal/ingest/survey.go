@@ -28,6 +28,8 @@ type survey struct {
 	nearMiss  string
 	castText  string // describes a value that looksCast or isPadded
 
+	derivations []derivationCount // by plan.derivations
+
 	lacking, nulls lackCounts
 	suspects       map[suspect]bool
 	ambiguity      error // of the first record that has two readings for another cause than a null
@@ -43,7 +45,7 @@ const (
 func newSurvey(p *plan) *survey {
 	return &survey{
 		named: make([]bool, len(p.slots)), arrived: make([]bool, len(p.schema.Fields)), uses: map[string]*columnUse{},
-		lacking: newLackCounts(p), nulls: newLackCounts(p), suspects: map[suspect]bool{},
+		lacking: newLackCounts(p), nulls: newLackCounts(p), suspects: map[suspect]bool{}, derivations: make([]derivationCount, len(p.derivations)),
 	}
 }
 
@@ -74,6 +76,7 @@ func (s *survey) noteLacks(b *builder, uses []*columnUse, row schema.Row, line i
 // noteValid enters a valid record that b has just built. line is 0 in a stream.
 func (s *survey) noteValid(b *builder, keywords []keywords, row schema.Row, line int) {
 	s.valid++
+	s.noteDerivations(b.plan, row, line)
 	if slices.ContainsFunc(row, schema.IsTooLong) {
 		if s.long++; s.firstLong == "" {
 			s.firstLong = onLine(line, b.schema.DescribeLongField(row))
@@ -103,7 +106,9 @@ func onLine(line int, note string) string {
 }
 
 // isPadded spots the spaces or zero bytes that a column of fixed width leaves. text is not empty.
-func isPadded(text string) bool { return text[0] <= ' ' || text[len(text)-1] <= ' ' }
+func isPadded(text string) bool {
+	return text[0] <= ' ' || text[len(text)-1] <= ' ' || hasInvisibleEnd(text)
+}
 
 func describeCast(field, text string) string {
 	start := fmt.Sprintf("%s is the text %s, and is saved as that", field, api.Quote(text))
@@ -145,6 +150,9 @@ func (s *survey) add(p *plan, batch *survey) {
 	}
 	for i, named := range batch.named {
 		s.named[i] = s.named[i] || named
+	}
+	for i, count := range batch.derivations {
+		s.derivations[i].add(count)
 	}
 	s.lacking.add(&batch.lacking)
 	s.nulls.add(&batch.nulls)
@@ -206,7 +214,7 @@ func (s *survey) notes(p *plan, subject string) (notes []string) {
 			notes = append(notes, note)
 		}
 	}
-	return notes
+	return append(notes, s.derivationNotes(p)...)
 }
 
 // checkNamed refuses data that lacks an ID, a time, or a column that the mapping names.

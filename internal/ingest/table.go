@@ -138,9 +138,11 @@ func (t *table) read(c cell, s *slot, p *plan) (api.Value, error) {
 		return value, fmt.Errorf("%s may stand for a missing value, though the field is --verbatim: if so, give --null-values %[1]s; if it is a value, put it in quotes", c.text)
 	case t.mayNotQuote && c.quoted && s.kind == schema.String && !needsQuotes(c.text):
 		return value, fmt.Errorf("%s is in quotes that it doesn't need: if they are part of the value, export the table as CSV or JSON; if not, put the header's names in quotes too", api.Quote(c.text))
-	case value.IsAbsent() || s.kind != schema.String || strings.IndexByte(c.text, '\\') < 0 || marksMissing(c.text):
-	case isEscaped && !s.verbatim && strings.Contains(strings.ReplaceAll(c.text, `\\`, ""), `\`):
-		return value, fmt.Errorf("%s has a backslash that may start an escape: if so, export the table as JSON; if not, give --verbatim %s", api.Quote(c.text), s.name)
+	case value.IsAbsent() || strings.IndexByte(c.text, '\\') < 0 || marksMissing(c.text):
+	case s.kind != schema.String && (s.kind != schema.List || c.quoted): // a list's own quotes are bare only in a database's text
+	case !s.verbatim && !c.quoted && t.hasLoneEscape(c.text, s):
+		// No flag settles this: a database means a line break by \n, and Spark, with the same flag, means those two characters.
+		return value, fmt.Errorf("%s has a backslash that may start an escape: if so, export the table as JSON, or in PostgreSQL with FORMAT csv; if not, give --verbatim %s", api.Quote(c.text), s.name)
 	case isEscaped:
 		return api.StringValue(withoutBackslashes.Replace(c.text)), nil
 	case s.verbatim || !strings.Contains(c.text, `\\`):
@@ -151,6 +153,16 @@ func (t *table) read(c cell, s *slot, p *plan) (api.Value, error) {
 		return value, fmt.Errorf("%s has two backslashes, which may stand for one: if so, give --backslash-escapes; if not, --verbatim %s", api.Quote(c.text), s.name)
 	}
 	return value, nil
+}
+
+// hasLoneEscape reports whether an unquoted cell has a single backslash that may be a database's escape. Databases write their text
+// with tabs unless they are told otherwise, so between other separators that is suspected only where it would change a count.
+func (t *table) hasLoneEscape(text string, s *slot) bool {
+	text = strings.ReplaceAll(text, `\\`, "")
+	if t.separator != '\t' {
+		return s.isCompared && mayHaveEscape(text)
+	}
+	return mayHaveEscape(text) || t.backslashes && strings.Contains(text, `\`)
 }
 
 // needsQuotes reports whether a writer that quotes only when it must would quote some text between tabs.

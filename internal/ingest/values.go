@@ -100,8 +100,8 @@ func (b *builder) meaning(s *slot, in *input) (api.Value, error) {
 		return in.Value, nil
 	case kind == schema.Bool:
 		return boolean(trimPadding(text)), nil
-	case kind == schema.Int && s.isCompared && !s.verbatim && looksRounded(text):
-		return api.Value{}, errRounded(text, s.name)
+	case kind == schema.Int && s.isCompared && !s.verbatim:
+		return b.keyNumber(s, text, in.origin)
 	case kind.IsNumber():
 		return b.number(trimPadding(text), kind, in.origin)
 	case s.verbatim, isText && marksMissing(text):
@@ -111,7 +111,7 @@ func (b *builder) meaning(s *slot, in *input) (api.Value, error) {
 	case in.origin == typed && !s.numeric && (!s.mayBeCast || !looksCast(text)):
 		return in.Value, nil
 	}
-	return cellAsString(s, text)
+	return b.keyText(s, text, in.origin)
 }
 
 // nullIfListed takes JSON's bare NaN for a null if --null-values lists it, also in the place of an object or a connector's mark.
@@ -162,42 +162,6 @@ func marksMissing(text string) bool {
 	return false
 }
 
-// looksCast reports whether text is what a program makes of a null or a float when it casts a column to text, as pandas'
-// astype(str) does. NA and N/A are left out: no cast gives them, so a format that has a null means them as text.
-func looksCast(text string) bool {
-	if strings.HasSuffix(text, ".0") {
-		_, isWhole := cutZeroDecimals(text)
-		return isWhole
-	}
-	return looksRounded(text) || (marksMissing(text) && text != "NA" && !strings.EqualFold(text, "N/A"))
-}
-
-func errMayBeMissing(s *slot, text string) error {
-	return fmt.Errorf("%s may stand for a missing value: if so, give --null-values %s; if it is a value, --verbatim %s", api.Quote(text), argument(text), s.name)
-}
-
-// cellAsString reads a cell of a string field.
-func cellAsString(s *slot, text string) (api.Value, error) {
-	switch {
-	case marksMissing(text):
-		return api.Value{}, errMayBeMissing(s, text)
-	case looksRounded(text):
-		return api.Value{}, errRounded(text, s.name)
-	}
-	whole, isWhole := cutZeroDecimals(text)
-	switch {
-	case isWhole && (s.numeric || s.identifier):
-		if api.NumberValue(whole + ".0").MayBeRounded() {
-			return api.Value{}, errRounded(text, s.name)
-		}
-		return api.StringValue(whole), nil
-	case isWhole && len(text) == len(whole)+len(".0"):
-		return api.Value{}, fmt.Errorf("%s may be the number %s, as pandas writes it: if so, give --numeric %s; if it is text, --verbatim %[3]s",
-			api.Quote(text), whole, s.name)
-	}
-	return api.StringValue(text), nil
-}
-
 // nonText reads a value that isn't text. It refuses a string or an int that has been through a float which could not
 // hold it, since different keys would then count as one.
 func nonText(s *slot, in *input) (api.Value, error) {
@@ -218,35 +182,6 @@ func nonText(s *slot, in *input) (api.Value, error) {
 		return api.IntValue(whole), nil
 	}
 	return api.StringValue(in.String()), nil
-}
-
-// cutZeroDecimals returns 4021 for 4021.0 or 4021,00.
-func cutZeroDecimals(text string) (whole string, ok bool) {
-	end := len(text)
-	for end > 0 && text[end-1] == '0' {
-		end--
-	}
-	if end < 2 || end == len(text) || (text[end-1] != '.' && text[end-1] != ',') {
-		return "", false
-	}
-	whole = text[:end-1]
-	digits := strings.TrimPrefix(whole, "-")
-	isThousands := len(text)-end == 3
-	allDigits := digits != "" && strings.Trim(digits, "0123456789") == ""
-	leadingZero := len(digits) > 1 && digits[0] == '0'
-	return whole, allDigits && !leadingZero && !isThousands
-}
-
-var scientific = regexp.MustCompile(`^\d([.,]\d+[eE]\+?|[eE]\+)\d{1,3}$`)
-
-func looksRounded(text string) bool {
-	text = strings.TrimPrefix(text, "-")
-	return len(text) > 4 && (text[1] == '.' || text[1] == ',' || text[2] == '+') && scientific.MatchString(text)
-}
-
-func errRounded(text, field string) error {
-	return fmt.Errorf("%s looks like a long number that a spreadsheet or a float has rounded: export it again, with that column as text "+
-		"(or take it as it is, with --verbatim %s)", api.Quote(text), field)
 }
 
 // boolean adds the words of databases to those that the schema takes.

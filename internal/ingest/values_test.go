@@ -150,7 +150,7 @@ func TestAnOverlongStringIsKeptWholeInEveryFormat(t *testing.T) {
 
 func TestJSONValuesMeanWhatTheyDoLive(t *testing.T) {
 	s := parseSchema(t, []byte(shopSchema))
-	loadFor(t, s, `{"id":1.0,"time":1799100000000,"card_id":"4021.0","country":"NA","amount":null,"rate":1.234,"fraud":"t"}`, Mapping{DecimalComma: true}).
+	loadFor(t, s, `{"id":1.0,"time":1799100000000,"card_id":"4021.0","country":"NA","amount":null,"rate":1.234,"fraud":"t"}`, flags(t, "--decimal-comma", "--verbatim", "card_id")).
 		want(t, `{"id":"1","time":"2027-01-04T22:00:00Z","card_id":"4021.0","country":"NA","rate":1.234,"fraud":true}`)
 	loadFor(t, s, `{"id":1,"time":1799100000000,"card_id":1.2345678901234568e+18}`, Mapping{}).wantRefusal(t, "rounded")
 }

@@ -85,7 +85,7 @@ func (s *Snapshot) Read(ctx context.Context, c *codec.Codec, t Table, load *code
 		r.shards[i].ResetImport(c, load.Chunk())
 	}
 	mapping := s.Mapping
-	mapping.SnapshotAsOf = time.UnixMilli(load.AsOf)
+	mapping.SnapshotAsOf, mapping.WholeSchema = time.UnixMilli(load.AsOf), c.Schema()
 	files := ingest.NewFiles(c.Schema().ForRowsOf(t.Entity, t.Object), &mapping)
 	for _, source := range s.Sources {
 		if err := r.readFile(ctx, files, source); err != nil {

@@ -34,6 +34,11 @@ public final class Event {
         return put(field, value);
     }
 
+    /** Returns this event with one more field, which is text. Without this overload, Java would pass 'N' as 78. */
+    public Event with(String field, char value) {
+        return put(field, String.valueOf(value));
+    }
+
     /** Returns this event with one more field. */
     public Event with(String field, long value) {
         return put(field, value);

@@ -16,4 +16,9 @@ class EventTest {
         assertEquals("e2", second.id());
         assertEquals("", Event.keys().with("amount", 1).id());
     }
+
+    @Test
+    void aCharIsText() {
+        assertEquals("{cvv=N}", Event.keys().with("cvv", 'N').toString());
+    }
 }
