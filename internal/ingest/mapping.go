@@ -61,6 +61,8 @@ type Mapping struct {
 	Objects []schema.ObjectID `yaml:"-"`
 	// AlsoNeeded, if not nil, lists the fields that the command itself reads from a file's row.
 	AlsoNeeded func(schema.Row) []schema.FieldID `yaml:"-"`
+	// Copies are fields that the command has declared for itself, to copy a column. Each leaves its column to the other fields that it fits.
+	Copies []string `yaml:"-"`
 	// UnreadableIsJunk says that a stream's occasional record with no readable key is no event.
 	UnreadableIsJunk bool `yaml:"-"`
 	// Tombstone is the JSON object that a stream's tombstone stands for, or SkipTombstones, or empty if nobody has said.

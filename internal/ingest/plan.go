@@ -316,7 +316,7 @@ func (p *plan) resolve(name string) column {
 	// Canal's maps of types name every column of the row, and hold none of its values.
 	c.excluded = c.excluded || strings.HasPrefix(name, "mysqlType.") || strings.HasPrefix(name, "sqlType.")
 	_, renamed := p.Rename[name]
-	isOwnName := local == "id" || local == "time" || p.schema.Field(local) != nil
+	isOwnName := local == "id" || local == "time" || p.schema.Field(local) != nil && !slices.Contains(p.Copies, local)
 	folded := fold(local)
 	for i := range p.slots {
 		switch s := &p.slots[i]; {

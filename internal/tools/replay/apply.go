@@ -71,6 +71,7 @@ type player struct {
 	applier engine.Applier
 	shard   *engine.Shard
 	index   uint64 // of the shard's last entry
+	tick    int64  // the stamp of its last empty entry
 	sweepAt int64  // bytes in the pool
 	// saved has the names of the shard's updates. It stands in for the comparison by which an import skips saved events.
 	saved   map[uint64]struct{}
@@ -85,13 +86,16 @@ type player struct {
 }
 
 type waitingUpdate struct {
-	at   position
-	step step
+	at     position
+	step   step
+	isTick bool
 	updateHeader
 }
 
 const (
 	jobsAtOnce = 64
+	// tickMillis is how often a live shard logs the time, even if it is idle.
+	tickMillis = 10_000
 	// A shard is swept whenever it has doubled in size, but not below minSweepBytes.
 	minSweepBytes = 4 << 20
 	// progressCheckBytes is how much input passes between two looks at the memory, the progress and the context.
@@ -101,7 +105,7 @@ const (
 func (p *player) play(ctx context.Context, shard int, setSchema []byte) error {
 	p.shard, p.index, p.sweepAt = engine.NewShard(p.pool, [16]byte{}, shard, shards), 1, minSweepBytes
 	defer p.shard.Close()
-	p.saved = map[uint64]struct{}{}
+	p.saved, p.tick = map[uint64]struct{}{}, 0
 	start := []engine.Job{{Shard: p.shard, Index: p.index, Data: codec.AppendCommand(codec.AppendCommand(nil, codec.SetRules(codec.NewestRules)), setSchema)}}
 	p.applier.Apply(start)
 	if !slices.Equal(start[0].Outcomes, []codec.Outcome{codec.Saved, codec.Saved}) {
@@ -119,12 +123,15 @@ func (p *player) play(ctx context.Context, shard int, setSchema []byte) error {
 			read = 0
 		}
 		arrival, at, step := splitShardKey(key)
+		if err := p.logTime(arrival); err != nil {
+			return err
+		}
 		switch {
 		case step == stepUpdate || step == stepUpdateOfRow:
 			header, entry := splitUpdateHeader(payload)
-			return p.enqueue(waitingUpdate{at, step, header}, arrival, entry)
-		case step == stepLoad:
-			return p.applyLoad(arrival, payload)
+			return p.enqueue(waitingUpdate{at: at, step: step, updateHeader: header}, arrival, entry)
+		case step == stepCommand:
+			return p.applyCommand(arrival, payload)
 		case step == stepAskMember:
 			return p.answer(arrival, at, partMember, payload)
 		case p.forMembers:
@@ -149,7 +156,21 @@ func (p *player) checkProgress(ctx context.Context, read int) error {
 	return cmp.Or(p.out.err, context.Cause(ctx))
 }
 
+// logTime applies the last empty entries that a live shard would have logged before a step. The engine forgets IDs by the stamp of
+// the entry before the current one, so without these a row would depend on when its shard last had some other entity's event.
+func (p *player) logTime(arrival int64) error {
+	tick := arrival - arrival%tickMillis
+	if tick <= p.tick {
+		return nil
+	}
+	p.tick = tick
+	return cmp.Or(p.enqueue(waitingUpdate{isTick: true}, tick, nil), p.enqueue(waitingUpdate{isTick: true}, tick, nil))
+}
+
 func (p *player) enqueue(update waitingUpdate, arrival int64, entry []byte) error {
+	if update.isEarly {
+		return p.record(update, codec.TooEarly)
+	}
 	if update.imported {
 		if err := p.applyJobs(); err != nil {
 			return err
@@ -172,6 +193,9 @@ func (p *player) enqueue(update waitingUpdate, arrival int64, entry []byte) erro
 func (p *player) applyJobs() error {
 	p.applier.Apply(p.jobs[:len(p.waiting)])
 	for i, update := range p.waiting {
+		if update.isTick {
+			continue
+		}
 		if err := p.record(update, p.jobs[i].Outcomes[0]); err != nil {
 			return err
 		}
@@ -196,6 +220,21 @@ func (p *player) record(update waitingUpdate, outcome codec.Outcome) error {
 		p.dropped[api.Duplicate.String()]++
 	default:
 		p.dropped[string(outcome.Err().Code)]++
+	}
+	return nil
+}
+
+// applyCommand applies an entry of stepCommand.
+func (p *player) applyCommand(arrival int64, entry []byte) error {
+	if err := p.applyJobs(); err != nil {
+		return err
+	}
+	p.index++
+	job := &p.jobs[0]
+	job.Shard, job.Index, job.Stamp, job.Data = p.shard, p.index, arrival, entry
+	p.applier.Apply(p.jobs[:1])
+	if i := slices.IndexFunc(job.Outcomes, func(o codec.Outcome) bool { return o != codec.Saved }); i >= 0 {
+		return fmt.Errorf("the engine could not apply a load or a mark: %v", job.Outcomes[i])
 	}
 	return nil
 }

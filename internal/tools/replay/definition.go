@@ -150,6 +150,7 @@ func (d *definition) declare(name string, t schema.Type) (field schema.Field, ad
 	d.input.LastField++
 	field = schema.Field{ID: d.input.LastField, Name: name, Type: t}
 	d.input.Fields = append(d.input.Fields, field)
+	d.mapping.Copies = append(slices.Clip(d.mapping.Copies), name)
 	return field, true
 }
 

@@ -53,7 +53,7 @@ func (r *Replay) splitLoad(ctx context.Context, out *shuffleWriter, l *Load) err
 	number := codec.FirstLoad + codec.Origin(batch)
 	run := &codec.Load{Table: table.Ref(), Number: number, Run: uint64(number), AsOf: l.AsOf.UnixMilli(), Replaces: l.Replace}
 	add := func(shard int, command []byte) error {
-		out.add(shard, shardKey(l.arrival(), positionOf(batch, commands), stepLoad), codec.AppendCommand(nil, command))
+		out.add(shard, shardKey(l.arrival(), positionOf(batch, commands), stepCommand), codec.AppendCommand(nil, command))
 		commands++
 		return out.err
 	}
@@ -69,19 +69,4 @@ func (r *Replay) splitLoad(ctx context.Context, out *shuffleWriter, l *Load) err
 		_ = add(shard, end)
 	}
 	return out.err
-}
-
-// applyLoad applies an entry of stepLoad.
-func (p *player) applyLoad(arrival int64, entry []byte) error {
-	if err := p.applyJobs(); err != nil {
-		return err
-	}
-	p.index++
-	job := &p.jobs[0]
-	job.Shard, job.Index, job.Stamp, job.Data = p.shard, p.index, arrival, entry
-	p.applier.Apply(p.jobs[:1])
-	if i := slices.IndexFunc(job.Outcomes, func(o codec.Outcome) bool { return o != codec.Saved }); i >= 0 {
-		return fmt.Errorf("the engine could not apply a load: %v", job.Outcomes[i])
-	}
-	return nil
 }

@@ -34,7 +34,7 @@ const (
 	stepUpdateOfRow             // the same, of an event that gets a row
 	stepAsk                     // as stepAskFirst
 	stepAskMember               // the number of one of the row's member queries, and that query
-	stepLoad                    // a log entry with a command of a table's load
+	stepCommand                 // a log entry with a command of a table's load, or with a dead letter's mark
 
 	stepBits = 3
 )
@@ -51,6 +51,7 @@ func splitShardKey(key sortKey) (arrival int64, p position, s step) {
 type updateHeader struct {
 	index    byte // among its event's updates
 	imported bool // the entry is an import, which the engine saves at any age
+	isEarly  bool // its stream has rejected it, so the engine never sees it
 	// name is a hash of the update's ID, key and time, or 0 if no event of the replay can be imported.
 	name uint64
 }
@@ -62,12 +63,12 @@ func nameOf(update []byte) uint64 {
 }
 
 func (h updateHeader) appendTo(dst []byte) []byte {
-	return binary.AppendUvarint(append(dst, h.index, byte(varint.Flags(h.imported))), h.name)
+	return binary.AppendUvarint(append(dst, h.index, byte(varint.Flags(h.imported, h.isEarly))), h.name)
 }
 
 func splitUpdateHeader(payload []byte) (_ updateHeader, entry []byte) {
 	name, nameBytes := binary.Uvarint(payload[2:])
-	return updateHeader{index: payload[0], imported: payload[1] != 0, name: name}, payload[2+nameBytes:]
+	return updateHeader{index: payload[0], imported: payload[1]&1 != 0, isEarly: payload[1]&2 != 0, name: name}, payload[2+nameBytes:]
 }
 
 // part is a part of an output row. Those are sorted by position and part.

@@ -187,9 +187,10 @@ func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error 
 		update = stepUpdateOfRow
 	}
 	imported := s.countsDespiteDelay(row, arrival)
+	missed, isRejected := s.rejectedByStream(row)
 	s.first.add(s.definition, row.Values, arrival)
 	for i, u := range s.updates {
-		header := updateHeader{index: byte(i), imported: imported}
+		header := updateHeader{index: byte(i), imported: imported, isEarly: isRejected && !missed.IsLate}
 		if s.Sent != "" {
 			header.name = nameOf(u.Data)
 		}
@@ -202,6 +203,9 @@ func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error 
 		s.command = s.builder.AppendTo(s.command[:0])
 		s.payload = codec.AppendCommand(header.appendTo(s.payload[:0]), s.command)
 		s.out.add(u.Shard, shardKey(arrival, at, update), s.payload)
+		if isRejected {
+			s.out.add(u.Shard, shardKey(arrival, at, stepCommand), markEntry(missed, u.Data))
+		}
 	}
 	if !getsRow {
 		return nil
@@ -229,6 +233,31 @@ func (s *splitter) countsDespiteDelay(row *ingest.Row, arrival int64) bool {
 	}
 	sent := row.Values[s.sent]
 	return !sent.IsAbsent() && sent.Int() <= deadline
+}
+
+// rejectedByStream reports whether an event is too far from the time at which it reached its stream. It then returns what the consumer
+// tells its entities that they lack, without their keys.
+func (s *splitter) rejectedByStream(row *ingest.Row) (missed codec.RejectedUpdate, isRejected bool) {
+	if s.sent == 0 || row.Values[s.sent].IsAbsent() {
+		return missed, false
+	}
+	at, sent := row.Event.Time.UnixMilli(), row.Values[s.sent].Int()
+	timely := codec.Period{From: sent - api.MaxLateness.Milliseconds(), To: sent + api.MaxEarliness.Milliseconds()}
+	missed.Period, missed.IsLate = codec.Period{From: at, To: at + 1}, at < timely.From
+	if at > timely.To { // its producer's clock is wrong, so it may have happened at any timely moment
+		if missed.Period = timely; at < s.arrivalOf(row)+api.MaxEarliness.Milliseconds() {
+			missed.To = at + 1
+		}
+	}
+	return missed, missed.IsLate || at > timely.To
+}
+
+// markEntry returns the log entry by which a stream marks the entity of an update that it has rejected.
+func markEntry(missed codec.RejectedUpdate, update []byte) []byte {
+	key, body, _ := codec.SplitUpdate(update)
+	missed.Key, missed.ID, missed.Objects = key, body[:codec.IDBytes], []codec.MissingObject{codec.AllObjects}
+	command := codec.Rejected{Stream: "replay", Updates: []codec.RejectedUpdate{missed}}
+	return codec.AppendCommand(nil, command.Command())
 }
 
 // planRow plans the check of the event that has just been split.
