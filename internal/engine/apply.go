@@ -60,9 +60,10 @@ type Applier struct {
 
 	job     *Job // the last whose stamp was applied
 	batch   batchState
-	scratch tree.Scratch
+	scratch scratch
 	cache   *arena.Cache // on loan only during a flush
 	hints   arena.Hints
+	indexes groupIndexes
 	probes  []tree.Probe
 	extras  [groupSize]batchExtras // by slice
 
@@ -151,6 +152,7 @@ func (a *Applier) Apply(jobs []Job) {
 		a.endPartial()
 	}
 	a.flush()
+	a.indexes.forget()
 	a.forgetJobs()
 }
 
@@ -303,11 +305,12 @@ func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, end int) {
 
 func (a *Applier) applyControl(job *Job, command []byte, last bool) {
 	job.MayErase = job.MayErase || !isBookkeeping(codec.KindOf(command))
+	a.flush()
+	a.indexes.forget()
 	if codec.KindOf(command) == codec.KindFollow && job.Shard.store.rules >= codec.RulesV5 {
 		a.applyFollow(job, command, last)
 		return
 	}
-	a.flush()
 	shard := job.Shard
 	shard.pool.arena.Maintain()
 	if !last {
@@ -353,11 +356,11 @@ func (a *Applier) flush() {
 		shard := a.slices[i].job.Shard
 		shard.mu.Lock()
 		shard.store.lend(&a.scratch)
-		shard.store.Cache = a.cache
+		shard.store.Cache, a.scratch.indexes = a.cache, &a.indexes
 		for ; i < len(a.slices) && a.slices[i].job.Shard == shard; i++ {
 			a.applySlice(&a.slices[i])
 		}
-		shard.store.Cache = nil
+		shard.store.Cache, a.scratch.indexes = nil, nil
 		shard.mu.Unlock()
 	}
 	a.cache.Return()

@@ -20,7 +20,7 @@ import (
 // So a group expires, is saved, goes to disk and loses an erased key as any item does. An input has no third cell of bytes, and can't pass for an item.
 // Only a write to a group trims its table, so every copy has the same bytes. All erased groups become one, whose cell is absent.
 //
-// This file writes groups. groupread.go answers from them, grouphistory.go has what repairs do to them, grouperasure.go the erasure of a
+// This file writes groups, and groupindex.go finds them. groupread.go answers from them, grouphistory.go has what repairs do to them, grouperasure.go the erasure of a
 // group's value, and groupsat.go the counters with `at`.
 
 const (
@@ -76,10 +76,15 @@ type storedGroup struct {
 	cutoff  int64  // of an input; see grouperasure.go
 }
 
-func storedGroupOf(cells []byte) (g storedGroup) {
+func firstCell(cells []byte) []byte {
 	r := codec.NewReader(cells)
 	r.Cell()
-	g.cell = cells[:len(cells)-len(r.Rest())]
+	return cells[:len(cells)-len(r.Rest())]
+}
+
+func storedGroupOf(cells []byte) (g storedGroup) {
+	g.cell = firstCell(cells)
+	r := codec.NewReader(cells[len(g.cell):])
 	r.Cell()
 	if form, number, data := r.Cell(); len(data) > eraBytes {
 		g.era, g.buckets = binary.LittleEndian.Uint16(data), data[eraBytes:]
@@ -175,21 +180,13 @@ func (st *recordState) dropExpiredGroups(o *object, record *block.Editor, form b
 	return int(t.Rows)
 }
 
-// findGroup goes through the leaves from the newest on, since a busy group has had an event lately.
+// findGroup goes through the leaves from the newest on, since a busy group has had an event lately, unless the tree has an index.
 func (st *recordState) findGroup(held *heldGroup, record *block.Editor, form block.Form, cell []byte) (found bool) {
 	if form != block.FormTree {
 		return held.findIn(record.Bytes(), cell)
 	}
 	t := st.treeAt(record.Bytes(), 0)
-	if t.Root == 0 {
-		return false
-	}
-	for st.trees.Seek(&held.path, t, tree.Latest(math.MaxUint64)); !held.findIn(st.Block(held.path.Leaf).Body(), cell); {
-		if !st.trees.Step(&held.path, -1) {
-			return false
-		}
-	}
-	return true
+	return t.Root != 0 && st.findGroupInTree(held, t, cell)
 }
 
 func (held *heldGroup) findIn(r run.Run, cell []byte) (found bool) {

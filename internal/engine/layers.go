@@ -48,7 +48,7 @@ type recordState struct {
 
 	binder   hashing.KeyHasher
 	newest   int64         // event time
-	scratch  *tree.Scratch // set for the length of a change
+	scratch  *scratch      // set for the length of a change
 	snapshot *Snapshot     // the one under way
 	usage    []objectUsage // of the objects, by ordinal
 	late     lateSightings

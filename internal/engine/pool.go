@@ -8,7 +8,6 @@ import (
 
 	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/hashing"
-	"github.com/latelydb/lately/internal/engine/tree"
 )
 
 // Pool is the memory that a node's shards share. It is safe for concurrent use.
@@ -37,7 +36,7 @@ func NewPool() *Pool {
 // NewSeededPool returns a pool whose shards lay themselves out alike in every run, for simulations.
 func NewSeededPool(seed [32]byte) *Pool {
 	p := &Pool{
-		arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(tree.Scratch) }},
+		arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(scratch) }},
 		secrets: hashing.NewSecrets(seed), inlineBytes: maxInlineBytes,
 		spillBytes: largeRecordBytes, entryBytes: maxEntryBytes, fileBytes: maxFileBytes, returnLimit: math.MaxInt64,
 	}

@@ -50,6 +50,7 @@ func (st *recordState) addToRuns(o *object, t *tree.Tree, in *input, time int64)
 		return
 	}
 	st.placeItem(o, t, in, time)
+	st.indexItem(t, in.cells, time)
 	st.dropOldestItems(o, t, st.retained(o))
 }
 

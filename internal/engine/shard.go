@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/adaptive"
-	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -73,9 +72,9 @@ func NewShard(pool *Pool, secret [16]byte, shard, shards int) *Shard {
 }
 
 // lend gives the store scratch space for the length of a change.
-func (st *store) lend(space *tree.Scratch) {
+func (st *store) lend(space *scratch) {
 	st.scratch = space
-	st.trees.Scratch = space
+	st.trees.Scratch = &space.Scratch
 }
 
 // restartWalks sends the sweep, the snapshot and the merge back to the start of the index, whose order has changed.
@@ -91,7 +90,7 @@ func (st *store) restartWalks() {
 
 // change runs f with the lock held and scratch space at hand.
 func (s *Shard) change(f func()) {
-	space := s.pool.scratch.Get().(*tree.Scratch)
+	space := s.pool.scratch.Get().(*scratch)
 	defer s.pool.scratch.Put(space)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -23,8 +23,9 @@ type workspace struct {
 
 	eras     []era
 	deferred deferredUpdate
-	space    tree.Scratch
+	space    scratch
 	own      diskState
+	indexes  groupIndexes
 	buffer   []byte
 }
 
@@ -32,7 +33,7 @@ func newWorkspace(p *Pool) *workspace {
 	w := new(workspace)
 	w.recordState = recordState{Heap: block.Heap{Pool: p.arena}, scratch: &w.space, shared: p, disk: &w.own}
 	w.trees.Init(&w.Heap, &w.recordState)
-	w.trees.Scratch, w.own.workspace = &w.space, w
+	w.trees.Scratch, w.own.workspace = &w.space.Scratch, w
 	return w
 }
 
@@ -96,6 +97,8 @@ func (w *workspace) begin(key []byte, inMemory block.Block, entry []byte, thorou
 
 // replay applies deferred updates, each as of its own moment, so the result is that of a copy which never deferred them.
 func (w *workspace) replay(key, updates []byte) {
+	w.space.indexes = &w.indexes
+	defer func() { w.indexes.forget(); w.space.indexes = nil }()
 	for r, u := codec.NewReader(updates), &w.deferred; r.More(); {
 		u.read(&r, key, w.eras)
 		w.moveTo(u.era, u.stamp, u.expectedFrom)

@@ -43,6 +43,7 @@ type Tree struct {
 	Fold       table.Fold
 	State      treeState
 	Referenced bool // a record names it; false only while loading
+	Indexed    bool // its owner has built an index of its items; a new tree is not
 }
 
 const (
