@@ -37,6 +37,8 @@ type outboxes struct {
 	flight []*write
 	// flightBytes is the size of the updates that the present flight has taken.
 	flightBytes int
+	// posts counts the updates that have entered a lane.
+	posts uint64
 }
 
 // yielding says when an update gives way to its node's other work. The node pushes such an update back while it is short of time.
@@ -50,27 +52,6 @@ const (
 	// alwaysYields is for a bot's hot keys. If that loses their updates, the marks concern only those keys.
 	alwaysYields
 )
-
-// laneID names an update's lane. Each of a bot's hot keys has a lane to itself.
-type laneID struct {
-	yielding yielding
-	key      wire.KeyHash
-}
-
-// lane is a queue of updates. Those that the node has refused are older, and go first.
-type lane struct {
-	id               laneID
-	refused, waiting []*write
-}
-
-func (l *lane) front() *[]*write {
-	if len(l.refused) > 0 {
-		return &l.refused
-	}
-	return &l.waiting
-}
-
-func (l *lane) isEmpty() bool { return len(*l.front()) == 0 }
 
 // assignLanes runs when a check starts to save its event.
 func (k *Check) assignLanes(c *Client) {
@@ -148,19 +129,21 @@ func (c *Client) postUnsent(w *write) {
 		return
 	}
 	c.chargeAsRefused(&w.op)
-	l := c.laneFor(c.nodeFor(int(w.shard)), w)
-	l.waiting = append(l.waiting, w)
+	c.post(c.nodeFor(int(w.shard)), w)
 }
 
 // postAgain takes an update that the node has refused, or that has found no room in its window.
 func (c *Client) postAgain(n *node, w *write) {
-	l := c.laneFor(n, w)
-	w.tries, l.refused = 0, append(l.refused, w)
-	n.outbox.isStalled = n.outbox.isStalled || l.id.yielding == neverYields
+	c.post(n, w)
+	w.tries = 0
+	n.outbox.isStalled = n.outbox.isStalled || w.laneID().yielding == neverYields
 }
 
-// laneFor counts an update as waiting in an outbox, and returns the lane that is to take it.
-func (c *Client) laneFor(n *node, w *write) *lane {
+// post adds an update to its lane in a node's outbox.
+func (c *Client) post(n *node, w *write) {
+	if c.discard(&w.op) {
+		return
+	}
 	o, id := &n.outbox, w.laneID()
 	if len(o.lanes) == 0 {
 		if o.flightAt = c.now; !slices.Contains(c.outboxes.nodes, n) {
@@ -169,13 +152,12 @@ func (c *Client) laneFor(n *node, w *write) *lane {
 	}
 	w.postedBytes = max(len(w.eventQuery), len(w.command))
 	o.bytes += w.postedBytes
-	for _, l := range o.lanes {
-		if l.id == id {
-			return l
-		}
+	i := slices.IndexFunc(o.lanes, func(l *lane) bool { return l.id == id })
+	if i < 0 {
+		i, o.lanes = len(o.lanes), append(o.lanes, &lane{id: id})
 	}
-	o.lanes = append(o.lanes, &lane{id: id})
-	return o.lanes[len(o.lanes)-1]
+	c.outboxes.posts++
+	o.lanes[i].push(w, c.outboxes.posts)
 }
 
 // sendEvent sends the update of a check's event to the node that routing has chosen, or has it wait for room there.
@@ -261,8 +243,8 @@ func (c *Client) flightDue(n *node) flow.Instant {
 // fillsAPacket reports whether a lane's window is large enough for a flight to be worth a packet of its own.
 func (c *Client) fillsAPacket(n *node, l *lane) bool {
 	window := &n.outbox.spare
-	if !l.isEmpty() && !(*l.front())[0].done {
-		window = c.windowFor(n, (*l.front())[0])
+	if !l.isEmpty() && !l.front().done {
+		window = c.windowFor(n, l.front().write)
 	}
 	return window.IsWide(c.now)
 }
@@ -299,9 +281,7 @@ func (c *Client) sendFlight(n *node) {
 	if o.flightAt, o.isStalled = c.now, false; n.cutsOrdinaryChecks(c.now) { // the node would push back all that yields
 		o.spare.Overloaded(c.now)
 	}
-	for i := 0; i < len(o.lanes); i++ { // routing may add a lane
-		for l := o.lanes[i]; l.id.yielding != alwaysYields && c.sendFront(n, l); {
-		}
+	for c.sendShared(n) {
 	}
 	for passed := 0; passed < len(o.lanes); {
 		l := o.lanes[0]
@@ -313,11 +293,26 @@ func (c *Client) sendFlight(n *node) {
 	}
 	o.lanes = slices.DeleteFunc(o.lanes, (*lane).isEmpty)
 	o.hasBacklog = slices.ContainsFunc(o.lanes, func(l *lane) bool {
-		oldest := (*l.front())[0]
+		oldest := l.front()
 		return l.id.yielding != neverYields && !oldest.done && c.now-oldest.members[0].call.Began > flow.MaxBacklog
 	})
 	c.sendMerged()
 	c.outboxes.flightBytes = 0
+}
+
+// sendShared takes the most urgent update of the two shared lanes that its window has room for, and reports whether there was one.
+func (c *Client) sendShared(n *node) bool {
+	var first, second *lane
+	for _, l := range n.outbox.lanes {
+		switch {
+		case l.id.yielding == alwaysYields || l.isEmpty():
+		case first == nil || l.front().precedes(first.front()):
+			first, second = l, first
+		default:
+			second = l
+		}
+	}
+	return first != nil && c.sendFront(n, first) || second != nil && c.sendFront(n, second)
 }
 
 // sendFront reports whether it has taken an update from a lane.
@@ -325,8 +320,7 @@ func (c *Client) sendFront(n *node, l *lane) bool {
 	if l.isEmpty() {
 		return false
 	}
-	o, queue := &n.outbox, l.front()
-	w := (*queue)[0]
+	o, w := &n.outbox, l.front().write
 	if !c.discard(&w.op) {
 		if window := c.windowFor(n, w); c.now < window.RoomAt() {
 			window.NoteFull(c.now)
@@ -334,7 +328,7 @@ func (c *Client) sendFront(n *node, l *lane) bool {
 			return false
 		}
 	}
-	(*queue)[0], *queue = nil, (*queue)[1:]
+	l.pop()
 	o.bytes -= w.postedBytes
 	c.outboxes.flightBytes += w.postedBytes
 	switch c.outboxes.turn = w; {
@@ -365,7 +359,7 @@ func (c *Client) moveOutboxes(shard shardmap.ShardID) {
 			return true
 		}
 		for _, l := range n.outbox.lanes {
-			l.refused, l.waiting = slices.DeleteFunc(l.refused, moves), slices.DeleteFunc(l.waiting, moves)
+			l.removeIf(moves)
 		}
 	}
 }
