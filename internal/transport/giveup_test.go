@@ -49,3 +49,25 @@ func TestAMarkIsSentUntilItsShardTakesIt(t *testing.T) {
 		wantComplete(t, f, "c1", false)
 	})
 }
+
+func TestAClosedClientListsTheMarksThatNoShardHasTaken(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startRefusingEvents(t, transport.Config{})
+		f.setScript(func(x *exchange) bool { return x.Kind == kindWrite && x.refuse(wire.Overloaded) })
+		checkRefused(t, client, attempt("e1", "c1"), "c1")
+		time.Sleep(flow.SaveAfterTimeout + 5*time.Second) // so that one mark is being sent, and the other waits
+		checkRefused(t, client, attempt("e2", "c2"), "c2")
+		_ = client.Close()
+
+		f.setScript(refuseEvents)
+		other := f.dial(t, transport.Config{})
+		for _, mark := range client.UnsentMarks() {
+			if _, err := other.Submit(t.Context(), mark.Shard, mark.Command); err != nil {
+				t.Fatal(err)
+			}
+		}
+		wantComplete(t, f, "c1", false)
+		wantComplete(t, f, "c2", false)
+		wantComplete(t, f, "c3", true)
+	})
+}
