@@ -17,10 +17,10 @@ right, and it was the only record of what was owed, for which they are not.
 | Log a mark at each refusal, which the save then ends | A mark makes answers incomplete, where a hint only flags them. Past 2,048 a shard folds marks into spans that no save ends, so every overload would need a repair. |
 | Have a successor mark the old primary's filter when its 40 s run out | No message is added. But the usual sender lives and saves every event, and the successor can't tell. The filter has 1,024 bits, so 100 refused entities would mark 3% of the shard for good, and 1,000 most of it. |
 | Put refused updates in the batches, as if admitted | No format changes. But a tail is trimmed in order, so one refused update would hold 35 s of later batches, in a store with room for 200 ms. |
-| A durable bit, "this node owed something", and a mark of the shard after a crash | One crash in an overload would mark the shard, unless a further protocol showed that the others know every update. |
+| Only a durable bit, "this node owed something", and a mark of the shard after a crash | Killing every process would mark whole shards for one refused event. It became the last resort below. |
 | **A ledger of named updates, apart from the hints** | Chosen. The names let every copy see that the sender has saved them, so living senders cause no mark. |
 
-None of the four was built. They were ruled out by the figures above.
+The first three weren't built. They were ruled out by the figures above.
 
 ## The design
 
@@ -31,7 +31,8 @@ release's deposits, but only for the updates that miss the tail, and its record 
   The batch is trimmed as usual, since its holder has copied the debt.
 - **A debt has an ID.** Without one, each election would give the winner its voters' copies beside its own, and a rolling restart would multiply them at each handover.
 - **Hints expire by a clock that stops** a second before the oldest debt's hint would. No hint needs to know its debt.
-- **The mark file has a copy** of as many as fit in 3/16 of the tails' memory, so killing every process loses none of those.
+- **The mark file has a copy** of as many as fit in 3/16 of the tails' memory, so killing every process loses none of those. For the rest it has a *blind* debt, a mark of all entities.
+  Logging that after every crash in an overload would be needless, so a primary drops it if a majority of its voters reports that it has lost nothing.
 - **A node that was away for over nine minutes** can't tell which updates were saved, since the IDs are gone. It drops a debt that a majority had, if a primary has since noted that it owed nothing.
 
 ## What the work found
@@ -43,7 +44,7 @@ release's deposits, but only for the updates that miss the tail, and its record 
 ## Limits
 
 - An attempt that only a stand-in has counted is on one machine until that reaches a primary.
-- If the primary and its holder are both killed, only the debts in their mark files are left: about 4,000 updates for each node.
+- If the primary and its holder are both killed with more debts than their mark files hold, the whole shard is marked for those minutes, even if the senders live.
 - Beyond 32 MiB, the oldest debts become spans, which stay even if the sender saves them.
 - An update near a limit of time is only marked, and never saved, since its sender may have been told that it is rejected.
 

@@ -1,6 +1,21 @@
 package eventloop
 
-import "github.com/latelydb/lately/internal/store"
+import (
+	"fmt"
+	"os"
+
+	"github.com/latelydb/lately/internal/buildinfo"
+	"github.com/latelydb/lately/internal/store"
+)
+
+// nameOfBuild tells apart two programs that have no version. Taking one program for two only costs a crash.
+func nameOfBuild() string {
+	path, _ := os.Executable()
+	if file, err := os.Stat(path); err == nil {
+		return fmt.Sprint(buildinfo.Version(), file.Size(), file.ModTime().Unix())
+	}
+	return buildinfo.Version()
+}
 
 // logCrash precedes the trace of a panic, which names no shard.
 func (n *Node) logCrash(c store.Crash, unsaved error) {

@@ -29,7 +29,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/latelydb/lately/internal/buildinfo"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
@@ -210,7 +209,7 @@ func (n *Node) openStore() (state store.State, err error) {
 	n.store, state, err = store.Open(store.Config{
 		FS: disk.OS, Dir: c.Dir, Mark: n.mark, Pool: n.pool, Self: c.Self, Map: c.Map,
 		Bootstrap: c.Fresh, WasFounding: c.WasFounding, WallMs: time.Now().UnixMilli(), Each: inParallel, OnApplied: c.OnApplied, OnDamage: n.logDamage,
-		ReadHangsAfter: readHangsAfter, Build: buildinfo.Version(), OnCrash: n.logCrash,
+		ReadHangsAfter: readHangsAfter, Build: nameOfBuild(), OnCrash: n.logCrash,
 	})
 	if err != nil {
 		return state, errors.Join(err, n.mark.Close())

@@ -119,11 +119,13 @@ func describeMarks(marks []engine.ShardMark) (described []admin.ShardMark) {
 	return described
 }
 
-// Ready reports whether every copy has caught up with a serving primary.
+// Ready reports whether every copy has caught up with a serving primary. One that has stopped at an entry never will, and callers
+// must still reach the node's other shards.
 func (n *Node) Ready() bool {
 	s := n.hostStatus()
 	return s.ClockAgrees && !s.Leaving && !slices.ContainsFunc(s.Copies, func(c replicaset.CopyStatus) bool {
-		return c.Wait != replica.NotWaiting || c.Machine.Shard != nil && c.Machine.Shard.SchemaVersion() == 0 && !n.shards.Load().Restoring
+		isBehind := c.Wait != replica.NotWaiting || c.Machine.Shard != nil && c.Machine.Shard.SchemaVersion() == 0 && !n.shards.Load().Restoring
+		return isBehind && c.PanicsAt == 0
 	})
 }
 

@@ -27,6 +27,8 @@ type Debt struct {
 	SinceMs int64
 	// IsShared says that a primary has given it to a majority of the shard's copies, so that every later primary learns of it.
 	IsShared bool
+	// IsBlind says that it marks all entities, in place of debts that a killed process had only in its heap. Other nodes may have those.
+	IsBlind bool
 	// Commands is a run of live commands with one update each, and of commands that mark missing events.
 	Commands []byte
 }
@@ -39,7 +41,7 @@ func New(run []byte, sinceMs int64, isShared bool) Debt {
 			commands = codec.AppendCommand(commands, command)
 		}
 	}
-	return Debt{xxh3.Hash(commands), sinceMs, isShared, commands}
+	return Debt{ID: xxh3.Hash(commands), SinceMs: sinceMs, IsShared: isShared, Commands: commands}
 }
 
 func isMark(command []byte) bool { return codec.KindOf(command) == codec.KindMarkMissing }
@@ -50,7 +52,7 @@ const debtKind = 0xff
 // AppendTo adds the debt to a run of commands.
 func (d Debt) AppendTo(run []byte) []byte {
 	var room [32]byte
-	head := varint.Append(binary.LittleEndian.AppendUint64(append(room[:0], debtKind), d.ID), uint64(d.SinceMs), varint.Flags(d.IsShared))
+	head := varint.Append(binary.LittleEndian.AppendUint64(append(room[:0], debtKind), d.ID), uint64(d.SinceMs), varint.Flags(d.IsShared, d.IsBlind))
 	return append(append(binary.AppendUvarint(run, uint64(len(head)+len(d.Commands))), head...), d.Commands...)
 }
 
@@ -63,7 +65,7 @@ func In(run []byte) iter.Seq[Debt] {
 			}
 			r := varint.NewReader(command[9:])
 			d := Debt{ID: binary.LittleEndian.Uint64(command[1:]), SinceMs: int64(r.Uvarint())}
-			r.Flags(&d.IsShared)
+			r.Flags(&d.IsShared, &d.IsBlind)
 			if d.Commands = bytes.Clone(r.Rest()); !r.Failed() && !yield(d) {
 				return
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/tail"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -21,6 +22,8 @@ const (
 	entryOverhead = 160
 	// firstReview is when a new debt is first compared with its shard. The gaps then double, up to lastReview.
 	firstReview, lastReview = 200 * time.Millisecond, 2 * time.Second
+	// A blind debt stands for those that arise within blindTime of the first.
+	blindTime = 20 * time.Second
 	// idsLast is less than a shard remembers an ID.
 	idsLast = 9 * time.Minute
 )
@@ -75,6 +78,9 @@ type account struct {
 	// oldest is the least Since, and lastStored the greatest number of a record.
 	oldest     replica.Instant
 	lastStored tail.Number
+	// The record blindAt, unless that is zero, stands for the debts of blindFor that had no room.
+	blindAt  tail.Number
+	blindFor codec.Period
 	// folded has the entities and times of the updates that had no room. The debt with foldedID is its command.
 	folded   codec.Missing
 	foldedID uint64
@@ -116,15 +122,36 @@ func (l *Ledger) Add(id shardmap.ShardID, d Debt, now replica.Instant, wallMs in
 
 func (l *Ledger) list(id shardmap.ShardID, e *Entry) {
 	a := &l.accounts[id]
-	if l.UsesStore && l.config.Store.AddDebts(id, a.lastStored+1, e.AppendTo(nil)) {
-		a.lastStored++
-		e.stored = a.lastStored
+	if l.UsesStore {
+		l.store(id, e)
 	}
 	if len(a.entries) == 0 {
 		a.byID, a.oldest = map[uint64]*Entry{}, e.Since
 	}
 	a.entries, a.byID[e.ID], a.oldest = append(a.entries, e), e, min(a.oldest, e.Since)
 	l.charge(a, e.bytes())
+}
+
+// store keeps a debt through a crash. If there is no room, it keeps a blind debt for that time.
+func (l *Ledger) store(id shardmap.ShardID, e *Entry) {
+	a := &l.accounts[id]
+	if l.config.Store.AddDebts(id, a.lastStored+1, e.AppendTo(nil), false) {
+		a.lastStored++
+		e.stored = a.lastStored
+		return
+	}
+	if a.blindAt == 0 || !a.blindFor.Contains(e.SinceMs) {
+		period := codec.Period{From: e.SinceMs - blindTime.Milliseconds(), To: e.SinceMs + blindTime.Milliseconds()}
+		var mark codec.Missing
+		mark.AddSpan(codec.MissingSpan{Period: codec.Period{From: period.From - api.MaxLateness.Milliseconds(), To: period.To + api.MaxEarliness.Milliseconds()}})
+		blind := New(codec.AppendCommand(nil, mark.Command()), e.SinceMs, true)
+		if blind.IsBlind = true; !l.config.Store.AddDebts(id, a.lastStored+1, blind.AppendTo(nil), true) {
+			return
+		}
+		a.lastStored++
+		a.blindAt, a.blindFor = a.lastStored, period
+	}
+	e.stored = a.blindAt
 }
 
 func (l *Ledger) charge(a *account, bytes int) {
@@ -154,7 +181,9 @@ func (l *Ledger) release(id shardmap.ShardID, isCovered func(*Entry) bool) (rele
 	if a.byID[a.foldedID] == nil {
 		a.folded = codec.Missing{}
 	}
-	l.config.Store.TrimDebts(id, firstStored-1)
+	if l.config.Store.TrimDebts(id, firstStored-1); a.blindAt < firstStored {
+		a.blindAt = 0
+	}
 	return released
 }
 

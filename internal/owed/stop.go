@@ -14,7 +14,7 @@ import (
 // so those become debts, and the seventh release reads debts as deposits.
 //
 //	section: | shard | flags: is whole, has lost entries | the updates of those, as bytes | count | debts |
-//	debt:    | unused | since | flags: two unused, is shared | a run of | sender 8 | command as bytes |, as bytes |
+//	debt:    | unused | since | flags: two unused, is shared, is blind | a run of | sender 8 | command as bytes |, as bytes |
 
 // Stop returns the record that takes the ledger through a reboot. whole is as in Start.
 func (l *Ledger) Stop(whole []shardmap.ShardID) (record []byte) {
@@ -27,7 +27,7 @@ func (l *Ledger) Stop(whole []shardmap.ShardID) (record []byte) {
 			for command := range codec.Commands(e.Commands) {
 				run = codec.AppendCommand(binary.LittleEndian.AppendUint64(run, codec.Anyone), command)
 			}
-			record = codec.AppendBytes(varint.Append(record, 0, uint64(e.SinceMs), varint.Flags(false, false, e.IsShared)), run)
+			record = codec.AppendBytes(varint.Append(record, 0, uint64(e.SinceMs), varint.Flags(false, false, e.IsShared, e.IsBlind)), run)
 		}
 	}
 	return record
@@ -52,15 +52,17 @@ func (l *Ledger) Start(record []byte, now replica.Instant, wallMs int64) (whole 
 			whole = append(whole, id)
 		}
 		for range r.Count() {
-			var isShared bool
+			var isShared, isBlind bool
 			_, sinceMs := r.Uvarint(), int64(r.Uvarint())
-			r.Flags(new(bool), new(bool), &isShared)
+			r.Flags(new(bool), new(bool), &isShared, &isBlind)
 			var commands []byte
 			for run := codec.NewReader(r.Bytes()); run.More(); {
 				run.Uint64()
 				commands = codec.AppendCommand(commands, run.Bytes())
 			}
-			l.Add(id, New(commands, sinceMs, isShared), now, wallMs)
+			d := New(commands, sinceMs, isShared)
+			d.IsBlind = isBlind
+			l.Add(id, d, now, wallMs)
 		}
 	}
 	return whole

@@ -25,6 +25,8 @@ const (
 	maxSentDebts, maxOfferedDebts, maxSettledDebts = 256 << 10, 16 << 10, 1 << 20
 	// A node sends an overdue debt every resendDebtsEvery. The first time is so long after it is due, which leaves the primary time to settle it.
 	resendDebtsEvery = time.Second
+	// blindDebtsWait is how long a new primary waits for the reports that may spare its shard such a debt's mark.
+	blindDebtsWait = 2 * time.Second
 	// debtsHoldTailFor is how long a batch with debts waits for its holders, once the log has its updates. Later batches wait behind it.
 	debtsHoldTailFor = 25 * time.Millisecond
 )
@@ -163,7 +165,7 @@ func (h *Host) offerDebts(g *group, l *tailLead, commands []byte, newest *owed.E
 }
 
 func (l *tailLead) isToOffer(e *owed.Entry) bool {
-	return e.IsReviewed && e.OfferedTo != l.roster.serial && len(e.Commands) <= maxOfferedDebts
+	return e.IsReviewed && !e.IsBlind && e.OfferedTo != l.roster.serial && len(e.Commands) <= maxOfferedDebts
 }
 
 // takeDebts returns a shard's first debts that pass a test, until they have so many bytes.
@@ -206,7 +208,10 @@ func (h *Host) leadDebts(g *group, l *tailLead, isReviewed bool) {
 		h.tellSettled(g.id, h.debts.Settled(g.id, l.settling.ids), g.copy.Voters())
 		l.settling = settlement{}
 	}
-	isDue := func(e *owed.Entry) bool { return h.now.Mono-e.Since >= owed.DueAfter }
+	h.dropNeedlessBlindDebts(g, l)
+	isDue := func(e *owed.Entry) bool {
+		return h.now.Mono-e.Since >= owed.DueAfter && (!e.IsBlind || h.now.Mono >= l.servedAt+blindDebtsWait)
+	}
 	if isReviewed && l.settling.at == 0 && h.mayRescue(g) && !h.shards.Restoring {
 		if due := h.takeDebts(g.id, maxSettledDebts, isDue); len(due) > 0 {
 			h.logSettlement(g, due, owed.Settlement(due, g.view.admitsUnsaved))
@@ -223,6 +228,25 @@ func (h *Host) leadDebts(g *group, l *tailLead, isReviewed bool) {
 		defer t.mu.Unlock()
 		l.offersOlderDebts = true
 		h.readPath.awaitOpenBatch(g.id)
+	}
+}
+
+func isBlind(e *owed.Entry) bool { return e.IsBlind }
+
+// dropNeedlessBlindDebts is for a primary whose voters have lost no debt, but for a minority. One of the others has each debt that a blind
+// one stands for. The node that was killed then gets those again.
+func (h *Host) dropNeedlessBlindDebts(g *group, l *tailLead) {
+	hasLostNone := func(id shardmap.NodeID) bool {
+		return slices.ContainsFunc(g.tail.reports.all, func(r tailReport) bool { return r.from == id && !r.hasLostDebts })
+	}
+	var ids []uint64
+	for _, e := range h.takeDebts(g.id, maxSettledDebts, isBlind) {
+		ids = append(ids, e.ID)
+	}
+	if len(ids) > 0 && g.copy.Membership().IsMajority(hasLostNone) {
+		h.tellSettled(g.id, h.debts.Settled(g.id, ids), g.copy.Voters())
+		h.rostersRead++
+		l.roster.serial = h.rostersRead
 	}
 }
 

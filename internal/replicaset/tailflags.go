@@ -1,6 +1,7 @@
 package replicaset
 
 import (
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
@@ -53,6 +54,7 @@ func (h *Host) addFlags(g *group, r *tail.Report) {
 	if r.Hints, isAll = h.reportedDebts(g.id); isAll {
 		unnamedUntil = 0
 	}
+	r.HasLostDebts = slices.ContainsFunc(h.debts.Entries(g.id), isBlind)
 	if r.FlagEpoch = g.tail.held.Epoch; r.FlagEpoch >= r.Epoch { // it would only echo the receiver
 		r.FlagEpoch, asked = 0, flags{}
 	}

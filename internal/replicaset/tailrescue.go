@@ -34,9 +34,9 @@ type tailReports struct {
 }
 
 type tailReport struct {
-	from         shardmap.NodeID
-	holder       tail.Holder
-	hasWholeStop bool
+	from                       shardmap.NodeID
+	holder                     tail.Holder
+	hasWholeStop, hasLostDebts bool
 	// batches is nil once they are logged.
 	batches []byte
 }
@@ -95,7 +95,7 @@ func (h *Host) addReport(g *group, from shardmap.NodeID, m *tail.Report) bool {
 	if r.hasHolder(m.Holder) {
 		return false
 	}
-	report := tailReport{from: from, holder: m.Holder, hasWholeStop: m.HasWholeStop}
+	report := tailReport{from: from, holder: m.Holder, hasWholeStop: m.HasWholeStop, hasLostDebts: m.HasLostDebts}
 	if l := g.ledTail(); l == nil || !l.rescue.countsAll() {
 		report.batches = bytes.Clone(m.Batches)
 	}

@@ -11,10 +11,15 @@ func (s *Store) debtsOf(shard shardmap.ShardID) shardmap.ShardID {
 
 func (s *Store) holdsDebts(slot shardmap.ShardID) bool { return int(slot) >= len(s.byShard)/2 }
 
-// AddDebts copies a run of debts, under a number that is higher than the shard's others. It reports whether there was room.
-func (s *Store) AddDebts(shard shardmap.ShardID, number Number, run []byte) bool {
+// AddDebts copies a run of debts, under a number that is higher than the shard's others. It reports whether there was room. The last of
+// that is a reserve, for the few bytes that say what had none.
+func (s *Store) AddDebts(shard shardmap.ShardID, number Number, run []byte, usesReserve bool) bool {
 	active, _ := s.halves()
-	if s.debts+recordBytes+len(run) > len(active)/16*3 {
+	room := len(active) / 16 * 3
+	if usesReserve {
+		room += len(active) / 32
+	}
+	if s.debts+recordBytes+len(run) > room {
 		return false
 	}
 	s.append(s.debtsOf(shard), Batch{Place{Index: number}, run})

@@ -57,6 +57,8 @@ type Report struct {
 	FlagKeys  *Keys
 	FlagEpoch replica.Epoch
 	IsOwnFlag bool
+	// HasLostDebts says that the sender has a blind debt (package owed).
+	HasLostDebts bool
 	// HasWholeStop says that the sender has stopped under RulesV6, and kept every pending event that it knew.
 	HasWholeStop bool
 	// Hints is a run of the sender's debts (package owed), or before RulesV8 of their updates.
@@ -92,7 +94,7 @@ func (m *Messages) Append(dst []byte) []byte {
 	dst = varint.Append(dst, uint64(len(m.Reports)))
 	for i := range m.Reports {
 		r := &m.Reports[i]
-		dst = varint.Append(dst, uint64(r.Group), uint64(r.Epoch), uint64(r.Holder), uint64(r.FlagFor), uint64(r.FlagEpoch), varint.Flags(r.IsOwnFlag, r.HasWholeStop))
+		dst = varint.Append(dst, uint64(r.Group), uint64(r.Epoch), uint64(r.Holder), uint64(r.FlagFor), uint64(r.FlagEpoch), varint.Flags(r.IsOwnFlag, r.HasWholeStop, r.HasLostDebts))
 		dst = codec.AppendBytes(codec.AppendBytes(r.Covered.Append(r.FlagKeys.append(dst)), r.Batches), r.Hints)
 	}
 	return dst
@@ -120,7 +122,7 @@ func (m *Messages) Read(r *varint.Reader) {
 	for range r.Count() {
 		report := Report{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), Holder: Holder(r.Uvarint()), FlagFor: readFlagFor(r)}
 		report.FlagEpoch = replica.Epoch(r.Uvarint())
-		r.Flags(&report.IsOwnFlag, &report.HasWholeStop)
+		r.Flags(&report.IsOwnFlag, &report.HasWholeStop, &report.HasLostDebts)
 		report.FlagKeys = readKeys(r)
 		report.Covered, report.Batches, report.Hints = replica.ReadPosition(r), r.Bytes(), r.Bytes()
 		m.Reports = append(m.Reports, report)

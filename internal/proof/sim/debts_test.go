@@ -75,6 +75,28 @@ func TestARefusedEventOutlivesItsSenderAndAFault(t *testing.T) {
 	}
 }
 
+// The simulator's mark files have room for about 60 debts.
+func TestMoreDebtsThanTheMarkFilesHoldMarkTheShardOnlyIfMostProcessesAreKilled(t *testing.T) {
+	for killed := 1; killed <= 3; killed++ {
+		tellTimes(t, datacentre, 2, func(s *story) {
+			sender := s.newClient()
+			s.untilHoldersAre(s.machines...)
+			calls := []*call{s.refuseEvent(s.newClient())}
+			for range 300 {
+				s.oracle.keyWithRoom(0, eventsPerKey)
+				calls = append(calls, s.awaitEnd(sender.check(looseTimeout, savingAfter, s.pay())))
+			}
+			s.killSender(sender)
+			for _, m := range s.machines[:killed] {
+				m.kill()
+			}
+			s.oracle.marked[0] = killed > 1
+			s.run(time.Second)
+			s.expectSavedOrMarked(calls...)
+		})
+	}
+}
+
 // The primary never fails, so no vote carries the stand-in's attempt.
 func TestAnAttemptThatOnlyAStandInHasCountedIsSaved(t *testing.T) {
 	tellTimes(t, datacentre, 3, func(s *story) {
