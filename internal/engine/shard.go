@@ -109,7 +109,9 @@ func (s *Shard) replaceStore() *store {
 	s.store.diskFailed = old.diskFailed
 	s.store.rules = old.rules
 	s.store.stamp = old.stamp
-	s.store.lend(old.scratch)
+	if old.scratch != nil { // a shard that has applied nothing has none
+		s.store.lend(old.scratch)
+	}
 	old.Cache = nil
 	return old
 }
