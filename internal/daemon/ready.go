@@ -98,7 +98,7 @@ func (r *readiness) update(now time.Time, caughtUp bool, report *admin.Report) b
 		// Under enough load a secondary stays behind for as long as the load lasts. It is healthy if it keeps applying.
 		keepsApplying := c.Wait == string(replica.WaitForCatchUp) && c.Applied > history.applied && now.Sub(history.healthyAt) < unreadyAfter
 		history.applied = c.Applied
-		if c.Wait == "" || keepsApplying || (beingMade && !restarting) {
+		if c.Wait == "" || keepsApplying || c.PanicsAt != 0 || (beingMade && !restarting) {
 			history.healthyAt = now
 		}
 		copies[c.Shard] = history
