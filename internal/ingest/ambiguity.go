@@ -27,7 +27,7 @@ type ambiguityKind uint8
 const (
 	unknownEarlierID ambiguityKind = iota // an update may have left its row's ID as it was; it is read as an event
 	changedValue                          // an update keeps its ID, and changes a value that objects use; it is skipped
-	implicitZero                          // Protobuf's 0 may be an unset key, member or ID; it is read as 0
+	implicitZero                          // Protobuf's 0 or declared default may be an unset key, member or ID; it is read as a value
 	cutFraction                           // a time in a key, a member or an ID may differ from another only past its millisecond; it is cut there
 	sendTime                              // the time is the record's timestamp, so it may be a resend; it is read as a new event
 	sendTimeInID                          // the ID has the time at which the record was sent, so it may be a resend; it is read as a new event
@@ -37,6 +37,7 @@ const (
 	defaultForNull                        // a value is its column's default, which may stand for a null; it is read as that value
 	untypedBytes                          // a key, a member or an ID may be a decimal in base64; it is read as text
 	movedRow                              // an insert may be the second half of an update; it is read as a new event
+	rivalColumn                           // two columns fit one slot, and differ; the one with its exact name is read
 	skippedChange                         // it may change a table's row, and the mapping has no --changes; it is skipped
 	skippedTombstone                      // it may delete a table's row, and the mapping doesn't say what it means; it is skipped
 	keptRow                               // it removes a table's row, and is rejected or in a file
@@ -134,7 +135,7 @@ func (p *plan) confirmed() (values []Value) {
 			values = append(values, p.valueOf(a))
 		}
 	}
-	return values
+	return append(values, p.ignoredRivals()...)
 }
 
 // raisedAmbiguity is an ambiguity of the current record.
@@ -178,6 +179,8 @@ func (b *builder) raiseSendTimes(headers Headers, columnOf func(slot int) string
 // explain names both readings, and the setting for each.
 func (p *plan) explain(a raisedAmbiguity) string {
 	switch {
+	case a.kind == rivalColumn:
+		return p.explainRival(a)
 	case a.kind == unknownEarlierID && a.column == KeyColumn:
 		return "an update changes a row's primary key, and its header __debezium.oldkey shows no change in a column of the ID, so the event may count twice. " +
 			"Have the connector write headers as JSON, and put the primary key into --id-from. If each such update changes the ID already, give --absent " + earlierRow
@@ -213,8 +216,8 @@ func (p *plan) explain(a raisedAmbiguity) string {
 		return fmt.Sprintf("%s is a date, a timestamp or a decimal, which Avro spells as 2027-01-05T00:00:00Z or 12.5, and Parquet as 2027-01-05 or 12.50, so one key or member could count as two. "+
 			"Have the producer write it as text. If every other sender and file spells it as Avro does, give --verbatim %s", argument(a.column), p.slots[a.slot].name)
 	case a.kind == implicitZero:
-		return fmt.Sprintf("%s is 0, which Protobuf also gives for an unset field, so all events without one would share it. "+
-			"If 0 means none, give --zero-is-null %s. If it is a value, give --verbatim %[2]s", argument(a.column), p.slots[a.slot].name)
+		return fmt.Sprintf("%s is 0 or its declared default, which Protobuf gives for an unset field, so all events without one would share it. "+
+			"If that means none, give --zero-is-null %s. If it is a value, give --verbatim %[2]s", argument(a.column), p.slots[a.slot].name)
 	}
 	return TimestampColumn + " is when the record was sent, so an event that its producer sends again would count twice. Take the time from the value or a header. " +
 		"If a resend keeps its timestamp, or the record has no other time, --verbatim time accepts this one"
@@ -222,7 +225,7 @@ func (p *plan) explain(a raisedAmbiguity) string {
 
 // clearsKey reports whether an update has set a key or a member to null. Objects that need one take nothing in either reading.
 func (p *plan) clearsKey(a ambiguity, row schema.Row) bool {
-	return a.kind == changedValue && p.slots[a.slot].isCompared && row[p.slots[a.slot].field.ID].IsAbsent()
+	return a.kind == changedValue && p.slots[a.slot].isKeyOrMember && row[p.slots[a.slot].field.ID].IsAbsent()
 }
 
 // appendAmbiguous appends a Lack for each object whose state depends on how the current record is read.
@@ -232,6 +235,9 @@ func (b *builder) appendAmbiguous(lacks []Lack, row schema.Row) []Lack {
 	}
 	for _, a := range b.raised {
 		lack := Lack{Value: b.valueOf(a.ambiguity), ambiguity: b.explain(a)}
+		if a.kind == rivalColumn {
+			lack.Value = rivalValue(b.nameOfRivalled(a.slot), a.column)
+		}
 		for i := range b.objects {
 			if o := &b.objects[i]; (a.slot == noSlot || o.needs.has(a.slot) || slices.Contains(o.shown, a.slot)) && o.mayTake(row, isInDoubt) {
 				lack.Entity, lack.Object, lack.scope, lack.isOfTable = o.entity, o.id, b.scopeOfAmbiguity(a.ambiguity, o), isTable(*o)

@@ -65,7 +65,11 @@ func (e envelope) isMetadata(column string) bool {
 // standing in for a column of the row.
 func (j *jsonWalker) checkRecord(headers Headers) error {
 	err := j.checkChange(headers, j.columnOf)
-	if j.readDeletedRow(); j.change == NoChange {
+	j.readDeletedRow()
+	for i := 0; err == nil && i < len(j.outranked); i++ {
+		j.raiseRival(j.outranked[i].slot, &j.outranked[i].node.column, j.outranked[i].value)
+	}
+	if j.change == NoChange {
 		return err
 	}
 	for _, node := range j.ignored {

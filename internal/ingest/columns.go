@@ -13,10 +13,14 @@ type columns struct {
 	all     []column
 	source  []int // by slot: the column that feeds it, or noColumn
 	ignored []int
+	rivals  []rival
 	watched []int    // the ignored columns, if a row may lack a value or have an ambiguous null
 	clues   [][]clue // by column; nil unless the rows may be change records
 	clash   error    // two columns mean the same
 }
+
+// rival is a column that fits a slot, but less well than another.
+type rival struct{ slot, column int }
 
 const noColumn = -1
 
@@ -36,6 +40,9 @@ func resolveColumns(p *plan, names []string) *columns {
 			if first := c.source[f.slot]; f.match == best[f.slot] && first != i && f.slot != p.dateSlot && !p.isDropped(f.slot) {
 				c.clash = fmt.Errorf("columns %d (%s) and %d (%s) both mean %q: remove one, or choose with --rename or --ignore",
 					first+1, api.Quote(names[first]), i+1, api.Quote(names[i]), p.slots[f.slot].name)
+			}
+			if f.match < best[f.slot] {
+				c.rivals = append(c.rivals, rival{f.slot, i})
 			}
 		}
 		// Data frames write their index under no name, or one of these.
@@ -58,9 +65,10 @@ func resolveColumns(p *plan, names []string) *columns {
 	return c
 }
 
-// isUsed reports whether a column's values fill a slot, or tell the kind of a change record.
+// isUsed reports whether a column's values fill a slot, are compared with those that do, or tell the kind of a change record.
 func (c *columns) isUsed(column int) bool {
-	return slices.Contains(c.source, column) || c.clues != nil && slices.ContainsFunc(c.clues[column], func(c clue) bool { return !c.leads })
+	return slices.Contains(c.source, column) || slices.ContainsFunc(c.rivals, func(r rival) bool { return r.column == column }) ||
+		c.clues != nil && slices.ContainsFunc(c.clues[column], func(c clue) bool { return !c.leads })
 }
 
 // checkChange returns nil if the current row is an event.
@@ -80,6 +88,9 @@ func (c *columns) checkChange(w *worker, valueOf func(column int) api.Value) err
 		if column != noColumn && w.standsInForRow(slot, &c.all[column]) {
 			w.inputs[slot] = input{}
 		}
+	}
+	for i := 0; err == nil && i < len(c.rivals); i++ {
+		w.raiseRival(c.rivals[i].slot, &c.all[c.rivals[i].column], valueOf(c.rivals[i].column))
 	}
 	return err
 }

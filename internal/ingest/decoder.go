@@ -47,6 +47,12 @@ func (d *Decoder) decode(text string, record *Record, fields []api.Field) (event
 	d.wasBuilt, d.isKeyless, d.isOnlyOfRows, d.headers, d.delivery = false, false, false, record.Headers, record.Delivery
 	d.json.schemaDoubts, d.json.change = record.doubts, NoChange
 	d.json.tables.reset()
+	clear(d.json.unsetColumns)
+	for _, m := range record.marks {
+		if m.kind == unsetOrZero || m.kind == unsetChoice {
+			d.json.unsetColumns[m.path] = true
+		}
+	}
 	if err := d.json.read(text); err != nil {
 		return event, err
 	}
@@ -140,27 +146,30 @@ func (d *Decoder) restoreFloats(marks []mark) {
 func (d *Decoder) raiseMarked(marks []mark) {
 	clear(d.json.unset)
 	clear(d.json.deprecated)
-	clear(d.json.unsetColumns)
+	clear(d.json.zeroed)
 	var unsetParts []int
 	for _, m := range marks {
-		if m.kind == unsetOrZero || m.kind == unsetChoice {
-			d.json.unsetColumns[m.path] = true
-		}
 		for i := range d.json.markValue() {
 			switch s := &d.json.slots[i]; {
-			case d.json.columnOf(i) != m.path:
+			case !d.json.isReadFrom(i, m.path):
 			case m.kind == unsetDeprecated:
 				d.json.deprecated.add(i)
-			case !s.isCompared && m.kind == unsetOrZero, m.kind == unsetChoice:
+			case m.kind == unsetOrZero && s.zeroIsNull: // a declared default too
+				d.json.inputs[i] = input{}
+			case m.kind == unsetOrZero && d.json.inputs[i].IsAbsent():
+			case m.kind == unsetOrZero && !s.isCompared:
+				d.json.unset.add(i)
+				d.json.zeroed.add(i)
+			case m.kind == unsetChoice:
 				d.json.unset.add(i)
 			case !s.isCompared:
 			case (m.kind == unlikeParquet || m.kind == trimmedDecimal) && s.field != nil && s.needsOneSpelling() && !d.json.inputs[i].IsAbsent():
 				d.json.raise(avroSpelling, i, m.path)
 			case m.kind == cutToMillis:
 				d.json.inputs[i].isCut = true
-			case m.kind == unsetOrZero && s.part == "" && !s.zeroIsNull:
+			case m.kind == unsetOrZero && s.part == "":
 				d.json.raise(implicitZero, i, m.path)
-			case m.kind == unsetOrZero && !s.zeroIsNull:
+			case m.kind == unsetOrZero:
 				unsetParts = append(unsetParts, i)
 			}
 		}
@@ -173,12 +182,12 @@ func (d *Decoder) raiseMarked(marks []mark) {
 
 // checkMark returns an error if a marked value of the last record went to a slot that would misread it.
 func (d *Decoder) checkMark(m mark) error {
-	for i, source := range d.json.sources[:d.json.firstDropped] {
-		if source.node == nil || source.node.name != m.path {
+	for i := range d.json.firstDropped {
+		if !d.json.isReadFrom(i, m.path) {
 			continue
 		}
 		s := &d.json.slots[i]
-		takesText := s.kind == schema.String && !slices.Contains(d.json.timeSlots, i)
+		takesText := s.kind.OfMember() == schema.String && !slices.Contains(d.json.timeSlots, i)
 		switch {
 		case m.kind == meaningless && i != d.json.dateSlot && !slices.Contains(d.json.Null, d.json.inputs[i].Text()):
 			d.noteUnreadable(i)

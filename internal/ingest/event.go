@@ -60,6 +60,7 @@ type builder struct {
 	schemaDoubts     []*schemaDoubt    // likewise
 	raised           []raisedAmbiguity // likewise
 	unset            valueSet          // likewise: the fields whose 0 may be Protobuf's unset number
+	zeroed           valueSet          // likewise: those of them that are no bool or enum
 	unreadable       valueSet          // likewise, after build: the fields that have an error
 	lacksIDOrTime    bool              // likewise: one of those has an error
 	deprecated       valueSet          // likewise: the unset fields that Protobuf's schema calls so
@@ -87,7 +88,7 @@ type builder struct {
 func newBuilder(p *plan) *builder {
 	return &builder{
 		plan: p, inputs: make([]input, len(p.slots)), times: timeParser{timeRules: p.times},
-		unset: p.newValueSet(), unreadable: p.newValueSet(), unexplained: p.newValueSet(), ambiguousNulls: p.newValueSet(),
+		unset: p.newValueSet(), zeroed: p.newValueSet(), unreadable: p.newValueSet(), unexplained: p.newValueSet(), ambiguousNulls: p.newValueSet(),
 		deprecated: p.newValueSet(), unavailable: p.newValueSet(), partlyNull: p.newValueSet(), present: p.newValueSet(),
 	}
 }

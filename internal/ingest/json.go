@@ -29,6 +29,7 @@ type jsonWalker struct {
 	nulls              []*jsonNode     // its null members that have nullSlots
 	unavailableParents []*jsonNode     // those that are flattened or have nullSlots, and stand for a value that the record leaves out
 	unsetColumns       map[string]bool // those that Protobuf has left unset
+	outranked          []outrankedValue
 	connectSchemas     []connectSchema
 	deferred           []deferredValue // see oldrow.go
 	doubt              error           // it was read, but may not mean what the slots say
@@ -63,8 +64,16 @@ type jsonNode struct {
 type jsonSource struct {
 	node     *jsonNode // set even if the value was null
 	match    match
+	isUnset  bool      // Protobuf has left it unset
 	conflict *jsonNode // fits as well, and has another value
 	null     *jsonNode // fits too, is null, and is not beside the row
+}
+
+// outrankedValue is that of a member which fits a slot, and isn't read for it.
+type outrankedValue struct {
+	slot  int
+	node  *jsonNode
+	value api.Value
 }
 
 const (
@@ -95,6 +104,7 @@ func (j *jsonWalker) read(record string) error {
 	j.nulls, j.ignoredValues = j.nulls[:0], j.ignoredValues[:0]
 	j.unavailableParents, j.deferred = j.unavailableParents[:0], j.deferred[:0]
 	j.connectSchemas, j.hasConnectSchema = j.connectSchemas[:0], false
+	j.outranked = j.outranked[:0]
 	j.cursor.Reset(record)
 	if j.cursor.Peek() != '{' {
 		return errors.New("an event must be a JSON object")
@@ -117,6 +127,12 @@ func (j *jsonWalker) columnOf(slot int) string {
 		return node.name
 	}
 	return ""
+}
+
+// isReadFrom reports whether the value at a path has filled a slot, or is an element of the list that has.
+func (j *jsonWalker) isReadFrom(slot int, path string) bool {
+	node := j.sources[slot].node
+	return node != nil && (node.name == path || j.slots[slot].kind == schema.List && IsWithin(path, node.name))
 }
 
 func (j *jsonWalker) hasColumn(slot int) bool { return j.sources[slot].node != nil }
@@ -299,8 +315,9 @@ func (j *jsonWalker) put(node *jsonNode, value api.Value) {
 	}
 }
 
-// feed gives a value to slots that its name fits, unless they have one from a name that fits better.
+// feed gives a value to slots that its name fits, by the rule in rivals.go.
 func (j *jsonWalker) feed(node *jsonNode, feeds []feed, value api.Value) {
+	isUnset := len(j.unsetColumns) > 0 && j.unsetColumns[node.name]
 	for _, f := range feeds {
 		if value == api.CompositeValue() && (f.match == looseMatch || f.slot == j.dateSlot) {
 			continue
@@ -316,10 +333,16 @@ func (j *jsonWalker) feed(node *jsonNode, feeds []feed, value api.Value) {
 			if node.besideRow == "" {
 				source.null = node
 			}
-		case f.match > source.match:
-			*source, j.inputs[f.slot].Value = jsonSource{node: node, match: f.match, null: source.null}, value
-		case f.match == source.match && value != j.inputs[f.slot].Value:
-			source.conflict = node
+		case isUnset && f.match <= source.match, isUnset && source.match != noMatch && !source.isUnset:
+		case f.match > source.match, source.isUnset:
+			if source.match != noMatch && !source.isUnset && value != j.inputs[f.slot].Value {
+				j.outranked = append(j.outranked, outrankedValue{f.slot, source.node, j.inputs[f.slot].Value})
+			}
+			*source, j.inputs[f.slot].Value = jsonSource{node: node, match: f.match, isUnset: isUnset, null: source.null}, value
+		case value != j.inputs[f.slot].Value:
+			if j.outranked = append(j.outranked, outrankedValue{f.slot, node, value}); f.match == source.match {
+				source.conflict = node
+			}
 		}
 	}
 }

@@ -12,12 +12,13 @@ type lackCounts struct {
 	records  []int      // by value
 	kinds    [][]string // by value: the kinds of those records, and of those with a further lack
 	notAsKey valueSet   // the values that some object lacks for another use than its entity's key
+	unset    valueSet   // those whose null is an unset Protobuf number
 
 	last, counted valueSet // of the last record
 }
 
 func newLackCounts(p *plan) lackCounts {
-	return lackCounts{make([]int, len(p.values)), make([][]string, len(p.values)), p.newValueSet(), p.newValueSet(), p.newValueSet()}
+	return lackCounts{make([]int, len(p.values)), make([][]string, len(p.values)), p.newValueSet(), p.newValueSet(), p.newValueSet(), p.newValueSet()}
 }
 
 // note follows findLacks, and counts either the record's ambiguous nulls or its other lacks.
@@ -31,6 +32,9 @@ func (c *lackCounts) note(b *builder, row schema.Row, nulls bool) {
 		if !c.last.has(lack.index) {
 			c.last.add(lack.index)
 			c.noteKind(lack.index, b.kindOf(row))
+		}
+		if lack.isUnset {
+			c.unset.add(lack.index)
 		}
 		if !lack.isFurther && !lack.isKey {
 			c.notAsKey.add(lack.index)
@@ -70,10 +74,10 @@ func (s *survey) settings(p *plan, c *lackCounts, value int) (settings []string)
 	return settings
 }
 
-// allSettings returns the settings of every value that some record lacks.
+// allSettings returns the settings of every value that some record lacks. Those settings say nothing of an unset number.
 func (s *survey) allSettings(p *plan, c *lackCounts) (settings []string) {
 	for i, records := range c.records {
-		if records > 0 {
+		if records > 0 && !c.unset.has(i) {
 			settings = append(settings, s.settings(p, c, i)...)
 		}
 	}

@@ -45,6 +45,7 @@ type Lack struct {
 	ambiguity string // see Ambiguity
 	isKey     bool   // the value is in the key of the object's entity
 	isNull    bool   // the record has the column, and the value may be in another
+	isUnset   bool   // that null is an unset Protobuf number
 	index     int    // in plan.values
 	isOfTable bool
 	needsLoad bool // it is one of tableDoubts
@@ -58,6 +59,9 @@ type Lack struct {
 
 // Ambiguity names the record's two readings and their cures. It is empty if the record just lacks a value.
 func (l Lack) Ambiguity() string {
+	if l.isUnset {
+		return explainUnset(strings.TrimPrefix(l.Name, unsetPrefix), "an undeclared column")
+	}
 	if l.isNull {
 		names := []string{strings.TrimPrefix(l.Name, nullPrefix)}
 		if l.isDespiteNullable {
@@ -318,13 +322,17 @@ func (b *builder) appendItemLacks(lacks []Lack, o *fedObject, ofTests []Lack) []
 func (b *builder) lackOf(value int, o *fedObject, isFurther bool) Lack {
 	l := Lack{Value: b.values[value], Object: o.id, Entity: o.entity, index: value, isOfTable: isTable(*o), isKey: slices.Contains(o.key, value), isNull: b.ambiguousNulls.has(value), isFurther: isFurther}
 	if l.isNull {
-		l.scope = b.scopeOfNull(value, o)
+		l.scope, l.isUnset = b.scopeOfNull(value, o), b.zeroed.has(value)
 	}
 	return l
 }
 
 // named gives a lack of the current record the name and the kind under which a stream reports it.
 func (b *builder) named(l Lack, row schema.Row) Lack {
+	if l.isUnset {
+		l.Name = unsetPrefix + l.Name
+		return l
+	}
 	if l.isNull {
 		l.Name = nullPrefix + l.Name
 	}
@@ -389,7 +397,10 @@ func (d *Decoder) Lacks() []Lack {
 func (d *Decoder) Explained() []Value {
 	p := d.json.plan
 	explained := slices.DeleteFunc(slices.Clone(p.values), func(v Value) bool { return !slices.Contains(p.Absent, v.Name) })
-	for _, v := range p.values[:p.markValue()] {
+	for i, v := range p.values[:p.markValue()] {
+		if p.slots[i].verbatim && !p.slots[i].zeroIsNull {
+			explained = append(explained, Value{unsetPrefix + v.Name, v.Source})
+		}
 		if p.allowsNull(v.Name) {
 			explained = append(explained, Value{nullPrefix + v.Name, v.Source})
 		}

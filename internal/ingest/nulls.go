@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -15,6 +16,10 @@ import (
 
 // nullPrefix begins the name under which shards keep such a null. It must never change.
 const nullPrefix = ambiguousPrefix + "null in "
+
+// unsetPrefix is nullPrefix for an unset Protobuf number. That is saved as 0 and not as a null, so Nullable says nothing of it, and
+// Verbatim confirms it. It must never change.
+const unsetPrefix = ambiguousPrefix + "unset "
 
 // allowsNull reports whether the mapping lets a value be null in every record.
 func (p *plan) allowsNull(name string) bool {
@@ -40,7 +45,10 @@ func (b *builder) isNonNull(slot int, row schema.Row) bool {
 
 // isUnexplainedNull reports whether the current record has a null that the mapping doesn't allow.
 func (b *builder) isUnexplainedNull(slot int, row schema.Row) bool {
-	if b.partlyNull.has(slot) {
+	if b.zeroed.has(slot) && b.slots[slot].verbatim {
+		return false
+	}
+	if b.partlyNull.has(slot) || b.zeroed.has(slot) {
 		return b.expected.has(slot) && !b.excuses(slot, row, false)
 	}
 	return b.isNonNull(slot, row) && b.isNull(slot, row)
@@ -70,6 +78,16 @@ func (p *plan) mayHoldNeeded(c *column) bool { return !p.isOfDropped(c) }
 func explainNulls(names []string, columns, flag string) string {
 	return "records have a null for " + strings.Join(names, ", ") + " and a value in " + columns + ", as after a rename that left the old column. " +
 		"If a value is there under another name, give both, as --rename OLD=FIELD,NEW=FIELD. If a null means that there is none, give " + flag
+}
+
+// explainUnset is explainNulls for an unset Protobuf number.
+func explainUnset(name, columns string) string {
+	return fmt.Sprintf("records leave %s unset, which is read as 0 or its declared default, and have a value in %s, as after a rename that left the old field. "+
+		"If it is there under another name, give both, as --rename OLD=%[1]s,NEW=%[1]s. %[3]s", name, columns, adviseOnUnset(name))
+}
+
+func adviseOnUnset(name string) string {
+	return fmt.Sprintf("If unset means that there is none, give --zero-is-null %s. If it means that value, give --verbatim %[1]s", name)
 }
 
 func nullableFlag(names []string) string { return "--nullable " + argument(strings.Join(names, ",")) }

@@ -44,7 +44,7 @@ func TestANeededNullBesideAnUndeclaredValueIsAmbiguous(t *testing.T) {
 		args, flagged string
 	}{
 		"a column moves up beside a null parent":   {Record{JSON: []byte(expand(`{PAYMENT,"topup":null,"amt":1}`))}, oneof, amount},
-		"Protobuf leaves the old number unset":     {Record{JSON: []byte(expand(`{PAYMENT,"amount":0,"x":7}`)), marks: []mark{{"amount", unsetOrZero}}}, "", amount},
+		"Protobuf leaves the old number unset":     {Record{JSON: []byte(expand(`{PAYMENT,"amount":0,"x":7}`)), marks: []mark{{"amount", unsetOrZero}}}, "", strings.ReplaceAll(amount, "null in", "unset")},
 		"so it does, though the field is nullable": {Record{JSON: []byte(expand(`{PAYMENT,"topup":null,"amt":1}`))}, oneof + " --nullable amount", amount},
 		"every parent of a nullable field is null": {Record{JSON: []byte(expand(`{PAYMENT,"topup":null,"payment":null,"amt":1}`))}, oneof + " --nullable amount", ""},
 		"a nullable column goes":                   {Record{JSON: []byte(expand(`{PAYMENT,"x":7}`))}, "--nullable amount", "amount:spend, amount:actions"},
@@ -134,7 +134,7 @@ func TestAProtobufValueThatMayHaveMovedIsAmbiguous(t *testing.T) {
 		if v := judgeRecord(t, record, ""); (v.flagged == "") != (c.doubted == "") || !strings.Contains(v.flagged, c.doubted) {
 			t.Errorf("%s with %q: got %+v", c.status, c.rest, v)
 		}
-		if v := judgeRecord(t, record, "--nullable status,amount"); v.flagged != "" {
+		if v := judgeRecord(t, record, "--nullable status --verbatim amount"); v.flagged != "" {
 			t.Errorf("%s with %q, explained: got %+v", c.status, c.rest, v)
 		}
 	}

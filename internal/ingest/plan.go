@@ -271,7 +271,7 @@ func (p *plan) addParts(name string, columns []string) (slots []int) {
 	return slots
 }
 
-// match is how well a column's name fits a slot. Of the columns that fit one slot, the best is read.
+// match is how well a column's name fits a slot. rivals.go says which of several is read.
 type match uint8
 
 const (
@@ -286,6 +286,7 @@ type column struct {
 	feeds     []feed
 	excluded  bool   // by Ignore
 	besideRow string // see memberBesideRow
+	mayRival  bool   // see rivals.go
 }
 
 type feed struct {
@@ -317,6 +318,7 @@ func (p *plan) resolve(name string) column {
 	c.excluded = c.excluded || strings.HasPrefix(name, "mysqlType.") || strings.HasPrefix(name, "sqlType.")
 	_, renamed := p.Rename[name]
 	isOwnName := local == "id" || local == "time" || p.schema.Field(local) != nil && !slices.Contains(p.Copies, local)
+	c.mayRival = p.mayRival(local)
 	folded := fold(local)
 	for i := range p.slots {
 		switch s := &p.slots[i]; {

@@ -112,9 +112,9 @@ func (w *protobufWriter) markUnset(m protoreflect.Message, field protoreflect.Fi
 	}
 	switch kind := field.Kind(); {
 	case field.HasPresence() && (!field.HasDefault() || field.ContainingOneof() != nil), kind == protoreflect.MessageKind: // it is a null
-	case kind == protoreflect.BoolKind, kind == protoreflect.EnumKind, field.HasDefault():
+	case kind == protoreflect.BoolKind, kind == protoreflect.EnumKind:
 		w.mark(unsetChoice)
-	case kind != protoreflect.StringKind && kind != protoreflect.BytesKind:
+	case field.HasDefault(), kind != protoreflect.StringKind && kind != protoreflect.BytesKind:
 		w.mark(unsetOrZero)
 	}
 }

@@ -65,8 +65,8 @@ const (
 	unlikeParquet   // see spelling.go
 	trimmedDecimal  // a decimal whose last zeros are left out, which Parquet keeps
 	cutToMillis     // a local timestamp or a time of day that had further digits
-	unsetOrZero     // a number of Protobuf's that is 0, in a field that doesn't record whether it was set
-	unsetChoice     // a bool or an enum that has no bytes in such a field, or a declared default
+	unsetOrZero     // a number of Protobuf's that is 0, in a field that doesn't record whether it was set; or a declared default
+	unsetChoice     // a bool or an enum that has no bytes in such a field, or has its declared default
 	unsetDeprecated // an unset field of Protobuf's that its schema calls deprecated
 	meaningless     // text that describes a value which nothing can take: an infinity, or an enum's number that its schema lacks
 

@@ -77,6 +77,11 @@ func (s *Sample) Check() error {
 				p.flagFor(slot), quoteAll(slot.columns), argument(value.Name))
 		}
 	}
+	for i, value := range p.values[:p.markValue()] {
+		if s.survey.nulls.unset.has(i) && s.survey.nulls.records[i] > 0 && len(s.survey.suspectsOf(p, i)) > 0 {
+			return errors.New(explainUnset(value.Name, quoteAll(s.survey.suspectsOf(p, i))))
+		}
+	}
 	if names, columns := s.survey.ambiguousNulls(p); len(names) > 0 {
 		return errors.New(explainNulls(names, quoteAll(columns), p.flagsForNulls(names)))
 	}
@@ -105,6 +110,11 @@ func (s *Sample) Notes() []string {
 	notes := append(s.survey.notes(p, "these records have"), p.effects.notes(p.Mapping)...)
 	if names := s.survey.allSettings(p, &s.allNulls); len(names) > 0 {
 		notes = append(notes, "some needed values are null, so a new column would look like their rename and make answers incomplete. If a null means that there is none, give "+p.flagsForNulls(names))
+	}
+	for i, value := range p.values {
+		if s.allNulls.unset.has(i) {
+			notes = append(notes, "some records leave "+value.Name+" unset, so a new column would look like its rename and make answers incomplete. "+adviseOnUnset(value.Name))
+		}
 	}
 	return notes
 }
