@@ -417,7 +417,7 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 			"Write it as an object, as JSON text, or as a column for each member. If every record with the op c is a new row, give --ignore %[2]s",
 			ErrUnfitMapping, argument(e.column("source")))
 	case !b.counts(change) && len(b.Changes) == 0 && slices.Contains(rowKinds, change) && !headers.showChange() && e.mayBeOrdinary():
-		return errRespelt(change)
+		return b.errRespelt(change)
 	case !b.counts(change):
 		return NoEventError{Change: change}
 	case data.elements > 1:
@@ -434,7 +434,7 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 
 // counts reports whether change records of a kind are events.
 func (p *plan) counts(change Change) bool {
-	return slices.Contains(p.Changes, string(change)) || len(p.Changes) == 0 && change == Insert
+	return slices.Contains(p.Changes, string(change)) || len(p.Changes) == 0 && (change == Insert || change == Snapshot && p.isOfSnapshot())
 }
 
 // times returns the columns that say when the connector sent a change, and the one that says when it was made.
@@ -529,6 +529,8 @@ func (w *worker) passOver(line int, text string, refusal error) {
 		w.addUnreadable(line, text, errors.New(tableDoubts[emptiedTable].explanation))
 	case isNoEvent && (noEvent.Change == marker || noEvent.Change == truncate || len(w.Changes) > 0):
 		w.survey.skipped++
+	case isNoEvent && w.isOfSnapshot():
+		w.addUnreadable(line, text, fmt.Errorf("is a change record of the kind %s, and a load takes only a table's rows: export the table, or leave the changes to a consumer", noEvent.Change))
 	case isNoEvent:
 		w.addUnreadable(line, text, fmt.Errorf("is a change record of the kind %s: to skip such records, as a consumer does, give --changes insert; "+
 			"to count them, --changes insert,%[1]s", noEvent.Change))

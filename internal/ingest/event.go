@@ -81,6 +81,7 @@ type builder struct {
 	// namesOwnColumns says that records name their own columns, so that one which Maxwell's old leaves out is known to be unchanged.
 	namesOwnColumns bool
 	times           timeParser
+	fieldTimes      []timeParser
 	// written is the last record's time as its clock showed it, whatever zone the mapping gave it; 0 if unreadable.
 	written int64
 }

@@ -44,6 +44,7 @@ type Mapping struct {
 	TimeFormat string   `yaml:"time-format"`
 	TimeZone   string   `yaml:"time-zone"`
 	// TimeFields are int fields that are written as the event's time is. Their values are Unix milliseconds.
+	// One that is given as FIELD=FORMAT, which may also be of the type time, has that in place of TimeFormat.
 	TimeFields []string `yaml:"time-fields"`
 
 	Null         []string `yaml:"null-values"`
@@ -98,7 +99,7 @@ func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&m.Parts, "parts", false, "with --make-ids: the files are parts of one export, so equal rows in two of them are two events")
 	flags.StringSliceVar(&m.TimeFrom, "time-from", nil, "join these `COLUMNS` to make the time, as date,time,zone")
 	flags.StringVar(&m.TimeFormat, "time-format", "", "the `FORMAT` of times: seconds, milliseconds, microseconds, nanoseconds, one of those after local-, or as '%d/%m/%Y %H:%M'")
-	flags.StringSliceVar(&m.TimeFields, "time-fields", nil, "read these int `FIELDS` as the time is read, into Unix milliseconds")
+	flags.StringSliceVar(&m.TimeFields, "time-fields", nil, "read these int `FIELDS` as the time is read, into Unix milliseconds; FIELD=FORMAT gives an int or a time field its own format")
 	flags.StringVar(&m.TimeZone, "time-zone", "", "the `ZONE` of times without an offset (UTC, Europe/Paris)")
 	flags.StringSliceVar(&m.Null, "null-values", nil, "this `TEXT`, such as NA, means that a value is missing")
 	flags.StringSliceVar(&m.ZeroIsNull, "zero-is-null", nil, "a 0 in this `FIELD` means that it is missing, as Protobuf writes an unset number")

@@ -61,9 +61,10 @@ type slot struct {
 	field   *schema.Field
 	kind    schema.Type
 
-	constant      api.Value // from Set, or from a folder
-	inFolder      bool      // a folder of the file's path names it; a column's value comes first
-	plain         bool      // it takes strings, and the mapping gives none a special meaning
+	times         *timeRules // nil unless isTime
+	constant      api.Value  // from Set, or from a folder
+	inFolder      bool       // a folder of the file's path names it; a column's value comes first
+	plain         bool       // it takes strings, and the mapping gives none a special meaning
 	verbatim      bool
 	numeric       bool
 	identifier    bool // its name says that it is an ID
@@ -95,7 +96,7 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 		return nil, err
 	}
 	var err error
-	p.times, err = newTimeRules(p.TimeFormat, p.TimeZone, e)
+	p.times, err = newTimeRules("", p.TimeFormat, p.TimeZone, e)
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +106,8 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 		slot := p.addFieldSlot(field)
 		slot.isKeyOrMember = isKeyOrMember(s, field.ID)
 		slot.isCompared = isKeyOrMember(whole, field.ID) || isGroupOrAsked(whole, field.ID)
-		if slot.isTime = slot.isTime || slices.Contains(p.TimeFields, field.Name); slot.isTime && slot.kind != schema.Int {
-			return nil, fmt.Errorf("--time-fields: %s is a %s, and only an int holds Unix milliseconds", field.Name, field.Type)
+		if err := p.addFieldTimes(slot); err != nil {
+			return nil, err
 		}
 		if text, isSet := p.Set[field.Name]; isSet {
 			slot.constant, err = field.Type.Convert(api.StringValue(text))
@@ -190,7 +191,7 @@ func (p *plan) check() error {
 		{"--absent", slices.DeleteFunc(slices.Clone(p.Absent), p.namesKind), append([]string{ChangeMark, earlierRow, placeInLog}, idParts...)},
 		{"--nullable", p.withoutDerived(slices.DeleteFunc(slices.Clone(p.Nullable), p.namesKind)), idParts},
 		{"--verbatim", p.Verbatim, append([]string{"id", "time", ChangeMark, earlierRow, KeyColumn}, idParts...)},
-		{"--time-fields", p.TimeFields, nil},
+		{"--time-fields", slices.Sorted(maps.Keys(p.fieldFormats())), nil},
 		{"--numeric", p.Numeric, []string{"id"}},
 		{"--zero-is-null", p.ZeroIsNull, []string{"id"}},
 	} {

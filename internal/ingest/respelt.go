@@ -52,7 +52,11 @@ func recogniseRespelt(clues []clue) (envelope, Change) {
 	return e, change
 }
 
-func errRespelt(change Change) error {
+func (p *plan) errRespelt(change Change) error {
+	if p.isOfSnapshot() {
+		return fmt.Errorf("%w: it looks like a change record of the kind %s, and a load takes only a table's rows. "+
+			"If these are rows, --ignore the column that seems to give the kind", ErrUnfitMapping, change)
+	}
 	return fmt.Errorf("%w: it looks like a change record of the kind %s, though a connector would not write it just so, or the mapping reads nothing of its row. "+
 		"If these are change records, give --changes insert, which skips the other kinds. If they are ordinary events, give --changes insert,update,delete,snapshot",
 		ErrUnfitMapping, change)

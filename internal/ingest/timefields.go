@@ -1,12 +1,16 @@
 package ingest
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -15,6 +19,40 @@ import (
 
 // localLayout writes a timestamp that has no zone.
 const localLayout = "2006-01-02T15:04:05.999"
+
+// fieldFormats has an entry for each of TimeFields, which is empty if the field has no format of its own.
+func (m *Mapping) fieldFormats() map[string]string {
+	formats := map[string]string{}
+	for _, setting := range m.TimeFields {
+		name, format, _ := strings.Cut(setting, "=")
+		formats[name] = cmp.Or(format, formats[name])
+	}
+	return formats
+}
+
+// addFieldTimes says how a field's times are written, if it has any.
+func (p *plan) addFieldTimes(s *slot) (err error) {
+	format, isListed := p.fieldFormats()[s.name]
+	if s.isTime = s.isTime || isListed; !s.isTime {
+		return nil
+	}
+	if s.kind != schema.Int {
+		return fmt.Errorf("--time-fields: %s is a %s, and only an int holds Unix milliseconds", s.name, s.field.Type)
+	}
+	s.times, err = newTimeRules(s.name, cmp.Or(format, p.TimeFormat), p.TimeZone, p.effects)
+	return err
+}
+
+// parserOf returns the builder's own parser of a field's times.
+func (b *builder) parserOf(s *slot) *timeParser {
+	for i := range b.fieldTimes {
+		if b.fieldTimes[i].timeRules == s.times {
+			return &b.fieldTimes[i]
+		}
+	}
+	b.fieldTimes = append(b.fieldTimes, timeParser{timeRules: s.times})
+	return &b.fieldTimes[len(b.fieldTimes)-1]
+}
 
 // noteLocalColumns finds the number fields whose Parquet columns count a local clock's time. A column's type shows that the zone is
 // needed, even if all its values are null. If the mapping says that the event's timestamp is wrongly labelled as UTC, so are the others.
@@ -69,7 +107,7 @@ func (d *Decoder) restoreTimestamps(marks []mark) {
 			if !j.slots[i].kind.IsNumber() || j.columnOf(i) != m.path || slices.Contains(j.timeSlots, i) {
 				continue
 			}
-			if j.slots[i].isTime && m.kind == utcText { // its text is read as the time's is, which no setting moves
+			if j.slots[i].isTime && (m.kind == utcText || m.kind >= debeziumMillis && !j.slots[i].times.isLocal) { // no setting moves it
 				continue
 			}
 			from := utcTimestamp

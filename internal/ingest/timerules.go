@@ -17,6 +17,7 @@ import (
 // timeRules say how times are written.
 type timeRules struct {
 	format  string    // as the user gave it
+	field   string    // the one that they read; empty for the event's time
 	unit    *timeUnit // of numbers, if the format names one
 	isLocal bool      // numbers count the time on a clock in the zone, and not in UTC
 	layouts []layout  // to try on text
@@ -97,8 +98,8 @@ func translate(format string) (layouts []layout, err error) {
 	return layouts, nil
 }
 
-func newTimeRules(format, zone string, e *effects) (*timeRules, error) {
-	r := &timeRules{format: format, layouts: certainLayouts(), effects: e}
+func newTimeRules(field, format, zone string, e *effects) (*timeRules, error) {
+	r := &timeRules{field: field, format: format, layouts: certainLayouts(), effects: e}
 	var err error
 	if zone != "" {
 		r.zone, err = zoneinfo.Load(zone)
@@ -109,23 +110,40 @@ func newTimeRules(format, zone string, e *effects) (*timeRules, error) {
 	unitName, isLocal := strings.CutPrefix(format, "local-")
 	switch unit := slices.IndexFunc(timeUnits, func(u timeUnit) bool { return u.name == unitName }); {
 	case unit >= 0 && isLocal && zone == "":
-		return nil, fmt.Errorf("--time-format %s needs the clock's zone, as --time-zone Asia/Tokyo", format)
+		return nil, fmt.Errorf("%s needs the clock's zone, as --time-zone Asia/Tokyo", r.flag(format))
 	case unit >= 0:
 		r.unit, r.isLocal = &timeUnits[unit], isLocal
 	case strings.Contains(format, "%"):
 		r.layouts, err = translate(format)
 		if err != nil {
-			return nil, fmt.Errorf("--time-format: %w", err)
+			return nil, fmt.Errorf("%s: %w", r.flagName(), err)
 		}
 		// A format that loses part of a date would put every event into one month or year.
 		sample := time.Date(2027, 11, 28, 0, 0, 0, 0, time.UTC)
 		if back, err := time.Parse(r.layouts[0].reference, sample.Format(r.layouts[0].reference)); err != nil || !back.Equal(sample) {
-			return nil, fmt.Errorf("--time-format: %s must have a year (%%Y), a month (%%m) and a day (%%d), and AM or PM (%%p) beside a 12-hour clock (%%I)", api.Quote(format))
+			return nil, fmt.Errorf("%s: %s must have a year (%%Y), a month (%%m) and a day (%%d), and AM or PM (%%p) beside a 12-hour clock (%%I)", r.flagName(), api.Quote(format))
 		}
 	case format != "":
-		return nil, fmt.Errorf("--time-format: %s is not seconds, milliseconds, microseconds, nanoseconds, or a format such as '%%d/%%m/%%Y %%H:%%M:%%S'", api.Quote(format))
+		return nil, fmt.Errorf("%s: %s is not seconds, milliseconds, microseconds, nanoseconds, or a format such as '%%d/%%m/%%Y %%H:%%M:%%S'", r.flagName(), api.Quote(format))
 	}
 	return r, nil
+}
+
+func (r *timeRules) flagName() string {
+	if r.field != "" {
+		return "--time-fields"
+	}
+	return "--time-format"
+}
+
+// flag returns the flag that gives these times a format, and leaves all others as they are.
+func (r *timeRules) flag(format string) string {
+	if r.field != "" {
+		if format = r.field + "=" + format; strings.Contains(format, ",") { // the flag takes a list, as a line of CSV
+			format = `"` + format + `"`
+		}
+	}
+	return r.flagName() + " " + argument(format)
 }
 
 func (r *timeRules) hasPattern() bool { return r.format != "" && r.unit == nil }

@@ -24,7 +24,9 @@ type timeParser struct {
 func (p *timeParser) parse(in *input) (at, written int64, err error) {
 	at, written, err = p.parseAnyYear(in)
 	if err == nil && (at < api.MinTimeMillis || at >= api.MaxTimeMillis) {
-		err = api.CheckTime(time.UnixMilli(at))
+		if err = api.CheckTime(time.UnixMilli(at)); p.field != "" {
+			err = fmt.Errorf("%w: if it stands for no time, give --null-values %s", err, argument(in.text()))
+		}
 	}
 	if err == nil {
 		p.effects.anyTime.mark()
@@ -98,24 +100,49 @@ func (p *timeParser) parseNumber(text string, whole int64) (int64, error) {
 		if ms, ok := p.unit.toMillis(text); ok {
 			return ms, nil
 		}
-		return 0, fmt.Errorf("%s is not a time since 1973 in Unix %s", api.Quote(text), p.unit.name)
+	}
+	for _, unit := range timeUnits {
+		if ms, _ := unit.toMillis(text); isNever(ms) {
+			return ms, nil
+		}
+	}
+	if p.unit != nil {
+		return 0, fmt.Errorf("%s is not a time since 1973 in Unix %s%s", api.Quote(text), p.unit.name, p.adviseOwnUnit(text))
 	}
 	if isRecent(whole) {
 		return whole, nil
 	}
 	for _, l := range digitLayouts {
 		if t, err := time.Parse(l.reference, text); err == nil && t.Year() >= 1973 && t.Year() < 2100 {
-			return 0, fmt.Errorf("%s looks like a date, and not Unix milliseconds: give --time-format %s", api.Quote(text), argument(l.format))
+			return 0, fmt.Errorf("%s looks like a date, and not Unix milliseconds: give %s", api.Quote(text), p.flag(l.format))
 		}
 	}
 	for _, unit := range timeUnits {
 		if ms, ok := unit.toMillis(text); ok && unit.exponent == 0 {
 			return ms, nil
 		} else if ok {
-			return 0, fmt.Errorf("%s looks like Unix %s, and not milliseconds: give --time-format %[2]s", api.Quote(text), unit.name)
+			return 0, fmt.Errorf("%s looks like Unix %s, and not milliseconds: give %s", api.Quote(text), unit.name, p.flag(unit.name))
 		}
 	}
 	return 0, fmt.Errorf("%s is not a Unix time since 1973 in any unit: export the column as a date and time", api.Quote(text))
+}
+
+// isNever reports whether a time is around the last day of the year 9999, which databases write for "never". Its number would
+// pass for a day of 1978 in the next unit.
+func isNever(ms int64) bool {
+	return time.UnixMilli(ms).Sub(time.Date(9999, 12, 31, 12, 0, 0, 0, time.UTC)).Abs() < 2*api.Day
+}
+
+// adviseOwnUnit follows the refusal of a field's number in the mapping's unit.
+func (p *timeParser) adviseOwnUnit(text string) string {
+	for _, unit := range timeUnits {
+		if _, fits := unit.toMillis(text); fits && p.field != "" && p.isLocal {
+			return ": if it counts " + unit.name + " on the local clock, give " + p.flag("local-"+unit.name)
+		} else if fits && p.field != "" {
+			return ": if it counts " + unit.name + ", give " + p.flag(unit.name)
+		}
+	}
+	return ""
 }
 
 // toMillis moves the decimal point in the text, so that no digit is rounded.
@@ -169,13 +196,15 @@ func (p *timeParser) explain(clock string) error {
 	var fitting []string
 	for _, l := range slices.Concat(doubtfulLayouts(), certainLayouts()) {
 		if _, err := time.Parse(l.reference, clock); err == nil {
-			fitting = append(fitting, "--time-format "+argument(l.format))
+			fitting = append(fitting, p.flag(l.format))
 		}
 	}
 	advice := strings.Join(slices.Compact(fitting), " or ")
 	switch {
 	case advice != "" && p.hasPattern():
-		return fmt.Errorf("doesn't fit --time-format %s, but would fit %s", argument(p.format), advice)
+		return fmt.Errorf("doesn't fit the format %s, but would fit %s", argument(p.format), advice)
+	case advice != "" && !strings.Contains(clock, ":") && p.field != "":
+		return fmt.Errorf("has no time of day: take midnight with %s", advice)
 	case advice != "" && !strings.Contains(clock, ":"):
 		return fmt.Errorf("has no time of day: add its column with --time-from DATE,TIME, or take midnight with %s", advice)
 	case advice != "":
@@ -187,9 +216,9 @@ func (p *timeParser) explain(clock string) error {
 		}
 	}
 	if p.hasPattern() {
-		return fmt.Errorf("doesn't fit --time-format %s", argument(p.format))
+		return fmt.Errorf("doesn't fit the format %s", argument(p.format))
 	}
-	return errors.New("is not a date and time in a known form: write RFC 3339, or describe it, as --time-format '%d/%m/%Y %H:%M:%S'")
+	return errors.New("is not a date and time in a known form: write RFC 3339, or describe it, as " + p.flag("%d/%m/%Y %H:%M:%S"))
 }
 
 func isTimeOfDay(text string) bool {

@@ -71,7 +71,7 @@ func (b *builder) meaning(s *slot, in *input) (api.Value, error) {
 	case in.Value == apijson.BareNaN():
 		return api.Value{}, errors.New("NaN may stand for a missing value, or for a failed computation: if it is missing, give --null-values NaN")
 	case s.isTime:
-		at, _, err := b.times.parse(in)
+		at, _, err := b.parserOf(s).parse(in)
 		return api.IntValue(at), err
 	case s.hasLocalClock, in.origin == localTimestamp && kind.IsNumber():
 		at, _, err := b.times.placeLocal(in.Int())

@@ -144,15 +144,21 @@ func IsNoSuchDay(err error) bool {
 var errTimeSyntax = errors.New("is neither RFC 3339 with an offset, as in 2027-01-05T10:00:00Z, nor Unix milliseconds")
 
 func checkMillis(ms int64) error {
+	// Between these and the range, a time is more likely meant as it is, such as a date of birth, or the year 9999 for "never".
+	const likelySeconds, likelyMicros = MinTimeMillis / 10, MaxTimeMillis * 10
 	switch {
 	case ms <= 0:
 		return errors.New("is zero or negative in Unix milliseconds: the time was probably never set")
-	case ms < MinTimeMillis:
+	case ms < likelySeconds:
 		return errors.New("is before 1973: it looks like Unix seconds, but times are Unix milliseconds")
+	case ms < MinTimeMillis:
+		return errors.New("is before March 1973, when the range of times begins")
 	case ms >= MaxTimeMillis*1000:
 		return errors.New("is too far ahead: it looks like Unix nanoseconds, but times are Unix milliseconds")
-	case ms >= MaxTimeMillis:
+	case ms >= likelyMicros:
 		return errors.New("is too far ahead: it looks like Unix microseconds, but times are Unix milliseconds")
+	case ms >= MaxTimeMillis:
+		return errors.New("is after the year 5138, when the range of times ends")
 	}
 	return nil
 }

@@ -44,6 +44,7 @@ func TestParseTime(t *testing.T) {
 		"1799143200": "Unix seconds", "1799143200.25": "Unix seconds", "1799143200250000": "microseconds",
 		"1799143200250000000": "nanoseconds", "0": "never set", "-1": "never set", "0001-01-01T00:00:00Z": "never set",
 		"2027-01-05T10:00:00": "offset", "2027-01-05 10:00:00.250": "offset", "2027-01-05": "offset", "yesterday": "neither",
+		"1971-01-01T00:00:00Z": "range of times", "9999-12-31T23:59:59Z": "range of times",
 		"2026-02-29T10:00:00Z": "doesn't exist", "2026-04-31T10:00:00+0100": "doesn't exist",
 	} {
 		if _, err := api.ParseTime(text); err == nil || !strings.Contains(err.Error(), cause) {
