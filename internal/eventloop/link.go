@@ -155,6 +155,11 @@ func recycled(frames []*replicaset.Frame) []*replicaset.Frame {
 func areSlowToSend(frames []*replicaset.Frame) bool {
 	bytes := 0
 	for _, f := range frames {
+		for i := range f.Owed {
+			if bytes += len(f.Owed[i].Debts); bytes > 2*linkWriteBytes {
+				return true
+			}
+		}
 		for i := range f.Messages {
 			for j := range f.Messages[i].Entries {
 				entry := &f.Messages[i].Entries[j]
@@ -308,7 +313,7 @@ func (l *link) send(conn *socket.Stream, mayWait bool) (rest []byte) {
 		}
 	}
 	for _, f := range l.frames {
-		for left, first := f.Messages, true; first || len(left) > 0; first = false {
+		for left, first := f.Messages, true; first || len(left) > 0 || hasBulkyHead(f); first = false {
 			left = l.encode(f, left)
 			if len(l.out) >= linkWriteBytes {
 				write()
@@ -326,8 +331,8 @@ func (l *link) send(conn *socket.Stream, mayWait bool) (rest []byte) {
 // encode appends one wire frame with as many of the messages as fit, and returns the rest.
 func (l *link) encode(f *replicaset.Frame, messages []replica.Message) []replica.Message {
 	out, start := wire.BeginFrame(l.out)
-	out, f.Tails.Reports = f.AppendHead(out), nil // they may fill a wire frame, so the next one doesn't repeat them
-	for ; len(messages) > 0 && len(out)-start < linkWriteBytes; messages = messages[1:] {
+	out = appendHead(out, f)
+	for ; len(messages) > 0 && !hasBulkyHead(f) && len(out)-start < linkWriteBytes; messages = messages[1:] {
 		m := &messages[0]
 		var err error
 		l.scratch, err = l.node.store.Fill(m.Group, m.Entries, l.scratch[:0])
@@ -340,6 +345,25 @@ func (l *link) encode(f *replicaset.Frame, messages []replica.Message) []replica
 	l.out = wire.EndFrame(out, start)
 	return messages
 }
+
+// appendHead takes as many of a frame's reports and debts as fit into a wire frame, and leaves it the others. A node may have megabytes of those.
+func appendHead(out []byte, f *replicaset.Frame) []byte {
+	reports, debts := f.Tails.Reports, f.Owed
+	bytes, r, d := 0, 0, 0
+	for ; r < len(reports) && bytes < linkWriteBytes; r++ {
+		bytes += len(reports[r].Batches) + len(reports[r].Hints)
+	}
+	for ; d < len(debts) && bytes < linkWriteBytes; d++ {
+		bytes += len(debts[d].Debts) + 8*len(debts[d].Settled)
+	}
+	f.Tails.Reports, f.Owed = reports[:r], debts[:d]
+	out = f.AppendHead(out)
+	f.Tails.Reports, f.Owed = reports[r:], debts[d:]
+	return out
+}
+
+// hasBulkyHead reports whether a frame has reports or debts left. Those go ahead of its messages, since a vote's report must precede it.
+func hasBulkyHead(f *replicaset.Frame) bool { return len(f.Tails.Reports)+len(f.Owed) > 0 }
 
 func (n *Node) unreadable(group shardmap.ShardID, err error) {
 	n.log.Error("a file is damaged; a fresh checkpoint will replace it", "group", group.String(), "error", err)

@@ -1,11 +1,17 @@
 package eventloop
 
 import (
+	"bytes"
 	"net"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/owed"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/tail"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
 
@@ -66,5 +72,31 @@ func TestAPeerThatDialsAgainReplacesAnOldConnection(t *testing.T) {
 	l.forget(old)
 	if l.current() != fresh {
 		t.Error("the link doesn't send on the new connection")
+	}
+}
+
+func TestLargeReportsAndDebtsLeaveOnceInFramesOfTheirOwnAheadOfTheMessages(t *testing.T) {
+	const each = 5
+	l, f, large := linkBetween(1, 2), replicaset.NewFrame(), make([]byte, linkWriteBytes)
+	for range each {
+		f.Tails.Reports, f.Owed = append(f.Tails.Reports, tail.Report{Hints: large}), append(f.Owed, owed.Message{Debts: large})
+	}
+	left := []replica.Message{{Kind: replica.VoteReply}}
+	for frames := 0; len(left) > 0; frames++ {
+		if left = l.encode(f, left); frames > 3*each {
+			t.Fatal("the message never leaves")
+		}
+	}
+	parts, messages := 0, 0
+	in := wire.NewReader(bytes.NewReader(l.out), 2*linkWriteBytes)
+	for data, err := in.Next(); err == nil; data, err = in.Next() {
+		got := replicaset.NewFrame()
+		if err := got.Decode(data); err != nil || messages > 0 {
+			t.Fatalf("a frame follows the message, or is malformed: %v", err)
+		}
+		parts, messages = parts+len(got.Tails.Reports)+len(got.Owed), len(got.Messages)
+	}
+	if parts != 2*each || messages != 1 {
+		t.Errorf("%d of %d reports and debts have arrived, and %d messages", parts, 2*each, messages)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/owed"
 	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -204,5 +205,14 @@ func (h *Host) IsReliedOn() bool {
 	})
 }
 
-// HoldsUnsavedEvents reports whether the node has a tail or a debt.
-func (h *Host) HoldsUnsavedEvents() bool { return !h.tails.IsEmpty() || !h.debts.IsEmpty() }
+// HoldsUnsavedEvents reports whether the node has a tail or a debt. Before RulesV8 only its votes and reports pass a debt on, and nothing
+// tells it of a mark. So a drain doesn't wait for one that the primary has had the time to settle.
+func (h *Host) HoldsUnsavedEvents() bool {
+	isAwaited := func(e *owed.Entry) bool { return h.knowsDebts() || h.now.Mono-e.Since < HintLasts }
+	for id := range shardmap.ShardID(len(h.shards.Shards)) {
+		if slices.ContainsFunc(h.debts.Entries(id), isAwaited) {
+			return true
+		}
+	}
+	return !h.tails.IsEmpty()
+}

@@ -97,6 +97,18 @@ func TestMoreDebtsThanTheMarkFilesHoldMarkTheShardOnlyIfMostProcessesAreKilled(t
 	}
 }
 
+func TestANodeIsDrainedUnderRules7ThoughItHasRefusedAnEvent(t *testing.T) {
+	tellTimes(t, datacentre.with(func(s *shape) { s.nodes, s.oldRules = 4, codec.RulesV7 }), 2, func(s *story) {
+		k := s.refuseEvent(s.newClient())
+		k.event().key.hasMarkedEvent = true
+		s.node(4).memoryFull = false
+		s.planner.want(0, 2, 3, 4)
+		isDrained := func() bool { return s.n1.view(0) == nil && !s.n1.process.host.HoldsUnsavedEvents() }
+		s.expect(s.await(replicaset.HintLasts+time.Second, isDrained), "n1 is never drained")
+		s.expectSavedOrMarked(k)
+	})
+}
+
 // The primary never fails, so no vote carries the stand-in's attempt.
 func TestAnAttemptThatOnlyAStandInHasCountedIsSaved(t *testing.T) {
 	tellTimes(t, datacentre, 3, func(s *story) {
