@@ -252,5 +252,5 @@ var (
 	errNotInTurn     = api.Errorf(api.CodeHotKey, "one of the event's keys has more records than the consumer can check one after another, so this one was only saved")
 	errNewMember     = api.Errorf(api.CodeUnavailable, "a list gained a member during the check, and another record of that member was being saved, so their order is unknown")
 
-	errShadowNotInTurn = api.Errorf(api.CodeHotKey, "it reads an entity of another record that was checked at the same time, and no record waits for a shadow value")
+	errShadowNotInTurn = api.Errorf(api.CodeHotKey, "it reads an entity of another record that was checked at the same time, and records take no turns for a shadow value")
 )
