@@ -45,5 +45,5 @@ func Open(ctx context.Context, location string) (Bucket, error) {
 	case IsURL(location) || location == "":
 		return nil, errors.New("must be a directory or s3://BUCKET/PREFIX") // the URL may hold a password
 	}
-	return directory(location), nil
+	return Directory(location), nil
 }

@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/semaphore"
@@ -17,12 +18,16 @@ import (
 )
 
 // directory is a bucket on a file system. A file whose name starts with a dot is the draft of an object.
-type directory string
+type directory struct {
+	root string
+	// mount is the one on which the directory last had the bucket's objects, or nil before any was read or written.
+	mount atomic.Pointer[mountID]
+}
 
 // Directory returns the bucket at a local path.
-func Directory(path string) Bucket { return directory(path) }
+func Directory(path string) Bucket { return &directory{root: path} }
 
-func (d directory) path(name string) string { return filepath.Join(string(d), name) }
+func (d *directory) path(name string) string { return filepath.Join(d.root, name) }
 
 // await gives up on a call when the context ends, since a mounted file system may hang.
 func await[T any](ctx context.Context, call func() (T, error)) (none T, _ error) {
@@ -48,12 +53,15 @@ func await[T any](ctx context.Context, call func() (T, error)) (none T, _ error)
 // threads bounds the calls that hang, each of which holds a thread. A restore makes fewer at once, so none of its calls times out in the queue.
 var threads = semaphore.NewWeighted(40)
 
-func (d directory) Put(ctx context.Context, name string, data []byte) error {
+func (d *directory) Put(ctx context.Context, name string, data []byte) error {
 	_, err := await(ctx, func() (any, error) { return nil, d.put(name, data) })
 	return err
 }
 
-func (d directory) put(name string, data []byte) error {
+func (d *directory) put(name string, data []byte) error {
+	if err := d.followMount(); err != nil {
+		return err
+	}
 	folder := d.path(path.Dir(name))
 	if err := disk.OS.MkdirAll(folder); err != nil {
 		return err
@@ -64,24 +72,29 @@ func (d directory) put(name string, data []byte) error {
 	return disk.OS.SyncDir(folder)
 }
 
-func (d directory) Get(ctx context.Context, name string) ([]byte, error) {
+func (d *directory) Get(ctx context.Context, name string) ([]byte, error) {
 	return await(ctx, func() ([]byte, error) {
 		file, err := os.Open(d.path(name))
 		if err != nil {
 			return nil, err
 		}
 		defer file.Close()
+		if d.mount.Load() == nil {
+			if err := d.followMount(); err != nil {
+				return nil, err
+			}
+		}
 		return io.ReadAll(progressReader{ctx, file})
 	})
 }
 
-func (d directory) List(ctx context.Context, folder, after string) ([]Object, bool, error) {
+func (d *directory) List(ctx context.Context, folder, after string) ([]Object, bool, error) {
 	objects, err := await(ctx, func() ([]Object, error) { return d.list(folder, after) })
 	return objects, len(objects) == PageSize, err
 }
 
-func (d directory) list(folder, after string) (objects []Object, _ error) {
-	err := fs.WalkDir(os.DirFS(string(d)), path.Clean(folder), func(name string, entry fs.DirEntry, err error) error {
+func (d *directory) list(folder, after string) (objects []Object, _ error) {
+	err := fs.WalkDir(os.DirFS(d.root), path.Clean(folder), func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return unlessMissing(err)
@@ -104,7 +117,7 @@ func (d directory) list(folder, after string) (objects []Object, _ error) {
 	return objects, err
 }
 
-func (d directory) Folders(ctx context.Context, folder string) (folders []string, _ error) {
+func (d *directory) Folders(ctx context.Context, folder string) (folders []string, _ error) {
 	entries, err := await(ctx, func() ([]fs.DirEntry, error) {
 		if err := revalidate(d.path(folder)); err != nil {
 			return nil, err
@@ -119,12 +132,12 @@ func (d directory) Folders(ctx context.Context, folder string) (folders []string
 	return folders, unlessMissing(err)
 }
 
-func (d directory) Delete(ctx context.Context, names []string) error {
+func (d *directory) Delete(ctx context.Context, names []string) error {
 	_, err := await(ctx, func() (any, error) { return nil, d.delete(names) })
 	return err
 }
 
-func (d directory) delete(names []string) error {
+func (d *directory) delete(names []string) error {
 	newest := map[string]string{} // by folder
 	for _, name := range names {
 		if err := unlessMissing(os.Remove(d.path(name))); err != nil {
@@ -144,7 +157,7 @@ func (d directory) delete(names []string) error {
 }
 
 // deleteDrafts removes what crashes have left of the objects before a name, or of all if the folder has no whole one.
-func (d directory) deleteDrafts(folder, before string) error {
+func (d *directory) deleteDrafts(folder, before string) error {
 	entries, err := os.ReadDir(d.path(folder))
 	for _, entry := range entries {
 		onlyDrafts := strings.HasPrefix(entries[len(entries)-1].Name(), ".")

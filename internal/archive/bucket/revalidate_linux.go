@@ -14,3 +14,12 @@ func revalidate(dir string) error {
 	}
 	return nil
 }
+
+// mountOf gives only the device before Linux 5.8.
+func mountOf(path string) (mountID, error) {
+	var stat unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &stat); err != nil {
+		return mountID{}, &fs.PathError{Op: "statx", Path: path, Err: err}
+	}
+	return mountID{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Mnt_id}, nil
+}

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/archive/bucket"
 )
@@ -33,4 +34,29 @@ func TestADeletionHasAnMD5AndSignsNoEncoding(t *testing.T) {
 	b, err := bucket.Open(t.Context(), "s3://b/p?endpoint="+server.URL)
 	must(t, err)
 	must(t, b.Delete(t.Context(), []string{"x"}))
+}
+
+func TestAStoreThatKeepsVersionsWithoutMarkersFailsThePurge(t *testing.T) {
+	t.Parallel()
+	for status, fails := range map[string]bool{"Enabled": true, "Suspended": false, "denied": false} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case !r.URL.Query().Has("versioning"):
+				_, _ = io.WriteString(w, "<DeleteResult><Deleted><Key>p/x</Key></Deleted></DeleteResult>")
+			case status == "denied":
+				w.WriteHeader(http.StatusForbidden)
+			default:
+				_, _ = io.WriteString(w, "<VersioningConfiguration><Status>"+status+"</Status></VersioningConfiguration>")
+			}
+		}))
+		b, err := bucket.Open(t.Context(), "s3://b/p?endpoint="+server.URL)
+		must(t, err)
+		must(t, b.Delete(t.Context(), []string{"x"}))
+		for range 2 {
+			if err := bucket.Purge(t.Context(), b, func(string) bool { return true }, time.Now(), time.Minute); (err != nil) != fails {
+				t.Errorf("with the versioning %s, the purge gives %v", status, err)
+			}
+		}
+		server.Close()
+	}
 }

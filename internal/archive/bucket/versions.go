@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -21,6 +22,8 @@ type hiddenObjects struct {
 	mu sync.Mutex
 	// keys has the objects that Delete has hidden since the last purge.
 	keys map[string]bool
+	// hasUnmarked says that Delete has had an object since then for which the bucket showed no marker.
+	hasUnmarked bool
 	// isSwept says that a purge has gone through all versions, and that none has failed since.
 	isSwept bool
 }
@@ -29,16 +32,18 @@ func (h *hiddenObjects) note(deleted []types.DeletedObject) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, object := range deleted {
-		if aws.ToBool(object.DeleteMarker) {
-			if h.keys == nil {
-				h.keys = map[string]bool{}
-			}
-			h.keys[aws.ToString(object.Key)] = true
+		if !aws.ToBool(object.DeleteMarker) {
+			h.hasUnmarked = true
+			continue
 		}
+		if h.keys == nil {
+			h.keys = map[string]bool{}
+		}
+		h.keys[aws.ToString(object.Key)] = true
 	}
 }
 
-// Purge deletes for good the objects that Delete has only hidden. A bucket without versions gets no request, and needs no further rights.
+// Purge deletes for good the objects that Delete has only hidden. A bucket without versions needs no further rights.
 //
 // Another process may have left hidden objects too. So the first purge, and the one after a failure, also deletes every old version that
 // was written before the horizon, and whose name is accepted by owns. Each request may take the timeout.
@@ -49,12 +54,14 @@ func Purge(ctx context.Context, from Bucket, owns func(name string) bool, horizo
 	}
 	h := &b.hidden
 	h.mu.Lock()
-	hidden, isSwept := h.keys, h.isSwept
+	hidden, isSwept, hasUnmarked := h.keys, h.isSwept, h.hasUnmarked
 	if len(hidden) > 0 {
 		h.keys, h.isSwept = nil, false
 	}
 	h.mu.Unlock()
-	if len(hidden) == 0 {
+	if len(hidden) == 0 && hasUnmarked {
+		return b.refuseUnmarkedVersions(ctx, timeout)
+	} else if len(hidden) == 0 {
 		return nil
 	}
 	prefixes := map[string]bool{}
@@ -76,6 +83,21 @@ func Purge(ctx context.Context, from Bucket, owns func(name string) bool, horizo
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.isSwept = true
+	return nil
+}
+
+// refuseUnmarkedVersions is for a store such as Google's, which keeps the old versions of deleted objects and has no markers. A bucket that
+// doesn't say whether it keeps versions passes, since most credentials lack the right to ask.
+func (b *s3Bucket) refuseUnmarkedVersions(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if reply, err := b.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &b.name}); err == nil && reply.Status == types.BucketVersioningStatusEnabled {
+		return errors.New("the bucket keeps the versions of deleted objects, which hold erased keys, and shows no marker by which to delete them; " +
+			"turn its versioning off, and delete its old versions")
+	}
+	b.hidden.mu.Lock()
+	defer b.hidden.mu.Unlock()
+	b.hidden.hasUnmarked = false
 	return nil
 }
 
