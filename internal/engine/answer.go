@@ -213,6 +213,8 @@ func (st *store) member(v *view, ask *codec.Ask) (_ codec.Form, _ int64, gap cod
 	} else {
 		seen, found = st.storedSighting(v, ask.Member)
 	}
+	var isDoubted bool
+	seen.first, isDoubted = st.undoubtedFirst(v.object, seen.first)
 	if found && st.hidesMembers() && seen.first <= st.erasedUpTo {
 		seen, found, gap = st.withoutErased(v, seen)
 	}
@@ -223,6 +225,8 @@ func (st *store) member(v *view, ask *codec.Ask) (_ codec.Form, _ int64, gap cod
 		return codec.FormInt, 0, gap
 	case !found:
 		return codec.FormNone, 0, gap
+	case ask.Op == codec.OpFirst && isDoubted && gap == codec.GapNone:
+		return codec.FormTime, seen.first, v.blame(codec.Cause{Why: api.WhyFirstSeen, Period: codec.Period{To: seen.last + 1}})
 	case ask.Op == codec.OpFirst:
 		return codec.FormTime, seen.first, gap
 	default:

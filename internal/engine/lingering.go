@@ -102,6 +102,9 @@ func (st *recordState) addSighting(o *object, record *block.Editor, form block.F
 	if time < horizon { // it comes from history, whose caller has chosen the row
 		return st.addMember(o, record, form, sightingRow(member, sighting{first, time}), st.storedFrom(o), math.MaxInt)
 	}
+	if found && held.last >= horizon && st.bridgesPause(o, held, sighting{time, time}) {
+		first = doubtedFirst(min(first, held.first))
+	}
 	if !st.addMember(o, record, form, sightingRow(member, sighting{first, time}), horizon, o.MaxMembers) {
 		return false
 	}

@@ -263,6 +263,9 @@ func (r *overlayRead) joinRuns(set *object, earlier, later sighting) sighting {
 		totals.keptOutAt = max(totals.keptOutAt, earlier.last)
 		return later
 	}
+	if r.st.lingers(set) && r.st.bridgesPause(set, earlier, later) {
+		earlier.first = doubtedFirst(earlier.first)
+	}
 	return sighting{min(earlier.first, later.first), later.last}
 }
 

@@ -54,6 +54,35 @@ func TestAPendingFirstSightingBridgesNoPause(t *testing.T) {
 }
 
 func TestPendingFirstSightingsOfAShortKeepAreRightOrIncomplete(t *testing.T) {
+	compareFirstSightings(t, 0)
+}
+
+func TestFirstSightingsBesideAFastClockAreRightOrIncomplete(t *testing.T) {
+	compareFirstSightings(t, maxEarliness)
+}
+
+func TestTheDoubtOfABridgedPauseEndsWithItsRun(t *testing.T) {
+	r := newShortKeepRig(t)
+	ask := func() string {
+		got, _ := r.wait().ask(firstAtShop("s1"), shopEvent("s2", r.now))
+		return got
+	}
+	r.now = noon
+	r.payAtShop("s1", noon)
+	r.now = noon + 3*minute - second
+	r.payAtShop("s1", noon+3*minute+second)
+	if got := ask(); got != fmt.Sprint(noon, "+") {
+		t.Errorf("across the pause, the first sighting is %s", got)
+	}
+	r.now = noon + 6*minute
+	r.payAtShop("s1", r.now)
+	if got := ask(); got != fmt.Sprint(r.now) {
+		t.Errorf("in the next run, the first sighting is %s", got)
+	}
+}
+
+// compareFirstSightings stamps some events up to so far ahead.
+func compareFirstSightings(t *testing.T, ahead int64) {
 	const keep, seeds, steps = 2 * minute, 40, 100
 	complete := 0
 	for seed := range uint64(seeds) {
@@ -62,6 +91,9 @@ func TestPendingFirstSightingsOfAShortKeepAreRightOrIncomplete(t *testing.T) {
 		for step := range steps {
 			r.now += []int64{0, 100, 20 * second, 100 * second}[random.IntN(4)]
 			own := shopEvent("s1", r.now-random.Int64N([]int64{second, 200 * second}[random.IntN(2)]))
+			if ahead > 0 && random.IntN(3) == 0 {
+				own = shopEvent("s1", r.now+random.Int64N(ahead))
+			}
 			waiting.add(own)
 			unapplied, times = append(unapplied, own), append(times, own.Time.UnixMilli())
 			if slices.ContainsFunc(unapplied, func(e api.Event) bool { return e.Time.UnixMilli() < r.now-maxLateness }) {

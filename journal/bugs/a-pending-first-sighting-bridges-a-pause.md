@@ -16,7 +16,7 @@ the later event is saved already, or the earlier was counted while it was live, 
 **Fix.** `joinRuns` leaves out an expired run that is over `keep` before the later one, and the answer is then right. If a third event closes the pause, the answer is incomplete, as it would be had the shard dropped that sighting itself.
 Only reads change, so every version applies the log as before.
 
-**What stays.** An event that is stamped ahead counts from its arrival, in a set as in any window. So it continues a run that has not expired by then, even if its own time is a little over `keep` after that run.
+**What stayed,** until [a later fix](an-early-event-bridges-a-pause.md). An event that is stamped ahead counts from its arrival, in a set as in any window. So it continues a run that has not expired by then, even if its own time is a little over `keep` after that run.
 No read could have seen the member absent. The manual didn't say so, and now does.
 
 **Tests.** `TestAPendingFirstSightingBridgesNoPause`, and `TestPendingFirstSightingsOfAShortKeepAreRightOrIncomplete`, which compares with a list of the events. The older test of pending updates ran under rules that have no lingering rows.
