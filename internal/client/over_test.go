@@ -99,3 +99,24 @@ func TestMembersCountPendingEventsInEveryCheckThatSaves(t *testing.T) {
 		}
 	}
 }
+
+func TestAHopFailsWithTheEventsOwnEntityOnlyIfItIsListed(t *testing.T) {
+	for account, fails := range map[int64]bool{7: true, 8: false} {
+		h, got := newHarness(t, 0), new(checkOutcome)
+		h.useSchema(overAccounts)
+		check := api.Check{Name: "pay", Event: &api.Event{Fields: []api.Field{api.String("card", "c"), api.Int("account", account)}}, Save: api.SaveNo}
+		h.start(NewCheck(h.client.view, Options{Began: h.client.now}, check, nil, got))
+		for asked := 0; !got.ended; {
+			for _, op := range h.takeSent() {
+				reply, _ := trouble{}.answer(op)
+				if asked++; asked == 2 { // the event's own account
+					reply.Body = codec.AppendAnswer(reply.Body[:codec.TimeBytes], codec.FormOverflow, codec.GapNone, 1, 0)
+				}
+				h.reply(op.conn, reply)
+			}
+		}
+		if fails != (got.err != nil) || fails && got.err.Code != api.CodeOverflow || !fails && got.Answers[1].Value != 3 {
+			t.Errorf("with the account %d, the check gave %+v", account, got)
+		}
+	}
+}

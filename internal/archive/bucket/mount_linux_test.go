@@ -12,7 +12,7 @@ import (
 func TestNothingIsWrittenBeneathAMountThatHasGone(t *testing.T) {
 	server, err := os.MkdirTemp("/dev/shm", "lately-test")
 	must(t, err)
-	defer os.RemoveAll(server)
+	t.Cleanup(func() { must(t, os.RemoveAll(server)) })
 	beneath, point := t.TempDir(), filepath.Join(t.TempDir(), "mnt")
 	show := func(target string) {
 		must(t, os.RemoveAll(point))
