@@ -85,6 +85,18 @@ func (b *builder) keepRows() {
 // RowLacks lists the tables whose rows the last record leaves in doubt. Lacks has these too, and Missed doesn't.
 func (d *Decoder) RowLacks() []Lack { return d.json.tables.doubts }
 
+// WasChange reports whether the last record was a connector's.
+func (d *Decoder) WasChange() bool { return d.json.change != NoChange }
+
+// ChangeTime returns the time of such a record in Unix milliseconds, even if it was skipped, or 0 if that can't be read.
+func (d *Decoder) ChangeTime() int64 {
+	at, err := d.json.time()
+	if err != nil {
+		return 0
+	}
+	return at.UnixMilli()
+}
+
 // WasDelete reports whether the last record was a database's delete. Its connector's tombstones then add nothing.
 func (d *Decoder) WasDelete() bool { return d.json.change == Delete }
 

@@ -22,4 +22,4 @@ State: fixed
 **Tests.** `TestATableHasItsDatabasesRowsOrIsFlagged` compares ten configurations with a plain model. Also `TestWhatATableNeedsOfARecord`, `TestAFileCannotLeaveARowThatItsDatabaseHasRemoved`,
 `TestEachFormOfATombstoneDeletesARowThatMayReturnInItsBatch`, and `TestRealDatabaseIsFollowedByTheManualsRecipes`.
 
-**What remains.** A `TRUNCATE` for which the connector sends nothing. Without a schema, a key column whose default is a constant other than 0 is believed in a delete.
+**What remains.** A `TRUNCATE` for which the connector sends nothing. An update of the key, if `message.key.columns` names that and the replica identity doesn't. Without a schema, a key column whose default is a constant other than 0 is believed in a delete.

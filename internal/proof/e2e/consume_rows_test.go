@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately/internal/tools/dev"
 )
 
 var followBlocks = strings.Fields("--changes insert,update,delete --set type=block --flatten after --rename source.ts_ms=time --id-from after.card_id --dead-letter rejected")
@@ -96,6 +98,40 @@ func TestAChangeWithItsRowsOldTimeFlagsALoadedRow(t *testing.T) {
 	s.sendValues(fmt.Sprintf(`{"id":"b0","time":%d,"type":"unblock","card_id":"c1","__op":"d"}`, time.Now().Add(-24*time.Hour).UnixMilli()))
 	s.awaitStream()
 	s.wantRows("blocked", "lost?", "c1")
+}
+
+func TestATruncateFlagsTheRowsOfADatabaseWhoseClockIsAhead(t *testing.T) {
+	s := streamTo(startWithTables(t))
+	s.consume(followBlocks...)
+	ahead := time.Now().Add(30 * time.Second)
+	s.sendChange("c", "", "c1:lost", 1, ahead)
+	s.sendChange("t", "", "", 2, ahead)
+	s.awaitStream()
+	s.wantRows("blocked", "lost?", "c1")
+}
+
+func TestATombstoneFlagsNothingAfterADeleteThatAnotherConsumerRead(t *testing.T) {
+	s := streamTo(startWithTables(t))
+	consumer := s.consume(followBlocks...)
+	s.sendChange("d", "c1:lost", "", 1, time.Now())
+	s.awaitStream()
+	s.interrupt(consumer)
+	s.sendTombstone("c1")
+	s.consume(followBlocks...)
+	s.awaitStream()
+	s.wantRows("blocked", "none none", "c1", "c2")
+}
+
+func TestAnAlertsCheckSavesNoRowAheadOfItsRemoval(t *testing.T) {
+	t.Parallel()
+	a := startAlerting(t, start(t, dev.Options{Schema: []byte(blocklistSchema + `  pay: {block: {ask: card.blocked}, third: {expr: "block.reason == 'rare'"}}`)}))
+	now := time.Now()
+	a.sendChange("c", "", "c2:lost", 1, now)
+	a.sendChange("d", "c1:lost", "", 2, now)
+	a.sendChange("c", "", "c1:stolen", 3, now)
+	a.consume(followBlocks...)
+	a.awaitStream()
+	a.wantRows("blocked", "stolen", "c1")
 }
 
 func TestASnapshotAfterChangesFlagsWhatTheConnectorHasMissed(t *testing.T) {

@@ -78,6 +78,7 @@ func (f *Feed) recallChanges(ctx context.Context, r *Reader, p *partition, end i
 			return true
 		}
 		log.note(searcher.decoder.LogEntry(), record)
+		p.hasDeletes = p.hasDeletes || searcher.decoder.WasDelete()
 		if (err == nil || searcher.onlyRemoves(err)) && searcher.decoder.IsOrdered() && timeliness(&event, record, 0, 0) == nil {
 			log.floor = max(log.floor, min(searcher.time, f.now.Load()+maxEarliness))
 		}
@@ -154,13 +155,15 @@ func (f *Feed) doubtKeptRows(ctx context.Context, rejections []Rejection) error 
 
 // periodOfLack widens the period in which the last record lacks something. It ends at a whole minute, so that a stream whose every record
 // lacks a value needs one note a minute. A table's doubt ends at a whole second, so that the next load can end it. It reaches the
-// record's timestamp, since a change may have its row's old time, which is before the last load.
+// record's timestamp, since a change may have its row's old time, which is before the last load. It reaches the change's own time too,
+// since the database's clock may be ahead of the connector's.
 func (r *Reader) periodOfLack(lack ingest.Lack, period codec.Period, record *kgo.Record) codec.Period {
 	if !lack.IsOfTable() {
 		return toWholeMinute(period)
 	}
-	if r.wasDecoded && r.decoder.LogEntry() != (ingest.LogEntry{}) {
-		period.To = max(period.To, record.Timestamp.UnixMilli()+1)
+	if r.wasDecoded && r.decoder.WasChange() {
+		sent := record.Timestamp.UnixMilli()
+		period.To = max(period.To, sent+1, min(r.decoder.ChangeTime(), sent+maxEarliness)+1)
 	}
 	if lack.Ambiguity() == "" {
 		return toWholeMinute(period)

@@ -82,6 +82,7 @@ type Reader struct {
 	rejected          [][]codec.RejectedUpdate   // by shard: what the entities of those that are rejected lack
 	missed            []codec.Missing            // by shard: what unknown entities lack of them
 	candidates        []*candidate               // those that are on time, if there are alerts
+	removedKeys       []string                   // since the last of those
 
 	plan    codec.Plan
 	answers []api.Answer
@@ -175,7 +176,7 @@ func (r *Reader) encode(ctx context.Context, e *event, arrivedAfter int64) (unti
 
 // reset lets go of the records that were last added.
 func (r *Reader) reset() {
-	r.lacks, r.undated, r.candidates = nil, nil, nil
+	r.lacks, r.undated, r.candidates, r.removedKeys = nil, nil, nil, nil
 	clear(r.missed)
 	clear(r.rejected)
 	for shard := range r.byShard {
@@ -283,7 +284,9 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			if skip.inDoubt {
 				r.addLacks(r.decoder.Lacks(), record, len(rejections))
 			} else if skip == errTombstone {
-				r.doubtTombstone(p, record, len(rejections))
+				if err := f.doubtTombstone(ctx, r, p, record, len(rejections)); err != nil {
+					return read, nil, err
+				}
 			}
 			continue
 		case halts(record, err) != nil:
@@ -304,7 +307,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 				}
 				hasLookedAround, lacks = true, r.decoder.Lacks()
 			}
-			if f.checker != nil && r.isEvent {
+			if f.checker != nil {
 				r.addCandidate(e, f.rule, lacks)
 			}
 			r.addLacks(lacks, record, len(rejections))

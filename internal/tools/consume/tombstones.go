@@ -1,6 +1,8 @@
 package consume
 
 import (
+	"context"
+
 	"github.com/go-faster/jx"
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -26,8 +28,17 @@ func tombstoneValue(mapping *ingest.Mapping, decoder *ingest.Decoder) ([]byte, e
 }
 
 // doubtTombstone takes a tombstone that was skipped. Debezium follows each delete with one, which adds nothing.
-func (r *Reader) doubtTombstone(p *partition, record *kgo.Record, rejections int) {
-	if !p.hasDeletes {
-		r.addLacks(r.decoder.TombstoneLacks(), record, rejections)
+// That delete may be from before the partition's assignment.
+func (f *Feed) doubtTombstone(ctx context.Context, r *Reader, p *partition, record *kgo.Record, rejections int) error {
+	if p.hasDeletes {
+		return nil
 	}
+	lacks := r.decoder.TombstoneLacks()
+	if len(lacks) > 0 && !p.changes.isRecalled {
+		if err := f.recallChanges(ctx, r, p, record.Offset); err != nil || p.hasDeletes {
+			return err
+		}
+	}
+	r.addLacks(lacks, record, rejections)
+	return nil
 }

@@ -59,6 +59,8 @@ type candidate struct {
 	hasMembers bool
 	shards     []int             // of its updates
 	types      []schema.EntityID // likewise
+	// removedBefore are the keys whose rows were removed since the last candidate, by records that are no events.
+	removedBefore []string
 	// isSurplus says that one of its keys has had all its turns, and endsSurplus that it is the last record of such a key.
 	isSurplus, endsSurplus bool
 	lacked                 []schema.FieldID // of its condition; see ingest.Decoder.FieldsInDoubt
@@ -69,9 +71,17 @@ type candidate struct {
 
 func (c *candidate) isChecked() bool { return c.err == nil }
 
-// addCandidate follows encode, for an event that is on time. rule may be nil.
+// addCandidate follows encode, for a record that is on time. rule may be nil.
 func (r *Reader) addCandidate(e *event, rule *rule, lacks []ingest.Lack) {
-	c := &candidate{event: e, decoded: r.last}
+	if !r.isEvent {
+		for _, u := range r.updates {
+			key, _, _ := codec.SplitUpdate(u.Data)
+			r.removedKeys = append(r.removedKeys, string(key))
+		}
+		return
+	}
+	c := &candidate{event: e, decoded: r.last, removedBefore: r.removedKeys}
+	r.removedKeys = nil
 	c.decoded.Fields = slices.Clone(c.decoded.Fields)
 	r.candidates = append(r.candidates, c)
 	if rule == nil {
@@ -195,6 +205,9 @@ func cutWave(rest []*candidate, now int64, shortOfTime bool) []*candidate {
 	isUsed := func(key string) bool { return keys[key] || members[key] }
 	rest = rest[:min(len(rest), maxWaveRecords)]
 	for i, c := range rest {
+		for _, key := range c.removedBefore {
+			keys[key] = keys[key] || i > 0 // what precedes the first is queued before the wave
+		}
 		switch {
 		case c.err != nil:
 		case c.decoded.Time.UnixMilli() < now-tooOldToCheck.Milliseconds():
