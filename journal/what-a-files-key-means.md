@@ -14,3 +14,5 @@ The last was chosen. `findTrace` names the doubts, and each reader asks it. A sp
 **A stream's text is not doubted.** Its producer is a client, and a refusal there would be a dead letter. A JSON *file* was first left out for the same cause, since it may be a copy of what clients sent. But polars writes decimals to JSON as strings, and nothing in the file tells the two apart.
 
 **Which values.** Those whose spelling changes an answer: IDs, keys and members, and now also a counter's groups and a check's keys and members. The kind of a record, as in `--absent card_id:type=login`, was chosen among the fields that aren't compared. It keeps the old list, since clusters store flags under that name, and `by: type` is common.
+
+**The test with the real tools found one more.** `TestRealExportsAgree` reads 81 exports with each command. On its first run the replay took `4000.000` where the import refused it. A replay drops the objects that its check doesn't ask, and with them went the knowledge that the field is a member. It now judges by the whole schema, as a load does.

@@ -77,7 +77,7 @@ type Mapping struct {
 
 	// SnapshotAsOf, unless zero, says that the records are a table's rows as of that time. See snapshot.go.
 	SnapshotAsOf time.Time `yaml:"-"`
-	// WholeSchema, if not nil, is the one that a snapshot's schema is a part of. It says which fields are keys and members elsewhere.
+	// WholeSchema, if not nil, is the one that a load's or a replay's schema is a part of. It says which fields are keys and members elsewhere.
 	WholeSchema *schema.Schema `yaml:"-"`
 
 	file *Mapping // what --mapping read

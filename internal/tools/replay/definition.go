@@ -48,6 +48,7 @@ func define(o *Options) (*definition, error) {
 	input := *served
 	input.Fields = slices.Clone(input.Fields)
 	d := &definition{codec: codec.New(served, [16]byte{}, shards), input: &input, mapping: o.Mapping, kinds: kindsOf(o.Schema)}
+	d.mapping.WholeSchema = o.Schema
 	var unknown *api.Error
 	d.check, unknown = d.codec.Check(o.Check)
 	if unknown != nil {
