@@ -41,7 +41,7 @@ func (q *taskQueue) push(at flow.Instant, tasks []*store.Task, bulk bool) (count
 	defer q.mu.Unlock()
 	for _, t := range tasks {
 		if t.Bulk == bulk {
-			q.tasks.Push(at, t, t.Bytes(), t.Awaited)
+			q.tasks.Push(at, t, t.Work(), t.Awaited)
 			count++
 		}
 	}
@@ -81,7 +81,10 @@ func (l *loop) apply(until flow.Instant) {
 
 func (l *loop) applyBatch() {
 	n := l.node
+	began := loopTime()
+	l.paused = 0
 	l.applier.Run(l.batch)
+	store.ShareTime(l.batch, loopTime()-began-l.paused)
 	l.batch = slices.DeleteFunc(l.batch, n.adoptFor)
 	for _, t := range l.batch {
 		n.finishTask(t)

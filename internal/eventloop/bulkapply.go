@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/pause"
 )
 
 // runBulkApplier applies the tasks that would hold a loop for milliseconds. A node has one for each core, and each pauses as all
@@ -16,7 +17,7 @@ func (n *Node) runBulkApplier() {
 		}
 		if l == nil {
 			l = newLoop(n, -1)
-			l.applier.Pause = n.NewPause()
+			l.applier.Pause = l.timed(n.NewPause())
 		}
 		for !n.bulkTasks.empty() && n.ctx.Err() == nil {
 			if l.batch = n.bulkTasks.take(now().Mono, l.batch, 0); !n.bulkTasks.empty() {
@@ -25,6 +26,15 @@ func (n *Node) runBulkApplier() {
 			l.applyBatch()
 			n.wakeLoop()
 		}
+	}
+}
+
+// timed returns a pause that adds its time to l.paused.
+func (l *loop) timed(between pause.Func) pause.Func {
+	return func() {
+		began := loopTime()
+		between()
+		l.paused += loopTime() - began
 	}
 }
 

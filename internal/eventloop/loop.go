@@ -39,7 +39,9 @@ type loop struct {
 	peers   []peerSource
 
 	applier store.Applier
-	batch   []*store.Task
+	// paused is how long a bulk applier has paused in its present batch.
+	paused time.Duration
+	batch  []*store.Task
 	// pagesRead is scratch space.
 	pagesRead []*disk.Read
 	// busySince is when the loop last woke, or last asked for another loop.

@@ -41,6 +41,8 @@ func (l load) total() int { return l.live + l.oversize + l.imported }
 type backlog struct {
 	load
 	byShard []int // of live writes
+	// weights has that of each shard's last write. The node's limit needs none, since it follows the measured speed.
+	weights []Weight
 	// senders is how many clients have live writes in it.
 	senders  int
 	answered decayingSum
@@ -92,7 +94,13 @@ func (b *backlog) takesLive(now Instant, shard shardmap.ShardID, from *Sender, s
 
 // refusesHot acts well before takesLive does, since the entity's neighbours queue behind whatever it gets in.
 func (b *backlog) refusesHot(now Instant, shard shardmap.ShardID) bool {
-	return b.live > b.limit(now)/2 || b.byShard[shard] > largeWriteBytes
+	return b.live > b.limit(now)/2 || b.weights[shard].Of(b.byShard[shard]) > largeWriteBytes
+}
+
+// isTooCostly reports whether a costly shard has a quarter of a second's work, which is all that any shard may have.
+func (b *backlog) isTooCostly(shard shardmap.ShardID) bool {
+	weight := b.weights[shard]
+	return weight > 0 && weight.Of(b.byShard[shard]) > checkEventBytes
 }
 
 // takesImport gives imports the whole limit while they are alone. Live writes queue behind them, so beside those they

@@ -9,9 +9,16 @@ type chunkPace struct {
 	admittedAt, gap Instant
 	// lag is the longest that applying has been behind since the last chunk.
 	lag time.Duration
+	// givesWayUntil is shortly after live events have last had to wait.
+	givesWayUntil Instant
 }
 
 func (p *chunkPace) noteLag(lag time.Duration) { p.lag = max(p.lag, lag) }
+
+// givesWay reports whether a chunk is to be refused at once. One in each MaxWait gets in, so that an import outlasts a short overload.
+func (p *chunkPace) givesWay(now Instant) bool {
+	return now < p.givesWayUntil && now-p.admittedAt < MaxWait
+}
 
 // isDue reports whether a chunk may be admitted. An import speeds up gradually once it was slowed, and when it starts beside live writes.
 // Otherwise all waiting chunks would reach a slow peer before it could say that it is behind.
@@ -19,7 +26,7 @@ func (p *chunkPace) isDue(now Instant, isSlowed, besideLive bool) bool {
 	if isSlowed || besideLive && now-p.admittedAt > DecayTime {
 		p.gap = MaxBacklog
 	}
-	return now-p.admittedAt >= p.gap
+	return now-p.admittedAt >= p.gap && !p.givesWay(now)
 }
 
 // admit lengthens the gap while applying is behind, and otherwise shortens it. It does that slowly, since a chunk shows in the queue only two
@@ -32,5 +39,5 @@ func (p *chunkPace) admit(now Instant, besideLive bool) {
 	case !besideLive || p.gap > behindBy:
 		gap = p.gap / 2
 	}
-	*p = chunkPace{admittedAt: now, gap: gap}
+	p.admittedAt, p.gap, p.lag = now, gap, 0
 }

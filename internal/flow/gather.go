@@ -23,6 +23,8 @@ type Write[R any] struct {
 	Counted bool
 	// Apart says that such an event has come without its query, so it is part of a client's backlog.
 	Apart bool
+	// Weight is that of its shard.
+	Weight Weight
 	// From, if set, is its client.
 	From  *Sender
 	Reply R
@@ -113,7 +115,7 @@ type waitingImport[R any] struct {
 
 // NewGatherer returns a gatherer for a cluster of so many shards.
 func NewGatherer[R any](shards int, observer Observer) *Gatherer[R] {
-	return &Gatherer[R]{observer: observer, open: make([]*Entry[R], shards), backlog: backlog{byShard: make([]int, shards)}}
+	return &Gatherer[R]{observer: observer, open: make([]*Entry[R], shards), backlog: backlog{byShard: make([]int, shards), weights: make([]Weight, shards)}}
 }
 
 // Admit copies a write into the next round, and reports whether there was room. Any command but live events,
@@ -121,12 +123,19 @@ func NewGatherer[R any](shards int, observer Observer) *Gatherer[R] {
 func (g *Gatherer[R]) Admit(now Instant, w Write[R]) bool {
 	if codec.IsCurrent(w.Command) {
 		size := liveLoad(len(w.Command), w.Counted, w.Apart)
+		if g.backlog.weights[w.Shard] = w.Weight; g.backlog.isTooCostly(w.Shard) {
+			return false
+		}
 		if !g.backlog.takesLive(now, w.Shard, w.From, size) || !g.fits(&w) {
+			g.NoteUnsavedLive(now)
 			return false
 		}
 		g.add(now, &w, size)
 		g.observer.Taken(now, w.Shard, g.open[w.Shard].number, g.open[w.Shard].buffer)
 		return true
+	}
+	if codec.KindOf(w.Command) == codec.KindImport && g.chunks.givesWay(now) {
+		return false
 	}
 	if len(g.imports) == 0 && g.addImport(now, &w) {
 		return true
@@ -139,6 +148,9 @@ func (g *Gatherer[R]) Admit(now Instant, w Write[R]) bool {
 	g.importBytes += len(w.Command) + writeOverhead
 	return true
 }
+
+// NoteUnsavedLive says that live events wait in their clients, which may have to give them up. Imports then all but stop.
+func (g *Gatherer[R]) NoteUnsavedLive(now Instant) { g.chunks.givesWayUntil = now + DecayTime }
 
 // Upcoming describes a write that is about to be offered. Its shard need not exist.
 type Upcoming struct {

@@ -16,7 +16,7 @@ const bulkTaskBytes = 16 << 10
 // A secondary that had kept up, and has fallen behind since, is short of CPU. Its tasks must then slow the node's admission down, and so
 // don't give way.
 func (h *Host) isBulk(g *group, t *store.Task) bool {
-	if t.Bytes() <= bulkTaskBytes {
+	if t.Work() <= bulkTaskBytes {
 		g.fellBehind = false
 		return false
 	}

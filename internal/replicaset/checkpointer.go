@@ -40,6 +40,8 @@ type checkpointer struct {
 	retryAt, floorAt replica.Instant
 	floor            replica.Address
 	purge            purge
+	// covered is the part of its copy's replay that running will spare.
+	covered replayTime
 }
 
 // logTail is how many bytes of log may follow a copy's checkpoint. It is lowered if the disk has no room for that much.
@@ -99,6 +101,9 @@ func (h *Host) dueForCheckpoint() (due *group, within replica.Address) {
 		if g.checkpointForPeer && g.checkpointWanted && g.standsIn() && !g.isStopped() { // the sooner it goes back, the better
 			return g, 0
 		}
+	}
+	if g := h.slowestToReplay(); g != nil {
+		return g, 0
 	}
 	u.lags = u.lags[:0]
 	var (
@@ -167,6 +172,7 @@ func (h *Host) startSnapshot(g *group, at replica.Index) *store.Snapshot {
 	u.next, u.snapshotAt, u.cutAt, g.checkpointWanted = nil, h.store.End(), h.now.Mono, false
 	u.running = h.store.NewSnapshot(g.id, g.machine, g.copy.BaseAt(at))
 	u.running.SetDueWithin(u.dueWithin)
+	u.covered = g.replay
 	u.running.ForPeer, g.checkpointForPeer = g.checkpointForPeer, false
 	u.running.Urgent = g.view != nil && g.view.Leads && g.view.LeaseUntil == 0
 	return u.running
@@ -187,6 +193,7 @@ func (h *Host) Checkpointed(snapshot *store.Snapshot, err error) {
 		h.counters.Checkpoints++
 		h.publishCheckpoint(g, snapshot.Checkpoint, false)
 		g.copy.Checkpointed(snapshot.Base.Index)
+		g.replay = replayTime{g.replay.all - h.checkpointer.covered.all, g.replay.costly - h.checkpointer.covered.costly}
 		if _, _, pinned := g.copy.Pin(); pinned { // the checkpoint still holds what was erased while it was written
 			g.pin = pin{snapshot.Base.Index, h.checkpointer.cutAt}
 		}

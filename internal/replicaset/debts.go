@@ -213,7 +213,7 @@ func (h *Host) leadDebts(g *group, l *tailLead, isReviewed bool) {
 		return h.now.Mono-e.Since >= owed.DueAfter && (!e.IsBlind || h.now.Mono >= l.servedAt+blindDebtsWait)
 	}
 	if isReviewed && l.settling.at == 0 && h.mayRescue(g) && !h.shards.Restoring {
-		if due := h.takeDebts(g.id, maxSettledDebts, isDue); len(due) > 0 {
+		if due := h.takeDebts(g.id, h.roomForDebts(g), isDue); len(due) > 0 {
 			h.logSettlement(g, due, owed.Settlement(due, g.view.admitsUnsaved))
 		}
 	}
@@ -229,6 +229,16 @@ func (h *Host) leadDebts(g *group, l *tailLead, isReviewed bool) {
 		l.offersOlderDebts = true
 		h.readPath.awaitOpenBatch(g.id)
 	}
+}
+
+// roomForDebts returns how many bytes of counted updates a primary may log now, though it didn't admit them. Those of a hot key
+// would otherwise undo its refusal, and in one entry they could hold a costly shard for a minute.
+func (h *Host) roomForDebts(g *group) int {
+	weight, lag := h.readPath.Load(g.id)
+	if lag >= RefusesHotChecks {
+		return 0
+	}
+	return int(weight.Within(maxSettledDebts))
 }
 
 func isBlind(e *owed.Entry) bool { return e.IsBlind }

@@ -158,7 +158,8 @@ func (b *Heartbeat) append(dst []byte) []byte {
 	memory := b.Room.Memory
 	flags := varint.Flags(b.Needed, b.Urgent, b.Fit, b.CaughtUp, memory == pressure.Full, b.Room.DiskFull,
 		memory == pressure.Moderate, memory == pressure.Severe, b.Slow, b.FindsYouSlow, b.Behind, false,
-		b.CommitsLate, b.CannotDialYou, b.PortInDoubt, b.Room.AwaitsMerges, b.Boot != 0, b.Holder != 0, b.WantsProbes, true, b.OwnCaughtUp) // a node ignores the flags that it doesn't know
+		b.CommitsLate, b.CannotDialYou, b.PortInDoubt, b.Room.AwaitsMerges, b.Boot != 0, b.Holder != 0, b.WantsProbes, true, b.OwnCaughtUp,
+		len(b.Backlogs) > 0) // a node ignores the flags that it doesn't know
 	dst = varint.Append(dst, flags, b.Nonce, uint64(b.SentAt), uint64(b.WallMs),
 		b.EchoNonce, uint64(b.EchoAt), uint64(b.Held), b.MapVersion, b.Yours, uint64(len(b.Supports)))
 	for _, s := range b.Supports {
@@ -174,14 +175,22 @@ func (b *Heartbeat) append(dst []byte) []byte {
 	if b.Holder != 0 {
 		dst = varint.Append(dst, uint64(b.Holder))
 	}
-	return varint.Append(dst, b.Vacancies)
+	dst = varint.Append(dst, b.Vacancies)
+	if len(b.Backlogs) > 0 {
+		dst = varint.Append(dst, uint64(len(b.Backlogs)))
+	}
+	for i := range b.Backlogs {
+		dst = b.Backlogs[i].append(dst)
+	}
+	return dst
 }
 
 func readHeartbeat(r *varint.Reader) *Heartbeat {
 	b := &Heartbeat{}
-	var moderate, severe, full, hasBoot, hasHolder, hasVacancies bool
+	var moderate, severe, full, hasBoot, hasHolder, hasVacancies, hasBacklogs bool
 	r.Flags(&b.Needed, &b.Urgent, &b.Fit, &b.CaughtUp, &full, &b.Room.DiskFull, &moderate, &severe, &b.Slow, &b.FindsYouSlow, &b.Behind, new(bool),
-		&b.CommitsLate, &b.CannotDialYou, &b.PortInDoubt, &b.Room.AwaitsMerges, &hasBoot, &hasHolder, &b.WantsProbes, &hasVacancies, &b.OwnCaughtUp)
+		&b.CommitsLate, &b.CannotDialYou, &b.PortInDoubt, &b.Room.AwaitsMerges, &hasBoot, &hasHolder, &b.WantsProbes, &hasVacancies, &b.OwnCaughtUp,
+		&hasBacklogs)
 	switch {
 	case full:
 		b.Room.Memory = pressure.Full
@@ -212,6 +221,11 @@ func readHeartbeat(r *varint.Reader) *Heartbeat {
 	}
 	if hasVacancies {
 		b.Vacancies = r.Uvarint()
+	}
+	if hasBacklogs {
+		for range r.Count() {
+			b.Backlogs = append(b.Backlogs, readBacklog(r))
+		}
 	}
 	return b
 }

@@ -63,6 +63,11 @@ type group struct {
 	fetchAt, unpinAt, shedAt replica.Instant
 	damage                   damage
 	work                     copyWork
+
+	cost flow.ApplyCost
+	// replay is that of the entries after the checkpoint.
+	replay     replayTime
+	successors successorLag
 }
 
 type proposal struct {
@@ -107,7 +112,7 @@ func (g *group) setMachine(m *store.Machine) {
 		g.host.out.Retired = append(g.host.out.Retired, g.machine)
 	}
 	g.machine, g.task, g.applying = m, &store.Task{Group: g.id, Machine: m}, false
-	g.rules, g.damage, g.isSteady = shardRules{}, damage{}, false
+	g.rules, g.damage, g.isSteady, g.replay = shardRules{}, damage{}, false, replayTime{}
 	g.host.followAppliedRoster(g)
 	g.host.noteErasure(g.host.now.WallMs) // the node may never apply the erasures of this copy's earlier entries
 	if u := &g.host.checkpointer; u.next == g {
@@ -221,7 +226,8 @@ func (h *Host) startTask(g *group) {
 	if h.paced && h.leadsAShard() {
 		limit = min(limit, flow.PacedTaskBytes(g.copy.Backlog()))
 	}
-	t.Entries, t.Tokens, t.Snapshot = g.copy.Committed(emptied(t.Entries), limit), emptied(t.Tokens), nil
+	t.Weight = g.cost.Weight()
+	t.Entries, t.Tokens, t.Snapshot = g.copy.Committed(emptied(t.Entries), t.Weight.Within(limit)), emptied(t.Tokens), nil
 	if h.checkpointer.next == g {
 		_, applied, _, _ := g.copy.Indexes()
 		t.Snapshot = h.startSnapshot(g, applied+replica.Index(len(t.Entries)))
@@ -256,7 +262,7 @@ func (g *group) nextApplyPeriod() replica.Instant {
 // priority of those that clients wait for. Otherwise a saturated node would go on admitting writes while its secondaries fell
 // behind without limit.
 func (h *Host) fallsBehind(g *group, t *store.Task) bool {
-	return g.copy.Backlog() > taskBytes && len(t.Entries) > 0 && h.now.WallMs-t.Entries[0].Stamp < replica.MaxStaleness.Milliseconds()
+	return g.copy.Backlog() > t.Weight.Within(taskBytes) && len(t.Entries) > 0 && h.now.WallMs-t.Entries[0].Stamp < replica.MaxStaleness.Milliseconds()
 }
 
 // Applied handles a finished task. The host reuses the task, so the caller must not keep it.
@@ -282,7 +288,9 @@ func (h *Host) Applied(t *store.Task) {
 			g.damage = damage{}
 		}
 		if n := len(t.Entries); n > 0 {
+			backlog := g.copy.Backlog()
 			g.copy.Applied(t.Entries[n-1].Index)
+			h.noteApplied(g, backlog-g.copy.Backlog(), t.Took)
 		}
 		if t.ErasedAt != 0 {
 			h.noteErasure(t.ErasedAt)

@@ -29,7 +29,8 @@ type Heartbeat struct {
 	EchoAt, Held replica.Instant
 	Supports     []Support
 
-	Claims []replica.Claim
+	Claims   []replica.Claim
+	Backlogs []Backlog
 
 	MapVersion uint64
 	// Yours is the highest incarnation that the sender knows of the receiver.
@@ -119,6 +120,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 	}
 	b.Room.AwaitsMerges, b.Boot, b.OwnCaughtUp = h.room.AwaitsMerges, h.config.Boot, h.ownCaughtUp
 	b.Holder, b.Vacancies = h.offeredHolder(), h.vacancies
+	b.Backlogs = h.backlogsFor(p.id)
 	for _, g := range h.groups {
 		if claim, ok := g.copy.Claim(p.id); ok {
 			claim.RefusingWrites = h.readPath.refusedLately(g.id, h.now.Mono) || h.readPath.refusedKeys.anyIn(g.id, h.now.Mono)

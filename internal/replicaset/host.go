@@ -248,6 +248,7 @@ func (h *Host) Tick() {
 		h.sweepPending()
 		h.beatTails()
 		h.beatDebts()
+		h.judgeSuccessors()
 		h.beat()
 	}
 	h.startFetches()

@@ -53,7 +53,7 @@ func (p *pendingList) collectEarlyHints(v *View) {
 	p.tail.early = append(p.tail.early, early...)
 }
 
-// logEarlyHints saves those that the primary still admits. The others wait until they are due.
+// logEarlyHints saves those that the primary still admits, and has time for. The others wait until they are due.
 func (h *Host) logEarlyHints(g *group) {
 	t := &h.readPath.pending[g.id].tail
 	t.mu.Lock()
@@ -64,8 +64,9 @@ func (h *Host) logEarlyHints(g *group) {
 		return
 	}
 	var commands []byte
+	room := h.roomForDebts(g)
 	for command := range codec.Commands(early) {
-		if g.view.admitsUnsaved(command) {
+		if len(commands) < room && g.view.admitsUnsaved(command) {
 			commands = codec.AppendCommand(commands, command)
 		}
 	}

@@ -35,6 +35,7 @@ const (
 	MemoryShort // only of imports, and of the updates that package pressure picks
 	MemoryFull
 	DiskFull
+	SuccessorsLag // only of the updates that a Lag concerns
 )
 
 var refusals = [...]struct {
@@ -60,6 +61,7 @@ var refusals = [...]struct {
 	MemoryShort:     {wire.Overloaded, "memory_short", "a node that holds this shard is near its memory budget, and keeps the rest for known entities"},
 	MemoryFull:      {wire.Overloaded, "memory_full", "a node that holds this shard has reached its memory budget"},
 	DiskFull:        {wire.Overloaded, "disk_full", "the disks that hold this shard are full"},
+	SuccessorsLag:   {wire.Overloaded, "secondaries_behind", "the shard's secondaries can't apply its updates this fast"},
 }
 
 func (r Refusal) String() string { return refusals[r].text }

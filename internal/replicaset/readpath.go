@@ -53,6 +53,7 @@ type ReadPath struct {
 	refusingUntil     []atomic.Int64 // a replica.Instant for each view
 	refusedKeys       refusedKeys
 	pending           []pendingList // by shard
+	loads             []shardLoad   // by shard
 	skew              atomic.Int64
 	restoring, sealed atomic.Bool
 	mayHoldErased     atomic.Bool
@@ -75,7 +76,7 @@ type ReadPath struct {
 func NewReadPath(shards int) *ReadPath {
 	rp := &ReadPath{views: make([]atomic.Pointer[View], shards+1), refusingUntil: make([]atomic.Int64, shards+1)}
 	rp.refusedKeys.byShard = make([]atomic.Int64, shards)
-	rp.pending = make([]pendingList, shards)
+	rp.pending, rp.loads = make([]pendingList, shards), make([]shardLoad, shards)
 	rp.hintBudget.share = int64(maxHintBytes / max(shards, 1))
 	for i := range rp.pending {
 		p := &rp.pending[i]

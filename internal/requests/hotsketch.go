@@ -58,7 +58,7 @@ type hotEntity struct {
 	key       string
 	shard     shardmap.ShardID
 	perSecond float64
-	// share is the entity's part of the node's bytes in the last period.
+	// share is the entity's part of the node's bytes, each by its shard's weight, in the last period.
 	share float64
 }
 
@@ -77,14 +77,14 @@ type heldEntity struct {
 }
 
 // sample counts the updates of a live command.
-func (h *hotEntities) sample(shard shardmap.ShardID, command []byte) {
+func (h *hotEntities) sample(shard shardmap.ShardID, command []byte, weight flow.Weight) {
 	if skipped := h.skippedCommands.Load(); skipped > 0 && rand.N(skipped+1) != 0 {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for key, size := range codec.Keys(command) {
-		h.count(shard, key, size)
+		h.count(shard, key, weight.Of(size))
 	}
 }
 

@@ -122,7 +122,7 @@ func TestAnOverloadedNodeCountsASampleAndStillGivesTheRate(t *testing.T) {
 	traffic := newHotTraffic()
 	for range 3 {
 		for range perSecond / 10 {
-			traffic.sample(0, command)
+			traffic.sample(0, command, 0)
 		}
 		counted := traffic.updates
 		if traffic.skippedCommands.Load() > 0 && counted > hotCounted*11/10 {

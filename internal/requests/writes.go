@@ -117,13 +117,20 @@ func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) *wire.
 	if awaitsMerges(view, kind) {
 		return new(s.RefusalReply(op.Shard, replicaset.MemoryShort))
 	}
-	if op.Yields && int64(now) < s.writes.shortUntil.Load() { // the client has named the keys, so the shard's other answers need no flag
+	weight, lag := s.readPath.Load(op.Shard)
+	if isCurrent := codec.IsCurrent(command); kind.HasUpdates() && (lag == replicaset.RefusesAll || lag >= replicaset.RefusesHot && !isCurrent) {
+		if isCurrent {
+			s.readPath.NoteRefusal(op.Shard, now)
+		}
+		return new(s.RefusalReply(op.Shard, replicaset.SuccessorsLag))
+	}
+	if op.Yields && (lag >= replicaset.RefusesHot || int64(now) < s.writes.shortUntil.Load()) { // the client has named the keys, so the shard's other answers need no flag
 		s.config.Metrics.Refused("hot_entity", codec.Count(command))
 		return &wire.Reply{Status: wire.Overloaded, Congested: true, Primary: s.config.Self, Body: checksGoFirst}
 	}
 	w := flow.Write[pendingWrite]{
 		Shard: op.Shard, Command: command, Urgent: op.Urgent || op.SavesEvent && view.AwaitsCommit, Lone: op.Lone, From: &from.sender,
-		Counted: op.FromCheck, Apart: op.FromCheck && !op.SavesEvent,
+		Counted: op.FromCheck, Apart: op.FromCheck && !op.SavesEvent, Weight: weight,
 		Reply: pendingWrite{session: from, tag: op.AckTag, deadline: now + op.AckWithin, sessionAsks: op.sessionAsks, hasUpdates: kind.HasUpdates(), answer: answer},
 	}
 	w.Reply.admittedAt, w.Reply.apart, w.Reply.unawaited = now, w.Apart, op.FromCheck && op.AckWithin > 0
@@ -133,7 +140,7 @@ func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) *wire.
 		w.Reply.query = bytes.Clone(op.Query)
 	}
 	if kind == codec.KindLive {
-		s.hot.sample(op.Shard, command)
+		s.hot.sample(op.Shard, command, weight)
 		w.Reply.pushedBack = s.refusedForMemory(op.Shard, command, op.Retry)
 	}
 	if refused := w.Reply.pushedBack; refused != nil {
@@ -180,8 +187,10 @@ func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedB
 		}
 	}
 	offered := w.Command
-	// A check's event is never pushed back as hot: its entity's later checks would have to count it all the same.
-	if live && !w.Counted && !w.Reply.shortOfMemory && q.gatherer.RefusesHot(now, w.Shard) {
+	if w.Apart && !w.Reply.yields && int64(now) < q.shortUntil.Load() {
+		q.gatherer.NoteUnsavedLive(now)
+	}
+	if live && !w.Reply.shortOfMemory && s.pushesBackHot(now, w.Shard, w.Counted) {
 		w.Command, w.Reply.pushedBack = s.hot.pushBack(w.Shard, w.Command)
 	}
 	if len(w.Command) > 0 {
@@ -429,5 +438,15 @@ func (s *Server) CheckEvents() float64 { return math.Float64frombits(s.writes.ch
 func (s *Server) refusesHot(shard shardmap.ShardID) bool {
 	s.writes.mu.Lock()
 	defer s.writes.mu.Unlock()
-	return s.writes.gatherer.RefusesHot(s.config.Clock.Mono(), shard)
+	return s.pushesBackHot(s.config.Clock.Mono(), shard, false)
+}
+
+// pushesBackHot is called under the writeQueue's lock. A check's event is pushed back only as a last resort, since its entity's later checks
+// must count it all the same.
+func (s *Server) pushesBackHot(now flow.Instant, shard shardmap.ShardID, isOfCheck bool) bool {
+	_, lag := s.readPath.Load(shard)
+	if isOfCheck {
+		return lag >= replicaset.RefusesHotChecks
+	}
+	return lag >= replicaset.RefusesHot || s.writes.gatherer.RefusesHot(now, shard)
 }

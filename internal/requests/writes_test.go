@@ -175,7 +175,7 @@ func (a *admitting) write(cards ...string) *flow.Write[pendingWrite] {
 
 func (a *admitting) offer(cards ...string) (wire.Reply, bool) {
 	w := a.write(cards...)
-	a.server.hot.sample(0, w.Command)
+	a.server.hot.sample(0, w.Command, 0)
 	if refusal := a.server.gather(time.Second, w, nil, true); refusal != nil {
 		return *refusal, false
 	}

@@ -2,9 +2,11 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/pause"
 	"github.com/latelydb/lately/internal/prefetch"
 	"github.com/latelydb/lately/internal/replica"
@@ -23,6 +25,8 @@ type Task struct {
 	Awaited bool
 	// Bulk says that it is long, and is to give way to checks: it has chunks of an import, or catches its copy up.
 	Bulk bool
+	// Weight is that of the shard's bytes.
+	Weight flow.Weight
 	// Snapshot, if set, asks for a checkpoint of the state after the last entry.
 	Snapshot *Snapshot
 
@@ -32,19 +36,32 @@ type Task struct {
 	ErasedAt int64
 	// Adopts is set by the Applier if the shell is to call Machine.AdoptBusy, where it may block.
 	Adopts bool
+	// Took is set by the shell to the time that applying took.
+	Took time.Duration
 	// adopted says that Adopt has run since the Applier returned the task.
 	adopted bool
 }
 
-// Bytes is about how much work the task is.
-func (t *Task) Bytes() (n int) {
+// Work is about how much work the task is, in bytes of an ordinary shard.
+func (t *Task) Work() (n int) {
 	for i := range t.Entries {
 		n += len(t.Entries[i].Data)
 		if t.Entries[i].Evicted {
 			n += 1 << 10
 		}
 	}
-	return n
+	return t.Weight.Of(n)
+}
+
+// ShareTime divides the time of one Run among its tasks. A costly shard's task soon weighs so much that it runs alone.
+func ShareTime(tasks []*Task, took time.Duration) {
+	all := 0
+	for _, t := range tasks {
+		all += t.Work()
+	}
+	for _, t := range tasks {
+		t.Took = time.Duration(float64(took) * float64(t.Work()) / float64(max(all, 1)))
+	}
 }
 
 // Applier runs tasks on one goroutine.

@@ -156,7 +156,7 @@ func (c *cluster) step(n *node, synced replica.Address) {
 		f.Recycle()
 	}
 	for _, t := range out.Tasks {
-		n.tasks.Push(c.at, t, t.Bytes(), t.Awaited)
+		n.tasks.Push(c.at, t, t.Work(), t.Awaited)
 	}
 	n.server.Stepped(c.at, out)
 	n.tickAt, n.mustSync = out.TickAt, n.mustSync || out.Sync

@@ -283,7 +283,7 @@ func (p *process) apply(tasks []*store.Task) {
 // queueTasks gives tasks to a node's one applier, whose speed is then the node's capacity for writes.
 func (p *process) queueTasks(tasks []*store.Task) {
 	for _, t := range tasks {
-		p.tasks.Push(p.Mono(), t, t.Bytes(), t.Awaited)
+		p.tasks.Push(p.Mono(), t, t.Work(), t.Awaited)
 	}
 	if p.c.oneCore && len(tasks) > 0 {
 		p.scheduleTurn()
@@ -309,12 +309,14 @@ func (p *process) timeToApply(batch []*store.Task) (took time.Duration) {
 		entries := slices.Clone(t.Entries) // some may be on disk, where their size doesn't show
 		_, err := p.store.Fill(t.Group, entries, nil)
 		p.check("reading entries back", err)
+		t.Took = 0
 		for _, e := range entries {
-			took += time.Duration(len(e.Data)) * (p.c.applyPerByte + p.applyDelay)
+			t.Took += time.Duration(len(e.Data)) * (p.c.applyPerByte + p.applyDelay)
 			for command := range codec.Commands(e.Data) {
-				took += time.Duration(codec.Count(command)) * p.c.applyPerUpdate
+				t.Took += time.Duration(codec.Count(command)) * p.c.applyPerUpdate
 			}
 		}
+		took += t.Took
 	}
 	return took
 }
