@@ -227,7 +227,7 @@ func (h *Host) takeBatch(id shardmap.ShardID) {
 	if len(batch.Commands) > 0 || isPartial {
 		l.lastUpdate, l.uncovered = l.last, append(l.uncovered, uncoveredBatch{l.last, p.inbox.newestEntry(), debts, h.now.Mono})
 		isStored := g.ledTail() != nil && l.rescue.countsAll() && h.tails.Add(id, batch)
-		if !isStored {
+		if mayBeAnswered := g.ledTail() != nil || g.copy.View().HandedOver; !isStored && mayBeAnswered {
 			h.addDebt(id, owed.New(batch.Commands, h.now.WallMs, false))
 		}
 		if !isStored || isPartial {

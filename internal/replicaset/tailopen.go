@@ -116,9 +116,7 @@ func (rp *ReadPath) awaitConfirmation(c *Check, as *reading) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.epoch != as.view.Epoch || t.isOver {
-		if c.Awaits.batch.Index = ^tail.Number(0); command != nil {
-			rp.oweLocked(c, as.wallMs)
-		}
+		c.Awaits.batch.Index = ^tail.Number(0)
 		return
 	}
 	c.Awaits.batch = tail.Place{Epoch: t.epoch, Index: t.number}

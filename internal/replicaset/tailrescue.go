@@ -312,12 +312,16 @@ func (h *Host) markEntry(g *group, l *tailLead) []byte {
 }
 
 // noteFailedBatches follows a failed entry. If the primary stays, it logs its tail again. If it is deposed, a successor may settle
-// the shard without it, so those updates become debts.
+// the shard without it, so the updates whose answers may have left become debts.
 func (h *Host) noteFailedBatches(g *group, l *tailLead) {
 	l.rescue.hasFailed = l.rescue.loggedAt != 0 && l.rescue.hasFailed
 	h.tails.After(g.id, tail.Place{Epoch: l.epoch}, func(b tail.Batch) {
 		l.rescue.hasFailed = true
-		h.lendDebt(g.id, h.addDebt(g.id, owed.New(b.Commands, h.now.WallMs, b.Index <= l.held)))
+		h.readPath.pending[g.id].tail.lend(b.Commands, true)
+		if i := slices.IndexFunc(l.uncovered, func(u uncoveredBatch) bool { return u.number == b.Index }); i >= 0 && b.Index <= l.confirmed {
+			takenMs := h.now.WallMs - (h.now.Mono - l.uncovered[i].takenAt).Milliseconds() // the process may have been paused since
+			h.addDebt(g.id, owed.New(b.Commands, takenMs, b.Index <= l.held))
+		}
 	})
 	h.touch(g)
 }

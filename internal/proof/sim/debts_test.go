@@ -141,6 +141,33 @@ func TestARefusedEventThatItsSenderSavesLeavesNoMarkThoughItsPrimaryIsLongAway(t
 	})
 }
 
+func TestAPrimaryThatWasLongAwayMarksNoEventThatItsSenderHasSaved(t *testing.T) {
+	for name, fail := range map[string]func(*story){
+		"killed":                 func(s *story) { s.n1.kill() },
+		"frozen":                 func(s *story) { s.n1.process.pause() },
+		"cut off from its peers": func(s *story) { s.isolate(s.n1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOnce(t, datacentre, func(s *story) {
+				l := s.newClient()
+				s.untilHoldersAre(s.machines...)
+				var calls []*call
+				for i := range 20 {
+					calls = append(calls, l.check(looseTimeout, savingAfter, s.pay()))
+					if s.run(60 * time.Microsecond); i == 15 {
+						fail(s)
+					}
+				}
+				s.expectSaved(calls...)
+				s.run(13 * time.Minute)
+				s.heal()
+				s.run(replicaset.HintLasts)
+				s.expectCounted(s.newClient(), calls)
+			})
+		})
+	}
+}
+
 func TestARefusedEventFlagsItsCardForAsLongAsTheLogTakesNothing(t *testing.T) {
 	tellOnce(t, datacentre.with(func(s *shape) { s.segmentBytes = roomySegments.segmentBytes }), func(s *story) {
 		sender, other := s.newClient(), s.newClient()
