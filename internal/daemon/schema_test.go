@@ -66,4 +66,6 @@ checks: {checkout: {n: {ask: card.tries, window: 1h}}}`)})
 	apply(admin.SchemaRequest{YAML: "require: [card]\n" + withWindow("1h") + check("login")}, "put back what version 4 had")
 	apply(admin.SchemaRequest{YAML: withWindow("6m")}, "put back what version 5 had")
 	apply(admin.SchemaRequest{YAML: "# version 6\n" + withWindow("1h")}, "")
+	apply(admin.SchemaRequest{YAML: strings.Replace(unnumbered, "bucket: 1m", "bucket: 1m, store: disk", 1)}, "")
+	apply(admin.SchemaRequest{YAML: unnumbered}, "") // it goes back, and changes no answer
 }

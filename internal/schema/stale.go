@@ -20,7 +20,7 @@ var versionLine = regexp.MustCompile(`(?m)^[ \t]*#[ \t]*version (\d+)[.,:;]?(?:\
 // RefuseStale returns an error if a file may undo what someone else has applied since it was written. changes are those that Evolve has found.
 //
 // A file that was printed from an earlier version than the running one may alter or remove nothing. One that names no version may put
-// nothing back as an earlier version had it. fetch gets such a version, or an error with api.CodeNotFound if the cluster no longer has it.
+// no value back as an earlier version had it. fetch gets such a version, or an error with api.CodeNotFound if the cluster no longer has it.
 func RefuseStale(file []byte, running *Schema, changes []Change, fetch func(version uint32) (*Schema, error)) error {
 	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), file) // the file has been parsed, so it is valid text
 	match := versionLine.FindSubmatch(text)
@@ -38,9 +38,11 @@ func RefuseStale(file []byte, running *Schema, changes []Change, fetch func(vers
 
 func (c Change) mayUndo() bool { return c.Action != Add && !strings.HasPrefix(c.What, zoneChange) }
 
-// refuseReverts leaves out the removals that need --allow-drop, or that no served value can notice.
+// refuseReverts looks at the changes that alter answers and need no --allow-drop.
 func refuseReverts(running *Schema, changes []Change, fetch func(version uint32) (*Schema, error)) error {
-	isQuiet := func(c Change) bool { return c.mayUndo() && (c.Action == Alter || c.What == "require") }
+	isQuiet := func(c Change) bool {
+		return c.Action == Alter && strings.HasPrefix(c.What, "value ") || c.Action == Remove && c.What == "require"
+	}
 	if !slices.ContainsFunc(changes, isQuiet) {
 		return nil
 	}

@@ -8,7 +8,8 @@ Found by a review of the code, in release 1bcdac62, and shown by an independent 
 
 **Cause.** Only the comment said what a file was based on. That had been listed as a limit when the catalog kept no earlier versions, and it has kept them since.
 
-**Fix.** If a file without the comment alters something, or removes a requirement, `schema apply` compares that change with the way back to each earlier version that the catalog has. A match is refused, and a true revert gives the present version's comment.
+**Fix.** If a file without the comment alters a check's value, or removes a requirement, `schema apply` compares that change with the way back to each earlier version that the catalog has. A match is refused, and a true revert gives the present version's comment.
+The first version refused any setting that went back, which stopped scripts that move an object to disk and back, though that changes no answer.
 
 **Test.** `TestAStaleFileUndoesNoOtherChange` in `internal/daemon`.
 
