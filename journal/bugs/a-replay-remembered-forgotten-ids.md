@@ -8,6 +8,6 @@ Found by an independent tester, in release 1bcdac62.
 
 **Cause.** From rules 7 on, a shard forgets IDs by the stamp of the entry before the current one. A live shard logs the time when it is idle, and a replay's didn't. So a row depended on whether some other card's event had fallen into its shard.
 
-**Fix.** Before a shard's first step in each period of 10 seconds, the replay applies two empty entries with that period's start. A question needs the second, since it is no entry itself. The stamps depend only on the step's own time, so the second pass, for a hop's members, reaches the same state.
+**Fix.** Before a shard's first step in each period of 10 seconds, the replay applies an empty entry with that period's start. A question needs a second, since it is no entry itself. The stamps depend only on the step's own time, so the second pass, for a hop's members, reaches the same state.
 
 **Test.** `TestAnIDIsForgottenInAnIdleShardToo` in `internal/tools/replay`.

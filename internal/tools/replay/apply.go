@@ -67,12 +67,13 @@ type player struct {
 	done       *atomic.Int64
 	forMembers bool
 
-	pool    *engine.Pool
-	applier engine.Applier
-	shard   *engine.Shard
-	index   uint64 // of the shard's last entry
-	tick    int64  // the stamp of its last empty entry
-	sweepAt int64  // bytes in the pool
+	pool      *engine.Pool
+	applier   engine.Applier
+	shard     *engine.Shard
+	index     uint64 // of the shard's last entry
+	tick      int64  // the start of the period of its last step
+	tickIndex uint64 // of the first entry in that period
+	sweepAt   int64  // bytes in the pool
 	// saved has the names of the shard's updates. It stands in for the comparison by which an import skips saved events.
 	saved   map[uint64]struct{}
 	dropped map[string]int // as in Summary
@@ -123,7 +124,7 @@ func (p *player) play(ctx context.Context, shard int, setSchema []byte) error {
 			read = 0
 		}
 		arrival, at, step := splitShardKey(key)
-		if err := p.logTime(arrival); err != nil {
+		if err := p.logTime(arrival, step == stepAskFirst || step == stepAsk || step == stepAskMember); err != nil {
 			return err
 		}
 		switch {
@@ -156,15 +157,21 @@ func (p *player) checkProgress(ctx context.Context, read int) error {
 	return cmp.Or(p.out.err, context.Cause(ctx))
 }
 
-// logTime applies the last empty entries that a live shard would have logged before a step. The engine forgets IDs by the stamp of
-// the entry before the current one, so without these a row would depend on when its shard last had some other entity's event.
-func (p *player) logTime(arrival int64) error {
+// logTime applies the last empty entry that a live shard would have logged before a step. The engine forgets IDs by the stamp of
+// the entry before the current one, so without it a row would depend on when its shard last had some other entity's event.
+// A question is no entry itself, so it needs a second.
+func (p *player) logTime(arrival int64, isQuestion bool) error {
 	tick := arrival - arrival%tickMillis
-	if tick <= p.tick {
-		return nil
+	if tick > p.tick {
+		p.tick, p.tickIndex = tick, p.index+1
+		if err := p.enqueue(waitingUpdate{isTick: true}, tick, nil); err != nil {
+			return err
+		}
 	}
-	p.tick = tick
-	return cmp.Or(p.enqueue(waitingUpdate{isTick: true}, tick, nil), p.enqueue(waitingUpdate{isTick: true}, tick, nil))
+	if isQuestion && p.index == p.tickIndex {
+		return p.enqueue(waitingUpdate{isTick: true}, tick, nil)
+	}
+	return nil
 }
 
 func (p *player) enqueue(update waitingUpdate, arrival int64, entry []byte) error {

@@ -1,6 +1,6 @@
 """Writes a table in the ways that pandas, polars and DuckDB commonly do, for TestRealExportsAgree.
 
-Usage: exports.py TABLE.json FOLDER. Each export is a file or a folder in FOLDER, and has its own name in the column `export`.
+Usage: exports.py TABLE.json FOLDER. Each export is a file or a folder in FOLDER, and has its name in a column.
 """
 
 import json
