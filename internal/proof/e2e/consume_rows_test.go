@@ -95,7 +95,7 @@ func TestAChangeWithItsRowsOldTimeFlagsALoadedRow(t *testing.T) {
 	s.sendValues(`{"id":"p1","time":NOW,"type":"payment","card_id":"c2","amount":5,"__op":"c"}`) // so that the stream is not refused
 	s.awaitStream()
 	s.loadUntilComplete("c1", "c1,lost\n")
-	s.sendValues(fmt.Sprintf(`{"id":"b0","time":%d,"type":"unblock","card_id":"c1","__op":"d"}`, time.Now().Add(-24*time.Hour).UnixMilli()))
+	s.sendValues(fmt.Sprintf(`{"id":"b0","time":%d,"type":"unblock","card_id":"c1","__op":"d"}`, time.Now().Add(-3*time.Minute).UnixMilli()))
 	s.awaitStream()
 	s.wantRows("blocked", "lost?", "c1")
 }
