@@ -22,6 +22,7 @@ type table struct {
 
 type snapshot struct {
 	asOf     int64
+	datedAt  int64 // the time that the load gave the rows, which is earlier by a margin beside a stream
 	rows     []payment
 	replaces bool
 }
@@ -58,6 +59,7 @@ func (w *world) rightRows(table, card string, events []payment) (right []string)
 			versions = append(versions, p)
 		}
 	}
+	fromEvents := len(versions)
 	for _, s := range w.tables[table].loaded {
 		row := payment{device: "d1"}
 		if i := slices.IndexFunc(s.rows, func(p payment) bool { return p.card == card }); i >= 0 {
@@ -65,11 +67,12 @@ func (w *world) rightRows(table, card string, events []payment) (right []string)
 		} else if !s.replaces {
 			continue
 		}
-		if row.time = s.asOf; !w.isErased(card, row) {
+		if row.time = s.datedAt; !w.isErased(card, row) {
 			versions = append(versions, row)
 		}
 	}
 	newest := payment{device: "d1"}
+	slices.Reverse(versions[fromEvents:]) // in a tie an event wins, and then the later load
 	for _, p := range versions {
 		if p.time > newest.time {
 			newest = p
@@ -133,7 +136,9 @@ func (w *world) loadTable(table string, s snapshot) (isLoaded bool) {
 		w.onTheClock(func() {
 			job := load.Job{Cluster: &inTurn{cluster: w.cluster}, Table: "card." + table, AsOf: time.UnixMilli(s.asOf), Replace: s.replaces}
 			job.Sources = []ingest.Source{{Name: "file", Data: strings.NewReader(text), Size: int64(len(text))}}
-			_, err = job.Run(w.t.Context())
+			var report load.Report
+			report, err = job.Run(w.t.Context())
+			s.datedAt = report.AsOf.UnixMilli()
 		})
 		hasBegun = hasBegun || errors.As(err, new(load.UnfinishedError))
 		return err
@@ -144,7 +149,10 @@ func (w *world) loadTable(table string, s snapshot) (isLoaded bool) {
 	} else if err != nil {
 		return false
 	}
-	given.loaded = append(given.loaded, s)
+	if s.datedAt > s.asOf || s.datedAt < s.asOf-minute || w.stream == nil && s.datedAt != s.asOf {
+		w.t.Fatal("the rows are dated outside the margin")
+	}
+	given.loaded = append(slices.DeleteFunc(given.loaded, func(earlier snapshot) bool { return earlier.asOf == s.asOf }), s)
 	w.revisions = append(w.revisions, func() {
 		if w.tables[table] == given && !w.loadTable(table, s) {
 			w.loadAfresh(table)
