@@ -39,6 +39,9 @@ func (st *store) periodGap(v *view, p codec.Period, firstSeen bool) codec.Gap {
 		return v.blame(last)
 	}
 	if doubt := st.doubtIn(v.key, v.object, p); !doubt.Empty() && !st.answersAfter(v, doubt) && !st.isSettledByErasure(v.key, doubt) {
+		if v.isTable && st.rules >= codec.RulesV8 { // no repair takes a row back
+			return v.blame(codec.Cause{Why: api.WhyNotLoaded, Period: doubt})
+		}
 		return v.blame(codec.Cause{Why: api.WhyRepairInexact, Period: doubt})
 	}
 	return codec.GapNone
@@ -110,6 +113,14 @@ func (st *gapState) rewindGaps(stamp, present int64) {
 	}
 	for i, l := range st.lacks {
 		st.lacks[i].Period = rewound(l.Period)
+	}
+	if st.rules >= codec.RulesV8 { // these go by the shard's clock, and the other marks by their events' own times
+		for i, mark := range st.missing.silent {
+			if mark.To > present {
+				st.missing.silent[i].Period = rewound(mark.Period)
+			}
+		}
+		st.settledAt = min(st.settledAt, settledAt(stamp))
 	}
 	st.split.until = 0 // or an expired split, whose notes some copies have swept, would be active again
 }

@@ -90,7 +90,7 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 	case q.Kind == codec.InspectIDs:
 		return st.tryUpdates(dst, q.Batch, st.tryLateUpdate)
 	case q.Kind == codec.InspectContents, q.Kind == codec.InspectRuns:
-		l := &lister{gapState: &st.gapState, pages: pages, period: q.Period, longRuns: q.Kind == codec.InspectRuns, skipsTables: true}
+		l := &lister{gapState: &st.gapState, pages: pages, period: q.Period, longRuns: q.Kind == codec.InspectRuns}
 		return l.listEntities(dst, &q, l.listRecord)
 	case q.Kind == codec.InspectDoubts:
 		return st.listDoubts(&q).AppendTo(dst), nil
@@ -153,7 +153,7 @@ func (st *store) describeLedger(now int64, withShared bool) *codec.Ledger {
 		}
 	}
 	for _, lacked := range st.lacks {
-		if loss := (codec.Loss{Period: lacked.Period, Gap: codec.GapStream}); !slices.Contains(l.Losses, loss) {
+		if loss := (codec.Loss{Period: lacked.Period, Gap: codec.GapStream}); !slices.Contains(l.Losses, loss) && st.tableAwaitingLoad(&lacked) == nil {
 			l.Losses = append(l.Losses, loss)
 		}
 	}
@@ -273,11 +273,9 @@ type lister struct {
 	*gapState
 	period   codec.Period
 	longRuns bool // as in codec.InspectRuns
-	// skipsTables is for a repair, which removes no row.
-	skipsTables bool
-	mentions    codec.Mentions
-	parts       []codec.Part
-	work        int
+	mentions codec.Mentions
+	parts    []codec.Part
+	work     int
 	// Where it is:
 	hash   hashing.KeyHash
 	object int
@@ -377,7 +375,7 @@ func (l *lister) listRecord(record block.Block) (done bool) {
 	for ; l.object < len(e.objects); l.object, l.row = l.object+1, 0 {
 		o := &e.objects[l.object]
 		record, trees := l.holding(record, o)
-		if record == nil || o.isTable && l.skipsTables {
+		if record == nil || o.isTable && (l.rules < codec.RulesV8 || !o.TakesEvents()) {
 			continue
 		}
 		if s := record.Overflow(o.ID); l.rules >= codec.RulesV4 && s.Exists() && codec.LoadTime(record[s.Start:]) >= l.period.From {
@@ -388,7 +386,11 @@ func (l *lister) listRecord(record block.Block) (done bool) {
 			continue
 		}
 		data, isTree := record[s.Start:s.End], s.Form() == block.FormTree
-		if o.content != tree.HoldsItems {
+		if o.isTable {
+			if l.storedVersion(&view{object: o, data: data, isTree: isTree, trees: trees}).isByEventIn(l.period) {
+				l.parts = append(l.parts, codec.Part{Key: key, Object: o.ID})
+			}
+		} else if o.content != tree.HoldsItems {
 			if !l.listRows(&view{object: o, key: key, data: data, isTree: isTree, trees: trees}) {
 				return false
 			}

@@ -16,6 +16,9 @@ func (st *onceState) forgot(entity int, time int64) bool {
 // addToLedger adds an update to its ledger. remembered says whether its ID has just been added to the ID log.
 func (st *onceState) addToLedger(u *update, writer uint32, remembered bool) {
 	s := st.spanFor(u, writer)
+	if s.IsOnlyClaimed() && st.rules >= codec.RulesV8 {
+		s.Unverifiable = true
+	}
 	s.Add(u.event, u.id.Fingerprint, u.time)
 	if u.time < st.changedAt {
 		st.noteLateID(u)
@@ -59,7 +62,7 @@ func (st *onceState) spanFor(u *update, writer uint32) *ledger.Span {
 		s.Last = max(s.Last, time)
 		return s
 	}
-	edges := ledger.Edges{SchemaChange: st.changedAt}
+	edges := ledger.Edges{SchemaChange: st.changedAt, KeepsClaims: st.rules >= codec.RulesV8}
 	if st.repairing {
 		edges.Repair = st.repair.period
 	}

@@ -68,8 +68,10 @@ func (st *store) previewRemoval(q *codec.Inspection, pages *Pages, now int64) (_
 func (r removal) remove(part *codec.Part, now int64) (replaced uint64) {
 	o := r.entityOf(part.Key).object(part.Object)
 	switch {
-	case o == nil || o.isTable || !r.owns(part.Key) || r.isSiblings(part.Key):
+	case o == nil || !r.owns(part.Key) || r.isSiblings(part.Key):
 		return 0
+	case o.isTable:
+		return oneIf(r.doubtWrongRow(part, o, o.horizon(now)))
 	case o.content == tree.HoldsBuckets:
 		return r.removeFromBucket(part, o, o.horizon(now))
 	case o.isGrouped() && part.Row != codec.OverflowRow:

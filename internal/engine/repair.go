@@ -124,7 +124,7 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 	for i := range st.ledgers {
 		st.ledgers[i].BeginRepair(p, true)
 		if st.rules >= codec.RulesV4 {
-			st.ledgers[i].TrimAround(p, st.stamp, ledger.Edges{SchemaChange: st.changedAt, Repair: p})
+			st.ledgers[i].TrimAround(p, st.stamp, ledger.Edges{SchemaChange: st.changedAt, Repair: p, KeepsClaims: st.rules >= codec.RulesV8})
 		}
 	}
 	st.settleLateFirsts(p)

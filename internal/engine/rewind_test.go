@@ -73,3 +73,16 @@ func TestARewindMarksWhatAStreamHasYetToBring(t *testing.T) {
 	r.want(between(reached, reached+minute), "0+")
 	r.want(between(reached-30*minute, reached-20*minute), "0")
 }
+
+func TestARewindEndsTheMarkOfLostPendingEventsAtThePresent(t *testing.T) {
+	r := newRewindRig(t)
+	cut := r.now
+	r.pass(day)
+	r.must(codec.PendingNote{Silent: codec.Roster{codec.Anyone}, LostIn: codec.Period{From: cut - minute, To: r.now + minute}}.Command())
+	r.setClocksRight(cut + minute)
+	r.pass(20 * minute)
+	r.want(hits("n", 10*minute), "0")
+	r.want(hits("n", hour), "0+")
+	r.repairWithNothing(codec.Period{From: cut - 10*minute, To: cut + 10*minute})
+	r.want(hits("n", hour), "0")
+}

@@ -50,6 +50,21 @@ func (held rowVersion) precedes(asOf int64, load codec.Origin) bool {
 	return held.time < asOf || held.time == asOf && held.origin.IsLoad() && held.origin < load
 }
 
+func (held rowVersion) isByEventIn(p codec.Period) bool {
+	return held.time > 0 && !held.origin.IsLoad() && p.Contains(held.time)
+}
+
+// doubtWrongRow is a repair's removal for a table. It can't undo an event, since the version before that is gone. So it flags a row
+// or a deletion of the period that no true event replaces, until a later event or load does. It reports whether there is one.
+func (r removal) doubtWrongRow(part *codec.Part, table *object, horizon int64) (isWrong bool) {
+	held := r.storedVersion(new(r.viewOf(part.Key, table)))
+	if !held.isByEventIn(r.period) || held.time < max(horizon, r.replacedAsOf(table), part.Seen) || r.rules < codec.RulesV8 {
+		return false
+	}
+	r.addDoubt(part.Key, table, codec.Period{From: held.time, To: held.time + 2}) // as in doubtItem
+	return true
+}
+
 // setRow is addToRun for a table.
 func (st *recordState) setRow(o *object, ed *block.Editor, item []byte, time int64) {
 	if o.takesVersion(ed.Bytes(), item, time) {

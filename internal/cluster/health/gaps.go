@@ -94,6 +94,9 @@ func (s *Survey) addShares(gaps *gapList) {
 		if f.Code == api.WhyRepairInexact.Code() || f.Code == api.WhyFirstSeen.Code() {
 			gaps.join(admin.Gap{Code: f.Code, From: f.From, Until: f.Until, NeedsCure: true})
 		}
+		if f.Code == api.WhyNotLoaded.Code() && !f.Until.IsZero() { // single rows, which a repair has found wrong
+			gaps.join(admin.Gap{Code: f.Code, Source: f.Source, From: f.From, Until: f.Until, Objects: []string{f.Source}, NeedsCure: true, Table: f.Source})
+		}
 		if g := gaps.find(f.Code, f.Source); g != nil {
 			g.FlaggedShare = min(g.FlaggedShare+f.PerSecond/max(reads, f.PerSecond), 1)
 		}

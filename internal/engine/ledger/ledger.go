@@ -45,6 +45,11 @@ type Span struct {
 	writer uint32
 }
 
+// IsOnlyClaimed reports whether a fill has made the span for events that it doesn't count. A count of others would hide those.
+func (s *Span) IsOnlyClaimed() bool {
+	return s.Count == 0 && s.FirstID == 0 && s.writer != 0 && s.SharedSince == 0
+}
+
 const (
 	maxSpans   = 256
 	SpanMillis = 60_000
@@ -210,6 +215,8 @@ func (l *Ledger) SpanFor(time int64, writer uint32, now int64, edges Edges) *Spa
 type Edges struct {
 	SchemaChange int64
 	Repair       codec.Period // of the running one, or zero
+	// KeepsClaims makes a span Unverifiable if it merges one that IsOnlyClaimed with one that isn't.
+	KeepsClaims bool
 }
 
 // adjoin reports whether two times, in order, may share a span before any merging.
@@ -247,6 +254,7 @@ func (l *Ledger) merge(now int64, edges Edges) {
 		if i < len(costs) && costs[i] <= highestCost {
 			i++
 			next := &spans[i]
+			s.Unverifiable = s.Unverifiable || edges.KeepsClaims && s.IsOnlyClaimed() != next.IsOnlyClaimed()
 			s.Merge(next.Tally)
 			s.Last = next.Last
 			s.writer = next.writer

@@ -200,7 +200,7 @@ func (j *Job) refuseUnproven(targets []*target, options Fill) error {
 		switch {
 		case span.Unverifiable && options.Since.IsZero():
 			problem = "the cluster has no count of its events there, because of an upgrade, a repair or a dropped entity type. If the files are whole from some time on, give that as --since"
-		case span.Unverifiable || uint64(len(span.indexes)) < span.Count:
+		case span.Unverifiable || span.lacksFilled || uint64(len(span.indexes)) < span.Count:
 			problem = "the files lack events that the cluster has saved there. Export them all, up to the present, and run this again; " +
 				"if the missing ones mean nothing to this object, give --force"
 			if t.provenSince < t.lacksBefore {

@@ -54,7 +54,7 @@ func (r *repair) censuses(shard int) (all []census) {
 			switch {
 			case !p.Overlaps(c.kept):
 				continue
-			case span.Unverifiable:
+			case span.Unverifiable, isFilled(span, r.ledgers[shard].Spans[c.entity.ID]):
 				c.unknown = c.unknown.Hull(p)
 				continue
 			case c.kept.Covers(p):
@@ -257,7 +257,7 @@ func (r *repair) refuseUncounted(book *notebook) error {
 	case p.interrupted && !repeats:
 		return refuse("%sa repair with other rows, or more, was interrupted. Give its files and period, or %s", cannot, state)
 	case !p.unknown.Empty() && (!repeats || r.keys == nil):
-		return refuse("%sit has no count from %s to %s, because of an upgrade or an earlier repair. To go on, %s",
+		return refuse("%sit has no count from %s to %s, because of an upgrade, a fill or an earlier repair. To go on, %s",
 			cannot, formatTime(p.unknown.From), formatTime(p.unknown.To), state)
 	case !gap.Empty():
 		return refuse("the cluster has no count of the events that it has missed from %s to %s, so it can't confirm that the files have them all, "+

@@ -22,7 +22,7 @@ func (r *repair) checkColumns(ctx context.Context, book *notebook) error {
 	if len(objects) == 0 || r.rows.period.Empty() {
 		return nil
 	}
-	// A repair removes no row, so no contents show that the files lack a table's events. It would still end their marks.
+	// A table rarely has a row of the period, so its contents don't show that the files lack its events.
 	if i := slices.IndexFunc(objects, func(u uncovered) bool { return u.isTable }); i >= 0 && !r.preview.marked.Empty() {
 		return objects[i].refusal
 	}
@@ -30,7 +30,7 @@ func (r *repair) checkColumns(ctx context.Context, book *notebook) error {
 	resumed := book.resumedRepair(r.noteKind(), r.period)
 	listed := func(part codec.Part) error {
 		for _, u := range objects {
-			if u.object == idOf(part).ref() && !u.isTable {
+			if u.object == idOf(part).ref() {
 				return u.refusal
 			}
 		}

@@ -72,6 +72,8 @@ type overlap struct {
 	first       codec.Tally // of the first Count of those updates
 	// sameEarlierValues says that those have the span's values under fields that the schema had before. Only a fill sets it.
 	sameEarlierValues bool
+	// lacksFilled says that the files lack some of the events that an earlier fill has brought. Only a fill sets it.
+	lacksFilled bool
 }
 
 // tallyFirst sets first. It reorders the indexes if only another order matches the span's checksum.

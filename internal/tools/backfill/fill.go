@@ -195,6 +195,7 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 		return err
 	}
 	overlaps := s.job.findFillOverlaps(ledger, sorted)
+	noteLackedFills(overlaps, ledger, sorted)
 	atChange, err := s.overlapsAtLastChange(ctx, sorted)
 	if err != nil {
 		return err
@@ -209,11 +210,12 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 			if bystander.ID != t.entity.ID && t.entity.AddedIn == 1 {
 				continue
 			}
-			lenient := !since.IsZero() || bystander.AddedIn > 1
+			uncounted := uncountedBefore(&bystander, ledger)
 			for _, o := range overlaps[bystander.ID] {
+				lenient := !since.IsZero() || o.First < uncounted
 				// The object has itself received the events that have entered a span since the change. After a raised keep,
 				// the span also goes on past the times that the object lacks.
-				if slices.ContainsFunc(atChange[bystander.ID], func(earlier overlap) bool {
+				if !o.lacksFilled && slices.ContainsFunc(atChange[bystander.ID], func(earlier overlap) bool {
 					return earlier.First <= o.First && min(o.Last, lacksBefore-1) <= earlier.Last && s.job.accountsForChange(&earlier, t, lenient)
 				}) {
 					continue
@@ -280,7 +282,7 @@ func (j *Job) accountsFor(o *overlap, t *target, lenient bool) bool {
 	case o.Unverifiable:
 		return lenient && j.rows.period.To > min(o.Last, t.lacksBefore)
 	case o.Count == 0:
-		return true
+		return !o.lacksFilled
 	case o.sameEvents():
 		return lenient || o.sameValues() || o.sameEarlierValues
 	default:

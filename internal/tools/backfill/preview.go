@@ -29,6 +29,8 @@ type preview struct {
 	fewerEvents map[schema.EntityID]uint64
 	// shrinking is, by object, for how many entities the files have less than the cluster.
 	shrinking map[codec.ObjectRef]int
+	// wrongRows is, by table, how many rows an event of the period has set or deleted, and no true one replaces.
+	wrongRows map[codec.ObjectRef]int
 	// keysWithoutEvents counts the named entities for which the files have no event.
 	keysWithoutEvents int
 	// displaced covers the true events from outside the period that removed ones may have displaced.
@@ -46,7 +48,8 @@ type preview struct {
 }
 
 func newPreview() *preview {
-	return &preview{fewerEvents: map[schema.EntityID]uint64{}, shrinking: map[codec.ObjectRef]int{}, families: map[familyType][]census{}}
+	return &preview{fewerEvents: map[schema.EntityID]uint64{}, shrinking: map[codec.ObjectRef]int{}, wrongRows: map[codec.ObjectRef]int{},
+		families: map[familyType][]census{}}
 }
 
 // entityObject names one entity's object.
@@ -116,8 +119,12 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 	if err := batch.Flush(); err != nil {
 		return err
 	}
-	shrinking := map[codec.ObjectRef]int{}
+	shrinking, wrongRows := map[codec.ObjectRef]int{}, map[codec.ObjectRef]int{}
 	for held, amount := range replaced {
+		if slot := slots[held.ref()]; slot != nil && slot.Table != nil {
+			wrongRows[held.ref()] += int(amount)
+			continue
+		}
 		if amount <= supplied[held] {
 			continue
 		}
@@ -138,6 +145,9 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 	r.preview.displaced = r.preview.displaced.Hull(displaced)
 	for ref, entities := range shrinking {
 		r.preview.shrinking[ref] += entities
+	}
+	for ref, rows := range wrongRows {
+		r.preview.wrongRows[ref] += rows
 	}
 	r.countKeysWithoutEvents(s, sorted)
 	return nil

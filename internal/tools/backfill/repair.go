@@ -314,13 +314,13 @@ func (r *run) complete(ctx context.Context, sorted []update) error {
 	return nil
 }
 
-// lastSightings returns codec.Part.Seen for each member that the updates give to a set.
+// lastSightings returns codec.Part.Seen for each member that the updates give to a set, and for each row of a table.
 func (r *repair) lastSightings(sorted []update) map[partID]int64 {
 	reader, seen := engine.NewUpdateReader(r.codec.Schema()), map[partID]int64{}
 	for _, u := range r.withhold(sorted) {
 		key, body, _ := codec.SplitUpdate(u.data)
 		reader.Inputs(key, body, func(object *codec.Slot, member uint64) {
-			if object.Kind == schema.Distinct {
+			if object.Kind == schema.Distinct || object.Table != nil {
 				seen[partID{entityObject{string(key), object.ID}, member}] = u.time + 1
 			}
 		})

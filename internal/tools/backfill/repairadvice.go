@@ -73,6 +73,7 @@ func (r *repair) describe(inexact codec.Inexact) (lines []string) {
 	if shortfalls := r.shortfalls(); len(shortfalls) > 0 {
 		lines = append(lines, "With --force, whatever the files lack is removed: "+strings.Join(shortfalls, "; ")+".")
 	}
+	lines = append(lines, r.describeWrongRows()...)
 	if r.keptNewer.Load() {
 		lines = append(lines, "Newer events were kept. If the files have every true event up to a later time, give that as --to.")
 	}

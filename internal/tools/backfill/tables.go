@@ -2,12 +2,14 @@ package backfill
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/words"
 )
 
-// Loaded rows are no events, so no job of this package brings them back. This file keeps a fill and a vouch from standing in for a load.
+// Loaded rows are no events, so no job of this package brings them back. This file keeps a fill, a repair and a vouch from standing in for a load.
 
 func (j *Job) readTable(ctx context.Context, table codec.ObjectRef) ([]codec.TableState, error) {
 	states := make([]codec.TableState, j.codec.Shards())
@@ -86,4 +88,17 @@ func lacksLoadOf(own, other *codec.Loads) bool {
 		return own.ReplacedBy < other.ReplacedBy
 	}
 	return other.OldestAsOf != 0 && own.OldestAsOf > other.OldestAsOf
+}
+
+func (r *repair) describeWrongRows() (lines []string) {
+	for _, entity := range r.codec.Layout().Entities {
+		for i := range entity.Slots {
+			table := &entity.Slots[i]
+			if rows := r.preview.wrongRows[codec.ObjectRef{Entity: entity.ID, Object: table.ID}]; rows > 0 {
+				lines = append(lines, fmt.Sprintf("Events that the files lack have set or deleted %s of %s. No repair can undo that, so those answer complete: false. "+
+					"Send a newer event for each, or run:\n  %s", words.Count(rows, "row"), table.FullName, loadCommand(table)))
+			}
+		}
+	}
+	return lines
 }

@@ -126,3 +126,30 @@ func (c *refusingCluster) Submit(ctx context.Context, shard int, command []byte)
 	}
 	return c.cluster.Submit(ctx, shard, command)
 }
+
+func TestARepairFlagsTheRowsThatWrongEventsHaveMade(t *testing.T) {
+	c, at := start(t, blocklist), noon-2*hour
+	truth := []payment{
+		{id: "e1", time: at, card: "c1", device: "d1", shop: "s"},
+		{id: "e2", time: at + 1, card: "c2", device: "block", shop: "stolen"},
+		{id: "e3", time: at + 2, card: "c2", device: "d1", shop: "s"},
+		{id: "e4", time: at + 3, card: "c3", device: "block", shop: "lost"},
+	}
+	sent := slices.Clone(truth)
+	sent[0].device, sent[2].device, sent[3].shop = "block", "unblock", "wrong"
+	c.load(sent, Import{})
+	for range 2 {
+		advice := c.repair(codec.Period{From: at, To: at + hour}, truth).Advice
+		if !strings.Contains(strings.Join(advice, " "), "2 rows of card.blocked") {
+			t.Errorf("the repair says %q", advice)
+		}
+		c.want("c1", "blocked", 0, "s?")
+		c.want("c2", "blocked", 0, "?")
+		c.want("c3", "blocked", 0, "lost")
+		c.want("c4", "blocked", 0, "")
+	}
+	c.live(payment{id: "e5", time: c.now, card: "c1", device: "unblock"})
+	c.want("c1", "blocked", 0, "")
+	c.loadBlocked(true, "card,shop\nc2,stolen\n")
+	c.want("c2", "blocked", 0, "stolen")
+}

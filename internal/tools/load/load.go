@@ -47,6 +47,7 @@ type Job struct {
 	isUndated bool
 	begun     *codec.Load // the last try that has reached a shard
 	stopBeats func()
+	erased    *erasedKeys
 	histories []job.History // by shard, from the start of the last try
 }
 
@@ -152,8 +153,8 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 	}
 	defer spool.close()
 	report.AsOf = time.UnixMilli(j.load.AsOf).UTC()
-	if j.isUndated && slices.ContainsFunc(states, func(s codec.TableState) bool { return s.UnblockedBefore > 0 }) {
-		j.checkBatch = j.refuseUnblockedKeys
+	if j.checkBatch, j.erased = nil, new(erasedKeys); j.mustLookUpErased(states) {
+		j.checkBatch = j.lookUpErased
 	}
 	if report.Keys, err = j.Read(ctx, j.codec, j.table, &j.load, spool.add); err != nil {
 		return report, err
@@ -166,6 +167,9 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 		return report, err
 	}
 	if err := j.checkErasures(ctx, states, spool); err != nil || j.DryRun {
+		return report, err
+	}
+	if err := j.erased.block(ctx, j); err != nil {
 		return report, err
 	}
 	// Of two loads that race, the first shard stops one before it has touched the others.

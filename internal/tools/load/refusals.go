@@ -8,9 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"time"
 
-	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/job"
 	"github.com/latelydb/lately/internal/transport"
@@ -101,23 +99,6 @@ func (j *Job) checkErasures(ctx context.Context, states []codec.TableState, rows
 		err = fmt.Errorf("the files have %s with a key that has been erased. %s", words.Count(erased, "row"), giveAsOf)
 	}
 	return err
-}
-
-// refuseUnblockedKeys adds to checkErasures once the blocklists have dropped some keys. It asks the keys' own shards, which never forget.
-func (j *Job) refuseUnblockedKeys(ctx context.Context, rows []ingest.Row) error {
-	var events []api.Event
-	for i := range rows {
-		if rows[i].Err == nil {
-			events = append(events, api.Event{Time: time.UnixMilli(api.MinTimeMillis), Fields: rows[i].Event.Fields})
-		}
-	}
-	erased, _, err := (&erasure.Eraser{Cluster: j.Cluster}).FindKeysIn(ctx, events)
-	if err != nil {
-		return fmt.Errorf("looking for erased keys: %w. %s", err, giveAsOf)
-	} else if len(erased.Blockings) > 0 {
-		return errors.New("it names a key that has been erased. " + giveAsOf)
-	}
-	return nil
 }
 
 func (j *Job) countErased(ctx context.Context, shard int, command []byte) (erased int, err error) {

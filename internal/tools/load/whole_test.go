@@ -52,7 +52,8 @@ func TestALoadThatMeetsARecoveryFailsAndIsFlagged(t *testing.T) {
 			}
 			c.before = nil
 			c.apply(1, codec.Vouch(api.MaxTimeMillis))
-			for key := 0; key < keys; key += 37 {
+			// Under earlier rules the load can only fail, if the recovery comes between its question and its end.
+			for key := 0; key < keys && rules >= codec.RulesV8; key += 37 {
 				if got := c.row(profile, fmt.Sprint("a", key)); got == "none" {
 					t.Fatalf("under the rules %d and after a recovery before command %d, a%d has no row, trusted", rules, at, key)
 				}
@@ -130,4 +131,20 @@ func TestALoadKeepsTheFlagOfAnInterruptedOneUntilItEnds(t *testing.T) {
 	}
 	c.load(whole, next)
 	c.want(profile, "a2", "none")
+}
+
+func TestASnapshotBringsNoErasedKeyIntoAFieldThatACheckHasGivenSince(t *testing.T) {
+	const orders = "account,payee\na2,a1\na3,a4\n"
+	c := newCluster(t)
+	c.now = noon.Add(time.Hour)
+	c.erase("a1")
+	c.now = noon.Add(2 * time.Hour)
+	c.evolve(strings.NewReplacer("amount: int", "amount: int, payee: string", "spend: ", "order: {table: {fields: [payee]}}\n      spend: ").Replace(testSchema) +
+		"checks: {transfer: {spent: {ask: account.spend, window: 1h, key: payee}}}")
+	c.wantRefusal("has been erased", Job{Table: "account.order"}, orders)
+	c.load(Job{Table: "account.order", AsOf: noon}, orders)
+	c.want("account.order", "a2", "row")
+	c.want("account.order", "a3", "row a4")
+	c.load(Job{Table: "account.order", AsOf: c.now}, orders)
+	c.want("account.order", "a2", "row a1")
 }
