@@ -16,3 +16,5 @@ The last was chosen. `findTrace` names the doubts, and each reader asks it. A sp
 **Which values.** Those whose spelling changes an answer: IDs, keys and members, and now also a counter's groups and a check's keys and members. The kind of a record, as in `--absent card_id:type=login`, was chosen among the fields that aren't compared. It keeps the old list, since clusters store flags under that name, and `by: type` is common.
 
 **The test with the real tools found one more.** `TestRealExportsAgree` reads 81 exports with each command. On its first run the replay took `4000.000` where the import refused it. A replay drops the objects that its check doesn't ask, and with them went the knowledge that the field is a member. It now judges by the whole schema, as a load does.
+
+**A wrong first version.** `77,000` was refused, and the advised flags made it `77000`. But its neighbour `4,021` stayed as it was, so following the advice left most keys wrong. A file with thousands separators showed that. Those flags now read every whole number of the field, and a key with such commas is refused without them. One with points isn't, since IP addresses look the same.

@@ -188,6 +188,8 @@ func (l KeyList) checkPart(text string) error {
 		doubt = "has a backslash that may start an escape"
 	case found == exponentForm:
 		doubt = "looks like a long number that a spreadsheet has rounded"
+	case found == groupedDigits:
+		doubt = "looks like a number whose thousands have been separated"
 	case found == zeroDecimals:
 		doubt = "looks like a number that has been given decimals"
 	default:

@@ -21,11 +21,12 @@ import (
 type trace uint8
 
 const (
-	noTrace      trace = iota
-	missingMark        // nan or None, for a null
-	exponentForm       // 4.0e+17
-	zeroDecimals       // 4021.0 or 4021,00
-	invisibleEnd       // a no-break space or a byte-order mark, at either end
+	noTrace       trace = iota
+	missingMark         // nan or None, for a null
+	exponentForm        // 4.0e+17
+	zeroDecimals        // 4021.0 or 4021,00
+	groupedDigits       // 4,021
+	invisibleEnd        // a no-break space or a byte-order mark, at either end
 )
 
 func findTrace(text string) trace {
@@ -42,19 +43,32 @@ func findTrace(text string) trace {
 	if _, zeros := cutZeroDecimals(text); zeros > 0 {
 		return zeroDecimals
 	}
+	if strings.IndexByte(text, ',') > 0 && thousandsCommas.MatchString(text) {
+		return groupedDigits
+	}
 	return noTrace
 }
+
+// thousandsCommas has no counterpart for points, which would match IP addresses and versions.
+var thousandsCommas = regexp.MustCompile(`^-?[1-9]\d{0,2}(,\d{3})+(\.0+)?$`)
 
 // looksCast reports whether text is what a program makes of a null or a number when it casts a column to text, as pandas'
 // astype(str) does. NA and N/A are left out: no cast gives them, so a format that has a null means them as text.
 func looksCast(text string) bool {
 	found := findTrace(text)
-	return found != noTrace && found != invisibleEnd && text != "NA" && !strings.EqualFold(text, "N/A")
+	return found != noTrace && found != invisibleEnd && found != groupedDigits && text != "NA" && !strings.EqualFold(text, "N/A")
 }
 
 // keyText reads the text of a string field or an ID, if that comes from a cell or may have been cast.
 func (b *builder) keyText(s *slot, text string, from origin) (api.Value, error) {
+	if whole, isWhole := b.formattedWhole(s, text); isWhole {
+		return api.StringValue(whole), nil
+	}
 	switch findTrace(text) {
+	case groupedDigits:
+		if s.isCompared && from != typed {
+			return api.Value{}, fmt.Errorf("%s may be a number whose thousands a spreadsheet has separated: if so, give --numeric %s --decimal-point; if it is text, --verbatim %[2]s", api.Quote(text), s.name)
+		}
 	case missingMark:
 		return api.Value{}, errMayBeMissing(s, text)
 	case exponentForm:
@@ -71,25 +85,38 @@ func (b *builder) keyText(s *slot, text string, from origin) (api.Value, error) 
 	return api.StringValue(text), nil
 }
 
+// formattedWhole takes the separators off a whole number, if the mapping says that the field has numbers, and how they are written.
+func (b *builder) formattedWhole(s *slot, text string) (whole string, isWhole bool) {
+	switch {
+	case !s.numeric || !strings.ContainsFunc(text, func(r rune) bool { return r != '-' && r != '+' && !unicode.IsDigit(r) }) || strings.ContainsAny(text, "eE"):
+		return "", false
+	case b.DecimalComma && withDecimalComma.MatchString(text):
+		text = fromDecimalComma.Replace(text)
+	case b.DecimalPoint && withDecimalPoint.MatchString(text):
+		text = fromDecimalPoint.Replace(text)
+	default:
+		return "", false
+	}
+	if !strings.Contains(text, ".") {
+		return text, true
+	}
+	whole, zeros := cutZeroDecimals(text)
+	return whole, zeros > 0 && !isBeyondFloats(whole)
+}
+
 // wholeText is keyText for a whole number with zeros after its point or comma.
 func (b *builder) wholeText(s *slot, text string, from origin) (api.Value, error) {
 	const thousands = 3
 	whole, zeros := cutZeroDecimals(text)
 	// JSON's text may be a client's own, and so a name never settles it.
 	isSettledByName := s.identifier && (from != typed && zeros != thousands || b.isOfParquet && strings.HasSuffix(text, ".0"))
-	decimalMark := text[len(whole)]
 	switch {
 	case !s.numeric && !isSettledByName && (zeros == 1 || s.identifier || s.isCompared || s.isTested):
 		return api.Value{}, fmt.Errorf("%s may be a whole number that an export has given decimals: if so, give --numeric %s; if it is text, --verbatim %[2]s", api.Quote(text), s.name)
 	case !s.numeric && !isSettledByName:
 		return api.StringValue(text), nil
 	case zeros == thousands && len(strings.TrimPrefix(whole, "-")) <= thousands && whole != "0":
-		if !b.DecimalPoint && !b.DecimalComma {
-			return api.Value{}, fmt.Errorf("%s may be %s or %[2]s000: say how the file writes numbers, with --decimal-point (1,234.50) or --decimal-comma (1.234,50)", api.Quote(text), whole)
-		}
-		if b.DecimalComma != (decimalMark == ',') {
-			return api.StringValue(whole + "000"), nil
-		}
+		return api.Value{}, fmt.Errorf("%s may be %s or %[2]s000: say how the file writes numbers, with --decimal-point (1,234.50) or --decimal-comma (1.234,50)", api.Quote(text), whole)
 	case isBeyondFloats(whole):
 		return api.Value{}, errRounded(text, s.name)
 	}

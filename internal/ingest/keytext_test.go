@@ -51,15 +51,19 @@ func TestAnIDsNameSettlesNoFurtherSpelling(t *testing.T) {
 	}
 }
 
-func TestThreeZerosInAShortKeyMayBeThousands(t *testing.T) {
+func TestThreeDigitsAfterAKeysSeparatorMayBeThousands(t *testing.T) {
 	s := parseSchema(t, []byte(shopSchema))
 	for _, c := range []struct{ key, flag, want string }{
 		{"4.000", "--decimal-point", "4"}, {"4.000", "--decimal-comma", "4000"}, {"4,000", "--decimal-point", "4000"}, {"4,000", "--decimal-comma", "4"},
+		{"4,021", "--decimal-point", "4021"}, {"1,234,021.00", "--decimal-point", "1234021"},
 	} {
 		file := keyIn(t, c.key)["CSV"]
 		loadFor(t, s, file, flags(t, "--numeric", "card_id")).wantRefusal(t, c.flag)
 		loadFor(t, s, file, flags(t, "--numeric", "card_id", c.flag)).lacking("amount").want(t, eventOf(c.want, "x"))
 	}
+	// The flags that one key has asked for must read its neighbours too.
+	loadFor(t, s, keyIn(t, "4.021")["CSV"], flags(t, "--numeric", "card_id", "--decimal-comma")).lacking("amount").want(t, eventOf("4021", "x"))
+	loadFor(t, s, keyIn(t, "192.168.100.200")["CSV"], flags(t, "--decimal-comma")).lacking("amount").want(t, eventOf("192.168.100.200", "x"))
 }
 
 func TestAStreamsTextStaysAsItWasSent(t *testing.T) {
