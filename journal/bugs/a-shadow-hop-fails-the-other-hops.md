@@ -18,4 +18,4 @@ A read that brings the check's event is still awaited, as it would be without th
 **What went wrong.** The list of such checks was first cleared only when the earliest was due. With a job's context whose deadline was an hour away, a client kept half an hour of answered checks. A tester found that by reading.
 The list now drops those before it grows.
 
-**Tests.** `TestASilentShardOfAShadowHopFailsNoOtherHop`, which covers the first round, and `TestAnsweredChecksAreNotKeptUntilTheirShadowsDeadline`.
+**Tests.** `TestServedValuesAreTheSameWithShadowValuesAsWithout` ([shadow values in spare time](../shadow-values-in-spare-time.md)) and `TestAnsweredChecksAreNotKeptUntilTheirShadowsDeadline`.

@@ -9,4 +9,4 @@ failed, and the check with it. Without the shadow value it would have been answe
 
 All of a check's `over` values share their rounds. So a shadow value that has `over`, or is the list of one, needed [another fix](a-shadow-hop-fails-the-other-hops.md).
 
-**Test.** `TestMembersAreAskedWhileAShadowValuesShardIsSilent`.
+**Test.** `TestServedValuesAreTheSameWithShadowValuesAsWithout` ([shadow values in spare time](../shadow-values-in-spare-time.md)).
