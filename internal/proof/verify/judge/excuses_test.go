@@ -70,6 +70,15 @@ func TestAShardsMarkNeedsTheLossOfTwoMemoriesAndAWindowThatReachesIt(t *testing.
 	}
 	testExcuses(t, WellFormed, flagged, []excuseCase{
 		{"another card of the shard is complete", besideComplete(time.Hour, 30), false},
+		{"only before the crash is over", func(s *story) {
+			besideComplete(time.Hour, 30)(s)
+			s.Faults[0].End = s.at("complete").Start + 1
+		}, true},
+		{"also after a further crash", func(s *story) {
+			besideComplete(time.Hour, 30)(s)
+			s.at("complete").Start, s.at("complete").End = s.at("flagged").End+1, s.at("flagged").End+1
+			ago(s, s.at("flagged").Start-s.at("complete").Start, true)
+		}, false},
 		{"only for a shorter window", besideComplete(time.Second, 30), true},
 		{"only later in the log", besideComplete(time.Hour, 31), true},
 		{"no fault", func(*story) {}, false},

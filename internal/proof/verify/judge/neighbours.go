@@ -7,10 +7,21 @@ type objectState struct {
 	entity, object  string
 	shard           int
 	epoch, position uint64
+	// losses counts the faults so far that have lost two memories. After one, each copy flags its answers before the log has the mark.
+	losses int
 }
 
-func stateOf(r *history.Read) objectState {
-	return objectState{r.Entity, r.Object, r.Shard, r.Epoch, r.Position}
+func stateOf(r *history.Read, losses int) objectState {
+	return objectState{r.Entity, r.Object, r.Shard, r.Epoch, r.Position, losses}
+}
+
+func (j *judge) countLosses(counts func(*history.Fault) bool) (n int) {
+	for i := range j.History.Faults {
+		if f := &j.History.Faults[i]; f.LosesMemories && counts(f) {
+			n++
+		}
+	}
+	return n
 }
 
 // namesItsState leaves out a check with an event, whose answer may be from before that event's position.
@@ -20,20 +31,27 @@ func (r reading) namesItsState() bool { return r.labelled() && len(r.call.Writes
 func (j *judge) findCompleteWindows() {
 	j.completeFromMs = map[objectState]int64{}
 	for c := range j.Calls {
+		losses := j.countLosses(func(f *history.Fault) bool { return f.End <= j.Calls[c].Start })
 		for i := range j.Calls[c].Reads {
 			r := reading{&j.Calls[c].Reads[i], &j.Calls[c]}
 			if r.Incomplete || !r.namesItsState() || len(r.Items) > 0 || r.Member != "" {
 				continue
 			}
-			if from, ok := j.completeFromMs[stateOf(r.Read)]; !ok || r.FromMs < from {
-				j.completeFromMs[stateOf(r.Read)] = r.FromMs
+			if from, ok := j.completeFromMs[stateOf(r.Read, losses)]; !ok || r.FromMs < from {
+				j.completeFromMs[stateOf(r.Read, losses)] = r.FromMs
 			}
 		}
 	}
 }
 
 // hasCompleteNeighbour reports whether a reading's shard, in the same state, called so long a window complete. It then had no mark for all its entities.
+// An answer from before the last loss of memories doesn't count.
 func (j *judge) hasCompleteNeighbour(r reading) bool {
-	from, ok := j.completeFromMs[stateOf(r.Read)]
-	return ok && r.namesItsState() && from <= r.FromMs
+	all := j.countLosses(func(*history.Fault) bool { return true })
+	for losses := j.countLosses(func(f *history.Fault) bool { return f.Start <= r.call.End }); losses <= all; losses++ {
+		if from, ok := j.completeFromMs[stateOf(r.Read, losses)]; ok && r.namesItsState() && from <= r.FromMs {
+			return true
+		}
+	}
+	return false
 }
