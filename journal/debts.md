@@ -45,7 +45,7 @@ release's deposits, but only for the updates that miss the tail, and its record 
 
 - An attempt that only a stand-in has counted is on one machine until that reaches a primary.
 - If the primary and its holder are both killed with more debts than their mark files hold, the whole shard is marked for those minutes, even if the senders live.
-- Beyond 32 MiB, the oldest debts become spans, which stay even if the sender saves them.
+- Beyond 32 MiB, the oldest debts shrink to lists of IDs, and are marked unless their senders save them. Beyond about a million updates they become spans, which stay even then. Going straight to spans left 2,500 of 6,400 saved cards incomplete after a brief shortage.
 - An update near a limit of time is only marked, and never saved, since its sender may have been told that it is rejected.
 
 ## Cost

@@ -71,7 +71,7 @@ type Ledger struct {
 
 // account is one shard's part.
 type account struct {
-	// entries are in the order in which they were added.
+	// entries are roughly in the order of their ages.
 	entries []*Entry
 	byID    map[uint64]*Entry
 	bytes   int
@@ -81,7 +81,7 @@ type account struct {
 	// The record blindAt, unless that is zero, stands for the debts of blindFor that had no room.
 	blindAt  tail.Number
 	blindFor codec.Period
-	// folded has the entities and times of the updates that had no room. The debt with foldedID is its command.
+	// folded has the entities and times of the updates whose IDs had no room. The debt with foldedID is its command.
 	folded   codec.Missing
 	foldedID uint64
 }
@@ -225,41 +225,4 @@ func (l *Ledger) Review(id shardmap.ShardID, shard Shard, now replica.Instant) (
 		return len(unsaved) == 0 || e.IsShared && now-e.Since > idsLast && settledAt > e.SinceMs+DueAfter.Milliseconds()
 	})
 	return released, isDone
-}
-
-// Fold brings a shard's debts within its part of the node's budget. It replaces the oldest with one mark of their entities and times, whose size is
-// bounded. That mark stays even if their senders save them.
-func (l *Ledger) Fold(id shardmap.ShardID, budget int) {
-	a := &l.accounts[id]
-	if l.bytes <= budget || a.bytes <= budget/len(l.accounts) {
-		return
-	}
-	folded, excess := a.folded, min(a.bytes-budget/len(l.accounts), l.bytes-budget)+a.bytes/16
-	mark := &Entry{Since: flow.Never}
-	l.release(id, func(e *Entry) bool {
-		if e.ID != a.foldedID && (excess <= 0 || !l.addSpans(&folded, e.Commands)) {
-			return false
-		}
-		if excess -= e.bytes(); e.Since < mark.Since {
-			mark.Since, mark.SinceMs = e.Since, e.SinceMs
-		}
-		return true
-	})
-	if !folded.IsEmpty() {
-		mark.Debt = New(codec.AppendCommand(nil, folded.Command()), mark.SinceMs, false)
-		a.folded, a.foldedID = folded, mark.ID
-		l.list(id, mark)
-	}
-}
-
-// addSpans reports whether the commands are all updates.
-func (l *Ledger) addSpans(to *codec.Missing, commands []byte) bool {
-	for command := range codec.Commands(commands) {
-		u, isUpdate := codec.FirstUpdate(command)
-		if !isUpdate {
-			return false
-		}
-		to.AddSpan(codec.MissingSpan{Entity: l.config.Hasher.Sum64(u.Key), Period: codec.Period{From: u.Time, To: u.Time + 1}})
-	}
-	return true
 }

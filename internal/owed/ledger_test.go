@@ -84,7 +84,9 @@ func (r *rig) fateOf(card string) (fate string) {
 		control, _ := codec.ParseControl(command)
 		isListed := slices.ContainsFunc(slices.Collect(control.Missing.Listed()), func(u codec.MissingUpdate) bool { return string(u.Key) == string(key) })
 		entity := r.codec.EntityHash(key)
-		if isListed || control.Missing.Spans.Has(entity, codec.AllObjects, codec.Period{From: noon, To: noon + 1}) || control.Missing.Unlisted.MayHave(entity) {
+		if isListed {
+			fate = "listed"
+		} else if control.Missing.Spans.Has(entity, codec.AllObjects, codec.Period{From: noon, To: noon + 1}) || control.Missing.Unlisted.MayHave(entity) {
 			fate = "marked"
 		}
 	}
@@ -130,7 +132,7 @@ func TestASharedDebtWhoseIDsAreForgottenEndsOnceAPrimaryHasOwedNothing(t *testin
 func TestAnUpdateNearALimitOfTimeIsOnlyMarked(t *testing.T) {
 	r := newRig(t)
 	r.Add(0, New(codec.AppendCommand(nil, r.command("early", noon+api.MaxEarliness.Milliseconds())), noon, false), time.Second, noon)
-	r.expect("early", "marked")
+	r.expect("early", "listed")
 }
 
 func TestDebtsBeyondTheBudgetBecomeMarks(t *testing.T) {
@@ -144,8 +146,27 @@ func TestDebtsBeyondTheBudgetBecomeMarks(t *testing.T) {
 	if r.Bytes() > budget {
 		t.Errorf("the ledger has %d bytes", r.Bytes())
 	}
-	for i := 0; i < cards/2; i += 500 {
-		r.expect(fmt.Sprint(i), "marked")
+	for i := 0; i < cards; i += 100 {
+		if fate := r.fateOf(fmt.Sprint(i)); fate == "" || i < cards/4 && fate != "marked" {
+			t.Errorf("the update of %d would be %q", i, fate)
+		}
+	}
+	r.expect(fmt.Sprint(cards-1), "saved")
+}
+
+func TestDebtsSomewhatBeyondTheBudgetKeepTheirIDs(t *testing.T) {
+	const budget, cards = 300 << 10, 5_000
+	r := newRig(t)
+	for i := range cards {
+		if r.owe(false, fmt.Sprint(i)); i%500 == 499 {
+			r.Fold(0, budget)
+		}
+	}
+	if r.Bytes() > budget {
+		t.Errorf("the ledger has %d bytes", r.Bytes())
+	}
+	for i := 0; i < cards/2; i += 100 {
+		r.expect(fmt.Sprint(i), "listed")
 	}
 	r.expect(fmt.Sprint(cards-1), "saved")
 }
