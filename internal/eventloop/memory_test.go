@@ -1,6 +1,8 @@
 package eventloop
 
 import (
+	"crypto/rand"
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -52,5 +54,21 @@ func TestABudgetMustFitItsContainer(t *testing.T) {
 		if (err != nil) != c.refused || (log.Len() > 0) != c.warned {
 			t.Errorf("%+v: got %v, and the log %q", c, err, log.String())
 		}
+	}
+}
+
+func TestNoFetchTakesMoreThanAPartOfTheWorkingMemory(t *testing.T) {
+	const budget = 1 << 30
+	if fetchFits(replicaset.Fetch{Urgent: true}, budget+leastWorkingMemory/2, budget) {
+		t.Error("an urgent fetch begins whatever the node has used")
+	}
+	use := replicaset.MemoryUse{Used: budget / 2, Budget: budget}
+	in := boundedReader{rand.Reader, func() replicaset.MemoryUse { return use }}
+	var err error
+	for ; err == nil && use.Used < 2*budget; use.Used += 1 << 20 {
+		_, err = in.Read(make([]byte, 1))
+	}
+	if !errors.Is(err, errNoMemory) || use.Used < budget+budget/24 || use.Used > budget+budget/workingShare+leastWorkingMemory/2 {
+		t.Errorf("a fetch went on to %d MiB, and ended with %v", use.Used>>20, err)
 	}
 }

@@ -105,7 +105,7 @@ func (n *Node) stepAndUnlock(input func(*replicaset.Host)) bool {
 	}
 	if at.Mono >= flow.Instant(n.tickAt.Load()) {
 		n.tick(h)
-	} else if !n.room.AwaitsMerges && n.awaitsMerges() { // by the next tick, bulk commands could have used up a small reserve
+	} else if !n.room.AwaitsMerges && n.awaitsMerges() || !h.IsOutgrown() && n.memoryUse().Overflows() { // by the next tick, bulk work could have taken much more
 		n.reportRoom(h)
 	}
 	n.server.Step(h, at.Mono, n.unapplied(at.Mono))
@@ -145,7 +145,15 @@ func (n *Node) feed(h *replicaset.Host) {
 	n.inputs = inputs{frames: recycled(n.inputs.frames), applied: slices.Delete(applied, 0, len(applied))}
 }
 
+// overflowMargin is more than a flood takes a node past its budget.
+const overflowMargin = 16 << 20
+
+func (n *Node) memoryUse() replicaset.MemoryUse {
+	return replicaset.MemoryUse{Used: n.pool.Used(), Budget: n.config.MemoryBudget, Margin: overflowMargin}
+}
+
 func (n *Node) reportRoom(h *replicaset.Host) {
+	h.SetMemoryUse(n.memoryUse())
 	n.room = replicaset.Room{Memory: n.room.Memory.Next(n.pool.Used(), n.config.MemoryBudget), DiskFull: n.store.Space().Full, AwaitsMerges: n.awaitsMerges()}
 	if h.SetRoom(n.room); n.room.AwaitsMerges {
 		n.mergesDue.raise()

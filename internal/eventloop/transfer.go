@@ -90,7 +90,13 @@ func (n *Node) fetch(f replicaset.Fetch) {
 	if err != nil && n.ctx.Err() == nil {
 		n.log.Warn("fetching a checkpoint failed", "group", f.Group.String(), "peer", n.shards.Load().Name(f.From), "error", err)
 	}
-	if !n.step(func(h *replicaset.Host) { h.Fetched(f, checkpoint, machine) }) && machine != nil {
+	fetched := func(h *replicaset.Host) {
+		if errors.Is(err, errNoMemory) && f.Replaces {
+			h.NoteNoRoom()
+		}
+		h.Fetched(f, checkpoint, machine)
+	}
+	if !n.step(fetched) && machine != nil {
 		machine.Close()
 	}
 	if machine != nil {
@@ -98,22 +104,41 @@ func (n *Node) fetch(f replicaset.Fetch) {
 	}
 }
 
+var errNoMemory = errors.New("the memory budget is used up")
+
 // fetchFits reports whether a node has the memory to begin a fetch. One that replaces a copy may use some of the working
-// memory, since the data of a copy that is behind doesn't expire.
+// memory, since the data of a copy that is behind doesn't expire. So may one that commits wait for.
 func fetchFits(f replicaset.Fetch, used, budget int64) bool {
-	return f.Urgent || used < budget || f.Replaces && used < budget+leastWorkingMemory/4
+	return used < budget || (f.Replaces || f.Urgent) && used < budget+leastWorkingMemory/4 || f.Group == shardmap.Catalog
+}
+
+// boundedReader ends a fetch before it takes too much of the working memory.
+type boundedReader struct {
+	io.Reader
+	use func() replicaset.MemoryUse
+}
+
+func (r boundedReader) Read(p []byte) (int, error) {
+	if use := r.use(); use.Used > use.Budget+use.Budget/(2*workingShare)+leastWorkingMemory/3 {
+		return 0, errNoMemory
+	}
+	return r.Reader.Read(p)
 }
 
 func (n *Node) receivePages(f replicaset.Fetch) (store.Checkpoint, *store.Machine, error) {
 	if !fetchFits(f, n.pool.Used(), n.config.MemoryBudget) {
-		return store.Checkpoint{}, nil, errors.New("the memory budget is used up")
+		return store.Checkpoint{}, nil, errNoMemory
 	}
 	source, err := n.askForPages(f)
 	if err != nil {
 		return store.Checkpoint{}, nil, err
 	}
 	between := n.transferPause(f.Urgent)
-	checkpoint, machine, err := n.store.Receive(f.Group, pacedReader{source.in, between}, between)
+	var in io.Reader = pacedReader{source.in, between}
+	if f.Group != shardmap.Catalog {
+		in = boundedReader{in, n.memoryUse}
+	}
+	checkpoint, machine, err := n.store.Receive(f.Group, in, between)
 	if err == nil && !f.Urgent {
 		n.idleSources.keep(source)
 	} else {

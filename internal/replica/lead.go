@@ -145,7 +145,7 @@ func (c *Copy) replicate() {
 	for _, f := range c.lead.followers {
 		awaitsAck := f.pace == streaming && f.sent == c.log.last() && now < f.resendAt
 		// A dead node is sent nothing, so that it costs no memory or disk reads.
-		if f.trustedMatch == c.log.last() && f.pace == streaming || awaitsAck || !c.env.Health(f.id).Alive {
+		if f.trustedMatch == c.log.last() && f.pace == streaming || awaitsAck || !c.env.Health(f.id).Alive || c.leavesOut(f) {
 			continue
 		}
 		if f.sent < c.log.base && f.pace != loading {

@@ -91,7 +91,7 @@ func (c *Copy) Owed() (at Address, ok bool) {
 	after := c.log.last()
 	for _, f := range c.lead.followers {
 		switch {
-		case !c.env.Health(f.id).Alive:
+		case !c.env.Health(f.id).Alive || c.leavesOut(f):
 		case f.pace == loading:
 			after = c.log.base
 		default:

@@ -165,6 +165,8 @@ type Health struct {
 	CaughtUp bool
 	// Full is true for a node whose memory or disk may have no room for a checkpoint beside the copy that it would replace.
 	Full bool
+	// IsSetAside is true for a copy that applies nothing, since its node has no memory for more. It is not Fit.
+	IsSetAside bool
 }
 
 // Env is what a copy needs from its node: the clock, the network and the disk. Saves are buffered, and become durable in call

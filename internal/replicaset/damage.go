@@ -59,6 +59,9 @@ func (h *Host) logForGoodCopy(g *group) (at replica.Address, ok bool) {
 
 // sourceFor returns the node whose checkpoint a copy needs, if any, and the Fetch's AtLeast.
 func (h *Host) sourceFor(g *group) (shardmap.NodeID, replica.Index) {
+	if h.skipsEntries(g) {
+		return h.sourceWhileAside(g)
+	}
 	if from := g.copy.PagesFrom(); from != 0 || !g.needsReplacing() {
 		return from, 0
 	}

@@ -21,6 +21,8 @@ func (e *env) Stamp() (int64, bool) {
 func (e *env) Health(id replica.NodeID) replica.Health {
 	health := e.host.health(id)
 	health.Fit = health.Fit && !e.host.shouldYieldForRoom((*group)(e), id) && (id != e.host.self || !(*group)(e).isStopped() && !(*group)(e).isStuck())
+	health.IsSetAside = e.host.isSetAside((*group)(e), id)
+	health.Fit = health.Fit && !health.IsSetAside
 	health.CaughtUp = health.CaughtUp || e.host.mayLeadAgain((*group)(e), id)
 	health.Laden = e.id != shardmap.Catalog && e.host.isLaden(id)
 	return health

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
 )
@@ -59,7 +60,7 @@ func (h *Host) startFetches() {
 				continue
 			}
 			// The reserves have room for one checkpoint, and none for a copy that the node doesn't have yet.
-			if h.room.isFull() && len(h.fetching) > 0 || h.room.DiskFull && !voter && g.id != shardmap.Catalog {
+			if (h.room.isFull() || h.room.Memory > pressure.None) && len(h.fetching) > 0 || h.room.DiskFull && !voter && g.id != shardmap.Catalog {
 				continue
 			}
 			g.fetching = true
@@ -99,6 +100,9 @@ func (h *Host) Fetched(f Fetch, c store.Checkpoint, m *store.Machine) {
 	if m == nil {
 		g.fetchAt = h.now.Mono + g.noteFailedFetch()
 		return
+	}
+	if h.room.IsOutgrown && !f.Urgent {
+		g.fetchAt = h.now.Mono + outgrownLasts
 	}
 	current := h.group(g.id) == g && c.Base.Epoch.Branch() == g.copy.Ballot().Epoch.Branch()
 	install := g.copy.Install

@@ -159,7 +159,7 @@ func (b *Heartbeat) append(dst []byte) []byte {
 	flags := varint.Flags(b.Needed, b.Urgent, b.Fit, b.CaughtUp, memory == pressure.Full, b.Room.DiskFull,
 		memory == pressure.Moderate, memory == pressure.Severe, b.Slow, b.FindsYouSlow, b.Behind, false,
 		b.CommitsLate, b.CannotDialYou, b.PortInDoubt, b.Room.AwaitsMerges, b.Boot != 0, b.Holder != 0, b.WantsProbes, true, b.OwnCaughtUp,
-		len(b.Backlogs) > 0) // a node ignores the flags that it doesn't know
+		len(b.Backlogs) > 0, b.Room.IsOutgrown, len(b.Sizes) > 0) // a node ignores the flags that it doesn't know
 	dst = varint.Append(dst, flags, b.Nonce, uint64(b.SentAt), uint64(b.WallMs),
 		b.EchoNonce, uint64(b.EchoAt), uint64(b.Held), b.MapVersion, b.Yours, uint64(len(b.Supports)))
 	for _, s := range b.Supports {
@@ -182,15 +182,21 @@ func (b *Heartbeat) append(dst []byte) []byte {
 	for i := range b.Backlogs {
 		dst = b.Backlogs[i].append(dst)
 	}
+	if len(b.Sizes) > 0 {
+		dst = varint.Append(dst, uint64(len(b.Sizes)))
+	}
+	for _, s := range b.Sizes {
+		dst = varint.Append(dst, uint64(s.Group), uint64(s.Bytes), uint64(s.At))
+	}
 	return dst
 }
 
 func readHeartbeat(r *varint.Reader) *Heartbeat {
 	b := &Heartbeat{}
-	var moderate, severe, full, hasBoot, hasHolder, hasVacancies, hasBacklogs bool
+	var moderate, severe, full, hasBoot, hasHolder, hasVacancies, hasBacklogs, hasSizes bool
 	r.Flags(&b.Needed, &b.Urgent, &b.Fit, &b.CaughtUp, &full, &b.Room.DiskFull, &moderate, &severe, &b.Slow, &b.FindsYouSlow, &b.Behind, new(bool),
 		&b.CommitsLate, &b.CannotDialYou, &b.PortInDoubt, &b.Room.AwaitsMerges, &hasBoot, &hasHolder, &b.WantsProbes, &hasVacancies, &b.OwnCaughtUp,
-		&hasBacklogs)
+		&hasBacklogs, &b.Room.IsOutgrown, &hasSizes)
 	switch {
 	case full:
 		b.Room.Memory = pressure.Full
@@ -225,6 +231,11 @@ func readHeartbeat(r *varint.Reader) *Heartbeat {
 	if hasBacklogs {
 		for range r.Count() {
 			b.Backlogs = append(b.Backlogs, readBacklog(r))
+		}
+	}
+	if hasSizes {
+		for range r.Count() {
+			b.Sizes = append(b.Sizes, CopySize{replica.ReadGroup(r), int64(r.Uvarint()), replica.Index(r.Uvarint())})
 		}
 	}
 	return b

@@ -64,6 +64,9 @@ type group struct {
 	damage                   damage
 	work                     copyWork
 
+	// shrinksAt is an index at which the primary has had less data than this copy, which is set aside.
+	shrinksAt replica.Index
+
 	cost flow.ApplyCost
 	// replay is that of the entries after the checkpoint.
 	replay     replayTime
@@ -204,7 +207,7 @@ func (g *group) abandon(epoch replica.Epoch) {
 
 func (h *Host) wantsTask(g *group) bool {
 	_, applied, commit, _ := g.copy.Indexes()
-	isDue := h.checkpointer.next == g || applied < commit && (h.now.Mono >= g.applyAt || h.isAwaited(g) || !g.copy.Follows(smallTaskBytes))
+	isDue := h.checkpointer.next == g || applied < commit && (h.now.Mono >= g.applyAt || h.isAwaited(g) || !g.copy.Follows(smallTaskBytes)) && !h.skipsEntries(g)
 	return isDue && (!g.isStopped() || h.now.Mono >= g.damage.rereadAt && !g.machine.AwaitsFiles())
 }
 
@@ -227,7 +230,10 @@ func (h *Host) startTask(g *group) {
 		limit = min(limit, flow.PacedTaskBytes(g.copy.Backlog()))
 	}
 	t.Weight = g.cost.Weight()
-	t.Entries, t.Tokens, t.Snapshot = g.copy.Committed(emptied(t.Entries), t.Weight.Within(limit)), emptied(t.Tokens), nil
+	if limit = t.Weight.Within(limit); h.skipsEntries(g) { // it may still be checkpointed
+		limit = 0
+	}
+	t.Entries, t.Tokens, t.Snapshot = g.copy.Committed(emptied(t.Entries), limit), emptied(t.Tokens), nil
 	if h.checkpointer.next == g {
 		_, applied, _, _ := g.copy.Indexes()
 		t.Snapshot = h.startSnapshot(g, applied+replica.Index(len(t.Entries)))

@@ -31,6 +31,7 @@ type Heartbeat struct {
 
 	Claims   []replica.Claim
 	Backlogs []Backlog
+	Sizes    []CopySize
 
 	MapVersion uint64
 	// Yours is the highest incarnation that the sender knows of the receiver.
@@ -127,6 +128,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 			b.Claims = append(b.Claims, claim)
 		}
 	}
+	b.Sizes = h.sizesFor(p, b.Claims)
 	return b
 }
 

@@ -148,6 +148,7 @@ type Host struct {
 	// behindUntil is shortly after the last call of NoteBehind, and peerBehindUntil after the last heartbeat that told of one.
 	behindUntil, peerBehindUntil replica.Instant
 	room                         Room
+	outgrownUntil                replica.Instant
 	paced                        bool
 	leaving                      bool
 	caughtUp, ownCaughtUp        bool

@@ -15,10 +15,12 @@ type Room struct {
 	DiskFull bool
 	// AwaitsMerges says that memory is nearly short, and that merges will free some. Commands that fill it in bulk wait meanwhile.
 	AwaitsMerges bool
+	// IsOutgrown, of a node, is as in outgrown.go. The host sets it.
+	IsOutgrown bool
 }
 
 // isFull reports whether a node has only its reserves left.
-func (r Room) isFull() bool { return r.DiskFull || r.Memory == pressure.Full }
+func (r Room) isFull() bool { return r.DiskFull || r.Memory == pressure.Full || r.IsOutgrown }
 
 const (
 	// roomLasts is how long a silent peer's last Room still counts. A peer that has only paused will need memory to apply all
@@ -34,13 +36,13 @@ const (
 
 // SetRoom sets this node's Room, and sends it to the peers at once in a heartbeat.
 func (h *Host) SetRoom(room Room) {
-	if room != h.room {
+	if room.IsOutgrown = h.room.IsOutgrown; room != h.room {
 		h.room, h.tickAt, h.beatAt = room, h.now.Mono, h.now.Mono
 	}
 }
 
 // roomOf combines the rooms of a shard's voters. A secondary must apply whatever commits, so the
-// fullest memory decides. A full disk only stalls its own copy, which matters once those with room are no majority.
+// fullest memory decides, unless its copy is set aside. A full disk only stalls its own copy, which matters once those with room are no majority.
 func (h *Host) roomOf(g *group) (shard Room) {
 	if g.id == shardmap.Catalog {
 		return shard
@@ -54,6 +56,11 @@ func (h *Host) roomOf(g *group) (shard Room) {
 				continue
 			}
 			room = h.peers[i].last.Room
+		}
+		if room.IsOutgrown {
+			if room.Memory, room.AwaitsMerges = pressure.Full, false; h.othersHaveMemory(g) {
+				room.Memory = pressure.None
+			}
 		}
 		shard.Memory = max(shard.Memory, room.Memory)
 		shard.AwaitsMerges = shard.AwaitsMerges || room.AwaitsMerges

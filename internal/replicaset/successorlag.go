@@ -70,7 +70,7 @@ func (h *Host) backlogsFor(primary shardmap.NodeID) (backlogs []Backlog) {
 		if g.id == shardmap.Catalog || g.view == nil || g.view.Primary != primary {
 			continue
 		}
-		b := Backlog{Group: g.id, Bytes: g.copy.Backlog(), IsStopped: g.isStopped() || g.isStuck()}
+		b := Backlog{Group: g.id, Bytes: g.copy.Backlog(), IsStopped: g.isStopped() || g.isStuck() || h.skipsEntries(g)}
 		if b.Takes = g.cost.TimeOf(b.Bytes); b.IsStopped || b.Takes >= leastReportedBacklog {
 			backlogs = append(backlogs, b)
 		}

@@ -31,6 +31,8 @@ type Vitals struct {
 	DiskFull     bool `json:"disk_full,omitempty"`
 	DiskStalled  bool `json:"disk_stalled,omitempty"`
 	ClockInDoubt bool `json:"clock_in_doubt,omitempty"`
+	// Outgrown is set while the node applies nothing, since its shards no longer fit into its memory.
+	Outgrown bool `json:"outgrown,omitempty"`
 	// ArchiveFault says why the node counts its archive as behind, if that needs an operator.
 	ArchiveFault string `json:"archive_fault,omitempty"`
 	// Slow is set while the node leaves its primaries to others, since they do its work better. SlowBecause is a replica.Slowness.

@@ -67,7 +67,7 @@ func (g *group) votersThat(test func(shardmap.NodeID, *admin.CopyReport) bool) [
 // working gives the voters that do their part.
 func (g *group) working() []shardmap.NodeID {
 	return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool {
-		return c != nil && c.Trusted && c.Wait == "" && g.answers[id].canServe()
+		return c != nil && c.Trusted && c.Wait == "" && g.answers[id].canServe() && (!g.answers[id].Outgrown || c.Leads || g.id == shardmap.Catalog)
 	})
 }
 
@@ -107,7 +107,7 @@ func (g *group) onlyPossiblePrimary() (shardmap.NodeID, bool) {
 // settling gives the voters that are expected to do their part in a moment, after a planned change.
 func (g *group) settling() []shardmap.NodeID {
 	return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool {
-		return c != nil && c.Settling && (!c.Trusted || c.Wait != "") && g.answers[id].canServe()
+		return c != nil && c.Settling && (!c.Trusted || c.Wait != "") && g.answers[id].canServe() && !g.answers[id].Outgrown
 	})
 }
 

@@ -162,6 +162,7 @@ func TestVerdicts(t *testing.T) {
 		{"a third copy is added", func(s scene) { s.copyOn(1).Voters = ids{1, 2} }, admin.Degraded, "being made", "n1 n2", ""},
 		{"a restore is unfinished", func(s scene) { s.m.Restoring = true }, admin.Waiting, "being restored", "", ""},
 		{"memory is short", func(s scene) { s.answers[1].MemoryShort = true }, admin.Degraded, "n2 is near its memory budget", "", ""},
+		{"a node is outgrown", func(s scene) { s.answers[1].MemoryFull, s.answers[1].Outgrown = true, true }, admin.Degraded, "n2 has too little memory to catch up", "n1 n3", ""},
 		{"memory is full", func(s scene) { s.answers[1].MemoryFull = true }, admin.Waiting, "n2 is at its memory budget", "", ""},
 	} {
 		s := newScene()

@@ -95,7 +95,11 @@ func (g *group) whyNoWrites() []string {
 		return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool { return c != nil && test(g.answers[id].Vitals) })
 	}
 	// Every copy must apply what commits, so one full memory stops writes. The log needs only a majority of the disks.
-	causes := g.clause(full(func(v admin.Vitals) bool { return v.MemoryFull }), "is at its memory budget", "are at their memory budgets")
+	// The exception is an outgrown node, as long as a majority applies.
+	outgrown := full(func(v admin.Vitals) bool { return v.Outgrown })
+	othersSuffice := g.isMajority(len(g.voters) - len(g.absent()) - len(outgrown))
+	stopsWrites := func(v admin.Vitals) bool { return v.MemoryFull && !v.Outgrown || v.Outgrown && !othersSuffice }
+	causes := g.clause(full(stopsWrites), "is at its memory budget", "are at their memory budgets")
 	fullDisks := full(func(v admin.Vitals) bool { return v.DiskFull })
 	if g.isMajority(len(fullDisks)) {
 		causes = append(causes, g.clause(fullDisks, "has a full disk", "have full disks")...)
@@ -137,7 +141,7 @@ func (g *group) whyNoPrimary() string {
 
 // voterProblems says what keeps each voter from doing its part.
 func (g *group) voterProblems() []string {
-	var starting, unproven, stalled, full, panicking, damaged, clockInDoubt, leaving, cutOff, behind []shardmap.NodeID
+	var starting, unproven, stalled, full, outgrown, panicking, damaged, clockInDoubt, leaving, cutOff, behind []shardmap.NodeID
 	for _, id := range g.voters {
 		a, c := g.answers[id], g.copyOn(id)
 		switch {
@@ -148,6 +152,8 @@ func (g *group) voterProblems() []string {
 			stalled = append(stalled, id)
 		case a.DiskFull:
 			full = append(full, id)
+		case a.Outgrown && g.id != shardmap.Catalog:
+			outgrown = append(outgrown, id)
 		case a.Leaving:
 			leaving = append(leaving, id)
 		case c == nil || !c.Trusted:
@@ -169,6 +175,8 @@ func (g *group) voterProblems() []string {
 		g.clause(starting, "is reading its disk", "are reading their disks"),
 		g.clause(stalled, "has a stalled disk", "have stalled disks"),
 		g.clause(full, "has a full disk", "have full disks"),
+		g.clause(outgrown, "has too little memory to catch up; restart it with more --memory, or add a node",
+			"have too little memory to catch up; restart them with more --memory, or add nodes"),
 		g.clause(panicking, "has stopped at an entry that crashed it twice, and waits for a peer's checkpoint",
 			"have stopped at an entry that crashed them twice, and wait for a peer's checkpoint"),
 		g.clause(damaged, "has an unreadable file, and has logged its name", "have unreadable files, and have logged their names"),

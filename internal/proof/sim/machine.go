@@ -39,6 +39,8 @@ type machine struct {
 	// failedReads says that reads have failed at some time, though nothing is damaged.
 	failedReads bool
 	memoryFull  bool
+	// stateBudget, if set, is the memory for its copies.
+	stateBudget int64
 	// syncDelay lengthens each fsync. What is saved meanwhile waits for the next.
 	syncDelay time.Duration
 	// applyDelay lengthens the applying of each byte, in a crowded cluster.

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -276,6 +277,7 @@ func (p *process) apply(tasks []*store.Task) {
 					p.host.Applied(t)
 				}
 			})
+			p.reportOverflow()
 		})
 	})
 }
@@ -371,6 +373,7 @@ func (p *process) fetch(f replicaset.Fetch) {
 				c.stats["checkpoints fetched"]++
 			}
 			p.step(func() { p.host.Fetched(f, checkpoint, machine) })
+			p.reportOverflow()
 		})
 	})
 }
@@ -393,7 +396,31 @@ func (p *process) reportRoom() {
 	if p.memoryFull {
 		room.Memory = pressure.Full
 	}
-	p.step(func() { p.host.SetRoom(room) })
+	use := replicaset.MemoryUse{Budget: math.MaxInt32}
+	if p.stateBudget > 0 {
+		use = replicaset.MemoryUse{Used: p.stateBytes(), Budget: p.stateBudget, Margin: p.stateBudget / 16}
+		if use.Used >= use.Budget {
+			room.Memory = pressure.Full
+		}
+	}
+	p.step(func() {
+		p.host.SetMemoryUse(use)
+		p.host.SetRoom(room)
+	})
+}
+
+// reportOverflow stands for the look at its memory that a real node takes in each step.
+func (p *process) reportOverflow() {
+	if p.stateBudget > 0 && !p.dead && p.stateBytes() > p.stateBudget {
+		p.reportRoom()
+	}
+}
+
+func (p *process) stateBytes() (bytes int64) {
+	for _, m := range p.machines() {
+		bytes += m.Bytes()
+	}
+	return bytes
 }
 
 func (p *process) manageSpace() {
