@@ -59,6 +59,7 @@ An insert's extra time went to looking at the name of its ID's column, which is 
 
 - A removal that is no event got no turn among a consumer's alerts, so the next record's check saved its row first, and the removal then won. It now ends the wave for its key.
 - A skipped record was dated only by Kafka's timestamp. With the database's clock ahead, the rows were newer than the flag of their `TRUNCATE`.
+- Shards at first told every caller of a table's streams, and the last release's `lately load` refused that answer. The test of two releases showed it, and now the caller asks.
 - The load's margin went in without the model of `TestTheWhole`, which dated loaded rows at `--as-of`, and failed until it was told.
 
 The real test was accepted after it had failed with each of five fixes taken out: the removals, the doubt of zeros, the check of partitions, Connect's types and the padding.

@@ -64,7 +64,7 @@ func (st *store) inspect(dst, query []byte, pages *Pages, now int64) ([]byte, er
 	case q.Kind == codec.InspectTable && len(q.Batch) > 0:
 		return st.countErasedRows(dst, q.Batch)
 	case q.Kind == codec.InspectTable:
-		return st.describeTable(dst, q.InspectedTable(), now)
+		return st.describeTable(dst, &q, now)
 	case q.Kind == codec.InspectChunk:
 		return st.describeChunk(dst, q.Key), nil
 	case q.Kind == codec.InspectHasEvents:

@@ -193,13 +193,16 @@ func (b *batchState) saveRow(st *store, u *update, s *keyindex.Slot) codec.Outco
 }
 
 // describeTable answers codec.InspectTable.
-func (st *store) describeTable(dst []byte, ref codec.ObjectRef, now int64) ([]byte, error) {
+func (st *store) describeTable(dst []byte, q *codec.Inspection, now int64) ([]byte, error) {
+	ref, wantsStreams := q.InspectedTable()
 	o := st.tableOf(ref)
 	if o == nil {
 		return nil, ErrWrongSchema
 	}
 	state := codec.TableState{Loads: *st.loadsOf(o), Now: max(now, st.stamp), AwaitsAsOf: st.awaitedAsOf(o), HasErasures: st.erasures || st.hasBlocked}
-	st.describeStreamsOf(o, &state)
+	if wantsStreams {
+		st.describeStreamsOf(o, &state)
+	}
 	state.UnblockedBefore = st.oldestLoadableAsOf(o)
 	return state.AppendTo(dst), nil
 }

@@ -178,16 +178,18 @@ type TableState struct {
 
 // InspectionOfTable asks a shard for a TableState.
 func InspectionOfTable(table ObjectRef) Inspection {
-	return Inspection{Kind: InspectTable, Key: table.appendTo(nil)}
+	return Inspection{Kind: InspectTable, Key: append(table.appendTo(nil), 1)}
 }
 
 // InspectionOfRows takes a command with a load's rows. Its answer is the number of those that have a key which was ever erased, as a uvarint.
 func InspectionOfRows(rows []byte) Inspection { return Inspection{Kind: InspectTable, Batch: rows} }
 
-// InspectedTable returns the table that an InspectionOfTable names.
-func (q *Inspection) InspectedTable() ObjectRef {
+// InspectedTable returns the table that an InspectionOfTable names. wantsStreams is false for the seventh release's commands, which
+// can't parse TableState.IsStreamed.
+func (q *Inspection) InspectedTable() (table ObjectRef, wantsStreams bool) {
 	r := NewReader(q.Key)
-	return r.objectRef()
+	table = r.objectRef()
+	return table, r.More()
 }
 
 // AppendTo appends the answer.
