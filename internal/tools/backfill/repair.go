@@ -320,6 +320,9 @@ func (r *repair) lastSightings(sorted []update) map[partID]int64 {
 	for _, u := range r.withhold(sorted) {
 		key, body, _ := codec.SplitUpdate(u.data)
 		reader.Inputs(key, body, func(object *codec.Slot, member uint64) {
+			if object.Table != nil {
+				member = 0 // a key has one row
+			}
 			if object.Kind == schema.Distinct || object.Table != nil {
 				seen[partID{entityObject{string(key), object.ID}, member}] = u.time + 1
 			}
