@@ -107,7 +107,7 @@ func (n *Node) finishTask(t *store.Task) {
 	if t.Snapshot != nil {
 		n.snapshots <- t.Snapshot // there is only ever one
 	}
-	if t.Err != nil && !errors.Is(t.Err, store.ErrRetired) {
+	if t.Err != nil && !errors.Is(t.Err, store.ErrRetired) && !errors.Is(t.Err, store.ErrEntryPanics) {
 		n.log.Error("a copy's log or data files can't be read back", "group", t.Group.String(), "error", t.Err)
 	}
 	n.announceCatalog(t.Machine)
